@@ -1,0 +1,25 @@
+cmake_minimum_required(VERSION 3.25)
+project(leash VERSION 0.1.0 LANGUAGES C CXX)
+
+option(LEASH_TESTS "Build the tests and benchmarks" OFF)
+set(LEASH_SANITIZE "" CACHE STRING "Sanitizers to build with, such as address,undefined or thread")
+
+include(cmake/Flags.cmake)
+include(cmake/Targets.cmake)
+
+find_package(Threads REQUIRED)
+find_package(Boost 1.74 REQUIRED)
+find_package(OpenSSL 3 REQUIRED)
+find_package(Protobuf REQUIRED)
+find_package(fmt REQUIRED)
+find_package(spdlog REQUIRED)
+find_package(tl-expected REQUIRED)
+
+leash_add_subdirectories(src)
+if(LEASH_TESTS)
+  enable_testing()
+  find_package(GTest REQUIRED)
+  include(GoogleTest)
+  leash_add_subdirectories(tests)
+  leash_add_subdirectories(bench)
+endif()

@@ -1,0 +1,58 @@
+# One folder is one target, made from every source file in it.
+
+# Adds each folder under `root` that has a CMakeLists.txt.
+function(leash_add_subdirectories root)
+  file(GLOB_RECURSE lists CONFIGURE_DEPENDS "${PROJECT_SOURCE_DIR}/${root}/CMakeLists.txt")
+  foreach(list IN LISTS lists)
+    cmake_path(GET list PARENT_PATH folder)
+    add_subdirectory("${folder}")
+  endforeach()
+endfunction()
+
+# leash_library(NAME DEPS...) makes the library leash_NAME from this folder's .cpp and .proto files.
+function(leash_library name)
+  file(GLOB sources CONFIGURE_DEPENDS *.cpp *.h)
+  file(GLOB protos CONFIGURE_DEPENDS *.proto)
+  set(generated "${PROJECT_BINARY_DIR}/generated")
+  file(MAKE_DIRECTORY "${generated}")
+  foreach(proto IN LISTS protos)
+    file(RELATIVE_PATH stem "${PROJECT_SOURCE_DIR}/src" "${proto}")
+    string(REGEX REPLACE "proto$" "pb" stem "${generated}/${stem}")
+    add_custom_command(OUTPUT "${stem}.cc" "${stem}.h" DEPENDS "${proto}"
+      COMMAND protobuf::protoc -I "${PROJECT_SOURCE_DIR}/src" --cpp_out "${generated}" "${proto}")
+    set_source_files_properties("${stem}.cc" PROPERTIES COMPILE_OPTIONS -w)
+    list(APPEND sources "${stem}.cc" "${stem}.h")
+  endforeach()
+  add_library(leash_${name} STATIC ${sources})
+  set_target_properties(leash_${name} PROPERTIES LINKER_LANGUAGE CXX)
+  target_include_directories(leash_${name} PUBLIC "$<BUILD_INTERFACE:${PROJECT_SOURCE_DIR}/src>")
+  target_include_directories(leash_${name} SYSTEM PUBLIC "$<BUILD_INTERFACE:${generated}>")
+  target_link_libraries(leash_${name} PUBLIC ${ARGN})
+endfunction()
+
+# leash_test(NAME [LABEL label] DEPS...) makes NAME_test from this folder's .cpp files. Tests labelled
+# `threaded` also run under ThreadSanitizer. Those labelled `fleet` start whole fleets of processes,
+# and run one at a time.
+function(leash_test name)
+  cmake_parse_arguments(PARSE_ARGV 1 arg "" LABEL "")
+  if(NOT arg_LABEL)
+    set(arg_LABEL unit)
+  endif()
+  file(GLOB sources CONFIGURE_DEPENDS *.cpp)
+  add_executable(${name}_test ${sources})
+  target_include_directories(${name}_test PRIVATE "${PROJECT_SOURCE_DIR}/tests")
+  target_compile_definitions(${name}_test PRIVATE LEASH_SOURCE_DIR="${PROJECT_SOURCE_DIR}"
+                                                  LEASH_PROGRAM="${PROJECT_BINARY_DIR}/leash")
+  target_link_libraries(${name}_test PRIVATE GTest::gmock GTest::gtest_main ${arg_UNPARSED_ARGUMENTS})
+  set(properties LABELS ${arg_LABEL} TIMEOUT 600)
+  if(arg_LABEL STREQUAL fleet)
+    add_dependencies(${name}_test leash)
+    list(APPEND properties RESOURCE_LOCK fleet)
+  endif()
+  if(NOT TARGET ${arg_LABEL}_tests)
+    add_custom_target(${arg_LABEL}_tests)
+  endif()
+  add_dependencies(${arg_LABEL}_tests ${name}_test)
+  gtest_discover_tests(${name}_test TEST_PREFIX ${name}. DISCOVERY_MODE PRE_TEST
+                       DISCOVERY_TIMEOUT 60 PROPERTIES ${properties})
+endfunction()

@@ -1,0 +1,1 @@
+leash_library(base leash_guard tl::expected fmt::fmt)

@@ -1,0 +1,6 @@
+// Each function adds one command, or one family of commands, and lives in a file of that name.
+#pragma once
+
+#include "cli/command.h"
+
+namespace leash::cli {}  // namespace leash::cli

@@ -1,0 +1,56 @@
+// The relay's logic: it paces robots onto the slots that servers lend it, and turns answers into
+// plans. It keeps nothing on disk, and no promise depends on its timing.
+#pragma once
+
+#include <cstdint>
+#include <functional>
+#include <memory>
+#include <string>
+#include <vector>
+
+#include "relay/view.h"
+#include "wire/messages.pb.h"
+#include "wire/network.h"
+
+namespace leash::relay {
+
+enum class Uplink : std::uint8_t { kPaced, kAll };
+
+struct Options {
+  std::string name;
+  std::string address;              // Where other nodes reach this relay.
+  std::vector<std::string> relays;  // Addresses of others to start from. May hold its own.
+  Duration max_wait = 15s;
+  Uplink uplink = Uplink::kPaced;
+  // If set, it sees each plan before the plan leaves.
+  std::function<void(const wire::Plan&)> on_plan;
+};
+
+class Relay final : public wire::Node {
+ public:
+  Relay(Instant now, Options options, wire::Network& network, std::uint64_t seed);
+  ~Relay() override;
+
+  void on_link_up(Instant now, LinkId link, const wire::Identity& peer) override;
+  void on_link_down(Instant now, LinkId link) override;
+  void on_datagram(Instant now, LinkId link, std::string_view datagram) override;
+  void on_timer(Instant now) override;
+  [[nodiscard]] Instant next_timer() const override;
+
+  // The share of recent time that the relay's thread was at work. Near 1, it sheds load.
+  void on_load(Instant now, double busy_share);
+
+  // Sends its robots and slots elsewhere. drained() turns true within two seconds.
+  void drain(Instant now);
+  [[nodiscard]] bool drained() const;
+
+  [[nodiscard]] View view(Instant now) const;
+  // Oldest first. Empty for a robot that has no link to this relay.
+  [[nodiscard]] std::vector<TimelineEvent> timeline(const std::string& robot) const;
+
+ private:
+  class Logic;
+  std::unique_ptr<Logic> logic_;
+};
+
+}  // namespace leash::relay

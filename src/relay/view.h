@@ -1,0 +1,56 @@
+// A copy of a relay's state, for operators.
+#pragma once
+
+#include <cstdint>
+#include <map>
+#include <string>
+#include <vector>
+
+#include "guard/units.h"
+#include "wire/messages.pb.h"
+
+namespace leash::relay {
+
+struct RobotView {
+  std::string name;
+  double weight = 1;
+  BootId boot{};
+  Epoch epoch{};
+  wire::Motion motion = wire::PARKED;
+  bool in_turn = false;
+  Duration waited{};
+  wire::Telemetry telemetry;
+};
+
+enum class ServerHealth : std::uint8_t { kWell, kCold, kSlow, kWrong };
+
+struct ServerView {
+  std::string name;
+  std::string model_version;
+  ServerHealth health = ServerHealth::kCold;
+  int lent = 0;
+  int busy = 0;
+  Duration latency{};
+};
+
+struct View {
+  std::string name;
+  bool open = false;              // It has servers and is not draining.
+  std::vector<RobotView> robots;  // Attached here; standbys are left out.
+  std::vector<ServerView> servers;
+  std::map<std::string, std::string> relays;    // Addresses by name, this relay's too.
+  std::map<std::string, std::uint64_t> counts;  // Events since the start, by name.
+};
+
+// One of the last things that happened to a robot at this relay.
+struct TimelineEvent {
+  enum class Kind : std::uint8_t { kAttached, kDispatched, kDropped, kPlanSent, kNoPlan };
+
+  Kind kind = Kind::kAttached;
+  Instant at;
+  Epoch epoch{};
+  FrameNumber frame{};
+  Instant lease_end;  // For kPlanSent: an estimate, on the relay's clock.
+};
+
+}  // namespace leash::relay

@@ -1,0 +1,51 @@
+// What a server needs of a model. The fake model and every adapter stand behind this.
+#pragma once
+
+#include <cstdint>
+#include <string>
+#include <string_view>
+
+#include "base/result.h"
+#include "guard/units.h"
+#include "wire/messages.pb.h"
+
+namespace leash::server {
+
+enum class CallId : std::uint64_t {};
+
+// Valid only during Model::start.
+struct ModelCall {
+  CallId id;
+  std::string_view robot;
+  BootId boot;
+  FrameNumber frame;
+  const wire::Observation& observation;
+};
+
+// Called on the server's thread, and never from inside a call to the Model.
+class ModelListener {
+ public:
+  virtual ~ModelListener() = default;
+
+  // The model is warm and well. Comes again when it recovers, or its version changes.
+  virtual void on_model_ready(Instant now, const std::string& version) = 0;
+  // It takes no new calls until it is ready again. Running calls still end in on_model_done.
+  virtual void on_model_lost(Instant now) = 0;
+  // Exactly once for each call, when the model has really stopped: this frees the slot. A model
+  // that may still be at work on an abandoned call must be reported lost first.
+  virtual void on_model_done(Instant now, CallId call, Result<wire::ModelOutput> output) = 0;
+};
+
+class Model {
+ public:
+  virtual ~Model() = default;
+
+  // Starts warming up. Called once, before anything else.
+  virtual void open(Instant now, ModelListener& listener) = 0;
+  // The server never runs more calls at once than it has slots.
+  virtual void start(Instant now, const ModelCall& call) = 0;
+  // A wish, which most real models cannot grant.
+  virtual void cancel(Instant now, CallId call) = 0;
+};
+
+}  // namespace leash::server

@@ -1,0 +1,63 @@
+// The server's logic: it owns a model's slots and lends them to the neediest relays.
+#pragma once
+
+#include <cstdint>
+#include <memory>
+#include <string>
+#include <vector>
+
+#include "server/model.h"
+#include "wire/network.h"
+
+namespace leash::server {
+
+struct Options {
+  std::string name;
+  std::vector<std::string> relays;  // Addresses to start from.
+  int slots = 1;
+};
+
+// A copy of the server's state, for operators. Counts run from the start.
+struct View {
+  std::string name;
+  std::string model_version;
+  bool serving = false;
+  int slots = 0;
+  int busy_slots = 0;
+  int relays = 0;
+  std::uint64_t answered = 0;
+  std::uint64_t cancelled = 0;
+  std::uint64_t failed = 0;
+  std::uint64_t refused = 0;
+  std::uint64_t malformed = 0;
+  Duration worked{};
+};
+
+class Server final : public wire::Node, public ModelListener {
+ public:
+  // Opens the model.
+  Server(Instant now, Options options, wire::Network& network, Model& model, std::uint64_t seed);
+  ~Server() override;
+
+  void on_link_up(Instant now, LinkId link, const wire::Identity& peer) override;
+  void on_link_down(Instant now, LinkId link) override;
+  void on_datagram(Instant now, LinkId link, std::string_view datagram) override;
+  void on_timer(Instant now) override;
+  [[nodiscard]] Instant next_timer() const override;
+
+  void on_model_ready(Instant now, const std::string& version) override;
+  void on_model_lost(Instant now) override;
+  void on_model_done(Instant now, CallId call, Result<wire::ModelOutput> output) override;
+
+  // Takes no more work. drained() turns true once running work has ended, or is past helping.
+  void drain(Instant now);
+  [[nodiscard]] bool drained() const;
+
+  [[nodiscard]] View view() const;
+
+ private:
+  class Logic;
+  std::unique_ptr<Logic> logic_;
+};
+
+}  // namespace leash::server

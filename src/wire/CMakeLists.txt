@@ -1,0 +1,1 @@
+leash_library(wire leash_base protobuf::libprotobuf-lite isal)

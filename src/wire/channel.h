@@ -1,0 +1,45 @@
+// Messages over one link. One that is larger than a datagram travels in pieces, with optional
+// Reed-Solomon parity, and is dropped if too many pieces are lost.
+#pragma once
+
+#include <cstdint>
+#include <memory>
+#include <string_view>
+
+#include "wire/messages.pb.h"
+#include "wire/network.h"
+
+namespace leash::wire {
+
+class Channel {
+ public:
+  enum class Received : std::uint8_t { kMessage, kNothingYet, kMalformed };
+
+  Channel(Network& network, LinkId link);
+  Channel(Channel&&) noexcept;
+  Channel& operator=(Channel&&) noexcept;
+  ~Channel();
+
+  // A message in pieces gets as much parity as outbound_loss() calls for. It must fit in
+  // kMaxMessageBytes.
+  void send(const Envelope& message);
+
+  // Takes one datagram. On kMessage, `message` has been overwritten with a whole message.
+  Received receive(std::string_view datagram, Envelope& message);
+
+  // The share of the datagrams recently sent to this end that never came.
+  [[nodiscard]] double inbound_loss() const;
+  // The same for the other direction, as the far end last reported it.
+  [[nodiscard]] double outbound_loss() const;
+
+  [[nodiscard]] LinkId link() const;
+
+ private:
+  struct State;
+  std::unique_ptr<State> state_;
+};
+
+// The checksum that ties a plan to a serialized Observation.
+std::uint32_t checksum(std::string_view bytes);
+
+}  // namespace leash::wire

@@ -1,0 +1,62 @@
+// What a node's logic sees of the network. Real sockets and the simulator both stand behind it.
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+#include <string>
+#include <string_view>
+
+#include "guard/units.h"
+
+namespace leash::wire {
+
+// What fits in a 1,400-byte UDP payload after DTLS has added its header, nonce and tag.
+inline constexpr std::size_t kMaxDatagramBytes = 1363;
+// The images of one observation, together.
+inline constexpr std::size_t kMaxImageBytes = 512 * 1024;
+inline constexpr std::size_t kMaxInstructionBytes = 4096;
+inline constexpr std::size_t kMaxStateValues = 256;
+inline constexpr std::size_t kMaxMessageBytes = kMaxImageBytes + 8 * 1024;
+// Names of nodes, addresses and model versions.
+inline constexpr std::size_t kMaxNameBytes = 128;
+
+enum class Role : std::uint8_t { kRobot, kRelay, kServer };
+
+// What a link's handshake proved about its far end.
+struct Identity {
+  std::string name;
+  Role role = Role::kRobot;
+  double weight = 1;
+  std::uint32_t generation = 1;
+};
+
+// No call here calls back into the Node before it returns. Unknown links are ignored.
+class Network {
+ public:
+  virtual ~Network() = default;
+
+  // Shakes hands with the relay at "host:port", again and again until it succeeds or is closed.
+  virtual LinkId dial(const std::string& address) = 0;
+  // Forgets a link, with no word to the far end and no on_link_down.
+  virtual void close(LinkId link) = 0;
+  // Sends `bytes` as one burst of datagrams, cut every kMaxDatagramBytes. Each may be lost,
+  // doubled or overtaken. Dropped if the link is not up.
+  virtual void send(LinkId link, std::string_view bytes) = 0;
+};
+
+// A node's logic: a state machine that reads no clock and does no I/O. One thread calls it, with
+// a `now` that never falls, and reads next_timer() again after every call of any kind.
+class Node {
+ public:
+  virtual ~Node() = default;
+
+  virtual void on_link_up(Instant now, LinkId link, const Identity& peer) = 0;
+  // The network ended the link: the peer shook hands anew, or its key was revoked. A peer that
+  // dies causes no call, only silence.
+  virtual void on_link_down(Instant now, LinkId link) = 0;
+  virtual void on_datagram(Instant now, LinkId link, std::string_view datagram) = 0;
+  virtual void on_timer(Instant now) = 0;
+  [[nodiscard]] virtual Instant next_timer() const = 0;
+};
+
+}  // namespace leash::wire
