@@ -1,0 +1,1 @@
+leash_library(io leash_wire Boost::headers OpenSSL::SSL Threads::Threads)

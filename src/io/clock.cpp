@@ -1,0 +1,37 @@
+#include "io/clock.h"
+
+#include <cerrno>
+#include <ctime>
+
+namespace leash::io {
+namespace {
+
+Duration read(clockid_t clock) {
+  timespec time{};
+  clock_gettime(clock, &time);
+  return std::chrono::seconds(time.tv_sec) +
+         std::chrono::floor<Duration>(std::chrono::nanoseconds(time.tv_nsec));
+}
+
+class SystemClock final : public Clock {
+ public:
+  [[nodiscard]] Instant now() const override { return Instant(read(CLOCK_BOOTTIME)); }
+  [[nodiscard]] WallTime wall() const override { return WallTime(read(CLOCK_REALTIME)); }
+
+  void sleep_until(Instant time) const override {
+    const auto seconds = std::chrono::floor<std::chrono::seconds>(time.time_since_epoch());
+    const std::chrono::nanoseconds rest = time.time_since_epoch() - seconds;
+    const timespec until{.tv_sec = seconds.count(), .tv_nsec = rest.count()};
+    while (clock_nanosleep(CLOCK_BOOTTIME, TIMER_ABSTIME, &until, nullptr) == EINTR) {
+    }
+  }
+};
+
+}  // namespace
+
+const Clock& system_clock() {
+  static const SystemClock clock;
+  return clock;
+}
+
+}  // namespace leash::io

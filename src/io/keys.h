@@ -1,0 +1,68 @@
+// Who may join a cluster. Relays hold its keyring. Each robot and server holds one key, derived
+// from a secret in the keyring and from its own identity, so it can change no part of that.
+#pragma once
+
+#include <array>
+#include <cstdint>
+#include <map>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "base/result.h"
+#include "wire/network.h"
+
+namespace leash::io {
+
+using Secret = std::array<std::uint8_t, 32>;
+
+inline constexpr double kMinWeight = 0.001;
+inline constexpr double kMaxWeight = 1000;
+
+// What a node says of itself in a handshake, in the clear.
+struct Claim {
+  wire::Identity identity;
+  std::uint32_t secret_id = 0;  // Tells which of the keyring's secrets its key comes from.
+};
+
+struct NodeKey {
+  Claim claim;
+  Secret key{};
+};
+
+struct Keyring {
+  struct Generations {
+    std::uint32_t issued = 0;   // The newest.
+    std::uint32_t revoked = 0;  // This one and all before it.
+  };
+
+  std::vector<Secret> secrets;  // Oldest first; never empty. Keys are issued from the last.
+  std::map<std::string, Generations> nodes;
+};
+
+Secret random_secret();
+std::uint32_t secret_id(const Secret& secret);
+inline Keyring new_keyring() { return {.secrets = {random_secret()}}; }
+
+// A name is 1 to kMaxNameBytes of printable ASCII with no spaces.
+Result<> check_name(std::string_view name);
+Result<> check_identity(const wire::Identity& identity);
+
+// `identity` must pass check_identity().
+NodeKey derive_key(const Secret& secret, const wire::Identity& identity);
+
+// Makes the next generation of a node's key, and notes it in the keyring.
+Result<NodeKey> issue_key(Keyring& keyring, const std::string& name, wire::Role role,
+                          double weight = 1);
+
+// The secret behind a claim, or why the keyring refuses it.
+Result<Secret> admit(const Keyring& keyring, const Claim& claim);
+
+// A claim as a DTLS PSK identity, such as "robot 1.5 2 9f04c1d2 pickers:7". Each has one spelling.
+std::string to_string(const Claim& claim);
+Result<Claim> parse_claim(std::string_view text);
+
+std::string_view to_string(wire::Role role);
+Result<wire::Role> parse_role(std::string_view text);
+
+}  // namespace leash::io

@@ -1,0 +1,68 @@
+// Runs a node's logic on a socket: its links, each a DTLS session, and its timer.
+#pragma once
+
+#include <cstdint>
+#include <functional>
+#include <memory>
+#include <string>
+#include <variant>
+
+#include "io/keys.h"
+#include "io/loop.h"
+#include "io/socket.h"
+#include "wire/network.h"
+
+namespace leash::io {
+
+struct RelayKeys {
+  std::string name;
+  Keyring keyring;
+};
+
+// A robot or a server only dials. A relay also accepts.
+using Credentials = std::variant<NodeKey, RelayKeys>;
+
+// Counts run from the start.
+struct NetworkStats {
+  std::uint64_t packets_in = 0;
+  std::uint64_t packets_out = 0;
+  std::uint64_t bytes_in = 0;
+  std::uint64_t bytes_out = 0;
+  std::uint64_t handshakes = 0;          // Those that became links.
+  std::uint64_t refused_handshakes = 0;  // A wrong, retired or revoked key.
+  std::uint64_t refused_packets = 0;     // From strangers, damaged, replayed or oversized.
+  std::uint64_t over_rate_packets = 0;   // Beyond what one link may send.
+};
+
+// Used on its loop's thread only. An accepted link comes up with its dialler's first datagram, and
+// then replaces any earlier one from the same node.
+class SecureNetwork final : public wire::Network {
+ public:
+  // Gets a sentence for the operator, such as that a key is wrong. Repeats are held back.
+  using Warn = std::function<void(const std::string&)>;
+
+  // `loop` and `socket` must outlive it.
+  SecureNetwork(Loop& loop, Socket& socket, Credentials credentials, Warn warn);
+  ~SecureNetwork() override;
+
+  // From now on `node` gets the links' events and its timer. Call this before the loop runs; the
+  // node may already have dialled. Once the node is destroyed, the loop must not run again.
+  void drive(wire::Node& node);
+  // Call this after calling the node yourself: its next_timer() is read again.
+  void reschedule();
+
+  // New handshakes use these. Links that a new keyring refuses end with on_link_down.
+  void set_credentials(Credentials credentials);
+
+  [[nodiscard]] const NetworkStats& stats() const;
+
+  LinkId dial(const std::string& address) override;
+  void close(LinkId link) override;
+  void send(LinkId link, std::string_view bytes) override;
+
+ private:
+  class Links;
+  std::unique_ptr<Links> links_;
+};
+
+}  // namespace leash::io
