@@ -1,0 +1,1 @@
+leash_library(disk leash_base)

@@ -1,0 +1,52 @@
+// One flat folder of append-only files. Real disks, the simulator and injected faults all stand
+// behind it. Every call blocks.
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+#include <memory>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "base/result.h"
+
+namespace leash::io {
+
+// One thread at a time uses a File. Closing it syncs nothing.
+class File {
+ public:
+  virtual ~File() = default;
+
+  // Until the next sync, a power cut may lose these bytes or any part of them.
+  virtual Result<> append(std::string_view bytes) = 0;
+  // After a failure, what was appended since the last good sync stays in doubt for ever.
+  virtual Result<> sync() = 0;
+};
+
+struct FileInfo {
+  std::string name;
+  std::uint64_t bytes = 0;
+};
+
+// Several threads may call a Disk at once.
+class Disk {
+ public:
+  virtual ~Disk() = default;
+
+  // Makes an empty file whose name survives a power cut. Fails if the name is taken.
+  virtual Result<std::unique_ptr<File>> create(const std::string& name) = 0;
+  // Atomic, and durable on return. Replaces `to`.
+  virtual Result<> rename(const std::string& from, const std::string& to) = 0;
+  // A power cut may bring the file back. Removing a file that is not there succeeds.
+  virtual Result<> remove(const std::string& name) = 0;
+
+  // In order of name.
+  virtual Result<std::vector<FileInfo>> list() = 0;
+  // Gives fewer than `bytes` only at the file's end.
+  virtual Result<std::string> read(const std::string& name, std::uint64_t offset,
+                                   std::size_t bytes) = 0;
+  virtual Result<std::uint64_t> free_bytes() = 0;
+};
+
+}  // namespace leash::io

@@ -1,0 +1,161 @@
+#include "io/disk/posix_disk.h"
+
+#include <fcntl.h>
+#include <sys/stat.h>
+#include <unistd.h>
+
+#include <algorithm>
+#include <cerrno>
+#include <system_error>
+#include <utility>
+
+namespace leash::io {
+namespace {
+
+namespace fs = std::filesystem;
+
+tl::unexpected<Error> cannot(std::string_view action, const fs::path& path,
+                             std::error_code why = {errno, std::generic_category()}) {
+  return fail("cannot {} {}: {}", action, path.string(), why.message());
+}
+
+class Descriptor {
+ public:
+  Descriptor(const fs::path& path, int flags)
+      : number_(::open(path.c_str(), flags | O_CLOEXEC, 0644)) {}
+  Descriptor(Descriptor&& other) noexcept : number_(std::exchange(other.number_, -1)) {}
+  ~Descriptor() {
+    if (is_open()) ::close(number_);
+  }
+
+  [[nodiscard]] bool is_open() const { return number_ >= 0; }
+  [[nodiscard]] int number() const { return number_; }
+
+ private:
+  int number_;
+};
+
+// Syncing a file does not sync its name, which belongs to the folder.
+Result<> sync_folder(const fs::path& path) {
+  const Descriptor folder(path, O_RDONLY | O_DIRECTORY);
+  if (!folder.is_open() || ::fsync(folder.number()) != 0) return cannot("sync", path);
+  return {};
+}
+
+Result<> make_folder(const fs::path& path) {
+  if (::access(path.c_str(), F_OK) == 0) return {};
+  if (Result<> parent = make_folder(path.parent_path()); !parent) return parent;
+  if (::mkdir(path.c_str(), 0755) != 0 && errno != EEXIST) return cannot("make the folder", path);
+  return sync_folder(path.parent_path());
+}
+
+class PosixFile final : public File {
+ public:
+  PosixFile(fs::path path, Descriptor file) : path_(std::move(path)), file_(std::move(file)) {}
+
+  Result<> append(std::string_view bytes) override {
+    while (!bytes.empty()) {
+      const ssize_t written =
+          TEMP_FAILURE_RETRY(::write(file_.number(), bytes.data(), bytes.size()));
+      if (written < 0) return cannot("write", path_);
+      bytes.remove_prefix(written);
+    }
+    return {};
+  }
+
+  Result<> sync() override {
+    if (::fdatasync(file_.number()) != 0) return cannot("sync", path_);
+    return {};
+  }
+
+ private:
+  fs::path path_;
+  Descriptor file_;
+};
+
+class PosixDisk final : public Disk {
+ public:
+  explicit PosixDisk(fs::path folder) : folder_(std::move(folder)) {}
+
+  Result<std::unique_ptr<File>> create(const std::string& name) override {
+    const fs::path path = folder_ / name;
+    Descriptor file(path, O_WRONLY | O_CREAT | O_EXCL);
+    if (!file.is_open()) return cannot("create", path);
+    if (Result<> synced = sync_folder(folder_); !synced) return tl::unexpected(synced.error());
+    return std::make_unique<PosixFile>(path, std::move(file));
+  }
+
+  Result<> rename(const std::string& from, const std::string& to) override {
+    std::error_code error;
+    fs::rename(folder_ / from, folder_ / to, error);
+    if (error) return cannot("rename", folder_ / from, error);
+    return sync_folder(folder_);
+  }
+
+  Result<> remove(const std::string& name) override {
+    std::error_code error;
+    fs::remove(folder_ / name, error);
+    if (error) return cannot("remove", folder_ / name, error);
+    return {};
+  }
+
+  Result<std::vector<FileInfo>> list() override {
+    std::vector<FileInfo> files;
+    std::error_code error;
+    for (fs::directory_iterator entry(folder_, error), end; entry != end; entry.increment(error)) {
+      std::error_code not_a_file;  // A folder, or a file that has just been removed.
+      const std::uint64_t bytes = entry->file_size(not_a_file);
+      if (!not_a_file) files.push_back({entry->path().filename(), bytes});
+    }
+    if (error) return cannot("list", folder_, error);
+    std::sort(files.begin(), files.end(),
+              [](const FileInfo& a, const FileInfo& b) { return a.name < b.name; });
+    return files;
+  }
+
+  Result<std::string> read(const std::string& name, std::uint64_t offset,
+                           std::size_t bytes) override {
+    const fs::path path = folder_ / name;
+    const Descriptor file(path, O_RDONLY);
+    if (!file.is_open()) return cannot("open", path);
+    std::string content(bytes, '\0');
+    std::size_t filled = 0;
+    while (filled < bytes) {
+      const ssize_t got = TEMP_FAILURE_RETRY(::pread(
+          file.number(), &content[filled], bytes - filled, static_cast<off_t>(offset + filled)));
+      if (got < 0) return cannot("read", path);
+      if (got == 0) break;
+      filled += got;
+    }
+    content.resize(filled);
+    return content;
+  }
+
+  Result<std::uint64_t> free_bytes() override {
+    std::error_code error;
+    const fs::space_info space = fs::space(folder_, error);
+    if (error) return cannot("measure", folder_, error);
+    return space.available;
+  }
+
+ private:
+  fs::path folder_;
+};
+
+}  // namespace
+
+Result<std::unique_ptr<Disk>> open_disk(const fs::path& folder) {
+  if (!Descriptor(folder, O_RDONLY | O_DIRECTORY).is_open()) {
+    return cannot("open the folder", folder);
+  }
+  return std::make_unique<PosixDisk>(folder);
+}
+
+Result<std::unique_ptr<Disk>> make_disk(const fs::path& folder) {
+  std::error_code error;
+  const fs::path path = fs::absolute(folder, error);
+  if (error) return cannot("find", folder, error);
+  return make_folder(path).and_then([&] { return open_disk(folder); });
+}
+
+}  // namespace leash::io

@@ -1,0 +1,1 @@
+leash_library(log leash_disk protobuf::libprotobuf-lite isal)

@@ -1,0 +1,15 @@
+// Runs of velocities as the log stores them. A ramp's second differences are zero, a byte each.
+#pragma once
+
+#include <span>
+#include <vector>
+
+#include "guard/units.h"
+#include "log/record.pb.h"
+
+namespace leash::log {
+
+Velocities pack(std::span<const Velocity> velocities);
+std::vector<Velocity> unpack(const Velocities& packed);
+
+}  // namespace leash::log
