@@ -1,0 +1,16 @@
+// Checks the five promises from a run's records alone. It shares no logic with the nodes.
+#pragma once
+
+#include <filesystem>
+#include <vector>
+
+#include "base/result.h"
+#include "lab/audit/report.h"
+
+namespace leash::audit {
+
+// Takes the sealed folders of one run, one for each machine, and writes nothing. An Error means
+// that the records are damaged or missing, and cannot be judged.
+Result<Report> audit_run(const std::vector<std::filesystem::path>& dirs);
+
+}  // namespace leash::audit

@@ -1,0 +1,1 @@
+leash_library(records leash_base isal)

@@ -1,0 +1,207 @@
+// Packs records into bytes. A record is its tag, a mask of the fields that differ from what the
+// records before it predict, and those differences as varints. A robot at rest costs two bytes a
+// tick.
+#pragma once
+
+#include <array>
+#include <cstdint>
+#include <cstring>
+#include <string>
+#include <string_view>
+#include <type_traits>
+#include <utility>
+#include <vector>
+
+#include "lab/records/fields.h"
+
+namespace leash::records {
+
+// Every number is packed as 64 bits, and differences wrap around.
+template <typename Number>
+std::uint64_t to_bits(Number number) {
+  if constexpr (std::is_same_v<Number, Instant>) {
+    return to_bits(number.time_since_epoch());
+  } else if constexpr (std::is_same_v<Number, Duration>) {
+    return to_bits(number.count());
+  } else {
+    return static_cast<std::uint64_t>(number);
+  }
+}
+
+template <typename Number>
+Number from_bits(std::uint64_t bits) {
+  if constexpr (std::is_same_v<Number, Instant>) {
+    return Instant(from_bits<Duration>(bits));
+  } else {
+    return static_cast<Number>(bits);
+  }
+}
+
+template <typename Field>
+concept List = requires(Field field) {
+  field.data();
+};
+
+// The last record of one kind, and how much its steady fields last changed.
+template <typename Record>
+struct Prediction {
+  Record last;
+  std::array<std::uint64_t, std::tuple_size_v<decltype(Fields<Record>::steady(last))>> change{};
+};
+
+template <typename... Records>
+std::tuple<Prediction<Records>...> predictions_for(std::tuple<Records...>);
+using Predictions = decltype(predictions_for(Kinds{}));
+
+template <typename Record, std::size_t kTag = 0>
+constexpr std::size_t tag_of() {
+  if constexpr (std::is_same_v<Record, std::tuple_element_t<kTag, Kinds>>) {
+    return kTag;
+  } else {
+    return tag_of<Record, kTag + 1>();
+  }
+}
+
+class Encoder {
+ public:
+  template <typename Record>
+  void add(const Record& record) {
+    auto& [last, change] = std::get<Prediction<Record>>(predictions_);
+    std::uint64_t mask = 0;
+    std::size_t place = 0;
+    bytes_.push_back(static_cast<char>(tag_of<Record>()));
+    const std::size_t mask_offset = bytes_.size();
+    for_pairs(Fields<Record>::steady(record), Fields<Record>::steady(last),
+              [&, &changes = change](const auto& field, auto& before) {
+                const std::uint64_t now = to_bits(field) - to_bits(before);
+                mask |= put_difference(now - std::exchange(changes[place], now)) << place;
+                before = field;
+                ++place;
+              });
+    for_pairs(Fields<Record>::other(record), Fields<Record>::other(last),
+              [&](const auto& field, auto& before) { mask |= put(field, before) << place++; });
+    std::string mask_bytes;
+    put_varint(mask_bytes, mask);
+    bytes_.insert(mask_offset, mask_bytes);
+  }
+
+  [[nodiscard]] std::string_view bytes() const { return bytes_; }
+
+  void clear() {
+    bytes_.clear();
+    predictions_ = {};
+  }
+
+ private:
+  template <typename... A, typename... B>
+  static void for_pairs(std::tuple<A...> a, std::tuple<B...> b, auto visit) {
+    [&]<std::size_t... kPlace>(std::index_sequence<kPlace...>) {
+      (visit(std::get<kPlace>(a), std::get<kPlace>(b)), ...);
+    }
+    (std::index_sequence_for<A...>{});
+  }
+
+  static void put_varint(std::string& out, std::uint64_t value) {
+    for (; value >= 0x80; value >>= 7) out.push_back(static_cast<char>(value | 0x80));
+    out.push_back(static_cast<char>(value));
+  }
+
+  // These return 1 if they wrote anything.
+  std::uint64_t put_difference(std::uint64_t difference) {
+    if (difference == 0) return 0;
+    put_varint(bytes_, (difference << 1) ^ (0 - (difference >> 63)));  // Zigzag.
+    return 1;
+  }
+
+  template <typename Field>
+  std::uint64_t put(const Field& field, Field& before) {
+    if constexpr (List<Field>) {
+      if (field == before) return 0;
+      put_varint(bytes_, field.size());
+      bytes_.append(reinterpret_cast<const char*>(field.data()), field.size() * sizeof(field[0]));
+      before = field;
+      return 1;
+    } else {
+      return put_difference(to_bits(field) - to_bits(std::exchange(before, field)));
+    }
+  }
+
+  std::string bytes_;
+  Predictions predictions_;
+};
+
+class Decoder {
+ public:
+  explicit Decoder(std::string_view bytes) : rest_(bytes) {}
+
+  // Hands each record to `visit`. Returns false if the bytes are not an Encoder's.
+  bool read_all(auto visit) {
+    while (well_ && !rest_.empty()) {
+      std::uint64_t tag = get_varint();
+      const auto read_if_tagged = [&](auto& prediction) {
+        if (tag-- != 0) return false;
+        read(prediction);
+        if (well_) visit(std::as_const(prediction.last));
+        return true;
+      };
+      if (!std::apply([&](auto&... kind) { return (read_if_tagged(kind) || ...); }, predictions_)) {
+        return false;
+      }
+    }
+    return well_;
+  }
+
+ private:
+  template <typename Record>
+  void read(Prediction<Record>& prediction) {
+    const std::uint64_t mask = get_varint();
+    std::size_t place = 0;
+    const auto steady = [&]<typename Field>(Field& field) {
+      if ((mask >> place & 1) != 0) prediction.change[place] += get_difference();
+      field = from_bits<Field>(to_bits(field) + prediction.change[place++]);
+    };
+    const auto other = [&](auto& field) {
+      if ((mask >> place++ & 1) != 0) get(field);
+    };
+    std::apply([&](auto&... all) { (steady(all), ...); }, Fields<Record>::steady(prediction.last));
+    std::apply([&](auto&... all) { (other(all), ...); }, Fields<Record>::other(prediction.last));
+    static_cast<void>(steady);
+  }
+
+  std::uint64_t get_varint() {
+    std::uint64_t value = 0;
+    for (int shift = 0; shift < 64 && !rest_.empty(); shift += 7) {
+      const auto byte = static_cast<std::uint8_t>(rest_.front());
+      rest_.remove_prefix(1);
+      value |= std::uint64_t{byte & 0x7fU} << shift;
+      if (byte < 0x80) return value;
+    }
+    well_ = false;
+    return 0;
+  }
+
+  std::uint64_t get_difference() {
+    const std::uint64_t zigzag = get_varint();
+    return (zigzag >> 1) ^ (0 - (zigzag & 1));
+  }
+
+  template <typename Field>
+  void get(Field& field) {
+    if constexpr (List<Field>) {
+      const std::uint64_t count = get_varint();
+      well_ = well_ && count <= rest_.size() / sizeof(field[0]);
+      if (!well_) return;
+      field.resize(count);
+      rest_.remove_prefix(
+          rest_.copy(reinterpret_cast<char*>(field.data()), count * sizeof(field[0])));
+    } else {
+      field = from_bits<Field>(to_bits(field) + get_difference());
+    }
+  }
+
+  std::string_view rest_;
+  bool well_ = true;
+  Predictions predictions_;
+};
+
+}  // namespace leash::records

@@ -1,0 +1,106 @@
+#include "lab/records/folder.h"
+
+#include <cerrno>
+#include <cstring>
+#include <fstream>
+#include <iomanip>
+#include <map>
+#include <sstream>
+
+namespace leash::records {
+namespace {
+
+namespace fs = std::filesystem;
+
+fs::path seal_file(const fs::path& dir) { return records_folder(dir) / "seal"; }
+
+std::map<std::string, std::uintmax_t> file_sizes(const fs::path& dir) {
+  std::map<std::string, std::uintmax_t> sizes;
+  for (const auto& entry : fs::directory_iterator(records_folder(dir))) {
+    if (entry.path().extension() == ".rec") sizes[entry.path().filename()] = entry.file_size();
+  }
+  return sizes;
+}
+
+}  // namespace
+
+Result<> create_folder(const fs::path& dir, std::string_view scenario_toml) try {
+  const bool earlier_run = fs::exists(scenario_file(dir));
+  for (const char* name : {"report.json", "report.html", "logs", "records"}) {
+    if (earlier_run) fs::remove_all(dir / name);
+    if (fs::exists(dir / name)) {
+      return fail("{} is in the way, and no run made it: choose another folder",
+                  (dir / name).string());
+    }
+  }
+  fs::create_directories(records_folder(dir));
+  return write_text(scenario_file(dir), scenario_toml);
+} catch (const fs::filesystem_error& error) {
+  return fail("cannot prepare {}: {}", dir.string(), error.code().message());
+}
+
+Result<> seal_folder(const fs::path& dir) try {
+  std::ostringstream seal;
+  for (const auto& [name, size] : file_sizes(dir)) seal << size << ' ' << std::quoted(name) << '\n';
+  return write_text(seal_file(dir), seal.str());
+} catch (const fs::filesystem_error& error) {
+  return fail("cannot seal {}: {}", dir.string(), error.code().message());
+}
+
+Result<std::vector<fs::path>> sealed_files(const fs::path& dir) try {
+  std::ifstream seal(seal_file(dir));
+  if (!seal) {
+    return fail("{} is missing: the run did not finish, so its records are not whole",
+                seal_file(dir).string());
+  }
+  auto sizes = file_sizes(dir);
+  std::vector<fs::path> files;
+  std::uintmax_t size = 0;
+  for (std::string name; seal >> size >> std::quoted(name);) {
+    files.push_back(records_folder(dir) / name);
+    const auto found = sizes.extract(name);
+    if (!found) return fail("{} is missing: copy the folder again", files.back().string());
+    if (found.mapped() != size) {
+      return fail("{} has {} bytes, but had {} when the run ended: copy the folder again",
+                  files.back().string(), found.mapped(), size);
+    }
+  }
+  if (!sizes.empty()) {
+    return fail("{} does not list {}: the seal is damaged, or the file is from another run",
+                seal_file(dir).string(), sizes.begin()->first);
+  }
+  return files;
+} catch (const fs::filesystem_error& error) {
+  return fail("cannot read {}: {}", dir.string(), error.code().message());
+}
+
+fs::path records_folder(const fs::path& dir) { return dir / "records"; }
+
+fs::path scenario_file(const fs::path& dir) { return records_folder(dir) / "scenario.toml"; }
+
+fs::path log_folder(const fs::path& dir, std::string_view robot, int wipes) {
+  return dir / "logs" / robot / std::to_string(wipes);
+}
+
+std::vector<fs::path> log_folders(const fs::path& dir, std::string_view robot) {
+  std::map<int, fs::path> by_wipes;
+  std::error_code none;
+  for (const auto& entry : fs::directory_iterator(dir / "logs" / robot, none)) {
+    int wipes = 0;
+    if (std::istringstream(entry.path().filename()) >> wipes) by_wipes[wipes] = entry.path();
+  }
+  std::vector<fs::path> folders;
+  folders.reserve(by_wipes.size());
+  for (const auto& [wipes, folder] : by_wipes) folders.push_back(folder);
+  return folders;
+}
+
+Result<> write_text(const fs::path& file, std::string_view text) {
+  std::ofstream out(file, std::ios::binary);
+  out << text;
+  out.close();
+  if (!out) return fail("cannot write {}: {}", file.string(), std::strerror(errno));
+  return {};
+}
+
+}  // namespace leash::records

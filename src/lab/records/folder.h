@@ -1,0 +1,38 @@
+// The layout of a run's folder. On several machines, each has a folder of its own.
+//
+//   records/scenario.toml   the scenario as it was run
+//   records/NAME.N.rec      one for each Writer
+//   records/seal            each of those files with its size, once the run is over
+//   logs/ROBOT/N/           a robot's own log; N counts the times that its disk was wiped
+//   report.json, report.html
+#pragma once
+
+#include <filesystem>
+#include <string_view>
+#include <vector>
+
+#include "base/result.h"
+
+namespace leash::records {
+
+// Makes `dir` ready for a run. What an earlier run left there is replaced; nothing else is touched.
+Result<> create_folder(const std::filesystem::path& dir, std::string_view scenario_toml);
+
+// Lists the record files, so that a later loss shows. Every writer must be closed or dead.
+Result<> seal_folder(const std::filesystem::path& dir);
+
+// The record files of a sealed folder. It is an error if any is missing or has changed in size.
+Result<std::vector<std::filesystem::path>> sealed_files(const std::filesystem::path& dir);
+
+std::filesystem::path records_folder(const std::filesystem::path& dir);
+std::filesystem::path scenario_file(const std::filesystem::path& dir);
+// The caller creates it.
+std::filesystem::path log_folder(const std::filesystem::path& dir, std::string_view robot,
+                                 int wipes);
+// Those that exist, oldest first.
+std::vector<std::filesystem::path> log_folders(const std::filesystem::path& dir,
+                                               std::string_view robot);
+
+Result<> write_text(const std::filesystem::path& file, std::string_view text);
+
+}  // namespace leash::records

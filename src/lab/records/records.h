@@ -1,0 +1,137 @@
+// What the test equipment witnesses during a run. Each `at` is on the run's clock, which counts
+// from the start of the run. Each Instant is on the robot's own clock. Nodes are named like
+// "pickers:7", "relays:0" and "pool:12".
+#pragma once
+
+#include <cstdint>
+#include <string>
+#include <vector>
+
+#include "guard/units.h"
+
+namespace leash::records {
+
+enum class Source : std::uint8_t { kStop, kPlan, kBrake, kWatchdog };
+
+// From the physics: a command that came to a robot's base. While the base brakes by itself there
+// is a kWatchdog row every 20 ms, the last of them at exactly zero, with the boot of the last
+// command, and `sent` carried forward on that command's clock.
+struct Motor {
+  Duration at{};
+  BootId boot{};
+  Tick tick = 0;  // Unused in a kWatchdog row, like `valid_until` and `frame`.
+  Instant sent;
+  Instant valid_until;
+  Velocity velocity;
+  Velocity base_before;  // The base's speed when the command came.
+  Source source = Source::kStop;
+  FrameNumber frame{};
+  bool discarded = false;  // It came past `valid_until`, and never reached a motor.
+  std::uint32_t trip = 0;  // From 1. It is 0 while the robot dwells.
+  std::int64_t to_goal_um = 0;
+};
+
+// From the physics: a trip began or ended, whether or not commands were coming.
+struct Trip {
+  Duration at{};
+  std::uint32_t trip = 0;
+  bool ended = false;
+  std::int64_t to_goal_um = 0;
+};
+
+// From a camera, before the frame leaves the robot.
+struct Frame {
+  Duration at{};  // Of the capture.
+  BootId boot{};
+  FrameNumber frame{};
+  Instant captured;
+};
+
+// From a model: it began or stopped work on a frame, for whatever reason. Work that a dead server
+// never ended lasts until that server's Life record.
+struct Work {
+  Duration at{};
+  std::string server;
+  BootId boot{};
+  FrameNumber frame{};
+  bool ended = false;
+};
+
+// From a model, before the answer leaves.
+struct Answer {
+  Duration at{};
+  std::string server;
+  BootId boot{};
+  FrameNumber frame{};
+  std::string model_version;
+  bool bad = false;
+  Duration step{};
+  std::vector<float> steps;  // v in m/s, then w in rad/s, for each step.
+};
+
+// From a relay, before the plan leaves.
+struct Plan {
+  Duration at{};
+  std::string relay;
+  BootId boot{};
+  Epoch epoch{};
+  FrameNumber frame{};
+};
+
+// A node started or ended.
+struct Life {
+  enum class Event : std::uint8_t {
+    kStarted,
+    kExited,   // Cleanly and on request: a drain, or the end of the run.
+    kKilled,   // By a fault, or at the end of a run that does not wait for a clean exit.
+    kCrashed,  // Nobody asked for it.
+  };
+
+  Duration at{};
+  std::string node;
+  Event event = Event::kStarted;
+};
+
+// A fault was made or undone: one record for each node of its target.
+struct Fault {
+  Duration at{};
+  std::uint32_t index = 0;  // Its place among the scenario's faults.
+  std::string kind;         // As a scenario spells it. A frozen robot's is "pause".
+  std::string node;
+  bool undone = false;
+};
+
+// The bare timer of this folder's host should have woken at `at`, and woke `late` after it.
+struct HoldUp {
+  Duration at{};
+  Duration late{};
+};
+
+// What a node's process used. Several records for one node add up, but for the peak. Zero: unknown.
+struct Usage {
+  std::string node;
+  Duration cpu{};
+  std::int64_t peak_memory_bytes = 0;
+  std::int64_t sent_bytes = 0;
+  std::int64_t received_bytes = 0;
+};
+
+// Everything about one robot. Each list is in the order of `at`.
+struct RobotRecords {
+  std::vector<Motor> motors;
+  std::vector<Trip> trips;
+  std::vector<Frame> frames;
+  std::vector<Work> work;
+  std::vector<Answer> answers;
+  std::vector<Plan> plans;
+};
+
+// Everything else that one host recorded.
+struct HostRecords {
+  std::vector<Life> lives;
+  std::vector<Fault> faults;
+  std::vector<HoldUp> hold_ups;
+  std::vector<Usage> usage;
+};
+
+}  // namespace leash::records
