@@ -2,12 +2,22 @@
 #pragma once
 
 #include <cstdint>
+#include <optional>
+#include <string_view>
 
 #include "guard/units.h"
 
 namespace leash::guard {
 
 inline constexpr int kMaxPlanSteps = 100;
+inline constexpr Duration kMaxAcceptWithin = 500ms;
+inline constexpr Duration kMaxExpireAfter = 2000ms;
+// A command is valid for this long after its tick's start, so one late tick does not trip the base.
+inline constexpr Duration kCommandLife = 2 * kTickPeriod;
+// P3: from the lease's end to rest.
+inline constexpr Duration kStopWithin = 300ms;
+// What is left for the ramp if the board freezes and the base has to wait for a command to lapse.
+inline constexpr Duration kMaxRamp = kStopWithin - kCommandLife;
 
 // One axis, in micrometres or microradians.
 struct AxisLimits {
@@ -21,6 +31,17 @@ struct Limits {
   Duration expire_after = 500ms;   // It drives no tick that ends later than this after its frame.
   AxisLimits linear{1'000'000, 1'500'000, 4'000'000};
   AxisLimits angular{1'500'000, 3'000'000, 6'000'000};
+  // Zero for a base that obeys each command's deadline. Otherwise, how long the base keeps to a
+  // command when no other follows. Every lease ends that much earlier, and ramps must be shorter.
+  Duration base_timeout = 0ms;
 };
+
+struct BadLimit {
+  std::string_view key;   // As config files spell it, such as "max_speed".
+  std::string_view rule;  // Follows the key in a sentence: "must be ...".
+};
+
+// The first limit under which a promise could not be kept. All else in the guard assumes none.
+std::optional<BadLimit> find_bad_limit(const Limits& limits);
 
 }  // namespace leash::guard

@@ -1,0 +1,69 @@
+// The one way in for plans. It judges each by the robot's own table of frames and its own clock.
+#pragma once
+
+#include <array>
+#include <cstddef>
+#include <cstdint>
+#include <optional>
+#include <string_view>
+#include <variant>
+
+#include "guard/limits.h"
+#include "guard/plan.h"
+#include "guard/refusal.h"
+#include "guard/units.h"
+
+namespace leash::guard {
+
+// Lives on the control thread.
+class Gate {
+ public:
+  // An empty `model_version` admits any. Both strings must outlive the gate.
+  Gate(const Limits& limits, std::string_view robot, BootId boot, std::string_view model_version)
+      : limits_(limits), robot_(robot), boot_(boot), model_version_(model_version) {}
+
+  // False, and no plan will ever be admitted for it, if the frame claims to come from the future,
+  // or if its number or its capture time is not above the last frame's.
+  bool note_frame(Instant now, FrameNumber number, Instant captured);
+  // The frame left for a relay, with the current instruction, as bytes that have this checksum.
+  void note_sent(FrameNumber number, std::uint32_t checksum);
+
+  // From now on only plans under the returned epoch, over this link, are admitted.
+  Epoch grant_epoch(LinkId link);
+  // From now on only plans for frames sent under this instruction are admitted.
+  void set_instruction(InstructionId instruction) { instruction_ = instruction; }
+
+  // The frame's capture time, or why not. No frame is admitted twice, or after a newer one.
+  std::variant<Instant, Refusal> admit(Instant now, LinkId link, const Plan& plan);
+
+  [[nodiscard]] Epoch epoch() const { return epoch_; }
+  [[nodiscard]] InstructionId instruction() const { return instruction_; }
+
+ private:
+  struct Frame {
+    FrameNumber number{};
+    Instant captured = Instant::min();
+    InstructionId sent_under{};  // None: never sent.
+    std::uint32_t checksum = 0;
+  };
+
+  // Covers kMaxAcceptWithin at 250 frames a second.
+  static constexpr std::size_t kFrames = 128;
+
+  Frame& slot_of(FrameNumber number);
+  [[nodiscard]] std::optional<Refusal> check_labels(LinkId link, const Plan& plan) const;
+  [[nodiscard]] std::optional<Refusal> check_steps(const Plan& plan) const;
+
+  Limits limits_;
+  std::string_view robot_;
+  BootId boot_;
+  std::string_view model_version_;
+  Epoch epoch_{};
+  LinkId link_{};
+  InstructionId instruction_{};
+  FrameNumber newest_noted_{};
+  FrameNumber newest_admitted_{};
+  std::array<Frame, kFrames> frames_{};
+};
+
+}  // namespace leash::guard

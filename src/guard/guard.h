@@ -1,0 +1,111 @@
+// The only source of motor commands. Each is a durable schedule's, a brake from one, or zero.
+//
+// The tick thread runs:
+//   sleep until guard.next_tick_at();  guard.take(order) for each order waiting;
+//   report = guard.tick(clock(), senses);
+//   if (report.command) { send it to the base;  guard.sent(clock()); }
+//   hand the report to the control thread, and wake that if report.notable.
+// The log is written from the reports, so none may be lost: with no room for one, skip the tick.
+#pragma once
+
+#include <array>
+#include <cstddef>
+#include <cstdint>
+#include <optional>
+#include <type_traits>
+
+#include "guard/limits.h"
+#include "guard/refusal.h"
+#include "guard/schedule.h"
+#include "guard/ticks.h"
+#include "guard/units.h"
+
+namespace leash::guard {
+
+// From the control thread. Each carries the whole state, so any order makes up for a lost one.
+struct Order {
+  Epoch epoch{};                    // A change stops schedules from starting. A lease runs on.
+  InstructionId instruction{};      // A change also ends the lease.
+  bool shut_down = false;           // Brake to rest, then command nothing ever again.
+  std::optional<Schedule> durable;  // Only once the log has synced it.
+};
+
+struct Senses {
+  bool base_at_rest = false;
+  bool local_stop = false;
+};
+
+enum class Source : std::uint8_t { kPlan, kBrake, kStop };
+
+struct Command {
+  Tick tick = 0;
+  Velocity velocity;
+  Source source = Source::kStop;
+  FrameNumber frame{};    // Of the plan that drives, or whose tail this is. None for kStop.
+  Instant valid_until{};  // The base discards the command after this, and brakes from then.
+};
+
+// Why a lease ended before its time.
+enum class Cut : std::uint8_t { kNone, kLocalStop, kNewInstruction, kShutdown };
+
+// What one tick did.
+struct Report {
+  Tick tick = 0;
+  Tick skipped = 0;  // Ticks just before this one that never ran.
+  // The last command left after its deadline, so the base may or may not have taken it.
+  bool sent_late = false;
+  bool local_stop = false;
+  // Absent after a start, a skipped tick or a late send, until the base is at rest.
+  std::optional<Command> command;
+  ScheduleId schedule{};           // The one that `command` comes from. None for kStop.
+  bool started = false;            // This is that schedule's first tick.
+  Cut cut = Cut::kNone;            // This is the first tick of an early brake.
+  std::optional<Refusal> refused;  // Why a schedule that was due did not start.
+  bool ended = false;              // Shut down: no later tick will command anything.
+  bool notable = false;            // The control thread has something to do at once.
+};
+
+static_assert(std::is_trivially_copyable_v<Order> && std::is_trivially_copyable_v<Report>);
+
+// Lives on the tick thread. No call allocates, blocks or loops without a bound.
+class Guard {
+ public:
+  Guard(const Limits& limits, TickGrid grid) : limits_(limits), grid_(grid) {}
+
+  void take(const Order& order);
+  // Runs the tick that `now` falls in. `now` is at least next_tick_at().
+  Report tick(Instant now, Senses senses);
+  // `now` was read after the command had gone to the base.
+  void sent(Instant now);
+
+  [[nodiscard]] Instant next_tick_at() const { return grid_.start_of(next_tick_); }
+
+  // The log syncs one schedule at a time, so more than two seldom wait. The oldest gives way.
+  static constexpr std::size_t kMaxPending = 3;
+
+ private:
+  void fall_silent();
+  void start_due_schedule(Instant now, Report& report);
+  [[nodiscard]] std::optional<Refusal> check(const Schedule& schedule, Instant now,
+                                             const Report& report) const;
+  void cut_lease(Report& report);
+  [[nodiscard]] Command next_command(Tick tick) const;
+
+  Limits limits_;
+  TickGrid grid_;
+  Epoch epoch_{};
+  InstructionId instruction_{};
+  std::array<std::optional<Schedule>, kMaxPending> pending_{};  // Newest first.
+  Schedule running_;                                            // The last one to start.
+  Tick brake_tick_ = 0;  // The first tick on which it does not drive.
+  Command last_;
+  Instant lapses_at_ = Instant::min();  // When the base gives up on `last_`.
+  Tick next_tick_ = 0;
+  bool silent_ = true;
+  bool sent_late_ = false;
+  bool local_stop_ = false;
+  bool shut_down_ = false;
+  bool ended_ = false;
+};
+
+}  // namespace leash::guard

@@ -1,0 +1,49 @@
+// Every command that a plan will cause, worked out before the first is sent.
+#pragma once
+
+#include <array>
+#include <cstddef>
+#include <cstdint>
+#include <optional>
+
+#include "guard/limits.h"
+#include "guard/plan.h"
+#include "guard/ticks.h"
+#include "guard/units.h"
+
+namespace leash::guard {
+
+// Rises with each schedule in a boot; 0 is none. A plan that misses its tick gets a new schedule.
+enum class ScheduleId : std::uint64_t {};
+
+inline constexpr std::size_t kMaxScheduleTicks = (kMaxExpireAfter + kStopWithin) / kTickPeriod;
+
+struct Schedule {
+  ScheduleId id{};
+  Epoch epoch{};
+  InstructionId instruction{};
+  FrameNumber frame{};
+  Instant captured{};
+  Instant expires{};  // No command of the plan is valid past this.
+  Velocity from;      // What the tick before the first must have commanded.
+  Tick first_tick = 0;
+  Tick brake_tick = 0;  // The first tick without a lease.
+  Tick rest_tick = 0;   // The first tick after the braking tail. From here on the command is zero.
+  std::array<Velocity, kMaxScheduleTicks> commands{};
+
+  // For `first_tick` or later.
+  [[nodiscard]] constexpr Velocity at(Tick tick) const {
+    return tick < rest_tick ? commands[static_cast<std::size_t>(tick - first_tick)] : Velocity{};
+  }
+};
+
+// The end of the last whole tick that a plan from a frame captured then may drive.
+Instant lease_end(const Limits& limits, TickGrid grid, Instant captured);
+
+// For an admitted plan. Each tick steers toward the step in which the tick starts, and the lease
+// also ends with the last tick that the steps cover whole. Nothing, if the frame would be too old
+// on `first_tick`, or the lease over. The caller gives the schedule its id.
+std::optional<Schedule> make_schedule(const Limits& limits, TickGrid grid, const Plan& plan,
+                                      Instant captured, Tick first_tick, Velocity from);
+
+}  // namespace leash::guard

@@ -1,0 +1,35 @@
+// What the Guard will command on coming ticks, if nothing surprises it.
+#pragma once
+
+#include <optional>
+#include <vector>
+
+#include "guard/guard.h"
+
+namespace leash::robot {
+
+// A schedule must name the speed that it starts from. A wrong forecast costs time and nothing
+// else, because the Guard checks that speed itself.
+class Forecast {
+ public:
+  explicit Forecast(const guard::Limits& limits) : limits_(limits) {}
+
+  // The Guard was given this schedule.
+  void expect(const guard::Schedule& schedule) { pending_.push_back(schedule); }
+  void on_report(const guard::Report& report);
+
+  // For the last reported tick or a later one.
+  [[nodiscard]] Velocity at(Tick tick) const;
+  // Nothing while the Guard waits for the base to come to rest.
+  [[nodiscard]] const std::optional<guard::Command>& last_command() const { return last_; }
+  // The last schedule to start, unless it was cut short or dropped.
+  [[nodiscard]] const std::optional<guard::Schedule>& running() const { return running_; }
+
+ private:
+  guard::Limits limits_;
+  std::optional<guard::Command> last_;
+  std::vector<guard::Schedule> pending_;  // Oldest first.
+  std::optional<guard::Schedule> running_;
+};
+
+}  // namespace leash::robot

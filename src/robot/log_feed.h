@@ -1,0 +1,68 @@
+// Gathers records into batches, and keeps one batch in flight.
+#pragma once
+
+#include <array>
+#include <cstddef>
+#include <cstdint>
+#include <optional>
+
+#include "guard/refusal.h"
+#include "guard/ticks.h"
+#include "log/record.pb.h"
+#include "robot/pilot_ports.h"
+
+namespace leash::robot {
+
+using RefusalCounts = std::array<std::uint64_t, guard::kRefusalCount>;
+
+class LogFeed {
+ public:
+  LogFeed(guard::TickGrid grid, PilotPorts& ports) : grid_(grid), ports_(ports) {}
+
+  // To be synced at once, and never dropped.
+  void add(log::Record record);
+  // To be synced with the next batch. In a long outage only the newest of its kind is kept.
+  void note(Instant now, log::Record record);
+  void count(Instant now, guard::Refusal refusal);
+  // Everything that happened before this tick has been added.
+  void set_ticks_run(Tick ticks) { ticks_run_ = ticks; }
+
+  // Starts a batch if one is due and none is in flight.
+  void flush(Instant now);
+  void on_done(Instant now, bool ok);
+  [[nodiscard]] Instant next_flush() const { return sent_at_ ? kNever : due_; }
+
+  // A record added now would be in a batch that starts now.
+  [[nodiscard]] bool ready() const { return !sent_at_ && !failing_; }
+  [[nodiscard]] bool failing() const { return failing_; }
+  [[nodiscard]] bool all_durable() const { return records_.empty(); }
+  // So much is waiting that whatever the log can do without should be left out.
+  [[nodiscard]] bool crowded() const;
+  [[nodiscard]] Duration in_flight_for(Instant now) const { return now - sent_at_.value_or(now); }
+  // The median of the last few.
+  [[nodiscard]] Duration expected_sync() const { return expected_sync_; }
+  [[nodiscard]] const RefusalCounts& refusals() const { return refusals_; }
+
+ private:
+  void add_refusals(Instant now);
+  void add_anchor(Instant now);
+  void learn_sync(Duration took);
+
+  guard::TickGrid grid_;
+  PilotPorts& ports_;
+  google::protobuf::RepeatedPtrField<log::Record> records_;  // All that are not yet durable.
+  int handed_over_ = 0;  // How many of them the writer has seen.
+  Tick ticks_run_ = 0;
+  Instant due_ = kNever;
+  std::optional<Instant> sent_at_;
+  bool failing_ = false;
+  RefusalCounts refusals_{};
+  RefusalCounts logged_refusals_{};
+  Instant anchor_due_ = Instant::min();
+  Duration wall_offset_{};
+  std::array<Duration, 7> syncs_{};
+  std::size_t sync_count_ = 0;
+  Duration expected_sync_{};
+};
+
+}  // namespace leash::robot

@@ -1,0 +1,114 @@
+// Takes a plan from the network to the Guard: admits it, schedules it, and has the schedule synced
+// to the log before the Guard may see it. It also logs what the Guard then does.
+#pragma once
+
+#include <cstdint>
+#include <optional>
+#include <string>
+
+#include "guard/gate.h"
+#include "guard/guard.h"
+#include "robot/forecast.h"
+#include "robot/log_feed.h"
+#include "robot/pilot_ports.h"
+#include "robot/tally.h"
+#include "wire/messages.pb.h"
+
+namespace leash::robot {
+
+struct PilotSettings {
+  std::string robot;
+  BootId boot{};
+  guard::Limits limits;       // They have passed find_bad_limit().
+  guard::TickGrid grid;       // The same as the Guard's.
+  std::string model_version;  // Only this version may plan for the robot. Empty: any.
+};
+
+// A state machine on the control thread, which reads no clock and does no I/O. `now` never falls.
+// The caller hands over waiting reports before anything else, and reads next_timer() again after
+// every call. The first batch is due at once.
+class Pilot {
+ public:
+  Pilot(PilotSettings settings, PilotPorts& ports);
+  Pilot(const Pilot&) = delete;
+  Pilot& operator=(const Pilot&) = delete;
+
+  // False if no plan could ever come of the frame, so do not send it: it is already too old, is
+  // from the future, or its number or capture time is not above the last frame's.
+  bool note_frame(Instant now, FrameNumber number, Instant captured);
+  // The frame left for a relay, with the current instruction, as bytes that have this checksum.
+  void note_sent(FrameNumber number, std::uint32_t checksum) { gate_.note_sent(number, checksum); }
+
+  // Takes plans only over this link from now on. `relay` is the name that the link proved.
+  Epoch grant_epoch(Instant now, LinkId link, std::string relay);
+  // Ends the lease, even if the text is the same. An empty text parks the robot.
+  void set_instruction(Instant now, std::string text);
+  void on_plan(Instant now, LinkId link, const wire::Plan& plan);
+
+  // Every tick's, in order. Unless the report is notable, next_timer() does not change.
+  void on_report(Instant now, const guard::Report& report);
+  void on_log_done(Instant now, bool ok);
+  void on_timer(Instant now);
+  [[nodiscard]] Instant next_timer() const;
+
+  // Brakes to rest and logs a clean end.
+  void shut_down(Instant now);
+  // The end is durable, or the disk has had two seconds to make it so.
+  [[nodiscard]] bool done() const { return done_; }
+
+  [[nodiscard]] const PilotSettings& settings() const { return settings_; }
+  [[nodiscard]] Epoch epoch() const { return gate_.epoch(); }
+  [[nodiscard]] InstructionId instruction() const { return gate_.instruction(); }  // None: parked.
+  [[nodiscard]] const std::string& instruction_text() const { return instruction_text_; }
+  // HALTED says that plans would be of no use now.
+  [[nodiscard]] wire::Motion motion(Instant now) const;
+  [[nodiscard]] const Tally& tally() const { return tally_; }
+  [[nodiscard]] const RefusalCounts& refusals() const { return feed_.refusals(); }
+  [[nodiscard]] Duration expected_sync() const { return feed_.expected_sync(); }
+  // The capture time of the newest plan that is about to start or has, unless it was cut short.
+  [[nodiscard]] std::optional<Instant> leased_capture() const;
+  // The end of the last whole tick that a plan from a frame captured then could drive.
+  [[nodiscard]] Instant lease_end(Instant captured) const {
+    return guard::lease_end(settings_.limits, settings_.grid, captured);
+  }
+
+ private:
+  // The newest admitted plan, until it starts or is given up.
+  struct Candidate {
+    wire::Plan plan;
+    Instant captured;
+    guard::ScheduleId schedule{};  // None: it needs one.
+    Tick first_tick = 0;
+  };
+
+  void advance(Instant now);
+  void schedule_candidate(Instant now);
+  void settle_candidate(const guard::Report& report);
+  void drop_candidate(Instant now, guard::Refusal why);
+  void log_report(const guard::Report& report);
+  bool send_order(const std::optional<guard::Schedule>& durable);
+  [[nodiscard]] std::optional<guard::Refusal> obstacle() const;
+
+  PilotSettings settings_;
+  PilotPorts& ports_;
+  guard::Gate gate_;
+  LogFeed feed_;
+  Forecast forecast_;
+  Tally tally_;
+  std::string relay_;
+  std::string instruction_text_;
+  std::uint32_t instructions_ = 0;
+  std::uint64_t schedules_ = 0;
+  std::optional<Candidate> candidate_;
+  std::optional<guard::Schedule> syncing_;
+  Instant camera_seen_at_;
+  Instant give_up_at_ = kNever;
+  bool order_owed_ = false;
+  bool local_stop_ = false;
+  bool logged_at_rest_ = false;
+  bool shutting_down_ = false;
+  bool ended_ = false;
+  bool done_ = false;
+};
+
+}  // namespace leash::robot

@@ -1,0 +1,25 @@
+// What a Pilot needs from whatever runs it.
+#pragma once
+
+#include "base/time.h"
+#include "guard/guard.h"
+#include "log/record.pb.h"
+
+namespace leash::robot {
+
+// No call here blocks, or calls back into the Pilot before it returns.
+class PilotPorts {
+ public:
+  virtual ~PilotPorts() = default;
+
+  // Queues an order for the Guard's next tick. False if there is no room; the Pilot tries again.
+  virtual bool order(const guard::Order& order) = 0;
+  // Starts log::Writer::append. No other batch comes until on_log_done() has answered this one.
+  virtual void append(log::Batch batch) = 0;
+  // Only for the log's anchors.
+  virtual WallTime wall_clock() = 0;
+  // A plan made from this frame was admitted, so its image is worth keeping.
+  virtual void plan_accepted(FrameNumber /*frame*/) {}
+};
+
+}  // namespace leash::robot

@@ -1,0 +1,27 @@
+// What the motors have been told, summed for heartbeats.
+#pragma once
+
+#include <cstdint>
+
+#include "guard/guard.h"
+
+namespace leash::robot {
+
+// Distances are commanded ones, forward or back. Counts run from the boot.
+struct Tally {
+  std::uint64_t driven_um = 0;
+  std::uint64_t advanced_um = 0;  // Under this instruction.
+  Instant waiting_since{};        // The instruction's start, or the last whole metre under it.
+  std::uint64_t wanting_ticks = 0;
+  std::uint64_t fresh_ticks = 0;
+  std::uint64_t missed_ticks = 0;
+
+  void begin_instruction(Instant now) {
+    advanced_um = 0;
+    waiting_since = now;
+  }
+
+  void add(Instant tick_start, const guard::Report& report, bool wanting);
+};
+
+}  // namespace leash::robot
