@@ -27,7 +27,7 @@ class Channel {
   // Takes one datagram. On kMessage, `message` has been overwritten with a whole message.
   Received receive(std::string_view datagram, Envelope& message);
 
-  // The share of the datagrams recently sent to this end that never came.
+  // The share of the datagrams recently sent to this end that never came, outages aside.
   [[nodiscard]] double inbound_loss() const;
   // The same for the other direction, as the far end last reported it.
   [[nodiscard]] double outbound_loss() const;
@@ -39,7 +39,7 @@ class Channel {
   std::unique_ptr<State> state_;
 };
 
-// The checksum that ties a plan to a serialized Observation.
+// CRC-32C: the checksum that ties a plan to a serialized Observation.
 std::uint32_t checksum(std::string_view bytes);
 
 }  // namespace leash::wire
