@@ -1,0 +1,1 @@
+leash_library(server leash_wire)

@@ -1,0 +1,35 @@
+// A relay, as a server that may lend it slots sees it.
+#pragma once
+
+#include <cstdint>
+#include <string>
+
+#include "wire/channel.h"
+
+namespace leash::server {
+
+inline constexpr Duration kLenderOfferPeriod = 100ms;
+inline constexpr Duration kBystanderOfferPeriod = 400ms;
+// How long a relay keeps its slots after an offer that it has not echoed.
+inline constexpr Duration kSlotLease = 150ms;
+
+struct Borrower {
+  wire::Channel channel;
+  std::string name;
+  wire::Need need;  // The latest.
+  std::uint64_t directory_digest = 0;
+  std::uint64_t last_request = 0;
+  Instant offered = Instant::min();
+  Instant unanswered_since = kNever;
+  Duration round_trip{};
+  bool echoed = false;
+
+  [[nodiscard]] LinkId link() const { return channel.link(); }
+
+  [[nodiscard]] bool can_borrow(Instant now) const {
+    const bool silent = now - kSlotLease - 2 * round_trip > unanswered_since;
+    return echoed && !silent && !need.closed();
+  }
+};
+
+}  // namespace leash::server

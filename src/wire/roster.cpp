@@ -1,0 +1,149 @@
+#include "wire/roster.h"
+
+#include <algorithm>
+#include <utility>
+
+#include "base/random.h"
+
+namespace leash::wire {
+namespace {
+
+// A dial that takes longer goes on, but another relay is dialled beside it.
+constexpr Duration kDialPatience = 300ms;
+// Long enough for two lost heartbeats at the slowest rate. Then the peer may have restarted.
+constexpr Duration kSilence = 1300ms;
+constexpr Duration kUnwelcomeStay = 5s;
+constexpr Duration kRetryAfter = 1500ms;
+constexpr std::size_t kSpareLinks = 3;
+
+}  // namespace
+
+Roster::Roster(std::string own_name, const std::vector<std::string>& seeds, std::size_t wanted,
+               Network& network)
+    : own_name_(std::move(own_name)), wanted_(wanted), network_(network) {
+  for (const std::string& address : seeds) {
+    known_.push_back({.address = address, .rank = rank(address), .seed = true});
+  }
+  sort();
+}
+
+bool Roster::on_link_up(Instant now, LinkId link, const Identity& peer) {
+  Known* relay = find(link);
+  if (relay == nullptr) return false;
+  // A seed may be another spelling of an address that is already linked, or this node's own.
+  const bool repeated = peer.name == own_name_ || std::ranges::any_of(known_, [&](const Known& k) {
+                          return k.up && k.name == peer.name;
+                        });
+  relay->name = peer.name;
+  relay->rank = rank(peer.name);
+  relay->up = true;
+  relay->echoed = relay->welcomed = now;
+  if (repeated) {
+    network_.close(link);
+    forget_link(*relay);
+  }
+  sort();
+  return !repeated;
+}
+
+void Roster::on_link_down(LinkId link) {
+  if (Known* relay = find(link)) forget_link(*relay);
+}
+
+void Roster::on_echo(LinkId link, Instant sent, bool welcoming) {
+  Known* relay = find(link);
+  if (relay == nullptr || sent < relay->echoed) return;
+  relay->echoed = sent;
+  if (welcoming) relay->welcomed = sent;
+}
+
+void Roster::on_directory(const Directory& directory) {
+  if (static_cast<std::size_t>(directory.relays_size()) > kMaxRelays) return;
+  if (known_.size() > kMaxRelays) {
+    std::erase_if(known_, [](const Known& k) { return !k.seed && k.link == LinkId{}; });
+  }
+  for (Known& relay : known_) relay.listed = false;
+  for (const RelayAddress& entry : directory.relays()) {
+    if (entry.name().size() > kMaxNameBytes || entry.address().size() > kMaxNameBytes) continue;
+    auto relay = std::ranges::find(known_, entry.address(), &Known::address);
+    if (relay == known_.end()) relay = known_.insert(relay, {.address = entry.address()});
+    relay->listed = true;
+    if (relay->up) continue;
+    relay->name = entry.name();
+    relay->rank = rank(entry.name());
+  }
+  sort();
+}
+
+std::vector<LinkId> Roster::maintain(Instant now, LinkId in_use) {
+  std::vector<LinkId> closed;
+  std::size_t proven = 0;   // Better-ranked links that work.
+  std::size_t hopeful = 0;  // Those, and dials that soon may.
+  std::size_t unvisited = links_;
+  for (Known& relay : known_) {
+    if (relay.link == LinkId{}) {
+      if (hopeful >= wanted_ && unvisited == 0) break;
+      if (hopeful < wanted_ && relay.listed && now >= relay.retry_at && may_dial(relay)) {
+        dial(now, relay);
+        ++hopeful;
+      }
+      continue;
+    }
+    --unvisited;
+    const bool failed = now - relay.echoed > kSilence ||
+                        (relay.link != in_use && now - relay.welcomed > kUnwelcomeStay);
+    if (failed || (proven >= wanted_ && relay.link != in_use)) {
+      if (failed) relay.retry_at = now + kRetryAfter;
+      closed.push_back(relay.link);
+      network_.close(relay.link);
+      forget_link(relay);
+    } else if (relay.up && relay.welcomed == relay.echoed) {
+      ++proven;
+      ++hopeful;
+    } else if (!relay.up && now - relay.echoed < kDialPatience) {
+      ++hopeful;
+    }
+  }
+  // Still short: try any relay ever heard of, starting with the one that has rested longest.
+  for (; hopeful < wanted_; ++hopeful) {
+    Known* next = nullptr;
+    for (Known& relay : known_) {
+      if (relay.link != LinkId{} || (next != nullptr && relay.retry_at >= next->retry_at)) continue;
+      if (may_dial(relay)) next = &relay;
+    }
+    if (next == nullptr) break;
+    dial(now, *next);
+  }
+  return closed;
+}
+
+std::uint64_t Roster::rank(const std::string& relay) const {
+  return stable_hash(relay, stable_hash(own_name_));
+}
+
+Roster::Known* Roster::find(LinkId link) {
+  const auto relay = std::ranges::find(known_, link, &Known::link);
+  return relay == known_.end() ? nullptr : &*relay;
+}
+
+bool Roster::may_dial(const Known& relay) const {
+  if (links_ >= wanted_ + kSpareLinks || relay.name == own_name_) return false;
+  return relay.name.empty() ||
+         std::ranges::none_of(known_, [&](const Known& k) { return k.up && k.name == relay.name; });
+}
+
+void Roster::dial(Instant now, Known& relay) {
+  relay.link = network_.dial(relay.address);
+  relay.echoed = relay.welcomed = now;
+  ++links_;
+}
+
+void Roster::forget_link(Known& relay) {
+  relay.link = {};
+  relay.up = false;
+  --links_;
+}
+
+void Roster::sort() { std::ranges::stable_sort(known_, std::greater{}, &Known::rank); }
+
+}  // namespace leash::wire

@@ -1,0 +1,67 @@
+// The relays that a node knows of, and its links to the few that it prefers.
+//
+// Each node ranks relays by a hash of both names (rendezvous hashing). Load spreads with no
+// feedback to oscillate, and a relay that joins or leaves moves only its own share.
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+#include <string>
+#include <vector>
+
+#include "wire/messages.pb.h"
+#include "wire/network.h"
+
+namespace leash::wire {
+
+inline constexpr std::size_t kMaxRelays = 512;
+
+class Roster {
+ public:
+  // Keeps links to the `wanted` best-ranked relays that answer, and tries others while short.
+  Roster(std::string own_name, const std::vector<std::string>& seeds, std::size_t wanted,
+         Network& network);
+
+  // False if the link is not one to use; if it was dialled here, it is now closed.
+  bool on_link_up(Instant now, LinkId link, const Identity& peer);
+  void on_link_down(LinkId link);
+  // The relay echoed a heartbeat that left at `sent`. One that is not `welcoming` is kept for a
+  // while, but does not count toward those wanted.
+  void on_echo(LinkId link, Instant sent, bool welcoming);
+  void on_directory(const Directory& directory);
+
+  // Dials and closes; call it a few times a second. `in_use` is closed only if it falls silent.
+  // Returns the links that it closed.
+  std::vector<LinkId> maintain(Instant now, LinkId in_use = {});
+
+  // Higher is better.
+  [[nodiscard]] std::uint64_t rank(const std::string& relay) const;
+
+ private:
+  struct Known {
+    std::string address;
+    std::string name;  // Empty for a seed, until a handshake or a directory tells it.
+    std::uint64_t rank = 0;
+    bool seed = false;
+    bool listed = true;  // In the latest directory.
+    Instant retry_at = Instant::min();
+    LinkId link{};
+    bool up = false;
+    Instant echoed;  // Both start at the dial.
+    Instant welcomed;
+  };
+
+  Known* find(LinkId link);
+  [[nodiscard]] bool may_dial(const Known& relay) const;
+  void dial(Instant now, Known& relay);
+  void forget_link(Known& relay);
+  void sort();
+
+  std::string own_name_;
+  std::size_t wanted_;
+  Network& network_;
+  std::vector<Known> known_;  // Best first.
+  std::size_t links_ = 0;
+};
+
+}  // namespace leash::wire
