@@ -1,1 +1,1 @@
-leash_library(log leash_disk protobuf::libprotobuf-lite isal)
+leash_library(log leash_disk Boost::headers protobuf::libprotobuf-lite isal)

@@ -6,10 +6,16 @@
 #include <string>
 
 #include "base/result.h"
+#include "guard/units.h"
 #include "io/disk/disk.h"
+#include "log/recap.h"
 #include "log/record.pb.h"
 
 namespace leash::log {
+
+// A segment is sealed at about this size or age. Only sealed segments leave the robot.
+inline constexpr std::uint64_t kSegmentBytes = 4 << 20;
+inline constexpr Tick kSegmentTicks = 10min / kTickPeriod;
 
 // One thread at a time uses a Writer. It reads no clock: a segment's age is counted in ticks.
 class Writer {
@@ -24,8 +30,21 @@ class Writer {
   [[nodiscard]] std::uint64_t bytes_written() const { return bytes_written_; }
 
  private:
+  [[nodiscard]] bool should_seal_before(const Batch& batch) const;
+  Result<> open_segment();
+  Result<> write(const Batch& batch);
+
   io::Disk& disk_;
+  BootId boot_{};
+  std::uint64_t records_ = 0;
+  Tick ticks_run_ = 0;
+  RecapKeeper in_force_;
   std::uint64_t bytes_written_ = 0;
+
+  std::unique_ptr<io::File> segment_;
+  std::uint64_t segment_bytes_ = 0;
+  Tick segment_opened_ = 0;
+  std::string unproven_segment_;  // The newest, until a batch has become durable in it.
 };
 
 }  // namespace leash::log

@@ -1,0 +1,44 @@
+// A disk in memory that can fill up and lose power, for the simulator and for tests.
+#pragma once
+
+#include <map>
+#include <mutex>
+
+#include "base/random.h"
+#include "io/disk/disk.h"
+
+namespace leash::io {
+
+// What a power cut leaves of bytes that were appended and not synced: none, all, a first part, or
+// all but a hole of zeros.
+std::string tear(std::string_view unsynced, Random& random);
+
+// It must outlive its files.
+class MemoryDisk final : public Disk {
+ public:
+  Result<std::unique_ptr<File>> create(const std::string& name) override;
+  Result<> rename(const std::string& from, const std::string& to) override;
+  Result<> remove(const std::string& name) override;
+  Result<std::vector<FileInfo>> list() override;
+  Result<std::string> read(const std::string& name, std::uint64_t offset,
+                           std::size_t bytes) override;
+  Result<std::uint64_t> free_bytes() override;
+
+  // While the disk is full, every create, append and sync fails.
+  void set_full(bool full);
+  // Tears what is unsynced in each file.
+  void lose_power(Random& random);
+
+ private:
+  struct Content {
+    std::string bytes;
+    std::size_t synced = 0;
+  };
+  class OpenFile;
+
+  std::mutex mutex_;
+  std::map<std::string, std::shared_ptr<Content>> files_;
+  bool full_ = false;
+};
+
+}  // namespace leash::io

@@ -1,0 +1,89 @@
+#include "log/block.h"
+
+#include <isa-l/crc.h>
+
+#include <algorithm>
+#include <boost/endian/buffers.hpp>
+#include <utility>
+
+namespace leash::log {
+namespace {
+
+constexpr std::size_t kReadBytes = 64 * 1024;
+constexpr std::size_t kChecksumBytes = 4;
+constexpr std::size_t kLongestRun = 254;
+
+std::string checksum(std::string_view payload) {
+  boost::endian::little_uint32_buf_t crc(
+      crc32_gzip_refl(0, reinterpret_cast<const unsigned char*>(payload.data()), payload.size()));
+  return {reinterpret_cast<const char*>(crc.data()), kChecksumBytes};
+}
+
+// Consistent overhead byte stuffing: each run of other bytes follows its length plus one, and
+// stands for itself and a zero. The longest run, and the last, stand for themselves alone.
+void stuff(std::string_view bytes, std::string& out) {
+  while (true) {
+    const std::size_t run = std::min({bytes.find('\0'), bytes.size(), kLongestRun});
+    out += static_cast<char>(run + 1);
+    out += bytes.substr(0, run);
+    if (run == bytes.size()) return;
+    bytes.remove_prefix(run == kLongestRun ? run : run + 1);
+  }
+}
+
+bool unstuff(std::string_view bytes, std::string& out) {
+  while (!bytes.empty()) {
+    const std::size_t run = static_cast<unsigned char>(bytes.front()) - 1;
+    if (run >= bytes.size()) return false;
+    out += bytes.substr(1, run);
+    bytes.remove_prefix(run + 1);
+    if (run < kLongestRun && !bytes.empty()) out += '\0';
+  }
+  return true;
+}
+
+std::optional<std::string_view> decode(std::string_view stuffed, std::string& storage) {
+  storage.clear();
+  if (!unstuff(stuffed, storage) || storage.size() <= kChecksumBytes) return std::nullopt;
+  const std::string_view payload(storage.data(), storage.size() - kChecksumBytes);
+  if (!storage.ends_with(checksum(payload))) return std::nullopt;
+  return payload;
+}
+
+}  // namespace
+
+std::string encode_block(std::string_view payload) {
+  std::string block(1, '\0');
+  stuff(std::string(payload) + checksum(payload), block);
+  return block + '\0';
+}
+
+BlockScanner::BlockScanner(io::Disk& disk, std::string name, std::uint64_t offset)
+    : disk_(disk), name_(std::move(name)), offset_(offset) {}
+
+Result<std::optional<Block>> BlockScanner::next() {
+  while (true) {
+    const std::size_t zeros = std::min(unread_.find_first_not_of('\0'), unread_.size());
+    unread_.remove_prefix(zeros);
+    offset_ += zeros;
+    if (unread_.empty() && at_end_) return std::nullopt;
+    const std::string_view stuffed = unread_.substr(0, unread_.find('\0'));
+    if (stuffed.size() < unread_.size() || at_end_ || stuffed.size() > kMaxBlockBytes) {
+      unread_.remove_prefix(stuffed.size());
+      offset_ += stuffed.size();
+      return Block{offset_ - stuffed.size(), stuffed.size(), decode(stuffed, decoded_)};
+    }
+    if (Result<> read = read_more(); !read) return tl::unexpected(read.error());
+  }
+}
+
+Result<> BlockScanner::read_more() {
+  const std::size_t wanted = std::max(kReadBytes, unread_.size());
+  return disk_.read(name_, offset_ + unread_.size(), wanted).map([&](const std::string& more) {
+    at_end_ = more.size() < wanted;
+    buffer_ = std::string(unread_) + more;
+    unread_ = buffer_;
+  });
+}
+
+}  // namespace leash::log

@@ -1,0 +1,46 @@
+// A block is one checksummed payload in a file. It holds no zero byte and has one on each side, so
+// a reader finds the next block after any damage, and no text inside a block can pose as one.
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+#include <optional>
+#include <string>
+#include <string_view>
+
+#include "base/result.h"
+#include "io/disk/disk.h"
+
+namespace leash::log {
+
+inline constexpr std::size_t kMaxBlockBytes = 16 << 20;
+
+std::string encode_block(std::string_view payload);
+
+struct Block {
+  std::uint64_t offset = 0;  // In the file.
+  std::uint64_t bytes = 0;
+  std::optional<std::string_view> payload;  // Absent if damaged. Valid until the next call.
+};
+
+// Gives a file's blocks one by one.
+class BlockScanner {
+ public:
+  BlockScanner(io::Disk& disk, std::string name, std::uint64_t offset);
+
+  // Nothing at the end of the file.
+  Result<std::optional<Block>> next();
+
+ private:
+  Result<> read_more();
+
+  io::Disk& disk_;
+  std::string name_;
+  std::uint64_t offset_;  // Of `unread_` in the file.
+  std::string buffer_;
+  std::string_view unread_;
+  bool at_end_ = false;
+  std::string decoded_;
+};
+
+}  // namespace leash::log

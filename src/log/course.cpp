@@ -1,0 +1,58 @@
+#include "log/course.h"
+
+#include <algorithm>
+
+#include "log/velocities.h"
+
+namespace leash::log {
+namespace {
+
+constexpr auto kTicksPerSecond = static_cast<std::int32_t>(1s / kTickPeriod);
+// A robot refuses limits that need more than 13.
+constexpr int kLongestRampTicks = 1000;
+
+std::int32_t toward_zero(std::int32_t speed, std::int32_t step) {
+  return speed - std::clamp(speed, -step, step);
+}
+
+}  // namespace
+
+const char* name(Source source) {
+  if (source == Source::kPlan) return "plan";
+  return source == Source::kBrake ? "brake" : "stop";
+}
+
+Course::Course(const Schedule& schedule)
+    : schedule_(std::make_shared<Schedule>(schedule)),
+      first_tick_(schedule.first_tick()),
+      commands_(unpack(schedule.commands())) {
+  leased_ticks_ = std::min<Tick>(schedule.leased_ticks(), std::ssize(commands_));
+}
+
+std::optional<Course> Course::braking_from(Tick tick, const Boot& boot) const {
+  const std::int32_t linear_step = boot.linear().brake_per_s2() / kTicksPerSecond;
+  const std::int32_t angular_step = boot.angular().brake_per_s2() / kTicksPerSecond;
+  if (linear_step <= 0 || angular_step <= 0) return std::nullopt;
+
+  Course ramp;
+  ramp.schedule_ = schedule_;
+  ramp.first_tick_ = tick;
+  Velocity command = at(tick - 1).command;
+  while (command != Velocity{}) {
+    if (ramp.commands_.size() == kLongestRampTicks) return std::nullopt;
+    command = {toward_zero(command.linear_um_s, linear_step),
+               toward_zero(command.angular_urad_s, angular_step)};
+    ramp.commands_.push_back(command);
+  }
+  return ramp;
+}
+
+Row Course::at(Tick tick) const {
+  if (tick < first_tick_ || tick >= at_rest_by()) return {tick};
+  const Velocity command = commands_[tick - first_tick_];
+  if (tick < lease_end()) return {tick, command, Source::kPlan, schedule_.get()};
+  if (command == Velocity{}) return {tick};
+  return {tick, command, Source::kBrake, schedule_.get()};
+}
+
+}  // namespace leash::log

@@ -1,0 +1,143 @@
+#include "log/reader.h"
+
+#include <algorithm>
+#include <map>
+#include <utility>
+#include <vector>
+
+#include "log/block.h"
+
+namespace leash::log {
+namespace {
+
+// Times beyond these are no robot's, and sums of them could overflow.
+bool is_tick(Tick tick) { return tick >= 0 && tick < Tick{1} << 36; }
+bool is_time(std::int64_t us) {
+  return us > -(std::int64_t{1} << 53) && us < std::int64_t{1} << 53;
+}
+
+bool is_sane(const Record& record) {
+  return is_tick(record.tick()) && is_tick(record.schedule().first_tick()) &&
+         is_tick(record.missed().ticks()) && is_time(record.boot().tick_origin_us()) &&
+         is_time(record.schedule().captured_us()) && is_time(record.anchor().unix_us());
+}
+
+bool parse(const Block& block, Batch& batch) {
+  if (!block.payload) return false;
+  if (!batch.ParseFromArray(block.payload->data(), static_cast<int>(block.payload->size()))) {
+    return false;
+  }
+  const Recap& recap = batch.recap();
+  return is_tick(batch.ticks_run()) && recap.numbers_size() == recap.records_size() &&
+         std::all_of(batch.records().begin(), batch.records().end(), is_sane) &&
+         std::all_of(recap.records().begin(), recap.records().end(), is_sane);
+}
+
+// A robot whose disk was replaced counts from 1 again, so in an archive two boots can interleave.
+void keep_boots_together(std::vector<Segment>& segments) {
+  std::map<BootId, std::size_t> order;
+  for (const Segment& segment : segments) order.try_emplace(segment.boot, order.size());
+  std::stable_sort(segments.begin(), segments.end(), [&](const Segment& a, const Segment& b) {
+    return order[a.boot] < order[b.boot];
+  });
+}
+
+}  // namespace
+
+Result<> Reader::read_on() {
+  Result<std::vector<Segment>> segments = list_segments(disk_);
+  if (!segments) return tl::unexpected(segments.error());
+  std::erase_if(*segments, [&](const Segment& segment) { return segment.name < segment_.name; });
+  keep_boots_together(*segments);
+
+  std::uint64_t highest = segment_.number;
+  for (const Segment& segment : *segments) {
+    if (segment.name != segment_.name) offset_ = 0;
+    segment_ = segment;
+    if (highest != 0 && segment.number > highest + 1) {
+      report(fmt::format("segments {} to {} are missing", highest + 1, segment.number - 1));
+    }
+    highest = std::max(highest, segment.number);
+    if (Result<> read = read_segment(); !read) return read;
+  }
+  return {};
+}
+
+Result<> Reader::read_segment() {
+  BlockScanner scanner(disk_, segment_.name, offset_);
+  std::uint64_t unreadable_bytes = 0;
+  Batch batch;
+  while (true) {
+    const Result<std::optional<Block>> next = scanner.next();
+    if (!next) {
+      report(next.error().message, true);
+      return {};
+    }
+    const std::optional<Block>& block = *next;
+    if (!block) break;
+    if (!parse(*block, batch)) {
+      unreadable_bytes += block->bytes;
+      continue;
+    }
+    if (batch.recap().format() > kFormat) {
+      return fail("{} has log format {}, and this release reads up to {}: install a later one",
+                  segment_.name, batch.recap().format(), kFormat);
+    }
+    // Two zeros lie between blocks. More are a block that was wiped.
+    if (unreadable_bytes > 0 || block->offset > offset_ + 2) {
+      report(fmt::format("bytes {} to {} are damaged", offset_, block->offset - 1));
+    }
+    unreadable_bytes = 0;
+    offset_ = block->offset + block->bytes;
+    take(batch);
+  }
+  if (unreadable_bytes > 0) visitor_.on_torn_tail(segment_.name, unreadable_bytes);
+  return {};
+}
+
+void Reader::take(const Batch& batch) {
+  if (boot_ != segment_.boot) {
+    // Old segments are deleted on purpose, so the first boot may begin anywhere.
+    const bool may_begin_late = !boot_ && batch.has_recap();
+    boot_ = segment_.boot;
+    ticks_run_ = 0;
+    next_record_ = 1;
+    const auto& records = batch.has_recap() ? batch.recap().records() : batch.records();
+    Record bare;
+    bare.mutable_boot()->set_id(static_cast<std::uint64_t>(segment_.boot));
+    visitor_.on_record(!records.empty() && records[0].has_boot() ? records[0] : bare);
+    if (may_begin_late) take_recap(batch);
+  }
+  if (batch.first_record() > next_record_) skip_to(batch);
+
+  // A batch that was retried after a failed sync can be in the log twice.
+  std::uint64_t number = batch.first_record();
+  for (const Record& record : batch.records()) {
+    if (number++ >= next_record_) visitor_.on_record(record);
+  }
+  next_record_ = std::max(next_record_, number);
+  ticks_run_ = std::max(ticks_run_, batch.ticks_run());
+  visitor_.on_ticks_run(ticks_run_);
+}
+
+void Reader::skip_to(const Batch& batch) {
+  report(fmt::format("records {} to {} of boot {:016x} are missing, between ticks {} and {}",
+                     next_record_, batch.first_record() - 1,
+                     static_cast<std::uint64_t>(segment_.boot), ticks_run_, batch.ticks_run()),
+         true);
+  take_recap(batch);
+}
+
+void Reader::take_recap(const Batch& batch) {
+  const Recap& recap = batch.recap();
+  for (int i = 0; i < recap.records_size(); ++i) {
+    if (recap.numbers(i) >= next_record_) visitor_.on_record(recap.records(i));
+  }
+  next_record_ = std::max(next_record_, batch.first_record());
+}
+
+void Reader::report(std::string what, bool records_lost) {
+  visitor_.on_damage({segment_.name, std::move(what), records_lost});
+}
+
+}  // namespace leash::log

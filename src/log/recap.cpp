@@ -1,0 +1,51 @@
+#include "log/recap.h"
+
+#include <utility>
+
+#include "log/segment.h"
+
+namespace leash::log {
+namespace {
+
+// A Brake does not, because its ramp starts from what came before.
+bool sets_course(const Record& record) {
+  return record.has_started() || record.has_rest() || record.has_missed();
+}
+
+}  // namespace
+
+void RecapKeeper::add(Batch batch) {
+  std::uint64_t number = batch.first_record();
+  for (Record& record : *batch.mutable_records()) {
+    if (record.has_started()) running_schedule_ = record.started().schedule();
+    forget_what_is_replaced_by(record);
+    records_[number++] = std::move(record);
+  }
+  std::erase_if(records_, [&](const auto& entry) {
+    const Record& old = entry.second;
+    const bool can_never_start = old.has_schedule() && old.schedule().id() != running_schedule_ &&
+                                 old.schedule().first_tick() < batch.ticks_run();
+    return can_never_start || old.has_refusals();
+  });
+}
+
+void RecapKeeper::forget_what_is_replaced_by(const Record& record) {
+  if (record.has_schedule() || record.has_brake()) return;
+  std::erase_if(records_, [&](const auto& entry) {
+    const Record& old = entry.second;
+    return sets_course(record) ? sets_course(old) || old.has_brake()
+                               : old.body_case() == record.body_case();
+  });
+}
+
+Recap RecapKeeper::recap() const {
+  Recap recap;
+  recap.set_format(kFormat);
+  for (const auto& [number, record] : records_) {
+    recap.add_numbers(number);
+    *recap.add_records() = record;
+  }
+  return recap;
+}
+
+}  // namespace leash::log

@@ -1,0 +1,23 @@
+// Keeps the records that are still in force, to open the next segment with.
+#pragma once
+
+#include <cstdint>
+#include <map>
+
+#include "log/record.pb.h"
+
+namespace leash::log {
+
+class RecapKeeper {
+ public:
+  void add(Batch batch);
+  [[nodiscard]] Recap recap() const;
+
+ private:
+  void forget_what_is_replaced_by(const Record& record);
+
+  std::map<std::uint64_t, Record> records_;  // By their place in the boot.
+  std::uint64_t running_schedule_ = 0;
+};
+
+}  // namespace leash::log

@@ -1,0 +1,114 @@
+#include "log/replay.h"
+
+#include <algorithm>
+#include <map>
+#include <optional>
+#include <vector>
+
+namespace leash::log {
+namespace {
+
+class Replay final : public Visitor {
+ public:
+  explicit Replay(RowVisitor& visitor) : visitor_(visitor) {}
+
+  void on_record(const Record& record) override {
+    if (record.has_boot()) {
+      end_boot();
+      boot_ = record.boot();
+    } else if (record.has_schedule()) {
+      waiting_.insert_or_assign(record.schedule().id(), Course(record.schedule()));
+    } else if (record.has_started() || record.has_brake() || record.has_rest() ||
+               record.has_missed() || record.has_end()) {
+      confirm_until(record.tick());
+      course_ = course_after(record);
+      if (record.has_end()) waiting_.clear();
+    }
+    visitor_.on_record(record);
+  }
+
+  void on_ticks_run(Tick ticks_run) override {
+    confirm_until(ticks_run);
+    std::erase_if(waiting_, [&](auto& entry) { return entry.second.first_tick() < ticks_run; });
+    visitor_.on_ticks_run(ticks_run);
+  }
+
+  void on_damage(const Damage& damage) override {
+    if (damage.records_lost) course_.reset();
+    visitor_.on_damage(damage);
+  }
+
+  void on_torn_tail(const std::string& segment, std::uint64_t bytes) override {
+    visitor_.on_torn_tail(segment, bytes);
+  }
+
+  // Lists every command that the robot can have given after its last record.
+  void end_boot() {
+    const std::vector<Course> courses = possible_courses();
+    Tick end = next_tick_;
+    for (const Course& course : courses) end = std::max(end, course.at_rest_by());
+    std::vector<Row> candidates;
+    for (Tick tick = next_tick_; tick < end; ++tick) {
+      candidates = {Row{tick}};  // After missed ticks the base may be at rest at any time.
+      for (const Course& course : courses) {
+        const Row row = course.at(tick);
+        if (std::count(candidates.begin(), candidates.end(), row) == 0) candidates.push_back(row);
+      }
+      for (const Row& row : candidates) visitor_.on_row(row);
+    }
+    course_.reset();
+    waiting_.clear();
+    next_tick_ = 0;
+  }
+
+ private:
+  std::optional<Course> course_after(const Record& record) {
+    if (record.has_rest()) return Course();
+    if (record.has_brake() && course_) return course_->braking_from(record.tick(), boot_);
+    if (record.has_started()) {
+      if (const auto started = waiting_.extract(record.started().schedule())) {
+        return started.mapped();
+      }
+    }
+    return std::nullopt;
+  }
+
+  void confirm_until(Tick end) {
+    for (Tick tick = next_tick_; course_ && tick < end; ++tick) {
+      Row row = course_->at(tick);
+      row.confirmed = true;
+      visitor_.on_row(row);
+    }
+    next_tick_ = std::max(next_tick_, end);
+  }
+
+  // The running schedule and each that could still start, and a ramp from any tick of a lease.
+  [[nodiscard]] std::vector<Course> possible_courses() const {
+    std::vector<Course> courses;
+    const auto add = [&](const Course& course) {
+      courses.push_back(course);
+      const Tick first = std::max(next_tick_, course.first_tick() + 1);
+      for (Tick tick = first; tick < course.lease_end(); ++tick) {
+        if (const auto ramp = course.braking_from(tick, boot_)) courses.push_back(*ramp);
+      }
+    };
+    if (course_) add(*course_);
+    for (const auto& [id, course] : waiting_) add(course);
+    return courses;
+  }
+
+  RowVisitor& visitor_;
+  Boot boot_;
+  std::optional<Course> course_;  // None: nothing is commanded, or the log no longer says what.
+  std::map<std::uint64_t, Course> waiting_;  // Schedules that may yet start, by id.
+  Tick next_tick_ = 0;
+};
+
+}  // namespace
+
+Result<> replay(io::Disk& disk, RowVisitor& visitor) {
+  Replay replay(visitor);
+  return read(disk, replay).map([&] { replay.end_boot(); });
+}
+
+}  // namespace leash::log

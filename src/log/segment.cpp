@@ -1,0 +1,45 @@
+#include "log/segment.h"
+
+#include <charconv>
+
+namespace leash::log {
+namespace {
+
+constexpr std::string_view kExtension = ".leashlog";
+constexpr std::size_t kNumberDigits = 10;
+constexpr std::size_t kBootDigits = 16;
+
+std::optional<std::uint64_t> parse_digits(std::string_view digits, int base) {
+  std::uint64_t value = 0;
+  if (std::from_chars(digits.begin(), digits.end(), value, base).ptr != digits.end()) return {};
+  return value;
+}
+
+}  // namespace
+
+std::string segment_name(std::uint64_t number, BootId boot, std::string_view variant) {
+  return fmt::format("{:0{}}-{:0{}x}{}{}{}", number, kNumberDigits,
+                     static_cast<std::uint64_t>(boot), kBootDigits, variant.empty() ? "" : "~",
+                     variant, kExtension);
+}
+
+std::optional<Segment> parse_segment(const io::FileInfo& file) {
+  const std::string_view name = file.name;
+  if (name.size() < kNumberDigits + 1 + kBootDigits + kExtension.size()) return std::nullopt;
+  const auto number = parse_digits(name.substr(0, kNumberDigits), 10);
+  const auto boot = parse_digits(name.substr(kNumberDigits + 1, kBootDigits), 16);
+  if (!number || !boot || !name.ends_with(kExtension)) return std::nullopt;
+  return Segment{file.name, *number, BootId{*boot}, file.bytes};
+}
+
+Result<std::vector<Segment>> list_segments(io::Disk& disk) {
+  return disk.list().map([](const std::vector<io::FileInfo>& files) {
+    std::vector<Segment> segments;
+    for (const io::FileInfo& file : files) {
+      if (const std::optional<Segment> segment = parse_segment(file)) segments.push_back(*segment);
+    }
+    return segments;
+  });
+}
+
+}  // namespace leash::log

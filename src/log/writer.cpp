@@ -1,0 +1,80 @@
+#include "log/writer.h"
+
+#include <algorithm>
+#include <cassert>
+#include <utility>
+
+#include "log/block.h"
+#include "log/segment.h"
+
+namespace leash::log {
+
+Result<> Writer::append(Batch batch) {
+  if (records_ == 0) {
+    assert(!batch.records().empty() && batch.records(0).has_boot());
+    boot_ = BootId{batch.records(0).boot().id()};
+    Batch boot;  // Even the first segment then holds two copies of the limits.
+    *boot.add_records() = batch.records(0);
+    in_force_.add(std::move(boot));
+  }
+  batch.set_first_record(records_);
+
+  Result<> written;
+  if (!segment_ || should_seal_before(batch)) written = open_segment();
+  if (written) written = write(batch);
+  if (!written) {
+    // The kernel may have dropped the failed pages, and a later sync would not say so.
+    segment_.reset();
+    return written;
+  }
+
+  unproven_segment_.clear();
+  records_ += batch.records_size();
+  ticks_run_ = batch.ticks_run();
+  in_force_.add(std::move(batch));
+  return {};
+}
+
+// A new segment costs two more syncs, so it waits for a batch that no plan is waiting for.
+bool Writer::should_seal_before(const Batch& batch) const {
+  const bool has_plan = std::any_of(batch.records().begin(), batch.records().end(),
+                                    [](const Record& record) { return record.has_schedule(); });
+  const int patience = has_plan ? 2 : 1;
+  return segment_bytes_ >= patience * kSegmentBytes ||
+         ticks_run_ - segment_opened_ >= patience * kSegmentTicks;
+}
+
+Result<> Writer::open_segment() {
+  // Otherwise a full disk would gain a file with each retry.
+  if (!unproven_segment_.empty()) {
+    if (Result<> removed = disk_.remove(unproven_segment_); !removed) return removed;
+  }
+  const Result<std::vector<Segment>> segments = list_segments(disk_);
+  if (!segments) return tl::unexpected(segments.error());
+  unproven_segment_ = segment_name(segments->empty() ? 1 : segments->back().number + 1, boot_);
+  Result<std::unique_ptr<io::File>> file = disk_.create(unproven_segment_);
+  if (!file) return tl::unexpected(file.error());
+  segment_ = std::move(*file);
+  segment_bytes_ = 0;
+  segment_opened_ = ticks_run_;
+
+  Batch opening;
+  opening.set_ticks_run(ticks_run_);
+  opening.set_first_record(records_);
+  *opening.mutable_recap() = in_force_.recap();
+  return write(opening);
+}
+
+// Each block is synced before the next is written, so only a segment's last block can be torn.
+Result<> Writer::write(const Batch& batch) {
+  const std::string block = encode_block(batch.SerializeAsString());
+  if (block.size() > kMaxBlockBytes) {
+    return fail("a batch of {} bytes is over the log's limit of {}", block.size(), kMaxBlockBytes);
+  }
+  return segment_->append(block).and_then([&] { return segment_->sync(); }).map([&] {
+    segment_bytes_ += block.size();
+    bytes_written_ += block.size();
+  });
+}
+
+}  // namespace leash::log
