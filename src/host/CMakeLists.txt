@@ -1,0 +1,1 @@
+leash_library(host leash_io leash_config)

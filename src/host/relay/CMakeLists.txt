@@ -1,0 +1,1 @@
+leash_library(relay_host leash_host leash_relay)

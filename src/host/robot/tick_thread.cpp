@@ -1,0 +1,52 @@
+#include "host/robot/tick_thread.h"
+
+#include <pthread.h>
+#include <sys/prctl.h>
+
+namespace leash::host {
+namespace {
+
+// Below the kernel's interrupt threads, at 50, which the motors' own bus may need.
+constexpr sched_param kPriority{.sched_priority = 40};
+
+}  // namespace
+
+TickThread::TickThread(const io::Clock& clock, const guard::Limits& limits, guard::TickGrid grid,
+                       MotorBase& base, Doorbell& doorbell)
+    : clock_(clock),
+      base_(base),
+      doorbell_(doorbell),
+      guard_(limits, grid),
+      thread_([this](const std::stop_token& stop) { run(stop); }) {
+  real_time_ = pthread_setschedparam(thread_.native_handle(), SCHED_FIFO, &kPriority) == 0;
+}
+
+void TickThread::run(const std::stop_token& stop) {
+  pthread_setname_np(pthread_self(), "leash-tick");
+  prctl(PR_SET_TIMERSLACK, 1);  // An ordinary thread's sleeps otherwise end up to 50 us late.
+  while (!stop.stop_requested()) {
+    clock_.sleep_until(guard_.next_tick_at());
+    if (reports_.write_available() == 0) {
+      doorbell_.ring();
+      clock_.sleep_until(clock_.now() + kTickPeriod);
+      continue;
+    }
+    const guard::Report report = tick();
+    reports_.push(report);
+    if (report.notable || reports_.write_available() == kMaxReports / 2) doorbell_.ring();
+    if (report.ended) return;
+  }
+}
+
+guard::Report TickThread::tick() {
+  orders_.consume_all([this](const guard::Order& order) { guard_.take(order); });
+  const guard::Senses senses = base_.sense();
+  const guard::Report report = guard_.tick(clock_.now(), senses);
+  if (report.command) {
+    base_.send(*report.command);
+    guard_.sent(clock_.now());
+  }
+  return report;
+}
+
+}  // namespace leash::host
