@@ -1,0 +1,32 @@
+#include "config/limits.h"
+
+#include <cmath>
+
+namespace leash::config {
+namespace {
+
+// These only keep the values within their integers. The guard judges them.
+constexpr Range kRate{0.001, 1'000};
+constexpr Range kAgeMs{1, 60'000};
+
+void read_micro(Table& table, std::string_view key, std::int32_t& value) {
+  value = static_cast<std::int32_t>(std::lround(table.number(key, value / 1e6, kRate) * 1e6));
+}
+
+}  // namespace
+
+guard::Limits read_limits(Table table, Duration base_timeout) {
+  guard::Limits limits{.base_timeout = base_timeout};
+  limits.accept_within = table.duration("accept_within_ms", limits.accept_within, kAgeMs);
+  limits.expire_after = table.duration("expire_after_ms", limits.expire_after, kAgeMs);
+  read_micro(table, "max_speed", limits.linear.max_per_s);
+  read_micro(table, "max_accel", limits.linear.accel_per_s2);
+  read_micro(table, "brake", limits.linear.brake_per_s2);
+  read_micro(table, "max_turn_rate", limits.angular.max_per_s);
+  read_micro(table, "max_turn_accel", limits.angular.accel_per_s2);
+  read_micro(table, "turn_brake", limits.angular.brake_per_s2);
+  if (const auto bad = guard::find_bad_limit(limits)) table.refuse(bad->key, bad->rule);
+  return limits;
+}
+
+}  // namespace leash::config

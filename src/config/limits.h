@@ -1,0 +1,12 @@
+// The [limits] table, which a robot's config and a scenario share.
+#pragma once
+
+#include "config/document.h"
+#include "guard/limits.h"
+
+namespace leash::config {
+
+// Refuses the limits that the guard would, on a base with this Limits::base_timeout.
+guard::Limits read_limits(Table table, Duration base_timeout = 0ms);
+
+}  // namespace leash::config

@@ -1,0 +1,1 @@
+leash_library(scenario leash_config)

@@ -1,0 +1,82 @@
+// A scenario's faults. Times count from the start of the run, warm-up included.
+#pragma once
+
+#include <array>
+#include <cstdint>
+#include <optional>
+#include <string>
+#include <string_view>
+
+#include "guard/units.h"
+
+namespace leash::lab {
+
+// An index into Scenario::nodes.
+using NodeIndex = std::uint32_t;
+
+// From `first` up to but not including `end`.
+struct NodeRange {
+  NodeIndex first = 0;
+  NodeIndex end = 0;
+
+  [[nodiscard]] bool contains(NodeIndex node) const { return first <= node && node < end; }
+  [[nodiscard]] NodeIndex size() const { return end - first; }
+};
+
+enum class FaultKind : std::uint8_t {
+  kKill,
+  kPause,
+  kPowerLoss,
+  kWipe,
+  kDrain,
+  kCut,
+  kLink,
+  kDiskStall,
+  kDiskFull,
+  kClockStep,
+  kSlow,
+};
+
+// As scenarios spell them, indexed by FaultKind.
+inline constexpr std::array<std::string_view, 11> kFaultNames = {
+    "kill", "pause",      "power_loss", "wipe",       "drain", "cut",
+    "link", "disk_stall", "disk_full",  "clock_step", "slow"};
+
+constexpr std::string_view name_of(FaultKind kind) {
+  return kFaultNames[static_cast<std::size_t>(kind)];
+}
+
+// Whether the target's process ends, to start again when the fault is undone.
+constexpr bool ends_process(FaultKind kind) {
+  return kind == FaultKind::kKill || kind == FaultKind::kPowerLoss || kind == FaultKind::kWipe ||
+         kind == FaultKind::kDrain;
+}
+
+struct Fault {
+  FaultKind kind = FaultKind::kKill;
+  Duration at{};
+  std::optional<Duration> lasts;  // Absent: never undone.
+  Duration every{};               // Zero: made once.
+  std::string target_name;        // As written, such as "pool:20%".
+  NodeRange target;
+
+  NodeRange from;        // cut: the other side. Every node, unless the scenario names some.
+  bool one_way = false;  // cut: only what `target` sends is lost.
+  std::optional<Duration> delay;  // link: each value that is given replaces the link's own.
+  std::optional<Duration> jitter;
+  std::optional<double> loss;
+  std::optional<double> duplicate;
+  Duration step{};    // clock_step
+  double factor = 1;  // slow
+
+  // How many of its repeats have been made and not undone by `time`.
+  [[nodiscard]] std::int64_t in_force(Duration time) const;
+};
+
+struct FaultEvent {
+  Duration at{};
+  std::uint32_t fault = 0;  // An index into Scenario::faults.
+  bool made = true;         // Otherwise undone.
+};
+
+}  // namespace leash::lab

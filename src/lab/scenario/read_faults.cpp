@@ -1,0 +1,95 @@
+#include <algorithm>
+#include <tuple>
+
+#include "lab/scenario/keys.h"
+
+namespace leash::lab {
+namespace {
+
+constexpr std::size_t kMaxFaultEvents = 1'000'000;
+
+NodeRange read_target(config::Table& table, std::string_view key, std::string_view written,
+                      const Scenario& scenario) {
+  const Result<NodeRange> range = scenario.resolve(written);
+  if (!range) table.refuse(key, range.error().message);
+  return range.value_or(NodeRange{});
+}
+
+// Only the keys of the fault's own kind are asked for, so those of other kinds are unknown.
+void read_effect(config::Table& table, const Scenario& scenario, Fault& fault) {
+  switch (fault.kind) {
+    case FaultKind::kCut:
+      fault.from = table.has("from") ? read_target(table, "from", table.text("from"), scenario)
+                                     : NodeRange{0, static_cast<NodeIndex>(scenario.nodes.size())};
+      fault.one_way = table.boolean("one_way", false);
+      break;
+    case FaultKind::kLink:
+      if (table.has("delay_ms")) fault.delay = table.duration("delay_ms", {}, kDelayMs);
+      if (table.has("jitter_ms")) fault.jitter = table.duration("jitter_ms", {}, kDelayMs);
+      if (table.has("loss")) fault.loss = table.number("loss", 0, kShare);
+      if (table.has("duplicate")) fault.duplicate = table.number("duplicate", 0, kShare);
+      if (!fault.delay && !fault.jitter && !fault.duplicate) table.require("loss", "0.02");
+      break;
+    case FaultKind::kClockStep:
+      table.require("by_ms", "5000");
+      fault.step = table.duration("by_ms", {}, {-86'400'000, 86'400'000});
+      break;
+    case FaultKind::kSlow:
+      table.require("factor", "3");
+      fault.factor = table.number("factor", 1, {0.001, 1'000});
+      if (fault.target.size() > 0 &&
+          scenario.nodes[fault.target.first].role != wire::Role::kServer) {
+        table.refuse("target", "only servers can be slow; name a group of [[servers]]");
+      }
+      break;
+    default:
+      break;
+  }
+}
+
+Fault read_fault(config::Table& table, const Scenario& scenario) {
+  Fault fault;
+  if (!table.has("kind")) table.refuse("kind", R"(missing; add a line like kind = "kill")");
+  const std::size_t kind = table.choice_index("kind", {kFaultNames.begin(), kFaultNames.end()});
+  if (kind < kFaultNames.size()) fault.kind = static_cast<FaultKind>(kind);
+  table.require("at_s", "30");
+  fault.at = table.duration("at_s", {}, kRunSeconds);
+  if (table.has("for_s")) fault.lasts = table.duration("for_s", {}, kRunSeconds);
+  fault.every = table.duration("every_s", {}, kRunSeconds);
+  table.require("target", R"("relays:0")");
+  fault.target_name = table.text("target", "relays:0");
+  fault.target = read_target(table, "target", fault.target_name, scenario);
+  read_effect(table, scenario, fault);
+  return fault;
+}
+
+// False if the timeline grows too long.
+bool add_events(std::uint32_t index, Scenario& scenario) {
+  const Fault& fault = scenario.faults[index];
+  for (Duration at = fault.at; at < scenario.end(); at += fault.every) {
+    if (scenario.timeline.size() >= kMaxFaultEvents) return false;
+    scenario.timeline.push_back({at, index, true});
+    if (fault.lasts && at + *fault.lasts < scenario.end()) {
+      scenario.timeline.push_back({at + *fault.lasts, index, false});
+    }
+    if (fault.every == Duration::zero()) break;
+  }
+  return true;
+}
+
+}  // namespace
+
+void read_faults(config::Table root, Scenario& scenario) {
+  for (config::Table table : root.tables("faults")) {
+    scenario.faults.push_back(read_fault(table, scenario));
+    if (!add_events(scenario.faults.size() - 1, scenario)) {
+      table.refuse("every_s", fmt::format("makes over {} events; raise it", kMaxFaultEvents));
+    }
+  }
+  // A fault that lasts no time must still be made before it is undone.
+  std::ranges::stable_sort(scenario.timeline, {}, [&](const FaultEvent& event) {
+    return std::tuple(event.at, event.made || scenario.faults[event.fault].lasts == 0s);
+  });
+}
+
+}  // namespace leash::lab

@@ -1,0 +1,30 @@
+#include "config/limits.h"
+#include "lab/scenario/keys.h"
+#include "lab/scenario/scenario.h"
+
+namespace leash::lab {
+namespace {
+
+Result<Scenario> read(config::Document document) {
+  config::Table root = document.root();
+  Scenario scenario{.text = document.text()};
+  scenario.seed = root.integer("seed", 1, {0, 0x1p63});
+  scenario.duration = root.duration("duration_s", scenario.duration, {0.1, kRunSeconds.high});
+  scenario.warmup = root.duration("warmup_s", scenario.warmup, kRunSeconds);
+  scenario.limits = config::read_limits(root.table("limits"));
+  read_groups(root, scenario);
+  read_faults(root, scenario);
+  return document.finish().map([&] { return std::move(scenario); });
+}
+
+}  // namespace
+
+Result<Scenario> load_scenario(const std::filesystem::path& file) {
+  return config::Document::load(file).and_then(read);
+}
+
+Result<Scenario> parse_scenario(std::string text, const std::filesystem::path& file) {
+  return config::Document::parse(std::move(text), file).and_then(read);
+}
+
+}  // namespace leash::lab

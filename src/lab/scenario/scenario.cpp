@@ -1,0 +1,91 @@
+#include "lab/scenario/scenario.h"
+
+#include <algorithm>
+#include <charconv>
+#include <cmath>
+
+#include "config/suggest.h"
+
+namespace leash::lab {
+namespace {
+
+constexpr NodeIndex kMaxFirstRelays = 3;
+
+template <typename T>
+std::optional<T> parse_whole(std::string_view text) {
+  T value{};
+  const auto [end, error] = std::from_chars(text.data(), text.data() + text.size(), value);
+  if (error != std::errc() || end != text.data() + text.size()) return std::nullopt;
+  return value;
+}
+
+Result<NodeRange> find_group(const Scenario& scenario, std::string_view name) {
+  if (name == "relays") return scenario.relays.nodes;
+  std::vector<std::string_view> names{"relays"};
+  for (const RobotGroup& group : scenario.robots) {
+    if (group.name == name) return group.nodes;
+    names.push_back(group.name);
+  }
+  for (const ServerGroup& group : scenario.servers) {
+    if (group.name == name) return group.nodes;
+    names.push_back(group.name);
+  }
+  return fail("no group is named \"{:.100}\"; {}", name, config::suggest(name, names));
+}
+
+// `part` is "3", "0-39" or "25%". A share is rounded to whole nodes, and is at least one.
+std::optional<NodeRange> select(NodeRange group, std::string_view part) {
+  if (part.ends_with('%')) {
+    const double percent = parse_whole<double>(part.substr(0, part.size() - 1)).value_or(0);
+    if (!(percent > 0 && percent <= 100)) return std::nullopt;
+    const auto count = static_cast<NodeIndex>(std::lround(group.size() * percent / 100));
+    return NodeRange{group.first, std::min(group.end, group.first + std::max(count, 1U))};
+  }
+  const std::size_t dash = part.find('-');
+  const auto first = parse_whole<NodeIndex>(part.substr(0, dash));
+  const auto last = dash == part.npos ? first : parse_whole<NodeIndex>(part.substr(dash + 1));
+  if (!first || !last || *first > *last || *last >= group.size()) return std::nullopt;
+  return NodeRange{group.first + *first, group.first + *last + 1};
+}
+
+}  // namespace
+
+std::int64_t Scenario::slot_count() const {
+  std::int64_t slots = 0;
+  for (const ServerGroup& group : servers) slots += std::int64_t{group.slots} * group.nodes.size();
+  return slots;
+}
+
+std::optional<NodeIndex> Scenario::find(std::string_view name) const {
+  const Result<NodeRange> range = resolve(name);
+  if (!range || range->size() != 1 || nodes[range->first].name != name) return std::nullopt;
+  return range->first;
+}
+
+Result<NodeRange> Scenario::resolve(std::string_view target) const {
+  const std::size_t colon = target.find(':');
+  const std::string_view name = target.substr(0, colon);
+  Result<NodeRange> group = find_group(*this, name);
+  if (!group || colon == target.npos) return group;
+  if (const std::optional<NodeRange> range = select(*group, target.substr(colon + 1)))
+    return *range;
+  return fail(
+      "\"{0:.100}\" is no part of {1}, whose {2} nodes are numbered from 0; write it like {1}, "
+      "{1}:0, {1}:0-{3} or {1}:25%",
+      target, name, group->size(), std::max(group->size(), 1U) - 1);
+}
+
+std::vector<NodeIndex> Scenario::first_relays(NodeIndex node) const {
+  const NodeRange founders = relays.founders;
+  const NodeIndex count =
+      relays.nodes.contains(node) ? founders.size() : std::min(founders.size(), kMaxFirstRelays);
+  std::vector<NodeIndex> chosen;
+  chosen.reserve(count);
+  for (NodeIndex i = 0; i < count; ++i) {
+    // Far apart, so that the loss of neighbouring relays leaves every node one to call.
+    chosen.push_back(founders.first + (node + i * founders.size() / count) % founders.size());
+  }
+  return chosen;
+}
+
+}  // namespace leash::lab

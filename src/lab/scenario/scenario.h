@@ -1,0 +1,111 @@
+// A fleet and its faults, as `leash run` and `leash sim` take them. See docs/scenarios.md.
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+#include <filesystem>
+#include <optional>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "base/result.h"
+#include "config/document.h"
+#include "guard/limits.h"
+#include "lab/scenario/fault.h"
+#include "lab/scenario/skewed_clock.h"
+#include "wire/network.h"
+
+namespace leash::lab {
+
+// One direction of a link.
+struct LinkQuality {
+  Duration delay{};
+  Duration jitter{};     // A uniform extra, drawn once for each burst.
+  double loss = 0;       // For each datagram.
+  double duplicate = 0;  // Likewise.
+};
+
+struct RobotGroup {
+  std::string name = "pickers";
+  NodeRange nodes;
+  double weight = 1;
+  config::Range trip_m{10, 40};
+  config::Range dwell_s{0, 0};
+  bool in_step = false;
+  double camera_fps = 15;
+  Duration camera_delay{};
+  std::size_t frame_bytes = 24 * 1024;
+  LinkQuality radio{.delay = 3ms, .jitter = 1ms};
+  Duration sync_delay{};
+};
+
+struct ServerGroup {
+  std::string name = "pool";
+  NodeRange nodes;
+  int slots = 1;
+  std::string model_version = "fake-1";
+  Duration median = 350ms;
+  double sigma = 0.12;
+  double tail_share = 0.02;
+  Duration tail_from = 450ms;
+  double tail_alpha = 1.6;
+  Duration tail_cap = 5s;
+  Duration cancel_step = 35ms;  // Zero: work cannot be stopped.
+  double bad_share = 0;
+};
+
+struct RelayGroup {
+  NodeRange nodes;
+  NodeRange founders;  // The rest join late, and nobody is given their addresses.
+  Duration max_wait = 15s;
+  bool uplink_all = false;
+};
+
+struct Node {
+  std::string name;  // Such as "pickers:7".
+  wire::Role role = wire::Role::kRobot;
+  std::size_t group = 0;  // An index into Scenario::robots or Scenario::servers.
+  Duration start_at{};
+  std::uint64_t seed = 0;  // From the scenario's seed and the name alone.
+  SkewedClock clock;
+};
+
+struct Scenario {
+  std::string text;  // The file as it was read.
+  std::uint64_t seed = 1;
+  Duration duration = 120s;
+  Duration warmup = 10s;
+  guard::Limits limits;
+  RelayGroup relays;
+  std::vector<RobotGroup> robots;
+  std::vector<ServerGroup> servers;
+  std::vector<Fault> faults;
+
+  // Robots first, so a robot's NodeIndex also counts robots. Then relays, then servers.
+  std::vector<Node> nodes;
+  // Each making and undoing before end(), in order of time. A fault that ends at the instant at
+  // which another begins is undone first.
+  std::vector<FaultEvent> timeline;
+
+  [[nodiscard]] Duration end() const { return warmup + duration; }
+  [[nodiscard]] NodeIndex robot_count() const { return relays.nodes.first; }
+  [[nodiscard]] std::int64_t slot_count() const;
+  [[nodiscard]] const RobotGroup& robot_group(NodeIndex node) const {
+    return robots[nodes[node].group];
+  }
+  [[nodiscard]] const ServerGroup& server_group(NodeIndex node) const {
+    return servers[nodes[node].group];
+  }
+  [[nodiscard]] std::optional<NodeIndex> find(std::string_view name) const;
+  // GROUP, GROUP:3, GROUP:0-39 or GROUP:25%.
+  [[nodiscard]] Result<NodeRange> resolve(std::string_view target) const;
+  // Whose addresses `node` starts with: at most three founders, or all of them for a relay.
+  [[nodiscard]] std::vector<NodeIndex> first_relays(NodeIndex node) const;
+};
+
+Result<Scenario> load_scenario(const std::filesystem::path& file);
+// `file` is only named in errors.
+Result<Scenario> parse_scenario(std::string text, const std::filesystem::path& file = "scenario");
+
+}  // namespace leash::lab
