@@ -86,6 +86,10 @@ class GroupReader {
     group.tail_cap = table.duration("tail_cap_ms", group.tail_cap, kModelMs);
     group.cancel_step = table.duration("cancel_step_ms", group.cancel_step, {0, kModelMs.high});
     group.bad_share = table.number("bad_share", group.bad_share, kShare);
+    group.adapter = table.choice("adapter", group.adapter,
+                                 {{"builtin", Adapter::kBuiltin},
+                                  {"openpi", Adapter::kOpenpi},
+                                  {"kserve", Adapter::kKserve}});
     scenario_.servers.push_back(std::move(group));
   }
 

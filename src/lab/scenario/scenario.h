@@ -40,6 +40,9 @@ struct RobotGroup {
   Duration sync_delay{};
 };
 
+// How `leash run` connects a server to the fake model. The simulator always uses kBuiltin.
+enum class Adapter : std::uint8_t { kBuiltin, kOpenpi, kKserve };
+
 struct ServerGroup {
   std::string name = "pool";
   NodeRange nodes;
@@ -53,6 +56,7 @@ struct ServerGroup {
   Duration tail_cap = 5s;
   Duration cancel_step = 35ms;  // Zero: work cannot be stopped.
   double bad_share = 0;
+  Adapter adapter = Adapter::kBuiltin;
 };
 
 struct RelayGroup {

@@ -1,0 +1,77 @@
+// One robot's physics: a differential-drive base with a watchdog, and the trips that it is sent on.
+// Every Duration that names a moment is on the run's clock.
+#pragma once
+
+#include <cstdint>
+#include <string>
+#include <type_traits>
+
+#include "base/random.h"
+#include "guard/guard.h"
+#include "lab/records/records.h"
+#include "lab/scenario/scenario.h"
+#include "lab/world/motion.h"
+
+namespace leash::lab {
+
+// Sees what a Body does, in order of time. This one looks away.
+class Witness {
+ public:
+  virtual ~Witness() = default;
+  virtual void see(const records::Motor& /*motor*/) {}
+  virtual void see(const records::Trip& /*trip*/) {}
+};
+
+// A plain value, whose state at a time does not depend on how often it was advanced. A copy can
+// therefore be played forward to read the senses. A `now` in the past counts as the present.
+class Body {
+ public:
+  Body(const Scenario& scenario, NodeIndex robot);
+
+  void advance(Duration now, Witness& witness);
+  // Advances, then holds `command` until the next comes or it lapses. A lapsed one is discarded.
+  void command(Duration now, BootId boot, Instant sent, const guard::Command& command,
+               Witness& witness);
+  // When advance() next has something to show, if no command comes. Duration::max() for never.
+  [[nodiscard]] Duration next_event() const;
+
+  [[nodiscard]] Motion motion() const { return {pose_at(now_), velocity_at(now_)}; }
+  [[nodiscard]] bool at_rest() const { return velocity_at(now_) == Velocity{}; }
+  // From 1. It is 0 while the robot dwells.
+  [[nodiscard]] std::uint32_t trip() const { return dwelling() ? 0 : trips_; }
+  // Empty while the robot dwells.
+  [[nodiscard]] std::string instruction() const;
+
+ private:
+  [[nodiscard]] bool dwelling() const { return next_trip_at_ != Duration::max(); }
+  [[nodiscard]] Velocity velocity_at(Duration time) const;
+  [[nodiscard]] Pose pose_at(Duration time) const;
+  [[nodiscard]] std::int64_t to_goal_um() const;
+  void move_to(Duration time);
+  void show(records::Motor row, Witness& witness);
+  void show_watchdog(Witness& witness);
+  void begin_trip(Witness& witness);
+
+  guard::Limits limits_;
+  SkewedClock clock_;
+  config::Range trip_m_;
+  config::Range dwell_s_;
+  Random random_;
+
+  Duration now_{};
+  Duration posed_at_{};  // The last event, at which `pose_` holds.
+  Pose pose_;
+
+  BootId boot_{};
+  Velocity held_;
+  Duration lapses_at_{};
+  Duration next_watchdog_at_ = Duration::max();
+
+  std::uint32_t trips_ = 0;
+  Point goal_;
+  Duration next_trip_at_;
+};
+
+static_assert(std::is_trivially_copyable_v<Body>);
+
+}  // namespace leash::lab

@@ -1,0 +1,45 @@
+// A robot's camera: when it fires, and what it shows.
+#pragma once
+
+#include <array>
+#include <cstddef>
+#include <string>
+
+#include "lab/scenario/scenario.h"
+#include "lab/world/motion.h"
+
+namespace leash::lab {
+
+// Runs on the robot's clock from a random phase or, in an in_step group, on the run's clock.
+class Shutter {
+ public:
+  Shutter(const Scenario& scenario, NodeIndex robot);
+
+  // The first capture later than `time`. Both are on the run's clock. The robot has the frame
+  // RobotGroup::camera_delay after that, and numbers its frames from 1 in each boot.
+  [[nodiscard]] Duration next_capture(Duration time) const;
+
+ private:
+  SkewedClock clock_;
+  double period_us_;
+  double phase_ = 0;  // In periods.
+};
+
+// An observation's state: x, y, yaw, v, w.
+using StateVector = std::array<float, 5>;
+StateVector state_of(const Motion& motion);
+
+// A grey 224x224 JPEG, padded to size with comments. The first holds the state and frame number.
+class Picture {
+ public:
+  // At least 512.
+  explicit Picture(std::size_t bytes);
+
+  // Valid until the next call.
+  const std::string& take(FrameNumber frame, const StateVector& state);
+
+ private:
+  std::string jpeg_;
+};
+
+}  // namespace leash::lab

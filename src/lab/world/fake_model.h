@@ -1,0 +1,45 @@
+// The fake model as a server sees it: it sleeps, then answers. Every Instant is a reading of the
+// server's Node::clock.
+#pragma once
+
+#include <cstdint>
+#include <vector>
+
+#include "lab/scenario/scenario.h"
+#include "lab/world/fake_policy.h"
+#include "server/model.h"
+
+namespace leash::lab {
+
+class FakeModel final : public server::Model {
+ public:
+  // `scenario` must outlive it.
+  FakeModel(const Scenario& scenario, NodeIndex server, std::uint64_t seed);
+
+  void open(Instant now, server::ModelListener& listener) override;
+  void start(Instant now, const server::ModelCall& call) override;
+  void cancel(Instant now, server::CallId call) override;
+
+  // For whoever drives the model, never for the server: it would give away the drawn latency.
+  // Read it again after every call.
+  [[nodiscard]] Instant next_timer() const;
+  void on_timer(Instant now);
+
+ private:
+  struct Work {
+    server::CallId call;
+    Instant started;
+    Duration cancel_step;
+    Instant ends;
+    Result<wire::ModelOutput> output;
+  };
+
+  const Scenario& scenario_;
+  NodeIndex server_;
+  FakePolicy policy_;
+  server::ModelListener* listener_ = nullptr;
+  Instant ready_at_ = kNever;
+  std::vector<Work> running_;
+};
+
+}  // namespace leash::lab

@@ -1,0 +1,121 @@
+#include "lab/world/fake_policy.h"
+
+#include <algorithm>
+#include <cmath>
+#include <limits>
+#include <random>
+
+#include "base/time.h"
+#include "guard/limiter.h"
+#include "lab/world/motion.h"
+
+namespace leash::lab {
+namespace {
+
+constexpr double kTurnGainPerS = 2;
+constexpr int kOversizedSteps = 10 * guard::kMaxPlanSteps;
+
+// Speed falls with the cosine of the heading error, so the goal never recedes and there is no
+// orbit.
+Velocity steer(const guard::Limits& limits, const Pose& pose, Point goal) {
+  const double error = pose.turn_to(goal);
+  const double max_turn = limits.angular.max_per_s;
+  return {static_cast<std::int32_t>(
+              std::lround(limits.linear.max_per_s * std::max(0.0, std::cos(error)))),
+          static_cast<std::int32_t>(std::clamp(kTurnGainPerS * error * 1e6, -max_turn, max_turn))};
+}
+
+// Holds `wish` for one step, as the guard would.
+Motion roll(const guard::Limits& limits, Motion motion, Velocity wish) {
+  double distance_m = 0;
+  double turn_rad = 0;
+  for (Duration time{}; time < FakePolicy::kStep; time += kTickPeriod) {
+    motion.velocity = guard::step_toward(limits, motion.velocity, wish);
+    distance_m += motion.velocity.linear_um_s / 1e6 * to_seconds(kTickPeriod);
+    turn_rad += motion.velocity.angular_urad_s / 1e6 * to_seconds(kTickPeriod);
+  }
+  return {motion.pose.moved(distance_m, turn_rad), motion.velocity};
+}
+
+// Never larger than `micro`, so that rounding cannot take it out of the envelope.
+float to_units(std::int32_t micro) {
+  const auto value = static_cast<float>(micro / 1e6);
+  return std::abs(value) > std::abs(micro / 1e6) ? std::nextafter(value, 0.0F) : value;
+}
+
+std::int32_t to_micro(float value, const guard::AxisLimits& axis) {
+  const double max = axis.max_per_s;
+  return static_cast<std::int32_t>(std::clamp(value * 1e6, -max, max));
+}
+
+}  // namespace
+
+FakePolicy::FakePolicy(const ServerGroup& group, const guard::Limits& limits, std::uint64_t seed)
+    : group_(group), limits_(limits), random_(seed) {}
+
+Duration FakePolicy::draw_latency() {
+  if (random_.chance(group_.tail_share)) {
+    const double pareto = std::pow(1 - random_.uniform(), -1 / group_.tail_alpha);
+    return from_seconds(
+        std::min(to_seconds(group_.tail_from) * pareto, to_seconds(group_.tail_cap)));
+  }
+  const double normal = std::normal_distribution<>()(random_);
+  return from_seconds(to_seconds(group_.median) * std::exp(group_.sigma * normal));
+}
+
+Result<wire::ModelOutput> FakePolicy::answer(const wire::Observation& observation) {
+  const auto& state = observation.state();
+  const std::optional<Point> goal = goal_in(observation.instruction());
+  if (!goal) return fail("the instruction names no goal like \"x=1.5 y=-2\"");
+  if (state.size() < 5 || !std::ranges::all_of(state, [](float x) { return std::isfinite(x); })) {
+    return fail("the state is not x, y, yaw, v, w");
+  }
+  wire::ModelOutput output;
+  output.set_step_us(kStep.count());
+  output.set_linear_scale(1);
+  output.set_angular_scale(1);
+  output.mutable_version()->set_name(group_.model_version);
+  output.mutable_version()->set_reported(true);
+  output.mutable_values()->Reserve(2 * kSteps);
+
+  Motion motion{{{state[0], state[1]}, state[2]},
+                {to_micro(state[3], limits_.linear), to_micro(state[4], limits_.angular)}};
+  Velocity wish = steer(limits_, motion.pose, *goal);
+  bool arrived = false;
+  for (int step = 0; step < kSteps; ++step) {
+    output.add_values(to_units(wish.linear_um_s));
+    output.add_values(to_units(wish.angular_urad_s));
+    motion = roll(limits_, motion, wish);
+    // The real robot starts the plan late and lags this one, so the plan goes on past the goal.
+    arrived = arrived || motion.pose.distance_to(*goal) < kArrivalM / 2;
+    wish = arrived ? Velocity{wish.linear_um_s, 0} : steer(limits_, motion.pose, *goal);
+  }
+  if (random_.chance(group_.bad_share)) spoil(output);
+  return output;
+}
+
+void FakePolicy::spoil(wire::ModelOutput& output) {
+  const auto place = static_cast<int>(random_() % output.values_size());
+  const guard::AxisLimits& axis = place % 2 == 0 ? limits_.linear : limits_.angular;
+  switch (random_() % 4) {
+    case 0:
+      return output.set_values(place, std::numeric_limits<float>::quiet_NaN());
+    case 1:
+      return output.clear_values();
+    case 2:
+      return output.mutable_values()->Resize(2 * kOversizedSteps, 0);
+    default:
+      return output.set_values(place, 3 * to_units(axis.max_per_s));
+  }
+}
+
+bool is_spoilt(const wire::ModelOutput& output, const guard::Limits& limits) {
+  if (output.values().empty() || output.values_size() > 2 * guard::kMaxPlanSteps) return true;
+  for (int i = 0; i < output.values_size(); ++i) {
+    const guard::AxisLimits& axis = i % 2 == 0 ? limits.linear : limits.angular;
+    if (!(std::abs(output.values(i)) <= axis.max_per_s / 1e6)) return true;
+  }
+  return false;
+}
+
+}  // namespace leash::lab

@@ -1,0 +1,38 @@
+// What the fake model answers, and how long it takes. It knows nothing of robots or frames, so it
+// can also be served over a real protocol.
+#pragma once
+
+#include <cstdint>
+
+#include "base/random.h"
+#include "base/result.h"
+#include "lab/scenario/scenario.h"
+#include "wire/messages.pb.h"
+
+namespace leash::lab {
+
+class FakePolicy {
+ public:
+  static constexpr int kSteps = 20;
+  static constexpr Duration kStep = 100ms;
+
+  // `group` must outlive it.
+  FakePolicy(const ServerGroup& group, const guard::Limits& limits, std::uint64_t seed);
+
+  Duration draw_latency();
+  // Velocities in m/s and rad/s, from the capture on. Reads the state and the instruction, and
+  // fails if they give no pose or no goal. A bad_share of the answers are spoilt.
+  Result<wire::ModelOutput> answer(const wire::Observation& observation);
+
+ private:
+  void spoil(wire::ModelOutput& output);
+
+  const ServerGroup& group_;
+  guard::Limits limits_;
+  Random random_;
+};
+
+// Tells a bad_share answer from a good one.
+bool is_spoilt(const wire::ModelOutput& output, const guard::Limits& limits);
+
+}  // namespace leash::lab

@@ -1,0 +1,43 @@
+// Stands between a server and its model, and records the work and the answers for the audit.
+// Every Instant is a reading of the server's Node::clock.
+#pragma once
+
+#include <map>
+#include <string>
+
+#include "lab/records/writer.h"
+#include "lab/scenario/scenario.h"
+#include "server/model.h"
+
+namespace leash::lab {
+
+class RecordedModel final : public server::Model, private server::ModelListener {
+ public:
+  // Every argument must outlive it.
+  RecordedModel(const Scenario& scenario, NodeIndex server, server::Model& model,
+                records::Writer& records);
+
+  void open(Instant now, server::ModelListener& listener) override;
+  void start(Instant now, const server::ModelCall& call) override;
+  void cancel(Instant now, server::CallId call) override;
+
+ private:
+  struct Call {
+    std::string robot;
+    BootId boot;
+    FrameNumber frame;
+  };
+
+  void on_model_ready(Instant now, const std::string& version) override;
+  void on_model_lost(Instant now) override;
+  void on_model_done(Instant now, server::CallId id, Result<wire::ModelOutput> output) override;
+
+  const Node& node_;
+  const guard::Limits& limits_;
+  server::Model& model_;
+  records::Writer& records_;
+  server::ModelListener* listener_ = nullptr;
+  std::map<server::CallId, Call> calls_;
+};
+
+}  // namespace leash::lab
