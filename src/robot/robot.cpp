@@ -1,0 +1,242 @@
+#include "robot/robot.h"
+
+#include <algorithm>
+#include <utility>
+
+#include "wire/stamp.h"
+
+namespace leash::robot {
+namespace {
+
+constexpr Duration kTelemetryPeriod = 900ms;
+constexpr std::size_t kTelemetryInstructionBytes = 200;
+// Room for a capture time to wander without costing its lease a whole tick.
+constexpr Duration kGridMargin = 300us;
+
+}  // namespace
+
+Instant tick_origin(Instant now, std::optional<Instant> a_capture, const guard::Limits& limits) {
+  if (!a_capture) return now;
+  const guard::TickGrid grid{*a_capture + limits.expire_after - kGridMargin};
+  return grid.start_of(grid.tick_at(now) + 1);
+}
+
+Robot::Robot(Instant now, PilotSettings settings, const std::vector<std::string>& relays,
+             PilotPorts& ports, wire::Network& network, std::uint64_t seed)
+    : pilot_(std::move(settings), ports),
+      attachment_(now, pilot_.settings().robot, relays, network, seed),
+      next_telemetry_(now),
+      now_(now) {}
+
+Result<bool> Robot::on_frame(Instant now, const CameraFrame& frame) {
+  now_ = now;
+  std::size_t bytes = frame.image.size();
+  for (const std::string_view past : frame.past_images) bytes += past.size();
+  if (bytes > wire::kMaxImageBytes) {
+    return fail("a frame of {} bytes is over the limit of {}; lower its size or JPEG quality", bytes,
+                wire::kMaxImageBytes);
+  }
+  if (frame.state.size() > wire::kMaxStateValues) {
+    return fail("a state of {} values is over the limit of {}", frame.state.size(),
+                wire::kMaxStateValues);
+  }
+  if (pilot_.instruction_text().size() > wire::kMaxInstructionBytes) {
+    return fail("an instruction of {} bytes is over the limit of {}",
+                pilot_.instruction_text().size(), wire::kMaxInstructionBytes);
+  }
+  if (!pilot_.note_frame(now, frame.number, frame.captured)) return false;
+
+  if (last_capture_) {
+    // A gap in the camera's output must not read as a slow camera.
+    const Duration period = frame.captured - *last_capture_;
+    frame_period_ = frame_period_ == 0s || period < frame_period_ / 2
+                        ? period
+                        : (7 * frame_period_ + std::min(period, 2 * frame_period_)) / 8;
+  }
+  last_capture_ = frame.captured;
+  if (frame.state.size() >= 3) {
+    telemetry_.set_x_m(frame.state[0]);
+    telemetry_.set_y_m(frame.state[1]);
+    telemetry_.set_yaw_rad(frame.state[2]);
+  }
+
+  RelayLink* relay = attachment_.primary();
+  if (relay == nullptr || frame.captured < send_from_) return false;
+  send_frame(now, *relay, frame);
+  return true;
+}
+
+void Robot::set_log_space(std::uint64_t bytes_written, std::uint64_t bytes_free) {
+  telemetry_.set_log_bytes_written(bytes_written);
+  telemetry_.set_log_bytes_free(bytes_free);
+}
+
+void Robot::on_link_up(Instant now, LinkId link, const wire::Identity& peer) {
+  now_ = now;
+  if (RelayLink* relay = attachment_.on_link_up(now, link, peer)) send_heartbeat(now, *relay);
+}
+
+void Robot::on_link_down(Instant now, LinkId link) {
+  now_ = now;
+  attachment_.on_link_down(link);
+  review_attachment(now);
+}
+
+void Robot::on_datagram(Instant now, LinkId link, std::string_view datagram) {
+  now_ = now;
+  RelayLink* from = attachment_.find(link);
+  if (from == nullptr) return;
+  const auto received = from->channel.receive(datagram, inbox_);
+  if (received == wire::Channel::Received::kNothingYet) return;
+  const bool whole = received == wire::Channel::Received::kMessage;
+  switch (whole ? inbox_.body_case() : wire::Envelope::BODY_NOT_SET) {
+    case wire::Envelope::kEcho:
+      return on_echo(now, *from, inbox_.echo());
+    case wire::Envelope::kPlan:
+      return on_plan(now, *from, inbox_.plan());
+    case wire::Envelope::kDirectory:
+      return attachment_.on_directory(*from, inbox_.directory());
+    default:
+      telemetry_.set_malformed(telemetry_.malformed() + 1);
+  }
+}
+
+void Robot::on_timer(Instant now) {
+  now_ = now;
+  if (now >= pilot_.next_timer()) pilot_.on_timer(now);
+  attachment_.maintain(now);
+  review_attachment(now);
+  if (has_news()) {
+    // A robot in mid-turn offers its next frame unasked, which saves a round trip.
+    if (send_from_ != kNever) send_from_ = Instant::min();
+    send_heartbeat(now, *attachment_.primary());
+  }
+  for (RelayLink& relay : attachment_.links()) {
+    if (now >= attachment_.next_heartbeat(relay)) send_heartbeat(now, relay);
+  }
+}
+
+Instant Robot::next_timer() const {
+  return has_news() ? now_ : std::min(pilot_.next_timer(), attachment_.next_timer());
+}
+
+void Robot::on_echo(Instant now, RelayLink& from, const wire::Echo& echo) {
+  if (!attachment_.on_echo(now, from, echo)) return;
+  if (&from == attachment_.primary() && Epoch{echo.epoch()} == pilot_.epoch()) {
+    send_from_ = echo.has_send_from_us() ? wire::to_instant(echo.send_from_us()) : kNever;
+    credit_ms_ = echo.credit_ms();
+    attachment_.set_in_turn(echo.in_turn());
+  }
+  review_attachment(now);
+}
+
+void Robot::on_plan(Instant now, const RelayLink& from, const wire::Plan& plan) {
+  // On a lossy link each plan is sent twice, and the second is not worth counting as a refusal.
+  if (&from == attachment_.primary() && Epoch{plan.epoch()} == pilot_.epoch() &&
+      std::exchange(last_plan_, plan.frame().number()) == plan.frame().number()) {
+    return;
+  }
+  pilot_.on_plan(now, from.link(), plan);
+}
+
+void Robot::review_attachment(Instant now) {
+  RelayLink* next = attachment_.choose(now, wants_plans(now));
+  if (next == nullptr) return;
+  RelayLink* last = attachment_.primary();
+  attachment_.attach(now, *next);
+  pilot_.grant_epoch(now, next->link(), next->name);
+  last_plan_ = 0;
+  send_heartbeat(now, *next);
+  if (last != nullptr) send_heartbeat(now, *last);
+}
+
+void Robot::send_heartbeat(Instant now, RelayLink& to) {
+  wire::Envelope message;
+  wire::Heartbeat& beat = *message.mutable_heartbeat();
+  beat.set_sent_us(wire::to_wire(now));
+  beat.set_boot(static_cast<std::uint64_t>(pilot_.settings().boot));
+  if (&to != attachment_.primary()) {
+    // A standby needs only to say whether it could serve this robot.
+    const std::string& pinned = pilot_.settings().model_version;
+    if (!pinned.empty()) beat.mutable_profile()->set_model_version(pinned);
+  } else {
+    told_instruction_ = pilot_.instruction();
+    beat.set_epoch(static_cast<std::uint32_t>(pilot_.epoch()));
+    beat.set_directory_digest(to.directory_digest);
+    if (const RelayLink* standby = attachment_.standby(now)) beat.set_standby(standby->name);
+    fill_profile(to, *beat.mutable_profile());
+    beat.set_motion(pilot_.motion(now));
+    beat.set_instruction(static_cast<std::uint32_t>(pilot_.instruction()));
+    const Tally& tally = pilot_.tally();
+    beat.set_waited_ms(wire::to_wire(now - tally.waiting_since) / 1000);
+    beat.set_advanced_mm(static_cast<std::uint32_t>(tally.advanced_um / 1000));
+    beat.set_credit_ms(credit_ms_);
+    beat.set_in_turn(attachment_.in_turn());
+    if (const auto leased = pilot_.leased_capture()) {
+      beat.set_leased_capture_us(wire::to_wire(*leased));
+    }
+    if (now >= next_telemetry_) {
+      next_telemetry_ = now + kTelemetryPeriod;
+      fill_telemetry(*beat.mutable_telemetry());
+    }
+  }
+  to.echoes.on_sent(now);
+  to.channel.send(message);
+}
+
+void Robot::send_frame(Instant now, RelayLink& to, const CameraFrame& frame) {
+  wire::Observation observation;
+  observation.set_instruction(pilot_.instruction_text());
+  observation.mutable_state()->Add(frame.state.begin(), frame.state.end());
+  for (const std::string_view past : frame.past_images) {
+    observation.add_images(past.data(), past.size());
+  }
+  observation.add_images(frame.image.data(), frame.image.size());
+
+  wire::Envelope message;
+  wire::Frame& sent = *message.mutable_frame();
+  sent.mutable_id()->set_boot(static_cast<std::uint64_t>(pilot_.settings().boot));
+  sent.mutable_id()->set_number(static_cast<std::uint64_t>(frame.number));
+  sent.mutable_id()->set_instruction(static_cast<std::uint32_t>(pilot_.instruction()));
+  sent.set_epoch(static_cast<std::uint32_t>(pilot_.epoch()));
+  sent.set_captured_us(wire::to_wire(frame.captured));
+  sent.set_age_us(wire::to_wire(now - frame.captured));
+  sent.set_lease_us(wire::to_wire(pilot_.lease_end(frame.captured) - frame.captured));
+  observation.SerializeToString(sent.mutable_observation());
+  pilot_.note_sent(frame.number, wire::checksum(sent.observation()));
+  to.channel.send(message);
+}
+
+void Robot::fill_profile(const RelayLink& to, wire::Profile& profile) const {
+  const guard::Limits& limits = pilot_.settings().limits;
+  profile.set_accept_within_us(wire::to_wire(limits.accept_within));
+  profile.set_expire_after_us(wire::to_wire(limits.expire_after));
+  profile.set_max_speed_um_s(static_cast<std::uint32_t>(limits.linear.max_per_s));
+  profile.set_max_turn_rate_urad_s(static_cast<std::uint32_t>(limits.angular.max_per_s));
+  profile.set_frame_period_us(wire::to_wire(frame_period_));
+  profile.set_round_trip_us(wire::to_wire(to.echoes.round_trip()));
+  profile.set_sync_us(wire::to_wire(pilot_.expected_sync()));
+  profile.set_model_version(pilot_.settings().model_version);
+}
+
+void Robot::fill_telemetry(wire::Telemetry& telemetry) const {
+  const Tally& tally = pilot_.tally();
+  telemetry = telemetry_;
+  telemetry.set_driven_mm(tally.driven_um / 1000);
+  telemetry.set_wanting_ticks(tally.wanting_ticks);
+  telemetry.set_fresh_ticks(tally.fresh_ticks);
+  telemetry.set_missed_ticks(tally.missed_ticks);
+  telemetry.mutable_refusals()->Add(pilot_.refusals().begin(), pilot_.refusals().end());
+  telemetry.set_instruction(pilot_.instruction_text().substr(0, kTelemetryInstructionBytes));
+}
+
+bool Robot::wants_plans(Instant now) const {
+  const wire::Motion motion = pilot_.motion(now);
+  return motion != wire::PARKED && motion != wire::HALTED;
+}
+
+bool Robot::has_news() const {
+  return pilot_.instruction() != told_instruction_ && attachment_.primary() != nullptr;
+}
+
+}  // namespace leash::robot

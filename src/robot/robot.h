@@ -1,0 +1,82 @@
+// The robot's logic on its control thread: a Pilot, and the links that feed it.
+#pragma once
+
+#include <cstdint>
+#include <optional>
+#include <span>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "base/result.h"
+#include "robot/attachment.h"
+#include "robot/pilot.h"
+#include "wire/network.h"
+
+namespace leash::robot {
+
+// Valid only during Robot::on_frame.
+struct CameraFrame {
+  FrameNumber number{};
+  Instant captured;
+  std::string_view image;  // JPEG.
+  std::span<const float> state;
+  std::span<const std::string_view> past_images;  // Oldest first.
+};
+
+// The first instant from `now` on that makes a good start for tick 0. Leases are cut to whole
+// ticks, so a grid that fits the camera's phase wastes less of each.
+Instant tick_origin(Instant now, std::optional<Instant> a_capture, const guard::Limits& limits);
+
+class Robot final : public wire::Node {
+ public:
+  // `relays` are addresses to start from.
+  Robot(Instant now, PilotSettings settings, const std::vector<std::string>& relays,
+        PilotPorts& ports, wire::Network& network, std::uint64_t seed);
+
+  // Instructions, the Guard's reports, the log's answers and shutting down go straight to the
+  // Pilot. Its timer is served here.
+  [[nodiscard]] Pilot& pilot() { return pilot_; }
+  [[nodiscard]] const Pilot& pilot() const { return pilot_; }
+
+  // True if the frame was sent; its bytes are read only then. An error if it is too large.
+  Result<bool> on_frame(Instant now, const CameraFrame& frame);
+
+  // For operators; it goes out with the telemetry.
+  void set_log_space(std::uint64_t bytes_written, std::uint64_t bytes_free);
+
+  void on_link_up(Instant now, LinkId link, const wire::Identity& peer) override;
+  void on_link_down(Instant now, LinkId link) override;
+  void on_datagram(Instant now, LinkId link, std::string_view datagram) override;
+  void on_timer(Instant now) override;
+  [[nodiscard]] Instant next_timer() const override;
+
+ private:
+  void on_echo(Instant now, RelayLink& from, const wire::Echo& echo);
+  void on_plan(Instant now, const RelayLink& from, const wire::Plan& plan);
+  void review_attachment(Instant now);
+  void send_heartbeat(Instant now, RelayLink& to);
+  void send_frame(Instant now, RelayLink& to, const CameraFrame& frame);
+  void fill_profile(const RelayLink& to, wire::Profile& profile) const;
+  void fill_telemetry(wire::Telemetry& telemetry) const;
+  [[nodiscard]] bool wants_plans(Instant now) const;
+  [[nodiscard]] bool has_news() const;
+
+  Pilot pilot_;
+  Attachment attachment_;
+  wire::Envelope inbox_;
+
+  // What the relay last granted. It moves with the robot to the next relay.
+  Instant send_from_ = kNever;
+  std::int32_t credit_ms_ = 0;
+
+  InstructionId told_instruction_{};
+  std::uint64_t last_plan_ = 0;  // The frame of the last plan under this epoch.
+  std::optional<Instant> last_capture_;
+  Duration frame_period_{};
+  wire::Telemetry telemetry_;  // The parts that the Pilot does not know.
+  Instant next_telemetry_;
+  Instant now_;
+};
+
+}  // namespace leash::robot
