@@ -124,7 +124,8 @@ RelayLink* Attachment::standby(Instant now) {
   RelayLink* best = nullptr;
   for (RelayLink& relay : links_) {
     if (relay.link() == primary_ || relay.echoes.echoed()[0] < now - kStandbySilence) continue;
-    if (best == nullptr || std::tie(relay.welcome, relay.rank) > std::tie(best->welcome, best->rank)) {
+    if (best == nullptr ||
+        std::tie(relay.welcome, relay.rank) > std::tie(best->welcome, best->rank)) {
       best = &relay;
     }
   }

@@ -33,8 +33,8 @@ Result<bool> Robot::on_frame(Instant now, const CameraFrame& frame) {
   std::size_t bytes = frame.image.size();
   for (const std::string_view past : frame.past_images) bytes += past.size();
   if (bytes > wire::kMaxImageBytes) {
-    return fail("a frame of {} bytes is over the limit of {}; lower its size or JPEG quality", bytes,
-                wire::kMaxImageBytes);
+    return fail("a frame of {} bytes is over the limit of {}; lower its size or JPEG quality",
+                bytes, wire::kMaxImageBytes);
   }
   if (frame.state.size() > wire::kMaxStateValues) {
     return fail("a state of {} values is over the limit of {}", frame.state.size(),
