@@ -73,7 +73,7 @@ class Guard {
   Guard(const Limits& limits, TickGrid grid) : limits_(limits), grid_(grid) {}
 
   void take(const Order& order);
-  // Runs the tick that `now` falls in. `now` is at least next_tick_at().
+  // Runs the tick that `now` falls in. `now` is at least next_tick_at(), and no report has `ended`.
   Report tick(Instant now, Senses senses);
   // `now` was read after the command had gone to the base.
   void sent(Instant now);
@@ -84,7 +84,6 @@ class Guard {
   static constexpr std::size_t kMaxPending = 3;
 
  private:
-  void fall_silent();
   void start_due_schedule(Instant now, Report& report);
   [[nodiscard]] std::optional<Refusal> check(const Schedule& schedule, Instant now,
                                              const Report& report) const;

@@ -18,6 +18,7 @@ inline constexpr Instant kNever = Instant::max();
 // Counts periods of the motor loop from the robot's boot.
 using Tick = std::int64_t;
 inline constexpr Duration kTickPeriod = 20ms;
+inline constexpr std::int32_t kTicksPerSecond = 1s / kTickPeriod;
 
 enum class BootId : std::uint64_t {};         // Random at each start of a robot.
 enum class Epoch : std::uint32_t {};          // Rises with each attachment in a boot; 0 is none.

@@ -24,6 +24,8 @@ class LogFeed {
   // To be synced with the next batch. In a long outage only the newest of its kind is kept.
   void note(Instant now, log::Record record);
   void count(Instant now, guard::Refusal refusal);
+  // Adds the last record of all.
+  void close(Instant now, log::Record end);
   // Everything that happened before this tick has been added.
   void set_ticks_run(Tick ticks) { ticks_run_ = ticks; }
 
@@ -35,7 +37,7 @@ class LogFeed {
   // A record added now would be in a batch that starts now.
   [[nodiscard]] bool ready() const { return !sent_at_ && !failing_; }
   [[nodiscard]] bool failing() const { return failing_; }
-  [[nodiscard]] bool all_durable() const { return records_.empty(); }
+  [[nodiscard]] bool finished() const { return closed_ && records_.empty(); }
   // So much is waiting that whatever the log can do without should be left out.
   [[nodiscard]] bool crowded() const;
   [[nodiscard]] Duration in_flight_for(Instant now) const { return now - sent_at_.value_or(now); }
@@ -44,6 +46,7 @@ class LogFeed {
   [[nodiscard]] const RefusalCounts& refusals() const { return refusals_; }
 
  private:
+  log::Record& new_record(Instant now);
   void add_refusals(Instant now);
   void add_anchor(Instant now);
   void learn_sync(Duration took);
@@ -56,6 +59,7 @@ class LogFeed {
   Instant due_ = kNever;
   std::optional<Instant> sent_at_;
   bool failing_ = false;
+  bool closed_ = false;
   RefusalCounts refusals_{};
   RefusalCounts logged_refusals_{};
   Instant anchor_due_ = Instant::min();

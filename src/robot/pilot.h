@@ -45,7 +45,7 @@ class Pilot {
   void set_instruction(Instant now, std::string text);
   void on_plan(Instant now, LinkId link, const wire::Plan& plan);
 
-  // Every tick's, in order. Unless the report is notable, next_timer() does not change.
+  // Every tick's, in order.
   void on_report(Instant now, const guard::Report& report);
   void on_log_done(Instant now, bool ok);
   void on_timer(Instant now);
@@ -79,15 +79,26 @@ class Pilot {
     Instant captured;
     guard::ScheduleId schedule{};  // None: it needs one.
     Tick first_tick = 0;
+    guard::Refusal if_too_late = guard::Refusal::kTooOld;  // What to blame if no tick is left.
+
+    [[nodiscard]] bool scheduled() const { return schedule != guard::ScheduleId{}; }
+    void missed(guard::Refusal why) {
+      schedule = {};
+      if_too_late = why;
+    }
   };
+
+  // What the records so far say that the motors are being told.
+  enum class Logged : std::uint8_t { kSilent, kMoving, kAtRest };
 
   void advance(Instant now);
   void schedule_candidate(Instant now);
-  void settle_candidate(const guard::Report& report);
+  bool settle_candidate(const guard::Report& report);
   void drop_candidate(Instant now, guard::Refusal why);
-  void log_report(const guard::Report& report);
+  void log_report(Instant now, const guard::Report& report);
   bool send_order(const std::optional<guard::Schedule>& durable);
   [[nodiscard]] std::optional<guard::Refusal> obstacle() const;
+  [[nodiscard]] bool shutting_down() const { return give_up_at_ != kNever; }
 
   PilotSettings settings_;
   PilotPorts& ports_;
@@ -103,11 +114,9 @@ class Pilot {
   std::optional<guard::Schedule> syncing_;
   Instant camera_seen_at_;
   Instant give_up_at_ = kNever;
+  Logged logged_ = Logged::kSilent;
   bool order_owed_ = false;
   bool local_stop_ = false;
-  bool logged_at_rest_ = false;
-  bool shutting_down_ = false;
-  bool ended_ = false;
   bool done_ = false;
 };
 

@@ -1,0 +1,80 @@
+#include "guard/gate.h"
+
+#include <algorithm>
+#include <span>
+
+namespace leash::guard {
+namespace {
+
+bool within(std::span<const std::int32_t> speeds, const AxisLimits& axis) {
+  return std::ranges::all_of(speeds, [&](std::int32_t speed) {
+    return speed >= -axis.max_per_s && speed <= axis.max_per_s;
+  });
+}
+
+}  // namespace
+
+Gate::Frame& Gate::slot_of(FrameNumber number) {
+  return frames_[static_cast<std::uint64_t>(number) % kFrames];
+}
+
+bool Gate::note_frame(Instant now, FrameNumber number, Instant captured) {
+  if (captured > now) return false;
+  if (number <= newest_noted_ || captured <= slot_of(newest_noted_).captured) return false;
+  slot_of(number) = Frame{.number = number, .captured = captured};
+  newest_noted_ = number;
+  return true;
+}
+
+void Gate::note_sent(FrameNumber number, std::uint32_t checksum) {
+  Frame& frame = slot_of(number);
+  if (frame.number != number) return;
+  frame.sent_under = instruction_;
+  frame.checksum = checksum;
+}
+
+Epoch Gate::grant_epoch(LinkId link) {
+  link_ = link;
+  epoch_ = Epoch{static_cast<std::uint32_t>(epoch_) + 1};
+  return epoch_;
+}
+
+std::variant<Instant, Refusal> Gate::admit(Instant now, LinkId link, const Plan& plan) {
+  if (const auto refusal = check_labels(link, plan)) return *refusal;
+
+  const Frame& frame = slot_of(plan.frame);
+  if (frame.number != plan.frame) return Refusal::kUnknownFrame;
+  if (frame.sent_under == InstructionId{}) return Refusal::kUnknownFrame;
+  if (frame.sent_under != instruction_) return Refusal::kOtherInstruction;
+  if (frame.checksum != plan.checksum) return Refusal::kWrongChecksum;
+  if (plan.frame <= newest_admitted_) return Refusal::kNotNewer;
+  if (frame.captured < now - limits_.accept_within) return Refusal::kTooOld;
+
+  if (const auto refusal = check_steps(plan)) return *refusal;
+  newest_admitted_ = plan.frame;
+  return frame.captured;
+}
+
+std::optional<Refusal> Gate::check_labels(LinkId link, const Plan& plan) const {
+  if (plan.robot != robot_) return Refusal::kOtherRobot;
+  if (plan.boot != boot_) return Refusal::kOtherBoot;
+  if (plan.epoch != epoch_) return Refusal::kOtherEpoch;
+  if (link != link_) return Refusal::kOtherLink;
+  if (plan.instruction != instruction_) return Refusal::kOtherInstruction;
+  if (!model_version_.empty() && plan.model_version != model_version_) {
+    return Refusal::kOtherModelVersion;
+  }
+  return std::nullopt;
+}
+
+std::optional<Refusal> Gate::check_steps(const Plan& plan) const {
+  const std::size_t steps = plan.linear_um_s.size();
+  if (steps == 0 || steps > kMaxPlanSteps) return Refusal::kMalformed;
+  if (steps != plan.angular_urad_s.size()) return Refusal::kMalformed;
+  if (plan.step <= 0ms) return Refusal::kMalformed;
+  if (!within(plan.linear_um_s, limits_.linear)) return Refusal::kOutsideEnvelope;
+  if (!within(plan.angular_urad_s, limits_.angular)) return Refusal::kOutsideEnvelope;
+  return std::nullopt;
+}
+
+}  // namespace leash::guard

@@ -1,0 +1,119 @@
+#include "guard/guard.h"
+
+#include <algorithm>
+#include <cassert>
+#include <utility>
+
+#include "guard/limiter.h"
+
+namespace leash::guard {
+namespace {
+
+// A lease can end at the very start of a tick, which always runs a little late. Any later than
+// this, and the base has braked by itself for too long to be at the last command's speed.
+constexpr Duration kLapseAllowed = 2ms;
+
+}  // namespace
+
+void Guard::take(const Order& order) {
+  epoch_ = order.epoch;
+  instruction_ = order.instruction;
+  shut_down_ = order.shut_down;
+  if (!order.durable) return;
+  std::shift_right(pending_.begin(), pending_.end(), 1);
+  pending_.front() = order.durable;
+}
+
+Report Guard::tick(Instant now, Senses senses) {
+  Report report{.tick = grid_.tick_at(now), .local_stop = senses.local_stop};
+  assert(report.tick >= next_tick_ && !ended_);
+  report.skipped = next_tick_ == 0 ? 0 : report.tick - next_tick_;
+  report.sent_late = std::exchange(sent_late_, false);
+  next_tick_ = report.tick + 1;
+
+  // After a freeze the base is braking by itself. No command for its true speed is in the log.
+  const bool froze = report.skipped > 0 || report.sent_late;
+  if (froze) {
+    silent_ = true;
+    brake_tick_ = 0;
+  }
+  const bool resumes =
+      silent_ && senses.base_at_rest && now >= lapses_at_ + time_to_stop(limits_, last_.velocity);
+  if (resumes) {
+    silent_ = false;
+    last_ = {};
+  }
+
+  start_due_schedule(now, report);
+  cut_lease(report);
+
+  const bool was_stopped = last_.source == Source::kStop;
+  if (!silent_) {
+    last_ = next_command(report.tick);
+    report.command = last_;
+    if (last_.source != Source::kStop) report.schedule = running_.id;
+  }
+  const bool stopped = last_.source == Source::kStop;
+  report.ended = ended_ = shut_down_ && (silent_ || stopped);
+
+  const bool button_moved = std::exchange(local_stop_, senses.local_stop) != senses.local_stop;
+  report.notable = froze || resumes || report.started || report.refused ||
+                   report.cut != Cut::kNone || stopped != was_stopped || button_moved || ended_;
+  return report;
+}
+
+void Guard::sent(Instant now) {
+  sent_late_ = now > last_.valid_until;
+  lapses_at_ = limits_.base_timeout > 0ms ? now + limits_.base_timeout : last_.valid_until;
+}
+
+// A schedule starts on exactly its tick or never. Of two that are due, the newer has first claim.
+void Guard::start_due_schedule(Instant now, Report& report) {
+  for (std::optional<Schedule>& schedule : pending_) {
+    if (!schedule || schedule->first_tick > report.tick) continue;
+    if (const auto refusal = check(*schedule, now, report)) {
+      if (!report.refused) report.refused = refusal;
+    } else {
+      running_ = *schedule;
+      brake_tick_ = running_.brake_tick;
+      report.started = true;
+    }
+    schedule.reset();
+  }
+}
+
+std::optional<Refusal> Guard::check(const Schedule& schedule, Instant now,
+                                    const Report& report) const {
+  if (shut_down_) return Refusal::kShuttingDown;
+  if (report.local_stop) return Refusal::kLocalStop;
+  if (schedule.epoch != epoch_) return Refusal::kOtherEpoch;
+  if (schedule.instruction != instruction_) return Refusal::kOtherInstruction;
+  if (report.started) return Refusal::kSuperseded;
+  if (schedule.frame <= running_.frame) return Refusal::kNotNewer;
+  if (now - schedule.captured > limits_.accept_within) return Refusal::kTooOld;
+  if (schedule.first_tick != report.tick || silent_) return Refusal::kMissedTick;
+  if (schedule.from != last_.velocity) return Refusal::kOtherSpeed;
+  if (last_.velocity != Velocity{} && now > lapses_at_ + kLapseAllowed) return Refusal::kOtherSpeed;
+  return std::nullopt;
+}
+
+void Guard::cut_lease(Report& report) {
+  if (report.tick >= brake_tick_) return;
+  if (running_.instruction != instruction_) report.cut = Cut::kNewInstruction;
+  if (shut_down_) report.cut = Cut::kShutdown;
+  if (report.local_stop) report.cut = Cut::kLocalStop;
+  if (report.cut != Cut::kNone) brake_tick_ = report.tick;
+}
+
+Command Guard::next_command(Tick tick) const {
+  const Instant deadline = grid_.start_of(tick) + kCommandLife;
+  if (tick < brake_tick_) {
+    return {tick, running_.at(tick), Source::kPlan, running_.frame,
+            std::min(deadline, running_.expires)};
+  }
+  const Velocity slower = brake(limits_, last_.velocity);
+  if (slower != Velocity{}) return {tick, slower, Source::kBrake, running_.frame, deadline};
+  return {tick, Velocity{}, Source::kStop, FrameNumber{}, deadline};
+}
+
+}  // namespace leash::guard

@@ -1,0 +1,50 @@
+#include "guard/limits.h"
+
+#include "guard/limiter.h"
+
+namespace leash::guard {
+
+std::optional<BadLimit> find_bad_limit(const Limits& limits) {
+  if (limits.accept_within <= 0ms || limits.accept_within > kMaxAcceptWithin) {
+    return BadLimit{"accept_within_ms", "must be above 0 and at most 500"};
+  }
+  if (limits.expire_after < kTickPeriod || limits.expire_after > kMaxExpireAfter) {
+    return BadLimit{"expire_after_ms", "must be from 20 to 2000"};
+  }
+
+  constexpr std::string_view kPositive = "must be above 0";
+  if (limits.linear.max_per_s <= 0) return BadLimit{"max_speed", kPositive};
+  if (limits.angular.max_per_s <= 0) return BadLimit{"max_turn_rate", kPositive};
+
+  // Anything less would round down to no change in a tick.
+  constexpr std::string_view kOneUnit = "must be at least 0.00005";
+  if (limits.linear.accel_per_s2 < kTicksPerSecond) return BadLimit{"max_accel", kOneUnit};
+  if (limits.linear.brake_per_s2 < kTicksPerSecond) return BadLimit{"brake", kOneUnit};
+  if (limits.angular.accel_per_s2 < kTicksPerSecond) return BadLimit{"max_turn_accel", kOneUnit};
+  if (limits.angular.brake_per_s2 < kTicksPerSecond) return BadLimit{"turn_brake", kOneUnit};
+
+  if (time_to_stop(limits, {limits.linear.max_per_s, 0}) > kMaxRamp) {
+    return BadLimit{"brake", "must stop the robot from max_speed within 260 ms"};
+  }
+  if (time_to_stop(limits, {0, limits.angular.max_per_s}) > kMaxRamp) {
+    return BadLimit{"turn_brake", "must stop the robot from max_turn_rate within 260 ms"};
+  }
+
+  if (limits.base_timeout == 0ms) return std::nullopt;
+  constexpr std::string_view kTimeout = "base_timeout_ms";
+  if (limits.base_timeout < kCommandLife) {
+    return BadLimit{kTimeout, "must be at least 40, or the base would brake between two ticks"};
+  }
+  const Velocity fastest{limits.linear.max_per_s, limits.angular.max_per_s};
+  if (limits.base_timeout > kStopWithin - time_to_stop(limits, fastest)) {
+    return BadLimit{kTimeout,
+                    "and the time to brake from top speed must add up to at most 300 ms: shorten "
+                    "the base's timeout, or lower max_speed and max_turn_rate"};
+  }
+  if (limits.base_timeout > limits.expire_after - kTickPeriod) {
+    return BadLimit{kTimeout, "must be at least 20 below expire_after_ms, which it counts against"};
+  }
+  return std::nullopt;
+}
+
+}  // namespace leash::guard

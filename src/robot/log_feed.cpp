@@ -1,0 +1,118 @@
+#include "robot/log_feed.h"
+
+#include <algorithm>
+#include <string>
+#include <utility>
+
+namespace leash::robot {
+namespace {
+
+constexpr int kCrowd = 256;
+constexpr Duration kNoteWithin = 5s;
+constexpr Duration kRetryAfter = 200ms;
+constexpr Duration kAnchorPeriod = 60s;
+constexpr Duration kWallClockStep = 50ms;
+// Relays send no plans to a robot whose syncs take too long, so no plan would show that the disk
+// has recovered. While syncs are this slow, the feed keeps timing them.
+constexpr Duration kSlowSync = 100ms;
+
+}  // namespace
+
+void LogFeed::add(log::Record record) {
+  records_.Add(std::move(record));
+  const bool waiting_to_retry = failing_ && !sent_at_;
+  if (!waiting_to_retry) due_ = std::min(due_, grid_.origin);
+}
+
+void LogFeed::note(Instant now, log::Record record) {
+  if (closed_) return;
+  if (crowded()) {
+    const auto older = std::find_if(records_.begin() + handed_over_, records_.end(),
+                                    [&](auto& r) { return r.body_case() == record.body_case(); });
+    if (older != records_.end()) records_.erase(older);
+  }
+  new_record(now).MergeFrom(record);
+  due_ = std::min(due_, now + kNoteWithin);
+}
+
+void LogFeed::count(Instant now, guard::Refusal refusal) {
+  ++refusals_[static_cast<std::size_t>(refusal)];
+  if (!closed_) due_ = std::min(due_, now + kNoteWithin);
+}
+
+void LogFeed::close(Instant now, log::Record end) {
+  add_refusals(now);
+  add(std::move(end));
+  closed_ = true;
+}
+
+bool LogFeed::crowded() const { return records_.size() >= kCrowd; }
+
+void LogFeed::flush(Instant now) {
+  if (now < next_flush()) return;
+  if (!failing_ && !closed_) {
+    add_refusals(now);
+    add_anchor(now);
+  }
+  log::Batch batch;
+  *batch.mutable_records() = records_;
+  batch.set_ticks_run(ticks_run_);
+  handed_over_ = records_.size();
+  sent_at_ = now;
+  due_ = kNever;
+  ports_.append(std::move(batch));
+}
+
+void LogFeed::on_done(Instant now, bool ok) {
+  const Duration took = in_flight_for(now);
+  sent_at_.reset();
+  failing_ = !ok;
+  if (failing_) {
+    due_ = now + kRetryAfter;
+    return;
+  }
+  records_.DeleteSubrange(0, std::exchange(handed_over_, 0));
+  learn_sync(took);
+  if (!closed_) due_ = std::min(due_, expected_sync_ > kSlowSync ? now + kSlowSync : anchor_due_);
+}
+
+log::Record& LogFeed::new_record(Instant now) {
+  log::Record& record = *records_.Add();
+  record.set_tick(std::max<Tick>(grid_.tick_at(now), 0));
+  return record;
+}
+
+void LogFeed::add_refusals(Instant now) {
+  if (refusals_ == logged_refusals_) return;
+  log::Refusals& record = *new_record(now).mutable_refusals();
+  for (std::size_t i = 0; i < refusals_.size(); ++i) {
+    if (refusals_[i] == logged_refusals_[i]) continue;
+    log::Refusals::Count& count = *record.add_counts();
+    count.set_reason(std::string(guard::kRefusalNames[i]));
+    count.set_plans(refusals_[i] - logged_refusals_[i]);
+  }
+  logged_refusals_ = refusals_;
+}
+
+void LogFeed::add_anchor(Instant now) {
+  const Duration offset = ports_.wall_clock().time_since_epoch() - now.time_since_epoch();
+  if (now < anchor_due_ && std::chrono::abs(offset - wall_offset_) < kWallClockStep) return;
+  log::Record& record = new_record(now);
+  record.mutable_anchor()->set_unix_us(
+      (grid_.start_of(record.tick()) + offset).time_since_epoch().count());
+  wall_offset_ = offset;
+  anchor_due_ = now + kAnchorPeriod;
+}
+
+// The median, not a high quantile: aiming a tick too early costs one more sync, which is seldom
+// worse than the whole tick that caution would cost every time.
+void LogFeed::learn_sync(Duration took) {
+  syncs_[sync_count_++ % syncs_.size()] = took;
+  auto sorted = syncs_;
+  const std::size_t known = std::min(sync_count_, syncs_.size());
+  const auto median = sorted.begin() + (known - 1) / 2;
+  std::nth_element(sorted.begin(), median, sorted.begin() + known);
+  expected_sync_ = *median;
+}
+
+}  // namespace leash::robot

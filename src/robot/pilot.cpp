@@ -1,0 +1,241 @@
+#include "robot/pilot.h"
+
+#include <algorithm>
+#include <span>
+#include <utility>
+#include <variant>
+
+#include "robot/records.h"
+#include "wire/network.h"
+
+namespace leash::robot {
+namespace {
+
+using guard::Refusal;
+
+constexpr Duration kCameraSilence = 1s;
+constexpr Duration kShutdownLimit = 2s;
+
+std::span<const std::int32_t> span_of(const google::protobuf::RepeatedField<std::int32_t>& field) {
+  return {field.data(), static_cast<std::size_t>(field.size())};
+}
+
+guard::Plan view_of(const wire::Plan& plan) {
+  return {.robot = plan.robot(),
+          .boot = BootId{plan.frame().boot()},
+          .epoch = Epoch{plan.epoch()},
+          .instruction = InstructionId{plan.frame().instruction()},
+          .frame = FrameNumber{plan.frame().number()},
+          .checksum = plan.checksum(),
+          .model_version = plan.model_version().name(),
+          .step = Duration{plan.step_us()},
+          .linear_um_s = span_of(plan.linear_um_s()),
+          .angular_urad_s = span_of(plan.angular_urad_s())};
+}
+
+// The log must be able to say where each command came from.
+bool is_name(const std::string& text) {
+  return !text.empty() && text.size() <= wire::kMaxNameBytes;
+}
+
+}  // namespace
+
+Pilot::Pilot(PilotSettings settings, PilotPorts& ports)
+    : settings_(std::move(settings)),
+      ports_(ports),
+      gate_(settings_.limits, settings_.robot, settings_.boot, settings_.model_version),
+      feed_(settings_.grid, ports),
+      forecast_(settings_.limits),
+      camera_seen_at_(settings_.grid.origin) {
+  feed_.add(boot_record(settings_.robot, settings_.boot, settings_.limits, settings_.grid));
+}
+
+bool Pilot::note_frame(Instant now, FrameNumber number, Instant captured) {
+  if (!gate_.note_frame(now, number, captured)) return false;
+  if (captured < now - settings_.limits.accept_within) return false;
+  camera_seen_at_ = now;
+  return true;
+}
+
+Epoch Pilot::grant_epoch(Instant now, LinkId link, std::string relay) {
+  gate_.grant_epoch(link);
+  relay_ = std::move(relay);
+  drop_candidate(now, Refusal::kOtherEpoch);
+  send_order(std::nullopt);
+
+  log::Record record;
+  record.mutable_attached()->set_epoch(static_cast<std::uint32_t>(epoch()));
+  record.mutable_attached()->set_relay(relay_);
+  feed_.note(now, std::move(record));
+  return epoch();
+}
+
+void Pilot::set_instruction(Instant now, std::string text) {
+  gate_.set_instruction(InstructionId{text.empty() ? 0 : ++instructions_});
+  instruction_text_ = std::move(text);
+  tally_.begin_instruction(now);
+  drop_candidate(now, Refusal::kOtherInstruction);
+  send_order(std::nullopt);
+
+  log::Record record;
+  record.mutable_instruction()->set_id(static_cast<std::uint32_t>(instruction()));
+  record.mutable_instruction()->set_text(instruction_text_);
+  feed_.note(now, std::move(record));
+}
+
+void Pilot::on_plan(Instant now, LinkId link, const wire::Plan& plan) {
+  if (!is_name(plan.server()) || !is_name(plan.model_version().name())) {
+    return feed_.count(now, Refusal::kMalformed);
+  }
+  const auto verdict = gate_.admit(now, link, view_of(plan));
+  if (const auto* refusal = std::get_if<Refusal>(&verdict)) return feed_.count(now, *refusal);
+
+  // One that already has a schedule may still get to drive until this one starts.
+  if (candidate_ && !candidate_->scheduled()) drop_candidate(now, Refusal::kSuperseded);
+  candidate_ = Candidate{.plan = plan, .captured = std::get<Instant>(verdict)};
+  advance(now);
+  if (candidate_) ports_.plan_accepted(FrameNumber{plan.frame().number()});
+}
+
+void Pilot::on_report(Instant now, const guard::Report& report) {
+  local_stop_ = report.local_stop;
+  tally_.add(settings_.grid.start_of(report.tick), report, instruction() != InstructionId{});
+  forecast_.on_report(report);
+  if (report.notable) log_report(now, report);
+  feed_.set_ticks_run(report.tick + 1);
+  if (order_owed_) send_order(std::nullopt);
+  if (settle_candidate(report) || report.notable) advance(now);
+}
+
+void Pilot::on_log_done(Instant now, bool ok) {
+  feed_.on_done(now, ok);
+  if (const auto schedule = std::exchange(syncing_, std::nullopt)) {
+    const bool in_time = now < settings_.grid.start_of(schedule->first_tick);
+    if (ok && in_time && send_order(schedule)) {
+      forecast_.expect(*schedule);
+    } else if (candidate_ && candidate_->schedule == schedule->id) {
+      candidate_->missed(Refusal::kMissedTick);
+    }
+  }
+  advance(now);
+}
+
+void Pilot::on_timer(Instant now) { advance(now); }
+
+Instant Pilot::next_timer() const {
+  return done_ ? kNever : std::min(feed_.next_flush(), give_up_at_);
+}
+
+void Pilot::shut_down(Instant now) {
+  if (shutting_down()) return;
+  give_up_at_ = now + kShutdownLimit;
+  send_order(std::nullopt);
+  advance(now);
+}
+
+wire::Motion Pilot::motion(Instant now) const {
+  if (instruction() == InstructionId{}) return wire::PARKED;
+  const bool disk_stalled = feed_.in_flight_for(now) > settings_.limits.accept_within;
+  if (obstacle() || disk_stalled || now - camera_seen_at_ > kCameraSilence) return wire::HALTED;
+  const auto& command = forecast_.last_command();
+  if (!command || command->source == guard::Source::kBrake) return wire::BRAKING;
+  return command->source == guard::Source::kPlan ? wire::DRIVING : wire::WAITING;
+}
+
+std::optional<Instant> Pilot::leased_capture() const {
+  if (candidate_) return candidate_->captured;
+  const auto& running = forecast_.running();
+  if (running && running->instruction == instruction()) return running->captured;
+  return std::nullopt;
+}
+
+void Pilot::advance(Instant now) {
+  done_ = feed_.finished() || now >= give_up_at_;
+  if (done_) return;
+  if (const auto why = obstacle()) drop_candidate(now, *why);
+  if (candidate_ && !candidate_->scheduled() && feed_.ready() && forecast_.last_command()) {
+    schedule_candidate(now);
+  }
+  feed_.flush(now);
+}
+
+// Aims at the first tick after the sync should end. If the plan would be dead by then, it takes
+// its chance on an earlier one.
+void Pilot::schedule_candidate(Instant now) {
+  const guard::TickGrid grid = settings_.grid;
+  const guard::Plan plan = view_of(candidate_->plan);
+  const Tick current = grid.tick_at(now);
+  const Duration wait = std::min(feed_.expected_sync(), settings_.limits.accept_within);
+  for (Tick first = grid.tick_at(now + wait) + 1; first > current; --first) {
+    syncing_ = guard::make_schedule(settings_.limits, grid, plan, candidate_->captured, first,
+                                    forecast_.at(first - 1));
+    if (!syncing_) continue;
+    candidate_->schedule = syncing_->id = guard::ScheduleId{++schedules_};
+    candidate_->first_tick = first;
+    feed_.add(schedule_record(current, *syncing_, candidate_->plan, relay_));
+    return;
+  }
+  drop_candidate(now, candidate_->if_too_late);
+}
+
+// True if the candidate's tick has come, whether it started or not.
+bool Pilot::settle_candidate(const guard::Report& report) {
+  if (!candidate_ || !candidate_->scheduled() || candidate_->first_tick > report.tick) return false;
+  if (report.schedule == candidate_->schedule) {
+    candidate_.reset();
+  } else {
+    candidate_->missed(report.refused.value_or(Refusal::kMissedTick));
+  }
+  return true;
+}
+
+void Pilot::drop_candidate(Instant now, Refusal why) {
+  if (candidate_) feed_.count(now, why);
+  candidate_.reset();
+}
+
+void Pilot::log_report(Instant now, const guard::Report& report) {
+  // Freezes of a robot that stands still are the one thing that can pile up while the disk is out.
+  // Without them the log says that it commanded zero on some ticks when it commanded nothing.
+  const bool dispensable = logged_ != Logged::kMoving && feed_.crowded();
+  if ((report.skipped > 0 || report.sent_late) && !dispensable) {
+    log::Record record = record_at(report.tick - report.skipped);
+    record.mutable_missed()->set_ticks(report.skipped);
+    record.mutable_missed()->set_sent_late(report.sent_late);
+    feed_.add(std::move(record));
+    logged_ = Logged::kSilent;
+  }
+  if (report.started) {
+    log::Record record = record_at(report.tick);
+    record.mutable_started()->set_schedule(static_cast<std::uint64_t>(report.schedule));
+    feed_.add(std::move(record));
+    logged_ = Logged::kMoving;
+  }
+  if (report.cut != guard::Cut::kNone) feed_.add(brake_record(report.tick, report.cut));
+  if (report.command && report.command->source == guard::Source::kStop &&
+      logged_ != Logged::kAtRest) {
+    log::Record record = record_at(report.tick);
+    record.mutable_rest();
+    feed_.add(std::move(record));
+    logged_ = Logged::kAtRest;
+  }
+  if (report.ended) {
+    log::Record record = record_at(report.tick + 1);
+    record.mutable_end();
+    feed_.close(now, std::move(record));
+  }
+}
+
+bool Pilot::send_order(const std::optional<guard::Schedule>& durable) {
+  order_owed_ = !ports_.order({epoch(), instruction(), shutting_down(), durable});
+  return !order_owed_;
+}
+
+std::optional<Refusal> Pilot::obstacle() const {
+  if (shutting_down()) return Refusal::kShuttingDown;
+  if (local_stop_) return Refusal::kLocalStop;
+  if (feed_.failing()) return Refusal::kLogFailed;
+  return std::nullopt;
+}
+
+}  // namespace leash::robot

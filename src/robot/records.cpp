@@ -1,0 +1,83 @@
+#include "robot/records.h"
+
+#include <span>
+#include <string>
+#include <vector>
+
+#include "log/velocities.h"
+
+namespace leash::robot {
+namespace {
+
+void fill(log::AxisLimits& out, const guard::AxisLimits& axis) {
+  out.set_max_per_s(axis.max_per_s);
+  out.set_accel_per_s2(axis.accel_per_s2);
+  out.set_brake_per_s2(axis.brake_per_s2);
+}
+
+log::Velocities steps_of(const wire::Plan& plan) {
+  std::vector<Velocity> steps;
+  steps.reserve(plan.linear_um_s_size());
+  for (int i = 0; i < plan.linear_um_s_size(); ++i) {
+    steps.push_back({plan.linear_um_s(i), plan.angular_urad_s(i)});
+  }
+  return log::pack(steps);
+}
+
+}  // namespace
+
+log::Record record_at(Tick tick) {
+  log::Record record;
+  record.set_tick(tick);
+  return record;
+}
+
+log::Record boot_record(std::string_view robot, BootId boot, const guard::Limits& limits,
+                        guard::TickGrid grid) {
+  log::Record record;
+  log::Boot& out = *record.mutable_boot();
+  out.set_robot(std::string(robot));
+  out.set_id(static_cast<std::uint64_t>(boot));
+  out.set_tick_origin_us(grid.origin.time_since_epoch().count());
+  out.set_accept_within_us(limits.accept_within.count());
+  out.set_expire_after_us(limits.expire_after.count());
+  out.set_base_timeout_us(limits.base_timeout.count());
+  fill(*out.mutable_linear(), limits.linear);
+  fill(*out.mutable_angular(), limits.angular);
+  return record;
+}
+
+log::Record schedule_record(Tick tick, const guard::Schedule& schedule, const wire::Plan& plan,
+                            std::string_view relay) {
+  log::Record record = record_at(tick);
+  log::Schedule& out = *record.mutable_schedule();
+  out.set_id(static_cast<std::uint64_t>(schedule.id));
+  out.set_first_tick(schedule.first_tick);
+  out.set_from_linear_um_s(schedule.from.linear_um_s);
+  out.set_from_angular_urad_s(schedule.from.angular_urad_s);
+  out.set_leased_ticks(schedule.brake_tick - schedule.first_tick);
+  *out.mutable_commands() =
+      log::pack(std::span(schedule.commands).first(schedule.rest_tick - schedule.first_tick));
+  out.set_frame(static_cast<std::uint64_t>(schedule.frame));
+  out.set_captured_us(schedule.captured.time_since_epoch().count());
+  out.set_checksum(plan.checksum());
+  out.set_instruction(static_cast<std::uint32_t>(schedule.instruction));
+  out.set_model_version(plan.model_version().name());
+  out.set_model_version_reported(plan.model_version().reported());
+  out.set_server(plan.server());
+  out.set_relay(std::string(relay));
+  out.set_epoch(static_cast<std::uint32_t>(schedule.epoch));
+  out.set_step_us(plan.step_us());
+  *out.mutable_steps() = steps_of(plan);
+  return record;
+}
+
+log::Record brake_record(Tick tick, guard::Cut cut) {
+  log::Record record = record_at(tick);
+  record.mutable_brake()->set_reason(cut == guard::Cut::kLocalStop  ? log::Brake::LOCAL_STOP
+                                     : cut == guard::Cut::kShutdown ? log::Brake::SHUTDOWN
+                                                                    : log::Brake::NEW_INSTRUCTION);
+  return record;
+}
+
+}  // namespace leash::robot
