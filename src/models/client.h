@@ -1,0 +1,51 @@
+// One connection to a model. Every call blocks, for a bounded time, and ends early on `stop`.
+#pragma once
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <memory>
+#include <stop_token>
+#include <string>
+
+#include "models/config.h"
+#include "models/tensor.h"
+
+namespace leash::models {
+
+inline constexpr std::size_t kMaxReplyBytes = 16 * 1024 * 1024;
+
+struct Reply {
+  Result<Tensors> outputs;  // An error here: the model declined this call, and can take another.
+  std::string version;      // Empty if the model reports none.
+};
+
+// After any error, a Client must be thrown away: the model may still be at work, and its answer
+// must never meet the next request.
+class Client {
+ public:
+  virtual ~Client() = default;
+
+  virtual Result<Reply> infer(const Tensors& inputs, Duration timeout) = 0;
+  // Keeps an idle connection open, and notices when it is not.
+  virtual Result<> probe() = 0;
+  // Fails if the model declares inputs that differ from these.
+  virtual Result<> compare_with_declared(const Tensors& inputs) = 0;
+};
+
+// The end of a model's complaint, quoted. A traceback names its cause last.
+inline std::string excerpt(std::string_view text) {
+  constexpr std::size_t kMaxBytes = 400;
+  return fmt::format("{:?}", text.substr(text.size() - std::min(text.size(), kMaxBytes)));
+}
+
+// `config` must outlive the Client.
+Result<std::unique_ptr<Client>> open_openpi(const Config& config, const std::stop_token& stop);
+Result<std::unique_ptr<Client>> open_kserve(const Config& config, const std::stop_token& stop);
+
+inline Result<std::unique_ptr<Client>> open_client(const Config& config,
+                                                   const std::stop_token& stop) {
+  return (config.url.protocol == Protocol::kOpenpi ? open_openpi : open_kserve)(config, stop);
+}
+
+}  // namespace leash::models

@@ -1,0 +1,143 @@
+#include "models/inputs.h"
+
+#include <google/protobuf/stubs/common.h>
+
+#include <algorithm>
+#include <cstring>
+
+#include "models/image.h"
+#include "wire/network.h"
+
+namespace leash::models {
+namespace {
+
+constexpr std::size_t kColours = 3;
+
+Shape image_shape(const ImageInput& image) {
+  const auto height = static_cast<std::size_t>(image.height);
+  const auto width = static_cast<std::size_t>(image.width);
+  switch (image.layout) {
+    case Layout::kHwc:
+      return {height, width, image.frames * kColours};
+    case Layout::kChw:
+      return {image.frames * kColours, height, width};
+    case Layout::kThwc:
+      return {image.frames, height, width, kColours};
+    case Layout::kTchw:
+      return {image.frames, kColours, height, width};
+  }
+  return {};
+}
+
+// How many elements apart neighbours lie in the tensor.
+struct Strides {
+  std::size_t frame;
+  std::size_t pixel;
+  std::size_t colour;
+};
+
+Strides strides_of(const ImageInput& image, std::size_t pixels) {
+  if (image.layout == Layout::kHwc) return {kColours, image.frames * kColours, 1};
+  if (image.layout == Layout::kThwc) return {pixels * kColours, kColours, 1};
+  return {pixels * kColours, 1, pixels};
+}
+
+// Lays decoded frames out as the model wants them, with convert(byte, colour) for each element.
+template <typename Element, typename Convert>
+std::string arrange(const ImageInput& image, const std::vector<std::string>& frames,
+                    Convert convert) {
+  const std::size_t pixels = frames.front().size() / kColours;
+  const Strides strides = strides_of(image, pixels);
+  std::string numbers(frames.size() * pixels * kColours * sizeof(Element), '\0');
+  for (std::size_t frame = 0; frame < frames.size(); ++frame) {
+    for (std::size_t colour = 0; colour < kColours; ++colour) {
+      const char* from = &frames[frame][colour];
+      char* to = &numbers[(frame * strides.frame + colour * strides.colour) * sizeof(Element)];
+      for (std::size_t pixel = 0; pixel < pixels; ++pixel) {
+        const Element value = convert(static_cast<std::uint8_t>(from[pixel * kColours]), colour);
+        std::memcpy(to + pixel * strides.pixel * sizeof(Element), &value, sizeof(Element));
+      }
+    }
+  }
+  return numbers;
+}
+
+Result<Tensor> image_tensor(const ImageInput& image, const wire::Observation& observation) {
+  if (observation.images().empty()) return fail("the robot sent no image");
+  std::vector<std::string> frames;
+  const int first = observation.images_size() - static_cast<int>(image.frames);
+  for (int i = first; i < observation.images_size(); ++i) {
+    frames.push_back(observation.images(std::max(i, 0)));
+  }
+  if (image.pixels == Pixels::kJpeg) {
+    return Tensor{image.name, Type::kBlob, {image.frames}, {}, std::move(frames)};
+  }
+
+  for (std::string& frame : frames) {
+    Result<std::string> rgb = decode_jpeg(frame, image.width, image.height, image.fit);
+    if (!rgb) return tl::unexpected(rgb.error());
+    frame = std::move(*rgb);
+  }
+  if (image.pixels == Pixels::kUint8) {
+    const auto keep = [](std::uint8_t byte, std::size_t) { return byte; };
+    return Tensor{image.name, Type::kUint8, image_shape(image),
+                  arrange<std::uint8_t>(image, frames, keep)};
+  }
+  const auto normalise = [mean = image.mean, deviation = image.deviation](std::uint8_t byte,
+                                                                          std::size_t colour) {
+    return (static_cast<float>(byte) / 255 - mean[colour]) / deviation[colour];
+  };
+  return Tensor{image.name, Type::kFloat32, image_shape(image),
+                arrange<float>(image, frames, normalise)};
+}
+
+Result<Tensor> state_tensor(const StateInput& state, const wire::Observation& observation) {
+  std::vector<float> values;
+  for (const std::size_t column : state.columns) {
+    if (std::cmp_greater_equal(column, observation.state_size())) {
+      return fail("model.state.columns has {}, but the robot sent only {} state values", column,
+                  observation.state_size());
+    }
+    values.push_back(observation.state(static_cast<int>(column)));
+  }
+  return float_tensor(state.name, {values.size()}, values);
+}
+
+Result<Tensor> instruction_tensor(const InstructionInput& instruction,
+                                  const wire::Observation& observation) {
+  // openpi would drop the connection, which takes the server from every other robot.
+  if (!google::protobuf::internal::IsStructurallyValidUTF8(observation.instruction())) {
+    return fail("the instruction is not UTF-8");
+  }
+  return Tensor{instruction.name, Type::kText, {1}, {}, {observation.instruction()}};
+}
+
+}  // namespace
+
+Result<Tensors> make_inputs(const Config& config, const wire::Observation& observation) {
+  std::vector<Result<Tensor>> made;
+  if (!config.image.name.empty()) made.push_back(image_tensor(config.image, observation));
+  if (!config.state.name.empty()) made.push_back(state_tensor(config.state, observation));
+  if (!config.instruction.name.empty()) {
+    made.push_back(instruction_tensor(config.instruction, observation));
+  }
+  Tensors inputs;
+  for (Result<Tensor>& tensor : made) {
+    if (!tensor) return tl::unexpected(tensor.error());
+    if (config.batch) tensor->shape.insert(tensor->shape.begin(), 1);
+    inputs.push_back(std::move(*tensor));
+  }
+  return inputs;
+}
+
+Result<Tensors> warm_up_inputs(const Config& config) {
+  const ImageInput& image = config.image;
+  wire::Observation observation;
+  observation.set_instruction(config.instruction.warm_up);
+  observation.mutable_state()->Resize(wire::kMaxStateValues, 0);
+  const std::string grey(kColours * image.width * image.height, '\x80');
+  observation.add_images(encode_jpeg(grey, image.width, image.height));
+  return make_inputs(config, observation);
+}
+
+}  // namespace leash::models

@@ -1,0 +1,120 @@
+#include "models/socket.h"
+
+#include <boost/beast/core/flat_buffer.hpp>
+#include <boost/beast/http.hpp>
+
+#include "models/client.h"
+#include "models/kserve_format.h"
+
+namespace leash::models {
+namespace {
+
+namespace http = boost::beast::http;
+using Request = http::request<http::string_body>;
+using Response = http::response<http::string_body>;
+
+tl::unexpected<Error> refusal(const Response& response) {
+  return fail("the model answered with status {}: {}", response.result_int(),
+              excerpt(response.body()));
+}
+
+// These come from the model itself, once it has stopped. Any other status means that it is gone,
+// or comes from a proxy that gave up while the model works on.
+bool only_this_call_failed(http::status status) {
+  return status == http::status::bad_request || status == http::status::unprocessable_entity ||
+         status == http::status::internal_server_error;
+}
+
+class KserveClient final : public Client {
+ public:
+  KserveClient(const Config& config, std::stop_token stop)
+      : config_(config), stop_(std::move(stop)) {}
+
+  Result<Reply> infer(const Tensors& inputs, Duration timeout) override {
+    const std::string id = std::to_string(++requests_);
+    kserve::Body body = kserve::pack(kserve::Direction::kRequest, {.id = id, .tensors = inputs});
+    Request request(http::verb::post, config_.url.path + "/infer", 11, std::move(body.bytes));
+    request.set(http::field::content_type, "application/octet-stream");
+    request.set(kserve::kJsonBytesHeader, std::to_string(body.json_bytes));
+
+    const Result<Response> response = exchange(request, timeout);
+    if (!response) return tl::unexpected(response.error());
+    if (only_this_call_failed(response->result())) return Reply{refusal(*response)};
+    if (response->result() != http::status::ok) return refusal(*response);
+    Result<kserve::Message> reply =
+        kserve::unpack(kserve::Direction::kReply, response->body(),
+                       std::string((*response)[kserve::kJsonBytesHeader]));
+    if (!reply) return tl::unexpected(reply.error());
+    if (reply->id != id) {
+      return fail("the reply to request {:?} has the id {}", id, excerpt(reply->id));
+    }
+    return Reply{std::move(reply->tensors), std::move(reply->model_version)};
+  }
+
+  Result<> probe() override {
+    return get("/ready").map([](const std::string&) {});
+  }
+
+  Result<> compare_with_declared(const Tensors& inputs) override {
+    return get("").and_then(
+        [&](const std::string& metadata) { return kserve::compare_inputs(metadata, inputs); });
+  }
+
+ private:
+  Result<std::string> get(const std::string& path) {
+    Request request(http::verb::get, config_.url.path + path, 11);
+    Result<Response> response = exchange(request, config_.timeout);
+    if (!response) return tl::unexpected(response.error());
+    if (response->result() != http::status::ok) {
+      return fail("GET {}{}: {}", config_.url.path, path, refusal(*response).value().message);
+    }
+    return std::move(response->body());
+  }
+
+  Result<Response> exchange(Request& request, Duration timeout) {
+    request.set(http::field::host, config_.url.authority);
+    if (!config_.api_key.empty()) {
+      request.set(http::field::authorization, "Bearer " + config_.api_key);
+    }
+    request.prepare_payload();
+    boost::beast::flat_buffer buffer;
+    http::response_parser<http::string_body> parser;
+    parser.body_limit(kMaxReplyBytes);
+
+    const bool is_new = !socket_;
+    Socket& socket = is_new ? socket_.emplace(stop_) : *socket_;
+    socket.expire_after(timeout);
+    Result<> done = is_new ? socket.connect(config_) : Result<>();
+    if (done) {
+      done = socket.run("sending a request",
+                        [&](auto handler) { http::async_write(socket, request, handler); });
+    }
+    // The header is read alone because Beast 1.74 otherwise overlooks the body's limit.
+    if (done) {
+      done = socket.run("waiting for the model's reply", [&](auto handler) {
+        http::async_read_header(socket, buffer, parser, handler);
+      });
+    }
+    if (done) {
+      done = socket.run("reading the model's reply",
+                        [&](auto handler) { http::async_read(socket, buffer, parser, handler); });
+    }
+    // Proxies close a connection every so many requests. Each reply brings its own version.
+    if (!done || !parser.keep_alive()) socket_.reset();
+    return done.map([&] { return parser.release(); });
+  }
+
+  const Config& config_;
+  std::stop_token stop_;
+  std::optional<Socket> socket_;
+  std::uint64_t requests_ = 0;
+};
+
+}  // namespace
+
+Result<std::unique_ptr<Client>> open_kserve(const Config& config, const std::stop_token& stop) {
+  auto client = std::make_unique<KserveClient>(config, stop);
+  return client->probe().map([&]() -> std::unique_ptr<Client> { return std::move(client); });
+}
+
+}  // namespace leash::models

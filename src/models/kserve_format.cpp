@@ -1,0 +1,184 @@
+#include "models/kserve_format.h"
+
+#include <fmt/ranges.h>
+
+#include <algorithm>
+#include <boost/endian/conversion.hpp>
+#include <charconv>
+#include <cmath>
+#include <nlohmann/json.hpp>
+
+namespace leash::models::kserve {
+namespace {
+
+using Json = nlohmann::json;
+
+// In a binary BYTES tensor, each element follows its length.
+constexpr std::size_t kLengthBytes = 4;
+
+const char* tensors_key(Direction direction) {
+  return direction == Direction::kRequest ? "inputs" : "outputs";
+}
+
+// Depth is bounded because walking and copying JSON values recurses.
+Result<Json> parse_object(std::string_view text) {
+  constexpr int kMaxDepth = 32;
+  const auto shallow = [](int depth, auto, const auto&) { return depth <= kMaxDepth; };
+  Json json = Json::parse(text, shallow, false);
+  if (!json.is_object()) return fail("the body is not a JSON object");
+  return json;
+}
+
+std::string text_at(const Json& object, const char* key) {
+  const auto value = object.find(key);
+  if (value == object.end() || value->is_null()) return "";
+  return value->is_string() ? value->get<std::string>() : value->dump();
+}
+
+std::string join_strings(const std::vector<std::string>& strings) {
+  std::string bytes;
+  for (const std::string& string : strings) {
+    std::array<unsigned char, kLengthBytes> length{};
+    boost::endian::store_little_u32(length.data(), string.size());
+    bytes.append(length.begin(), length.end()).append(string);
+  }
+  return bytes;
+}
+
+Result<std::vector<std::string>> split_strings(std::string_view bytes) {
+  std::vector<std::string> strings;
+  while (bytes.size() >= kLengthBytes) {
+    const std::size_t length =
+        boost::endian::load_little_u32(reinterpret_cast<const unsigned char*>(bytes.data()));
+    if (length > bytes.size() - kLengthBytes) break;
+    strings.emplace_back(bytes.substr(kLengthBytes, length));
+    bytes.remove_prefix(kLengthBytes + length);
+  }
+  if (!bytes.empty()) return fail("a BYTES tensor is cut short");
+  return strings;
+}
+
+// `data` may be flat or nested. Servers write NaN as null.
+void fill_from_json(Tensor& tensor, const Json& data) {
+  if (data.is_array()) {
+    for (const Json& element : data) fill_from_json(tensor, element);
+  } else if (tensor.holds_strings()) {
+    tensor.strings.push_back(data.get<std::string>());
+  } else if (tensor.type == Type::kUint8) {
+    const auto byte = static_cast<std::uint8_t>(std::clamp(data.get<double>(), 0.0, 255.0));
+    tensor.numbers.push_back(static_cast<char>(byte));
+  } else {
+    tensor.type = Type::kFloat32;
+    const float value = data.is_null() ? NAN : data.get<float>();
+    tensor.numbers.append(reinterpret_cast<const char*>(&value), sizeof(value));
+  }
+}
+
+Result<Tensors> read_tensors(const Json& entries, std::string_view binary) {
+  const Json::json_pointer size_at("/parameters/binary_data_size");
+  Tensors tensors;
+  for (const Json& entry : entries) {
+    const bool is_binary = entry.contains(size_at);
+    const std::size_t size = is_binary ? entry.at(size_at).get<std::size_t>() : 0;
+    if (size > binary.size()) return fail("the binary tensors are cut short");
+    const std::string_view bytes = binary.substr(0, size);
+    binary.remove_prefix(size);
+
+    const Result<Type> type = type_named(&TypeInfo::kserve, text_at(entry, "datatype"));
+    if (!type) continue;
+    Tensor& tensor =
+        tensors.emplace_back(Tensor{text_at(entry, "name"), *type, entry.at("shape").get<Shape>()});
+    if (!is_binary) {
+      fill_from_json(tensor, entry.at("data"));
+    } else if (!tensor.holds_strings()) {
+      tensor.numbers = bytes;
+    } else if (auto strings = split_strings(bytes)) {
+      tensor.strings = std::move(*strings);
+    } else {
+      return tl::unexpected(strings.error());
+    }
+  }
+  return tensors;
+}
+
+bool fits(const Tensor& tensor, const Json& declared) {
+  const auto size_fits = [](std::int64_t wanted, std::size_t size) {
+    return wanted == -1 || std::cmp_equal(wanted, size);
+  };
+  return text_at(declared, "datatype") == info(tensor.type).kserve &&
+         std::ranges::equal(declared.at("shape").get<std::vector<std::int64_t>>(), tensor.shape,
+                            size_fits);
+}
+
+}  // namespace
+
+Body pack(Direction direction, const Message& message) {
+  Json json{{"id", message.id}, {tensors_key(direction), Json::array()}};
+  if (direction == Direction::kRequest) json["parameters"]["binary_data_output"] = true;
+  if (!message.model_name.empty()) json["model_name"] = message.model_name;
+  if (!message.model_version.empty()) json["model_version"] = message.model_version;
+  std::string binary;
+  for (const Tensor& tensor : message.tensors) {
+    const std::size_t before = binary.size();
+    binary.append(tensor.numbers).append(join_strings(tensor.strings));
+    json[tensors_key(direction)].push_back(
+        {{"name", tensor.name},
+         {"shape", tensor.shape},
+         {"datatype", info(tensor.type).kserve},
+         {"parameters", {{"binary_data_size", binary.size() - before}}}});
+  }
+  const std::string head = json.dump();
+  return {head + binary, head.size()};
+}
+
+Result<Message> unpack(Direction direction, std::string_view body,
+                       std::string_view json_bytes) try {
+  std::size_t split = body.size();
+  if (!json_bytes.empty() &&
+      (std::from_chars(json_bytes.begin(), json_bytes.end(), split).ec != std::errc() ||
+       split > body.size())) {
+    return fail("{} is {:?} for a body of {} bytes", kJsonBytesHeader, json_bytes, body.size());
+  }
+  const Result<Json> json = parse_object(body.substr(0, split));
+  if (!json) return tl::unexpected(json.error());
+  return read_tensors(json->at(tensors_key(direction)), body.substr(split)).map([&](auto tensors) {
+    return Message{text_at(*json, "id"), text_at(*json, "model_name"),
+                   text_at(*json, "model_version"), std::move(tensors)};
+  });
+} catch (const Json::exception& error) {
+  return fail("the body is not KServe v2: {}", error.what());
+}
+
+Result<> compare_inputs(std::string_view metadata, const Tensors& inputs) try {
+  const Result<Json> json = parse_object(metadata);
+  if (!json) return tl::unexpected(json.error());
+  const Json declared = json->value("inputs", Json::array());
+  if (declared.empty()) return {};
+
+  std::vector<std::string> faults;
+  Tensors unmatched = inputs;
+  for (const Json& input : declared) {
+    const std::string name = text_at(input, "name");
+    const std::string wanted = fmt::format("the model takes {:?} {} {}", name,
+                                           text_at(input, "datatype"), text_at(input, "shape"));
+    const auto given = std::ranges::find(unmatched, name, &Tensor::name);
+    if (given == unmatched.end()) {
+      faults.push_back(wanted + ", which no input of the config is named");
+      continue;
+    }
+    if (!fits(*given, input))
+      faults.push_back(wanted + ", but the config gives " + describe(*given));
+    unmatched.erase(given);
+  }
+  for (const Tensor& extra : unmatched) {
+    faults.push_back(fmt::format(
+        R"(the config gives {}, which the model does not take: rename it, or set its name to "")",
+        describe(extra)));
+  }
+  if (!faults.empty()) return fail("{}", fmt::join(faults, "\n"));
+  return {};
+} catch (const Json::exception& error) {
+  return fail("the model's metadata is not KServe v2: {}", error.what());
+}
+
+}  // namespace leash::models::kserve

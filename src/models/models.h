@@ -1,0 +1,24 @@
+// Real models, over openpi's websocket protocol or KServe v2.
+#pragma once
+
+#include <memory>
+#include <string>
+
+#include "config/document.h"
+#include "io/loop.h"
+#include "models/config.h"
+#include "server/model.h"
+
+namespace leash::models {
+
+Config read_config(config::Table model);
+
+// Keeps one connection and one thread for each slot, and calls its listener on `loop`. A model that
+// is down is no error: it becomes ready when it can. Destroy it on the loop's thread, or while the
+// loop is not running.
+std::unique_ptr<server::Model> connect(const Config& config, int slots, io::Loop& loop);
+
+// Makes one call, and tells what went in and came out, or what does not match.
+Result<std::string> check(const Config& config);
+
+}  // namespace leash::models

@@ -1,0 +1,53 @@
+// One slot's thread. It connects, warms the model, runs one call at a time, and starts over
+// whenever the connection can no longer be trusted.
+#pragma once
+
+#include <condition_variable>
+#include <functional>
+#include <mutex>
+#include <optional>
+#include <thread>
+
+#include "models/client.h"
+#include "server/model.h"
+
+namespace leash::models {
+
+class Slot {
+ public:
+  // Called on the slot's thread. A call that its connection took down is done after `lost`.
+  struct Events {
+    std::function<void(std::string version)> ready;
+    std::function<void(Error why)> lost;
+    std::function<void(server::CallId, Result<wire::ModelOutput>)> done;
+  };
+
+  // `config` must outlive the Slot.
+  Slot(const Config& config, Events events);
+
+  // False if the slot is not connected, or has a call already.
+  bool try_start(server::CallId id, const wire::Observation& observation);
+
+ private:
+  struct Call {
+    server::CallId id;
+    wire::Observation observation;
+  };
+
+  void run(const std::stop_token& stop);
+  Result<> warm_up(Client& client);
+  Result<> serve(Client& client, const std::stop_token& stop);
+  Result<> answer(Client& client);
+  // Frees the slot for the next call, and ends the present one if there is one.
+  void finish(Result<wire::ModelOutput> output);
+
+  const Config& config_;
+  Events events_;
+  std::mutex mutex_;
+  std::condition_variable_any called_;
+  bool connected_ = false;
+  std::optional<Call> call_;  // Once it is set, only the slot's thread touches what it holds.
+  std::jthread thread_;
+};
+
+}  // namespace leash::models

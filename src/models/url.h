@@ -1,0 +1,24 @@
+// A model's address. Its scheme chooses the protocol.
+#pragma once
+
+#include <cstdint>
+#include <string>
+
+#include "base/result.h"
+
+namespace leash::models {
+
+enum class Protocol : std::uint8_t { kOpenpi, kKserve };
+
+struct Url {
+  Protocol protocol = Protocol::kOpenpi;
+  bool tls = false;
+  std::string authority;  // Host and port, as they were written.
+  std::string host;
+  std::string port;
+  std::string path;  // With no slash at its end. For KServe it names the model.
+};
+
+Result<Url> parse_url(const std::string& text);
+
+}  // namespace leash::models
