@@ -49,6 +49,10 @@ class GroupReader {
     group.radio.loss = table.number("loss", group.radio.loss, kShare);
     group.radio.duplicate = table.number("duplicate", group.radio.duplicate, kShare);
     group.sync_delay = table.duration("sync_ms", group.sync_delay, kDelayMs);
+    group.model_version = table.text("model_version");
+    if (group.model_version.size() > wire::kMaxNameBytes) {
+      table.refuse("model_version", fmt::format("must have at most {} bytes", wire::kMaxNameBytes));
+    }
     scenario_.robots.push_back(std::move(group));
   }
 
@@ -90,6 +94,7 @@ class GroupReader {
                                  {{"builtin", Adapter::kBuiltin},
                                   {"openpi", Adapter::kOpenpi},
                                   {"kserve", Adapter::kKserve}});
+    group.model_url = table.text("model_url");
     scenario_.servers.push_back(std::move(group));
   }
 

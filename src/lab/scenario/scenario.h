@@ -38,6 +38,7 @@ struct RobotGroup {
   std::size_t frame_bytes = 24 * 1024;
   LinkQuality radio{.delay = 3ms, .jitter = 1ms};
   Duration sync_delay{};
+  std::string model_version;  // Only this version may plan for the group. Empty: any.
 };
 
 // How `leash run` connects a server to the fake model. The simulator always uses kBuiltin.
@@ -57,6 +58,7 @@ struct ServerGroup {
   Duration cancel_step = 35ms;  // Zero: work cannot be stopped.
   double bad_share = 0;
   Adapter adapter = Adapter::kBuiltin;
+  std::string model_url;  // A model that is already running, in place of the fake one.
 };
 
 struct RelayGroup {

@@ -1,0 +1,1 @@
+leash_library(serving leash_models leash_world Boost::boost)

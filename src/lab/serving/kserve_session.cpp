@@ -1,0 +1,79 @@
+#include "lab/serving/connection.h"
+
+#include <boost/beast/core/flat_buffer.hpp>
+#include <boost/beast/http.hpp>
+#include <nlohmann/json.hpp>
+
+#include "lab/serving/service.h"
+#include "models/kserve_format.h"
+
+namespace leash::lab {
+namespace {
+
+namespace http = boost::beast::http;
+namespace kserve = models::kserve;
+using Request = http::request<http::string_body>;
+using Response = http::response<http::string_body>;
+
+Response json_response(http::status status, const nlohmann::json& body) {
+  Response response(status, 11,
+                    body.dump(-1, ' ', false, nlohmann::json::error_handler_t::replace));
+  response.set(http::field::content_type, "application/json");
+  return response;
+}
+
+Response infer(const Service& service, const Request& request, const std::stop_token& stop) {
+  const Result<kserve::Message> call = kserve::unpack(
+      kserve::Direction::kRequest, request.body(), std::string(request[kserve::kJsonBytesHeader]));
+  const Result<models::Tensors> outputs =
+      call.and_then([&](const auto& message) { return service.infer(message.tensors, stop); });
+  if (!outputs)
+    return json_response(http::status::bad_request, {{"error", outputs.error().message}});
+  kserve::Body body = kserve::pack(kserve::Direction::kReply,
+                                   {call->id, std::string(kServedName), service.version, *outputs});
+  Response response(http::status::ok, 11, std::move(body.bytes));
+  response.set(http::field::content_type, "application/octet-stream");
+  response.set(kserve::kJsonBytesHeader, std::to_string(body.json_bytes));
+  return response;
+}
+
+Response respond(const Service& service, const Request& request, const std::stop_token& stop) {
+  const std::string model = fmt::format("/v2/models/{}", kServedName);
+  const std::string target(request.target());
+  if (target == model + "/infer") return infer(service, request, stop);
+  if (target == model) {
+    return json_response(http::status::ok, {{"name", kServedName}, {"platform", "leash"}});
+  }
+  if (target == model + "/ready" || target == "/v2/health/ready" || target == "/v2/health/live") {
+    return {http::status::ok, 11};
+  }
+  return json_response(http::status::not_found, {{"error", "the only model is at " + model}});
+}
+
+void talk(const Service& service, Connection& connection) try {
+  constexpr std::size_t kMaxRequestBytes = 64 * 1024 * 1024;
+  constexpr std::size_t kReadBytes = 64 * 1024;
+  boost::beast::flat_buffer buffer;
+  buffer.reserve(kReadBytes);
+  for (bool keep_alive = true; keep_alive;) {
+    http::request_parser<http::string_body> parser;
+    parser.body_limit(kMaxRequestBytes);
+    http::read_header(connection.socket, buffer, parser);
+    http::read(connection.socket, buffer, parser);
+    Response response = respond(service, parser.get(), connection.stop);
+    keep_alive = parser.keep_alive();
+    response.keep_alive(keep_alive);
+    response.prepare_payload();
+    http::write(connection.socket, response);
+  }
+} catch (const boost::system::system_error&) {
+  // The client has gone.
+}
+
+}  // namespace
+
+Session kserve_session(Service service) {
+  return [service = std::move(service)](Connection& connection) { talk(service, connection); };
+}
+
+}  // namespace leash::lab

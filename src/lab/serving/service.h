@@ -1,0 +1,37 @@
+// The model's end of both protocols.
+#pragma once
+
+#include <functional>
+#include <stop_token>
+#include <string>
+
+#include "lab/serving/listener.h"
+#include "models/tensor.h"
+#include "models/url.h"
+
+namespace leash::lab {
+
+struct Service {
+  std::string version;  // Empty: it reports none.
+  // Called on each connection's thread. Nothing but `stop` cuts it short.
+  std::function<Result<models::Tensors>(const models::Tensors&, const std::stop_token& stop)> infer;
+};
+
+Session openpi_session(Service service);
+Session kserve_session(Service service);
+
+inline Session session_for(models::Protocol protocol, Service service) {
+  return (protocol == models::Protocol::kOpenpi ? openpi_session
+                                                : kserve_session)(std::move(service));
+}
+
+// KServe's name for the served model.
+inline constexpr std::string_view kServedName = "fake";
+
+inline std::string served_url(models::Protocol protocol, std::uint16_t port) {
+  return protocol == models::Protocol::kOpenpi
+             ? fmt::format("ws://127.0.0.1:{}", port)
+             : fmt::format("http://127.0.0.1:{}/v2/models/{}", port, kServedName);
+}
+
+}  // namespace leash::lab
