@@ -10,6 +10,7 @@
 
 #include "guard/limits.h"
 #include "host/robot/motor_base.h"
+#include "host/robot/past_images.h"
 #include "io/disk/disk.h"
 #include "io/loop.h"
 #include "wire/network.h"
@@ -21,7 +22,7 @@ struct RobotOptions {
   std::vector<std::string> relays;  // Addresses to start from.
   guard::Limits limits;             // They have passed find_bad_limit().
   std::string model_version;        // Only this version may plan for the robot. Empty: any.
-  int past_frames = 0;              // How many earlier images the model gets beside the newest.
+  PastFrames past_frames;
 };
 
 // It works while its loop runs, and belongs to that loop's thread. The network hands it link

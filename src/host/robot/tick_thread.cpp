@@ -1,15 +1,10 @@
 #include "host/robot/tick_thread.h"
 
 #include <pthread.h>
-#include <sys/prctl.h>
+
+#include "host/robot/priority.h"
 
 namespace leash::host {
-namespace {
-
-// Below the kernel's interrupt threads, at 50, which the motors' own bus may need.
-constexpr sched_param kPriority{.sched_priority = 40};
-
-}  // namespace
 
 TickThread::TickThread(const io::Clock& clock, const guard::Limits& limits, guard::TickGrid grid,
                        MotorBase& base, Doorbell& doorbell)
@@ -18,12 +13,11 @@ TickThread::TickThread(const io::Clock& clock, const guard::Limits& limits, guar
       doorbell_(doorbell),
       guard_(limits, grid),
       thread_([this](const std::stop_token& stop) { run(stop); }) {
-  real_time_ = pthread_setschedparam(thread_.native_handle(), SCHED_FIFO, &kPriority) == 0;
+  run_urgently(thread_);
 }
 
 void TickThread::run(const std::stop_token& stop) {
   pthread_setname_np(pthread_self(), "leash-tick");
-  prctl(PR_SET_TIMERSLACK, 1);  // An ordinary thread's sleeps otherwise end up to 50 us late.
   while (!stop.stop_requested()) {
     clock_.sleep_until(guard_.next_tick_at());
     if (reports_.write_available() == 0) {

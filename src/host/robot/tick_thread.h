@@ -1,9 +1,7 @@
 // The 50 Hz motor loop. It never allocates, takes a lock or waits for anything but its clock.
 #pragma once
 
-#include <atomic>
 #include <boost/lockfree/spsc_queue.hpp>
-#include <functional>
 #include <thread>
 
 #include "guard/guard.h"
@@ -24,9 +22,6 @@ class TickThread {
   bool order(const guard::Order& order) { return orders_.push(order); }
   bool take_report(guard::Report& report) { return reports_.pop(report); }
 
-  // The system let the thread run ahead of all ordinary ones.
-  [[nodiscard]] bool real_time() const { return real_time_; }
-
   // Ten seconds of ticks. The log is written from the reports, so with no room there is no tick.
   static constexpr std::size_t kMaxReports = 500;
 
@@ -40,7 +35,6 @@ class TickThread {
   guard::Guard guard_;
   boost::lockfree::spsc_queue<guard::Order, boost::lockfree::capacity<8>> orders_;
   boost::lockfree::spsc_queue<guard::Report, boost::lockfree::capacity<kMaxReports>> reports_;
-  bool real_time_ = false;
   std::jthread thread_;
 };
 

@@ -1,0 +1,65 @@
+#include "host/common_config.h"
+
+#include "io/address.h"
+#include "io/key_files.h"
+
+namespace leash::host {
+namespace {
+
+void check_address(config::Table table, std::string_view key, std::string_view address) {
+  if (const auto split = io::split_address(address); !split) {
+    table.refuse(key, split.error().message);
+  }
+}
+
+Result<io::NodeKey> read_key_of(wire::Role role, const std::filesystem::path& file) {
+  Result<io::NodeKey> key = io::read_key(file);
+  if (key && key->claim.identity.role != role) {
+    return fail("{} is a {}'s key; issue one for a {} with `leash keys`", file.string(),
+                io::to_string(key->claim.identity.role), io::to_string(role));
+  }
+  return key;
+}
+
+}  // namespace
+
+std::string read_address(config::Table table, std::string_view key, std::string_view fallback) {
+  std::string address = table.text(key, fallback);
+  if (table.has(key)) check_address(table, key, address);
+  return address;
+}
+
+std::vector<std::string> read_addresses(config::Table table, std::string_view key) {
+  std::vector<std::string> addresses = table.texts(key);
+  for (const std::string& address : addresses) check_address(table, key, address);
+  return addresses;
+}
+
+Membership read_membership(config::Table root, wire::Role role) {
+  root.require("relays", R"(["10.0.0.7:7300"])");
+  root.require("key", fmt::format(R"("{}.key")", io::to_string(role)));
+  Membership membership{.key_file = root.path("key"), .relays = read_addresses(root, "relays")};
+  if (root.has("relays") && membership.relays.empty()) {
+    root.refuse("relays", R"(must name at least one relay, such as ["10.0.0.7:7300"])");
+  }
+  if (root.has("key")) {
+    if (const Result<io::NodeKey> key = read_key_of(role, membership.key_file)) {
+      membership.key = *key;
+    } else {
+      root.refuse("key", key.error().message);
+    }
+  }
+  return membership;
+}
+
+Result<io::NodeKey> reread_key(const Membership& membership) {
+  const wire::Identity& running = membership.key.claim.identity;
+  Result<io::NodeKey> key = read_key_of(running.role, membership.key_file);
+  if (key && key->claim.identity.name != running.name) {
+    return fail("{} is now the key of {}, but this node is {}; restart it to change its name",
+                membership.key_file.string(), key->claim.identity.name, running.name);
+  }
+  return key;
+}
+
+}  // namespace leash::host

@@ -1,0 +1,45 @@
+// The keys that more than one kind of node has in its config.
+#pragma once
+
+#include <filesystem>
+#include <string>
+#include <string_view>
+#include <utility>
+#include <vector>
+
+#include "base/result.h"
+#include "config/document.h"
+#include "io/keys.h"
+
+namespace leash::host {
+
+// Loads `file`, lets `read` take its keys, and refuses any that are left.
+template <typename Read>
+auto load_config(const std::filesystem::path& file, const Read& read) {
+  return config::Document::load(file).and_then([&](config::Document document) {
+    auto config = read(document.root());
+    return document.finish().map([&] { return std::move(config); });
+  });
+}
+
+// Robots and servers only dial, so they listen on whatever port is free.
+inline constexpr std::string_view kAnyPort = "[::]:0";
+
+// "host:port".
+std::string read_address(config::Table table, std::string_view key, std::string_view fallback);
+std::vector<std::string> read_addresses(config::Table table, std::string_view key);
+
+// What a robot or a server needs to join a cluster.
+struct Membership {
+  std::filesystem::path key_file;
+  io::NodeKey key;
+  std::vector<std::string> relays;
+};
+
+// Reads `key` and `relays`, and the key's file.
+Membership read_membership(config::Table root, wire::Role role);
+
+// Reads the key's file again. A running node cannot change its name or its role.
+Result<io::NodeKey> reread_key(const Membership& membership);
+
+}  // namespace leash::host

@@ -1,0 +1,40 @@
+#include "host/relay/relay_config.h"
+
+#include "host/common_config.h"
+#include "io/address.h"
+#include "io/key_files.h"
+
+namespace leash::host {
+
+RelayConfig read_relay_config(config::Table root) {
+  root.require("name", R"("relay-a")");
+  root.require("address", R"("10.0.0.7:7300")");
+  root.require("keyring", R"("keyring.toml")");
+
+  RelayConfig config;
+  relay::Options& options = config.options;
+  options.name = root.text("name");
+  if (const Result<> named = io::check_name(options.name); root.has("name") && !named) {
+    root.refuse("name", named.error().message);
+  }
+  options.address = read_address(root, "address", "");
+  options.relays = read_addresses(root, "relays");
+  options.max_wait = root.duration("max_wait_s", options.max_wait, {1, 3600});
+  options.uplink = root.choice("uplink", options.uplink,
+                               {{"paced", relay::Uplink::kPaced}, {"all", relay::Uplink::kAll}});
+
+  const auto port = io::split_address(options.address).value_or(io::HostAndPort{}).port;
+  config.listen = read_address(root, "listen", fmt::format("[::]:{}", port));
+
+  config.keyring_file = root.path("keyring");
+  if (root.has("keyring")) {
+    if (const Result<io::Keyring> keyring = io::read_keyring(config.keyring_file)) {
+      config.keyring = *keyring;
+    } else {
+      root.refuse("keyring", keyring.error().message);
+    }
+  }
+  return config;
+}
+
+}  // namespace leash::host

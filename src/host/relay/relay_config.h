@@ -1,0 +1,23 @@
+// A relay's config file.
+#pragma once
+
+#include <filesystem>
+#include <string>
+
+#include "config/document.h"
+#include "io/keys.h"
+#include "relay/relay.h"
+
+namespace leash::host {
+
+struct RelayConfig {
+  relay::Options options;
+  std::string listen;
+  std::filesystem::path keyring_file;
+  io::Keyring keyring;
+};
+
+// Also reads the keyring.
+RelayConfig read_relay_config(config::Table root);
+
+}  // namespace leash::host

@@ -1,0 +1,53 @@
+#include "host/robot/deployed_robot.h"
+
+#include <utility>
+
+#include "io/disk/posix_disk.h"
+
+namespace leash::host {
+
+Result<std::unique_ptr<DeployedRobot>> DeployedRobot::open(io::Loop& loop,
+                                                           const RobotConfig& config,
+                                                           MotorBase& base,
+                                                           const RobotHost::Warn& warn) {
+  Result<std::unique_ptr<io::Disk>> disk = io::make_disk(config.log_folder);
+  if (!disk) return tl::unexpected(disk.error());
+  return io::open_udp(loop, kAnyPort).map([&](std::unique_ptr<io::Socket> socket) {
+    return std::make_unique<DeployedRobot>(loop, config, std::move(socket), *std::move(disk), base,
+                                           warn);
+  });
+}
+
+DeployedRobot::DeployedRobot(io::Loop& loop, const RobotConfig& config,
+                             std::unique_ptr<io::Socket> socket, std::unique_ptr<io::Disk> disk,
+                             MotorBase& base, const RobotHost::Warn& warn)
+    : loop_(loop),
+      membership_(config.membership),
+      socket_(std::move(socket)),
+      disk_(std::move(disk)),
+      network_(loop, *socket_, membership_.key, warn),
+      host_(loop, network_, *disk_, base, config.options, warn) {
+  network_.drive(host_);
+}
+
+void DeployedRobot::add_frame(Instant captured, std::string jpeg, std::vector<float> state) {
+  loop_.post([this, captured, jpeg = std::move(jpeg), state = std::move(state)]() mutable {
+    host_.add_frame(captured, std::move(jpeg), state);
+  });
+}
+
+void DeployedRobot::set_instruction(std::string text) {
+  loop_.post([this, text = std::move(text)]() mutable { host_.set_instruction(std::move(text)); });
+}
+
+void DeployedRobot::shut_down() {
+  loop_.post([this] { host_.shut_down(); });
+}
+
+Result<> DeployedRobot::reload_key() {
+  return reread_key(membership_).map([this](const io::NodeKey& key) {
+    loop_.post([this, key] { network_.set_credentials(key); });
+  });
+}
+
+}  // namespace leash::host

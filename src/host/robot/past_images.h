@@ -1,0 +1,38 @@
+// The recent images, for models that look back.
+#pragma once
+
+#include <deque>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "guard/units.h"
+
+namespace leash::host {
+
+struct PastFrames {
+  int count = 0;     // How many earlier images go with the newest.
+  Duration apart{};  // The least time from each to the next.
+};
+
+class PastImages {
+ public:
+  explicit PastImages(PastFrames wanted) : wanted_(wanted) {}
+
+  // Those that go with an image captured then, oldest first. Valid until the next add().
+  [[nodiscard]] std::vector<std::string_view> before(Instant captured) const;
+  void add(Instant captured, std::string jpeg);
+
+ private:
+  struct Image {
+    Instant captured;
+    std::string jpeg;
+  };
+
+  [[nodiscard]] std::vector<const Image*> pick(Instant captured) const;
+
+  PastFrames wanted_;
+  std::deque<Image> images_;  // Newest first.
+};
+
+}  // namespace leash::host

@@ -1,0 +1,21 @@
+// A robot's config file.
+#pragma once
+
+#include <filesystem>
+
+#include "config/document.h"
+#include "host/common_config.h"
+#include "host/robot/robot_host.h"
+
+namespace leash::host {
+
+struct RobotConfig {
+  Membership membership;
+  RobotOptions options;
+  std::filesystem::path log_folder;
+};
+
+// Also reads the key.
+RobotConfig read_robot_config(config::Table root);
+
+}  // namespace leash::host

@@ -1,0 +1,165 @@
+#include "host/robot/robot_host.h"
+
+#include <optional>
+#include <utility>
+
+#include "host/entropy.h"
+#include "host/robot/log_thread.h"
+#include "host/robot/tick_thread.h"
+#include "robot/robot.h"
+
+namespace leash::host {
+namespace {
+
+constexpr Duration kFirstFrameWait = 200ms;
+
+}  // namespace
+
+class RobotHost::Control final : private robot::PilotPorts {
+ public:
+  Control(io::Loop& loop, wire::Network& network, io::Disk& disk, MotorBase& base,
+          RobotOptions options, Warn warn)
+      : loop_(loop),
+        network_(network),
+        base_(base),
+        options_(std::move(options)),
+        warn_(std::move(warn)),
+        past_images_(options_.past_frames),
+        timer_(loop, [this] { on_timer(); }),
+        doorbell_(loop, [this] { enter([](Instant, robot::Robot&) {}); }),
+        log_(loop, disk, [this](const LogThread::Outcome& outcome) { on_log_done(outcome); }) {
+    timer_.set(now() + kFirstFrameWait);
+  }
+
+  [[nodiscard]] BootId boot() const { return boot_; }
+
+  // Every event reaches the logic through here, after the reports of all ticks so far.
+  template <typename Event>
+  void enter(const Event& event) {
+    if (!robot_) start(std::nullopt);
+    for (guard::Report report; ticks_->take_report(report);) {
+      robot_->pilot().on_report(now(), report);
+    }
+    event(now(), *robot_);
+    timer_.set(robot_->next_timer());
+    if (robot_->pilot().done()) loop_.stop();
+  }
+
+  FrameNumber add_frame(Instant captured, std::string jpeg, std::span<const float> state) {
+    if (!robot_) start(captured);
+    const FrameNumber number{++frames_};
+    enter([&](Instant now, robot::Robot& robot) {
+      const std::vector<std::string_view> past = past_images_.before(captured);
+      const Result<bool> sent = robot.on_frame(now, {number, captured, jpeg, state, past});
+      if (!sent) warn(sent.error().message);
+    });
+    past_images_.add(captured, std::move(jpeg));
+    return number;
+  }
+
+  void set_instruction(std::string text) {
+    if (text.size() > wire::kMaxInstructionBytes) {
+      warn_(fmt::format("an instruction of {} bytes is over the limit of {}, so the robot parks",
+                        text.size(), wire::kMaxInstructionBytes));
+      text.clear();
+    }
+    if (!robot_) {
+      first_instruction_ = std::move(text);
+      return;
+    }
+    enter([&](Instant now, robot::Robot& robot) {
+      robot.pilot().set_instruction(now, std::move(text));
+    });
+  }
+
+ private:
+  [[nodiscard]] Instant now() const { return loop_.clock().now(); }
+
+  void start(std::optional<Instant> a_capture) {
+    const guard::TickGrid grid{robot::tick_origin(now(), a_capture, options_.limits)};
+    ticks_.emplace(loop_.clock(), options_.limits, grid, base_, doorbell_);
+    const robot::PilotSettings settings{.robot = options_.name,
+                                        .boot = boot_,
+                                        .limits = options_.limits,
+                                        .grid = grid,
+                                        .model_version = options_.model_version};
+    robot::PilotPorts& ports = *this;
+    robot_.emplace(now(), settings, options_.relays, ports, network_, entropy());
+    if (!first_instruction_.empty()) robot_->pilot().set_instruction(now(), first_instruction_);
+  }
+
+  void on_timer() {
+    enter([](Instant now, robot::Robot& robot) { robot.on_timer(now); });
+  }
+
+  void on_log_done(const LogThread::Outcome& outcome) {
+    enter([&](Instant now, robot::Robot& robot) {
+      robot.pilot().on_log_done(now, outcome.durable.has_value());
+      robot.set_log_space(outcome.bytes_written, outcome.bytes_free);
+    });
+    if (!outcome.durable) {
+      warn("the robot takes no plans while its log fails: " + outcome.durable.error().message);
+    }
+  }
+
+  // For troubles that recur many times a second.
+  void warn(const std::string& sentence) {
+    if (now() < quiet_until_) return;
+    quiet_until_ = now() + 10s;
+    warn_(sentence);
+  }
+
+  bool order(const guard::Order& order) override { return ticks_->order(order); }
+  void append(log::Batch batch) override { log_.append(std::move(batch)); }
+  WallTime wall_clock() override { return loop_.clock().wall(); }
+
+  io::Loop& loop_;
+  wire::Network& network_;
+  MotorBase& base_;
+  const RobotOptions options_;
+  Warn warn_;
+  const BootId boot_{entropy()};
+  std::uint64_t frames_ = 0;
+  PastImages past_images_;
+  std::string first_instruction_;
+  Instant quiet_until_ = Instant::min();
+  io::Timer timer_;
+  Doorbell doorbell_;
+  LogThread log_;
+  std::optional<TickThread> ticks_;
+  std::optional<robot::Robot> robot_;
+};
+
+RobotHost::RobotHost(io::Loop& loop, wire::Network& network, io::Disk& disk, MotorBase& base,
+                     RobotOptions options, Warn warn)
+    : control_(std::make_unique<Control>(loop, network, disk, base, std::move(options),
+                                         std::move(warn))) {}
+
+RobotHost::~RobotHost() = default;
+
+BootId RobotHost::boot() const { return control_->boot(); }
+
+FrameNumber RobotHost::add_frame(Instant captured, std::string jpeg, std::span<const float> state) {
+  return control_->add_frame(captured, std::move(jpeg), state);
+}
+
+void RobotHost::set_instruction(std::string text) { control_->set_instruction(std::move(text)); }
+
+void RobotHost::shut_down() {
+  control_->enter([](Instant now, robot::Robot& robot) { robot.pilot().shut_down(now); });
+}
+
+void RobotHost::on_link_up(Instant /*now*/, LinkId link, const wire::Identity& peer) {
+  control_->enter([&](Instant now, robot::Robot& robot) { robot.on_link_up(now, link, peer); });
+}
+
+void RobotHost::on_link_down(Instant /*now*/, LinkId link) {
+  control_->enter([&](Instant now, robot::Robot& robot) { robot.on_link_down(now, link); });
+}
+
+void RobotHost::on_datagram(Instant /*now*/, LinkId link, std::string_view datagram) {
+  control_->enter(
+      [&](Instant now, robot::Robot& robot) { robot.on_datagram(now, link, datagram); });
+}
+
+}  // namespace leash::host
