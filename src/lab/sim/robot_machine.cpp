@@ -1,0 +1,164 @@
+#include "lab/sim/robot_machine.h"
+
+#include <utility>
+
+#include "lab/records/folder.h"
+#include "lab/world/conditions.h"
+
+namespace leash::sim {
+namespace {
+
+using lab::FaultKind;
+
+constexpr Duration kWaitForFirstFrame = 200ms;
+// What an unloaded machine adds: to a tick's start, and to a sync at least and at most.
+constexpr Duration kTickLateness = 80us;
+constexpr Duration kFastestSync = 500us;
+constexpr Duration kSlowestSync = 1500us;
+// The camera's driver keeps this many frames for a frozen process.
+constexpr int kBufferedFrames = 4;
+constexpr WallTime kFirstWallTime = std::chrono::sys_days{std::chrono::year{2030} / 1 / 1};
+
+}  // namespace
+
+RobotMachine::RobotMachine(Site& site, NodeIndex index, lab::Picture& picture)
+    : Machine(site, index),
+      group_(site.scenario.robot_group(index)),
+      picture_(picture),
+      body_(site.scenario, index),
+      shutter_(site.scenario, index) {
+  disks_.emplace_back(records::log_folder(site.dir, node_.name, 0));
+}
+
+void RobotMachine::strike(FaultKind kind) {
+  Machine::strike(kind);
+  if (kind == FaultKind::kPowerLoss) disks_.back().lose_power(random_);
+  if (kind == FaultKind::kWipe) {
+    disks_.emplace_back(
+        records::log_folder(site_.dir, node_.name, static_cast<int>(disks_.size())));
+  }
+}
+
+void RobotMachine::settle() {
+  disk_stalled_ = suffers(FaultKind::kDiskStall);
+  disk_full_ = suffers(FaultKind::kDiskFull);
+  Machine::settle();
+  if (process_ && !disk_stalled_ && std::exchange(process_->awaits_disk, false)) {
+    sync_timer_.set(time() + kFastestSync);
+  }
+}
+
+void RobotMachine::retire() {
+  Machine::retire();
+  Machine::strike(FaultKind::kDrain);
+}
+
+Result<> RobotMachine::finish() {
+  body_.advance(time(), *this);
+  Result<> finished = Machine::finish();
+  for (SpillingDisk& disk : disks_) finished = finished.and_then([&] { return disk.close(); });
+  return finished;
+}
+
+void RobotMachine::boot() {
+  process_ = std::make_unique<Process>(disks_.back());
+  process_->boot = BootId{random_()};
+  shutter_alarm_.set(shutter_.next_capture(time()));
+  begin_timer_.set(time() + kWaitForFirstFrame);
+}
+
+void RobotMachine::halt() {
+  if (process_->batch && !disk_full_) {
+    // The log's thread got some way with it.
+    disks_.back().fail_after(static_cast<int>(random_() % 3));
+    static_cast<void>(process_->log.append(std::move(*process_->batch)));
+  }
+  shutter_alarm_.set(kNoTime);
+  process_.reset();
+}
+
+void RobotMachine::begin(std::optional<Instant> a_capture) {
+  begin_timer_.set(kNoTime);
+  const guard::Limits& limits = site_.scenario.limits;
+  const guard::TickGrid grid{robot::tick_origin(now(), a_capture, limits)};
+  process_->guard.emplace(limits, grid);
+  tick_timer_.set(grid.origin + kTickLateness);
+  robot::PilotPorts& ports = *this;
+  drive(process_->robot.emplace(
+      now(), robot::PilotSettings{node_.name, process_->boot, limits, grid, group_.model_version},
+      first_relays(), ports, port_, random_()));
+}
+
+void RobotMachine::tick() {
+  guard::Guard& guard = *process_->guard;
+  for (const guard::Order& order : process_->orders) guard.take(order);
+  process_->orders.clear();
+  body_.advance(time(), *this);
+  const Instant woke = now();
+  const guard::Report report = guard.tick(woke, {.base_at_rest = body_.at_rest()});
+  if (report.command) {
+    body_.command(time(), process_->boot, woke, *report.command, *this);
+    guard.sent(woke);
+  }
+  pilot().on_report(woke, report);
+  follow_trip();
+  if (!report.ended) tick_timer_.set(guard.next_tick_at() + kTickLateness);
+}
+
+void RobotMachine::follow_trip() {
+  if (std::exchange(process_->trip, body_.trip()) == body_.trip()) return;
+  pilot().set_instruction(now(), body_.instruction());
+}
+
+void RobotMachine::capture() {
+  shutter_alarm_.set(shutter_.next_capture(time()));
+  body_.advance(time(), *this);
+  std::vector<Capture>& captures = process_->captures;
+  if (std::ssize(captures) > kBufferedFrames &&
+      captures[kBufferedFrames].at + group_.camera_delay < time()) {
+    captures.erase(captures.begin());
+  }
+  captures.push_back({time(), lab::state_of(body_.motion())});
+  if (captures.size() == 1) frame_timer_.set(time() + group_.camera_delay);
+}
+
+void RobotMachine::hand_over_frames() {
+  std::vector<Capture>& captures = process_->captures;
+  for (; !captures.empty(); captures.erase(captures.begin())) {
+    const auto& [at, state] = captures.front();
+    if (at + group_.camera_delay > time()) return frame_timer_.set(at + group_.camera_delay);
+    const FrameNumber number{++process_->frames};
+    const Instant captured = node_.clock.read(at);
+    if (!process_->robot) begin(captured);
+    site_.records.write(node_.name, records::Frame{at, process_->boot, number, captured});
+    // A scenario's frames are never too large.
+    static_cast<void>(
+        process_->robot->on_frame(now(), {number, captured, picture_.take(number, state), state}));
+  }
+}
+
+bool RobotMachine::order(const guard::Order& order) {
+  process_->orders.push_back(order);
+  return true;
+}
+
+void RobotMachine::append(log::Batch batch) {
+  process_->batch = std::move(batch);
+  const Duration own(random_() % (kSlowestSync - kFastestSync).count());
+  sync_timer_.set(time() + kFastestSync + own + group_.sync_delay);
+}
+
+void RobotMachine::finish_sync() {
+  process_->awaits_disk = disk_stalled_;
+  if (disk_stalled_) return;
+  disks_.back().fail_after(disk_full_ ? std::optional(0) : std::nullopt);
+  const bool ok = process_->log.append(*std::exchange(process_->batch, std::nullopt)).has_value();
+  pilot().on_log_done(now(), ok);
+}
+
+WallTime RobotMachine::wall_clock() {
+  return kFirstWallTime + (now() - lab::SkewedClock::kStart) +
+         lab::wall_step(site_.scenario, index_, time());
+}
+
+}  // namespace leash::sim

@@ -1,0 +1,24 @@
+#include "lab/sim/server_machine.h"
+
+namespace leash::sim {
+
+ServerMachine::Process::Process(ServerMachine& machine)
+    : model(machine.site_.scenario, machine.index_, machine.random_()),
+      recorded(machine.site_.scenario, machine.index_, model, machine.site_.records),
+      server(machine.now(),
+             {.name = machine.node_.name,
+              .relays = machine.first_relays(),
+              .slots = machine.site_.scenario.server_group(machine.index_).slots},
+             machine.port_, recorded, machine.random_()) {}
+
+void ServerMachine::boot() {
+  process_ = std::make_unique<Process>(*this);
+  drive(process_->server);
+}
+
+void ServerMachine::reschedule() {
+  Machine::reschedule();
+  model_timer_.set(process_->model.next_timer());
+}
+
+}  // namespace leash::sim

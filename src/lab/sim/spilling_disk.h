@@ -1,0 +1,51 @@
+// A robot's disk in the simulator. What a power cut could still take stays in memory; the rest
+// spills into a real folder, so a long run needs no more memory than a short one.
+#pragma once
+
+#include <filesystem>
+#include <map>
+#include <optional>
+
+#include "base/random.h"
+#include "io/disk/disk.h"
+
+namespace leash::sim {
+
+// It must outlive its files.
+class SpillingDisk final : public io::Disk {
+ public:
+  explicit SpillingDisk(std::filesystem::path folder) : folder_(std::move(folder)) {}
+
+  Result<std::unique_ptr<io::File>> create(const std::string& name) override;
+  Result<> rename(const std::string& from, const std::string& to) override;
+  Result<> remove(const std::string& name) override;
+  Result<std::vector<io::FileInfo>> list() override;
+  Result<std::string> read(const std::string& name, std::uint64_t offset,
+                           std::size_t bytes) override;
+  Result<std::uint64_t> free_bytes() override;
+
+  // Lets so many more creates, appends and syncs succeed. Absent: all of them.
+  void fail_after(std::optional<int> calls) { calls_left_ = calls; }
+  // Tears what is unsynced in each file.
+  void lose_power(Random& random);
+  // Spills everything. An Error is the real folder's, from now or earlier.
+  Result<> close();
+
+ private:
+  struct Content {
+    std::uint64_t spilled = 0;
+    std::string tail;
+    std::size_t synced = 0;  // Of the tail.
+  };
+  class OpenFile;
+
+  Result<> spend_call();
+  void spill(const std::string& name, Content& content);
+
+  std::filesystem::path folder_;
+  std::map<std::string, Content> files_;
+  std::optional<int> calls_left_;
+  Result<> spilled_;
+};
+
+}  // namespace leash::sim
