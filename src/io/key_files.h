@@ -4,6 +4,7 @@
 #include <filesystem>
 
 #include "base/result.h"
+#include "config/document.h"
 #include "io/keys.h"
 
 namespace leash::io {
@@ -12,9 +13,14 @@ namespace leash::io {
 Result<NodeKey> read_key(const std::filesystem::path& path);
 Result<Keyring> read_keyring(const std::filesystem::path& path);
 
+// The same, from a document that has been loaded.
+Result<NodeKey> parse_key(config::Document document);
+Result<Keyring> parse_keyring(config::Document document);
+
 enum class Durability : std::uint8_t { kSynced, kThrowaway };
 
-// Both replace the file in one step, so that a running node never reads half of it.
+// Both replace the file in one step, so that a running node never reads half of it. A file
+// that is replaced keeps its owner, and its group's right to read.
 Result<> write_key(const std::filesystem::path& path, const NodeKey& key,
                    Durability durability = Durability::kSynced);
 Result<> write_keyring(const std::filesystem::path& path, const Keyring& keyring,

@@ -16,6 +16,7 @@ namespace leash::io {
 
 using Secret = std::array<std::uint8_t, 32>;
 
+inline constexpr std::size_t kMaxSecrets = 8;
 inline constexpr double kMinWeight = 0.001;
 inline constexpr double kMaxWeight = 1000;
 
@@ -31,16 +32,22 @@ struct NodeKey {
 };
 
 struct Keyring {
-  struct Generations {
-    std::uint32_t issued = 0;   // The newest.
-    std::uint32_t revoked = 0;  // This one and all before it.
+  struct Node {
+    // The first four describe its newest key.
+    wire::Role role = wire::Role::kRobot;
+    double weight = 1;
+    std::uint32_t secret_id = 0;
+    std::uint32_t issued = 0;
+    std::uint32_t revoked = 0;  // This generation and all before it.
   };
 
   std::vector<Secret> secrets;  // Oldest first; never empty. Keys are issued from the last.
-  std::map<std::string, Generations> nodes;
+  std::map<std::string, Node> nodes;
 };
 
 Secret random_secret();
+// HMAC-SHA-256.
+Secret keyed_hash(const Secret& secret, std::string_view text);
 std::uint32_t secret_id(const Secret& secret);
 inline Keyring new_keyring() { return {.secrets = {random_secret()}}; }
 

@@ -35,7 +35,12 @@ class Loop {
   [[nodiscard]] boost::asio::io_context& context();
 
  private:
+  friend class Timer;
+  friend class Watch;
   struct State;
+
+  void work(const std::function<void()>& callback);
+
   const Clock& clock_;
   std::unique_ptr<State> state_;
 };
@@ -60,7 +65,7 @@ class Timer {
 
 // Calls back for as long as `fd` is readable or closed at its far end, letting other work run in
 // between. The caller still owns `fd`, and closes it only after destroying the watch, which it may
-// do in the callback.
+// do in the callback. `fd` is made non-blocking.
 class Watch {
  public:
   Watch(Loop& loop, int fd, std::function<void()> callback);

@@ -1,0 +1,98 @@
+#include "io/acceptor.h"
+
+#include <utility>
+
+namespace leash::io {
+namespace {
+
+constexpr Duration kHandshakeLife = 3s;
+constexpr Duration kCookieLife = 600s;
+constexpr std::size_t kCookieBytes = 16;
+// A handshake has two. A whole fleet may be behind one address, and dial at the same instant.
+constexpr Rate kHellosFromOneHost{.interval = 250us, .burst = 8000};
+
+}  // namespace
+
+Acceptor::Acceptor(Endpoint& endpoint)
+    : endpoint_(endpoint), expiry_(endpoint.loop, [this] { expire(); }) {}
+
+void Acceptor::on_hello(const Address& from, std::string_view hello) {
+  const Instant now = endpoint_.now();
+  const auto known = by_address_.find(from);
+  const bool repeated = known != by_address_.end() && known->second->nonce == hello_nonce(hello);
+  if (repeated || !budget_of_host(from).try_take(now, kHellosFromOneHost)) {
+    ++endpoint_.stats.refused_packets;
+    return;
+  }
+  if (!listener_) listener_ = Dtls::listen(endpoint_.relay_keys()->name);
+  std::string reply;
+  if (listener_->take_hello(hello, cookie_for(from, now), reply)) {
+    take(from);
+    if (handshakes_.size() == kMaxHandshakes) take(handshakes_.front().address);
+    by_address_[from] = handshakes_.insert(
+        handshakes_.end(), {from, std::string(hello_nonce(hello)), now, std::move(listener_)});
+    expire();
+  }
+  if (reply.empty()) ++endpoint_.stats.refused_packets;
+  endpoint_.send(from, reply);
+}
+
+std::optional<Session> Acceptor::on_proof(const Address& from, std::string_view proof) {
+  std::unique_ptr<Dtls> dtls = take(from);
+  if (!dtls) {
+    ++endpoint_.stats.refused_packets;
+    return {};
+  }
+  std::optional<Claim> claim;
+  std::string refusal = "its key does not match its name, role, weight and generation";
+  const auto key_for = [&](std::string_view text) -> std::optional<Secret> {
+    const Result<Secret> secret = parse_claim(text).and_then([&](const Claim& parsed) {
+      return admit(endpoint_.relay_keys()->keyring, claim.emplace(parsed));
+    });
+    if (secret) return derive_key(*secret, claim->identity).key;
+    refusal = secret.error().message;
+    return {};
+  };
+  std::string reply;
+  if (dtls->take_proof(proof, key_for, reply)) {
+    endpoint_.send(from, reply);
+    return Session{std::move(dtls), from, claim->identity, *claim};
+  }
+  ++endpoint_.stats.refused_handshakes;
+  endpoint_.warnings.say(
+      endpoint_.now(),
+      claim ? fmt::format("refused {} {} at {}: {}. If the node is yours, give it a new key from "
+                          "`leash keys issue`",
+                          to_string(claim->identity.role), claim->identity.name, to_string(from),
+                          refusal)
+            : fmt::format("refused a stranger at {}", to_string(from)));
+  return {};
+}
+
+std::string Acceptor::cookie_for(const Address& address, Instant now) const {
+  const Secret hash = keyed_hash(cookie_secret_, fmt::format("{} {}", to_string(address),
+                                                             now.time_since_epoch() / kCookieLife));
+  return {hash.begin(), hash.begin() + kCookieBytes};
+}
+
+TokenBucket& Acceptor::budget_of_host(const Address& address) {
+  return hosts_[std::hash<Address>()({.ip = address.ip}) % hosts_.size()];
+}
+
+std::unique_ptr<Dtls> Acceptor::take(const Address& address) {
+  const auto entry = by_address_.extract(address);
+  if (!entry) return nullptr;
+  std::unique_ptr<Dtls> dtls = std::move(entry.mapped()->dtls);
+  handshakes_.erase(entry.mapped());
+  return dtls;
+}
+
+void Acceptor::expire() {
+  const Instant now = endpoint_.now();
+  while (!handshakes_.empty() && now >= handshakes_.front().began + kHandshakeLife) {
+    take(handshakes_.front().address);
+  }
+  if (!handshakes_.empty()) expiry_.set(handshakes_.front().began + kHandshakeLife);
+}
+
+}  // namespace leash::io

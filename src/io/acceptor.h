@@ -1,0 +1,46 @@
+// A relay's side of handshakes, in bounded time and memory whatever strangers send.
+#pragma once
+
+#include <array>
+#include <list>
+#include <optional>
+#include <unordered_map>
+
+#include "io/session.h"
+
+namespace leash::io {
+
+// The endpoint must hold a relay's keys.
+class Acceptor {
+ public:
+  // A newer handshake pushes out the oldest.
+  static constexpr std::size_t kMaxHandshakes = 1024;
+
+  explicit Acceptor(Endpoint& endpoint);
+
+  void on_hello(const Address& from, std::string_view hello);
+  std::optional<Session> on_proof(const Address& from, std::string_view proof);
+
+ private:
+  struct Handshake {
+    Address address;
+    std::string nonce;
+    Instant began;
+    std::unique_ptr<Dtls> dtls;
+  };
+
+  [[nodiscard]] std::string cookie_for(const Address& address, Instant now) const;
+  TokenBucket& budget_of_host(const Address& address);
+  std::unique_ptr<Dtls> take(const Address& address);
+  void expire();
+
+  Endpoint& endpoint_;
+  const Secret cookie_secret_ = random_secret();
+  std::unique_ptr<Dtls> listener_;
+  std::list<Handshake> handshakes_;  // Oldest first.
+  std::unordered_map<Address, std::list<Handshake>::iterator> by_address_;
+  std::array<TokenBucket, 1024> hosts_;
+  Timer expiry_;
+};
+
+}  // namespace leash::io

@@ -1,0 +1,71 @@
+#include "io/address.h"
+
+#include <arpa/inet.h>
+#include <netdb.h>
+
+#include <algorithm>
+#include <charconv>
+#include <cstring>
+#include <memory>
+
+#include "io/socket_address.h"
+
+namespace leash::io {
+namespace {
+
+Result<Address> look_up(std::string_view text, int flags) {
+  const Result<HostAndPort> parts = split_address(text);
+  if (!parts) return tl::unexpected(parts.error());
+  const addrinfo hints{.ai_flags = flags, .ai_socktype = SOCK_DGRAM};
+  addrinfo* first = nullptr;
+  if (const int error = getaddrinfo(parts->host.c_str(), nullptr, &hints, &first); error != 0) {
+    return fail("cannot find the host in \"{}\": {}", text, gai_strerror(error));
+  }
+  const std::unique_ptr<addrinfo, decltype(&freeaddrinfo)> owner(first, freeaddrinfo);
+  const addrinfo* best = first;
+  while (best != nullptr && best->ai_family != AF_INET) best = best->ai_next;
+  if (best == nullptr) best = first;
+  SocketAddress found{};
+  std::memcpy(&found, best->ai_addr, std::min<std::size_t>(best->ai_addrlen, sizeof found));
+  return Address{.ip = from_socket_address(found).ip, .port = parts->port};
+}
+
+}  // namespace
+
+std::string to_string(const Address& address) {
+  std::array<char, INET6_ADDRSTRLEN> host{};
+  if (is_ipv4(address)) {
+    inet_ntop(AF_INET, &address.ip[kIpv4Prefix.size()], host.data(), host.size());
+    return fmt::format("{}:{}", host.data(), address.port);
+  }
+  inet_ntop(AF_INET6, address.ip.data(), host.data(), host.size());
+  return fmt::format("[{}]:{}", host.data(), address.port);
+}
+
+Result<HostAndPort> split_address(std::string_view text) {
+  const auto malformed = [&] {
+    return fail(
+        "\"{}\" is not an address; write it like 10.0.0.7:7400, relay-1:7400 or "
+        "[fd00::7]:7400",
+        text);
+  };
+  const std::size_t colon = text.rfind(':');
+  if (colon == std::string_view::npos) return malformed();
+  std::string_view host = text.substr(0, colon);
+  const bool bracketed = host.starts_with('[') && host.ends_with(']');
+  if (bracketed) host = host.substr(1, host.size() - 2);
+  const auto allowed = [&](char c) {
+    return std::isalnum(static_cast<unsigned char>(c)) != 0 || c == '.' || c == '-' || c == '_' ||
+           (bracketed && c == ':');
+  };
+  if (host.empty() || !std::ranges::all_of(host, allowed)) return malformed();
+  std::uint16_t port = 0;
+  const auto [end, error] = std::from_chars(text.begin() + colon + 1, text.end(), port);
+  if (error != std::errc() || end != text.end()) return malformed();
+  return HostAndPort{std::string(host), port};
+}
+
+Result<Address> parse_address(std::string_view text) { return look_up(text, AI_NUMERICHOST); }
+Result<Address> resolve_address(std::string_view text) { return look_up(text, 0); }
+
+}  // namespace leash::io

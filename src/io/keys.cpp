@@ -1,0 +1,134 @@
+#include "io/keys.h"
+
+#include <openssl/hmac.h>
+#include <openssl/rand.h>
+
+#include <algorithm>
+#include <boost/endian/conversion.hpp>
+#include <cassert>
+#include <charconv>
+#include <limits>
+
+namespace leash::io {
+namespace {
+
+constexpr std::array<std::string_view, 3> kRoleNames{"robot", "relay", "server"};
+
+std::string_view take_word(std::string_view& text) {
+  const std::string_view word = text.substr(0, text.find(' '));
+  text.remove_prefix(std::min(text.size(), word.size() + 1));
+  return word;
+}
+
+template <typename Number, typename... Base>
+void take_number(std::string_view& text, Number& number, Base... base) {
+  const std::string_view word = take_word(text);
+  std::from_chars(word.begin(), word.end(), number, base...);
+}
+
+}  // namespace
+
+Secret random_secret() {
+  Secret secret;
+  const int done = RAND_priv_bytes(secret.data(), static_cast<int>(secret.size()));
+  assert(done == 1);
+  return secret;
+}
+
+Secret keyed_hash(const Secret& secret, std::string_view text) {
+  Secret hash;
+  const auto* done =
+      HMAC(EVP_sha256(), secret.data(), static_cast<int>(secret.size()),
+           reinterpret_cast<const unsigned char*>(text.data()), text.size(), hash.data(), nullptr);
+  assert(done != nullptr);
+  return hash;
+}
+
+std::uint32_t secret_id(const Secret& secret) {
+  return boost::endian::load_big_u32(keyed_hash(secret, "leash secret id").data());
+}
+
+Result<> check_name(std::string_view name) {
+  const auto printable = [](char c) { return c > ' ' && c <= '~'; };
+  if (!name.empty() && name.size() <= wire::kMaxNameBytes && std::ranges::all_of(name, printable)) {
+    return {};
+  }
+  return fail("a name must be 1 to {} ASCII letters, digits or punctuation marks, with no spaces",
+              wire::kMaxNameBytes);
+}
+
+Result<> check_identity(const wire::Identity& identity) {
+  if (!(identity.weight >= kMinWeight && identity.weight <= kMaxWeight)) {
+    return fail("a weight must be from {} to {}, not {}", kMinWeight, kMaxWeight, identity.weight);
+  }
+  if (identity.generation == 0) return fail("a key's generation must be 1 or more");
+  return check_name(identity.name);
+}
+
+NodeKey derive_key(const Secret& secret, const wire::Identity& identity) {
+  const Claim claim{identity, secret_id(secret)};
+  return {claim, keyed_hash(secret, "leash node key " + to_string(claim))};
+}
+
+Result<NodeKey> issue_key(Keyring& keyring, const std::string& name, wire::Role role,
+                          double weight) {
+  wire::Identity identity{.name = name, .role = role, .weight = weight};
+  return check_identity(identity).and_then([&]() -> Result<NodeKey> {
+    Keyring::Node& node = keyring.nodes[name];
+    const std::uint32_t last = std::max(node.issued, node.revoked);
+    if (last == std::numeric_limits<std::uint32_t>::max()) {
+      return fail("{} has used every generation; give the node another name", name);
+    }
+    identity.generation = last + 1;
+    node = {role, weight, secret_id(keyring.secrets.back()), identity.generation, node.revoked};
+    return derive_key(keyring.secrets.back(), identity);
+  });
+}
+
+Result<Secret> admit(const Keyring& keyring, const Claim& claim) {
+  const auto secret = std::ranges::find(keyring.secrets, claim.secret_id, secret_id);
+  if (secret == keyring.secrets.end()) {
+    return fail("its key comes from secret {:08x}, which is retired or belongs to another keyring",
+                claim.secret_id);
+  }
+  const auto node = keyring.nodes.find(claim.identity.name);
+  if (node != keyring.nodes.end() && claim.identity.role != wire::Role::kRelay &&
+      claim.identity.generation <= node->second.revoked) {
+    return fail("generation {} of its key is revoked", claim.identity.generation);
+  }
+  return *secret;
+}
+
+std::string to_string(const Claim& claim) {
+  const wire::Identity& identity = claim.identity;
+  return fmt::format("{} {} {} {:08x} {}", to_string(identity.role), identity.weight,
+                     identity.generation, claim.secret_id, identity.name);
+}
+
+Result<Claim> parse_claim(std::string_view text) {
+  std::string_view rest = text;
+  Claim claim;
+  const Result<wire::Role> role = parse_role(take_word(rest));
+  claim.identity.role = role.value_or(wire::Role::kRobot);
+  take_number(rest, claim.identity.weight);
+  take_number(rest, claim.identity.generation);
+  take_number(rest, claim.secret_id, 16);
+  claim.identity.name = rest;
+  // A field that could not be read does not print as it was written.
+  if (!check_identity(claim.identity) || to_string(claim) != text) {
+    return fail("it is not the identity of a Leash node");
+  }
+  return claim;
+}
+
+std::string_view to_string(wire::Role role) {
+  return kRoleNames.at(static_cast<std::size_t>(role));
+}
+
+Result<wire::Role> parse_role(std::string_view text) {
+  const auto* name = std::ranges::find(kRoleNames, text);
+  if (name == kRoleNames.end()) return fail("a role must be robot, relay or server");
+  return static_cast<wire::Role>(name - kRoleNames.begin());
+}
+
+}  // namespace leash::io

@@ -1,0 +1,237 @@
+#include "io/secure_network.h"
+
+#include <algorithm>
+#include <cassert>
+#include <map>
+#include <unordered_map>
+#include <utility>
+#include <vector>
+
+#include "io/acceptor.h"
+#include "io/dialler.h"
+
+namespace leash::io {
+namespace {
+
+// Sessions of one node that have yet to carry a datagram. It may dial one relay by several names.
+constexpr std::size_t kMaxUnusedSessions = 4;
+
+// What one link may send. Full packets are the pieces of frames: the largest, with parity, 30 times
+// a second. They have a budget of their own, so that heartbeats pass when it is spent.
+constexpr Rate kFullPackets{.interval = 64us, .burst = 2000};
+constexpr Rate kShortPacketsOfRobot{.interval = 2ms, .burst = 250};
+constexpr Rate kShortPacketsOfServer{.interval = 100us, .burst = 5000};
+
+}  // namespace
+
+class SecureNetwork::Links {
+ public:
+  Links(Loop& loop, Socket& socket, Credentials credentials, Warn warn)
+      : endpoint_{loop, socket, std::move(credentials), Warnings(std::move(warn))},
+        timer_(loop, [this] { on_timer(); }) {
+    if (endpoint_.relay_keys() != nullptr) acceptor_ = std::make_unique<Acceptor>(endpoint_);
+  }
+  ~Links() { endpoint_.socket.set_receiver({}); }
+
+  void drive(wire::Node& node) {
+    node_ = &node;
+    endpoint_.socket.set_receiver(
+        [this](const Address& from, std::string_view packet) { on_packet(from, packet); });
+    reschedule();
+  }
+
+  void reschedule() {
+    if (node_ != nullptr) timer_.set(node_->next_timer());
+  }
+
+  void set_credentials(Credentials credentials) {
+    assert(credentials.index() == endpoint_.credentials.index());
+    endpoint_.credentials = std::move(credentials);
+    const RelayKeys* relay = endpoint_.relay_keys();
+    if (relay == nullptr) return;
+    std::vector<LinkId> refused;
+    for (const auto& [id, link] : links_) {
+      if (!admit(relay->keyring, link.dialler)) refused.push_back(id);
+    }
+    for (const LinkId id : refused) end(id);
+    reschedule();
+  }
+
+  [[nodiscard]] const NetworkStats& stats() const { return endpoint_.stats; }
+
+  LinkId dial(const std::string& address) {
+    const LinkId id = new_id();
+    dialler_.dial(id, address);
+    return id;
+  }
+
+  void close(LinkId id) {
+    dialler_.forget(id);
+    const auto found = links_.find(id);
+    if (found == links_.end()) return;
+    Link& link = found->second;
+    unlist(by_address_, link.address, link);
+    unlist(accepted_, {link.peer.role, link.peer.name}, link);
+    links_.erase(found);
+  }
+
+  void send(LinkId id, std::string_view bytes) {
+    const auto link = links_.find(id);
+    if (link == links_.end()) return;
+    sealed_.clear();
+    for (std::size_t at = 0; at < bytes.size(); at += wire::kMaxDatagramBytes) {
+      link->second.dtls->seal(bytes.substr(at, wire::kMaxDatagramBytes), sealed_);
+    }
+    endpoint_.send(link->second.address, sealed_);
+  }
+
+ private:
+  struct Link : Session {
+    LinkId id{};
+    bool up = false;  // The node has been told of it.
+    TokenBucket full_packets;
+    TokenBucket short_packets;
+  };
+  using NodeName = std::pair<wire::Role, std::string>;
+
+  template <typename Index>
+  static void unlist(Index& index, const typename Index::key_type& key, Link& link) {
+    const auto list = index.find(key);
+    if (list == index.end()) return;
+    std::erase(list->second, &link);
+    if (list->second.empty()) index.erase(list);
+  }
+
+  LinkId new_id() { return static_cast<LinkId>(++last_id_); }
+
+  void on_timer() {
+    node_->on_timer(endpoint_.now());
+    reschedule();
+  }
+
+  void on_packet(const Address& from, std::string_view packet) {
+    ++endpoint_.stats.packets_in;
+    endpoint_.stats.bytes_in += packet.size();
+    const PacketKind kind = kind_of(packet);
+    if (kind == PacketKind::kData) {
+      on_data(from, packet);
+    } else if (kind == PacketKind::kHello && acceptor_) {
+      acceptor_->on_hello(from, packet);
+    } else if (kind == PacketKind::kProof && acceptor_) {
+      if (auto session = acceptor_->on_proof(from, packet)) on_accepted(std::move(*session));
+    } else if (kind == PacketKind::kOther) {
+      ++endpoint_.stats.refused_packets;
+    } else if (auto dialled = dialler_.on_reply(from, kind, packet)) {
+      on_dialled(dialled->first, std::move(dialled->second));
+    }
+    reschedule();
+  }
+
+  Link& add(LinkId id, Session session) {
+    Link& link = links_.emplace(id, Link{std::move(session), id}).first->second;
+    by_address_[link.address].push_back(&link);
+    return link;
+  }
+
+  void on_dialled(LinkId id, Session session) { bring_up(add(id, std::move(session))); }
+
+  void on_accepted(Session session) {
+    Link& link = add(new_id(), std::move(session));
+    std::vector<Link*>& same_node = accepted_[{link.peer.role, link.peer.name}];
+    same_node.push_back(&link);
+    if (same_node.size() > kMaxUnusedSessions + 1) {
+      close((*std::ranges::find(same_node, false, &Link::up))->id);
+    }
+  }
+
+  void bring_up(Link& link) {
+    ++endpoint_.stats.handshakes;
+    link.up = true;
+    node_->on_link_up(endpoint_.now(), link.id, wire::Identity(link.peer));
+  }
+
+  void end(LinkId id) {
+    const auto link = links_.find(id);
+    if (link == links_.end()) return;
+    const bool was_up = link->second.up;
+    close(id);
+    if (was_up) node_->on_link_down(endpoint_.now(), id);
+  }
+
+  // The link takes over its forerunner's budgets, so that a new handshake refills nothing.
+  void replace_forerunner(Link& link) {
+    const std::vector<Link*>& same_node = accepted_.at({link.peer.role, link.peer.name});
+    const auto old = std::ranges::find(same_node, true, &Link::up);
+    if (old == same_node.end()) return;
+    link.full_packets = (*old)->full_packets;
+    link.short_packets = (*old)->short_packets;
+    end((*old)->id);
+  }
+
+  // An address has several sessions while a restarted peer shakes hands beside its old one, and
+  // when two relays dial each other. Only a packet's own session can open it.
+  void on_data(const Address& from, std::string_view packet) {
+    const Instant now = endpoint_.now();
+    bool over_rate = false;
+    if (const auto found = by_address_.find(from); found != by_address_.end()) {
+      for (Link*& link : found->second) {
+        const bool full = packet.size() == kMaxPacketBytes;
+        const bool robot = link->peer.role == wire::Role::kRobot;
+        const Rate& rate = full    ? kFullPackets
+                           : robot ? kShortPacketsOfRobot
+                                   : kShortPacketsOfServer;
+        TokenBucket& budget = full ? link->full_packets : link->short_packets;
+        if (budget.empty(now, rate)) {
+          over_rate = true;
+          continue;
+        }
+        const std::string_view datagram = link->dtls->open(packet, opened_);
+        if (datagram.empty()) continue;
+        // Charged only now, so that a forger cannot spend it.
+        if (link->peer.role != wire::Role::kRelay) budget.take(now, rate);
+        std::swap(link, found->second.front());
+        return deliver(now, *found->second.front(), datagram);
+      }
+    }
+    ++(over_rate ? endpoint_.stats.over_rate_packets : endpoint_.stats.refused_packets);
+  }
+
+  void deliver(Instant now, Link& link, std::string_view datagram) {
+    const LinkId id = link.id;
+    if (!link.up) {
+      replace_forerunner(link);
+      bring_up(link);
+      if (!links_.contains(id)) return;
+      now = endpoint_.now();
+    }
+    node_->on_datagram(now, id, datagram);
+  }
+
+  Endpoint endpoint_;
+  Timer timer_;
+  Dialler dialler_{endpoint_};
+  std::unique_ptr<Acceptor> acceptor_;
+  wire::Node* node_ = nullptr;
+  std::underlying_type_t<LinkId> last_id_ = 0;
+  std::unordered_map<LinkId, Link> links_;
+  std::unordered_map<Address, std::vector<Link*>> by_address_;  // Last used first.
+  std::map<NodeName, std::vector<Link*>> accepted_;             // Oldest first.
+  std::array<char, kMaxPacketBytes> opened_{};
+  std::string sealed_;
+};
+
+SecureNetwork::SecureNetwork(Loop& loop, Socket& socket, Credentials credentials, Warn warn)
+    : links_(std::make_unique<Links>(loop, socket, std::move(credentials), std::move(warn))) {}
+SecureNetwork::~SecureNetwork() = default;
+
+void SecureNetwork::drive(wire::Node& node) { links_->drive(node); }
+void SecureNetwork::reschedule() { links_->reschedule(); }
+void SecureNetwork::set_credentials(Credentials credentials) {
+  links_->set_credentials(std::move(credentials));
+}
+const NetworkStats& SecureNetwork::stats() const { return links_->stats(); }
+LinkId SecureNetwork::dial(const std::string& address) { return links_->dial(address); }
+void SecureNetwork::close(LinkId link) { links_->close(link); }
+void SecureNetwork::send(LinkId link, std::string_view bytes) { links_->send(link, bytes); }
+
+}  // namespace leash::io

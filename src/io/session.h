@@ -1,0 +1,40 @@
+// What the two sides of a handshake share, and what they hand over.
+#pragma once
+
+#include <memory>
+
+#include "io/dtls.h"
+#include "io/secure_network.h"
+#include "io/warnings.h"
+
+namespace leash::io {
+
+// A node's socket, keys and counts.
+struct Endpoint {
+  Loop& loop;
+  Socket& socket;
+  Credentials credentials;
+  Warnings warnings;
+  NetworkStats stats;
+
+  [[nodiscard]] Instant now() const { return loop.clock().now(); }
+  // Null on a robot or a server.
+  [[nodiscard]] const RelayKeys* relay_keys() const { return std::get_if<RelayKeys>(&credentials); }
+
+  void send(const Address& to, std::string_view burst) {
+    if (burst.empty()) return;
+    stats.packets_out += (burst.size() + kMaxPacketBytes - 1) / kMaxPacketBytes;
+    stats.bytes_out += burst.size();
+    socket.send(to, burst);
+  }
+};
+
+// A handshake that succeeded.
+struct Session {
+  std::unique_ptr<Dtls> dtls;
+  Address address;
+  wire::Identity peer;
+  Claim dialler;
+};
+
+}  // namespace leash::io

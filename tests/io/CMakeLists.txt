@@ -1,0 +1,1 @@
+leash_test(io LABEL threaded leash_io)
