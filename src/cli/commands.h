@@ -3,4 +3,8 @@
 
 #include "cli/command.h"
 
-namespace leash::cli {}  // namespace leash::cli
+namespace leash::cli {
+
+void add_keys(CLI::App& app);
+
+}  // namespace leash::cli

@@ -1,0 +1,214 @@
+#include <fcntl.h>
+#include <sys/file.h>
+#include <unistd.h>
+
+#include <cstring>
+#include <filesystem>
+#include <optional>
+#include <set>
+
+#include "cli/commands.h"
+#include "io/key_files.h"
+
+namespace leash::cli {
+namespace {
+
+namespace fs = std::filesystem;
+
+struct Arguments {
+  fs::path keyring;
+  std::vector<std::string> names;
+  std::optional<std::string> role;
+  std::optional<double> weight;
+  fs::path out;
+  bool keep_newest = false;
+  bool force = false;
+};
+
+constexpr std::string_view kPassItOn = "Copy the keyring to every relay, and reload them.";
+
+// Two commands at once would lose one's change, which may be a revocation. The keyring is replaced
+// on each write, so the lock is on its folder. It lasts until the process exits.
+Result<> lock(const fs::path& keyring) {
+  const fs::path folder = fs::weakly_canonical(fs::absolute(keyring)).parent_path();
+  const int fd = open(folder.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC);
+  if (fd >= 0 && flock(fd, LOCK_EX) == 0) return {};
+  return fail("{}: {}", folder.string(), std::strerror(errno));
+}
+
+Result<Exit> save(const Arguments& arguments, const io::Keyring& keyring, std::string_view done) {
+  return io::write_keyring(arguments.keyring, keyring).map([&] {
+    fmt::print("{}\n", done);
+    return Exit::kWell;
+  });
+}
+
+Result<Exit> init(const Arguments& arguments) {
+  if (const Result<> locked = lock(arguments.keyring); !locked)
+    return tl::unexpected(locked.error());
+  if (fs::exists(arguments.keyring)) {
+    return fail(
+        "{} exists, and a new keyring would lock out every node; to change its secret, use "
+        "`leash keys rotate`",
+        arguments.keyring.string());
+  }
+  return save(arguments, io::new_keyring(),
+              fmt::format("Wrote {}. Give it to relays only.", arguments.keyring.string()));
+}
+
+Result<fs::path> key_file(const Arguments& arguments, const std::string& name) {
+  fs::path file = arguments.out;
+  if (file.empty() || fs::is_directory(file)) {
+    if (name.find('/') != std::string::npos) return fail("{}: name its file with --out", name);
+    file /= name + ".key";
+  } else if (arguments.names.size() > 1) {
+    return fail("{}: with several names, --out must be a folder that exists", file.string());
+  }
+  if (fs::exists(file)) {
+    const Result<io::NodeKey> old = config::Document::load(file).and_then(io::parse_key);
+    if (!old || old->claim.identity.name != name) {
+      return fail("{} exists, and is not a key of {}; choose another --out", file.string(), name);
+    }
+  }
+  return file;
+}
+
+Result<io::NodeKey> next_key(const Arguments& arguments, io::Keyring& keyring,
+                             const std::string& name) {
+  const auto known = keyring.nodes.find(name);
+  if (known == keyring.nodes.end() && !arguments.role) {
+    return fail("{} is new; add --role robot or --role server", name);
+  }
+  const io::Keyring::Node last = known != keyring.nodes.end() ? known->second : io::Keyring::Node{};
+  return io::issue_key(keyring, name, arguments.role ? *io::parse_role(*arguments.role) : last.role,
+                       arguments.weight.value_or(last.weight));
+}
+
+Result<Exit> issue(const Arguments& arguments, io::Keyring keyring) {
+  std::vector<std::pair<fs::path, io::NodeKey>> keys;
+  for (const std::string& name : std::set(arguments.names.begin(), arguments.names.end())) {
+    const Result<io::NodeKey> key = next_key(arguments, keyring, name);
+    if (!key) return tl::unexpected(key.error());
+    const Result<fs::path> file = key_file(arguments, name);
+    if (!file) return tl::unexpected(file.error());
+    keys.emplace_back(*file, *key);
+  }
+  // The keyring goes first: a key that it has not noted would outlive a revocation.
+  Result<> written = io::write_keyring(arguments.keyring, keyring);
+  for (const auto& [file, key] : keys) {
+    if (written) written = io::write_key(file, key);
+    if (!written) break;
+    const wire::Identity& node = key.claim.identity;
+    fmt::print("Wrote {}: {} {}, weight {}, generation {}.\n", file.string(),
+               io::to_string(node.role), node.name, node.weight, node.generation);
+  }
+  return written.map([] { return Exit::kWell; });
+}
+
+Result<Exit> revoke(const Arguments& arguments, io::Keyring keyring) {
+  std::string done;
+  for (const std::string& name : arguments.names) {
+    const auto found = keyring.nodes.find(name);
+    if (found == keyring.nodes.end()) {
+      return fail("{} has issued no key to {}; `leash keys list` shows the names",
+                  arguments.keyring.string(), name);
+    }
+    io::Keyring::Node& node = found->second;
+    node.revoked = std::max(node.revoked, node.issued - (arguments.keep_newest ? 1 : 0));
+    done += node.revoked == 0
+                ? fmt::format("{} has no older key.\n", name)
+                : fmt::format("Revoked {} up to generation {}.\n", name, node.revoked);
+  }
+  return save(arguments, keyring, done.append(kPassItOn));
+}
+
+Result<Exit> rotate(const Arguments& arguments, io::Keyring keyring) {
+  if (keyring.secrets.size() == io::kMaxSecrets) {
+    return fail("the keyring has {} secrets; first run `leash keys retire`", io::kMaxSecrets);
+  }
+  keyring.secrets.push_back(io::random_secret());
+  return save(arguments, keyring,
+              fmt::format("Added secret {:08x}. {}\nThen issue each node a new key, and run `leash "
+                          "keys retire`.",
+                          io::secret_id(keyring.secrets.back()), kPassItOn));
+}
+
+Result<Exit> retire(const Arguments& arguments, io::Keyring keyring) {
+  if (keyring.secrets.size() == 1)
+    return fail("there is no old secret; `leash keys rotate` adds a new one");
+  const std::uint32_t newest = io::secret_id(keyring.secrets.back());
+  for (const auto& [name, node] : keyring.nodes) {
+    if (arguments.force || node.revoked >= node.issued || node.secret_id == newest) continue;
+    return fail(
+        "{} has no key from the newest secret, and would be locked out; issue it one, "
+        "revoke it, or add --force",
+        name);
+  }
+  keyring.secrets = {keyring.secrets.back()};
+  return save(arguments, keyring, fmt::format("Only secret {:08x} is left. {}", newest, kPassItOn));
+}
+
+Result<Exit> list(const Arguments& /*arguments*/, const io::Keyring& keyring) {
+  constexpr std::string_view kRow = "{:<24} {:<7} {:>7} {:>11}  {}\n";
+  fmt::print(kRow, "NAME", "ROLE", "WEIGHT", "GENERATION", "STATE");
+  const std::uint32_t newest = io::secret_id(keyring.secrets.back());
+  for (const auto& [name, node] : keyring.nodes) {
+    std::string state = node.secret_id == newest ? "valid" : "valid, from an old secret";
+    if (node.revoked < node.issued - 1) state += "; older keys are not revoked";
+    if (!io::admit(keyring, {{name, node.role, node.weight, node.issued}, node.secret_id})) {
+      state = node.revoked >= node.issued ? "revoked" : "from a retired secret";
+    }
+    fmt::print(kRow, name, io::to_string(node.role), node.weight, node.issued, state);
+  }
+  return Exit::kWell;
+}
+
+}  // namespace
+
+void add_keys(CLI::App& app) {
+  CLI::App& keys = *app.add_subcommand("keys", "Make, revoke and rotate the keys of a cluster");
+  keys.require_subcommand(1);
+  keys.footer(
+      "Example:\n  leash keys init keyring.toml\n"
+      "  leash keys issue keyring.toml picker-7 --role robot");
+  const auto arguments = std::make_shared<Arguments>();
+  const auto add = [&](const std::string& name, const std::string& summary,
+                       const std::string& example, std::function<Result<Exit>()> action) {
+    CLI::App& command =
+        add_command(keys, name, summary, fmt::format("leash keys {} keyring.toml{}", name, example),
+                    std::move(action));
+    command.add_option("KEYRING", arguments->keyring, "The keyring's file")->required();
+    return &command;
+  };
+  const auto on_keyring = [&](auto action) {
+    return [arguments, action] {
+      return lock(arguments->keyring)
+          .and_then([&] { return io::read_keyring(arguments->keyring); })
+          .and_then([&](io::Keyring keyring) { return action(*arguments, std::move(keyring)); });
+    };
+  };
+
+  add("init", "Make the keyring that relays hold", "", [arguments] { return init(*arguments); });
+
+  CLI::App* command = add("issue", "Make a key for each of these robots or servers",
+                          " picker-7 --role robot --out picker-7.key", on_keyring(issue));
+  command->add_option("NAME", arguments->names, "The nodes' names")->required();
+  command->add_option("--role", arguments->role, "Default: that of the node's last key")
+      ->check(CLI::IsMember({"robot", "server"}));
+  command->add_option("--weight", arguments->weight,
+                      "A robot's share of a short pool. Default: that of its last key, or 1");
+  command->add_option("--out", arguments->out, "The key's file, or a folder for NAME.key");
+
+  command = add("revoke", "Refuse the keys issued so far to these nodes", " picker-7",
+                on_keyring(revoke));
+  command->add_option("NAME", arguments->names, "The nodes' names")->required();
+  command->add_flag("--keep-newest", arguments->keep_newest, "Refuse only their older keys");
+
+  add("rotate", "Add a new secret, from which keys are issued from now on", "", on_keyring(rotate));
+  add("retire", "Remove the old secrets, and so refuse the keys made from them", "",
+      on_keyring(retire))
+      ->add_flag("--force", arguments->force, "Even if that locks nodes out");
+  add("list", "Show the nodes and the state of their keys", "", on_keyring(list));
+}
+
+}  // namespace leash::cli
