@@ -117,6 +117,10 @@ std::vector<LinkId> Roster::maintain(Instant now, LinkId in_use) {
   return closed;
 }
 
+bool Roster::dialled(LinkId link) const {
+  return std::ranges::find(known_, link, &Known::link) != known_.end();
+}
+
 std::uint64_t Roster::rank(const std::string& relay) const {
   return stable_hash(relay, stable_hash(own_name_));
 }

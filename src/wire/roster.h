@@ -34,6 +34,7 @@ class Roster {
   // Returns the links that it closed.
   std::vector<LinkId> maintain(Instant now, LinkId in_use = {});
 
+  [[nodiscard]] bool dialled(LinkId link) const;
   // Higher is better.
   [[nodiscard]] std::uint64_t rank(const std::string& relay) const;
 

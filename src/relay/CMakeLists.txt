@@ -1,0 +1,1 @@
+leash_library(relay leash_wire)

@@ -1,0 +1,133 @@
+#include "relay/courier.h"
+
+#include <algorithm>
+#include <memory>
+#include <utility>
+
+#include "relay/translate.h"
+
+namespace leash::relay {
+namespace {
+
+using Verdict = Reputation::Verdict;
+
+// After this long, an answer's frame is too old for all but the very fastest models.
+constexpr Duration kRescueWithin = 300ms;
+constexpr std::size_t kMaxCopyBytes = 4096;
+// The relay's idea of a frame's age is an estimate, and the robot is the judge.
+constexpr Duration kBenefitOfDoubt = 10ms;
+constexpr int kRobotAtFaultAfter = 2;
+
+}  // namespace
+
+Courier::Courier(Fleet& fleet, Counts& counts, OnPlan on_plan)
+    : fleet_(fleet), counts_(counts), on_plan_(std::move(on_plan)) {}
+
+RobotLink* Courier::on_answer(Instant now, ServerLink& from, const wire::Answer& answer) {
+  const std::optional<Job> job = from.finish(answer.request());
+  RobotLink* robot = job ? fleet_.robot(job->robot) : nullptr;
+  if (robot == nullptr || !robot->attached() || answer.robot() != robot->name) {
+    counts_.add(Event::kAnswerStale);
+    return nullptr;
+  }
+  const bool answered = answer.outcome() == wire::Answer::ANSWERED;
+  const bool valid = answered && write_plan(*robot, from.name, answer);
+  const bool wrong = answered ? !valid : answer.outcome() == wire::Answer::FAILED;
+  const bool late = answer.outcome() == wire::Answer::CANCELLED && !job->recalled;
+  robot->failures_in_a_row = valid ? 0 : robot->failures_in_a_row + (wrong || late ? 1 : 0);
+  if (valid || ((wrong || late) && (robot->failures_in_a_row <= kRobotAtFaultAfter ||
+                                    from.reputation.success() < 0.6))) {
+    from.reputation.add(valid   ? Verdict::kGood
+                        : wrong ? Verdict::kWrong
+                                : Verdict::kLate,
+                        now - job->sent);
+  }
+
+  auto& flights = robot->outlook.flights;
+  const auto flight = std::ranges::find_if(flights, [&](const Flight& f) {
+    return f.server == from.channel.link() && f.request == job->request;
+  });
+  const bool in_time = flight == flights.end() || now <= flight->useless + kBenefitOfDoubt;
+  if (valid && in_time && robot->accepts(answer.frame())) {
+    // A probe has no flight of its own. The one that it shadows is then recalled too.
+    const auto same = std::ranges::find(flights, answer.frame().number(), &Flight::frame);
+    if (same != flights.end()) robot->outlook.granted = same->lease;
+    if (flight != flights.end()) flights.erase(flight);
+    send_plan(now, *robot);
+    return robot;
+  }
+  counts_.add(valid      ? Event::kAnswerStale
+              : answered ? Event::kAnswerInvalid
+                         : Event::kAnswerMissing);
+  if (flight != flights.end()) {
+    robot->note(TimelineEvent::Kind::kNoPlan, now, flight->frame);
+    flights.erase(flight);
+  }
+  return robot;
+}
+
+void Courier::on_copy(Instant now, wire::Answer& copy) {
+  RobotLink* robot = fleet_.robot(copy.robot());
+  if (robot == nullptr || copy.outcome() != wire::Answer::ANSWERED) return;
+  if (robot->attached()) return deliver_copy(now, *robot, copy);
+  if (copy.ByteSizeLong() > kMaxCopyBytes) return;
+  if (robot->rescued == nullptr) robot->rescued = std::make_unique<Rescued>();
+  Rescued& kept = *robot->rescued;
+  const bool superseded =
+      copy.frame().number() <= kept.answer.frame().number() && now - kept.arrived < kRescueWithin;
+  if (superseded) return;
+  kept.arrived = now;
+  kept.answer.Swap(&copy);
+}
+
+void Courier::on_attached(Instant now, RobotLink& robot) {
+  const std::unique_ptr<Rescued> kept = std::move(robot.rescued);
+  if (kept != nullptr && now - kept->arrived < kRescueWithin) {
+    deliver_copy(now, robot, kept->answer);
+  }
+}
+
+void Courier::recall_before(RobotLink& robot, std::uint64_t frame) {
+  std::erase_if(robot.outlook.flights, [&](const Flight& flight) {
+    if (flight.frame >= frame) return false;
+    if (ServerLink* server = fleet_.server(flight.server)) server->recall(flight.request);
+    counts_.add(Event::kCancelled);
+    return true;
+  });
+}
+
+bool Courier::write_plan(const RobotLink& robot, const std::string& server,
+                         const wire::Answer& answer) {
+  const wire::ModelVersion& version = answer.output().version();
+  if (version.name().empty() || version.name().size() > wire::kMaxNameBytes) return false;
+  wire::Plan& plan = *outbox_.mutable_plan();
+  plan.set_robot(robot.name);
+  plan.mutable_frame()->set_boot(answer.frame().boot());
+  plan.mutable_frame()->set_number(answer.frame().number());
+  plan.mutable_frame()->set_instruction(answer.frame().instruction());
+  plan.set_epoch(robot.last().epoch());
+  plan.set_checksum(answer.checksum());
+  plan.set_server(server);
+  plan.mutable_model_version()->set_name(version.name());
+  plan.mutable_model_version()->set_reported(version.reported());
+  return translate(answer.output(), robot.profile(), plan);
+}
+
+void Courier::send_plan(Instant now, RobotLink& robot) {
+  const std::uint64_t frame = outbox_.plan().frame().number();
+  if (on_plan_) on_plan_(outbox_.plan());
+  robot.send_plan(now, outbox_);
+  const Instant lease_end =
+      robot.held.captured + (robot.outlook.granted.ends - robot.held.lease.captured);
+  robot.note(TimelineEvent::Kind::kPlanSent, now, frame, std::max(now, lease_end));
+  counts_.add(Event::kPlanSent);
+  recall_before(robot, frame + 1);
+}
+
+void Courier::deliver_copy(Instant now, RobotLink& robot, const wire::Answer& copy) {
+  if (!robot.accepts(copy.frame()) || !write_plan(robot, copy.server(), copy)) return;
+  counts_.add(Event::kAnswerRescued);
+  send_plan(now, robot);
+}
+
+}  // namespace leash::relay

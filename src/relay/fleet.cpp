@@ -1,0 +1,122 @@
+#include "relay/fleet.h"
+
+#include <algorithm>
+#include <limits>
+#include <vector>
+
+namespace leash::relay {
+namespace {
+
+// Peers give up on a link well before this, and dial again.
+constexpr Duration kForgetAfter = 5s;
+
+template <typename Map, typename Key>
+auto* find_in(Map& map, const Key& key) {
+  const auto found = map.find(key);
+  return found == map.end() ? nullptr : &found->second;
+}
+
+}  // namespace
+
+Fleet::Fleet(wire::Network& network, Counts& counts, std::uint64_t seed)
+    : network_(network), counts_(counts), random_(seed) {
+  pool_for({});
+}
+
+void Fleet::add_robot(Instant now, LinkId link, const wire::Identity& peer) {
+  robots_by_name_[peer.name] =
+      &robots_.try_emplace(link, now, wire::Channel(network_, link), peer).first->second;
+}
+
+void Fleet::add_server(Instant now, LinkId link, const wire::Identity& peer) {
+  const auto added = servers_.try_emplace(link, now, wire::Channel(network_, link), peer.name);
+  pool_for({}).add(now, added.first->second);
+}
+
+void Fleet::forget(LinkId link) {
+  if (RobotLink* gone = robot(link)) {
+    if (gone->pool != nullptr) gone->pool->remove(*gone);
+    if (robot(gone->name) == gone) robots_by_name_.erase(gone->name);
+    robots_.erase(link);
+  }
+  if (ServerLink* gone = server(link)) {
+    gone->pool->remove(*gone);
+    servers_.erase(link);
+  }
+}
+
+void Fleet::sweep(Instant now) {
+  std::vector<LinkId> silent;
+  for (const auto& [link, robot] : robots_) {
+    if (now - robot.heard() > kForgetAfter) silent.push_back(link);
+  }
+  lenders_.clear();
+  Pool& unpinned = pool_for({});
+  for (auto& [link, server] : servers_) {
+    if (now - server.heard() > kForgetAfter) silent.push_back(link);
+    if (server.pool != &unpinned && server.pool->robots().empty()) {
+      server.pool->remove(server);
+      unpinned.add(now, server);
+    }
+    if (server.lent(now) == 0) continue;
+    ++lenders_[{}];
+    ++lenders_[server.model_version()];
+  }
+  std::erase_if(pools_, [&](const auto& entry) {
+    return &entry.second != &unpinned && entry.second.robots().empty();
+  });
+  for (const LinkId link : silent) {
+    network_.close(link);
+    forget(link);
+  }
+}
+
+void Fleet::place(RobotLink& robot) {
+  Pool* wanted = robot.attached() ? &pool_for(robot.profile().model_version()) : nullptr;
+  if (wanted == robot.pool) return;
+  if (robot.pool != nullptr) robot.pool->remove(robot);
+  if (wanted == nullptr) return;
+  wanted->add(robot);
+  robots_by_name_[robot.name] = &robot;
+}
+
+wire::Need Fleet::place(Instant now, ServerLink& server) {
+  Pool* const unpinned = &pool_for({});
+  Pool* pinned = find_in(pools_, server.model_version());
+  if (pinned == nullptr) pinned = unpinned;
+  const int lent = std::max(1, server.lent(now));
+  Pool* const needier = pinned->level(lent) < unpinned->level(lent) ? pinned : unpinned;
+  const bool misplaced = server.pool != pinned && server.pool != unpinned;
+  if (server.pool != needier &&
+      (misplaced || server.lent(now) == 0 || needier->level(lent) < server.pool->level(-lent))) {
+    server.pool->remove(server);
+    needier->add(now, server);
+  }
+  wire::Need need;
+  need.set_slots(server.pool->slots());
+  // A benched server is worth nothing to anyone, so it stays where its faults are known.
+  need.set_level_with_one_more(server.benched ? std::numeric_limits<float>::max()
+                                              : static_cast<float>(needier->level(1)));
+  need.set_level_with_one_less(server.benched ? 0 : static_cast<float>(server.pool->level(-1)));
+  return need;
+}
+
+RobotLink* Fleet::robot(LinkId link) { return find_in(robots_, link); }
+
+RobotLink* Fleet::robot(const std::string& name) const {
+  RobotLink* const* found = find_in(robots_by_name_, name);
+  return found == nullptr ? nullptr : *found;
+}
+
+ServerLink* Fleet::server(LinkId link) { return find_in(servers_, link); }
+
+int Fleet::lenders(const std::string& model_version) const {
+  const int* count = find_in(lenders_, model_version);
+  return count == nullptr ? 0 : *count;
+}
+
+Pool& Fleet::pool_for(const std::string& model_version) {
+  return pools_.try_emplace(model_version, counts_, random_).first->second;
+}
+
+}  // namespace leash::relay

@@ -1,0 +1,55 @@
+// The robots and servers that have links to a relay, and the pools that they are sorted into.
+#pragma once
+
+#include <cstdint>
+#include <functional>
+#include <map>
+#include <string>
+#include <unordered_map>
+
+#include "base/random.h"
+#include "relay/counts.h"
+#include "relay/pool.h"
+#include "relay/robot_link.h"
+#include "relay/server_link.h"
+
+namespace leash::relay {
+
+class Fleet {
+ public:
+  Fleet(wire::Network& network, Counts& counts, std::uint64_t seed);
+
+  void add_robot(Instant now, LinkId link, const wire::Identity& peer);
+  void add_server(Instant now, LinkId link, const wire::Identity& peer);
+  void forget(LinkId link);
+  // Closes the links that have long been silent, and drops the pools that no robot is in.
+  void sweep(Instant now);
+
+  // Puts the robot in the pool that its last heartbeat calls for.
+  void place(RobotLink& robot);
+  // Puts the server in the needier of the pools that it could serve, and says what that need is.
+  wire::Need place(Instant now, ServerLink& server);
+
+  [[nodiscard]] RobotLink* robot(LinkId link);
+  [[nodiscard]] RobotLink* robot(const std::string& name) const;
+  [[nodiscard]] ServerLink* server(LinkId link);
+  [[nodiscard]] std::map<std::string, Pool>& pools() { return pools_; }
+  [[nodiscard]] const std::map<std::string, Pool>& pools() const { return pools_; }
+  [[nodiscard]] const std::unordered_map<LinkId, ServerLink>& servers() const { return servers_; }
+  // As of the last sweep: the servers that lend this relay a slot, of any version or of this one.
+  [[nodiscard]] int lenders(const std::string& model_version = {}) const;
+
+ private:
+  Pool& pool_for(const std::string& model_version);
+
+  wire::Network& network_;
+  Counts& counts_;
+  Random random_;
+  std::unordered_map<LinkId, RobotLink> robots_;
+  std::unordered_map<std::string, RobotLink*> robots_by_name_;
+  std::unordered_map<LinkId, ServerLink> servers_;
+  std::map<std::string, Pool> pools_;  // By pinned version. The empty one is always there.
+  std::map<std::string, int> lenders_;
+};
+
+}  // namespace leash::relay

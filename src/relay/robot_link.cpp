@@ -1,0 +1,151 @@
+#include "relay/robot_link.h"
+
+#include <algorithm>
+#include <utility>
+
+#include "guard/limits.h"
+
+namespace leash::relay {
+namespace {
+
+constexpr std::size_t kTimelineEvents = 96;
+constexpr std::size_t kMaxHeartbeatBytes = 2048;
+// Leaves room for a request's labels.
+constexpr std::size_t kMaxObservationBytes = wire::kMaxMessageBytes - 1024;
+// Longer than a roaming gap, and than two heartbeats of a robot that waits.
+constexpr Duration kSilenceInTurn = 350ms;
+constexpr Duration kSilenceWaiting = 800ms;
+// Above this share of lost packets, what is urgent and small is sent twice.
+constexpr double kLossWorthRepeating = 0.002;
+constexpr Duration kDefaultFramePeriod = 67ms;
+
+}  // namespace
+
+RobotLink::RobotLink(Instant now, wire::Channel link, const wire::Identity& identity)
+    : channel(std::move(link)),
+      name(identity.name),
+      weight(identity.weight),
+      timeline(kTimelineEvents),
+      heard_(now) {
+  last_.set_sent_us(kLongAgo.time_since_epoch().count());
+}
+
+bool RobotLink::on_heartbeat(Instant now, wire::Heartbeat& beat) {
+  if (beat.standby().size() > wire::kMaxNameBytes ||
+      beat.profile().model_version().size() > wire::kMaxNameBytes ||
+      beat.ByteSizeLong() > kMaxHeartbeatBytes) {
+    return false;
+  }
+  if (beat.sent_us() < last_.sent_us()) return true;
+  heard_ = now;
+  if (beat.has_telemetry()) telemetry_.Swap(beat.mutable_telemetry());
+  last_.Swap(&beat);
+  if (attached()) read_lease(now);
+  return true;
+}
+
+// The robot knows best what it holds: a plan may have been lost, or have come from another relay.
+void RobotLink::read_lease(Instant now) {
+  const RobotInstant captured =
+      last_.leased_capture_us() == 0 ? kLongAgo : to_robot_instant(last_.leased_capture_us());
+  const bool plan_on_the_way = now - 2 * Duration(profile().round_trip_us()) - 5ms < planned_at_;
+  Lease& granted = outlook.granted;
+  if (captured == granted.captured || (captured < granted.captured && plan_on_the_way)) return;
+  granted = {.captured = captured, .ends = captured + lease_length(), .dither = granted.dither};
+}
+
+bool RobotLink::on_frame(Instant now, wire::Frame& frame) {
+  if (!attached() || frame.epoch() != last_.epoch() || frame.id().boot() != last_.boot() ||
+      frame.id().instruction() != last_.instruction() || frame.id().number() <= held.id.number() ||
+      frame.observation().size() > kMaxObservationBytes) {
+    return false;
+  }
+  held.id.set_boot(frame.id().boot());
+  held.id.set_number(frame.id().number());
+  held.id.set_instruction(frame.id().instruction());
+  held.observation.swap(*frame.mutable_observation());
+  held.lease.captured = to_robot_instant(frame.captured_us());
+  held.lease.ends =
+      held.lease.captured + std::min(Duration(frame.lease_us()), guard::kMaxExpireAfter);
+  held.arrived = now;
+  held.captured = now - Duration(frame.age_us()) - Duration(profile().round_trip_us()) / 2;
+  return true;
+}
+
+void RobotLink::send_echo(wire::Welcome welcome, std::optional<RobotInstant> send_from,
+                          bool unasked) {
+  wire::Envelope message;
+  wire::Echo& echo = *message.mutable_echo();
+  echo.set_heartbeat_sent_us(last_.sent_us());
+  echo.set_sequence(++echoes_);
+  echo.set_welcome(welcome);
+  echo.set_epoch(last_.epoch());
+  echo.set_in_turn(send_from.has_value() && pace.in_turn);
+  if (send_from) echo.set_send_from_us(send_from->time_since_epoch().count());
+  channel.send(message);
+  // A robot that is not sending frames will not ask again for a while.
+  if (unasked && !told_send_from_ && channel.outbound_loss() > kLossWorthRepeating) {
+    channel.send(message);
+  }
+  told_send_from_ = send_from;
+}
+
+bool RobotLink::accepts(const wire::FrameId& frame) const {
+  return attached() && frame.boot() == last_.boot() && frame.instruction() == last_.instruction() &&
+         frame.number() > planned_frame_;
+}
+
+void RobotLink::send_plan(Instant now, const wire::Envelope& plan) {
+  planned_frame_ = plan.plan().frame().number();
+  planned_at_ = now;
+  channel.send(plan);
+  if (channel.outbound_loss() > kLossWorthRepeating) channel.send(plan);
+}
+
+void RobotLink::note(TimelineEvent::Kind kind, Instant now, std::uint64_t frame,
+                     Instant lease_end) {
+  timeline.push_back({.kind = kind,
+                      .at = now,
+                      .epoch = Epoch{last_.epoch()},
+                      .frame = FrameNumber{frame},
+                      .lease_end = lease_end});
+}
+
+bool RobotLink::wanting(Instant now) const {
+  return attached() && last_.motion() != wire::PARKED && last_.motion() != wire::HALTED &&
+         now - heard_ <= (last_.in_turn() ? kSilenceInTurn : kSilenceWaiting);
+}
+
+Duration RobotLink::frame_period() const {
+  const Duration stated{profile().frame_period_us()};
+  return stated == 0s ? kDefaultFramePeriod : std::clamp<Duration>(stated, 1ms, 2s);
+}
+
+Duration RobotLink::lease_length() const {
+  return std::min(Duration(profile().expire_after_us()), guard::kMaxExpireAfter) - kTickPeriod / 3;
+}
+
+Duration RobotLink::delivery() const {
+  return Duration(profile().round_trip_us()) / 2 + Duration(profile().sync_us());
+}
+
+Instant RobotLink::deadline() const {
+  // Leases end on a tick, which shows where the robot's ticks lie.
+  const Duration lease = held.lease.ends - held.lease.captured;
+  const Duration accept = std::min(Duration(profile().accept_within_us()), guard::kMaxAcceptWithin);
+  const auto ticks = std::max<std::int64_t>(1, (lease - accept + kTickPeriod - 1us) / kTickPeriod);
+  return held.captured + lease - ticks * kTickPeriod - delivery();
+}
+
+RobotView RobotLink::view() const {
+  return {.name = name,
+          .weight = weight,
+          .boot = BootId{last_.boot()},
+          .epoch = Epoch{last_.epoch()},
+          .motion = last_.motion(),
+          .in_turn = pace.in_turn,
+          .waited = std::chrono::milliseconds(last_.waited_ms()),
+          .telemetry = telemetry_};
+}
+
+}  // namespace leash::relay

@@ -1,0 +1,94 @@
+// A robot, as a relay sees it. All of it is rebuilt from one heartbeat after a failover.
+#pragma once
+
+#include <boost/circular_buffer.hpp>
+#include <cstdint>
+#include <memory>
+#include <optional>
+#include <string>
+
+#include "relay/mesh.h"
+#include "relay/outlook.h"
+#include "relay/view.h"
+#include "wire/channel.h"
+
+namespace leash::relay {
+
+class Pool;
+
+// The newest frame, while it waits for a slot.
+struct HeldFrame {
+  wire::FrameId id;
+  std::string observation;
+  Lease lease;
+  Instant arrived;
+  Instant captured;  // An estimate, on the relay's clock.
+};
+
+// An answer that another relay asked for, kept in case the robot comes here.
+struct Rescued {
+  Instant arrived;
+  wire::Answer answer;
+};
+
+// The pacer's decisions about one robot.
+struct Pace {
+  bool in_turn = false;
+  Duration period{};  // Between frames, while it is in turn.
+};
+
+class RobotLink {
+ public:
+  RobotLink(Instant now, wire::Channel link, const wire::Identity& identity);
+
+  // False if the heartbeat is malformed. One that was overtaken changes nothing.
+  bool on_heartbeat(Instant now, wire::Heartbeat& beat);
+  // Takes the frame's bytes. False if it is not a new frame of this attachment.
+  bool on_frame(Instant now, wire::Frame& frame);
+  void send_echo(wire::Welcome welcome, std::optional<RobotInstant> send_from, bool unasked);
+  // Whether a plan for this frame could still be taken.
+  [[nodiscard]] bool accepts(const wire::FrameId& frame) const;
+  void send_plan(Instant now, const wire::Envelope& plan);
+  void note(TimelineEvent::Kind kind, Instant now, std::uint64_t frame, Instant lease_end = {});
+
+  [[nodiscard]] bool attached() const { return last_.epoch() != 0; }
+  // It is attached, alive, and able to use a plan.
+  [[nodiscard]] bool wanting(Instant now) const;
+  [[nodiscard]] Instant heard() const { return heard_; }
+  [[nodiscard]] const wire::Heartbeat& last() const { return last_; }
+  [[nodiscard]] const wire::Profile& profile() const { return last_.profile(); }
+  [[nodiscard]] std::optional<RobotInstant> told_send_from() const { return told_send_from_; }
+  [[nodiscard]] Duration frame_period() const;
+  // From a capture to the end of its lease.
+  [[nodiscard]] Duration lease_length() const;
+  // From a plan's leaving here until the robot could start it, the wait for a tick aside.
+  [[nodiscard]] Duration delivery() const;
+  // The last moment at which a plan for the held frame could leave here and drive a tick.
+  [[nodiscard]] Instant deadline() const;
+  [[nodiscard]] RobotView view() const;
+
+  wire::Channel channel;
+  const std::string name;
+  const double weight;
+  DirectoryFeed directory_feed;
+  Pool* pool = nullptr;  // Set while it is attached.
+  Pace pace;
+  Outlook outlook;
+  HeldFrame held;
+  std::unique_ptr<Rescued> rescued;
+  int failures_in_a_row = 0;  // Then its frames are at fault, and not the servers.
+  boost::circular_buffer_space_optimized<TimelineEvent> timeline;
+
+ private:
+  void read_lease(Instant now);
+
+  wire::Heartbeat last_;
+  wire::Telemetry telemetry_;
+  Instant heard_;
+  Instant planned_at_ = Instant::min();
+  std::uint64_t planned_frame_ = 0;
+  std::uint64_t echoes_ = 0;
+  std::optional<RobotInstant> told_send_from_;
+};
+
+}  // namespace leash::relay

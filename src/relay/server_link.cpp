@@ -1,0 +1,69 @@
+#include "relay/server_link.h"
+
+#include <algorithm>
+#include <utility>
+
+namespace leash::relay {
+namespace {
+
+constexpr std::uint32_t kMaxSlots = 4096;
+// Each is two missed offers and some slack.
+constexpr Duration kLenderSilence = 260ms;
+constexpr Duration kBystanderSilence = 1s;
+// A request that the server has still not seen after this long was lost.
+constexpr Duration kRequestTravel = 80ms;
+constexpr Duration kJobMemory = 10s;
+
+}  // namespace
+
+ServerLink::ServerLink(Instant now, wire::Channel link, std::string server_name)
+    : channel(std::move(link)), name(std::move(server_name)), heard_(now) {}
+
+bool ServerLink::on_offer(Instant now, const wire::Offer& offer) {
+  if (offer.sequence() <= offer_sequence_) return false;
+  offer_sequence_ = offer.sequence();
+  heard_ = now;
+  if (offer.model_version() != model_version_) {
+    model_version_ = offer.model_version().substr(0, wire::kMaxNameBytes);
+    reputation = {};
+  }
+  serving_ = offer.serving();
+  std::erase_if(jobs_, [&](const Job& job) { return now - job.sent > kJobMemory; });
+  const auto on_the_way = std::ranges::count_if(jobs_, [&](const Job& job) {
+    return job.request > offer.last_request() && now - job.sent < kRequestTravel;
+  });
+  lent_ = static_cast<int>(std::min(offer.lent(), kMaxSlots));
+  const auto offered = std::min<std::int64_t>(offer.free(), lent_);
+  free_ = static_cast<int>(std::max<std::int64_t>(0, offered - on_the_way));
+  return true;
+}
+
+std::uint64_t ServerLink::start(Instant now, LinkId robot, wire::Envelope& message) {
+  --free_;
+  jobs_.push_back({.request = ++requests_, .robot = robot, .sent = now});
+  message.mutable_request()->set_id(requests_);
+  channel.send(message);
+  return requests_;
+}
+
+void ServerLink::recall(std::uint64_t request) {
+  const auto job = std::ranges::find(jobs_, request, &Job::request);
+  if (job == jobs_.end() || std::exchange(job->recalled, true)) return;
+  wire::Envelope message;
+  message.mutable_cancel()->set_request(request);
+  channel.send(message);
+}
+
+std::optional<Job> ServerLink::finish(std::uint64_t request) {
+  const auto found = std::ranges::find(jobs_, request, &Job::request);
+  if (found == jobs_.end()) return std::nullopt;
+  const Job job = *found;
+  jobs_.erase(found);
+  return job;
+}
+
+bool ServerLink::serving(Instant now) const {
+  return serving_ && now - heard_ <= (lent_ > 0 ? kLenderSilence : kBystanderSilence);
+}
+
+}  // namespace leash::relay

@@ -1,0 +1,62 @@
+// A server, as a relay sees it: the slots that it lends, and the requests that it has been given.
+#pragma once
+
+#include <cstdint>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "relay/mesh.h"
+#include "relay/reputation.h"
+#include "wire/channel.h"
+
+namespace leash::relay {
+
+class Pool;
+
+struct Job {
+  std::uint64_t request = 0;
+  LinkId robot{};
+  Instant sent;
+  bool recalled = false;  // The relay cancelled it, so it says nothing of the server.
+};
+
+class ServerLink {
+ public:
+  ServerLink(Instant now, wire::Channel link, std::string server_name);
+
+  // False if a newer offer has overtaken this one.
+  bool on_offer(Instant now, const wire::Offer& offer);
+  // Gives the request in `message` its id, and sends it.
+  std::uint64_t start(Instant now, LinkId robot, wire::Envelope& message);
+  void recall(std::uint64_t request);
+  // Forgets the job that an answer names, if it is known.
+  std::optional<Job> finish(std::uint64_t request);
+
+  // It is warm and well, and has been heard from as recently as it should have been.
+  [[nodiscard]] bool serving(Instant now) const;
+  [[nodiscard]] int lent(Instant now) const { return serving(now) ? lent_ : 0; }
+  [[nodiscard]] int free(Instant now) const { return serving(now) ? free_ : 0; }
+  [[nodiscard]] Instant heard() const { return heard_; }
+  [[nodiscard]] const std::string& model_version() const { return model_version_; }
+
+  wire::Channel channel;
+  const std::string name;
+  DirectoryFeed directory_feed;
+  Reputation reputation;
+  Pool* pool = nullptr;
+  bool benched = false;  // It gets only probes.
+  Instant next_probe = Instant::min();
+
+ private:
+  std::vector<Job> jobs_;
+  std::string model_version_;
+  std::uint64_t requests_ = 0;
+  std::uint64_t offer_sequence_ = 0;
+  Instant heard_;
+  int lent_ = 0;
+  int free_ = 0;
+  bool serving_ = false;
+};
+
+}  // namespace leash::relay
