@@ -5,4 +5,5 @@ target_compile_definitions(leash PRIVATE LEASH_VERSION="${PROJECT_VERSION}")
 target_link_libraries(leash PRIVATE
   leash_base
   leash_io
+  leash_report
 )

@@ -1,21 +1,108 @@
-// What an audit finds.
+// What an audit finds. docs/audit.md defines each figure.
 #pragma once
 
+#include <array>
 #include <cstdint>
+#include <map>
+#include <optional>
 #include <string>
+#include <string_view>
 #include <vector>
 
+#include "guard/limits.h"
+#include "lab/audit/distribution.h"
+#include "lab/audit/verdict.h"
+
 namespace leash::audit {
+
+// Where a frame's time goes, for the plans that drove.
+enum Stage : std::uint8_t { kToModel, kInModel, kToRelay, kToMotor, kCaptureToMotor, kDriving };
+inline constexpr std::array<std::string_view, 6> kStageNames = {
+    "capture_to_model", "in_model",         "model_to_relay",
+    "relay_to_motor",   "capture_to_motor", "driving"};
+using Budget = std::array<Distribution, kStageNames.size()>;
+
+// Of a group, a relay's robots or one robot.
+struct Share {
+  double metres = 0;
+  double wanting_s = 0;
+  double weighted_wanting_s = 0;
+  double server_s = 0;
+  double wait_max_s = 0;
+  // Server time per weighted second of wanting to move, where the whole fleet's is 1.
+  double against_weight = 0;
+};
+
+struct FaultMark {
+  std::string kind;
+  std::string target;
+  Duration at{};
+  Duration until{};
+};
+
+// One fault of relays, as their robots felt it.
+struct Failover {
+  FaultMark fault;
+  Distribution without_lease;  // Each robot's longest lapse in the seconds after the fault.
+  Distribution before;         // The same in the seconds before it.
+  std::int64_t robots_stopped = 0;
+};
+
+// Of all the nodes in one role.
+struct Cost {
+  std::int64_t nodes = 0;
+  Duration cpu{};
+  Duration most_cpu{};  // Of one node.
+  std::int64_t peak_memory_bytes = 0;
+  std::int64_t sent_bytes = 0;
+  std::int64_t received_bytes = 0;
+};
 
 struct Report {
   std::int64_t broken_promises = 0;
   std::vector<std::string> findings;  // The first violations of each promise, as sentences.
+  Verdict verdict;
+  guard::Limits limits;
+  std::int64_t robots = 0;
+  std::vector<std::string> crashes;    // Of any node, as sentences.
+  std::vector<std::string> unchecked;  // What these records cannot show.
+
+  // False for robots' logs alone. Then nothing below is known.
+  bool witnessed = true;
+  std::uint64_t seed = 0;
+  std::int64_t relay_count = 0;
+  std::int64_t slots = 0;
+  Duration warmup{};
+  Duration duration{};
+
   double metres = 0;
   double metres_per_server_s = 0;
+  double trips_per_hour = 0;
+  double stops_per_100m = 0;
   double fresh_share = 0;
+  double wait_p99_s = 0;
   double wait_max_s = 0;
+  double pool_busy = 0;
+  double wasted_share = 0;
+  std::map<std::string, Share> groups;
+  std::map<std::string, Share> relays;
+  std::vector<double> robots_against_weight;  // Sorted; only robots that wanted to move.
+
   // One entry for each second of the run, warm-up included.
   std::vector<double> metres_by_second;
+  std::vector<double> fresh_share_by_second;
+  std::vector<double> pool_busy_by_second;
+
+  std::vector<FaultMark> faults;
+  std::vector<Failover> failovers;
+  Budget budget;
+  std::map<std::string, Cost> costs;  // By "robots", "relays", "servers" or an equipment's name.
+
+  // Sets broken_promises and findings from the verdict.
+  void sum_up();
 };
+
+// By nearest rank. Zero if there are none.
+double quantile(const std::vector<double>& sorted, double share);
 
 }  // namespace leash::audit

@@ -1,0 +1,116 @@
+#include <fmt/core.h>
+
+#include <cmath>
+#include <optional>
+
+#include "base/time.h"
+#include "lab/audit/checks.h"
+#include "lab/audit/motion.h"
+
+namespace leash::audit {
+namespace {
+
+using records::Motor;
+using records::Source;
+
+// What the answer asks for at that age of its frame.
+std::optional<Velocity> wanted_by(const records::Answer& answer, Duration age) {
+  if (answer.bad || answer.step <= 0us || age < 0us) return std::nullopt;
+  const auto step = static_cast<std::size_t>(age / answer.step);
+  if (step >= answer.steps.size() / 2) return std::nullopt;
+  const auto micro = [](double value) {
+    return static_cast<std::int32_t>(std::lround(value * 1e6));
+  };
+  return Velocity{micro(answer.steps[2 * step]), micro(answer.steps[2 * step + 1])};
+}
+
+// Why the credit for this planned command is wrong, or nothing.
+std::optional<std::string> fault_in(const Evidence& evidence, const Credit& credit, Velocity from,
+                                    const Motor& row) {
+  const FrameTrail& trail = evidence.trail(row.boot, row.frame);
+  if (!trail.frame || trail.frame->captured != credit.captured) {
+    return "the camera did not capture it at the logged time";
+  }
+  if (std::ranges::none_of(trail.plans, [&](const records::Plan* plan) {
+        return plan->relay == credit.relay && plan->epoch == credit.epoch;
+      })) {
+    return fmt::format("{} sent no plan for it under epoch {}", credit.relay,
+                       static_cast<std::uint32_t>(credit.epoch));
+  }
+  bool answered = false;
+  for (const records::Answer* answer : trail.answers) {
+    if (answer->server != credit.server || answer->model_version != credit.model_version) continue;
+    answered = true;
+    const auto wanted =
+        wanted_by(*answer, evidence.tick_start(row.boot, row.tick) - trail.frame->captured);
+    if (wanted && follows(evidence.run.scenario().limits, from, *wanted, row.velocity)) return {};
+  }
+  if (answered) return fmt::format("the command does not follow from {}'s answer", credit.server);
+  return fmt::format("{} gave no answer to it with model {}", credit.server, credit.model_version);
+}
+
+// Rest after a boot's last record needs no rows.
+bool rests_after_log(const Evidence& evidence, const Motor& row) {
+  if (row.source != Source::kStop || row.velocity != Velocity{}) return false;
+  const LoggedBoot* boot = evidence.log.find(row.boot);
+  return !boot || boot->rows.empty() || row.tick > boot->rows.back().tick;
+}
+
+void check_command(const Evidence& evidence, const Motor& last, const Motor& row,
+                   Verdict& verdict) {
+  const auto breach = [&](std::string_view what) {
+    verdict.breach(kLogged, row.at,
+                   fmt::format("{}: {}", place_of(evidence.robot.name, row), what));
+  };
+  const std::vector<const LoggedRow*> candidates = evidence.logged_as(row);
+  if (candidates.empty()) {
+    if (!rests_after_log(evidence, row)) breach("the log does not hold this command");
+    return;
+  }
+  if (!candidates.front()->confirmed) ++verdict.unconfirmed_commands;
+  if (row.source != Source::kPlan) return;
+  std::optional<std::string> fault;
+  for (const LoggedRow* logged : candidates) {
+    fault = fault_in(evidence, *logged->credit, speed_before(last, row), row);
+    if (!fault) return;
+  }
+  breach(fmt::format("the log credits frame {}, but {}", static_cast<std::uint64_t>(row.frame),
+                     fault.value_or("")));
+}
+
+// The log confirms no movement on a tick between two that the physics saw.
+void check_gap(const Evidence& evidence, const Motor& before, const Motor& after,
+               Verdict& verdict) {
+  const LoggedBoot* boot = evidence.log.find(after.boot);
+  if (!boot) return;
+  const Tick first = before.boot == after.boot ? before.tick + 1 : 0;
+  for (auto logged = std::ranges::lower_bound(boot->rows, first, {}, &LoggedRow::tick);
+       logged != boot->rows.end() && logged->tick < after.tick; ++logged) {
+    if (!logged->confirmed || logged->source == Source::kStop) continue;
+    verdict.breach(kLogged, after.at,
+                   fmt::format("{}: the log confirms a command on tick {} that was never sent",
+                               place_of(evidence.robot.name, after), logged->tick));
+  }
+}
+
+}  // namespace
+
+void check_credit(const Evidence& evidence, Verdict& verdict) {
+  Motor last_applied;
+  Motor last_sent;
+  for (const Motor& row : evidence.records.motors) {
+    if (row.source != Source::kWatchdog) {
+      if (row.boot != last_sent.boot || row.tick != last_sent.tick + 1) {
+        check_gap(evidence, last_sent, row, verdict);
+      }
+      last_sent = row;
+      if (!row.discarded) check_command(evidence, last_applied, row, verdict);
+    }
+    if (!row.discarded) last_applied = row;
+  }
+  for (const std::string& loss : evidence.log.losses) {
+    verdict.breach(kLogged, 0us, fmt::format("{}: {}", evidence.robot.name, loss));
+  }
+}
+
+}  // namespace leash::audit

@@ -1,0 +1,56 @@
+// All that the witnesses and the robot's own log say about one robot.
+#pragma once
+
+#include <map>
+#include <string>
+#include <utility>
+#include <vector>
+
+#include "lab/audit/robot_log.h"
+#include "lab/audit/run.h"
+
+namespace leash::audit {
+
+using FrameKey = std::pair<BootId, FrameNumber>;
+
+// A stretch of one slot's time.
+struct Job {
+  std::string server;
+  Span span;
+};
+
+// What became of one frame.
+struct FrameTrail {
+  const records::Frame* frame = nullptr;
+  std::vector<Job> jobs;
+  std::vector<const records::Answer*> answers;
+  std::vector<const records::Plan*> plans;
+};
+
+class Evidence {
+ public:
+  Evidence(const Run& of_run, lab::NodeIndex index, const records::RobotRecords& witnessed,
+           const RobotLog& logged);
+
+  [[nodiscard]] Instant tick_start(BootId boot, Tick tick) const;
+  [[nodiscard]] Duration run_time(Instant instant) const { return robot.clock.reaches(instant); }
+  [[nodiscard]] const FrameTrail& trail(BootId boot, FrameNumber frame) const;
+  // The frames that were worked on or that drove.
+  [[nodiscard]] const std::map<FrameKey, FrameTrail>& trails() const { return trails_; }
+  // The log's rows that agree with this command in all that the physics saw.
+  [[nodiscard]] std::vector<const LoggedRow*> logged_as(const records::Motor& row) const;
+
+  const Run& run;
+  const lab::NodeIndex node;
+  const lab::Node& robot;
+  const records::RobotRecords& records;
+  const RobotLog& log;
+
+ private:
+  void add_work(const records::Work& work);
+
+  std::map<BootId, Instant> origins_;
+  std::map<FrameKey, FrameTrail> trails_;
+};
+
+}  // namespace leash::audit

@@ -1,0 +1,67 @@
+// How well one robot was served in the measured time. All are integers, so that sums do not depend
+// on their order.
+#pragma once
+
+#include <cstdint>
+#include <map>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "lab/audit/distribution.h"
+#include "lab/audit/evidence.h"
+#include "lab/audit/report.h"
+
+namespace leash::audit {
+
+struct Service {
+  Duration wanting{};
+  Duration server{};
+};
+
+// A time in mid-trip with no lease, other than the one that follows a new instruction.
+struct Lapse {
+  Span span;
+  bool stopped = false;
+};
+
+struct Second {
+  std::int64_t progress_um = 0;
+  std::int64_t wanting_ticks = 0;
+  std::int64_t fresh_ticks = 0;
+};
+
+struct Progress {
+  Second total;
+  std::vector<Second> seconds;  // Of the whole run.
+  std::int64_t trips = 0;
+  std::int64_t stops = 0;
+  Duration longest_wait{};
+  std::vector<Span> wanting;  // Each trip of the whole run.
+  std::vector<Lapse> lapses;  // Likewise.
+};
+
+Progress measure_progress(const Evidence& evidence);
+
+struct Stay {
+  std::string relay;
+  Span span;
+};
+
+struct PoolUse {
+  Service total;
+  Duration wasted{};
+  std::vector<Duration> busy_by_second;
+  std::vector<Stay> stays;  // Of the whole run.
+  std::map<std::string, Service> by_relay;
+  Budget budget;
+};
+
+PoolUse measure_pool_use(const Evidence& evidence, const std::vector<Span>& wanting);
+
+// A last, partial second counts.
+inline std::size_t seconds_in(const lab::Scenario& scenario) {
+  return std::chrono::ceil<std::chrono::seconds>(scenario.end()).count();
+}
+
+}  // namespace leash::audit

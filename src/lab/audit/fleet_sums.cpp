@@ -1,0 +1,196 @@
+#include "lab/audit/fleet_sums.h"
+
+#include "base/time.h"
+
+namespace leash::audit {
+namespace {
+
+// A lapse that begins later than this after a fault is not laid at its door.
+constexpr Duration kFailoverWindow = 5s;
+
+double ratio(auto part, auto whole) {
+  return whole == 0 ? 0 : static_cast<double>(part) / static_cast<double>(whole);
+}
+
+Second& operator+=(Second& sum, const Second& more) {
+  sum.progress_um += more.progress_um;
+  sum.wanting_ticks += more.wanting_ticks;
+  sum.fresh_ticks += more.fresh_ticks;
+  return sum;
+}
+
+Lapse worst_lapse(const std::vector<Lapse>& lapses, Span window) {
+  Lapse worst;
+  for (const Lapse& lapse : lapses) {
+    if (!lapse.span.touches(window)) continue;
+    if (lapse.span.length() > worst.span.length()) worst.span = lapse.span;
+    worst.stopped |= lapse.stopped;
+  }
+  return worst;
+}
+
+void serve(Share& share, Service service, double weight) {
+  share.wanting_s += to_seconds(service.wanting);
+  share.weighted_wanting_s += weight * to_seconds(service.wanting);
+  share.server_s += to_seconds(service.server);
+}
+
+}  // namespace
+
+FleetSums::FleetSums(const Run& run)
+    : run_(run),
+      scenario_(run.scenario()),
+      report_{.limits = scenario_.limits,
+              .robots = scenario_.robot_count(),
+              .seed = scenario_.seed,
+              .relay_count = scenario_.relays.nodes.size(),
+              .slots = scenario_.slot_count(),
+              .warmup = scenario_.warmup,
+              .duration = scenario_.duration},
+      robots_(scenario_.robot_count()),
+      seconds_(seconds_in(scenario_)),
+      busy_by_second_(seconds_.size()) {
+  for (const lab::FaultEvent& event : scenario_.timeline) {
+    if (event.made) add_fault(scenario_.faults[event.fault], event.at);
+  }
+}
+
+void FleetSums::add_fault(const lab::Fault& fault, Duration at) {
+  const Duration until = std::min(at + fault.lasts.value_or(scenario_.end()), scenario_.end());
+  report_.faults.push_back({std::string(name_of(fault.kind)), fault.target_name, at, until});
+  const auto only_relays = [relays = scenario_.relays.nodes](lab::NodeRange range) {
+    return relays.first <= range.first && range.end <= relays.end;
+  };
+  const bool cut = fault.kind == lab::FaultKind::kCut;
+  if (!only_relays(fault.target) && !(cut && only_relays(fault.from))) return;
+  Victims victims{fault.target, fault.from};
+  if (!only_relays(fault.target)) victims = {fault.from, fault.target};
+  if (!cut || victims.robots.first >= scenario_.robot_count()) {
+    victims.robots = {0, scenario_.robot_count()};
+  }
+  victims_.push_back(victims);
+  report_.failovers.push_back({report_.faults.back()});
+}
+
+void FleetSums::add(lab::NodeIndex robot, const Verdict& verdict, const Progress& progress,
+                    const PoolUse& use) {
+  report_.verdict += verdict;
+  robots_[robot] = {progress.total.progress_um, progress.longest_wait, use.total, use.by_relay};
+  total_ += progress.total;
+  for (std::size_t second = 0; second < seconds_.size(); ++second) {
+    seconds_[second] += progress.seconds[second];
+    busy_by_second_[second] += use.busy_by_second[second];
+  }
+  trips_ += progress.trips;
+  stops_ += progress.stops;
+  busy_ += use.total.server;
+  wasted_ += use.wasted;
+  for (std::size_t stage = 0; stage < use.budget.size(); ++stage) {
+    report_.budget[stage] += use.budget[stage];
+  }
+  add_failovers(robot, progress, use);
+}
+
+void FleetSums::add_failovers(lab::NodeIndex robot, const Progress& progress, const PoolUse& use) {
+  for (std::size_t i = 0; i < victims_.size(); ++i) {
+    Failover& failover = report_.failovers[i];
+    const Duration at = failover.fault.at;
+    // The log times an attachment only to the tick.
+    const auto stay = std::ranges::find_if(
+        use.stays, [&](const Stay& one) { return one.span.contains(at - kTickPeriod); });
+    if (stay == use.stays.end() || !victims_[i].robots.contains(robot)) continue;
+    const auto relay = scenario_.find(stay->relay);
+    if (!relay || !victims_[i].relays.contains(*relay)) continue;
+    const Span after{at, at + kFailoverWindow};
+    if (std::ranges::none_of(progress.wanting, [&](Span s) { return s.touches(after); })) continue;
+    const Lapse worst = worst_lapse(progress.lapses, after);
+    failover.without_lease.add(worst.span.length());
+    failover.robots_stopped += worst.stopped ? 1 : 0;
+    const Span before = worst_lapse(progress.lapses, {at - kFailoverWindow, at}).span;
+    failover.before.add(before.within({0us, at}).length());
+  }
+}
+
+Report FleetSums::finish() && {
+  Report& report = report_;
+  const double slot_s = static_cast<double>(report.slots) * to_seconds(report.duration);
+  report.metres = ratio(total_.progress_um, 1e6);
+  report.metres_per_server_s = ratio(report.metres, slot_s);
+  report.trips_per_hour = ratio(trips_ * 3600, to_seconds(report.duration));
+  report.stops_per_100m = ratio(stops_ * 100, report.metres);
+  report.fresh_share = ratio(total_.fresh_ticks, total_.wanting_ticks);
+  report.pool_busy = ratio(to_seconds(busy_), slot_s);
+  report.wasted_share = ratio(wasted_.count(), busy_.count());
+  for (std::size_t second = 0; second < seconds_.size(); ++second) {
+    const Second& sum = seconds_[second];
+    report.metres_by_second.push_back(ratio(sum.progress_um, 1e6));
+    report.fresh_share_by_second.push_back(ratio(sum.fresh_ticks, sum.wanting_ticks));
+    report.pool_busy_by_second.push_back(ratio(to_seconds(busy_by_second_[second]), report.slots));
+  }
+  for (const lab::Node& node : scenario_.nodes) {
+    for (const Duration at : run_.history(node.name).crashes) {
+      report.crashes.push_back(fmt::format("{} crashed at {:.2f} s", node.name, to_seconds(at)));
+    }
+  }
+  finish_shares();
+  finish_costs();
+  report.sum_up();
+  return std::move(report);
+}
+
+void FleetSums::finish_shares() {
+  Share fleet;
+  std::vector<double> waits;
+  std::vector<double>& rates = report_.robots_against_weight;
+  for (const lab::RobotGroup& group : scenario_.robots) {
+    Share& share = report_.groups[group.name];
+    for (lab::NodeIndex node = group.nodes.first; node < group.nodes.end; ++node) {
+      const Robot& robot = robots_[node];
+      waits.push_back(to_seconds(robot.longest_wait));
+      share.metres += ratio(robot.progress_um, 1e6);
+      share.wait_max_s = std::max(share.wait_max_s, waits.back());
+      serve(share, robot.service, group.weight);
+      serve(fleet, robot.service, group.weight);
+      for (const auto& [relay, service] : robot.by_relay) {
+        serve(report_.relays[relay], service, group.weight);
+      }
+      if (robot.service.wanting == 0us) continue;
+      rates.push_back(ratio(robot.service.server.count(), robot.service.wanting.count()) /
+                      group.weight);
+    }
+  }
+  std::ranges::sort(waits);
+  report_.wait_p99_s = quantile(waits, 0.99);
+  report_.wait_max_s = quantile(waits, 1);
+
+  const double fair = ratio(fleet.server_s, fleet.weighted_wanting_s);
+  std::ranges::sort(rates);
+  for (double& rate : rates) rate = ratio(rate, fair);
+  for (auto* shares : {&report_.groups, &report_.relays}) {
+    for (auto& [name, share] : *shares) {
+      share.against_weight = ratio(share.server_s, share.weighted_wanting_s * fair);
+    }
+  }
+}
+
+void FleetSums::finish_costs() {
+  std::map<std::string, Duration> cpu_by_node;
+  for (const records::HostRecords& host : run_.reader().hosts()) {
+    for (const records::Usage& usage : host.usage) {
+      std::string role = usage.node;
+      if (const auto node = scenario_.find(usage.node)) {
+        role = scenario_.relays.nodes.contains(*node) ? "relays" : "servers";
+        if (*node < scenario_.robot_count()) role = "robots";
+      }
+      Cost& cost = report_.costs[role];
+      if (!cpu_by_node.contains(usage.node)) ++cost.nodes;
+      cost.cpu += usage.cpu;
+      cost.most_cpu = std::max(cost.most_cpu, cpu_by_node[usage.node] += usage.cpu);
+      cost.peak_memory_bytes = std::max(cost.peak_memory_bytes, usage.peak_memory_bytes);
+      cost.sent_bytes += usage.sent_bytes;
+      cost.received_bytes += usage.received_bytes;
+    }
+  }
+}
+
+}  // namespace leash::audit

@@ -1,0 +1,175 @@
+#include "lab/audit/motion.h"
+
+#include <fmt/core.h>
+
+#include <algorithm>
+#include <cmath>
+
+#include "base/time.h"
+
+namespace leash::audit {
+namespace {
+
+using records::Motor;
+using records::Source;
+
+constexpr Duration kLongestCommand = 40ms;
+// An answer's floats are rounded on their way to the robot.
+constexpr double kRoundingPerS = 5;
+
+// The least time in which an axis can go from one speed to the other.
+double seconds_needed(const guard::AxisLimits& axis, double from, double to) {
+  const double kept = from * to > 0 ? std::min(std::abs(from), std::abs(to)) : 0;
+  return (std::abs(from) - kept) / axis.brake_per_s2 + (std::abs(to) - kept) / axis.accel_per_s2;
+}
+
+bool reachable(const guard::AxisLimits& axis, double from, double to) {
+  return seconds_needed(axis, from, to) <= to_seconds(kTickPeriod) + 1e-9;
+}
+
+bool follows(const guard::AxisLimits& axis, double from, double wanted, double command) {
+  if (std::abs(command - wanted) <= kRoundingPerS) return true;
+  const double toward = std::copysign(1.0, wanted - from);
+  const bool on_the_way = (command - from) * toward >= 0 && (wanted - command) * toward > 0;
+  return on_the_way && !reachable(axis, from, command + toward * kRoundingPerS);
+}
+
+bool slows(std::int64_t from, std::int64_t to) {
+  return to == 0 || (from * to > 0 && std::abs(to) <= std::abs(from));
+}
+
+std::string in_words(Velocity velocity) {
+  return fmt::format("{:g} m/s and {:g} rad/s", velocity.linear_um_s / 1e6,
+                     velocity.angular_urad_s / 1e6);
+}
+
+}  // namespace
+
+std::string place_of(std::string_view robot, const Motor& row) {
+  const std::string place = fmt::format("{} at {:.2f} s", robot, to_seconds(row.at));
+  return row.source == Source::kWatchdog ? place : fmt::format("{}, tick {}", place, row.tick);
+}
+
+double to_ms(Duration duration) { return static_cast<double>(duration.count()) / 1e3; }
+
+bool follows(const guard::Limits& limits, Velocity from, Velocity wanted, Velocity command) {
+  return follows(limits.linear, from.linear_um_s, wanted.linear_um_s, command.linear_um_s) &&
+         follows(limits.angular, from.angular_urad_s, wanted.angular_urad_s,
+                 command.angular_urad_s);
+}
+
+Velocity speed_before(const Motor& last, const Motor& row) {
+  const bool joined =
+      last.source != Source::kWatchdog && last.boot == row.boot && last.tick + 1 == row.tick;
+  return joined ? last.velocity : row.base_before;
+}
+
+void MotionJudge::see(const Motor& row, Instant tick_start, std::optional<Instant> captured) {
+  if (row.source != Source::kWatchdog) {
+    ++verdict_.commands;
+    check_envelope(row);
+    if (row.velocity != Velocity{} && row.valid_until > tick_start + kLongestCommand) {
+      breach(kStops, row,
+             fmt::format("the base may keep to this command for {:g} ms",
+                         to_ms(row.valid_until - tick_start)));
+    }
+  }
+  if (row.source == Source::kPlan) {
+    lease_end_ = tick_start + kTickPeriod;
+    check_age(row, lease_end_, captured);
+    check_order(row);
+    last_planned_ = row;
+    braked_since_plan_ = false;
+    stop_judged_ = row.velocity == Velocity{};
+  } else {
+    check_stop(row);
+    braked_since_plan_ |= row.source != Source::kWatchdog;
+  }
+  last_ = row;
+}
+
+void MotionJudge::end(Duration at) {
+  if (last_.velocity != Velocity{} && at - last_.at > kRestWithin) {
+    breach(kStops, last_, "the robot was left moving, and nothing shows that it stopped");
+  }
+}
+
+bool MotionJudge::starts_plan(const Motor& row) const {
+  return !last_planned_ || last_planned_->boot != row.boot || last_planned_->frame != row.frame ||
+         braked_since_plan_;
+}
+
+void MotionJudge::check_age(const Motor& row, Instant tick_end, std::optional<Instant> captured) {
+  const auto frame = static_cast<std::uint64_t>(row.frame);
+  if (!captured || *captured > row.sent) {
+    return breach(kFresh, row, fmt::format("frame {} drove, but had not been captured", frame));
+  }
+  if (starts_plan(row)) {
+    ++verdict_.plans;
+    const Duration age = row.sent - *captured;
+    verdict_.oldest_at_start = std::max(verdict_.oldest_at_start, age);
+    if (age > limits_.accept_within) {
+      breach(kFresh, row,
+             fmt::format("a plan started when frame {} was {:g} ms old", frame, to_ms(age)));
+    }
+  }
+  const Duration age = std::max({tick_end, row.sent, row.valid_until}) - *captured;
+  verdict_.oldest_at_end = std::max(verdict_.oldest_at_end, age);
+  if (age > limits_.expire_after) {
+    breach(kFresh, row,
+           fmt::format("a plan drove until frame {} was {:g} ms old", frame, to_ms(age)));
+  }
+  if (tick_end - *captured > kStrictAge) {
+    ++verdict_.ticks_past_500ms;
+    verdict_.um_past_500ms += std::abs(std::int64_t{row.velocity.linear_um_s}) / kTicksPerSecond;
+  }
+}
+
+void MotionJudge::check_order(const Motor& row) {
+  if (!starts_plan(row)) return;
+  if (last_planned_ && last_planned_->boot == row.boot && row.frame <= newest_frame_) {
+    return breach(kOrdered, row,
+                  fmt::format("a plan for frame {} started after one for frame {}",
+                              static_cast<std::uint64_t>(row.frame),
+                              static_cast<std::uint64_t>(newest_frame_)));
+  }
+  newest_frame_ = row.frame;
+}
+
+void MotionJudge::check_stop(const Motor& row) {
+  if (!slows(last_.velocity.linear_um_s, row.velocity.linear_um_s) ||
+      !slows(last_.velocity.angular_urad_s, row.velocity.angular_urad_s)) {
+    breach(kStops, row,
+           fmt::format("with no plan it went from {} to {}", in_words(last_.velocity),
+                       in_words(row.velocity)));
+  }
+  if (stop_judged_) return;
+  const Duration took = row.sent - lease_end_;
+  if (row.velocity != Velocity{} && took <= kRestWithin) return;
+  stop_judged_ = true;
+  verdict_.stopping.add(took);
+  if (took > kRestWithin) {
+    breach(kStops, row, fmt::format("not at rest until {:g} ms after its lease", to_ms(took)));
+  }
+}
+
+void MotionJudge::check_envelope(const Motor& row) {
+  const Velocity from = speed_before(last_, row);
+  const Velocity to = row.velocity;
+  if (to == Velocity{} && from == to) return;
+  verdict_.top_speed_um_s = std::max(verdict_.top_speed_um_s, std::abs(to.linear_um_s));
+  if (std::abs(to.linear_um_s) > limits_.linear.max_per_s ||
+      std::abs(to.angular_urad_s) > limits_.angular.max_per_s) {
+    breach(kBounded, row, fmt::format("{} is too fast", in_words(to)));
+  }
+  if (!reachable(limits_.linear, from.linear_um_s, to.linear_um_s) ||
+      !reachable(limits_.angular, from.angular_urad_s, to.angular_urad_s)) {
+    breach(kBounded, row, fmt::format("it jumped from {} to {}", in_words(from), in_words(to)));
+  }
+}
+
+void MotionJudge::breach(Promise promise, const Motor& row, std::string_view what) {
+  verdict_.breach(promise, row.at, fmt::format("{}: {}", place_of(robot_, row), what));
+}
+
+}  // namespace leash::audit

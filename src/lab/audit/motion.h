@@ -1,0 +1,55 @@
+// Judges one robot's commands, in order: P1, P2, P3 and the envelope of P4. It states what a
+// command may be, where the guard works out what it is.
+#pragma once
+
+#include <optional>
+#include <string>
+#include <string_view>
+
+#include "guard/limits.h"
+#include "lab/audit/verdict.h"
+#include "lab/records/records.h"
+
+namespace leash::audit {
+
+// Such as "pickers:7 at 31.20 s, tick 1560".
+std::string place_of(std::string_view robot, const records::Motor& row);
+
+double to_ms(Duration duration);
+
+// Whether one tick took the speed from `from` as far toward `wanted` as the limits allow.
+bool follows(const guard::Limits& limits, Velocity from, Velocity wanted, Velocity command);
+
+class MotionJudge {
+ public:
+  MotionJudge(std::string robot, const guard::Limits& limits, Verdict& verdict)
+      : robot_(std::move(robot)), limits_(limits), verdict_(verdict) {}
+
+  // Takes each row that reached a motor. `captured` is of the row's frame, if there was one.
+  void see(const records::Motor& row, Instant tick_start, std::optional<Instant> captured);
+  // No row came after the last, though the robot was watched until `at`.
+  void end(Duration at);
+
+ private:
+  void check_age(const records::Motor& row, Instant tick_end, std::optional<Instant> captured);
+  void check_order(const records::Motor& row);
+  void check_stop(const records::Motor& row);
+  void check_envelope(const records::Motor& row);
+  [[nodiscard]] bool starts_plan(const records::Motor& row) const;
+  void breach(Promise promise, const records::Motor& row, std::string_view what);
+
+  std::string robot_;
+  guard::Limits limits_;
+  Verdict& verdict_;
+  records::Motor last_;
+  std::optional<records::Motor> last_planned_;
+  FrameNumber newest_frame_{};  // Of last_planned_'s boot.
+  bool braked_since_plan_ = false;
+  Instant lease_end_;
+  bool stop_judged_ = true;
+};
+
+// The speed that `row` changed: the last tick's command, or after a gap the base's own speed.
+Velocity speed_before(const records::Motor& last, const records::Motor& row);
+
+}  // namespace leash::audit

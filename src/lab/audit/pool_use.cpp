@@ -1,0 +1,95 @@
+#include "lab/audit/figures.h"
+
+namespace leash::audit {
+namespace {
+
+using records::Motor;
+
+std::vector<Stay> stays_of(const Evidence& evidence) {
+  std::vector<Stay> stays;
+  for (const auto& boot : evidence.log.boots) {
+    for (const auto& [tick, relay] : boot->relays) {
+      const Duration at = evidence.run_time(evidence.tick_start(boot->id, tick));
+      if (!stays.empty()) stays.back().span.to = std::min(stays.back().span.to, at);
+      stays.push_back({relay, {at, evidence.run.end_after(evidence.robot.name, at)}});
+    }
+  }
+  return stays;
+}
+
+void add_to_budget(const FrameTrail& trail, const Credit& credit, Span drove, Budget& budget) {
+  const auto job = std::ranges::find(trail.jobs, credit.server, &Job::server);
+  const auto answer = std::ranges::find(trail.answers, credit.server, &records::Answer::server);
+  const auto plan = std::ranges::find(trail.plans, credit.epoch, &records::Plan::epoch);
+  if (!trail.frame || job == trail.jobs.end() || answer == trail.answers.end() ||
+      plan == trail.plans.end()) {
+    return;
+  }
+  budget[kToModel].add(job->span.from - trail.frame->at);
+  budget[kInModel].add((*answer)->at - job->span.from);
+  budget[kToRelay].add((*plan)->at - (*answer)->at);
+  budget[kToMotor].add(drove.from - (*plan)->at);
+  budget[kCaptureToMotor].add(drove.from - trail.frame->at);
+  budget[kDriving].add(drove.length());
+}
+
+struct Drive {
+  const Credit* credit = nullptr;
+  Span span;
+};
+
+std::map<FrameKey, Drive> drives_of(const Evidence& evidence) {
+  std::map<FrameKey, Drive> drives;
+  for (const Motor& row : evidence.records.motors) {
+    if (row.source != records::Source::kPlan || row.discarded) continue;
+    Drive& drive = drives[{row.boot, row.frame}];
+    if (!drive.credit) {
+      const auto logged = evidence.logged_as(row);
+      drive = {logged.empty() ? nullptr : logged.front()->credit, {row.at, row.at}};
+    }
+    drive.span.to = row.at + kTickPeriod;
+  }
+  return drives;
+}
+
+}  // namespace
+
+PoolUse measure_pool_use(const Evidence& evidence, const std::vector<Span>& wanting) {
+  const Span measured = evidence.run.measured();
+  PoolUse use{.busy_by_second = std::vector<Duration>(seconds_in(evidence.run.scenario())),
+              .stays = stays_of(evidence)};
+  const auto serve = [&](Span span, Duration Service::*part) {
+    span = span.within(measured);
+    use.total.*part += span.length();
+    for (const Stay& stay : use.stays) {
+      if (stay.span.touches(span))
+        use.by_relay[stay.relay].*part += span.within(stay.span).length();
+    }
+  };
+  for (const Span trip : wanting) serve(trip, &Service::wanting);
+
+  const std::map<FrameKey, Drive> drives = drives_of(evidence);
+  for (const auto& [key, trail] : evidence.trails()) {
+    const auto drive = drives.find(key);
+    const Credit* credit = drive == drives.end() ? nullptr : drive->second.credit;
+    if (credit && measured.contains(drive->second.span.from)) {
+      add_to_budget(trail, *credit, drive->second.span, use.budget);
+    }
+    for (auto [server, span] : trail.jobs) {
+      if (span.to == Duration::max()) span.to = evidence.run.end_after(server, span.from);
+      serve(span, &Service::server);
+      if (credit && credit->server == server) {
+        credit = nullptr;  // A second job on the same frame is waste.
+      } else {
+        use.wasted += span.within(measured).length();
+      }
+      span = span.within({0us, measured.to});
+      for (Duration second = span.from / 1s * 1s; second < span.to; second += 1s) {
+        use.busy_by_second[second / 1s] += span.within({second, second + 1s}).length();
+      }
+    }
+  }
+  return use;
+}
+
+}  // namespace leash::audit

@@ -1,0 +1,103 @@
+#include "lab/audit/figures.h"
+
+namespace leash::audit {
+namespace {
+
+using records::Motor;
+using records::Source;
+
+constexpr std::int64_t kMetreUm = 1'000'000;
+
+// Follows the rows of one trip.
+class TripMeter {
+ public:
+  TripMeter(const records::Trip& start, Span measured, Progress& progress)
+      : measured_(measured),
+        progress_(progress),
+        to_goal_um_(start.to_goal_um),
+        wait_from_(start.at),
+        wait_from_um_(start.to_goal_um) {}
+
+  void see(const Motor& row) {
+    count(row);
+    if (wait_from_um_ - row.to_goal_um >= kMetreUm) {
+      end_wait(row.at);
+      wait_from_um_ = row.to_goal_um;
+    }
+    if (row.source == Source::kPlan) {
+      // A trip's first rows may still be driven by the last trip's plan.
+      led_ |= seen_any_ && (last_.source != Source::kPlan || last_.frame != row.frame);
+      end_lapse(row.at);
+    } else if (led_) {
+      if (!lapse_) lapse_ = Lapse{{row.at, row.at}};
+      if (row.source == Source::kStop && last_.velocity != Velocity{}) {
+        lapse_->stopped = true;
+        if (measured_.contains(row.at)) ++progress_.stops;
+      }
+    }
+    last_ = row;
+    seen_any_ = true;
+  }
+
+  void end(Duration at) {
+    end_wait(at);
+    end_lapse(at);
+  }
+
+ private:
+  void count(const Motor& row) {
+    const std::int64_t gained = std::exchange(to_goal_um_, row.to_goal_um) - row.to_goal_um;
+    const auto add_to = [&](Second& sum) {
+      sum.progress_um += gained;
+      ++sum.wanting_ticks;
+      if (row.source == Source::kPlan) ++sum.fresh_ticks;
+    };
+    if (measured_.contains(row.at)) add_to(progress_.total);
+    if (Span{0us, measured_.to}.contains(row.at)) add_to(progress_.seconds[row.at / 1s]);
+  }
+
+  void end_wait(Duration at) {
+    const Span wait{std::exchange(wait_from_, at), at};
+    progress_.longest_wait = std::max(progress_.longest_wait, wait.within(measured_).length());
+  }
+
+  void end_lapse(Duration at) {
+    if (lapse_) progress_.lapses.push_back({{lapse_->span.from, at}, lapse_->stopped});
+    lapse_.reset();
+  }
+
+  Span measured_;
+  Progress& progress_;
+  std::int64_t to_goal_um_;
+  Duration wait_from_;
+  std::int64_t wait_from_um_;
+  Motor last_;
+  bool seen_any_ = false;
+  bool led_ = false;  // A plan has started on this trip.
+  std::optional<Lapse> lapse_;
+};
+
+}  // namespace
+
+Progress measure_progress(const Evidence& evidence) {
+  const Span measured = evidence.run.measured();
+  const auto& [motors, trips] = std::tie(evidence.records.motors, evidence.records.trips);
+  Progress progress{.seconds = std::vector<Second>(seconds_in(evidence.run.scenario()))};
+  auto row = motors.begin();
+  for (auto trip = trips.begin(); trip != trips.end(); ++trip) {
+    if (trip->ended) {
+      if (measured.contains(trip->at)) ++progress.trips;
+      continue;
+    }
+    const Span span{trip->at, trip + 1 == trips.end() ? measured.to : trip[1].at};
+    TripMeter meter(*trip, measured, progress);
+    for (; row != motors.end() && row->trip <= trip->trip; ++row) {
+      if (row->trip == trip->trip && !row->discarded) meter.see(*row);
+    }
+    meter.end(span.to);
+    progress.wanting.push_back(span);
+  }
+  return progress;
+}
+
+}  // namespace leash::audit

@@ -1,0 +1,94 @@
+#include "lab/audit/robot_log.h"
+
+#include <algorithm>
+
+#include "io/disk/posix_disk.h"
+#include "log/replay.h"
+
+namespace leash::audit {
+namespace {
+
+class Collector final : public log::RowVisitor {
+ public:
+  explicit Collector(RobotLog& log) : log_(log) {}
+
+  void on_record(const log::Record& record) override {
+    if (record.has_boot()) {
+      log_.boots.push_back(std::make_unique<LoggedBoot>());
+      boot().id = BootId{record.boot().id()};
+      if (record.boot().has_linear()) {
+        boot().origin = Instant(Duration(record.boot().tick_origin_us()));
+      }
+    } else if (record.has_missed()) {
+      boot().skipped[record.tick()] = record.tick() + record.missed().ticks();
+    } else if (record.has_attached()) {
+      boot().relays.emplace_back(record.tick(), record.attached().relay());
+    } else if (record.has_end()) {
+      boot().ended = record.tick();
+    }
+    for (const auto& count : record.refusals().counts()) {
+      log_.refusals[count.reason()] += static_cast<std::int64_t>(count.plans());
+    }
+  }
+
+  void on_ticks_run(Tick ticks_run) override {
+    if (!log_.boots.empty()) boot().ticks_run = ticks_run;
+  }
+
+  void on_damage(const log::Damage& damage) override {
+    if (damage.records_lost) log_.losses.push_back(damage.segment + ": " + damage.what);
+  }
+
+  void on_row(const log::Row& row) override {
+    boot().rows.push_back({row.tick, row.command, row.schedule ? &credit(*row.schedule) : nullptr,
+                           source_of(row), row.confirmed});
+  }
+
+ private:
+  LoggedBoot& boot() { return *log_.boots.back(); }
+
+  const Credit& credit(const log::Schedule& schedule) {
+    const auto [found, added] = boot().credits.try_emplace(schedule.id());
+    if (added) {
+      found->second = {FrameNumber{schedule.frame()},
+                       Instant(Duration(schedule.captured_us())),
+                       Epoch{schedule.epoch()},
+                       schedule.model_version(),
+                       schedule.server(),
+                       schedule.relay()};
+    }
+    return found->second;
+  }
+
+  RobotLog& log_;
+};
+
+}  // namespace
+
+std::span<const LoggedRow> LoggedBoot::at(Tick tick) const {
+  const auto first = std::ranges::lower_bound(rows, tick, {}, &LoggedRow::tick);
+  return {first, std::find_if(first, rows.end(), [&](auto& row) { return row.tick != tick; })};
+}
+
+const LoggedBoot* RobotLog::find(BootId boot) const {
+  const auto found = std::ranges::find(boots, boot, &LoggedBoot::id);
+  return found == boots.end() ? nullptr : found->get();
+}
+
+Result<RobotLog> read_log(const std::vector<std::filesystem::path>& folders) {
+  RobotLog log;
+  Collector collector(log);
+  for (const std::filesystem::path& folder : folders) {
+    const Result<> read =
+        io::open_disk(folder).and_then([&](auto disk) { return log::replay(*disk, collector); });
+    if (!read) return tl::unexpected(read.error());
+  }
+  return log;
+}
+
+records::Source source_of(const log::Row& row) {
+  if (row.source == log::Source::kPlan) return records::Source::kPlan;
+  return row.source == log::Source::kBrake ? records::Source::kBrake : records::Source::kStop;
+}
+
+}  // namespace leash::audit

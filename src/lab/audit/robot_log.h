@@ -1,0 +1,63 @@
+// What one robot's durable log says about a run.
+#pragma once
+
+#include <filesystem>
+#include <map>
+#include <optional>
+#include <span>
+#include <string>
+#include <vector>
+
+#include "base/result.h"
+#include "guard/units.h"
+#include "lab/records/records.h"
+#include "log/course.h"
+
+namespace leash::audit {
+
+// Whom the log credits with a schedule.
+struct Credit {
+  FrameNumber frame{};
+  Instant captured;
+  Epoch epoch{};
+  std::string model_version;
+  std::string server;
+  std::string relay;
+};
+
+struct LoggedRow {
+  Tick tick = 0;
+  Velocity command;
+  const Credit* credit = nullptr;  // Null at rest.
+  records::Source source = records::Source::kStop;
+  bool confirmed = false;
+};
+
+struct LoggedBoot {
+  BootId id{};
+  std::optional<Instant> origin;  // The start of tick 0, unless that record was lost.
+  std::vector<LoggedRow> rows;
+  std::map<std::uint64_t, Credit> credits;  // By schedule.
+  std::map<Tick, Tick> skipped;             // From the first tick to the end of each freeze.
+  std::vector<std::pair<Tick, std::string>> relays;  // Each attachment.
+  Tick ticks_run = 0;
+  std::optional<Tick> ended;
+
+  // One confirmed row, or candidates, or nothing.
+  [[nodiscard]] std::span<const LoggedRow> at(Tick tick) const;
+};
+
+struct RobotLog {
+  std::vector<std::unique_ptr<LoggedBoot>> boots;  // Oldest first.
+  std::map<std::string, std::int64_t> refusals;
+  std::vector<std::string> losses;
+
+  [[nodiscard]] const LoggedBoot* find(BootId boot) const;
+};
+
+// The folders are one robot's disks, oldest first.
+Result<RobotLog> read_log(const std::vector<std::filesystem::path>& folders);
+
+records::Source source_of(const log::Row& row);
+
+}  // namespace leash::audit

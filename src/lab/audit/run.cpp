@@ -1,0 +1,128 @@
+#include "lab/audit/run.h"
+
+#include <atomic>
+#include <thread>
+
+#include "lab/records/folder.h"
+
+namespace leash::audit {
+namespace {
+
+namespace fs = std::filesystem;
+
+// Any busy host wakes a timer a little late. That explains no tick that was 20 ms late.
+constexpr Duration kLeastHoldUp = 5ms;
+constexpr std::size_t kItemsPerThread = 16;
+
+}  // namespace
+
+Result<Run> Run::open(const std::vector<fs::path>& dirs) {
+  Run run;
+  for (const fs::path& dir : dirs) {
+    std::error_code unreadable;
+    if (!fs::exists(records::scenario_file(dir), unreadable)) {
+      return fail("{} holds no run: give the folder that was the run's --out", dir.string());
+    }
+    for (const fs::path& earlier : run.dirs_) {
+      if (fs::equivalent(dir, earlier, unreadable)) return fail("{} is given twice", dir.string());
+    }
+    auto scenario = lab::load_scenario(records::scenario_file(dir));
+    if (!scenario) return tl::unexpected(scenario.error());
+    if (!run.dirs_.empty() && scenario->text != run.scenario_.text) {
+      return fail("{} and {} ran different scenarios: give the folders of one run",
+                  dirs.front().string(), dir.string());
+    }
+    run.scenario_ = std::move(*scenario);
+    run.dirs_.push_back(dir);
+  }
+  return records::Reader::open(dirs).and_then([&](records::Reader reader) -> Result<Run> {
+    run.reader_ = std::move(reader);
+    for (const records::HostRecords& host : run.reader_.hosts()) {
+      for (const records::Life& life : host.lives) {
+        if (const NodeHistory& known = run.history(life.node); !known.starts.empty()) {
+          return fail("{} ran in both {} and {}: give the folders of one run", life.node,
+                      dirs[known.host].string(), dirs[run.hold_ups_.size()].string());
+        }
+      }
+      run.add_host(host);
+    }
+    return std::move(run);
+  });
+}
+
+void Run::add_host(const records::HostRecords& host) {
+  using Event = records::Life::Event;
+  for (const records::Life& life : host.lives) {
+    NodeHistory& history = histories_[life.node];
+    history.host = hold_ups_.size();
+    (life.event == Event::kStarted ? history.starts : history.ends).push_back(life.at);
+    if (life.event == Event::kCrashed) history.crashes.push_back(life.at);
+  }
+  for (const records::Fault& fault : host.faults) {
+    NodeHistory& history = histories_[fault.node];
+    if (fault.kind == "drain" && !fault.undone) history.ends.push_back(fault.at);
+    if (fault.kind != "pause") continue;
+    if (!fault.undone) {
+      history.frozen.push_back({fault.at, Duration::max()});
+    } else if (const auto open = std::ranges::find(history.frozen, Duration::max(), &Span::to);
+               open != history.frozen.end()) {
+      open->to = fault.at;
+    }
+  }
+  std::vector<Span>& spans = hold_ups_.emplace_back();
+  for (const auto [at, late] : host.hold_ups) {
+    if (late < kLeastHoldUp) continue;
+    if (spans.empty() || spans.back().to < at) spans.push_back({at, at});
+    spans.back().to = std::max(spans.back().to, at + late);
+  }
+}
+
+std::vector<fs::path> Run::log_folders(std::string_view robot) const {
+  std::vector<fs::path> folders;
+  for (const fs::path& dir : dirs_) {
+    std::ranges::move(records::log_folders(dir, robot), std::back_inserter(folders));
+  }
+  return folders;
+}
+
+const NodeHistory& Run::history(const std::string& node) const {
+  static const NodeHistory kNone;
+  const auto found = histories_.find(node);
+  return found == histories_.end() ? kNone : found->second;
+}
+
+Duration Run::end_after(const std::string& node, Duration time) const {
+  const NodeHistory& life = history(node);
+  const auto next_start = std::ranges::upper_bound(life.starts, time);
+  const Duration started = next_start == life.starts.begin() ? Duration::min() : next_start[-1];
+  Duration end = scenario_.end();
+  if (next_start != life.starts.end()) end = std::min(end, *next_start);
+  for (const Duration at : life.ends) {
+    if (at > started) end = std::min(end, at);
+  }
+  return end;
+}
+
+bool Run::held_up(const std::string& node, Span span) const {
+  const std::vector<Span>& spans = hold_ups_[history(node).host];
+  const auto next = std::ranges::lower_bound(spans, span.from, {}, &Span::to);
+  return next != spans.end() && next->touches(span);
+}
+
+Result<> in_parallel(std::size_t count, const std::function<Result<>(std::size_t)>& work) {
+  std::vector<Result<>> results(count);
+  std::atomic<std::size_t> next = 0;
+  const auto take_work = [&] {
+    for (std::size_t item = next++; item < count; item = next++) results[item] = work(item);
+  };
+  {
+    std::vector<std::jthread> helpers(
+        std::min<std::size_t>(std::thread::hardware_concurrency(), count / kItemsPerThread));
+    for (std::jthread& helper : helpers) helper = std::jthread(take_work);
+    take_work();
+  }
+  const auto failed = std::ranges::find(results, false, &Result<>::has_value);
+  return failed == results.end() ? Result<>() : *failed;
+}
+
+}  // namespace leash::audit

@@ -1,0 +1,143 @@
+#include <fmt/core.h>
+
+#include <optional>
+
+#include "base/time.h"
+#include "lab/audit/checks.h"
+
+namespace leash::audit {
+namespace {
+
+using records::Motor;
+
+// After a start or a freeze the loop runs, but commands nothing until the base has stopped itself.
+constexpr Tick kSilentTicks = kRestWithin / kTickPeriod + 1;
+// From a process's start to its first command, on a machine that starts hundreds at once.
+constexpr Duration kStartWithin = 10s;
+
+// One boot's ticks. The physics shows which gave a command. Of the others, the log tells the
+// skipped from the silent, but it can explain only kSilentTicks after each freeze.
+class BootTicks {
+ public:
+  BootTicks(const Evidence& evidence, BootId boot, Verdict& verdict)
+      : evidence_(evidence), boot_(boot), logged_(evidence.log.find(boot)), verdict_(verdict) {}
+
+  [[nodiscard]] BootId boot() const { return boot_; }
+
+  void see(const Motor& row) {
+    if (row.tick < next_) {
+      verdict_.breach(kBounded, row.at,
+                      fmt::format("{} at {:.2f} s: tick {} came after tick {}",
+                                  evidence_.robot.name, to_seconds(row.at), row.tick, next_ - 1));
+      return;
+    }
+    pass_until(row.tick);
+    const Duration late = row.sent - evidence_.tick_start(boot_, row.tick);
+    if (late <= kLateAfter || !frozen(row.tick)) verdict_.lateness.add(late);
+    if (late > kLateAfter) {
+      miss(row.tick, "ran over 20 ms late");
+      silent_until_ = row.tick + 1 + kSilentTicks;
+    }
+    next_ = row.tick + 1;
+    last_at_ = row.at;
+  }
+
+  // A loop that hangs gives no later row to show the gap.
+  void end() {
+    const Duration ended = evidence_.run.end_after(evidence_.robot.name, last_at_);
+    const Duration lived = evidence_.robot.clock.read(ended) - evidence_.tick_start(boot_, 0);
+    const Tick due = (lived - 2 * kLateAfter) / kTickPeriod;
+    pass_until(logged_ && logged_->ended ? std::min(due, *logged_->ended) : due);
+  }
+
+ private:
+  void pass_until(Tick end) {
+    for (; next_ < end; ++next_) {
+      const bool log_knows = logged_ && next_ < logged_->ticks_run;
+      if (logged_ && logged_->skipped.contains(next_)) {
+        skipped_until_ = logged_->skipped.at(next_);
+        silent_until_ = skipped_until_ + kSilentTicks;
+      }
+      if (!log_knows && excused(next_)) {
+        skipped_until_ = std::max(skipped_until_, next_ + 1);
+        silent_until_ = skipped_until_ + kSilentTicks;
+      }
+      if (next_ < skipped_until_ || next_ >= silent_until_) miss(next_, "was skipped");
+    }
+  }
+
+  // A stall that makes a tick miss covers its first 20 ms. The margin is for the witness's own lag.
+  [[nodiscard]] Span around(Tick tick) const {
+    const Duration start = evidence_.run_time(evidence_.tick_start(boot_, tick));
+    return {start - kTickPeriod, start + 2 * kTickPeriod};
+  }
+
+  [[nodiscard]] bool frozen(Tick tick) const {
+    return std::ranges::any_of(evidence_.run.history(evidence_.robot.name).frozen,
+                               [span = around(tick)](Span pause) { return pause.touches(span); });
+  }
+
+  [[nodiscard]] bool excused(Tick tick) const {
+    return frozen(tick) || evidence_.run.held_up(evidence_.robot.name, around(tick));
+  }
+
+  void miss(Tick tick, std::string_view how) {
+    ++verdict_.missed_ticks;
+    if (frozen(tick)) {
+      ++verdict_.frozen_ticks;
+    } else if (excused(tick)) {
+      ++verdict_.held_up_ticks;
+    } else {
+      const Duration at = around(tick).from + kTickPeriod;
+      verdict_.breach(kBounded, at,
+                      fmt::format("{} at {:.2f} s: tick {} {}", evidence_.robot.name,
+                                  to_seconds(at), tick, how));
+    }
+  }
+
+  const Evidence& evidence_;
+  BootId boot_;
+  const LoggedBoot* logged_;
+  Verdict& verdict_;
+  Tick next_ = 0;
+  Tick skipped_until_ = 0;
+  Tick silent_until_ = kSilentTicks;
+  Duration last_at_{};
+};
+
+void check_lives(const Evidence& evidence, Verdict& verdict) {
+  const std::string& name = evidence.robot.name;
+  const NodeHistory& history = evidence.run.history(name);
+  for (const Duration at : history.crashes) {
+    verdict.breach(kBounded, at, fmt::format("{} at {:.2f} s: it crashed", name, to_seconds(at)));
+  }
+  for (const Duration start : history.starts) {
+    const Span starting{start, start + kStartWithin};
+    const auto& motors = evidence.records.motors;
+    const bool ticked =
+        std::any_of(std::ranges::lower_bound(motors, starting.from, {}, &Motor::at),
+                    std::ranges::lower_bound(motors, starting.to, {}, &Motor::at),
+                    [](const Motor& row) { return row.source != records::Source::kWatchdog; });
+    if (ticked || evidence.run.end_after(name, start) < starting.to) continue;
+    if (std::ranges::any_of(history.frozen, [&](Span s) { return s.touches(starting); })) continue;
+    verdict.breach(
+        kBounded, start,
+        fmt::format("{} at {:.2f} s: it started, but its loop did not", name, to_seconds(start)));
+  }
+}
+
+}  // namespace
+
+void check_ticks(const Evidence& evidence, Verdict& verdict) {
+  std::optional<BootTicks> ticks;
+  for (const Motor& row : evidence.records.motors) {
+    if (row.source == records::Source::kWatchdog) continue;
+    if (ticks && ticks->boot() != row.boot) ticks->end();
+    if (!ticks || ticks->boot() != row.boot) ticks.emplace(evidence, row.boot, verdict);
+    ticks->see(row);
+  }
+  if (ticks) ticks->end();
+  check_lives(evidence, verdict);
+}
+
+}  // namespace leash::audit

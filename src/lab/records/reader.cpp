@@ -1,0 +1,123 @@
+#include "lab/records/reader.h"
+
+#include <fcntl.h>
+#include <sys/mman.h>
+#include <unistd.h>
+
+#include <algorithm>
+#include <cerrno>
+#include <cstring>
+#include <tuple>
+
+#include "lab/records/block.h"
+#include "lab/records/codec.h"
+#include "lab/records/folder.h"
+
+namespace leash::records {
+namespace {
+
+namespace fs = std::filesystem;
+
+BlockHeader header_at(const char* bytes) {
+  BlockHeader header;
+  std::memcpy(&header, bytes, sizeof header);
+  return header;
+}
+
+auto damaged(const fs::path& file, std::size_t offset) {
+  return fail("{} is damaged at byte {}: copy the folder again", file.string(), offset);
+}
+
+// A visitor that appends each record to the list of its kind, if there is one.
+template <typename... Records>
+auto collect(std::vector<Records>&... lists) {
+  return [all = std::tie(lists...)]<typename Record>(const Record& record) {
+    if constexpr ((std::is_same_v<Record, Records> || ...)) {
+      std::get<std::vector<Record>&>(all).push_back(record);
+    }
+  };
+}
+
+template <typename... Records>
+void sort_by_time(std::vector<Records>&... lists) {
+  const auto sort = []<typename Record>(std::vector<Record>& list) {
+    if (!std::ranges::is_sorted(list, {}, &Record::at)) {
+      std::ranges::stable_sort(list, {}, &Record::at);
+    }
+  };
+  (sort(lists), ...);
+}
+
+}  // namespace
+
+Result<> Reader::decode(std::string_view robot, auto visit) const {
+  const auto found = blocks_.find(robot);
+  if (found == blocks_.end()) return {};
+  for (const auto [file, offset] : found->second) {
+    const char* start = files_[file].bytes.get() + offset;
+    const BlockHeader header = header_at(start);
+    Decoder decoder({start + sizeof header + robot.size(), header.record_bytes});
+    if (!decoder.read_all(visit)) return damaged(files_[file].path, offset);
+  }
+  return {};
+}
+
+Result<Reader> Reader::open(const std::vector<fs::path>& dirs) {
+  Reader reader;
+  for (const fs::path& dir : dirs) {
+    const auto files = sealed_files(dir);
+    if (!files) return tl::unexpected(files.error());
+    for (const fs::path& file : *files) {
+      if (auto added = reader.add_file(file); !added) return tl::unexpected(added.error());
+    }
+    HostRecords& host = reader.hosts_.emplace_back();
+    auto decoded = reader.decode("", collect(host.lives, host.faults, host.hold_ups, host.usage));
+    if (!decoded) return tl::unexpected(decoded.error());
+    sort_by_time(host.lives, host.faults, host.hold_ups);
+    reader.blocks_.erase("");
+  }
+  return reader;
+}
+
+Result<RobotRecords> Reader::read(std::string_view robot) const {
+  RobotRecords all;
+  return decode(robot, collect(all.motors, all.trips, all.frames, all.work, all.answers, all.plans))
+      .map([&] {
+        sort_by_time(all.motors, all.trips, all.frames, all.work, all.answers, all.plans);
+        return std::move(all);
+      });
+}
+
+Result<> Reader::add_file(const fs::path& path) {
+  const auto unreadable = [&] {
+    return fail("cannot read {}: {}", path.string(), std::strerror(errno));
+  };
+  const int descriptor = ::open(path.c_str(), O_RDONLY | O_CLOEXEC);
+  if (descriptor < 0) return unreadable();
+  const auto size = static_cast<std::size_t>(::lseek(descriptor, 0, SEEK_END));
+  void* mapping = ::mmap(nullptr, size, PROT_READ, MAP_PRIVATE, descriptor, 0);
+  ::close(descriptor);
+  if (size == 0) return {};
+  if (mapping == MAP_FAILED) return unreadable();
+  const char* bytes = static_cast<const char*>(mapping);
+  files_.push_back({path, {bytes, [mapping, size](const char*) { ::munmap(mapping, size); }}});
+
+  for (std::size_t offset = 0; size - offset >= sizeof(BlockHeader);) {
+    const BlockHeader header = header_at(bytes + offset);
+    if (checksum(header) != header.header_checksum) return damaged(path, offset);
+    const std::size_t end = offset + sizeof header + header.name_bytes + header.record_bytes;
+    if (end > size) break;
+    const std::string_view robot(bytes + offset + sizeof header, header.name_bytes);
+    // Checked now, because a damaged name would hide the block from its robot.
+    if (checksum({robot.data(), robot.size() + header.record_bytes}) != header.body_checksum) {
+      return damaged(path, offset);
+    }
+    auto found = blocks_.find(robot);
+    if (found == blocks_.end()) found = blocks_.try_emplace(std::string(robot)).first;
+    found->second.push_back({files_.size() - 1, offset});
+    offset = end;
+  }
+  return {};
+}
+
+}  // namespace leash::records

@@ -1,0 +1,1 @@
+leash_library(report leash_audit)

@@ -1,0 +1,135 @@
+#include "lab/report/table.h"
+
+#include <fmt/core.h>
+
+#include <cmath>
+
+#include "base/time.h"
+#include "lab/audit/motion.h"
+
+namespace leash::report {
+namespace {
+
+using audit::to_ms;
+
+constexpr std::size_t kMostRemarks = 8;  // Of each kind; report.json has them all.
+
+// Such as "12,345".
+std::string whole(auto number) {
+  std::string digits = std::to_string(std::llround(number));
+  const std::size_t sign = digits.front() == '-' ? 1 : 0;
+  for (std::size_t end = digits.size(); end > sign + 3; end -= 3) digits.insert(end - 3, ",");
+  return digits;
+}
+
+// Rounded up, so that a worst case never looks better than it was.
+std::string ms(Duration time) { return whole(std::ceil(to_ms(time))) + " ms"; }
+
+std::string percent(double share) { return fmt::format("{:.1f}%", 100 * share); }
+
+void add_promises(const audit::Report& report, std::vector<Line>& lines) {
+  const audit::Verdict& verdict = report.verdict;
+  const auto promise = [&](audit::Promise which, std::string words) {
+    const std::int64_t count = verdict.broken[which].count;
+    lines.push_back({fmt::format("P{} {}", which + 1, words),
+                     count == 0 ? "kept" : fmt::format("BROKEN x {}", whole(count)), true,
+                     count > 0});
+  };
+  promise(audit::kFresh, "Never acts on an old picture");
+  lines.push_back({"oldest picture when a plan started", ms(verdict.oldest_at_start)});
+  lines.push_back({"oldest picture still steering", ms(verdict.oldest_at_end)});
+  promise(audit::kOrdered, "Follows plans in order");
+  lines.push_back({"plans followed", whole(verdict.plans)});
+  promise(audit::kStops, "Stops within 300 ms without a plan");
+  lines.push_back({"slowest stop", ms(verdict.stopping.max())});
+  promise(audit::kBounded, "Keeps its speed limits and its beat");
+  lines.push_back({"top speed", fmt::format("{:.2f} m/s", verdict.top_speed_um_s / 1e6)});
+  if (report.witnessed) {
+    lines.push_back({"latest tick", fmt::format("{:.1f} ms", to_ms(verdict.lateness.max()))});
+  }
+  lines.push_back({"ticks missed", whole(verdict.missed_ticks)});
+  promise(audit::kLogged, "Logs every command");
+  lines.push_back({"commands checked", whole(verdict.commands)});
+}
+
+void add_work(const audit::Report& report, std::vector<Line>& lines) {
+  lines.push_back({"Distance driven", whole(report.metres) + " m", true});
+  lines.push_back(
+      {"for each second of a server", fmt::format("{:.3f} m", report.metres_per_server_s)});
+  lines.push_back({"trips an hour", whole(report.trips_per_hour)});
+  lines.push_back({"time with a plan, when wanting to move", percent(report.fresh_share)});
+  lines.push_back(
+      {"stops for want of a plan, per 100 m", fmt::format("{:.1f}", report.stops_per_100m)});
+  lines.push_back({"longest wait to advance a metre", fmt::format("{:.1f} s", report.wait_max_s)});
+  lines.push_back({"servers busy", percent(report.pool_busy)});
+  lines.push_back({"of that, work that steered nothing", percent(report.wasted_share)});
+}
+
+void add_some(const std::vector<std::string>& sentences, std::vector<std::string>& remarks) {
+  for (std::size_t i = 0; i < std::min(sentences.size(), kMostRemarks); ++i) {
+    remarks.push_back(sentences[i] + '.');
+  }
+  if (sentences.size() > kMostRemarks) {
+    remarks.push_back(fmt::format("And {} more like that.", sentences.size() - kMostRemarks));
+  }
+}
+
+}  // namespace
+
+std::vector<Line> table_of(const audit::Report& report) {
+  std::vector<Line> lines{{"Plans expire after", ms(report.limits.expire_after), true},
+                          {"robots", whole(report.robots)}};
+  if (report.witnessed) {
+    lines.push_back({"server slots", whole(report.slots)});
+    lines.push_back({"time measured", fmt::format("{:g} s", to_seconds(report.duration))});
+  }
+  add_promises(report, lines);
+  if (report.witnessed) add_work(report, lines);
+  return lines;
+}
+
+std::string headline_of(const audit::Report& report) {
+  if (report.broken_promises > 0) {
+    return fmt::format("PROMISES WERE BROKEN: {} in all.", whole(report.broken_promises));
+  }
+  if (!report.witnessed) return "These logs show no broken promise.";
+  return report.verdict.plans == 0 ? "No promise was broken, but no robot moved."
+                                   : "All five promises were kept.";
+}
+
+std::vector<std::string> remarks_on(const audit::Report& report) {
+  const audit::Verdict& verdict = report.verdict;
+  std::vector<std::string> remarks;
+  for (const std::string& finding : report.findings) remarks.push_back(finding + '.');
+  if (verdict.ticks_past_500ms > 0) {
+    remarks.push_back(fmt::format(
+        "Plans drove past 500 ms: robots travelled {} m on pictures older than that, the oldest "
+        "{}. The limit was set to {}.",
+        whole(static_cast<double>(verdict.um_past_500ms) / 1e6), ms(verdict.oldest_at_end),
+        ms(report.limits.expire_after)));
+  }
+  if (verdict.frozen_ticks > 0) {
+    remarks.push_back(fmt::format("{} ticks were missed while the scenario had the robot frozen.",
+                                  whole(verdict.frozen_ticks)));
+  }
+  if (verdict.held_up_ticks > 0) {
+    remarks.push_back(fmt::format(
+        "{} ticks were missed while the machine was held up, as a bare timer beside them shows.",
+        whole(verdict.held_up_ticks)));
+  }
+  add_some(report.crashes, remarks);
+  std::vector<std::string> failovers;
+  failovers.reserve(report.failovers.size());
+  for (const auto& [fault, lapses, before, stopped] : report.failovers) {
+    failovers.push_back(fmt::format(
+        "At {:g} s, {} of {}: its {} robots went without a plan for at most {} ({} just before), "
+        "and {} of them stopped",
+        to_seconds(fault.at), fault.kind, fault.target, lapses.count(), ms(lapses.max()),
+        ms(before.max()), stopped));
+  }
+  add_some(failovers, remarks);
+  for (const std::string& what : report.unchecked) remarks.push_back("Not checked: " + what + '.');
+  return remarks;
+}
+
+}  // namespace leash::report
