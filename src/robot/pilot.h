@@ -58,6 +58,7 @@ class Pilot {
 
   [[nodiscard]] const PilotSettings& settings() const { return settings_; }
   [[nodiscard]] Epoch epoch() const { return gate_.epoch(); }
+  [[nodiscard]] const std::string& relay() const { return relay_; }  // The one that holds it.
   [[nodiscard]] InstructionId instruction() const { return gate_.instruction(); }  // None: parked.
   [[nodiscard]] const std::string& instruction_text() const { return instruction_text_; }
   // HALTED says that plans would be of no use now.

@@ -8,25 +8,25 @@ namespace leash::host {
 
 Result<std::unique_ptr<DeployedRobot>> DeployedRobot::open(io::Loop& loop,
                                                            const RobotConfig& config,
-                                                           MotorBase& base,
-                                                           const RobotHost::Warn& warn) {
+                                                           MotorBase& base, const Voice& voice) {
   Result<std::unique_ptr<io::Disk>> disk = io::make_disk(config.log_folder);
   if (!disk) return tl::unexpected(disk.error());
   return io::open_udp(loop, kAnyPort).map([&](std::unique_ptr<io::Socket> socket) {
     return std::make_unique<DeployedRobot>(loop, config, std::move(socket), *std::move(disk), base,
-                                           warn);
+                                           voice);
   });
 }
 
 DeployedRobot::DeployedRobot(io::Loop& loop, const RobotConfig& config,
                              std::unique_ptr<io::Socket> socket, std::unique_ptr<io::Disk> disk,
-                             MotorBase& base, const RobotHost::Warn& warn)
+                             MotorBase& base, const Voice& voice)
     : loop_(loop),
       membership_(config.membership),
+      voice_(voice),
       socket_(std::move(socket)),
       disk_(std::move(disk)),
-      network_(loop, *socket_, membership_.key, warn),
-      host_(loop, network_, *disk_, base, config.options, warn) {
+      network_(loop, *socket_, membership_.key, voice.warn),
+      host_(loop, network_, *disk_, base, with_hooks(config.options), voice.warn) {
   network_.drive(host_);
 }
 
@@ -48,6 +48,26 @@ Result<> DeployedRobot::reload_key() {
   return reread_key(membership_).map([this](const io::NodeKey& key) {
     loop_.post([this, key] { network_.set_credentials(key); });
   });
+}
+
+RobotOptions DeployedRobot::with_hooks(RobotOptions options) {
+  options.on_status = [this](const RobotStatus& status) { on_status(status); };
+  return options;
+}
+
+void DeployedRobot::on_status(const RobotStatus& status) {
+  if (!epoch_ && !status.real_time) {
+    voice_.warn(
+        "the motor loop has no real-time priority, so a busy computer can make it miss ticks; "
+        "allow priority 40 with LimitRTPRIO or `ulimit -r`");
+  }
+  if (std::exchange(epoch_, status.epoch) != status.epoch && status.epoch != Epoch{}) {
+    voice_.inform(fmt::format("attached to {} under epoch {}", status.relay,
+                              static_cast<std::uint32_t>(status.epoch)));
+  }
+  if (motion_.exchange(status.motion) != wire::HALTED && status.motion == wire::HALTED) {
+    voice_.inform("halted by a local stop, a silent camera, a failing disk or a shutdown");
+  }
 }
 
 }  // namespace leash::host

@@ -1,10 +1,13 @@
 // A robot on the system's own clock, network and disk.
 #pragma once
 
+#include <atomic>
 #include <memory>
+#include <optional>
 #include <string>
 #include <vector>
 
+#include "host/console.h"
 #include "host/robot/robot_config.h"
 #include "host/robot/robot_host.h"
 #include "io/secure_network.h"
@@ -15,11 +18,12 @@ namespace leash::host {
 class DeployedRobot {
  public:
   // `loop` and `base` must outlive it. Fails if the socket or the log's folder cannot be opened.
+  // The loop stops once it has shut down.
   static Result<std::unique_ptr<DeployedRobot>> open(io::Loop& loop, const RobotConfig& config,
-                                                     MotorBase& base, const RobotHost::Warn& warn);
+                                                     MotorBase& base, const Voice& voice);
 
   DeployedRobot(io::Loop& loop, const RobotConfig& config, std::unique_ptr<io::Socket> socket,
-                std::unique_ptr<io::Disk> disk, MotorBase& base, const RobotHost::Warn& warn);
+                std::unique_ptr<io::Disk> disk, MotorBase& base, const Voice& voice);
 
   // As in RobotHost.
   void add_frame(Instant captured, std::string jpeg, std::vector<float> state);
@@ -29,9 +33,17 @@ class DeployedRobot {
   // Reads the key's file again, for the handshakes from now on. On an error the old key stays.
   Result<> reload_key();
 
+  [[nodiscard]] wire::Motion motion() const { return motion_; }
+
  private:
+  RobotOptions with_hooks(RobotOptions options);
+  void on_status(const RobotStatus& status);
+
   io::Loop& loop_;
   const Membership membership_;
+  const Voice voice_;
+  std::optional<Epoch> epoch_;  // Absent until the first status.
+  std::atomic<wire::Motion> motion_ = wire::PARKED;
   std::unique_ptr<io::Socket> socket_;
   std::unique_ptr<io::Disk> disk_;
   io::SecureNetwork network_;

@@ -1,6 +1,8 @@
 // The hardware that the tick thread reaches directly.
 #pragma once
 
+#include <optional>
+
 #include "guard/guard.h"
 
 namespace leash::host {
@@ -14,6 +16,9 @@ class MotorBase {
   virtual guard::Senses sense() = 0;
   // At most once a tick.
   virtual void send(const guard::Command& command) = 0;
+  // For a base whose send() only hands the command to another thread: when the last one really
+  // left, or a time past its deadline if it has not. Asked at the start of the next tick.
+  virtual std::optional<Instant> left_at() { return std::nullopt; }
 };
 
 }  // namespace leash::host

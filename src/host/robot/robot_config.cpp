@@ -1,5 +1,7 @@
 #include "host/robot/robot_config.h"
 
+#include <fmt/format.h>
+
 #include "config/limits.h"
 
 namespace leash::host {
@@ -27,6 +29,20 @@ RobotConfig read_robot_config(config::Table root) {
   log.require("folder", R"("/var/lib/leash-robot")");
   config.log_folder = log.path("folder");
   return config;
+}
+
+std::string describe(const RobotConfig& config) {
+  const guard::Limits& limits = config.options.limits;
+  const auto axis = [](const guard::AxisLimits& of, std::string_view unit) {
+    return fmt::format("up to {1} {0}/s, rising by {2} and falling by {3} {0}/s^2", unit,
+                       of.max_per_s / 1e6, of.accel_per_s2 / 1e6, of.brake_per_s2 / 1e6);
+  };
+  return fmt::format(
+      "robot {}, joining at {}\n  plans start within {} ms of their frame, and expire after {} ms\n"
+      "  drives {}\n  turns {}\n  the base times out after {} ms\n",
+      config.options.name, fmt::join(config.options.relays, ", "), limits.accept_within / 1ms,
+      limits.expire_after / 1ms, axis(limits.linear, "m"), axis(limits.angular, "rad"),
+      limits.base_timeout / 1ms);
 }
 
 }  // namespace leash::host

@@ -18,4 +18,7 @@ struct RobotConfig {
 // Also reads the key.
 RobotConfig read_robot_config(config::Table root);
 
+// For an operator to check.
+std::string describe(const RobotConfig& config);
+
 }  // namespace leash::host

@@ -1,5 +1,7 @@
 #include "host/robot/robot_host.h"
 
+#include <algorithm>
+#include <deque>
 #include <optional>
 #include <utility>
 
@@ -42,17 +44,26 @@ class RobotHost::Control final : private robot::PilotPorts {
     }
     event(now(), *robot_);
     timer_.set(robot_->next_timer());
+    if (options_.on_status) tell_status();
     if (robot_->pilot().done()) loop_.stop();
   }
 
   FrameNumber add_frame(Instant captured, std::string jpeg, std::span<const float> state) {
     if (!robot_) start(captured);
     const FrameNumber number{++frames_};
+    bool was_sent = false;
     enter([&](Instant now, robot::Robot& robot) {
       const std::vector<std::string_view> past = past_images_.before(captured);
       const Result<bool> sent = robot.on_frame(now, {number, captured, jpeg, state, past});
       if (!sent) warn(sent.error().message);
+      check_age(now - captured);
+      was_sent = sent.value_or(false);
     });
+    while (!sent_images_.empty() &&
+           sent_images_.front().captured < now() - options_.limits.accept_within) {
+      sent_images_.pop_front();
+    }
+    if (was_sent && options_.keep_image) sent_images_.push_back({number, captured, jpeg});
     past_images_.add(captured, std::move(jpeg));
     return number;
   }
@@ -73,6 +84,12 @@ class RobotHost::Control final : private robot::PilotPorts {
   }
 
  private:
+  struct SentImage {
+    FrameNumber number;
+    Instant captured;
+    std::string jpeg;
+  };
+
   [[nodiscard]] Instant now() const { return loop_.clock().now(); }
 
   void start(std::optional<Instant> a_capture) {
@@ -102,6 +119,26 @@ class RobotHost::Control final : private robot::PilotPorts {
     }
   }
 
+  void tell_status() {
+    const robot::Pilot& pilot = robot_->pilot();
+    const RobotStatus status{pilot.epoch(), pilot.relay(), pilot.motion(now()), ticks_->urgent()};
+    const std::pair news(status.epoch, status.motion);
+    if (std::exchange(told_, news) != news) options_.on_status(status);
+  }
+
+  // The Pilot drops such frames in silence, and a wrong clock would make it drop them all.
+  void check_age(Duration age) {
+    if (age < 0ms) {
+      warn(fmt::format("dropped a frame captured {:.3f} s in the future; check the camera's clock",
+                       -to_seconds(age)));
+    } else if (age > options_.limits.accept_within) {
+      warn(
+          fmt::format("dropped a frame that was already {:.3f} s old; check the camera's delay "
+                      "and its clock",
+                      to_seconds(age)));
+    }
+  }
+
   // For troubles that recur many times a second.
   void warn(const std::string& sentence) {
     if (now() < quiet_until_) return;
@@ -112,6 +149,10 @@ class RobotHost::Control final : private robot::PilotPorts {
   bool order(const guard::Order& order) override { return ticks_->order(order); }
   void append(log::Batch batch) override { log_.append(std::move(batch)); }
   WallTime wall_clock() override { return loop_.clock().wall(); }
+  void plan_accepted(FrameNumber frame) override {
+    const auto image = std::ranges::find(sent_images_, frame, &SentImage::number);
+    if (image != sent_images_.end()) options_.keep_image(boot_, frame, std::move(image->jpeg));
+  }
 
   io::Loop& loop_;
   wire::Network& network_;
@@ -121,6 +162,8 @@ class RobotHost::Control final : private robot::PilotPorts {
   const BootId boot_{entropy()};
   std::uint64_t frames_ = 0;
   PastImages past_images_;
+  std::deque<SentImage> sent_images_;  // Those from which a plan may still come, oldest first.
+  std::optional<std::pair<Epoch, wire::Motion>> told_;
   std::string first_instruction_;
   Instant quiet_until_ = Instant::min();
   io::Timer timer_;

@@ -13,9 +13,17 @@
 #include "host/robot/past_images.h"
 #include "io/disk/disk.h"
 #include "io/loop.h"
+#include "wire/messages.pb.h"
 #include "wire/network.h"
 
 namespace leash::host {
+
+struct RobotStatus {
+  Epoch epoch{};
+  std::string_view relay;  // The one that holds that epoch.
+  wire::Motion motion = wire::PARKED;
+  bool real_time = false;  // The tick thread has real-time priority.
+};
 
 struct RobotOptions {
   std::string name;
@@ -23,6 +31,9 @@ struct RobotOptions {
   guard::Limits limits;             // They have passed find_bad_limit().
   std::string model_version;        // Only this version may plan for the robot. Empty: any.
   PastFrames past_frames;
+  // Either may be empty. The loop calls them, so they must not wait.
+  std::function<void(const RobotStatus&)> on_status;  // At the start, and on each change.
+  std::function<void(BootId, FrameNumber, std::string jpeg)> keep_image;  // Of each accepted plan.
 };
 
 // It works while its loop runs, and belongs to that loop's thread. The network hands it link

@@ -12,9 +12,8 @@ TickThread::TickThread(const io::Clock& clock, const guard::Limits& limits, guar
       base_(base),
       doorbell_(doorbell),
       guard_(limits, grid),
-      thread_([this](const std::stop_token& stop) { run(stop); }) {
-  run_urgently(thread_);
-}
+      thread_([this](const std::stop_token& stop) { run(stop); }),
+      urgent_(run_urgently(thread_)) {}
 
 void TickThread::run(const std::stop_token& stop) {
   pthread_setname_np(pthread_self(), "leash-tick");
@@ -34,8 +33,12 @@ void TickThread::run(const std::stop_token& stop) {
 
 guard::Report TickThread::tick() {
   orders_.consume_all([this](const guard::Order& order) { guard_.take(order); });
+  if (commanded_) {
+    if (const std::optional<Instant> left = base_.left_at()) guard_.sent(*left);
+  }
   const guard::Senses senses = base_.sense();
   const guard::Report report = guard_.tick(clock_.now(), senses);
+  commanded_ = report.command.has_value();
   if (report.command) {
     base_.send(*report.command);
     guard_.sent(clock_.now());

@@ -21,6 +21,8 @@ class TickThread {
   // False if there is no room.
   bool order(const guard::Order& order) { return orders_.push(order); }
   bool take_report(guard::Report& report) { return reports_.pop(report); }
+  // The system granted it real-time priority.
+  [[nodiscard]] bool urgent() const { return urgent_; }
 
   // Ten seconds of ticks. The log is written from the reports, so with no room there is no tick.
   static constexpr std::size_t kMaxReports = 500;
@@ -35,7 +37,9 @@ class TickThread {
   guard::Guard guard_;
   boost::lockfree::spsc_queue<guard::Order, boost::lockfree::capacity<8>> orders_;
   boost::lockfree::spsc_queue<guard::Report, boost::lockfree::capacity<kMaxReports>> reports_;
+  bool commanded_ = false;  // On the last tick.
   std::jthread thread_;
+  bool urgent_;
 };
 
 }  // namespace leash::host

@@ -1,1 +1,1 @@
-leash_library(server_host leash_host leash_server)
+leash_library(server_host leash_host leash_server leash_models)

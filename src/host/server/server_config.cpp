@@ -1,0 +1,16 @@
+#include "host/server/server_config.h"
+
+#include "models/models.h"
+
+namespace leash::host {
+
+ServerConfig read_server_config(config::Table root) {
+  const Membership membership = read_membership(root, wire::Role::kServer);
+  return {.membership = membership,
+          .options = {.name = membership.key.claim.identity.name,
+                      .relays = membership.relays,
+                      .slots = static_cast<int>(root.integer("slots", 1, {1, 64}))},
+          .model = models::read_config(root.table("model"))};
+}
+
+}  // namespace leash::host
