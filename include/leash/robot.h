@@ -1,0 +1,86 @@
+// Puts a robot on Leash. Give it frames, instructions and a motor base, and it commands that base
+// 50 times a second, from fresh plans only. See docs/robots.md. This header needs C++17.
+#pragma once
+
+#include <chrono>
+#include <filesystem>
+#include <functional>
+#include <memory>
+#include <string>
+#include <vector>
+
+namespace leash {
+
+// CLOCK_BOOTTIME. It never jumps, and runs on while the computer is suspended.
+struct RobotClock {
+  using duration = std::chrono::microseconds;
+  using rep = duration::rep;
+  using period = duration::period;
+  using time_point = std::chrono::time_point<RobotClock>;
+  static constexpr bool is_steady = true;
+
+  static time_point now() noexcept;
+};
+
+struct MotorCommand {
+  double linear_m_s = 0;     // Forward.
+  double angular_rad_s = 0;  // To the left.
+  // The motor controller must discard the command after this time, and brake from then on unless
+  // another has come. If it only knows a timeout, state that as base_timeout_ms in the config.
+  RobotClock::time_point valid_until;
+};
+
+// Only the 50 Hz thread calls it, so no call may allocate, lock or wait.
+class MotorBase {
+ public:
+  virtual ~MotorBase() = default;
+
+  // True only if the wheels are known to stand still now. After a start or a freeze, no command
+  // comes until they do.
+  virtual bool at_rest() noexcept = 0;
+  // At most once a tick. The command must have left for the controller when this returns.
+  virtual void send(const MotorCommand& command) noexcept = 0;
+};
+
+// Any thread may call it. Only the constructor, the destructor and reload_key() wait for a disk.
+class Robot {
+ public:
+  enum class State {
+    kParked,   // It has no instruction.
+    kWaiting,  // It is at rest for want of a plan.
+    kDriving,
+    kBraking,
+    kHalted,  // A local stop, a silent camera or a failing disk.
+  };
+
+  // Gets a sentence for the operator, on one of the robot's threads, and must not wait.
+  using Notice = std::function<void(const std::string& sentence)>;
+
+  // Starts the robot, parked. `base` must outlive it. Notices go to standard error by default.
+  // Throws std::runtime_error, saying what to mend, for a bad config, key or log folder.
+  Robot(const std::filesystem::path& config, MotorBase& base, const Notice& notice = {});
+  Robot(const Robot&) = delete;
+  Robot& operator=(const Robot&) = delete;
+  // Brakes to rest, and ends the log cleanly.
+  ~Robot();
+
+  // `captured` is when the camera took the picture, not when the program got it. `state` goes to
+  // the model with the image; begin it with x, y, yaw, v and w, as they were at the capture.
+  void add_frame(RobotClock::time_point captured, std::string jpeg, std::vector<float> state = {});
+  // Ends the plan that is driving, even if the text is the same. An empty text parks the robot.
+  void set_instruction(std::string text);
+  // Brakes from the next tick until it is released. Even the shortest press ends the plan that is
+  // driving. Safe in a signal handler.
+  void set_local_stop(bool stop) noexcept;
+
+  [[nodiscard]] State state() const noexcept;
+
+  // Takes a rotated key from the same file. If it throws std::runtime_error, the old key stays.
+  void reload_key();
+
+ private:
+  class Impl;
+  std::unique_ptr<Impl> impl_;
+};
+
+}  // namespace leash

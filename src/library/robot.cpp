@@ -1,0 +1,91 @@
+#include "leash/robot.h"
+
+#include <pthread.h>
+
+#include <thread>
+#include <utility>
+
+#include "host/or_throw.h"
+#include "host/robot/deployed_robot.h"
+#include "host/robot/stop_latch.h"
+
+namespace leash {
+namespace {
+
+class UsersBase final : public host::MotorBase {
+ public:
+  explicit UsersBase(leash::MotorBase& base) : base_(base) {}
+
+  guard::Senses sense() override {
+    return {.base_at_rest = base_.at_rest(), .local_stop = stop.take()};
+  }
+
+  void send(const guard::Command& command) override {
+    base_.send({.linear_m_s = command.velocity.linear_um_s / 1e6,
+                .angular_rad_s = command.velocity.angular_urad_s / 1e6,
+                .valid_until = RobotClock::time_point(command.valid_until.time_since_epoch())});
+  }
+
+  host::StopLatch stop;
+
+ private:
+  leash::MotorBase& base_;
+};
+
+}  // namespace
+
+RobotClock::time_point RobotClock::now() noexcept {
+  return time_point(io::system_clock().now().time_since_epoch());
+}
+
+class Robot::Impl {
+ public:
+  Impl(const host::RobotConfig& config, MotorBase& users_base, const host::Voice& voice)
+      : base(users_base),
+        robot(host::or_throw(host::DeployedRobot::open(loop, config, base, voice))),
+        thread([this] {
+          pthread_setname_np(pthread_self(), "leash-control");
+          loop.run();
+        }) {}
+
+  ~Impl() { robot->shut_down(); }
+
+  io::Loop loop;
+  UsersBase base;
+  std::unique_ptr<host::DeployedRobot> robot;
+  std::jthread thread;
+};
+
+Robot::Robot(const std::filesystem::path& config, MotorBase& base, const Notice& notice)
+    : impl_(
+          std::make_unique<Impl>(host::or_throw(host::load_config(config, host::read_robot_config)),
+                                 base, notice ? host::Voice{notice, notice} : host::Voice{})) {}
+
+Robot::~Robot() = default;
+
+void Robot::add_frame(RobotClock::time_point captured, std::string jpeg, std::vector<float> state) {
+  impl_->robot->add_frame(Instant(captured.time_since_epoch()), std::move(jpeg), std::move(state));
+}
+
+void Robot::set_instruction(std::string text) { impl_->robot->set_instruction(std::move(text)); }
+
+void Robot::set_local_stop(bool stop) noexcept { impl_->base.stop.set(stop); }
+
+Robot::State Robot::state() const noexcept {
+  switch (impl_->robot->motion()) {
+    case wire::WAITING:
+      return State::kWaiting;
+    case wire::DRIVING:
+      return State::kDriving;
+    case wire::BRAKING:
+      return State::kBraking;
+    case wire::HALTED:
+      return State::kHalted;
+    default:
+      return State::kParked;
+  }
+}
+
+void Robot::reload_key() { host::or_throw(impl_->robot->reload_key()); }
+
+}  // namespace leash
