@@ -6,4 +6,7 @@ target_link_libraries(leash PRIVATE
   leash_base
   leash_io
   leash_report
+  leash_relay_host
+  leash_ros
+  leash_server_host
 )

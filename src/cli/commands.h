@@ -7,5 +7,8 @@ namespace leash::cli {
 
 void add_audit(CLI::App& app);
 void add_keys(CLI::App& app);
+void add_robot(CLI::App& app);
+void add_relay(CLI::App& app);
+void add_server(CLI::App& app);
 
 }  // namespace leash::cli

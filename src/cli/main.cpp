@@ -9,6 +9,9 @@ int main(int argc, char** argv) try {
   app.set_version_flag("--version", LEASH_VERSION);
   app.require_subcommand(1);
   add_audit(app);
+  add_robot(app);
+  add_relay(app);
+  add_server(app);
   add_keys(app);
   try {
     app.parse(argc, argv);

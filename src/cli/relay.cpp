@@ -1,0 +1,55 @@
+#include <fmt/format.h>
+
+#include <filesystem>
+
+#include "cli/commands.h"
+#include "cli/node_command.h"
+#include "host/common_config.h"
+#include "host/relay/relay_config.h"
+#include "host/relay/relay_host.h"
+#include "host/signals.h"
+#include "io/key_files.h"
+
+namespace leash::cli {
+namespace {
+
+Result<Exit> run_relay(const host::RelayConfig& config) {
+  io::Loop loop;
+  const Result<std::unique_ptr<io::Socket>> socket = io::open_udp(loop, config.listen);
+  if (!socket) return tl::unexpected(socket.error());
+  host::RelayHost relay(loop, **socket, config.keyring, config.options, host::warn);
+  host::obey_signals(
+      loop, [&] { relay.drain(); },
+      [&] {
+        return io::read_keyring(config.keyring_file).map([&](const io::Keyring& keyring) {
+          relay.set_keyring(keyring);
+        });
+      });
+  host::inform(fmt::format("relay {} listens on {}", config.options.name, config.listen));
+  loop.run();
+  return Exit::kWell;
+}
+
+Result<Exit> show_relay(const host::RelayConfig& config) {
+  const relay::Options& options = config.options;
+  fmt::print(
+      "relay {}, reached at {}, listening on {}\n  joins [{}]\n"
+      "  aims at waits of at most {} s, and asks for {} frames\n  its keyring names {} nodes\n",
+      options.name, options.address, config.listen, fmt::join(options.relays, ", "),
+      to_seconds(options.max_wait), options.uplink == relay::Uplink::kAll ? "all" : "paced",
+      config.keyring.nodes.size());
+  return Exit::kWell;
+}
+
+}  // namespace
+
+void add_relay(CLI::App& app) {
+  add_node_command(app, "relay", "Run a relay. SIGTERM drains it, and SIGHUP reloads its keyring.",
+                   "Show what the config says, and exit",
+                   [](const std::filesystem::path& file, bool check) {
+                     return host::load_config(file, host::read_relay_config)
+                         .and_then(check ? show_relay : run_relay);
+                   });
+}
+
+}  // namespace leash::cli

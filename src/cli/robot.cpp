@@ -1,0 +1,42 @@
+#include <sys/mman.h>
+
+#include <filesystem>
+
+#include "cli/commands.h"
+#include "cli/node_command.h"
+#include "host/signals.h"
+#include "ros/bridge.h"
+
+namespace leash::cli {
+namespace {
+
+Result<Exit> run_robot(const ros::Config& config) {
+  // Where it is allowed, code that has once run is never paged out, to be read back in mid-tick.
+  mlockall(MCL_CURRENT | MCL_ONFAULT);
+  io::Loop loop;
+  ros::Bridge bridge(loop, config, {});
+  host::obey_signals(
+      loop, [&] { bridge.robot().shut_down(); }, [&] { return bridge.robot().reload_key(); });
+  host::inform(fmt::format("robot {} started, in ROS 2 domain {}", config.robot.options.name,
+                           config.ros.domain));
+  loop.run();
+  return Exit::kWell;
+}
+
+Result<Exit> show_robot(const ros::Config& config) {
+  fmt::print("{}{}", host::describe(config.robot), ros::describe(config.ros));
+  return Exit::kWell;
+}
+
+}  // namespace
+
+void add_robot(CLI::App& app) {
+  add_node_command(
+      app, "robot",
+      "Run a robot over ROS 2. SIGTERM brakes it to rest, and SIGHUP reloads its key.",
+      "Show what the config says, and exit", [](const std::filesystem::path& file, bool check) {
+        return host::load_config(file, ros::read_config).and_then(check ? show_robot : run_robot);
+      });
+}
+
+}  // namespace leash::cli

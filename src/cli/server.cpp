@@ -1,0 +1,51 @@
+#include <filesystem>
+
+#include "cli/commands.h"
+#include "cli/node_command.h"
+#include "host/server/server_config.h"
+#include "host/server/server_host.h"
+#include "host/signals.h"
+#include "models/models.h"
+
+namespace leash::cli {
+namespace {
+
+Result<Exit> run_server(const host::ServerConfig& config) {
+  io::Loop loop;
+  const Result<std::unique_ptr<io::Socket>> socket = io::open_udp(loop, host::kAnyPort);
+  if (!socket) return tl::unexpected(socket.error());
+  const auto model = models::connect(config.model, config.options.slots, loop);
+  host::ServerHost server(loop, **socket, config.membership.key, config.options, *model,
+                          host::warn);
+  host::obey_signals(
+      loop, [&] { server.drain(); },
+      [&] {
+        return host::reread_key(config.membership).map([&](const io::NodeKey& key) {
+          server.set_key(key);
+        });
+      });
+  host::inform(fmt::format("server {} started", config.options.name));
+  loop.run();
+  return Exit::kWell;
+}
+
+Result<Exit> check_model(const host::ServerConfig& config) {
+  return models::check(config.model).map([](const std::string& account) {
+    fmt::print("{}\n", account);
+    return Exit::kWell;
+  });
+}
+
+}  // namespace
+
+void add_server(CLI::App& app) {
+  add_node_command(app, "server",
+                   "Run a server beside a model. SIGTERM drains it, and SIGHUP reloads its key.",
+                   "Make one call to the model, explain any mismatch, and exit",
+                   [](const std::filesystem::path& file, bool check) {
+                     return host::load_config(file, host::read_server_config)
+                         .and_then(check ? check_model : run_server);
+                   });
+}
+
+}  // namespace leash::cli

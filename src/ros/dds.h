@@ -1,0 +1,73 @@
+// ROS 2's topics, on Cyclone DDS. Constructors throw std::runtime_error.
+#pragma once
+
+#include <dds/dds.h>
+
+#include <cstdint>
+#include <functional>
+#include <string>
+
+#include "ros/messages.h"
+#include "ros/settings.h"
+
+namespace leash::ros {
+
+// Deletes a DDS entity and its children, once their callbacks have returned.
+class Entity {
+ public:
+  Entity(dds_entity_t handle, const std::string& what);
+  Entity(const Entity&) = delete;
+  Entity& operator=(const Entity&) = delete;
+  ~Entity() { dds_delete(handle_); }
+
+  [[nodiscard]] dds_entity_t get() const { return handle_; }
+
+ private:
+  dds_entity_t handle_;
+};
+
+// One to a process and domain. It must outlive its readers and writers.
+class Participant {
+ public:
+  explicit Participant(const Settings& settings);
+
+  [[nodiscard]] dds_entity_t get() const { return participant_.get(); }
+
+ private:
+  Entity domain_;
+  Entity participant_;
+};
+
+// A reader hears every writer that offers at least this much.
+enum class Delivery : std::uint8_t { kBestEffort, kReliable, kLatched };
+
+class Reader {
+ public:
+  // A DDS thread calls `on_message` with each message, a `type`, which is valid during the call.
+  Reader(const Participant& participant, const std::string& topic,
+         const dds_topic_descriptor_t& type, Delivery delivery,
+         std::function<void(const void*)> on_message);
+
+ private:
+  static void on_data(dds_entity_t reader, void* self);
+  dds_entity_t create(const Participant& participant, dds_entity_t topic, Delivery delivery);
+
+  std::function<void(const void*)> on_message_;
+  Entity reader_;
+};
+
+// Reliable, which suits both kinds of subscriber, but only the newest message is ever sent again.
+class Writer {
+ public:
+  // DDS delivers no message that is older than `lifespan`.
+  Writer(const Participant& participant, const std::string& topic,
+         const dds_topic_descriptor_t& type, Duration lifespan);
+
+  [[nodiscard]] bool write(const void* message, WallTime born) const;
+  [[nodiscard]] bool has_subscriber() const;
+
+ private:
+  Entity writer_;
+};
+
+}  // namespace leash::ros

@@ -1,0 +1,45 @@
+#include "ros/publisher.h"
+
+#include <utility>
+
+#include "host/robot/priority.h"
+
+namespace leash::ros {
+
+Publisher::Publisher(const io::Clock& clock, Write write)
+    : clock_(clock), write_(std::move(write)) {
+  sem_init(&wake_, 0, 0);
+  thread_ = std::jthread([this](const std::stop_token& stop) { run(stop); });
+  host::run_urgently(thread_);
+}
+
+Publisher::~Publisher() {
+  thread_.request_stop();
+  sem_post(&wake_);
+  thread_.join();
+  sem_destroy(&wake_);
+}
+
+void Publisher::send(const guard::Command& command) {
+  last_ = command;
+  if (waiting_.push(command)) sem_post(&wake_);
+}
+
+Instant Publisher::left_at() const {
+  return written_tick_ == last_.tick ? written_at_.load() : last_.valid_until + 1us;
+}
+
+void Publisher::run(const std::stop_token& stop) {
+  pthread_setname_np(pthread_self(), "leash-publish");
+  for (bool last_round = false; !last_round;) {
+    sem_wait(&wake_);
+    last_round = stop.stop_requested();
+    waiting_.consume_all([this](const guard::Command& command) {
+      if (clock_.now() > command.valid_until || !write_(command)) return;
+      written_at_ = clock_.now();
+      written_tick_ = command.tick;
+    });
+  }
+}
+
+}  // namespace leash::ros

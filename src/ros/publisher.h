@@ -1,0 +1,42 @@
+// Publishes the tick thread's commands from a thread of its own, since DDS locks and allocates.
+#pragma once
+
+#include <semaphore.h>
+
+#include <atomic>
+#include <boost/lockfree/spsc_queue.hpp>
+#include <functional>
+#include <thread>
+
+#include "guard/guard.h"
+#include "io/clock.h"
+
+namespace leash::ros {
+
+class Publisher {
+ public:
+  // Returns false if the command did not leave.
+  using Write = std::function<bool(const guard::Command&)>;
+
+  Publisher(const io::Clock& clock, Write write);
+  // First writes what is waiting.
+  ~Publisher();
+
+  // These two are for the tick thread, and are as in host::MotorBase.
+  void send(const guard::Command& command);
+  [[nodiscard]] Instant left_at() const;
+
+ private:
+  void run(const std::stop_token& stop);
+
+  const io::Clock& clock_;
+  Write write_;
+  guard::Command last_;
+  boost::lockfree::spsc_queue<guard::Command, boost::lockfree::capacity<4>> waiting_;
+  sem_t wake_{};
+  std::atomic<Tick> written_tick_ = -1;
+  std::atomic<Instant> written_at_;
+  std::jthread thread_;
+};
+
+}  // namespace leash::ros

@@ -1,0 +1,115 @@
+#include "ros/settings.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <charconv>
+#include <cstdlib>
+#include <string_view>
+
+namespace leash::ros {
+namespace {
+
+// Above this, DDS's port numbers pass 65,535.
+constexpr std::uint32_t kMaxDomain = 232;
+constexpr std::size_t kMaxTopicBytes = 247;
+
+bool is_digit(char letter) { return letter >= '0' && letter <= '9'; }
+
+bool is_full_name(std::string_view name) {
+  const auto allowed = [](char letter) {
+    return is_digit(letter) || (letter >= 'a' && letter <= 'z') ||
+           (letter >= 'A' && letter <= 'Z') || letter == '_' || letter == '/';
+  };
+  const auto starts_badly = [](char first, char second) {
+    return first == '/' && (second == '/' || is_digit(second));
+  };
+  return name.size() <= kMaxTopicBytes && !name.ends_with('/') &&
+         std::ranges::all_of(name, allowed) &&
+         std::ranges::adjacent_find(name, starts_badly) == name.end();
+}
+
+class Names {
+ public:
+  explicit Names(config::Table table) : table_(table) {
+    std::string space = table.text("namespace");
+    if (space.ends_with('/')) space.pop_back();
+    if (!space.empty()) prefix_ = resolve("namespace", space) + "/";
+  }
+
+  std::string read(std::string_view key, std::string_view fallback) {
+    return resolve(key, table_.text(key, fallback));
+  }
+
+  std::string resolve(std::string_view key, const std::string& name) {
+    std::string full = name.starts_with('/') ? name : prefix_ + name;
+    if (!is_full_name(full)) {
+      table_.refuse(key, fmt::format("\"{:.100}\" is not a ROS name: write letters, digits and _, "
+                                     "in parts split by /, none starting with a digit",
+                                     name));
+    }
+    return full;
+  }
+
+ private:
+  config::Table table_;
+  std::string prefix_ = "/";
+};
+
+std::uint32_t read_domain(config::Table table) {
+  if (table.has("domain_id")) return table.integer("domain_id", 0, {0, kMaxDomain});
+  const char* variable = std::getenv("ROS_DOMAIN_ID");
+  const std::string_view text = variable != nullptr && *variable != '\0' ? variable : "0";
+  std::uint32_t domain = 0;
+  const auto [end, error] = std::from_chars(text.begin(), text.end(), domain);
+  if (error != std::errc() || end != text.end() || domain > kMaxDomain) {
+    table.refuse("domain_id", fmt::format("is absent, and ROS_DOMAIN_ID=\"{:.100}\" is not a whole "
+                                          "number from 0 to {}",
+                                          text, kMaxDomain));
+  }
+  return domain;
+}
+
+Settings read_settings(config::Table table) {
+  Settings settings{.domain = read_domain(table)};
+  settings.discovery =
+      table.choice("discovery", settings.discovery,
+                   {{"localhost", Discovery::kLocalhost}, {"subnet", Discovery::kSubnet}});
+  Names names(table);
+  settings.image = names.read("image_topic", "image_raw/compressed");
+  settings.odometry = names.read("odometry_topic", "odom");
+  settings.instruction = names.read("instruction_topic", "leash/instruction");
+  settings.command = names.read("command_topic", "cmd_vel");
+  settings.stops = table.has("stop_topics") ? table.texts("stop_topics")
+                                            : std::vector<std::string>{"leash/stop"};
+  for (std::string& stop : settings.stops) stop = names.resolve("stop_topics", stop);
+  settings.stamped = table.choice("command_type", true, {{"TwistStamped", true}, {"Twist", false}});
+  settings.frame_id = table.text("frame_id", settings.frame_id);
+  settings.rest_m_s = table.number("rest_speed", settings.rest_m_s, {0, 0.05});
+  settings.rest_rad_s = table.number("rest_turn_rate", settings.rest_rad_s, {0, 0.1});
+  return settings;
+}
+
+}  // namespace
+
+Config read_config(config::Table root) {
+  Config config{host::read_robot_config(root), read_settings(root.table("ros"))};
+  config::Table limits = root.table("limits");
+  if (limits.has("base_timeout_ms") && config.robot.options.limits.base_timeout == 0ms) {
+    limits.refuse("base_timeout_ms",
+                  "cannot be 0, since a ROS command carries no deadline; set the base's own "
+                  "timeout (often cmd_vel_timeout) to about 40 ms, and write that here");
+  }
+  return config;
+}
+
+std::string describe(const Settings& settings) {
+  return fmt::format(
+      "ROS 2 domain {}, on {}\n  images from {}\n  odometry from {}\n  instructions from {}\n"
+      "  stops from [{}]\n  {} to {}\n",
+      settings.domain, settings.discovery == Discovery::kLocalhost ? "localhost" : "the subnet",
+      settings.image, settings.odometry, settings.instruction, fmt::join(settings.stops, ", "),
+      settings.stamped ? "TwistStamped" : "Twist", settings.command);
+}
+
+}  // namespace leash::ros

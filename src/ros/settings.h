@@ -1,0 +1,43 @@
+// The config of a robot that is reached over ROS 2.
+#pragma once
+
+#include <cstdint>
+#include <string>
+#include <vector>
+
+#include "config/document.h"
+#include "host/robot/robot_config.h"
+
+namespace leash::ros {
+
+enum class Discovery : std::uint8_t { kLocalhost, kSubnet };
+
+// Topics have their full ROS names, such as "/picker7/odom".
+struct Settings {
+  std::uint32_t domain = 0;
+  // Robots that share a network and a domain would otherwise drive each other's motors.
+  Discovery discovery = Discovery::kLocalhost;
+  std::string image;
+  std::string odometry;
+  std::string instruction;
+  std::vector<std::string> stops;
+  std::string command;
+  bool stamped = true;  // TwistStamped, not Twist.
+  std::string frame_id = "base_link";
+  // Odometry up to these speeds counts as rest.
+  double rest_m_s = 0.01;
+  double rest_rad_s = 0.02;
+};
+
+struct Config {
+  host::RobotConfig robot;
+  Settings ros;
+};
+
+// The robot's keys, and the [ros] table. Also reads ROS_DOMAIN_ID.
+Config read_config(config::Table root);
+
+// For an operator to check, a line for each topic.
+std::string describe(const Settings& settings);
+
+}  // namespace leash::ros
