@@ -35,12 +35,18 @@ enum class FaultKind : std::uint8_t {
   kDiskFull,
   kClockStep,
   kSlow,
+  // Only the simulator makes the rest.
+  kLocalStop,
+  kCameraStall,
+  kFailover,
+  kMisbehave,
 };
 
 // As scenarios spell them, indexed by FaultKind.
-inline constexpr std::array<std::string_view, 11> kFaultNames = {
-    "kill", "pause",      "power_loss", "wipe",       "drain", "cut",
-    "link", "disk_stall", "disk_full",  "clock_step", "slow"};
+inline constexpr std::array<std::string_view, 15> kFaultNames = {
+    "kill", "pause",      "power_loss",   "wipe",      "drain",
+    "cut",  "link",       "disk_stall",   "disk_full", "clock_step",
+    "slow", "local_stop", "camera_stall", "failover",  "misbehave"};
 
 constexpr std::string_view name_of(FaultKind kind) {
   return kFaultNames[static_cast<std::size_t>(kind)];
@@ -50,6 +56,26 @@ constexpr std::string_view name_of(FaultKind kind) {
 constexpr bool ends_process(FaultKind kind) {
   return kind == FaultKind::kKill || kind == FaultKind::kPowerLoss || kind == FaultKind::kWipe ||
          kind == FaultKind::kDrain;
+}
+
+// The moments on a plan's way from the network to the motors.
+enum class Step : std::uint8_t {
+  kAdmitted,  // The robot has just taken it in.
+  kWriting,   // Its schedule is on its way to the disk.
+  kSynced,    // That is durable, and only the log's thread knows.
+  kOrdered,   // The schedule waits for its first tick.
+  kSending,   // That tick has read its clock, and not yet written to the motors.
+  kStarted,   // The motors have the first command, and the log does not say so yet.
+};
+
+inline constexpr std::array<std::string_view, 6> kStepNames = {"admitted", "writing", "synced",
+                                                               "ordered",  "sending", "started"};
+
+// Whether a fault of this kind can lie in wait for a Step.
+constexpr bool can_ambush(FaultKind kind) {
+  return kind == FaultKind::kKill || kind == FaultKind::kPause || kind == FaultKind::kPowerLoss ||
+         kind == FaultKind::kDiskStall || kind == FaultKind::kDiskFull ||
+         kind == FaultKind::kLocalStop || kind == FaultKind::kFailover;
 }
 
 struct Fault {
@@ -68,9 +94,17 @@ struct Fault {
   std::optional<double> duplicate;
   Duration step{};    // clock_step
   double factor = 1;  // slow
+  double share = 1;   // misbehave, or an ambush: of the plans
 
   // How many of its repeats have been made and not undone by `time`.
   [[nodiscard]] std::int64_t in_force(Duration time) const;
+};
+
+// A fault that strikes only when a robot reaches a step. Only the simulator makes these.
+struct Ambush {
+  Fault fault;  // While it is in force, it lies in wait.
+  Step step = Step::kAdmitted;
+  Duration hold = 100ms;  // The longest that one strike lasts.
 };
 
 struct FaultEvent {

@@ -12,6 +12,6 @@ inline constexpr config::Range kShare{0, 1};
 
 // Each fills its part of `scenario`. Faults name groups, so those come first.
 void read_groups(config::Table root, Scenario& scenario);
-void read_faults(config::Table root, Scenario& scenario);
+void read_faults(config::Table root, Stage stage, Scenario& scenario);
 
 }  // namespace leash::lab

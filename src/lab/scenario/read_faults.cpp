@@ -7,12 +7,23 @@ namespace leash::lab {
 namespace {
 
 constexpr std::size_t kMaxFaultEvents = 1'000'000;
+constexpr std::string_view kOnlyRobots =
+    "only robots can have this fault; name a group of [[robots]]";
+constexpr std::string_view kOnlySimulator =
+    "only `leash sim` can make this fault; use that, or remove the fault";
 
 NodeRange read_target(config::Table& table, std::string_view key, std::string_view written,
                       const Scenario& scenario) {
   const Result<NodeRange> range = scenario.resolve(written);
   if (!range) table.refuse(key, range.error().message);
   return range.value_or(NodeRange{});
+}
+
+void require_role(config::Table& table, const Scenario& scenario, const Fault& fault,
+                  wire::Role role, std::string_view problem) {
+  if (fault.target.size() > 0 && scenario.nodes[fault.target.first].role != role) {
+    table.refuse("target", problem);
+  }
 }
 
 // Only the keys of the fault's own kind are asked for, so those of other kinds are unknown.
@@ -37,10 +48,18 @@ void read_effect(config::Table& table, const Scenario& scenario, Fault& fault) {
     case FaultKind::kSlow:
       table.require("factor", "3");
       fault.factor = table.number("factor", 1, {0.001, 1'000});
-      if (fault.target.size() > 0 &&
-          scenario.nodes[fault.target.first].role != wire::Role::kServer) {
-        table.refuse("target", "only servers can be slow; name a group of [[servers]]");
-      }
+      require_role(table, scenario, fault, wire::Role::kServer,
+                   "only servers can be slow; name a group of [[servers]]");
+      break;
+    case FaultKind::kLocalStop:
+    case FaultKind::kCameraStall:
+    case FaultKind::kFailover:
+      require_role(table, scenario, fault, wire::Role::kRobot, kOnlyRobots);
+      break;
+    case FaultKind::kMisbehave:
+      fault.share = table.number("share", fault.share, kShare);
+      require_role(table, scenario, fault, wire::Role::kRelay,
+                   R"(only relays can misbehave; write it like "relays:0")");
       break;
     default:
       break;
@@ -63,6 +82,21 @@ Fault read_fault(config::Table& table, const Scenario& scenario) {
   return fault;
 }
 
+Ambush read_ambush(config::Table& table, const Scenario& scenario, Fault fault) {
+  if (!can_ambush(fault.kind)) {
+    table.refuse(
+        "at_step",
+        "goes only with kill, pause, power_loss, disk_stall, disk_full, local_stop and failover");
+  }
+  require_role(table, scenario, fault, wire::Role::kRobot, kOnlyRobots);
+  Ambush ambush{std::move(fault)};
+  const std::size_t step = table.choice_index("at_step", {kStepNames.begin(), kStepNames.end()});
+  if (step < kStepNames.size()) ambush.step = static_cast<Step>(step);
+  ambush.hold = table.duration("hold_ms", ambush.hold, {1, kDelayMs.high});
+  ambush.fault.share = table.number("share", 1, kShare);
+  return ambush;
+}
+
 // False if the timeline grows too long.
 bool add_events(std::uint32_t index, Scenario& scenario) {
   const Fault& fault = scenario.faults[index];
@@ -79,9 +113,17 @@ bool add_events(std::uint32_t index, Scenario& scenario) {
 
 }  // namespace
 
-void read_faults(config::Table root, Scenario& scenario) {
+void read_faults(config::Table root, Stage stage, Scenario& scenario) {
   for (config::Table table : root.tables("faults")) {
-    scenario.faults.push_back(read_fault(table, scenario));
+    Fault fault = read_fault(table, scenario);
+    if (stage == Stage::kProcesses && fault.kind > FaultKind::kSlow)
+      table.refuse("kind", kOnlySimulator);
+    if (table.has("at_step")) {
+      if (stage == Stage::kProcesses) table.refuse("at_step", kOnlySimulator);
+      scenario.ambushes.push_back(read_ambush(table, scenario, std::move(fault)));
+      continue;
+    }
+    scenario.faults.push_back(std::move(fault));
     if (!add_events(scenario.faults.size() - 1, scenario)) {
       table.refuse("every_s", fmt::format("makes over {} events; raise it", kMaxFaultEvents));
     }

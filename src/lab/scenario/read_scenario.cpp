@@ -5,7 +5,7 @@
 namespace leash::lab {
 namespace {
 
-Result<Scenario> read(config::Document document) {
+Result<Scenario> read(config::Document document, Stage stage) {
   config::Table root = document.root();
   Scenario scenario{.text = document.text()};
   scenario.seed = root.integer("seed", 1, {0, 0x1p63});
@@ -13,18 +13,21 @@ Result<Scenario> read(config::Document document) {
   scenario.warmup = root.duration("warmup_s", scenario.warmup, kRunSeconds);
   scenario.limits = config::read_limits(root.table("limits"));
   read_groups(root, scenario);
-  read_faults(root, scenario);
+  read_faults(root, stage, scenario);
   return document.finish().map([&] { return std::move(scenario); });
 }
 
 }  // namespace
 
-Result<Scenario> load_scenario(const std::filesystem::path& file) {
-  return config::Document::load(file).and_then(read);
+Result<Scenario> load_scenario(const std::filesystem::path& file, Stage stage) {
+  return config::Document::load(file).and_then(
+      [&](config::Document document) { return read(std::move(document), stage); });
 }
 
 Result<Scenario> parse_scenario(std::string text, const std::filesystem::path& file) {
-  return config::Document::parse(std::move(text), file).and_then(read);
+  return config::Document::parse(std::move(text), file).and_then([](config::Document document) {
+    return read(std::move(document), Stage::kSimulator);
+  });
 }
 
 }  // namespace leash::lab

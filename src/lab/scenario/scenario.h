@@ -87,6 +87,7 @@ struct Scenario {
   std::vector<RobotGroup> robots;
   std::vector<ServerGroup> servers;
   std::vector<Fault> faults;
+  std::vector<Ambush> ambushes;
 
   // Robots first, so a robot's NodeIndex also counts robots. Then relays, then servers.
   std::vector<Node> nodes;
@@ -110,7 +111,10 @@ struct Scenario {
   [[nodiscard]] std::vector<NodeIndex> first_relays(NodeIndex node) const;
 };
 
-Result<Scenario> load_scenario(const std::filesystem::path& file);
+// Real processes refuse the faults that only the simulator can make.
+enum class Stage : std::uint8_t { kSimulator, kProcesses };
+
+Result<Scenario> load_scenario(const std::filesystem::path& file, Stage stage = Stage::kSimulator);
 // `file` is only named in errors.
 Result<Scenario> parse_scenario(std::string text, const std::filesystem::path& file = "scenario");
 

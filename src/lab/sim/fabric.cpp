@@ -85,6 +85,12 @@ void Port::release() {
   for (Packet* packet : std::exchange(held_, {})) arrive(*packet);
 }
 
+void Port::sever(LinkId link) {
+  if (find(link) == nullptr) return;
+  close(link);
+  tenant_->on_link_down(link);
+}
+
 LinkId Port::dial(const std::string& address) {
   const std::optional<NodeIndex> relay = fabric_.scenario_.find(address);
   const LinkId link = fabric_.add_end({End::State::kDialling, node_, life_, relay.value_or(0)});
@@ -150,11 +156,7 @@ void Port::receive(const Packet& packet) {
   for (std::size_t at = 0; at < packet.bytes.size(); at += kMaxDatagramBytes, ++sequence) {
     End* end = find(packet.link);
     if (end != nullptr && end->state == End::State::kAccepted) {
-      const LinkId earlier = std::exchange(accepted_[end->peer], packet.link);
-      if (find(earlier) != nullptr) {
-        close(earlier);
-        tenant_->on_link_down(earlier);
-      }
+      sever(std::exchange(accepted_[end->peer], packet.link));
       bring_up(packet.link);
       end = find(packet.link);
     }

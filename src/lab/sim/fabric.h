@@ -95,6 +95,8 @@ class Port final : public wire::Network {
   // What arrives waits in the socket's buffer, as far as it fits, until release().
   void hold() { holding_ = true; }
   void release();
+  // Ends a link as a new handshake by its peer would.
+  void sever(LinkId link);
 
   LinkId dial(const std::string& address) override;
   void close(LinkId link) override;

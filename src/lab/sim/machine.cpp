@@ -55,7 +55,12 @@ Machine::Machine(Site& site, NodeIndex index)
                     end(Life::Event::kExited);
                     settle();
                   }),
-      power_switch_(site.agenda, [this] { settle(); }) {
+      power_switch_(site.agenda, [this] { settle(); }),
+      improvised_ends_(site.agenda, [this] {
+        record_improvised(true);
+        improvised_.reset();
+        settle();
+      }) {
   power_switch_.set(node_.start_at);
 }
 
@@ -69,7 +74,8 @@ void Machine::strike(FaultKind kind) {
 
 void Machine::settle() {
   if (retired_) return;
-  if (!running_ && lab::should_be_up(site_.scenario, index_, time())) {
+  const bool kept_down = improvised_ && ends_process(*improvised_);
+  if (!running_ && !kept_down && lab::should_be_up(site_.scenario, index_, time())) {
     running_ = true;
     site_.records.write(Life{time(), node_.name, Life::Event::kStarted});
     boot();
@@ -98,6 +104,21 @@ void Machine::drive(wire::Node& logic) {
   reschedule();
 }
 
+void Machine::improvise(FaultKind kind, Duration lasts) {
+  if (improvised_) return;
+  improvised_ = kind;
+  record_improvised(false);
+  improvised_ends_.set(time() + lasts);
+  strike(kind);
+  settle();
+}
+
+void Machine::record_improvised(bool undone) {
+  const auto past_the_last = static_cast<std::uint32_t>(site_.scenario.faults.size());
+  site_.records.write(records::Fault{time(), past_the_last, std::string(name_of(*improvised_)),
+                                     node_.name, undone});
+}
+
 void Machine::end(Life::Event how) {
   if (!std::exchange(running_, false)) return;
   logic_ = nullptr;
@@ -121,7 +142,7 @@ void Machine::freeze(bool frozen) {
 }
 
 bool Machine::suffers(FaultKind kind) const {
-  return lab::suffers(site_.scenario, index_, kind, time());
+  return improvised_ == kind || lab::suffers(site_.scenario, index_, kind, time());
 }
 
 std::vector<std::string> Machine::first_relays() const {
@@ -154,6 +175,7 @@ void Machine::on_link_down(LinkId link) {
 }
 
 void Machine::on_datagram(LinkId link, std::string_view datagram) {
+  last_heard_ = link;
   logic_->on_datagram(now(), link, datagram);
   reschedule();
 }

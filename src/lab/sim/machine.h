@@ -4,6 +4,7 @@
 #include <cstdint>
 #include <filesystem>
 #include <functional>
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -69,9 +70,10 @@ class Machine : private Tenant {
   virtual void reschedule();
 
   void drive(wire::Node& logic);
-  void end(records::Life::Event how);
-  void freeze(bool frozen);
-  [[nodiscard]] bool running() const { return running_; }
+  // Makes a fault that is not on the scenario's timeline, unless the last such is still in force.
+  void improvise(lab::FaultKind kind, Duration lasts);
+  // The link on which the newest datagram came.
+  [[nodiscard]] LinkId last_heard() const { return last_heard_; }
   [[nodiscard]] bool frozen() const { return frozen_; }
   [[nodiscard]] Duration time() const { return site_.agenda.now(); }
   [[nodiscard]] Instant now() const { return node_.clock.read(time()); }
@@ -85,6 +87,9 @@ class Machine : private Tenant {
   Random random_;
 
  private:
+  void end(records::Life::Event how);
+  void freeze(bool frozen);
+  void record_improvised(bool undone);
   void serve_logic_timer();
   void on_link_up(LinkId link, const wire::Identity& peer) override;
   void on_link_down(LinkId link) override;
@@ -95,6 +100,8 @@ class Machine : private Tenant {
   bool frozen_ = false;
   bool draining_ = false;
   bool retired_ = false;
+  LinkId last_heard_{};
+  std::optional<lab::FaultKind> improvised_;
   Duration served_at_{};
   int spins_ = 0;
   std::vector<Timer*> timers_;
@@ -103,6 +110,7 @@ class Machine : private Tenant {
   Timer drain_timer_;
   Timer exit_timer_;
   Alarm power_switch_;
+  Alarm improvised_ends_;
 };
 
 }  // namespace leash::sim

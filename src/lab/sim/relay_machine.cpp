@@ -1,6 +1,13 @@
 #include "lab/sim/relay_machine.h"
 
+#include <algorithm>
+
 namespace leash::sim {
+namespace {
+
+constexpr Duration kMischiefPeriod = 17ms;
+
+}  // namespace
 
 void RelayMachine::boot() {
   const lab::RelayGroup& group = site_.scenario.relays;
@@ -9,12 +16,37 @@ void RelayMachine::boot() {
                          .relays = first_relays(),
                          .max_wait = group.max_wait,
                          .uplink = group.uplink_all ? relay::Uplink::kAll : relay::Uplink::kPaced};
-  options.on_plan = [this](const wire::Plan& plan) {
-    site_.records.write(plan.robot(),
-                        records::Plan{time(), node_.name, BootId{plan.frame().boot()},
-                                      Epoch{plan.epoch()}, FrameNumber{plan.frame().number()}});
-  };
-  drive(relay_.emplace(now(), std::move(options), port_, random_()));
+  options.on_plan = [this](const wire::Plan& plan) { record(plan); };
+  drive(relay_.emplace(now(), std::move(options), misbehaviour_, random_()));
+}
+
+void RelayMachine::halt() {
+  relay_.reset();
+  misbehaviour_.forget();
+}
+
+void RelayMachine::settle() {
+  Machine::settle();
+  double share = 0;
+  for (const lab::Fault& fault : site_.scenario.faults) {
+    if (fault.kind == lab::FaultKind::kMisbehave && fault.target.contains(index_) &&
+        fault.in_force(time()) > 0) {
+      share = std::max(share, fault.share);
+    }
+  }
+  misbehaviour_.set_share(share);
+  mischief_timer_.set(relay_ && share > 0 ? time() : kNoTime);
+}
+
+void RelayMachine::make_mischief() {
+  misbehaviour_.send_old_plans();
+  mischief_timer_.set(time() + kMischiefPeriod);
+}
+
+void RelayMachine::record(const wire::Plan& plan) {
+  site_.records.write(plan.robot(),
+                      records::Plan{time(), node_.name, BootId{plan.frame().boot()},
+                                    Epoch{plan.epoch()}, FrameNumber{plan.frame().number()}});
 }
 
 }  // namespace leash::sim

@@ -4,6 +4,7 @@
 #include <optional>
 
 #include "lab/sim/machine.h"
+#include "lab/sim/misbehaviour.h"
 #include "relay/relay.h"
 
 namespace leash::sim {
@@ -12,12 +13,20 @@ class RelayMachine final : public Machine {
  public:
   using Machine::Machine;
 
+  void settle() override;
+
  private:
   void boot() override;
-  void halt() override { relay_.reset(); }
+  void halt() override;
   void drain() override { relay_->drain(now()); }
   [[nodiscard]] bool drained() const override { return relay_->drained(); }
 
+  void make_mischief();
+  void record(const wire::Plan& plan);
+
+  Misbehaviour misbehaviour_{port_, stable_hash("misbehaviour", node_.seed),
+                             [this](const wire::Plan& plan) { record(plan); }};
+  Timer mischief_timer_{*this, [this] { make_mischief(); }};
   std::optional<relay::Relay> relay_;
 };
 

@@ -1,5 +1,7 @@
 #include "lab/sim/robot_machine.h"
 
+#include <algorithm>
+#include <cmath>
 #include <utility>
 
 #include "lab/records/folder.h"
@@ -9,12 +11,14 @@ namespace leash::sim {
 namespace {
 
 using lab::FaultKind;
+using lab::Step;
 
 constexpr Duration kWaitForFirstFrame = 200ms;
 // What an unloaded machine adds: to a tick's start, and to a sync at least and at most.
 constexpr Duration kTickLateness = 80us;
 constexpr Duration kFastestSync = 500us;
 constexpr Duration kSlowestSync = 1500us;
+constexpr Duration kHandOver = 30us;  // From one thread to another.
 // The camera's driver keeps this many frames for a frozen process.
 constexpr int kBufferedFrames = 4;
 constexpr WallTime kFirstWallTime = std::chrono::sys_days{std::chrono::year{2030} / 1 / 1};
@@ -33,6 +37,7 @@ RobotMachine::RobotMachine(Site& site, NodeIndex index, lab::Picture& picture)
 void RobotMachine::strike(FaultKind kind) {
   Machine::strike(kind);
   if (kind == FaultKind::kPowerLoss) disks_.back().lose_power(random_);
+  if (kind == FaultKind::kFailover && process_ && process_->robot) failover_timer_.set(time());
   if (kind == FaultKind::kWipe) {
     disks_.emplace_back(
         records::log_folder(site_.dir, node_.name, static_cast<int>(disks_.size())));
@@ -42,7 +47,10 @@ void RobotMachine::strike(FaultKind kind) {
 void RobotMachine::settle() {
   disk_stalled_ = suffers(FaultKind::kDiskStall);
   disk_full_ = suffers(FaultKind::kDiskFull);
+  local_stop_ = suffers(FaultKind::kLocalStop);
+  const bool camera_was_stalled = std::exchange(camera_stalled_, suffers(FaultKind::kCameraStall));
   Machine::settle();
+  if (process_ && camera_was_stalled) frame_timer_.set(time());
   if (process_ && !disk_stalled_ && std::exchange(process_->awaits_disk, false)) {
     sync_timer_.set(time() + kFastestSync);
   }
@@ -94,13 +102,22 @@ void RobotMachine::tick() {
   for (const guard::Order& order : process_->orders) guard.take(order);
   process_->orders.clear();
   body_.advance(time(), *this);
-  const Instant woke = now();
-  const guard::Report report = guard.tick(woke, {.base_at_rest = body_.at_rest()});
+  process_->woke = now();
+  process_->report = guard.tick(process_->woke, {body_.at_rest(), local_stop_});
+  if (process_->report.started && reach(Step::kSending)) return send_timer_.set(time() + kHandOver);
+  finish_tick();
+}
+
+void RobotMachine::finish_tick() {
+  guard::Guard& guard = *process_->guard;
+  const guard::Report& report = process_->report;
+  const Instant sent = now();
   if (report.command) {
-    body_.command(time(), process_->boot, woke, *report.command, *this);
-    guard.sent(woke);
+    body_.command(time(), process_->boot, process_->woke, *report.command, *this);
+    guard.sent(sent);
   }
-  pilot().on_report(woke, report);
+  if (report.started) reach(Step::kStarted);
+  pilot().on_report(sent, report);
   follow_trip();
   if (!report.ended) tick_timer_.set(guard.next_tick_at() + kTickLateness);
 }
@@ -124,7 +141,7 @@ void RobotMachine::capture() {
 
 void RobotMachine::hand_over_frames() {
   std::vector<Capture>& captures = process_->captures;
-  for (; !captures.empty(); captures.erase(captures.begin())) {
+  for (; !captures.empty() && !camera_stalled_; captures.erase(captures.begin())) {
     const auto& [at, state] = captures.front();
     if (at + group_.camera_delay > time()) return frame_timer_.set(at + group_.camera_delay);
     const FrameNumber number{++process_->frames};
@@ -139,21 +156,53 @@ void RobotMachine::hand_over_frames() {
 
 bool RobotMachine::order(const guard::Order& order) {
   process_->orders.push_back(order);
+  if (order.durable) reach(Step::kOrdered);
   return true;
 }
 
 void RobotMachine::append(log::Batch batch) {
+  process_->has_plan = std::any_of(batch.records().begin(), batch.records().end(),
+                                   [](const log::Record& record) { return record.has_schedule(); });
   process_->batch = std::move(batch);
-  const Duration own(random_() % (kSlowestSync - kFastestSync).count());
-  sync_timer_.set(time() + kFastestSync + own + group_.sync_delay);
+  const Duration takes = group_.sync_delay + kFastestSync +
+                         Duration(random_() % (kSlowestSync - kFastestSync).count());
+  if (process_->has_plan) reach(Step::kWriting, takes - 1us);
+  sync_timer_.set(time() + takes);
 }
 
 void RobotMachine::finish_sync() {
   process_->awaits_disk = disk_stalled_;
   if (disk_stalled_) return;
   disks_.back().fail_after(disk_full_ ? std::optional(0) : std::nullopt);
-  const bool ok = process_->log.append(*std::exchange(process_->batch, std::nullopt)).has_value();
-  pilot().on_log_done(now(), ok);
+  process_->synced =
+      process_->log.append(*std::exchange(process_->batch, std::nullopt)).has_value();
+  if (process_->has_plan) reach(Step::kSynced);
+  synced_timer_.set(time() + kHandOver);
+}
+
+void RobotMachine::plan_accepted(FrameNumber /*frame*/) {
+  process_->plan_link = last_heard();
+  reach(Step::kAdmitted);
+}
+
+bool RobotMachine::reach(Step step, Duration within) {
+  for (const lab::Ambush& ambush : site_.scenario.ambushes) {
+    const lab::Fault& fault = ambush.fault;
+    if (ambush.step == step && fault.target.contains(index_) && fault.in_force(time()) > 0 &&
+        random_.chance(fault.share)) {
+      ambush_ = &ambush;
+      ambush_alarm_.set(time() + Duration(random_() % (within.count() + 1)));
+      return true;
+    }
+  }
+  return false;
+}
+
+// Short strikes are the likelier to fall into a gap, so each order of magnitude is as likely.
+void RobotMachine::spring_ambush() {
+  const double longest_s = to_seconds(ambush_->hold);
+  improvise(ambush_->fault.kind,
+            from_seconds(longest_s * std::pow(1e-3 / longest_s, random_.uniform())));
 }
 
 WallTime RobotMachine::wall_clock() {

@@ -42,6 +42,11 @@ class RobotMachine final : public Machine, private robot::PilotPorts, private la
     std::vector<guard::Order> orders;
     std::optional<log::Batch> batch;  // On its way to the disk.
     bool awaits_disk = false;
+    bool has_plan = false;  // The batch holds a schedule.
+    bool synced = false;
+    guard::Report report;  // Of the tick that is under way.
+    Instant woke;
+    LinkId plan_link{};  // The last plan came over it.
     log::Writer log;
     // Both come with the first frame, which places the ticks.
     std::optional<guard::Guard> guard;
@@ -56,15 +61,20 @@ class RobotMachine final : public Machine, private robot::PilotPorts, private la
   bool order(const guard::Order& order) override;
   void append(log::Batch batch) override;
   WallTime wall_clock() override;
+  void plan_accepted(FrameNumber frame) override;
   void see(const records::Motor& motor) override { site_.records.write(node_.name, motor); }
   void see(const records::Trip& trip) override { site_.records.write(node_.name, trip); }
 
   void begin(std::optional<Instant> a_capture);
   void tick();
+  void finish_tick();
   void capture();
   void hand_over_frames();
   void follow_trip();
   void finish_sync();
+  // True if an ambush is about to strike, within `within`.
+  bool reach(lab::Step step, Duration within = {});
+  void spring_ambush();
   robot::Pilot& pilot() { return process_->robot->pilot(); }
 
   const lab::RobotGroup& group_;
@@ -74,12 +84,19 @@ class RobotMachine final : public Machine, private robot::PilotPorts, private la
   std::deque<SpillingDisk> disks_;  // The last is in use; the others were wiped.
   bool disk_stalled_ = false;
   bool disk_full_ = false;
+  bool camera_stalled_ = false;
+  bool local_stop_ = false;
+  const lab::Ambush* ambush_ = nullptr;
+  Alarm ambush_alarm_{site_.agenda, [this] { spring_ambush(); }};
   std::unique_ptr<Process> process_;
   Alarm shutter_alarm_{site_.agenda, [this] { capture(); }};
   Timer begin_timer_{*this, [this] { begin(std::nullopt); }};
   Timer frame_timer_{*this, [this] { hand_over_frames(); }};
   Timer tick_timer_{*this, [this] { tick(); }};
+  Timer send_timer_{*this, [this] { finish_tick(); }};
   Timer sync_timer_{*this, [this] { finish_sync(); }};
+  Timer synced_timer_{*this, [this] { pilot().on_log_done(now(), process_->synced); }};
+  Timer failover_timer_{*this, [this] { port_.sever(process_->plan_link); }};
 };
 
 }  // namespace leash::sim
