@@ -73,9 +73,11 @@ void Child::signal(int number) const {
 
 std::optional<Ending> Child::poll() { return reap(WNOHANG); }
 
+Ending Child::wait() { return reap(0).value_or(Ending{.signal = SIGKILL}); }
+
 Ending Child::kill() {
   signal(SIGKILL);
-  return reap(0).value_or(Ending{.signal = SIGKILL});
+  return wait();
 }
 
 std::optional<Ending> Child::reap(int flags) {

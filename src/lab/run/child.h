@@ -39,8 +39,9 @@ class Child {
   [[nodiscard]] pid_t pid() const { return pid_; }
   void signal(int number) const;
 
-  // Nothing while the process lives. Once either has given an Ending, only destroy the Child.
+  // Nothing while the process lives. Once any of these has given an Ending, only destroy the Child.
   std::optional<Ending> poll();
+  Ending wait();
   Ending kill();
 
  private:

@@ -1,0 +1,1 @@
+leash_library(run leash_world leash_serving leash_robot_host leash_relay_host leash_server_host)

@@ -1,0 +1,73 @@
+// The wiring between one robot's process and the physics, in memory that they share. Neither side
+// ever waits for the other, and either may be frozen or killed at any instruction.
+#pragma once
+
+#include <array>
+#include <atomic>
+#include <cstddef>
+#include <cstdint>
+#include <optional>
+
+#include "lab/world/body.h"
+
+namespace leash::lab {
+
+// The last N items of a series that one thread adds to.
+template <typename T, std::size_t N>
+class Recent {
+ public:
+  void add(const T& item) {
+    const std::uint64_t index = count_.load(std::memory_order_relaxed);
+    std::atomic_thread_fence(std::memory_order_release);
+    items_[index % N].item = item;
+    count_.store(index + 1, std::memory_order_release);
+  }
+
+  [[nodiscard]] std::uint64_t count() const { return count_.load(std::memory_order_acquire); }
+
+  // For an index below count(). Nothing if the item has been overwritten.
+  [[nodiscard]] std::optional<T> get(std::uint64_t index) const {
+    const T item = items_[index % N].item;
+    std::atomic_thread_fence(std::memory_order_acquire);
+    if (count() - index >= N) return std::nullopt;
+    return item;
+  }
+
+ private:
+  union Slot {
+    Slot() {}  // NOLINT(modernize-use-equals-default): leaves the item unmade.
+    T item;
+  };
+
+  std::atomic<std::uint64_t> count_ = 0;
+  std::array<Slot, N> items_;
+};
+
+// A command is stamped as it leaves, so a late physics process changes nothing that happened.
+struct SentCommand {
+  Duration at{};  // On the run's clock.
+  BootId boot{};
+  Instant sent;
+  guard::Command command;
+};
+
+// How far the physics has come with one robot.
+struct BodyState {
+  Body body;
+  std::uint64_t commands = 0;
+  std::uint64_t frames = 0;
+};
+
+struct Bay {
+  explicit Bay(const Body& body) { states.add({body}); }
+
+  [[nodiscard]] BodyState state() const;
+  // What the robot's sensors read: the last state, played on through the commands sent since.
+  [[nodiscard]] Body sense(Duration time) const;
+
+  Recent<SentCommand, 1024> commands;   // From the tick thread: twenty seconds.
+  Recent<records::Frame, 1024> frames;  // From the camera.
+  Recent<BodyState, 4> states;          // From the physics.
+};
+
+}  // namespace leash::lab

@@ -1,0 +1,113 @@
+#include "lab/run/cast.h"
+
+#include "host/relay/relay_host.h"
+#include "host/server/server_host.h"
+#include "lab/run/rig.h"
+#include "lab/serving/adapted_model.h"
+#include "lab/world/fake_model.h"
+#include "lab/world/recorded_model.h"
+
+namespace leash::lab {
+namespace {
+
+// The fake model, woken by a loop.
+class SleepingModel final : public server::Model {
+ public:
+  explicit SleepingModel(Station& station)
+      : model_(station.scenario, station.node, station.seed),
+        timer_(station.loop, [this, &clock = station.clock] {
+          model_.on_timer(clock.now());
+          timer_.set(model_.next_timer());
+        }) {}
+
+  void open(Instant now, server::ModelListener& listener) override {
+    model_.open(now, listener);
+    timer_.set(model_.next_timer());
+  }
+  void start(Instant now, const server::ModelCall& call) override {
+    model_.start(now, call);
+    timer_.set(model_.next_timer());
+  }
+  void cancel(Instant now, server::CallId call) override {
+    model_.cancel(now, call);
+    timer_.set(model_.next_timer());
+  }
+
+ private:
+  FakeModel model_;
+  io::Timer timer_;
+};
+
+}  // namespace
+
+Result<std::unique_ptr<server::Model>> open_model(Station& station) {
+  if (is_adapted(station.scenario.server_group(station.node))) {
+    return open_adapted_model(station.scenario, station.node, station.seed, station.loop);
+  }
+  return std::make_unique<SleepingModel>(station);
+}
+
+Result<records::Writer> open_records(const Station& station) {
+  return records::Writer::open(station.site.dir, station.name(), records::Delivery::kAtOnce);
+}
+
+Result<> run_robot_over(Station& station, wire::Network& network,
+                        const std::function<void(wire::Node&)>& drive) {
+  const auto disk = open_robot_disk(station);
+  if (!disk) return tl::unexpected(disk.error());
+  Rig rig(station);
+  const host::RobotOptions options{
+      .name = station.name(),
+      .relays = station.first_relays(),
+      .limits = station.scenario.limits,
+      .model_version = station.scenario.robot_group(station.node).model_version};
+  host::RobotHost robot(station.loop, network, **disk, rig, options, station.warner());
+  drive(robot);
+  rig.attach(robot);
+  station.run([&] { robot.shut_down(); });
+  return {};
+}
+
+Result<> run_robot(Station& station) {
+  io::SecureNetwork network(station.loop, station.socket, station.key(), station.warner());
+  return run_robot_over(station, network, [&](wire::Node& robot) { network.drive(robot); });
+}
+
+Result<> run_relay(Station& station) {
+  auto records = open_records(station);
+  if (!records) return tl::unexpected(records.error());
+  const auto record = [&](const wire::Plan& plan) {
+    records->write(plan.robot(), records::Plan{station.site.clock.now(), station.name(),
+                                               BootId{plan.frame().boot()}, Epoch{plan.epoch()},
+                                               FrameNumber{plan.frame().number()}});
+  };
+  const RelayGroup& group = station.scenario.relays;
+  const relay::Options options{
+      .name = station.name(),
+      .address = io::to_string(station.site.address_of(station.node)),
+      .relays = station.first_relays(),
+      .max_wait = group.max_wait,
+      .uplink = group.uplink_all ? relay::Uplink::kAll : relay::Uplink::kPaced,
+      .on_plan = record};
+  host::RelayHost relay(station.loop, station.socket, station.site.keyring, options,
+                        station.warner());
+  station.run([&] { relay.drain(); });
+  return records->close();
+}
+
+Result<> run_server(Station& station) {
+  auto records = open_records(station);
+  if (!records) return tl::unexpected(records.error());
+  const auto model = open_model(station);
+  if (!model) return tl::unexpected(model.error());
+  RecordedModel recorded(station.scenario, station.node, **model, *records);
+  const server::Options options{.name = station.name(),
+                                .relays = station.first_relays(),
+                                .slots = station.scenario.server_group(station.node).slots};
+  host::ServerHost server(station.loop, station.socket, station.key(), options, recorded,
+                          station.warner());
+  station.run([&] { server.drain(); });
+  return records->close();
+}
+
+}  // namespace leash::lab

@@ -1,0 +1,43 @@
+// What each process of a run does. By default, the shipped nodes on their shipped hosts.
+#pragma once
+
+#include <functional>
+#include <memory>
+#include <string>
+#include <vector>
+
+#include "base/result.h"
+#include "lab/records/writer.h"
+#include "lab/run/station.h"
+#include "server/model.h"
+
+namespace leash::lab {
+
+// Each returns once its node has finished cleanly.
+Result<> run_robot(Station& station);
+Result<> run_relay(Station& station);
+Result<> run_server(Station& station);
+
+// The same robot on another network. `drive` is to hand it that network's events from then on.
+Result<> run_robot_over(Station& station, wire::Network& network,
+                        const std::function<void(wire::Node&)>& drive);
+// The scenario's model for this server, on its loop. Put a RecordedModel in front of it.
+Result<std::unique_ptr<server::Model>> open_model(Station& station);
+// For what a relay or a server has to record before it sends.
+Result<records::Writer> open_records(const Station& station);
+
+struct Cast {
+  using NodeMain = std::function<Result<>(Station&)>;
+  // A further process, which starts before the nodes and is killed after them. It must not end.
+  struct Extra {
+    std::string name;
+    std::function<Result<>(const Site&)> main;
+  };
+
+  NodeMain robot = run_robot;
+  NodeMain relay = run_relay;
+  NodeMain server = run_server;
+  std::vector<Extra> extras;
+};
+
+}  // namespace leash::lab

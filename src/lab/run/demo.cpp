@@ -1,0 +1,56 @@
+#include "lab/run/demo.h"
+
+#include <sched.h>
+
+#include <algorithm>
+#include <fstream>
+
+#include "base/time.h"
+
+namespace leash::lab {
+
+double usable_processors() {
+  cpu_set_t allowed{};
+  sched_getaffinity(0, sizeof allowed, &allowed);
+  const double processors = CPU_COUNT(&allowed);
+  double quota = 0;  // "max" where there is none.
+  double period = 0;
+  const bool limited = !!(std::ifstream("/sys/fs/cgroup/cpu.max") >> quota >> period);
+  return limited ? std::min(processors, quota / period) : processors;
+}
+
+int demo_robots(double processors) {
+  constexpr double kRobotsPerProcessor = 25;
+  return std::clamp(static_cast<int>(processors * kRobotsPerProcessor) / 10 * 10, 10,
+                    kEverydayRobots);
+}
+
+Result<Scenario> demo_scenario(int robots, Duration expiry, Duration duration) {
+  constexpr Duration kWarmup = 5s;
+  return parse_scenario(fmt::format(R"(warmup_s = {}
+duration_s = {}
+
+[limits]
+expire_after_ms = {}
+
+[relays]
+count = {}
+
+[[robots]]
+count = {}
+
+[[servers]]
+count = {}
+
+[[faults]]
+at_s = {:.1f}
+for_s = {:.1f}
+kind = "kill"
+target = "relays:0"
+)",
+                                    to_seconds(kWarmup), to_seconds(duration), expiry / 1ms,
+                                    std::max(2, robots / 100), robots, (robots + 1) / 2,
+                                    to_seconds(kWarmup + duration / 3), to_seconds(duration / 3)));
+}
+
+}  // namespace leash::lab

@@ -1,0 +1,181 @@
+#include "lab/run/fleet.h"
+
+#include <algorithm>
+#include <csignal>
+#include <utility>
+
+#include "base/time.h"
+#include "lab/records/folder.h"
+
+namespace leash::lab {
+
+using Event = records::Life::Event;
+
+Fleet::Fleet(const Site& site, const Cast& cast, const RelayPorts& ports, records::Writer& records)
+    : site_(site),
+      scenario_(site.scenario),
+      cast_(cast),
+      ports_(ports),
+      records_(records),
+      random_(stable_hash("power", site.scenario.seed)) {
+  // Robots come first among the nodes. They start last, to find the rest waiting.
+  std::vector<NodeIndex> order = site.nodes;
+  std::ranges::rotate(order, order.begin() + std::ssize(site.robots()));
+  for (const NodeIndex node : order) {
+    processes_[node];
+    to_settle_.emplace(scenario_.nodes[node].start_at, node);
+  }
+}
+
+Duration Fleet::next_event() const {
+  const Duration start = to_settle_.empty() ? Duration::max() : to_settle_.begin()->first;
+  if (next_fault_ == scenario_.timeline.size()) return start;
+  return std::min(start, scenario_.timeline[next_fault_].at);
+}
+
+Result<> Fleet::follow_scenario(Duration time) {
+  while (next_event() <= time) {
+    time_ = next_event();
+    const bool fault_due =
+        next_fault_ < scenario_.timeline.size() && scenario_.timeline[next_fault_].at == time_;
+    Result<> done = fault_due ? make(scenario_.timeline[next_fault_++])
+                              : settle(to_settle_.extract(to_settle_.begin()).mapped());
+    if (!done) return done;
+  }
+  return {};
+}
+
+Result<> Fleet::make(const FaultEvent& event) {
+  const Fault& fault = scenario_.faults[event.fault];
+  const auto first = processes_.lower_bound(fault.target.first);
+  const auto end = processes_.lower_bound(fault.target.end);
+  const auto record = [&](NodeIndex node) {
+    records_.write(records::Fault{site_.clock.now(), event.fault, std::string(name_of(fault.kind)),
+                                  scenario_.nodes[node].name, !event.made});
+  };
+  // Waiting for one process to die must not spare the others for that long.
+  if (event.made && ends_process(fault.kind) && fault.kind != FaultKind::kDrain) {
+    for (auto at = first; at != end; ++at) {
+      if (at->second.child) at->second.child->signal(SIGKILL);
+    }
+  }
+  // A fault's two records enclose its effect.
+  for (auto at = first; at != end; ++at) {
+    if (event.made) record(at->first);
+    Result<> done = event.made ? strike(at->first, fault.kind) : Result<>();
+    if (done) done = settle(at->first);
+    if (!done) return done;
+    if (!event.made) record(at->first);
+  }
+  return {};
+}
+
+Result<> Fleet::strike(NodeIndex node, FaultKind kind) {
+  if (kind == FaultKind::kDrain) {
+    ask_to_end(processes_[node]);
+  } else if (ends_process(kind)) {
+    kill(node);
+  }
+  Locker& locker = site_.locker(node);
+  if (kind == FaultKind::kPowerLoss) {
+    const auto folder = records::log_folder(site_.dir, scenario_.nodes[node].name, locker.wipes);
+    return locker.unsynced.lose_power(folder, random_);
+  }
+  if (kind == FaultKind::kWipe) {
+    ++locker.wipes;
+    locker.unsynced.forget();
+  }
+  return {};
+}
+
+Result<> Fleet::settle(NodeIndex node) {
+  Process& process = processes_[node];
+  if (!process.child && !process.crashed && should_be_up(scenario_, node, time_)) {
+    if (Result<> started = start(node); !started) return started;
+  }
+  const bool paused = suffers(scenario_, node, FaultKind::kPause, time_);
+  if (process.child && std::exchange(process.paused, paused) != paused) {
+    process.child->signal(paused ? SIGSTOP : SIGCONT);
+  }
+  return {};
+}
+
+Result<> Fleet::start(NodeIndex node) {
+  const Node& about = scenario_.nodes[node];
+  Process& process = processes_[node];
+  const bool relay = about.role == wire::Role::kRelay;
+  const Cast::NodeMain& main =
+      relay ? cast_.relay : (about.role == wire::Role::kRobot ? cast_.robot : cast_.server);
+  site_.locker(node).unsynced.forget();
+  records_.write(records::Life{site_.clock.now(), about.name, Event::kStarted});
+  site_.locker(node).up = true;
+  const std::string title = fmt::format("leash-{}", io::to_string(about.role));
+  Result<Child> child = Child::start(title, about.name, [&] {
+    return (relay ? ports_.reopen(node) : io::bind_udp(site_.dial_from)).and_then([&](int udp) {
+      Station station(site_, node, process.lives, udp);
+      return main(station);
+    });
+  });
+  if (!child) return tl::unexpected(child.error());
+  process = {.child = std::move(*child), .lives = process.lives + 1};
+  return {};
+}
+
+void Fleet::ask_to_end(Process& process) {
+  if (process.child && !std::exchange(process.asked_to_end, true)) process.child->signal(SIGTERM);
+}
+
+void Fleet::kill(NodeIndex node) {
+  std::optional<Child>& child = processes_[node].child;
+  if (!child) return;
+  const Ending ending = child->kill();
+  note_end(node, Event::kKilled, ending);
+}
+
+void Fleet::reap() {
+  for (auto& [node, process] : processes_) {
+    const std::optional<Ending> ending = process.child ? process.child->poll() : std::nullopt;
+    if (!ending) continue;
+    process.crashed = !process.asked_to_end || !ending->clean();
+    note_end(node, process.crashed ? Event::kCrashed : Event::kExited, *ending);
+    if (process.crashed) {
+      crashes_.push_back(fmt::format("{} {} at {:.1f} s", scenario_.nodes[node].name,
+                                     ending->describe(), to_seconds(site_.clock.now())));
+    }
+    to_settle_.emplace(time_, node);  // A drain may have been undone already.
+  }
+}
+
+void Fleet::note_end(NodeIndex node, Event event, const Ending& ending) {
+  const std::string& name = scenario_.nodes[node].name;
+  processes_[node].child.reset();
+  Locker& locker = site_.locker(node);
+  const Traffic traffic = std::exchange(locker.traffic, {});
+  records_.write(records::Life{site_.clock.now(), name, event});
+  locker.up = false;
+  records_.write(records::Usage{name, ending.cpu, ending.peak_kb * 1024, traffic.sent_bytes,
+                                traffic.received_bytes});
+}
+
+void Fleet::shut_down_robots() {
+  for (const NodeIndex robot : site_.robots()) {
+    Process& process = processes_[robot];
+    if (process.paused) kill(robot);
+    ask_to_end(process);
+  }
+}
+
+void Fleet::kill_all() {
+  for (const auto& [node, process] : processes_) {
+    if (process.child) process.child->signal(SIGKILL);
+  }
+  for (const NodeIndex node : site_.nodes) kill(node);
+}
+
+int Fleet::running(wire::Role role) const {
+  return static_cast<int>(std::ranges::count_if(processes_, [&](const auto& entry) {
+    return entry.second.child && !entry.second.paused && scenario_.nodes[entry.first].role == role;
+  }));
+}
+
+}  // namespace leash::lab

@@ -1,0 +1,67 @@
+// The processes of one machine's nodes: starts them, makes the faults that fall on a process, and
+// records each life. Faults of links, disks, clocks and models are made inside the processes.
+#pragma once
+
+#include <map>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "lab/records/writer.h"
+#include "lab/run/cast.h"
+#include "lab/run/child.h"
+#include "lab/run/relay_ports.h"
+
+namespace leash::lab {
+
+class Fleet {
+ public:
+  // Every argument must outlive it.
+  Fleet(const Site& site, const Cast& cast, const RelayPorts& ports, records::Writer& records);
+
+  // Starts or ends processes and makes faults, as the scenario has them up to `time`.
+  Result<> follow_scenario(Duration time);
+  // When follow_scenario() next has something to do.
+  [[nodiscard]] Duration next_event() const;
+  // Notes the processes that have ended.
+  void reap();
+
+  // Asks the robots to brake and end their logs. Nothing starts from now on.
+  void shut_down_robots();
+  void kill_all();
+
+  [[nodiscard]] int running(wire::Role role) const;
+  // A sentence for each process that ended though nobody asked it to.
+  [[nodiscard]] const std::vector<std::string>& crashes() const { return crashes_; }
+
+ private:
+  struct Process {
+    std::optional<Child> child;
+    int lives = 0;
+    bool asked_to_end = false;
+    bool paused = false;
+    bool crashed = false;
+  };
+
+  Result<> make(const FaultEvent& event);
+  Result<> strike(NodeIndex node, FaultKind kind);
+  Result<> settle(NodeIndex node);
+  Result<> start(NodeIndex node);
+  void ask_to_end(Process& process);
+  void kill(NodeIndex node);
+  void note_end(NodeIndex node, records::Life::Event event, const Ending& ending);
+
+  const Site& site_;
+  const Scenario& scenario_;
+  const Cast& cast_;
+  const RelayPorts& ports_;
+  records::Writer& records_;
+  Random random_;
+  std::map<NodeIndex, Process> processes_;
+  std::multimap<Duration, NodeIndex> to_settle_;
+  std::size_t next_fault_ = 0;
+  Duration time_{};  // How far the scenario has been followed.
+  std::vector<std::string> crashes_;
+};
+
+}  // namespace leash::lab

@@ -1,0 +1,88 @@
+#include "lab/run/physics.h"
+
+#include <csignal>
+
+#include "lab/records/writer.h"
+#include "lab/run/signals.h"
+
+namespace leash::lab {
+namespace {
+
+// One robot's body, and the record of it.
+class Mover final : private Witness {
+ public:
+  Mover(const Site& site, NodeIndex robot, records::Writer& records)
+      : name_(site.scenario.nodes[robot].name),
+        bay_(site.bay(robot)),
+        floor_(site.floor()),
+        records_(records),
+        state_(bay_.state()) {}
+
+  [[nodiscard]] const Body& body() const { return state_.body; }
+
+  // `now` was read before this call, so each command sent by then is in the bay.
+  Result<> advance(Duration now) {
+    for (; state_.commands < bay_.commands.count(); ++state_.commands) {
+      const std::optional<SentCommand> sent = bay_.commands.get(state_.commands);
+      if (!sent) return fell_behind();
+      state_.body.command(sent->at, sent->boot, sent->sent, sent->command, *this);
+    }
+    for (; state_.frames < bay_.frames.count(); ++state_.frames) {
+      const std::optional<records::Frame> frame = bay_.frames.get(state_.frames);
+      if (!frame) return fell_behind();
+      records_.write(name_, *frame);
+    }
+    state_.body.advance(now, *this);
+    bay_.states.add(state_);
+    return {};
+  }
+
+ private:
+  [[nodiscard]] tl::unexpected<Error> fell_behind() const {
+    return fail("it was held up for so long that it lost track of {}", name_);
+  }
+
+  void see(const records::Motor& motor) override {
+    records_.write(name_, motor);
+    if (motor.trip == 0) return;
+    if (motor.trip == trip_) floor_.advanced_um += to_goal_um_ - motor.to_goal_um;
+    trip_ = motor.trip;
+    to_goal_um_ = motor.to_goal_um;
+  }
+
+  void see(const records::Trip& trip) override { records_.write(name_, trip); }
+
+  const std::string& name_;
+  Bay& bay_;
+  Floor& floor_;
+  records::Writer& records_;
+  BodyState state_;
+  std::uint32_t trip_ = 0;
+  std::int64_t to_goal_um_ = 0;
+};
+
+}  // namespace
+
+Result<> run_physics(const Site& site) {
+  auto records = records::Writer::open(site.dir, "physics", records::Delivery::kBuffered);
+  if (!records) return tl::unexpected(records.error());
+  std::vector<Mover> movers;
+  for (const NodeIndex robot : site.robots()) movers.emplace_back(site, robot, *records);
+
+  for (bool last_round = false; !last_round;) {
+    last_round = wait_for_signal({SIGTERM}, kTickPeriod) != 0;
+    const Duration now = site.clock.now();
+    int wanting = 0;
+    int moving = 0;
+    for (Mover& mover : movers) {
+      if (Result<> advanced = mover.advance(now); !advanced) return advanced;
+      wanting += mover.body().trip() != 0;
+      moving += !mover.body().at_rest();
+    }
+    site.floor().wanting = wanting;
+    site.floor().moving = moving;
+  }
+  return records->close();
+}
+
+}  // namespace leash::lab

@@ -1,0 +1,85 @@
+#include "lab/run/rig.h"
+
+#include <algorithm>
+#include <cassert>
+
+#include "io/disk/posix_disk.h"
+#include "lab/records/folder.h"
+
+namespace leash::lab {
+
+Result<std::unique_ptr<io::Disk>> open_robot_disk(const Station& station) {
+  const Site& site = station.site;
+  Locker& locker = site.locker(station.node);
+  return io::make_disk(records::log_folder(site.dir, station.name(), locker.wipes))
+      .map([&](std::unique_ptr<io::Disk> disk) {
+        return make_faulty(std::move(disk), site.scenario, station.node, site.clock,
+                           locker.unsynced);
+      });
+}
+
+Rig::Rig(Station& station)
+    : station_(station),
+      bay_(station.site.bay(station.node)),
+      skew_(station.scenario.nodes[station.node].clock),
+      group_(station.scenario.robot_group(station.node)),
+      new_trip_(station.loop, [this] { tell_trip(); }),
+      shutter_(station.scenario, station.node),
+      picture_(group_.frame_bytes),
+      next_capture_(shutter_.next_capture(station.site.clock.now())),
+      camera_timer_(station.loop, [this] { on_camera_timer(); }) {}
+
+void Rig::attach(host::RobotHost& robot) {
+  robot_ = &robot;
+  boot_ = robot.boot();
+  tell_trip();
+  camera_timer_.set(skew_.read(next_capture_));
+}
+
+guard::Senses Rig::sense() { return {.base_at_rest = look().at_rest()}; }
+
+void Rig::send(const guard::Command& command) {
+  const Duration now = station_.site.clock.now();
+  bay_.commands.add({now, boot_, skew_.read(now), command});
+  look();  // This command may have ended the trip.
+}
+
+Body Rig::look() {
+  const Body body = bay_.sense(station_.site.clock.now());
+  if (body.trip() != told_trip_) new_trip_.ring();
+  return body;
+}
+
+void Rig::tell_trip() {
+  const Body body = bay_.sense(station_.site.clock.now());
+  if (told_trip_.exchange(body.trip()) != body.trip()) robot_->set_instruction(body.instruction());
+}
+
+void Rig::on_camera_timer() {
+  const Duration now = station_.site.clock.now();
+  if (next_capture_ <= now) {
+    // The past cannot be sensed, so a robot that was frozen at the capture loses that frame.
+    if (now - next_capture_ <= kTickPeriod) {
+      developing_.push_back({next_capture_, state_of(bay_.sense(next_capture_).motion())});
+    }
+    next_capture_ = shutter_.next_capture(now);
+  }
+  while (!developing_.empty() && developing_.front().at + group_.camera_delay <= now) {
+    hand_over(developing_.front());
+    developing_.pop_front();
+  }
+  const Duration next_ready =
+      developing_.empty() ? next_capture_ : developing_.front().at + group_.camera_delay;
+  camera_timer_.set(skew_.read(std::min(next_capture_, next_ready)));
+}
+
+void Rig::hand_over(const Exposure& exposure) {
+  const FrameNumber number{++frames_};
+  const Instant captured = skew_.read(exposure.at);
+  bay_.frames.add({exposure.at, boot_, number, captured});
+  [[maybe_unused]] const FrameNumber given =
+      robot_->add_frame(captured, picture_.take(number, exposure.state), exposure.state);
+  assert(given == number);
+}
+
+}  // namespace leash::lab

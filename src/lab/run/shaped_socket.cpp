@@ -1,0 +1,99 @@
+#include "lab/run/shaped_socket.h"
+
+#include <utility>
+
+#include "base/time.h"
+#include "lab/world/conditions.h"
+
+namespace leash::lab {
+
+ShapedSocket::ShapedSocket(io::Loop& loop, std::unique_ptr<io::Socket> socket,
+                           const Scenario& scenario, NodeIndex node,
+                           std::span<const io::Address> relays, std::uint64_t seed,
+                           Traffic& traffic)
+    : loop_(loop),
+      socket_(std::move(socket)),
+      scenario_(scenario),
+      node_(node),
+      random_(seed),
+      traffic_(traffic),
+      timer_(loop, [this] { on_timer(); }) {
+  NodeIndex relay = scenario.relays.nodes.first;
+  for (const io::Address& address : relays) relays_[address].node = relay++;
+  socket_->set_receiver(
+      [this](const io::Address& from, std::string_view packet) { on_packet(from, packet); });
+}
+
+void ShapedSocket::send(const io::Address& to, std::string_view burst) {
+  traffic_.sent_bytes += std::ssize(burst);
+  const auto relay = relays_.find(to);
+  if (relay == relays_.end()) return socket_->send(to, burst);
+  const std::optional<LinkQuality> link = quality(node_, relay->second.node);
+  if (!link) return;
+  if (link->loss == 0 && link->duplicate == 0) return carry(draw_delay(*link), true, to, burst);
+
+  // A burst is cut at fixed lengths, so a copy of its short last packet has to go by itself.
+  std::string kept;
+  std::string doubled;
+  for (std::size_t start = 0; start < burst.size(); start += io::kMaxPacketBytes) {
+    const std::string_view packet = burst.substr(start, io::kMaxPacketBytes);
+    const int copies = draw_copies(*link);
+    if (copies > 0) kept += packet;
+    if (copies > 1) doubled += packet;
+  }
+  if (!kept.empty()) carry(draw_delay(*link), true, to, kept);
+  if (!doubled.empty()) carry(draw_delay(*link), true, to, doubled);
+}
+
+void ShapedSocket::on_packet(const io::Address& from, std::string_view packet) {
+  if (scenario_.relays.nodes.contains(node_)) return deliver(false, from, packet);
+  const auto found = relays_.find(from);
+  if (found == relays_.end()) return deliver(false, from, packet);
+  Relay& relay = found->second;
+  const std::optional<LinkQuality> link = quality(relay.node, node_);
+  if (!link) return;
+  if (!std::exchange(relay.in_burst, packet.size() == io::kMaxPacketBytes)) {
+    relay.delay = draw_delay(*link);
+  }
+  const int copies = draw_copies(*link);
+  if (copies > 0) carry(relay.delay, false, from, packet);
+  if (copies > 1) carry(draw_delay(*link), false, from, packet);
+}
+
+std::optional<LinkQuality> ShapedSocket::quality(NodeIndex sender, NodeIndex receiver) const {
+  const Duration time = scenario_.nodes[node_].clock.reaches(loop_.clock().now());
+  return link_quality(scenario_, sender, receiver, time);
+}
+
+Duration ShapedSocket::draw_delay(const LinkQuality& link) {
+  return link.delay + from_seconds(random_.uniform(0, to_seconds(link.jitter)));
+}
+
+int ShapedSocket::draw_copies(const LinkQuality& link) {
+  if (random_.chance(link.loss)) return 0;
+  return random_.chance(link.duplicate) ? 2 : 1;
+}
+
+void ShapedSocket::carry(Duration delay, bool outward, const io::Address& peer,
+                         std::string_view bytes) {
+  // A real socket takes as long as a wire does.
+  if (delay <= kWiredLink.delay) return deliver(outward, peer, bytes);
+  in_flight_.emplace(loop_.clock().now() + delay, InFlight{outward, peer, std::string(bytes)});
+  timer_.set(in_flight_.begin()->first);
+}
+
+void ShapedSocket::deliver(bool outward, const io::Address& peer, std::string_view bytes) {
+  if (outward) return socket_->send(peer, bytes);
+  traffic_.received_bytes += std::ssize(bytes);
+  if (receiver_) receiver_(peer, bytes);
+}
+
+void ShapedSocket::on_timer() {
+  while (!in_flight_.empty() && in_flight_.begin()->first <= loop_.clock().now()) {
+    const InFlight due = std::move(in_flight_.extract(in_flight_.begin()).mapped());
+    deliver(due.outward, due.peer, due.bytes);
+  }
+  timer_.set(in_flight_.empty() ? kNever : in_flight_.begin()->first);
+}
+
+}  // namespace leash::lab

@@ -1,0 +1,43 @@
+// Signals taken in turn, by processes that have no event loop.
+#pragma once
+
+#include <algorithm>
+#include <csignal>
+#include <ctime>
+#include <initializer_list>
+
+#include "guard/units.h"
+
+namespace leash::lab {
+
+inline sigset_t signal_set(std::initializer_list<int> signals) {
+  sigset_t set;
+  sigemptyset(&set);
+  for (const int signal : signals) sigaddset(&set, signal);
+  return set;
+}
+
+// The first of these blocked signals to come, or 0 if none has within `patience`.
+inline int wait_for_signal(std::initializer_list<int> signals, Duration patience) {
+  const sigset_t set = signal_set(signals);
+  patience = std::max(patience, Duration::zero());
+  const timespec timeout{.tv_sec = patience / 1s, .tv_nsec = patience % 1s / 1ns};
+  return std::max(0, sigtimedwait(&set, nullptr, &timeout));
+}
+
+// Keeps signals waiting while it lives. Children forked meanwhile start with them blocked.
+class BlockedSignals {
+ public:
+  BlockedSignals(std::initializer_list<int> signals) {
+    const sigset_t set = signal_set(signals);
+    pthread_sigmask(SIG_BLOCK, &set, &before_);
+  }
+  BlockedSignals(const BlockedSignals&) = delete;
+  BlockedSignals& operator=(const BlockedSignals&) = delete;
+  ~BlockedSignals() { pthread_sigmask(SIG_SETMASK, &before_, nullptr); }
+
+ private:
+  sigset_t before_{};
+};
+
+}  // namespace leash::lab

@@ -1,0 +1,51 @@
+#include "lab/run/station.h"
+
+#include <fstream>
+#include <utility>
+
+#include "base/time.h"
+#include "lab/run/signals.h"
+
+namespace leash::lab {
+
+Station::Station(const Site& on, NodeIndex index, int life, int udp)
+    : site(on),
+      scenario(on.scenario),
+      node(index),
+      seed(scenario.nodes[node].seed + life),
+      clock(scenario, node, site.clock),
+      loop(clock),
+      socket(loop, io::adopt_udp(loop, udp), scenario, node, site.relay_addresses,
+             stable_hash("links", seed), site.locker(node).traffic) {}
+
+io::NodeKey Station::key() const {
+  const wire::Role role = scenario.nodes[node].role;
+  const double weight = role == wire::Role::kRobot ? scenario.robot_group(node).weight : 1;
+  return io::derive_key(site.keyring.secrets.back(), {name(), role, weight});
+}
+
+std::vector<std::string> Station::first_relays() const {
+  std::vector<std::string> addresses;
+  for (const NodeIndex relay : scenario.first_relays(node)) {
+    addresses.push_back(io::to_string(site.address_of(relay)));
+  }
+  return addresses;
+}
+
+std::function<void(const std::string&)> Station::warner() const {
+  return [this](const std::string& sentence) {
+    std::ofstream(site.warnings_file(), std::ios::app)
+        << fmt::format("{:.3f} s, {}: {}\n", to_seconds(site.clock.now()), name(), sentence);
+  };
+}
+
+void Station::run(std::function<void()> finish) {
+  loop.on_signal(SIGTERM, std::move(finish));
+  const sigset_t held_back = signal_set({SIGTERM});
+  pthread_sigmask(SIG_UNBLOCK, &held_back, nullptr);
+  loop.run();
+  // A second SIGTERM must not turn a clean exit into a death.
+  pthread_sigmask(SIG_BLOCK, &held_back, nullptr);
+}
+
+}  // namespace leash::lab

@@ -1,0 +1,37 @@
+// What one node's process stands on: its clock, loop, socket and key, with the scenario's faults.
+#pragma once
+
+#include <cstdint>
+#include <functional>
+#include <string>
+#include <vector>
+
+#include "io/loop.h"
+#include "lab/run/site.h"
+
+namespace leash::lab {
+
+struct Station {
+  // Takes over `udp`, a bound descriptor. `life` counts the node's earlier starts.
+  Station(const Site& site, NodeIndex node, int life, int udp);
+
+  [[nodiscard]] const std::string& name() const { return scenario.nodes[node].name; }
+  // For a robot or a server.
+  [[nodiscard]] io::NodeKey key() const;
+  [[nodiscard]] std::vector<std::string> first_relays() const;
+  // Appends each sentence to the run's warnings.txt.
+  [[nodiscard]] std::function<void(const std::string&)> warner() const;
+
+  // Runs the loop until it stops. SIGTERM, even one that came earlier, calls `finish`.
+  void run(std::function<void()> finish);
+
+  const Site& site;
+  const Scenario& scenario;
+  const NodeIndex node;
+  const std::uint64_t seed;  // Differs in each life.
+  FaultyClock clock;
+  io::Loop loop;
+  ShapedSocket socket;
+};
+
+}  // namespace leash::lab
