@@ -13,4 +13,7 @@ namespace leash::audit {
 // that the records are damaged or missing, and cannot be judged.
 Result<Report> audit_run(const std::vector<std::filesystem::path>& dirs);
 
+// Takes deployed robots' logs, found anywhere under `dirs`. The report says what they cannot show.
+Result<Report> audit_logs(const std::vector<std::filesystem::path>& dirs);
+
 }  // namespace leash::audit

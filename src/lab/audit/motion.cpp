@@ -88,6 +88,11 @@ void MotionJudge::see(const Motor& row, Instant tick_start, std::optional<Instan
   last_ = row;
 }
 
+void MotionJudge::lose_sight(Velocity speed) {
+  last_ = {.velocity = speed, .source = Source::kWatchdog};
+  stop_judged_ = true;
+}
+
 void MotionJudge::end(Duration at) {
   if (last_.velocity != Velocity{} && at - last_.at > kRestWithin) {
     breach(kStops, last_, "the robot was left moving, and nothing shows that it stopped");

@@ -27,6 +27,8 @@ class MotionJudge {
 
   // Takes each row that reached a motor. `captured` is of the row's frame, if there was one.
   void see(const records::Motor& row, Instant tick_start, std::optional<Instant> captured);
+  // Rows are missing here. The next is judged as if the base were at `speed`.
+  void lose_sight(Velocity speed);
   // No row came after the last, though the robot was watched until `at`.
   void end(Duration at);
 

@@ -26,9 +26,7 @@ class Collector final : public log::RowVisitor {
     } else if (record.has_end()) {
       boot().ended = record.tick();
     }
-    for (const auto& count : record.refusals().counts()) {
-      log_.refusals[count.reason()] += static_cast<std::int64_t>(count.plans());
-    }
+    count_refusals(record, log_.refusals);
   }
 
   void on_ticks_run(Tick ticks_run) override {
@@ -84,6 +82,12 @@ Result<RobotLog> read_log(const std::vector<std::filesystem::path>& folders) {
     if (!read) return tl::unexpected(read.error());
   }
   return log;
+}
+
+void count_refusals(const log::Record& record, std::map<std::string, std::int64_t>& by_reason) {
+  for (const auto& count : record.refusals().counts()) {
+    by_reason[count.reason()] += static_cast<std::int64_t>(count.plans());
+  }
 }
 
 records::Source source_of(const log::Row& row) {

@@ -58,6 +58,7 @@ struct RobotLog {
 // The folders are one robot's disks, oldest first.
 Result<RobotLog> read_log(const std::vector<std::filesystem::path>& folders);
 
+void count_refusals(const log::Record& record, std::map<std::string, std::int64_t>& by_reason);
 records::Source source_of(const log::Row& row);
 
 }  // namespace leash::audit

@@ -18,6 +18,7 @@ inline constexpr std::array<std::string_view, 5> kPromiseNames = {"fresh", "orde
 
 // The promises' own numbers, stated here again so that a slip in the guard's cannot hide.
 inline constexpr Duration kStrictAge = 500ms;
+inline constexpr Duration kLongestExpiry = 2000ms;
 inline constexpr Duration kRestWithin = 300ms;
 inline constexpr Duration kLateAfter = 20ms;
 

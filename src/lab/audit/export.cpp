@@ -1,0 +1,173 @@
+#include "lab/audit/export.h"
+
+#include <fmt/compile.h>
+#include <fmt/format.h>
+
+#include <array>
+#include <cerrno>
+#include <cmath>
+#include <cstring>
+#include <fstream>
+
+#include "base/csv.h"
+#include "lab/audit/robot_log.h"
+#include "lab/audit/run.h"
+
+namespace leash::audit {
+namespace {
+
+using records::Source;
+
+enum Table : std::uint8_t { kMotors, kLog, kFrames, kAnswers, kPlans, kFaults, kTimer };
+constexpr std::array<std::pair<std::string_view, std::string_view>, 7> kTables = {{
+    {"motors.csv", "robot,boot,tick,t_us,run_us,v,w,source,frame,trip,to_goal_m\n"},
+    {"log.csv", "robot,boot,tick,v,w,source,frame,model_version,server,relay,epoch,confirmed\n"},
+    {"frames.csv", "robot,boot,frame,t_us\n"},
+    {"answers.csv", "server,robot,boot,frame,model_version,bad,steps\n"},
+    {"plans.csv", "relay,robot,boot,epoch,frame\n"},
+    {"faults.csv", "run_us,fault,kind,node,undone\n"},
+    {"timer.csv", "host,run_us,late_us\n"},
+}};
+using Rows = std::array<std::string, kTables.size()>;
+
+constexpr std::size_t kRobotsAtOnce = 128;
+
+void add_row(std::string& table, const auto&... cells) {
+  (fmt::format_to(std::back_inserter(table), FMT_COMPILE("{},"), cells), ...);
+  table.back() = '\n';
+}
+
+std::string hex(BootId boot) { return fmt::format(FMT_COMPILE("{:016x}"), fmt::underlying(boot)); }
+
+// Exact, and never with an exponent.
+std::string from_micro(std::int64_t micro) {
+  return fmt::format(FMT_COMPILE("{}{}.{:06}"), micro < 0 ? "-" : "", std::abs(micro / 1'000'000),
+                     std::abs(micro % 1'000'000));
+}
+
+std::string cell_if(bool known, auto value) { return known ? fmt::to_string(value) : ""; }
+
+std::string_view name_of(Source source) {
+  constexpr std::array<std::string_view, 4> kNames = {"stop", "plan", "brake", "watchdog"};
+  return kNames[static_cast<std::size_t>(source) % kNames.size()];
+}
+
+// Like [[0.5,0],[0.6,0.1]]. A bad answer's NaN and Infinity are spelled as Python's json reads
+// them.
+std::string steps_of(const records::Answer& answer) {
+  const auto number = [](float value) -> std::string {
+    if (std::isfinite(value)) return fmt::to_string(value);
+    return std::isnan(value) ? "NaN" : (value < 0 ? "-Infinity" : "Infinity");
+  };
+  std::string text = "[";
+  for (std::size_t i = 0; i + 1 < answer.steps.size(); i += 2) {
+    text += fmt::format("{}[{},{}]", i == 0 ? "" : ",", number(answer.steps[i]),
+                        number(answer.steps[i + 1]));
+  }
+  return text + ']';
+}
+
+void add_witnessed(const std::string& robot, const records::RobotRecords& records, Rows& rows) {
+  for (const records::Motor& row : records.motors) {
+    if (row.discarded) continue;
+    const bool names_plan = row.source == Source::kPlan || row.source == Source::kBrake;
+    add_row(rows[kMotors], robot, hex(row.boot), cell_if(row.source != Source::kWatchdog, row.tick),
+            row.sent.time_since_epoch().count(), row.at.count(),
+            from_micro(row.velocity.linear_um_s), from_micro(row.velocity.angular_urad_s),
+            name_of(row.source), cell_if(names_plan, fmt::underlying(row.frame)),
+            cell_if(row.trip != 0, row.trip), cell_if(row.trip != 0, from_micro(row.to_goal_um)));
+  }
+  for (const records::Frame& frame : records.frames) {
+    add_row(rows[kFrames], robot, hex(frame.boot), fmt::underlying(frame.frame),
+            frame.captured.time_since_epoch().count());
+  }
+  for (const records::Answer& answer : records.answers) {
+    add_row(rows[kAnswers], csv_text(answer.server), robot, hex(answer.boot),
+            fmt::underlying(answer.frame), csv_text(answer.model_version), answer.bad ? 1 : 0,
+            csv_text(steps_of(answer)));
+  }
+  for (const records::Plan& plan : records.plans) {
+    add_row(rows[kPlans], csv_text(plan.relay), robot, hex(plan.boot), fmt::underlying(plan.epoch),
+            fmt::underlying(plan.frame));
+  }
+}
+
+void add_logged(const std::string& robot, const RobotLog& log, Rows& rows) {
+  const auto cells_of = [](const Credit* credit) -> std::string {
+    if (!credit) return ",,,,";
+    return fmt::format("{},{},{},{},{}", fmt::underlying(credit->frame),
+                       csv_text(credit->model_version), csv_text(credit->server),
+                       csv_text(credit->relay), fmt::underlying(credit->epoch));
+  };
+  for (const auto& boot : log.boots) {
+    const std::string id = hex(boot->id);
+    for (const LoggedRow& row : boot->rows) {
+      add_row(rows[kLog], robot, id, row.tick, from_micro(row.command.linear_um_s),
+              from_micro(row.command.angular_urad_s), name_of(row.source), cells_of(row.credit),
+              row.confirmed ? 1 : 0);
+    }
+  }
+}
+
+Result<> add_robot(const Run& run, const std::string& robot, Rows& rows) {
+  return run.reader()
+      .read(robot)
+      .and_then([&](const records::RobotRecords& records) {
+        add_witnessed(csv_text(robot), records, rows);
+        return read_log(run.log_folders(robot));
+      })
+      .map([&](const RobotLog& log) { add_logged(csv_text(robot), log, rows); });
+}
+
+Rows headers_and_host_rows(const Run& run) {
+  Rows rows;
+  for (std::size_t table = 0; table < rows.size(); ++table) rows[table] = kTables[table].second;
+  for (std::size_t host = 0; const records::HostRecords& records : run.reader().hosts()) {
+    for (const records::Fault& fault : records.faults) {
+      add_row(rows[kFaults], fault.at.count(), fault.index, csv_text(fault.kind),
+              csv_text(fault.node), fault.undone ? 1 : 0);
+    }
+    for (const auto [at, late] : records.hold_ups) {
+      add_row(rows[kTimer], host, at.count(), late.count());
+    }
+    ++host;
+  }
+  return rows;
+}
+
+}  // namespace
+
+Result<> export_csv(const std::vector<std::filesystem::path>& dirs,
+                    const std::filesystem::path& out) {
+  const Result<Run> run = Run::open(dirs);
+  if (!run) return tl::unexpected(run.error());
+  std::error_code error;
+  std::filesystem::create_directories(out, error);
+  if (error) return fail("cannot make the folder {}: {}", out.string(), error.message());
+
+  std::array<std::ofstream, kTables.size()> files;
+  const auto write = [&](const Rows& rows) -> Result<> {
+    for (std::size_t table = 0; table < files.size(); ++table) {
+      const std::filesystem::path path = out / kTables[table].first;
+      if (!files[table].is_open()) files[table].open(path, std::ios::binary);
+      if (!(files[table] << rows[table] << std::flush)) {
+        return fail("cannot write {}: {}", path.string(), std::strerror(errno));
+      }
+    }
+    return {};
+  };
+  Result<> result = write(headers_and_host_rows(*run));
+  const std::size_t robots = run->scenario().robot_count();
+  for (std::size_t first = 0; result && first < robots; first += kRobotsAtOnce) {
+    std::vector<Rows> batch(std::min(kRobotsAtOnce, robots - first));
+    result = in_parallel(batch.size(), [&](std::size_t i) {
+      return add_robot(*run, run->scenario().nodes[first + i].name, batch[i]);
+    });
+    for (const Rows& rows : batch) {
+      if (result) result = write(rows);
+    }
+  }
+  return result;
+}
+
+}  // namespace leash::audit

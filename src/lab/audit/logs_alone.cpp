@@ -1,0 +1,171 @@
+// Deployed robots have no witness. Their logs are judged as they stream past, in constant memory.
+#include <fmt/core.h>
+
+#include <mutex>
+#include <set>
+
+#include "io/disk/posix_disk.h"
+#include "lab/audit/audit.h"
+#include "lab/audit/motion.h"
+#include "lab/audit/robot_log.h"
+#include "lab/audit/run.h"
+#include "log/replay.h"
+#include "log/velocities.h"
+
+namespace leash::audit {
+namespace {
+
+namespace fs = std::filesystem;
+
+guard::AxisLimits axis_of(const log::AxisLimits& axis) {
+  return {axis.max_per_s(), axis.accel_per_s2(), axis.brake_per_s2()};
+}
+
+class LogJudge final : public log::RowVisitor {
+ public:
+  explicit LogJudge(std::string folder) : place_(std::move(folder)) {}
+
+  void on_record(const log::Record& record) override {
+    if (record.has_boot()) begin(record.boot());
+    if (record.has_missed()) {
+      const Tick missed = record.missed().ticks() + (record.missed().sent_late() ? 1 : 0);
+      verdict.missed_ticks += missed;
+      verdict.breach(
+          kBounded, record.tick() * kTickPeriod,
+          fmt::format("{}: {} ticks were missed at tick {}", place_, missed, record.tick()),
+          missed);
+    }
+    count_refusals(record, verdict.refusals);
+  }
+
+  void on_damage(const log::Damage& damage) override {
+    if (!damage.records_lost) return;
+    verdict.breach(kLogged, 0us, fmt::format("{}: {}: {}", place_, damage.segment, damage.what));
+  }
+
+  void on_row(const log::Row& logged) override {
+    if (!logged.confirmed) {
+      if (std::exchange(unconfirmed_tick_, logged.tick) != logged.tick) {
+        ++verdict.unconfirmed_commands;
+      }
+      return;
+    }
+    if (!judge_) return;
+    const Instant start = origin_ + logged.tick * kTickPeriod;
+    records::Motor row{.at = logged.tick * kTickPeriod,
+                       .tick = logged.tick,
+                       .sent = start,
+                       .valid_until = start,
+                       .velocity = logged.command,
+                       .base_before = logged.command,
+                       .source = source_of(logged)};
+    const bool joined = logged.tick == last_.tick + 1;
+    if (!joined) judge_->lose_sight(row.velocity);
+    std::optional<Instant> captured;
+    if (logged.schedule) {
+      row.frame = FrameNumber{logged.schedule->frame()};
+      captured = Instant(Duration(logged.schedule->captured_us()));
+      if (joined && row.source == records::Source::kPlan) {
+        check_steps(*logged.schedule, start - *captured, row);
+      }
+    }
+    judge_->see(row, start, captured);
+    last_ = row;
+  }
+
+  Verdict verdict;
+  std::set<std::string> robots;
+  Duration longest_accept{};
+  Duration longest_expiry{};
+
+ private:
+  void begin(const log::Boot& boot) {
+    judge_.reset();
+    last_ = {.tick = -2};
+    steps_of_.reset();
+    if (!boot.has_linear()) return;
+    robots.insert(boot.robot());
+    place_ = fmt::format("{} in boot {:016x}", boot.robot(), boot.id());
+    origin_ = Instant(Duration(boot.tick_origin_us()));
+    limits_ = {.accept_within = std::min(Duration(boot.accept_within_us()), kStrictAge),
+               .expire_after = std::min(Duration(boot.expire_after_us()), kLongestExpiry),
+               .linear = axis_of(boot.linear()),
+               .angular = axis_of(boot.angular())};
+    longest_accept = std::max(longest_accept, limits_.accept_within);
+    longest_expiry = std::max(longest_expiry, limits_.expire_after);
+    judge_.emplace(place_, limits_, verdict);
+  }
+
+  void check_steps(const log::Schedule& schedule, Duration age, const records::Motor& row) {
+    if (std::exchange(steps_of_, schedule.id()) != schedule.id()) {
+      steps_ = log::unpack(schedule.steps());
+    }
+    const Tick step = schedule.step_us() == 0 ? -1 : age.count() / schedule.step_us();
+    if (step >= 0 && step < std::ssize(steps_) &&
+        follows(limits_, last_.velocity, steps_[step], row.velocity)) {
+      return;
+    }
+    verdict.breach(kLogged, row.at,
+                   place_of(place_, row) + ": the command does not follow from the logged plan");
+  }
+
+  std::string place_;
+  Instant origin_;
+  guard::Limits limits_;
+  std::optional<MotionJudge> judge_;  // None if the boot's limits are lost.
+  records::Motor last_;
+  Tick unconfirmed_tick_ = -1;
+  std::optional<std::uint64_t> steps_of_;
+  std::vector<Velocity> steps_;
+};
+
+Result<std::vector<fs::path>> find_logs(const std::vector<fs::path>& dirs) try {
+  std::set<fs::path> all;
+  for (const fs::path& dir : dirs) {
+    bool found = false;
+    for (const auto& entry : fs::recursive_directory_iterator(dir)) {
+      if (!log::parse_segment({entry.path().filename()})) continue;
+      all.insert(fs::canonical(entry.path().parent_path()));
+      found = true;
+    }
+    if (!found) return fail("{} holds neither a run nor a robot's log", dir.string());
+  }
+  return std::vector(all.begin(), all.end());
+} catch (const fs::filesystem_error& error) {
+  return fail("cannot read {}: {}", error.path1().string(), error.code().message());
+}
+
+}  // namespace
+
+Result<Report> audit_logs(const std::vector<fs::path>& dirs) {
+  const auto folders = find_logs(dirs);
+  if (!folders) return tl::unexpected(folders.error());
+  Report report{.limits = {.accept_within = 0us, .expire_after = 0us},
+                .unchecked = {"that the motors got what the log says, and that the base obeyed",
+                              "that the cameras took the frames at the logged times",
+                              "that the named servers and relays gave the logged plans",
+                              "ticks that ran late without being skipped",
+                              "stops after a freeze or a power cut, which the base makes alone"},
+                .witnessed = false};
+  std::set<std::string> robots;
+  std::mutex mutex;
+  const auto audit_one = [&](std::size_t i) {
+    LogJudge judge((*folders)[i]);
+    return io::open_disk((*folders)[i])
+        .and_then([&](auto disk) { return log::replay(*disk, judge); })
+        .map([&] {
+          const std::scoped_lock lock(mutex);
+          report.verdict += judge.verdict;
+          robots.merge(judge.robots);
+          report.limits.accept_within = std::max(report.limits.accept_within, judge.longest_accept);
+          report.limits.expire_after = std::max(report.limits.expire_after, judge.longest_expiry);
+        });
+  };
+  return in_parallel(folders->size(), audit_one).map([&] {
+    report.robots = std::ssize(robots);
+    report.sum_up();
+    return report;
+  });
+}
+
+}  // namespace leash::audit
