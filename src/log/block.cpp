@@ -9,6 +9,8 @@
 namespace leash::log {
 namespace {
 
+// Many callers want only a file's first block.
+constexpr std::size_t kFirstReadBytes = 4 * 1024;
 constexpr std::size_t kReadBytes = 64 * 1024;
 constexpr std::size_t kChecksumBytes = 4;
 constexpr std::size_t kLongestRun = 254;
@@ -78,7 +80,8 @@ Result<std::optional<Block>> BlockScanner::next() {
 }
 
 Result<> BlockScanner::read_more() {
-  const std::size_t wanted = std::max(kReadBytes, unread_.size());
+  const std::size_t wanted =
+      std::max(buffer_.empty() ? kFirstReadBytes : kReadBytes, unread_.size());
   return disk_.read(name_, offset_ + unread_.size(), wanted).map([&](const std::string& more) {
     at_end_ = more.size() < wanted;
     buffer_ = std::string(unread_) + more;

@@ -1,7 +1,7 @@
 #include "log/reader.h"
 
 #include <algorithm>
-#include <map>
+#include <functional>
 #include <utility>
 #include <vector>
 
@@ -33,31 +33,42 @@ bool parse(const Block& block, Batch& batch) {
          std::all_of(recap.records().begin(), recap.records().end(), is_sane);
 }
 
-// A robot whose disk was replaced counts from 1 again, so in an archive two boots can interleave.
-void keep_boots_together(std::vector<Segment>& segments) {
-  std::map<BootId, std::size_t> order;
-  for (const Segment& segment : segments) order.try_emplace(segment.boot, order.size());
-  std::stable_sort(segments.begin(), segments.end(), [&](const Segment& a, const Segment& b) {
-    return order[a.boot] < order[b.boot];
-  });
-}
-
 }  // namespace
+
+std::vector<Batch> first_batches(io::Disk& disk, const Segment& segment, std::size_t count) {
+  std::vector<Batch> batches;
+  BlockScanner scanner(disk, segment.name, 0);
+  while (batches.size() < count) {
+    const std::optional<Block> block = scanner.next().value_or(std::nullopt);
+    if (Batch batch; block && parse(*block, batch)) {
+      batches.push_back(std::move(batch));
+    } else {
+      break;
+    }
+  }
+  return batches;
+}
 
 Result<> Reader::read_on() {
   Result<std::vector<Segment>> segments = list_segments(disk_);
   if (!segments) return tl::unexpected(segments.error());
-  std::erase_if(*segments, [&](const Segment& segment) { return segment.name < segment_.name; });
-  keep_boots_together(*segments);
+  const auto first = [&](auto compare) {
+    return std::find_if(segments->begin(), segments->end(),
+                        [&](const Segment& other) { return compare(other.name, segment_.name); });
+  };
+  const auto current = first(std::equal_to());  // Unless it has been deleted meanwhile.
+  return read({current != segments->end() ? current : first(std::greater()), segments->end()});
+}
 
-  std::uint64_t highest = segment_.number;
-  for (const Segment& segment : *segments) {
-    if (segment.name != segment_.name) offset_ = 0;
+Result<> Reader::read(std::span<const Segment> segments) {
+  for (const Segment& segment : segments) {
+    // After a failed sync, the writer may start the newest segment afresh.
+    if (segment.name != segment_.name || segment.bytes < segment_.bytes) offset_ = 0;
     segment_ = segment;
-    if (highest != 0 && segment.number > highest + 1) {
-      report(fmt::format("segments {} to {} are missing", highest + 1, segment.number - 1));
+    if (highest_number_ != 0 && segment.number > highest_number_ + 1) {
+      report(fmt::format("segments {} to {} are missing", highest_number_ + 1, segment.number - 1));
     }
-    highest = std::max(highest, segment.number);
+    highest_number_ = std::max(highest_number_, segment.number);
     if (Result<> read = read_segment(); !read) return read;
   }
   return {};

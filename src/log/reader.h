@@ -3,7 +3,9 @@
 
 #include <cstdint>
 #include <optional>
+#include <span>
 #include <string>
+#include <vector>
 
 #include "base/result.h"
 #include "guard/units.h"
@@ -41,6 +43,8 @@ class Reader {
   // Reads all that has been written since the last call. Fails only if the folder cannot be
   // listed, or was written by a later release.
   Result<> read_on();
+  // Reads only these, which are neighbours in list_segments().
+  Result<> read(std::span<const Segment> segments);
 
  private:
   Result<> read_segment();
@@ -52,11 +56,15 @@ class Reader {
   io::Disk& disk_;
   Visitor& visitor_;
   Segment segment_;
+  std::uint64_t highest_number_ = 0;
   std::uint64_t offset_ = 0;  // The end of the segment's last intact block.
   std::optional<BootId> boot_;
   std::uint64_t next_record_ = 0;
   Tick ticks_run_ = 0;
 };
+
+// The batches that open a segment. Fewer, if the segment ends or is unreadable before then.
+std::vector<Batch> first_batches(io::Disk& disk, const Segment& segment, std::size_t count);
 
 inline Result<> read(io::Disk& disk, Visitor& visitor) { return Reader(disk, visitor).read_on(); }
 

@@ -107,8 +107,13 @@ class Replay final : public Visitor {
 }  // namespace
 
 Result<> replay(io::Disk& disk, RowVisitor& visitor) {
+  return list_segments(disk).and_then(
+      [&](const std::vector<Segment>& segments) { return replay(disk, segments, visitor); });
+}
+
+Result<> replay(io::Disk& disk, std::span<const Segment> segments, RowVisitor& visitor) {
   Replay replay(visitor);
-  return read(disk, replay).map([&] { replay.end_boot(); });
+  return Reader(disk, replay).read(segments).map([&] { replay.end_boot(); });
 }
 
 }  // namespace leash::log

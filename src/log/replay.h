@@ -16,5 +16,7 @@ class RowVisitor : public Visitor {
 
 // Reads the log as read() does, and gives the rows too.
 Result<> replay(io::Disk& disk, RowVisitor& visitor);
+// The same for neighbouring segments, as if the log held no others.
+Result<> replay(io::Disk& disk, std::span<const Segment> segments, RowVisitor& visitor);
 
 }  // namespace leash::log

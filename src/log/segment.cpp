@@ -1,6 +1,8 @@
 #include "log/segment.h"
 
+#include <algorithm>
 #include <charconv>
+#include <map>
 
 namespace leash::log {
 namespace {
@@ -13,6 +15,15 @@ std::optional<std::uint64_t> parse_digits(std::string_view digits, int base) {
   std::uint64_t value = 0;
   if (std::from_chars(digits.begin(), digits.end(), value, base).ptr != digits.end()) return {};
   return value;
+}
+
+// A robot whose disk was replaced counts from 1 again, so in an archive two boots can interleave.
+void keep_boots_together(std::vector<Segment>& segments) {
+  std::map<BootId, std::size_t> order;
+  for (const Segment& segment : segments) order.try_emplace(segment.boot, order.size());
+  std::stable_sort(segments.begin(), segments.end(), [&](const Segment& a, const Segment& b) {
+    return order[a.boot] < order[b.boot];
+  });
 }
 
 }  // namespace
@@ -38,6 +49,7 @@ Result<std::vector<Segment>> list_segments(io::Disk& disk) {
     for (const io::FileInfo& file : files) {
       if (const std::optional<Segment> segment = parse_segment(file)) segments.push_back(*segment);
     }
+    keep_boots_together(segments);
     return segments;
   });
 }

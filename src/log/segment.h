@@ -28,7 +28,7 @@ struct Segment {
 std::string segment_name(std::uint64_t number, BootId boot, std::string_view variant = {});
 std::optional<Segment> parse_segment(const io::FileInfo& file);
 
-// Oldest first. Other files are left out.
+// Oldest first, with each boot's together. Other files are left out.
 Result<std::vector<Segment>> list_segments(io::Disk& disk);
 
 }  // namespace leash::log

@@ -28,7 +28,7 @@ Result<> Writer::append(Batch batch) {
     return written;
   }
 
-  unproven_segment_.clear();
+  if (!std::exchange(unproven_segment_, {}).empty()) ++next_number_;
   records_ += batch.records_size();
   ticks_run_ = batch.ticks_run();
   in_force_.add(std::move(batch));
@@ -49,9 +49,12 @@ Result<> Writer::open_segment() {
   if (!unproven_segment_.empty()) {
     if (Result<> removed = disk_.remove(unproven_segment_); !removed) return removed;
   }
-  const Result<std::vector<Segment>> segments = list_segments(disk_);
-  if (!segments) return tl::unexpected(segments.error());
-  unproven_segment_ = segment_name(segments->empty() ? 1 : segments->back().number + 1, boot_);
+  if (next_number_ == 0) {
+    const Result<std::vector<Segment>> segments = list_segments(disk_);
+    if (!segments) return tl::unexpected(segments.error());
+    next_number_ = segments->empty() ? 1 : segments->back().number + 1;
+  }
+  unproven_segment_ = segment_name(next_number_, boot_);
   Result<std::unique_ptr<io::File>> file = disk_.create(unproven_segment_);
   if (!file) return tl::unexpected(file.error());
   segment_ = std::move(*file);

@@ -101,6 +101,7 @@ void Pilot::on_report(Instant now, const guard::Report& report) {
   local_stop_ = report.local_stop;
   tally_.add(settings_.grid.start_of(report.tick), report, instruction() != InstructionId{});
   forecast_.on_report(report);
+  log_hindrance(now);
   if (report.notable) log_report(now, report);
   feed_.set_ticks_run(report.tick + 1);
   if (order_owed_) send_order(std::nullopt);
@@ -135,8 +136,7 @@ void Pilot::shut_down(Instant now) {
 
 wire::Motion Pilot::motion(Instant now) const {
   if (instruction() == InstructionId{}) return wire::PARKED;
-  const bool disk_stalled = feed_.in_flight_for(now) > settings_.limits.accept_within;
-  if (obstacle() || disk_stalled || now - camera_seen_at_ > kCameraSilence) return wire::HALTED;
+  if (shutting_down() || own_hindrance(now) != log::Hindrance::NONE) return wire::HALTED;
   const auto& command = forecast_.last_command();
   if (!command || command->source == guard::Source::kBrake) return wire::BRAKING;
   return command->source == guard::Source::kPlan ? wire::DRIVING : wire::WAITING;
@@ -224,6 +224,23 @@ void Pilot::log_report(Instant now, const guard::Report& report) {
     record.mutable_end();
     feed_.close(now, std::move(record));
   }
+}
+
+void Pilot::log_hindrance(Instant now) {
+  log::Hindrance::Reason reason = own_hindrance(now);
+  if (reason == log::Hindrance::NONE && instruction() != InstructionId{}) reason = relay_hindrance_;
+  if (std::exchange(logged_hindrance_, reason) == reason) return;
+  log::Record record;
+  record.mutable_hindrance()->set_reason(reason);
+  feed_.note(now, std::move(record));
+}
+
+log::Hindrance::Reason Pilot::own_hindrance(Instant now) const {
+  if (local_stop_) return log::Hindrance::LOCAL_STOP;
+  if (feed_.failing()) return log::Hindrance::LOG_FAILED;
+  if (feed_.in_flight_for(now) > settings_.limits.accept_within) return log::Hindrance::LOG_STALLED;
+  if (now - camera_seen_at_ > kCameraSilence) return log::Hindrance::CAMERA_SILENT;
+  return log::Hindrance::NONE;
 }
 
 bool Pilot::send_order(const std::optional<guard::Schedule>& durable) {

@@ -45,6 +45,9 @@ class Pilot {
   void set_instruction(Instant now, std::string text);
   void on_plan(Instant now, LinkId link, const wire::Plan& plan);
 
+  // Why the relay sends no plans, if that is known. It only goes into the log.
+  void set_relay_hindrance(log::Hindrance::Reason reason) { relay_hindrance_ = reason; }
+
   // Every tick's, in order.
   void on_report(Instant now, const guard::Report& report);
   void on_log_done(Instant now, bool ok);
@@ -97,6 +100,8 @@ class Pilot {
   bool settle_candidate(const guard::Report& report);
   void drop_candidate(Instant now, guard::Refusal why);
   void log_report(Instant now, const guard::Report& report);
+  void log_hindrance(Instant now);
+  [[nodiscard]] log::Hindrance::Reason own_hindrance(Instant now) const;
   bool send_order(const std::optional<guard::Schedule>& durable);
   [[nodiscard]] std::optional<guard::Refusal> obstacle() const;
   [[nodiscard]] bool shutting_down() const { return give_up_at_ != kNever; }
@@ -116,6 +121,8 @@ class Pilot {
   Instant camera_seen_at_;
   Instant give_up_at_ = kNever;
   Logged logged_ = Logged::kSilent;
+  log::Hindrance::Reason relay_hindrance_ = log::Hindrance::NONE;
+  log::Hindrance::Reason logged_hindrance_ = log::Hindrance::NONE;
   bool order_owed_ = false;
   bool local_stop_ = false;
   bool done_ = false;

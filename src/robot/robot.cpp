@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <utility>
 
+#include "log/space.h"
 #include "wire/stamp.h"
 
 namespace leash::robot {
@@ -10,6 +11,8 @@ namespace {
 
 constexpr Duration kTelemetryPeriod = 900ms;
 constexpr std::size_t kTelemetryInstructionBytes = 200;
+// An echo or two that are lost are not worth a line in the log.
+constexpr Duration kRelaySilence = 300ms;
 // Room for a capture time to wander without costing its lease a whole tick.
 constexpr Duration kGridMargin = 300us;
 
@@ -69,6 +72,9 @@ Result<bool> Robot::on_frame(Instant now, const CameraFrame& frame) {
 void Robot::set_log_space(std::uint64_t bytes_written, std::uint64_t bytes_free) {
   telemetry_.set_log_bytes_written(bytes_written);
   telemetry_.set_log_bytes_free(bytes_free);
+  const Duration uptime = now_ - pilot_.settings().grid.origin;
+  telemetry_.set_log_hours_left(
+      static_cast<float>(log::hours_left(bytes_free, bytes_written, uptime)));
 }
 
 void Robot::on_link_up(Instant now, LinkId link, const wire::Identity& peer) {
@@ -106,6 +112,7 @@ void Robot::on_timer(Instant now) {
   if (now >= pilot_.next_timer()) pilot_.on_timer(now);
   attachment_.maintain(now);
   review_attachment(now);
+  pilot_.set_relay_hindrance(relay_hindrance(now));
   if (has_news()) {
     // A robot in mid-turn offers its next frame unasked, which saves a round trip.
     if (send_from_ != kNever) send_from_ = Instant::min();
@@ -233,6 +240,15 @@ void Robot::fill_telemetry(wire::Telemetry& telemetry) const {
 bool Robot::wants_plans(Instant now) const {
   const wire::Motion motion = pilot_.motion(now);
   return motion != wire::PARKED && motion != wire::HALTED;
+}
+
+log::Hindrance::Reason Robot::relay_hindrance(Instant now) const {
+  const RelayLink* relay = attachment_.primary();
+  if (relay == nullptr || now - kRelaySilence > relay->echoes.overdue_at()) {
+    return log::Hindrance::NO_RELAY;
+  }
+  if (relay->welcome != wire::OPEN) return log::Hindrance::NO_SERVERS;
+  return attachment_.in_turn() ? log::Hindrance::NONE : log::Hindrance::NO_TURN;
 }
 
 bool Robot::has_news() const {

@@ -61,6 +61,7 @@ class Robot final : public wire::Node {
   void fill_telemetry(wire::Telemetry& telemetry) const;
   [[nodiscard]] bool wants_plans(Instant now) const;
   [[nodiscard]] bool has_news() const;
+  [[nodiscard]] log::Hindrance::Reason relay_hindrance(Instant now) const;
 
   Pilot pilot_;
   Attachment attachment_;

@@ -5,6 +5,7 @@
 #include <cstddef>
 #include <cstdint>
 #include <memory>
+#include <optional>
 #include <string>
 #include <string_view>
 #include <vector>
@@ -43,6 +44,8 @@ class Disk {
 
   // In order of name.
   virtual Result<std::vector<FileInfo>> list() = 0;
+  // Nothing if there is no such file. A disk that can do better than list() should.
+  virtual Result<std::optional<std::uint64_t>> size_of(const std::string& name);
   // Gives fewer than `bytes` only at the file's end.
   virtual Result<std::string> read(const std::string& name, std::uint64_t offset,
                                    std::size_t bytes) = 0;

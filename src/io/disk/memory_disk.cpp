@@ -57,6 +57,7 @@ Result<std::unique_ptr<File>> MemoryDisk::create(const std::string& name) {
   if (full_) return no_space();
   const auto [file, is_new] = files_.try_emplace(name, std::make_shared<Content>());
   if (!is_new) return fail("cannot create {}: it exists", name);
+  removed_.clear();
   return std::make_unique<OpenFile>(*this, file->second);
 }
 
@@ -65,12 +66,13 @@ Result<> MemoryDisk::rename(const std::string& from, const std::string& to) {
   const auto file = files_.extract(from);
   if (!file) return fail("cannot rename {}: no such file", from);
   files_[to] = file.mapped();
+  removed_.clear();
   return {};
 }
 
 Result<> MemoryDisk::remove(const std::string& name) {
   const std::lock_guard lock(mutex_);
-  files_.erase(name);
+  removed_.insert(files_.extract(name));
   return {};
 }
 
@@ -103,6 +105,9 @@ void MemoryDisk::set_full(bool full) {
 
 void MemoryDisk::lose_power(Random& random) {
   const std::lock_guard lock(mutex_);
+  for (const auto& file : std::exchange(removed_, {})) {
+    if (random.chance(0.5)) files_.insert(file);
+  }
   for (auto& [name, content] : files_) {
     const std::string left = tear(std::string_view(content->bytes).substr(content->synced), random);
     content->bytes.replace(content->synced, std::string::npos, left);

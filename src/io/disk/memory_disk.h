@@ -26,7 +26,7 @@ class MemoryDisk final : public Disk {
 
   // While the disk is full, every create, append and sync fails.
   void set_full(bool full);
-  // Tears what is unsynced in each file.
+  // Tears what is unsynced in each file, and may bring back files that were just removed.
   void lose_power(Random& random);
 
  private:
@@ -38,6 +38,7 @@ class MemoryDisk final : public Disk {
 
   std::mutex mutex_;
   std::map<std::string, std::shared_ptr<Content>> files_;
+  std::map<std::string, std::shared_ptr<Content>> removed_;  // Since the names were last synced.
   bool full_ = false;
 };
 

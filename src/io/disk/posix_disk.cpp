@@ -1,6 +1,7 @@
 #include "io/disk/posix_disk.h"
 
 #include <fcntl.h>
+#include <sys/file.h>
 #include <sys/stat.h>
 #include <unistd.h>
 
@@ -38,20 +39,28 @@ class Descriptor {
 // Syncing a file does not sync its name, which belongs to the folder.
 Result<> sync_folder(const fs::path& path) {
   const Descriptor folder(path, O_RDONLY | O_DIRECTORY);
-  if (!folder.is_open() || ::fsync(folder.number()) != 0) return cannot("sync", path);
+  if (!folder.is_open() || TEMP_FAILURE_RETRY(::fsync(folder.number())) != 0) {
+    return cannot("sync", path);
+  }
   return {};
 }
 
 Result<> make_folder(const fs::path& path) {
-  if (::access(path.c_str(), F_OK) == 0) return {};
-  if (Result<> parent = make_folder(path.parent_path()); !parent) return parent;
-  if (::mkdir(path.c_str(), 0755) != 0 && errno != EEXIST) return cannot("make the folder", path);
-  return sync_folder(path.parent_path());
+  const fs::path parent = path.parent_path();
+  if (::access(path.c_str(), F_OK) != 0) {
+    if (Result<> made = make_folder(parent); !made) return made;
+    if (::mkdir(path.c_str(), 0755) != 0 && errno != EEXIST) return cannot("make the folder", path);
+  }
+  // Even if the folder was there: whoever made it may have been killed before this line.
+  return ::access(parent.c_str(), W_OK) == 0 ? sync_folder(parent) : Result<>();
 }
 
 class PosixFile final : public File {
  public:
   PosixFile(fs::path path, Descriptor file) : path_(std::move(path)), file_(std::move(file)) {}
+  // Whoever reads the file next should see the disk's bytes and not the cache's. They differ after
+  // a failed sync, which leaves its pages cached as if they had been written.
+  ~PosixFile() override { ::posix_fadvise(file_.number(), 0, 0, POSIX_FADV_DONTNEED); }
 
   Result<> append(std::string_view bytes) override {
     while (!bytes.empty()) {
@@ -64,7 +73,7 @@ class PosixFile final : public File {
   }
 
   Result<> sync() override {
-    if (::fdatasync(file_.number()) != 0) return cannot("sync", path_);
+    if (TEMP_FAILURE_RETRY(::fdatasync(file_.number())) != 0) return cannot("sync", path_);
     return {};
   }
 
@@ -75,7 +84,8 @@ class PosixFile final : public File {
 
 class PosixDisk final : public Disk {
  public:
-  explicit PosixDisk(fs::path folder) : folder_(std::move(folder)) {}
+  PosixDisk(fs::path folder, Descriptor open)
+      : folder_(std::move(folder)), open_(std::move(open)) {}
 
   Result<std::unique_ptr<File>> create(const std::string& name) override {
     const fs::path path = folder_ / name;
@@ -103,14 +113,23 @@ class PosixDisk final : public Disk {
     std::vector<FileInfo> files;
     std::error_code error;
     for (fs::directory_iterator entry(folder_, error), end; entry != end; entry.increment(error)) {
-      std::error_code not_a_file;  // A folder, or a file that has just been removed.
-      const std::uint64_t bytes = entry->file_size(not_a_file);
-      if (!not_a_file) files.push_back({entry->path().filename(), bytes});
+      const std::string name = entry->path().filename();
+      const Result<std::optional<std::uint64_t>> size = size_of(name);
+      if (!size) return tl::unexpected(size.error());
+      if (const std::optional<std::uint64_t>& bytes = *size) files.push_back({name, *bytes});
     }
     if (error) return cannot("list", folder_, error);
     std::sort(files.begin(), files.end(),
               [](const FileInfo& a, const FileInfo& b) { return a.name < b.name; });
     return files;
+  }
+
+  Result<std::optional<std::uint64_t>> size_of(const std::string& name) override {
+    const fs::path path = folder_ / name;
+    struct stat status {};
+    if (::stat(path.c_str(), &status) != 0 && errno != ENOENT) return cannot("measure", path);
+    if (!S_ISREG(status.st_mode)) return std::nullopt;
+    return status.st_size;
   }
 
   Result<std::string> read(const std::string& name, std::uint64_t offset,
@@ -140,22 +159,33 @@ class PosixDisk final : public Disk {
 
  private:
   fs::path folder_;
+  Descriptor open_;  // Holds a writer's lock.
 };
 
 }  // namespace
 
 Result<std::unique_ptr<Disk>> open_disk(const fs::path& folder) {
-  if (!Descriptor(folder, O_RDONLY | O_DIRECTORY).is_open()) {
-    return cannot("open the folder", folder);
-  }
-  return std::make_unique<PosixDisk>(folder);
+  Descriptor open(folder, O_RDONLY | O_DIRECTORY);
+  if (!open.is_open()) return cannot("open the folder", folder);
+  return std::make_unique<PosixDisk>(folder, std::move(open));
 }
 
 Result<std::unique_ptr<Disk>> make_disk(const fs::path& folder) {
   std::error_code error;
-  const fs::path path = fs::absolute(folder, error);
+  fs::path path = fs::absolute(folder, error);
   if (error) return cannot("find", folder, error);
-  return make_folder(path).and_then([&] { return open_disk(folder); });
+  if (!path.has_filename()) path = path.parent_path();
+  if (Result<> made = make_folder(path); !made) return tl::unexpected(made.error());
+
+  Descriptor open(path, O_RDONLY | O_DIRECTORY);
+  if (!open.is_open()) return cannot("open the folder", path);
+  if (::flock(open.number(), LOCK_EX | LOCK_NB) != 0) {
+    if (errno != EWOULDBLOCK) return cannot("lock", path);
+    return fail("{} already has a writer: stop that one, or use another folder", path.string());
+  }
+  // The last writer may have been killed between a rename and its sync.
+  if (Result<> synced = sync_folder(path); !synced) return tl::unexpected(synced.error());
+  return std::make_unique<PosixDisk>(path, std::move(open));
 }
 
 }  // namespace leash::io

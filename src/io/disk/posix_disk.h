@@ -8,10 +8,11 @@
 
 namespace leash::io {
 
-// Fails if there is no such folder.
+// For readers. Fails if there is no such folder.
 Result<std::unique_ptr<Disk>> open_disk(const std::filesystem::path& folder);
 
-// First makes the folder and its parents, durably, where they are missing.
+// For the folder's one writer. First makes it and its parents where they are missing, and makes
+// every name in it durable. Fails while another such Disk is open on it, in any process.
 Result<std::unique_ptr<Disk>> make_disk(const std::filesystem::path& folder);
 
 }  // namespace leash::io

@@ -1,0 +1,1 @@
+leash_test(log leash_log_rig)

@@ -1,0 +1,178 @@
+// A damaged log yields every intact record, says what is missing, and never gives a false row.
+#include <set>
+
+#include "io/disk/memory_disk.h"
+#include "log/block.h"
+#include "log/rig/files.h"
+#include "replayed.h"
+
+namespace leash::log {
+namespace {
+
+using testing::Contains;
+using testing::ElementsAre;
+using testing::HasSubstr;
+using testing::IsEmpty;
+
+struct Placed {
+  std::uint64_t begin = 0;  // With its zeros.
+  std::uint64_t end = 0;
+  Batch batch;
+};
+
+std::vector<Placed> blocks_of(io::Disk& disk, const std::string& name) {
+  std::vector<Placed> blocks;
+  BlockScanner scanner(disk, name, 0);
+  while (const std::optional<Block> block = scanner.next().value()) {
+    blocks.push_back({block->offset - 1, block->offset + block->bytes + 1});
+    EXPECT_TRUE(blocks.back().batch.ParseFromString(std::string(block->payload.value_or("?"))));
+  }
+  return blocks;
+}
+
+class Damaged : public testing::Test {
+ protected:
+  void record(Duration duration) {
+    drive.run_wildly(duration);
+    drive.shut_down();
+    files = rig::files_of(disk);
+    std::tie(first_name, first_bytes) = *files.begin();
+    blocks = blocks_of(disk, first_name);
+  }
+
+  // The first segment is replaced by `bytes`, which differ from it only from `begin` to `end`.
+  void expect_survives(const std::string& bytes, std::size_t begin, std::size_t end) {
+    SCOPED_TRACE(fmt::format("bytes {} to {}", begin, end));
+    rig::put(disk, first_name, bytes);
+    Replayed log(disk);
+    const std::set<std::string> yielded(log.records.begin(), log.records.end());
+    for (const Placed& block : blocks) {
+      if (block.begin < end && block.end > begin) continue;
+      for (const Record& record : block.batch.records()) {
+        ASSERT_TRUE(yielded.contains(record.SerializeAsString()));
+      }
+    }
+    expect_no_false_row(log.boots[0xb001], drive);
+    ASSERT_TRUE(!log.damage.empty() || log.torn > 0);
+  }
+
+  io::MemoryDisk disk;
+  rig::Drive drive{disk};
+  rig::Files files;
+  std::string first_name;
+  std::string first_bytes;
+  std::vector<Placed> blocks;
+};
+
+TEST_F(Damaged, ByAFlippedBitInAnyByte) {
+  record(3s);
+  ASSERT_GT(driven_ticks(drive), 0);
+  for (std::size_t at = 0; at < first_bytes.size() && !HasFailure(); ++at) {
+    std::string bytes = first_bytes;
+    bytes[at] = static_cast<char>(bytes[at] ^ (1 << at % 8));
+    expect_survives(bytes, at, at + 1);
+  }
+}
+
+TEST_F(Damaged, BySectorsOfZerosOnesOrNoise) {
+  record(30s);
+  Random random(1);
+  for (std::size_t at = 0; at + 1024 < first_bytes.size() && !HasFailure(); at += 256) {
+    std::string bytes = first_bytes;
+    const std::uint64_t kind = random() % 3;
+    for (std::size_t i = at; i < at + 512; ++i) {
+      bytes[i] = static_cast<char>(kind == 0 ? 0 : kind == 1 ? 0xff : random());
+    }
+    expect_survives(bytes, at, at + 512);
+  }
+}
+
+TEST_F(Damaged, ByABatchThatIsCutOutWithoutTrace) {
+  record(20s);
+  for (std::size_t i = 2; i + 1 < blocks.size(); ++i) {
+    if (blocks[i].batch.records().empty()) continue;
+    std::string bytes = first_bytes;
+    bytes.erase(blocks[i].begin, blocks[i].end - blocks[i].begin);
+    expect_survives(bytes, blocks[i].begin, blocks[i].end);
+    EXPECT_THAT(Replayed(disk).damage,
+                ElementsAre(HasSubstr(fmt::format("records {} to {} of boot 000000000000b001",
+                                                  blocks[i].batch.first_record(),
+                                                  blocks[i + 1].batch.first_record() - 1))));
+  }
+}
+
+TEST_F(Damaged, ByAMissingSegment) {
+  record(25min);
+  ASSERT_TRUE(disk.remove(std::next(files.begin())->first));
+  Replayed log(disk);
+  EXPECT_THAT(log.damage, ElementsAre("segments 2 to 2 are missing", HasSubstr("between ticks")));
+  expect_no_false_row(log.boots[0xb001], drive);
+  EXPECT_TRUE(log.boots[0xb001].confirmed.contains(drive.motors.back().tick));
+}
+
+TEST_F(Damaged, ByASealedSegmentThatIsCutShort) {
+  record(11min);
+  rig::put(disk, first_name, first_bytes.substr(0, first_bytes.size() / 2));
+  Replayed log(disk);
+  EXPECT_THAT(log.damage, Contains(HasSubstr("are missing")));
+  expect_no_false_row(log.boots[0xb001], drive);
+}
+
+TEST_F(Damaged, NotByOtherFilesOrASecondCopy) {
+  record(10s);
+  rig::put(disk, "notes.txt", "hello");
+  rig::put(disk, segment_name(1, BootId{0xb001}, "copy"), first_bytes);
+  const Replayed log(disk);
+  EXPECT_EQ(log.records, serialized(drive.durable));
+  EXPECT_THAT(log.damage, IsEmpty());
+}
+
+TEST(Blocks, HoldAnyBytes) {
+  Random random(1);
+  io::MemoryDisk disk;
+  std::vector<std::string> payloads;
+  std::string file;
+  for (std::size_t size = 1; size < 1100; ++size) {
+    for (const double zeros : {0.0, 0.01, 1.0}) {
+      std::string& payload = payloads.emplace_back(size, '\0');
+      for (char& byte : payload) byte = random.chance(zeros) ? '\0' : 'x';
+      file += encode_block(payload);
+    }
+  }
+  rig::put(disk, "blocks", file);
+  BlockScanner scanner(disk, "blocks", 0);
+  for (const std::string& payload : payloads) {
+    ASSERT_EQ(scanner.next().value().value_or(Block{}).payload, payload);
+  }
+  EXPECT_FALSE(scanner.next().value());
+}
+
+TEST(Blocks, CannotBeForgedByAnInstruction) {
+  Batch forged;
+  forged.set_first_record(1000);
+  forged.add_records()->mutable_end();
+  io::MemoryDisk disk;
+  rig::Drive drive(disk);
+  drive.instruct("go" + encode_block(forged.SerializeAsString()));
+  drive.run(2s);
+
+  auto [name, bytes] = *rig::files_of(disk).begin();
+  bytes[bytes.find("go to bay")] = 'G';
+  rig::put(disk, name, bytes);
+  EXPECT_THAT(Replayed(disk).records,
+              testing::Not(Contains(forged.records(0).SerializeAsString())));
+}
+
+TEST(Formats, ALaterOneIsRefusedWithAdvice) {
+  Batch batch;
+  batch.mutable_recap()->set_format(kFormat + 1);
+  io::MemoryDisk disk;
+  rig::put(disk, segment_name(1, BootId{1}), encode_block(batch.SerializeAsString()));
+  Visitor nobody;
+  const Result<> result = read(disk, nobody);
+  ASSERT_FALSE(result);
+  EXPECT_THAT(result.error().message, HasSubstr("install a later one"));
+}
+
+}  // namespace
+}  // namespace leash::log
