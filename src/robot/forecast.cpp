@@ -6,6 +6,12 @@
 
 namespace leash::robot {
 
+void Forecast::expect(const guard::Schedule& schedule) {
+  // Once this one has started, an older frame's cannot.
+  std::erase_if(pending_, [&](const auto& s) { return s.first_tick >= schedule.first_tick; });
+  pending_.push_back(schedule);
+}
+
 void Forecast::on_report(const guard::Report& report) {
   last_ = report.command;
   if (report.skipped > 0 || report.sent_late || report.cut != guard::Cut::kNone) running_.reset();
@@ -17,9 +23,9 @@ void Forecast::on_report(const guard::Report& report) {
   std::erase_if(pending_, [&](const guard::Schedule& s) { return s.first_tick <= report.tick; });
 }
 
-Velocity Forecast::at(Tick tick) const {
+Velocity Forecast::at(Tick tick, Epoch epoch) const {
   for (auto schedule = pending_.rbegin(); schedule != pending_.rend(); ++schedule) {
-    if (schedule->first_tick <= tick) return schedule->at(tick);
+    if (schedule->first_tick <= tick && schedule->epoch == epoch) return schedule->at(tick);
   }
   if (running_) return running_->at(tick);
   if (!last_) return {};

@@ -15,11 +15,11 @@ class Forecast {
   explicit Forecast(const guard::Limits& limits) : limits_(limits) {}
 
   // The Guard was given this schedule.
-  void expect(const guard::Schedule& schedule) { pending_.push_back(schedule); }
+  void expect(const guard::Schedule& schedule);
   void on_report(const guard::Report& report);
 
-  // For the last reported tick or a later one.
-  [[nodiscard]] Velocity at(Tick tick) const;
+  // For the last reported tick or a later one, given that no schedule of another epoch starts.
+  [[nodiscard]] Velocity at(Tick tick, Epoch epoch) const;
   // Nothing while the Guard waits for the base to come to rest.
   [[nodiscard]] const std::optional<guard::Command>& last_command() const { return last_; }
   // The last schedule to start, unless it was cut short or dropped.

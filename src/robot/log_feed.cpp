@@ -27,7 +27,7 @@ void LogFeed::add(log::Record record) {
 void LogFeed::note(Instant now, log::Record record) {
   if (closed_) return;
   if (crowded()) {
-    const auto older = std::find_if(records_.begin() + handed_over_, records_.end(),
+    const auto older = std::find_if(records_.begin(), records_.end(),
                                     [&](auto& r) { return r.body_case() == record.body_case(); });
     if (older != records_.end()) records_.erase(older);
   }
@@ -50,30 +50,33 @@ bool LogFeed::crowded() const { return records_.size() >= kCrowd; }
 
 void LogFeed::flush(Instant now) {
   if (now < next_flush()) return;
-  if (!failing_ && !closed_) {
-    add_refusals(now);
-    add_anchor(now);
+  // A retry takes on nothing new, so what comes in an outage can still be thinned out.
+  if (!failing_) {
+    if (!closed_) {
+      add_refusals(now);
+      add_anchor(now);
+    }
+    batch_.mutable_records()->Swap(&records_);
+    batch_.set_ticks_run(ticks_run_);
   }
-  log::Batch batch;
-  *batch.mutable_records() = records_;
-  batch.set_ticks_run(ticks_run_);
-  handed_over_ = records_.size();
   sent_at_ = now;
   due_ = kNever;
-  ports_.append(std::move(batch));
+  ports_.append(batch_);
 }
 
 void LogFeed::on_done(Instant now, bool ok) {
   const Duration took = in_flight_for(now);
   sent_at_.reset();
-  failing_ = !ok;
+  const bool retried = std::exchange(failing_, !ok);
   if (failing_) {
     due_ = now + kRetryAfter;
     return;
   }
-  records_.DeleteSubrange(0, std::exchange(handed_over_, 0));
-  learn_sync(took);
-  if (!closed_) due_ = std::min(due_, expected_sync_ > kSlowSync ? now + kSlowSync : anchor_due_);
+  batch_.Clear();
+  sync_times_.add(took);
+  if (retried && !records_.empty()) due_ = now;
+  const bool slow = sync_times_.median() > kSlowSync;
+  if (!closed_) due_ = std::min(due_, slow ? now + kSlowSync : anchor_due_);
 }
 
 log::Record& LogFeed::new_record(Instant now) {
@@ -102,17 +105,6 @@ void LogFeed::add_anchor(Instant now) {
       (grid_.start_of(record.tick()) + offset).time_since_epoch().count());
   wall_offset_ = offset;
   anchor_due_ = now + kAnchorPeriod;
-}
-
-// The median, not a high quantile: aiming a tick too early costs one more sync, which is seldom
-// worse than the whole tick that caution would cost every time.
-void LogFeed::learn_sync(Duration took) {
-  syncs_[sync_count_++ % syncs_.size()] = took;
-  auto sorted = syncs_;
-  const std::size_t known = std::min(sync_count_, syncs_.size());
-  const auto median = sorted.begin() + (known - 1) / 2;
-  std::nth_element(sorted.begin(), median, sorted.begin() + known);
-  expected_sync_ = *median;
 }
 
 }  // namespace leash::robot

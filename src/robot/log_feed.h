@@ -2,7 +2,6 @@
 #pragma once
 
 #include <array>
-#include <cstddef>
 #include <cstdint>
 #include <optional>
 
@@ -10,6 +9,7 @@
 #include "guard/ticks.h"
 #include "log/record.pb.h"
 #include "robot/pilot_ports.h"
+#include "robot/sync_times.h"
 
 namespace leash::robot {
 
@@ -37,24 +37,22 @@ class LogFeed {
   // A record added now would be in a batch that starts now.
   [[nodiscard]] bool ready() const { return !sent_at_ && !failing_; }
   [[nodiscard]] bool failing() const { return failing_; }
-  [[nodiscard]] bool finished() const { return closed_ && records_.empty(); }
+  [[nodiscard]] bool finished() const { return closed_ && records_.empty() && ready(); }
   // So much is waiting that whatever the log can do without should be left out.
   [[nodiscard]] bool crowded() const;
   [[nodiscard]] Duration in_flight_for(Instant now) const { return now - sent_at_.value_or(now); }
-  // The median of the last few.
-  [[nodiscard]] Duration expected_sync() const { return expected_sync_; }
+  [[nodiscard]] const SyncTimes& sync_times() const { return sync_times_; }
   [[nodiscard]] const RefusalCounts& refusals() const { return refusals_; }
 
  private:
   log::Record& new_record(Instant now);
   void add_refusals(Instant now);
   void add_anchor(Instant now);
-  void learn_sync(Duration took);
 
   guard::TickGrid grid_;
   PilotPorts& ports_;
-  google::protobuf::RepeatedPtrField<log::Record> records_;  // All that are not yet durable.
-  int handed_over_ = 0;  // How many of them the writer has seen.
+  log::Batch batch_;                                         // In flight, or to be tried again.
+  google::protobuf::RepeatedPtrField<log::Record> records_;  // For the next batch.
   Tick ticks_run_ = 0;
   Instant due_ = kNever;
   std::optional<Instant> sent_at_;
@@ -64,9 +62,7 @@ class LogFeed {
   RefusalCounts logged_refusals_{};
   Instant anchor_due_ = Instant::min();
   Duration wall_offset_{};
-  std::array<Duration, 7> syncs_{};
-  std::size_t sync_count_ = 0;
-  Duration expected_sync_{};
+  SyncTimes sync_times_;
 };
 
 }  // namespace leash::robot

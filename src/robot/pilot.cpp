@@ -110,14 +110,9 @@ void Pilot::on_report(Instant now, const guard::Report& report) {
 
 void Pilot::on_log_done(Instant now, bool ok) {
   feed_.on_done(now, ok);
-  if (const auto schedule = std::exchange(syncing_, std::nullopt)) {
-    const bool in_time = now < settings_.grid.start_of(schedule->first_tick);
-    if (ok && in_time && send_order(schedule)) {
-      forecast_.expect(*schedule);
-    } else if (candidate_ && candidate_->schedule == schedule->id) {
-      candidate_->missed(Refusal::kMissedTick);
-    }
-  }
+  if (ok) hand_over(now);
+  syncing_.clear();
+  if (candidate_ && candidate_->syncing) candidate_->missed(Refusal::kMissedTick);
   advance(now);
 }
 
@@ -159,28 +154,46 @@ void Pilot::advance(Instant now) {
   feed_.flush(now);
 }
 
-// Aims at the first tick after the sync should end. If the plan would be dead by then, it takes
-// its chance on an earlier one.
+// Nobody knows when the sync will end, so it carries a schedule for each tick that is likely to be
+// the first after it. If the plan would be dead by then, it takes its chance on an earlier one.
 void Pilot::schedule_candidate(Instant now) {
   const guard::TickGrid grid = settings_.grid;
   const guard::Plan plan = view_of(candidate_->plan);
+  const auto tick_after = [&](Duration sync) {
+    return grid.tick_at(now + std::min(sync, settings_.limits.accept_within)) + 1;
+  };
+  const SyncTimes& syncs = feed_.sync_times();
   const Tick current = grid.tick_at(now);
-  const Duration wait = std::min(feed_.expected_sync(), settings_.limits.accept_within);
-  for (Tick first = grid.tick_at(now + wait) + 1; first > current; --first) {
-    syncing_ = guard::make_schedule(settings_.limits, grid, plan, candidate_->captured, first,
-                                    forecast_.at(first - 1));
-    if (!syncing_) continue;
-    candidate_->schedule = syncing_->id = guard::ScheduleId{++schedules_};
-    candidate_->first_tick = first;
-    feed_.add(schedule_record(current, *syncing_, candidate_->plan, relay_));
-    return;
+  const Tick likeliest = tick_after(syncs.median());
+  const Tick earliest = std::max(tick_after(syncs.shortest()), likeliest - 1);
+  const Tick latest = std::min(tick_after(syncs.longest()), likeliest + 1);
+  for (Tick first = latest; first > current && (first >= earliest || syncing_.empty()); --first) {
+    auto schedule = guard::make_schedule(settings_.limits, grid, plan, candidate_->captured, first,
+                                         forecast_.at(first - 1, plan.epoch));
+    if (!schedule) continue;
+    schedule->id = guard::ScheduleId{++schedules_};
+    feed_.add(schedule_record(current, *schedule, candidate_->plan, relay_));
+    syncing_.push_back(*schedule);
   }
-  drop_candidate(now, candidate_->if_too_late);
+  if (syncing_.empty()) return drop_candidate(now, candidate_->if_too_late);
+  candidate_->syncing = true;
+}
+
+// Of the schedules that have just become durable, the Guard gets the first that can still start.
+void Pilot::hand_over(Instant now) {
+  const auto next = std::find_if(syncing_.rbegin(), syncing_.rend(), [&](const auto& schedule) {
+    return now < settings_.grid.start_of(schedule.first_tick);
+  });
+  if (next == syncing_.rend() || !send_order(*next)) return;
+  forecast_.expect(*next);
+  if (!candidate_ || !std::exchange(candidate_->syncing, false)) return;
+  candidate_->schedule = next->id;
+  candidate_->first_tick = next->first_tick;
 }
 
 // True if the candidate's tick has come, whether it started or not.
 bool Pilot::settle_candidate(const guard::Report& report) {
-  if (!candidate_ || !candidate_->scheduled() || candidate_->first_tick > report.tick) return false;
+  if (!candidate_ || !candidate_->ordered() || candidate_->first_tick > report.tick) return false;
   if (report.schedule == candidate_->schedule) {
     candidate_.reset();
   } else {

@@ -5,6 +5,7 @@
 #include <cstdint>
 #include <optional>
 #include <string>
+#include <vector>
 
 #include "guard/gate.h"
 #include "guard/guard.h"
@@ -68,7 +69,7 @@ class Pilot {
   [[nodiscard]] wire::Motion motion(Instant now) const;
   [[nodiscard]] const Tally& tally() const { return tally_; }
   [[nodiscard]] const RefusalCounts& refusals() const { return feed_.refusals(); }
-  [[nodiscard]] Duration expected_sync() const { return feed_.expected_sync(); }
+  [[nodiscard]] Duration expected_sync() const { return feed_.sync_times().median(); }
   // The capture time of the newest plan that is about to start or has, unless it was cut short.
   [[nodiscard]] std::optional<Instant> leased_capture() const;
   // The end of the last whole tick that a plan from a frame captured then could drive.
@@ -81,12 +82,15 @@ class Pilot {
   struct Candidate {
     wire::Plan plan;
     Instant captured;
-    guard::ScheduleId schedule{};  // None: it needs one.
+    bool syncing = false;
+    guard::ScheduleId schedule{};  // The one that the Guard was given, if any.
     Tick first_tick = 0;
     guard::Refusal if_too_late = guard::Refusal::kTooOld;  // What to blame if no tick is left.
 
-    [[nodiscard]] bool scheduled() const { return schedule != guard::ScheduleId{}; }
+    [[nodiscard]] bool scheduled() const { return syncing || ordered(); }
+    [[nodiscard]] bool ordered() const { return schedule != guard::ScheduleId{}; }
     void missed(guard::Refusal why) {
+      syncing = false;
       schedule = {};
       if_too_late = why;
     }
@@ -97,6 +101,7 @@ class Pilot {
 
   void advance(Instant now);
   void schedule_candidate(Instant now);
+  void hand_over(Instant now);
   bool settle_candidate(const guard::Report& report);
   void drop_candidate(Instant now, guard::Refusal why);
   void log_report(Instant now, const guard::Report& report);
@@ -117,7 +122,7 @@ class Pilot {
   std::uint32_t instructions_ = 0;
   std::uint64_t schedules_ = 0;
   std::optional<Candidate> candidate_;
-  std::optional<guard::Schedule> syncing_;
+  std::vector<guard::Schedule> syncing_;  // One plan's, for different ticks. Latest first.
   Instant camera_seen_at_;
   Instant give_up_at_ = kNever;
   Logged logged_ = Logged::kSilent;

@@ -1,0 +1,2 @@
+add_executable(write_ahead_bench main.cpp)
+target_link_libraries(write_ahead_bench PRIVATE leash_rig)

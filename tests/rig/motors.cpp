@@ -1,0 +1,100 @@
+#include "rig/motors.h"
+
+#include <fmt/core.h>
+
+#include <algorithm>
+#include <cstdlib>
+
+namespace leash::rig {
+namespace {
+
+using guard::Source;
+
+std::int32_t braked(std::int32_t speed, const guard::AxisLimits& axis, Duration time) {
+  const auto shed = std::clamp<Duration>(time, 0s, 1s) * axis.brake_per_s2 / 1s;
+  return static_cast<std::int32_t>(speed - std::clamp<std::int64_t>(speed, -shed, shed));
+}
+
+Velocity braked(Velocity from, const guard::Limits& limits, Duration time) {
+  return {braked(from.linear_um_s, limits.linear, time),
+          braked(from.angular_urad_s, limits.angular, time)};
+}
+
+bool within_one_tick(const guard::AxisLimits& axis, std::int64_t from, std::int64_t to) {
+  const std::int64_t kept = from * to > 0 ? std::min(std::abs(from), std::abs(to)) : 0;
+  const double seconds = static_cast<double>(std::abs(from) - kept) / axis.brake_per_s2 +
+                         static_cast<double>(std::abs(to) - kept) / axis.accel_per_s2;
+  return std::abs(to) <= axis.max_per_s && seconds <= 0.020'000'001;
+}
+
+}  // namespace
+
+void Motors::take(Instant now, const guard::Command& command) {
+  const bool has_deadlines = limits_.base_timeout == 0s;
+  if (has_deadlines && now > command.valid_until) {
+    ++discarded_;
+    return;
+  }
+  judge_change(now, command);
+  held_ = command.velocity;
+  lapses_at_ = has_deadlines ? command.valid_until : now + limits_.base_timeout;
+  if (command.source == Source::kPlan) judge_plan(now, command);
+  if (command.source != Source::kPlan) {
+    require(held_ == Velocity{} || speed(lease_end_ + 300ms) == Velocity{}, "P3 in time", command);
+  }
+  commands_.push_back(command);
+}
+
+void Motors::coast(Instant now, Velocity velocity) {
+  held_ = velocity;
+  lapses_at_ = now;
+}
+
+Velocity Motors::speed(Instant now) const { return braked(held_, limits_, now - lapses_at_); }
+
+int Motors::ticks_from(Source source) const {
+  return static_cast<int>(std::ranges::count(commands_, source, &guard::Command::source));
+}
+
+std::vector<std::uint64_t> Motors::frames() const {
+  std::vector<std::uint64_t> frames;
+  for (const guard::Command& command : commands_) {
+    const auto frame = static_cast<std::uint64_t>(command.frame);
+    if (command.source != Source::kPlan) continue;
+    if (frames.empty() || frames.back() != frame) frames.push_back(frame);
+  }
+  return frames;
+}
+
+void Motors::judge_plan(Instant now, const guard::Command& command) {
+  const Instant captured = captures_.at(command.frame);
+  const Instant expiry = captured + limits_.expire_after;
+  require(grid_.start_of(command.tick + 1) <= expiry && lapses_at_ <= expiry, "P1 expiry", command);
+  const bool continues = !commands_.empty() && commands_.back().source == Source::kPlan &&
+                         commands_.back().frame == command.frame &&
+                         commands_.back().tick + 1 == command.tick;
+  if (!continues) {
+    require(grid_.start_of(command.tick) - captured <= limits_.accept_within, "P1 start", command);
+    require(command.frame > newest_, "P2", command);
+  }
+  newest_ = command.frame;
+  lease_end_ = std::min(expiry, std::max(now, grid_.start_of(command.tick + 1)));
+}
+
+void Motors::judge_change(Instant now, const guard::Command& command) {
+  const bool follows = !commands_.empty() && commands_.back().tick + 1 == command.tick;
+  const Velocity from = follows ? held_ : speed(now);
+  const Velocity to = command.velocity;
+  require(within_one_tick(limits_.linear, from.linear_um_s, to.linear_um_s) &&
+              within_one_tick(limits_.angular, from.angular_urad_s, to.angular_urad_s),
+          "P4", command);
+  if (command.source != Source::kPlan) {
+    require(to == braked(from, limits_, kTickPeriod), "P3 full rate", command);
+  }
+}
+
+void Motors::require(bool kept, const char* promise, const guard::Command& command) {
+  if (!kept) broken_.push_back(fmt::format("{} on tick {}", promise, command.tick));
+}
+
+}  // namespace leash::rig

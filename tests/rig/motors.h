@@ -1,0 +1,47 @@
+// A motor base with a watchdog, which judges what it is told against P1 to P4.
+#pragma once
+
+#include <map>
+#include <string>
+#include <vector>
+
+#include "guard/guard.h"
+
+namespace leash::rig {
+
+class Motors {
+ public:
+  Motors(const guard::Limits& limits, guard::TickGrid grid) : limits_(limits), grid_(grid) {}
+
+  void note_capture(FrameNumber frame, Instant captured) { captures_.emplace(frame, captured); }
+  void take(Instant now, const guard::Command& command);
+  // As if an earlier boot had left the base like this.
+  void coast(Instant now, Velocity velocity);
+
+  [[nodiscard]] Velocity speed(Instant now) const;
+  // Those that came in time.
+  [[nodiscard]] const std::vector<guard::Command>& commands() const { return commands_; }
+  [[nodiscard]] int discarded() const { return discarded_; }
+  [[nodiscard]] int ticks_from(guard::Source source) const;
+  // Each frame that has driven, in order.
+  [[nodiscard]] std::vector<std::uint64_t> frames() const;
+  [[nodiscard]] const std::vector<std::string>& broken() const { return broken_; }
+
+ private:
+  void judge_plan(Instant now, const guard::Command& command);
+  void judge_change(Instant now, const guard::Command& command);
+  void require(bool kept, const char* promise, const guard::Command& command);
+
+  guard::Limits limits_;
+  guard::TickGrid grid_;
+  std::map<FrameNumber, Instant> captures_;
+  std::vector<guard::Command> commands_;
+  int discarded_ = 0;
+  Velocity held_;
+  Instant lapses_at_{};
+  FrameNumber newest_{};
+  Instant lease_end_{};
+  std::vector<std::string> broken_;
+};
+
+}  // namespace leash::rig

@@ -1,0 +1,64 @@
+#include "rig/switchboard.h"
+
+#include <algorithm>
+
+namespace leash::rig {
+
+LinkId Port::dial(const std::string& address) {
+  const LinkId link{++board_.links_};
+  links_[link] = nullptr;
+  board_.after(4 * kHop, [=, this] { shake_hands(link, address); });
+  return link;
+}
+
+void Port::shake_hands(LinkId link, const std::string& address) {
+  if (node_ == nullptr || !links_.contains(link)) return;
+  const auto far = std::ranges::find_if(board_.ports_, [&](const Port& port) {
+    return port.node_ != nullptr && port.identity_.name == address;
+  });
+  if (far == board_.ports_.end()) {
+    return board_.after(100ms, [=, this] { shake_hands(link, address); });
+  }
+  links_[link] = &*far;
+  if (&*far != this) {
+    far->links_[link] = this;
+    far->node_->on_link_up(board_.now(), link, identity_);
+  }
+  node_->on_link_up(board_.now(), link, far->identity_);
+}
+
+void Port::send(LinkId link, std::string_view bytes) {
+  const auto found = links_.find(link);
+  if (found == links_.end() || found->second == nullptr) return;
+  Port& far = *found->second;
+  for (std::size_t at = 0; at < bytes.size(); at += wire::kMaxDatagramBytes) {
+    board_.after(std::max(kHop, far.held_until_ - board_.now()),
+                 [&far, link, datagram = std::string(bytes.substr(at, wire::kMaxDatagramBytes))] {
+                   if (far.node_ == nullptr || !far.links_.contains(link)) return;
+                   far.node_->on_datagram(far.board_.now(), link, datagram);
+                 });
+  }
+}
+
+bool Switchboard::run_until(const std::function<bool()>& done, Duration limit) {
+  const Instant end = now_ + limit;
+  while (!done()) {
+    Instant next = events_.empty() ? kNever : events_.begin()->first;
+    wire::Node* woken = nullptr;
+    for (const Port& port : ports_) {
+      if (port.node_ == nullptr || port.node_->next_timer() >= next) continue;
+      woken = port.node_;
+      next = woken->next_timer();
+    }
+    now_ = std::clamp(next, now_, end);
+    if (next > end) return false;
+    if (woken != nullptr) {
+      woken->on_timer(now_);
+    } else {
+      events_.extract(events_.begin()).mapped()();
+    }
+  }
+  return true;
+}
+
+}  // namespace leash::rig

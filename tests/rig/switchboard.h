@@ -1,0 +1,71 @@
+// A few nodes on a network in memory, in virtual time. Every datagram takes kHop.
+#pragma once
+
+#include <cstdint>
+#include <deque>
+#include <functional>
+#include <map>
+#include <string>
+
+#include "wire/network.h"
+
+namespace leash::rig {
+
+inline constexpr Duration kHop = 1ms;
+
+class Switchboard;
+
+// One node's place on the network. Its name is also its address.
+class Port final : public wire::Network {
+ public:
+  Port(Switchboard& board, wire::Identity identity)
+      : board_(board), identity_(std::move(identity)) {}
+
+  void plug(wire::Node& node) { node_ = &node; }
+  // The node dies, with no word to anyone.
+  void unplug() { node_ = nullptr; }
+  // Datagrams for this node wait until then, and come all at once.
+  void hold_until(Instant time) { held_until_ = time; }
+
+  LinkId dial(const std::string& address) override;
+  void close(LinkId link) override { links_.erase(link); }
+  void send(LinkId link, std::string_view bytes) override;
+
+ private:
+  friend class Switchboard;
+
+  void shake_hands(LinkId link, const std::string& address);
+
+  Switchboard& board_;
+  wire::Identity identity_;
+  wire::Node* node_ = nullptr;
+  std::map<LinkId, Port*> links_;  // The far end is null until the handshake is done.
+  Instant held_until_{};
+};
+
+class Switchboard {
+ public:
+  Port& add(const std::string& name, wire::Role role) {
+    return ports_.emplace_back(*this, wire::Identity{name, role});
+  }
+
+  [[nodiscard]] Instant now() const { return now_; }
+  void after(Duration delay, std::function<void()> event) {
+    events_.emplace(now_ + delay, std::move(event));
+  }
+  void run_for(Duration time) {
+    run_until([] { return false; }, time);
+  }
+  // False if `limit` passed first.
+  bool run_until(const std::function<bool()>& done, Duration limit = 10s);
+
+ private:
+  friend class Port;
+
+  Instant now_{1000s};
+  std::deque<Port> ports_;
+  std::multimap<Instant, std::function<void()>> events_;
+  std::uint64_t links_ = 0;
+};
+
+}  // namespace leash::rig

@@ -1,0 +1,160 @@
+#include "rig/test_robot.h"
+
+#include <algorithm>
+#include <utility>
+
+#include "log/replay.h"
+
+namespace leash::rig {
+namespace {
+
+bool says(const log::Row& row, const guard::Command& command) {
+  const auto frame = FrameNumber{row.schedule != nullptr ? row.schedule->frame() : 0};
+  return row.tick == command.tick && row.command == command.velocity && frame == command.frame &&
+         (row.source == log::Source::kPlan) == (command.source == guard::Source::kPlan);
+}
+
+}  // namespace
+
+TestRobot::TestRobot(Switchboard& board, const std::string& name, const guard::Limits& limits,
+                     const std::vector<std::string>& relays)
+    : port(board.add(name, wire::Role::kRobot)),
+      grid{board.now()},
+      motors(limits, grid),
+      board_(board),
+      guard_(limits, grid),
+      robot_(board.now(), {name, kBoot, limits, grid}, relays, *this, port, stable_hash(name)),
+      next_frame_(board.now()) {
+  port.plug(*this);
+}
+
+std::uint64_t TestRobot::refused(guard::Refusal why) const {
+  return robot_.pilot().refusals()[static_cast<std::size_t>(why)];
+}
+
+FrameNumber TestRobot::capture(Instant captured) {
+  motors.note_capture(FrameNumber{++frames_}, captured);
+  return FrameNumber{frames_};
+}
+
+bool TestRobot::show_frame(Duration age) {
+  const Instant captured = board_.now() - age;
+  const FrameNumber number = capture(captured);
+  return robot_.on_frame(board_.now(), {number, captured, std::to_string(frames_)}).value();
+}
+
+std::vector<LoggedTick> TestRobot::read_log() {
+  struct : log::RowVisitor {
+    void on_row(const log::Row& row) override {
+      ticks.push_back({row, row.schedule != nullptr ? *row.schedule : log::Schedule()});
+    }
+    std::vector<LoggedTick> ticks;
+  } reader;
+  if (!log::replay(disk, reader)) return {};
+  for (LoggedTick& tick : reader.ticks) tick.row.schedule = &tick.schedule;
+  return std::move(reader.ticks);
+}
+
+std::vector<std::string> TestRobot::broken_promises() {
+  std::vector<std::string> broken = broken_;
+  broken.insert(broken.end(), motors.broken().begin(), motors.broken().end());
+  const std::vector<LoggedTick> log = read_log();
+  for (const guard::Command& command : motors.commands()) {
+    const auto rows = std::ranges::equal_range(log, command.tick, {},
+                                               [](const LoggedTick& t) { return t.row.tick; });
+    if (rows.empty() && command.source == guard::Source::kStop) continue;
+    if (std::ranges::none_of(rows, [&](const LoggedTick& t) { return says(t.row, command); })) {
+      broken.push_back(fmt::format("P5: tick {} is not in the log", command.tick));
+    }
+  }
+  for (const auto& [row, schedule] : log) {
+    const bool moved = row.confirmed && row.source != log::Source::kStop;
+    if (moved && !std::ranges::binary_search(commanded_, row.tick)) {
+      broken.push_back(fmt::format("P5: the log confirms tick {}, which never ran", row.tick));
+    }
+  }
+  return broken;
+}
+
+void TestRobot::on_link_up(Instant now, LinkId link, const wire::Identity& peer) {
+  robot_.on_link_up(now, link, peer);
+}
+
+void TestRobot::on_datagram(Instant now, LinkId link, std::string_view datagram) {
+  if (now >= frozen_until_) robot_.on_datagram(now, link, datagram);
+}
+
+void TestRobot::on_timer(Instant now) {
+  if (unsent_) return finish_tick(now);
+  if (!ended_ && now >= guard_.next_tick_at()) return tick(now);
+  if (now >= synced_at_) return finish_sync(now);
+  if (frame_period > 0s && now >= next_frame_) {
+    next_frame_ = now + frame_period;
+    show_frame();
+    return;
+  }
+  robot_.on_timer(now);
+}
+
+Instant TestRobot::next_timer() const {
+  if (unsent_) return frozen_until_;
+  const Instant next = std::min({ended_ ? kNever : guard_.next_tick_at(), synced_at_,
+                                 frame_period > 0s ? next_frame_ : kNever, robot_.next_timer()});
+  return std::max(next, frozen_until_);
+}
+
+bool TestRobot::order(const guard::Order& order) {
+  if (!orders_blocked) guard_.take(order);
+  return !orders_blocked;
+}
+
+void TestRobot::append(log::Batch batch) {
+  if (syncing_) broken_.emplace_back("two batches in flight");
+  syncing_ = std::move(batch);
+  synced_at_ = board_.now() + sync_time();
+}
+
+WallTime TestRobot::wall_clock() { return WallTime(board_.now().time_since_epoch() + wall_offset); }
+
+void TestRobot::tick(Instant now) {
+  unsent_ = guard_.tick(now, {motors.speed(now) == Velocity{}, local_stop});
+  if (send_delay_ == 0s) return finish_tick(now);
+  freeze_for(std::exchange(send_delay_, 0s));
+}
+
+void TestRobot::finish_tick(Instant now) {
+  const guard::Report report = *std::exchange(unsent_, std::nullopt);
+  if (report.command) {
+    if (report.command->source == guard::Source::kPlan && !is_durable(*report.command)) {
+      broken_.push_back(fmt::format("P5: tick {} ran before it was durable", report.tick));
+    }
+    if (report.local_stop && report.command->source == guard::Source::kPlan) {
+      broken_.push_back(fmt::format("tick {} drove through a local stop", report.tick));
+    }
+    commanded_.push_back(report.tick);
+    motors.take(now, *report.command);
+    guard_.sent(now);
+  }
+  ended_ = report.ended;
+  pilot().on_report(now, report);
+}
+
+void TestRobot::finish_sync(Instant now) {
+  synced_at_ = kNever;
+  log::Batch batch = *std::exchange(syncing_, std::nullopt);
+  const bool ok = writer_.append(batch).has_value();
+  if (ok) synced.push_back(std::move(batch));
+  pilot().on_log_done(now, ok);
+}
+
+bool TestRobot::is_durable(const guard::Command& command) const {
+  return std::any_of(synced.rbegin(), synced.rend(), [&](const log::Batch& batch) {
+    return std::any_of(batch.records().begin(), batch.records().end(), [&](const auto& record) {
+      if (!record.has_schedule()) return false;
+      const log::Course course(record.schedule());
+      return says(course.at(command.tick), command);
+    });
+  });
+}
+
+}  // namespace leash::rig

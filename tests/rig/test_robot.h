@@ -1,0 +1,92 @@
+// A whole robot in virtual time: the shipped Robot, Guard and log writer, with a made-up camera,
+// disk and motor base that a test can make misbehave.
+#pragma once
+
+#include <cstdint>
+#include <functional>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "io/disk/memory_disk.h"
+#include "log/course.h"
+#include "log/writer.h"
+#include "rig/motors.h"
+#include "rig/switchboard.h"
+#include "robot/robot.h"
+
+namespace leash::rig {
+
+// A tick as the log tells it.
+struct LoggedTick {
+  log::Row row;
+  log::Schedule schedule;
+};
+
+class TestRobot final : public wire::Node, private robot::PilotPorts {
+ public:
+  static constexpr BootId kBoot{0xb007};
+
+  TestRobot(Switchboard& board, const std::string& name, const guard::Limits& limits,
+            const std::vector<std::string>& relays = {});
+
+  [[nodiscard]] robot::Pilot& pilot() { return robot_.pilot(); }
+  [[nodiscard]] std::uint64_t refused(guard::Refusal why) const;
+  // Hands the next frame to the Robot, or only takes a number and a time for it.
+  bool show_frame(Duration age = 0s);
+  FrameNumber capture(Instant captured);
+
+  void freeze_for(Duration time) { frozen_until_ = board_.now() + time; }
+  [[nodiscard]] bool frozen() const { return board_.now() < frozen_until_; }
+  // Between the next tick's reading of the clock and its write to the motors.
+  void freeze_before_sending(Duration time) { send_delay_ = time; }
+
+  // What the disk holds now, which is all that a power cut would leave.
+  [[nodiscard]] std::vector<LoggedTick> read_log();
+  // Of P1 to P5.
+  [[nodiscard]] std::vector<std::string> broken_promises();
+
+  void on_link_up(Instant now, LinkId link, const wire::Identity& peer) override;
+  void on_link_down(Instant now, LinkId link) override { robot_.on_link_down(now, link); }
+  void on_datagram(Instant now, LinkId link, std::string_view datagram) override;
+  void on_timer(Instant now) override;
+  [[nodiscard]] Instant next_timer() const override;
+
+  Port& port;
+  const guard::TickGrid grid;
+  Motors motors;
+  io::MemoryDisk disk;
+  std::vector<log::Batch> synced;
+  std::function<Duration()> sync_time = [] { return 1ms; };
+  Duration frame_period = 0s;  // Zero: the camera takes no frames by itself.
+  Duration wall_offset = 0s;
+  bool local_stop = false;
+  bool orders_blocked = false;
+
+ private:
+  bool order(const guard::Order& order) override;
+  void append(log::Batch batch) override;
+  WallTime wall_clock() override;
+
+  void tick(Instant now);
+  void finish_tick(Instant now);
+  void finish_sync(Instant now);
+  [[nodiscard]] bool is_durable(const guard::Command& command) const;
+
+  Switchboard& board_;
+  guard::Guard guard_;
+  log::Writer writer_{disk};
+  robot::Robot robot_;
+  std::optional<log::Batch> syncing_;
+  Instant synced_at_ = kNever;
+  std::optional<guard::Report> unsent_;
+  Duration send_delay_{};
+  Instant frozen_until_{};
+  Instant next_frame_;
+  std::uint64_t frames_ = 0;
+  bool ended_ = false;
+  std::vector<Tick> commanded_;
+  std::vector<std::string> broken_;
+};
+
+}  // namespace leash::rig
