@@ -1,0 +1,1 @@
+leash_test(guard leash_guard rapidcheck)

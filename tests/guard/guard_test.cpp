@@ -1,0 +1,342 @@
+#include "guard/guard.h"
+
+#include <gtest/gtest.h>
+
+#include <vector>
+
+#include "guard/fixtures.h"
+
+namespace leash::guard {
+namespace {
+
+constexpr Senses kAtRest{.base_at_rest = true};
+constexpr Senses kMoving{};
+constexpr Senses kStopPressed{.local_stop = true};
+constexpr Velocity kFirstStep{30'000, 60'000};
+
+class GuardTest : public testing::Test {
+ protected:
+  explicit GuardTest(const Limits& limits = {.expire_after = 1500ms})
+      : limits_(limits), guard_(limits, kGrid) {
+    guard_.take(order_);
+  }
+
+  // For the next tick, from a frame that will be 400 ms old then, and from the last command.
+  Schedule schedule(std::uint64_t frame, Tick ticks_ahead = 0, Duration age = 400ms) {
+    const Tick first = next_tick() + ticks_ahead;
+    Schedule made = make_schedule(limits_, kGrid, steps_.plan(frame), kGrid.start_of(first) - age,
+                                  first, speed_)
+                        .value();
+    made.id = ScheduleId{frame};
+    return made;
+  }
+
+  void give(const Schedule& durable) {
+    Order order = order_;
+    order.durable = durable;
+    guard_.take(order);
+  }
+
+  Report tick(Senses senses = kMoving, Duration late = 0ms, Duration sending = 0ms) {
+    const Instant now = guard_.next_tick_at() + late;
+    const Report report = guard_.tick(now, senses);
+    if (report.command) {
+      speed_ = report.command->velocity;
+      guard_.sent(now + sending);
+    }
+    return report;
+  }
+
+  Command command(Senses senses = kMoving) { return tick(senses).command.value(); }
+
+  // Leaves the robot at top speed on both axes, with 18 ticks of lease left.
+  Schedule get_going() {
+    tick(kAtRest);
+    const Schedule running = schedule(10);
+    give(running);
+    run_until(running.brake_tick - 18);
+    EXPECT_EQ(speed_, kFlatOut);
+    return running;
+  }
+
+  void run_until(Tick end) {
+    while (next_tick() < end) tick();
+  }
+
+  void expect_full_ramp_to_rest(Senses senses = kMoving) {
+    for (std::int32_t left = 12; left > 0; --left) {
+      const Command braking = command(senses);
+      EXPECT_EQ(braking.source, Source::kBrake);
+      EXPECT_EQ(braking.frame, FrameNumber{10});
+      EXPECT_EQ(braking.velocity, (Velocity{80'000 * left - 40'000, 120'000 * left - 60'000}));
+    }
+    const Report rest = tick(senses);
+    EXPECT_EQ(rest.command.value().velocity, Velocity{});
+    EXPECT_EQ(rest.command.value().source, Source::kStop);
+    EXPECT_EQ(rest.command.value().frame, FrameNumber{});
+    EXPECT_EQ(rest.schedule, ScheduleId{});
+    EXPECT_TRUE(rest.notable);
+  }
+
+  // What the next tick would report, without running it.
+  Report peek(Senses senses = kMoving) { return Guard(guard_).tick(guard_.next_tick_at(), senses); }
+
+  [[nodiscard]] Tick next_tick() const { return kGrid.tick_at(guard_.next_tick_at()); }
+
+  Limits limits_;
+  Guard guard_;
+  Order order_{.epoch = Epoch{1}, .instruction = InstructionId{1}};
+  Steps steps_{kFlatOut};
+  Velocity speed_;
+};
+
+TEST_F(GuardTest, CommandsNothingUntilTheBaseIsAtRest) {
+  give(schedule(1, 1));
+  const Report first = tick(kMoving);
+  EXPECT_FALSE(first.command);
+  EXPECT_FALSE(first.notable);
+  const Report second = tick(kMoving);
+  EXPECT_FALSE(second.command);
+  EXPECT_EQ(second.refused, Refusal::kMissedTick);
+
+  const Report resumed = tick(kAtRest);
+  EXPECT_EQ(resumed.command.value().source, Source::kStop);
+  EXPECT_TRUE(resumed.notable);
+  EXPECT_FALSE(tick(kAtRest).notable);
+  give(schedule(2));
+  EXPECT_EQ(command().velocity, kFirstStep);
+}
+
+TEST_F(GuardTest, ALateFirstTickSkipsNothing) {
+  const Report first = tick(kAtRest, 100ms);
+  EXPECT_EQ(first.tick, 5);
+  EXPECT_EQ(first.skipped, 0);
+}
+
+TEST_F(GuardTest, AScheduleStartsOnExactlyItsTick) {
+  tick(kAtRest);
+  give(schedule(1, 1));
+  guard_.take(order_);
+  EXPECT_EQ(command().source, Source::kStop);
+
+  const Report first = tick();
+  EXPECT_TRUE(first.started && first.notable);
+  EXPECT_EQ(first.schedule, ScheduleId{1});
+  EXPECT_EQ(first.command.value().velocity, kFirstStep);
+  EXPECT_EQ(first.command.value().source, Source::kPlan);
+  EXPECT_EQ(first.command.value().frame, FrameNumber{1});
+  EXPECT_FALSE(tick().notable);
+}
+
+TEST_F(GuardTest, AScheduleThatComesAfterItsTickNeverStarts) {
+  tick(kAtRest);
+  const Schedule late = schedule(1);
+  tick();
+  give(late);
+  const Report report = tick();
+  EXPECT_EQ(report.refused, Refusal::kMissedTick);
+  EXPECT_TRUE(report.notable);
+  EXPECT_EQ(speed_, Velocity{});
+}
+
+TEST_F(GuardTest, ALeaseThatEndsAtTopSpeedWhileTurningRampsToRest) {
+  const Schedule running = get_going();
+  run_until(running.brake_tick);
+  EXPECT_EQ(speed_, kFlatOut);
+  expect_full_ramp_to_rest();
+  EXPECT_EQ(next_tick() - 1, running.rest_tick);
+  run_until(1000);
+  EXPECT_EQ(speed_, Velocity{});
+}
+
+TEST_F(GuardTest, ACommandLapsesAfterTwoTicksAndAPlansNeverPastItsLease) {
+  const Schedule running = get_going();
+  run_until(running.brake_tick - 3);
+  EXPECT_EQ(command().valid_until, running.expires - 20ms);
+  EXPECT_EQ(command().valid_until, running.expires);
+  EXPECT_EQ(command().valid_until, running.expires);
+  EXPECT_EQ(command().valid_until, running.expires + 40ms);
+}
+
+TEST_F(GuardTest, TheNextLeaseJoinsWithNoBrakeTick) {
+  run_until(get_going().brake_tick);
+  give(schedule(11));
+  const Report joined = tick(kMoving, 2ms);
+  EXPECT_TRUE(joined.started);
+  EXPECT_EQ(speed_, kFlatOut);
+}
+
+TEST_F(GuardTest, ALeaseDoesNotJoinOneThatTheBaseHasGivenUp) {
+  run_until(get_going().brake_tick);
+  give(schedule(11));
+  const Report report = tick(kMoving, 2ms + 1us);
+  EXPECT_EQ(report.refused, Refusal::kOtherSpeed);
+  EXPECT_EQ(report.command.value().source, Source::kBrake);
+}
+
+TEST_F(GuardTest, ALeaseThatEndedAtRestCanBeJoinedLate) {
+  steps_ = Steps({});
+  tick(kAtRest);
+  const Schedule standing = schedule(1);
+  give(standing);
+  run_until(standing.brake_tick);
+  give(schedule(2));
+  EXPECT_TRUE(tick(kAtRest, 10ms).started);
+}
+
+TEST_F(GuardTest, RefusesAScheduleComputedFromAnotherSpeed) {
+  get_going();
+  speed_ = {};
+  give(schedule(11));
+  EXPECT_EQ(tick().refused, Refusal::kOtherSpeed);
+  EXPECT_EQ(speed_, kFlatOut);
+}
+
+TEST_F(GuardTest, ChecksTheOrderAgainOnTheTick) {
+  get_going();
+  for (const std::uint64_t frame : {9, 10}) {
+    give(schedule(frame));
+    EXPECT_EQ(tick().refused, Refusal::kNotNewer);
+  }
+}
+
+TEST_F(GuardTest, ChecksTheAgeAgainOnTheTick) {
+  get_going();
+  give(schedule(11, 0, 499ms));
+  EXPECT_TRUE(tick(kMoving, 1ms).started);
+  give(schedule(12, 0, 499ms));
+  EXPECT_EQ(tick(kMoving, 1ms + 1us).refused, Refusal::kTooOld);
+}
+
+TEST_F(GuardTest, OfTwoDueOnOneTickTheNewerStarts) {
+  get_going();
+  give(schedule(11));
+  give(schedule(12));
+  const Report report = tick();
+  EXPECT_EQ(report.schedule, ScheduleId{12});
+  EXPECT_EQ(report.refused, Refusal::kSuperseded);
+}
+
+TEST_F(GuardTest, OfTwoRefusalsTheNewerSchedulesIsReported) {
+  get_going();
+  give(schedule(9));
+  speed_ = {};
+  give(schedule(11));
+  EXPECT_EQ(tick().refused, Refusal::kOtherSpeed);
+}
+
+TEST_F(GuardTest, WithTooManyWaitingTheOldestGivesWay) {
+  get_going();
+  for (Tick ahead = 0; ahead < 4; ++ahead) give(schedule(11 + ahead, ahead));
+  guard_.take(order_);
+  for (const std::uint64_t frame : {10, 12, 13, 14}) EXPECT_EQ(command().frame, FrameNumber{frame});
+}
+
+TEST_F(GuardTest, ANewEpochStopsSchedulesFromStartingAndLetsTheLeaseRun) {
+  get_going();
+  give(schedule(11));
+  order_.epoch = Epoch{2};
+  guard_.take(order_);
+  const Report report = tick();
+  EXPECT_EQ(report.refused, Refusal::kOtherEpoch);
+  EXPECT_EQ(report.command.value().source, Source::kPlan);
+  EXPECT_EQ(report.command.value().frame, FrameNumber{10});
+}
+
+TEST_F(GuardTest, ANewInstructionEndsTheLease) {
+  get_going();
+  order_.instruction = InstructionId{2};
+  guard_.take(order_);
+  EXPECT_EQ(peek().cut, Cut::kNewInstruction);
+  EXPECT_TRUE(peek().notable);
+  give(schedule(11));
+  EXPECT_EQ(peek().refused, Refusal::kOtherInstruction);
+  expect_full_ramp_to_rest();
+}
+
+TEST_F(GuardTest, ALocalStopBrakesOnTheNextTick) {
+  get_going();
+  give(schedule(11));
+  EXPECT_EQ(peek(kStopPressed).cut, Cut::kLocalStop);
+  EXPECT_EQ(peek(kStopPressed).refused, Refusal::kLocalStop);
+  expect_full_ramp_to_rest(kStopPressed);
+  EXPECT_FALSE(tick(kStopPressed).notable);
+  EXPECT_TRUE(tick(kAtRest).notable);
+}
+
+TEST_F(GuardTest, ReleasingALocalStopDoesNotBringTheLeaseBack) {
+  get_going();
+  tick(kStopPressed);
+  EXPECT_EQ(command().source, Source::kBrake);
+}
+
+TEST_F(GuardTest, ALeaseThatIsOverCannotBeCut) {
+  run_until(get_going().brake_tick);
+  EXPECT_EQ(tick(kStopPressed).cut, Cut::kNone);
+}
+
+TEST_F(GuardTest, ShuttingDownBrakesToRestFirst) {
+  get_going();
+  order_.shut_down = true;
+  give(schedule(11));
+  const Report first = tick();
+  EXPECT_EQ(first.cut, Cut::kShutdown);
+  EXPECT_EQ(first.refused, Refusal::kShuttingDown);
+  while (!tick().ended) ASSERT_NE(speed_, Velocity{});
+  EXPECT_EQ(speed_, Velocity{});
+}
+
+TEST_F(GuardTest, ShuttingDownDoesNotWaitForABaseThatBrakesByItself) {
+  get_going();
+  tick(kMoving, 20ms);
+  order_.shut_down = true;
+  guard_.take(order_);
+  const Report report = tick();
+  EXPECT_TRUE(report.ended && report.notable);
+}
+
+TEST_F(GuardTest, AfterASkippedTickItWaitsForRestAndRampsFromZero) {
+  const Instant lapses = (get_going(), command().valid_until);
+  const Report thawed = tick(kMoving, 20ms);
+  EXPECT_EQ(thawed.skipped, 1);
+  EXPECT_TRUE(thawed.notable);
+  EXPECT_FALSE(thawed.command);
+
+  // A reading of rest may be as old as the freeze, so the ramp's time must have passed too.
+  while (guard_.next_tick_at() < lapses + 240ms) EXPECT_FALSE(tick(kAtRest).command);
+  EXPECT_FALSE(Guard(guard_).tick(lapses + 250ms - 1us, kAtRest).command);
+  EXPECT_FALSE(Guard(guard_).tick(lapses + 250ms, kMoving).command);
+  EXPECT_EQ(tick(kAtRest, 10ms).command.value().source, Source::kStop);
+  give(schedule(11));
+  EXPECT_EQ(command().velocity, kFirstStep);
+}
+
+TEST_F(GuardTest, ASendPastItsDeadlineCountsAsAFreeze) {
+  run_until(get_going().brake_tick - 1);
+  Guard in_time = guard_;
+  in_time.sent(in_time.tick(in_time.next_tick_at(), kMoving).command.value().valid_until);
+  EXPECT_TRUE(in_time.tick(in_time.next_tick_at(), kMoving).command);
+
+  tick(kMoving, 0ms, 20ms + 1us);
+  const Report report = tick(kMoving, 1us);
+  EXPECT_EQ(report.skipped, 0);
+  EXPECT_TRUE(report.sent_late);
+  EXPECT_FALSE(report.command);
+  EXPECT_FALSE(tick().sent_late);
+}
+
+class TimeoutBaseTest : public GuardTest {
+ protected:
+  TimeoutBaseTest() : GuardTest({.expire_after = 1500ms, .base_timeout = 50ms}) {}
+};
+
+TEST_F(TimeoutBaseTest, WaitsOutTheTimeoutAndTheRampAfterAFreeze) {
+  get_going();
+  const Instant sent = guard_.next_tick_at();
+  tick();
+  EXPECT_FALSE(Guard(guard_).tick(sent + 300ms - 1us, kAtRest).command);
+  EXPECT_TRUE(Guard(guard_).tick(sent + 300ms, kAtRest).command);
+}
+
+}  // namespace
+}  // namespace leash::guard

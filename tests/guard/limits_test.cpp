@@ -1,0 +1,62 @@
+#include "guard/limits.h"
+
+#include <gtest/gtest.h>
+
+#include <string_view>
+
+namespace leash::guard {
+namespace {
+
+std::string_view blamed(const Limits& limits) {
+  return find_bad_limit(limits).value_or(BadLimit{"none"}).key;
+}
+
+TEST(Limits, TheDefaultsAreGood) { EXPECT_EQ(blamed({}), "none"); }
+
+TEST(Limits, EachNegativeOrZeroLimitIsNamed) {
+  for (const std::int32_t bad : {-1, 0}) {
+    EXPECT_EQ(blamed({.accept_within = Duration(bad)}), "accept_within_ms");
+    EXPECT_EQ(blamed({.expire_after = Duration(bad)}), "expire_after_ms");
+    EXPECT_EQ(blamed({.linear = {bad, 50, 50}}), "max_speed");
+    EXPECT_EQ(blamed({.linear = {1, bad, 50}}), "max_accel");
+    EXPECT_EQ(blamed({.linear = {1, 50, bad}}), "brake");
+    EXPECT_EQ(blamed({.angular = {bad, 50, 50}}), "max_turn_rate");
+    EXPECT_EQ(blamed({.angular = {1, bad, 50}}), "max_turn_accel");
+    EXPECT_EQ(blamed({.angular = {1, 50, bad}}), "turn_brake");
+  }
+  EXPECT_EQ(blamed({.base_timeout = -1us}), "base_timeout_ms");
+}
+
+TEST(Limits, ARateMustChangeTheSpeedInOneTick) {
+  EXPECT_EQ(blamed({.linear = {1, 50, 50}, .angular = {1, 50, 50}}), "none");
+  EXPECT_EQ(blamed({.linear = {1, 49, 50}}), "max_accel");
+  EXPECT_EQ(blamed({.angular = {1, 50, 49}}), "turn_brake");
+}
+
+TEST(Limits, AgesHaveCeilings) {
+  EXPECT_EQ(blamed({.accept_within = 500ms + 1us}), "accept_within_ms");
+  EXPECT_EQ(blamed({.expire_after = 2000ms}), "none");
+  EXPECT_EQ(blamed({.expire_after = 2000ms + 1us}), "expire_after_ms");
+  EXPECT_EQ(blamed({.expire_after = 20ms}), "none");
+  EXPECT_EQ(blamed({.expire_after = 20ms - 1us}), "expire_after_ms");
+}
+
+TEST(Limits, EitherAxisMustStopWithin260Ms) {
+  EXPECT_EQ(blamed({.linear = {1'040'000, 50, 4'000'000}}), "none");
+  EXPECT_EQ(blamed({.linear = {1'040'001, 50, 4'000'000}}), "brake");
+  EXPECT_EQ(blamed({.angular = {1'560'000, 50, 6'000'000}}), "none");
+  EXPECT_EQ(blamed({.angular = {1'560'001, 50, 6'000'000}}), "turn_brake");
+}
+
+TEST(Limits, ABasesTimeoutCountsAgainstTheStopAndTheLease) {
+  EXPECT_EQ(blamed({.base_timeout = 40ms - 1us}), "base_timeout_ms");
+  EXPECT_EQ(blamed({.base_timeout = 40ms}), "none");
+  EXPECT_EQ(blamed({.base_timeout = 50ms}), "none");
+  EXPECT_EQ(blamed({.base_timeout = 50ms + 1us}), "base_timeout_ms");
+  EXPECT_EQ(blamed({.base_timeout = 500ms}), "base_timeout_ms");  // A ROS base's default.
+  EXPECT_EQ(blamed({.expire_after = 70ms, .base_timeout = 50ms}), "none");
+  EXPECT_EQ(blamed({.expire_after = 70ms - 1us, .base_timeout = 50ms}), "base_timeout_ms");
+}
+
+}  // namespace
+}  // namespace leash::guard

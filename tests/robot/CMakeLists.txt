@@ -1,0 +1,1 @@
+leash_test(robot leash_rig rapidcheck)

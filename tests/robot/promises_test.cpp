@@ -1,0 +1,186 @@
+// P1 to P5 over random histories of plans and faults. rig::Motors and rig::TestRobot are the
+// judges.
+#include <gtest/gtest.h>
+#include <rapidcheck/gtest.h>
+
+#include <array>
+#include <cstdint>
+#include <tuple>
+#include <vector>
+
+#include "rig/piloted.h"
+
+namespace leash::robot {
+namespace {
+
+using rig::kFlatOut;
+using rig::Piloted;
+
+// What happens, a seed for its details, and how long until the next thing. All shrink toward calm.
+using Event = std::tuple<int, std::uint32_t, int>;
+constexpr int kKinds = 24;
+
+class History : public Piloted {
+ public:
+  explicit History(const guard::Limits& limits) : Piloted(limits), limits_(limits) {}
+
+  void play(const Event& event) {
+    const auto [kind, seed, pause_us] = event;
+    random_ = Random(seed);
+    act(kind);
+    board.run_for(Duration(pause_us));
+  }
+
+  void heal() {
+    robot.local_stop = robot.orders_blocked = false;
+    robot.disk.set_full(false);
+    robot.sync_time = [] { return 1ms; };
+    pilot.set_instruction(board.now(), "go");
+    board.run_for(1s);
+  }
+
+  // Every row must carry the labels of the plan for its frame.
+  [[nodiscard]] bool log_attributes_truly() {
+    return std::ranges::all_of(robot.read_log(), [](const rig::LoggedTick& tick) {
+      const log::Schedule& s = tick.schedule;
+      return s.id() == 0 || (s.server() == fmt::format("server-{}", s.frame()) &&
+                             s.model_version() == fmt::format("model-{}", s.frame()) &&
+                             s.relay() == fmt::format("relay-{}", s.epoch()));
+    });
+  }
+
+  [[nodiscard]] bool a_spoiled_plan_drove() const {
+    return std::ranges::any_of(robot.motors.frames(), [&](std::uint64_t frame) {
+      return std::ranges::count(spoiled_, frame) > 0;
+    });
+  }
+
+ private:
+  void act(int kind) {
+    switch (kind) {
+      case 12:
+        return held_.push_back(any_plan());
+      case 13:
+        if (!held_.empty()) offer(held_[random_() % held_.size()]);
+        return;
+      case 14:
+        return offer_spoiled();
+      case 15:
+        return attach();
+      case 16:
+        return pilot.set_instruction(board.now(), random_.chance(0.2) ? "" : "go");
+      case 17:
+        robot.local_stop = !robot.local_stop && random_.chance(0.5);
+        return;
+      case 18:
+        return robot.disk.set_full(random_.chance(0.3));
+      case 19:
+        robot.sync_time = [this, longest = up_to(400ms)] { return up_to(longest); };
+        return;
+      case 20:
+        robot.orders_blocked = random_.chance(0.2);
+        return;
+      case 21:
+        // A base that only knows a timeout cannot tell that a command is late.
+        if (limits_.base_timeout == 0s) robot.freeze_before_sending(up_to(100ms));
+        return;
+      case 22:
+      case 23:
+        return freeze(up_to(kind == 22 ? 45ms : 700ms));
+      default:
+        return offer(any_plan());
+    }
+  }
+
+  void freeze(Duration time) {
+    board.run_until([&] { return !robot.frozen(); });
+    robot.freeze_for(time);
+    board.run_for(time);
+  }
+
+  wire::Plan any_plan() {
+    wire::Plan made = plan(up_to(random_.chance(0.8) ? 150ms : 300ms) + 250ms);
+    if (random_.chance(0.5)) return made;
+    const int steps = 1 + static_cast<int>(random_() % guard::kMaxPlanSteps);
+    made.set_step_us(static_cast<std::uint32_t>(up_to(150ms).count()));
+    made.clear_linear_um_s();
+    made.clear_angular_urad_s();
+    for (int i = 0; i < steps; ++i) {
+      made.add_linear_um_s(any_speed(limits_.linear));
+      made.add_angular_urad_s(any_speed(limits_.angular));
+    }
+    return made;
+  }
+
+  void offer_spoiled() {
+    wire::Plan bad = plan(250ms);
+    spoiled_.push_back(bad.frame().number());
+    const LinkId link{bad.epoch()};
+    switch (random_() % 7) {
+      case 0:
+        bad.set_robot("another");
+        break;
+      case 1:
+        bad.mutable_frame()->set_boot(1);
+        break;
+      case 2:
+        bad.set_epoch(bad.epoch() - 1);
+        break;
+      case 3:
+        bad.set_checksum(bad.checksum() - 1);
+        break;
+      case 4:
+        bad.set_linear_um_s(19, limits_.linear.max_per_s + 1);
+        break;
+      case 5:
+        bad.mutable_frame()->set_instruction(bad.frame().instruction() + 1);
+        break;
+      default:
+        return pilot.on_plan(board.now(), LinkId{9999}, bad);
+    }
+    pilot.on_plan(board.now(), link, bad);
+  }
+
+  Duration up_to(Duration longest) { return Duration(random_() % (longest.count() + 1)); }
+  std::int32_t any_speed(const guard::AxisLimits& axis) {
+    return static_cast<std::int32_t>(random_.uniform(-1, 1) * axis.max_per_s);
+  }
+
+  guard::Limits limits_;
+  Random random_{0};
+  std::vector<wire::Plan> held_;
+  std::vector<std::uint64_t> spoiled_;
+};
+
+constexpr auto kSettings = std::to_array<guard::Limits>({
+    {},
+    {.expire_after = 1500ms},
+    {.expire_after = 2000ms, .linear = {1'040'000, 9'000'000, 4'000'000}},
+    {.base_timeout = 50ms},
+});
+
+RC_GTEST_PROP(Promises, HoldThroughAnyHistoryAndTheRobotDrivesAfterIt, ()) {
+  const auto any_below = [](int end) {
+    return rc::gen::resize(rc::kNominalSize, rc::gen::inRange(0, end));
+  };
+  History history(kSettings.at(*any_below(kSettings.size())));
+  const auto events =
+      *rc::gen::scale(3, rc::gen::container<std::vector<Event>>(
+                             rc::gen::tuple(any_below(kKinds), rc::gen::arbitrary<std::uint32_t>(),
+                                            rc::gen::oneOf(any_below(8'000), any_below(150'000)))));
+
+  history.drive_for(500ms);
+  for (const Event& event : events) history.play(event);
+  // As if the power failed here.
+  RC_ASSERT(history.robot.broken_promises() == std::vector<std::string>{});
+
+  history.heal();
+  history.drive_for(2s);
+  RC_ASSERT(history.speed() == kFlatOut);
+  RC_ASSERT(history.robot.broken_promises() == std::vector<std::string>{});
+  RC_ASSERT(history.log_attributes_truly());
+  RC_ASSERT_FALSE(history.a_spoiled_plan_drove());
+}
+
+}  // namespace
+}  // namespace leash::robot

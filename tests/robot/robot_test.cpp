@@ -1,0 +1,192 @@
+#include "robot/robot.h"
+
+#include <gmock/gmock.h>
+#include <gtest/gtest.h>
+
+#include <vector>
+
+#include "guard/fixtures.h"
+#include "rig/puppet.h"
+#include "rig/test_robot.h"
+
+namespace leash::robot {
+namespace {
+
+using guard::Refusal;
+using testing::ElementsAre;
+using testing::IsEmpty;
+
+// Echoes heartbeats and asks for every frame. It sends plans only when told to.
+class PuppetRelay final : public rig::Puppet {
+ public:
+  PuppetRelay(rig::Switchboard& board, const std::string& name)
+      : Puppet(board, name, wire::Role::kRelay) {}
+
+  void send_plan(const wire::Frame& frame, std::uint32_t under_epoch, std::uint32_t flipped = 0) {
+    wire::Envelope message;
+    wire::Plan& plan = *message.mutable_plan();
+    plan.set_robot("picker");
+    *plan.mutable_frame() = frame.id();
+    plan.set_epoch(under_epoch);
+    plan.set_checksum(wire::checksum(frame.observation()) ^ flipped);
+    plan.set_step_us(100'000);
+    plan.mutable_linear_um_s()->Resize(20, 1'000'000);
+    plan.mutable_angular_urad_s()->Resize(20, 0);
+    plan.set_server("server");
+    plan.mutable_model_version()->set_name("model");
+    send("picker", message);
+  }
+
+  std::vector<wire::Frame> frames;
+  std::uint32_t epoch = 0;  // The last that it was granted.
+  int heartbeats = 0;
+  wire::Welcome welcome = wire::OPEN;
+  bool silent = false;
+
+ private:
+  void hear(const std::string& peer, const wire::Envelope& message) override {
+    if (message.has_frame()) frames.push_back(message.frame());
+    if (!message.has_heartbeat() || silent) return;
+    epoch = std::max(epoch, message.heartbeat().epoch());
+    wire::Envelope reply;
+    wire::Echo& echo = *reply.mutable_echo();
+    echo.set_heartbeat_sent_us(message.heartbeat().sent_us());
+    echo.set_sequence(++heartbeats);
+    echo.set_welcome(welcome);
+    echo.set_in_turn(true);
+    echo.set_send_from_us(0);
+    echo.set_epoch(message.heartbeat().epoch());
+    send(peer, reply);
+  }
+};
+
+class RobotTest : public testing::Test {
+ protected:
+  RobotTest() {
+    robot_.pilot().set_instruction(board_.now(), "go");
+    robot_.frame_period = 66ms;
+    board_.run_for(8s);  // Long enough to settle on the relay that it prefers.
+    if (standby_->epoch > primary_->epoch) std::swap(primary_, standby_);
+  }
+
+  void TearDown() override {
+    EXPECT_THAT(robot_.broken_promises(), IsEmpty());
+    EXPECT_GT(robot_.pilot().tally().driven_um, 0);
+  }
+
+  void drive_for(PuppetRelay& relay, Duration time) {
+    for (const Instant end = board_.now() + time; board_.now() < end; board_.run_for(100ms)) {
+      relay.send_plan(relay.frames.back(), relay.epoch);
+    }
+  }
+
+  bool fails_over_within(Duration limit) {
+    return board_.run_until([&] { return standby_->epoch > primary_->epoch; }, limit);
+  }
+
+  [[nodiscard]] std::int32_t speed() const { return robot_.motors.speed(board_.now()).linear_um_s; }
+
+  rig::Switchboard board_;
+  PuppetRelay east_{board_, "east"};
+  PuppetRelay west_{board_, "west"};
+  PuppetRelay* primary_ = &east_;
+  PuppetRelay* standby_ = &west_;
+  rig::TestRobot robot_{board_, "picker", {}, {"east", "west"}};
+};
+
+TEST_F(RobotTest, StopsWhenHeartbeatsGoOnAndPlansStop) {
+  drive_for(*primary_, 1s);
+  EXPECT_EQ(speed(), 1'000'000);
+  const int heartbeats = primary_->heartbeats;
+  board_.run_for(700ms);
+  EXPECT_EQ(speed(), 0);
+  EXPECT_GT(primary_->heartbeats, heartbeats + 1);
+}
+
+TEST_F(RobotTest, RefusesPlansThatTheNetworkHeldForTwoSeconds) {
+  drive_for(*primary_, 1s);
+  const auto driven = robot_.motors.frames();
+  robot_.port.hold_until(board_.now() + 2s);
+  drive_for(*primary_, 1s);
+  board_.run_for(1500ms);
+  EXPECT_EQ(robot_.motors.frames(), driven);
+  EXPECT_EQ(speed(), 0);
+}
+
+TEST_F(RobotTest, RefusesA600MsOldFramesPlanHoweverNewTheMessage) {
+  const wire::Frame old = primary_->frames.back();
+  board_.run_for(600ms);
+  primary_->send_plan(old, primary_->epoch);
+  board_.run_for(100ms);
+  EXPECT_EQ(robot_.refused(Refusal::kTooOld), 1);
+  EXPECT_THAT(robot_.motors.frames(), IsEmpty());
+  drive_for(*primary_, 100ms);
+}
+
+TEST_F(RobotTest, RefusesOneFramesNumberWithAnothersChecksum) {
+  wire::Frame mixed = primary_->frames.back();
+  mixed.set_observation(primary_->frames.front().observation());
+  primary_->send_plan(mixed, primary_->epoch);
+  board_.run_for(100ms);
+  EXPECT_EQ(robot_.refused(Refusal::kWrongChecksum), 1);
+  EXPECT_THAT(robot_.motors.frames(), IsEmpty());
+  drive_for(*primary_, 100ms);
+}
+
+TEST_F(RobotTest, TwoRelaysSendingTenTenTwelveElevenGiveTenThenTwelve) {
+  const std::vector<wire::Frame> frames(primary_->frames.end() - 3, primary_->frames.end());
+  for (const int index : {0, 0, 2, 1}) {
+    standby_->send_plan(frames[index], primary_->epoch);
+    standby_->send_plan(frames[index], primary_->epoch + 1);
+    primary_->send_plan(frames[index], primary_->epoch);
+    board_.run_for(40ms);
+  }
+  EXPECT_THAT(robot_.motors.frames(),
+              ElementsAre(frames[0].id().number(), frames[2].id().number()));
+  EXPECT_EQ(robot_.refused(Refusal::kOtherLink), 4);
+  EXPECT_EQ(robot_.refused(Refusal::kOtherEpoch), 4);
+}
+
+TEST_F(RobotTest, FailsOverWithoutStoppingAndFencesTheOldRelay) {
+  drive_for(*primary_, 1s);
+  primary_->silent = true;
+  ASSERT_TRUE(fails_over_within(300ms));
+  // An answer that was in flight, for a frame that went to the old relay.
+  standby_->send_plan(primary_->frames.back(), standby_->epoch);
+  board_.run_for(200ms);
+  primary_->send_plan(standby_->frames.back(), primary_->epoch);
+  primary_->send_plan(standby_->frames.back(), standby_->epoch);
+  drive_for(*standby_, 1s);
+  EXPECT_EQ(robot_.motors.ticks_from(guard::Source::kBrake), 0);
+  EXPECT_EQ(robot_.refused(Refusal::kOtherEpoch), 1);
+  EXPECT_EQ(robot_.refused(Refusal::kOtherLink), 1);
+}
+
+TEST_F(RobotTest, LeavesARelayThatHasClosed) {
+  primary_->welcome = wire::CLOSED;
+  ASSERT_TRUE(fails_over_within(300ms));
+  board_.run_for(100ms);
+  drive_for(*standby_, 100ms);
+}
+
+TEST_F(RobotTest, AGapInItsOwnRadioMovesItNowhere) {
+  const Epoch epoch = robot_.pilot().epoch();
+  for (int gap = 0; gap < 10; ++gap) {
+    east_.silent = west_.silent = true;
+    board_.run_for(200ms);
+    east_.silent = west_.silent = false;
+    drive_for(*primary_, 700ms);
+  }
+  EXPECT_EQ(robot_.pilot().epoch(), epoch);
+}
+
+TEST_F(RobotTest, SendsNoFrameThatIsAlreadyTooOld) {
+  drive_for(*primary_, 100ms);
+  robot_.frame_period = 0s;
+  board_.run_for(1s);
+  EXPECT_FALSE(robot_.show_frame(600ms));
+  EXPECT_TRUE(robot_.show_frame(50ms));
+}
+
+}  // namespace
+}  // namespace leash::robot
