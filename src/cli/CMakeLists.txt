@@ -4,6 +4,7 @@ set_target_properties(leash PROPERTIES RUNTIME_OUTPUT_DIRECTORY "${PROJECT_BINAR
 target_compile_definitions(leash PRIVATE LEASH_VERSION="${PROJECT_VERSION}")
 target_link_libraries(leash PRIVATE
   leash_base
+  leash_search
   leash_io
   leash_report
   leash_relay_host

@@ -5,6 +5,7 @@
 
 namespace leash::cli {
 
+void add_sim(CLI::App& app);
 void add_audit(CLI::App& app);
 void add_keys(CLI::App& app);
 void add_robot(CLI::App& app);

@@ -8,6 +8,7 @@ int main(int argc, char** argv) try {
                "leash");
   app.set_version_flag("--version", LEASH_VERSION);
   app.require_subcommand(1);
+  add_sim(app);
   add_audit(app);
   add_robot(app);
   add_relay(app);

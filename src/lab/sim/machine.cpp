@@ -77,7 +77,7 @@ void Machine::settle() {
   const bool kept_down = improvised_ && ends_process(*improvised_);
   if (!running_ && !kept_down && lab::should_be_up(site_.scenario, index_, time())) {
     running_ = true;
-    site_.records.write(Life{time(), node_.name, Life::Event::kStarted});
+    record(Life::Event::kStarted);
     boot();
   }
   freeze(suffers(FaultKind::kPause));
@@ -113,6 +113,12 @@ void Machine::improvise(FaultKind kind, Duration lasts) {
   settle();
 }
 
+void Machine::record(Life::Event event) {
+  const Life life{time(), node_.name, event};
+  site_.records.write(life);
+  site_.onlooker.see(life);
+}
+
 void Machine::record_improvised(bool undone) {
   const auto past_the_last = static_cast<std::uint32_t>(site_.scenario.faults.size());
   site_.records.write(records::Fault{time(), past_the_last, std::string(name_of(*improvised_)),
@@ -129,7 +135,7 @@ void Machine::end(Life::Event how) {
   }
   port_.shut();
   halt();
-  site_.records.write(Life{time(), node_.name, how});
+  record(how);
 }
 
 void Machine::freeze(bool frozen) {

@@ -13,6 +13,7 @@
 #include "lab/scenario/scenario.h"
 #include "lab/sim/agenda.h"
 #include "lab/sim/fabric.h"
+#include "lab/sim/simulate.h"
 
 namespace leash::sim {
 
@@ -21,6 +22,7 @@ struct Site {
   const lab::Scenario& scenario;
   std::filesystem::path dir;
   records::Writer& records;
+  Onlooker& onlooker;
   Agenda agenda;
   Fabric fabric{scenario, agenda};
 };
@@ -89,6 +91,7 @@ class Machine : private Tenant {
  private:
   void end(records::Life::Event how);
   void freeze(bool frozen);
+  void record(records::Life::Event event);
   void record_improvised(bool undone);
   void serve_logic_timer();
   void on_link_up(LinkId link, const wire::Identity& peer) override;

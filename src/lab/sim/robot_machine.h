@@ -62,8 +62,12 @@ class RobotMachine final : public Machine, private robot::PilotPorts, private la
   void append(log::Batch batch) override;
   WallTime wall_clock() override;
   void plan_accepted(FrameNumber frame) override;
-  void see(const records::Motor& motor) override { site_.records.write(node_.name, motor); }
-  void see(const records::Trip& trip) override { site_.records.write(node_.name, trip); }
+  void see(const records::Motor& motor) override { show(motor); }
+  void see(const records::Trip& trip) override { show(trip); }
+  void show(const auto& record) {
+    site_.records.write(node_.name, record);
+    site_.onlooker.see(index_, record);
+  }
 
   void begin(std::optional<Instant> a_capture);
   void tick();

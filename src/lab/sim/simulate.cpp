@@ -17,8 +17,8 @@ constexpr Duration kWindDown = 2500ms;
 class Simulation {
  public:
   Simulation(const lab::Scenario& scenario, const std::filesystem::path& dir,
-             records::Writer& records)
-      : site_{scenario, dir, records} {
+             records::Writer& records, Onlooker& onlooker)
+      : site_{scenario, dir, records, onlooker} {
     for (const lab::RobotGroup& group : scenario.robots) pictures_.emplace_back(group.frame_bytes);
     for (NodeIndex node = 0; node < scenario.nodes.size(); ++node) {
       machines_.push_back(make_machine(node));
@@ -66,10 +66,18 @@ class Simulation {
 }  // namespace
 
 Result<> simulate(const lab::Scenario& scenario, const std::filesystem::path& dir) {
+  Onlooker nobody;
+  return simulate(scenario, dir, nobody);
+}
+
+Result<> simulate(const lab::Scenario& scenario, const std::filesystem::path& dir,
+                  Onlooker& onlooker) {
   return records::create_folder(dir, scenario.text)
       .and_then([&] { return records::Writer::open(dir, "sim", records::Delivery::kBuffered); })
       .and_then([&](records::Writer records) {
-        return Simulation(scenario, dir, records).run().and_then([&] { return records.close(); });
+        return Simulation(scenario, dir, records, onlooker).run().and_then([&] {
+          return records.close();
+        });
       })
       .and_then([&] { return records::seal_folder(dir); });
 }

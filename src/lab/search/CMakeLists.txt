@@ -1,0 +1,1 @@
+leash_library(search leash_sim leash_report)

@@ -1,0 +1,107 @@
+#include "lab/search/recovery.h"
+
+#include <algorithm>
+#include <cmath>
+
+#include "base/time.h"
+
+namespace leash::search {
+namespace {
+
+// A fault goes on for as long as what it held up is still on its way.
+Duration aftermath(const lab::Scenario& scenario, const lab::Fault& fault) {
+  if (fault.kind == lab::FaultKind::kSlow) {
+    return from_seconds(fault.factor *
+                        to_seconds(scenario.server_group(fault.target.first).median));
+  }
+  return fault.delay.value_or(0s) + fault.jitter.value_or(0s);
+}
+
+Duration last_fault_ends(const lab::Scenario& scenario) {
+  Duration last{};
+  for (const lab::Fault& fault : scenario.faults) {
+    last = std::max(last, fault.at + fault.lasts.value_or(0s) + aftermath(scenario, fault));
+  }
+  for (const auto& [fault, step, hold] : scenario.ambushes) {
+    last = std::max(last, fault.at + fault.lasts.value_or(0s) + hold);
+  }
+  return last;
+}
+
+// How many robots the pool can keep going at once, if each needs a new plan whenever the least that
+// a plan can be counted on to drive has passed.
+double robots_sustained(const lab::Scenario& scenario) {
+  Duration delays{};
+  for (const lab::RobotGroup& group : scenario.robots) {
+    delays = std::max(delays, group.camera_delay + 2 * (group.radio.delay + group.radio.jitter) +
+                                  group.sync_delay + from_seconds(1 / group.camera_fps));
+  }
+  double robots = 0;
+  for (const lab::ServerGroup& group : scenario.servers) {
+    const double work_s = to_seconds(group.median) * std::exp(2 * group.sigma);
+    const double drives_s = to_seconds(scenario.limits.expire_after - delays) - work_s;
+    robots += group.slots * group.nodes.size() / std::ceil(work_s / std::max(drives_s, 0.06));
+  }
+  return robots;
+}
+
+}  // namespace
+
+bool Recovery::Robot::driven_in(Span span) const {
+  return std::ranges::any_of(driven,
+                             [&](Span own) { return own.from <= span.to && own.to >= span.from; });
+}
+
+bool Recovery::Robot::wanting_throughout(Span span) const {
+  return std::ranges::any_of(wanting,
+                             [&](Span own) { return own.from <= span.from && own.to >= span.to; });
+}
+
+Recovery::Recovery(const lab::Scenario& scenario)
+    : scenario_(scenario), calm_from_(last_fault_ends(scenario)), robots_(scenario.robot_count()) {}
+
+void Recovery::see(lab::NodeIndex robot, const records::Motor& motor) {
+  if (motor.source != records::Source::kPlan || motor.discarded) return;
+  std::vector<Span>& driven = robots_[robot].driven;
+  if (driven.empty() || motor.at - driven.back().to > 2 * kTickPeriod) driven.push_back({motor.at});
+  driven.back().to = motor.at;
+}
+
+void Recovery::see(lab::NodeIndex robot, const records::Trip& trip) {
+  std::vector<Span>& wanting = robots_[robot].wanting;
+  if (!trip.ended && (wanting.empty() || wanting.back().to < trip.at)) wanting.push_back({trip.at});
+  wanting.back().to = trip.ended ? trip.at : Duration::max();
+}
+
+// A node that was drained starts again only once it has exited.
+void Recovery::see(const records::Life& life) {
+  if (life.event == records::Life::Event::kStarted) calm_from_ = std::max(calm_from_, life.at);
+}
+
+std::optional<std::string> Recovery::shortfall() const {
+  const double sustained = robots_sustained(scenario_);
+  const Span soon{calm_from_, calm_from_ + kFleetRecoversWithin};
+  const auto wanting = std::ranges::count_if(
+      robots_, [&](const Robot& robot) { return robot.wanting_throughout(soon); });
+  const auto driven =
+      std::ranges::count_if(robots_, [&](const Robot& robot) { return robot.driven_in(soon); });
+  if (static_cast<double>(driven) < std::min(static_cast<double>(wanting), sustained) / 2) {
+    return fmt::format(
+        "slow recovery: the last fault ended at {:.3f} s, and within {} s plans drove {} robots; "
+        "{} "
+        "wanted to move, and the pool can keep {:.1f} going",
+        to_seconds(calm_from_), to_seconds(kFleetRecoversWithin), driven, wanting, sustained);
+  }
+  if (sustained < static_cast<double>(robots_.size())) return std::nullopt;
+  const Span later{calm_from_, calm_from_ + kEachRecoversWithin};
+  for (lab::NodeIndex robot = 0; robot < robots_.size(); ++robot) {
+    if (robots_[robot].wanting_throughout(later) && !robots_[robot].driven_in(later)) {
+      return fmt::format(
+          "left behind: the last fault ended at {:.3f} s, and no plan drove {} within {} s",
+          to_seconds(calm_from_), scenario_.nodes[robot].name, to_seconds(kEachRecoversWithin));
+    }
+  }
+  return std::nullopt;
+}
+
+}  // namespace leash::search

@@ -1,0 +1,88 @@
+#include "lab/search/search.h"
+
+#include <poll.h>
+
+#include <exception>
+#include <map>
+#include <vector>
+
+#include "base/time.h"
+#include "lab/audit/audit.h"
+#include "lab/search/hearing.h"
+#include "lab/search/recovery.h"
+#include "lab/sim/simulate.h"
+
+namespace leash::search {
+namespace {
+
+Result<Verdict> judge(const lab::Scenario& scenario, const std::filesystem::path& dir) {
+  Recovery recovery(scenario);
+  return sim::simulate(scenario, dir, recovery)
+      .and_then([&] { return audit::audit_run({dir}); })
+      .map([&](const audit::Report& report) {
+        return Verdict{report.broken_promises > 0 ? "broken promise: " + report.findings.at(0)
+                                                  : recovery.shortfall().value_or(""),
+                       scenario.robot_count() * to_seconds(scenario.end()) / 3600, report.metres};
+      });
+}
+
+Result<std::string> kind_of_failure(const Trial& trial) {
+  return Hearing::open(trial).map([](Hearing hearing) {
+    const std::string failure = hearing.close().failure;
+    return failure.substr(0, failure.find(':'));
+  });
+}
+
+}  // namespace
+
+Verdict judge(const Trial& trial, const std::filesystem::path& dir) try {
+  const Result<Verdict> verdict =
+      lab::parse_scenario(trial.text()).and_then([&](const lab::Scenario& scenario) {
+        return judge(scenario, dir);
+      });
+  return verdict ? *verdict : Verdict{"error: " + verdict.error().message};
+} catch (const std::exception& error) {
+  return {fmt::format("error: {}", error.what())};
+}
+
+Result<> run(const Search& search,
+             const std::function<void(std::uint64_t, const Verdict&)>& on_verdict) {
+  std::map<std::uint64_t, Hearing> hearings;
+  std::map<std::uint64_t, Verdict> verdicts;  // Those that wait for an earlier one.
+  const std::uint64_t end = search.first_seed + search.trials;
+  for (std::uint64_t opened = search.first_seed, told = opened; told < end;) {
+    for (; opened < end && hearings.size() < search.jobs; ++opened) {
+      Result<Hearing> hearing = Hearing::open(draw_trial(opened));
+      if (!hearing) return tl::unexpected(hearing.error());
+      hearings.emplace(opened, std::move(*hearing));
+    }
+    std::vector<pollfd> pipes;
+    pipes.reserve(hearings.size());
+    for (const auto& [seed, hearing] : hearings) pipes.push_back({hearing.descriptor(), POLLIN, 0});
+    ::poll(pipes.data(), pipes.size(), -1);
+    auto hearing = hearings.begin();
+    for (const pollfd& pipe : pipes) {
+      if (pipe.revents != 0) verdicts[hearing->first] = hearing->second.close();
+      hearing = pipe.revents != 0 ? hearings.erase(hearing) : std::next(hearing);
+    }
+    for (; verdicts.contains(told); ++told) on_verdict(told, verdicts.extract(told).mapped());
+  }
+  return {};
+}
+
+Result<Trial> shrink(Trial trial) {
+  const Result<std::string> kind = kind_of_failure(trial);
+  if (!kind) return tl::unexpected(kind.error());
+  for (bool shrank = !kind->empty(); std::exchange(shrank, false);) {
+    for (auto index = std::ssize(trial.faults); index-- > 0;) {
+      Trial smaller = trial;
+      smaller.faults.erase(smaller.faults.begin() + index);
+      if (kind_of_failure(smaller).value_or("") != *kind) continue;
+      trial = std::move(smaller);
+      shrank = true;
+    }
+  }
+  return trial;
+}
+
+}  // namespace leash::search

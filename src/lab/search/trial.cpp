@@ -1,0 +1,294 @@
+#include "lab/search/trial.h"
+
+#include <fmt/core.h>
+
+#include <algorithm>
+#include <array>
+#include <cmath>
+#include <initializer_list>
+#include <string_view>
+
+#include "base/random.h"
+#include "lab/scenario/fault.h"
+
+namespace leash::search {
+namespace {
+
+constexpr double kStormEndsS = 22;
+constexpr double kRunEndsS = 32;
+
+// The order in which a call's arguments are worked out varies by compiler, so each draw here is a
+// statement of its own.
+class Table {
+ public:
+  explicit Table(std::string_view head) : text_(fmt::format("\n{}\n", head)) {}
+
+  template <typename T>
+  T set(std::string_view key, T value) {
+    if constexpr (std::is_floating_point_v<T>) value = std::round(value * 1e3) / 1e3;
+    if constexpr (std::is_arithmetic_v<T>) {
+      text_ += fmt::format("{} = {}\n", key, value);
+    } else {
+      text_ += fmt::format("{} = \"{}\"\n", key, value);
+    }
+    return value;
+  }
+  void set_range(std::string_view key, double low, double high) {
+    text_ += fmt::format("{} = [{}, {}]\n", key, low, high);
+  }
+  [[nodiscard]] const std::string& text() const { return text_; }
+
+ private:
+  std::string text_;
+};
+
+struct Group {
+  std::string_view name;
+  int count;
+};
+
+class Draw {
+ public:
+  explicit Draw(std::uint64_t seed) : random_(stable_hash("trial", seed)) {
+    trial_.fleet = fmt::format("seed = {}\nwarmup_s = 0\nduration_s = {}\n", seed, kRunEndsS);
+    // A lossy radio or a late answer can hold up a handful of robots by sheer bad luck. Small
+    // fleets get those only as faults, which end.
+    rough_ = random_.chance(0.4);
+    draw_limits();
+    draw_robots("pickers", rough_ ? scattered(12, 40) : scattered(1, 16), false);
+    if (random_.chance(0.4)) draw_robots("dwellers", scattered(1, 12), true);
+    draw_relays();
+    draw_servers();
+    for (int count = scattered(1, 14); count > 0; --count) draw_fault();
+  }
+
+  [[nodiscard]] const Trial& trial() const { return trial_; }
+
+ private:
+  // Each order of magnitude is as likely.
+  double scattered(double low, double high) {
+    return low * std::pow(high / low, random_.uniform());
+  }
+  int scattered(int low, int high) { return static_cast<int>(scattered(1.0 * low, high + 1.0)); }
+  int below(int count) { return static_cast<int>(random_() % count); }
+  template <typename T>
+  T one_of(std::initializer_list<T> options) {
+    return options.begin()[random_() % options.size()];
+  }
+
+  void draw_limits() {
+    Table table("[limits]");
+    const int accept_ms = table.set("accept_within_ms", one_of({500, 500, 500, 430, 300}));
+    const int expire_ms =
+        table.set("expire_after_ms", one_of({500, 500, 500, 1500, 1500, 2000, 777, 410}));
+    budget_ms_ = std::min(accept_ms, expire_ms - 40);
+    if (random_.chance(0.4)) {
+      const double speed = table.set("max_speed", scattered(0.2, 3.0));
+      table.set("max_accel", scattered(0.5, 8.0));
+      table.set("brake", speed / 0.26 * scattered(1.01, 3.0));
+      const double turn = table.set("max_turn_rate", scattered(0.8, 3.0));
+      table.set("max_turn_accel", scattered(2.0, 12.0));
+      table.set("turn_brake", turn / 0.26 * scattered(1.01, 3.0));
+    }
+    trial_.fleet += table.text();
+  }
+
+  void draw_clocks(Table& table) {
+    if (!random_.chance(0.3)) return;
+    table.set("clock_offset_ms", one_of({0, 5'000, 3'600'000}));
+    table.set("clock_drift_ppm", one_of({0, 100, 1'000}));
+  }
+
+  void draw_robots(std::string_view name, int count, bool dwells) {
+    Table table("[[robots]]");
+    robots_.push_back({table.set("name", name), table.set("count", count)});
+    table.set("weight", one_of({1, 1, 2, 5}));
+    table.set_range("trip_m", 1, one_of({3, 10, 40}));
+    if (dwells) table.set_range("dwell_s", 0, one_of({0.1, 1.0, 6.0}));
+    if (dwells && random_.chance(0.3)) table.set("start_at_s", random_.uniform(0, 10));
+    table.set("in_step", random_.chance(0.3));
+    table.set("camera_fps", one_of({15, 15, 15, 10, 30}));
+    table.set("frame_kb", one_of({1, 1, 4, 4, 24, rough_ ? 24 : 100}));
+    double delays_ms = table.set("camera_ms", one_of({0, 0, 10, 35}));
+    delays_ms += 2 * table.set("delay_ms", one_of({0, 3, 3, 10}));
+    delays_ms += 2 * table.set("jitter_ms", one_of({0, 1, 1, 10}));
+    delays_ms += table.set("sync_ms", one_of({0, 0, 5, 19, 30}));
+    delays_ms_ = std::max(delays_ms_, delays_ms);
+    if (rough_) table.set("loss", one_of({0.0, 0.002, 0.02}));
+    table.set("duplicate", one_of({0.0, 0.0, 0.05}));
+    draw_clocks(table);
+    trial_.fleet += table.text();
+  }
+
+  void draw_relays() {
+    Table table("[relays]");
+    relays_.push_back({"relays", table.set("count", one_of({1, 2, 2, 3, 4, 4, 7}))});
+    if (random_.chance(0.15)) table.set("join_at_s", random_.uniform(1, 15));
+    table.set("max_wait_s", one_of({15, 15, 4}));
+    table.set("uplink", one_of({"paced", "paced", "paced", "all"}));
+    draw_clocks(table);
+    trial_.fleet += table.text();
+  }
+
+  void draw_servers() {
+    const double per_robot = scattered(rough_ ? 1.0 : 0.3, 6.0);
+    const int slots = std::max(1, static_cast<int>(per_robot * robots_.front().count));
+    draw_pool("pool", slots);
+    if (random_.chance(0.3)) draw_pool("spare", 1 + slots / 4);
+  }
+
+  void draw_pool(std::string_view name, int slots) {
+    Table table("[[servers]]");
+    const int each = table.set("slots", one_of({1, 1, 2, 4}));
+    servers_.push_back({table.set("name", name), table.set("count", (slots + each - 1) / each)});
+    table.set("model_version", fmt::format("{}-1", name));
+    // The healthy fleet can drive: an answer is in time unless it is far out on the curve.
+    const double sigma = table.set("sigma", rough_ ? 0.12 : 0.04);
+    const double longest_ms = (budget_ms_ - delays_ms_ - 25) / std::exp((rough_ ? 2 : 5) * sigma);
+    table.set("median_ms", longest_ms * one_of({1.0, 1.0, 0.8, 0.5, 0.2}));
+    table.set("tail_share", rough_ ? one_of({0.02, 0.05}) : 0.0);
+    table.set("cancel_step_ms", one_of({35, 35, 0}));
+    if (rough_) table.set("bad_share", one_of({0.0, 0.0, 0.05}));
+    draw_clocks(table);
+    trial_.fleet += table.text();
+  }
+
+  std::string draw_target(const std::vector<Group>& groups) {
+    const auto& [name, count] = groups[random_() % groups.size()];
+    const int first = below(count);
+    switch (below(3)) {
+      case 0:
+        return std::string(name);
+      case 1:
+        return fmt::format("{}:{}", name, first);
+      default:
+        return fmt::format("{}:{}-{}", name, first, first + below(count - first));
+    }
+  }
+
+  const std::vector<Group>& any_role() {
+    return *one_of({&robots_, &relays_, &relays_, &servers_});
+  }
+
+  // Faults crowd around a few moments, so that they overlap, and one begins as another ends.
+  void draw_time(Table& table, double shortest_s, double longest_s) {
+    const double lasts_s = table.set("for_s", scattered(shortest_s, longest_s));
+    double at_s = random_.uniform(0, kStormEndsS - lasts_s);
+    if (!moments_s_.empty() && random_.chance(0.6)) {
+      at_s = moments_s_[random_() % moments_s_.size()];
+      at_s += one_of({-1.0, 0.0, 1.0}) * 0.5;
+      at_s += random_.chance(0.5) ? scattered(0.001, 0.5) : 0;
+    }
+    at_s = table.set("at_s", std::clamp(at_s, 0.0, kStormEndsS - lasts_s));
+    moments_s_.insert(moments_s_.end(), {at_s, at_s + lasts_s});
+  }
+
+  void draw_fault() {
+    Table table("[[faults]]");
+    switch (below(12)) {
+      case 0:
+      case 1:
+      case 2:
+        table.set("kind",
+                  one_of({"kill", "kill", "pause", "pause", "power_loss", "wipe", "drain"}));
+        table.set("target", draw_target(any_role()));
+        break;
+      case 3:
+      case 4:
+        table.set("kind", "cut");
+        table.set("target", draw_target(any_role()));
+        if (random_.chance(0.7)) table.set("from", draw_target(any_role()));
+        table.set("one_way", random_.chance(0.4));
+        break;
+      case 5:
+        draw_link(table);
+        break;
+      case 6:
+        table.set("kind", one_of({"disk_stall", "disk_full", "power_loss", "local_stop",
+                                  "camera_stall", "failover"}));
+        table.set("target", draw_target(robots_));
+        break;
+      case 7:
+        draw_oddity(table);
+        break;
+      case 8:
+        return draw_stutter();
+      default:
+        return draw_ambush(table);
+    }
+    draw_time(table, random_.chance(0.5) ? 0.005 : 0.5, 8);
+    trial_.faults.push_back(table.text());
+  }
+
+  void draw_link(Table& table) {
+    table.set("kind", "link");
+    table.set("target", draw_target(any_role()));
+    table.set("delay_ms", scattered(1.0, 2'000.0));
+    table.set("jitter_ms", scattered(1.0, 600.0));
+    table.set("loss", one_of({0.0, 0.02, 0.3}));
+    table.set("duplicate", one_of({0.0, 0.1, 1.0}));
+  }
+
+  void draw_oddity(Table& table) {
+    const std::string_view kind =
+        table.set("kind", one_of({"misbehave", "misbehave", "slow", "clock_step"}));
+    if (kind == "misbehave") {
+      table.set("target", draw_target(relays_));
+      table.set("share", one_of({0.05, 0.5, 1.0}));
+    } else if (kind == "slow") {
+      table.set("target", draw_target(servers_));
+      table.set("factor", scattered(0.5, 4.0));
+    } else {
+      table.set("target", draw_target(any_role()));
+      table.set("by_ms", one_of({-5'000, 5'000, -86'400'000, 7}));
+    }
+  }
+
+  // Short freezes, one after another. `every_s` would never end.
+  void draw_stutter() {
+    const std::string target = draw_target(robots_);
+    double at_s = random_.uniform(0, kStormEndsS - 8);
+    for (int count = scattered(3, 15); count > 0; --count) {
+      Table table("[[faults]]");
+      table.set("kind", "pause");
+      table.set("target", target);
+      table.set("at_s", at_s);
+      at_s += table.set("for_s", scattered(0.005, 0.1));
+      at_s += scattered(0.001, 0.4);
+      trial_.faults.push_back(table.text());
+    }
+  }
+
+  void draw_ambush(Table& table) {
+    table.set("kind", one_of({"disk_stall", "local_stop", "failover", "power_loss", "power_loss",
+                              "pause", "pause", "kill", "disk_full"}));
+    table.set("target", draw_target(robots_));
+    table.set("at_step", lab::kStepNames[random_() % lab::kStepNames.size()]);
+    table.set("share", one_of({0.1, 0.3, 1.0}));
+    table.set("hold_ms", one_of({30, 100, 600}));
+    draw_time(table, 2, 15);
+    trial_.faults.push_back(table.text());
+  }
+
+  Random random_;
+  Trial trial_;
+  bool rough_ = false;
+  double budget_ms_ = 0;  // From a capture until its plan must have started.
+  double delays_ms_ = 0;  // The most of that which any robot spends outside the model.
+  std::vector<Group> robots_;
+  std::vector<Group> relays_;
+  std::vector<Group> servers_;
+  std::vector<double> moments_s_;
+};
+
+}  // namespace
+
+std::string Trial::text() const {
+  std::string text = fleet;
+  for (const std::string& fault : faults) text += fault;
+  return text;
+}
+
+Trial draw_trial(std::uint64_t seed) { return Draw(seed).trial(); }
+
+}  // namespace leash::search
