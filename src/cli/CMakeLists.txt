@@ -10,4 +10,5 @@ target_link_libraries(leash PRIVATE
   leash_relay_host
   leash_ros
   leash_server_host
+  leash_serving
 )

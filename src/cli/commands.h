@@ -7,6 +7,7 @@ namespace leash::cli {
 
 void add_sim(CLI::App& app);
 void add_audit(CLI::App& app);
+void add_fake_model(CLI::App& app);
 void add_keys(CLI::App& app);
 void add_robot(CLI::App& app);
 void add_relay(CLI::App& app);

@@ -13,6 +13,7 @@ int main(int argc, char** argv) try {
   add_robot(app);
   add_relay(app);
   add_server(app);
+  add_fake_model(app);
   add_keys(app);
   try {
     app.parse(argc, argv);

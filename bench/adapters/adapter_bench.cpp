@@ -1,0 +1,83 @@
+// What an adapter adds to a call: the time from a server's handing over a frame until it has the
+// answer of a model that takes no time. That includes the model's end of the protocol.
+#include <benchmark/benchmark.h>
+
+#include <algorithm>
+#include <cmath>
+
+#include "base/random.h"
+#include "base/time.h"
+#include "lab/serving/service.h"
+#include "models/image.h"
+#include "models/models.h"
+
+namespace leash::models {
+namespace {
+
+// Waves under noise, so that every byte of the file has to be decoded.
+std::string photograph(int width, int height, double noise) {
+  Random random(1);
+  std::string rgb;
+  for (int y = 0; y < height; ++y) {
+    for (int x = 0; x < 3 * width; ++x) {
+      const double wave = std::sin(x * 0.02 + x % 3) * std::cos(y * 0.05);
+      rgb += static_cast<char>(std::lround(128 + 60 * wave + random.uniform(-noise, noise)));
+    }
+  }
+  return encode_jpeg(rgb, width, height);
+}
+
+class Waiter final : public server::ModelListener {
+ public:
+  void on_model_ready(Instant, const std::string&) override { loop.stop(); }
+  void on_model_lost(Instant) override { std::abort(); }
+  void on_model_done(Instant, server::CallId, Result<wire::ModelOutput> output) override {
+    if (!output) std::abort();
+    loop.stop();
+  }
+
+  io::Loop loop;
+};
+
+void call(benchmark::State& state) {
+  const auto protocol = state.range(0) == 0 ? Protocol::kOpenpi : Protocol::kKserve;
+  const auto answer = [](const Tensors&, const std::stop_token&) {
+    return Tensors{float_tensor("actions", {20, 2}, std::vector<float>(40))};
+  };
+  const auto model = lab::Listener::open(0, lab::session_for(protocol, {"1", answer})).value();
+  Config config{.url = parse_url(lab::served_url(protocol, model->port())).value()};
+  config.image.pixels = static_cast<Pixels>(state.range(1));
+
+  const auto height = static_cast<int>(state.range(2));
+  const int width = height == 224 ? 224 : height * 16 / 9;
+  wire::Observation observation;
+  observation.mutable_state()->Resize(5, 0);
+  observation.add_images(photograph(width, height, height == 224 ? 55 : 15));
+
+  Waiter waiter;
+  const auto adapter = connect(config, 1, waiter.loop);
+  adapter->open({}, waiter);
+  waiter.loop.run();
+  std::vector<Duration> times;
+  for ([[maybe_unused]] auto _ : state) {
+    const Instant start = io::system_clock().now();
+    adapter->start(start, {.observation = observation});
+    waiter.loop.run();
+    times.push_back(io::system_clock().now() - start);
+  }
+  std::ranges::sort(times);
+  state.counters["p50_ms"] = 1000 * to_seconds(times[times.size() / 2]);
+  state.counters["p99_ms"] = 1000 * to_seconds(times[times.size() * 99 / 100]);
+  constexpr std::array kPixels{"jpeg", "uint8", "float32"};
+  state.SetLabel(fmt::format("{} {} from {}x{}, {} kB", state.range(0) == 0 ? "openpi" : "kserve",
+                             kPixels.at(state.range(1)), width, height,
+                             observation.images(0).size() / 1024));
+}
+
+BENCHMARK(call)
+    ->ArgsProduct({{0, 1}, {0, 1, 2}, {224, 360, 1080}})
+    ->Iterations(500)
+    ->Unit(benchmark::kMillisecond);
+
+}  // namespace
+}  // namespace leash::models

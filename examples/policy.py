@@ -1,0 +1,62 @@
+"""A policy that steers to the goal in its prompt, served over openpi's protocol.
+
+    /usr/bin/python3 examples/policy.py &
+    build/leash run examples/policy.toml --out /tmp/policy
+
+It needs Debian's python3-websockets, python3-msgpack and python3-numpy.
+"""
+
+import argparse
+import asyncio
+import math
+import re
+from typing import Any
+
+import msgpack
+import numpy as np
+import websockets
+
+STEPS, STEP_S = 20, 0.1
+
+
+def infer(observation: dict[str, Any]) -> Any:
+    """Your model goes here. observation["observation/image"] is uint8 [224, 224, 3]."""
+    x, y, yaw = observation["observation/state"][:3]
+    actions = np.zeros((STEPS, 2), dtype=np.float32)
+    # The call that warms the model names no goal.
+    if goal := re.search(r"x=(\S+) y=(\S+)", observation["prompt"]):
+        error = math.remainder(math.atan2(float(goal[2]) - y, float(goal[1]) - x) - yaw, math.tau)
+        for step in actions:
+            step[:] = 0.9 * max(0.0, math.cos(error)), np.clip(2 * error, -1.4, 1.4)
+            error -= step[1] * STEP_S
+    return actions
+
+
+def unpack_array(item: dict[Any, Any]) -> Any:
+    if b"__ndarray__" not in item:
+        return item
+    return np.frombuffer(item[b"data"], item[b"dtype"]).reshape(item[b"shape"])
+
+
+def pack_array(array: Any) -> dict[bytes, Any]:
+    fields = {b"data": array.tobytes(), b"dtype": array.dtype.str, b"shape": array.shape}
+    return {b"__ndarray__": True, **fields}
+
+
+async def talk(socket: Any) -> None:
+    await socket.send(msgpack.packb({"model_version": "example-1"}))
+    async for request in socket:
+        actions = infer(msgpack.unpackb(request, object_hook=unpack_array))
+        await socket.send(msgpack.packb({"actions": actions}, default=pack_array))
+
+
+async def serve(port: int) -> None:
+    async with websockets.serve(talk, "127.0.0.1", port, max_size=None) as server:
+        print(f"ws://127.0.0.1:{next(iter(server.sockets)).getsockname()[1]}", flush=True)
+        await server.wait_closed()
+
+
+if __name__ == "__main__":
+    parser = argparse.ArgumentParser(description=__doc__.splitlines()[0])
+    parser.add_argument("--port", type=int, default=8000, help="0 picks a free one")
+    asyncio.run(serve(parser.parse_args().port))

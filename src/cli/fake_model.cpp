@@ -1,0 +1,55 @@
+#include <csignal>
+#include <filesystem>
+#include <memory>
+
+#include "cli/commands.h"
+#include "io/loop.h"
+#include "lab/serving/fake_service.h"
+
+namespace leash::cli {
+namespace {
+
+struct Arguments {
+  std::string protocol;
+  std::uint16_t port = 8000;
+  std::filesystem::path scenario;
+};
+
+Result<Exit> serve(const Arguments& arguments) {
+  const Result<lab::Scenario> scenario =
+      arguments.scenario.empty() ? lab::parse_scenario("") : lab::load_scenario(arguments.scenario);
+  if (!scenario) return tl::unexpected(scenario.error());
+  const lab::NodeIndex server = scenario->relays.nodes.end;
+  if (server == scenario->nodes.size()) return fail("the scenario has no server; add one");
+
+  io::Loop loop;
+  for (const int signal : {SIGINT, SIGTERM}) loop.on_signal(signal, [&] { loop.stop(); });
+  const auto protocol =
+      arguments.protocol == "openpi" ? models::Protocol::kOpenpi : models::Protocol::kKserve;
+  const lab::Service service =
+      lab::fake_service(*scenario, server, scenario->seed, [] { return 1; });
+  return lab::Listener::open(arguments.port, lab::session_for(protocol, service))
+      .map([&](const auto& listener) {
+        fmt::print("{}\n", lab::served_url(protocol, listener->port()));
+        std::fflush(stdout);
+        loop.run();
+        return Exit::kWell;
+      });
+}
+
+}  // namespace
+
+void add_fake_model(CLI::App& app) {
+  const auto arguments = std::make_shared<Arguments>();
+  CLI::App& command =
+      add_command(app, "fake-model", "Serve the fake model on loopback, and print its URL.",
+                  "leash fake-model openpi --port 8000", [arguments] { return serve(*arguments); });
+  command.add_option("PROTOCOL", arguments->protocol, "What it speaks")
+      ->required()
+      ->check(CLI::IsMember({"openpi", "kserve"}));
+  command.add_option("--port", arguments->port, "0 picks a free one")->capture_default_str();
+  command.add_option("--scenario", arguments->scenario,
+                     "Take the limits, version and latencies from this scenario's first server");
+}
+
+}  // namespace leash::cli

@@ -1,0 +1,1 @@
+leash_test(models LABEL threaded leash_serving OpenSSL::SSL)

@@ -1,0 +1,253 @@
+// Each adapter against a model that misbehaves, over real sockets.
+#include <atomic>
+#include <condition_variable>
+#include <deque>
+#include <mutex>
+
+#include "lab/serving/connection.h"
+#include "lab/serving/service.h"
+#include "models/helpers.h"
+
+namespace leash::models {
+namespace {
+
+using testing::AllOf;
+using testing::HasSubstr;
+using testing::StartsWith;
+
+// Answers with the state's first value. Like a real model, it runs one call at a time, and goes on
+// with it when the client has gone.
+class EchoModel {
+ public:
+  void hold(bool held) {
+    const std::scoped_lock lock(mutex_);
+    held_ = held;
+    changed_.notify_all();
+  }
+
+  void await_call() {
+    std::unique_lock lock(mutex_);
+    changed_.wait(lock, [&] { return running_; });
+  }
+
+  lab::Service service(std::string version) {
+    return {std::move(version), [this](const Tensors& inputs, const std::stop_token& stop) {
+              return infer(floats_of(**find_tensor(inputs, "observation/state"))->front(), stop);
+            }};
+  }
+
+ private:
+  Result<Tensors> infer(float mark, const std::stop_token& stop) {
+    const std::scoped_lock one_at_a_time(gpu_);
+    std::unique_lock lock(mutex_);
+    running_ = true;
+    changed_.notify_all();
+    changed_.wait(lock, stop, [&] { return !held_; });
+    running_ = false;
+    if (mark < 0) return fail("out of memory");
+    return Tensors{actions({1, 2}, {mark, 0})};
+  }
+
+  std::mutex gpu_;
+  std::mutex mutex_;
+  std::condition_variable_any changed_;
+  bool held_ = false;
+  bool running_ = false;
+};
+
+class Adapter : public testing::TestWithParam<Protocol>, private server::ModelListener {
+ protected:
+  void serve(lab::Session session) {
+    listener_.reset();
+    listener_ = lab::Listener::open(port_, std::move(session)).value();
+    port_ = listener_->port();
+    config_.url = parse_url(lab::served_url(GetParam(), port_)).value();
+  }
+  void serve_version(std::string version) {
+    serve(lab::session_for(GetParam(), echo_.service(std::move(version))));
+  }
+
+  void open(int slots = 1) {
+    model_ = connect(config_, slots, loop_);
+    model_->open({}, *this);
+  }
+
+  void start(int frame) {
+    model_->start({}, {.id = server::CallId(frame),
+                       .observation = observation_marked(static_cast<float>(frame))});
+  }
+
+  // The next thing that the server would hear.
+  std::string next(Duration patience = 60s) {
+    io::Timer timer(loop_, [&] { hear("nothing"); });
+    timer.set(loop_.clock().now() + patience);
+    while (events_.empty()) loop_.run();
+    std::string event = std::move(events_.front());
+    events_.pop_front();
+    return event;
+  }
+
+  EchoModel echo_;
+  Config config_;
+  std::unique_ptr<lab::Listener> listener_;
+  std::uint16_t port_ = 0;
+  io::Loop loop_;
+  std::unique_ptr<server::Model> model_;
+
+ private:
+  void hear(std::string event) {
+    events_.push_back(std::move(event));
+    loop_.stop();
+  }
+  void on_model_ready(Instant, const std::string& version) override { hear("ready " + version); }
+  void on_model_lost(Instant) override { hear("lost"); }
+  void on_model_done(Instant, server::CallId call, Result<wire::ModelOutput> output) override {
+    const auto frame = static_cast<int>(call);
+    if (!output) return hear(fmt::format("{} failed: {}", frame, output.error().message));
+    hear(fmt::format("{} got {} from {} {}", frame, output->values(0),
+                     output->version().reported() ? "reported" : "configured",
+                     output->version().name()));
+  }
+
+  std::deque<std::string> events_;
+};
+
+TEST_P(Adapter, JoinsOnlyOnceWarmThoughTheFirstCallOutlastsTheTimeout) {
+  config_.timeout = 1s;
+  echo_.hold(true);
+  serve_version("a");
+  open();
+  echo_.await_call();
+  EXPECT_EQ(next(1500ms), "nothing");
+  echo_.hold(false);
+  EXPECT_EQ(next(), "ready a");
+}
+
+TEST_P(Adapter, NeverTakesALateReplyForTheNextRequests) {
+  config_.timeout = 2s;
+  serve_version("a");
+  open();
+  ASSERT_EQ(next(), "ready a");
+  echo_.hold(true);
+  start(10);
+  EXPECT_EQ(next(), "lost");
+  EXPECT_THAT(next(), StartsWith("10 failed: gave up waiting"));
+  EXPECT_EQ(next(600ms), "nothing") << "the model is still at work on frame 10";
+  echo_.hold(false);
+  ASSERT_EQ(next(), "ready a");
+  start(11);
+  EXPECT_EQ(next(), "11 got 11 from reported a");
+}
+
+TEST_P(Adapter, ACancelledCallKeepsItsSlotUntilTheModelAnswers) {
+  serve_version("a");
+  open();
+  ASSERT_EQ(next(), "ready a");
+  echo_.hold(true);
+  start(10);
+  model_->cancel({}, server::CallId(10));
+  EXPECT_EQ(next(200ms), "nothing");
+  echo_.hold(false);
+  EXPECT_EQ(next(), "10 got 10 from reported a");
+}
+
+TEST_P(Adapter, GivesUpOnAConnectionThatStaysSilent) {
+  config_.timeout = 500ms;
+  serve([connections = std::make_shared<std::atomic<int>>(),
+         speak = lab::session_for(GetParam(), echo_.service("a"))](lab::Connection& connection) {
+    if (++*connections > 1) return speak(connection);
+    std::mutex mutex;
+    std::unique_lock lock(mutex);
+    std::condition_variable_any().wait(lock, connection.stop, [] { return false; });
+  });
+  open();
+  EXPECT_EQ(next(), "ready a");
+}
+
+TEST_P(Adapter, AModelSwappedBehindThePortIsNeverTakenForTheOldOne) {
+  serve_version("a");
+  open();
+  ASSERT_EQ(next(), "ready a");
+  serve_version("b");
+  EXPECT_EQ(next(), "lost");
+  ASSERT_EQ(next(), "ready b");
+  start(1);
+  EXPECT_EQ(next(), "1 got 1 from reported b");
+}
+
+TEST_P(Adapter, TheConfiguredVersionStandsInOnlyForAMissingOne) {
+  config_.version = "mine";
+  serve_version("");
+  open();
+  ASSERT_EQ(next(), "ready mine");
+  start(1);
+  EXPECT_EQ(next(), "1 got 1 from configured mine");
+  serve_version("b");
+  EXPECT_EQ(next(), "lost");
+  EXPECT_EQ(next(), "ready b");
+}
+
+TEST_P(Adapter, AModelWithNoVersionAtAllNeverJoins) {
+  serve_version("");
+  open();
+  EXPECT_THAT(error_of(check(config_)), HasSubstr("set model.version"));
+  EXPECT_EQ(next(300ms), "nothing");
+}
+
+TEST_P(Adapter, ServesAgainAfterTheModelFailsACall) {
+  serve_version("a");
+  open();
+  ASSERT_EQ(next(), "ready a");
+  start(-1);
+  const bool closes = GetParam() == Protocol::kOpenpi;
+  if (closes) {
+    EXPECT_EQ(next(), "lost");
+  }
+  EXPECT_THAT(next(), AllOf(StartsWith("-1 failed"), HasSubstr("out of memory")));
+  if (closes) {
+    EXPECT_EQ(next(), "ready a");
+  }
+  start(2);
+  EXPECT_EQ(next(), "2 got 2 from reported a");
+}
+
+TEST_P(Adapter, OneRobotsBadImageCostsOnlyItsOwnCall) {
+  serve_version("a");
+  open();
+  ASSERT_EQ(next(), "ready a");
+  wire::Observation observation = observation_marked(1);
+  observation.set_images(0, "not a picture");
+  model_->start({}, {.id = server::CallId(1), .observation = observation});
+  EXPECT_THAT(next(), StartsWith("1 failed: the image is no JPEG"));
+  start(2);
+  EXPECT_EQ(next(), "2 got 2 from reported a");
+}
+
+TEST_P(Adapter, EachSlotGetsItsOwnAnswer) {
+  serve_version("a");
+  open(2);
+  ASSERT_EQ(next(), "ready a");
+  start(1);
+  start(2);
+  EXPECT_THAT((std::vector{next(), next()}),
+              testing::UnorderedElementsAre("1 got 1 from reported a", "2 got 2 from reported a"));
+}
+
+TEST_P(Adapter, CheckTellsWhatWentInAndOutOrWhatIsWrong) {
+  serve_version("a");
+  EXPECT_THAT(check(config_).value(),
+              AllOf(HasSubstr("UINT8 [224, 224, 3]"), HasSubstr("1 steps of 100 ms"),
+                    HasSubstr(R"("a", reported)")));
+  config_.output.name = "plan";
+  EXPECT_THAT(error_of(check(config_)), HasSubstr(R"(only ["actions" FP32 [1, 2]])"));
+  listener_.reset();
+  EXPECT_THAT(error_of(check(config_)), HasSubstr("failed connecting to 127.0.0.1"));
+}
+
+INSTANTIATE_TEST_SUITE_P(Both, Adapter, testing::Values(Protocol::kOpenpi, Protocol::kKserve),
+                         [](const auto& test) {
+                           return test.param == Protocol::kOpenpi ? "openpi" : "kserve";
+                         });
+
+}  // namespace
+}  // namespace leash::models

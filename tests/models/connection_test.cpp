@@ -1,0 +1,127 @@
+// Certificates, API keys and request ids, against servers that share no code with the adapters.
+#include "lab/serving/connection.h"
+
+#include <openssl/pem.h>
+#include <openssl/x509v3.h>
+
+#include <boost/asio/ssl.hpp>
+#include <boost/beast/core/flat_buffer.hpp>
+#include <boost/beast/http.hpp>
+#include <boost/beast/websocket/ssl.hpp>
+#include <boost/beast/websocket/stream.hpp>
+#include <filesystem>
+#include <fstream>
+
+#include "lab/serving/listener.h"
+#include "models/helpers.h"
+#include "models/openpi_format.h"
+
+namespace leash::models {
+namespace {
+
+namespace asio = boost::asio;
+namespace beast = boost::beast;
+namespace http = beast::http;
+using Stream = asio::ssl::stream<asio::ip::tcp::socket&>;
+using Request = http::request<http::string_body>;
+using testing::HasSubstr;
+
+class SecureModel : public testing::Test {
+ protected:
+  SecureModel() {
+    std::filesystem::create_directories(folder_);
+    certify_loopback();
+    // As Notepad saves it.
+    std::ofstream(folder_ / "key") << "\xEF\xBB\xBFsesame\r\n";
+    listener_ = lab::Listener::open(0, [this](lab::Connection& client) { talk(client); }).value();
+  }
+  ~SecureModel() override { std::filesystem::remove_all(folder_); }
+
+  [[nodiscard]] Config config_for(std::string_view scheme_and_host,
+                                  std::string_view model = "nav") const {
+    return parse_config(fmt::format("url = '{0}:{1}/v2/models/{2}'\nversion = 'v'\n"
+                                    "ca_file = '{3}/ca.pem'\napi_key_file = '{3}/key'",
+                                    scheme_and_host, listener_->port(), model, folder_.string()))
+        .value();
+  }
+
+ private:
+  void certify_loopback() {
+    const std::shared_ptr<EVP_PKEY> key(EVP_PKEY_Q_keygen(nullptr, nullptr, "ED25519"),
+                                        EVP_PKEY_free);
+    const std::shared_ptr<X509> certificate(X509_new(), X509_free);
+    const std::shared_ptr<X509_EXTENSION> names(
+        X509V3_EXT_conf_nid(nullptr, nullptr, NID_subject_alt_name, "IP:127.0.0.1"),
+        X509_EXTENSION_free);
+    X509_set_version(certificate.get(), X509_VERSION_3);
+    X509_gmtime_adj(X509_getm_notBefore(certificate.get()), -3600);
+    X509_gmtime_adj(X509_getm_notAfter(certificate.get()), 3600);
+    X509_add_ext(certificate.get(), names.get(), -1);
+    X509_set_pubkey(certificate.get(), key.get());
+    X509_sign(certificate.get(), key.get(), nullptr);
+    SSL_CTX_use_certificate(tls_.native_handle(), certificate.get());
+    SSL_CTX_use_PrivateKey(tls_.native_handle(), key.get());
+    const std::shared_ptr<BIO> file(BIO_new_file((folder_ / "ca.pem").c_str(), "w"), BIO_free);
+    PEM_write_bio_X509(file.get(), certificate.get());
+  }
+
+  static void talk_openpi(Stream& stream, const Request& upgrade) {
+    beast::websocket::stream<Stream&, false> socket(stream);
+    socket.accept(upgrade);
+    socket.binary(true);
+    socket.write(asio::buffer("\x80", 1));
+    for (beast::flat_buffer request; socket.read(request) > 0;) {
+      socket.write(asio::buffer(openpi::pack({actions({1, 2}, {0.5, 0})})));
+    }
+  }
+
+  void talk(lab::Connection& client) try {
+    Stream stream(client.socket, tls_);
+    stream.handshake(asio::ssl::stream_base::server);
+    for (beast::flat_buffer buffer;;) {
+      Request request;
+      http::read(stream, buffer, request);
+      const bool upgrade = beast::websocket::is_upgrade(request);
+      const bool known =
+          request[http::field::authorization] == (upgrade ? "Api-Key sesame" : "Bearer sesame");
+      if (upgrade && known) return talk_openpi(stream, request);
+      http::response<http::string_body> response(
+          known ? http::status::ok : http::status::unauthorized, 11,
+          fmt::format(R"({{"id": "{}", "outputs": [{{"name": "actions", "datatype": "FP32",
+                           "shape": [1, 2], "data": [0.5, 0]}}]}})",
+                      request.target().starts_with("/v2/models/muddled") ? 99 : 1));
+      response.prepare_payload();
+      http::write(stream, response);
+    }
+  } catch (const boost::system::system_error&) {
+    // The client has gone.
+  }
+
+  const std::filesystem::path folder_ = testing::TempDir() + fmt::format("leash-tls-{}", getpid());
+  asio::ssl::context tls_{asio::ssl::context::tls_server};
+  std::unique_ptr<lab::Listener> listener_;
+};
+
+TEST_F(SecureModel, AnswersOverTlsOnlyWithTheKey) {
+  for (const char* url : {"wss://127.0.0.1", "https://127.0.0.1"}) {
+    Config config = config_for(url);
+    EXPECT_EQ(error_of(check(config)), "no error");
+    config.api_key = "other";
+    EXPECT_THAT(error_of(check(config)), HasSubstr("status 401"));
+  }
+}
+
+TEST_F(SecureModel, IsNotTrustedWithoutItsAuthorityOrUnderAnotherName) {
+  Config config = config_for("wss://127.0.0.1");
+  config.ca_file.clear();
+  EXPECT_THAT(error_of(check(config)), HasSubstr("is not trusted"));
+  EXPECT_THAT(error_of(check(config_for("https://localhost"))), HasSubstr("mismatch"));
+}
+
+TEST_F(SecureModel, AReplyWithAnotherRequestsIdIsRefused) {
+  EXPECT_THAT(error_of(check(config_for("https://127.0.0.1", "muddled"))),
+              HasSubstr(R"(the reply to request "1" has the id "99")"));
+}
+
+}  // namespace
+}  // namespace leash::models

@@ -1,0 +1,116 @@
+#include <boost/algorithm/hex.hpp>
+#include <cmath>
+
+#include "models/helpers.h"
+#include "models/kserve_format.h"
+#include "models/openpi_format.h"
+#include "models/output.h"
+
+namespace leash::models {
+namespace {
+
+using namespace std::string_literals;
+using kserve::Direction;
+using testing::AllOf;
+using testing::ElementsAre;
+using testing::HasSubstr;
+using testing::IsNan;
+
+// Both were captured from openpi's own client and server.
+const std::string kOpenpiRequest = boost::algorithm::unhex(
+    "81a5696d61676584c40b5f5f6e6461727261795f5fc3c40464617461c403070707c4056474797065a37c7531c405"
+    "736861706593010103"s);
+const std::string kOpenpiReply = boost::algorithm::unhex(
+    "83a7616374696f6e7384c40b5f5f6e6461727261795f5fc3c40464617461c4100000803f0000803f0000803f0000"
+    "803fc4056474797065a33c6634c4057368617065920202a16e01ad7365727665725f74696d696e6781a8696e6665"
+    "725f6d73cb3fc848301a744000"s);
+
+TEST(OpenpiFormat, WritesWhatItsOwnClientWrites) {
+  EXPECT_EQ(openpi::pack({{"image", Type::kUint8, {1, 1, 3}, "\7\7\7"}}), kOpenpiRequest);
+}
+
+TEST(OpenpiFormat, ReadsWhatItsOwnServerWrites) {
+  EXPECT_EQ(openpi::unpack(kOpenpiReply).value().front(), actions({2, 2}, {1, 1, 1, 1}));
+}
+
+TEST(OpenpiFormat, RefusesEveryTruncationAndAHugeClaimedSize) {
+  for (std::size_t size = 0; size < kOpenpiReply.size(); ++size) {
+    EXPECT_FALSE(openpi::unpack(kOpenpiReply.substr(0, size))) << size;
+  }
+  EXPECT_FALSE(openpi::unpack("\xdf\xff\xff\xff\xff"));
+  EXPECT_FALSE(openpi::unpack(std::string(100'000, '\x91')));
+}
+
+TEST(KserveFormat, BinaryTensorsSurviveARoundTripButNoTruncation) {
+  const Tensors tensors{actions({1, 2}, {1, 2}), {"text", Type::kBlob, {2}, {}, {"a\0b"s, ""}}};
+  const kserve::Body body = kserve::pack(Direction::kReply, {"7", "m", "3", tensors});
+  const std::string json_bytes = std::to_string(body.json_bytes);
+  const kserve::Message message = kserve::unpack(Direction::kReply, body.bytes, json_bytes).value();
+  EXPECT_EQ(message.id, "7");
+  EXPECT_EQ(message.model_version, "3");
+  EXPECT_EQ(message.tensors, tensors);
+  for (std::size_t size = 0; size < body.bytes.size(); ++size) {
+    EXPECT_FALSE(kserve::unpack(Direction::kReply, body.bytes.substr(0, size), json_bytes)) << size;
+  }
+}
+
+TEST(KserveFormat, ReadsFlatAndNestedJsonTensors) {
+  for (const std::string data : {"[1, 2.5, null, 4]", "[[1, 2.5], [null, 4]]"}) {
+    const std::string body =
+        R"({"outputs": [{"name": "a", "datatype": "FP64", "shape": [2, 2], "data": )" + data +
+        "}]}";
+    const kserve::Message message = kserve::unpack(Direction::kReply, body, "").value();
+    EXPECT_THAT(floats_of(message.tensors.at(0)).value(), ElementsAre(1, 2.5, IsNan(), 4));
+  }
+}
+
+TEST(KserveFormat, RefusesOtherJson) {
+  for (const std::string& body :
+       {"[]"s, "{}"s, R"({"outputs": [{"datatype": "FP32"}]})"s, std::string(100'000, '[')}) {
+    EXPECT_FALSE(kserve::unpack(Direction::kReply, body, ""));
+  }
+}
+
+TEST(KserveFormat, NamesEachInputThatDiffersFromTheDeclaredOnes) {
+  const std::string metadata = R"({"inputs": [
+      {"name": "image", "datatype": "FP32", "shape": [-1, 3]},
+      {"name": "goal", "datatype": "FP32", "shape": [2]}]})";
+  const Tensor goal{"goal", Type::kFloat32, {2}};
+  EXPECT_TRUE(kserve::compare_inputs(metadata, {{"image", Type::kFloat32, {9, 3}}, goal}));
+  EXPECT_THAT(error_of(kserve::compare_inputs(
+                  metadata, {{"image", Type::kUint8, {1, 3}}, {"prompt", Type::kText, {1}}})),
+              AllOf(HasSubstr(R"(takes "image" FP32 [-1,3], but the config gives "image" UINT8)"),
+                    HasSubstr(R"(takes "goal")"), HasSubstr(R"(gives "prompt")")));
+}
+
+TEST(Tensor, ReadsHalfFloats) {
+  const Tensor halves{"h", Type::kFloat16, {4}, "\x00\x3c\x00\xc1\x01\x00\x00\x7c"s};
+  EXPECT_THAT(floats_of(halves).value(), ElementsAre(1, -2.5, std::ldexp(1, -24), INFINITY));
+}
+
+TEST(Output, TakesTheChosenColumnsWithTheirUnits) {
+  const Config config = parse_config(R"(
+    url = "ws://m"
+    output = { kind = "waypoints", columns = [2, 0], step_ms = 250, linear_scale = 0.1 })")
+                            .value();
+  const Reply reply{Tensors{actions({1, 2, 3}, {1, 2, 3, 4, 5, 6})}, "v"};
+  const wire::ModelOutput output = read_output(config, reply).value();
+  EXPECT_THAT(output.values(), ElementsAre(3, 1, 6, 4));
+  EXPECT_EQ(output.kind(), wire::ModelOutput::WAYPOINTS);
+  EXPECT_EQ(output.step_us(), 250'000U);
+  EXPECT_FLOAT_EQ(output.linear_scale(), 0.1F);
+}
+
+TEST(Output, ExplainsAWrongNameShapeOrType) {
+  const auto error = [](Tensor tensor) {
+    return error_of(read_output(Config{}, {Tensors{std::move(tensor)}, "v"}));
+  };
+  EXPECT_THAT(error({"plan", Type::kFloat32, {0, 2}}), HasSubstr(R"(only ["plan" FP32 [0, 2]])"));
+  EXPECT_THAT(error(actions({2}, {1, 2})), HasSubstr("must be [steps, columns]"));
+  EXPECT_THAT(error(actions({2, 1}, {1, 2})), HasSubstr("has no column 1"));
+  EXPECT_THAT(error(actions({2, 2}, {1, 2})), HasSubstr("came with 8 bytes"));
+  EXPECT_THAT(error({"actions", Type::kUint8, {1, 2}, "ab"}), HasSubstr("floating-point"));
+}
+
+}  // namespace
+}  // namespace leash::models

@@ -1,0 +1,116 @@
+#include "models/inputs.h"
+
+#include "models/helpers.h"
+
+namespace leash::models {
+namespace {
+
+using namespace std::string_literals;
+using testing::ElementsAre;
+using testing::FloatNear;
+using testing::HasSubstr;
+using testing::Pointwise;
+
+const std::string kRed = "\xff\0\0"s;
+const std::string kBlue = "\0\0\xff"s;
+
+Result<Tensors> inputs_for(const std::string& keys, const std::vector<std::string>& images) {
+  wire::Observation observation = observation_marked(0);
+  observation.mutable_images()->Assign(images.begin(), images.end());
+  return make_inputs(parse_config("url = 'ws://m'\n" + keys).value(), observation);
+}
+
+// One digit for each byte: 1 if it is bright.
+std::string bright(const std::string& bytes) {
+  std::string digits;
+  for (const char byte : bytes) digits += static_cast<unsigned char>(byte) > 127 ? '1' : '0';
+  return digits;
+}
+
+TEST(Inputs, DefaultToThoseThatOpenpiDocuments) {
+  const Tensors inputs = inputs_for("", {plain_jpeg(640, 480, kRed)}).value();
+  ASSERT_EQ(inputs.size(), 3U);
+  EXPECT_EQ(describe(inputs[0]), R"("observation/image" UINT8 [224, 224, 3])");
+  EXPECT_EQ(describe(inputs[1]), R"("observation/state" FP32 [5])");
+  EXPECT_EQ(inputs[2], (Tensor{"prompt", Type::kText, {1}, {}, {"go"}}));
+}
+
+TEST(Inputs, AWideImageIsPaddedOrStretched) {
+  const auto pixels = [](const std::string& fit) {
+    const std::string keys = "image = { width = 2, height = 3, fit = '" + fit + "' }";
+    return bright(inputs_for(keys, {plain_jpeg(64, 32, kRed)}).value()[0].numbers);
+  };
+  EXPECT_EQ(pixels("pad"), "000000100100000000");
+  EXPECT_EQ(pixels("stretch"), "100100100100100100");
+}
+
+TEST(Inputs, PastFramesLieOldestFirstInEachLayout) {
+  for (const auto& [layout, shape, expected] :
+       {std::tuple{"THWC", Shape{2, 1, 2, 3}, "100100001001"},
+        std::tuple{"TCHW", Shape{2, 3, 1, 2}, "110000000011"},
+        std::tuple{"HWC", Shape{1, 2, 6}, "100001100001"},
+        std::tuple{"CHW", Shape{6, 1, 2}, "110000000011"}}) {
+    const Tensor image =
+        inputs_for(
+            fmt::format("image = {{ width = 2, height = 1, frames = 2, layout = '{}' }}", layout),
+            {plain_jpeg(32, 16, kRed), plain_jpeg(32, 16, kBlue)})
+            .value()[0];
+    EXPECT_EQ(image.shape, shape) << layout;
+    EXPECT_EQ(bright(image.numbers), expected) << layout;
+  }
+}
+
+TEST(Inputs, TheNewestFrameIsAlwaysLast) {
+  const std::string keys = "image = { pixels = 'jpeg', frames = 3 }";
+  EXPECT_THAT(inputs_for(keys, {"a", "b"}).value()[0].strings, ElementsAre("a", "a", "b"));
+  EXPECT_THAT(inputs_for(keys, {"a", "b", "c", "d"}).value()[0].strings,
+              ElementsAre("b", "c", "d"));
+}
+
+TEST(Inputs, AreNormalisedChosenAndBatched) {
+  const Tensors inputs = inputs_for(R"(
+    batch = true
+    image = { pixels = "float32", width = 1, height = 1, mean = [0.5, 0.5, 0], deviation = [0.25, 1, 1] }
+    state = { columns = [4, 3] }
+    instruction = { name = "" })",
+                                    {plain_jpeg(16, 16, kRed)})
+                             .value();
+  ASSERT_EQ(inputs.size(), 2U);
+  EXPECT_THAT(floats_of(inputs[0]).value(), Pointwise(FloatNear(0.05), {2.0, -0.5, 0.0}));
+  EXPECT_EQ(inputs[1], float_tensor("observation/state", {1, 2}, std::vector<float>{4, 3}));
+}
+
+TEST(Inputs, RefuseADamagedImageAndAShortState) {
+  const std::string jpeg = plain_jpeg(64, 64, kRed);
+  for (const std::string& image : {""s, "text"s, jpeg.substr(0, jpeg.size() - 20)}) {
+    EXPECT_THAT(error_of(inputs_for("", {image})), HasSubstr("the image is"));
+  }
+  EXPECT_THAT(error_of(inputs_for("state.columns = [5]", {jpeg})),
+              HasSubstr("only 5 state values"));
+}
+
+TEST(Config, TheSchemeChoosesTheProtocol) {
+  const Url url = parse_url("https://[::1]/v2/models/nav/versions/2/infer").value();
+  EXPECT_EQ(url.protocol, Protocol::kKserve);
+  EXPECT_TRUE(url.tls);
+  EXPECT_EQ(url.host + " " + url.port + " " + url.path, "::1 443 /v2/models/nav/versions/2");
+  EXPECT_EQ(parse_url("ws://gpu-1:8000/").value().protocol, Protocol::kOpenpi);
+}
+
+TEST(Config, NamesTheKeyThatIsWrong) {
+  for (const auto& [text, key] : std::initializer_list<std::pair<std::string, std::string>>{
+           {"", "url"},
+           {"url = 'gpu:8000'", "url"},
+           {"url = 'http://gpu:8000'", "/v2/models/NAME"},
+           {"url = 'ws://gpu:70000'", "port"},
+           {"url = 'ws://m'\nca_file = 'ca.pem'", "ca_file"},
+           {"url = 'ws://m'\napi_key_file = 'absent'", "api_key_file"},
+           {"url = 'ws://m'\nimage.mean = [0, 0, 0]", "image.mean"},
+           {"url = 'ws://m'\noutput.columns = [1, 1]", "output.columns"},
+           {"url = 'ws://m'\noutput.stepms = 100", "output.stepms"}}) {
+    EXPECT_THAT(error_of(parse_config(text)), HasSubstr(key));
+  }
+}
+
+}  // namespace
+}  // namespace leash::models
