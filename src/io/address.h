@@ -7,16 +7,25 @@
 #include <functional>
 #include <string>
 #include <string_view>
+#include <tuple>
 
 #include "base/result.h"
 
 namespace leash::io {
 
-struct Address {
-  std::array<std::uint8_t, 16> ip{};  // IPv6, or IPv4 mapped into it.
-  std::uint16_t port = 0;
+using Ip = std::array<std::uint8_t, 16>;  // IPv6, or IPv4 mapped into it.
 
-  auto operator<=>(const Address&) const = default;
+struct Address {
+  Ip ip{};
+  std::uint16_t port = 0;
+  // In a packet's sender: which of this machine's addresses it was sent to. A reply must leave from
+  // that one, or the peer will not know it. It plays no part in comparisons.
+  Ip via{};
+
+  bool operator==(const Address& other) const { return ip == other.ip && port == other.port; }
+  auto operator<=>(const Address& other) const {
+    return std::tie(ip, port) <=> std::tie(other.ip, other.port);
+  }
 };
 
 // "10.0.0.7:7400" or "[fd00::7]:7400".

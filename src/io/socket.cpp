@@ -23,6 +23,29 @@ bool set_option(int fd, int level, int name, int value) {
   return setsockopt(fd, level, name, &value, sizeof value) == 0;
 }
 
+// Room for a segment's size and a local address.
+struct alignas(cmsghdr) Control {
+  std::array<char, CMSG_SPACE(sizeof(int)) + CMSG_SPACE(sizeof(in6_pktinfo))> bytes;
+};
+
+template <typename Value>
+void attach(msghdr& message, int level, int type, const Value& value) {
+  auto* note =
+      reinterpret_cast<cmsghdr*>(static_cast<char*>(message.msg_control) + message.msg_controllen);
+  note->cmsg_len = CMSG_LEN(sizeof value);
+  note->cmsg_level = level;
+  note->cmsg_type = type;
+  std::memcpy(CMSG_DATA(note), &value, sizeof value);
+  message.msg_controllen += CMSG_SPACE(sizeof value);
+}
+
+template <typename Value>
+Value value_of(const cmsghdr* note) {
+  Value value;
+  std::memcpy(&value, CMSG_DATA(note), sizeof value);
+  return value;
+}
+
 class UdpSocket final : public Socket {
  public:
   UdpSocket(Loop& loop, int fd)
@@ -51,24 +74,28 @@ class UdpSocket final : public Socket {
   struct Slot {
     SocketAddress from;
     iovec bytes;
-    alignas(cmsghdr) std::array<char, CMSG_SPACE(sizeof(int))> control;
+    Control control;
   };
 
   bool transmit(const Address& to, std::string_view bytes) {
     SocketAddress name = to_socket_address(to);
     iovec part{const_cast<char*>(bytes.data()), bytes.size()};
-    msghdr message{
-        .msg_name = &name, .msg_namelen = sizeof name, .msg_iov = &part, .msg_iovlen = 1};
-    alignas(cmsghdr) std::array<char, CMSG_SPACE(sizeof(std::uint16_t))> control{};
+    Control control{};
+    msghdr message{.msg_name = &name,
+                   .msg_namelen = sizeof name,
+                   .msg_iov = &part,
+                   .msg_iovlen = 1,
+                   .msg_control = &control};
     if (bytes.size() > kMaxPacketBytes) {
-      message.msg_control = control.data();
-      message.msg_controllen = control.size();
-      const std::uint16_t segment = kMaxPacketBytes;
-      cmsghdr* header = CMSG_FIRSTHDR(&message);
-      header->cmsg_len = CMSG_LEN(sizeof segment);
-      header->cmsg_level = SOL_UDP;
-      header->cmsg_type = UDP_SEGMENT;
-      std::memcpy(CMSG_DATA(header), &segment, sizeof segment);
+      attach(message, SOL_UDP, UDP_SEGMENT, std::uint16_t{kMaxPacketBytes});
+    }
+    if (to.via != Ip{}) {
+      const SocketAddress via = to_socket_address({.ip = to.via});
+      if (via.any.sa_family == AF_INET) {
+        attach(message, IPPROTO_IP, IP_PKTINFO, in_pktinfo{.ipi_spec_dst = via.v4.sin_addr});
+      } else {
+        attach(message, IPPROTO_IPV6, IPV6_PKTINFO, in6_pktinfo{.ipi6_addr = via.v6.sin6_addr});
+      }
     }
     return sendmsg(fd_, &message, MSG_DONTWAIT) >= 0;
   }
@@ -83,21 +110,30 @@ class UdpSocket final : public Socket {
                              .msg_namelen = sizeof slot.from,
                              .msg_iov = &slot.bytes,
                              .msg_iovlen = 1,
-                             .msg_control = slot.control.data(),
-                             .msg_controllen = slot.control.size()};
+                             .msg_control = &slot.control,
+                             .msg_controllen = sizeof slot.control};
     }
     const int count = recvmmsg(fd_, messages.data(), kBatch, MSG_DONTWAIT, nullptr);
-    for (int i = 0; i < count; ++i) {
-      const Address from = from_socket_address(slots[i].from);
-      const std::string_view bytes(static_cast<char*>(slots[i].bytes.iov_base),
-                                   messages[i].msg_len);
-      int segment = static_cast<int>(bytes.size());
-      if (const cmsghdr* joined = CMSG_FIRSTHDR(&messages[i].msg_hdr)) {
-        std::memcpy(&segment, CMSG_DATA(joined), sizeof segment);
+    for (int i = 0; i < count; ++i) deliver(slots[i], messages[i]);
+  }
+
+  void deliver(const Slot& slot, mmsghdr& message) {
+    Address from = from_socket_address(slot.from);
+    const std::string_view bytes(static_cast<char*>(slot.bytes.iov_base), message.msg_len);
+    std::size_t segment = bytes.size();
+    msghdr* const header = &message.msg_hdr;
+    for (cmsghdr* note = CMSG_FIRSTHDR(header); note != nullptr; note = CMSG_NXTHDR(header, note)) {
+      if (note->cmsg_level == SOL_UDP) {
+        segment = value_of<int>(note);
+      } else if (note->cmsg_level == IPPROTO_IP) {
+        from.via =
+            from_socket_address({.v4 = {AF_INET, 0, value_of<in_pktinfo>(note).ipi_addr}}).ip;
+      } else if (note->cmsg_level == IPPROTO_IPV6) {
+        from.via = value_of<Ip>(note);
       }
-      for (std::size_t at = 0; at < bytes.size() && receiver_; at += segment) {
-        receiver_(from, bytes.substr(at, segment));
-      }
+    }
+    for (std::size_t at = 0; at < bytes.size() && receiver_; at += segment) {
+      receiver_(from, bytes.substr(at, segment));
     }
   }
 
@@ -114,11 +150,16 @@ class UdpSocket final : public Socket {
 Result<int> bind_udp(const Address& address) {
   const SocketAddress name = to_socket_address(address);
   const int fd = socket(name.any.sa_family, SOCK_DGRAM | SOCK_CLOEXEC | SOCK_NONBLOCK, 0);
-  if (fd < 0 && errno == EAFNOSUPPORT && address.ip == Address{}.ip) {
+  if (fd < 0 && errno == EAFNOSUPPORT && address.ip == Ip{}) {
     return bind_udp(from_socket_address({.v4 = {AF_INET, htons(address.port)}}));
   }
   if (fd < 0) return fail("cannot open a UDP socket: {}", std::strerror(errno));
-  if (!is_ipv4(address)) set_option(fd, IPPROTO_IPV6, IPV6_V6ONLY, 0);
+  if (is_ipv4(address)) {
+    set_option(fd, IPPROTO_IP, IP_PKTINFO, name.v4.sin_addr.s_addr == INADDR_ANY ? 1 : 0);
+  } else {
+    set_option(fd, IPPROTO_IPV6, IPV6_V6ONLY, 0);
+    set_option(fd, IPPROTO_IPV6, IPV6_RECVPKTINFO, address.ip == Ip{} ? 1 : 0);
+  }
   set_option(fd, SOL_UDP, UDP_GRO, 1);
   // Only a privileged process may pass net.core.rmem_max and wmem_max.
   if (!set_option(fd, SOL_SOCKET, SO_RCVBUFFORCE, kBufferBytes)) {

@@ -4,7 +4,6 @@
 
 #include <algorithm>
 #include <array>
-#include <cassert>
 #include <vector>
 
 #include "wire/arrivals.h"
@@ -72,7 +71,7 @@ Channel::~Channel() = default;
 
 void Channel::send(const Envelope& message) {
   const std::size_t size = message.ByteSizeLong();
-  assert(size <= kMaxMessageBytes);
+  if (size > kMaxMessageBytes) return;
   const Header header{.sequence = state_->next_sequence, .loss = inbound_loss()};
   if (size <= kMaxWholeBytes) {
     std::array<char, kMaxDatagramBytes> datagram;

@@ -20,8 +20,8 @@ class Channel {
   Channel& operator=(Channel&&) noexcept;
   ~Channel();
 
-  // A message in pieces gets as much parity as outbound_loss() calls for. It must fit in
-  // kMaxMessageBytes.
+  // A message in pieces gets as much parity as outbound_loss() calls for. One over
+  // kMaxMessageBytes is lost: its size may come from a peer, so it must not stop the node.
   void send(const Envelope& message);
 
   // Takes one datagram. On kMessage, `message` has been overwritten with a whole message.

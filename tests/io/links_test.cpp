@@ -44,6 +44,17 @@ TEST_F(Links, ARelayMayBeDialledByName) {
   EXPECT_TRUE(say(robot, link, relay, "found"));
 }
 
+TEST_F(Links, ARelayWithSeveralAddressesAnswersFromTheOneThatWasDialled) {
+  for (const std::string everywhere : {"0.0.0.0:0", "[::]:0"}) {
+    Peer far(loop, RelayKeys{"relay-b", keyring}, everywhere);
+    Peer robot(loop, key_of("picker"));
+    const LinkId link =
+        robot.network.dial(fmt::format("127.0.0.2:{}", far.socket.local_address().port));
+    ASSERT_TRUE(say(robot, link, far, "heartbeat"));
+    EXPECT_TRUE(say(far, far.last_link, robot, "echo"));
+  }
+}
+
 TEST_F(Links, TheLongestNamesFit) {
   Peer far(loop, RelayKeys{std::string(wire::kMaxNameBytes, 'r'), keyring});
   Peer robot(loop, key_of(std::string(wire::kMaxNameBytes, 'p'), 0.0012345678901234567));

@@ -1,0 +1,1 @@
+leash_test(wire leash_wire)

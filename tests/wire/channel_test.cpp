@@ -1,0 +1,189 @@
+#include "wire/channel.h"
+
+#include <gtest/gtest.h>
+
+#include <algorithm>
+#include <string>
+#include <utility>
+#include <vector>
+
+#include "base/random.h"
+#include "wire/datagram.h"
+
+namespace leash::wire {
+namespace {
+
+using Datagrams = std::vector<std::string>;
+
+class Channels : public testing::Test, Network {
+ protected:
+  Envelope frame(std::size_t bytes) {
+    std::string observation(bytes, '\0');
+    std::ranges::generate(observation, [&] { return static_cast<char>(random()); });
+    Envelope message;
+    message.mutable_frame()->set_observation(observation);
+    return message;
+  }
+
+  Datagrams cut(Channel& from, const Envelope& message) {
+    from.send(message);
+    return std::exchange(sent_, {});
+  }
+
+  // The messages that come out, serialized.
+  static std::vector<std::string> feed(Channel& to, const Datagrams& datagrams) {
+    std::vector<std::string> messages;
+    Envelope message;
+    for (const std::string& datagram : datagrams) {
+      const Channel::Received received = to.receive(datagram, message);
+      EXPECT_NE(received, Channel::Received::kMalformed);
+      if (received == Channel::Received::kMessage) messages.push_back(message.SerializeAsString());
+    }
+    return messages;
+  }
+
+  Datagrams lose(Datagrams datagrams, double share) {
+    std::erase_if(datagrams, [&](const std::string&) { return random.chance(share); });
+    return datagrams;
+  }
+
+  // Small messages go both ways, so that the robot hears what the relay has measured.
+  void chat(int rounds, double loss) {
+    for (int round = 0; round < rounds; ++round) {
+      feed(relay, lose(cut(robot, frame(10)), loss));
+      feed(robot, cut(relay, frame(10)));
+    }
+  }
+
+  Random random{1};
+  Channel robot{*this, LinkId{1}};
+  Channel relay{*this, LinkId{2}};
+
+ private:
+  LinkId dial(const std::string& /*address*/) override { return {}; }
+  void close(LinkId /*link*/) override {}
+  void send(LinkId /*link*/, std::string_view bytes) override {
+    for (std::size_t at = 0; at < bytes.size(); at += kMaxDatagramBytes) {
+      sent_.emplace_back(bytes.substr(at, kMaxDatagramBytes));
+    }
+  }
+
+  Datagrams sent_;
+};
+
+TEST_F(Channels, EverySizeAroundAPieceBoundaryArrives) {
+  for (const double loss : {0.0, 0.05}) {
+    chat(1000, loss);
+    for (const std::size_t pieces : {1, 2, 128, 256}) {
+      for (std::size_t size = pieces * kPieceBytes - 12; size < pieces * kPieceBytes + 8; ++size) {
+        const Envelope message = frame(size);
+        ASSERT_TRUE(feed(relay, cut(robot, message)) == std::vector{message.SerializeAsString()})
+            << size;
+      }
+    }
+  }
+}
+
+TEST_F(Channels, ShuffledAndDoubledPiecesGiveEachMessageOnce) {
+  chat(1000, 0.02);
+  for (int round = 0; round < 100; ++round) {
+    Datagrams datagrams;
+    std::vector<std::string> messages;
+    for (int i = 0; i < 3; ++i) {
+      const Envelope message = frame(2000 + random() % 40'000);
+      messages.push_back(message.SerializeAsString());
+      for (const std::string& datagram : cut(robot, message)) {
+        datagrams.insert(datagrams.end(), 2, datagram);
+      }
+    }
+    std::ranges::shuffle(datagrams, random);
+    ASSERT_TRUE(std::ranges::is_permutation(feed(relay, datagrams), messages));
+  }
+}
+
+TEST_F(Channels, ACleanLinkCarriesNoParity) {
+  chat(1000, 0);
+  const Datagrams datagrams = cut(robot, frame(24'000));
+  EXPECT_EQ(datagrams.size(), 18U);
+  EXPECT_TRUE(feed(relay, {datagrams.begin() + 1, datagrams.end()}).empty());
+}
+
+TEST_F(Channels, ParityFollowsTheLossThatTheFarEndMeasures) {
+  chat(5000, 0.02);
+  EXPECT_NEAR(robot.outbound_loss(), 0.02, 0.01);
+  EXPECT_GT(cut(robot, frame(24'000)).size(), 18U);
+  chat(10'000, 0);
+  EXPECT_EQ(cut(robot, frame(24'000)).size(), 18U);
+}
+
+TEST_F(Channels, AnOutageIsNotTakenForLoss) {
+  chat(500, 0);
+  chat(100, 1);
+  chat(500, 0);
+  EXPECT_EQ(robot.outbound_loss(), 0);
+}
+
+TEST_F(Channels, NearlyEveryFrameSurvivesTwoPercentLoss) {
+  chat(500, 0.02);
+  for (const auto& [bytes, frames] : {std::pair{24'000UL, 1000}, {kMaxImageBytes, 100}}) {
+    int arrived = 0;
+    for (int i = 0; i < frames; ++i) {
+      const Envelope message = frame(bytes);
+      for (const std::string& got : feed(relay, lose(cut(robot, message), 0.02))) {
+        ASSERT_TRUE(got == message.SerializeAsString());
+        ++arrived;
+      }
+      chat(1, 0.02);
+    }
+    EXPECT_GE(arrived, frames * 97 / 100) << bytes;
+  }
+}
+
+TEST_F(Channels, SequenceNumbersWrapAround) {
+  const Envelope message = frame(24'000);
+  Sequence next = 0;
+  for (const Sequence first : {0x7000'0000U, 0xe000'0000U, 0xffff'fff8U}) {
+    Datagrams datagrams = cut(robot, message);
+    next = first;
+    for (std::string& datagram : datagrams) {
+      Header header = read_header(datagram).value();
+      header.sequence = next++;
+      write_header(header, datagram.data());
+    }
+    EXPECT_EQ(feed(relay, datagrams).size(), 1U);
+  }
+  EXPECT_EQ(next, 10U);
+}
+
+TEST_F(Channels, AMessageOverTheLimitIsNotSent) {
+  EXPECT_TRUE(cut(robot, frame(kMaxMessageBytes)).empty());
+  EXPECT_EQ(feed(relay, cut(robot, frame(kMaxImageBytes))).size(), 1U);
+}
+
+TEST_F(Channels, APieceThatContradictsItsHeaderIsMalformed) {
+  const std::string piece = cut(robot, frame(24'000)).front();
+  const auto with = [&](auto change) {
+    std::string changed = piece;
+    Header header = read_header(changed).value();
+    change(header.piece.value());
+    write_header(header, changed.data());
+    return changed;
+  };
+  Envelope message;
+  for (const std::string& datagram : {
+           std::string(),
+           piece.substr(0, piece.size() - 1),
+           piece + "x",
+           with([](Piece& p) { p.index = 18; }),
+           with([](Piece& p) { p.layout.message_bytes = kMaxMessageBytes + 1; }),
+           with([](Piece& p) { p.layout.message_bytes = 0; }),
+           with([](Piece& p) { p.layout.parity_per_group = kMaxParityBlocks + 1; }),
+       }) {
+    EXPECT_EQ(relay.receive(datagram, message), Channel::Received::kMalformed);
+  }
+}
+
+TEST(Checksum, IsCrc32c) { EXPECT_EQ(checksum("123456789"), 0xe3069283); }
+
+}  // namespace
+}  // namespace leash::wire
