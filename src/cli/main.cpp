@@ -9,6 +9,8 @@ int main(int argc, char** argv) try {
   app.set_version_flag("--version", LEASH_VERSION);
   app.require_subcommand(1);
   add_sim(app);
+  add_demo(app);
+  add_run(app);
   add_audit(app);
   add_robot(app);
   add_relay(app);

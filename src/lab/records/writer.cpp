@@ -39,6 +39,8 @@ class Writer::File {
     if (encoder.bytes().size() >= kBlockBytes) write_block(robot, encoder);
   }
 
+  [[nodiscard]] const std::filesystem::path& path() const { return path_; }
+
   Result<> flush() {
     for (auto& [robot, encoder] : buffers_) {
       if (!encoder.bytes().empty()) write_block(robot, encoder);
@@ -105,6 +107,8 @@ void Writer::write(const Life& record) { file_->write("", record); }
 void Writer::write(const Fault& record) { file_->write("", record); }
 void Writer::write(const HoldUp& record) { file_->write("", record); }
 void Writer::write(const Usage& record) { file_->write("", record); }
+
+const std::filesystem::path& Writer::path() const { return file_->path(); }
 
 Result<> Writer::close() { return file_->flush(); }
 

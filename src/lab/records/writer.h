@@ -36,7 +36,9 @@ class Writer {
   void write(const HoldUp& record);
   void write(const Usage& record);
 
-  // Writes what is buffered, and returns the first failure of any write.
+  [[nodiscard]] const std::filesystem::path& path() const;
+
+  // Writes what is buffered, and returns the first failure of any write. More may follow.
   Result<> close();
 
  private:

@@ -2,15 +2,8 @@
 
 namespace leash::lab {
 
-BodyState Bay::state() const {
-  // It repeats only if the physics ran three more times during one copy.
-  while (true) {
-    if (const std::optional<BodyState> last = states.get(states.count() - 1)) return *last;
-  }
-}
-
 Body Bay::sense(Duration time) const {
-  BodyState last = state();
+  BodyState last = *states.last();
   Witness nobody;
   for (; last.commands < commands.count(); ++last.commands) {
     const std::optional<SentCommand> sent = commands.get(last.commands);

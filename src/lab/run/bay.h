@@ -33,6 +33,13 @@ class Recent {
     return item;
   }
 
+  // Nothing if there is none yet. It tries again only if N - 1 more came during one copy.
+  [[nodiscard]] std::optional<T> last() const {
+    std::optional<T> item;
+    while (!item && count() > 0) item = get(count() - 1);
+    return item;
+  }
+
  private:
   union Slot {
     Slot() {}  // NOLINT(modernize-use-equals-default): leaves the item unmade.
@@ -59,15 +66,15 @@ struct BodyState {
 };
 
 struct Bay {
-  explicit Bay(const Body& body) { states.add({body}); }
+  explicit Bay(const Body& body) : saved{{{body}, {body}}} { states.add({body}); }
 
-  [[nodiscard]] BodyState state() const;
   // What the robot's sensors read: the last state, played on through the commands sent since.
   [[nodiscard]] Body sense(Duration time) const;
 
   Recent<SentCommand, 1024> commands;   // From the tick thread: twenty seconds.
   Recent<records::Frame, 1024> frames;  // From the camera.
   Recent<BodyState, 4> states;          // From the physics.
+  std::array<BodyState, 2> saved;       // Likewise, by the parity of Bookmark::saved's count.
 };
 
 }  // namespace leash::lab

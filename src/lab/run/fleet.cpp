@@ -5,7 +5,6 @@
 #include <utility>
 
 #include "base/time.h"
-#include "lab/records/folder.h"
 
 namespace leash::lab {
 
@@ -17,7 +16,9 @@ Fleet::Fleet(const Site& site, const Cast& cast, const RelayPorts& ports, record
       cast_(cast),
       ports_(ports),
       records_(records),
-      random_(stable_hash("power", site.scenario.seed)) {
+      random_(stable_hash("power", site.scenario.seed)),
+      bookmark_(*site.bookmark) {
+  note_outage();
   // Robots come first among the nodes. They start last, to find the rest waiting.
   std::vector<NodeIndex> order = site.nodes;
   std::ranges::rotate(order, order.begin() + std::ssize(site.robots()));
@@ -27,18 +28,33 @@ Fleet::Fleet(const Site& site, const Cast& cast, const RelayPorts& ports, record
   }
 }
 
+// Nodes that are up before any has been started died with the machine's last `leash run`.
+void Fleet::note_outage() {
+  for (const NodeIndex node : site_.nodes) {
+    if (!std::exchange(site_.locker(node).up, false)) continue;
+    Duration died = bookmark_.last_alive;
+    if (node < scenario_.robot_count()) {
+      const auto last = site_.bay(node).commands.last();
+      died = std::max(died, last ? last->at : died);
+    }
+    records_.write(records::Life{died, scenario_.nodes[node].name, Event::kKilled});
+  }
+}
+
 Duration Fleet::next_event() const {
   const Duration start = to_settle_.empty() ? Duration::max() : to_settle_.begin()->first;
-  if (next_fault_ == scenario_.timeline.size()) return start;
-  return std::min(start, scenario_.timeline[next_fault_].at);
+  if (bookmark_.faults_followed == scenario_.timeline.size()) return start;
+  return std::min(start, scenario_.timeline[bookmark_.faults_followed].at);
 }
 
 Result<> Fleet::follow_scenario(Duration time) {
+  bookmark_.last_alive = time;
   while (next_event() <= time) {
-    time_ = next_event();
-    const bool fault_due =
-        next_fault_ < scenario_.timeline.size() && scenario_.timeline[next_fault_].at == time_;
-    Result<> done = fault_due ? make(scenario_.timeline[next_fault_++])
+    const Duration due = next_event();
+    bookmark_.followed = std::max(bookmark_.followed, due);
+    const bool fault_due = bookmark_.faults_followed < scenario_.timeline.size() &&
+                           scenario_.timeline[bookmark_.faults_followed].at == due;
+    Result<> done = fault_due ? make(scenario_.timeline[bookmark_.faults_followed++])
                               : settle(to_settle_.extract(to_settle_.begin()).mapped());
     if (!done) return done;
   }
@@ -78,8 +94,7 @@ Result<> Fleet::strike(NodeIndex node, FaultKind kind) {
   }
   Locker& locker = site_.locker(node);
   if (kind == FaultKind::kPowerLoss) {
-    const auto folder = records::log_folder(site_.dir, scenario_.nodes[node].name, locker.wipes);
-    return locker.unsynced.lose_power(folder, random_);
+    return locker.unsynced.lose_power(site_.log_folder(node), random_);
   }
   if (kind == FaultKind::kWipe) {
     ++locker.wipes;
@@ -90,10 +105,10 @@ Result<> Fleet::strike(NodeIndex node, FaultKind kind) {
 
 Result<> Fleet::settle(NodeIndex node) {
   Process& process = processes_[node];
-  if (!process.child && !process.crashed && should_be_up(scenario_, node, time_)) {
+  if (!process.child && !process.crashed && should_be_up(scenario_, node, bookmark_.followed)) {
     if (Result<> started = start(node); !started) return started;
   }
-  const bool paused = suffers(scenario_, node, FaultKind::kPause, time_);
+  const bool paused = suffers(scenario_, node, FaultKind::kPause, bookmark_.followed);
   if (process.child && std::exchange(process.paused, paused) != paused) {
     process.child->signal(paused ? SIGSTOP : SIGCONT);
   }
@@ -102,22 +117,24 @@ Result<> Fleet::settle(NodeIndex node) {
 
 Result<> Fleet::start(NodeIndex node) {
   const Node& about = scenario_.nodes[node];
-  Process& process = processes_[node];
   const bool relay = about.role == wire::Role::kRelay;
   const Cast::NodeMain& main =
       relay ? cast_.relay : (about.role == wire::Role::kRobot ? cast_.robot : cast_.server);
-  site_.locker(node).unsynced.forget();
-  records_.write(records::Life{site_.clock.now(), about.name, Event::kStarted});
-  site_.locker(node).up = true;
+  Locker& locker = site_.locker(node);
+  locker.unsynced.forget();
+  ++locker.lives;
+  bookmark_.last_alive = site_.clock.now();
+  records_.write(records::Life{bookmark_.last_alive, about.name, Event::kStarted});
+  locker.up = true;
   const std::string title = fmt::format("leash-{}", io::to_string(about.role));
   Result<Child> child = Child::start(title, about.name, [&] {
     return (relay ? ports_.reopen(node) : io::bind_udp(site_.dial_from)).and_then([&](int udp) {
-      Station station(site_, node, process.lives, udp);
+      Station station(site_, node, udp);
       return main(station);
     });
   });
   if (!child) return tl::unexpected(child.error());
-  process = {.child = std::move(*child), .lives = process.lives + 1};
+  processes_[node] = {.child = std::move(*child)};
   return {};
 }
 
@@ -142,7 +159,7 @@ void Fleet::reap() {
       crashes_.push_back(fmt::format("{} {} at {:.1f} s", scenario_.nodes[node].name,
                                      ending->describe(), to_seconds(site_.clock.now())));
     }
-    to_settle_.emplace(time_, node);  // A drain may have been undone already.
+    to_settle_.emplace(bookmark_.followed, node);  // A drain may have been undone already.
   }
 }
 

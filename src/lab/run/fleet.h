@@ -37,7 +37,6 @@ class Fleet {
  private:
   struct Process {
     std::optional<Child> child;
-    int lives = 0;
     bool asked_to_end = false;
     bool paused = false;
     bool crashed = false;
@@ -47,6 +46,7 @@ class Fleet {
   Result<> strike(NodeIndex node, FaultKind kind);
   Result<> settle(NodeIndex node);
   Result<> start(NodeIndex node);
+  void note_outage();
   void ask_to_end(Process& process);
   void kill(NodeIndex node);
   void note_end(NodeIndex node, records::Life::Event event, const Ending& ending);
@@ -59,8 +59,7 @@ class Fleet {
   Random random_;
   std::map<NodeIndex, Process> processes_;
   std::multimap<Duration, NodeIndex> to_settle_;
-  std::size_t next_fault_ = 0;
-  Duration time_{};  // How far the scenario has been followed.
+  Bookmark& bookmark_;
   std::vector<std::string> crashes_;
 };
 

@@ -2,11 +2,15 @@
 
 #include <csignal>
 
+#include "lab/records/folder.h"
 #include "lab/records/writer.h"
 #include "lab/run/signals.h"
 
 namespace leash::lab {
 namespace {
+
+// Well within what a bay remembers.
+constexpr Duration kSavePeriod = 4s;
 
 // One robot's body, and the record of it.
 class Mover final : private Witness {
@@ -14,11 +18,13 @@ class Mover final : private Witness {
   Mover(const Site& site, NodeIndex robot, records::Writer& records)
       : name_(site.scenario.nodes[robot].name),
         bay_(site.bay(robot)),
-        floor_(site.floor()),
+        floor_(*site.floor),
         records_(records),
-        state_(bay_.state()) {}
+        state_(bay_.saved[site.bookmark->saved.count() % 2]) {}
 
   [[nodiscard]] const Body& body() const { return state_.body; }
+
+  void save(std::uint64_t count) { bay_.saved[count % 2] = state_; }
 
   // `now` was read before this call, so each command sent by then is in the bay.
   Result<> advance(Duration now) {
@@ -61,15 +67,39 @@ class Mover final : private Witness {
   std::int64_t to_goal_um_ = 0;
 };
 
+// Makes the records whole, and notes where they and the bodies stand.
+Result<> save(const Site& site, std::vector<Mover>& movers, records::Writer& records) {
+  return records.close().map([&] {
+    for (Mover& mover : movers) mover.save(site.bookmark->saved.count() + 1);
+    Bookmark::Saved saved{.bytes = std::filesystem::file_size(records.path())};
+    records.path().filename().string().copy(saved.file.data(), saved.file.size() - 1);
+    site.bookmark->saved.add(saved);
+  });
+}
+
+// What a killed physics process recorded after it last saved is played again from the bays.
+void drop_unsaved(const Site& site) {
+  if (const std::optional<Bookmark::Saved> saved = site.bookmark->saved.last()) {
+    const auto file = records::records_folder(site.dir) / saved->file.data();
+    std::filesystem::resize_file(file, saved->bytes);
+  }
+}
+
 }  // namespace
 
-Result<> run_physics(const Site& site) {
+Result<> run_physics(const Site& site) try {
+  drop_unsaved(site);
   auto records = records::Writer::open(site.dir, "physics", records::Delivery::kBuffered);
   if (!records) return tl::unexpected(records.error());
   std::vector<Mover> movers;
   for (const NodeIndex robot : site.robots()) movers.emplace_back(site, robot, *records);
 
+  Duration next_save{};
   for (bool last_round = false; !last_round;) {
+    if (site.clock.now() >= next_save) {
+      if (Result<> saved = save(site, movers, *records); !saved) return saved;
+      next_save = site.clock.now() + kSavePeriod;
+    }
     last_round = wait_for_signal({SIGTERM}, kTickPeriod) != 0;
     const Duration now = site.clock.now();
     int wanting = 0;
@@ -79,10 +109,12 @@ Result<> run_physics(const Site& site) {
       wanting += mover.body().trip() != 0;
       moving += !mover.body().at_rest();
     }
-    site.floor().wanting = wanting;
-    site.floor().moving = moving;
+    site.floor->wanting = wanting;
+    site.floor->moving = moving;
   }
   return records->close();
+} catch (const std::filesystem::filesystem_error& error) {
+  return fail("{}", error.what());
 }
 
 }  // namespace leash::lab

@@ -14,7 +14,11 @@ constexpr const char* kClearLine = "\r\x1b[K";
 }  // namespace
 
 Progress::Progress(const Site& site, const Fleet& fleet)
-    : site_(site), fleet_(fleet), terminal_(isatty(STDERR_FILENO) != 0), next_status_(1s) {}
+    : site_(site),
+      fleet_(fleet),
+      terminal_(isatty(STDERR_FILENO) != 0),
+      next_status_(1s),
+      faults_told_(site.bookmark->faults_followed) {}
 
 Progress::~Progress() {
   if (terminal_) fmt::print(stderr, "{}", kClearLine);
@@ -34,7 +38,7 @@ void Progress::show(Duration time) {
   if (time < next_status_) return;
   const Duration period = terminal_ ? 200ms : 10s;
   next_status_ = (time / period + 1) * period;
-  const Floor& floor = site_.floor();
+  const Floor& floor = *site_.floor;
   const std::string status =
       fmt::format("{:6.1f} s of {:.0f}  {} of {} robots moving  {:.0f} m  {} relays  {} servers",
                   to_seconds(time), to_seconds(scenario.end()), floor.moving.load(),

@@ -26,7 +26,7 @@ class Progress {
   const Fleet& fleet_;
   const bool terminal_;
   Duration next_status_{};
-  std::size_t faults_told_ = 0;
+  std::size_t faults_told_;
   std::size_t crashes_told_ = 0;
 };
 

@@ -4,18 +4,15 @@
 #include <cassert>
 
 #include "io/disk/posix_disk.h"
-#include "lab/records/folder.h"
 
 namespace leash::lab {
 
 Result<std::unique_ptr<io::Disk>> open_robot_disk(const Station& station) {
   const Site& site = station.site;
-  Locker& locker = site.locker(station.node);
-  return io::make_disk(records::log_folder(site.dir, station.name(), locker.wipes))
-      .map([&](std::unique_ptr<io::Disk> disk) {
-        return make_faulty(std::move(disk), site.scenario, station.node, site.clock,
-                           locker.unsynced);
-      });
+  return io::make_disk(site.log_folder(station.node)).map([&](std::unique_ptr<io::Disk> disk) {
+    return make_faulty(std::move(disk), site.scenario, station.node, site.clock,
+                       site.locker(station.node).unsynced);
+  });
 }
 
 Rig::Rig(Station& station)

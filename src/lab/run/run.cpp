@@ -1,147 +1,132 @@
 #include "lab/run/run.h"
 
-#include <algorithm>
 #include <numeric>
+#include <optional>
 #include <utility>
 
+#include "io/key_files.h"
 #include "lab/records/folder.h"
-#include "lab/run/bare_timer.h"
-#include "lab/run/fleet.h"
-#include "lab/run/physics.h"
-#include "lab/run/progress.h"
-#include "lab/run/signals.h"
+#include "lab/run/conductor.h"
+#include "lab/run/machines.h"
+#include "lab/run/muster.h"
 
 namespace leash::lab {
 namespace {
 
-// A robot gives its disk two seconds to take the end of its log.
-constexpr Duration kShutdownPatience = 4s;
-constexpr Duration kWakePeriod = 100ms;
+namespace fs = std::filesystem;
 
-// Leads one machine's share of a run from its start to its sealed folder.
-class Conductor {
+// The steps before and after a run. Those that can find bad input touch no earlier run's folder.
+class Venue {
  public:
-  Conductor(const Site& site, const Cast& cast, const RelayPorts& ports, records::Writer& records)
-      : site_(site), cast_(cast), fleet_(site, cast, ports, records) {}
+  Venue(const Scenario& scenario, const RunOptions& options)
+      : share_(options.share),
+        site_{scenario, options.dir, options.disks.empty() ? options.dir : options.disks} {}
 
-  Result<RunOutcome> conduct() {
-    return start_equipment()
-        .and_then([&] { return follow_scenario(); })
-        .and_then([&] { return end_nodes(); })
-        .and_then([&] { return end_witnesses(); })
-        .map([&] { return RunOutcome{fleet_.crashes()}; });
+  [[nodiscard]] const Site& site() const { return site_; }
+  [[nodiscard]] const RelayPorts& ports() const { return ports_; }
+
+  Result<> set_up() {
+    return (share_.machines.empty() ? take_all_nodes() : take_share())
+        .and_then([&] { return bind_relays(); })
+        .and_then([&] { return share_.rejoin ? rejoin() : begin(); });
+  }
+
+  Result<> clear_away() const try {
+    if (!fs::equivalent(site_.disks, site_.dir) && fs::exists(site_.disks / "logs")) {
+      fs::copy(site_.disks / "logs", site_.dir / "logs",
+               fs::copy_options::recursive | fs::copy_options::overwrite_existing);
+    }
+    if (!share_.memory.empty()) fs::remove(share_.memory);
+    return records::seal_folder(site_.dir);
+  } catch (const fs::filesystem_error& error) {
+    return fail("cannot gather the logs in {}: {}", site_.dir.string(), error.code().message());
   }
 
  private:
-  struct Equipment {
-    std::string name;
-    Child child;
-  };
-  static constexpr std::size_t kWitnesses = 2;  // The first of the equipment. They keep records.
+  Result<> take_all_nodes() {
+    site_.nodes.resize(site_.scenario.nodes.size());
+    std::iota(site_.nodes.begin(), site_.nodes.end(), 0);
+    site_.keyring = io::new_keyring();
+    return io::parse_address("127.0.0.1:0").map([&](const io::Address& any_port) {
+      site_.dial_from = any_port;
+      site_.relay_addresses.assign(site_.scenario.relays.nodes.size(), any_port);
+    });
+  }
 
-  Result<> start_equipment() {
-    std::vector<Cast::Extra> all{{"physics", run_physics}, {"timer", run_bare_timer}};
-    all.insert(all.end(), cast_.extras.begin(), cast_.extras.end());
-    for (const Cast::Extra& extra : all) {
-      auto child =
-          Child::start("leash-" + extra.name, extra.name, [&] { return extra.main(site_); });
-      if (!child) return tl::unexpected(child.error());
-      equipment_.push_back({extra.name, std::move(*child)});
+  Result<> take_share() {
+    if (share_.me >= share_.machines.size()) {
+      return fail("--me {}: the machines count from 0 to {}", share_.me,
+                  share_.machines.size() - 1);
+    }
+    return place(site_.scenario, share_.machines, share_.rules)
+        .and_then([&](Placement placement) {
+          site_.nodes = placement.nodes_on(share_.me);
+          site_.relay_addresses = placement.relay_addresses(site_.scenario);
+          site_.dial_from = {placement.machines[share_.me].ip, 0};
+          digest_ = placement.digest + share_.me;
+          placement_ = std::move(placement);
+          return io::read_keyring(share_.keyring);
+        })
+        .map([&](io::Keyring keyring) { site_.keyring = std::move(keyring); });
+  }
+
+  Result<> bind_relays() {
+    const NodeRange relays = site_.scenario.relays.nodes;
+    for (const NodeIndex node : site_.nodes) {
+      if (!relays.contains(node)) continue;
+      const Result<io::Address> bound = ports_.bind(node, site_.address_of(node));
+      if (!bound) return tl::unexpected(bound.error());
+      site_.relay_addresses[node - relays.first] = *bound;
     }
     return {};
   }
 
-  Result<> follow_scenario() {
-    Progress progress(site_, fleet_);
-    const Duration end = site_.scenario.end();
-    for (Duration now = site_.clock.now(); now < end; now = site_.clock.now()) {
-      if (Result<> followed = fleet_.follow_scenario(now); !followed) return followed;
-      progress.show(now);
-      if (Result<> waited = wait_until(std::min(fleet_.next_event(), end)); !waited) return waited;
-    }
-    return {};
+  Result<> begin() {
+    const std::size_t bytes = site_.memory_bytes();
+    return (share_.memory.empty() ? SharedMemory::anonymous(bytes)
+                                  : SharedMemory::create(share_.memory, bytes))
+        .and_then([&](SharedMemory memory) {
+          site_.furnish(memory_.emplace(std::move(memory)), false);
+          return records::create_folder(site_.disks, site_.scenario.text);
+        })
+        .and_then([&] { return records::create_folder(site_.dir, site_.scenario.text); })
+        .and_then([&] {
+          return placement_ ? muster(*placement_, share_.me, site_.keyring)
+                            : RunClock{io::system_clock().now()};
+        })
+        .map([&](RunClock clock) {
+          site_.clock = site_.bookmark->clock = clock;
+          site_.bookmark->digest = digest_;
+        });
   }
 
-  Result<> end_nodes() {
-    fleet_.shut_down_robots();
-    const Duration give_up = site_.clock.now() + kShutdownPatience;
-    while (fleet_.running(wire::Role::kRobot) > 0 && site_.clock.now() < give_up) {
-      if (Result<> waited = wait_until(give_up); !waited) return waited;
-    }
-    fleet_.kill_all();
-    // The record should show the bases of killed robots coming to rest.
-    site_.clock.sleep_until(site_.clock.now() + guard::kStopWithin + guard::kCommandLife);
-    return {};
+  Result<> rejoin() {
+    Result<SharedMemory> memory = SharedMemory::reopen(share_.memory, site_.memory_bytes());
+    if (!memory) return tl::unexpected(memory.error());
+    site_.furnish(memory_.emplace(std::move(*memory)), true);
+    site_.clock = site_.bookmark->clock;
+    if (site_.bookmark->digest == digest_) return {};
+    return fail("{} is from another run: rejoin with the flags that this machine started with",
+                share_.memory.string());
   }
 
-  Result<> end_witnesses() {
-    for (Equipment& witness : std::span(equipment_).first(kWitnesses)) {
-      witness.child.signal(SIGTERM);
-      if (const Ending ending = witness.child.wait(); !ending.clean()) return lost(witness, ending);
-    }
-    return {};
-  }
-
-  // It may return sooner.
-  Result<> wait_until(Duration time) {
-    const int signal = wait_for_signal({SIGCHLD, SIGINT, SIGTERM, SIGHUP},
-                                       std::min(time - site_.clock.now(), kWakePeriod));
-    if (signal == 0) return {};
-    if (signal != SIGCHLD) {
-      fleet_.kill_all();
-      std::raise(signal);  // It waits until the rest has been cleared away.
-      return fail("the run was interrupted");
-    }
-    fleet_.reap();
-    for (Equipment& equipment : equipment_) {
-      if (const auto ending = equipment.child.poll()) return lost(equipment, *ending);
-    }
-    return {};
-  }
-
-  static tl::unexpected<Error> lost(const Equipment& equipment, const Ending& ending) {
-    return fail("the run cannot be judged: its {} process {}", equipment.name, ending.describe());
-  }
-
-  const Site& site_;
-  const Cast& cast_;
-  std::vector<Equipment> equipment_;
-  Fleet fleet_;
+  const Share& share_;
+  Site site_;
+  RelayPorts ports_;
+  std::optional<Placement> placement_;
+  std::uint64_t digest_ = 0;
+  std::optional<SharedMemory> memory_;
 };
-
-Result<> settle_alone(Site& site, RelayPorts& ports) {
-  site.dial_from = *io::parse_address("127.0.0.1:0");
-  const NodeRange relays = site.scenario.relays.nodes;
-  for (NodeIndex relay = relays.first; relay < relays.end; ++relay) {
-    const Result<io::Address> address = ports.bind(relay, site.dial_from);
-    if (!address) return tl::unexpected(address.error());
-    site.relay_addresses.push_back(*address);
-  }
-  site.keyring = io::new_keyring();
-  site.clock = {io::system_clock().now()};
-  return {};
-}
 
 }  // namespace
 
 Result<RunOutcome> run_scenario(const Scenario& scenario, const RunOptions& options) {
-  std::vector<NodeIndex> nodes(scenario.nodes.size());
-  std::iota(nodes.begin(), nodes.end(), 0);
-  Site site(scenario, options.dir, std::move(nodes));
-  RelayPorts ports;
-  auto records = records::create_folder(site.dir, scenario.text)
-                     .and_then([&] { return settle_alone(site, ports); })
-                     .and_then([&] {
-                       return records::Writer::open(site.dir, "run", records::Delivery::kAtOnce);
-                     });
-  if (!records) return tl::unexpected(records.error());
-
-  const BlockedSignals blocked{SIGCHLD, SIGINT, SIGTERM, SIGHUP};
-  Result<RunOutcome> outcome = Conductor(site, options.cast, ports, *records).conduct();
-  if (!outcome) return outcome;
-  return records->close().and_then([&] { return records::seal_folder(site.dir); }).map([&] {
-    return *outcome;
-  });
+  Venue venue(scenario, options);
+  return venue.set_up()
+      .and_then([&] { return conduct(venue.site(), options.cast, venue.ports()); })
+      .and_then([&](const RunOutcome& outcome) {
+        return venue.clear_away().map([&] { return outcome; });
+      });
 }
 
 }  // namespace leash::lab

@@ -1,6 +1,7 @@
 // Runs a scenario in real time, with a process for each node.
 #pragma once
 
+#include <cstddef>
 #include <filesystem>
 #include <string>
 #include <vector>
@@ -11,8 +12,20 @@
 
 namespace leash::lab {
 
+// This machine's part in a run on several. See docs/running.md.
+struct Share {
+  std::vector<std::string> machines;  // Empty: the whole run is here, on loopback.
+  std::vector<std::string> rules;
+  std::size_t me = 0;
+  std::filesystem::path keyring;
+  std::filesystem::path memory;  // If given, the machine can rejoin after it was all killed.
+  bool rejoin = false;
+};
+
 struct RunOptions {
   std::filesystem::path dir;
+  std::filesystem::path disks;  // If given, the robots' logs are here until the run ends.
+  Share share;
   Cast cast;
 };
 

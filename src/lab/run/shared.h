@@ -1,39 +1,44 @@
 // Memory that a process shares with the children that it forks.
 #pragma once
 
-#include <sys/mman.h>
-
 #include <cstddef>
+#include <filesystem>
 #include <memory>
-#include <new>
 #include <type_traits>
+#include <utility>
+
+#include "base/result.h"
 
 namespace leash::lab {
 
-template <typename T>
-class Shared {
-  static_assert(std::is_trivially_destructible_v<T>, "it must hold no heap memory");
-
+// Zeros, unless it is a file's. A file also outlasts every process, and belongs on a tmpfs, where
+// no write to memory can wait for a disk.
+class SharedMemory {
  public:
-  // An array in which item i is make(i).
-  template <typename Make>
-  Shared(std::size_t count, const Make& make) : items_(nullptr, Unmap{count * sizeof(T) + 1}) {
-    void* memory = mmap(nullptr, items_.get_deleter().bytes, PROT_READ | PROT_WRITE,
-                        MAP_SHARED | MAP_ANONYMOUS, -1, 0);
-    if (memory == MAP_FAILED) throw std::bad_alloc();
-    items_.reset(static_cast<T*>(memory));
-    for (std::size_t i = 0; i < count; ++i) new (&items_[i]) T(make(i));
-  }
-  explicit Shared(std::size_t count) : Shared(count, [](std::size_t) { return T(); }) {}
+  static Result<SharedMemory> anonymous(std::size_t bytes);
+  // Fails if the file exists.
+  static Result<SharedMemory> create(const std::filesystem::path& file, std::size_t bytes);
+  // Fails unless the file has that size.
+  static Result<SharedMemory> reopen(const std::filesystem::path& file, std::size_t bytes);
 
-  T& operator[](std::size_t index) const { return items_[index]; }
+  // The next `count` items. They must hold no pointers, and are never destroyed.
+  template <typename T>
+  T* carve(std::size_t count) {
+    static_assert(std::is_trivially_destructible_v<T> && alignof(T) == alignof(std::size_t));
+    return reinterpret_cast<T*>(bytes_.get() + std::exchange(carved_, carved_ + count * sizeof(T)));
+  }
 
  private:
   struct Unmap {
     std::size_t bytes;
-    void operator()(T* items) const { munmap(items, bytes); }
+    void operator()(std::byte* start) const;
   };
-  std::unique_ptr<T[], Unmap> items_;
+
+  SharedMemory(std::byte* start, std::size_t bytes) : bytes_(start, Unmap{bytes}) {}
+  static Result<SharedMemory> map(int file, std::size_t bytes);
+
+  std::unique_ptr<std::byte, Unmap> bytes_;
+  std::size_t carved_ = 0;
 };
 
 }  // namespace leash::lab

@@ -1,6 +1,7 @@
 // What every process of a run on one machine inherits.
 #pragma once
 
+#include <array>
 #include <atomic>
 #include <cstdint>
 #include <filesystem>
@@ -20,6 +21,7 @@ namespace leash::lab {
 
 // What outlasts a node's process.
 struct Locker {
+  int lives = 0;
   int wipes = 0;
   bool up = false;
   Traffic traffic;
@@ -33,35 +35,53 @@ struct Floor {
   std::atomic<int> moving = 0;
 };
 
+// Where to go on from, if all the machine's processes are killed and it rejoins the run.
+struct Bookmark {
+  // The physics' file is whole up to here, and then the bodies were as Bay::saved has them.
+  struct Saved {
+    std::array<char, 64> file{};
+    std::uintmax_t bytes = 0;
+  };
+
+  std::uint64_t digest = 0;  // Of the scenario and this machine's share of it.
+  RunClock clock;
+  Duration last_alive{};
+  Duration followed{};  // How far the scenario has been followed.
+  std::size_t faults_followed = 0;
+  Recent<Saved, 2> saved;
+};
+
 struct Site {
-  Site(const Scenario& scenario, std::filesystem::path dir, std::vector<NodeIndex> nodes);
+  // Points into `memory`, of memory_bytes(). Unless it `has_run`, it is filled first.
+  void furnish(SharedMemory& memory, bool has_run);
+  [[nodiscard]] std::size_t memory_bytes() const;
 
   // Both are for a node on this machine.
-  [[nodiscard]] Locker& locker(NodeIndex node) const { return lockers_[place_of(node)]; }
-  [[nodiscard]] Bay& bay(NodeIndex robot) const { return bays_[place_of(robot)]; }
-  [[nodiscard]] Floor& floor() const { return floor_[0]; }
+  [[nodiscard]] Locker& locker(NodeIndex node) const { return lockers[place_of(node)]; }
+  [[nodiscard]] Bay& bay(NodeIndex robot) const { return bays[place_of(robot)]; }
+  [[nodiscard]] std::filesystem::path log_folder(NodeIndex robot) const;
 
-  [[nodiscard]] std::filesystem::path warnings_file() const { return dir / "records/warnings.txt"; }
-  [[nodiscard]] bool has(NodeIndex node) const;
+  [[nodiscard]] std::size_t place_of(NodeIndex node) const;
   [[nodiscard]] std::span<const NodeIndex> robots() const;
   [[nodiscard]] const io::Address& address_of(NodeIndex relay) const {
     return relay_addresses[relay - scenario.relays.nodes.first];
   }
+  [[nodiscard]] std::filesystem::path warnings_file() const;
 
   const Scenario& scenario;
-  const std::filesystem::path dir;
-  const std::vector<NodeIndex> nodes;  // Those on this machine, in order.
-  RunClock clock;
+  std::filesystem::path dir;
+  std::filesystem::path disks;   // Holds the robots' logs as `dir` would.
+  std::vector<NodeIndex> nodes;  // Those on this machine, in order.
   io::Keyring keyring;
   std::vector<io::Address> relay_addresses;  // Of every relay of the scenario, in order.
   io::Address dial_from;                     // What robots and servers bind.
+  RunClock clock;
 
- private:
-  [[nodiscard]] std::size_t place_of(NodeIndex node) const;
-
-  Shared<Locker> lockers_;
-  Shared<Bay> bays_;
-  Shared<Floor> floor_;
+  // In memory that all the processes share.
+  Floor* floor = nullptr;
+  Bookmark* bookmark = nullptr;
+  Locker* lockers = nullptr;
+  Bay* bays = nullptr;
 };
 
 }  // namespace leash::lab

@@ -8,11 +8,11 @@
 
 namespace leash::lab {
 
-Station::Station(const Site& on, NodeIndex index, int life, int udp)
+Station::Station(const Site& on, NodeIndex index, int udp)
     : site(on),
       scenario(on.scenario),
       node(index),
-      seed(scenario.nodes[node].seed + life),
+      seed(scenario.nodes[node].seed + site.locker(node).lives),
       clock(scenario, node, site.clock),
       loop(clock),
       socket(loop, io::adopt_udp(loop, udp), scenario, node, site.relay_addresses,

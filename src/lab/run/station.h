@@ -12,8 +12,8 @@
 namespace leash::lab {
 
 struct Station {
-  // Takes over `udp`, a bound descriptor. `life` counts the node's earlier starts.
-  Station(const Site& site, NodeIndex node, int life, int udp);
+  // Takes over `udp`, a bound descriptor.
+  Station(const Site& site, NodeIndex node, int udp);
 
   [[nodiscard]] const std::string& name() const { return scenario.nodes[node].name; }
   // For a robot or a server.

@@ -1,0 +1,135 @@
+#include "lab/run/run.h"
+
+#include <memory>
+
+#include "cli/commands.h"
+#include "lab/report/conclude.h"
+#include "lab/run/demo.h"
+
+namespace leash::cli {
+namespace {
+
+namespace fs = std::filesystem;
+
+constexpr const char* kShareDone =
+    "This machine's share is done. Give the folders of all machines to `leash audit`.\n";
+
+// A node that crashes is a failure even if every promise held.
+struct Verdict {
+  std::vector<audit::Report> reports;
+  std::vector<std::string> crashes;
+
+  Result<> add_run(const lab::Scenario& scenario, const lab::RunOptions& options) {
+    return lab::run_scenario(scenario, options).and_then([&](const lab::RunOutcome& outcome) {
+      crashes.insert(crashes.end(), outcome.crashes.begin(), outcome.crashes.end());
+      if (options.share.machines.size() > 1) return Result<>();
+      return report::conclude({options.dir}).map([&](audit::Report report) {
+        reports.push_back(std::move(report));
+      });
+    });
+  }
+
+  [[nodiscard]] Exit print() const {
+    fmt::print("{}", reports.empty() ? kShareDone : report::to_text(reports));
+    for (const std::string& crash : crashes) fmt::print("Crashed: {}\n", crash);
+    const bool kept = std::ranges::all_of(
+        reports, [](const audit::Report& report) { return report.broken_promises == 0; });
+    return kept && crashes.empty() ? Exit::kWell : Exit::kBrokenPromise;
+  }
+};
+
+struct RunFlags {
+  fs::path scenario;
+  lab::RunOptions options;
+};
+
+Result<Exit> run(const RunFlags& flags) {
+  Verdict verdict;
+  return lab::load_scenario(flags.scenario, lab::Stage::kProcesses)
+      .and_then(
+          [&](const lab::Scenario& scenario) { return verdict.add_run(scenario, flags.options); })
+      .map([&] { return verdict.print(); });
+}
+
+struct DemoFlags {
+  fs::path dir = "out/demo";
+  int robots = 0;
+  int seconds = 30;
+};
+
+Result<Exit> demo(const DemoFlags& flags) {
+  const double processors = lab::usable_processors();
+  const int robots = flags.robots > 0 ? flags.robots : lab::demo_robots(processors);
+  if (flags.robots == 0 && robots < lab::kEverydayRobots) {
+    fmt::print(stderr, "This machine has {:g} processors, so it runs {} robots in place of {}.\n",
+               processors, robots, lab::kEverydayRobots);
+  }
+  Verdict verdict;
+  std::string pages;
+  for (const Duration expiry : {500ms, 1500ms}) {
+    const auto scenario = lab::demo_scenario(robots, expiry, std::chrono::seconds(flags.seconds));
+    if (!scenario) return tl::unexpected(scenario.error());
+    fmt::print(stderr,
+               "\nPlans expire {} ms after their frame. {} robots, {} relays and {} servers, each "
+               "its own process:\n",
+               expiry / 1ms, robots, scenario->relays.nodes.size(), scenario->slot_count());
+    const fs::path dir = flags.dir / fmt::format("expiry-{}", expiry / 1ms);
+    if (Result<> ran = verdict.add_run(*scenario, {dir}); !ran) return tl::unexpected(ran.error());
+    pages += fmt::format("  {}\n", (dir / "report.html").string());
+  }
+  fmt::print("\n");
+  const Exit exit = verdict.print();
+  fmt::print("\nWith plots:\n{}", pages);
+  return exit;
+}
+
+}  // namespace
+
+void add_run(CLI::App& app) {
+  auto flags = std::make_shared<RunFlags>();
+  CLI::App& command = add_command(
+      app, "run", "Run a scenario with each node as its own process, then audit it",
+      "leash run scenarios/failover.toml --out out/failover", [flags] { return run(*flags); });
+  command.add_option("SCENARIO", flags->scenario, "The scenario file")->required();
+  command.add_option("--out", flags->options.dir, "The folder for the records and the report")
+      ->required();
+  command.add_option("--disks", flags->options.disks, "Keep the robots' logs here during the run");
+
+  lab::Share& share = flags->options.share;
+  CLI::Option_group& several = *command.add_option_group("On several machines");
+  CLI::Option* machines =
+      several.add_option("--machines", share.machines, "HOST:PORT,... the same on each machine")
+          ->delimiter(',')
+          ->allow_extra_args(false);
+  for (CLI::Option* flag :
+       {several.add_option("--me", share.me, "This machine's place in that list, from 0"),
+        several.add_option("--keyring", share.keyring,
+                           "From `leash keys init`, the same on each")}) {
+    flag->needs(machines);
+    machines->needs(flag);
+  }
+  several.add_option("--place", share.rules, "Like relays=0 or pickers:25%=2-5; may be repeated")
+      ->needs(machines)
+      ->allow_extra_args(false);
+  CLI::Option* memory =
+      several
+          .add_option("--memory", share.memory, "A file on a tmpfs that makes --rejoin possible")
+          ->needs(machines);
+  several.add_flag("--rejoin", share.rejoin, "Go on after this machine's share was killed")
+      ->needs(memory);
+}
+
+void add_demo(CLI::App& app) {
+  auto flags = std::make_shared<DemoFlags>();
+  CLI::App& command =
+      add_command(app, "demo", "Run a fleet at both expiries, kill a relay, and compare the two",
+                  "leash demo --robots 100", [flags] { return demo(*flags); });
+  command.add_option("--out", flags->dir, "The folder for both runs")->capture_default_str();
+  command.add_option("--robots", flags->robots, "By default 400, or what this machine carries")
+      ->check(CLI::Range(1, 10'000));
+  command.add_option("--seconds", flags->seconds, "Measured time of each run")
+      ->check(CLI::Range(1, 3'600))
+      ->capture_default_str();
+}
+
+}  // namespace leash::cli

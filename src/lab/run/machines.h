@@ -1,0 +1,30 @@
+// How a scenario is spread over several machines. Each works out the same from the same flags.
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+#include <string>
+#include <vector>
+
+#include "base/result.h"
+#include "io/address.h"
+#include "lab/scenario/scenario.h"
+
+namespace leash::lab {
+
+struct Placement {
+  // Each machine's own port. Its relays take the ports that follow.
+  std::vector<io::Address> machines;
+  std::vector<std::size_t> machine_of;  // By node.
+  std::uint64_t digest = 0;             // Of the scenario and all of the above.
+
+  [[nodiscard]] std::vector<NodeIndex> nodes_on(std::size_t machine) const;
+  [[nodiscard]] std::vector<io::Address> relay_addresses(const Scenario& scenario) const;
+};
+
+// `machines` are "host:port". Nodes are dealt to all of them in turn. A rule such as
+// "pickers:25%=2-5" deals that target to those machines instead, and a later rule wins.
+Result<Placement> place(const Scenario& scenario, const std::vector<std::string>& machines,
+                        const std::vector<std::string>& rules);
+
+}  // namespace leash::lab

@@ -1,0 +1,128 @@
+#include "lab/run/muster.h"
+
+#include <fmt/format.h>
+
+#include <cstring>
+#include <set>
+
+#include "io/secure_network.h"
+
+namespace leash::lab {
+namespace {
+
+constexpr Duration kPatience = 2min;
+constexpr Duration kCallPeriod = 100ms;
+constexpr Duration kCountdown = 3s;
+
+// A call, and also its answer.
+struct Roll {
+  std::uint64_t digest = 0;
+  std::uint64_t machine = 0;
+  Instant called;                        // On the caller's clock.
+  Duration starts_in = Duration::max();  // Until all have called.
+};
+
+class Muster final : public wire::Node {
+ public:
+  Muster(io::Loop& loop, wire::Network& network, const Placement& placement, std::size_t me)
+      : loop_(loop),
+        network_(network),
+        placement_(placement),
+        me_(me),
+        give_up_at_(loop.clock().now() + kPatience) {
+    for (std::size_t other = 1; me == 0 && other < placement.machines.size(); ++other) {
+      absent_.insert(other);
+    }
+    if (me != 0) to_first_ = network.dial(io::to_string(placement.machines[0]));
+  }
+
+  [[nodiscard]] const Result<RunClock>& outcome() const { return outcome_; }
+
+  void on_link_up(Instant /*now*/, LinkId /*link*/, const wire::Identity& /*peer*/) override {}
+  void on_link_down(Instant /*now*/, LinkId /*link*/) override {}
+  [[nodiscard]] Instant next_timer() const override { return std::min(next_call_, start_); }
+
+  void on_timer(Instant now) override {
+    next_call_ = now + kCallPeriod;
+    if (now >= start_) return end(RunClock{start_});
+    if (now >= give_up_at_ && start_ == kNever) return end(nobody_came());
+    if (me_ != 0) return send(to_first_, {placement_.digest, me_, now});
+    if (absent_.empty() && start_ == kNever) start_ = now + kCountdown;
+  }
+
+  void on_datagram(Instant now, LinkId link, std::string_view datagram) override {
+    Roll roll;
+    if (datagram.size() != sizeof roll) return;
+    std::memcpy(&roll, datagram.data(), sizeof roll);
+    if (me_ == 0) {
+      send(link,
+           {placement_.digest, 0, roll.called, start_ == kNever ? Duration::max() : start_ - now});
+    }
+    if (roll.digest != placement_.digest) {
+      // The first machine waits on, for the other to be started afresh.
+      if (me_ == 0) return;
+      return end(fail(
+          "machine 0 has another scenario, --machines or --place, or sees other addresses behind "
+          "the names: give every machine the same"));
+    }
+    absent_.erase(roll.machine);
+    if (me_ != 0 && roll.starts_in != Duration::max() && now - roll.called < best_round_trip_) {
+      best_round_trip_ = now - roll.called;
+      start_ = now - best_round_trip_ / 2 + roll.starts_in;
+    }
+  }
+
+ private:
+  void send(LinkId link, const Roll& roll) {
+    network_.send(link, {reinterpret_cast<const char*>(&roll), sizeof roll});
+  }
+
+  [[nodiscard]] tl::unexpected<Error> nobody_came() const {
+    const std::string first = io::to_string(placement_.machines[0]);
+    if (me_ != 0) return fail("machine 0 at {} did not start the run within two minutes", first);
+    return fail("these machines did not call {} within two minutes: {}", first,
+                fmt::join(absent_, ", "));
+  }
+
+  void end(Result<RunClock> outcome) {
+    outcome_ = std::move(outcome);
+    next_call_ = start_ = kNever;
+    loop_.stop();
+  }
+
+  io::Loop& loop_;
+  wire::Network& network_;
+  const Placement& placement_;
+  std::size_t me_;
+  Instant give_up_at_;
+  std::set<std::size_t> absent_;
+  LinkId to_first_{};
+  Instant next_call_;
+  Instant start_ = kNever;
+  Duration best_round_trip_ = Duration::max();
+  Result<RunClock> outcome_;
+};
+
+io::Credentials credentials_for(std::size_t machine, const io::Keyring& keyring) {
+  const std::string name = fmt::format("machine:{}", machine);
+  if (machine == 0) return io::RelayKeys{name, keyring};
+  return io::derive_key(keyring.secrets.back(), {name, wire::Role::kServer});
+}
+
+}  // namespace
+
+Result<RunClock> muster(const Placement& placement, std::size_t me, const io::Keyring& keyring) {
+  const Result<int> udp = io::bind_udp(placement.machines[me]);
+  if (!udp) return tl::unexpected(udp.error());
+  io::Loop loop;
+  const std::unique_ptr<io::Socket> socket = io::adopt_udp(loop, *udp);
+  io::SecureNetwork network(
+      loop, *socket, credentials_for(me, keyring),
+      [](const std::string& warning) { fmt::print(stderr, "{}\n", warning); });
+  Muster muster(loop, network, placement, me);
+  network.drive(muster);
+  loop.run();
+  return muster.outcome();
+}
+
+}  // namespace leash::lab
