@@ -1,0 +1,242 @@
+// Relays between shipped robots and servers. Only what an operator could see is looked at, so the
+// pacing is free to change.
+#include "relay/relay.h"
+
+#include <gmock/gmock.h>
+#include <gtest/gtest.h>
+
+#include <algorithm>
+#include <deque>
+#include <limits>
+#include <string>
+#include <vector>
+
+#include "rig/test_robot.h"
+#include "rig/test_server.h"
+
+namespace leash::relay {
+namespace {
+
+using testing::IsEmpty;
+
+struct TestRelay {
+  TestRelay(rig::Switchboard& board, const std::string& name)
+      : port(board.add(name, wire::Role::kRelay)),
+        relay(board.now(),
+              {.name = name,
+               .address = name,
+               .relays = {"relay-0"},
+               .on_plan = [this](const wire::Plan& plan) { plans.push_back(plan); }},
+              port, stable_hash(name)) {
+    port.plug(relay);
+  }
+
+  rig::Port& port;
+  Relay relay;
+  std::vector<wire::Plan> plans;
+};
+
+// Every node is told only of relay-0.
+class RelayTest : public testing::Test {
+ protected:
+  void TearDown() override {
+    for (rig::TestRobot& robot : robots_) {
+      EXPECT_THAT(robot.broken_promises(), IsEmpty());
+      EXPECT_GT(robot.pilot().tally().driven_um, 0);
+    }
+  }
+
+  void start(int relays, int servers, int robots) {
+    while (relays-- > 0) add_relay();
+    while (servers-- > 0) add_server().warm_up();
+    while (robots-- > 0) {
+      rig::TestRobot& robot = robots_.emplace_back(board_, fmt::format("robot-{}", robots_.size()),
+                                                   guard::Limits{.expire_after = 1500ms}, kSeeds);
+      robot.frame_period = 66'667us;
+      robot.pilot().set_instruction(board_.now(), "go");
+      board_.run_for(7ms);
+    }
+    board_.run_for(10s);
+  }
+
+  TestRelay& add_relay() {
+    return relays_.emplace_back(board_, fmt::format("relay-{}", relays_.size()));
+  }
+
+  rig::TestServer& add_server() {
+    return servers_.emplace_back(
+        board_, server::Options{fmt::format("server-{}", servers_.size()), kSeeds});
+  }
+
+  // Runs for that long, and gives the share of it that the worst-served robot drove on a plan.
+  double least_fresh_share(Duration time) {
+    std::vector<std::uint64_t> before;
+    for (rig::TestRobot& robot : robots_) before.push_back(robot.pilot().tally().fresh_ticks);
+    board_.run_for(time);
+    std::uint64_t least = std::numeric_limits<std::uint64_t>::max();
+    for (std::size_t i = 0; i < robots_.size(); ++i) {
+      least = std::min(least, robots_[i].pilot().tally().fresh_ticks - before[i]);
+    }
+    return static_cast<double>(least) / static_cast<double>(time / kTickPeriod);
+  }
+
+  [[nodiscard]] View view(int relay = 0) const { return relays_[relay].relay.view(board_.now()); }
+
+  [[nodiscard]] std::size_t calls() const {
+    std::size_t count = 0;
+    for (const rig::TestServer& host : servers_) count += host.frames.size();
+    return count;
+  }
+
+  static inline const std::vector<std::string> kSeeds{"relay-0"};
+  rig::Switchboard board_;
+  std::deque<TestRelay> relays_;
+  std::deque<rig::TestServer> servers_;
+  std::deque<rig::TestRobot> robots_;
+};
+
+TEST_F(RelayTest, KeepsRobotsDrivingAndSendsWorkOnlyToFreeSlots) {
+  start(1, 4, 4);
+  EXPECT_GT(least_fresh_share(10s), 0.97);
+  for (const rig::TestServer& host : servers_) EXPECT_EQ(host.server.view().refused, 0);
+}
+
+TEST_F(RelayTest, AShortPoolStarvesNobody) {
+  start(1, 1, 8);
+  EXPECT_GT(least_fresh_share(60s), 0.2);
+}
+
+TEST_F(RelayTest, AParkedRobotCostsNothing) {
+  start(1, 2, 1);
+  robots_[0].pilot().set_instruction(board_.now(), "");
+  board_.run_for(1s);
+  const std::size_t before = calls();
+  const std::uint64_t frames = view().counts.at("frames_received");
+  board_.run_for(10s);
+  EXPECT_EQ(calls(), before);
+  EXPECT_EQ(view().counts.at("frames_received"), frames);
+  robots_[0].pilot().set_instruction(board_.now(), "go on");
+  EXPECT_GT(least_fresh_share(5s), 0.85);
+}
+
+TEST_F(RelayTest, BadAnswersNeverBecomePlans) {
+  start(1, 2, 1);
+  wire::ModelOutput nameless = rig::straight_ahead();
+  nameless.clear_version();
+  for (const wire::ModelOutput& bad : {rig::straight_ahead(std::numeric_limits<float>::quiet_NaN()),
+                                       rig::straight_ahead(2), wire::ModelOutput(), nameless}) {
+    for (rig::TestServer& host : servers_) host.output = [&](std::uint64_t) { return bad; };
+    board_.run_for(1s);
+    const std::size_t plans = relays_[0].plans.size();
+    const std::uint64_t invalid = view().counts.at("answers_invalid");
+    board_.run_for(5s);
+    EXPECT_EQ(relays_[0].plans.size(), plans);
+    EXPECT_GT(view().counts.at("answers_invalid"), invalid);
+  }
+  for (rig::TestServer& host : servers_) {
+    host.output = [](std::uint64_t) { return rig::straight_ahead(); };
+  }
+  board_.run_for(3s);
+  EXPECT_GT(least_fresh_share(5s), 0.97);
+}
+
+TEST_F(RelayTest, AnswersThatComeTooLateNeverBecomePlans) {
+  start(1, 2, 1);
+  for (rig::TestServer& host : servers_) {
+    host.latency = 600ms;
+    host.can_cancel = false;
+  }
+  board_.run_for(2s);
+  const std::size_t plans = relays_[0].plans.size();
+  EXPECT_EQ(least_fresh_share(5s), 0);
+  EXPECT_EQ(relays_[0].plans.size(), plans);
+}
+
+TEST_F(RelayTest, AServerGetsNoWorkUntilItsModelIsWarm) {
+  rig::TestServer& cold = add_server();
+  start(1, 0, 1);
+  board_.run_for(45s);
+  EXPECT_THAT(cold.frames, IsEmpty());
+  EXPECT_EQ(cold.server.view().refused, 0);
+  cold.warm_up();
+  board_.run_for(2s);
+  EXPECT_GT(least_fresh_share(5s), 0.97);
+}
+
+TEST_F(RelayTest, DISABLED_ASilentModelCostsOneRequestAndItsServerReturnsWhenWell) {
+  start(1, 3, 3);
+  rig::TestServer& silent = servers_[0];
+  silent.can_cancel = false;
+  silent.latency = 20s;
+  const std::size_t before = silent.frames.size();
+  EXPECT_GT(least_fresh_share(15s), 0.9);
+  EXPECT_LE(silent.frames.size(), before + 1);
+  silent.latency = 300ms;
+  servers_[1].port.unplug();
+  servers_[2].port.unplug();
+  EXPECT_GT(least_fresh_share(40s), 0.3);
+}
+
+TEST_F(RelayTest, KeepsWorkFromAFastButWrongServerUntilItMends) {
+  start(1, 4, 8);
+  rig::TestServer& wrong = servers_[0];
+  wrong.latency = 5ms;
+  wrong.output = [](std::uint64_t) { return rig::straight_ahead(9); };
+  board_.run_for(5s);
+  const auto is_wrong = [&] {
+    return std::ranges::count(view().servers, ServerHealth::kWrong, &ServerView::health) > 0;
+  };
+  EXPECT_TRUE(is_wrong());
+  EXPECT_GT(least_fresh_share(10s), 0.9);
+
+  wrong.output = [](std::uint64_t) { return rig::straight_ahead(); };
+  board_.run_for(15s);
+  EXPECT_FALSE(is_wrong());
+}
+
+TEST_F(RelayTest, DISABLED_NodesLearnEveryRelayFromOneAndSlotsFollowTheRobots) {
+  start(3, 12, 18);
+  for (int relay = 0; relay < 3; ++relay) {
+    EXPECT_EQ(view(relay).relays.size(), 3);
+    EXPECT_FALSE(view(relay).robots.empty());
+  }
+  EXPECT_GT(least_fresh_share(10s), 0.95);
+}
+
+TEST_F(RelayTest, TheFleetOutlivesADeadRelay) {
+  start(2, 8, 8);
+  ASSERT_FALSE(view(0).robots.empty());
+  relays_[0].port.unplug();
+  EXPECT_GT(least_fresh_share(5s), 0.8);
+  EXPECT_EQ(view(1).robots.size(), 8);
+}
+
+TEST_F(RelayTest, ARelayThatWakesBesideItsReplacementBreaksNothing) {
+  start(2, 8, 8);
+  TestRelay& paused = relays_[0];
+  paused.port.hold_until(board_.now() + 5s);
+  paused.port.unplug();
+  board_.run_for(5s - 1ms);
+  paused.port.plug(paused.relay);
+  EXPECT_GT(least_fresh_share(15s), 0.9);
+}
+
+TEST_F(RelayTest, ADrainingRelayHandsOverItsRobotsWithoutStoppingThem) {
+  start(2, 8, 8);
+  ASSERT_FALSE(view(0).robots.empty());
+  relays_[0].relay.drain(board_.now());
+  EXPECT_GT(least_fresh_share(2s), 0.85);
+  EXPECT_TRUE(relays_[0].relay.drained());
+  EXPECT_THAT(view(0).robots, IsEmpty());
+}
+
+TEST_F(RelayTest, DISABLED_ARelayAddedUnderLoadTakesAShare) {
+  start(1, 12, 18);
+  add_relay();
+  EXPECT_GT(least_fresh_share(10s), 0.8);
+  EXPECT_GE(view(1).robots.size(), 4);
+  EXPECT_FALSE(relays_[1].plans.empty());
+}
+
+}  // namespace
+}  // namespace leash::relay

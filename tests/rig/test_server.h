@@ -1,0 +1,74 @@
+// The shipped Server, beside a model that does as a test says.
+#pragma once
+
+#include <cstdint>
+#include <functional>
+#include <set>
+#include <string>
+#include <vector>
+
+#include "base/random.h"
+#include "rig/switchboard.h"
+#include "server/server.h"
+
+namespace leash::rig {
+
+// Twenty steps of 100 ms, straight ahead.
+inline wire::ModelOutput straight_ahead(float speed = 1) {
+  wire::ModelOutput output;
+  output.set_step_us(100'000);
+  output.set_linear_scale(1);
+  output.set_angular_scale(1);
+  output.mutable_version()->set_name("v1");
+  for (int i = 0; i < 20; ++i) {
+    output.add_values(speed);
+    output.add_values(0);
+  }
+  return output;
+}
+
+class TestServer final : private server::Model {
+ public:
+  // Its model is cold until warm_up().
+  TestServer(Switchboard& board, const server::Options& options)
+      : port(board.add(options.name, wire::Role::kServer)),
+        server(board.now(), options, port, *this, stable_hash(options.name)),
+        board_(board) {
+    port.plug(server);
+  }
+
+  void warm_up(const std::string& version = "v1") { server.on_model_ready(board_.now(), version); }
+
+  Port& port;
+  server::Server server;
+  Duration latency = 300ms;
+  bool can_cancel = true;
+  std::function<Result<wire::ModelOutput>(std::uint64_t frame)> output = [](std::uint64_t) {
+    return straight_ahead();
+  };
+  std::vector<std::uint64_t> frames;  // Of every call so far.
+  std::set<server::CallId> running;
+
+ private:
+  void open(Instant /*now*/, server::ModelListener& /*listener*/) override {}
+
+  void start(Instant /*now*/, const server::ModelCall& call) override {
+    frames.push_back(static_cast<std::uint64_t>(call.frame));
+    running.insert(call.id);
+    end_after(latency, call.id, output(frames.back()));
+  }
+
+  void cancel(Instant /*now*/, server::CallId call) override {
+    if (can_cancel) end_after(0s, call, fail("cancelled"));
+  }
+
+  void end_after(Duration delay, server::CallId call, const Result<wire::ModelOutput>& result) {
+    board_.after(delay, [=, this] {
+      if (running.erase(call) > 0) server.on_model_done(board_.now(), call, result);
+    });
+  }
+
+  Switchboard& board_;
+};
+
+}  // namespace leash::rig

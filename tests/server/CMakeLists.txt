@@ -1,0 +1,1 @@
+leash_test(server leash_rig)

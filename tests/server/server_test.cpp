@@ -1,0 +1,256 @@
+#include "server/server.h"
+
+#include <gmock/gmock.h>
+#include <gtest/gtest.h>
+
+#include <vector>
+
+#include "rig/puppet.h"
+#include "rig/test_server.h"
+
+namespace leash::server {
+namespace {
+
+using testing::ElementsAre;
+using testing::IsEmpty;
+using wire::Answer;
+
+// Answers each offer with the need of `robots` robots.
+class PuppetRelay final : public rig::Puppet {
+ public:
+  PuppetRelay(rig::Switchboard& board, const std::string& name, float robot_count)
+      : Puppet(board, name, wire::Role::kRelay), robots(robot_count) {}
+
+  // The request's id is the frame's number.
+  static wire::Envelope request(std::uint64_t frame) {
+    wire::Envelope message;
+    wire::Request& request = *message.mutable_request();
+    request.set_id(frame);
+    request.set_robot("picker");
+    request.mutable_frame()->set_number(frame);
+    request.set_budget_us(450'000);
+    wire::Observation observation;
+    observation.add_images("image " + std::to_string(frame));
+    request.set_observation(observation.SerializeAsString());
+    return message;
+  }
+
+  void ask(const wire::Envelope& message) { send("server", message); }
+  void ask(std::uint64_t frame) { ask(request(frame)); }
+
+  [[nodiscard]] std::vector<Answer::Outcome> outcomes() const {
+    std::vector<Answer::Outcome> all;
+    all.reserve(answers.size());
+    for (const Answer& answer : answers) all.push_back(answer.outcome());
+    return all;
+  }
+
+  float robots;
+  bool closed = false;
+  wire::Offer offer;
+  std::vector<Answer> answers;
+
+ private:
+  void hear(const std::string& peer, const wire::Envelope& message) override {
+    if (message.has_answer()) answers.push_back(message.answer());
+    if (message.answer().has_offer()) offer = message.answer().offer();
+    if (!message.has_offer()) return;
+    offer = message.offer();
+    wire::Envelope reply;
+    wire::Need& need = *reply.mutable_need();
+    const auto slots = static_cast<float>(offer.lent());
+    need.set_offer_sent_us(offer.sent_us());
+    need.set_slots(offer.lent());
+    need.set_level_with_one_more((slots + 1) / robots);
+    need.set_level_with_one_less(std::max(0.0F, slots - 1) / robots);
+    need.set_closed(closed);
+    send(peer, reply);
+  }
+};
+
+class ServerTest : public testing::Test {
+ protected:
+  ServerTest() {
+    host_.warm_up();
+    board_.run_for(1s);
+  }
+
+  rig::Switchboard board_;
+  PuppetRelay relay_{board_, "relay", 1};
+  rig::TestServer host_{board_, {.name = "server", .relays = {"relay"}}};
+};
+
+TEST_F(ServerTest, AnAnswerNamesItsFrameAndTheBytesThatTheModelSaw) {
+  relay_.ask(10);
+  board_.run_for(310ms);
+  ASSERT_THAT(relay_.outcomes(), ElementsAre(Answer::ANSWERED));
+  const Answer& answer = relay_.answers[0];
+  EXPECT_EQ(answer.request(), 10);
+  EXPECT_EQ(answer.robot(), "picker");
+  EXPECT_EQ(answer.frame().number(), 10);
+  EXPECT_EQ(answer.checksum(), wire::checksum(PuppetRelay::request(10).request().observation()));
+  EXPECT_EQ(answer.output().version().name(), "v1");
+  EXPECT_EQ(relay_.offer.free(), 1);
+}
+
+TEST_F(ServerTest, FrameElevenNeverGetsFrameTensLateAnswer) {
+  host_.can_cancel = false;
+  host_.output = [](std::uint64_t frame) { return rig::straight_ahead(static_cast<float>(frame)); };
+  host_.latency = 700ms;
+  relay_.ask(10);
+  board_.run_for(710ms);
+  host_.latency = 300ms;
+  relay_.ask(11);
+  board_.run_for(10ms);
+  host_.server.on_model_done(board_.now(), CallId{1}, rig::straight_ahead(10));
+  board_.run_for(300ms);
+  ASSERT_THAT(relay_.outcomes(), ElementsAre(Answer::CANCELLED, Answer::ANSWERED));
+  EXPECT_FALSE(relay_.answers[0].has_output());
+  EXPECT_EQ(relay_.answers[1].frame().number(), 11);
+  EXPECT_EQ(relay_.answers[1].output().values(0), 11);
+}
+
+TEST_F(ServerTest, AModelThatIgnoresCancellationKeepsItsSlotUntilItAnswers) {
+  host_.can_cancel = false;
+  host_.latency = 3s;
+  relay_.ask(10);
+  board_.run_for(2s);
+  EXPECT_EQ(relay_.offer.free(), 0);
+  relay_.ask(11);
+  board_.run_for(1100ms);
+  EXPECT_THAT(host_.frames, ElementsAre(10));
+  EXPECT_THAT(relay_.outcomes(), ElementsAre(Answer::REFUSED, Answer::CANCELLED));
+  EXPECT_EQ(relay_.offer.free(), 1);
+}
+
+TEST_F(ServerTest, CancelsWorkWhenAskedAndAtTheEndOfItsBudget) {
+  host_.latency = 3s;
+  relay_.ask(10);
+  wire::Envelope cancel;
+  cancel.mutable_cancel()->set_request(10);
+  relay_.ask(cancel);
+  board_.run_for(5ms);
+  EXPECT_THAT(relay_.outcomes(), ElementsAre(Answer::CANCELLED));
+  relay_.ask(11);
+  relay_.ask(cancel);
+  board_.run_for(440ms);
+  EXPECT_EQ(host_.running.size(), 1);
+  board_.run_for(20ms);
+  EXPECT_THAT(host_.running, IsEmpty());
+}
+
+TEST_F(ServerTest, ADoubledRequestRunsOnce) {
+  for (int i = 0; i < 3; ++i, board_.run_for(200ms)) relay_.ask(10);
+  EXPECT_THAT(host_.frames, ElementsAre(10));
+  EXPECT_THAT(relay_.outcomes(), ElementsAre(Answer::ANSWERED));
+}
+
+TEST_F(ServerTest, RefusesWhatItsModelShouldNotSee) {
+  wire::Envelope garbled = PuppetRelay::request(10);
+  garbled.mutable_request()->set_observation("\xff\xff");
+  relay_.ask(garbled);
+  wire::Envelope pinned = PuppetRelay::request(11);
+  pinned.mutable_request()->set_model_version("v2");
+  relay_.ask(pinned);
+  relay_.ask(wire::Envelope());
+  relay_.ask(12);
+  board_.run_for(400ms);
+  EXPECT_THAT(relay_.outcomes(), ElementsAre(Answer::REFUSED, Answer::REFUSED, Answer::ANSWERED));
+  EXPECT_EQ(host_.server.view().malformed, 1);
+}
+
+TEST_F(ServerTest, AFailedCallIsReportedAndFreesTheSlot) {
+  host_.output = [](std::uint64_t) { return fail("out of memory"); };
+  relay_.ask(10);
+  board_.run_for(310ms);
+  EXPECT_THAT(relay_.outcomes(), ElementsAre(Answer::FAILED));
+  EXPECT_EQ(relay_.offer.free(), 1);
+}
+
+TEST_F(ServerTest, LeavesThePoolWithItsModelAndRejoinsUnderTheNewVersion) {
+  host_.server.on_model_lost(board_.now());
+  relay_.ask(10);
+  board_.run_for(5ms);
+  EXPECT_EQ(relay_.offer.lent(), 0);
+  EXPECT_THAT(relay_.outcomes(), ElementsAre(Answer::REFUSED));
+  host_.warm_up("v2");
+  board_.run_for(200ms);
+  EXPECT_EQ(relay_.offer.free(), 1);
+  EXPECT_EQ(relay_.offer.model_version(), "v2");
+}
+
+TEST_F(ServerTest, DrainingFinishesRunningWorkAndTakesNoMore) {
+  relay_.ask(10);
+  board_.run_for(100ms);
+  host_.server.drain(board_.now());
+  EXPECT_FALSE(host_.server.drained());
+  board_.run_for(210ms);
+  EXPECT_TRUE(host_.server.drained());
+  relay_.ask(11);
+  board_.run_for(5ms);
+  EXPECT_THAT(relay_.outcomes(), ElementsAre(Answer::ANSWERED, Answer::REFUSED));
+}
+
+TEST_F(ServerTest, AHungModelCannotHoldUpADrain) {
+  host_.can_cancel = false;
+  host_.latency = 1h;
+  relay_.ask(10);
+  board_.run_for(5ms);
+  host_.server.drain(board_.now());
+  EXPECT_TRUE(board_.run_until([&] { return host_.server.drained(); }, 1s));
+}
+
+class LendingTest : public testing::Test {
+ protected:
+  LendingTest() {
+    host_.warm_up();
+    board_.run_for(10s);
+  }
+
+  rig::Switchboard board_;
+  PuppetRelay busy_{board_, "busy", 30};
+  PuppetRelay calm_{board_, "calm", 10};
+  rig::TestServer host_{board_, {.name = "server", .relays = {"busy", "calm"}, .slots = 40}};
+};
+
+TEST_F(LendingTest, SlotsFollowTheRobots) {
+  EXPECT_NEAR(busy_.offer.lent(), 30, 2);
+  std::swap(busy_.robots, calm_.robots);
+  board_.run_for(10s);
+  EXPECT_NEAR(busy_.offer.lent(), 10, 2);
+  EXPECT_NEAR(calm_.offer.lent(), 30, 2);
+}
+
+TEST_F(LendingTest, ADeadRelaysSlotsMoveWithinHalfASecond) {
+  busy_.port.unplug();
+  EXPECT_TRUE(board_.run_until([&] { return calm_.offer.lent() == 40; }, 500ms));
+}
+
+TEST_F(LendingTest, ADrainingRelaysSlotsMove) {
+  busy_.closed = true;
+  EXPECT_TRUE(board_.run_until([&] { return calm_.offer.lent() == 40; }, 500ms));
+}
+
+TEST_F(LendingTest, ASlotThatMovesIsNotFreeUntilItsWorkHasEnded) {
+  host_.can_cancel = false;
+  host_.latency = 2s;
+  busy_.ask(10);
+  busy_.port.unplug();
+  board_.run_for(1s);
+  EXPECT_EQ(calm_.offer.free(), 39);
+  board_.run_for(1010ms);
+  EXPECT_EQ(calm_.offer.free(), 40);
+}
+
+TEST_F(LendingTest, TheStandbyRelayGetsACopyOfTheAnswer) {
+  wire::Envelope message = PuppetRelay::request(10);
+  message.mutable_request()->set_standby("calm");
+  busy_.ask(message);
+  busy_.port.unplug();
+  board_.run_for(310ms);
+  ASSERT_THAT(calm_.outcomes(), ElementsAre(Answer::ANSWERED));
+  EXPECT_EQ(calm_.answers[0].frame().number(), 10);
+}
+
+}  // namespace
+}  // namespace leash::server
