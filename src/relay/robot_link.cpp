@@ -145,6 +145,7 @@ RobotView RobotLink::view() const {
           .motion = last_.motion(),
           .in_turn = pace.in_turn,
           .waited = std::chrono::milliseconds(last_.waited_ms()),
+          .heard = heard_,
           .telemetry = telemetry_};
 }
 

@@ -19,6 +19,7 @@ struct RobotView {
   wire::Motion motion = wire::PARKED;
   bool in_turn = false;
   Duration waited{};
+  Instant heard;  // Its last heartbeat, on the relay's clock.
   wire::Telemetry telemetry;
 };
 

@@ -131,7 +131,10 @@ void check_lives(const Evidence& evidence, Verdict& verdict) {
 void check_ticks(const Evidence& evidence, Verdict& verdict) {
   std::optional<BootTicks> ticks;
   for (const Motor& row : evidence.records.motors) {
-    if (row.source == records::Source::kWatchdog) continue;
+    // The bare timer and the scenario's pauses speak only for the time until the run's end.
+    if (row.source == records::Source::kWatchdog || row.at >= evidence.run.scenario().end()) {
+      continue;
+    }
     if (ticks && ticks->boot() != row.boot) ticks->end();
     if (!ticks || ticks->boot() != row.boot) ticks.emplace(evidence, row.boot, verdict);
     ticks->see(row);
