@@ -67,7 +67,7 @@ class Table {
   // An index into `names`, or names.size() if the key is absent or wrong.
   std::size_t choice_index(std::string_view key, const std::vector<std::string_view>& names);
 
-  // [key]. An absent table reads as an empty one.
+  // [key]. An absent table reads as an empty one. Asking again gives the same table.
   Table table(std::string_view key);
   // [[key]].
   std::vector<Table> tables(std::string_view key);

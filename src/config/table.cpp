@@ -130,7 +130,11 @@ Table Table::table(std::string_view key) {
   if (node != nullptr && !node->is_table()) {
     refuse(key, fmt::format("must be one table, headed [{}{}]", section_->prefix, key));
   }
-  return Table(section_->open(key, node != nullptr ? node->as_table() : nullptr));
+  const toml::table* child = node != nullptr ? node->as_table() : nullptr;
+  for (Section& opened : section_->document.sections) {
+    if (child != nullptr && opened.table == child) return Table(opened);
+  }
+  return Table(section_->open(key, child));
 }
 
 std::vector<Table> Table::tables(std::string_view key) {

@@ -2,6 +2,7 @@
 
 #include <pthread.h>
 
+#include <csignal>
 #include <thread>
 #include <utility>
 
@@ -32,6 +33,21 @@ class UsersBase final : public host::MotorBase {
   leash::MotorBase& base_;
 };
 
+// Threads inherit the mask, so the program's signal handlers never run on the motor loop.
+class SignalsBlocked {
+ public:
+  SignalsBlocked() {
+    sigset_t all;
+    sigfillset(&all);
+    for (const int fault : {SIGSEGV, SIGBUS, SIGFPE, SIGILL}) sigdelset(&all, fault);
+    pthread_sigmask(SIG_BLOCK, &all, &before_);
+  }
+  ~SignalsBlocked() { pthread_sigmask(SIG_SETMASK, &before_, nullptr); }
+
+ private:
+  sigset_t before_{};
+};
+
 }  // namespace
 
 RobotClock::time_point RobotClock::now() noexcept {
@@ -56,10 +72,11 @@ class Robot::Impl {
   std::jthread thread;
 };
 
-Robot::Robot(const std::filesystem::path& config, MotorBase& base, const Notice& notice)
-    : impl_(
-          std::make_unique<Impl>(host::or_throw(host::load_config(config, host::read_robot_config)),
-                                 base, notice ? host::Voice{notice, notice} : host::Voice{})) {}
+Robot::Robot(const std::filesystem::path& config, MotorBase& base, const Notice& notice) {
+  const SignalsBlocked blocked;
+  impl_ = std::make_unique<Impl>(host::or_throw(host::load_config(config, host::read_robot_config)),
+                                 base, notice ? host::Voice{notice, notice} : host::Voice{});
+}
 
 Robot::~Robot() = default;
 

@@ -18,13 +18,18 @@ RelayConfig read_relay_config(config::Table root) {
     root.refuse("name", named.error().message);
   }
   options.address = read_address(root, "address", "");
+  const io::HostAndPort reached = io::split_address(options.address).value_or(io::HostAndPort{});
+  if (root.has("address") &&
+      (reached.host == "0.0.0.0" || reached.host == "::" || reached.port == 0)) {
+    root.refuse("address",
+                R"(must be where other nodes reach this relay, such as "10.0.0.7:7300")");
+  }
   options.relays = read_addresses(root, "relays");
   options.max_wait = root.duration("max_wait_s", options.max_wait, {1, 3600});
   options.uplink = root.choice("uplink", options.uplink,
                                {{"paced", relay::Uplink::kPaced}, {"all", relay::Uplink::kAll}});
 
-  const auto port = io::split_address(options.address).value_or(io::HostAndPort{}).port;
-  config.listen = read_address(root, "listen", fmt::format("[::]:{}", port));
+  config.listen = read_address(root, "listen", fmt::format("[::]:{}", reached.port));
 
   config.keyring_file = root.path("keyring");
   if (root.has("keyring")) {

@@ -1,0 +1,218 @@
+#include "ros/peer.h"
+
+#include <fastcdr/Cdr.h>
+#include <fastdds/rtps/transport/UDPv4TransportDescriptor.h>
+#include <fastrtps/utils/IPLocator.h>
+
+#include <array>
+#include <cmath>
+#include <fastdds/dds/domain/DomainParticipant.hpp>
+#include <fastdds/dds/domain/DomainParticipantFactory.hpp>
+#include <fastdds/dds/publisher/DataWriter.hpp>
+#include <fastdds/dds/publisher/Publisher.hpp>
+#include <fastdds/dds/subscriber/DataReader.hpp>
+#include <fastdds/dds/subscriber/DataReaderListener.hpp>
+#include <fastdds/dds/subscriber/SampleInfo.hpp>
+#include <fastdds/dds/subscriber/Subscriber.hpp>
+#include <list>
+#include <map>
+#include <mutex>
+
+namespace leash::test {
+namespace {
+
+namespace dds = eprosima::fastdds::dds;
+namespace rtps = eprosima::fastrtps::rtps;
+using eprosima::fastcdr::Cdr;
+using eprosima::fastcdr::FastBuffer;
+
+// A sample is a std::string that already holds its CDR.
+class EncodedType final : public dds::TopicDataType {
+ public:
+  explicit EncodedType(const std::string& name) {
+    setName(name.c_str());
+    m_typeSize = 1024;
+  }
+
+  bool serialize(void* sample, rtps::SerializedPayload_t* payload) override {
+    payload->length = bytes(sample).copy(reinterpret_cast<char*>(payload->data), payload->max_size);
+    payload->encapsulation = CDR_LE;
+    return true;
+  }
+  bool deserialize(rtps::SerializedPayload_t* payload, void* sample) override {
+    bytes(sample).assign(reinterpret_cast<char*>(payload->data), payload->length);
+    return true;
+  }
+  std::function<std::uint32_t()> getSerializedSizeProvider(void* sample) override {
+    return [sample] { return static_cast<std::uint32_t>(bytes(sample).size()); };
+  }
+  void* createData() override { return new std::string; }
+  void deleteData(void* sample) override { delete &bytes(sample); }
+  bool getKey(void* /*sample*/, rtps::InstanceHandle_t* /*key*/, bool /*md5*/) override {
+    return false;
+  }
+
+ private:
+  static std::string& bytes(void* sample) { return *static_cast<std::string*>(sample); }
+};
+
+class TwistListener final : public dds::DataReaderListener {
+ public:
+  TwistListener(bool stamped, std::function<void(const Twist&)> on_twist)
+      : stamped_(stamped), on_twist_(std::move(on_twist)) {}
+
+  void on_data_available(dds::DataReader* reader) override {
+    std::string sample;
+    dds::SampleInfo info;
+    while (reader->take_next_sample(&sample, &info) == ReturnCode_t::RETCODE_OK) {
+      if (info.valid_data) on_twist_(decode(sample));
+    }
+  }
+
+ private:
+  Twist decode(std::string& sample) const {
+    FastBuffer buffer(sample.data(), sample.size());
+    Cdr cdr(buffer, Cdr::DEFAULT_ENDIAN, Cdr::DDS_CDR);
+    cdr.read_encapsulation();
+    Twist twist;
+    if (stamped_) {
+      std::int32_t sec = 0;
+      std::uint32_t nanosec = 0;
+      cdr >> sec >> nanosec >> twist.frame_id;
+      twist.stamp = WallTime(sec * 1s + nanosec / 1000 * 1us);
+    }
+    std::array<double, 6> axes{};
+    cdr >> axes;
+    twist.v = axes[0];
+    twist.w = axes[5];
+    return twist;
+  }
+
+  bool stamped_;
+  std::function<void(const Twist&)> on_twist_;
+};
+
+void put_header(Cdr& cdr, WallTime stamp) {
+  cdr << static_cast<std::int32_t>(stamp.time_since_epoch() / 1s)
+      << static_cast<std::uint32_t>(stamp.time_since_epoch() % 1s / 1ns) << std::string("frame");
+}
+
+template <typename Qos>
+Qos qos_of(Offer offer) {
+  Qos qos;
+  qos.reliability().kind = offer == Offer::kBestEffort ? dds::BEST_EFFORT_RELIABILITY_QOS
+                                                       : dds::RELIABLE_RELIABILITY_QOS;
+  qos.durability().kind =
+      offer == Offer::kLatched ? dds::TRANSIENT_LOCAL_DURABILITY_QOS : dds::VOLATILE_DURABILITY_QOS;
+  qos.history().depth = offer == Offer::kLatched ? 1 : 10;
+  qos.endpoint().history_memory_policy = rtps::PREALLOCATED_WITH_REALLOC_MEMORY_MODE;
+  qos.data_sharing().off();
+  return qos;
+}
+
+dds::DomainParticipantQos on_loopback() {
+  const auto transport = std::make_shared<eprosima::fastdds::rtps::UDPv4TransportDescriptor>();
+  transport->interfaceWhiteList = {"127.0.0.1"};
+  rtps::Locator_t loopback;
+  rtps::IPLocator::setIPv4(loopback, "127.0.0.1");
+  dds::DomainParticipantQos qos;
+  qos.transport().use_builtin_transports = false;
+  qos.transport().user_transports.push_back(transport);
+  // Naming both turns multicast off.
+  qos.wire_protocol().builtin.metatrafficUnicastLocatorList.push_back(loopback);
+  qos.wire_protocol().builtin.initialPeersList.push_back(loopback);
+  return qos;
+}
+
+}  // namespace
+
+class Peer::Node {
+ public:
+  explicit Node(std::uint32_t domain)
+      : participant_(factory().create_participant(domain, on_loopback())),
+        publisher_(participant_->create_publisher(dds::PUBLISHER_QOS_DEFAULT)),
+        subscriber_(participant_->create_subscriber(dds::SUBSCRIBER_QOS_DEFAULT)) {}
+
+  ~Node() {
+    participant_->delete_contained_entities();
+    factory().delete_participant(participant_);
+  }
+
+  void publish(const std::string& topic, const std::string& type, Offer offer,
+               const std::function<void(Cdr&)>& encode) {
+    FastBuffer buffer;
+    Cdr cdr(buffer, Cdr::LITTLE_ENDIANNESS, Cdr::DDS_CDR);
+    cdr.serialize_encapsulation();
+    encode(cdr);
+    std::string sample(buffer.getBuffer(), cdr.getSerializedDataLength());
+    const std::lock_guard lock(mutex_);
+    dds::DataWriter*& writer = writers_[topic];
+    if (writer == nullptr) {
+      writer = publisher_->create_datawriter(open(topic, type), qos_of<dds::DataWriterQos>(offer));
+    }
+    writer->write(&sample);
+  }
+
+  void subscribe(const std::string& topic, bool stamped, Offer offer,
+                 const std::function<void(const Twist&)>& on_twist) {
+    const std::lock_guard lock(mutex_);
+    const std::string type = stamped ? "TwistStamped_" : "Twist_";
+    subscriber_->create_datareader(open(topic, "geometry_msgs::msg::dds_::" + type),
+                                   qos_of<dds::DataReaderQos>(offer),
+                                   &listeners_.emplace_back(stamped, on_twist));
+  }
+
+ private:
+  static dds::DomainParticipantFactory& factory() {
+    return *dds::DomainParticipantFactory::get_instance();
+  }
+
+  dds::Topic* open(const std::string& topic, const std::string& type) {
+    dds::TypeSupport(new EncodedType(type)).register_type(participant_);
+    return participant_->create_topic("rt" + topic, type, dds::TOPIC_QOS_DEFAULT);
+  }
+
+  std::mutex mutex_;
+  dds::DomainParticipant* participant_;
+  dds::Publisher* publisher_;
+  dds::Subscriber* subscriber_;
+  std::map<std::string, dds::DataWriter*> writers_;
+  std::list<TwistListener> listeners_;
+};
+
+Peer::Peer(std::uint32_t domain) : node_(std::make_unique<Node>(domain)) {}
+Peer::~Peer() = default;
+
+void Peer::image(const std::string& topic, WallTime stamp, const std::string& bytes) {
+  node_->publish(topic, "sensor_msgs::msg::dds_::CompressedImage_", Offer::kBestEffort,
+                 [&](Cdr& cdr) {
+                   put_header(cdr, stamp);
+                   cdr << std::string("rgb8; jpeg compressed bgr8")
+                       << std::vector<std::uint8_t>(bytes.begin(), bytes.end());
+                 });
+}
+
+void Peer::odometry(const std::string& topic, WallTime stamp, const Odometry& odometry) {
+  node_->publish(topic, "nav_msgs::msg::dds_::Odometry_", Offer::kReliable, [&](Cdr& cdr) {
+    const std::array<double, 36> covariance{};
+    put_header(cdr, stamp);
+    cdr << std::string("base_link") << odometry.x << odometry.y << 0.0;
+    cdr << 0.0 << 0.0 << std::sin(odometry.yaw / 2) << std::cos(odometry.yaw / 2) << covariance;
+    cdr << odometry.v << 0.0 << 0.0 << 0.0 << 0.0 << odometry.w << covariance;
+  });
+}
+
+void Peer::text(const std::string& topic, const std::string& text, Offer offer) {
+  node_->publish(topic, "std_msgs::msg::dds_::String_", offer, [&](Cdr& cdr) { cdr << text; });
+}
+
+void Peer::flag(const std::string& topic, bool flag, Offer offer) {
+  node_->publish(topic, "std_msgs::msg::dds_::Bool_", offer, [&](Cdr& cdr) { cdr << flag; });
+}
+
+void Peer::subscribe(const std::string& topic, bool stamped, Offer offer,
+                     const std::function<void(const Twist&)>& on_twist) {
+  node_->subscribe(topic, stamped, offer, on_twist);
+}
+
+}  // namespace leash::test
