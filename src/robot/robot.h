@@ -42,6 +42,9 @@ class Robot final : public wire::Node {
   // True if the frame was sent; its bytes are read only then. An error if it is too large.
   Result<bool> on_frame(Instant now, const CameraFrame& frame);
 
+  // No frame that was captured before this is sent.
+  [[nodiscard]] Instant send_from() const { return send_from_; }
+
   // For operators; it goes out with the telemetry.
   void set_log_space(std::uint64_t bytes_written, std::uint64_t bytes_free);
 

@@ -3,19 +3,54 @@
 #include <algorithm>
 
 namespace leash::sim {
+namespace {
+
+// How many events ahead each stage of fetching runs.
+constexpr std::size_t kFetchEvent = 4;
+constexpr std::size_t kForesee = 2;
+
+}  // namespace
 
 void Agenda::add(Duration at, Event& event) {
-  entries_.push({std::max(at, now_), added_++, &event});
+  at = std::max(at, now_);
+  const std::int64_t page = at / kPage;
+  if (page <= page_) return insert({at, &event});
+  if (page < page_ + kPages) return pages_[page % kPages].push_back({at, &event});
+  distant_.emplace(at, &event);
 }
 
 void Agenda::run_until(Duration end) {
-  while (!entries_.empty() && entries_.top().at < end) {
-    const Entry next = entries_.top();
-    entries_.pop();
-    now_ = next.at;
-    next.event->happen();
+  while (next_ < open_.size() ? open_[next_].at < end : (page_ + 1) * kPage < end) {
+    if (next_ == open_.size()) {
+      turn_page();
+      continue;
+    }
+    if (next_ + kFetchEvent < open_.size()) __builtin_prefetch(open_[next_ + kFetchEvent].event);
+    if (next_ + kForesee < open_.size()) open_[next_ + kForesee].event->foresee();
+    const Entry entry = open_[next_++];
+    now_ = entry.at;
+    entry.event->happen();
   }
   now_ = std::max(now_, end);
+}
+
+void Agenda::turn_page() {
+  std::vector<Entry>& page = pages_[++page_ % kPages];
+  open_.assign(page.begin(), page.end());
+  page.clear();
+  next_ = 0;
+  for (std::size_t i = 0; i < std::min(kFetchEvent, open_.size()); ++i)
+    __builtin_prefetch(open_[i].event);
+  std::ranges::stable_sort(open_, {}, &Entry::at);
+  while (!distant_.empty() && distant_.begin()->first / kPage < page_ + kPages) {
+    const auto entry = distant_.extract(distant_.begin());
+    add(entry.key(), *entry.mapped());
+  }
+}
+
+void Agenda::insert(Entry entry) {
+  const auto waiting = open_.begin() + static_cast<std::ptrdiff_t>(next_);
+  open_.insert(std::ranges::upper_bound(waiting, open_.end(), entry.at, {}, &Entry::at), entry);
 }
 
 void Alarm::set(Duration at) {
@@ -30,7 +65,7 @@ void Alarm::happen() {
   queued_ = kNoTime;
   if (due_ > agenda_.now()) return set(due_);
   due_ = kNoTime;
-  ring_();
+  ring();
 }
 
 }  // namespace leash::sim

@@ -1,9 +1,10 @@
 // Virtual time. Every Duration that names a moment is on the run's clock.
 #pragma once
 
+#include <cstddef>
 #include <cstdint>
 #include <functional>
-#include <queue>
+#include <map>
 #include <utility>
 #include <vector>
 
@@ -22,8 +23,12 @@ class Event {
   virtual ~Event() = default;
 
   virtual void happen() = 0;
+  // Comes shortly before happen(). A large fleet's time goes on cache misses, and this is the
+  // chance to fetch ahead.
+  virtual void foresee() const {}
 };
 
+// A calendar queue: events are filed by page, and a page is sorted when its turn comes.
 class Agenda {
  public:
   [[nodiscard]] Duration now() const { return now_; }
@@ -35,34 +40,47 @@ class Agenda {
  private:
   struct Entry {
     Duration at;
-    std::uint64_t order;
     Event* event;
-
-    bool operator>(const Entry& other) const {
-      return std::pair(at, order) > std::pair(other.at, other.order);
-    }
   };
+  static constexpr Duration kPage = 512us;
+  static constexpr std::int64_t kPages = 2048;
+
+  void turn_page();
+  void insert(Entry entry);
 
   Duration now_{};
-  std::uint64_t added_ = 0;
-  std::priority_queue<Entry, std::vector<Entry>, std::greater<>> entries_;
+  std::int64_t page_ = 0;
+  std::vector<Entry> open_;  // That page's, in order.
+  std::size_t next_ = 0;
+  std::vector<std::vector<Entry>> pages_{kPages};  // A ring of those that follow.
+  std::multimap<Duration, Event*> distant_;
 };
 
 // Rings once, at the time that it was last set to.
-class Alarm final : private Event {
+class Alarm : private Event {
  public:
-  Alarm(Agenda& agenda, std::function<void()> ring) : agenda_(agenda), ring_(std::move(ring)) {}
+  explicit Alarm(Agenda& agenda) : agenda_(agenda) {}
 
   // kNoTime turns it off.
   void set(Duration at);
 
  private:
-  void happen() override;
+  virtual void ring() = 0;
+  void happen() final;
 
   Agenda& agenda_;
-  std::function<void()> ring_;
   Duration due_ = kNoTime;
   Duration queued_ = kNoTime;  // Its earliest entry. Putting an alarm off costs nothing until then.
+};
+
+class Reminder final : public Alarm {
+ public:
+  Reminder(Agenda& agenda, std::function<void()> task) : Alarm(agenda), task_(std::move(task)) {}
+
+ private:
+  void ring() override { task_(); }
+
+  std::function<void()> task_;
 };
 
 }  // namespace leash::sim

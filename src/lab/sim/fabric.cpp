@@ -1,6 +1,7 @@
 #include "lab/sim/fabric.h"
 
 #include <algorithm>
+#include <array>
 #include <utility>
 
 #include "lab/world/conditions.h"
@@ -11,10 +12,11 @@ namespace {
 using wire::kMaxDatagramBytes;
 
 constexpr int kLastFlight = 5;  // Three round trips, the first for a cookie.
-constexpr Duration kRedialAfter = 250ms;
+// How long each attempt waits for a reply, as in io::Dialler.
+constexpr std::array<Duration, 4> kPatience{150ms, 300ms, 600ms, 1s};
 constexpr std::uint64_t kReplayWindow = 64;
 constexpr std::size_t kHeaderBytes = 37 + 8 + 20;
-constexpr std::size_t kSocketBufferBytes = 4 << 20;
+constexpr std::size_t kSocketBufferBytes = 8 << 20;
 constexpr std::size_t kBufferBytesPerPacket = 700;  // The kernel's own bookkeeping.
 
 std::size_t datagrams_in(std::string_view burst) {
@@ -70,6 +72,7 @@ void Fabric::Packet::happen() { to->arrive(*this); }
 Port::Port(Fabric& fabric, NodeIndex node)
     : fabric_(fabric),
       node_(node),
+      clock_(fabric.scenario_.nodes[node].clock),
       random_(stable_hash("port", fabric.scenario_.nodes[node].seed)) {}
 
 void Port::shut() {
@@ -85,10 +88,10 @@ void Port::release() {
   for (Packet* packet : std::exchange(held_, {})) arrive(*packet);
 }
 
-void Port::sever(LinkId link) {
+void Port::sever(wire::Node& logic, LinkId link) {
   if (find(link) == nullptr) return;
   close(link);
-  tenant_->on_link_down(link);
+  logic.on_link_down(now(), link);
 }
 
 LinkId Port::dial(const std::string& address) {
@@ -152,56 +155,72 @@ void Port::arrive(Packet& packet) {
 
 void Port::receive(const Packet& packet) {
   received_bytes_ += wire_bytes(packet.bytes);
-  std::uint64_t sequence = packet.sequence;
-  for (std::size_t at = 0; at < packet.bytes.size(); at += kMaxDatagramBytes, ++sequence) {
-    End* end = find(packet.link);
-    if (end != nullptr && end->state == End::State::kAccepted) {
-      sever(std::exchange(accepted_[end->peer], packet.link));
-      bring_up(packet.link);
-      end = find(packet.link);
-    }
-    if (end == nullptr) return;
-    if (sequence + kReplayWindow <= end->newest) continue;
-    end->newest = std::max(end->newest, sequence);
-    tenant_->on_datagram(packet.link, std::string_view(packet.bytes).substr(at, kMaxDatagramBytes));
+  End* end = find(packet.link);
+  if (end == nullptr) return;
+  wire::Node& logic = tenant_->enter();
+  if (end->state == End::State::kAccepted) {
+    sever(logic, std::exchange(accepted_[end->peer], packet.link));
+    bring_up(logic, packet.link);
   }
+  last_heard_ = packet.link;
+  const Instant arrived = now();
+  const std::string_view bytes = packet.bytes;
+  for (std::size_t i = 0; i < datagrams_in(bytes) && end->state == End::State::kUp; ++i) {
+    if (packet.sequence + i + kReplayWindow <= end->newest) continue;
+    end->newest = std::max(end->newest, packet.sequence + i);
+    logic.on_datagram(arrived, packet.link, bytes.substr(i * kMaxDatagramBytes, kMaxDatagramBytes));
+  }
+  tenant_->leave();
 }
 
 // The dialler sends the even flights.
 void Port::continue_handshake(const Packet& packet) {
   if (packet.kind == Packet::Kind::kFlight && packet.flight % 2 == 0) {
     const NodeIndex dialler = fabric_.end(packet.link).owner;
-    const LinkId accepted =
-        packet.flight + 1 < kLastFlight
-            ? LinkId{}
-            : fabric_.add_end({End::State::kAccepted, node_, life_, dialler, packet.link});
-    return send_flight(dialler, packet.flight + 1, packet.link, accepted);
+    Packet* reply = send_flight(dialler, packet.flight + 1, packet.link, packet.attempt);
+    if (reply == nullptr || reply->flight < kLastFlight) return;
+    reply->accepted = fabric_.add_end({End::State::kAccepted, node_, life_, dialler, packet.link});
+    return;
   }
   End* end = find(packet.link);
   if (end == nullptr || end->state != End::State::kDialling) return;
-  if (packet.kind == Packet::Kind::kRedial) return start_handshake(packet.link);
-  if (packet.flight < kLastFlight) return send_flight(end->peer, packet.flight + 1, packet.link);
+  if (packet.kind == Packet::Kind::kRedial) {
+    if (fabric_.agenda_.now() >= end->redial_at) start_handshake(packet.link);
+    return;
+  }
+  if (packet.attempt != end->attempts) return;
+  if (packet.flight < kLastFlight) return await_reply(packet.link, packet.flight + 1);
   end->far = packet.accepted;
-  bring_up(packet.link);
+  bring_up(tenant_->enter(), packet.link);
+  tenant_->leave();
 }
 
 void Port::start_handshake(LinkId link) {
-  send_flight(fabric_.end(link).peer, 0, link);
-  fabric_.post(kRedialAfter, node_, Packet::Kind::kRedial, link);
+  ++fabric_.end(link).attempts;
+  await_reply(link, 0);
 }
 
-void Port::send_flight(NodeIndex to, int flight, LinkId dialler, LinkId accepted) {
+void Port::await_reply(LinkId link, int flight) {
+  End& end = fabric_.end(link);
+  send_flight(end.peer, flight, link, end.attempts);
+  const Duration patience = kPatience[std::min<std::size_t>(end.attempts, kPatience.size()) - 1];
+  end.redial_at = fabric_.agenda_.now() + patience;
+  fabric_.post(patience, node_, Packet::Kind::kRedial, link);
+}
+
+Port::Packet* Port::send_flight(NodeIndex to, int flight, LinkId dialler, std::uint32_t attempt) {
   const auto quality = lab::link_quality(fabric_.scenario_, node_, to, fabric_.agenda_.now());
-  if (!quality || random_.chance(quality->loss)) return;
+  if (!quality || random_.chance(quality->loss)) return nullptr;
   Packet& packet = fabric_.post(draw_delay(*quality), to, Packet::Kind::kFlight, dialler);
   packet.flight = flight;
-  packet.accepted = accepted;
+  packet.attempt = attempt;
+  return &packet;
 }
 
-void Port::bring_up(LinkId link) {
+void Port::bring_up(wire::Node& logic, LinkId link) {
   End& end = fabric_.end(link);
   end.state = End::State::kUp;
-  tenant_->on_link_up(link, identity_of(fabric_.scenario_, end.peer));
+  logic.on_link_up(now(), link, identity_of(fabric_.scenario_, end.peer));
 }
 
 Duration Port::draw_delay(const lab::LinkQuality& quality) {

@@ -25,9 +25,9 @@ class Tenant {
  public:
   virtual ~Tenant() = default;
 
-  virtual void on_link_up(LinkId link, const wire::Identity& peer) = 0;
-  virtual void on_link_down(LinkId link) = 0;
-  virtual void on_datagram(LinkId link, std::string_view datagram) = 0;
+  // The two bracket each visit to the process's logic.
+  virtual wire::Node& enter() = 0;
+  virtual void leave() = 0;
 };
 
 class Port;
@@ -53,7 +53,9 @@ class Fabric {
     NodeIndex peer = 0;
     LinkId far{};
     std::uint64_t sent = 0;
-    std::uint64_t newest = 0;  // The highest sequence number received.
+    std::uint64_t newest = 0;    // The highest sequence number received.
+    std::uint32_t attempts = 0;  // At a handshake.
+    Duration redial_at{};
   };
 
   // A run of datagrams from one burst, a flight of a handshake, or a dialler's note to itself.
@@ -65,6 +67,7 @@ class Fabric {
     Port* to = nullptr;
     Kind kind = Kind::kData;
     int flight = 0;
+    std::uint32_t attempt = 0;
     LinkId link{};      // The receiving end. In a handshake, always the dialler's.
     LinkId accepted{};  // In the last flight.
     std::uint64_t sequence = 0;
@@ -96,12 +99,14 @@ class Port final : public wire::Network {
   void hold() { holding_ = true; }
   void release();
   // Ends a link as a new handshake by its peer would.
-  void sever(LinkId link);
+  void sever(wire::Node& logic, LinkId link);
 
   LinkId dial(const std::string& address) override;
   void close(LinkId link) override;
   void send(LinkId link, std::string_view bytes) override;
 
+  // The link on which the newest datagram came.
+  [[nodiscard]] LinkId last_heard() const { return last_heard_; }
   // With the headers of DTLS, UDP and IP.
   [[nodiscard]] std::int64_t sent_bytes() const { return sent_bytes_; }
   [[nodiscard]] std::int64_t received_bytes() const { return received_bytes_; }
@@ -116,13 +121,17 @@ class Port final : public wire::Network {
   void receive(const Packet& packet);
   void continue_handshake(const Packet& packet);
   void start_handshake(LinkId link);
-  void send_flight(NodeIndex to, int flight, LinkId dialler, LinkId accepted = {});
-  void bring_up(LinkId link);
+  void await_reply(LinkId link, int flight);
+  Packet* send_flight(NodeIndex to, int flight, LinkId dialler, std::uint32_t attempt);
+  void bring_up(wire::Node& logic, LinkId link);
+  [[nodiscard]] Instant now() const { return clock_.read(fabric_.agenda_.now()); }
   Duration draw_delay(const lab::LinkQuality& quality);
 
   Fabric& fabric_;
   NodeIndex node_;
+  lab::SkewedClock clock_;
   Tenant* tenant_ = nullptr;
+  LinkId last_heard_{};
   std::uint32_t life_ = 0;
   bool holding_ = false;
   Random random_;

@@ -1,5 +1,7 @@
 #include "lab/sim/machine.h"
 
+#include <algorithm>
+#include <cassert>
 #include <stdexcept>
 #include <utility>
 
@@ -18,26 +20,45 @@ constexpr int kMaxSpins = 100'000;
 
 }  // namespace
 
-Machine::Timer::Timer(Machine& machine, std::function<void()> ring)
-    : machine_(machine), alarm_(machine.site_.agenda, [this, ring = std::move(ring)] {
-        overdue_ = machine_.frozen_;
-        if (overdue_) return;
-        reading_ = kNever;
-        ring();
-        if (machine_.logic_ != nullptr) machine_.reschedule();
-      }) {
+Machine::Timer::Timer(Machine& machine, std::function<void()> task, Kind kind)
+    : Alarm(machine.agenda_), machine_(machine), kind_(kind), task_(std::move(task)) {
   machine.timers_.push_back(this);
+  if (kind != Kind::kPlain)
+    machine.routine_.at(std::ranges::find(machine.routine_, nullptr) - machine.routine_.begin()) =
+        this;
+}
+
+void Machine::Timer::ring() {
+  overdue_ = machine_.frozen_ && kind_ != Kind::kHardware;
+  if (overdue_) return;
+  machine_.catch_up();
+  run();
+  machine_.leave();
+}
+
+void Machine::Timer::run() {
+  due_ = kNoTime;
+  reading_ = kNever;
+  task_();
+}
+
+void Machine::Timer::set(Duration at) {
+  overdue_ = false;
+  due_ = at;
+  if (kind_ == Kind::kPlain || !machine_.dozing_) Alarm::set(at);
 }
 
 void Machine::Timer::set(Instant reading) {
   if (std::exchange(reading_, reading) == reading) return;
   set(reading == kNever           ? kNoTime
       : reading <= machine_.now() ? machine_.time()
-                                  : machine_.node_.clock.reaches(reading));
+                                  : machine_.clock_.reaches(reading));
 }
 
 Machine::Machine(Site& site, NodeIndex index)
     : site_(site),
+      agenda_(site.agenda),
+      clock_(site.scenario.nodes[index].clock),
       index_(index),
       node_(site.scenario.nodes[index]),
       port_(site.fabric.port(index)),
@@ -58,10 +79,16 @@ Machine::Machine(Site& site, NodeIndex index)
       power_switch_(site.agenda, [this] { settle(); }),
       improvised_ends_(site.agenda, [this] {
         record_improvised(true);
-        improvised_.reset();
-        settle();
+        on_fault(*std::exchange(improvised_, std::nullopt), false);
       }) {
   power_switch_.set(node_.start_at);
+}
+
+void Machine::on_fault(FaultKind kind, bool made) {
+  catch_up();
+  doze(false);
+  if (made) strike(kind);
+  settle();
 }
 
 void Machine::strike(FaultKind kind) {
@@ -73,8 +100,7 @@ void Machine::strike(FaultKind kind) {
 }
 
 void Machine::settle() {
-  if (retired_) return;
-  const bool kept_down = improvised_ && ends_process(*improvised_);
+  const bool kept_down = retired_ || (improvised_ && ends_process(*improvised_));
   if (!running_ && !kept_down && lab::should_be_up(site_.scenario, index_, time())) {
     running_ = true;
     record(Life::Event::kStarted);
@@ -83,10 +109,13 @@ void Machine::settle() {
   freeze(suffers(FaultKind::kPause));
 }
 
-void Machine::retire() { retired_ = true; }
+void Machine::retire() {
+  retired_ = true;
+  if (node_.role == wire::Role::kRobot) on_fault(FaultKind::kDrain, true);
+}
 
 Result<> Machine::finish() {
-  end(Life::Event::kKilled);
+  on_fault(FaultKind::kKill, true);
   site_.records.write(records::Usage{.node = node_.name,
                                      .sent_bytes = port_.sent_bytes(),
                                      .received_bytes = port_.received_bytes()});
@@ -109,8 +138,7 @@ void Machine::improvise(FaultKind kind, Duration lasts) {
   improvised_ = kind;
   record_improvised(false);
   improvised_ends_.set(time() + lasts);
-  strike(kind);
-  settle();
+  on_fault(kind, true);
 }
 
 void Machine::record(Life::Event event) {
@@ -170,20 +198,31 @@ void Machine::serve_logic_timer() {
   logic_->on_timer(now());
 }
 
-void Machine::on_link_up(LinkId link, const wire::Identity& peer) {
-  logic_->on_link_up(now(), link, peer);
-  reschedule();
+void Machine::catch_up() {
+  while (dozing_) {
+    Timer& next = **std::ranges::min_element(routine_, {}, &Timer::due_);
+    if (next.due_ >= agenda_.now()) break;
+    behind_ = agenda_.now() - next.due_;
+    next.run();
+    assert(may_doze());
+  }
+  behind_ = {};
 }
 
-void Machine::on_link_down(LinkId link) {
-  logic_->on_link_down(now(), link);
-  reschedule();
+void Machine::doze(bool dozing) {
+  if (std::exchange(dozing_, dozing) == dozing) return;
+  for (Timer* timer : routine_) timer->Alarm::set(dozing ? kNoTime : timer->due_);
 }
 
-void Machine::on_datagram(LinkId link, std::string_view datagram) {
-  last_heard_ = link;
-  logic_->on_datagram(now(), link, datagram);
+wire::Node& Machine::enter() {
+  catch_up();
+  return *logic_;
+}
+
+void Machine::leave() {
+  if (logic_ == nullptr || frozen_) return;
   reschedule();
+  doze(!draining_ && may_doze());
 }
 
 }  // namespace leash::sim

@@ -1,6 +1,7 @@
 // One simulated computer, and the life of the node's process on it.
 #pragma once
 
+#include <array>
 #include <cstdint>
 #include <filesystem>
 #include <functional>
@@ -31,37 +32,47 @@ class Machine : private Tenant {
  public:
   Machine(Site& site, NodeIndex index);
 
-  // Does what a fault does at the instant at which it is made.
-  virtual void strike(lab::FaultKind kind);
-  // Starts, freezes or wakes the process, as the faults now in force demand.
-  virtual void settle();
-  // The run is over: the process will not start again.
-  virtual void retire();
+  // A fault of the scenario has just been made or undone.
+  void on_fault(lab::FaultKind kind, bool made);
+  // The run is over: the process will not start again. A robot is asked to exit.
+  void retire();
   // Kills what still runs, and leaves the last records.
   virtual Result<> finish();
 
  protected:
-  // An alarm of the process. It waits while that is frozen, and dies with it.
-  class Timer {
+  // An alarm of the process, which dies with it.
+  class Timer final : private Alarm {
    public:
-    Timer(Machine& machine, std::function<void()> ring);
+    enum class Kind : std::uint8_t {
+      kPlain,    // It waits while the process is frozen.
+      kRoutine,  // Likewise. While the machine dozes, it rings only when something else wakes that.
+      kHardware,  // As kRoutine, but a freeze does not stop it.
+    };
 
-    void set(Duration at) {
-      overdue_ = false;
-      alarm_.set(at);
-    }
+    Timer(Machine& machine, std::function<void()> task, Kind kind = Kind::kPlain);
+
+    void set(Duration at);
     // By the node's own clock.
     void set(Instant reading);
 
    private:
     friend class Machine;
 
+    void ring() override;
+    void run();
+
     Machine& machine_;
+    Duration due_ = kNoTime;
     Instant reading_ = kNever;
+    Kind kind_;
     bool overdue_ = false;
-    Alarm alarm_;
+    std::function<void()> task_;
   };
 
+  // Does what a fault does at the instant at which it is made.
+  virtual void strike(lab::FaultKind kind);
+  // Starts, freezes or wakes the process, as the faults now in force demand.
+  virtual void settle();
   // The process begins; it calls drive() once it has its logic.
   virtual void boot() = 0;
   // The process is gone.
@@ -70,19 +81,22 @@ class Machine : private Tenant {
   [[nodiscard]] virtual bool drained() const = 0;
   // Comes after every call into the process.
   virtual void reschedule();
+  // True if its routine timers will change nothing outside the machine, and set no other timer,
+  // until something else happens to it. They are then served in a batch, which is far cheaper.
+  [[nodiscard]] virtual bool may_doze() const { return false; }
 
   void drive(wire::Node& logic);
   // Makes a fault that is not on the scenario's timeline, unless the last such is still in force.
   void improvise(lab::FaultKind kind, Duration lasts);
-  // The link on which the newest datagram came.
-  [[nodiscard]] LinkId last_heard() const { return last_heard_; }
   [[nodiscard]] bool frozen() const { return frozen_; }
-  [[nodiscard]] Duration time() const { return site_.agenda.now(); }
-  [[nodiscard]] Instant now() const { return node_.clock.read(time()); }
+  [[nodiscard]] Duration time() const { return agenda_.now() - behind_; }
+  [[nodiscard]] Instant now() const { return clock_.read(time()); }
   [[nodiscard]] bool suffers(lab::FaultKind kind) const;
   [[nodiscard]] std::vector<std::string> first_relays() const;
 
   Site& site_;
+  Agenda& agenda_;
+  const lab::SkewedClock clock_;
   const NodeIndex index_;
   const lab::Node& node_;
   Port& port_;
@@ -94,16 +108,19 @@ class Machine : private Tenant {
   void record(records::Life::Event event);
   void record_improvised(bool undone);
   void serve_logic_timer();
-  void on_link_up(LinkId link, const wire::Identity& peer) override;
-  void on_link_down(LinkId link) override;
-  void on_datagram(LinkId link, std::string_view datagram) override;
+  void catch_up();
+  void doze(bool dozing);
+  wire::Node& enter() final;
+  void leave() final;
 
   wire::Node* logic_ = nullptr;
   bool running_ = false;
   bool frozen_ = false;
   bool draining_ = false;
   bool retired_ = false;
-  LinkId last_heard_{};
+  bool dozing_ = false;
+  Duration behind_{};  // While it catches up.
+  std::array<Timer*, 3> routine_{};
   std::optional<lab::FaultKind> improvised_;
   Duration served_at_{};
   int spins_ = 0;
@@ -112,8 +129,8 @@ class Machine : private Tenant {
   Timer socket_timer_;  // Reads what came during a freeze.
   Timer drain_timer_;
   Timer exit_timer_;
-  Alarm power_switch_;
-  Alarm improvised_ends_;
+  Reminder power_switch_;
+  Reminder improvised_ends_;
 };
 
 }  // namespace leash::sim

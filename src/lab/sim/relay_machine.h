@@ -13,9 +13,8 @@ class RelayMachine final : public Machine {
  public:
   using Machine::Machine;
 
-  void settle() override;
-
  private:
+  void settle() override;
   void boot() override;
   void halt() override;
   void drain() override { relay_->drain(now()); }

@@ -56,14 +56,25 @@ void RobotMachine::settle() {
   }
 }
 
-void RobotMachine::retire() {
-  Machine::retire();
-  Machine::strike(FaultKind::kDrain);
+// Standing still, with no plan on its way and no frames asked for.
+bool RobotMachine::may_doze() const {
+  const Process& process = *process_;
+  const guard::Report& report = process.report;
+  return report.command && report.command->source == guard::Source::kStop &&
+         process.robot->send_from() == kNever && report.tick >= process.last_ordered &&
+         process.orders.empty() && !process.batch && report.local_stop == local_stop_ &&
+         process.trip == body_.trip() && body_.next_event() > time() &&
+         now() < process.guard->next_tick_at() + kTickPeriod / 2;
+}
+
+void RobotMachine::reschedule() {
+  Machine::reschedule();
+  if (body_.trip() == 0 && body_.next_event() > time()) trip_timer_.set(body_.next_event());
 }
 
 Result<> RobotMachine::finish() {
-  body_.advance(time(), *this);
   Result<> finished = Machine::finish();
+  body_.advance(time(), *this);
   for (SpillingDisk& disk : disks_) finished = finished.and_then([&] { return disk.close(); });
   return finished;
 }
@@ -71,7 +82,7 @@ Result<> RobotMachine::finish() {
 void RobotMachine::boot() {
   process_ = std::make_unique<Process>(disks_.back());
   process_->boot = BootId{random_()};
-  shutter_alarm_.set(shutter_.next_capture(time()));
+  shutter_timer_.set(shutter_.next_capture(time()));
   begin_timer_.set(time() + kWaitForFirstFrame);
 }
 
@@ -81,7 +92,6 @@ void RobotMachine::halt() {
     disks_.back().fail_after(static_cast<int>(random_() % 3));
     static_cast<void>(process_->log.append(std::move(*process_->batch)));
   }
-  shutter_alarm_.set(kNoTime);
   process_.reset();
 }
 
@@ -128,7 +138,7 @@ void RobotMachine::follow_trip() {
 }
 
 void RobotMachine::capture() {
-  shutter_alarm_.set(shutter_.next_capture(time()));
+  shutter_timer_.set(shutter_.next_capture(time()));
   body_.advance(time(), *this);
   std::vector<Capture>& captures = process_->captures;
   if (std::ssize(captures) > kBufferedFrames &&
@@ -136,7 +146,8 @@ void RobotMachine::capture() {
     captures.erase(captures.begin());
   }
   captures.push_back({time(), lab::state_of(body_.motion())});
-  if (captures.size() == 1) frame_timer_.set(time() + group_.camera_delay);
+  if (captures.size() > 1) return;
+  frozen() ? frame_timer_.set(time() + group_.camera_delay) : hand_over_frames();
 }
 
 void RobotMachine::hand_over_frames() {
@@ -145,7 +156,7 @@ void RobotMachine::hand_over_frames() {
     const auto& [at, state] = captures.front();
     if (at + group_.camera_delay > time()) return frame_timer_.set(at + group_.camera_delay);
     const FrameNumber number{++process_->frames};
-    const Instant captured = node_.clock.read(at);
+    const Instant captured = clock_.read(at);
     if (!process_->robot) begin(captured);
     site_.records.write(node_.name, records::Frame{at, process_->boot, number, captured});
     // A scenario's frames are never too large.
@@ -156,7 +167,9 @@ void RobotMachine::hand_over_frames() {
 
 bool RobotMachine::order(const guard::Order& order) {
   process_->orders.push_back(order);
-  if (order.durable) reach(Step::kOrdered);
+  if (!order.durable) return true;
+  process_->last_ordered = std::max(process_->last_ordered, order.durable->first_tick);
+  reach(Step::kOrdered);
   return true;
 }
 
@@ -181,7 +194,7 @@ void RobotMachine::finish_sync() {
 }
 
 void RobotMachine::plan_accepted(FrameNumber /*frame*/) {
-  process_->plan_link = last_heard();
+  process_->plan_link = port_.last_heard();
   reach(Step::kAdmitted);
 }
 

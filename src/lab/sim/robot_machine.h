@@ -21,9 +21,6 @@ class RobotMachine final : public Machine, private robot::PilotPorts, private la
   // The robots of a group share one `picture`.
   RobotMachine(Site& site, NodeIndex index, lab::Picture& picture);
 
-  void strike(lab::FaultKind kind) override;
-  void settle() override;
-  void retire() override;
   Result<> finish() override;
 
  private:
@@ -44,7 +41,8 @@ class RobotMachine final : public Machine, private robot::PilotPorts, private la
     bool awaits_disk = false;
     bool has_plan = false;  // The batch holds a schedule.
     bool synced = false;
-    guard::Report report;  // Of the tick that is under way.
+    Tick last_ordered = -1;  // The latest first tick of a schedule.
+    guard::Report report;    // Of the tick that is under way.
     Instant woke;
     LinkId plan_link{};  // The last plan came over it.
     log::Writer log;
@@ -53,6 +51,10 @@ class RobotMachine final : public Machine, private robot::PilotPorts, private la
     std::optional<robot::Robot> robot;
   };
 
+  void strike(lab::FaultKind kind) override;
+  void settle() override;
+  [[nodiscard]] bool may_doze() const override;
+  void reschedule() override;
   void boot() override;
   void halt() override;
   void drain() override { pilot().shut_down(now()); }
@@ -91,16 +93,17 @@ class RobotMachine final : public Machine, private robot::PilotPorts, private la
   bool camera_stalled_ = false;
   bool local_stop_ = false;
   const lab::Ambush* ambush_ = nullptr;
-  Alarm ambush_alarm_{site_.agenda, [this] { spring_ambush(); }};
+  Reminder ambush_alarm_{site_.agenda, [this] { spring_ambush(); }};
   std::unique_ptr<Process> process_;
-  Alarm shutter_alarm_{site_.agenda, [this] { capture(); }};
+  Timer shutter_timer_{*this, [this] { capture(); }, Timer::Kind::kHardware};
   Timer begin_timer_{*this, [this] { begin(std::nullopt); }};
-  Timer frame_timer_{*this, [this] { hand_over_frames(); }};
-  Timer tick_timer_{*this, [this] { tick(); }};
+  Timer frame_timer_{*this, [this] { hand_over_frames(); }, Timer::Kind::kRoutine};
+  Timer tick_timer_{*this, [this] { tick(); }, Timer::Kind::kRoutine};
+  Timer trip_timer_{*this, [] {}};  // Ends a doze when a dwell ends.
   Timer send_timer_{*this, [this] { finish_tick(); }};
   Timer sync_timer_{*this, [this] { finish_sync(); }};
   Timer synced_timer_{*this, [this] { pilot().on_log_done(now(), process_->synced); }};
-  Timer failover_timer_{*this, [this] { port_.sever(process_->plan_link); }};
+  Timer failover_timer_{*this, [this] { port_.sever(*process_->robot, process_->plan_link); }};
 };
 
 }  // namespace leash::sim

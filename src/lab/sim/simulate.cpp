@@ -53,8 +53,7 @@ class Simulation {
     for (NodeIndex node = fault.target.first; node < fault.target.end; ++node) {
       site_.records.write(records::Fault{event.at, event.fault, std::string(name_of(fault.kind)),
                                          site_.scenario.nodes[node].name, !event.made});
-      if (event.made) machines_[node]->strike(fault.kind);
-      machines_[node]->settle();
+      machines_[node]->on_fault(fault.kind, event.made);
     }
   }
 
