@@ -4,6 +4,7 @@
 
 #include <array>
 #include <atomic>
+#include <bit>
 #include <cstddef>
 #include <cstdint>
 #include <optional>
@@ -19,7 +20,7 @@ class Recent {
   void add(const T& item) {
     const std::uint64_t index = count_.load(std::memory_order_relaxed);
     std::atomic_thread_fence(std::memory_order_release);
-    items_[index % N].item = item;
+    items_[index % N] = std::bit_cast<Slot>(item);
     count_.store(index + 1, std::memory_order_release);
   }
 
@@ -27,10 +28,10 @@ class Recent {
 
   // For an index below count(). Nothing if the item has been overwritten.
   [[nodiscard]] std::optional<T> get(std::uint64_t index) const {
-    const T item = items_[index % N].item;
+    const Slot item = items_[index % N];
     std::atomic_thread_fence(std::memory_order_acquire);
     if (count() - index >= N) return std::nullopt;
-    return item;
+    return std::bit_cast<T>(item);
   }
 
   // Nothing if there is none yet. It tries again only if N - 1 more came during one copy.
@@ -41,13 +42,10 @@ class Recent {
   }
 
  private:
-  union Slot {
-    Slot() {}  // NOLINT(modernize-use-equals-default): leaves the item unmade.
-    T item;
-  };
+  using Slot = std::array<std::byte, sizeof(T)>;
 
   std::atomic<std::uint64_t> count_ = 0;
-  std::array<Slot, N> items_;
+  std::array<Slot, N> items_{};
 };
 
 // A command is stamped as it leaves, so a late physics process changes nothing that happened.

@@ -68,6 +68,11 @@ Child::~Child() {
 
 void Child::signal(int number) const {
   assert(pid_ > 0);  // 0 would mean our own process group.
+  // One that was stopped before it had tied its life to ours would outlive us. Its own group is the
+  // sign that it has.
+  for (int waits = 0; number == SIGSTOP && getpgid(pid_) != pid_ && waits < 10'000; ++waits) {
+    usleep(1000);
+  }
   ::kill(pid_, number);
 }
 

@@ -83,7 +83,7 @@ class Conductor {
   Result<> wait_until(Duration time) {
     const int signal = wait_for_signal({SIGCHLD, SIGINT, SIGTERM, SIGHUP},
                                        std::min(time - site_.clock.now(), kWakePeriod));
-    if (signal == 0) return {};
+    if (signal == 0 || (signal == SIGHUP && is_ignored(SIGHUP))) return {};  // As under nohup.
     if (signal != SIGCHLD) {
       fleet_.kill_all();
       std::raise(signal);  // It waits until the rest has been cleared away.

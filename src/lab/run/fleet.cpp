@@ -146,21 +146,26 @@ void Fleet::kill(NodeIndex node) {
   std::optional<Child>& child = processes_[node].child;
   if (!child) return;
   const Ending ending = child->kill();
-  note_end(node, Event::kKilled, ending);
+  note_end(node, ending.signal == SIGKILL ? Event::kKilled : judge(node, ending), ending);
 }
 
 void Fleet::reap() {
   for (auto& [node, process] : processes_) {
     const std::optional<Ending> ending = process.child ? process.child->poll() : std::nullopt;
     if (!ending) continue;
-    process.crashed = !process.asked_to_end || !ending->clean();
-    note_end(node, process.crashed ? Event::kCrashed : Event::kExited, *ending);
-    if (process.crashed) {
-      crashes_.push_back(fmt::format("{} {} at {:.1f} s", scenario_.nodes[node].name,
-                                     ending->describe(), to_seconds(site_.clock.now())));
-    }
+    note_end(node, judge(node, *ending), *ending);
     to_settle_.emplace(bookmark_.followed, node);  // A drain may have been undone already.
   }
+}
+
+// For a process that ended by itself. One that crashed stays down.
+Event Fleet::judge(NodeIndex node, const Ending& ending) {
+  Process& process = processes_[node];
+  if (process.asked_to_end && ending.clean()) return Event::kExited;
+  process.crashed = true;
+  crashes_.push_back(fmt::format("{} {} at {:.1f} s", scenario_.nodes[node].name, ending.describe(),
+                                 to_seconds(site_.clock.now())));
+  return Event::kCrashed;
 }
 
 void Fleet::note_end(NodeIndex node, Event event, const Ending& ending) {

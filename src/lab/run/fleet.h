@@ -49,6 +49,7 @@ class Fleet {
   void note_outage();
   void ask_to_end(Process& process);
   void kill(NodeIndex node);
+  records::Life::Event judge(NodeIndex node, const Ending& ending);
   void note_end(NodeIndex node, records::Life::Event event, const Ending& ending);
 
   const Site& site_;

@@ -25,6 +25,12 @@ inline int wait_for_signal(std::initializer_list<int> signals, Duration patience
   return std::max(0, sigtimedwait(&set, nullptr, &timeout));
 }
 
+inline bool is_ignored(int signal) {
+  struct sigaction action {};
+  sigaction(signal, nullptr, &action);
+  return action.sa_handler == SIG_IGN;
+}
+
 // Keeps signals waiting while it lives. Children forked meanwhile start with them blocked.
 class BlockedSignals {
  public:

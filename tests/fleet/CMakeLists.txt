@@ -1,0 +1,1 @@
+leash_test(fleet LABEL fleet leash_run leash_report)

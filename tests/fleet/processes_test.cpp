@@ -1,0 +1,140 @@
+// A run's own life: how it ends, and how it is spread over machines.
+#include <sys/prctl.h>
+#include <sys/wait.h>
+#include <unistd.h>
+
+#include <csignal>
+#include <thread>
+
+#include "fleet/small_fleet.h"
+#include "io/key_files.h"
+#include "lab/records/folder.h"
+#include "lab/run/child.h"
+
+namespace leash::lab {
+namespace {
+
+namespace fs = std::filesystem;
+
+Child start_run(const Scenario& scenario, const RunOptions& options) {
+  return must(Child::start("leash", "run", [&] {
+    std::signal(SIGINT, SIG_DFL);  // A shell ignores it for what it runs in the background.
+    return run_scenario(scenario, options).map([](const RunOutcome&) {});
+  }));
+}
+
+// Robots start last.
+void wait_for_robot(const fs::path& dir, const std::string& robot) {
+  while (records::log_folders(dir, robot).empty()) std::this_thread::sleep_for(10ms);
+}
+
+class Interrupted : public testing::TestWithParam<int> {};
+
+TEST_P(Interrupted, LeavesNoProcess) {
+  prctl(PR_SET_CHILD_SUBREAPER, 1);  // Orphans become ours, and one that lives hangs the test.
+  const log::rig::ScratchFolder dir;
+  const Scenario scenario = small_fleet("[[faults]]\nat_s = 0\nkind = 'pause'\ntarget = 'pool'");
+  Child run = start_run(scenario, {dir.path()});
+  wait_for_robot(dir.path(), "pickers:3");
+  run.signal(GetParam());
+  EXPECT_EQ(run.wait().signal, GetParam());
+  int orphans = 0;
+  while (wait(nullptr) > 0) ++orphans;
+  EXPECT_EQ(orphans, GetParam() == SIGKILL ? scenario.nodes.size() + 2 : 0);
+  EXPECT_FALSE(report::conclude({dir.path()}));
+}
+
+INSTANTIATE_TEST_SUITE_P(By, Interrupted, testing::Values(SIGINT, SIGTERM, SIGKILL));
+
+TEST(Run, TellsOfANodeThatCrashes) {
+  const log::rig::ScratchFolder dir;
+  RunOptions options{dir.path()};
+  options.cast.server = [](Station& station) {
+    return station.name() == "pool:1" ? fail("on purpose") : run_server(station);
+  };
+  const RunOutcome outcome = must(run_scenario(small_fleet(), options));
+  ASSERT_EQ(outcome.crashes.size(), 1);
+  EXPECT_TRUE(outcome.crashes[0].starts_with("pool:1 exited with status 1")) << outcome.crashes[0];
+  EXPECT_EQ(must(report::conclude({dir.path()})).crashes.size(), 1);
+}
+
+TEST(Demo, ReportsOnBothExpiries) {
+  const log::rig::ScratchFolder dir;
+  Child demo = must(Child::start("leash", "demo", [&]() -> Result<> {
+    execl(LEASH_PROGRAM, "leash", "demo", "--robots", "6", "--seconds", "4", "--out",
+          dir.path().c_str(), nullptr);
+    return fail("cannot start {}", LEASH_PROGRAM);
+  }));
+  ASSERT_TRUE(demo.wait().clean());
+  for (const Duration expiry : {500ms, 1500ms}) {
+    const audit::Report report =
+        must(report::conclude({dir.path() / fmt::format("expiry-{}", expiry / 1ms)}));
+    EXPECT_EQ(report.limits.expire_after, expiry);
+    EXPECT_EQ(report.failovers.size(), 1);
+    EXPECT_GT(report.fresh_share, 0);
+  }
+}
+
+// Each machine has a loopback address of its own.
+class TwoMachines : public testing::Test {
+ protected:
+  TwoMachines() {
+    must(io::write_keyring(dir_.path() / "keyring.toml", io::new_keyring()));
+    for (std::size_t me = 0; me < 2; ++me) {
+      const auto address = [](int machine) {
+        return fmt::format("127.{}.{}.{}:17400", getpid() / 256 % 256, getpid() % 256, machine);
+      };
+      dirs_.push_back(dir_.path() / std::to_string(me));
+      options_.push_back({.dir = dirs_.back(),
+                          .share = {.machines = {address(1), address(2)},
+                                    .me = me,
+                                    .keyring = dir_.path() / "keyring.toml"}});
+    }
+  }
+
+  log::rig::ScratchFolder dir_;
+  std::vector<fs::path> dirs_;
+  std::vector<RunOptions> options_;
+};
+
+TEST_F(TwoMachines, AreAuditedTogether) {
+  const Scenario scenario = small_fleet(fault("cut", "relays"));
+  Child second = start_run(scenario, options_[1]);
+  must(run_scenario(scenario, options_[0]));
+  ASSERT_TRUE(second.wait().clean());
+  const audit::Report report = must(report::conclude(dirs_));
+  expect_kept_and_driving_at_end(report);
+  EXPECT_EQ(report.fresh_share_by_second.at(3), 0);
+  EXPECT_FALSE(report::conclude({dirs_[0]}));
+}
+
+TEST_F(TwoMachines, OneWithAnotherScenarioIsRefused) {
+  const Child first = start_run(small_fleet(), options_[0]);
+  const Result<RunOutcome> second = run_scenario(small_fleet("weight = 2"), options_[1]);
+  ASSERT_FALSE(second);
+  EXPECT_TRUE(second.error().message.starts_with("machine 0 has another scenario"));
+}
+
+TEST_F(TwoMachines, OneRejoinsAfterItWasAllKilled) {
+  const Scenario scenario = small_fleet();
+  for (RunOptions& options : options_) options.share.rules = {"relays=0", "pool=0", "pickers=1"};
+  options_[1].disks = dir_.path() / "disks";
+  options_[1].share.memory = dir_.path() / "memory";
+  Child first = start_run(scenario, options_[0]);
+  Child second = start_run(scenario, options_[1]);
+  wait_for_robot(options_[1].disks, "pickers:3");
+  std::this_thread::sleep_for(2s);
+  second.kill();
+  std::this_thread::sleep_for(500ms);
+
+  options_[1].share.rejoin = true;
+  must(run_scenario(scenario, options_[1]));
+  ASSERT_TRUE(first.wait().clean());
+  const audit::Report report = must(report::conclude(dirs_));
+  expect_kept_and_driving_at_end(report);
+  EXPECT_GT(report.fresh_share_by_second.at(1), 0);
+  EXPECT_GT(report.verdict.unconfirmed_commands, 0);
+}
+
+}  // namespace
+}  // namespace leash::lab

@@ -1,0 +1,1 @@
+leash_test(run leash_run)
