@@ -16,6 +16,7 @@ find_package(spdlog REQUIRED)
 find_package(tl-expected REQUIRED)
 
 leash_add_subdirectories(src)
+add_subdirectory(packaging)
 if(LEASH_TESTS)
   enable_testing()
   find_package(GTest REQUIRED)

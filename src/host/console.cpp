@@ -7,7 +7,7 @@ namespace leash::host {
 namespace {
 
 spdlog::logger& console() {
-  static spdlog::logger logger("leash", std::make_shared<spdlog::sinks::stderr_sink_mt>());
+  static spdlog::logger logger("", std::make_shared<spdlog::sinks::stderr_sink_mt>());
   return logger;
 }
 

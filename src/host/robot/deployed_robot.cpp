@@ -41,7 +41,10 @@ void DeployedRobot::set_instruction(std::string text) {
 }
 
 void DeployedRobot::shut_down() {
-  loop_.post([this] { host_.shut_down(); });
+  loop_.post([this] {
+    ending_ = true;
+    host_.shut_down();
+  });
 }
 
 Result<> DeployedRobot::reload_key() {
@@ -65,8 +68,9 @@ void DeployedRobot::on_status(const RobotStatus& status) {
     voice_.inform(fmt::format("attached to {} under epoch {}", status.relay,
                               static_cast<std::uint32_t>(status.epoch)));
   }
-  if (motion_.exchange(status.motion) != wire::HALTED && status.motion == wire::HALTED) {
-    voice_.inform("halted by a local stop, a silent camera, a failing disk or a shutdown");
+  if (motion_.exchange(status.motion) != wire::HALTED && status.motion == wire::HALTED &&
+      !ending_) {
+    voice_.inform("halted by a local stop, a silent camera or a failing disk");
   }
 }
 

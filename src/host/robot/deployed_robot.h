@@ -43,6 +43,7 @@ class DeployedRobot {
   const Membership membership_;
   const Voice voice_;
   std::optional<Epoch> epoch_;  // Absent until the first status.
+  bool ending_ = false;
   std::atomic<wire::Motion> motion_ = wire::PARKED;
   std::unique_ptr<io::Socket> socket_;
   std::unique_ptr<io::Disk> disk_;

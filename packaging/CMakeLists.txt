@@ -1,0 +1,42 @@
+# What `cmake --install` installs. Each component is one Debian package.
+include(GNUInstallDirs)
+include(CMakePackageConfigHelpers)
+
+add_custom_target(installable)
+add_dependencies(installable leash leash-robot leash_shared)
+set(data "${CMAKE_INSTALL_DATADIR}/leash")
+
+# A node's commented config, its systemd unit, and the user that the unit runs as.
+function(install_node node component)
+  install(FILES etc/${node}.toml DESTINATION "${data}/etc" COMPONENT ${component})
+  install(FILES systemd/leash-${node}.service DESTINATION lib/systemd/system COMPONENT ${component})
+  set(user "${CMAKE_CURRENT_BINARY_DIR}/leash-${node}.conf")
+  file(CONFIGURE OUTPUT "${user}" CONTENT "u leash-${node} - \"Leash ${node}\"\n")
+  install(FILES "${user}" DESTINATION lib/sysusers.d COMPONENT ${component})
+  set(${component}_nodes ${${component}_nodes} ${node} PARENT_SCOPE)
+endfunction()
+
+install(TARGETS leash COMPONENT main)
+install_node(relay main)
+install_node(server main)
+install(FILES socket-buffers.conf RENAME 60-leash.conf DESTINATION lib/sysctl.d COMPONENT main)
+install(DIRECTORY ../scenarios ../examples DESTINATION "${data}" COMPONENT main
+        USE_SOURCE_PERMISSIONS PATTERN __pycache__ EXCLUDE)
+install(FILES ../README.md TYPE DOC COMPONENT main)
+install(DIRECTORY ../docs TYPE DOC COMPONENT main)
+
+install(TARGETS leash-robot COMPONENT robot)
+install_node(robot robot)
+install(FILES socket-buffers.conf RENAME 60-leash-robot.conf DESTINATION lib/sysctl.d
+        COMPONENT robot)
+
+set(cmake_folder "${CMAKE_INSTALL_LIBDIR}/cmake/leash")
+install(TARGETS leash_shared EXPORT leash LIBRARY COMPONENT library NAMELINK_COMPONENT dev)
+install(DIRECTORY ../include/ TYPE INCLUDE COMPONENT dev)
+install(EXPORT leash NAMESPACE leash:: FILE leashConfig.cmake DESTINATION "${cmake_folder}"
+        COMPONENT dev)
+write_basic_package_version_file(leashConfigVersion.cmake COMPATIBILITY SameMinorVersion)
+install(FILES "${CMAKE_CURRENT_BINARY_DIR}/leashConfigVersion.cmake" DESTINATION "${cmake_folder}"
+        COMPONENT dev)
+
+include(debian/Packages.cmake)

@@ -1,0 +1,16 @@
+#!/bin/sh
+# No unit is enabled here, since none can start before it has a key.
+set -e
+[ "$1" = configure ] || exit 0
+nodes="@NODES@"
+
+mkdir -p /etc/leash
+for node in $nodes; do
+  systemd-sysusers "leash-$node.conf"
+  [ -e "/etc/leash/$node.toml" ] || cp "/usr/share/leash/etc/$node.toml" /etc/leash/
+done
+
+[ -d /run/systemd/system ] || exit 0
+/lib/systemd/systemd-sysctl "60-@PACKAGE@.conf" || true
+systemctl daemon-reload
+for node in $nodes; do systemctl try-restart "leash-$node"; done
