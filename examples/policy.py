@@ -51,7 +51,8 @@ async def talk(socket: Any) -> None:
 
 
 async def serve(port: int) -> None:
-    async with websockets.serve(talk, "127.0.0.1", port, max_size=None) as server:
+    listen = websockets.serve  # type: ignore[attr-defined]
+    async with listen(talk, "127.0.0.1", port, max_size=None) as server:
         print(f"ws://127.0.0.1:{next(iter(server.sockets)).getsockname()[1]}", flush=True)
         await server.wait_closed()
 

@@ -83,9 +83,15 @@ Result<Tensor> image_tensor(const ImageInput& image, const wire::Observation& ob
     return Tensor{image.name, Type::kUint8, image_shape(image),
                   arrange<std::uint8_t>(image, frames, keep)};
   }
-  const auto normalise = [mean = image.mean, deviation = image.deviation](std::uint8_t byte,
-                                                                          std::size_t colour) {
-    return (static_cast<float>(byte) / 255 - mean[colour]) / deviation[colour];
+  std::array<std::array<float, 256>, kColours> levels{};
+  for (std::size_t colour = 0; colour < kColours; ++colour) {
+    for (std::size_t byte = 0; byte < 256; ++byte) {
+      levels[colour][byte] =
+          (static_cast<float>(byte) / 255 - image.mean[colour]) / image.deviation[colour];
+    }
+  }
+  const auto normalise = [&](std::uint8_t byte, std::size_t colour) {
+    return levels[colour][byte];
   };
   return Tensor{image.name, Type::kFloat32, image_shape(image),
                 arrange<float>(image, frames, normalise)};

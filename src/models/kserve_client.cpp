@@ -86,18 +86,20 @@ class KserveClient final : public Client {
     socket.expire_after(timeout);
     Result<> done = is_new ? socket.connect(config_) : Result<>();
     if (done) {
-      done = socket.run("sending a request",
-                        [&](auto handler) { http::async_write(socket, request, handler); });
+      done = socket.run("sending a request", [&](auto handler) {
+        http::async_write(socket.stream(), request, handler);
+      });
     }
     // The header is read alone because Beast 1.74 otherwise overlooks the body's limit.
     if (done) {
       done = socket.run("waiting for the model's reply", [&](auto handler) {
-        http::async_read_header(socket, buffer, parser, handler);
+        http::async_read_header(socket.stream(), buffer, parser, handler);
       });
     }
     if (done) {
-      done = socket.run("reading the model's reply",
-                        [&](auto handler) { http::async_read(socket, buffer, parser, handler); });
+      done = socket.run("reading the model's reply", [&](auto handler) {
+        http::async_read(socket.stream(), buffer, parser, handler);
+      });
     }
     // Proxies close a connection every so many requests. Each reply brings its own version.
     if (!done || !parser.keep_alive()) socket_.reset();

@@ -117,18 +117,23 @@ Body pack(Direction direction, const Message& message) {
   if (direction == Direction::kRequest) json["parameters"]["binary_data_output"] = true;
   if (!message.model_name.empty()) json["model_name"] = message.model_name;
   if (!message.model_version.empty()) json["model_version"] = message.model_version;
-  std::string binary;
+  std::size_t binary_bytes = 0;
   for (const Tensor& tensor : message.tensors) {
-    const std::size_t before = binary.size();
-    binary.append(tensor.numbers).append(join_strings(tensor.strings));
-    json[tensors_key(direction)].push_back(
-        {{"name", tensor.name},
-         {"shape", tensor.shape},
-         {"datatype", info(tensor.type).kserve},
-         {"parameters", {{"binary_data_size", binary.size() - before}}}});
+    std::size_t size = tensor.numbers.size();
+    for (const std::string& string : tensor.strings) size += kLengthBytes + string.size();
+    binary_bytes += size;
+    json[tensors_key(direction)].push_back({{"name", tensor.name},
+                                            {"shape", tensor.shape},
+                                            {"datatype", info(tensor.type).kserve},
+                                            {"parameters", {{"binary_data_size", size}}}});
   }
-  const std::string head = json.dump();
-  return {head + binary, head.size()};
+  Body body{json.dump()};
+  body.json_bytes = body.bytes.size();
+  body.bytes.reserve(body.json_bytes + binary_bytes);
+  for (const Tensor& tensor : message.tensors) {
+    body.bytes.append(tensor.numbers).append(join_strings(tensor.strings));
+  }
+  return body;
 }
 
 Result<Message> unpack(Direction direction, std::string_view body,

@@ -103,7 +103,7 @@ class OpenpiClient final : public Client {
   }
 
   Socket socket_;
-  websocket::stream<Socket&, false> stream_{socket_};
+  websocket::stream<Stream&, false> stream_{socket_.stream()};
   beast::flat_buffer buffer_;
   Socket::Outcome received_;
   std::string version_;

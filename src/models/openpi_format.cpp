@@ -79,7 +79,11 @@ std::optional<Tensor> read_value(const msgpack::object& value) {
 }  // namespace
 
 std::string pack(const Tensors& tensors) {
+  // Growing past a large image would copy it.
+  std::size_t room = 8192;
+  for (const Tensor& tensor : tensors) room += tensor.numbers.size();
   Sink sink;
+  sink.bytes.reserve(room);
   Packer packer(sink);
   packer.pack_map(tensors.size());
   for (const Tensor& tensor : tensors) {

@@ -22,11 +22,11 @@ Result<> Socket::connect(const Config& config) {
     addresses = std::move(found);
   });
   const Result<> connected = wait(resolved, doing).and_then([&] {
-    return run(doing, [&](auto done) { asio::async_connect(tcp_, addresses, done); });
+    return run(doing, [&](auto done) { asio::async_connect(stream_.tcp, addresses, done); });
   });
   if (!connected) return connected;
   ErrorCode ignored;  // If the connection is already gone, the first write will say so.
-  tcp_.set_option(tcp::no_delay(true), ignored);
+  stream_.tcp.set_option(tcp::no_delay(true), ignored);
   return url.tls ? start_tls(config) : Result<>();
 }
 
@@ -42,12 +42,12 @@ Result<> Socket::start_tls(const Config& config) {
   }
   if (error) return fail("cannot load the certificates in model.ca_file: {}", error.message());
 
-  SSL* session = tls_.emplace(tcp_, context).native_handle();
+  SSL* session = stream_.tls.emplace(stream_.tcp, context).native_handle();
   std::string host = config.url.host;
   SSL_set1_host(session, host.c_str());
   SSL_ctrl(session, SSL_CTRL_SET_TLSEXT_HOSTNAME, TLSEXT_NAMETYPE_host_name, host.data());
   Result<> secured = run("starting TLS", [&](auto done) {
-    tls_->async_handshake(asio::ssl::stream_base::client, done);
+    stream_.tls->async_handshake(asio::ssl::stream_base::client, done);
   });
   if (const auto verdict = SSL_get_verify_result(session); verdict != X509_V_OK) {
     return fail("the certificate of {} is not trusted ({}): check model.url and model.ca_file",

@@ -1,26 +1,19 @@
-// A TCP connection, with or without TLS, that Beast can read and write. It has an event loop of
-// its own, which runs only while a caller waits, so that every wait can have a deadline.
+// A Stream with an event loop of its own, which runs only while a caller waits, so that every wait
+// can have a deadline.
 #pragma once
 
-#include <utility>  // Asio 1.74 needs it first.
-
-#include <boost/asio/io_context.hpp>
-#include <boost/asio/ip/tcp.hpp>
-#include <boost/asio/ssl.hpp>
-#include <boost/beast/core/role.hpp>
-#include <boost/beast/websocket/teardown.hpp>
 #include <chrono>
 #include <functional>
 #include <optional>
 #include <stop_token>
 
 #include "models/config.h"
+#include "models/stream.h"
 
 namespace leash::models {
 
 class Socket {
  public:
-  using executor_type = boost::asio::io_context::executor_type;
   using ErrorCode = boost::system::error_code;
   // Empty until an operation has ended.
   using Outcome = std::optional<ErrorCode>;
@@ -48,35 +41,16 @@ class Socket {
   // Does what can be done without waiting.
   void poll() { events_.poll(); }
 
-  // What Beast asks of a stream.
-  executor_type get_executor() { return events_.get_executor(); }
-  template <typename Buffers, typename Handler>
-  void async_read_some(const Buffers& buffers, Handler&& handler) {
-    if (tls_) return tls_->async_read_some(buffers, std::forward<Handler>(handler));
-    tcp_.async_read_some(buffers, std::forward<Handler>(handler));
-  }
-  template <typename Buffers, typename Handler>
-  void async_write_some(const Buffers& buffers, Handler&& handler) {
-    if (tls_) return tls_->async_write_some(buffers, std::forward<Handler>(handler));
-    tcp_.async_write_some(buffers, std::forward<Handler>(handler));
-  }
-  template <typename Handler>
-  friend void async_teardown(boost::beast::role_type role, Socket& socket, Handler&& handler) {
-    boost::beast::websocket::async_teardown(role, socket.tcp_, std::forward<Handler>(handler));
-  }
-  friend void beast_close_socket(Socket& socket) {
-    ErrorCode ignored;
-    socket.tcp_.close(ignored);
-  }
+  Stream& stream() { return stream_; }
 
  private:
   Result<> start_tls(const Config& config);
 
   boost::asio::io_context events_{1};
-  boost::asio::executor_work_guard<executor_type> never_out_of_work_{events_.get_executor()};
+  boost::asio::executor_work_guard<boost::asio::io_context::executor_type> never_out_of_work_{
+      events_.get_executor()};
   std::stop_callback<std::function<void()>> on_stop_;
-  boost::asio::ip::tcp::socket tcp_{events_};
-  std::optional<boost::asio::ssl::stream<boost::asio::ip::tcp::socket&>> tls_;
+  Stream stream_{boost::asio::ip::tcp::socket(events_)};
   Duration timeout_{};
   std::chrono::steady_clock::time_point deadline_;
 };
