@@ -1,0 +1,40 @@
+// What both ends of a peer's connections share. A request's body is a wire::Request, and a reply's
+// is a wire::Answer.
+#pragma once
+
+#include <sys/socket.h>
+
+#include "models/stream.h"
+
+#include <boost/beast/core/flat_buffer.hpp>
+#include <boost/beast/http.hpp>
+
+namespace leash::peers {
+
+namespace asio = boost::asio;
+namespace http = boost::beast::http;
+using asio::ip::tcp;
+using boost::system::error_code;
+
+struct Connection {
+  explicit Connection(tcp::socket socket) : stream{std::move(socket)} { buffer.reserve(64 * 1024); }
+
+  models::Stream stream;
+  boost::beast::flat_buffer buffer;
+  http::request<http::string_body> request;
+  http::response<http::string_body> response;
+};
+
+inline tcp::endpoint loopback(std::uint16_t port) {
+  return {asio::ip::address_v4::loopback(), port};
+}
+
+// Bound but not listening. Several can share a port, so one can keep it while a server is dead.
+inline tcp::acceptor bind_shared(asio::io_context& context, std::uint16_t port) {
+  tcp::acceptor acceptor(context, tcp::v4());
+  acceptor.set_option(asio::detail::socket_option::boolean<SOL_SOCKET, SO_REUSEPORT>(true));
+  acceptor.bind(loopback(port));
+  return acceptor;
+}
+
+}  // namespace leash::peers

@@ -1,0 +1,30 @@
+// A pool of kept-alive connections on loopback.
+#pragma once
+
+#include <cstdint>
+#include <functional>
+#include <memory>
+#include <optional>
+#include <string>
+
+#include "io/loop.h"
+
+namespace leash::peers {
+
+class HttpClient {
+ public:
+  // Gets the body of a reply with status 200, or nothing.
+  using Done = std::function<void(std::optional<std::string>)>;
+
+  HttpClient(io::Loop& loop, bool tls);
+  ~HttpClient();
+
+  // Never waits for an earlier request: it opens another connection.
+  void post(std::uint16_t port, std::string body, Done done);
+
+ private:
+  class Pool;
+  std::unique_ptr<Pool> pool_;
+};
+
+}  // namespace leash::peers

@@ -1,0 +1,80 @@
+#include <CLI/CLI.hpp>
+
+#include "http.h"
+#include "lab/report/conclude.h"
+#include "lab/run/run.h"
+#include "peer.h"
+
+namespace leash::peers {
+namespace {
+
+// The ports stay taken until the process ends.
+void reserve_ports(const lab::Scenario& scenario, Peer& peer) {
+  asio::io_context context;
+  for (lab::NodeIndex node = scenario.robot_count(); node < scenario.nodes.size(); ++node) {
+    // Asking for a shared port 0 could yield one that another run holds.
+    tcp::acceptor holder(context, loopback(0));
+    peer.ports[node] = holder.local_endpoint().port();
+    holder.close();
+    bind_shared(context, peer.ports[node]).release();
+  }
+}
+
+Result<int> run(const std::string& file, const std::string& dir, Peer peer) {
+  const Result<lab::Scenario> scenario = lab::load_scenario(file, lab::Stage::kProcesses);
+  if (!scenario) return tl::unexpected(scenario.error());
+  if (scenario->slot_count() == 0) return fail("{} has no server", file);
+  for (const lab::Fault& fault : scenario->faults) {
+    if (fault.kind == lab::FaultKind::kCut || fault.kind == lab::FaultKind::kLink) {
+      return fail("{}: a peer's connections cannot suffer cut or link faults", file);
+    }
+  }
+  reserve_ports(*scenario, peer);
+  const lab::Cast cast{.robot = std::bind_front(run_robot, peer),
+                       .relay = std::bind_front(run_haproxy, peer),
+                       .server = std::bind_front(run_server, peer)};
+  return lab::run_scenario(*scenario, {.dir = dir, .cast = cast})
+      .and_then([&](const auto& outcome) {
+        return report::conclude({dir}).map([&](const audit::Report& report) {
+          fmt::print("{}", report::to_text({report}));
+          for (const std::string& crash : outcome.crashes) fmt::print("Crashed: {}\n", crash);
+          return report.broken_promises == 0 && outcome.crashes.empty() ? 0 : 1;
+        });
+      });
+}
+
+}  // namespace
+}  // namespace leash::peers
+
+int main(int argc, char** argv) try {
+  CLI::App app("Run a scenario with plain HTTP or HAProxy in place of the relays, then audit it");
+  app.footer("Example:\n  peer scenarios/empty.toml --out out/peer --rate-hz 5 --queue-ms 1");
+  app.option_defaults()->always_capture_default();
+  std::string file;
+  std::string dir;
+  leash::peers::Peer peer;
+  app.add_option("SCENARIO", file, "The scenario file")->required();
+  app.add_option("--out", dir, "The folder for the records and the report")->required();
+  app.add_option("--route", peer.route, "How a robot finds a server")
+      ->check(CLI::IsMember({"pinned", "rotate", "haproxy"}));
+  app.add_option("--rate-hz", peer.rate_hz, "Requests a second from each robot")
+      ->check(CLI::PositiveNumber);
+  app.add_option("--cycle-s", peer.cycle_s, "Robots take turns in a cycle of this length");
+  app.add_option("--turn-share", peer.turn_share, "The share of a cycle that a turn lasts");
+  app.add_option("--resend", peer.resend, "1: after an error, send the next frame too");
+  app.add_option("--balance", peer.balance, "HAProxy's algorithm")
+      ->check(CLI::IsMember({"leastconn", "first", "roundrobin"}));
+  app.add_option("--queue-ms", peer.queue_ms, "HAProxy's queue timeout; 0 is none");
+  app.add_option("--timeout-server-ms", peer.timeout_server_ms, "HAProxy's server timeout");
+  app.add_option("--threads", peer.threads, "HAProxy's threads");
+  app.add_option("--give-up-ms", peer.give_up_ms, "Servers cancel a request of this age");
+  app.add_option("--pem", peer.pem, "A key and certificate, for TLS on every connection")
+      ->check(CLI::ExistingFile);
+  CLI11_PARSE(app, argc, argv);
+  const leash::Result<int> status = leash::peers::run(file, dir, peer);
+  if (!status) fmt::print(stderr, "peer: {}\n", status.error().message);
+  return status.value_or(2);
+} catch (const std::exception& error) {
+  std::fprintf(stderr, "peer: %s\n", error.what());
+  return 2;
+}

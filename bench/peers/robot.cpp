@@ -1,0 +1,180 @@
+// A peer's robot is Leash's own. What it takes for a relay lives in its process, and makes an HTTP
+// request of each frame that the timetable picks.
+#include <cmath>
+#include <map>
+
+#include "http_client.h"
+#include "peer.h"
+#include "relay/translate.h"
+#include "timetable.h"
+#include "wire/channel.h"
+#include "wire/stamp.h"
+
+namespace leash::peers {
+namespace {
+
+constexpr LinkId kLink{1};
+
+// One direction of the link inside the process.
+class Pipe : public wire::Network {
+ public:
+  explicit Pipe(std::function<void(std::string_view)> take) : take_(std::move(take)) {}
+
+  // Only the first dial is ever answered.
+  LinkId dial(const std::string& /*address*/) override { return LinkId{++dials_}; }
+  void close(LinkId /*link*/) override {}
+  void send(LinkId /*link*/, std::string_view bytes) override {
+    for (std::size_t start = 0; start < bytes.size(); start += wire::kMaxDatagramBytes) {
+      take_(bytes.substr(start, wire::kMaxDatagramBytes));
+    }
+  }
+
+ private:
+  std::function<void(std::string_view)> take_;
+  std::underlying_type_t<LinkId> dials_ = 0;
+};
+
+class Client {
+ public:
+  Client(const Peer& peer, lab::Station& station, records::Writer& records)
+      : peer_(peer),
+        station_(station),
+        scenario_(station.scenario),
+        records_(records),
+        timetable_(peer, scenario_, station.node),
+        http_(station.loop, !peer.pem.empty()),
+        random_(stable_hash("radio", station.seed)),
+        next_server_(peer.route == "rotate" ? random_() : station.node),
+        timer_(station.loop, [this] { on_timer(); }) {}
+
+  wire::Network& network() { return from_robot_; }
+
+  void drive(wire::Node& robot) {
+    robot_ = &robot;
+    // The robot dials with its first frame, or a moment later if it has none.
+    after(250ms, [this] { robot_->on_link_up(now(), kLink, {relay(), wire::Role::kRelay}); });
+  }
+
+ private:
+  [[nodiscard]] Instant now() const { return station_.clock.now(); }
+  [[nodiscard]] lab::NodeIndex proxy() const { return scenario_.relays.nodes.first; }
+  [[nodiscard]] const std::string& relay() const { return scenario_.nodes[proxy()].name; }
+
+  void after(Duration delay, std::function<void()> task) {
+    tasks_.emplace(now() + delay, std::move(task));
+    timer_.set(tasks_.begin()->first);
+  }
+
+  void on_timer() {
+    while (!tasks_.empty() && tasks_.begin()->first <= now())
+      tasks_.extract(tasks_.begin()).mapped()();
+    timer_.set(tasks_.empty() ? kNever : tasks_.begin()->first);
+  }
+
+  // TCP at its best: a message that loses packets costs one more round trip, and connections open
+  // for free.
+  Duration radio_time(std::size_t bytes) {
+    const lab::LinkQuality& radio = scenario_.robot_group(station_.node).radio;
+    const auto one_way = [&] {
+      return radio.delay + from_seconds(random_.uniform(0, to_seconds(radio.jitter)));
+    };
+    const double packets = std::ceil(static_cast<double>(bytes + 1) / io::kMaxPacketBytes);
+    const bool whole = random_.chance(std::pow(1 - radio.loss, packets));
+    return whole ? one_way() : one_way() + one_way() + one_way();
+  }
+
+  void on_datagram(std::string_view datagram) {
+    wire::Envelope message;
+    if (channel_.receive(datagram, message) != wire::Channel::Received::kMessage) return;
+    if (message.has_heartbeat()) echo(message.heartbeat());
+    if (!message.has_frame() || message.frame().id().instruction() == 0) return;
+    wire::Frame& frame = *message.mutable_frame();
+    if (timetable_.sends(wire::to_instant(frame.captured_us()), frame.id().instruction()))
+      ask(frame);
+  }
+
+  void echo(const wire::Heartbeat& heartbeat) {
+    if (heartbeat.has_profile()) profile_ = heartbeat.profile();
+    epoch_ = heartbeat.epoch();
+    wire::Envelope message;
+    wire::Echo& echo = *message.mutable_echo();
+    echo.set_heartbeat_sent_us(heartbeat.sent_us());
+    echo.set_sequence(++echoes_);
+    echo.set_welcome(wire::OPEN);
+    echo.set_epoch(epoch_);
+    echo.set_send_from_us(wire::to_wire(Instant::min()));
+    channel_.send(message);
+  }
+
+  std::uint16_t choose_port() {
+    if (peer_.route == "haproxy") return peer_.ports.at(proxy());
+    if (peer_.route == "rotate") ++next_server_;
+    const lab::NodeIndex first = scenario_.relays.nodes.end;
+    return peer_.ports.at(first + next_server_ % (scenario_.nodes.size() - first));
+  }
+
+  void ask(wire::Frame& frame) {
+    wire::Request request;
+    request.set_robot(station_.name());
+    *request.mutable_frame() = frame.id();
+    request.mutable_observation()->swap(*frame.mutable_observation());
+    after(radio_time(request.observation().size()), [this, body = request.SerializeAsString()] {
+      http_.post(choose_port(), body, [this](const std::optional<std::string>& reply) {
+        after(radio_time(0), [this, reply] { on_reply(reply); });
+      });
+    });
+  }
+
+  void on_reply(const std::optional<std::string>& reply) {
+    wire::Answer answer;
+    wire::Envelope message;
+    wire::Plan& plan = *message.mutable_plan();
+    if (!reply || !answer.ParseFromString(*reply) || !answer.has_output() ||
+        !relay::translate(answer.output(), profile_, plan)) {
+      return timetable_.on_error();
+    }
+    plan.set_robot(station_.name());
+    *plan.mutable_frame() = answer.frame();
+    plan.set_epoch(epoch_);
+    plan.set_checksum(answer.checksum());
+    plan.set_server(answer.server());
+    *plan.mutable_model_version() = answer.output().version();
+    records_.write(station_.name(),
+                   records::Plan{station_.site.clock.now(), relay(), BootId{plan.frame().boot()},
+                                 Epoch{epoch_}, FrameNumber{plan.frame().number()}});
+    channel_.send(message);
+  }
+
+  const Peer& peer_;
+  lab::Station& station_;
+  const lab::Scenario& scenario_;
+  records::Writer& records_;
+  Timetable timetable_;
+  HttpClient http_;
+  Random random_;
+  std::uint64_t next_server_;
+  wire::Node* robot_ = nullptr;
+  Pipe from_robot_{[this](std::string_view datagram) { on_datagram(datagram); }};
+  Pipe to_robot_{[this](std::string_view datagram) {
+    station_.loop.post(
+        [this, bytes = std::string(datagram)] { robot_->on_datagram(now(), kLink, bytes); });
+  }};
+  wire::Channel channel_{to_robot_, kLink};
+  wire::Profile profile_;
+  std::uint32_t epoch_ = 0;
+  std::uint64_t echoes_ = 0;
+  std::multimap<Instant, std::function<void()>> tasks_;
+  io::Timer timer_;
+};
+
+}  // namespace
+
+Result<> run_robot(const Peer& peer, lab::Station& station) {
+  return lab::open_records(station).and_then([&](records::Writer records) {
+    Client client(peer, station, records);
+    return lab::run_robot_over(station, client.network(),
+                               [&](wire::Node& robot) { client.drive(robot); });
+  });
+}
+
+}  // namespace leash::peers

@@ -1,0 +1,150 @@
+// The fake model behind HTTP. Requests wait for a slot in order, and one whose client has gone is
+// dropped, or cancelled if the model can be.
+#include <boost/asio/steady_timer.hpp>
+#include <list>
+
+#include "http.h"
+#include "lab/world/recorded_model.h"
+#include "peer.h"
+#include "wire/channel.h"
+
+namespace leash::peers {
+namespace {
+
+class HttpServer final : private server::ModelListener {
+ public:
+  HttpServer(const Peer& peer, lab::Station& station, server::Model& model)
+      : peer_(peer),
+        station_(station),
+        model_(model),
+        free_slots_(station.scenario.server_group(station.node).slots),
+        acceptor_(bind_shared(station.loop.context(), peer.ports.at(station.node))) {
+    if (!peer.pem.empty()) {
+      tls_.emplace(asio::ssl::context::tls_server).use_certificate_chain_file(peer.pem);
+      tls_->use_private_key_file(peer.pem, asio::ssl::context::pem);
+    }
+    model.open(station.clock.now(), *this);
+    acceptor_.listen();
+    accept();
+  }
+
+ private:
+  using Client = std::shared_ptr<Connection>;
+  struct Job {
+    server::CallId id;
+    Client client;
+    asio::steady_timer give_up;
+    wire::Request request;
+    bool running = false;
+  };
+
+  void accept() {
+    acceptor_.async_accept([this](error_code error, tcp::socket socket) {
+      accept();
+      if (error || socket.set_option(tcp::no_delay(true), error)) return;
+      const auto client = std::make_shared<Connection>(std::move(socket));
+      if (!tls_) return read(client);
+      client->stream.tls.emplace(client->stream.tcp, *tls_)
+          .async_handshake(asio::ssl::stream_base::server, then_read(client));
+    });
+  }
+
+  struct ThenRead {
+    HttpServer* server;
+    Client client;
+    void operator()(error_code error, std::size_t /*bytes*/ = 0) const {
+      if (!error) server->read(client);
+    }
+  };
+  ThenRead then_read(const Client& client) { return {this, client}; }
+
+  void read(const Client& client) {
+    client->request = {};
+    http::async_read(client->stream, client->buffer, client->request,
+                     [this, client](error_code error, std::size_t) {
+                       if (!error) enqueue(client);
+                     });
+  }
+
+  void enqueue(const Client& client) {
+    Job& job = jobs_.emplace_back(server::CallId{++calls_}, client,
+                                  asio::steady_timer(station_.loop.context()));
+    job.request.ParseFromString(client->request.body());
+    // Once the job is over, both waits are cancelled and find nothing to abandon.
+    const auto end = [this, id = job.id](auto...) { abandon(id); };
+    // No client sends before it has its reply, so this can end only when the client has gone.
+    client->stream.tcp.async_receive(asio::buffer(&peeked_, 1), tcp::socket::message_peek, end);
+    if (peer_.give_up_ms > 0) {
+      job.give_up.expires_after(std::chrono::milliseconds(peer_.give_up_ms));
+      job.give_up.async_wait(end);
+    }
+    start_waiting_jobs();
+  }
+
+  void start_waiting_jobs() {
+    for (Job& job : jobs_) {
+      if (job.running || free_slots_ == 0) continue;
+      job.running = true;
+      --free_slots_;
+      wire::Observation observation;
+      observation.ParseFromString(job.request.observation());
+      const wire::FrameId& frame = job.request.frame();
+      model_.start(station_.clock.now(), {job.id, job.request.robot(), BootId{frame.boot()},
+                                          FrameNumber{frame.number()}, observation});
+    }
+  }
+
+  void abandon(server::CallId id) {
+    const auto job = std::ranges::find(jobs_, id, &Job::id);
+    if (job == jobs_.end()) return;
+    job->running ? model_.cancel(station_.clock.now(), id) : reply(job, fail("never started"));
+  }
+
+  void on_model_ready(Instant, const std::string&) override {}
+  void on_model_lost(Instant) override {}
+  void on_model_done(Instant, server::CallId id, Result<wire::ModelOutput> output) override {
+    reply(std::ranges::find(jobs_, id, &Job::id), std::move(output));
+    ++free_slots_;
+    start_waiting_jobs();
+  }
+
+  void reply(std::list<Job>::iterator job, Result<wire::ModelOutput> output) {
+    wire::Answer answer;
+    *answer.mutable_frame() = job->request.frame();
+    answer.set_checksum(wire::checksum(job->request.observation()));
+    answer.set_server(station_.name());
+    if (output) *answer.mutable_output() = std::move(*output);
+    const Client client = job->client;
+    jobs_.erase(job);
+    error_code ignored;
+    client->stream.tcp.cancel(ignored);
+    client->response = {http::status::ok, 11, answer.SerializeAsString()};
+    client->response.prepare_payload();
+    http::async_write(client->stream, client->response, then_read(client));
+  }
+
+  const Peer& peer_;
+  lab::Station& station_;
+  server::Model& model_;
+  int free_slots_;
+  tcp::acceptor acceptor_;
+  std::optional<asio::ssl::context> tls_;
+  std::list<Job> jobs_;
+  std::uint64_t calls_ = 0;
+  char peeked_ = 0;
+};
+
+}  // namespace
+
+Result<> run_server(const Peer& peer, lab::Station& station) {
+  auto records = lab::open_records(station);
+  if (!records) return tl::unexpected(records.error());
+  return lab::open_model(station).and_then([&](const auto& model) {
+    lab::RecordedModel recorded(station.scenario, station.node, *model, *records);
+    HttpServer server(peer, station, recorded);
+    station.run([&] { station.loop.stop(); });
+    return records->close();
+  });
+}
+
+}  // namespace leash::peers

@@ -1,0 +1,91 @@
+"""One audited run of Leash or of a peer, as a row of figures."""
+
+import csv
+import json
+import subprocess
+import tempfile
+import tomllib
+from dataclasses import dataclass
+from pathlib import Path
+from typing import Any
+
+ROOT = Path(__file__).resolve().parents[2]
+Row = dict[str, str]
+
+# A file in scenarios/, and the keys that replace its own.
+WORKLOADS: dict[str, tuple[str, dict[str, Any]]] = {
+    "empty": ("empty.toml", {}),
+    "empty-1500": ("empty.toml", {"limits": {"expire_after_ms": 1500}}),
+    "uneven": ("uneven.toml", {}),
+    "real-board": ("real-board.toml", {}),
+}
+FIGURES = {"metres": ".0f", "metres_per_server_s": ".4f", "fresh_share": ".4f",
+           "stops_per_100m": ".1f", "wait_max_s": ".1f", "pool_busy": ".3f",
+           "wasted_share": ".3f", "broken_promises": "d"}
+
+
+def to_toml(value: Any) -> str:
+    if isinstance(value, dict):
+        return "{" + ", ".join(f"{key} = {to_toml(item)}" for key, item in value.items()) + "}"
+    if isinstance(value, list):
+        return "[" + ", ".join(map(to_toml, value)) + "]"
+    return json.dumps(value)
+
+
+@dataclass(frozen=True)
+class Trial:
+    workload: str
+    peer: str
+    settings: str  # Flags of build/peer, like "rate-hz=5 queue-ms=1", and "tls=1".
+    seed: int
+    seconds: int | None = None  # Shortens the run, and its warm-up to 4 s.
+
+    def scenario(self) -> str:
+        file, changes = WORKLOADS[self.workload]
+        keys = tomllib.loads((ROOT / "scenarios" / file).read_text()) | changes
+        keys["seed"] = self.seed
+        if self.seconds:
+            keys |= {"duration_s": self.seconds, "warmup_s": 4}
+        return "".join(f"{key} = {to_toml(value)}\n" for key, value in keys.items())
+
+    def command(self, folder: Path) -> list[str | Path]:
+        if self.peer == "leash":
+            return [ROOT / "build/leash", "run"]
+        if "tls=1" in self.settings:
+            pem = folder / "pool.pem"
+            subprocess.run(["openssl", "req", "-x509", "-newkey", "ec", "-pkeyopt",
+                            "ec_paramgen_curve:P-256", "-nodes", "-subj", "/CN=pool",
+                            "-keyout", pem, "-out", pem], check=True, capture_output=True)
+        return [ROOT / "build/peer", *(f"--pem={pem}" if flag == "tls=1" else f"--{flag}"
+                                       for flag in self.settings.split())]
+
+    def run(self) -> Row:
+        # Not under /tmp, where a sync may cost nothing.
+        with tempfile.TemporaryDirectory(prefix="trial-", dir=ROOT / "build") as name:
+            folder = Path(name)
+            (folder / "scenario.toml").write_text(self.scenario())
+            ran = subprocess.run([*self.command(folder), "scenario.toml", "--out", "out"],
+                                 cwd=folder, capture_output=True, text=True, check=False)
+            if ran.returncode not in (0, 1) or "Crashed" in ran.stdout:
+                raise SystemExit(f"{self} failed:\n{ran.stdout[-1000:]}{ran.stderr[-1000:]}")
+            report = json.loads((folder / "out/report.json").read_text())
+        seconds = report["scenario"]["duration_s"]
+        measured = seconds / (seconds + report["scenario"]["warmup_s"])
+        cpu_ms = 1000 * report["usage"]["relays"]["cpu_s"] * measured
+        return {"workload": self.workload, "peer": self.peer, "settings": self.settings,
+                "seed": str(self.seed), "seconds": f"{seconds:g}",
+                **{key: format(report[key], form) for key, form in FIGURES.items()},
+                "relay_cpu_ms_per_m": f"{cpu_ms / max(report['metres'], 1):.2f}"}
+
+
+def read_rows(file: Path) -> list[Row]:
+    return list(csv.DictReader(file.read_text().splitlines())) if file.exists() else []
+
+
+def append_rows(file: Path, rows: list[Row]) -> None:
+    with file.open("a", newline="") as stream:
+        for row in rows:
+            writer = csv.DictWriter(stream, row, lineterminator="\n")
+            if stream.tell() == 0:
+                writer.writeheader()
+            writer.writerow(row)

@@ -1,0 +1,80 @@
+"""Tunes a peer for a workload, one flag at a time, on short runs of the whole fleet."""
+
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+
+from trial import Row, Trial, append_rows, read_rows
+
+SEED = 101  # No comparison uses it.
+SECONDS = {"empty": 18, "empty-1500": 15, "uneven": None, "real-board": 45}
+
+# Each step tries its changes on the best settings so far. Turns come round within 18 s, the longest
+# wait that Leash allows itself.
+SEARCHES: dict[tuple[str, str], list[list[str]]] = {
+    ("empty", "haproxy"): [
+        [f"rate-hz={hz} queue-ms=1 give-up-ms=455" for hz in (15, 7.5, 5, 3.75, 3, 2.5, 2, 1.5)],
+        [f"queue-ms={ms}" for ms in (3, 10, 30, 100)],
+        ["give-up-ms=0", "give-up-ms=385", "give-up-ms=420", "give-up-ms=0 timeout-server-ms=450"],
+    ],
+    ("empty", "turns"): [
+        [f"cycle-s=18 turn-share={share} rate-hz={hz} queue-ms=10 give-up-ms=455"
+         for hz, share in ((5, 0.27), (7.5, 0.16), (7.5, 0.18), (7.5, 0.2), (10, 0.125),
+                           (10, 0.14), (15, 0.085), (15, 0.095))],
+        ["queue-ms=1", "queue-ms=30", "give-up-ms=420", "resend=1"],
+    ],
+    ("empty-1500", "haproxy"): [
+        [f"rate-hz={hz} queue-ms=100 give-up-ms=490" for hz in (1, 1.15, 1.3, 1.4, 2, 15)],
+        ["queue-ms=1", "queue-ms=30"],
+    ],
+    ("empty-1500", "turns"): [
+        [f"cycle-s=18 turn-share={share} rate-hz={hz} queue-ms=100 give-up-ms=490"
+         for hz, share in ((1.4, 0.95), (2, 0.68))],
+    ],
+    ("uneven", "haproxy"): [
+        [f"rate-hz={hz} queue-ms=1 give-up-ms=455 balance=first" for hz in (15, 7.5, 5, 3)],
+        ["queue-ms=10", "balance=leastconn"],
+    ],
+    ("uneven", "turns"): [
+        [f"cycle-s=18 turn-share={share} rate-hz=7.5 queue-ms=5 give-up-ms=455 balance=first"
+         for share in (0.2, 0.25, 0.32, 0.42)],
+    ],
+    ("real-board", "haproxy"): [
+        [f"rate-hz={hz} queue-ms=30" for hz in (1, 1.15, 1.3, 1.5, 2, 15)],
+        ["queue-ms=1", "queue-ms=100"],
+    ],
+    ("real-board", "haproxy-resend"): [
+        [f"rate-hz={hz} queue-ms=30 resend=1" for hz in (1.1, 1.25)],
+    ],
+    ("real-board", "turns"): [
+        [f"cycle-s=18 turn-share={share} rate-hz={hz} queue-ms=30"
+         for hz, share in ((1.3, 0.9), (2, 0.6))],
+    ],
+}
+
+
+def best_settings(rows: list[Row], workload: str, peer: str) -> str:
+    """Those that drove farthest."""
+    tried = [row for row in rows if (row["workload"], row["peer"]) == (workload, peer)]
+    return max(tried, key=lambda row: float(row["metres"]))["settings"] if tried else ""
+
+
+def changed(settings: str, change: str) -> str:
+    flags = dict(flag.split("=") for flag in f"{settings} {change}".split())
+    return " ".join(f"{name}={value}" for name, value in flags.items() if value != "0")
+
+
+def search(workload: str, peer: str, jobs: int, file: Path) -> None:
+    """Appends each run to `file`, and repeats none that is already there."""
+    rows: list[Row] = []
+    known = {row["settings"]: row for row in read_rows(file)
+             if (row["workload"], row["peer"]) == (workload, peer)}
+    for step in SEARCHES[workload, peer]:
+        wanted = [changed(best_settings(rows, workload, peer), change) for change in step]
+        trials = [Trial(workload, peer, settings, SEED, SECONDS[workload])
+                  for settings in wanted if settings not in known]
+        with ThreadPoolExecutor(jobs) as pool:
+            for row in pool.map(Trial.run, trials):
+                append_rows(file, [row])
+                known[row["settings"]] = row
+        rows += [known[settings] for settings in wanted]
+    print(f"{workload} {peer}: {best_settings(rows, workload, peer)}")
