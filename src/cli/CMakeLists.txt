@@ -8,6 +8,7 @@ target_link_libraries(leash PRIVATE
   leash_run
   leash_io
   leash_report
+  leash_ops
   leash_relay_host
   leash_ros
   leash_server_host

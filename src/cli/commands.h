@@ -9,6 +9,7 @@ void add_sim(CLI::App& app);
 void add_run(CLI::App& app);
 void add_demo(CLI::App& app);
 void add_audit(CLI::App& app);
+void add_watch(CLI::App& app);
 void add_fake_model(CLI::App& app);
 void add_keys(CLI::App& app);
 void add_robot(CLI::App& app);

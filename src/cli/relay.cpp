@@ -9,6 +9,7 @@
 #include "host/relay/relay_host.h"
 #include "host/signals.h"
 #include "io/key_files.h"
+#include "ops/endpoints.h"
 
 namespace leash::cli {
 namespace {
@@ -18,6 +19,9 @@ Result<Exit> run_relay(const host::RelayConfig& config) {
   const Result<std::unique_ptr<io::Socket>> socket = io::open_udp(loop, config.listen);
   if (!socket) return tl::unexpected(socket.error());
   host::RelayHost relay(loop, **socket, config.keyring, config.options, host::warn);
+  const Result<ops::Port> http = ops::Port::open(config.http);
+  if (!http) return fail("{}; set `http` to another address", http.error().message);
+  const ops::HttpServer endpoints(*http, ops::endpoints_of(relay));
   host::obey_signals(
       loop, [&] { relay.drain(); },
       [&] {
@@ -25,7 +29,8 @@ Result<Exit> run_relay(const host::RelayConfig& config) {
           relay.set_keyring(keyring);
         });
       });
-  host::inform(fmt::format("relay {} listens on {}", config.options.name, config.listen));
+  host::inform(fmt::format("relay {} listens on {}, and serves HTTP on {}", config.options.name,
+                           config.listen, http->address()));
   loop.run();
   return Exit::kWell;
 }
@@ -33,9 +38,9 @@ Result<Exit> run_relay(const host::RelayConfig& config) {
 Result<Exit> show_relay(const host::RelayConfig& config) {
   const relay::Options& options = config.options;
   fmt::print(
-      "relay {}, reached at {}, listening on {}\n  joins [{}]\n"
+      "relay {}, reached at {}, listening on {}, serving HTTP on {}\n  joins [{}]\n"
       "  aims at waits of at most {} s, and asks for {} frames\n  its keyring names {} nodes\n",
-      options.name, options.address, config.listen, fmt::join(options.relays, ", "),
+      options.name, options.address, config.listen, config.http, fmt::join(options.relays, ", "),
       to_seconds(options.max_wait), options.uplink == relay::Uplink::kAll ? "all" : "paced",
       config.keyring.nodes.size());
   return Exit::kWell;

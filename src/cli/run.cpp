@@ -5,6 +5,7 @@
 #include "cli/commands.h"
 #include "lab/report/conclude.h"
 #include "lab/run/demo.h"
+#include "lab/run/live_page.h"
 
 namespace leash::cli {
 namespace {
@@ -19,7 +20,11 @@ struct Verdict {
   std::vector<audit::Report> reports;
   std::vector<std::string> crashes;
 
-  Result<> add_run(const lab::Scenario& scenario, const lab::RunOptions& options) {
+  Result<> add_run(const lab::Scenario& scenario, lab::RunOptions options, const ops::Port& page) {
+    const Result<lab::Cast> cast = lab::cast_with_live_page(scenario, page);
+    if (!cast) return tl::unexpected(cast.error());
+    options.cast = *cast;
+    fmt::print(stderr, "Watch it live at http://{}/\n", page.address());
     return lab::run_scenario(scenario, options).and_then([&](const lab::RunOutcome& outcome) {
       crashes.insert(crashes.end(), outcome.crashes.begin(), outcome.crashes.end());
       if (options.share.machines.size() > 1) return Result<>();
@@ -38,26 +43,36 @@ struct Verdict {
   }
 };
 
+constexpr const char* kFreePort = "127.0.0.1:0";
+constexpr const char* kListenHelp = "Where to serve the live page; by default a free loopback port";
+
 struct RunFlags {
+  std::string listen = kFreePort;
   fs::path scenario;
   lab::RunOptions options;
 };
 
 Result<Exit> run(const RunFlags& flags) {
+  const Result<ops::Port> page = ops::Port::open(flags.listen);
+  if (!page) return tl::unexpected(page.error());
   Verdict verdict;
   return lab::load_scenario(flags.scenario, lab::Stage::kProcesses)
-      .and_then(
-          [&](const lab::Scenario& scenario) { return verdict.add_run(scenario, flags.options); })
+      .and_then([&](const lab::Scenario& scenario) {
+        return verdict.add_run(scenario, flags.options, *page);
+      })
       .map([&] { return verdict.print(); });
 }
 
 struct DemoFlags {
+  std::string listen = kFreePort;
   fs::path dir = "out/demo";
   int robots = 0;
   int seconds = 30;
 };
 
 Result<Exit> demo(const DemoFlags& flags) {
+  const Result<ops::Port> page = ops::Port::open(flags.listen);
+  if (!page) return tl::unexpected(page.error());
   const double processors = lab::usable_processors();
   const int robots = flags.robots > 0 ? flags.robots : lab::demo_robots(processors);
   if (flags.robots == 0 && robots < lab::kEverydayRobots) {
@@ -74,7 +89,8 @@ Result<Exit> demo(const DemoFlags& flags) {
                "its own process:\n",
                expiry / 1ms, robots, scenario->relays.nodes.size(), scenario->slot_count());
     const fs::path dir = flags.dir / fmt::format("expiry-{}", expiry / 1ms);
-    if (Result<> ran = verdict.add_run(*scenario, {dir}); !ran) return tl::unexpected(ran.error());
+    if (Result<> ran = verdict.add_run(*scenario, {dir}, *page); !ran)
+      return tl::unexpected(ran.error());
     pages += fmt::format("  {}\n", (dir / "report.html").string());
   }
   fmt::print("\n");
@@ -93,6 +109,7 @@ void add_run(CLI::App& app) {
   command.add_option("SCENARIO", flags->scenario, "The scenario file")->required();
   command.add_option("--out", flags->options.dir, "The folder for the records and the report")
       ->required();
+  command.add_option("--listen", flags->listen, kListenHelp);
   command.add_option("--disks", flags->options.disks, "Keep the robots' logs here during the run");
 
   lab::Share& share = flags->options.share;
@@ -125,6 +142,7 @@ void add_demo(CLI::App& app) {
       add_command(app, "demo", "Run a fleet at both expiries, kill a relay, and compare the two",
                   "leash demo --robots 100", [flags] { return demo(*flags); });
   command.add_option("--out", flags->dir, "The folder for both runs")->capture_default_str();
+  command.add_option("--listen", flags->listen, kListenHelp);
   command.add_option("--robots", flags->robots, "By default 400, or what this machine carries")
       ->check(CLI::Range(1, 10'000));
   command.add_option("--seconds", flags->seconds, "Measured time of each run")

@@ -1,4 +1,5 @@
 #include <filesystem>
+#include <optional>
 
 #include "cli/commands.h"
 #include "cli/node_command.h"
@@ -6,6 +7,7 @@
 #include "host/server/server_host.h"
 #include "host/signals.h"
 #include "models/models.h"
+#include "ops/endpoints.h"
 
 namespace leash::cli {
 namespace {
@@ -17,6 +19,12 @@ Result<Exit> run_server(const host::ServerConfig& config) {
   const auto model = models::connect(config.model, config.options.slots, loop);
   host::ServerHost server(loop, **socket, config.membership.key, config.options, *model,
                           host::warn);
+  std::optional<ops::HttpServer> endpoints;
+  if (!config.http.empty()) {
+    const Result<ops::Port> http = ops::Port::open(config.http);
+    if (!http) return fail("{}; set `http` to another address", http.error().message);
+    endpoints.emplace(*http, ops::endpoints_of(server));
+  }
   host::obey_signals(
       loop, [&] { server.drain(); },
       [&] {

@@ -30,6 +30,7 @@ RelayConfig read_relay_config(config::Table root) {
                                {{"paced", relay::Uplink::kPaced}, {"all", relay::Uplink::kAll}});
 
   config.listen = read_address(root, "listen", fmt::format("[::]:{}", reached.port));
+  config.http = read_address(root, "http", fmt::format("127.0.0.1:{}", reached.port));
 
   config.keyring_file = root.path("keyring");
   if (root.has("keyring")) {

@@ -13,6 +13,7 @@ namespace leash::host {
 struct RelayConfig {
   relay::Options options;
   std::string listen;
+  std::string http;
   std::filesystem::path keyring_file;
   io::Keyring keyring;
 };

@@ -10,6 +10,7 @@ ServerConfig read_server_config(config::Table root) {
           .options = {.name = membership.key.claim.identity.name,
                       .relays = membership.relays,
                       .slots = static_cast<int>(root.integer("slots", 1, {1, 64}))},
+          .http = read_address(root, "http", ""),
           .model = models::read_config(root.table("model"))};
 }
 

@@ -11,6 +11,7 @@ namespace leash::host {
 struct ServerConfig {
   Membership membership;
   server::Options options;
+  std::string http;  // Empty: none.
   models::Config model;
 };
 

@@ -1,1 +1,1 @@
-leash_library(report leash_audit)
+leash_library(report leash_audit leash_web)

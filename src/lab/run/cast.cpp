@@ -6,6 +6,7 @@
 #include "lab/serving/adapted_model.h"
 #include "lab/world/fake_model.h"
 #include "lab/world/recorded_model.h"
+#include "ops/endpoints.h"
 
 namespace leash::lab {
 namespace {
@@ -73,7 +74,9 @@ Result<> run_robot(Station& station) {
   return run_robot_over(station, network, [&](wire::Node& robot) { network.drive(robot); });
 }
 
-Result<> run_relay(Station& station) {
+Result<> run_relay(Station& station) { return run_relay_on(station, nullptr); }
+
+Result<> run_relay_on(Station& station, const ops::Port* http) {
   auto records = open_records(station);
   if (!records) return tl::unexpected(records.error());
   const auto record = [&](const wire::Plan& plan) {
@@ -91,6 +94,8 @@ Result<> run_relay(Station& station) {
       .on_plan = record};
   host::RelayHost relay(station.loop, station.socket, station.site.keyring, options,
                         station.warner());
+  std::optional<ops::HttpServer> endpoints;
+  if (http) endpoints.emplace(*http, ops::endpoints_of(relay));
   station.run([&] { relay.drain(); });
   return records->close();
 }

@@ -9,6 +9,7 @@
 #include "base/result.h"
 #include "lab/records/writer.h"
 #include "lab/run/station.h"
+#include "ops/http.h"
 #include "server/model.h"
 
 namespace leash::lab {
@@ -18,6 +19,8 @@ Result<> run_robot(Station& station);
 Result<> run_relay(Station& station);
 Result<> run_server(Station& station);
 
+// The same relay, which also serves its state on `http` unless that is null.
+Result<> run_relay_on(Station& station, const ops::Port* http);
 // The same robot on another network. `drive` is to hand it that network's events from then on.
 Result<> run_robot_over(Station& station, wire::Network& network,
                         const std::function<void(wire::Node&)>& drive);

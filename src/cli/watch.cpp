@@ -1,0 +1,58 @@
+#include "ops/watch.h"
+
+#include <memory>
+
+#include "cli/commands.h"
+#include "io/address.h"
+#include "ops/status.h"
+
+namespace leash::cli {
+namespace {
+
+struct Flags {
+  ops::Relays relays{{"127.0.0.1:7300"}};
+  std::string listen = "127.0.0.1:7380";
+  bool json = false;
+};
+
+Result<Exit> watch(const Flags& flags) {
+  const Result<ops::Port> port = ops::Port::open(flags.listen);
+  if (!port) return fail("{}; choose another address with --listen", port.error().message);
+  fmt::print(stderr, "The live page is at http://{}/\n", port->address());
+  ops::watch_for_ever(*port, flags.relays);
+}
+
+Result<Exit> status(const Flags& flags) {
+  return ops::fleet_status(flags.relays, flags.json).map([](const std::string& text) {
+    fmt::print("{}", text);
+    return Exit::kWell;
+  });
+}
+
+void add_relays(CLI::App& command, ops::Relays& relays) {
+  command
+      .add_option("RELAY", relays.addresses,
+                  "HOST:PORT where a relay serves HTTP; one is enough to find the others")
+      ->check([](const std::string& address) {
+        const auto split = io::split_address(address);
+        return split ? "" : split.error().message;
+      })
+      ->capture_default_str();
+}
+
+}  // namespace
+
+void add_watch(CLI::App& app) {
+  const auto flags = std::make_shared<Flags>();
+  CLI::App& page = add_command(app, "watch", "Serve a live, read-only page of a cluster",
+                               "leash watch 10.0.0.7:7300", [flags] { return watch(*flags); });
+  add_relays(page, flags->relays);
+  page.add_option("--listen", flags->listen, "Where to serve it")->capture_default_str();
+
+  CLI::App& once = add_command(app, "status", "Show a cluster's robots, relays and servers",
+                               "leash status 10.0.0.7:7300", [flags] { return status(*flags); });
+  add_relays(once, flags->relays);
+  once.add_flag("--json", flags->json, "Print JSON");
+}
+
+}  // namespace leash::cli

@@ -1,0 +1,156 @@
+#include "ops/endpoints.h"
+
+#include <optional>
+#include <thread>
+
+#include "io/clock.h"
+#include "ops/metrics.h"
+
+namespace leash::ops {
+namespace {
+
+constexpr Duration kLoopPatience = 500ms;
+constexpr Duration kSnapshotLife = 250ms;
+constexpr Duration kTimelineGap = 10ms;
+
+Reply stuck() { return {503, "The node's loop does not answer.\n"}; }
+
+// The host's newest snapshot. A loop that is stuck is not asked again until it has answered.
+template <typename Host>
+class Snapshots {
+ public:
+  explicit Snapshots(Host& host) : host_(host) {}
+
+  // True if there is a new one.
+  bool refresh() {
+    if (io::system_clock().now() < good_until_) return false;
+    // An answer that came too late for an earlier client is old by now.
+    if (!asked_.valid() || asked_.wait_for(0s) == std::future_status::ready) {
+      asked_ = host_.snapshot();
+    }
+    newest.reset();
+    if (asked_.wait_for(kLoopPatience) == std::future_status::ready) newest = asked_.get();
+    good_until_ = io::system_clock().now() + kSnapshotLife;
+    return newest.has_value();
+  }
+
+  std::optional<typename Host::Snapshot> newest;  // None while the loop is stuck.
+
+ private:
+  Host& host_;
+  std::future<typename Host::Snapshot> asked_;
+  Instant good_until_ = Instant::min();
+};
+
+// `unready` is why the node should get no work, or empty.
+Reply common_reply(std::string_view path, std::string_view unready,
+                   const std::function<std::string()>& metrics) {
+  if (path == "/metrics") return {200, metrics(), "text/plain; version=0.0.4; charset=utf-8"};
+  if (path == "/readyz" && !unready.empty()) return {503, std::string(unready)};
+  if (path == "/readyz" || path == "/healthz") return {200, "ok\n"};
+  return {404, "Ask for /healthz, /readyz or /metrics. `leash watch` serves the live page.\n"};
+}
+
+RelayState state_of(const host::RelayHost::Snapshot& snapshot) {
+  RelayState state;
+  state.set_name(snapshot.view.name);
+  state.set_open(snapshot.view.open);
+  state.set_busy_share(static_cast<float>(snapshot.busy_share));
+  for (const relay::RobotView& view : snapshot.view.robots) {
+    RobotState& robot = *state.add_robots();
+    robot.set_name(view.name);
+    robot.set_boot(static_cast<std::uint64_t>(view.boot));
+    robot.set_epoch(static_cast<std::uint32_t>(view.epoch));
+    robot.set_motion(view.motion);
+    robot.set_waited_ms(view.waited / 1ms);
+    robot.set_silent_ms((snapshot.at - view.heard) / 1ms);
+    robot.set_weight(static_cast<float>(view.weight));
+    if (view.telemetry.ByteSizeLong() > 0) *robot.mutable_telemetry() = view.telemetry;
+  }
+  for (const relay::ServerView& view : snapshot.view.servers) {
+    ServerState& server = *state.add_servers();
+    server.set_name(view.name);
+    server.set_model_version(view.model_version);
+    server.set_health(static_cast<std::uint32_t>(view.health));
+    server.set_lent(view.lent);
+    server.set_busy(view.busy);
+    server.set_latency_ms(view.latency / 1ms);
+  }
+  for (const auto& [name, address] : snapshot.view.relays) {
+    wire::RelayAddress& relay = *state.add_directory();
+    relay.set_name(name);
+    relay.set_address(address);
+  }
+  return state;
+}
+
+class RelayEndpoints {
+ public:
+  explicit RelayEndpoints(host::RelayHost& relay) : relay_(relay), snapshots_(relay) {}
+
+  Reply reply(std::string_view path, std::string_view query) {
+    const bool refreshed = snapshots_.refresh();
+    if (!snapshots_.newest) return stuck();
+    const host::RelayHost::Snapshot& snapshot = *snapshots_.newest;
+    if (refreshed) take(snapshot);
+    if (path == "/state") return {200, states_.SerializeAsString(), kProtobuf};
+    if (path == "/timeline") return timeline(snapshot.at, std::string(query));
+    return common_reply(
+        path, snapshot.view.open ? "" : "It has no servers, or is draining.\n",
+        [&] { return relay_metrics(snapshot, states_.relays(0), odometer_.total()); });
+  }
+
+ private:
+  void take(const host::RelayHost::Snapshot& snapshot) {
+    taken_at_ = io::system_clock().now();
+    states_.Clear();
+    *states_.add_relays() = state_of(snapshot);
+    for (const RobotState& robot : states_.relays(0).robots()) odometer_.see(robot);
+    odometer_.end_round();
+  }
+
+  Reply timeline(Instant snapshot_at, std::string robot) {
+    std::this_thread::sleep_for(kTimelineGap);
+    auto events = relay_.timeline(std::move(robot));
+    if (events.wait_for(kLoopPatience) != std::future_status::ready) return stuck();
+    const Instant now = snapshot_at + (io::system_clock().now() - taken_at_);
+    Timeline timeline;
+    timeline.set_relay(states_.relays(0).name());
+    for (const relay::TimelineEvent& from : events.get()) {
+      Timeline::Event& event = *timeline.add_events();
+      event.set_kind(static_cast<std::uint32_t>(from.kind));
+      event.set_ago_ms((now - from.at) / 1ms);
+      event.set_epoch(static_cast<std::uint32_t>(from.epoch));
+      event.set_frame(static_cast<std::uint64_t>(from.frame));
+      if (from.lease_end > from.at) event.set_lease_ms((from.lease_end - from.at) / 1ms);
+    }
+    return {200, timeline.SerializeAsString(), kProtobuf};
+  }
+
+  host::RelayHost& relay_;
+  Snapshots<host::RelayHost> snapshots_;
+  Instant taken_at_;
+  States states_;
+  Odometer odometer_;
+};
+
+}  // namespace
+
+HttpServer::Handler endpoints_of(host::RelayHost& relay) {
+  return std::bind_front(&RelayEndpoints::reply, std::make_shared<RelayEndpoints>(relay));
+}
+
+HttpServer::Handler endpoints_of(host::ServerHost& server) {
+  return [snapshots = std::make_shared<Snapshots<host::ServerHost>>(server)](
+             std::string_view path, std::string_view /*query*/) {
+    snapshots->refresh();
+    if (!snapshots->newest) return stuck();
+    const host::ServerHost::Snapshot& snapshot = *snapshots->newest;
+    std::string_view unready;
+    if (snapshot.view.relays == 0) unready = "It hears no relay.\n";
+    if (!snapshot.view.serving) unready = "Its model is not warm and well, or it is draining.\n";
+    return common_reply(path, unready, [&] { return server_metrics(snapshot); });
+  };
+}
+
+}  // namespace leash::ops

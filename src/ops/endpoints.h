@@ -1,0 +1,16 @@
+// What relays and servers answer over HTTP: /healthz, /readyz and /metrics, and for a relay also
+// /state and /timeline. A node's loop only hands over copies, a few a second at most, however many
+// clients ask. All else happens on the HTTP server's thread.
+#pragma once
+
+#include "host/relay/relay_host.h"
+#include "host/server/server_host.h"
+#include "ops/http.h"
+
+namespace leash::ops {
+
+// The host must outlive the handler.
+HttpServer::Handler endpoints_of(host::RelayHost& relay);
+HttpServer::Handler endpoints_of(host::ServerHost& server);
+
+}  // namespace leash::ops

@@ -1,0 +1,56 @@
+// As much HTTP as read-only pages need: a server of GET requests, and a client.
+#pragma once
+
+#include <functional>
+#include <memory>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "base/result.h"
+#include "guard/units.h"
+
+namespace leash::ops {
+
+// A listening TCP socket. It may be opened before a fork, and served by one child after another.
+class Port {
+ public:
+  // Takes "host:port". Port 0 picks a free one.
+  static Result<Port> open(const std::string& address);
+
+  [[nodiscard]] const std::string& address() const { return address_; }
+
+ private:
+  friend class HttpServer;
+
+  std::shared_ptr<const int> descriptor_;
+  std::string address_;
+};
+
+inline constexpr std::string_view kProtobuf = "application/x-protobuf";
+
+struct Reply {
+  unsigned status = 200;
+  std::string body;
+  std::string_view type = "text/plain; charset=utf-8";
+};
+
+// Serves on a thread of its own, from construction to destruction. No client can hold up another.
+class HttpServer {
+ public:
+  // Takes a path and its query, undecoded.
+  using Handler = std::function<Reply(std::string_view path, std::string_view query)>;
+
+  HttpServer(const Port& port, Handler handler);
+  ~HttpServer();
+
+ private:
+  class State;
+  std::unique_ptr<State> state_;
+};
+
+// Asks each "host:port" for `target`, all at once. Any status but 200 is an Error.
+std::vector<Result<std::string>> get_all(const std::vector<std::string>& addresses,
+                                         const std::string& target, Duration patience);
+
+}  // namespace leash::ops

@@ -1,0 +1,163 @@
+#include "ops/metrics.h"
+
+#include <prometheus/metric_family.h>
+#include <prometheus/text_serializer.h>
+
+#include <map>
+#include <optional>
+#include <sstream>
+
+#include "base/time.h"
+#include "ops/names.h"
+
+namespace leash::ops {
+namespace {
+
+// A robot has series of its own only while it needs attention, so a large fleet stays cheap.
+constexpr double kDiskWorthNamingS = 7 * 24 * 3600;
+
+class Sheet {
+ public:
+  using Labels = std::vector<prometheus::ClientMetric::Label>;
+
+  // A name that ends in _total is a counter. Any other is a gauge.
+  void add(const std::string& name, std::string_view help, auto value, Labels labels = {}) {
+    prometheus::MetricFamily& family = families_[name];
+    family.name = "leash_" + name;
+    family.help = help;
+    family.type =
+        name.ends_with("_total") ? prometheus::MetricType::Counter : prometheus::MetricType::Gauge;
+    const auto number = static_cast<double>(value);
+    family.metric.push_back({.label = std::move(labels), .counter = {number}, .gauge = {number}});
+  }
+
+  std::string text() && {
+    std::vector<prometheus::MetricFamily> families;
+    families.reserve(families_.size());
+    for (auto& [name, family] : families_) families.push_back(std::move(family));
+    std::ostringstream text;
+    prometheus::TextSerializer().Serialize(text, families);
+    return std::move(text).str();
+  }
+
+ private:
+  std::map<std::string, prometheus::MetricFamily> families_;
+};
+
+void add_network(Sheet& sheet, const io::NetworkStats& network) {
+  sheet.add("network_received_bytes_total", "Bytes of datagrams received.", network.bytes_in);
+  sheet.add("network_sent_bytes_total", "Bytes of datagrams sent.", network.bytes_out);
+  sheet.add("network_received_packets_total", "Datagrams received.", network.packets_in);
+  sheet.add("network_sent_packets_total", "Datagrams sent.", network.packets_out);
+  sheet.add("network_handshakes_total", "Handshakes that became links.", network.handshakes);
+  sheet.add("network_refused_handshakes_total", "Handshakes with a wrong, retired or revoked key.",
+            network.refused_handshakes);
+  sheet.add("network_refused_packets_total", "Datagrams from strangers, damaged or replayed.",
+            network.refused_packets);
+  sheet.add("network_over_rate_packets_total", "Datagrams beyond what one link may send.",
+            network.over_rate_packets);
+}
+
+void add_robots(Sheet& sheet, const RelayState& state) {
+  std::array<int, kRobotStates.size()> by_state{};
+  std::uint32_t longest_wait_ms = 0;
+  std::optional<double> least_disk_s;
+  for (const RobotState& robot : state.robots()) {
+    ++by_state[state_of(robot)];
+    if (state_of(robot) == kUnheard) continue;
+    if (wants_to_move(robot)) longest_wait_ms = std::max(longest_wait_ms, robot.waited_ms());
+    const wire::Telemetry& telemetry = robot.telemetry();
+    if (telemetry.missed_ticks() > 0) {
+      sheet.add("robot_missed_ticks", "Ticks missed since the robot's boot, if any.",
+                telemetry.missed_ticks(), {{"robot", robot.name()}});
+    }
+    if (!telemetry.has_log_hours_left()) continue;
+    const double disk_s = telemetry.log_hours_left() * 3600.0;
+    least_disk_s = std::min(least_disk_s.value_or(disk_s), disk_s);
+    if (disk_s < kDiskWorthNamingS) {
+      sheet.add("robot_log_left_seconds", "Time until the log fills the disk, if under a week.",
+                disk_s, {{"robot", robot.name()}});
+    }
+  }
+  for (std::size_t i = 0; i < by_state.size(); ++i) {
+    sheet.add("relay_robots", "Attached robots.", by_state[i],
+              {{"state", word_for(kRobotStates, i)}});
+  }
+  sheet.add("relay_longest_wait_seconds", "The longest that a robot has waited to gain a metre.",
+            longest_wait_ms / 1e3);
+  if (least_disk_s) {
+    sheet.add("relay_least_log_left_seconds", "Time until the first robot's log fills its disk.",
+              *least_disk_s);
+  }
+}
+
+void add_servers(Sheet& sheet, const RelayState& state) {
+  std::map<std::pair<std::string, std::uint32_t>, int> by_kind;
+  std::uint64_t lent = 0;
+  std::uint64_t busy = 0;
+  for (const ServerState& server : state.servers()) {
+    if (server.lent() > 0) ++by_kind[{as_text(server.model_version()), server.health()}];
+    lent += server.lent();
+    busy += server.busy();
+  }
+  for (const auto& [kind, count] : by_kind) {
+    sheet.add("relay_servers", "Servers that lend this relay a slot.", count,
+              {{"model_version", kind.first}, {"health", word_for(kServerHealths, kind.second)}});
+  }
+  sheet.add("relay_slots", "Slots lent to this relay.", lent);
+  sheet.add("relay_busy_slots", "Those of them that are at work.", busy);
+}
+
+}  // namespace
+
+std::string relay_metrics(const host::RelayHost::Snapshot& snapshot, const RelayState& state,
+                          const Counts& counts) {
+  Sheet sheet;
+  sheet.add("relay_open", "1 if the relay has servers and is not draining.", state.open(),
+            {{"relay", state.name()}});
+  sheet.add("relay_load_ratio", "The share of time that its thread works.", snapshot.busy_share);
+  sheet.add("relay_peers", "Relays that it hears, itself included.", state.directory_size());
+  for (const auto& [event, count] : snapshot.view.counts) {
+    sheet.add("relay_events_total", "What became of frames and answers.", count,
+              {{"event", event}});
+  }
+  const double tick_s = to_seconds(kTickPeriod);
+  sheet.add("relay_driven_meters_total", "Distance driven by its robots.",
+            static_cast<double>(counts.driven_mm) / 1e3);
+  sheet.add("relay_wanting_seconds_total", "Time for which its robots wanted to move.",
+            static_cast<double>(counts.wanting_ticks) * tick_s);
+  sheet.add("relay_fresh_seconds_total", "The part of that time which a plan drove.",
+            static_cast<double>(counts.fresh_ticks) * tick_s);
+  for (std::size_t i = 0; i < counts.refusals.size(); ++i) {
+    sheet.add("relay_refusals_total", "Plans that its robots refused.", counts.refusals[i],
+              {{"reason", word_for(guard::kRefusalNames, i)}});
+  }
+  add_robots(sheet, state);
+  add_servers(sheet, state);
+  add_network(sheet, snapshot.network);
+  return std::move(sheet).text();
+}
+
+std::string server_metrics(const host::ServerHost::Snapshot& snapshot) {
+  const server::View& view = snapshot.view;
+  Sheet sheet;
+  sheet.add("server_serving", "1 if the model is warm and well, and the server is not draining.",
+            view.serving, {{"server", view.name}});
+  sheet.add("server_model_info", "The model behind the server.", 1,
+            {{"model_version", as_text(view.model_version)}});
+  sheet.add("server_slots", "Requests that it runs at once.", view.slots);
+  sheet.add("server_busy_slots", "Slots at work.", view.busy_slots);
+  sheet.add("server_relays", "Relays that it hears.", view.relays);
+  sheet.add("server_work_seconds_total", "Slot time at work.", to_seconds(view.worked));
+  for (const auto& [outcome, count] : {std::pair{"answered", view.answered},
+                                       {"cancelled", view.cancelled},
+                                       {"failed", view.failed},
+                                       {"refused", view.refused},
+                                       {"malformed", view.malformed}}) {
+    sheet.add("server_requests_total", "Requests by outcome.", count, {{"outcome", outcome}});
+  }
+  add_network(sheet, snapshot.network);
+  return std::move(sheet).text();
+}
+
+}  // namespace leash::ops

@@ -1,0 +1,35 @@
+// The words that operators see.
+#pragma once
+
+#include <array>
+#include <cstddef>
+#include <string>
+#include <string_view>
+
+#include "ops/state.pb.h"
+
+namespace leash::ops {
+
+// Those of wire::Motion, and one for a robot that no relay hears.
+inline constexpr auto kRobotStates = std::to_array<std::string_view>(
+    {"parked", "waiting", "driving", "braking", "halted", "unheard"});
+inline constexpr std::size_t kUnheard = kRobotStates.size() - 1;
+inline constexpr auto kServerHealths =
+    std::to_array<std::string_view>({"well", "cold", "slow", "wrong"});
+inline constexpr auto kEventKinds =
+    std::to_array<std::string_view>({"attached", "dispatched", "dropped", "plan", "no_plan"});
+
+// A later release may send numbers that this one has no word for.
+template <std::size_t kCount>
+std::string word_for(const std::array<std::string_view, kCount>& words, std::size_t number) {
+  return std::string(number < kCount ? words[number] : "other");
+}
+
+// An index into kRobotStates.
+std::size_t state_of(const RobotState& robot);
+bool wants_to_move(const RobotState& robot);
+
+// Valid UTF-8 with no control characters, whatever the bytes were.
+std::string as_text(std::string_view bytes);
+
+}  // namespace leash::ops

@@ -1,0 +1,41 @@
+// Turns robots' counts, each from its own boot, into totals that never fall.
+#pragma once
+
+#include <array>
+#include <cstdint>
+#include <string>
+#include <unordered_map>
+
+#include "guard/refusal.h"
+#include "ops/state.pb.h"
+
+namespace leash::ops {
+
+struct Counts {
+  std::uint64_t driven_mm = 0;
+  std::uint64_t wanting_ticks = 0;
+  std::uint64_t fresh_ticks = 0;
+  std::array<std::uint64_t, guard::kRefusalCount> refusals{};
+};
+
+// A boot adds only what it counts after it is first seen: the rest was another relay's to count.
+class Odometer {
+ public:
+  void see(const RobotState& robot);
+  // Forgets the robots that were not seen since the last call.
+  void end_round();
+
+  [[nodiscard]] const Counts& total() const { return total_; }
+
+ private:
+  struct Reading {
+    std::uint64_t boot = 0;
+    Counts counts;
+    bool seen = false;
+  };
+
+  Counts total_;
+  std::unordered_map<std::string, Reading> readings_;
+};
+
+}  // namespace leash::ops

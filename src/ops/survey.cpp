@@ -1,0 +1,85 @@
+#include "ops/survey.h"
+
+#include <algorithm>
+
+#include "ops/http.h"
+
+namespace leash::ops {
+namespace {
+
+constexpr Duration kPatience = 700ms;
+constexpr std::size_t kMostRelays = 1000;
+// A relay that nobody has heard for this many rounds was retired, and is no longer missed.
+constexpr int kRoundsMissed = 600;
+
+}  // namespace
+
+Round Survey::ask() {
+  Round round;
+  heard_.clear();
+  std::set<std::string> asked;
+  const auto not_yet_asked = [&] {
+    std::vector<std::string> addresses;
+    for (const std::string& address : given_.addresses) {
+      if (asked.insert(address).second) addresses.push_back(address);
+    }
+    for (const auto& [name, relay] : learnt_) {
+      const bool given = std::ranges::any_of(given_.addresses, [&, &name = name](auto& address) {
+        return names_.contains(address) && names_.at(address) == name;
+      });
+      if (given || heard_.contains(name) || !asked.insert(relay.address).second) continue;
+      addresses.push_back(relay.address);
+      names_.try_emplace(relay.address, name);
+    }
+    return addresses;
+  };
+  ask_at(not_yet_asked(), round);
+  ask_at(not_yet_asked(), round);  // Those that the first have just named.
+
+  for (auto& [name, relay] : learnt_) ++relay.rounds_unheard;
+  std::erase_if(learnt_, [](auto& entry) { return entry.second.rounds_unheard > kRoundsMissed; });
+  auto& silent = *round.states.mutable_silent();
+  silent.erase(std::remove_if(silent.begin(), silent.end(),
+                              [&](auto& relay) { return heard_.contains(relay.name()); }),
+               silent.end());
+  auto& relays = *round.states.mutable_relays();
+  std::sort(relays.pointer_begin(), relays.pointer_end(),
+            [](const RelayState* a, const RelayState* b) { return a->name() < b->name(); });
+  round.states.set_gathered(true);
+  return round;
+}
+
+void Survey::ask_at(const std::vector<std::string>& addresses, Round& round) {
+  const std::vector<Result<std::string>> replies = get_all(addresses, "/state", kPatience);
+  for (std::size_t i = 0; i < addresses.size(); ++i) {
+    const std::string& address = addresses[i];
+    States states;
+    if (!replies[i] || !states.ParseFromString(*replies[i]) ||
+        (!states.gathered() && states.relays_size() != 1)) {
+      const std::string why = replies[i] ? "it is not a relay" : replies[i].error().message;
+      SilentRelay& silent = *round.states.add_silent();
+      silent.set_name(names_.contains(address) ? names_[address] : address);
+      silent.set_why(fmt::format("{}: {}", address, why));
+      continue;
+    }
+    round.answered.push_back(address);
+    round.states.mutable_silent()->MergeFrom(states.silent());
+    if (!states.gathered()) {
+      names_[address] = states.relays(0).name();
+      if (given_.follow) learn_from(states.relays(0));
+    }
+    for (RelayState& relay : *states.mutable_relays()) {
+      if (heard_.insert(relay.name()).second) *round.states.add_relays() = std::move(relay);
+    }
+  }
+}
+
+void Survey::learn_from(const RelayState& relay) {
+  for (const wire::RelayAddress& other : relay.directory()) {
+    if (learnt_.size() < kMostRelays || learnt_.contains(other.name())) {
+      learnt_[other.name()] = {other.address()};
+    }
+  }
+}
+
+}  // namespace leash::ops

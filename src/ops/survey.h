@@ -1,0 +1,45 @@
+// Asks a cluster's relays for their state.
+#pragma once
+
+#include <map>
+#include <set>
+#include <string>
+#include <vector>
+
+#include "ops/state.pb.h"
+
+namespace leash::ops {
+
+struct Relays {
+  std::vector<std::string> addresses;  // Where relays, or other watchers, serve HTTP.
+  // Also ask each relay that these know of, on the TCP port that has its UDP port's number.
+  bool follow = true;
+};
+
+struct Round {
+  States states;                      // In order of name, each relay once.
+  std::vector<std::string> answered;  // Addresses.
+};
+
+class Survey {
+ public:
+  explicit Survey(Relays relays) : given_(std::move(relays)) {}
+
+  Round ask();
+
+ private:
+  struct Learnt {
+    std::string address;
+    int rounds_unheard = 0;
+  };
+
+  void ask_at(const std::vector<std::string>& addresses, Round& round);
+  void learn_from(const RelayState& relay);
+
+  Relays given_;
+  std::map<std::string, std::string> names_;  // By address.
+  std::map<std::string, Learnt> learnt_;      // By name.
+  std::set<std::string> heard_;               // In this round.
+};
+
+}  // namespace leash::ops

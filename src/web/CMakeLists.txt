@@ -1,0 +1,11 @@
+# The pages' files are compiled in, so that the program needs none beside it.
+file(GLOB files CONFIGURE_DEPENDS *.css *.html *.js)
+set_property(DIRECTORY APPEND PROPERTY CMAKE_CONFIGURE_DEPENDS ${files})
+set(entries "")
+foreach(file IN LISTS files)
+  cmake_path(GET file FILENAME name)
+  file(READ "${file}" text)
+  string(APPEND entries "{\"${name}\", R\"asset(${text})asset\"},\n")
+endforeach()
+file(CONFIGURE OUTPUT "${PROJECT_BINARY_DIR}/generated/web/files.inc" CONTENT "@entries@" @ONLY)
+leash_library(web)
