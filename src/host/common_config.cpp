@@ -35,6 +35,14 @@ std::vector<std::string> read_addresses(config::Table table, std::string_view ke
   return addresses;
 }
 
+io::Keyring read_keyring(config::Table root) {
+  root.require("keyring", R"("keyring.toml")");
+  if (!root.has("keyring")) return {};
+  const Result<io::Keyring> keyring = io::read_keyring(root.path("keyring"));
+  if (!keyring) root.refuse("keyring", keyring.error().message);
+  return keyring.value_or(io::Keyring{});
+}
+
 Membership read_membership(config::Table root, wire::Role role) {
   root.require("relays", R"(["10.0.0.7:7300"])");
   root.require("key", fmt::format(R"("{}.key")", io::to_string(role)));

@@ -29,6 +29,9 @@ inline constexpr std::string_view kAnyPort = "[::]:0";
 std::string read_address(config::Table table, std::string_view key, std::string_view fallback);
 std::vector<std::string> read_addresses(config::Table table, std::string_view key);
 
+// From the file that `keyring` names.
+io::Keyring read_keyring(config::Table root);
+
 // What a robot or a server needs to join a cluster.
 struct Membership {
   std::filesystem::path key_file;

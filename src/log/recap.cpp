@@ -5,14 +5,6 @@
 #include "log/segment.h"
 
 namespace leash::log {
-namespace {
-
-// A Brake does not, because its ramp starts from what came before.
-bool sets_course(const Record& record) {
-  return record.has_started() || record.has_rest() || record.has_missed();
-}
-
-}  // namespace
 
 void RecapKeeper::add(Batch batch) {
   std::uint64_t number = batch.first_record();

@@ -8,6 +8,11 @@
 
 namespace leash::log {
 
+// A Brake does not, because its ramp starts from what came before.
+inline bool sets_course(const Record& record) {
+  return record.has_started() || record.has_rest() || record.has_missed();
+}
+
 class RecapKeeper {
  public:
   void add(Batch batch);

@@ -159,6 +159,7 @@ max_turn_rate = 0.75
 base_timeout_ms = {}
 [log]
 folder = "log"
+keep_days = 7
 {})",
                                    fmt::join(addresses(), R"(", ")"), base_timeout_ms, more));
 }

@@ -2,14 +2,12 @@
 
 #include "host/common_config.h"
 #include "io/address.h"
-#include "io/key_files.h"
 
 namespace leash::host {
 
 RelayConfig read_relay_config(config::Table root) {
   root.require("name", R"("relay-a")");
   root.require("address", R"("10.0.0.7:7300")");
-  root.require("keyring", R"("keyring.toml")");
 
   RelayConfig config;
   relay::Options& options = config.options;
@@ -33,13 +31,7 @@ RelayConfig read_relay_config(config::Table root) {
   config.http = read_address(root, "http", fmt::format("127.0.0.1:{}", reached.port));
 
   config.keyring_file = root.path("keyring");
-  if (root.has("keyring")) {
-    if (const Result<io::Keyring> keyring = io::read_keyring(config.keyring_file)) {
-      config.keyring = *keyring;
-    } else {
-      root.refuse("keyring", keyring.error().message);
-    }
-  }
+  config.keyring = read_keyring(root);
   return config;
 }
 

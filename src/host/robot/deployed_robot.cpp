@@ -26,7 +26,8 @@ DeployedRobot::DeployedRobot(io::Loop& loop, const RobotConfig& config,
       socket_(std::move(socket)),
       disk_(std::move(disk)),
       network_(loop, *socket_, membership_.key, voice.warn),
-      host_(loop, network_, *disk_, base, with_hooks(config.options), voice.warn) {
+      host_(loop, network_, *disk_, base, with_hooks(config.options), voice.warn),
+      keeper_(*disk_, host_.boot(), config.keeper, membership_.key, voice.warn) {
   network_.drive(host_);
 }
 
@@ -49,12 +50,16 @@ void DeployedRobot::shut_down() {
 
 Result<> DeployedRobot::reload_key() {
   return reread_key(membership_).map([this](const io::NodeKey& key) {
+    keeper_.set_key(key);
     loop_.post([this, key] { network_.set_credentials(key); });
   });
 }
 
 RobotOptions DeployedRobot::with_hooks(RobotOptions options) {
   options.on_status = [this](const RobotStatus& status) { on_status(status); };
+  options.keep_image = [this](BootId, FrameNumber frame, std::string jpeg) {
+    keeper_.keep_image(frame, std::move(jpeg));
+  };
   return options;
 }
 

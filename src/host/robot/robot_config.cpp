@@ -28,6 +28,7 @@ RobotConfig read_robot_config(config::Table root) {
   config::Table log = root.table("log");
   log.require("folder", R"("/var/lib/leash-robot")");
   config.log_folder = log.path("folder");
+  config.keeper = archive::read_keeper_settings(log);
   return config;
 }
 
@@ -39,10 +40,10 @@ std::string describe(const RobotConfig& config) {
   };
   return fmt::format(
       "robot {}, joining at {}\n  plans start within {} ms of their frame, and expire after {} ms\n"
-      "  drives {}\n  turns {}\n  the base times out after {} ms\n",
+      "  drives {}\n  turns {}\n  the base times out after {} ms\n  {}\n",
       config.options.name, fmt::join(config.options.relays, ", "), limits.accept_within / 1ms,
       limits.expire_after / 1ms, axis(limits.linear, "m"), axis(limits.angular, "rad"),
-      limits.base_timeout / 1ms);
+      limits.base_timeout / 1ms, describe(config.keeper));
 }
 
 }  // namespace leash::host

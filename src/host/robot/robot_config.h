@@ -3,6 +3,7 @@
 
 #include <filesystem>
 
+#include "archive/keeper.h"
 #include "config/document.h"
 #include "host/common_config.h"
 #include "host/robot/robot_host.h"
@@ -13,6 +14,7 @@ struct RobotConfig {
   Membership membership;
   RobotOptions options;
   std::filesystem::path log_folder;
+  archive::KeeperSettings keeper;
 };
 
 // Also reads the key.

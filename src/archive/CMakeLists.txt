@@ -1,0 +1,1 @@
+leash_library(archive leash_log leash_host)

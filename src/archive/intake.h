@@ -1,0 +1,43 @@
+// The archive's side of one conversation, on the folder of the robot that proved its name.
+#pragma once
+
+#include <functional>
+#include <memory>
+#include <string>
+#include <string_view>
+#include <utility>
+
+#include "archive/transfer.h"
+
+namespace leash::archive {
+
+// The robot's name, with %XX for each character that a folder's name cannot safely have there.
+std::string folder_name(std::string_view robot);
+
+// It never replaces a stored segment, and keeps a damaged one as it came.
+class Intake {
+ public:
+  using Warn = std::function<void(const std::string&)>;
+
+  // Every name on `disk` must be durable, as make_disk() leaves them.
+  Intake(io::Disk& disk, Warn warn) : disk_(disk), warn_(std::move(warn)) {}
+
+  // Blocks. An error is a refusal, and the Intake must then be used no more.
+  Result<Reply::Kind> take(const Request& request);
+
+ private:
+  Result<Reply::Kind> take_offer(const Offer& offer);
+  Result<Reply::Kind> take_piece(std::string_view piece);
+  Result<> store();
+  Result<bool> holds_offer(const std::string& name);
+  void look_for_damage();
+
+  io::Disk& disk_;
+  Warn warn_;
+  Offer offer_;
+  std::string final_name_;
+  std::unique_ptr<io::File> incoming_;
+  std::uint64_t bytes_to_come_ = 0;
+};
+
+}  // namespace leash::archive

@@ -1,0 +1,101 @@
+#include "archive/keeper.h"
+
+#include <pthread.h>
+#include <sys/resource.h>
+#include <unistd.h>
+
+#include <utility>
+
+#include "archive/custody.h"
+#include "base/random.h"
+#include "io/clock.h"
+#include "log/images.h"
+
+namespace leash::archive {
+namespace {
+
+constexpr std::size_t kMaxWaitingImageBytes = 4 << 20;
+// The log's own syncs wait behind this one on most cards, so it is kept rare.
+constexpr Duration kImageSyncPeriod = 2s;
+
+}  // namespace
+
+Keeper::Keeper(io::Disk& disk, BootId boot, KeeperSettings settings, io::NodeKey key,
+               std::function<void(const std::string&)> warn)
+    : disk_(disk),
+      boot_(boot),
+      settings_(std::move(settings)),
+      key_(std::move(key)),
+      warnings_(std::move(warn)),
+      image_thread_([this](const std::stop_token& stop) { write_images(stop); }),
+      segment_thread_([this](const std::stop_token& stop) { tend_segments(stop); }) {}
+
+void Keeper::keep_image(FrameNumber frame, std::string jpeg) {
+  if (settings_.image_bytes == 0) return;
+  const std::lock_guard lock(images_mutex_);
+  if (images_.size() * jpeg.size() > kMaxWaitingImageBytes) return;
+  log::Image& image = images_.emplace_back();
+  image.set_boot(static_cast<std::uint64_t>(boot_));
+  image.set_frame(static_cast<std::uint64_t>(frame));
+  image.set_jpeg(std::move(jpeg));
+  images_came_.notify_one();
+}
+
+void Keeper::set_key(const io::NodeKey& key) {
+  const std::lock_guard lock(mutex_);
+  key_ = key;
+}
+
+void Keeper::write_images(const std::stop_token& stop) {
+  pthread_setname_np(pthread_self(), "leash-images");
+  log::ImageRing ring(disk_, settings_.image_bytes);
+  const auto check = [&](const Result<>& done) {
+    if (!done) warn("cannot keep images: " + done.error().message);
+  };
+  auto sync_at = std::chrono::steady_clock::now();
+  for (bool stopping = false; !stopping;) {
+    std::unique_lock lock(images_mutex_);
+    images_came_.wait_until(lock, stop, sync_at, [&] { return !images_.empty(); });
+    stopping = stop.stop_requested();
+    const std::vector<log::Image> images = std::exchange(images_, {});
+    lock.unlock();
+    for (const log::Image& image : images) check(ring.add(image));
+    if (stopping || std::chrono::steady_clock::now() >= sync_at) {
+      check(ring.sync());
+      sync_at = std::chrono::steady_clock::now() + kImageSyncPeriod;
+    }
+  }
+}
+
+void Keeper::tend_segments(const std::stop_token& stop) {
+  pthread_setname_np(pthread_self(), "leash-archive");
+  // On Linux this holds for one thread, and its priority at the disk follows.
+  setpriority(PRIO_PROCESS, gettid(), 19);
+  Custody custody(disk_, boot_, settings_.keep);
+  Random random(static_cast<std::uint64_t>(boot_));
+  std::condition_variable_any never;
+  std::unique_lock lock(mutex_);
+  while (!stop.stop_requested()) {
+    const io::NodeKey key = key_;
+    lock.unlock();
+    std::unique_ptr<Link> link;
+    if (!settings_.archive.empty()) {
+      link = make_link(settings_.archive, key, settings_.bytes_per_s, stop);
+    }
+    const Result<> tended = custody.tend(link.get());
+    link.reset();
+    if (!tended && !stop.stop_requested())
+      warn("old logs are piling up: " + tended.error().message);
+    lock.lock();
+    // Robots that started together should not all call together.
+    const Duration pause = from_seconds(to_seconds(settings_.period) * random.uniform(0.5, 1.5));
+    never.wait_for(lock, stop, pause, [] { return false; });
+  }
+}
+
+void Keeper::warn(const std::string& sentence) {
+  const std::lock_guard lock(mutex_);
+  warnings_.say(io::system_clock().now(), sentence);
+}
+
+}  // namespace leash::archive

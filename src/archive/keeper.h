@@ -1,0 +1,64 @@
+// All that a robot does with its log besides writing it: images, the archive, and deleting.
+#pragma once
+
+#include <condition_variable>
+#include <cstdint>
+#include <functional>
+#include <mutex>
+#include <string>
+#include <thread>
+#include <vector>
+
+#include "config/document.h"
+#include "io/disk/disk.h"
+#include "io/keys.h"
+#include "io/warnings.h"
+#include "log/record.pb.h"
+
+namespace leash::archive {
+
+struct KeeperSettings {
+  std::string archive;  // "host:port". Empty: there is none.
+  double bytes_per_s = 64'000;
+  std::chrono::days keep{};
+  std::uint64_t image_bytes = 64'000'000;  // 0: keep no images.
+  Duration period = 30s;                   // Between looks at the folder.
+};
+
+// From the config's [log] table, which must name an archive, the days to keep, or both.
+KeeperSettings read_keeper_settings(config::Table log);
+std::string describe(const KeeperSettings& settings);
+
+// It works on threads of its own, which also call `warn`. No call waits for a disk or the network.
+class Keeper {
+ public:
+  // `disk` must outlive it.
+  Keeper(io::Disk& disk, BootId boot, KeeperSettings settings, io::NodeKey key,
+         std::function<void(const std::string&)> warn);
+
+  // If the disk has fallen behind, the image is dropped.
+  void keep_image(FrameNumber frame, std::string jpeg);
+  void set_key(const io::NodeKey& key);
+
+ private:
+  void write_images(const std::stop_token& stop);
+  void tend_segments(const std::stop_token& stop);
+  void warn(const std::string& sentence);
+
+  io::Disk& disk_;
+  const BootId boot_;
+  const KeeperSettings settings_;
+
+  std::mutex images_mutex_;  // The thread of low priority never holds this one.
+  std::condition_variable_any images_came_;
+  std::vector<log::Image> images_;
+
+  std::mutex mutex_;
+  io::NodeKey key_;
+  io::Warnings warnings_;
+
+  std::jthread image_thread_;
+  std::jthread segment_thread_;
+};
+
+}  // namespace leash::archive

@@ -1,0 +1,25 @@
+// The robot's way to its archive.
+#pragma once
+
+#include <memory>
+#include <stop_token>
+#include <string>
+
+#include "archive/transfer.h"
+#include "io/keys.h"
+
+namespace leash::archive {
+
+class Link {
+ public:
+  virtual ~Link() = default;
+
+  // Blocks. A refusal is an error too. After any error the Link must be used no more.
+  virtual Result<Reply::Kind> ask(const Request& request) = 0;
+};
+
+// Connects on the first ask(), and sends at most `bytes_per_s`. A stop ends any wait at once.
+std::unique_ptr<Link> make_link(std::string address, const io::NodeKey& key, double bytes_per_s,
+                                const std::stop_token& stop);
+
+}  // namespace leash::archive

@@ -1,0 +1,187 @@
+#include "archive/service.h"
+
+// clang-format off
+#include <utility>  // Asio 1.74 forgets it.
+// clang-format on
+
+#include <algorithm>
+#include <boost/asio/post.hpp>
+#include <boost/asio/thread_pool.hpp>
+#include <list>
+#include <map>
+#include <optional>
+
+#include "archive/channel.h"
+#include "archive/intake.h"
+#include "io/disk/posix_disk.h"
+#include "io/warnings.h"
+
+namespace leash::archive {
+namespace {
+
+// Each has up to three descriptors, and a process usually gets 1,024.
+constexpr std::size_t kMaxSessions = 300;
+constexpr std::size_t kDiskThreads = 8;
+// What a file takes on the disk however small it is.
+constexpr std::uint64_t kBytesPerOffer = 4096;
+
+struct Session {
+  std::unique_ptr<Channel> channel;
+  io::Claim claim;
+  bool proven = false;
+  bool closed = false;
+  std::unique_ptr<io::Disk> disk;
+  std::optional<Intake> intake;
+
+  void close() {
+    closed = true;
+    channel->close();
+  }
+};
+
+}  // namespace
+
+// A session always waits for exactly one thing, the network or a disk thread, and ends only when
+// that has answered.
+class Service::Sessions {
+ public:
+  Sessions(io::Loop& loop, ServiceConfig config, std::function<void(const std::string&)> warn)
+      : loop_(loop),
+        config_(std::move(config)),
+        warnings_(std::move(warn)),
+        listener_(loop, [this](std::unique_ptr<Channel> channel) { greet(std::move(channel)); }) {}
+
+  Result<std::uint16_t> start() {
+    return io::make_disk(config_.folder)
+        .and_then([&](std::unique_ptr<io::Disk> root) {
+          root_ = std::move(root);
+          return io::resolve_address(config_.listen);
+        })
+        .and_then([&](const io::Address& address) { return listener_.listen(address); });
+  }
+
+  void set_keyring(io::Keyring keyring) { config_.keyring = std::move(keyring); }
+
+ private:
+  using Handle = std::list<Session>::iterator;
+
+  void greet(std::unique_ptr<Channel> channel) {
+    if (sessions_.size() >= kMaxSessions) {
+      // Strangers who only connect must not keep robots out. A robot turned away calls again.
+      const auto stranger =
+          std::find_if(sessions_.begin(), sessions_.end(),
+                       [](const Session& one) { return !one.proven && !one.closed; });
+      if (stranger == sessions_.end()) return;
+      stranger->close();
+    }
+    const auto session = sessions_.insert(sessions_.end(), {.channel = std::move(channel)});
+    session->channel->answer(
+        [this, session](std::string_view text) {
+          return io::parse_claim(text).and_then([&](const io::Claim& claim) {
+            session->claim = claim;
+            return key_for(claim);
+          });
+        },
+        [this, session](const Result<>& shaken) { welcome(session, shaken); });
+  }
+
+  [[nodiscard]] Result<io::Secret> key_for(const io::Claim& claim) const {
+    if (claim.identity.role != wire::Role::kRobot) return fail("its key is not a robot's");
+    return io::admit(config_.keyring, claim).map([&](const io::Secret& secret) {
+      return io::derive_key(secret, claim.identity).key;
+    });
+  }
+
+  void welcome(Handle session, const Result<>& shaken) {
+    const std::string& name = session->claim.identity.name;
+    if (!shaken) {
+      if (!name.empty()) {
+        warn(fmt::format("refused {} at {}: {}", name, session->channel->peer_host(),
+                         shaken.error().message));
+      }
+      sessions_.erase(session);
+      return;
+    }
+    for (Session& earlier : sessions_) {
+      if (earlier.proven && earlier.claim.identity.name == name) earlier.close();
+    }
+    session->proven = true;
+    listen_to(session);
+  }
+
+  void listen_to(Handle session) {
+    session->channel->receive([this, session](const Result<std::string>& message) {
+      Request request;
+      if (!message || !request.ParseFromString(*message)) {
+        sessions_.erase(session);
+      } else if (const Result<> allowed = allow(session->claim, request); !allowed) {
+        answer(session, tl::unexpected(allowed.error()));
+      } else {
+        boost::asio::post(disk_threads_, [this, session, request = std::move(request)] {
+          loop_.post(
+              [this, session, outcome = take(*session, request)] { answer(session, outcome); });
+        });
+      }
+    });
+  }
+
+  Result<> allow(const io::Claim& claim, const Request& request) {
+    if (const Result<io::Secret> key = key_for(claim); !key) return tl::unexpected(key.error());
+    if (loop_.clock().now() >= day_ends_) {
+      day_ends_ = loop_.clock().now() + 24h;
+      taken_today_.clear();
+    }
+    std::uint64_t& taken = taken_today_[claim.identity.name];
+    taken += request.offer().sha256().empty() ? request.piece().size() : kBytesPerOffer;
+    if (taken > config_.bytes_per_robot_day) return fail("it has sent max_gb_per_robot_day");
+    return {};
+  }
+
+  // On a disk thread.
+  Result<Reply::Kind> take(Session& session, const Request& request) {
+    if (session.intake) return session.intake->take(request);
+    const std::string& name = session.claim.identity.name;
+    return io::make_disk(config_.folder / folder_name(name)).and_then([&](auto disk) {
+      session.disk = std::move(disk);
+      const auto tell = [this, name](const std::string& what) {
+        loop_.post([this, sentence = name + ": " + what] { warn(sentence); });
+      };
+      return session.intake.emplace(*session.disk, tell).take(request);
+    });
+  }
+
+  void answer(Handle session, const Result<Reply::Kind>& outcome) {
+    Reply reply;
+    reply.set_kind(outcome.value_or(Reply::REFUSED));
+    if (!outcome) {
+      reply.set_why(outcome.error().message);
+      warn(fmt::format("refused {}: {}", session->claim.identity.name, reply.why()));
+    }
+    session->channel->send(reply.SerializeAsString(),
+                           [this, session, goes_on = outcome.has_value()](const Result<>& sent) {
+                             if (sent && goes_on) return listen_to(session);
+                             sessions_.erase(session);
+                           });
+  }
+
+  void warn(const std::string& sentence) { warnings_.say(loop_.clock().now(), sentence); }
+
+  io::Loop& loop_;
+  ServiceConfig config_;
+  io::Warnings warnings_;
+  std::unique_ptr<io::Disk> root_;  // Held, so that a second archive cannot start on it.
+  std::map<std::string, std::uint64_t> taken_today_;
+  Instant day_ends_ = Instant::min();
+  std::list<Session> sessions_;  // Oldest first.
+  Listener listener_;
+  boost::asio::thread_pool disk_threads_{kDiskThreads};  // Last, so that they end first.
+};
+
+Service::Service(io::Loop& loop, ServiceConfig config, std::function<void(const std::string&)> warn)
+    : sessions_(std::make_unique<Sessions>(loop, std::move(config), std::move(warn))) {}
+Service::~Service() = default;
+
+Result<std::uint16_t> Service::start() { return sessions_->start(); }
+void Service::set_keyring(io::Keyring keyring) { sessions_->set_keyring(std::move(keyring)); }
+
+}  // namespace leash::archive

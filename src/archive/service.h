@@ -1,0 +1,44 @@
+// The archive: takes robots' sealed segments into one folder for each robot.
+#pragma once
+
+#include <cstdint>
+#include <filesystem>
+#include <functional>
+#include <memory>
+#include <string>
+
+#include "config/document.h"
+#include "io/keys.h"
+#include "io/loop.h"
+
+namespace leash::archive {
+
+struct ServiceConfig {
+  std::string listen = "[::]:7310";
+  std::filesystem::path folder;
+  std::filesystem::path keyring_file;
+  io::Keyring keyring;
+  // More than a robot sends at its default rate, and a bound on what a stolen key can.
+  std::uint64_t bytes_per_robot_day = 8'000'000'000;
+};
+
+// Also reads the keyring.
+ServiceConfig read_service_config(config::Table root);
+
+// It belongs to its loop's thread, and the loop must not run again once it is gone.
+class Service {
+ public:
+  Service(io::Loop& loop, ServiceConfig config, std::function<void(const std::string&)> warn);
+  ~Service();
+
+  // Takes the folder and listens. Returns the port.
+  Result<std::uint16_t> start();
+  // A robot that it refuses is cut off at its next request.
+  void set_keyring(io::Keyring keyring);
+
+ private:
+  class Sessions;
+  std::unique_ptr<Sessions> sessions_;
+};
+
+}  // namespace leash::archive

@@ -1,0 +1,40 @@
+#include "archive/transfer.h"
+
+#include <openssl/evp.h>
+#include <openssl/sha.h>
+
+#include <memory>
+
+#include "log/segment.h"
+
+namespace leash::archive {
+
+Result<> check_segment(const io::FileInfo& file) {
+  const std::optional<log::Segment> segment = log::parse_segment(file);
+  if (!segment || file.name != log::segment_name(segment->number, segment->boot)) {
+    return fail("it is not named as a robot names its segments");
+  }
+  if (file.bytes > kMaxSegmentBytes) {
+    return fail("its {} bytes are over the limit of {}", file.bytes, kMaxSegmentBytes);
+  }
+  return {};
+}
+
+Result<std::string> sha256_of(io::Disk& disk, const std::string& name) {
+  constexpr std::size_t kReadBytes = 64 * 1024;
+  const std::unique_ptr<EVP_MD_CTX, decltype(&EVP_MD_CTX_free)> hash(EVP_MD_CTX_new(),
+                                                                     EVP_MD_CTX_free);
+  bool ok = hash && EVP_DigestInit(hash.get(), EVP_sha256()) == 1;
+  for (std::uint64_t offset = 0; ok; offset += kReadBytes) {
+    const Result<std::string> bytes = disk.read(name, offset, kReadBytes);
+    if (!bytes) return tl::unexpected(bytes.error());
+    ok = EVP_DigestUpdate(hash.get(), bytes->data(), bytes->size()) == 1;
+    if (bytes->size() < kReadBytes) break;
+  }
+  std::string digest(SHA256_DIGEST_LENGTH, '\0');
+  auto* const out = reinterpret_cast<unsigned char*>(digest.data());
+  if (!ok || EVP_DigestFinal(hash.get(), out, nullptr) != 1) return fail("SHA-256 failed");
+  return digest;
+}
+
+}  // namespace leash::archive

@@ -1,0 +1,23 @@
+// What both ends of a transfer use.
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+#include <string>
+
+#include "archive/transfer.pb.h"
+#include "io/disk/disk.h"
+
+namespace leash::archive {
+
+// Only one piece is in flight, so this is all that a frame can find ahead of it on the radio.
+inline constexpr std::size_t kPieceBytes = 16'000;
+inline constexpr std::size_t kMaxMessageBytes = 64 * 1024;
+inline constexpr std::uint64_t kMaxSegmentBytes = 64 << 20;
+
+// Whether an archive takes a file of this name and size.
+Result<> check_segment(const io::FileInfo& file);
+
+Result<std::string> sha256_of(io::Disk& disk, const std::string& name);
+
+}  // namespace leash::archive

@@ -1,0 +1,49 @@
+#include "archive/service.h"
+#include "cli/commands.h"
+#include "cli/node_command.h"
+#include "host/common_config.h"
+#include "host/signals.h"
+#include "io/key_files.h"
+
+namespace leash::cli {
+namespace {
+
+Result<Exit> run_archive(const archive::ServiceConfig& config) {
+  io::Loop loop;
+  archive::Service service(loop, config, host::warn);
+  host::obey_signals(
+      loop, [&] { loop.stop(); },
+      [&] {
+        return io::read_keyring(config.keyring_file).map([&](io::Keyring keyring) {
+          service.set_keyring(std::move(keyring));
+        });
+      });
+  return service.start().map([&](std::uint16_t port) {
+    host::inform(
+        fmt::format("the archive in {} listens on TCP port {}", config.folder.string(), port));
+    loop.run();
+    return Exit::kWell;
+  });
+}
+
+Result<Exit> show_archive(const archive::ServiceConfig& config) {
+  fmt::print(
+      "archive in {}, listening on {}\n  takes at most {} GB a day from each robot\n"
+      "  its keyring names {} nodes\n",
+      config.folder.string(), config.listen, static_cast<double>(config.bytes_per_robot_day) / 1e9,
+      config.keyring.nodes.size());
+  return Exit::kWell;
+}
+
+}  // namespace
+
+void add_archive(CLI::App& app) {
+  add_node_command(app, "archive", "Run an archive for robots' logs. SIGHUP reloads its keyring.",
+                   "Show what the config says, and exit",
+                   [](const std::filesystem::path& file, bool check) {
+                     return host::load_config(file, archive::read_service_config)
+                         .and_then(check ? show_archive : run_archive);
+                   });
+}
+
+}  // namespace leash::cli

@@ -1,0 +1,102 @@
+#include "log/images.h"
+
+#include <algorithm>
+#include <charconv>
+#include <vector>
+
+#include "log/block.h"
+
+namespace leash::log {
+namespace {
+
+constexpr std::uint64_t kFiles = 8;
+constexpr std::uint64_t kSmallestFileBytes = 4096;
+constexpr std::string_view kExtension = ".leashimg";
+
+Result<std::vector<io::FileInfo>> list_ring(io::Disk& disk) {
+  return disk.list().map([](std::vector<io::FileInfo> files) {
+    std::erase_if(files, [](const io::FileInfo& file) { return !file.name.ends_with(kExtension); });
+    return files;
+  });
+}
+
+std::string name_after(const std::vector<io::FileInfo>& files) {
+  std::uint64_t last = 0;
+  for (const io::FileInfo& file : files) {
+    std::from_chars(file.name.data(), file.name.data() + file.name.size(), last);
+  }
+  return fmt::format("{:010}{}", last + 1, kExtension);
+}
+
+bool parse(const std::optional<Block>& block, Image& image) {
+  return block && block->payload &&
+         image.ParseFromArray(block->payload->data(), static_cast<int>(block->payload->size()));
+}
+
+}  // namespace
+
+Result<> ImageRing::add(const Image& image) {
+  const std::string block = encode_block(image.SerializeAsString());
+  if (block.size() > bytes_ / kFiles) return fail("an image is too large for the ring");
+  Result<> written;
+  if (!file_ || block.size() > room_in_file_) written = open_file();
+  if (written) written = file_->append(block);
+  if (written) {
+    room_in_file_ -= block.size();
+    unsynced_ = true;
+  } else {
+    file_.reset();
+  }
+  return written;
+}
+
+Result<> ImageRing::sync() {
+  Result<> synced = std::exchange(unsynced_, false) && file_ ? file_->sync() : Result<>();
+  if (!synced) file_.reset();
+  return synced;
+}
+
+Result<> ImageRing::open_file() {
+  if (Result<> synced = sync(); !synced) return synced;
+  room_in_file_ = bytes_ / kFiles;
+  if (disk_.free_bytes().value_or(0) < 2 * room_in_file_) return fail("the disk is nearly full");
+  const Result<std::vector<io::FileInfo>> files = list_ring(disk_);
+  if (!files) return tl::unexpected(files.error());
+
+  std::uint64_t total = room_in_file_;
+  for (auto file = files->rbegin(); file != files->rend(); ++file) {
+    total += std::max(file->bytes, kSmallestFileBytes);
+    if (total <= bytes_) continue;
+    if (Result<> removed = disk_.remove(file->name); !removed) return removed;
+  }
+  return disk_.create(name_after(*files)).map([&](std::unique_ptr<io::File> file) {
+    file_ = std::move(file);
+  });
+}
+
+Result<ImageIndex> ImageIndex::make(io::Disk& disk) {
+  return list_ring(disk).map([&](const std::vector<io::FileInfo>& files) {
+    ImageIndex index(disk);
+    Image image;
+    for (const io::FileInfo& file : files) {
+      BlockScanner scanner(disk, file.name, 0);
+      while (const std::optional<Block> block = scanner.next().value_or(std::nullopt)) {
+        if (!parse(block, image)) continue;
+        index.places_[{BootId{image.boot()}, FrameNumber{image.frame()}}] = {file.name,
+                                                                             block->offset};
+      }
+    }
+    return index;
+  });
+}
+
+std::optional<std::string> ImageIndex::find(BootId boot, FrameNumber frame) const {
+  const auto place = places_.find({boot, frame});
+  if (place == places_.end()) return std::nullopt;
+  BlockScanner scanner(*disk_, place->second.file, place->second.offset);
+  Image image;
+  if (!parse(scanner.next().value_or(std::nullopt), image)) return std::nullopt;
+  return std::move(*image.mutable_jpeg());
+}
+
+}  // namespace leash::log

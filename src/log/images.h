@@ -1,0 +1,60 @@
+// The images that recent plans came from: a ring of a few files in the log's folder.
+#pragma once
+
+#include <cstdint>
+#include <map>
+#include <memory>
+#include <optional>
+#include <string>
+#include <utility>
+
+#include "guard/units.h"
+#include "io/disk/disk.h"
+#include "log/record.pb.h"
+
+namespace leash::log {
+
+// A file, an eighth of the ring, must hold the largest frame.
+inline constexpr std::uint64_t kMinRingBytes = 8'000'000;
+
+// One thread at a time uses it.
+class ImageRing {
+ public:
+  // The ring's files never hold more than `bytes` together.
+  ImageRing(io::Disk& disk, std::uint64_t bytes) : disk_(disk), bytes_(bytes) {}
+
+  // Refuses when the disk is nearly full, since the log needs the room more.
+  Result<> add(const Image& image);
+  Result<> sync();
+
+ private:
+  Result<> open_file();
+
+  io::Disk& disk_;
+  std::uint64_t bytes_;
+  std::unique_ptr<io::File> file_;
+  std::uint64_t room_in_file_ = 0;
+  bool unsynced_ = false;
+};
+
+// Finds the images that were in the ring when it was made.
+class ImageIndex {
+ public:
+  static Result<ImageIndex> make(io::Disk& disk);
+
+  // Nothing if the ring has dropped the image, or never had it.
+  [[nodiscard]] std::optional<std::string> find(BootId boot, FrameNumber frame) const;
+
+ private:
+  struct Place {
+    std::string file;
+    std::uint64_t offset = 0;
+  };
+
+  explicit ImageIndex(io::Disk& disk) : disk_(&disk) {}
+
+  io::Disk* disk_;
+  std::map<std::pair<BootId, FrameNumber>, Place> places_;
+};
+
+}  // namespace leash::log

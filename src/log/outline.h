@@ -1,0 +1,33 @@
+// Where a segment lies in time, learnt without reading the segments before it.
+#pragma once
+
+#include <optional>
+
+#include "base/time.h"
+#include "log/reader.h"
+
+namespace leash::log {
+
+// What the wall clock said at tick 0, going by an Anchor record.
+inline WallTime tick_zero_of(const Record& anchor) {
+  return WallTime(Duration(anchor.anchor().unix_us())) - anchor.tick() * kTickPeriod;
+}
+
+struct Opening {
+  std::optional<Tick> tick;  // Absent if the first block is unreadable.
+  Tick course_set = 0;       // When the Started, Rest or Missed that is in force happened.
+  std::optional<WallTime> tick_zero;
+};
+
+// Reads the first blocks only.
+Opening read_opening(io::Disk& disk, const Segment& segment);
+
+struct Ending {
+  Tick tick = 0;  // The last `ticks_run`.
+  std::optional<WallTime> tick_zero;
+};
+
+// Reads the whole segment.
+Ending read_ending(io::Disk& disk, const Segment& segment);
+
+}  // namespace leash::log

@@ -1,0 +1,197 @@
+// A real archive on loopback and a real folder, with real links and keepers.
+#include "archive/service.h"
+
+#include <gmock/gmock.h>
+#include <unistd.h>
+
+#include <future>
+#include <thread>
+
+#include "archive/custody.h"
+#include "archive/keeper.h"
+#include "host/ask.h"
+#include "io/disk/memory_disk.h"
+#include "io/disk/posix_disk.h"
+#include "io/socket_address.h"
+#include "log/images.h"
+#include "log/rig/drive.h"
+#include "log/rig/files.h"
+
+namespace leash::archive {
+namespace {
+
+using log::rig::files_of;
+using testing::Contains;
+using testing::HasSubstr;
+
+constexpr double kUnpaced = 1e12;
+
+class Archive : public testing::Test {
+ protected:
+  Archive() {
+    for (std::uint64_t boot = 1; boot <= 4; ++boot) log::rig::Drive(disk, {.boot = boot}).run(60s);
+    written = files_of(disk);
+  }
+
+  void start() {
+    service.emplace(loop, config, [this](const std::string& what) { warnings.push_back(what); });
+    address = fmt::format("127.0.0.1:{}", service->start().value());
+    thread = std::jthread([this] { loop.run(); });
+  }
+  void stop() {
+    loop.stop();
+    thread = {};
+  }
+  void TearDown() override { stop(); }
+
+  io::NodeKey issue(const std::string& name, wire::Role role = wire::Role::kRobot) {
+    return io::issue_key(config.keyring, name, role).value();
+  }
+
+  std::string tend(const io::NodeKey& with, double bytes_per_s = kUnpaced) {
+    const auto link = make_link(address, with, bytes_per_s, {});
+    const Result<> tended = Custody(disk, BootId{4}, 0s).tend(link.get());
+    return tended ? "done" : tended.error().message;
+  }
+
+  void expect_archived(const std::string& folder) {
+    log::rig::Files sealed = written;
+    sealed.erase(std::prev(sealed.end()));
+    EXPECT_TRUE(files_of(*io::open_disk(config.folder / folder).value()) == sealed);
+  }
+
+  log::rig::ScratchFolder scratch;
+  ServiceConfig config{
+      .listen = "127.0.0.1:0", .folder = scratch.path() / "archive", .keyring = io::new_keyring()};
+  io::NodeKey key = issue("pickers:7");
+  io::MemoryDisk disk;
+  log::rig::Files written;
+  std::vector<std::string> warnings;  // To be read after stop().
+  std::string address;
+  io::Loop loop;
+  std::optional<Service> service;
+  std::jthread thread;
+};
+
+TEST_F(Archive, FilesSegmentsUnderTheNameThatTheKeyProves) {
+  const io::NodeKey other = issue("../pickers:7");
+  start();
+  EXPECT_EQ(tend(other), "done");
+  expect_archived("%2E.%2Fpickers:7");
+  EXPECT_EQ(files_of(disk).size(), 2);
+}
+
+TEST_F(Archive, RefusesEveryOtherKey) {
+  io::Keyring elsewhere = io::new_keyring();
+  io::NodeKey renamed = key;
+  renamed.claim.identity.name = "pickers:8";
+  const std::vector keys = {renamed, issue("pool:1", wire::Role::kServer), issue("stolen"),
+                            io::issue_key(elsewhere, "pickers:7", wire::Role::kRobot).value()};
+  config.keyring.nodes["stolen"].revoked = 1;
+  start();
+  for (const io::NodeKey& bad : keys) EXPECT_THAT(tend(bad), HasSubstr("check that its keyring"));
+  EXPECT_TRUE(files_of(disk) == written);
+  EXPECT_TRUE(std::filesystem::is_empty(config.folder));
+
+  EXPECT_EQ(tend(key), "done");
+  stop();
+  EXPECT_THAT(warnings,
+              Contains("refused stolen at 127.0.0.1: generation 1 of its key is revoked"));
+}
+
+TEST_F(Archive, CutsOffARobotThatIsRevokedInMidConversation) {
+  start();
+  const auto link = make_link(address, key, kUnpaced, {});
+  Request request;
+  request.mutable_offer()->set_name(written.begin()->first);
+  EXPECT_EQ(link->ask(request), Reply::WANTED);
+  config.keyring.nodes["pickers:7"].revoked = 1;
+  host::ask(loop, [&] { service->set_keyring(config.keyring); }).get();
+  EXPECT_THAT(link->ask(request).error().message, HasSubstr("is revoked"));
+}
+
+TEST_F(Archive, BoundsWhatOneKeyCanStore) {
+  config.bytes_per_robot_day = 10'000;
+  start();
+  EXPECT_THAT(tend(key), HasSubstr("max_gb_per_robot_day"));
+  EXPECT_TRUE(files_of(disk) == written);
+}
+
+TEST_F(Archive, ServesRobotsWhileIdleConnectionsFillIt) {
+  start();
+  const io::SocketAddress to = io::to_socket_address(io::parse_address(address).value());
+  std::vector<int> idle(320);
+  for (int& fd : idle) {
+    fd = socket(AF_INET, SOCK_STREAM, 0);
+    ASSERT_EQ(connect(fd, &to.any, sizeof to), 0);
+  }
+  EXPECT_EQ(tend(key), "done");
+  for (const int fd : idle) close(fd);
+}
+
+TEST_F(Archive, IsSentNoMoreThanTheRate) {
+  start();
+  const auto began = std::chrono::steady_clock::now();
+  EXPECT_EQ(tend(key, 200'000), "done");
+  const std::size_t paced_bytes = 2 * written.begin()->second.size();
+  EXPECT_GT(std::chrono::steady_clock::now() - began,
+            1s * (static_cast<double>(paced_bytes) / 200'000));
+}
+
+TEST_F(Archive, HasItsFolderToItself) {
+  start();
+  io::Loop other;
+  EXPECT_THAT(Service(other, config, {}).start().error().message, HasSubstr("has a writer"));
+}
+
+TEST_F(Archive, AKeeperWarnsOfAWrongKeyAndCatchesUpWithANewOne) {
+  start();
+  std::promise<std::string> warning;
+  std::once_flag once;
+  {
+    Keeper keeper(disk, BootId{4}, {.archive = address, .bytes_per_s = kUnpaced, .period = 10ms},
+                  {key.claim, io::random_secret()}, [&](const std::string& what) {
+                    std::call_once(once, [&] { warning.set_value(what); });
+                  });
+    EXPECT_THAT(warning.get_future().get(), HasSubstr("old logs are piling up"));
+    keeper.set_key(key);
+    const std::filesystem::path last =
+        config.folder / "pickers:7" / log::segment_name(3, BootId{3});
+    while (!std::filesystem::exists(last)) std::this_thread::sleep_for(5ms);
+    keeper.keep_image(FrameNumber{9}, "a picture");
+  }
+  expect_archived("pickers:7");
+  EXPECT_EQ(log::ImageIndex::make(disk).value().find(BootId{4}, FrameNumber{9}), "a picture");
+}
+
+// At a byte a second, the transfer would outlast the test's time limit.
+TEST_F(Archive, AKeeperStopsInMidTransfer) {
+  start();
+  {
+    const Keeper keeper(disk, BootId{4}, {.archive = address, .bytes_per_s = 1}, key, {});
+    while (!std::filesystem::exists(config.folder / "pickers:7" / "incoming.part")) {
+      std::this_thread::sleep_for(5ms);
+    }
+  }
+  EXPECT_TRUE(files_of(disk) == written);
+}
+
+std::string settings_of(const std::string& toml) {
+  config::Document document = config::Document::parse(toml, "robot.toml").value();
+  const KeeperSettings settings = read_keeper_settings(document.root().table("log"));
+  const Result<> read = document.finish();
+  return read ? describe(settings) : read.error().message;
+}
+
+TEST(KeeperSettings, MustChooseWhenRecordsGo) {
+  EXPECT_THAT(settings_of("[log]\n"), HasSubstr("keep_days = 30, or archive = "));
+  EXPECT_THAT(settings_of("[log]\nkeep_days = 0"), HasSubstr("robot.toml:2: log.keep_days"));
+  EXPECT_THAT(settings_of("[log]\narchive = ''"), HasSubstr("robot.toml:2: log.archive"));
+  EXPECT_THAT(settings_of("[log]\nkeep_days = 1\nimages_mb = 2"), HasSubstr("0 or at least 8"));
+  EXPECT_THAT(settings_of("[log]\nkeep_days = 7"), HasSubstr("records after 7 days of running,"));
+  EXPECT_THAT(settings_of("[log]\narchive = 'a:1'"), HasSubstr("records once the archive at a:1"));
+  EXPECT_THAT(settings_of("[log]\narchive = 'a:1'\nkeep_days = 7"), HasSubstr("running and only"));
+}
+
+}  // namespace
+}  // namespace leash::archive

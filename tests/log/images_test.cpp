@@ -1,0 +1,68 @@
+#include "log/images.h"
+
+#include "log/rig/files.h"
+#include "log/rig/flaky_disk.h"
+
+namespace leash::log {
+namespace {
+
+Image image_of(std::uint64_t boot, std::uint64_t frame, std::size_t bytes = 100'000) {
+  Image image;
+  image.set_boot(boot);
+  image.set_frame(frame);
+  image.set_jpeg(fmt::format("{}/{}", boot, frame) + std::string(bytes, 'x'));
+  return image;
+}
+
+bool has(const ImageIndex& index, const Image& image) {
+  return index.find(BootId{image.boot()}, FrameNumber{image.frame()}) == image.jpeg();
+}
+
+TEST(ImageRing, StaysWithinItsBytesAcrossBootsAndKeepsTheNewest) {
+  io::MemoryDisk disk;
+  for (std::uint64_t boot = 1; boot <= 3; ++boot) {
+    ImageRing ring(disk, kMinRingBytes);
+    for (std::uint64_t frame = 1; frame <= 50; ++frame) {
+      ASSERT_TRUE(ring.add(image_of(boot, frame)));
+      std::uint64_t total = 0;
+      const std::vector<io::FileInfo> files = disk.list().value();
+      for (const io::FileInfo& file : files) total += file.bytes;
+      ASSERT_LE(total, kMinRingBytes);
+    }
+  }
+  const ImageIndex index = ImageIndex::make(disk).value();
+  for (std::uint64_t frame = 1; frame <= 50; ++frame) {
+    EXPECT_TRUE(has(index, image_of(3, frame)));
+    EXPECT_FALSE(index.find(BootId{1}, FrameNumber{frame}));
+  }
+  EXPECT_TRUE(has(index, image_of(2, 41)));
+}
+
+TEST(ImageRing, KeepsWhatWasSyncedThroughFailuresAndPowerLoss) {
+  for (int seed = 0; seed < 8; ++seed) {
+    Random random(seed);
+    rig::FlakyDisk disk;
+    ImageRing ring(disk, kMinRingBytes);
+    disk.fail(1, 1);
+    EXPECT_FALSE(ring.add(image_of(1, 1)));
+    ASSERT_TRUE(ring.add(image_of(1, 2, 512 * 1024)));
+    ASSERT_TRUE(ring.sync());
+    ASSERT_TRUE(ring.add(image_of(1, 3)));
+    disk.lose_power(random);
+
+    const ImageIndex index = ImageIndex::make(disk).value();
+    EXPECT_FALSE(index.find(BootId{1}, FrameNumber{1}));
+    EXPECT_TRUE(has(index, image_of(1, 2, 512 * 1024)));
+    EXPECT_TRUE(has(index, image_of(1, 3)) || !index.find(BootId{1}, FrameNumber{3}));
+  }
+}
+
+TEST(ImageRing, LeavesANearlyFullDiskToTheLog) {
+  io::MemoryDisk disk;
+  ImageRing ring(disk, 5 * disk.free_bytes().value());
+  EXPECT_FALSE(ring.add(image_of(1, 1)));
+  EXPECT_TRUE(rig::files_of(disk).empty());
+}
+
+}  // namespace
+}  // namespace leash::log
