@@ -32,7 +32,9 @@ Result<Exit> conclude(const std::filesystem::path& dir) {
 
 Result<Exit> simulate(const Flags& flags) {
   return lab::load_scenario(flags.scenario)
-      .and_then([&](const lab::Scenario& scenario) { return sim::simulate(scenario, flags.out); })
+      .and_then([&](const lab::Scenario& scenario) {
+        return sim::simulate(scenario, flags.out, {flags.search.jobs});
+      })
       .and_then([&] { return conclude(flags.out); });
 }
 
@@ -94,9 +96,8 @@ void add_sim(CLI::App& app) {
       ->check(CLI::Range(kMaxSeed))
       ->capture_default_str()
       ->needs(search);
-  command.add_option("--jobs", flags->search.jobs, "Trials at once; by default, one for each core")
-      ->check(CLI::Range(1, 512))
-      ->needs(search);
+  command.add_option("--jobs", flags->search.jobs, "The most cores to use; by default, all")
+      ->check(CLI::Range(1, 512));
   auto* replay =
       command.add_option("--replay", flags->replay, "Run the search's trial of this seed")
           ->check(CLI::Range(kMaxSeed))

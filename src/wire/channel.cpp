@@ -25,7 +25,6 @@ Channel::Received parse(std::string_view bytes, Envelope& message) {
 
 struct Channel::State {
   Network& network;
-  LinkId link;
   Sequence next_sequence = 0;
   double outbound_loss = 0;
   std::vector<Assembly> assemblies;
@@ -64,7 +63,7 @@ struct Channel::State {
 };
 
 Channel::Channel(Network& network, LinkId link)
-    : state_(std::make_unique<State>(State{.network = network, .link = link})) {}
+    : link_(link), state_(std::make_unique<State>(State{.network = network})) {}
 Channel::Channel(Channel&&) noexcept = default;
 Channel& Channel::operator=(Channel&&) noexcept = default;
 Channel::~Channel() = default;
@@ -79,13 +78,13 @@ void Channel::send(const Envelope& message) {
     message.SerializeWithCachedSizesToArray(
         reinterpret_cast<std::uint8_t*>(&datagram[kWholeHeaderBytes]));
     ++state_->next_sequence;
-    state_->network.send(state_->link, {datagram.data(), kWholeHeaderBytes + size});
+    state_->network.send(link_, {datagram.data(), kWholeHeaderBytes + size});
     return;
   }
   Layout layout{.message_bytes = size};
   layout.parity_per_group = parity_needed(layout.data_pieces_in(0), outbound_loss());
   state_->next_sequence += layout.pieces();
-  state_->network.send(state_->link, Burst(message, layout, header).bytes());
+  state_->network.send(link_, Burst(message, layout, header).bytes());
 }
 
 Channel::Received Channel::receive(std::string_view datagram, Envelope& message) {
@@ -99,7 +98,6 @@ Channel::Received Channel::receive(std::string_view datagram, Envelope& message)
 
 double Channel::inbound_loss() const { return state_->arrivals.loss(); }
 double Channel::outbound_loss() const { return state_->outbound_loss; }
-LinkId Channel::link() const { return state_->link; }
 
 std::uint32_t checksum(std::string_view bytes) {
   // The library only reads the bytes.

@@ -32,10 +32,11 @@ class Channel {
   // The same for the other direction, as the far end last reported it.
   [[nodiscard]] double outbound_loss() const;
 
-  [[nodiscard]] LinkId link() const;
+  [[nodiscard]] LinkId link() const { return link_; }
 
  private:
   struct State;
+  LinkId link_;  // Nodes search their channels by it, so it is kept at hand.
   std::unique_ptr<State> state_;
 };
 

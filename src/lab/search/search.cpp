@@ -17,7 +17,7 @@ namespace {
 
 Result<Verdict> judge(const lab::Scenario& scenario, const std::filesystem::path& dir) {
   Recovery recovery(scenario);
-  return sim::simulate(scenario, dir, recovery)
+  return sim::simulate(scenario, dir, {.onlooker = &recovery})
       .and_then([&] { return audit::audit_run({dir}); })
       .map([&](const audit::Report& report) {
         return Verdict{report.broken_promises > 0 ? "broken promise: " + report.findings.at(0)

@@ -8,6 +8,7 @@ namespace {
 // How many events ahead each stage of fetching runs.
 constexpr std::size_t kFetchEvent = 4;
 constexpr std::size_t kForesee = 2;
+constexpr std::size_t kEventBytes = 128;
 
 }  // namespace
 
@@ -25,7 +26,7 @@ void Agenda::run_until(Duration end) {
       turn_page();
       continue;
     }
-    if (next_ + kFetchEvent < open_.size()) __builtin_prefetch(open_[next_ + kFetchEvent].event);
+    if (next_ + kFetchEvent < open_.size()) fetch(open_[next_ + kFetchEvent].event, kEventBytes);
     if (next_ + kForesee < open_.size()) open_[next_ + kForesee].event->foresee();
     const Entry entry = open_[next_++];
     now_ = entry.at;
@@ -39,8 +40,6 @@ void Agenda::turn_page() {
   open_.assign(page.begin(), page.end());
   page.clear();
   next_ = 0;
-  for (std::size_t i = 0; i < std::min(kFetchEvent, open_.size()); ++i)
-    __builtin_prefetch(open_[i].event);
   std::ranges::stable_sort(open_, {}, &Entry::at);
   while (!distant_.empty() && distant_.begin()->first / kPage < page_ + kPages) {
     const auto entry = distant_.extract(distant_.begin());

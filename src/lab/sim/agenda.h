@@ -14,6 +14,17 @@ namespace leash::sim {
 
 inline constexpr Duration kNoTime = Duration::max();
 
+// About as much of a machine as every event touches.
+inline constexpr std::size_t kMachineBytes = 768;
+
+// Asks for memory that is about to be used.
+inline void fetch(const void* from, std::size_t bytes) {
+  constexpr std::size_t kCacheLine = 64;
+  for (std::size_t at = 0; at < bytes; at += kCacheLine) {
+    __builtin_prefetch(static_cast<const char*>(from) + at);
+  }
+}
+
 // It must stay where it is for as long as the Agenda runs.
 class Event {
  public:
@@ -57,7 +68,7 @@ class Agenda {
 };
 
 // Rings once, at the time that it was last set to.
-class Alarm : private Event {
+class Alarm : protected Event {
  public:
   explicit Alarm(Agenda& agenda) : agenda_(agenda) {}
 

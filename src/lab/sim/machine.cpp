@@ -2,7 +2,7 @@
 
 #include <algorithm>
 #include <cassert>
-#include <stdexcept>
+#include <cstdlib>
 #include <utility>
 
 #include "base/time.h"
@@ -55,13 +55,13 @@ void Machine::Timer::set(Instant reading) {
                                   : machine_.clock_.reaches(reading));
 }
 
-Machine::Machine(Site& site, NodeIndex index)
-    : site_(site),
-      agenda_(site.agenda),
-      clock_(site.scenario.nodes[index].clock),
+Machine::Machine(Shard& shard, NodeIndex index)
+    : shard_(shard),
+      agenda_(shard.agenda),
+      clock_(shard.scenario.nodes[index].clock),
       index_(index),
-      node_(site.scenario.nodes[index]),
-      port_(site.fabric.port(index)),
+      node_(shard.scenario.nodes[index]),
+      port_(shard.scenario, index, shard.agenda, shard.fabric),
       random_(stable_hash("machine", node_.seed)),
       logic_timer_(*this, [this] { serve_logic_timer(); }),
       socket_timer_(*this, [this] { port_.release(); }),
@@ -76,8 +76,8 @@ Machine::Machine(Site& site, NodeIndex index)
                     end(Life::Event::kExited);
                     settle();
                   }),
-      power_switch_(site.agenda, [this] { settle(); }),
-      improvised_ends_(site.agenda, [this] {
+      power_switch_(shard.agenda, [this] { settle(); }),
+      improvised_ends_(shard.agenda, [this] {
         record_improvised(true);
         on_fault(*std::exchange(improvised_, std::nullopt), false);
       }) {
@@ -101,7 +101,7 @@ void Machine::strike(FaultKind kind) {
 
 void Machine::settle() {
   const bool kept_down = retired_ || (improvised_ && ends_process(*improvised_));
-  if (!running_ && !kept_down && lab::should_be_up(site_.scenario, index_, time())) {
+  if (!running_ && !kept_down && lab::should_be_up(shard_.scenario, index_, time())) {
     running_ = true;
     record(Life::Event::kStarted);
     boot();
@@ -116,9 +116,9 @@ void Machine::retire() {
 
 Result<> Machine::finish() {
   on_fault(FaultKind::kKill, true);
-  site_.records.write(records::Usage{.node = node_.name,
-                                     .sent_bytes = port_.sent_bytes(),
-                                     .received_bytes = port_.received_bytes()});
+  shard_.records.write(records::Usage{.node = node_.name,
+                                      .sent_bytes = port_.sent_bytes(),
+                                      .received_bytes = port_.received_bytes()});
   return {};
 }
 
@@ -143,14 +143,14 @@ void Machine::improvise(FaultKind kind, Duration lasts) {
 
 void Machine::record(Life::Event event) {
   const Life life{time(), node_.name, event};
-  site_.records.write(life);
-  site_.onlooker.see(life);
+  shard_.records.write(life);
+  shard_.onlooker.see(life);
 }
 
 void Machine::record_improvised(bool undone) {
-  const auto past_the_last = static_cast<std::uint32_t>(site_.scenario.faults.size());
-  site_.records.write(records::Fault{time(), past_the_last, std::string(name_of(*improvised_)),
-                                     node_.name, undone});
+  const auto past_the_last = static_cast<std::uint32_t>(shard_.scenario.faults.size());
+  shard_.records.write(records::Fault{time(), past_the_last, std::string(name_of(*improvised_)),
+                                      node_.name, undone});
 }
 
 void Machine::end(Life::Event how) {
@@ -176,13 +176,13 @@ void Machine::freeze(bool frozen) {
 }
 
 bool Machine::suffers(FaultKind kind) const {
-  return improvised_ == kind || lab::suffers(site_.scenario, index_, kind, time());
+  return improvised_ == kind || lab::suffers(shard_.scenario, index_, kind, time());
 }
 
 std::vector<std::string> Machine::first_relays() const {
   std::vector<std::string> addresses;
-  for (const NodeIndex relay : site_.scenario.first_relays(index_)) {
-    addresses.push_back(site_.scenario.nodes[relay].name);
+  for (const NodeIndex relay : shard_.scenario.first_relays(index_)) {
+    addresses.push_back(shard_.scenario.nodes[relay].name);
   }
   return addresses;
 }
@@ -191,9 +191,9 @@ std::vector<std::string> Machine::first_relays() const {
 void Machine::serve_logic_timer() {
   spins_ = std::exchange(served_at_, time()) == time() ? spins_ + 1 : 0;
   if (spins_ > kMaxSpins) {
-    throw std::logic_error(
-        fmt::format("at {:.6f} s the timer of {} stays due however often it is served",
-                    to_seconds(time()), node_.name));
+    fmt::print(stderr, "at {:.6f} s the timer of {} stays due however often it is served\n",
+               to_seconds(time()), node_.name);
+    std::abort();
   }
   logic_->on_timer(now());
 }

@@ -3,7 +3,6 @@
 
 #include <array>
 #include <cstdint>
-#include <filesystem>
 #include <functional>
 #include <optional>
 #include <string>
@@ -13,24 +12,14 @@
 #include "lab/records/writer.h"
 #include "lab/scenario/scenario.h"
 #include "lab/sim/agenda.h"
-#include "lab/sim/fabric.h"
-#include "lab/sim/simulate.h"
+#include "lab/sim/port.h"
+#include "lab/sim/shard.h"
 
 namespace leash::sim {
 
-// What the machines of a run share.
-struct Site {
-  const lab::Scenario& scenario;
-  std::filesystem::path dir;
-  records::Writer& records;
-  Onlooker& onlooker;
-  Agenda agenda;
-  Fabric fabric{scenario, agenda};
-};
-
 class Machine : private Tenant {
  public:
-  Machine(Site& site, NodeIndex index);
+  Machine(Shard& shard, NodeIndex index);
 
   // A fault of the scenario has just been made or undone.
   void on_fault(lab::FaultKind kind, bool made);
@@ -59,6 +48,7 @@ class Machine : private Tenant {
     friend class Machine;
 
     void ring() override;
+    void foresee() const override { fetch(&machine_, kMachineBytes); }
     void run();
 
     Machine& machine_;
@@ -94,12 +84,12 @@ class Machine : private Tenant {
   [[nodiscard]] bool suffers(lab::FaultKind kind) const;
   [[nodiscard]] std::vector<std::string> first_relays() const;
 
-  Site& site_;
+  Shard& shard_;
   Agenda& agenda_;
   const lab::SkewedClock clock_;
   const NodeIndex index_;
   const lab::Node& node_;
-  Port& port_;
+  Port port_;
   Random random_;
 
  private:

@@ -10,7 +10,7 @@ constexpr Duration kMischiefPeriod = 17ms;
 }  // namespace
 
 void RelayMachine::boot() {
-  const lab::RelayGroup& group = site_.scenario.relays;
+  const lab::RelayGroup& group = shard_.scenario.relays;
   relay::Options options{.name = node_.name,
                          .address = node_.name,
                          .relays = first_relays(),
@@ -28,7 +28,7 @@ void RelayMachine::halt() {
 void RelayMachine::settle() {
   Machine::settle();
   double share = 0;
-  for (const lab::Fault& fault : site_.scenario.faults) {
+  for (const lab::Fault& fault : shard_.scenario.faults) {
     if (fault.kind == lab::FaultKind::kMisbehave && fault.target.contains(index_) &&
         fault.in_force(time()) > 0) {
       share = std::max(share, fault.share);
@@ -44,9 +44,9 @@ void RelayMachine::make_mischief() {
 }
 
 void RelayMachine::record(const wire::Plan& plan) {
-  site_.records.write(plan.robot(),
-                      records::Plan{time(), node_.name, BootId{plan.frame().boot()},
-                                    Epoch{plan.epoch()}, FrameNumber{plan.frame().number()}});
+  shard_.records.write(plan.robot(),
+                       records::Plan{time(), node_.name, BootId{plan.frame().boot()},
+                                     Epoch{plan.epoch()}, FrameNumber{plan.frame().number()}});
 }
 
 }  // namespace leash::sim

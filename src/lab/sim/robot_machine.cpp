@@ -21,17 +21,18 @@ constexpr Duration kSlowestSync = 1500us;
 constexpr Duration kHandOver = 30us;  // From one thread to another.
 // The camera's driver keeps this many frames for a frozen process.
 constexpr int kBufferedFrames = 4;
+constexpr std::size_t kMotorsAtOnce = 16;
 constexpr WallTime kFirstWallTime = std::chrono::sys_days{std::chrono::year{2030} / 1 / 1};
 
 }  // namespace
 
-RobotMachine::RobotMachine(Site& site, NodeIndex index, lab::Picture& picture)
-    : Machine(site, index),
-      group_(site.scenario.robot_group(index)),
-      picture_(picture),
-      body_(site.scenario, index),
-      shutter_(site.scenario, index) {
-  disks_.emplace_back(records::log_folder(site.dir, node_.name, 0));
+RobotMachine::RobotMachine(Shard& shard, NodeIndex index)
+    : Machine(shard, index),
+      group_(shard.scenario.robot_group(index)),
+      picture_(shard.picture(group_.frame_bytes)),
+      body_(shard.scenario, index),
+      shutter_(shard.scenario, index) {
+  disks_.emplace_back(records::log_folder(shard.dir, node_.name, 0));
 }
 
 void RobotMachine::strike(FaultKind kind) {
@@ -40,7 +41,7 @@ void RobotMachine::strike(FaultKind kind) {
   if (kind == FaultKind::kFailover && process_ && process_->robot) failover_timer_.set(time());
   if (kind == FaultKind::kWipe) {
     disks_.emplace_back(
-        records::log_folder(site_.dir, node_.name, static_cast<int>(disks_.size())));
+        records::log_folder(shard_.dir, node_.name, static_cast<int>(disks_.size())));
   }
 }
 
@@ -75,6 +76,7 @@ void RobotMachine::reschedule() {
 Result<> RobotMachine::finish() {
   Result<> finished = Machine::finish();
   body_.advance(time(), *this);
+  write_records();
   for (SpillingDisk& disk : disks_) finished = finished.and_then([&] { return disk.close(); });
   return finished;
 }
@@ -97,7 +99,7 @@ void RobotMachine::halt() {
 
 void RobotMachine::begin(std::optional<Instant> a_capture) {
   begin_timer_.set(kNoTime);
-  const guard::Limits& limits = site_.scenario.limits;
+  const guard::Limits& limits = shard_.scenario.limits;
   const guard::TickGrid grid{robot::tick_origin(now(), a_capture, limits)};
   process_->guard.emplace(limits, grid);
   tick_timer_.set(grid.origin + kTickLateness);
@@ -158,7 +160,7 @@ void RobotMachine::hand_over_frames() {
     const FrameNumber number{++process_->frames};
     const Instant captured = clock_.read(at);
     if (!process_->robot) begin(captured);
-    site_.records.write(node_.name, records::Frame{at, process_->boot, number, captured});
+    frames_.push_back({at, process_->boot, number, captured});
     // A scenario's frames are never too large.
     static_cast<void>(
         process_->robot->on_frame(now(), {number, captured, picture_.take(number, state), state}));
@@ -199,7 +201,7 @@ void RobotMachine::plan_accepted(FrameNumber /*frame*/) {
 }
 
 bool RobotMachine::reach(Step step, Duration within) {
-  for (const lab::Ambush& ambush : site_.scenario.ambushes) {
+  for (const lab::Ambush& ambush : shard_.scenario.ambushes) {
     const lab::Fault& fault = ambush.fault;
     if (ambush.step == step && fault.target.contains(index_) && fault.in_force(time()) > 0 &&
         random_.chance(fault.share)) {
@@ -218,9 +220,27 @@ void RobotMachine::spring_ambush() {
             from_seconds(longest_s * std::pow(1e-3 / longest_s, random_.uniform())));
 }
 
+void RobotMachine::see(const records::Motor& motor) {
+  shard_.onlooker.see(index_, motor);
+  motors_.push_back(motor);
+  if (motors_.size() == kMotorsAtOnce) write_records();
+}
+
+void RobotMachine::see(const records::Trip& trip) {
+  shard_.onlooker.see(index_, trip);
+  shard_.records.write(node_.name, trip);
+}
+
+void RobotMachine::write_records() {
+  for (const records::Motor& motor : motors_) shard_.records.write(node_.name, motor);
+  for (const records::Frame& frame : frames_) shard_.records.write(node_.name, frame);
+  motors_.clear();
+  frames_.clear();
+}
+
 WallTime RobotMachine::wall_clock() {
   return kFirstWallTime + (now() - lab::SkewedClock::kStart) +
-         lab::wall_step(site_.scenario, index_, time());
+         lab::wall_step(shard_.scenario, index_, time());
 }
 
 }  // namespace leash::sim

@@ -18,8 +18,7 @@ namespace leash::sim {
 
 class RobotMachine final : public Machine, private robot::PilotPorts, private lab::Witness {
  public:
-  // The robots of a group share one `picture`.
-  RobotMachine(Site& site, NodeIndex index, lab::Picture& picture);
+  RobotMachine(Shard& shard, NodeIndex index);
 
   Result<> finish() override;
 
@@ -64,12 +63,8 @@ class RobotMachine final : public Machine, private robot::PilotPorts, private la
   void append(log::Batch batch) override;
   WallTime wall_clock() override;
   void plan_accepted(FrameNumber frame) override;
-  void see(const records::Motor& motor) override { show(motor); }
-  void see(const records::Trip& trip) override { show(trip); }
-  void show(const auto& record) {
-    site_.records.write(node_.name, record);
-    site_.onlooker.see(index_, record);
-  }
+  void see(const records::Motor& motor) override;
+  void see(const records::Trip& trip) override;
 
   void begin(std::optional<Instant> a_capture);
   void tick();
@@ -78,6 +73,7 @@ class RobotMachine final : public Machine, private robot::PilotPorts, private la
   void hand_over_frames();
   void follow_trip();
   void finish_sync();
+  void write_records();
   // True if an ambush is about to strike, within `within`.
   bool reach(lab::Step step, Duration within = {});
   void spring_ambush();
@@ -87,13 +83,16 @@ class RobotMachine final : public Machine, private robot::PilotPorts, private la
   lab::Picture& picture_;
   lab::Body body_;
   lab::Shutter shutter_;
+  // Records are written in batches, which spares the writer most of its cache misses.
+  std::vector<records::Motor> motors_;
+  std::vector<records::Frame> frames_;
   std::deque<SpillingDisk> disks_;  // The last is in use; the others were wiped.
   bool disk_stalled_ = false;
   bool disk_full_ = false;
   bool camera_stalled_ = false;
   bool local_stop_ = false;
   const lab::Ambush* ambush_ = nullptr;
-  Reminder ambush_alarm_{site_.agenda, [this] { spring_ambush(); }};
+  Reminder ambush_alarm_{shard_.agenda, [this] { spring_ambush(); }};
   std::unique_ptr<Process> process_;
   Timer shutter_timer_{*this, [this] { capture(); }, Timer::Kind::kHardware};
   Timer begin_timer_{*this, [this] { begin(std::nullopt); }};

@@ -3,12 +3,12 @@
 namespace leash::sim {
 
 ServerMachine::Process::Process(ServerMachine& machine)
-    : model(machine.site_.scenario, machine.index_, machine.random_()),
-      recorded(machine.site_.scenario, machine.index_, model, machine.site_.records),
+    : model(machine.shard_.scenario, machine.index_, machine.random_()),
+      recorded(machine.shard_.scenario, machine.index_, model, machine.shard_.records),
       server(machine.now(),
              {.name = machine.node_.name,
               .relays = machine.first_relays(),
-              .slots = machine.site_.scenario.server_group(machine.index_).slots},
+              .slots = machine.shard_.scenario.server_group(machine.index_).slots},
              machine.port_, recorded, machine.random_()) {}
 
 void ServerMachine::boot() {

@@ -1,9 +1,13 @@
 #include "lab/sim/simulate.h"
 
+#include <algorithm>
+#include <deque>
 #include <memory>
+#include <utility>
 #include <vector>
 
 #include "lab/records/folder.h"
+#include "lab/sim/crew.h"
 #include "lab/sim/relay_machine.h"
 #include "lab/sim/robot_machine.h"
 #include "lab/sim/server_machine.h"
@@ -13,70 +17,109 @@ namespace {
 
 // For robots to come to rest and close their logs.
 constexpr Duration kWindDown = 2500ms;
+// With fewer, a round holds too little work to share out.
+constexpr std::size_t kNodesWorthSharding = 2000;
+constexpr std::size_t kShards = 16;
 
 class Simulation {
  public:
+  // One shard for each of `writers`.
   Simulation(const lab::Scenario& scenario, const std::filesystem::path& dir,
-             records::Writer& records, Onlooker& onlooker)
-      : site_{scenario, dir, records, onlooker} {
-    for (const lab::RobotGroup& group : scenario.robots) pictures_.emplace_back(group.frame_bytes);
+             std::vector<records::Writer> writers, const Options& options)
+      : scenario_(scenario),
+        exchange_(scenario.nodes.size(), writers.size()),
+        threads_(std::clamp<std::size_t>(options.threads, 1, writers.size())) {
+    for (records::Writer& writer : writers) {
+      shards_.emplace_back(scenario, dir, std::move(writer),
+                           options.onlooker != nullptr ? *options.onlooker : nobody_, exchange_,
+                           shards_.size());
+    }
     for (NodeIndex node = 0; node < scenario.nodes.size(); ++node) {
       machines_.push_back(make_machine(node));
     }
   }
 
   Result<> run() {
-    const lab::Scenario& scenario = site_.scenario;
-    for (const lab::FaultEvent& event : scenario.timeline) {
-      site_.agenda.run_until(event.at);
+    for (const lab::FaultEvent& event : scenario_.timeline) {
+      run_until(event.at);
       apply(event);
     }
-    site_.agenda.run_until(scenario.end());
+    run_until(scenario_.end());
     for (const auto& machine : machines_) machine->retire();
-    site_.agenda.run_until(scenario.end() + kWindDown);
-    for (const auto& machine : machines_) {
-      if (Result<> finished = machine->finish(); !finished) return finished;
-    }
-    return {};
+    run_until(scenario_.end() + kWindDown);
+    Result<> closed;
+    for (const auto& machine : machines_)
+      closed = closed.and_then([&] { return machine->finish(); });
+    for (Shard& shard : shards_) closed = closed.and_then([&] { return shard.records.close(); });
+    return closed;
   }
 
  private:
-  std::unique_ptr<Machine> make_machine(NodeIndex index) {
-    const lab::Node& node = site_.scenario.nodes[index];
-    if (node.role == wire::Role::kRelay) return std::make_unique<RelayMachine>(site_, index);
-    if (node.role == wire::Role::kServer) return std::make_unique<ServerMachine>(site_, index);
-    return std::make_unique<RobotMachine>(site_, index, pictures_[node.group]);
+  Shard& shard_of(NodeIndex node) { return shards_[node % shards_.size()]; }
+
+  std::unique_ptr<Machine> make_machine(NodeIndex node) {
+    const wire::Role role = scenario_.nodes[node].role;
+    if (role == wire::Role::kRelay) return std::make_unique<RelayMachine>(shard_of(node), node);
+    if (role == wire::Role::kServer) return std::make_unique<ServerMachine>(shard_of(node), node);
+    return std::make_unique<RobotMachine>(shard_of(node), node);
+  }
+
+  void run_until(Duration end) {
+    while (round_ends_ < end) {
+      round_ends_ = shards_.size() == 1 ? end : std::min(end, round_ends_ + kLeastDelay);
+      exchange_.turn();
+      crew_.work();
+    }
+  }
+
+  void run_round(std::size_t thread) {
+    for (std::size_t shard = thread; shard < shards_.size(); shard += threads_) {
+      shards_[shard].fabric.collect();
+      shards_[shard].agenda.run_until(round_ends_);
+    }
   }
 
   void apply(const lab::FaultEvent& event) {
-    const lab::Fault& fault = site_.scenario.faults[event.fault];
+    const lab::Fault& fault = scenario_.faults[event.fault];
     for (NodeIndex node = fault.target.first; node < fault.target.end; ++node) {
-      site_.records.write(records::Fault{event.at, event.fault, std::string(name_of(fault.kind)),
-                                         site_.scenario.nodes[node].name, !event.made});
+      shard_of(node).records.write(records::Fault{event.at, event.fault,
+                                                  std::string(name_of(fault.kind)),
+                                                  scenario_.nodes[node].name, !event.made});
       machines_[node]->on_fault(fault.kind, event.made);
     }
   }
 
-  Site site_;
-  std::vector<lab::Picture> pictures_;  // One for each group of robots.
+  const lab::Scenario& scenario_;
+  Onlooker nobody_;
+  Exchange exchange_;
+  std::deque<Shard> shards_;
   std::vector<std::unique_ptr<Machine>> machines_;
+  Duration round_ends_{};
+  std::size_t threads_;
+  Crew crew_{threads_, [this](std::size_t thread) { run_round(thread); }};
 };
+
+Result<std::vector<records::Writer>> open_writers(const std::filesystem::path& dir,
+                                                  std::size_t count) {
+  std::vector<records::Writer> writers;
+  while (writers.size() < count) {
+    Result<records::Writer> writer =
+        records::Writer::open(dir, "sim", records::Delivery::kBuffered);
+    if (!writer) return tl::unexpected(writer.error());
+    writers.push_back(std::move(*writer));
+  }
+  return writers;
+}
 
 }  // namespace
 
-Result<> simulate(const lab::Scenario& scenario, const std::filesystem::path& dir) {
-  Onlooker nobody;
-  return simulate(scenario, dir, nobody);
-}
-
 Result<> simulate(const lab::Scenario& scenario, const std::filesystem::path& dir,
-                  Onlooker& onlooker) {
+                  const Options& options) {
+  const std::size_t shards = scenario.nodes.size() < kNodesWorthSharding ? 1 : kShards;
   return records::create_folder(dir, scenario.text)
-      .and_then([&] { return records::Writer::open(dir, "sim", records::Delivery::kBuffered); })
-      .and_then([&](records::Writer records) {
-        return Simulation(scenario, dir, records, onlooker).run().and_then([&] {
-          return records.close();
-        });
+      .and_then([&] { return open_writers(dir, shards); })
+      .and_then([&](std::vector<records::Writer> writers) {
+        return Simulation(scenario, dir, std::move(writers), options).run();
       })
       .and_then([&] { return records::seal_folder(dir); });
 }

@@ -1,0 +1,206 @@
+#include "lab/sim/port.h"
+
+#include <algorithm>
+#include <array>
+#include <utility>
+
+#include "lab/world/conditions.h"
+
+namespace leash::sim {
+namespace {
+
+using wire::kMaxDatagramBytes;
+
+constexpr int kLastFlight = 5;  // Three round trips, the first for a cookie.
+// How long each attempt waits for a reply, as in io::Dialler.
+constexpr std::array<Duration, 4> kPatience{150ms, 300ms, 600ms, 1s};
+constexpr std::uint64_t kReplayWindow = 64;
+constexpr std::size_t kHeaderBytes = 37 + 8 + 20;
+constexpr std::size_t kSocketBufferBytes = 8 << 20;
+constexpr std::size_t kBufferBytesPerPacket = 700;  // The kernel's own bookkeeping.
+
+std::size_t datagrams_in(std::string_view burst) {
+  return (burst.size() + kMaxDatagramBytes - 1) / kMaxDatagramBytes;
+}
+
+std::int64_t wire_bytes(std::string_view burst) {
+  return static_cast<std::int64_t>(burst.size() + datagrams_in(burst) * kHeaderBytes);
+}
+
+wire::Identity identity_of(const lab::Scenario& scenario, NodeIndex index) {
+  const lab::Node& node = scenario.nodes[index];
+  const bool is_robot = node.role == wire::Role::kRobot;
+  return {node.name, node.role, is_robot ? scenario.robot_group(index).weight : 1};
+}
+
+}  // namespace
+
+Port::Port(const lab::Scenario& scenario, NodeIndex node, const Agenda& agenda, Fabric& fabric)
+    : scenario_(scenario),
+      node_(node),
+      agenda_(agenda),
+      fabric_(fabric),
+      clock_(scenario.nodes[node].clock),
+      random_(stable_hash("port", scenario.nodes[node].seed)) {
+  fabric.attach(node, *this);
+}
+
+void Port::shut() {
+  tenant_ = nullptr;
+  for (Link& link : links_) link.state = Link::State::kClosed;
+  accepted_.clear();
+  release();
+}
+
+void Port::release() {
+  holding_ = false;
+  held_bytes_ = 0;
+  for (Packet& packet : std::exchange(held_, {})) arrive(std::move(packet));
+}
+
+void Port::sever(wire::Node& logic, LinkId link) {
+  if (find(link) == nullptr) return;
+  close(link);
+  logic.on_link_down(now(), link);
+}
+
+void Port::arrive(Packet packet) {
+  if (tenant_ == nullptr) return;
+  if (holding_) {
+    held_bytes_ += packet.bytes.size() + datagrams_in(packet.bytes) * kBufferBytesPerPacket;
+    if (held_bytes_ <= kSocketBufferBytes || packet.kind == Packet::Kind::kRedial) {
+      held_.push_back(std::move(packet));
+    }
+  } else if (packet.kind == Packet::Kind::kData) {
+    receive(packet);
+  } else if (packet.kind == Packet::Kind::kFlight && packet.flight % 2 == 0) {
+    answer_dialler(packet);
+  } else {
+    continue_dialling(packet);
+  }
+}
+
+LinkId Port::dial(const std::string& address) {
+  const std::optional<NodeIndex> relay = scenario_.find(address);
+  const LinkId id =
+      add({.state = Link::State::kDialling, .peer = relay.value_or(0), .attempts = 1});
+  if (relay) send_and_await(id, 0);
+  return id;
+}
+
+void Port::close(LinkId link) {
+  if (Link* open = find(link)) open->state = Link::State::kClosed;
+}
+
+void Port::send(LinkId link, std::string_view bytes) {
+  Link* open = find(link);
+  if (open == nullptr || open->state != Link::State::kUp) return;
+  const std::size_t count = datagrams_in(bytes);
+  const std::uint64_t first = std::exchange(open->sent, open->sent + count);
+  sent_bytes_ += wire_bytes(bytes);
+  const auto quality = lab::link_quality(scenario_, node_, open->peer, agenda_.now());
+  if (!quality) return;
+
+  const auto post = [&](Duration delay, std::size_t from, std::size_t to) {
+    if (from == to) return;
+    const auto run = bytes.substr(from * kMaxDatagramBytes, (to - from) * kMaxDatagramBytes);
+    fabric_.post(
+        delay,
+        {.to = open->peer, .link = open->far, .sequence = first + from, .bytes = std::string(run)});
+  };
+  const Duration delay = draw_delay(*quality);
+  std::size_t run = 0;  // The first datagram since the last that was lost.
+  for (std::size_t i = 0; i < count && quality->loss + quality->duplicate > 0; ++i) {
+    if (random_.chance(quality->loss)) {
+      post(delay, std::exchange(run, i + 1), i);
+    } else if (random_.chance(quality->duplicate)) {
+      // DTLS would discard the copy, but a node's logic may not count on that.
+      post(draw_delay(*quality), i, i + 1);
+    }
+  }
+  post(delay, run, count);
+}
+
+LinkId Port::add(const Link& link) {
+  links_.push_back(link);
+  return LinkId{links_.size() - 1};
+}
+
+Port::Link* Port::find(LinkId link) {
+  const auto index = static_cast<std::size_t>(link);
+  return index < links_.size() && links_[index].state != Link::State::kClosed ? &links_[index]
+                                                                              : nullptr;
+}
+
+void Port::receive(const Packet& packet) {
+  received_bytes_ += wire_bytes(packet.bytes);
+  Link* link = find(packet.link);
+  if (link == nullptr) return;
+  const NodeIndex peer = link->peer;
+  const bool opens = link->state == Link::State::kAccepted;
+  wire::Node& logic = tenant_->enter();
+  if (opens) {
+    sever(logic, std::exchange(accepted_[peer], packet.link));
+    bring_up(logic, packet.link);
+  }
+  last_heard_ = packet.link;
+  const Instant arrived = now();
+  const std::string_view bytes = packet.bytes;
+  for (std::size_t i = 0; i < datagrams_in(bytes); ++i) {
+    link = find(packet.link);
+    if (link == nullptr || packet.sequence + i + kReplayWindow <= link->newest) continue;
+    link->newest = std::max(link->newest, packet.sequence + i);
+    logic.on_datagram(arrived, packet.link, bytes.substr(i * kMaxDatagramBytes, kMaxDatagramBytes));
+  }
+  tenant_->leave();
+}
+
+void Port::answer_dialler(const Packet& packet) {
+  Packet reply = packet;
+  std::swap(reply.from, reply.to);
+  if (++reply.flight == kLastFlight)
+    reply.accepted = add({Link::State::kAccepted, packet.from, packet.link});
+  send_flight(std::move(reply));
+}
+
+void Port::continue_dialling(const Packet& packet) {
+  Link* link = find(packet.link);
+  if (link == nullptr || link->state != Link::State::kDialling) return;
+  if (packet.kind == Packet::Kind::kRedial) {
+    if (agenda_.now() < link->redial_at) return;
+    ++link->attempts;
+    return send_and_await(packet.link, 0);
+  }
+  if (packet.attempt != link->attempts) return;
+  if (packet.flight < kLastFlight) return send_and_await(packet.link, packet.flight + 1);
+  link->far = packet.accepted;
+  bring_up(tenant_->enter(), packet.link);
+  tenant_->leave();
+}
+
+void Port::send_and_await(LinkId id, int flight) {
+  Link& link = *find(id);
+  send_flight({Packet::Kind::kFlight, static_cast<std::uint8_t>(flight), node_, link.peer,
+               link.attempts, id});
+  const Duration patience = kPatience[std::min<std::size_t>(link.attempts, kPatience.size()) - 1];
+  link.redial_at = agenda_.now() + patience;
+  fabric_.post(patience, {.kind = Packet::Kind::kRedial, .to = node_, .link = id});
+}
+
+void Port::send_flight(Packet packet) {
+  const auto quality = lab::link_quality(scenario_, node_, packet.to, agenda_.now());
+  if (quality && !random_.chance(quality->loss))
+    fabric_.post(draw_delay(*quality), std::move(packet));
+}
+
+void Port::bring_up(wire::Node& logic, LinkId id) {
+  Link& link = *find(id);
+  link.state = Link::State::kUp;
+  logic.on_link_up(now(), id, identity_of(scenario_, link.peer));
+}
+
+Duration Port::draw_delay(const lab::LinkQuality& quality) {
+  return quality.delay + Duration(random_() % (quality.jitter.count() + 1));
+}
+
+}  // namespace leash::sim
