@@ -27,10 +27,11 @@ void Acceptor::on_hello(const Address& from, std::string_view hello) {
   if (!listener_) listener_ = Dtls::listen(endpoint_.relay_keys()->name);
   std::string reply;
   if (listener_->take_hello(hello, cookie_for(from, now), reply)) {
-    take(from);
+    const bool overlaps = take(from).has_value();
     if (handshakes_.size() == kMaxHandshakes) take(handshakes_.front().address);
     by_address_[from] = handshakes_.insert(
-        handshakes_.end(), {from, std::string(hello_nonce(hello)), now, std::move(listener_)});
+        handshakes_.end(),
+        {from, std::string(hello_nonce(hello)), now, overlaps, std::move(listener_)});
     expire();
   }
   if (reply.empty()) ++endpoint_.stats.refused_packets;
@@ -38,8 +39,8 @@ void Acceptor::on_hello(const Address& from, std::string_view hello) {
 }
 
 std::optional<Session> Acceptor::on_proof(const Address& from, std::string_view proof) {
-  std::unique_ptr<Dtls> dtls = take(from);
-  if (!dtls) {
+  std::optional<Handshake> handshake = take(from);
+  if (!handshake) {
     ++endpoint_.stats.refused_packets;
     return {};
   }
@@ -54,10 +55,11 @@ std::optional<Session> Acceptor::on_proof(const Address& from, std::string_view 
     return {};
   };
   std::string reply;
-  if (dtls->take_proof(proof, key_for, reply)) {
+  if (handshake->dtls->take_proof(proof, key_for, reply)) {
     endpoint_.send(from, reply);
-    return Session{std::move(dtls), from, claim->identity, *claim};
+    return Session{std::move(handshake->dtls), from, claim->identity, *claim};
   }
+  if (handshake->overlaps) return {};
   ++endpoint_.stats.refused_handshakes;
   endpoint_.warnings.say(
       endpoint_.now(),
@@ -79,12 +81,12 @@ TokenBucket& Acceptor::budget_of_host(const Address& address) {
   return hosts_[std::hash<Address>()({.ip = address.ip}) % hosts_.size()];
 }
 
-std::unique_ptr<Dtls> Acceptor::take(const Address& address) {
+std::optional<Acceptor::Handshake> Acceptor::take(const Address& address) {
   const auto entry = by_address_.extract(address);
-  if (!entry) return nullptr;
-  std::unique_ptr<Dtls> dtls = std::move(entry.mapped()->dtls);
+  if (!entry) return {};
+  Handshake handshake = std::move(*entry.mapped());
   handshakes_.erase(entry.mapped());
-  return dtls;
+  return handshake;
 }
 
 void Acceptor::expire() {

@@ -26,12 +26,13 @@ class Acceptor {
     Address address;
     std::string nonce;
     Instant began;
+    bool overlaps = false;  // The proof that comes may belong to the attempt before.
     std::unique_ptr<Dtls> dtls;
   };
 
   [[nodiscard]] std::string cookie_for(const Address& address, Instant now) const;
   TokenBucket& budget_of_host(const Address& address);
-  std::unique_ptr<Dtls> take(const Address& address);
+  std::optional<Handshake> take(const Address& address);
   void expire();
 
   Endpoint& endpoint_;

@@ -10,7 +10,7 @@ namespace {
 constexpr Duration kLeastPatience = 150ms;
 constexpr Duration kMostPatience = 1s;
 constexpr int kSilencesToReport = 8;
-constexpr int kRefusalsToReport = 3;
+constexpr int kRefusalsToReport = 5;
 constexpr std::size_t kMaxRememberedTargets = 1024;
 
 }  // namespace

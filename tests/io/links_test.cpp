@@ -113,6 +113,20 @@ TEST_F(Links, AHandshakeSurvivesEveryPacketComingTwice) {
   EXPECT_EQ(relay.links.size(), 1U);
 }
 
+TEST_F(Links, AGreetingThatComesLateIsNotTakenForAWrongKey) {
+  Peer robot(loop, key_of("picker"));
+  std::vector<std::string> greetings;
+  relay.socket.tap = [&](std::string_view packet) {
+    if (kind_of(packet) != PacketKind::kGreeting) return true;
+    greetings.emplace_back(packet);
+    if (greetings.size() == 2) relay.socket.real().send(robot.socket.local_address(), greetings[0]);
+    return greetings.size() > 1;
+  };
+  join(robot, relay);
+  EXPECT_GE(greetings.size(), 3U);
+  EXPECT_EQ(relay.warnings + robot.warnings, "");
+}
+
 TEST_F(Links, ASecondDialOfOneAddressWaitsForTheFirstToClose) {
   Peer robot(loop, key_of("picker"));
   const LinkId first = robot.network.dial(relay.address());
