@@ -1,0 +1,5 @@
+file(GLOB sources CONFIGURE_DEPENDS *.cpp)
+add_executable(relay_load ${sources})
+target_link_libraries(relay_load PRIVATE leash_run)
+target_compile_definitions(relay_load PRIVATE LEASH_PROGRAM="${PROJECT_BINARY_DIR}/leash")
+add_dependencies(relay_load leash)

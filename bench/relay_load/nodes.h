@@ -1,0 +1,29 @@
+// The shipped robot and server logic on real sockets, with no physics, disk or model behind it.
+#pragma once
+
+#include <memory>
+#include <string>
+#include <vector>
+
+#include "io/keys.h"
+#include "meter.h"
+#include "wire/network.h"
+
+namespace leash::bench {
+
+// What the nodes of one thread share.
+struct Stage {
+  io::Loop& loop;
+  Trips& trips;
+  Tally& tally;
+  std::vector<std::string> relays;
+  std::string image;
+  Duration expire_after;
+  bool joins_bursts;
+  bool in_step;
+};
+
+std::unique_ptr<wire::Node> make_robot(Stage& stage, const io::NodeKey& key, std::size_t index);
+std::unique_ptr<wire::Node> make_server(Stage& stage, const io::NodeKey& key);
+
+}  // namespace leash::bench
