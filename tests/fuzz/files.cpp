@@ -1,0 +1,153 @@
+// Logs, records, configs, scenarios and keys.
+#include <cassert>
+#include <filesystem>
+
+#include "host/relay/relay_config.h"
+#include "host/robot/robot_config.h"
+#include "host/server/server_config.h"
+#include "io/disk/memory_disk.h"
+#include "io/key_files.h"
+#include "lab/records/codec.h"
+#include "lab/scenario/scenario.h"
+#include "log/block.h"
+#include "log/replay.h"
+#include "log/rig/drive.h"
+#include "target.h"
+
+namespace leash::fuzz {
+namespace {
+
+constexpr std::uint64_t kBoot = 0xb001;
+constexpr std::string_view kBetweenBlocks = "|block|";
+
+void replay(std::string_view file) {
+  struct : log::RowVisitor {
+    // A few bytes may rightly stand for years at rest.
+    void on_row(const log::Row& /*row*/) override {
+      if (++rows == 5000) throw std::length_error("enough");
+    }
+    int rows = 0;
+  } visitor;
+  io::MemoryDisk disk;
+  disk.create(log::segment_name(1, BootId{kBoot})).value()->append(file);
+  try {
+    log::replay(disk, visitor);
+  } catch (const std::length_error&) {
+    assert(visitor.rows == 5000);
+  }
+}
+
+void drive(io::Disk& disk) {
+  log::rig::Drive boot(disk, {.boot = kBoot});
+  boot.run_wildly(3s);
+  boot.shut_down();
+}
+
+const Target kLogBytes(
+    "log-bytes", 10'000,
+    [] {
+      io::MemoryDisk disk;
+      drive(disk);
+      return Inputs{disk.read(disk.list().value().front().name, 0, 1 << 20).value()};
+    },
+    replay);
+
+// The blocks get right checksums, so that what is in them is read.
+const Target kLogRecords(
+    "log-records", 20'000,
+    [] {
+      io::MemoryDisk disk;
+      drive(disk);
+      log::BlockScanner blocks(disk, disk.list().value().front().name, 0);
+      std::string payloads;
+      while (const std::optional<log::Block> block = blocks.next().value()) {
+        payloads.append(block->payload.value()).append(kBetweenBlocks);
+      }
+      return Inputs{payloads};
+    },
+    [](std::string_view input) {
+      std::string file;
+      while (!input.empty()) {
+        const std::string_view payload = input.substr(0, input.find(kBetweenBlocks));
+        file += log::encode_block(payload);
+        input.remove_prefix(std::min(input.size(), payload.size() + kBetweenBlocks.size()));
+      }
+      replay(file);
+    });
+
+const Target kRecords("records", 30'000, no_seeds, [](std::string_view input) {
+  const auto recode = [](std::string_view bytes) {
+    records::Encoder encoder;
+    records::Decoder(bytes).read_all([&](const auto& record) { encoder.add(record); });
+    return std::string(encoder.bytes());
+  };
+  const std::string once = recode(input);
+  assert(recode(once).empty() == once.empty());
+});
+
+const Target kScenarios(
+    "scenarios", 20'000,
+    [] {
+      Inputs texts;
+      for (const auto& file : std::filesystem::directory_iterator("scenarios")) {
+        if (const auto document = config::Document::load(file)) texts.push_back(document->text());
+      }
+      return texts;
+    },
+    [](std::string_view input) {
+      const Result<lab::Scenario> scenario = lab::parse_scenario(std::string(input));
+      assert(scenario || !scenario.error().message.empty());
+    });
+
+template <typename Read>
+void read_config(std::string_view text, Read read) {
+  config::Document::parse(std::string(text), "no-such-folder/node.toml").map([&](auto document) {
+    read(document.root());
+    const Result<> finished = document.finish();
+    assert(finished || finished.error().message.starts_with("no-such-folder/node.toml:"));
+  });
+}
+
+const Target kConfigs(
+    "configs", 20'000,
+    [] {
+      return Inputs{
+          "name = 'a'\naddress = '10.0.0.7:7300'\nkeyring = 'k'\nrelays = ['b:1']\nuplink = "
+          "'all'\n",
+          "key = 'k'\nrelays = 'a:1'\npast_frames = 2\n[limits]\nbase_timeout_ms = 40\n"
+          "max_speed = 1.0\nbrake = 4\nexpire_after_ms = 1500\n[log]\nfolder = 'log'\n",
+          "key = 'k'\nslots = 2\n[model]\nurl = 'https://[::1]:8000/v2/models/m'\n[model.image]\n"
+          "width = 224\nmean = [0.5, 0.5, 0.5]\n[model.state]\ncolumns = [0, 1]\n"};
+    },
+    [](std::string_view input) {
+      // With no absolute path in it, a config can name no file that exists.
+      for (const std::string_view start : {"\\", "'/", "\"/", "\n/"}) {
+        if (input.find(start) != std::string_view::npos) return;
+      }
+      read_config(input, host::read_relay_config);
+      read_config(input, host::read_robot_config);
+      read_config(input, host::read_server_config);
+    });
+
+const Target kKeyFiles(
+    "key-files", 20'000,
+    [] {
+      const std::string secret = '"' + std::string(64, 'a') + "\"\n";
+      const std::string claim =
+          "name = 'a'\nrole = 'robot'\nweight = 1.5\ngeneration = 2\nsecret_id = '9f04c1d2'\n";
+      return Inputs{claim + "key = " + secret,
+                    "secrets = [" + secret + "]\n[[nodes]]\n" + claim + "revoked = 1\n"};
+    },
+    [](std::string_view input) {
+      const auto document = [&] { return config::Document::parse(std::string(input), "key"); };
+      if (const auto key = document().and_then(io::parse_key)) {
+        assert(io::parse_claim(to_string(key->claim)));
+      }
+      if (auto keyring = document().and_then(io::parse_keyring)) {
+        const auto key = io::issue_key(*keyring, "a", wire::Role::kRobot);
+        assert(!key || io::admit(*keyring, key->claim));
+      }
+    });
+
+}  // namespace
+}  // namespace leash::fuzz

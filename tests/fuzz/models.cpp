@@ -1,0 +1,77 @@
+// What a model sends back, and what a robot sends for it.
+#include <cassert>
+
+#include "models/image.h"
+#include "models/inputs.h"
+#include "models/kserve_format.h"
+#include "models/openpi_format.h"
+#include "models/output.h"
+#include "relay/translate.h"
+#include "target.h"
+
+namespace leash::fuzz {
+namespace {
+
+namespace kserve = models::kserve;
+
+models::Tensors actions() {
+  return {models::float_tensor("actions", {3, 2}, std::array<float, 6>{1, 0, 0.5, 0.1F, 0, 0})};
+}
+
+// No reply may become a plan outside the robot's envelope.
+void follow_to_the_robot(const Result<models::Tensors>& outputs) {
+  wire::Profile profile;
+  profile.set_max_speed_um_s(1'000'000);
+  profile.set_max_turn_rate_urad_s(1'500'000);
+  profile.set_expire_after_us(1'500'000);
+  for (const auto kind : {wire::ModelOutput::VELOCITIES, wire::ModelOutput::WAYPOINTS}) {
+    const auto output = models::read_output({.version = "1", .output = {.kind = kind}}, {outputs});
+    wire::Plan plan;
+    if (!output || !relay::translate(*output, profile, plan)) continue;
+    for (const std::int32_t speed : plan.linear_um_s()) assert(std::abs(speed) <= 1'000'000);
+    for (const std::int32_t rate : plan.angular_urad_s()) assert(std::abs(rate) <= 1'500'000);
+  }
+}
+
+const Target kOpenpi(
+    "openpi", 50'000, [] { return Inputs{models::openpi::pack(actions())}; },
+    [](std::string_view input) { follow_to_the_robot(models::openpi::unpack(input)); });
+
+// The input's first line is the header that gives the JSON's length.
+const Target kKserve(
+    "kserve", 30'000,
+    [] {
+      const kserve::Body body = kserve::pack(kserve::Direction::kReply, {.tensors = actions()});
+      return Inputs{std::to_string(body.json_bytes) + "\n" + body.bytes,
+                    R"(
+{"outputs":[{"name":"actions","datatype":"FP32","shape":[1,2],"data":[[1,0.5]]}]})",
+                    R"(
+{"inputs":[{"name":"actions","datatype":"BYTES","shape":[-1,2]}]})"};
+    },
+    [](std::string_view input) {
+      const std::string_view header = input.substr(0, input.find('\n'));
+      const std::string_view body = input.substr(std::min(input.size(), header.size() + 1));
+      follow_to_the_robot(
+          kserve::unpack(kserve::Direction::kReply, body, header).map([](const auto& message) {
+            return message.tensors;
+          }));
+      kserve::compare_inputs(body, actions());
+    });
+
+const Target kObservations(
+    "observations", 5000,
+    [] {
+      wire::Observation observation;
+      observation.set_instruction("go");
+      observation.mutable_state()->Resize(5, 1);
+      observation.add_images(models::encode_jpeg(std::string(24 * 16 * 3, 'x'), 24, 16));
+      return Inputs{observation.SerializeAsString()};
+    },
+    [](std::string_view input) {
+      wire::Observation observation;
+      if (!observation.ParseFromArray(input.data(), static_cast<int>(input.size()))) return;
+      models::make_inputs({.image = {.frames = 2, .width = 16, .height = 16}}, observation);
+    });
+
+}  // namespace
+}  // namespace leash::fuzz

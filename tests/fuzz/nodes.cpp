@@ -1,0 +1,163 @@
+// The three nodes' handlers. A small fleet drives in virtual time while the input rewrites fields
+// of its messages, which reaches states that made-up messages never would.
+#include <google/protobuf/io/coded_stream.h>
+
+#include <cassert>
+#include <deque>
+
+#include "relay/relay.h"
+#include "rig/test_robot.h"
+#include "server/server.h"
+#include "target.h"
+#include "wire/datagram.h"
+
+namespace leash::fuzz {
+namespace {
+
+std::string varint(std::uint64_t value) {
+  std::array<std::uint8_t, 10> bytes{};
+  return {bytes.data(),
+          google::protobuf::io::CodedOutputStream::WriteVarint64ToArray(value, bytes.data())};
+}
+
+std::string nested(std::uint64_t field, std::string_view bytes) {
+  return varint(field << 3 | 2) + varint(bytes.size()) + std::string(bytes);
+}
+
+// One protobuf field. Added to the end of a message, it replaces the one that was there.
+std::string some_field(Bytes& bytes, int depth = 0) {
+  const std::uint64_t choice = bytes.number();
+  const std::uint64_t field = choice % 20 + 1;
+  switch (choice / 20) {
+    case 0:
+    case 1:
+      return varint(field << 3) + varint(bytes.number());
+    case 2:
+    case 3:
+      return varint(field << 3) + varint(1ULL << bytes.number() % 64);
+    case 4:
+    case 5:
+      return varint(field << 3) + varint(~0ULL >> bytes.number() % 64);
+    case 6:
+      return varint(field << 3 | 1) + std::string(8, static_cast<char>(bytes.number()));
+    case 7:
+      return varint(field << 3 | 5) + std::string(bytes.take(4));
+    case 8:
+      return nested(field, bytes.take(bytes.number() % 16));
+    case 9:
+      return nested(field, std::string(4 * bytes.number(), '\xff'));
+    default:
+      return nested(field, depth < 2 ? some_field(bytes, depth + 1) : "");
+  }
+}
+
+// Each rule rewrites a run of the messages of one kind.
+class Rules {
+ public:
+  explicit Rules(std::string_view input) {
+    for (Bytes bytes(input); !bytes.spent() && rules_.size() < 8;) {
+      Rule& rule = rules_.emplace_back();
+      rule.kind = bytes.number() % 16;
+      rule.skip = bytes.number() % 32;
+      rule.count = 1 + bytes.number();
+      const std::uint64_t becomes = bytes.number();
+      rule.tail = nested(becomes < 240 ? rule.kind : becomes % 16, some_field(bytes));
+    }
+  }
+
+  std::string rewrite(std::string_view datagram) {
+    std::string changed(datagram);
+    for (Rule& rule : rules_) {
+      const std::uint64_t kind = static_cast<std::uint8_t>(datagram[wire::kWholeHeaderBytes]) >> 3U;
+      if (rule.kind == kind && rule.seen++ - rule.skip < rule.count) changed += rule.tail;
+    }
+    return changed;
+  }
+
+ private:
+  struct Rule {
+    std::uint64_t kind = 0;
+    std::uint64_t skip = 0;
+    std::uint64_t count = 0;
+    std::uint64_t seen = 0;
+    std::string tail;
+  };
+
+  std::vector<Rule> rules_;
+};
+
+class Tampered final : public wire::Node {
+ public:
+  Tampered(rig::Port& port, wire::Node& node, Rules& rules) : node_(node), rules_(rules) {
+    port.plug(*this);
+  }
+
+  void on_link_up(Instant now, LinkId link, const wire::Identity& peer) override {
+    node_.on_link_up(now, link, peer);
+  }
+  void on_link_down(Instant now, LinkId link) override { node_.on_link_down(now, link); }
+  void on_datagram(Instant now, LinkId link, std::string_view datagram) override {
+    node_.on_datagram(now, link, rules_.rewrite(datagram));
+  }
+  void on_timer(Instant now) override { node_.on_timer(now); }
+  [[nodiscard]] Instant next_timer() const override { return node_.next_timer(); }
+
+ private:
+  wire::Node& node_;
+  Rules& rules_;
+};
+
+class SteadyModel final : public server::Model {
+ public:
+  explicit SteadyModel(rig::Switchboard& board) : board_(board) {}
+
+  void open(Instant /*now*/, server::ModelListener& listener) override {
+    listener_ = &listener;
+    board_.after(1ms, [this] { listener_->on_model_ready(board_.now(), "steady"); });
+  }
+  void start(Instant /*now*/, const server::ModelCall& call) override {
+    board_.after(200ms, [this, id = call.id] {
+      wire::ModelOutput output;
+      output.set_step_us(100'000);
+      output.set_linear_scale(1);
+      output.set_angular_scale(1);
+      output.mutable_version()->set_name("steady");
+      output.mutable_values()->Resize(40, 0.5);
+      listener_->on_model_done(board_.now(), id, output);
+    });
+  }
+  void cancel(Instant /*now*/, server::CallId /*call*/) override {}
+
+ private:
+  rig::Switchboard& board_;
+  server::ModelListener* listener_ = nullptr;
+};
+
+const Target kNodes("nodes", 1500, no_seeds, [](std::string_view input) {
+  Rules rules(input);
+  rig::Switchboard board;
+  const std::vector<std::string> addresses{"a", "b"};
+  std::deque<Tampered> plugs;
+  std::deque<relay::Relay> relays;
+  for (const std::string& name : addresses) {
+    rig::Port& port = board.add(name, wire::Role::kRelay);
+    relays.emplace_back(board.now(), relay::Options{name, name, addresses}, port, 1);
+    plugs.emplace_back(port, relays.back(), rules);
+  }
+  SteadyModel model(board);
+  rig::Port& port = board.add("pool", wire::Role::kServer);
+  server::Server server(board.now(), {"pool", addresses, 4}, port, model, 1);
+  plugs.emplace_back(port, server, rules);
+  rig::TestRobot robot(board, "picker", {}, addresses);
+  plugs.emplace_back(robot.port, robot, rules);
+  robot.frame_period = 67ms;
+  robot.pilot().set_instruction(board.now(), "go");
+
+  board.run_for(2s);
+  for (const relay::Relay& relay : relays) assert(relay.view(board.now()).robots.size() <= 1);
+  assert(robot.broken_promises().empty());
+  if (input.empty()) assert(robot.pilot().tally().driven_um > 0);
+});
+
+}  // namespace
+}  // namespace leash::fuzz

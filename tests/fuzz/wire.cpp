@@ -1,0 +1,119 @@
+// Packets and the pieces of messages.
+#include <cassert>
+
+#include "io/address.h"
+#include "io/dtls.h"
+#include "target.h"
+#include "wire/channel.h"
+#include "wire/datagram.h"
+
+namespace leash::fuzz {
+namespace {
+
+struct Outbox final : wire::Network {
+  LinkId dial(const std::string& /*address*/) override { return {}; }
+  void close(LinkId /*link*/) override {}
+  void send(LinkId /*link*/, std::string_view bytes) override {
+    for (Bytes burst(bytes); !burst.spent();)
+      sent.emplace_back(burst.take(wire::kMaxDatagramBytes));
+  }
+
+  Inputs sent;
+};
+
+// The input gives each datagram's header, and its length or the one that the header implies.
+const Target kDatagrams("datagrams", 20'000, no_seeds, [](std::string_view input) {
+  Outbox outbox;
+  wire::Channel channel(outbox, {});
+  wire::Envelope message;
+  for (Bytes bytes(input); !bytes.spent();) {
+    std::string datagram(bytes.take(wire::kPieceHeaderBytes));
+    const std::size_t size = bytes.number(2);
+    datagram.resize(std::min(size % 2048, wire::kMaxDatagramBytes + size % 2));
+    channel.receive(datagram, message);
+    assert(channel.inbound_loss() >= 0 && channel.inbound_loss() <= 1);
+  }
+});
+
+// Whatever is lost, doubled or overtaken, a message comes out whole and once, or not at all.
+const Target kPieces("pieces", 10'000, no_seeds, [](std::string_view input) {
+  Bytes bytes(input);
+  Outbox outbox;
+  wire::Channel sender(outbox, {});
+  wire::Channel receiver(outbox, {});
+  wire::Envelope message;
+  std::string report(wire::kWholeHeaderBytes, '\0');
+  wire::write_header({.loss = static_cast<double>(bytes.number()) / 1000}, report.data());
+  sender.receive(report, message);
+
+  std::string observation(wire::kMaxDatagramBytes + bytes.number(2) / 4, '\0');
+  for (std::size_t at = 0; at < observation.size(); at += 7)
+    observation[at] = static_cast<char>(at % 251);
+  message.mutable_frame()->set_observation(observation);
+  sender.send(message);
+  int delivered = 0;
+  while (!bytes.spent()) {
+    const auto received =
+        receiver.receive(outbox.sent[bytes.number() % outbox.sent.size()], message);
+    assert(received != wire::Channel::Received::kMalformed);
+    if (received != wire::Channel::Received::kMessage) continue;
+    ++delivered;
+    assert(delivered == 1 && message.frame().observation() == observation);
+  }
+});
+
+// The first byte picks the packet of a handshake that the rest of the input is laid over.
+const Target kHandshake("handshake", 10'000, no_seeds, [](std::string_view input) {
+  Bytes bytes(input);
+  std::uint64_t packets_before = bytes.number() % 7;
+  std::string out;
+  const auto carry = [&] {
+    std::string packet = std::exchange(out, {});
+    if (packets_before-- != 0) return packet;
+    while (!bytes.spent()) {
+      const std::size_t at = bytes.number();
+      packet.resize(std::max(packet.size(), at + 1));
+      packet[at] = static_cast<char>(bytes.number());
+    }
+    if (io::kind_of(packet) == io::PacketKind::kHello) assert(!io::hello_nonce(packet).empty());
+    return packet;
+  };
+  const auto key_for = [](std::string_view text) -> std::optional<io::Secret> {
+    const Result<io::Claim> claim = io::parse_claim(text);
+    if (!claim) return {};
+    return io::derive_key({}, claim->identity).key;
+  };
+  const auto relay = io::Dtls::listen("relay");
+  const auto robot = io::Dtls::dial(io::derive_key({}, {.name = "picker"}), out);
+  relay->take_hello(carry(), "cookie", out);
+  robot->take_reply(carry(), out);
+  if (!relay->take_hello(carry(), "cookie", out)) return;
+  robot->take_reply(carry(), out);
+  if (!relay->take_proof(carry(), key_for, out) || !robot->take_reply(carry(), out)) return;
+  assert(robot->relay_name() == "relay");
+
+  std::array<char, wire::kMaxDatagramBytes> opened;
+  robot->seal("first", out);
+  if (const std::string packet = carry(); io::kind_of(packet) == io::PacketKind::kData) {
+    const std::string_view datagram = relay->open(packet, opened);
+    assert(datagram.empty() || datagram == "first");
+  }
+  robot->seal("second", out);
+  assert(relay->open(out, opened) == "second");
+});
+
+const Target kNames(
+    "names", 100'000,
+    [] {
+      return Inputs{"robot 1.5 2 9f04c1d2 pickers:7", "10.0.0.7:7400", "[fd00::7]:7400"};
+    },
+    [](std::string_view input) {
+      if (const Result<io::Claim> claim = io::parse_claim(input))
+        assert(to_string(*claim) == input);
+      if (const Result<io::Address> address = io::parse_address(input)) {
+        assert(io::parse_address(to_string(*address)) == *address);
+      }
+    });
+
+}  // namespace
+}  // namespace leash::fuzz
