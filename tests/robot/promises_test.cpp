@@ -58,6 +58,8 @@ class History : public Piloted {
  private:
   void act(int kind) {
     switch (kind) {
+      case 11:
+        return offer_overtaken();
       case 12:
         return held_.push_back(any_plan());
       case 13:
@@ -110,6 +112,13 @@ class History : public Piloted {
       made.add_angular_urad_s(any_speed(limits_.angular));
     }
     return made;
+  }
+
+  void offer_overtaken() {
+    const wire::Plan older = plan(250ms);
+    offer(plan(249ms));
+    board.run_for(up_to(100ms));
+    offer(older);
   }
 
   void offer_spoiled() {
