@@ -6,7 +6,7 @@
 #include <cmath>
 #include <thread>
 
-#include "ros/peer.h"
+#include "ros/peer/peer.h"
 #include "site/site.h"
 
 namespace leash::ros {

@@ -1,4 +1,4 @@
-#include "ros/peer.h"
+#include "ros/peer/peer.h"
 
 #include <fastcdr/Cdr.h>
 #include <fastdds/rtps/transport/UDPv4TransportDescriptor.h>
