@@ -19,6 +19,7 @@ endfunction()
 install(TARGETS leash COMPONENT main)
 install_node(relay main)
 install_node(server main)
+install_node(archive main)
 install(FILES socket-buffers.conf RENAME 60-leash.conf DESTINATION lib/sysctl.d COMPONENT main)
 install(DIRECTORY ../scenarios ../examples DESTINATION "${data}" COMPONENT main
         USE_SOURCE_PERMISSIONS PATTERN __pycache__ EXCLUDE)
