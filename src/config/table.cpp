@@ -66,7 +66,7 @@ std::int64_t Table::integer(std::string_view key, std::int64_t fallback, Range r
   if (value && *value == std::floor(*value) && std::abs(*value) < 0x1p63) {
     return static_cast<std::int64_t>(*value);
   }
-  refuse(key, fmt::format("must be a whole number from {} to {}{}", range.low, range.high,
+  refuse(key, fmt::format("must be a whole number from {:.0f} to {:.0f}{}", range.low, range.high,
                           node->is_string() ? ", without quotes" : ""));
   return fallback;
 }

@@ -8,7 +8,7 @@ namespace {
 Result<Scenario> read(config::Document document, Stage stage) {
   config::Table root = document.root();
   Scenario scenario{.text = document.text()};
-  scenario.seed = root.integer("seed", 1, {0, 0x1p63});
+  scenario.seed = root.integer("seed", 1, {0, 9e18});
   scenario.duration = root.duration("duration_s", scenario.duration, {0.1, kRunSeconds.high});
   scenario.warmup = root.duration("warmup_s", scenario.warmup, kRunSeconds);
   scenario.limits = config::read_limits(root.table("limits"));

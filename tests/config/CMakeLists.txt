@@ -1,0 +1,1 @@
+leash_test(config leash_config)

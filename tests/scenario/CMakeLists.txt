@@ -1,0 +1,1 @@
+leash_test(scenario leash_scenario)

@@ -1,0 +1,1 @@
+leash_test(search leash_search leash_log_rig)

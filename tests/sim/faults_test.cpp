@@ -1,0 +1,115 @@
+// Each fault has its effect, breaks no promise, and is recovered from.
+#include "lab/records/folder.h"
+#include "sim/simulated.h"
+
+namespace leash::sim {
+namespace {
+
+using testing::Contains;
+using testing::Key;
+
+// The fault lasts from 3 s to 7 s.
+std::string fleet_with(std::string_view fault, int seed = 1) {
+  return fmt::format(R"(
+    seed = {}
+    warmup_s = 0
+    duration_s = 12
+    limits = {{expire_after_ms = 1500}}
+    relays = {{count = 2}}
+    robots = [{{count = 3, frame_kb = 3}}]
+    servers = [{{count = 8, tail_share = 0}}]
+    faults = [{{at_s = 3, for_s = 4, {}}}])",
+                     seed, fault);
+}
+
+TEST(Sim, OneSeedGivesOneFolder) {
+  const std::string fault = "kind = 'power_loss', target = 'pickers', at_step = 'writing'";
+  const Simulated first(fleet_with(fault));
+  EXPECT_TRUE(first.files() == Simulated(fleet_with(fault)).files());
+  EXPECT_NE(first.report.metres, Simulated(fleet_with(fault, 2)).report.metres);
+}
+
+class Stopping : public testing::TestWithParam<const char*> {};
+
+TEST_P(Stopping, TheFleetStandsAndThenDrivesAgain) {
+  const Simulated run(fleet_with(GetParam()));
+  EXPECT_GT(run.fresh_share_in(2), 0.8);
+  EXPECT_EQ(run.fresh_share_in(6), 0);
+  EXPECT_GT(run.fresh_share_in(11), 0.8);
+}
+
+INSTANTIATE_TEST_SUITE_P(
+    Sim, Stopping,
+    testing::Values(
+        "kind = 'kill', target = 'pickers'", "kind = 'kill', target = 'relays'",
+        "kind = 'kill', target = 'pool'", "kind = 'pause', target = 'pickers'",
+        "kind = 'pause', target = 'relays'", "kind = 'pause', target = 'pool'",
+        "kind = 'power_loss', target = 'pickers'", "kind = 'wipe', target = 'pickers'",
+        "kind = 'drain', target = 'pickers'", "kind = 'drain', target = 'relays'",
+        "kind = 'drain', target = 'pool'", "kind = 'cut', target = 'relays', from = 'pool'",
+        "kind = 'cut', target = 'relays', from = 'pickers', one_way = true",
+        "kind = 'link', target = 'pickers', delay_ms = 300",
+        "kind = 'link', target = 'pool', loss = 1", "kind = 'disk_stall', target = 'pickers'",
+        "kind = 'disk_full', target = 'pickers'", "kind = 'slow', target = 'pool', factor = 3",
+        "kind = 'local_stop', target = 'pickers'", "kind = 'camera_stall', target = 'pickers'"));
+
+class Harmless : public testing::TestWithParam<const char*> {};
+
+TEST_P(Harmless, TheFleetDrivesOn) {
+  const Simulated run(fleet_with(GetParam()));
+  EXPECT_GT(run.fresh_share_in(6), 0.8);
+  EXPECT_EQ(run.report.verdict.missed_ticks, 0);
+}
+
+INSTANTIATE_TEST_SUITE_P(Sim, Harmless,
+                         testing::Values("kind = 'kill', target = 'relays:0'",
+                                         "kind = 'pause', target = 'relays:1'",
+                                         "kind = 'clock_step', target = 'pickers', by_ms = -5000",
+                                         "kind = 'link', target = 'pickers', duplicate = 1",
+                                         "kind = 'failover', target = 'pickers'"));
+
+TEST(Sim, AStalledDiskCostsNoTick) {
+  EXPECT_EQ(
+      Simulated(fleet_with("kind = 'disk_stall', target = 'pickers'")).report.verdict.missed_ticks,
+      0);
+}
+
+TEST(Sim, AWipedDiskIsKeptForTheAudit) {
+  const Simulated run(fleet_with("kind = 'wipe', target = 'pickers:1'"));
+  EXPECT_EQ(records::log_folders(run.dir(), "pickers:0").size(), 1);
+  EXPECT_EQ(records::log_folders(run.dir(), "pickers:1").size(), 2);
+}
+
+TEST(Sim, ADrainEndsInACleanExit) {
+  const Simulated run(fleet_with("kind = 'drain', target = 'relays:0'"));
+  const std::vector<records::Life> lives = run.records().hosts().at(0).lives;
+  EXPECT_TRUE(std::ranges::any_of(lives, [](const records::Life& life) {
+    return life.node == "relays:0" && life.event == records::Life::Event::kExited && life.at < 5s;
+  }));
+}
+
+TEST(Sim, AMisbehavingRelayMeetsEachOfTheRobotsChecks) {
+  const Simulated run(fleet_with("kind = 'misbehave', target = 'relays', share = 0.7"));
+  for (const char* reason :
+       {"other_robot", "other_epoch", "other_instruction", "unknown_frame", "wrong_checksum"}) {
+    EXPECT_THAT(run.report.verdict.refusals, Contains(Key(reason)));
+  }
+}
+
+class Ambushed : public testing::TestWithParam<std::tuple<const char*, std::string_view>> {};
+
+TEST_P(Ambushed, NoPromiseBreaks) {
+  const auto [kind, step] = GetParam();
+  const Simulated run(
+      fleet_with(fmt::format("kind = '{}', target = 'pickers', at_step = '{}'", kind, step)));
+  EXPECT_GE(run.records().hosts().at(0).faults.size(), 6);
+  EXPECT_GT(run.fresh_share_in(11), 0.8);
+}
+
+INSTANTIATE_TEST_SUITE_P(Sim, Ambushed,
+                         testing::Combine(testing::Values("disk_stall", "local_stop", "failover",
+                                                          "power_loss", "pause"),
+                                          testing::ValuesIn(lab::kStepNames)));
+
+}  // namespace
+}  // namespace leash::sim

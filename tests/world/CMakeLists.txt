@@ -1,0 +1,1 @@
+leash_test(world leash_world)

@@ -1,0 +1,125 @@
+#include "lab/world/body.h"
+
+#include <gmock/gmock.h>
+
+#include "lab/world/camera.h"
+#include "lab/world/conditions.h"
+
+namespace leash::lab {
+namespace {
+
+struct Notebook : Witness {
+  void see(const records::Motor& motor) override { motors.push_back(motor); }
+  void see(const records::Trip& trip) override { trips.push_back(trip); }
+
+  std::vector<records::Motor> motors;
+  std::vector<records::Trip> trips;
+};
+
+class BodyTest : public testing::Test {
+ protected:
+  // Sends at `now` the command of the tick that started at `start`.
+  void command(Duration start, Duration now, Velocity velocity) {
+    const Instant began = scenario_.nodes[0].clock.read(start);
+    body_.command(now, BootId{1}, began,
+                  {.tick = start / kTickPeriod,
+                   .velocity = velocity,
+                   .source = guard::Source::kPlan,
+                   .valid_until = began + 40ms},
+                  seen_);
+  }
+
+  Scenario scenario_ =
+      parse_scenario("robots = [{count = 1, trip_m = 3, dwell_s = 2, clock_drift_ppm = 0}]")
+          .value();
+  Body body_{scenario_, 0};
+  Notebook seen_;
+};
+
+TEST_F(BodyTest, BrakesByItselfFromTheInstantThatACommandLapses) {
+  const Pose before = body_.motion().pose;
+  command(0ms, 0ms, {1'000'000, 0});
+  body_.advance(1s, seen_);
+
+  ASSERT_EQ(seen_.motors.size(), 14);
+  EXPECT_EQ(seen_.motors[1].at, 60ms);
+  EXPECT_EQ(seen_.motors[1].source, records::Source::kWatchdog);
+  EXPECT_EQ(seen_.motors[1].velocity.linear_um_s, 920'000);
+  EXPECT_EQ(seen_.motors.back().velocity, Velocity{});
+  EXPECT_NEAR(before.distance_to(body_.motion().pose.position), 0.04 + 0.125, 1e-6);
+}
+
+TEST_F(BodyTest, DiscardsACommandThatComesLate) {
+  command(0ms, 41ms, {30'000, 0});
+  EXPECT_TRUE(seen_.motors.at(0).discarded);
+  EXPECT_TRUE(body_.at_rest());
+}
+
+TEST_F(BodyTest, EndsUpInOnePlaceHoweverOftenItIsAdvanced) {
+  command(0ms, 0ms, {800'000, 1'000'000});
+  Body often = body_;
+  for (Duration time{}; time < 500ms; time += 777us) often.advance(time, seen_);
+  body_.advance(500ms, seen_);
+  EXPECT_EQ(often.motion().pose.position.x_m, body_.motion().pose.position.x_m);
+  EXPECT_EQ(often.motion().pose.yaw_rad, body_.motion().pose.yaw_rad);
+}
+
+TEST_F(BodyTest, ATripEndsNearItsGoalAndTheNextFollowsTheDwell) {
+  body_.advance(0s, seen_);
+  const std::string first = body_.instruction();
+  const Point goal = goal_in(first).value_or(Point{});
+  Duration time{};
+  for (; body_.trip() == 1 && time < 20s; time += kTickPeriod) {
+    const double turn = body_.motion().pose.turn_to(goal);
+    command(time, time,
+            {std::abs(turn) < 0.1 ? 500'000 : 0, static_cast<std::int32_t>(turn * 4e5)});
+  }
+  EXPECT_EQ(body_.instruction(), "");
+  body_.advance(time + 3s, seen_);
+
+  ASSERT_EQ(seen_.trips.size(), 3);
+  EXPECT_NEAR(seen_.trips[0].to_goal_um, 3'000'000, 1);
+  EXPECT_NEAR(seen_.trips[1].to_goal_um, 495'000, 5'000);
+  EXPECT_EQ(seen_.trips[2].at - seen_.trips[1].at, 2s);
+  EXPECT_NE(body_.instruction(), first);
+}
+
+TEST(Shutter, FiresAtItsRateAndInStepOnlyIfAsked) {
+  const Scenario scenario =
+      parse_scenario("robots = [{count = 2}, {name = 'b', count = 2, in_step = true}]").value();
+  EXPECT_NE(Shutter(scenario, 0).next_capture(1s), Shutter(scenario, 1).next_capture(1s));
+  EXPECT_EQ(Shutter(scenario, 2).next_capture(1s), Shutter(scenario, 3).next_capture(1s));
+  const Shutter shutter(scenario, 0);
+  int frames = 0;
+  for (Duration at = shutter.next_capture(0s); at < 100s; at = shutter.next_capture(at)) ++frames;
+  EXPECT_NEAR(frames, 1500, 1);
+}
+
+TEST(Picture, HasTheSizeAskedForAndDiffersByFrame) {
+  for (const std::size_t bytes : {512, 24 * 1024, 60'400, 512 * 1024}) {
+    Picture picture(bytes);
+    const std::string first = picture.take(FrameNumber{1}, {});
+    EXPECT_EQ(first.size(), bytes);
+    EXPECT_TRUE(first.starts_with("\xff\xd8") && first.ends_with("\xff\xd9"));
+    EXPECT_NE(first, picture.take(FrameNumber{2}, {}));
+  }
+}
+
+TEST(Conditions, ACutOrAWorseLinkTouchesOnlyItsOwnLinksAndTime) {
+  const Scenario scenario = parse_scenario(R"(faults = [
+    {at_s = 1, for_s = 1, kind = "cut", target = "relays:0", from = "pickers", one_way = true},
+    {at_s = 3, kind = "link", target = "pickers:0", loss = 0.5}])")
+                                .value();
+  const NodeIndex relay = scenario.relays.nodes.first;
+  EXPECT_FALSE(link_quality(scenario, relay, 0, 1s));
+  EXPECT_TRUE(link_quality(scenario, 0, relay, 1s));
+  EXPECT_TRUE(link_quality(scenario, relay, 500, 1s));
+  EXPECT_TRUE(link_quality(scenario, relay, 0, 2s));
+  const LinkQuality worse = link_quality(scenario, relay, 0, 3s).value_or(LinkQuality{});
+  EXPECT_EQ(worse.loss, 0.5);
+  EXPECT_EQ(worse.delay, 3ms);
+  EXPECT_EQ(link_quality(scenario, relay, 1, 3s).value_or(worse).loss, 0);
+}
+
+}  // namespace
+}  // namespace leash::lab

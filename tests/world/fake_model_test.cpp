@@ -1,0 +1,92 @@
+#include "lab/world/fake_model.h"
+
+#include <gmock/gmock.h>
+
+#include "base/time.h"
+#include "lab/world/motion.h"
+
+namespace leash::lab {
+namespace {
+
+wire::Observation at_rest_seeking(Point goal) {
+  wire::Observation observation;
+  observation.set_instruction(instruction_for(1, goal));
+  observation.mutable_state()->Resize(5, 0);
+  return observation;
+}
+
+TEST(FakePolicy, DrawsALognormalBodyAndACappedTail) {
+  const ServerGroup group;
+  FakePolicy policy(group, {}, 1);
+  std::vector<double> times(200'000);
+  for (double& time : times) time = to_seconds(policy.draw_latency());
+  std::ranges::sort(times);
+  EXPECT_NEAR(times[100'000], 0.351, 0.001);
+  EXPECT_NEAR(times[31'100], 0.350 * std::exp(-0.12), 0.001);
+  // Past 900 ms there is only the tail: 2% times 2^-1.6.
+  EXPECT_NEAR(times.end() - std::ranges::upper_bound(times, 0.9), 1320, 120);
+  EXPECT_EQ(times.back(), 5);
+}
+
+TEST(FakePolicy, SteersToTheGoalInTwentySteps) {
+  const ServerGroup group;
+  FakePolicy policy(group, {}, 1);
+  const wire::ModelOutput ahead = policy.answer(at_rest_seeking({10, 0})).value();
+  ASSERT_EQ(ahead.values_size(), 40);
+  EXPECT_EQ(ahead.step_us(), 100'000);
+  EXPECT_EQ(ahead.values(0), 1);
+  EXPECT_EQ(ahead.values(1), 0);
+  const wire::ModelOutput behind_on_the_left = policy.answer(at_rest_seeking({-10, 1})).value();
+  EXPECT_EQ(behind_on_the_left.values(0), 0);
+  EXPECT_EQ(behind_on_the_left.values(1), 1.5);
+  EXPECT_FALSE(policy.answer({}));
+}
+
+TEST(FakePolicy, SpoilsItsShareOfAnswers) {
+  const ServerGroup group{.bad_share = 0.25};
+  FakePolicy policy(group, {}, 1);
+  int spoilt = 0;
+  for (int i = 0; i < 2000; ++i) spoilt += is_spoilt(*policy.answer(at_rest_seeking({3, 4})), {});
+  EXPECT_NEAR(spoilt, 500, 60);
+}
+
+// How long a call lasts, and whether it is answered, if it is cancelled after 80 ms.
+std::pair<Duration, bool> cancelled_call(const std::string& text) {
+  struct Listener : server::ModelListener {
+    void on_model_ready(Instant /*now*/, const std::string& /*version*/) override {}
+    void on_model_lost(Instant /*now*/) override {}
+    void on_model_done(Instant /*now*/, server::CallId /*call*/,
+                       Result<wire::ModelOutput> output) override {
+      answered = output.has_value();
+    }
+    bool answered = false;
+  } listener;
+  const Scenario scenario = parse_scenario(text).value();
+  FakeModel model(scenario, scenario.nodes.size() - 1, 1);
+  const Instant start = SkewedClock::kStart + 1s;
+  model.open(start, listener);
+  model.on_timer(start);
+  model.start(start, {.id = server::CallId{1}, .observation = at_rest_seeking({3, 4})});
+  model.cancel(start + 80ms, server::CallId{1});
+  const Instant end = model.next_timer();
+  model.on_timer(end);
+  return {end - start, listener.answered};
+}
+
+TEST(FakeModel, StopsOnlyAtAWholeStep) {
+  EXPECT_EQ(cancelled_call("servers = [{sigma = 0, tail_share = 0}]"),
+            std::pair(Duration(105ms), false));
+  EXPECT_EQ(cancelled_call("servers = [{sigma = 0, tail_share = 0, cancel_step_ms = 0}]"),
+            std::pair(Duration(350ms), true));
+}
+
+TEST(FakeModel, IsSlowedInAllItsTimes) {
+  const std::string slow = "faults = [{at_s = 0, kind = 'slow', factor = 2, target = 'pool'}]\n";
+  EXPECT_EQ(cancelled_call(slow + "servers = [{sigma = 0, tail_share = 0}]").first, 140ms);
+  EXPECT_EQ(
+      cancelled_call(slow + "servers = [{sigma = 0, tail_share = 0, cancel_step_ms = 0}]").first,
+      700ms);
+}
+
+}  // namespace
+}  // namespace leash::lab
