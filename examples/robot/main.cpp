@@ -25,7 +25,7 @@ class Wheels final : public leash::MotorBase {
 
   // A real base passes the speeds and the time left to its motor controller.
   void send(const leash::MotorCommand& command) noexcept override {
-    if (RobotClock::now() > command.valid_until) return;
+    if (RobotClock::now() > command.accept_by) return;
     valid_until_ = command.valid_until;
     constexpr double kTickS = 0.02;
     v_ = command.linear_m_s;

@@ -25,9 +25,11 @@ struct RobotClock {
 struct MotorCommand {
   double linear_m_s = 0;     // Forward.
   double angular_rad_s = 0;  // To the left.
-  // The motor controller must discard the command after this time, and brake from then on unless
-  // another has come. If it only knows a timeout, state that as base_timeout_ms in the config.
+  // The motor controller must brake from this time on, unless another command has come. If it only
+  // knows a timeout, state that as base_timeout_ms in the config.
   RobotClock::time_point valid_until;
+  // The command must be discarded if it reaches the controller after this, which is never later.
+  RobotClock::time_point accept_by;
 };
 
 // Only the 50 Hz thread calls it, so no call may allocate, lock or wait.

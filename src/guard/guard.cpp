@@ -12,6 +12,8 @@ namespace {
 // A lease can end at the very start of a tick, which always runs a little late. Any later than
 // this, and the base has braked by itself for too long to be at the last command's speed.
 constexpr Duration kLapseAllowed = 2ms;
+// The same for a freeze after that check, and for a brake: under one tick of the base's own ramp.
+constexpr Duration kLapseBridged = 19ms;
 
 }  // namespace
 
@@ -49,8 +51,9 @@ Report Guard::tick(Instant now, Senses senses) {
 
   const bool was_stopped = last_.source == Source::kStop;
   if (!silent_) {
-    last_ = next_command(report.tick);
-    report.command = last_;
+    Command next = next_command(report.tick);
+    next.accept_by = accept_by(next, report.started);
+    report.command = last_ = next;
     if (last_.source != Source::kStop) report.schedule = running_.id;
   }
   const bool stopped = last_.source == Source::kStop;
@@ -63,7 +66,7 @@ Report Guard::tick(Instant now, Senses senses) {
 }
 
 void Guard::sent(Instant now) {
-  sent_late_ = now > last_.valid_until;
+  sent_late_ = now > last_.accept_by;
   lapses_at_ = limits_.base_timeout > 0ms ? now + limits_.base_timeout : last_.valid_until;
 }
 
@@ -90,7 +93,7 @@ std::optional<Refusal> Guard::check(const Schedule& schedule, Instant now,
   if (schedule.instruction != instruction_) return Refusal::kOtherInstruction;
   if (report.started) return Refusal::kSuperseded;
   if (schedule.frame <= running_.frame) return Refusal::kNotNewer;
-  if (now - schedule.captured > limits_.accept_within) return Refusal::kTooOld;
+  if (now + kSendTime > schedule.captured + limits_.accept_within) return Refusal::kTooOld;
   if (schedule.first_tick != report.tick || silent_) return Refusal::kMissedTick;
   if (schedule.from != last_.velocity) return Refusal::kOtherSpeed;
   if (last_.velocity != Velocity{} && now > lapses_at_ + kLapseAllowed) return Refusal::kOtherSpeed;
@@ -114,6 +117,15 @@ Command Guard::next_command(Tick tick) const {
   const Velocity slower = brake(limits_, last_.velocity);
   if (slower != Velocity{}) return {tick, slower, Source::kBrake, running_.frame, deadline};
   return {tick, Velocity{}, Source::kStop, FrameNumber{}, deadline};
+}
+
+// The board can freeze between any check and the write to the motors, so what was checked against
+// the clock has to travel with the command.
+Instant Guard::accept_by(const Command& next, bool starts) const {
+  Instant by = next.valid_until;
+  if (starts) by = std::min(by, running_.captured + limits_.accept_within);
+  if (last_.velocity != Velocity{}) by = std::min(by, lapses_at_ + kLapseBridged);
+  return by;
 }
 
 }  // namespace leash::guard

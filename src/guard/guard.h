@@ -42,7 +42,9 @@ struct Command {
   Velocity velocity;
   Source source = Source::kStop;
   FrameNumber frame{};    // Of the plan that drives, or whose tail this is. None for kStop.
-  Instant valid_until{};  // The base discards the command after this, and brakes from then.
+  Instant valid_until{};  // The base brakes from then, unless another command has come.
+  // The base discards the command if it comes after this. Never past `valid_until`.
+  Instant accept_by = valid_until;
 };
 
 // Why a lease ended before its time.
@@ -52,7 +54,7 @@ enum class Cut : std::uint8_t { kNone, kLocalStop, kNewInstruction, kShutdown };
 struct Report {
   Tick tick = 0;
   Tick skipped = 0;  // Ticks just before this one that never ran.
-  // The last command left after its deadline, so the base may or may not have taken it.
+  // The last command left after its `accept_by`, so the base may or may not have taken it.
   bool sent_late = false;
   bool local_stop = false;
   // Absent after a start, a skipped tick or a late send, until the base is at rest.
@@ -89,6 +91,7 @@ class Guard {
                                              const Report& report) const;
   void cut_lease(Report& report);
   [[nodiscard]] Command next_command(Tick tick) const;
+  [[nodiscard]] Instant accept_by(const Command& next, bool starts) const;
 
   Limits limits_;
   TickGrid grid_;

@@ -31,7 +31,7 @@ std::optional<Schedule> make_schedule(const Limits& limits, TickGrid grid, const
                     .first_tick = first_tick,
                     .brake_tick = grid.tick_at(expires)};
   const Duration age = grid.start_of(first_tick) - captured;
-  if (age < 0ms || age > limits.accept_within) return std::nullopt;
+  if (age < 0ms || age > limits.accept_within - kSendTime) return std::nullopt;
   if (schedule.brake_tick <= first_tick) return std::nullopt;
 
   std::size_t count = 0;

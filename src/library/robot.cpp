@@ -24,7 +24,8 @@ class UsersBase final : public host::MotorBase {
   void send(const guard::Command& command) override {
     base_.send({.linear_m_s = command.velocity.linear_um_s / 1e6,
                 .angular_rad_s = command.velocity.angular_urad_s / 1e6,
-                .valid_until = RobotClock::time_point(command.valid_until.time_since_epoch())});
+                .valid_until = RobotClock::time_point(command.valid_until.time_since_epoch()),
+                .accept_by = RobotClock::time_point(command.accept_by.time_since_epoch())});
   }
 
   host::StopLatch stop;

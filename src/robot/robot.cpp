@@ -20,7 +20,10 @@ constexpr Duration kGridMargin = 300us;
 
 Instant tick_origin(Instant now, std::optional<Instant> a_capture, const guard::Limits& limits) {
   if (!a_capture) return now;
-  const guard::TickGrid grid{*a_capture + limits.expire_after - kGridMargin};
+  // Under a longer expiry, a tick must also leave time to start a plan at the last moment.
+  const Duration spare = limits.expire_after > limits.accept_within ? guard::kSendTime : 0ms;
+  const guard::TickGrid grid{*a_capture + limits.expire_after - limits.base_timeout - kGridMargin -
+                             spare};
   return grid.start_of(grid.tick_at(now) + 1);
 }
 

@@ -41,7 +41,7 @@ void Base::send(const guard::Command& command) {
 bool Base::write(const guard::Command& command) const {
   const WallTime wall = clock_.wall();
   const Instant now = clock_.now();
-  if (now > command.valid_until) return false;
+  if (now > command.accept_by) return false;
   const auto seconds = std::chrono::floor<std::chrono::seconds>(wall);
   geometry_msgs_msg_dds__TwistStamped_ message{};
   message.header.stamp = {static_cast<std::int32_t>(seconds.time_since_epoch().count()),

@@ -35,7 +35,7 @@ void Publisher::run(const std::stop_token& stop) {
     sem_wait(&wake_);
     last_round = stop.stop_requested();
     waiting_.consume_all([this](const guard::Command& command) {
-      if (clock_.now() > command.valid_until || !write_(command)) return;
+      if (clock_.now() > command.accept_by || !write_(command)) return;
       written_at_ = clock_.now();
       written_tick_ = command.tick;
     });

@@ -202,10 +202,26 @@ TEST_F(GuardTest, ChecksTheOrderAgainOnTheTick) {
 
 TEST_F(GuardTest, ChecksTheAgeAgainOnTheTick) {
   get_going();
-  give(schedule(11, 0, 499ms));
+  give(schedule(11, 0, 497ms));
   EXPECT_TRUE(tick(kMoving, 1ms).started);
-  give(schedule(12, 0, 499ms));
+  give(schedule(12, 0, 497ms));
   EXPECT_EQ(tick(kMoving, 1ms + 1us).refused, Refusal::kTooOld);
+}
+
+TEST_F(GuardTest, APlansFirstCommandIsVoidOnceItsFrameIsTooOldToStart) {
+  get_going();
+  const Schedule next = schedule(11, 0, 490ms);
+  give(next);
+  EXPECT_EQ(tick(kMoving, 0ms, 10ms + 1us).command.value().accept_by, next.captured + 500ms);
+  EXPECT_TRUE(tick().sent_late);
+}
+
+TEST_F(GuardTest, ACommandIsVoidOnceTheBaseHasBrakedByItselfForNearlyATick) {
+  const Schedule running = get_going();
+  run_until(running.brake_tick);
+  EXPECT_EQ(peek().command.value().accept_by, running.expires + 19ms);
+  give(schedule(11));
+  EXPECT_EQ(command().accept_by, running.expires + 19ms);
 }
 
 TEST_F(GuardTest, OfTwoDueOnOneTickTheNewerStarts) {

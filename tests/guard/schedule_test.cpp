@@ -43,8 +43,8 @@ TEST(Schedule, DrivesNoTickThatWouldEndAfterTheExpiry) {
 
 TEST(Schedule, ALongerExpiryDoesNotLetAPlanStartLater) {
   const Limits limits{.expire_after = 1500ms};
-  EXPECT_EQ(from_tick(25, limits).value().brake_tick, 75);
-  EXPECT_FALSE(from_tick(25, limits, kGrid.origin - 1us));
+  EXPECT_EQ(from_tick(25, limits, kGrid.origin + kSendTime).value().brake_tick, 75);
+  EXPECT_FALSE(from_tick(25, limits, kGrid.origin + kSendTime - 1us));
 }
 
 TEST(Schedule, CannotStartBeforeItsFrame) {

@@ -31,7 +31,7 @@ bool within_one_tick(const guard::AxisLimits& axis, std::int64_t from, std::int6
 
 void Motors::take(Instant now, const guard::Command& command) {
   const bool has_deadlines = limits_.base_timeout == 0s;
-  if (has_deadlines && now > command.valid_until) {
+  if (has_deadlines && now > command.accept_by) {
     ++discarded_;
     return;
   }
@@ -74,7 +74,7 @@ void Motors::judge_plan(Instant now, const guard::Command& command) {
                          commands_.back().frame == command.frame &&
                          commands_.back().tick + 1 == command.tick;
   if (!continues) {
-    require(grid_.start_of(command.tick) - captured <= limits_.accept_within, "P1 start", command);
+    require(now - captured <= limits_.accept_within, "P1 start", command);
     require(command.frame > newest_, "P2", command);
   }
   newest_ = command.frame;
@@ -83,7 +83,7 @@ void Motors::judge_plan(Instant now, const guard::Command& command) {
 
 void Motors::judge_change(Instant now, const guard::Command& command) {
   const bool follows = !commands_.empty() && commands_.back().tick + 1 == command.tick;
-  const Velocity from = follows ? held_ : speed(now);
+  const Velocity from = follows && now < lapses_at_ + kTickPeriod ? held_ : speed(now);
   const Velocity to = command.velocity;
   require(within_one_tick(limits_.linear, from.linear_um_s, to.linear_um_s) &&
               within_one_tick(limits_.angular, from.angular_urad_s, to.angular_urad_s),

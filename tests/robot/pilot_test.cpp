@@ -305,10 +305,10 @@ class LongLeaseTest : public PilotTest {
 };
 
 TEST_F(LongLeaseTest, APlanMustStillStartWithin500Ms) {
-  offer(plan(481ms));
+  offer(plan(479ms));
   board.run_for(100ms);
   EXPECT_EQ(robot.refused(Refusal::kTooOld), 1);
-  offer(plan(480ms));
+  offer(plan(478ms));
   board.run_for(2s);
   EXPECT_THAT(robot.motors.frames(), ElementsAre(2));
   EXPECT_EQ(driven(), 50);

@@ -84,8 +84,8 @@ class History : public Piloted {
         return;
       case 21:
         // A base that only knows a timeout cannot tell that a command is late.
-        if (limits_.base_timeout == 0s) robot.freeze_before_sending(up_to(100ms));
-        return;
+        if (limits_.base_timeout == 0s) robot.freeze_before_sending(up_to(60ms));
+        return offer(plan(up_to(100ms) + 400ms));
       case 22:
       case 23:
         return freeze(up_to(kind == 22 ? 45ms : 700ms));

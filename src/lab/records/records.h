@@ -26,7 +26,7 @@ struct Motor {
   Velocity base_before;  // The base's speed when the command came.
   Source source = Source::kStop;
   FrameNumber frame{};
-  bool discarded = false;  // It came past `valid_until`, and never reached a motor.
+  bool discarded = false;  // It came past its `accept_by`, and never reached a motor.
   std::uint32_t trip = 0;  // From 1. It is 0 while the robot dwells.
   std::int64_t to_goal_um = 0;
 };

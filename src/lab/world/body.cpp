@@ -75,7 +75,7 @@ void Body::command(Duration now, BootId boot, Instant sent, const guard::Command
                            .base_before = velocity_at(now_),
                            .source = recorded(command.source),
                            .frame = command.frame,
-                           .discarded = clock_.read(now_) > command.valid_until};
+                           .discarded = clock_.read(now_) > command.accept_by};
   if (!row.discarded) {
     boot_ = boot;
     held_ = command.velocity;
