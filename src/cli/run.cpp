@@ -6,6 +6,7 @@
 #include "lab/report/conclude.h"
 #include "lab/run/demo.h"
 #include "lab/run/live_page.h"
+#include "lab/run/processors.h"
 
 namespace leash::cli {
 namespace {

@@ -58,6 +58,17 @@ TEST(Run, TellsOfANodeThatCrashes) {
   EXPECT_EQ(must(report::conclude({dir.path()})).crashes.size(), 1);
 }
 
+TEST(Run, LeavesTheFolderOfARunningOneAlone) {
+  const log::rig::ScratchFolder dir;
+  const Scenario long_run = must(parse_scenario("[[robots]]\ncount = 1\n[[servers]]\ncount = 1"));
+  const Child first = start_run(long_run, {dir.path()});
+  wait_for_robot(dir.path(), "pickers:0");
+  const Result<RunOutcome> second = run_scenario(small_fleet(), {dir.path()});
+  ASSERT_FALSE(second);
+  EXPECT_TRUE(second.error().message.starts_with("another run is using"));
+  EXPECT_EQ(records::log_folders(dir.path(), "pickers:0").size(), 1);
+}
+
 TEST(Demo, ReportsOnBothExpiries) {
   const log::rig::ScratchFolder dir;
   Child demo = must(Child::start("leash", "demo", [&]() -> Result<> {
@@ -125,7 +136,6 @@ TEST_F(TwoMachines, OneRejoinsAfterItWasAllKilled) {
   wait_for_robot(options_[1].disks, "pickers:3");
   std::this_thread::sleep_for(2s);
   second.kill();
-  std::this_thread::sleep_for(500ms);
 
   options_[1].share.rejoin = true;
   must(run_scenario(scenario, options_[1]));

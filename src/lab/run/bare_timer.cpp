@@ -9,6 +9,7 @@
 
 #include "host/robot/priority.h"
 #include "lab/records/writer.h"
+#include "lab/run/processors.h"
 #include "lab/run/signals.h"
 
 namespace leash::lab {
@@ -52,12 +53,8 @@ class ProcessorTimer {
 Result<> run_bare_timer(const Site& site) {
   auto records = records::Writer::open(site.dir, "timer", records::Delivery::kAtOnce);
   if (!records) return tl::unexpected(records.error());
-  cpu_set_t allowed{};
-  sched_getaffinity(0, sizeof allowed, &allowed);
   std::list<ProcessorTimer> timers;
-  for (int processor = 0; processor < CPU_SETSIZE; ++processor) {
-    if (CPU_ISSET(processor, &allowed)) timers.emplace_back(site.clock, processor);
-  }
+  for (const int processor : allowed_processors()) timers.emplace_back(site.clock, processor);
   for (bool last_round = false; !last_round;) {
     last_round = wait_for_signal({SIGTERM}, 50ms) != 0;
     for (ProcessorTimer& timer : timers) timer.record(*records);

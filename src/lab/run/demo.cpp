@@ -1,23 +1,10 @@
 #include "lab/run/demo.h"
 
-#include <sched.h>
-
 #include <algorithm>
-#include <fstream>
 
 #include "base/time.h"
 
 namespace leash::lab {
-
-double usable_processors() {
-  cpu_set_t allowed{};
-  sched_getaffinity(0, sizeof allowed, &allowed);
-  const double processors = CPU_COUNT(&allowed);
-  double quota = 0;  // "max" where there is none.
-  double period = 0;
-  const bool limited = !!(std::ifstream("/sys/fs/cgroup/cpu.max") >> quota >> period);
-  return limited ? std::min(processors, quota / period) : processors;
-}
 
 int demo_robots(double processors) {
   constexpr double kRobotsPerProcessor = 25;

@@ -8,8 +8,6 @@ namespace leash::lab {
 
 inline constexpr int kEverydayRobots = 400;
 
-// The processors that this process may use, within its container's quota.
-double usable_processors();
 // The everyday fleet, or as much of it as that many processors carry with ease.
 int demo_robots(double processors);
 

@@ -1,5 +1,6 @@
 #include "lab/run/run.h"
 
+#include <algorithm>
 #include <numeric>
 #include <optional>
 #include <utility>
@@ -7,8 +8,10 @@
 #include "io/key_files.h"
 #include "lab/records/folder.h"
 #include "lab/run/conductor.h"
+#include "lab/run/folder_lock.h"
 #include "lab/run/machines.h"
 #include "lab/run/muster.h"
+#include "lab/run/processors.h"
 
 namespace leash::lab {
 namespace {
@@ -27,6 +30,8 @@ class Venue {
 
   Result<> set_up() {
     return (share_.machines.empty() ? take_all_nodes() : take_share())
+        .and_then([&] { return check_size(); })
+        .and_then([&] { return lock_folders(); })
         .and_then([&] { return bind_relays(); })
         .and_then([&] { return share_.rejoin ? rejoin() : begin(); });
   }
@@ -68,6 +73,24 @@ class Venue {
           return io::read_keyring(share_.keyring);
         })
         .map([&](io::Keyring keyring) { site_.keyring = std::move(keyring); });
+  }
+
+  // Far more than a machine can drive, but not so many as to bring it down.
+  [[nodiscard]] Result<> check_size() const {
+    const double most = std::max(1000.0, 200 * usable_processors());
+    if (static_cast<double>(site_.nodes.size()) <= most) return {};
+    return fail(
+        "{} nodes are too many for this machine, which starts at most {:.0f}: use `leash sim`, or "
+        "spread them with --machines",
+        site_.nodes.size(), most);
+  }
+
+  Result<> lock_folders() {
+    return locks_.take(site_.dir).and_then([&] {
+      std::error_code missing;
+      return fs::equivalent(site_.disks, site_.dir, missing) ? Result<>()
+                                                             : locks_.take(site_.disks);
+    });
   }
 
   Result<> bind_relays() {
@@ -112,6 +135,7 @@ class Venue {
 
   const Share& share_;
   Site site_;
+  FolderLocks locks_;
   RelayPorts ports_;
   std::optional<Placement> placement_;
   std::uint64_t digest_ = 0;
