@@ -8,6 +8,7 @@ target_link_libraries(leash PRIVATE
   leash_search
   leash_run
   leash_io
+  leash_log_inspect
   leash_report
   leash_ops
   leash_relay_host

@@ -13,6 +13,7 @@ void add_audit(CLI::App& app);
 void add_watch(CLI::App& app);
 void add_fake_model(CLI::App& app);
 void add_keys(CLI::App& app);
+void add_log(CLI::App& app);
 void add_robot(CLI::App& app);
 void add_relay(CLI::App& app);
 void add_server(CLI::App& app);

@@ -14,6 +14,7 @@ void add_commands(CLI::App& app) {
   add_relay(app);
   add_server(app);
   add_archive(app);
+  add_log(app);
   add_fake_model(app);
   add_keys(app);
 }

@@ -21,6 +21,7 @@ Ending read_ending(io::Disk& disk, const Segment& segment) {
   struct : Visitor {
     void on_record(const Record& record) override {
       if (record.has_anchor()) ending.tick_zero = tick_zero_of(record);
+      ending.clean |= record.has_end();
     }
     void on_ticks_run(Tick ticks_run) override { ending.tick = ticks_run; }
     Ending ending;

@@ -25,6 +25,7 @@ Opening read_opening(io::Disk& disk, const Segment& segment);
 struct Ending {
   Tick tick = 0;  // The last `ticks_run`.
   std::optional<WallTime> tick_zero;
+  bool clean = false;  // It holds an End.
 };
 
 // Reads the whole segment.

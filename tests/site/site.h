@@ -77,6 +77,7 @@ class Site {
 
   [[nodiscard]] std::vector<std::string> addresses() const;
   [[nodiscard]] const Folder& folder() const { return folder_; }
+  [[nodiscard]] const io::Keyring& keyring() const { return keyring_; }
   [[nodiscard]] const io::NodeKey& robot_key() const { return robot_key_; }
   // Its log is in folder() / "log". Plans last long, so that a busy machine still drives.
   [[nodiscard]] std::filesystem::path write_robot_config(int base_timeout_ms = 0,

@@ -3,6 +3,9 @@
 #include "cli/program.h"
 
 int main(int argc, char** argv) {
-  const auto add_commands = [](CLI::App& app) { leash::cli::add_robot(app); };
+  const auto add_commands = [](CLI::App& app) {
+    leash::cli::add_robot(app);
+    leash::cli::add_log(app);
+  };
   return leash::cli::run_program("leash-robot", add_commands, argc, argv);
 }

@@ -39,12 +39,6 @@ void add_row(std::string& table, const auto&... cells) {
 
 std::string hex(BootId boot) { return fmt::format(FMT_COMPILE("{:016x}"), fmt::underlying(boot)); }
 
-// Exact, and never with an exponent.
-std::string from_micro(std::int64_t micro) {
-  return fmt::format(FMT_COMPILE("{}{}.{:06}"), micro < 0 ? "-" : "", std::abs(micro / 1'000'000),
-                     std::abs(micro % 1'000'000));
-}
-
 std::string cell_if(bool known, auto value) { return known ? fmt::to_string(value) : ""; }
 
 std::string_view name_of(Source source) {
@@ -73,9 +67,9 @@ void add_witnessed(const std::string& robot, const records::RobotRecords& record
     const bool names_plan = row.source == Source::kPlan || row.source == Source::kBrake;
     add_row(rows[kMotors], robot, hex(row.boot), cell_if(row.source != Source::kWatchdog, row.tick),
             row.sent.time_since_epoch().count(), row.at.count(),
-            from_micro(row.velocity.linear_um_s), from_micro(row.velocity.angular_urad_s),
+            csv_micro(row.velocity.linear_um_s), csv_micro(row.velocity.angular_urad_s),
             name_of(row.source), cell_if(names_plan, fmt::underlying(row.frame)),
-            cell_if(row.trip != 0, row.trip), cell_if(row.trip != 0, from_micro(row.to_goal_um)));
+            cell_if(row.trip != 0, row.trip), cell_if(row.trip != 0, csv_micro(row.to_goal_um)));
   }
   for (const records::Frame& frame : records.frames) {
     add_row(rows[kFrames], robot, hex(frame.boot), fmt::underlying(frame.frame),
@@ -102,8 +96,8 @@ void add_logged(const std::string& robot, const RobotLog& log, Rows& rows) {
   for (const auto& boot : log.boots) {
     const std::string id = hex(boot->id);
     for (const LoggedRow& row : boot->rows) {
-      add_row(rows[kLog], robot, id, row.tick, from_micro(row.command.linear_um_s),
-              from_micro(row.command.angular_urad_s), name_of(row.source), cells_of(row.credit),
+      add_row(rows[kLog], robot, id, row.tick, csv_micro(row.command.linear_um_s),
+              csv_micro(row.command.angular_urad_s), name_of(row.source), cells_of(row.credit),
               row.confirmed ? 1 : 0);
     }
   }

@@ -1,0 +1,74 @@
+#include "log/inspect/dated.h"
+
+#include <algorithm>
+
+#include "log/inspect/words.h"
+
+namespace leash::log {
+namespace {
+
+// Rows lag behind records by at most one batch.
+constexpr std::size_t kAnchorsKept = 8;
+
+}  // namespace
+
+Result<> DatedVisitor::replay_window(Window window) {
+  window_ = window;
+  if (window.is_all()) {
+    return list_segments(disk_).and_then([&](const auto& all) { return replay_all_of(all); });
+  }
+  return survey(disk_).and_then([&](const std::vector<SurveyedBoot>& boots) {
+    Result<> read;
+    for (const SurveyedBoot& boot : boots) {
+      if (read) read = replay_all_of(boot.covering(window));
+    }
+    return read;
+  });
+}
+
+Result<> DatedVisitor::replay_all_of(std::span<const Segment> segments) {
+  segments_.assign(segments.begin(), segments.end());
+  return replay(disk_, segments, *this);
+}
+
+void DatedVisitor::on_record(const Record& record) {
+  if (record.has_boot()) begin(record.boot());
+  if (record.has_anchor()) {
+    tick_zeros_[record.tick()] = tick_zero_of(record);
+    if (tick_zeros_.size() > kAnchorsKept) tick_zeros_.erase(tick_zeros_.begin());
+  }
+  if (const When time = time_of(record.tick()); in_window(time)) on_dated_record(time, record);
+}
+
+void DatedVisitor::on_row(const Row& row) {
+  if (const When time = time_of(row.tick); in_window(time)) on_dated_row(time, row);
+}
+
+void DatedVisitor::on_damage(const Damage& damage) {
+  tell(findings_.emplace_back(describe(damage)));
+}
+
+When DatedVisitor::time_of(Tick tick) const {
+  if (tick_zeros_.empty()) return std::nullopt;
+  const auto later = tick_zeros_.upper_bound(tick);
+  return (later == tick_zeros_.begin() ? later : std::prev(later))->second + tick * kTickPeriod;
+}
+
+// The first anchor comes after the first records, so this looks ahead for it.
+void DatedVisitor::begin(const Boot& boot) {
+  boot_ = boot;
+  tick_zeros_.clear();
+  const auto find = [&] {
+    return std::find_if(segments_.begin(), segments_.end(),
+                        [&](const Segment& segment) { return segment.boot == BootId{boot.id()}; });
+  };
+  if (find() == segments_.end()) segments_ = list_segments(disk_).value_or(segments_);
+  if (find() == segments_.end()) return;
+  if (const When zero = read_opening(disk_, *find()).tick_zero) tick_zeros_[0] = *zero;
+}
+
+bool DatedVisitor::in_window(When time) const {
+  return time ? *time >= window_.from && *time <= window_.to : window_.is_all();
+}
+
+}  // namespace leash::log

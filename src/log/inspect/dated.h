@@ -1,0 +1,57 @@
+// Puts wall-clock times to a log's records and rows.
+#pragma once
+
+#include <map>
+#include <optional>
+#include <span>
+#include <string>
+#include <vector>
+
+#include "log/inspect/survey.h"
+#include "log/replay.h"
+
+namespace leash::log {
+
+// Absent if all of a boot's anchors so far are lost.
+using When = std::optional<WallTime>;
+
+class DatedVisitor : public RowVisitor {
+ public:
+  explicit DatedVisitor(io::Disk& disk) : disk_(disk) {}
+
+  // Gives what lies in `window`.
+  Result<> replay_window(Window window);
+  Result<> replay_all_of(std::span<const Segment> segments);
+
+  void on_record(const Record& record) final;
+  void on_row(const Row& row) final;
+  void on_damage(const Damage& damage) override;
+
+  // The damage so far, a sentence each.
+  [[nodiscard]] const std::vector<std::string>& findings() const { return findings_; }
+
+ protected:
+  virtual void on_dated_record(When /*time*/, const Record& /*record*/) {}
+  virtual void on_dated_row(When /*time*/, const Row& /*row*/) {}
+  virtual void tell(const std::string& /*finding*/) {}
+
+  // Of the boot that is being read.
+  [[nodiscard]] const Boot& boot() const { return boot_; }
+  // When a recent tick started.
+  [[nodiscard]] When time_of(Tick tick) const;
+  [[nodiscard]] io::Disk& disk() const { return disk_; }
+  void set_window(Window window) { window_ = window; }
+
+ private:
+  void begin(const Boot& boot);
+  [[nodiscard]] bool in_window(When time) const;
+
+  io::Disk& disk_;
+  Window window_;
+  std::vector<Segment> segments_;
+  std::vector<std::string> findings_;
+  Boot boot_;
+  std::map<Tick, WallTime> tick_zeros_;  // By the tick of their anchor. The last few.
+};
+
+}  // namespace leash::log

@@ -1,0 +1,109 @@
+#include <algorithm>
+
+#include "log/inspect/moment.h"
+#include "log/inspect/wall_time.h"
+#include "log/inspect/words.h"
+
+namespace leash::log {
+namespace {
+
+std::string line(std::string_view label, std::string_view text) {
+  return fmt::format("  {:<12} {}\n", label, text);
+}
+
+std::string doing(const Candidate& candidate) {
+  if (candidate.source == Source::kStop) return "standing still";
+  return fmt::format("{} at {:.3f} m/s and {:.3f} rad/s",
+                     candidate.source == Source::kPlan ? "driving" : "braking",
+                     candidate.command.linear_um_s / 1e6, candidate.command.angular_urad_s / 1e6);
+}
+
+std::string explain_command(const Moment& moment) {
+  if (moment.candidates.empty()) return line("no command", moment.why_none);
+  if (moment.confirmed) return line("doing", doing(moment.candidates.front()));
+  std::string text =
+      line("unconfirmed", "the log ends before this. If it still ran, it was one of:");
+  for (const Candidate& candidate : moment.candidates) {
+    const auto& plan = candidate.plan;
+    text += line("", doing(candidate) + (plan ? fmt::format(", on frame {}", plan->frame()) : ""));
+  }
+  return text;
+}
+
+std::string explain_plan(const Moment& moment, const Schedule& plan) {
+  const bool in_use = moment.confirmed && moment.candidates.front().plan;
+  const std::string last = in_use ? "" : "last ";
+  const double age_s = to_seconds(frame_age(plan, moment.tick, moment.boot));
+  return line(last + "frame", fmt::format("{}{}", plan.frame(),
+                                          moment.boot.has_linear()
+                                              ? fmt::format(", captured {:.3f} s before", age_s)
+                                              : "")) +
+         line(last + "model", describe_model(plan)) +
+         line(last + "relay", fmt::format("{}, epoch {}", printable(plan.relay()), plan.epoch()));
+}
+
+std::string explain_state(const Moment& moment) {
+  std::string text;
+  if (moment.instruction) {
+    const Instruction& order = moment.instruction->instruction();
+    text +=
+        line("instruction", order.id() == 0 ? "none: parked" : fmt::format("{:?}", order.text()));
+  }
+  if (moment.plan) text += explain_plan(moment, *moment.plan);
+  if (moment.attached &&
+      (!moment.plan || moment.plan->epoch() != moment.attached->attached().epoch())) {
+    text += line("by then", describe(*moment.attached, moment.boot));
+  }
+  if (moment.hindrance && moment.hindrance->hindrance().reason() != Hindrance::NONE) {
+    text += line("hindrance", describe(*moment.hindrance, moment.boot));
+  }
+  return text;
+}
+
+std::string explain_stop(const Stop& stop, WallTime asked) {
+  std::string text;
+  if (stop.began)
+    text += line(stop.began > asked ? "next stop" : "stopped", local_text(stop.began));
+  text += line(stop.began ? "because" : "its stop", stop.why);
+  if (stop.at_rest) text += line("at rest", local_text(stop.at_rest));
+  for (const Event& event : stop.events) {
+    text += line(&event == &stop.events.front() ? "around then" : "",
+                 fmt::format("{}  {}", local_text(event.time), event.what));
+  }
+  if (stop.more_events > 0) text += line("", fmt::format("and {} more events", stop.more_events));
+  if (stop.drove_on) text += line("drove on", local_text(stop.drove_on));
+  return text;
+}
+
+}  // namespace
+
+std::string explain(const Moment& moment) {
+  return fmt::format("{} at {} (boot {:016x}, tick {})\n", printable(moment.boot.robot()),
+                     local_text(moment.time), moment.boot.id(), moment.tick) +
+         explain_command(moment) + explain_state(moment) +
+         (moment.stop ? explain_stop(*moment.stop, moment.time)
+                      : line("next stop", "none for at least a minute"));
+}
+
+std::string explain_absence(std::span<const SurveyedBoot> boots, WallTime time) {
+  When before;
+  When after;
+  bool was_clean = false;
+  for (const SurveyedBoot& boot : boots) {
+    if (boot.ends() && boot.ends() <= time && boot.ends() > before) {
+      before = boot.ends();
+      was_clean = boot.ending.clean;
+    }
+    if (boot.begins() > time && (!after || boot.begins() < after)) after = boot.begins();
+  }
+  std::string text = fmt::format("The log has no record of {}.\n", local_text(time));
+  if (before) {
+    text += line("last before", local_text(before) + (was_clean ? ", a clean exit"
+                                                                : ", with no clean exit after it"));
+  }
+  if (after) text += line("first after", local_text(after));
+  if (!before) text += "If the robot has an archive, older records are there.\n";
+  return text;
+}
+
+}  // namespace leash::log

@@ -1,0 +1,158 @@
+// Foxglove knows the schemas of events and images by their names, and shows them in its panels.
+#include <fmt/compile.h>
+#include <openssl/evp.h>
+
+#include <nlohmann/json.hpp>
+
+#include "log/images.h"
+#include "log/inspect/dated.h"
+#include "log/inspect/inspect.h"
+#include "log/inspect/mcap.h"
+#include "log/inspect/words.h"
+#include "log/velocities.h"
+
+namespace leash::log {
+namespace {
+
+using nlohmann::json;
+
+constexpr std::string_view kCommandSchema = R"({"type":"object","properties":{
+  "tick":{"type":"integer"},"v":{"type":"number"},"w":{"type":"number"},
+  "source":{"type":"string"},"frame":{"type":"integer"}}})";
+constexpr std::string_view kPlanSchema = R"({"type":"object","properties":{
+  "boot":{"type":"string"},"frame":{"type":"integer"},"age_ms":{"type":"number"},
+  "model_version":{"type":"string"},"server":{"type":"string"},"relay":{"type":"string"},
+  "epoch":{"type":"integer"},"step_ms":{"type":"number"},
+  "steps":{"type":"array","items":{"type":"object","properties":{
+    "v":{"type":"number"},"w":{"type":"number"}}}}}})";
+constexpr std::string_view kEventSchema = R"({"type":"object","properties":{
+  "timestamp":{"type":"object","properties":{"sec":{"type":"integer"},"nsec":{"type":"integer"}}},
+  "level":{"type":"integer"},"message":{"type":"string"},"name":{"type":"string"},
+  "file":{"type":"string"},"line":{"type":"integer"}}})";
+constexpr std::string_view kImageSchema = R"({"type":"object","properties":{
+  "timestamp":{"type":"object","properties":{"sec":{"type":"integer"},"nsec":{"type":"integer"}}},
+  "frame_id":{"type":"string"},"data":{"type":"string","contentEncoding":"base64"},
+  "format":{"type":"string"}}})";
+
+enum Level { kDebug = 1, kInfo = 2, kWarning = 3, kError = 4 };
+
+Level level_of(const Record& record) {
+  if (record.has_schedule() || record.has_started() || record.has_anchor()) return kDebug;
+  return record.has_missed() || record.has_refusals() ? kWarning : kInfo;
+}
+
+json timestamp(WallTime time) {
+  const Duration since = std::max(time, WallTime{}).time_since_epoch();
+  return {{"sec", since / 1s}, {"nsec", since % 1s / 1ns}};
+}
+
+std::string base64(const std::string& bytes) {
+  std::string text((bytes.size() + 2) / 3 * 4, '\0');  // A final zero goes into the string's own.
+  EVP_EncodeBlock(reinterpret_cast<unsigned char*>(text.data()),
+                  reinterpret_cast<const unsigned char*>(bytes.data()),
+                  static_cast<int>(bytes.size()));
+  return text;
+}
+
+class McapExport final : public DatedVisitor {
+ public:
+  McapExport(io::Disk& disk, const ImageIndex& ring, std::ostream& out)
+      : DatedVisitor(disk), ring_(ring), mcap_(out) {}
+
+  void finish() { mcap_.finish(); }
+
+ private:
+  void on_dated_record(When time, const Record& record) override {
+    now_ = time.value_or(now_);
+    add_event(level_of(record), describe(record, boot()));
+  }
+
+  void on_dated_row(When time, const Row& row) override {
+    now_ = time.value_or(now_);
+    if (row.confirmed && row.source == Source::kPlan && row.tick == row.schedule->first_tick()) {
+      add_plan(*row.schedule);
+    }
+    if (row.schedule != nullptr) add_image(*row.schedule, row.tick);
+    mcap_.add_message(
+        row.confirmed ? commands_ : candidates_, now_,
+        fmt::format(FMT_COMPILE(R"({{"tick":{},"v":{},"w":{},"source":"{}","frame":{}}})"),
+                    row.tick, row.command.linear_um_s / 1e6, row.command.angular_urad_s / 1e6,
+                    name(row.source), row.schedule != nullptr ? row.schedule->frame() : 0));
+  }
+
+  void tell(const std::string& finding) override {
+    if (now_ != WallTime{}) add_event(kError, finding);
+  }
+
+  void add_plan(const Schedule& plan) {
+    json steps = json::array();
+    for (const Velocity step : unpack(plan.steps())) {
+      steps.push_back({{"v", step.linear_um_s / 1e6}, {"w", step.angular_urad_s / 1e6}});
+    }
+    add(plans_, now_,
+        {{"boot", fmt::format("{:016x}", boot().id())},
+         {"frame", plan.frame()},
+         {"age_ms", 1e3 * to_seconds(frame_age(plan, plan.first_tick(), boot()))},
+         {"model_version", plan.model_version()},
+         {"server", plan.server()},
+         {"relay", plan.relay()},
+         {"epoch", plan.epoch()},
+         {"step_ms", plan.step_us() / 1e3},
+         {"steps", std::move(steps)}});
+  }
+
+  void add_image(const Schedule& plan, Tick tick) {
+    const std::pair image(BootId{boot().id()}, FrameNumber{plan.frame()});
+    if (image.first == last_image_.first && image.second <= last_image_.second) return;
+    last_image_ = image;
+    const std::optional<std::string> jpeg = ring_.find(image.first, image.second);
+    if (!jpeg) return;
+    const WallTime captured = now_ - (boot().has_linear() ? frame_age(plan, tick, boot()) : 0s);
+    add(images_, captured,
+        {{"timestamp", timestamp(captured)},
+         {"frame_id", "camera"},
+         {"data", base64(*jpeg)},
+         {"format", "jpeg"}});
+  }
+
+  void add_event(Level level, const std::string& message) {
+    add(events_, now_,
+        {{"timestamp", timestamp(now_)},
+         {"level", level},
+         {"message", message},
+         {"name", boot().robot()},
+         {"file", ""},
+         {"line", 0}});
+  }
+
+  void add(McapWriter::Channel channel, WallTime time, const json& message) {
+    mcap_.add_message(channel, time, message.dump(-1, ' ', false, json::error_handler_t::replace));
+  }
+
+  const ImageIndex& ring_;
+  McapWriter mcap_;
+  McapWriter::Channel commands_ =
+      mcap_.add_channel("/leash/command", "leash.Command", kCommandSchema);
+  McapWriter::Channel candidates_ =
+      mcap_.add_channel("/leash/unconfirmed", "leash.Command", kCommandSchema);
+  McapWriter::Channel plans_ = mcap_.add_channel("/leash/plan", "leash.Plan", kPlanSchema);
+  McapWriter::Channel events_ = mcap_.add_channel("/leash/events", "foxglove.Log", kEventSchema);
+  McapWriter::Channel images_ =
+      mcap_.add_channel("/leash/image", "foxglove.CompressedImage", kImageSchema);
+  WallTime now_;  // What has no time of its own goes with what came before.
+  std::pair<BootId, FrameNumber> last_image_;
+};
+
+}  // namespace
+
+Result<Findings> export_mcap(io::Disk& disk, Window window, std::ostream& out) {
+  return ImageIndex::make(disk).and_then([&](const ImageIndex& ring) {
+    McapExport mcap(disk, ring, out);
+    return mcap.replay_window(window).map([&] {
+      mcap.finish();
+      return mcap.findings();
+    });
+  });
+}
+
+}  // namespace leash::log

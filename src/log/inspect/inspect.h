@@ -1,0 +1,28 @@
+// What `leash log` can do with a log. Each streams the log, and writes its answer to `out`.
+#pragma once
+
+#include <functional>
+#include <ostream>
+#include <string>
+#include <vector>
+
+#include "log/inspect/survey.h"
+
+namespace leash::log {
+
+// The damage that was met, a sentence each.
+using Findings = std::vector<std::string>;
+
+// A line for each record.
+Result<Findings> show(io::Disk& disk, Window window, std::ostream& out);
+// Shows the last few seconds. Then shows what is new each time that `wait` returns true.
+Result<Findings> follow(io::Disk& disk, const std::function<bool()>& wait, std::ostream& out);
+// Checks every checksum and that no record or segment is missing, and sums up each boot.
+Result<Findings> verify(io::Disk& disk, std::ostream& out);
+
+// A row for each tick, or for each candidate of an unconfirmed one.
+Result<Findings> export_csv(io::Disk& disk, Window window, std::ostream& out);
+// Commands, plans, events, and the images that the ring still has.
+Result<Findings> export_mcap(io::Disk& disk, Window window, std::ostream& out);
+
+}  // namespace leash::log

@@ -1,0 +1,212 @@
+#include "log/inspect/moment.h"
+
+#include <algorithm>
+#include <utility>
+
+#include "log/inspect/words.h"
+
+namespace leash::log {
+namespace {
+
+constexpr Duration kLookAhead = 60s;
+constexpr Tick kLongestScheduleTicks = 2300ms / kTickPeriod;
+// Anchors disagree by up to 50 ms without any step, which must not make a time vanish or double.
+constexpr Tick kAnchorSlack = 3;
+constexpr std::size_t kMaxEvents = 12;
+
+// Finds the ticks of one boot during which the wall clock showed `time`.
+class TickFinder final : public Visitor {
+ public:
+  explicit TickFinder(WallTime time) : time_(time) {}
+
+  void on_record(const Record& record) override {
+    ended_ |= record.has_end();
+    if (!record.has_anchor()) return;
+    if (tick_zero_) look_until(record.tick() + kAnchorSlack);
+    anchored_at_ = tick_zero_ ? record.tick() : 0;
+    tick_zero_ = tick_zero_of(record);
+  }
+
+  void on_ticks_run(Tick ticks_run) override {
+    if (!first_tick_) first_tick_ = ticks_run;
+    ticks_run_ = ticks_run;
+  }
+
+  std::vector<Tick> finish() {
+    look_until(ticks_run_ + (ended_ ? 0 : kLongestScheduleTicks));
+    return found_;
+  }
+
+ private:
+  void look_until(Tick end) {
+    if (!tick_zero_ || time_ < *tick_zero_) return;
+    const Tick tick = (time_ - *tick_zero_) / kTickPeriod;
+    if (tick < std::max(anchored_at_, first_tick_.value_or(0)) || tick >= end) return;
+    if (found_.empty() || tick > found_.back() + 2 * kAnchorSlack) found_.push_back(tick);
+  }
+
+  WallTime time_;
+  When tick_zero_;
+  Tick anchored_at_ = 0;
+  std::optional<Tick> first_tick_;
+  Tick ticks_run_ = 0;
+  bool ended_ = false;
+  std::vector<Tick> found_;
+};
+
+// Watches one boot go by, and keeps what bears on one tick of it.
+class Witness final : public DatedVisitor {
+ public:
+  Witness(io::Disk& disk, Tick tick, WallTime time) : DatedVisitor(disk) {
+    moment_.tick = tick;
+    moment_.time = time;
+    moment_.why_none = "it had just started, and was waiting for its base to be at rest";
+    moment_.stop = Stop{.why = "it had not driven since it started"};
+  }
+
+  Moment finish(bool at_end_of_boot) {
+    moment_.boot = boot();
+    if (moment_.tick >= ticks_run_) moment_.why_none = "the log ends before this, with it at rest";
+    if (!moment_.stop && at_end_of_boot) {
+      moment_.stop = Stop{.why =
+                              "the log ends in mid-plan: the robot was killed or lost power, "
+                              "unless it is still running"};
+    }
+    if (moment_.stop && !settled_) hand_over_events();
+    return std::move(moment_);
+  }
+
+ private:
+  void on_dated_record(When time, const Record& record) override {
+    if (record.tick() <= moment_.tick) {
+      if (record.has_instruction()) moment_.instruction = record;
+      if (record.has_attached()) moment_.attached = record;
+      if (record.has_hindrance()) moment_.hindrance = record;
+      if (record.has_missed())
+        moment_.why_none = "its computer froze, and the base braked by itself";
+    }
+    if (settled_) return;
+    if (record.has_started()) return on_started(time, record.tick());
+    if (record.has_brake()) cut_by_ = describe(record.brake().reason());
+    if (record.has_missed() && !moment_.stop) {
+      moment_.stop =
+          Stop{.began = time, .why = "its computer froze, so the base's watchdog braked"};
+    }
+    if (record.has_rest()) on_rest(time);
+    if (record.has_hindrance()) {
+      hindered_.reset();
+      if (record.hindrance().reason() != Hindrance::NONE)
+        hindered_ = {time, describe(record, boot())};
+    }
+    if (record.has_hindrance() || record.has_attached() || record.has_instruction() ||
+        record.has_refusals() || record.has_missed() || record.has_end()) {
+      add_event({time, describe(record, boot())});
+    }
+  }
+
+  void on_started(When time, Tick tick) {
+    if (moment_.stop && tick > moment_.tick) {
+      moment_.stop->drove_on = time;
+      return hand_over_events();
+    }
+    moment_.stop.reset();
+    cut_by_ = {};
+    events_.clear();
+    more_events_ = 0;
+    // A turn ends while its last plans are still on their way.
+    if (hindered_) add_event(*hindered_);
+  }
+
+  void on_rest(When time) {
+    if (!moment_.stop) {
+      moment_.stop = Stop{.began = time_of(last_leased_tick_ + 1), .why = std::string(cut_by_)};
+      if (cut_by_.empty()) {
+        moment_.stop->why =
+            fmt::format("the lease of frame {} ran out before another plan came", last_frame_);
+        if (hindered_) moment_.stop->why += ": " + hindered_->what;
+      }
+    }
+    if (moment_.stop->began && !moment_.stop->at_rest) moment_.stop->at_rest = time;
+  }
+
+  void on_dated_row(When /*time*/, const Row& row) override {
+    if (row.confirmed && row.source == Source::kPlan) {
+      last_leased_tick_ = row.tick;
+      last_frame_ = row.schedule->frame();
+      const bool is_new = !moment_.plan || moment_.plan->id() != row.schedule->id();
+      if (row.tick <= moment_.tick && is_new) moment_.plan = *row.schedule;
+    }
+    if (row.tick != moment_.tick) return;
+    moment_.confirmed = row.confirmed;
+    Candidate& candidate = moment_.candidates.emplace_back(Candidate{row.command, row.source});
+    if (row.schedule != nullptr) candidate.plan = *row.schedule;
+  }
+
+  void on_ticks_run(Tick ticks_run) override {
+    const bool begins_late = !std::exchange(saw_batch_, true) && ticks_run > 0;
+    if (begins_late && moment_.stop && !moment_.stop->began) {
+      moment_.stop->why = "the records of that have been deleted from this log";
+    }
+    ticks_run_ = ticks_run;
+  }
+
+  // Nothing that was known before a loss can be said to hold after it.
+  void on_damage(const Damage& damage) override {
+    if (!damage.records_lost || settled_) return;
+    if (ticks_run_ <= moment_.tick) {
+      moment_ = {.tick = moment_.tick, .time = moment_.time, .why_none = "its records are lost"};
+    }
+    if (!moment_.stop) moment_.stop = Stop{.why = "the records of that are lost"};
+    add_event({time_of(ticks_run_), describe(damage)});
+  }
+
+  void add_event(Event event) {
+    if (events_.size() < kMaxEvents) {
+      events_.push_back(std::move(event));
+    } else {
+      ++more_events_;
+    }
+  }
+
+  void hand_over_events() {
+    settled_ = true;
+    if (!moment_.stop) return;
+    moment_.stop->events = std::move(events_);
+    moment_.stop->more_events = more_events_;
+  }
+
+  Moment moment_;  // Until settled, its stop is the latest one, and absent while the robot drives.
+  bool settled_ = false;
+  bool saw_batch_ = false;
+  Tick ticks_run_ = 0;
+  Tick last_leased_tick_ = 0;
+  std::uint64_t last_frame_ = 0;
+  std::string_view cut_by_;
+  std::optional<Event> hindered_;
+  std::vector<Event> events_;
+  std::size_t more_events_ = 0;
+};
+
+}  // namespace
+
+Result<std::vector<Moment>> find_moments(io::Disk& disk, std::span<const SurveyedBoot> boots,
+                                         WallTime time) {
+  std::vector<Moment> moments;
+  for (const SurveyedBoot& boot : boots) {
+    const std::span<const Segment> segments = boot.covering({time, time + kLookAhead});
+    TickFinder finder(time);
+    if (Result<> read = Reader(disk, finder).read(segments); !read) {
+      return tl::unexpected(read.error());
+    }
+    for (const Tick tick : finder.finish()) {
+      Witness witness(disk, tick, time);
+      if (Result<> read = witness.replay_all_of(segments); !read) {
+        return tl::unexpected(read.error());
+      }
+      moments.push_back(witness.finish(&segments.back() == &boot.segments.back()));
+    }
+  }
+  return moments;
+}
+
+}  // namespace leash::log

@@ -1,0 +1,55 @@
+// What a robot was doing at one time, and why it stopped.
+#pragma once
+
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "log/inspect/dated.h"
+
+namespace leash::log {
+
+struct Event {
+  When time;
+  std::string what;
+};
+
+// The standstill that the robot was in or braking for, or else its next one.
+struct Stop {
+  When began;  // The first tick with no lease. Absent if the log does not have it.
+  When at_rest;
+  When drove_on;
+  std::string why;
+  std::vector<Event> events;  // The first few since its last plan started.
+  std::size_t more_events = 0;
+};
+
+struct Candidate {
+  Velocity command;
+  Source source = Source::kStop;
+  std::optional<Schedule> plan;
+};
+
+struct Moment {
+  Boot boot;
+  Tick tick = 0;
+  WallTime time;
+  std::vector<Candidate> candidates;  // One, if it is confirmed.
+  bool confirmed = false;
+  std::string why_none;               // If there is no candidate.
+  std::optional<Schedule> plan;       // The last one to start by then.
+  std::optional<Record> instruction;  // These three were in force.
+  std::optional<Record> attached;
+  std::optional<Record> hindrance;
+  std::optional<Stop> stop;  // Absent if it drove on for at least a minute.
+};
+
+// None if the log has no record of that time. Several if the clock was set back over it.
+Result<std::vector<Moment>> find_moments(io::Disk& disk, std::span<const SurveyedBoot> boots,
+                                         WallTime time);
+
+std::string explain(const Moment& moment);
+// For a time with no moment.
+std::string explain_absence(std::span<const SurveyedBoot> boots, WallTime time);
+
+}  // namespace leash::log

@@ -1,0 +1,37 @@
+// Finds the segments that hold a stretch of wall-clock time, without reading the others.
+#pragma once
+
+#include <optional>
+#include <span>
+#include <vector>
+
+#include "log/outline.h"
+
+namespace leash::log {
+
+// Both ends are in it.
+struct Window {
+  WallTime from = WallTime::min();
+  WallTime to = WallTime::max();
+
+  [[nodiscard]] bool is_all() const { return from == WallTime::min() && to == WallTime::max(); }
+};
+
+// What the log has of one boot.
+struct SurveyedBoot {
+  std::vector<Segment> segments;  // Never empty.
+  std::vector<Opening> openings;  // One for each.
+  Ending ending;
+
+  [[nodiscard]] std::optional<WallTime> begins() const;
+  [[nodiscard]] std::optional<WallTime> ends() const;
+  // Those that may hold some of `window`, from the one with the robot's last plan before it.
+  [[nodiscard]] std::span<const Segment> covering(Window window) const;
+};
+
+Result<std::vector<SurveyedBoot>> survey(io::Disk& disk);
+
+// The time of the latest record, or 1970 if none has one.
+WallTime end_of(std::span<const SurveyedBoot> boots);
+
+}  // namespace leash::log

@@ -1,0 +1,84 @@
+#include "log/inspect/dated.h"
+#include "log/inspect/inspect.h"
+#include "log/inspect/wall_time.h"
+#include "log/inspect/words.h"
+
+namespace leash::log {
+namespace {
+
+class Verifier final : public DatedVisitor {
+ public:
+  Verifier(io::Disk& disk, std::ostream& out) : DatedVisitor(disk), out_(out) {}
+
+  void sum_up_boot() {
+    if (sums_.records == 0) return;
+    out_ << fmt::format(
+        "{}\n  from {} to {}\n  {} records; {} plans drove {} of {} confirmed ticks\n", sums_.title,
+        local_text(sums_.from), local_text(sums_.to), sums_.records, sums_.plans, sums_.driven,
+        sums_.confirmed);
+    if (!sums_.ended) {
+      out_ << fmt::format(
+          "  no clean exit: it is running, or was killed or lost power. Plans could "
+          "have moved it for {} more ticks\n",
+          sums_.unconfirmed);
+    }
+    sums_ = {};
+  }
+
+ private:
+  struct Sums {
+    std::string title;
+    When from;
+    When to;
+    std::uint64_t records = 0;
+    std::uint64_t plans = 0;
+    Tick confirmed = 0;
+    Tick driven = 0;
+    Tick unconfirmed = 0;
+    Tick last_tick = -1;
+    bool ended = false;
+  };
+
+  void on_dated_record(When /*time*/, const Record& record) override {
+    if (record.has_boot()) {
+      sum_up_boot();
+      sums_.title = describe(record, boot());
+    }
+    ++sums_.records;
+    sums_.plans += record.has_started() ? 1 : 0;
+    sums_.ended |= record.has_end();
+  }
+
+  void on_ticks_run(Tick ticks_run) override {
+    sums_.to = time_of(ticks_run);
+    if (!sums_.from) sums_.from = sums_.to;
+  }
+
+  void on_dated_row(When /*time*/, const Row& row) override {
+    if (std::exchange(sums_.last_tick, row.tick) == row.tick) return;
+    ++(row.confirmed ? sums_.confirmed : sums_.unconfirmed);
+    sums_.driven += row.confirmed && row.source == Source::kPlan ? 1 : 0;
+  }
+
+  void on_torn_tail(const std::string& segment, std::uint64_t bytes) override {
+    out_ << fmt::format("{} ends in {} unreadable bytes, as after a power cut or a failed write\n",
+                        printable(segment), bytes);
+  }
+
+  void tell(const std::string& finding) override { out_ << finding << '\n'; }
+
+  std::ostream& out_;
+  Sums sums_;
+};
+
+}  // namespace
+
+Result<Findings> verify(io::Disk& disk, std::ostream& out) {
+  Verifier verifier(disk, out);
+  return verifier.replay_window({}).map([&] {
+    verifier.sum_up_boot();
+    return verifier.findings();
+  });
+}
+
+}  // namespace leash::log

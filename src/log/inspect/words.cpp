@@ -1,0 +1,129 @@
+#include "log/inspect/words.h"
+
+#include <fmt/format.h>
+
+namespace leash::log {
+namespace {
+
+std::string describe_boot(const Boot& boot) {
+  if (!boot.has_linear()) return fmt::format("boot {:016x}, whose first record is lost", boot.id());
+  return fmt::format("boot {:016x} of {}: plans start within {} ms and expire after {} ms",
+                     boot.id(), printable(boot.robot()), boot.accept_within_us() / 1000,
+                     boot.expire_after_us() / 1000);
+}
+
+std::string describe_schedule(const Schedule& schedule, const Boot& boot) {
+  return fmt::format(
+      "plan {} is ready for {} ticks from {}: frame {} ({} ms old), model {}, relay {}, "
+      "epoch {}",
+      schedule.id(), schedule.leased_ticks(), schedule.first_tick(), schedule.frame(),
+      frame_age(schedule, schedule.first_tick(), boot) / 1ms, describe_model(schedule),
+      printable(schedule.relay()), schedule.epoch());
+}
+
+std::string describe_refusals(const Refusals& refusals) {
+  std::string text = "refused plans:";
+  for (const Refusals::Count& count : refusals.counts()) {
+    text += fmt::format(" {} {},", count.plans(), printable(count.reason()));
+  }
+  text.pop_back();
+  return text;
+}
+
+}  // namespace
+
+std::string printable(std::string_view text) {
+  const std::string quoted = fmt::format("{:?}", text);
+  return quoted.substr(1, quoted.size() - 2);
+}
+
+std::string describe(const Record& record, const Boot& boot) {
+  switch (record.body_case()) {
+    case Record::kBoot:
+      return describe_boot(record.boot());
+    case Record::kSchedule:
+      return describe_schedule(record.schedule(), boot);
+    case Record::kStarted:
+      return fmt::format("plan {} starts", record.started().schedule());
+    case Record::kBrake:
+      return fmt::format("brakes early: {}", describe(record.brake().reason()));
+    case Record::kRest:
+      return "at rest";
+    case Record::kMissed:
+      return fmt::format("the robot's computer froze: {} ticks were missed{}",
+                         record.missed().ticks(),
+                         record.missed().sent_late() ? ", and a command left late" : "");
+    case Record::kAttached:
+      return fmt::format("attached to {} under epoch {}", printable(record.attached().relay()),
+                         record.attached().epoch());
+    case Record::kInstruction:
+      if (record.instruction().id() == 0) return "parked";
+      return fmt::format("instruction {}: {:?}", record.instruction().id(),
+                         record.instruction().text());
+    case Record::kRefusals:
+      return describe_refusals(record.refusals());
+    case Record::kAnchor:
+      return "read the wall clock";
+    case Record::kEnd:
+      return "exited cleanly";
+    case Record::kHindrance:
+      return std::string(describe(record.hindrance().reason()));
+    case Record::BODY_NOT_SET:
+      break;
+  }
+  return "a record that only a later release can read";
+}
+
+std::string describe(const Damage& damage) {
+  return printable(fmt::format("damage in {}: {}", damage.segment, damage.what));
+}
+
+std::string_view describe(Brake::Reason reason) {
+  switch (reason) {
+    case Brake::LOCAL_STOP:
+      return "a local stop";
+    case Brake::NEW_INSTRUCTION:
+      return "the instruction changed";
+    case Brake::NEW_EPOCH:
+      return "the relay changed";
+    case Brake::SHUTDOWN:
+      return "the robot was shut down";
+    default:
+      return "a reason that this release does not know";
+  }
+}
+
+std::string_view describe(Hindrance::Reason reason) {
+  switch (reason) {
+    case Hindrance::NONE:
+      return "nothing keeps plans away";
+    case Hindrance::LOCAL_STOP:
+      return "the local stop is on";
+    case Hindrance::CAMERA_SILENT:
+      return "the camera gives no fresh frames";
+    case Hindrance::LOG_FAILED:
+      return "the log's disk fails or is full";
+    case Hindrance::LOG_STALLED:
+      return "the log's disk has stalled";
+    case Hindrance::NO_RELAY:
+      return "no relay answers";
+    case Hindrance::NO_SERVERS:
+      return "the relay has no server for this robot";
+    case Hindrance::NO_TURN:
+      return "it is not this robot's turn";
+    default:
+      return "a hindrance that this release does not know";
+  }
+}
+
+std::string describe_model(const Schedule& schedule) {
+  return fmt::format("{} ({}) on {}", printable(schedule.model_version()),
+                     schedule.model_version_reported() ? "reported" : "configured",
+                     printable(schedule.server()));
+}
+
+Duration frame_age(const Schedule& schedule, Tick tick, const Boot& boot) {
+  return Duration(boot.tick_origin_us() - schedule.captured_us()) + tick * kTickPeriod;
+}
+
+}  // namespace leash::log

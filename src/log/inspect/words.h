@@ -1,0 +1,25 @@
+// A log's records in words.
+#pragma once
+
+#include <string>
+#include <string_view>
+
+#include "log/reader.h"
+
+namespace leash::log {
+
+// Text from a log, with escapes for whatever a terminal would obey or could not show.
+std::string printable(std::string_view text);
+
+// One line, with no time.
+std::string describe(const Record& record, const Boot& boot);
+std::string describe(const Damage& damage);
+std::string_view describe(Brake::Reason reason);
+std::string_view describe(Hindrance::Reason reason);
+// Its version and its server.
+std::string describe_model(const Schedule& schedule);
+
+// How old the schedule's frame is when `tick` starts.
+Duration frame_age(const Schedule& schedule, Tick tick, const Boot& boot);
+
+}  // namespace leash::log

@@ -1,0 +1,121 @@
+#include "log/inspect/inspect.h"
+
+#include <zstd.h>
+
+#include <boost/endian/conversion.hpp>
+#include <nlohmann/json.hpp>
+
+#include "afternoon.h"
+#include "log/images.h"
+
+namespace leash::log {
+namespace {
+
+using nlohmann::json;
+using testing::IsEmpty;
+
+std::vector<std::string> lines_of(const std::ostringstream& out) {
+  std::istringstream in(out.str());
+  std::vector<std::string> lines;
+  for (std::string line; std::getline(in, line);) lines.push_back(line);
+  return lines;
+}
+
+TEST_F(Afternoon, ShowKeepsToItsWindowAndEscapesText) {
+  drive.run(15min + 1100ms);
+  drive.instruct("\x1b[2J\xff\nzurück");
+  drive.run(10min);
+  EXPECT_THAT(show(disk, {kAfternoon + 15min + 1s, kAfternoon + 15min + 1900ms}, out).value(),
+              IsEmpty());
+  EXPECT_THAT(lines_of(out), testing::Each(testing::StartsWith("2026-03-09 14:18:01.")));
+  EXPECT_THAT(out.str(), AllOf(HasSubstr(R"(instruction 2: "\x1b[2J\xff\nzurück")"),
+                               HasSubstr("brakes early: the instruction changed")));
+}
+
+TEST_F(Afternoon, FollowShowsTheRecentPastAndThenANewBoot) {
+  drive.run(60s);
+  int waits = 0;
+  const auto wait = [&] {
+    if (++waits == 1) drive.shut_down();
+    if (waits == 2) rig::Drive(disk, {.boot = 2, .starts = kAfternoon - 1h}).run(1s);
+    return waits < 5;
+  };
+  EXPECT_THAT(follow(disk, wait, out).value(), IsEmpty());
+  const std::vector<std::string> lines = lines_of(out);
+  EXPECT_THAT(lines.front(), testing::StartsWith("2026-03-09 14:03:49."));
+  EXPECT_THAT(lines, testing::Contains(HasSubstr("exited cleanly")).Times(1));
+  EXPECT_THAT(lines,
+              testing::Contains(AllOf(HasSubstr("13:03:00.000"), HasSubstr("0002 of"))).Times(1));
+}
+
+TEST_F(Afternoon, VerifySumsUpEachBootAndNamesDamage) {
+  drive.run(20s);
+  drive.shut_down();
+  EXPECT_THAT(verify(disk, out).value(), IsEmpty());
+  EXPECT_THAT(out.str(), AllOf(HasSubstr(fmt::format("of {} confirmed ticks", drive.motors.size())),
+                               HasSubstr("24 plans drove"), Not(HasSubstr("no clean exit"))));
+  damage(0, 0.5);
+  EXPECT_THAT(verify(disk, out).value(),
+              testing::ElementsAre(HasSubstr("are damaged"), HasSubstr("are missing")));
+}
+
+TEST_F(Afternoon, CsvHasARowForEachTickAndKeepsTextAsText) {
+  rig::Drive odd(disk, {.boot = 2, .model_version = "=1,\"2\""});
+  odd.run(12min);
+  ASSERT_TRUE(export_csv(disk, {kAfternoon + 599s, kAfternoon + 602s}, out));
+  const std::vector<std::string> lines = lines_of(out);
+  ASSERT_EQ(lines.size(), 1 + 151);
+  const guard::Command& motor = odd.motors.at(30'000);
+  EXPECT_EQ(lines[51],
+            fmt::format(R"(2026-03-09T14:13:00.000Z,pickers:7,0000000000000002,30000,)"
+                        R"({:.6f},{:.6f},plan,29960,"'=1,""2""",pool:12,relay-a,1,1)",
+                        motor.velocity.linear_um_s / 1e6, motor.velocity.angular_urad_s / 1e6));
+}
+
+// The messages by channel. tools/mcap checks the rest of the file, with the format's own reader.
+void read_mcap(std::string_view bytes, std::map<int, std::vector<json>>& messages) {
+  const auto number = [](std::string_view at) {
+    return boost::endian::load_little_u64(reinterpret_cast<const unsigned char*>(at.data()));
+  };
+  while (!bytes.empty()) {
+    const std::string_view content = bytes.substr(9, number(bytes.substr(1)));
+    if (bytes[0] == 0x05) messages[content[0]].push_back(json::parse(content.substr(22)));
+    if (bytes[0] == 0x06) {
+      std::string chunk(number(content.substr(16)), '\0');
+      const std::string_view packed = content.substr(44);
+      ASSERT_EQ(ZSTD_decompress(chunk.data(), chunk.size(), packed.data(), packed.size()),
+                chunk.size());
+      read_mcap(chunk, messages);
+    }
+    bytes = bytes.substr(9 + content.size());
+  }
+}
+
+TEST_F(Afternoon, McapHasEachCommandAndTheImagesThatTheRingHas) {
+  drive.instruct("not UTF-8: \xff");
+  drive.run(5min);
+  drive.shut_down();
+  Image image;
+  image.set_boot(0xb001);
+  image.set_frame(80);
+  image.set_jpeg("jpeg");
+  ASSERT_TRUE(ImageRing(disk, kMinRingBytes).add(image));
+  ASSERT_TRUE(export_mcap(disk, {}, out));
+
+  const std::string file = out.str();
+  std::map<int, std::vector<json>> messages;
+  read_mcap(std::string_view(file).substr(8, file.size() - 16), messages);
+  ASSERT_EQ(messages[1].size(), drive.motors.size());
+  for (std::size_t i = 0; i < drive.motors.size(); ++i) {
+    ASSERT_EQ(messages[1][i]["v"], drive.motors[i].velocity.linear_um_s / 1e6);
+  }
+  EXPECT_THAT(messages[2], IsEmpty());
+  EXPECT_EQ(messages[3].at(0)["model_version"], "policy-7");
+  EXPECT_EQ(messages[4].back()["message"], "exited cleanly");
+  ASSERT_EQ(messages[5].size(), 1);
+  EXPECT_EQ(messages[5][0]["data"], "anBlZw==");
+  EXPECT_EQ(messages[5][0]["timestamp"], json({{"sec", 1'773'064'981}, {"nsec", 600'000'000}}));
+}
+
+}  // namespace
+}  // namespace leash::log

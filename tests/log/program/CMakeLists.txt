@@ -1,0 +1,1 @@
+leash_test(log_program LABEL fleet leash_test_site leash::robot)
