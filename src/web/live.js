@@ -90,9 +90,9 @@ async function refresh() {
   if (fleet === null) return say('The watcher does not answer. What is shown is old.', false);
   const heard = fleet.status.relays.some((relay) => relay.state !== 'silent');
   say(heard ? `Live at ${new Date().toLocaleTimeString()}` : 'No relay answers.', heard);
-  floor.show(fleet.floor);
   showHistory(fleet.history, fleet.status);
   showStatus(fleet.status);
+  floor.show(fleet.floor);
   await showRobot();
 }
 

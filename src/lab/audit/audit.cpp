@@ -30,8 +30,7 @@ Result<> audit_robot(const Run& run, lab::NodeIndex node, FleetSums& sums, std::
   if (!records) return tl::unexpected(records.error());
   if (records->trips.empty() && records->motors.empty() &&
       robot.start_at + 1s < run.scenario().end()) {
-    return fail("the physics left no record of {}: give the folder of every machine of the run",
-                robot.name);
+    return fail("the physics left no record of {}", robot.name);
   }
   const auto log = read_log(run.log_folders(robot.name));
   if (!log) return tl::unexpected(log.error());

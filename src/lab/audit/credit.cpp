@@ -56,8 +56,9 @@ bool rests_after_log(const Evidence& evidence, const Motor& row) {
   return !boot || boot->rows.empty() || row.tick > boot->rows.back().tick;
 }
 
-void check_command(const Evidence& evidence, const Motor& last, const Motor& row,
-                   Verdict& verdict) {
+// Returns the credit of a planned command, if it is right and confirmed.
+const Credit* check_command(const Evidence& evidence, const Motor& last, const Motor& row,
+                            Verdict& verdict) {
   const auto breach = [&](std::string_view what) {
     verdict.breach(kLogged, row.at,
                    fmt::format("{}: {}", place_of(evidence.robot.name, row), what));
@@ -65,17 +66,18 @@ void check_command(const Evidence& evidence, const Motor& last, const Motor& row
   const std::vector<const LoggedRow*> candidates = evidence.logged_as(row);
   if (candidates.empty()) {
     if (!rests_after_log(evidence, row)) breach("the log does not hold this command");
-    return;
+    return nullptr;
   }
   if (!candidates.front()->confirmed) ++verdict.unconfirmed_commands;
-  if (row.source != Source::kPlan) return;
+  if (row.source != Source::kPlan) return nullptr;
   std::optional<std::string> fault;
   for (const LoggedRow* logged : candidates) {
     fault = fault_in(evidence, *logged->credit, speed_before(last, row), row);
-    if (!fault) return;
+    if (!fault) return logged->confirmed ? logged->credit : nullptr;
   }
   breach(fmt::format("the log credits frame {}, but {}", static_cast<std::uint64_t>(row.frame),
                      fault.value_or("")));
+  return nullptr;
 }
 
 // The log confirms no movement on a tick between two that the physics saw.
@@ -98,13 +100,19 @@ void check_gap(const Evidence& evidence, const Motor& before, const Motor& after
 void check_credit(const Evidence& evidence, Verdict& verdict) {
   Motor last_applied;
   Motor last_sent;
+  std::map<BootId, Epoch> epochs;
   for (const Motor& row : evidence.records.motors) {
     if (row.source != Source::kWatchdog) {
       if (row.boot != last_sent.boot || row.tick != last_sent.tick + 1) {
         check_gap(evidence, last_sent, row, verdict);
       }
       last_sent = row;
-      if (!row.discarded) check_command(evidence, last_applied, row, verdict);
+      const Credit* credit =
+          row.discarded ? nullptr : check_command(evidence, last_applied, row, verdict);
+      if (credit && credit->epoch < std::exchange(epochs[row.boot], credit->epoch)) {
+        verdict.breach(kOrdered, row.at,
+                       place_of(evidence.robot.name, row) + ": a plan of an earlier epoch drove");
+      }
     }
     if (!row.discarded) last_applied = row;
   }

@@ -154,7 +154,7 @@ void MotionJudge::check_stop(const Motor& row) {
   stop_judged_ = true;
   verdict_.stopping.add(took);
   if (took > kRestWithin) {
-    breach(kStops, row, fmt::format("not at rest until {:g} ms after its lease", to_ms(took)));
+    breach(kStops, row, fmt::format("it had not stopped {:g} ms after its lease", to_ms(took)));
   }
 }
 

@@ -46,6 +46,11 @@ Result<Run> Run::open(const std::vector<fs::path>& dirs) {
       }
       run.add_host(host);
     }
+    for (const lab::Node& node : run.scenario_.nodes) {
+      if (run.histories_.contains(node.name) || node.start_at + 1s > run.scenario_.end()) continue;
+      return fail("nothing says that {} ever started: give the folder of every machine of the run",
+                  node.name);
+    }
     return std::move(run);
   });
 }

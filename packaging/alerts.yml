@@ -1,0 +1,100 @@
+# Alert rules for Prometheus. Scrape relays and servers under job names that begin with "leash".
+groups:
+  - name: leash-fleet
+    rules:
+      - alert: LeashNoRelayOpen
+        expr: absent(leash_relay_open == 1)
+        for: 30s
+        labels: {severity: critical}
+        annotations:
+          summary: No relay has servers, so no robot can move.
+
+      - alert: LeashFleetStalled
+        expr: >
+          sum(rate(leash_relay_fresh_seconds_total[1m])) == 0
+          and sum(leash_relay_robots{state="waiting"}) > 0
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: Robots want to move, and no plan drives any of them.
+
+      - alert: LeashLongWaits
+        expr: leash_relay_longest_wait_seconds > 60
+        for: 2m
+        labels: {severity: warning}
+        annotations:
+          summary: A robot on {{ $labels.instance }} has not gained a metre for over a minute.
+
+      - alert: LeashPlansRefused
+        expr: >
+          sum(rate(leash_relay_refusals_total[5m]))
+          > 0.2 * sum(rate(leash_relay_events_total{event="plans_sent"}[5m]))
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: Robots refuse over a fifth of their plans. `leash status` shows why.
+
+  - name: leash-robots
+    rules:
+      # A robot has this series only once it has missed a tick, and takes it from relay to relay.
+      - alert: LeashRobotMissedTicks
+        expr: >
+          max by (robot) (leash_robot_missed_ticks)
+          unless max by (robot) (leash_robot_missed_ticks)
+          == max by (robot) (leash_robot_missed_ticks offset 15m)
+        labels: {severity: critical}
+        annotations:
+          summary: The motor loop of {{ $labels.robot }} has missed ticks.
+
+      - alert: LeashRobotDiskLow
+        expr: min by (robot) (leash_robot_log_left_seconds) < 48 * 3600
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: The log of {{ $labels.robot }} fills its disk within two days.
+
+      - alert: LeashRobotDiskNearlyFull
+        expr: min by (robot) (leash_robot_log_left_seconds) < 6 * 3600
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: Within six hours {{ $labels.robot }} has a full disk, and then takes no plans.
+
+  - name: leash-nodes
+    rules:
+      - alert: LeashNodeDown
+        expr: up{job=~"leash.*"} == 0
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} does not answer."
+
+      - alert: LeashRelayOverloaded
+        expr: leash_relay_load_ratio > 0.8
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} is near the limit of its core. Add a relay."
+
+      - alert: LeashServersUnwell
+        expr: >
+          sum by (model_version) (leash_relay_servers{health=~"slow|wrong"})
+          > 0.1 * sum by (model_version) (leash_relay_servers)
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: Over a tenth of the servers of {{ $labels.model_version }} are slow or wrong.
+
+      - alert: LeashServerNotServing
+        expr: leash_server_serving == 0 or leash_server_relays == 0
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} has no warm model, or hears no relay."
+
+      - alert: LeashKeysRefused
+        expr: rate(leash_network_refused_handshakes_total[5m]) > 0
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: A node keeps calling {{ $labels.instance }} with a wrong or revoked key.

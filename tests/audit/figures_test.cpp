@@ -1,0 +1,203 @@
+#include <boost/algorithm/string.hpp>
+#include <fstream>
+#include <nlohmann/json.hpp>
+
+#include "audit/doctor.h"
+#include "base/csv.h"
+#include "lab/audit/audit.h"
+#include "lab/audit/export.h"
+#include "lab/report/conclude.h"
+#include "lab/report/json.h"
+
+namespace leash::audit {
+namespace {
+
+namespace fs = std::filesystem;
+using records::Source;
+using testing::HasSubstr;
+
+std::vector<std::string> lines_of(const fs::path& file) {
+  std::ifstream in(file);
+  std::vector<std::string> lines;
+  for (std::string line; std::getline(in, line);) lines.push_back(line);
+  return lines;
+}
+
+// One robot, measured from 1 s to 8 s. It drives at 1 m/s until 2 s, stands until 5 s, drives until
+// it arrives at 7 s, and then dwells.
+records::RobotRecords known_journey() {
+  records::RobotRecords robot{.trips = {{0s, 1, false, 4'500'000}, {7s, 1, true, 500'000}}};
+  std::int64_t to_goal_um = 4'500'000;
+  for (Tick tick = 1; tick < 400; ++tick) {
+    const Duration at = tick * kTickPeriod;
+    const bool driving = at <= 2s || (at > 5s && at <= 7s);
+    if (driving) to_goal_um -= 20'000;
+    robot.motors.push_back({.at = at,
+                            .tick = tick,
+                            .sent = Instant(at),
+                            .velocity = {driving ? 1'000'000 : 0, 0},
+                            .source = driving ? Source::kPlan : Source::kStop,
+                            .frame = FrameNumber(tick),
+                            .trip = at <= 7s ? 1U : 0U,
+                            .to_goal_um = to_goal_um});
+  }
+  robot.work = {{500ms, "pool:0", {}, FrameNumber{1}, false},
+                {2s, "pool:0", {}, FrameNumber{1}, true},
+                {6s, "pool:1", {}, FrameNumber{2}, false}};
+  return robot;
+}
+
+TEST(Figures, OfAKnownJourney) {
+  Doctor run;
+  run.robot() = known_journey();
+  run.robots["pickers:1"] = {.trips = {{6s, 1, false, 9'000'000}}};
+  run.host.lives.push_back({6500ms, "pool:1", records::Life::Event::kKilled});
+  const Report report = run.audit();
+  EXPECT_DOUBLE_EQ(report.metres, 3.02);
+  EXPECT_DOUBLE_EQ(report.metres_per_server_s, 3.02 / (16 * 7));
+  EXPECT_DOUBLE_EQ(report.trips_per_hour, 3600.0 / 7);
+  EXPECT_DOUBLE_EQ(report.stops_per_100m, 100 / 3.02);
+  EXPECT_DOUBLE_EQ(report.fresh_share, 151.0 / 301);
+  EXPECT_DOUBLE_EQ(report.wait_max_s, 4);
+  EXPECT_DOUBLE_EQ(report.pool_busy, 1.5 / (16 * 7));
+  EXPECT_DOUBLE_EQ(report.groups.at("pickers").wanting_s, 6 + 2);
+  EXPECT_DOUBLE_EQ(report.groups.at("pickers").server_s, 1.5);
+  EXPECT_THAT(report.metres_by_second, testing::ElementsAre(0.98, 1, 0.02, 0, 0, 0.98, 1, 0.02));
+
+  run.robots["pickers:1"].trips.front().at = 0s;
+  EXPECT_DOUBLE_EQ(run.audit().wait_max_s, 7) << "an unfinished wait counts";
+}
+
+TEST(Figures, WorkWhoseAnswerDroveNoTickIsWaste) {
+  Doctor run;
+  const Report before = run.audit();
+  ASSERT_LT(before.wasted_share, 0.9);
+  const records::Motor used = *run.first(Source::kPlan, 2s);
+  run.robot().work.push_back({2s, "pool:9", used.boot, used.frame, false});
+  run.robot().work.push_back({3s, "pool:9", used.boot, used.frame, true});
+  const auto wasted_s = [](const Report& report) {
+    return report.wasted_share * report.groups.at("pickers").server_s;
+  };
+  EXPECT_NEAR(wasted_s(run.audit()) - wasted_s(before), 1, 1e-9);
+}
+
+TEST(Figures, ARelayFaultIsMeasuredOnItsOwnRobots) {
+  Doctor run("[[faults]]\nat_s = 2\nkind = 'kill'\ntarget = 'relays'");
+  const Report report = run.audit();
+  ASSERT_EQ(report.failovers.size(), 1);
+  EXPECT_EQ(report.failovers[0].without_lease.count(), 2);
+  EXPECT_EQ(report.failovers[0].robots_stopped, 2);
+  EXPECT_GT(report.failovers[0].without_lease.quantile(0.5), 5500ms);
+  EXPECT_LT(report.failovers[0].before.max(), 500ms);
+}
+
+TEST(Distribution, QuantilesAreNeverLowAndBarelyHigh) {
+  Distribution low;
+  Distribution high;
+  for (int i = 1; i <= 100'000; ++i) (i <= 300 ? low : high).add(i * 1us);
+  EXPECT_EQ(low.quantile(0.5), 150us);
+  low += high;
+  for (const int percent : {1, 50, 99}) {
+    EXPECT_GE(low.quantile(percent / 100.0), percent * 1000us);
+    EXPECT_LE(low.quantile(percent / 100.0), percent * 1004us);
+  }
+  EXPECT_EQ(low.quantile(1), 100ms);
+  EXPECT_EQ(Distribution().quantile(0.5), 0us);
+}
+
+TEST(Folders, OfSeveralMachinesGiveTheSameReportAsOne) {
+  Doctor run;
+  const std::string whole = report::to_json(run.audit());
+  const log::rig::ScratchFolder other;
+  run.save_split(other.path());
+  EXPECT_EQ(report::to_json(audit_run({run.dir(), other.path()}).value()), whole);
+  EXPECT_THAT(audit_run({run.dir()}).error().message, HasSubstr("every machine"));
+  EXPECT_THAT(audit_run({other.path()}).error().message, HasSubstr("every machine"));
+  EXPECT_THAT(audit_run({run.dir(), run.dir()}).error().message, HasSubstr("twice"));
+  EXPECT_THAT(audit_run({run.dir(), Doctor().dir()}).error().message, HasSubstr("ran in both"));
+  EXPECT_THAT(audit_run({run.dir(), Doctor("brake = 5").dir()}).error().message,
+              HasSubstr("different scenarios"));
+}
+
+TEST(Folders, DamageIsAnErrorAndNeverAVerdict) {
+  Doctor run;
+  run.save();
+  const fs::path file = run.dir() / "records/all.0.rec";
+  const auto flip = [&](std::streamoff at) {
+    std::fstream bytes(file, std::ios::binary | std::ios::in | std::ios::out);
+    const auto byte = static_cast<char>(bytes.seekg(at).get());
+    bytes.seekp(at).put(static_cast<char>(byte ^ 1));
+  };
+  for (std::streamoff at = 0; std::cmp_less(at, fs::file_size(file)); at += at < 40 ? 1 : 997) {
+    flip(at);
+    ASSERT_FALSE(audit_run({run.dir()})) << at;
+    flip(at);
+  }
+  ASSERT_TRUE(audit_run({run.dir()}));
+  fs::resize_file(file, 100);
+  EXPECT_THAT(audit_run({run.dir()}).error().message, HasSubstr("when the run ended"));
+  fs::remove(run.dir() / "records/seal");
+  EXPECT_THAT(audit_run({run.dir()}).error().message, HasSubstr("did not finish"));
+  EXPECT_THAT(audit_logs({run.dir() / "records"}).error().message, HasSubstr("neither"));
+}
+
+TEST(Files, ReportJsonHasTheAgreedKeys) {
+  const Doctor run;
+  ASSERT_TRUE(report::conclude({run.dir()}));
+  const auto json = nlohmann::json::parse(std::ifstream(run.dir() / "report.json")).flatten();
+  for (const std::string key :
+       {"metres", "metres_per_server_s", "trips_per_hour", "stops_per_100m", "fresh_share",
+        "wait_p99_s", "wait_max_s", "pool_busy", "wasted_share", "groups/pickers/metres",
+        "groups/pickers/wanting_s", "groups/pickers/server_s", "missed_ticks", "broken_promises"}) {
+    EXPECT_TRUE(json.at("/" + key).is_number()) << key;
+  }
+}
+
+TEST(Files, TheTablesGiveTheReportsFigures) {
+  Doctor run("[[faults]]\nat_s = 2.5\nfor_s = 1\nkind = 'power_loss'\ntarget = 'pickers:0'");
+  const Report report = run.audit();
+  const fs::path out = run.dir() / "tables";
+  ASSERT_TRUE(export_csv({run.dir()}, out));
+  EXPECT_EQ(lines_of(out / "frames.csv").at(0), "robot,boot,frame,t_us");
+  EXPECT_EQ(lines_of(out / "plans.csv").at(0), "relay,robot,boot,epoch,frame");
+  EXPECT_EQ(lines_of(out / "answers.csv").at(0), "server,robot,boot,frame,model_version,bad,steps");
+  const std::vector<std::string> log = lines_of(out / "log.csv");
+  const std::vector<std::string> motors = lines_of(out / "motors.csv");
+  EXPECT_EQ(log.at(0),
+            "robot,boot,tick,v,w,source,frame,model_version,server,relay,epoch,confirmed");
+  EXPECT_EQ(motors.at(0), "robot,boot,tick,t_us,run_us,v,w,source,frame,trip,to_goal_m");
+  EXPECT_THAT(log, testing::Contains(testing::EndsWith(",0")));
+
+  std::map<std::string, double> by_source;
+  std::map<std::string, double> to_goal;
+  double metres = 0;
+  for (const std::string& line : std::span(motors).subspan(1)) {
+    std::vector<std::string> cell;
+    boost::split(cell, line, boost::is_any_of(","));
+    ASSERT_EQ(cell.size(), 11) << line;
+    EXPECT_EQ(cell[2].empty(), cell[7] == "watchdog");
+    if (cell[7] == "plan" || cell[7] == "brake") {
+      const std::string logged = fmt::format("{},{},{},{},{},{},{},fake-1,", cell[0], cell[1],
+                                             cell[2], cell[5], cell[6], cell[7], cell[8]);
+      EXPECT_TRUE(std::ranges::any_of(log, [&](auto& row) { return row.starts_with(logged); }));
+    }
+    const double before = std::exchange(to_goal[cell[0]], std::stod(cell[10]));
+    if (const Duration at(std::stoll(cell[4])); at < 1s || at >= 8s) continue;
+    metres += before - to_goal[cell[0]];
+    ++by_source[cell[7]];
+    ++by_source["all"];
+  }
+  EXPECT_GT(by_source["watchdog"], 0);
+  EXPECT_NEAR(metres, report.metres, 1e-6);
+  EXPECT_DOUBLE_EQ(by_source["plan"] / by_source["all"], report.fresh_share);
+}
+
+TEST(Files, TextInACellStaysText) {
+  EXPECT_EQ(csv_text("pool:1"), "pool:1");
+  EXPECT_EQ(csv_text("a,\"b\"\n"), "\"a,\"\"b\"\"\n\"");
+  EXPECT_EQ(csv_text("=1+1"), "'=1+1");
+  EXPECT_EQ(csv_text("=A(1,2)"), "\"'=A(1,2)\"");
+}
+
+}  // namespace
+}  // namespace leash::audit

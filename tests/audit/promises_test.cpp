@@ -1,0 +1,261 @@
+// Each test doctors the records of a run that kept its promises, and expects the audit to see it.
+#include <boost/algorithm/string/replace.hpp>
+
+#include "audit/doctor.h"
+#include "lab/audit/audit.h"
+#include "lab/records/folder.h"
+#include "lab/report/conclude.h"
+
+namespace leash::audit {
+namespace {
+
+using records::Motor;
+using records::Source;
+using testing::HasSubstr;
+
+TEST(Undoctored, KeepsEveryPromiseAndDrives) {
+  Doctor run;
+  run.change_log([](log::Record&) {});
+  const Report report = run.audit();
+  EXPECT_EQ(report.broken_promises, 0) << report::to_text({report});
+  EXPECT_GT(report.metres, 2);
+  EXPECT_GT(report.verdict.stopping.max(), 100ms);
+  EXPECT_EQ(report.verdict.ticks_past_500ms, 0);
+  EXPECT_EQ(report.verdict.unconfirmed_commands, 0);
+}
+
+TEST(Fresh, AFrameThatTheCameraTookEarlier) {
+  Doctor run;
+  for (records::Frame& frame : run.robot().frames) frame.captured -= 450ms;
+  EXPECT_TRUE(breaks(run.audit(), kFresh, "a plan started when frame"));
+}
+
+TEST(Fresh, OneTickTooMany) {
+  Doctor run;
+  run.first(Source::kBrake, 3s)->source = Source::kPlan;
+  EXPECT_TRUE(breaks(run.audit(), kFresh, "a plan drove until frame"));
+}
+
+TEST(Fresh, ACommandThatTheBaseMayHoldPastTheLease) {
+  Doctor run;
+  run.first(Source::kBrake, 3s)[-1].valid_until += 20ms;
+  EXPECT_TRUE(breaks(run.audit(), kFresh, "a plan drove until frame"));
+}
+
+TEST(Fresh, AFrameThatNeverWas) {
+  Doctor run;
+  const FrameNumber number = run.first(Source::kPlan, 2s)->frame;
+  std::erase_if(run.robot().frames, [&](auto& frame) { return frame.frame == number; });
+  EXPECT_TRUE(breaks(run.audit(), kFresh, "had not been captured"));
+}
+
+TEST(Fresh, ARunIsJudgedByItsOwnLimitsAndTheReportSaysHowFarPlansDrove) {
+  Doctor run("expire_after_ms = 1500");
+  const Report report = run.audit();
+  EXPECT_EQ(report.broken_promises, 0);
+  EXPECT_GT(report.verdict.oldest_at_end, 1480ms);
+  EXPECT_THAT(report::to_text({report}), HasSubstr("Plans drove past 500 ms"));
+  boost::replace_all(run.scenario, "1500", "1400");
+  EXPECT_TRUE(breaks(run.audit(), kFresh, "a plan drove until frame"));
+}
+
+TEST(Ordered, AnEarlierFrameAfterALaterOne) {
+  Doctor run;
+  run.first(Source::kPlan, 2s)->frame = run.first(Source::kPlan, 0s)->frame;
+  EXPECT_TRUE(breaks(run.audit(), kOrdered, "started after one for frame"));
+}
+
+TEST(Ordered, APlanThatComesBackAfterBraking) {
+  Doctor run;
+  run.first(Source::kBrake, 3s)[1].source = Source::kPlan;
+  EXPECT_TRUE(breaks(run.audit(), kOrdered, "started after one for frame"));
+}
+
+TEST(Ordered, AnEarlierEpochAfterALaterOne) {
+  Doctor run;
+  const FrameNumber frame = run.first(Source::kPlan, 0s)->frame;
+  for (records::Plan& plan : run.robot().plans) {
+    if (plan.frame == frame) plan.epoch = Epoch{99};
+  }
+  run.change_log([&](log::Record& record) {
+    if (FrameNumber{record.schedule().frame()} == frame) record.mutable_schedule()->set_epoch(99);
+  });
+  EXPECT_TRUE(breaks(run.audit(), kOrdered, "earlier epoch"));
+}
+
+TEST(Stops, AStopIsTimedToTheTick) {
+  Doctor run;
+  const auto brake = run.first(Source::kBrake, 3s);
+  const auto creep = [&](int ticks) {
+    std::for_each_n(brake, ticks, [](Motor& row) { row.velocity = {1, 0}; });
+    return run.audit();
+  };
+  EXPECT_EQ(creep(14).verdict.broken[kStops].count, 0);
+  EXPECT_TRUE(breaks(creep(16), kStops, "it had not stopped 3"));
+}
+
+TEST(Stops, MovingOffWithoutAPlan) {
+  Doctor run;
+  run.first(Source::kStop, 4500ms)->velocity.angular_urad_s = 1;
+  EXPECT_TRUE(breaks(run.audit(), kStops, "with no plan it went from"));
+}
+
+TEST(Stops, RecordsThatEndAtFullSpeed) {
+  Doctor run;
+  run.robot().motors.erase(run.first(Source::kPlan, 2500ms) + 1, run.robot().motors.end());
+  const Report report = run.audit();
+  EXPECT_TRUE(breaks(report, kStops, "left moving"));
+  EXPECT_TRUE(breaks(report, kBounded, "was skipped"));
+}
+
+TEST(Bounded, TooFast) {
+  Doctor run;
+  run.scenario += "max_speed = 0.9";
+  EXPECT_TRUE(breaks(run.audit(), kBounded, "too fast"));
+}
+
+TEST(Bounded, EachRateIsHeldToItsOwnLimit) {
+  Doctor run;
+  const std::string honest = run.scenario;
+  for (const char* limit : {"max_accel = 1.49", "brake = 3.99", "max_turn_accel = 2.99"}) {
+    run.scenario = honest + limit;
+    EXPECT_TRUE(breaks(run.audit(), kBounded, "jumped")) << limit;
+  }
+}
+
+TEST(Bounded, ASkippedTickIsExcusedOnlyByAFreezeOrAHoldUpAtThatTime) {
+  Doctor run;
+  const auto row = run.first(Source::kStop, 4500ms);
+  const Duration at = row->at;
+  run.robot().motors.erase(row);
+  run.host.hold_ups = {{at - 200ms, 30ms}, {at, 2ms}};
+  Report report = run.audit();
+  EXPECT_TRUE(breaks(report, kBounded, "was skipped"));
+  EXPECT_EQ(report.broken_promises, 1);
+
+  run.host.hold_ups = {{at, 30ms}};
+  report = run.audit();
+  EXPECT_EQ(report.broken_promises, 0);
+  EXPECT_EQ(report.verdict.missed_ticks, 1);
+  EXPECT_EQ(report.verdict.held_up_ticks, 1);
+
+  const log::rig::ScratchFolder other;
+  run.save_split(other.path());
+  EXPECT_TRUE(breaks(audit_run({other.path(), run.dir()}).value(), kBounded, "was skipped"));
+
+  run.host.hold_ups.clear();
+  run.host.faults.push_back({at - 1ms, 1, "pause", Doctor::kRobot, false});
+  run.host.faults.push_back({at + 25ms, 1, "pause", Doctor::kRobot, true});
+  report = run.audit();
+  EXPECT_EQ(report.broken_promises, 0);
+  EXPECT_EQ(report.verdict.frozen_ticks, 1);
+}
+
+TEST(Bounded, ALateTick) {
+  Doctor run;
+  Motor& row = *run.first(Source::kStop, 4500ms);
+  row.sent += 15ms;
+  EXPECT_EQ(run.audit().verdict.missed_ticks, 0);
+  row.sent += 6ms;
+  EXPECT_TRUE(breaks(run.audit(), kBounded, "over 20 ms late"));
+}
+
+TEST(Bounded, ARealFreezeCountsItsTicksButNotTheSilenceAfterIt) {
+  Doctor run("[[faults]]\nat_s = 2\nfor_s = 0.1\nkind = 'pause'\ntarget = 'pickers:0'");
+  const Report report = run.audit();
+  EXPECT_EQ(report.broken_promises, 0);
+  EXPECT_NEAR(report.verdict.frozen_ticks, 5, 1);
+  std::erase_if(run.host.faults, [](auto& fault) { return fault.node == Doctor::kRobot; });
+  EXPECT_EQ(run.audit().broken_promises, report.verdict.frozen_ticks);
+}
+
+TEST(Bounded, ARobotThatCrashed) {
+  Doctor run;
+  run.host.lives.push_back({7900ms, Doctor::kRobot, records::Life::Event::kCrashed});
+  EXPECT_TRUE(breaks(run.audit(), kBounded, "crashed"));
+}
+
+TEST(Logged, ACommandThatDiffersByAMicrometre) {
+  Doctor run;
+  run.first(Source::kPlan, 2s)->velocity.linear_um_s -= 1;
+  EXPECT_TRUE(breaks(run.audit(), kLogged, "does not hold this command"));
+}
+
+TEST(Logged, NoLog) {
+  Doctor run;
+  std::filesystem::remove_all(records::log_folder(run.dir(), Doctor::kRobot, 0));
+  EXPECT_TRUE(breaks(run.audit(), kLogged, "does not hold this command"));
+}
+
+TEST(Logged, ACommandThatOnlyTheLogHas) {
+  Doctor run;
+  run.robot().motors.erase(run.first(Source::kPlan, 2s));
+  EXPECT_TRUE(breaks(run.audit(), kLogged, "never sent"));
+}
+
+TEST(Logged, EachWrongLabel) {
+  using Change = void (*)(log::Schedule&);
+  for (const auto& [change, words] : std::vector<std::pair<Change, const char*>>{
+           {[](log::Schedule& s) { s.set_server("pool:9"); }, "pool:9 gave no answer"},
+           {[](log::Schedule& s) { s.set_model_version("fake-2"); }, "with model fake-2"},
+           {[](log::Schedule& s) { s.set_relay("relays:7"); }, "relays:7 sent no plan"},
+           {[](log::Schedule& s) { s.set_epoch(9); }, "under epoch 9"},
+           {[](log::Schedule& s) { s.set_captured_us(s.captured_us() + 1); }, "the camera"}}) {
+    Doctor run;
+    run.change_log([change = change](log::Record& record) {
+      if (record.has_schedule()) change(*record.mutable_schedule());
+    });
+    EXPECT_TRUE(breaks(run.audit(), kLogged, words));
+  }
+}
+
+TEST(Logged, RightLabelsOnAnotherRobotsSteps) {
+  Doctor run;
+  const std::vector<float> other = run.robots.at("pickers:1").answers.front().steps;
+  for (records::Answer& answer : run.robot().answers) answer.steps = other;
+  EXPECT_TRUE(breaks(run.audit(), kLogged, "does not follow from"));
+}
+
+TEST(Logged, RightStepsAtTheWrongTime) {
+  Doctor run;
+  for (records::Answer& answer : run.robot().answers) answer.step /= 2;
+  EXPECT_TRUE(breaks(run.audit(), kLogged, "does not follow from"));
+}
+
+TEST(Logged, ABadAnswerThatDrove) {
+  Doctor run;
+  for (records::Answer& answer : run.robot().answers) answer.bad = true;
+  EXPECT_TRUE(breaks(run.audit(), kLogged, "does not follow from"));
+}
+
+TEST(LogsAlone, AreJudgedAndTheReportSaysWhatTheyCannotShow) {
+  Doctor run;
+  const Report witnessed = run.audit();
+  const Report report = audit_logs({run.dir() / "logs"}).value();
+  EXPECT_EQ(report.broken_promises, 0);
+  EXPECT_EQ(report.robots, 2);
+  EXPECT_EQ(report.verdict.plans, witnessed.verdict.plans);
+  EXPECT_EQ(report.verdict.top_speed_um_s, witnessed.verdict.top_speed_um_s);
+  EXPECT_GT(report.verdict.oldest_at_end, witnessed.verdict.oldest_at_end - kTickPeriod);
+  EXPECT_THAT(report::to_text({report}), HasSubstr("Not checked: that the motors"));
+}
+
+TEST(LogsAlone, ShowStalePlansWrongStepsAndWideLimits) {
+  const auto audited = [](void (*change)(log::Schedule&)) {
+    const Doctor run;
+    run.change_log([&](log::Record& record) {
+      if (record.has_boot()) record.mutable_boot()->set_accept_within_us(5'000'000);
+      if (record.has_schedule()) change(*record.mutable_schedule());
+    });
+    return audit_logs({run.dir() / "logs"}).value();
+  };
+  EXPECT_TRUE(
+      breaks(audited([](log::Schedule& s) { s.set_captured_us(s.captured_us() - 450'000); }),
+             kFresh, "a plan started"));
+  EXPECT_TRUE(breaks(audited([](log::Schedule& s) { s.set_frame(1000 - s.frame()); }), kOrdered,
+                     "started after"));
+  EXPECT_TRUE(breaks(audited([](log::Schedule& s) { s.clear_steps(); }), kLogged, "not follow"));
+}
+
+}  // namespace
+}  // namespace leash::audit

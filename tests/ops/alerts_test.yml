@@ -1,0 +1,60 @@
+# For `promtool test rules`. Each case lists all the alerts that fire at that time.
+rule_files: [../../packaging/alerts.yml]
+evaluation_interval: 30s
+tests:
+  - name: a fleet that is well, with an old missed tick that follows its robot to another relay
+    interval: 30s
+    input_series:
+      - {series: 'up{job="leash-relays"}', values: 1x60}
+      - {series: 'leash_relay_open', values: 1x60}
+      - {series: 'leash_relay_fresh_seconds_total', values: 0+100x60}
+      - {series: 'leash_relay_robots{state="waiting"}', values: 300x60}
+      - {series: 'leash_relay_longest_wait_seconds', values: 15x60}
+      - {series: 'leash_relay_refusals_total{reason="too_old"}', values: 0+5x60}
+      - {series: 'leash_relay_events_total{event="plans_sent"}', values: 0+100x60}
+      - {series: 'leash_relay_load_ratio', values: 0.5x60}
+      - {series: 'leash_relay_servers{model_version="1",health="well"}', values: 99x60}
+      - {series: 'leash_relay_servers{model_version="1",health="slow"}', values: 1x60}
+      - {series: 'leash_robot_missed_ticks{robot="r",instance="a"}', values: 3x49 stale}
+      - {series: 'leash_robot_missed_ticks{robot="r",instance="b"}', values: _x50 3x10}
+      - {series: 'leash_robot_log_left_seconds{robot="r"}', values: 500000x60}
+      - {series: 'leash_server_serving', values: 1x60}
+      - {series: 'leash_network_refused_handshakes_total', values: 7x60}
+    promql_expr_test:
+      - {expr: ALERTS, eval_time: 30m, exp_samples: []}
+
+  - name: everything wrong at once
+    interval: 30s
+    input_series:
+      - {series: 'up{job="leash-relays"}', values: 0x60}
+      - {series: 'leash_relay_open', values: 0x60}
+      - {series: 'leash_relay_fresh_seconds_total', values: 9x60}
+      - {series: 'leash_relay_robots{state="waiting"}', values: 1x60}
+      - {series: 'leash_relay_longest_wait_seconds', values: 0+30x60}
+      - {series: 'leash_relay_refusals_total{reason="too_old"}', values: 0+50x60}
+      - {series: 'leash_relay_events_total{event="plans_sent"}', values: 0+100x60}
+      - {series: 'leash_relay_load_ratio', values: 0.95x60}
+      - {series: 'leash_relay_servers{model_version="1",health="well"}', values: 8x60}
+      - {series: 'leash_relay_servers{model_version="1",health="wrong"}', values: 2x60}
+      - {series: 'leash_robot_missed_ticks{robot="first"}', values: _x55 1x5}
+      - {series: 'leash_robot_missed_ticks{robot="again"}', values: 3x54 4x5}
+      - {series: 'leash_robot_log_left_seconds{robot="low"}', values: 100000x60}
+      - {series: 'leash_robot_log_left_seconds{robot="lower"}', values: 3600x60}
+      - {series: 'leash_server_serving', values: 0x60}
+      - {series: 'leash_network_refused_handshakes_total', values: 0+1x60}
+    promql_expr_test:
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 30m
+        exp_samples:
+          - {labels: '{alertname="LeashNoRelayOpen"}', value: 1}
+          - {labels: '{alertname="LeashFleetStalled"}', value: 1}
+          - {labels: '{alertname="LeashLongWaits"}', value: 1}
+          - {labels: '{alertname="LeashPlansRefused"}', value: 1}
+          - {labels: '{alertname="LeashRobotMissedTicks"}', value: 2}
+          - {labels: '{alertname="LeashRobotDiskLow"}', value: 2}
+          - {labels: '{alertname="LeashRobotDiskNearlyFull"}', value: 1}
+          - {labels: '{alertname="LeashNodeDown"}', value: 1}
+          - {labels: '{alertname="LeashRelayOverloaded"}', value: 1}
+          - {labels: '{alertname="LeashServersUnwell"}', value: 1}
+          - {labels: '{alertname="LeashServerNotServing"}', value: 1}
+          - {labels: '{alertname="LeashKeysRefused"}', value: 1}

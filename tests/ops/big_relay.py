@@ -1,0 +1,62 @@
+"""Serves the state of a made-up relay with many robots, as src/ops/state.proto lays it out."""
+
+import http.server
+import math
+import random
+import struct
+import threading
+import time
+
+INSTRUCTION = '<img src=x onerror="document.title=1"> & 倉庫'
+MODEL = '<script>document.title=2</script>'
+
+
+def varint(number: int) -> bytes:
+    return bytes([number]) if number < 128 else bytes([number & 127 | 128]) + varint(number >> 7)
+
+
+def field(number: int, value: int | float | str | bytes) -> bytes:
+    if isinstance(value, float):
+        return varint(number << 3 | 5) + struct.pack('<f', value)
+    if isinstance(value, int):
+        return varint(number << 3) + varint(value)
+    data = value.encode() if isinstance(value, str) else value
+    return varint(number << 3 | 2) + varint(len(data)) + data
+
+
+def robot_name(index: int) -> str:
+    return f'<b>{index}?&#%'
+
+
+def state(robots: int, seconds: float) -> bytes:
+    draw = random.Random(1)
+    parts = [field(1, '<i>relay'), field(2, 1)]
+    for index in range(robots):
+        yaw = draw.uniform(0, 7) + seconds / 10
+        telemetry = (field(1, draw.uniform(0, 800) + 10 * math.sin(yaw))
+                     + field(2, draw.uniform(0, 500) - 10 * math.cos(yaw)) + field(3, yaw)
+                     + field(4, int(seconds * 1000)) + field(9, INSTRUCTION))
+        parts.append(field(4, field(1, robot_name(index)) + field(3, 1) + field(4, index % 4)
+                           + field(8, telemetry)))
+    parts += [field(5, field(1, f's{i}') + field(2, MODEL)) for i in range(robots // 2)]
+    return field(1, b''.join(parts))
+
+
+def serve(robots: int) -> str:
+    """Returns its address. It serves until the program ends."""
+    states = [state(robots, second) for second in range(6)]
+
+    class Handler(http.server.BaseHTTPRequestHandler):
+        def do_GET(self) -> None:
+            body = states[abs(int(time.time()) % 10 - 5)] if self.path == '/state' else b''
+            self.send_response(200)
+            self.send_header('Content-Length', str(len(body)))
+            self.end_headers()
+            self.wfile.write(body)
+
+        def log_message(self, *_: object) -> None:
+            pass
+
+    server = http.server.ThreadingHTTPServer(('127.0.0.1', 0), Handler)
+    threading.Thread(target=server.serve_forever, daemon=True).start()
+    return f'127.0.0.1:{server.server_port}'

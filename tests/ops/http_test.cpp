@@ -1,0 +1,126 @@
+#include "ops/http.h"
+
+#include <gmock/gmock.h>
+
+#include <boost/asio/ip/tcp.hpp>
+#include <list>
+#include <thread>
+
+#include "io/address.h"
+#include "ops/endpoints.h"
+#include "ops/survey.h"
+#include "site/site.h"
+
+namespace leash::ops {
+namespace {
+
+using boost::asio::ip::tcp;
+using testing::HasSubstr;
+using testing::StartsWith;
+
+Port free_port() { return Port::open("127.0.0.1:0").value(); }
+
+Result<std::string> get(const Port& port, const std::string& target) {
+  return get_all({port.address()}, target, 60s).at(0);
+}
+
+class Http : public testing::Test {
+ protected:
+  tcp::iostream connect() {
+    return tcp::iostream("127.0.0.1", std::to_string(io::split_address(port_.address())->port));
+  }
+
+  std::string send(const std::string& request) {
+    tcp::iostream stream = connect();
+    stream << request << std::flush;
+    return {std::istreambuf_iterator<char>(stream), {}};
+  }
+
+  Port port_ = free_port();
+  HttpServer server_{port_, [](std::string_view path, std::string_view query) {
+                       return Reply{200, fmt::format("{} and {}", path, query)};
+                     }};
+};
+
+TEST_F(Http, OnlyReads) {
+  EXPECT_EQ(get(port_, "/a?b?c").value(), "/a and b?c");
+  EXPECT_THAT(send("HEAD / HTTP/1.1\r\nHost: localhost\r\n\r\n"), testing::EndsWith("\r\n\r\n"));
+  EXPECT_THAT(send("DELETE / HTTP/1.1\r\nHost: localhost\r\n\r\n"), StartsWith("HTTP/1.1 405"));
+}
+
+TEST_F(Http, LoopbackAnswersOnlyToItsOwnNames) {
+  for (const std::string host : {"localhost:9", "127.0.0.1", "[::1]:9"}) {
+    EXPECT_THAT(send("GET / HTTP/1.1\r\nHost: " + host + "\r\n\r\n"), StartsWith("HTTP/1.1 200"));
+  }
+  EXPECT_THAT(send("GET / HTTP/1.1\r\nHost: shop.example\r\n\r\n"), StartsWith("HTTP/1.1 403"));
+}
+
+TEST_F(Http, IdleAndGarbledClientsHoldUpNobody) {
+  std::list<tcp::iostream> idle;
+  for (int i = 0; i < 100; ++i) idle.emplace_back(connect()) << "GET /" << std::flush;
+  EXPECT_EQ(send("\x01\x02 nonsense\r\n\r\n"), "");
+  EXPECT_EQ(send("GET /" + std::string(20'000, 'a') + " HTTP/1.1\r\n\r\n"), "");
+  EXPECT_TRUE(get(port_, "/"));
+}
+
+TEST_F(Http, ATakenPortIsAnError) {
+  EXPECT_THAT(Port::open(port_.address()).error().message, HasSubstr("cannot serve HTTP"));
+}
+
+TEST(Endpoints, HealthFollowsTheLoopAndReadinessTheServers) {
+  io::Loop loop;
+  const auto socket = io::open_udp(loop, "127.0.0.1:0").value();
+  host::RelayHost relay(loop, *socket, io::new_keyring(),
+                        {.name = "a", .address = io::to_string(socket->local_address())},
+                        [](const std::string&) {});
+  const Port port = free_port();
+  const HttpServer server(port, endpoints_of(relay));
+  EXPECT_THAT(get(port, "/healthz").error().message, HasSubstr("503"));
+
+  const std::jthread thread([&](const std::stop_token& stop) {
+    const std::stop_callback on_stop(stop, [&] { loop.stop(); });
+    loop.run();
+  });
+  EXPECT_TRUE(test::eventually([&] { return get(port, "/healthz").has_value(); }));
+  EXPECT_THAT(get(port, "/readyz").error().message, HasSubstr("503"));
+  EXPECT_TRUE(test::eventually([&] {
+    return get(port, "/metrics").value_or("").find("leash_relay_open{relay=\"a\"} 0") !=
+           std::string::npos;
+  }));
+}
+
+TEST(Survey, OneRelayLeadsToTheRestAndASilentOneIsNamed) {
+  const std::map<std::string, Port> ports{
+      {"a", free_port()}, {"b", free_port()}, {"c", free_port()}};
+  std::list<HttpServer> servers;
+  for (const char* name : {"a", "b"}) {
+    States states;
+    states.add_relays()->set_name(name);
+    for (const auto& [other, port] : ports) {
+      wire::RelayAddress& entry = *states.mutable_relays(0)->add_directory();
+      entry.set_name(other);
+      entry.set_address(port.address());
+    }
+    servers.emplace_back(ports.at(name), [states](auto, auto) {
+      return Reply{200, states.SerializeAsString()};
+    });
+  }
+  Survey survey({{ports.at("a").address()}});
+  Round round;
+  const auto comes_to = [&](int heard, int silent) {
+    return test::eventually([&] {
+      round = survey.ask();
+      return round.states.relays_size() == heard && round.states.silent_size() == silent;
+    });
+  };
+  ASSERT_TRUE(comes_to(2, 1));
+  EXPECT_EQ(round.states.silent(0).name(), "c");
+
+  servers.pop_front();
+  ASSERT_TRUE(comes_to(1, 2));
+  EXPECT_EQ(round.states.relays(0).name(), "b");
+  EXPECT_EQ(round.states.silent(0).name(), "a");
+}
+
+}  // namespace
+}  // namespace leash::ops

@@ -1,0 +1,97 @@
+#include "ops/picture.h"
+
+#include <gmock/gmock.h>
+
+#include "ops/names.h"
+
+namespace leash::ops {
+namespace {
+
+struct Sighting {
+  std::string relay = "a";
+  std::uint64_t boot = 1;
+  std::uint32_t epoch = 1;
+  std::optional<std::uint64_t> driven_mm;
+  std::uint32_t silent_ms = 0;
+};
+
+class OneRobot : public testing::Test {
+ protected:
+  // A second passes.
+  Json see(const std::vector<Sighting>& sightings) {
+    Round round;
+    round.states.add_relays()->set_name("idle");
+    for (const Sighting& sighting : sightings) {
+      RelayState& relay = *round.states.add_relays();
+      relay.set_name(sighting.relay);
+      RobotState& robot = *relay.add_robots();
+      robot.set_name("r");
+      robot.set_boot(sighting.boot);
+      robot.set_epoch(sighting.epoch);
+      robot.set_motion(wire::DRIVING);
+      robot.set_silent_ms(sighting.silent_ms);
+      if (sighting.driven_mm) robot.mutable_telemetry()->set_driven_mm(*sighting.driven_mm);
+    }
+    picture_.update(now_ += 1s, 0, round);
+    return picture_.status();
+  }
+
+  Picture picture_;
+  Instant now_{1h};
+};
+
+TEST_F(OneRobot, ItsPastIsNoSpikeAndAFailoverLosesNoMetre) {
+  EXPECT_TRUE(see({{}})["metres_per_s"].is_null());
+  EXPECT_EQ(see({{.driven_mm = 90'000}})["metres_per_s"], 0);
+  see({{.driven_mm = 91'000}});
+  const Sighting left_behind{.driven_mm = 91'000, .silent_ms = 900};
+  const Json status = see({{.relay = "b", .epoch = 2}, left_behind});
+  EXPECT_EQ(status["robots"]["driving"], 1);
+  EXPECT_EQ(picture_.robot("r")["relay"], "b");
+  EXPECT_EQ(picture_.floor()["name"].size(), 1);
+  EXPECT_EQ(see({{.relay = "b", .epoch = 2, .driven_mm = 93'000}, left_behind})["metres_per_s"], 1);
+}
+
+TEST_F(OneRobot, ANewBootReplacesTheOldWhateverItsEpoch) {
+  const Sighting old{.epoch = 7, .driven_mm = 90'000};
+  see({old});
+  Sighting stale = old;
+  stale.silent_ms = 1000;
+  EXPECT_EQ(see({{.relay = "b", .boot = 2, .driven_mm = 5}, stale})["metres_per_s"], 0);
+  EXPECT_EQ(picture_.robot("r")["epoch"], 1);
+}
+
+TEST_F(OneRobot, OnceUnheardItIsNamedAndLaterForgotten) {
+  see({{.driven_mm = 1}});
+  now_ += 5s;
+  const Json status = see({});
+  EXPECT_EQ(status["robots"]["unheard"], 1);
+  EXPECT_EQ(status["robots_in_trouble"]["first"][0]["trouble"], "unheard for 6 s");
+  now_ += 1h;
+  EXPECT_EQ(see({})["robots"]["unheard"], 0);
+}
+
+TEST(Picture, AServerThatTwoRelaysKnowCountsOnce) {
+  Round round;
+  for (const std::uint32_t lent : {0, 1}) {
+    ServerState& server = *round.states.add_relays()->add_servers();
+    server.set_name("s");
+    server.set_model_version("v\xff");
+    server.set_lent(lent);
+    server.set_health(lent * 2);
+  }
+  Picture picture;
+  picture.update({}, 0, round);
+  EXPECT_EQ(picture.status()["models"].dump(),
+            R"([{"version":"v�","well":0,"cold":0,"slow":1,"wrong":0,)"
+            R"("first_unwell":[{"name":"s","health":"slow"}],"latency_ms":0}])");
+}
+
+TEST(Text, KeepsWordsAndLosesControls) {
+  EXPECT_EQ(as_text("Gång 3 <b>倉庫"), "Gång 3 <b>倉庫");
+  EXPECT_EQ(as_text("a\x1b[2J\n\xc2\x9b"), "a�[2J��");
+  EXPECT_EQ(as_text("cut \xe5\x80"), "cut �");
+}
+
+}  // namespace
+}  // namespace leash::ops
