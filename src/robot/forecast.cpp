@@ -24,9 +24,10 @@ void Forecast::on_report(const guard::Report& report) {
 }
 
 Velocity Forecast::at(Tick tick, Epoch epoch) const {
-  for (auto schedule = pending_.rbegin(); schedule != pending_.rend(); ++schedule) {
-    if (schedule->first_tick <= tick && schedule->epoch == epoch) return schedule->at(tick);
-  }
+  const auto newest = std::find_if(pending_.rbegin(), pending_.rend(), [&](const auto& schedule) {
+    return schedule.first_tick <= tick && schedule.epoch == epoch;
+  });
+  if (newest != pending_.rend()) return newest->at(tick);
   if (running_) return running_->at(tick);
   if (!last_) return {};
   Velocity velocity = last_->velocity;

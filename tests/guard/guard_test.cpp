@@ -2,8 +2,6 @@
 
 #include <gtest/gtest.h>
 
-#include <vector>
-
 #include "guard/fixtures.h"
 
 namespace leash::guard {
@@ -312,7 +310,8 @@ TEST_F(GuardTest, ShuttingDownDoesNotWaitForABaseThatBrakesByItself) {
 }
 
 TEST_F(GuardTest, AfterASkippedTickItWaitsForRestAndRampsFromZero) {
-  const Instant lapses = (get_going(), command().valid_until);
+  get_going();
+  const Instant lapses = command().valid_until;
   const Report thawed = tick(kMoving, 20ms);
   EXPECT_EQ(thawed.skipped, 1);
   EXPECT_TRUE(thawed.notable);

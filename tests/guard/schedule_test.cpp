@@ -38,7 +38,7 @@ TEST(Schedule, DrivesNoTickThatWouldEndAfterTheExpiry) {
   EXPECT_EQ(lease_end({}, kGrid, kGrid.origin - 1us), kGrid.start_of(24));
   EXPECT_EQ(lease_end({}, kGrid, kGrid.origin), kGrid.start_of(25));
   EXPECT_TRUE(from_tick(24));
-  EXPECT_FALSE(from_tick(25));
+  EXPECT_FALSE(from_tick(24, {}, kGrid.origin - 1us));
 }
 
 TEST(Schedule, ALongerExpiryDoesNotLetAPlanStartLater) {

@@ -60,10 +60,11 @@ std::vector<std::string> TestRobot::broken_promises() {
   broken.insert(broken.end(), motors.broken().begin(), motors.broken().end());
   const std::vector<LoggedTick> log = read_log();
   for (const guard::Command& command : motors.commands()) {
-    const auto rows = std::ranges::equal_range(log, command.tick, {},
-                                               [](const LoggedTick& t) { return t.row.tick; });
-    if (rows.empty() && command.source == guard::Source::kStop) continue;
-    if (std::ranges::none_of(rows, [&](const LoggedTick& t) { return says(t.row, command); })) {
+    const auto tick_of = [](const LoggedTick& logged) { return logged.row.tick; };
+    const auto first = std::ranges::lower_bound(log, command.tick, {}, tick_of);
+    const auto last = std::ranges::upper_bound(log, command.tick, {}, tick_of);
+    if (first == last && command.source == guard::Source::kStop) continue;
+    if (std::none_of(first, last, [&](const LoggedTick& t) { return says(t.row, command); })) {
       broken.push_back(fmt::format("P5: tick {} is not in the log", command.tick));
     }
   }

@@ -22,13 +22,13 @@ class PuppetRelay final : public rig::Puppet {
   PuppetRelay(rig::Switchboard& board, const std::string& name)
       : Puppet(board, name, wire::Role::kRelay) {}
 
-  void send_plan(const wire::Frame& frame, std::uint32_t under_epoch, std::uint32_t flipped = 0) {
+  void send_plan(const wire::Frame& frame, std::uint32_t under_epoch) {
     wire::Envelope message;
     wire::Plan& plan = *message.mutable_plan();
     plan.set_robot("picker");
     *plan.mutable_frame() = frame.id();
     plan.set_epoch(under_epoch);
-    plan.set_checksum(wire::checksum(frame.observation()) ^ flipped);
+    plan.set_checksum(wire::checksum(frame.observation()));
     plan.set_step_us(100'000);
     plan.mutable_linear_um_s()->Resize(20, 1'000'000);
     plan.mutable_angular_urad_s()->Resize(20, 0);
