@@ -47,6 +47,13 @@ D halves the syncs, and we expected it to be a large gain. It is under 3% on any
 20 ms. It would also leave the log unable to say whether a plan started until the next one came, which
 after a power cut is the first thing that anyone asks. It was dropped.
 
+## What is left
+
+With 16 robots as real processes on a busy shared machine, a plan took 14.8 ms on average from leaving
+the relay to its first command, and 14.6 ms in the simulator. The radio is 3.5 ms of that and the wait
+for a tick 10, which leaves about 1 ms for the sync and all of the robot's code. The log grew by 280
+bytes a plan at expiry 500, and by 415 on `real-board.toml` in the simulator.
+
 ## What went wrong
 
 - The first version retried a failed batch together with everything added since. Records that the
