@@ -33,7 +33,7 @@ Result<Exit> conclude(const std::filesystem::path& dir) {
 Result<Exit> simulate(const Flags& flags) {
   return lab::load_scenario(flags.scenario)
       .and_then([&](const lab::Scenario& scenario) {
-        return sim::simulate(scenario, flags.out, {flags.search.jobs});
+        return sim::simulate(scenario, flags.out, flags.search.jobs);
       })
       .and_then([&] { return conclude(flags.out); });
 }

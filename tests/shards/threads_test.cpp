@@ -12,9 +12,9 @@ TEST(Shards, TheNumberOfThreadsChangesNothing) {
               {name = "absent", count = 2000, start_at_s = 100}]
     servers = [{count = 40}]
     faults = [{at_s = 1, for_s = 0.5, kind = "kill", target = "relays:0"}])";
-  const auto alone = Simulated(scenario, {.threads = 1}).files();
+  const auto alone = Simulated(scenario, 1).files();
   EXPECT_TRUE(alone.contains("records/sim.1.rec"));
-  EXPECT_TRUE(alone == Simulated(scenario, {.threads = 3}).files());
+  EXPECT_TRUE(alone == Simulated(scenario, 3).files());
 }
 
 }  // namespace

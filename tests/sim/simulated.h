@@ -16,10 +16,10 @@ namespace leash::sim {
 
 class Simulated {
  public:
-  explicit Simulated(const std::string& text, const Options& options = {}) {
+  explicit Simulated(const std::string& text, std::size_t threads = 1) {
     const Result<audit::Report> audited =
         lab::parse_scenario(text)
-            .and_then([&](const lab::Scenario& run) { return simulate(run, dir(), options); })
+            .and_then([&](const lab::Scenario& run) { return simulate(run, dir(), threads); })
             .and_then([&] { return audit::audit_run({dir()}); });
     if (!audited) throw std::runtime_error(audited.error().message);
     report = *audited;

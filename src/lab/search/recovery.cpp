@@ -47,44 +47,35 @@ double robots_sustained(const lab::Scenario& scenario) {
 
 }  // namespace
 
-bool Recovery::Robot::driven_in(Span span) const {
-  return std::ranges::any_of(driven,
-                             [&](Span own) { return own.from <= span.to && own.to >= span.from; });
+Recovery::Recovery(const lab::Scenario& scenario, const records::HostRecords& host)
+    : scenario_(scenario), calm_from_(last_fault_ends(scenario)) {
+  // A node that was drained starts again only once it has exited.
+  for (const records::Life& life : host.lives) {
+    if (life.event == records::Life::Event::kStarted) calm_from_ = std::max(calm_from_, life.at);
+  }
 }
 
-bool Recovery::Robot::wanting_throughout(Span span) const {
-  return std::ranges::any_of(wanting,
-                             [&](Span own) { return own.from <= span.from && own.to >= span.to; });
-}
-
-Recovery::Recovery(const lab::Scenario& scenario)
-    : scenario_(scenario), calm_from_(last_fault_ends(scenario)), robots_(scenario.robot_count()) {}
-
-void Recovery::see(lab::NodeIndex robot, const records::Motor& motor) {
-  if (motor.source != records::Source::kPlan || motor.discarded) return;
-  std::vector<Span>& driven = robots_[robot].driven;
-  if (driven.empty() || motor.at - driven.back().to > 2 * kTickPeriod) driven.push_back({motor.at});
-  driven.back().to = motor.at;
-}
-
-void Recovery::see(lab::NodeIndex robot, const records::Trip& trip) {
-  std::vector<Span>& wanting = robots_[robot].wanting;
-  if (!trip.ended && (wanting.empty() || wanting.back().to < trip.at)) wanting.push_back({trip.at});
-  wanting.back().to = trip.ended ? trip.at : Duration::max();
-}
-
-// A node that was drained starts again only once it has exited.
-void Recovery::see(const records::Life& life) {
-  if (life.event == records::Life::Event::kStarted) calm_from_ = std::max(calm_from_, life.at);
+void Recovery::add(const records::RobotRecords& records) {
+  auto& [first_driven, wants_until] = robots_.emplace_back();
+  for (const records::Motor& motor : records.motors) {
+    if (motor.at >= calm_from_ && motor.source == records::Source::kPlan && !motor.discarded) {
+      first_driven = std::min(first_driven, motor.at);
+    }
+  }
+  for (const records::Trip& trip : records.trips) {
+    // The next trip may begin at the instant at which the last one ends.
+    if (!trip.ended && trip.at <= std::max(calm_from_, wants_until)) wants_until = Duration::max();
+    if (trip.ended) wants_until = std::min(wants_until, trip.at);
+  }
 }
 
 std::optional<std::string> Recovery::shortfall() const {
   const double sustained = robots_sustained(scenario_);
-  const Span soon{calm_from_, calm_from_ + kFleetRecoversWithin};
-  const auto wanting = std::ranges::count_if(
-      robots_, [&](const Robot& robot) { return robot.wanting_throughout(soon); });
-  const auto driven =
-      std::ranges::count_if(robots_, [&](const Robot& robot) { return robot.driven_in(soon); });
+  const Duration soon = calm_from_ + kFleetRecoversWithin;
+  const auto wanting =
+      std::ranges::count_if(robots_, [&](const Robot& robot) { return robot.wants_until >= soon; });
+  const auto driven = std::ranges::count_if(
+      robots_, [&](const Robot& robot) { return robot.first_driven <= soon; });
   if (static_cast<double>(driven) < std::min(static_cast<double>(wanting), sustained) / 2) {
     return fmt::format(
         "slow recovery: the last fault ended at {:.3f} s, and within {} s plans drove {} robots; "
@@ -93,9 +84,9 @@ std::optional<std::string> Recovery::shortfall() const {
         to_seconds(calm_from_), to_seconds(kFleetRecoversWithin), driven, wanting, sustained);
   }
   if (sustained < static_cast<double>(robots_.size())) return std::nullopt;
-  const Span later{calm_from_, calm_from_ + kEachRecoversWithin};
+  const Duration later = calm_from_ + kEachRecoversWithin;
   for (lab::NodeIndex robot = 0; robot < robots_.size(); ++robot) {
-    if (robots_[robot].wanting_throughout(later) && !robots_[robot].driven_in(later)) {
+    if (robots_[robot].wants_until >= later && robots_[robot].first_driven > later) {
       return fmt::format(
           "left behind: the last fault ended at {:.3f} s, and no plan drove {} within {} s",
           to_seconds(calm_from_), scenario_.nodes[robot].name, to_seconds(kEachRecoversWithin));

@@ -8,6 +8,8 @@
 
 #include "base/time.h"
 #include "lab/audit/audit.h"
+#include "lab/records/reader.h"
+#include "lab/search/conduct.h"
 #include "lab/search/hearing.h"
 #include "lab/search/recovery.h"
 #include "lab/sim/simulate.h"
@@ -15,15 +17,35 @@
 namespace leash::search {
 namespace {
 
+// Empty if there is none.
+Result<std::string> failure_beyond_the_promises(const lab::Scenario& scenario,
+                                                const records::Reader& reader) {
+  const records::HostRecords& host = reader.hosts().front();
+  Recovery recovery(scenario, host);
+  for (lab::NodeIndex robot = 0; robot < scenario.robot_count(); ++robot) {
+    const std::string& name = scenario.nodes[robot].name;
+    const Result<records::RobotRecords> records = reader.read(name);
+    if (!records) return tl::unexpected(records.error());
+    if (auto failure = misconduct(name, *records, host)) return *failure;
+    recovery.add(*records);
+  }
+  return recovery.shortfall().value_or("");
+}
+
 Result<Verdict> judge(const lab::Scenario& scenario, const std::filesystem::path& dir) {
-  Recovery recovery(scenario);
-  return sim::simulate(scenario, dir, {.onlooker = &recovery})
-      .and_then([&] { return audit::audit_run({dir}); })
-      .map([&](const audit::Report& report) {
-        return Verdict{report.broken_promises > 0 ? "broken promise: " + report.findings.at(0)
-                                                  : recovery.shortfall().value_or(""),
-                       scenario.robot_count() * to_seconds(scenario.end()) / 3600, report.metres};
-      });
+  const Result<audit::Report> report =
+      sim::simulate(scenario, dir).and_then([&] { return audit::audit_run({dir}); });
+  if (!report) return tl::unexpected(report.error());
+  const auto verdict = [&](std::string failure) {
+    return Verdict{std::move(failure), scenario.robot_count() * to_seconds(scenario.end()) / 3600,
+                   report->metres};
+  };
+  if (report->broken_promises > 0) return verdict("broken promise: " + report->findings.at(0));
+  return records::Reader::open({dir})
+      .and_then([&](const records::Reader& reader) {
+        return failure_beyond_the_promises(scenario, reader);
+      })
+      .map(verdict);
 }
 
 Result<std::string> kind_of_failure(const Trial& trial) {

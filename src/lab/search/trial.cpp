@@ -185,7 +185,7 @@ class Draw {
 
   void draw_fault() {
     Table table("[[faults]]");
-    switch (below(12)) {
+    switch (below(13)) {
       case 0:
       case 1:
       case 2:
@@ -213,6 +213,8 @@ class Draw {
         break;
       case 8:
         return draw_stutter();
+      case 9:
+        return draw_bad_disk_and_power_cut();
       default:
         return draw_ambush(table);
     }
@@ -257,6 +259,23 @@ class Draw {
       at_s += scattered(0.001, 0.4);
       trial_.faults.push_back(table.text());
     }
+  }
+
+  // Only a power cut shows what a robot did while its log was not durable.
+  void draw_bad_disk_and_power_cut() {
+    const std::string target = draw_target(robots_);
+    const double at_s = random_.uniform(1, kStormEndsS - 4);
+    Table disk("[[faults]]");
+    disk.set("kind", one_of({"disk_stall", "disk_full"}));
+    disk.set("target", target);
+    disk.set("at_s", at_s);
+    const double lasts_s = disk.set("for_s", scattered(0.02, 2.0));
+    Table cut("[[faults]]");
+    cut.set("kind", "power_loss");
+    cut.set("target", target);
+    cut.set("at_s", at_s + lasts_s * random_.uniform(0.2, 1.2));
+    cut.set("for_s", scattered(0.005, 1.0));
+    trial_.faults.insert(trial_.faults.end(), {disk.text(), cut.text()});
   }
 
   void draw_ambush(Table& table) {

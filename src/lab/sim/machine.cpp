@@ -141,11 +141,7 @@ void Machine::improvise(FaultKind kind, Duration lasts) {
   on_fault(kind, true);
 }
 
-void Machine::record(Life::Event event) {
-  const Life life{time(), node_.name, event};
-  shard_.records.write(life);
-  shard_.onlooker.see(life);
-}
+void Machine::record(Life::Event event) { shard_.records.write(Life{time(), node_.name, event}); }
 
 void Machine::record_improvised(bool undone) {
   const auto past_the_last = static_cast<std::uint32_t>(shard_.scenario.faults.size());

@@ -221,15 +221,11 @@ void RobotMachine::spring_ambush() {
 }
 
 void RobotMachine::see(const records::Motor& motor) {
-  shard_.onlooker.see(index_, motor);
   motors_.push_back(motor);
   if (motors_.size() == kMotorsAtOnce) write_records();
 }
 
-void RobotMachine::see(const records::Trip& trip) {
-  shard_.onlooker.see(index_, trip);
-  shard_.records.write(node_.name, trip);
-}
+void RobotMachine::see(const records::Trip& trip) { shard_.records.write(node_.name, trip); }
 
 void RobotMachine::write_records() {
   for (const records::Motor& motor : motors_) shard_.records.write(node_.name, motor);

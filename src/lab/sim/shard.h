@@ -9,18 +9,16 @@
 #include "lab/scenario/scenario.h"
 #include "lab/sim/agenda.h"
 #include "lab/sim/fabric.h"
-#include "lab/sim/simulate.h"
 #include "lab/world/camera.h"
 
 namespace leash::sim {
 
 struct alignas(64) Shard {
   Shard(const lab::Scenario& run, std::filesystem::path folder, records::Writer writer,
-        Onlooker& watching, Exchange& exchange, std::size_t index)
+        Exchange& exchange, std::size_t index)
       : scenario(run),
         dir(std::move(folder)),
         records(std::move(writer)),
-        onlooker(watching),
         fabric(exchange, index, agenda) {}
 
   lab::Picture& picture(std::size_t bytes) {
@@ -30,7 +28,6 @@ struct alignas(64) Shard {
   const lab::Scenario& scenario;
   const std::filesystem::path dir;
   records::Writer records;
-  Onlooker& onlooker;
   Agenda agenda;
   Fabric fabric;
   std::map<std::size_t, lab::Picture> pictures;  // By size.

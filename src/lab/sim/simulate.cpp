@@ -25,14 +25,12 @@ class Simulation {
  public:
   // One shard for each of `writers`.
   Simulation(const lab::Scenario& scenario, const std::filesystem::path& dir,
-             std::vector<records::Writer> writers, const Options& options)
+             std::vector<records::Writer> writers, std::size_t threads)
       : scenario_(scenario),
         exchange_(scenario.nodes.size(), writers.size()),
-        threads_(std::clamp<std::size_t>(options.threads, 1, writers.size())) {
+        threads_(std::clamp<std::size_t>(threads, 1, writers.size())) {
     for (records::Writer& writer : writers) {
-      shards_.emplace_back(scenario, dir, std::move(writer),
-                           options.onlooker != nullptr ? *options.onlooker : nobody_, exchange_,
-                           shards_.size());
+      shards_.emplace_back(scenario, dir, std::move(writer), exchange_, shards_.size());
     }
     for (NodeIndex node = 0; node < scenario.nodes.size(); ++node) {
       machines_.push_back(make_machine(node));
@@ -90,7 +88,6 @@ class Simulation {
   }
 
   const lab::Scenario& scenario_;
-  Onlooker nobody_;
   Exchange exchange_;
   std::deque<Shard> shards_;
   std::vector<std::unique_ptr<Machine>> machines_;
@@ -114,12 +111,12 @@ Result<std::vector<records::Writer>> open_writers(const std::filesystem::path& d
 }  // namespace
 
 Result<> simulate(const lab::Scenario& scenario, const std::filesystem::path& dir,
-                  const Options& options) {
+                  std::size_t threads) {
   const std::size_t shards = scenario.nodes.size() < kNodesWorthSharding ? 1 : kShards;
   return records::create_folder(dir, scenario.text)
       .and_then([&] { return open_writers(dir, shards); })
       .and_then([&](std::vector<records::Writer> writers) {
-        return Simulation(scenario, dir, std::move(writers), options).run();
+        return Simulation(scenario, dir, std::move(writers), threads).run();
       })
       .and_then([&] { return records::seal_folder(dir); });
 }
