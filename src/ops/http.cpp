@@ -1,5 +1,8 @@
 #include "ops/http.h"
 
+#include <sys/resource.h>
+#include <unistd.h>
+
 // Asio 1.74 needs <utility> first.
 #include <utility>
 //
@@ -124,7 +127,10 @@ class HttpServer::State {
         loopback_(endpoint.address().is_loopback()),
         acceptor_(context_, endpoint.protocol(), ::dup(descriptor)) {
     accept();
-    thread_ = std::jthread([this] { context_.run(); });
+    thread_ = std::jthread([this] {
+      ::setpriority(PRIO_PROCESS, ::gettid(), kWatchingNice);
+      context_.run();
+    });
   }
   ~State() { context_.stop(); }
 

@@ -27,6 +27,8 @@ class Port {
   std::string address_;
 };
 
+// Where a core is shared, a node's own threads come first.
+inline constexpr int kWatchingNice = 10;
 inline constexpr std::string_view kProtobuf = "application/x-protobuf";
 
 struct Reply {
@@ -35,7 +37,8 @@ struct Reply {
   std::string_view type = "text/plain; charset=utf-8";
 };
 
-// Serves on a thread of its own, from construction to destruction. No client can hold up another.
+// Serves on a thread of its own, from construction to destruction.  A slow client holds up no
+// other.
 class HttpServer {
  public:
   // Takes a path and its query, undecoded.

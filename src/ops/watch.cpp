@@ -19,7 +19,6 @@ namespace {
 constexpr Duration kRoundPeriod = 1s;
 constexpr Duration kTimelinePatience = 300ms;
 constexpr std::string_view kJson = "application/json";
-constexpr int kNice = 10;
 
 double unix_seconds() {
   return std::chrono::duration<double>(std::chrono::system_clock::now().time_since_epoch()).count();
@@ -114,7 +113,7 @@ Watch::Watch(const Port& port, Relays relays)
 Watch::~Watch() = default;
 
 void watch_for_ever(const Port& port, Relays relays) {
-  ::setpriority(PRIO_PROCESS, 0, kNice);  // Its threads inherit this.
+  ::setpriority(PRIO_PROCESS, 0, kWatchingNice);  // Its threads inherit this.
   const Watch watch(port, std::move(relays));
   for (;;) ::pause();
 }

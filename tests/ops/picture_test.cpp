@@ -2,6 +2,7 @@
 
 #include <gmock/gmock.h>
 
+#include "ops/metrics.h"
 #include "ops/names.h"
 
 namespace leash::ops {
@@ -85,6 +86,24 @@ TEST(Picture, AServerThatTwoRelaysKnowCountsOnce) {
   EXPECT_EQ(picture.status()["models"].dump(),
             R"([{"version":"v�","well":0,"cold":0,"slow":1,"wrong":0,)"
             R"("first_unwell":[{"name":"s","health":"slow"}],"latency_ms":0}])");
+}
+
+TEST(Metrics, NameOnlyTheRobotsThatNeedAttention) {
+  RelayState state;
+  for (const char* name : {"well", "a\"b"}) {
+    RobotState& robot = *state.add_robots();
+    robot.set_name(name);
+    robot.mutable_telemetry()->set_log_hours_left(1000);
+  }
+  wire::Telemetry& telemetry = *state.mutable_robots(1)->mutable_telemetry();
+  telemetry.set_log_hours_left(2);
+  telemetry.set_missed_ticks(3);
+  const std::string text = relay_metrics({}, state, {});
+  EXPECT_THAT(text, testing::HasSubstr(R"(leash_robot_missed_ticks{robot="a\"b"} 3)"));
+  EXPECT_THAT(text, testing::HasSubstr(R"(leash_robot_log_left_seconds{robot="a\"b"} 7200)"));
+  EXPECT_THAT(text, testing::HasSubstr("leash_relay_least_log_left_seconds 7200"));
+  EXPECT_THAT(text, testing::HasSubstr(R"(leash_relay_robots{state="parked"} 2)"));
+  EXPECT_THAT(text, testing::Not(testing::HasSubstr("well")));
 }
 
 TEST(Text, KeepsWordsAndLosesControls) {
