@@ -65,7 +65,7 @@ RelayState state_of(const host::RelayHost::Snapshot& snapshot) {
     robot.set_waited_ms(view.waited / 1ms);
     robot.set_silent_ms((snapshot.at - view.heard) / 1ms);
     robot.set_weight(static_cast<float>(view.weight));
-    if (view.telemetry.ByteSizeLong() > 0) *robot.mutable_telemetry() = view.telemetry;
+    if (view.telemetry) *robot.mutable_telemetry() = *view.telemetry;
   }
   for (const relay::ServerView& view : snapshot.view.servers) {
     ServerState& server = *state.add_servers();

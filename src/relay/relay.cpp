@@ -101,8 +101,10 @@ class Relay::Logic {
   [[nodiscard]] View view(Instant now) const {
     View view{.name = options_.name, .open = fitness_.open(now), .counts = counts_.by_name()};
     for (const auto& [version, pool] : fleet_.pools()) {
+      view.robots.reserve(view.robots.size() + pool.robots().size());
       for (const RobotLink* robot : pool.robots()) view.robots.push_back(robot->view());
     }
+    view.servers.reserve(fleet_.servers().size());
     for (const auto& [link, server] : fleet_.servers()) {
       view.servers.push_back({.name = server.name,
                               .model_version = server.model_version(),

@@ -38,7 +38,7 @@ bool RobotLink::on_heartbeat(Instant now, wire::Heartbeat& beat) {
   }
   if (beat.sent_us() < last_.sent_us()) return true;
   heard_ = now;
-  if (beat.has_telemetry()) telemetry_.Swap(beat.mutable_telemetry());
+  if (beat.has_telemetry()) telemetry_.reset(beat.release_telemetry());
   last_.Swap(&beat);
   if (attached()) read_lease(now);
   return true;

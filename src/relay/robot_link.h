@@ -83,7 +83,7 @@ class RobotLink {
   void read_lease(Instant now);
 
   wire::Heartbeat last_;
-  wire::Telemetry telemetry_;
+  std::shared_ptr<const wire::Telemetry> telemetry_;
   Instant heard_;
   Instant planned_at_ = Instant::min();
   std::uint64_t planned_frame_ = 0;

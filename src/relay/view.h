@@ -3,6 +3,7 @@
 
 #include <cstdint>
 #include <map>
+#include <memory>
 #include <string>
 #include <vector>
 
@@ -20,7 +21,8 @@ struct RobotView {
   bool in_turn = false;
   Duration waited{};
   Instant heard;  // Its last heartbeat, on the relay's clock.
-  wire::Telemetry telemetry;
+  // Null until one has come. It is shared, because copying each would hold the relay up.
+  std::shared_ptr<const wire::Telemetry> telemetry;
 };
 
 enum class ServerHealth : std::uint8_t { kWell, kCold, kSlow, kWrong };
