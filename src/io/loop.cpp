@@ -74,7 +74,8 @@ struct Timer::State : std::enable_shared_from_this<State> {
       : loop(owner), callback(std::move(call)), timer(owner.context()) {}
 
   void arm() {
-    if (due >= wakes) return;
+    // Waking for nothing costs more than a system call, but a time that creeps on is left alone.
+    if (due >= wakes && (wakes == Instant::max() || due < wakes + 10ms)) return;
     const Instant now = loop.clock().now();
     wakes = due;
     timer.expires_after(std::clamp<Instant>(due, now, now + 1h) - now);

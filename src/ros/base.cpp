@@ -37,11 +37,10 @@ void Base::send(const guard::Command& command) {
 }
 
 // The wall clock is read before the deadline is checked, so a command that is held up after the
-// check shows its age in its stamp. Its DDS lifespan ends at its deadline.
+// check shows its age in its stamp.
 bool Base::write(const guard::Command& command) const {
   const WallTime wall = clock_.wall();
-  const Instant now = clock_.now();
-  if (now > command.accept_by) return false;
+  if (clock_.now() > command.accept_by) return false;
   const auto seconds = std::chrono::floor<std::chrono::seconds>(wall);
   geometry_msgs_msg_dds__TwistStamped_ message{};
   message.header.stamp = {static_cast<std::int32_t>(seconds.time_since_epoch().count()),
@@ -49,8 +48,7 @@ bool Base::write(const guard::Command& command) const {
   message.header.frame_id = const_cast<char*>(settings_.frame_id.c_str());
   message.twist.linear.x = command.velocity.linear_um_s / 1e6;
   message.twist.angular.z = command.velocity.angular_urad_s / 1e6;
-  const WallTime born = wall + (command.valid_until - now) - guard::kCommandLife;
-  return writer_.write(settings_.stamped ? static_cast<void*>(&message) : &message.twist, born);
+  return writer_.write(settings_.stamped ? static_cast<void*>(&message) : &message.twist);
 }
 
 }  // namespace leash::ros

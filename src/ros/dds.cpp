@@ -1,5 +1,8 @@
 #include "ros/dds.h"
 
+#include <ifaddrs.h>
+#include <net/if.h>
+
 #include <cstdlib>
 #include <memory>
 #include <stdexcept>
@@ -14,16 +17,36 @@ using Listener = std::unique_ptr<dds_listener_t, decltype(&dds_delete_listener)>
 // Deep enough that a press and its release are both seen.
 constexpr int kReaderDepth = 8;
 
-// Nodes without multicast look for each other on the well-known ports, so it takes one. As in ROS,
-// CYCLONEDDS_URI comes last.
+// Without one Cyclone would pick loopback a second time, and refuse to start.
+bool has_network() {
+  ifaddrs* first = nullptr;
+  if (getifaddrs(&first) != 0) return false;
+  const std::unique_ptr<ifaddrs, decltype(&freeifaddrs)> owner(first, freeifaddrs);
+  for (const ifaddrs* entry = first; entry != nullptr; entry = entry->ifa_next) {
+    const bool ipv4 = entry->ifa_addr != nullptr && entry->ifa_addr->sa_family == AF_INET;
+    if (ipv4 && (entry->ifa_flags & (IFF_UP | IFF_LOOPBACK)) == IFF_UP) return true;
+  }
+  return false;
+}
+
+// As in ROS, CYCLONEDDS_URI comes last.
 std::string domain_config(Discovery discovery) {
+  // Nodes without multicast look for each other on the well-known ports, so it takes one.
   std::string config =
       "<Discovery><ParticipantIndex>auto</ParticipantIndex>"
       "<MaxAutoParticipantIndex>119</MaxAutoParticipantIndex></Discovery>,";
-  if (discovery == Discovery::kLocalhost) {
-    config += R"(<General><Interfaces><NetworkInterface address="127.0.0.1"/></Interfaces>)"
-              R"(<AllowMulticast>false</AllowMulticast></General>,)"
-              R"(<Discovery><Peers><Peer address="127.0.0.1"/></Peers></Discovery>,)";
+  if (discovery != Discovery::kSubnet) {
+    // A node that announces itself only by multicast is found when it is next called.
+    config +=
+        R"(<General><Interfaces><NetworkInterface address="127.0.0.1" priority="20"/></Interfaces>)"
+        R"(<AllowMulticast>false</AllowMulticast></General>,)"
+        R"(<Discovery><Peers><Peer address="127.0.0.1"/></Peers>)"
+        R"(<SPDPInterval>3 s</SPDPInterval></Discovery>,)";
+  }
+  // Many nodes on this computer give only its network address, and answer no one who lacks one.
+  if (discovery == Discovery::kLocalhost && has_network()) {
+    config +=
+        R"(<General><Interfaces><NetworkInterface autodetermine="true"/></Interfaces></General>,)";
   }
   const char* users = std::getenv("CYCLONEDDS_URI");
   return config + (users != nullptr ? users : "");
@@ -93,9 +116,8 @@ Writer::Writer(const Participant& participant, const std::string& topic,
                const dds_topic_descriptor_t& type, Duration lifespan)
     : writer_(create_writer(participant, open_topic(participant, topic, type), lifespan), topic) {}
 
-bool Writer::write(const void* message, WallTime born) const {
-  return dds_write_ts(writer_.get(), message, DDS_USECS(born.time_since_epoch().count())) ==
-         DDS_RETCODE_OK;
+bool Writer::write(const void* message) const {
+  return dds_write(writer_.get(), message) == DDS_RETCODE_OK;
 }
 
 bool Writer::has_subscriber() const {

@@ -59,11 +59,11 @@ class Reader {
 // Reliable, which suits both kinds of subscriber, but only the newest message is ever sent again.
 class Writer {
  public:
-  // DDS delivers no message that is older than `lifespan`.
+  // A message is not sent again after `lifespan`, and Cyclone subscribers keep it no longer.
   Writer(const Participant& participant, const std::string& topic,
          const dds_topic_descriptor_t& type, Duration lifespan);
 
-  [[nodiscard]] bool write(const void* message, WallTime born) const;
+  [[nodiscard]] bool write(const void* message) const;
   [[nodiscard]] bool has_subscriber() const;
 
  private:

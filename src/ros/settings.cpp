@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <array>
 #include <charconv>
 #include <cstdlib>
 #include <string_view>
@@ -72,9 +73,10 @@ std::uint32_t read_domain(config::Table table) {
 
 Settings read_settings(config::Table table) {
   Settings settings{.domain = read_domain(table)};
-  settings.discovery =
-      table.choice("discovery", settings.discovery,
-                   {{"localhost", Discovery::kLocalhost}, {"subnet", Discovery::kSubnet}});
+  settings.discovery = table.choice("discovery", settings.discovery,
+                                    {{"loopback", Discovery::kLoopback},
+                                     {"localhost", Discovery::kLocalhost},
+                                     {"subnet", Discovery::kSubnet}});
   Names names(table);
   settings.image = names.read("image_topic", "image_raw/compressed");
   settings.odometry = names.read("odometry_topic", "odom");
@@ -104,11 +106,12 @@ Config read_config(config::Table root) {
 }
 
 std::string describe(const Settings& settings) {
+  constexpr std::array kRanges{"loopback", "this computer", "the subnet"};
   return fmt::format(
       "ROS 2 domain {}, on {}\n  images from {}\n  odometry from {}\n  instructions from {}\n"
       "  stops from [{}]\n  {} to {}\n",
-      settings.domain, settings.discovery == Discovery::kLocalhost ? "localhost" : "the subnet",
-      settings.image, settings.odometry, settings.instruction, fmt::join(settings.stops, ", "),
+      settings.domain, kRanges.at(static_cast<std::size_t>(settings.discovery)), settings.image,
+      settings.odometry, settings.instruction, fmt::join(settings.stops, ", "),
       settings.stamped ? "TwistStamped" : "Twist", settings.command);
 }
 

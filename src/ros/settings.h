@@ -10,7 +10,7 @@
 
 namespace leash::ros {
 
-enum class Discovery : std::uint8_t { kLocalhost, kSubnet };
+enum class Discovery : std::uint8_t { kLoopback, kLocalhost, kSubnet };
 
 // Topics have their full ROS names, such as "/picker7/odom".
 struct Settings {

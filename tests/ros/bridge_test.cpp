@@ -34,7 +34,8 @@ class BridgeTest : public testing::Test {
 
   void start(const std::string& more = "") {
     const std::string table =
-        fmt::format("[ros]\ndomain_id = {}\nnamespace = \"{}\"\n{}", domain_, space_, more);
+        fmt::format("[ros]\ndiscovery = \"loopback\"\ndomain_id = {}\nnamespace = \"{}\"\n{}",
+                    domain_, space_, more);
     const auto tell = [this](const std::string& sentence) { notices_.add(sentence); };
     bridge_.emplace(loop_,
                     host::load_config(site.write_robot_config(100, table), read_config).value(),
@@ -229,8 +230,7 @@ TEST_F(BridgeTest, AnImagesAgeCountsFromItsStamp) {
 
 TEST_F(BridgeTest, DrivesOnThroughStepsOfTheWallClock) {
   start_all();
-  // Forward only from the true time: DDS itself is not fooled, and expires commands from the past.
-  for (const Duration step : {3600s, 5s, 0s}) {
+  for (const Duration step : {3600s, -5s, -3600s, 0s}) {
     clock.step = step;
     const std::size_t seen = site.seen().all().size();
     ASSERT_TRUE(eventually([&] { return site.seen().all().size() > seen + 3; }));
@@ -240,7 +240,6 @@ TEST_F(BridgeTest, DrivesOnThroughStepsOfTheWallClock) {
 }
 
 TEST_F(BridgeTest, AFrozenCameraStaysStaleWhenTheWallClockComesRoundAgain) {
-  clock.step = 10s;
   start_all();
   ASSERT_TRUE(reaches(0.5));
   const WallTime stamp = clock.wall();

@@ -1,0 +1,80 @@
+#include <gmock/gmock.h>
+
+#include <fstream>
+#include <regex>
+#include <sstream>
+
+#include "host/relay/relay_config.h"
+#include "host/server/server_config.h"
+#include "io/key_files.h"
+#include "site/site.h"
+
+namespace leash::host {
+namespace {
+
+using testing::HasSubstr;
+
+class ConfigTest : public testing::Test {
+ protected:
+  ConfigTest() {
+    EXPECT_TRUE(io::write_keyring(folder / "keyring.toml", keyring_, io::Durability::kThrowaway));
+    issue("gpu-1", wire::Role::kServer);
+    folder.write("model.key", "secret");
+  }
+
+  void issue(const std::string& name, wire::Role role) {
+    EXPECT_TRUE(io::write_key(folder / "server.key", io::issue_key(keyring_, name, role).value(),
+                              io::Durability::kThrowaway));
+  }
+
+  // The packaged config, with one change.
+  std::filesystem::path shipped(const std::string& name, const std::string& from = "\n#(\\w)",
+                                const std::string& to = "\n$1") {
+    std::ostringstream text;
+    text << std::ifstream(LEASH_SOURCE_DIR "/packaging/etc/" + name).rdbuf();
+    return folder.write(name, std::regex_replace(text.str(), std::regex(from), to));
+  }
+
+  template <typename T>
+  static std::string refusal(const Result<T>& result) {
+    return result ? "accepted" : result.error().message;
+  }
+
+  test::Folder folder;
+
+ private:
+  io::Keyring keyring_ = io::new_keyring();
+};
+
+TEST_F(ConfigTest, EveryCommentedKeyOfTheShippedConfigsIsARealOne) {
+  EXPECT_EQ(refusal(load_config(shipped("relay.toml"), read_relay_config)), "accepted");
+  EXPECT_EQ(refusal(load_config(shipped("server.toml"), read_server_config)), "accepted");
+}
+
+TEST_F(ConfigTest, ARelayListensAtThePortOfItsAddress) {
+  EXPECT_EQ(load_config(shipped("relay.toml", ":7300", ":9"), read_relay_config)->listen, "[::]:9");
+}
+
+TEST_F(ConfigTest, ARelayRefusesAnAddressThatNobodyCouldReach) {
+  for (const char* address : {"0.0.0.0:7300", "[::]:7300", "relay-a", "relay-a:0"}) {
+    const auto file = shipped("relay.toml", "relay-a.example:7300", address);
+    EXPECT_THAT(refusal(load_config(file, read_relay_config)), HasSubstr("relay.toml:8: address"));
+  }
+}
+
+TEST_F(ConfigTest, AServerRefusesARobotsKey) {
+  issue("picker", wire::Role::kRobot);
+  EXPECT_THAT(refusal(load_config(shipped("server.toml"), read_server_config)),
+              HasSubstr("is a robot's key"));
+}
+
+TEST_F(ConfigTest, ARunningNodeTakesANewKeyButNotANewName) {
+  const Membership running = load_config(shipped("server.toml"), read_server_config)->membership;
+  issue("gpu-1", wire::Role::kServer);
+  EXPECT_EQ(reread_key(running)->claim.identity.generation, 2U);
+  issue("gpu-2", wire::Role::kServer);
+  EXPECT_THAT(refusal(reread_key(running)), HasSubstr("restart it"));
+}
+
+}  // namespace
+}  // namespace leash::host

@@ -1,0 +1,90 @@
+#include "ros/settings.h"
+
+#include <gmock/gmock.h>
+
+#include <fstream>
+#include <regex>
+#include <sstream>
+
+#include "io/key_files.h"
+#include "site/site.h"
+
+namespace leash::ros {
+namespace {
+
+using testing::ElementsAre;
+using testing::HasSubstr;
+
+class SettingsTest : public testing::Test {
+ protected:
+  SettingsTest() {
+    unsetenv("ROS_DOMAIN_ID");
+    const io::NodeKey key = io::derive_key(io::random_secret(), {.name = "picker"});
+    EXPECT_TRUE(io::write_key(folder_ / "robot.key", key, io::Durability::kThrowaway));
+  }
+
+  Result<Config> load(const std::string& text) {
+    return host::load_config(folder_.write("robot.toml", text), read_config);
+  }
+
+  Result<Config> read(const std::string& ros, const std::string& limits = "base_timeout_ms = 40") {
+    return load(fmt::format(
+        "key = 'robot.key'\nrelays = ['127.0.0.1:7300']\n[log]\nfolder = 'log'\nkeep_days = 1\n"
+        "[limits]\n{}\n[ros]\n{}",
+        limits, ros));
+  }
+
+  static std::string refusal(const Result<Config>& config) {
+    return config ? "accepted" : config.error().message;
+  }
+
+ private:
+  test::Folder folder_;
+};
+
+TEST_F(SettingsTest, TheShippedConfigNeedsItsBasesTimeoutAndShowsTheDefaults) {
+  std::ostringstream shipped;
+  shipped << std::ifstream(LEASH_SOURCE_DIR "/packaging/etc/robot.toml").rdbuf();
+  EXPECT_THAT(refusal(load(shipped.str())), HasSubstr("base_timeout_ms: missing"));
+
+  const Config uncommented =
+      load(std::regex_replace(shipped.str(), std::regex("\n#(\\w)"), "\n$1")).value();
+  const Config defaults = read("").value();
+  EXPECT_EQ(describe(uncommented.ros), describe(defaults.ros));
+  EXPECT_EQ(uncommented.robot.options.limits.expire_after, 500ms);
+}
+
+TEST_F(SettingsTest, RefusesABaseTimeoutThatWouldBreakAPromise) {
+  EXPECT_THAT(refusal(read("", "base_timeout_ms = 500")), HasSubstr("at most 300 ms"));
+  EXPECT_THAT(refusal(read("", "base_timeout_ms = 51")), HasSubstr("at most 300 ms"));
+  EXPECT_THAT(refusal(read("", "base_timeout_ms = 20")), HasSubstr("at least 40"));
+  EXPECT_THAT(refusal(read("", "base_timeout_ms = 0")), HasSubstr("carries no deadline"));
+  EXPECT_TRUE(read("", "base_timeout_ms = 100\nmax_speed = 0.8\nmax_turn_rate = 1.2"));
+}
+
+TEST_F(SettingsTest, ResolvesNamesAsRosDoes) {
+  for (const std::string space : {"yard/p7", "/yard/p7", "/yard/p7/"}) {
+    const Settings settings =
+        read("namespace = '" + space + "'\nstop_topics = ['bumper', '/all_stop']").value().ros;
+    EXPECT_EQ(settings.command, "/yard/p7/cmd_vel");
+    EXPECT_THAT(settings.stops, ElementsAre("/yard/p7/bumper", "/all_stop"));
+  }
+  for (const std::string name : {"", "/", "a//b", "a/", "a/7b", "cmd-vel", "~/odom", "a b"}) {
+    EXPECT_THAT(refusal(read("command_topic = '" + name + "'")), HasSubstr("not a ROS name"))
+        << name;
+  }
+}
+
+TEST_F(SettingsTest, TakesItsDomainFromTheConfigOrElseTheEnvironment) {
+  EXPECT_EQ(read("")->ros.domain, 0U);
+  setenv("ROS_DOMAIN_ID", "17", 1);
+  EXPECT_EQ(read("")->ros.domain, 17U);
+  EXPECT_EQ(read("domain_id = 3")->ros.domain, 3U);
+  for (const char* bad : {"233", "-1", "7x"}) {
+    setenv("ROS_DOMAIN_ID", bad, 1);
+    EXPECT_THAT(refusal(read("")), HasSubstr("ROS_DOMAIN_ID"));
+  }
+}
+
+}  // namespace
+}  // namespace leash::ros
