@@ -9,9 +9,11 @@ namespace leash::host {
 
 // Puts `thread` ahead of all ordinary ones, if the system allows it. It stays below the kernel's
 // interrupt threads, at 50, which the motors' own bus may need.
-inline bool run_urgently(std::jthread& thread) {
+inline bool run_urgently(pthread_t thread) {
   constexpr sched_param kPriority{.sched_priority = 40};
-  return pthread_setschedparam(thread.native_handle(), SCHED_FIFO, &kPriority) == 0;
+  return pthread_setschedparam(thread, SCHED_FIFO, &kPriority) == 0;
 }
+
+inline bool run_urgently(std::jthread& thread) { return run_urgently(thread.native_handle()); }
 
 }  // namespace leash::host

@@ -16,6 +16,8 @@ TickThread::TickThread(const io::Clock& clock, const guard::Limits& limits, guar
       urgent_(run_urgently(thread_)) {}
 
 void TickThread::run(const std::stop_token& stop) {
+  // On a busy machine, many ticks can pass before the thread that started this one runs again.
+  run_urgently(pthread_self());
   pthread_setname_np(pthread_self(), "leash-tick");
   while (!stop.stop_requested()) {
     clock_.sleep_until(guard_.next_tick_at());
