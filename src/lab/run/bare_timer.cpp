@@ -23,19 +23,20 @@ constexpr Duration kWorthRecording = 1ms;
 class ProcessorTimer {
  public:
   ProcessorTimer(RunClock clock, int processor)
-      : thread_([this, clock](const std::stop_token& stop) { run(clock, stop); }) {
-    cpu_set_t only{};
-    CPU_SET(processor, &only);
-    pthread_setaffinity_np(thread_.native_handle(), sizeof only, &only);
-    host::run_urgently(thread_);
-  }
+      : thread_([this, clock, processor](const std::stop_token& stop) {
+          run(clock, processor, stop);
+        }) {}
 
   void record(records::Writer& records) {
     hold_ups_.consume_all([&](const records::HoldUp& hold_up) { records.write(hold_up); });
   }
 
  private:
-  void run(RunClock clock, const std::stop_token& stop) {
+  void run(RunClock clock, int processor, const std::stop_token& stop) {
+    host::run_urgently(pthread_self());
+    cpu_set_t only{};
+    CPU_SET(processor, &only);
+    pthread_setaffinity_np(pthread_self(), sizeof only, &only);
     for (Duration due = clock.now() + kPeriod; !stop.stop_requested();) {
       clock.sleep_until(due);
       const Duration woke = clock.now();

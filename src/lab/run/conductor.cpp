@@ -6,6 +6,7 @@
 #include "lab/run/bare_timer.h"
 #include "lab/run/fleet.h"
 #include "lab/run/physics.h"
+#include "lab/run/processors.h"
 #include "lab/run/progress.h"
 #include "lab/run/signals.h"
 
@@ -111,6 +112,7 @@ class Conductor {
 Result<RunOutcome> conduct(const Site& site, const Cast& cast, const RelayPorts& ports) {
   auto records = records::Writer::open(site.dir, "run", records::Delivery::kAtOnce);
   if (!records) return tl::unexpected(records.error());
+  const Precedence precedence;
   const BlockedSignals blocked{SIGCHLD, SIGINT, SIGTERM, SIGHUP};
   const Result<RunOutcome> outcome = Conductor(site, cast, ports, *records).conduct();
   return records->close().and_then([&] { return outcome; });

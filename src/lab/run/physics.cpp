@@ -4,6 +4,7 @@
 
 #include "lab/records/folder.h"
 #include "lab/records/writer.h"
+#include "lab/run/processors.h"
 #include "lab/run/signals.h"
 
 namespace leash::lab {
@@ -88,6 +89,7 @@ void drop_unsaved(const Site& site) {
 }  // namespace
 
 Result<> run_physics(const Site& site) try {
+  const Precedence precedence;
   drop_unsaved(site);
   auto records = records::Writer::open(site.dir, "physics", records::Delivery::kBuffered);
   if (!records) return tl::unexpected(records.error());

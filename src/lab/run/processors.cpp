@@ -1,7 +1,5 @@
 #include "lab/run/processors.h"
 
-#include <sched.h>
-
 #include <algorithm>
 #include <fstream>
 
@@ -24,5 +22,14 @@ double usable_processors() {
   std::ifstream limit("/sys/fs/cgroup/cpu.max");
   return limit >> quota >> period ? std::min(processors, quota / period) : processors;
 }
+
+Precedence::Precedence() : policy_before_(sched_getscheduler(0)) {
+  sched_getparam(0, &before_);
+  constexpr sched_param kLowest{.sched_priority = 1};
+  sched_setscheduler(0, SCHED_FIFO | SCHED_RESET_ON_FORK, &kLowest);
+}
+
+// Only root may take the flag off again.
+Precedence::~Precedence() { sched_setscheduler(0, policy_before_ | SCHED_RESET_ON_FORK, &before_); }
 
 }  // namespace leash::lab

@@ -18,6 +18,8 @@ namespace {
 
 namespace fs = std::filesystem;
 
+constexpr double kMostRobotsPerProcessor = 75;
+
 // The steps before and after a run. Those that can find bad input touch no earlier run's folder.
 class Venue {
  public:
@@ -75,14 +77,24 @@ class Venue {
         .map([&](io::Keyring keyring) { site_.keyring = std::move(keyring); });
   }
 
-  // Far more than a machine can drive, but not so many as to bring it down.
+  // The limit is far more than a machine can drive, but not so many as to bring it down.
   [[nodiscard]] Result<> check_size() const {
-    const double most = std::max(1000.0, 200 * usable_processors());
-    if (static_cast<double>(site_.nodes.size()) <= most) return {};
-    return fail(
-        "{} nodes are too many for this machine, which starts at most {:.0f}: use `leash sim`, or "
-        "spread them with --machines",
-        site_.nodes.size(), most);
+    const double processors = usable_processors();
+    const double most = std::max(1000.0, 200 * processors);
+    if (static_cast<double>(site_.nodes.size()) > most) {
+      return fail(
+          "{} nodes are too many for this machine, which starts at most {:.0f}: use `leash sim`, "
+          "or "
+          "spread them with --machines",
+          site_.nodes.size(), most);
+    }
+    if (static_cast<double>(site_.robots().size()) > kMostRobotsPerProcessor * processors) {
+      fmt::print(stderr,
+                 "{} robots will overload {:g} processors, and barely drive. `leash sim` has no "
+                 "such limit.\n",
+                 site_.robots().size(), processors);
+    }
+    return {};
   }
 
   Result<> lock_folders() {
