@@ -13,7 +13,7 @@ class Fitness {
  public:
   // Many lenders are never all silent for long, so their silence is believed sooner.
   void on_server_heard(Instant now, int lenders) {
-    const Duration patience = lenders >= 8 ? 110ms : lenders > 0 ? 350ms : 1000ms;
+    const Duration patience = lenders >= 8 ? 110ms : 900ms;
     deaf_from_ = now + patience;
   }
 

@@ -10,6 +10,8 @@ namespace {
 // Peers give up on a link well before this, and dial again.
 constexpr Duration kForgetAfter = 5s;
 
+constexpr Duration kCourtingLasts = 1200ms;
+
 template <typename Map, typename Key>
 auto* find_in(Map& map, const Key& key) {
   const auto found = map.find(key);
@@ -18,8 +20,8 @@ auto* find_in(Map& map, const Key& key) {
 
 }  // namespace
 
-Fleet::Fleet(wire::Network& network, Counts& counts, std::uint64_t seed)
-    : network_(network), counts_(counts), random_(seed) {
+Fleet::Fleet(wire::Network& network, Duration max_wait, Counts& counts, std::uint64_t seed)
+    : network_(network), max_wait_(max_wait), counts_(counts), random_(seed) {
   pool_for({});
 }
 
@@ -33,29 +35,32 @@ void Fleet::add_server(Instant now, LinkId link, const wire::Identity& peer) {
   pool_for({}).add(now, added.first->second);
 }
 
-void Fleet::forget(LinkId link) {
+void Fleet::forget(Instant now, LinkId link) {
   if (RobotLink* gone = robot(link)) {
     if (gone->pool != nullptr) gone->pool->remove(*gone);
     if (robot(gone->name) == gone) robots_by_name_.erase(gone->name);
     robots_.erase(link);
   }
   if (ServerLink* gone = server(link)) {
-    gone->pool->remove(*gone);
+    gone->pool->remove(now, *gone);
     servers_.erase(link);
   }
 }
 
 void Fleet::sweep(Instant now) {
   std::vector<LinkId> silent;
+  double suitors = 0;
   for (const auto& [link, robot] : robots_) {
+    if (robot.last().courting() && now - robot.heard() < kCourtingLasts) suitors += robot.weight;
     if (now - robot.heard() > kForgetAfter) silent.push_back(link);
   }
   lenders_.clear();
   Pool& unpinned = pool_for({});
+  unpinned.set_suitors(suitors);
   for (auto& [link, server] : servers_) {
     if (now - server.heard() > kForgetAfter) silent.push_back(link);
     if (server.pool != &unpinned && server.pool->robots().empty()) {
-      server.pool->remove(server);
+      server.pool->remove(now, server);
       unpinned.add(now, server);
     }
     if (server.lent(now) == 0) continue;
@@ -67,16 +72,16 @@ void Fleet::sweep(Instant now) {
   });
   for (const LinkId link : silent) {
     network_.close(link);
-    forget(link);
+    forget(now, link);
   }
 }
 
-void Fleet::place(RobotLink& robot) {
+void Fleet::place(Instant now, RobotLink& robot) {
   Pool* wanted = robot.attached() ? &pool_for(robot.profile().model_version()) : nullptr;
   if (wanted == robot.pool) return;
   if (robot.pool != nullptr) robot.pool->remove(robot);
   if (wanted == nullptr) return;
-  wanted->add(robot);
+  wanted->add(now, robot);
   robots_by_name_[robot.name] = &robot;
 }
 
@@ -89,7 +94,7 @@ wire::Need Fleet::place(Instant now, ServerLink& server) {
   const bool misplaced = server.pool != pinned && server.pool != unpinned;
   if (server.pool != needier &&
       (misplaced || server.lent(now) == 0 || needier->level(lent) < server.pool->level(-lent))) {
-    server.pool->remove(server);
+    server.pool->remove(now, server);
     needier->add(now, server);
   }
   wire::Need need;
@@ -116,7 +121,7 @@ int Fleet::lenders(const std::string& model_version) const {
 }
 
 Pool& Fleet::pool_for(const std::string& model_version) {
-  return pools_.try_emplace(model_version, counts_, random_).first->second;
+  return pools_.try_emplace(model_version, max_wait_, counts_, random_).first->second;
 }
 
 }  // namespace leash::relay

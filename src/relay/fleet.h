@@ -17,16 +17,16 @@ namespace leash::relay {
 
 class Fleet {
  public:
-  Fleet(wire::Network& network, Counts& counts, std::uint64_t seed);
+  Fleet(wire::Network& network, Duration max_wait, Counts& counts, std::uint64_t seed);
 
   void add_robot(Instant now, LinkId link, const wire::Identity& peer);
   void add_server(Instant now, LinkId link, const wire::Identity& peer);
-  void forget(LinkId link);
+  void forget(Instant now, LinkId link);
   // Closes the links that have long been silent, and drops the pools that no robot is in.
   void sweep(Instant now);
 
   // Puts the robot in the pool that its last heartbeat calls for.
-  void place(RobotLink& robot);
+  void place(Instant now, RobotLink& robot);
   // Puts the server in the needier of the pools that it could serve, and says what that need is.
   wire::Need place(Instant now, ServerLink& server);
 
@@ -43,6 +43,7 @@ class Fleet {
   Pool& pool_for(const std::string& model_version);
 
   wire::Network& network_;
+  Duration max_wait_;
   Counts& counts_;
   Random random_;
   std::unordered_map<LinkId, RobotLink> robots_;

@@ -3,145 +3,107 @@
 #include <algorithm>
 
 #include "base/time.h"
+#include "relay/cadence.h"
 
 namespace leash::relay {
 namespace {
 
-constexpr double kUtilisation = 0.92;
-constexpr Duration kProbePeriod = 1s;
-// Gives a relay with no robots a finite level, and a few slots when there are plenty.
-constexpr double kPhantomWeight = 0.05;
+constexpr Duration kShareOutPeriod = 100ms;
+// Fuller slots make frames wait, and each wait shortens a lease. Metres peak near this much waiting
+// for each second of lease.
+#define kBestDelayShare KNOB(DELAY, 0.01)
+#define kFillGain KNOB(GAIN, 0.002)
+#define kEasyFill KNOB(FILL, 0.95)
+constexpr double kLeastFill = 0.7;
+constexpr double kMostFill = 1.3;
 
 }  // namespace
 
-void Pool::add(RobotLink& robot) {
+void Pool::add(Instant now, RobotLink& robot) {
   robot.pool = this;
-  robot.pace = {.in_turn = robot.last().in_turn(), .period = service_};
+  robot.pace = {.credit_s = robot.last().credit_ms() / 1e3};
+  set_share(robot);
+  if (robot.last().in_turn()) Turns::begin(now, robot);
   robots_.push_back(&robot);
 }
 
 void Pool::remove(RobotLink& robot) {
   robot.pool = nullptr;
   robot.pace = {};
+  dispatcher_.forget(robot);
   std::erase(robots_, &robot);
 }
 
 void Pool::add(Instant now, ServerLink& server) {
   server.pool = this;
   servers_.push_back(&server);
-  slots_ += server.benched ? 0 : server.lent(now);
-  on_slots(now, server);
+  supply_.slots += server.working(now);
+  dispatcher_.on_slots(now, server);
 }
 
-void Pool::remove(ServerLink& server) {
+void Pool::remove(Instant now, ServerLink& server) {
   server.pool = nullptr;
   std::erase(servers_, &server);
-  std::erase(idle_, &server);
-}
-
-void Pool::on_frame(Instant now, RobotLink& robot) {
-  const auto from = send_from(robot);
-  std::erase_if(idle_, [&](const ServerLink* server) { return server->free(now) == 0; });
-  const auto well = std::ranges::find(idle_, false, &ServerLink::benched);
-  if (!from || robot.held.lease.captured < *from || well == idle_.end() ||
-      robot.deadline() <= now) {
-    counts_.add(Event::kFrameShed);
-    return;
-  }
-  dispatch(now, robot, **well);
-  for (ServerLink* server : idle_) {
-    if (!server->benched || now < server->next_probe) continue;
-    server->next_probe = now + kProbePeriod;
-    counts_.add(Event::kProbed);
-    request(now, robot, *server);
-    break;
-  }
-}
-
-void Pool::on_slots(Instant now, ServerLink& server) {
-  std::erase(idle_, &server);
-  if (server.free(now) > 0) idle_.push_back(&server);
+  supply_.slots = std::max(0, supply_.slots - server.working(now));
+  dispatcher_.forget(server);
 }
 
 void Pool::pace(Instant now, double usable) {
-  survey(now);
-  weight_ = 0;
-  for (const RobotLink* robot : robots_) weight_ += robot->wanting(now) ? robot->weight : 0;
+  if (now >= next_share_out_) share_out(now, usable);
+  turns_.review(now, robots_, fill_ * usable * supply_.slots);
+  lanes_.assign(robots_);
+}
+
+void Pool::share_out(Instant now, double usable) {
+  next_share_out_ = now + kShareOutPeriod;
+  supply_.survey(now, servers_);
+  adjust_fill();
+  const auto typical = std::ranges::find_if(robots_, [](auto* r) { return r->pace.in_turn; });
+  if (typical != robots_.end()) lanes_.lay_out((*typical)->cadence(), supply_);
+  demand_ = {};
+  demand_.add_suitors(suitors_);
   for (RobotLink* robot : robots_) {
-    robot->pace.in_turn = robot->wanting(now) && slots_ > 0;
-    if (!robot->pace.in_turn) continue;
-    const double share = kUtilisation * usable * slots_ * robot->weight / weight_;
-    robot->pace.period = from_seconds(std::min(to_seconds(service_) / share, 60.0));
+    robot->pace.need = need_of(robot->cadence(), supply_);
+    if (robot->wanting(now)) {
+      demand_.add(robot->weight, robot->pace.need);
+    } else {
+      demand_.add_parked();
+    }
+  }
+  level_ = supply_.slots == 0 ? 0 : demand_.level(fill_ * usable * supply_.slots);
+  for (RobotLink* robot : robots_) set_share(*robot);
+  if (KNOB(DBG, 0) && now.time_since_epoch() % 2s < 100ms && !robots_.empty()) {
+    int in = 0; for (auto* r : robots_) in += r->pace.in_turn;
+    fprintf(stderr, "%p t=%.0f robots %zu in %d slots %d fill %.3f surplus %.2f need %.2f lat %ld tiers", (void*)this, to_seconds(now.time_since_epoch()), robots_.size(), in, supply_.slots, fill_, surplus_used_, robots_[0]->pace.need, supply_.latency.count()/1000);
+    for (auto& t : supply_.tiers) fprintf(stderr, " %ld:%d", t.latency.count()/1000, t.slots);
+    fprintf(stderr, "\n");
   }
 }
 
-std::optional<RobotInstant> Pool::send_from(const RobotLink& robot) const {
-  if (!robot.pace.in_turn) return std::nullopt;
-  return robot.outlook.needed_from([&](const Lease& lease) {
-    return lease.captured + robot.pace.period -
-           from_seconds(lease.dither * to_seconds(robot.frame_period()));
-  });
-}
-
-double Pool::level(int extra) const {
-  return std::max(0, slots_ + extra + (weight_ == 0 ? 1 : 0)) / (weight_ + kPhantomWeight);
-}
-
-void Pool::survey(Instant now) {
-  double success = 0;
-  int lenders = 0;
-  for (const ServerLink* server : servers_) {
-    if (server->lent(now) == 0) continue;
-    success += server->reputation.success();
-    ++lenders;
+void Pool::adjust_fill() {
+  const Dispatcher::Delays delays = dispatcher_.take_delays();
+  if (delays.requests > 0) {
+    const double shed = static_cast<double>(delays.renewals_shed) / delays.requests;
+    surplus_used_ = std::clamp(surplus_used_ - 0.05 * std::min(shed - KNOB(SHED, 0.15), 0.5), 0.0, KNOB(MOST, 1.2));
   }
-  slots_ = 0;
-  int known = 0;
-  Duration latency{};
-  Duration service{};
-  for (ServerLink* server : servers_) {
-    const int lent = server->lent(now);
-    if (lent == 0) continue;
-    server->benched = server->reputation.success() < success / lenders / 2;
-    if (server->benched) continue;
-    slots_ += lent;
-    if (!server->reputation.known()) continue;
-    known += lent;
-    latency += lent * server->reputation.latency();
-    service += lent * server->reputation.service();
+  if (!turns_.anyone_waits()) {
+    fill_ += (kEasyFill - fill_) / 50;
+  } else if (delays.covered > 0s) {
+    const double excess = to_seconds(delays.waited) / to_seconds(delays.covered) / kBestDelayShare - 1;
+    fill_ = std::clamp(fill_ - kFillGain * std::min(excess, KNOB(CLAMP, 3)), kLeastFill, kMostFill);
   }
-  if (known == 0) return;
-  latency_ = latency / known;
-  service_ = service / known;
 }
 
-void Pool::dispatch(Instant now, RobotLink& robot, ServerLink& server) {
-  HeldFrame& frame = robot.held;
-  frame.lease.dither = random_.uniform();
-  std::erase_if(robot.outlook.flights, [&](const Flight& old) { return old.useless + 1s < now; });
-  const Duration allowed = robot.deadline() - frame.captured;
-  robot.outlook.flights.push_back({.server = server.channel.link(),
-                                   .request = request(now, robot, server),
-                                   .frame = frame.id.number(),
-                                   .lease = frame.lease,
-                                   .doubted = frame.lease.captured + allowed,
-                                   .useless = robot.deadline()});
-  robot.note(TimelineEvent::Kind::kDispatched, now, frame.id.number());
-  counts_.add(Event::kDispatched);
-}
-
-std::uint64_t Pool::request(Instant now, RobotLink& robot, ServerLink& server) {
-  wire::Envelope message;
-  wire::Request& request = *message.mutable_request();
-  request.set_robot(robot.name);
-  *request.mutable_frame() = robot.held.id;
-  request.set_budget_us(wire::to_wire(robot.deadline() - now));
-  request.set_standby(robot.last().standby());
-  request.set_model_version(robot.profile().model_version());
-  request.mutable_observation()->swap(robot.held.observation);
-  const std::uint64_t id = server.start(now, robot.channel.link(), message);
-  request.mutable_observation()->swap(robot.held.observation);
-  return id;
+void Pool::set_share(RobotLink& robot) const {
+  Pace& pace = robot.pace;
+  const Cadence cadence = robot.cadence();
+  if (pace.need == 0) pace.need = need_of(cadence, supply_);
+  pace.share = share_at(level_, robot.weight, pace.need);
+  pace.period.reset();
+  if (pace.share <= pace.need) return;
+  const double slots = pace.need + surplus_used_ * (pace.share - pace.need);
+  pace.period = std::max(from_seconds(to_seconds(supply_.service) / slots),
+                         cadence.shortest_period(supply_.latency));
 }
 
 }  // namespace leash::relay

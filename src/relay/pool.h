@@ -1,53 +1,56 @@
 // The robots that are pinned to one model version, or to none, and the servers that work for them.
 #pragma once
 
-#include <optional>
 #include <vector>
 
-#include "base/random.h"
-#include "relay/counts.h"
-#include "relay/robot_link.h"
-#include "relay/server_link.h"
+#include "relay/dispatcher.h"
+#include "relay/lanes.h"
+#include "relay/shares.h"
+#include "relay/supply.h"
+#include "relay/turns.h"
 
 namespace leash::relay {
 
 class Pool {
  public:
-  Pool(Counts& counts, Random& random) : counts_(counts), random_(random) {}
+  Pool(Duration max_wait, Counts& counts, Random& random)
+      : dispatcher_(supply_, counts, random), turns_(max_wait) {}
 
-  void add(RobotLink& robot);
+  void add(Instant now, RobotLink& robot);
   void remove(RobotLink& robot);
   void add(Instant now, ServerLink& server);
-  void remove(ServerLink& server);
+  void remove(Instant now, ServerLink& server);
 
-  // The robot holds a new frame.
-  void on_frame(Instant now, RobotLink& robot);
-  // The server's slots have changed.
-  void on_slots(Instant now, ServerLink& server);
   // Shares the slots out again. `usable` is the part of them that the relay has the time to feed.
   void pace(Instant now, double usable);
+  // Starts a robot that has just begun to want plans, if it need not wait for a turn.
+  void admit(Instant now, RobotLink& robot) { turns_.admit(now, robot); }
+  // The weight of the robots that would move here.
+  void set_suitors(double weight) { suitors_ = weight; }
 
-  // The first capture that the robot should send, if any.
-  [[nodiscard]] std::optional<RobotInstant> send_from(const RobotLink& robot) const;
   // Slots for each unit of weight, if the pool had `extra` more. The lowest is the neediest.
-  [[nodiscard]] double level(int extra) const;
-  [[nodiscard]] int slots() const { return slots_; }
+  [[nodiscard]] double level(int extra) const { return demand_.level(supply_.slots + extra); }
+  [[nodiscard]] int slots() const { return supply_.slots; }
+  [[nodiscard]] Dispatcher& dispatcher() { return dispatcher_; }
   [[nodiscard]] const std::vector<RobotLink*>& robots() const { return robots_; }
 
  private:
-  void survey(Instant now);
-  void dispatch(Instant now, RobotLink& robot, ServerLink& server);
-  std::uint64_t request(Instant now, RobotLink& robot, ServerLink& server);
+  void share_out(Instant now, double usable);
+  void adjust_fill();
+  void set_share(RobotLink& robot) const;
 
-  Counts& counts_;
-  Random& random_;
   std::vector<RobotLink*> robots_;
   std::vector<ServerLink*> servers_;
-  std::vector<ServerLink*> idle_;  // Those with a free slot.
-  int slots_ = 0;
-  double weight_ = 0;
-  Duration latency_ = 350ms;
-  Duration service_ = 350ms;
+  Supply supply_;
+  Demand demand_;
+  Dispatcher dispatcher_;
+  Turns turns_;
+  Lanes lanes_;
+  double suitors_ = 0;
+  double surplus_used_ = 1;  // The part of what robots are given beyond their needs that they ask for.
+  double fill_ = 0.95;  // The part of the slots that is shared out. The rest absorbs bursts.
+  double level_ = 0;
+  Instant next_share_out_ = Instant::min();
 };
 
 }  // namespace leash::relay

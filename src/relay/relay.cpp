@@ -34,7 +34,7 @@ class Relay::Logic {
   Logic(Instant now, Options options, wire::Network& network, std::uint64_t seed)
       : options_(std::move(options)),
         mesh_(options_.name, options_.address, options_.relays, network),
-        fleet_(network, counts_, seed),
+        fleet_(network, options_.max_wait, counts_, seed),
         courier_(fleet_, counts_, options_.on_plan),
         next_pacing_(now),
         next_sweep_(now) {}
@@ -50,8 +50,8 @@ class Relay::Logic {
     }
   }
 
-  void on_link_down(LinkId link) {
-    fleet_.forget(link);
+  void on_link_down(Instant now, LinkId link) {
+    fleet_.forget(now, link);
     mesh_.on_link_down(link);
   }
 
@@ -138,7 +138,7 @@ class Relay::Logic {
     if (!inbox_.has_frame()) return false;
     counts_.add(Event::kFrameReceived);
     if (robot.on_frame(now, *inbox_.mutable_frame())) {
-      robot.pool->on_frame(now, robot);
+      robot.pool->dispatcher().on_frame(now, robot);
       ask_for_frames(now, robot);
     } else {
       counts_.add(Event::kFrameRefused);
@@ -161,7 +161,11 @@ class Relay::Logic {
     }
     RobotLink* robot = courier_.on_answer(now, server, answer);
     on_offer(now, server, answer.offer());
-    if (robot != nullptr) ask_for_frames(now, *robot);
+    if (robot == nullptr) return true;
+    if (answer.outcome() == wire::Answer::REFUSED) {
+      robot->pool->dispatcher().on_refused(now, *robot, answer.frame().number());
+    }
+    ask_for_frames(now, *robot);
     return true;
   }
 
@@ -186,7 +190,7 @@ class Relay::Logic {
     const std::uint32_t epoch = robot.last().epoch();
     const std::uint32_t instruction = robot.last().instruction();
     if (!robot.on_heartbeat(now, beat)) return false;
-    fleet_.place(robot);
+    fleet_.place(now, robot);
     if (robot.attached()) {
       if (robot.last().epoch() != epoch) {
         counts_.add(Event::kAttached);
@@ -196,6 +200,7 @@ class Relay::Logic {
         courier_.recall_before(robot, std::numeric_limits<std::uint64_t>::max());
         robot.outlook.granted = {};
       }
+      robot.pool->admit(now, robot);
       robot.directory_feed.serve(now, robot.last().directory_digest(), mesh_.directory(),
                                  robot.channel);
     }
@@ -206,7 +211,7 @@ class Relay::Logic {
   void on_offer(Instant now, ServerLink& server, const wire::Offer& offer) {
     if (!server.on_offer(now, offer)) return;
     if (server.serving(now)) fitness_.on_server_heard(now, fleet_.lenders());
-    server.pool->on_slots(now, server);
+    server.pool->dispatcher().on_slots(now, server);
   }
 
   void answer_offer(Instant now, ServerLink& server, const wire::Offer& offer) {
@@ -232,7 +237,7 @@ class Relay::Logic {
   [[nodiscard]] std::optional<RobotInstant> send_from(const RobotLink& robot) const {
     if (robot.pool == nullptr) return std::nullopt;
     if (options_.uplink == Uplink::kAll && !fitness_.overloaded()) return kLongAgo;
-    return robot.pool->send_from(robot);
+    return robot.pool->dispatcher().send_from(robot);
   }
 
   void echo(Instant now, RobotLink& robot, bool unasked) {
@@ -269,7 +274,7 @@ Relay::~Relay() = default;
 void Relay::on_link_up(Instant now, LinkId link, const wire::Identity& peer) {
   logic_->on_link_up(now, link, peer);
 }
-void Relay::on_link_down(Instant /*now*/, LinkId link) { logic_->on_link_down(link); }
+void Relay::on_link_down(Instant now, LinkId link) { logic_->on_link_down(now, link); }
 void Relay::on_datagram(Instant now, LinkId link, std::string_view datagram) {
   logic_->on_datagram(now, link, datagram);
 }

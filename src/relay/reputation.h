@@ -24,6 +24,7 @@ class Reputation {
     }
   }
 
+  [[nodiscard]] int samples() const { return service_.samples; }
   [[nodiscard]] bool known() const { return latency_.samples > 0; }
   // Of good answers. Zero until known.
   [[nodiscard]] Duration latency() const { return latency_.value; }
@@ -36,11 +37,11 @@ class Reputation {
  private:
   // Two faults in a row halve a clean record, and one halves a stranger's.
   static constexpr double kSuccessGain = 0.35;
-  static constexpr Duration kLongestCounted = 1s;
+  static constexpr Duration kLongestCounted = 600ms;
 
   // The mean of all samples at first, then of about the last kMemory.
   struct Mean {
-    static constexpr int kMemory = 24;
+    static constexpr int kMemory = 64;
     Duration value{};
     int samples = 0;
 

@@ -51,7 +51,7 @@ void RobotLink::read_lease(Instant now) {
   const bool plan_on_the_way = now - 2 * Duration(profile().round_trip_us()) - 5ms < planned_at_;
   Lease& granted = outlook.granted;
   if (captured == granted.captured || (captured < granted.captured && plan_on_the_way)) return;
-  granted = {.captured = captured, .ends = captured + lease_length(), .dither = granted.dither};
+  granted = {.captured = captured, .ends = captured + cadence().lease_length, .dither = granted.dither};
 }
 
 bool RobotLink::on_frame(Instant now, wire::Frame& frame) {
@@ -67,6 +67,7 @@ bool RobotLink::on_frame(Instant now, wire::Frame& frame) {
   held.lease.captured = to_robot_instant(frame.captured_us());
   held.lease.ends =
       held.lease.captured + std::min(Duration(frame.lease_us()), guard::kMaxExpireAfter);
+  held.refusals = 0;
   held.arrived = now;
   held.captured = now - Duration(frame.age_us()) - Duration(profile().round_trip_us()) / 2;
   return true;
@@ -79,6 +80,7 @@ void RobotLink::send_echo(wire::Welcome welcome, std::optional<RobotInstant> sen
   echo.set_heartbeat_sent_us(last_.sent_us());
   echo.set_sequence(++echoes_);
   echo.set_welcome(welcome);
+  echo.set_credit_ms(static_cast<std::int32_t>(pace.credit_s * 1e3));
   echo.set_epoch(last_.epoch());
   echo.set_in_turn(send_from.has_value() && pace.in_turn);
   if (send_from) echo.set_send_from_us(send_from->time_since_epoch().count());
@@ -121,8 +123,12 @@ Duration RobotLink::frame_period() const {
   return stated == 0s ? kDefaultFramePeriod : std::clamp<Duration>(stated, 1ms, 2s);
 }
 
-Duration RobotLink::lease_length() const {
-  return std::min(Duration(profile().expire_after_us()), guard::kMaxExpireAfter) - kTickPeriod / 3;
+Cadence RobotLink::cadence() const {
+  const Duration expiry = std::min(Duration(profile().expire_after_us()), guard::kMaxExpireAfter);
+  return {.frame_period = frame_period(),
+          .lease_length = expiry - kTickPeriod / 3,
+          .accept_within = std::min(Duration(profile().accept_within_us()), guard::kMaxAcceptWithin),
+          .overhead = held.arrived - held.captured + delivery() + kTickPeriod / 2};
 }
 
 Duration RobotLink::delivery() const {
@@ -132,7 +138,7 @@ Duration RobotLink::delivery() const {
 Instant RobotLink::deadline() const {
   // Leases end on a tick, which shows where the robot's ticks lie.
   const Duration lease = held.lease.ends - held.lease.captured;
-  const Duration accept = std::min(Duration(profile().accept_within_us()), guard::kMaxAcceptWithin);
+  const Duration accept = cadence().accept_within;
   const auto ticks = std::max<std::int64_t>(1, (lease - accept + kTickPeriod - 1us) / kTickPeriod);
   return held.captured + lease - ticks * kTickPeriod - delivery();
 }

@@ -7,6 +7,7 @@
 #include <optional>
 #include <string>
 
+#include "relay/cadence.h"
 #include "relay/mesh.h"
 #include "relay/outlook.h"
 #include "relay/view.h"
@@ -21,6 +22,7 @@ struct HeldFrame {
   wire::FrameId id;
   std::string observation;
   Lease lease;
+  int refusals = 0;
   Instant arrived;
   Instant captured;  // An estimate, on the relay's clock.
 };
@@ -33,8 +35,20 @@ struct Rescued {
 
 // The pacer's decisions about one robot.
 struct Pace {
+  double need = 0;   // The slots that it takes to join its leases.
+  double share = 0;  // The slots that it may have, on average. Below its need, it takes turns.
+  std::optional<Duration> period;  // Between renewals, if its share is above its need.
+  std::optional<Duration> lane;    // The latency of the servers that it counts on.
+  bool lagging = false;           // Its metre is overdue, so it gets every frame planned.
+  double credit_s = 0;             // Server time that it is owed.
+  double spent_s = 0;              // Not yet taken from its credit.
+  Instant starved_since = kNever;  // Since a frame that was due found no slot.
+
   bool in_turn = false;
-  Duration period{};  // Between frames, while it is in turn.
+  Instant began;  // The turn, and what the robot had then.
+  double began_at_m = 0;
+  std::uint32_t instruction = 0;
+  bool owed_a_metre = false;  // By its last turn. One that was stuck is not.
 };
 
 class RobotLink {
@@ -59,10 +73,7 @@ class RobotLink {
   [[nodiscard]] const wire::Profile& profile() const { return last_.profile(); }
   [[nodiscard]] std::optional<RobotInstant> told_send_from() const { return told_send_from_; }
   [[nodiscard]] Duration frame_period() const;
-  // From a capture to the end of its lease.
-  [[nodiscard]] Duration lease_length() const;
-  // From a plan's leaving here until the robot could start it, the wait for a tick aside.
-  [[nodiscard]] Duration delivery() const;
+  [[nodiscard]] Cadence cadence() const;
   // The last moment at which a plan for the held frame could leave here and drive a tick.
   [[nodiscard]] Instant deadline() const;
   [[nodiscard]] RobotView view() const;
@@ -81,6 +92,8 @@ class RobotLink {
 
  private:
   void read_lease(Instant now);
+  // From a plan's leaving here until the robot could start it, the wait for a tick aside.
+  [[nodiscard]] Duration delivery() const;
 
   wire::Heartbeat last_;
   std::shared_ptr<const wire::Telemetry> telemetry_;

@@ -12,7 +12,7 @@ constexpr Duration kLenderSilence = 260ms;
 constexpr Duration kBystanderSilence = 1s;
 // A request that the server has still not seen after this long was lost.
 constexpr Duration kRequestTravel = 80ms;
-constexpr Duration kJobMemory = 10s;
+constexpr Duration kHungAfter = 800ms;
 
 }  // namespace
 
@@ -28,18 +28,24 @@ bool ServerLink::on_offer(Instant now, const wire::Offer& offer) {
     reputation = {};
   }
   serving_ = offer.serving();
-  std::erase_if(jobs_, [&](const Job& job) { return now - job.sent > kJobMemory; });
+  std::erase_if(jobs_, [&](const Job& job) {
+    return now - job.sent > kHungAfter && std::ranges::count(offer.running(), job.request) == 0;
+  });
+  hung_ = static_cast<int>(
+      std::ranges::count_if(jobs_, [&](const Job& job) { return now - job.sent > kHungAfter; }));
   const auto on_the_way = std::ranges::count_if(jobs_, [&](const Job& job) {
     return job.request > offer.last_request() && now - job.sent < kRequestTravel;
   });
   lent_ = static_cast<int>(std::min(offer.lent(), kMaxSlots));
   const auto offered = std::min<std::int64_t>(offer.free(), lent_);
   free_ = static_cast<int>(std::max<std::int64_t>(0, offered - on_the_way));
+  spare_ = on_the_way > offered ? 0 : static_cast<int>(std::min(offer.spare(), kMaxSlots));
+  if (jobs_.size() >= kMaxSlots) free_ = spare_ = 0;
   return true;
 }
 
 std::uint64_t ServerLink::start(Instant now, LinkId robot, wire::Envelope& message) {
-  --free_;
+  --(free_ > 0 ? free_ : spare_);
   jobs_.push_back({.request = ++requests_, .robot = robot, .sent = now});
   message.mutable_request()->set_id(requests_);
   channel.send(message);

@@ -1,6 +1,7 @@
 // A server, as a relay sees it: the slots that it lends, and the requests that it has been given.
 #pragma once
 
+#include <algorithm>
 #include <cstdint>
 #include <optional>
 #include <string>
@@ -37,6 +38,12 @@ class ServerLink {
   [[nodiscard]] bool serving(Instant now) const;
   [[nodiscard]] int lent(Instant now) const { return serving(now) ? lent_ : 0; }
   [[nodiscard]] int free(Instant now) const { return serving(now) ? free_ : 0; }
+  // Idle slots that are lent to another relay, but go to whoever asks first.
+  [[nodiscard]] int spare(Instant now) const { return serving(now) ? spare_ : 0; }
+  // The lent slots that can be counted on: none if it is benched, and not those that hang.
+  [[nodiscard]] int working(Instant now) const {
+    return benched ? 0 : std::max(0, lent(now) - hung_);
+  }
   [[nodiscard]] Instant heard() const { return heard_; }
   [[nodiscard]] const std::string& model_version() const { return model_version_; }
 
@@ -56,6 +63,8 @@ class ServerLink {
   Instant heard_;
   int lent_ = 0;
   int free_ = 0;
+  int spare_ = 0;
+  int hung_ = 0;
   bool serving_ = false;
 };
 

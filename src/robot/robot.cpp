@@ -167,6 +167,8 @@ void Robot::send_heartbeat(Instant now, RelayLink& to) {
   beat.set_boot(static_cast<std::uint64_t>(pilot_.settings().boot));
   if (&to != attachment_.primary()) {
     // A standby needs only to say whether it could serve this robot.
+    const RelayLink* primary = attachment_.primary();
+    beat.set_courting(primary != nullptr && to.rank > primary->rank);
     const std::string& pinned = pilot_.settings().model_version;
     if (!pinned.empty()) beat.mutable_profile()->set_model_version(pinned);
   } else {

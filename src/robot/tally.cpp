@@ -1,5 +1,6 @@
 #include "robot/tally.h"
 
+#include <algorithm>
 #include <cstdlib>
 
 namespace leash::robot {
@@ -11,11 +12,16 @@ void Tally::add(Instant tick_start, const guard::Report& report, bool wanting) {
   if (!report.command) return;
   if (wanting && report.command->source == guard::Source::kPlan) ++fresh_ticks;
 
-  const auto um =
-      static_cast<std::uint64_t>(std::abs(report.command->velocity.linear_um_s) / kTicksPerSecond);
-  if ((advanced_um + um) / kMetre > advanced_um / kMetre) waiting_since = tick_start;
-  advanced_um += um;
-  driven_um += um;
+  const Velocity velocity = report.command->velocity;
+  if (velocity == Velocity{}) return;
+  driven_um += static_cast<std::uint64_t>(std::abs(velocity.linear_um_s) / kTicksPerSecond);
+  since_metre_m *= std::polar(1.0, -velocity.angular_urad_s / 1e6 / kTicksPerSecond);
+  since_metre_m += velocity.linear_um_s / 1e6 / kTicksPerSecond;
+  const auto made_good_um = static_cast<std::uint64_t>(std::llround(std::abs(since_metre_m.real()) * 1e6));
+  advanced_um = advanced_um / kMetre * kMetre + std::min(made_good_um, kMetre);
+  if (made_good_um < kMetre) return;
+  waiting_since = tick_start;
+  since_metre_m = {};
 }
 
 }  // namespace leash::robot

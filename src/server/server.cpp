@@ -7,6 +7,7 @@
 #include "base/random.h"
 #include "server/borrower.h"
 #include "server/lending.h"
+#include "relay/knob.h"
 #include "wire/roster.h"
 #include "wire/stamp.h"
 
@@ -18,6 +19,10 @@ constexpr std::size_t kRelaysWanted = 4;
 constexpr Duration kRepeatOffer = 40ms;
 // No answer is of use later than this after its request.
 constexpr Duration kLongestBudget = 500ms;
+
+// A slot that its own relay leaves idle this long is offered to the others. Relays then need few
+// idle slots each, since a burst at one meets a lull at another.
+#define kSpareAfter KNOB_MS(SPARE, 10)
 
 struct Call {
   CallId id{};
@@ -31,6 +36,8 @@ struct Call {
 struct Slot {
   LinkId lent_to{};
   std::optional<Call> call;
+  Instant spare_at = kNever;  // If it is idle until then, any relay may use it for one request.
+  bool spare = false;
 };
 
 }  // namespace
@@ -44,7 +51,9 @@ class Server::Logic {
         slots_(static_cast<std::size_t>(options.slots)),
         random_(seed),
         view_{.name = std::move(options.name), .slots = options.slots},
-        next_lending_(now) {}
+        next_lending_(now) {
+    for (Slot& slot : slots_) slot.spare = true;
+  }
 
   void on_link_up(Instant now, LinkId link, const wire::Identity& peer) {
     if (!roster_.on_link_up(now, link, peer)) return;
@@ -80,6 +89,11 @@ class Server::Logic {
   void on_timer(Instant now) {
     for (Slot& slot : slots_) {
       if (slot.call && now >= slot.call->cancel_at) cancel(now, *slot.call);
+      if (now >= slot.spare_at) {
+        slot.spare_at = kNever;
+        slot.spare = true;
+        if (std::ranges::count(slots_, true, &Slot::spare) == 1) offer_to_all(now, slot.lent_to);
+      }
     }
     if (now >= next_lending_) {
       next_lending_ = now + kLendingPeriod;
@@ -97,7 +111,7 @@ class Server::Logic {
     Instant next = next_lending_;
     for (const Borrower& borrower : borrowers_) next = std::min(next, next_offer(borrower));
     for (const Slot& slot : slots_) {
-      if (slot.call) next = std::min(next, slot.call->cancel_at);
+      next = std::min(next, slot.call ? slot.call->cancel_at : slot.spare_at);
     }
     return next;
   }
@@ -113,6 +127,7 @@ class Server::Logic {
         std::ranges::find_if(slots_, [&](const Slot& s) { return s.call && s.call->id == id; });
     if (slot == slots_.end()) return;
     Call call = *std::exchange(slot->call, std::nullopt);
+    slot->spare_at = now + kSpareAfter;
     view_.worked += now - call.started;
 
     wire::Envelope message;
@@ -173,7 +188,9 @@ class Server::Logic {
     const Instant sent = wire::to_instant(need.offer_sent_us());
     if (sent > now || (from.echoed && sent < wire::to_instant(from.need.offer_sent_us()))) return;
     if (sent >= from.unanswered_since) {
-      from.round_trip = (3 * from.round_trip + (now - sent)) / 4;
+      // An echo that a paused relay sat on says little about the path.
+      const Duration sample = std::min(now - sent, 2 * from.round_trip + 10ms);
+      from.round_trip = (3 * from.round_trip + sample) / 4;
       from.unanswered_since = sent == from.offered ? kNever : from.offered;
     }
     from.need = need;
@@ -192,8 +209,9 @@ class Server::Logic {
     answer.set_robot(request.robot());
     *answer.mutable_frame() = request.frame();
 
-    const auto slot = std::ranges::find_if(
+    auto slot = std::ranges::find_if(
         slots_, [&](const Slot& s) { return s.lent_to == from.link() && !s.call; });
+    if (slot == slots_.end()) slot = std::ranges::find(slots_, true, &Slot::spare);
     const bool fits =
         request.model_version().empty() || request.model_version() == view_.model_version;
     if (slot == slots_.end() || !serving() || !fits || !read_observation(request)) {
@@ -214,6 +232,12 @@ class Server::Logic {
                        .boot = BootId{request.frame().boot()},
                        .frame = FrameNumber{request.frame().number()},
                        .observation = observation_});
+    slot->spare_at = kNever;
+    if (!std::exchange(slot->spare, false)) return;
+    if (std::ranges::count(slots_, true, &Slot::spare) == 0) return offer_to_all(now, from.link());
+    if (Borrower* holder = find(slot->lent_to); holder != nullptr && holder != &from) {
+      send_offer(now, *holder);
+    }
   }
 
   bool read_observation(const wire::Request& request) {
@@ -264,7 +288,11 @@ class Server::Logic {
     for (const Slot& slot : slots_) {
       if (slot.call && slot.call->asker == to.link())
         offer.add_running(slot.call->answer.request());
-      if (slot.lent_to != to.link() || !serving()) continue;
+      if (!serving()) continue;
+      if (slot.lent_to != to.link()) {
+        if (slot.spare) offer.set_spare(offer.spare() + 1);
+        continue;
+      }
       offer.set_lent(offer.lent() + 1);
       if (!slot.call) offer.set_free(offer.free() + 1);
     }
@@ -278,8 +306,10 @@ class Server::Logic {
     to.channel.send(message);
   }
 
-  void offer_to_all(Instant now) {
-    for (Borrower& borrower : borrowers_) send_offer(now, borrower);
+  void offer_to_all(Instant now, LinkId but = {}) {
+    for (Borrower& borrower : borrowers_) {
+      if (borrower.link() != but) send_offer(now, borrower);
+    }
   }
 
   void send_answer(Instant now, Borrower& to, wire::Envelope& message) {

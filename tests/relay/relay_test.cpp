@@ -163,7 +163,7 @@ TEST_F(RelayTest, AServerGetsNoWorkUntilItsModelIsWarm) {
   EXPECT_GT(least_fresh_share(5s), 0.97);
 }
 
-TEST_F(RelayTest, DISABLED_ASilentModelCostsOneRequestAndItsServerReturnsWhenWell) {
+TEST_F(RelayTest, ASilentModelCostsOneRequestAndItsServerReturnsWhenWell) {
   start(1, 3, 3);
   rig::TestServer& silent = servers_[0];
   silent.can_cancel = false;
@@ -194,7 +194,7 @@ TEST_F(RelayTest, KeepsWorkFromAFastButWrongServerUntilItMends) {
   EXPECT_FALSE(is_wrong());
 }
 
-TEST_F(RelayTest, DISABLED_NodesLearnEveryRelayFromOneAndSlotsFollowTheRobots) {
+TEST_F(RelayTest, NodesLearnEveryRelayFromOneAndSlotsFollowTheRobots) {
   start(3, 12, 18);
   for (int relay = 0; relay < 3; ++relay) {
     EXPECT_EQ(view(relay).relays.size(), 3);
@@ -230,7 +230,7 @@ TEST_F(RelayTest, ADrainingRelayHandsOverItsRobotsWithoutStoppingThem) {
   EXPECT_THAT(view(0).robots, IsEmpty());
 }
 
-TEST_F(RelayTest, DISABLED_ARelayAddedUnderLoadTakesAShare) {
+TEST_F(RelayTest, ARelayAddedUnderLoadTakesAShare) {
   start(1, 12, 18);
   add_relay();
   EXPECT_GT(least_fresh_share(10s), 0.8);

@@ -1,0 +1,40 @@
+// Fast servers join a robot's leases from fewer frames, but only if the robot can count on getting
+// one each time. So servers are sorted into lanes by the cadence that they allow, and each robot in
+// turn keeps to one lane.
+#pragma once
+
+#include <span>
+#include <vector>
+
+#include "relay/cadence.h"
+#include "relay/robot_link.h"
+#include "relay/supply.h"
+
+namespace leash::relay {
+
+// The slots that it takes, on average over the lanes, to keep one robot's leases joined.
+double need_of(const Cadence& cadence, const Supply& supply);
+
+class Lanes {
+ public:
+  void lay_out(const Cadence& typical, const Supply& supply);
+  // Spreads the robots that are in turn over the lanes, moving as few as it can.
+  void assign(std::span<RobotLink* const> robots);
+
+ private:
+  struct Lane {
+    Duration period{};
+    Duration latency{};  // The mean.
+    int slots = 0;
+    double capacity = 0;  // In robots.
+    std::vector<RobotLink*> robots;
+
+    [[nodiscard]] double load_with(double more) const {
+      return (static_cast<double>(robots.size()) + more) / capacity;
+    }
+  };
+
+  std::vector<Lane> lanes_;
+};
+
+}  // namespace leash::relay
