@@ -21,6 +21,7 @@ struct Cadence {
   // A short gap between leases costs a little speed, and closing it costs a whole request. The
   // longer a lease, the more of that speed it wins back, and so the longer a gap it can bear.
   [[nodiscard]] Duration joining_period(Duration latency) const {
+    if (KNOB(FIXED, 0)) return KNOB_MS(FIXED, 0);
     const Duration drives = lease_length - overhead - latency;
     const Duration bearable = std::min<Duration>(KNOB_MS(TOL, 50), drives - frame_period / 2);
     return std::max<Duration::rep>(0, (drives + std::max<Duration>(0s, std::min(bearable, drives / 3))) / frame_period) * frame_period;

@@ -14,9 +14,15 @@ namespace {
 #define kAlike KNOB_MS(ALIKE, 15)
 // For a slot that another relay may soon miss. It also keeps each relay's load to its own slots.
 #define kBorrowingCost KNOB_MS(BORROW, 3)
+#define kBalance KNOB_MS(BAL, 15)
 constexpr Duration kProbePeriod = 1s;
 // An answer that takes this many times its server's mean is no longer counted on.
 #define kDoubtAfter KNOB(DOUBT, 1.2)
+
+bool steep(const RobotLink& robot) {
+  const Pace& pace = robot.pace;
+  return pace.in_turn && !pace.period && pace.need > 1 && pace.began_at_m >= 0.3 && pace.requests >= KNOB(STEEP0, 3) && pace.requests <= KNOB(STEEP, 0);
+}
 
 }  // namespace
 
@@ -37,11 +43,13 @@ void Dispatcher::on_frame(Instant now, RobotLink& robot) {
 
 void Dispatcher::on_refused(Instant now, RobotLink& robot, std::uint64_t frame) {
   robot.pace.spent_s -= to_seconds(supply_.service);
+  delays_.waited -= kBalance;
   if (frame != robot.held.id.number() || ++robot.held.refusals > KNOB(RETRIES, 6)) return;
   if (robot.outlook.granted.captured < robot.held.lease.captured && std::ranges::count(robot.outlook.flights, frame, &Flight::frame) == 0) on_frame(now, robot);
 }
 
 void Dispatcher::on_slots(Instant now, ServerLink& server) {
+  if (const int borrowed = server.take_borrowed(); !server.benched) delays_.waited -= borrowed * kBalance;
   const auto idle = [&] { return server.free(now) + server.spare(now) > 0; };
   if (!idle()) return forget(server);
   if (std::ranges::find(idle_, &server) == idle_.end()) idle_.push_back(&server);
@@ -62,12 +70,13 @@ void Dispatcher::on_slots(Instant now, ServerLink& server) {
 }
 
 std::optional<RobotInstant> Dispatcher::send_from(const RobotLink& robot) const {
-  if (!robot.pace.in_turn) return std::nullopt;
+  if (!robot.pace.in_turn && robot.pace.tapering == 0) return std::nullopt;
   const Cadence cadence = robot.cadence();
-  const bool ramping = robot.pace.lagging || (!robot.pace.period && robot.last().advanced_mm() / 1e3 < robot.pace.began_at_m + KNOB(RAMPM, 0.5) && leftover(robot.heard(), cadence) != nullptr);
+  const bool ramping = !robot.pace.period && robot.last().advanced_mm() / 1e3 < robot.pace.began_at_m + KNOB(RAMPM, 0.5) && leftover(robot.heard(), cadence) != nullptr;
   return robot.outlook.needed_from([&](const Lease& lease) {
     const RobotInstant due = cadence.due_from(lease, counted_on(robot));
-    if (ramping) return lease.captured + 1ms;
+    if (!robot.pace.in_turn) return due + cadence.frame_period;
+    if (ramping || steep(robot)) return lease.captured + 1ms;
     return robot.pace.period ? std::min(due, cadence.renewal(lease, *robot.pace.period)) : due;
   });
 }
@@ -77,17 +86,21 @@ Dispatcher::Match Dispatcher::match(Instant now, const RobotLink& robot) {
   // Whatever a robot claims of its frames, it holds only so many slots.
   const auto at_work = std::ranges::count_if(
       robot.outlook.flights, [&](const Flight& flight) { return flight.useless > now; });
-  if (!pace.in_turn || !robot.accepts(robot.held.id) ||
+  if ((!pace.in_turn && pace.tapering == 0) || !robot.accepts(robot.held.id) ||
       static_cast<double>(at_work) > 2 * std::max(pace.need, pace.share) + 2 ||
       robot.deadline() - now < supply_.latency / 2) {
     return {};
   }
   const RobotInstant captured = robot.held.lease.captured;
   const Lease& lease = robot.outlook.expected(captured);
-  const bool due = pace.lagging || captured >= robot.cadence().due_from(lease, counted_on(robot));
+  const bool due = captured >= robot.cadence().due_from(lease, counted_on(robot)) + (pace.in_turn ? 0s : robot.frame_period());
+  if (!due && steep(robot) && robot.held.lease.ends - captured >= robot.cadence().lease_length + 100us) {
+    ServerLink* server = match_in_lane(now, robot).server;
+    if (server != nullptr && server->free(now) > 0) return {.server = server};
+  }
   if (pace.period) return match_with_surplus(now, robot, lease, due);
   if (!due) return {.server = leftover(now, robot.cadence())};
-  return match_in_lane(now, robot, captured > lease.ends);
+  return match_in_lane(now, robot);
 }
 
 // An idle server that is too slow for any lane. Its answers cannot be counted on, but they shorten
@@ -100,35 +113,18 @@ ServerLink* Dispatcher::leftover(Instant now, const Cadence& cadence) const {
 }
 
 // Weighs each idle server by the lease time that it would lose, now or to other robots.
-Dispatcher::Match Dispatcher::match_in_lane(Instant now, const RobotLink& robot, bool starting) {
+Dispatcher::Match Dispatcher::match_in_lane(Instant now, const RobotLink& robot) {
   const Duration lane = counted_on(robot);
   ServerLink* best = nullptr;
   Duration least = KNOB_MS(ACCEPT, 15) + (now - robot.held.arrived);
-  int own = 0;
   for (ServerLink* server : idle_) {
     if (server->benched || server->free(now) + server->spare(now) == 0) continue;
-    own += server->free(now);
     const Duration off = supply_.latency_of(*server) - lane;
     const Duration cost = std::max<Duration>({0s, off - kAlike, from_seconds(to_seconds(-off - kAlike) * KNOB(FASTW, 0.5))}) +
                           (server->free(now) == 0 ? kBorrowingCost : 0s);
     if (cost > least) continue;
     least = cost;
     best = server;
-  }
-  // A turn may start on any frame, so it waits for one that comes in a lull.
-  const bool may_wait = starting && now - robot.pace.began < KNOB_MS(LULLMS, 0);
-  if (may_wait && own < KNOB(LULL, 3)) return {};
-  if (starting && now - robot.pace.began < KNOB_MS(PHASE, 0)) {
-    const Duration fp = robot.frame_period();
-    const Duration period = robot.cadence().joining_period(lane);
-    int same = 0, all = 0;
-    for (const Instant at : recent_) {
-      const Duration ago = now - at;
-      if (ago < fp / 2 || ago >= period + fp / 2) continue;
-      ++all;
-      if (ago >= period - fp / 2) ++same;
-    }
-    if (same * period > all * fp) return {};
   }
   return {.server = best, .worth_holding = true};
 }
@@ -150,7 +146,7 @@ Dispatcher::Match Dispatcher::match_with_surplus(Instant now, const RobotLink& r
     if (best == nullptr || cost(*server) <= cost(*best)) best = server;
   }
   // Early renewals leave some slots for frames that are due, and fewer the more often they failed.
-  const double reserve = KNOB(RESERVE, 0.3) * std::sqrt(supply_.slots) - KNOB(GRADE, 1) * static_cast<double>(overdue / cadence.frame_period);
+  const double reserve = KNOB(RESERVE, 0.15) * std::sqrt(supply_.slots) - KNOB(GRADE, 1) * static_cast<double>(overdue / cadence.frame_period);
   return {.server = due || own > reserve ? best : nullptr, .worth_holding = due, .renews = true};
 }
 
@@ -159,25 +155,25 @@ void Dispatcher::dispatch(Instant now, RobotLink& robot, ServerLink& server) {
   Pace& pace = robot.pace;
   const Duration latency = supply_.latency_of(server);
   delays_.waited += std::min<Duration>(now - std::min(now, pace.starved_since), 250ms);
-  if (server.free(now) == 0) delays_.waited += kBorrowingCost;
+  if (server.free(now) == 0) delays_.waited += kBalance + KNOB_MS(BCOST, 3);
   delays_.covered += std::max(robot.frame_period(), robot.cadence().joining_period(latency));
   ++delays_.requests;
-  if (frame.refusals == 0) recent_.push_back(frame.arrived);
-  while (!recent_.empty() && now - recent_.front() > 300ms) recent_.pop_front();
   pace.starved_since = kNever;
   pace.spent_s += to_seconds(supply_.service_of(server));
 
   // With slots to spare, a second request is cheaper than a stop.
   Instant doubted = robot.deadline();
   if (pace.period) doubted = std::min(doubted, now + from_seconds(kDoubtAfter * to_seconds(latency)));
-  if (!pace.period && !pace.lagging && frame.lease.captured < robot.cadence().due_from(robot.outlook.expected(frame.lease.captured), counted_on(robot))) doubted = frame.captured;
+  ++pace.requests;
+  if (pace.tapering > 0) --pace.tapering;
+  if (!pace.period && latency > supply_.latency + 30ms && frame.lease.captured < robot.cadence().due_from(robot.outlook.expected(frame.lease.captured), counted_on(robot))) doubted = frame.arrived;
   frame.lease.dither = random_.uniform();
   std::erase_if(robot.outlook.flights, [&](const Flight& old) { return old.useless + 1s < now; });
   robot.outlook.flights.push_back({.server = server.channel.link(),
                                    .request = request(now, robot, server),
                                    .frame = frame.id.number(),
                                    .lease = frame.lease,
-                                   .doubted = frame.lease.captured + (doubted - frame.captured),
+                                   .doubted = frame.lease.captured + (doubted - frame.arrived),
                                    .useless = robot.deadline()});
   robot.note(TimelineEvent::Kind::kDispatched, now, frame.id.number());
   counts_.add(Event::kDispatched);

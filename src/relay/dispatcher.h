@@ -2,7 +2,6 @@
 // a slot at most, and any other frame goes at once or never.
 #pragma once
 
-#include <deque>
 #include <optional>
 #include <vector>
 
@@ -46,7 +45,7 @@ class Dispatcher {
 
   Match match(Instant now, const RobotLink& robot);
   [[nodiscard]] ServerLink* leftover(Instant now, const Cadence& cadence) const;
-  Match match_in_lane(Instant now, const RobotLink& robot, bool starting);
+  Match match_in_lane(Instant now, const RobotLink& robot);
   Match match_with_surplus(Instant now, const RobotLink& robot, const Lease& lease, bool due);
   [[nodiscard]] Duration counted_on(const RobotLink& robot) const {
     return robot.pace.period ? supply_.latency : robot.pace.lane.value_or(supply_.latency);
@@ -61,7 +60,6 @@ class Dispatcher {
   std::vector<ServerLink*> idle_;    // Those with a free or spare slot, the longest idle first.
   std::vector<RobotLink*> holding_;  // Those whose frame is due, the most urgent first.
   Delays delays_;
-  std::deque<Instant> recent_;
 };
 
 }  // namespace leash::relay

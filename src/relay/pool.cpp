@@ -84,13 +84,13 @@ void Pool::adjust_fill() {
   const Dispatcher::Delays delays = dispatcher_.take_delays();
   if (delays.requests > 0) {
     const double shed = static_cast<double>(delays.renewals_shed) / delays.requests;
-    surplus_used_ = std::clamp(surplus_used_ - 0.05 * std::min(shed - KNOB(SHED, 0.15), 0.5), 0.0, KNOB(MOST, 1.2));
+    surplus_used_ = std::clamp(surplus_used_ - 0.05 * std::min(shed - KNOB(SHED, 0.3), 0.5), 0.0, KNOB(MOST, 1.2));
   }
   if (!turns_.anyone_waits()) {
     fill_ += (kEasyFill - fill_) / 50;
   } else if (delays.covered > 0s) {
     const double excess = to_seconds(delays.waited) / to_seconds(delays.covered) / kBestDelayShare - 1;
-    fill_ = std::clamp(fill_ - kFillGain * std::min(excess, KNOB(CLAMP, 3)), kLeastFill, kMostFill);
+    fill_ = std::clamp(fill_ - kFillGain * std::clamp(excess, -KNOB(CLAMP, 5), KNOB(CLAMP, 5)), kLeastFill, kMostFill);
   }
 }
 

@@ -37,7 +37,7 @@ class Reputation {
  private:
   // Two faults in a row halve a clean record, and one halves a stranger's.
   static constexpr double kSuccessGain = 0.35;
-  static constexpr Duration kLongestCounted = 600ms;
+  static constexpr Duration kLongestCounted = 520ms;
 
   // The mean of all samples at first, then of about the last kMemory.
   struct Mean {

@@ -138,9 +138,9 @@ Duration RobotLink::delivery() const {
 Instant RobotLink::deadline() const {
   // Leases end on a tick, which shows where the robot's ticks lie.
   const Duration lease = held.lease.ends - held.lease.captured;
-  const Duration accept = cadence().accept_within;
+  const Duration accept = cadence().accept_within - guard::kSendTime;
   const auto ticks = std::max<std::int64_t>(1, (lease - accept + kTickPeriod - 1us) / kTickPeriod);
-  return held.captured + lease - ticks * kTickPeriod - delivery();
+  return held.captured + lease - ticks * kTickPeriod - from_seconds(to_seconds(delivery()) * KNOB(LUCK, 0.6));
 }
 
 RobotView RobotLink::view() const {

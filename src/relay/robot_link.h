@@ -39,7 +39,6 @@ struct Pace {
   double share = 0;  // The slots that it may have, on average. Below its need, it takes turns.
   std::optional<Duration> period;  // Between renewals, if its share is above its need.
   std::optional<Duration> lane;    // The latency of the servers that it counts on.
-  bool lagging = false;           // Its metre is overdue, so it gets every frame planned.
   double credit_s = 0;             // Server time that it is owed.
   double spent_s = 0;              // Not yet taken from its credit.
   Instant starved_since = kNever;  // Since a frame that was due found no slot.
@@ -48,6 +47,8 @@ struct Pace {
   Instant began;  // The turn, and what the robot had then.
   double began_at_m = 0;
   std::uint32_t instruction = 0;
+  int requests = 0;
+  int tapering = 0;
   bool owed_a_metre = false;  // By its last turn. One that was stuck is not.
 };
 

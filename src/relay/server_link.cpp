@@ -36,9 +36,11 @@ bool ServerLink::on_offer(Instant now, const wire::Offer& offer) {
   const auto on_the_way = std::ranges::count_if(jobs_, [&](const Job& job) {
     return job.request > offer.last_request() && now - job.sent < kRequestTravel;
   });
-  lent_ = static_cast<int>(std::min(offer.lent(), kMaxSlots));
+  const int was_free = free_;
+  const int was_lent = std::exchange(lent_, static_cast<int>(std::min(offer.lent(), kMaxSlots)));
   const auto offered = std::min<std::int64_t>(offer.free(), lent_);
   free_ = static_cast<int>(std::max<std::int64_t>(0, offered - on_the_way));
+  if (lent_ == was_lent) borrowed_ += std::max(0, was_free - free_);
   spare_ = on_the_way > offered ? 0 : static_cast<int>(std::min(offer.spare(), kMaxSlots));
   if (jobs_.size() >= kMaxSlots) free_ = spare_ = 0;
   return true;

@@ -5,6 +5,7 @@
 #include <cstdint>
 #include <optional>
 #include <string>
+#include <utility>
 #include <vector>
 
 #include "relay/mesh.h"
@@ -26,6 +27,8 @@ class ServerLink {
  public:
   ServerLink(Instant now, wire::Channel link, std::string server_name);
 
+  // How many of its idle slots other relays have used since the last call.
+  int take_borrowed() { return std::exchange(borrowed_, 0); }
   // False if a newer offer has overtaken this one.
   bool on_offer(Instant now, const wire::Offer& offer);
   // Gives the request in `message` its id, and sends it.
@@ -65,6 +68,7 @@ class ServerLink {
   int free_ = 0;
   int spare_ = 0;
   int hung_ = 0;
+  int borrowed_ = 0;
   bool serving_ = false;
 };
 

@@ -2,7 +2,9 @@
 
 #include <algorithm>
 #include <array>
+#include <cmath>
 
+#include "base/time.h"
 #include "guard/limits.h"
 #include "relay/knob.h"
 
@@ -12,12 +14,20 @@ namespace {
 constexpr Duration kTierWidth = 16ms;
 constexpr std::size_t kTiers = guard::kMaxAcceptWithin / kTierWidth + 1;
 
-// The pool's mean counts as this many of a server's own answers.
-#define kPriorSamples static_cast<int>(KNOB(PRIOR, 4))
+// One answer's time varies by about this share of the mean.
+constexpr double kSpread = 0.13;
+#define kSignificant KNOB(SIG, 3)
 
-Duration blend(Duration own, Duration pool, const Reputation& reputation) {
+// Chance alone would make some of many equal servers look slow, and keep work from them.
+Duration own_if_significant(Duration own, Duration pool, const Reputation& reputation) {
   if (!reputation.known()) return pool;
-  return pool + (own - pool) * reputation.samples() / (reputation.samples() + kPriorSamples);
+  const double chance_s = kSpread * to_seconds(pool) / std::sqrt(reputation.samples());
+  return std::abs(to_seconds(own - pool)) > kSignificant * chance_s ? own : pool;
+}
+
+// Late answers count too, or a slow server would seem faster than it is.
+Duration measured_latency(const Reputation& reputation) {
+  return std::max(reputation.latency(), reputation.service());
 }
 
 double mean_success(Instant now, std::span<ServerLink* const> servers) {
@@ -33,14 +43,12 @@ double mean_success(Instant now, std::span<ServerLink* const> servers) {
 
 }  // namespace
 
-// Late answers count too, or a slow server would seem faster than it is.
 Duration Supply::latency_of(const ServerLink& server) const {
-  const Reputation& known = server.reputation;
-  return blend(std::max(known.latency(), known.service()), latency, known);
+  return own_if_significant(measured_latency(server.reputation), latency, server.reputation);
 }
 
 Duration Supply::service_of(const ServerLink& server) const {
-  return blend(server.reputation.service(), service, server.reputation);
+  return own_if_significant(server.reputation.service(), service, server.reputation);
 }
 
 void Supply::survey(Instant now, std::span<ServerLink* const> servers) {
@@ -52,11 +60,14 @@ void Supply::survey(Instant now, std::span<ServerLink* const> servers) {
     const int lent = server->working(now);
     if (lent == 0) continue;
     const auto tier = static_cast<std::size_t>(latency_of(*server) / kTierWidth);
-    for (Tier* sum : {&all, &sums[std::min(tier, kTiers - 1)]}) {
-      sum->latency += lent * latency_of(*server);
-      sum->service += lent * service_of(*server);
-      sum->slots += lent;
-    }
+    Tier& sum = sums[std::min(tier, kTiers - 1)];
+    sum.slots += lent;
+    all.slots += lent;
+    sum.latency += lent * latency_of(*server);
+    sum.service += lent * service_of(*server);
+    const bool known = server->reputation.known();
+    all.latency += lent * (known ? measured_latency(server->reputation) : latency);
+    all.service += lent * (known ? server->reputation.service() : service);
   }
   slots = all.slots;
   tiers.clear();

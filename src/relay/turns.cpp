@@ -13,7 +13,7 @@ namespace {
 constexpr Duration kOverfullPatience = 500ms;
 constexpr double kHopelessLoad = 1.6;
 // From the start of a turn, the time that is not spent at speed: the first answer, and the ramp.
-#define kStartS KNOB(START, 1.1)
+#define kStartS KNOB(START, 1.2)
 // A robot that has yet to move on its trip may first have to turn round.
 #define kTurnRoundS KNOB(ROUND, 2.5)
 constexpr double kUnderWayM = 0.3;
@@ -26,7 +26,7 @@ constexpr double kCruiseShare = 0.85;
 // A turn may end without its metre after this many times what that should take.
 constexpr double kStuckAfter = 1.5;
 // Deadlines are treated as this much later, so that one close deadline does not end many turns.
-#define kDeadlineGiveS KNOB(SOFT, 0.5)
+#define kDeadlineGiveS KNOB(SOFT, 0.3)
 // In seconds of driving: the debt that a robot may run up, and the most credit of either sign.
 #define kOverdraftS KNOB(DEBT, 1)
 constexpr double kMaxCreditS = 30;
@@ -52,13 +52,6 @@ bool is_stuck(Instant now, const RobotLink& robot) {
 
 bool may_end_turn(Instant now, const RobotLink& robot) {
   return short_by_m(robot) <= kCoastS * top_speed(robot) || is_stuck(now, robot);
-}
-
-// A run of slow answers has kept it from getting up to speed.
-bool is_lagging(Instant now, const RobotLink& robot) {
-  const double due_s = time_to_drive_s(robot, robot.pace.began_at_m, KNOB(LAGM, 1.5));
-  return to_seconds(now - robot.pace.began) > due_s && !may_end_turn(now, robot) &&
-         robot.pace.need > 1;
 }
 
 // Its last turn was cut short, or the last plans of that turn failed.
@@ -88,6 +81,7 @@ void Turns::begin(Instant now, RobotLink& robot) {
   Pace& pace = robot.pace;
   pace.in_turn = true;
   pace.began = now;
+  pace.requests = pace.tapering = 0;
   pace.began_at_m = advanced_m(robot);
   pace.instruction = robot.last().instruction();
 }
@@ -102,7 +96,6 @@ double Turns::sort_out(Instant now, std::span<RobotLink* const> robots) {
     Pace& pace = robot->pace;
     const bool new_trip = pace.instruction != robot->last().instruction();
     if (new_trip) pace.owed_a_metre = false;
-    pace.lagging = false;
     if (!robot->wanting(now)) {
       pace.in_turn = false;
     } else if (pace.share >= pace.need) {
@@ -112,7 +105,6 @@ double Turns::sort_out(Instant now, std::span<RobotLink* const> robots) {
       // A new instruction has stopped the robot anyway, so this is the cheapest time to change.
       if (new_trip) pace.in_turn = false;
       takers_.push_back(robot);
-      pace.lagging = pace.in_turn && is_lagging(now, *robot);
       heaviest_ = std::max(heaviest_, robot->weight);
     }
     if (pace.in_turn) load += pace.need;
@@ -164,7 +156,7 @@ void Turns::begin_turns(Instant now, double capacity) {
       room_ -= robot.pace.need;
       turns_owed_ -= 1;
       ++next;
-    } else if (turns_owed_ < 1 || !end_a_turn(now, false)) {
+    } else if (turns_owed_ < 1 || !end_a_turn(now, false, robot.weight)) {
       break;
     }
   }
@@ -179,7 +171,7 @@ void Turns::shed_excess(Instant now, double capacity) {
   overfull_since_ = load() > allowed ? std::min(overfull_since_, now) : kNever;
   while (load() > allowed) {
     const bool must = now - overfull_since_ > kOverfullPatience || load() > kHopelessLoad * allowed;
-    if (!(must || anyone_waits_) || !end_a_turn(now, must)) break;
+    if (!(must || anyone_waits_) || !end_a_turn(now, must, heaviest_)) break;
   }
 }
 
@@ -196,12 +188,12 @@ double Turns::slack_s(Instant now, const RobotLink& robot) const {
   // than others is not due until it has earned its next turn.
   slack = std::min(slack, max_wait_s + (2 * pace.need - pace.credit_s) / pace.share);
   if (robot.weight == heaviest_) return slack;
-  const double turn_s = pace.need * time_to_drive_s(robot, 1, KNOB(COSTM, 1));
+  const double turn_s = pace.need * time_to_drive_s(robot, 1, KNOB(COSTM, 0.95));
   return std::max(slack, (turn_s - KNOB(ALPHA, 0.3) * pace.credit_s) / pace.share - waited_s);
 }
 
 // Ends the turn of the robot that is owed least, if there is one to end.
-bool Turns::end_a_turn(Instant now, bool even_if_unfinished) {
+bool Turns::end_a_turn(Instant now, bool even_if_unfinished, double for_weight) {
   RobotLink* chosen = nullptr;
   std::pair least{true, std::numeric_limits<double>::infinity()};
   for (RobotLink* robot : takers_) {
@@ -210,13 +202,14 @@ bool Turns::end_a_turn(Instant now, bool even_if_unfinished) {
     // By the middle of its next wait, a fairly served robot's credit is zero.
     const std::pair owed{!may_end_turn(now, *robot),
                          pace.credit_s + pace.share * to_seconds(max_wait_) / 2};
-    if (owed >= least) continue;
+    if (owed >= least || (robot->weight > for_weight && owed.second > KNOB(SPAREW, 0))) continue;
     least = owed;
     chosen = robot;
   }
   if (chosen == nullptr || (least.first && !even_if_unfinished)) return false;
   chosen->pace.in_turn = false;
   chosen->pace.owed_a_metre = !is_stuck(now, *chosen);
+  chosen->pace.tapering = static_cast<int>(KNOB(GENTLE, 0));
   room_ += chosen->pace.need;
   return true;
 }
