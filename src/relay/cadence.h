@@ -4,12 +4,13 @@
 #include <algorithm>
 
 #include "base/time.h"
-#include "relay/knob.h"
 #include "relay/outlook.h"
 
 namespace leash::relay {
 
 struct Cadence {
+  static constexpr Duration kLongestGap = 50ms;
+
   Duration frame_period;
   Duration lease_length;  // From a capture.
   Duration accept_within;
@@ -21,10 +22,11 @@ struct Cadence {
   // A short gap between leases costs a little speed, and closing it costs a whole request. The
   // longer a lease, the more of that speed it wins back, and so the longer a gap it can bear.
   [[nodiscard]] Duration joining_period(Duration latency) const {
-    if (KNOB(FIXED, 0)) return KNOB_MS(FIXED, 0);
     const Duration drives = lease_length - overhead - latency;
-    const Duration bearable = std::min<Duration>(KNOB_MS(TOL, 50), drives - frame_period / 2);
-    return std::max<Duration::rep>(0, (drives + std::max<Duration>(0s, std::min(bearable, drives / 3))) / frame_period) * frame_period;
+    const Duration bearable =
+        std::min<Duration>({kLongestGap, drives / 8 + frame_period / 3, drives - frame_period / 2});
+    const Duration reach = std::max<Duration>(drives + std::max<Duration>(bearable, 0s), 0s);
+    return reach / frame_period * frame_period;
   }
 
   // Renewing more often buys nothing: a request can fail and be made again before the lease ends.

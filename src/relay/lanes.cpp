@@ -37,7 +37,7 @@ void Lanes::lay_out(const Cadence& typical, const Supply& supply) {
     lane.capacity += robots_served(tier, period);
   }
   // A lane too narrow for two robots would keep even one waiting. Its servers fill in for others.
-  std::erase_if(lanes_, [](const Lane& lane) { return lane.capacity < KNOB(NARROW, 2); });
+  std::erase_if(lanes_, [](const Lane& lane) { return lane.capacity < 2; });
   if (lanes_.empty()) lanes_.push_back({.latency = supply.latency, .capacity = 1});
 }
 

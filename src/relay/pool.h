@@ -14,7 +14,7 @@ namespace leash::relay {
 class Pool {
  public:
   Pool(Duration max_wait, Counts& counts, Random& random)
-      : dispatcher_(supply_, counts, random), turns_(max_wait) {}
+      : dispatcher_(supply_, governor_, counts, random), turns_(max_wait) {}
 
   void add(Instant now, RobotLink& robot);
   void remove(RobotLink& robot);
@@ -36,19 +36,17 @@ class Pool {
 
  private:
   void share_out(Instant now, double usable);
-  void adjust_fill();
   void set_share(RobotLink& robot) const;
 
   std::vector<RobotLink*> robots_;
   std::vector<ServerLink*> servers_;
   Supply supply_;
   Demand demand_;
+  Governor governor_;
   Dispatcher dispatcher_;
   Turns turns_;
   Lanes lanes_;
   double suitors_ = 0;
-  double surplus_used_ = 1;  // The part of what robots are given beyond their needs that they ask for.
-  double fill_ = 0.95;  // The part of the slots that is shared out. The rest absorbs bursts.
   double level_ = 0;
   Instant next_share_out_ = Instant::min();
 };

@@ -234,19 +234,19 @@ class Relay::Logic {
     return fleet_.lenders(robot.profile().model_version()) > 0 ? wire::OPEN : wire::EMPTY;
   }
 
-  [[nodiscard]] std::optional<RobotInstant> send_from(const RobotLink& robot) const {
+  [[nodiscard]] std::optional<RobotInstant> send_from(Instant now, const RobotLink& robot) const {
     if (robot.pool == nullptr) return std::nullopt;
     if (options_.uplink == Uplink::kAll && !fitness_.overloaded()) return kLongAgo;
-    return robot.pool->dispatcher().send_from(robot);
+    return robot.pool->dispatcher().send_from(now, robot);
   }
 
   void echo(Instant now, RobotLink& robot, bool unasked) {
-    robot.send_echo(welcome(now, robot), send_from(robot), unasked);
+    robot.send_echo(welcome(now, robot), send_from(now, robot), unasked);
   }
 
   // Tells the robot at once if it should send other frames than it was last told to.
   void ask_for_frames(Instant now, RobotLink& robot) {
-    const std::optional<RobotInstant> wanted = send_from(robot);
+    const std::optional<RobotInstant> wanted = send_from(now, robot);
     const std::optional<RobotInstant> told = robot.told_send_from();
     if (wanted.has_value() != told.has_value() ||
         (wanted && std::chrono::abs(*wanted - *told) > robot.frame_period() / 2)) {

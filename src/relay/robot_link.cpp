@@ -51,7 +51,8 @@ void RobotLink::read_lease(Instant now) {
   const bool plan_on_the_way = now - 2 * Duration(profile().round_trip_us()) - 5ms < planned_at_;
   Lease& granted = outlook.granted;
   if (captured == granted.captured || (captured < granted.captured && plan_on_the_way)) return;
-  granted = {.captured = captured, .ends = captured + cadence().lease_length, .dither = granted.dither};
+  granted = {
+      .captured = captured, .ends = captured + cadence().lease_length, .dither = granted.dither};
 }
 
 bool RobotLink::on_frame(Instant now, wire::Frame& frame) {
@@ -125,10 +126,11 @@ Duration RobotLink::frame_period() const {
 
 Cadence RobotLink::cadence() const {
   const Duration expiry = std::min(Duration(profile().expire_after_us()), guard::kMaxExpireAfter);
-  return {.frame_period = frame_period(),
-          .lease_length = expiry - kTickPeriod / 3,
-          .accept_within = std::min(Duration(profile().accept_within_us()), guard::kMaxAcceptWithin),
-          .overhead = held.arrived - held.captured + delivery() + kTickPeriod / 2};
+  return {
+      .frame_period = frame_period(),
+      .lease_length = expiry - kTickPeriod / 3,
+      .accept_within = std::min(Duration(profile().accept_within_us()), guard::kMaxAcceptWithin),
+      .overhead = held.arrived - held.captured + delivery() + kTickPeriod / 2};
 }
 
 Duration RobotLink::delivery() const {
@@ -140,7 +142,7 @@ Instant RobotLink::deadline() const {
   const Duration lease = held.lease.ends - held.lease.captured;
   const Duration accept = cadence().accept_within - guard::kSendTime;
   const auto ticks = std::max<std::int64_t>(1, (lease - accept + kTickPeriod - 1us) / kTickPeriod);
-  return held.captured + lease - ticks * kTickPeriod - from_seconds(to_seconds(delivery()) * KNOB(LUCK, 0.6));
+  return held.captured + lease - ticks * kTickPeriod - delivery() * 3 / 5;
 }
 
 RobotView RobotLink::view() const {

@@ -47,8 +47,6 @@ struct Pace {
   Instant began;  // The turn, and what the robot had then.
   double began_at_m = 0;
   std::uint32_t instruction = 0;
-  int requests = 0;
-  int tapering = 0;
   bool owed_a_metre = false;  // By its last turn. One that was stuck is not.
 };
 
@@ -73,9 +71,11 @@ class RobotLink {
   [[nodiscard]] const wire::Heartbeat& last() const { return last_; }
   [[nodiscard]] const wire::Profile& profile() const { return last_.profile(); }
   [[nodiscard]] std::optional<RobotInstant> told_send_from() const { return told_send_from_; }
+  [[nodiscard]] double advanced_m() const { return last_.advanced_mm() / 1e3; }
   [[nodiscard]] Duration frame_period() const;
   [[nodiscard]] Cadence cadence() const;
-  // The last moment at which a plan for the held frame could leave here and drive a tick.
+  // The last moment at which a plan for the held frame could leave here and, on a lucky trip and
+  // sync, drive a tick.
   [[nodiscard]] Instant deadline() const;
   [[nodiscard]] RobotView view() const;
 

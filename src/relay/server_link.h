@@ -2,6 +2,7 @@
 #pragma once
 
 #include <algorithm>
+#include <boost/intrusive/list_hook.hpp>
 #include <cstdint>
 #include <optional>
 #include <string>
@@ -15,6 +16,8 @@
 namespace leash::relay {
 
 class Pool;
+using IdleHook =
+    boost::intrusive::list_member_hook<boost::intrusive::link_mode<boost::intrusive::auto_unlink>>;
 
 struct Job {
   std::uint64_t request = 0;
@@ -43,6 +46,7 @@ class ServerLink {
   [[nodiscard]] int free(Instant now) const { return serving(now) ? free_ : 0; }
   // Idle slots that are lent to another relay, but go to whoever asks first.
   [[nodiscard]] int spare(Instant now) const { return serving(now) ? spare_ : 0; }
+  [[nodiscard]] int idle(Instant now) const { return free(now) + spare(now); }
   // The lent slots that can be counted on: none if it is benched, and not those that hang.
   [[nodiscard]] int working(Instant now) const {
     return benched ? 0 : std::max(0, lent(now) - hung_);
@@ -56,7 +60,9 @@ class ServerLink {
   Reputation reputation;
   Pool* pool = nullptr;
   bool benched = false;  // It gets only probes.
-  Instant next_probe = Instant::min();
+  Instant probed = Instant::min();
+  IdleHook idle_hook;
+  const void* idle_list = nullptr;  // The one that the hook was last put in.
 
  private:
   std::vector<Job> jobs_;

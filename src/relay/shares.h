@@ -1,7 +1,7 @@
 // How slots are shared among robots: max-min fairness by weight, as water finds its level.
 //
-// At level L, a robot of weight w gets w * L slots, but no more than it needs until robots of weight
-// 1 have as much. Relays compare their levels, so one rule holds across the whole cluster.
+// At level L, a robot of weight w gets w * L slots, but no more than it needs until robots of
+// weight 1 have as much. Relays compare their levels, so one rule holds across the whole cluster.
 #pragma once
 
 #include <algorithm>

@@ -6,7 +6,6 @@
 
 #include "base/time.h"
 #include "guard/limits.h"
-#include "relay/knob.h"
 
 namespace leash::relay {
 namespace {
@@ -16,7 +15,7 @@ constexpr std::size_t kTiers = guard::kMaxAcceptWithin / kTierWidth + 1;
 
 // One answer's time varies by about this share of the mean.
 constexpr double kSpread = 0.13;
-#define kSignificant KNOB(SIG, 3)
+constexpr double kSignificant = 3;
 
 // Chance alone would make some of many equal servers look slow, and keep work from them.
 Duration own_if_significant(Duration own, Duration pool, const Reputation& reputation) {

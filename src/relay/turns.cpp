@@ -13,29 +13,28 @@ namespace {
 constexpr Duration kOverfullPatience = 500ms;
 constexpr double kHopelessLoad = 1.6;
 // From the start of a turn, the time that is not spent at speed: the first answer, and the ramp.
-#define kStartS KNOB(START, 1.2)
+constexpr double kStartS = 1.2;
 // A robot that has yet to move on its trip may first have to turn round.
-#define kTurnRoundS KNOB(ROUND, 2.5)
+constexpr double kTurnRoundS = 2.5;
 constexpr double kUnderWayM = 0.3;
 // Of top speed, with the short gaps that joined leases leave.
 constexpr double kCruiseShare = 0.85;
 // The least that a robot drives, at top speed, on the leases under way when its turn ends.
-#define kCoastS KNOB(COAST, 0.27)
+constexpr double kCoastS = 0.27;
 // A metre, and a margin for a path that is not quite straight.
-#define kLeastTurnM KNOB(ENOUGH, 1.04)
+constexpr double kLeastTurnM = 1.04;
 // A turn may end without its metre after this many times what that should take.
 constexpr double kStuckAfter = 1.5;
 // Deadlines are treated as this much later, so that one close deadline does not end many turns.
-#define kDeadlineGiveS KNOB(SOFT, 0.3)
-// In seconds of driving: the debt that a robot may run up, and the most credit of either sign.
-#define kOverdraftS KNOB(DEBT, 1)
+constexpr double kDeadlineGiveS = 0.3;
+// The part of a light robot's debt that it pays off in one wait.
+constexpr double kCreditGain = 0.3;
+// In seconds of driving. It bounds what a robot can bring from another relay, or claim to.
 constexpr double kMaxCreditS = 30;
 
 double top_speed(const RobotLink& robot) {
   return std::max(0.05, robot.profile().max_speed_um_s() / 1e6);
 }
-
-double advanced_m(const RobotLink& robot) { return robot.last().advanced_mm() / 1e3; }
 
 double time_to_drive_s(const RobotLink& robot, double from_m, double metres) {
   return kStartS + (from_m < kUnderWayM ? kTurnRoundS : 0) +
@@ -43,7 +42,7 @@ double time_to_drive_s(const RobotLink& robot, double from_m, double metres) {
 }
 
 double short_by_m(const RobotLink& robot) {
-  return robot.pace.began_at_m + kLeastTurnM - advanced_m(robot);
+  return robot.pace.began_at_m + kLeastTurnM - robot.advanced_m();
 }
 
 bool is_stuck(Instant now, const RobotLink& robot) {
@@ -81,8 +80,7 @@ void Turns::begin(Instant now, RobotLink& robot) {
   Pace& pace = robot.pace;
   pace.in_turn = true;
   pace.began = now;
-  pace.requests = pace.tapering = 0;
-  pace.began_at_m = advanced_m(robot);
+  pace.began_at_m = robot.advanced_m();
   pace.instruction = robot.last().instruction();
 }
 
@@ -181,18 +179,19 @@ double Turns::slack_s(Instant now, const RobotLink& robot) const {
   const double max_wait_s = to_seconds(max_wait_);
   const double waited_s = robot.last().waited_ms() / 1e3 + to_seconds(now - robot.heard());
   const double to_go_m = 1 - robot.last().advanced_mm() % 1000 / 1e3;
-  double slack = max_wait_s - waited_s - time_to_drive_s(robot, advanced_m(robot), to_go_m);
+  double slack = max_wait_s - waited_s - time_to_drive_s(robot, robot.advanced_m(), to_go_m);
   if (fell_short(robot)) return std::min(slack, -1.0);
   if (pace.share <= 0) return slack;
   // Weights win over waits. One that is owed a whole wait's worth is due, and one that is lighter
   // than others is not due until it has earned its next turn.
   slack = std::min(slack, max_wait_s + (2 * pace.need - pace.credit_s) / pace.share);
   if (robot.weight == heaviest_) return slack;
-  const double turn_s = pace.need * time_to_drive_s(robot, 1, KNOB(COSTM, 0.95));
-  return std::max(slack, (turn_s - KNOB(ALPHA, 0.3) * pace.credit_s) / pace.share - waited_s);
+  const double turn_s = pace.need * time_to_drive_s(robot, 1, 1);
+  return std::max(slack, (turn_s - kCreditGain * pace.credit_s) / pace.share - waited_s);
 }
 
-// Ends the turn of the robot that is owed least, if there is one to end.
+// Ends the turn of the robot that is owed least, if there is one to end. One that is still owed
+// time does not make way for a lighter one.
 bool Turns::end_a_turn(Instant now, bool even_if_unfinished, double for_weight) {
   RobotLink* chosen = nullptr;
   std::pair least{true, std::numeric_limits<double>::infinity()};
@@ -202,14 +201,13 @@ bool Turns::end_a_turn(Instant now, bool even_if_unfinished, double for_weight) 
     // By the middle of its next wait, a fairly served robot's credit is zero.
     const std::pair owed{!may_end_turn(now, *robot),
                          pace.credit_s + pace.share * to_seconds(max_wait_) / 2};
-    if (owed >= least || (robot->weight > for_weight && owed.second > KNOB(SPAREW, 0))) continue;
+    if (owed >= least || (robot->weight > for_weight && owed.second > 0)) continue;
     least = owed;
     chosen = robot;
   }
   if (chosen == nullptr || (least.first && !even_if_unfinished)) return false;
   chosen->pace.in_turn = false;
   chosen->pace.owed_a_metre = !is_stuck(now, *chosen);
-  chosen->pace.tapering = static_cast<int>(KNOB(GENTLE, 0));
   room_ += chosen->pace.need;
   return true;
 }

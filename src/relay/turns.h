@@ -42,7 +42,7 @@ class Turns {
   std::vector<Ranked> waiting_;     // By the time left until each must start.
   Instant reviewed_ = kNever;
   Instant overfull_since_ = kNever;
-  double room_ = 0;  // The capacity that those in turn leave over.
+  double room_ = 0;      // The capacity that those in turn leave over.
   double heaviest_ = 0;  // Of the takers' weights.
   double turns_owed_ = 0;
   bool anyone_waits_ = false;

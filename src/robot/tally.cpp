@@ -17,7 +17,8 @@ void Tally::add(Instant tick_start, const guard::Report& report, bool wanting) {
   driven_um += static_cast<std::uint64_t>(std::abs(velocity.linear_um_s) / kTicksPerSecond);
   since_metre_m *= std::polar(1.0, -velocity.angular_urad_s / 1e6 / kTicksPerSecond);
   since_metre_m += velocity.linear_um_s / 1e6 / kTicksPerSecond;
-  const auto made_good_um = static_cast<std::uint64_t>(std::llround(std::abs(since_metre_m.real()) * 1e6));
+  const auto made_good_um =
+      static_cast<std::uint64_t>(std::llround(std::abs(since_metre_m.real()) * 1e6));
   advanced_um = advanced_um / kMetre * kMetre + std::min(made_good_um, kMetre);
   if (made_good_um < kMetre) return;
   waiting_since = tick_start;

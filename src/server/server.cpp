@@ -7,7 +7,6 @@
 #include "base/random.h"
 #include "server/borrower.h"
 #include "server/lending.h"
-#include "relay/knob.h"
 #include "wire/roster.h"
 #include "wire/stamp.h"
 
@@ -22,7 +21,7 @@ constexpr Duration kLongestBudget = 500ms;
 
 // A slot that its own relay leaves idle this long is offered to the others. Relays then need few
 // idle slots each, since a burst at one meets a lull at another.
-#define kSpareAfter KNOB_MS(SPARE, 5)
+constexpr Duration kSpareAfter = 5ms;
 
 struct Call {
   CallId id{};
@@ -47,7 +46,7 @@ class Server::Logic {
   Logic(Instant now, Options options, wire::Network& network, Model& model, std::uint64_t seed)
       : network_(network),
         model_(model),
-        roster_(options.name, options.relays, KNOB(LINKS, 1) * 1 == 1 && getenv("LINKS") ? 1 : kRelaysWanted, network),
+        roster_(options.name, options.relays, kRelaysWanted, network),
         slots_(static_cast<std::size_t>(options.slots)),
         random_(seed),
         view_{.name = std::move(options.name), .slots = options.slots},

@@ -1,0 +1,38 @@
+// How much work a pool asks its robots for. Fuller slots make frames wait, and each wait shortens a
+// lease. Where that balance lies depends on the pool's size and the traffic, so it is found by
+// feedback.
+#pragma once
+
+#include "guard/units.h"
+
+namespace leash::relay {
+
+class Governor {
+ public:
+  // A request went out, `waited` after its robot first had a frame due. Its lease has to last for
+  // `covers`.
+  void on_request(Duration waited, Duration covers);
+  // The relay took this many of other relays' idle slots. Negative if they took its own.
+  void on_borrowed(int slots);
+  // A frame that was asked for early found no slot to spare.
+  void on_renewal_shed() { ++renewals_shed_; }
+  // Call it ten times a second.
+  void adjust(bool anyone_waits);
+
+  // The part of the slots that is shared out.
+  [[nodiscard]] double fill() const { return fill_; }
+  // The part of a share beyond its need that a robot is asked to use.
+  [[nodiscard]] double surplus_used() const { return surplus_used_; }
+
+ private:
+  static constexpr double kUsualFill = 0.95;
+
+  double fill_ = kUsualFill;
+  double surplus_used_ = 1;
+  Duration waited_{};
+  Duration covered_{};
+  int requests_ = 0;
+  int renewals_shed_ = 0;
+};
+
+}  // namespace leash::relay

@@ -1,0 +1,112 @@
+#include "relay/matcher.h"
+
+#include <algorithm>
+#include <cmath>
+
+#include "base/time.h"
+
+namespace leash::relay {
+namespace {
+
+// Servers whose latencies differ by less than this are alike.
+constexpr Duration kAlike = 15ms;
+// The cost of a server that a frame takes at once. A frame that has waited takes a dearer one.
+constexpr Duration kAcceptedCost = 15ms;
+// For a slot that its own relay may soon miss.
+constexpr Duration kBorrowingCost = 3ms;
+// For a server whose recent answers all failed.
+constexpr Duration kFailingCost = 100ms;
+// Renewals leave this many times the root of the slots free, for frames that are due.
+constexpr double kReserve = 0.15;
+// Gaps cost most while a robot gathers speed, so fillers go to the start of a turn.
+constexpr double kRampM = 0.5;
+
+// Whatever a robot claims of its frames, it holds only so many slots.
+bool has_its_fill(Instant now, const RobotLink& robot) {
+  const auto at_work = std::ranges::count_if(
+      robot.outlook.flights, [&](const Flight& flight) { return flight.useless > now; });
+  return static_cast<double>(at_work) > 2 * std::max(robot.pace.need, robot.pace.share) + 2;
+}
+
+}  // namespace
+
+Match Matcher::match(Instant now, const RobotLink& robot) const {
+  const Pace& pace = robot.pace;
+  if (!pace.in_turn || !robot.accepts(robot.held.id) || has_its_fill(now, robot) ||
+      robot.deadline() - now < supply_.latency / 2) {
+    return {};
+  }
+  const Cadence cadence = robot.cadence();
+  const RobotInstant captured = robot.held.lease.captured;
+  const Lease& lease = robot.outlook.expected(captured);
+  if (captured >= cadence.due_from(lease, counted_on(robot))) {
+    return {Match::Use::kDue, pace.period ? best_of_all(now, -1) : best_in_lane(now, robot)};
+  }
+  if (!pace.period) return {Match::Use::kFiller, filler(now, cadence)};
+  const Duration overdue = captured - cadence.renewal(lease, *pace.period);
+  if (overdue < 0s) return {};
+  // Each frame that a renewal has lost lets it dip further into the reserve.
+  const auto lost = static_cast<double>(overdue / cadence.frame_period);
+  return {Match::Use::kRenewal, best_of_all(now, kReserve * std::sqrt(supply_.slots) - lost)};
+}
+
+std::optional<RobotInstant> Matcher::send_from(Instant now, const RobotLink& robot) const {
+  const Pace& pace = robot.pace;
+  if (!pace.in_turn) return std::nullopt;
+  const Cadence cadence = robot.cadence();
+  const bool fills = !pace.period && robot.advanced_m() < pace.began_at_m + kRampM &&
+                     filler(now, cadence) != nullptr;
+  return robot.outlook.needed_from([&](const Lease& lease) {
+    if (fills) return lease.captured + cadence.frame_period / 2;
+    const RobotInstant due = cadence.due_from(lease, counted_on(robot));
+    return pace.period ? std::min(due, cadence.renewal(lease, *pace.period)) : due;
+  });
+}
+
+Duration Matcher::counted_on(const RobotLink& robot) const {
+  return robot.pace.period ? supply_.latency : robot.pace.lane.value_or(supply_.latency);
+}
+
+// A slower server costs this robot lease time, and a faster one costs a robot in a faster lane.
+ServerLink* Matcher::best_in_lane(Instant now, const RobotLink& robot) const {
+  const Duration lane = counted_on(robot);
+  ServerLink* best = nullptr;
+  Duration least = kAcceptedCost + (now - robot.held.arrived);
+  idle_.visit_latest(now, [&](ServerLink& server) {
+    const Duration off = supply_.latency_of(server) - lane;
+    const Duration cost = std::max<Duration>({0s, off - kAlike, (-off - kAlike) / 2}) +
+                          (server.free(now) == 0 ? kBorrowingCost : 0s);
+    if (cost > least) return;
+    least = cost;
+    best = &server;
+  });
+  return best;
+}
+
+// The one likely to answer soonest, unless the relay has no more than `reserve` free slots.
+ServerLink* Matcher::best_of_all(Instant now, double reserve) const {
+  ServerLink* best = nullptr;
+  Duration least = Duration::max();
+  int free = 0;
+  idle_.visit_latest(now, [&](ServerLink& server) {
+    free += server.free(now);
+    const Duration cost =
+        supply_.latency_of(server) + (server.free(now) == 0 ? kAlike : 0s) +
+        from_seconds(to_seconds(kFailingCost) * (1 - server.reputation.success()));
+    if (cost > least) return;
+    least = cost;
+    best = &server;
+  });
+  return free > reserve ? best : nullptr;
+}
+
+ServerLink* Matcher::filler(Instant now, const Cadence& cadence) const {
+  if (supply_.slowest() <= supply_.latency + 2 * kAlike) return nullptr;
+  return idle_.find_own([&](const ServerLink& server) {
+    const Duration latency = supply_.latency_of(server);
+    return !server.benched && server.free(now) > 0 && latency > supply_.latency + 2 * kAlike &&
+           cadence.joining_period(latency) < cadence.joining_period(supply_.latency);
+  });
+}
+
+}  // namespace leash::relay

@@ -1,0 +1,43 @@
+// Which of a robot's frames are worth a slot, and which server should have each.
+#pragma once
+
+#include <optional>
+
+#include "relay/idle_servers.h"
+#include "relay/robot_link.h"
+#include "relay/supply.h"
+
+namespace leash::relay {
+
+struct Match {
+  enum class Use : std::uint8_t {
+    kNone,
+    kDue,      // The robot's leases would not join without it.
+    kRenewal,  // It is early, so a failure can be made good before the lease ends.
+    kFiller,   // For a slow server with nothing better to do. Its answer is not counted on.
+  };
+
+  Use use = Use::kNone;
+  ServerLink* server = nullptr;
+};
+
+class Matcher {
+ public:
+  Matcher(const Supply& supply, IdleServers& idle) : supply_(supply), idle_(idle) {}
+
+  // For the frame that the robot holds.
+  [[nodiscard]] Match match(Instant now, const RobotLink& robot) const;
+  // The first capture that the robot should send, if any.
+  [[nodiscard]] std::optional<RobotInstant> send_from(Instant now, const RobotLink& robot) const;
+
+ private:
+  [[nodiscard]] Duration counted_on(const RobotLink& robot) const;
+  [[nodiscard]] ServerLink* best_in_lane(Instant now, const RobotLink& robot) const;
+  [[nodiscard]] ServerLink* best_of_all(Instant now, double reserve) const;
+  [[nodiscard]] ServerLink* filler(Instant now, const Cadence& cadence) const;
+
+  const Supply& supply_;
+  IdleServers& idle_;
+};
+
+}  // namespace leash::relay
