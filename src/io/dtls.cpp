@@ -23,6 +23,19 @@ static_assert(wire::kMaxDatagramBytes + kSealBytes == kMaxPacketBytes);
 
 constexpr std::size_t kHelloNonceAt = DTLS1_RT_HEADER_LENGTH + DTLS1_HM_HEADER_LENGTH + 2;
 
+// A session holds its 34 kB of buffers only during a call. The allocator hands the same bytes to
+// the next session, still in the cache.
+class Buffers {
+ public:
+  explicit Buffers(SSL* ssl) : ssl_(ssl) { SSL_alloc_buffers(ssl); }
+  Buffers(const Buffers&) = delete;
+  Buffers& operator=(const Buffers&) = delete;
+  ~Buffers() { SSL_free_buffers(ssl_); }
+
+ private:
+  SSL* ssl_;
+};
+
 }  // namespace
 
 PacketKind kind_of(std::string_view packet) {
@@ -189,6 +202,7 @@ bool Dtls::take_reply(std::string_view reply, std::string& out) {
 }
 
 bool Dtls::shake_hands() {
+  const Buffers buffers(ssl_);
   const bool up = SSL_do_handshake(ssl_) == 1;
   // The queue of errors belongs to the thread, and would mislead its other users of OpenSSL.
   ERR_clear_error();
@@ -196,11 +210,13 @@ bool Dtls::shake_hands() {
 }
 
 void Dtls::seal(std::string_view datagram, std::string& out) {
+  const Buffers buffers(ssl_);
   call_ = {.out = &out};
   if (SSL_write(ssl_, datagram.data(), static_cast<int>(datagram.size())) <= 0) ERR_clear_error();
 }
 
 std::string_view Dtls::open(std::string_view packet, std::span<char> buffer) {
+  const Buffers buffers(ssl_);
   call_ = {.in = packet};
   const int size = SSL_read(ssl_, buffer.data(), static_cast<int>(buffer.size()));
   if (size > 0) return {buffer.data(), static_cast<std::size_t>(size)};
