@@ -57,7 +57,11 @@ class SecureNetwork::Links {
     reschedule();
   }
 
-  [[nodiscard]] const NetworkStats& stats() const { return endpoint_.stats; }
+  [[nodiscard]] NetworkStats stats() const {
+    NetworkStats stats = endpoint_.stats;
+    stats.shed_packets = endpoint_.socket.shed_packets();
+    return stats;
+  }
 
   LinkId dial(const std::string& address) {
     const LinkId id = new_id();
@@ -229,7 +233,7 @@ void SecureNetwork::reschedule() { links_->reschedule(); }
 void SecureNetwork::set_credentials(Credentials credentials) {
   links_->set_credentials(std::move(credentials));
 }
-const NetworkStats& SecureNetwork::stats() const { return links_->stats(); }
+NetworkStats SecureNetwork::stats() const { return links_->stats(); }
 LinkId SecureNetwork::dial(const std::string& address) { return links_->dial(address); }
 void SecureNetwork::close(LinkId link) { links_->close(link); }
 void SecureNetwork::send(LinkId link, std::string_view bytes) { links_->send(link, bytes); }

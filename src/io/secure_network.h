@@ -32,6 +32,7 @@ struct NetworkStats {
   std::uint64_t refused_handshakes = 0;  // A wrong, retired or revoked key.
   std::uint64_t refused_packets = 0;     // From strangers, damaged, replayed or oversized.
   std::uint64_t over_rate_packets = 0;   // Beyond what one link may send.
+  std::uint64_t shed_packets = 0;        // Pieces of frames for which there was no time.
 };
 
 // Used on its loop's thread only. An accepted link comes up with its dialler's first datagram, and
@@ -54,7 +55,7 @@ class SecureNetwork final : public wire::Network {
   // New handshakes use these. Links that a new keyring refuses end with on_link_down.
   void set_credentials(Credentials credentials);
 
-  [[nodiscard]] const NetworkStats& stats() const;
+  [[nodiscard]] NetworkStats stats() const;
 
   LinkId dial(const std::string& address) override;
   void close(LinkId link) override;

@@ -7,6 +7,7 @@
 #include <cerrno>
 #include <utility>
 
+#include "io/backlog.h"
 #include "io/socket_address.h"
 
 namespace leash::io {
@@ -15,6 +16,9 @@ namespace {
 // Holds one frame from each of 400 cameras that fire together.
 constexpr int kBufferBytes = 8 << 20;
 constexpr std::size_t kBatch = 16;
+// How long the socket may read, and then work on frames, before the loop's other work gets a turn.
+constexpr Duration kReadingTurn = 300us;
+constexpr Duration kFramesTurn = 100us;
 // The kernel joins the packets of one burst, up to this size, and cuts them on the way out.
 constexpr std::size_t kMaxJoinedBytes = 65536;
 constexpr std::size_t kMaxSegmentedBytes = 46 * kMaxPacketBytes;
@@ -49,7 +53,11 @@ Value value_of(const cmsghdr* note) {
 class UdpSocket final : public Socket {
  public:
   UdpSocket(Loop& loop, int fd)
-      : fd_(fd), watch_(std::make_unique<Watch>(loop, fd, [this] { receive(); })) {}
+      : clock_(loop.clock()),
+        fd_(fd),
+        backlog_(clock_, [this](const Arrival& arrival) { deliver(arrival); }),
+        resume_(loop, [this] { receive(); }),
+        watch_(std::make_unique<Watch>(loop, fd, [this] { receive(); })) {}
   ~UdpSocket() override {
     watch_.reset();
     ::close(fd_);
@@ -57,6 +65,7 @@ class UdpSocket final : public Socket {
 
   void set_receiver(Receiver receiver) override { receiver_ = std::move(receiver); }
   [[nodiscard]] Address local_address() const override { return bound_address(fd_); }
+  [[nodiscard]] std::uint64_t shed_packets() const override { return backlog_.shed_packets(); }
 
   void send(const Address& to, std::string_view burst) override {
     for (std::size_t at = 0; at < burst.size(); at += kMaxSegmentedBytes) {
@@ -101,6 +110,14 @@ class UdpSocket final : public Socket {
   }
 
   void receive() {
+    const Instant start = clock_.now();
+    while (read_batch() == kBatch && clock_.now() - start < kReadingTurn) backlog_.keep();
+    backlog_.serve(kFramesTurn);
+    backlog_.keep();
+    if (!backlog_.empty()) resume_.set(start);
+  }
+
+  int read_batch() {
     std::array<Slot, kBatch> slots;
     std::array<mmsghdr, kBatch> messages;
     for (std::size_t i = 0; i < kBatch; ++i) {
@@ -114,10 +131,11 @@ class UdpSocket final : public Socket {
                              .msg_controllen = sizeof slot.control};
     }
     const int count = recvmmsg(fd_, messages.data(), kBatch, MSG_DONTWAIT, nullptr);
-    for (int i = 0; i < count; ++i) deliver(slots[i], messages[i]);
+    for (int i = 0; i < count; ++i) backlog_.take(arrival_in(slots[i], messages[i]));
+    return count;
   }
 
-  void deliver(const Slot& slot, mmsghdr& message) {
+  static Arrival arrival_in(const Slot& slot, mmsghdr& message) {
     Address from = from_socket_address(slot.from);
     const std::string_view bytes(static_cast<char*>(slot.bytes.iov_base), message.msg_len);
     std::size_t segment = bytes.size();
@@ -132,12 +150,19 @@ class UdpSocket final : public Socket {
         from.via = value_of<Ip>(note);
       }
     }
-    for (std::size_t at = 0; at < bytes.size() && receiver_; at += segment) {
-      receiver_(from, bytes.substr(at, segment));
+    return {from, bytes, segment};
+  }
+
+  void deliver(const Arrival& arrival) {
+    for (std::size_t at = 0; at < arrival.bytes.size() && receiver_; at += arrival.packet_bytes) {
+      receiver_(arrival.from, arrival.bytes.substr(at, arrival.packet_bytes));
     }
   }
 
+  const Clock& clock_;
   int fd_;
+  Backlog backlog_;
+  Timer resume_;
   Receiver receiver_;
   // Left uncleared, so that a node pays only for the pages that packets reach.
   std::unique_ptr<char[]> buffer_ =

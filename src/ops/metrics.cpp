@@ -56,6 +56,8 @@ void add_network(Sheet& sheet, const io::NetworkStats& network) {
             network.refused_packets);
   sheet.add("network_over_rate_packets_total", "Datagrams beyond what one link may send.",
             network.over_rate_packets);
+  sheet.add("network_shed_packets_total", "Pieces of frames for which there was no time.",
+            network.shed_packets);
 }
 
 void add_robots(Sheet& sheet, const RelayState& state) {
