@@ -16,8 +16,8 @@ constexpr std::size_t kMaxRememberedTargets = 1024;
 }  // namespace
 
 void Dialler::dial(LinkId link, const std::string& address) {
-  dials_.try_emplace(link, endpoint_.loop, address, [this, link] { retry(link); });
-  retry(link);
+  dials_.try_emplace(link, endpoint_.loop, address, [this, link] { try_again(link); });
+  try_again(link);
 }
 
 void Dialler::forget(LinkId link) {
@@ -27,7 +27,7 @@ void Dialler::forget(LinkId link) {
   dials_.erase(dial);
 }
 
-void Dialler::retry(LinkId link) {
+void Dialler::try_again(LinkId link) {
   Dial& dial = dials_.at(link);
   if (dial.dtls) note_failure(dial);
   release_address(dial);

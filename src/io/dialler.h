@@ -15,6 +15,8 @@ class Dialler {
   explicit Dialler(Endpoint& endpoint) : endpoint_(endpoint) {}
 
   void dial(LinkId link, const std::string& address);
+  // Shakes hands anew for a link that is up, beside its session.
+  void try_again(LinkId link);
   // Call this when a dialled link ends, whether or not it came up.
   void forget(LinkId link);
   std::optional<std::pair<LinkId, Session>> on_reply(const Address& from, PacketKind kind,
@@ -41,7 +43,6 @@ class Dialler {
     int unwelcome = 0;
   };
 
-  void retry(LinkId link);
   void begin(LinkId link, const Result<Address>& address);
   void note_failure(const Dial& dial);
   void release_address(Dial& dial);

@@ -16,6 +16,8 @@ namespace {
 // Sessions of one node that have yet to carry a datagram. It may dial one relay by several names.
 constexpr std::size_t kMaxUnusedSessions = 4;
 
+constexpr Duration kRenewalGap = 2s;
+
 // What one link may send. Full packets are the pieces of frames: the largest, with parity, 30 times
 // a second. They have a budget of their own, so that heartbeats pass when it is spent.
 constexpr Rate kFullPackets{.interval = 64us, .burst = 2000};
@@ -28,7 +30,8 @@ class SecureNetwork::Links {
  public:
   Links(Loop& loop, Socket& socket, Credentials credentials, Warn warn)
       : endpoint_{loop, socket, std::move(credentials), Warnings(std::move(warn))},
-        timer_(loop, [this] { on_timer(); }) {
+        timer_(loop, [this] { on_timer(); }),
+        renewal_(loop, [this] { renew_a_link(); }) {
     if (endpoint_.relay_keys() != nullptr) acceptor_ = std::make_unique<Acceptor>(endpoint_);
   }
   ~Links() { endpoint_.socket.set_receiver({}); }
@@ -48,7 +51,7 @@ class SecureNetwork::Links {
     assert(credentials.index() == endpoint_.credentials.index());
     endpoint_.credentials = std::move(credentials);
     const RelayKeys* relay = endpoint_.relay_keys();
-    if (relay == nullptr) return;
+    if (relay == nullptr) return renew_a_link();
     std::vector<LinkId> refused;
     for (const auto& [id, link] : links_) {
       if (!admit(relay->keyring, link.dialler)) refused.push_back(id);
@@ -93,6 +96,7 @@ class SecureNetwork::Links {
   struct Link : Session {
     LinkId id{};
     bool up = false;  // The node has been told of it.
+    bool renewing = false;
     TokenBucket full_packets;
     TokenBucket short_packets;
   };
@@ -137,7 +141,23 @@ class SecureNetwork::Links {
     return link;
   }
 
-  void on_dialled(LinkId id, Session session) { bring_up(add(id, std::move(session))); }
+  // Links leave an old key one by one, so that the node always has a relay.
+  void renew_a_link() {
+    const Claim& claim = std::get<NodeKey>(endpoint_.credentials).claim;
+    for (auto& [id, link] : links_) {
+      if (link.renewing || to_string(link.dialler) == to_string(claim)) continue;
+      link.renewing = true;
+      dialler_.try_again(id);
+      return renewal_.set(endpoint_.now() + kRenewalGap);
+    }
+  }
+
+  void on_dialled(LinkId id, Session session) {
+    // The relay takes the new key, so it is safe to end the link. The node then dials afresh.
+    if (links_.contains(id)) return end(id);
+    bring_up(add(id, std::move(session)));
+    if (endpoint_.relay_keys() == nullptr) renewal_.set(endpoint_.now() + kRenewalGap);
+  }
 
   void on_accepted(Session session) {
     Link& link = add(new_id(), std::move(session));
@@ -213,6 +233,7 @@ class SecureNetwork::Links {
 
   Endpoint endpoint_;
   Timer timer_;
+  Timer renewal_;
   Dialler dialler_{endpoint_};
   std::unique_ptr<Acceptor> acceptor_;
   wire::Node* node_ = nullptr;

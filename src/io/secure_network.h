@@ -52,7 +52,8 @@ class SecureNetwork final : public wire::Network {
   // Call this after calling the node yourself: its next_timer() is read again.
   void reschedule();
 
-  // New handshakes use these. Links that a new keyring refuses end with on_link_down.
+  // Links that a new keyring refuses end at once. Links under a node's old key end one by one, each
+  // only when its relay has shown that it takes the new key. Both come as on_link_down.
   void set_credentials(Credentials credentials);
 
   [[nodiscard]] NetworkStats stats() const;

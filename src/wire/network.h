@@ -51,8 +51,8 @@ class Node {
   virtual ~Node() = default;
 
   virtual void on_link_up(Instant now, LinkId link, const Identity& peer) = 0;
-  // The network ended the link: the peer shook hands anew, or its key was revoked. A peer that
-  // dies causes no call, only silence.
+  // The network ended the link: the peer shook hands anew, or a key was revoked or replaced. A peer
+  // that dies causes no call, only silence.
   virtual void on_link_down(Instant now, LinkId link) = 0;
   virtual void on_datagram(Instant now, LinkId link, std::string_view datagram) = 0;
   virtual void on_timer(Instant now) = 0;

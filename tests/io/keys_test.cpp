@@ -80,12 +80,23 @@ TEST_F(Keys, ASecretIsReplacedWhileNodesStayLinked) {
   EXPECT_TRUE(say(robot, old_link, relay, "under the old secret"));
 
   robot.network.set_credentials(key_of("picker"));
-  robot.network.close(old_link);
+  ASSERT_TRUE(run_until(loop, [&] { return robot.links.empty(); }));
   const LinkId new_link = join(robot, relay);
   keyring.secrets.erase(keyring.secrets.begin());
   reload();
   EXPECT_TRUE(say(robot, new_link, relay, "under the new secret"));
   EXPECT_THAT(refusal_of(old_key), HasSubstr("retired"));
+}
+
+TEST_F(Keys, ANodeKeepsItsLinkUntilTheRelayTakesItsNewKey) {
+  Peer robot(loop, key_of("picker"));
+  const LinkId link = join(robot, relay);
+  keyring.secrets.push_back(random_secret());
+  robot.network.set_credentials(key_of("picker"));
+  ASSERT_TRUE(run_until(loop, [&] { return !relay.warnings.empty(); }));
+  EXPECT_TRUE(say(robot, link, relay, "the relay lacks the new secret"));
+  reload();
+  EXPECT_TRUE(run_until(loop, [&] { return robot.links.empty(); }));
 }
 
 TEST_F(Keys, RelaysWithOneSecretInCommonLink) {
