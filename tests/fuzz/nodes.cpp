@@ -154,7 +154,9 @@ const Target kNodes("nodes", 1500, no_seeds, [](std::string_view input) {
   robot.pilot().set_instruction(board.now(), "go");
 
   board.run_for(2s);
-  for (const relay::Relay& relay : relays) assert(relay.view(board.now()).robots.size() <= 1);
+  for (const relay::Relay& relay : relays) {
+    for (const auto& seen : relay.view(board.now()).robots) assert(seen.name == "picker");
+  }
   assert(robot.broken_promises().empty());
   if (input.empty()) assert(robot.pilot().tally().driven_um > 0);
 });
