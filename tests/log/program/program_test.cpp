@@ -1,7 +1,5 @@
 // A deployed robot drives by a real relay, and the `leash` program archives and reads its log.
 #include <gmock/gmock.h>
-#include <spawn.h>
-#include <sys/wait.h>
 
 #include <atomic>
 #include <csignal>
@@ -12,7 +10,7 @@
 
 #include "io/key_files.h"
 #include "leash/robot.h"
-#include "site/site.h"
+#include "site/program.h"
 
 namespace leash {
 namespace {
@@ -22,45 +20,15 @@ using test::eventually;
 using testing::AllOf;
 using testing::HasSubstr;
 
-std::string text_of(const fs::path& file) {
-  return (std::ostringstream() << std::ifstream(file).rdbuf()).str();
-}
+using test::Leash;
+using test::run;
+using test::text_of;
 
 std::string first_match(const std::string& text, const char* pattern) {
   std::smatch match;
   std::regex_search(text, match, std::regex(pattern));
   return match.str(1);
 }
-
-// Killed if it has not ended by the time that it is destroyed.
-class Leash {
- public:
-  explicit Leash(const std::string& arguments) {
-    std::string shell = "sh";
-    std::string flag = "-c";
-    std::string line = fmt::format("exec '{}' {} >{} 2>&1", LEASH_PROGRAM, arguments,
-                                   (folder_ / "output").string());
-    const std::array argv{shell.data(), flag.data(), line.data(), static_cast<char*>(nullptr)};
-    EXPECT_EQ(posix_spawn(&pid_, "/bin/sh", nullptr, nullptr, argv.data(), environ), 0);
-  }
-  ~Leash() {
-    if (pid_ > 0 && kill(pid_, SIGKILL) == 0) finish();
-  }
-
-  // Its output, then its exit status.
-  std::string finish() {
-    int status = 0;
-    waitpid(std::exchange(pid_, 0), &status, 0);
-    return fmt::format("{}exit {}", output(), WEXITSTATUS(status));
-  }
-  [[nodiscard]] std::string output() const { return text_of(folder_ / "output"); }
-
- private:
-  test::Folder folder_;
-  pid_t pid_ = 0;
-};
-
-std::string run(const std::string& arguments) { return Leash(arguments).finish(); }
 
 class Program : public testing::Test, public MotorBase {
  protected:

@@ -1,0 +1,208 @@
+// `leash keys`, and the drills of docs/security.md on real relay and server processes.
+#include <gmock/gmock.h>
+
+#include <atomic>
+#include <list>
+#include <thread>
+
+#include "io/key_files.h"
+#include "io/socket.h"
+#include "lab/world/camera.h"
+#include "leash/robot.h"
+#include "site/program.h"
+
+namespace leash {
+namespace {
+
+using test::eventually;
+using test::Leash;
+using testing::AllOf;
+using testing::EndsWith;
+using testing::HasSubstr;
+
+class KeysCommand : public testing::Test {
+ protected:
+  KeysCommand() { EXPECT_THAT(keys("init"), EndsWith("exit 0")); }
+
+  [[nodiscard]] std::string path(const std::string& name) const { return folder / name; }
+  std::string keys(const std::string& command, const std::string& rest = "") {
+    return test::run(fmt::format("keys {} {} {}", command, path("keyring.toml"), rest));
+  }
+  std::string issue(const std::string& rest) { return keys("issue", rest + " --out " + path("")); }
+
+  test::Folder folder;
+};
+
+auto refused(const std::string& why) { return AllOf(HasSubstr(why), EndsWith("exit 2")); }
+
+TEST_F(KeysCommand, ANewKeyKeepsTheRoleAndWeightOfTheLast) {
+  EXPECT_THAT(issue("a"), refused("add --role"));
+  issue("a --role robot --weight 2.5");
+  EXPECT_THAT(issue("a"), HasSubstr("robot a, weight 2.5, generation 2"));
+  EXPECT_THAT(keys("list"), HasSubstr("older keys are not revoked"));
+}
+
+TEST_F(KeysCommand, AMistakeLosesNothing) {
+  issue("a --role robot");
+  keys("rotate");
+  const std::string before = test::text_of(path("keyring.toml")) + test::text_of(path("a.key"));
+  EXPECT_THAT(keys("init"), refused("would lock out every node"));
+  EXPECT_THAT(keys("retire"), refused("a has no key from the newest secret"));
+  EXPECT_THAT(keys("revoke", "a typo"), refused("no key to typo"));
+  EXPECT_THAT(issue("a 'b c' --role robot"), refused("no spaces"));
+  EXPECT_THAT(issue("a --weight nan"), refused("weight"));
+  for (const std::string other : {"keyring.toml", "a.key"}) {
+    EXPECT_THAT(keys("issue", "b --role robot --out " + path(other)), refused("not a key of b"));
+  }
+  EXPECT_EQ(test::text_of(path("keyring.toml")) + test::text_of(path("a.key")), before);
+}
+
+TEST_F(KeysCommand, CommandsAtTheSameTimeAllTakeEffect) {
+  std::list<Leash> commands;
+  for (int i = 0; i < 8; ++i) {
+    commands.emplace_back(fmt::format("keys issue {} node-{} --role server --out {}",
+                                      path("keyring.toml"), i, path("")));
+  }
+  for (Leash& command : commands) EXPECT_THAT(command.finish(), EndsWith("exit 0"));
+  EXPECT_EQ(io::read_keyring(path("keyring.toml")).value().nodes.size(), 8U);
+}
+
+// Drives straight on for as long as it gets plans.
+class Picker final : MotorBase {
+ public:
+  explicit Picker(const std::filesystem::path& config)
+      : robot(config, *this, [this](const std::string& sentence) { notices.add(sentence); }) {
+    robot.set_instruction("x=1000 y=0");
+  }
+
+  ~Picker() override {
+    if (testing::Test::HasFailure()) fmt::print(stderr, "{}\n", fmt::join(notices.all(), "\n"));
+  }
+
+  // For longer than a lease lasts, so on new plans.
+  [[nodiscard]] bool drives() const {
+    return eventually([this, from = moving_ticks_.load()] { return moving_ticks_ > from + 125; });
+  }
+  [[nodiscard]] bool told(const std::string& words) const {
+    return eventually([&] {
+      return notices.any([&](const std::string& said) { return said.find(words) != said.npos; });
+    });
+  }
+
+  std::atomic<int> standing_ticks = 0;
+  test::Shared<std::string> notices;
+
+ private:
+  bool at_rest() noexcept override { return true; }
+  void send(const MotorCommand& command) noexcept override {
+    ++(command.linear_m_s > 0 ? moving_ticks_ : standing_ticks);
+  }
+
+  std::atomic<int> moving_ticks_ = 0;
+
+ public:
+  Robot robot;
+
+ private:
+  std::jthread camera_{[this](const std::stop_token& stop) {
+    const std::string image = lab::Picture(2000).take({}, {});
+    for (; !stop.stop_requested(); std::this_thread::sleep_for(66ms)) {
+      robot.add_frame(RobotClock::now(), image, {0, 0, 0, 0, 0});
+    }
+  }};
+};
+
+class KeysInUse : public KeysCommand {
+ protected:
+  void SetUp() override {
+    issue("a b --role robot");
+    issue("pool --role server");
+    for (const std::string name : {"relay-a", "relay-b"}) {
+      const int fd = io::bind_udp(io::parse_address("127.0.0.1:0").value()).value();
+      const std::string address = to_string(io::bound_address(fd));
+      close(fd);
+      if (first_relay.empty()) first_relay = address;
+      start(relays, "relay", name,
+            fmt::format("name = '{0}'\naddress = '{1}'\nlisten = '{1}'\nkeyring = 'keyring.toml'",
+                        name, address));
+    }
+    ASSERT_TRUE(eventually([&] { return model.output().ends_with('\n'); }));
+    const std::string url = model.output().substr(0, model.output().size() - 1);
+    start(servers, "server", "pool",
+          fmt::format("key = 'pool.key'\nslots = 6\n[model]\nurl = '{}'\n"
+                      "instruction.warm_up = 'x=1 y=0'",
+                      url));
+  }
+
+  void TearDown() override {
+    if (!HasFailure()) return;
+    for (const auto* nodes : {&relays, &servers}) {
+      for (const Leash& node : *nodes) std::cerr << node.output();
+    }
+  }
+
+  std::filesystem::path config(const std::string& name, const std::string& text) {
+    return folder.write(name + ".toml", fmt::format("relays = '{}'\n{}\n", first_relay, text));
+  }
+  void start(std::list<Leash>& nodes, const std::string& role, const std::string& name,
+             const std::string& text) {
+    nodes.emplace_back(fmt::format("{} {}", role, config(name, text).string()));
+  }
+  std::filesystem::path robot_config(const std::string& name) {
+    return config(name, fmt::format("key = '{0}.key'\n[limits]\nexpire_after_ms = 1500\n"
+                                    "base_timeout_ms = 0\n[log]\nfolder = '{0}'\nkeep_days = 1",
+                                    name));
+  }
+  static void reload(const std::list<Leash>& nodes) {
+    for (const Leash& node : nodes) {
+      const std::size_t before = node.output().size();
+      node.signal(SIGHUP);
+      EXPECT_TRUE(
+          eventually([&] { return node.output().find("reloaded", before) != std::string::npos; }));
+    }
+  }
+
+  Leash model{"fake-model openpi --port 0 --scenario " +
+              folder.write("quick.toml", "[[servers]]\nmedian_ms = 100").string()};
+  std::string first_relay;
+  std::list<Leash> relays;
+  std::list<Leash> servers;
+};
+
+TEST_F(KeysInUse, ARevokedRobotStopsAndTheOtherDrivesOn) {
+  Picker a(robot_config("a"));
+  Picker b(robot_config("b"));
+  ASSERT_TRUE(a.drives() && b.drives());
+  keys("revoke", "a");
+  reload(relays);
+  EXPECT_TRUE(a.told("does not accept the key of a"));
+  EXPECT_EQ(a.robot.state(), Robot::State::kWaiting);
+  EXPECT_TRUE(b.drives());
+
+  issue("a");
+  a.robot.reload_key();
+  EXPECT_TRUE(a.drives());
+}
+
+TEST_F(KeysInUse, TheSecretAndEveryKeyAreReplacedUnderADrivingRobot) {
+  std::filesystem::copy_file(path("a.key"), path("old.key"));
+  Picker a(robot_config("a"));
+  ASSERT_TRUE(a.drives());
+  a.standing_ticks = 0;
+  keys("rotate");
+  reload(relays);
+  issue("a b pool");
+  reload(servers);
+  a.robot.reload_key();
+  ASSERT_TRUE(a.drives() && a.drives() && a.drives());
+  EXPECT_THAT(keys("retire"), EndsWith("exit 0"));
+  reload(relays);
+
+  const Picker thief(robot_config("old"));
+  EXPECT_TRUE(thief.told("does not accept the key of a"));
+  EXPECT_TRUE(a.drives());
+  RecordProperty("standing_ticks", a.standing_ticks);
+}
+
+}  // namespace
+}  // namespace leash
