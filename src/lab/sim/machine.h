@@ -43,6 +43,7 @@ class Machine : private Tenant {
     void set(Duration at);
     // By the node's own clock.
     void set(Instant reading);
+    [[nodiscard]] Duration due() const { return due_; }
 
    private:
     friend class Machine;

@@ -57,7 +57,7 @@ void RobotMachine::settle() {
   }
 }
 
-// Standing still, with no plan on its way and no frames asked for.
+// Standing still, with no plan on its way, no frames asked for and no tick missed.
 bool RobotMachine::may_doze() const {
   const Process& process = *process_;
   const guard::Report& report = process.report;
@@ -65,7 +65,7 @@ bool RobotMachine::may_doze() const {
          process.robot->send_from() == kNever && report.tick >= process.last_ordered &&
          process.orders.empty() && !process.batch && report.local_stop == local_stop_ &&
          process.trip == body_.trip() && body_.next_event() > time() &&
-         now() < process.guard->next_tick_at() + kTickPeriod / 2;
+         tick_timer_.due() < clock_.reaches(process.guard->next_tick_at() + kTickPeriod);
 }
 
 void RobotMachine::reschedule() {
