@@ -19,8 +19,9 @@ if(NOT CMAKE_CROSSCOMPILING)
   add_link_options(-fuse-ld=mold)
 endif()
 if(LEASH_SANITIZE)
-  # Instrumented code makes g++ see uninitialized values that are not there.
+  # Instrumented code makes g++ see uninitialized values that are not there. Asio has fences, which
+  # ThreadSanitizer warns that it cannot follow.
   add_compile_options(-fsanitize=${LEASH_SANITIZE} -fno-sanitize-recover=all
-                      -fno-omit-frame-pointer $<$<CXX_COMPILER_ID:GNU>:-Wno-maybe-uninitialized>)
+                      -fno-omit-frame-pointer "$<$<CXX_COMPILER_ID:GNU>:-Wno-maybe-uninitialized;-Wno-tsan>")
   add_link_options(-fsanitize=${LEASH_SANITIZE})
 endif()
