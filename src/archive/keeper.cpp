@@ -69,7 +69,7 @@ void Keeper::write_images(const std::stop_token& stop) {
 
 void Keeper::tend_segments(const std::stop_token& stop) {
   pthread_setname_np(pthread_self(), "leash-archive");
-  // On Linux this holds for one thread, and its priority at the disk follows.
+  // On Linux this holds for one thread. Disk schedulers that know priorities follow it too.
   setpriority(PRIO_PROCESS, gettid(), 19);
   Custody custody(disk_, boot_, settings_.keep);
   Random random(static_cast<std::uint64_t>(boot_));

@@ -63,7 +63,7 @@ Result<> Reader::read_on() {
 Result<> Reader::read(std::span<const Segment> segments) {
   for (const Segment& segment : segments) {
     // After a failed sync, the writer may start the newest segment afresh.
-    if (segment.name != segment_.name || segment.bytes < segment_.bytes) offset_ = 0;
+    if (segment.name != segment_.name || segment.bytes < offset_) offset_ = 0;
     segment_ = segment;
     if (highest_number_ != 0 && segment.number > highest_number_ + 1) {
       report(fmt::format("segments {} to {} are missing", highest_number_ + 1, segment.number - 1));
@@ -75,11 +75,12 @@ Result<> Reader::read(std::span<const Segment> segments) {
 }
 
 Result<> Reader::read_segment() {
-  BlockScanner scanner(disk_, segment_.name, offset_);
+  std::optional<BlockScanner> scanner(std::in_place, disk_, segment_.name, offset_);
+  bool looked_twice = false;
   std::uint64_t unreadable_bytes = 0;
   Batch batch;
   while (true) {
-    const Result<std::optional<Block>> next = scanner.next();
+    const Result<std::optional<Block>> next = scanner->next();
     if (!next) {
       report(next.error().message, true);
       return {};
@@ -95,10 +96,15 @@ Result<> Reader::read_segment() {
                   segment_.name, batch.recap().format(), kFormat);
     }
     // Two zeros lie between blocks. More are a block that was wiped.
-    if (unreadable_bytes > 0 || block->offset > offset_ + 2) {
+    if (std::exchange(unreadable_bytes, 0) > 0 || block->offset > offset_ + 2) {
+      // Or they were reserved space, which a running writer filled just after it had been read.
+      if (!std::exchange(looked_twice, true)) {
+        scanner.emplace(disk_, segment_.name, offset_);
+        continue;
+      }
       report(fmt::format("bytes {} to {} are damaged", offset_, block->offset - 1));
     }
-    unreadable_bytes = 0;
+    looked_twice = false;
     offset_ = block->offset + block->bytes;
     take(batch);
   }

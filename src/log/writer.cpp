@@ -45,6 +45,7 @@ bool Writer::should_seal_before(const Batch& batch) const {
 }
 
 Result<> Writer::open_segment() {
+  segment_.reset();  // Closing trims it, and it must not change once the next one exists.
   // Otherwise a full disk would gain a file with each retry.
   if (!unproven_segment_.empty()) {
     if (Result<> removed = disk_.remove(unproven_segment_); !removed) return removed;
@@ -58,7 +59,7 @@ Result<> Writer::open_segment() {
   Result<std::unique_ptr<io::File>> file = disk_.create(unproven_segment_);
   if (!file) return tl::unexpected(file.error());
   segment_ = std::move(*file);
-  segment_bytes_ = 0;
+  segment_bytes_ = reserved_bytes_ = 0;
   segment_opened_ = ticks_run_;
 
   Batch opening;
@@ -73,6 +74,11 @@ Result<> Writer::write(const Batch& batch) {
   const std::string block = encode_block(batch.SerializeAsString());
   if (block.size() > kMaxBlockBytes) {
     return fail("a batch of {} bytes is over the log's limit of {}", block.size(), kMaxBlockBytes);
+  }
+  if (const std::uint64_t needed = segment_bytes_ + block.size(); needed > reserved_bytes_) {
+    // In growing steps, since a robot that crashes at each start leaves its reserve each time.
+    reserved_bytes_ = needed + std::clamp<std::uint64_t>(needed, 4 << 10, 256 << 10);
+    segment_->reserve(reserved_bytes_);
   }
   return segment_->append(block).and_then([&] { return segment_->sync(); }).map([&] {
     segment_bytes_ += block.size();

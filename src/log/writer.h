@@ -44,6 +44,7 @@ class Writer {
   std::unique_ptr<io::File> segment_;
   std::uint64_t next_number_ = 0;  // 0: the folder has not been listed yet.
   std::uint64_t segment_bytes_ = 0;
+  std::uint64_t reserved_bytes_ = 0;
   Tick segment_opened_ = 0;
   std::string unproven_segment_;  // The newest, until a batch has become durable in it.
 };

@@ -103,6 +103,16 @@ TEST_F(RealDisk, ReportsAWriteThatOnlyPartlyFits) {
   EXPECT_THAT(error_of(written), HasSubstr("File too large"));
 }
 
+TEST_F(RealDisk, AppendsIntoReservedSpaceAndTrimsItOnClosing) {
+  std::unique_ptr<File> file = disk->create("x").value();
+  ASSERT_TRUE(file->append("hel"));
+  file->reserve(4096);
+  ASSERT_TRUE(file->append("lo"));
+  EXPECT_EQ(disk->read("x", 0, 5).value(), "hello");
+  file.reset();
+  EXPECT_EQ(disk->read("x", 0, 100).value(), "hello");
+}
+
 TEST_F(RealDisk, HasOneWriterAndAnyNumberOfReaders) {
   EXPECT_THAT(error_of(make_disk(folder)), HasSubstr("already has a writer"));
   EXPECT_TRUE(open_disk(folder));

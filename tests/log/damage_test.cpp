@@ -4,6 +4,7 @@
 #include "io/disk/memory_disk.h"
 #include "log/block.h"
 #include "log/rig/files.h"
+#include "log/rig/flaky_disk.h"
 #include "replayed.h"
 
 namespace leash::log {
@@ -125,6 +126,25 @@ TEST_F(Damaged, NotByOtherFilesOrASecondCopy) {
   const Replayed log(disk);
   EXPECT_EQ(log.records, serialized(drive.durable));
   EXPECT_THAT(log.damage, IsEmpty());
+}
+
+TEST_F(Damaged, NotByReservedSpaceThatIsFilledWhileItIsRead) {
+  record(20s);
+  struct : rig::FlakyDisk {
+    Result<std::string> read(const std::string& name, std::uint64_t offset,
+                             std::size_t bytes) override {
+      return memory.read(name, offset, bytes).map([&](std::string got) {
+        if (reads++ == 0) std::fill(got.begin() + 2000, got.end(), '\0');
+        return got;
+      });
+    }
+    int reads = 0;
+  } racing;
+  rig::put(racing, first_name, first_bytes + std::string(100'000, '\0'));
+  const Replayed log(racing);
+  EXPECT_EQ(log.records, serialized(drive.durable));
+  EXPECT_THAT(log.damage, IsEmpty());
+  EXPECT_EQ(log.torn, 0);
 }
 
 TEST(Blocks, HoldAnyBytes) {

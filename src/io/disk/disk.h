@@ -23,6 +23,9 @@ class File {
   virtual Result<> append(std::string_view bytes) = 0;
   // After a failure, what was appended since the last good sync stays in doubt for ever.
   virtual Result<> sync() = 0;
+  // A hint that makes syncs cheaper until the file holds `bytes`. Readers may then find zeros after
+  // what was appended: until the file is closed, or for good after a crash.
+  virtual void reserve(std::uint64_t /*bytes*/) {}
 };
 
 struct FileInfo {

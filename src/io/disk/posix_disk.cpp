@@ -58,9 +58,14 @@ Result<> make_folder(const fs::path& path) {
 class PosixFile final : public File {
  public:
   PosixFile(fs::path path, Descriptor file) : path_(std::move(path)), file_(std::move(file)) {}
-  // Whoever reads the file next should see the disk's bytes and not the cache's. They differ after
-  // a failed sync, which leaves its pages cached as if they had been written.
-  ~PosixFile() override { ::posix_fadvise(file_.number(), 0, 0, POSIX_FADV_DONTNEED); }
+  ~PosixFile() override {
+    if (reserved_) {
+      [[maybe_unused]] const int zeros_stay_if_it_fails = ::ftruncate(file_.number(), written_);
+    }
+    // Whoever reads the file next should see the disk's bytes and not the cache's. They differ
+    // after a failed sync, which leaves its pages cached as if they had been written.
+    ::posix_fadvise(file_.number(), 0, 0, POSIX_FADV_DONTNEED);
+  }
 
   Result<> append(std::string_view bytes) override {
     while (!bytes.empty()) {
@@ -68,6 +73,7 @@ class PosixFile final : public File {
           TEMP_FAILURE_RETRY(::write(file_.number(), bytes.data(), bytes.size()));
       if (written < 0) return cannot("write", path_);
       bytes.remove_prefix(written);
+      written_ += written;
     }
     return {};
   }
@@ -77,9 +83,18 @@ class PosixFile final : public File {
     return {};
   }
 
+  // fdatasync() must also commit a new size, which takes a second flush, so FALLOC_FL_KEEP_SIZE
+  // would not help. Nor would posix_fallocate(), which writes where it cannot allocate.
+  void reserve(std::uint64_t bytes) override {
+    reserved_ = true;
+    ::fallocate(file_.number(), 0, 0, static_cast<off_t>(bytes));
+  }
+
  private:
   fs::path path_;
   Descriptor file_;
+  off_t written_ = 0;
+  bool reserved_ = false;
 };
 
 class PosixDisk final : public Disk {

@@ -55,6 +55,8 @@ class FaultyFile final : public io::File {
     });
   }
 
+  void reserve(std::uint64_t bytes) override { file_->reserve(bytes); }
+
  private:
   std::unique_ptr<io::File> file_;
   Afflictions afflictions_;
@@ -114,7 +116,8 @@ Result<> UnsyncedFiles::lose_power(const std::filesystem::path& folder, Random& 
     if (!file.exists || !std::filesystem::exists(path)) continue;
     std::ifstream before(path, std::ios::binary);
     before.seekg(static_cast<std::streamoff>(file.synced_bytes));
-    const std::string unsynced(std::istreambuf_iterator<char>(before), {});
+    std::string unsynced(std::istreambuf_iterator<char>(before), {});
+    unsynced.erase(unsynced.find_last_not_of('\0') + 1);  // Space that was only reserved.
     std::error_code error;
     std::filesystem::resize_file(path, file.synced_bytes, error);
     std::ofstream after(path, std::ios::binary | std::ios::app);

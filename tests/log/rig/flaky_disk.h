@@ -10,7 +10,7 @@
 
 namespace leash::log::rig {
 
-class FlakyDisk final : public io::Disk {
+class FlakyDisk : public io::Disk {
  public:
   // Counts the calls that change something. A failing append writes half of its bytes.
   void fail(int after, int calls = std::numeric_limits<int>::max()) {
