@@ -62,4 +62,8 @@ bytes a plan at expiry 500, and by 415 on `real-board.toml` in the simulator.
 - The forecast of the speed before the first tick counted on schedules that the guard was about to
   refuse: one from the old epoch, or an older frame's that was aimed at a later tick. The guard caught
   the wrong speed each time, so it cost a sync and not a promise. The forecast now leaves both out.
+- When the tick thread's queue had no room, the pilot took that for a missed tick and synced again at
+  once, as fast as the disk allowed: 100 schedules in 100 ms. We looked because one of some 30,000
+  random histories filled its log without end, as this would with an instant disk; its seed was lost.
+  The pilot now waits for room, and 60,000 more histories passed.
 - No policy rescues a 50 ms disk at expiry 500: the sync eats 40% of the lease.

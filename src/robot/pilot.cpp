@@ -104,8 +104,8 @@ void Pilot::on_report(Instant now, const guard::Report& report) {
   log_hindrance(now);
   if (report.notable) log_report(now, report);
   feed_.set_ticks_run(report.tick + 1);
-  if (order_owed_) send_order(std::nullopt);
-  if (settle_candidate(report) || report.notable) advance(now);
+  const bool room_again = order_owed_ && send_order(std::nullopt);
+  if (settle_candidate(report) || report.notable || room_again) advance(now);
 }
 
 void Pilot::on_log_done(Instant now, bool ok) {
@@ -148,7 +148,8 @@ void Pilot::advance(Instant now) {
   done_ = feed_.finished() || now >= give_up_at_;
   if (done_) return;
   if (const auto why = obstacle()) drop_candidate(now, *why);
-  if (candidate_ && !candidate_->scheduled() && feed_.ready() && forecast_.last_command()) {
+  const bool guard_ready = forecast_.last_command() && !order_owed_;
+  if (candidate_ && !candidate_->scheduled() && feed_.ready() && guard_ready) {
     schedule_candidate(now);
   }
   feed_.flush(now);

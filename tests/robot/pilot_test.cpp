@@ -192,6 +192,16 @@ TEST_F(PilotTest, AnOrderThatFindsNoRoomIsGivenAgain) {
   EXPECT_EQ(pilot.motion(board.now()), wire::PARKED);
 }
 
+TEST_F(PilotTest, APlanWaitsForRoomForItsOrderWithoutFloodingTheLog) {
+  robot.orders_blocked = true;
+  offer(plan(300ms));
+  board.run_for(100ms);
+  EXPECT_EQ(logged(log::Record::kSchedule).size(), 1);
+  robot.orders_blocked = false;
+  board.run_for(1s);
+  EXPECT_EQ(driven(), 3);
+}
+
 TEST_F(PilotTest, AScheduleFromTheOldEpochDoesNotStart) {
   offer(plan(300ms));
   board.run_for(5ms);
