@@ -39,7 +39,7 @@ Match Matcher::match(Instant now, const RobotLink& robot) const {
   const Cadence cadence = robot.cadence();
   const RobotInstant captured = robot.held.lease.captured;
   const Lease& lease = robot.outlook.expected(captured);
-  if (captured >= cadence.due_from(lease, counted_on(robot))) {
+  if (pace.lagging || captured >= cadence.due_from(lease, counted_on(robot))) {
     return {Match::Use::kDue, pace.period ? best_of_all(now, -1) : best_in_lane(now, robot)};
   }
   if (!pace.period) return {Match::Use::kFiller, filler(now, cadence)};
@@ -57,7 +57,7 @@ std::optional<RobotInstant> Matcher::send_from(Instant now, const RobotLink& rob
   const bool fills = !pace.period && robot.advanced_m() < pace.began_at_m + kRampM &&
                      filler(now, cadence) != nullptr;
   return robot.outlook.needed_from([&](const Lease& lease) {
-    if (fills) return lease.captured + cadence.frame_period / 2;
+    if (fills || pace.lagging) return lease.captured + cadence.frame_period / 2;
     const RobotInstant due = cadence.due_from(lease, counted_on(robot));
     return pace.period ? std::min(due, cadence.renewal(lease, *pace.period)) : due;
   });

@@ -47,6 +47,8 @@ struct Pace {
   Instant began;  // The turn, and what the robot had then.
   double began_at_m = 0;
   std::uint32_t instruction = 0;
+  Instant ended = Instant::min();
+  bool lagging = false;       // Each of its frames is due.
   bool owed_a_metre = false;  // By its last turn. One that was stuck is not.
 };
 

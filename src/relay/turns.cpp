@@ -1,9 +1,11 @@
 #include "relay/turns.h"
 
 #include <algorithm>
+#include <cmath>
 #include <limits>
 
 #include "base/time.h"
+#include "guard/limits.h"
 
 namespace leash::relay {
 namespace {
@@ -13,7 +15,7 @@ namespace {
 constexpr Duration kOverfullPatience = 500ms;
 constexpr double kHopelessLoad = 1.6;
 // From the start of a turn, the time that is not spent at speed: the first answer, and the ramp.
-constexpr double kStartS = 1.2;
+constexpr double kStartS = 1.5;
 // A robot that has yet to move on its trip may first have to turn round.
 constexpr double kTurnRoundS = 2.5;
 constexpr double kUnderWayM = 0.3;
@@ -21,8 +23,10 @@ constexpr double kUnderWayM = 0.3;
 constexpr double kCruiseShare = 0.85;
 // The least that a robot drives, at top speed, on the leases under way when its turn ends.
 constexpr double kCoastS = 0.27;
-// A metre, and a margin for a path that is not quite straight.
-constexpr double kLeastTurnM = 1.04;
+// How far the robot's count of metres may be from the truth.
+constexpr double kOdometryErrorM = 0.12;
+// A metre that is this overdue, in a turn that should have reached it, is worth every frame.
+constexpr double kOverdueS = 0.8;
 // A turn may end without its metre after this many times what that should take.
 constexpr double kStuckAfter = 1.5;
 // Deadlines are treated as this much later, so that one close deadline does not end many turns.
@@ -41,8 +45,10 @@ double time_to_drive_s(const RobotLink& robot, double from_m, double metres) {
          metres / (kCruiseShare * top_speed(robot));
 }
 
+// A turn must take the robot past its next whole metre.
 double short_by_m(const RobotLink& robot) {
-  return robot.pace.began_at_m + kLeastTurnM - robot.advanced_m();
+  const double metre = std::floor(robot.pace.began_at_m + kOdometryErrorM) + 1;
+  return metre + kOdometryErrorM - robot.advanced_m();
 }
 
 bool is_stuck(Instant now, const RobotLink& robot) {
@@ -50,13 +56,28 @@ bool is_stuck(Instant now, const RobotLink& robot) {
 }
 
 bool may_end_turn(Instant now, const RobotLink& robot) {
-  return short_by_m(robot) <= kCoastS * top_speed(robot) || is_stuck(now, robot);
+  // A robot that has hardly started has little speed to coast on.
+  const double driven_m = robot.advanced_m() - robot.pace.began_at_m;
+  const double coast_m = std::min(kCoastS * top_speed(robot), driven_m / 2);
+  return short_by_m(robot) <= coast_m || is_stuck(now, robot);
+}
+
+// A run of slow answers has kept it from gathering speed.
+bool is_lagging(Instant now, const RobotLink& robot, Duration max_wait) {
+  return robot.last().waited_ms() / 1e3 > to_seconds(max_wait) + kOverdueS &&
+         !may_end_turn(now, robot) && robot.pace.need > 1 &&
+         to_seconds(now - robot.pace.began) > time_to_drive_s(robot, robot.pace.began_at_m, 0.4);
 }
 
 // Its last turn was cut short, or the last plans of that turn failed.
 bool fell_short(const RobotLink& robot) {
-  return robot.pace.owed_a_metre && robot.last().motion() == wire::WAITING &&
-         robot.outlook.flights.empty() && short_by_m(robot) > 0;
+  return robot.pace.owed_a_metre && short_by_m(robot) > kOdometryErrorM / 2;
+}
+
+// It is still driving on the leases of its last turn, so how far that turn took it is not known.
+bool is_coasting(Instant now, const RobotLink& robot) {
+  const Duration coast = robot.cadence().lease_length + guard::kStopWithin;
+  return now - coast < robot.pace.ended;
 }
 
 }  // namespace
@@ -94,6 +115,7 @@ double Turns::sort_out(Instant now, std::span<RobotLink* const> robots) {
     Pace& pace = robot->pace;
     const bool new_trip = pace.instruction != robot->last().instruction();
     if (new_trip) pace.owed_a_metre = false;
+    pace.lagging = false;
     if (!robot->wanting(now)) {
       pace.in_turn = false;
     } else if (pace.share >= pace.need) {
@@ -103,6 +125,7 @@ double Turns::sort_out(Instant now, std::span<RobotLink* const> robots) {
       // A new instruction has stopped the robot anyway, so this is the cheapest time to change.
       if (new_trip) pace.in_turn = false;
       takers_.push_back(robot);
+      pace.lagging = pace.in_turn && is_lagging(now, *robot, max_wait_);
       heaviest_ = std::max(heaviest_, robot->weight);
     }
     if (pace.in_turn) load += pace.need;
@@ -179,6 +202,7 @@ double Turns::slack_s(Instant now, const RobotLink& robot) const {
   const double max_wait_s = to_seconds(max_wait_);
   const double waited_s = robot.last().waited_ms() / 1e3 + to_seconds(now - robot.heard());
   const double to_go_m = 1 - robot.last().advanced_mm() % 1000 / 1e3;
+  if (is_coasting(now, robot)) return max_wait_s;
   double slack = max_wait_s - waited_s - time_to_drive_s(robot, robot.advanced_m(), to_go_m);
   if (fell_short(robot)) return std::min(slack, -1.0);
   if (pace.share <= 0) return slack;
@@ -186,7 +210,7 @@ double Turns::slack_s(Instant now, const RobotLink& robot) const {
   // than others is not due until it has earned its next turn.
   slack = std::min(slack, max_wait_s + (2 * pace.need - pace.credit_s) / pace.share);
   if (robot.weight == heaviest_) return slack;
-  const double turn_s = pace.need * time_to_drive_s(robot, 1, 1);
+  const double turn_s = pace.need * time_to_drive_s(robot, 1, 0.6);
   return std::max(slack, (turn_s - kCreditGain * pace.credit_s) / pace.share - waited_s);
 }
 
@@ -207,6 +231,7 @@ bool Turns::end_a_turn(Instant now, bool even_if_unfinished, double for_weight) 
   }
   if (chosen == nullptr || (least.first && !even_if_unfinished)) return false;
   chosen->pace.in_turn = false;
+  chosen->pace.ended = now;
   chosen->pace.owed_a_metre = !is_stuck(now, *chosen);
   room_ += chosen->pace.need;
   return true;
