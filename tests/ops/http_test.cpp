@@ -26,17 +26,14 @@ Result<std::string> get(const Port& port, const std::string& target) {
 
 class Http : public testing::Test {
  protected:
-  tcp::iostream connect() {
-    return tcp::iostream("127.0.0.1", std::to_string(io::split_address(port_.address())->port));
-  }
-
   std::string send(const std::string& request) {
-    tcp::iostream stream = connect();
+    tcp::iostream stream("127.0.0.1", number_);
     stream << request << std::flush;
     return {std::istreambuf_iterator<char>(stream), {}};
   }
 
   Port port_ = free_port();
+  std::string number_ = std::to_string(io::split_address(port_.address())->port);
   HttpServer server_{port_, [](std::string_view path, std::string_view query) {
                        return Reply{200, fmt::format("{} and {}", path, query)};
                      }};
@@ -57,7 +54,7 @@ TEST_F(Http, LoopbackAnswersOnlyToItsOwnNames) {
 
 TEST_F(Http, IdleAndGarbledClientsHoldUpNobody) {
   std::list<tcp::iostream> idle;
-  for (int i = 0; i < 100; ++i) idle.emplace_back(connect()) << "GET /" << std::flush;
+  for (int i = 0; i < 100; ++i) idle.emplace_back("127.0.0.1", number_) << "GET /" << std::flush;
   EXPECT_EQ(send("\x01\x02 nonsense\r\n\r\n"), "");
   EXPECT_EQ(send("GET /" + std::string(20'000, 'a') + " HTTP/1.1\r\n\r\n"), "");
   EXPECT_TRUE(get(port_, "/"));

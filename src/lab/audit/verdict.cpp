@@ -1,12 +1,14 @@
 #include "lab/audit/verdict.h"
 
 #include <algorithm>
+#include <tuple>
 
 namespace leash::audit {
 
 void Breaches::keep(Finding finding) {
   constexpr std::size_t kKept = 5;
-  const auto place = std::ranges::upper_bound(first, finding);
+  const auto order = [](const Finding& one) { return std::tie(one.at, one.sentence); };
+  const auto place = std::ranges::upper_bound(first, order(finding), {}, order);
   first.insert(place, std::move(finding));
   if (first.size() > kKept) first.pop_back();
 }

@@ -25,8 +25,6 @@ inline constexpr Duration kLateAfter = 20ms;
 struct Finding {
   Duration at{};
   std::string sentence;
-
-  friend auto operator<=>(const Finding&, const Finding&) = default;
 };
 
 struct Breaches {
