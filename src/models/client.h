@@ -33,7 +33,7 @@ class Client {
   virtual Result<> compare_with_declared(const Tensors& inputs) = 0;
 };
 
-// The end of a model's complaint, quoted. A traceback names its cause last.
+// The end of a model's complaint, quoted.
 inline std::string excerpt(std::string_view text) {
   constexpr std::size_t kMaxBytes = 400;
   return fmt::format("{:?}", text.substr(text.size() - std::min(text.size(), kMaxBytes)));

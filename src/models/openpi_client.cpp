@@ -19,6 +19,18 @@ std::string version_in(const Tensors& message) {
   return version && !(*version)->strings.empty() ? (*version)->strings.front() : "";
 }
 
+// A traceback names its cause last.
+std::string last_lines(std::string_view traceback) {
+  std::string lines;
+  for (int i = 0; i < 4 && !traceback.empty(); ++i) {
+    if (traceback.ends_with('\n')) traceback.remove_suffix(1);
+    const std::size_t start = traceback.rfind('\n') + 1;
+    lines.insert(0, "\n  " + excerpt(traceback.substr(start)));
+    traceback = traceback.substr(0, start);
+  }
+  return lines;
+}
+
 class OpenpiClient final : public Client {
  public:
   explicit OpenpiClient(const std::stop_token& stop) : socket_(stop) {}
@@ -97,7 +109,7 @@ class OpenpiClient final : public Client {
   Result<std::string> receive(std::string_view doing) {
     if (Result<> read = socket_.wait(received_, doing); !read) return tl::unexpected(read.error());
     std::string message(static_cast<const char*>(buffer_.data().data()), buffer_.size());
-    if (stream_.got_text()) return fail("the model failed: {}", excerpt(message));
+    if (stream_.got_text()) return fail("the model failed:{}", last_lines(message));
     listen();
     return message;
   }

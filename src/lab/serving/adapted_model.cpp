@@ -2,7 +2,6 @@
 
 #include "lab/serving/fake_service.h"
 #include "lab/world/conditions.h"
-#include "lab/world/motion.h"
 #include "models/models.h"
 
 namespace leash::lab {
@@ -47,8 +46,7 @@ Result<std::unique_ptr<server::Model>> open_adapted_model(const Scenario& scenar
   }
   const Result<models::Url> parsed = models::parse_url(url);
   if (!parsed) return fail("model_url of {}: {}", group.name, parsed.error().message);
-  models::Config config{.url = *parsed, .version = group.model_version};
-  config.instruction.warm_up = instruction_for(0, {1, 0});
+  const models::Config config{.url = *parsed, .version = group.model_version};
   return std::make_unique<AdaptedModel>(std::move(fake),
                                         models::connect(config, group.slots, loop));
 }

@@ -5,6 +5,7 @@
 
 #include "base/time.h"
 #include "lab/world/fake_policy.h"
+#include "lab/world/motion.h"
 #include "models/config.h"
 
 namespace leash::lab {
@@ -25,7 +26,10 @@ Result<wire::Observation> observation_in(const Tensors& inputs) {
   }
   wire::Observation observation;
   observation.mutable_state()->Add(state->begin(), state->end());
-  observation.set_instruction((*instruction)->strings.front());
+  // The call that warms a model names no goal.
+  const std::string& text = (*instruction)->strings.front();
+  const bool warms_up = text == models::InstructionInput().warm_up;
+  observation.set_instruction(warms_up ? instruction_for(0, {1, 0}) : text);
   return observation;
 }
 
