@@ -35,7 +35,7 @@ listen pool
   timeout client 10m
   timeout queue {queue_ms}ms
   timeout server {server_ms}ms
-  default-server check inter 10s downinter 200ms rise 1 observe layer4 error-limit 1 on-error mark-down pool-purge-delay 10m{server_tls}
+  default-server check inter 10s rise 1 on-error mark-down pool-purge-delay 10m{server_tls}
 )";
 
 std::string config_for(const Peer& peer, const lab::Scenario& scenario) {
@@ -52,6 +52,11 @@ std::string config_for(const Peer& peer, const lab::Scenario& scenario) {
                   fmt::arg("balance", peer.balance), fmt::arg("queue_ms", or_never(peer.queue_ms)),
                   fmt::arg("server_ms", or_never(peer.timeout_server_ms)),
                   fmt::arg("server_tls", tls ? " ssl verify none no-check-ssl" : ""));
+  // Without `fastinter`, a server that is marked down waits for its next ordinary check.
+  const bool shuns = peer.shun_ms > 0;
+  config += fmt::format("  default-server observe {0} downinter {1}ms fastinter {1}ms\n",
+                        shuns ? "layer7 error-limit 2" : "layer4 error-limit 1",
+                        shuns ? peer.shun_ms : 200);
   if (peer.timeout_server_ms > 0) config += "  option abortonclose\n";
 
   // The fastest come first, which `balance first` makes use of.
@@ -78,7 +83,7 @@ Result<> run_haproxy(const Peer& peer, lab::Station& station) {
   }
   const std::string file = records::records_folder(station.site.dir) / "haproxy.cfg";
   std::ofstream(file) << config_for(peer, station.scenario);
-  execl(kProgram, kProgram, "-db", "-q", "-f", file.c_str(), nullptr);
+  execl(kProgram, kProgram, "-db", "-f", file.c_str(), nullptr);
   return fail("cannot run {}: {}. Install Debian's haproxy", kProgram, std::strerror(errno));
 }
 

@@ -29,12 +29,7 @@ inline tcp::endpoint loopback(std::uint16_t port) {
   return {asio::ip::address_v4::loopback(), port};
 }
 
-// Bound but not listening. Several can share a port, so one can keep it while a server is dead.
-inline tcp::acceptor bind_shared(asio::io_context& context, std::uint16_t port) {
-  tcp::acceptor acceptor(context, tcp::v4());
-  acceptor.set_option(asio::detail::socket_option::boolean<SOL_SOCKET, SO_REUSEPORT>(true));
-  acceptor.bind(loopback(port));
-  return acceptor;
-}
+// Lets the run keep a port, without listening on it, while its server is dead.
+inline const asio::detail::socket_option::boolean<SOL_SOCKET, SO_REUSEPORT> kSharePort(true);
 
 }  // namespace leash::peers

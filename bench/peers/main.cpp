@@ -12,11 +12,11 @@ namespace {
 void reserve_ports(const lab::Scenario& scenario, Peer& peer) {
   asio::io_context context;
   for (lab::NodeIndex node = scenario.robot_count(); node < scenario.nodes.size(); ++node) {
-    // Asking for a shared port 0 could yield one that another run holds.
-    tcp::acceptor holder(context, loopback(0));
+    // It becomes shared only once bound, or it could be a port that another run shares.
+    tcp::socket holder(context, loopback(0));
+    holder.set_option(kSharePort);
     peer.ports[node] = holder.local_endpoint().port();
-    holder.close();
-    bind_shared(context, peer.ports[node]).release();
+    holder.release();
   }
 }
 
@@ -66,6 +66,7 @@ int main(int argc, char** argv) try {
       ->check(CLI::IsMember({"leastconn", "first", "roundrobin"}));
   app.add_option("--queue-ms", peer.queue_ms, "HAProxy's queue timeout; 0 is none");
   app.add_option("--timeout-server-ms", peer.timeout_server_ms, "HAProxy's server timeout");
+  app.add_option("--shun-ms", peer.shun_ms, "HAProxy rests a server that is late twice in a row");
   app.add_option("--threads", peer.threads, "HAProxy's threads");
   app.add_option("--give-up-ms", peer.give_up_ms, "Servers cancel a request of this age");
   app.add_option("--pem", peer.pem, "A key and certificate, for TLS on every connection")

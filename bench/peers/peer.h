@@ -22,6 +22,7 @@ struct Peer {
   std::string balance = "leastconn";
   int queue_ms = 0;
   int timeout_server_ms = 0;
+  int shun_ms = 0;  // Above 0, a server that has to give up twice in a row rests this long.
   int threads = 4;
 
   // Above 0, a server cancels a request this long after it came, and answers once it has stopped.

@@ -13,16 +13,25 @@
 namespace leash::peers {
 namespace {
 
-constexpr LinkId kLink{1};
-
-// One direction of the link inside the process.
+// One direction of the link inside the process. Of the links that are dialled, one is up at a time.
 class Pipe : public wire::Network {
  public:
-  explicit Pipe(std::function<void(std::string_view)> take) : take_(std::move(take)) {}
+  explicit Pipe(std::function<void(std::string_view)> take, std::function<void()> on_up = {})
+      : take_(std::move(take)), on_up_(std::move(on_up)) {}
 
-  // Only the first dial is ever answered.
-  LinkId dial(const std::string& /*address*/) override { return LinkId{++dials_}; }
-  void close(LinkId /*link*/) override {}
+  [[nodiscard]] LinkId link() const { return link_; }
+
+  LinkId dial(const std::string& /*address*/) override {
+    const LinkId dialled{++dials_};
+    if (link_ == LinkId{}) {
+      link_ = dialled;
+      on_up_();
+    }
+    return dialled;
+  }
+  void close(LinkId link) override {
+    if (link == link_) link_ = {};
+  }
   void send(LinkId /*link*/, std::string_view bytes) override {
     for (std::size_t start = 0; start < bytes.size(); start += wire::kMaxDatagramBytes) {
       take_(bytes.substr(start, wire::kMaxDatagramBytes));
@@ -31,7 +40,9 @@ class Pipe : public wire::Network {
 
  private:
   std::function<void(std::string_view)> take_;
+  std::function<void()> on_up_;
   std::underlying_type_t<LinkId> dials_ = 0;
+  LinkId link_{};
 };
 
 class Client {
@@ -49,11 +60,7 @@ class Client {
 
   wire::Network& network() { return from_robot_; }
 
-  void drive(wire::Node& robot) {
-    robot_ = &robot;
-    // The robot dials with its first frame, or a moment later if it has none.
-    after(250ms, [this] { robot_->on_link_up(now(), kLink, {relay(), wire::Role::kRelay}); });
-  }
+  void drive(wire::Node& robot) { robot_ = &robot; }
 
  private:
   [[nodiscard]] Instant now() const { return station_.clock.now(); }
@@ -81,6 +88,13 @@ class Client {
     const double packets = std::ceil(static_cast<double>(bytes + 1) / io::kMaxPacketBytes);
     const bool whole = random_.chance(std::pow(1 - radio.loss, packets));
     return whole ? one_way() : one_way() + one_way() + one_way();
+  }
+
+  void bring_link_up() {
+    channel_ = wire::Channel(to_robot_, from_robot_.link());
+    station_.loop.post([this] {
+      robot_->on_link_up(now(), from_robot_.link(), {relay(), wire::Role::kRelay});
+    });
   }
 
   void on_datagram(std::string_view datagram) {
@@ -154,12 +168,14 @@ class Client {
   Random random_;
   std::uint64_t next_server_;
   wire::Node* robot_ = nullptr;
-  Pipe from_robot_{[this](std::string_view datagram) { on_datagram(datagram); }};
+  Pipe from_robot_{[this](std::string_view datagram) { on_datagram(datagram); },
+                   [this] { bring_link_up(); }};
   Pipe to_robot_{[this](std::string_view datagram) {
-    station_.loop.post(
-        [this, bytes = std::string(datagram)] { robot_->on_datagram(now(), kLink, bytes); });
+    station_.loop.post([this, bytes = std::string(datagram)] {
+      robot_->on_datagram(now(), from_robot_.link(), bytes);
+    });
   }};
-  wire::Channel channel_{to_robot_, kLink};
+  wire::Channel channel_{to_robot_, LinkId{}};
   wire::Profile profile_;
   std::uint32_t epoch_ = 0;
   std::uint64_t echoes_ = 0;

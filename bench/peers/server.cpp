@@ -18,12 +18,14 @@ class HttpServer final : private server::ModelListener {
         station_(station),
         model_(model),
         free_slots_(station.scenario.server_group(station.node).slots),
-        acceptor_(bind_shared(station.loop.context(), peer.ports.at(station.node))) {
+        acceptor_(station.loop.context(), tcp::v4()) {
     if (!peer.pem.empty()) {
       tls_.emplace(asio::ssl::context::tls_server).use_certificate_chain_file(peer.pem);
       tls_->use_private_key_file(peer.pem, asio::ssl::context::pem);
     }
     model.open(station.clock.now(), *this);
+    acceptor_.set_option(kSharePort);
+    acceptor_.bind(loopback(peer.ports.at(station.node)));
     acceptor_.listen();
     accept();
   }
@@ -36,6 +38,7 @@ class HttpServer final : private server::ModelListener {
     asio::steady_timer give_up;
     wire::Request request;
     bool running = false;
+    bool late = false;
   };
 
   void accept() {
@@ -97,6 +100,7 @@ class HttpServer final : private server::ModelListener {
   void abandon(server::CallId id) {
     const auto job = std::ranges::find(jobs_, id, &Job::id);
     if (job == jobs_.end()) return;
+    job->late = true;
     job->running ? model_.cancel(station_.clock.now(), id) : reply(job, fail("never started"));
   }
 
@@ -115,10 +119,12 @@ class HttpServer final : private server::ModelListener {
     answer.set_server(station_.name());
     if (output) *answer.mutable_output() = std::move(*output);
     const Client client = job->client;
+    const bool confess = job->late && peer_.shun_ms > 0;
     jobs_.erase(job);
     error_code ignored;
     client->stream.tcp.cancel(ignored);
-    client->response = {http::status::ok, 11, answer.SerializeAsString()};
+    client->response = {confess ? http::status::gateway_timeout : http::status::ok, 11,
+                        answer.SerializeAsString()};
     client->response.prepare_payload();
     http::async_write(client->stream, client->response, then_read(client));
   }

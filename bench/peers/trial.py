@@ -69,6 +69,8 @@ class Trial:
             if ran.returncode not in (0, 1) or "Crashed" in ran.stdout:
                 raise SystemExit(f"{self} failed:\n{ran.stdout[-1000:]}{ran.stderr[-1000:]}")
             report = json.loads((folder / "out/report.json").read_text())
+        for finding in report["findings"][:3] if report["broken_promises"] else []:
+            print(f"{self.workload} {self.peer}: {finding}")
         seconds = report["scenario"]["duration_s"]
         measured = seconds / (seconds + report["scenario"]["warmup_s"])
         cpu_ms = 1000 * report["usage"]["relays"]["cpu_s"] * measured

@@ -21,6 +21,7 @@ SEARCHES: dict[tuple[str, str], list[list[str]]] = {
          for hz, share in ((5, 0.27), (7.5, 0.16), (7.5, 0.18), (7.5, 0.2), (10, 0.125),
                            (10, 0.14), (15, 0.085), (15, 0.095))],
         ["queue-ms=1", "queue-ms=30", "give-up-ms=420", "resend=1"],
+        ["turn-share=0.175", "turn-share=0.186"],
     ],
     ("empty-1500", "haproxy"): [
         [f"rate-hz={hz} queue-ms=100 give-up-ms=490" for hz in (1, 1.15, 1.3, 1.4, 2, 15)],
@@ -37,13 +38,16 @@ SEARCHES: dict[tuple[str, str], list[list[str]]] = {
     ("uneven", "turns"): [
         [f"cycle-s=18 turn-share={share} rate-hz=7.5 queue-ms=5 give-up-ms=455 balance=first"
          for share in (0.2, 0.25, 0.32, 0.42)],
+        ["turn-share=0.225", "queue-ms=1 give-up-ms=420", "turn-share=0.225 resend=1"],
     ],
     ("real-board", "haproxy"): [
         [f"rate-hz={hz} queue-ms=30" for hz in (1, 1.15, 1.3, 1.5, 2, 15)],
         ["queue-ms=1", "queue-ms=100"],
     ],
-    ("real-board", "haproxy-resend"): [
+    ("real-board", "haproxy-plus"): [
         [f"rate-hz={hz} queue-ms=30 resend=1" for hz in (1.1, 1.25)],
+        [f"rate-hz={hz} give-up-ms=450 shun-ms={ms}"
+         for hz, ms in ((1, 3000), (1.1, 3000), (1, 1000), (1, 6000))],
     ],
     ("real-board", "turns"): [
         [f"cycle-s=18 turn-share={share} rate-hz={hz} queue-ms=30"
