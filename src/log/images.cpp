@@ -63,11 +63,15 @@ Result<> ImageRing::open_file() {
   const Result<std::vector<io::FileInfo>> files = list_ring(disk_);
   if (!files) return tl::unexpected(files.error());
 
+  const auto cost = [](const io::FileInfo& file) {
+    return std::max(file.bytes, kSmallestFileBytes);
+  };
   std::uint64_t total = room_in_file_;
-  for (auto file = files->rbegin(); file != files->rend(); ++file) {
-    total += std::max(file->bytes, kSmallestFileBytes);
-    if (total <= bytes_) continue;
-    if (Result<> removed = disk_.remove(file->name); !removed) return removed;
+  for (const io::FileInfo& file : *files) total += cost(file);
+  for (const io::FileInfo& oldest : *files) {
+    if (total <= bytes_) break;
+    if (Result<> removed = disk_.remove(oldest.name); !removed) return removed;
+    total -= cost(oldest);
   }
   return disk_.create(name_after(*files)).map([&](std::unique_ptr<io::File> file) {
     file_ = std::move(file);

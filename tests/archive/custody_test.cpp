@@ -30,7 +30,7 @@ class DirectLink final : public Link {
     Request copy = request;
     if (garbles && copy.has_piece()) copy.mutable_piece()->back() ^= 1;
     pieces += request.has_piece();
-    const Result<Reply::Kind> reply = intake_.take(copy);
+    Result<Reply::Kind> reply = intake_.take(copy);
     if (replies_left-- == 0) return fail("the reply was lost");
     return reply;
   }

@@ -1,0 +1,68 @@
+# The log's files
+
+[write-ahead-schedule.md](write-ahead-schedule.md) says what is logged and when. This is about how it
+is stored and read.
+
+## The problem
+
+A plan waits for one sync, and at expiry 500 each millisecond of that costs 1 to 2% of the metres. The
+files must survive a power cut at any instant, give up every intact record after damage, hold text
+that anyone can choose (instructions, model versions), and be deletable from the old end.
+
+## Framing
+
+| option | why not, or why |
+| --- | --- |
+| a length and a checksum | one bad length loses the rest of the file, or needs a search in which an instruction can pose as a record |
+| LevelDB's 32 kB blocks | damage costs the rest of a block: over a minute of driving |
+| byte stuffing between zeros | damage costs the batches that it touches; no payload can pose as a block; a wiped or reserved stretch reads as nothing |
+
+Only the third was built. It costs seven bytes a batch, and one more in 254. Records are numbered, so
+a batch that is cut out without trace is still reported. Each segment opens with copies of the records
+in force, so that it can be read alone; that also lets `leash log at` answer from a week's log in
+0.06 s, where reading all of it takes 2.1 s.
+
+## Reserving space
+
+700 writes of 350 bytes, each followed by `fdatasync`, on ext4 with its journal and 4 kB blocks, on a
+loop device. Counts are from the device's own statistics; medians are of three noisy runs.
+
+| file | flushes | kB written | median sync, ms |
+| --- | --- | --- | --- |
+| appended to | 1,410 | 12,200 | 3.1, 2.5, 2.2 |
+| after `fallocate` | 762 | 3,800 | 1.4, 1.2, 1.0 |
+| filled with zeros first | 702 | 3,300 | 1.3, 1.2, 1.1 |
+
+`fallocate` gets nearly all of the gain, and writing zeros ahead would hold up a plan. The real writer
+went from 2.94, 1.42 and 1.46 ms a record to 0.97, 0.85 and 0.93 (`power_cut`, alternating). No SD card
+was measured.
+
+The first measurement showed no gain at all: 0.44, 0.46 and 0.43 ms with 400 writers. That machine's
+file system has no journal, so a new size costs it no commit. We had decided against reserving on that
+evidence, and only measured again when the power-cut test needed a file system of its own.
+
+Reserving has a price. A reader of a live log can read zeros that the writer fills a moment later, and
+then meet a later block, which looks like damage. The reader now reads such a stretch twice.
+
+## What the manual pages changed
+
+- A name is durable only once its folder is synced, and the first version synced only folders that it
+  had just made. A process killed between `mkdir` or `rename` and the sync leaves a name that looks
+  safe to the next one. A writer now syncs its folder and the parent at each start.
+- After a failed sync, Linux keeps the pages cached as if written, and the next sync succeeds. So a
+  file is never used after a failure, and closing it drops its pages.
+- `fsync` can return `EINTR`, which was taken for a failed disk.
+- Listing skipped any file that could not be measured, so a failing disk looked like a shorter log.
+
+## Other mistakes
+
+- The log could say that a lease ran out but not why no plan followed, which is the whole question
+  under pacing. Hence the `Hindrance` record.
+- Two robots given one folder would each have taken the other's open segment for a sealed one, and
+  deleted it. A writer now locks its folder.
+- The writer listed the folder for each new segment, and on a full disk five times a second.
+
+## What it cannot tell
+
+Damage to the last blocks of a boot looks like a power cut. Telling them apart needs a second copy of
+the log's length, which is a second sync for each plan.
