@@ -1,0 +1,124 @@
+// Whole fleets that reach their models by each road, as a user would run them.
+#include <gmock/gmock.h>
+#include <unistd.h>
+
+#include <fstream>
+#include <set>
+#include <sstream>
+#include <thread>
+
+#include "fleet/small_fleet.h"
+#include "lab/run/child.h"
+
+namespace leash::lab {
+namespace {
+
+using testing::ElementsAre;
+
+constexpr const char* kFleet = R"(
+warmup_s = 0
+duration_s = 8
+[relays]
+count = 2
+[[robots]]
+count = 4
+[[servers]]
+count = 4
+slots = 4
+median_ms = 100
+tail_share = 0
+)";
+
+class Models : public testing::Test {
+ protected:
+  void run(const std::string& scenario, const std::string& program = LEASH_PROGRAM " run") {
+    std::ofstream(dir_.path() / "fleet.toml") << scenario;
+    ASSERT_EQ(shell(program + " fleet.toml --out out"), 0);
+    expect_kept_and_driving_at_end(must(report::conclude({dir_.path() / "out"})));
+    ASSERT_EQ(shell(LEASH_PROGRAM " export out --csv csv"), 0);
+  }
+
+  // Starts a model, and returns the URL that it prints.
+  std::string serve(const std::string& command) {
+    const std::string file = dir_.path() / "url";
+    model_ = must(Child::start("model", "model", [&]() -> Result<> {
+      execl("/bin/sh", "sh", "-c", fmt::format("exec {} --port 0 >{}", command, file).c_str(),
+            nullptr);
+      return fail("no shell");
+    }));
+    std::string url;
+    while (!(std::ifstream(file) >> url) && !model_->poll()) std::this_thread::sleep_for(10ms);
+    return url;
+  }
+
+  // Each "GROUP VERSION" of the commands in the robots' logs.
+  [[nodiscard]] std::set<std::string> logged_versions() const {
+    constexpr std::size_t kVersionColumn = 7;
+    std::set<std::string> found;
+    std::ifstream log(dir_.path() / "csv/log.csv");
+    for (std::string line; std::getline(log, line);) {
+      if (line.find(",plan,") == std::string::npos) continue;
+      std::istringstream cells(line);
+      std::string cell;
+      for (std::size_t i = 0; i <= kVersionColumn; ++i) std::getline(cells, cell, ',');
+      found.insert(line.substr(0, line.find(':')) + " " + cell);
+    }
+    return found;
+  }
+
+ private:
+  [[nodiscard]] int shell(const std::string& command) const {
+    return std::system(fmt::format("cd {} && {}", dir_.path().string(), command).c_str());
+  }
+
+  log::rig::ScratchFolder dir_;
+  std::optional<Child> model_;
+};
+
+TEST_F(Models, PinnedGroupsDriveOnlyByTheirOwnVersionOverEitherAdapter) {
+  run(kFleet + std::string(R"(adapter = "openpi"
+model_version = "old"
+[[servers]]
+name = "trial"
+count = 2
+slots = 2
+median_ms = 100
+adapter = "kserve"
+model_version = "new"
+[[robots]]
+name = "canary"
+count = 2
+model_version = "new"
+[[robots]]
+name = "steady"
+count = 2
+model_version = "old"
+[[robots]]
+name = "stranded"
+count = 1
+model_version = "withdrawn"
+)"));
+  std::set<std::string> versions = logged_versions();
+  EXPECT_GT(versions.erase("pickers old") + versions.erase("pickers new"), 0U);
+  EXPECT_THAT(versions, ElementsAre("canary new", "steady old"));
+}
+
+TEST_F(Models, TheExamplePolicyDrivesAFleet) {
+  const std::string url = serve("/usr/bin/python3 " LEASH_SOURCE_DIR "/examples/policy.py");
+  run(fmt::format("{}model_url = '{}'", kFleet, url));
+  EXPECT_THAT(logged_versions(), ElementsAre("pickers example-1"));
+}
+
+TEST_F(Models, TheFakeModelDrivesAFleetFromAProcessOfItsOwn) {
+  const std::string url = serve(LEASH_PROGRAM " fake-model kserve");
+  run(fmt::format("{}model_url = '{}'\n[limits]\nexpire_after_ms = 1500", kFleet, url));
+  EXPECT_THAT(logged_versions(), ElementsAre("pickers fake-1"));
+}
+
+TEST_F(Models, HaproxyDrivesAFleetAsAPeer) {
+  run(kFleet, PEER_PROGRAM " --rate-hz 5 --queue-ms 10 --give-up-ms 455");
+  EXPECT_THAT(logged_versions(), ElementsAre("pickers fake-1"));
+}
+
+}  // namespace
+}  // namespace leash::lab
