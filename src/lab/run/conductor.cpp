@@ -114,7 +114,7 @@ Result<RunOutcome> conduct(const Site& site, const Cast& cast, const RelayPorts&
   if (!records) return tl::unexpected(records.error());
   const Precedence precedence;
   const BlockedSignals blocked{SIGCHLD, SIGINT, SIGTERM, SIGHUP};
-  const Result<RunOutcome> outcome = Conductor(site, cast, ports, *records).conduct();
+  Result<RunOutcome> outcome = Conductor(site, cast, ports, *records).conduct();
   return records->close().and_then([&] { return outcome; });
 }
 

@@ -21,7 +21,7 @@ Fleet::Fleet(const Site& site, const Cast& cast, const RelayPorts& ports, record
   note_outage();
   // Robots come first among the nodes. They start last, to find the rest waiting.
   std::vector<NodeIndex> order = site.nodes;
-  std::ranges::rotate(order, order.begin() + std::ssize(site.robots()));
+  std::rotate(order.begin(), order.begin() + std::ssize(site.robots()), order.end());
   for (const NodeIndex node : order) {
     processes_[node];
     to_settle_.emplace(scenario_.nodes[node].start_at, node);

@@ -114,6 +114,7 @@ io::Credentials credentials_for(std::size_t machine, const io::Keyring& keyring)
 Result<RunClock> muster(const Placement& placement, std::size_t me, const io::Keyring& keyring) {
   const Result<int> udp = io::bind_udp(placement.machines[me]);
   if (!udp) return tl::unexpected(udp.error());
+  fmt::print(stderr, "Machine {} waits until all {} are ready.\n", me, placement.machines.size());
   io::Loop loop;
   const std::unique_ptr<io::Socket> socket = io::adopt_udp(loop, *udp);
   io::SecureNetwork network(
