@@ -119,6 +119,14 @@ TEST(Folders, OfSeveralMachinesGiveTheSameReportAsOne) {
               HasSubstr("different scenarios"));
 }
 
+TEST(Folders, ManyRobotsOnSeveralThreadsAlwaysGiveOneReport) {
+  const Doctor run("[[robots]]\nname = 'tugs'\ncount = 46");
+  const Report report = audit_run({run.dir()}).value();
+  EXPECT_GT(report.groups.at("tugs").metres, 1);
+  EXPECT_EQ(report::to_json(audit_run({run.dir()}).value()), report::to_json(report));
+  EXPECT_EQ(audit_logs({run.dir()}).value().verdict.plans, report.verdict.plans);
+}
+
 TEST(Folders, DamageIsAnErrorAndNeverAVerdict) {
   Doctor run;
   run.save();
