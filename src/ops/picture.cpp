@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <cmath>
+#include <set>
 
 #include "base/time.h"
 #include "ops/names.h"
@@ -44,6 +45,16 @@ std::optional<std::string> trouble_of(const RobotState& robot) {
   return fmt::format("missed {} ticks since its boot", telemetry.missed_ticks());
 }
 
+// Those that are up, by the others' account, but did not answer or were not asked.
+std::size_t unseen_relays(const States& states) {
+  std::set<std::string_view> names;
+  for (const RelayState& relay : states.relays()) {
+    for (const wire::RelayAddress& other : relay.directory()) names.insert(other.name());
+  }
+  for (const RelayState& relay : states.relays()) names.erase(relay.name());
+  return names.size();
+}
+
 }  // namespace
 
 void Picture::update(Instant now, double unix_s, Round round) {
@@ -51,7 +62,13 @@ void Picture::update(Instant now, double unix_s, Round round) {
   for (const RelayState& relay : round_.states.relays()) {
     for (const RobotState& robot : relay.robots()) take_robot(now, relay.name(), robot);
   }
-  std::erase_if(robots_, [&](auto& entry) { return now - entry.second.heard > kForgetAfter; });
+  // A robot that was well when last listed may have moved to a relay that cannot be seen.
+  const bool partial = unseen_relays(round_.states) > 0;
+  std::erase_if(robots_, [&](const auto& entry) {
+    const Robot& robot = entry.second;
+    const bool elsewhere = partial && robot.listed != now && state_of(robot.state) != kUnheard;
+    return elsewhere || now - robot.heard > kForgetAfter;
+  });
   for (auto& [name, robot] : robots_) {
     robot.state.set_silent_ms((now - robot.heard) / 1ms);
     odometer_.see(robot.state);
@@ -68,7 +85,7 @@ void Picture::take_robot(Instant now, const std::string& relay, const RobotState
   const bool same_boot = !added && robot.state.boot() == state.boot();
   if (same_boot ? state.epoch() < robot.state.epoch() : !added && heard < robot.heard) return;
   const std::unique_ptr<wire::Telemetry> last(robot.state.release_telemetry());
-  robot = {state, relay, heard};
+  robot = {state, relay, heard, now};
   if (!state.has_telemetry() && same_boot && last) *robot.state.mutable_telemetry() = *last;
 }
 
@@ -118,6 +135,7 @@ Json Picture::status() const {
   for (std::size_t i = 0; i < by_state.size(); ++i) status["robots"][kRobotStates[i]] = by_state[i];
   status["robots_in_trouble"] = robots_in_trouble();
   status["relays"] = relays();
+  status["unseen_relays"] = unseen_relays(round_.states);
   status["models"] = servers();
   status["refusals"] = refusals_by_reason(refusals);
   return status;

@@ -34,6 +34,7 @@ class Picture {
     RobotState state;
     std::string relay;
     Instant heard;
+    Instant listed;
   };
   struct Sample {
     Instant at;

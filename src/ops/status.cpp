@@ -49,6 +49,10 @@ std::string to_text(const Json& status) {
                 : row(relay["name"], {relay["state"], relay["robots"], relay["slots"],
                                       relay["busy_slots"], percent(relay["load"])});
   }
+  if (status["unseen_relays"] != 0) {
+    text += status["unseen_relays"].dump() +
+            " more cannot be seen from here. Their robots are left out.\n";
+  }
   text += '\n' + row("Model", {"well", "cold", "slow", "wrong", "ms"});
   for (const Json& model : status["models"]) {
     text += row(model["version"],

@@ -62,6 +62,8 @@ function showStatus(status) {
       html('span', { class: relay.state === 'open' ? 'good' : 'bad', title: relay.why ?? '' },
         relay.state),
       number(relay.robots), number(relay.slots), number(relay.busy_slots), percent(relay.load)]));
+  byId('unseen').textContent = status.unseen_relays === 0 ? '' :
+    `${status.unseen_relays} more cannot be seen from here. Their robots are left out.`;
   showTable('models', ['Model', 'well', 'cold', 'slow', 'wrong', 'ms'], status.models.map((model) =>
     [model.version || '(none yet)',
       ...['well', 'cold', 'slow', 'wrong', 'latency_ms'].map((key) => number(model[key]))]));

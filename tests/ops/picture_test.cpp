@@ -22,6 +22,7 @@ class OneRobot : public testing::Test {
   Json see(const std::vector<Sighting>& sightings) {
     Round round;
     round.states.add_relays()->set_name("idle");
+    if (partial_) round.states.mutable_relays(0)->add_directory()->set_name("unseen");
     for (const Sighting& sighting : sightings) {
       RelayState& relay = *round.states.add_relays();
       relay.set_name(sighting.relay);
@@ -39,6 +40,7 @@ class OneRobot : public testing::Test {
 
   Picture picture_;
   Instant now_{1h};
+  bool partial_ = false;
 };
 
 TEST_F(OneRobot, ItsPastIsNoSpikeAndAFailoverLosesNoMetre) {
@@ -70,6 +72,15 @@ TEST_F(OneRobot, OnceUnheardItIsNamedAndLaterForgotten) {
   EXPECT_EQ(status["robots_in_trouble"]["first"][0]["trouble"], "unheard for 6 s");
   now_ += 1h;
   EXPECT_EQ(see({})["robots"]["unheard"], 0);
+}
+
+TEST_F(OneRobot, ThatMayHaveMovedToAnUnseenRelayIsNotInTrouble) {
+  partial_ = true;
+  EXPECT_EQ(see({{}})["unseen_relays"], 1);
+  now_ += 5s;
+  EXPECT_EQ(see({})["robots_in_trouble"]["count"], 0);
+  see({{.silent_ms = 3000}});
+  EXPECT_EQ(see({})["robots_in_trouble"]["count"], 1);
 }
 
 TEST(Picture, AServerThatTwoRelaysKnowCountsOnce) {
