@@ -49,14 +49,13 @@ void Fleet::forget(Instant now, LinkId link) {
 
 void Fleet::sweep(Instant now) {
   std::vector<LinkId> silent;
-  double suitors = 0;
+  Pool& unpinned = pool_for({});
+  unpinned.clear_suitors();
   for (const auto& [link, robot] : robots_) {
-    if (robot.last().courting() && now - robot.heard() < kCourtingLasts) suitors += robot.weight;
+    if (robot.last().courting() && now - robot.heard() < kCourtingLasts) unpinned.add_suitor(robot);
     if (now - robot.heard() > kForgetAfter) silent.push_back(link);
   }
   lenders_.clear();
-  Pool& unpinned = pool_for({});
-  unpinned.set_suitors(suitors);
   for (auto& [link, server] : servers_) {
     if (now - server.heard() > kForgetAfter) silent.push_back(link);
     if (server.pool != &unpinned && server.pool->robots().empty()) {

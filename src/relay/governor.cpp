@@ -1,14 +1,15 @@
 #include "relay/governor.h"
 
 #include <algorithm>
+#include <cmath>
 
 #include "base/time.h"
 
 namespace leash::relay {
 namespace {
 
-// Metres peak near this much waiting for each second of lease.
-constexpr double kBestWaitShare = 0.01;
+// Metres peak near this much waiting for each second of lease, over the root of the slots.
+constexpr double kBestWaitShare = 0.07;
 constexpr double kFillGain = 0.002;
 constexpr double kLargestError = 5;
 constexpr double kLeastFill = 0.7;
@@ -37,7 +38,7 @@ void Governor::on_borrowed(int slots) {
   waited_ += slots * kLoanAsWait + std::max(slots, 0) * kBorrowingAsWait;
 }
 
-void Governor::adjust(bool anyone_waits) {
+void Governor::adjust(int slots, bool anyone_waits) {
   if (!anyone_waits) fill_ += (kUsualFill - fill_) / 50;
   if (requests_ > 0) {
     const double shed = static_cast<double>(renewals_shed_) / requests_;
@@ -45,7 +46,8 @@ void Governor::adjust(bool anyone_waits) {
     surplus_used_ = std::clamp(surplus_used_, 0.0, kMostSurplus);
   }
   if (requests_ > 0 && anyone_waits) {
-    const double error = to_seconds(waited_) / to_seconds(covered_) / kBestWaitShare - 1;
+    const double best = kBestWaitShare / std::sqrt(std::max(slots, 1));
+    const double error = to_seconds(waited_) / to_seconds(covered_) / best - 1;
     fill_ -= kFillGain * std::clamp(error, -kLargestError, kLargestError);
     fill_ = std::clamp(fill_, kLeastFill, kMostFill);
   }

@@ -17,7 +17,7 @@ class Governor {
   // A frame that was asked for early found no slot to spare.
   void on_renewal_shed() { ++renewals_shed_; }
   // Call it ten times a second.
-  void adjust(bool anyone_waits);
+  void adjust(int slots, bool anyone_waits);
 
   // The part of the slots that is shared out.
   [[nodiscard]] double fill() const { return fill_; }

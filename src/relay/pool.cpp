@@ -50,11 +50,10 @@ void Pool::pace(Instant now, double usable) {
 void Pool::share_out(Instant now, double usable) {
   next_share_out_ = now + kShareOutPeriod;
   supply_.survey(now, servers_);
-  governor_.adjust(turns_.anyone_waits());
+  governor_.adjust(supply_.slots, turns_.anyone_waits());
   const auto typical = std::ranges::find_if(robots_, [](auto* r) { return r->pace.in_turn; });
   if (typical != robots_.end()) lanes_.lay_out((*typical)->cadence(), supply_);
-  demand_ = {};
-  demand_.add_suitors(suitors_);
+  demand_ = suitors_;
   for (RobotLink* robot : robots_) {
     robot->pace.need = need_of(robot->cadence(), supply_);
     if (robot->wanting(now)) {

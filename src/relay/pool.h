@@ -25,11 +25,14 @@ class Pool {
   void pace(Instant now, double usable);
   // Starts a robot that has just begun to want plans, if it need not wait for a turn.
   void admit(Instant now, RobotLink& robot) { turns_.admit(now, robot); }
-  // The weight of the robots that would move here.
-  void set_suitors(double weight) { suitors_ = weight; }
+  // The standby robots that would move here.
+  void clear_suitors() { suitors_ = {}; }
+  void add_suitor(const RobotLink& robot) {
+    suitors_.add_suitor(robot.weight, need_of(robot.cadence(), supply_));
+  }
 
   // Slots for each unit of weight, if the pool had `extra` more. The lowest is the neediest.
-  [[nodiscard]] double level(int extra) const { return demand_.level(supply_.slots + extra); }
+  [[nodiscard]] double level(int extra) const { return demand_.bid(supply_.slots + extra); }
   [[nodiscard]] int slots() const { return supply_.slots; }
   [[nodiscard]] Dispatcher& dispatcher() { return dispatcher_; }
   [[nodiscard]] const std::vector<RobotLink*>& robots() const { return robots_; }
@@ -46,7 +49,7 @@ class Pool {
   Dispatcher dispatcher_;
   Turns turns_;
   Lanes lanes_;
-  double suitors_ = 0;
+  Demand suitors_;
   double level_ = 0;
   Instant next_share_out_ = Instant::min();
 };

@@ -13,11 +13,22 @@ void Demand::add(double weight, double need) {
   Class& peers = by_weight_[weight];
   ++peers.robots;
   peers.need += need;
+  add_suitor(weight, need);
+}
+
+void Demand::add_suitor(double weight, double need) {
+  weight_ += weight;
+  largest_need_ = std::max(largest_need_, need);
+}
+
+double Demand::bid(double slots) const {
+  if (weight_ == 0 || slots >= largest_need_ + 1) return level(slots);
+  const double as_if = std::max(slots, 2 * largest_need_ - slots);
+  return std::min(level(as_if), as_if / weight_);
 }
 
 double Demand::level(double slots) const {
   const double phantom = kIdleRelayWeight + kParkedWeight * parked_;
-  if (by_weight_.empty() && suitors_ > 0 && slots <= 1) return std::max(slots, 0.0) / suitors_;
   // With nobody to serve, even the last slot can go.
   if (by_weight_.empty()) return std::max(slots + 1, 0.0) / phantom;
   if (slots <= 0) return 0;

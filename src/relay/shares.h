@@ -19,11 +19,15 @@ class Demand {
   // A parked robot may start at any moment, so a pool with slots to spare keeps some near it.
   void add_parked() { ++parked_; }
 
-  // Robots that would come if the pool had a slot. They earn it that one, and no more.
-  void add_suitors(double weight) { suitors_ += weight; }
+  // A robot that would move here if the pool had slots.
+  void add_suitor(double weight, double need);
 
   // The level at which the robots take all of `slots`.
   [[nodiscard]] double level(double slots) const;
+  // The level that servers are told, if the pool had that many slots. Fewer than one robot needs
+  // are of little use, so they are bid for as if there were more: a small cluster's slots gather
+  // at a few relays, and its robots follow.
+  [[nodiscard]] double bid(double slots) const;
 
  private:
   struct Class {
@@ -33,7 +37,8 @@ class Demand {
 
   std::map<double, Class> by_weight_;
   int parked_ = 0;
-  double suitors_ = 0;
+  double weight_ = 0;  // Suitors included.
+  double largest_need_ = 0;
 };
 
 }  // namespace leash::relay

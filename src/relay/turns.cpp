@@ -1,7 +1,6 @@
 #include "relay/turns.h"
 
 #include <algorithm>
-#include <cmath>
 #include <limits>
 
 #include "base/time.h"
@@ -22,15 +21,18 @@ constexpr double kUnderWayM = 0.3;
 // Of top speed, with the short gaps that joined leases leave.
 constexpr double kCruiseShare = 0.85;
 // The least that a robot drives, at top speed, on the leases under way when its turn ends.
-constexpr double kCoastS = 0.27;
-// How far the robot's count of metres may be from the truth.
-constexpr double kOdometryErrorM = 0.12;
+constexpr double kCoastS = 0.22;
+// How far the robot's count may be out over one metre: on the straight, and while it turns round.
+constexpr double kStraightErrorM = 0.01;
+constexpr double kTurningErrorM = 0.12;
 // A metre that is this overdue, in a turn that should have reached it, is worth every frame.
 constexpr double kOverdueS = 0.8;
 // A turn may end without its metre after this many times what that should take.
 constexpr double kStuckAfter = 1.5;
 // Deadlines are treated as this much later, so that one close deadline does not end many turns.
 constexpr double kDeadlineGiveS = 0.3;
+// Turns for each waiting robot in one longest wait. Keeping to the deadlines takes about 1.25.
+constexpr double kFastestCatchUp = 1.5;
 // The part of a light robot's debt that it pays off in one wait.
 constexpr double kCreditGain = 0.3;
 // In seconds of driving. It bounds what a robot can bring from another relay, or claim to.
@@ -45,10 +47,10 @@ double time_to_drive_s(const RobotLink& robot, double from_m, double metres) {
          metres / (kCruiseShare * top_speed(robot));
 }
 
-// A turn must take the robot past its next whole metre.
+// Each turn is owed a whole metre. Less might not reach the next one, wherever that lies.
 double short_by_m(const RobotLink& robot) {
-  const double metre = std::floor(robot.pace.began_at_m + kOdometryErrorM) + 1;
-  return metre + kOdometryErrorM - robot.advanced_m();
+  const double from_m = robot.pace.began_at_m;
+  return from_m + 1 + (from_m < kUnderWayM ? kTurningErrorM : kStraightErrorM) - robot.advanced_m();
 }
 
 bool is_stuck(Instant now, const RobotLink& robot) {
@@ -56,9 +58,7 @@ bool is_stuck(Instant now, const RobotLink& robot) {
 }
 
 bool may_end_turn(Instant now, const RobotLink& robot) {
-  // A robot that has hardly started has little speed to coast on.
-  const double driven_m = robot.advanced_m() - robot.pace.began_at_m;
-  const double coast_m = std::min(kCoastS * top_speed(robot), driven_m / 2);
+  const double coast_m = std::min(kCoastS * top_speed(robot), 0.5);
   return short_by_m(robot) <= coast_m || is_stuck(now, robot);
 }
 
@@ -70,9 +70,7 @@ bool is_lagging(Instant now, const RobotLink& robot, Duration max_wait) {
 }
 
 // Its last turn was cut short, or the last plans of that turn failed.
-bool fell_short(const RobotLink& robot) {
-  return robot.pace.owed_a_metre && short_by_m(robot) > kOdometryErrorM / 2;
-}
+bool fell_short(const RobotLink& robot) { return robot.pace.owed_a_metre && short_by_m(robot) > 0; }
 
 // It is still driving on the leases of its last turn, so how far that turn took it is not known.
 bool is_coasting(Instant now, const RobotLink& robot) {
@@ -123,7 +121,11 @@ double Turns::sort_out(Instant now, std::span<RobotLink* const> robots) {
       pace.spent_s = 0;
     } else {
       // A new instruction has stopped the robot anyway, so this is the cheapest time to change.
-      if (new_trip) pace.in_turn = false;
+      // But one that is owed most of its time on the move could never make up for the wait.
+      if (new_trip && pace.in_turn) {
+        begin(now, *robot);
+        pace.in_turn = pace.share > pace.need / 2 && owed_s(*robot) > 0;
+      }
       takers_.push_back(robot);
       pace.lagging = pace.in_turn && is_lagging(now, *robot, max_wait_);
       heaviest_ = std::max(heaviest_, robot->weight);
@@ -163,6 +165,8 @@ void Turns::owe_turns(Instant now) {
   for (const auto& [slack, robot] : waiting_) {
     per_s = std::max(per_s, ++count / std::max(slack + kDeadlineGiveS, 0.1));
   }
+  // After an outage all are late. Short turns would then waste the time needed to catch up.
+  per_s = std::min(per_s, kFastestCatchUp * (count + 1) / to_seconds(max_wait_));
   const double due = per_s * elapsed_s;
   turns_owed_ = std::clamp(turns_owed_ + due, -1.0, 1 + std::max(1.0, due));
 }
@@ -211,7 +215,13 @@ double Turns::slack_s(Instant now, const RobotLink& robot) const {
   slack = std::min(slack, max_wait_s + (2 * pace.need - pace.credit_s) / pace.share);
   if (robot.weight == heaviest_) return slack;
   const double turn_s = pace.need * time_to_drive_s(robot, 1, 0.6);
-  return std::max(slack, (turn_s - kCreditGain * pace.credit_s) / pace.share - waited_s);
+  const double debt_s = turn_s / 2 - pace.credit_s;  // It starts a fair turn half of it in credit.
+  return std::max(slack, (turn_s + kCreditGain * debt_s) / pace.share - waited_s);
+}
+
+// What is left of a fair turn: by the middle of the next wait, its credit should be zero.
+double Turns::owed_s(const RobotLink& robot) const {
+  return robot.pace.credit_s + robot.pace.share * to_seconds(max_wait_) / 2;
 }
 
 // Ends the turn of the robot that is owed least, if there is one to end. One that is still owed
@@ -220,11 +230,8 @@ bool Turns::end_a_turn(Instant now, bool even_if_unfinished, double for_weight) 
   RobotLink* chosen = nullptr;
   std::pair least{true, std::numeric_limits<double>::infinity()};
   for (RobotLink* robot : takers_) {
-    const Pace& pace = robot->pace;
-    if (!pace.in_turn) continue;
-    // By the middle of its next wait, a fairly served robot's credit is zero.
-    const std::pair owed{!may_end_turn(now, *robot),
-                         pace.credit_s + pace.share * to_seconds(max_wait_) / 2};
+    if (!robot->pace.in_turn) continue;
+    const std::pair owed{!may_end_turn(now, *robot), owed_s(*robot)};
     if (owed >= least || (robot->weight > for_weight && owed.second > 0)) continue;
     least = owed;
     chosen = robot;

@@ -35,6 +35,7 @@ class Turns {
   void begin_turns(Instant now, double capacity);
   void shed_excess(Instant now, double capacity);
   [[nodiscard]] double slack_s(Instant now, const RobotLink& robot) const;
+  [[nodiscard]] double owed_s(const RobotLink& robot) const;
   bool end_a_turn(Instant now, bool even_if_unfinished, double for_weight);
 
   Duration max_wait_;

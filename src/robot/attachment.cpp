@@ -18,6 +18,7 @@ constexpr Duration kProbingLasts = 600ms;
 constexpr Duration kMaintenancePeriod = 250ms;
 // Slots follow robots, so a relay that has none gets this long to attract some.
 constexpr Duration kEmptyPatience = 1s;
+constexpr Duration kFirstChoice = 100ms;
 // A standby that has missed two heartbeats is no refuge.
 constexpr Duration kStandbySilence = 2 * kStandbyPeriod + 100ms;
 
@@ -79,6 +80,11 @@ RelayLink* Attachment::choose(Instant now, bool wants_plans) {
   if (other == nullptr || current == nullptr) return other;
   if (now >= other->echoes.overdue_at()) return nullptr;
   if (current->welcome == wire::CLOSED) return other->welcome != wire::CLOSED ? other : nullptr;
+  // The first relay to answer is taken, but a better one that is only just behind it still wins.
+  if (now - kFirstChoice < found_one_ && other->rank > current->rank &&
+      other->welcome >= current->welcome) {
+    return other;
+  }
   if (other->welcome != wire::OPEN) return nullptr;
   const bool starved = current->welcome == wire::EMPTY && wants_plans &&
                        now - current->welcome_since > kEmptyPatience;
@@ -87,6 +93,7 @@ RelayLink* Attachment::choose(Instant now, bool wants_plans) {
 }
 
 void Attachment::attach(Instant now, RelayLink& relay) {
+  if (primary_ == LinkId{}) found_one_ = now;
   if (RelayLink* last = primary()) last->welcome_since = now;
   relay.welcome_since = now;
   primary_ = relay.link();

@@ -70,6 +70,7 @@ class Attachment {
   LinkId primary_{};
   Duration settle_;
   Instant next_maintenance_;
+  Instant found_one_ = Instant::min();  // When it last attached after having no relay.
   bool in_turn_ = false;
 };
 

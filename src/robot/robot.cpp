@@ -169,6 +169,7 @@ void Robot::send_heartbeat(Instant now, RelayLink& to) {
     // A standby needs only to say whether it could serve this robot.
     const RelayLink* primary = attachment_.primary();
     beat.set_courting(primary != nullptr && to.rank > primary->rank);
+    if (beat.courting()) fill_profile(to, *beat.mutable_profile());
     const std::string& pinned = pilot_.settings().model_version;
     if (!pinned.empty()) beat.mutable_profile()->set_model_version(pinned);
   } else {
