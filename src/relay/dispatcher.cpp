@@ -67,6 +67,7 @@ void Dispatcher::dispatch(Instant now, RobotLink& robot, const Match& match) {
   governor_.on_request(now - std::min(now, std::exchange(pace.starved_since, kNever)),
                        std::max(robot.frame_period(), robot.cadence().joining_period(latency)));
   if (server.free(now) == 0) governor_.on_borrowed(1);
+  pace.requested = now;
   pace.spent_s += to_seconds(supply_.service_of(server));
 
   // With slots to spare, a second request for a tardy answer is cheaper than a stop.

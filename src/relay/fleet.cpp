@@ -55,7 +55,8 @@ void Fleet::sweep(Instant now) {
     if (robot.last().courting() && now - robot.heard() < kCourtingLasts) unpinned.add_suitor(robot);
     if (now - robot.heard() > kForgetAfter) silent.push_back(link);
   }
-  lenders_.clear();
+  lenders_ = 0;
+  slots_by_version_.clear();
   for (auto& [link, server] : servers_) {
     if (now - server.heard() > kForgetAfter) silent.push_back(link);
     if (server.pool != &unpinned && server.pool->robots().empty()) {
@@ -63,8 +64,8 @@ void Fleet::sweep(Instant now) {
       unpinned.add(now, server);
     }
     if (server.lent(now) == 0) continue;
-    ++lenders_[{}];
-    ++lenders_[server.model_version()];
+    ++lenders_;
+    slots_by_version_[server.model_version()] += server.lent(now);
   }
   std::erase_if(pools_, [&](const auto& entry) {
     return &entry.second != &unpinned && entry.second.robots().empty();
@@ -89,20 +90,35 @@ wire::Need Fleet::place(Instant now, ServerLink& server) {
   Pool* pinned = find_in(pools_, server.model_version());
   if (pinned == nullptr) pinned = unpinned;
   const int lent = std::max(1, server.lent(now));
-  Pool* const needier = pinned->level(lent) < unpinned->level(lent) ? pinned : unpinned;
+  // Pinned robots have no other servers to turn to, so they get and keep a first slot.
+  const auto level = [&](const Pool* pool, int extra) {
+    const bool first = pool->slots() + std::min(extra, 0) <= 0;
+    return pool != unpinned && first && pool->has_demand() ? 0 : pool->level(extra);
+  };
+  Pool* const needier = level(pinned, lent) < level(unpinned, lent) ? pinned : unpinned;
   const bool misplaced = server.pool != pinned && server.pool != unpinned;
   if (server.pool != needier &&
-      (misplaced || server.lent(now) == 0 || needier->level(lent) < server.pool->level(-lent))) {
+      (misplaced || server.lent(now) == 0 || level(needier, lent) < level(server.pool, -lent))) {
     server.pool->remove(now, server);
     needier->add(now, server);
   }
   wire::Need need;
   need.set_slots(server.pool->slots());
   // A benched server is worth nothing to anyone, so it stays where its faults are known.
-  need.set_level_with_one_more(server.benched ? std::numeric_limits<float>::max()
-                                              : static_cast<float>(needier->level(1)));
-  need.set_level_with_one_less(server.benched ? 0 : static_cast<float>(server.pool->level(-1)));
+  need.set_level_with_one_more(
+      server.benched ? std::numeric_limits<float>::max()
+                     : static_cast<float>(std::min(pinned->level(1), unpinned->level(1))));
+  need.set_level_with_one_less(server.benched ? 0 : static_cast<float>(level(server.pool, -1)));
   return need;
+}
+
+bool Fleet::can_serve(const RobotLink& robot) const {
+  const std::string& version = robot.profile().model_version();
+  const Pool& unpinned = pools_.at({});
+  const int* pinned = find_in(slots_by_version_, version);
+  const int slots = version.empty() ? unpinned.slots() : pinned != nullptr ? *pinned : 0;
+  const double need = robot.pool != nullptr ? robot.pace.need : unpinned.need_of(robot);
+  return slots > 0 && slots >= need;
 }
 
 RobotLink* Fleet::robot(LinkId link) { return find_in(robots_, link); }
@@ -113,11 +129,6 @@ RobotLink* Fleet::robot(const std::string& name) const {
 }
 
 ServerLink* Fleet::server(LinkId link) { return find_in(servers_, link); }
-
-int Fleet::lenders(const std::string& model_version) const {
-  const int* count = find_in(lenders_, model_version);
-  return count == nullptr ? 0 : *count;
-}
 
 Pool& Fleet::pool_for(const std::string& model_version) {
   return pools_.try_emplace(model_version, max_wait_, counts_, random_).first->second;

@@ -30,14 +30,16 @@ class Fleet {
   // Puts the server in the needier of the pools that it could serve, and says what that need is.
   wire::Need place(Instant now, ServerLink& server);
 
+  // There are enough slots that suit the robot to join its leases.
+  [[nodiscard]] bool can_serve(const RobotLink& robot) const;
   [[nodiscard]] RobotLink* robot(LinkId link);
   [[nodiscard]] RobotLink* robot(const std::string& name) const;
   [[nodiscard]] ServerLink* server(LinkId link);
   [[nodiscard]] std::map<std::string, Pool>& pools() { return pools_; }
   [[nodiscard]] const std::map<std::string, Pool>& pools() const { return pools_; }
   [[nodiscard]] const std::unordered_map<LinkId, ServerLink>& servers() const { return servers_; }
-  // As of the last sweep: the servers that lend this relay a slot, of any version or of this one.
-  [[nodiscard]] int lenders(const std::string& model_version = {}) const;
+  // The servers that lent this relay a slot at the last sweep.
+  [[nodiscard]] int lenders() const { return lenders_; }
 
  private:
   Pool& pool_for(const std::string& model_version);
@@ -50,7 +52,8 @@ class Fleet {
   std::unordered_map<std::string, RobotLink*> robots_by_name_;
   std::unordered_map<LinkId, ServerLink> servers_;
   std::map<std::string, Pool> pools_;  // By pinned version. The empty one is always there.
-  std::map<std::string, int> lenders_;
+  std::map<std::string, int> slots_by_version_;
+  int lenders_ = 0;
 };
 
 }  // namespace leash::relay

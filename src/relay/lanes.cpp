@@ -13,7 +13,7 @@ double robots_served(const Supply::Tier& tier, Duration period) {
 
 }  // namespace
 
-double need_of(const Cadence& cadence, const Supply& supply) {
+double slots_to_join(const Cadence& cadence, const Supply& supply) {
   double robots = 0;
   for (const Supply::Tier& tier : supply.tiers) {
     robots += robots_served(tier, cadence.joining_period(tier.latency));

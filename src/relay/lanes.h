@@ -13,7 +13,7 @@
 namespace leash::relay {
 
 // The slots that it takes, on average over the lanes, to keep one robot's leases joined.
-double need_of(const Cadence& cadence, const Supply& supply);
+double slots_to_join(const Cadence& cadence, const Supply& supply);
 
 class Lanes {
  public:

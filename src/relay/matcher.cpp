@@ -18,6 +18,7 @@ constexpr Duration kBorrowingCost = 3ms;
 constexpr Duration kFailingCost = 100ms;
 // Renewals leave this many times the root of the slots free, for frames that are due.
 constexpr double kReserve = 0.15;
+constexpr Duration kRetryHopeless = 1s;
 // Gaps cost most while a robot gathers speed, so fillers go to the start of a turn.
 constexpr double kRampM = 0.5;
 
@@ -32,10 +33,11 @@ bool has_its_fill(Instant now, const RobotLink& robot) {
 
 Match Matcher::match(Instant now, const RobotLink& robot) const {
   const Pace& pace = robot.pace;
-  if (!pace.in_turn || !robot.accepts(robot.held.id) || has_its_fill(now, robot) ||
-      robot.deadline() - now < supply_.latency / 2) {
-    return {};
-  }
+  if (!pace.in_turn || !robot.accepts(robot.held.id) || has_its_fill(now, robot)) return {};
+  // A hopeless frame is still tried now and then, or servers that are faster than thought would
+  // never get to show it.
+  const Duration needed = now - kRetryHopeless < pace.requested ? supply_.latency / 2 : 0s;
+  if (robot.deadline() - now <= needed) return {};
   const Cadence cadence = robot.cadence();
   const RobotInstant captured = robot.held.lease.captured;
   const Lease& lease = robot.outlook.expected(captured);

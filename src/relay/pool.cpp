@@ -55,7 +55,7 @@ void Pool::share_out(Instant now, double usable) {
   if (typical != robots_.end()) lanes_.lay_out((*typical)->cadence(), supply_);
   demand_ = suitors_;
   for (RobotLink* robot : robots_) {
-    robot->pace.need = need_of(robot->cadence(), supply_);
+    robot->pace.need = need_of(*robot);
     if (robot->wanting(now)) {
       demand_.add(robot->weight, robot->pace.need);
     } else {
@@ -69,7 +69,7 @@ void Pool::share_out(Instant now, double usable) {
 void Pool::set_share(RobotLink& robot) const {
   Pace& pace = robot.pace;
   const Cadence cadence = robot.cadence();
-  if (pace.need == 0) pace.need = need_of(cadence, supply_);
+  if (pace.need == 0) pace.need = need_of(robot);
   pace.share = share_at(level_, robot.weight, pace.need);
   pace.period.reset();
   if (pace.share <= pace.need) return;

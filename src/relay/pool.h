@@ -27,12 +27,14 @@ class Pool {
   void admit(Instant now, RobotLink& robot) { turns_.admit(now, robot); }
   // The standby robots that would move here.
   void clear_suitors() { suitors_ = {}; }
-  void add_suitor(const RobotLink& robot) {
-    suitors_.add_suitor(robot.weight, need_of(robot.cadence(), supply_));
-  }
+  void add_suitor(const RobotLink& robot) { suitors_.add_suitor(robot.weight, need_of(robot)); }
 
   // Slots for each unit of weight, if the pool had `extra` more. The lowest is the neediest.
   [[nodiscard]] double level(int extra) const { return demand_.bid(supply_.slots + extra); }
+  [[nodiscard]] double need_of(const RobotLink& robot) const {
+    return slots_to_join(robot.cadence(), supply_);
+  }
+  [[nodiscard]] bool has_demand() const { return !demand_.empty(); }
   [[nodiscard]] int slots() const { return supply_.slots; }
   [[nodiscard]] Dispatcher& dispatcher() { return dispatcher_; }
   [[nodiscard]] const std::vector<RobotLink*>& robots() const { return robots_; }

@@ -231,7 +231,7 @@ class Relay::Logic {
 
   [[nodiscard]] wire::Welcome welcome(Instant now, const RobotLink& robot) const {
     if (!fitness_.open(now) || fitness_.turns_away(robot.name)) return wire::CLOSED;
-    return fleet_.lenders(robot.profile().model_version()) > 0 ? wire::OPEN : wire::EMPTY;
+    return fleet_.can_serve(robot) ? wire::OPEN : wire::EMPTY;
   }
 
   [[nodiscard]] std::optional<RobotInstant> send_from(Instant now, const RobotLink& robot) const {

@@ -10,6 +10,7 @@
 #include "relay/cadence.h"
 #include "relay/mesh.h"
 #include "relay/outlook.h"
+#include "relay/pace.h"
 #include "relay/view.h"
 #include "wire/channel.h"
 
@@ -31,25 +32,6 @@ struct HeldFrame {
 struct Rescued {
   Instant arrived;
   wire::Answer answer;
-};
-
-// The pacer's decisions about one robot.
-struct Pace {
-  double need = 0;   // The slots that it takes to join its leases.
-  double share = 0;  // The slots that it may have, on average. Below its need, it takes turns.
-  std::optional<Duration> period;  // Between renewals, if its share is above its need.
-  std::optional<Duration> lane;    // The latency of the servers that it counts on.
-  double credit_s = 0;             // Server time that it is owed.
-  double spent_s = 0;              // Not yet taken from its credit.
-  Instant starved_since = kNever;  // Since a frame that was due found no slot.
-
-  bool in_turn = false;
-  Instant began;  // The turn, and what the robot had then.
-  double began_at_m = 0;
-  std::uint32_t instruction = 0;
-  Instant ended = Instant::min();
-  bool lagging = false;       // Each of its frames is due.
-  bool owed_a_metre = false;  // By its last turn. One that was stuck is not.
 };
 
 class RobotLink {

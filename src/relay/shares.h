@@ -22,6 +22,7 @@ class Demand {
   // A robot that would move here if the pool had slots.
   void add_suitor(double weight, double need);
 
+  [[nodiscard]] bool empty() const { return by_weight_.empty(); }
   // The level at which the robots take all of `slots`.
   [[nodiscard]] double level(double slots) const;
   // The level that servers are told, if the pool had that many slots. Fewer than one robot needs

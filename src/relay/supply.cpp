@@ -53,7 +53,8 @@ Duration Supply::service_of(const ServerLink& server) const {
 void Supply::survey(Instant now, std::span<ServerLink* const> servers) {
   const double least_success = mean_success(now, servers) / 2;
   std::array<Tier, kTiers> sums{};
-  Tier all;
+  Tier known;
+  slots = 0;
   for (ServerLink* server : servers) {
     server->benched = server->reputation.success() < least_success;
     const int lent = server->working(now);
@@ -61,18 +62,19 @@ void Supply::survey(Instant now, std::span<ServerLink* const> servers) {
     const auto tier = static_cast<std::size_t>(latency_of(*server) / kTierWidth);
     Tier& sum = sums[std::min(tier, kTiers - 1)];
     sum.slots += lent;
-    all.slots += lent;
+    slots += lent;
     sum.latency += lent * latency_of(*server);
     sum.service += lent * service_of(*server);
-    const bool known = server->reputation.known();
-    all.latency += lent * (known ? measured_latency(server->reputation) : latency);
-    all.service += lent * (known ? server->reputation.service() : service);
+    if (!server->reputation.known()) continue;
+    known.slots += lent;
+    known.latency += lent * measured_latency(server->reputation);
+    known.service += lent * server->reputation.service();
   }
-  slots = all.slots;
+  if (known.slots > 0) {
+    latency = known.latency / known.slots;
+    service = std::max<Duration>(known.service / known.slots, 1ms);
+  }
   tiers.clear();
-  if (slots == 0) return;
-  latency = all.latency / slots;
-  service = std::max<Duration>(all.service / slots, 1ms);
   for (const Tier& sum : sums) {
     if (sum.slots == 0) continue;
     tiers.push_back(

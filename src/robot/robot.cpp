@@ -165,19 +165,14 @@ void Robot::send_heartbeat(Instant now, RelayLink& to) {
   wire::Heartbeat& beat = *message.mutable_heartbeat();
   beat.set_sent_us(wire::to_wire(now));
   beat.set_boot(static_cast<std::uint64_t>(pilot_.settings().boot));
-  if (&to != attachment_.primary()) {
-    // A standby needs only to say whether it could serve this robot.
-    const RelayLink* primary = attachment_.primary();
+  fill_profile(to, *beat.mutable_profile());
+  if (const RelayLink* primary = attachment_.primary(); &to != primary) {
     beat.set_courting(primary != nullptr && to.rank > primary->rank);
-    if (beat.courting()) fill_profile(to, *beat.mutable_profile());
-    const std::string& pinned = pilot_.settings().model_version;
-    if (!pinned.empty()) beat.mutable_profile()->set_model_version(pinned);
   } else {
     told_instruction_ = pilot_.instruction();
     beat.set_epoch(static_cast<std::uint32_t>(pilot_.epoch()));
     beat.set_directory_digest(to.directory_digest);
     if (const RelayLink* standby = attachment_.standby(now)) beat.set_standby(standby->name);
-    fill_profile(to, *beat.mutable_profile());
     beat.set_motion(pilot_.motion(now));
     beat.set_instruction(static_cast<std::uint32_t>(pilot_.instruction()));
     const Tally& tally = pilot_.tally();
