@@ -1,5 +1,6 @@
 // Drives `leash relay` processes on loopback, and prints what they cost. See docs/relay-cost.md.
 #include <fmt/format.h>
+#include <sched.h>
 #include <sys/resource.h>
 #include <unistd.h>
 
@@ -39,6 +40,21 @@ struct Cluster {
   std::vector<lab::Child> relays;
 };
 
+// Takes the last of this thread's CPUs away from it. A relay that shared one with the load would
+// wait whole time slices for it.
+cpu_set_t reserve_cpu() {
+  cpu_set_t own;
+  sched_getaffinity(0, sizeof own, &own);
+  if (CPU_COUNT(&own) < 2) throw std::runtime_error("each relay needs a CPU, and the load another");
+  int last = CPU_SETSIZE - 1;
+  while (!CPU_ISSET(last, &own)) --last;
+  CPU_CLR(last, &own);
+  sched_setaffinity(0, sizeof own, &own);
+  cpu_set_t reserved{};
+  CPU_SET(last, &reserved);
+  return reserved;
+}
+
 Cluster start_relays(const Options& options, const fs::path& folder) {
   Cluster cluster;
   host::or_throw(io::write_keyring(folder / "keyring.toml", cluster.keyring));
@@ -51,7 +67,9 @@ Cluster start_relays(const Options& options, const fs::path& folder) {
         "name = 'relay-{0}'\naddress = '{1}'\nlisten = '{1}'\nrelays = '{2}'\n"
         "keyring = 'keyring.toml'\nuplink = '{3}'\n",
         i, cluster.addresses.back(), cluster.addresses.front(), options.uplink);
+    const cpu_set_t cpu = reserve_cpu();
     cluster.relays.push_back(lab::Child::start("relay", "relay", [&]() -> Result<> {
+                               sched_setaffinity(0, sizeof cpu, &cpu);
                                execl(options.program.c_str(), "leash", "relay", config.c_str(),
                                      nullptr);
                                return fail("cannot run {}", options.program);

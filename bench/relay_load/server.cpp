@@ -47,7 +47,8 @@ class LoadServer final : public wire::Node, private server::Model {
   }
   void start(Instant now, const server::ModelCall& call) override {
     trip_ = &stage_.trips.of(call.boot, call.frame);
-    trip_->outbound = socket_.last_arrival() - trip_->left.load();
+    // Until this slot was free, the frame was waiting for it and not for the relay.
+    trip_->outbound = socket_.last_arrival() - std::max(trip_->left.load(), freed_);
     stage_.tally.frame_times.push_back(trip_->outbound);
     call_ = call.id;
     done_at_ = now + from_seconds(std::lognormal_distribution(std::log(0.35), 0.12)(random_));
@@ -55,6 +56,7 @@ class LoadServer final : public wire::Node, private server::Model {
 
   void answer(Instant now) {
     done_at_ = kNever;
+    freed_ = stage_.loop.clock().wall();
     if (trip_ == nullptr) return server_.on_model_done(now, call_, fail("cancelled"));
     wire::ModelOutput output;
     output.set_step_us(100'000);
@@ -65,7 +67,7 @@ class LoadServer final : public wire::Node, private server::Model {
       output.add_values(1);
       output.add_values(0.01F);
     }
-    trip_->left = stage_.loop.clock().wall();
+    trip_->left = freed_;
     server_.on_model_done(now, call_, std::move(output));
   }
 
@@ -76,6 +78,7 @@ class LoadServer final : public wire::Node, private server::Model {
   server::Server server_;
   server::CallId call_{};
   Instant done_at_ = kNever;
+  WallTime freed_;
   Trip* trip_ = nullptr;
 };
 
