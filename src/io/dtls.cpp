@@ -23,19 +23,6 @@ static_assert(wire::kMaxDatagramBytes + kSealBytes == kMaxPacketBytes);
 
 constexpr std::size_t kHelloNonceAt = DTLS1_RT_HEADER_LENGTH + DTLS1_HM_HEADER_LENGTH + 2;
 
-// A session holds its 34 kB of buffers only during a call. The allocator hands the same bytes to
-// the next session, still in the cache.
-class Buffers {
- public:
-  explicit Buffers(SSL* ssl) : ssl_(ssl) { SSL_alloc_buffers(ssl); }
-  Buffers(const Buffers&) = delete;
-  Buffers& operator=(const Buffers&) = delete;
-  ~Buffers() { SSL_free_buffers(ssl_); }
-
- private:
-  SSL* ssl_;
-};
-
 }  // namespace
 
 PacketKind kind_of(std::string_view packet) {
@@ -144,6 +131,7 @@ struct Dtls::Hooks {
       assert(pinned);
       SSL_CTX_set_security_level(made, 2);
       SSL_CTX_set_options(made, SSL_OP_NO_QUERY_MTU | SSL_OP_NO_TICKET | SSL_OP_NO_RENEGOTIATION);
+      SSL_CTX_set_max_send_fragment(made, kMaxPacketBytes);  // Saves 15 kB a session.
       SSL_CTX_set_session_cache_mode(made, SSL_SESS_CACHE_OFF);
       SSL_CTX_set_psk_client_callback(made, dialler_key);
       SSL_CTX_set_psk_server_callback(made, relay_key);
@@ -202,7 +190,6 @@ bool Dtls::take_reply(std::string_view reply, std::string& out) {
 }
 
 bool Dtls::shake_hands() {
-  const Buffers buffers(ssl_);
   const bool up = SSL_do_handshake(ssl_) == 1;
   // The queue of errors belongs to the thread, and would mislead its other users of OpenSSL.
   ERR_clear_error();
@@ -210,13 +197,11 @@ bool Dtls::shake_hands() {
 }
 
 void Dtls::seal(std::string_view datagram, std::string& out) {
-  const Buffers buffers(ssl_);
   call_ = {.out = &out};
   if (SSL_write(ssl_, datagram.data(), static_cast<int>(datagram.size())) <= 0) ERR_clear_error();
 }
 
 std::string_view Dtls::open(std::string_view packet, std::span<char> buffer) {
-  const Buffers buffers(ssl_);
   call_ = {.in = packet};
   const int size = SSL_read(ssl_, buffer.data(), static_cast<int>(buffer.size()));
   if (size > 0) return {buffer.data(), static_cast<std::size_t>(size)};

@@ -1,6 +1,7 @@
 #include "io/secure_network.h"
 
 #include <algorithm>
+#include <boost/container/small_vector.hpp>
 #include <cassert>
 #include <map>
 #include <unordered_map>
@@ -79,17 +80,18 @@ class SecureNetwork::Links {
     Link& link = found->second;
     unlist(by_address_, link.address, link);
     unlist(accepted_, {link.peer.role, link.peer.name}, link);
+    last_heard_ = nullptr;
     links_.erase(found);
   }
 
   void send(LinkId id, std::string_view bytes) {
-    const auto link = links_.find(id);
-    if (link == links_.end()) return;
+    Link* const link = find(id);
+    if (link == nullptr) return;
     sealed_.clear();
     for (std::size_t at = 0; at < bytes.size(); at += wire::kMaxDatagramBytes) {
-      link->second.dtls->seal(bytes.substr(at, wire::kMaxDatagramBytes), sealed_);
+      link->dtls->seal(bytes.substr(at, wire::kMaxDatagramBytes), sealed_);
     }
-    endpoint_.send(link->second.address, sealed_);
+    endpoint_.send(link->address, sealed_);
   }
 
  private:
@@ -106,8 +108,16 @@ class SecureNetwork::Links {
   static void unlist(Index& index, const typename Index::key_type& key, Link& link) {
     const auto list = index.find(key);
     if (list == index.end()) return;
-    std::erase(list->second, &link);
-    if (list->second.empty()) index.erase(list);
+    auto& links = list->second;
+    links.erase(std::remove(links.begin(), links.end(), &link), links.end());
+    if (links.empty()) index.erase(list);
+  }
+
+  // Most sends answer the last datagram, and in a large relay each look-up misses the cache.
+  Link* find(LinkId id) {
+    if (last_heard_ != nullptr && last_heard_->id == id) return last_heard_;
+    const auto found = links_.find(id);
+    return found == links_.end() ? nullptr : &found->second;
   }
 
   LinkId new_id() { return static_cast<LinkId>(++last_id_); }
@@ -228,6 +238,7 @@ class SecureNetwork::Links {
       if (!links_.contains(id)) return;
       now = endpoint_.now();
     }
+    last_heard_ = &link;
     node_->on_datagram(now, id, datagram);
   }
 
@@ -239,8 +250,10 @@ class SecureNetwork::Links {
   wire::Node* node_ = nullptr;
   std::underlying_type_t<LinkId> last_id_ = 0;
   std::unordered_map<LinkId, Link> links_;
-  std::unordered_map<Address, std::vector<Link*>> by_address_;  // Last used first.
-  std::map<NodeName, std::vector<Link*>> accepted_;             // Oldest first.
+  std::unordered_map<Address, boost::container::small_vector<Link*, 2>>
+      by_address_;                                   // Last used first.
+  std::map<NodeName, std::vector<Link*>> accepted_;  // Oldest first.
+  Link* last_heard_ = nullptr;
   std::array<char, kMaxPacketBytes> opened_{};
   std::string sealed_;
 };
