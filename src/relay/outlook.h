@@ -42,10 +42,9 @@ struct Outlook {
 
   // The newest lease that can be counted on at that time.
   [[nodiscard]] const Lease& expected(RobotInstant at) const {
-    for (auto flight = flights.rbegin(); flight != flights.rend(); ++flight) {
-      if (at < flight->doubted) return flight->lease;
-    }
-    return granted;
+    const auto newest = std::find_if(flights.rbegin(), flights.rend(),
+                                     [&](const Flight& flight) { return at < flight.doubted; });
+    return newest == flights.rend() ? granted : newest->lease;
   }
 
   // The first capture that is needed if no answer comes, where `renewal` gives it for one lease.
