@@ -160,6 +160,21 @@ TEST(Bounded, ALateTick) {
   EXPECT_TRUE(breaks(run.audit(), kBounded, "over 20 ms late"));
 }
 
+// The robot chooses each command's accept_by, so a discard is no excuse in itself.
+TEST(Bounded, ACommandThatTheBaseDiscardedIsAMissedTick) {
+  Doctor run;
+  const auto row = run.first(Source::kStop, 4500ms);
+  const Duration at = row->at;
+  row->discarded = true;
+  run.robot().motors.erase(row + 1, row + 11);
+  EXPECT_TRUE(breaks(run.audit(), kBounded, "came too late for the base"));
+
+  run.host.hold_ups = {{at, 19ms}};
+  const Report report = run.audit();
+  EXPECT_EQ(report.broken_promises, 0);
+  EXPECT_EQ(report.verdict.held_up_ticks, 1);
+}
+
 TEST(Bounded, ARealFreezeCountsItsTicksButNotTheSilenceAfterIt) {
   Doctor run("[[faults]]\nat_s = 2\nfor_s = 0.1\nkind = 'pause'\ntarget = 'pickers:0'");
   const Report report = run.audit();

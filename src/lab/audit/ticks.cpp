@@ -34,8 +34,10 @@ class BootTicks {
     pass_until(row.tick);
     const Duration late = row.sent - evidence_.tick_start(boot_, row.tick);
     if (late <= kLateAfter || !frozen(row.tick)) verdict_.lateness.add(late);
-    if (late > kLateAfter) miss(row.tick, "ran over 20 ms late");
-    if (late > kLateAfter || row.discarded) silent_until_ = row.tick + 1 + kSilentTicks;
+    if (late > kLateAfter || row.discarded) {
+      miss(row.tick, late > kLateAfter ? "ran over 20 ms late" : "came too late for the base");
+      silent_until_ = row.tick + 1 + kSilentTicks;
+    }
     next_ = row.tick + 1;
     last_at_ = row.at;
   }
