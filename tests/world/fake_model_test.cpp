@@ -28,6 +28,17 @@ TEST(FakePolicy, DrawsALognormalBodyAndACappedTail) {
   EXPECT_EQ(times.back(), 5);
 }
 
+TEST(FakePolicy, DrawsMeasuredLatenciesInPlaceOfTheCurve) {
+  const Scenario scenario = parse_scenario("[[servers]]\nlatencies_ms = [90, 90, 90, 700]").value();
+  FakePolicy policy(scenario.servers[0], {}, 1);
+  std::vector<Duration> times(4000);
+  for (Duration& time : times) time = policy.draw_latency();
+  EXPECT_THAT(times, testing::Each(testing::AnyOf(90ms, 700ms)));
+  EXPECT_NEAR(std::ranges::count(times, 700ms), 1000, 100);
+  EXPECT_FALSE(parse_scenario("[[servers]]\nlatencies_ms = []"));
+  EXPECT_FALSE(parse_scenario("[[servers]]\nlatencies_ms = [90]\nsigma = 0.2"));
+}
+
 TEST(FakePolicy, SteersToTheGoalInTwentySteps) {
   const ServerGroup group;
   FakePolicy policy(group, {}, 1);

@@ -14,7 +14,6 @@ constexpr std::size_t kMaxNodes = 100'000;
 constexpr std::size_t kMaxGroups = 1'000;
 constexpr std::size_t kMaxGroupNameBytes = 64;
 constexpr double kMaxRelays = 256;
-constexpr config::Range kModelMs{0.1, 600'000};
 
 config::Range read_range(config::Table& table, std::string_view key, config::Range fallback,
                          config::Range allowed) {
@@ -25,6 +24,16 @@ config::Range read_range(config::Table& table, std::string_view key, config::Ran
     return fallback;
   }
   return {ends.front(), ends.back()};
+}
+
+std::vector<double> read_latencies(config::Table& table) {
+  if (!table.has("latencies_ms")) return {};
+  std::vector<double> latencies = table.numbers("latencies_ms", kModelMs);
+  if (latencies.empty()) table.refuse("latencies_ms", "must list some, like [310, 350, 620]");
+  for (const std::string_view key : kCurveKeys) {
+    if (table.has(key)) table.refuse(key, "has no effect beside latencies_ms; remove one of them");
+  }
+  return latencies;
 }
 
 class GroupReader {
@@ -88,6 +97,7 @@ class GroupReader {
     group.tail_from = table.duration("tail_from_ms", group.tail_from, kModelMs);
     group.tail_alpha = table.number("tail_alpha", group.tail_alpha, {0.1, 100});
     group.tail_cap = table.duration("tail_cap_ms", group.tail_cap, kModelMs);
+    group.latencies_ms = read_latencies(table);
     group.cancel_step = table.duration("cancel_step_ms", group.cancel_step, {0, kModelMs.high});
     group.bad_share = table.number("bad_share", group.bad_share, kShare);
     group.adapter = table.choice("adapter", group.adapter,

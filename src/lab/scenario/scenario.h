@@ -1,6 +1,7 @@
 // A fleet and its faults, as `leash run` and `leash sim` take them. See docs/scenarios.md.
 #pragma once
 
+#include <array>
 #include <cstddef>
 #include <cstdint>
 #include <filesystem>
@@ -44,6 +45,11 @@ struct RobotGroup {
 // How `leash run` connects a server to the fake model. The simulator always uses kBuiltin.
 enum class Adapter : std::uint8_t { kBuiltin, kOpenpi, kKserve };
 
+inline constexpr config::Range kModelMs{0.1, 600'000};
+// The keys of a server group that `latencies_ms` stands in for.
+inline constexpr std::array<std::string_view, 6> kCurveKeys = {
+    "median_ms", "sigma", "tail_share", "tail_from_ms", "tail_alpha", "tail_cap_ms"};
+
 struct ServerGroup {
   std::string name = "pool";
   NodeRange nodes;
@@ -55,6 +61,8 @@ struct ServerGroup {
   Duration tail_from = 450ms;
   double tail_alpha = 1.6;
   Duration tail_cap = 5s;
+  std::vector<double>
+      latencies_ms;             // If there are any, each draw is one of them and not the curve.
   Duration cancel_step = 35ms;  // Zero: work cannot be stopped.
   double bad_share = 0;
   Adapter adapter = Adapter::kBuiltin;

@@ -54,6 +54,9 @@ FakePolicy::FakePolicy(const ServerGroup& group, const guard::Limits& limits, st
     : group_(group), limits_(limits), random_(seed) {}
 
 Duration FakePolicy::draw_latency() {
+  if (const std::vector<double>& measured = group_.latencies_ms; !measured.empty()) {
+    return from_seconds(measured[random_() % measured.size()] / 1e3);
+  }
   if (random_.chance(group_.tail_share)) {
     const double pareto = std::pow(1 - random_.uniform(), -1 / group_.tail_alpha);
     return from_seconds(
