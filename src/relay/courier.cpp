@@ -17,6 +17,16 @@ constexpr std::size_t kMaxCopyBytes = 4096;
 // The relay's idea of a frame's age is an estimate, and the robot is the judge.
 constexpr Duration kBenefitOfDoubt = 10ms;
 constexpr int kRobotAtFaultAfter = 2;
+constexpr double kTrustedSuccess = 0.6;
+
+// A robot whose frames fail everywhere must not get well servers benched.
+void judge(ServerLink& server, RobotLink& robot, Verdict verdict, Duration took) {
+  robot.failures_in_a_row = verdict == Verdict::kGood ? 0 : robot.failures_in_a_row + 1;
+  if (robot.failures_in_a_row <= kRobotAtFaultAfter ||
+      server.reputation.success() < kTrustedSuccess) {
+    server.reputation.add(verdict, took);
+  }
+}
 
 }  // namespace
 
@@ -32,36 +42,29 @@ RobotLink* Courier::on_answer(Instant now, ServerLink& from, const wire::Answer&
   }
   const bool answered = answer.outcome() == wire::Answer::ANSWERED;
   const bool valid = answered && write_plan(*robot, from.name, answer);
-  const bool wrong = answered ? !valid : answer.outcome() == wire::Answer::FAILED;
-  const bool late = answer.outcome() == wire::Answer::CANCELLED && !job->recalled;
-  robot->failures_in_a_row = valid ? 0 : robot->failures_in_a_row + (wrong || late ? 1 : 0);
-  if (valid || ((wrong || late) && (robot->failures_in_a_row <= kRobotAtFaultAfter ||
-                                    from.reputation.success() < 0.6))) {
-    from.reputation.add(valid   ? Verdict::kGood
-                        : wrong ? Verdict::kWrong
-                                : Verdict::kLate,
-                        now - job->sent);
+  const bool in_time = now <= job->useless + kBenefitOfDoubt;
+  if (answered ? !valid : answer.outcome() == wire::Answer::FAILED) {
+    judge(from, *robot, Verdict::kWrong, now - job->sent);
+  } else if (valid || (answer.outcome() == wire::Answer::CANCELLED && !job->recalled)) {
+    judge(from, *robot, valid && in_time ? Verdict::kGood : Verdict::kLate, now - job->sent);
   }
 
   auto& flights = robot->outlook.flights;
-  const auto flight = std::ranges::find_if(flights, [&](const Flight& f) {
-    return f.server == from.channel.link() && f.request == job->request;
+  const std::uint64_t frame = answer.frame().number();
+  const bool usable = valid && in_time && robot->accepts(answer.frame());
+  // A probe has no flight of its own, so the lease is looked up by its frame.
+  const auto same_frame = std::ranges::find(flights, frame, &Flight::frame);
+  if (usable && same_frame != flights.end()) robot->outlook.granted = same_frame->lease;
+  std::erase_if(flights, [&](const Flight& flight) {
+    return flight.server == from.channel.link() && flight.request == job->request;
   });
-  const bool in_time = flight == flights.end() || now <= flight->useless + kBenefitOfDoubt;
-  if (valid && in_time && robot->accepts(answer.frame())) {
-    // A probe has no flight of its own. The one that it shadows is then recalled too.
-    const auto same = std::ranges::find(flights, answer.frame().number(), &Flight::frame);
-    if (same != flights.end()) robot->outlook.granted = same->lease;
-    if (flight != flights.end()) flights.erase(flight);
+  if (usable) {
     send_plan(now, *robot);
-    return robot;
-  }
-  counts_.add(valid      ? Event::kAnswerStale
-              : answered ? Event::kAnswerInvalid
-                         : Event::kAnswerMissing);
-  if (flight != flights.end()) {
-    robot->note(TimelineEvent::Kind::kNoPlan, now, flight->frame);
-    flights.erase(flight);
+  } else {
+    counts_.add(valid      ? Event::kAnswerStale
+                : answered ? Event::kAnswerInvalid
+                           : Event::kAnswerMissing);
+    robot->note(TimelineEvent::Kind::kNoPlan, now, frame);
   }
   return robot;
 }

@@ -3,6 +3,7 @@
 
 #include <algorithm>
 #include <cstdint>
+#include <cstdlib>
 
 #include "guard/units.h"
 
@@ -39,13 +40,19 @@ class Reputation {
   static constexpr double kSuccessGain = 0.35;
   static constexpr Duration kLongestCounted = 520ms;
 
-  // The mean of all samples at first, then of about the last kMemory.
+  // The mean of all samples at first, then of about the last kMemory. It starts again when a few in
+  // a row lie far to one side, so a server that has changed is not judged by its past.
   struct Mean {
     static constexpr int kMemory = 64;
+    static constexpr int kChangeAfter = 3;
     Duration value{};
     int samples = 0;
+    int run = 0;  // Far above the mean, or if negative, far below.
 
     void add(Duration sample) {
+      const int side = sample > value * 4 / 3 ? 1 : sample < value * 4 / 5 ? -1 : 0;
+      run = side * run > 0 ? run + side : side;
+      if (std::abs(run) >= kChangeAfter) samples = run = 0;
       samples = std::min(samples + 1, kMemory);
       value += (sample - value) / samples;
     }

@@ -48,7 +48,10 @@ bool ServerLink::on_offer(Instant now, const wire::Offer& offer) {
 
 std::uint64_t ServerLink::start(Instant now, LinkId robot, wire::Envelope& message) {
   --(free_ > 0 ? free_ : spare_);
-  jobs_.push_back({.request = ++requests_, .robot = robot, .sent = now});
+  jobs_.push_back({.request = ++requests_,
+                   .robot = robot,
+                   .sent = now,
+                   .useless = now + Duration(message.request().budget_us())});
   message.mutable_request()->set_id(requests_);
   channel.send(message);
   return requests_;

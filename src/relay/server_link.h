@@ -23,6 +23,7 @@ struct Job {
   std::uint64_t request = 0;
   LinkId robot{};
   Instant sent;
+  Instant useless;        // The end of its budget.
   bool recalled = false;  // The relay cancelled it, so it says nothing of the server.
 };
 

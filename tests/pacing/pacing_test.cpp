@@ -76,6 +76,17 @@ TEST(Pacing, AModelFasterThanTheFirstGuessGetsToShowIt) {
   EXPECT_GT(run.report.fresh_share, 0.9);
 }
 
+TEST(Pacing, ASlowNetworkIsNotHeldAgainstServersOnceItHasPassed) {
+  const Simulated run(R"(
+    warmup_s = 12
+    duration_s = 10
+    relays = {count = 1}
+    robots = [{count = 10, frame_kb = 2, trip_m = [50, 60]}]
+    servers = [{count = 30}]
+    faults = [{at_s = 2, for_s = 6, kind = "link", target = "pool", delay_ms = 450}])");
+  EXPECT_GT(run.report.fresh_share, 0.78);
+}
+
 TEST(Pacing, PinnedRobotsGetTheirServersBackAfterARestart) {
   const Simulated run(R"(
     seed = 2
