@@ -54,7 +54,8 @@ class Timer {
   Timer& operator=(const Timer&) = delete;
   ~Timer();
 
-  // Replaces the last time. Moving it a little later costs no system call. Instant::max() means never.
+  // Replaces the last time. Moving it a little later costs no system call. Instant::max() means
+  // never.
   void set(Instant time);
   void cancel() { set(Instant::max()); }
 

@@ -30,6 +30,7 @@ void Dispatcher::on_frame(Instant now, RobotLink& robot) {
 
 void Dispatcher::on_refused(Instant now, RobotLink& robot, std::uint64_t frame) {
   robot.pace.spent_s -= to_seconds(supply_.service);
+  robot.allowance.spend(-to_seconds(supply_.service));
   // Either the loan fell through, or another relay has borrowed this one's slot.
   governor_.on_borrowed(-1);
   const bool only_a_probe = std::ranges::count(robot.outlook.flights, frame, &Flight::frame) > 0;
@@ -69,6 +70,7 @@ void Dispatcher::dispatch(Instant now, RobotLink& robot, const Match& match) {
   if (server.free(now) == 0) governor_.on_borrowed(1);
   pace.requested = now;
   pace.spent_s += to_seconds(supply_.service_of(server));
+  robot.allowance.spend(to_seconds(supply_.service_of(server)));
 
   // With slots to spare, a second request for a tardy answer is cheaper than a stop.
   Instant doubted = robot.deadline();

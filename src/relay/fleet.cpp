@@ -26,8 +26,10 @@ Fleet::Fleet(wire::Network& network, Duration max_wait, Counts& counts, std::uin
 }
 
 void Fleet::add_robot(Instant now, LinkId link, const wire::Identity& peer) {
-  robots_by_name_[peer.name] =
-      &robots_.try_emplace(link, now, wire::Channel(network_, link), peer).first->second;
+  RobotLink& added =
+      robots_.try_emplace(link, now, wire::Channel(network_, link), peer).first->second;
+  robots_by_name_[peer.name] = &added;
+  added.allowance = last_gone_.first == peer.name ? last_gone_.second : Allowance();
 }
 
 void Fleet::add_server(Instant now, LinkId link, const wire::Identity& peer) {
@@ -38,6 +40,7 @@ void Fleet::add_server(Instant now, LinkId link, const wire::Identity& peer) {
 void Fleet::forget(Instant now, LinkId link) {
   if (RobotLink* gone = robot(link)) {
     if (gone->pool != nullptr) gone->pool->remove(*gone);
+    last_gone_ = {gone->name, gone->allowance};
     if (robot(gone->name) == gone) robots_by_name_.erase(gone->name);
     robots_.erase(link);
   }

@@ -50,6 +50,8 @@ class Fleet {
   Random random_;
   std::unordered_map<LinkId, RobotLink> robots_;
   std::unordered_map<std::string, RobotLink*> robots_by_name_;
+  // A new handshake ends the old link just before the new one comes up, and must refill nothing.
+  std::pair<std::string, Allowance> last_gone_;
   std::unordered_map<LinkId, ServerLink> servers_;
   std::map<std::string, Pool> pools_;  // By pinned version. The empty one is always there.
   std::map<std::string, int> slots_by_version_;

@@ -63,7 +63,12 @@ void Pool::share_out(Instant now, double usable) {
     }
   }
   level_ = supply_.slots == 0 ? 0 : demand_.level(governor_.fill() * usable * supply_.slots);
-  for (RobotLink* robot : robots_) set_share(*robot);
+  for (RobotLink* robot : robots_) {
+    set_share(*robot);
+    const double reserved =
+        robot->pace.in_turn ? std::min<double>(robot->pace.need, supply_.slots) : 0;
+    robot->allowance.settle(now, robot->weight * level_, reserved, max_wait_);
+  }
 }
 
 void Pool::set_share(RobotLink& robot) const {

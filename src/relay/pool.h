@@ -14,7 +14,7 @@ namespace leash::relay {
 class Pool {
  public:
   Pool(Duration max_wait, Counts& counts, Random& random)
-      : dispatcher_(supply_, governor_, counts, random), turns_(max_wait) {}
+      : max_wait_(max_wait), dispatcher_(supply_, governor_, counts, random), turns_(max_wait) {}
 
   void add(Instant now, RobotLink& robot);
   void remove(RobotLink& robot);
@@ -43,6 +43,7 @@ class Pool {
   void share_out(Instant now, double usable);
   void set_share(RobotLink& robot) const;
 
+  Duration max_wait_;
   std::vector<RobotLink*> robots_;
   std::vector<ServerLink*> servers_;
   Supply supply_;

@@ -115,7 +115,8 @@ void RobotLink::note(TimelineEvent::Kind kind, Instant now, std::uint64_t frame,
 }
 
 bool RobotLink::wanting(Instant now) const {
-  return attached() && last_.motion() != wire::PARKED && last_.motion() != wire::HALTED &&
+  return attached() && !allowance.exhausted() && last_.motion() != wire::PARKED &&
+         last_.motion() != wire::HALTED &&
          now - heard_ <= (last_.in_turn() ? kSilenceInTurn : kSilenceWaiting);
 }
 

@@ -7,6 +7,7 @@
 #include <optional>
 #include <string>
 
+#include "relay/allowance.h"
 #include "relay/cadence.h"
 #include "relay/mesh.h"
 #include "relay/outlook.h"
@@ -49,7 +50,7 @@ class RobotLink {
   void note(TimelineEvent::Kind kind, Instant now, std::uint64_t frame, Instant lease_end = {});
 
   [[nodiscard]] bool attached() const { return last_.epoch() != 0; }
-  // It is attached, alive, and able to use a plan.
+  // It is attached, alive, able to use a plan, and within its allowance.
   [[nodiscard]] bool wanting(Instant now) const;
   [[nodiscard]] Instant heard() const { return heard_; }
   [[nodiscard]] const wire::Heartbeat& last() const { return last_; }
@@ -69,6 +70,7 @@ class RobotLink {
   DirectoryFeed directory_feed;
   Pool* pool = nullptr;  // Set while it is attached.
   Pace pace;
+  Allowance allowance;
   Outlook outlook;
   HeldFrame held;
   std::unique_ptr<Rescued> rescued;

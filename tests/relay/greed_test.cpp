@@ -1,0 +1,117 @@
+// One robot's key is in the wrong hands. Whatever it says, the others keep their share of the pool.
+#include <gtest/gtest.h>
+
+#include <deque>
+
+#include "relay/relay.h"
+#include "rig/test_robot.h"
+#include "rig/test_server.h"
+#include "wire/datagram.h"
+
+namespace leash::relay {
+namespace {
+
+struct Lie {
+  std::string name;
+  std::function<void(wire::Heartbeat&)> in_heartbeats = [](wire::Heartbeat&) {};
+  Duration frame_period = 66'667us;
+  int copies = 1;  // Of each datagram.
+};
+
+// Stands before the relay, and makes "robot-0" tell the lie.
+class Mouthpiece final : public wire::Node {
+ public:
+  Mouthpiece(wire::Node& relay, const Lie& lie) : relay_(relay), lie_(lie) {}
+
+  void on_link_up(Instant now, LinkId link, const wire::Identity& peer) override {
+    if (peer.name == "robot-0") liar_ = link;
+    relay_.on_link_up(now, link, peer);
+  }
+  void on_link_down(Instant now, LinkId link) override { relay_.on_link_down(now, link); }
+  void on_datagram(Instant now, LinkId link, std::string_view datagram) override {
+    if (link != liar_) return relay_.on_datagram(now, link, datagram);
+    wire::Envelope message;
+    message.ParseFromString(std::string(datagram.substr(wire::kWholeHeaderBytes)));
+    if (message.has_heartbeat()) lie_.in_heartbeats(*message.mutable_heartbeat());
+    const std::string told =
+        std::string(datagram.substr(0, wire::kWholeHeaderBytes)) + message.SerializeAsString();
+    for (int copy = 0; copy < lie_.copies; ++copy) relay_.on_datagram(now, link, told);
+  }
+  void on_timer(Instant now) override { relay_.on_timer(now); }
+  [[nodiscard]] Instant next_timer() const override { return relay_.next_timer(); }
+
+ private:
+  wire::Node& relay_;
+  const Lie& lie_;
+  LinkId liar_{};
+};
+
+// Sixteen robots share eight slots. Gives the part of the requests that brought the others no
+// plan, over one robot's fair part. The first minute holds the burst that any robot is allowed.
+double gain_from(const Lie& lie) {
+  constexpr int kRobots = 16;
+  rig::Switchboard board;
+  double plans = 0;
+  double liars_plans = 0;
+  rig::Port& port = board.add("relay", wire::Role::kRelay);
+  Relay relay(board.now(),
+              {.name = "relay",
+               .address = "relay",
+               .on_plan =
+                   [&](const wire::Plan& plan) {
+                     ++plans;
+                     liars_plans += plan.robot() == "robot-0" ? 1 : 0;
+                   }},
+              port, 1);
+  Mouthpiece mouthpiece(relay, lie);
+  port.plug(mouthpiece);
+  rig::TestServer pool(board, {"pool", {"relay"}, kRobots / 2});
+  pool.latency = 350ms;
+  pool.warm_up();
+  std::deque<rig::TestRobot> robots;
+  for (int i = 0; i < kRobots; ++i) {
+    rig::TestRobot& robot = robots.emplace_back(board, fmt::format("robot-{}", i), guard::Limits{},
+                                                std::vector<std::string>{"relay"});
+    robot.frame_period = i == 0 ? lie.frame_period : Lie().frame_period;
+    robot.pilot().set_instruction(board.now(), "go");
+    board.run_for(7ms);
+  }
+  board.run_for(60s);
+  plans = liars_plans = 0;
+  const auto calls_before = static_cast<double>(pool.frames.size());
+  board.run_for(200s);
+  const double calls = static_cast<double>(pool.frames.size()) - calls_before;
+  EXPECT_GT(plans, 1000);
+  return (calls - (plans - liars_plans)) / calls * kRobots;
+}
+
+TEST(Greed, NoLieWinsMuchMoreOfAShortPool) {
+  const std::vector<Lie> lies{
+      {.name = "flood", .frame_period = 667us, .copies = 100},
+      {"credit", [](wire::Heartbeat& beat) { beat.set_credit_ms(1 << 30); }},
+      {"never advances",
+       [](wire::Heartbeat& beat) {
+         beat.set_advanced_mm(0);
+         beat.set_waited_ms(1 << 30);
+       }},
+      {"slow",
+       [](wire::Heartbeat& beat) {
+         beat.set_advanced_mm(0);
+         beat.mutable_profile()->set_max_speed_um_s(1);
+       }},
+      {"always arriving",
+       [beats = 0U](wire::Heartbeat& beat) mutable {
+         beat.set_in_turn(true);
+         beat.set_credit_ms(1 << 30);
+         if (++beats % 20 == 0) beat.set_epoch(0);
+       }},
+      {"short lease",
+       [](wire::Heartbeat& beat) { beat.mutable_profile()->set_expire_after_us(1); }},
+      {"fast, short lease",
+       [](wire::Heartbeat& beat) { beat.mutable_profile()->set_expire_after_us(1); }, 1ms},
+  };
+  for (const Lie& lie : lies) EXPECT_LT(gain_from(lie), 1.75) << lie.name;
+}
+
+}  // namespace
+}  // namespace leash::relay
