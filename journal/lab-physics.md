@@ -37,7 +37,7 @@ robot's measured CPU includes its radio's delay queue.
 - **The first real fleet broke P1 by one microsecond**, once in four runs of 130 s: "a plan started
   when frame 55 was 500.001 ms old". The guard checked the age, and the command left a moment later.
   Each command now carries the time by which the base must have it.
-- **400 robots on two processors missed ticks although they had real-time priority.** All the misses
+- **400 robots on two processors missed ticks although they had real-time priority.** The misses
   were in a robot's first ten ticks. The thread that had started the tick thread was to raise its
   priority, and had not been scheduled again. The tick thread now does that itself.
 - **In that test the physics then starved for 20 s** and lost its place in the rings, as one

@@ -69,15 +69,13 @@ Result<> Fleet::make(const FaultEvent& event) {
     records_.write(records::Fault{site_.clock.now(), event.fault, std::string(name_of(fault.kind)),
                                   scenario_.nodes[node].name, !event.made});
   };
-  // Waiting for one process to die must not spare the others for that long.
-  if (event.made && ends_process(fault.kind) && fault.kind != FaultKind::kDrain) {
-    for (auto at = first; at != end; ++at) {
-      if (at->second.child) at->second.child->signal(SIGKILL);
-    }
+  // A fault's two records enclose its effect. Every target is hit before any is waited for.
+  for (auto at = first; event.made && at != end; ++at) {
+    record(at->first);
+    if (ends_process(fault.kind) && fault.kind != FaultKind::kDrain) send_kill(at->second);
+    if (fault.kind == FaultKind::kPause) set_paused(at->first);
   }
-  // A fault's two records enclose its effect.
   for (auto at = first; at != end; ++at) {
-    if (event.made) record(at->first);
     Result<> done = event.made ? strike(at->first, fault.kind) : Result<>();
     if (done) done = settle(at->first);
     if (!done) return done;
@@ -108,11 +106,16 @@ Result<> Fleet::settle(NodeIndex node) {
   if (!process.child && !process.crashed && should_be_up(scenario_, node, bookmark_.followed)) {
     if (Result<> started = start(node); !started) return started;
   }
+  set_paused(node);
+  return {};
+}
+
+void Fleet::set_paused(NodeIndex node) {
+  Process& process = processes_[node];
   const bool paused = suffers(scenario_, node, FaultKind::kPause, bookmark_.followed);
   if (process.child && std::exchange(process.paused, paused) != paused) {
     process.child->signal(paused ? SIGSTOP : SIGCONT);
   }
-  return {};
 }
 
 Result<> Fleet::start(NodeIndex node) {
@@ -142,10 +145,17 @@ void Fleet::ask_to_end(Process& process) {
   if (process.child && !std::exchange(process.asked_to_end, true)) process.child->signal(SIGTERM);
 }
 
+void Fleet::send_kill(Process& process) const {
+  if (!process.child || process.killed_at) return;
+  process.child->signal(SIGKILL);
+  process.killed_at = site_.clock.now();
+}
+
 void Fleet::kill(NodeIndex node) {
   std::optional<Child>& child = processes_[node].child;
   if (!child) return;
-  const Ending ending = child->kill();
+  send_kill(processes_[node]);
+  const Ending ending = child->wait();
   note_end(node, ending.signal == SIGKILL ? Event::kKilled : judge(node, ending), ending);
 }
 
@@ -173,7 +183,8 @@ void Fleet::note_end(NodeIndex node, Event event, const Ending& ending) {
   processes_[node].child.reset();
   Locker& locker = site_.locker(node);
   const Traffic traffic = std::exchange(locker.traffic, {});
-  records_.write(records::Life{site_.clock.now(), name, event});
+  const Duration at = processes_[node].killed_at.value_or(site_.clock.now());
+  records_.write(records::Life{at, name, event});
   locker.up = false;
   records_.write(records::Usage{name, ending.cpu, ending.peak_kb * 1024, traffic.sent_bytes,
                                 traffic.received_bytes});
@@ -188,9 +199,7 @@ void Fleet::shut_down_robots() {
 }
 
 void Fleet::kill_all() {
-  for (const auto& [node, process] : processes_) {
-    if (process.child) process.child->signal(SIGKILL);
-  }
+  for (auto& [node, process] : processes_) send_kill(process);
   for (const NodeIndex node : site_.nodes) kill(node);
 }
 

@@ -37,6 +37,7 @@ class Fleet {
  private:
   struct Process {
     std::optional<Child> child;
+    std::optional<Duration> killed_at;  // Reaping it can take tens of milliseconds more.
     bool asked_to_end = false;
     bool paused = false;
     bool crashed = false;
@@ -48,6 +49,8 @@ class Fleet {
   Result<> start(NodeIndex node);
   void note_outage();
   void ask_to_end(Process& process);
+  void set_paused(NodeIndex node);
+  void send_kill(Process& process) const;
   void kill(NodeIndex node);
   records::Life::Event judge(NodeIndex node, const Ending& ending);
   void note_end(NodeIndex node, records::Life::Event event, const Ending& ending);
