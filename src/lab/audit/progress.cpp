@@ -15,11 +15,12 @@ class TripMeter {
       : measured_(measured),
         progress_(progress),
         to_goal_um_(start.to_goal_um),
-        wait_from_(start.at),
-        wait_from_um_(start.to_goal_um) {}
+        wait_from_(start.at) {}
 
   void see(const Motor& row) {
     count(row);
+    // From the first row and not the trip's start, so that motors.csv gives the same marks.
+    if (!seen_any_) wait_from_um_ = row.to_goal_um;
     if (wait_from_um_ - row.to_goal_um >= kMetreUm) {
       end_wait(row.at);
       wait_from_um_ = row.to_goal_um;
@@ -70,7 +71,7 @@ class TripMeter {
   Progress& progress_;
   std::int64_t to_goal_um_;
   Duration wait_from_;
-  std::int64_t wait_from_um_;
+  std::int64_t wait_from_um_ = 0;
   Motor last_;
   bool seen_any_ = false;
   bool led_ = false;  // A plan has started on this trip.
