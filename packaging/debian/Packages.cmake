@@ -14,6 +14,7 @@ set(CPACK_DEBIAN_PACKAGE_CONTROL_STRICT_PERMISSION ON)
 
 set(CPACK_DEBIAN_MAIN_PACKAGE_NAME leash)
 set(CPACK_DEBIAN_MAIN_DESCRIPTION "The relay, the server, the operator's tools and the simulator.")
+set(CPACK_DEBIAN_MAIN_PACKAGE_RECOMMENDS ca-certificates)
 
 set(CPACK_DEBIAN_ROBOT_PACKAGE_NAME leash-robot)
 set(CPACK_DEBIAN_ROBOT_DESCRIPTION "The robot's side, as a ROS 2 bridge that needs no ROS install.")

@@ -139,6 +139,7 @@ std::string Bridge::bad_stamp(WallTime stamp) const {
 }
 
 void Bridge::review() {
+  participant_.nudge();
   command_health_.well = base_.listens();
   command_health_.trouble = fmt::format("no base subscribes to it as a {}",
                                         config_.ros.stamped ? "TwistStamped" : "Twist");

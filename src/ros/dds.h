@@ -32,6 +32,9 @@ class Participant {
   explicit Participant(const Settings& settings);
 
   [[nodiscard]] dds_entity_t get() const { return participant_.get(); }
+  // Cyclone's timers sleep on the wall clock, so after a step back it falls silent for as long as
+  // the step, and its peers forget it. This wakes them.
+  void nudge() const { dds_assert_liveliness(get()); }
 
  private:
   Entity domain_;

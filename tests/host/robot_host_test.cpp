@@ -209,7 +209,7 @@ TEST_F(RobotHostTest, AStalledDiskStopsPlansAndNotTicks) {
 TEST_F(RobotHostTest, CommandsNothingUntilTheBaseIsAtRest) {
   base.at_rest = false;
   start();
-  ASSERT_TRUE(ticks_on(50));
+  ASSERT_TRUE(eventually([&] { return warned("at rest"); }));
   EXPECT_EQ(base.sent, 0U);
   base.at_rest = true;
   EXPECT_TRUE(drives());

@@ -14,6 +14,7 @@ namespace leash::host {
 namespace {
 
 constexpr Duration kFirstFrameWait = 200ms;
+constexpr Duration kSilenceWorthAWord = 2s;
 
 }  // namespace
 
@@ -41,6 +42,10 @@ class RobotHost::Control final : private robot::PilotPorts {
     if (!robot_) start(std::nullopt);
     for (guard::Report report; ticks_->take_report(report);) {
       robot_->pilot().on_report(now(), report);
+      silent_ticks_ = report.command ? 0 : silent_ticks_ + 1;
+      if (silent_ticks_ == kSilenceWorthAWord / kTickPeriod) {
+        warn_("the motors get no commands until the base reports that it is at rest");
+      }
     }
     event(now(), *robot_);
     timer_.set(robot_->next_timer());
@@ -161,6 +166,7 @@ class RobotHost::Control final : private robot::PilotPorts {
   Warn warn_;
   const BootId boot_{entropy()};
   std::uint64_t frames_ = 0;
+  Tick silent_ticks_ = 0;
   PastImages past_images_;
   std::deque<SentImage> sent_images_;  // Those from which a plan may still come, oldest first.
   std::optional<std::pair<Epoch, wire::Motion>> told_;
