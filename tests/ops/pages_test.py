@@ -107,12 +107,13 @@ class Pages(unittest.TestCase):
             self.wait_for('relays', 'relays:1')
             WebDriverWait(self.browser, 120).until(
                 lambda browser: browser.execute_script('return floor.robots.name.length === 6'))
-            x, y = self.browser.execute_script('''
+            # In one step, because robots move and the floor is fitted to them again.
+            self.browser.execute_script('''
                 const { x, y } = floor.pixels();
-                return [x[0] - floor.canvas.clientWidth / 2, y[0] - floor.canvas.clientHeight / 2];
+                const { left, top } = floor.canvas.getBoundingClientRect();
+                floor.canvas.dispatchEvent(
+                  new MouseEvent('click', { clientX: left + x[0], clientY: top + y[0] }));
             ''')
-            webdriver.ActionChains(self.browser, duration=0).move_to_element_with_offset(
-                self.browser.find_element('id', 'floor'), x, y).click().perform()
             self.wait_for('robot', 'drive to')
             self.wait_for('timeline', 'Lease from frame')
             self.wait_for('timeline', 'Epoch')
@@ -123,9 +124,11 @@ class Pages(unittest.TestCase):
         with serving('watch', big_relay.serve(10_000), '--listen', '127.0.0.1:0') as url:
             self.browser.get(url)
             self.wait_for('legend', '2,500 driving')
-            self.browser.find_element('id', 'find').send_keys(big_relay.robot_name(7) + '\n')
+            self.browser.find_element('id', 'floor').click()
             self.wait_for('robot', big_relay.INSTRUCTION)
-            self.assertIn(big_relay.robot_name(7), self.text('robot'))
+            self.browser.find_element('id', 'find').clear()
+            self.browser.find_element('id', 'find').send_keys(big_relay.robot_name(7) + '\n')
+            self.wait_for('robot', big_relay.robot_name(7))
             self.assertIn(big_relay.MODEL, self.text('models'))
             self.assertIn('<i>relay', self.text('relays'))
             self.assertEqual(self.count('main img, main script, #relays i'), 0)
