@@ -51,6 +51,8 @@ TEST(Judge, SeesAFleetOrARobotThatStaysDown) {
   EXPECT_EQ(failure_of({kFleet, {fault("kill", "relays", "for_s = 1")}}), "");
   EXPECT_THAT(failure_of({kFleet, {fault("kill", "pickers")}}), StartsWith("slow recovery"));
   EXPECT_THAT(failure_of({kFleet, {fault("kill", "pickers:2")}}), StartsWith("left behind"));
+  EXPECT_THAT(failure_of({kFleet, {fault("local_stop", "pickers", "for_s = 1.2\nevery_s = 2")}}),
+              StartsWith("lasting slowness"));
 }
 
 TEST(Shrink, KeepsOnlyTheFaultThatMatters) {

@@ -38,6 +38,10 @@ double robots_sustained(const lab::Scenario& scenario) {
   }
   double robots = 0;
   for (const lab::ServerGroup& group : scenario.servers) {
+    const auto refuses = [&](const lab::RobotGroup& pinned) {
+      return !pinned.model_version.empty() && pinned.model_version != group.model_version;
+    };
+    if (std::ranges::any_of(scenario.robots, refuses)) continue;
     const double work_s = to_seconds(group.median) * std::exp(2 * group.sigma);
     const double drives_s = to_seconds(scenario.limits.expire_after - delays) - work_s;
     robots += group.slots * group.nodes.size() / std::ceil(work_s / std::max(drives_s, 0.06));

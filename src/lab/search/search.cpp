@@ -4,6 +4,8 @@
 
 #include <exception>
 #include <map>
+#include <numeric>
+#include <span>
 #include <vector>
 
 #include "base/time.h"
@@ -16,6 +18,9 @@
 
 namespace leash::search {
 namespace {
+
+constexpr std::size_t kFinalSeconds = 5;
+constexpr double kLeastOfHealthyPace = 0.6;
 
 // Empty if there is none.
 Result<std::string> failure_beyond_the_promises(const lab::Scenario& scenario,
@@ -32,18 +37,51 @@ Result<std::string> failure_beyond_the_promises(const lab::Scenario& scenario,
   return recovery.shortfall().value_or("");
 }
 
-Result<Verdict> judge(const lab::Scenario& scenario, const std::filesystem::path& dir) {
+Result<audit::Report> simulate_and_audit(const lab::Scenario& scenario,
+                                         const std::filesystem::path& dir) {
+  return sim::simulate(scenario, dir).and_then([&] { return audit::audit_run({dir}); });
+}
+
+double final_fresh_share(const audit::Report& report) {
+  const auto last = std::span(report.fresh_share_by_second).last(kFinalSeconds);
+  return std::accumulate(last.begin(), last.end(), 0.0) / kFinalSeconds;
+}
+
+// Compares the end of the run with the same fleet's pace when it has had no faults.
+Result<std::string> lasting_slowness(const Trial& trial, double fresh_share,
+                                     const std::filesystem::path& dir) {
+  if (fresh_share >= kLeastOfHealthyPace) return "";
+  return lab::parse_scenario(trial.fleet)
+      .and_then([&](const lab::Scenario& healthy) {
+        return simulate_and_audit(healthy, dir / "healthy");
+      })
+      .map([&](const audit::Report& report) {
+        const double healthy = final_fresh_share(report);
+        if (fresh_share >= kLeastOfHealthyPace * healthy) return std::string();
+        return fmt::format(
+            "lasting slowness: in the last {} s plans drove {:.0f}% of the ticks, and {:.0f}% with "
+            "no faults",
+            kFinalSeconds, 100 * fresh_share, 100 * healthy);
+      });
+}
+
+Result<Verdict> try_to_judge(const Trial& trial, const std::filesystem::path& dir) {
+  const Result<lab::Scenario> scenario = lab::parse_scenario(trial.text());
   const Result<audit::Report> report =
-      sim::simulate(scenario, dir).and_then([&] { return audit::audit_run({dir}); });
+      scenario.and_then([&](const lab::Scenario& read) { return simulate_and_audit(read, dir); });
   if (!report) return tl::unexpected(report.error());
   const auto verdict = [&](std::string failure) {
-    return Verdict{std::move(failure), scenario.robot_count() * to_seconds(scenario.end()) / 3600,
+    return Verdict{std::move(failure), scenario->robot_count() * to_seconds(scenario->end()) / 3600,
                    report->metres};
   };
   if (report->broken_promises > 0) return verdict("broken promise: " + report->findings.at(0));
   return records::Reader::open({dir})
       .and_then([&](const records::Reader& reader) {
-        return failure_beyond_the_promises(scenario, reader);
+        return failure_beyond_the_promises(*scenario, reader);
+      })
+      .and_then([&](std::string failure) -> Result<std::string> {
+        if (!failure.empty()) return failure;
+        return lasting_slowness(trial, final_fresh_share(*report), dir);
       })
       .map(verdict);
 }
@@ -58,10 +96,7 @@ Result<std::string> kind_of_failure(const Trial& trial) {
 }  // namespace
 
 Verdict judge(const Trial& trial, const std::filesystem::path& dir) try {
-  const Result<Verdict> verdict =
-      lab::parse_scenario(trial.text()).and_then([&](const lab::Scenario& scenario) {
-        return judge(scenario, dir);
-      });
+  const Result<Verdict> verdict = try_to_judge(trial, dir);
   return verdict ? *verdict : Verdict{"error: " + verdict.error().message};
 } catch (const std::exception& error) {
   return {fmt::format("error: {}", error.what())};

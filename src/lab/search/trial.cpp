@@ -102,6 +102,7 @@ class Draw {
   void draw_robots(std::string_view name, int count, bool dwells) {
     Table table("[[robots]]");
     robots_.push_back({table.set("name", name), table.set("count", count)});
+    if (random_.chance(0.1)) table.set("model_version", "pool-1");
     table.set("weight", one_of({1, 1, 2, 5}));
     table.set_range("trip_m", 1, one_of({3, 10, 40}));
     if (dwells) table.set_range("dwell_s", 0, one_of({0.1, 1.0, 6.0}));
@@ -174,7 +175,7 @@ class Draw {
   void draw_time(Table& table, double shortest_s, double longest_s) {
     const double lasts_s = table.set("for_s", scattered(shortest_s, longest_s));
     double at_s = random_.uniform(0, kStormEndsS - lasts_s);
-    if (!moments_s_.empty() && random_.chance(0.6)) {
+    if (random_.chance(0.6)) {
       at_s = moments_s_[random_() % moments_s_.size()];
       at_s += one_of({-1.0, 0.0, 1.0}) * 0.5;
       at_s += random_.chance(0.5) ? scattered(0.001, 0.5) : 0;
@@ -185,7 +186,7 @@ class Draw {
 
   void draw_fault() {
     Table table("[[faults]]");
-    switch (below(13)) {
+    switch (below(14)) {
       case 0:
       case 1:
       case 2:
@@ -201,6 +202,7 @@ class Draw {
         table.set("one_way", random_.chance(0.4));
         break;
       case 5:
+      case 10:
         draw_link(table);
         break;
       case 6:
@@ -225,7 +227,7 @@ class Draw {
   void draw_link(Table& table) {
     table.set("kind", "link");
     table.set("target", draw_target(any_role()));
-    table.set("delay_ms", scattered(1.0, 2'000.0));
+    table.set("delay_ms", scattered(one_of({1.0, 100.0}), 2'000.0));
     table.set("jitter_ms", scattered(1.0, 600.0));
     table.set("loss", one_of({0.0, 0.02, 0.3}));
     table.set("duplicate", one_of({0.0, 0.1, 1.0}));
@@ -297,7 +299,7 @@ class Draw {
   std::vector<Group> robots_;
   std::vector<Group> relays_;
   std::vector<Group> servers_;
-  std::vector<double> moments_s_;
+  std::vector<double> moments_s_{0};  // At first, nodes know nothing of each other.
 };
 
 }  // namespace
