@@ -2,6 +2,8 @@
 
 #include <cmath>
 
+#include "base/time.h"
+
 namespace leash::config {
 namespace {
 
@@ -11,6 +13,17 @@ constexpr Range kAgeMs{1, 60'000};
 
 void read_micro(Table& table, std::string_view key, std::int32_t& value) {
   value = static_cast<std::int32_t>(std::lround(table.number(key, value / 1e6, kRate) * 1e6));
+}
+
+// Either key may be the one that was written, and either can mend it.
+void refuse_weak_brake(Table& table, std::string_view speed_key, std::string_view brake_key,
+                       const guard::AxisLimits& axis) {
+  const double ramp_s = to_seconds(guard::kMaxRamp);
+  table.refuse(
+      table.has(brake_key) ? brake_key : speed_key,
+      fmt::format("the robot must stop within {:g} ms; raise {} to {:g}, or lower {} to {:g}",
+                  ramp_s * 1e3, brake_key, std::ceil(axis.max_per_s / ramp_s / 1e3 + 0.05) / 1e3,
+                  speed_key, std::floor(axis.brake_per_s2 * ramp_s / 1e3) / 1e3));
 }
 
 }  // namespace
@@ -25,7 +38,14 @@ guard::Limits read_limits(Table table, Duration base_timeout) {
   read_micro(table, "max_turn_rate", limits.angular.max_per_s);
   read_micro(table, "max_turn_accel", limits.angular.accel_per_s2);
   read_micro(table, "turn_brake", limits.angular.brake_per_s2);
-  if (const auto bad = guard::find_bad_limit(limits)) table.refuse(bad->key, bad->rule);
+  const auto bad = guard::find_bad_limit(limits);
+  if (bad && bad->key == "brake") {
+    refuse_weak_brake(table, "max_speed", bad->key, limits.linear);
+  } else if (bad && bad->key == "turn_brake") {
+    refuse_weak_brake(table, "max_turn_rate", bad->key, limits.angular);
+  } else if (bad) {
+    table.refuse(bad->key, bad->rule);
+  }
   return limits;
 }
 

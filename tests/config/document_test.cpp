@@ -88,7 +88,12 @@ TEST(Document, NamesEachLimitThatIsNotAPositiveNumber) {
                   StartsWith("etc/a.toml:3: limits." + key + ": must be"));
     }
   }
-  EXPECT_THAT(error_of("name = 'a'\n[limits]\nbrake = 1"), HasSubstr("within 260 ms"));
+  EXPECT_THAT(error_of("name = 'a'\n[limits]\nbrake = 1"), HasSubstr("3: limits.brake: the robot"));
+  EXPECT_EQ(error_of("name = 'a'\n[limits]\nmax_speed = 2"),
+            "etc/a.toml:3: limits.max_speed: the robot must stop within 260 ms; raise brake to "
+            "7.693, or lower max_speed to 1.04");
+  EXPECT_EQ(error_of("name = 'a'\n[limits]\nmax_speed = 2\nbrake = 7.693"), "");
+  EXPECT_EQ(error_of("name = 'a'\n[limits]\nmax_speed = 1.04"), "");
 }
 
 TEST(Document, RefusesWhatIsNoConfig) {
