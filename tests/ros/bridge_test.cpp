@@ -269,3 +269,7 @@ TEST_F(BridgeTest, RefusesStampsFromAnotherClock) {
 
 }  // namespace
 }  // namespace leash::ros
+
+// Fast DDS 2.9 deletes each reader's statistics through a base class with no virtual destructor.
+// NOLINTNEXTLINE(bugprone-reserved-identifier)
+extern "C" const char* __asan_default_options() { return "new_delete_type_mismatch=0"; }
