@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "base/time.h"
+
 namespace leash::relay {
 namespace {
 
@@ -9,7 +11,7 @@ namespace {
 constexpr Duration kLongestHold = 30ms;
 constexpr int kMaxRefusals = 6;
 // By the relay that holds the slot, and by the others.
-constexpr Duration kProbePeriod = 1s;
+constexpr Duration kProbePeriod = 700ms;
 constexpr Duration kBystanderProbePeriod = 8s;
 
 }  // namespace
@@ -72,9 +74,11 @@ void Dispatcher::dispatch(Instant now, RobotLink& robot, const Match& match) {
   pace.spent_s += to_seconds(supply_.service_of(server));
   robot.allowance.spend(to_seconds(supply_.service_of(server)));
 
-  // With slots to spare, a second request for a tardy answer is cheaper than a stop.
   Instant doubted = robot.deadline();
-  if (pace.period) doubted = std::min(doubted, now + latency * 6 / 5);
+  if (pace.period) {
+    const Duration left = robot.outlook.granted.ends - frame.lease.captured;
+    doubted = std::min(doubted, now + robot.cadence().patience(left, latency));
+  }
   if (match.use == Match::Use::kFiller) doubted = frame.arrived;
   frame.lease.dither = random_.uniform();
   std::erase_if(robot.outlook.flights, [&](const Flight& old) { return old.useless + 1s < now; });
@@ -93,7 +97,8 @@ void Dispatcher::dispatch(Instant now, RobotLink& robot, const Match& match) {
 void Dispatcher::probe(Instant now, RobotLink& robot) {
   ServerLink* server = idle_.find_benched([&](const ServerLink& benched) {
     const Duration period = benched.free(now) > 0 ? kProbePeriod : kBystanderProbePeriod;
-    return benched.idle(now) > 0 && now - period >= benched.probed;
+    const bool mending = benched.reputation.last() == Reputation::Verdict::kGood;
+    return benched.idle(now) > 0 && (mending || now - period >= benched.probed);
   });
   if (server == nullptr) return;
   server->probed = now;

@@ -115,13 +115,14 @@ wire::Need Fleet::place(Instant now, ServerLink& server) {
   return need;
 }
 
-bool Fleet::can_serve(const RobotLink& robot) const {
+wire::Welcome Fleet::welcome(const RobotLink& robot) const {
   const std::string& version = robot.profile().model_version();
   const Pool& unpinned = pools_.at({});
   const int* pinned = find_in(slots_by_version_, version);
   const int slots = version.empty() ? unpinned.slots() : pinned != nullptr ? *pinned : 0;
   const double need = robot.pool != nullptr ? robot.pace.need : unpinned.need_of(robot);
-  return slots > 0 && slots >= need;
+  if (slots == 0) return wire::EMPTY;
+  return slots < need ? wire::SCANT : wire::OPEN;
 }
 
 RobotLink* Fleet::robot(LinkId link) { return find_in(robots_, link); }

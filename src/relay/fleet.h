@@ -30,8 +30,8 @@ class Fleet {
   // Puts the server in the needier of the pools that it could serve, and says what that need is.
   wire::Need place(Instant now, ServerLink& server);
 
-  // There are enough slots that suit the robot to join its leases.
-  [[nodiscard]] bool can_serve(const RobotLink& robot) const;
+  // By the slots that suit the robot.
+  [[nodiscard]] wire::Welcome welcome(const RobotLink& robot) const;
   [[nodiscard]] RobotLink* robot(LinkId link);
   [[nodiscard]] RobotLink* robot(const std::string& name) const;
   [[nodiscard]] ServerLink* server(LinkId link);

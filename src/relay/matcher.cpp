@@ -1,7 +1,6 @@
 #include "relay/matcher.h"
 
 #include <algorithm>
-#include <cmath>
 
 #include "base/time.h"
 
@@ -16,8 +15,6 @@ constexpr Duration kAcceptedCost = 15ms;
 constexpr Duration kBorrowingCost = 3ms;
 // For a server whose recent answers all failed.
 constexpr Duration kFailingCost = 100ms;
-// Renewals leave this many times the root of the slots free, for frames that are due.
-constexpr double kReserve = 0.15;
 constexpr Duration kRetryHopeless = 1s;
 // Gaps cost most while a robot gathers speed, so fillers go to the start of a turn.
 constexpr double kRampM = 0.5;
@@ -42,14 +39,13 @@ Match Matcher::match(Instant now, const RobotLink& robot) const {
   const RobotInstant captured = robot.held.lease.captured;
   const Lease& lease = robot.outlook.expected(captured);
   if (pace.lagging || captured >= cadence.due_from(lease, counted_on(robot))) {
-    return {Match::Use::kDue, pace.period ? best_of_all(now, -1) : best_in_lane(now, robot)};
+    return {Match::Use::kDue, pace.period ? best_of_all(now, true) : best_in_lane(now, robot)};
   }
   if (!pace.period) return {Match::Use::kFiller, filler(now, cadence)};
-  const Duration overdue = captured - cadence.renewal(lease, *pace.period);
+  const Duration overdue = captured - cadence.renewal(lease, *pace.period, supply_.latency);
   if (overdue < 0s) return {};
-  // Each frame that a renewal has lost lets it dip further into the reserve.
-  const auto lost = static_cast<double>(overdue / cadence.frame_period);
-  return {Match::Use::kRenewal, best_of_all(now, kReserve * std::sqrt(supply_.slots) - lost)};
+  // Other relays' slots are left for frames that are due, unless this renewal has failed before.
+  return {Match::Use::kRenewal, best_of_all(now, overdue >= cadence.frame_period)};
 }
 
 std::optional<RobotInstant> Matcher::send_from(Instant now, const RobotLink& robot) const {
@@ -61,7 +57,7 @@ std::optional<RobotInstant> Matcher::send_from(Instant now, const RobotLink& rob
   return robot.outlook.needed_from([&](const Lease& lease) {
     if (fills || pace.lagging) return lease.captured + cadence.frame_period / 2;
     const RobotInstant due = cadence.due_from(lease, counted_on(robot));
-    return pace.period ? std::min(due, cadence.renewal(lease, *pace.period)) : due;
+    return pace.period ? std::min(due, cadence.renewal(lease, *pace.period, supply_.latency)) : due;
   });
 }
 
@@ -85,13 +81,12 @@ ServerLink* Matcher::best_in_lane(Instant now, const RobotLink& robot) const {
   return best;
 }
 
-// The one likely to answer soonest, unless the relay has no more than `reserve` free slots.
-ServerLink* Matcher::best_of_all(Instant now, double reserve) const {
+// The one likely to answer soonest.
+ServerLink* Matcher::best_of_all(Instant now, bool may_borrow) const {
   ServerLink* best = nullptr;
   Duration least = Duration::max();
-  int free = 0;
   idle_.visit_latest(now, [&](ServerLink& server) {
-    free += server.free(now);
+    if (!may_borrow && server.free(now) == 0) return;
     const Duration cost =
         supply_.latency_of(server) + (server.free(now) == 0 ? kAlike : 0s) +
         from_seconds(to_seconds(kFailingCost) * (1 - server.reputation.success()));
@@ -99,7 +94,7 @@ ServerLink* Matcher::best_of_all(Instant now, double reserve) const {
     least = cost;
     best = &server;
   });
-  return free > reserve ? best : nullptr;
+  return best;
 }
 
 ServerLink* Matcher::filler(Instant now, const Cadence& cadence) const {

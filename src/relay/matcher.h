@@ -33,7 +33,7 @@ class Matcher {
  private:
   [[nodiscard]] Duration counted_on(const RobotLink& robot) const;
   [[nodiscard]] ServerLink* best_in_lane(Instant now, const RobotLink& robot) const;
-  [[nodiscard]] ServerLink* best_of_all(Instant now, double reserve) const;
+  [[nodiscard]] ServerLink* best_of_all(Instant now, bool may_borrow) const;
   [[nodiscard]] ServerLink* filler(Instant now, const Cadence& cadence) const;
 
   const Supply& supply_;

@@ -23,8 +23,8 @@ constexpr Duration kLongestDrain = 1500ms;
 ServerHealth health_of(Instant now, const ServerLink& server) {
   if (!server.serving(now)) return ServerHealth::kCold;
   if (!server.benched) return ServerHealth::kWell;
-  return server.reputation.last_fault() == Reputation::Verdict::kWrong ? ServerHealth::kWrong
-                                                                       : ServerHealth::kSlow;
+  return server.reputation.last() == Reputation::Verdict::kWrong ? ServerHealth::kWrong
+                                                                 : ServerHealth::kSlow;
 }
 
 }  // namespace
@@ -231,7 +231,7 @@ class Relay::Logic {
 
   [[nodiscard]] wire::Welcome welcome(Instant now, const RobotLink& robot) const {
     if (!fitness_.open(now) || fitness_.turns_away(robot.name)) return wire::CLOSED;
-    return fleet_.can_serve(robot) ? wire::OPEN : wire::EMPTY;
+    return fleet_.welcome(robot);
   }
 
   [[nodiscard]] std::optional<RobotInstant> send_from(Instant now, const RobotLink& robot) const {

@@ -18,11 +18,8 @@ class Reputation {
     service_.add(std::min(took, kLongestCounted));
     success_ += kSuccessGain * ((verdict == Verdict::kGood ? 1 : 0) - success_);
     // A fast wrong answer must not make a server look fast.
-    if (verdict == Verdict::kGood) {
-      latency_.add(took);
-    } else {
-      last_fault_ = verdict;
-    }
+    if (verdict == Verdict::kGood) latency_.add(took);
+    last_ = verdict;
   }
 
   [[nodiscard]] int samples() const { return service_.samples; }
@@ -33,7 +30,7 @@ class Reputation {
   [[nodiscard]] Duration service() const { return service_.value; }
   // The recent share of good answers.
   [[nodiscard]] double success() const { return success_; }
-  [[nodiscard]] Verdict last_fault() const { return last_fault_; }
+  [[nodiscard]] Verdict last() const { return last_; }
 
  private:
   // Two faults in a row halve a clean record, and one halves a stranger's.
@@ -61,7 +58,7 @@ class Reputation {
   Mean latency_;
   Mean service_;
   double success_ = 0.7;
-  Verdict last_fault_ = Verdict::kGood;
+  Verdict last_ = Verdict::kGood;
 };
 
 }  // namespace leash::relay

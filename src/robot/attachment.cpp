@@ -85,10 +85,10 @@ RelayLink* Attachment::choose(Instant now, bool wants_plans) {
       other->welcome >= current->welcome) {
     return other;
   }
-  if (other->welcome != wire::OPEN) return nullptr;
-  const bool starved = current->welcome == wire::EMPTY && wants_plans &&
+  const bool starved = current->welcome < other->welcome && wants_plans &&
                        now - current->welcome_since > kEmptyPatience;
-  const bool preferred = other->rank > current->rank && now - other->welcome_since > settle_;
+  const bool preferred = other->welcome == wire::OPEN && other->rank > current->rank &&
+                         now - other->welcome_since > settle_;
   return starved || preferred ? other : nullptr;
 }
 

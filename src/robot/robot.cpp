@@ -248,7 +248,7 @@ log::Hindrance::Reason Robot::relay_hindrance(Instant now) const {
   if (relay == nullptr || now - kRelaySilence > relay->echoes.overdue_at()) {
     return log::Hindrance::NO_RELAY;
   }
-  if (relay->welcome != wire::OPEN) return log::Hindrance::NO_SERVERS;
+  if (relay->welcome < wire::SCANT) return log::Hindrance::NO_SERVERS;
   return attachment_.in_turn() ? log::Hindrance::NONE : log::Hindrance::NO_TURN;
 }
 
