@@ -5,6 +5,7 @@ target_compile_definitions(leash PRIVATE LEASH_VERSION="${PROJECT_VERSION}")
 target_link_libraries(leash PRIVATE
   leash_archive
   leash_base
+  leash_capacity
   leash_search
   leash_run
   leash_io

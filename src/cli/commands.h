@@ -8,6 +8,7 @@ namespace leash::cli {
 void add_sim(CLI::App& app);
 void add_run(CLI::App& app);
 void add_demo(CLI::App& app);
+void add_capacity(CLI::App& app);
 void add_archive(CLI::App& app);
 void add_audit(CLI::App& app);
 void add_watch(CLI::App& app);

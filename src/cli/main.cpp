@@ -9,6 +9,7 @@ void add_commands(CLI::App& app) {
   add_demo(app);
   add_run(app);
   add_audit(app);
+  add_capacity(app);
   add_watch(app);
   add_robot(app);
   add_relay(app);

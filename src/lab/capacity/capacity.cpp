@@ -1,0 +1,131 @@
+#include "lab/capacity/capacity.h"
+
+#include <algorithm>
+#include <cmath>
+#include <future>
+#include <set>
+
+#include "base/time.h"
+#include "lab/audit/motion.h"
+#include "lab/capacity/latencies.h"
+#include "lab/capacity/prober.h"
+#include "lab/capacity/variant.h"
+#include "lab/records/folder.h"
+
+namespace leash::capacity {
+namespace {
+
+std::int64_t server_count(const lab::Scenario& fleet) {
+  return std::ssize(fleet.nodes) - fleet.relays.nodes.end;
+}
+
+// Enough to work on every frame for as long as its answer could be used.
+std::int64_t ample_pool(const lab::Scenario& fleet) {
+  double slots = 0;
+  for (const lab::RobotGroup& group : fleet.robots) {
+    slots += group.nodes.size() * group.camera_fps * to_seconds(fleet.limits.accept_within);
+  }
+  const double slots_each =
+      static_cast<double>(fleet.slot_count()) / static_cast<double>(server_count(fleet));
+  return std::llround(std::ceil(slots / slots_each));
+}
+
+Result<AtExpiry> answer_at(Duration expiry, const Question& question, Prober& prober) {
+  const auto measure_for = [&](Purpose purpose) -> Measure {
+    return [&prober, expiry, purpose](const std::vector<std::int64_t>& pools) {
+      return prober.measure(expiry, pools, purpose);
+    };
+  };
+  auto ceiling = std::async(std::launch::async, find_most, ample_pool(question.fleet),
+                            measure_for(Purpose::kMostShare));
+  const Result<std::vector<Outcome>> pools =
+      prober.measure(expiry, question.pools, Purpose::kDistance);
+  const Result<Outcome> most = ceiling.get();
+  if (!pools) return tl::unexpected(pools.error());
+  if (!most) return tl::unexpected(most.error());
+
+  std::vector<Outcome> known{*most};
+  known.insert(known.end(), pools->begin(), pools->end());
+  AtExpiry at{expiry, *pools, std::ranges::max(known, {}, &Outcome::fresh_share).fresh_share};
+  at.reachable = at.most_share >= question.fresh_share;
+  const double share = at.reachable ? question.fresh_share : at.most_share - kNearlyMost;
+  if (!at.reachable && share < kNearlyMost) return at;
+  return find_fewest(share, std::move(known), measure_for(Purpose::kShare)).map([&](Outcome found) {
+    at.fewest = found;
+    return at;
+  });
+}
+
+std::vector<std::string> remarks_on(const Answer& answer) {
+  const Question& question = answer.question;
+  std::vector<std::string> remarks;
+  if (question.fleet.duration > kLongestProbe && !is_steady(question.fleet)) {
+    remarks.push_back(
+        fmt::format("Only the first {} s of duration_s were simulated.", kLongestProbe / 1s));
+  }
+  for (const lab::ServerGroup& group : question.fleet.servers) {
+    if (group.model_url.empty() || !group.latencies_ms.empty()) continue;
+    remarks.push_back(fmt::format(
+        "The model_url of {} was not called, and its latency curve was used; give --latencies.",
+        group.name));
+  }
+  if (answer.broken_promises > 0) {
+    remarks.push_back(fmt::format("The simulations broke a promise {} times; see leash sim.",
+                                  answer.broken_promises));
+  }
+  return remarks;
+}
+
+}  // namespace
+
+Result<Answer> answer(Question question, int jobs) {
+  if (question.fleet.robot_count() == 0) return fail("the fleet has no robots; give them a count");
+  if (server_count(question.fleet) == 0) {
+    return fail("the fleet has no servers; give each group a count, which sets the pool's mix");
+  }
+  if (!question.latencies_ms.empty()) {
+    Result<lab::Scenario> fleet = with_latencies(question.fleet, condensed(question.latencies_ms));
+    if (!fleet) return tl::unexpected(fleet.error());
+    question.fleet = std::move(*fleet);
+  }
+  if (question.pools.empty()) question.pools = {server_count(question.fleet)};
+
+  Answer answer{std::move(question)};
+  Prober prober(answer.question.fleet, jobs);
+  std::vector<std::future<Result<AtExpiry>>> searches;
+  for (const Duration expiry :
+       std::set<Duration>{500ms, 1500ms, answer.question.fleet.limits.expire_after}) {
+    searches.push_back(std::async(std::launch::async, answer_at, expiry, std::cref(answer.question),
+                                  std::ref(prober)));
+  }
+  for (auto& search : searches) {
+    Result<AtExpiry> at = search.get();
+    if (!at) return tl::unexpected(at.error());
+    answer.expiries.push_back(std::move(*at));
+  }
+  answer.simulations = prober.runs();
+  answer.broken_promises = prober.broken_promises();
+  answer.remarks = remarks_on(answer);
+  return answer;
+}
+
+Result<> save_scenarios(const Answer& answer, const std::filesystem::path& dir) {
+  const lab::Scenario& fleet = answer.question.fleet;
+  std::filesystem::create_directories(dir);
+  for (const AtExpiry& at : answer.expiries) {
+    std::vector<std::int64_t> pools = answer.question.pools;
+    if (at.fewest.servers > 0) pools.push_back(at.fewest.servers);
+    for (const std::int64_t servers : pools) {
+      const auto file = dir / fmt::format("{:g}ms-{}.toml", audit::to_ms(at.expiry), servers);
+      const Result<> saved =
+          varied(fleet, {at.expiry, whole_shape(fleet, servers), fleet.warmup, fleet.duration})
+              .and_then([&](const lab::Scenario& whole) {
+                return records::write_text(file, whole.text);
+              });
+      if (!saved) return fail("cannot save {}: {}", file.string(), saved.error().message);
+    }
+  }
+  return {};
+}
+
+}  // namespace leash::capacity

@@ -1,0 +1,191 @@
+#include "lab/capacity/latencies.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <array>
+#include <boost/algorithm/string.hpp>
+#include <charconv>
+#include <cmath>
+#include <functional>
+#include <regex>
+
+#include "lab/capacity/sheet.h"
+#include "lab/scenario/scenario.h"
+
+namespace leash::capacity {
+namespace {
+
+using Cells = std::vector<std::string>;
+
+constexpr std::int64_t kSlices = 1000;
+// No number or heading is longer, and std::regex takes stack for each letter.
+constexpr std::size_t kLongestCell = 200;
+
+struct Unit {
+  std::string_view name;
+  double ms;
+};
+
+constexpr auto kUnits = std::to_array<Unit>({
+    {"ms", 1},    {"msec", 1},    {"msecs", 1},    {"millis", 1},         {"milliseconds", 1},
+    {"s", 1e3},   {"sec", 1e3},   {"secs", 1e3},   {"seconds", 1e3},      {"us", 1e-3},
+    {"µs", 1e-3}, {"μs", 1e-3},   {"usec", 1e-3},  {"micros", 1e-3},      {"microseconds", 1e-3},
+    {"ns", 1e-6}, {"nsec", 1e-6}, {"nanos", 1e-6}, {"nanoseconds", 1e-6},
+});
+
+// In milliseconds, or zero if the word is no unit.
+double unit_named(std::string_view word) {
+  const auto unit =
+      std::ranges::find_if(kUnits, [&](const Unit& known) { return word == known.name; });
+  return unit == kUnits.end() ? 0 : unit->ms;
+}
+
+// As in "latency_ms", "Latency (ms)" and "latencyMs".
+double unit_in(const std::string& heading) {
+  static const std::regex kHump("([a-z])([A-Z])");
+  const std::string spaced = std::regex_replace(heading.substr(0, kLongestCell), kHump, "$1 $2");
+  Cells words;
+  boost::split(words, boost::to_lower_copy(spaced), boost::is_any_of(" _-./,:()[]"));
+  std::erase(words, "");
+  return words.empty() ? 0 : unit_named(words.back());
+}
+
+bool names_a_latency(const std::string& heading) {
+  static const std::regex kWords("latenc|duration|elapsed|inference.?time|response.?time|rtt",
+                                 std::regex::icase);
+  return std::regex_search(heading.substr(0, kLongestCell), kWords);
+}
+
+struct Reading {
+  double value = 0;
+  double unit_ms = 0;  // Zero if the cell has none.
+};
+
+tl::unexpected<Error> no_time(std::string_view cell) {
+  return fail("\"{:.40}\" is no time; for a call that failed, write how long it took", cell);
+}
+
+Result<Reading> read_cell(std::string cell, char separator) {
+  static const std::regex kThousands(R"([1-9]\d{0,2}(,\d{3})+(\.\d*)?[^\d,.]*)");
+  const std::string written = cell.substr(0, kLongestCell);
+  if (written.find(',') != written.npos) {
+    if (separator == ';' || !std::regex_match(written, kThousands)) {
+      std::ranges::replace(cell, ',', '.');
+    } else if (separator == ',' || cell.find('.') != cell.npos) {
+      std::erase(cell, ',');
+    } else {
+      return fail("the comma in \"{}\" may mark thousands or decimals; write numbers like 1234.5",
+                  written);
+    }
+  }
+  Reading reading;
+  const auto [end, error] = std::from_chars(cell.data(), cell.data() + cell.size(), reading.value);
+  const std::string rest =
+      *end == 0 ? "" : boost::to_lower_copy(boost::trim_copy(std::string(end)));
+  reading.unit_ms = unit_named(rest);
+  if (error != std::errc() || (!rest.empty() && reading.unit_ms == 0)) return no_time(written);
+  return reading;
+}
+
+// A cell like "1,234" is data, though it may be refused later.
+bool is_header(const Cells& row) {
+  return std::ranges::none_of(
+      row, [](const std::string& cell) { return read_cell(cell, ',').has_value(); });
+}
+
+Result<std::size_t> choose_column(const Cells& headings, std::size_t width,
+                                  const std::string& wanted) {
+  using Test = std::function<bool(std::size_t)>;
+  const auto headed = [&](auto test) {
+    return [&headings, test](std::size_t at) { return !headings.empty() && test(headings[at]); };
+  };
+  const auto timed = [](const std::string& heading) { return unit_in(heading) > 0; };
+  const std::vector<Test> asked{
+      headed([&](const std::string& heading) { return boost::iequals(heading, wanted); }),
+      [&](std::size_t at) { return std::to_string(at + 1) == wanted; }};
+  const std::vector<Test> evident{[](std::size_t) { return true; }, headed(names_a_latency),
+                                  headed([&](const std::string& heading) {
+                                    return timed(heading) && !boost::icontains(heading, "stamp");
+                                  })};
+  for (const Test& test : wanted.empty() ? evident : asked) {
+    std::vector<std::size_t> found;
+    for (std::size_t at = 0; at < width; ++at) {
+      if (test(at)) found.push_back(at);
+    }
+    if (found.size() == 1) return found.front();
+  }
+  if (headings.empty()) return fail("give --column with a number from 1 to {}", width);
+  return fail("give --column with one of: {:.400}", fmt::to_string(fmt::join(headings, ", ")));
+}
+
+// `stated_ms` is the unit of the column or of the flag, or zero.
+Result<double> read_latency(const Sheet& sheet, std::size_t column, double stated_ms) {
+  const std::string cell = column < sheet.cells().size() ? sheet.cells()[column] : "";
+  return read_cell(cell, sheet.separator()).and_then([&](Reading reading) -> Result<double> {
+    if (!std::isfinite(reading.value)) return no_time(cell);
+    const double unit_ms = reading.unit_ms > 0 ? reading.unit_ms : stated_ms;
+    if (unit_ms == 0)
+      return fail("nothing says what unit {} is in; give --unit ms, s, us or ns", cell);
+    const double ms = reading.value * unit_ms;
+    if (ms >= lab::kModelMs.low && ms <= lab::kModelMs.high) return ms;
+    return fail("{:g} ms is not from {} to {} ms; are the column and the unit right?", ms,
+                lab::kModelMs.low, lab::kModelMs.high);
+  });
+}
+
+// An Error is about the sheet's current row.
+Result<std::vector<double>> read_rows(Sheet& sheet, const LatencyFile& file) {
+  const Cells headings = is_header(sheet.cells()) ? sheet.cells() : Cells{};
+  const std::size_t width = sheet.cells().size();
+  const Result<std::size_t> column = choose_column(headings, width, file.column);
+  if (!column) return tl::unexpected(column.error());
+  const double headed_ms = headings.empty() ? 0 : unit_in(headings[*column]);
+  const double flagged_ms = unit_named(file.unit);
+  if (headed_ms > 0 && flagged_ms > 0 && headed_ms != flagged_ms) {
+    return fail("the heading \"{:.100}\" gives another unit than --unit {}; mend one of them",
+                headings[*column], file.unit);
+  }
+  std::vector<double> latencies;
+  for (bool more = headings.empty() || sheet.next(); more; more = sheet.next()) {
+    const Cells& cells = sheet.cells();
+    if (sheet.unclosed()) return fail("a quote opens here and never closes");
+    if (cells == headings) continue;  // Files that were joined.
+    if (cells.size() > width && !cells[width].empty()) {
+      return fail("this row has more cells than the first; put quotes round a cell that holds '{}'",
+                  sheet.separator());
+    }
+    const Result<double> ms = read_latency(sheet, *column, std::max(headed_ms, flagged_ms));
+    if (!ms) return tl::unexpected(ms.error());
+    latencies.push_back(*ms);
+  }
+  return latencies;
+}
+
+}  // namespace
+
+Result<std::vector<double>> read_latencies(const LatencyFile& file) {
+  return Sheet::load(file.path).and_then([&](Sheet sheet) -> Result<std::vector<double>> {
+    Result<std::vector<double>> ms = sheet.next() ? read_rows(sheet, file) : std::vector<double>();
+    if (!ms) return fail("{}:{}: {}", file.path.string(), sheet.line(), ms.error().message);
+    if (ms->empty()) return fail("{}: it holds no latencies; write one a line", file.path.string());
+    std::ranges::sort(*ms);
+    return ms;
+  });
+}
+
+std::vector<double> condensed(const std::vector<double>& sorted_ms) {
+  const auto count = std::ssize(sorted_ms);
+  if (count <= kSlices) return sorted_ms;
+  // Each latency is kSlices wide and each slice `count`, so that slices are exactly equal.
+  std::vector<double> slices(kSlices);
+  for (std::int64_t at = 0; at < count * kSlices;) {
+    const std::int64_t end = std::min((at / kSlices + 1) * kSlices, (at / count + 1) * count);
+    slices[at / count] += sorted_ms[at / kSlices] * static_cast<double>(end - at);
+    at = end;
+  }
+  for (double& ms : slices) ms = std::round(ms / static_cast<double>(count) * 1e3) / 1e3;
+  return slices;
+}
+
+}  // namespace leash::capacity

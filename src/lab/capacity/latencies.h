@@ -1,0 +1,26 @@
+// A file of measured latencies. docs/capacity.md lists the forms that it may take.
+#pragma once
+
+#include <filesystem>
+#include <string>
+#include <vector>
+
+#include "base/result.h"
+
+namespace leash::capacity {
+
+struct LatencyFile {
+  std::filesystem::path path;
+  std::string column;  // A heading, or a number from 1. Empty: the file must make it plain.
+  std::string unit;    // Likewise.
+};
+
+// In milliseconds, sorted. It guesses no unit and skips no cell, for either would size a pool
+// wrong.
+Result<std::vector<double>> read_latencies(const LatencyFile& file);
+
+// Few enough for a scenario. Each is the mean of an equal slice, so a rare long call keeps its
+// cost.
+std::vector<double> condensed(const std::vector<double>& sorted_ms);
+
+}  // namespace leash::capacity

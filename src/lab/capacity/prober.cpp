@@ -1,0 +1,83 @@
+#include "lab/capacity/prober.h"
+
+#include <algorithm>
+#include <future>
+
+#include "base/time.h"
+#include "lab/audit/audit.h"
+#include "lab/capacity/variant.h"
+#include "lab/sim/simulate.h"
+
+namespace leash::capacity {
+namespace {
+
+constexpr Duration kSteadyWarmup = 10s;
+constexpr Duration kSteadyDistance = 60s;
+constexpr Duration kSteadyShare = 30s;
+
+}  // namespace
+
+bool is_steady(const lab::Scenario& fleet) {
+  const auto dwells = [](const lab::RobotGroup& group) { return group.dwell_s.high > 0; };
+  const auto starts_late = [](const lab::Node& node) { return node.start_at > 0s; };
+  return fleet.timeline.empty() && fleet.ambushes.empty() &&
+         std::ranges::none_of(fleet.robots, dwells) &&
+         std::ranges::none_of(fleet.nodes, starts_late);
+}
+
+void Prober::Cores::lock() {
+  std::unique_lock lock(mutex_);
+  freed_.wait(lock, [this] { return free_ > 0; });
+  --free_;
+}
+
+void Prober::Cores::unlock() {
+  const std::scoped_lock lock(mutex_);
+  ++free_;
+  freed_.notify_one();
+}
+
+Result<std::vector<Outcome>> Prober::measure(Duration expiry,
+                                             const std::vector<std::int64_t>& pools,
+                                             Purpose purpose) {
+  std::vector<std::future<Result<Outcome>>> probes;
+  probes.reserve(pools.size());
+  for (const std::int64_t servers : pools) {
+    probes.push_back(std::async(std::launch::async, [=, this] {
+      const std::scoped_lock core(cores_);
+      return probe(expiry, servers, purpose);
+    }));
+  }
+  std::vector<Outcome> outcomes;
+  for (auto& future : probes) {
+    const Result<Outcome> outcome = future.get();
+    if (!outcome) return tl::unexpected(outcome.error());
+    outcomes.push_back(*outcome);
+  }
+  return outcomes;
+}
+
+Result<Outcome> Prober::probe(Duration expiry, std::int64_t servers, Purpose purpose) {
+  const bool steady = is_steady(fleet_);
+  const Duration settled = purpose == Purpose::kDistance ? kSteadyDistance : kSteadyShare;
+  const Variant variant{expiry, sample_shape(fleet_, servers, purpose == Purpose::kMostShare),
+                        std::min(fleet_.warmup, steady ? kSteadyWarmup : kLongestProbe),
+                        std::min(fleet_.duration, steady ? settled : kLongestProbe)};
+  const std::filesystem::path dir = scratch_.path() / std::to_string(++runs_);
+  const Result<audit::Report> report =
+      varied(fleet_, variant)
+          .and_then([&](const lab::Scenario& sample) { return sim::simulate(sample, dir); })
+          .and_then([&] { return audit::audit_run({dir}); });
+  std::filesystem::remove_all(dir);
+  if (!report) return fail("cannot simulate {} servers: {}", servers, report.error().message);
+  if (std::ranges::all_of(report->groups,
+                          [](auto& group) { return group.second.wanting_s == 0; })) {
+    return fail(
+        "no robot wants to move in the measured time; see start_at_s, dwell_s and warmup_s");
+  }
+  broken_promises_ += report->broken_promises;
+  return Outcome{servers, report->fresh_share,
+                 report->metres / to_seconds(variant.duration) / variant.shape.scale};
+}
+
+}  // namespace leash::capacity

@@ -1,0 +1,165 @@
+#include "lab/capacity/shape.h"
+
+#include <algorithm>
+#include <cmath>
+#include <limits>
+#include <numeric>
+
+namespace leash::capacity {
+namespace {
+
+using Counts = std::vector<std::int64_t>;
+
+// A small pool stands idle more than a large one: 20 slots drive 7% less each than 200, and 50 2%.
+constexpr double kLeastSlots = 80;
+constexpr double kLeastSlotsPerRelay = 30;
+constexpr double kLeastDrivers = 32;
+// How far the number of robots that want to move may swing about its mean, as a share of it.
+constexpr double kMostSwing = 0.1;
+// The share of demand, of slots or of a fault's group that rounding to whole nodes may misplace.
+constexpr double kMostMisplaced = 0.03;
+constexpr double kMostRobots = 2000;
+
+// The share of its time for which a robot that is never kept waiting wants to move.
+double duty_of(const lab::RobotGroup& group, const guard::Limits& limits) {
+  const double trip_s = (group.trip_m.low + group.trip_m.high) * 1e6 / limits.linear.max_per_s;
+  return trip_s / (trip_s + group.dwell_s.low + group.dwell_s.high);
+}
+
+// Shares `total` out in proportion to the groups' sizes, by largest remainder.
+Counts share_out(std::int64_t total, const auto& groups) {
+  std::int64_t whole = 0;
+  for (const auto& group : groups) whole += group.nodes.size();
+  Counts counts;
+  std::vector<std::pair<std::int64_t, std::size_t>> remainders;
+  for (const auto& group : groups) {
+    remainders.emplace_back(-(total * group.nodes.size() % whole), counts.size());
+    counts.push_back(total * group.nodes.size() / whole);
+  }
+  std::ranges::sort(remainders);
+  remainders.resize(total - std::reduce(counts.begin(), counts.end()));
+  for (const auto& [remainder, group] : remainders) ++counts[group];
+  return counts;
+}
+
+double misplaced(const Counts& whole, const Counts& sample, double scale, auto weight_of) {
+  double off = 0;
+  double all = 0;
+  for (std::size_t group = 0; group < whole.size(); ++group) {
+    const double exact = static_cast<double>(whole[group]) * scale;
+    off += weight_of(group) * std::abs(static_cast<double>(sample[group]) - exact);
+    all += weight_of(group) * exact;
+  }
+  return off / all;
+}
+
+// Some nodes of one group, numbered from 0 within it, once that group has been resized.
+struct Part {
+  std::string_view group;
+  std::int64_t first = 0;
+  std::int64_t end = 0;
+  double misplaced = 0;
+};
+
+Part part_in(const lab::Scenario& fleet, const Shape& shape, lab::NodeRange nodes) {
+  if (nodes.size() == 0) return {};
+  const auto part = [&](std::string_view name, lab::NodeRange group, std::int64_t count) {
+    const double scale = static_cast<double>(count) / group.size();
+    const std::int64_t size = std::llround(nodes.size() * scale);
+    const std::int64_t first =
+        std::min<std::int64_t>(std::llround((nodes.first - group.first) * scale), count - size);
+    const double off = std::abs(static_cast<double>(size) / scale - nodes.size()) / group.size();
+    return Part{name, first, first + size, count == 0 ? 0 : off};
+  };
+  const wire::Role role = fleet.nodes[nodes.first].role;
+  const std::size_t group = fleet.nodes[nodes.first].group;
+  if (role == wire::Role::kRelay) return part("relays", fleet.relays.nodes, shape.relays);
+  if (role == wire::Role::kRobot) {
+    return part(fleet.robots[group].name, fleet.robots[group].nodes, shape.robots[group]);
+  }
+  return part(fleet.servers[group].name, fleet.servers[group].nodes, shape.servers[group]);
+}
+
+double faults_misplaced(const lab::Scenario& fleet, const Shape& shape) {
+  double worst = 0;
+  for (const lab::Fault& fault : fleet.faults) {
+    worst = std::max(worst, part_in(fleet, shape, fault.target).misplaced);
+    if (fault.from.size() == fleet.nodes.size()) continue;
+    worst = std::max(worst, part_in(fleet, shape, fault.from).misplaced);
+  }
+  return worst;
+}
+
+// The fewest, from `shape`'s own number on, of which each fault can strike its share.
+std::int64_t relays_for_faults(const lab::Scenario& fleet, Shape shape) {
+  const lab::RelayGroup& relays = fleet.relays;
+  if (relays.founders.size() < relays.nodes.size()) return relays.nodes.size();
+  std::ranges::fill(shape.robots, 0);
+  std::ranges::fill(shape.servers, 0);
+  while (faults_misplaced(fleet, shape) > kMostMisplaced) ++shape.relays;
+  return shape.relays;
+}
+
+double least_scale(const lab::Scenario& fleet, const Shape& whole, bool ample) {
+  double drivers = 0;
+  double variance = 0;
+  for (const lab::RobotGroup& group : fleet.robots) {
+    const double duty = duty_of(group, fleet.limits);
+    drivers += group.nodes.size() * duty;
+    variance += group.nodes.size() * duty * (1 - duty);
+  }
+  if (ample) return kLeastDrivers / 2 / drivers;
+  double slots = 0;
+  for (std::size_t group = 0; group < whole.servers.size(); ++group) {
+    slots += static_cast<double>(whole.servers[group] * fleet.servers[group].slots);
+  }
+  const auto relays =
+      static_cast<double>(relays_for_faults(fleet, {whole.robots, 1, whole.servers}));
+  return std::max({kLeastDrivers / drivers, variance / std::pow(kMostSwing * drivers, 2),
+                   std::max(kLeastSlots, kLeastSlotsPerRelay * relays) / slots});
+}
+
+}  // namespace
+
+Shape whole_shape(const lab::Scenario& fleet, std::int64_t servers) {
+  return {share_out(fleet.robot_count(), fleet.robots), fleet.relays.nodes.size(),
+          share_out(servers, fleet.servers)};
+}
+
+Shape sample_shape(const lab::Scenario& fleet, std::int64_t servers, bool ample) {
+  const Shape whole = whole_shape(fleet, servers);
+  const double robots = fleet.robot_count();
+  const auto pool = static_cast<double>(servers);
+  const double most = std::min(robots, std::max(kMostRobots, std::ceil(robots / pool)));
+  const double least = std::min(most, std::ceil(least_scale(fleet, whole, ample) * robots));
+  Shape best;
+  double best_off = std::numeric_limits<double>::infinity();
+  // A fleet of very many small groups never rounds well, and is not worth a much larger sample.
+  const auto last = static_cast<std::int64_t>(std::min(most, 8 * least));
+  for (auto count = static_cast<std::int64_t>(least); count <= last && best_off > kMostMisplaced;
+       ++count) {
+    const double scale = static_cast<double>(count) / robots;
+    Shape shape{share_out(count, fleet.robots),
+                std::max(1LL, std::llround(fleet.relays.nodes.size() * scale)),
+                share_out(std::max(1LL, std::llround(pool * scale)), fleet.servers), scale};
+    shape.relays = relays_for_faults(fleet, shape);
+    const double off = std::max(
+        {misplaced(whole.robots, shape.robots, scale,
+                   [&](std::size_t group) { return duty_of(fleet.robots[group], fleet.limits); }),
+         misplaced(whole.servers, shape.servers, scale,
+                   [&](std::size_t group) { return fleet.servers[group].slots; }),
+         faults_misplaced(fleet, shape)});
+    if (off >= best_off) continue;
+    best_off = off;
+    best = std::move(shape);
+  }
+  return best;
+}
+
+std::string target_in(const lab::Scenario& fleet, const Shape& shape, lab::NodeRange nodes) {
+  const Part part = part_in(fleet, shape, nodes);
+  return part.first == part.end ? ""
+                                : fmt::format("{}:{}-{}", part.group, part.first, part.end - 1);
+}
+
+}  // namespace leash::capacity

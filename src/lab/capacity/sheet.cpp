@@ -1,0 +1,102 @@
+#include "lab/capacity/sheet.h"
+
+#include <algorithm>
+#include <array>
+#include <boost/algorithm/string/trim.hpp>
+#include <boost/locale/encoding_utf.hpp>
+#include <cerrno>
+#include <cstring>
+#include <fstream>
+
+namespace leash::capacity {
+namespace {
+
+constexpr std::size_t kMaxBytes = std::size_t{256} << 20;
+constexpr std::string_view kUtf8Mark = "\xef\xbb\xbf";
+
+std::string to_utf8(std::string text) {
+  const bool low_first = text.starts_with("\xff\xfe");
+  if (low_first || text.starts_with("\xfe\xff")) {
+    std::u16string units(text.size() / 2, 0);
+    const auto byte = [&](std::size_t at) { return static_cast<unsigned char>(text[at]); };
+    for (std::size_t i = 0; i < units.size(); ++i) {
+      units[i] = static_cast<char16_t>(byte(2 * i + low_first) << 8 | byte(2 * i + !low_first));
+    }
+    text = boost::locale::conv::utf_to_utf<char>(units);
+  }
+  if (text.starts_with(kUtf8Mark)) text.erase(0, kUtf8Mark.size());
+  return text;
+}
+
+}  // namespace
+
+Result<Sheet> Sheet::load(const std::filesystem::path& file) {
+  std::ifstream stream(file, std::ios::binary);
+  std::string text;
+  for (std::array<char, 1 << 16> chunk{}; stream && text.size() <= kMaxBytes;) {
+    text.append(chunk.data(), stream.read(chunk.data(), chunk.size()).gcount());
+  }
+  if (!stream && !stream.eof()) {
+    return fail("{}: cannot read it: {}", file.string(), std::strerror(errno));
+  }
+  if (text.size() > kMaxBytes) {
+    return fail("{}: over the limit of {} MiB; give a sample of its rows", file.string(),
+                kMaxBytes >> 20);
+  }
+  text = to_utf8(std::move(text));
+  if (text.find('\0') != text.npos) {
+    return fail("{}: this is not text; save it as CSV", file.string());
+  }
+  return Sheet(std::move(text));
+}
+
+bool Sheet::next() {
+  while (at_ < text_.size()) {
+    line_ = lines_read_ + 1;
+    const std::size_t start = at_;
+    // Last, since a comma may also stand inside a number.
+    for (const char separator : std::string_view(rows_ == 0 ? "\t;," : "")) {
+      separator_ = separator;
+      split_row();
+      at_ = start;
+      lines_read_ = line_ - 1;
+      if (cells_.size() > 1) break;
+      separator_ = 0;
+    }
+    split_row();
+    if (std::ranges::all_of(cells_, &std::string::empty)) continue;
+    ++rows_;
+    return true;
+  }
+  return false;
+}
+
+void Sheet::split_row() {
+  cells_.assign(1, "");
+  const bool comment = text_[at_] == '#';
+  for (quoted_ = false; at_ < text_.size();) {
+    const char letter = text_[at_++];
+    const char following = text_[at_];
+    if (letter == '\r' && following == '\n') continue;
+    if (letter == '\n' || letter == '\r') {
+      ++lines_read_;
+      if (!quoted_) break;
+    }
+    if (comment) continue;
+    std::string& cell = cells_.back();
+    if (quoted_ && letter == '"' && following == '"') {
+      cell += text_[at_++];
+    } else if (letter == '"' && (quoted_ || cell.find_first_not_of(' ') == cell.npos)) {
+      quoted_ = !quoted_;
+    } else if (letter == separator_ && !quoted_) {
+      cells_.emplace_back();
+    } else {
+      cell += letter;
+    }
+  }
+  for (std::string& cell : cells_) {
+    boost::trim_if(cell, [](char letter) { return letter == ' ' || letter == '\t'; });
+  }
+}
+
+}  // namespace leash::capacity

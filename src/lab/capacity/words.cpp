@@ -1,0 +1,123 @@
+// An answer for a person, and for a program.
+#include <cmath>
+#include <nlohmann/json.hpp>
+#include <numeric>
+
+#include "base/time.h"
+#include "lab/audit/motion.h"
+#include "lab/audit/report.h"
+#include "lab/capacity/capacity.h"
+#include "lab/capacity/shape.h"
+
+namespace leash::capacity {
+namespace {
+
+using Json = nlohmann::ordered_json;
+
+std::int64_t slots_in(const lab::Scenario& fleet, const Outcome& outcome) {
+  const Shape shape = whole_shape(fleet, outcome.servers);
+  return std::inner_product(
+      shape.servers.begin(), shape.servers.end(), fleet.servers.begin(), std::int64_t{0},
+      std::plus(), [](std::int64_t count, const auto& group) { return count * group.slots; });
+}
+
+double metres_per_server_s(const lab::Scenario& fleet, const Outcome& outcome) {
+  return outcome.metres_per_s / static_cast<double>(slots_in(fleet, outcome));
+}
+
+// Rounded down, so that a share that falls short never reads as the wanted one.
+std::string percent(double share) {
+  return fmt::format("{:.1f}%", std::floor(share * 1000 + 1e-6) / 10);
+}
+
+std::string servers_in(const Outcome& outcome) {
+  return fmt::format("{} server{}", outcome.servers, outcome.servers == 1 ? "" : "s");
+}
+
+std::string verdict_on(const AtExpiry& at, double wanted) {
+  const std::string share = fmt::format("{:g}%", 100 * wanted);
+  const std::string most = percent(at.most_share);
+  if (at.fewest.servers == 0) {
+    return fmt::format(
+        "  No pool gives {}. The most is {}: hardly any plan reaches a robot in time.\n"
+        "  More servers cannot help; a faster model, camera, radio or disk can.\n",
+        share, most);
+  }
+  if (!at.reachable) {
+    return fmt::format("  No pool gives {}. The most is {}, and about {} would give {}.\n", share,
+                       most, servers_in(at.fewest), percent(at.fewest.fresh_share));
+  }
+  return fmt::format(
+      "  {} needs about {}. The most that any pool gives is {}.\n{}", share, servers_in(at.fewest),
+      most,
+      at.most_share - wanted < kNearlyMost
+          ? "  So near the most, more servers change little, and that number is rough.\n"
+          : "");
+}
+
+Json json_of(const lab::Scenario& fleet, const Outcome& outcome) {
+  if (outcome.servers == 0) return nullptr;
+  return {{"servers", outcome.servers},
+          {"slots", slots_in(fleet, outcome)},
+          {"fresh_share", outcome.fresh_share},
+          {"metres", outcome.metres_per_s * to_seconds(fleet.duration)},
+          {"metres_per_s", outcome.metres_per_s},
+          {"metres_per_server_s", metres_per_server_s(fleet, outcome)}};
+}
+
+}  // namespace
+
+std::string to_text(const Answer& answer) {
+  const auto& [fleet, latencies, pools, wanted] = answer.question;
+  std::string text =
+      fmt::format("Robots: {}. The fresh share is their time with a plan, when wanting to move.\n",
+                  fleet.robot_count());
+  if (!latencies.empty()) {
+    text += fmt::format(
+        "Measured latencies: {}. Half are within {:g} ms, and 99% within {:g} ms.\n",
+        latencies.size(), audit::quantile(latencies, 0.5), audit::quantile(latencies, 0.99));
+  }
+  for (const AtExpiry& at : answer.expiries) {
+    text += fmt::format("\nPlans expire after {:g} ms\n", audit::to_ms(at.expiry));
+    text += "  servers   fresh share   fleet km an hour   m per server-second\n";
+    std::vector<Outcome> rows = at.pools;
+    if (at.fewest.servers > 0 && std::ranges::count(pools, at.fewest.servers) == 0)
+      rows.push_back(at.fewest);
+    std::ranges::sort(rows, {}, &Outcome::servers);
+    for (const Outcome& row : rows) {
+      text += fmt::format("{:>9}{:>14}{:>19.1f}{:>22.3f}\n", row.servers, percent(row.fresh_share),
+                          row.metres_per_s * 3.6, metres_per_server_s(fleet, row));
+    }
+    text += verdict_on(at, wanted);
+  }
+  for (const std::string& remark : answer.remarks) text += '\n' + remark + '\n';
+  return text;
+}
+
+std::string to_json(const Answer& answer) {
+  const Question& question = answer.question;
+  const lab::Scenario& fleet = question.fleet;
+  Json expiries = Json::array();
+  for (const AtExpiry& at : answer.expiries) {
+    Json pools = Json::array();
+    for (const Outcome& pool : at.pools) pools.push_back(json_of(fleet, pool));
+    const Json fewest = json_of(fleet, at.fewest);
+    expiries.push_back({{"expire_after_ms", audit::to_ms(at.expiry)},
+                        {"pools", pools},
+                        {"most_fresh_share", at.most_share},
+                        {"reachable", at.reachable},
+                        {"needed", at.reachable ? fewest : nullptr},
+                        {"nearly_most", at.reachable ? nullptr : fewest}});
+  }
+  const Json json{{"robots", fleet.robot_count()},
+                  {"duration_s", to_seconds(fleet.duration)},
+                  {"measured_latencies", question.latencies_ms.size()},
+                  {"wanted_fresh_share", question.fresh_share},
+                  {"expiries", expiries},
+                  {"remarks", answer.remarks},
+                  {"simulations", answer.simulations},
+                  {"broken_promises", answer.broken_promises}};
+  return json.dump(2) + '\n';
+}
+
+}  // namespace leash::capacity

@@ -1,0 +1,1 @@
+leash_test(capacity leash_capacity leash_log_rig)

@@ -1,0 +1,104 @@
+#include "lab/capacity/latencies.h"
+
+#include <gmock/gmock.h>
+
+#include <fstream>
+#include <numeric>
+
+#include "log/rig/files.h"
+
+namespace leash::capacity {
+namespace {
+
+using namespace std::string_literals;
+using testing::DoubleEq;
+using testing::ElementsAre;
+using testing::HasSubstr;
+
+struct Saved {
+  std::string text;
+  std::string unit;
+  std::string column;
+};
+
+Result<std::vector<double>> read(const Saved& saved) {
+  const log::rig::ScratchFolder folder;
+  std::ofstream(folder.path() / "calls.csv", std::ios::binary) << saved.text;
+  return read_latencies({folder.path() / "calls.csv", saved.column, saved.unit});
+}
+
+std::string utf16(std::u16string_view text, bool low_first) {
+  std::string bytes;
+  for (const char16_t unit : text) {
+    bytes += static_cast<char>(low_first ? unit : unit >> 8);
+    bytes += static_cast<char>(low_first ? unit >> 8 : unit);
+  }
+  return bytes;
+}
+
+TEST(Latencies, ReadAlikeHoweverTheyWereSaved) {
+  for (const Saved& saved : std::vector<Saved>{
+           {"1250\n310.5\n", "ms"},
+           {"# from Monday, line 2\n\n  1.25 \r\n\r\n3.105e-1", "s"},
+           {"1250\r310.5\r", "ms"},
+           {"1.25s\n310.5 ms\n"},
+           {"\xef\xbb\xbflatency_ms\r\n1250\r\n310.5\r\n"},
+           {"latencyMs\n1250\nlatencyMs\n310.5\n"},
+           {"Latency (ms)\n1,250.0\n310,5\n"},
+           {utf16(u"\ufeffid\tLatenz [µs]\r\n1\t1250000\r\n2\t310500\r\n", true)},
+           {utf16(u"\ufeff1250\n310.5\n", false), "ms"},
+           {"Zeit;Dauer, gemessen (s)\n08:00;1,250\n08:01;0,3105\n;\n"},
+           {"timestamp_ms,note,elapsed\n17,\"a, \"\"b\"\"\nc\",\"1,250\"\n18,5\" disk,310.5,\n",
+            "ms"},
+           {",duration_ns\n0,1250000000\n1,310500000\n", "ns"},
+           {"queue_ms, infer_ms\n1, 1250\n2, 310.5\n", "", "Infer_ms"},
+           {"a,1250\nb,310.5\n", "ms", "2"}}) {
+    const Result<std::vector<double>> ms = read(saved);
+    ASSERT_TRUE(ms) << saved.text << ms.error().message;
+    EXPECT_THAT(*ms, ElementsAre(DoubleEq(310.5), DoubleEq(1250))) << saved.text;
+  }
+}
+
+TEST(Latencies, AreNeverGuessedOrSkipped) {
+  for (const auto& [saved, words] : std::vector<std::pair<Saved, std::string>>{
+           {{"350\n"}, "calls.csv:1: nothing says what unit"},
+           {{"latency_s\n0.35\n", "ms"}, "another unit than --unit ms"},
+           {{"ms\r\n350\r\n\r\ntimeout\r\n"}, "calls.csv:4: \"timeout\" is no time"},
+           {{"ms\n350\nnan\n"}, "calls.csv:3: \"nan\" is no time"},
+           {{"nan\n350\n", "ms"}, "calls.csv:1: \"nan\" is no time"},
+           {{"id,ms\n1,350\n2,\n"}, "calls.csv:3: \"\" is no time"},
+           {{"id,ms\n1,350\n2\n"}, "calls.csv:3: \"\" is no time"},
+           {{"id,ms\n1,350,5\n"}, "calls.csv:2: this row has more cells"},
+           {{"id,ms,note\n1,350,\"open\n2,900,x\n"}, "calls.csv:2: a quote"},
+           {{"ms\n350 fortnights\n"}, "is no time"},
+           {{"ms\n1,250\n"}, "thousands or decimals"},
+           {{"ms\n-1\n"}, "-1 ms is not from"},
+           {{"1767225600\n", "s"}, "are the column and the unit right"},
+           {{"queue_ms,infer_ms\n1,350\n"}, "--column with one of: queue_ms, infer_ms"},
+           {{"ms\n350\n", "", "took"}, "--column with one of: ms"},
+           {{"1,350\n", "ms"}, "--column with a number from 1 to 2"},
+           {{"latency_ms\n"}, "holds no latencies"},
+           {{""}, "holds no latencies"},
+           {{"PK\3\4\0\0"s}, "not text"},
+           {{"ms\n" + std::string(1'000'000, '9') + ",000\n"}, "is no time"}}) {
+    const Result<std::vector<double>> ms = read(saved);
+    ASSERT_FALSE(ms) << words;
+    EXPECT_THAT(ms.error().message, HasSubstr(words));
+  }
+  EXPECT_THAT(read_latencies({"absent.csv"}).error().message, HasSubstr("cannot read"));
+}
+
+TEST(Latencies, KeepTheirMeanAndTheirSharesWhenCondensed) {
+  std::vector<double> ms(1500, 300);
+  std::fill(ms.begin() + 1200, ms.end(), 600);
+  ms.back() = 60'000;
+  const std::vector<double> few = condensed(ms);
+  ASSERT_EQ(few.size(), 1000);
+  EXPECT_EQ(std::ranges::count(few, 300), 800);
+  EXPECT_NEAR(std::reduce(few.begin(), few.end()) / 1000, std::reduce(ms.begin(), ms.end()) / 1500,
+              0.01);
+  EXPECT_THAT(condensed({1, 2}), ElementsAre(1, 2));
+}
+
+}  // namespace
+}  // namespace leash::capacity

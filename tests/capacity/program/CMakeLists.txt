@@ -1,0 +1,1 @@
+leash_test(capacity_program LABEL fleet leash_test_site)

@@ -1,0 +1,110 @@
+#include "site/program.h"
+
+#include <gmock/gmock.h>
+
+#include <nlohmann/json.hpp>
+
+namespace leash::test {
+namespace {
+
+namespace fs = std::filesystem;
+using nlohmann::json;
+using testing::AllOf;
+using testing::EndsWith;
+using testing::HasSubstr;
+
+class Capacity : public testing::Test {
+ protected:
+  std::string file(const std::string& name, const std::string& text) {
+    return folder.write(name, text);
+  }
+
+  static json answer(const std::string& arguments) {
+    const std::string output = run("capacity --json " + arguments);
+    EXPECT_THAT(output, EndsWith("exit 0"));
+    return json::parse(output.substr(0, output.rfind("exit")));
+  }
+
+  Folder folder;
+};
+
+TEST_F(Capacity, AgreesWithTheWholeFleetOnEachPoolThatItNames) {
+  const std::string fleet = file("fleet.toml", R"(
+    duration_s = 20
+    limits.expire_after_ms = 900
+    robots = {count = 120, camera_ms = 20, sync_ms = 5}
+    servers = {count = 110, median_ms = 999})");
+  const std::string calls = file("calls.csv", "latency_ms\n150\n180\n200\n220\n260\n");
+  const json got = answer(fmt::format("{} --latencies {} --fresh-share 0.8 --save {}", fleet, calls,
+                                      (folder / "pools").string()));
+  ASSERT_EQ(got["expiries"].size(), 3);
+  for (const json& at : got["expiries"]) {
+    EXPECT_GE(at["needed"]["fresh_share"], 0.8);
+    for (const json& pool : {at["pools"][0], at["needed"]}) {
+      const fs::path saved =
+          folder / fmt::format("pools/{}ms-{}.toml", at["expire_after_ms"].get<int>(),
+                               pool["servers"].get<int>());
+      ASSERT_THAT(run(fmt::format("sim {} --out {}", saved.string(), (folder / "out").string())),
+                  EndsWith("exit 0"));
+      const json whole = json::parse(text_of(folder / "out/report.json"));
+      for (const char* key : {"fresh_share", "metres", "metres_per_server_s"}) {
+        EXPECT_NEAR(pool[key].get<double>() / whole[key].get<double>(), 1, 0.1) << saved << key;
+      }
+    }
+  }
+}
+
+TEST_F(Capacity, GivesOneAnswerOnAnyNumberOfCores) {
+  const std::string fleet = file("fleet.toml", "duration_s = 10\nrobots.count = 4");
+  EXPECT_EQ(answer("--servers 2,5 " + fleet + " --jobs 1"),
+            answer(fleet + " --servers 2,5 --jobs 8"));
+}
+
+TEST_F(Capacity, SaysWhenNoPoolIsEnough) {
+  const std::string small = "duration_s = 20\nrobots.count = 4\nservers.count = 2\n";
+  const std::string arguments =
+      file("fleet.toml", small + "robots.camera_ms = 60") + " --fresh-share 0.95";
+  EXPECT_THAT(run("capacity " + arguments),
+              AllOf(HasSubstr("No pool gives 95%. The most is "), HasSubstr("95% needs about")));
+  const json short_lease = answer(arguments)["expiries"][0];
+  EXPECT_TRUE(short_lease["needed"].is_null());
+  EXPECT_NEAR(short_lease["nearly_most"]["fresh_share"], short_lease["most_fresh_share"], 0.011);
+  EXPECT_THAT(run("capacity " + file("slow.toml", small + "servers.median_ms = 2000")),
+              HasSubstr("More servers cannot help"));
+}
+
+TEST_F(Capacity, RefusesBadInputInWords) {
+  for (const auto& [arguments, words] : std::vector<std::pair<std::string, std::string>>{
+           {"--fresh-share 95", "write 0.95 for 95%"},
+           {"--fresh-share nan", "from 0.01 to 1"},
+           {"--servers 0", "--servers"},
+           {"--latencies " + file("calls", "350"), "give --unit"},
+           {file("a.toml", "robots.count = 0"), "no robots"},
+           {file("b.toml", "servers.count = 0"), "no servers"},
+           {file("c.toml", "robots.camera_fsp = 1"), "did you mean"},
+           {file("d.toml", "duration_s = 1\nrobots = {count = 2, start_at_s = 99}"),
+            "no robot wants"}}) {
+    EXPECT_THAT(run("capacity " + arguments), AllOf(HasSubstr(words), EndsWith("exit 2")));
+  }
+}
+
+TEST_F(Capacity, LeavesNoFilesBehindWhenKilled) {
+  const fs::path scratch = folder / "scratch";
+  fs::create_directory(scratch);
+  const std::string before = fs::temp_directory_path();
+  setenv("TMPDIR", scratch.c_str(), 1);
+  Leash leash("capacity --jobs 1");
+  setenv("TMPDIR", before.c_str(), 1);
+  const auto own_folder = [&] {
+    for (const fs::path& path : fs::directory_iterator(scratch)) {
+      if (path.filename().string().starts_with("leash-capacity")) return path;
+    }
+    return scratch / "none yet";
+  };
+  ASSERT_TRUE(eventually([&] { return fs::exists(own_folder() / "1"); }));
+  leash.signal(SIGKILL);
+  EXPECT_TRUE(eventually([&] { return !fs::exists(own_folder()); }));
+}
+
+}  // namespace
+}  // namespace leash::test

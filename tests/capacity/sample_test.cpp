@@ -1,0 +1,63 @@
+#include <gmock/gmock.h>
+
+#include "lab/capacity/variant.h"
+
+namespace leash::capacity {
+namespace {
+
+using testing::ElementsAre;
+
+lab::Scenario sample_of(const lab::Scenario& fleet, std::int64_t servers) {
+  return varied(fleet, {1500ms, sample_shape(fleet, servers, false), 1s, 60s}).value();
+}
+
+TEST(Sample, OfASmallFleetIsThatFleet) {
+  const auto fleet = lab::parse_scenario("robots.count = 9\nrobots.camera_ms = 35").value();
+  const lab::Scenario sample = sample_of(fleet, 7);
+  EXPECT_EQ(sample.robot_count(), 9);
+  EXPECT_EQ(sample.relays.nodes.size(), 4);
+  EXPECT_EQ(sample.slot_count(), 7);
+  EXPECT_EQ(sample.robots[0].camera_delay, 35ms);
+  EXPECT_EQ(sample.limits.expire_after, 1500ms);
+}
+
+TEST(Sample, OfALargeFleetIsSmallAndKeepsItsMix) {
+  const auto fleet = lab::load_scenario(LEASH_SOURCE_DIR "/scenarios/scale-10000.toml").value();
+  const lab::Scenario sample = sample_of(fleet, 5000);
+  const double robots = sample.robot_count();
+  EXPECT_LT(robots, 300);
+  EXPECT_NEAR(sample.slot_count(), robots / 2, 1);
+  EXPECT_NEAR(sample.robots[0].nodes.size(), robots / 20, 1);
+  EXPECT_NEAR(sample.servers[2].nodes.size(), robots * 0.075, 1);
+  EXPECT_THAT(whole_shape(fleet, 11).servers, ElementsAre(3, 6, 2));
+}
+
+TEST(Sample, KeepsAFewBusyRobotsAmongManyThatDwell) {
+  const auto fleet = lab::parse_scenario(R"(
+    robots = [{name = "busy", count = 50}, {name = "idle", count = 5000, dwell_s = 2500}])")
+                         .value();
+  const Shape shape = sample_shape(fleet, 100'000, true);
+  EXPECT_NEAR(static_cast<double>(shape.robots[0]) / shape.scale, 50, 3);
+}
+
+TEST(Sample, HasEachFaultStrikeTheSameShareOfItsGroup) {
+  const auto fleet = lab::parse_scenario(R"(
+    faults = [{at_s = 5, kind = "kill", target = "relays:3"},
+              {at_s = 5, kind = "cut", target = "pool:0-49", from = "pickers:50%"},
+              {at_s = 5, kind = "pause", target = "pickers:7"}])")
+                         .value();
+  const lab::Scenario sample = sample_of(fleet, 1200);
+  EXPECT_LT(sample.robot_count(), 60);
+  ASSERT_EQ(sample.faults.size(), 2);
+  EXPECT_EQ(sample.faults[0].target.size() * 4, sample.relays.nodes.size());
+  EXPECT_NEAR(sample.faults[1].target.size(), sample.servers[0].nodes.size() / 4.0, 1);
+  EXPECT_NEAR(sample.faults[1].from.size(), sample.robot_count() / 2.0, 1);
+}
+
+TEST(Sample, HasAServerHoweverFewThereAre) {
+  const auto fleet = lab::parse_scenario("robots.count = 9000").value();
+  EXPECT_EQ(sample_of(fleet, 1).slot_count(), 1);
+}
+
+}  // namespace
+}  // namespace leash::capacity
