@@ -55,7 +55,10 @@ void Fleet::sweep(Instant now) {
   Pool& unpinned = pool_for({});
   unpinned.clear_suitors();
   for (const auto& [link, robot] : robots_) {
-    if (robot.last().courting() && now - robot.heard() < kCourtingLasts) unpinned.add_suitor(robot);
+    const bool guest =
+        robot.pool != nullptr && robot.pool != &unpinned && robot.profile().model_version().empty();
+    if ((guest || robot.last().courting()) && now - robot.heard() < kCourtingLasts)
+      unpinned.add_suitor(robot);
     if (now - robot.heard() > kForgetAfter) silent.push_back(link);
   }
   lenders_ = 0;
@@ -80,7 +83,9 @@ void Fleet::sweep(Instant now) {
 }
 
 void Fleet::place(Instant now, RobotLink& robot) {
-  Pool* wanted = robot.attached() ? &pool_for(robot.profile().model_version()) : nullptr;
+  const std::string& version = robot.profile().model_version();
+  Pool* wanted = nullptr;
+  if (robot.attached()) wanted = version.empty() ? &pool_for_unpinned() : &pool_for(version);
   if (wanted == robot.pool) return;
   if (robot.pool != nullptr) robot.pool->remove(robot);
   if (wanted == nullptr) return;
@@ -115,9 +120,9 @@ wire::Need Fleet::place(Instant now, ServerLink& server) {
   return need;
 }
 
-wire::Welcome Fleet::welcome(const RobotLink& robot) const {
+wire::Welcome Fleet::welcome(const RobotLink& robot) {
   const std::string& version = robot.profile().model_version();
-  const Pool& unpinned = pools_.at({});
+  const Pool& unpinned = pool_for_unpinned();
   const int* pinned = find_in(slots_by_version_, version);
   const int slots = version.empty() ? unpinned.slots() : pinned != nullptr ? *pinned : 0;
   const double need = robot.pool != nullptr ? robot.pace.need : unpinned.need_of(robot);
@@ -133,6 +138,14 @@ RobotLink* Fleet::robot(const std::string& name) const {
 }
 
 ServerLink* Fleet::server(LinkId link) { return find_in(servers_, link); }
+
+// While pinned pools hold every server, the other robots are guests in the largest.
+Pool& Fleet::pool_for_unpinned() {
+  Pool& unpinned = pool_for({});
+  if (unpinned.slots() > 0) return unpinned;
+  const auto slots = [](const auto& entry) { return entry.second.slots(); };
+  return std::ranges::max_element(pools_, {}, slots)->second;
+}
 
 Pool& Fleet::pool_for(const std::string& model_version) {
   return pools_.try_emplace(model_version, max_wait_, counts_, random_).first->second;

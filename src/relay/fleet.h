@@ -31,7 +31,7 @@ class Fleet {
   wire::Need place(Instant now, ServerLink& server);
 
   // By the slots that suit the robot.
-  [[nodiscard]] wire::Welcome welcome(const RobotLink& robot) const;
+  [[nodiscard]] wire::Welcome welcome(const RobotLink& robot);
   [[nodiscard]] RobotLink* robot(LinkId link);
   [[nodiscard]] RobotLink* robot(const std::string& name) const;
   [[nodiscard]] ServerLink* server(LinkId link);
@@ -43,6 +43,7 @@ class Fleet {
 
  private:
   Pool& pool_for(const std::string& model_version);
+  Pool& pool_for_unpinned();
 
   wire::Network& network_;
   Duration max_wait_;

@@ -229,7 +229,7 @@ class Relay::Logic {
     if (relay != nullptr && inbox_.ByteSizeLong() <= wire::kMaxMessageBytes) relay->send(inbox_);
   }
 
-  [[nodiscard]] wire::Welcome welcome(Instant now, const RobotLink& robot) const {
+  [[nodiscard]] wire::Welcome welcome(Instant now, const RobotLink& robot) {
     if (!fitness_.open(now) || fitness_.turns_away(robot.name)) return wire::CLOSED;
     return fleet_.welcome(robot);
   }

@@ -98,6 +98,15 @@ TEST(Pacing, PinnedRobotsGetTheirServersBackAfterARestart) {
   EXPECT_LT(run.report.groups.at("canary").wait_max_s, 8);
 }
 
+TEST(Pacing, PinnedAndOtherRobotsShareAnOnlyServer) {
+  const Simulated run(R"(
+    duration_s = 10
+    limits = {expire_after_ms = 1500}
+    robots = [{count = 3}, {name = "canary", count = 1, model_version = "fake-1"}]
+    servers = [{count = 1, slots = 4}])");
+  EXPECT_GT(run.report.fresh_share, 0.9);
+}
+
 class Failover : public testing::TestWithParam<const char*> {};
 
 TEST_P(Failover, WorkInFlightOutlivesItsRelay) {
