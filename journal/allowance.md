@@ -15,7 +15,7 @@ requests that brought the other 15 no plan, over one robot's fair part. The firs
 | sends 1,500 frames a second, and every datagram 100 times | 9.3 | 1.4 |
 | claims the most credit | 2.2 | 1.1 |
 | claims an endless wait | 3.6 | 1.2 |
-| never advances, as an honest robot with blocked wheels might | 8.2 | 1.4 |
+| never advances, as an honest robot with blocked wheels might | 8.2 | 1.2 |
 | claims to be very slow | 9.6 | 1.3 |
 | attaches again and again, in mid-turn | 4.9 | 1.2 |
 | claims a fast camera and a short lease | 13.7 | 1.4 |

@@ -21,9 +21,9 @@ At 2% loss the chosen rule keeps 99.5% of the metres, and no parity keeps 63%.
 - Always sending 4 drives as far, but costs a clean radio 25% more bytes, and is too few for a larger
   frame. Sizing by measured loss costs a clean radio nothing.
 - The three targets are within the two seeds' spread (about 1%) of each other. The middle one stays.
-- Wrong guess: that parity costs bytes on a lossy link. Without it robots send more, because the
+- On a lossy link parity even saves bytes. Without it robots send more, because the
   relay asks for a new frame after each lost one.
-- Wrong guess: that real-board.toml would gain. At expiry 1,500 the next frame comes long before the
+- real-board.toml gains nothing. At expiry 1,500 the next frame comes long before the
   lease ends. Stops per 100 m were 7.7 with parity and without.
 
 The simulator loses packets independently. Real radios lose them in runs, and parity mends only runs

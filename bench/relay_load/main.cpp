@@ -155,6 +155,7 @@ void run(const Options& options) {
   const Instant start = clock.now() + options.warmup_s * 1s;
   Trips trips(options.robots * options.relays);
   std::vector<std::future<Tally>> threads;
+  threads.reserve(options.threads);
   for (std::size_t i = 0; i < options.threads; ++i) {
     threads.push_back(std::async(std::launch::async,
                                  [&, i] { return drive(options, cluster, trips, i, start); }));
@@ -166,6 +167,7 @@ void run(const Options& options) {
   const double cpu = cpu_seconds(cluster.relays) - cpu_before;
 
   std::vector<Tally> tallies;
+  tallies.reserve(threads.size());
   for (std::future<Tally>& thread : threads) tallies.push_back(thread.get());
   const auto sum = [&](std::uint64_t Tally::*field) {
     double total = 0;

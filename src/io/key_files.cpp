@@ -128,7 +128,7 @@ Result<NodeKey> parse_key(config::Document document) {
                 "this is a keyring, which only relays hold; make this node's key with "
                 "`leash keys issue`");
   }
-  const NodeKey key{read_claim(root), from_hex<sizeof(Secret)>(root, "key", root.text("key"))};
+  NodeKey key{read_claim(root), from_hex<sizeof(Secret)>(root, "key", root.text("key"))};
   return document.finish().map([&] { return key; });
 }
 

@@ -63,7 +63,7 @@ const Target kPieces("pieces", 10'000, no_seeds, [](std::string_view input) {
 });
 
 // The first byte picks the packet of a handshake that the rest of the input is laid over.
-const Target kHandshake("handshake", 10'000, no_seeds, [](std::string_view input) {
+const Target kHandshake("handshake", 20'000, no_seeds, [](std::string_view input) {
   Bytes bytes(input);
   std::uint64_t packets_before = bytes.number() % 7;
   std::string out;
