@@ -26,12 +26,14 @@ void Acceptor::on_hello(const Address& from, std::string_view hello) {
   }
   if (!listener_) listener_ = Dtls::listen(endpoint_.relay_keys()->name);
   std::string reply;
-  if (listener_->take_hello(hello, cookie_for(from, now), reply)) {
+  std::unique_ptr<Dtls> dtls;
+  if (listener_->take_hello(hello, cookie_for(from, now), reply)) dtls = std::move(listener_);
+  // A hello in fragments gets no greeting, and OpenSSL would keep room for the rest of it.
+  if (kind_of(reply) == PacketKind::kGreeting) {
     const bool overlaps = take(from).has_value();
     if (handshakes_.size() == kMaxHandshakes) take(handshakes_.front().address);
     by_address_[from] = handshakes_.insert(
-        handshakes_.end(),
-        {from, std::string(hello_nonce(hello)), now, overlaps, std::move(listener_)});
+        handshakes_.end(), {from, std::string(hello_nonce(hello)), now, overlaps, std::move(dtls)});
     expire();
   }
   if (reply.empty()) ++endpoint_.stats.refused_packets;

@@ -42,7 +42,7 @@ class Dtls {
   static std::unique_ptr<Dtls> listen(const std::string& relay_name);
   ~Dtls();
 
-  // For a listener. If the hello carries `cookie`, it greets the dialler and returns true.
+  // For a listener. If the hello carries `cookie`, it returns true and is spent on this dialler.
   // Otherwise it asks for the cookie, keeps nothing, and can take another's hello.
   bool take_hello(std::string_view hello, std::string_view cookie, std::string& out);
   // For a listener that has greeted. True if the session is now up; otherwise it never will be.
