@@ -8,6 +8,7 @@
 #include <utility>
 
 #include "io/backlog.h"
+#include "io/outbox.h"
 #include "io/socket_address.h"
 
 namespace leash::io {
@@ -19,9 +20,8 @@ constexpr std::size_t kBatch = 16;
 // How long the socket may read, and then work on frames, before the loop's other work gets a turn.
 constexpr Duration kReadingTurn = 300us;
 constexpr Duration kFramesTurn = 100us;
-// The kernel joins the packets of one burst, up to this size, and cuts them on the way out.
+// The kernel joins the packets of one burst, up to this size.
 constexpr std::size_t kMaxJoinedBytes = 65536;
-constexpr std::size_t kMaxSegmentedBytes = 46 * kMaxPacketBytes;
 
 bool set_option(int fd, int level, int name, int value) {
   return setsockopt(fd, level, name, &value, sizeof value) == 0;
@@ -55,6 +55,8 @@ class UdpSocket final : public Socket {
   UdpSocket(Loop& loop, int fd)
       : clock_(loop.clock()),
         fd_(fd),
+        outbox_(loop,
+                [this](const Address& to, std::string_view bytes) { return transmit(to, bytes); }),
         backlog_(clock_, [this](const Arrival& arrival) { deliver(arrival); }),
         resume_(loop, [this] { receive(); }),
         watch_(std::make_unique<Watch>(loop, fd, [this] { receive(); })) {}
@@ -67,17 +69,7 @@ class UdpSocket final : public Socket {
   [[nodiscard]] Address local_address() const override { return bound_address(fd_); }
   [[nodiscard]] std::uint64_t shed_packets() const override { return backlog_.shed_packets(); }
 
-  void send(const Address& to, std::string_view burst) override {
-    for (std::size_t at = 0; at < burst.size(); at += kMaxSegmentedBytes) {
-      const std::string_view part = burst.substr(at, kMaxSegmentedBytes);
-      if (transmit(to, part) || (errno != EIO && errno != EINVAL && errno != EMSGSIZE)) continue;
-      // The kernel will not cut a burst for a tunnel with a small MTU, or for a device that
-      // computes no checksums, as many radios do not.
-      for (std::size_t packet = 0; packet < part.size(); packet += kMaxPacketBytes) {
-        transmit(to, part.substr(packet, kMaxPacketBytes));
-      }
-    }
-  }
+  void send(const Address& to, std::string_view burst) override { outbox_.send(to, burst); }
 
  private:
   struct Slot {
@@ -86,7 +78,7 @@ class UdpSocket final : public Socket {
     Control control;
   };
 
-  bool transmit(const Address& to, std::string_view bytes) {
+  int transmit(const Address& to, std::string_view bytes) {
     SocketAddress name = to_socket_address(to);
     iovec part{const_cast<char*>(bytes.data()), bytes.size()};
     Control control{};
@@ -106,7 +98,7 @@ class UdpSocket final : public Socket {
         attach(message, IPPROTO_IPV6, IPV6_PKTINFO, in6_pktinfo{.ipi6_addr = via.v6.sin6_addr});
       }
     }
-    return sendmsg(fd_, &message, MSG_DONTWAIT) >= 0;
+    return sendmsg(fd_, &message, MSG_DONTWAIT) >= 0 ? 0 : errno;
   }
 
   void receive() {
@@ -161,6 +153,7 @@ class UdpSocket final : public Socket {
 
   const Clock& clock_;
   int fd_;
+  Outbox outbox_;
   Backlog backlog_;
   Timer resume_;
   Receiver receiver_;
