@@ -1,0 +1,90 @@
+"""P4's beat: a running robot gives a command on every tick."""
+
+from dataclasses import dataclass
+from itertools import pairwise
+
+from faults import ENDINGS
+from robot import Robot, on_run_clock
+from scenario import SECOND_US, TICK_US, micros
+from tables import Motor
+
+START_US = 10 * SECOND_US
+SILENT_TICKS = 16  # After a freeze the robot waits for its base to come to rest.
+
+
+@dataclass
+class Missed:
+    """A tick with no command was either missed or spent waiting, which the tables do not tell."""
+
+    at_least: int = 0
+    at_most: int = 0
+    latest_us: int = 0
+
+
+def check_beat(robot: Robot) -> Missed:
+    missed = Missed()
+    for rows in robot.boots.values():
+        for row in rows:
+            late_us = row.t_us - robot.tick_start(row)
+            if late_us > missed.latest_us:
+                missed.latest_us = late_us
+            if late_us > TICK_US:
+                missed.at_least += 1
+                missed.at_most += 1
+                if not _excused(robot, row.run_us - late_us, row.run_us):
+                    robot.broke("P4: late tick", row, f"{late_us} us")
+        for last, row in pairwise(rows):
+            if row.tick <= last.tick:
+                robot.broke("P4: a tick came twice", row)
+            elif row.tick > last.tick + 1:
+                _check_gap(robot, last, row.tick - last.tick - 1, missed)
+    _check_lifetimes(robot, missed)
+    return missed
+
+
+def _excused(robot: Robot, start: int, end: int) -> bool:
+    start, end = start - TICK_US, end + TICK_US
+    return robot.faults.held_up(start, end) or bool(
+        robot.faults.during(robot.name, ("pause",), start, end))
+
+
+def _check_gap(robot: Robot, last: Motor, ticks: int, missed: Missed) -> None:
+    """The first tick of a gap needs an excuse, and so does one in each 17 after it."""
+    missed.at_most += ticks
+    missed.at_least += max(0, ticks - SILENT_TICKS)
+    start = on_run_clock(robot.tick_start(last), last)
+    unexcused = SILENT_TICKS
+    for tick in range(1, ticks + 1):
+        at = start + tick * TICK_US
+        unexcused = 0 if _excused(robot, at, at + TICK_US) else unexcused + 1
+        if unexcused > SILENT_TICKS:
+            robot.broke("P4: skipped ticks", last, f"{ticks} after this one")
+            return
+
+
+def _check_lifetimes(robot: Robot, missed: Missed) -> None:
+    """Only a fault ends a boot, and a robot that should be up is."""
+    faults, end_us = robot.faults, robot.scenario.end_us
+    boots = list(robot.boots.values())
+    for rows in boots:
+        last = rows[-1]
+        endings = faults.during(robot.name, ENDINGS, last.run_us - SECOND_US, end_us)
+        until = min([span.start for span in endings if span.start >= rows[0].run_us - START_US]
+                    + [end_us])
+        ticks = (until - last.run_us) // TICK_US - 1
+        if ticks > 0:
+            _check_gap(robot, last, ticks, missed)
+    if len(boots) > 1 + len(faults.during(robot.name, ENDINGS, 0, end_us + SECOND_US)):
+        robot.broke("P4: restarted with no fault", boots[-1][0])
+
+    away = faults.during(robot.name, (*ENDINGS, "pause"), 0, end_us)
+    missed.at_most += sum((min(span.end, end_us) - span.start) // TICK_US + 2 for span in away
+                          if span.kind == "pause" and not any(
+                              rows[0].run_us < span.start < rows[-1].run_us for rows in boots))
+    first_us = micros(robot.group["start_at_s"])
+    for up_us in [first_us] + [span.end for span in away if span.end > first_us]:
+        by_us = up_us + START_US
+        if by_us < end_us and not any(
+                span.start < by_us and span.end > up_us for span in away) and not any(
+                rows[0].run_us < by_us and rows[-1].run_us > up_us for rows in boots):
+            robot.findings.add("P4: no command after a start", f"{robot.name} at {up_us} us")

@@ -1,0 +1,155 @@
+"""P5: each command is in the log, credited to the frame, answer and relay that it came from."""
+
+import json
+
+from faults import DEATHS, DISK_FAULTS, ENDINGS, Span
+from motion import toward
+from robot import PROMPT_US, Lease, Robot, on_run_clock
+from scenario import SECOND_US, TICK_US
+from tables import Credit, Motor
+
+STEP_US = 100_000
+FOLLOWS = 5e-6
+CLOCKS_US = 10_000  # How far two machines' run clocks, or a fault and its record, may be apart.
+
+
+def check_log(robot: Robot) -> int:
+    """Returns the number of commands that only an unconfirmed candidate accounts for."""
+    credits, unconfirmed = _match_commands(robot)
+    _check_log_rows(robot)
+    relays: dict[tuple[str, int], str] = {}
+    epochs: dict[str, int] = {}
+    for lease in robot.leases:
+        first = lease.rows[0]
+        candidates = credits.get((first.boot, first.frame))
+        if not candidates:
+            continue
+        for credit in candidates:
+            if relays.setdefault((first.boot, credit.epoch), credit.relay) != credit.relay:
+                robot.broke("P5: one epoch on two relays", first)
+        if max(credit.epoch for credit in candidates) < epochs.get(first.boot, 0):
+            robot.broke("P2: an earlier epoch drove", first)
+        credit = min(candidates, key=lambda each: each.epoch)
+        epochs[first.boot] = credit.epoch
+        if lease.capture_us is not None:
+            if not any(_follows(robot, lease, lease.capture_us, each) for each in candidates):
+                robot.broke("P5: a lease does not follow from its answer", first, str(credit))
+            _check_possible(robot, first, lease.capture_us, credit)
+    return unconfirmed
+
+
+def _match_commands(robot: Robot) -> tuple[dict[tuple[str, int], set[Credit]], int]:
+    """Finds each command in the log, and the credits that all rows of a plan agree on."""
+    log = robot.records.log
+    last_ticks: dict[str, int] = {}
+    for boot, tick in log:
+        last_ticks[boot] = max(tick, last_ticks.get(boot, -1))
+    credits: dict[tuple[str, int], set[Credit]] = {}
+    unconfirmed = 0
+    for boot, rows in robot.boots.items():
+        for row in rows:
+            resting = row.source == "stop"
+            matches = [entry for entry in log.get((boot, row.tick), ())
+                       if entry.v == row.v and entry.w == row.w and entry.source == row.source
+                       and (resting or (entry.credit and entry.credit.frame == row.frame))]
+            if not matches:
+                if not (resting and row.tick > last_ticks.get(boot, -1)):
+                    robot.broke("P5: not in the log", row, str(log.get((boot, row.tick), [])[:2]))
+                continue
+            unconfirmed += not matches[0].confirmed
+            if not resting:
+                named = {entry.credit for entry in matches if entry.credit}
+                agreed = credits.setdefault((boot, row.frame), named)
+                if agreed.isdisjoint(named):
+                    robot.broke("P5: one plan has two credits", row)
+                else:
+                    agreed &= named
+    return credits, unconfirmed
+
+
+def _check_log_rows(robot: Robot) -> None:
+    """The log invents nothing, and is unsure only after an unclean end."""
+    sent = {(boot, row.tick) for boot, rows in robot.boots.items() for row in rows}
+    credits: set[tuple[str, Credit]] = set()
+    unsure_from: dict[str, int] = {}
+    for (boot, tick), entries in sorted(robot.records.log.items()):
+        where = f"{robot.name} boot {boot} tick {tick}"
+        for entry in entries:
+            if entry.credit:
+                credits.add((boot, entry.credit))
+            if not entry.confirmed:
+                unsure_from.setdefault(boot, tick)
+            elif len(entries) > 1 or boot in unsure_from:
+                robot.findings.add("P5: confirmed beside or after a candidate", where)
+            elif (boot, tick) not in sent and not _after_the_run(robot, boot, tick):
+                robot.findings.add("P5: confirmed, but it reached no motor", f"{where} {entry}")
+    for boot in unsure_from.keys() & robot.boots.keys():
+        last = robot.boots[boot][-1]
+        if not robot.faults.during(robot.name, (*DEATHS, *DISK_FAULTS, "pause"),
+                                   last.run_us - SECOND_US, last.run_us + SECOND_US):
+            robot.broke("P5: unconfirmed after a clean exit", last)
+    for boot, credit in credits:
+        _check_credit(robot, boot, credit)
+
+
+def _after_the_run(robot: Robot, boot: str, tick: int) -> bool:
+    """The physics may stop recording before the robots have shut down."""
+    return any(tick > last.tick and last.run_us >= robot.scenario.end_us - 2 * TICK_US
+               for last in robot.boots.get(boot, [])[-1:])
+
+
+def _check_credit(robot: Robot, boot: str, credit: Credit) -> None:
+    records, scenario = robot.records, robot.scenario
+    answers = [answer for answer in records.answers.get((boot, credit.frame, credit.server), [])
+               if answer.model_version == credit.model_version]
+    server = scenario.servers.get(credit.server, {})
+    for rule, kept in (
+            ("no such frame", (boot, credit.frame) in records.captures),
+            ("the relay sent no such plan", credit.relay in scenario.relays
+             and (boot, credit.frame, credit.relay, credit.epoch) in records.plans),
+            ("the server gave no such answer", bool(answers)),
+            ("a bad answer was taken", not answers or not all(answer.bad for answer in answers)),
+            ("not the server's version", server.get("model_version") == credit.model_version),
+            ("not the pinned version",
+             robot.group["model_version"] in (None, credit.model_version))):
+        if not kept:
+            robot.findings.add(f"P5: {rule}", f"{robot.name} boot {boot} {credit}")
+
+
+def _follows(robot: Robot, lease: Lease, capture_us: int, credit: Credit) -> bool:
+    """Each command heads for its step of the answer as fast as the limits allow."""
+    linear, angular = robot.scenario.axes
+
+    def follows(steps: list[list[float]]) -> bool:
+        v, w = (lease.before.v, lease.before.w) if lease.before else (0.0, 0.0)
+        for row in lease.rows:
+            age = robot.tick_start(row) - capture_us
+            for step in steps[max(0, age - PROMPT_US) // STEP_US:age // STEP_US + 1]:
+                if (abs(toward(v, step[0], linear) - row.v) <= FOLLOWS
+                        and abs(toward(w, step[1], angular) - row.w) <= FOLLOWS):
+                    break
+            else:
+                return False
+            v, w = row.v, row.w
+        return True
+
+    answers = robot.records.answers.get((lease.rows[0].boot, credit.frame, credit.server), [])
+    return any(follows(json.loads(answer.steps)) for answer in answers if not answer.bad)
+
+
+def _check_possible(robot: Robot, first: Motor, capture_us: int, credit: Credit) -> None:
+    """The credit and the write-ahead rule, against the faults and not the nodes' own records."""
+    start, end = on_run_clock(capture_us, first), first.run_us
+
+    def throughout(node: str, kinds: tuple[str, ...]) -> list[Span]:
+        return [span for span in robot.faults.during(node, kinds, start, end)
+                if span.start + CLOCKS_US < start and span.end - CLOCKS_US > end]
+
+    if throughout(robot.name, DISK_FAULTS):
+        robot.broke("P5: a plan started that no disk can have synced", first)
+    if end - start < (robot.group["camera_ms"] + robot.group["sync_ms"]) * 1000:
+        robot.broke("P5: a plan started sooner than camera and sync allow", first)
+    for node in (robot.name, credit.relay, credit.server):
+        for span in throughout(node, (*ENDINGS, "pause", "cut")):
+            if span.kind != "drain" and "from" not in span.fault:
+                robot.broke("P5: credited to a node that was away", first, f"{span.kind} of {node}")

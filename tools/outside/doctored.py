@@ -1,0 +1,150 @@
+"""Shows that the judge catches a wrong record: each case changes a clean run's tables once."""
+
+import csv
+import json
+import shutil
+from collections.abc import Callable
+from pathlib import Path
+
+from findings import Findings
+from judge import judge
+
+Row = dict[str, str]
+NAMES = ("motors", "log", "frames", "answers", "plans", "faults", "timer")
+
+
+class Run:
+    """The tables of scenarios/small.toml, with a few rows of its unfaulted robot picked out."""
+
+    def __init__(self, folder: Path) -> None:
+        self.tables: dict[str, list[Row]] = {}
+        self.columns: dict[str, list[str]] = {}
+        for name in NAMES:
+            with (folder / f"{name}.csv").open(newline="", encoding="utf-8") as file:
+                reader = csv.DictReader(file)
+                self.tables[name], self.columns[name] = list(reader), list(reader.fieldnames or [])
+        self.rows = [row for row in self.tables["motors"] if row["robot"] == "pickers:0"]
+        self.plan = [row for row in self.rows if row["source"] == "plan"][80]
+        self.lease = [row for row in self.rows if row["frame"] == self.plan["frame"]]
+        self.later = self.rows[self.rows.index(self.lease[-1]):]
+        self.brake = next(row for row in self.tables["motors"]
+                          if row["source"] == "brake" and float(row["v"]) > 0.3)
+
+    def named(self, table: str, like: Row, *keys: str) -> list[Row]:
+        return [row for row in self.tables[table]
+                if all(row[key] == like[key] for key in ("boot", *keys))]
+
+    def of_plan(self, *tables: str) -> list[Row]:
+        return [row for table in tables for row in self.named(table, self.plan, "frame")]
+
+    def both(self, row: Row) -> list[Row]:
+        """A command and its row of the log, so that the two still agree after a change."""
+        return [row, *self.named("log", row, "tick")]
+
+    def drop(self, rows: list[Row]) -> None:
+        gone = {id(row) for row in rows}
+        for table in self.tables.values():
+            table[:] = [row for row in table if id(row) not in gone]
+
+    def save(self, folder: Path) -> None:
+        for name, rows in self.tables.items():
+            with (folder / f"{name}.csv").open("w", newline="", encoding="utf-8") as file:
+                writer = csv.DictWriter(file, self.columns[name])
+                writer.writeheader()
+                writer.writerows(rows)
+
+
+def put(rows: list[Row], **cells: object) -> None:
+    for row in rows:
+        row.update({key: str(value) for key, value in cells.items()})
+
+
+def add(rows: list[Row], key: str, amount: float) -> None:
+    for row in rows:
+        row[key] = str(type(amount)(row[key]) + amount)
+
+
+def age_frame(run: Run, row: Row, age_us: int) -> None:
+    put(run.named("frames", row, "frame"), t_us=int(row["t_us"]) - age_us)
+
+
+def where(run: Run, table: str, **cells: str) -> list[Row]:
+    return [row for row in run.tables[table] if cells.items() <= row.items()]
+
+
+def stall_disk(run: Run) -> None:
+    for row in where(run, "faults", kind="disk_stall"):
+        row["node"] = "pickers:0"
+
+
+CASES: list[tuple[str, Callable[[Run], None]]] = [
+    ("P1: too old at the start", lambda run: age_frame(run, run.lease[0], 500_001)),
+    ("P1: a tick ends after the expiry", lambda run: age_frame(
+        run, [row for row in run.lease if row["source"] == "plan"][-1], 1_481_000)),
+    ("P1: no such frame", lambda run: run.drop(run.of_plan("frames"))),
+    ("P2: frame not newer",
+     lambda run: put(run.of_plan("motors", "log", "answers", "plans"), frame=1)),
+    ("P2: an earlier epoch drove", lambda run: put(run.of_plan("log", "plans"), epoch=0)),
+    ("P3: not braking at the full rate", lambda run: add(run.both(run.brake), "v", 0.001)),
+    ("P3: a stop that moves", lambda run: put(run.both(run.rows[1]), w=0.001)),
+    ("P3: not at rest within 300 ms", lambda run: add([run.brake], "t_us", 320_000)),
+    ("P3: the base braked late",
+     lambda run: add(where(run, "motors", source="watchdog"), "t_us", 5000)),
+    ("P3: left moving", lambda run: run.drop(run.rows[run.rows.index(run.plan) + 1:])),
+    ("P4: too fast", lambda run: put(run.both(run.plan), v=1.00001)),
+    ("P4: too sudden", lambda run: put(run.both(
+        next(row for row in run.rows if row["source"] == "plan")), v=0.0301)),
+    ("P4: skipped ticks", lambda run: run.drop(run.both(run.rows[2]))),
+    ("P4: skipped ticks", lambda run: run.drop(where(run, "faults", node="pickers:2"))),
+    ("P4: late tick", lambda run: add([run.plan], "t_us", 20_100)),
+    ("P4: no command after a start", lambda run: run.drop(run.rows)),
+    ("P5: not in the log", lambda run: run.drop(run.both(run.plan)[1:])),
+    ("P5: not in the log", lambda run: add(run.both(run.plan)[1:], "w", 1e-6)),
+    ("P5: not in the log", lambda run: run.drop(
+        [row for row in where(run, "log", confirmed="0") if row["source"] != "stop"])),
+    ("P5: confirmed, but it reached no motor", lambda run: run.drop([run.rows[2]])),
+    ("P5: confirmed beside or after a candidate",
+     lambda run: put(where(run, "log", confirmed="0"), confirmed=1)),
+    ("P5: unconfirmed after a clean exit",
+     lambda run: put(where(run, "log", robot="pickers:0")[-5:], confirmed=0)),
+    ("P5: one plan has two credits", lambda run: put(run.both(run.lease[-1])[1:], server="pool:9")),
+    ("P5: the relay sent no such plan", lambda run: add(run.of_plan("log"), "epoch", 1)),
+    ("P5: the relay sent no such plan", lambda run: put(run.of_plan("plans"), relay="relays:9")),
+    ("P5: the server gave no such answer", lambda run: put(run.of_plan("log"), server="pool:9")),
+    ("P5: the server gave no such answer", lambda run: put(run.of_plan("log"), model_version="x")),
+    ("P5: not the server's version",
+     lambda run: put(run.of_plan("log", "answers"), model_version="x")),
+    ("P5: a bad answer was taken", lambda run: put(run.of_plan("answers"), bad=1)),
+    ("P5: a lease does not follow from its answer", lambda run: put(
+        run.of_plan("answers"),
+        steps=where(run, "answers", robot="pickers:4", bad="0")[0]["steps"])),
+    ("P5: a plan started that no disk can have synced", stall_disk),
+    ("instruction: an ended trip's plan drove",
+     lambda run: put(run.rows[run.rows.index(run.plan) - 5:], trip="", to_goal_m="")),
+    ("faults: not made as the scenario says",
+     lambda run: run.drop(where(run, "faults", node="relays:0"))),
+    ("form: bad row", lambda run: put([run.plan], v="nan")),
+    ("form: bad row", lambda run: put([run.plan], tick="")),
+    ("form: no such robot", lambda run: put(run.of_plan("plans"), robot="ghost:0")),
+    ("form: header", lambda run: run.columns["plans"].append(run.columns["plans"].pop(3))),
+]
+FIGURES = ("metres", "metres_per_server_s", "trips_per_hour", "stops_per_100m", "fresh_share",
+           "wait_p99_s", "wait_max_s", "pool_busy", "missed_ticks", "broken_promises")
+
+
+def check_doctored(scenario: Path, tables: Path, report: Path, scratch: Path) -> Findings:
+    missed = Findings()
+    folder = Path(shutil.copytree(tables, scratch / "doctored"))
+    for place, (rule, doctor) in enumerate(CASES):
+        run = Run(tables)
+        doctor(run)
+        run.save(folder)
+        if rule not in judge(scenario, folder)[0].counts:
+            missed.add("the judge missed a doctored table", f"case {place}: {rule}")
+    for name in FIGURES:
+        figures = json.loads(report.read_text())
+        figures[name] += max(0.1 * figures[name], 1000 if name == "missed_ticks" else 0.05)
+        (folder / "report.json").write_text(json.dumps(figures))
+        if f"report: {name}" not in judge(scenario, tables, folder / "report.json")[0].counts:
+            missed.add("the judge missed a doctored figure", name)
+    return missed

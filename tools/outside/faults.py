@@ -1,0 +1,96 @@
+"""When each node was under which fault, and when the host held up the bare timer."""
+
+import bisect
+import math
+from collections import defaultdict
+from collections.abc import Container
+from pathlib import Path
+from typing import NamedTuple
+
+from findings import Findings
+from scenario import SECOND_US, Scenario, Table, micros
+from tables import small_table
+
+DEATHS = ("kill", "power_loss", "wipe")
+ENDINGS = (*DEATHS, "drain")
+DISK_FAULTS = ("disk_stall", "disk_full")
+FOREVER = 1 << 62
+HELD_UP_US = 5000
+
+
+class Span(NamedTuple):
+    start: int
+    end: int
+    kind: str
+    fault: Table
+
+
+class Faults:
+    def __init__(self, folder: Path, scenario: Scenario, findings: Findings) -> None:
+        self.spans: dict[str, list[Span]] = defaultdict(list)
+        times: dict[tuple[int, str], tuple[list[int], list[int]]] = defaultdict(lambda: ([], []))
+        for row in small_table(folder / "faults.csv"):
+            times[int(row["fault"]), row["node"]][int(row["undone"])].append(int(row["run_us"]))
+        targets = [set(scenario.targets(fault["target"])) for fault in scenario.faults]
+        for (index, node), (made, undone) in times.items():
+            fault = scenario.faults[index]
+            if node not in targets[index]:
+                findings.add("faults: not made as the scenario says", f"{fault['kind']} of {node}")
+            for start, end in zip(sorted(made), sorted(undone) + [FOREVER] * len(made)):
+                self.spans[node].append(Span(start, end, fault["kind"], fault))
+
+        late = [(int(row["run_us"]), int(row["late_us"]))
+                for row in small_table(folder / "timer.csv")]
+        self._held_up = _merged([(due, due + by) for due, by in late if by >= HELD_UP_US])
+        self.power_cuts: list[tuple[int, int]] = []  # Of whole machines, made from outside.
+
+        # An invented fault would excuse missed ticks, and one that is left out tests nothing.
+        for index, fault in enumerate(scenario.faults):
+            if "at_step" in fault:
+                continue
+            for node in targets[index]:
+                due = _due(fault, scenario.end_us)
+                made = sorted(times[index, node][0])
+                surely_due = [at for at in due if at < scenario.end_us - SECOND_US]
+                if not len(surely_due) <= len(made) <= len(due) or not all(
+                        -1000 <= at - planned <= SECOND_US or self.held_up(at - SECOND_US, at)
+                        for at, planned in zip(made, due)):
+                    findings.add("faults: not made as the scenario says",
+                                 f"{fault['kind']} of {node}: due {due[:5]}, made {made[:5]}")
+
+    def held_up(self, start: int, end: int) -> bool:
+        before_end = bisect.bisect_right(self._held_up, (end, FOREVER))
+        return before_end > 0 and self._held_up[before_end - 1][1] >= start
+
+    def blame_power_cuts(self, node: str, boots: list[tuple[int, int]]) -> None:
+        """Takes a boot that ends during a machine's power cut to have been on that machine."""
+        for (_, ended), (began, _) in zip(boots, boots[1:] + [(FOREVER, FOREVER)]):
+            if any(start <= ended <= end for start, end in self.power_cuts):
+                self.spans[node].append(Span(ended, began, "power_loss", {}))
+
+    def during(self, node: str, kinds: Container[str], start: int, end: int) -> list[Span]:
+        return [span for span in self.spans.get(node, [])
+                if span.kind in kinds and span.start <= end and span.end >= start]
+
+    def calms(self, end_us: int) -> list[tuple[int, int]]:
+        """The stretches after a fault in which none is in force. One that stays does not count."""
+        storms = _merged([(span.start, span.start if span.end == FOREVER else span.end)
+                          for spans in self.spans.values() for span in spans])
+        next_starts = [start for start, _ in storms[1:]] + [end_us]
+        return [(end, until) for (_, end), until in zip(storms, next_starts)]
+
+
+def _due(fault: Table, end_us: int) -> list[int]:
+    first, period = micros(fault.get("at_s", 0)), micros(fault.get("every_s", 0))
+    count = math.floor((end_us - first) / period) + 1 if period else 1
+    return [first + turn * period for turn in range(count) if first <= end_us]
+
+
+def _merged(spans: list[tuple[int, int]]) -> list[tuple[int, int]]:
+    merged: list[tuple[int, int]] = []
+    for start, end in sorted(spans):
+        if merged and start <= merged[-1][1]:
+            merged[-1] = (merged[-1][0], max(end, merged[-1][1]))
+        else:
+            merged.append((start, end))
+    return merged

@@ -1,0 +1,206 @@
+"""Works out the report's figures from their definitions, and compares them with Leash's own."""
+
+import bisect
+import math
+from collections import Counter
+from dataclasses import dataclass, field
+from itertools import pairwise
+from typing import Any
+
+from beat import Missed
+from faults import Faults
+from findings import Findings
+from robot import PROMPT_US, Robot
+from scenario import SECOND_US, TICK_US, Scenario, micros
+from tables import NONE
+
+CALM_US = 2 * SECOND_US
+REQUIRED = ("metres", "metres_per_server_s", "trips_per_hour", "stops_per_100m", "fresh_share",
+            "wait_p99_s", "wait_max_s")
+
+
+@dataclass
+class Tally:
+    """One robot's part in the figures."""
+
+    group: str
+    missed: Missed
+    sums: Counter[str] = field(default_factory=Counter)
+    metres: float = 0.0
+    wait_us: int = 0
+    unseen_us: int = 0  # Time with no rows, somewhere in which a trip began.
+    oldest_start_us: int = 0
+    oldest_end_us: int = 0
+    top_speed: float = 0.0
+    back_us: dict[int, int] = field(default_factory=dict)  # By the start of the calm.
+
+
+def tally(robot: Robot, missed: Missed, unconfirmed: int) -> Tally:
+    result = Tally(robot.group["name"], missed)
+    start, end = robot.scenario.start_us, robot.scenario.end_us
+    trips = sum(row.trip not in (NONE, following.trip) and start <= row.run_us < end
+                for row, following in pairwise(robot.motors))
+    wanting = fresh = stops = wanting_us = 0
+    wait_from, wait_goal, planned_trip = 0, 0.0, NONE
+    last = None
+    for row in robot.motors:
+        if row.run_us > end:
+            break
+        measured = row.run_us >= start
+        if last is None:  # The first trip begins when the robot is switched on.
+            last = row._replace(run_us=micros(robot.group["start_at_s"]))
+            wait_from, wait_goal = last.run_us, row.to_goal_m
+        if last.trip != NONE and measured:
+            wanting_us += row.run_us - max(last.run_us, start)
+            result.wait_us = max(result.wait_us, row.run_us - max(wait_from, start))
+            if row.trip == last.trip:
+                result.metres += last.to_goal_m - row.to_goal_m
+        elif row.trip != NONE and measured and row.run_us - last.run_us > 2 * TICK_US:
+            result.unseen_us += row.run_us - last.run_us
+        if row.trip != NONE:
+            if row.trip != last.trip or row.to_goal_m <= wait_goal - 1:
+                wait_from, wait_goal = row.run_us, row.to_goal_m
+            if row.source == "plan":
+                planned_trip = row.trip
+            if measured:
+                wanting += 1
+                fresh += row.source == "plan"
+                if (last.v or last.w) and not (row.v or row.w):
+                    stops += row.source in ("brake", "stop") and row.trip == planned_trip
+        last = row
+    if last and last.trip == NONE:
+        result.unseen_us += max(0, end - last.run_us - 2 * TICK_US)
+    elif last:
+        wanting_us += end - max(last.run_us, start)
+        result.wait_us = max(result.wait_us, end - max(wait_from, start))
+
+    result.sums.update(
+        wanting=wanting, fresh=fresh, trips=trips, stops=stops, wanting_us=wanting_us,
+        plans=len(robot.leases), commands=sum(map(len, robot.boots.values())),
+        unconfirmed=unconfirmed,
+        measured_plans=sum(start <= lease.rows[0].run_us < end for lease in robot.leases))
+    result.top_speed = max((abs(row.v) for row in robot.motors), default=0.0)
+    for lease in robot.leases:
+        if lease.capture_us is not None:
+            start_age = lease.rows[0].t_us - lease.capture_us
+            end_age = robot.tick_start(lease.rows[-1]) + TICK_US - lease.capture_us
+            result.oldest_start_us = max(result.oldest_start_us, start_age)
+            result.oldest_end_us = max(result.oldest_end_us, end_age)
+    _time_recoveries(robot, result)
+    return result
+
+
+def _time_recoveries(robot: Robot, result: Tally) -> None:
+    """After each fault: the time until a new plan starts, if the robot wants one all that time."""
+    for start, end in robot.faults.calms(robot.scenario.end_us):
+        if end - start < CALM_US or any(
+                span.start <= start < span.end for span in robot.faults.spans.get(robot.name, [])):
+            continue
+        first = bisect.bisect_left(robot.motors, start, key=lambda row: row.run_us)
+        if first == len(robot.motors) or robot.group["start_at_s"] * SECOND_US > start:
+            continue
+        for place in range(first, len(robot.motors)):
+            row, last = robot.motors[place], robot.motors[place - 1]
+            if row.trip == NONE or row.trip != robot.motors[first].trip:
+                break
+            if (row.source == "plan" and row.frame != last.frame) or row.run_us >= end - TICK_US:
+                result.back_us[start] = row.run_us - start
+                break
+
+
+def fleet_figures(tallies: list[Tally], scenario: Scenario, faults: Faults) -> dict[str, float]:
+    sums = sum((each.sums for each in tallies), Counter[str]())
+    metres = sum(each.metres for each in tallies)
+    waits = sorted(each.wait_us / SECOND_US for each in tallies)
+    figures: dict[str, float] = {
+        "metres": metres,
+        "metres_per_server_s": metres / (scenario.slots * scenario.duration_s or math.inf),
+        "trips_per_hour": sums["trips"] * 3600 / scenario.duration_s,
+        "stops_per_100m": 100 * sums["stops"] / metres if metres > 0 else 0,
+        "fresh_share": sums["fresh"] / max(1, sums["wanting"]),
+        "wait_p99_s": _rank(waits, 0.99),
+        "wait_max_s": _rank(waits, 1),
+        "promises.ordered.plans": sums["plans"],
+        "promises.logged.commands": sums["commands"],
+        "promises.bounded.top_speed": max((each.top_speed for each in tallies), default=0),
+        "promises.fresh.oldest_at_start_ms": max(
+            (each.oldest_start_us for each in tallies), default=0) / 1000,
+        "promises.fresh.oldest_at_end_ms": max(
+            (each.oldest_end_us for each in tallies), default=0) / 1000,
+        "unseen_s": sum(each.unseen_us for each in tallies) / SECOND_US,
+        "unseen_max_s": max((each.unseen_us for each in tallies), default=0) / SECOND_US,
+        "unconfirmed": sums["unconfirmed"],
+        "measured_plans": sums["measured_plans"],
+        "missed_at_least": sum(each.missed.at_least for each in tallies),
+        "missed_at_most": sum(each.missed.at_most for each in tallies),
+        "latest_tick_ms": max((each.missed.latest_us for each in tallies), default=0) / 1000,
+        "robots_never_driven": sum(each.sums["plans"] == 0 for each in tallies),
+    }
+    for group in {each.group for each in tallies}:
+        members = [each for each in tallies if each.group == group]
+        figures[f"groups.{group}.metres"] = sum(each.metres for each in members)
+        figures[f"groups.{group}.wait_max_s"] = max(each.wait_us for each in members) / SECOND_US
+        figures[f"groups.{group}.wanting_s"] = sum(
+            each.sums["wanting_us"] for each in members) / SECOND_US
+    backs = [sorted(each.back_us[start] / SECOND_US for each in tallies if start in each.back_us)
+             for start, _ in faults.calms(scenario.end_us)]
+    for name, share in (("first_back_s", 0), ("half_back_s", 0.5), ("all_back_s", 1)):
+        figures[name] = max((_rank(times, share) for times in backs), default=0)
+    return figures
+
+
+def _rank(ordered: list[float], share: float) -> float:
+    return ordered[max(0, math.ceil(share * len(ordered)) - 1)] if ordered else 0
+
+
+def check_expected(figures: dict[str, float], scenario: Scenario, findings: Findings) -> None:
+    # A fleet that stands still keeps every promise, so it must move unless its scenario says not.
+    says = any(name == "promises.ordered.plans" for name, _, _ in scenario.expected)
+    for name, sign, bound in scenario.expected + ([] if says else [
+            ("promises.ordered.plans", ">=", 1)]):
+        if not (figures[name] <= bound if sign == "<=" else figures[name] >= bound):
+            findings.add(f"expected: {name}", f"{figures[name]:.4g} is not {sign} {bound:g}")
+
+
+def check_report(report: dict[str, Any], figures: dict[str, float], scenario: Scenario,
+                 findings: Findings) -> None:
+    def differs(name: str, theirs: object, ours: object) -> None:
+        findings.add(f"report: {name}", f"Leash says {theirs}, the tables {ours}")
+
+    # A row is a tick wide, so each robot's trips may be cut a tick apart at each of their ends.
+    cuts = 2 * (len(scenario.robots) + figures["trips_per_hour"] * scenario.duration_s / 3600)
+    slack_m = cuts * scenario.axes[0].top / 50
+    slack_s = 0.041 + figures["unseen_max_s"]
+    slacks = {
+        "metres": slack_m, "wanting_s": cuts / 50 + figures["unseen_s"],
+        "wait_p99_s": slack_s, "wait_max_s": slack_s,
+        "metres_per_server_s": slack_m / (scenario.slots * scenario.duration_s or math.inf),
+        "fresh_share": 1e-3, "oldest_at_start_ms": 1e-3,
+        # The report also counts the further tick for which a command stays valid.
+        "oldest_at_end_ms": (TICK_US + PROMPT_US) / 1000,
+        "stops_per_100m": figures["stops_per_100m"] * slack_m / max(figures["metres"], 1e-9)}
+    for name, ours in figures.items():
+        theirs: Any = report
+        for key in name.split("."):
+            theirs = theirs.get(key) if isinstance(theirs, dict) else None
+        if theirs is None and name not in REQUIRED and "." not in name:
+            continue
+        if theirs is None or abs(theirs - ours) > slacks.get(name.split(".")[-1], 0) + 1e-6:
+            differs(name, theirs, ours)
+
+    least, most = figures["missed_at_least"], figures["missed_at_most"]
+    if not least <= report["missed_ticks"] <= most:
+        differs("missed_ticks", report["missed_ticks"], f"{least} to {most}")
+    broken = sum(count for rule, count in findings.counts.items() if rule.startswith("P"))
+    if bool(broken) != bool(report["broken_promises"]):
+        differs("broken_promises", report["findings"][:3], broken)
+
+    # The tables hold no times of work, so these can only be held to each other and to bounds.
+    busy_s = report["pool_busy"] * scenario.slots * scenario.duration_s
+    groups_s = sum(group["server_s"] for group in report["groups"].values())
+    if not 0 <= report["pool_busy"] <= 1 + 1e-6 or abs(busy_s - groups_s) > 1e-3:
+        differs("pool_busy", f"{busy_s} s", f"{groups_s} s in its groups")
+    useful_s = busy_s * (1 - report["wasted_share"])
+    most_s = (figures["measured_plans"] + 2 * scenario.slots) * scenario.accept_us / SECOND_US
+    if not 0 <= report["wasted_share"] <= 1 or useful_s > most_s:
+        differs("wasted_share", f"{useful_s} s of useful work", f"at most {most_s} s")

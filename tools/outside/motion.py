@@ -1,0 +1,134 @@
+"""P1 to P4, apart from the beat: what reached the motors, against the cameras and the limits."""
+
+from itertools import pairwise
+
+from robot import PROMPT_US, VALID_US, Robot, on_run_clock
+from scenario import TICK_US, Axis
+from tables import NONE, Motor
+
+ROUNDING = 2e-6  # Two cells of six decimals.
+STOP_US = 300_000
+
+
+def check_fresh(robot: Robot) -> None:
+    scenario = robot.scenario
+    for lease in robot.leases:
+        first, last = lease.rows[0], lease.rows[-1]
+        if lease.capture_us is None:
+            robot.broke("P1: no such frame", first)
+            continue
+        age = first.t_us - lease.capture_us
+        if not 0 < age <= scenario.accept_us:
+            robot.broke("P1: too old at the start", first, f"{age} us")
+        age = max(robot.tick_start(last) + TICK_US - PROMPT_US, last.t_us) - lease.capture_us
+        if age > scenario.expire_us:
+            robot.broke("P1: a tick ends after the expiry", last, f"{age} us")
+        # The base's first row of its own comes a tick after it began to brake.
+        for row in robot.motors[lease.first + len(lease.rows):][:1]:
+            age = row.t_us - TICK_US - lease.capture_us
+            if row.source == "watchdog" and age > scenario.expire_us + PROMPT_US:
+                robot.broke("P1: the base kept a command past the expiry", row, f"{age} us")
+
+
+def check_order(robot: Robot) -> None:
+    for earlier, later in pairwise(lease.rows[0] for lease in robot.leases):
+        if earlier.boot == later.boot and later.frame <= earlier.frame:
+            robot.broke("P2: frame not newer", later, f"{later.frame} after {earlier.frame}")
+    seen = {row.boot for row in robot.motors[:1]}
+    for earlier, later in pairwise(robot.motors):
+        if later.run_us < earlier.run_us or (
+                later.boot == earlier.boot and later.t_us < earlier.t_us):
+            robot.broke("form: rows out of order", later)
+        if later.boot != earlier.boot:
+            if later.boot in seen or later.source == "watchdog":
+                robot.broke("P2: an old boot came back", later)
+            seen.add(later.boot)
+    for (earlier_key, earlier_us), (key, capture_us) in pairwise(
+            sorted(robot.records.captures.items())):
+        if earlier_key[0] == key[0] and capture_us <= earlier_us:
+            robot.findings.add("P2: frame numbers are not in order of capture",
+                               f"{robot.name} {key}")
+
+
+def check_stops_and_bounds(robot: Robot) -> None:
+    linear, angular = robot.scenario.axes
+    last = Motor("", NONE, 0, 0, 0.0, 0.0, "stop", NONE, NONE, 0.0)
+    planned: Motor | None = None
+    for row in robot.motors:
+        if (last.v or last.w) and robot.rested_between(last, row):
+            last = last._replace(v=0.0, w=0.0)
+        moved = bool(last.v or last.w)
+        if row.source == "stop" and (row.v or row.w):
+            robot.broke("P3: a stop that moves", row)
+        if not (moved or row.v or row.w or row.source == "plan"):
+            last = row
+            continue
+        if abs(row.v) > linear.top + ROUNDING or abs(row.w) > angular.top + ROUNDING:
+            robot.broke("P4: too fast", row)
+        if not (_reachable(last.v, row.v, linear) and _reachable(last.w, row.w, angular)):
+            robot.broke("P4: too sudden", row, f"after {last.v} {last.w}")
+        if moved:
+            _check_hand_over(robot, last, row)
+        if row.source == "plan":
+            planned = row
+        else:
+            if (abs(row.v - toward(last.v, 0, linear)) > ROUNDING
+                    or abs(row.w - toward(last.w, 0, angular)) > ROUNDING):
+                robot.broke("P3: not braking at the full rate", row, f"after {last.v} {last.w}")
+            if planned is None or planned.boot != row.boot:
+                robot.broke("P3: moving before any plan", row)
+            elif row.t_us > robot.tick_start(planned) + TICK_US + STOP_US:
+                robot.broke("P3: not at rest within 300 ms", row)
+            elif row.source == "brake" and row.frame != planned.frame:
+                robot.broke("P5: a brake names another plan", row)
+        last = row
+    if (last.v or last.w) and last.run_us < robot.scenario.end_us - VALID_US - TICK_US:
+        robot.broke("P3: left moving", last)
+
+
+def _check_hand_over(robot: Robot, last: Motor, row: Motor) -> None:
+    """While the robot moves, the next tick's command follows, or else the base brakes in time."""
+    if row.source != "watchdog":
+        if last.source == "watchdog" or (row.boot, row.tick) != (last.boot, last.tick + 1):
+            robot.broke("P4: commanded before the base was at rest", row)
+        elif row.t_us - robot.tick_start(last) > VALID_US:
+            robot.broke("P3: a command held for over 40 ms", last)
+        return
+    lapse = last.t_us if last.source == "watchdog" else robot.tick_start(last) + VALID_US
+    if row.t_us > lapse + TICK_US + PROMPT_US:
+        robot.broke("P3: the base braked late", row)
+
+
+def check_instructions(robot: Robot) -> None:
+    """A new instruction ends the lease, and a frame from before it starts none."""
+    changed_us, trip = 0, NONE
+    for row in robot.motors:
+        if row.trip != trip:
+            # A first trip has no instruction before it, and a dwelling robot takes no plans.
+            changed_us, trip = (row.run_us if trip != NONE else changed_us), row.trip
+        if row.source != "plan" or row.run_us - changed_us <= 2.5 * TICK_US:
+            continue
+        capture = robot.records.captures.get((row.boot, row.frame), row.t_us)
+        # The robot may label a frame when the camera hands it over, and learns of a trip's end
+        # between two rows.
+        had_us = on_run_clock(capture, row) + robot.group["camera_ms"] * 1000
+        if (trip == NONE or had_us < changed_us - 2 * TICK_US) and not (
+                robot.faults.held_up(changed_us - TICK_US, row.run_us)
+                or robot.faults.during(robot.name, ("pause", "camera_stall"), had_us, row.run_us)):
+            robot.broke("instruction: an ended trip's plan drove", row,
+                        f"{row.run_us - changed_us} us after its end")
+
+
+def toward(speed: float, target: float, axis: Axis) -> float:
+    """The speed after one tick of heading for the target as fast as the limits allow."""
+    if speed < 0 or (speed == 0 and target < 0):
+        return -toward(-speed, -target, axis)
+    if target >= speed:
+        return min(target, speed + axis.rise)
+    if target >= 0 or speed >= axis.fall:
+        return max(target, speed - axis.fall)
+    return max(target, -axis.rise * (1 - speed / axis.fall))
+
+
+def _reachable(speed: float, following: float, axis: Axis) -> bool:
+    return speed == following or abs(toward(speed, following, axis) - following) <= ROUNDING

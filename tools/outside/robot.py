@@ -1,0 +1,77 @@
+"""One robot's record, cut into boots and leases for the rules to judge."""
+
+from dataclasses import dataclass
+
+from faults import Faults
+from findings import Findings
+from scenario import TICK_US, Scenario
+from tables import NONE, Motor, Records
+
+# The tables do not say when a tick started. The boot's promptest command stands in for it, and is
+# taken to be at most this late.
+PROMPT_US = 200
+VALID_US = 40_000
+
+
+@dataclass
+class Lease:
+    """An unbroken run of ticks that one plan drove."""
+
+    rows: list[Motor]
+    first: int  # The place of rows[0] in the robot's motor rows.
+    before: Motor | None
+    capture_us: int | None
+
+
+class Robot:
+    def __init__(self, name: str, records: Records, scenario: Scenario, faults: Faults) -> None:
+        self.name, self.records, self.scenario, self.faults = name, records, scenario, faults
+        self.group = scenario.robots[name]
+        self.findings = Findings()
+        self.motors = records.motors
+        self.boots: dict[str, list[Motor]] = {}
+        self.leases: list[Lease] = []
+
+        for row in self.motors:
+            if row.tick != NONE:
+                self.boots.setdefault(row.boot, []).append(row)
+        faults.blame_power_cuts(
+            name, [(rows[0].run_us, rows[-1].run_us) for rows in self.boots.values()])
+        self._origins = {boot: min(row.t_us - row.tick * TICK_US for row in rows)
+                         for boot, rows in self.boots.items()}
+
+        last: Motor | None = None
+        for place, row in enumerate(self.motors):
+            if row.source == "plan":
+                if last and last.source == "plan" and (
+                        last.boot, last.frame, last.tick + 1) == (row.boot, row.frame, row.tick):
+                    self.leases[-1].rows.append(row)
+                else:
+                    capture = records.captures.get((row.boot, row.frame))
+                    before = None if last and self.rested_between(last, row) else last
+                    self.leases.append(Lease([row], place, before, capture))
+            last = row
+
+    def tick_start(self, row: Motor) -> int:
+        """On the robot's clock."""
+        return self._origins[row.boot] + row.tick * TICK_US
+
+    def rested_between(self, last: Motor, row: Motor) -> bool:
+        """Whether the base ended its own braking, and had a command before its next row was due."""
+        if row.source == "watchdog" or (
+                last.source != "watchdog" and (row.boot, row.tick) == (last.boot, last.tick + 1)):
+            return False
+        # A lease's last command lapses with its tick, and any other a tick later.
+        lapse_us = last.run_us if last.source == "watchdog" else on_run_clock(
+            self.tick_start(last) + (TICK_US if last.source == "plan" else VALID_US), last)
+        linear, angular = self.scenario.axes
+        ticks = max(abs(last.v) / linear.fall, abs(last.w) / angular.fall)
+        return ticks <= 1 and row.run_us >= lapse_us + ticks * TICK_US - PROMPT_US
+
+    def broke(self, rule: str, row: Motor, detail: str = "") -> None:
+        self.findings.add(rule, f"{self.name} boot {row.boot} tick {row.tick} at "
+                                f"{row.run_us / 1e6:.3f} s ({row.source} {row.v} {row.w}) {detail}")
+
+
+def on_run_clock(t_us: int, near: Motor) -> int:
+    return near.run_us + t_us - near.t_us

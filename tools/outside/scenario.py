@@ -1,0 +1,76 @@
+"""Reads a scenario as docs/scenarios.md defines it."""
+
+import math
+import re
+import tomllib
+from dataclasses import dataclass
+from pathlib import Path
+from typing import Any
+
+Table = dict[str, Any]
+
+TICK_US = 20_000
+SECOND_US = 1_000_000
+LIMITS = dict(accept_within_ms=500, expire_after_ms=500, max_speed=1.0, max_accel=1.5, brake=4.0,
+              max_turn_rate=1.5, max_turn_accel=3.0, turn_brake=6.0)
+ROBOTS = dict(name="pickers", count=400, start_at_s=0, camera_ms=0, camera_fps=15, sync_ms=0,
+              delay_ms=3, model_version=None, trip_m=[10, 40])
+SERVERS = dict(name="pool", count=200, slots=1, model_version="fake-1", start_at_s=0)
+
+
+@dataclass(frozen=True)
+class Axis:
+    """The limits of speed or of turning. The last two are for one tick."""
+
+    top: float
+    rise: float
+    fall: float
+
+
+def micros(seconds: float) -> int:
+    return round(seconds * SECOND_US)
+
+
+class Scenario:
+    def __init__(self, path: Path) -> None:
+        text = path.read_text(encoding="utf-8-sig")
+        top = tomllib.loads(text)
+        self.duration_s: float = top.get("duration_s", 120)
+        self.start_us = micros(top.get("warmup_s", 10))
+        self.end_us = self.start_us + micros(self.duration_s)
+
+        limits: Table = LIMITS | top.get("limits", {})
+        self.accept_us = round(limits["accept_within_ms"] * 1000)
+        self.expire_us = round(limits["expire_after_ms"] * 1000)
+        self.axes = (
+            Axis(limits["max_speed"], limits["max_accel"] / 50, limits["brake"] / 50),
+            Axis(limits["max_turn_rate"], limits["max_turn_accel"] / 50, limits["turn_brake"] / 50))
+
+        relays = top.get("relays", {})
+        relay_count = relays.get("count", 4) + len(relays.get("join_at_s", []))
+        self.robots = _nodes([ROBOTS | group for group in top.get("robots", [{}])])
+        self.servers = _nodes([SERVERS | group for group in top.get("servers", [{}])])
+        self.relays = _nodes([dict(name="relays", count=relay_count)])
+        self.slots: int = sum(server["slots"] for server in self.servers.values())
+        self.faults: list[Table] = top.get("faults", [])
+
+        # A comment such as "# expect: wait_max_s <= 18" holds one of the figures to a bound.
+        self.expected: list[tuple[str, str, float]] = [
+            (figure, sign, float(bound))
+            for figure, sign, bound in re.findall(r"^# expect: (\S+) ([<>]=) (\S+)", text, re.M)]
+
+    def targets(self, target: str) -> list[str]:
+        group, _, part = target.partition(":")
+        nodes = [name for name in (*self.robots, *self.servers, *self.relays)
+                 if name.rpartition(":")[0] == group]
+        if part.endswith("%"):
+            return nodes[:math.ceil(len(nodes) * float(part[:-1]) / 100)]
+        if part:
+            first, _, last = part.partition("-")
+            return nodes[int(first):int(last or first) + 1]
+        return nodes
+
+
+def _nodes(groups: list[Table]) -> dict[str, Table]:
+    return {f"{group['name']}:{index}": group
+            for group in groups for index in range(group["count"])}
