@@ -1,23 +1,63 @@
 #include "relay/lanes.h"
 
 #include <algorithm>
+#include <boost/container/small_vector.hpp>
 
 #include "base/time.h"
 
 namespace leash::relay {
 namespace {
 
-double robots_served(const Supply::Tier& tier, Duration period) {
-  return tier.slots * to_seconds(period) / to_seconds(tier.service);
+using LaneLayout = boost::container::small_vector<LaneShape, 8>;
+
+// In robots. A narrower lane would keep even one of them waiting for its slots.
+constexpr double kNarrowest = 2;
+constexpr double kNarrowestLast = 0.9;
+
+LaneLayout by_period(const Cadence& cadence, const Supply& supply) {
+  LaneLayout lanes;
+  int slots = 0;
+  for (const Supply::Tier& tier : supply.tiers) {
+    const Duration period = cadence.joining_period(tier.latency);
+    if (period == 0s) break;
+    if (lanes.empty() || lanes.back().period != period) {
+      lanes.push_back({.servers = {.fastest = tier.latency}, .period = period});
+      slots = 0;
+    }
+    LaneShape& lane = lanes.back();
+    slots += tier.slots;
+    lane.servers.latency += (tier.latency - lane.servers.latency) * tier.slots / slots;
+    lane.robots += tier.slots * to_seconds(period) / to_seconds(tier.service);
+  }
+  return lanes;
+}
+
+// A narrow lane joins the next slower one, whose cadence its servers can also keep, unless it does
+// better alone. Servers that end up in no lane serve as fillers.
+LaneLayout lay_out_for(const Cadence& cadence, const Supply& supply) {
+  LaneLayout lanes;
+  for (LaneShape lane : by_period(cadence, supply)) {
+    if (!lanes.empty() && lanes.back().robots < kNarrowest) {
+      const LaneShape& faster = lanes.back();
+      const double joined =
+          lane.robots + faster.robots * to_seconds(lane.period) / to_seconds(faster.period);
+      if (joined > faster.robots) {
+        lane.robots = joined;
+        lane.servers.fastest = faster.servers.fastest;
+        lanes.pop_back();
+      }
+    }
+    lanes.push_back(lane);
+  }
+  if (lanes.size() > 1 && lanes.back().robots < kNarrowestLast) lanes.pop_back();
+  return lanes;
 }
 
 }  // namespace
 
 double slots_to_join(const Cadence& cadence, const Supply& supply) {
   double robots = 0;
-  for (const Supply::Tier& tier : supply.tiers) {
-    robots += robots_served(tier, cadence.joining_period(tier.latency));
-  }
+  for (const LaneShape& lane : lay_out_for(cadence, supply)) robots += lane.robots;
   // If most servers are too slow to join leases, robots still get every frame to them.
   const Duration period = std::max(cadence.frame_period, cadence.joining_period(supply.latency));
   const double typical = to_seconds(supply.service) / to_seconds(period);
@@ -27,18 +67,8 @@ double slots_to_join(const Cadence& cadence, const Supply& supply) {
 
 void Lanes::lay_out(const Cadence& typical, const Supply& supply) {
   lanes_.clear();
-  for (const Supply::Tier& tier : supply.tiers) {
-    const Duration period = typical.joining_period(tier.latency);
-    if (period == 0s) break;
-    if (lanes_.empty() || lanes_.back().period != period) lanes_.push_back({.period = period});
-    Lane& lane = lanes_.back();
-    lane.slots += tier.slots;
-    lane.latency += (tier.latency - lane.latency) * tier.slots / lane.slots;
-    lane.capacity += robots_served(tier, period);
-  }
-  // A lane too narrow for two robots would keep even one waiting. Its servers fill in for others.
-  std::erase_if(lanes_, [](const Lane& lane) { return lane.capacity < 2; });
-  if (lanes_.empty()) lanes_.push_back({.latency = supply.latency, .capacity = 1});
+  for (const LaneShape& shape : lay_out_for(typical, supply)) lanes_.push_back({shape});
+  if (lanes_.empty()) lanes_.push_back({{.servers = {0s, supply.latency}, .robots = 1}});
 }
 
 void Lanes::assign(std::span<RobotLink* const> robots) {
@@ -52,7 +82,9 @@ void Lanes::assign(std::span<RobotLink* const> robots) {
     if (!robot->pace.in_turn) {
       robot->pace.lane.reset();
     } else if (const auto was = robot->pace.lane) {
-      const auto distance = [&](const Lane& lane) { return std::chrono::abs(lane.latency - *was); };
+      const auto distance = [&](const Lane& lane) {
+        return std::chrono::abs(lane.shape.servers.latency - was->latency);
+      };
       std::ranges::min_element(lanes_, {}, distance)->robots.push_back(robot);
     } else {
       entering.push_back(robot);
@@ -66,7 +98,7 @@ void Lanes::assign(std::span<RobotLink* const> robots) {
     }
   }
   for (const Lane& lane : lanes_) {
-    for (RobotLink* robot : lane.robots) robot->pace.lane = lane.latency;
+    for (RobotLink* robot : lane.robots) robot->pace.lane = lane.shape.servers;
   }
 }
 

@@ -15,6 +15,12 @@ namespace leash::relay {
 // The slots that it takes, on average over the lanes, to keep one robot's leases joined.
 double slots_to_join(const Cadence& cadence, const Supply& supply);
 
+struct LaneShape {
+  LaneServers servers;
+  Duration period{};
+  double robots = 0;  // That it can keep going.
+};
+
 class Lanes {
  public:
   void lay_out(const Cadence& typical, const Supply& supply);
@@ -23,14 +29,11 @@ class Lanes {
 
  private:
   struct Lane {
-    Duration period{};
-    Duration latency{};  // The mean.
-    int slots = 0;
-    double capacity = 0;  // In robots.
+    LaneShape shape;
     std::vector<RobotLink*> robots;
 
     [[nodiscard]] double load_with(double more) const {
-      return (static_cast<double>(robots.size()) + more) / capacity;
+      return (static_cast<double>(robots.size()) + more) / shape.robots;
     }
   };
 

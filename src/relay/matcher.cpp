@@ -62,17 +62,19 @@ std::optional<RobotInstant> Matcher::send_from(Instant now, const RobotLink& rob
 }
 
 Duration Matcher::counted_on(const RobotLink& robot) const {
-  return robot.pace.period ? supply_.latency : robot.pace.lane.value_or(supply_.latency);
+  const Pace& pace = robot.pace;
+  return pace.lane && !pace.period ? pace.lane->latency : supply_.latency;
 }
 
 // A slower server costs this robot lease time, and a faster one costs a robot in a faster lane.
 ServerLink* Matcher::best_in_lane(Instant now, const RobotLink& robot) const {
-  const Duration lane = counted_on(robot);
+  const LaneServers lane = robot.pace.lane.value_or(LaneServers{0s, supply_.latency});
   ServerLink* best = nullptr;
   Duration least = kAcceptedCost + (now - robot.held.arrived);
   idle_.visit_latest(now, [&](ServerLink& server) {
-    const Duration off = supply_.latency_of(server) - lane;
-    const Duration cost = std::max<Duration>({0s, off - kAlike, (-off - kAlike) / 2}) +
+    const Duration latency = supply_.latency_of(server);
+    const Duration cost = std::max<Duration>({0s, latency - lane.latency - kAlike,
+                                              (lane.fastest - latency - kAlike) / 2}) +
                           (server.free(now) == 0 ? kBorrowingCost : 0s);
     if (cost > least) return;
     least = cost;

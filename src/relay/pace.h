@@ -8,11 +8,16 @@
 
 namespace leash::relay {
 
+struct LaneServers {
+  Duration fastest{};
+  Duration latency{};  // The mean of the slowest kind, which sets the cadence.
+};
+
 struct Pace {
   double need = 0;   // The slots that it takes to join its leases.
   double share = 0;  // The slots that it may have, on average. Below its need, it takes turns.
-  std::optional<Duration> period;  // Between renewals, if its share is above its need.
-  std::optional<Duration> lane;    // The latency of the servers that it counts on.
+  std::optional<Duration> period;   // Between renewals, if its share is above its need.
+  std::optional<LaneServers> lane;  // The servers that it counts on.
 
   double credit_s = 0;  // Server time that it is owed.
   double spent_s = 0;   // Not yet taken from its credit.

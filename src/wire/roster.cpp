@@ -13,6 +13,9 @@ constexpr Duration kDialPatience = 300ms;
 // Long enough for two lost heartbeats at the slowest rate. Then the peer may have restarted.
 constexpr Duration kSilence = 1300ms;
 constexpr Duration kUnwelcomeStay = 5s;
+// A node that no relay welcomes moves on sooner, and tries the others before it comes back.
+constexpr Duration kSearchingStay = 1500ms;
+constexpr Duration kUnwelcomeRetryAfter = 20s;
 constexpr Duration kRetryAfter = 1500ms;
 constexpr std::size_t kSpareLinks = 3;
 
@@ -54,7 +57,7 @@ void Roster::on_echo(LinkId link, Instant sent, bool welcoming) {
   Known* relay = find(link);
   if (relay == nullptr || sent < relay->echoed) return;
   relay->echoed = sent;
-  if (welcoming) relay->welcomed = sent;
+  if (welcoming) welcomed_ = relay->welcomed = sent;
 }
 
 void Roster::on_directory(const Directory& directory) {
@@ -80,6 +83,7 @@ std::vector<LinkId> Roster::maintain(Instant now, LinkId in_use) {
   std::size_t proven = 0;   // Better-ranked links that work.
   std::size_t hopeful = 0;  // Those, and dials that soon may.
   std::size_t unvisited = links_;
+  const Duration stay = now - kUnwelcomeStay > welcomed_ ? kSearchingStay : kUnwelcomeStay;
   for (Known& relay : known_) {
     if (relay.link == LinkId{}) {
       if (hopeful >= wanted_ && unvisited == 0) break;
@@ -90,10 +94,10 @@ std::vector<LinkId> Roster::maintain(Instant now, LinkId in_use) {
       continue;
     }
     --unvisited;
-    const bool failed = now - relay.echoed > kSilence ||
-                        (relay.link != in_use && now - relay.welcomed > kUnwelcomeStay);
+    const bool unwelcome = relay.link != in_use && now - relay.welcomed > stay;
+    const bool failed = unwelcome || now - relay.echoed > kSilence;
     if (failed || (proven >= wanted_ && relay.link != in_use)) {
-      if (failed) relay.retry_at = now + kRetryAfter;
+      if (failed) relay.retry_at = now + (unwelcome ? kUnwelcomeRetryAfter : kRetryAfter);
       closed.push_back(relay.link);
       network_.close(relay.link);
       forget_link(relay);

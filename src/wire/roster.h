@@ -63,6 +63,7 @@ class Roster {
   Network& network_;
   std::vector<Known> known_;  // Best first.
   std::size_t links_ = 0;
+  Instant welcomed_ = Instant::min();  // By any relay.
 };
 
 }  // namespace leash::wire
