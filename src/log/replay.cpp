@@ -20,6 +20,7 @@ class Replay final : public Visitor {
       waiting_.insert_or_assign(record.schedule().id(), Course(record.schedule()));
     } else if (record.has_started() || record.has_brake() || record.has_rest() ||
                record.has_missed() || record.has_end()) {
+      if (record.missed().sent_late()) doubt(record.tick() - 1);
       confirm_until(record.tick());
       course_ = course_after(record);
       if (record.has_end()) waiting_.clear();
@@ -80,6 +81,12 @@ class Replay final : public Visitor {
       visitor_.on_row(row);
     }
     next_tick_ = std::max(next_tick_, end);
+  }
+
+  // The tick's command left late, so the base may have discarded it.
+  void doubt(Tick tick) {
+    confirm_until(tick);
+    if (course_ && next_tick_ == tick) visitor_.on_row(course_->at(next_tick_++));
   }
 
   // The running schedule and each that could still start, and a ramp from any tick of a lease.

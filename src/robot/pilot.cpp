@@ -103,7 +103,8 @@ void Pilot::on_report(Instant now, const guard::Report& report) {
   forecast_.on_report(report);
   log_hindrance(now);
   if (report.notable) log_report(now, report);
-  feed_.set_ticks_run(report.tick + 1);
+  // Only the next report says whether this tick's command left in time.
+  feed_.set_ticks_run(report.tick);
   const bool room_again = order_owed_ && send_order(std::nullopt);
   if (settle_candidate(report) || report.notable || room_again) advance(now);
 }

@@ -29,6 +29,21 @@ TEST(Sim, OneSeedGivesOneFolder) {
   EXPECT_NE(first.report.metres, Simulated(fleet_with(fault, 2)).report.metres);
 }
 
+TEST(Sim, TheLogDoesNotConfirmACommandThatLeftLate) {
+  const Simulated run(R"(
+    duration_s = 5
+    robots = [{count = 1}]
+    servers = [{count = 8}]
+    [[faults]]
+    at_s = 1
+    for_s = 10
+    kind = "pause"
+    target = "pickers"
+    at_step = "sending"
+    share = 0.1)");
+  EXPECT_GT(run.report.verdict.unconfirmed_commands + run.report.verdict.discarded_commands, 0);
+}
+
 class Stopping : public testing::TestWithParam<const char*> {};
 
 TEST_P(Stopping, TheFleetStandsAndThenDrivesAgain) {

@@ -95,6 +95,14 @@ void check_gap(const Evidence& evidence, const Motor& before, const Motor& after
   }
 }
 
+void check_discarded(const Evidence& evidence, const Motor& row, Verdict& verdict) {
+  const std::vector<const LoggedRow*> logged = evidence.logged_as(row);
+  if (row.source == Source::kStop || logged.empty() || !logged.front()->confirmed) return;
+  verdict.breach(
+      kLogged, row.at,
+      place_of(evidence.robot.name, row) + ": the log confirms a command that the base discarded");
+}
+
 }  // namespace
 
 void check_credit(const Evidence& evidence, Verdict& verdict) {
@@ -107,6 +115,7 @@ void check_credit(const Evidence& evidence, Verdict& verdict) {
         check_gap(evidence, last_sent, row, verdict);
       }
       last_sent = row;
+      if (row.discarded) check_discarded(evidence, row, verdict);
       const Credit* credit =
           row.discarded ? nullptr : check_command(evidence, last_applied, row, verdict);
       if (credit && credit->epoch < std::exchange(epochs[row.boot], credit->epoch)) {
