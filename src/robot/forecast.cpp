@@ -24,11 +24,18 @@ void Forecast::on_report(const guard::Report& report) {
 }
 
 Velocity Forecast::at(Tick tick, Epoch epoch) const {
-  const auto newest = std::find_if(pending_.rbegin(), pending_.rend(), [&](const auto& schedule) {
-    return schedule.first_tick <= tick && schedule.epoch == epoch;
-  });
-  if (newest != pending_.rend()) return newest->at(tick);
-  if (running_) return running_->at(tick);
+  // One that names the wrong speed will be refused. Building on it would doom the next one too,
+  // and so on for as long as plans come faster than syncs.
+  const guard::Schedule* ruling = running_ ? &*running_ : nullptr;
+  for (const guard::Schedule& next : pending_) {
+    const bool may_start = next.first_tick <= tick && next.epoch == epoch;
+    if (may_start && next.from == under(ruling, next.first_tick - 1)) ruling = &next;
+  }
+  return under(ruling, tick);
+}
+
+Velocity Forecast::under(const guard::Schedule* schedule, Tick tick) const {
+  if (schedule != nullptr) return schedule->at(tick);
   if (!last_) return {};
   Velocity velocity = last_->velocity;
   for (Tick next = last_->tick; next < tick && velocity != Velocity{}; ++next) {

@@ -26,6 +26,8 @@ class Forecast {
   [[nodiscard]] const std::optional<guard::Schedule>& running() const { return running_; }
 
  private:
+  [[nodiscard]] Velocity under(const guard::Schedule* schedule, Tick tick) const;
+
   guard::Limits limits_;
   std::optional<guard::Command> last_;
   std::vector<guard::Schedule> pending_;  // Oldest first.

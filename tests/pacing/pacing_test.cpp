@@ -87,6 +87,16 @@ TEST(Pacing, ASlowNetworkIsNotHeldAgainstServersOnceItHasPassed) {
   EXPECT_GT(run.report.fresh_share, 0.78);
 }
 
+TEST(Pacing, PlansThatComeFasterThanTheDiskSyncsStillDrive) {
+  const Simulated run(R"(
+    warmup_s = 0
+    duration_s = 30
+    relays = {count = 1}
+    robots = [{count = 4, trip_m = [2, 9], camera_fps = 60, sync_ms = 45, frame_kb = 2}]
+    servers = [{count = 20, slots = 8, median_ms = 5}])");
+  EXPECT_LT(run.report.wait_max_s, 5);
+}
+
 TEST(Pacing, PinnedRobotsGetTheirServersBackAfterARestart) {
   const Simulated run(R"(
     seed = 2
