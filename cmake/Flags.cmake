@@ -14,6 +14,8 @@ endif()
 # fields to their defaults on purpose. Fused multiply-adds would make a seed's result vary by CPU.
 add_compile_options(-Wall -Wextra -Wshadow -Werror -Wno-missing-field-initializers -ffp-contract=off
                     $<$<CXX_COMPILER_ID:GNU>:-Wno-restrict>)
+# Position-independent code would otherwise inline no call to a function that a header declares.
+add_compile_options(-fno-semantic-interposition)
 add_link_options(-Wl,--as-needed)
 if(NOT CMAKE_CROSSCOMPILING)
   add_link_options(-fuse-ld=mold)
