@@ -111,6 +111,15 @@ TEST(Sim, AMisbehavingRelayMeetsEachOfTheRobotsChecks) {
   }
 }
 
+TEST(Sim, AFaultIsRecordedUnderItsPlaceInTheFile) {
+  const Simulated run(
+      fleet_with("kind = 'pause', target = 'pickers', at_step = 'synced'}, {at_s = 8, kind = "
+                 "'kill', target = 'pool:0'"));
+  const std::vector<records::Fault> faults = run.records().hosts().at(0).faults;
+  EXPECT_EQ(faults.at(0).index, 0);
+  EXPECT_EQ(faults.back().index, 1);
+}
+
 class Ambushed : public testing::TestWithParam<std::tuple<const char*, std::string_view>> {};
 
 TEST_P(Ambushed, NoPromiseBreaks) {

@@ -79,6 +79,7 @@ constexpr bool can_ambush(FaultKind kind) {
 }
 
 struct Fault {
+  std::uint32_t place = 0;  // Among the file's faults, ambushes included.
   FaultKind kind = FaultKind::kKill;
   Duration at{};
   std::optional<Duration> lasts;  // Absent: never undone.

@@ -116,6 +116,7 @@ bool add_events(std::uint32_t index, Scenario& scenario) {
 void read_faults(config::Table root, Stage stage, Scenario& scenario) {
   for (config::Table table : root.tables("faults")) {
     Fault fault = read_fault(table, scenario);
+    fault.place = static_cast<std::uint32_t>(scenario.faults.size() + scenario.ambushes.size());
     if (stage == Stage::kProcesses && fault.kind > FaultKind::kSlow)
       table.refuse("kind", kOnlySimulator);
     if (table.has("at_step")) {

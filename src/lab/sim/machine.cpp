@@ -77,14 +77,18 @@ Machine::Machine(Shard& shard, NodeIndex index)
                     settle();
                   }),
       power_switch_(shard.agenda, [this] { settle(); }),
-      improvised_ends_(shard.agenda, [this] {
-        record_improvised(true);
-        on_fault(*std::exchange(improvised_, std::nullopt), false);
-      }) {
+      improvised_ends_(shard.agenda,
+                       [this] { on_fault(*std::exchange(improvised_, nullptr), false); }) {
   power_switch_.set(node_.start_at);
 }
 
-void Machine::on_fault(FaultKind kind, bool made) {
+void Machine::on_fault(const lab::Fault& fault, bool made) {
+  shard_.records.write(records::Fault{agenda_.now(), fault.place, std::string(name_of(fault.kind)),
+                                      node_.name, !made});
+  undergo(fault.kind, made);
+}
+
+void Machine::undergo(FaultKind kind, bool made) {
   catch_up();
   doze(false);
   if (made) strike(kind);
@@ -100,7 +104,7 @@ void Machine::strike(FaultKind kind) {
 }
 
 void Machine::settle() {
-  const bool kept_down = retired_ || (improvised_ && ends_process(*improvised_));
+  const bool kept_down = retired_ || (improvised_ != nullptr && ends_process(improvised_->kind));
   if (!running_ && !kept_down && lab::should_be_up(shard_.scenario, index_, time())) {
     running_ = true;
     record(Life::Event::kStarted);
@@ -111,11 +115,11 @@ void Machine::settle() {
 
 void Machine::retire() {
   retired_ = true;
-  if (node_.role == wire::Role::kRobot) on_fault(FaultKind::kDrain, true);
+  if (node_.role == wire::Role::kRobot) undergo(FaultKind::kDrain, true);
 }
 
 Result<> Machine::finish() {
-  on_fault(FaultKind::kKill, true);
+  undergo(FaultKind::kKill, true);
   shard_.records.write(records::Usage{.node = node_.name,
                                       .sent_bytes = port_.sent_bytes(),
                                       .received_bytes = port_.received_bytes()});
@@ -133,21 +137,14 @@ void Machine::drive(wire::Node& logic) {
   reschedule();
 }
 
-void Machine::improvise(FaultKind kind, Duration lasts) {
-  if (improvised_) return;
-  improvised_ = kind;
-  record_improvised(false);
+void Machine::improvise(const lab::Fault& fault, Duration lasts) {
+  if (improvised_ != nullptr) return;
+  improvised_ = &fault;
   improvised_ends_.set(time() + lasts);
-  on_fault(kind, true);
+  on_fault(fault, true);
 }
 
 void Machine::record(Life::Event event) { shard_.records.write(Life{time(), node_.name, event}); }
-
-void Machine::record_improvised(bool undone) {
-  const auto past_the_last = static_cast<std::uint32_t>(shard_.scenario.faults.size());
-  shard_.records.write(records::Fault{time(), past_the_last, std::string(name_of(*improvised_)),
-                                      node_.name, undone});
-}
 
 void Machine::end(Life::Event how) {
   if (!std::exchange(running_, false)) return;
@@ -172,7 +169,8 @@ void Machine::freeze(bool frozen) {
 }
 
 bool Machine::suffers(FaultKind kind) const {
-  return improvised_ == kind || lab::suffers(shard_.scenario, index_, kind, time());
+  return (improvised_ != nullptr && improvised_->kind == kind) ||
+         lab::suffers(shard_.scenario, index_, kind, time());
 }
 
 std::vector<std::string> Machine::first_relays() const {

@@ -4,7 +4,6 @@
 #include <array>
 #include <cstdint>
 #include <functional>
-#include <optional>
 #include <string>
 #include <vector>
 
@@ -22,7 +21,7 @@ class Machine : private Tenant {
   Machine(Shard& shard, NodeIndex index);
 
   // A fault of the scenario has just been made or undone.
-  void on_fault(lab::FaultKind kind, bool made);
+  void on_fault(const lab::Fault& fault, bool made);
   // The run is over: the process will not start again. A robot is asked to exit.
   void retire();
   // Kills what still runs, and leaves the last records.
@@ -78,7 +77,7 @@ class Machine : private Tenant {
 
   void drive(wire::Node& logic);
   // Makes a fault that is not on the scenario's timeline, unless the last such is still in force.
-  void improvise(lab::FaultKind kind, Duration lasts);
+  void improvise(const lab::Fault& fault, Duration lasts);
   [[nodiscard]] bool frozen() const { return frozen_; }
   [[nodiscard]] Duration time() const { return agenda_.now() - behind_; }
   [[nodiscard]] Instant now() const { return clock_.read(time()); }
@@ -94,10 +93,10 @@ class Machine : private Tenant {
   Random random_;
 
  private:
+  void undergo(lab::FaultKind kind, bool made);
   void end(records::Life::Event how);
   void freeze(bool frozen);
   void record(records::Life::Event event);
-  void record_improvised(bool undone);
   void serve_logic_timer();
   void catch_up();
   void doze(bool dozing);
@@ -112,7 +111,7 @@ class Machine : private Tenant {
   bool dozing_ = false;
   Duration behind_{};  // While it catches up.
   std::array<Timer*, 3> routine_{};
-  std::optional<lab::FaultKind> improvised_;
+  const lab::Fault* improvised_ = nullptr;
   Duration served_at_{};
   int spins_ = 0;
   std::vector<Timer*> timers_;

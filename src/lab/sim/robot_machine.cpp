@@ -216,7 +216,7 @@ bool RobotMachine::reach(Step step, Duration within) {
 // Short strikes are the likelier to fall into a gap, so each order of magnitude is as likely.
 void RobotMachine::spring_ambush() {
   const double longest_s = to_seconds(ambush_->hold);
-  improvise(ambush_->fault.kind,
+  improvise(ambush_->fault,
             from_seconds(longest_s * std::pow(1e-3 / longest_s, random_.uniform())));
 }
 

@@ -80,10 +80,7 @@ class Simulation {
   void apply(const lab::FaultEvent& event) {
     const lab::Fault& fault = scenario_.faults[event.fault];
     for (NodeIndex node = fault.target.first; node < fault.target.end; ++node) {
-      shard_of(node).records.write(records::Fault{event.at, event.fault,
-                                                  std::string(name_of(fault.kind)),
-                                                  scenario_.nodes[node].name, !event.made});
-      machines_[node]->on_fault(fault.kind, event.made);
+      machines_[node]->on_fault(fault, event.made);
     }
   }
 
