@@ -9,7 +9,7 @@ namespace leash::relay {
 namespace {
 
 // Metres peak near this much waiting for each second of lease, over the root of the slots.
-constexpr double kBestWaitShare = 0.07;
+constexpr double kBestWaitShare = 0.075;
 constexpr double kFillGain = 0.002;
 constexpr double kLargestError = 5;
 constexpr double kLeastFill = 0.7;

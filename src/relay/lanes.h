@@ -30,12 +30,15 @@ class Lanes {
  private:
   struct Lane {
     LaneShape shape;
+    double starters = 0;  // In robots at the lane's own cadence.
     std::vector<RobotLink*> robots;
 
     [[nodiscard]] double load_with(double more) const {
-      return (static_cast<double>(robots.size()) + more) / shape.robots;
+      return (static_cast<double>(robots.size()) + starters + more) / shape.robots;
     }
   };
+
+  bool give_head_start(RobotLink& robot);
 
   std::vector<Lane> lanes_;
 };

@@ -16,8 +16,9 @@ constexpr Duration kBorrowingCost = 3ms;
 // For a server whose recent answers all failed.
 constexpr Duration kFailingCost = 100ms;
 constexpr Duration kRetryHopeless = 1s;
-// Gaps cost most while a robot gathers speed, so fillers go to the start of a turn.
-constexpr double kRampM = 0.5;
+// Fillers go to this stretch of a turn: past its head start, and not yet at full speed.
+constexpr double kFillFromM = 0.1;
+constexpr double kFillToM = 0.8;
 
 // Whatever a robot claims of its frames, it holds only so many slots.
 bool has_its_fill(Instant now, const RobotLink& robot) {
@@ -41,7 +42,11 @@ Match Matcher::match(Instant now, const RobotLink& robot) const {
   if (pace.lagging || captured >= cadence.due_from(lease, counted_on(robot))) {
     return {Match::Use::kDue, pace.period ? best_of_all(now, true) : best_in_lane(now, robot)};
   }
-  if (!pace.period) return {Match::Use::kFiller, filler(now, cadence)};
+  if (!pace.period) {
+    // On a slow server, a later frame would be overtaken by the one that is due.
+    const bool next_frame = captured - lease.captured < cadence.frame_period * 3 / 2;
+    return {Match::Use::kFiller, next_frame ? filler(now, cadence) : nullptr};
+  }
   const Duration overdue = captured - cadence.renewal(lease, *pace.period, supply_.latency);
   if (overdue < 0s) return {};
   // Other relays' slots are left for frames that are due, unless this renewal has failed before.
@@ -52,7 +57,8 @@ std::optional<RobotInstant> Matcher::send_from(Instant now, const RobotLink& rob
   const Pace& pace = robot.pace;
   if (!pace.in_turn) return std::nullopt;
   const Cadence cadence = robot.cadence();
-  const bool fills = !pace.period && robot.advanced_m() < pace.began_at_m + kRampM &&
+  const double driven_m = robot.advanced_m() - pace.began_at_m;
+  const bool fills = !pace.period && driven_m > kFillFromM && driven_m < kFillToM &&
                      filler(now, cadence) != nullptr;
   return robot.outlook.needed_from([&](const Lease& lease) {
     if (fills || pace.lagging) return lease.captured + cadence.frame_period / 2;
@@ -63,18 +69,21 @@ std::optional<RobotInstant> Matcher::send_from(Instant now, const RobotLink& rob
 
 Duration Matcher::counted_on(const RobotLink& robot) const {
   const Pace& pace = robot.pace;
-  return pace.lane && !pace.period ? pace.lane->latency : supply_.latency;
+  return pace.lane && !pace.period ? pace.lane->paced_for : supply_.latency;
 }
 
 // A slower server costs this robot lease time, and a faster one costs a robot in a faster lane.
 ServerLink* Matcher::best_in_lane(Instant now, const RobotLink& robot) const {
-  const LaneServers lane = robot.pace.lane.value_or(LaneServers{0s, supply_.latency});
+  const LaneServers lane =
+      robot.pace.lane.value_or(LaneServers{0s, supply_.latency, supply_.latency});
   ServerLink* best = nullptr;
   Duration least = kAcceptedCost + (now - robot.held.arrived);
   idle_.visit_latest(now, [&](ServerLink& server) {
     const Duration latency = supply_.latency_of(server);
-    const Duration cost = std::max<Duration>({0s, latency - lane.latency - kAlike,
-                                              (lane.fastest - latency - kAlike) / 2}) +
+    Duration slower = latency - lane.latency - kAlike;
+    if (latency < lane.paced_for + kAlike)
+      slower = std::min(slower, kAcceptedCost - kBorrowingCost);
+    const Duration cost = std::max<Duration>({0s, slower, (lane.fastest - latency - kAlike) / 2}) +
                           (server.free(now) == 0 ? kBorrowingCost : 0s);
     if (cost > least) return;
     least = cost;

@@ -10,7 +10,8 @@ namespace leash::relay {
 
 struct LaneServers {
   Duration fastest{};
-  Duration latency{};  // The mean of the slowest kind, which sets the cadence.
+  Duration latency{};    // The mean of the slowest kind.
+  Duration paced_for{};  // The latency that sets the cadence. Higher for a robot that is starting.
 };
 
 struct Pace {
