@@ -1,0 +1,57 @@
+# The ROS 2 bridge
+
+## Commands leave from a thread of their own
+
+`dds_write` locks and allocates, which the tick thread may not. But the guard must know whether each
+command left in time, or it would go on from a speed that the base has already left.
+
+- **Write on the tick thread.** Exact, but a DDS thread that holds a lock can make the loop skip.
+- **Hand off and forget.** A command that is held up is unknown to the guard.
+- **Hand off, and ask at the next tick when it left** (chosen). One that has not left counts as late, so
+  the robot falls silent until odometry shows rest, as it does after a freeze.
+
+A first version backdated each command's DDS source time, so that its lifespan would end at its
+deadline. Cyclone's source says that a reader counts the lifespan from reception, so this did nothing,
+and a test's comment had repeated the wrong guess. Only a `TwistStamped` shows the base a command's age.
+
+## Stamps across a step of the wall clock
+
+ROS stamps with the wall clock. Using the present offset makes an image that crossed a step back look
+younger by that step. Keeping the smallest offset of the last few seconds fails for an image held longer
+than that. Always taking a stamp's oldest meaning is safe, but an hour's step back stops the robot for an
+hour.
+
+Images come in order, so the bridge takes the oldest meaning that is not before the last image's. The
+truth is always among the candidates, so by induction no estimate is later than the truth. The bound
+must allow equality: otherwise a frozen camera's repeated stamp turns fresh when the clock comes round
+again. Over 200 random histories with steps of up to 32 s, no image looks younger and over 95% are
+within 1 ms.
+
+A stepped clock inside the test could not show the next fault. In a virtual machine whose real clock was
+set back an hour, an idle bridge lost all its peers within 15 s, because Cyclone's timers sleep on the
+wall clock. Asserting liveliness every 3 s wakes them, and the same trial then lost none.
+
+## Discovery
+
+Robots that share a network and domain 0 would drive each other's `cmd_vel`, so ROS's default of the
+whole subnet is not safe. The first default bound DDS to loopback. It passed every test, since the
+tests' peer was on loopback too. A trial on a host with a network interface showed that it found almost
+no real node. A tick means that odometry went in and commands came out.
+
+| the other node | loopback only | and the network's address | and calling every 3 s (chosen) | subnet |
+| --- | --- | --- | --- | --- |
+| Fast DDS, default | | | ✓ | ✓ |
+| Fast DDS, loopback | ✓ | ✓ | ✓ | |
+| Cyclone, default | | | | ✓ |
+| Cyclone as Jazzy sets it for the subnet | | ✓ | ✓ | ✓ |
+| Cyclone as Jazzy sets it for localhost | | ✓ | ✓ | ✓ |
+| Cyclone, loopback | ✓ | ✓ | ✓ | |
+
+An idle bridge with the chosen setting sent no packet on the network interface.
+
+## Stops
+
+A reliable reader does not hear a best-effort publisher, a best-effort reader can lose a single message,
+and only a latched reader gets a stop that was pressed before the start. Any one choice ignores some
+stops in silence, so the bridge has all three. A volatile publisher still cannot tell a restarted bridge
+of an earlier press, so each stop starts out held.
