@@ -68,9 +68,10 @@ def _check_lifetimes(robot: Robot, missed: Missed) -> None:
     boots = list(robot.boots.values())
     for rows in boots:
         last = rows[-1]
-        endings = faults.during(robot.name, ENDINGS, last.run_us - SECOND_US, end_us)
-        until = min([span.start for span in endings if span.start >= rows[0].run_us - START_US]
-                    + [end_us])
+        # A frozen robot acts on a drain when it wakes, which can be long after.
+        until = min([span.start for span in faults.spans.get(robot.name, [])
+                     if span.kind in ENDINGS and span.start >= rows[0].run_us - TICK_US
+                     and (span.kind == "drain" or span.start >= last.run_us - TICK_US)] + [end_us])
         ticks = (until - last.run_us) // TICK_US - 1
         if ticks > 0:
             _check_gap(robot, last, ticks, missed)

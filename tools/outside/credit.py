@@ -78,7 +78,8 @@ def _check_log_rows(robot: Robot) -> None:
             if entry.credit:
                 credits.add((boot, entry.credit))
             if not entry.confirmed:
-                unsure_from.setdefault(boot, tick)
+                if not _left_late(robot, boot, tick):
+                    unsure_from.setdefault(boot, tick)
             elif len(entries) > 1 or boot in unsure_from:
                 robot.findings.add("P5: confirmed beside or after a candidate", where)
             elif (boot, tick) not in sent and not _after_the_run(robot, boot, tick):
@@ -90,6 +91,13 @@ def _check_log_rows(robot: Robot) -> None:
             robot.broke("P5: unconfirmed after a clean exit", last)
     for boot, credit in credits:
         _check_credit(robot, boot, credit)
+
+
+def _left_late(robot: Robot, boot: str, tick: int) -> bool:
+    """Only the base knows whether it took a late command. The robot gives none on the next tick."""
+    log = robot.records.log
+    return (len(log[boot, tick]) == 1 and (boot, tick + 1) not in log
+            and all(entry.confirmed for entry in log.get((boot, tick - 1), ())))
 
 
 def _after_the_run(robot: Robot, boot: str, tick: int) -> bool:

@@ -91,7 +91,7 @@ def tally(robot: Robot, missed: Missed, unconfirmed: int) -> Tally:
 
 
 def _time_recoveries(robot: Robot, result: Tally) -> None:
-    """After each fault: the time until a new plan starts, if the robot wants one all that time."""
+    """After each fault: the time to a new plan, for a robot that wants one and loses its lease."""
     for start, end in robot.faults.calms(robot.scenario.end_us):
         if end - start < CALM_US or any(
                 span.start <= start < span.end for span in robot.faults.spans.get(robot.name, [])):
@@ -99,12 +99,14 @@ def _time_recoveries(robot: Robot, result: Tally) -> None:
         first = bisect.bisect_left(robot.motors, start, key=lambda row: row.run_us)
         if first == len(robot.motors) or robot.group["start_at_s"] * SECOND_US > start:
             continue
+        stalled = False
         for place in range(first, len(robot.motors)):
             row, last = robot.motors[place], robot.motors[place - 1]
             if row.trip == NONE or row.trip != robot.motors[first].trip:
                 break
+            stalled = stalled or row.source != "plan" or last.source != "plan"
             if (row.source == "plan" and row.frame != last.frame) or row.run_us >= end - TICK_US:
-                result.back_us[start] = row.run_us - start
+                result.back_us[start] = row.run_us - start if stalled else 0
                 break
 
 
@@ -170,7 +172,8 @@ def check_report(report: dict[str, Any], figures: dict[str, float], scenario: Sc
     # A row is a tick wide, so each robot's trips may be cut a tick apart at each of their ends.
     cuts = 2 * (len(scenario.robots) + figures["trips_per_hour"] * scenario.duration_s / 3600)
     slack_m = cuts * scenario.axes[0].top / 50
-    slack_s = 0.041 + figures["unseen_max_s"]
+    # The base's first row of its own comes three ticks after the last command.
+    slack_s = 0.061 + figures["unseen_max_s"]
     slacks = {
         "metres": slack_m, "wanting_s": cuts / 50 + figures["unseen_s"],
         "wait_p99_s": slack_s, "wait_max_s": slack_s,
