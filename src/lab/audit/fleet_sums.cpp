@@ -9,7 +9,7 @@ namespace {
 constexpr Duration kFailoverWindow = 5s;
 
 double ratio(auto part, auto whole) {
-  return whole == 0 ? 0 : static_cast<double>(part) / static_cast<double>(whole);
+  return whole <= 0 ? 0 : static_cast<double>(part) / static_cast<double>(whole);
 }
 
 Second& operator+=(Second& sum, const Second& more) {

@@ -11,11 +11,13 @@ constexpr std::int64_t kMetreUm = 1'000'000;
 // Follows the rows of one trip.
 class TripMeter {
  public:
-  TripMeter(const records::Trip& start, Span measured, Progress& progress)
+  // `before` is the row before the trip's first.
+  TripMeter(const records::Trip& start, const Motor& before, Span measured, Progress& progress)
       : measured_(measured),
         progress_(progress),
         to_goal_um_(start.to_goal_um),
-        wait_from_(start.at) {}
+        wait_from_(start.at),
+        last_(before) {}
 
   void see(const Motor& row) {
     count(row);
@@ -27,7 +29,7 @@ class TripMeter {
     }
     if (row.source == Source::kPlan) {
       // A trip's first rows may still be driven by the last trip's plan.
-      led_ |= seen_any_ && (last_.source != Source::kPlan || last_.frame != row.frame);
+      led_ |= last_.source != Source::kPlan || last_.frame != row.frame;
       end_lapse(row.at);
     } else if (led_) {
       if (!lapse_) lapse_ = Lapse{{row.at, row.at}};
@@ -91,7 +93,8 @@ Progress measure_progress(const Evidence& evidence) {
       continue;
     }
     const Span span{trip->at, trip + 1 == trips.end() ? measured.to : trip[1].at};
-    TripMeter meter(*trip, measured, progress);
+    while (row != motors.end() && row->trip < trip->trip) ++row;
+    TripMeter meter(*trip, row == motors.begin() ? Motor{} : row[-1], measured, progress);
     for (; row != motors.end() && row->trip <= trip->trip; ++row) {
       if (row->trip == trip->trip && !row->discarded) meter.see(*row);
     }
