@@ -21,7 +21,7 @@ class Fitness {
     if (busy_share > kOverloaded) {
       usable_ = std::max(0.1, usable_ * 0.9);
     } else if (busy_share < kRecovered) {
-      usable_ = std::min(1.0, usable_ + 0.01);
+      usable_ = std::min(1.0, usable_ + 0.01 + (kRecovered - busy_share) / 4);
     }
   }
 

@@ -49,7 +49,7 @@ void Mesh::on_hello(Instant now, LinkId link, const wire::Hello& hello) {
   if (from.name == name_ || hello.address().size() > wire::kMaxNameBytes) return;
   from.heard = now;
   if (hello.is_echo()) {
-    roster_.on_echo(link, std::min(now, wire::to_instant(hello.sent_us())), true);
+    roster_.on_echo(now, link, std::min(now, wire::to_instant(hello.sent_us())), true);
   } else {
     greet(from, hello.sent_us(), true);
   }

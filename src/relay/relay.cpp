@@ -230,8 +230,10 @@ class Relay::Logic {
   }
 
   [[nodiscard]] wire::Welcome welcome(Instant now, const RobotLink& robot) {
-    if (!fitness_.open(now) || fitness_.turns_away(robot.name)) return wire::CLOSED;
-    return fleet_.welcome(robot);
+    if (!fitness_.open(now)) return wire::CLOSED;
+    // Robots leave an overloaded relay for a better one. If all are overloaded, they stay put.
+    return std::min(fleet_.welcome(robot),
+                    fitness_.turns_away(robot.name) ? wire::SCANT : wire::OPEN);
   }
 
   [[nodiscard]] std::optional<RobotInstant> send_from(Instant now, const RobotLink& robot) const {

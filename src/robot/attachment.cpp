@@ -14,6 +14,7 @@ constexpr Duration kIdlePeriod = 250ms;
 constexpr Duration kStandbyPeriod = 500ms;
 // While the primary is overdue. After kProbingLasts the fault is plainly not a blink.
 constexpr Duration kProbePeriod = 25ms;
+constexpr Duration kIdleProbePeriod = 100ms;
 constexpr Duration kProbingLasts = 600ms;
 constexpr Duration kMaintenancePeriod = 250ms;
 // Slots follow robots, so a relay that has none gets this long to attract some.
@@ -51,7 +52,7 @@ bool Attachment::on_echo(Instant now, RelayLink& from, const wire::Echo& echo) {
   from.echoes.on_echo(now, sent);
   if (echo.welcome() != from.welcome || had_lapsed) from.welcome_since = now;
   from.welcome = echo.welcome();
-  roster_.on_echo(from.link(), sent, echo.welcome() == wire::OPEN);
+  roster_.on_echo(now, from.link(), sent, echo.welcome() >= wire::SCANT);
   return true;
 }
 
@@ -106,7 +107,10 @@ Instant Attachment::next_heartbeat(const RelayLink& relay) const {
   const RelayLink* current = primary();
   const Instant overdue = current != nullptr ? current->echoes.overdue_at() : kNever;
   if (overdue == kNever || sent > overdue + kProbingLasts) return sent + period;
-  return std::min(sent + period, std::max(overdue, sent + kProbePeriod));
+  // Probes must not be what keeps a slow relay slow.
+  const Duration probe =
+      std::max(in_turn_ ? kProbePeriod : kIdleProbePeriod, current->echoes.round_trip() / 2);
+  return std::min(sent + period, std::max(overdue, sent + probe));
 }
 
 Instant Attachment::next_timer() const {

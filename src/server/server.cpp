@@ -194,7 +194,7 @@ class Server::Logic {
     }
     from.need = need;
     from.echoed = true;
-    roster_.on_echo(from.link(), sent, !need.closed());
+    roster_.on_echo(now, from.link(), sent, !need.closed());
   }
 
   void on_request(Instant now, Borrower& from, const wire::Request& request) {

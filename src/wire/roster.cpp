@@ -53,11 +53,13 @@ void Roster::on_link_down(LinkId link) {
   if (Known* relay = find(link)) forget_link(*relay);
 }
 
-void Roster::on_echo(LinkId link, Instant sent, bool welcoming) {
+void Roster::on_echo(Instant now, LinkId link, Instant sent, bool welcoming) {
   Known* relay = find(link);
-  if (relay == nullptr || sent < relay->echoed) return;
-  relay->echoed = sent;
-  if (welcoming) welcomed_ = relay->welcomed = sent;
+  if (relay == nullptr || sent <= relay->newest_echo) return;
+  relay->newest_echo = sent;
+  // Even a late echo shows that the session lives. A new handshake would only load a slow relay.
+  relay->echoed = now;
+  if (welcoming) welcomed_ = relay->welcomed = now;
 }
 
 void Roster::on_directory(const Directory& directory) {

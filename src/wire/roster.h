@@ -27,7 +27,7 @@ class Roster {
   void on_link_down(LinkId link);
   // The relay echoed a heartbeat that left at `sent`. One that is not `welcoming` is kept for a
   // while, but does not count toward those wanted.
-  void on_echo(LinkId link, Instant sent, bool welcoming);
+  void on_echo(Instant now, LinkId link, Instant sent, bool welcoming);
   void on_directory(const Directory& directory);
 
   // Dials and closes; call it a few times a second. `in_use` is closed only if it falls silent.
@@ -48,7 +48,8 @@ class Roster {
     Instant retry_at = Instant::min();
     LinkId link{};
     bool up = false;
-    Instant echoed;  // Both start at the dial.
+    Instant newest_echo = Instant::min();  // When its heartbeat left.
+    Instant echoed;                        // Both start at the dial.
     Instant welcomed;
   };
 

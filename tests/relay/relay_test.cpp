@@ -230,6 +230,23 @@ TEST_F(RelayTest, ADrainingRelayHandsOverItsRobotsWithoutStoppingThem) {
   EXPECT_THAT(view(0).robots, IsEmpty());
 }
 
+TEST_F(RelayTest, AnOverloadedRelaySendsRobotsElsewhereAndTakesThemBackOnceWell) {
+  start(2, 16, 16);
+  const std::size_t before = view(0).robots.size();
+  ASSERT_GT(before, 3);
+  const auto load_for = [&](double busy_share, Duration time) {
+    for (Duration passed{}; passed < time; passed += 250ms) {
+      relays_[0].relay.on_load(board_.now(), busy_share);
+      board_.run_for(250ms);
+    }
+  };
+  load_for(1.0, 8s);
+  EXPECT_LT(view(0).robots.size(), before / 2);
+  load_for(0.3, 10s);
+  EXPECT_EQ(view(0).robots.size(), before);
+  EXPECT_GT(least_fresh_share(5s), 0.9);
+}
+
 TEST_F(RelayTest, ARelayAddedUnderLoadTakesAShare) {
   start(1, 12, 18);
   add_relay();
