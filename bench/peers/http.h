@@ -17,7 +17,9 @@ using asio::ip::tcp;
 using boost::system::error_code;
 
 struct Connection {
-  explicit Connection(tcp::socket socket) : stream{std::move(socket)} { buffer.reserve(64 * 1024); }
+  explicit Connection(asio::io_context& context) : stream{tcp::socket(context)} {
+    buffer.reserve(64 * 1024);
+  }
 
   models::Stream stream;
   boost::beast::flat_buffer buffer;

@@ -15,8 +15,7 @@ class HttpClient::Pool {
   void post(std::uint16_t port, std::string body, Done done) {
     const auto idle = std::ranges::find(idle_, port, [](const auto& call) { return call->port; });
     const bool reused = idle != idle_.end();
-    const CallPtr call =
-        reused ? *idle : std::make_shared<Call>(Connection(tcp::socket(context_)), port);
+    const CallPtr call = reused ? *idle : std::make_shared<Call>(context_, port);
     if (reused) idle_.erase(idle);
     call->done = std::move(done);
     call->connection.request = {http::verb::post, "/infer", 11, std::move(body)};
@@ -29,6 +28,8 @@ class HttpClient::Pool {
   static constexpr std::size_t kMaxIdle = 16;
 
   struct Call {
+    Call(asio::io_context& context, std::uint16_t to) : connection(context), port(to) {}
+
     Connection connection;
     std::uint16_t port;
     Done done;

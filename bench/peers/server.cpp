@@ -45,7 +45,8 @@ class HttpServer final : private server::ModelListener {
     acceptor_.async_accept([this](error_code error, tcp::socket socket) {
       accept();
       if (error || socket.set_option(tcp::no_delay(true), error)) return;
-      const auto client = std::make_shared<Connection>(std::move(socket));
+      const auto client = std::make_shared<Connection>(station_.loop.context());
+      client->stream.tcp = std::move(socket);
       if (!tls_) return read(client);
       client->stream.tls.emplace(client->stream.tcp, *tls_)
           .async_handshake(asio::ssl::stream_base::server, then_read(client));
@@ -70,8 +71,8 @@ class HttpServer final : private server::ModelListener {
   }
 
   void enqueue(const Client& client) {
-    Job& job = jobs_.emplace_back(server::CallId{++calls_}, client,
-                                  asio::steady_timer(station_.loop.context()));
+    Job& job = jobs_.emplace_back(
+        Job{server::CallId{++calls_}, client, asio::steady_timer(station_.loop.context())});
     job.request.ParseFromString(client->request.body());
     // Once the job is over, both waits are cancelled and find nothing to abandon.
     const auto end = [this, id = job.id](auto...) { abandon(id); };

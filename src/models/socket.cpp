@@ -21,7 +21,7 @@ Result<> Socket::connect(const Config& config) {
     resolved = error;
     addresses = std::move(found);
   });
-  const Result<> connected = wait(resolved, doing).and_then([&] {
+  Result<> connected = wait(resolved, doing).and_then([&] {
     return run(doing, [&](auto done) { asio::async_connect(stream_.tcp, addresses, done); });
   });
   if (!connected) return connected;

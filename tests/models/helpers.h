@@ -20,8 +20,8 @@ std::string error_of(const Result<T>& result) {
 // Reads the keys of a [model] table.
 inline Result<Config> parse_config(const std::string& text) {
   return config::Document::parse(text, "server.toml").and_then([](config::Document document) {
-    const Config config = read_config(document.root());
-    return document.finish().map([&] { return config; });
+    Config config = read_config(document.root());
+    return document.finish().map([&] { return std::move(config); });
   });
 }
 
