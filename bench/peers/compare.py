@@ -36,7 +36,7 @@ def contenders(workload: str, sweep: list[Row]) -> dict[str, str]:
                     "turns-9s": re.sub(r"cycle-s=\S+", "cycle-s=9", tuned["turns"]),
                     "turns-5s": re.sub(r"cycle-s=\S+", "cycle-s=5", tuned["turns"]),
                     "haproxy-tls": f"{tuned['haproxy']} tls=1",
-                    "haproxy-tls-1-thread": f"{tuned['haproxy']} tls=1 threads=1"}
+                    "turns-tls": f"{tuned['turns']} tls=1"}
 
 
 def print_table(rows: list[Row]) -> None:

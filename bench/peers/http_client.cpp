@@ -15,6 +15,9 @@ class HttpClient::Pool {
   void post(std::uint16_t port, std::string body, Done done) {
     const auto idle = std::ranges::find(idle_, port, [](const auto& call) { return call->port; });
     const bool reused = idle != idle_.end();
+    // Opening more connections to a busy proxy would only bury it in handshakes.
+    if (!reused && opening_ > 0) return done(std::nullopt);
+    opening_ += reused ? 0 : 1;
     const CallPtr call = reused ? *idle : std::make_shared<Call>(context_, port);
     if (reused) idle_.erase(idle);
     call->done = std::move(done);
@@ -33,12 +36,16 @@ class HttpClient::Pool {
     Connection connection;
     std::uint16_t port;
     Done done;
+    bool opening = true;
   };
   using CallPtr = std::shared_ptr<Call>;
+
+  void note_opened(Call& call) { opening_ -= std::exchange(call.opening, false) ? 1 : 0; }
 
   // A completion handler that goes on to `next`, or ends the call on an error.
   auto then(const CallPtr& call, void (Pool::*next)(const CallPtr&)) {
     return [this, call, next](error_code error, auto...) {
+      if (error || next == &Pool::exchange) note_opened(*call);
       error ? call->done(std::nullopt) : (this->*next)(call);
     };
   }
@@ -51,7 +58,7 @@ class HttpClient::Pool {
     models::Stream& stream = call->connection.stream;
     error_code ignored;
     stream.tcp.set_option(tcp::no_delay(true), ignored);
-    if (!tls_) return exchange(call);
+    if (!tls_) return then(call, &Pool::exchange)({});
     stream.tls.emplace(stream.tcp, *tls_)
         .async_handshake(asio::ssl::stream_base::client, then(call, &Pool::exchange));
   }
@@ -78,6 +85,7 @@ class HttpClient::Pool {
   asio::io_context& context_;
   std::optional<asio::ssl::context> tls_;
   std::list<CallPtr> idle_;
+  int opening_ = 0;
 };
 
 HttpClient::HttpClient(io::Loop& loop, bool tls) : pool_(std::make_unique<Pool>(loop, tls)) {}

@@ -19,7 +19,7 @@ class HttpClient {
   HttpClient(io::Loop& loop, bool tls);
   ~HttpClient();
 
-  // Never waits for an earlier request: it opens another connection.
+  // Never waits for an earlier request: it opens another connection, unless one is still opening.
   void post(std::uint16_t port, std::string body, Done done);
 
  private:
