@@ -32,7 +32,9 @@ def contenders(workload: str, sweep: list[Row]) -> dict[str, str]:
              **tuned}
     if workload != "empty":
         return peers | {"turns-as-for-empty": best_settings(sweep, "empty", "turns")}
-    return peers | {"round-robin-central": f"balance=roundrobin {plain}",
+    return peers | {"leash-openpi": "adapter=openpi",
+                    "leash-kserve": "adapter=kserve",
+                    "round-robin-central": f"balance=roundrobin {plain}",
                     "turns-9s": re.sub(r"cycle-s=\S+", "cycle-s=9", tuned["turns"]),
                     "turns-5s": re.sub(r"cycle-s=\S+", "cycle-s=5", tuned["turns"]),
                     "haproxy-tls": f"{tuned['haproxy']} tls=1",

@@ -36,7 +36,8 @@ def to_toml(value: Any) -> str:
 class Trial:
     workload: str
     peer: str
-    settings: str  # Flags of build/peer, like "rate-hz=5 queue-ms=1", and "tls=1".
+    # Flags of build/peer, like "rate-hz=5 tls=1". For Leash: nothing, or like "adapter=openpi".
+    settings: str
     seed: int
     seconds: int | None = None  # Shortens the run, and its warm-up to 4 s.
 
@@ -44,12 +45,15 @@ class Trial:
         file, changes = WORKLOADS[self.workload]
         keys = tomllib.loads((ROOT / "scenarios" / file).read_text()) | changes
         keys["seed"] = self.seed
+        if self.settings.startswith("adapter="):
+            keys["servers"] = [group | {"adapter": self.settings.removeprefix("adapter=")}
+                               for group in keys.get("servers", [{}])]
         if self.seconds:
             keys |= {"duration_s": self.seconds, "warmup_s": 4}
         return "".join(f"{key} = {to_toml(value)}\n" for key, value in keys.items())
 
     def command(self, folder: Path) -> list[str | Path]:
-        if self.peer == "leash":
+        if self.peer.startswith("leash"):
             return [ROOT / "build/leash", "run"]
         if "tls=1" in self.settings:
             pem = folder / "pool.pem"
