@@ -44,4 +44,4 @@ of the failed relay. No promise was broken.
 | cut from its robots | 37 | 160 ms | 860 ms | 120 ms |
 | cut from its servers | 38 | 160 ms | 260 ms | 120 ms |
 
-The change of epoch costs one heartbeat. The worst cases were not explained at that commit.
+The change of epoch costs one heartbeat. [failover.md](failover.md) explains the worst cases.
