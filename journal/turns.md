@@ -41,7 +41,7 @@ differ by about 1%.
 | fill the slots until frames wait four times as long | `DELAY=0.04` | 0.208 | 6,517 |
 
 Holding stays. Early cancelling gains nothing and raises the wasted share from 5.8% to 6.9%. The gentle
-end and the steep ramp are each worth under 1% over three seeds, and the second costs 13% more radio,
+end and the steep ramp are each worth under 1% on the empty scenario over three seeds, and the second costs 13% more radio,
 so neither earned its code. Commit 91d8b8a has two more that did nothing: starting a turn in a lull
 (`LULLMS`), and on the emptier of the two frame phases (`PHASE`).
 

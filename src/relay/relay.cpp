@@ -81,8 +81,9 @@ class Relay::Logic {
       for (RobotLink* robot : pool.robots()) ask_for_frames(now, *robot);
       has_robots = has_robots || !pool.robots().empty();
     }
+    const bool handing_over = has_robots && mesh_.directory().directory().relays_size() > 1;
     drained_ = fitness_.draining() &&
-               now - fitness_.draining_since() >= (has_robots ? kLongestDrain : kShortestDrain);
+               now - fitness_.draining_since() >= (handing_over ? kLongestDrain : kShortestDrain);
   }
 
   [[nodiscard]] Instant next_timer() const { return next_pacing_; }
