@@ -10,6 +10,8 @@ namespace leash::server {
 
 inline constexpr Duration kLenderOfferPeriod = 100ms;
 inline constexpr Duration kBystanderOfferPeriod = 400ms;
+// An offer with no echo is repeated this often, so one lost packet does not move a slot.
+inline constexpr Duration kRepeatOffer = 40ms;
 // How long a relay keeps its slots after an offer that it has not echoed.
 inline constexpr Duration kSlotLease = 150ms;
 
@@ -25,11 +27,12 @@ struct Borrower {
   bool echoed = false;
 
   [[nodiscard]] LinkId link() const { return channel.link(); }
+  [[nodiscard]] bool can_borrow(Instant now) const;
+  [[nodiscard]] Instant next_offer(bool holds_a_slot) const;
 
-  [[nodiscard]] bool can_borrow(Instant now) const {
-    const bool silent = now - kSlotLease - 2 * round_trip > unanswered_since;
-    return echoed && !silent && !need.closed();
-  }
+  void on_offered(Instant now);
+  // False if it was overtaken, or echoes no offer of ours.
+  bool on_need(Instant now, const wire::Need& echo);
 };
 
 }  // namespace leash::server

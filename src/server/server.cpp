@@ -1,12 +1,12 @@
 #include "server/server.h"
 
 #include <algorithm>
-#include <optional>
 #include <utility>
 
 #include "base/random.h"
 #include "server/borrower.h"
 #include "server/lending.h"
+#include "server/slots.h"
 #include "wire/roster.h"
 #include "wire/stamp.h"
 
@@ -14,30 +14,8 @@ namespace leash::server {
 namespace {
 
 constexpr std::size_t kRelaysWanted = 4;
-// An offer with no echo is repeated this often, so one lost packet does not move a slot.
-constexpr Duration kRepeatOffer = 40ms;
 // No answer is of use later than this after its request.
 constexpr Duration kLongestBudget = 500ms;
-
-// A slot that its own relay leaves idle this long is offered to the others. Relays then need few
-// idle slots each, since a burst at one meets a lull at another.
-constexpr Duration kSpareAfter = 5ms;
-
-struct Call {
-  CallId id{};
-  LinkId asker{};
-  wire::Answer answer;  // Labelled when the call starts, so no other request can get it.
-  std::string standby;
-  Instant started;
-  Instant cancel_at;  // kNever once cancelled.
-};
-
-struct Slot {
-  LinkId lent_to{};
-  std::optional<Call> call;
-  Instant spare_at = kNever;  // If it is idle until then, any relay may use it for one request.
-  bool spare = false;
-};
 
 }  // namespace
 
@@ -47,12 +25,10 @@ class Server::Logic {
       : network_(network),
         model_(model),
         roster_(options.name, options.relays, kRelaysWanted, network),
-        slots_(static_cast<std::size_t>(options.slots)),
+        slots_(options.slots),
         random_(seed),
         view_{.name = std::move(options.name), .slots = options.slots},
-        next_lending_(now) {
-    for (Slot& slot : slots_) slot.spare = true;
-  }
+        next_lending_(now) {}
 
   void on_link_up(Instant now, LinkId link, const wire::Identity& peer) {
     if (!roster_.on_link_up(now, link, peer)) return;
@@ -91,7 +67,7 @@ class Server::Logic {
       if (now >= slot.spare_at) {
         slot.spare_at = kNever;
         slot.spare = true;
-        if (std::ranges::count(slots_, true, &Slot::spare) == 1) offer_to_all(now, slot.lent_to);
+        if (slots_.spare() == 1) offer_to_all(now, slot.lent_to);
       }
     }
     if (now >= next_lending_) {
@@ -107,11 +83,8 @@ class Server::Logic {
   }
 
   [[nodiscard]] Instant next_timer() const {
-    Instant next = next_lending_;
+    Instant next = std::min(next_lending_, slots_.next_change());
     for (const Borrower& borrower : borrowers_) next = std::min(next, next_offer(borrower));
-    for (const Slot& slot : slots_) {
-      next = std::min(next, slot.call ? slot.call->cancel_at : slot.spare_at);
-    }
     return next;
   }
 
@@ -122,11 +95,9 @@ class Server::Logic {
   }
 
   void on_model_done(Instant now, CallId id, Result<wire::ModelOutput> output) {
-    const auto slot =
-        std::ranges::find_if(slots_, [&](const Slot& s) { return s.call && s.call->id == id; });
-    if (slot == slots_.end()) return;
-    Call call = *std::exchange(slot->call, std::nullopt);
-    slot->spare_at = now + kSpareAfter;
+    Slot* slot = slots_.running(id);
+    if (slot == nullptr) return;
+    Call call = slot->finish(now);
     view_.worked += now - call.started;
 
     wire::Envelope message;
@@ -155,24 +126,19 @@ class Server::Logic {
   }
 
   [[nodiscard]] bool drained() const {
-    return gave_up_draining_ || (drain_ends_ != kNever && busy_slots() == 0);
+    return gave_up_draining_ || (drain_ends_ != kNever && slots_.busy() == 0);
   }
 
   [[nodiscard]] View view() const {
     View view = view_;
     view.serving = serving();
-    view.busy_slots = busy_slots();
+    view.busy_slots = slots_.busy();
     view.relays = static_cast<int>(borrowers_.size());
     return view;
   }
 
  private:
   [[nodiscard]] bool serving() const { return ready_ && drain_ends_ == kNever; }
-
-  [[nodiscard]] int busy_slots() const {
-    return static_cast<int>(
-        std::ranges::count_if(slots_, [](const Slot& slot) { return slot.call.has_value(); }));
-  }
 
   Borrower* find(LinkId link) {
     const auto borrower = std::ranges::find(borrowers_, link, &Borrower::link);
@@ -184,17 +150,8 @@ class Server::Logic {
   }
 
   void on_need(Instant now, Borrower& from, const wire::Need& need) {
-    const Instant sent = wire::to_instant(need.offer_sent_us());
-    if (sent > now || (from.echoed && sent < wire::to_instant(from.need.offer_sent_us()))) return;
-    if (sent >= from.unanswered_since) {
-      // An echo that a paused relay sat on says little about the path.
-      const Duration sample = std::min(now - sent, 2 * from.round_trip + 10ms);
-      from.round_trip = (3 * from.round_trip + sample) / 4;
-      from.unanswered_since = sent == from.offered ? kNever : from.offered;
-    }
-    from.need = need;
-    from.echoed = true;
-    roster_.on_echo(now, from.link(), sent, !need.closed());
+    if (!from.on_need(now, need)) return;
+    roster_.on_echo(now, from.link(), wire::to_instant(need.offer_sent_us()), !need.closed());
   }
 
   void on_request(Instant now, Borrower& from, const wire::Request& request) {
@@ -208,12 +165,10 @@ class Server::Logic {
     answer.set_robot(request.robot());
     *answer.mutable_frame() = request.frame();
 
-    auto slot = std::ranges::find_if(
-        slots_, [&](const Slot& s) { return s.lent_to == from.link() && !s.call; });
-    if (slot == slots_.end()) slot = std::ranges::find(slots_, true, &Slot::spare);
+    Slot* slot = slots_.idle_for(from.link());
     const bool fits =
         request.model_version().empty() || request.model_version() == view_.model_version;
-    if (slot == slots_.end() || !serving() || !fits || !read_observation(request)) {
+    if (slot == nullptr || !serving() || !fits || !read_observation(request)) {
       ++view_.refused;
       answer.set_outcome(wire::Answer::REFUSED);
       return send_answer(now, from, message);
@@ -233,7 +188,7 @@ class Server::Logic {
                        .observation = observation_});
     slot->spare_at = kNever;
     if (!std::exchange(slot->spare, false)) return;
-    if (std::ranges::count(slots_, true, &Slot::spare) == 0) return offer_to_all(now, from.link());
+    if (slots_.spare() == 0) return offer_to_all(now, from.link());
     if (Borrower* holder = find(slot->lent_to); holder != nullptr && holder != &from) {
       send_offer(now, *holder);
     }
@@ -270,11 +225,7 @@ class Server::Logic {
   }
 
   [[nodiscard]] Instant next_offer(const Borrower& borrower) const {
-    if (std::ranges::count(slots_, borrower.link(), &Slot::lent_to) == 0) {
-      return borrower.offered + kBystanderOfferPeriod;
-    }
-    if (borrower.unanswered_since == kNever) return borrower.offered + kLenderOfferPeriod;
-    return borrower.offered + std::min(kRepeatOffer + borrower.round_trip, kLenderOfferPeriod);
+    return borrower.next_offer(slots_.lends_to(borrower.link()));
   }
 
   void fill_offer(Instant now, Borrower& to, wire::Offer& offer) {
@@ -284,24 +235,13 @@ class Server::Logic {
     offer.set_last_request(to.last_request);
     offer.set_model_version(view_.model_version);
     offer.set_serving(serving());
-    for (const Slot& slot : slots_) {
-      if (slot.call && slot.call->asker == to.link())
-        offer.add_running(slot.call->answer.request());
-      if (!serving()) continue;
-      if (slot.lent_to != to.link()) {
-        if (slot.spare) offer.set_spare(offer.spare() + 1);
-        continue;
-      }
-      offer.set_lent(offer.lent() + 1);
-      if (!slot.call) offer.set_free(offer.free() + 1);
-    }
+    slots_.describe(to.link(), offer);
   }
 
   void send_offer(Instant now, Borrower& to) {
     wire::Envelope message;
     fill_offer(now, to, *message.mutable_offer());
-    to.offered = now;
-    to.unanswered_since = std::min(to.unanswered_since, now);
+    to.on_offered(now);
     to.channel.send(message);
   }
 
@@ -336,7 +276,7 @@ class Server::Logic {
   Model& model_;
   wire::Roster roster_;
   std::vector<Borrower> borrowers_;
-  std::vector<Slot> slots_;
+  Slots slots_;
   Random random_;
   View view_;
   wire::Envelope inbox_;

@@ -1,0 +1,39 @@
+#include "server/borrower.h"
+
+#include <algorithm>
+
+#include "wire/stamp.h"
+
+namespace leash::server {
+
+bool Borrower::can_borrow(Instant now) const {
+  const bool silent = now - kSlotLease - 2 * round_trip > unanswered_since;
+  return echoed && !silent && !need.closed();
+}
+
+Instant Borrower::next_offer(bool holds_a_slot) const {
+  if (!holds_a_slot) return offered + kBystanderOfferPeriod;
+  if (unanswered_since == kNever) return offered + kLenderOfferPeriod;
+  return offered + std::min(kRepeatOffer + round_trip, kLenderOfferPeriod);
+}
+
+void Borrower::on_offered(Instant now) {
+  offered = now;
+  unanswered_since = std::min(unanswered_since, now);
+}
+
+bool Borrower::on_need(Instant now, const wire::Need& echo) {
+  const Instant sent = wire::to_instant(echo.offer_sent_us());
+  if (sent > now || (echoed && sent < wire::to_instant(need.offer_sent_us()))) return false;
+  if (sent >= unanswered_since) {
+    // An echo that a paused relay sat on says little about the path.
+    const Duration sample = std::min(now - sent, 2 * round_trip + 10ms);
+    round_trip = (3 * round_trip + sample) / 4;
+    unanswered_since = sent == offered ? kNever : offered;
+  }
+  need = echo;
+  echoed = true;
+  return true;
+}
+
+}  // namespace leash::server

@@ -1,0 +1,67 @@
+#include "server/slots.h"
+
+#include <algorithm>
+#include <utility>
+
+namespace leash::server {
+namespace {
+
+// A slot that its own relay leaves idle this long is offered to the others. Relays then need few
+// idle slots each, since a burst at one meets a lull at another.
+constexpr Duration kSpareAfter = 5ms;
+
+}  // namespace
+
+Call Slot::finish(Instant now) {
+  spare_at = now + kSpareAfter;
+  return std::exchange(call, std::nullopt).value_or(Call{});
+}
+
+Slot* Slots::idle_for(LinkId relay) {
+  auto slot =
+      std::ranges::find_if(slots_, [&](const Slot& s) { return s.lent_to == relay && !s.call; });
+  if (slot == slots_.end()) slot = std::ranges::find(slots_, true, &Slot::spare);
+  return slot == slots_.end() ? nullptr : &*slot;
+}
+
+Slot* Slots::running(CallId call) {
+  const auto slot =
+      std::ranges::find_if(slots_, [&](const Slot& s) { return s.call && s.call->id == call; });
+  return slot == slots_.end() ? nullptr : &*slot;
+}
+
+int Slots::busy() const {
+  return static_cast<int>(
+      std::ranges::count_if(slots_, [](const Slot& slot) { return slot.call.has_value(); }));
+}
+
+int Slots::spare() const {
+  return static_cast<int>(std::ranges::count(slots_, true, &Slot::spare));
+}
+
+bool Slots::lends_to(LinkId relay) const {
+  return std::ranges::find(slots_, relay, &Slot::lent_to) != slots_.end();
+}
+
+Instant Slots::next_change() const {
+  Instant next = kNever;
+  for (const Slot& slot : slots_) {
+    next = std::min(next, slot.call ? slot.call->cancel_at : slot.spare_at);
+  }
+  return next;
+}
+
+void Slots::describe(LinkId relay, wire::Offer& offer) const {
+  for (const Slot& slot : slots_) {
+    if (slot.call && slot.call->asker == relay) offer.add_running(slot.call->answer.request());
+    if (!offer.serving()) continue;
+    if (slot.lent_to == relay) {
+      offer.set_lent(offer.lent() + 1);
+      if (!slot.call) offer.set_free(offer.free() + 1);
+    } else if (slot.spare) {
+      offer.set_spare(offer.spare() + 1);
+    }
+  }
+}
+
+}  // namespace leash::server

@@ -1,0 +1,54 @@
+// A model's slots: the relay that each is lent to, and the call that it runs.
+#pragma once
+
+#include <cstdint>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "server/model.h"
+
+namespace leash::server {
+
+struct Call {
+  CallId id{};
+  LinkId asker{};
+  wire::Answer answer;  // Labelled when the call starts, so no other request can get it.
+  std::string standby;
+  Instant started;
+  Instant cancel_at;  // kNever once cancelled.
+};
+
+struct Slot {
+  LinkId lent_to{};
+  std::optional<Call> call;
+  Instant spare_at = kNever;  // If it is idle until then, any relay may use it for one request.
+  bool spare = true;
+
+  // Frees the slot, and gives the call that it ran.
+  Call finish(Instant now);
+};
+
+class Slots {
+ public:
+  explicit Slots(int count) : slots_(static_cast<std::size_t>(count)) {}
+
+  // An idle slot that is lent to the relay, or else a spare one. Null if there is neither.
+  [[nodiscard]] Slot* idle_for(LinkId relay);
+  [[nodiscard]] Slot* running(CallId call);
+  [[nodiscard]] int busy() const;
+  [[nodiscard]] int spare() const;
+  [[nodiscard]] bool lends_to(LinkId relay) const;
+  // When a call next runs out of time, or a slot turns spare.
+  [[nodiscard]] Instant next_change() const;
+  // Lists the relay's running requests, and if the offer is `serving`, the slots that it may use.
+  void describe(LinkId relay, wire::Offer& offer) const;
+
+  [[nodiscard]] auto begin() { return slots_.begin(); }
+  [[nodiscard]] auto end() { return slots_.end(); }
+
+ private:
+  std::vector<Slot> slots_;
+};
+
+}  // namespace leash::server
