@@ -20,13 +20,6 @@ constexpr Duration kSweepPeriod = 100ms;
 constexpr Duration kShortestDrain = 300ms;
 constexpr Duration kLongestDrain = 1500ms;
 
-ServerHealth health_of(Instant now, const ServerLink& server) {
-  if (!server.serving(now)) return ServerHealth::kCold;
-  if (!server.benched) return ServerHealth::kWell;
-  return server.reputation.last() == Reputation::Verdict::kWrong ? ServerHealth::kWrong
-                                                                 : ServerHealth::kSlow;
-}
-
 }  // namespace
 
 class Relay::Logic {
@@ -106,14 +99,7 @@ class Relay::Logic {
       for (const RobotLink* robot : pool.robots()) view.robots.push_back(robot->view());
     }
     view.servers.reserve(fleet_.servers().size());
-    for (const auto& [link, server] : fleet_.servers()) {
-      view.servers.push_back({.name = server.name,
-                              .model_version = server.model_version(),
-                              .health = health_of(now, server),
-                              .lent = server.lent(now),
-                              .busy = server.lent(now) - server.free(now),
-                              .latency = server.reputation.latency()});
-    }
+    for (const auto& [link, server] : fleet_.servers()) view.servers.push_back(server.view(now));
     for (const wire::RelayAddress& relay : mesh_.directory().directory().relays()) {
       view.relays.emplace(relay.name(), relay.address());
     }
@@ -226,8 +212,7 @@ class Relay::Logic {
 
   void on_copy(Instant now, wire::Answer& copy) {
     if (copy.copy_for() == options_.name) return courier_.on_copy(now, copy);
-    wire::Channel* relay = mesh_.channel_to(copy.copy_for());
-    if (relay != nullptr && inbox_.ByteSizeLong() <= wire::kMaxMessageBytes) relay->send(inbox_);
+    if (wire::Channel* relay = mesh_.channel_to(copy.copy_for())) relay->send(inbox_);
   }
 
   [[nodiscard]] wire::Welcome welcome(Instant now, const RobotLink& robot) {

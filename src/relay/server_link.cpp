@@ -14,6 +14,13 @@ constexpr Duration kBystanderSilence = 1s;
 constexpr Duration kRequestTravel = 80ms;
 constexpr Duration kHungAfter = 800ms;
 
+ServerHealth health_of(Instant now, const ServerLink& server) {
+  if (!server.serving(now)) return ServerHealth::kCold;
+  if (!server.benched) return ServerHealth::kWell;
+  return server.reputation.last() == Reputation::Verdict::kWrong ? ServerHealth::kWrong
+                                                                 : ServerHealth::kSlow;
+}
+
 }  // namespace
 
 ServerLink::ServerLink(Instant now, wire::Channel link, std::string server_name)
@@ -75,6 +82,15 @@ std::optional<Job> ServerLink::finish(std::uint64_t request) {
 
 bool ServerLink::serving(Instant now) const {
   return serving_ && now - heard_ <= (lent_ > 0 ? kLenderSilence : kBystanderSilence);
+}
+
+ServerView ServerLink::view(Instant now) const {
+  return {.name = name,
+          .model_version = model_version_,
+          .health = health_of(now, *this),
+          .lent = lent(now),
+          .busy = lent(now) - free(now),
+          .latency = reputation.latency()};
 }
 
 }  // namespace leash::relay

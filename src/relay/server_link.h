@@ -11,6 +11,7 @@
 
 #include "relay/mesh.h"
 #include "relay/reputation.h"
+#include "relay/view.h"
 #include "wire/channel.h"
 
 namespace leash::relay {
@@ -54,6 +55,7 @@ class ServerLink {
   }
   [[nodiscard]] Instant heard() const { return heard_; }
   [[nodiscard]] const std::string& model_version() const { return model_version_; }
+  [[nodiscard]] ServerView view(Instant now) const;
 
   wire::Channel channel;
   const std::string name;
