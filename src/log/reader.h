@@ -17,8 +17,8 @@ namespace leash::log {
 
 // Something that should be in the log and is not.
 struct Damage {
-  std::string segment;
-  std::string what;  // A sentence for the operator.
+  std::string segment;  // Or the boot, if no one segment is at fault.
+  std::string what;     // A sentence for the operator.
   bool records_lost = false;
 };
 

@@ -3,10 +3,19 @@
 #include <algorithm>
 #include <map>
 #include <optional>
+#include <string>
+#include <utility>
 #include <vector>
 
 namespace leash::log {
 namespace {
+
+// A running robot writes a batch each minute unless its disk is out. These limits are far beyond
+// that, and keep a few bytes with a valid checksum from standing for years of rows.
+constexpr Tick kTicksPerBatch = 2min / kTickPeriod;
+constexpr Tick kLongestSilence = 24h / kTickPeriod;
+// Ticks times courses. A robot leaves about 100,000 at the most.
+constexpr Tick kMostCandidates = 4'000'000;
 
 class Replay final : public Visitor {
  public:
@@ -16,6 +25,7 @@ class Replay final : public Visitor {
     if (record.has_boot()) {
       end_boot();
       boot_ = record.boot();
+      in_first_batch_ = true;
     } else if (record.has_schedule()) {
       waiting_.insert_or_assign(record.schedule().id(), Course(record.schedule()));
     } else if (record.has_started() || record.has_brake() || record.has_rest() ||
@@ -30,6 +40,8 @@ class Replay final : public Visitor {
 
   void on_ticks_run(Tick ticks_run) override {
     confirm_until(ticks_run);
+    in_first_batch_ = false;
+    ticks_allowed_ = std::min(ticks_allowed_ + kTicksPerBatch, kLongestSilence);
     std::erase_if(waiting_, [&](auto& entry) { return entry.second.first_tick() < ticks_run; });
     visitor_.on_ticks_run(ticks_run);
   }
@@ -48,6 +60,11 @@ class Replay final : public Visitor {
     const std::vector<Course> courses = possible_courses();
     Tick end = next_tick_;
     for (const Course& course : courses) end = std::max(end, course.at_rest_by());
+    if (end - next_tick_ > kMostCandidates / std::max<Tick>(std::ssize(courses), 1)) {
+      refuse(fmt::format("its last schedules reach from tick {} to {}, which no robot's do",
+                         next_tick_, end - 1));
+      end = next_tick_;
+    }
     std::vector<Row> candidates;
     for (Tick tick = next_tick_; tick < end; ++tick) {
       candidates = {Row{tick}};  // After missed ticks the base may be at rest at any time.
@@ -75,12 +92,33 @@ class Replay final : public Visitor {
   }
 
   void confirm_until(Tick end) {
-    for (Tick tick = next_tick_; course_ && tick < end; ++tick) {
+    if (course_ && end - next_tick_ > std::max(ticks_allowed_, Tick{0}))
+      return skip_until(*course_, end);
+    confirm_rows(end);
+  }
+
+  // Gives what is left of the course, and none of the rest that follows it.
+  void skip_until(const Course& course, Tick end) {
+    if (course.first_tick() <= next_tick_) confirm_rows(std::min(end, course.at_rest_by()));
+    // A robot may have stood for months before the oldest segment that is kept.
+    if (!in_first_batch_ && next_tick_ < end) {
+      refuse(fmt::format("ticks {} to {} are left out, as the log is silent for over a day by then",
+                         next_tick_, end - 1));
+    }
+    next_tick_ = end;
+  }
+
+  void confirm_rows(Tick end) {
+    for (Tick tick = next_tick_; course_ && tick < end; ++tick, --ticks_allowed_) {
       Row row = course_->at(tick);
       row.confirmed = true;
       visitor_.on_row(row);
     }
     next_tick_ = std::max(next_tick_, end);
+  }
+
+  void refuse(std::string what) {
+    visitor_.on_damage({fmt::format("boot {:016x}", boot_.id()), std::move(what), true});
   }
 
   // The tick's command left late, so the base may have discarded it.
@@ -109,6 +147,8 @@ class Replay final : public Visitor {
   std::optional<Course> course_;  // None: nothing is commanded, or the log no longer says what.
   std::map<std::uint64_t, Course> waiting_;  // Schedules that may yet start, by id.
   Tick next_tick_ = 0;
+  Tick ticks_allowed_ = kLongestSilence;
+  bool in_first_batch_ = false;
 };
 
 }  // namespace

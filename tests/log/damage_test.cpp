@@ -183,6 +183,80 @@ TEST(Blocks, CannotBeForgedByAnInstruction) {
               testing::Not(Contains(forged.records(0).SerializeAsString())));
 }
 
+// A robot that comes to rest at tick 0, and then writes these batches.
+class Silent : public testing::Test, public RowVisitor {
+ protected:
+  static constexpr Tick kDay = 24h / kTickPeriod;
+
+  Silent() {
+    Batch& first = add(1);
+    first.mutable_recap()->set_format(kFormat);
+    first.mutable_recap()->add_records()->mutable_boot()->set_id(1);
+    first.mutable_recap()->add_records()->mutable_rest();
+    first.mutable_recap()->add_numbers(0);
+    first.mutable_recap()->add_numbers(1);
+  }
+
+  Batch& add(Tick ticks_run) {
+    Batch& batch = batches.emplace_back();
+    batch.set_first_record(2);
+    batch.set_ticks_run(ticks_run);
+    return batch;
+  }
+
+  void read_all() {
+    std::string bytes;
+    for (const Batch& batch : batches) bytes += encode_block(batch.SerializeAsString());
+    io::MemoryDisk disk;
+    rig::put(disk, segment_name(1, BootId{1}), bytes);
+    ASSERT_TRUE(replay(disk, *this));
+  }
+
+  void on_row(const Row& /*row*/) override { ++rows; }
+  void on_damage(const Damage& found) override { damage.push_back(found.what); }
+
+  std::vector<Batch> batches;
+  Tick rows = 0;
+  std::vector<std::string> damage;
+};
+
+TEST_F(Silent, ForADayHasARowForEachTick) {
+  add(kDay);
+  read_all();
+  EXPECT_EQ(rows, kDay);
+  EXPECT_THAT(damage, IsEmpty());
+}
+
+TEST_F(Silent, ForYearsIsReportedAndWhatFollowsIsRead) {
+  add(10'000 * kDay);
+  add(10'000 * kDay + 50);
+  read_all();
+  EXPECT_EQ(rows, 51);
+  EXPECT_THAT(damage, ElementsAre(HasSubstr("ticks 1 to 43199999999 are left out")));
+}
+
+TEST_F(Silent, DayAfterDayIsReported) {
+  for (Tick day = 1; day <= 1000; ++day) add(day * kDay);
+  read_all();
+  EXPECT_LT(rows, 3 * kDay);
+  EXPECT_THAT(damage, Contains(HasSubstr("are left out")));
+}
+
+TEST_F(Silent, BeforeItsOldestSegmentIsSound) {
+  batches.front().set_ticks_run(100 * kDay);
+  add(100 * kDay + 50);
+  read_all();
+  EXPECT_EQ(rows, 50);
+  EXPECT_THAT(damage, IsEmpty());
+}
+
+TEST_F(Silent, UntilAScheduleYearsAheadIsReported) {
+  add(2).add_records()->mutable_schedule()->set_first_tick(10'000 * kDay);
+  read_all();
+  EXPECT_EQ(rows, 2);
+  EXPECT_THAT(damage, ElementsAre(HasSubstr("its last schedules reach")));
+}
+
 TEST(Formats, ALaterOneIsRefusedWithAdvice) {
   Batch batch;
   batch.mutable_recap()->set_format(kFormat + 1);
