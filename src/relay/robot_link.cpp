@@ -61,6 +61,8 @@ bool RobotLink::on_frame(Instant now, wire::Frame& frame) {
       frame.observation().size() > kMaxObservationBytes) {
     return false;
   }
+  // No true answer comes before its frame, and a false one must not shut out those that follow.
+  planned_frame_ = std::min(planned_frame_, frame.id().number() - 1);
   held.id.set_boot(frame.id().boot());
   held.id.set_number(frame.id().number());
   held.id.set_instruction(frame.id().instruction());

@@ -11,6 +11,7 @@
 #include <string>
 #include <vector>
 
+#include "rig/puppet.h"
 #include "rig/test_robot.h"
 #include "rig/test_server.h"
 
@@ -137,6 +138,29 @@ TEST_F(RelayTest, BadAnswersNeverBecomePlans) {
     host.output = [](std::uint64_t) { return rig::straight_ahead(); };
   }
   board_.run_for(3s);
+  EXPECT_GT(least_fresh_share(5s), 0.97);
+}
+
+TEST_F(RelayTest, AnAnswerToAFrameFarAheadDoesNotHoldUpTheTrueOnes) {
+  start(1, 2, 1);
+  struct Stray final : rig::Puppet {
+    using Puppet::Puppet;
+    void hear(const std::string& /*peer*/, const wire::Envelope& /*message*/) override {}
+  } stray(board_, "stray", wire::Role::kServer);
+  stray.port.dial("relay-0");
+  board_.run_for(100ms);
+
+  wire::Envelope message;
+  wire::Answer& copy = *message.mutable_answer();
+  copy.set_robot("robot-0");
+  copy.set_copy_for("relay-0");
+  copy.set_outcome(wire::Answer::ANSWERED);
+  *copy.mutable_output() = rig::straight_ahead();
+  *copy.mutable_frame() = relays_[0].plans.back().frame();
+  copy.mutable_frame()->set_number(1'000'000);
+  stray.send("relay-0", message);
+  board_.run_for(2s);
+  ASSERT_EQ(view().counts.at("answers_rescued"), 1);
   EXPECT_GT(least_fresh_share(5s), 0.97);
 }
 
