@@ -78,6 +78,18 @@ class Pages(unittest.TestCase):
     def wait_for(self, element: str, words: str) -> None:
         WebDriverWait(self.browser, 120).until(lambda _: words in self.text(element), words)
 
+    def click_first_robot(self) -> None:
+        """With the real pointer. The floor is held still meanwhile, so that it cannot miss."""
+        x, y = self.browser.execute_script('''
+            floor.show = () => {};
+            floor.from = floor.robots;
+            const { x, y } = floor.pixels();
+            return [x[0] - floor.canvas.clientWidth / 2, y[0] - floor.canvas.clientHeight / 2];
+        ''')
+        webdriver.ActionChains(self.browser, duration=0).move_to_element_with_offset(
+            self.browser.find_element('id', 'floor'), x, y).click().perform()
+        self.browser.execute_script('delete floor.show')
+
     def scenario(self, seconds: int) -> list[str]:
         (self.scratch / 'fleet.toml').write_text(FLEET.format(seconds=seconds))
         return [str(self.scratch / 'fleet.toml'), '--out', str(self.scratch / 'out')]
@@ -107,13 +119,7 @@ class Pages(unittest.TestCase):
             self.wait_for('relays', 'relays:1')
             WebDriverWait(self.browser, 120).until(
                 lambda browser: browser.execute_script('return floor.robots.name.length === 6'))
-            # In one step, because robots move and the floor is fitted to them again.
-            self.browser.execute_script('''
-                const { x, y } = floor.pixels();
-                const { left, top } = floor.canvas.getBoundingClientRect();
-                floor.canvas.dispatchEvent(
-                  new MouseEvent('click', { clientX: left + x[0], clientY: top + y[0] }));
-            ''')
+            self.click_first_robot()
             self.wait_for('robot', 'drive to')
             self.wait_for('timeline', 'Lease from frame')
             self.wait_for('timeline', 'Epoch')
@@ -129,6 +135,7 @@ class Pages(unittest.TestCase):
             self.browser.find_element('id', 'find').clear()
             self.browser.find_element('id', 'find').send_keys(big_relay.robot_name(7) + '\n')
             self.wait_for('robot', big_relay.robot_name(7))
+            self.wait_for('robot', big_relay.INSTRUCTION)
             self.assertIn(big_relay.MODEL, self.text('models'))
             self.assertIn('<i>relay', self.text('relays'))
             self.assertEqual(self.count('main img, main script, #relays i'), 0)
