@@ -31,7 +31,7 @@ listen pool
   option redispatch 1
   retries 3
   retry-on conn-failure
-  timeout connect 1s
+  timeout connect 5s
   timeout client 10m
   timeout queue {queue_ms}ms
   timeout server {server_ms}ms

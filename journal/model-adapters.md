@@ -1,0 +1,30 @@
+# Adapters: one connection for each slot, thrown away when in doubt
+
+openpi has no request id, deadline or cancel. A client that gives up on frame 10 and sends frame 11
+reads frame 10's answer, and Leash would label it as fresh. Closing the socket does not stop the work.
+
+| option | verdict |
+| --- | --- |
+| Count abandoned requests, and skip that many replies | One miscount mislabels every later plan. |
+| Reconnect at each missed deadline | The next request waits behind the old work, on a slot that looks free. |
+| Wait for the late reply with the slot taken; reconnect only after `timeout_s`, and rejoin after a warm-up call | Chosen. The warm-up queues behind the old work, so it proves that the model is free. |
+
+Each slot has a thread with blocking calls. Decoding a large JPEG takes 5 ms, which the server's
+loop should not spend.
+
+## Trials
+
+- openpi's own `WebsocketPolicyServer` (commit 15a9616, websockets 17.2), with a dummy policy whose
+  first call took 55 s, drove two robots for 100 s. The first plan ran at 55.1 s. The server was then
+  replaced by one with another version: the logs name the old version until 80.5 s and the new one
+  from 81.5 s. Every promise was kept.
+- tritonclient 2.46 called `leash fake-model kserve` with binary and JSON inputs, and read its
+  replies, errors and metadata. That checks the format code, which the adapter shares. No real Triton
+  or KServe server was tried.
+
+## What failed
+
+- Float images took about 2.5 ms more than bytes, in a division for each value and in copies of the
+  600 kB tensor. A table of 256 levels and one reserved buffer brought that to about 1 ms.
+- The served fake model refused the default warm-up instruction, so a default config never joined.
+  The lab had hidden this by passing an instruction of its own.

@@ -1,0 +1,66 @@
+# Making the peers as strong as they can be
+
+A ratio against a badly tuned load balancer says nothing. `bench/peers` therefore runs the peers on
+Leash's own robot process, guard, log, physics, fake model and audit, and tunes them by search.
+`bench/results/sweep.csv` has the tuning runs and `bench/results/peers.csv` the comparison.
+
+## What the peers are given
+
+| choice | why |
+| --- | --- |
+| One HAProxy 2.6, with four threads, for the whole fleet | One queue multiplexes best. Leash has to share its pool among four relays. |
+| Timers spread evenly over each period | With random phases, two pinned robots collide. Spread, they equal a shared queue. |
+| A new instruction is sent at once, and a parked robot sends nothing | Any client could do that. |
+| Servers cancel at a deadline of their own | It beat `timeout server` with `abortonclose`, 0.0356 to 0.0335 m per server-second, and is safe in a pool where some cannot cancel. |
+| `balance first`, fastest servers first, on the mixed pool | 2,856 m against 2,684 with `leastconn`. |
+| Ideal TCP | A message that loses packets costs one round trip. There is no slow start, and opening a connection costs no radio time. |
+| No TLS, but for the CPU figure | Leash always encrypts. |
+
+## Results
+
+400 robots and 200 servers as real processes, seed 1, whole scenarios, on 32 AMD EPYC cores with
+two to five fleets at once. No promise was broken. Leash is at commit 0a04ffb; its current figures
+are in `docs/performance.md`. Waits are `wait_max_s`.
+
+| | empty: m per server-second (wait) | uneven: m (wait) | expiry 1,500: fresh share | real board: stops per 100 m (m) |
+| --- | --- | --- | --- | --- |
+| Leash | 0.225 (16.7) | 7,060 (24.6) | 0.982 | 8.6 (42,705) |
+| pinned, 1 Hz | 0.029 (120) | 616 (150) | 0.942 | 14.5 (34,221) |
+| round robin by each robot, 1 Hz | 0.013 (120) | 476 (150) | 0.465 | 25.0 (14,645) |
+| HAProxy, 1 Hz | 0.029 (120) | 980 (110) | 0.968 | 13.2 (38,992) |
+| HAProxy, tuned | 0.056 (117) | 2,233 (112) | 0.974 | 15.2 (39,512) |
+| turns, tuned for empty | 0.233 (35.2) | 5,282 (51.0) | 0.234 | 25.6 (10,017) |
+| turns, retuned | the same | 6,413 (57.8) | 0.944 | 22.8 (36,794) |
+
+**Timers drive 3% farther than Leash on the empty scenario.** Identical robots that always want to
+move are the case that a fixed rota solves. What timers cannot do is keep the wait: a robot that
+makes no metre in its turn waits for another whole cycle. Shorter cycles did not help: 0.182 at 9 s
+with a wait of 34.9 s, and 0.118 at 5 s with 41.9 s. No setting tried kept 18 s. The rota also has
+to be retuned with the workload: the one that is best for the empty scenario loses 18% on the uneven
+one, and three quarters at expiry 1,500.
+
+Where the pool is not short, the best turn is no turn, and peer 4 is just HAProxy.
+
+## What the search showed
+
+- At expiry 500 the best rate is every second frame, 7.5 Hz, because leases last about 130 ms. At
+  5 Hz they do not join up, and turns fall from 0.188 to 0.052.
+- Any queue hurts: 0.035 at 1 ms, 0.030 at 10 ms, 0.018 at 30 ms, 0.003 at 100 ms.
+- Round robin through one HAProxy shows no queueing at all (0.030), because evenly spread requests
+  reach each server evenly. The queueing that users fear needs each robot to rotate by itself.
+- On the real board, sending again after an error and resting late servers (`observe layer7`) both
+  looked promising. Neither drove farther than plain HAProxy.
+
+## Wrong guesses, and doubts
+
+- Tuning runs of 18 s understate everyone by a fifth to a third, since all robots start by turning
+  on the spot. They only rank settings.
+- Tuned HAProxy drove 2,856 m on the uneven scenario while tuning (seed 101, two fleets at once) and
+  2,233 m in the comparison (five at once). The higher figure is the fair one to divide by: 2.5x.
+- One tuning run of the real board, with resending, broke one promise. Its records were not kept, so
+  the cause is unknown. `compare.py` now prints the audit's findings.
+- The first TLS runs collapsed (0.037 with four threads, nothing with one), and were thrown out as
+  unfair. Robots opened a new connection for each frame while HAProxy was still busy with earlier
+  handshakes. They now open one at a time.
+- With the machine's load above 100 from other work, Leash fell to 0.127 and 0.063, and HAProxy with
+  TLS to 0.005. Comparisons need a machine of their own.
