@@ -8,6 +8,7 @@ It needs Debian's python3-websockets, python3-msgpack and python3-numpy.
 
 import argparse
 import asyncio
+import contextlib
 import math
 import re
 from typing import Any
@@ -15,6 +16,7 @@ from typing import Any
 import msgpack
 import numpy as np
 import websockets
+from websockets.exceptions import ConnectionClosed
 
 STEPS, STEP_S = 20, 0.1
 
@@ -45,9 +47,10 @@ def pack_array(array: Any) -> dict[bytes, Any]:
 
 async def talk(socket: Any) -> None:
     await socket.send(msgpack.packb({"model_version": "example-1"}))
-    async for request in socket:
-        actions = infer(msgpack.unpackb(request, object_hook=unpack_array))
-        await socket.send(msgpack.packb({"actions": actions}, default=pack_array))
+    with contextlib.suppress(ConnectionClosed):
+        async for request in socket:
+            actions = infer(msgpack.unpackb(request, object_hook=unpack_array))
+            await socket.send(msgpack.packb({"actions": actions}, default=pack_array))
 
 
 async def serve(port: int) -> None:
