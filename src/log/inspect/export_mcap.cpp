@@ -14,8 +14,6 @@
 namespace leash::log {
 namespace {
 
-using nlohmann::json;
-
 constexpr std::string_view kCommandSchema = R"({"type":"object","properties":{
   "tick":{"type":"integer"},"v":{"type":"number"},"w":{"type":"number"},
   "source":{"type":"string"},"frame":{"type":"integer"}}})";
@@ -41,9 +39,14 @@ Level level_of(const Record& record) {
   return record.has_missed() || record.has_refusals() ? kWarning : kInfo;
 }
 
-json timestamp(WallTime time) {
+// Messages are formatted directly, because building each as a tree took most of an export's time.
+std::string json_text(const std::string& text) {
+  return nlohmann::json(text).dump(-1, ' ', false, nlohmann::json::error_handler_t::replace);
+}
+
+std::string timestamp(WallTime time) {
   const Duration since = std::max(time, WallTime{}).time_since_epoch();
-  return {{"sec", since / 1s}, {"nsec", since % 1s / 1ns}};
+  return fmt::format(FMT_COMPILE(R"({{"sec":{},"nsec":{}}})"), since / 1s, since % 1s / 1ns);
 }
 
 std::string base64(const std::string& bytes) {
@@ -85,20 +88,20 @@ class McapExport final : public DatedVisitor {
   }
 
   void add_plan(const Schedule& plan) {
-    json steps = json::array();
+    std::string steps;
     for (const Velocity step : unpack(plan.steps())) {
-      steps.push_back({{"v", step.linear_um_s / 1e6}, {"w", step.angular_urad_s / 1e6}});
+      if (!steps.empty()) steps += ',';
+      steps += fmt::format(FMT_COMPILE(R"({{"v":{},"w":{}}})"), step.linear_um_s / 1e6,
+                           step.angular_urad_s / 1e6);
     }
-    add(plans_, now_,
-        {{"boot", fmt::format("{:016x}", boot().id())},
-         {"frame", plan.frame()},
-         {"age_ms", 1e3 * to_seconds(frame_age(plan, plan.first_tick(), boot()))},
-         {"model_version", plan.model_version()},
-         {"server", plan.server()},
-         {"relay", plan.relay()},
-         {"epoch", plan.epoch()},
-         {"step_ms", plan.step_us() / 1e3},
-         {"steps", std::move(steps)}});
+    mcap_.add_message(
+        plans_, now_,
+        fmt::format(R"({{"boot":"{:016x}","frame":{},"age_ms":{},"model_version":{},"server":{},)"
+                    R"("relay":{},"epoch":{},"step_ms":{},"steps":[{}]}})",
+                    boot().id(), plan.frame(),
+                    1e3 * to_seconds(frame_age(plan, plan.first_tick(), boot())),
+                    json_text(plan.model_version()), json_text(plan.server()),
+                    json_text(plan.relay()), plan.epoch(), plan.step_us() / 1e3, steps));
   }
 
   void add_image(const Schedule& plan, Tick tick) {
@@ -108,25 +111,18 @@ class McapExport final : public DatedVisitor {
     const std::optional<std::string> jpeg = ring_.find(image.first, image.second);
     if (!jpeg) return;
     const WallTime captured = now_ - (boot().has_linear() ? frame_age(plan, tick, boot()) : 0s);
-    add(images_, captured,
-        {{"timestamp", timestamp(captured)},
-         {"frame_id", "camera"},
-         {"data", base64(*jpeg)},
-         {"format", "jpeg"}});
+    mcap_.add_message(
+        images_, captured,
+        fmt::format(R"({{"timestamp":{},"frame_id":"camera","data":"{}","format":"jpeg"}})",
+                    timestamp(captured), base64(*jpeg)));
   }
 
   void add_event(Level level, const std::string& message) {
-    add(events_, now_,
-        {{"timestamp", timestamp(now_)},
-         {"level", level},
-         {"message", message},
-         {"name", boot().robot()},
-         {"file", ""},
-         {"line", 0}});
-  }
-
-  void add(McapWriter::Channel channel, WallTime time, const json& message) {
-    mcap_.add_message(channel, time, message.dump(-1, ' ', false, json::error_handler_t::replace));
+    mcap_.add_message(
+        events_, now_,
+        fmt::format(R"({{"timestamp":{},"level":{},"message":{},"name":{},"file":"","line":0}})",
+                    timestamp(now_), static_cast<int>(level), json_text(message),
+                    json_text(boot().robot())));
   }
 
   const ImageIndex& ring_;
