@@ -108,7 +108,12 @@ Result<> Reader::read_segment() {
     offset_ = block->offset + block->bytes;
     take(batch);
   }
-  if (unreadable_bytes > 0) visitor_.on_torn_tail(segment_.name, unreadable_bytes);
+  // Each block is synced before the next is written, so a power cut tears only one.
+  if (unreadable_bytes > kMaxBlockBytes) {
+    report(fmt::format("{} bytes from byte {} on are unreadable", unreadable_bytes, offset_), true);
+  } else if (unreadable_bytes > 0) {
+    visitor_.on_torn_tail(segment_.name, unreadable_bytes);
+  }
   return {};
 }
 

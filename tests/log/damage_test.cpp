@@ -119,6 +119,14 @@ TEST_F(Damaged, ByASealedSegmentThatIsCutShort) {
   expect_no_false_row(log.boots[0xb001], drive);
 }
 
+TEST_F(Damaged, ByATailTooLongForAPowerCut) {
+  record(3s);
+  rig::put(disk, first_name, first_bytes + std::string(kMaxBlockBytes + 1, 'x'));
+  const Replayed log(disk);
+  EXPECT_EQ(log.records, serialized(drive.durable));
+  EXPECT_THAT(log.damage, ElementsAre(HasSubstr("are unreadable")));
+}
+
 TEST_F(Damaged, NotByOtherFilesOrASecondCopy) {
   record(10s);
   rig::put(disk, "notes.txt", "hello");
