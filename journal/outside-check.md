@@ -48,6 +48,8 @@ real disk, frozen machines, a capped disk and clock steps of up to an hour.
 
 ## Still open
 
+With 32 relays and one server, a robot can still spend 7 to 10 s on a relay that has no server.
+
 Drawn fleets must drive within 2 s of a fault's end, and a few in a thousand do not. Those looked into
 took 2.0 to 2.5 s, for one of two reasons. A lone robot with two frames a second and a model that is
 often late or wrong has too few tries. Or the only relay was drained, which takes 2 s when there is
