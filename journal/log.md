@@ -61,6 +61,10 @@ then meet a later block, which looks like damage. The reader now reads such a st
 - Two robots given one folder would each have taken the other's open segment for a sealed one, and
   deleted it. A writer now locks its folder.
 - The writer listed the folder for each new segment, and on a full disk five times a second.
+- Rest costs no bytes, so a segment of under 100 bytes could claim 38 years of ticks, and each command
+  that reads rows set about listing them. Refusing such a log whole would also refuse a true one whose
+  disk was out for days. The reader now leaves out rest beyond a day's silence, says so, and reads on.
+- Any unreadable end of a segment passed for a torn write, so 300 MB of noise was "intact".
 
 ## What it cannot tell
 

@@ -40,7 +40,7 @@ real disk, frozen machines, a capped disk and clock steps of up to an hour.
 
 - It took the base's last row of braking for its speed. The base can come to rest between two rows, and
   a command may follow at once.
-- It read `timer.csv`'s time as the waking. It is when the timer was due; the docs now say so.
+- It read `timer.csv`'s time as the waking. It is when the timer was due.
 - It expected a drained robot to exit at once. A frozen one does so when it wakes.
 - It timed recovery to the next new plan even for a robot that had never lost its lease.
 - It expected errors for `[robots]` in place of `[[robots]]`, and for `trip_m = [10]`. Leash reads both

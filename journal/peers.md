@@ -39,7 +39,7 @@ with a wait of 34.9 s, and 0.118 at 5 s with 41.9 s. No setting tried kept 18 s.
 to be retuned with the workload: the one that is best for the empty scenario loses 18% on the uneven
 one, and three quarters at expiry 1,500.
 
-Where the pool is not short, the best turn is no turn, and peer 4 is just HAProxy.
+Where the pool is not short, the best turn is no turn, and the peer that takes turns is just HAProxy.
 
 ## What the search showed
 

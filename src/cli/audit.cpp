@@ -34,7 +34,7 @@ void add_audit(CLI::App& app) {
   const auto options = std::make_shared<Options>();
   CLI::App& check = add_command(
       app, "audit", "Check the five promises from a run's records, or robots' logs",
-      "leash audit out\n  leash audit /var/lib/leash/log", [options] { return audit(*options); });
+      "leash audit out\n  leash audit /var/lib/leash-robot", [options] { return audit(*options); });
   check
       .add_option("DIR", options->dirs,
                   "A run's folder, one for each machine; or folders that hold robots' logs")
