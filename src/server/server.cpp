@@ -32,7 +32,8 @@ class Server::Logic {
 
   void on_link_up(Instant now, LinkId link, const wire::Identity& peer) {
     if (!roster_.on_link_up(now, link, peer)) return;
-    send_offer(now, borrowers_.emplace_back(wire::Channel(network_, link), peer.name));
+    borrowers_.push_back({.channel = wire::Channel(network_, link), .name = peer.name});
+    send_offer(now, borrowers_.back());
   }
 
   void on_link_down(LinkId link) {
