@@ -14,6 +14,8 @@ namespace {
 constexpr Duration kSteadyWarmup = 10s;
 constexpr Duration kSteadyDistance = 60s;
 constexpr Duration kSteadyShare = 30s;
+// A handful of robots must run for longer to end enough trips.
+constexpr double kLeastRobotSeconds = 1000;
 
 }  // namespace
 
@@ -59,8 +61,11 @@ Result<std::vector<Outcome>> Prober::measure(Duration expiry,
 
 Result<Outcome> Prober::probe(Duration expiry, std::int64_t servers, Purpose purpose) {
   const bool steady = is_steady(fleet_);
-  const Duration settled = purpose == Purpose::kDistance ? kSteadyDistance : kSteadyShare;
-  const Variant variant{expiry, sample_shape(fleet_, servers, purpose == Purpose::kMostShare),
+  const Shape shape = sample_shape(fleet_, servers, purpose == Purpose::kMostShare);
+  const Duration settled =
+      std::clamp(from_seconds(kLeastRobotSeconds / shape.scale / fleet_.robot_count()),
+                 purpose == Purpose::kDistance ? kSteadyDistance : kSteadyShare, kLongestProbe);
+  const Variant variant{expiry, shape,
                         std::min(fleet_.warmup, steady ? kSteadyWarmup : kLongestProbe),
                         std::min(fleet_.duration, steady ? settled : kLongestProbe)};
   const std::filesystem::path dir = scratch_.path() / std::to_string(++runs_);
@@ -77,7 +82,7 @@ Result<Outcome> Prober::probe(Duration expiry, std::int64_t servers, Purpose pur
   }
   broken_promises_ += report->broken_promises;
   return Outcome{servers, report->fresh_share,
-                 report->metres / to_seconds(variant.duration) / variant.shape.scale};
+                 report->metres / to_seconds(variant.duration) / shape.scale};
 }
 
 }  // namespace leash::capacity

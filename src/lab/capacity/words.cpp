@@ -85,8 +85,9 @@ std::string to_text(const Answer& answer) {
       rows.push_back(at.fewest);
     std::ranges::sort(rows, {}, &Outcome::servers);
     for (const Outcome& row : rows) {
-      text += fmt::format("{:>9}{:>14}{:>19.1f}{:>22.3f}\n", row.servers, percent(row.fresh_share),
-                          row.metres_per_s * 3.6, metres_per_server_s(fleet, row));
+      const double km_an_hour = row.metres_per_s * 3.6;
+      text += fmt::format("{:>9}{:>14}{:>19.{}f}{:>22.3f}\n", row.servers, percent(row.fresh_share),
+                          km_an_hour, km_an_hour < 10 ? 2 : 0, metres_per_server_s(fleet, row));
     }
     text += verdict_on(at, wanted);
   }
