@@ -12,7 +12,7 @@ namespace leash::capacity {
 namespace {
 
 constexpr Duration kSteadyWarmup = 10s;
-constexpr Duration kSteadyDistance = 60s;
+constexpr Duration kSteadyDistance = 120s;
 constexpr Duration kSteadyShare = 30s;
 // A handful of robots must run for longer to end enough trips.
 constexpr double kLeastRobotSeconds = 1000;
