@@ -1,0 +1,56 @@
+# Sizing a pool by simulating a sample
+
+## The problem
+
+A user wants to know how far a pool drives and how many servers a `fresh_share` needs, within 10% of a
+real run. The curves have no simple form. At expiry 500 the everyday fleet's share rises in a line to
+0.83 at 1,200 servers, bends, and needs 1,700 for 0.9. On `real-board.toml` it never passes 0.74.
+Both shapes come from the pacing's choices of cadence, so they move whenever the pacing does.
+
+## Options
+
+| option | result |
+| --- | --- |
+| A formula, or a small model of the pacing | Not built. It would be a second copy of the pacing, and wrong after each change to the first. |
+| Simulate the whole fleet on each pool | One 50 s run of 400 robots on 1,200 servers took 34 s of CPU, and an answer needs about 20 runs. |
+| Simulate a sample with a fixed number of robots | Wrong where the pool is small. See below. |
+| Simulate a sample with a fixed number of slots | Chosen. |
+
+The error of a sample follows its slots and not its robots. Metres for each robot, against the whole
+fleet of 400, over 40 s:
+
+| expiry, whole pool | 200 robots | 100 robots | 40 robots |
+| --- | --- | --- | --- |
+| 500, 1,200 servers | -0.5% (600 slots) | -0.2% (300) | -1.2% (120) |
+| 500, 200 servers | -0.9% (100) | -2.2% (50) | -6.7% (20) |
+| 1,500, 100 servers | -1.3% (50) | -5.1% (25) | -12% (10) |
+
+A sample therefore has 80 slots. That makes the largest pools, which are the slowest to simulate
+whole, the cheapest to sample.
+
+## What failed
+
+- The first floor was 16 robots. Near the bend, pools of 1,629, 1,796 and 1,994 servers then read 0.887,
+  0.910 and 0.941, and the search turns such noise into a large change in servers. The floor is now 32,
+  and 16 only where no robot waits for a slot.
+- Aiming along the line from no servers to a pool that is enough fails when that pool is on the flat.
+  At expiry 1,500 the first round tried 175 and 193 servers for an answer of 124. Adding the middle of
+  the bracket still took up to 11 rounds on test curves. The first round now looks for the slope, at an
+  eighth and two thirds of the aim, and no test curve takes over 6.
+- Measuring distance for 60 s read 5.5% under the whole fleet's 120 s, partly because every robot first
+  turns round. It now runs for 120 s, and reads 3% under.
+- A file's unit could be guessed from the size of its numbers, and its failed calls skipped. Either
+  gives a confident wrong pool, so both are errors.
+
+## Measured latencies
+
+Fitting the lognormal and its tail was the cheap way, but a model with two modes has no such fit, and at
+expiry 500 the share depends on just how many answers come within each 67 ms. The fake model draws
+from a list instead. The list is in the scenario's text, so `leash run` and the audit need no second file.
+
+## What remains
+
+A fleet that dwells needs a sample of about 180 robots to keep its demand steady, and its whole
+duration on each pool. That costs five minutes of CPU, against under one for the everyday fleet. Its
+metres also differ by a few percent between samples, so a smaller pool can read a little further than a
+larger one when both are enough.
