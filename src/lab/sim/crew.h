@@ -1,4 +1,4 @@
-// Threads that do one job each, over and over, all in step.
+// Threads that share a fixed set of jobs, and do them all again in each round.
 #pragma once
 
 #include <atomic>
@@ -12,16 +12,23 @@ namespace leash::sim {
 
 class Crew {
  public:
-  // The caller is member 0, so a crew of one starts no thread.
-  Crew(std::size_t members, std::function<void(std::size_t member)> job);
+  // The caller is one of the members, so a crew of one starts no thread.
+  Crew(std::size_t members, std::size_t jobs, std::function<void(std::size_t job)> task);
 
-  // Returns when every member has done the job once more.
+  // Returns when every job has been done once more.
   void work();
 
  private:
-  std::function<void(std::size_t)> job_;
-  alignas(64) std::atomic<std::uint64_t> rounds_ = 0;
-  alignas(64) std::atomic<std::size_t> working_ = 0;
+  struct alignas(64) Claim {
+    std::atomic<std::uint64_t> round = 0;  // The last in which a member took the job.
+  };
+
+  void take_jobs(std::size_t first, std::uint64_t round);
+
+  std::function<void(std::size_t)> task_;
+  std::vector<Claim> claims_;
+  alignas(64) std::atomic<std::uint64_t> round_ = 0;
+  alignas(64) std::atomic<std::size_t> unfinished_ = 0;
   std::vector<std::jthread> threads_;
 };
 

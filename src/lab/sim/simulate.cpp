@@ -28,7 +28,8 @@ class Simulation {
              std::vector<records::Writer> writers, std::size_t threads)
       : scenario_(scenario),
         exchange_(scenario.nodes.size(), writers.size()),
-        threads_(std::clamp<std::size_t>(threads, 1, writers.size())) {
+        crew_(std::min(threads, writers.size()), writers.size(),
+              [this](std::size_t shard) { run_round(shards_[shard]); }) {
     for (records::Writer& writer : writers) {
       shards_.emplace_back(scenario, dir, std::move(writer), exchange_, shards_.size());
     }
@@ -70,11 +71,9 @@ class Simulation {
     }
   }
 
-  void run_round(std::size_t thread) {
-    for (std::size_t shard = thread; shard < shards_.size(); shard += threads_) {
-      shards_[shard].fabric.collect();
-      shards_[shard].agenda.run_until(round_ends_);
-    }
+  void run_round(Shard& shard) const {
+    shard.fabric.collect();
+    shard.agenda.run_until(round_ends_);
   }
 
   void apply(const lab::FaultEvent& event) {
@@ -89,8 +88,7 @@ class Simulation {
   std::deque<Shard> shards_;
   std::vector<std::unique_ptr<Machine>> machines_;
   Duration round_ends_{};
-  std::size_t threads_;
-  Crew crew_{threads_, [this](std::size_t thread) { run_round(thread); }};
+  Crew crew_;
 };
 
 Result<std::vector<records::Writer>> open_writers(const std::filesystem::path& dir,

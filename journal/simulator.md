@@ -1,0 +1,39 @@
+# The simulator's speed
+
+## The problem
+
+Pacing is tuned in the simulator and faults are searched for in it, so its speed bounds both. The
+aims were 15 s of one core for the everyday fleet, and ten minutes for three minutes of 10,000
+robots. The first version took 26 s, and 10 s of 10,000 robots took 117 s.
+
+All times here are from a 32-core AMD EPYC virtual machine that other work kept busy. Two runs of one
+binary differed by up to 50%, so small gains could not be told from noise.
+
+## What was tried
+
+The profile was flat, with trivial getters at the top. 20 robots for 800 s took 3 s, and 400 robots
+for 40 s, the same work, took 7 to 10 s: the time went on cache misses.
+
+| change | result |
+| --- | --- |
+| A calendar queue for the binary heap, fetching the next events' memory ahead, writing records in batches, and a channel's id kept beside it | with huge pages, 10 s of 10,000 robots fell from 130 s to 82 s; kept |
+| Huge pages for the heap | about 25% alone; dropped, since it needs tricks with `malloc` that do not reach other threads' arenas |
+| Serving a standing robot's ticks and frames in a batch when something else wakes it | kept; it applies to the 85% of robots that wait for a turn |
+| 16 shards that run 100 µs by themselves and then swap packets in a fixed order | 82 s fell to 27 s on 8 threads; kept |
+| `-fno-semantic-interposition` | 14% on the fastest of eight runs; kept, for the whole product |
+| Link-time optimisation on top | nothing measurable, for a link of minutes; dropped |
+| Frames without their bytes | not tried: pieces, parity and checksums are part of what is tested |
+
+Shards spend over a third of their time waiting for each other, because one relay's pacing pass is
+as long as a whole round. A longer round would cure that, but needs a slower wired link than real
+ones are.
+
+## A wrong guess
+
+A robot was first allowed to doze only if its next tick was under 10 ms late, and an assertion
+checked that this stayed so. The search found a robot that thawed 9.9 ms late and crossed the line
+while it dozed. The rule now looks at when the tick is due, which does not change.
+
+Each thread first had fixed shards. With twice as many runnable processes as cores, every round then
+waited for whichever thread had no core, and 8 threads were slower than one. Threads now take any
+shard that is left, so a round waits only for work that has begun.
