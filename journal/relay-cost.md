@@ -56,6 +56,9 @@ and in pacing a slice of the robots at a time.
 - A frame's time included its wait for a slot, which put p99 at 8 to 18 ms.
 - The runs warm up for only 6 s. The handshakes of a cold start can trip the relay's overload
   control, which lets go slowly, so the rows near the limit may understate a settled relay.
+- HAProxy with TLS has no fair figure yet. Its one full run here was on a busy machine and drove only
+  195 m, which made its cost look like 475 ms a metre. The docs compare with HAProxy without TLS,
+  which can only favour it.
 
 ## Still wrong
 
