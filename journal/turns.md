@@ -49,6 +49,8 @@ so neither earned its code. Commit 91d8b8a has two more that did nothing: starti
 
 - **We ended turns at 0.7 m and trusted the coast for the rest.** Waits reached 30 s, since a turn
   that misses its metre doubles the wait. A turn that falls short is now followed by another at once.
+- **That second turn had a fixed urgency**, so in a backlog it never reached the front. Pools of 180
+  servers had single waits of 21 to 27 s. We suspected the odometry, which proved good to 6 cm.
 - **Distance driven is not progress.** A robot that starts by turning round covers 0.4 m sideways. It
   now counts what it has made good along its present heading.
 - **A robot was due again the moment its turn ended**, because the leases under way had not yet taken

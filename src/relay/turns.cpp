@@ -208,7 +208,8 @@ double Turns::slack_s(Instant now, const RobotLink& robot) const {
   const double to_go_m = 1 - robot.last().advanced_mm() % 1000 / 1e3;
   if (is_coasting(now, robot)) return max_wait_s;
   double slack = max_wait_s - waited_s - time_to_drive_s(robot, robot.advanced_m(), to_go_m);
-  if (fell_short(robot)) return std::min(slack, -1.0);
+  // It was first in line once already, so it goes ahead of any backlog.
+  if (fell_short(robot)) return -std::numeric_limits<double>::infinity();
   if (pace.share <= 0) return slack;
   // Weights win over waits. One that is owed a whole wait's worth is due, and one that is lighter
   // than others is not due until it has earned its next turn.
