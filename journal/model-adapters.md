@@ -28,3 +28,11 @@ loop should not spend.
   600 kB tensor. A table of 256 levels and one reserved buffer brought that to about 1 ms.
 - The served fake model refused the default warm-up instruction, so a default config never joined.
   The lab had hidden this by passing an instruction of its own.
+- Fleets behind the adapters drove 8.5% (openpi) and 7.8% (KServe) less far than with the built-in
+  model, against a goal of 5%. The adapter's time was the first suspect. Decoding straight into the
+  tensor, when no scaling is needed, cut it from 0.62 to 0.47 ms, and left the gap at 7.4% and 8.3%.
+  Most of it is that the built-in model can cancel its slowest calls: without that it loses 5.3% by
+  itself (4.4% in the simulator), and the adapters are 2.2% and 3.1% behind. The served fake could
+  stop when its client hangs up, but real servers do not, so it does not.
+- Float images still took anything from 0.8 to 3.5 ms from run to run. Keeping freed memory in the
+  process (`mallopt`) made it 0.5 to 1.0 ms.

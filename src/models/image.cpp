@@ -20,6 +20,7 @@ struct Size {
   int height = 0;
 
   [[nodiscard]] std::size_t pixels() const { return static_cast<std::size_t>(width) * height; }
+  bool operator==(const Size&) const = default;
 };
 
 // The largest size of `image`'s aspect ratio that fits in `box`.
@@ -68,21 +69,27 @@ Result<std::string> decode_jpeg(std::string_view jpeg, int width, int height, Fi
 
   const Size target = fit == Fit::kPad ? fit_within(image, {width, height}) : Size{width, height};
   const Size decoded = smallest_covering(image, target);
+  const auto decode_into = [&](std::uint8_t* pixels, int pitch, TJPF format) {
+    return tjDecompress2(codec.get(), bytes, jpeg.size(), pixels, decoded.width, pitch,
+                         decoded.height, format, TJFLAG_LIMITSCANS) == 0 ||
+           is_only_padding(codec);
+  };
+  std::string rgb(Size{width, height}.pixels() * 3, '\0');
+  auto* corner = reinterpret_cast<std::uint8_t*>(
+      &rgb[((height - target.height) / 2 * width + (width - target.width) / 2) * 3]);
+  if (decoded == target) {
+    if (!decode_into(corner, width * 3, TJPF_RGB)) return refuse();
+    return rgb;
+  }
+
   // libyuv scales pixels of four bytes.
   std::vector<std::uint8_t> large(decoded.pixels() * 4);
-  if (tjDecompress2(codec.get(), bytes, jpeg.size(), large.data(), decoded.width, 0, decoded.height,
-                    TJPF_RGBX, TJFLAG_LIMITSCANS) != 0 &&
-      !is_only_padding(codec)) {
-    return refuse();
-  }
+  if (!decode_into(large.data(), decoded.width * 4, TJPF_RGBX)) return refuse();
   std::vector<std::uint8_t> small(target.pixels() * 4);
   libyuv::ARGBScale(large.data(), decoded.width * 4, decoded.width, decoded.height, small.data(),
                     target.width * 4, target.width, target.height, libyuv::kFilterBilinear);
-
-  std::string rgb(Size{width, height}.pixels() * 3, '\0');
-  const int corner = ((height - target.height) / 2 * width + (width - target.width) / 2) * 3;
-  libyuv::ARGBToRGB24(small.data(), target.width * 4, reinterpret_cast<std::uint8_t*>(&rgb[corner]),
-                      width * 3, target.width, target.height);
+  libyuv::ARGBToRGB24(small.data(), target.width * 4, corner, width * 3, target.width,
+                      target.height);
   return rgb;
 }
 

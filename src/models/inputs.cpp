@@ -78,6 +78,9 @@ Result<Tensor> image_tensor(const ImageInput& image, const wire::Observation& ob
     if (!rgb) return tl::unexpected(rgb.error());
     frame = std::move(*rgb);
   }
+  if (image.pixels == Pixels::kUint8 && image.frames == 1 && image.layout == Layout::kHwc) {
+    return Tensor{image.name, Type::kUint8, image_shape(image), std::move(frames.front())};
+  }
   if (image.pixels == Pixels::kUint8) {
     const auto keep = [](std::uint8_t byte, std::size_t) { return byte; };
     return Tensor{image.name, Type::kUint8, image_shape(image),

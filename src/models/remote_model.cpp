@@ -1,3 +1,4 @@
+#include <malloc.h>
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
@@ -95,6 +96,10 @@ class RemoteModel final : public server::Model {
 }  // namespace
 
 std::unique_ptr<server::Model> connect(const Config& config, int slots, io::Loop& loop) {
+  // Handing each call's tensors back to the kernel costs more in page faults than making them.
+  constexpr int kKeptBytes = 16 * 1024 * 1024;
+  mallopt(M_MMAP_THRESHOLD, kKeptBytes);
+  mallopt(M_TRIM_THRESHOLD, 2 * kKeptBytes);
   return std::make_unique<RemoteModel>(config, slots, loop);
 }
 

@@ -44,6 +44,14 @@ TEST(Inputs, AWideImageIsPaddedOrStretched) {
   EXPECT_EQ(pixels("stretch"), "100100100100100100");
 }
 
+TEST(Inputs, AnImageThatNeedsNoScalingKeepsItsColoursAndPlace) {
+  const Tensors inputs =
+      inputs_for("image = { width = 4, height = 1 }", {plain_jpeg(2, 1, kRed)}).value();
+  EXPECT_EQ(bright(inputs[0].numbers), "000100100000");
+  const std::string jpeg = plain_jpeg(224, 224, kRed);
+  EXPECT_THAT(error_of(inputs_for("", {jpeg.substr(0, jpeg.size() - 20)})), HasSubstr("no JPEG"));
+}
+
 TEST(Inputs, PastFramesLieOldestFirstInEachLayout) {
   for (const auto& [layout, shape, expected] :
        {std::tuple{"THWC", Shape{2, 1, 2, 3}, "100100001001"},
