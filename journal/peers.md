@@ -41,6 +41,10 @@ one, and three quarters at expiry 1,500.
 
 Where the pool is not short, the best turn is no turn, and the peer that takes turns is just HAProxy.
 
+The relays spent 14.5 ms of CPU for each metre of the empty scenario. Tuned HAProxy spent 40.3, and
+74.5 with TLS on both sides (a later run, on a busy machine of the same kind). Where HAProxy drives
+about as far as Leash it is much cheaper, without TLS: 4.0 with turns, and 0.46 against 2.8 at expiry 1,500.
+
 ## What the search showed
 
 - At expiry 500 the best rate is every second frame, 7.5 Hz, because leases last about 130 ms. At
