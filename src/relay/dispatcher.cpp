@@ -93,13 +93,19 @@ void Dispatcher::dispatch(Instant now, RobotLink& robot, const Match& match) {
   probe(now, robot);
 }
 
-// A benched server gets a frame that another has too, so no robot depends on it.
+// A benched server gets a frame that another has too, so no robot depends on it. So does one that
+// a past run of late answers makes look slow, since nothing else would give it work.
 void Dispatcher::probe(Instant now, RobotLink& robot) {
   ServerLink* server = idle_.find_benched([&](const ServerLink& benched) {
     const Duration period = benched.free(now) > 0 ? kProbePeriod : kBystanderProbePeriod;
     const bool mending = benched.reputation.last() == Reputation::Verdict::kGood;
     return benched.idle(now) > 0 && (mending || now - period >= benched.probed);
   });
+  if (server == nullptr) {
+    server = idle_.find_own([&](const ServerLink& own) {
+      return own.free(now) > 0 && own.reputation.marred() && now - kProbePeriod >= own.probed;
+    });
+  }
   if (server == nullptr) return;
   server->probed = now;
   counts_.add(Event::kProbed);

@@ -30,6 +30,8 @@ class Reputation {
   [[nodiscard]] Duration service() const { return service_.value; }
   // The recent share of good answers.
   [[nodiscard]] double success() const { return success_; }
+  // Late answers still weigh on service().
+  [[nodiscard]] bool marred() const { return service() > latency() * 6 / 5; }
   [[nodiscard]] Verdict last() const { return last_; }
 
  private:

@@ -190,7 +190,10 @@ void Turns::begin_turns(Instant now, double capacity) {
 
 void Turns::shed_excess(Instant now, double capacity) {
   // One robot may always drive, and a turn that has just begun is not at once too much.
-  const double need = takers_.empty() ? 0 : takers_.front()->pace.need;
+  double need = 0;
+  for (const RobotLink* robot : takers_) {
+    if (robot->pace.in_turn) need = std::max(need, robot->pace.need);
+  }
   const double allowed = std::max(capacity + need * 0.75, need * 1.5);
   const auto load = [&] { return capacity - room_; };
   overfull_since_ = load() > allowed ? std::min(overfull_since_, now) : kNever;

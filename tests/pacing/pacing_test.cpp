@@ -87,6 +87,30 @@ TEST(Pacing, ASlowNetworkIsNotHeldAgainstServersOnceItHasPassed) {
   EXPECT_GT(run.report.fresh_share, 0.78);
 }
 
+TEST(Pacing, ServersThatWereSlowForAWhileGetWorkAgain) {
+  const Simulated run(R"(
+    seed = 2
+    relays.count = 1
+    warmup_s = 0
+    duration_s = 25
+    limits.expire_after_ms = 410
+    robots = [{count = 12, in_step = true, camera_ms = 35, sync_ms = 30, frame_kb = 2}]
+    servers = [{count = 5, slots = 4, median_ms = 222, sigma = 0.04, tail_share = 0}]
+    faults = [{at_s = 0.7, for_s = 3.5, kind = "slow", target = "pool:1-4", factor = 3.7}])");
+  EXPECT_GT(run.fresh_share_in(23) + run.fresh_share_in(24), 2 * 0.35);
+}
+
+TEST(Pacing, ARobotThatNeedsMoreThanThePoolHasStillGetsItsTurn) {
+  const Simulated run(R"(
+    duration_s = 30
+    relays.count = 1
+    robots = [{count = 3, camera_fps = 30, frame_kb = 2},
+              {name = "needy", count = 3, weight = 5, camera_ms = 100, sync_ms = 30, frame_kb = 2}]
+    servers = [{count = 1, slots = 2, median_ms = 298, sigma = 0.04, tail_share = 0}])");
+  EXPECT_GT(run.report.pool_busy, 0.5);
+  EXPECT_GT(run.report.groups.at("needy").metres, 0);
+}
+
 TEST(Pacing, PlansThatComeFasterThanTheDiskSyncsStillDrive) {
   const Simulated run(R"(
     warmup_s = 0
