@@ -36,7 +36,8 @@ Attachment::Attachment(Instant now, const std::string& robot,
 
 RelayLink* Attachment::on_link_up(Instant now, LinkId link, const wire::Identity& peer) {
   if (!roster_.on_link_up(now, link, peer)) return nullptr;
-  return &links_.emplace_back(wire::Channel(network_, link), peer.name, roster_.rank(peer.name));
+  return &links_.emplace_back(
+      RelayLink{wire::Channel(network_, link), peer.name, roster_.rank(peer.name)});
 }
 
 void Attachment::on_link_down(LinkId link) {
