@@ -9,6 +9,7 @@ from scenario import SECOND_US, TICK_US, micros
 from tables import Motor
 
 START_US = 10 * SECOND_US
+DRAIN_US = SECOND_US  # A drained robot has only to brake and to close its log.
 SILENT_TICKS = 16  # After a freeze the robot waits for its base to come to rest.
 
 
@@ -31,7 +32,7 @@ def check_beat(robot: Robot) -> Missed:
             if late_us > TICK_US:
                 missed.at_least += 1
                 missed.at_most += 1
-                if not _excused(robot, row.run_us - late_us, row.run_us):
+                if not excused(robot, row.run_us - late_us, row.run_us):
                     robot.broke("P4: late tick", row, f"{late_us} us")
         for last, row in pairwise(rows):
             if row.tick <= last.tick:
@@ -42,7 +43,7 @@ def check_beat(robot: Robot) -> Missed:
     return missed
 
 
-def _excused(robot: Robot, start: int, end: int) -> bool:
+def excused(robot: Robot, start: int, end: int) -> bool:
     start, end = start - TICK_US, end + TICK_US
     return robot.faults.held_up(start, end) or bool(
         robot.faults.during(robot.name, ("pause",), start, end))
@@ -56,7 +57,7 @@ def _check_gap(robot: Robot, last: Motor, ticks: int, missed: Missed) -> None:
     unexcused = SILENT_TICKS
     for tick in range(1, ticks + 1):
         at = start + tick * TICK_US
-        unexcused = 0 if _excused(robot, at, at + TICK_US) else unexcused + 1
+        unexcused = 0 if excused(robot, at, at + TICK_US) else unexcused + 1
         if unexcused > SILENT_TICKS:
             robot.broke("P4: skipped ticks", last, f"{ticks} after this one")
             return
@@ -75,6 +76,9 @@ def _check_lifetimes(robot: Robot, missed: Missed) -> None:
         ticks = (until - last.run_us) // TICK_US - 1
         if ticks > 0:
             _check_gap(robot, last, ticks, missed)
+        # No drain excuses an end that comes much later. Counting ticks leaves a freeze out.
+        if sum(row.run_us > until for row in rows) > DRAIN_US // TICK_US and until < end_us:
+            robot.broke("drain: the robot ran on", last, f"since {until} us")
     if len(boots) > 1 + len(faults.during(robot.name, ENDINGS, 0, end_us + SECOND_US)):
         robot.broke("P4: restarted with no fault", boots[-1][0])
 

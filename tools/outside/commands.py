@@ -62,6 +62,12 @@ BAD_SCENARIOS = [
     ("seed = 1\nseed = 2", "seed"),
 ]
 
+# The first of each pair departs from the documented form, and must be read as the second.
+LOOSE_FORMS = [
+    ("[robots]\ncount = 3\ntrip_m = [1, 1]", "[[robots]]\ncount = 3\ntrip_m = [1, 1]"),
+    ("[[robots]]\ncount = 3\ntrip_m = [1]", "[[robots]]\ncount = 3\ntrip_m = [1, 1]"),
+]
+
 
 def contents(folder: Path) -> dict[Path, bytes]:
     return {path.relative_to(folder): path.read_bytes()
@@ -99,6 +105,19 @@ def check_bad_input(leash: Leash, scratch: Path, findings: Findings) -> None:
         status, said = leash(*words)
         if status != 2 or not said:
             findings.add("bad input: wrong status", f"{words}: {status}, {said[:200]!r}")
+
+
+def check_loose_forms(leash: Leash, scratch: Path, findings: Findings) -> None:
+    path, out = scratch / "loose.toml", scratch / "loose"
+
+    def report(text: str) -> bytes:
+        path.write_text(f"warmup_s = 0\nduration_s = 8\nservers = [{{ count = 12 }}]\n{text}\n")
+        leash.must("sim", path, "--out", out)
+        return (out / "report.json").read_bytes()
+
+    for loose, proper in LOOSE_FORMS:
+        if report(loose) != report(proper):
+            findings.add("input: not read as it was meant", repr(loose))
 
 
 def check_repeats(leash: Leash, scenario: Path, scratch: Path, findings: Findings) -> None:
@@ -178,6 +197,7 @@ def check_commands(leash: Leash, scenario: Path, scratch: Path, real_time: bool)
     findings = Findings()
     check_help(leash, findings)
     check_bad_input(leash, scratch, findings)
+    check_loose_forms(leash, scratch, findings)
     check_repeats(leash, scenario, scratch, findings)
     check_endings(leash, scratch, findings)
     if real_time:

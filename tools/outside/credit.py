@@ -2,6 +2,7 @@
 
 import json
 
+from beat import excused
 from faults import DEATHS, DISK_FAULTS, ENDINGS, Span
 from motion import toward
 from robot import PROMPT_US, Lease, Robot, on_run_clock
@@ -86,8 +87,12 @@ def _check_log_rows(robot: Robot) -> None:
                 robot.findings.add("P5: confirmed, but it reached no motor", f"{where} {entry}")
     for boot in unsure_from.keys() & robot.boots.keys():
         last = robot.boots[boot][-1]
-        if not robot.faults.during(robot.name, (*DEATHS, *DISK_FAULTS, "pause"),
-                                   last.run_us - SECOND_US, last.run_us + SECOND_US):
+        near = robot.faults.during(robot.name, (*DEATHS, *DISK_FAULTS, "pause"),
+                                   last.run_us - SECOND_US, last.run_us + SECOND_US)
+        # A freeze is no excuse unless the robot was killed in it, as it is when the run ends.
+        if not any(span.kind != "pause" or span.end >= robot.scenario.end_us
+                   or robot.faults.during(robot.name, DEATHS, span.start, span.end)
+                   for span in near):
             robot.broke("P5: unconfirmed after a clean exit", last)
     for boot, credit in credits:
         _check_credit(robot, boot, credit)
@@ -96,8 +101,15 @@ def _check_log_rows(robot: Robot) -> None:
 def _left_late(robot: Robot, boot: str, tick: int) -> bool:
     """Only the base knows whether it took a late command. The robot gives none on the next tick."""
     log = robot.records.log
-    return (len(log[boot, tick]) == 1 and (boot, tick + 1) not in log
-            and all(entry.confirmed for entry in log.get((boot, tick - 1), ())))
+    if len(log[boot, tick]) > 1 or (boot, tick + 1) in log or not all(
+            entry.confirmed for entry in log.get((boot, tick - 1), ())):
+        return False
+    if boot not in robot.boots:
+        return True
+    # Something must have made it late.
+    near = min(robot.boots[boot], key=lambda row: abs(row.tick - tick))
+    start = on_run_clock(robot.tick_start(near._replace(tick=tick)), near)
+    return excused(robot, start, start + TICK_US)
 
 
 def _after_the_run(robot: Robot, boot: str, tick: int) -> bool:

@@ -77,6 +77,17 @@ def stall_disk(run: Run) -> None:
         row["node"] = "pickers:0"
 
 
+def drain_in_vain(run: Run) -> None:
+    for row in where(run, "faults", kind="drain"):
+        row["node"] = "pickers:0"
+
+
+def end_braking_early(run: Run) -> None:
+    """The base's last row goes, though no command came before it was due."""
+    rows = where(run, "motors", robot="pickers:1", source="watchdog")
+    run.drop([next(row for row in rows if not float(row["v"]) and not float(row["w"]))])
+
+
 CASES: list[tuple[str, Callable[[Run], None]]] = [
     ("P1: too old at the start", lambda run: age_frame(run, run.lease[0], 500_001)),
     ("P1: a tick ends after the expiry", lambda run: age_frame(
@@ -91,6 +102,8 @@ CASES: list[tuple[str, Callable[[Run], None]]] = [
     ("P3: the base braked late",
      lambda run: add(where(run, "motors", source="watchdog"), "t_us", 5000)),
     ("P3: left moving", lambda run: run.drop(run.rows[run.rows.index(run.plan) + 1:])),
+    ("P4: commanded before the base was at rest", end_braking_early),
+    ("drain: the robot ran on", drain_in_vain),
     ("P4: too fast", lambda run: put(run.both(run.plan), v=1.00001)),
     ("P4: too sudden", lambda run: put(run.both(
         next(row for row in run.rows if row["source"] == "plan")), v=0.0301)),
@@ -107,6 +120,8 @@ CASES: list[tuple[str, Callable[[Run], None]]] = [
      lambda run: put(where(run, "log", confirmed="0"), confirmed=1)),
     ("P5: unconfirmed after a clean exit",
      lambda run: put(where(run, "log", robot="pickers:0")[-5:], confirmed=0)),
+    ("P5: unconfirmed after a clean exit",
+     lambda run: put(where(run, "log", robot="pickers:0")[-1:], confirmed=0)),
     ("P5: one plan has two credits", lambda run: put(run.both(run.lease[-1])[1:], server="pool:9")),
     ("P5: the relay sent no such plan", lambda run: add(run.of_plan("log"), "epoch", 1)),
     ("P5: the relay sent no such plan", lambda run: put(run.of_plan("plans"), relay="relays:9")),
@@ -147,4 +162,13 @@ def check_doctored(scenario: Path, tables: Path, report: Path, scratch: Path) ->
         (folder / "report.json").write_text(json.dumps(figures))
         if f"report: {name}" not in judge(scenario, tables, folder / "report.json")[0].counts:
             missed.add("the judge missed a doctored figure", name)
+    for by_ms in (-1, 1):
+        figures = json.loads(report.read_text())
+        fresh = figures["promises"]["fresh"]
+        ours = judge(scenario, tables)[1]["promises.fresh.oldest_at_end_ms"]
+        fresh["oldest_at_end_ms"] = (ours if by_ms < 0 else 1500) + by_ms
+        (folder / "report.json").write_text(json.dumps(figures))
+        if "report: oldest_at_end_ms" not in judge(
+                scenario, tables, folder / "report.json")[0].counts:
+            missed.add("the judge missed a doctored figure", f"oldest_at_end_ms, by {by_ms}")
     return missed

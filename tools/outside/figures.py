@@ -191,6 +191,12 @@ def check_report(report: dict[str, Any], figures: dict[str, float], scenario: Sc
         if theirs is None or abs(theirs - ours) > slacks.get(name.split(".")[-1], 0) + 1e-6:
             differs(name, theirs, ours)
 
+    # That tick can only add to the age, and only as far as the expiry.
+    theirs, ours = (report["promises"]["fresh"]["oldest_at_end_ms"],
+                    figures["promises.fresh.oldest_at_end_ms"])
+    if not ours - PROMPT_US / 1000 <= theirs <= max(ours, scenario.expire_us / 1000):
+        differs("oldest_at_end_ms", theirs, ours)
+
     least, most = figures["missed_at_least"], figures["missed_at_most"]
     if not least <= report["missed_ticks"] <= most:
         differs("missed_ticks", report["missed_ticks"], f"{least} to {most}")

@@ -56,6 +56,9 @@ def check_stops_and_bounds(robot: Robot) -> None:
     planned: Motor | None = None
     for row in robot.motors:
         if (last.v or last.w) and robot.rested_between(last, row):
+            if planned and robot.rests_at(last) > on_run_clock(
+                    robot.tick_start(planned) + TICK_US + STOP_US, planned):
+                robot.broke("P3: not at rest within 300 ms", last)
             last = last._replace(v=0.0, w=0.0)
         moved = bool(last.v or last.w)
         if row.source == "stop" and (row.v or row.w):

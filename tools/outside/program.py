@@ -28,8 +28,10 @@ class Leash:
 
 @contextlib.contextmanager
 def started(output: Path, *command: str | Path) -> Iterator["subprocess.Popen[bytes]"]:
+    # Under nohup the program would inherit an ignored SIGHUP, and rightly go on ignoring it.
     with output.open("wb") as file, subprocess.Popen(
-            command, stdout=file, stderr=subprocess.STDOUT) as process:
+            ["env", "--default-signal=HUP", *command], stdout=file,
+            stderr=subprocess.STDOUT) as process:
         try:
             yield process
         finally:

@@ -61,12 +61,24 @@ class Robot:
         if row.source == "watchdog" or (
                 last.source != "watchdog" and (row.boot, row.tick) == (last.boot, last.tick + 1)):
             return False
-        # A lease's last command lapses with its tick, and any other a tick later.
-        lapse_us = last.run_us if last.source == "watchdog" else on_run_clock(
-            self.tick_start(last) + (TICK_US if last.source == "plan" else VALID_US), last)
+        rest_us, due_us = self.rests_at(last), self._lapse(last) + TICK_US
+        return rest_us <= due_us and rest_us - PROMPT_US <= row.run_us <= due_us + PROMPT_US
+
+    def rests_at(self, last: Motor) -> float:
+        """When the base is at rest if no command follows this row, on the run's clock."""
         linear, angular = self.scenario.axes
-        ticks = max(abs(last.v) / linear.fall, abs(last.w) / angular.fall)
-        return ticks <= 1 and row.run_us >= lapse_us + ticks * TICK_US - PROMPT_US
+        return self._lapse(last) + TICK_US * max(abs(last.v) / linear.fall,
+                                                 abs(last.w) / angular.fall)
+
+    def _lapse(self, last: Motor) -> int:
+        """A lease's last command lapses with its tick, and any other a tick later."""
+        if last.source == "watchdog":
+            return last.run_us
+        lapse_us = self.tick_start(last) + VALID_US
+        capture_us = self.records.captures.get((last.boot, last.frame), 0)
+        if last.source == "plan":
+            lapse_us = min(lapse_us, max(lapse_us - TICK_US, capture_us + self.scenario.expire_us))
+        return on_run_clock(lapse_us, last)
 
     def broke(self, rule: str, row: Motor, detail: str = "") -> None:
         self.findings.add(rule, f"{self.name} boot {row.boot} tick {row.tick} at "
