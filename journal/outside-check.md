@@ -46,7 +46,57 @@ real disk, frozen machines, a capped disk and clock steps of up to an hour.
 - It expected errors for `[robots]` in place of `[[robots]]`, and for `trip_m = [10]`. Leash reads both
   as they were meant.
 
+## The repeat
+
+A second model, which had not read the source either, repeated the check on the commit "Decode straight
+into the tensor, and keep its memory between calls" (35de240). Two changes to pacing and attachment
+followed, so part was repeated on "Build a relay's link with braces" (bfbc122). Other work kept the
+32-core machine's load average between 15 and 80. No run broke a promise.
+
+| build | what ran | result |
+| --- | --- | --- |
+| 35de240 | all of `check.py`: 17 scenarios and 200 drawn fleets simulated, 16 and 20 as real processes, and the other three parts | 255 of 256 passed |
+| 35de240 | `machines.toml` at each expiry, on five 8-core virtual machines with an MTU of 1,500 bytes | one finding in each, about a fault's timing |
+| bfbc122 | all but the real runs of 13 scenarios; both everyday fleets and `relay-faults` did run | 243 of 244 passed |
+
+| failure | cause |
+| --- | --- |
+| A run outlived SIGHUP | The check had been started under `nohup`, so Leash inherited an ignored signal. The check now resets it |
+| A pause of five robots was made 1.2 s late, in both runs on five machines | It fell due at 103.39 s, while their machine's power was cut, and was made at `--rejoin`. The rule was left as it is |
+| Drawn fleet 11, as real processes: `wait_max_s` 11.33 in the report, 15.47 by the judge | The judge was wrong. A robot lost power, and its base came to rest 0.459 m from the goal, which ends the trip. The judge ran the wait on to the next row. Corrected, it agrees on the same records |
+
+Besides the scenario's killed and paused relays, the five machines had two partitions, a one-way cut in
+each direction, a frozen machine of relays and one of robots, a disk capped at 20 operations a second,
+clock steps of an hour and of five minutes, and a cut of power to each robots' machine.
+
+| expiry | commands | oldest at start, at end | slowest stop | `fresh_share` | `metres_per_server_s` | `wait_max_s` |
+| --- | --- | --- | --- | --- | --- | --- |
+| 500 | 686,779 | 480 ms, 500 ms | 281 ms | 0.197 | 0.194 | 67.4 |
+| 1,500 | 688,038 | 498 ms, 1,500 ms | 281 ms | 0.926 | 1.105 | 10.2 |
+
+Each run missed about 8,100 ticks, all while the robot or its machine was frozen or held up.
+
+### The rules that had been changed after failures
+
+| rule | verdict |
+| --- | --- |
+| The base can rest between two rows | Right, but it excused a missing row, let any plan's command lapse a tick early, and skipped the 300 ms. All three are now checked |
+| A frozen robot acts on a drain when it wakes | Right, but a drain excused any later end, and any nearby pause an unconfirmed log. The robot must now exit within 50 ticks, and the pause must end in a kill or with the run |
+| A robot that kept its lease recovers in no time | As strict as before. It must still start a new plan, and no lease outlasts the tightest bound, 2 s |
+| Waits may differ by 61 ms | Kept. That is the gap before the base's first row, and no promise rests on it |
+| `oldest_at_end_ms` may differ by a tick | It let the report understate the age, or pass the expiry. Now it may do neither |
+| A lone late command may be unconfirmed | Right, but nothing had to make it late, so a clean exit's last row passed. It now needs a pause or a late timer |
+| `[robots]` and `trip_m = [10]` are not errors | Right, but nothing checked their meaning. Each must now give the report of its full form |
+
+Five new doctored cases pass the earlier judge and fail this one. The stricter rules found nothing in
+the simulated runs, in the real runs' tables (one of the 36 was not kept), or in those of the five machines.
+The first try at the rule for pauses forgot robots that are killed while frozen.
+
 ## Still open
+
+In a short pool, a robot that restarts every 11 s waited up to 67 s for a metre, and the others at most
+30 s. The simulator gives a longest wait of 52 s for `machines.toml` at expiry 500. The likely cause is
+that a robot's time spent waiting does not outlast its boot.
 
 With 32 relays and one server, a robot can still spend 7 to 10 s on a relay that has no server.
 

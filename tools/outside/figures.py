@@ -15,6 +15,7 @@ from scenario import SECOND_US, TICK_US, Scenario, micros
 from tables import NONE
 
 CALM_US = 2 * SECOND_US
+ARRIVED_M = 0.5
 REQUIRED = ("metres", "metres_per_server_s", "trips_per_hour", "stops_per_100m", "fresh_share",
             "wait_p99_s", "wait_max_s")
 
@@ -52,7 +53,9 @@ def tally(robot: Robot, missed: Missed, unconfirmed: int) -> Tally:
             wait_from, wait_goal = last.run_us, row.to_goal_m
         if last.trip != NONE and measured:
             wanting_us += row.run_us - max(last.run_us, start)
-            result.wait_us = max(result.wait_us, row.run_us - max(wait_from, start))
+            # A base that brakes alone can reach the goal long before the robot's next row.
+            until = last.run_us if last.to_goal_m < ARRIVED_M else row.run_us
+            result.wait_us = max(result.wait_us, until - max(wait_from, start))
             if row.trip == last.trip:
                 result.metres += last.to_goal_m - row.to_goal_m
         elif row.trip != NONE and measured and row.run_us - last.run_us > 2 * TICK_US:
