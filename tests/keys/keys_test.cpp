@@ -123,7 +123,8 @@ class KeysInUse : public KeysCommand {
       close(fd);
       if (first_relay.empty()) first_relay = address;
       start(relays, "relay", name,
-            fmt::format("name = '{0}'\naddress = '{1}'\nlisten = '{1}'\nkeyring = 'keyring.toml'",
+            fmt::format("name = '{0}'\naddress = '{1}'\nlisten = '{1}'\nkeyring = 'keyring.toml'\n"
+                        "http = '127.0.0.1:0'",
                         name, address));
     }
     ASSERT_TRUE(eventually([&] { return model.output().ends_with('\n'); }));
