@@ -92,8 +92,8 @@ class Watch::State {
     Json robot = picture_.robot(name);
     const std::vector<std::string> relays = picture_.round().answered;
     lock.unlock();
-    if (robot.is_null()) return {404, "There is no such robot.\n"};
-    robot["events"] = events_of(relays, robot["name"]);
+    // No error: a robot that is between relays is in nobody's state for a moment.
+    if (!robot.is_null()) robot["events"] = events_of(relays, robot["name"]);
     return {200, robot.dump(), kJson};
   } catch (const boost::algorithm::hex_decode_error&) {
     return {400, "Give the robot's name in hex.\n"};

@@ -27,6 +27,7 @@ async function showRobot() {
   const robot = await ask(`robot.json?${hex.join('')}`).catch((error) => error);
   if (name !== floor.picked) return;
   if (robot instanceof Error) return byId('robot').replaceChildren(robot.message);
+  if (robot === null) return byId('robot').replaceChildren('No relay reports this robot now.');
   const refused = Object.entries(robot.refusals).map(([reason, count]) => `${count} ${reason}`);
   byId('robot').replaceChildren(
     html('p', {}, html('b', {}, robot.name), ` is ${robot.state}. Instruction: `,
