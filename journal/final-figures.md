@@ -1,0 +1,65 @@
+# The finished system against the baseline
+
+Commit 35de240 and the tag `baseline` ran alternately, as real processes, on an otherwise idle 32-core
+machine, with seeds that nothing had been tuned to. No run broke a promise or missed a tick.
+
+| scenario | seed | baseline | finished |
+| --- | --- | --- | --- |
+| `empty`, m per server-second (longest wait) | 31 | 0.034 (106 s) | 0.218 (17.9 s) |
+| | 32 | 0.019 (120 s) | 0.217 (17.5 s) |
+| | 33 | 0.040 (89 s) | 0.211 (18.3 s) |
+| `uneven`, metres (longest wait) | 31 | 1,429 (128 s) | 7,287 (38.5 s) |
+| | 32 | 1,574 (110 s) | 7,313 (35.3 s) |
+| | 33 | 2,199 (110 s) | 7,288 (32.5 s) |
+
+Four fleets ran at once, to save time, and that was too many. They took 15 to 23 cores, and the
+machine's host held the baseline's first two runs up most. Its fair figures are those of seed 33, so
+the gain is 5.3 times on `empty` and 3.3 on `uneven`, and not the 4.6 of the medians.
+
+## The fleets that ran beside them
+
+All are the finished system.
+
+| scenario | seed | result | beside |
+| --- | --- | --- | --- |
+| `in-step` | 31, 32 | 0.169, 0.179 | the baseline's runs 31 (held up) and 33 |
+| `lossy` | 31 | 0.198 | baseline 31 (held up) |
+| `real-board` | 31, 32 | 12.9 stops and 33,277 m; 7.0 and 42,939 | baseline 32 (held up most); finished 33 |
+| `long-expiry`, `long-expiry-140` | 31 | `fresh_share` 0.979, 0.965 | finished 33, 31 |
+| `failover` | 31 | 180, 260, 280, 300 ms | baseline 33 |
+| `rolling-restart` | 31 | 0.211 | finished 32 |
+| `relay-outage` | 31 | 46 m/s before; 5, 23, 43, 37, 37, 41 in the seconds after | finished 32 |
+| `empty` through openpi | 31 | 0.199 | finished 31 |
+| `empty` through KServe | 31 | 0.163 | baseline 32 (held up most) |
+
+## One fleet on each of 22 machines of 8 cores
+
+Commit 25e549b, seed 21 unless given. Three machines were badly held up by their hosts: 99.9% of their
+ticks took 10 to 19 ms to start, and the bare timer was as late. No run broke a promise.
+
+| scenario | result |
+| --- | --- |
+| `empty`, three runs (the last with seed 22) | 0.203 (18.0 s), 0.224 (17.3 s), 0.220 (17.9 s) |
+| `uneven` | 7,445 m |
+| `real-board` | 7.0 stops, 43,009 m |
+| `long-expiry` | `fresh_share` 0.982 |
+| `pool-180`, `slow-servers`, `wrong-servers` | 4,551, 4,603, 4,583 m |
+| `rolling-restart` | 0.213 |
+| `failover`, seeds 21 and 22 | 201, 240, 280, 260 ms; 260, 280, 220, 280 ms |
+| `empty` through openpi, and KServe | 0.206, 0.172 |
+| HAProxy with TLS | 0.054, and 58.8 ms of its CPU for each metre against Leash's 16.0 |
+| held up: `lossy`, `in-step`, `long-expiry-140` | 0.031, 0.089, `fresh_share` 0.877 |
+
+## On the shared machine
+
+Earlier commits, seed 21, with other work running: `failover` 240, 220, 300, 300 ms; `in-step` 0.188;
+`long-expiry-140` 0.966; `pool-180` 4,392 m and `slow-servers` 4,450 m; and `long-expiry` 0.923, beside
+1,800 other processes.
+
+Commit bfbc122, seed 41, one at a time and ahead of other work: `empty` 0.221 (17.4 s), `in-step` 0.189,
+`lossy` 0.222.
+
+One run of 400 robots on six cores, with 24 busy loops beside them, reported 20 broken promises. Its
+records were deleted before they were read, and six more such runs broke none. A run on two cores
+without real-time priority has shown missed ticks that the bare timer did not excuse, which may be
+the same thing.
