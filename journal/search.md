@@ -49,7 +49,7 @@ with the same fleet without faults came from that.
 
 ## The long run
 
-The aim was 10,000 robot-hours in one run. It reached 6,470, in parts, so that fixes could be taken
+The aim was 10,000 robot-hours in one run. It reached 10,050, in parts, so that fixes could be taken
 in. Earlier searches add about 2,900, in which the P4 break was the only broken promise. A core does
 about 20 robot-hours a minute.
 
@@ -59,6 +59,7 @@ about 20 robot-hours a minute.
 | 1ff913b | 200001 | 10,000 | 1,233 | 0 | 1 | 0 | 11 |
 | 8bb2852 | 300001 | 15,000 | 1,877 | 0 | 2 | 0 | 18 |
 | e882a11 | 400001 | 3,000 | 362 | 0 | 0 | 1 | 3 |
+| 0a0c238 | 500001 | 29,000 | 3,583 | 0 | 4 | 2 | 21 |
 
 ## What is still open
 
