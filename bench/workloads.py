@@ -3,32 +3,21 @@
 
     bench/workloads.py --seed 11 scenarios/empty.toml scenarios/in-step.toml
     bench/workloads.py --command sim --seed 11 scenarios/*.toml
+
+A run that breaks a promise or fails keeps its records under out/bench, and says where.
 """
 
 import argparse
 import csv
 import json
-import subprocess
 import sys
-import tempfile
 from pathlib import Path
 from typing import Any
 
-ROOT = Path(__file__).resolve().parents[1]
+from runs import LEASH, audited
+
 FIGURES = ["metres", "metres_per_server_s", "fresh_share", "stops_per_100m", "wait_max_s",
            "pool_busy", "wasted_share", "missed_ticks", "broken_promises"]
-
-
-def audited(command: str, scenario: Path, seed: int) -> Any:
-    # Not under /tmp, where a sync may cost nothing.
-    with tempfile.TemporaryDirectory(prefix="workload-", dir=ROOT / "build") as name:
-        folder = Path(name)
-        (folder / "scenario.toml").write_text(f"seed = {seed}\n{scenario.read_text()}")
-        ran = subprocess.run([ROOT / "build/leash", command, "scenario.toml", "--out", "out"],
-                             cwd=folder, capture_output=True, text=True, check=False)
-        if ran.returncode not in (0, 1):
-            raise SystemExit(f"{scenario}: {ran.stderr[-1000:]}")
-        return json.loads((folder / "out/report.json").read_text())
 
 
 def row_of(report: Any) -> dict[str, str]:
@@ -51,7 +40,8 @@ def main() -> None:
     parser.add_argument("--reports", type=Path, help="a folder in which to keep each report")
     flags = parser.parse_args()
     for index, scenario in enumerate(flags.scenarios):
-        report = audited(flags.command, scenario, flags.seed)
+        report = audited(scenario.stem, [LEASH, flags.command],
+                         f"seed = {flags.seed}\n{scenario.read_text()}")
         if flags.reports:
             flags.reports.mkdir(parents=True, exist_ok=True)
             (flags.reports / f"{scenario.stem}-{flags.seed}.json").write_text(json.dumps(report))

@@ -12,10 +12,9 @@ import re
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
-from trial import ROOT, WORKLOADS, Row, Trial, append_rows, read_rows
+from trial import RESULTS, WORKLOADS, Row, Trial, append_rows, read_rows
 from tuning import SEARCHES, best_settings, search
 
-RESULTS = ROOT / "bench/results"
 COLUMNS = ["workload", "peer", "metres", "metres_per_server_s", "fresh_share", "stops_per_100m",
            "wait_max_s", "wasted_share", "relay_cpu_ms_per_m", "broken_promises"]
 

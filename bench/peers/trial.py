@@ -3,13 +3,17 @@
 import csv
 import json
 import subprocess
+import sys
 import tempfile
 import tomllib
 from dataclasses import dataclass
 from pathlib import Path
 from typing import Any
 
-ROOT = Path(__file__).resolve().parents[2]
+sys.path.append(str(Path(__file__).resolve().parents[1]))
+from runs import LEASH, ROOT, audited  # noqa: E402
+
+RESULTS = ROOT / "bench/results"
 Row = dict[str, str]
 
 # A file in scenarios/, and the keys that replace its own.
@@ -54,7 +58,7 @@ class Trial:
 
     def command(self, folder: Path) -> list[str | Path]:
         if self.peer.startswith("leash"):
-            return [ROOT / "build/leash", "run"]
+            return [LEASH, "run"]
         if "tls=1" in self.settings:
             pem = folder / "pool.pem"
             subprocess.run(["openssl", "req", "-x509", "-newkey", "ec", "-pkeyopt",
@@ -64,17 +68,9 @@ class Trial:
                                        for flag in self.settings.split())]
 
     def run(self) -> Row:
-        # Not under /tmp, where a sync may cost nothing.
-        with tempfile.TemporaryDirectory(prefix="trial-", dir=ROOT / "build") as name:
-            folder = Path(name)
-            (folder / "scenario.toml").write_text(self.scenario())
-            ran = subprocess.run([*self.command(folder), "scenario.toml", "--out", "out"],
-                                 cwd=folder, capture_output=True, text=True, check=False)
-            if ran.returncode not in (0, 1) or "Crashed" in ran.stdout:
-                raise SystemExit(f"{self} failed:\n{ran.stdout[-1000:]}{ran.stderr[-1000:]}")
-            report = json.loads((folder / "out/report.json").read_text())
-        for finding in report["findings"][:3] if report["broken_promises"] else []:
-            print(f"{self.workload} {self.peer}: {finding}")
+        with tempfile.TemporaryDirectory() as keys:
+            report = audited(f"{self.workload}-{self.peer}", self.command(Path(keys)),
+                             self.scenario())
         seconds = report["scenario"]["duration_s"]
         measured = seconds / (seconds + report["scenario"]["warmup_s"])
         cpu_ms = 1000 * report["usage"]["relays"]["cpu_s"] * measured
