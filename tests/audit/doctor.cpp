@@ -9,6 +9,7 @@
 #include "lab/sim/simulate.h"
 #include "log/reader.h"
 #include "log/writer.h"
+#include "rig/quick_pool.h"
 
 namespace leash::audit {
 
@@ -16,18 +17,9 @@ namespace fs = std::filesystem;
 using host::or_throw;
 
 Doctor::Doctor(const std::string& more)
-    : scenario(R"(
-warmup_s = 1
-duration_s = 7
-[relays]
-count = 2
+    : scenario("warmup_s = 1\nduration_s = 7" + leash::rig::quick_pool() + R"(
 [[robots]]
 count = 2
-[[servers]]
-count = 4
-slots = 4
-median_ms = 100
-tail_share = 0
 [[faults]]
 at_s = 3
 for_s = 2

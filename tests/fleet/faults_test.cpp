@@ -9,8 +9,8 @@ namespace {
 class Faults : public testing::Test {
  protected:
   void run(const std::string& faults) {
-    EXPECT_TRUE(must(run_scenario(small_fleet(faults), {dir_.path()})).crashes.empty());
-    report_ = must(report::conclude({dir_.path()}));
+    EXPECT_TRUE(or_throw(run_scenario(small_fleet(faults), {dir_.path()})).crashes.empty());
+    report_ = or_throw(report::conclude({dir_.path()}));
     expect_kept_and_driving_at_end(report_);
   }
 

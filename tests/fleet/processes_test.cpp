@@ -17,7 +17,7 @@ namespace {
 namespace fs = std::filesystem;
 
 Child start_run(const Scenario& scenario, const RunOptions& options) {
-  return must(Child::start("leash", "run", [&] {
+  return or_throw(Child::start("leash", "run", [&] {
     std::signal(SIGINT, SIG_DFL);  // A shell ignores it for what it runs in the background.
     return run_scenario(scenario, options).map([](const RunOutcome&) {});
   }));
@@ -52,15 +52,16 @@ TEST(Run, TellsOfANodeThatCrashes) {
   options.cast.server = [](Station& station) {
     return station.name() == "pool:1" ? fail("on purpose") : run_server(station);
   };
-  const RunOutcome outcome = must(run_scenario(small_fleet(), options));
+  const RunOutcome outcome = or_throw(run_scenario(small_fleet(), options));
   ASSERT_EQ(outcome.crashes.size(), 1);
   EXPECT_TRUE(outcome.crashes[0].starts_with("pool:1 exited with status 1")) << outcome.crashes[0];
-  EXPECT_EQ(must(report::conclude({dir.path()})).crashes.size(), 1);
+  EXPECT_EQ(or_throw(report::conclude({dir.path()})).crashes.size(), 1);
 }
 
 TEST(Run, LeavesTheFolderOfARunningOneAlone) {
   const log::rig::ScratchFolder dir;
-  const Scenario long_run = must(parse_scenario("[[robots]]\ncount = 1\n[[servers]]\ncount = 1"));
+  const Scenario long_run =
+      or_throw(parse_scenario("[[robots]]\ncount = 1\n[[servers]]\ncount = 1"));
   const Child first = start_run(long_run, {dir.path()});
   wait_for_robot(dir.path(), "pickers:0");
   const Result<RunOutcome> second = run_scenario(small_fleet(), {dir.path()});
@@ -71,7 +72,7 @@ TEST(Run, LeavesTheFolderOfARunningOneAlone) {
 
 TEST(Demo, ReportsOnBothExpiries) {
   const log::rig::ScratchFolder dir;
-  Child demo = must(Child::start("leash", "demo", [&]() -> Result<> {
+  Child demo = or_throw(Child::start("leash", "demo", [&]() -> Result<> {
     execl(LEASH_PROGRAM, "leash", "demo", "--robots", "6", "--seconds", "4", "--out",
           dir.path().c_str(), nullptr);
     return fail("cannot start {}", LEASH_PROGRAM);
@@ -79,7 +80,7 @@ TEST(Demo, ReportsOnBothExpiries) {
   ASSERT_TRUE(demo.wait().clean());
   for (const Duration expiry : {500ms, 1500ms}) {
     const audit::Report report =
-        must(report::conclude({dir.path() / fmt::format("expiry-{}", expiry / 1ms)}));
+        or_throw(report::conclude({dir.path() / fmt::format("expiry-{}", expiry / 1ms)}));
     EXPECT_EQ(report.limits.expire_after, expiry);
     EXPECT_EQ(report.failovers.size(), 1);
     EXPECT_GT(report.fresh_share, 0);
@@ -90,7 +91,7 @@ TEST(Demo, ReportsOnBothExpiries) {
 class TwoMachines : public testing::Test {
  protected:
   TwoMachines() {
-    must(io::write_keyring(dir_.path() / "keyring.toml", io::new_keyring()));
+    or_throw(io::write_keyring(dir_.path() / "keyring.toml", io::new_keyring()));
     for (std::size_t me = 0; me < 2; ++me) {
       const auto address = [](int machine) {
         return fmt::format("127.{}.{}.{}:17400", getpid() / 256 % 256, getpid() % 256, machine);
@@ -111,9 +112,9 @@ class TwoMachines : public testing::Test {
 TEST_F(TwoMachines, AreAuditedTogether) {
   const Scenario scenario = small_fleet(fault("cut", "relays"));
   Child second = start_run(scenario, options_[1]);
-  must(run_scenario(scenario, options_[0]));
+  or_throw(run_scenario(scenario, options_[0]));
   ASSERT_TRUE(second.wait().clean());
-  const audit::Report report = must(report::conclude(dirs_));
+  const audit::Report report = or_throw(report::conclude(dirs_));
   expect_kept_and_driving_at_end(report);
   EXPECT_EQ(report.fresh_share_by_second.at(3), 0);
   EXPECT_FALSE(report::conclude({dirs_[0]}));
@@ -138,9 +139,9 @@ TEST_F(TwoMachines, OneRejoinsAfterItWasAllKilled) {
   second.kill();
 
   options_[1].share.rejoin = true;
-  must(run_scenario(scenario, options_[1]));
+  or_throw(run_scenario(scenario, options_[1]));
   ASSERT_TRUE(first.wait().clean());
-  const audit::Report report = must(report::conclude(dirs_));
+  const audit::Report report = or_throw(report::conclude(dirs_));
   expect_kept_and_driving_at_end(report);
   EXPECT_GT(report.fresh_share_by_second.at(1), 0);
   EXPECT_GT(report.verdict.unconfirmed_commands, 0);

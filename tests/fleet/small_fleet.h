@@ -5,36 +5,22 @@
 #include <gtest/gtest.h>
 
 #include <algorithm>
-#include <stdexcept>
 #include <string>
 
+#include "host/or_throw.h"
 #include "lab/report/conclude.h"
 #include "lab/run/run.h"
 #include "log/rig/files.h"
+#include "rig/quick_pool.h"
 
 namespace leash::lab {
 
-template <typename T>
-T must(Result<T> result) {
-  if (!result) throw std::runtime_error(result.error().message);
-  if constexpr (!std::is_void_v<T>) return *std::move(result);
-}
+using host::or_throw;
 
 // It lasts eight seconds. `rest` may begin with more keys of the robots.
 inline Scenario small_fleet(const std::string& rest = "") {
-  return must(parse_scenario(R"(
-warmup_s = 0
-duration_s = 8
-[relays]
-count = 2
-[[servers]]
-count = 4
-slots = 4
-median_ms = 100
-tail_share = 0
-[[robots]]
-count = 4
-)" + rest));
+  return or_throw(parse_scenario("warmup_s = 0\nduration_s = 8" + leash::rig::quick_pool() +
+                                 "[[robots]]\ncount = 4\n" + rest));
 }
 
 // It lasts from 2 s to 4 s.

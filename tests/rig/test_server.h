@@ -8,24 +8,11 @@
 #include <vector>
 
 #include "base/random.h"
+#include "rig/steady_output.h"
 #include "rig/switchboard.h"
 #include "server/server.h"
 
 namespace leash::rig {
-
-// Twenty steps of 100 ms, straight ahead.
-inline wire::ModelOutput straight_ahead(float speed = 1) {
-  wire::ModelOutput output;
-  output.set_step_us(100'000);
-  output.set_linear_scale(1);
-  output.set_angular_scale(1);
-  output.mutable_version()->set_name("v1");
-  for (int i = 0; i < 20; ++i) {
-    output.add_values(speed);
-    output.add_values(0);
-  }
-  return output;
-}
 
 class TestServer final : private server::Model {
  public:

@@ -35,14 +35,14 @@ TEST(FaultyDisk, PowerLossSparesOnlyWhatWasSynced) {
     const log::rig::ScratchFolder dir;
     UnsyncedFiles unsynced;
     const auto disk =
-        make_faulty(must(io::open_disk(dir.path())), scenario, 0, clock_at(0s), unsynced);
-    const auto file = must(disk->create("log"));
-    must(file->append("synced"));
-    must(file->sync());
-    must(file->append(unsynced_bytes));
+        make_faulty(or_throw(io::open_disk(dir.path())), scenario, 0, clock_at(0s), unsynced);
+    const auto file = or_throw(disk->create("log"));
+    or_throw(file->append("synced"));
+    or_throw(file->sync());
+    or_throw(file->append(unsynced_bytes));
     Random random(seed);
-    must(unsynced.lose_power(dir.path(), random));
-    const std::string left = must(disk->read("log", 0, 10'000));
+    or_throw(unsynced.lose_power(dir.path(), random));
+    const std::string left = or_throw(disk->read("log", 0, 10'000));
     ASSERT_TRUE(left.starts_with("synced"));
     tails.insert(left.substr(6));
   }
@@ -72,8 +72,8 @@ TEST(Bay, SensesCommandsThatThePhysicsHasNotSeenYet) {
 TEST(Placement, DealsNodesInTurnUnlessARuleSaysOtherwise) {
   const Scenario scenario = small_fleet();
   const Placement placement =
-      must(place(scenario, {"127.0.0.1:7400", "127.0.0.2:7400", "127.0.0.3:7400"},
-                 {"relays=2", "pool=0-1", "pool:3=2"}));
+      or_throw(place(scenario, {"127.0.0.1:7400", "127.0.0.2:7400", "127.0.0.3:7400"},
+                     {"relays=2", "pool=0-1", "pool:3=2"}));
   EXPECT_THAT(placement.machine_of, ElementsAre(0, 1, 2, 0, 2, 2, 0, 1, 0, 2));
   EXPECT_EQ(io::to_string(placement.relay_addresses(scenario).at(1)), "127.0.0.3:7402");
 }
@@ -96,7 +96,7 @@ TEST(Placement, RefusesWhatCannotWork) {
 TEST(Demo, ShrinksWithTheMachine) {
   EXPECT_EQ(demo_robots(64), kEverydayRobots);
   EXPECT_EQ(demo_robots(2), 50);
-  EXPECT_EQ(must(demo_scenario(demo_robots(0.1), 500ms, 30s)).slot_count(), 5);
+  EXPECT_EQ(or_throw(demo_scenario(demo_robots(0.1), 500ms, 30s)).slot_count(), 5);
 }
 
 }  // namespace

@@ -13,6 +13,7 @@
 #include "io/disk/posix_disk.h"
 #include "io/key_files.h"
 #include "log/replay.h"
+#include "rig/steady_output.h"
 
 namespace leash::test {
 namespace {
@@ -30,15 +31,8 @@ class InstantModel final : public server::Model {
 
   void start(Instant /*now*/, const server::ModelCall& call) override {
     seen_.add(call.observation);
-    wire::ModelOutput output;
-    output.set_step_us(100'000);
-    output.set_linear_scale(1);
-    output.set_angular_scale(1);
-    output.mutable_version()->set_name("v1");
-    for (int step = 0; step < 20; ++step) {
-      output.add_values(Site::kPlan.linear_um_s / 1e6F);
-      output.add_values(Site::kPlan.angular_urad_s / 1e6F);
-    }
+    const wire::ModelOutput output =
+        rig::steady_output(Site::kPlan.linear_um_s / 1e6F, Site::kPlan.angular_urad_s / 1e6F);
     loop_.post([this, id = call.id, output] {
       listener_->on_model_done(loop_.clock().now(), id, output);
     });

@@ -34,14 +34,14 @@ class Models : public testing::Test {
   void run(const std::string& scenario, const std::string& program = LEASH_PROGRAM " run") {
     std::ofstream(dir_.path() / "fleet.toml") << scenario;
     ASSERT_EQ(shell(program + " fleet.toml --out out"), 0);
-    expect_kept_and_driving_at_end(must(report::conclude({dir_.path() / "out"})));
+    expect_kept_and_driving_at_end(or_throw(report::conclude({dir_.path() / "out"})));
     ASSERT_EQ(shell(LEASH_PROGRAM " export out --csv csv"), 0);
   }
 
   // Starts a model, and returns the URL that it prints.
   std::string serve(const std::string& command) {
     const std::string file = dir_.path() / "url";
-    model_ = must(Child::start("model", "model", [&]() -> Result<> {
+    model_ = or_throw(Child::start("model", "model", [&]() -> Result<> {
       execl("/bin/sh", "sh", "-c", fmt::format("exec {} --port 0 >{}", command, file).c_str(),
             nullptr);
       return fail("no shell");
