@@ -16,7 +16,8 @@ add_compile_options(-Wall -Wextra -Wshadow -Werror -Wno-missing-field-initialize
                     $<$<CXX_COMPILER_ID:GNU>:-Wno-restrict>)
 # Position-independent code would otherwise inline no call to a function that a header declares.
 add_compile_options(-fno-semantic-interposition)
-add_link_options(-Wl,--as-needed)
+# Binding every symbol at start-up lets the table of them be read-only.
+add_link_options(-Wl,--as-needed,-z,now)
 if(NOT CMAKE_CROSSCOMPILING)
   add_link_options(-fuse-ld=mold)
 endif()

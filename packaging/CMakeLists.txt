@@ -16,7 +16,14 @@ function(install_node node component)
   set(${component}_nodes ${${component}_nodes} ${node} PARENT_SCOPE)
 endfunction()
 
-install(TARGETS leash COMPONENT main)
+function(install_program program component)
+  install(TARGETS ${program} COMPONENT ${component})
+  configure_file(man/${program}.1 ${program}.1 @ONLY)
+  install(FILES "${CMAKE_CURRENT_BINARY_DIR}/${program}.1" DESTINATION "${CMAKE_INSTALL_MANDIR}/man1"
+          COMPONENT ${component})
+endfunction()
+
+install_program(leash main)
 install_node(relay main)
 install_node(server main)
 install_node(archive main)
@@ -24,10 +31,10 @@ install(FILES socket-buffers.conf RENAME 60-leash.conf DESTINATION lib/sysctl.d 
 install(DIRECTORY ../scenarios ../examples DESTINATION "${data}" COMPONENT main
         USE_SOURCE_PERMISSIONS PATTERN __pycache__ EXCLUDE)
 install(FILES alerts.yml DESTINATION "${data}" COMPONENT main)
-install(FILES ../README.md TYPE DOC COMPONENT main)
+install(FILES ../README.md ../CHANGELOG.md TYPE DOC COMPONENT main)
 install(DIRECTORY ../docs TYPE DOC COMPONENT main)
 
-install(TARGETS leash-robot COMPONENT robot)
+install_program(leash-robot robot)
 install_node(robot robot)
 install(FILES socket-buffers.conf RENAME 60-leash-robot.conf DESTINATION lib/sysctl.d
         COMPONENT robot)

@@ -4,28 +4,36 @@ set(CPACK_PACKAGE_DIRECTORY "${PROJECT_BINARY_DIR}/packages")
 set(CPACK_PACKAGE_CONTACT "Leash maintainers <leash@example.invalid>")
 set(CPACK_PACKAGE_DESCRIPTION_SUMMARY "steer robots by a remote model, never by a stale answer")
 set(CPACK_STRIP_FILES ON)
-set(CPACK_INSTALL_DEFAULT_DIRECTORY_PERMISSIONS
-    OWNER_READ OWNER_WRITE OWNER_EXECUTE GROUP_READ GROUP_EXECUTE WORLD_READ WORLD_EXECUTE)
 set(CPACK_DEB_COMPONENT_INSTALL ON)
 set(CPACK_DEBIAN_FILE_NAME DEB-DEFAULT)
 set(CPACK_DEBIAN_PACKAGE_SECTION net)
 set(CPACK_DEBIAN_PACKAGE_SHLIBDEPS ON)
 set(CPACK_DEBIAN_PACKAGE_CONTROL_STRICT_PERMISSION ON)
+set(CPACK_PRE_BUILD_SCRIPTS "${CMAKE_CURRENT_LIST_DIR}/BeforePacking.cmake")
+set(CPACK_POST_BUILD_SCRIPTS "${CMAKE_CURRENT_LIST_DIR}/AfterPacking.cmake")
+
+set(about "Leash lets small robots steer by a heavy remote model without ever acting on a
+late, stale or out-of-order answer.
+
+This package holds")
 
 set(CPACK_DEBIAN_MAIN_PACKAGE_NAME leash)
-set(CPACK_DEBIAN_MAIN_DESCRIPTION "The relay, the server, the operator's tools and the simulator.")
+set(CPACK_DEBIAN_MAIN_DESCRIPTION
+    "${about} the relay, the server, the operator's tools and the\nsimulator.")
 set(CPACK_DEBIAN_MAIN_PACKAGE_RECOMMENDS ca-certificates)
 
 set(CPACK_DEBIAN_ROBOT_PACKAGE_NAME leash-robot)
-set(CPACK_DEBIAN_ROBOT_DESCRIPTION "The robot's side, as a ROS 2 bridge that needs no ROS install.")
+set(CPACK_DEBIAN_ROBOT_DESCRIPTION
+    "${about} the robot's side, as a ROS 2 bridge that needs no ROS\ninstall.")
 
 set(CPACK_DEBIAN_LIBRARY_PACKAGE_NAME libleash${PROJECT_VERSION_MAJOR}.${PROJECT_VERSION_MINOR})
-set(CPACK_DEBIAN_LIBRARY_DESCRIPTION "The robot's side, as a C++ library.")
+set(CPACK_DEBIAN_LIBRARY_DESCRIPTION "${about} the robot's side, as a C++ library.")
 set(CPACK_DEBIAN_LIBRARY_PACKAGE_SECTION libs)
+set(CPACK_DEBIAN_LIBRARY_PACKAGE_CONTROL_EXTRA "${CMAKE_CURRENT_LIST_DIR}/triggers")
 set(CPACK_DEBIAN_PACKAGE_GENERATE_SHLIBS ON)
 
 set(CPACK_DEBIAN_DEV_PACKAGE_NAME libleash-dev)
-set(CPACK_DEBIAN_DEV_DESCRIPTION "The robot library's header and CMake package.")
+set(CPACK_DEBIAN_DEV_DESCRIPTION "${about} the robot library's header and CMake package.")
 set(CPACK_DEBIAN_DEV_PACKAGE_SECTION libdevel)
 set(CPACK_DEBIAN_DEV_PACKAGE_DEPENDS "${CPACK_DEBIAN_LIBRARY_PACKAGE_NAME} (= ${PROJECT_VERSION})")
 set(CPACK_DEBIAN_DEV_PACKAGE_SHLIBDEPS OFF)
