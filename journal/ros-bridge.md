@@ -55,3 +55,21 @@ A reliable reader does not hear a best-effort publisher, a best-effort reader ca
 and only a latched reader gets a stop that was pressed before the start. Any one choice ignores some
 stops in silence, so the bridge has all three. A volatile publisher still cannot tell a restarted bridge
 of an earlier press, so each stop starts out held.
+
+## A base that never reports rest
+
+After a start or a freeze the guard commands nothing until the base is at rest. The robot called that
+braking, so its relay went on lending it slots for plans that could never start.
+
+| option | verdict |
+| --- | --- |
+| Take rest for granted once the brakes have had their time | A base that is towed, or rolls down a ramp, would get a step to zero. That breaks P4. |
+| Halt as soon as the guard is silent | A plan asked for during an ordinary 300 ms stop arrives just when it can start, and would be lost. |
+| Halt after a second of silent ticks | Chosen. Ticks are counted and time is not, so a long freeze is not blamed on the base. |
+
+A `send` that blocks looks different and wastes the same: the guard resumes at once, and is late again.
+
+White noise was not the trouble with odometry, since one quiet reading is enough. An encoder that flickers
+between two counts never gives one. A mean alone would call a rocking base still, so each reading must also
+be slow enough that a command of zero is a legal brake from it. A steady bias cannot be told from a creep,
+so it stays the operator's to mend.

@@ -52,7 +52,7 @@ class Robot {
     kWaiting,  // It is at rest for want of a plan.
     kDriving,
     kBraking,
-    kHalted,  // A local stop, a silent camera or a failing disk.
+    kHalted,  // A local stop, its camera, its disk or its base. A notice says which.
   };
 
   // Gets a sentence for the operator, on one of the robot's threads, and must not wait.

@@ -7,6 +7,7 @@
 #include <set>
 
 #include "base/time.h"
+#include "log/hindrance.h"
 #include "ops/names.h"
 
 namespace leash::ops {
@@ -34,13 +35,22 @@ Json refusals_by_reason(const auto& counts) {
   return by_reason;
 }
 
+std::optional<std::string> hindrance_of(const RobotState& robot) {
+  const auto reason = static_cast<log::Hindrance::Reason>(robot.telemetry().hindrance());
+  if (reason == log::Hindrance::NONE) return std::nullopt;
+  return std::string(log::describe(reason));
+}
+
 std::optional<std::string> trouble_of(const RobotState& robot) {
   const wire::Telemetry& telemetry = robot.telemetry();
   if (state_of(robot) == kUnheard) return fmt::format("unheard for {} s", robot.silent_ms() / 1000);
   if (telemetry.has_log_hours_left() && telemetry.log_hours_left() < kLowDiskHours) {
     return fmt::format("its disk is full in {:.1f} h", telemetry.log_hours_left());
   }
-  if (robot.motion() == wire::HALTED) return "halted: a local stop, its camera or its disk";
+  if (robot.motion() == wire::HALTED) {
+    const auto why = hindrance_of(robot);
+    return why ? "halted: " + *why : "halted";
+  }
   if (telemetry.missed_ticks() == 0) return std::nullopt;
   return fmt::format("missed {} ticks since its boot", telemetry.missed_ticks());
 }
@@ -252,8 +262,10 @@ Json Picture::robot(const std::string& name) const {
   if (found == robots_.end()) return nullptr;
   const RobotState& robot = found->second.state;
   const wire::Telemetry& telemetry = robot.telemetry();
+  const auto hindrance = hindrance_of(robot);
   return {{"name", as_text(name)},
           {"state", kRobotStates[state_of(robot)]},
+          {"hindrance", hindrance ? Json(*hindrance) : Json()},
           {"instruction", as_text(telemetry.instruction())},
           {"relay", as_text(found->second.relay)},
           {"boot", fmt::format("{:016x}", robot.boot())},

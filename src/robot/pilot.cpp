@@ -101,6 +101,7 @@ void Pilot::on_report(Instant now, const guard::Report& report) {
   local_stop_ = report.local_stop;
   tally_.add(settings_.grid.start_of(report.tick), report, instruction() != InstructionId{});
   forecast_.on_report(report);
+  base_contact_.on_report(report);
   log_hindrance(now);
   if (report.notable) log_report(now, report);
   // Only the next report says whether this tick's command left in time.
@@ -254,6 +255,7 @@ log::Hindrance::Reason Pilot::own_hindrance(Instant now) const {
   if (local_stop_) return log::Hindrance::LOCAL_STOP;
   if (feed_.failing()) return log::Hindrance::LOG_FAILED;
   if (feed_.in_flight_for(now) > settings_.limits.accept_within) return log::Hindrance::LOG_STALLED;
+  if (const auto reason = base_contact_.hindrance(); reason != log::Hindrance::NONE) return reason;
   if (now - camera_seen_at_ > kCameraSilence) return log::Hindrance::CAMERA_SILENT;
   return log::Hindrance::NONE;
 }

@@ -9,6 +9,7 @@
 
 #include "guard/gate.h"
 #include "guard/guard.h"
+#include "robot/base_contact.h"
 #include "robot/forecast.h"
 #include "robot/log_feed.h"
 #include "robot/pilot_ports.h"
@@ -67,6 +68,8 @@ class Pilot {
   [[nodiscard]] const std::string& instruction_text() const { return instruction_text_; }
   // HALTED says that plans would be of no use now.
   [[nodiscard]] wire::Motion motion(Instant now) const;
+  // Why they would be, of the causes that lie in the robot itself.
+  [[nodiscard]] log::Hindrance::Reason own_hindrance(Instant now) const;
   [[nodiscard]] const Tally& tally() const { return tally_; }
   [[nodiscard]] const RefusalCounts& refusals() const { return feed_.refusals(); }
   [[nodiscard]] Duration expected_sync() const { return feed_.sync_times().median(); }
@@ -106,7 +109,6 @@ class Pilot {
   void drop_candidate(Instant now, guard::Refusal why);
   void log_report(Instant now, const guard::Report& report);
   void log_hindrance(Instant now);
-  [[nodiscard]] log::Hindrance::Reason own_hindrance(Instant now) const;
   bool send_order(const std::optional<guard::Schedule>& durable);
   [[nodiscard]] std::optional<guard::Refusal> obstacle() const;
   [[nodiscard]] bool shutting_down() const { return give_up_at_ != kNever; }
@@ -116,6 +118,7 @@ class Pilot {
   guard::Gate gate_;
   LogFeed feed_;
   Forecast forecast_;
+  BaseContact base_contact_;
   Tally tally_;
   std::string relay_;
   std::string instruction_text_;

@@ -183,6 +183,10 @@ void Robot::send_heartbeat(Instant now, RelayLink& to) {
     if (const auto leased = pilot_.leased_capture()) {
       beat.set_leased_capture_us(wire::to_wire(*leased));
     }
+    if (const auto why = pilot_.own_hindrance(now); why != telemetry_.hindrance()) {
+      telemetry_.set_hindrance(why);
+      next_telemetry_ = now;
+    }
     if (now >= next_telemetry_) {
       next_telemetry_ = now + kTelemetryPeriod;
       fill_telemetry(*beat.mutable_telemetry());

@@ -35,6 +35,7 @@ Bridge::Bridge(io::Loop& loop, Config config, const host::Voice& voice)
       voice_(voice),
       image_clock_(loop.clock()),
       odometry_clock_(loop.clock()),
+      stillness_({config_.ros.rest_m_s, config_.ros.rest_rad_s}, config_.robot.options.limits),
       image_health_{config_.ros.image, std::string(kSilent)},
       odometry_health_{config_.ros.odometry, std::string(kSilent)},
       command_health_{config_.ros.command},
@@ -114,8 +115,8 @@ void Bridge::on_odometry(WallTime stamp, const State& state) {
     return;
   }
   const bool finite = std::ranges::all_of(state, [](float value) { return std::isfinite(value); });
-  base_.set_odometry(*measured, finite && std::abs(state[3]) <= config_.ros.rest_m_s &&
-                                    std::abs(state[4]) <= config_.ros.rest_rad_s);
+  seen_at_rest_ = stillness_.add(*measured, {state[3], state[4]}) && finite;
+  base_.set_odometry(*measured, seen_at_rest_);
   if (!finite) {
     odometry_health_.trouble = "its pose or twist is not a number";
     return;
@@ -145,6 +146,11 @@ void Bridge::review() {
                                         config_.ros.stamped ? "TwistStamped" : "Twist");
   review(command_health_);
   for (Health& health : stop_healths_) review(health);
+  if (odometry_health_.well && !seen_at_rest_ &&
+      robot_->hindrance() == log::Hindrance::BASE_NOT_AT_REST) {
+    odometry_health_.well = false;
+    odometry_health_.trouble = stillness_.describe();
+  }
   for (Health* health : {&image_health_, &odometry_health_}) {
     review(*health);
     *health = {health->topic, std::string(kSilent), false, health->reported};

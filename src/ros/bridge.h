@@ -9,6 +9,7 @@
 #include "ros/base.h"
 #include "ros/dds.h"
 #include "ros/stamp_clock.h"
+#include "ros/stillness.h"
 #include "ros/track.h"
 
 namespace leash::ros {
@@ -45,6 +46,8 @@ class Bridge {
   const host::Voice voice_;
   StampClock image_clock_;
   StampClock odometry_clock_;
+  Stillness stillness_;
+  bool seen_at_rest_ = false;
   Track track_;
   std::string instruction_;
   Health image_health_;

@@ -30,7 +30,8 @@ async function showRobot() {
   if (robot === null) return byId('robot').replaceChildren('No relay reports this robot now.');
   const refused = Object.entries(robot.refusals).map(([reason, count]) => `${count} ${reason}`);
   byId('robot').replaceChildren(
-    html('p', {}, html('b', {}, robot.name), ` is ${robot.state}. Instruction: `,
+    html('p', {}, html('b', {}, robot.name),
+      ` is ${robot.state}${robot.hindrance ? `, and ${robot.hindrance}` : ''}. Instruction: `,
       robot.instruction ? html('q', {}, html('bdi', {}, robot.instruction)) : 'none'),
     html('p', { class: 'soft' },
       `Epoch ${robot.epoch} on ${robot.relay}, weight ${robot.weight}, waiting ` +

@@ -23,11 +23,13 @@ class Wheels final : public MotorBase {
     linear = command.linear_m_s;
     angular = command.angular_rad_s;
     if (linear < 0.5) slowed = true;
+    if (blocks) std::this_thread::sleep_for(50ms);
   }
 
   std::atomic<double> linear = 0;
   std::atomic<double> angular = 0;
   std::atomic<bool> slowed = false;
+  std::atomic<bool> blocks = false;
   std::atomic<RobotClock::duration> furthest_deadline = 0us;
 };
 
@@ -93,6 +95,20 @@ TEST_F(LibraryTest, StopsWhenTheCameraDoes) {
   ASSERT_TRUE(drives());
   camera.reset();
   EXPECT_TRUE(rests_as(Robot::State::kHalted));
+}
+
+TEST_F(LibraryTest, HaltsAndSaysWhyWhileSendBlocks) {
+  robot->set_instruction("go");
+  ASSERT_TRUE(drives());
+  wheels.blocks = true;
+  ASSERT_TRUE(rests_as(Robot::State::kHalted));
+  EXPECT_TRUE(eventually([&] {
+    return notices.any([](const std::string& text) {
+      return text == "halted: the motor loop is late on every tick";
+    });
+  }));
+  wheels.blocks = false;
+  EXPECT_TRUE(drives());
 }
 
 TEST_F(LibraryTest, TheDestructorEndsTheLogAtRest) {

@@ -2,6 +2,7 @@
 
 #include <gmock/gmock.h>
 
+#include "log/record.pb.h"
 #include "ops/metrics.h"
 #include "ops/names.h"
 
@@ -14,6 +15,7 @@ struct Sighting {
   std::uint32_t epoch = 1;
   std::optional<std::uint64_t> driven_mm;
   std::uint32_t silent_ms = 0;
+  std::optional<int> halted_by;
 };
 
 class OneRobot : public testing::Test {
@@ -33,6 +35,10 @@ class OneRobot : public testing::Test {
       robot.set_motion(wire::DRIVING);
       robot.set_silent_ms(sighting.silent_ms);
       if (sighting.driven_mm) robot.mutable_telemetry()->set_driven_mm(*sighting.driven_mm);
+      if (sighting.halted_by) {
+        robot.set_motion(wire::HALTED);
+        robot.mutable_telemetry()->set_hindrance(*sighting.halted_by);
+      }
     }
     picture_.update(now_ += 1s, 0, round);
     return picture_.status();
@@ -53,6 +59,17 @@ TEST_F(OneRobot, ItsPastIsNoSpikeAndAFailoverLosesNoMetre) {
   EXPECT_EQ(picture_.robot("r")["relay"], "b");
   EXPECT_EQ(picture_.floor()["name"].size(), 1);
   EXPECT_EQ(see({{.relay = "b", .epoch = 2, .driven_mm = 93'000}, left_behind})["metres_per_s"], 1);
+}
+
+TEST_F(OneRobot, SaysWhyItIsHalted) {
+  const auto trouble = [&](int reason) {
+    return see({{.halted_by = reason}})["robots_in_trouble"]["first"][0]["trouble"];
+  };
+  EXPECT_EQ(trouble(log::Hindrance::BASE_NOT_AT_REST),
+            "halted: the base does not report that it is at rest");
+  EXPECT_EQ(picture_.robot("r")["hindrance"], "the base does not report that it is at rest");
+  EXPECT_EQ(trouble(log::Hindrance::NONE), "halted");
+  EXPECT_EQ(trouble(999), "halted: a hindrance that this release does not know");
 }
 
 TEST_F(OneRobot, ANewBootReplacesTheOldWhateverItsEpoch) {

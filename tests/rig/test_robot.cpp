@@ -118,7 +118,7 @@ void TestRobot::append(log::Batch batch) {
 WallTime TestRobot::wall_clock() { return WallTime(board_.now().time_since_epoch() + wall_offset); }
 
 void TestRobot::tick(Instant now) {
-  unsent_ = guard_.tick(now, {motors.speed(now) == Velocity{}, local_stop});
+  unsent_ = guard_.tick(now, {reports_rest && motors.speed(now) == Velocity{}, local_stop});
   if (send_delay_ == 0s) return finish_tick(now);
   freeze_for(std::exchange(send_delay_, 0s));
 }

@@ -61,6 +61,7 @@ class TestRobot final : public wire::Node, private robot::PilotPorts {
   Duration frame_period = 0s;  // Zero: the camera takes no frames by itself.
   Duration wall_offset = 0s;
   bool local_stop = false;
+  bool reports_rest = true;  // False: the base seems to move, even when it does not.
   bool orders_blocked = false;
 
  private:

@@ -146,6 +146,39 @@ TEST_F(PilotTest, TheBaseDiscardsACommandFromBeforeAFreeze) {
   EXPECT_TRUE(logged(log::Record::kMissed).at(0).missed().sent_late());
 }
 
+TEST_F(PilotTest, ABaseThatNeverReportsRestHaltsTheRobotAndIsLogged) {
+  reach_top_speed();
+  robot.reports_rest = false;
+  robot.freeze_for(100ms);
+  board.run_for(100ms);
+  const std::size_t commands = robot.motors.commands().size();
+  drive_for(900ms);
+  EXPECT_EQ(pilot.motion(board.now()), wire::BRAKING);
+  drive_for(200ms);
+  EXPECT_EQ(pilot.motion(board.now()), wire::HALTED);
+  drive_for(6s);  // Notes wait for a sync that is needed anyway.
+  EXPECT_EQ(logged(log::Record::kHindrance).back().hindrance().reason(),
+            log::Hindrance::BASE_NOT_AT_REST);
+  EXPECT_EQ(robot.motors.commands().size(), commands);
+
+  robot.reports_rest = true;
+  drive_for(200ms);
+  reach_top_speed();
+  EXPECT_EQ(pilot.motion(board.now()), wire::DRIVING);
+}
+
+TEST_F(PilotTest, OneLongFreezeIsNotBlamedOnTheBase) {
+  reach_top_speed();
+  robot.freeze_for(5s);
+  board.run_for(5s);
+  drive_for(2s);
+  ASSERT_FALSE(logged(log::Record::kHindrance).empty());
+  for (const log::Record& record : logged(log::Record::kHindrance)) {
+    EXPECT_LT(record.hindrance().reason(), log::Hindrance::BASE_NOT_AT_REST);
+  }
+  EXPECT_EQ(speed(), kFlatOut);
+}
+
 TEST(Pilot, RestartedAtTopSpeedItLetsTheBaseStopFirst) {
   rig::Switchboard board;
   rig::TestRobot robot(board, "picker", {});

@@ -40,6 +40,7 @@ class PuppetRelay final : public rig::Puppet {
   std::vector<wire::Frame> frames;
   std::uint32_t epoch = 0;  // The last that it was granted.
   int heartbeats = 0;
+  wire::Heartbeat first_halted;
   wire::Welcome welcome = wire::OPEN;
   bool silent = false;
 
@@ -48,6 +49,7 @@ class PuppetRelay final : public rig::Puppet {
     if (message.has_frame()) frames.push_back(message.frame());
     if (!message.has_heartbeat() || silent) return;
     epoch = std::max(epoch, message.heartbeat().epoch());
+    if (first_halted.motion() != wire::HALTED) first_halted = message.heartbeat();
     wire::Envelope reply;
     wire::Echo& echo = *reply.mutable_echo();
     echo.set_heartbeat_sent_us(message.heartbeat().sent_us());
@@ -101,6 +103,15 @@ TEST_F(RobotTest, StopsWhenHeartbeatsGoOnAndPlansStop) {
   board_.run_for(700ms);
   EXPECT_EQ(speed(), 0);
   EXPECT_GT(primary_->heartbeats, heartbeats + 1);
+}
+
+TEST_F(RobotTest, TellsItsRelayThatPlansAreOfNoUseAndWhyInOneHeartbeat) {
+  drive_for(*primary_, 1s);
+  robot_.reports_rest = false;
+  robot_.freeze_for(40ms);
+  board_.run_for(2s);
+  EXPECT_EQ(primary_->first_halted.motion(), wire::HALTED);
+  EXPECT_EQ(primary_->first_halted.telemetry().hindrance(), log::Hindrance::BASE_NOT_AT_REST);
 }
 
 TEST_F(RobotTest, RefusesPlansThatTheNetworkHeldForTwoSeconds) {

@@ -93,6 +93,7 @@ class BridgeTest : public testing::Test {
   test::Shared<test::Twist> twists;
   std::atomic<double> v = 0;
   std::atomic<double> rolling = 0;  // What odometry reports.
+  std::atomic<double> flicker = 0;  // Added to that and taken from it, in turn.
   std::atomic<Duration> camera_delay = 0us;
   std::atomic<WallTime> frozen_stamp = WallTime{};
   std::atomic<bool> png = false;
@@ -102,7 +103,8 @@ class BridgeTest : public testing::Test {
  private:
   void sense(const std::stop_token& stop) {
     for (int turn = 0; !stop.stop_requested(); ++turn, std::this_thread::sleep_for(22ms)) {
-      peer.odometry(topic("odom"), clock.wall(), {.x = 1, .y = -2, .yaw = 2.5, .v = rolling});
+      const double speed = rolling + (turn % 2 == 0 ? 1 : -1) * flicker;
+      peer.odometry(topic("odom"), clock.wall(), {.x = 1, .y = -2, .yaw = 2.5, .v = speed});
       if (turn % 3 != 0) continue;
       std::string image = png ? "\x89PNG" : "\xff\xd8";
       image.resize(image_bytes, 'x');
@@ -196,8 +198,19 @@ TEST_F(BridgeTest, PublishesNothingWhileTheBaseStillRolls) {
   rolling = 0.3;
   start_all();
   ASSERT_TRUE(eventually([&, until = clock.now() + 2s] { return clock.now() > until; }));
+  EXPECT_TRUE(says("halted: the base does not report that it is at rest"));
+  EXPECT_TRUE(says("never shows rest, but 0.300 m/s"));
+  const std::size_t calls = site.seen().all().size();
+  ASSERT_TRUE(eventually([&, until = clock.now() + 1s] { return clock.now() > until; }));
+  EXPECT_EQ(site.seen().all().size(), calls);
   EXPECT_TRUE(twists.all().empty());
   rolling = 0.005;
+  EXPECT_TRUE(reaches(0.5));
+}
+
+TEST_F(BridgeTest, StartsThoughOdometryFlickersAtRest) {
+  flicker = 0.04;
+  start_all();
   EXPECT_TRUE(reaches(0.5));
 }
 

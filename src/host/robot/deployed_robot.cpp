@@ -3,6 +3,7 @@
 #include <utility>
 
 #include "io/disk/posix_disk.h"
+#include "log/hindrance.h"
 
 namespace leash::host {
 
@@ -73,10 +74,12 @@ void DeployedRobot::on_status(const RobotStatus& status) {
     voice_.inform(fmt::format("attached to {} under epoch {}", status.relay,
                               static_cast<std::uint32_t>(status.epoch)));
   }
-  if (motion_.exchange(status.motion) != wire::HALTED && status.motion == wire::HALTED &&
-      !ending_) {
-    voice_.inform("halted by a local stop, a silent camera or a failing disk");
-  }
+  motion_ = status.motion;
+  hindrance_ = status.hindrance;
+  const auto halt = status.motion == wire::HALTED ? status.hindrance : log::Hindrance::NONE;
+  if (std::exchange(told_halt_, halt) == halt || ending_) return;
+  voice_.inform(halt == log::Hindrance::NONE ? "no longer halted"
+                                             : fmt::format("halted: {}", log::describe(halt)));
 }
 
 }  // namespace leash::host

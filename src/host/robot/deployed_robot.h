@@ -34,6 +34,7 @@ class DeployedRobot {
   Result<> reload_key();
 
   [[nodiscard]] wire::Motion motion() const { return motion_; }
+  [[nodiscard]] log::Hindrance::Reason hindrance() const { return hindrance_; }
 
  private:
   RobotOptions with_hooks(RobotOptions options);
@@ -45,6 +46,8 @@ class DeployedRobot {
   std::optional<Epoch> epoch_;  // Absent until the first status.
   bool ending_ = false;
   std::atomic<wire::Motion> motion_ = wire::PARKED;
+  std::atomic<log::Hindrance::Reason> hindrance_ = log::Hindrance::NONE;
+  log::Hindrance::Reason told_halt_ = log::Hindrance::NONE;
   std::unique_ptr<io::Socket> socket_;
   std::unique_ptr<io::Disk> disk_;
   io::SecureNetwork network_;

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <deque>
 #include <optional>
+#include <tuple>
 #include <utility>
 
 #include "host/entropy.h"
@@ -126,8 +127,10 @@ class RobotHost::Control final : private robot::PilotPorts {
 
   void tell_status() {
     const robot::Pilot& pilot = robot_->pilot();
-    const RobotStatus status{pilot.epoch(), pilot.relay(), pilot.motion(now()), ticks_->urgent()};
-    const std::pair news(status.epoch, status.motion);
+    const Instant time = now();
+    const RobotStatus status{pilot.epoch(), pilot.relay(), pilot.motion(time),
+                             pilot.own_hindrance(time), ticks_->urgent()};
+    const std::tuple news(status.epoch, status.motion, status.hindrance);
     if (std::exchange(told_, news) != news) options_.on_status(status);
   }
 
@@ -169,7 +172,7 @@ class RobotHost::Control final : private robot::PilotPorts {
   Tick silent_ticks_ = 0;
   PastImages past_images_;
   std::deque<SentImage> sent_images_;  // Those from which a plan may still come, oldest first.
-  std::optional<std::pair<Epoch, wire::Motion>> told_;
+  std::optional<std::tuple<Epoch, wire::Motion, log::Hindrance::Reason>> told_;
   std::string first_instruction_;
   Instant quiet_until_ = Instant::min();
   io::Timer timer_;

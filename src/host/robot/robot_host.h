@@ -13,6 +13,7 @@
 #include "host/robot/past_images.h"
 #include "io/disk/disk.h"
 #include "io/loop.h"
+#include "log/record.pb.h"
 #include "wire/messages.pb.h"
 #include "wire/network.h"
 
@@ -22,6 +23,7 @@ struct RobotStatus {
   Epoch epoch{};
   std::string_view relay;  // The one that holds that epoch.
   wire::Motion motion = wire::PARKED;
+  log::Hindrance::Reason hindrance = log::Hindrance::NONE;  // The robot's own.
   bool real_time = false;  // The tick thread has real-time priority.
 };
 

@@ -93,29 +93,6 @@ std::string_view describe(Brake::Reason reason) {
   }
 }
 
-std::string_view describe(Hindrance::Reason reason) {
-  switch (reason) {
-    case Hindrance::NONE:
-      return "nothing keeps plans away";
-    case Hindrance::LOCAL_STOP:
-      return "the local stop is on";
-    case Hindrance::CAMERA_SILENT:
-      return "the camera gives no fresh frames";
-    case Hindrance::LOG_FAILED:
-      return "the log's disk fails or is full";
-    case Hindrance::LOG_STALLED:
-      return "the log's disk has stalled";
-    case Hindrance::NO_RELAY:
-      return "no relay answers";
-    case Hindrance::NO_SERVERS:
-      return "the relay has no server for this robot";
-    case Hindrance::NO_TURN:
-      return "it is not this robot's turn";
-    default:
-      return "a hindrance that this release does not know";
-  }
-}
-
 std::string describe_model(const Schedule& schedule) {
   return fmt::format("{} ({}) on {}", printable(schedule.model_version()),
                      schedule.model_version_reported() ? "reported" : "configured",

@@ -4,6 +4,7 @@
 #include <string>
 #include <string_view>
 
+#include "log/hindrance.h"
 #include "log/reader.h"
 
 namespace leash::log {
@@ -15,7 +16,6 @@ std::string printable(std::string_view text);
 std::string describe(const Record& record, const Boot& boot);
 std::string describe(const Damage& damage);
 std::string_view describe(Brake::Reason reason);
-std::string_view describe(Hindrance::Reason reason);
 // Its version and its server.
 std::string describe_model(const Schedule& schedule);
 

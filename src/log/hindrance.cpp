@@ -1,0 +1,32 @@
+#include "log/hindrance.h"
+
+namespace leash::log {
+
+std::string_view describe(Hindrance::Reason reason) {
+  switch (reason) {
+    case Hindrance::NONE:
+      return "nothing keeps plans away";
+    case Hindrance::LOCAL_STOP:
+      return "the local stop is on";
+    case Hindrance::CAMERA_SILENT:
+      return "the camera gives no fresh frames";
+    case Hindrance::LOG_FAILED:
+      return "the log's disk fails or is full";
+    case Hindrance::LOG_STALLED:
+      return "the log's disk has stalled";
+    case Hindrance::NO_RELAY:
+      return "no relay answers";
+    case Hindrance::NO_SERVERS:
+      return "the relay has no server for this robot";
+    case Hindrance::NO_TURN:
+      return "it is not this robot's turn";
+    case Hindrance::BASE_NOT_AT_REST:
+      return "the base does not report that it is at rest";
+    case Hindrance::COMMANDS_LATE:
+      return "the motor loop is late on every tick";
+    default:
+      return "a hindrance that this release does not know";
+  }
+}
+
+}  // namespace leash::log

@@ -1,0 +1,12 @@
+// Why a robot gets no plans, in the words that its log, its console and the fleet's status share.
+#pragma once
+
+#include <string_view>
+
+#include "log/record.pb.h"
+
+namespace leash::log {
+
+std::string_view describe(Hindrance::Reason reason);
+
+}  // namespace leash::log
