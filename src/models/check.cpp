@@ -1,6 +1,9 @@
+#include <algorithm>
 #include <chrono>
+#include <cmath>
 
 #include "base/time.h"
+#include "guard/limits.h"
 #include "models/client.h"
 #include "models/inputs.h"
 #include "models/models.h"
@@ -29,17 +32,46 @@ std::string summarise(const wire::ModelOutput& output) {
                      output.version().reported() ? "reported by the model" : "from the config");
 }
 
+// What relays drop whatever the robot's limits.
+Result<> could_drive(const std::string& name, const wire::ModelOutput& output) {
+  const int steps = output.values_size() / 2;
+  if (steps == 0) return fail("{:?} has no steps", name);
+  if (steps > guard::kMaxPlanSteps) {
+    return fail(
+        "{:?} has {} steps, and relays drop a plan of over {}: have the model return only the "
+        "first",
+        name, steps, guard::kMaxPlanSteps);
+  }
+  if (!std::ranges::all_of(output.values(), [](float value) { return std::isfinite(value); })) {
+    return fail("{:?} holds NaN or infinity, and relays drop such a plan", name);
+  }
+  return {};
+}
+
+// Often its steps lie along the other axis.
+std::string note_if_brief(const wire::ModelOutput& output) {
+  const Duration length = output.values_size() / 2 * Duration(output.step_us());
+  if (length >= guard::kMaxAcceptWithin) return "";
+  return fmt::format(
+      "note     the plan ends {:g} ms after the capture, and cannot drive if it comes later; check "
+      "its shape and model.output.step_ms\n",
+      to_seconds(length) * 1000);
+}
+
 Result<std::string> call_once(const Config& config, Client& client, const Tensors& inputs) {
+  if (Result<> fits = client.compare_with_declared(inputs); !fits)
+    return tl::unexpected(fits.error());
   const Instant start = io::system_clock().now();
-  const Result<Reply> reply = client.compare_with_declared(inputs).and_then(
-      [&] { return client.infer(inputs, config.warm_up_timeout); });
+  const Result<Reply> reply = client.infer(inputs, config.warm_up_timeout);
   const Duration took = io::system_clock().now() - start;
   const Result<wire::ModelOutput> output =
       reply.and_then([&](const Reply& whole) { return read_output(config, whole); });
   if (!output) return tl::unexpected(output.error());
-  if (output->values().empty()) return fail("{:?} has no steps", config.output.name);
-  return fmt::format("{}{}{}time     {:.0f} ms\n", list("input", inputs),
-                     list("output", *reply->outputs), summarise(*output), to_seconds(took) * 1000);
+  if (Result<> usable = could_drive(config.output.name, *output); !usable)
+    return tl::unexpected(usable.error());
+  return fmt::format("{}{}{}time     {:.0f} ms\n{}", list("input", inputs),
+                     list("output", *reply->outputs), summarise(*output), to_seconds(took) * 1000,
+                     note_if_brief(*output));
 }
 
 }  // namespace

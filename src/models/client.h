@@ -3,7 +3,6 @@
 
 #include <fmt/format.h>
 
-#include <algorithm>
 #include <memory>
 #include <stop_token>
 #include <string>
@@ -33,10 +32,12 @@ class Client {
   virtual Result<> compare_with_declared(const Tensors& inputs) = 0;
 };
 
-// The end of a model's complaint, quoted.
+// A model's complaint, quoted. Some name the cause first and some last, around a dump of the input.
 inline std::string excerpt(std::string_view text) {
-  constexpr std::size_t kMaxBytes = 400;
-  return fmt::format("{:?}", text.substr(text.size() - std::min(text.size(), kMaxBytes)));
+  constexpr std::size_t kEndBytes = 200;
+  if (text.size() <= 2 * kEndBytes) return fmt::format("{:?}", text);
+  return fmt::format("{:?} ... {:?}", text.substr(0, kEndBytes),
+                     text.substr(text.size() - kEndBytes));
 }
 
 // `config` must outlive the Client.

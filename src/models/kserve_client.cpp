@@ -46,7 +46,8 @@ class KserveClient final : public Client {
                        std::string((*response)[kserve::kJsonBytesHeader]));
     if (!reply) return tl::unexpected(reply.error());
     if (reply->id != id) {
-      return fail("the reply to request {:?} has the id {}", id, excerpt(reply->id));
+      return fail("the reply to request {:?} has the id {}: the model must echo each request's id",
+                  id, excerpt(reply->id));
     }
     return Reply{std::move(reply->tensors), std::move(reply->model_version)};
   }

@@ -43,7 +43,11 @@ class OpenpiClient final : public Client {
           listen();
           return receive("waiting for the model's metadata");
         })
-        .and_then(openpi::unpack)
+        .and_then([](const std::string& metadata) {
+          return openpi::unpack(metadata).map_error([](const Error& why) {
+            return Error{"cannot read the model's metadata: " + why.message};
+          });
+        })
         .map([&](const Tensors& metadata) { version_ = version_in(metadata); });
   }
 

@@ -63,14 +63,19 @@ std::optional<Tensor> read_value(const msgpack::object& value) {
     return Tensor{.type = type, .shape = {1}, .strings = {std::move(string)}};
   };
   switch (value.type) {
-    case msgpack::type::MAP:
-      return read_array(entries_of(value));
+    case msgpack::type::MAP: {
+      Map fields = entries_of(value);
+      return fields.contains("__npgeneric__") ? read_value(fields["data"]) : read_array(fields);
+    }
     case msgpack::type::STR:
       return one(Type::kText, value.as<std::string>());
     case msgpack::type::BIN:
       return one(Type::kBlob, value.as<std::string>());
     case msgpack::type::POSITIVE_INTEGER:
       return one(Type::kText, std::to_string(value.via.u64));
+    case msgpack::type::FLOAT32:
+    case msgpack::type::FLOAT64:
+      return one(Type::kText, fmt::format("{}", value.via.f64));
     default:
       return std::nullopt;
   }

@@ -50,7 +50,12 @@ Result<std::vector<float>> chosen_values(const Output& output, const Tensor& ten
 Result<wire::ModelOutput> read_output(const Config& config, const Reply& reply) {
   if (!reply.outputs) return tl::unexpected(reply.outputs.error());
   const Result<const Tensor*> tensor = find_tensor(*reply.outputs, config.output.name);
-  if (!tensor) return fail("in the reply {}: mend model.output.name", tensor.error().message);
+  if (!tensor) {
+    return fail(
+        "in the reply {}: mend model.output.name, or have the model return an array of floats (for "
+        "openpi, a numpy array in a dict)",
+        tensor.error().message);
+  }
   const Result<std::vector<float>> values = chosen_values(config.output, **tensor);
   if (!values) return tl::unexpected(values.error());
   const Result<wire::ModelVersion> version = version_of(config, reply);

@@ -53,7 +53,9 @@ Result<> Socket::start_tls(const Config& config) {
     return fail("the certificate of {} is not trusted ({}): check model.url and model.ca_file",
                 host, X509_verify_cert_error_string(verdict));
   }
-  return secured;
+  return secured.map_error([](const Error& why) {
+    return Error{why.message + "; for a model without TLS, begin model.url with ws or http"};
+  });
 }
 
 void Socket::expire_after(Duration timeout) {

@@ -3,6 +3,8 @@
 
 #include <utility>  // Asio 1.74 needs it first.
 
+#include <netinet/tcp.h>
+
 #include <boost/asio/io_context.hpp>
 #include <boost/asio/ip/tcp.hpp>
 #include <boost/asio/ssl.hpp>
@@ -19,6 +21,10 @@ struct Stream {
   executor_type get_executor() { return tcp.get_executor(); }
   template <typename Buffers, typename Handler>
   void async_read_some(const Buffers& buffers, Handler&& handler) {
+    // A server that writes a header and then a body, with Nagle's algorithm on, holds the body
+    // until the header is acknowledged, which Linux puts off for 40 ms. This lapses by itself.
+    const int on = 1;
+    setsockopt(tcp.native_handle(), IPPROTO_TCP, TCP_QUICKACK, &on, sizeof(on));
     if (tls) return tls->async_read_some(buffers, std::forward<Handler>(handler));
     tcp.async_read_some(buffers, std::forward<Handler>(handler));
   }

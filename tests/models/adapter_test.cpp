@@ -244,6 +244,18 @@ TEST_P(Adapter, CheckTellsWhatWentInAndOutOrWhatIsWrong) {
   EXPECT_THAT(error_of(check(config_)), HasSubstr("failed connecting to 127.0.0.1"));
 }
 
+TEST_P(Adapter, CheckRefusesAPlanThatRelaysWouldDropAndNotesABriefOne) {
+  const auto check_of = [&](std::size_t steps, float value) {
+    const Tensors plan{actions({steps, 2}, std::vector(2 * steps, value))};
+    serve(lab::session_for(GetParam(), {"a", [plan](auto&&...) { return Result<Tensors>(plan); }}));
+    return check(config_);
+  };
+  EXPECT_THAT(check_of(100, 0.5).value(), testing::Not(HasSubstr("note")));
+  EXPECT_THAT(error_of(check_of(101, 0.5)), HasSubstr("has 101 steps"));
+  EXPECT_THAT(error_of(check_of(20, NAN)), HasSubstr("NaN"));
+  EXPECT_THAT(check_of(2, 0.5).value(), HasSubstr("ends 200 ms after the capture"));
+}
+
 INSTANTIATE_TEST_SUITE_P(Both, Adapter, testing::Values(Protocol::kOpenpi, Protocol::kKserve),
                          [](const auto& test) {
                            return test.param == Protocol::kOpenpi ? "openpi" : "kserve";

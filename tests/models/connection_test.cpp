@@ -13,6 +13,7 @@
 #include <fstream>
 
 #include "lab/serving/listener.h"
+#include "models/client.h"
 #include "models/helpers.h"
 #include "models/openpi_format.h"
 
@@ -121,6 +122,33 @@ TEST_F(SecureModel, IsNotTrustedWithoutItsAuthorityOrUnderAnotherName) {
 TEST_F(SecureModel, AReplyWithAnotherRequestsIdIsRefused) {
   EXPECT_THAT(error_of(check(config_for("https://127.0.0.1", "muddled"))),
               HasSubstr(R"(the reply to request "1" has the id "99")"));
+}
+
+TEST(Connection, DoesNotWaitOutADelayedAcknowledgementBetweenHeaderAndBody) {
+  const auto talk = [](lab::Connection& client) {
+    boost::system::error_code gone;
+    client.socket.set_option(asio::ip::tcp::no_delay(false), gone);
+    for (beast::flat_buffer buffer; !gone;) {
+      Request request;
+      http::read(client.socket, buffer, request, gone);
+      for (const std::string_view part : {"HTTP/1.1 200 OK\r\nContent-Length: 2\r\n\r\n", "{}"}) {
+        if (!gone) asio::write(client.socket, asio::buffer(part), gone);
+      }
+    }
+  };
+  const auto listener = lab::Listener::open(0, talk).value();
+  const Config config =
+      parse_config(fmt::format("url = 'http://127.0.0.1:{}/v2/models/m'", listener->port()))
+          .value();
+  const auto client = open_client(config, {}).value();
+  // Each would take 40 ms. A busy machine may slow a few.
+  int quick = 0;
+  for (int call = 0; call < 20; ++call) {
+    const auto start = std::chrono::steady_clock::now();
+    ASSERT_TRUE(client->probe());
+    quick += std::chrono::steady_clock::now() - start < 35ms ? 1 : 0;
+  }
+  EXPECT_GE(quick, 5);
 }
 
 }  // namespace

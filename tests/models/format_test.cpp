@@ -33,6 +33,22 @@ TEST(OpenpiFormat, ReadsWhatItsOwnServerWrites) {
   EXPECT_EQ(openpi::unpack(kOpenpiReply).value().front(), actions({2, 2}, {1, 1, 1, 1}));
 }
 
+TEST(OpenpiFormat, ReadsAVersionThatIsANumberOrANumpyScalar) {
+  const auto version = [](const std::string& value) {
+    return openpi::unpack("\x81\xa1v" + value).value().at(0).strings.at(0);
+  };
+  EXPECT_EQ(version("\xcb\x3f\xf8\0\0\0\0\0\0"s), "1.5");
+  EXPECT_EQ(version("\x82\xc4\x0d__npgeneric__\xc3\xc4\x04"
+                    "data\x07"),
+            "7");
+}
+
+TEST(Excerpt, KeepsBothEndsOfALongComplaint) {
+  const std::string quoted = excerpt("cannot encode " + std::string(9000, 'x') + " as UTF-8");
+  EXPECT_THAT(quoted, AllOf(HasSubstr("cannot encode"), HasSubstr("as UTF-8")));
+  EXPECT_LT(quoted.size(), 500U);
+}
+
 TEST(OpenpiFormat, RefusesEveryTruncationAndAHugeClaimedSize) {
   for (std::size_t size = 0; size < kOpenpiReply.size(); ++size) {
     EXPECT_FALSE(openpi::unpack(kOpenpiReply.substr(0, size))) << size;
