@@ -19,8 +19,19 @@ loop should not spend.
   replaced by one with another version: the logs name the old version until 80.5 s and the new one
   from 81.5 s. Every promise was kept.
 - tritonclient 2.46 called `leash fake-model kserve` with binary and JSON inputs, and read its
-  replies, errors and metadata. That checks the format code, which the adapter shares. No real Triton
-  or KServe server was tried.
+  replies, errors and metadata. That checks the format code, which the adapter shares.
+- KServe's own `ModelServer` (Python, 0.20.0 at commit aaac4e2, on uvicorn), with a dummy model, drove four
+  robots for 62 s, with binary replies from one server and JSON from another. One was then replaced by
+  another version: the logs name the old one until 28.1 s and the new one from 31.9 s, and a robot pinned to
+  the new one stood until then. Every promise was kept. Neither Debian nor conda-forge had a server of this
+  protocol to install, and Triton was not tried. The trial found:
+  - With `--workers 2 --event-loop asyncio` it leaves Nagle's algorithm on, and writes the header and the
+    body apart. Two requests with an 8x8 image took 94-120 ms. Acknowledging at once (`TCP_QUICKACK`)
+    brought one request to 2-7 ms. The served fake turns Nagle off, so no test had shown it.
+  - It turns each tensor into a Python list. A call took 50-125 ms at 224x224 and 5-9 ms at 8x8, on a
+    crowded machine. It also decodes BYTES as UTF-8, so it refuses a JPEG.
+  - `--check` passed a plan of NaNs, and one of 150 steps, both of which relays drop. Cutting a long plan
+    short was rejected, since an oversized answer is also how a broken model shows itself.
 
 ## What failed
 
