@@ -65,7 +65,7 @@ Cluster start_relays(const Options& options, const fs::path& folder) {
     const std::string config = folder / fmt::format("relay-{}.toml", i);
     std::ofstream(config) << fmt::format(
         "name = 'relay-{0}'\naddress = '{1}'\nlisten = '{1}'\nrelays = '{2}'\n"
-        "keyring = 'keyring.toml'\nuplink = '{3}'\n",
+        "http = '127.0.0.1:0'\nkeyring = 'keyring.toml'\nuplink = '{3}'\n",
         i, cluster.addresses.back(), cluster.addresses.front(), options.uplink);
     const cpu_set_t cpu = reserve_cpu();
     cluster.relays.push_back(lab::Child::start("relay", "relay", [&]() -> Result<> {
