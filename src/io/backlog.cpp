@@ -1,5 +1,6 @@
 #include "io/backlog.h"
 
+#include "io/dtls.h"
 #include "io/socket.h"
 
 namespace leash::io {
@@ -8,11 +9,17 @@ namespace {
 // DTLS drops a packet that 64 later ones of its session have overtaken.
 constexpr std::uint32_t kMaxOvertaken = 44;
 
+bool is_piece(const Arrival& arrival) { return arrival.packet_bytes == kMaxPacketBytes; }
+
+// A dialler soon gives up on a hello and sends another. Answering those that have waited would keep
+// a busy relay busy, and bring no link up.
+bool is_hello(const Arrival& arrival) { return kind_of(arrival.bytes) == PacketKind::kHello; }
+
 }  // namespace
 
 void Backlog::take(const Arrival& arrival) {
   if (arrival.bytes.empty()) return;
-  const bool urgent = arrival.packet_bytes != kMaxPacketBytes;
+  const bool urgent = !is_piece(arrival) && !is_hello(arrival);
   if (urgent && (empty() || packets_waiting_from(arrival.from) <= kMaxOvertaken)) {
     return deliver_(arrival);
   }
@@ -49,13 +56,13 @@ void Backlog::pop() {
   waiting_.pop_front();
 }
 
-// A short packet that only waited its turn is still worth having.
+// A plan or a heartbeat that only waited its turn is still worth having.
 void Backlog::shed() {
   for (; !empty(); pop()) {
     const Arrival& oldest = waiting_.front().arrival;
-    if (oldest.packet_bytes == kMaxPacketBytes) {
+    if (is_piece(oldest)) {
       shed_packets_ += oldest.packets();
-    } else {
+    } else if (!is_hello(oldest)) {
       deliver_(oldest);
     }
   }

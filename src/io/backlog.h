@@ -1,5 +1,5 @@
 // Lets plans and heartbeats overtake frames. The kernel's queue serves in order of arrival, so a
-// socket empties it quickly, and the pieces of frames wait here for spare time.
+// socket empties it quickly, and the pieces of frames wait here for spare time. So do hellos.
 #pragma once
 
 #include <array>

@@ -2,6 +2,7 @@
 
 #include <gtest/gtest.h>
 
+#include "io/dtls.h"
 #include "io/socket.h"
 
 namespace leash::io {
@@ -57,6 +58,22 @@ TEST_F(Backlogs, OnlyFramesAreShedAfterALongWait) {
   backlog.serve(1s);
   EXPECT_EQ(delivered, "hB");
   EXPECT_EQ(backlog.shed_packets(), 46U);
+}
+
+TEST_F(Backlogs, HellosWaitForSpareTimeAndAreShedOnceStale) {
+  std::string hello;
+  Dtls::dial(derive_key(random_secret(), {.name = "robot"}), hello);
+  backlog.take({{.port = 1}, hello, hello.size()});
+  arrive(2, 'p', 300);
+  backlog.serve(1s);
+  EXPECT_EQ(delivered, std::string({'p', hello.front()}));
+
+  delivered.clear();
+  backlog.take({{.port = 1}, hello, hello.size()});
+  time += Backlog::kMaxWait + 1us;
+  backlog.serve(1s);
+  EXPECT_EQ(delivered, "");
+  EXPECT_TRUE(backlog.empty());
 }
 
 TEST_F(Backlogs, HoldBoundedBytes) {
