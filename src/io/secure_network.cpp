@@ -4,6 +4,7 @@
 #include <boost/container/small_vector.hpp>
 #include <cassert>
 #include <map>
+#include <memory_resource>
 #include <unordered_map>
 #include <utility>
 #include <vector>
@@ -249,9 +250,11 @@ class SecureNetwork::Links {
   std::unique_ptr<Acceptor> acceptor_;
   wire::Node* node_ = nullptr;
   std::underlying_type_t<LinkId> last_id_ = 0;
-  std::unordered_map<LinkId, Link> links_;
-  std::unordered_map<Address, boost::container::small_vector<Link*, 2>>
-      by_address_;                                   // Last used first.
+  std::pmr::unsynchronized_pool_resource side_by_side_;  // So that look-ups touch few pages.
+  std::pmr::unordered_map<LinkId, Link> links_{&side_by_side_};
+  // Last used first.
+  std::pmr::unordered_map<Address, boost::container::small_vector<Link*, 2>> by_address_{
+      &side_by_side_};
   std::map<NodeName, std::vector<Link*>> accepted_;  // Oldest first.
   Link* last_heard_ = nullptr;
   std::array<char, kMaxPacketBytes> opened_{};

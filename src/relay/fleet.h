@@ -4,6 +4,7 @@
 #include <cstdint>
 #include <functional>
 #include <map>
+#include <memory_resource>
 #include <string>
 #include <unordered_map>
 
@@ -37,7 +38,9 @@ class Fleet {
   [[nodiscard]] ServerLink* server(LinkId link);
   [[nodiscard]] std::map<std::string, Pool>& pools() { return pools_; }
   [[nodiscard]] const std::map<std::string, Pool>& pools() const { return pools_; }
-  [[nodiscard]] const std::unordered_map<LinkId, ServerLink>& servers() const { return servers_; }
+  [[nodiscard]] const std::pmr::unordered_map<LinkId, ServerLink>& servers() const {
+    return servers_;
+  }
   // The servers that lent this relay a slot at the last sweep.
   [[nodiscard]] int lenders() const { return lenders_; }
 
@@ -49,11 +52,14 @@ class Fleet {
   Duration max_wait_;
   Counts& counts_;
   Random random_;
-  std::unordered_map<LinkId, RobotLink> robots_;
+  // Pacing walks them all. From the common heap, each would lie between sessions on a page of its
+  // own.
+  std::pmr::unsynchronized_pool_resource side_by_side_;
+  std::pmr::unordered_map<LinkId, RobotLink> robots_{&side_by_side_};
   std::unordered_map<std::string, RobotLink*> robots_by_name_;
   // A new handshake ends the old link just before the new one comes up, and must refill nothing.
   std::pair<std::string, Allowance> last_gone_;
-  std::unordered_map<LinkId, ServerLink> servers_;
+  std::pmr::unordered_map<LinkId, ServerLink> servers_{&side_by_side_};
   std::map<std::string, Pool> pools_;  // By pinned version. The empty one is always there.
   std::map<std::string, int> slots_by_version_;
   int lenders_ = 0;
