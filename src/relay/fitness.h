@@ -5,7 +5,9 @@
 #include <string>
 
 #include "base/random.h"
+#include "base/time.h"
 #include "guard/units.h"
+#include "wire/respite.h"
 
 namespace leash::relay {
 
@@ -14,10 +16,14 @@ class Fitness {
   // Many lenders are never all silent for long, so their silence is believed sooner.
   void on_server_heard(Instant now, int lenders) {
     const Duration patience = lenders >= 8 ? 110ms : 900ms;
-    deaf_from_ = now + patience;
+    deaf_from_ = now + patience + respite_;
   }
 
+  // A respite costs no metres, so it is asked for well before any work is given up.
   void on_load(double busy_share) {
+    const Duration step = from_seconds(kRespiteGainS * (busy_share - kComfortable));
+    respite_ =
+        std::clamp<Duration>(respite_ + std::max(step, -kRespiteFall), 0s, wire::kMaxRespite);
     if (busy_share > kOverloaded) {
       usable_ = std::max(0.1, usable_ * 0.9);
     } else if (busy_share < kRecovered) {
@@ -33,6 +39,7 @@ class Fitness {
   // The share of its present work that the relay can keep up with.
   [[nodiscard]] double usable() const { return usable_; }
   [[nodiscard]] bool overloaded() const { return usable_ < 1; }
+  [[nodiscard]] Duration respite() const { return respite_; }
 
   // Always the same robots, so the others are left in peace.
   [[nodiscard]] bool turns_away(const std::string& robot) const {
@@ -42,10 +49,15 @@ class Fitness {
  private:
   static constexpr double kOverloaded = 0.92;
   static constexpr double kRecovered = 0.8;
+  static constexpr double kComfortable = 0.7;
+  static constexpr double kRespiteGainS = 0.4;
+  // Slowly, since nodes hear of a shorter respite only when the longer one is over.
+  static constexpr Duration kRespiteFall = 50ms;
 
   Instant deaf_from_ = Instant::min();
   Instant draining_since_ = kNever;
   double usable_ = 1;
+  Duration respite_{};
 };
 
 }  // namespace leash::relay

@@ -206,6 +206,8 @@ class Relay::Logic {
     wire::Need& need = *message.mutable_need() = fleet_.place(now, server);
     need.set_offer_sent_us(offer.sent_us());
     need.set_closed(fitness_.draining());
+    server.respite = fitness_.respite();
+    need.set_respite_ms(server.respite / 1ms);
     server.channel.send(message);
     server.directory_feed.serve(now, offer.directory_digest(), mesh_.directory(), server.channel);
   }
@@ -229,7 +231,7 @@ class Relay::Logic {
   }
 
   void echo(Instant now, RobotLink& robot, bool unasked) {
-    robot.send_echo(welcome(now, robot), send_from(now, robot), unasked);
+    robot.send_echo(welcome(now, robot), send_from(now, robot), fitness_.respite(), unasked);
   }
 
   // Tells the robot at once if it should send other frames than it was last told to.

@@ -39,6 +39,8 @@ bool RobotLink::on_heartbeat(Instant now, wire::Heartbeat& beat) {
   if (beat.sent_us() < last_.sent_us()) return true;
   heard_ = now;
   if (beat.has_telemetry()) telemetry_.reset(beat.release_telemetry());
+  profile_ = beat.profile();
+  beat.clear_profile();
   last_.Swap(&beat);
   if (attached()) read_lease(now);
   return true;
@@ -77,7 +79,7 @@ bool RobotLink::on_frame(Instant now, wire::Frame& frame) {
 }
 
 void RobotLink::send_echo(wire::Welcome welcome, std::optional<RobotInstant> send_from,
-                          bool unasked) {
+                          Duration respite, bool unasked) {
   wire::Envelope message;
   wire::Echo& echo = *message.mutable_echo();
   echo.set_heartbeat_sent_us(last_.sent_us());
@@ -86,6 +88,9 @@ void RobotLink::send_echo(wire::Welcome welcome, std::optional<RobotInstant> sen
   echo.set_credit_ms(static_cast<std::int32_t>(pace.credit_s * 1e3));
   echo.set_epoch(last_.epoch());
   echo.set_in_turn(send_from.has_value() && pace.in_turn);
+  if (echo.in_turn()) respite = 0s;
+  echo.set_respite_ms(respite / 1ms);
+  respite_ = unasked ? std::max(respite_, respite) : respite;
   if (send_from) echo.set_send_from_us(send_from->time_since_epoch().count());
   channel.send(message);
   // A robot that is not sending frames will not ask again for a while.
@@ -119,7 +124,7 @@ void RobotLink::note(TimelineEvent::Kind kind, Instant now, std::uint64_t frame,
 bool RobotLink::wanting(Instant now) const {
   return attached() && !allowance.exhausted() && last_.motion() != wire::PARKED &&
          last_.motion() != wire::HALTED &&
-         now - heard_ <= (last_.in_turn() ? kSilenceInTurn : kSilenceWaiting);
+         now - heard_ <= (last_.in_turn() ? kSilenceInTurn : kSilenceWaiting) + 2 * respite_;
 }
 
 Duration RobotLink::frame_period() const {

@@ -43,7 +43,8 @@ class RobotLink {
   bool on_heartbeat(Instant now, wire::Heartbeat& beat);
   // Takes the frame's bytes. False if it is not a new frame of this attachment.
   bool on_frame(Instant now, wire::Frame& frame);
-  void send_echo(wire::Welcome welcome, std::optional<RobotInstant> send_from, bool unasked);
+  void send_echo(wire::Welcome welcome, std::optional<RobotInstant> send_from, Duration respite,
+                 bool unasked);
   // Whether a plan for this frame could still be taken.
   [[nodiscard]] bool accepts(const wire::FrameId& frame) const;
   void send_plan(Instant now, const wire::Envelope& plan);
@@ -54,7 +55,7 @@ class RobotLink {
   [[nodiscard]] bool wanting(Instant now) const;
   [[nodiscard]] Instant heard() const { return heard_; }
   [[nodiscard]] const wire::Heartbeat& last() const { return last_; }
-  [[nodiscard]] const wire::Profile& profile() const { return last_.profile(); }
+  [[nodiscard]] const wire::Profile& profile() const { return profile_; }
   [[nodiscard]] std::optional<RobotInstant> told_send_from() const { return told_send_from_; }
   [[nodiscard]] double advanced_m() const { return last_.advanced_mm() / 1e3; }
   [[nodiscard]] Duration frame_period() const;
@@ -83,8 +84,11 @@ class RobotLink {
   [[nodiscard]] Duration delivery() const;
 
   wire::Heartbeat last_;
+  wire::Profile
+      profile_;  // Taken out of it: pacing reads it often, and a pointer costs a cache miss.
   std::shared_ptr<const wire::Telemetry> telemetry_;
   Instant heard_;
+  Duration respite_{};  // The longest that it has been asked for since.
   Instant planned_at_ = Instant::min();
   std::uint64_t planned_frame_ = 0;
   std::uint64_t echoes_ = 0;

@@ -81,7 +81,7 @@ std::optional<Job> ServerLink::finish(std::uint64_t request) {
 }
 
 bool ServerLink::serving(Instant now) const {
-  return serving_ && now - heard_ <= (lent_ > 0 ? kLenderSilence : kBystanderSilence);
+  return serving_ && now - heard_ <= (lent_ > 0 ? kLenderSilence : kBystanderSilence) + 2 * respite;
 }
 
 ServerView ServerLink::view(Instant now) const {

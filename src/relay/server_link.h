@@ -63,6 +63,7 @@ class ServerLink {
   Reputation reputation;
   Pool* pool = nullptr;
   bool benched = false;  // It gets only probes.
+  Duration respite{};    // That it was last asked for.
   Instant probed = Instant::min();
   IdleHook idle_hook;
   const void* idle_list = nullptr;  // The one that the hook was last put in.

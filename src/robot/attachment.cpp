@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <tuple>
 
+#include "wire/respite.h"
 #include "wire/stamp.h"
 
 namespace leash::robot {
@@ -20,8 +21,11 @@ constexpr Duration kMaintenancePeriod = 250ms;
 // Slots follow robots, so a relay that has none gets this long to attract some.
 constexpr Duration kEmptyPatience = 1s;
 constexpr Duration kFirstChoice = 100ms;
+
 // A standby that has missed two heartbeats is no refuge.
-constexpr Duration kStandbySilence = 2 * kStandbyPeriod + 100ms;
+bool has_lapsed(Instant now, const RelayLink& relay) {
+  return relay.echoes.echoed()[0] < now - 2 * (kStandbyPeriod + relay.respite) - 100ms;
+}
 
 }  // namespace
 
@@ -49,11 +53,12 @@ bool Attachment::on_echo(Instant now, RelayLink& from, const wire::Echo& echo) {
   const Instant sent = wire::to_instant(echo.heartbeat_sent_us());
   if (sent > now || echo.sequence() <= from.echo_sequence) return false;
   from.echo_sequence = echo.sequence();
-  const bool had_lapsed = from.echoes.echoed()[0] < sent - kStandbySilence;
+  const bool had_lapsed = has_lapsed(sent, from);
   from.echoes.on_echo(now, sent);
   if (echo.welcome() != from.welcome || had_lapsed) from.welcome_since = now;
   from.welcome = echo.welcome();
-  roster_.on_echo(now, from.link(), sent, echo.welcome() >= wire::SCANT);
+  from.respite = wire::respite_in(echo);
+  roster_.on_echo(now, from.link(), sent, echo.welcome() >= wire::SCANT, from.respite);
   return true;
 }
 
@@ -98,6 +103,7 @@ void Attachment::attach(Instant now, RelayLink& relay) {
   if (primary_ == LinkId{}) found_one_ = now;
   if (RelayLink* last = primary()) last->welcome_since = now;
   relay.welcome_since = now;
+  relay.respite = 0s;  // That was asked of a standby.
   primary_ = relay.link();
 }
 
@@ -105,12 +111,15 @@ Instant Attachment::next_heartbeat(const RelayLink& relay) const {
   const Instant sent = relay.echoes.last_sent();
   Duration period = in_turn_ ? kInTurnPeriod : kIdlePeriod;
   if (relay.link() != primary_) period = primary_ == LinkId{} ? kIdlePeriod : kStandbyPeriod;
+  period += relay.respite;
   const RelayLink* current = primary();
   const Instant overdue = current != nullptr ? current->echoes.overdue_at() : kNever;
-  if (overdue == kNever || sent > overdue + kProbingLasts) return sent + period;
+  if (overdue == kNever || sent > overdue + kProbingLasts + 2 * current->respite)
+    return sent + period;
   // Probes must not be what keeps a slow relay slow.
   const Duration probe =
-      std::max(in_turn_ ? kProbePeriod : kIdleProbePeriod, current->echoes.round_trip() / 2);
+      std::max(in_turn_ ? kProbePeriod : kIdleProbePeriod, current->echoes.round_trip() / 2) +
+      current->respite / 2;
   return std::min(sent + period, std::max(overdue, sent + probe));
 }
 
@@ -135,7 +144,7 @@ const RelayLink* Attachment::primary() const {
 RelayLink* Attachment::standby(Instant now) {
   RelayLink* best = nullptr;
   for (RelayLink& relay : links_) {
-    if (relay.link() == primary_ || relay.echoes.echoed()[0] < now - kStandbySilence) continue;
+    if (relay.link() == primary_ || has_lapsed(now, relay)) continue;
     if (best == nullptr ||
         std::tie(relay.welcome, relay.rank) > std::tie(best->welcome, best->rank)) {
       best = &relay;
@@ -150,7 +159,7 @@ bool Attachment::primary_has_failed(Instant now, const RelayLink& witness) const
   // all of those probes but the last.
   const auto& [newest, middle, oldest] = witness.echoes.echoed();
   return oldest > own.echoed()[0] && oldest >= own.overdue_at() - own.patience() &&
-         now >= middle + own.patience() && newest >= now - kStandbySilence;
+         now >= middle + own.patience() && !has_lapsed(now, witness);
 }
 
 void Attachment::forget(LinkId link) {

@@ -25,6 +25,7 @@ struct RelayLink {
   std::uint64_t directory_digest = 0;
   wire::Welcome welcome = wire::CLOSED;
   Instant welcome_since;  // Or since the robot attached to it or left it, if that is later.
+  Duration respite{};
 
   [[nodiscard]] LinkId link() const { return channel.link(); }
 };

@@ -2,19 +2,21 @@
 
 #include <algorithm>
 
+#include "wire/respite.h"
 #include "wire/stamp.h"
 
 namespace leash::server {
 
 bool Borrower::can_borrow(Instant now) const {
-  const bool silent = now - kSlotLease - 2 * round_trip > unanswered_since;
+  const bool silent = now - kSlotLease - 2 * round_trip - wire::respite_in(need) > unanswered_since;
   return echoed && !silent && !need.closed();
 }
 
 Instant Borrower::next_offer(bool holds_a_slot) const {
-  if (!holds_a_slot) return offered + kBystanderOfferPeriod;
-  if (unanswered_since == kNever) return offered + kLenderOfferPeriod;
-  return offered + std::min(kRepeatOffer + round_trip, kLenderOfferPeriod);
+  const Duration respite = wire::respite_in(need);
+  if (!holds_a_slot) return offered + kBystanderOfferPeriod + respite;
+  if (unanswered_since == kNever) return offered + kLenderOfferPeriod + respite;
+  return offered + std::min(kRepeatOffer + round_trip, kLenderOfferPeriod) + respite / 2;
 }
 
 void Borrower::on_offered(Instant now) {

@@ -7,6 +7,7 @@
 #include "server/borrower.h"
 #include "server/lending.h"
 #include "server/slots.h"
+#include "wire/respite.h"
 #include "wire/roster.h"
 #include "wire/stamp.h"
 
@@ -152,7 +153,8 @@ class Server::Logic {
 
   void on_need(Instant now, Borrower& from, const wire::Need& need) {
     if (!from.on_need(now, need)) return;
-    roster_.on_echo(now, from.link(), wire::to_instant(need.offer_sent_us()), !need.closed());
+    roster_.on_echo(now, from.link(), wire::to_instant(need.offer_sent_us()), !need.closed(),
+                    wire::respite_in(need));
   }
 
   void on_request(Instant now, Borrower& from, const wire::Request& request) {

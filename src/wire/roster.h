@@ -27,7 +27,7 @@ class Roster {
   void on_link_down(LinkId link);
   // The relay echoed a heartbeat that left at `sent`. One that is not `welcoming` is kept for a
   // while, but does not count toward those wanted.
-  void on_echo(Instant now, LinkId link, Instant sent, bool welcoming);
+  void on_echo(Instant now, LinkId link, Instant sent, bool welcoming, Duration respite = 0s);
   void on_directory(const Directory& directory);
 
   // Dials and closes; call it a few times a second. `in_use` is closed only if it falls silent.
@@ -51,6 +51,7 @@ class Roster {
     Instant newest_echo = Instant::min();  // When its heartbeat left.
     Instant echoed;                        // Both start at the dial.
     Instant welcomed;
+    Duration respite{};
   };
 
   Known* find(LinkId link);

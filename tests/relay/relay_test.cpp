@@ -81,6 +81,27 @@ class RelayTest : public testing::Test {
     return static_cast<double>(least) / static_cast<double>(time / kTickPeriod);
   }
 
+  // Runs for that long with relay-0 that busy, and gives the datagrams that it received.
+  std::uint64_t load_for(double busy_share, Duration time) {
+    const std::uint64_t before = relays_[0].port.received();
+    for (Duration passed{}; passed < time; passed += 250ms) {
+      relays_[0].relay.on_load(board_.now(), busy_share);
+      board_.run_for(250ms);
+    }
+    return relays_[0].port.received() - before;
+  }
+
+  void park_all() {
+    for (rig::TestRobot& robot : robots_) robot.pilot().set_instruction(board_.now(), "");
+  }
+
+  [[nodiscard]] std::vector<Epoch> epochs() {
+    std::vector<Epoch> all;
+    all.reserve(robots_.size());
+    for (rig::TestRobot& robot : robots_) all.push_back(robot.pilot().epoch());
+    return all;
+  }
+
   [[nodiscard]] View view(int relay = 0) const { return relays_[relay].relay.view(board_.now()); }
 
   [[nodiscard]] std::size_t calls() const {
@@ -258,17 +279,51 @@ TEST_F(RelayTest, AnOverloadedRelaySendsRobotsElsewhereAndTakesThemBackOnceWell)
   start(2, 16, 16);
   const std::size_t before = view(0).robots.size();
   ASSERT_GT(before, 3);
-  const auto load_for = [&](double busy_share, Duration time) {
-    for (Duration passed{}; passed < time; passed += 250ms) {
-      relays_[0].relay.on_load(board_.now(), busy_share);
-      board_.run_for(250ms);
-    }
-  };
   load_for(1.0, 8s);
   EXPECT_LT(view(0).robots.size(), before / 2);
   load_for(0.3, 10s);
   EXPECT_EQ(view(0).robots.size(), before);
   EXPECT_GT(least_fresh_share(5s), 0.9);
+}
+
+TEST_F(RelayTest, ABusyRelayHearsLessOftenFromIdleNodesAndLosesNone) {
+  start(2, 16, 16);
+  park_all();
+  load_for(0.5, 5s);
+  const std::vector<Epoch> settled = epochs();
+  const std::uint64_t usual = load_for(0.5, 10s);
+  load_for(0.9, 5s);
+  EXPECT_LT(load_for(0.9, 10s), usual / 2);
+  for (const ServerView& server : view().servers) EXPECT_EQ(server.health, ServerHealth::kWell);
+  load_for(0.5, 5s);
+  EXPECT_GT(load_for(0.5, 10s), usual * 9 / 10);
+  EXPECT_EQ(epochs(), settled);
+}
+
+TEST_F(RelayTest, ABusyRelayStillGivesEveryRobotItsTurns) {
+  start(1, 1, 8);
+  load_for(0.9, 5s);
+  EXPECT_GT(least_fresh_share(60s), 0.2);
+}
+
+TEST_F(RelayTest, RobotsThatDriveLeaveABusyRelayAtOnceWhenItDies) {
+  start(2, 16, 8);
+  load_for(0.9, 5s);
+  ASSERT_FALSE(view(0).robots.empty());
+  relays_[0].port.unplug();
+  board_.run_for(300ms);
+  EXPECT_EQ(view(1).robots.size(), 8);
+  EXPECT_GT(least_fresh_share(5s), 0.8);
+}
+
+TEST_F(RelayTest, ParkedRobotsLeaveABusyRelayWithinThreeSecondsWhenItDies) {
+  start(2, 8, 8);
+  park_all();
+  load_for(0.9, 5s);
+  ASSERT_FALSE(view(0).robots.empty());
+  relays_[0].port.unplug();
+  board_.run_for(3s);
+  EXPECT_EQ(view(1).robots.size(), 8);
 }
 
 TEST_F(RelayTest, ARelayAddedUnderLoadTakesAShare) {

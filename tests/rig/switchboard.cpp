@@ -35,6 +35,7 @@ void Port::send(LinkId link, std::string_view bytes) {
     board_.after(std::max(kHop, far.held_until_ - board_.now()),
                  [&far, link, datagram = std::string(bytes.substr(at, wire::kMaxDatagramBytes))] {
                    if (far.node_ == nullptr || !far.links_.contains(link)) return;
+                   ++far.received_;
                    far.node_->on_datagram(far.board_.now(), link, datagram);
                  });
   }

@@ -27,6 +27,8 @@ class Port final : public wire::Network {
   // Datagrams for this node wait until then, and come all at once.
   void hold_until(Instant time) { held_until_ = time; }
 
+  [[nodiscard]] std::uint64_t received() const { return received_; }
+
   LinkId dial(const std::string& address) override;
   void close(LinkId link) override { links_.erase(link); }
   void send(LinkId link, std::string_view bytes) override;
@@ -41,6 +43,7 @@ class Port final : public wire::Network {
   wire::Node* node_ = nullptr;
   std::map<LinkId, Port*> links_;  // The far end is null until the handshake is done.
   Instant held_until_{};
+  std::uint64_t received_ = 0;
 };
 
 class Switchboard {
