@@ -5,7 +5,8 @@
 //   report = guard.tick(clock(), senses);
 //   if (report.command) { send it to the base;  guard.sent(clock()); }
 //   hand the report to the control thread, and wake that if report.notable.
-// The log is written from the reports, so none may be lost: with no room for one, skip the tick.
+// The log is written from the reports, so none that is notable or moves the robot may be lost: with
+// no room for one, skip the tick.
 #pragma once
 
 #include <array>

@@ -99,12 +99,11 @@ class RobotHost::Control final : private robot::PilotPorts {
   [[nodiscard]] Instant now() const { return loop_.clock().now(); }
 
   void start(std::optional<Instant> a_capture) {
-    const guard::TickGrid grid{robot::tick_origin(now(), a_capture, options_.limits)};
-    ticks_.emplace(loop_.clock(), options_.limits, grid, base_, doorbell_);
+    ticks_.emplace(loop_.clock(), options_.limits, a_capture, base_, doorbell_);
     const robot::PilotSettings settings{.robot = options_.name,
                                         .boot = boot_,
                                         .limits = options_.limits,
-                                        .grid = grid,
+                                        .grid = ticks_->grid(),
                                         .model_version = options_.model_version};
     robot::PilotPorts& ports = *this;
     robot_.emplace(now(), settings, options_.relays, ports, network_, entropy());

@@ -2,6 +2,8 @@
 #pragma once
 
 #include <boost/lockfree/spsc_queue.hpp>
+#include <latch>
+#include <optional>
 #include <thread>
 
 #include "guard/guard.h"
@@ -14,9 +16,12 @@ namespace leash::host {
 // One other thread gives it orders and takes its reports.
 class TickThread {
  public:
+  // Returns once the thread runs, and has placed its ticks to suit a camera with that capture time.
   // `doorbell` rings when reports should be taken without delay.
-  TickThread(const io::Clock& clock, const guard::Limits& limits, guard::TickGrid grid,
+  TickThread(const io::Clock& clock, const guard::Limits& limits, std::optional<Instant> a_capture,
              MotorBase& base, Doorbell& doorbell);
+
+  [[nodiscard]] guard::TickGrid grid() const { return grid_; }
 
   // False if there is no room.
   bool order(const guard::Order& order) { return orders_.push(order); }
@@ -24,22 +29,28 @@ class TickThread {
   // The system granted it real-time priority.
   [[nodiscard]] bool urgent() const { return urgent_; }
 
-  // Ten seconds of ticks. The log is written from the reports, so with no room there is no tick.
-  static constexpr std::size_t kMaxReports = 500;
+  // Five seconds of ticks. With so many reports untaken, every lease has ended.
+  static constexpr std::size_t kBacklog = 250;
+  // The log is written from the reports, so with no room there is no tick.
+  static constexpr std::size_t kMaxReports = 2 * kBacklog;
 
  private:
-  void run(const std::stop_token& stop);
-  guard::Report tick();
+  void begin(const guard::Limits& limits, std::optional<Instant> a_capture);
+  void run(const std::stop_token& stop, guard::Guard guard);
+  guard::Report tick(guard::Guard& guard);
+  void hand_over(const guard::Report& report);
 
   const io::Clock& clock_;
   MotorBase& base_;
   Doorbell& doorbell_;
-  guard::Guard guard_;
   boost::lockfree::spsc_queue<guard::Order, boost::lockfree::capacity<8>> orders_;
   boost::lockfree::spsc_queue<guard::Report, boost::lockfree::capacity<kMaxReports>> reports_;
   bool commanded_ = false;  // On the last tick.
+  // The thread sets these two before it has begun.
+  guard::TickGrid grid_;
+  bool urgent_ = false;
+  std::latch begun_{1};
   std::jthread thread_;
-  bool urgent_;
 };
 
 }  // namespace leash::host

@@ -1,0 +1,89 @@
+#include "host/robot/tick_thread.h"
+
+#include <gtest/gtest.h>
+
+#include <atomic>
+#include <thread>
+
+#include "site/site.h"
+
+namespace leash::host {
+namespace {
+
+using test::eventually;
+
+// It moves only while the tick thread sleeps, and stands still at `end` until that is raised.
+class SteppedClock final : public io::Clock {
+ public:
+  [[nodiscard]] Instant now() const override {
+    if (std::this_thread::get_id() != maker_) now_ = now_.load() + first_wait.exchange(0s);
+    return now_;
+  }
+  [[nodiscard]] WallTime wall() const override { return {}; }
+  void sleep_until(Instant time) const override {
+    while (time > end.load()) std::this_thread::sleep_for(1ms);
+    now_ = std::max(now_.load(), time);
+  }
+
+  std::atomic<Instant> end = Instant();
+  mutable std::atomic<Duration> first_wait = 0us;  // Of the new thread, for a core.
+
+ private:
+  std::thread::id maker_ = std::this_thread::get_id();
+  mutable std::atomic<Instant> now_ = Instant();
+};
+
+struct CountingBase final : MotorBase {
+  guard::Senses sense() override { return {.base_at_rest = true, .local_stop = button}; }
+  void send(const guard::Command& command) override { gaps += command.tick != commands++ ? 1 : 0; }
+
+  std::atomic<bool> button = false;
+  std::atomic<Tick> commands = 0;
+  std::atomic<int> gaps = 0;
+};
+
+class TickThreadTest : public testing::Test {
+ protected:
+  void start() { ticks.emplace(clock, guard::Limits{}, std::nullopt, base, doorbell_); }
+  bool runs_through(Tick tick) {
+    clock.end = ticks->grid().start_of(tick);
+    return eventually([&] { return base.commands == tick + 1; });
+  }
+  void TearDown() override {
+    ticks->order({.shut_down = true});
+    clock.end = kNever;
+    ticks.reset();
+  }
+
+  SteppedClock clock;
+  CountingBase base;
+  std::optional<TickThread> ticks;
+
+ private:
+  io::Loop loop_;
+  Doorbell doorbell_{loop_, [] {}};
+};
+
+TEST_F(TickThreadTest, NoTickFallsDueWhileTheNewThreadWaitsForACore) {
+  clock.first_wait = 700ms;
+  start();
+  EXPECT_TRUE(runs_through(5));
+  EXPECT_EQ(base.gaps, 0);
+}
+
+TEST_F(TickThreadTest, GoesOnWhileNobodyTakesItsReportsAndKeepsThoseThatMatter) {
+  constexpr Tick kMinute = 60s / kTickPeriod;
+  start();
+  ASSERT_TRUE(runs_through(kMinute));
+  base.button = true;
+  ASSERT_TRUE(runs_through(2 * kMinute));
+  EXPECT_EQ(base.gaps, 0);
+
+  guard::Report last;
+  while (ticks->take_report(last)) EXPECT_EQ(last.skipped, 0);
+  EXPECT_TRUE(last.local_stop);
+  EXPECT_EQ(last.tick, kMinute + 1);
+}
+
+}  // namespace
+}  // namespace leash::host
