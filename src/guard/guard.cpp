@@ -124,8 +124,9 @@ Command Guard::next_command(Tick tick) const {
 Instant Guard::accept_by(const Command& next, bool starts) const {
   Instant by = next.valid_until;
   if (starts) by = std::min(by, running_.captured + limits_.accept_within);
-  if (last_.velocity != Velocity{}) by = std::min(by, lapses_at_ + kLapseBridged);
-  return by;
+  if (last_.velocity == Velocity{}) return by;
+  // Once the tick is over, the base is braking from the last command, whatever the lease.
+  return std::min({by, lapses_at_ + kLapseBridged, grid_.start_of(next.tick + 1)});
 }
 
 }  // namespace leash::guard

@@ -222,6 +222,13 @@ TEST_F(GuardTest, ACommandIsVoidOnceTheBaseHasBrakedByItselfForNearlyATick) {
   EXPECT_EQ(command().accept_by, running.expires + 19ms);
 }
 
+TEST_F(GuardTest, ACommandForAMovingBaseIsVoidOnceItsTickIsOver) {
+  get_going();
+  const Command last = command();
+  EXPECT_EQ(tick(kMoving, 0ms, kTickPeriod + 1us).command.value().accept_by, last.valid_until);
+  EXPECT_TRUE(tick().sent_late);
+}
+
 TEST_F(GuardTest, OfTwoDueOnOneTickTheNewerStarts) {
   get_going();
   give(schedule(11));
