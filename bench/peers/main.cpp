@@ -38,7 +38,8 @@ Result<int> run(const std::string& file, const std::string& dir, Peer peer) {
         return report::conclude({dir}).map([&](const audit::Report& report) {
           fmt::print("{}", report::to_text({report}));
           for (const std::string& crash : outcome.crashes) fmt::print("Crashed: {}\n", crash);
-          return report.broken_promises == 0 && outcome.crashes.empty() ? 0 : 1;
+          if (report.broken_promises > 0) return 1;
+          return outcome.crashes.empty() ? 0 : 3;
         });
       });
 }

@@ -40,7 +40,8 @@ struct Verdict {
     for (const std::string& crash : crashes) fmt::print("Crashed: {}\n", crash);
     const bool kept = std::ranges::all_of(
         reports, [](const audit::Report& report) { return report.broken_promises == 0; });
-    return kept && crashes.empty() ? Exit::kWell : Exit::kBrokenPromise;
+    if (!kept) return Exit::kBrokenPromise;
+    return crashes.empty() ? Exit::kWell : Exit::kNodeCrashed;
   }
 };
 

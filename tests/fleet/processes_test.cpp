@@ -4,6 +4,7 @@
 #include <unistd.h>
 
 #include <csignal>
+#include <fstream>
 #include <thread>
 
 #include "fleet/small_fleet.h"
@@ -57,6 +58,32 @@ TEST(Run, TellsOfANodeThatCrashes) {
   EXPECT_TRUE(outcome.crashes[0].starts_with("pool:1 exited with status 1")) << outcome.crashes[0];
   EXPECT_EQ(or_throw(report::conclude({dir.path()})).crashes.size(), 1);
 }
+
+// Runs the program, and kills one of its nodes from outside the scenario.
+int status_after_crash_of(const std::string& title) {
+  const log::rig::ScratchFolder dir;
+  const fs::path scenario = dir.path() / "fleet.toml";
+  const fs::path out = dir.path() / "out";
+  or_throw(records::write_text(scenario, small_fleet().text));
+  Child run = or_throw(Child::start("leash", "run", [&]() -> Result<> {
+    execl(LEASH_PROGRAM, "leash", "run", scenario.c_str(), "--out", out.c_str(), nullptr);
+    return fail("cannot start {}", LEASH_PROGRAM);
+  }));
+  wait_for_robot(out, "pickers:3");
+  std::ifstream children(fmt::format("/proc/{0}/task/{0}/children", run.pid()));
+  for (pid_t child = 0; children >> child;) {
+    std::string name;
+    std::ifstream(fmt::format("/proc/{}/comm", child)) >> name;
+    if (name == title && kill(child, SIGKILL) == 0) break;
+  }
+  return run.wait().exit_code;
+}
+
+TEST(Run, ACrashThatBreaksNoPromiseHasItsOwnStatus) {
+  EXPECT_EQ(status_after_crash_of("leash-server"), 3);
+}
+
+TEST(Run, ARobotsCrashIsABrokenPromise) { EXPECT_EQ(status_after_crash_of("leash-robot"), 1); }
 
 TEST(Run, LeavesTheFolderOfARunningOneAlone) {
   const log::rig::ScratchFolder dir;
