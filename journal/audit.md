@@ -26,7 +26,8 @@ the log's own count would let a hung loop excuse itself. So the physics finds th
 16 silent ticks are allowed after each freeze.
 
 The bare timer records each wake that is over 1 ms late. Letting all of those excuse a tick would
-excuse nearly anything on a busy host, so it takes 5 ms, on the same host, at that tick.
+excuse nearly anything on a busy host, so it takes 8 ms, on the same host, at that tick.
+[stalls.md](stalls.md) has the one exception.
 
 ## Speed
 

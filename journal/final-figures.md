@@ -60,6 +60,5 @@ Commit bfbc122, seed 41, one at a time and ahead of other work: `empty` 0.221 (1
 `lossy` 0.222.
 
 One run of 400 robots on six cores, with 24 busy loops beside them, reported 20 broken promises. Its
-records were deleted before they were read, and six more such runs broke none. A run on two cores
-without real-time priority has shown missed ticks that the bare timer did not excuse, which may be
-the same thing.
+records were deleted before they were read, and six more such runs broke none. The likely cause is in
+[stalls.md](stalls.md).

@@ -62,7 +62,7 @@ about as far as Leash it is much cheaper, without TLS: 4.0 with turns, and 0.46 
 - Tuned HAProxy drove 2,856 m on the uneven scenario while tuning (seed 101, two fleets at once) and
   2,233 m in the comparison (five at once). The higher figure is the fair one to divide by: 2.5x.
 - One tuning run of the real board, with resending, broke one promise. Its records were not kept, so
-  the cause is unknown. `compare.py` now prints the audit's findings.
+  the cause is not certain: see [stalls.md](stalls.md). `compare.py` now prints the audit's findings.
 - The first TLS runs collapsed (0.037 with four threads, nothing with one), and were thrown out as
   unfair. Robots opened a new connection for each frame while HAProxy was still busy with earlier
   handshakes. They now open one at a time.

@@ -128,7 +128,7 @@ TEST(Bounded, ASkippedTickIsExcusedOnlyByAFreezeOrAHoldUpAtThatTime) {
   const auto row = run.first(Source::kStop, 4500ms);
   const Duration at = row->at;
   run.robot().motors.erase(row);
-  run.host.hold_ups = {{at - 200ms, 30ms}, {at, 2ms}};
+  run.host.hold_ups = {{at - 200ms, 30ms}, {at, 7ms}};
   Report report = run.audit();
   EXPECT_TRUE(breaks(report, kBounded, "was skipped"));
   EXPECT_EQ(report.broken_promises, 1);
@@ -173,6 +173,38 @@ TEST(Bounded, ACommandThatTheBaseDiscardedIsAMissedTick) {
   const Report report = run.audit();
   EXPECT_EQ(report.broken_promises, 0);
   EXPECT_EQ(report.verdict.held_up_ticks, 1);
+}
+
+TEST(Bounded, AShortStallExcusesOnlyAFirstCommandThatItCarriedPastTheAgeLimit) {
+  struct Case {
+    const char* name;
+    std::int64_t excused = 0;
+    Duration spare = 2300us;  // From the tick's start to the age limit.
+    records::HoldUp stall{500us, 2500us};
+    int row = 0;  // Of the plan.
+  };
+  for (const Case& one : {Case{.name = "as it happens", .excused = 1},
+                          Case{.name = "the stall was over", .stall = {-4ms, 3ms}},
+                          Case{.name = "the stall came afterwards", .stall = {4ms, 3ms}},
+                          Case{.name = "the timer was hardly late", .stall = {500us, 900us}},
+                          Case{.name = "the robot left no time to send", .spare = 1ms},
+                          Case{.name = "the frame was young enough", .spare = 5ms},
+                          Case{.name = "the plan had started", .row = 1}}) {
+    Doctor run;
+    const auto row = run.first(Source::kPlan, 5s) + one.row;
+    const Duration start = row->at;
+    std::ranges::find(run.robot().frames, row->frame, &records::Frame::frame)->captured =
+        row->sent + one.spare - 500ms;
+    row->at += 3ms;
+    row->sent += 3ms;
+    row->discarded = true;
+    run.host.hold_ups = {{start + one.stall.at, one.stall.late}};
+    const Report report = run.audit();
+    EXPECT_EQ(report.verdict.missed_ticks, 1) << one.name;
+    EXPECT_EQ(report.verdict.held_up_ticks, one.excused) << one.name;
+    EXPECT_NE(static_cast<bool>(breaks(report, kBounded, "too late for the base")), one.excused)
+        << one.name;
+  }
 }
 
 TEST(Bounded, ARealFreezeCountsItsTicksButNotTheSilenceAfterIt) {

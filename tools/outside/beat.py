@@ -4,13 +4,14 @@ from dataclasses import dataclass
 from itertools import pairwise
 
 from faults import ENDINGS
-from robot import Robot, on_run_clock
+from robot import PROMPT_US, Robot, on_run_clock
 from scenario import SECOND_US, TICK_US, micros
 from tables import Motor
 
 START_US = 10 * SECOND_US
 DRAIN_US = SECOND_US  # A drained robot has only to brake and to close its log.
 SILENT_TICKS = 16  # After a freeze the robot waits for its base to come to rest.
+SEND_US = 2000  # The least that a plan's first tick leaves for its command to reach the base.
 
 
 @dataclass
@@ -49,12 +50,28 @@ def excused(robot: Robot, start: int, end: int) -> bool:
         robot.faults.during(robot.name, ("pause",), start, end))
 
 
+def stalled_at_age_limit(robot: Robot, near: Motor, tick: int) -> bool:
+    """The tick was to start a plan just inside its age limit, and the host stalled in between."""
+    logged, before = (robot.records.log.get((near.boot, each), []) for each in (tick, tick - 1))
+    if len(logged) != 1 or logged[0].confirmed or logged[0].source != "plan":
+        return False
+    credit = logged[0].credit
+    if not credit or any(entry.credit and entry.credit.frame == credit.frame for entry in before):
+        return False
+    start = robot.tick_start(near._replace(tick=tick))
+    limit = robot.records.captures.get((near.boot, credit.frame), 0) + robot.scenario.accept_us
+    return SEND_US - PROMPT_US <= limit - start < TICK_US and robot.faults.stalled(
+        on_run_clock(start, near), on_run_clock(limit, near))
+
+
 def _check_gap(robot: Robot, last: Motor, ticks: int, missed: Missed) -> None:
     """The first tick of a gap needs an excuse, and so does one in each 17 after it."""
     missed.at_most += ticks
     missed.at_least += max(0, ticks - SILENT_TICKS)
     start = on_run_clock(robot.tick_start(last), last)
-    unexcused = SILENT_TICKS
+    # The base took that command or discarded it. Either way the robot falls silent.
+    stalled = any(stalled_at_age_limit(robot, last, last.tick + tick) for tick in (0, 1))
+    unexcused = -1 if stalled else SILENT_TICKS
     for tick in range(1, ticks + 1):
         at = start + tick * TICK_US
         unexcused = 0 if excused(robot, at, at + TICK_US) else unexcused + 1

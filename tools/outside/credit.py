@@ -2,7 +2,7 @@
 
 import json
 
-from beat import excused
+from beat import excused, stalled_at_age_limit
 from faults import DEATHS, DISK_FAULTS, ENDINGS, Span
 from motion import toward
 from robot import PROMPT_US, Lease, Robot, on_run_clock
@@ -109,7 +109,7 @@ def _left_late(robot: Robot, boot: str, tick: int) -> bool:
     # Something must have made it late.
     near = min(robot.boots[boot], key=lambda row: abs(row.tick - tick))
     start = on_run_clock(robot.tick_start(near._replace(tick=tick)), near)
-    return excused(robot, start, start + TICK_US)
+    return excused(robot, start, start + TICK_US) or stalled_at_age_limit(robot, near, tick)
 
 
 def _after_the_run(robot: Robot, boot: str, tick: int) -> bool:

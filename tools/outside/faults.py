@@ -15,7 +15,8 @@ DEATHS = ("kill", "power_loss", "wipe")
 ENDINGS = (*DEATHS, "drain")
 DISK_FAULTS = ("disk_stall", "disk_full")
 FOREVER = 1 << 62
-HELD_UP_US = 5000
+HELD_UP_US = 8000
+STALLED_US = 1000
 
 
 class Span(NamedTuple):
@@ -42,6 +43,7 @@ class Faults:
         late = [(int(row["run_us"]), int(row["late_us"]))
                 for row in small_table(folder / "timer.csv")]
         self._held_up = _merged([(due, due + by) for due, by in late if by >= HELD_UP_US])
+        self._stalled = _merged([(due, due + by) for due, by in late if by >= STALLED_US])
         self.power_cuts: list[tuple[int, int]] = []  # Of whole machines, made from outside.
 
         # An invented fault would excuse missed ticks, and one that is left out tests nothing.
@@ -59,8 +61,10 @@ class Faults:
                                  f"{fault['kind']} of {node}: due {due[:5]}, made {made[:5]}")
 
     def held_up(self, start: int, end: int) -> bool:
-        before_end = bisect.bisect_right(self._held_up, (end, FOREVER))
-        return before_end > 0 and self._held_up[before_end - 1][1] >= start
+        return _touches(self._held_up, start, end)
+
+    def stalled(self, start: int, end: int) -> bool:
+        return _touches(self._stalled, start, end)
 
     def blame_power_cuts(self, node: str, boots: list[tuple[int, int]]) -> None:
         """Takes a boot that ends during a machine's power cut to have been on that machine."""
@@ -84,6 +88,11 @@ def _due(fault: Table, end_us: int) -> list[int]:
     first, period = micros(fault.get("at_s", 0)), micros(fault.get("every_s", 0))
     count = math.floor((end_us - first) / period) + 1 if period else 1
     return [first + turn * period for turn in range(count) if first <= end_us]
+
+
+def _touches(spans: list[tuple[int, int]], start: int, end: int) -> bool:
+    before_end = bisect.bisect_right(spans, (end, FOREVER))
+    return before_end > 0 and spans[before_end - 1][1] >= start
 
 
 def _merged(spans: list[tuple[int, int]]) -> list[tuple[int, int]]:

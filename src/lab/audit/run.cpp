@@ -11,8 +11,25 @@ namespace {
 namespace fs = std::filesystem;
 
 // Any busy host wakes a timer a little late. That explains no tick that was 20 ms late.
-constexpr Duration kLeastHoldUp = 5ms;
+constexpr Duration kLeastHoldUp = 8ms;
+constexpr Duration kLeastStall = 1ms;
 constexpr std::size_t kItemsPerThread = 16;
+
+// In order and apart.
+std::vector<Span> spans_of(const std::vector<records::HoldUp>& hold_ups, Duration least) {
+  std::vector<Span> spans;
+  for (const auto [at, late] : hold_ups) {
+    if (late < least) continue;
+    if (spans.empty() || spans.back().to < at) spans.push_back({at, at});
+    spans.back().to = std::max(spans.back().to, at + late);
+  }
+  return spans;
+}
+
+bool any_touches(const std::vector<Span>& spans, Span span) {
+  const auto next = std::ranges::lower_bound(spans, span.from, {}, &Span::to);
+  return next != spans.end() && next->touches(span);
+}
 
 }  // namespace
 
@@ -74,12 +91,8 @@ void Run::add_host(const records::HostRecords& host) {
       open->to = fault.at;
     }
   }
-  std::vector<Span>& spans = hold_ups_.emplace_back();
-  for (const auto [at, late] : host.hold_ups) {
-    if (late < kLeastHoldUp) continue;
-    if (spans.empty() || spans.back().to < at) spans.push_back({at, at});
-    spans.back().to = std::max(spans.back().to, at + late);
-  }
+  hold_ups_.push_back(spans_of(host.hold_ups, kLeastHoldUp));
+  stalls_.push_back(spans_of(host.hold_ups, kLeastStall));
 }
 
 std::vector<fs::path> Run::log_folders(std::string_view robot) const {
@@ -109,9 +122,11 @@ Duration Run::end_after(const std::string& node, Duration time) const {
 }
 
 bool Run::held_up(const std::string& node, Span span) const {
-  const std::vector<Span>& spans = hold_ups_[history(node).host];
-  const auto next = std::ranges::lower_bound(spans, span.from, {}, &Span::to);
-  return next != spans.end() && next->touches(span);
+  return any_touches(hold_ups_[history(node).host], span);
+}
+
+bool Run::stalled(const std::string& node, Span span) const {
+  return any_touches(stalls_[history(node).host], span);
 }
 
 Result<> in_parallel(std::size_t count, const std::function<Result<>(std::size_t)>& work) {

@@ -49,6 +49,8 @@ class Run {
   [[nodiscard]] Duration end_after(const std::string& node, Duration time) const;
   // Whether the bare timer of the node's host was held up in that span.
   [[nodiscard]] bool held_up(const std::string& node, Span span) const;
+  // The same, however briefly.
+  [[nodiscard]] bool stalled(const std::string& node, Span span) const;
 
  private:
   void add_host(const records::HostRecords& host);
@@ -57,7 +59,8 @@ class Run {
   lab::Scenario scenario_;
   records::Reader reader_;
   std::unordered_map<std::string, NodeHistory> histories_;
-  std::vector<std::vector<Span>> hold_ups_;  // For each host, in order and apart.
+  std::vector<std::vector<Span>> hold_ups_;  // For each host.
+  std::vector<std::vector<Span>> stalls_;
 };
 
 // Calls `work` for each number below `count` on several threads. Gives the lowest one's Error.

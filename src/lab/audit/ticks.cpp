@@ -14,6 +14,8 @@ using records::Motor;
 constexpr Tick kSilentTicks = kRestWithin / kTickPeriod + 1;
 // From a process's start to its first command, on a machine that starts hundreds at once.
 constexpr Duration kStartWithin = 10s;
+// The least that a plan's first tick must leave for its command to reach the base.
+constexpr Duration kTimeToSend = 2ms;
 
 // One boot's ticks. The physics shows which gave a command. Of the others, the log tells the
 // skipped from the silent, but it can explain only kSilentTicks after each freeze.
@@ -35,11 +37,13 @@ class BootTicks {
     const Duration late = row.sent - evidence_.tick_start(boot_, row.tick);
     if (late <= kLateAfter || !frozen(row.tick)) verdict_.lateness.add(late);
     if (late > kLateAfter || row.discarded) {
-      miss(row.tick, late > kLateAfter ? "ran over 20 ms late" : "came too late for the base");
+      miss(row.tick, late > kLateAfter ? "ran over 20 ms late" : "came too late for the base",
+           late <= kLateAfter && stalled_past_age_limit(row));
       silent_until_ = row.tick + 1 + kSilentTicks;
     }
     next_ = row.tick + 1;
     last_at_ = row.at;
+    last_frame_ = row.frame;
   }
 
   // A loop that hangs gives no later row to show the gap.
@@ -81,11 +85,23 @@ class BootTicks {
     return frozen(tick) || evidence_.run.held_up(evidence_.robot.name, around(tick));
   }
 
-  void miss(Tick tick, std::string_view how) {
+  // A stall far shorter than a tick can carry a plan's first command past its frame's age limit,
+  // and P1 then has the base discard it. The timer must have stalled while that tick was under way.
+  [[nodiscard]] bool stalled_past_age_limit(const Motor& row) const {
+    const records::Frame* frame = evidence_.trail(boot_, row.frame).frame;
+    if (row.source != records::Source::kPlan || row.frame == last_frame_ || !frame) return false;
+    const Instant start = evidence_.tick_start(boot_, row.tick);
+    const Instant limit = frame->captured + evidence_.run.scenario().limits.accept_within;
+    return start + kTimeToSend <= limit && evidence_.robot.clock.read(row.at) > limit &&
+           evidence_.run.stalled(evidence_.robot.name,
+                                 {evidence_.run_time(start), evidence_.run_time(limit)});
+  }
+
+  void miss(Tick tick, std::string_view how, bool stalled = false) {
     ++verdict_.missed_ticks;
     if (frozen(tick)) {
       ++verdict_.frozen_ticks;
-    } else if (excused(tick)) {
+    } else if (stalled || excused(tick)) {
       ++verdict_.held_up_ticks;
     } else {
       const Duration at = around(tick).from + kTickPeriod;
@@ -103,6 +119,7 @@ class BootTicks {
   Tick skipped_until_ = 0;
   Tick silent_until_ = kSilentTicks;
   Duration last_at_{};
+  FrameNumber last_frame_{};
 };
 
 void check_lives(const Evidence& evidence, Verdict& verdict) {

@@ -15,7 +15,8 @@
 namespace leash::lab {
 namespace {
 
-constexpr Duration kPeriod = 4ms;
+// A stall of 2 ms can void a plan's first command. Any such stall makes this timer 1 ms late.
+constexpr Duration kPeriod = 1ms;
 constexpr Duration kWorthRecording = 1ms;
 
 // A hypervisor takes away one processor at a time, so each has a timer of its own. It has the
@@ -33,7 +34,6 @@ class ProcessorTimer {
 
  private:
   void run(RunClock clock, int processor, const std::stop_token& stop) {
-    host::run_urgently(pthread_self());
     cpu_set_t only{};
     CPU_SET(processor, &only);
     pthread_setaffinity_np(pthread_self(), sizeof only, &only);
@@ -54,8 +54,15 @@ class ProcessorTimer {
 Result<> run_bare_timer(const Site& site) {
   auto records = records::Writer::open(site.dir, "timer", records::Delivery::kAtOnce);
   if (!records) return tl::unexpected(records.error());
+  // The timers inherit this, and so keep watch from the first moment.
+  if (!host::run_urgently(pthread_self())) {
+    fmt::print(stderr,
+               "The robots have no real-time priority, so an overloaded machine can make them miss "
+               "ticks. Allow it with `ulimit -r 40`.\n");
+  }
   std::list<ProcessorTimer> timers;
   for (const int processor : allowed_processors()) timers.emplace_back(site.clock, processor);
+  const Precedence precedence;
   for (bool last_round = false; !last_round;) {
     last_round = wait_for_signal({SIGTERM}, 50ms) != 0;
     for (ProcessorTimer& timer : timers) timer.record(*records);
