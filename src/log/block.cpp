@@ -25,7 +25,8 @@ std::string checksum(std::string_view payload) {
 // stands for itself and a zero. The longest run, and the last, stand for themselves alone.
 void stuff(std::string_view bytes, std::string& out) {
   while (true) {
-    const std::size_t run = std::min({bytes.find('\0'), bytes.size(), kLongestRun});
+    const std::size_t run =
+        std::min({bytes.substr(0, kLongestRun).find('\0'), bytes.size(), kLongestRun});
     out += static_cast<char>(run + 1);
     out += bytes.substr(0, run);
     if (run == bytes.size()) return;
@@ -55,9 +56,15 @@ std::optional<std::string_view> decode(std::string_view stuffed, std::string& st
 }  // namespace
 
 std::string encode_block(std::string_view payload) {
+  // Strings that grew by doubling made the heap grow and shrink again for every image.
+  std::string checked;
+  checked.reserve(payload.size() + kChecksumBytes);
+  checked.append(payload).append(checksum(payload));
   std::string block(1, '\0');
-  stuff(std::string(payload) + checksum(payload), block);
-  return block + '\0';
+  block.reserve(checked.size() + checked.size() / kLongestRun + 3);
+  stuff(checked, block);
+  block += '\0';
+  return block;
 }
 
 BlockScanner::BlockScanner(io::Disk& disk, std::string name, std::uint64_t offset)
