@@ -168,10 +168,11 @@ class Server::Logic {
     answer.set_robot(request.robot());
     *answer.mutable_frame() = request.frame();
 
+    wire::Observation observation;
     Slot* slot = slots_.idle_for(from.link());
     const bool fits =
         request.model_version().empty() || request.model_version() == view_.model_version;
-    if (slot == nullptr || !serving() || !fits || !read_observation(request)) {
+    if (slot == nullptr || !serving() || !fits || !read_observation(request, observation)) {
       ++view_.refused;
       answer.set_outcome(wire::Answer::REFUSED);
       return send_answer(now, from, message);
@@ -188,7 +189,7 @@ class Server::Logic {
                        .robot = request.robot(),
                        .boot = BootId{request.frame().boot()},
                        .frame = FrameNumber{request.frame().number()},
-                       .observation = observation_});
+                       .observation = observation});
     slot->spare_at = kNever;
     if (!std::exchange(slot->spare, false)) return;
     if (slots_.spare() == 0) return offer_to_all(now, from.link());
@@ -197,10 +198,10 @@ class Server::Logic {
     }
   }
 
-  bool read_observation(const wire::Request& request) {
+  static bool read_observation(const wire::Request& request, wire::Observation& observation) {
     return request.robot().size() <= wire::kMaxNameBytes &&
            request.standby().size() <= wire::kMaxNameBytes &&
-           observation_.ParseFromString(request.observation()) && observation_.images_size() > 0;
+           observation.ParseFromString(request.observation()) && observation.images_size() > 0;
   }
 
   void on_cancel(Instant now, LinkId link, std::uint64_t request) {
@@ -283,7 +284,6 @@ class Server::Logic {
   Random random_;
   View view_;
   wire::Envelope inbox_;
-  wire::Observation observation_;
   std::uint64_t calls_ = 0;
   std::uint64_t offers_ = 0;
   Instant next_lending_;
