@@ -54,7 +54,8 @@ void Fleet::sweep(Instant now) {
   std::vector<LinkId> silent;
   Pool& unpinned = pool_for({});
   unpinned.clear_suitors();
-  for (const auto& [link, robot] : robots_) {
+  for (auto& [link, robot] : robots_) {
+    robot.drop_stale_frame(now);
     const bool guest =
         robot.pool != nullptr && robot.pool != &unpinned && robot.profile().model_version().empty();
     if ((guest || robot.last().courting()) && now - robot.heard() < kCourtingLasts)

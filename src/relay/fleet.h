@@ -23,7 +23,7 @@ class Fleet {
   void add_robot(Instant now, LinkId link, const wire::Identity& peer);
   void add_server(Instant now, LinkId link, const wire::Identity& peer);
   void forget(Instant now, LinkId link);
-  // Closes the links that have long been silent, and drops the pools that no robot is in.
+  // Closes the links that have long been silent, and drops stale frames and empty pools.
   void sweep(Instant now);
 
   // Puts the robot in the pool that its last heartbeat calls for.

@@ -78,6 +78,10 @@ bool RobotLink::on_frame(Instant now, wire::Frame& frame) {
   return true;
 }
 
+void RobotLink::drop_stale_frame(Instant now) {
+  if (now - held.arrived > guard::kMaxAcceptWithin) std::string().swap(held.observation);
+}
+
 void RobotLink::send_echo(wire::Welcome welcome, std::optional<RobotInstant> send_from,
                           Duration respite, bool unasked) {
   wire::Envelope message;

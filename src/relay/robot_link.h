@@ -43,6 +43,8 @@ class RobotLink {
   bool on_heartbeat(Instant now, wire::Heartbeat& beat);
   // Takes the frame's bytes. False if it is not a new frame of this attachment.
   bool on_frame(Instant now, wire::Frame& frame);
+  // Frees the held frame's bytes once no plan could come of them.
+  void drop_stale_frame(Instant now);
   void send_echo(wire::Welcome welcome, std::optional<RobotInstant> send_from, Duration respite,
                  bool unasked);
   // Whether a plan for this frame could still be taken.
