@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <boost/container/small_vector.hpp>
 #include <cassert>
+#include <deque>
 #include <map>
 #include <memory_resource>
 #include <unordered_map>
@@ -33,7 +34,8 @@ class SecureNetwork::Links {
   Links(Loop& loop, Socket& socket, Credentials credentials, Warn warn)
       : endpoint_{loop, socket, std::move(credentials), Warnings(std::move(warn))},
         timer_(loop, [this] { on_timer(); }),
-        renewal_(loop, [this] { renew_a_link(); }) {
+        renewal_(loop, [this] { renew_a_link(); }),
+        expiry_(loop, [this] { close_unused(); }) {
     if (endpoint_.relay_keys() != nullptr) acceptor_ = std::make_unique<Acceptor>(endpoint_);
   }
   ~Links() { endpoint_.socket.set_receiver({}); }
@@ -177,6 +179,17 @@ class SecureNetwork::Links {
     if (same_node.size() > kMaxUnusedSessions + 1) {
       close((*std::ranges::find(same_node, false, &Link::up))->id);
     }
+    newest_.emplace_back(endpoint_.now() + kUnusedSessionLife, link.id);
+    expiry_.set(newest_.front().first);
+  }
+
+  // The node has not been told of such a session, so it will never close it.
+  void close_unused() {
+    for (; !newest_.empty() && newest_.front().first <= endpoint_.now(); newest_.pop_front()) {
+      const Link* link = find(newest_.front().second);
+      if (link != nullptr && !link->up) close(link->id);
+    }
+    if (!newest_.empty()) expiry_.set(newest_.front().first);
   }
 
   void bring_up(Link& link) {
@@ -246,6 +259,7 @@ class SecureNetwork::Links {
   Endpoint endpoint_;
   Timer timer_;
   Timer renewal_;
+  Timer expiry_;
   Dialler dialler_{endpoint_};
   std::unique_ptr<Acceptor> acceptor_;
   wire::Node* node_ = nullptr;
@@ -256,6 +270,7 @@ class SecureNetwork::Links {
   std::pmr::unordered_map<Address, boost::container::small_vector<Link*, 2>> by_address_{
       &side_by_side_};
   std::map<NodeName, std::vector<Link*>> accepted_;  // Oldest first.
+  std::deque<std::pair<Instant, LinkId>> newest_;    // Accepted sessions, and when each must be up.
   Link* last_heard_ = nullptr;
   std::array<char, kMaxPacketBytes> opened_{};
   std::string sealed_;

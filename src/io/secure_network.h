@@ -39,6 +39,9 @@ struct NetworkStats {
 // then replaces any earlier one from the same node.
 class SecureNetwork final : public wire::Network {
  public:
+  // A session that has carried no datagram by then is forgotten: its dialler has given it up.
+  static constexpr Duration kUnusedSessionLife = 5s;
+
   // Gets a sentence for the operator, such as that a key is wrong. Repeats are held back.
   using Warn = std::function<void(const std::string&)>;
 

@@ -76,6 +76,22 @@ TEST_F(Links, ARestartedNodeReplacesItsOldLinkFromTheSameAddress) {
   EXPECT_FALSE(relay.links.contains(old));
 }
 
+TEST_F(Links, ASessionThatIsNeverUsedIsForgottenAndOneInUseIsNot) {
+  Peer quiet(loop, key_of("quiet"));
+  const LinkId used = join(quiet, relay);
+  Peer gone(loop, key_of("gone"));
+  const LinkId unused = gone.network.dial(relay.address());
+  ASSERT_TRUE(run_until(loop, [&] { return gone.links.contains(unused); }));
+  Timer later(loop, [&] { loop.stop(); });
+  later.set(loop.clock().now() + SecureNetwork::kUnusedSessionLife + 100ms);
+  loop.run();
+
+  gone.network.send(unused, "too late");
+  EXPECT_TRUE(say(quiet, used, relay, "still here"));
+  EXPECT_FALSE(relay.heard.contains("gone"));
+  EXPECT_EQ(relay.links.size(), 1U);
+}
+
 TEST_F(Links, RelaysDialEachOtherAndThemselves) {
   Peer other(loop, RelayKeys{"relay-b", keyring});
   const LinkId out = relay.network.dial(other.address());
