@@ -93,6 +93,11 @@ class Tampered final : public wire::Node {
   }
 
   void on_link_up(Instant now, LinkId link, const wire::Identity& peer) override {
+    // As on a real network, a robot's new link ends its last.
+    if (peer.role == wire::Role::kRobot && robots_link_ != LinkId{}) {
+      node_.on_link_down(now, robots_link_);
+    }
+    if (peer.role == wire::Role::kRobot) robots_link_ = link;
     node_.on_link_up(now, link, peer);
   }
   void on_link_down(Instant now, LinkId link) override { node_.on_link_down(now, link); }
@@ -105,6 +110,7 @@ class Tampered final : public wire::Node {
  private:
   wire::Node& node_;
   Rules& rules_;
+  LinkId robots_link_{};
 };
 
 class SteadyModel final : public server::Model {
@@ -155,7 +161,8 @@ const Target kNodes("nodes", 1500, no_seeds, [](std::string_view input) {
 
   board.run_for(2s);
   for (const relay::Relay& relay : relays) {
-    for (const auto& seen : relay.view(board.now()).robots) assert(seen.name == "picker");
+    const std::vector<relay::RobotView> seen = relay.view(board.now()).robots;
+    assert(seen.empty() || (seen.size() == 1 && seen.front().name == "picker"));
   }
   assert(robot.broken_promises().empty());
   if (input.empty()) assert(robot.pilot().tally().driven_um > 0);

@@ -110,7 +110,10 @@ TEST(Greed, NoLieWinsMuchMoreOfAShortPool) {
       {"fast, short lease",
        [](wire::Heartbeat& beat) { beat.mutable_profile()->set_expire_after_us(1); }, 1ms},
   };
-  for (const Lie& lie : lies) EXPECT_LT(gain_from(lie), 1.75) << lie.name;
+  // The allowance refills at 1.25 times a share. The measure also lays the others' failed requests
+  // at the liar's door.
+  for (const Lie& lie : lies) EXPECT_LT(gain_from(lie), 1.5) << lie.name;
+  EXPECT_NEAR(gain_from({}), 1, 0.2) << "the truth";
 }
 
 }  // namespace
