@@ -94,7 +94,9 @@ void Dispatcher::dispatch(Instant now, RobotLink& robot, const Match& match) {
 }
 
 // A benched server gets a frame that another has too, so no robot depends on it. So does one that
-// a past run of late answers makes look slow, since nothing else would give it work.
+// a past run of late answers makes look slow, since nothing else would give it work, and one that
+// a short pool leaves idle for being slow: a slow spell may have spoilt the mean that it is judged
+// by.
 void Dispatcher::probe(Instant now, RobotLink& robot) {
   ServerLink* server = idle_.find_benched([&](const ServerLink& benched) {
     const Duration period = benched.free(now) > 0 ? kProbePeriod : kBystanderProbePeriod;
@@ -103,7 +105,10 @@ void Dispatcher::probe(Instant now, RobotLink& robot) {
   });
   if (server == nullptr) {
     server = idle_.find_own([&](const ServerLink& own) {
-      return own.free(now) > 0 && own.reputation.marred() && now - kProbePeriod >= own.probed;
+      const bool passed_over = !robot.pace.period && own.idle_since < now - kProbePeriod &&
+                               supply_.latency_of(own) > supply_.fastest() * 4 / 3;
+      return own.free(now) > 0 && (own.reputation.marred() || passed_over) &&
+             now - kProbePeriod >= own.probed;
     });
   }
   if (server == nullptr) return;

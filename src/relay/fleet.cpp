@@ -11,6 +11,8 @@ namespace {
 constexpr Duration kForgetAfter = 5s;
 
 constexpr Duration kCourtingLasts = 1200ms;
+// Long enough for a board to restart.
+constexpr Duration kRememberFor = 2min;
 
 template <typename Map, typename Key>
 auto* find_in(Map& map, const Key& key) {
@@ -26,10 +28,18 @@ Fleet::Fleet(wire::Network& network, Duration max_wait, Counts& counts, std::uin
 }
 
 void Fleet::add_robot(Instant now, LinkId link, const wire::Identity& peer) {
+  if (const RobotLink* earlier = robot(peer.name)) remember(now, *earlier);
   RobotLink& added =
       robots_.try_emplace(link, now, wire::Channel(network_, link), peer).first->second;
   robots_by_name_[peer.name] = &added;
-  added.allowance = last_gone_.first == peer.name ? last_gone_.second : Allowance();
+  if (const Departed* was = find_in(departed_, peer.name)) {
+    added.allowance = was->allowance;
+    added.earlier_wait = was->wait;
+  }
+}
+
+void Fleet::remember(Instant now, const RobotLink& robot) {
+  departed_[robot.name] = {now, robot.allowance, robot.unfinished_wait()};
 }
 
 void Fleet::add_server(Instant now, LinkId link, const wire::Identity& peer) {
@@ -40,8 +50,10 @@ void Fleet::add_server(Instant now, LinkId link, const wire::Identity& peer) {
 void Fleet::forget(Instant now, LinkId link) {
   if (RobotLink* gone = robot(link)) {
     if (gone->pool != nullptr) gone->pool->remove(*gone);
-    last_gone_ = {gone->name, gone->allowance};
-    if (robot(gone->name) == gone) robots_by_name_.erase(gone->name);
+    if (robot(gone->name) == gone) {
+      remember(now, *gone);
+      robots_by_name_.erase(gone->name);
+    }
     robots_.erase(link);
   }
   if (ServerLink* gone = server(link)) {
@@ -53,13 +65,10 @@ void Fleet::forget(Instant now, LinkId link) {
 void Fleet::sweep(Instant now) {
   std::vector<LinkId> silent;
   Pool& unpinned = pool_for({});
-  unpinned.clear_suitors();
+  count_suitors(now);
+  std::erase_if(departed_, [&](const auto& entry) { return now - entry.second.at > kRememberFor; });
   for (auto& [link, robot] : robots_) {
     robot.drop_stale_frame(now);
-    const bool guest =
-        robot.pool != nullptr && robot.pool != &unpinned && robot.profile().model_version().empty();
-    if ((guest || robot.last().courting()) && now - robot.heard() < kCourtingLasts)
-      unpinned.add_suitor(robot);
     if (now - robot.heard() > kForgetAfter) silent.push_back(link);
   }
   lenders_ = 0;
@@ -81,6 +90,32 @@ void Fleet::sweep(Instant now) {
     network_.close(link);
     forget(now, link);
   }
+}
+
+void Fleet::count_suitors(Instant now) {
+  Pool& unpinned = pool_for({});
+  unpinned.clear_suitors();
+  const bool deserted = pools_.size() == 1 && unpinned.robots().empty();
+  bool courted = false;
+  bool welcomes_one = false;
+  for (const auto& [link, robot] : robots_) {
+    if (now - robot.heard() >= kCourtingLasts) continue;
+    const bool guest =
+        robot.pool != nullptr && robot.pool != &unpinned && robot.profile().model_version().empty();
+    if (!guest && !(robot.last().courting() && (!deserted || courtship_.goes_on(now)))) continue;
+    unpinned.add_suitor(robot);
+    courted = true;
+    welcomes_one = welcomes_one || (deserted && welcome(robot) == wire::OPEN);
+  }
+  courtship_.review(now, deserted && courted && lenders_ > 0 && !welcomes_one);
+}
+
+bool Fleet::has_demand() const {
+  return std::ranges::any_of(pools_, [](const auto& entry) { return entry.second.has_demand(); });
+}
+
+bool Fleet::is_short() const {
+  return std::ranges::any_of(pools_, [](const auto& entry) { return entry.second.is_short(); });
 }
 
 void Fleet::place(Instant now, RobotLink& robot) {

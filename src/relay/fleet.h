@@ -10,6 +10,7 @@
 
 #include "base/random.h"
 #include "relay/counts.h"
+#include "relay/courtship.h"
 #include "relay/pool.h"
 #include "relay/robot_link.h"
 #include "relay/server_link.h"
@@ -43,8 +44,20 @@ class Fleet {
   }
   // The servers that lent this relay a slot at the last sweep.
   [[nodiscard]] int lenders() const { return lenders_; }
+  // Some robot wants plans, and some has to wait for them.
+  [[nodiscard]] bool has_demand() const;
+  [[nodiscard]] bool is_short() const;
 
  private:
+  // What a robot's next link takes over. A new handshake must refill no allowance.
+  struct Departed {
+    Instant at;
+    Allowance allowance;
+    Wait wait;
+  };
+
+  void remember(Instant now, const RobotLink& robot);
+  void count_suitors(Instant now);
   Pool& pool_for(const std::string& model_version);
   Pool& pool_for_unpinned();
 
@@ -57,11 +70,11 @@ class Fleet {
   std::pmr::unsynchronized_pool_resource side_by_side_;
   std::pmr::unordered_map<LinkId, RobotLink> robots_{&side_by_side_};
   std::unordered_map<std::string, RobotLink*> robots_by_name_;
-  // A new handshake ends the old link just before the new one comes up, and must refill nothing.
-  std::pair<std::string, Allowance> last_gone_;
+  std::unordered_map<std::string, Departed> departed_;
   std::pmr::unordered_map<LinkId, ServerLink> servers_{&side_by_side_};
   std::map<std::string, Pool> pools_;  // By pinned version. The empty one is always there.
   std::map<std::string, int> slots_by_version_;
+  Courtship courtship_;
   int lenders_ = 0;
 };
 

@@ -19,6 +19,7 @@ class IdleServers {
     if (list == server.idle_list && server.idle_hook.is_linked()) return;
     server.idle_hook.unlink();
     server.idle_list = list;
+    server.idle_since = now;
     if (list != nullptr) list->push_back(server);
   }
 

@@ -54,13 +54,15 @@ void Mesh::on_hello(Instant now, LinkId link, const wire::Hello& hello) {
     greet(from, hello.sent_us(), true);
   }
   if (listed_.size() < wire::kMaxRelays || listed_.contains(from.name)) {
-    const Listing was = std::exchange(listed_[from.name], {hello.address(), now});
+    const Listing was =
+        std::exchange(listed_[from.name], {hello.address(), now, hello.short_of_slots()});
     if (was.address != hello.address()) publish();
   }
   from.feed.serve(now, hello.directory_digest(), directory_, from.channel);
 }
 
-void Mesh::maintain(Instant now) {
+void Mesh::maintain(Instant now, bool short_of_slots) {
+  short_of_slots_ = short_of_slots;
   if (now < next_maintenance_) return;
   next_maintenance_ = now + kHelloPeriod;
   for (const LinkId closed : roster_.maintain(now)) links_.erase(closed);
@@ -74,6 +76,15 @@ void Mesh::maintain(Instant now) {
   }
   const auto silent = [&](const auto& entry) { return now > entry.second.heard + kListedFor; };
   if (std::erase_if(listed_, silent) > 0) publish();
+}
+
+std::string Mesh::referral_for(const std::string& server) const {
+  std::pair<std::uint64_t, std::string_view> best;
+  for (const auto& [name, listing] : listed_) {
+    if (listing.short_of_slots)
+      best = std::max(best, {stable_hash(name, stable_hash(server)), name});
+  }
+  return std::string(best.second);
 }
 
 wire::Channel* Mesh::channel(LinkId link) {
@@ -94,6 +105,7 @@ void Mesh::greet(Link& link, std::int64_t sent_us, bool is_echo) {
   hello.set_sent_us(sent_us);
   hello.set_is_echo(is_echo);
   hello.set_address(address_);
+  hello.set_short_of_slots(short_of_slots_);
   hello.set_directory_digest(directory_.directory().digest());
   link.channel.send(message);
 }

@@ -32,7 +32,9 @@ class Mesh {
   void on_hello(Instant now, LinkId link, const wire::Hello& hello);
   void on_directory(const wire::Directory& directory) { roster_.on_directory(directory); }
   // Greets, dials and forgets relays, when that is due.
-  void maintain(Instant now);
+  void maintain(Instant now, bool short_of_slots);
+  // Another relay that is short of slots, or nothing. Servers are spread over those that are.
+  [[nodiscard]] std::string referral_for(const std::string& server) const;
 
   [[nodiscard]] wire::Channel* channel(LinkId link);
   [[nodiscard]] wire::Channel* channel_to(const std::string& relay);
@@ -51,6 +53,7 @@ class Mesh {
   struct Listing {
     std::string address;
     Instant heard;
+    bool short_of_slots = false;
   };
 
   void greet(Link& link, std::int64_t sent_us, bool is_echo);
@@ -64,6 +67,7 @@ class Mesh {
   std::map<std::string, Listing> listed_;
   wire::Envelope directory_;
   Instant next_maintenance_ = Instant::min();
+  bool short_of_slots_ = false;
 };
 
 }  // namespace leash::relay

@@ -35,6 +35,7 @@ class Pool {
     return slots_to_join(robot.cadence(), supply_);
   }
   [[nodiscard]] bool has_demand() const { return !demand_.empty(); }
+  [[nodiscard]] bool is_short() const { return turns_.anyone_waits(); }
   [[nodiscard]] int slots() const { return supply_.slots; }
   [[nodiscard]] Dispatcher& dispatcher() { return dispatcher_; }
   [[nodiscard]] const std::vector<RobotLink*>& robots() const { return robots_; }

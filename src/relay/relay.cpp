@@ -66,7 +66,7 @@ class Relay::Logic {
     if (now >= next_sweep_) {
       next_sweep_ = now + kSweepPeriod;
       fleet_.sweep(now);
-      mesh_.maintain(now);
+      mesh_.maintain(now, fleet_.is_short());
     }
     bool has_robots = false;
     for (auto& [version, pool] : fleet_.pools()) {
@@ -206,6 +206,7 @@ class Relay::Logic {
     wire::Need& need = *message.mutable_need() = fleet_.place(now, server);
     need.set_offer_sent_us(offer.sent_us());
     need.set_closed(fitness_.draining());
+    if (!fleet_.has_demand()) need.set_referral(mesh_.referral_for(server.name));
     server.respite = fitness_.respite();
     need.set_respite_ms(server.respite / 1ms);
     server.channel.send(message);

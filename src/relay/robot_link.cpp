@@ -42,8 +42,19 @@ bool RobotLink::on_heartbeat(Instant now, wire::Heartbeat& beat) {
   profile_ = beat.profile();
   beat.clear_profile();
   last_.Swap(&beat);
-  if (attached()) read_lease(now);
+  if (!attached()) return true;
+  read_lease(now);
+  if (last_.boot() == earlier_wait.boot || advanced_m() >= 1 || last_.instruction() > 1) {
+    earlier_wait = {};
+  }
+  last_.set_waited_ms(last_.waited_ms() + earlier_wait.ms);
   return true;
+}
+
+Wait RobotLink::unfinished_wait() const {
+  if (!attached()) return earlier_wait;
+  const bool waits = last_.motion() != wire::PARKED && last_.motion() != wire::HALTED;
+  return {last_.boot(), waits ? last_.waited_ms() : 0};
 }
 
 // The robot knows best what it holds: a plan may have been lost, or have come from another relay.

@@ -35,6 +35,12 @@ struct Rescued {
   wire::Answer answer;
 };
 
+// How long a robot had waited for its next metre in one boot.
+struct Wait {
+  std::uint64_t boot = 0;
+  std::uint32_t ms = 0;
+};
+
 class RobotLink {
  public:
   RobotLink(Instant now, wire::Channel link, const wire::Identity& identity);
@@ -66,6 +72,7 @@ class RobotLink {
   // sync, drive a tick.
   [[nodiscard]] Instant deadline() const;
   [[nodiscard]] RobotView view() const;
+  [[nodiscard]] Wait unfinished_wait() const;
 
   wire::Channel channel;
   const std::string name;
@@ -74,6 +81,8 @@ class RobotLink {
   Pool* pool = nullptr;  // Set while it is attached.
   Pace pace;
   Allowance allowance;
+  // It counts on after a restart, or a robot that restarts often would never be due for a turn.
+  Wait earlier_wait;
   Outlook outlook;
   HeldFrame held;
   std::unique_ptr<Rescued> rescued;

@@ -66,7 +66,8 @@ class ServerLink {
   Duration respite{};    // That it was last asked for.
   Instant probed = Instant::min();
   IdleHook idle_hook;
-  const void* idle_list = nullptr;  // The one that the hook was last put in.
+  Instant idle_since = Instant::min();  // When the hook was last put in a list.
+  const void* idle_list = nullptr;      // The one that the hook was last put in.
 
  private:
   std::vector<Job> jobs_;

@@ -13,16 +13,21 @@ void Demand::add(double weight, double need) {
   Class& peers = by_weight_[weight];
   ++peers.robots;
   peers.need += need;
-  add_suitor(weight, need);
+  count(weight, need);
 }
 
 void Demand::add_suitor(double weight, double need) {
+  has_suitors_ = true;
+  count(weight, need);
+}
+
+void Demand::count(double weight, double need) {
   weight_ += weight;
   largest_need_ = std::max(largest_need_, need);
 }
 
 double Demand::bid(double slots) const {
-  if (weight_ == 0 || slots >= largest_need_ + 1) return level(slots);
+  if (weight_ == 0 || slots >= largest_need_ + (has_suitors_ ? 1 : 0)) return level(slots);
   const double as_if = std::max(slots, 2 * largest_need_ - slots);
   return std::min(level(as_if), as_if / weight_);
 }

@@ -36,10 +36,13 @@ class Demand {
     double need = 0;  // Summed.
   };
 
+  void count(double weight, double need);
+
   std::map<double, Class> by_weight_;
   int parked_ = 0;
   double weight_ = 0;  // Suitors included.
   double largest_need_ = 0;
+  bool has_suitors_ = false;
 };
 
 }  // namespace leash::relay

@@ -29,6 +29,7 @@ struct Supply {
   // A server is taken to be like the rest, until enough answers show otherwise.
   [[nodiscard]] Duration latency_of(const ServerLink& server) const;
   [[nodiscard]] Duration service_of(const ServerLink& server) const;
+  [[nodiscard]] Duration fastest() const { return tiers.empty() ? latency : tiers.front().latency; }
   [[nodiscard]] Duration slowest() const { return tiers.empty() ? latency : tiers.back().latency; }
 };
 

@@ -76,6 +76,7 @@ class Server::Logic {
       next_lending_ = now + kLendingPeriod;
       for (const LinkId closed : roster_.maintain(now)) forget(closed);
       lend(now);
+      follow_referral(now);
     }
     for (Borrower& borrower : borrowers_) {
       // Offers that are nearly due go now, to share this wake-up.
@@ -226,6 +227,20 @@ class Server::Logic {
     for (Borrower& borrower : borrowers_) {
       if (std::ranges::count(changed, borrower.link()) > 0) send_offer(now, borrower);
     }
+  }
+
+  // With more relays than a server links to, a small fleet may have gathered at one of the others.
+  void follow_referral(Instant now) {
+    const std::string* referral = nullptr;
+    for (const Borrower& borrower : borrowers_) {
+      if (!borrower.can_borrow(now)) continue;
+      referral = &borrower.need.referral();
+      if (referral->empty() || referral->size() > wire::kMaxNameBytes ||
+          std::ranges::count(borrowers_, *referral, &Borrower::name) > 0) {
+        return;
+      }
+    }
+    if (referral != nullptr) roster_.favour(*referral);
   }
 
   [[nodiscard]] Instant next_offer(const Borrower& borrower) const {

@@ -81,6 +81,12 @@ void Roster::on_directory(const Directory& directory) {
   sort();
 }
 
+void Roster::favour(const std::string& relay) {
+  if (std::exchange(favoured_, relay) == relay) return;
+  for (Known& known : known_) known.rank = rank(known.name.empty() ? known.address : known.name);
+  sort();
+}
+
 std::vector<LinkId> Roster::maintain(Instant now, LinkId in_use) {
   std::vector<LinkId> closed;
   std::size_t proven = 0;   // Better-ranked links that work.
@@ -129,7 +135,7 @@ bool Roster::dialled(LinkId link) const {
 }
 
 std::uint64_t Roster::rank(const std::string& relay) const {
-  return stable_hash(relay, stable_hash(own_name_));
+  return relay == favoured_ ? UINT64_MAX : stable_hash(relay, stable_hash(own_name_));
 }
 
 Roster::Known* Roster::find(LinkId link) {

@@ -29,6 +29,8 @@ class Roster {
   // while, but does not count toward those wanted.
   void on_echo(Instant now, LinkId link, Instant sent, bool welcoming, Duration respite = 0s);
   void on_directory(const Directory& directory);
+  // Ranks that relay first, in place of the last one to be favoured.
+  void favour(const std::string& relay);
 
   // Dials and closes; call it a few times a second. `in_use` is closed only if it falls silent.
   // Returns the links that it closed.
@@ -61,6 +63,7 @@ class Roster {
   void sort();
 
   std::string own_name_;
+  std::string favoured_;
   std::size_t wanted_;
   Network& network_;
   std::vector<Known> known_;  // Best first.

@@ -1,0 +1,57 @@
+// Slots that stood idle, and robots that never got a turn, in fleets that the search drew.
+#include "sim/simulated.h"
+
+namespace leash::sim {
+namespace {
+
+TEST(IdleSlots, GoToARelayThatTheirServerWasNotLinkedTo) {
+  const Simulated run(R"(
+    duration_s = 40
+    relays.count = 7
+    robots = [{count = 6, frame_kb = 1}]
+    servers = [{count = 3, median_ms = 250}])");
+  EXPECT_GT(run.report.metres, 70);  // Two servers drive 56 m.
+}
+
+TEST(IdleSlots, AreNotKeptForRobotsThatWillNeverCome) {
+  const Simulated run(R"(
+    duration_s = 40
+    relays.count = 2
+    robots = [{count = 1, frame_kb = 1},
+              {name = "pinned", count = 3, weight = 5, model_version = "new"}]
+    servers = [{count = 1, slots = 2, model_version = "new"},
+               {name = "old", count = 1, slots = 2, median_ms = 270}])");
+  EXPECT_GT(run.report.metres, 30);
+}
+
+TEST(IdleSlots, AreProbedIfAPastSpellMakesThemLookSlow) {
+  const Simulated run(R"(
+    warmup_s = 15
+    duration_s = 5
+    relays.count = 2
+    limits.accept_within_ms = 300
+    servers = [{count = 187, median_ms = 135, tail_share = 0.05}]
+    faults = [{at_s = 0, for_s = 1.551, kind = "kill", target = "relays:0"},
+              {at_s = 0.5, for_s = 5.108, kind = "link", target = "pool", delay_ms = 285}]
+    [[robots]]
+    count = 40
+    camera_ms = 35
+    delay_ms = 10
+    sync_ms = 5
+    loss = 0.02
+    trip_m = [50, 60])");
+  EXPECT_GT(run.report.fresh_share, 0.95);
+}
+
+TEST(Waits, CountOnThroughARobotsRestarts) {
+  const Simulated run(R"(
+    duration_s = 50
+    relays.count = 1
+    robots = [{count = 19, frame_kb = 1}, {name = "flaky", count = 1}]
+    servers = [{count = 10}]
+    faults = [{at_s = 8, every_s = 8, for_s = 0.5, kind = "kill", target = "flaky"}])");
+  EXPECT_LT(run.report.wait_max_s, 25);
+}
+
+}  // namespace
+}  // namespace leash::sim
