@@ -24,6 +24,7 @@ void Acceptor::on_hello(const Address& from, std::string_view hello) {
     ++endpoint_.stats.refused_packets;
     return;
   }
+  if (known != by_address_.end()) known->second->overlaps = true;
   if (!listener_) listener_ = Dtls::listen(endpoint_.relay_keys()->name);
   std::string reply;
   std::unique_ptr<Dtls> dtls;

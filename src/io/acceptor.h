@@ -26,7 +26,7 @@ class Acceptor {
     Address address;
     std::string nonce;
     Instant began;
-    bool overlaps = false;  // The proof that comes may belong to the attempt before.
+    bool overlaps = false;  // The proof that comes may belong to another attempt.
     std::unique_ptr<Dtls> dtls;
   };
 

@@ -145,6 +145,26 @@ TEST_F(Links, AGreetingThatComesLateIsNotTakenForAWrongKey) {
   EXPECT_EQ(relay.warnings + robot.warnings, "");
 }
 
+TEST_F(Links, ALateGreetingAndALostHelloAreNotTakenForAWrongKey) {
+  Peer robot(loop, key_of("picker"));
+  std::vector<std::string> greetings;
+  relay.socket.tap = [&](std::string_view packet) {
+    if (kind_of(packet) != PacketKind::kGreeting) return true;
+    greetings.emplace_back(packet);
+    return greetings.size() > 1;
+  };
+  int hellos_since = 0;
+  robot.socket.tap = [&](std::string_view packet) {
+    if (kind_of(packet) != PacketKind::kHello || greetings.empty() || ++hellos_since != 2)
+      return true;
+    relay.socket.real().send(robot.socket.local_address(), greetings[0]);
+    return false;
+  };
+  join(robot, relay);
+  EXPECT_GE(hellos_since, 4);
+  EXPECT_EQ(relay.warnings + robot.warnings, "");
+}
+
 TEST_F(Links, ASecondDialOfOneAddressWaitsForTheFirstToClose) {
   Peer robot(loop, key_of("picker"));
   const LinkId first = robot.network.dial(relay.address());
