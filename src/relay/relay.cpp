@@ -60,23 +60,20 @@ class Relay::Logic {
     if (!understood) counts_.add(Event::kMalformed);
   }
 
+  // Each step walks all robots, so packets get a turn between them.
   void on_timer(Instant now) {
     if (now < next_pacing_) return;
-    next_pacing_ = now + kPacingPeriod;
-    if (now >= next_sweep_) {
+    if (paced_) {
+      ask_all_for_frames(now);
+      next_pacing_ = *std::exchange(paced_, std::nullopt) + kPacingPeriod;
+    } else if (now >= next_sweep_) {
       next_sweep_ = now + kSweepPeriod;
       fleet_.sweep(now);
       mesh_.maintain(now, fleet_.is_short());
+    } else {
+      for (auto& [version, pool] : fleet_.pools()) pool.pace(now, fitness_.usable());
+      paced_ = now;
     }
-    bool has_robots = false;
-    for (auto& [version, pool] : fleet_.pools()) {
-      pool.pace(now, fitness_.usable());
-      for (RobotLink* robot : pool.robots()) ask_for_frames(now, *robot);
-      has_robots = has_robots || !pool.robots().empty();
-    }
-    const bool handing_over = has_robots && mesh_.directory().directory().relays_size() > 1;
-    drained_ = fitness_.draining() &&
-               now - fitness_.draining_since() >= (handing_over ? kLongestDrain : kShortestDrain);
   }
 
   [[nodiscard]] Instant next_timer() const { return next_pacing_; }
@@ -245,6 +242,17 @@ class Relay::Logic {
     }
   }
 
+  void ask_all_for_frames(Instant now) {
+    bool has_robots = false;
+    for (auto& [version, pool] : fleet_.pools()) {
+      for (RobotLink* robot : pool.robots()) ask_for_frames(now, *robot);
+      has_robots = has_robots || !pool.robots().empty();
+    }
+    const bool handing_over = has_robots && mesh_.directory().directory().relays_size() > 1;
+    drained_ = fitness_.draining() &&
+               now - fitness_.draining_since() >= (handing_over ? kLongestDrain : kShortestDrain);
+  }
+
   Options options_;
   Counts counts_;
   Mesh mesh_;
@@ -254,6 +262,7 @@ class Relay::Logic {
   wire::Envelope inbox_;
   Instant next_pacing_;
   Instant next_sweep_;
+  std::optional<Instant> paced_;  // Set until the robots have been told.
   bool drained_ = false;
 };
 
