@@ -73,3 +73,26 @@ White noise was not the trouble with odometry, since one quiet reading is enough
 between two counts never gives one. A mean alone would call a rocking base still, so each reading must also
 be slow enough that a command of zero is a legal brake from it. A steady bias cannot be told from a creep,
 so it stays the operator's to mend.
+
+## Real ROS nodes
+
+Debian has ROS 2's lowest layers, but neither it nor conda-forge had `rmw` or `rclpy`, so Humble and Jazzy
+were built from source. Messages, names and QoS all worked. Discovery did not: under Humble's default
+middleware, `ros2 topic pub --once` reached the bridge 2 times in 6, and that includes a stop.
+
+A trace showed why. A new node announces itself by multicast, which the bridge does not hear. It learns of
+the bridge at the next call, up to 3 s later, matches at once, publishes, and exits 100 ms on. Its list of
+writers would have come a second later.
+
+| option | verdict |
+| --- | --- |
+| Call more often | The node still matches before the bridge knows its writers. |
+| Let Cyclone listen for multicast on loopback | Not tried. Linux hands a socket the traffic of every group that any process has joined, so one default node beside the bridge would let in every other robot's. |
+| Listen beside Cyclone, and pass it only announcements from this computer's addresses | Chosen. 10 of 10, and it finds Humble's default Cyclone nodes, which had been out of reach. |
+
+With `ROS_LOCALHOST_ONLY=1`, 2 in 50 were still lost, and 3 in 6 on a badly overloaded machine. In the traces
+the node was known early, and its message came before the bridge knew that writer. With `--keep-alive 4`, 48 of
+48 arrived. Nodes on a second host, which a node beside the bridge heard, stayed unheard by the bridge.
+
+On Jazzy, each node logged nine warnings about the bridge's missing type hashes, so it now announces them.
+A topic whose trouble changed, from silence to a bad stamp, had been reported only as silent.

@@ -21,6 +21,7 @@ class Base final : public host::MotorBase {
   void set_stop(std::size_t index, bool stop) { stops_[index].set(stop); }
   void set_odometry(Instant measured, bool at_rest);
   [[nodiscard]] bool listens() const { return writer_.has_subscriber(); }
+  [[nodiscard]] bool wants_other_qos() const { return writer_.has_met_other_qos(); }
 
   guard::Senses sense() override;
   void send(const guard::Command& command) override;

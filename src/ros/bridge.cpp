@@ -17,6 +17,12 @@ WallTime stamp_of(const std_msgs_msg_dds__Header_& header) {
   return WallTime(std::chrono::seconds(header.stamp.sec) + Duration(header.stamp.nanosec / 1000));
 }
 
+// What stays the same for as long as a trouble does.
+std::string without_figures(std::string sentence) {
+  std::erase_if(sentence, [](char c) { return c == '-' || (c >= '0' && c <= '9'); });
+  return sentence;
+}
+
 State state_of(const nav_msgs_msg_dds__Odometry_& odometry) {
   const auto& [position, turn] = odometry.pose.pose;
   const auto& [linear, angular] = odometry.twist.twist;
@@ -40,7 +46,7 @@ Bridge::Bridge(io::Loop& loop, Config config, const host::Voice& voice)
       odometry_health_{config_.ros.odometry, std::string(kSilent)},
       command_health_{config_.ros.command},
       review_timer_(loop, [this] { review(); }),
-      participant_(config_.ros),
+      participant_(loop, config_.ros),
       base_(loop.clock(), participant_, config_.ros, config_.robot.options.limits.base_timeout),
       robot_(host::or_throw(host::DeployedRobot::open(loop, config_.robot, base_, voice))) {
   for (const std::string& topic : config_.ros.stops) {
@@ -142,8 +148,12 @@ std::string Bridge::bad_stamp(WallTime stamp) const {
 void Bridge::review() {
   participant_.nudge();
   command_health_.well = base_.listens();
-  command_health_.trouble = fmt::format("no base subscribes to it as a {}",
-                                        config_.ros.stamped ? "TwistStamped" : "Twist");
+  command_health_.trouble =
+      base_.wants_other_qos()
+          ? "a subscriber asks for other QoS; make it volatile, with no deadline and the default "
+            "liveliness"
+          : fmt::format("no base subscribes to it as a {}; check command_type and command_topic",
+                        config_.ros.stamped ? "TwistStamped" : "Twist");
   review(command_health_);
   for (Health& health : stop_healths_) review(health);
   if (odometry_health_.well && !seen_at_rest_ &&
@@ -159,7 +169,8 @@ void Bridge::review() {
 }
 
 void Bridge::review(Health& health) const {
-  if (std::exchange(health.reported, !health.well) != health.well) return;
+  const std::string news = health.well ? "" : without_figures(health.trouble);
+  if (std::exchange(health.reported, news) == news) return;
   if (health.well) {
     voice_.inform(health.topic + " works now");
   } else {

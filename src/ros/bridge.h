@@ -26,9 +26,9 @@ class Bridge {
   // What an operator is told of a topic that the robot cannot drive without.
   struct Health {
     std::string topic;
-    std::string trouble;  // The latest.
-    bool well = false;    // Since the last review.
-    bool reported = false;
+    std::string trouble;   // The latest.
+    bool well = false;     // Since the last review.
+    std::string reported;  // The kind of trouble that the operator knows of, if any.
   };
 
   void subscribe();

@@ -1,12 +1,11 @@
 #include "ros/dds.h"
 
-#include <ifaddrs.h>
-#include <net/if.h>
-
 #include <cstdlib>
 #include <memory>
 #include <stdexcept>
 #include <utility>
+
+#include "ros/type_hashes.h"
 
 namespace leash::ros {
 namespace {
@@ -17,39 +16,34 @@ using Listener = std::unique_ptr<dds_listener_t, decltype(&dds_delete_listener)>
 // Deep enough that a press and its release are both seen.
 constexpr int kReaderDepth = 8;
 
-// Without one Cyclone would pick loopback a second time, and refuse to start.
-bool has_network() {
-  ifaddrs* first = nullptr;
-  if (getifaddrs(&first) != 0) return false;
-  const std::unique_ptr<ifaddrs, decltype(&freeifaddrs)> owner(first, freeifaddrs);
-  for (const ifaddrs* entry = first; entry != nullptr; entry = entry->ifa_next) {
-    const bool ipv4 = entry->ifa_addr != nullptr && entry->ifa_addr->sa_family == AF_INET;
-    if (ipv4 && (entry->ifa_flags & (IFF_UP | IFF_LOOPBACK)) == IFF_UP) return true;
-  }
-  return false;
-}
-
 // As in ROS, CYCLONEDDS_URI comes last.
-std::string domain_config(Discovery discovery) {
+std::string domain_config(Discovery discovery, const std::optional<Introducer>& introducer) {
   // Nodes without multicast look for each other on the well-known ports, so it takes one.
   std::string config =
       "<Discovery><ParticipantIndex>auto</ParticipantIndex>"
       "<MaxAutoParticipantIndex>119</MaxAutoParticipantIndex></Discovery>,";
-  if (discovery != Discovery::kSubnet) {
-    // A node that announces itself only by multicast is found when it is next called.
-    config +=
+  if (introducer) {
+    // A node that takes no part in multicast is found when it is next called.
+    config += fmt::format(
         R"(<General><Interfaces><NetworkInterface address="127.0.0.1" priority="20"/></Interfaces>)"
         R"(<AllowMulticast>false</AllowMulticast></General>,)"
-        R"(<Discovery><Peers><Peer address="127.0.0.1"/></Peers>)"
-        R"(<SPDPInterval>3 s</SPDPInterval></Discovery>,)";
+        R"(<Discovery><Peers><Peer address="127.0.0.1"/><Peer address="127.0.0.1:{}"/></Peers>)"
+        R"(<SPDPInterval>3 s</SPDPInterval></Discovery>,)",
+        introducer->port());
   }
   // Many nodes on this computer give only its network address, and answer no one who lacks one.
-  if (discovery == Discovery::kLocalhost && has_network()) {
+  // With no network, Cyclone would pick loopback a second time, and refuse to start.
+  if (discovery == Discovery::kLocalhost && !network_addresses().empty()) {
     config +=
         R"(<General><Interfaces><NetworkInterface autodetermine="true"/></Interfaces></General>,)";
   }
   const char* users = std::getenv("CYCLONEDDS_URI");
   return config + (users != nullptr ? users : "");
+}
+
+std::optional<Introducer> introducer_for(io::Loop& loop, const Settings& settings) {
+  if (settings.discovery == Discovery::kSubnet) return std::nullopt;
+  return std::make_optional<Introducer>(loop, settings);
 }
 
 dds_entity_t checked(dds_entity_t handle, const std::string& what) {
@@ -64,8 +58,10 @@ dds_entity_t open_topic(const Participant& participant, const std::string& name,
       dds_create_topic(participant.get(), &type, ("rt" + name).c_str(), nullptr, nullptr), name);
 }
 
-Qos make_qos(Delivery delivery, int depth) {
+Qos make_qos(const dds_topic_descriptor_t& type, Delivery delivery, int depth) {
   Qos qos(dds_create_qos(), dds_delete_qos);
+  const std::string hash = type_hash_of(type);
+  dds_qset_userdata(qos.get(), hash.data(), hash.size());
   dds_qset_history(qos.get(), DDS_HISTORY_KEEP_LAST, depth);
   const bool reliable = delivery != Delivery::kBestEffort;
   dds_qset_reliability(qos.get(), reliable ? DDS_RELIABILITY_RELIABLE : DDS_RELIABILITY_BEST_EFFORT,
@@ -75,19 +71,23 @@ Qos make_qos(Delivery delivery, int depth) {
   return qos;
 }
 
-dds_entity_t create_writer(const Participant& participant, dds_entity_t topic, Duration lifespan) {
-  const Qos qos = make_qos(Delivery::kReliable, 1);
+dds_entity_t create_writer(const Participant& participant, const std::string& topic,
+                           const dds_topic_descriptor_t& type, Duration lifespan) {
+  const Qos qos = make_qos(type, Delivery::kReliable, 1);
   dds_qset_lifespan(qos.get(), DDS_USECS(lifespan.count()));
   dds_qset_writer_data_lifecycle(qos.get(), false);
-  return dds_create_writer(participant.get(), topic, qos.get(), nullptr);
+  return dds_create_writer(participant.get(), open_topic(participant, topic, type), qos.get(),
+                           nullptr);
 }
 
 }  // namespace
 
 Entity::Entity(dds_entity_t handle, const std::string& what) : handle_(checked(handle, what)) {}
 
-Participant::Participant(const Settings& settings)
-    : domain_(dds_create_domain(settings.domain, domain_config(settings.discovery).c_str()),
+Participant::Participant(io::Loop& loop, const Settings& settings)
+    : introducer_(introducer_for(loop, settings)),
+      domain_(dds_create_domain(settings.domain,
+                                domain_config(settings.discovery, introducer_).c_str()),
               fmt::format("domain {}", settings.domain)),
       participant_(dds_create_participant(settings.domain, nullptr, nullptr), "a participant") {}
 
@@ -95,13 +95,14 @@ Reader::Reader(const Participant& participant, const std::string& topic,
                const dds_topic_descriptor_t& type, Delivery delivery,
                std::function<void(const void*)> on_message)
     : on_message_(std::move(on_message)),
-      reader_(create(participant, open_topic(participant, topic, type), delivery), topic) {}
+      reader_(create(participant, topic, type, delivery), topic) {}
 
-dds_entity_t Reader::create(const Participant& participant, dds_entity_t topic, Delivery delivery) {
+dds_entity_t Reader::create(const Participant& participant, const std::string& topic,
+                            const dds_topic_descriptor_t& type, Delivery delivery) {
   const Listener listener(dds_create_listener(this), dds_delete_listener);
   dds_lset_data_available(listener.get(), on_data);
-  return dds_create_reader(participant.get(), topic, make_qos(delivery, kReaderDepth).get(),
-                           listener.get());
+  return dds_create_reader(participant.get(), open_topic(participant, topic, type),
+                           make_qos(type, delivery, kReaderDepth).get(), listener.get());
 }
 
 void Reader::on_data(dds_entity_t reader, void* self) {
@@ -114,7 +115,7 @@ void Reader::on_data(dds_entity_t reader, void* self) {
 
 Writer::Writer(const Participant& participant, const std::string& topic,
                const dds_topic_descriptor_t& type, Duration lifespan)
-    : writer_(create_writer(participant, open_topic(participant, topic, type), lifespan), topic) {}
+    : writer_(create_writer(participant, topic, type, lifespan), topic) {}
 
 bool Writer::write(const void* message) const {
   return dds_write(writer_.get(), message) == DDS_RETCODE_OK;
@@ -124,6 +125,12 @@ bool Writer::has_subscriber() const {
   dds_publication_matched_status_t status{};
   dds_get_publication_matched_status(writer_.get(), &status);
   return status.current_count > 0;
+}
+
+bool Writer::has_met_other_qos() const {
+  dds_offered_incompatible_qos_status_t status{};
+  dds_get_offered_incompatible_qos_status(writer_.get(), &status);
+  return status.total_count > 0;
 }
 
 }  // namespace leash::ros

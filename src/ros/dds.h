@@ -5,8 +5,10 @@
 
 #include <cstdint>
 #include <functional>
+#include <optional>
 #include <string>
 
+#include "ros/introducer.h"
 #include "ros/messages.h"
 #include "ros/settings.h"
 
@@ -26,10 +28,11 @@ class Entity {
   dds_entity_t handle_;
 };
 
-// One to a process and domain. It must outlive its readers and writers.
+// One to a process and domain. It must outlive its readers and writers, and its loop must not
+// run again once it is gone.
 class Participant {
  public:
-  explicit Participant(const Settings& settings);
+  Participant(io::Loop& loop, const Settings& settings);
 
   [[nodiscard]] dds_entity_t get() const { return participant_.get(); }
   // Cyclone's timers sleep on the wall clock, so after a step back it falls silent for as long as
@@ -37,6 +40,7 @@ class Participant {
   void nudge() const { dds_assert_liveliness(get()); }
 
  private:
+  std::optional<Introducer> introducer_;  // Where Cyclone itself has no multicast.
   Entity domain_;
   Entity participant_;
 };
@@ -53,7 +57,8 @@ class Reader {
 
  private:
   static void on_data(dds_entity_t reader, void* self);
-  dds_entity_t create(const Participant& participant, dds_entity_t topic, Delivery delivery);
+  dds_entity_t create(const Participant& participant, const std::string& topic,
+                      const dds_topic_descriptor_t& type, Delivery delivery);
 
   std::function<void(const void*)> on_message_;
   Entity reader_;
@@ -68,6 +73,8 @@ class Writer {
 
   [[nodiscard]] bool write(const void* message) const;
   [[nodiscard]] bool has_subscriber() const;
+  // Some subscriber has asked for more than this writer offers.
+  [[nodiscard]] bool has_met_other_qos() const;
 
  private:
   Entity writer_;

@@ -70,6 +70,7 @@ class BridgeTest : public testing::Test {
   void TearDown() override { finish(); }
 
   [[nodiscard]] std::string topic(const std::string& name) const { return space_ + "/" + name; }
+  [[nodiscard]] std::uint32_t domain() const { return domain_; }
   bool reaches(double speed) {
     return eventually([&] { return v == speed; });
   }
@@ -174,6 +175,14 @@ TEST_F(BridgeTest, HearsStopsFromEveryKindOfPublisher) {
   }
 }
 
+TEST_F(BridgeTest, HearsAStopFromANodeThatOnlyAnnouncesItselfByMulticast) {
+  start_all();
+  ASSERT_TRUE(reaches(0.5));
+  test::Peer button(domain(), test::Presence::kOnlyMulticast);
+  button.flag(topic("leash/stop"), true, Offer::kLatched);
+  EXPECT_TRUE(says("halted: the local stop is on"));
+}
+
 TEST_F(BridgeTest, IsHeldUntilItsStopTopicHasSpoken) {
   listen();
   instruct();
@@ -224,6 +233,12 @@ TEST_F(BridgeTest, TakesNoPlansUntilABaseListens) {
   EXPECT_TRUE(reaches(0.5));
 }
 
+TEST_F(BridgeTest, SaysSoIfTheBaseAsksForLatchedCommands) {
+  listen(true, Offer::kLatched);
+  start();
+  EXPECT_TRUE(says("cmd_vel: a subscriber asks for other QoS"));
+}
+
 TEST_F(BridgeTest, AnImagesAgeCountsFromItsStamp) {
   camera_delay = 600ms;
   start_all();
@@ -270,6 +285,9 @@ TEST_F(BridgeTest, SaysWhatIsWrongWithItsInputs) {
   start_all();
   EXPECT_TRUE(says("not JPEG"));
   EXPECT_TRUE(says("not a number"));
+  png = false;
+  camera_delay = -2s;
+  EXPECT_TRUE(says("use_sim_time"));
   EXPECT_TRUE(twists.all().empty());
 }
 

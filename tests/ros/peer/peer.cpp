@@ -110,7 +110,7 @@ Qos qos_of(Offer offer) {
   return qos;
 }
 
-dds::DomainParticipantQos on_loopback() {
+dds::DomainParticipantQos on_loopback(Presence presence) {
   const auto transport = std::make_shared<eprosima::fastdds::rtps::UDPv4TransportDescriptor>();
   transport->interfaceWhiteList = {"127.0.0.1"};
   rtps::Locator_t loopback;
@@ -118,6 +118,14 @@ dds::DomainParticipantQos on_loopback() {
   dds::DomainParticipantQos qos;
   qos.transport().use_builtin_transports = false;
   qos.transport().user_transports.push_back(transport);
+  if (presence == Presence::kOnlyMulticast) {
+    rtps::Locator_t group;
+    rtps::IPLocator::setIPv4(group, "239.255.0.1");
+    loopback.port = 61'000;  // Nobody calls there. If it is taken, Fast DDS tries further ones.
+    qos.wire_protocol().builtin.metatrafficMulticastLocatorList.push_back(group);
+    qos.wire_protocol().builtin.metatrafficUnicastLocatorList.push_back(loopback);
+    return qos;
+  }
   // Naming both turns multicast off.
   qos.wire_protocol().builtin.metatrafficUnicastLocatorList.push_back(loopback);
   qos.wire_protocol().builtin.initialPeersList.push_back(loopback);
@@ -128,8 +136,8 @@ dds::DomainParticipantQos on_loopback() {
 
 class Peer::Node {
  public:
-  explicit Node(std::uint32_t domain)
-      : participant_(factory().create_participant(domain, on_loopback())),
+  Node(std::uint32_t domain, Presence presence)
+      : participant_(factory().create_participant(domain, on_loopback(presence))),
         publisher_(participant_->create_publisher(dds::PUBLISHER_QOS_DEFAULT)),
         subscriber_(participant_->create_subscriber(dds::SUBSCRIBER_QOS_DEFAULT)) {}
 
@@ -180,7 +188,8 @@ class Peer::Node {
   std::list<TwistListener> listeners_;
 };
 
-Peer::Peer(std::uint32_t domain) : node_(std::make_unique<Node>(domain)) {}
+Peer::Peer(std::uint32_t domain, Presence presence)
+    : node_(std::make_unique<Node>(domain, presence)) {}
 Peer::~Peer() = default;
 
 void Peer::image(const std::string& topic, WallTime stamp, const std::string& bytes) {

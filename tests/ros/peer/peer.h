@@ -14,6 +14,8 @@ namespace leash::test {
 
 enum class Offer : std::uint8_t { kBestEffort, kReliable, kLatched };
 
+enum class Presence : std::uint8_t { kWellKnownPort, kOnlyMulticast };
+
 struct Odometry {
   double x = 0;
   double y = 0;
@@ -32,7 +34,7 @@ struct Twist {
 // Any thread may publish. A topic's first message fixes its offer.
 class Peer {
  public:
-  explicit Peer(std::uint32_t domain);
+  explicit Peer(std::uint32_t domain, Presence presence = Presence::kWellKnownPort);
   ~Peer();
 
   void image(const std::string& topic, WallTime stamp, const std::string& bytes);
