@@ -45,8 +45,8 @@ std::string to_string(const Address& address) {
 Result<HostAndPort> split_address(std::string_view text) {
   const auto malformed = [&] {
     return fail(
-        "\"{}\" is not an address; write it like 10.0.0.7:7400, relay-1:7400 or "
-        "[fd00::7]:7400",
+        "\"{}\" is not an address; write it like 10.0.0.7:7300, relay-1:7300 or "
+        "[fd00::7]:7300",
         text);
   };
   const std::size_t colon = text.rfind(':');

@@ -62,6 +62,8 @@ RelayState state_of(const host::RelayHost::Snapshot& snapshot) {
     robot.set_boot(static_cast<std::uint64_t>(view.boot));
     robot.set_epoch(static_cast<std::uint32_t>(view.epoch));
     robot.set_motion(view.motion);
+    robot.set_model_version(view.model_version);
+    robot.set_fruitless(static_cast<std::uint32_t>(view.fruitless));
     robot.set_waited_ms(view.waited / 1ms);
     robot.set_silent_ms((snapshot.at - view.heard) / 1ms);
     robot.set_weight(static_cast<float>(view.weight));

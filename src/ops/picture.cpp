@@ -7,8 +7,8 @@
 #include <set>
 
 #include "base/time.h"
-#include "log/hindrance.h"
 #include "ops/names.h"
+#include "ops/trouble.h"
 
 namespace leash::ops {
 namespace {
@@ -18,7 +18,6 @@ constexpr std::size_t kSamples = 600;
 // Robots report about once a second, so a rate over one round would jump about.
 constexpr std::size_t kRateRounds = 2;
 constexpr std::size_t kMostNamed = 20;
-constexpr double kLowDiskHours = 48;
 
 double rounded(double value, double parts = 100) { return std::round(value * parts) / parts; }
 
@@ -33,26 +32,6 @@ Json refusals_by_reason(const auto& counts) {
     ++i;
   }
   return by_reason;
-}
-
-std::optional<std::string> hindrance_of(const RobotState& robot) {
-  const auto reason = static_cast<log::Hindrance::Reason>(robot.telemetry().hindrance());
-  if (reason == log::Hindrance::NONE) return std::nullopt;
-  return std::string(log::describe(reason));
-}
-
-std::optional<std::string> trouble_of(const RobotState& robot) {
-  const wire::Telemetry& telemetry = robot.telemetry();
-  if (state_of(robot) == kUnheard) return fmt::format("unheard for {} s", robot.silent_ms() / 1000);
-  if (telemetry.has_log_hours_left() && telemetry.log_hours_left() < kLowDiskHours) {
-    return fmt::format("its disk is full in {:.1f} h", telemetry.log_hours_left());
-  }
-  if (robot.motion() == wire::HALTED) {
-    const auto why = hindrance_of(robot);
-    return why ? "halted: " + *why : "halted";
-  }
-  if (telemetry.missed_ticks() == 0) return std::nullopt;
-  return fmt::format("missed {} ticks since its boot", telemetry.missed_ticks());
 }
 
 // Those that are up, by the others' account, but did not answer or were not asked.
@@ -154,8 +133,11 @@ Json Picture::status() const {
 Json Picture::robots_in_trouble() const {
   Json named = Json::array();
   std::size_t count = 0;
+  // A relay that cannot be seen may have any version.
+  const auto versions =
+      unseen_relays(round_.states) == 0 ? std::optional(versions_in(round_.states)) : std::nullopt;
   for (const auto& [name, robot] : robots_) {
-    const auto trouble = trouble_of(robot.state);
+    const auto trouble = trouble_of(robot.state, versions);
     if (trouble && ++count <= kMostNamed) {
       named.push_back({{"name", as_text(name)}, {"trouble", *trouble}});
     }

@@ -45,8 +45,10 @@ RobotLink* Courier::on_answer(Instant now, ServerLink& from, const wire::Answer&
   const bool in_time = now <= job->useless + kBenefitOfDoubt;
   if (answered ? !valid : answer.outcome() == wire::Answer::FAILED) {
     judge(from, *robot, Verdict::kWrong, now - job->sent);
+    robot->last_failure = answered ? Fruitless::kInvalid : Fruitless::kFailed;
   } else if (valid || (answer.outcome() == wire::Answer::CANCELLED && !job->recalled)) {
     judge(from, *robot, valid && in_time ? Verdict::kGood : Verdict::kLate, now - job->sent);
+    robot->last_failure = Fruitless::kLate;
   }
 
   auto& flights = robot->outlook.flights;

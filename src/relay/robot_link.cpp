@@ -169,6 +169,7 @@ Instant RobotLink::deadline() const {
 }
 
 RobotView RobotLink::view() const {
+  constexpr int kWorthTelling = 8;
   return {.name = name,
           .weight = weight,
           .boot = BootId{last_.boot()},
@@ -177,7 +178,9 @@ RobotView RobotLink::view() const {
           .in_turn = pace.in_turn,
           .waited = std::chrono::milliseconds(last_.waited_ms()),
           .heard = heard_,
-          .telemetry = telemetry_};
+          .telemetry = telemetry_,
+          .model_version = profile().model_version(),
+          .fruitless = failures_in_a_row >= kWorthTelling ? last_failure : Fruitless::kNo};
 }
 
 }  // namespace leash::relay

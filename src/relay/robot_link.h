@@ -87,6 +87,7 @@ class RobotLink {
   HeldFrame held;
   std::unique_ptr<Rescued> rescued;
   int failures_in_a_row = 0;  // Then its frames are at fault, and not the servers.
+  Fruitless last_failure = Fruitless::kNo;
   boost::circular_buffer_space_optimized<TimelineEvent> timeline;
 
  private:

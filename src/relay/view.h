@@ -12,6 +12,9 @@
 
 namespace leash::relay {
 
+// How the last of a long run of calls for one robot came to nothing.
+enum class Fruitless : std::uint8_t { kNo, kFailed, kInvalid, kLate };
+
 struct RobotView {
   std::string name;
   double weight = 1;
@@ -23,6 +26,8 @@ struct RobotView {
   Instant heard;  // Its last heartbeat, on the relay's clock.
   // Null until one has come. It is shared, because copying each would hold the relay up.
   std::shared_ptr<const wire::Telemetry> telemetry;
+  std::string model_version;  // The one that it is pinned to, if any.
+  Fruitless fruitless = Fruitless::kNo;
 };
 
 enum class ServerHealth : std::uint8_t { kWell, kCold, kSlow, kWrong };

@@ -162,6 +162,22 @@ TEST_F(RelayTest, BadAnswersNeverBecomePlans) {
   EXPECT_GT(least_fresh_share(5s), 0.97);
 }
 
+TEST_F(RelayTest, ShowsWhyARobotsCallsComeToNothingUntilTheyDoNot) {
+  start(1, 2, 1);
+  const auto after = [&](const Result<wire::ModelOutput>& output, Duration latency) {
+    for (rig::TestServer& host : servers_) {
+      host.output = [=](std::uint64_t) { return output; };
+      host.latency = latency;
+    }
+    board_.run_for(30s);
+    return view().robots.at(0).fruitless;
+  };
+  EXPECT_EQ(after(rig::straight_ahead(2), 300ms), Fruitless::kInvalid);
+  EXPECT_EQ(after(fail("no JPEG"), 300ms), Fruitless::kFailed);
+  EXPECT_EQ(after(rig::straight_ahead(), 900ms), Fruitless::kLate);
+  EXPECT_EQ(after(rig::straight_ahead(), 300ms), Fruitless::kNo);
+}
+
 TEST_F(RelayTest, AnAnswerToAFrameFarAheadDoesNotHoldUpTheTrueOnes) {
   start(1, 2, 1);
   struct Stray final : rig::Puppet {
