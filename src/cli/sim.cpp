@@ -1,4 +1,9 @@
+#include <malloc.h>
+#include <sys/mman.h>
+#include <unistd.h>
+
 #include <cstdio>
+#include <cstdlib>
 #include <filesystem>
 #include <memory>
 #include <optional>
@@ -30,7 +35,21 @@ Result<Exit> conclude(const std::filesystem::path& dir) {
   });
 }
 
+// A simulation visits its nodes in no order, and an eighth of its time went on finding their pages.
+// This grows the main thread's heap by one large step, of which only what is touched costs memory.
+void prefer_huge_pages() {
+  constexpr int kStepBytes = 256 << 20;
+  constexpr int kLargestFromHeap = 32 << 20;
+  char* const start = static_cast<char*>(sbrk(0));
+  mallopt(M_TOP_PAD, kStepBytes);
+  mallopt(M_MMAP_THRESHOLD, kLargestFromHeap);
+  void* volatile forces_the_step = std::malloc(kLargestFromHeap / 2);
+  std::free(forces_the_step);
+  madvise(start, static_cast<char*>(sbrk(0)) - start, MADV_HUGEPAGE);
+}
+
 Result<Exit> simulate(const Flags& flags) {
+  prefer_huge_pages();
   return lab::load_scenario(flags.scenario)
       .and_then([&](const lab::Scenario& scenario) {
         return sim::simulate(scenario, flags.out, flags.search.jobs);
