@@ -184,7 +184,7 @@ void add_keys(CLI::App& app) {
     return [arguments, action] {
       return lock(arguments->keyring)
           .and_then([&] { return io::read_keyring(arguments->keyring); })
-          .and_then([&](io::Keyring keyring) { return action(*arguments, std::move(keyring)); });
+          .and_then([&](io::Keyring&& keyring) { return action(*arguments, std::move(keyring)); });
     };
   };
 

@@ -68,7 +68,8 @@ Result<Exit> run_search(const search::Search& search) {
       ++failures;
       fmt::print("seed {0}: {1}\n  leash sim --replay {0} --out DIR\n", seed, verdict.failure);
     }
-    if (++trials % kTrialsPerLine == 0 || trials == search.trials) {
+    ++trials;
+    if (trials % kTrialsPerLine == 0 || trials == search.trials) {
       fmt::print("{} trials, {:.1f} robot-hours, {:.1f} km driven, {} failed\n", trials,
                  total.robot_hours, total.metres / 1000, failures);
     }

@@ -42,8 +42,8 @@ struct Command {
   Tick tick = 0;
   Velocity velocity;
   Source source = Source::kStop;
-  FrameNumber frame{};    // Of the plan that drives, or whose tail this is. None for kStop.
-  Instant valid_until{};  // The base brakes from then, unless another command has come.
+  FrameNumber frame{};  // Of the plan that drives, or whose tail this is. None for kStop.
+  Instant valid_until;  // The base brakes from then, unless another command has come.
   // The base discards the command if it comes after this. Never past `valid_until`.
   Instant accept_by = valid_until;
 };

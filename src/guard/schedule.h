@@ -23,9 +23,9 @@ struct Schedule {
   Epoch epoch{};
   InstructionId instruction{};
   FrameNumber frame{};
-  Instant captured{};
-  Instant expires{};  // No command of the plan is valid past this.
-  Velocity from;      // What the tick before the first must have commanded.
+  Instant captured;
+  Instant expires;  // No command of the plan is valid past this.
+  Velocity from;    // What the tick before the first must have commanded.
   Tick first_tick = 0;
   Tick brake_tick = 0;  // The first tick without a lease.
   Tick rest_tick = 0;   // The first tick after the braking tail. From here on the command is zero.

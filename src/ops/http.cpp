@@ -96,7 +96,7 @@ class Call {
   }
 
   boost::beast::tcp_stream stream_;
-  boost::beast::flat_buffer buffer_{};
+  boost::beast::flat_buffer buffer_;
   http::request<http::empty_body> request_;
   http::response_parser<http::string_body> parser_;
   Result<std::string>& result_;
@@ -110,7 +110,7 @@ Result<Port> Port::open(const std::string& address) try {
     tcp::acceptor acceptor(context, endpoint);
     Port port;
     port.address_ = (std::ostringstream() << acceptor.local_endpoint()).str();
-    port.descriptor_.reset(new int(acceptor.release()), [](const int* descriptor) {
+    port.descriptor_ = std::shared_ptr<int>(new int(acceptor.release()), [](const int* descriptor) {
       ::close(*descriptor);
       delete descriptor;
     });

@@ -72,6 +72,7 @@ class RelayTest : public testing::Test {
   // Runs for that long, and gives the share of it that the worst-served robot drove on a plan.
   double least_fresh_share(Duration time) {
     std::vector<std::uint64_t> before;
+    before.reserve(robots_.size());
     for (rig::TestRobot& robot : robots_) before.push_back(robot.pilot().tally().fresh_ticks);
     board_.run_for(time);
     std::uint64_t least = std::numeric_limits<std::uint64_t>::max();

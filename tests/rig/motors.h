@@ -38,9 +38,9 @@ class Motors {
   std::vector<guard::Command> commands_;
   int discarded_ = 0;
   Velocity held_;
-  Instant lapses_at_{};
+  Instant lapses_at_;
   FrameNumber newest_{};
-  Instant lease_end_{};
+  Instant lease_end_;
   std::vector<std::string> broken_;
 };
 

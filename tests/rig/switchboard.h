@@ -42,7 +42,7 @@ class Port final : public wire::Network {
   wire::Identity identity_;
   wire::Node* node_ = nullptr;
   std::map<LinkId, Port*> links_;  // The far end is null until the handshake is done.
-  Instant held_until_{};
+  Instant held_until_;
   std::uint64_t received_ = 0;
 };
 

@@ -82,7 +82,7 @@ class TestRobot final : public wire::Node, private robot::PilotPorts {
   Instant synced_at_ = kNever;
   std::optional<guard::Report> unsent_;
   Duration send_delay_{};
-  Instant frozen_until_{};
+  Instant frozen_until_;
   Instant next_frame_;
   std::uint64_t frames_ = 0;
   bool ended_ = false;

@@ -137,6 +137,7 @@ Site::~Site() = default;
 
 std::vector<std::string> Site::addresses() const {
   std::vector<std::string> addresses;
+  addresses.reserve(relays_.size());
   for (const auto& relay : relays_) addresses.push_back(relay->address);
   return addresses;
 }

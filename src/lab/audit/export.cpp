@@ -39,7 +39,7 @@ void add_row(std::string& table, const auto&... cells) {
 
 std::string hex(BootId boot) { return fmt::format(FMT_COMPILE("{:016x}"), fmt::underlying(boot)); }
 
-std::string cell_if(bool known, auto value) { return known ? fmt::to_string(value) : ""; }
+std::string cell_if(bool known, const auto& value) { return known ? fmt::to_string(value) : ""; }
 
 std::string_view name_of(Source source) {
   constexpr std::array<std::string_view, 4> kNames = {"stop", "plan", "brake", "watchdog"};

@@ -100,6 +100,7 @@ std::string headline_of(const audit::Report& report) {
 std::vector<std::string> remarks_on(const audit::Report& report) {
   const audit::Verdict& verdict = report.verdict;
   std::vector<std::string> remarks;
+  remarks.reserve(report.findings.size());
   for (const std::string& finding : report.findings) remarks.push_back(finding + '.');
   if (verdict.ticks_past_500ms > 0) {
     remarks.push_back(fmt::format(
