@@ -21,6 +21,13 @@ add_link_options(-Wl,--as-needed,-z,now)
 if(NOT CMAKE_CROSSCOMPILING)
   add_link_options(-fuse-ld=mold)
 endif()
+# Builds that are only tested compile each folder as one file, so that its headers and templates are
+# compiled once. Two files of a folder therefore cannot define the same name, even privately.
+if(CMAKE_UNITY_BUILD)
+  set(CMAKE_UNITY_BUILD_BATCH_SIZE 0)
+  # g++ takes the source files that a unity file includes for headers.
+  add_compile_options($<$<COMPILE_LANG_AND_ID:CXX,GNU>:-Wno-subobject-linkage>)
+endif()
 if(LEASH_SANITIZE)
   # Instrumented code makes g++ see uninitialized values that are not there. Asio has fences, which
   # ThreadSanitizer warns that it cannot follow.

@@ -9,6 +9,14 @@ function(leash_add_subdirectories root)
   endforeach()
 endfunction()
 
+# Adds generated files to leash_NAME. Without a target of their own, they would be generated only
+# once the library's dependencies were built, and all that uses the library would wait for that.
+function(leash_generated_sources name)
+  add_custom_target(leash_${name}_generated DEPENDS ${ARGN})
+  add_dependencies(leash_${name} leash_${name}_generated)
+  target_sources(leash_${name} PRIVATE ${ARGN})
+endfunction()
+
 # leash_library(NAME DEPS...) makes the library leash_NAME from this folder's .cpp and .proto files.
 function(leash_library name)
   file(GLOB sources CONFIGURE_DEPENDS *.cpp *.h)
@@ -21,20 +29,23 @@ function(leash_library name)
     add_custom_command(OUTPUT "${stem}.cc" "${stem}.h" DEPENDS "${proto}"
       COMMAND protobuf::protoc -I "${PROJECT_SOURCE_DIR}/src" --cpp_out "${generated}" "${proto}")
     set_source_files_properties("${stem}.cc" PROPERTIES COMPILE_OPTIONS -w)
-    list(APPEND sources "${stem}.cc" "${stem}.h")
+    list(APPEND messages "${stem}.cc" "${stem}.h")
   endforeach()
   add_library(leash_${name} STATIC ${sources})
   set_target_properties(leash_${name} PROPERTIES LINKER_LANGUAGE CXX)
+  if(messages)
+    leash_generated_sources(${name} ${messages})
+  endif()
   target_include_directories(leash_${name} PUBLIC "$<BUILD_INTERFACE:${PROJECT_SOURCE_DIR}/src>")
   target_include_directories(leash_${name} SYSTEM PUBLIC "$<BUILD_INTERFACE:${generated}>")
   target_link_libraries(leash_${name} PUBLIC ${ARGN})
 endfunction()
 
-# leash_test(NAME [LABEL label] DEPS...) makes NAME_test from this folder's .cpp files. Tests labelled
-# `threaded` also run under ThreadSanitizer. Those labelled `fleet` start whole fleets of processes,
-# and run one at a time.
+# leash_test(NAME [LABEL label] [ALONE] DEPS...) makes NAME_test from this folder's .cpp files. Tests
+# labelled `threaded` also run under ThreadSanitizer. Those labelled `fleet` start whole fleets of
+# processes, and take eight of ctest's jobs. Those that use every core run ALONE.
 function(leash_test name)
-  cmake_parse_arguments(PARSE_ARGV 1 arg "" LABEL "")
+  cmake_parse_arguments(PARSE_ARGV 1 arg ALONE LABEL "")
   if(NOT arg_LABEL)
     set(arg_LABEL unit)
   endif()
@@ -44,10 +55,10 @@ function(leash_test name)
   target_compile_definitions(${name}_test PRIVATE LEASH_SOURCE_DIR="${PROJECT_SOURCE_DIR}"
                                                   LEASH_PROGRAM="${PROJECT_BINARY_DIR}/leash")
   target_link_libraries(${name}_test PRIVATE GTest::gmock GTest::gtest_main ${arg_UNPARSED_ARGUMENTS})
-  set(properties LABELS ${arg_LABEL} TIMEOUT 600)
+  set(properties LABELS ${arg_LABEL} TIMEOUT 600 RUN_SERIAL ${arg_ALONE})
   if(arg_LABEL STREQUAL fleet)
     add_dependencies(${name}_test leash)
-    list(APPEND properties RESOURCE_LOCK fleet)
+    list(APPEND properties PROCESSORS 8)
   endif()
   if(NOT TARGET ${arg_LABEL}_tests)
     add_custom_target(${arg_LABEL}_tests)

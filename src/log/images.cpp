@@ -11,11 +11,12 @@ namespace {
 
 constexpr std::uint64_t kFiles = 8;
 constexpr std::uint64_t kSmallestFileBytes = 4096;
-constexpr std::string_view kExtension = ".leashimg";
+constexpr std::string_view kImageExtension = ".leashimg";
 
 Result<std::vector<io::FileInfo>> list_ring(io::Disk& disk) {
   return disk.list().map([](std::vector<io::FileInfo> files) {
-    std::erase_if(files, [](const io::FileInfo& file) { return !file.name.ends_with(kExtension); });
+    std::erase_if(files,
+                  [](const io::FileInfo& file) { return !file.name.ends_with(kImageExtension); });
     return files;
   });
 }
@@ -25,7 +26,7 @@ std::string name_after(const std::vector<io::FileInfo>& files) {
   for (const io::FileInfo& file : files) {
     std::from_chars(file.name.data(), file.name.data() + file.name.size(), last);
   }
-  return fmt::format("{:010}{}", last + 1, kExtension);
+  return fmt::format("{:010}{}", last + 1, kImageExtension);
 }
 
 bool parse(const std::optional<Block>& block, Image& image) {

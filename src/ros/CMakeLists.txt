@@ -9,4 +9,4 @@ add_custom_command(OUTPUT "${generated}/messages.c" "${generated}/messages.h" DE
           "${CMAKE_CURRENT_SOURCE_DIR}/messages.idl")
 
 leash_library(ros leash_robot_host "${DDSC_LIBRARY}")
-target_sources(leash_ros PRIVATE "${generated}/messages.c" "${generated}/messages.h")
+leash_generated_sources(ros "${generated}/messages.c" "${generated}/messages.h")

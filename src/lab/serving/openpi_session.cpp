@@ -13,7 +13,7 @@ namespace {
 namespace beast = boost::beast;
 namespace websocket = beast::websocket;
 
-void talk(const Service& service, Connection& connection) try {
+void talk_openpi(const Service& service, Connection& connection) try {
   websocket::stream<boost::asio::ip::tcp::socket&, false> stream(connection.socket);
   stream.accept();
   stream.binary(true);
@@ -42,7 +42,8 @@ void talk(const Service& service, Connection& connection) try {
 }  // namespace
 
 Session openpi_session(Service service) {
-  return [service = std::move(service)](Connection& connection) { talk(service, connection); };
+  return
+      [service = std::move(service)](Connection& connection) { talk_openpi(service, connection); };
 }
 
 }  // namespace leash::lab

@@ -1,1 +1,1 @@
-leash_test(capacity_program LABEL fleet leash_test_site)
+leash_test(capacity_program LABEL fleet ALONE leash_test_site)
