@@ -71,6 +71,7 @@ class BridgeTest : public testing::Test {
 
   [[nodiscard]] std::string topic(const std::string& name) const { return space_ + "/" + name; }
   [[nodiscard]] std::uint32_t domain() const { return domain_; }
+  log::Hindrance::Reason hindrance() { return bridge_->robot().hindrance(); }
   bool reaches(double speed) {
     return eventually([&] { return v == speed; });
   }
@@ -180,7 +181,7 @@ TEST_F(BridgeTest, HearsAStopFromANodeThatOnlyAnnouncesItselfByMulticast) {
   ASSERT_TRUE(reaches(0.5));
   test::Peer button(domain(), test::Presence::kOnlyMulticast);
   button.flag(topic("leash/stop"), true, Offer::kLatched);
-  EXPECT_TRUE(says("halted: the local stop is on"));
+  EXPECT_TRUE(eventually([&] { return hindrance() == log::Hindrance::LOCAL_STOP; }));
 }
 
 TEST_F(BridgeTest, IsHeldUntilItsStopTopicHasSpoken) {
