@@ -31,10 +31,6 @@ Duration Cadence::shortest_period(Duration latency) const {
   return std::max(frame_period, joining_period(latency) - accept_within - 2 * frame_period);
 }
 
-RobotInstant Cadence::due_from(const Lease& lease, Duration latency) const {
-  return lease.captured + std::max(frame_period, joining_period(latency)) - frame_period / 2;
-}
-
 // A plan starts on a tick, so the last part of a frame's time to be accepted is lost. How much
 // depends on the frame, and the one that loses least is a fifth less likely to be answered late.
 RobotInstant Cadence::renewal(const Lease& lease, Duration period, Duration latency) const {

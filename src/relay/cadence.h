@@ -7,9 +7,11 @@ namespace leash::relay {
 
 struct Cadence {
   Duration frame_period;
-  Duration lease_length;  // From a capture.
+  Duration expiry;
+  Duration lease_length;  // From a capture to the end of its last tick, on average.
   Duration accept_within;
   Duration overhead;  // From a capture to the first tick of its plan, the server's time aside.
+  Ramps ramps;
 
   // The most frames' time that may pass between requests to servers with this latency. Zero if
   // even every frame would not join the leases.
@@ -17,8 +19,6 @@ struct Cadence {
   // Renewing more often buys nothing: a request can fail and be made again before the lease ends.
   [[nodiscard]] Duration shortest_period(Duration latency) const;
 
-  // The first capture after `lease` that is due on servers with this latency.
-  [[nodiscard]] RobotInstant due_from(const Lease& lease, Duration latency) const;
   // The first capture after `lease` that keeps to `period`, on average over the dither.
   [[nodiscard]] RobotInstant renewal(const Lease& lease, Duration period, Duration latency) const;
   // With slots to spare, how long to count on an answer before asking again with a newer frame.

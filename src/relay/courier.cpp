@@ -56,7 +56,7 @@ RobotLink* Courier::on_answer(Instant now, ServerLink& from, const wire::Answer&
   const bool usable = valid && in_time && robot->accepts(answer.frame());
   // A probe has no flight of its own, so the lease is looked up by its frame.
   const auto same_frame = std::ranges::find(flights, frame, &Flight::frame);
-  if (usable && same_frame != flights.end()) robot->outlook.granted = same_frame->lease;
+  if (usable && same_frame != flights.end()) robot->grant(now, same_frame->lease);
   std::erase_if(flights, [&](const Flight& flight) {
     return flight.server == from.channel.link() && flight.request == job->request;
   });
@@ -68,6 +68,7 @@ RobotLink* Courier::on_answer(Instant now, ServerLink& from, const wire::Answer&
                            : Event::kAnswerMissing);
     robot->note(TimelineEvent::Kind::kNoPlan, now, frame);
   }
+  robot->outlook.forecast(robot->cadence().ramps);
   return robot;
 }
 

@@ -86,8 +86,11 @@ void Dispatcher::dispatch(Instant now, RobotLink& robot, const Match& match) {
                                    .request = request(now, robot, server),
                                    .frame = frame.id.number(),
                                    .lease = frame.lease,
+                                   .starts = frame.lease.captured + (now - frame.arrived) + robot.cadence().overhead + (K(OWN,1)>0 && server.reputation.samples()>=16 ? server.reputation.service() : latency) + from_seconds(K(SB,0)/1e3),
+ .spread = from_seconds(supply_.spread * to_seconds(latency)),
                                    .doubted = frame.lease.captured + (doubted - frame.arrived),
                                    .useless = robot.deadline()});
+  robot.outlook.forecast(robot.cadence().ramps);
   robot.note(TimelineEvent::Kind::kDispatched, now, frame.id.number());
   counts_.add(Event::kDispatched);
   probe(now, robot);

@@ -17,7 +17,7 @@ constexpr double kNarrowestLast = 0.9;
 constexpr double kHeadStartM = 0.08;
 constexpr double kUsefulSpeedUp = 1.2;
 
-LaneLayout by_period(const Cadence& cadence, const Supply& supply) {
+LaneLayout by_period(const Cadence& cadence, const Supply& supply, StrideBook& book) {
   LaneLayout lanes;
   int slots = 0;
   for (const Supply::Tier& tier : supply.tiers) {
@@ -31,16 +31,20 @@ LaneLayout by_period(const Cadence& cadence, const Supply& supply) {
     slots += tier.slots;
     lane.servers.latency += (tier.latency - lane.servers.latency) * tier.slots / slots;
     lane.servers.paced_for = lane.servers.latency;
-    lane.robots += tier.slots * to_seconds(period) / to_seconds(tier.service);
+    lane.robots += tier.slots / to_seconds(tier.service);
+  }
+  for (LaneShape& lane : lanes) {
+    lane.period = book.period(cadence, lane.servers.latency);
+    lane.robots *= to_seconds(lane.period);
   }
   return lanes;
 }
 
 // A narrow lane joins the next slower one, whose cadence its servers can also keep, unless it does
 // better alone. Servers that end up in no lane serve as fillers.
-LaneLayout lay_out_for(const Cadence& cadence, const Supply& supply) {
+LaneLayout lay_out_for(const Cadence& cadence, const Supply& supply, StrideBook& book) {
   LaneLayout lanes;
-  for (LaneShape lane : by_period(cadence, supply)) {
+  for (LaneShape lane : by_period(cadence, supply, book)) {
     if (!lanes.empty() && lanes.back().robots < kNarrowest) {
       const LaneShape& faster = lanes.back();
       const double joined =
@@ -59,9 +63,9 @@ LaneLayout lay_out_for(const Cadence& cadence, const Supply& supply) {
 
 }  // namespace
 
-double slots_to_join(const Cadence& cadence, const Supply& supply) {
+double slots_to_join(const Cadence& cadence, const Supply& supply, StrideBook& book) {
   double robots = 0;
-  for (const LaneShape& lane : lay_out_for(cadence, supply)) robots += lane.robots;
+  for (const LaneShape& lane : lay_out_for(cadence, supply, book)) robots += lane.robots;
   // If most servers are too slow to join leases, robots still get every frame to them.
   const Duration period = std::max(cadence.frame_period, cadence.joining_period(supply.latency));
   const double typical = to_seconds(supply.service) / to_seconds(period);
@@ -69,9 +73,9 @@ double slots_to_join(const Cadence& cadence, const Supply& supply) {
   return robots > 0 ? std::min(supply.slots / robots, most) : typical;
 }
 
-void Lanes::lay_out(const Cadence& typical, const Supply& supply) {
+void Lanes::lay_out(const Cadence& typical, const Supply& supply, StrideBook& book) {
   lanes_.clear();
-  for (const LaneShape& shape : lay_out_for(typical, supply)) lanes_.push_back({shape});
+  for (const LaneShape& shape : lay_out_for(typical, supply, book)) lanes_.push_back({shape});
   if (lanes_.empty())
     lanes_.push_back({{.servers = {0s, supply.latency, supply.latency}, .robots = 1}});
 }
@@ -113,7 +117,7 @@ void Lanes::assign(std::span<RobotLink* const> robots) {
 // Gaps between leases cost most while a robot gathers speed. The fastest servers at the next lane's
 // cadence leave none.
 bool Lanes::give_head_start(RobotLink& robot) {
-  if (lanes_.size() < 2 || robot.advanced_m() - robot.pace.began_at_m >= kHeadStartM) return false;
+  if (lanes_.size() < 2 || robot.advanced_m() - robot.pace.began_at_m >= K(HEAD,0.08)) return false;
   Lane& fastest = lanes_[0];
   const LaneShape& next = lanes_[1].shape;
   const double load = to_seconds(fastest.shape.period) / to_seconds(next.period);

@@ -8,12 +8,13 @@
 
 #include "relay/cadence.h"
 #include "relay/robot_link.h"
+#include "relay/strides.h"
 #include "relay/supply.h"
 
 namespace leash::relay {
 
 // The slots that it takes, on average over the lanes, to keep one robot's leases joined.
-double slots_to_join(const Cadence& cadence, const Supply& supply);
+double slots_to_join(const Cadence& cadence, const Supply& supply, StrideBook& book);
 
 struct LaneShape {
   LaneServers servers;
@@ -23,7 +24,7 @@ struct LaneShape {
 
 class Lanes {
  public:
-  void lay_out(const Cadence& typical, const Supply& supply);
+  void lay_out(const Cadence& typical, const Supply& supply, StrideBook& book);
   // Spreads the robots that are in turn over the lanes, moving as few as it can.
   void assign(std::span<RobotLink* const> robots);
 

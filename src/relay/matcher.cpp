@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/time.h"
+#include "relay/strides.h"
 
 namespace leash::relay {
 namespace {
@@ -39,7 +40,7 @@ Match Matcher::match(Instant now, const RobotLink& robot) const {
   const Cadence cadence = robot.cadence();
   const RobotInstant captured = robot.held.lease.captured;
   const Lease& lease = robot.outlook.expected(captured);
-  if (pace.lagging || captured >= cadence.due_from(lease, counted_on(robot))) {
+  if (pace.lagging || captured >= due_from(robot, cadence, lease)) {
     return {Match::Use::kDue, pace.period ? best_of_all(now, true) : best_in_lane(now, robot)};
   }
   if (!pace.period) {
@@ -58,18 +59,22 @@ std::optional<RobotInstant> Matcher::send_from(Instant now, const RobotLink& rob
   if (!pace.in_turn) return std::nullopt;
   const Cadence cadence = robot.cadence();
   const double driven_m = robot.advanced_m() - pace.began_at_m;
-  const bool fills = !pace.period && driven_m > kFillFromM && driven_m < kFillToM &&
+  const bool fills = !pace.period && driven_m > K(FFROM,0.1) && driven_m < K(FTO,0.8) && robot.outlook.newest().speed < K(FSP,2) &&
                      filler(now, cadence) != nullptr;
   return robot.outlook.needed_from([&](const Lease& lease) {
     if (fills || pace.lagging) return lease.captured + cadence.frame_period / 2;
-    const RobotInstant due = cadence.due_from(lease, counted_on(robot));
+    const RobotInstant due = due_from(robot, cadence, lease);
     return pace.period ? std::min(due, cadence.renewal(lease, *pace.period, supply_.latency)) : due;
   });
 }
 
-Duration Matcher::counted_on(const RobotLink& robot) const {
+// The first capture after `lease` that the robot cannot do without.
+RobotInstant Matcher::due_from(const RobotLink& robot, const Cadence& cadence, const Lease& lease) const {
   const Pace& pace = robot.pace;
-  return pace.lane && !pace.period ? pace.lane->paced_for : supply_.latency;
+  const Duration stride = pace.strides != nullptr
+          ? pace.strides->next(cadence.expiry - (lease.ends - lease.captured), std::max(K(SPD,0),lease.speed))
+          : cadence.joining_period(pace.counted_on(supply_.latency));
+  return lease.captured + std::max(cadence.frame_period, stride) - cadence.frame_period / 2;
 }
 
 // A slower server costs this robot lease time, and a faster one costs a robot in a faster lane.
@@ -77,13 +82,13 @@ ServerLink* Matcher::best_in_lane(Instant now, const RobotLink& robot) const {
   const LaneServers lane =
       robot.pace.lane.value_or(LaneServers{0s, supply_.latency, supply_.latency});
   ServerLink* best = nullptr;
-  Duration least = kAcceptedCost + (now - robot.held.arrived);
+  Duration least = from_seconds(K(ACC,15)/1e3) + (now - robot.held.arrived);
   idle_.visit_latest(now, [&](ServerLink& server) {
     const Duration latency = supply_.latency_of(server);
     Duration slower = latency - lane.latency - kAlike;
     if (latency < lane.paced_for + kAlike)
       slower = std::min(slower, kAcceptedCost - kBorrowingCost);
-    const Duration cost = std::max<Duration>({0s, slower, (lane.fastest - latency - kAlike) / 2}) +
+    const Duration cost = std::max<Duration>({0s, slower, (lane.fastest - latency - kAlike) / int(K(FDIV,2))}) +
                           (server.free(now) == 0 ? kBorrowingCost : 0s);
     if (cost > least) return;
     least = cost;

@@ -2,11 +2,15 @@
 #pragma once
 
 #include <cstdint>
+#include <memory>
 #include <optional>
 
 #include "guard/units.h"
+#include "relay/K.h"
 
 namespace leash::relay {
+
+class Strides;
 
 struct LaneServers {
   Duration fastest{};
@@ -19,6 +23,7 @@ struct Pace {
   double share = 0;  // The slots that it may have, on average. Below its need, it takes turns.
   std::optional<Duration> period;   // Between renewals, if its share is above its need.
   std::optional<LaneServers> lane;  // The servers that it counts on.
+  std::shared_ptr<const Strides> strides;  // For those servers. Null: the joining period.
 
   double credit_s = 0;  // Server time that it is owed.
   double spent_s = 0;   // Not yet taken from its credit.
@@ -33,6 +38,11 @@ struct Pace {
   std::uint32_t instruction = 0;
   bool lagging = false;       // Each of its frames is due.
   bool owed_a_metre = false;  // The turn was ended, and not because the robot was stuck.
+
+  // The latency that sets its cadence, in a pool whose mean is `usual`.
+  [[nodiscard]] Duration counted_on(Duration usual) const {
+    return lane && !period ? lane->paced_for : usual;
+  }
 };
 
 }  // namespace leash::relay

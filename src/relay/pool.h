@@ -32,7 +32,7 @@ class Pool {
   // Slots for each unit of weight, if the pool had `extra` more. The lowest is the neediest.
   [[nodiscard]] double level(int extra) const { return demand_.bid(supply_.slots + extra); }
   [[nodiscard]] double need_of(const RobotLink& robot) const {
-    return slots_to_join(robot.cadence(), supply_);
+    return slots_to_join(robot.cadence(), supply_, book_);
   }
   [[nodiscard]] bool has_demand() const { return !demand_.empty(); }
   [[nodiscard]] bool is_short() const { return turns_.anyone_waits(); }
@@ -53,6 +53,7 @@ class Pool {
   Dispatcher dispatcher_;
   Turns turns_;
   Lanes lanes_;
+  mutable StrideBook book_;
   Demand suitors_;
   double level_ = 0;
   Instant next_share_out_ = Instant::min();

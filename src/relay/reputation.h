@@ -5,7 +5,7 @@
 #include <cstdint>
 #include <cstdlib>
 
-#include "guard/units.h"
+#include "base/time.h"
 
 namespace leash::relay {
 
@@ -18,7 +18,13 @@ class Reputation {
     service_.add(std::min(took, kLongestCounted));
     success_ += kSuccessGain * ((verdict == Verdict::kGood ? 1 : 0) - success_);
     // A fast wrong answer must not make a server look fast.
-    if (verdict == Verdict::kGood) latency_.add(took);
+    if (verdict == Verdict::kGood) {
+      if (latency() > 0s) {
+        const double off = std::abs(to_seconds(took) / to_seconds(latency()) - 1);
+        spread_ += kSpreadGain * (kDeviationPerOff * std::min(off, 1.0) - spread_);
+      }
+      latency_.add(took);
+    }
     last_ = verdict;
   }
 
@@ -26,6 +32,8 @@ class Reputation {
   [[nodiscard]] bool known() const { return latency_.samples > 0; }
   // Of good answers. Zero until known.
   [[nodiscard]] Duration latency() const { return latency_.value; }
+  // Their standard deviation, as a share of the latency.
+  [[nodiscard]] double spread() const { return spread_; }
   // How long a request holds its slot, whatever comes of it. Zero until one has.
   [[nodiscard]] Duration service() const { return service_.value; }
   // The recent share of good answers.
@@ -37,6 +45,8 @@ class Reputation {
  private:
   // Two faults in a row halve a clean record, and one halves a stranger's.
   static constexpr double kSuccessGain = 0.35;
+  static constexpr double kSpreadGain = 0.05;
+  static constexpr double kDeviationPerOff = 1.25;  // For a normal curve.
   static constexpr Duration kLongestCounted = 520ms;
 
   // The mean of all samples at first, then of about the last kMemory. It starts again when a few in
@@ -59,6 +69,7 @@ class Reputation {
 
   Mean latency_;
   Mean service_;
+  double spread_ = 0.12;
   double success_ = 0.7;
   Verdict last_ = Verdict::kGood;
 };

@@ -64,8 +64,8 @@ void RobotLink::read_lease(Instant now) {
   const bool plan_on_the_way = now - 2 * Duration(profile().round_trip_us()) - 5ms < planned_at_;
   Lease& granted = outlook.granted;
   if (captured == granted.captured || (captured < granted.captured && plan_on_the_way)) return;
-  granted = {
-      .captured = captured, .ends = captured + cadence().lease_length, .dither = granted.dither};
+  granted.captured = captured;
+  granted.ends = captured + cadence().lease_length;
 }
 
 bool RobotLink::on_frame(Instant now, wire::Frame& frame) {
@@ -120,6 +120,13 @@ bool RobotLink::accepts(const wire::FrameId& frame) const {
          frame.number() > planned_frame_;
 }
 
+void RobotLink::grant(Instant now, Lease lease) {
+  const RobotInstant ready = held.lease.captured + (now - held.captured) + delivery();
+  const RobotInstant starts = lease.ends - (lease.ends - ready) / kTickPeriod * kTickPeriod;
+  lease.follow(outlook.granted, starts, cadence().ramps);
+  outlook.granted = lease;
+}
+
 void RobotLink::send_plan(Instant now, const wire::Envelope& plan) {
   planned_frame_ = plan.plan().frame().number();
   planned_at_ = now;
@@ -148,12 +155,20 @@ Duration RobotLink::frame_period() const {
 }
 
 Cadence RobotLink::cadence() const {
+  const auto ramp_time = [&](std::uint32_t stated, std::int32_t usual) {
+    const double time_s = stated == 0 ? guard::Limits().linear.max_per_s / double(usual)
+                                      : profile().max_speed_um_s() / double(stated);
+    return std::max<Duration>(from_seconds(time_s), 1ms);
+  };
   const Duration expiry = std::min(Duration(profile().expire_after_us()), guard::kMaxExpireAfter);
   return {
       .frame_period = frame_period(),
+      .expiry = expiry,
       .lease_length = expiry - kTickPeriod / 3,
       .accept_within = std::min(Duration(profile().accept_within_us()), guard::kMaxAcceptWithin),
-      .overhead = held.arrived - held.captured + delivery() + kTickPeriod / 2};
+      .overhead = held.arrived - held.captured + delivery() + kTickPeriod / 2,
+      .ramps = {ramp_time(profile().max_accel_um_s2(), guard::Limits().linear.accel_per_s2),
+                ramp_time(profile().brake_um_s2(), guard::Limits().linear.brake_per_s2)}};
 }
 
 Duration RobotLink::delivery() const {

@@ -55,6 +55,8 @@ class RobotLink {
                  bool unasked);
   // Whether a plan for this frame could still be taken.
   [[nodiscard]] bool accepts(const wire::FrameId& frame) const;
+  // The plan for this lease is about to leave.
+  void grant(Instant now, Lease lease);
   void send_plan(Instant now, const wire::Envelope& plan);
   void note(TimelineEvent::Kind kind, Instant now, std::uint64_t frame, Instant lease_end = {});
 

@@ -5,6 +5,7 @@
 #include <cmath>
 
 #include "base/time.h"
+#include "relay/K.h"
 #include "guard/limits.h"
 
 namespace leash::relay {
@@ -54,6 +55,7 @@ void Supply::survey(Instant now, std::span<ServerLink* const> servers) {
   const double least_success = mean_success(now, servers) / 2;
   std::array<Tier, kTiers> sums{};
   Tier known;
+  double spreads = 0;
   slots = 0;
   for (ServerLink* server : servers) {
     server->benched = server->reputation.success() < least_success;
@@ -63,14 +65,17 @@ void Supply::survey(Instant now, std::span<ServerLink* const> servers) {
     Tier& sum = sums[std::min(tier, kTiers - 1)];
     sum.slots += lent;
     slots += lent;
-    sum.latency += lent * latency_of(*server);
-    sum.service += lent * service_of(*server);
+    const bool seasoned = server->reputation.samples() >= K(SEAS,16) && server->reputation.known();
+    sum.latency += lent * (seasoned ? measured_latency(server->reputation) : latency_of(*server));
+    sum.service += lent * (seasoned ? server->reputation.service() : service_of(*server));
     if (!server->reputation.known()) continue;
     known.slots += lent;
+    spreads += lent * server->reputation.spread();
     known.latency += lent * measured_latency(server->reputation);
     known.service += lent * server->reputation.service();
   }
   if (known.slots > 0) {
+    spread = spreads / known.slots;
     latency = known.latency / known.slots;
     service = std::max<Duration>(known.service / known.slots, 1ms);
   }

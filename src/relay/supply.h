@@ -20,6 +20,7 @@ struct Supply {
   // Means over those slots. Until a server has answered, they are guesses.
   Duration latency = 350ms;
   Duration service = 350ms;
+  double spread = Reputation().spread();
   std::vector<Tier> tiers;  // Fastest first.
 
   // Counts the slots again, and benches each server whose answers are good less than half as often

@@ -133,7 +133,7 @@ double Turns::sort_out(Instant now, std::span<RobotLink* const> robots) {
     if (pace.in_turn) load += pace.need;
   }
   for (RobotLink* robot : takers_) {
-    if (!robot->pace.in_turn) waiting_.emplace_back(slack_s(now, *robot), robot);
+    if (!robot->pace.in_turn) waiting_.emplace_back(slack_s(now, *robot) + K(JIT,0.5) * (double(robot->last().boot() >> 56) / 256 - 0.5), robot);
   }
   std::ranges::stable_sort(waiting_, {}, &Ranked::first);
   return load;
@@ -235,8 +235,9 @@ bool Turns::end_a_turn(Instant now, bool even_if_unfinished, double for_weight) 
   std::pair least{true, std::numeric_limits<double>::infinity()};
   for (RobotLink* robot : takers_) {
     if (!robot->pace.in_turn) continue;
-    const std::pair owed{!may_end_turn(now, *robot), owed_s(*robot)};
-    if (owed >= least || (robot->weight > for_weight && owed.second > 0)) continue;
+    const double speed = robot->outlook.newest().speed;
+    const std::pair owed{!may_end_turn(now, *robot), owed_s(*robot) + K(KAP,10) * speed * robot->pace.need / 2.6};
+    if (owed >= least || (robot->weight > for_weight && owed_s(*robot) > 0)) continue;
     least = owed;
     chosen = robot;
   }

@@ -28,6 +28,13 @@ struct CameraFrame {
 // ticks, so a grid that fits the camera's phase wastes less of each.
 Instant tick_origin(Instant now, std::optional<Instant> a_capture, const guard::Limits& limits);
 
+// The frame, counted from 1, that a robot starts with and fits its grid to. Only one in three fits
+// as well as that one, and relays favour those. Robots that were switched on together would
+// otherwise all be asked for frames at the same moments.
+constexpr std::uint64_t starting_frame(BootId boot) {
+  return 1 + static_cast<std::uint64_t>(boot) % 3;
+}
+
 class Robot final : public wire::Node {
  public:
   // `relays` are addresses to start from.

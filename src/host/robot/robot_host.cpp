@@ -55,8 +55,11 @@ class RobotHost::Control final : private robot::PilotPorts {
   }
 
   FrameNumber add_frame(Instant captured, std::string jpeg, std::span<const float> state) {
-    if (!robot_) start(captured);
     const FrameNumber number{++frames_};
+    if (!robot_) {
+      if (frames_ < robot::starting_frame(boot_)) return number;
+      start(captured);
+    }
     bool was_sent = false;
     enter([&](Instant now, robot::Robot& robot) {
       const std::vector<std::string_view> past = past_images_.before(captured);

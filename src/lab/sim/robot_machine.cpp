@@ -159,8 +159,11 @@ void RobotMachine::hand_over_frames() {
     if (at + group_.camera_delay > time()) return frame_timer_.set(at + group_.camera_delay);
     const FrameNumber number{++process_->frames};
     const Instant captured = clock_.read(at);
-    if (!process_->robot) begin(captured);
     frames_.push_back({at, process_->boot, number, captured});
+    if (!process_->robot) {
+      if (process_->frames < robot::starting_frame(process_->boot)) continue;
+      begin(captured);
+    }
     // A scenario's frames are never too large.
     static_cast<void>(
         process_->robot->on_frame(now(), {number, captured, picture_.take(number, state), state}));

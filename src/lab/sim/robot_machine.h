@@ -45,7 +45,7 @@ class RobotMachine final : public Machine, private robot::PilotPorts, private la
     Instant woke;
     LinkId plan_link{};  // The last plan came over it.
     log::Writer log;
-    // Both come with the first frame, which places the ticks.
+    // Both come with the starting frame, which places the ticks.
     std::optional<guard::Guard> guard;
     std::optional<robot::Robot> robot;
   };

@@ -1,0 +1,3 @@
+#pragma once
+#include <cstdlib>
+#define K(name, dflt) ([]{ static const double v = std::getenv(#name) ? std::atof(std::getenv(#name)) : (dflt); return v; }())
