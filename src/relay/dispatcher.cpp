@@ -67,8 +67,9 @@ void Dispatcher::dispatch(Instant now, RobotLink& robot, const Match& match) {
   HeldFrame& frame = robot.held;
   Pace& pace = robot.pace;
   const Duration latency = supply_.latency_of(server);
+  const Cadence cadence = robot.cadence();
   governor_.on_request(now - std::min(now, std::exchange(pace.starved_since, kNever)),
-                       std::max(robot.frame_period(), robot.cadence().joining_period(latency)));
+                       std::max(cadence.frame_period, cadence.joining_period(latency)));
   if (server.free(now) == 0) governor_.on_borrowed(1);
   pace.requested = now;
   pace.spent_s += to_seconds(supply_.service_of(server));
@@ -77,20 +78,21 @@ void Dispatcher::dispatch(Instant now, RobotLink& robot, const Match& match) {
   Instant doubted = robot.deadline();
   if (pace.period) {
     const Duration left = robot.outlook.granted.ends - frame.lease.captured;
-    doubted = std::min(doubted, now + robot.cadence().patience(left, latency));
+    doubted = std::min(doubted, now + cadence.patience(left, latency));
   }
   if (match.use == Match::Use::kFiller) doubted = frame.arrived;
+  const Duration until_start = (now - frame.arrived) + cadence.overhead + latency;
   frame.lease.dither = random_.uniform();
   std::erase_if(robot.outlook.flights, [&](const Flight& old) { return old.useless + 1s < now; });
   robot.outlook.flights.push_back({.server = server.channel.link(),
                                    .request = request(now, robot, server),
                                    .frame = frame.id.number(),
                                    .lease = frame.lease,
-                                   .starts = frame.lease.captured + (now - frame.arrived) + robot.cadence().overhead + (K(OWN,1)>0 && server.reputation.samples()>=16 ? server.reputation.service() : latency) + from_seconds(K(SB,0)/1e3),
- .spread = from_seconds(supply_.spread * to_seconds(latency)),
+                                   .starts = frame.lease.captured + until_start,
+                                   .spread = from_seconds(supply_.spread * to_seconds(latency)),
                                    .doubted = frame.lease.captured + (doubted - frame.arrived),
                                    .useless = robot.deadline()});
-  robot.outlook.forecast(robot.cadence().ramps);
+  robot.outlook.forecast(cadence.ramps);
   robot.note(TimelineEvent::Kind::kDispatched, now, frame.id.number());
   counts_.add(Event::kDispatched);
   probe(now, robot);

@@ -4,7 +4,6 @@
 #include <cmath>
 
 #include "base/time.h"
-#include "relay/K.h"
 
 namespace leash::relay {
 namespace {
@@ -47,12 +46,11 @@ void Governor::adjust(int slots, bool anyone_waits) {
     surplus_used_ = std::clamp(surplus_used_, 0.0, kMostSurplus);
   }
   if (requests_ > 0 && anyone_waits) {
-    const double best = K(WAIT,kBestWaitShare) / std::sqrt(std::max(slots, 1));
+    const double best = kBestWaitShare / std::sqrt(std::max(slots, 1));
     const double error = to_seconds(waited_) / to_seconds(covered_) / best - 1;
-    fill_ -= K(GAIN,0.002) * std::clamp(error, -kLargestError, kLargestError);
+    fill_ -= kFillGain * std::clamp(error, -kLargestError, kLargestError);
     fill_ = std::clamp(fill_, kLeastFill, kMostFill);
   }
-  if (K(FILL,0)>0) fill_=K(FILL,0);
   waited_ = covered_ = 0s;
   requests_ = renewals_shed_ = 0;
 }

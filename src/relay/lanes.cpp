@@ -13,9 +13,6 @@ using LaneLayout = boost::container::small_vector<LaneShape, 8>;
 // In robots. A narrower lane would keep even one of them waiting for its slots.
 constexpr double kNarrowest = 2;
 constexpr double kNarrowestLast = 0.9;
-// With the leases then under way, this takes a robot to full speed.
-constexpr double kHeadStartM = 0.08;
-constexpr double kUsefulSpeedUp = 1.2;
 
 LaneLayout by_period(const Cadence& cadence, const Supply& supply, StrideBook& book) {
   LaneLayout lanes;
@@ -30,9 +27,9 @@ LaneLayout by_period(const Cadence& cadence, const Supply& supply, StrideBook& b
     LaneShape& lane = lanes.back();
     slots += tier.slots;
     lane.servers.latency += (tier.latency - lane.servers.latency) * tier.slots / slots;
-    lane.servers.paced_for = lane.servers.latency;
     lane.robots += tier.slots / to_seconds(tier.service);
   }
+  // So far `robots` is the requests that a lane can take in a second.
   for (LaneShape& lane : lanes) {
     lane.period = book.period(cadence, lane.servers.latency);
     lane.robots *= to_seconds(lane.period);
@@ -76,14 +73,12 @@ double slots_to_join(const Cadence& cadence, const Supply& supply, StrideBook& b
 void Lanes::lay_out(const Cadence& typical, const Supply& supply, StrideBook& book) {
   lanes_.clear();
   for (const LaneShape& shape : lay_out_for(typical, supply, book)) lanes_.push_back({shape});
-  if (lanes_.empty())
-    lanes_.push_back({{.servers = {0s, supply.latency, supply.latency}, .robots = 1}});
+  if (lanes_.empty()) lanes_.push_back({{.servers = {0s, supply.latency}, .robots = 1}});
 }
 
 void Lanes::assign(std::span<RobotLink* const> robots) {
   if (lanes_.empty()) return;
   for (Lane& lane : lanes_) lane.robots.clear();
-  lanes_.front().starters = 0;
   const auto emptiest = [&] {
     return std::ranges::min_element(lanes_, {}, [](const Lane& l) { return l.load_with(0.5); });
   };
@@ -91,9 +86,7 @@ void Lanes::assign(std::span<RobotLink* const> robots) {
   for (RobotLink* robot : robots) {
     if (!robot->pace.in_turn) {
       robot->pace.lane.reset();
-    } else if (give_head_start(*robot)) {
-      continue;
-    } else if (const auto was = robot->pace.lane; was && was->paced_for == was->latency) {
+    } else if (const auto was = robot->pace.lane) {
       const auto distance = [&](const Lane& lane) {
         return std::chrono::abs(lane.shape.servers.latency - was->latency);
       };
@@ -112,20 +105,6 @@ void Lanes::assign(std::span<RobotLink* const> robots) {
   for (const Lane& lane : lanes_) {
     for (RobotLink* robot : lane.robots) robot->pace.lane = lane.shape.servers;
   }
-}
-
-// Gaps between leases cost most while a robot gathers speed. The fastest servers at the next lane's
-// cadence leave none.
-bool Lanes::give_head_start(RobotLink& robot) {
-  if (lanes_.size() < 2 || robot.advanced_m() - robot.pace.began_at_m >= K(HEAD,0.08)) return false;
-  Lane& fastest = lanes_[0];
-  const LaneShape& next = lanes_[1].shape;
-  const double load = to_seconds(fastest.shape.period) / to_seconds(next.period);
-  if (load < kUsefulSpeedUp || fastest.starters + load > fastest.shape.robots) return false;
-  fastest.starters += load;
-  robot.pace.lane = fastest.shape.servers;
-  robot.pace.lane->paced_for = next.servers.latency;
-  return true;
 }
 
 }  // namespace leash::relay

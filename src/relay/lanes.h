@@ -18,7 +18,7 @@ double slots_to_join(const Cadence& cadence, const Supply& supply, StrideBook& b
 
 struct LaneShape {
   LaneServers servers;
-  Duration period{};
+  Duration period{};  // Between one robot's requests, on average.
   double robots = 0;  // That it can keep going.
 };
 
@@ -31,15 +31,12 @@ class Lanes {
  private:
   struct Lane {
     LaneShape shape;
-    double starters = 0;  // In robots at the lane's own cadence.
     std::vector<RobotLink*> robots;
 
     [[nodiscard]] double load_with(double more) const {
-      return (static_cast<double>(robots.size()) + starters + more) / shape.robots;
+      return (static_cast<double>(robots.size()) + more) / shape.robots;
     }
   };
-
-  bool give_head_start(RobotLink& robot);
 
   std::vector<Lane> lanes_;
 };

@@ -17,7 +17,7 @@ constexpr Duration kBorrowingCost = 3ms;
 // For a server whose recent answers all failed.
 constexpr Duration kFailingCost = 100ms;
 constexpr Duration kRetryHopeless = 1s;
-// Fillers go to this stretch of a turn: past its head start, and not yet at full speed.
+// Fillers go to this stretch of a turn: under way, and not yet at full speed.
 constexpr double kFillFromM = 0.1;
 constexpr double kFillToM = 0.8;
 
@@ -59,7 +59,7 @@ std::optional<RobotInstant> Matcher::send_from(Instant now, const RobotLink& rob
   if (!pace.in_turn) return std::nullopt;
   const Cadence cadence = robot.cadence();
   const double driven_m = robot.advanced_m() - pace.began_at_m;
-  const bool fills = !pace.period && driven_m > K(FFROM,0.1) && driven_m < K(FTO,0.8) && robot.outlook.newest().speed < K(FSP,2) &&
+  const bool fills = !pace.period && driven_m > kFillFromM && driven_m < kFillToM &&
                      filler(now, cadence) != nullptr;
   return robot.outlook.needed_from([&](const Lease& lease) {
     if (fills || pace.lagging) return lease.captured + cadence.frame_period / 2;
@@ -69,26 +69,25 @@ std::optional<RobotInstant> Matcher::send_from(Instant now, const RobotLink& rob
 }
 
 // The first capture after `lease` that the robot cannot do without.
-RobotInstant Matcher::due_from(const RobotLink& robot, const Cadence& cadence, const Lease& lease) const {
+RobotInstant Matcher::due_from(const RobotLink& robot, const Cadence& cadence,
+                               const Lease& lease) const {
   const Pace& pace = robot.pace;
-  const Duration stride = pace.strides != nullptr
-          ? pace.strides->next(cadence.expiry - (lease.ends - lease.captured), std::max(K(SPD,0),lease.speed))
+  const Duration stride =
+      pace.strides != nullptr
+          ? pace.strides->next(cadence.expiry - (lease.ends - lease.captured), lease.speed)
           : cadence.joining_period(pace.counted_on(supply_.latency));
   return lease.captured + std::max(cadence.frame_period, stride) - cadence.frame_period / 2;
 }
 
 // A slower server costs this robot lease time, and a faster one costs a robot in a faster lane.
 ServerLink* Matcher::best_in_lane(Instant now, const RobotLink& robot) const {
-  const LaneServers lane =
-      robot.pace.lane.value_or(LaneServers{0s, supply_.latency, supply_.latency});
+  const LaneServers lane = robot.pace.lane.value_or(LaneServers{0s, supply_.latency});
   ServerLink* best = nullptr;
-  Duration least = from_seconds(K(ACC,15)/1e3) + (now - robot.held.arrived);
+  Duration least = kAcceptedCost + (now - robot.held.arrived);
   idle_.visit_latest(now, [&](ServerLink& server) {
     const Duration latency = supply_.latency_of(server);
-    Duration slower = latency - lane.latency - kAlike;
-    if (latency < lane.paced_for + kAlike)
-      slower = std::min(slower, kAcceptedCost - kBorrowingCost);
-    const Duration cost = std::max<Duration>({0s, slower, (lane.fastest - latency - kAlike) / int(K(FDIV,2))}) +
+    const Duration slower = latency - lane.latency - kAlike;
+    const Duration cost = std::max<Duration>({0s, slower, (lane.fastest - latency - kAlike) / 4}) +
                           (server.free(now) == 0 ? kBorrowingCost : 0s);
     if (cost > least) return;
     least = cost;

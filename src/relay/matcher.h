@@ -31,7 +31,8 @@ class Matcher {
   [[nodiscard]] std::optional<RobotInstant> send_from(Instant now, const RobotLink& robot) const;
 
  private:
-  [[nodiscard]] RobotInstant due_from(const RobotLink& robot, const Cadence& cadence, const Lease& lease) const;
+  [[nodiscard]] RobotInstant due_from(const RobotLink& robot, const Cadence& cadence,
+                                      const Lease& lease) const;
   [[nodiscard]] ServerLink* best_in_lane(Instant now, const RobotLink& robot) const;
   [[nodiscard]] ServerLink* best_of_all(Instant now, bool may_borrow) const;
   [[nodiscard]] ServerLink* filler(Instant now, const Cadence& cadence) const;

@@ -4,7 +4,6 @@
 #include <algorithm>
 #include <chrono>
 #include <cmath>
-#include "relay/K.h"
 #include <cstdint>
 #include <vector>
 
@@ -42,13 +41,15 @@ struct Flight {
   std::uint64_t request = 0;
   std::uint64_t frame = 0;
   Lease lease;
-  RobotInstant starts;  // Its lease, most likely.
-  Duration spread;      // The standard deviation of that.
+  RobotInstant starts;   // Its lease, most likely.
+  Duration spread;       // The standard deviation of that.
   RobotInstant doubted;  // With no answer by this time, it is not counted on.
   Instant useless;       // An answer after this time could drive no tick.
 };
 
 struct Outlook {
+  static constexpr double kDoubt = 1.2;  // A normal curve has 0.8. The rest is for its tail.
+
   Lease granted;
   std::vector<Flight> flights;  // Oldest frame first, all newer than `granted`.
 
@@ -58,13 +59,15 @@ struct Outlook {
     for (Flight& flight : flights) {
       // An early answer gains nothing and a late one costs, so doubt lengthens the mean gap.
       const double late_s = to_seconds(flight.starts - last->ends);
-      const double gap_s = (late_s + std::hypot(late_s, K(CV,0.8) * to_seconds(flight.spread))) / 2;
+      const double gap_s = (late_s + std::hypot(late_s, kDoubt * to_seconds(flight.spread))) / 2;
       flight.lease.follow(*last, last->ends + from_seconds(gap_s), ramps);
       last = &flight.lease;
     }
   }
 
-  [[nodiscard]] const Lease& newest() const { return flights.empty() ? granted : flights.back().lease; }
+  [[nodiscard]] const Lease& newest() const {
+    return flights.empty() ? granted : flights.back().lease;
+  }
 
   // The newest lease that can be counted on at that time.
   [[nodiscard]] const Lease& expected(RobotInstant at) const {

@@ -6,7 +6,6 @@
 #include <optional>
 
 #include "guard/units.h"
-#include "relay/K.h"
 
 namespace leash::relay {
 
@@ -14,15 +13,14 @@ class Strides;
 
 struct LaneServers {
   Duration fastest{};
-  Duration latency{};    // The mean of the slowest kind.
-  Duration paced_for{};  // The latency that sets the cadence. Higher for a robot that is starting.
+  Duration latency{};  // The mean of the slowest kind.
 };
 
 struct Pace {
   double need = 0;   // The slots that it takes to join its leases.
   double share = 0;  // The slots that it may have, on average. Below its need, it takes turns.
-  std::optional<Duration> period;   // Between renewals, if its share is above its need.
-  std::optional<LaneServers> lane;  // The servers that it counts on.
+  std::optional<Duration> period;          // Between renewals, if its share is above its need.
+  std::optional<LaneServers> lane;         // The servers that it counts on.
   std::shared_ptr<const Strides> strides;  // For those servers. Null: the joining period.
 
   double credit_s = 0;  // Server time that it is owed.
@@ -41,7 +39,7 @@ struct Pace {
 
   // The latency that sets its cadence, in a pool whose mean is `usual`.
   [[nodiscard]] Duration counted_on(Duration usual) const {
-    return lane && !period ? lane->paced_for : usual;
+    return lane && !period ? lane->latency : usual;
   }
 };
 

@@ -45,12 +45,9 @@ void Pool::pace(Instant now, double usable) {
   if (now >= next_share_out_) share_out(now, usable);
   turns_.review(now, robots_, governor_.fill() * usable * supply_.slots);
   lanes_.assign(robots_);
-  if (K(DBG,0)>0) { int t=0,lag=0,fr=0,ben=0; double need=0; for (auto*r:robots_) {t+=r->pace.in_turn; lag+=r->pace.lagging; need+=r->pace.in_turn?r->pace.need:0;} for (auto*s:servers_) {fr+=s->free(now); ben+=s->benched;}
-   fprintf(stderr,"%p %.3f slots=%d fill=%.3f turn=%d lag=%d need=%.3f free=%d benched=%d tiers=%zu lat=%ld sp=%.3f\n",(void*)this,to_seconds(now.time_since_epoch()),supply_.slots,governor_.fill(),t,lag,need/t,fr,ben,supply_.tiers.size(),supply_.latency.count(),supply_.spread);}
   for (RobotLink* robot : robots_) {
     Pace& pace = robot->pace;
     if (pace.in_turn) pace.strides = book_.find(robot->cadence(), pace.counted_on(supply_.latency));
- if (K(HNULL,0)>0 && pace.lane && pace.lane->paced_for != pace.lane->latency) pace.strides = K(HNULL,0)>1 ? book_.find(robot->cadence(), pace.lane->latency) : nullptr;
   }
 }
 

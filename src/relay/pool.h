@@ -53,7 +53,7 @@ class Pool {
   Dispatcher dispatcher_;
   Turns turns_;
   Lanes lanes_;
-  mutable StrideBook book_;
+  mutable StrideBook book_;  // Only a cache.
   Demand suitors_;
   double level_ = 0;
   Instant next_share_out_ = Instant::min();

@@ -7,7 +7,6 @@
 #include <vector>
 
 #include "base/time.h"
-#include "relay/K.h"
 
 namespace leash::relay {
 namespace {
@@ -16,9 +15,9 @@ constexpr int kPhases = Strides::kPhases;
 constexpr int kSpeeds = Strides::kSpeeds;
 using Table = Strides::ByState<double>;
 
-// How many requests a choice looks ahead, and how many a short turn has.
-#define kHorizon int(K(HOR, 12))
-#define kTurnRequests int(K(TREQ, 60))
+// How many requests a choice looks ahead, and over how many the mean stride is taken.
+constexpr int kHorizon = 12;
+constexpr int kTurnRequests = 60;
 // Strides this far from the joining period are tried, and at most this many on each side.
 constexpr Duration kLeeway = 70ms;
 constexpr int kMostLeeway = 4;
@@ -75,7 +74,8 @@ struct Outcome {
   std::array<double, kSpeeds> next_speed{};  // The chance of each.
 
   [[nodiscard]] double expected(const Table& values) const {
-    return std::inner_product(next_speed.begin(), next_speed.end(), values[next_phase].begin(), 0.0);
+    return std::inner_product(next_speed.begin(), next_speed.end(), values[next_phase].begin(),
+                              0.0);
   }
 };
 
@@ -94,13 +94,15 @@ Outcome outcome_of(const Stride& stride, const Ramps& ramps, double speed) {
 
 Strides::ByState<std::vector<Outcome>> choices_in(const Strides::Conditions& conditions) {
   const auto joining = static_cast<int>(conditions.joining_period / conditions.frame_period);
-  const int leeway = std::clamp(static_cast<int>(kLeeway / conditions.frame_period), 1, kMostLeeway);
+  const int leeway =
+      std::clamp(static_cast<int>(kLeeway / conditions.frame_period), 1, kMostLeeway);
   Strides::ByState<std::vector<Outcome>> choices;
   for (int phase = 0; phase < kPhases; ++phase) {
     for (int frames = std::max(1, joining - leeway); frames <= joining + leeway; ++frames) {
       const Stride stride = take_stride(conditions, phase, frames);
       for (int speed = 0; speed < kSpeeds; ++speed) {
-        choices[phase][speed].push_back(outcome_of(stride, conditions.ramps, speed / (kSpeeds - 1.0)));
+        choices[phase][speed].push_back(
+            outcome_of(stride, conditions.ramps, speed / (kSpeeds - 1.0)));
       }
     }
   }
@@ -159,8 +161,8 @@ void StrideBook::begin_round(double spread) {
 
 std::shared_ptr<const Strides> StrideBook::find(const Cadence& cadence, Duration latency) {
   const Duration joining = cadence.joining_period(latency);
-  const Duration lease = cadence.expiry - (cadence.overhead - kTickPeriod / 2) - latency + from_seconds(K(BIAS,-1)/1e3);
-  if (joining == 0s || lease > kLongestLease || K(OFF,0)>0) return nullptr;
+  const Duration lease = cadence.expiry - (cadence.overhead - kTickPeriod / 2) - latency;
+  if (joining == 0s || lease > kLongestLease) return nullptr;
   const Duration frame_period = rounded(cadence.frame_period * 3, 1ms) / 3;
   const Strides::Conditions conditions{
       .frame_period = frame_period,

@@ -5,7 +5,6 @@
 #include <cmath>
 
 #include "base/time.h"
-#include "relay/K.h"
 #include "guard/limits.h"
 
 namespace leash::relay {
@@ -17,6 +16,7 @@ constexpr std::size_t kTiers = guard::kMaxAcceptWithin / kTierWidth + 1;
 // One answer's time varies by about this share of the mean.
 constexpr double kSpread = 0.13;
 constexpr double kSignificant = 3;
+constexpr int kSeasoned = 16;  // Answers.
 
 // Chance alone would make some of many equal servers look slow, and keep work from them.
 Duration own_if_significant(Duration own, Duration pool, const Reputation& reputation) {
@@ -65,7 +65,8 @@ void Supply::survey(Instant now, std::span<ServerLink* const> servers) {
     Tier& sum = sums[std::min(tier, kTiers - 1)];
     sum.slots += lent;
     slots += lent;
-    const bool seasoned = server->reputation.samples() >= K(SEAS,16) && server->reputation.known();
+    // Chance evens out over a tier, so its mean is of what was measured.
+    const bool seasoned = server->reputation.known() && server->reputation.samples() >= kSeasoned;
     sum.latency += lent * (seasoned ? measured_latency(server->reputation) : latency_of(*server));
     sum.service += lent * (seasoned ? server->reputation.service() : service_of(*server));
     if (!server->reputation.known()) continue;

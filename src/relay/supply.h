@@ -20,8 +20,8 @@ struct Supply {
   // Means over those slots. Until a server has answered, they are guesses.
   Duration latency = 350ms;
   Duration service = 350ms;
-  double spread = Reputation().spread();
-  std::vector<Tier> tiers;  // Fastest first.
+  double spread = Reputation().spread();  // Of latencies, as a share of their mean.
+  std::vector<Tier> tiers;                // Fastest first.
 
   // Counts the slots again, and benches each server whose answers are good less than half as often
   // as the others'. A pool in which all are bad benches none.

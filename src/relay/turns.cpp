@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <limits>
 
+#include "base/random.h"
 #include "base/time.h"
 #include "guard/limits.h"
 
@@ -37,6 +38,9 @@ constexpr double kFastestCatchUp = 1.5;
 constexpr double kCreditGain = 0.3;
 // In seconds of driving. It bounds what a robot can bring from another relay, or claim to.
 constexpr double kMaxCreditS = 30;
+constexpr double kShuffleS = 0.5;
+// When a turn is to end, top speed weighs as much as this many seconds of driving that are owed.
+constexpr double kSpeedWorthS = 4;
 
 double top_speed(const RobotLink& robot) {
   return std::max(0.05, robot.profile().max_speed_um_s() / 1e6);
@@ -67,6 +71,12 @@ bool is_lagging(Instant now, const RobotLink& robot, Duration max_wait) {
   return robot.last().waited_ms() / 1e3 > to_seconds(max_wait) + kOverdueS &&
          !may_end_turn(now, robot) && robot.pace.need > 1 &&
          to_seconds(now - robot.pace.began) > time_to_drive_s(robot, robot.pace.began_at_m, 0.4);
+}
+
+// Robots that were switched on at the same moment have their cameras in like phases. In the order
+// of their deadlines they would drive together, and their frames would come in waves.
+double shuffle_s(const RobotLink& robot) {
+  return kShuffleS * (Random(robot.last().boot()).uniform() - 0.5);
 }
 
 // Its last turn was cut short, or the last plans of that turn failed.
@@ -133,7 +143,8 @@ double Turns::sort_out(Instant now, std::span<RobotLink* const> robots) {
     if (pace.in_turn) load += pace.need;
   }
   for (RobotLink* robot : takers_) {
-    if (!robot->pace.in_turn) waiting_.emplace_back(slack_s(now, *robot) + K(JIT,0.5) * (double(robot->last().boot() >> 56) / 256 - 0.5), robot);
+    if (robot->pace.in_turn) continue;
+    waiting_.emplace_back(slack_s(now, *robot) + shuffle_s(*robot), robot);
   }
   std::ranges::stable_sort(waiting_, {}, &Ranked::first);
   return load;
@@ -228,15 +239,15 @@ double Turns::owed_s(const RobotLink& robot) const {
   return robot.pace.credit_s + robot.pace.share * to_seconds(max_wait_) / 2;
 }
 
-// Ends the turn of the robot that is owed least, if there is one to end. One that is still owed
-// time does not make way for a lighter one.
+// Ends the turn of the robot that is owed least and has least speed to lose, if there is one to
+// end. One that is still owed time does not make way for a lighter one.
 bool Turns::end_a_turn(Instant now, bool even_if_unfinished, double for_weight) {
   RobotLink* chosen = nullptr;
   std::pair least{true, std::numeric_limits<double>::infinity()};
   for (RobotLink* robot : takers_) {
     if (!robot->pace.in_turn) continue;
-    const double speed = robot->outlook.newest().speed;
-    const std::pair owed{!may_end_turn(now, *robot), owed_s(*robot) + K(KAP,10) * speed * robot->pace.need / 2.6};
+    const double under_way_s = kSpeedWorthS * robot->outlook.newest().speed * robot->pace.need;
+    const std::pair owed{!may_end_turn(now, *robot), owed_s(*robot) + under_way_s};
     if (owed >= least || (robot->weight > for_weight && owed_s(*robot) > 0)) continue;
     least = owed;
     chosen = robot;

@@ -222,7 +222,7 @@ void Robot::send_frame(Instant now, RelayLink& to, const CameraFrame& frame) {
 void Robot::fill_profile(const RelayLink& to, wire::Profile& profile) const {
   const guard::Limits& limits = pilot_.settings().limits;
   profile.set_accept_within_us(wire::to_wire(limits.accept_within));
-  profile.set_expire_after_us(wire::to_wire(limits.expire_after));
+  profile.set_expire_after_us(wire::to_wire(limits.expire_after - limits.base_timeout));
   profile.set_max_speed_um_s(static_cast<std::uint32_t>(limits.linear.max_per_s));
   profile.set_max_accel_um_s2(static_cast<std::uint32_t>(limits.linear.accel_per_s2));
   profile.set_brake_um_s2(static_cast<std::uint32_t>(limits.linear.brake_per_s2));
