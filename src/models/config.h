@@ -43,6 +43,12 @@ struct InstructionInput {
   std::string warm_up = "go forward";
 };
 
+// The milliseconds in which an answer is still of use. Neither protocol can cancel a call, but a
+// model that is told this can give up by itself.
+struct BudgetInput {
+  std::string name;
+};
+
 struct Output {
   std::string name = "actions";
   wire::ModelOutput::Kind kind = wire::ModelOutput::VELOCITIES;
@@ -63,6 +69,7 @@ struct Config {
   ImageInput image;
   StateInput state;
   InstructionInput instruction;
+  BudgetInput budget;
   Output output;
 };
 

@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <cstring>
 
+#include "base/time.h"
 #include "models/image.h"
 #include "wire/network.h"
 
@@ -123,12 +124,17 @@ Result<Tensor> instruction_tensor(const InstructionInput& instruction,
 
 }  // namespace
 
-Result<Tensors> make_inputs(const Config& config, const wire::Observation& observation) {
+Result<Tensors> make_inputs(const Config& config, const wire::Observation& observation,
+                            Duration budget) {
   std::vector<Result<Tensor>> made;
   if (!config.image.name.empty()) made.push_back(image_tensor(config.image, observation));
   if (!config.state.name.empty()) made.push_back(state_tensor(config.state, observation));
   if (!config.instruction.name.empty()) {
     made.push_back(instruction_tensor(config.instruction, observation));
+  }
+  if (!config.budget.name.empty()) {
+    const std::array budget_ms{static_cast<float>(to_seconds(budget) * 1000)};
+    made.emplace_back(float_tensor(config.budget.name, {1}, budget_ms));
   }
   Tensors inputs;
   for (Result<Tensor>& tensor : made) {
@@ -146,7 +152,7 @@ Result<Tensors> warm_up_inputs(const Config& config) {
   observation.mutable_state()->Resize(wire::kMaxStateValues, 0);
   const std::string grey(kColours * image.width * image.height, '\x80');
   observation.add_images(encode_jpeg(grey, image.width, image.height));
-  return make_inputs(config, observation);
+  return make_inputs(config, observation, config.warm_up_timeout);
 }
 
 }  // namespace leash::models

@@ -127,6 +127,7 @@ Config read_config(config::Table model) {
   config::Table instruction = model.table("instruction");
   config.instruction.name = instruction.text("name", config.instruction.name);
   config.instruction.warm_up = instruction.text("warm_up", config.instruction.warm_up);
+  config.budget.name = model.table("budget").text("name");
   config.output = read_output(model.table("output"));
   return config;
 }

@@ -33,7 +33,7 @@ class RemoteModel final : public server::Model {
 
   void start(Instant, const server::ModelCall& call) override {
     for (Slot& slot : slots_) {
-      if (slot.try_start(call.id, call.observation)) return;
+      if (slot.try_start(call)) return;
     }
     post([this, id = call.id] { on_done(id, fail("the connection has just been lost")); });
   }
@@ -76,7 +76,9 @@ class RemoteModel final : public server::Model {
     } else if (output->version().name() != version_) {
       announce(output->version().name());
     }
-    listener_->on_model_done(loop_.clock().now(), call, output);
+    const bool gave_up = output && output->values().empty() && !config_.budget.name.empty();
+    listener_->on_model_done(loop_.clock().now(), call,
+                             gave_up ? fail("the model gave up") : output);
   }
 
   void complain(const std::string& complaint) {

@@ -17,10 +17,10 @@ Slot::Slot(const Config& config, Events events)
       events_(std::move(events)),
       thread_([this](const std::stop_token& stop) { run(stop); }) {}
 
-bool Slot::try_start(server::CallId id, const wire::Observation& observation) {
+bool Slot::try_start(const server::ModelCall& call) {
   const std::scoped_lock lock(mutex_);
   if (!connected_ || call_) return false;
-  call_ = Call{id, observation};
+  call_ = Call{call.id, call.observation, call.budget};
   called_.notify_one();
   return true;
 }
@@ -69,7 +69,7 @@ Result<> Slot::serve(Client& client, const std::stop_token& stop) {
 }
 
 Result<> Slot::answer(Client& client) {
-  const Result<Tensors> inputs = make_inputs(config_, call_->observation);
+  const Result<Tensors> inputs = make_inputs(config_, call_->observation, call_->budget);
   if (!inputs) {
     finish(tl::unexpected(inputs.error()));
     return {};

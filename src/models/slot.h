@@ -26,12 +26,13 @@ class Slot {
   Slot(const Config& config, Events events);
 
   // False if the slot is not connected, or has a call already.
-  bool try_start(server::CallId id, const wire::Observation& observation);
+  bool try_start(const server::ModelCall& call);
 
  private:
   struct Call {
     server::CallId id;
     wire::Observation observation;
+    Duration budget;
   };
 
   void run(const std::stop_token& stop);

@@ -20,6 +20,7 @@ struct ModelCall {
   BootId boot;
   FrameNumber frame;
   const wire::Observation& observation;
+  Duration budget{};  // An answer that takes longer is of no use, and the call will be cancelled.
 };
 
 // Called on the server's thread, and never from inside a call to the Model.

@@ -106,7 +106,7 @@ class Server::Logic {
     wire::Envelope message;
     wire::Answer& answer = *message.mutable_answer() = std::move(call.answer);
     answer.set_work_us(wire::to_wire(now - call.started));
-    if (call.cancel_at == kNever) {
+    if (call.cancel_at == kNever || (!output && now >= call.cancel_at)) {
       answer.set_outcome(wire::Answer::CANCELLED);
       ++view_.cancelled;
     } else if (output && output->ByteSizeLong() <= wire::kMaxImageBytes) {
@@ -180,17 +180,19 @@ class Server::Logic {
     }
     answer.set_checksum(wire::checksum(request.observation()));
     const CallId id{++calls_};
+    const Duration budget = std::min(Duration(request.budget_us()), kLongestBudget);
     slot->call = {.id = id,
                   .asker = from.link(),
                   .answer = std::move(answer),
                   .standby = request.standby(),
                   .started = now,
-                  .cancel_at = now + std::min(Duration(request.budget_us()), kLongestBudget)};
+                  .cancel_at = now + budget};
     model_.start(now, {.id = id,
                        .robot = request.robot(),
                        .boot = BootId{request.frame().boot()},
                        .frame = FrameNumber{request.frame().number()},
-                       .observation = observation});
+                       .observation = observation,
+                       .budget = budget});
     slot->spare_at = kNever;
     if (!std::exchange(slot->spare, false)) return;
     if (slots_.spare() == 0) return offer_to_all(now, from.link());

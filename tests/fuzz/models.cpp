@@ -70,7 +70,7 @@ const Target kObservations(
     [](std::string_view input) {
       wire::Observation observation;
       if (!observation.ParseFromArray(input.data(), static_cast<int>(input.size()))) return;
-      models::make_inputs({.image = {.frames = 2, .width = 16, .height = 16}}, observation);
+      models::make_inputs({.image = {.frames = 2, .width = 16, .height = 16}}, observation, {});
     });
 
 }  // namespace

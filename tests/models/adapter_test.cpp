@@ -5,6 +5,7 @@
 #include <mutex>
 
 #include "lab/serving/connection.h"
+#include "lab/serving/fake_service.h"
 #include "lab/serving/service.h"
 #include "models/helpers.h"
 
@@ -149,6 +150,45 @@ TEST_P(Adapter, ACancelledCallKeepsItsSlotUntilTheModelAnswers) {
   EXPECT_EQ(next(200ms), "nothing");
   echo_.hold(false);
   EXPECT_EQ(next(), "10 got 10 from reported a");
+}
+
+TEST_P(Adapter, AModelThatIsToldItsBudgetCanGiveUpAndServeOn) {
+  const auto quits_if_hurried = [](const Tensors& inputs, const std::stop_token&) {
+    const float budget_ms = floats_of(**find_tensor(inputs, "left"))->front();
+    return Result<Tensors>(
+        Tensors{budget_ms < 100 ? actions({0, 2}, {}) : actions({1, 2}, {budget_ms, 0})});
+  };
+  config_.budget.name = "left";
+  serve(lab::session_for(GetParam(), {"a", quits_if_hurried}));
+  open();
+  ASSERT_EQ(next(), "ready a");
+  model_->start({},
+                {.id = server::CallId(1), .observation = observation_marked(1), .budget = 99ms});
+  EXPECT_EQ(next(), "1 failed: the model gave up");
+  model_->start({},
+                {.id = server::CallId(2), .observation = observation_marked(2), .budget = 470ms});
+  EXPECT_EQ(next(), "2 got 470 from reported a");
+}
+
+TEST_P(Adapter, TheServedFakeStopsAfterItsBudgetOnlyIfItsScenarioLetsIt) {
+  config_.budget.name = lab::kBudgetName;
+  wire::Observation observation = observation_marked(0);
+  observation.set_instruction("x=5 y=0");
+  for (const auto& [step_ms, outcome] :
+       {std::pair{35, "1 failed: the model gave up"}, {0, "1 got"}}) {
+    const lab::Scenario scenario =
+        lab::parse_scenario(
+            fmt::format("[[servers]]\ntail_share = 0\ncancel_step_ms = {}", step_ms))
+            .value();
+    serve(lab::session_for(
+        GetParam(), lab::fake_service(scenario, scenario.relays.nodes.end, 1, [] { return 1; })));
+    open();
+    ASSERT_EQ(next(), "ready fake-1");
+    model_->start({}, {.id = server::CallId(1), .observation = observation, .budget = 50ms});
+    EXPECT_THAT(next(), StartsWith(outcome));
+    model_.reset();
+    listener_.reset();
+  }
 }
 
 TEST_P(Adapter, GivesUpOnAConnectionThatStaysSilent) {

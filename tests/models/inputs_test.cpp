@@ -19,7 +19,7 @@ const std::string kBlue = "\0\0\xff"s;
 Result<Tensors> inputs_for(const std::string& keys, const std::vector<std::string>& images) {
   wire::Observation observation = observation_marked(0);
   observation.mutable_images()->Assign(images.begin(), images.end());
-  return make_inputs(parse_config("url = 'ws://m'\n" + keys).value(), observation);
+  return make_inputs(parse_config("url = 'ws://m'\n" + keys).value(), observation, 412'500us);
 }
 
 // One digit for each byte: 1 if it is bright.
@@ -35,6 +35,12 @@ TEST(Inputs, DefaultToThoseThatOpenpiDocuments) {
   EXPECT_EQ(describe(inputs[0]), R"("observation/image" UINT8 [224, 224, 3])");
   EXPECT_EQ(describe(inputs[1]), R"("observation/state" FP32 [5])");
   EXPECT_EQ(inputs[2], (Tensor{"prompt", Type::kText, {1}, {}, {"go"}}));
+}
+
+TEST(Inputs, TellTheBudgetInMillisecondsIfItHasAName) {
+  const Tensors inputs =
+      inputs_for("batch = true\nbudget.name = 'left'", {plain_jpeg(8, 8, kRed)}).value();
+  EXPECT_EQ(inputs.back(), float_tensor("left", {1, 1}, std::array{412.5F}));
 }
 
 TEST(Inputs, AWideImageIsPaddedOrStretched) {

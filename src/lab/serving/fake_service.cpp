@@ -33,25 +33,43 @@ Result<wire::Observation> observation_in(const Tensors& inputs) {
   return observation;
 }
 
+std::optional<Duration> budget_in(const Tensors& inputs) {
+  constexpr float kLongestMs = 3'600'000;
+  const auto ms = models::find_tensor(inputs, kBudgetName).and_then([](const auto* tensor) {
+    return models::floats_of(*tensor);
+  });
+  if (!ms || ms->size() != 1 || !(ms->front() >= 0 && ms->front() <= kLongestMs))
+    return std::nullopt;
+  return from_seconds(ms->front() / 1e3);
+}
+
 class SharedPolicy {
  public:
   SharedPolicy(const Scenario& scenario, NodeIndex server, std::uint64_t seed)
-      : policy_(scenario.server_group(server), scenario.limits, stable_hash("model", seed)) {}
+      : policy_(scenario.server_group(server), scenario.limits, stable_hash("model", seed)),
+        cancel_step_(scenario.server_group(server).cancel_step) {}
 
   Result<Tensors> infer(const Tensors& inputs, double slow_factor, const std::stop_token& stop) {
     std::unique_lock lock(mutex_);
-    const Duration latency = from_seconds(to_seconds(policy_.draw_latency()) * slow_factor);
+    const auto slowed = [&](Duration time) { return from_seconds(to_seconds(time) * slow_factor); };
+    const Duration latency = slowed(policy_.draw_latency());
+    const std::optional<Duration> budget = budget_in(inputs);
+    const Duration step = slowed(cancel_step_);
+    const Duration worked =
+        budget && step > 0s ? std::min(latency, next_stop(*budget, step)) : latency;
     const Result<wire::ModelOutput> output = observation_in(inputs).and_then(
         [&](const wire::Observation& observation) { return policy_.answer(observation); });
     if (!output) return tl::unexpected(output.error());
-    std::condition_variable_any().wait_for(lock, stop, latency, [] { return false; });
-    const std::span<const float> values(output->values().data(), output->values_size());
+    std::condition_variable_any().wait_for(lock, stop, worked, [] { return false; });
+    const std::span<const float> values(output->values().data(),
+                                        worked < latency ? 0 : output->values_size());
     return Tensors{models::float_tensor(models::Output().name, {values.size() / 2, 2}, values)};
   }
 
  private:
   std::mutex mutex_;
   FakePolicy policy_;
+  Duration cancel_step_;
 };
 
 }  // namespace

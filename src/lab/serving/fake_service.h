@@ -1,13 +1,17 @@
-// The fake model behind a real protocol. Like a real model, it cannot cancel.
+// The fake model behind a real protocol. No client can cancel a call, but one that is given a
+// budget gives up after it, at the next step at which the scenario lets work stop.
 #pragma once
 
 #include <cstdint>
 #include <functional>
+#include <string_view>
 
 #include "lab/scenario/scenario.h"
 #include "lab/serving/service.h"
 
 namespace leash::lab {
+
+inline constexpr std::string_view kBudgetName = "budget_ms";
 
 // Takes and gives the default names of models::Config. Each drawn time is multiplied by
 // slow_factor(), which any thread may call. `scenario` must outlive the Service.

@@ -28,8 +28,7 @@ void FakeModel::start(Instant now, const server::ModelCall& call) {
 void FakeModel::cancel(Instant now, server::CallId call) {
   const auto work = std::ranges::find(running_, call, &Work::call);
   if (work == running_.end() || work->cancel_step == Duration::zero()) return;
-  const auto steps = (now - work->started + work->cancel_step - 1us) / work->cancel_step;
-  const Instant stops = work->started + steps * work->cancel_step;
+  const Instant stops = work->started + next_stop(now - work->started, work->cancel_step);
   if (stops >= work->ends) return;
   work->ends = stops;
   work->output = fail("cancelled");

@@ -11,6 +11,11 @@
 
 namespace leash::lab {
 
+// Work can stop only at multiples of `step`. This is the first, once it has run for `elapsed`.
+constexpr Duration next_stop(Duration elapsed, Duration step) {
+  return (elapsed + step - 1us) / step * step;
+}
+
 class FakePolicy {
  public:
   static constexpr int kSteps = 20;
