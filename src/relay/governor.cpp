@@ -51,6 +51,10 @@ void Governor::adjust(int slots, bool anyone_waits) {
     fill_ -= kFillGain * std::clamp(error, -kLargestError, kLargestError);
     fill_ = std::clamp(fill_, kLeastFill, kMostFill);
   }
+  forget();
+}
+
+void Governor::forget() {
   waited_ = covered_ = 0s;
   requests_ = renewals_shed_ = 0;
 }

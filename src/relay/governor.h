@@ -16,6 +16,8 @@ class Governor {
   void on_borrowed(int slots);
   // A frame that was asked for early found no slot to spare.
   void on_renewal_shed() { ++renewals_shed_; }
+  // What has happened since the last adjustment says nothing of how full the slots should be.
+  void forget();
   // Call it ten times a second.
   void adjust(int slots, bool anyone_waits);
 

@@ -55,6 +55,7 @@ void Pool::share_out(Instant now, double usable) {
   next_share_out_ = now + kShareOutPeriod;
   supply_.survey(now, servers_);
   book_.begin_round(supply_.spread);
+  if (turns_.swamped(now)) governor_.forget();
   governor_.adjust(supply_.slots, turns_.anyone_waits());
   const auto typical = std::ranges::find_if(robots_, [](auto* r) { return r->pace.in_turn; });
   if (typical != robots_.end()) lanes_.lay_out((*typical)->cadence(), supply_, book_);

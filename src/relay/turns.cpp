@@ -14,6 +14,9 @@ namespace {
 // unless the load is hopelessly over.
 constexpr Duration kOverfullPatience = 500ms;
 constexpr double kHopelessLoad = 1.6;
+// Frames still wait for this long after such a load, until its requests have run.
+constexpr double kSwampingLoad = 1.1;
+constexpr Duration kSwampingLasts = 700ms;
 // From the start of a turn, the time that is not spent at speed: the first answer, and the ramp.
 constexpr double kStartS = 1.5;
 // A robot that has yet to move on its trip may first have to turn round.
@@ -208,6 +211,7 @@ void Turns::shed_excess(Instant now, double capacity) {
   const double allowed = std::max(capacity + need * 0.75, need * 1.5);
   const auto load = [&] { return capacity - room_; };
   overfull_since_ = load() > allowed ? std::min(overfull_since_, now) : kNever;
+  if (load() > kSwampingLoad * allowed) swamped_until_ = now + kSwampingLasts;
   while (load() > allowed) {
     const bool must = now - overfull_since_ > kOverfullPatience || load() > kHopelessLoad * allowed;
     if (!(must || anyone_waits_) || !end_a_turn(now, must, heaviest_)) break;

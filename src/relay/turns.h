@@ -25,6 +25,8 @@ class Turns {
   void admit(Instant now, RobotLink& robot);
   static void begin(Instant now, RobotLink& robot);
   [[nodiscard]] bool anyone_waits() const { return anyone_waits_; }
+  // Far too many robots were in turn a moment ago, as after a start or a failover.
+  [[nodiscard]] bool swamped(Instant now) const { return now < swamped_until_; }
 
  private:
   using Ranked = std::pair<double, RobotLink*>;
@@ -43,6 +45,7 @@ class Turns {
   std::vector<Ranked> waiting_;     // By the time left until each must start.
   Instant reviewed_ = kNever;
   Instant overfull_since_ = kNever;
+  Instant swamped_until_ = Instant::min();
   double room_ = 0;      // The capacity that those in turn leave over.
   double heaviest_ = 0;  // Of the takers' weights.
   double turns_owed_ = 0;
