@@ -39,7 +39,12 @@ class Fitness {
   // The share of its present work that the relay can keep up with.
   [[nodiscard]] double usable() const { return usable_; }
   [[nodiscard]] bool overloaded() const { return usable_ < 1; }
-  [[nodiscard]] Duration respite() const { return respite_; }
+  // Links that all got the same would stay as bunched as they were within their shorter period.
+  [[nodiscard]] Duration respite_for(LinkId link) const {
+    if (respite_ == 0s) return 0s;
+    return from_seconds(to_seconds(respite_) *
+                        Random(static_cast<std::uint64_t>(link)).uniform(0.7, 1));
+  }
 
   // Always the same robots, so the others are left in peace.
   [[nodiscard]] bool turns_away(const std::string& robot) const {

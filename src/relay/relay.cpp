@@ -204,7 +204,7 @@ class Relay::Logic {
     need.set_offer_sent_us(offer.sent_us());
     need.set_closed(fitness_.draining());
     if (!fleet_.has_demand()) need.set_referral(mesh_.referral_for(server.name));
-    server.respite = fitness_.respite();
+    server.respite = fitness_.respite_for(server.channel.link());
     need.set_respite_ms(server.respite / 1ms);
     server.channel.send(message);
     server.directory_feed.serve(now, offer.directory_digest(), mesh_.directory(), server.channel);
@@ -229,7 +229,8 @@ class Relay::Logic {
   }
 
   void echo(Instant now, RobotLink& robot, bool unasked) {
-    robot.send_echo(welcome(now, robot), send_from(now, robot), fitness_.respite(), unasked);
+    robot.send_echo(welcome(now, robot), send_from(now, robot),
+                    fitness_.respite_for(robot.channel.link()), unasked);
   }
 
   // Tells the robot at once if it should send other frames than it was last told to.
