@@ -111,7 +111,7 @@ void Dispatcher::probe(Instant now, RobotLink& robot) {
   if (server == nullptr) {
     server = idle_.find_own([&](const ServerLink& own) {
       const bool passed_over = !robot.pace.period && own.idle_since < now - kProbePeriod &&
-                               supply_.latency_of(own) > supply_.fastest() * 4 / 3;
+                               supply_.latency_of(own) > supply_.fastest() * 9 / 8;
       return own.free(now) > 0 && (own.reputation.marred() || passed_over) &&
              now - kProbePeriod >= own.probed;
     });

@@ -13,6 +13,8 @@ constexpr Duration kForgetAfter = 5s;
 constexpr Duration kCourtingLasts = 1200ms;
 // Long enough for a board to restart.
 constexpr Duration kRememberFor = 2min;
+// With more links than this to each relay, hashing gives every relay its servers.
+constexpr std::size_t kFewServers = 16;
 
 template <typename Map, typename Key>
 auto* find_in(Map& map, const Key& key) {
@@ -110,9 +112,7 @@ void Fleet::count_suitors(Instant now) {
   courtship_.review(now, deserted && courted && lenders_ > 0 && !welcomes_one);
 }
 
-bool Fleet::has_demand() const {
-  return std::ranges::any_of(pools_, [](const auto& entry) { return entry.second.has_demand(); });
-}
+bool Fleet::may_refer() const { return servers_.size() <= kFewServers && !is_short(); }
 
 bool Fleet::is_short() const {
   return std::ranges::any_of(pools_, [](const auto& entry) { return entry.second.is_short(); });

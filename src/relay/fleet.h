@@ -44,9 +44,10 @@ class Fleet {
   }
   // The servers that lent this relay a slot at the last sweep.
   [[nodiscard]] int lenders() const { return lenders_; }
-  // Some robot wants plans, and some has to wait for them.
-  [[nodiscard]] bool has_demand() const;
+  // Some robot's share is below its need.
   [[nodiscard]] bool is_short() const;
+  // Whether servers should hear of relays that are short, and that they may not be linked to.
+  [[nodiscard]] bool may_refer() const;
 
  private:
   // What a robot's next link takes over. A new handshake must refill no allowance.

@@ -69,8 +69,10 @@ void Pool::share_out(Instant now, double usable) {
     }
   }
   level_ = supply_.slots == 0 ? 0 : demand_.level(governor_.fill() * usable * supply_.slots);
+  is_short_ = false;
   for (RobotLink* robot : robots_) {
     set_share(*robot);
+    is_short_ = is_short_ || (robot->pace.share < robot->pace.need && robot->wanting(now));
     const double reserved =
         robot->pace.in_turn ? std::min<double>(robot->pace.need, supply_.slots) : 0;
     robot->allowance.settle(now, robot->weight * level_, reserved, max_wait_);

@@ -35,7 +35,7 @@ class Pool {
     return slots_to_join(robot.cadence(), supply_, book_);
   }
   [[nodiscard]] bool has_demand() const { return !demand_.empty(); }
-  [[nodiscard]] bool is_short() const { return turns_.anyone_waits(); }
+  [[nodiscard]] bool is_short() const { return is_short_; }
   [[nodiscard]] int slots() const { return supply_.slots; }
   [[nodiscard]] Dispatcher& dispatcher() { return dispatcher_; }
   [[nodiscard]] const std::vector<RobotLink*>& robots() const { return robots_; }
@@ -56,6 +56,7 @@ class Pool {
   mutable StrideBook book_;  // Only a cache.
   Demand suitors_;
   double level_ = 0;
+  bool is_short_ = false;
   Instant next_share_out_ = Instant::min();
 };
 

@@ -203,8 +203,8 @@ class Relay::Logic {
     wire::Need& need = *message.mutable_need() = fleet_.place(now, server);
     need.set_offer_sent_us(offer.sent_us());
     need.set_closed(fitness_.draining());
-    if (!fleet_.has_demand()) need.set_referral(mesh_.referral_for(server.name));
     server.respite = fitness_.respite_for(server.channel.link());
+    if (fleet_.may_refer()) need.set_referral(mesh_.referral_for(server.name));
     need.set_respite_ms(server.respite / 1ms);
     server.channel.send(message);
     server.directory_feed.serve(now, offer.directory_digest(), mesh_.directory(), server.channel);
