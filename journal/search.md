@@ -61,17 +61,33 @@ about 20 robot-hours a minute.
 | e882a11 | 400001 | 3,000 | 362 | 0 | 0 | 1 | 3 |
 | 0a0c238 | 500001 | 29,000 | 3,583 | 0 | 4 | 2 | 21 |
 
-## What is still open
+## The one trial in a thousand
 
-About one trial in a thousand fails a check of pace. Nearly all that were looked at have at most
-eight servers, and not all were traced to a cause.
+Those failures of pace had five causes.
 
-- **Few servers among more than four relays** (seeds 3110, 102797, 300166). A server links to four
-  relays. If the robots have gathered at another, it idles, and the fleet drives at a quarter to a
-  half of its pace. Letting an idle server roam mended one case of three, after 17 s, and was dropped.
-- **Tiny pools that sit half idle** (seeds 205158, 300275, 400618). Not diagnosed.
-- **A light robot beside a heavy one** (seed 402259) waited 26 s for a turn with the pool a quarter
-  busy. Not diagnosed.
+| cause | seeds | mend |
+| --- | --- | --- |
+| A server links to four relays, and the robots had gathered at a fifth | 3110, 102797, 402259, 500178, 704956, 707987 | Relays tell each other whether they are short. One that is not refers its servers to one that is. Only a relay with at most 16 servers does, so a large pool cannot stampede. Letting an idle server roam had mended one case of three, after 17 s. |
+| A relay with no robots held slots for its standby robots, too few to make them come | 300275, 504874, 504946 | It gives up after 2 s, and tries again after 30. |
+| After a slow spell, the mean of 95 idle servers stayed at 398 ms where the truth was 137. The few that were probed never included them | 502528, 707577 | A short pool probes any slot that it leaves idle for being slower than its best. |
+| A relay bid for more slots as if its one heavy robot were short, though that robot had its need | 3110 | That bid is now only for standby robots, or for a pool below one robot's need. |
+| On two to six slots, one robot more or less in turn doubles or halves the pace, and the check's 5 s can fall on either | 400618, 502686, 703115 | None. A floor under the governor's fill gave 1% more metres over 32 small fleets, with losses of up to 10%, and was dropped. |
+
+Seed 205158 had stopped failing before these mends. Fleets of two to five servers among seven relays
+drove 26 to 57% further, and the everyday fleet exactly as far.
+
+A robot that restarted every 11 s never waited long enough to be due, since its wait began anew with each
+boot. It waited 111 s in the simulator. The relay now remembers the wait for 2 minutes, and it waits 14 s.
+
+| code | seeds from | trials | broken promises | lasting slowness |
+| --- | --- | --- | --- | --- |
+| before | 600001 | 4,000 | 0 | 4 |
+| first mends | 600001 | 4,000 | 0 | 0 |
+| first mends | 700001 | 12,000 | 0 | 4 |
+| wider referrals and probes, with strides | 800001 | 10,000 | 0 | 3 |
+
+The last three, 803859, 807648 and 809484, have two to four slots, which were 65 to 83% busy. They look
+like the fifth cause, and were not traced further.
 
 A first mend for the shunned servers probed every server with any recent failure. It raised
 `wasted_share` on `real-board.toml` from 21% to 24%. Probing only those whose mean is marred costs
