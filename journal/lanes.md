@@ -23,6 +23,7 @@ overtaken. We keep them: the servers would otherwise idle, and metres are what i
 
 The last row came from a search in the one-robot model, with a price on each kind of server. It put
 four or five fast servers at the start of every turn, at the slower cadence, and none after.
+[Strides](strides.md) later made that head start needless, and it was removed.
 
 ## What went wrong
 
