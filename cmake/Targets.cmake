@@ -9,6 +9,11 @@ function(leash_add_subdirectories root)
   endforeach()
 endfunction()
 
+# For code that tests spend little time in. Under a sanitizer it compiles a quarter faster this way.
+function(leash_skimp_when_debugging target)
+  target_compile_options(${target} PRIVATE $<$<CONFIG:Debug>:-Og>)
+endfunction()
+
 # Adds generated files to leash_NAME. Without a target of their own, they would be generated only
 # once the library's dependencies were built, and all that uses the library would wait for that.
 function(leash_generated_sources name)
@@ -51,6 +56,7 @@ function(leash_test name)
   endif()
   file(GLOB sources CONFIGURE_DEPENDS *.cpp)
   add_executable(${name}_test ${sources})
+  leash_skimp_when_debugging(${name}_test)
   target_include_directories(${name}_test PRIVATE "${PROJECT_SOURCE_DIR}/tests")
   target_compile_definitions(${name}_test PRIVATE LEASH_SOURCE_DIR="${PROJECT_SOURCE_DIR}"
                                                   LEASH_PROGRAM="${PROJECT_BINARY_DIR}/leash")

@@ -4,7 +4,7 @@
 
 #include <sys/socket.h>
 
-#include "models/stream.h"
+#include "models/remote/stream.h"
 
 #include <boost/beast/core/flat_buffer.hpp>
 #include <boost/beast/http.hpp>

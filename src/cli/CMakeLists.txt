@@ -13,6 +13,7 @@ target_link_libraries(leash PRIVATE
   leash_report
   leash_ops
   leash_relay_host
+  leash_remote_models
   leash_ros
   leash_server_host
   leash_serving

@@ -1,1 +1,2 @@
-leash_library(serving leash_models leash_world Boost::boost)
+leash_library(serving leash_remote_models leash_world Boost::boost)
+leash_skimp_when_debugging(leash_serving)

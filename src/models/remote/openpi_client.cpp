@@ -1,6 +1,6 @@
 // openpi has no request ids. A reply belongs to a request only because one is sent at a time, and
 // because a connection is never used again after a wait was given up.
-#include "models/socket.h"
+#include "models/remote/socket.h"
 
 #include <boost/beast/core/flat_buffer.hpp>
 #include <boost/beast/websocket/stream.hpp>

@@ -1,4 +1,4 @@
-#include "models/slot.h"
+#include "models/remote/slot.h"
 
 #include "models/inputs.h"
 #include "models/output.h"

@@ -8,7 +8,7 @@
 #include <stop_token>
 
 #include "models/config.h"
-#include "models/stream.h"
+#include "models/remote/stream.h"
 
 namespace leash::models {
 

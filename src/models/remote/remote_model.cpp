@@ -5,7 +5,7 @@
 #include <deque>
 
 #include "models/models.h"
-#include "models/slot.h"
+#include "models/remote/slot.h"
 
 namespace leash::models {
 namespace {

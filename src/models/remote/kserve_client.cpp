@@ -1,4 +1,4 @@
-#include "models/socket.h"
+#include "models/remote/socket.h"
 
 #include <boost/beast/core/flat_buffer.hpp>
 #include <boost/beast/http.hpp>

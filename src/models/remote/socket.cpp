@@ -1,4 +1,4 @@
-#include "models/socket.h"
+#include "models/remote/socket.h"
 
 #include <boost/asio/connect.hpp>
 
