@@ -50,7 +50,9 @@ exactly one broken promise, and needs that expiry, so it is the likely cause of 
 The timer now sleeps 1 ms and not 4, so every stall of 2 ms shows. A finer timer is also later in the
 same stall, so the general excuse rose from 5 to 8 ms. As before, a stall of 9 ms always excuses a tick;
 one of 5 to 8 ms no longer can. The short excuse holds only for a plan's first command that had its
-2 ms, came after the limit, and met a late timer in between.
+2 ms, came after the limit, and met a late timer in between. At first that was all, and doctored
+records showed a stall of 2.5 ms excusing a command that was 15 ms late. The timer must now also have
+been late for all but 3 ms of the delay: 2 to send, and 1 that it sleeps through.
 
 **A command up to 39 ms late was taken by a base that had begun to brake.** The 19 ms that bridge the
 end of a lease applied on every tick. The speed dipped by up to 0.076 m/s and jumped back, and the

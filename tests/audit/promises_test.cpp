@@ -182,21 +182,25 @@ TEST(Bounded, AShortStallExcusesOnlyAFirstCommandThatItCarriedPastTheAgeLimit) {
     Duration spare = 2300us;  // From the tick's start to the age limit.
     records::HoldUp stall{500us, 2500us};
     int row = 0;  // Of the plan.
+    Duration delay = 3ms;
   };
-  for (const Case& one : {Case{.name = "as it happens", .excused = 1},
-                          Case{.name = "the stall was over", .stall = {-4ms, 3ms}},
-                          Case{.name = "the stall came afterwards", .stall = {4ms, 3ms}},
-                          Case{.name = "the timer was hardly late", .stall = {500us, 900us}},
-                          Case{.name = "the robot left no time to send", .spare = 1ms},
-                          Case{.name = "the frame was young enough", .spare = 5ms},
-                          Case{.name = "the plan had started", .row = 1}}) {
+  for (const Case& one :
+       {Case{.name = "as it happens", .excused = 1},
+        Case{.name = "the stall was over", .stall = {-4ms, 3ms}},
+        Case{.name = "the stall came afterwards", .stall = {4ms, 3ms}},
+        Case{.name = "the timer was hardly late", .stall = {500us, 900us}},
+        Case{.name = "the robot left no time to send", .spare = 1ms},
+        Case{.name = "the frame was young enough", .spare = 5ms},
+        Case{.name = "the plan had started", .row = 1},
+        Case{.name = "a longer stall", .excused = 1, .stall = {1ms, 6ms}, .delay = 7ms},
+        Case{.name = "the robot was slower than the stall", .delay = 15ms}}) {
     Doctor run;
     const auto row = run.first(Source::kPlan, 5s) + one.row;
     const Duration start = row->at;
     std::ranges::find(run.robot().frames, row->frame, &records::Frame::frame)->captured =
         row->sent + one.spare - 500ms;
-    row->at += 3ms;
-    row->sent += 3ms;
+    row->at += one.delay;
+    row->sent += one.delay;
     row->discarded = true;
     run.host.hold_ups = {{start + one.stall.at, one.stall.late}};
     const Report report = run.audit();

@@ -12,6 +12,7 @@ START_US = 10 * SECOND_US
 DRAIN_US = SECOND_US  # A drained robot has only to brake and to close its log.
 SILENT_TICKS = 16  # After a freeze the robot waits for its base to come to rest.
 SEND_US = 2000  # The least that a plan's first tick leaves for its command to reach the base.
+UNSEEN_US = 1000  # The bare timer sleeps through this much of a stall.
 
 
 @dataclass
@@ -51,7 +52,7 @@ def excused(robot: Robot, start: int, end: int) -> bool:
 
 
 def stalled_at_age_limit(robot: Robot, near: Motor, tick: int) -> bool:
-    """The tick was to start a plan just inside its age limit, and the host stalled in between."""
+    """The tick was to start a plan just inside its age limit, and a stall used up that time."""
     logged, before = (robot.records.log.get((near.boot, each), []) for each in (tick, tick - 1))
     if len(logged) != 1 or logged[0].confirmed or logged[0].source != "plan":
         return False
@@ -60,8 +61,10 @@ def stalled_at_age_limit(robot: Robot, near: Motor, tick: int) -> bool:
         return False
     start = robot.tick_start(near._replace(tick=tick))
     limit = robot.records.captures.get((near.boot, credit.frame), 0) + robot.scenario.accept_us
-    return SEND_US - PROMPT_US <= limit - start < TICK_US and robot.faults.stalled(
-        on_run_clock(start, near), on_run_clock(limit, near))
+    if not SEND_US - PROMPT_US <= limit - start < TICK_US:
+        return False
+    stalled_us = robot.faults.stalled_us(on_run_clock(start, near), on_run_clock(limit, near))
+    return stalled_us > 0 and limit - start <= SEND_US + UNSEEN_US + stalled_us
 
 
 def _check_gap(robot: Robot, last: Motor, ticks: int, missed: Missed) -> None:

@@ -88,6 +88,17 @@ def end_braking_early(run: Run) -> None:
     run.drop([next(row for row in rows if not float(row["v"]) and not float(row["w"]))])
 
 
+def void_start(run: Run, spare_us: int, stall_at_us: int, late_us: int) -> None:
+    """A plan's first command reaches no motor, the robot falls silent, and the timer is late."""
+    first = run.lease[0]
+    place = run.rows.index(first)
+    put(run.both(first)[1:], confirmed=0)
+    run.drop([first] + [each for row in run.rows[place + 1:place + 17] for each in run.both(row)])
+    age_frame(run, first, 500_000 - spare_us)
+    run.tables["timer"].append(dict.fromkeys(run.columns["timer"], "0"))
+    put(run.tables["timer"][-1:], run_us=int(first["run_us"]) + stall_at_us, late_us=late_us)
+
+
 CASES: list[tuple[str, Callable[[Run], None]]] = [
     ("P1: too old at the start", lambda run: age_frame(run, run.lease[0], 500_001)),
     ("P1: a tick ends after the expiry", lambda run: age_frame(
@@ -109,6 +120,11 @@ CASES: list[tuple[str, Callable[[Run], None]]] = [
         next(row for row in run.rows if row["source"] == "plan")), v=0.0301)),
     ("P4: skipped ticks", lambda run: run.drop(run.both(run.rows[2]))),
     ("P4: skipped ticks", lambda run: run.drop(where(run, "faults", node="pickers:2"))),
+    ("P4: skipped ticks", lambda run: void_start(run, 2300, 500, 900)),
+    ("P4: skipped ticks", lambda run: void_start(run, 2300, 4000, 3000)),
+    ("P4: skipped ticks", lambda run: void_start(run, 1000, 500, 2500)),
+    ("P4: skipped ticks", lambda run: void_start(run, 6000, 500, 2500)),
+    ("P4: skipped ticks", lambda run: void_start(run, 18_000, 17_000, 1500)),
     ("P4: late tick", lambda run: add([run.plan], "t_us", 20_100)),
     ("P4: no command after a start", lambda run: run.drop(run.rows)),
     ("P5: not in the log", lambda run: run.drop(run.both(run.plan)[1:])),
@@ -156,6 +172,11 @@ def check_doctored(scenario: Path, tables: Path, report: Path, scratch: Path) ->
         run.save(folder)
         if rule not in judge(scenario, folder)[0].counts:
             missed.add("the judge missed a doctored table", f"case {place}: {rule}")
+    run = Run(tables)
+    void_start(run, 2300, 500, 2500)
+    run.save(folder)
+    if "P4: skipped ticks" in judge(scenario, folder)[0].counts:
+        missed.add("the judge blamed a robot for its host's stall", "at a plan's age limit")
     for name in FIGURES:
         figures = json.loads(report.read_text())
         figures[name] += max(0.1 * figures[name], 1000 if name == "missed_ticks" else 0.05)

@@ -61,10 +61,11 @@ class Faults:
                                  f"{fault['kind']} of {node}: due {due[:5]}, made {made[:5]}")
 
     def held_up(self, start: int, end: int) -> bool:
-        return _touches(self._held_up, start, end)
+        before_end = bisect.bisect_right(self._held_up, (end, FOREVER))
+        return before_end > 0 and self._held_up[before_end - 1][1] >= start
 
-    def stalled(self, start: int, end: int) -> bool:
-        return _touches(self._stalled, start, end)
+    def stalled_us(self, start: int, end: int) -> int:
+        return sum(max(0, min(end, woke) - max(start, due)) for due, woke in self._stalled)
 
     def blame_power_cuts(self, node: str, boots: list[tuple[int, int]]) -> None:
         """Takes a boot that ends during a machine's power cut to have been on that machine."""
@@ -88,11 +89,6 @@ def _due(fault: Table, end_us: int) -> list[int]:
     first, period = micros(fault.get("at_s", 0)), micros(fault.get("every_s", 0))
     count = math.floor((end_us - first) / period) + 1 if period else 1
     return [first + turn * period for turn in range(count) if first <= end_us]
-
-
-def _touches(spans: list[tuple[int, int]], start: int, end: int) -> bool:
-    before_end = bisect.bisect_right(spans, (end, FOREVER))
-    return before_end > 0 and spans[before_end - 1][1] >= start
 
 
 def _merged(spans: list[tuple[int, int]]) -> list[tuple[int, int]]:

@@ -1,6 +1,7 @@
 #include "lab/audit/run.h"
 
 #include <atomic>
+#include <span>
 #include <thread>
 
 #include "lab/records/folder.h"
@@ -26,9 +27,9 @@ std::vector<Span> spans_of(const std::vector<records::HoldUp>& hold_ups, Duratio
   return spans;
 }
 
-bool any_touches(const std::vector<Span>& spans, Span span) {
-  const auto next = std::ranges::lower_bound(spans, span.from, {}, &Span::to);
-  return next != spans.end() && next->touches(span);
+std::span<const Span> touching(const std::vector<Span>& spans, Span span) {
+  const auto first = std::ranges::lower_bound(spans, span.from, {}, &Span::to);
+  return {first, std::ranges::upper_bound(first, spans.end(), span.to, {}, &Span::from)};
 }
 
 }  // namespace
@@ -122,11 +123,15 @@ Duration Run::end_after(const std::string& node, Duration time) const {
 }
 
 bool Run::held_up(const std::string& node, Span span) const {
-  return any_touches(hold_ups_[history(node).host], span);
+  return !touching(hold_ups_[history(node).host], span).empty();
 }
 
-bool Run::stalled(const std::string& node, Span span) const {
-  return any_touches(stalls_[history(node).host], span);
+Duration Run::stalled(const std::string& node, Span span) const {
+  Duration total{};
+  for (const Span stall : touching(stalls_[history(node).host], span)) {
+    total += stall.within(span).length();
+  }
+  return total;
 }
 
 Result<> in_parallel(std::size_t count, const std::function<Result<>(std::size_t)>& work) {

@@ -49,8 +49,8 @@ class Run {
   [[nodiscard]] Duration end_after(const std::string& node, Duration time) const;
   // Whether the bare timer of the node's host was held up in that span.
   [[nodiscard]] bool held_up(const std::string& node, Span span) const;
-  // The same, however briefly.
-  [[nodiscard]] bool stalled(const std::string& node, Span span) const;
+  // For how much of that span it was late, however briefly.
+  [[nodiscard]] Duration stalled(const std::string& node, Span span) const;
 
  private:
   void add_host(const records::HostRecords& host);

@@ -16,6 +16,8 @@ constexpr Tick kSilentTicks = kRestWithin / kTickPeriod + 1;
 constexpr Duration kStartWithin = 10s;
 // The least that a plan's first tick must leave for its command to reach the base.
 constexpr Duration kTimeToSend = 2ms;
+// The bare timer sleeps through this much of a stall.
+constexpr Duration kUnseenStall = 1ms;
 
 // One boot's ticks. The physics shows which gave a command. Of the others, the log tells the
 // skipped from the silent, but it can explain only kSilentTicks after each freeze.
@@ -86,15 +88,19 @@ class BootTicks {
   }
 
   // A stall far shorter than a tick can carry a plan's first command past its frame's age limit,
-  // and P1 then has the base discard it. The timer must have stalled while that tick was under way.
+  // and P1 then has the base discard it. The stall must begin in time, and account for the delay.
   [[nodiscard]] bool stalled_past_age_limit(const Motor& row) const {
     const records::Frame* frame = evidence_.trail(boot_, row.frame).frame;
     if (row.source != records::Source::kPlan || row.frame == last_frame_ || !frame) return false;
     const Instant start = evidence_.tick_start(boot_, row.tick);
     const Instant limit = frame->captured + evidence_.run.scenario().limits.accept_within;
-    return start + kTimeToSend <= limit && evidence_.robot.clock.read(row.at) > limit &&
-           evidence_.run.stalled(evidence_.robot.name,
-                                 {evidence_.run_time(start), evidence_.run_time(limit)});
+    const Instant came = evidence_.robot.clock.read(row.at);
+    const auto stalled_until = [&](Instant end) {
+      return evidence_.run.stalled(evidence_.robot.name,
+                                   {evidence_.run_time(start), evidence_.run_time(end)});
+    };
+    return start + kTimeToSend <= limit && came > limit && stalled_until(limit) > 0s &&
+           came - start <= kTimeToSend + kUnseenStall + stalled_until(came);
   }
 
   void miss(Tick tick, std::string_view how, bool stalled = false) {
