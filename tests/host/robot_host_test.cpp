@@ -8,6 +8,7 @@
 #include "host/allocations.h"
 #include "io/disk/posix_disk.h"
 #include "io/secure_network.h"
+#include "robot/robot.h"
 #include "site/site.h"
 
 namespace leash::host {
@@ -96,7 +97,7 @@ class StallingDisk final : public io::Disk {
 
 class RobotHostTest : public testing::Test {
  protected:
-  void start(Duration camera_delay = 0ms) {
+  void start(Duration camera_delay = 0ms, Duration frame_period = 66ms) {
     RobotOptions options{.name = "picker", .relays = site.addresses()};
     options.limits.expire_after = 1500ms;
     options.on_status = [this](const RobotStatus& status) {
@@ -109,9 +110,11 @@ class RobotHostTest : public testing::Test {
     robot_.emplace(loop_, network_, disk, base, options, warn_);
     network_.drive(*robot_);
     robot_->set_instruction("go");
-    camera_.emplace(loop_, [this, camera_delay] {
-      robot_->add_frame(loop_.clock().now() - camera_delay, image_of(++frames_), {});
-      camera_->set(loop_.clock().now() + 66ms);
+    camera_.emplace(loop_, [this, camera_delay, frame_period] {
+      const Instant captured = loop_.clock().now() - camera_delay;
+      captures.add(captured);
+      robot_->add_frame(captured, image_of(++frames_), {});
+      camera_->set(loop_.clock().now() + frame_period);
     });
     camera_->set(loop_.clock().now());
     thread_ = std::thread([this] { loop_.run(); });
@@ -145,6 +148,7 @@ class RobotHostTest : public testing::Test {
   test::Shared<std::string> warnings;
   test::Shared<std::string> relays;
   test::Shared<FrameNumber> kept;
+  test::Shared<Instant> captures;
 
  private:
   static std::string image_of(int frame) { return std::to_string(frame) + std::string(5000, '.'); }
@@ -178,6 +182,15 @@ TEST_F(RobotHostTest, DrivesThenShutsDownAtRestWithEveryCommandLogged) {
   }
   // A robot that has missed a tick falls silent instead, and leaves the braking to its base.
   EXPECT_TRUE(base.stopped || logged.count(log::Record::kMissed) > 0);
+}
+
+TEST_F(RobotHostTest, TicksFitACameraThatIsTooSlowToGiveTheStartingFrame) {
+  start(0ms, 1h);
+  ASSERT_TRUE(stops());
+  finish();
+  const Instant captured = captures.all().at(0);
+  const Instant a_tick = robot::tick_origin(captured, captured, {.expire_after = 1500ms});
+  EXPECT_EQ((base.commands().front().valid_until - a_tick) % kTickPeriod, 0s);
 }
 
 TEST_F(RobotHostTest, TheTickThreadNeverAllocates) {

@@ -40,7 +40,7 @@ class RobotHost::Control final : private robot::PilotPorts {
   // Every event reaches the logic through here, after the reports of all ticks so far.
   template <typename Event>
   void enter(const Event& event) {
-    if (!robot_) start(std::nullopt);
+    if (!robot_) start();
     for (guard::Report report; ticks_->take_report(report);) {
       robot_->pilot().on_report(now(), report);
       silent_ticks_ = report.command ? 0 : silent_ticks_ + 1;
@@ -57,8 +57,8 @@ class RobotHost::Control final : private robot::PilotPorts {
   FrameNumber add_frame(Instant captured, std::string jpeg, std::span<const float> state) {
     const FrameNumber number{++frames_};
     if (!robot_) {
+      early_capture_ = captured;
       if (frames_ < robot::starting_frame(boot_)) return number;
-      start(captured);
     }
     bool was_sent = false;
     enter([&](Instant now, robot::Robot& robot) {
@@ -101,8 +101,8 @@ class RobotHost::Control final : private robot::PilotPorts {
 
   [[nodiscard]] Instant now() const { return loop_.clock().now(); }
 
-  void start(std::optional<Instant> a_capture) {
-    ticks_.emplace(loop_.clock(), options_.limits, a_capture, base_, doorbell_);
+  void start() {
+    ticks_.emplace(loop_.clock(), options_.limits, early_capture_, base_, doorbell_);
     const robot::PilotSettings settings{.robot = options_.name,
                                         .boot = boot_,
                                         .limits = options_.limits,
@@ -171,6 +171,7 @@ class RobotHost::Control final : private robot::PilotPorts {
   Warn warn_;
   const BootId boot_{entropy()};
   std::uint64_t frames_ = 0;
+  std::optional<Instant> early_capture_;  // The last before the start, which places the ticks.
   Tick silent_ticks_ = 0;
   PastImages past_images_;
   std::deque<SentImage> sent_images_;  // Those from which a plan may still come, oldest first.

@@ -39,7 +39,8 @@ struct RobotOptions {
 };
 
 // It works while its loop runs, and belongs to that loop's thread. The network hands it link
-// events and datagrams; it keeps its own timer. Ticks begin with the first frame, or 200 ms later.
+// events and datagrams; it keeps its own timer. Ticks begin with one of the first three frames, or
+// after 200 ms.
 class RobotHost final : public wire::Node {
  public:
   using Warn = std::function<void(const std::string&)>;
