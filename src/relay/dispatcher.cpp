@@ -100,8 +100,7 @@ void Dispatcher::dispatch(Instant now, RobotLink& robot, const Match& match) {
 
 // A benched server gets a frame that another has too, so no robot depends on it. So does one that
 // a past run of late answers makes look slow, since nothing else would give it work, and one that
-// a short pool leaves idle for being slow: a slow spell may have spoilt the mean that it is judged
-// by.
+// a short pool leaves idle for being slow, since a slow spell may have spoilt its mean.
 void Dispatcher::probe(Instant now, RobotLink& robot) {
   ServerLink* server = idle_.find_benched([&](const ServerLink& benched) {
     const Duration period = benched.free(now) > 0 ? kProbePeriod : kBystanderProbePeriod;

@@ -98,8 +98,8 @@ class RobotLink {
   [[nodiscard]] Duration delivery() const;
 
   wire::Heartbeat last_;
-  wire::Profile
-      profile_;  // Taken out of it: pacing reads it often, and a pointer costs a cache miss.
+  // Taken out of the heartbeat: pacing reads it often, and a pointer costs a cache miss.
+  wire::Profile profile_;
   std::shared_ptr<const wire::Telemetry> telemetry_;
   Instant heard_;
   Duration respite_{};  // The longest that it has been asked for since.
