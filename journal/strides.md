@@ -61,6 +61,7 @@ Commit 403e859 has each switch as an environment variable, unless it is marked a
 | count each robot's load by its next few strides | gone | 0.5% more | no |
 | know every server's true latency | gone | 1.5% more on `uneven`, so servers do not report it | no |
 | no lane for a few servers that need every frame | gone | waits of 26 s on `uneven` and not 35, but 1% less on three other mixed pools | no |
+| charge a stride for the answer that it may overtake | gone | `wasted_share` back to 6.3%, for 0.4% of the metres at 350 ms and 6% at 380 | no |
 | spend a small pool's leftover slots on shorter strides | gone | 7% more on four slots at 350 ms, up to 5% less elsewhere | no |
 
 ## What went wrong
