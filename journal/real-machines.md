@@ -73,5 +73,5 @@ In two runs of `soak.toml`, the two relays that are never restarted grew between
 end: from 20,810 to 21,556 kB, and from 23,136 to 24,322 kB. Both also fell at times. To tell a leak
 for each session from a rising high-water mark, 40 robots were restarted every 2 s and 15 servers
 every 3 s for 8 minutes, about 12,000 starts and five times as many as in a soak. The relays went from
-17,558 to 18,400 kB, no more than in a soak, so sessions are not what grows. The likely cause is the
-heap's high-water mark as faults overlap in new ways, but no heap profile was taken.
+17,558 to 18,400 kB, no more than in a soak, so we took it that sessions were not what grew. That was
+wrong, as a heap profile showed: see [relay-cost.md](relay-cost.md#memory).

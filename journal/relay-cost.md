@@ -1,14 +1,14 @@
 # The cost of a relay
 
 The targets for one core were 400 robots sending every frame (aim 1,000) and 1,250 paced (aim 2,500),
-with 2 ms in the relay at p99 (aim 0.5). The first two are met by a lone relay at expiry 500, and
-their aims are not. The time is met with 400 robots, and missed by a tenth with 1,250: 2.2 ms, in a
-range of 1.2 to 3.5. With standbys, or at expiry 1,500, 1,250 robots are too many. The table is in
-docs/relay-cost.md.
+with 2 ms in the relay at p99 (aim 0.5). A lone relay at expiry 500 meets all three, and none of the
+aims: 2,500 robots keep up in most runs, but with a p99 of several milliseconds. With standbys, or at
+expiry 1,500, 1,250 robots keep up and miss the time. The table is in docs/relay-cost.md, and
+[overload.md](overload.md) has what happens beyond it.
 
 ## Where the time goes
 
-`perf` on a paced relay with 1,250 robots, on a busy machine:
+`perf` on a paced relay of version 0.1.0 with 1,250 robots, on a busy machine:
 
 | | share |
 | --- | --- |
@@ -20,8 +20,41 @@ docs/relay-cost.md.
 | libc (copying bytes: 2%) and protobuf | 7% |
 
 The profile is flat. The largest single function is one hash look-up, at 4%, which points to cache
-misses: each of about 19,000 small messages a second touches a different session. The pacing pass
-walks every robot and takes about 1 ms, which is the likely floor of the p99.
+misses: each of about 19,000 small messages a second touches a different session.
+
+## The p99
+
+Timers around the periodic work showed it holding the loop for 1.4 ms ten times a second: 0.45 for the
+sweep, 0.7 to share out and pace, and 0.25 to ask for frames. Nearly all of it was cache misses.
+
+| change | longest hold |
+| --- | --- |
+| at first | 1.4 ms |
+| links side by side in a pool, and a robot's profile inside its link | 0.85 ms |
+| the three as separate turns of the loop | 0.35 to 0.6 ms |
+
+In six alternating runs the p99 went from 2.6 ms (2.0 to 4.8) to 1.3 (0.6 to 3.1), with the same CPU.
+In three with two relays it went from 3.7 (3.5 to 7.2) to 2.9 (2.2 to 5.0). Pacing a slice of the robots
+at a time would shorten the hold further, but turns are decided by comparing all robots.
+
+## Memory
+
+A soak's relays gained 5%. Counting the heap's bytes in use beside resident memory showed that part
+was a high-water mark and part was not, and heaptrack named the rest: a relay with 60 links held 90
+sessions. A handshake that the dialler gave up at its last step left 55 kB that nothing ever freed, up
+to four times for each name. The earlier test of 12,000 restarts had missed it, as those handshakes
+completed. Such a session now lasts 5 s. Each robot's last frame was also kept for good; freeing it
+took a relay with 1,250 robots from 134 MB to 115.
+
+One run of each, at the same time, of `soak.toml` cut to 60 robots and 30 servers. The figures are
+means over three minutes, in kB, of the two relays that never restart:
+
+| | minutes 3 to 6 | 9 to 12 | 27 to 30 |
+| --- | --- | --- | --- |
+| before, heap in use | 5,702 and 6,087 | 5,951 and 6,265 | 7,891 and 6,738 |
+| after | 5,267 and 5,661 | 5,203 and 5,842 | 5,361 and 5,737 |
+| before, resident | 19,127 and 18,941 | 19,522 and 19,349 | 21,199 and 19,629 |
+| after | 18,526 and 18,465 | 19,096 and 18,981 | 19,144 and 19,076 |
 
 ## What was tried
 
@@ -31,7 +64,7 @@ Three runs of each, alternately, with 400 robots sending every frame and with 1,
 | --- | --- | --- |
 | plans and heartbeats overtake frames | cameras in step: answers' p99 fell from 17–22 ms to 1.8–2.2; frames' p99 rose from 24–27 ms to 35–47 | yes |
 | sessions share OpenSSL's buffers, to keep them in the cache | measured together with the above: 139 MB became 116, but CPU rose from 47% to 53%, and from 57% to 63% | no; it was also unsafe (transport.md) |
-| huge pages for the heap | CPU within the spread; up to 30% more memory | no |
+| huge pages for the heap, tried twice | CPU within the spread; 20 to 30% more memory | no |
 | one pointer fewer to a link, and no look-up for a reply | their share of the profile fell from 3.7% to 2.5%; too small to see in the total | yes |
 
 Segmented sends and batched, joined receives were there from the start. Frames that come packet by
@@ -44,24 +77,19 @@ Not built:
   than the 64 packets that DTLS allows, and large frames would be lost.
 - **Dropping unwanted frames before decrypting them.** It would help only `uplink = "all"`, which
   exists for comparison.
+- **Flat hash maps.** Look-ups are now 4% of the profile, which is not worth another library.
 - **Our own record layer** in place of OpenSSL's. No speed is worth that risk.
 
-What is left to gain is in sending fewer heartbeats and offers, which trades against failover time,
-and in pacing a slice of the robots at a time.
+What is left to gain is in sending fewer heartbeats and offers, which trades against failover time.
 
 ## Mistakes in measuring
 
 - The load's threads slept, and the relay paid about a fifth of its time for waking them. They now
   spin. Then they shared the relay's CPU, and answers' p99 was 1.5 to 7 ms. The relay now has its own.
 - A frame's time included its wait for a slot, which put p99 at 8 to 18 ms.
-- The runs warm up for only 6 s. The handshakes of a cold start can trip the relay's overload
-  control, which lets go slowly, so the rows near the limit may understate a settled relay.
+- A warm-up of 6 s was too short: after a cold start, pacing took 10 s and more to fill the pool.
+- Other work on the relay's CPU took it for 3 to 5 ms at a time, even at the lowest priority, and hid
+  every gain in the p99. Real-time priority ends that, but is throttled above 95% busy.
 - HAProxy with TLS has no fair figure yet. Its one full run here was on a busy machine and drove only
   195 m, which made its cost look like 475 ms a metre. The docs compare with HAProxy without TLS,
   which can only favour it.
-
-## Still wrong
-
-Overload is handled by shedding frames and sending robots elsewhere. A lone relay with three times
-too many robots has nowhere to send them, and their heartbeats alone fill it. Slowing the heartbeats
-of robots that were turned away would help.

@@ -18,6 +18,12 @@ is wake-ups and syncs.
   a system call and cost a wake-up, twenty times a second.
 - One sync a plan does not reach 2% either, and leaves more ticks unconfirmed after a power cut. It was
   not kept for CPU's sake; [write-ahead-schedule.md](write-ahead-schedule.md) weighs it for speed.
+- The tick thread does next to nothing, and its 50 wake-ups cost 0.25 to 0.35%. At that price the
+  process's 300 wake-ups are 1.5 to 2% before any work is done.
+- Each kept image made the heap grow and shrink. Sizing the buffers once took the image thread from
+  0.34% to 0.24%. The whole is within the spread: 3.06 to 3.53% before, and 3.25 to 3.32% beside it.
+- Heartbeats could ride on the camera's wake-ups, 15 a second for 20. By count that saves a third of the
+  control thread's wake-ups, or 0.35%, and adds up to 17 ms to a failover. It was not built.
 - The ROS bridge adds about 1.7%, half of it in writing 50 commands a second. Slowing Cyclone's
   heartbeats to 200 ms, on the guess that acknowledgements were the cost, gave 2.61% against 2.68%.
 

@@ -7,7 +7,8 @@ aims were 15 s of one core for the everyday fleet, and ten minutes for three min
 robots. The first version took 26 s, and 10 s of 10,000 robots took 117 s.
 
 All times here are from a 32-core AMD EPYC virtual machine that other work kept busy. Two runs of one
-binary differed by up to 50%, so small gains could not be told from noise.
+binary differed by up to 50%, so small gains could not be told from noise. Two binaries that share one
+core meet the same noise, and that resolves about 1%.
 
 ## What was tried
 
@@ -17,7 +18,9 @@ for 40 s, the same work, took 7 to 10 s: the time went on cache misses.
 | change | result |
 | --- | --- |
 | A calendar queue for the binary heap, fetching the next events' memory ahead, writing records in batches, and a channel's id kept beside it | with huge pages, 10 s of 10,000 robots fell from 130 s to 82 s; kept |
-| Huge pages for the heap | about 25% alone; dropped, since it needs tricks with `malloc` that do not reach other threads' arenas |
+| Huge pages for the heap | 11 to 16% on the everyday fleet; kept, though it reaches only the main thread's arena, and so not a large fleet's shards |
+| A relay's links side by side, and frames freed once they are stale | 3%; kept |
+| mimalloc | 1 to 4%; dropped |
 | Serving a standing robot's ticks and frames in a batch when something else wakes it | kept; it applies to the 85% of robots that wait for a turn |
 | 16 shards that run 100 µs by themselves and then swap packets in a fixed order | 82 s fell to 27 s on 8 threads; kept |
 | `-fno-semantic-interposition` | 14% on the fastest of eight runs; kept, for the whole product |
