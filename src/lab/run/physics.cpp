@@ -109,7 +109,7 @@ Result<> run_physics(const Site& site) try {
     for (Mover& mover : movers) {
       if (Result<> advanced = mover.advance(now); !advanced) return advanced;
       wanting += mover.body().trip() != 0;
-      moving += !mover.body().at_rest();
+      moving += mover.body().trip() != 0 && !mover.body().at_rest();
     }
     site.floor->wanting = wanting;
     site.floor->moving = moving;
