@@ -44,6 +44,39 @@ loop should not spend.
   tensor, when no scaling is needed, cut it from 0.62 to 0.47 ms, and left the gap at 7.4% and 8.3%.
   Most of it is that the built-in model can cancel its slowest calls: without that it loses 5.3% by
   itself (4.4% in the simulator), and the adapters are 2.2% and 3.1% behind. The served fake could
-  stop when its client hangs up, but real servers do not, so it does not.
+  stop when its client hangs up, but real servers do not, so it does not. See "The budget" below.
 - Float images still took anything from 0.8 to 3.5 ms from run to run. Keeping freed memory in the
   process (`mallopt`) made it 0.5 to 1.0 ms.
+
+## The budget
+
+The goal was a fleet within 5% of the built-in model's. Calls that cannot be stopped take 3% of the pool's
+time, and fewer slots also mean shorter turns, so the simulator loses 4.5% with no adapter at all. Each
+millisecond costs nearly 2% more. A stock server cannot meet the goal unless its adapter takes a quarter of
+a millisecond.
+
+| option | verdict |
+| --- | --- |
+| Make the adapter faster | In a crowded fleet a call's 1.1 ms were 0.15 in two thread hand-overs, 0.16 in decoding, 0.55 in the socket and the model's end of it, and the rest in small pieces, all with cold caches. Running the client on the server's loop would save a seventh, and put a 5 ms decode there. Not built. |
+| Count a slot as hung as soon as its budget is over | No change in the simulator. |
+| Close the connection at the deadline | Frees nothing on a real server. |
+| Tell the model its budget, as one more input | Chosen. It needs three lines in the model, and is safe if ignored. |
+
+The served fake keeps to its budget only as far as its scenario's `cancel_step_ms` allows, which is the
+built-in model's own rule. No stock server does this by itself, so the docs give both cases.
+
+Real processes at commit 24c5be4, one fleet at a time on an idle machine, in metres for each server-second:
+
+| model | seed 101 | 102 | 103 | against built in, like for like |
+| --- | --- | --- | --- | --- |
+| built in | 0.2283 | 0.2259 | 0.2285 | |
+| openpi, with a budget | 0.2237 | 0.2236 | 0.2223 | -1.0 to -2.7% |
+| KServe, with a budget | 0.1674 | 0.2227 | 0.2224 | -1.4 and -2.6%; -27% |
+| built in, cannot cancel | 0.2161 | 0.2134 | 0.2175 | |
+| openpi, cannot cancel | 0.2135 | 0.2110 | 0.2138 | -1.1 to -1.7% |
+| KServe, cannot cancel | 0.2127 | 0.2121 | 0.2155 | -0.6 to -1.6% |
+
+Against the built-in model that can cancel, the last two rows are 5.7 to 6.8% behind.
+
+In KServe's first run, robots missed 21,311 ticks, each with a late bare timer beside it. That seed's six
+runs waited 247 s for the host's processors, and the other seeds' 8 and 21 s.
