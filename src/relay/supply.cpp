@@ -56,6 +56,7 @@ void Supply::survey(Instant now, std::span<ServerLink* const> servers) {
   std::array<Tier, kTiers> sums{};
   Tier known;
   double spreads = 0;
+  int awaited = 0;
   slots = 0;
   for (ServerLink* server : servers) {
     server->benched = server->reputation.success() < least_success;
@@ -69,7 +70,10 @@ void Supply::survey(Instant now, std::span<ServerLink* const> servers) {
     const bool seasoned = server->reputation.known() && server->reputation.samples() >= kSeasoned;
     sum.latency += lent * (seasoned ? measured_latency(server->reputation) : latency_of(*server));
     sum.service += lent * (seasoned ? server->reputation.service() : service_of(*server));
-    if (!server->reputation.known()) continue;
+    if (!server->reputation.known()) {
+      awaited += std::max(0, lent - server->free(now));
+      continue;
+    }
     known.slots += lent;
     spreads += lent * server->reputation.spread();
     known.latency += lent * measured_latency(server->reputation);
@@ -77,8 +81,10 @@ void Supply::survey(Instant now, std::span<ServerLink* const> servers) {
   }
   if (known.slots > 0) {
     spread = spreads / known.slots;
-    latency = known.latency / known.slots;
-    service = std::max<Duration>(known.service / known.slots, 1ms);
+    // The first answers to come are the fastest, so those still awaited keep the last estimate.
+    const int counted = known.slots + awaited;
+    latency = (known.latency + awaited * latency) / counted;
+    service = std::max<Duration>((known.service + awaited * service) / counted, 1ms);
   }
   tiers.clear();
   for (const Tier& sum : sums) {
