@@ -31,6 +31,7 @@ constexpr double kStraightErrorM = 0.01;
 constexpr double kTurningErrorM = 0.12;
 // A metre that is this overdue, in a turn that should have reached it, is worth every frame.
 constexpr double kOverdueS = 0.8;
+constexpr std::size_t kBacklog = 6;  // More overdue robots than this in line are a backlog.
 // A turn may end without its metre after this many times what that should take.
 constexpr double kStuckAfter = 1.5;
 // Deadlines are treated as this much later, so that one close deadline does not end many turns.
@@ -118,6 +119,8 @@ void Turns::begin(Instant now, RobotLink& robot) {
 
 // Returns the needs of those in turn.
 double Turns::sort_out(Instant now, std::span<RobotLink* const> robots) {
+  // When many are late, hurrying one only makes the others later.
+  const bool backlog = waiting_.size() > kBacklog && waiting_[kBacklog].first < -kOverdueS;
   takers_.clear();
   waiting_.clear();
   heaviest_ = 0;
@@ -140,7 +143,7 @@ double Turns::sort_out(Instant now, std::span<RobotLink* const> robots) {
         pace.in_turn = pace.share > pace.need / 2 && owed_s(*robot) > 0;
       }
       takers_.push_back(robot);
-      pace.lagging = pace.in_turn && is_lagging(now, *robot, max_wait_);
+      pace.lagging = pace.in_turn && !backlog && is_lagging(now, *robot, max_wait_);
       heaviest_ = std::max(heaviest_, robot->weight);
     }
     if (pace.in_turn) load += pace.need;
