@@ -61,7 +61,8 @@ Commit 403e859 has each switch as an environment variable, unless it is marked a
 | count each robot's load by its next few strides | gone | 0.5% more | no |
 | know every server's true latency | gone | 1.5% more on `uneven`, so servers do not report it | no |
 | no lane for a few servers that need every frame | gone | waits of 26 s on `uneven` and not 35, but 1% less on three other mixed pools | no |
-| charge a stride for the answer that it may overtake | gone | `wasted_share` back to 6.3%, for 0.4% of the metres at 350 ms and 6% at 380 | no |
+| charge every stride for the answer that it may overtake | gone | `wasted_share` back to 6.3%, for 0.4% of the metres at 350 ms and 6% at 380 | no |
+| charge only those under the joining period | gone | 6.5%, for 0.8% of the metres | yes, after the table above |
 | spend a small pool's leftover slots on shorter strides | gone | 7% more on four slots at 350 ms, up to 5% less elsewhere | no |
 
 ## What went wrong
@@ -75,6 +76,13 @@ Commit 403e859 has each switch as an environment variable, unless it is marked a
   late one costs, so robots were thought faster than they were: up to 3% less.
 - **On `uneven` it first lost 2%.** Servers that are not provably different were given the pool's mean
   latency, and the fast ones had pulled that down to 340 ms. A fixed cadence had not cared.
+- **We first let `wasted_share` rise**, since metres are what counts. Real runs then read up to 7.8% against
+  a bound of 8, and a small simulated fleet passed it and failed its test. Hence the charge for overtaking.
+- **The fleet recovered more slowly from an outage**: 73% of its rate in the third second and 75% in the fourth,
+  against 90 and 84 (eight seeds). A fresh relay took its first, fastest answers for the mean, and strides are
+  more sensitive to that. Mending it, and no longer hurrying single robots while all are late, gave 83 and 91.
+- **Most of the simulator's gain at 350 ms was its own.** Its robots start at the very same instant, so the
+  waves had cost 3% there. Real processes start further apart, and gained 1%.
 - **At rest the best stride is a long one**, since a gap then costs nothing. We took that for a bug.
 - A robot whose base only knows a timeout had never told its relay that its leases were that much
   shorter. It does now.

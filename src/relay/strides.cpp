@@ -24,6 +24,8 @@ constexpr int kMostLeeway = 4;
 // The share of answers that never come, however well the pool is.
 constexpr double kLostShare = 0.02;
 constexpr double kNegligible = 0.002;
+// In seconds at top speed. It keeps frames between the usual ones for where they clearly pay.
+constexpr double kOvertakingCostS = 0.025;
 
 constexpr Duration kLongestLease = 400ms;
 constexpr int kSolvedInRound = 4;
@@ -45,6 +47,7 @@ struct Stride {
   int next_phase;
   Duration span;
   std::vector<Gap> gaps;
+  double overtakes = 0;  // The chance that its answer comes first, and the last one is wasted.
 };
 
 Stride take_stride(const Strides::Conditions& conditions, int phase, int frames) {
@@ -53,6 +56,10 @@ Stride take_stride(const Strides::Conditions& conditions, int phase, int frames)
   const Duration reach = frames * conditions.frame_period + phase * kTickPeriod / kPhases;
   Stride stride{.frames = frames, .span = (reach + step / 2) / kTickPeriod * kTickPeriod};
   stride.next_phase = phase_of(reach - stride.span);
+  const Duration apart = frames * conditions.frame_period;
+  if (apart < conditions.joining_period) {
+    stride.overtakes = std::erfc(to_seconds(apart) / to_seconds(conditions.spread) / 2) / 2;
+  }
   double counted = 0;
   for (Duration gap{}; gap < stride.span && counted < 1 - kLostShare - kNegligible;
        gap += kTickPeriod) {
@@ -80,7 +87,7 @@ struct Outcome {
 };
 
 Outcome outcome_of(const Stride& stride, const Ramps& ramps, double speed) {
-  Outcome outcome{stride.frames, stride.next_phase};
+  Outcome outcome{stride.frames, stride.next_phase, -kOvertakingCostS * stride.overtakes};
   for (const auto& [chance, gap] : stride.gaps) {
     const Ramps::Run run = ramps.run(speed, gap, stride.span - gap);
     outcome.distance_s += chance * run.distance_s;
