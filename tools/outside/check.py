@@ -6,6 +6,7 @@
   sim       each scenario in scenarios/, simulated
   drawn     simulated fleets with odd values, drawn from --seed on
   deployed  keys, relays, a server and the example robot, set up as docs/deploy.md says
+  served    a failing fleet on a model that notes each call, over openpi and KServe
   run       each scenario in scenarios/, as real processes
   drawn-run the first tenth of the drawn fleets, as real processes
 
@@ -15,7 +16,7 @@ Example: tools/outside/check.py sim run --only relay-faults
 import argparse
 import shutil
 import sys
-from collections.abc import Iterable
+from collections.abc import Callable, Iterable
 from concurrent.futures import ProcessPoolExecutor
 from functools import partial
 from pathlib import Path
@@ -27,23 +28,28 @@ from draw import draw
 from findings import Findings
 from judge import judge
 from program import Leash
+from served import check_calls, served_fleet
 
 HERE = Path(__file__).resolve().parent
 ROOT = HERE.parent.parent
 SMALL = HERE / "scenarios/small.toml"
-PARTS = ("doctored", "commands", "sim", "drawn", "deployed", "run", "drawn-run")
+PARTS = ("doctored", "commands", "sim", "drawn", "deployed", "served", "run", "drawn-run")
+SERVED = 60
 SHOWN = ("metres", "fresh_share", "wait_max_s", "all_back_s", "promises.logged.commands")
 
 Result = tuple[str, Findings]
 
 
-def play(leash: Leash, command: str, scratch: Path, jobs: int, scenario: Path) -> Result:
+def play(leash: Leash, command: str, scratch: Path, jobs: int, scenario: Path,
+         also: Callable[[Path, Path, Findings], None] | None = None) -> Result:
     """Runs and judges a scenario. Keeps its records only if something was found."""
     out = scratch / f"{command}-{scenario.stem}"
     status, said = leash(command, scenario, "--out", out)
     findings, summary = Findings(), ""
     if (out / "report.json").exists() and leash("export", out, "--csv", out / "tables")[0] == 0:
         findings, figures = judge(scenario, out / "tables", out / "report.json", jobs)
+        if also:
+            also(scenario, out, findings)
         summary = "  ".join(f"{name.split('.')[-1]} {figures[name]:.4g}" for name in SHOWN)
     if status != 0 or not summary:
         findings.add("exit status", f"{status}: {said[-600:]}")
@@ -67,6 +73,9 @@ def run_part(part: str, options: argparse.Namespace) -> Iterable[Result]:
         yield part, check_commands(leash, SMALL, scratch, real_time=not options.untimed)
     elif part == "deployed":
         yield part, check_deployed(options.leash.resolve().parent, ROOT / "examples/robot", scratch)
+    elif part == "served":
+        with served_fleet(scratch, options.seed, SERVED) as scenario:
+            yield play(leash, "run", scratch, options.jobs, scenario, check_calls)
     elif part == "run":
         yield from map(partial(play, leash, "run", scratch, options.jobs),
                        (path for path in scenarios if "# only: sim" not in path.read_text()))

@@ -57,11 +57,11 @@ def draw(seed: int) -> str:
     return "\n".join([
         "# expect: first_back_s <= 2", "# expect: promises.ordered.plans >= 1",
         f"seed = {seed}", f"warmup_s = {pick([0, 1.5])}", "duration_s = 22",
-        *_tables("[limits]", [limits]), *_tables("[relays]", [relays]),
-        *_tables("[[robots]]", robots), *_tables("[[servers]]", servers),
-        *_tables("[[faults]]", faults), ""])
+        *toml_tables("[limits]", [limits]), *toml_tables("[relays]", [relays]),
+        *toml_tables("[[robots]]", robots), *toml_tables("[[servers]]", servers),
+        *toml_tables("[[faults]]", faults), ""])
 
 
-def _tables(heading: str, tables: list[Table]) -> list[str]:
+def toml_tables(heading: str, tables: list[Table]) -> list[str]:
     return [line for table in tables for line in (
         "", heading, *(f"{key} = {json.dumps(value)}" for key, value in table.items()))]

@@ -1,0 +1,90 @@
+"""Drives a failing fleet by model.py, and holds the servers' answers to the model's own notes."""
+
+import bisect
+import contextlib
+import json
+import random
+from collections import defaultdict
+from collections.abc import Iterator
+from pathlib import Path
+
+from draw import toml_tables
+from faults import ENDINGS
+from findings import Findings
+from program import comes_true, started
+from scenario import SECOND_US, Scenario, Table
+from tables import Records, Tables
+
+NUMBER_UNIT = 2 ** -20
+ROUNDING_M = 0.005
+TOP_SPEED = 1.0
+TIMEOUT_S = 10
+NOTES = "calls.jsonl"
+
+
+@contextlib.contextmanager
+def served_fleet(scratch: Path, seed: int, count: int) -> Iterator[Path]:
+    """A scenario of that many servers. Each calls the model under its own name."""
+    said = scratch / "model.txt"
+    with started(said, "/usr/bin/python3", Path(__file__).with_name("model.py"), scratch / NOTES,
+                 "--seed", str(seed)) as model:
+        comes_true(lambda: said.read_text() or model.poll() is not None)
+        if not said.read_text().startswith("ws://"):
+            raise RuntimeError(f"the model did not start: {said.read_text()}")
+        urls, rng = said.read_text().split(), random.Random(seed)
+        servers: list[Table] = [
+            dict(name=f"s{each}", count=1, slots=rng.choice([1, 1, 3]), model_version=f"s{each}",
+                 model_url=f"{urls[each % 2]}s{each}") for each in range(count)]
+        faults: list[Table] = [
+            dict(at_s=round(rng.uniform(4, 30), 3), for_s=rng.choice([0.05, 0.4, 2, 11]),
+                 kind=rng.choice(["kill", "pause", "cut", "drain"]), target=target)
+            for target in [server["name"] for server in servers] + ["relays:0", "relays:1"] * 2]
+        path = scratch / "served.toml"
+        path.write_text("\n".join([
+            "# expect: half_back_s <= 2", "# expect: all_back_s <= 5",
+            "# expect: robots_never_driven <= 0", f"seed = {seed}", "duration_s = 40",
+            "limits = { expire_after_ms = 1500 }", "relays = { count = 3 }",
+            f"robots = [{{ count = {2 * count}, trip_m = [3, 20] }}]",
+            *toml_tables("[[servers]]", servers), *toml_tables("[[faults]]", faults), ""]))
+        yield path
+
+
+def check_calls(scenario: Path, out: Path, findings: Findings) -> None:
+    notes = (scenario.parent / NOTES).read_text().split("\n")[:-1]
+    calls: dict[int, Table] = {call["number"]: call for call in map(json.loads, notes)}
+    _check_slots(Scenario(scenario), list(calls.values()), findings)
+    tables = Tables(out / "tables", findings)
+    for robot in tables.robots():
+        records = tables.records(robot)
+        for (boot, frame, server), answers in records.answers.items():
+            for answer in answers:
+                call = calls.pop(round(json.loads(answer.steps)[-1][1] / NUMBER_UNIT), None)
+                if not call or f"{call['server']}:0" != server or not _saw(
+                        call, records, records.captures[boot, frame]):
+                    findings.add("served: the answer to another call",
+                                 f"{robot} frame {frame} from {server}: {call}")
+
+
+def _saw(call: Table, records: Records, capture_us: int) -> bool:
+    """Whether the call had the trip and the place that the robot had at that capture."""
+    at = bisect.bisect_left(records.motors, capture_us, key=lambda row: row.t_us)
+    near = [row for row in records.motors[max(0, at - 1):at + 1] if row.trip == call.get("trip")]
+    return bool(near) and all(
+        abs(row.to_goal_m - call["to_goal_m"])
+        <= TOP_SPEED * abs(row.t_us - capture_us) / SECOND_US + ROUNDING_M for row in near)
+
+
+def _check_slots(scenario: Scenario, calls: list[Table], findings: Findings) -> None:
+    """A call holds its slot until the model ends it, its server dies, or it times out."""
+    mortal = {fault["target"] for fault in scenario.faults if fault["kind"] in ENDINGS}
+    changes: dict[str, list[tuple[float, int]]] = defaultdict(list)
+    for call in calls:
+        if not (call["abandoned"] and call["server"] in mortal):
+            ended = min(call["ended"], call["began"] + TIMEOUT_S)
+            changes[f"{call['server']}:0"] += [(call["began"], 1), (ended, -1)]
+    for server, steps in changes.items():
+        running = 0
+        for at, change in sorted(steps):
+            running += change
+            if running > scenario.servers[server]["slots"]:
+                findings.add("served: more calls than slots", f"{server} at {at:.3f} s")
