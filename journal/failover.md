@@ -35,6 +35,21 @@ failed relay's slots took 250 to 800 ms to move. As spare slots they are usable 
 A robot moves only when its standby has echoed three heartbeats and its primary none. With 2% loss,
 40 ms of jitter and a 200 ms gap every 7 s, one robot in 400 failed over once in two minutes.
 
+The primary gets its patience, counted from the second of those heartbeats. With probes every 25 ms,
+each new echo moved that one on, so a patience over about 55 ms never ran out until probing ended, after
+600 ms. It showed when an overloaded relay was killed: 22 of 29 robots in their turn left 0.65 s or more
+after its last echo. The first guess, the respite, was wrong. Probes are now at least half the patience apart.
+
+| `jitter_ms` | longest time without a lease, before | after |
+| --- | --- | --- |
+| 1 | 100 ms | 100 ms |
+| 20 | 1,000 ms | 180 ms |
+| 40 | 1,120 ms | 520 ms |
+| 80 | 1,440 ms | 920 ms |
+
+That is the worse of two seeds in `leash sim`, with 60 robots, 360 slots of a 250 ms model, and one of
+two relays killed. `bad-wifi.toml` drives as far as before, and refuses 29 plans of an old epoch for 17.
+
 ## Overload fed itself
 
 With the machine short of CPU, the fleet fell to nothing and stayed there. Each relay told its robots

@@ -116,9 +116,10 @@ Instant Attachment::next_heartbeat(const RelayLink& relay) const {
   const Instant overdue = current != nullptr ? current->echoes.overdue_at() : kNever;
   if (overdue == kNever || sent > overdue + kProbingLasts + 2 * current->respite)
     return sent + period;
-  // Probes must not be what keeps a slow relay slow.
+  // Probes must not be what keeps a slow relay slow. And unless three of them span the patience,
+  // each echo of a witness puts off the verdict of primary_has_failed() again.
   const Duration probe =
-      std::max(in_turn_ ? kProbePeriod : kIdleProbePeriod, current->echoes.round_trip() / 2) +
+      std::max(in_turn_ ? kProbePeriod : kIdleProbePeriod, current->echoes.patience() / 2 + 1ms) +
       current->respite / 2;
   return std::min(sent + period, std::max(overdue, sent + probe));
 }

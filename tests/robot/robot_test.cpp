@@ -20,7 +20,7 @@ using testing::IsEmpty;
 class PuppetRelay final : public rig::Puppet {
  public:
   PuppetRelay(rig::Switchboard& board, const std::string& name)
-      : Puppet(board, name, wire::Role::kRelay) {}
+      : Puppet(board, name, wire::Role::kRelay), switchboard_(board) {}
 
   void send_plan(const wire::Frame& frame, std::uint32_t under_epoch) {
     wire::Envelope message;
@@ -43,6 +43,7 @@ class PuppetRelay final : public rig::Puppet {
   wire::Heartbeat first_halted;
   wire::Welcome welcome = wire::OPEN;
   bool silent = false;
+  Duration jitter{};  // Four echoes in eight are this late.
 
  private:
   void hear(const std::string& peer, const wire::Envelope& message) override {
@@ -58,8 +59,10 @@ class PuppetRelay final : public rig::Puppet {
     echo.set_in_turn(true);
     echo.set_send_from_us(0);
     echo.set_epoch(message.heartbeat().epoch());
-    send(peer, reply);
+    switchboard_.after(heartbeats / 4 % 2 * jitter, [=, this] { send(peer, reply); });
   }
+
+  rig::Switchboard& switchboard_;
 };
 
 class RobotTest : public testing::Test {
@@ -171,6 +174,14 @@ TEST_F(RobotTest, FailsOverWithoutStoppingAndFencesTheOldRelay) {
   EXPECT_EQ(robot_.motors.ticks_from(guard::Source::kBrake), 0);
   EXPECT_EQ(robot_.refused(Refusal::kOtherEpoch), 1);
   EXPECT_EQ(robot_.refused(Refusal::kOtherLink), 1);
+}
+
+TEST_F(RobotTest, LeavesADeadRelayPromptlyAfterUnevenEchoes) {
+  primary_->jitter = 40ms;
+  drive_for(*primary_, 2s);
+  ASSERT_GT(primary_->epoch, standby_->epoch);
+  primary_->silent = true;
+  EXPECT_TRUE(fails_over_within(400ms));
 }
 
 TEST_F(RobotTest, LeavesARelayThatHasClosed) {
