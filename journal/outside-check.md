@@ -92,6 +92,33 @@ Five new doctored cases pass the earlier judge and fail this one. The stricter r
 the simulated runs, in the real runs' tables (one of the 36 was not kept), or in those of the five machines.
 The first try at the rule for pauses forgot robots that are killed while frozen.
 
+## The second repeat
+
+A third model repeated it on "Count only robots on a trip as moving in a run's status line" (01430b3),
+with new seeds and up to eight fleets at once on 32 cores. No run broke a promise.
+
+| what ran | result |
+| --- | --- |
+| 20 scenarios simulated and 19 as real processes, with `adapters.toml` also at 400 robots and at each expiry | all passed |
+| 600 drawn fleets simulated (from seed 731000), and 30 as real processes (from 742000) | 731476 drove 2.1 s after its only relay was drained: see below |
+| `doctored`, `commands` and `deployed` | passed |
+| `served`, as it is, and in a trial build that sends the budget to a `model_url` | passed |
+| one of two overloaded relays killed, under 400 or 1,000 robots | some robots in their turn left it 0.6 s late: see [failover](failover.md) |
+
+Nothing had checked that an adapter ties a reply to its own call, or that a slot runs one call at a time,
+so `served` was added. Notes shifted by one call, or made 50 ms longer, fail it. Its rule for a robot's
+place was wrong twice: at a trip's first frame, and when a stall of 22 to 41 ms made the camera read the
+pose late (51 answers). It now allows for the time that the timer was late, up to a tick.
+
+After the mend of the failover, the simulated scenarios, 300 drawn fleets and six real scenarios passed
+again. By then the hypervisor was stalling the machine, and three overloaded fleets of 1,000 stood for
+many seconds. One missed the 2 s for recovery, with its cores held up 60 to 80% of the time. In two pairs
+of overloaded fleets side by side, the builds stood alike, with `fresh_share` 0.41 and 0.47 before the
+mend and 0.37 and 0.45 after. That is too few runs to tell a cost from noise.
+
+The tighter excuse for a voided first command (8790aff) only adds conditions, in both judges. Two of its
+doctored cases pass the old rule. The tables hold no discarded command, so only the audit sees its delay.
+
 ## Still open
 
 In a short pool, a robot that restarts every 11 s waited up to 67 s for a metre, and the others at most

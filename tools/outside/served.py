@@ -9,10 +9,11 @@ from collections.abc import Iterator
 from pathlib import Path
 
 from draw import toml_tables
-from faults import ENDINGS
+from faults import ENDINGS, Faults
 from findings import Findings
 from program import comes_true, started
-from scenario import SECOND_US, Scenario, Table
+from robot import on_run_clock
+from scenario import SECOND_US, TICK_US, Scenario, Table
 from tables import Records, Tables
 
 NUMBER_UNIT = 2 ** -20
@@ -52,26 +53,31 @@ def served_fleet(scratch: Path, seed: int, count: int) -> Iterator[Path]:
 def check_calls(scenario: Path, out: Path, findings: Findings) -> None:
     notes = (scenario.parent / NOTES).read_text().split("\n")[:-1]
     calls: dict[int, Table] = {call["number"]: call for call in map(json.loads, notes)}
-    _check_slots(Scenario(scenario), list(calls.values()), findings)
-    tables = Tables(out / "tables", findings)
+    fleet = Scenario(scenario)
+    _check_slots(fleet, list(calls.values()), findings)
+    tables, faults = Tables(out / "tables", findings), Faults(out / "tables", fleet, Findings())
     for robot in tables.robots():
         records = tables.records(robot)
         for (boot, frame, server), answers in records.answers.items():
             for answer in answers:
                 call = calls.pop(round(json.loads(answer.steps)[-1][1] / NUMBER_UNIT), None)
                 if not call or f"{call['server']}:0" != server or not _saw(
-                        call, records, records.captures[boot, frame]):
+                        call, records, records.captures[boot, frame], faults):
                     findings.add("served: the answer to another call",
                                  f"{robot} frame {frame} from {server}: {call}")
 
 
-def _saw(call: Table, records: Records, capture_us: int) -> bool:
+def _saw(call: Table, records: Records, capture_us: int, faults: Faults) -> bool:
     """Whether the call had the trip and the place that the robot had at that capture."""
     at = bisect.bisect_left(records.motors, capture_us, key=lambda row: row.t_us)
     near = [row for row in records.motors[max(0, at - 1):at + 1] if row.trip == call.get("trip")]
-    return bool(near) and all(
-        abs(row.to_goal_m - call["to_goal_m"])
-        <= TOP_SPEED * abs(row.t_us - capture_us) / SECOND_US + ROUNDING_M for row in near)
+    if not near:
+        return False
+    # On a stalled host the camera reads the pose a little after its capture time.
+    captured = on_run_clock(capture_us, near[0])
+    late_us = faults.stalled_us(captured, captured + TICK_US)
+    return all(abs(row.to_goal_m - call["to_goal_m"]) - ROUNDING_M
+               <= TOP_SPEED * (abs(row.t_us - capture_us) + late_us) / SECOND_US for row in near)
 
 
 def _check_slots(scenario: Scenario, calls: list[Table], findings: Findings) -> None:
