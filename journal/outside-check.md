@@ -116,6 +116,15 @@ many seconds. One missed the 2 s for recovery, with its cores held up 60 to 80% 
 of overloaded fleets side by side, the builds stood alike, with `fresh_share` 0.41 and 0.47 before the
 mend and 0.37 and 0.45 after. That is too few runs to tell a cost from noise.
 
+Part was repeated on 47cb82f, after three more changes to pacing, with the machine stalled as badly: the
+simulated scenarios, 200 drawn fleets (from 753000), seven real scenarios and `served`. No promise broke.
+
+| failure | cause |
+| --- | --- |
+| `adapters.toml`: a wait of 15.4 s, against 15 | Stalls made 12,277 ticks miss, and `fresh_share` was 0.48. Simulated, it is 0.82 as before. The bound was left |
+| Drawn fleet 753158 drove after 2.2 s | Its only relay was drained |
+| `served`: one answer | A stall of 36 ms made the camera read the next trip. After a stall the rule now looks one row on |
+
 The tighter excuse for a voided first command (8790aff) only adds conditions, in both judges. Two of its
 doctored cases pass the old rule. The tables hold no discarded command, so only the audit sees its delay.
 

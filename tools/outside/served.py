@@ -70,14 +70,14 @@ def check_calls(scenario: Path, out: Path, findings: Findings) -> None:
 def _saw(call: Table, records: Records, capture_us: int, faults: Faults) -> bool:
     """Whether the call had the trip and the place that the robot had at that capture."""
     at = bisect.bisect_left(records.motors, capture_us, key=lambda row: row.t_us)
-    near = [row for row in records.motors[max(0, at - 1):at + 1] if row.trip == call.get("trip")]
-    if not near:
-        return False
-    # On a stalled host the camera reads the pose a little after its capture time.
-    captured = on_run_clock(capture_us, near[0])
+    rows = records.motors[max(0, at - 1):at + 2]
+    # On a stalled host the camera reads the pose and the trip a little after its capture time.
+    captured = on_run_clock(capture_us, rows[0])
     late_us = faults.stalled_us(captured, captured + TICK_US)
-    return all(abs(row.to_goal_m - call["to_goal_m"]) - ROUNDING_M
-               <= TOP_SPEED * (abs(row.t_us - capture_us) + late_us) / SECOND_US for row in near)
+    near = [row for row in rows[:3 if late_us else 2] if row.trip == call.get("trip")]
+    return bool(near) and all(
+        abs(row.to_goal_m - call["to_goal_m"]) - ROUNDING_M
+        <= TOP_SPEED * (abs(row.t_us - capture_us) + late_us) / SECOND_US for row in near)
 
 
 def _check_slots(scenario: Scenario, calls: list[Table], findings: Findings) -> None:
