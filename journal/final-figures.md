@@ -62,3 +62,20 @@ Commit bfbc122, seed 41, one at a time and ahead of other work: `empty` 0.221 (1
 One run of 400 robots on six cores, with 24 busy loops beside them, reported 20 broken promises. Its
 records were deleted before they were read, and six more such runs broke none. The likely cause is in
 [stalls.md](stalls.md).
+
+## With strides
+
+Alternately with the first release (cac81e2), one fleet at a time on an idle 32-core machine, at commits
+24c5be4 and 01430b3. Both precede the charge for overtaking, which costs 0.8% in the simulator.
+
+| scenario | seeds | first release | with strides |
+| --- | --- | --- | --- |
+| `empty`, m per server-second | 101 to 103 | 0.2263, 0.2243, 0.2262 | 0.2283, 0.2259, 0.2285 |
+| the same with a model of 320 ms, for 40 s | 201 to 203 | 0.3461, 0.3461, 0.3456 | 0.3870, 0.3873, 0.3880 |
+| `in-step` | 201 to 203 | | 0.2004, 0.1982, 0.2007 |
+| `uneven`, metres (longest wait) | 201 to 203 | | 7,474 (32 s), 7,456 (30 s), 7,445 (31 s) |
+
+On 12 cores of a shared machine, once each, at c96159d or just before, with seed 51 or 52: `empty` 0.224,
+`in-step` 0.194, `uneven` 7,322 m (39 s), `lossy` 0.222, `weights` 0.235, `rolling-restart` 0.218 (a wait of
+18.6 s), `real-board` 6.7 stops, `long-expiry` 0.982, `pool-180` 4,679 m, `slow-servers` 4,629 m,
+`wrong-servers` 4,634 m, and `failover` 260, 220, 220 and 340 ms. No run broke a promise.

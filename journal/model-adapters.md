@@ -79,4 +79,5 @@ Real processes at commit 24c5be4, one fleet at a time on an idle machine, in met
 Against the built-in model that can cancel, the last two rows are 5.7 to 6.8% behind.
 
 In KServe's first run, robots missed 21,311 ticks, each with a late bare timer beside it. That seed's six
-runs waited 247 s for the host's processors, and the other seeds' 8 and 21 s.
+runs waited 247 s for the host's processors, and the other seeds' 8 and 21 s. Three more KServe runs, at
+01430b3 with seeds 201 to 203, drove 0.2240, 0.2231 and 0.2236.

@@ -1,7 +1,8 @@
 # What `./dev test` costs
 
 From cold it took 15 minutes on 32 cores and 189 processor-minutes, which is over an hour and a half
-on two cores. The aim was 110, with no test, sanitizer or lint rule given up. It takes 119.
+on two cores. The aim was 110, with no test, sanitizer or lint rule given up. It takes 119, and on 32 idle cores
+112, in 7 min 39 s.
 
 The figures are user and system seconds from `time`, on 20 of an AMD EPYC's 32 virtual cores. The
 machine was busy, and the same build varied by 13% between runs. The tree grew by 3% of its files
