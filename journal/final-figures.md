@@ -79,3 +79,7 @@ On 12 cores of a shared machine, once each, at c96159d or just before, with seed
 `in-step` 0.194, `uneven` 7,322 m (39 s), `lossy` 0.222, `weights` 0.235, `rolling-restart` 0.218 (a wait of
 18.6 s), `real-board` 6.7 stops, `long-expiry` 0.982, `pool-180` 4,679 m, `slow-servers` 4,629 m,
 `wrong-servers` 4,634 m, and `failover` 260, 220, 220 and 340 ms. No run broke a promise.
+
+At 79f5d51, with the charge, seed 301, on a machine whose host held it up now and then (100 to 190 missed
+ticks a run, each beside a late bare timer): `empty` 0.2235 with 6.7% wasted, through openpi 0.2182, and through
+KServe 0.2179. `relay-outage` ran at 13, 58, 82, 90 and 93% in the seconds after, with a longest wait of 33 s.
