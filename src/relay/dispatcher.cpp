@@ -129,6 +129,7 @@ std::uint64_t Dispatcher::request(Instant now, RobotLink& robot, ServerLink& ser
   request.set_budget_us(wire::to_wire(robot.deadline() - now));
   request.set_standby(robot.last().standby());
   request.set_model_version(robot.profile().model_version());
+  if (robot.held.has_goal) request.set_goal(robot.goal);
   request.mutable_observation()->swap(robot.held.observation);
   const std::uint64_t id = server.start(now, robot.channel.link(), message);
   request.mutable_observation()->swap(robot.held.observation);

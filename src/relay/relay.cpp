@@ -95,6 +95,7 @@ class Relay::Logic {
       view.robots.reserve(view.robots.size() + pool.robots().size());
       for (const RobotLink* robot : pool.robots()) view.robots.push_back(robot->view());
     }
+    view.short_of_slots = fleet_.is_short();
     view.servers.reserve(fleet_.servers().size());
     for (const auto& [link, server] : fleet_.servers()) view.servers.push_back(server.view(now));
     for (const wire::RelayAddress& relay : mesh_.directory().directory().relays()) {
@@ -119,6 +120,12 @@ class Relay::Logic {
 
   bool from_robot(Instant now, RobotLink& robot) {
     if (inbox_.has_heartbeat()) return on_heartbeat(now, robot, *inbox_.mutable_heartbeat());
+    if (inbox_.has_goal()) {
+      robot.goal.swap(*inbox_.mutable_goal()->mutable_image());
+      robot.goal_digest = wire::goal_digest(robot.goal);
+      echo(now, robot, true);
+      return true;
+    }
     if (!inbox_.has_frame()) return false;
     counts_.add(Event::kFrameReceived);
     if (robot.on_frame(now, *inbox_.mutable_frame())) {
@@ -229,6 +236,7 @@ class Relay::Logic {
   }
 
   void echo(Instant now, RobotLink& robot, bool unasked) {
+    robot.level = fleet_.pools().at({}).level(1);
     robot.send_echo(welcome(now, robot), send_from(now, robot),
                     fitness_.respite_for(robot.channel.link()), unasked);
   }

@@ -17,6 +17,7 @@ constexpr Duration kSilenceInTurn = 350ms;
 constexpr Duration kSilenceWaiting = 800ms;
 // Above this share of lost packets, what is urgent and small is sent twice.
 constexpr double kLossWorthRepeating = 0.002;
+constexpr int kWorthTelling = 8;
 constexpr Duration kDefaultFramePeriod = 67ms;
 
 }  // namespace
@@ -71,7 +72,8 @@ void RobotLink::read_lease(Instant now) {
 bool RobotLink::on_frame(Instant now, wire::Frame& frame) {
   if (!attached() || frame.epoch() != last_.epoch() || frame.id().boot() != last_.boot() ||
       frame.id().instruction() != last_.instruction() || frame.id().number() <= held.id.number() ||
-      frame.observation().size() > kMaxObservationBytes) {
+      (frame.goal_digest() != 0 && frame.goal_digest() != goal_digest) ||
+      frame.observation().size() + goal.size() > kMaxObservationBytes) {
     return false;
   }
   // No true answer comes before its frame, and a false one must not shut out those that follow.
@@ -84,6 +86,7 @@ bool RobotLink::on_frame(Instant now, wire::Frame& frame) {
   held.lease.ends =
       held.lease.captured + std::min(Duration(frame.lease_us()), guard::kMaxExpireAfter);
   held.refusals = 0;
+  held.has_goal = frame.goal_digest() != 0;
   held.arrived = now;
   held.captured = now - Duration(frame.age_us()) - Duration(profile().round_trip_us()) / 2;
   return true;
@@ -102,6 +105,9 @@ void RobotLink::send_echo(wire::Welcome welcome, std::optional<RobotInstant> sen
   echo.set_welcome(welcome);
   echo.set_credit_ms(static_cast<std::int32_t>(pace.credit_s * 1e3));
   echo.set_epoch(last_.epoch());
+  echo.set_level(static_cast<float>(level));
+  echo.set_cause(cause());
+  echo.set_goal_digest(goal_digest);
   echo.set_in_turn(send_from.has_value() && pace.in_turn);
   if (echo.in_turn()) respite = 0s;
   echo.set_respite_ms(respite / 1ms);
@@ -183,8 +189,13 @@ Instant RobotLink::deadline() const {
   return held.captured + lease - ticks * kTickPeriod - delivery() * 3 / 5;
 }
 
+wire::Cause RobotLink::cause() const {
+  if (failures_in_a_row < kWorthTelling) return pace.in_turn ? wire::NO_CAUSE : wire::NO_TURN;
+  if (last_failure == Fruitless::kLate) return wire::TOO_LATE;
+  return last_failure == Fruitless::kFailed ? wire::MODEL_FAILS : wire::OVER_LIMITS;
+}
+
 RobotView RobotLink::view() const {
-  constexpr int kWorthTelling = 8;
   return {.name = name,
           .weight = weight,
           .boot = BootId{last_.boot()},
@@ -195,7 +206,8 @@ RobotView RobotLink::view() const {
           .heard = heard_,
           .telemetry = telemetry_,
           .model_version = profile().model_version(),
-          .fruitless = failures_in_a_row >= kWorthTelling ? last_failure : Fruitless::kNo};
+          .fruitless = failures_in_a_row >= kWorthTelling ? last_failure : Fruitless::kNo,
+          .cause = cause()};
 }
 
 }  // namespace leash::relay

@@ -25,6 +25,7 @@ struct HeldFrame {
   std::string observation;
   Lease lease;
   int refusals = 0;
+  bool has_goal = false;
   Instant arrived;
   Instant captured;  // An estimate, on the relay's clock.
 };
@@ -73,6 +74,7 @@ class RobotLink {
   // The last moment at which a plan for the held frame could leave here and, on a lucky trip and
   // sync, drive a tick.
   [[nodiscard]] Instant deadline() const;
+  [[nodiscard]] wire::Cause cause() const;
   [[nodiscard]] RobotView view() const;
   [[nodiscard]] Wait unfinished_wait() const;
 
@@ -86,6 +88,9 @@ class RobotLink {
   // It counts on after a restart, or a robot that restarts often would never be due for a turn.
   Wait earlier_wait;
   Outlook outlook;
+  std::string goal;
+  std::uint64_t goal_digest = 0;
+  double level = 0;
   HeldFrame held;
   std::unique_ptr<Rescued> rescued;
   int failures_in_a_row = 0;  // Then its frames are at fault, and not the servers.

@@ -8,6 +8,7 @@
 
 #include "base/time.h"
 #include "guard/limits.h"
+#include "wire/network.h"
 
 namespace leash::relay {
 namespace {
@@ -75,6 +76,14 @@ bool translate(const wire::ModelOutput& output, const wire::Profile& robot, wire
   const int steps = output.values_size() / 2;
   if (steps == 0 || steps > guard::kMaxPlanSteps || output.values_size() % 2 != 0) return false;
   if (output.step_us() == 0) return false;
+  const auto is_small = [](const wire::NamedValue& value) {
+    return value.name().size() <= wire::kMaxNameBytes;
+  };
+  if (output.named_size() > wire::kMaxNamedValues ||
+      !std::ranges::all_of(output.named(), is_small)) {
+    return false;
+  }
+  *plan.mutable_named() = output.named();
   plan.set_step_us(output.step_us());
   plan.clear_linear_um_s();
   plan.clear_angular_urad_s();

@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "guard/units.h"
+#include "relay/histogram.h"
 #include "wire/messages.pb.h"
 
 namespace leash::relay {
@@ -28,6 +29,8 @@ struct RobotView {
   std::shared_ptr<const wire::Telemetry> telemetry;
   std::string model_version;  // The one that it is pinned to, if any.
   Fruitless fruitless = Fruitless::kNo;
+  wire::Cause cause = wire::NO_CAUSE;
+  bool doubled = false;  // Two running robots have lately used this name's key here.
 };
 
 enum class ServerHealth : std::uint8_t { kWell, kCold, kSlow, kWrong };
@@ -39,6 +42,15 @@ struct ServerView {
   int lent = 0;
   int busy = 0;
   Duration latency{};
+  std::string build;
+};
+
+// What came of the frames that servers of one model version were given.
+struct Outcomes {
+  std::uint64_t planned = 0;
+  std::uint64_t late = 0;
+  std::uint64_t invalid = 0;  // Malformed, or outside the robot's limits.
+  std::uint64_t failed = 0;
 };
 
 struct View {
@@ -48,6 +60,10 @@ struct View {
   std::vector<ServerView> servers;
   std::map<std::string, std::string> relays;    // Addresses by name, this relay's too.
   std::map<std::string, std::uint64_t> counts;  // Events since the start, by name.
+  std::map<std::string, Outcomes> outcomes;     // By model version.
+  Histogram model_latency;                      // From a request to its answer.
+  Histogram plan_age;                           // From a capture until its plan leaves.
+  bool short_of_slots = false;                  // Robots take turns.
 };
 
 // One of the last things that happened to a robot at this relay.

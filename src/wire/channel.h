@@ -43,4 +43,9 @@ class Channel {
 // CRC-32C: the checksum that ties a plan to a serialized Observation.
 std::uint32_t checksum(std::string_view bytes);
 
+// Ties an Observation to its goal image, which travels apart. Zero only if there is none.
+inline std::uint64_t goal_digest(std::string_view image) {
+  return image.empty() ? 0 : std::uint64_t{image.size()} << 32 | checksum(image);
+}
+
 }  // namespace leash::wire

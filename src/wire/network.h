@@ -17,6 +17,7 @@ inline constexpr std::size_t kMaxImageBytes = 512 * 1024;
 inline constexpr std::size_t kMaxInstructionBytes = 4096;
 inline constexpr std::size_t kMaxStateValues = 256;
 inline constexpr std::size_t kMaxMessageBytes = kMaxImageBytes + 8 * 1024;
+inline constexpr int kMaxNamedValues = 16;
 // Names of nodes, addresses and model versions.
 inline constexpr std::size_t kMaxNameBytes = 128;
 
