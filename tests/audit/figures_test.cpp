@@ -68,6 +68,27 @@ TEST(Figures, OfAKnownJourney) {
   EXPECT_DOUBLE_EQ(run.audit().wait_max_s, 7) << "an unfinished wait counts";
 }
 
+TEST(Figures, AJoltIsTheStartOfHardBrakingWithNoLease) {
+  Doctor run;
+  run.robot() = known_journey();
+  run.robots["pickers:1"] = {.trips = {{6s, 1, false, 9'000'000}}};
+  const auto brake = [&](Duration from, Source source, const std::vector<std::int32_t>& mm_s) {
+    for (auto row = run.first(Source::kPlan, from); const std::int32_t speed : mm_s) {
+      row->source = source;
+      (row++)->velocity = {speed * 1000, 0};
+    }
+  };
+  brake(500ms, Source::kBrake, {920});                  // In the warm-up.
+  brake(1100ms, Source::kBrake, {920, 840, 760});       // One jolt.
+  brake(1300ms, Source::kBrake, {940, 880});            // Exactly 3 m/s^2.
+  brake(1500ms, Source::kBrake, {990, 920, 900, 820});  // Two.
+  brake(1700ms, Source::kPlan, {920});
+  brake(1900ms, Source::kWatchdog, {920});  // One, and another when it stops at 2 s.
+  const Report report = run.audit();
+  EXPECT_DOUBLE_EQ(report.jolts_per_m, 5 / 3.02);
+  EXPECT_DOUBLE_EQ(report.unleased_share, 8890.0 / (8890 + 920 + 140'000));
+}
+
 TEST(Figures, WorkWhoseAnswerDroveNoTickIsWaste) {
   Doctor run;
   const Report before = run.audit();
@@ -155,8 +176,9 @@ TEST(Files, ReportJsonHasTheAgreedKeys) {
   const auto json = nlohmann::json::parse(std::ifstream(run.dir() / "report.json")).flatten();
   for (const std::string key :
        {"metres", "metres_per_server_s", "trips_per_hour", "stops_per_100m", "fresh_share",
-        "wait_p99_s", "wait_max_s", "pool_busy", "wasted_share", "groups/pickers/metres",
-        "groups/pickers/wanting_s", "groups/pickers/server_s", "missed_ticks", "broken_promises"}) {
+        "jolts_per_m", "unleased_share", "wait_p99_s", "wait_max_s", "pool_busy", "wasted_share",
+        "groups/pickers/metres", "groups/pickers/wanting_s", "groups/pickers/server_s",
+        "missed_ticks", "broken_promises"}) {
     EXPECT_TRUE(json.at("/" + key).is_number()) << key;
   }
 }

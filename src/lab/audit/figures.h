@@ -31,11 +31,20 @@ struct Second {
   std::int64_t fresh_ticks = 0;
 };
 
+// How the trips felt, and how much of them no plan drove.
+struct Ride {
+  std::int64_t jolts = 0;
+  // Sums of each row's speed, which are in proportion to the distance.
+  std::int64_t all_um_s = 0;
+  std::int64_t unleased_um_s = 0;
+};
+
 struct Progress {
   Second total;
   std::vector<Second> seconds;  // Of the whole run.
   std::int64_t trips = 0;
   std::int64_t stops = 0;
+  Ride ride;
   Duration longest_wait{};
   std::vector<Span> wanting;  // Each trip of the whole run.
   std::vector<Lapse> lapses;  // Likewise.

@@ -83,6 +83,9 @@ void FleetSums::add(lab::NodeIndex robot, const Verdict& verdict, const Progress
   }
   trips_ += progress.trips;
   stops_ += progress.stops;
+  ride_.jolts += progress.ride.jolts;
+  ride_.all_um_s += progress.ride.all_um_s;
+  ride_.unleased_um_s += progress.ride.unleased_um_s;
   busy_ += use.total.server;
   wasted_ += use.wasted;
   for (std::size_t stage = 0; stage < use.budget.size(); ++stage) {
@@ -118,6 +121,8 @@ Report FleetSums::finish() && {
   report.metres_per_server_s = ratio(report.metres, slot_s);
   report.trips_per_hour = ratio(trips_ * 3600, to_seconds(report.duration));
   report.stops_per_100m = ratio(stops_ * 100, report.metres);
+  report.jolts_per_m = ratio(ride_.jolts, report.metres);
+  report.unleased_share = ratio(ride_.unleased_um_s, ride_.all_um_s);
   report.fresh_share = ratio(total_.fresh_ticks, total_.wanting_ticks);
   report.pool_busy = ratio(to_seconds(busy_), slot_s);
   report.wasted_share = ratio(wasted_.count(), busy_.count());

@@ -47,6 +47,7 @@ class FleetSums {
   std::vector<Duration> busy_by_second_;
   std::int64_t trips_ = 0;
   std::int64_t stops_ = 0;
+  Ride ride_;
   Duration busy_{};
   Duration wasted_{};
 };

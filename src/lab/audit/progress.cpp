@@ -7,6 +7,8 @@ using records::Motor;
 using records::Source;
 
 constexpr std::int64_t kMetreUm = 1'000'000;
+// Slowing by more than this in one tick, 3 m/s^2, is a jolt.
+constexpr std::int32_t kJoltUmS = 3'000'000 / kTicksPerSecond;
 
 // Follows the rows of one trip.
 class TripMeter {
@@ -21,6 +23,7 @@ class TripMeter {
 
   void see(const Motor& row) {
     count(row);
+    count_ride(row);
     // From the first row and not the trip's start, so that motors.csv gives the same marks.
     if (!seen_any_) wait_from_um_ = row.to_goal_um;
     if (wait_from_um_ - row.to_goal_um >= kMetreUm) {
@@ -59,6 +62,17 @@ class TripMeter {
     if (Span{0us, measured_.to}.contains(row.at)) add_to(progress_.seconds[row.at / 1s]);
   }
 
+  void count_ride(const Motor& row) {
+    const std::int32_t speed = std::abs(row.velocity.linear_um_s);
+    const bool leased = row.source == Source::kPlan;
+    const bool hard = !leased && std::abs(last_.velocity.linear_um_s) - speed > kJoltUmS;
+    const bool was_hard = std::exchange(braking_hard_, hard);
+    if (!measured_.contains(row.at)) return;
+    if (hard && !was_hard) ++progress_.ride.jolts;
+    progress_.ride.all_um_s += speed;
+    if (!leased) progress_.ride.unleased_um_s += speed;
+  }
+
   void end_wait(Duration at) {
     const Span wait{std::exchange(wait_from_, at), at};
     progress_.longest_wait = std::max(progress_.longest_wait, wait.within(measured_).length());
@@ -76,6 +90,7 @@ class TripMeter {
   std::int64_t wait_from_um_ = 0;
   Motor last_;
   bool seen_any_ = false;
+  bool braking_hard_ = false;
   bool led_ = false;  // A plan has started on this trip.
   std::optional<Lapse> lapse_;
 };

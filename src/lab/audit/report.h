@@ -79,6 +79,8 @@ struct Report {
   double metres_per_server_s = 0;
   double trips_per_hour = 0;
   double stops_per_100m = 0;
+  double jolts_per_m = 0;
+  double unleased_share = 0;
   double fresh_share = 0;
   double wait_p99_s = 0;
   double wait_max_s = 0;

@@ -46,6 +46,8 @@ void add_figures(const audit::Report& report, Json& json) {
   json["metres_per_server_s"] = report.metres_per_server_s;
   json["trips_per_hour"] = report.trips_per_hour;
   json["stops_per_100m"] = report.stops_per_100m;
+  json["jolts_per_m"] = report.jolts_per_m;
+  json["unleased_share"] = report.unleased_share;
   json["fresh_share"] = report.fresh_share;
   json["wait_p99_s"] = report.wait_p99_s;
   json["wait_max_s"] = report.wait_max_s;

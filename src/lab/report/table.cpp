@@ -60,6 +60,8 @@ void add_work(const audit::Report& report, std::vector<Line>& lines) {
   lines.push_back({"time with a plan, when wanting to move", percent(report.fresh_share)});
   lines.push_back(
       {"stops for want of a plan, per 100 m", fmt::format("{:.1f}", report.stops_per_100m)});
+  lines.push_back({"jolts of the brake, per metre", fmt::format("{:.2f}", report.jolts_per_m)});
+  lines.push_back({"distance rolled with no plan", percent(report.unleased_share)});
   lines.push_back({"longest wait to advance a metre", fmt::format("{:.1f} s", report.wait_max_s)});
   lines.push_back({"servers busy", percent(report.pool_busy)});
   lines.push_back({"of that, work that steered nothing", percent(report.wasted_share)});
