@@ -22,14 +22,10 @@ void LogThread::append(log::Batch batch) {
 
 void LogThread::run(const std::stop_token& stop) {
   pthread_setname_np(pthread_self(), "leash-log");
-  log::Writer writer(disk_);
-  Outcome outcome{.bytes_free = disk_.free_bytes().value_or(0)};
+  LogLoop log(disk_);
   while (std::optional<log::Batch> batch = wait_for_batch(stop)) {
-    outcome.durable = writer.append(*std::move(batch));
-    outcome.bytes_written = writer.bytes_written();
-    loop_.post([this, outcome] { done_(outcome); });
-    // Only now, since a plan was waiting for that answer.
-    outcome.bytes_free = disk_.free_bytes().value_or(0);
+    log.append(*std::move(batch),
+               [this](const Outcome& outcome) { loop_.post([this, outcome] { done_(outcome); }); });
   }
 }
 

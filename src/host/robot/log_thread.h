@@ -2,24 +2,19 @@
 #pragma once
 
 #include <condition_variable>
-#include <cstdint>
 #include <functional>
 #include <mutex>
 #include <optional>
 #include <thread>
 
+#include "host/robot/log_loop.h"
 #include "io/loop.h"
-#include "log/writer.h"
 
 namespace leash::host {
 
 class LogThread {
  public:
-  struct Outcome {
-    Result<> durable;
-    std::uint64_t bytes_written = 0;
-    std::uint64_t bytes_free = 0;
-  };
+  using Outcome = LogLoop::Outcome;
 
   // The loop calls `done` once for each batch.
   LogThread(io::Loop& loop, io::Disk& disk, std::function<void(const Outcome&)> done);

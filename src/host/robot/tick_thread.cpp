@@ -3,42 +3,43 @@
 #include <pthread.h>
 
 #include "host/robot/priority.h"
-#include "robot/robot.h"
 
 namespace leash::host {
 
 TickThread::TickThread(const io::Clock& clock, const guard::Limits& limits,
                        std::optional<Instant> a_capture, MotorBase& base, Doorbell& doorbell)
     : clock_(clock),
-      base_(base),
       doorbell_(doorbell),
-      thread_([this, limits, a_capture](const std::stop_token& stop) {
-        begin(limits, a_capture);
-        run(stop, guard::Guard(limits, grid_));
+      thread_([this, limits, a_capture, &base](const std::stop_token& stop) {
+        run(stop, begin(limits, a_capture, base));
       }) {
   begun_.wait();
 }
 
 // On a busy machine a new thread waits long for a core, and so may the one that made it. No tick
 // falls due until this one has its priority, which only it asks for: the call takes a lock.
-void TickThread::begin(const guard::Limits& limits, std::optional<Instant> a_capture) {
+MotorLoop TickThread::begin(const guard::Limits& limits, std::optional<Instant> a_capture,
+                            MotorBase& base) {
   urgent_ = run_urgently(pthread_self());
   pthread_setname_np(pthread_self(), "leash-tick");
-  grid_ = {robot::tick_origin(clock_.now(), a_capture, limits)};
+  MotorLoop loop(clock_.now(), limits, a_capture, base);
+  grid_ = loop.grid();
   begun_.count_down();
+  return loop;
 }
 
-void TickThread::run(const std::stop_token& stop, guard::Guard guard) {
-  while (!stop.stop_requested()) {
-    clock_.sleep_until(guard.next_tick_at());
+void TickThread::run(const std::stop_token& stop, MotorLoop loop) {
+  while (!stop.stop_requested() && !loop.report().ended) {
+    clock_.sleep_until(loop.next_tick_at());
     if (reports_.write_available() == 0) {
       doorbell_.ring();
       clock_.sleep_until(clock_.now() + kTickPeriod);
       continue;
     }
-    const guard::Report report = tick(guard);
-    hand_over(report);
-    if (report.ended) return;
+    orders_.consume_all([&](const guard::Order& order) { loop.take(order); });
+    loop.decide(clock_);
+    loop.send(clock_);
+    hand_over(loop.report());
   }
 }
 
@@ -50,21 +51,6 @@ void TickThread::hand_over(const guard::Report& report) {
   if (untaken > kBacklog && stands && !report.notable) return;
   reports_.push(report);
   if (report.notable || untaken == kBacklog) doorbell_.ring();
-}
-
-guard::Report TickThread::tick(guard::Guard& guard) {
-  orders_.consume_all([&](const guard::Order& order) { guard.take(order); });
-  if (commanded_) {
-    if (const std::optional<Instant> left = base_.left_at()) guard.sent(*left);
-  }
-  const guard::Senses senses = base_.sense();
-  const guard::Report report = guard.tick(clock_.now(), senses);
-  commanded_ = report.command.has_value();
-  if (report.command) {
-    base_.send(*report.command);
-    guard.sent(clock_.now());
-  }
-  return report;
 }
 
 }  // namespace leash::host

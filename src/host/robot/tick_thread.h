@@ -1,4 +1,4 @@
-// The 50 Hz motor loop. It never allocates, takes a lock or waits for anything but its clock.
+// Runs the MotorLoop. It never allocates, takes a lock or waits for anything but its clock.
 #pragma once
 
 #include <boost/lockfree/spsc_queue.hpp>
@@ -6,9 +6,8 @@
 #include <optional>
 #include <thread>
 
-#include "guard/guard.h"
 #include "host/robot/doorbell.h"
-#include "host/robot/motor_base.h"
+#include "host/robot/motor_loop.h"
 #include "io/clock.h"
 
 namespace leash::host {
@@ -35,17 +34,14 @@ class TickThread {
   static constexpr std::size_t kMaxReports = 2 * kBacklog;
 
  private:
-  void begin(const guard::Limits& limits, std::optional<Instant> a_capture);
-  void run(const std::stop_token& stop, guard::Guard guard);
-  guard::Report tick(guard::Guard& guard);
+  MotorLoop begin(const guard::Limits& limits, std::optional<Instant> a_capture, MotorBase& base);
+  void run(const std::stop_token& stop, MotorLoop loop);
   void hand_over(const guard::Report& report);
 
   const io::Clock& clock_;
-  MotorBase& base_;
   Doorbell& doorbell_;
   boost::lockfree::spsc_queue<guard::Order, boost::lockfree::capacity<8>> orders_;
   boost::lockfree::spsc_queue<guard::Report, boost::lockfree::capacity<kMaxReports>> reports_;
-  bool commanded_ = false;  // On the last tick.
   // The thread sets these two before it has begun.
   guard::TickGrid grid_;
   bool urgent_ = false;

@@ -13,7 +13,6 @@ namespace {
 using lab::FaultKind;
 using lab::Step;
 
-constexpr Duration kWaitForFirstFrame = 200ms;
 // What an unloaded machine adds: to a tick's start, and to a sync at least and at most.
 constexpr Duration kTickLateness = 80us;
 constexpr Duration kFastestSync = 500us;
@@ -25,6 +24,12 @@ constexpr std::size_t kMotorsAtOnce = 16;
 constexpr WallTime kFirstWallTime = std::chrono::sys_days{std::chrono::year{2030} / 1 / 1};
 
 }  // namespace
+
+RobotMachine::Process::Process(RobotMachine& machine)
+    : control{machine,           machine.port_,
+              machine.options(), BootId{machine.random_()},
+              machine.random_(), [](const std::string& /*warning*/) {}},
+      log(machine.disks_.back()) {}
 
 RobotMachine::RobotMachine(Shard& shard, NodeIndex index)
     : Machine(shard, index),
@@ -38,7 +43,7 @@ RobotMachine::RobotMachine(Shard& shard, NodeIndex index)
 void RobotMachine::strike(FaultKind kind) {
   Machine::strike(kind);
   if (kind == FaultKind::kPowerLoss) disks_.back().lose_power(random_);
-  if (kind == FaultKind::kFailover && process_ && process_->robot) failover_timer_.set(time());
+  if (kind == FaultKind::kFailover && process_) failover_timer_.set(time());
   if (kind == FaultKind::kWipe) {
     disks_.emplace_back(
         records::log_folder(shard_.dir, node_.name, static_cast<int>(disks_.size())));
@@ -60,12 +65,13 @@ void RobotMachine::settle() {
 // Standing still, with no plan on its way, no frames asked for and no tick missed.
 bool RobotMachine::may_doze() const {
   const Process& process = *process_;
-  const guard::Report& report = process.report;
+  if (!process.motors) return false;
+  const guard::Report& report = process.motors->report();
   return report.command && report.command->source == guard::Source::kStop &&
-         process.robot->send_from() == kNever && report.tick >= process.last_ordered &&
+         process.control.send_from() == kNever && report.tick >= process.last_ordered &&
          process.orders.empty() && !process.batch && report.local_stop == local_stop_ &&
          process.trip == body_.trip() && body_.next_event() > time() &&
-         tick_timer_.due() < clock_.reaches(process.guard->next_tick_at() + kTickPeriod);
+         tick_timer_.due() < clock_.reaches(process.motors->next_tick_at() + kTickPeriod);
 }
 
 void RobotMachine::reschedule() {
@@ -81,62 +87,81 @@ Result<> RobotMachine::finish() {
   return finished;
 }
 
+host::RobotOptions RobotMachine::options() {
+  host::RobotOptions options{.name = node_.name,
+                             .relays = first_relays(),
+                             .limits = shard_.scenario.limits,
+                             .model_version = group_.model_version};
+  if (shard_.scenario.ambushes.empty()) return options;
+  options.keep_image = [this](BootId, FrameNumber, const std::string&) {
+    process_->plan_link = port_.last_heard();
+    reach(Step::kAdmitted);
+  };
+  return options;
+}
+
 void RobotMachine::boot() {
-  process_ = std::make_unique<Process>(disks_.back());
-  process_->boot = BootId{random_()};
+  process_ = std::make_unique<Process>(*this);
   shutter_timer_.set(shutter_.next_capture(time()));
-  begin_timer_.set(time() + kWaitForFirstFrame);
+  drive(process_->control);
 }
 
 void RobotMachine::halt() {
   if (process_->batch && !disk_full_) {
     // The log's thread got some way with it.
     disks_.back().fail_after(static_cast<int>(random_() % 3));
-    static_cast<void>(process_->log.append(std::move(*process_->batch)));
+    process_->log.append(std::move(*process_->batch), [](const host::LogLoop::Outcome&) {});
   }
   process_.reset();
 }
 
-void RobotMachine::begin(std::optional<Instant> a_capture) {
-  begin_timer_.set(kNoTime);
-  const guard::Limits& limits = shard_.scenario.limits;
-  const guard::TickGrid grid{robot::tick_origin(now(), a_capture, limits)};
-  process_->guard.emplace(limits, grid);
+guard::TickGrid RobotMachine::start_ticks(const guard::Limits& limits,
+                                          std::optional<Instant> a_capture) {
+  MotorBase& base = *this;
+  const guard::TickGrid grid = process_->motors.emplace(now(), limits, a_capture, base).grid();
   tick_timer_.set(grid.origin + kTickLateness);
-  robot::PilotPorts& ports = *this;
-  drive(process_->robot.emplace(
-      now(), robot::PilotSettings{node_.name, process_->boot, limits, grid, group_.model_version},
-      first_relays(), ports, port_, random_()));
+  return grid;
 }
 
 void RobotMachine::tick() {
-  guard::Guard& guard = *process_->guard;
-  for (const guard::Order& order : process_->orders) guard.take(order);
+  host::MotorLoop& motors = *process_->motors;
+  for (const guard::Order& order : process_->orders) motors.take(order);
   process_->orders.clear();
   body_.advance(time(), *this);
   process_->woke = now();
-  process_->report = guard.tick(process_->woke, {body_.at_rest(), local_stop_});
-  if (process_->report.started && reach(Step::kSending)) return send_timer_.set(time() + kHandOver);
+  motors.decide(board());
+  if (motors.report().started && reach(Step::kSending)) return send_timer_.set(time() + kHandOver);
   finish_tick();
 }
 
 void RobotMachine::finish_tick() {
-  guard::Guard& guard = *process_->guard;
-  const guard::Report& report = process_->report;
-  const Instant sent = now();
-  if (report.command) {
-    body_.command(time(), process_->boot, process_->woke, *report.command, *this);
-    guard.sent(sent);
-  }
+  host::MotorLoop& motors = *process_->motors;
+  motors.send(board());
+  const guard::Report& report = process_->reports.emplace_back(motors.report());
+  if (!report.ended) tick_timer_.set(motors.next_tick_at() + kTickLateness);
   if (report.started) reach(Step::kStarted);
-  pilot().on_report(sent, report);
+  if (report.notable) process_->control.on_doorbell();
   follow_trip();
-  if (!report.ended) tick_timer_.set(guard.next_tick_at() + kTickLateness);
+}
+
+void RobotMachine::send(const guard::Command& command) {
+  body_.command(time(), process_->control.boot(), process_->woke, command, *this);
+}
+
+bool RobotMachine::take_report(guard::Report& report) {
+  Process& process = *process_;
+  if (process.reports_taken < process.reports.size()) {
+    report = process.reports[process.reports_taken++];
+    return true;
+  }
+  process.reports.clear();
+  process.reports_taken = 0;
+  return false;
 }
 
 void RobotMachine::follow_trip() {
   if (std::exchange(process_->trip, body_.trip()) == body_.trip()) return;
-  pilot().set_instruction(now(), body_.instruction());
+  process_->control.set_instruction(body_.instruction());
 }
 
 void RobotMachine::capture() {
@@ -157,16 +182,11 @@ void RobotMachine::hand_over_frames() {
   for (; !captures.empty() && !camera_stalled_; captures.erase(captures.begin())) {
     const auto& [at, state] = captures.front();
     if (at + group_.camera_delay > time()) return frame_timer_.set(at + group_.camera_delay);
-    const FrameNumber number{++process_->frames};
+    host::Control& control = process_->control;
+    const FrameNumber number = control.next_frame();
     const Instant captured = clock_.read(at);
-    frames_.push_back({at, process_->boot, number, captured});
-    if (!process_->robot) {
-      if (process_->frames < robot::starting_frame(process_->boot)) continue;
-      begin(captured);
-    }
-    // A scenario's frames are never too large.
-    static_cast<void>(
-        process_->robot->on_frame(now(), {number, captured, picture_.take(number, state), state}));
+    frames_.push_back({at, control.boot(), number, captured});
+    control.add_frame(captured, picture_.take(number, state), state);
   }
 }
 
@@ -192,15 +212,11 @@ void RobotMachine::finish_sync() {
   process_->awaits_disk = disk_stalled_;
   if (disk_stalled_) return;
   disks_.back().fail_after(disk_full_ ? std::optional(0) : std::nullopt);
-  process_->synced =
-      process_->log.append(*std::exchange(process_->batch, std::nullopt)).has_value();
+  process_->log.append(
+      *std::exchange(process_->batch, std::nullopt),
+      [this](const host::LogLoop::Outcome& outcome) { process_->synced = outcome; });
   if (process_->has_plan) reach(Step::kSynced);
   synced_timer_.set(time() + kHandOver);
-}
-
-void RobotMachine::plan_accepted(FrameNumber /*frame*/) {
-  process_->plan_link = port_.last_heard();
-  reach(Step::kAdmitted);
 }
 
 bool RobotMachine::reach(Step step, Duration within) {
@@ -237,7 +253,7 @@ void RobotMachine::write_records() {
   frames_.clear();
 }
 
-WallTime RobotMachine::wall_clock() {
+WallTime RobotMachine::wall_clock() const {
   return kFirstWallTime + (now() - lab::SkewedClock::kStart) +
          lab::wall_step(shard_.scenario, index_, time());
 }

@@ -6,17 +6,19 @@
 #include <optional>
 #include <vector>
 
-#include "guard/guard.h"
+#include "host/robot/control.h"
+#include "host/robot/motor_loop.h"
 #include "lab/sim/machine.h"
 #include "lab/sim/spilling_disk.h"
 #include "lab/world/body.h"
 #include "lab/world/camera.h"
-#include "log/writer.h"
-#include "robot/robot.h"
 
 namespace leash::sim {
 
-class RobotMachine final : public Machine, private robot::PilotPorts, private lab::Witness {
+class RobotMachine final : public Machine,
+                           private host::Board,
+                           private host::MotorBase,
+                           private lab::Witness {
  public:
   RobotMachine(Shard& shard, NodeIndex index);
 
@@ -29,25 +31,23 @@ class RobotMachine final : public Machine, private robot::PilotPorts, private la
   };
 
   struct Process {
-    explicit Process(io::Disk& disk) : log(disk) {}
+    explicit Process(RobotMachine& machine);
 
-    BootId boot{};
-    std::uint64_t frames = 0;
-    std::uint32_t trip = 0;  // The one that the Pilot was last told of.
+    std::uint32_t trip = 0;  // The one that the Control was last told of.
     std::vector<Capture> captures;
     std::vector<guard::Order> orders;
-    std::optional<log::Batch> batch;  // On its way to the disk.
+    std::vector<guard::Report> reports;
+    std::size_t reports_taken = 0;
+    Tick last_ordered = -1;  // The latest first tick of a schedule.
+    Instant woke;            // For the tick that is under way.
     bool awaits_disk = false;
     bool has_plan = false;  // The batch holds a schedule.
-    bool synced = false;
-    Tick last_ordered = -1;  // The latest first tick of a schedule.
-    guard::Report report;    // Of the tick that is under way.
-    Instant woke;
+    std::optional<host::MotorLoop> motors;
+    host::Control control;
+    std::optional<log::Batch> batch;  // On its way to the disk.
+    host::LogLoop::Outcome synced;
     LinkId plan_link{};  // The last plan came over it.
-    log::Writer log;
-    // Both come with the starting frame, which places the ticks.
-    std::optional<guard::Guard> guard;
-    std::optional<robot::Robot> robot;
+    host::LogLoop log;
   };
 
   void strike(lab::FaultKind kind) override;
@@ -56,17 +56,26 @@ class RobotMachine final : public Machine, private robot::PilotPorts, private la
   void reschedule() override;
   void boot() override;
   void halt() override;
-  void drain() override { pilot().shut_down(now()); }
-  [[nodiscard]] bool drained() const override { return process_->robot->pilot().done(); }
+  void drain() override { process_->control.shut_down(); }
+  [[nodiscard]] bool drained() const override { return process_->control.done(); }
 
+  [[nodiscard]] Instant now() const override { return Machine::now(); }
+  [[nodiscard]] WallTime wall_clock() const override;
+  guard::TickGrid start_ticks(const guard::Limits& limits,
+                              std::optional<Instant> a_capture) override;
+  [[nodiscard]] bool real_time() const override { return true; }
   bool order(const guard::Order& order) override;
+  bool take_report(guard::Report& report) override;
   void append(log::Batch batch) override;
-  WallTime wall_clock() override;
-  void plan_accepted(FrameNumber frame) override;
+
+  guard::Senses sense() override { return {body_.at_rest(), local_stop_}; }
+  void send(const guard::Command& command) override;
+
   void see(const records::Motor& motor) override;
   void see(const records::Trip& trip) override;
 
-  void begin(std::optional<Instant> a_capture);
+  host::RobotOptions options();
+  const Board& board() { return *this; }
   void tick();
   void finish_tick();
   void capture();
@@ -77,7 +86,6 @@ class RobotMachine final : public Machine, private robot::PilotPorts, private la
   // True if an ambush is about to strike, within `within`.
   bool reach(lab::Step step, Duration within = {});
   void spring_ambush();
-  robot::Pilot& pilot() { return process_->robot->pilot(); }
 
   const lab::RobotGroup& group_;
   lab::Picture& picture_;
@@ -95,14 +103,13 @@ class RobotMachine final : public Machine, private robot::PilotPorts, private la
   Reminder ambush_alarm_{shard_.agenda, [this] { spring_ambush(); }};
   std::unique_ptr<Process> process_;
   Timer shutter_timer_{*this, [this] { capture(); }, Timer::Kind::kHardware};
-  Timer begin_timer_{*this, [this] { begin(std::nullopt); }};
   Timer frame_timer_{*this, [this] { hand_over_frames(); }, Timer::Kind::kRoutine};
   Timer tick_timer_{*this, [this] { tick(); }, Timer::Kind::kRoutine};
   Timer trip_timer_{*this, [] {}};  // Ends a doze when a dwell ends.
   Timer send_timer_{*this, [this] { finish_tick(); }};
   Timer sync_timer_{*this, [this] { finish_sync(); }};
-  Timer synced_timer_{*this, [this] { pilot().on_log_done(now(), process_->synced); }};
-  Timer failover_timer_{*this, [this] { port_.sever(*process_->robot, process_->plan_link); }};
+  Timer synced_timer_{*this, [this] { process_->control.on_log_done(process_->synced); }};
+  Timer failover_timer_{*this, [this] { port_.sever(process_->control, process_->plan_link); }};
 };
 
 }  // namespace leash::sim

@@ -9,6 +9,7 @@
 namespace leash::sim {
 namespace {
 
+constexpr std::uint64_t kFreeBytes = std::uint64_t{1} << 34;
 constexpr std::size_t kSpillBytes = 15 << 10;
 
 }  // namespace
@@ -66,9 +67,7 @@ Result<std::string> SpillingDisk::read(const std::string& /*name*/, std::uint64_
   return fail("a simulated robot only writes its log");
 }
 
-Result<std::uint64_t> SpillingDisk::free_bytes() {
-  return fail("a simulated robot only writes its log");
-}
+Result<std::uint64_t> SpillingDisk::free_bytes() { return kFreeBytes; }
 
 void SpillingDisk::lose_power(Random& random) {
   for (auto& [name, file] : files_) {

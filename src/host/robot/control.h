@@ -1,0 +1,113 @@
+// All that a robot's process does on its control thread, on a real board and in the simulator.
+#pragma once
+
+#include <cstdint>
+#include <deque>
+#include <functional>
+#include <optional>
+#include <span>
+#include <string>
+#include <string_view>
+#include <tuple>
+#include <vector>
+
+#include "guard/limits.h"
+#include "host/robot/board.h"
+#include "host/robot/log_loop.h"
+#include "host/robot/past_images.h"
+#include "robot/robot.h"
+#include "wire/network.h"
+
+namespace leash::host {
+
+struct RobotStatus {
+  Epoch epoch{};
+  std::string_view relay;  // The one that holds that epoch.
+  wire::Motion motion = wire::PARKED;
+  log::Hindrance::Reason hindrance = log::Hindrance::NONE;  // The robot's own.
+  bool real_time = false;  // The tick thread has real-time priority.
+};
+
+struct RobotOptions {
+  std::string name;
+  std::vector<std::string> relays;  // Addresses to start from.
+  guard::Limits limits;             // They have passed find_bad_limit().
+  std::string model_version;        // Only this version may plan for the robot. Empty: any.
+  PastFrames past_frames;
+  // Either may be empty. The control thread calls them, so they must not wait.
+  std::function<void(const RobotStatus&)> on_status;  // At the start, and on each change.
+  std::function<void(BootId, FrameNumber, std::string jpeg)> keep_image;  // Of each accepted plan.
+};
+
+// Ticks begin with one of the first three frames, or after 200 ms. The caller reads next_timer()
+// and done() again after every call.
+class Control final : public wire::Node, private robot::PilotPorts {
+ public:
+  using Warn = std::function<void(const std::string&)>;
+
+  Control(Board& board, wire::Network& network, RobotOptions options, BootId boot,
+          std::uint64_t seed, Warn warn);
+
+  [[nodiscard]] BootId boot() const { return boot_; }
+  // The number that add_frame() will give next.
+  [[nodiscard]] FrameNumber next_frame() const { return FrameNumber{frames_ + 1}; }
+  // No frame that was captured before this is sent.
+  [[nodiscard]] Instant send_from() const { return robot_ ? robot_->send_from() : kNever; }
+  // It has shut down.
+  [[nodiscard]] bool done() const { return robot_ && robot_->pilot().done(); }
+
+  // `captured` is on the board's clock. Returns the number that the frame was given.
+  FrameNumber add_frame(Instant captured, std::string_view jpeg, std::span<const float> state);
+  // Ends the lease, even if the text is the same. An empty text parks the robot.
+  void set_instruction(std::string text);
+  // Brakes to rest and logs a clean end.
+  void shut_down();
+  // The motor loop has a report that should not wait.
+  void on_doorbell();
+  void on_log_done(const LogLoop::Outcome& outcome);
+
+  // These read the board's clock afresh, since reports may have come after `now`.
+  void on_link_up(Instant now, LinkId link, const wire::Identity& peer) override;
+  void on_link_down(Instant now, LinkId link) override;
+  void on_datagram(Instant now, LinkId link, std::string_view datagram) override;
+  void on_timer(Instant now) override;
+  [[nodiscard]] Instant next_timer() const override { return next_timer_; }
+
+ private:
+  struct SentImage {
+    FrameNumber number;
+    Instant captured;
+    std::string jpeg;
+  };
+
+  template <typename Event>
+  void enter(const Event& event);
+  void start();
+  void tell_status(Instant now);
+  void check_age(Duration age);
+  void warn(const std::string& sentence);
+
+  bool order(const guard::Order& order) override { return board_.order(order); }
+  void append(log::Batch batch) override { board_.append(std::move(batch)); }
+  WallTime wall_clock() override { return board_.wall_clock(); }
+  void plan_accepted(FrameNumber frame) override;
+
+  Board& board_;
+  Instant next_timer_;
+  std::uint64_t frames_ = 0;
+  Tick silent_ticks_ = 0;
+  wire::Network& network_;
+  const RobotOptions options_;
+  const BootId boot_;
+  const std::uint64_t seed_;
+  Warn warn_;
+  std::optional<Instant> early_capture_;  // The last before the start, which places the ticks.
+  PastImages past_images_;
+  std::deque<SentImage> sent_images_;  // Those from which a plan may still come, oldest first.
+  std::optional<std::tuple<Epoch, wire::Motion, log::Hindrance::Reason>> told_;
+  std::string first_instruction_;
+  Instant quiet_until_ = Instant::min();
+  std::optional<robot::Robot> robot_;
+};
+
+}  // namespace leash::host

@@ -1,0 +1,39 @@
+// All that a robot's process does on its log thread, on a real board and in the simulator.
+#pragma once
+
+#include <cstdint>
+#include <utility>
+
+#include "io/disk/disk.h"
+#include "log/writer.h"
+
+namespace leash::host {
+
+class LogLoop {
+ public:
+  struct Outcome {
+    Result<> durable;
+    std::uint64_t bytes_written = 0;
+    std::uint64_t bytes_free = 0;
+  };
+
+  explicit LogLoop(io::Disk& disk) : disk_(disk), writer_(disk) { measure_space(); }
+
+  // Waits for the disk. `answer` is called with the Outcome as soon as that is known.
+  template <typename Answer>
+  void append(log::Batch batch, const Answer& answer) {
+    Result<> durable = writer_.append(std::move(batch));
+    answer(Outcome{std::move(durable), writer_.bytes_written(), bytes_free_});
+    // Only now, since a plan was waiting for that answer.
+    measure_space();
+  }
+
+ private:
+  void measure_space() { bytes_free_ = disk_.free_bytes().value_or(0); }
+
+  io::Disk& disk_;
+  log::Writer writer_;
+  std::uint64_t bytes_free_ = 0;
+};
+
+}  // namespace leash::host
