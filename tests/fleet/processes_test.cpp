@@ -85,6 +85,8 @@ TEST(Run, ACrashThatBreaksNoPromiseHasItsOwnStatus) {
 
 TEST(Run, ARobotsCrashIsABrokenPromise) { EXPECT_EQ(status_after_crash_of("leash-robot"), 1); }
 
+TEST(Run, GoesOnWithoutItsWatcher) { EXPECT_EQ(status_after_crash_of("leash-watch"), 0); }
+
 TEST(Run, LeavesTheFolderOfARunningOneAlone) {
   const log::rig::ScratchFolder dir;
   const Scenario long_run =

@@ -91,8 +91,13 @@ class Conductor {
       return fail("the run was interrupted");
     }
     fleet_.reap();
-    for (Equipment& equipment : equipment_) {
-      if (const auto ending = equipment.child.poll()) return lost(equipment, *ending);
+    for (auto next = equipment_.begin(); next != equipment_.end();) {
+      const auto ending = next->child.poll();
+      if (ending && next < equipment_.begin() + kWitnesses) return lost(*next, *ending);
+      if (ending) {
+        fmt::print(stderr, "The {} process {}. The run goes on.\n", next->name, ending->describe());
+      }
+      next = ending ? equipment_.erase(next) : std::next(next);
     }
     return {};
   }
