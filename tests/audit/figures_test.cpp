@@ -112,6 +112,37 @@ TEST(Figures, ARelayFaultIsMeasuredOnItsOwnRobots) {
   EXPECT_LT(report.failovers[0].before.max(), 500ms);
 }
 
+TEST(Figures, ARobotThatStandsThroughAFailoverHasStoppedWhenEverItsTripBegan) {
+  Doctor run("[[faults]]\nat_s = 2\nkind = 'kill'\ntarget = 'relays'");
+  run.robot() = known_journey();
+  run.robot().trips = {{1900ms, 1, false, 4'500'000}};
+  for (records::Motor& row : run.robot().motors) {
+    row.trip = row.at < 1900ms ? 0 : 1;
+    row.source = Source::kStop;
+    row.velocity = {};
+  }
+  const Report report = run.audit();
+  EXPECT_EQ(report.failovers.at(0).robots_stopped, 2);
+  EXPECT_GT(report.failovers.at(0).without_lease.quantile(0.01), 5s);
+}
+
+TEST(Figures, EachFaultHasACostAndTheWorstIsNamedFirst) {
+  const std::string keys = "kind = 'link'\nloss = 0\nfor_s = 3\ntarget = 'pickers:0'\n";
+  Doctor run("[[faults]]\nat_s = 0\n" + keys + "[[faults]]\nat_s = 2\n" + keys);
+  run.robot() = known_journey();
+  const Report report = run.audit();
+  EXPECT_FALSE(report.faults.at(0).metres_lost) << "nothing came before it";
+  const auto costly = std::ranges::find(report.faults, 2s, &FaultMark::at);
+  ASSERT_NE(costly, report.faults.end());
+  EXPECT_EQ(costly->robots, 1);
+  EXPECT_NEAR(costly->metres_lost.value_or(0), 6 * 1 - 2.02, 1e-9);
+  EXPECT_EQ(costly->longest_lapse, 3s);
+  EXPECT_TRUE(costly->overlaps);
+  const std::string text = report::to_text({report});
+  EXPECT_LT(text.find("At 2 s, link of pickers:0 cost 4 m"), text.find("At 0 s, link"));
+  EXPECT_THAT(text, HasSubstr("At 0 s, link"));
+}
+
 TEST(Distribution, QuantilesAreNeverLowAndBarelyHigh) {
   Distribution low;
   Distribution high;

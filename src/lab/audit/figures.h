@@ -19,10 +19,10 @@ struct Service {
   Duration server{};
 };
 
-// A time in mid-trip with no lease, other than the one that follows a new instruction.
+// A time on a trip with no lease. A new instruction's first plan is allowed a second to come.
 struct Lapse {
   Span span;
-  bool stopped = false;
+  bool stopped = false;  // The robot was at rest in it.
 };
 
 struct Second {

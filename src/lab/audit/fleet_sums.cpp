@@ -5,9 +5,6 @@
 namespace leash::audit {
 namespace {
 
-// A lapse that begins later than this after a fault is not laid at its door.
-constexpr Duration kFailoverWindow = 5s;
-
 double ratio(auto part, auto whole) {
   return whole <= 0 ? 0 : static_cast<double>(part) / static_cast<double>(whole);
 }
@@ -17,16 +14,6 @@ Second& operator+=(Second& sum, const Second& more) {
   sum.wanting_ticks += more.wanting_ticks;
   sum.fresh_ticks += more.fresh_ticks;
   return sum;
-}
-
-Lapse worst_lapse(const std::vector<Lapse>& lapses, Span window) {
-  Lapse worst;
-  for (const Lapse& lapse : lapses) {
-    if (!lapse.span.touches(window)) continue;
-    if (lapse.span.length() > worst.span.length()) worst.span = lapse.span;
-    worst.stopped |= lapse.stopped;
-  }
-  return worst;
 }
 
 void serve(Share& share, Service service, double weight) {
@@ -49,28 +36,8 @@ FleetSums::FleetSums(const Run& run)
               .duration = scenario_.duration},
       robots_(scenario_.robot_count()),
       seconds_(seconds_in(scenario_)),
-      busy_by_second_(seconds_.size()) {
-  for (const lab::FaultEvent& event : scenario_.timeline) {
-    if (event.made) add_fault(scenario_.faults[event.fault], event.at);
-  }
-}
-
-void FleetSums::add_fault(const lab::Fault& fault, Duration at) {
-  const Duration until = std::min(at + fault.lasts.value_or(scenario_.end()), scenario_.end());
-  report_.faults.push_back({std::string(name_of(fault.kind)), fault.target_name, at, until});
-  const auto only_relays = [relays = scenario_.relays.nodes](lab::NodeRange range) {
-    return relays.first <= range.first && range.end <= relays.end;
-  };
-  const bool cut = fault.kind == lab::FaultKind::kCut;
-  if (!only_relays(fault.target) && !(cut && only_relays(fault.from))) return;
-  Victims victims{fault.target, fault.from};
-  if (!only_relays(fault.target)) victims = {fault.from, fault.target};
-  if (!cut || victims.robots.first >= scenario_.robot_count()) {
-    victims.robots = {0, scenario_.robot_count()};
-  }
-  victims_.push_back(victims);
-  report_.failovers.push_back({report_.faults.back()});
-}
+      busy_by_second_(seconds_.size()),
+      faults_(scenario_) {}
 
 void FleetSums::add(lab::NodeIndex robot, const Verdict& verdict, const Progress& progress,
                     const PoolUse& use) {
@@ -91,27 +58,7 @@ void FleetSums::add(lab::NodeIndex robot, const Verdict& verdict, const Progress
   for (std::size_t stage = 0; stage < use.budget.size(); ++stage) {
     report_.budget[stage] += use.budget[stage];
   }
-  add_failovers(robot, progress, use);
-}
-
-void FleetSums::add_failovers(lab::NodeIndex robot, const Progress& progress, const PoolUse& use) {
-  for (std::size_t i = 0; i < victims_.size(); ++i) {
-    Failover& failover = report_.failovers[i];
-    const Duration at = failover.fault.at;
-    // The log times an attachment only to the tick.
-    const auto stay = std::ranges::find_if(
-        use.stays, [&](const Stay& one) { return one.span.contains(at - kTickPeriod); });
-    if (stay == use.stays.end() || !victims_[i].robots.contains(robot)) continue;
-    const auto relay = scenario_.find(stay->relay);
-    if (!relay || !victims_[i].relays.contains(*relay)) continue;
-    const Span after{at, at + kFailoverWindow};
-    if (std::ranges::none_of(progress.wanting, [&](Span s) { return s.touches(after); })) continue;
-    const Lapse worst = worst_lapse(progress.lapses, after);
-    failover.without_lease.add(worst.span.length());
-    failover.robots_stopped += worst.stopped ? 1 : 0;
-    const Span before = worst_lapse(progress.lapses, {at - kFailoverWindow, at}).span;
-    failover.before.add(before.within({0us, at}).length());
-  }
+  faults_.add(robot, progress, use);
 }
 
 Report FleetSums::finish() && {
@@ -137,6 +84,7 @@ Report FleetSums::finish() && {
       report.crashes.push_back(fmt::format("{} crashed at {:.2f} s", node.name, to_seconds(at)));
     }
   }
+  std::move(faults_).finish(report);
   finish_shares();
   finish_costs();
   report.sum_up();

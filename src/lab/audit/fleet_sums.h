@@ -5,6 +5,7 @@
 #include <string>
 #include <vector>
 
+#include "lab/audit/fault_costs.h"
 #include "lab/audit/figures.h"
 #include "lab/audit/report.h"
 
@@ -26,14 +27,7 @@ class FleetSums {
     Service service;
     std::map<std::string, Service> by_relay;
   };
-  // Whose robots a failover concerns.
-  struct Victims {
-    lab::NodeRange relays;
-    lab::NodeRange robots;
-  };
 
-  void add_fault(const lab::Fault& fault, Duration at);
-  void add_failovers(lab::NodeIndex robot, const Progress& progress, const PoolUse& use);
   void finish_shares();
   void finish_costs();
 
@@ -41,10 +35,10 @@ class FleetSums {
   const lab::Scenario& scenario_;
   Report report_;
   std::vector<Robot> robots_;
-  std::vector<Victims> victims_;  // One for each of the report's failovers.
   Second total_;
   std::vector<Second> seconds_;
   std::vector<Duration> busy_by_second_;
+  FaultCosts faults_;
   std::int64_t trips_ = 0;
   std::int64_t stops_ = 0;
   Ride ride_;

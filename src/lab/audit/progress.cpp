@@ -9,6 +9,7 @@ using records::Source;
 constexpr std::int64_t kMetreUm = 1'000'000;
 // Slowing by more than this in one tick, 3 m/s^2, is a jolt.
 constexpr std::int32_t kJoltUmS = 3'000'000 / kTicksPerSecond;
+constexpr Duration kFirstPlanWithin = 1s;
 
 // Follows the rows of one trip.
 class TripMeter {
@@ -18,6 +19,7 @@ class TripMeter {
       : measured_(measured),
         progress_(progress),
         to_goal_um_(start.to_goal_um),
+        first_plan_due_(start.at + kFirstPlanWithin),
         wait_from_(start.at),
         last_(before) {}
 
@@ -34,12 +36,11 @@ class TripMeter {
       // A trip's first rows may still be driven by the last trip's plan.
       led_ |= last_.source != Source::kPlan || last_.frame != row.frame;
       end_lapse(row.at);
-    } else if (led_) {
+    } else if (led_ || row.at >= first_plan_due_) {
       if (!lapse_) lapse_ = Lapse{{row.at, row.at}};
-      if (row.source == Source::kStop && last_.velocity != Velocity{}) {
-        lapse_->stopped = true;
-        if (measured_.contains(row.at)) ++progress_.stops;
-      }
+      lapse_->stopped |= row.velocity == Velocity{};
+      const bool halts = row.source == Source::kStop && last_.velocity != Velocity{};
+      if (halts && led_ && measured_.contains(row.at)) ++progress_.stops;
     }
     last_ = row;
     seen_any_ = true;
@@ -86,6 +87,7 @@ class TripMeter {
   Span measured_;
   Progress& progress_;
   std::int64_t to_goal_um_;
+  Duration first_plan_due_;
   Duration wait_from_;
   std::int64_t wait_from_um_ = 0;
   Motor last_;

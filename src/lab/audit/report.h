@@ -38,6 +38,12 @@ struct FaultMark {
   std::string target;
   Duration at{};
   Duration until{};
+
+  // What it cost the robots that it can touch.
+  std::int64_t robots = 0;
+  std::optional<double> metres_lost;  // None if no time before it can be compared.
+  Duration longest_lapse{};
+  bool overlaps = false;  // With another fault, whose cost is then in these figures too.
 };
 
 // One fault of relays, as their robots felt it.

@@ -125,7 +125,13 @@ void add_details(const audit::Report& report, Json& json) {
                            {"received_bytes", cost.received_bytes}};
   }
   json["faults"] = Json::array();
-  for (const audit::FaultMark& fault : report.faults) json["faults"].push_back(of(fault));
+  for (const audit::FaultMark& fault : report.faults) {
+    json["faults"].emplace_back(of(fault)).update(
+        {{"robots", fault.robots},
+         {"metres_lost", fault.metres_lost ? Json(*fault.metres_lost) : Json()},
+         {"without_lease_max_ms", to_ms(fault.longest_lapse)},
+         {"overlaps", fault.overlaps}});
+  }
   json["by_second"] = {{"metres", rounded(report.metres_by_second)},
                        {"fresh_share", rounded(report.fresh_share_by_second)},
                        {"pool_busy", rounded(report.pool_busy_by_second)}};

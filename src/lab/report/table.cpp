@@ -2,6 +2,7 @@
 
 #include <fmt/core.h>
 
+#include <algorithm>
 #include <cmath>
 
 #include "base/time.h"
@@ -67,6 +68,36 @@ void add_work(const audit::Report& report, std::vector<Line>& lines) {
   lines.push_back({"of that, work that steered nothing", percent(report.wasted_share)});
 }
 
+// Worst first.
+std::vector<std::string> fault_costs(const audit::Report& report) {
+  std::vector<audit::FaultMark> faults = report.faults;
+  std::ranges::stable_sort(faults, std::greater(), [](const audit::FaultMark& fault) {
+    return std::pair(fault.metres_lost, fault.longest_lapse);
+  });
+  std::vector<std::string> sentences;
+  for (const audit::FaultMark& fault : faults) {
+    std::string& text = sentences.emplace_back(
+        fmt::format("At {:g} s, {} of {}", to_seconds(fault.at), fault.kind, fault.target));
+    if (fault.metres_lost) {
+      text += fmt::format(" cost {} m{}", whole(*fault.metres_lost),
+                          fault.overlaps ? ", along with other faults" : "");
+    }
+    const auto failover = std::ranges::find_if(report.failovers, [&](const audit::Failover& one) {
+      return one.fault.at == fault.at && one.fault.kind == fault.kind &&
+             one.fault.target == fault.target;
+    });
+    text +=
+        failover == report.failovers.end()
+            ? fmt::format(": robots went without a plan for at most {}", ms(fault.longest_lapse))
+            : fmt::format(
+                  ": its {} robots went without a plan for at most {} ({} just before), and {} "
+                  "of them stopped",
+                  failover->without_lease.count(), ms(failover->without_lease.max()),
+                  ms(failover->before.max()), failover->robots_stopped);
+  }
+  return sentences;
+}
+
 void add_some(const std::vector<std::string>& sentences, std::vector<std::string>& remarks) {
   for (std::size_t i = 0; i < std::min(sentences.size(), kMostRemarks); ++i) {
     remarks.push_back(sentences[i] + '.');
@@ -121,16 +152,7 @@ std::vector<std::string> remarks_on(const audit::Report& report) {
         whole(verdict.held_up_ticks)));
   }
   add_some(report.crashes, remarks);
-  std::vector<std::string> failovers;
-  failovers.reserve(report.failovers.size());
-  for (const auto& [fault, lapses, before, stopped] : report.failovers) {
-    failovers.push_back(fmt::format(
-        "At {:g} s, {} of {}: its {} robots went without a plan for at most {} ({} just before), "
-        "and {} of them stopped",
-        to_seconds(fault.at), fault.kind, fault.target, lapses.count(), ms(lapses.max()),
-        ms(before.max()), stopped));
-  }
-  add_some(failovers, remarks);
+  add_some(fault_costs(report), remarks);
   for (const std::string& what : report.unchecked) remarks.push_back("Not checked: " + what + '.');
   return remarks;
 }
