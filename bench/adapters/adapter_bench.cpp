@@ -31,8 +31,8 @@ class Waiter final : public server::ModelListener {
  public:
   void on_model_ready(Instant, const std::string&) override { loop.stop(); }
   void on_model_lost(Instant) override { std::abort(); }
-  void on_model_done(Instant, server::CallId, Result<wire::ModelOutput> output) override {
-    if (!output) std::abort();
+  void on_model_done(Instant, server::CallId, server::ModelOutputs outputs) override {
+    if (!outputs.front()) std::abort();
     loop.stop();
   }
 
@@ -58,10 +58,11 @@ void call(benchmark::State& state) {
   const auto adapter = connect(config, 1, waiter.loop);
   adapter->open({}, waiter);
   waiter.loop.run();
+  const server::ModelRow row{.observation = observation};
   std::vector<Duration> times;
   for ([[maybe_unused]] auto _ : state) {
     const Instant start = io::system_clock().now();
-    adapter->start(start, {.observation = observation});
+    adapter->start(start, {.rows = {&row, 1}});
     waiter.loop.run();
     times.push_back(io::system_clock().now() - start);
   }

@@ -93,8 +93,9 @@ class HttpServer final : private server::ModelListener {
       wire::Observation observation;
       observation.ParseFromString(job.request.observation());
       const wire::FrameId& frame = job.request.frame();
-      model_.start(station_.clock.now(), {job.id, job.request.robot(), BootId{frame.boot()},
-                                          FrameNumber{frame.number()}, observation});
+      const server::ModelRow row{job.request.robot(), BootId{frame.boot()},
+                                 FrameNumber{frame.number()}, observation};
+      model_.start(station_.clock.now(), {job.id, {&row, 1}});
     }
   }
 
@@ -107,8 +108,8 @@ class HttpServer final : private server::ModelListener {
 
   void on_model_ready(Instant, const std::string&) override {}
   void on_model_lost(Instant) override {}
-  void on_model_done(Instant, server::CallId id, Result<wire::ModelOutput> output) override {
-    reply(std::ranges::find(jobs_, id, &Job::id), std::move(output));
+  void on_model_done(Instant, server::CallId id, server::ModelOutputs outputs) override {
+    reply(std::ranges::find(jobs_, id, &Job::id), std::move(outputs.front()));
     ++free_slots_;
     start_waiting_jobs();
   }

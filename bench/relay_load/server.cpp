@@ -46,7 +46,7 @@ class LoadServer final : public wire::Node, private server::Model {
     trip_ = nullptr;
   }
   void start(Instant now, const server::ModelCall& call) override {
-    trip_ = &stage_.trips.of(call.boot, call.frame);
+    trip_ = &stage_.trips.of(call.rows.front().boot, call.rows.front().frame);
     // Until this slot was free, the frame was waiting for it and not for the relay.
     trip_->outbound = socket_.last_arrival() - std::max(trip_->left.load(), freed_);
     stage_.tally.frame_times.push_back(trip_->outbound);
@@ -57,7 +57,7 @@ class LoadServer final : public wire::Node, private server::Model {
   void answer(Instant now) {
     done_at_ = kNever;
     freed_ = stage_.loop.clock().wall();
-    if (trip_ == nullptr) return server_.on_model_done(now, call_, fail("cancelled"));
+    if (trip_ == nullptr) return server_.on_model_done(now, call_, {fail("cancelled")});
     wire::ModelOutput output;
     output.set_step_us(100'000);
     output.set_linear_scale(1);
@@ -68,7 +68,7 @@ class LoadServer final : public wire::Node, private server::Model {
       output.add_values(0.01F);
     }
     trip_->left = freed_;
-    server_.on_model_done(now, call_, std::move(output));
+    server_.on_model_done(now, call_, {std::move(output)});
   }
 
   Stage& stage_;

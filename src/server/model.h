@@ -2,8 +2,10 @@
 #pragma once
 
 #include <cstdint>
+#include <span>
 #include <string>
 #include <string_view>
+#include <vector>
 
 #include "base/result.h"
 #include "guard/units.h"
@@ -13,15 +15,26 @@ namespace leash::server {
 
 enum class CallId : std::uint64_t {};
 
-// Valid only during Model::start.
-struct ModelCall {
-  CallId id;
+// One robot's frame.
+struct ModelRow {
   std::string_view robot;
   BootId boot;
   FrameNumber frame;
   const wire::Observation& observation;
-  Duration budget{};  // An answer that takes longer is of no use, and the call will be cancelled.
 };
+
+// Valid only during Model::start.
+struct ModelCall {
+  CallId id;
+  std::span<const ModelRow> rows;  // At least one, and at most the server's `max_batch`.
+  Duration budget{};  // An answer that takes longer is of no use, and the call will be cancelled.
+  // The server is timing the model. The rows are blank, and the model takes its warm-up input for
+  // each. A model that cannot take so many rows, or so many calls at once, fails the call.
+  bool trial = false;
+};
+
+// One for each row of a call, in the rows' order.
+using ModelOutputs = std::vector<Result<wire::ModelOutput>>;
 
 // Called on the server's thread, and never from inside a call to the Model.
 class ModelListener {
@@ -34,7 +47,7 @@ class ModelListener {
   virtual void on_model_lost(Instant now) = 0;
   // Exactly once for each call, when the model has really stopped: this frees the slot. A model
   // that may still be at work on an abandoned call must be reported lost first.
-  virtual void on_model_done(Instant now, CallId call, Result<wire::ModelOutput> output) = 0;
+  virtual void on_model_done(Instant now, CallId call, ModelOutputs outputs) = 0;
 };
 
 class Model {

@@ -187,12 +187,9 @@ class Server::Logic {
                   .standby = request.standby(),
                   .started = now,
                   .cancel_at = now + budget};
-    model_.start(now, {.id = id,
-                       .robot = request.robot(),
-                       .boot = BootId{request.frame().boot()},
-                       .frame = FrameNumber{request.frame().number()},
-                       .observation = observation,
-                       .budget = budget});
+    const ModelRow row{request.robot(), BootId{request.frame().boot()},
+                       FrameNumber{request.frame().number()}, observation};
+    model_.start(now, {.id = id, .rows = {&row, 1}, .budget = budget});
     slot->spare_at = kNever;
     if (!std::exchange(slot->spare, false)) return;
     if (slots_.spare() == 0) return offer_to_all(now, from.link());
@@ -330,8 +327,8 @@ void Server::on_model_ready(Instant now, const std::string& version) {
   logic_->on_model_state(now, true, version);
 }
 void Server::on_model_lost(Instant now) { logic_->on_model_state(now, false, {}); }
-void Server::on_model_done(Instant now, CallId call, Result<wire::ModelOutput> output) {
-  logic_->on_model_done(now, call, std::move(output));
+void Server::on_model_done(Instant now, CallId call, ModelOutputs outputs) {
+  logic_->on_model_done(now, call, std::move(outputs.at(0)));
 }
 void Server::drain(Instant now) { logic_->drain(now); }
 bool Server::drained() const { return logic_->drained(); }

@@ -14,7 +14,8 @@ namespace leash::server {
 struct Options {
   std::string name;
   std::vector<std::string> relays;  // Addresses to start from.
-  int slots = 1;
+  int slots = 1;                    // The most calls that the model is given at once.
+  int max_batch = 1;                // The most rows in one call.
 };
 
 // A copy of the server's state, for operators. Counts run from the start.
@@ -47,7 +48,7 @@ class Server final : public wire::Node, public ModelListener {
 
   void on_model_ready(Instant now, const std::string& version) override;
   void on_model_lost(Instant now) override;
-  void on_model_done(Instant now, CallId call, Result<wire::ModelOutput> output) override;
+  void on_model_done(Instant now, CallId call, ModelOutputs outputs) override;
 
   // Takes no more work. drained() turns true once running work has ended, or is past helping.
   void drain(Instant now);

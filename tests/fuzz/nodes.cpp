@@ -122,14 +122,14 @@ class SteadyModel final : public server::Model {
     board_.after(1ms, [this] { listener_->on_model_ready(board_.now(), "steady"); });
   }
   void start(Instant /*now*/, const server::ModelCall& call) override {
-    board_.after(200ms, [this, id = call.id] {
+    board_.after(200ms, [this, id = call.id, rows = call.rows.size()] {
       wire::ModelOutput output;
       output.set_step_us(100'000);
       output.set_linear_scale(1);
       output.set_angular_scale(1);
       output.mutable_version()->set_name("steady");
       output.mutable_values()->Resize(40, 0.5);
-      listener_->on_model_done(board_.now(), id, output);
+      listener_->on_model_done(board_.now(), id, server::ModelOutputs(rows, output));
     });
   }
   void cancel(Instant /*now*/, server::CallId /*call*/) override {}

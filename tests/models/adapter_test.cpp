@@ -73,9 +73,10 @@ class Adapter : public testing::TestWithParam<Protocol>, private server::ModelLi
     model_->open({}, *this);
   }
 
-  void start(int frame) {
-    model_->start({}, {.id = server::CallId(frame),
-                       .observation = observation_marked(static_cast<float>(frame))});
+  void start(int frame) { start(frame, observation_marked(static_cast<float>(frame))); }
+  void start(int call, const wire::Observation& observation, Duration budget = {}) {
+    const server::ModelRow row{.observation = observation};
+    model_->start({}, {.id = server::CallId(call), .rows = {&row, 1}, .budget = budget});
   }
 
   // The next thing that the server would hear.
@@ -102,7 +103,8 @@ class Adapter : public testing::TestWithParam<Protocol>, private server::ModelLi
   }
   void on_model_ready(Instant, const std::string& version) override { hear("ready " + version); }
   void on_model_lost(Instant) override { hear("lost"); }
-  void on_model_done(Instant, server::CallId call, Result<wire::ModelOutput> output) override {
+  void on_model_done(Instant, server::CallId call, server::ModelOutputs outputs) override {
+    const Result<wire::ModelOutput>& output = outputs.front();
     const auto frame = static_cast<int>(call);
     if (!output) return hear(fmt::format("{} failed: {}", frame, output.error().message));
     hear(fmt::format("{} got {} from {} {}", frame, output->values(0),
@@ -162,11 +164,9 @@ TEST_P(Adapter, AModelThatIsToldItsBudgetCanGiveUpAndServeOn) {
   serve(lab::session_for(GetParam(), {"a", quits_if_hurried}));
   open();
   ASSERT_EQ(next(), "ready a");
-  model_->start({},
-                {.id = server::CallId(1), .observation = observation_marked(1), .budget = 99ms});
+  start(1, observation_marked(1), 99ms);
   EXPECT_EQ(next(), "1 failed: the model gave up");
-  model_->start({},
-                {.id = server::CallId(2), .observation = observation_marked(2), .budget = 470ms});
+  start(2, observation_marked(2), 470ms);
   EXPECT_EQ(next(), "2 got 470 from reported a");
 }
 
@@ -184,7 +184,7 @@ TEST_P(Adapter, TheServedFakeStopsAfterItsBudgetOnlyIfItsScenarioLetsIt) {
         GetParam(), lab::fake_service(scenario, scenario.relays.nodes.end, 1, [] { return 1; })));
     open();
     ASSERT_EQ(next(), "ready fake-1");
-    model_->start({}, {.id = server::CallId(1), .observation = observation, .budget = 50ms});
+    start(1, observation, 50ms);
     EXPECT_THAT(next(), StartsWith(outcome));
     model_.reset();
     listener_.reset();
@@ -257,7 +257,7 @@ TEST_P(Adapter, OneRobotsBadImageCostsOnlyItsOwnCall) {
   ASSERT_EQ(next(), "ready a");
   wire::Observation observation = observation_marked(1);
   observation.set_images(0, "not a picture");
-  model_->start({}, {.id = server::CallId(1), .observation = observation});
+  start(1, observation);
   EXPECT_THAT(next(), StartsWith("1 failed: the image is no JPEG"));
   start(2);
   EXPECT_EQ(next(), "2 got 2 from reported a");

@@ -3,7 +3,7 @@
 
 #include <cstdint>
 #include <functional>
-#include <set>
+#include <map>
 #include <string>
 #include <vector>
 
@@ -29,29 +29,35 @@ class TestServer final : private server::Model {
   Port& port;
   server::Server server;
   Duration latency = 300ms;
+  Duration row_time{};  // For each row after the first.
   bool can_cancel = true;
   std::function<Result<wire::ModelOutput>(std::uint64_t frame)> output = [](std::uint64_t) {
     return straight_ahead();
   };
-  std::vector<std::uint64_t> frames;  // Of every call so far.
-  std::set<server::CallId> running;
+  std::vector<std::uint64_t> frames;              // Of every row so far.
+  std::map<server::CallId, std::size_t> running;  // With their numbers of rows.
 
  private:
   void open(Instant /*now*/, server::ModelListener& /*listener*/) override {}
 
   void start(Instant /*now*/, const server::ModelCall& call) override {
-    frames.push_back(static_cast<std::uint64_t>(call.frame));
-    running.insert(call.id);
-    end_after(latency, call.id, output(frames.back()));
+    server::ModelOutputs outputs;
+    for (const server::ModelRow& row : call.rows) {
+      const auto frame = static_cast<std::uint64_t>(row.frame);
+      if (!call.trial) frames.push_back(frame);
+      outputs.push_back(call.trial ? wire::ModelOutput() : output(frame));
+    }
+    running[call.id] = outputs.size();
+    end_after(latency + row_time * (std::ssize(outputs) - 1), call.id, outputs);
   }
 
   void cancel(Instant /*now*/, server::CallId call) override {
-    if (can_cancel) end_after(0s, call, fail("cancelled"));
+    if (can_cancel) end_after(0s, call, server::ModelOutputs(running.at(call), fail("cancelled")));
   }
 
-  void end_after(Duration delay, server::CallId call, const Result<wire::ModelOutput>& result) {
+  void end_after(Duration delay, server::CallId call, const server::ModelOutputs& outputs) {
     board_.after(delay, [=, this] {
-      if (running.erase(call) > 0) server.on_model_done(board_.now(), call, result);
+      if (running.erase(call) > 0) server.on_model_done(board_.now(), call, outputs);
     });
   }
 

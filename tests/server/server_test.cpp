@@ -102,7 +102,7 @@ TEST_F(ServerTest, FrameElevenNeverGetsFrameTensLateAnswer) {
   host_.latency = 300ms;
   relay_.ask(11);
   board_.run_for(10ms);
-  host_.server.on_model_done(board_.now(), CallId{1}, rig::straight_ahead(10));
+  host_.server.on_model_done(board_.now(), CallId{1}, {rig::straight_ahead(10)});
   board_.run_for(300ms);
   ASSERT_THAT(relay_.outcomes(), ElementsAre(Answer::CANCELLED, Answer::ANSWERED));
   EXPECT_FALSE(relay_.answers[0].has_output());

@@ -67,8 +67,8 @@ std::pair<Duration, bool> cancelled_call(const std::string& text) {
     void on_model_ready(Instant /*now*/, const std::string& /*version*/) override {}
     void on_model_lost(Instant /*now*/) override {}
     void on_model_done(Instant /*now*/, server::CallId /*call*/,
-                       Result<wire::ModelOutput> output) override {
-      answered = output.has_value();
+                       server::ModelOutputs outputs) override {
+      answered = outputs.front().has_value();
     }
     bool answered = false;
   } listener;
@@ -77,7 +77,9 @@ std::pair<Duration, bool> cancelled_call(const std::string& text) {
   const Instant start = SkewedClock::kStart + 1s;
   model.open(start, listener);
   model.on_timer(start);
-  model.start(start, {.id = server::CallId{1}, .observation = at_rest_seeking({3, 4})});
+  const wire::Observation observation = at_rest_seeking({3, 4});
+  const server::ModelRow row{.observation = observation};
+  model.start(start, {.id = server::CallId{1}, .rows = {&row, 1}});
   model.cancel(start + 80ms, server::CallId{1});
   const Instant end = model.next_timer();
   model.on_timer(end);

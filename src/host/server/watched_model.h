@@ -30,8 +30,8 @@ class WatchedModel final : public server::Model, private server::ModelListener {
     listener_->on_model_lost(now);
     after_event_();
   }
-  void on_model_done(Instant now, server::CallId call, Result<wire::ModelOutput> output) override {
-    listener_->on_model_done(now, call, std::move(output));
+  void on_model_done(Instant now, server::CallId call, server::ModelOutputs outputs) override {
+    listener_->on_model_done(now, call, std::move(outputs));
     after_event_();
   }
 

@@ -35,13 +35,15 @@ Evidence::Evidence(const Run& of_run, lab::NodeIndex index, const records::Robot
 void Evidence::add_work(const records::Work& work) {
   std::vector<Job>& jobs = trails_[{work.boot, work.frame}].jobs;
   if (!work.ended) {
-    jobs.push_back({work.server, {work.at, Duration::max()}});
+    jobs.push_back({work.server, {work.at, Duration::max()}, work.share_ppm / 1e6});
     return;
   }
   const auto open = std::ranges::find_if(jobs, [&](const Job& job) {
     return job.server == work.server && job.span.to == Duration::max();
   });
-  if (open != jobs.end()) open->span.to = work.at;
+  if (open == jobs.end()) return;
+  open->span.to = work.at;
+  open->share = work.share_ppm / 1e6;
 }
 
 Instant Evidence::tick_start(BootId boot, Tick tick) const {

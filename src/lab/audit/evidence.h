@@ -17,6 +17,7 @@ using FrameKey = std::pair<BootId, FrameNumber>;
 struct Job {
   std::string server;
   Span span;
+  double share = 1;  // Of the slot.
 };
 
 // What became of one frame.

@@ -33,6 +33,10 @@ void add_to_budget(const FrameTrail& trail, const Credit& credit, Span drove, Bu
   budget[kDriving].add(drove.length());
 }
 
+Duration share_of(Span span, double share) {
+  return std::chrono::round<Duration>(span.length() * share);
+}
+
 struct Drive {
   const Credit* credit = nullptr;
   Span span;
@@ -58,15 +62,15 @@ PoolUse measure_pool_use(const Evidence& evidence, const std::vector<Span>& want
   const Span measured = evidence.run.measured();
   PoolUse use{.busy_by_second = std::vector<Duration>(seconds_in(evidence.run.scenario())),
               .stays = stays_of(evidence)};
-  const auto serve = [&](Span span, Duration Service::*part) {
+  const auto serve = [&](Span span, Duration Service::*part, double share) {
     span = span.within(measured);
-    use.total.*part += span.length();
+    use.total.*part += share_of(span, share);
     for (const Stay& stay : use.stays) {
       if (stay.span.touches(span))
-        use.by_relay[stay.relay].*part += span.within(stay.span).length();
+        use.by_relay[stay.relay].*part += share_of(span.within(stay.span), share);
     }
   };
-  for (const Span trip : wanting) serve(trip, &Service::wanting);
+  for (const Span trip : wanting) serve(trip, &Service::wanting, 1);
 
   const std::map<FrameKey, Drive> drives = drives_of(evidence);
   for (const auto& [key, trail] : evidence.trails()) {
@@ -75,17 +79,17 @@ PoolUse measure_pool_use(const Evidence& evidence, const std::vector<Span>& want
     if (credit && measured.contains(drive->second.span.from)) {
       add_to_budget(trail, *credit, drive->second.span, use.budget);
     }
-    for (auto [server, span] : trail.jobs) {
+    for (auto [server, span, share] : trail.jobs) {
       if (span.to == Duration::max()) span.to = evidence.run.end_after(server, span.from);
-      serve(span, &Service::server);
+      serve(span, &Service::server, share);
       if (credit && credit->server == server) {
         credit = nullptr;  // A second job on the same frame is waste.
       } else {
-        use.wasted += span.within(measured).length();
+        use.wasted += share_of(span.within(measured), share);
       }
       span = span.within({0us, measured.to});
       for (Duration second = span.from / 1s * 1s; second < span.to; second += 1s) {
-        use.busy_by_second[second / 1s] += span.within({second, second + 1s}).length();
+        use.busy_by_second[second / 1s] += share_of(span.within({second, second + 1s}), share);
       }
     }
   }

@@ -39,7 +39,9 @@ struct Fields<Frame> {
 template <>
 struct Fields<Work> {
   static auto steady(auto&) { return std::tie(); }
-  static auto other(auto& r) { return std::tie(r.at, r.server, r.boot, r.frame, r.ended); }
+  static auto other(auto& r) {
+    return std::tie(r.at, r.server, r.boot, r.frame, r.ended, r.share_ppm);
+  }
 };
 
 template <>

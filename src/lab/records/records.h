@@ -55,6 +55,8 @@ struct Work {
   BootId boot{};
   FrameNumber frame{};
   bool ended = false;
+  // The part of a slot that the frame had: the rows of a call share one. Exact once it has ended.
+  std::uint32_t share_ppm = 1'000'000;
 };
 
 // From a model, before the answer leaves.

@@ -108,7 +108,8 @@ Result<> run_server(Station& station) {
   RecordedModel recorded(station.scenario, station.node, **model, *records);
   const server::Options options{.name = station.name(),
                                 .relays = station.first_relays(),
-                                .slots = station.scenario.server_group(station.node).slots};
+                                .slots = station.scenario.server_group(station.node).slots,
+                                .max_batch = station.scenario.server_group(station.node).batch};
   host::ServerHost server(station.loop, station.socket, station.key(), options, recorded,
                           station.warner());
   station.run([&] { server.drain(); });

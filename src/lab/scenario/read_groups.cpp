@@ -14,6 +14,7 @@ constexpr std::size_t kMaxNodes = 100'000;
 constexpr std::size_t kMaxGroups = 1'000;
 constexpr std::size_t kMaxGroupNameBytes = 64;
 constexpr double kMaxRelays = 256;
+constexpr double kMaxBatch = 64;
 
 config::Range read_range(config::Table& table, std::string_view key, config::Range fallback,
                          config::Range allowed) {
@@ -34,6 +35,19 @@ std::vector<double> read_latencies(config::Table& table) {
     if (table.has(key)) table.refuse(key, "has no effect beside latencies_ms; remove one of them");
   }
   return latencies;
+}
+
+void read_batching(config::Table& table, ServerGroup& group) {
+  group.batch = static_cast<int>(table.integer("batch", group.batch, {1, kMaxBatch}));
+  group.batch_cost = table.number("batch_cost", group.batch_cost, {0, 10});
+  group.dynamic_batch = static_cast<int>(table.integer("dynamic_batch", 1, {1, kMaxBatch}));
+  group.queue_delay = table.duration("queue_delay_ms", group.queue_delay, kDelayMs);
+  if (group.queue_delay > 0s && group.dynamic_batch == 1) {
+    table.refuse("queue_delay_ms", "has no effect without dynamic_batch; set that, or remove it");
+  }
+  // With hardware for every call, none would wait to be merged.
+  const int usual = group.dynamic_batch > 1 ? 1 : 0;
+  group.runs_at_once = static_cast<int>(table.integer("runs_at_once", usual, {0, 256}));
 }
 
 class GroupReader {
@@ -87,6 +101,7 @@ class GroupReader {
     group.nodes = add_nodes(table, group.name, wire::Role::kServer, scenario_.servers.size(),
                             read_starts(table, 200));
     group.slots = static_cast<int>(table.integer("slots", group.slots, {1, 256}));
+    read_batching(table, group);
     group.model_version = table.text("model_version", group.model_version);
     if (group.model_version.empty() || group.model_version.size() > wire::kMaxNameBytes) {
       table.refuse("model_version", fmt::format("must have 1 to {} bytes", wire::kMaxNameBytes));

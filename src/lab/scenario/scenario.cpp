@@ -52,7 +52,8 @@ std::optional<NodeRange> select(NodeRange group, std::string_view part) {
 
 std::int64_t Scenario::slot_count() const {
   std::int64_t slots = 0;
-  for (const ServerGroup& group : servers) slots += std::int64_t{group.slots} * group.nodes.size();
+  for (const ServerGroup& group : servers)
+    slots += std::int64_t{group.real_slots()} * group.nodes.size();
   return slots;
 }
 

@@ -1,6 +1,7 @@
 // A fleet and its faults, as `leash run` and `leash sim` take them. See docs/scenarios.md.
 #pragma once
 
+#include <algorithm>
 #include <array>
 #include <cstddef>
 #include <cstdint>
@@ -54,6 +55,11 @@ struct ServerGroup {
   std::string name = "pool";
   NodeRange nodes;
   int slots = 1;
+  int batch = 1;  // The most frames in one call.
+  double batch_cost = 0.26;
+  int runs_at_once = 0;    // Further calls wait their turn. 0: as many as it is given.
+  int dynamic_batch = 1;   // The model itself merges waiting calls, up to this many frames.
+  Duration queue_delay{};  // How long it waits for that many.
   std::string model_version = "fake-1";
   Duration median = 350ms;
   double sigma = 0.12;
@@ -67,6 +73,13 @@ struct ServerGroup {
   double bad_share = 0;
   Adapter adapter = Adapter::kBuiltin;
   std::string model_url;  // A model that is already running, in place of the fake one.
+
+  // How many times as long a run of so many frames takes as a run of one.
+  [[nodiscard]] double batch_factor(int frames) const { return 1 + batch_cost * (frames - 1); }
+  // The slots that have hardware behind them.
+  [[nodiscard]] int real_slots() const {
+    return runs_at_once > 0 ? std::min(slots, runs_at_once) : slots;
+  }
 };
 
 struct RelayGroup {

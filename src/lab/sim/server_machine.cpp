@@ -8,7 +8,8 @@ ServerMachine::Process::Process(ServerMachine& machine)
       server(machine.now(),
              {.name = machine.node_.name,
               .relays = machine.first_relays(),
-              .slots = machine.shard_.scenario.server_group(machine.index_).slots},
+              .slots = machine.shard_.scenario.server_group(machine.index_).slots,
+              .max_batch = machine.shard_.scenario.server_group(machine.index_).batch},
              machine.port_, recorded, machine.random_()) {}
 
 void ServerMachine::boot() {

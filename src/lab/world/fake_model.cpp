@@ -2,15 +2,19 @@
 
 #include <algorithm>
 
-#include "base/time.h"
 #include "lab/world/conditions.h"
 
 namespace leash::lab {
 
 FakeModel::FakeModel(const Scenario& scenario, NodeIndex server, std::uint64_t seed)
-    : scenario_(scenario),
-      server_(server),
-      policy_(scenario.server_group(server), scenario.limits, stable_hash("model", seed)) {}
+    : group_(scenario.server_group(server)),
+      policy_(group_, scenario.limits, stable_hash("model", seed)),
+      trial_policy_(group_, scenario.limits, stable_hash("trial", seed)),
+      accelerator_(
+          group_, [this] { return (in_trial_ ? trial_policy_ : policy_).draw_latency(); },
+          [&scenario, server](Instant now) {
+            return slow_factor(scenario, server, scenario.nodes[server].clock.reaches(now));
+          }) {}
 
 void FakeModel::open(Instant now, server::ModelListener& listener) {
   listener_ = &listener;
@@ -18,39 +22,31 @@ void FakeModel::open(Instant now, server::ModelListener& listener) {
 }
 
 void FakeModel::start(Instant now, const server::ModelCall& call) {
-  const double factor =
-      slow_factor(scenario_, server_, scenario_.nodes[server_].clock.reaches(now));
-  const auto slowed = [&](Duration time) { return from_seconds(to_seconds(time) * factor); };
-  running_.push_back({call.id, now, slowed(scenario_.server_group(server_).cancel_step),
-                      now + slowed(policy_.draw_latency()), policy_.answer(call.observation)});
+  in_trial_ = call.trial;
+  accelerator_.submit(now, static_cast<std::uint64_t>(call.id), static_cast<int>(call.rows.size()));
+  server::ModelOutputs& outputs = outputs_[call.id];
+  for (const server::ModelRow& row : call.rows) {
+    outputs.push_back(call.trial ? wire::ModelOutput() : policy_.answer(row.observation));
+  }
 }
 
 void FakeModel::cancel(Instant now, server::CallId call) {
-  const auto work = std::ranges::find(running_, call, &Work::call);
-  if (work == running_.end() || work->cancel_step == Duration::zero()) return;
-  const Instant stops = work->started + next_stop(now - work->started, work->cancel_step);
-  if (stops >= work->ends) return;
-  work->ends = stops;
-  work->output = fail("cancelled");
+  accelerator_.cancel(now, static_cast<std::uint64_t>(call));
 }
 
-Instant FakeModel::next_timer() const {
-  Instant next = ready_at_;
-  for (const Work& work : running_) next = std::min(next, work.ends);
-  return next;
-}
+Instant FakeModel::next_timer() const { return std::min(ready_at_, accelerator_.next_timer()); }
 
 void FakeModel::on_timer(Instant now) {
   if (ready_at_ <= now) {
     ready_at_ = kNever;
-    listener_->on_model_ready(now, scenario_.server_group(server_).model_version);
+    listener_->on_model_ready(now, group_.model_version);
   }
   // The listener may start more work.
-  while (next_timer() <= now) {
-    const auto first = std::ranges::min_element(running_, {}, &Work::ends);
-    Work work = std::move(*first);
-    running_.erase(first);
-    listener_->on_model_done(now, work.call, std::move(work.output));
+  while (const auto ended = accelerator_.advance(now)) {
+    const server::CallId call{ended->call};
+    server::ModelOutputs outputs = std::move(outputs_.extract(call).mapped());
+    if (ended->cancelled) std::ranges::fill(outputs, fail("cancelled"));
+    listener_->on_model_done(now, call, std::move(outputs));
   }
 }
 

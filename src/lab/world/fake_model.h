@@ -3,9 +3,10 @@
 #pragma once
 
 #include <cstdint>
-#include <vector>
+#include <map>
 
 #include "lab/scenario/scenario.h"
+#include "lab/world/accelerator.h"
 #include "lab/world/fake_policy.h"
 #include "server/model.h"
 
@@ -26,20 +27,14 @@ class FakeModel final : public server::Model {
   void on_timer(Instant now);
 
  private:
-  struct Work {
-    server::CallId call;
-    Instant started;
-    Duration cancel_step;
-    Instant ends;
-    Result<wire::ModelOutput> output;
-  };
-
-  const Scenario& scenario_;
-  NodeIndex server_;
+  const ServerGroup& group_;
   FakePolicy policy_;
+  FakePolicy trial_policy_;  // Trials draw apart, so that they change no other call's draws.
+  bool in_trial_ = false;    // The latest call is one.
+  Accelerator accelerator_;
   server::ModelListener* listener_ = nullptr;
   Instant ready_at_ = kNever;
-  std::vector<Work> running_;
+  std::map<server::CallId, server::ModelOutputs> outputs_;
 };
 
 }  // namespace leash::lab

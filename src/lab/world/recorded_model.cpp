@@ -1,12 +1,19 @@
 #include "lab/world/recorded_model.h"
 
+#include <cmath>
+
+#include "base/time.h"
 #include "lab/world/fake_policy.h"
 
 namespace leash::lab {
 
 RecordedModel::RecordedModel(const Scenario& scenario, NodeIndex server, server::Model& model,
                              records::Writer& records)
-    : node_(scenario.nodes[server]), limits_(scenario.limits), model_(model), records_(records) {}
+    : node_(scenario.nodes[server]),
+      limits_(scenario.limits),
+      real_slots_(scenario.server_group(server).real_slots()),
+      model_(model),
+      records_(records) {}
 
 void RecordedModel::open(Instant now, server::ModelListener& listener) {
   listener_ = &listener;
@@ -14,9 +21,15 @@ void RecordedModel::open(Instant now, server::ModelListener& listener) {
 }
 
 void RecordedModel::start(Instant now, const server::ModelCall& call) {
-  calls_[call.id] = {std::string(call.robot), call.boot, call.frame};
-  records_.write(call.robot,
-                 records::Work{node_.clock.reaches(now), node_.name, call.boot, call.frame, false});
+  if (call.trial) return model_.start(now, call);
+  share_time(now);
+  Call& recorded = calls_[call.id] = {.started = now};
+  const auto share_ppm = static_cast<std::uint32_t>(1'000'000 / call.rows.size());
+  for (const server::ModelRow& row : call.rows) {
+    recorded.rows.push_back({std::string(row.robot), row.boot, row.frame});
+    records_.write(row.robot, records::Work{node_.clock.reaches(now), node_.name, row.boot,
+                                            row.frame, false, share_ppm});
+  }
   model_.start(now, call);
 }
 
@@ -28,22 +41,38 @@ void RecordedModel::on_model_ready(Instant now, const std::string& version) {
 
 void RecordedModel::on_model_lost(Instant now) { listener_->on_model_lost(now); }
 
-void RecordedModel::on_model_done(Instant now, server::CallId id,
-                                  Result<wire::ModelOutput> output) {
-  const Call call = std::move(calls_.extract(id).mapped());
-  const Duration at = node_.clock.reaches(now);
-  records_.write(call.robot, records::Work{at, node_.name, call.boot, call.frame, true});
-  if (output) {
-    records_.write(call.robot, records::Answer{at,
-                                               node_.name,
-                                               call.boot,
-                                               call.frame,
-                                               output->version().name(),
-                                               is_spoilt(*output, limits_),
-                                               Duration(output->step_us()),
-                                               {output->values().begin(), output->values().end()}});
+void RecordedModel::on_model_done(Instant now, server::CallId id, server::ModelOutputs outputs) {
+  share_time(now);
+  if (const auto ended = calls_.extract(id)) {
+    const Call& call = ended.mapped();
+    const Duration at = node_.clock.reaches(now);
+    const double share = now > call.started ? call.slot_s / to_seconds(now - call.started) : 1;
+    const auto share_ppm =
+        static_cast<std::uint32_t>(std::lround(1e6 * share / static_cast<double>(outputs.size())));
+    for (std::size_t i = 0; i < outputs.size(); ++i) {
+      const auto& [robot, boot, frame] = call.rows.at(i);
+      records_.write(robot, records::Work{at, node_.name, boot, frame, true, share_ppm});
+      const Result<wire::ModelOutput>& output = outputs[i];
+      if (!output) continue;
+      records_.write(robot, records::Answer{at,
+                                            node_.name,
+                                            boot,
+                                            frame,
+                                            output->version().name(),
+                                            is_spoilt(*output, limits_),
+                                            Duration(output->step_us()),
+                                            {output->values().begin(), output->values().end()}});
+    }
   }
-  listener_->on_model_done(now, id, std::move(output));
+  listener_->on_model_done(now, id, std::move(outputs));
+}
+
+void RecordedModel::share_time(Instant now) {
+  const Instant since = std::exchange(shared_until_, now);
+  for (auto& [id, call] : calls_) {
+    call.slot_s +=
+        to_seconds(now - since) * std::min(1.0, real_slots_ / static_cast<double>(calls_.size()));
+  }
 }
 
 }  // namespace leash::lab

@@ -4,6 +4,7 @@
 
 #include <map>
 #include <string>
+#include <vector>
 
 #include "lab/records/writer.h"
 #include "lab/scenario/scenario.h"
@@ -22,22 +23,32 @@ class RecordedModel final : public server::Model, private server::ModelListener 
   void cancel(Instant now, server::CallId call) override;
 
  private:
-  struct Call {
+  struct Row {
     std::string robot;
     BootId boot;
     FrameNumber frame;
   };
+  struct Call {
+    std::vector<Row> rows;
+    Instant started;
+    double slot_s = 0;  // The slot time that it has had so far.
+  };
+
+  // Shares the time since the last event among the calls under way.
+  void share_time(Instant now);
 
   void on_model_ready(Instant now, const std::string& version) override;
   void on_model_lost(Instant now) override;
-  void on_model_done(Instant now, server::CallId id, Result<wire::ModelOutput> output) override;
+  void on_model_done(Instant now, server::CallId id, server::ModelOutputs outputs) override;
 
   const Node& node_;
   const guard::Limits& limits_;
+  int real_slots_;
   server::Model& model_;
   records::Writer& records_;
   server::ModelListener* listener_ = nullptr;
   std::map<server::CallId, Call> calls_;
+  Instant shared_until_;
 };
 
 }  // namespace leash::lab

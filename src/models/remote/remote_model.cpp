@@ -78,7 +78,7 @@ class RemoteModel final : public server::Model {
     }
     const bool gave_up = output && output->values().empty() && !config_.budget.name.empty();
     listener_->on_model_done(loop_.clock().now(), call,
-                             gave_up ? fail("the model gave up") : output);
+                             {gave_up ? fail("the model gave up") : output});
   }
 
   void complain(const std::string& complaint) {

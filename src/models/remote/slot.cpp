@@ -20,7 +20,7 @@ Slot::Slot(const Config& config, Events events)
 bool Slot::try_start(const server::ModelCall& call) {
   const std::scoped_lock lock(mutex_);
   if (!connected_ || call_) return false;
-  call_ = Call{call.id, call.observation, call.budget};
+  call_ = Call{call.id, call.rows.front().observation, call.budget};
   called_.notify_one();
   return true;
 }
