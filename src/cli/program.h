@@ -1,15 +1,26 @@
 // The main() of `leash` and of `leash-robot`.
 #pragma once
 
+#include <cerrno>
 #include <cstdio>
+#include <cstdlib>
+#include <cstring>
 #include <exception>
+#include <new>
 
 #include "cli/command.h"
 
 namespace leash::cli {
 
+// An exception could not leave every thread and library, and unwinding may itself need memory.
+[[noreturn]] inline void exit_for_lack_of_memory() {
+  std::fputs("leash: out of memory; give it more, or a smaller input\n", stderr);
+  std::_Exit(static_cast<int>(Exit::kBadInput));
+}
+
 inline int run_program(const char* name, void (*add_commands)(CLI::App&), int argc,
                        char** argv) try {
+  std::set_new_handler(exit_for_lack_of_memory);
   CLI::App app("Leash lets small robots steer by a remote model, and never by a stale answer.",
                name);
   app.set_version_flag("--version", LEASH_VERSION);
@@ -24,7 +35,11 @@ inline int run_program(const char* name, void (*add_commands)(CLI::App&), int ar
   }
   return 0;
 } catch (const std::exception& error) {
-  std::fprintf(stderr, "leash: %s\n", error.what());
+  // That is all that std::thread says when it has no room for a stack.
+  const bool no_thread = std::string_view(error.what()) == std::strerror(EAGAIN);
+  std::fprintf(stderr, "leash: %s\n",
+               no_thread ? "cannot start a thread: out of memory, or at the limit of processes"
+                         : error.what());
   return static_cast<int>(Exit::kBadInput);
 }
 

@@ -9,6 +9,39 @@
 #include "config/suggest.h"
 
 namespace leash::config {
+namespace {
+
+// Where the string that opens at `at` ends.
+std::size_t end_of_string(std::string_view text, std::size_t at) {
+  const char quote = text[at];
+  const std::string triple(3, quote);
+  const std::string_view close(triple.data(), text.substr(at).starts_with(triple) ? 3 : 1);
+  for (at += close.size(); at < text.size() && !text.substr(at).starts_with(close); ++at) {
+    if (quote == '"' && text[at] == '\\') ++at;
+  }
+  return close.size() == 1 ? at + 1 : text.find_first_not_of(quote, at);
+}
+
+// toml++ recurses once for each part of a dotted key, and bounds only the nesting of values.
+std::optional<std::size_t> line_of_deep_key(std::string_view text) {
+  std::size_t parts = 1;
+  for (std::size_t at = 0; at < text.size();) {
+    const char letter = text[at];
+    if (letter == '"' || letter == '\'') {
+      at = end_of_string(text, at);
+    } else if (letter == '#') {
+      at = text.find('\n', at);
+    } else if (letter == '.' && ++parts > kMaxKeyParts) {
+      return std::ranges::count(text.substr(0, at), '\n') + 1;
+    } else {
+      if (letter == ',' || letter == '=' || letter == '\n') parts = 1;
+      ++at;
+    }
+  }
+  return std::nullopt;
+}
+
+}  // namespace
 
 const toml::node* Section::find(std::string_view key) {
   known.emplace(key);
@@ -45,6 +78,10 @@ Result<Document> Document::parse(std::string text, const std::filesystem::path& 
   }
   if (text.starts_with("\xff\xfe") || text.starts_with("\xfe\xff")) {
     return fail("{}:1: the file is UTF-16; save it as UTF-8", file.string());
+  }
+  if (const std::optional<std::size_t> line = line_of_deep_key(text)) {
+    return fail("{}:{}: a key has over {} dotted parts; is this the right file?", file.string(),
+                *line, kMaxKeyParts);
   }
   auto state = std::make_unique<State>(State{file, std::move(text)});
   try {

@@ -23,6 +23,7 @@
 namespace leash::config {
 
 inline constexpr std::size_t kMaxFileBytes = 4 * 1024 * 1024;
+inline constexpr std::size_t kMaxKeyParts = 16;
 
 // Both ends are allowed.
 struct Range {

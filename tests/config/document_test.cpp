@@ -1,5 +1,6 @@
 #include "config/document.h"
 
+#include <fmt/format.h>
 #include <gmock/gmock.h>
 
 #include "config/limits.h"
@@ -102,6 +103,26 @@ TEST(Document, RefusesWhatIsNoConfig) {
   EXPECT_THAT(Document::load("/dev/zero").error().message, HasSubstr("over the limit"));
   EXPECT_THAT(Document::load("/").error().message, HasSubstr("cannot read"));
   EXPECT_THAT(Document::load("absent.toml").error().message, HasSubstr("No such file"));
+}
+
+TEST(Document, RefusesAKeyOfTooManyParts) {
+  for (const std::string part : {"a.", "a . ", R"("=,#\"".)", R"('\'.)"}) {
+    std::string key;
+    for (int i = 0; i < 50'000; ++i) key += part;
+    key += "a";
+    for (const std::string& line : {key + " = 1", "[" + key + "]", "[[" + key + "]]",
+                                    "a = {b = '''c'''', " + key + " = 1}"}) {
+      EXPECT_THAT(error_of("name = 'a' # it's\n" + line),
+                  StartsWith("etc/a.toml:2: a key has over 16 dotted parts"));
+    }
+  }
+}
+
+TEST(Document, DotsOutsideKeysAreNotLimited) {
+  const std::string dots(100, '.');
+  EXPECT_EQ(error_of(fmt::format("# {0}\nname = \"\\\"{0}\"\nkey = '''\n'{0}'''", dots)), "");
+  EXPECT_TRUE(
+      Document::parse(fmt::format("a = [{:.1f}]", fmt::join(std::vector(100, 0.5), ",")), ""));
 }
 
 }  // namespace
