@@ -3,7 +3,6 @@
 #include "cli/node_command.h"
 #include "host/common_config.h"
 #include "host/signals.h"
-#include "io/key_files.h"
 
 namespace leash::cli {
 namespace {
@@ -13,11 +12,8 @@ Result<Exit> run_archive(const archive::ServiceConfig& config) {
   archive::Service service(loop, config, host::warn);
   host::obey_signals(
       loop, [&] { loop.stop(); },
-      [&] {
-        return io::read_keyring(config.keyring_file).map([&](io::Keyring keyring) {
-          service.set_keyring(std::move(keyring));
-        });
-      });
+      host::keyring_reloader(config.keyring_file, config.keyring,
+                             [&](const io::Keyring& keyring) { service.set_keyring(keyring); }));
   return service.start().map([&](std::uint16_t port) {
     host::inform(
         fmt::format("the archive in {} listens on TCP port {}", config.folder.string(), port));
@@ -29,9 +25,9 @@ Result<Exit> run_archive(const archive::ServiceConfig& config) {
 Result<Exit> show_archive(const archive::ServiceConfig& config) {
   fmt::print(
       "archive in {}, listening on {}\n  takes at most {} GB a day from each robot\n"
-      "  its keyring names {} nodes\n",
+      "  its keyring names {} nodes, and has the digest {}\n",
       config.folder.string(), config.listen, static_cast<double>(config.bytes_per_robot_day) / 1e9,
-      config.keyring.nodes.size());
+      config.keyring.nodes.size(), io::digest(config.keyring));
   return Exit::kWell;
 }
 

@@ -160,6 +160,8 @@ Result<Exit> list(const Arguments& /*arguments*/, const io::Keyring& keyring) {
     }
     fmt::print(kRow, name, io::to_string(node.role), node.weight, node.issued, state);
   }
+  std::fflush(stdout);
+  fmt::print(stderr, "The keyring's digest is {}.\n", io::digest(keyring));
   return Exit::kWell;
 }
 

@@ -8,7 +8,6 @@
 #include "host/relay/relay_config.h"
 #include "host/relay/relay_host.h"
 #include "host/signals.h"
-#include "io/key_files.h"
 #include "ops/endpoints.h"
 
 namespace leash::cli {
@@ -24,11 +23,8 @@ Result<Exit> run_relay(const host::RelayConfig& config) {
   const ops::HttpServer endpoints(*http, ops::endpoints_of(relay));
   host::obey_signals(
       loop, [&] { relay.drain(); },
-      [&] {
-        return io::read_keyring(config.keyring_file).map([&](const io::Keyring& keyring) {
-          relay.set_keyring(keyring);
-        });
-      });
+      host::keyring_reloader(config.keyring_file, config.keyring,
+                             [&](const io::Keyring& keyring) { relay.set_keyring(keyring); }));
   host::inform(fmt::format("relay {} listens on {}, and serves HTTP on {}", config.options.name,
                            config.listen, http->address()));
   loop.run();
@@ -39,10 +35,11 @@ Result<Exit> show_relay(const host::RelayConfig& config) {
   const relay::Options& options = config.options;
   fmt::print(
       "relay {}, reached at {}, listening on {}, serving HTTP on {}\n  joins [{}]\n"
-      "  aims at waits of at most {} s, and asks for {} frames\n  its keyring names {} nodes\n",
+      "  aims at waits of at most {} s, and asks for {} frames\n  its keyring names {} nodes, and "
+      "has the digest {}\n",
       options.name, options.address, config.listen, config.http, fmt::join(options.relays, ", "),
       to_seconds(options.max_wait), options.uplink == relay::Uplink::kAll ? "all" : "paced",
-      config.keyring.nodes.size());
+      config.keyring.nodes.size(), io::digest(config.keyring));
   return Exit::kWell;
 }
 

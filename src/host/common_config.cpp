@@ -1,5 +1,6 @@
 #include "host/common_config.h"
 
+#include "host/console.h"
 #include "io/address.h"
 #include "io/key_files.h"
 
@@ -38,9 +39,20 @@ std::vector<std::string> read_addresses(config::Table table, std::string_view ke
 io::Keyring read_keyring(config::Table root) {
   root.require("keyring", R"("keyring.toml")");
   if (!root.has("keyring")) return {};
-  const Result<io::Keyring> keyring = io::read_keyring(root.path("keyring"));
+  const Result<io::Keyring> keyring = io::read_keyring(root.path("keyring"), warn);
   if (!keyring) root.refuse("keyring", keyring.error().message);
   return keyring.value_or(io::Keyring{});
+}
+
+std::function<Result<>()> keyring_reloader(std::filesystem::path file, io::Keyring in_use,
+                                           std::function<void(const io::Keyring&)> use) {
+  return [file = std::move(file), in_use = std::make_shared<io::Keyring>(std::move(in_use)),
+          use = std::move(use)] {
+    return io::read_keyring(file, warn, *in_use).map([&](io::Keyring&& keyring) {
+      *in_use = std::move(keyring);
+      use(*in_use);
+    });
+  };
 }
 
 Membership read_membership(config::Table root, wire::Role role) {

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <filesystem>
+#include <functional>
 #include <string>
 #include <string_view>
 #include <utility>
@@ -31,6 +32,9 @@ std::vector<std::string> read_addresses(config::Table table, std::string_view ke
 
 // From the file that `keyring` names.
 io::Keyring read_keyring(config::Table root);
+// Each call reads the file again, and gives it to `use` unless it would undo a revocation.
+std::function<Result<>()> keyring_reloader(std::filesystem::path file, io::Keyring in_use,
+                                           std::function<void(const io::Keyring&)> use);
 
 // What a robot or a server needs to join a cluster.
 struct Membership {

@@ -1,24 +1,20 @@
 #include "io/key_files.h"
 
-#include <fcntl.h>
 #include <fmt/format.h>
 #include <sys/stat.h>
-#include <unistd.h>
 
 #include <boost/algorithm/hex.hpp>
 #include <boost/endian/conversion.hpp>
-#include <cerrno>
-#include <cstring>
-#include <iomanip>
-#include <limits>
-#include <sstream>
+
+#include "io/revocations.h"
 
 namespace leash::io {
 namespace {
 
 namespace fs = std::filesystem;
 
-constexpr double kMaxGeneration = std::numeric_limits<std::uint32_t>::max();
+constexpr std::string_view kCutShort =
+    "missing, so the file was cut short; copy the whole keyring again";
 
 Result<config::Document> load_private(const fs::path& path) {
   struct stat status {};
@@ -61,62 +57,16 @@ Claim read_claim(config::Table table) {
   return claim;
 }
 
-std::string to_toml(const Claim& claim) {
+std::string to_toml(const Claim& claim, std::string_view between) {
   const wire::Identity& identity = claim.identity;
-  std::ostringstream name;
-  name << std::quoted(identity.name);
   return fmt::format(
-      "name = {}\nrole = \"{}\"\nweight = {}\ngeneration = {}\nsecret_id = \"{:08x}\"\n",
-      name.str(), to_string(identity.role), identity.weight, identity.generation, claim.secret_id);
+      "name = {1:?}{0}role = {2:?}{0}weight = {3}{0}generation = {4}{0}secret_id = \"{5:08x}\"",
+      between, identity.name, to_string(identity.role), identity.weight, identity.generation,
+      claim.secret_id);
 }
 
 std::string to_toml(const Secret& secret) {
   return fmt::format("\"{:02x}\"", fmt::join(secret, ""));
-}
-
-bool sync_folder_of(const fs::path& file) {
-  const int fd = open(file.parent_path().c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC);
-  if (fd < 0) return false;
-  const bool synced = fsync(fd) == 0;
-  close(fd);
-  return synced;
-}
-
-bool fill(int fd, std::string_view text) {
-  while (!text.empty()) {
-    const ssize_t written = write(fd, text.data(), text.size());
-    if (written < 0) return false;
-    text.remove_prefix(written);
-  }
-  return true;
-}
-
-// A service must still be able to read a file that root has just changed for it.
-bool keep_access(int fd, const fs::path& old_file) {
-  struct stat old {};
-  if (stat(old_file.c_str(), &old) != 0) return true;
-  return fchown(fd, old.st_uid, old.st_gid) == 0 && fchmod(fd, old.st_mode & 0660) == 0;
-}
-
-Result<> replace_file(const fs::path& given, std::string_view text, Durability durability) {
-  const auto failure = [&](std::string_view why) {
-    return fail("{}: cannot write it: {}", given.string(), why);
-  };
-  std::error_code error;
-  const fs::path path = fs::weakly_canonical(fs::absolute(given, error), error);
-  if (error) return failure(error.message());
-  if (fs::exists(path, error) && !fs::is_regular_file(path, error)) return failure("not a file");
-  std::string draft = path.string() + ".XXXXXX";
-  const int fd = mkostemp(draft.data(), O_CLOEXEC);
-  if (fd < 0) return failure(std::strerror(errno));
-  const bool throwaway = durability == Durability::kThrowaway;
-  const bool done = fill(fd, text) && keep_access(fd, path) && (throwaway || fsync(fd) == 0) &&
-                    rename(draft.c_str(), path.c_str()) == 0 && (throwaway || sync_folder_of(path));
-  const int cause = errno;
-  close(fd);
-  if (done) return {};
-  unlink(draft.c_str());
-  return failure(std::strerror(cause));
 }
 
 }  // namespace
@@ -138,12 +88,14 @@ Result<Keyring> parse_keyring(config::Document document) {
   for (const std::string& secret : root.texts("secrets")) {
     keyring.secrets.push_back(from_hex<sizeof(Secret)>(root, "secrets", secret));
   }
+  if (!root.has("secrets") && !root.has("key")) root.refuse("secrets", kCutShort);
   if (keyring.secrets.empty() || keyring.secrets.size() > kMaxSecrets) {
     root.refuse("secrets",
                 fmt::format("a keyring has 1 to {}; make one with `leash keys init`", kMaxSecrets));
   }
   for (config::Table table : root.tables("nodes")) {
     const auto [identity, secret_id] = read_claim(table);
+    if (!table.has("revoked")) table.refuse("revoked", kCutShort);
     const auto revoked =
         static_cast<std::uint32_t>(table.integer("revoked", 0, {0, kMaxGeneration}));
     const Keyring::Node node{identity.role, identity.weight, secret_id, identity.generation,
@@ -157,33 +109,37 @@ Result<Keyring> parse_keyring(config::Document document) {
 
 Result<NodeKey> read_key(const fs::path& path) { return load_private(path).and_then(parse_key); }
 
-Result<Keyring> read_keyring(const fs::path& path) {
-  return load_private(path).and_then(parse_keyring);
+Result<Keyring> read_keyring(const fs::path& path, const Warn& warn, const Keyring& in_use) {
+  return load_private(path).and_then(parse_keyring).and_then([&](Keyring&& keyring) {
+    return check_revocations(path, keyring, in_use, warn).map([&] { return std::move(keyring); });
+  });
 }
 
 Result<> write_key(const fs::path& path, const NodeKey& key, Durability durability) {
   return replace_file(
       path,
-      fmt::format("# One Leash node's key. It stops working if any value is changed.\n{}key = {}\n",
-                  to_toml(key.claim), to_toml(key.key)),
-      durability);
+      fmt::format(
+          "# One Leash node's key. It stops working if any value is changed.\n{}\nkey = {}\n",
+          to_toml(key.claim, "\n"), to_toml(key.key)),
+      Readers::kAsBefore, durability);
 }
 
 Result<> write_keyring(const fs::path& path, const Keyring& keyring, Durability durability) {
   std::string text =
-      "# A Leash keyring, for relays only. Change it with `leash keys`.\nsecrets = [\n";
+      "# A Leash keyring, for relays only. Change it with `leash keys`.\nnodes = [\n";
+  for (const auto& [name, node] : keyring.nodes) {
+    const Claim newest{{name, node.role, node.weight, node.issued}, node.secret_id};
+    text += fmt::format("  {{{}, revoked = {}}},\n", to_toml(newest, ", "), node.revoked);
+  }
+  text += "]\n\n# These come last, so that a copy that was cut short admits nobody.\nsecrets = [\n";
   for (const Secret& secret : keyring.secrets) {
     text += fmt::format("  {},  # {:08x}\n", to_toml(secret), secret_id(secret));
   }
   text += "]\n";
-  for (const auto& [name, node] : keyring.nodes) {
-    const Claim newest{{name, node.role, node.weight, node.issued}, node.secret_id};
-    text += fmt::format("\n[[nodes]]\n{}revoked = {}\n", to_toml(newest), node.revoked);
-  }
   if (text.size() > config::kMaxFileBytes) {
     return fail("{}: {} nodes are too many for one keyring", path.string(), keyring.nodes.size());
   }
-  return replace_file(path, text, durability);
+  return replace_file(path, text, Readers::kAsBefore, durability);
 }
 
 }  // namespace leash::io

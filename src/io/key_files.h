@@ -6,18 +6,21 @@
 #include "base/result.h"
 #include "config/document.h"
 #include "io/keys.h"
+#include "io/replace_file.h"
+#include "io/warnings.h"
 
 namespace leash::io {
 
 // Both refuse a file that every user of the machine may read or write.
 Result<NodeKey> read_key(const std::filesystem::path& path);
-Result<Keyring> read_keyring(const std::filesystem::path& path);
+// Also refuses a keyring that lacks a revocation of one that was read from `path` before, or of
+// `in_use`. See revocations.h.
+Result<Keyring> read_keyring(const std::filesystem::path& path, const Warn& warn = {},
+                             const Keyring& in_use = {});
 
 // The same, from a document that has been loaded.
 Result<NodeKey> parse_key(config::Document document);
 Result<Keyring> parse_keyring(config::Document document);
-
-enum class Durability : std::uint8_t { kSynced, kThrowaway };
 
 // Both replace the file in one step, so that a running node never reads half of it. A file
 // that is replaced keeps its owner, and its group's right to read.

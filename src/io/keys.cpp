@@ -7,7 +7,6 @@
 #include <boost/endian/conversion.hpp>
 #include <cassert>
 #include <charconv>
-#include <limits>
 
 namespace leash::io {
 namespace {
@@ -76,7 +75,7 @@ Result<NodeKey> issue_key(Keyring& keyring, const std::string& name, wire::Role 
   return check_identity(identity).and_then([&]() -> Result<NodeKey> {
     Keyring::Node& node = keyring.nodes[name];
     const std::uint32_t last = std::max(node.issued, node.revoked);
-    if (last == std::numeric_limits<std::uint32_t>::max()) {
+    if (last == kMaxGeneration) {
       return fail("{} has used every generation; give the node another name", name);
     }
     identity.generation = last + 1;
@@ -97,6 +96,15 @@ Result<Secret> admit(const Keyring& keyring, const Claim& claim) {
     return fail("generation {} of its key is revoked", claim.identity.generation);
   }
   return *secret;
+}
+
+std::string digest(const Keyring& keyring) {
+  std::string admits;
+  for (const Secret& secret : keyring.secrets) admits += fmt::format("{:08x}\n", secret_id(secret));
+  for (const auto& [name, node] : keyring.nodes) {
+    if (node.revoked > 0) admits += fmt::format("{} {}\n", name, node.revoked);
+  }
+  return fmt::format("{:08x}", boost::endian::load_big_u32(keyed_hash({}, admits).data()));
 }
 
 std::string to_string(const Claim& claim) {

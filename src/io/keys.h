@@ -19,6 +19,7 @@ using Secret = std::array<std::uint8_t, 32>;
 inline constexpr std::size_t kMaxSecrets = 8;
 inline constexpr double kMinWeight = 0.001;
 inline constexpr double kMaxWeight = 1000;
+inline constexpr std::uint32_t kMaxGeneration = UINT32_MAX;
 
 // What a node says of itself in a handshake, in the clear.
 struct Claim {
@@ -64,6 +65,10 @@ Result<NodeKey> issue_key(Keyring& keyring, const std::string& name, wire::Role 
 
 // The secret behind a claim, or why the keyring refuses it.
 Result<Secret> admit(const Keyring& keyring, const Claim& claim);
+
+// Eight hexadecimal digits that two keyrings share if they admit the same keys. Issuing a key
+// leaves it alone, since relays need not hear of that. It is safe to show.
+std::string digest(const Keyring& keyring);
 
 // A claim as a DTLS PSK identity, such as "robot 1.5 2 9f04c1d2 pickers:7". Each has one spelling.
 std::string to_string(const Claim& claim);

@@ -10,9 +10,11 @@
 
 namespace leash::io {
 
+using Warn = std::function<void(const std::string&)>;
+
 class Warnings {
  public:
-  explicit Warnings(std::function<void(const std::string&)> sink) : sink_(std::move(sink)) {}
+  explicit Warnings(Warn sink) : sink_(std::move(sink)) {}
 
   void say(Instant now, const std::string& sentence) {
     constexpr Duration kRepeatAfter = 60s;
@@ -25,7 +27,7 @@ class Warnings {
   }
 
  private:
-  std::function<void(const std::string&)> sink_;
+  Warn sink_;
   std::map<std::string, Instant> said_;
   TokenBucket budget_;
 };

@@ -1,0 +1,20 @@
+// Writes a small file in one step, so that no reader ever finds half of it.
+#pragma once
+
+#include <cstdint>
+#include <filesystem>
+#include <string_view>
+
+#include "base/result.h"
+
+namespace leash::io {
+
+enum class Durability : std::uint8_t { kSynced, kThrowaway };
+
+// kAsBefore: a new file is its owner's alone. An old one keeps its owner and its group's rights.
+enum class Readers : std::uint8_t { kAsBefore, kEveryone };
+
+Result<> replace_file(const std::filesystem::path& given, std::string_view text, Readers readers,
+                      Durability durability);
+
+}  // namespace leash::io
