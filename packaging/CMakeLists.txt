@@ -44,7 +44,7 @@ install(TARGETS leash_shared EXPORT leash LIBRARY COMPONENT library NAMELINK_COM
 install(DIRECTORY ../include/ TYPE INCLUDE COMPONENT dev)
 install(EXPORT leash NAMESPACE leash:: FILE leashConfig.cmake DESTINATION "${cmake_folder}"
         COMPONENT dev)
-write_basic_package_version_file(leashConfigVersion.cmake COMPATIBILITY SameMinorVersion)
+write_basic_package_version_file(leashConfigVersion.cmake COMPATIBILITY SameMajorVersion)
 install(FILES "${CMAKE_CURRENT_BINARY_DIR}/leashConfigVersion.cmake" DESTINATION "${cmake_folder}"
         COMPONENT dev)
 

@@ -1,7 +1,6 @@
 file(GLOB sources CONFIGURE_DEPENDS *.cpp)
 add_executable(leash ${sources})
 set_target_properties(leash PROPERTIES RUNTIME_OUTPUT_DIRECTORY "${PROJECT_BINARY_DIR}")
-target_compile_definitions(leash PRIVATE LEASH_VERSION="${PROJECT_VERSION}")
 target_link_libraries(leash PRIVATE
   leash_archive
   leash_base

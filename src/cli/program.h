@@ -8,6 +8,7 @@
 #include <exception>
 #include <new>
 
+#include "base/build.h"
 #include "cli/command.h"
 
 namespace leash::cli {
@@ -23,7 +24,7 @@ inline int run_program(const char* name, void (*add_commands)(CLI::App&), int ar
   std::set_new_handler(exit_for_lack_of_memory);
   CLI::App app("Leash lets small robots steer by a remote model, and never by a stale answer.",
                name);
-  app.set_version_flag("--version", LEASH_VERSION);
+  app.set_version_flag("--version", std::string(build()));
   app.require_subcommand(1);
   add_commands(app);
   try {

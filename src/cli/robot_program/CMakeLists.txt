@@ -1,4 +1,3 @@
 add_executable(leash-robot main.cpp ../log.cpp ../robot.cpp)
 set_target_properties(leash-robot PROPERTIES RUNTIME_OUTPUT_DIRECTORY "${PROJECT_BINARY_DIR}")
-target_compile_definitions(leash-robot PRIVATE LEASH_VERSION="${PROJECT_VERSION}")
 target_link_libraries(leash-robot PRIVATE leash_log_inspect leash_ros)
