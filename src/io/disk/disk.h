@@ -21,7 +21,8 @@ class File {
 
   // Until the next sync, a power cut may lose these bytes or any part of them.
   virtual Result<> append(std::string_view bytes) = 0;
-  // After a failure, what was appended since the last good sync stays in doubt for ever.
+  // After a failure, what was appended since the last good sync stays in doubt for ever. It also
+  // fails if the file has been removed, moved or cut short, since no reader would find the bytes.
   virtual Result<> sync() = 0;
   // A hint that makes syncs cheaper until the file holds `bytes`. Readers may then find zeros after
   // what was appended: until the file is closed, or for good after a crash.
@@ -53,6 +54,8 @@ class Disk {
   virtual Result<std::string> read(const std::string& name, std::uint64_t offset,
                                    std::size_t bytes) = 0;
   virtual Result<std::uint64_t> free_bytes() = 0;
+  // Whether a File is known to be open on it, in any process.
+  virtual bool being_written(const std::string& /*name*/) { return false; }
 };
 
 }  // namespace leash::io

@@ -7,6 +7,8 @@
 
 #include <algorithm>
 #include <cerrno>
+#include <mutex>
+#include <optional>
 #include <system_error>
 #include <utility>
 
@@ -32,6 +34,14 @@ class Descriptor {
   [[nodiscard]] bool is_open() const { return number_ >= 0; }
   [[nodiscard]] int number() const { return number_; }
 
+  // Whether `path` still leads to this file, and it holds that much.
+  [[nodiscard]] bool is_at(const fs::path& path, off_t bytes = 0) const {
+    struct stat mine {};
+    struct stat named {};
+    return ::fstat(number_, &mine) == 0 && ::stat(path.c_str(), &named) == 0 &&
+           mine.st_dev == named.st_dev && mine.st_ino == named.st_ino && mine.st_size >= bytes;
+  }
+
  private:
   int number_;
 };
@@ -55,11 +65,29 @@ Result<> make_folder(const fs::path& path) {
   return ::access(parent.c_str(), W_OK) == 0 ? sync_folder(parent) : Result<>();
 }
 
+// The descriptor holds the writer's lock.
+Result<Descriptor> take_folder(const fs::path& path) {
+  if (Result<> made = make_folder(path); !made) return tl::unexpected(made.error());
+  Descriptor open(path, O_RDONLY | O_DIRECTORY);
+  if (!open.is_open()) return cannot("open the folder", path);
+  if (::flock(open.number(), LOCK_EX | LOCK_NB) != 0) {
+    if (errno != EWOULDBLOCK) return cannot("lock", path);
+    return fail("{} already has a writer: stop that one, or use another folder", path.string());
+  }
+  // The last writer may have been killed between a rename and its sync.
+  return sync_folder(path).map([&] { return std::move(open); });
+}
+
 class PosixFile final : public File {
  public:
-  PosixFile(fs::path path, Descriptor file) : path_(std::move(path)), file_(std::move(file)) {}
+  PosixFile(fs::path path, Descriptor file) : path_(std::move(path)), file_(std::move(file)) {
+    struct flock sign {
+      .l_type = F_WRLCK
+    };  // Only for being_written() to see.
+    ::fcntl(file_.number(), F_OFD_SETLK, &sign);
+  }
   ~PosixFile() override {
-    if (reserved_) {
+    if (reserved_ && check_in_place()) {
       [[maybe_unused]] const int zeros_stay_if_it_fails = ::ftruncate(file_.number(), written_);
     }
     // Whoever reads the file next should see the disk's bytes and not the cache's. They differ
@@ -68,6 +96,8 @@ class PosixFile final : public File {
   }
 
   Result<> append(std::string_view bytes) override {
+    // A write would hide that the file had been cut short, by filling the hole with zeros.
+    if (Result<> in_place = check_in_place(); !in_place) return in_place;
     while (!bytes.empty()) {
       const ssize_t written =
           TEMP_FAILURE_RETRY(::write(file_.number(), bytes.data(), bytes.size()));
@@ -80,17 +110,23 @@ class PosixFile final : public File {
 
   Result<> sync() override {
     if (TEMP_FAILURE_RETRY(::fdatasync(file_.number())) != 0) return cannot("sync", path_);
-    return {};
+    return check_in_place();
   }
 
   // fdatasync() must also commit a new size, which takes a second flush, so FALLOC_FL_KEEP_SIZE
   // would not help. Nor would posix_fallocate(), which writes where it cannot allocate.
   void reserve(std::uint64_t bytes) override {
+    if (!check_in_place()) return;
     reserved_ = true;
     ::fallocate(file_.number(), 0, 0, static_cast<off_t>(bytes));
   }
 
  private:
+  [[nodiscard]] Result<> check_in_place() const {
+    if (file_.is_at(path_, written_)) return {};
+    return fail("{} was removed, moved or cut short while it was being written", path_.string());
+  }
+
   fs::path path_;
   Descriptor file_;
   off_t written_ = 0;
@@ -99,10 +135,11 @@ class PosixFile final : public File {
 
 class PosixDisk final : public Disk {
  public:
-  PosixDisk(fs::path folder, Descriptor open)
-      : folder_(std::move(folder)), open_(std::move(open)) {}
+  PosixDisk(fs::path folder, std::optional<Descriptor> lock)
+      : folder_(std::move(folder)), lock_(std::move(lock)) {}
 
   Result<std::unique_ptr<File>> create(const std::string& name) override {
+    if (Result<> held = hold_folder(); !held) return tl::unexpected(held.error());
     const fs::path path = folder_ / name;
     Descriptor file(path, O_WRONLY | O_CREAT | O_EXCL);
     if (!file.is_open()) return cannot("create", path);
@@ -120,11 +157,13 @@ class PosixDisk final : public Disk {
   Result<> remove(const std::string& name) override {
     std::error_code error;
     fs::remove(folder_ / name, error);
-    if (error) return cannot("remove", folder_ / name, error);
+    if (error && error != std::errc::not_a_directory)
+      return cannot("remove", folder_ / name, error);
     return {};
   }
 
   Result<std::vector<FileInfo>> list() override {
+    if (Result<> held = hold_folder(); !held) return tl::unexpected(held.error());
     std::vector<FileInfo> files;
     std::error_code error;
     for (fs::directory_iterator entry(folder_, error), end; entry != end; entry.increment(error)) {
@@ -172,17 +211,32 @@ class PosixDisk final : public Disk {
     return space.available;
   }
 
+  bool being_written(const std::string& name) override {
+    const Descriptor file(folder_ / name, O_RDONLY);
+    struct flock sign {
+      .l_type = F_RDLCK
+    };
+    return ::fcntl(file.number(), F_OFD_GETLK, &sign) == 0 && sign.l_type != F_UNLCK;
+  }
+
  private:
+  Result<> hold_folder() {
+    const std::lock_guard guard(mutex_);
+    if (!lock_ || lock_->is_at(folder_)) return {};
+    return take_folder(folder_).map([&](Descriptor lock) { lock_.emplace(std::move(lock)); });
+  }
+
   fs::path folder_;
-  Descriptor open_;  // Holds a writer's lock.
+  std::mutex mutex_;
+  std::optional<Descriptor> lock_;  // A writer's.
 };
 
 }  // namespace
 
 Result<std::unique_ptr<Disk>> open_disk(const fs::path& folder) {
-  Descriptor open(folder, O_RDONLY | O_DIRECTORY);
+  const Descriptor open(folder, O_RDONLY | O_DIRECTORY);
   if (!open.is_open()) return cannot("open the folder", folder);
-  return std::make_unique<PosixDisk>(folder, std::move(open));
+  return std::make_unique<PosixDisk>(folder, std::nullopt);
 }
 
 Result<std::unique_ptr<Disk>> make_disk(const fs::path& folder) {
@@ -190,17 +244,9 @@ Result<std::unique_ptr<Disk>> make_disk(const fs::path& folder) {
   fs::path path = fs::absolute(folder, error);
   if (error) return cannot("find", folder, error);
   if (!path.has_filename()) path = path.parent_path();
-  if (Result<> made = make_folder(path); !made) return tl::unexpected(made.error());
-
-  Descriptor open(path, O_RDONLY | O_DIRECTORY);
-  if (!open.is_open()) return cannot("open the folder", path);
-  if (::flock(open.number(), LOCK_EX | LOCK_NB) != 0) {
-    if (errno != EWOULDBLOCK) return cannot("lock", path);
-    return fail("{} already has a writer: stop that one, or use another folder", path.string());
-  }
-  // The last writer may have been killed between a rename and its sync.
-  if (Result<> synced = sync_folder(path); !synced) return tl::unexpected(synced.error());
-  return std::make_unique<PosixDisk>(path, std::move(open));
+  return take_folder(path).map([&](Descriptor lock) -> std::unique_ptr<Disk> {
+    return std::make_unique<PosixDisk>(path, std::move(lock));
+  });
 }
 
 }  // namespace leash::io

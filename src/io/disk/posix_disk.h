@@ -12,7 +12,8 @@ namespace leash::io {
 Result<std::unique_ptr<Disk>> open_disk(const std::filesystem::path& folder);
 
 // For the folder's one writer. First makes it and its parents where they are missing, and makes
-// every name in it durable. Fails while another such Disk is open on it, in any process.
+// every name in it durable. Fails while another such Disk is open on it, in any process. If
+// the folder is removed, the next create() or list() makes it again in the same way.
 Result<std::unique_ptr<Disk>> make_disk(const std::filesystem::path& folder);
 
 }  // namespace leash::io
