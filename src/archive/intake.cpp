@@ -2,6 +2,8 @@
 
 #include <boost/algorithm/hex.hpp>
 
+#include "log/history.h"
+#include "log/manifest.h"
 #include "log/reader.h"
 
 namespace leash::archive {
@@ -46,7 +48,7 @@ Result<Reply::Kind> Intake::take_offer(const Offer& offer) {
     held = holds_offer(final_name_);
   }
   if (!held) return tl::unexpected(held.error());
-  if (*held) return Reply::CONFIRMED;
+  if (*held) return list_in_manifest().map([] { return Reply::CONFIRMED; });
 
   if (disk_.free_bytes().value_or(0) < offer.bytes()) return fail("the archive's disk is full");
   return disk_.remove(kIncoming)
@@ -74,7 +76,25 @@ Result<> Intake::store() {
   const Result<bool> intact = holds_offer(kIncoming);
   if (!intact) return tl::unexpected(intact.error());
   if (!*intact) return fail("{} does not read back with its checksum", offer_.name());
-  return disk_.rename(kIncoming, final_name_).map([&] { look_for_damage(); });
+  return disk_.rename(kIncoming, final_name_).and_then([&] {
+    look_for_damage();
+    return list_in_manifest();
+  });
+}
+
+Result<> Intake::list_in_manifest() {
+  return log::Manifest::read(disk_).and_then([&](log::Manifest manifest) {
+    // A folder's first manifest takes in all that is there.
+    const Result<std::vector<log::Segment>> segments =
+        manifest.entries().empty()
+            ? log::list_history(disk_)
+            : std::vector{log::parse_segment({final_name_}).value_or(log::Segment{})};
+    return segments.and_then([&](const std::vector<log::Segment>& taken) {
+      bool news = false;
+      for (const log::Segment& segment : taken) news |= manifest.add(segment);
+      return news ? manifest.write(disk_) : Result<>();
+    });
+  });
 }
 
 Result<bool> Intake::holds_offer(const std::string& name) {

@@ -29,6 +29,7 @@ class Intake {
   Result<Reply::Kind> take_offer(const Offer& offer);
   Result<Reply::Kind> take_piece(std::string_view piece);
   Result<> store();
+  Result<> list_in_manifest();
   Result<bool> holds_offer(const std::string& name);
   void look_for_damage();
 

@@ -9,8 +9,11 @@ Opening read_opening(io::Disk& disk, const Segment& segment) {
   // A boot's first recap has no anchor yet, but the batch after it does.
   for (const Batch& batch : first_batches(disk, segment, 2)) {
     if (batch.has_recap()) opening.tick = batch.ticks_run();
+    if (batch.recap().has_previous_boot())
+      opening.previous_boot = BootId{batch.recap().previous_boot()};
     for (const Record& record : batch.has_recap() ? batch.recap().records() : batch.records()) {
       if (record.has_anchor() && !opening.tick_zero) opening.tick_zero = tick_zero_of(record);
+      if (record.has_boot()) opening.tick_origin = Duration(record.boot().tick_origin_us());
       if (batch.has_recap() && sets_course(record)) opening.course_set = record.tick();
     }
   }

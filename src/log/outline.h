@@ -17,6 +17,8 @@ struct Opening {
   std::optional<Tick> tick;  // Absent if the first block is unreadable.
   Tick course_set = 0;       // When the Started, Rest or Missed that is in force happened.
   std::optional<WallTime> tick_zero;
+  Duration tick_origin{};  // On the robot's clock.
+  std::optional<BootId> previous_boot;
 };
 
 // Reads the first blocks only.

@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "log/block.h"
+#include "log/history.h"
 
 namespace leash::log {
 namespace {
@@ -50,7 +51,7 @@ std::vector<Batch> first_batches(io::Disk& disk, const Segment& segment, std::si
 }
 
 Result<> Reader::read_on() {
-  Result<std::vector<Segment>> segments = list_segments(disk_);
+  Result<std::vector<Segment>> segments = list_history(disk_);
   if (!segments) return tl::unexpected(segments.error());
   const auto first = [&](auto compare) {
     return std::find_if(segments->begin(), segments->end(),
@@ -64,12 +65,10 @@ Result<> Reader::read(std::span<const Segment> segments) {
   for (const Segment& segment : segments) {
     // After a failed sync, the writer may start the newest segment afresh.
     if (segment.name != segment_.name || segment.bytes < offset_) offset_ = 0;
+    const bool told = segment.name == segment_.name && !segment_.missing_after.empty();
     segment_ = segment;
-    if (highest_number_ != 0 && segment.number > highest_number_ + 1) {
-      report(fmt::format("segments {} to {} are missing", highest_number_ + 1, segment.number - 1));
-    }
-    highest_number_ = std::max(highest_number_, segment.number);
     if (Result<> read = read_segment(); !read) return read;
+    if (!told && !segment.missing_after.empty()) report(segment.missing_after);
   }
   return {};
 }

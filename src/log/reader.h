@@ -43,7 +43,7 @@ class Reader {
   // Reads all that has been written since the last call. Fails only if the folder cannot be
   // listed, or was written by a later release.
   Result<> read_on();
-  // Reads only these, which are neighbours in list_segments().
+  // Reads only these, which are neighbours in list_history().
   Result<> read(std::span<const Segment> segments);
 
  private:
@@ -56,7 +56,6 @@ class Reader {
   io::Disk& disk_;
   Visitor& visitor_;
   Segment segment_;
-  std::uint64_t highest_number_ = 0;
   std::uint64_t offset_ = 0;  // The end of the segment's last intact block.
   std::optional<BootId> boot_;
   std::uint64_t next_record_ = 0;

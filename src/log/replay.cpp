@@ -7,6 +7,8 @@
 #include <utility>
 #include <vector>
 
+#include "log/history.h"
+
 namespace leash::log {
 namespace {
 
@@ -33,6 +35,7 @@ class Replay final : public Visitor {
       if (record.missed().sent_late()) doubt(record.tick() - 1);
       confirm_until(record.tick());
       course_ = course_after(record);
+      in_doubt_ = record.missed().more_unlisted();
       if (record.has_end()) waiting_.clear();
     }
     visitor_.on_record(record);
@@ -81,7 +84,7 @@ class Replay final : public Visitor {
 
  private:
   std::optional<Course> course_after(const Record& record) {
-    if (record.has_rest()) return Course();
+    if (record.has_rest() || record.missed().more_unlisted()) return Course();
     if (record.has_brake() && course_) return course_->braking_from(record.tick(), boot_);
     if (record.has_started()) {
       if (const auto started = waiting_.extract(record.started().schedule())) {
@@ -111,7 +114,7 @@ class Replay final : public Visitor {
   void confirm_rows(Tick end) {
     for (Tick tick = next_tick_; course_ && tick < end; ++tick, --ticks_allowed_) {
       Row row = course_->at(tick);
-      row.confirmed = true;
+      row.confirmed = !in_doubt_;
       visitor_.on_row(row);
     }
     next_tick_ = std::max(next_tick_, end);
@@ -149,12 +152,13 @@ class Replay final : public Visitor {
   Tick next_tick_ = 0;
   Tick ticks_allowed_ = kLongestSilence;
   bool in_first_batch_ = false;
+  bool in_doubt_ = false;  // Any tick of the course may have commanded nothing.
 };
 
 }  // namespace
 
 Result<> replay(io::Disk& disk, RowVisitor& visitor) {
-  return list_segments(disk).and_then(
+  return list_history(disk).and_then(
       [&](const std::vector<Segment>& segments) { return replay(disk, segments, visitor); });
 }
 

@@ -21,6 +21,7 @@ struct Segment {
   std::uint64_t number = 0;  // Rises by one in a folder, across boots.
   BootId boot{};
   std::uint64_t bytes = 0;
+  std::string missing_after;  // A sentence, if list_history() found a gap there.
 };
 
 // Like 0000000012-3f9a0c51d2e8b674.leashlog. An archive that is given two different files of one
@@ -28,7 +29,8 @@ struct Segment {
 std::string segment_name(std::uint64_t number, BootId boot, std::string_view variant = {});
 std::optional<Segment> parse_segment(const io::FileInfo& file);
 
-// Oldest first, with each boot's together. Other files are left out.
+// By number, with each boot's together: oldest first, on a robot's own disk. Other files are left
+// out. Readers want list_history().
 Result<std::vector<Segment>> list_segments(io::Disk& disk);
 
 }  // namespace leash::log

@@ -54,6 +54,7 @@ Result<> Writer::open_segment() {
     const Result<std::vector<Segment>> segments = list_segments(disk_);
     if (!segments) return tl::unexpected(segments.error());
     next_number_ = segments->empty() ? 1 : segments->back().number + 1;
+    if (!segments->empty()) previous_boot_ = segments->back().boot;
   }
   unproven_segment_ = segment_name(next_number_, boot_);
   Result<std::unique_ptr<io::File>> file = disk_.create(unproven_segment_);
@@ -66,6 +67,8 @@ Result<> Writer::open_segment() {
   opening.set_ticks_run(ticks_run_);
   opening.set_first_record(records_);
   *opening.mutable_recap() = in_force_.recap();
+  if (previous_boot_)
+    opening.mutable_recap()->set_previous_boot(static_cast<std::uint64_t>(*previous_boot_));
   return write(opening);
 }
 

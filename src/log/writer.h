@@ -3,6 +3,7 @@
 
 #include <cstdint>
 #include <memory>
+#include <optional>
 #include <string>
 
 #include "base/result.h"
@@ -36,6 +37,7 @@ class Writer {
 
   io::Disk& disk_;
   BootId boot_{};
+  std::optional<BootId> previous_boot_;
   std::uint64_t records_ = 0;
   Tick ticks_run_ = 0;
   RecapKeeper in_force_;

@@ -103,7 +103,7 @@ void Pilot::on_report(Instant now, const guard::Report& report) {
   forecast_.on_report(report);
   base_contact_.on_report(report);
   log_hindrance(now);
-  if (report.notable) log_report(now, report);
+  if (report.notable || logged_ == Logged::kAtRestOrSilent) log_report(now, report);
   // Only the next report says whether this tick's command left in time.
   feed_.set_ticks_run(report.tick);
   const bool room_again = order_owed_ && send_order(std::nullopt);
@@ -212,14 +212,16 @@ void Pilot::drop_candidate(Instant now, Refusal why) {
 
 void Pilot::log_report(Instant now, const guard::Report& report) {
   // Freezes of a robot that stands still are the one thing that can pile up while the disk is out.
-  // Without them the log says that it commanded zero on some ticks when it commanded nothing.
-  const bool dispensable = logged_ != Logged::kMoving && feed_.crowded();
-  if ((report.skipped > 0 || report.sent_late) && !dispensable) {
+  // One record then stands for them all, and leaves their ticks unconfirmed.
+  const bool thinning = logged_ != Logged::kMoving && feed_.crowded();
+  const auto covered = [&] { return thinning && logged_ == Logged::kAtRestOrSilent; };
+  if ((report.skipped > 0 || report.sent_late) && !covered()) {
     log::Record record = record_at(report.tick - report.skipped);
     record.mutable_missed()->set_ticks(report.skipped);
     record.mutable_missed()->set_sent_late(report.sent_late);
+    record.mutable_missed()->set_more_unlisted(thinning);
     feed_.add(std::move(record));
-    logged_ = Logged::kSilent;
+    logged_ = thinning ? Logged::kAtRestOrSilent : Logged::kSilent;
   }
   if (report.started) {
     log::Record record = record_at(report.tick);
@@ -229,7 +231,7 @@ void Pilot::log_report(Instant now, const guard::Report& report) {
   }
   if (report.cut != guard::Cut::kNone) feed_.add(brake_record(report.tick, report.cut));
   if (report.command && report.command->source == guard::Source::kStop &&
-      logged_ != Logged::kAtRest) {
+      logged_ != Logged::kAtRest && !covered()) {
     log::Record record = record_at(report.tick);
     record.mutable_rest();
     feed_.add(std::move(record));

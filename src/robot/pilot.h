@@ -100,7 +100,7 @@ class Pilot {
   };
 
   // What the records so far say that the motors are being told.
-  enum class Logged : std::uint8_t { kSilent, kMoving, kAtRest };
+  enum class Logged : std::uint8_t { kSilent, kMoving, kAtRest, kAtRestOrSilent };
 
   void advance(Instant now);
   void schedule_candidate(Instant now);

@@ -56,6 +56,12 @@ const Files& five_boots() {
 
 std::string name_of(std::uint64_t number) { return log::segment_name(number, BootId{number}); }
 
+Files segments_of(io::Disk& disk) {
+  Files files = files_of(disk);
+  std::erase_if(files, [](const auto& file) { return !log::parse_segment({file.first}); });
+  return files;
+}
+
 struct Site {
   Site() {
     for (const auto& [name, bytes] : five_boots()) put(robot, name, bytes);
@@ -67,8 +73,7 @@ struct Site {
   }
 
   void expect_nothing_lost() {
-    Files all = files_of(archive);
-    all.erase("incoming.part");
+    Files all = segments_of(archive);
     all.merge(files_of(robot));
     EXPECT_TRUE(all == five_boots());
   }
@@ -76,7 +81,7 @@ struct Site {
   void expect_finished() {
     Files sealed = five_boots();
     sealed.erase(name_of(5));
-    EXPECT_TRUE(files_of(archive) == sealed);
+    EXPECT_TRUE(segments_of(archive) == sealed);
     EXPECT_THAT(files_of(robot), ElementsAre(testing::Key(name_of(4)), testing::Key(name_of(5))));
   }
 
@@ -96,7 +101,7 @@ TEST(Archiving, CopiesWhatIsSealedAndDeletesWhatIsConfirmed) {
 TEST(Archiving, LosesNothingIfEitherSideLosesPowerAtAnyCallToItsDisk) {
   for (FlakyDisk Site::*side : {&Site::robot, &Site::archive}) {
     int cuts = 0;
-    for (int run = 0; run < 8 * 48; ++run) {
+    for (int run = 0; run < 8 * 72; ++run) {
       SCOPED_TRACE(run);
       Site site;
       Random random(run);
@@ -109,7 +114,7 @@ TEST(Archiving, LosesNothingIfEitherSideLosesPowerAtAnyCallToItsDisk) {
       site.expect_finished();
     }
     EXPECT_GE(cuts, 3 * 8);
-    EXPECT_LT(cuts, 8 * 48) << "the last calls were never reached";
+    EXPECT_LT(cuts, 8 * 72) << "the last calls were never reached";
   }
 }
 
@@ -168,7 +173,7 @@ TEST(Archiving, GoesOnPastAFileThatItCannotSend) {
   const std::string odd = log::segment_name(1, BootId{1}, "copy");
   put(site.robot, odd, "?");
   EXPECT_THAT(site.tend().error().message, HasSubstr("cannot archive " + odd));
-  EXPECT_EQ(files_of(site.archive).size(), 4);
+  EXPECT_EQ(segments_of(site.archive).size(), 4);
   EXPECT_TRUE(files_of(site.robot).contains(odd));
 }
 

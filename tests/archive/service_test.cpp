@@ -14,6 +14,7 @@
 #include "io/disk/posix_disk.h"
 #include "io/socket_address.h"
 #include "log/images.h"
+#include "log/manifest.h"
 #include "log/rig/drive.h"
 #include "log/rig/files.h"
 
@@ -57,7 +58,9 @@ class Archive : public testing::Test {
   void expect_archived(const std::string& folder) {
     log::rig::Files sealed = written;
     sealed.erase(std::prev(sealed.end()));
-    EXPECT_TRUE(files_of(*io::open_disk(config.folder / folder).value()) == sealed);
+    log::rig::Files stored = files_of(*io::open_disk(config.folder / folder).value());
+    EXPECT_EQ(stored.erase(log::kManifestName), 1);
+    EXPECT_TRUE(stored == sealed);
   }
 
   log::rig::ScratchFolder scratch;

@@ -34,6 +34,27 @@ TEST_P(Durability, AfterACleanExitEveryTickIsConfirmed) {
   }
 }
 
+TEST_P(Durability, FreezesWhileTheDiskIsFullConfirmNothingThatWasNotSent) {
+  io::MemoryDisk disk;
+  rig::Drive drive(disk, options(1));
+  drive.run(3s);
+  disk.set_full(true);
+  for (int freezes = 0; freezes < 300; ++freezes) {
+    drive.run(80ms);
+    drive.freeze(70ms);
+  }
+  disk.set_full(false);
+  const Tick mended = drive.tick();
+  drive.run(5s);
+  drive.shut_down();
+
+  Replayed log(disk);
+  expect_each_command_logged(log.boots[1], drive);
+  EXPECT_GT(driven_ticks(drive, mended), 10);
+  EXPECT_TRUE(log.boots[1].candidates.upper_bound(mended + 20) == log.boots[1].candidates.end());
+  EXPECT_THAT(log.damage, IsEmpty());
+}
+
 TEST_P(Durability, PowerLossAtEachCallToTheDiskLosesNoCommand) {
   int torn = 0;
   int cut_while_moving = 0;

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "log/history.h"
 #include "log/inspect/words.h"
 
 namespace leash::log {
@@ -15,7 +16,7 @@ constexpr std::size_t kAnchorsKept = 8;
 Result<> DatedVisitor::replay_window(Window window) {
   window_ = window;
   if (window.is_all()) {
-    return list_segments(disk_).and_then([&](const auto& all) { return replay_all_of(all); });
+    return list_history(disk_).and_then([&](const auto& all) { return replay_all_of(all); });
   }
   return survey(disk_).and_then([&](const std::vector<SurveyedBoot>& boots) {
     Result<> read;
@@ -62,7 +63,7 @@ void DatedVisitor::begin(const Boot& boot) {
     return std::find_if(segments_.begin(), segments_.end(),
                         [&](const Segment& segment) { return segment.boot == BootId{boot.id()}; });
   };
-  if (find() == segments_.end()) segments_ = list_segments(disk_).value_or(segments_);
+  if (find() == segments_.end()) segments_ = list_history(disk_).value_or(segments_);
   if (find() == segments_.end()) return;
   if (const When zero = read_opening(disk_, *find()).tick_zero) tick_zeros_[0] = *zero;
 }

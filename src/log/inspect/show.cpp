@@ -1,3 +1,4 @@
+#include "log/history.h"
 #include "log/inspect/dated.h"
 #include "log/inspect/inspect.h"
 #include "log/inspect/wall_time.h"
@@ -44,7 +45,7 @@ Result<Findings> show(io::Disk& disk, Window window, std::ostream& out) {
 Result<Findings> follow(io::Disk& disk, const std::function<bool()>& wait, std::ostream& out) {
   Printer printer(disk, out);
   Reader reader(disk, printer);
-  Result<> read = list_segments(disk).and_then([&](const std::vector<Segment>& segments) {
+  Result<> read = list_history(disk).and_then([&](const std::vector<Segment>& segments) {
     if (segments.empty()) return Result<>();
     const Ending ending = read_ending(disk, segments.back());
     if (const When zero = ending.tick_zero) {

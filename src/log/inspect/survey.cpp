@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "log/history.h"
+
 namespace leash::log {
 namespace {
 
@@ -50,7 +52,7 @@ std::span<const Segment> SurveyedBoot::covering(Window window) const {
 }
 
 Result<std::vector<SurveyedBoot>> survey(io::Disk& disk) {
-  return list_segments(disk).map([&](const std::vector<Segment>& segments) {
+  return list_history(disk).map([&](const std::vector<Segment>& segments) {
     std::vector<SurveyedBoot> boots;
     for (const Segment& segment : segments) {
       if (boots.empty() || boots.back().segments.back().boot != segment.boot) boots.emplace_back();

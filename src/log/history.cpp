@@ -1,0 +1,149 @@
+#include "log/history.h"
+
+#include <algorithm>
+#include <iterator>
+#include <map>
+
+#include "log/manifest.h"
+#include "log/outline.h"
+
+namespace leash::log {
+namespace {
+
+// A clock that shows less has not been set since the power came on.
+constexpr WallTime kEarliestTime{std::chrono::years(50)};
+
+// Segments that are known to have been written in this order.
+struct Chain {
+  std::vector<Segment> segments;
+  std::optional<WallTime> latest;
+  std::optional<BootId> previous_boot;
+
+  [[nodiscard]] std::uint64_t first() const { return segments.front().number; }
+  [[nodiscard]] std::uint64_t last() const { return segments.back().number; }
+};
+
+std::vector<Chain> boots_of(io::Disk& disk, std::vector<Segment> segments) {
+  std::vector<Chain> boots;
+  for (Segment& segment : segments) {
+    if (boots.empty() || boots.back().segments.back().boot != segment.boot) boots.emplace_back();
+    boots.back().segments.push_back(std::move(segment));
+  }
+  for (Chain& boot : boots) {
+    for (auto last = boot.segments.rbegin(); last != boot.segments.rend(); ++last) {
+      const Opening opening = read_opening(disk, *last);
+      if (!opening.tick || !opening.tick_zero) continue;
+      const WallTime time = *opening.tick_zero + *opening.tick * kTickPeriod;
+      if (time >= kEarliestTime) boot.latest = time;
+      boot.previous_boot = opening.previous_boot;
+      break;
+    }
+  }
+  return boots;
+}
+
+// A boot follows the one that it names. If it names none, it follows the one whose numbers it
+// continues, unless a number that two boots share shows that the disk was replaced.
+std::vector<Chain> join(std::vector<Chain> boots) {
+  std::map<std::uint64_t, BootId> owners;
+  bool one_disk = true;
+  for (const Chain& boot : boots) {
+    for (const Segment& segment : boot.segments) {
+      one_disk &= owners.try_emplace(segment.number, segment.boot).first->second == segment.boot;
+    }
+  }
+  std::vector<Chain> chains;
+  std::map<BootId, std::size_t> ending_with;
+  for (Chain& boot : boots) {
+    std::optional<BootId> previous = boot.previous_boot;
+    if (!previous && one_disk && owners.contains(boot.first() - 1)) {
+      previous = owners.at(boot.first() - 1);
+    }
+    const auto end = ending_with.extract(previous.value_or(boot.segments.front().boot));
+    const std::size_t place = end ? end.mapped() : chains.size();
+    ending_with[boot.segments.front().boot] = place;
+    if (place == chains.size()) chains.push_back({.previous_boot = boot.previous_boot});
+    chains[place].latest = std::max(chains[place].latest, boot.latest);
+    std::ranges::move(boot.segments, std::back_inserter(chains[place].segments));
+  }
+  return chains;
+}
+
+// How much has to be explained if `next` came straight after `chain`.
+int oddness(const Chain& chain, const Chain& next) {
+  if (next.first() == chain.last() + 1) return 0;
+  if (next.first() == 1) return 2;
+  return next.first() > chain.last() ? 1 : 3;
+}
+
+// Those with no time go where their numbers fit best.
+std::vector<Chain> in_order(std::vector<Chain> chains) {
+  const auto undated = std::ranges::stable_partition(
+      chains, [](const Chain& one) { return one.latest.has_value(); });
+  std::vector<Chain> ordered(std::make_move_iterator(chains.begin()),
+                             std::make_move_iterator(undated.begin()));
+  std::ranges::stable_sort(ordered, {}, &Chain::latest);
+  for (Chain& chain : undated) {
+    auto best = ordered.begin();
+    int least = ordered.empty() ? 0 : oddness(chain, ordered.front());
+    for (auto before = ordered.begin(); before != ordered.end(); ++before) {
+      const auto after = std::next(before);
+      int added = oddness(*before, chain);
+      if (after != ordered.end()) added += oddness(chain, *after) - oddness(*before, *after);
+      if (added > least) continue;
+      least = added;
+      best = after;
+    }
+    ordered.insert(best, std::move(chain));
+  }
+  return ordered;
+}
+
+std::string missing_between(const Segment& segment, const Segment& next) {
+  if (next.number > segment.number + 1) {
+    return fmt::format("segments {} to {} are missing", segment.number + 1, next.number - 1);
+  }
+  if (next.boot == segment.boot || next.number > segment.number || next.number <= 1) return {};
+  return fmt::format("segments 1 to {} of the robot's next disk are missing", next.number - 1);
+}
+
+// Nothing in a log shows that its last segments are gone, but an archive lists what it took.
+void check_manifest(const Manifest& manifest, std::vector<Segment>& history) {
+  std::map<BootId, Segment*> last_of;
+  for (Segment& segment : history) last_of[segment.boot] = &segment;
+  Segment* before = nullptr;
+  for (const Manifest::Entry& entry : manifest.entries()) {
+    const auto held = last_of.find(entry.boot);
+    if (held != last_of.end()) before = held->second;
+    const std::uint64_t first = held != last_of.end() ? before->number + 1 : entry.first;
+    if (before == nullptr || first > entry.last || !before->missing_after.empty()) continue;
+    before->missing_after =
+        fmt::format("segments {} to {} of boot {:016x} were archived, and are missing", first,
+                    entry.last, static_cast<std::uint64_t>(entry.boot));
+  }
+}
+
+}  // namespace
+
+Result<std::vector<Segment>> list_history(io::Disk& disk) {
+  return list_segments(disk).and_then([&](std::vector<Segment> segments) {
+    std::vector<Segment> history;
+    for (Chain& chain : in_order(join(boots_of(disk, std::move(segments))))) {
+      if (!history.empty() && chain.previous_boot && chain.previous_boot != history.back().boot) {
+        history.back().missing_after = fmt::format(
+            "boot {:016x} is missing", static_cast<std::uint64_t>(*chain.previous_boot));
+      }
+      std::ranges::move(chain.segments, std::back_inserter(history));
+    }
+    for (std::size_t i = 1; i < history.size(); ++i) {
+      std::string missing = missing_between(history[i - 1], history[i]);
+      if (!missing.empty()) history[i - 1].missing_after = std::move(missing);
+    }
+    return Manifest::read(disk).map([&](const Manifest& manifest) {
+      check_manifest(manifest, history);
+      return std::move(history);
+    });
+  });
+}
+
+}  // namespace leash::log

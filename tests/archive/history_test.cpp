@@ -1,0 +1,142 @@
+// An archive's folder for a robot whose disk was replaced, and what a reader makes of it.
+#include "log/history.h"
+
+#include <gmock/gmock.h>
+
+#include <set>
+
+#include "archive/intake.h"
+#include "io/disk/memory_disk.h"
+#include "log/block.h"
+#include "log/reader.h"
+#include "log/rig/drive.h"
+#include "log/rig/files.h"
+
+namespace leash::archive {
+namespace {
+
+// As the first release wrote it.
+std::string without_previous_boot(io::Disk& disk, const std::string& name) {
+  std::string bytes;
+  log::BlockScanner scanner(disk, name, 0);
+  while (const std::optional<log::Block> block = scanner.next().value()) {
+    log::Batch batch;
+    EXPECT_TRUE(batch.ParseFromString(std::string(block->payload.value_or("?"))));
+    if (batch.has_recap()) batch.mutable_recap()->clear_previous_boot();
+    bytes += log::encode_block(batch.SerializeAsString());
+  }
+  return bytes;
+}
+
+class ReplacedDisk : public testing::TestWithParam<bool> {
+ protected:
+  // A boot for each number, with that many segments. Ids fall, so names give no order.
+  void live(std::initializer_list<int> boots) {
+    io::MemoryDisk disk;
+    for (const int segments : boots) {
+      log::rig::Drive drive(disk, {.boot = next_boot--, .starts = clock});
+      drive.plan_every = 0;
+      drive.witnessed = false;
+      drive.run((segments - 1) * 11min + 1s);
+      drive.shut_down();
+      clock += clock_gain;
+    }
+    const log::rig::Files files = log::rig::files_of(disk);
+    for (const auto& [name, bytes] : files) {
+      written.emplace_back(name, GetParam() ? without_previous_boot(disk, name) : bytes);
+    }
+  }
+
+  void copy_by_hand() {
+    for (const auto& [name, bytes] : written) log::rig::put(folder, name, bytes);
+  }
+
+  void offer(const std::string& name, const std::string& bytes) {
+    io::MemoryDisk robot;
+    log::rig::put(robot, name, bytes);
+    Intake intake(folder, [](const std::string&) {});
+    Request request;
+    request.mutable_offer()->set_name(name);
+    request.mutable_offer()->set_bytes(bytes.size());
+    request.mutable_offer()->set_sha256(sha256_of(robot, name).value());
+    if (intake.take(request) == Reply::CONFIRMED) return;
+    request.set_piece(bytes);
+    EXPECT_EQ(intake.take(request), Reply::CONFIRMED);
+  }
+
+  // The damage, with these of `written` gone. What is left must come in order.
+  std::string damage_without(const std::set<std::size_t>& gone) {
+    std::vector<std::string> left;
+    for (std::size_t i = 0; i < written.size(); ++i) {
+      EXPECT_TRUE(folder.remove(written[i].first));
+      if (gone.contains(i)) continue;
+      log::rig::put(folder, written[i].first, written[i].second);
+      left.push_back(written[i].first);
+    }
+    std::vector<std::string> listed;
+    const std::vector<log::Segment> history = log::list_history(folder).value();
+    std::ranges::transform(history, std::back_inserter(listed), &log::Segment::name);
+    EXPECT_EQ(listed, left);
+    struct : log::Visitor {
+      void on_damage(const log::Damage& damage) override { all += damage.what + ";"; }
+      std::string all;
+    } reader;
+    EXPECT_TRUE(log::read(folder, reader));
+    return reader.all;
+  }
+
+  std::uint64_t next_boot = 99;
+  WallTime clock = log::rig::kAfternoon;
+  Duration clock_gain = 1h;
+  std::vector<std::pair<std::string, std::string>> written;
+  io::MemoryDisk folder;
+};
+INSTANTIATE_TEST_SUITE_P(ByTheFirstRelease, ReplacedDisk, testing::Bool());
+
+TEST_P(ReplacedDisk, ACopyByHandIsInOrderAndShowsEachGap) {
+  live({1, 3, 1});
+  live({2, 2, 2});
+  copy_by_hand();
+  EXPECT_EQ(damage_without({}), "");
+  EXPECT_EQ(damage_without({0, 1}), "") << "the oldest are deleted on purpose";
+  EXPECT_EQ(damage_without({1, 2, 3}), "segments 2 to 4 are missing;");
+  EXPECT_EQ(damage_without({2, 3}), "segments 3 to 4 are missing;");
+  EXPECT_EQ(damage_without({5, 6}), "segments 1 to 2 of the robot's next disk are missing;");
+  EXPECT_EQ(damage_without({7, 8}), "segments 3 to 4 are missing;");
+  EXPECT_EQ(damage_without({8}), "segments 4 to 4 are missing;");
+  EXPECT_EQ(damage_without({0, 1, 2, 3, 7, 8, 9, 10}), "");
+}
+
+TEST_P(ReplacedDisk, AnArchiveMissesAnySegmentButItsOldest) {
+  live({1, 2});
+  copy_by_hand();  // Before the archive kept a manifest.
+  live({3, 1, 2});
+  for (std::size_t i = 3; i < written.size(); ++i) offer(written[i].first, written[i].second);
+  EXPECT_EQ(damage_without({}), "");
+  EXPECT_EQ(damage_without({0}), "");
+  for (std::size_t first = 1; first < written.size(); ++first) {
+    std::set<std::size_t> gone;
+    for (std::size_t last = first; last < written.size(); ++last) {
+      gone.insert(last);
+      EXPECT_THAT(damage_without(gone), testing::HasSubstr("missing")) << first << " " << last;
+    }
+  }
+}
+
+TEST_P(ReplacedDisk, AClockThatIsWrongDoesNotReorderOneDisk) {
+  clock_gain = -24h;
+  live({1, 2, 1});
+  copy_by_hand();
+  EXPECT_EQ(damage_without({}), "");
+}
+
+TEST_P(ReplacedDisk, ABootThatLeftNoTimeGoesWhereItsNumberFits) {
+  live({1, 1, 1});
+  live({1, 1, 1});
+  written[4].second.clear();
+  copy_by_hand();
+  EXPECT_EQ(damage_without({}), "");
+}
+
+}  // namespace
+}  // namespace leash::archive
