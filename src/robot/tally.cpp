@@ -8,6 +8,7 @@ namespace leash::robot {
 void Tally::add(Instant tick_start, const guard::Report& report, bool wanting) {
   constexpr std::uint64_t kMetre = 1'000'000;
   missed_ticks += static_cast<std::uint64_t>(report.skipped);
+  ticks += 1 + static_cast<std::uint64_t>(report.skipped);
   if (wanting) ++wanting_ticks;
   if (!report.command) return;
   if (wanting && report.command->source == guard::Source::kPlan) ++fresh_ticks;

@@ -17,6 +17,7 @@ struct Tally {
   std::uint64_t advanced_um = 0;  // Under this instruction.
   Instant waiting_since;          // The instruction's start, or the last whole metre under it.
   std::complex<double> since_metre_m{};  // Ahead and to the left, as the robot now faces.
+  std::uint64_t ticks = 0;
   std::uint64_t wanting_ticks = 0;
   std::uint64_t fresh_ticks = 0;
   std::uint64_t missed_ticks = 0;

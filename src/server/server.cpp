@@ -253,6 +253,7 @@ class Server::Logic {
     offer.set_last_request(to.last_request);
     offer.set_model_version(view_.model_version);
     offer.set_serving(serving());
+    offer.set_leaving(drain_ends_ != kNever);
     slots_.describe(to.link(), offer);
   }
 
