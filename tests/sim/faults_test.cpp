@@ -44,6 +44,23 @@ TEST(Sim, TheLogDoesNotConfirmACommandThatLeftLate) {
   EXPECT_GT(run.report.verdict.unconfirmed_commands + run.report.verdict.discarded_commands, 0);
 }
 
+TEST(Sim, ARelayWithASlowProcessorServesFewerRobotsAndGoesOn) {
+  const auto metres_with = [](int cpu_factor) {
+    return Simulated(fmt::format(R"(
+      warmup_s = 10
+      duration_s = 10
+      limits = {{expire_after_ms = 1000}}
+      relays = {{count = 1, cpu_factor = {}}}
+      robots = [{{count = 40}}]
+      servers = [{{count = 40}}])",
+                                 cpu_factor))
+        .report.metres;
+  };
+  const double unhindered = metres_with(0);
+  EXPECT_GT(metres_with(1), 0.95 * unhindered);
+  EXPECT_LT(metres_with(100), 0.7 * unhindered);
+}
+
 class Stopping : public testing::TestWithParam<const char*> {};
 
 TEST_P(Stopping, TheFleetStandsAndThenDrivesAgain) {

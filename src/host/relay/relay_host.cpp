@@ -4,13 +4,9 @@
 
 #include "host/ask.h"
 #include "host/entropy.h"
+#include "host/relay/load_period.h"
 
 namespace leash::host {
-namespace {
-
-constexpr Duration kLoadPeriod = 250ms;
-
-}  // namespace
 
 RelayHost::RelayHost(io::Loop& loop, io::Socket& socket, io::Keyring keyring,
                      const relay::Options& options, io::SecureNetwork::Warn warn)

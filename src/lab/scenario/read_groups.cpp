@@ -150,6 +150,7 @@ class GroupReader {
                       std::size_t group, const std::vector<Duration>& starts) {
     const double offset_s = to_seconds(table.duration("clock_offset_ms", 50ms, {0, 3'600'000}));
     const double drift_ppm = table.number("clock_drift_ppm", 100, {0, 10'000});
+    const double cpu_factor = table.number("cpu_factor", 1, {0, 1'000});
     std::vector<Node>& nodes = scenario_.nodes;
     const auto first = static_cast<NodeIndex>(nodes.size());
     if (first + starts.size() > kMaxNodes) {
@@ -162,6 +163,7 @@ class GroupReader {
       Random random(stable_hash("clock", node.seed));
       node.clock.offset = from_seconds(random.uniform(-offset_s, offset_s));
       node.clock.drift_ppb = std::llround(random.uniform(-drift_ppm, drift_ppm) * 1e3);
+      node.cpu_factor = cpu_factor;
       nodes.push_back(std::move(node));
     }
     return {first, static_cast<NodeIndex>(nodes.size())};

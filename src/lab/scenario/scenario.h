@@ -96,6 +96,7 @@ struct Node {
   Duration start_at{};
   std::uint64_t seed = 0;  // From the scenario's seed and the name alone.
   SkewedClock clock;
+  double cpu_factor = 1;  // The simulated processor takes this many times as long as a usual one.
 };
 
 struct Scenario {

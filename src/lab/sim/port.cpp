@@ -4,6 +4,7 @@
 #include <array>
 #include <utility>
 
+#include "io/backlog.h"
 #include "lab/world/conditions.h"
 
 namespace leash::sim {
@@ -15,6 +16,7 @@ constexpr int kLastFlight = 5;  // Three round trips, the first for a cookie.
 // How long each attempt waits for a reply, as in io::Dialler.
 constexpr std::array<Duration, 4> kPatience{150ms, 300ms, 600ms, 1s};
 constexpr std::uint64_t kReplayWindow = 64;
+constexpr std::uint32_t kMaxOvertaken = 44;  // Leaves room in that window, as io::Backlog does.
 constexpr std::size_t kHeaderBytes = 37 + 8 + 20;
 constexpr std::size_t kSocketBufferBytes = 8 << 20;
 constexpr std::size_t kBufferBytesPerPacket = 700;  // The kernel's own bookkeeping.
@@ -27,6 +29,16 @@ std::int64_t wire_bytes(std::string_view burst) {
   return static_cast<std::int64_t>(burst.size() + datagrams_in(burst) * kHeaderBytes);
 }
 
+std::size_t buffer_bytes(const Packet& packet) {
+  return packet.bytes.size() + datagrams_in(packet.bytes) * kBufferBytesPerPacket;
+}
+
+// Pieces of a large message, or a dialler's first flight.
+bool can_wait(const Packet& packet) {
+  return packet.kind == Packet::Kind::kFlight ? packet.flight == 0
+                                              : packet.bytes.size() >= kMaxDatagramBytes;
+}
+
 wire::Identity identity_of(const lab::Scenario& scenario, NodeIndex index) {
   const lab::Node& node = scenario.nodes[index];
   const bool is_robot = node.role == wire::Role::kRobot;
@@ -35,13 +47,15 @@ wire::Identity identity_of(const lab::Scenario& scenario, NodeIndex index) {
 
 }  // namespace
 
-Port::Port(const lab::Scenario& scenario, NodeIndex node, const Agenda& agenda, Fabric& fabric)
+Port::Port(const lab::Scenario& scenario, NodeIndex node, Agenda& agenda, Fabric& fabric)
     : scenario_(scenario),
       node_(node),
       agenda_(agenda),
       fabric_(fabric),
       clock_(scenario.nodes[node].clock),
-      random_(stable_hash("port", scenario.nodes[node].seed)) {
+      processor_(scenario.nodes[node].cpu_factor),
+      random_(stable_hash("port", scenario.nodes[node].seed)),
+      processor_free_(agenda, [this] { serve_queues(); }) {
   fabric.attach(node, *this);
 }
 
@@ -49,12 +63,17 @@ void Port::shut() {
   tenant_ = nullptr;
   for (Link& link : links_) link.state = Link::State::kClosed;
   accepted_.clear();
+  urgent_.clear();
+  backlog_.clear();
+  waiting_ = urgent_bytes_ = 0;
+  processor_.reset(agenda_.now());
   release();
 }
 
 void Port::release() {
   holding_ = false;
   held_bytes_ = 0;
+  if (waiting_ > 0) processor_free_.set(processor_.free_at());
   for (Packet& packet : std::exchange(held_, {})) arrive(std::move(packet));
 }
 
@@ -67,17 +86,64 @@ void Port::sever(wire::Node& logic, LinkId link) {
 void Port::arrive(Packet packet) {
   if (tenant_ == nullptr) return;
   if (holding_) {
-    held_bytes_ += packet.bytes.size() + datagrams_in(packet.bytes) * kBufferBytesPerPacket;
+    held_bytes_ += buffer_bytes(packet);
     if (held_bytes_ <= kSocketBufferBytes || packet.kind == Packet::Kind::kRedial) {
       held_.push_back(std::move(packet));
     }
-  } else if (packet.kind == Packet::Kind::kData) {
-    receive(packet);
-  } else if (packet.kind == Packet::Kind::kFlight && packet.flight % 2 == 0) {
-    answer_dialler(packet);
+  } else if (waiting_ > 0 || agenda_.now() < processor_.free_at()) {
+    queue(std::move(packet));
   } else {
-    continue_dialling(packet);
+    handle(packet);
   }
+}
+
+void Port::queue(Packet packet) {
+  Link* link = packet.kind == Packet::Kind::kData ? find(packet.link) : nullptr;
+  if (can_wait(packet) || (link != nullptr && link->backlog > kMaxOvertaken)) {
+    if (link != nullptr) link->backlog += datagrams_in(packet.bytes);
+    backlog_.push_back({agenda_.now(), std::move(packet)});
+  } else if (urgent_bytes_ + buffer_bytes(packet) <= kSocketBufferBytes) {
+    urgent_bytes_ += buffer_bytes(packet);
+    urgent_.push_back(std::move(packet));
+  } else {
+    return;
+  }
+  if (++waiting_ == 1) processor_free_.set(processor_.free_at());
+}
+
+void Port::serve_queues() {
+  while (waiting_ > 0 && !holding_) {
+    if (agenda_.now() < processor_.free_at()) return processor_free_.set(processor_.free_at());
+    if (!urgent_.empty()) {
+      const Packet packet = std::move(urgent_.front());
+      urgent_.pop_front();
+      urgent_bytes_ -= buffer_bytes(packet);
+      --waiting_;
+      handle(packet);
+    } else if (agenda_.now() - backlog_.front().since <= io::Backlog::kMaxWait) {
+      handle(pop_backlog());
+    } else {
+      while (!backlog_.empty()) {
+        if (const Packet packet = pop_backlog(); !can_wait(packet)) handle(packet);
+      }
+    }
+  }
+}
+
+Packet Port::pop_backlog() {
+  Packet packet = std::move(backlog_.front().packet);
+  backlog_.pop_front();
+  --waiting_;
+  Link* link = packet.kind == Packet::Kind::kData ? find(packet.link) : nullptr;
+  if (link != nullptr) link->backlog -= datagrams_in(packet.bytes);
+  return packet;
+}
+
+void Port::handle(const Packet& packet) {
+  if (packet.kind == Packet::Kind::kData) return receive(packet);
+  if (packet.kind == Packet::Kind::kRedial) return continue_dialling(packet);
+  processor_.shake_hands(agenda_.now());
+  packet.flight % 2 == 0 ? answer_dialler(packet) : continue_dialling(packet);
 }
 
 LinkId Port::dial(const std::string& address) {
@@ -98,6 +164,7 @@ void Port::send(LinkId link, std::string_view bytes) {
   const std::size_t count = datagrams_in(bytes);
   const std::uint64_t first = std::exchange(open->sent, open->sent + count);
   sent_bytes_ += wire_bytes(bytes);
+  const Duration leaves_in = processor_.handle(agenda_.now(), count);
   const auto quality = lab::link_quality(scenario_, node_, open->peer, agenda_.now());
   if (!quality) return;
 
@@ -105,7 +172,7 @@ void Port::send(LinkId link, std::string_view bytes) {
     if (from == to) return;
     const auto run = bytes.substr(from * kMaxDatagramBytes, (to - from) * kMaxDatagramBytes);
     fabric_.post(
-        delay,
+        leaves_in + delay,
         {.to = open->peer, .link = open->far, .sequence = first + from, .bytes = std::string(run)});
   };
   const Duration delay = draw_delay(*quality);
@@ -134,6 +201,7 @@ Port::Link* Port::find(LinkId link) {
 
 void Port::receive(const Packet& packet) {
   received_bytes_ += wire_bytes(packet.bytes);
+  processor_.handle(agenda_.now(), datagrams_in(packet.bytes));
   Link* link = find(packet.link);
   if (link == nullptr) return;
   const NodeIndex peer = link->peer;

@@ -4,6 +4,7 @@
 
 #include <cstddef>
 #include <cstdint>
+#include <deque>
 #include <string>
 #include <string_view>
 #include <unordered_map>
@@ -13,6 +14,7 @@
 #include "lab/scenario/scenario.h"
 #include "lab/sim/agenda.h"
 #include "lab/sim/fabric.h"
+#include "lab/sim/processor.h"
 #include "wire/network.h"
 
 namespace leash::sim {
@@ -29,7 +31,7 @@ class Tenant {
 
 class Port final : public wire::Network {
  public:
-  Port(const lab::Scenario& scenario, NodeIndex node, const Agenda& agenda, Fabric& fabric);
+  Port(const lab::Scenario& scenario, NodeIndex node, Agenda& agenda, Fabric& fabric);
   Port(const Port&) = delete;
   Port& operator=(const Port&) = delete;
 
@@ -47,6 +49,8 @@ class Port final : public wire::Network {
   void close(LinkId link) override;
   void send(LinkId link, std::string_view bytes) override;
 
+  // Of the time since the last call.
+  double take_busy_share() { return processor_.take_busy_share(agenda_.now()); }
   // The link on which the newest datagram came.
   [[nodiscard]] LinkId last_heard() const { return last_heard_; }
   // With the headers of DTLS, UDP and IP.
@@ -63,12 +67,22 @@ class Port final : public wire::Network {
     std::uint64_t sent = 0;
     std::uint64_t newest = 0;    // The highest sequence number received.
     std::uint32_t attempts = 0;  // At a handshake.
+    std::uint32_t backlog = 0;   // Its datagrams in `backlog_`.
     Duration redial_at{};
+  };
+
+  struct Waiting {
+    Duration since;
+    Packet packet;
   };
 
   LinkId add(const Link& link);
   // Null unless it is open. Valid until the next add().
   Link* find(LinkId link);
+  void queue(Packet packet);
+  void serve_queues();
+  Packet pop_backlog();
+  void handle(const Packet& packet);
   void receive(const Packet& packet);
   void answer_dialler(const Packet& packet);
   void continue_dialling(const Packet& packet);
@@ -87,11 +101,18 @@ class Port final : public wire::Network {
   std::vector<Link> links_{1};  // Indexed by LinkId.
   LinkId last_heard_{};
   bool holding_ = false;
+  Processor processor_;
+  std::size_t waiting_ = 0;  // In both queues.
   Random random_;
   std::int64_t sent_bytes_ = 0;
   std::int64_t received_bytes_ = 0;
   std::vector<Packet> held_;
   std::size_t held_bytes_ = 0;
+  // While the processor is busy. As in io::Backlog, frames and hellos wait for all the rest.
+  std::deque<Packet> urgent_;
+  std::size_t urgent_bytes_ = 0;
+  std::deque<Waiting> backlog_;
+  Reminder processor_free_;
   std::unordered_map<NodeIndex, LinkId> accepted_;  // The link that each dialler has up.
 };
 

@@ -20,11 +20,13 @@ class RelayMachine final : public Machine {
   void drain() override { relay_->drain(now()); }
   [[nodiscard]] bool drained() const override { return relay_->drained(); }
 
+  void report_load();
   void make_mischief();
   void record(const wire::Plan& plan);
 
   Misbehaviour misbehaviour_{port_, stable_hash("misbehaviour", node_.seed),
                              [this](const wire::Plan& plan) { record(plan); }};
+  Timer load_timer_{*this, [this] { report_load(); }};
   Timer mischief_timer_{*this, [this] { make_mischief(); }};
   std::optional<relay::Relay> relay_;
 };

@@ -1,0 +1,67 @@
+// The core that runs a node's network thread. Work takes time, and what arrives meanwhile waits.
+#pragma once
+
+#include <algorithm>
+#include <chrono>
+#include <cstddef>
+#include <cstdint>
+#include <utility>
+
+#include "guard/units.h"
+
+namespace leash::sim {
+
+// Times are on the run's clock. The costs are fitted to the measured relay in docs/relay-cost.md.
+class Processor {
+ public:
+  // It takes `factor` times as long over everything.
+  explicit Processor(double factor) : factor_(factor) {}
+
+  // A message is received or sent. Returns how long it is until that is done.
+  Duration handle(Duration now, std::size_t datagrams) {
+    return spend(now, kPerMessage + static_cast<std::int64_t>(datagrams) * kPerDatagram);
+  }
+  void shake_hands(Duration now) { spend(now, kPerFlight); }
+
+  [[nodiscard]] Duration free_at() const { return std::chrono::floor<Duration>(free_at_); }
+
+  // Since the last call.
+  double take_busy_share(Duration now) {
+    const Fine ahead = std::max<Fine>(free_at_ - now, 0ns);
+    const Fine busy = std::exchange(busy_, ahead) - ahead;
+    const Fine span = now - std::exchange(measured_from_, now);
+    return busy >= span ? 1 : static_cast<double>(busy.count()) / static_cast<double>(span.count());
+  }
+
+  // Its process has ended, with whatever it had left to do.
+  void reset(Duration now) {
+    free_at_ = measured_from_ = now;
+    busy_ = {};
+  }
+
+ private:
+  using Fine = std::chrono::nanoseconds;
+
+  static constexpr Fine kPerWake = 45us;
+  static constexpr Fine kPerMessage = 12us;
+  static constexpr Fine kPerDatagram = 600ns;
+  static constexpr Fine kPerFlight = 100us;
+
+  Duration spend(Duration now, Fine cost) {
+    if (now > free_at_) {
+      free_at_ = now;
+      cost += kPerWake;
+    }
+    const Fine takes(static_cast<std::int64_t>(factor_ * static_cast<double>(cost.count())));
+    free_at_ += takes;
+    busy_ += takes;
+    return free_at() - now;
+  }
+
+  double factor_;
+  Fine free_at_{};
+  Fine busy_{};
+  Duration measured_from_{};
+};
+
+}  // namespace leash::sim
