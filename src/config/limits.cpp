@@ -9,10 +9,11 @@ namespace {
 
 // These only keep the values within their integers. The guard judges them.
 constexpr Range kRate{0.001, 1'000};
+constexpr Range kDistance{0, 1'000};
 constexpr Range kAgeMs{1, 60'000};
 
-void read_micro(Table& table, std::string_view key, std::int32_t& value) {
-  value = static_cast<std::int32_t>(std::lround(table.number(key, value / 1e6, kRate) * 1e6));
+void read_micro(Table& table, std::string_view key, std::int32_t& value, Range range = kRate) {
+  value = static_cast<std::int32_t>(std::lround(table.number(key, value / 1e6, range) * 1e6));
 }
 
 // Either key may be the one that was written, and either can mend it.
@@ -38,6 +39,7 @@ guard::Limits read_limits(Table table, Duration base_timeout) {
   read_micro(table, "max_turn_rate", limits.angular.max_per_s);
   read_micro(table, "max_turn_accel", limits.angular.accel_per_s2);
   read_micro(table, "turn_brake", limits.angular.brake_per_s2);
+  read_micro(table, "stop_within_m", limits.stop_within_um, kDistance);
   const auto bad = guard::find_bad_limit(limits);
   if (bad && bad->key == "brake") {
     refuse_weak_brake(table, "max_speed", bad->key, limits.linear);

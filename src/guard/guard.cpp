@@ -14,6 +14,8 @@ namespace {
 constexpr Duration kLapseAllowed = 2ms;
 // The same for a freeze after that check, and for a brake: under one tick of the base's own ramp.
 constexpr Duration kLapseBridged = 19ms;
+// After a freeze in an eased stop, the base's own ramp would use up the very last of kStopWithin.
+constexpr Duration kEasedMargin = 1ms;
 
 }  // namespace
 
@@ -37,7 +39,7 @@ Report Guard::tick(Instant now, Senses senses) {
   const bool froze = report.skipped > 0 || report.sent_late;
   if (froze) {
     silent_ = true;
-    brake_tick_ = 0;
+    ramp_tick_ = 0;
   }
   const bool resumes =
       silent_ && senses.base_at_rest && now >= lapses_at_ + time_to_stop(limits_, last_.velocity);
@@ -78,7 +80,7 @@ void Guard::start_due_schedule(Instant now, Report& report) {
       if (!report.refused) report.refused = refusal;
     } else {
       running_ = *schedule;
-      brake_tick_ = running_.brake_tick;
+      ramp_tick_ = running_.eased ? running_.rest_tick : running_.brake_tick;
       report.started = true;
     }
     schedule.reset();
@@ -101,22 +103,23 @@ std::optional<Refusal> Guard::check(const Schedule& schedule, Instant now,
 }
 
 void Guard::cut_lease(Report& report) {
-  if (report.tick >= brake_tick_) return;
+  if (report.tick >= ramp_tick_) return;
   if (running_.instruction != instruction_) report.cut = Cut::kNewInstruction;
   if (shut_down_) report.cut = Cut::kShutdown;
   if (report.local_stop) report.cut = Cut::kLocalStop;
-  if (report.cut != Cut::kNone) brake_tick_ = report.tick;
+  if (report.cut != Cut::kNone) ramp_tick_ = report.tick;
 }
 
 Command Guard::next_command(Tick tick) const {
   const Instant deadline = grid_.start_of(tick) + kCommandLife;
-  if (tick < brake_tick_) {
+  if (tick < std::min(running_.brake_tick, ramp_tick_)) {
     return {tick, running_.at(tick), Source::kPlan, running_.frame,
             std::min(deadline, running_.expires)};
   }
-  const Velocity slower = brake(limits_, last_.velocity);
-  if (slower != Velocity{}) return {tick, slower, Source::kBrake, running_.frame, deadline};
-  return {tick, Velocity{}, Source::kStop, FrameNumber{}, deadline};
+  const Velocity slower = tick < ramp_tick_ ? running_.at(tick) : brake(limits_, last_.velocity);
+  if (slower == Velocity{}) return {tick, slower, Source::kStop, FrameNumber{}, deadline};
+  const Instant valid_until = running_.eased ? deadline - kEasedMargin : deadline;
+  return {tick, slower, Source::kBrake, running_.frame, valid_until};
 }
 
 // The board can freeze between any check and the write to the motors, so what was checked against

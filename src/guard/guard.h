@@ -48,7 +48,7 @@ struct Command {
   Instant accept_by = valid_until;
 };
 
-// Why a lease ended before its time.
+// Why a lease, or its eased tail, gave way to the full brake.
 enum class Cut : std::uint8_t { kNone, kLocalStop, kNewInstruction, kShutdown };
 
 // What one tick did.
@@ -100,7 +100,7 @@ class Guard {
   InstructionId instruction_{};
   std::array<std::optional<Schedule>, kMaxPending> pending_{};  // Newest first.
   Schedule running_;                                            // The last one to start.
-  Tick brake_tick_ = 0;  // The first tick on which it does not drive.
+  Tick ramp_tick_ = 0;  // From this tick it gives no commands, and the brake is full on.
   Command last_;
   Instant lapses_at_ = Instant::min();  // When the base gives up on `last_`.
   Tick next_tick_ = 0;

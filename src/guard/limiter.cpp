@@ -24,7 +24,37 @@ std::int32_t step(const AxisLimits& axis, std::int64_t from, std::int64_t target
 
 Duration time_to_stop(const AxisLimits& axis, std::int64_t from) {
   const std::int64_t fall = per_tick(axis.brake_per_s2);
-  return (std::max(from, -from) * kTickPeriod + Duration(fall - 1)) / fall;
+  return (magnitude(from) * kTickPeriod + Duration(fall - 1)) / fall;
+}
+
+std::int32_t ease(const AxisLimits& axis, std::int64_t from, std::int64_t easing, Tick nth) {
+  const std::int64_t fall = std::min(easing * nth, per_tick(axis.brake_per_s2));
+  return static_cast<std::int32_t>(from - std::clamp(from, -fall, fall));
+}
+
+// The tick on which an eased stop must command zero, for a freeze in mid-stop still to end in time.
+// A base that only knows a timeout starts counting late if the command was late.
+Tick eased_ticks(const Limits& limits) {
+  if (limits.base_timeout > 0ms) return (kStopWithin - limits.base_timeout) / kTickPeriod;
+  return kMaxRamp / kTickPeriod + 1;
+}
+
+// By bisection. The full rate if nothing less stops the axis in `ticks`, and `within` that far.
+std::int32_t least_easing(const AxisLimits& axis, std::int32_t from, Tick ticks,
+                          std::int64_t within) {
+  std::int64_t too_little = 0;
+  std::int64_t enough = per_tick(axis.brake_per_s2);
+  while (enough - too_little > 1) {
+    const std::int64_t easing = (too_little + enough) / 2;
+    std::int32_t speed = from;
+    std::int64_t sum = 0;
+    for (Tick nth = 1; nth <= ticks; ++nth) {
+      speed = ease(axis, speed, easing, nth);
+      sum += magnitude(speed);
+    }
+    (speed == 0 && sum <= within * kTicksPerSecond ? enough : too_little) = easing;
+  }
+  return static_cast<std::int32_t>(enough);
 }
 
 }  // namespace
@@ -32,6 +62,22 @@ Duration time_to_stop(const AxisLimits& axis, std::int64_t from) {
 Velocity step_toward(const Limits& limits, Velocity from, Velocity target) {
   return {step(limits.linear, from.linear_um_s, target.linear_um_s),
           step(limits.angular, from.angular_urad_s, target.angular_urad_s)};
+}
+
+Easing easing_from(const Limits& limits, Velocity from) {
+  const Easing full{limits.linear.brake_per_s2 / kTicksPerSecond,
+                    limits.angular.brake_per_s2 / kTicksPerSecond};
+  if (limits.stop_within_um == 0) return full;
+  const Tick ticks = eased_ticks(limits);
+  const auto linear = least_easing(limits.linear, from.linear_um_s, ticks, limits.stop_within_um);
+  if (linear == full.linear_um_s) return full;
+  constexpr std::int64_t kAnyAngle = INT32_MAX;
+  return {linear, least_easing(limits.angular, from.angular_urad_s, ticks, kAnyAngle)};
+}
+
+Velocity ease(const Limits& limits, Velocity from, Easing easing, Tick nth) {
+  return {ease(limits.linear, from.linear_um_s, easing.linear_um_s, nth),
+          ease(limits.angular, from.angular_urad_s, easing.angular_urad_s, nth)};
 }
 
 Duration time_to_stop(const Limits& limits, Velocity from) {

@@ -1,4 +1,4 @@
-// The acceleration envelope. Every command that moves a motor comes out of step_toward().
+// The acceleration envelope. Every command that moves a motor comes out of this file.
 #pragma once
 
 #include "guard/limits.h"
@@ -12,6 +12,15 @@ Velocity step_toward(const Limits& limits, Velocity from, Velocity target);
 
 // One tick of braking at the full rate. It ends at exactly zero.
 inline Velocity brake(const Limits& limits, Velocity from) { return step_toward(limits, from, {}); }
+
+// By how much more each axis slows on each tick of a stop than on the tick before.
+using Easing = Velocity;
+
+// For a lease that ends at `from`: the gentlest that stops in time and within `stop_within_um`.
+// It is the full rate at once if stops are not eased, or if nothing gentler would do.
+Easing easing_from(const Limits& limits, Velocity from);
+// Tick `nth` of such a stop, from 1. Neither axis slows faster than its brake rate.
+Velocity ease(const Limits& limits, Velocity from, Easing easing, Tick nth);
 
 // How long full braking takes to bring both axes to rest.
 Duration time_to_stop(const Limits& limits, Velocity from);

@@ -29,6 +29,7 @@ std::optional<BadLimit> find_bad_limit(const Limits& limits) {
   if (time_to_stop(limits, {0, limits.angular.max_per_s}) > kMaxRamp) {
     return BadLimit{"turn_brake", "must stop the robot from max_turn_rate within 260 ms"};
   }
+  if (limits.stop_within_um < 0) return BadLimit{"stop_within_m", "must be at least 0"};
 
   if (limits.base_timeout == 0ms) return std::nullopt;
   constexpr std::string_view kTimeout = "base_timeout_ms";

@@ -36,6 +36,8 @@ struct Limits {
   // Zero for a base that obeys each command's deadline. Otherwise, how long the base keeps to a
   // command when no other follows. Every lease ends that much earlier, and ramps must be shorter.
   Duration base_timeout = 0ms;
+  // Above zero, a lease that runs out eases to a stop within this distance, if the brake allows.
+  std::int32_t stop_within_um = 0;
 };
 
 struct BadLimit {

@@ -29,7 +29,8 @@ std::optional<Schedule> make_schedule(const Limits& limits, TickGrid grid, const
                     .expires = expires,
                     .from = from,
                     .first_tick = first_tick,
-                    .brake_tick = grid.tick_at(expires)};
+                    .brake_tick = grid.tick_at(expires),
+                    .eased = limits.stop_within_um > 0};
   const Duration age = grid.start_of(first_tick) - captured;
   if (age < 0ms || age > limits.accept_within - kSendTime) return std::nullopt;
   if (schedule.brake_tick <= first_tick) return std::nullopt;
@@ -41,7 +42,10 @@ std::optional<Schedule> make_schedule(const Limits& limits, TickGrid grid, const
     command = step_toward(limits, command, {plan.linear_um_s[step], plan.angular_urad_s[step]});
     schedule.commands[count++] = command;
   }
-  while ((command = brake(limits, command)) != Velocity{}) schedule.commands[count++] = command;
+  const Easing easing = easing_from(limits, command);
+  for (Tick nth = 1; (command = ease(limits, command, easing, nth)) != Velocity{}; ++nth) {
+    schedule.commands[count++] = command;
+  }
   schedule.rest_tick = first_tick + static_cast<Tick>(count);
   return schedule;
 }

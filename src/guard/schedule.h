@@ -29,6 +29,7 @@ struct Schedule {
   Tick first_tick = 0;
   Tick brake_tick = 0;  // The first tick without a lease.
   Tick rest_tick = 0;   // The first tick after the braking tail. From here on the command is zero.
+  bool eased = false;   // The tail may be gentler than the full brake.
   std::array<Velocity, kMaxScheduleTicks> commands{};
 
   // For `first_tick` or later.

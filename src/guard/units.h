@@ -1,6 +1,7 @@
 // Times, ids and velocities. All are integers, so every machine computes the same commands.
 #pragma once
 
+#include <algorithm>
 #include <chrono>
 #include <cstdint>
 
@@ -25,6 +26,8 @@ enum class Epoch : std::uint32_t {};          // Rises with each attachment in a
 enum class FrameNumber : std::uint64_t {};    // Rises with each frame in a boot, from 1.
 enum class InstructionId : std::uint32_t {};  // Rises with each instruction in a boot; 0 is none.
 enum class LinkId : std::uint64_t {};         // One secured session, never reused; 0 is none.
+
+constexpr std::int64_t magnitude(std::int64_t speed) { return std::max(speed, -speed); }
 
 struct Velocity {
   std::int32_t linear_um_s = 0;

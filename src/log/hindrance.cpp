@@ -24,6 +24,8 @@ std::string_view describe(Hindrance::Reason reason) {
       return "the base does not report that it is at rest";
     case Hindrance::COMMANDS_LATE:
       return "the motor loop is late on every tick";
+    case Hindrance::ZERO_SPEED_LIMIT:
+      return "the speed limit is zero";
     default:
       return "a hindrance that this release does not know";
   }

@@ -130,13 +130,13 @@ class Replay final : public Visitor {
     if (course_ && next_tick_ == tick) visitor_.on_row(course_->at(next_tick_++));
   }
 
-  // The running schedule and each that could still start, and a ramp from any tick of a lease.
+  // The running schedule and each that could still start, and a ramp from any tick of those.
   [[nodiscard]] std::vector<Course> possible_courses() const {
     std::vector<Course> courses;
     const auto add = [&](const Course& course) {
       courses.push_back(course);
       const Tick first = std::max(next_tick_, course.first_tick() + 1);
-      for (Tick tick = first; tick < course.lease_end(); ++tick) {
+      for (Tick tick = first; tick < course.at_rest_by(); ++tick) {
         if (const auto ramp = course.braking_from(tick, boot_)) courses.push_back(*ramp);
       }
     };

@@ -42,6 +42,7 @@ log::Record boot_record(std::string_view robot, BootId boot, const guard::Limits
   out.set_accept_within_us(limits.accept_within.count());
   out.set_expire_after_us(limits.expire_after.count());
   out.set_base_timeout_us(limits.base_timeout.count());
+  out.set_stop_within_um(limits.stop_within_um);
   fill(*out.mutable_linear(), limits.linear);
   fill(*out.mutable_angular(), limits.angular);
   return record;

@@ -226,6 +226,7 @@ void Robot::fill_profile(const RelayLink& to, wire::Profile& profile) const {
   profile.set_max_speed_um_s(static_cast<std::uint32_t>(limits.linear.max_per_s));
   profile.set_max_accel_um_s2(static_cast<std::uint32_t>(limits.linear.accel_per_s2));
   profile.set_brake_um_s2(static_cast<std::uint32_t>(limits.linear.brake_per_s2));
+  profile.set_stop_within_um(static_cast<std::uint32_t>(limits.stop_within_um));
   profile.set_max_turn_rate_urad_s(static_cast<std::uint32_t>(limits.angular.max_per_s));
   profile.set_frame_period_us(wire::to_wire(frame_period_));
   profile.set_round_trip_us(wire::to_wire(to.echoes.round_trip()));

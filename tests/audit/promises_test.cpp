@@ -3,6 +3,7 @@
 
 #include "audit/doctor.h"
 #include "lab/audit/audit.h"
+#include "lab/audit/stop.h"
 #include "lab/records/folder.h"
 #include "lab/report/conclude.h"
 
@@ -90,8 +91,37 @@ TEST(Stops, AStopIsTimedToTheTick) {
     std::for_each_n(brake, ticks, [](Motor& row) { row.velocity = {1, 0}; });
     return run.audit();
   };
-  EXPECT_EQ(creep(14).verdict.broken[kStops].count, 0);
+  EXPECT_FALSE(breaks(creep(14), kStops, "it had not stopped"));
   EXPECT_TRUE(breaks(creep(16), kStops, "it had not stopped 3"));
+}
+
+TEST(Stops, AnEasedStopIsHeldToItsSetting) {
+  Doctor run("stop_within_m = 0.13");
+  const Report report = run.audit();
+  EXPECT_EQ(report.broken_promises, 0) << report::to_text({report});
+  EXPECT_GT(report.metres, 2);
+  EXPECT_EQ(audit_logs({run.dir() / "logs"}).value().broken_promises, 0);
+  boost::replace_all(run.scenario, "0.13", "0.125");
+  EXPECT_TRUE(breaks(run.audit(), kStops, "travelled over 0.125 m"));
+  boost::replace_all(run.scenario, "0.125", "0");
+  EXPECT_TRUE(breaks(run.audit(), kStops, "did not brake at the full rate"));
+}
+
+TEST(Stops, AnEasedStopSlowsOnEveryTickAndEverFaster) {
+  const auto faults_in = [](const std::vector<std::int32_t>& tail, bool turning) {
+    const auto velocity = [&](std::int32_t speed) {
+      return turning ? Velocity{0, -speed} : Velocity{speed, 0};
+    };
+    StopJudge judge({.stop_within_um = 1'000'000}, velocity(210'000));
+    return std::ranges::count_if(
+        tail, [&](std::int32_t speed) { return judge.see(velocity(speed), true).has_value(); });
+  };
+  for (const bool turning : {false, true}) {
+    EXPECT_EQ(faults_in({208'000, 204'000, 198'000}, turning), 0);
+    EXPECT_EQ(faults_in({208'000, 204'000, 198'001}, turning), 1);
+    EXPECT_EQ(faults_in({150'000, 150'000}, turning), 1);
+    EXPECT_EQ(faults_in({14, 13, 12, 11, 10, 9, 8, 7, 6, 5, 4, 3, 2, 1}, turning), 1);
+  }
 }
 
 TEST(Stops, MovingOffWithoutAPlan) {

@@ -3,6 +3,7 @@
 #include <gtest/gtest.h>
 
 #include "guard/fixtures.h"
+#include "guard/limiter.h"
 
 namespace leash::guard {
 namespace {
@@ -358,6 +359,72 @@ TEST_F(TimeoutBaseTest, WaitsOutTheTimeoutAndTheRampAfterAFreeze) {
   tick();
   EXPECT_FALSE(Guard(guard_).tick(sent + 300ms - 1us, kAtRest).command);
   EXPECT_TRUE(Guard(guard_).tick(sent + 300ms, kAtRest).command);
+}
+
+class EasedTest : public GuardTest {
+ protected:
+  EasedTest() : GuardTest({.expire_after = 1500ms, .stop_within_um = 150'000}) {}
+
+  // Runs one tick into the tail.
+  Schedule begin_to_ease() {
+    const Schedule running = get_going();
+    run_until(running.brake_tick + 1);
+    EXPECT_GT(speed_.linear_um_s, 970'000);
+    return running;
+  }
+
+  void expect_full_brake(Cut why, Senses senses = kMoving) {
+    EXPECT_EQ(peek(senses).cut, why);
+    Velocity from = speed_;
+    EXPECT_EQ(command(senses).velocity, brake(limits_, from));
+    from = speed_;
+    EXPECT_EQ(command().velocity, brake(limits_, from));
+  }
+};
+
+TEST_F(EasedTest, ALeaseThatRunsOutFollowsItsTail) {
+  const Schedule running = begin_to_ease();
+  while (next_tick() < running.rest_tick) {
+    const Command easing = command();
+    EXPECT_EQ(easing.source, Source::kBrake);
+    EXPECT_EQ(easing.velocity, running.at(easing.tick));
+    EXPECT_EQ(easing.valid_until, kGrid.start_of(easing.tick) + 39ms);
+  }
+  const Report rest = tick(kStopPressed);
+  EXPECT_EQ(rest.command.value().source, Source::kStop);
+  EXPECT_EQ(rest.cut, Cut::kNone);
+}
+
+TEST_F(EasedTest, TheNextLeaseStartsFromTheTail) {
+  begin_to_ease();
+  give(schedule(11));
+  EXPECT_EQ(command().velocity, kFlatOut);
+}
+
+TEST_F(EasedTest, ALocalStopCutsTheTail) {
+  begin_to_ease();
+  expect_full_brake(Cut::kLocalStop, kStopPressed);
+}
+
+TEST_F(EasedTest, ANewInstructionCutsTheTail) {
+  begin_to_ease();
+  order_.instruction = InstructionId{2};
+  guard_.take(order_);
+  expect_full_brake(Cut::kNewInstruction);
+}
+
+TEST_F(EasedTest, AShutdownCutsTheTail) {
+  begin_to_ease();
+  order_.shut_down = true;
+  guard_.take(order_);
+  expect_full_brake(Cut::kShutdown);
+}
+
+TEST_F(EasedTest, ALeaseThatIsCutHasNoTail) {
+  get_going();
+  tick(kStopPressed);
+  EXPECT_EQ(speed_, brake(limits_, kFlatOut));
+  expect_full_brake(Cut::kNone);
 }
 
 }  // namespace

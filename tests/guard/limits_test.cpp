@@ -25,6 +25,7 @@ TEST(Limits, EachNegativeOrZeroLimitIsNamed) {
     EXPECT_EQ(blamed({.angular = {1, 50, bad}}), "turn_brake");
   }
   EXPECT_EQ(blamed({.base_timeout = -1us}), "base_timeout_ms");
+  EXPECT_EQ(blamed({.stop_within_um = -1}), "stop_within_m");
 }
 
 TEST(Limits, ARateMustChangeTheSpeedInOneTick) {

@@ -80,5 +80,52 @@ TEST(Schedule, TheLongestLeaseAndTheLongestRampFit) {
   EXPECT_LE(schedule.rest_tick, std::ssize(schedule.commands));
 }
 
+// The commands after a lease that ends at that velocity, without the zero.
+std::vector<Velocity> tail_from(Velocity velocity, const Limits& limits) {
+  const Steps steps(velocity);
+  const Schedule made =
+      make_schedule(limits, kGrid, steps.plan(1), kGrid.origin, 20, velocity).value();
+  EXPECT_EQ(made.eased, limits.stop_within_um > 0);
+  return {made.commands.begin() + (made.brake_tick - 20),
+          made.commands.begin() + (made.rest_tick - 20)};
+}
+
+std::int32_t um_of(const std::vector<Velocity>& tail) {
+  std::int32_t sum = 0;
+  for (const Velocity command : tail) sum += std::abs(command.linear_um_s);
+  return sum / kTicksPerSecond;
+}
+
+TEST(EasedStop, TheBrakeComesOnEvenlyAndTheFourteenthCommandIsZero) {
+  const auto tail = tail_from({420'000, -210'000}, {.stop_within_um = 150'000});
+  ASSERT_EQ(tail.size(), 13);
+  for (std::int32_t k = 1; k <= 13; ++k) {
+    EXPECT_EQ(tail[k - 1], (Velocity{2000 * (210 - k * (k + 1)), -1000 * (210 - k * (k + 1))}));
+  }
+  EXPECT_EQ(tail_from({105, 106}, {.stop_within_um = 150'000}).front(), (Velocity{104, 104}));
+}
+
+TEST(EasedStop, TravelsNoFurtherThanItMay) {
+  EXPECT_EQ(um_of(tail_from({-420'000, 0}, {.stop_within_um = 72'800})), 72'800);
+  EXPECT_EQ(um_of(tail_from({-420'000, 0}, {.stop_within_um = 72'799})), 72'790);
+  EXPECT_EQ(tail_from({0, 1'500'000}, {.stop_within_um = 1}).size(), 13);
+  EXPECT_EQ(um_of(tail_from(kFlatOut, {.stop_within_um = 150'000})) / 1000, 144);
+}
+
+TEST(EasedStop, WhereTheFullBrakeNeedsMoreBothAxesUseIt) {
+  const Velocity from{1'000'000, 500'000};
+  EXPECT_EQ(um_of(tail_from(from, {})), 115'200);
+  EXPECT_EQ(tail_from(from, {.stop_within_um = 115'199}), tail_from(from, {}));
+  EXPECT_NE(tail_from(from, {.stop_within_um = 115'201}), tail_from(from, {}));
+  EXPECT_EQ(tail_from({1, 150'000}, {}), std::vector{(Velocity{0, 30'000})});
+}
+
+TEST(EasedStop, ABaseThatOnlyKnowsATimeoutGetsFewerTicks) {
+  EXPECT_EQ(tail_from({400'000, 0}, {.base_timeout = 40ms, .stop_within_um = 150'000}).size(), 12);
+  EXPECT_EQ(tail_from({400'000, 0}, {.base_timeout = 50ms, .stop_within_um = 150'000}).size(), 11);
+  EXPECT_EQ(tail_from(kFlatOut, {.base_timeout = 50ms, .stop_within_um = 150'000}),
+            tail_from(kFlatOut, {}));
+}
+
 }  // namespace
 }  // namespace leash::guard

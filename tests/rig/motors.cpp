@@ -29,13 +29,13 @@ bool within_one_tick(const guard::AxisLimits& axis, std::int64_t from, std::int6
 
 }  // namespace
 
-void Motors::take(Instant now, const guard::Command& command) {
+void Motors::take(Instant now, const guard::Command& command, bool urgent) {
   const bool has_deadlines = limits_.base_timeout == 0s;
   if (has_deadlines && now > command.accept_by) {
     ++discarded_;
     return;
   }
-  judge_change(now, command);
+  judge_change(now, command, urgent);
   held_ = command.velocity;
   lapses_at_ = has_deadlines ? command.valid_until : now + limits_.base_timeout;
   if (command.source == Source::kPlan) judge_plan(now, command);
@@ -78,19 +78,38 @@ void Motors::judge_plan(Instant now, const guard::Command& command) {
     require(command.frame > newest_, "P2", command);
   }
   newest_ = command.frame;
+  last_planned_ = command.velocity;
+  stop_ticks_ = stop_um_s_ = 0;
+  eased_ = false;
   lease_end_ = std::min(expiry, std::max(now, grid_.start_of(command.tick + 1)));
 }
 
-void Motors::judge_change(Instant now, const guard::Command& command) {
+void Motors::judge_change(Instant now, const guard::Command& command, bool urgent) {
   const bool follows = !commands_.empty() && commands_.back().tick + 1 == command.tick;
   const Velocity from = follows && now < lapses_at_ + kTickPeriod ? held_ : speed(now);
   const Velocity to = command.velocity;
   require(within_one_tick(limits_.linear, from.linear_um_s, to.linear_um_s) &&
               within_one_tick(limits_.angular, from.angular_urad_s, to.angular_urad_s),
           "P4", command);
-  if (command.source != Source::kPlan) {
-    require(to == braked(from, limits_, kTickPeriod), "P3 full rate", command);
+  if (command.source != Source::kPlan) judge_stop(command, from, urgent);
+}
+
+void Motors::judge_stop(const guard::Command& command, Velocity from, bool urgent) {
+  const Velocity to = command.velocity;
+  const Velocity fully = braked(from, limits_, kTickPeriod);
+  if (urgent || limits_.stop_within_um == 0) require(to == fully, "P3 full rate", command);
+
+  const Tick k = stop_ticks_ = std::min<Tick>(stop_ticks_ + 1, 14);
+  for (const auto axis : {&Velocity::linear_um_s, &Velocity::angular_urad_s}) {
+    const std::int64_t speed = std::abs(to.*axis);
+    const bool slows = speed < std::abs(from.*axis) &&
+                       speed * 210 <= std::abs(last_planned_.*axis) * (210 - k * (k + 1));
+    require(speed == 0 || slows, "P3 easing", command);
   }
+  eased_ |= to.linear_um_s != fully.linear_um_s;
+  stop_um_s_ += std::abs(to.linear_um_s);
+  require(!eased_ || stop_um_s_ <= std::int64_t{limits_.stop_within_um} * kTicksPerSecond,
+          "P3 distance", command);
 }
 
 void Motors::require(bool kept, const char* promise, const guard::Command& command) {

@@ -14,7 +14,8 @@ class Motors {
   Motors(const guard::Limits& limits, guard::TickGrid grid) : limits_(limits), grid_(grid) {}
 
   void note_capture(FrameNumber frame, Instant captured) { captures_.emplace(frame, captured); }
-  void take(Instant now, const guard::Command& command);
+  // `urgent`: the robot has cause to brake at the full rate.
+  void take(Instant now, const guard::Command& command, bool urgent = false);
   // As if an earlier boot had left the base like this.
   void coast(Instant now, Velocity velocity);
 
@@ -29,7 +30,8 @@ class Motors {
 
  private:
   void judge_plan(Instant now, const guard::Command& command);
-  void judge_change(Instant now, const guard::Command& command);
+  void judge_change(Instant now, const guard::Command& command, bool urgent);
+  void judge_stop(const guard::Command& command, Velocity from, bool urgent);
   void require(bool kept, const char* promise, const guard::Command& command);
 
   guard::Limits limits_;
@@ -41,6 +43,10 @@ class Motors {
   Instant lapses_at_;
   FrameNumber newest_{};
   Instant lease_end_;
+  Velocity last_planned_;
+  Tick stop_ticks_ = 0;
+  std::int64_t stop_um_s_ = 0;  // The sum of the commands since the lease.
+  bool eased_ = false;
   std::vector<std::string> broken_;
 };
 

@@ -133,7 +133,7 @@ void TestRobot::finish_tick(Instant now) {
       broken_.push_back(fmt::format("tick {} drove through a local stop", report.tick));
     }
     commanded_.push_back(report.tick);
-    motors.take(now, *report.command);
+    motors.take(now, *report.command, report.local_stop);
     guard_.sent(now);
   }
   ended_ = report.ended;

@@ -90,7 +90,8 @@ class LogJudge final : public log::RowVisitor {
     limits_ = {.accept_within = std::min(Duration(boot.accept_within_us()), kStrictAge),
                .expire_after = std::min(Duration(boot.expire_after_us()), kLongestExpiry),
                .linear = axis_of(boot.linear()),
-               .angular = axis_of(boot.angular())};
+               .angular = axis_of(boot.angular()),
+               .stop_within_um = boot.stop_within_um()};
     longest_accept = std::max(longest_accept, limits_.accept_within);
     longest_expiry = std::max(longest_expiry, limits_.expire_after);
     judge_.emplace(place_, limits_, verdict);

@@ -38,6 +38,10 @@ bool slows(std::int64_t from, std::int64_t to) {
   return to == 0 || (from * to > 0 && std::abs(to) <= std::abs(from));
 }
 
+bool joined(const Motor& last, const Motor& row) {
+  return last.source != Source::kWatchdog && last.boot == row.boot && last.tick + 1 == row.tick;
+}
+
 std::string in_words(Velocity velocity) {
   return fmt::format("{:g} m/s and {:g} rad/s", velocity.linear_um_s / 1e6,
                      velocity.angular_urad_s / 1e6);
@@ -59,9 +63,7 @@ bool follows(const guard::Limits& limits, Velocity from, Velocity wanted, Veloci
 }
 
 Velocity speed_before(const Motor& last, const Motor& row) {
-  const bool joined =
-      last.source != Source::kWatchdog && last.boot == row.boot && last.tick + 1 == row.tick;
-  return joined ? last.velocity : row.base_before;
+  return joined(last, row) ? last.velocity : row.base_before;
 }
 
 void MotionJudge::see(const Motor& row, Instant tick_start, std::optional<Instant> captured) {
@@ -81,7 +83,9 @@ void MotionJudge::see(const Motor& row, Instant tick_start, std::optional<Instan
     last_planned_ = row;
     braked_since_plan_ = false;
     stop_judged_ = row.velocity == Velocity{};
+    stop_.emplace(limits_, row.velocity);
   } else {
+    check_slowing(row);
     check_stop(row);
     braked_since_plan_ |= row.source != Source::kWatchdog;
   }
@@ -91,6 +95,7 @@ void MotionJudge::see(const Motor& row, Instant tick_start, std::optional<Instan
 void MotionJudge::lose_sight(Velocity speed) {
   last_ = {.velocity = speed, .source = Source::kWatchdog};
   stop_judged_ = true;
+  stop_.reset();
 }
 
 void MotionJudge::end(Duration at) {
@@ -141,13 +146,22 @@ void MotionJudge::check_order(const Motor& row) {
   newest_frame_ = row.frame;
 }
 
-void MotionJudge::check_stop(const Motor& row) {
+void MotionJudge::check_slowing(const Motor& row) {
   if (!slows(last_.velocity.linear_um_s, row.velocity.linear_um_s) ||
       !slows(last_.velocity.angular_urad_s, row.velocity.angular_urad_s)) {
     breach(kStops, row,
            fmt::format("with no plan it went from {} to {}", in_words(last_.velocity),
                        in_words(row.velocity)));
   }
+  if (row.source == Source::kWatchdog || !joined(last_, row)) stop_.reset();
+  if (!stop_) return;
+  if (const auto fault = stop_->see(row.velocity, true)) {
+    breach(kStops, row, *fault);
+    stop_.reset();
+  }
+}
+
+void MotionJudge::check_stop(const Motor& row) {
   if (stop_judged_) return;
   const Duration took = row.sent - lease_end_;
   if (row.velocity != Velocity{} && took <= kRestWithin) return;

@@ -7,6 +7,7 @@
 #include <string_view>
 
 #include "guard/limits.h"
+#include "lab/audit/stop.h"
 #include "lab/audit/verdict.h"
 #include "lab/records/records.h"
 
@@ -35,6 +36,7 @@ class MotionJudge {
  private:
   void check_age(const records::Motor& row, Instant tick_end, std::optional<Instant> captured);
   void check_order(const records::Motor& row);
+  void check_slowing(const records::Motor& row);
   void check_stop(const records::Motor& row);
   void check_envelope(const records::Motor& row);
   [[nodiscard]] bool starts_plan(const records::Motor& row) const;
@@ -49,6 +51,7 @@ class MotionJudge {
   bool braked_since_plan_ = false;
   Instant lease_end_;
   bool stop_judged_ = true;
+  std::optional<StopJudge> stop_;  // While the commands since a lease are unbroken and right.
 };
 
 // The speed that `row` changed: the last tick's command, or after a gap the base's own speed.

@@ -7,9 +7,13 @@ namespace {
 
 std::string describe_boot(const Boot& boot) {
   if (!boot.has_linear()) return fmt::format("boot {:016x}, whose first record is lost", boot.id());
-  return fmt::format("boot {:016x} of {}: plans start within {} ms and expire after {} ms",
-                     boot.id(), printable(boot.robot()), boot.accept_within_us() / 1000,
-                     boot.expire_after_us() / 1000);
+  std::string text = fmt::format(
+      "boot {:016x} of {}: plans start within {} ms and expire after {} ms", boot.id(),
+      printable(boot.robot()), boot.accept_within_us() / 1000, boot.expire_after_us() / 1000);
+  if (boot.stop_within_um() > 0) {
+    text += fmt::format("; stops are eased within {:g} m", boot.stop_within_um() / 1e6);
+  }
+  return text;
 }
 
 std::string describe_schedule(const Schedule& schedule, const Boot& boot) {
@@ -58,7 +62,8 @@ std::string describe(const Record& record, const Boot& boot) {
                          record.attached().epoch());
     case Record::kInstruction:
       if (record.instruction().id() == 0) return "parked";
-      return fmt::format("instruction {}: {:?}", record.instruction().id(),
+      return fmt::format("instruction {}{}: {:?}", record.instruction().id(),
+                         record.instruction().chained() > 0 ? ", chained to the last" : "",
                          record.instruction().text());
     case Record::kRefusals:
       return describe_refusals(record.refusals());
@@ -68,6 +73,9 @@ std::string describe(const Record& record, const Boot& boot) {
       return "exited cleanly";
     case Record::kHindrance:
       return std::string(describe(record.hindrance().reason()));
+    case Record::kSpeedLimit:
+      if (!record.speed_limit().has_um_s()) return "the speed limit is lifted";
+      return fmt::format("the speed is limited to {:g} m/s", record.speed_limit().um_s() / 1e6);
     case Record::BODY_NOT_SET:
       break;
   }
@@ -86,6 +94,8 @@ std::string_view describe(Brake::Reason reason) {
       return "the instruction changed";
     case Brake::NEW_EPOCH:
       return "the relay changed";
+    case Brake::SPEED_LIMIT:
+      return "the speed limit was lowered";
     case Brake::SHUTDOWN:
       return "the robot was shut down";
     default:
