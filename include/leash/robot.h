@@ -55,7 +55,8 @@ class Robot {
     kHalted,  // A local stop, its camera, its disk or its base. A notice says which.
   };
 
-  // Gets a sentence for the operator, on one of the robot's threads, and must not wait.
+  // Gets a sentence for the operator, on a thread of its own. While it waits, the robot drives on,
+  // and sentences beyond a thousand are dropped.
   using Notice = std::function<void(const std::string& sentence)>;
 
   // Starts the robot, parked. `base` must outlive it. Notices go to standard error by default.

@@ -10,4 +10,5 @@ target_include_directories(leash_shared PUBLIC "$<BUILD_INTERFACE:${PROJECT_SOUR
                                                "$<INSTALL_INTERFACE:include>")
 target_compile_features(leash_shared INTERFACE cxx_std_17)
 target_link_libraries(leash_shared PRIVATE leash_robot_host)
-target_link_options(leash_shared PRIVATE "LINKER:--version-script=${exports}")
+# The console's thread outlives every Robot, so the library must never be unloaded.
+target_link_options(leash_shared PRIVATE "LINKER:--version-script=${exports}" "LINKER:-z,nodelete")

@@ -2,13 +2,13 @@
 
 #include <pthread.h>
 
-#include <csignal>
 #include <thread>
 #include <utility>
 
 #include "host/or_throw.h"
 #include "host/robot/deployed_robot.h"
 #include "host/robot/stop_latch.h"
+#include "host/signals_blocked.h"
 
 namespace leash {
 namespace {
@@ -32,21 +32,6 @@ class UsersBase final : public host::MotorBase {
 
  private:
   leash::MotorBase& base_;
-};
-
-// Threads inherit the mask, so the program's signal handlers never run on the motor loop.
-class SignalsBlocked {
- public:
-  SignalsBlocked() {
-    sigset_t all;
-    sigfillset(&all);
-    for (const int fault : {SIGSEGV, SIGBUS, SIGFPE, SIGILL}) sigdelset(&all, fault);
-    pthread_sigmask(SIG_BLOCK, &all, &before_);
-  }
-  ~SignalsBlocked() { pthread_sigmask(SIG_SETMASK, &before_, nullptr); }
-
- private:
-  sigset_t before_{};
 };
 
 }  // namespace
@@ -74,9 +59,9 @@ class Robot::Impl {
 };
 
 Robot::Robot(const std::filesystem::path& config, MotorBase& base, const Notice& notice) {
-  const SignalsBlocked blocked;
+  const host::SignalsBlocked blocked;
   impl_ = std::make_unique<Impl>(host::or_throw(host::load_config(config, host::read_robot_config)),
-                                 base, notice ? host::Voice{notice, notice} : host::Voice{});
+                                 base, notice ? host::voice_to(notice) : host::Voice{});
 }
 
 Robot::~Robot() = default;

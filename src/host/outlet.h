@@ -1,0 +1,50 @@
+// Makes calls that may block, such as writes to a full pipe, so that their caller never does.
+#pragma once
+
+#include <condition_variable>
+#include <cstdint>
+#include <deque>
+#include <functional>
+#include <mutex>
+#include <thread>
+
+#include "base/time.h"
+
+namespace leash::host {
+
+// Any thread may use it. Calls are made in order, on a thread of its own that takes no signals.
+class Outlet {
+ public:
+  using Call = std::function<void()>;
+  static constexpr std::size_t kMaxWaiting = 1000;
+
+  // `on_loss` is called in place of the calls that were dropped, with their number.
+  explicit Outlet(std::function<void(std::uint64_t)> on_loss = {});
+  // Waits for the calls that are left.
+  ~Outlet();
+
+  // Dropped if kMaxWaiting calls are waiting.
+  void offer(Call call);
+  // Never dropped, so the caller must bound these.
+  void insist(Call call);
+  // Returns once no call is left, or after `limit`.
+  void drain(Duration limit);
+
+ private:
+  struct Entry {
+    Call call;
+    std::uint64_t dropped_after = 0;
+  };
+
+  void run();
+
+  std::function<void(std::uint64_t)> on_loss_;
+  std::mutex mutex_;
+  std::condition_variable changed_;
+  std::deque<Entry> waiting_;
+  bool calling_ = false;
+  bool closing_ = false;
+  std::thread thread_;
+};
+
+}  // namespace leash::host
