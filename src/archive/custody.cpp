@@ -1,8 +1,10 @@
 #include "archive/custody.h"
 
 #include <algorithm>
+#include <cmath>
 
 #include "log/outline.h"
+#include "log/space.h"
 
 namespace leash::archive {
 namespace {
@@ -30,22 +32,34 @@ Result<> Custody::tend(Link* archive) {
   const bool has_open = open != segments.rend();
   if (has_open) segments.erase(open.base(), segments.end());
   const std::size_t expired = count_expired(segments);
+  if (segments.size() >= 2) {
+    last_bytes_ = segments.end()[-2].bytes;
+    last_span_ = span_of(segments.end()[-2], segments.back());
+  }
 
   trouble_ = {};
   for (std::size_t i = 0; i + (has_open ? 1 : 0) < segments.size(); ++i) {
     const log::Segment& segment = segments[i];
-    if (archive != nullptr && (i < expired || !copied_.contains(segment.name))) {
-      const Result<bool> copied = copy(*archive, segment, i < expired);
+    const bool goes = i < expired || (archive != nullptr && i + kAlwaysKept < segments.size() &&
+                                      hours_left() < kRoomWanted.count());
+    if (archive != nullptr && (goes || !copied_.contains(segment.name))) {
+      const Result<bool> copied = copy(*archive, segment, goes);
       if (!copied) return tl::unexpected(copied.error());
       if (!*copied) continue;
       copied_.insert(segment.name);
     }
-    if (i >= expired) continue;
+    if (!goes) continue;
+    if (i >= expired) ++deleted_early_;
     if (Result<> removed = disk_.remove(segment.name); !removed) trouble_ = removed;
     copied_.erase(segment.name);
     spans_.erase(segment.name);
   }
   return trouble_;
+}
+
+double Custody::hours_left() {
+  const Result<std::uint64_t> free = disk_.free_bytes();
+  return free ? log::hours_left(*free, last_bytes_, last_span_) : HUGE_VAL;
 }
 
 std::size_t Custody::count_expired(const std::vector<log::Segment>& segments) {

@@ -21,8 +21,17 @@ class Custody {
       : disk_(disk), running_(running), keep_(keep) {}
 
   // Copies what is sealed, oldest first, and deletes what is older than `keep`: with an archive,
-  // only what it has just confirmed. Blocks. A segment that cannot be read holds up no other.
+  // only what it has just confirmed, and younger ones too while the disk has under kRoomWanted.
+  // Blocks. A segment that cannot be read holds up no other.
   Result<> tend(Link* archive);
+
+  // Of driving, until the disk is full. At the rate of the last sealed segment, or the usual.
+  [[nodiscard]] double hours_left();
+  // How many segments have gone before their time.
+  [[nodiscard]] std::uint64_t deleted_early() const { return deleted_early_; }
+
+  // More than the 48 hours at which alerts fire, so that they fire only if the archive is failing.
+  static constexpr std::chrono::hours kRoomWanted{72};
 
  private:
   // How many of the oldest are old enough to go.
@@ -37,6 +46,9 @@ class Custody {
   Duration keep_;
   std::map<std::string, Duration> spans_;
   std::set<std::string> copied_;
+  std::uint64_t last_bytes_ = 0;
+  Duration last_span_{};
+  std::uint64_t deleted_early_ = 0;
   Result<> trouble_;  // The last that did not end the present tend().
 };
 

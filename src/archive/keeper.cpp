@@ -4,6 +4,7 @@
 #include <sys/resource.h>
 #include <unistd.h>
 
+#include <cmath>
 #include <utility>
 
 #include "archive/custody.h"
@@ -17,6 +18,7 @@ namespace {
 constexpr std::size_t kMaxWaitingImageBytes = 4 << 20;
 // The log's own syncs wait behind this one on most cards, so it is kept rare.
 constexpr Duration kImageSyncPeriod = 2s;
+constexpr double kWarnAtHours = 48;
 
 }  // namespace
 
@@ -73,6 +75,8 @@ void Keeper::tend_segments(const std::stop_token& stop) {
   setpriority(PRIO_PROCESS, gettid(), 19);
   Custody custody(disk_, boot_, settings_.keep);
   Random random(static_cast<std::uint64_t>(boot_));
+  bool told_early = false;
+  double told_hours = -1;
   std::condition_variable_any never;
   std::unique_lock lock(mutex_);
   while (!stop.stop_requested()) {
@@ -86,6 +90,18 @@ void Keeper::tend_segments(const std::stop_token& stop) {
     link.reset();
     if (!tended && !stop.stop_requested())
       warn("old logs are piling up: " + tended.error().message);
+    if (custody.deleted_early() > 0 && !std::exchange(told_early, true)) {
+      warn("the log's disk is too small for keep_days, so archived records are deleted sooner");
+    }
+    const double hours = std::ceil(custody.hours_left());
+    if (hours <= kWarnAtHours && std::exchange(told_hours, hours) != hours) {
+      warn(
+          fmt::format("the log's disk has room for {} h of driving at most, and then the robot "
+                      "takes no plans; {}",
+                      hours,
+                      !settings_.archive.empty() ? "check the archive, or make room"
+                                                 : "make room, lower keep_days or add an archive"));
+    }
     lock.lock();
     // Robots that started together should not all call together.
     const Duration pause = from_seconds(to_seconds(settings_.period) * random.uniform(0.5, 1.5));

@@ -189,6 +189,18 @@ TEST(Archiving, WithDaysToKeepCopiesOnceAndAsksAgainBeforeDeleting) {
   site.expect_finished();
 }
 
+TEST(AFullDisk, LosesItsArchivedSegmentsEarlyAndNeverAnOnlyCopy) {
+  Site site;
+  site.robot.memory.set_full(true);
+  EXPECT_TRUE(Custody(site.robot, kRunning, 24h).tend(nullptr));
+  site.archive.memory.set_full(true);
+  EXPECT_FALSE(site.tend(24h));
+  EXPECT_TRUE(files_of(site.robot) == five_boots());
+  site.archive.memory.set_full(false);
+  ASSERT_TRUE(site.tend(24h));
+  site.expect_finished();
+}
+
 TEST(KeepingDays, CountsRunningTimeAndIgnoresTheWallClock) {
   io::MemoryDisk disk;
   log::rig::Drive first(disk, {.boot = 1, .starts = WallTime{}});

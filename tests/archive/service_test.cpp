@@ -17,6 +17,7 @@
 #include "log/manifest.h"
 #include "log/rig/drive.h"
 #include "log/rig/files.h"
+#include "log/rig/flaky_disk.h"
 
 namespace leash::archive {
 namespace {
@@ -158,13 +159,28 @@ TEST_F(Archive, AKeeperWarnsOfAWrongKeyAndCatchesUpWithANewOne) {
                   });
     EXPECT_THAT(warning.get_future().get(), HasSubstr("old logs are piling up"));
     keeper.set_key(key);
-    const std::filesystem::path last =
-        config.folder / "pickers:7" / log::segment_name(3, BootId{3});
-    while (!std::filesystem::exists(last)) std::this_thread::sleep_for(5ms);
+    const auto listed = [&] {
+      return io::open_disk(config.folder / "pickers:7")
+          .and_then([](const auto& folder) { return log::Manifest::read(*folder); })
+          .value_or(log::Manifest())
+          .entries()
+          .size();
+    };
+    while (listed() < 3) std::this_thread::sleep_for(5ms);
     keeper.keep_image(FrameNumber{9}, "a picture");
   }
   expect_archived("pickers:7");
   EXPECT_EQ(log::ImageIndex::make(disk).value().find(BootId{4}, FrameNumber{9}), "a picture");
+}
+
+TEST_F(Archive, AKeeperWarnsTwoDaysBeforeTheDiskIsFull) {
+  struct : log::rig::FlakyDisk {
+    Result<std::uint64_t> free_bytes() override { return 200'000'000; }
+  } small;
+  std::promise<std::string> warning;
+  const Keeper keeper(small, BootId{4}, {.keep = std::chrono::days(30)}, key,
+                      [&](const std::string& what) { warning.set_value(what); });
+  EXPECT_THAT(warning.get_future().get(), HasSubstr("room for 40 h of driving"));
 }
 
 // At a byte a second, the transfer would outlast the test's time limit.
