@@ -6,6 +6,7 @@
 #include <thread>
 
 #include "cli/commands.h"
+#include "io/clock.h"
 #include "io/disk/posix_disk.h"
 #include "log/images.h"
 #include "log/inspect/inspect.h"
@@ -112,18 +113,28 @@ Result<> save_image(io::Disk& disk, const std::vector<log::Moment>& moments, con
 }
 
 Result<Exit> at(io::Disk& disk, const Arguments& arguments) {
+  const WallTime now = io::system_clock().wall();
   const auto boots = log::survey(disk);
   if (!boots) return tl::unexpected(boots.error());
   const Result<WallTime> time = log::parse_time(arguments.time, end_of(*boots));
   if (!time) return tl::unexpected(time.error());
-  const auto moments = log::find_moments(disk, *boots, *time);
+  const auto moments = log::find_moments(disk, *boots, *time, now);
   if (!moments) return tl::unexpected(moments.error());
 
-  if (moments->empty()) std::cout << log::explain_absence(*boots, *time);
+  bool damaged = false;
+  if (moments->empty()) {
+    const log::Flaws flaws = log::find_flaws(disk, *boots, *time);
+    std::cout << log::explain_absence(*boots, *time) << log::explain(flaws);
+    damaged = !flaws.damage.empty();
+  }
   if (moments->size() > 1) std::cout << "The robot's clock showed that time more than once.\n";
-  for (const log::Moment& moment : *moments) std::cout << log::explain(moment);
-  if (arguments.image.empty()) return Exit::kWell;
-  return save_image(disk, *moments, arguments.image).map([] { return Exit::kWell; });
+  for (const log::Moment& moment : *moments) {
+    std::cout << log::explain(moment);
+    damaged |= !moment.flaws.damage.empty();
+  }
+  const Exit exit = damaged ? Exit::kBrokenPromise : Exit::kWell;
+  if (arguments.image.empty()) return exit;
+  return save_image(disk, *moments, arguments.image).map([&] { return exit; });
 }
 
 Result<Exit> export_log(io::Disk& disk, const Arguments& arguments) {

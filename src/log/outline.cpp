@@ -25,6 +25,10 @@ Ending read_ending(io::Disk& disk, const Segment& segment) {
     void on_record(const Record& record) override {
       if (record.has_anchor()) ending.tick_zero = tick_zero_of(record);
       ending.clean |= record.has_end();
+      if (sets_course(record)) ending.at_rest = record.has_rest();
+    }
+    void on_torn_tail(const std::string& /*segment*/, std::uint64_t /*bytes*/) override {
+      ending.torn = true;
     }
     void on_ticks_run(Tick ticks_run) override { ending.tick = ticks_run; }
     Ending ending;

@@ -28,6 +28,8 @@ struct Ending {
   Tick tick = 0;  // The last `ticks_run`.
   std::optional<WallTime> tick_zero;
   bool clean = false;  // It holds an End.
+  bool at_rest = false;
+  bool torn = false;
 };
 
 // Reads the whole segment.

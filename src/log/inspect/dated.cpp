@@ -20,8 +20,14 @@ Result<> DatedVisitor::replay_window(Window window) {
   }
   return survey(disk_).and_then([&](const std::vector<SurveyedBoot>& boots) {
     Result<> read;
-    for (const SurveyedBoot& boot : boots) {
-      if (read) read = replay_all_of(boot.covering(window));
+    note_restarts(boots);
+    for (auto boot = boots.begin(); boot != boots.end() && read; ++boot) {
+      read = replay_all_of(boot->covering(window));
+      const When resumes = boot + 1 != boots.end() ? boot[1].begins() : std::nullopt;
+      if (boot->missing_after && boot->ends() <= window.to &&
+          (!resumes || resumes >= window.from)) {
+        on_damage(*boot->missing_after);
+      }
     }
     return read;
   });
@@ -42,6 +48,7 @@ void DatedVisitor::on_record(const Record& record) {
 }
 
 void DatedVisitor::on_row(const Row& row) {
+  if (!row.confirmed && had_restarted(row.tick)) return;
   if (const When time = time_of(row.tick); in_window(time)) on_dated_row(time, row);
 }
 
@@ -66,6 +73,19 @@ void DatedVisitor::begin(const Boot& boot) {
   if (find() == segments_.end()) segments_ = list_history(disk_).value_or(segments_);
   if (find() == segments_.end()) return;
   if (const When zero = read_opening(disk_, *find()).tick_zero) tick_zeros_[0] = *zero;
+}
+
+void DatedVisitor::note_restarts(std::span<const SurveyedBoot> boots) {
+  restarts_.emplace();
+  for (const SurveyedBoot& boot : boots) {
+    if (boot.restart) (*restarts_)[boot.segments.front().boot] = *boot.restart;
+  }
+}
+
+bool DatedVisitor::had_restarted(Tick tick) {
+  if (!restarts_) note_restarts(survey(disk_).value_or(std::vector<SurveyedBoot>()));
+  const auto restart = restarts_->find(BootId{boot_.id()});
+  return restart != restarts_->end() && tick >= restart->second;
 }
 
 bool DatedVisitor::in_window(When time) const {

@@ -41,17 +41,21 @@ class DatedVisitor : public RowVisitor {
   [[nodiscard]] When time_of(Tick tick) const;
   [[nodiscard]] io::Disk& disk() const { return disk_; }
   void set_window(Window window) { window_ = window; }
+  // Spares a survey of its own.
+  void note_restarts(std::span<const SurveyedBoot> boots);
 
  private:
   void begin(const Boot& boot);
   [[nodiscard]] bool in_window(When time) const;
+  bool had_restarted(Tick tick);
 
   io::Disk& disk_;
   Window window_;
   std::vector<Segment> segments_;
   std::vector<std::string> findings_;
   Boot boot_;
-  std::map<Tick, WallTime> tick_zeros_;  // By the tick of their anchor. The last few.
+  std::optional<std::map<BootId, Tick>> restarts_;  // Absent until they are needed.
+  std::map<Tick, WallTime> tick_zeros_;             // By the tick of their anchor. The last few.
 };
 
 }  // namespace leash::log

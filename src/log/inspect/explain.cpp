@@ -18,11 +18,30 @@ std::string doing(const Candidate& candidate) {
                      candidate.command.linear_um_s / 1e6, candidate.command.angular_urad_s / 1e6);
 }
 
+// A robot cannot move without first writing to its log.
+std::string explain_quiet(const Moment& moment) {
+  const std::string last = local_text(moment.last_record);
+  if (moment.running) {
+    return line("doing", "standing still") +
+           line("last record", last + ". It is still running, and at rest it writes once a minute");
+  }
+  return line("unconfirmed", "standing still, if it still ran") +
+         line("last record", last + ". At rest it writes once a minute, so within that it was") +
+         line("", "killed or lost power, unless its disk failed or this is a copy");
+}
+
 std::string explain_command(const Moment& moment) {
-  if (moment.candidates.empty()) return line("no command", moment.why_none);
+  if (moment.candidates.empty()) {
+    if (!moment.last_record) return line("no command", moment.why_none);
+    const bool sound =
+        moment.running || (moment.flaws.damage.empty() && moment.flaws.torn_tails.empty());
+    return sound ? explain_quiet(moment) : line("unknown", "what can be read ends before this");
+  }
   if (moment.confirmed) return line("doing", doing(moment.candidates.front()));
-  std::string text =
-      line("unconfirmed", "the log ends before this. If it still ran, it was one of:");
+  std::string text = line(
+      "unconfirmed", moment.last_record
+                         ? "the log ends before this. If it still ran, it was one of:"
+                         : "its computer froze, so the base got either no command or this one:");
   for (const Candidate& candidate : moment.candidates) {
     const auto& plan = candidate.plan;
     text += line("", doing(candidate) + (plan ? fmt::format(", on frame {}", plan->frame()) : ""));
@@ -82,25 +101,34 @@ std::string explain(const Moment& moment) {
                      local_text(moment.time), moment.boot.id(), moment.tick) +
          explain_command(moment) + explain_state(moment) +
          (moment.stop ? explain_stop(*moment.stop, moment.time)
-                      : line("next stop", "none for at least a minute"));
+                      : line("next stop", "none for at least a minute")) +
+         explain(moment.flaws);
+}
+
+std::string explain(const Flaws& flaws) {
+  std::string text;
+  for (const std::string& damage : flaws.damage) text += line("DAMAGED", damage);
+  for (const std::string& tail : flaws.torn_tails) text += line("torn", tail);
+  return text;
 }
 
 std::string explain_absence(std::span<const SurveyedBoot> boots, WallTime time) {
   When before;
   When after;
-  bool was_clean = false;
+  const char* how = "";
   for (const SurveyedBoot& boot : boots) {
     if (boot.ends() && boot.ends() <= time && boot.ends() > before) {
       before = boot.ends();
-      was_clean = boot.ending.clean;
+      how = boot.ending.clean ? ", a clean exit"
+            : boot.running    ? ". It is still running, and that time has not come yet"
+            : boot.missing_after
+                ? ", and what came next is missing"
+                : ", with no clean exit: it was killed or lost power, unless this is a copy";
     }
     if (boot.begins() > time && (!after || boot.begins() < after)) after = boot.begins();
   }
   std::string text = fmt::format("The log has no record of {}.\n", local_text(time));
-  if (before) {
-    text += line("last before", local_text(before) + (was_clean ? ", a clean exit"
-                                                                : ", with no clean exit after it"));
-  }
+  if (before) text += line("last before", local_text(before) + how);
   if (after) text += line("first after", local_text(after));
   if (!before) text += "If the robot has an archive, older records are there.\n";
   return text;

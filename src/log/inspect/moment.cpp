@@ -9,7 +9,6 @@ namespace leash::log {
 namespace {
 
 constexpr Duration kLookAhead = 60s;
-constexpr Tick kLongestScheduleTicks = 2300ms / kTickPeriod;
 // Anchors disagree by up to 50 ms without any step, which must not make a time vanish or double.
 constexpr Tick kAnchorSlack = 3;
 constexpr std::size_t kMaxEvents = 12;
@@ -20,7 +19,6 @@ class TickFinder final : public Visitor {
   explicit TickFinder(WallTime time) : time_(time) {}
 
   void on_record(const Record& record) override {
-    ended_ |= record.has_end();
     if (!record.has_anchor()) return;
     if (tick_zero_) look_until(record.tick() + kAnchorSlack);
     anchored_at_ = tick_zero_ ? record.tick() : 0;
@@ -32,8 +30,8 @@ class TickFinder final : public Visitor {
     ticks_run_ = ticks_run;
   }
 
-  std::vector<Tick> finish() {
-    look_until(ticks_run_ + (ended_ ? 0 : kLongestScheduleTicks));
+  std::vector<Tick> finish(Tick horizon) {
+    look_until(std::max(ticks_run_, horizon));
     return found_;
   }
 
@@ -50,28 +48,35 @@ class TickFinder final : public Visitor {
   Tick anchored_at_ = 0;
   std::optional<Tick> first_tick_;
   Tick ticks_run_ = 0;
-  bool ended_ = false;
   std::vector<Tick> found_;
 };
 
 // Watches one boot go by, and keeps what bears on one tick of it.
 class Witness final : public DatedVisitor {
  public:
-  Witness(io::Disk& disk, Tick tick, WallTime time) : DatedVisitor(disk) {
+  Witness(io::Disk& disk, const SurveyedBoot& boot, Tick tick, WallTime time) : DatedVisitor(disk) {
+    note_restarts({&boot, 1});
     moment_.tick = tick;
     moment_.time = time;
     moment_.why_none = "it had just started, and was waiting for its base to be at rest";
     moment_.stop = Stop{.why = "it had not driven since it started"};
   }
 
-  Moment finish(bool at_end_of_boot) {
+  Moment finish(const SurveyedBoot& whole, bool to_the_end) {
     moment_.boot = boot();
-    if (moment_.tick >= ticks_run_) moment_.why_none = "the log ends before this, with it at rest";
-    if (!moment_.stop && at_end_of_boot) {
-      moment_.stop = Stop{.why =
-                              "the log ends in mid-plan: the robot was killed or lost power, "
-                              "unless it is still running"};
+    moment_.running = whole.running;
+    if (moment_.tick >= ticks_run_) moment_.last_record = time_of(ticks_run_);
+    if (to_the_end && !settled_ && !whole.ending.clean && whole.missing_after) {
+      on_damage({whole.missing_after->segment, whole.missing_after->what});
     }
+    if (!moment_.stop && to_the_end) {
+      moment_.stop = Stop{.why = whole.running ? "it is still running, and has logged no stop yet"
+                                 : whole.missing_after
+                                     ? "the log ends in mid-plan, and what came next is missing"
+                                     : "the log ends in mid-plan: the robot was killed or lost "
+                                       "power, unless this is a copy"};
+    }
+    moment_.flaws = std::move(flaws_);
     if (moment_.stop && !settled_) hand_over_events();
     return std::move(moment_);
   }
@@ -152,12 +157,17 @@ class Witness final : public DatedVisitor {
 
   // Nothing that was known before a loss can be said to hold after it.
   void on_damage(const Damage& damage) override {
+    flaws_.damage.push_back(describe(damage));
     if (!damage.records_lost || settled_) return;
     if (ticks_run_ <= moment_.tick) {
       moment_ = {.tick = moment_.tick, .time = moment_.time, .why_none = "its records are lost"};
     }
     if (!moment_.stop) moment_.stop = Stop{.why = "the records of that are lost"};
     add_event({time_of(ticks_run_), describe(damage)});
+  }
+
+  void on_torn_tail(const std::string& segment, std::uint64_t bytes) override {
+    if (!settled_) flaws_.torn_tails.push_back(describe_torn_tail(segment, bytes));
   }
 
   void add_event(Event event) {
@@ -176,6 +186,7 @@ class Witness final : public DatedVisitor {
   }
 
   Moment moment_;  // Until settled, its stop is the latest one, and absent while the robot drives.
+  Flaws flaws_;
   bool settled_ = false;
   bool saw_batch_ = false;
   Tick ticks_run_ = 0;
@@ -190,23 +201,46 @@ class Witness final : public DatedVisitor {
 }  // namespace
 
 Result<std::vector<Moment>> find_moments(io::Disk& disk, std::span<const SurveyedBoot> boots,
-                                         WallTime time) {
+                                         WallTime time, WallTime now) {
   std::vector<Moment> moments;
   for (const SurveyedBoot& boot : boots) {
     const std::span<const Segment> segments = boot.covering({time, time + kLookAhead});
+    if (segments.empty() || (boot.running && time > std::max(now, boot.ends().value_or(now))))
+      continue;
+    const bool to_the_end = &segments.back() == &boot.segments.back();
     TickFinder finder(time);
     if (Result<> read = Reader(disk, finder).read(segments); !read) {
       return tl::unexpected(read.error());
     }
-    for (const Tick tick : finder.finish()) {
-      Witness witness(disk, tick, time);
+    for (const Tick tick : finder.finish(to_the_end ? boot.horizon : 0)) {
+      Witness witness(disk, boot, tick, time);
       if (Result<> read = witness.replay_all_of(segments); !read) {
         return tl::unexpected(read.error());
       }
-      moments.push_back(witness.finish(&segments.back() == &boot.segments.back()));
+      moments.push_back(witness.finish(boot, to_the_end));
     }
   }
   return moments;
+}
+
+Flaws find_flaws(io::Disk& disk, std::span<const SurveyedBoot> boots, WallTime time) {
+  struct : Visitor {
+    void on_damage(const Damage& damage) override { flaws.damage.push_back(describe(damage)); }
+    void on_torn_tail(const std::string& segment, std::uint64_t bytes) override {
+      flaws.torn_tails.push_back(describe_torn_tail(segment, bytes));
+    }
+    Flaws flaws;
+  } found;
+  const auto ended = [&](const SurveyedBoot& boot) { return boot.ends() && boot.ends() <= time; };
+  const auto before = std::find_if(boots.rbegin(), boots.rend(), ended);
+  for (auto boot = before == boots.rend() ? boots.begin() : std::prev(before.base());
+       boot != boots.end(); ++boot) {
+    const std::span<const Segment> all = boot->segments;
+    const bool is_later = boot->ends() > time;
+    if (!Reader(disk, found).read(is_later ? all.first(1) : all.last(1)) || is_later) break;
+    if (boot->missing_after) found.on_damage(*boot->missing_after);
+  }
+  return found.flaws;
 }
 
 }  // namespace leash::log

@@ -30,6 +30,12 @@ struct Candidate {
   std::optional<Schedule> plan;
 };
 
+// What is wrong with the part of the log that an answer rests on, a sentence each.
+struct Flaws {
+  std::vector<std::string> damage;
+  std::vector<std::string> torn_tails;
+};
+
 struct Moment {
   Boot boot;
   Tick tick = 0;
@@ -42,13 +48,20 @@ struct Moment {
   std::optional<Record> attached;
   std::optional<Record> hindrance;
   std::optional<Stop> stop;  // Absent if it drove on for at least a minute.
+  When last_record;          // Only if the boot's log ends before this.
+  bool running = false;
+  Flaws flaws;
 };
 
-// None if the log has no record of that time. Several if the clock was set back over it.
+// None if the log has no record of that time. `now` is the time, or just before it, of the survey.
+// Several if the clock was set back over it.
 Result<std::vector<Moment>> find_moments(io::Disk& disk, std::span<const SurveyedBoot> boots,
-                                         WallTime time);
+                                         WallTime time, WallTime now = WallTime::max());
+// For a time with no moment: between the records on either side of it.
+Flaws find_flaws(io::Disk& disk, std::span<const SurveyedBoot> boots, WallTime time);
 
 std::string explain(const Moment& moment);
+std::string explain(const Flaws& flaws);
 // For a time with no moment.
 std::string explain_absence(std::span<const SurveyedBoot> boots, WallTime time);
 

@@ -22,7 +22,8 @@ class Printer final : public DatedVisitor {
 
   void on_dated_row(When time, const Row& row) override {
     if (row.confirmed || std::exchange(in_doubt_, true)) return;
-    print(time, row.tick, "the boot's log ends in mid-plan: the ticks from here are unconfirmed");
+    print(time, row.tick,
+          "the ticks from here to the next record, if there is one, are unconfirmed");
   }
 
   void print(When time, Tick tick, std::string_view what) {

@@ -22,6 +22,12 @@ struct SurveyedBoot {
   std::vector<Segment> segments;  // Never empty.
   std::vector<Opening> openings;  // One for each.
   Ending ending;
+  bool running = false;         // Its robot has the last segment open.
+  std::optional<Tick> restart;  // The first tick that the next boot proves never ran.
+  // The log can speak of no tick from this one on. Past its last record, that takes in the plans
+  // that could start, and a rest too short to need another record. The next boot cuts it short.
+  Tick horizon = 0;
+  std::optional<Damage> missing_after;  // Between it and the next boot.
 
   [[nodiscard]] std::optional<WallTime> begins() const;
   [[nodiscard]] std::optional<WallTime> ends() const;

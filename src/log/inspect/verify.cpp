@@ -56,13 +56,13 @@ class Verifier final : public DatedVisitor {
 
   void on_dated_row(When /*time*/, const Row& row) override {
     if (std::exchange(sums_.last_tick, row.tick) == row.tick) return;
+    if (row.confirmed) sums_.unconfirmed = 0;  // Only those at the end count.
     ++(row.confirmed ? sums_.confirmed : sums_.unconfirmed);
     sums_.driven += row.confirmed && row.source == Source::kPlan ? 1 : 0;
   }
 
   void on_torn_tail(const std::string& segment, std::uint64_t bytes) override {
-    out_ << fmt::format("{} ends in {} unreadable bytes, as after a power cut or a failed write\n",
-                        printable(segment), bytes);
+    out_ << describe_torn_tail(segment, bytes) << '\n';
   }
 
   void tell(const std::string& finding) override { out_ << finding << '\n'; }

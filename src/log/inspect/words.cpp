@@ -54,9 +54,11 @@ std::string describe(const Record& record, const Boot& boot) {
     case Record::kRest:
       return "at rest";
     case Record::kMissed:
-      return fmt::format("the robot's computer froze: {} ticks were missed{}",
-                         record.missed().ticks(),
-                         record.missed().sent_late() ? ", and a command left late" : "");
+      return fmt::format(
+          "the robot's computer froze: {} ticks were missed{}{}", record.missed().ticks(),
+          record.missed().sent_late() ? ", and a command left late" : "",
+          record.missed().more_unlisted() ? ". Its disk was out, so more freezes may be unlisted"
+                                          : "");
     case Record::kAttached:
       return fmt::format("attached to {} under epoch {}", printable(record.attached().relay()),
                          record.attached().epoch());
@@ -84,6 +86,11 @@ std::string describe(const Record& record, const Boot& boot) {
 
 std::string describe(const Damage& damage) {
   return printable(fmt::format("damage in {}: {}", damage.segment, damage.what));
+}
+
+std::string describe_torn_tail(const std::string& segment, std::uint64_t bytes) {
+  return fmt::format("{} ends in {} unreadable bytes, as after a power cut or a failed write",
+                     printable(segment), bytes);
 }
 
 std::string_view describe(Brake::Reason reason) {

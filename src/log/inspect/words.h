@@ -15,6 +15,7 @@ std::string printable(std::string_view text);
 // One line, with no time.
 std::string describe(const Record& record, const Boot& boot);
 std::string describe(const Damage& damage);
+std::string describe_torn_tail(const std::string& segment, std::uint64_t bytes);
 std::string_view describe(Brake::Reason reason);
 // Its version and its server.
 std::string describe_model(const Schedule& schedule);

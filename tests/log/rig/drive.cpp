@@ -10,7 +10,7 @@ Drive::Drive(io::Disk& disk, DriveOptions options)
       settings_{.robot = "pickers:7",
                 .boot = BootId{options_.boot},
                 .limits = {.expire_after = options_.expire_after},
-                .grid = {Instant{1000s}}},
+                .grid = {options_.origin}},
       writer_(disk),
       guard_(settings_.limits, settings_.grid),
       pilot_(settings_, *this),

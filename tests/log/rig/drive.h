@@ -19,6 +19,7 @@ struct DriveOptions {
   std::uint64_t boot = 0xb001;  // Also the seed.
   Duration expire_after = 1500ms;
   WallTime starts = kAfternoon;
+  Instant origin{1000s};  // Of its ticks, on the robot's own clock.
   std::string model_version = "policy-7";
 };
 
