@@ -1,11 +1,12 @@
 #include "models/image.h"
 
+#include <libexif/exif-data.h>
 #include <libyuv/convert_from_argb.h>
+#include <libyuv/rotate_argb.h>
 #include <libyuv/scale_argb.h>
-#include <turbojpeg.h>
 
 #include <algorithm>
-#include <cassert>
+#include <array>
 #include <cstdint>
 #include <memory>
 #include <vector>
@@ -13,15 +14,43 @@
 namespace leash::models {
 namespace {
 
-using Codec = std::unique_ptr<void, decltype(&tjDestroy)>;
+constexpr int kMaxHalvings = 3;
 
-struct Size {
-  int width = 0;
-  int height = 0;
+// How the stored pixels become upright: flipped top to bottom, and then turned clockwise.
+struct Orientation {
+  bool flipped = false;
+  libyuv::RotationMode turn = libyuv::kRotate0;
 
-  [[nodiscard]] std::size_t pixels() const { return static_cast<std::size_t>(width) * height; }
-  bool operator==(const Size&) const = default;
+  [[nodiscard]] bool is_upright() const { return !flipped && turn == libyuv::kRotate0; }
+  [[nodiscard]] Size turned(Size size) const {
+    return turn % libyuv::kRotate180 == 0 ? size : Size{size.height, size.width};
+  }
 };
+
+Orientation orientation_of(const jpeg::Picture& picture) {
+  using libyuv::kRotate0, libyuv::kRotate90, libyuv::kRotate180, libyuv::kRotate270;
+  constexpr std::array<Orientation, 9> kByTag{{{},
+                                               {},
+                                               {true, kRotate180},
+                                               {false, kRotate180},
+                                               {true, kRotate0},
+                                               {true, kRotate90},
+                                               {false, kRotate90},
+                                               {true, kRotate270},
+                                               {false, kRotate270}}};
+  if (picture.exif.empty()) return {};
+  const std::unique_ptr<ExifData, decltype(&exif_data_unref)> exif(
+      exif_data_new_from_data(reinterpret_cast<const unsigned char*>(picture.exif.data()),
+                              picture.exif.size()),
+      exif_data_unref);
+  const ExifEntry* entry = exif_content_get_entry(exif->ifd[EXIF_IFD_0], EXIF_TAG_ORIENTATION);
+  if (entry == nullptr || entry->size < exif_format_get_size(entry->format)) return {};
+  const ExifByteOrder order = exif_data_get_byte_order(exif.get());
+  const ExifLong tag = entry->format == EXIF_FORMAT_SHORT  ? exif_get_short(entry->data, order)
+                       : entry->format == EXIF_FORMAT_LONG ? exif_get_long(entry->data, order)
+                                                           : 0;
+  return tag < kByTag.size() ? kByTag[tag] : Orientation{};
+}
 
 // The largest size of `image`'s aspect ratio that fits in `box`.
 Size fit_within(Size image, Size box) {
@@ -31,81 +60,87 @@ Size fit_within(Size image, Size box) {
   return {std::max(1, image.width * box.height / image.height), box.height};
 }
 
-// A JPEG decodes at a half, a quarter or an eighth of its size for much less than the full cost.
-Size smallest_covering(Size image, Size wanted) {
-  for (int halvings = 0; halvings < 3; ++halvings) {
-    const Size half{(image.width + 1) / 2, (image.height + 1) / 2};
-    if (half.width < wanted.width || half.height < wanted.height) break;
-    image = half;
-  }
-  return image;
+Size halved(Size size, int times) {
+  return {((size.width - 1) >> times) + 1, ((size.height - 1) >> times) + 1};
 }
 
-// Many USB cameras pad their frames. Any other warning means that pixels are missing.
-bool is_only_padding(const Codec& codec) {
-  return tjGetErrorCode(codec.get()) == TJERR_WARNING &&
-         std::string_view(tjGetErrorStr2(codec.get())).find("extraneous bytes") !=
-             std::string_view::npos;
+// A JPEG decodes at a half, a quarter or an eighth of its size for much less than the full cost.
+int halvings_to_cover(Size image, Size wanted) {
+  for (int halvings = 0; halvings < kMaxHalvings; ++halvings) {
+    const Size half = halved(image, halvings + 1);
+    if (half.width < wanted.width || half.height < wanted.height) return halvings;
+  }
+  return kMaxHalvings;
+}
+
+Result<std::optional<jpeg::Picture>> find_picture(std::string_view bytes) {
+  Result<std::optional<jpeg::Picture>> found = jpeg::examine(bytes, jpeg::Effort::kCount);
+  if (found && *found && std::max((*found)->width, (*found)->height) > kMaxImageSide) {
+    return fail("the image is {}x{}, and each side must be from 1 to {}", (*found)->width,
+                (*found)->height, kMaxImageSide);
+  }
+  return found;
+}
+
+Result<std::string> pixels_of(const jpeg::Picture& picture, Size box, Fit fit) {
+  const Orientation orientation = orientation_of(picture);
+  const Size stored{picture.width, picture.height};
+  const Size target = fit == Fit::kPad ? fit_within(orientation.turned(stored), box) : box;
+  const Size scaled = orientation.turned(target);
+  const int halvings = halvings_to_cover(stored, scaled);
+  const Size decoded = halved(stored, halvings);
+
+  std::string rgb(box.pixels() * 3, '\0');
+  auto* corner = reinterpret_cast<std::uint8_t*>(
+      &rgb[((box.height - target.height) / 2 * box.width + (box.width - target.width) / 2) * 3]);
+  if (decoded == target && orientation.is_upright()) {
+    return decompress(picture, halvings, {corner, box.width * 3, 3}).map([&] {
+      return std::move(rgb);
+    });
+  }
+
+  // libyuv scales and turns pixels of four bytes.
+  std::vector<std::uint8_t> large(decoded.pixels() * 4);
+  return decompress(picture, halvings, {large.data(), decoded.width * 4, 4}).map([&] {
+    std::vector<std::uint8_t> small(target.pixels() * 4);
+    libyuv::ARGBScale(large.data(), decoded.width * 4, decoded.width, decoded.height, small.data(),
+                      scaled.width * 4, scaled.width, scaled.height, libyuv::kFilterBilinear);
+    if (!orientation.is_upright()) {
+      large.resize(small.size());
+      libyuv::ARGBRotate(small.data(), scaled.width * 4, large.data(), target.width * 4,
+                         scaled.width, orientation.flipped ? -scaled.height : scaled.height,
+                         orientation.turn);
+      small.swap(large);
+    }
+    libyuv::ARGBToRGB24(small.data(), target.width * 4, corner, box.width * 3, target.width,
+                        target.height);
+    return std::move(rgb);
+  });
 }
 
 }  // namespace
 
 Result<std::string> decode_jpeg(std::string_view jpeg, int width, int height, Fit fit) {
-  const Codec codec(tjInitDecompress(), tjDestroy);
-  const auto refuse = [&] { return fail("the image is no JPEG: {}", tjGetErrorStr2(codec.get())); };
-  const auto* bytes = reinterpret_cast<const unsigned char*>(jpeg.data());
-  Size image;
-  int subsampling = 0;
-  int colours = 0;
-  if (tjDecompressHeader3(codec.get(), bytes, jpeg.size(), &image.width, &image.height,
-                          &subsampling, &colours) != 0 &&
-      !is_only_padding(codec)) {
-    return refuse();
-  }
-  if (image.pixels() == 0 || std::max(image.width, image.height) > kMaxImageSide) {
-    return fail("the image is {}x{}, and each side must be from 1 to {}", image.width, image.height,
-                kMaxImageSide);
-  }
-
-  const Size target = fit == Fit::kPad ? fit_within(image, {width, height}) : Size{width, height};
-  const Size decoded = smallest_covering(image, target);
-  const auto decode_into = [&](std::uint8_t* pixels, int pitch, TJPF format) {
-    return tjDecompress2(codec.get(), bytes, jpeg.size(), pixels, decoded.width, pitch,
-                         decoded.height, format, TJFLAG_LIMITSCANS) == 0 ||
-           is_only_padding(codec);
-  };
-  std::string rgb(Size{width, height}.pixels() * 3, '\0');
-  auto* corner = reinterpret_cast<std::uint8_t*>(
-      &rgb[((height - target.height) / 2 * width + (width - target.width) / 2) * 3]);
-  if (decoded == target) {
-    if (!decode_into(corner, width * 3, TJPF_RGB)) return refuse();
-    return rgb;
-  }
-
-  // libyuv scales pixels of four bytes.
-  std::vector<std::uint8_t> large(decoded.pixels() * 4);
-  if (!decode_into(large.data(), decoded.width * 4, TJPF_RGBX)) return refuse();
-  std::vector<std::uint8_t> small(target.pixels() * 4);
-  libyuv::ARGBScale(large.data(), decoded.width * 4, decoded.width, decoded.height, small.data(),
-                    target.width * 4, target.width, target.height, libyuv::kFilterBilinear);
-  libyuv::ARGBToRGB24(small.data(), target.width * 4, corner, width * 3, target.width,
-                      target.height);
-  return rgb;
+  return find_picture(jpeg).and_then([&](const auto& picture) -> Result<std::string> {
+    if (!picture) return fail("the image is no JPEG");
+    return pixels_of(*picture, {width, height}, fit);
+  });
 }
 
-std::string encode_jpeg(std::string_view rgb, int width, int height) {
-  constexpr int kQuality = 80;
-  assert(rgb.size() == (Size{width, height}.pixels() * 3));
-  const Codec codec(tjInitCompress(), tjDestroy);
-  auto size = tjBufSize(width, height, TJSAMP_420);
-  std::string jpeg(size, '\0');
-  auto* bytes = reinterpret_cast<unsigned char*>(jpeg.data());
-  const int status =
-      tjCompress2(codec.get(), reinterpret_cast<const unsigned char*>(rgb.data()), width, 0, height,
-                  TJPF_RGB, &bytes, &size, TJSAMP_420, kQuality, TJFLAG_NOREALLOC);
-  assert(status == 0);
-  jpeg.resize(size);
-  return jpeg;
+Result<std::string> checked_jpeg(std::string_view jpeg) {
+  return find_picture(jpeg).and_then([&](const auto& picture) -> Result<std::string> {
+    if (!picture) return std::string(jpeg);
+    // Some decoders heed the orientation and some don't, so the model gets none to heed.
+    if (const Orientation orientation = orientation_of(*picture); !orientation.is_upright()) {
+      constexpr int kQuality = 95;
+      const Size size = orientation.turned({picture->width, picture->height});
+      return pixels_of(*picture, size, Fit::kStretch).map([&](const std::string& rgb) {
+        return encode_jpeg(rgb, size.width, size.height, kQuality);
+      });
+    }
+    if (picture->counted) return picture->file();
+    return pixels_of(*picture, {1, 1}, Fit::kStretch).map([&](auto&&) { return picture->file(); });
+  });
 }
 
 }  // namespace leash::models

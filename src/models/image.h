@@ -1,10 +1,11 @@
-// From a camera's JPEG to pixels of a model's size.
+// From a camera's JPEG to what a model is given: a whole picture, the right way up.
 #pragma once
 
 #include <string>
 #include <string_view>
 
 #include "base/result.h"
+#include "models/codec.h"
 #include "models/config.h"
 
 namespace leash::models {
@@ -14,6 +15,7 @@ inline constexpr int kMaxImageSide = 8192;
 // Rows of red, green and blue bytes. Padding is black.
 Result<std::string> decode_jpeg(std::string_view jpeg, int width, int height, Fit fit);
 
-std::string encode_jpeg(std::string_view rgb, int width, int height);
+// For a model that decodes for itself. Bytes that no decoder would take are left for it to refuse.
+Result<std::string> checked_jpeg(std::string_view jpeg);
 
 }  // namespace leash::models

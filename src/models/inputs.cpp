@@ -70,14 +70,15 @@ Result<Tensor> image_tensor(const ImageInput& image, const wire::Observation& ob
   for (int i = first; i < observation.images_size(); ++i) {
     frames.push_back(observation.images(std::max(i, 0)));
   }
+  for (std::string& frame : frames) {
+    Result<std::string> whole = image.pixels == Pixels::kJpeg
+                                    ? checked_jpeg(frame)
+                                    : decode_jpeg(frame, image.width, image.height, image.fit);
+    if (!whole) return tl::unexpected(whole.error());
+    frame = std::move(*whole);
+  }
   if (image.pixels == Pixels::kJpeg) {
     return Tensor{image.name, Type::kBlob, {image.frames}, {}, std::move(frames)};
-  }
-
-  for (std::string& frame : frames) {
-    Result<std::string> rgb = decode_jpeg(frame, image.width, image.height, image.fit);
-    if (!rgb) return tl::unexpected(rgb.error());
-    frame = std::move(*rgb);
   }
   if (image.pixels == Pixels::kUint8 && image.frames == 1 && image.layout == Layout::kHwc) {
     return Tensor{image.name, Type::kUint8, image_shape(image), std::move(frames.front())};

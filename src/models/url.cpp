@@ -1,32 +1,58 @@
 #include "models/url.h"
 
-#include <regex>
+#include <uriparser/Uri.h>
+
+#include <charconv>
+#include <memory>
 
 namespace leash::models {
+namespace {
+
+std::string text_of(const UriTextRangeA& range) { return {range.first, range.afterLast}; }
+
+}  // namespace
 
 Result<Url> parse_url(const std::string& text) {
   constexpr std::size_t kMaxBytes = 2048;
-  constexpr int kMaxPort = 65535;
-  enum Part { kScheme = 1, kSecure, kAuthority, kName, kIpv6, kPort, kPath };
-  const std::regex form(
-      R"((ws|http)(s?)://((?:([\w.-]+)|\[([\da-fA-F:.]+)\])(?::(\d{1,5}))?)(/[\w.~%:@/+-]*?)??(?:/infer)?/*)");
-  std::smatch parts;
-  if (text.size() > kMaxBytes || !std::regex_match(text, parts, form)) {
+  const auto misshapen = [] {
     return fail(
         "write ws://HOST:PORT for openpi or http://HOST:PORT/v2/models/NAME for KServe, "
         "with wss or https for TLS");
+  };
+  UriUriA uri;
+  if (text.size() > kMaxBytes ||
+      uriParseSingleUriExA(&uri, text.data(), text.data() + text.size(), nullptr) != URI_SUCCESS) {
+    return misshapen();
   }
-  Url url{.protocol = parts[kScheme] == "ws" ? Protocol::kOpenpi : Protocol::kKserve,
-          .tls = parts.length(kSecure) > 0,
-          .authority = parts[kAuthority],
-          .host = parts[parts[kName].matched ? kName : kIpv6],
-          .port = parts[kPort],
-          .path = parts[kPath]};
-  if (url.port.empty()) url.port = url.tls ? "443" : "80";
-  if (const int port = std::stoi(url.port); port < 1 || port > kMaxPort) {
-    return fail("write a port from 1 to {}", kMaxPort);
+  const std::unique_ptr<UriUriA, decltype(&uriFreeUriMembersA)> owner(&uri, uriFreeUriMembersA);
+  const std::string scheme = text_of(uri.scheme);
+  Url url{.protocol = scheme.starts_with("ws") ? Protocol::kOpenpi : Protocol::kKserve,
+          .tls = scheme == "wss" || scheme == "https",
+          .host = text_of(uri.hostText),
+          .port = text_of(uri.portText)};
+  if ((!url.tls && scheme != "ws" && scheme != "http") || url.host.empty()) return misshapen();
+  if (uri.userInfo.first != nullptr || uri.query.first != nullptr ||
+      uri.fragment.first != nullptr) {
+    return fail("write no user, query or fragment; a key belongs in api_key_file");
   }
-  if (url.protocol == Protocol::kKserve && url.path.find("/v2/models/") == std::string::npos) {
+
+  url.authority = uri.hostData.ip6 != nullptr ? "[" + url.host + "]" : url.host;
+  if (url.port.empty()) {
+    url.port = url.tls ? "443" : "80";
+  } else {
+    url.authority += ":" + url.port;
+  }
+  std::uint16_t port = 0;
+  std::from_chars(url.port.data(), url.port.data() + url.port.size(), port);
+  if (port == 0) return fail("write a port from 1 to 65535");
+
+  for (const UriPathSegmentA* part = uri.pathHead; part != nullptr; part = part->next) {
+    url.path += "/" + text_of(part->text);
+  }
+  url.path.erase(url.path.find_last_not_of('/') + 1);
+  if (url.protocol == Protocol::kOpenpi) return url;
+  if (url.path.ends_with("/infer")) url.path.erase(url.path.rfind('/'));
+  if (url.path.find("/v2/models/") == std::string::npos) {
     return fail("name the KServe model, as in http://{}/v2/models/NAME", url.authority);
   }
   return url;

@@ -1,7 +1,5 @@
 #include "models/inputs.h"
 
-#include <turbojpeg.h>
-
 #include "models/helpers.h"
 
 namespace leash::models {
@@ -57,27 +55,8 @@ TEST(Inputs, AnImageThatNeedsNoScalingKeepsItsColoursAndPlace) {
       inputs_for("image = { width = 4, height = 1 }", {plain_jpeg(2, 1, kRed)}).value();
   EXPECT_EQ(bright(inputs[0].numbers), "000100100000");
   const std::string jpeg = plain_jpeg(224, 224, kRed);
-  EXPECT_THAT(error_of(inputs_for("", {jpeg.substr(0, jpeg.size() - 20)})), HasSubstr("no JPEG"));
-}
-
-TEST(Inputs, ProgressiveAndGreyscaleJpegsDecodeToRgb) {
-  const auto pixels = [](const std::string& colour, int sampling, int flags) {
-    const std::shared_ptr<void> codec(tjInitCompress(), tjDestroy);
-    std::string rgb;
-    for (int i = 0; i < 33 * 17; ++i) rgb += colour;
-    auto size = tjBufSize(33, 17, sampling);
-    std::string jpeg(size, '\0');
-    auto* bytes = reinterpret_cast<unsigned char*>(jpeg.data());
-    tjCompress2(codec.get(), reinterpret_cast<const unsigned char*>(rgb.data()), 33, 0, 17,
-                TJPF_RGB, &bytes, &size, sampling, 80, flags | TJFLAG_NOREALLOC);
-    jpeg.resize(size);
-    return bright(inputs_for("image = { width = 2, height = 1, fit = 'stretch' }", {jpeg})
-                      .value()[0]
-                      .numbers);
-  };
-  EXPECT_EQ(pixels(kBlue, TJSAMP_422, TJFLAG_PROGRESSIVE), "001001");
-  EXPECT_EQ(pixels("\xee\xee\xee", TJSAMP_GRAY, 0), "111111");
-  EXPECT_EQ(pixels(kBlue, TJSAMP_GRAY, TJFLAG_PROGRESSIVE), "000000");
+  EXPECT_THAT(error_of(inputs_for("", {jpeg.substr(0, jpeg.size() - 20)})),
+              HasSubstr("no whole JPEG"));
 }
 
 TEST(Inputs, PastFramesLieOldestFirstInEachLayout) {

@@ -1,0 +1,1 @@
+leash_library(jpeg leash_base)

@@ -1,0 +1,36 @@
+// Tells a whole JPEG from a damaged one, and from the padding around it. Decoders do not: they make
+// up what is missing, and warn of that as they do of a webcam's harmless habits.
+#pragma once
+
+#include <cstdint>
+#include <optional>
+#include <string>
+#include <string_view>
+
+#include "base/result.h"
+
+namespace leash::jpeg {
+
+// Its views point into the bytes that were examined.
+struct Picture {
+  std::string_view bytes;  // From the start marker to the last byte of data.
+  std::string_view data;   // The end of `bytes`, from the first scan's data on.
+  std::string_view exif;   // The APP1 segment's body, if there is one.
+  int width = 0;
+  int height = 0;
+  // Every block was found. Otherwise, as for a progressive picture, only a decoder can tell.
+  bool counted = false;
+
+  // With its end marker, and nothing after that.
+  [[nodiscard]] std::string file() const { return std::string(bytes).append("\xff\xd9"); }
+};
+
+enum class Effort : std::uint8_t {
+  kCountIfPadded,  // Microseconds, for a picture that ends as it should.
+  kCount,          // About a third of the time that decoding takes.
+};
+
+// Empty for bytes in which no decoder would find a picture. An error if they hold a damaged one.
+Result<std::optional<Picture>> examine(std::string_view bytes, Effort effort);
+
+}  // namespace leash::jpeg

@@ -1,0 +1,105 @@
+#include "models/codec.h"
+
+#include <cstdio>  // jpeglib.h needs it first.
+
+#include <jerror.h>
+#include <jpeglib.h>
+
+#include <array>
+#include <cassert>
+#include <csetjmp>
+#include <cstdlib>
+
+namespace leash::models {
+namespace {
+
+// libjpeg leaves a failed call only by a jump.
+struct Decoder {
+  jpeg_decompress_struct state{};
+  jpeg_error_mgr errors{};
+  std::jmp_buf on_error{};
+  bool counted = false;
+};
+
+[[noreturn]] void give_up(j_common_ptr state) {
+  std::longjmp(static_cast<Decoder*>(state->client_data)->on_error, 1);
+}
+
+// Once every block has been counted, no warning can mean that pixels are missing.
+void judge_message(j_common_ptr state, int level) {
+  constexpr int kStrayBytes = 16;
+  const jpeg_error_mgr& error = *state->err;
+  const bool harmless =
+      error.msg_code == JWRN_JFIF_MAJOR || error.msg_code == JWRN_ADOBE_XFORM ||
+      (error.msg_code == JWRN_EXTRANEOUS_DATA && error.msg_parm.i[0] <= kStrayBytes);
+  if (level < 0 && !harmless && !static_cast<Decoder*>(state->client_data)->counted) give_up(state);
+}
+
+// Nothing here may have a destructor.
+bool run_decoder(Decoder& decoder, std::string_view file, Size size, int halvings, Canvas canvas) {
+  jpeg_decompress_struct& state = decoder.state;
+  if (setjmp(decoder.on_error) != 0) return false;
+  jpeg_create_decompress(&state);
+  jpeg_mem_src(&state, reinterpret_cast<const unsigned char*>(file.data()), file.size());
+  jpeg_read_header(&state, TRUE);
+  if (Size{static_cast<int>(state.image_width), static_cast<int>(state.image_height)} != size) {
+    ERREXIT(&state, JERR_SOF_DUPLICATE);
+  }
+  state.scale_denom = 1U << halvings;
+  state.out_color_space = canvas.pixel_bytes == 3 ? JCS_EXT_RGB : JCS_EXT_RGBX;
+  jpeg_start_decompress(&state);
+  while (state.output_scanline < state.output_height) {
+    JSAMPROW row = canvas.corner + std::size_t{state.output_scanline} * canvas.row_bytes;
+    jpeg_read_scanlines(&state, &row, 1);
+  }
+  return true;
+}
+
+}  // namespace
+
+Result<> decompress(const jpeg::Picture& picture, int halvings, Canvas canvas) {
+  Decoder decoder{.counted = picture.counted};
+  decoder.state.err = jpeg_std_error(&decoder.errors);
+  decoder.state.client_data = &decoder;
+  decoder.errors.error_exit = give_up;
+  decoder.errors.emit_message = judge_message;
+  const bool whole =
+      run_decoder(decoder, picture.file(), {picture.width, picture.height}, halvings, canvas);
+  std::array<char, JMSG_LENGTH_MAX> why{};
+  if (!whole) {
+    decoder.errors.format_message(reinterpret_cast<j_common_ptr>(&decoder.state), why.data());
+  }
+  jpeg_destroy_decompress(&decoder.state);
+  if (!whole) return fail("the image is no whole JPEG: {}", why.data());
+  return {};
+}
+
+std::string encode_jpeg(std::string_view rgb, int width, int height, int quality) {
+  assert(rgb.size() == (Size{width, height}.pixels() * 3));
+  jpeg_error_mgr errors{};
+  jpeg_compress_struct state{};
+  state.err = jpeg_std_error(&errors);
+  jpeg_create_compress(&state);
+  unsigned char* bytes = nullptr;
+  unsigned long size = 0;
+  jpeg_mem_dest(&state, &bytes, &size);
+  state.image_width = width;
+  state.image_height = height;
+  state.input_components = 3;
+  state.in_color_space = JCS_RGB;
+  jpeg_set_defaults(&state);
+  jpeg_set_quality(&state, quality, TRUE);
+  jpeg_start_compress(&state, TRUE);
+  while (state.next_scanline < state.image_height) {
+    const char* row = &rgb[std::size_t{state.next_scanline} * width * 3];
+    auto* samples = reinterpret_cast<JSAMPROW>(const_cast<char*>(row));
+    jpeg_write_scanlines(&state, &samples, 1);
+  }
+  jpeg_finish_compress(&state);
+  jpeg_destroy_compress(&state);
+  std::string jpeg(reinterpret_cast<const char*>(bytes), size);
+  std::free(bytes);
+  return jpeg;
+}
+
+}  // namespace leash::models

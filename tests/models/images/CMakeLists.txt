@@ -1,0 +1,1 @@
+leash_test(images leash_models jpeg)
