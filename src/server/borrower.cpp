@@ -19,6 +19,15 @@ Instant Borrower::next_offer(bool holds_a_slot) const {
   return offered + std::min(kRepeatOffer + round_trip, kLenderOfferPeriod) + respite / 2;
 }
 
+bool Borrower::on_request(std::uint64_t id) {
+  constexpr std::size_t kRemembered = 256;
+  const auto place = std::ranges::lower_bound(requests, id);
+  if (place == requests.begin() || (place != requests.end() && *place == id)) return false;
+  requests.insert(place, id);
+  if (requests.size() > kRemembered) requests.erase(requests.begin());
+  return true;
+}
+
 void Borrower::on_offered(Instant now) {
   offered = now;
   unanswered_since = std::min(unanswered_since, now);

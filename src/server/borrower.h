@@ -3,6 +3,7 @@
 
 #include <cstdint>
 #include <string>
+#include <vector>
 
 #include "wire/channel.h"
 
@@ -20,16 +21,19 @@ struct Borrower {
   std::string name;
   wire::Need need;  // The latest.
   std::uint64_t directory_digest = 0;
-  std::uint64_t last_request = 0;
+  std::vector<std::uint64_t> requests{0};  // The highest ids seen, in order.
   Instant offered = Instant::min();
   Instant unanswered_since = kNever;
   Duration round_trip{};
+  Instant told_build = Instant::min();
   bool echoed = false;
 
   [[nodiscard]] LinkId link() const { return channel.link(); }
   [[nodiscard]] bool can_borrow(Instant now) const;
   [[nodiscard]] Instant next_offer(bool holds_a_slot) const;
 
+  // False for a double, which must not run twice, or a request too far overtaken to tell.
+  bool on_request(std::uint64_t id);
   void on_offered(Instant now);
   // False if it was overtaken, or echoes no offer of ours.
   bool on_need(Instant now, const wire::Need& echo);

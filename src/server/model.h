@@ -58,7 +58,7 @@ class Model {
   virtual void open(Instant now, ModelListener& listener) = 0;
   // The server never runs more calls at once than it has slots.
   virtual void start(Instant now, const ModelCall& call) = 0;
-  // A wish, which most real models cannot grant.
+  // A wish, which most real models cannot grant. The call may have just ended.
   virtual void cancel(Instant now, CallId call) = 0;
 };
 

@@ -3,9 +3,11 @@
 #include <algorithm>
 #include <utility>
 
+#include "base/build.h"
 #include "base/random.h"
 #include "server/borrower.h"
 #include "server/lending.h"
+#include "server/measured_model.h"
 #include "server/slots.h"
 #include "wire/respite.h"
 #include "wire/roster.h"
@@ -15,20 +17,21 @@ namespace leash::server {
 namespace {
 
 constexpr std::size_t kRelaysWanted = 4;
-// No answer is of use later than this after its request.
-constexpr Duration kLongestBudget = 500ms;
+// A batch starts without its missing rows once none has come for this long.
+constexpr Duration kRowGap = 3ms;
+constexpr Duration kBuildPeriod = 2s;
 
 }  // namespace
 
-class Server::Logic {
+class Server::Logic final : private ModelListener {
  public:
   Logic(Instant now, Options options, wire::Network& network, Model& model, std::uint64_t seed)
       : network_(network),
-        model_(model),
+        model_(model, *this, options.slots, options.max_batch),
         roster_(options.name, options.relays, kRelaysWanted, network),
         slots_(options.slots),
         random_(seed),
-        view_{.name = std::move(options.name), .slots = options.slots},
+        view_{.name = std::move(options.name)},
         next_lending_(now) {}
 
   void on_link_up(Instant now, LinkId link, const wire::Identity& peer) {
@@ -52,7 +55,7 @@ class Server::Logic {
       case wire::Envelope::kNeed:
         return on_need(now, *from, inbox_.need());
       case wire::Envelope::kRequest:
-        return on_request(now, *from, inbox_.request());
+        return on_request(now, *from, *inbox_.mutable_request());
       case wire::Envelope::kCancel:
         return on_cancel(now, link, inbox_.cancel().request());
       case wire::Envelope::kDirectory:
@@ -65,7 +68,9 @@ class Server::Logic {
 
   void on_timer(Instant now) {
     for (Slot& slot : slots_) {
-      if (slot.call && now >= slot.call->cancel_at) cancel(now, *slot.call);
+      if (slot.call && now >= slot.call->next_change()) {
+        slot.call->gathering() ? start(now, slot, *slot.call) : cancel(now, *slot.call);
+      }
       if (now >= slot.spare_at) {
         slot.spare_at = kNever;
         slot.spare = true;
@@ -91,37 +96,7 @@ class Server::Logic {
     return next;
   }
 
-  void on_model_state(Instant now, bool ready, const std::string& version) {
-    ready_ = ready;
-    if (ready) view_.model_version = version;
-    offer_to_all(now);
-  }
-
-  void on_model_done(Instant now, CallId id, Result<wire::ModelOutput> output) {
-    Slot* slot = slots_.running(id);
-    if (slot == nullptr) return;
-    Call call = slot->finish(now);
-    view_.worked += now - call.started;
-
-    wire::Envelope message;
-    wire::Answer& answer = *message.mutable_answer() = std::move(call.answer);
-    answer.set_work_us(wire::to_wire(now - call.started));
-    if (call.cancel_at == kNever || (!output && now >= call.cancel_at)) {
-      answer.set_outcome(wire::Answer::CANCELLED);
-      ++view_.cancelled;
-    } else if (output && output->ByteSizeLong() <= wire::kMaxImageBytes) {
-      answer.set_outcome(wire::Answer::ANSWERED);
-      *answer.mutable_output() = std::move(*output);
-      ++view_.answered;
-    } else {
-      ++view_.failed;
-    }
-    if (Borrower* asker = find(call.asker)) send_answer(now, *asker, message);
-    if (answer.outcome() == wire::Answer::ANSWERED) send_copy(now, call, message);
-    if (Borrower* holder = find(slot->lent_to); holder != nullptr && slot->lent_to != call.asker) {
-      send_offer(now, *holder);
-    }
-  }
+  ModelListener& model() { return model_; }
 
   void drain(Instant now) {
     drain_ends_ = std::min(drain_ends_, now + kLongestBudget);
@@ -135,6 +110,8 @@ class Server::Logic {
   [[nodiscard]] View view() const {
     View view = view_;
     view.serving = serving();
+    view.slots = model_.shape().slots;
+    view.call_times = model_.call_times();
     view.busy_slots = slots_.busy();
     view.relays = static_cast<int>(borrowers_.size());
     return view;
@@ -158,39 +135,33 @@ class Server::Logic {
                     wire::respite_in(need));
   }
 
-  void on_request(Instant now, Borrower& from, const wire::Request& request) {
-    // A doubled request must not run twice. An overtaken one is lost with it, and is stale anyway.
-    if (request.id() <= from.last_request) return;
-    from.last_request = request.id();
-
-    wire::Envelope message;
-    wire::Answer& answer = *message.mutable_answer();
-    answer.set_request(request.id());
-    answer.set_robot(request.robot());
-    *answer.mutable_frame() = request.frame();
-
-    wire::Observation observation;
-    Slot* slot = slots_.idle_for(from.link());
+  void on_request(Instant now, Borrower& from, wire::Request& request) {
+    if (!from.on_request(request.id())) return;
+    Slot* slot = slots_.holding(from.link(), request.call());
+    if (slot == nullptr) slot = slots_.idle_for(from.link());
+    const bool has_room = slot != nullptr && (!slot->call || slot->call->gathering());
     const bool fits =
         request.model_version().empty() || request.model_version() == view_.model_version;
-    if (slot == nullptr || !serving() || !fits || !read_observation(request, observation)) {
+
+    Row row;
+    row.answer.set_request(request.id());
+    row.answer.set_robot(request.robot());
+    *row.answer.mutable_frame() = request.frame();
+    if (!has_room || !serving() || !fits || !read_observation(request, row.observation)) {
       ++view_.refused;
-      answer.set_outcome(wire::Answer::REFUSED);
+      wire::Envelope message;
+      row.answer.set_outcome(wire::Answer::REFUSED);
+      *message.mutable_answer() = std::move(row.answer);
       return send_answer(now, from, message);
     }
-    answer.set_checksum(wire::checksum(request.observation()));
-    const CallId id{++calls_};
-    const Duration budget = std::min(Duration(request.budget_us()), kLongestBudget);
-    slot->call = {.id = id,
-                  .asker = from.link(),
-                  .answer = std::move(answer),
-                  .standby = request.standby(),
-                  .started = now,
-                  .cancel_at = now + budget};
-    const ModelRow row{request.robot(), BootId{request.frame().boot()},
-                       FrameNumber{request.frame().number()}, observation};
-    model_.start(now, {.id = id, .rows = {&row, 1}, .budget = budget});
-    slot->spare_at = kNever;
+    row.answer.set_checksum(wire::checksum(request.observation()));
+    row.standby = request.standby();
+    row.wanted_until = now + std::min(Duration(request.budget_us()), kLongestBudget);
+    Call& call = slot->call ? *slot->call : open_call(*slot, from, request);
+    call.rows.push_back(std::move(row));
+    call.start_by = now + kRowGap;
+    if (--call.awaited == 0) start(now, *slot, call);
+
     if (!std::exchange(slot->spare, false)) return;
     if (slots_.spare() == 0) return offer_to_all(now, from.link());
     if (Borrower* holder = find(slot->lent_to); holder != nullptr && holder != &from) {
@@ -198,22 +169,109 @@ class Server::Logic {
     }
   }
 
-  static bool read_observation(const wire::Request& request, wire::Observation& observation) {
-    return request.robot().size() <= wire::kMaxNameBytes &&
-           request.standby().size() <= wire::kMaxNameBytes &&
-           observation.ParseFromString(request.observation()) && observation.images_size() > 0;
+  static bool read_observation(wire::Request& request, wire::Observation& observation) {
+    if (request.robot().size() > wire::kMaxNameBytes ||
+        request.standby().size() > wire::kMaxNameBytes ||
+        !observation.ParseFromString(request.observation()) || observation.images().empty()) {
+      return false;
+    }
+    observation.set_goal(std::move(*request.mutable_goal()));
+    return observation.goal_digest() == wire::goal_digest(observation.goal());
+  }
+
+  Call& open_call(Slot& slot, const Borrower& from, const wire::Request& request) {
+    const auto most = static_cast<std::uint32_t>(request.call() == 0 ? 1 : model_.shape().rows);
+    slot.spare_at = kNever;
+    return slot.call.emplace(Call{.id = CallId{++calls_},
+                                  .asker = from.link(),
+                                  .batch = request.call(),
+                                  .awaited = std::clamp(request.rows(), 1U, most)});
+  }
+
+  void start(Instant now, Slot& slot, Call& call) {
+    call.start_by = kNever;
+    call.started = now;
+    // The model may have gone, or the rows been cancelled, while they gathered.
+    if (!ready_ || call.wanted_until() <= now) {
+      return finish(now, slot, ModelOutputs(call.rows.size(), fail("never started")));
+    }
+    std::vector<ModelRow> rows;
+    rows.reserve(call.rows.size());
+    for (const Row& row : call.rows) {
+      const wire::FrameId& frame = row.answer.frame();
+      rows.push_back(
+          {row.answer.robot(), BootId{frame.boot()}, FrameNumber{frame.number()}, row.observation});
+    }
+    model_.start(now, {.id = call.id, .rows = rows, .budget = call.wanted_until() - now});
+    for (Row& row : call.rows) row.observation = wire::Observation();
   }
 
   void on_cancel(Instant now, LinkId link, std::uint64_t request) {
     for (Slot& slot : slots_) {
-      if (slot.call && slot.call->asker == link && slot.call->answer.request() == request) {
-        cancel(now, *slot.call);
+      if (!slot.call || slot.call->asker != link) continue;
+      Call& call = *slot.call;
+      for (Row& row : call.rows) {
+        if (row.answer.request() == request) row.wanted_until = std::min(row.wanted_until, now);
       }
+      if (!call.gathering() && call.wanted_until() <= now) cancel(now, call);
     }
   }
 
   void cancel(Instant now, Call& call) {
-    if (std::exchange(call.cancel_at, kNever) != kNever) model_.cancel(now, call.id);
+    if (!std::exchange(call.cancelled, true)) model_.cancel(now, call.id);
+  }
+
+  void on_model_ready(Instant now, const std::string& version) override {
+    ready_ = true;
+    view_.model_version = version;
+    slots_.resize(model_.shape().slots);
+    offer_to_all(now);
+  }
+
+  void on_model_lost(Instant now) override {
+    ready_ = false;
+    // A survey may follow, and must find every slot idle when it ends.
+    for (Slot& slot : slots_) {
+      if (slot.call && slot.call->gathering()) start(now, slot, *slot.call);
+    }
+    offer_to_all(now);
+  }
+
+  void on_model_done(Instant now, CallId id, ModelOutputs outputs) override {
+    if (Slot* slot = slots_.running(id)) finish(now, *slot, std::move(outputs));
+  }
+
+  void finish(Instant now, Slot& slot, ModelOutputs outputs) {
+    Call call = slot.finish(now);
+    view_.worked += now - call.started;
+    Borrower* asker = find(call.asker);
+    for (std::size_t i = 0; i < call.rows.size(); ++i) {
+      Row& row = call.rows[i];
+      wire::Envelope message;
+      wire::Answer& answer = *message.mutable_answer() = std::move(row.answer);
+      settle(answer, std::move(outputs[i]), now < row.wanted_until);
+      // An offer in an earlier answer would say that the later rows had been lost.
+      if (asker != nullptr && i + 1 == call.rows.size())
+        fill_offer(now, *asker, *answer.mutable_offer());
+      if (asker != nullptr) asker->channel.send(message);
+      if (answer.has_output()) send_copy(now, call.asker, row.standby, message);
+    }
+    if (Borrower* holder = find(slot.lent_to); holder != nullptr && holder != asker) {
+      send_offer(now, *holder);
+    }
+  }
+
+  void settle(wire::Answer& answer, Result<wire::ModelOutput> output, bool wanted) {
+    if (!wanted) {
+      answer.set_outcome(wire::Answer::CANCELLED);
+      ++view_.cancelled;
+    } else if (output && output->ByteSizeLong() <= wire::kMaxImageBytes) {
+      answer.set_outcome(wire::Answer::ANSWERED);
+      *answer.mutable_output() = std::move(*output);
+      ++view_.answered;
+    } else {
+      ++view_.failed;
+    }
   }
 
   void lend(Instant now) {
@@ -250,16 +308,23 @@ class Server::Logic {
     offer.set_sent_us(wire::to_wire(now));
     offer.set_sequence(++offers_);
     offer.set_directory_digest(to.directory_digest);
-    offer.set_last_request(to.last_request);
+    offer.set_last_request(to.requests.back());
     offer.set_model_version(view_.model_version);
     offer.set_serving(serving());
     offer.set_leaving(drain_ends_ != kNever);
+    for (const Duration time : model_.call_times()) offer.add_call_us(wire::to_wire(time));
+    offer.set_slots(model_.shape().slots);
+    offer.set_timed(model_.timed());
     slots_.describe(to.link(), offer);
   }
 
   void send_offer(Instant now, Borrower& to) {
     wire::Envelope message;
     fill_offer(now, to, *message.mutable_offer());
+    if (now >= to.told_build + kBuildPeriod) {
+      to.told_build = now;
+      message.mutable_offer()->set_build(std::string(build()));
+    }
     to.on_offered(now);
     to.channel.send(message);
   }
@@ -277,22 +342,22 @@ class Server::Logic {
 
   // The robot's standby relay gets each answer too, so work in flight outlives the relay that
   // asked for it, and nobody has to notice that relay's death first.
-  void send_copy(Instant now, const Call& call, wire::Envelope& message) {
+  void send_copy(Instant now, LinkId asker, const std::string& standby, wire::Envelope& message) {
     Borrower* courier = nullptr;
     for (Borrower& borrower : borrowers_) {
-      if (borrower.link() == call.asker || !borrower.can_borrow(now)) continue;
-      if (courier == nullptr || borrower.name == call.standby) courier = &borrower;
+      if (borrower.link() == asker || !borrower.can_borrow(now)) continue;
+      if (courier == nullptr || borrower.name == standby) courier = &borrower;
     }
-    if (courier == nullptr || call.standby.empty()) return;
+    if (courier == nullptr || standby.empty()) return;
     wire::Answer& copy = *message.mutable_answer();
     copy.clear_request();
     copy.clear_offer();
-    copy.set_copy_for(call.standby);
+    copy.set_copy_for(standby);
     courier->channel.send(message);
   }
 
   wire::Network& network_;
-  Model& model_;
+  MeasuredModel model_;
   wire::Roster roster_;
   std::vector<Borrower> borrowers_;
   Slots slots_;
@@ -325,11 +390,11 @@ void Server::on_datagram(Instant now, LinkId link, std::string_view datagram) {
 void Server::on_timer(Instant now) { logic_->on_timer(now); }
 Instant Server::next_timer() const { return logic_->next_timer(); }
 void Server::on_model_ready(Instant now, const std::string& version) {
-  logic_->on_model_state(now, true, version);
+  logic_->model().on_model_ready(now, version);
 }
-void Server::on_model_lost(Instant now) { logic_->on_model_state(now, false, {}); }
+void Server::on_model_lost(Instant now) { logic_->model().on_model_lost(now); }
 void Server::on_model_done(Instant now, CallId call, ModelOutputs outputs) {
-  logic_->on_model_done(now, call, std::move(outputs.at(0)));
+  logic_->model().on_model_done(now, call, std::move(outputs));
 }
 void Server::drain(Instant now) { logic_->drain(now); }
 bool Server::drained() const { return logic_->drained(); }

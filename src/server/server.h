@@ -23,7 +23,9 @@ struct View {
   std::string name;
   std::string model_version;
   bool serving = false;
-  int slots = 0;
+  int slots = 0;  // That the model has been found to run at once.
+  std::vector<Duration>
+      call_times;  // The median for 1, 2, ... rows, up to the most. Zero: unknown.
   int busy_slots = 0;
   int relays = 0;
   std::uint64_t answered = 0;

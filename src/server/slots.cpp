@@ -12,6 +12,17 @@ constexpr Duration kSpareAfter = 5ms;
 
 }  // namespace
 
+Instant Call::wanted_until() const {
+  Instant last = Instant::min();
+  for (const Row& row : rows) last = std::max(last, row.wanted_until);
+  return last;
+}
+
+Instant Call::next_change() const {
+  if (gathering()) return start_by;
+  return cancelled ? kNever : wanted_until();
+}
+
 Call Slot::finish(Instant now) {
   spare_at = now + kSpareAfter;
   return std::exchange(call, std::nullopt).value_or(Call{});
@@ -30,6 +41,13 @@ Slot* Slots::running(CallId call) {
   return slot == slots_.end() ? nullptr : &*slot;
 }
 
+Slot* Slots::holding(LinkId relay, std::uint64_t batch) {
+  const auto slot = std::ranges::find_if(slots_, [&](const Slot& s) {
+    return s.call && s.call->asker == relay && s.call->batch == batch;
+  });
+  return batch == 0 || slot == slots_.end() ? nullptr : &*slot;
+}
+
 int Slots::busy() const {
   return static_cast<int>(
       std::ranges::count_if(slots_, [](const Slot& slot) { return slot.call.has_value(); }));
@@ -46,14 +64,16 @@ bool Slots::lends_to(LinkId relay) const {
 Instant Slots::next_change() const {
   Instant next = kNever;
   for (const Slot& slot : slots_) {
-    next = std::min(next, slot.call ? slot.call->cancel_at : slot.spare_at);
+    next = std::min(next, slot.call ? slot.call->next_change() : slot.spare_at);
   }
   return next;
 }
 
 void Slots::describe(LinkId relay, wire::Offer& offer) const {
   for (const Slot& slot : slots_) {
-    if (slot.call && slot.call->asker == relay) offer.add_running(slot.call->answer.request());
+    if (slot.call && slot.call->asker == relay) {
+      for (const Row& row : slot.call->rows) offer.add_running(row.answer.request());
+    }
     if (!offer.serving()) continue;
     if (slot.lent_to == relay) {
       offer.set_lent(offer.lent() + 1);

@@ -10,13 +10,28 @@
 
 namespace leash::server {
 
+// One request in a call.
+struct Row {
+  wire::Answer answer;  // Labelled when the request comes, so no other request can get it.
+  std::string standby;
+  Instant wanted_until;
+  wire::Observation observation;  // Until the call starts.
+};
+
 struct Call {
   CallId id{};
   LinkId asker{};
-  wire::Answer answer;  // Labelled when the call starts, so no other request can get it.
-  std::string standby;
+  std::uint64_t batch = 0;    // The asker's name for it. 0: a lone request.
+  std::uint32_t awaited = 0;  // Rows that have yet to come.
+  std::vector<Row> rows;
+  Instant start_by = kNever;  // With or without those. kNever once it has started.
   Instant started;
-  Instant cancel_at;  // kNever once cancelled.
+  bool cancelled = false;
+
+  [[nodiscard]] bool gathering() const { return start_by != kNever; }
+  [[nodiscard]] Instant wanted_until() const;
+  // When it must be started or cancelled.
+  [[nodiscard]] Instant next_change() const;
 };
 
 struct Slot {
@@ -33,13 +48,17 @@ class Slots {
  public:
   explicit Slots(int count) : slots_(static_cast<std::size_t>(count)) {}
 
+  // No slot that goes may be busy.
+  void resize(int count) { slots_.resize(static_cast<std::size_t>(count)); }
+
   // An idle slot that is lent to the relay, or else a spare one. Null if there is neither.
   [[nodiscard]] Slot* idle_for(LinkId relay);
   [[nodiscard]] Slot* running(CallId call);
+  [[nodiscard]] Slot* holding(LinkId relay, std::uint64_t batch);
   [[nodiscard]] int busy() const;
   [[nodiscard]] int spare() const;
   [[nodiscard]] bool lends_to(LinkId relay) const;
-  // When a call next runs out of time, or a slot turns spare.
+  // When a call next starts or runs out of time, or a slot turns spare.
   [[nodiscard]] Instant next_change() const;
   // Lists the relay's running requests, and if the offer is `serving`, the slots that it may use.
   void describe(LinkId relay, wire::Offer& offer) const;

@@ -34,7 +34,8 @@ class TestServer final : private server::Model {
   std::function<Result<wire::ModelOutput>(std::uint64_t frame)> output = [](std::uint64_t) {
     return straight_ahead();
   };
-  std::vector<std::uint64_t> frames;              // Of every row so far.
+  std::vector<std::uint64_t> frames;  // Of every row so far.
+  wire::Observation last_seen;
   std::map<server::CallId, std::size_t> running;  // With their numbers of rows.
 
  private:
@@ -44,6 +45,7 @@ class TestServer final : private server::Model {
     server::ModelOutputs outputs;
     for (const server::ModelRow& row : call.rows) {
       const auto frame = static_cast<std::uint64_t>(row.frame);
+      last_seen = row.observation;
       if (!call.trial) frames.push_back(frame);
       outputs.push_back(call.trial ? wire::ModelOutput() : output(frame));
     }
@@ -52,7 +54,8 @@ class TestServer final : private server::Model {
   }
 
   void cancel(Instant /*now*/, server::CallId call) override {
-    if (can_cancel) end_after(0s, call, server::ModelOutputs(running.at(call), fail("cancelled")));
+    if (can_cancel && running.contains(call))
+      end_after(0s, call, server::ModelOutputs(running.at(call), fail("cancelled")));
   }
 
   void end_after(Duration delay, server::CallId call, const server::ModelOutputs& outputs) {

@@ -1,1 +1,1 @@
-leash_test(server leash_rig)
+leash_test(server leash_rig leash_world)

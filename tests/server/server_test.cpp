@@ -145,6 +145,40 @@ TEST_F(ServerTest, ADoubledRequestRunsOnce) {
   EXPECT_THAT(relay_.outcomes(), ElementsAre(Answer::ANSWERED));
 }
 
+TEST_F(ServerTest, AnOvertakenRequestStillRunsAndOnlyOnce) {
+  for (const int frame : {11, 10, 10, 11}) {
+    relay_.ask(frame);
+    board_.run_for(310ms);
+  }
+  EXPECT_THAT(host_.frames, ElementsAre(11, 10));
+  EXPECT_THAT(relay_.outcomes(), ElementsAre(Answer::ANSWERED, Answer::ANSWERED));
+  EXPECT_EQ(relay_.offer.last_request(), 11);
+}
+
+TEST_F(ServerTest, ADoubleFromLongAgoDoesNotRunAgain) {
+  host_.latency = 1ms;
+  for (int frame = 1; frame <= 1000; ++frame, board_.run_for(5ms)) relay_.ask(frame);
+  relay_.ask(7);
+  board_.run_for(5ms);
+  EXPECT_EQ(host_.frames.size(), 1000);
+}
+
+TEST_F(ServerTest, TakesOnlyTheGoalThatTheObservationNames) {
+  std::uint64_t frame = 0;
+  for (const char* goal : {"dock", "", "shelf"}) {
+    wire::Envelope message = PuppetRelay::request(++frame);
+    wire::Observation observation;
+    observation.add_images("image");
+    observation.set_goal_digest(wire::goal_digest("shelf"));
+    message.mutable_request()->set_observation(observation.SerializeAsString());
+    message.mutable_request()->set_goal(goal);
+    relay_.ask(message);
+    board_.run_for(310ms);
+  }
+  EXPECT_THAT(relay_.outcomes(), ElementsAre(Answer::REFUSED, Answer::REFUSED, Answer::ANSWERED));
+  EXPECT_EQ(host_.last_seen.goal(), "shelf");
+}
+
 TEST_F(ServerTest, RefusesWhatItsModelShouldNotSee) {
   wire::Envelope garbled = PuppetRelay::request(10);
   garbled.mutable_request()->set_observation("\xff\xff");
@@ -198,6 +232,109 @@ TEST_F(ServerTest, AHungModelCannotHoldUpADrain) {
   board_.run_for(5ms);
   host_.server.drain(board_.now());
   EXPECT_TRUE(board_.run_until([&] { return host_.server.drained(); }, 1s));
+}
+
+class BatchTest : public testing::Test {
+ protected:
+  BatchTest() {
+    host_.latency = 100ms;
+    host_.row_time = 20ms;
+    host_.output = [](std::uint64_t frame) -> Result<wire::ModelOutput> {
+      if (frame == 13) return fail("a bad frame");
+      return rig::straight_ahead(static_cast<float>(frame));
+    };
+    host_.warm_up();
+    board_.run_for(2s);
+  }
+
+  // Sends one row of the call whose first request is 10.
+  void ask(std::uint64_t frame, int rows, Duration budget = 450ms) {
+    wire::Envelope message = PuppetRelay::request(frame);
+    message.mutable_request()->set_call(10);
+    message.mutable_request()->set_rows(rows);
+    message.mutable_request()->set_budget_us(budget.count());
+    relay_.ask(message);
+  }
+
+  void cancel(std::uint64_t frame) {
+    wire::Envelope message;
+    message.mutable_cancel()->set_request(frame);
+    relay_.ask(message);
+    board_.run_for(5ms);
+  }
+
+  rig::Switchboard board_;
+  PuppetRelay relay_{board_, "relay", 1};
+  rig::TestServer host_{board_, {.name = "server", .relays = {"relay"}, .max_batch = 4}};
+};
+
+TEST_F(BatchTest, KnowsItsCurveBeforeAnyRequest) {
+  ASSERT_EQ(relay_.offer.call_us_size(), 4);
+  for (int i = 0; i < 4; ++i) EXPECT_NEAR(relay_.offer.call_us(i), 100'000 + 20'000 * i, 4'000);
+}
+
+TEST_F(BatchTest, RowsShareOneCallInAnyOrderAndEachGetsItsOwnAnswer) {
+  for (const int frame : {12, 10, 13, 10, 11}) ask(frame, 4);
+  board_.run_for(150ms);
+  EXPECT_EQ(host_.running.size(), 1);
+  EXPECT_THAT(relay_.offer.running(), ElementsAre(12, 10, 13, 11));
+  board_.run_for(15ms);
+  ASSERT_THAT(relay_.outcomes(),
+              ElementsAre(Answer::ANSWERED, Answer::ANSWERED, Answer::FAILED, Answer::ANSWERED));
+  for (const Answer& answer : relay_.answers) {
+    const std::uint64_t frame = answer.request();
+    EXPECT_EQ(answer.frame().number(), frame);
+    EXPECT_EQ(answer.checksum(),
+              wire::checksum(PuppetRelay::request(frame).request().observation()));
+    if (frame == 13) continue;
+    EXPECT_EQ(answer.output().values(0), frame);
+  }
+  EXPECT_EQ(relay_.offer.free(), 1);
+}
+
+TEST_F(BatchTest, StartsWithoutALostRowAndRefusesItIfItComesLate) {
+  ask(11, 3);
+  ask(12, 3);
+  board_.run_for(6ms);
+  EXPECT_THAT(host_.frames, ElementsAre(11, 12));
+  ask(10, 3);
+  board_.run_for(130ms);
+  EXPECT_THAT(relay_.outcomes(), ElementsAre(Answer::REFUSED, Answer::ANSWERED, Answer::ANSWERED));
+}
+
+TEST_F(BatchTest, NeverGivesTheModelMoreRowsThanItTakes) {
+  for (int frame = 20; frame < 26; ++frame) ask(frame, 6);
+  board_.run_for(10ms);
+  EXPECT_THAT(host_.frames, ElementsAre(20, 21, 22, 23));
+  EXPECT_THAT(relay_.outcomes(), ElementsAre(Answer::REFUSED, Answer::REFUSED));
+}
+
+TEST_F(BatchTest, RunsWhileAnyRowIsWanted) {
+  ask(10, 3, 50ms);
+  ask(11, 3);
+  ask(12, 3);
+  cancel(11);
+  board_.run_for(150ms);
+  EXPECT_THAT(relay_.outcomes(),
+              ElementsAre(Answer::CANCELLED, Answer::CANCELLED, Answer::ANSWERED));
+}
+
+TEST_F(BatchTest, IsCancelledWithItsLastRow) {
+  ask(10, 2);
+  ask(11, 2);
+  cancel(10);
+  EXPECT_EQ(host_.running.size(), 1);
+  cancel(11);
+  EXPECT_THAT(host_.running, IsEmpty());
+}
+
+TEST_F(BatchTest, AReplyWithTheWrongNumberOfRowsDrivesNobody) {
+  ask(10, 2);
+  ask(11, 2);
+  board_.run_for(10ms);
+  host_.server.on_model_done(board_.now(), host_.running.begin()->first, {rig::straight_ahead()});
+  board_.run_for(200ms);
+  EXPECT_THAT(relay_.outcomes(), ElementsAre(Answer::FAILED, Answer::FAILED));
 }
 
 class LendingTest : public testing::Test {

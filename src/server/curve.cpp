@@ -1,0 +1,114 @@
+#include "server/curve.h"
+
+#include <algorithm>
+#include <cmath>
+#include <numeric>
+#include <vector>
+
+#include "base/time.h"
+
+namespace leash::server {
+namespace {
+
+constexpr std::size_t kMostSamples = 128;
+constexpr Duration kMemory = 2min;
+// The latest calls show a change of pace. If the model is seldom called, they are few.
+constexpr std::size_t kMostLatest = 11;
+constexpr std::size_t kLeastLatest = 3;
+constexpr Duration kLately = 10s;
+constexpr double kChangeOfPace = 1.18;
+
+// Variances of logarithms, for the Kalman filter that learns the shape.
+constexpr double kSharedDoubt = 0.2 * 0.2;  // At first, of all doublings together.
+constexpr double kOwnDoubt = 0.1 * 0.1;     // And of each alone.
+constexpr double kPairNoise = 0.17 * 0.17;
+constexpr double kDrift = 0.002 * 0.002;  // With each pair.
+
+double dot(const auto& a, const auto& b) {
+  return std::inner_product(a.begin(), a.end(), b.begin(), 0.0);
+}
+
+}  // namespace
+
+// The first guess is that each further row adds a quarter of one row's time.
+Curve::Curve() : growth_{0.22, 0.34, 0.45, 0.55, 0.61, 0.65} {
+  for (std::size_t i = 0; i < kDoublings; ++i) {
+    covariance_[i].fill(kSharedDoubt);
+    covariance_[i][i] += kOwnDoubt;
+  }
+}
+
+void Curve::add(const Sample& sample) {
+  if (sample.took <= 0s) return;
+  if (!recent_.empty()) learn_shape(recent_.back(), sample);
+  recent_.push_back(sample);
+  const auto since = [&](Duration age, std::size_t most) {
+    const auto first = std::ranges::lower_bound(recent_, sample.ended - age, {}, &Sample::ended);
+    return std::clamp(static_cast<std::size_t>(recent_.end() - first), kLeastLatest, most);
+  };
+  keep_latest(since(kMemory, kMostSamples));
+  const std::size_t latest = since(kLately, kMostLatest);
+  if (recent_.size() > latest) {
+    const double ratio = level_of(latest) / level_s_;
+    // Only the later half of them is surely from after the change.
+    if (ratio > kChangeOfPace || ratio < 1 / kChangeOfPace) keep_latest(latest / 2 + 1);
+  }
+  level_s_ = level_of(recent_.size());
+}
+
+void Curve::keep_latest(std::size_t count) {
+  while (recent_.size() > count) recent_.pop_front();
+}
+
+Duration Curve::median(int rows) const { return from_seconds(level_s_ * shape(rows)); }
+
+Curve::Vector Curve::doublings_in(int rows) {
+  Vector parts;
+  double left = std::log2(rows);
+  for (double& part : parts) left -= part = std::min(left, 1.0);
+  return parts;
+}
+
+double Curve::shape(int rows) const {
+  return rows == 1 ? 1 : std::exp(dot(growth_, doublings_in(rows)));
+}
+
+void Curve::learn_shape(const Sample& before, const Sample& after) {
+  if (before.rows == after.rows || before.cut_short || after.cut_short) return;
+  Vector step;
+  std::ranges::transform(doublings_in(after.rows), doublings_in(before.rows), step.begin(),
+                         std::minus());
+  Vector gain;
+  std::ranges::transform(covariance_, gain.begin(), [&](auto& row) { return dot(row, step); });
+  const double variance = dot(gain, step) + kPairNoise;
+  // A call from the heavy tail counts for no more than an ordinary slow one.
+  const double most = 2 * std::sqrt(variance);
+  const double surprise = std::clamp(
+      std::log(to_seconds(after.took) / to_seconds(before.took)) - dot(growth_, step), -most, most);
+  for (std::size_t i = 0; i < kDoublings; ++i) {
+    growth_[i] = std::max(0.0, growth_[i] + gain[i] * surprise / variance);
+    for (std::size_t j = 0; j < kDoublings; ++j) covariance_[i][j] -= gain[i] * gain[j] / variance;
+    if (covariance_[i][i] < kOwnDoubt) covariance_[i][i] += kDrift;
+  }
+}
+
+// The Kaplan-Meier median. If most calls were cut short, the longest is all that is known.
+double Curve::level_of(std::size_t count) const {
+  std::vector<std::pair<double, bool>> levels;
+  levels.reserve(count);
+  for (std::size_t i = recent_.size() - count; i < recent_.size(); ++i) {
+    const Sample& sample = recent_[i];
+    levels.emplace_back(to_seconds(sample.took) / shape(sample.rows), sample.cut_short);
+  }
+  std::ranges::sort(levels);
+  double running = 1;
+  auto left = static_cast<double>(levels.size());
+  for (const auto& [level_s, cut_short] : levels) {
+    if (!cut_short) running *= 1 - 1 / left;
+    --left;
+    if (running < 0.5 + 1e-9) return level_s;
+  }
+  return std::max(level_s_, levels.back().first);
+}
+
+}  // namespace leash::server

@@ -1,0 +1,54 @@
+// How long a model takes over a call of so many rows, learnt from the calls that it runs.
+//
+// The time is a level times a shape. The level is the median of the calls since the model
+// last changed pace. The shape is learnt from consecutive calls of different sizes, whose ratio
+// does not depend on the level, so sizes that are seldom run stay right too.
+#pragma once
+
+#include <array>
+#include <cstddef>
+#include <deque>
+
+#include "guard/units.h"
+
+namespace leash::server {
+
+inline constexpr int kMaxBatch = 64;
+
+class Curve {
+ public:
+  struct Sample {
+    Instant ended;
+    int rows = 1;
+    Duration took{};
+    bool cut_short = false;  // It would have taken longer.
+  };
+
+  Curve();
+
+  void add(const Sample& sample);
+  // Zero until there is a sample.
+  [[nodiscard]] Duration median(int rows) const;
+  // The calls that the level rests on.
+  [[nodiscard]] int timed() const { return static_cast<int>(recent_.size()); }
+
+ private:
+  static constexpr std::size_t kDoublings = 6;
+  static_assert(1 << kDoublings == kMaxBatch);
+  using Vector = std::array<double, kDoublings>;
+
+  // How much of each doubling lies between one row and so many.
+  static Vector doublings_in(int rows);
+  [[nodiscard]] double shape(int rows) const;
+  void learn_shape(const Sample& before, const Sample& after);
+  // Of the latest so many samples.
+  [[nodiscard]] double level_of(std::size_t count) const;
+  void keep_latest(std::size_t count);
+
+  std::deque<Sample> recent_;
+  double level_s_ = 0;
+  Vector growth_;  // Of the time's logarithm, with each doubling of the rows.
+  std::array<Vector, kDoublings> covariance_{};
+};
+
+}  // namespace leash::server
