@@ -1,6 +1,8 @@
 #include "robot/attachment.h"
 
 #include <algorithm>
+#include <boost/container/small_vector.hpp>
+#include <cmath>
 #include <tuple>
 
 #include "wire/respite.h"
@@ -21,6 +23,28 @@ constexpr Duration kMaintenancePeriod = 250ms;
 // Slots follow robots, so a relay that has none gets this long to attract some.
 constexpr Duration kEmptyPatience = 1s;
 constexpr Duration kFirstChoice = 100ms;
+// An echo that is later by a tick would cost each lease a tick.
+constexpr Duration kRaceMargin = 20ms;
+// Of a standby's level to the primary's. Robots that move close the gap, and none move within it.
+constexpr float kBetterLevel = 1.25F;
+constexpr float kAsGoodLevel = 0.9F;
+
+// A radio that loses rounds can silence the primary three times in a row. This keeps the chance of
+// a needless move at about one in 10,000 rounds.
+int echoes_to_fail_over(double radio_loss) {
+  return std::max(3, static_cast<int>(1.5 + 50 * radio_loss));
+}
+
+void note_since(Instant now, bool holds, Instant& since) {
+  since = holds ? std::min(since, now) : kNever;
+}
+
+// What a relay offers the robot, over what `primary` does.
+float offer_ratio(const RelayLink& relay, const RelayLink& primary) {
+  const auto kind = [](const RelayLink& link) { return std::pair(link.welcome, !link.too_late); };
+  if (kind(relay) != kind(primary)) return kind(relay) > kind(primary) ? INFINITY : 0;
+  return !relay.too_late && relay.level > 0 && primary.level > 0 ? relay.level / primary.level : 1;
+}
 
 // A standby that has missed two heartbeats is no refuge.
 bool has_lapsed(Instant now, const RelayLink& relay) {
@@ -40,8 +64,8 @@ Attachment::Attachment(Instant now, const std::string& robot,
 
 RelayLink* Attachment::on_link_up(Instant now, LinkId link, const wire::Identity& peer) {
   if (!roster_.on_link_up(now, link, peer)) return nullptr;
-  return &links_.emplace_back(
-      RelayLink{wire::Channel(network_, link), peer.name, roster_.rank(peer.name)});
+  return &links_.emplace_back(RelayLink{wire::Channel(network_, link), peer.name,
+                                        roster_.rank(peer.name), Race(backoffs_[peer.name])});
 }
 
 void Attachment::on_link_down(LinkId link) {
@@ -51,15 +75,40 @@ void Attachment::on_link_down(LinkId link) {
 
 bool Attachment::on_echo(Instant now, RelayLink& from, const wire::Echo& echo) {
   const Instant sent = wire::to_instant(echo.heartbeat_sent_us());
-  if (sent > now || echo.sequence() <= from.echo_sequence) return false;
+  if (sent > now) return false;
+  const bool from_primary = from.link() == primary_;
+  for (RelayLink& relay : links_) {
+    if (!from_primary) break;
+    relay.race.on_echo(now, Race::Side::kPrimary, sent);
+    relay.echoes_alone = 0;
+  }
+  if (!from_primary) from.race.on_echo(now, Race::Side::kOther, sent);
+  if (echo.sequence() <= from.echo_sequence) return false;
   from.echo_sequence = echo.sequence();
-  const bool had_lapsed = has_lapsed(sent, from);
+  if (has_lapsed(sent, from)) from.better_since = from.as_good_since = kNever;
   from.echoes.on_echo(now, sent);
-  if (echo.welcome() != from.welcome || had_lapsed) from.welcome_since = now;
+  ++from.echoes_alone;
   from.welcome = echo.welcome();
+  from.level = echo.level();
+  from.too_late = echo.cause() == wire::TOO_LATE;
   from.respite = wire::respite_in(echo);
   roster_.on_echo(now, from.link(), sent, echo.welcome() >= wire::SCANT, from.respite);
+  for (RelayLink& relay : links_) compare(now, relay);
   return true;
+}
+
+void Attachment::compare(Instant now, RelayLink& other) {
+  const RelayLink* current = primary();
+  if (current == nullptr || current == &other) return;
+  // Jitter that both paths have is the radio's.
+  other.race.judge(
+      now, kRaceMargin + 2 * std::min(current->echoes.deviation(), other.echoes.deviation()),
+      radio_loss_);
+  const float ratio = now < other.race.backoff.ends() ? 0 : offer_ratio(other, *current);
+  note_since(now, ratio > kBetterLevel, other.better_since);
+  // Slots follow robots, so a level is held against a relay only once they have failed to.
+  note_since(now, ratio > (other.left_for_more ? kAsGoodLevel : 0) && other.welcome == wire::OPEN,
+             other.as_good_since);
 }
 
 void Attachment::on_directory(RelayLink& from, const wire::Directory& directory) {
@@ -70,6 +119,12 @@ void Attachment::on_directory(RelayLink& from, const wire::Directory& directory)
 void Attachment::maintain(Instant now) {
   if (now < next_maintenance_) return;
   next_maintenance_ = now + kMaintenancePeriod;
+  std::erase_if(backoffs_, [&](const auto& relay) { return relay.second.forgotten(now); });
+  // A poor relay stays linked, so that its recovery is seen, but it is no standby.
+  const bool one_is_poor = std::ranges::any_of(links_, [&](const RelayLink& relay) {
+    return relay.link() == primary_ ? relay.too_late : relay.race.backoff.at_longest(now);
+  });
+  roster_.set_wanted(kRelaysWanted + (one_is_poor ? 1 : 0));
   for (const LinkId closed : roster_.maintain(now, primary_)) forget(closed);
 }
 
@@ -92,27 +147,60 @@ RelayLink* Attachment::choose(Instant now, bool wants_plans) {
       other->welcome >= current->welcome) {
     return other;
   }
-  const bool starved = current->welcome < other->welcome && wants_plans &&
-                       now - current->welcome_since > kEmptyPatience;
-  const bool preferred = other->welcome == wire::OPEN && other->rank > current->rank &&
-                         now - other->welcome_since > settle_;
-  return starved || preferred ? other : nullptr;
+  const Duration patience = current->welcome < other->welcome ? kEmptyPatience : settle_;
+  const bool starved = current->welcome < other->welcome || !in_turn_;
+  const bool better = wants_plans && starved && now - patience > other->better_since;
+  const bool nearer = other->race.primary_has_lost() && other->welcome >= current->welcome;
+  const bool preferred = other->rank > current->rank && now - settle_ > other->as_good_since;
+  return better || nearer || preferred ? other : nullptr;
 }
 
 void Attachment::attach(Instant now, RelayLink& relay) {
   if (primary_ == LinkId{}) found_one_ = now;
-  if (RelayLink* last = primary()) last->welcome_since = now;
-  relay.welcome_since = now;
+  if (RelayLink* last = primary()) {
+    last->left_for_more = relay.better_since != kNever && relay.welcome == last->welcome;
+    if (now >= last->echoes.overdue_at()) last->race.backoff.on_lost(now);
+    if (relay.race.primary_has_lost() || last->too_late) last->race.backoff.set_longest(now);
+  }
+  for (RelayLink& link : links_) {
+    link.race = Race(link.race.backoff);
+    link.better_since = link.as_good_since = kNever;
+  }
   relay.respite = 0s;  // That was asked of a standby.
   primary_ = relay.link();
+}
+
+void Attachment::send_heartbeats(Instant now, const std::function<void(RelayLink&)>& send) {
+  RelayLink* current = primary();
+  const auto due = [&](const RelayLink& relay) { return now >= next_heartbeat(relay); };
+  // A relay that asks for respite is spared the race, and turns robots away by itself.
+  const bool with_primary =
+      current != nullptr &&
+      (due(*current) || (current->respite == 0s && std::ranges::any_of(links_, due)));
+  // Sending the primary's changes when the others' are due.
+  boost::container::small_vector<RelayLink*, 4> others;
+  for (RelayLink& relay : links_) {
+    if (&relay != current && due(relay)) others.push_back(&relay);
+  }
+  if (with_primary) send(*current);
+  for (RelayLink* other : others) {
+    if (with_primary) other->race.start_round(now);
+    send(*other);
+  }
+}
+
+bool Attachment::courts(Instant now, const RelayLink& relay) const {
+  const RelayLink* current = primary();
+  return current != nullptr && relay.rank > current->rank && !relay.race.backoff.at_longest(now);
 }
 
 Instant Attachment::next_heartbeat(const RelayLink& relay) const {
   const Instant sent = relay.echoes.last_sent();
   Duration period = in_turn_ ? kInTurnPeriod : kIdlePeriod;
   if (relay.link() != primary_) period = primary_ == LinkId{} ? kIdlePeriod : kStandbyPeriod;
-  period += relay.respite;
   const RelayLink* current = primary();
+  if (relay.race.in_doubt() && current != nullptr && current->respite == 0s) period = kInTurnPeriod;
+  period += relay.respite;
   const Instant overdue = current != nullptr ? current->echoes.overdue_at() : kNever;
   if (overdue == kNever || sent > overdue + kProbingLasts + 2 * current->respite)
     return sent + period;
@@ -143,13 +231,13 @@ const RelayLink* Attachment::primary() const {
 }
 
 RelayLink* Attachment::standby(Instant now) {
+  const auto merit = [&](const RelayLink& relay) {
+    return std::tuple(relay.welcome, !relay.race.backoff.at_longest(now), relay.rank);
+  };
   RelayLink* best = nullptr;
   for (RelayLink& relay : links_) {
     if (relay.link() == primary_ || has_lapsed(now, relay)) continue;
-    if (best == nullptr ||
-        std::tie(relay.welcome, relay.rank) > std::tie(best->welcome, best->rank)) {
-      best = &relay;
-    }
+    if (best == nullptr || merit(relay) > merit(*best)) best = &relay;
   }
   return best;
 }
@@ -158,12 +246,14 @@ bool Attachment::primary_has_failed(Instant now, const RelayLink& witness) const
   const Echoes& own = primary()->echoes;
   // The primary was probed beside each of the witness's last three, and has had time to answer
   // all of those probes but the last.
+  if (witness.echoes_alone < echoes_to_fail_over(radio_loss_)) return false;
   const auto& [newest, middle, oldest] = witness.echoes.echoed();
   return oldest > own.echoed()[0] && oldest >= own.overdue_at() - own.patience() &&
          now >= middle + own.patience() && !has_lapsed(now, witness);
 }
 
 void Attachment::forget(LinkId link) {
+  if (const RelayLink* relay = find(link)) backoffs_[relay->name] = relay->race.backoff;
   std::erase_if(links_, [&](const RelayLink& relay) { return relay.link() == link; });
   if (link == primary_) primary_ = {};
 }

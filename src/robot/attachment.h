@@ -1,16 +1,19 @@
 // Which relay the robot is attached to, which it keeps warm, and when it moves.
 //
-// Silence alone moves nobody: it may be the robot's own radio. The robot moves once the standby has
-// echoed three heartbeats in a stretch of time in which the primary echoed none.
+// A fault that all relays share moves nobody: it may be the robot's own. So the robot only compares
+// its primary with another relay, and moves to one that answers while the primary is silent, that
+// wins the race of echoes, or that offers clearly more. Otherwise it goes by the relays' ranks.
 #pragma once
 
 #include <cstdint>
-#include <span>
+#include <functional>
+#include <map>
 #include <string>
 #include <vector>
 
 #include "base/random.h"
 #include "robot/echoes.h"
+#include "robot/race.h"
 #include "wire/channel.h"
 #include "wire/roster.h"
 
@@ -20,11 +23,18 @@ struct RelayLink {
   wire::Channel channel;
   std::string name;
   std::uint64_t rank = 0;
+  Race race;  // Against the primary.
   Echoes echoes;
   std::uint64_t echo_sequence = 0;
+  int echoes_alone = 0;  // Since the primary was last heard.
   std::uint64_t directory_digest = 0;
   wire::Welcome welcome = wire::CLOSED;
-  Instant welcome_since;  // Or since the robot attached to it or left it, if that is later.
+  float level = 0;
+  bool left_for_more = false;  // The robot left it for a higher level.
+  bool too_late = false;       // It says that its servers cannot answer this robot in time.
+  // Since when it has offered clearly more than the primary, and at least about as much.
+  Instant better_since = kNever;
+  Instant as_good_since = kNever;
   Duration respite{};
 
   [[nodiscard]] LinkId link() const { return channel.link(); }
@@ -52,26 +62,32 @@ class Attachment {
   void set_in_turn(bool in_turn) { in_turn_ = in_turn; }
   [[nodiscard]] bool in_turn() const { return in_turn_; }
 
-  [[nodiscard]] Instant next_heartbeat(const RelayLink& relay) const;
+  // Calls `send` for each relay whose heartbeat is due.
+  void send_heartbeats(Instant now, const std::function<void(RelayLink&)>& send);
+  // Whether the robot would move to this standby, if it had slots.
+  [[nodiscard]] bool courts(Instant now, const RelayLink& relay) const;
   [[nodiscard]] Instant next_timer() const;
 
-  [[nodiscard]] std::span<RelayLink> links() { return links_; }
   [[nodiscard]] RelayLink* find(LinkId link);
   [[nodiscard]] RelayLink* primary() { return find(primary_); }
   [[nodiscard]] const RelayLink* primary() const;
   [[nodiscard]] RelayLink* standby(Instant now);
 
  private:
+  [[nodiscard]] Instant next_heartbeat(const RelayLink& relay) const;
+  void compare(Instant now, RelayLink& other);
   [[nodiscard]] bool primary_has_failed(Instant now, const RelayLink& witness) const;
   void forget(LinkId link);
 
   wire::Network& network_;
   wire::Roster roster_;
   std::vector<RelayLink> links_;
+  std::map<std::string, Backoff> backoffs_;  // Of relays whose links have ended.
   LinkId primary_{};
   Duration settle_;
   Instant next_maintenance_;
   Instant found_one_ = Instant::min();  // When it last attached after having no relay.
+  double radio_loss_ = 0;
   bool in_turn_ = false;
 };
 

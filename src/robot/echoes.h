@@ -34,6 +34,7 @@ class Echoes {
   // The newest three that were echoed, newest first.
   [[nodiscard]] const std::array<Instant, 3>& echoed() const { return echoed_; }
   [[nodiscard]] Duration round_trip() const { return round_trip_; }
+  [[nodiscard]] Duration deviation() const { return deviation_; }
   // How long an echo may take before it counts as missing.
   [[nodiscard]] Duration patience() const { return round_trip_ + 4 * deviation_ + 10ms; }
 

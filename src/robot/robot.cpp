@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <utility>
 
+#include "base/build.h"
 #include "log/space.h"
 #include "wire/stamp.h"
 
@@ -121,9 +122,7 @@ void Robot::on_timer(Instant now) {
     if (send_from_ != kNever) send_from_ = Instant::min();
     send_heartbeat(now, *attachment_.primary());
   }
-  for (RelayLink& relay : attachment_.links()) {
-    if (now >= attachment_.next_heartbeat(relay)) send_heartbeat(now, relay);
-  }
+  attachment_.send_heartbeats(now, [&](RelayLink& relay) { send_heartbeat(now, relay); });
 }
 
 Instant Robot::next_timer() const {
@@ -166,8 +165,8 @@ void Robot::send_heartbeat(Instant now, RelayLink& to) {
   beat.set_sent_us(wire::to_wire(now));
   beat.set_boot(static_cast<std::uint64_t>(pilot_.settings().boot));
   fill_profile(to, *beat.mutable_profile());
-  if (const RelayLink* primary = attachment_.primary(); &to != primary) {
-    beat.set_courting(primary != nullptr && to.rank > primary->rank);
+  if (&to != attachment_.primary()) {
+    beat.set_courting(attachment_.courts(now, to));
   } else {
     told_instruction_ = pilot_.instruction();
     beat.set_epoch(static_cast<std::uint32_t>(pilot_.epoch()));
@@ -237,6 +236,7 @@ void Robot::fill_profile(const RelayLink& to, wire::Profile& profile) const {
 void Robot::fill_telemetry(wire::Telemetry& telemetry) const {
   const Tally& tally = pilot_.tally();
   telemetry = telemetry_;
+  telemetry.set_build(std::string(build()));
   telemetry.set_driven_mm(tally.driven_um / 1000);
   telemetry.set_wanting_ticks(tally.wanting_ticks);
   telemetry.set_fresh_ticks(tally.fresh_ticks);

@@ -32,6 +32,8 @@ class Roster {
   // Ranks that relay first, in place of the last one to be favoured.
   void favour(const std::string& relay);
 
+  void set_wanted(std::size_t wanted) { wanted_ = wanted; }
+
   // Dials and closes; call it a few times a second. `in_use` is closed only if it falls silent.
   // Returns the links that it closed.
   std::vector<LinkId> maintain(Instant now, LinkId in_use = {});

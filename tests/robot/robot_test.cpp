@@ -42,13 +42,18 @@ class PuppetRelay final : public rig::Puppet {
   int heartbeats = 0;
   wire::Heartbeat first_halted;
   wire::Welcome welcome = wire::OPEN;
+  float level = 1;
+  wire::Cause cause = wire::NO_CAUSE;
+  bool in_turn = true;
   bool silent = false;
+  std::function<bool()> loses = [] { return false; };
+  Duration delay{};
   Duration jitter{};  // Four echoes in eight are this late.
 
  private:
   void hear(const std::string& peer, const wire::Envelope& message) override {
     if (message.has_frame()) frames.push_back(message.frame());
-    if (!message.has_heartbeat() || silent) return;
+    if (!message.has_heartbeat() || silent || loses()) return;
     epoch = std::max(epoch, message.heartbeat().epoch());
     if (first_halted.motion() != wire::HALTED) first_halted = message.heartbeat();
     wire::Envelope reply;
@@ -56,10 +61,12 @@ class PuppetRelay final : public rig::Puppet {
     echo.set_heartbeat_sent_us(message.heartbeat().sent_us());
     echo.set_sequence(++heartbeats);
     echo.set_welcome(welcome);
-    echo.set_in_turn(true);
+    echo.set_in_turn(in_turn);
+    echo.set_level(level);
+    echo.set_cause(cause);
     echo.set_send_from_us(0);
     echo.set_epoch(message.heartbeat().epoch());
-    switchboard_.after(heartbeats / 4 % 2 * jitter, [=, this] { send(peer, reply); });
+    switchboard_.after(delay + heartbeats / 4 % 2 * jitter, [=, this] { send(peer, reply); });
   }
 
   rig::Switchboard& switchboard_;
@@ -200,6 +207,65 @@ TEST_F(RobotTest, AGapInItsOwnRadioMovesItNowhere) {
     drive_for(*primary_, 700ms);
   }
   EXPECT_EQ(robot_.pilot().epoch(), epoch);
+}
+
+TEST_F(RobotTest, LeavesASlowRelayWithinASecondAndReturnsOnlyOnceItIsQuick) {
+  primary_->delay = 40ms;
+  ASSERT_TRUE(fails_over_within(1s));
+  const Epoch epoch = robot_.pilot().epoch();
+  drive_for(*standby_, 60s);
+  EXPECT_EQ(robot_.pilot().epoch(), epoch);
+  primary_->delay = 0ms;
+  EXPECT_TRUE(board_.run_until([&] { return primary_->epoch > standby_->epoch; }, 40s));
+}
+
+TEST_F(RobotTest, LeavesALossyRelayAndStaysAway) {
+  primary_->loses = [count = 0]() mutable { return ++count % 4 == 0; };
+  ASSERT_TRUE(fails_over_within(4s));
+  const Epoch epoch = robot_.pilot().epoch();
+  drive_for(*standby_, 60s);
+  EXPECT_EQ(robot_.pilot().epoch(), epoch);
+}
+
+TEST_F(RobotTest, ASlowRadioMovesItNowhere) {
+  const Epoch epoch = robot_.pilot().epoch();
+  east_.delay = west_.delay = 100ms;
+  drive_for(*primary_, 60s);
+  EXPECT_EQ(robot_.pilot().epoch(), epoch);
+}
+
+TEST_F(RobotTest, ALossyRadioMakesItSlowerToBelieveThatARelayIsDead) {
+  const Epoch epoch = robot_.pilot().epoch();
+  standby_->loses = [count = 0]() mutable { return ++count % 4 == 0; };
+  primary_->loses = [count = 0]() mutable { return ++count % 5 == 0; };
+  drive_for(*primary_, 20s);
+  int more_lost = 5;
+  standby_->loses = [] { return false; };
+  primary_->loses = [&] { return more_lost-- > 0; };
+  drive_for(*primary_, 2s);
+  EXPECT_EQ(robot_.pilot().epoch(), epoch);
+  primary_->silent = true;
+  EXPECT_TRUE(fails_over_within(600ms));
+}
+
+TEST_F(RobotTest, LeavesARelayThatKeepsItWaitingWithFarFewerSlots) {
+  primary_->level = 0.3F;
+  drive_for(*primary_, 10s);
+  ASSERT_GT(primary_->epoch, standby_->epoch) << "it had slots enough";
+  primary_->in_turn = false;
+  ASSERT_TRUE(fails_over_within(2s));
+  const Epoch epoch = robot_.pilot().epoch();
+  drive_for(*standby_, 60s);
+  EXPECT_EQ(robot_.pilot().epoch(), epoch);
+}
+
+TEST_F(RobotTest, LeavesARelayWhoseAnswersComeTooLateUnlessAllDo) {
+  drive_for(*primary_, 1s);
+  east_.in_turn = west_.in_turn = false;
+  east_.cause = west_.cause = wire::TOO_LATE;
+  EXPECT_FALSE(fails_over_within(20s));
+  standby_->cause = wire::NO_CAUSE;
+  EXPECT_TRUE(fails_over_within(6s));
 }
 
 TEST_F(RobotTest, SendsNoFrameThatIsAlreadyTooOld) {

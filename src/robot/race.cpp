@@ -1,0 +1,86 @@
+#include "robot/race.h"
+
+#include <algorithm>
+#include <utility>
+
+namespace leash::robot {
+namespace {
+
+// By chance alone, fewer than one in 500,000 rounds that are not ties begins such a run.
+constexpr int kLossesToLeave = 20;
+constexpr int kLossesUndoneByAWin = 4;
+// With one more for each loss so far, this many ties in a row clear the primary.
+constexpr int kTiesToClear = 6;
+constexpr std::size_t kMaxOpenRounds = 16;
+constexpr double kRoundsInRadioLoss = 32;
+
+constexpr Duration kShortestBackoff = 500ms;
+constexpr int kMaxDoublings = 6;
+constexpr int kDoublingsUndoneByAWin = 2;
+
+}  // namespace
+
+void Backoff::on_lost(Instant now) {
+  doublings_ = std::min((forgotten(now) ? 0 : doublings_) + 1, kMaxDoublings);
+  since_ = now;
+}
+
+void Backoff::on_won() { doublings_ = std::max(doublings_ - kDoublingsUndoneByAWin, 0); }
+
+void Backoff::set_longest(Instant now) {
+  doublings_ = kMaxDoublings;
+  since_ = now;
+}
+
+Instant Backoff::ends() const { return since_ + kShortestBackoff * (1 << doublings_); }
+
+bool Backoff::forgotten(Instant now) const {
+  return now >= since_ + kShortestBackoff * (1 << kMaxDoublings);
+}
+
+bool Backoff::at_longest(Instant now) const { return doublings_ == kMaxDoublings && now < ends(); }
+
+void Race::start_round(Instant now) {
+  if (rounds_.size() == kMaxOpenRounds) {
+    rounds_.erase(rounds_.begin());
+    in_doubt_ = false;  // Neither relay answers.
+  }
+  rounds_.push_back({now});
+}
+
+void Race::on_echo(Instant now, Side side, Instant sent) {
+  if (side == Side::kOther) other_heard_ = true;
+  for (Round& round : rounds_) {
+    Instant& echo = side == Side::kPrimary ? round.primary_echo : round.other_echo;
+    if (round.sent <= sent) echo = std::min(echo, now);
+  }
+}
+
+void Race::judge(Instant now, Duration margin, double& radio_loss) {
+  for (; !rounds_.empty(); rounds_.erase(rounds_.begin())) {
+    const auto [sent, primary, other] = rounds_.front();
+    const auto [first, second] = std::minmax(primary, other);
+    if (second == kNever && first >= now - margin) return;
+    const bool tie = first >= second - margin;
+    const bool other_lost = !tie && primary < other && std::exchange(other_heard_, false);
+    radio_loss += (static_cast<double>(other_lost) - radio_loss) / kRoundsInRadioLoss;
+    if (tie) {
+      if (++ties_ < kTiesToClear + primary_losses_) continue;
+      primary_losses_ = 0;
+      in_doubt_ = false;
+    } else if (other < primary) {
+      primary_losses_ = std::min(primary_losses_ + 1, kLossesToLeave);
+      in_doubt_ = !primary_has_lost();
+      backoff.on_won();
+    } else {
+      primary_losses_ = std::max(primary_losses_ - kLossesUndoneByAWin, 0);
+      in_doubt_ = false;
+      if (other_lost) backoff.on_lost(now);
+    }
+    ties_ = 0;
+  }
+}
+
+bool Race::primary_has_lost() const { return primary_losses_ == kLossesToLeave; }
+
+}  // namespace leash::robot

@@ -1,0 +1,64 @@
+// Whether the path to the primary is worse than the path to one other relay.
+//
+// In each round a heartbeat leaves for both at the same instant, and a relay loses the round if its
+// echo is missing or clearly the later. The robot's own radio is as likely to cost either one the
+// round, however bad it is. So only a long run of losses on one side is evidence: a sign test.
+#pragma once
+
+#include <cstdint>
+#include <vector>
+
+#include "guard/units.h"
+
+namespace leash::robot {
+
+// How long the robot keeps away from a relay. It doubles with each round that the relay loses.
+class Backoff {
+ public:
+  void on_lost(Instant now);
+  void on_won();
+  void set_longest(Instant now);
+
+  [[nodiscard]] Instant ends() const;
+  [[nodiscard]] bool at_longest(Instant now) const;
+  [[nodiscard]] bool forgotten(Instant now) const;
+
+ private:
+  int doublings_ = 0;
+  Instant since_ = Instant::min();
+};
+
+class Race {
+ public:
+  enum class Side : std::uint8_t { kPrimary, kOther };
+
+  explicit Race(Backoff earlier = {}) : backoff(earlier) {}
+
+  void start_round(Instant now);
+  // The echo of a later heartbeat will do as well.
+  void on_echo(Instant now, Side side, Instant sent);
+  // Judges the rounds whose first echo came more than `margin` ago. `radio_loss` follows the share
+  // of rounds that other relays lose, which is how often the primary would by no fault of its own.
+  void judge(Instant now, Duration margin, double& radio_loss);
+
+  // The primary has just lost a round, so more rounds are worth their packets.
+  [[nodiscard]] bool in_doubt() const { return in_doubt_; }
+  [[nodiscard]] bool primary_has_lost() const;
+
+  Backoff backoff;  // The other relay's.
+
+ private:
+  struct Round {
+    Instant sent;
+    Instant primary_echo = kNever;
+    Instant other_echo = kNever;
+  };
+
+  std::vector<Round> rounds_;  // Not yet judged, oldest first.
+  int primary_losses_ = 0;
+  int ties_ = 0;  // In a row.
+  bool in_doubt_ = false;
+  bool other_heard_ = true;  // Since it last lost. An outage counts once.
+};
+
+}  // namespace leash::robot
