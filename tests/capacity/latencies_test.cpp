@@ -52,6 +52,18 @@ TEST(Latencies, ReadAlikeHoweverTheyWereSaved) {
             "ms"},
            {",duration_ns\n0,1250000000\n1,310500000\n", "ns"},
            {"queue_ms, infer_ms\n1, 1250\n2, 310.5\n", "", "Infer_ms"},
+           {"call,latency_ms\n1,1250\n2,310.5\nTotal,1560.5\n"},
+           {"call;ms\n1;1250\nMonday Total;1250\n2;310,5\n;\nAverage:;780,25\nSUMME;1560,5\n"},
+           {"ms,note\n1250,\n310.5,\n1560.5,Grand total\n"},
+           {"ms\n1250\n310.5\nTotal: 1560.5\n"},
+           {"\xef\xbb\xbfsep=,\r\nid,latency_ms\r\n1,1250\r\n2,310.5\r\n"},
+           {"\"sep=|\"\nnote|ms\na;b|1250\nc|310.5\n"},
+           {"sep=;\nms\n1250\n310,5\n"},
+           {"Latency of the pool, Monday\n\nid;latency_ms\n1;1250\n2;310,5\n"},
+           {"Latency in s,,\nExported on Monday,,\nid,robot,ms\n1,a,1250\n2,b,310.5\n"},
+           {"Model latency in s\nlatency_ms\n1250\n310.5\n"},
+           {"Calls\n1250\n310.5\n", "ms"},
+           {"Calls\na,1250\nb,310.5\n", "ms", "2"},
            {"a,1250\nb,310.5\n", "ms", "2"}}) {
     const Result<std::vector<double>> ms = read(saved);
     ASSERT_TRUE(ms) << saved.text << ms.error().message;
@@ -65,6 +77,9 @@ TEST(Latencies, AreNeverGuessedOrSkipped) {
            {{"latency_s\n0.35\n", "ms"}, "another unit than --unit ms"},
            {{"ms\r\n350\r\n\r\ntimeout\r\n"}, "calls.csv:4: \"timeout\" is no time"},
            {{"ms\n350\nnan\n"}, "calls.csv:3: \"nan\" is no time"},
+           {{"ms\ntimeout after 5 s\n350\n"}, "calls.csv:2: \"timeout after 5 s\" is no time"},
+           {{"took\nfailed\n350\n", "ms"}, "calls.csv:2: \"failed\" is no time"},
+           {{"id,ms\nx,failed\ny,350\n"}, "calls.csv:2: \"failed\" is no time"},
            {{"nan\n350\n", "ms"}, "calls.csv:1: \"nan\" is no time"},
            {{"id,ms\n1,350\n2,\n"}, "calls.csv:3: \"\" is no time"},
            {{"id,ms\n1,350\n2\n"}, "calls.csv:3: \"\" is no time"},
@@ -86,6 +101,11 @@ TEST(Latencies, AreNeverGuessedOrSkipped) {
     EXPECT_THAT(ms.error().message, HasSubstr(words));
   }
   EXPECT_THAT(read_latencies({"absent.csv"}).error().message, HasSubstr("cannot read"));
+}
+
+TEST(Latencies, LeaveOutASumThatHasNoLabel) {
+  EXPECT_THAT(read({"ms\n300\n310\n320\n330\n1260\n"}).value(), ElementsAre(300, 310, 320, 330));
+  EXPECT_THAT(read({"ms\n300\n310\n320\n330\n1300\n"}).value(), testing::Contains(1300));
 }
 
 TEST(Latencies, KeepTheirMeanAndTheirSharesWhenCondensed) {

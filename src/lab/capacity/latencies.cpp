@@ -5,10 +5,13 @@
 #include <algorithm>
 #include <array>
 #include <boost/algorithm/string.hpp>
+#include <cctype>
 #include <charconv>
 #include <cmath>
 #include <functional>
+#include <numeric>
 #include <regex>
+#include <tuple>
 
 #include "lab/capacity/sheet.h"
 #include "lab/scenario/scenario.h"
@@ -94,6 +97,66 @@ bool is_header(const Cells& row) {
       row, [](const std::string& cell) { return read_cell(cell, ',').has_value(); });
 }
 
+// How plainly a row heads a table of that width.
+auto rank_as_header(const Cells& row, std::size_t width, const std::string& wanted) {
+  const auto any = [&](auto test) { return std::ranges::any_of(row, test); };
+  return std::tuple(row.size() >= width, any([&](const auto& cell) {
+                      return !wanted.empty() && boost::iequals(cell, wanted);
+                    }),
+                    std::min(width, row.size() - std::ranges::count(row, "")) > 1,
+                    any([](const auto& cell) { return unit_in(cell) > 0; }), any(names_a_latency));
+}
+
+// Moves past any titles, to the headings or the first numbers. A row of words below the headings
+// may be a call that failed, and must not pass for one of them.
+bool find_table(Sheet& sheet, const std::string& wanted) {
+  constexpr std::size_t kMostTitles = 50;
+  std::vector<Cells> above;
+  bool more = sheet.next();
+  for (; more && is_header(sheet.cells()) && above.size() < kMostTitles; more = sheet.next()) {
+    above.push_back(sheet.cells());
+  }
+  if (!more && above.empty()) return false;
+  const std::size_t width = more ? sheet.cells().size() : 1;
+  std::size_t best = 0;
+  for (std::size_t row = 1; row < above.size(); ++row) {
+    const auto order =
+        rank_as_header(above[row], width, wanted) <=> rank_as_header(above[best], width, wanted);
+    if (std::is_gt(order) ||
+        (std::is_eq(order) && std::ranges::any_of(above[row], names_a_latency)))
+      best = row;
+  }
+  // With no headings, a lone cell above several is a title.
+  if (!above.empty() && above[best].size() == 1 && width > 1 && unit_in(above[best][0]) == 0 &&
+      !names_a_latency(above[best][0])) {
+    best = above.size();
+  }
+  sheet.start_table(best);
+  return true;
+}
+
+// A total, a mean or the like, as spreadsheets add them: its only words are such a label.
+bool is_summary(const Cells& row) {
+  static const std::regex kLabel(
+      R"((.* )?(sub-?)?tota+l[es]?( \D*)?|(sum|summe|somme|suma|gesamt\w*|ergebnis|average|avg|mean|)"
+      R"(median|mittelwert|moyenne|m(in|ax)(imum)?|count|std ?(dev)?|p\d\d+(\.\d+)?)( \D*)?)",
+      std::regex::icase);
+  const auto words = [](const std::string& cell) {
+    return !cell.empty() && std::isdigit(static_cast<unsigned char>(cell.front())) == 0;
+  };
+  const auto label = std::ranges::find_if(row, words);
+  if (label == row.end() || std::any_of(label + 1, row.end(), words)) return false;
+  return std::regex_match(label->substr(0, std::min(label->find(':'), kLongestCell)), kLabel);
+}
+
+// A sum under a column needs no label.
+void drop_sum(std::vector<double>& ms) {
+  constexpr std::size_t kFewestTerms = 3;
+  if (ms.size() <= kFewestTerms) return;
+  const double sum = std::reduce(ms.begin(), ms.end() - 1);
+  if (std::abs(ms.back() - sum) <= 1e-3 * sum) ms.pop_back();
+}
+
 Result<std::size_t> choose_column(const Cells& headings, std::size_t width,
                                   const std::string& wanted) {
   using Test = std::function<bool(std::size_t)>;
@@ -151,6 +214,7 @@ Result<std::vector<double>> read_rows(Sheet& sheet, const LatencyFile& file) {
     const Cells& cells = sheet.cells();
     if (sheet.unclosed()) return fail("a quote opens here and never closes");
     if (cells == headings) continue;  // Files that were joined.
+    if (is_summary(cells)) continue;
     if (cells.size() > width && !cells[width].empty()) {
       return fail("this row has more cells than the first; put quotes round a cell that holds '{}'",
                   sheet.separator());
@@ -159,6 +223,7 @@ Result<std::vector<double>> read_rows(Sheet& sheet, const LatencyFile& file) {
     if (!ms) return tl::unexpected(ms.error());
     latencies.push_back(*ms);
   }
+  drop_sum(latencies);
   return latencies;
 }
 
@@ -166,7 +231,8 @@ Result<std::vector<double>> read_rows(Sheet& sheet, const LatencyFile& file) {
 
 Result<std::vector<double>> read_latencies(const LatencyFile& file) {
   return Sheet::load(file.path).and_then([&](Sheet sheet) -> Result<std::vector<double>> {
-    Result<std::vector<double>> ms = sheet.next() ? read_rows(sheet, file) : std::vector<double>();
+    Result<std::vector<double>> ms =
+        find_table(sheet, file.column) ? read_rows(sheet, file) : std::vector<double>();
     if (!ms) return fail("{}:{}: {}", file.path.string(), sheet.line(), ms.error().message);
     if (ms->empty()) return fail("{}: it holds no latencies; write one a line", file.path.string());
     std::ranges::sort(*ms);

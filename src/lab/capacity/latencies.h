@@ -15,8 +15,8 @@ struct LatencyFile {
   std::string unit;    // Likewise.
 };
 
-// In milliseconds, sorted. It guesses no unit and skips no cell, for either would size a pool
-// wrong.
+// In milliseconds, sorted. It guesses no unit and skips no call, for either would size a pool
+// wrong. Titles and totals are no calls.
 Result<std::vector<double>> read_latencies(const LatencyFile& file);
 
 // Few enough for a scenario. Each is the mean of an equal slice, so a rare long call keeps its

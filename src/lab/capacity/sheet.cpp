@@ -7,6 +7,7 @@
 #include <cerrno>
 #include <cstring>
 #include <fstream>
+#include <regex>
 
 namespace leash::capacity {
 namespace {
@@ -29,6 +30,18 @@ std::string to_utf8(std::string text) {
 }
 
 }  // namespace
+
+Sheet::Sheet(std::string text) : text_(std::move(text)) {
+  // Excel's way to name the separator.
+  static const std::regex kNamed("\"?sep=([^\r\n])\"?[ ,;\t]*(?=[\r\n])", std::regex::icase);
+  const std::string start = text_.substr(0, 100);
+  if (std::smatch line;
+      std::regex_search(start, line, kNamed, std::regex_constants::match_continuous)) {
+    separator_ = line.str(1).front();
+    separator_is_kept_ = true;
+    at_ = first_row_at_ = static_cast<std::size_t>(line.length());
+  }
+}
 
 Result<Sheet> Sheet::load(const std::filesystem::path& file) {
   std::ifstream stream(file, std::ios::binary);
@@ -55,7 +68,7 @@ bool Sheet::next() {
     line_ = lines_read_ + 1;
     const std::size_t start = at_;
     // Last, since a comma may also stand inside a number.
-    for (const char separator : std::string_view(rows_ == 0 ? "\t;," : "")) {
+    for (const char separator : std::string_view(separator_is_kept_ ? "" : "\t;,")) {
       separator_ = separator;
       split_row();
       at_ = start;
@@ -64,11 +77,16 @@ bool Sheet::next() {
       separator_ = 0;
     }
     split_row();
-    if (std::ranges::all_of(cells_, &std::string::empty)) continue;
-    ++rows_;
-    return true;
+    if (!std::ranges::all_of(cells_, &std::string::empty)) return true;
   }
   return false;
+}
+
+void Sheet::start_table(std::size_t row) {
+  at_ = first_row_at_;
+  lines_read_ = 0;
+  for (std::size_t passed = 0; passed <= row; ++passed) next();
+  separator_is_kept_ = true;
 }
 
 void Sheet::split_row() {
