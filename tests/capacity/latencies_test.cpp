@@ -87,6 +87,7 @@ TEST(Latencies, AreNeverGuessedOrSkipped) {
            {{"id,ms,note\n1,350,\"open\n2,900,x\n"}, "calls.csv:2: a quote"},
            {{"ms\n350 fortnights\n"}, "is no time"},
            {{"ms\n1,250\n"}, "thousands or decimals"},
+           {{"id;ms\na;1.250\nb;310,5\n"}, "calls.csv:3: beside decimal commas"},
            {{"ms\n-1\n"}, "-1 ms is not from"},
            {{"1767225600\n", "s"}, "are the column and the unit right"},
            {{"queue_ms,infer_ms\n1,350\n"}, "--column with one of: queue_ms, infer_ms"},

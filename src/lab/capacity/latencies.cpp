@@ -210,6 +210,8 @@ Result<std::vector<double>> read_rows(Sheet& sheet, const LatencyFile& file) {
                 headings[*column], file.unit);
   }
   std::vector<double> latencies;
+  bool has_decimal_comma = false;
+  bool has_point = false;
   for (bool more = headings.empty() || sheet.next(); more; more = sheet.next()) {
     const Cells& cells = sheet.cells();
     if (sheet.unclosed()) return fail("a quote opens here and never closes");
@@ -222,6 +224,12 @@ Result<std::vector<double>> read_rows(Sheet& sheet, const LatencyFile& file) {
     const Result<double> ms = read_latency(sheet, *column, std::max(headed_ms, flagged_ms));
     if (!ms) return tl::unexpected(ms.error());
     latencies.push_back(*ms);
+    const std::string& cell = cells[*column];
+    if (cell.find('.') == cell.npos && cell.find(',') != cell.npos) has_decimal_comma = true;
+    if (cell.find('.') != cell.npos) has_point = true;
+    if (sheet.separator() == ';' && has_decimal_comma && has_point) {
+      return fail("beside decimal commas, a point may mark thousands; write numbers like 1234,5");
+    }
   }
   drop_sum(latencies);
   return latencies;
