@@ -24,6 +24,8 @@ def contenders(workload: str, sweep: list[Row]) -> dict[str, str]:
     # A request older than this can no longer start a plan.
     plain = "rate-hz=1 give-up-ms=485"
     tuned = {peer: best_settings(sweep, workload, peer) for of, peer in SEARCHES if of == workload}
+    if workload.startswith("batching"):
+        return {"leash": "", **tuned}
     peers = {"leash": "",
              "pinned": f"route=pinned {plain}",
              "round-robin": f"route=rotate {plain}",

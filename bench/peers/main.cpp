@@ -1,4 +1,5 @@
 #include <CLI/CLI.hpp>
+#include <cmath>
 
 #include "http.h"
 #include "lab/report/conclude.h"
@@ -20,8 +21,19 @@ void reserve_ports(const lab::Scenario& scenario, Peer& peer) {
   }
 }
 
+void add_batchers(const Peer& peer, lab::Scenario& scenario) {
+  for (lab::ServerGroup& group : scenario.servers) {
+    if (std::min(peer.batch, group.batch) == 1) continue;
+    group.dynamic_batch = std::min(peer.batch, group.batch);
+    group.queue_delay = std::chrono::milliseconds(peer.batch_delay_ms);
+    group.runs_at_once = group.real_slots();
+    group.slots =
+        static_cast<int>(std::ceil(peer.depth * group.dynamic_batch * group.runs_at_once));
+  }
+}
+
 Result<int> run(const std::string& file, const std::string& dir, Peer peer) {
-  const Result<lab::Scenario> scenario = lab::load_scenario(file, lab::Stage::kProcesses);
+  Result<lab::Scenario> scenario = lab::load_scenario(file, lab::Stage::kProcesses);
   if (!scenario) return tl::unexpected(scenario.error());
   if (scenario->slot_count() == 0) return fail("{} has no server", file);
   for (const lab::Fault& fault : scenario->faults) {
@@ -29,6 +41,7 @@ Result<int> run(const std::string& file, const std::string& dir, Peer peer) {
       return fail("{}: a peer's connections cannot suffer cut or link faults", file);
     }
   }
+  add_batchers(peer, *scenario);
   reserve_ports(*scenario, peer);
   const lab::Cast cast{.robot = std::bind_front(run_robot, peer),
                        .relay = std::bind_front(run_haproxy, peer),
@@ -69,6 +82,11 @@ int main(int argc, char** argv) try {
   app.add_option("--timeout-server-ms", peer.timeout_server_ms, "HAProxy's server timeout");
   app.add_option("--shun-ms", peer.shun_ms, "HAProxy rests a server that is late twice in a row");
   app.add_option("--threads", peer.threads, "HAProxy's threads");
+  app.add_option("--batch", peer.batch, "The most requests that a server's batcher merges")
+      ->check(CLI::PositiveNumber);
+  app.add_option("--batch-delay-ms", peer.batch_delay_ms, "How long it waits for that many");
+  app.add_option("--depth", peer.depth, "HAProxy gives a server this many batches at once")
+      ->check(CLI::Range(1.0, 100.0));
   app.add_option("--give-up-ms", peer.give_up_ms, "Servers cancel a request of this age");
   app.add_option("--pem", peer.pem, "A key and certificate, for TLS on every connection")
       ->check(CLI::ExistingFile);

@@ -25,6 +25,11 @@ struct Peer {
   int shun_ms = 0;  // Above 0, a server that has to give up twice in a row rests this long.
   int threads = 4;
 
+  // Above 1, each server has a dynamic batcher like Triton's, within its scenario's `batch`.
+  int batch = 1;
+  int batch_delay_ms = 0;  // How long it holds a request while it waits for a full batch.
+  double depth = 1;        // HAProxy gives a server this many batches for each slot.
+
   // Above 0, a server cancels a request this long after it came, and answers once it has stopped.
   int give_up_ms = 0;
   // A key and its certificate. If given, every connection uses TLS.

@@ -1,5 +1,6 @@
 // The fake model behind HTTP. Requests wait for a slot in order, and one whose client has gone is
-// dropped, or cancelled if the model can be.
+// dropped, or cancelled if the model can be. A model with a dynamic batcher has a slot for each
+// request that it may hold.
 #include <boost/asio/steady_timer.hpp>
 #include <list>
 

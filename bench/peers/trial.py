@@ -16,12 +16,14 @@ from runs import LEASH, ROOT, audited  # noqa: E402
 RESULTS = ROOT / "bench/results"
 Row = dict[str, str]
 
-# A file in scenarios/, and the keys that replace its own.
+# A file in scenarios/, and keys that replace those of its tables.
 WORKLOADS: dict[str, tuple[str, dict[str, Any]]] = {
     "empty": ("empty.toml", {}),
     "empty-1500": ("empty.toml", {"limits": {"expire_after_ms": 1500}}),
     "uneven": ("uneven.toml", {}),
     "real-board": ("real-board.toml", {}),
+    **{f"batching-{cost}": ("batching.toml", {"servers": {"batch_cost": cost}})
+       for cost in (0.13, 0.26, 0.47)},
 }
 FIGURES = {"metres": ".0f", "metres_per_server_s": ".4f", "fresh_share": ".4f",
            "stops_per_100m": ".1f", "wait_max_s": ".1f", "pool_busy": ".3f",
@@ -47,7 +49,10 @@ class Trial:
 
     def scenario(self) -> str:
         file, changes = WORKLOADS[self.workload]
-        keys = tomllib.loads((ROOT / "scenarios" / file).read_text()) | changes
+        keys = tomllib.loads((ROOT / "scenarios" / file).read_text())
+        for table, change in changes.items():
+            old = keys.get(table, {})
+            keys[table] = [each | change for each in old] if isinstance(old, list) else old | change
         keys["seed"] = self.seed
         if self.settings.startswith("adapter="):
             keys["servers"] = [group | {"adapter": self.settings.removeprefix("adapter=")}

@@ -1,12 +1,32 @@
 """Tunes a peer for a workload, one flag at a time, on short runs of the whole fleet."""
 
+import re
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 from trial import Row, Trial, append_rows, read_rows
 
 SEED = 101  # No comparison uses it.
-SECONDS = {"empty": 18, "empty-1500": 15, "uneven": None, "real-board": 45}
+SECONDS = {"empty": 18, "empty-1500": 15, "uneven": None, "real-board": 45,
+           "batching-0.13": 20, "batching-0.26": 20, "batching-0.47": 20}
+
+
+def batcher_steps(cost: float, batches: tuple[int, ...], turns: bool) -> list[list[str]]:
+    """A grid of batches and rates, then each other flag. Turns ask for what the pool can serve."""
+    def start(batch: int, hz: float) -> str:
+        served_hz = 15 * batch / (0.075 * (1 + cost * (batch - 1)))
+        return (f"batch={batch} rate-hz={hz} batch-delay-ms=160 "
+                + (f"queue-ms=45 cycle-s=14 turn-share={min(1, 0.95 * served_hz / hz / 400):.3f}"
+                   if turns else "queue-ms=5"))
+    return [
+        [start(batch, hz) for batch in batches for hz in (5, 3.75, 3)],
+        [f"queue-ms={ms}" for ms in ((15, 30, 70, 100) if turns else (1, 12, 25, 45))],
+        ["batch-delay-ms=0", "batch-delay-ms=30", "depth=1.25 give-up-ms=60", "resend=1"],
+        [f"turn-share*{factor}" for factor in (0.92, 0.96, 1.04, 1.08)] if turns
+        else ["batch+1", "batch+-1", "rate-hz=2.5", "balance=first"],
+        ["cycle-s=18", "cycle-s=10", "balance=first"] if turns else [],
+    ]
+
 
 # Each step tries its changes on the best settings so far. Turns come round within 18 s, the longest
 # wait that Leash allows itself.
@@ -53,6 +73,9 @@ SEARCHES: dict[tuple[str, str], list[list[str]]] = {
         [f"cycle-s=18 turn-share={share} rate-hz={hz} queue-ms=30"
          for hz, share in ((1.3, 0.9), (2, 0.6))],
     ],
+    **{(f"batching-{cost}", peer): batcher_steps(cost, batches, peer == "turns")
+       for cost, batches in ((0.13, (6, 8, 10, 12)), (0.26, (3, 4, 5, 6)), (0.47, (2, 3, 4)))
+       for peer in ("haproxy", "turns")},
 }
 
 
@@ -63,7 +86,13 @@ def best_settings(rows: list[Row], workload: str, peer: str) -> str:
 
 
 def changed(settings: str, change: str) -> str:
-    flags = dict(flag.split("=") for flag in f"{settings} {change}".split())
+    """A change sets flags, as "a=1 b=2" does, or scales or shifts one: "a*1.1", "a+2"."""
+    flags = dict(flag.split("=") for flag in settings.split())
+    for name, sign, value in re.findall(r"([a-z-]+)([=*+])(\S+)", change):
+        if sign != "=":
+            old = float(flags[name])
+            value = f"{old * float(value) if sign == '*' else old + float(value):.3g}"
+        flags[name] = value
     return " ".join(f"{name}={value}" for name, value in flags.items() if value != "0")
 
 
