@@ -26,6 +26,12 @@ std::string_view describe(Hindrance::Reason reason) {
       return "the motor loop is late on every tick";
     case Hindrance::ZERO_SPEED_LIMIT:
       return "the speed limit is zero";
+    case Hindrance::TOO_LATE:
+      return "no server can answer this robot's frames in time";
+    case Hindrance::OVER_LIMITS:
+      return "the model's answers are outside this robot's limits, or malformed";
+    case Hindrance::MODEL_FAILS:
+      return "the model fails on this robot's frames";
     default:
       return "a hindrance that this release does not know";
   }

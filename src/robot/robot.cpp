@@ -134,6 +134,7 @@ void Robot::on_echo(Instant now, RelayLink& from, const wire::Echo& echo) {
   if (&from == attachment_.primary() && Epoch{echo.epoch()} == pilot_.epoch()) {
     send_from_ = echo.has_send_from_us() ? wire::to_instant(echo.send_from_us()) : kNever;
     credit_ms_ = echo.credit_ms();
+    cause_ = echo.cause();
     attachment_.set_in_turn(echo.in_turn());
   }
   review_attachment(now);
@@ -255,8 +256,12 @@ log::Hindrance::Reason Robot::relay_hindrance(Instant now) const {
   if (relay == nullptr || now - kRelaySilence > relay->echoes.overdue_at()) {
     return log::Hindrance::NO_RELAY;
   }
-  if (relay->welcome < wire::SCANT) return log::Hindrance::NO_SERVERS;
-  return attachment_.in_turn() ? log::Hindrance::NONE : log::Hindrance::NO_TURN;
+  if (cause_ == wire::TOO_LATE) return log::Hindrance::TOO_LATE;
+  if (cause_ == wire::OVER_LIMITS) return log::Hindrance::OVER_LIMITS;
+  if (cause_ == wire::MODEL_FAILS) return log::Hindrance::MODEL_FAILS;
+  if (cause_ == wire::NO_SERVERS || relay->welcome < wire::SCANT) return log::Hindrance::NO_SERVERS;
+  return attachment_.in_turn() && cause_ != wire::NO_TURN ? log::Hindrance::NONE
+                                                          : log::Hindrance::NO_TURN;
 }
 
 bool Robot::has_news() const {

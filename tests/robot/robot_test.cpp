@@ -3,6 +3,7 @@
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
+#include <map>
 #include <vector>
 
 #include "guard/fixtures.h"
@@ -266,6 +267,27 @@ TEST_F(RobotTest, LeavesARelayWhoseAnswersComeTooLateUnlessAllDo) {
   EXPECT_FALSE(fails_over_within(20s));
   standby_->cause = wire::NO_CAUSE;
   EXPECT_TRUE(fails_over_within(6s));
+}
+
+TEST_F(RobotTest, LogsEachCauseThatItsRelayGives) {
+  const std::map<wire::Cause, log::Hindrance::Reason> reasons = {
+      {wire::NO_TURN, log::Hindrance::NO_TURN},
+      {wire::NO_SERVERS, log::Hindrance::NO_SERVERS},
+      {wire::TOO_LATE, log::Hindrance::TOO_LATE},
+      {wire::OVER_LIMITS, log::Hindrance::OVER_LIMITS},
+      {wire::MODEL_FAILS, log::Hindrance::MODEL_FAILS}};
+  robot_.frame_period = 66ms;
+  for (const auto& [cause, reason] : reasons) {
+    primary_->cause = standby_->cause = cause;
+    board_.run_for(8s);
+    log::Hindrance::Reason logged = log::Hindrance::NONE;
+    for (const log::Batch& batch : robot_.synced) {
+      for (const log::Record& record : batch.records()) {
+        if (record.has_hindrance()) logged = record.hindrance().reason();
+      }
+    }
+    EXPECT_EQ(logged, reason);
+  }
 }
 
 TEST_F(RobotTest, SendsNoFrameThatIsAlreadyTooOld) {

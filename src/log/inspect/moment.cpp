@@ -102,7 +102,9 @@ class Witness final : public DatedVisitor {
       hindered_.reset();
       if (record.hindrance().reason() != Hindrance::NONE)
         hindered_ = {time, describe(record, boot())};
+      if (hindered_) blame(hindered_->what);
     }
+    if (record.has_refusals()) refused_ = describe(record, boot());
     if (record.has_hindrance() || record.has_attached() || record.has_instruction() ||
         record.has_refusals() || record.has_missed() || record.has_end()) {
       add_event({time, describe(record, boot())});
@@ -116,6 +118,8 @@ class Witness final : public DatedVisitor {
     }
     moment_.stop.reset();
     cut_by_ = {};
+    unexplained_ = false;
+    refused_.clear();
     events_.clear();
     more_events_ = 0;
     // A turn ends while its last plans are still on their way.
@@ -128,10 +132,16 @@ class Witness final : public DatedVisitor {
       if (cut_by_.empty()) {
         moment_.stop->why =
             fmt::format("the lease of frame {} ran out before another plan came", last_frame_);
-        if (hindered_) moment_.stop->why += ": " + hindered_->what;
+        unexplained_ = true;
+        if (hindered_) blame(hindered_->what);
       }
     }
     if (moment_.stop->began && !moment_.stop->at_rest) moment_.stop->at_rest = time;
+  }
+
+  // A relay may need some failures to know the cause, so it can come after the stop.
+  void blame(const std::string& cause) {
+    if (std::exchange(unexplained_, false) && moment_.stop) moment_.stop->why += ": " + cause;
   }
 
   void on_dated_row(When /*time*/, const Row& row) override {
@@ -159,6 +169,7 @@ class Witness final : public DatedVisitor {
   void on_damage(const Damage& damage) override {
     flaws_.damage.push_back(describe(damage));
     if (!damage.records_lost || settled_) return;
+    unexplained_ = false;
     if (ticks_run_ <= moment_.tick) {
       moment_ = {.tick = moment_.tick, .time = moment_.time, .why_none = "its records are lost"};
     }
@@ -181,6 +192,8 @@ class Witness final : public DatedVisitor {
   void hand_over_events() {
     settled_ = true;
     if (!moment_.stop) return;
+    if (!refused_.empty()) blame("the robot " + refused_);
+    if (moment_.stop->drove_on) blame("the next answer was late or lost");
     moment_.stop->events = std::move(events_);
     moment_.stop->more_events = more_events_;
   }
@@ -194,6 +207,8 @@ class Witness final : public DatedVisitor {
   std::uint64_t last_frame_ = 0;
   std::string_view cut_by_;
   std::optional<Event> hindered_;
+  std::string refused_;       // The last such record since a plan started.
+  bool unexplained_ = false;  // A lease ran out, and no cause is known yet.
   std::vector<Event> events_;
   std::size_t more_events_ = 0;
 };

@@ -73,7 +73,8 @@ TEST_F(At, ExplainsEachKindOfStop) {
   EXPECT_THAT(stop_by([&] { drive.instruct(""); }),
               AllOf(HasSubstr("the instruction changed"), HasSubstr("none: parked")));
   EXPECT_THAT(stop_by([&] { drive.plan_takes = 30; }),
-              AllOf(HasSubstr("ran out before another plan came\n"), HasSubstr(" too_old")));
+              AllOf(HasSubstr("ran out before another plan came: the robot refused plans"),
+                    HasSubstr(" too_old")));
   EXPECT_THAT(stop_by([&] { drive.camera_works = false; }),
               HasSubstr("hindrance    the camera gives no fresh frames"));
   EXPECT_THAT(stop_by([&] { disk.set_full(true); }), HasSubstr("came: the log's disk fails"));
@@ -85,6 +86,17 @@ TEST_F(At, ExplainsEachKindOfStop) {
               HasSubstr("came: it is not this robot's turn"));
   EXPECT_THAT(stop_by([&] { drive.freeze(10s), drive.plan_every = 0; }),
               HasSubstr("because      its computer froze"));
+}
+
+TEST_F(At, NamesACauseThatTheRelayLearnsAfterTheStop) {
+  drive.run(4s);
+  drive.plan_every = 0;
+  drive.run(4s);
+  drive.pilot().set_relay_hindrance(Hindrance::OVER_LIMITS);
+  drive.run(65s);
+  for (const Duration asked : {3s, 7s, 60s}) {
+    EXPECT_THAT(answer(asked), HasSubstr("plan came: the model's answers are outside"));
+  }
 }
 
 TEST_F(At, FindsTheReasonInAnEarlierSegmentOrSaysThatItIsGone) {
