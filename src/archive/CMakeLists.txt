@@ -1,1 +1,1 @@
-leash_library(archive leash_log leash_host)
+leash_library(archive leash_retention leash_host)

@@ -30,7 +30,7 @@ Result<Reply::Kind> Intake::take(const Request& request) {
 
 Result<Reply::Kind> Intake::take_offer(const Offer& offer) {
   incoming_.reset();
-  if (const Result<> valid = check_segment({offer.name(), offer.bytes()}); !valid) {
+  if (const Result<> valid = retention::check_segment({offer.name(), offer.bytes()}); !valid) {
     return fail("cannot take a file: {}", valid.error().message);
   }
   const Result<std::optional<std::uint64_t>> stored = disk_.size_of(offer.name());
@@ -100,7 +100,7 @@ Result<> Intake::list_in_manifest() {
 Result<bool> Intake::holds_offer(const std::string& name) {
   return disk_.size_of(name).and_then([&](std::optional<std::uint64_t> bytes) -> Result<bool> {
     if (bytes != offer_.bytes()) return false;
-    return sha256_of(disk_, name).map([&](const std::string& sha) {
+    return retention::sha256_of(disk_, name).map([&](const std::string& sha) {
       return sha == offer_.sha256();
     });
   });

@@ -7,9 +7,13 @@
 #include <string_view>
 #include <utility>
 
-#include "archive/transfer.h"
+#include "retention/transfer.h"
 
 namespace leash::archive {
+
+using retention::Offer;
+using retention::Reply;
+using retention::Request;
 
 // The robot's name, with %XX for each character that a folder's name cannot safely have there.
 std::string folder_name(std::string_view robot);

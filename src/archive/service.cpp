@@ -11,10 +11,10 @@
 #include <map>
 #include <optional>
 
-#include "archive/channel.h"
 #include "archive/intake.h"
 #include "io/disk/posix_disk.h"
 #include "io/warnings.h"
+#include "retention/channel.h"
 
 namespace leash::archive {
 namespace {
@@ -26,7 +26,7 @@ constexpr std::size_t kDiskThreads = 8;
 constexpr std::uint64_t kBytesPerOffer = 4096;
 
 struct Session {
-  std::unique_ptr<Channel> channel;
+  std::unique_ptr<retention::Channel> channel;
   io::Claim claim;
   bool proven = false;
   bool closed = false;
@@ -49,7 +49,9 @@ class Service::Sessions {
       : loop_(loop),
         config_(std::move(config)),
         warnings_(std::move(warn)),
-        listener_(loop, [this](std::unique_ptr<Channel> channel) { greet(std::move(channel)); }) {}
+        listener_(loop, [this](std::unique_ptr<retention::Channel> channel) {
+          greet(std::move(channel));
+        }) {}
 
   Result<std::uint16_t> start() {
     return io::make_disk(config_.folder)
@@ -65,7 +67,7 @@ class Service::Sessions {
  private:
   using Handle = std::list<Session>::iterator;
 
-  void greet(std::unique_ptr<Channel> channel) {
+  void greet(std::unique_ptr<retention::Channel> channel) {
     if (sessions_.size() >= kMaxSessions) {
       // Strangers who only connect must not keep robots out. A robot turned away calls again.
       const auto stranger =
@@ -173,7 +175,7 @@ class Service::Sessions {
   std::map<std::string, std::uint64_t> taken_today_;
   Instant day_ends_ = Instant::min();
   std::list<Session> sessions_;  // Oldest first.
-  Listener listener_;
+  retention::Listener listener_;
   boost::asio::thread_pool disk_threads_{kDiskThreads};  // Last, so that they end first.
 };
 

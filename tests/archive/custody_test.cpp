@@ -1,5 +1,5 @@
 // Both ends of the transfer, joined directly, on disks that fail and lose power.
-#include "archive/custody.h"
+#include "retention/custody.h"
 
 #include <gmock/gmock.h>
 
@@ -15,6 +15,9 @@ using log::rig::Files;
 using log::rig::files_of;
 using log::rig::FlakyDisk;
 using log::rig::put;
+using retention::Custody;
+using retention::kMaxSegmentBytes;
+using retention::Link;
 using testing::ElementsAre;
 using testing::HasSubstr;
 using testing::IsEmpty;

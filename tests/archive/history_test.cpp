@@ -58,7 +58,7 @@ class ReplacedDisk : public testing::TestWithParam<bool> {
     Request request;
     request.mutable_offer()->set_name(name);
     request.mutable_offer()->set_bytes(bytes.size());
-    request.mutable_offer()->set_sha256(sha256_of(robot, name).value());
+    request.mutable_offer()->set_sha256(retention::sha256_of(robot, name).value());
     if (intake.take(request) == Reply::CONFIRMED) return;
     request.set_piece(bytes);
     EXPECT_EQ(intake.take(request), Reply::CONFIRMED);

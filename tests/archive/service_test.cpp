@@ -7,8 +7,6 @@
 #include <future>
 #include <thread>
 
-#include "archive/custody.h"
-#include "archive/keeper.h"
 #include "host/ask.h"
 #include "io/disk/memory_disk.h"
 #include "io/disk/posix_disk.h"
@@ -18,11 +16,20 @@
 #include "log/rig/drive.h"
 #include "log/rig/files.h"
 #include "log/rig/flaky_disk.h"
+#include "retention/custody.h"
+#include "retention/keeper.h"
 
 namespace leash::archive {
 namespace {
 
 using log::rig::files_of;
+using retention::Custody;
+using retention::Keeper;
+using retention::KeeperSettings;
+using retention::make_link;
+using retention::read_keeper_settings;
+using retention::Reply;
+using retention::Request;
 using testing::Contains;
 using testing::HasSubstr;
 

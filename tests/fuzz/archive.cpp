@@ -2,10 +2,10 @@
 #include <cassert>
 
 #include "archive/intake.h"
-#include "archive/transfer.h"
 #include "io/disk/memory_disk.h"
 #include "log/block.h"
 #include "log/segment.h"
+#include "retention/transfer.h"
 #include "target.h"
 
 namespace leash::fuzz {
@@ -17,14 +17,14 @@ Inputs one_upload() {
   const std::string segment = log::encode_block("some bytes");
   io::MemoryDisk disk;
   disk.create(name).value()->append(segment);
-  archive::Request offer;
+  retention::Request offer;
   offer.mutable_offer()->set_name(name);
   offer.mutable_offer()->set_bytes(segment.size());
-  offer.mutable_offer()->set_sha256(archive::sha256_of(disk, name).value());
-  archive::Request piece;
+  offer.mutable_offer()->set_sha256(retention::sha256_of(disk, name).value());
+  retention::Request piece;
   piece.set_piece(segment);
   std::string input;
-  for (const archive::Request& request : {offer, piece, offer}) {
+  for (const retention::Request& request : {offer, piece, offer}) {
     input += static_cast<char>(request.ByteSizeLong()) + request.SerializeAsString();
   }
   return {input};
@@ -33,7 +33,7 @@ Inputs one_upload() {
 const Target kArchive("archive", 20'000, one_upload, [](std::string_view input) {
   io::MemoryDisk disk;
   archive::Intake intake(disk, [](const std::string&) {});
-  archive::Request request;
+  retention::Request request;
   for (Bytes bytes(input); !bytes.spent();) {
     request.ParseFromString(std::string(bytes.take(bytes.number())));
     if (!intake.take(request)) break;

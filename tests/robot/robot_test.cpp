@@ -276,7 +276,7 @@ TEST_F(RobotTest, LogsEachCauseThatItsRelayGives) {
       {wire::TOO_LATE, log::Hindrance::TOO_LATE},
       {wire::OVER_LIMITS, log::Hindrance::OVER_LIMITS},
       {wire::MODEL_FAILS, log::Hindrance::MODEL_FAILS}};
-  robot_.frame_period = 66ms;
+  drive_for(*primary_, 1s);
   for (const auto& [cause, reason] : reasons) {
     primary_->cause = standby_->cause = cause;
     board_.run_for(8s);

@@ -1,1 +1,1 @@
-leash_library(robot_host leash_host leash_robot leash_archive leash_jpeg)
+leash_library(robot_host leash_host leash_robot leash_retention leash_jpeg)

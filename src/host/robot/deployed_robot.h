@@ -52,7 +52,7 @@ class DeployedRobot {
   std::unique_ptr<io::Disk> disk_;
   io::SecureNetwork network_;
   RobotHost host_;
-  archive::Keeper keeper_;
+  retention::Keeper keeper_;
 };
 
 }  // namespace leash::host

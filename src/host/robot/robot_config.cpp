@@ -28,7 +28,7 @@ RobotConfig read_robot_config(config::Table root) {
   config::Table log = root.table("log");
   log.require("folder", R"("/var/lib/leash-robot")");
   config.log_folder = log.path("folder");
-  config.keeper = archive::read_keeper_settings(log);
+  config.keeper = retention::read_keeper_settings(log);
   return config;
 }
 

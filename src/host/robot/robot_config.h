@@ -3,10 +3,10 @@
 
 #include <filesystem>
 
-#include "archive/keeper.h"
 #include "config/document.h"
 #include "host/common_config.h"
 #include "host/robot/robot_host.h"
+#include "retention/keeper.h"
 
 namespace leash::host {
 
@@ -14,7 +14,7 @@ struct RobotConfig {
   Membership membership;
   RobotOptions options;
   std::filesystem::path log_folder;
-  archive::KeeperSettings keeper;
+  retention::KeeperSettings keeper;
 };
 
 // Also reads the key.

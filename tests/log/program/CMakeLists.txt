@@ -1,1 +1,2 @@
-leash_test(log_program LABEL fleet leash_test_site leash::robot leash_log_rig leash_log_inspect leash_host)
+leash_test(log_program LABEL fleet leash_test_site leash::robot leash_log_rig leash_log_inspect
+           leash_retention)

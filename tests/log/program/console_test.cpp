@@ -10,6 +10,8 @@
 #include "host/outlet.h"
 #include "io/key_files.h"
 #include "leash/robot.h"
+#include "log/segment.h"
+#include "retention/link.h"
 #include "site/program.h"
 
 namespace leash {
@@ -79,14 +81,23 @@ TEST_F(UnreadConsole, ARobotDrivesWhileItsProgramSitsOnANotice) {
   release.set_value();
 }
 
-TEST_F(UnreadConsole, ANodeRunsAndExits) {
+TEST_F(UnreadConsole, ANodeServesAndExits) {
   const FullPipe pipe(site.folder() / "pipe");
   ASSERT_TRUE(io::write_keyring(site.folder() / "keyring.toml", site.keyring()));
+  // It cannot tell its port, so it gets a loopback address of its own.
+  const pid_t pid = ::getpid();
+  const std::string address =
+      fmt::format("127.{}.{}.{}:7310", 1 + (pid >> 16), (pid >> 8) & 255, pid & 255);
   const std::string config = site.folder().write(
-      "archive.toml", "folder = 'archive'\nkeyring = 'keyring.toml'\nlisten = '127.0.0.1:0'");
+      "archive.toml",
+      fmt::format("folder = 'archive'\nkeyring = 'keyring.toml'\nlisten = '{}'", address));
   // The `#` leaves out the usual redirection.
   test::Leash archive(fmt::format("archive {} 2>{} #", config, (site.folder() / "pipe").string()));
-  ASSERT_TRUE(test::eventually([&] { return std::filesystem::exists(site.folder() / "archive"); }));
+  retention::Request offer;
+  offer.mutable_offer()->set_name(log::segment_name(1, BootId{1}));
+  ASSERT_TRUE(test::eventually([&] {
+    return retention::make_link(address, site.robot_key(), 1e9, {})->ask(offer).has_value();
+  }));
   archive.signal(SIGTERM);
   EXPECT_EQ(archive.finish(), "exit 0");
 }

@@ -1,4 +1,4 @@
-#include "archive/channel.h"
+#include "retention/channel.h"
 
 // clang-format off
 #include <utility>  // Asio 1.74 forgets it.
@@ -14,10 +14,10 @@
 #include <boost/endian/buffers.hpp>
 #include <cassert>
 
-#include "archive/transfer.h"
 #include "io/socket_address.h"
+#include "retention/transfer.h"
 
-namespace leash::archive {
+namespace leash::retention {
 namespace {
 
 namespace asio = boost::asio;
@@ -224,4 +224,4 @@ void Listener::accept() {
                               });
 }
 
-}  // namespace leash::archive
+}  // namespace leash::retention

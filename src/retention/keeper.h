@@ -15,7 +15,7 @@
 #include "io/warnings.h"
 #include "log/record.pb.h"
 
-namespace leash::archive {
+namespace leash::retention {
 
 struct KeeperSettings {
   std::string archive;  // "host:port". Empty: there is none.
@@ -61,4 +61,4 @@ class Keeper {
   std::jthread segment_thread_;
 };
 
-}  // namespace leash::archive
+}  // namespace leash::retention

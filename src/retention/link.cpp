@@ -1,13 +1,13 @@
-#include "archive/link.h"
+#include "retention/link.h"
 
 #include <functional>
 #include <optional>
 #include <utility>
 
-#include "archive/channel.h"
 #include "io/lookup.h"
+#include "retention/channel.h"
 
-namespace leash::archive {
+namespace leash::retention {
 namespace {
 
 class TlsLink final : public Link {
@@ -86,4 +86,4 @@ std::unique_ptr<Link> make_link(std::string address, const io::NodeKey& key, dou
   return std::make_unique<TlsLink>(std::move(address), key, bytes_per_s, stop);
 }
 
-}  // namespace leash::archive
+}  // namespace leash::retention

@@ -11,7 +11,7 @@
 #include "io/keys.h"
 #include "io/loop.h"
 
-namespace leash::archive {
+namespace leash::retention {
 
 // It does one thing at a time, and calls back once for each, with an error if the peer takes too
 // long. Destroy it in such a callback, between things, or when its loop will not run again.
@@ -58,4 +58,4 @@ class Listener {
   std::unique_ptr<State> state_;
 };
 
-}  // namespace leash::archive
+}  // namespace leash::retention

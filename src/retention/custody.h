@@ -7,10 +7,10 @@
 #include <string>
 #include <vector>
 
-#include "archive/link.h"
 #include "log/segment.h"
+#include "retention/link.h"
 
-namespace leash::archive {
+namespace leash::retention {
 
 // It reads no clock. A segment's age is the running time that the log holds after it, so a wall
 // clock that is wrong can never delete a record.
@@ -52,4 +52,4 @@ class Custody {
   Result<> trouble_;  // The last that did not end the present tend().
 };
 
-}  // namespace leash::archive
+}  // namespace leash::retention

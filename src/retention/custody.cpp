@@ -1,4 +1,4 @@
-#include "archive/custody.h"
+#include "retention/custody.h"
 
 #include <algorithm>
 #include <cmath>
@@ -6,7 +6,7 @@
 #include "log/outline.h"
 #include "log/space.h"
 
-namespace leash::archive {
+namespace leash::retention {
 namespace {
 
 // The writer numbers on from the newest, which it may remove again if it never took a batch.
@@ -116,4 +116,4 @@ Result<> Custody::send(Link& archive, const log::Segment& segment, const std::st
   return {};
 }
 
-}  // namespace leash::archive
+}  // namespace leash::retention

@@ -5,10 +5,10 @@
 #include <stop_token>
 #include <string>
 
-#include "archive/transfer.h"
 #include "io/keys.h"
+#include "retention/transfer.h"
 
-namespace leash::archive {
+namespace leash::retention {
 
 class Link {
  public:
@@ -22,4 +22,4 @@ class Link {
 std::unique_ptr<Link> make_link(std::string address, const io::NodeKey& key, double bytes_per_s,
                                 const std::stop_token& stop);
 
-}  // namespace leash::archive
+}  // namespace leash::retention

@@ -5,10 +5,10 @@
 #include <cstdint>
 #include <string>
 
-#include "archive/transfer.pb.h"
 #include "io/disk/disk.h"
+#include "retention/transfer.pb.h"
 
-namespace leash::archive {
+namespace leash::retention {
 
 // Only one piece is in flight, so this is all that a frame can find ahead of it on the radio.
 inline constexpr std::size_t kPieceBytes = 16'000;
@@ -20,4 +20,4 @@ Result<> check_segment(const io::FileInfo& file);
 
 Result<std::string> sha256_of(io::Disk& disk, const std::string& name);
 
-}  // namespace leash::archive
+}  // namespace leash::retention

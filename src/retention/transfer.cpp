@@ -1,4 +1,4 @@
-#include "archive/transfer.h"
+#include "retention/transfer.h"
 
 #include <openssl/evp.h>
 #include <openssl/sha.h>
@@ -7,7 +7,7 @@
 
 #include "log/segment.h"
 
-namespace leash::archive {
+namespace leash::retention {
 
 Result<> check_segment(const io::FileInfo& file) {
   const std::optional<log::Segment> segment = log::parse_segment(file);
@@ -37,4 +37,4 @@ Result<std::string> sha256_of(io::Disk& disk, const std::string& name) {
   return digest;
 }
 
-}  // namespace leash::archive
+}  // namespace leash::retention

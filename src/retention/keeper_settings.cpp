@@ -1,12 +1,15 @@
-#include "archive/keeper.h"
-#include "host/common_config.h"
+#include "io/address.h"
 #include "log/images.h"
+#include "retention/keeper.h"
 
-namespace leash::archive {
+namespace leash::retention {
 
 KeeperSettings read_keeper_settings(config::Table log) {
   KeeperSettings settings;
-  settings.archive = host::read_address(log, "archive", "");
+  settings.archive = log.text("archive");
+  if (const auto split = io::split_address(settings.archive); !split && log.has("archive")) {
+    log.refuse("archive", split.error().message);
+  }
   settings.keep = std::chrono::days(log.integer("keep_days", 0, {1, 36'500}));
   // No default is right: one would lose records, and the other fill the disk and halt the robot.
   if (!log.has("archive")) {
@@ -33,4 +36,4 @@ std::string describe(const KeeperSettings& settings) {
                      settings.image_bytes / 1'000'000);
 }
 
-}  // namespace leash::archive
+}  // namespace leash::retention

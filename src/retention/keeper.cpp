@@ -1,4 +1,4 @@
-#include "archive/keeper.h"
+#include "retention/keeper.h"
 
 #include <pthread.h>
 #include <sys/resource.h>
@@ -7,12 +7,12 @@
 #include <cmath>
 #include <utility>
 
-#include "archive/custody.h"
 #include "base/random.h"
 #include "io/clock.h"
 #include "log/images.h"
+#include "retention/custody.h"
 
-namespace leash::archive {
+namespace leash::retention {
 namespace {
 
 constexpr std::size_t kMaxWaitingImageBytes = 4 << 20;
@@ -114,4 +114,4 @@ void Keeper::warn(const std::string& sentence) {
   warnings_.say(io::system_clock().now(), sentence);
 }
 
-}  // namespace leash::archive
+}  // namespace leash::retention

@@ -1,0 +1,1 @@
+leash_library(retention leash_log leash_io)
