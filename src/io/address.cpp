@@ -13,7 +13,7 @@
 namespace leash::io {
 namespace {
 
-Result<Address> look_up(std::string_view text, int flags) {
+Result<std::vector<Address>> look_up(std::string_view text, int flags) {
   const Result<HostAndPort> parts = split_address(text);
   if (!parts) return tl::unexpected(parts.error());
   const addrinfo hints{.ai_flags = flags, .ai_socktype = SOCK_DGRAM};
@@ -22,12 +22,18 @@ Result<Address> look_up(std::string_view text, int flags) {
     return fail("cannot find the host in \"{}\": {}", text, gai_strerror(error));
   }
   const std::unique_ptr<addrinfo, decltype(&freeaddrinfo)> owner(first, freeaddrinfo);
-  const addrinfo* best = first;
-  while (best != nullptr && best->ai_family != AF_INET) best = best->ai_next;
-  if (best == nullptr) best = first;
-  SocketAddress found{};
-  std::memcpy(&found, best->ai_addr, std::min<std::size_t>(best->ai_addrlen, sizeof found));
-  return Address{.ip = from_socket_address(found).ip, .port = parts->port};
+  std::vector<Address> all;
+  for (const addrinfo* entry = first; entry != nullptr; entry = entry->ai_next) {
+    SocketAddress found{};
+    std::memcpy(&found, entry->ai_addr, std::min<std::size_t>(entry->ai_addrlen, sizeof found));
+    all.push_back({.ip = from_socket_address(found).ip, .port = parts->port});
+  }
+  return all;
+}
+
+Address prefer_ipv4(const std::vector<Address>& all) {
+  const auto found = std::ranges::find_if(all, is_ipv4);
+  return found != all.end() ? *found : all.front();
 }
 
 }  // namespace
@@ -65,7 +71,11 @@ Result<HostAndPort> split_address(std::string_view text) {
   return HostAndPort{std::string(host), port};
 }
 
-Result<Address> parse_address(std::string_view text) { return look_up(text, AI_NUMERICHOST); }
-Result<Address> resolve_address(std::string_view text) { return look_up(text, 0); }
+Result<Address> parse_address(std::string_view text) {
+  return look_up(text, AI_NUMERICHOST).map(prefer_ipv4);
+}
+
+Result<std::vector<Address>> resolve_addresses(std::string_view text) { return look_up(text, 0); }
+Result<Address> resolve_address(std::string_view text) { return look_up(text, 0).map(prefer_ipv4); }
 
 }  // namespace leash::io

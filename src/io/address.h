@@ -8,6 +8,7 @@
 #include <string>
 #include <string_view>
 #include <tuple>
+#include <vector>
 
 #include "base/result.h"
 
@@ -15,12 +16,21 @@ namespace leash::io {
 
 using Ip = std::array<std::uint8_t, 16>;  // IPv6, or IPv4 mapped into it.
 
+// The payloads of UDP that hold wire::kMaxDatagramBytes and wire::kOldDatagramBytes.
+inline constexpr std::size_t kMaxPacketBytes = 1232;
+inline constexpr std::size_t kOldPacketBytes = 1400;
+
 struct Address {
   Ip ip{};
   std::uint16_t port = 0;
+
+  // The rest say how to send there, and play no part in comparisons.
+
   // In a packet's sender: which of this machine's addresses it was sent to. A reply must leave from
-  // that one, or the peer will not know it. It plays no part in comparisons.
+  // that one, or the peer will not know it.
   Ip via{};
+  std::uint16_t packet_bytes = kMaxPacketBytes;  // Where a burst is cut.
+  bool expedited = false;  // Marked with the DSCP that Wi-Fi sends ahead of other traffic.
 
   bool operator==(const Address& other) const { return ip == other.ip && port == other.port; }
   auto operator<=>(const Address& other) const {
@@ -42,7 +52,9 @@ Result<HostAndPort> split_address(std::string_view text);
 // Fails if the host is a name. Never blocks.
 Result<Address> parse_address(std::string_view text);
 
-// Also takes a name, and then blocks while it is looked up. Prefers IPv4.
+// Also takes a name, and then blocks while it is looked up. Never empty; the likeliest is first.
+Result<std::vector<Address>> resolve_addresses(std::string_view text);
+// One of those, to listen on. Prefers IPv4.
 Result<Address> resolve_address(std::string_view text);
 
 }  // namespace leash::io

@@ -6,10 +6,7 @@
 namespace leash::io {
 namespace {
 
-// DTLS drops a packet that 64 later ones of its session have overtaken.
-constexpr std::uint32_t kMaxOvertaken = 44;
-
-bool is_piece(const Arrival& arrival) { return arrival.packet_bytes == kMaxPacketBytes; }
+bool is_piece(const Arrival& arrival) { return arrival.packet_bytes >= kMaxPacketBytes; }
 
 // A dialler soon gives up on a hello and sends another. Answering those that have waited would keep
 // a busy relay busy, and bring no link up.

@@ -6,12 +6,13 @@
 namespace leash::io {
 namespace {
 
-// How long an attempt waits for each reply. It doubles with each attempt.
+// How long an attempt waits for each reply. It doubles once each address has been tried.
 constexpr Duration kLeastPatience = 150ms;
 constexpr Duration kMostPatience = 1s;
 constexpr int kSilencesToReport = 8;
 constexpr int kRefusalsToReport = 5;
 constexpr std::size_t kMaxRememberedTargets = 1024;
+constexpr std::size_t kMaxDeadAddresses = 64;
 
 }  // namespace
 
@@ -31,24 +32,40 @@ void Dialler::try_again(LinkId link) {
   Dial& dial = dials_.at(link);
   if (dial.dtls) note_failure(dial);
   release_address(dial);
-  if (const Result<Address> numeric = parse_address(dial.target)) return begin(link, numeric);
+  if (const Result<Address> numeric = parse_address(dial.target))
+    return begin(link, std::vector{*numeric});
   dial.lookup.emplace(endpoint_.loop, dial.target,
-                      [this, link](const Result<Address>& found) { begin(link, found); });
+                      [this, link](const auto& found) { begin(link, found); });
 }
 
-void Dialler::begin(LinkId link, const Result<Address>& address) {
+void Dialler::begin(LinkId link, const Result<std::vector<Address>>& addresses) {
   Dial& dial = dials_.at(link);
-  dial.patience = std::clamp(dial.patience * 2, kLeastPatience, kMostPatience);
+  if (dial.attempts++ % (addresses ? addresses->size() : 1) == 0) {
+    dial.patience = std::clamp(dial.patience * 2, kLeastPatience, kMostPatience);
+  }
   dial.retry.set(endpoint_.now() + dial.patience);
-  if (!address) return endpoint_.warnings.say(endpoint_.now(), address.error().message);
-  if (!by_address_.emplace(*address, link).second) return;
+  if (!addresses) return endpoint_.warnings.say(endpoint_.now(), addresses.error().message);
+  const Address address = pick(dial.target, *addresses);
+  if (!by_address_.emplace(address, link).second) return;
   const NodeKey key = next_key(dial.target);
   std::string hello;
-  dial.address = *address;
+  dial.address = address;
   dial.claim = key.claim;
   dial.dtls = Dtls::dial(key, hello);
   dial.awaited = PacketKind::kCookie;
-  endpoint_.send(*address, hello);
+  endpoint_.send(address, hello);
+}
+
+// By address and not by place, since a name server may give them in a new order each time.
+Address Dialler::pick(const std::string& target, const std::vector<Address>& addresses) {
+  const auto failures = failures_.find(target);
+  if (failures == failures_.end()) return addresses.front();
+  std::vector<Address>& dead = failures->second.dead;
+  for (const Address& address : addresses) {
+    if (std::ranges::find(dead, address) == dead.end()) return address;
+  }
+  dead.clear();
+  return addresses.front();
 }
 
 std::optional<std::pair<LinkId, Session>> Dialler::on_reply(const Address& from, PacketKind kind,
@@ -65,7 +82,9 @@ std::optional<std::pair<LinkId, Session>> Dialler::on_reply(const Address& from,
     dial.retry.cancel();
     failures_.erase(dial.target);
     wire::Identity relay{.name = dial.dtls->relay_name(), .role = wire::Role::kRelay};
-    return {{link->second, Session{std::move(dial.dtls), from, std::move(relay), dial.claim}}};
+    // Not `from`: this machine's own address may change, so the kernel picks it for each packet.
+    const Address address{.ip = from.ip, .port = from.port};
+    return {{link->second, Session{std::move(dial.dtls), address, std::move(relay), dial.claim}}};
   }
   if (answer.empty() || kind == PacketKind::kWelcome) return {};
   dial.awaited = kind == PacketKind::kCookie ? PacketKind::kGreeting : PacketKind::kWelcome;
@@ -78,6 +97,10 @@ std::optional<std::pair<LinkId, Session>> Dialler::on_reply(const Address& from,
 void Dialler::note_failure(const Dial& dial) {
   if (failures_.size() == kMaxRememberedTargets) failures_.clear();
   Failures& failures = failures_[dial.target];
+  if (dial.awaited == PacketKind::kCookie && dial.address) {
+    if (failures.dead.size() == kMaxDeadAddresses) failures.dead.clear();
+    failures.dead.push_back(*dial.address);
+  }
   if (dial.awaited != PacketKind::kWelcome) {
     if (++failures.silent < kSilencesToReport) return;
     return endpoint_.warnings.say(

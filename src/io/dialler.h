@@ -31,6 +31,7 @@ class Dialler {
     Timer retry;
     std::optional<Lookup> lookup;
     Duration patience{};
+    std::size_t attempts = 0;
     std::optional<Address> address;
     Claim claim;
     std::unique_ptr<Dtls> dtls;
@@ -41,9 +42,11 @@ class Dialler {
   struct Failures {
     int silent = 0;
     int unwelcome = 0;
+    std::vector<Address> dead;  // Of a name's addresses, since all were last tried.
   };
 
-  void begin(LinkId link, const Result<Address>& address);
+  void begin(LinkId link, const Result<std::vector<Address>>& addresses);
+  Address pick(const std::string& target, const std::vector<Address>& addresses);
   void note_failure(const Dial& dial);
   void release_address(Dial& dial);
   NodeKey next_key(const std::string& target);

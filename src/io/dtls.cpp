@@ -20,13 +20,17 @@ constexpr const char* kSuite = "PSK-AES128-GCM-SHA256";
 constexpr std::size_t kSealBytes =
     DTLS1_RT_HEADER_LENGTH + EVP_GCM_TLS_EXPLICIT_IV_LEN + EVP_GCM_TLS_TAG_LEN;
 static_assert(wire::kMaxDatagramBytes + kSealBytes == kMaxPacketBytes);
+static_assert(wire::kOldDatagramBytes + kSealBytes == kOldPacketBytes);
+
+// By ALPN, each name after its length. Release 0.1.0 names no protocol.
+constexpr std::array<unsigned char, 8> kProtocols{7, 'l', 'e', 'a', 's', 'h', '/', '2'};
 
 constexpr std::size_t kHelloNonceAt = DTLS1_RT_HEADER_LENGTH + DTLS1_HM_HEADER_LENGTH + 2;
 
 }  // namespace
 
 PacketKind kind_of(std::string_view packet) {
-  if (packet.size() <= DTLS1_RT_HEADER_LENGTH || packet.size() > kMaxPacketBytes) {
+  if (packet.size() <= DTLS1_RT_HEADER_LENGTH || packet.size() > kOldPacketBytes) {
     return PacketKind::kOther;
   }
   const auto* bytes = reinterpret_cast<const unsigned char*>(packet.data());
@@ -60,6 +64,12 @@ PacketKind kind_of(std::string_view packet) {
 
 std::string_view hello_nonce(std::string_view hello) {
   return hello.substr(kHelloNonceAt, SSL3_RANDOM_SIZE);
+}
+
+RecordId record_id(std::string_view packet) {
+  const auto* bytes = reinterpret_cast<const unsigned char*>(packet.data());
+  const std::uint64_t sequence = boost::endian::load_big_u48(bytes + 5);
+  return {boost::endian::load_big_u64(bytes + DTLS1_RT_HEADER_LENGTH) - sequence, sequence};
 }
 
 struct Dtls::Hooks {
@@ -109,6 +119,15 @@ struct Dtls::Hooks {
     return static_cast<int>(size == right.size() && CRYPTO_memcmp(cookie, right.data(), size) == 0);
   }
 
+  static int choose_protocol(SSL* /*ssl*/, const unsigned char** name, unsigned char* size,
+                             const unsigned char* offered, unsigned offered_size,
+                             void* /*unused*/) {
+    const int found =
+        SSL_select_next_proto(const_cast<unsigned char**>(name), size, kProtocols.data(),
+                              kProtocols.size(), offered, offered_size);
+    return found == OPENSSL_NPN_NEGOTIATED ? SSL_TLSEXT_ERR_OK : SSL_TLSEXT_ERR_NOACK;
+  }
+
   static const BIO_METHOD* packets() {
     static const BIO_METHOD* const method = [] {
       BIO_METHOD* made = BIO_meth_new(BIO_get_new_index() | BIO_TYPE_SOURCE_SINK, "packets");
@@ -131,12 +150,14 @@ struct Dtls::Hooks {
       assert(pinned);
       SSL_CTX_set_security_level(made, 2);
       SSL_CTX_set_options(made, SSL_OP_NO_QUERY_MTU | SSL_OP_NO_TICKET | SSL_OP_NO_RENEGOTIATION);
-      SSL_CTX_set_max_send_fragment(made, kMaxPacketBytes);  // Saves 15 kB a session.
+      SSL_CTX_set_max_send_fragment(made, kOldPacketBytes);  // Saves 15 kB a session.
       SSL_CTX_set_session_cache_mode(made, SSL_SESS_CACHE_OFF);
       SSL_CTX_set_psk_client_callback(made, dialler_key);
       SSL_CTX_set_psk_server_callback(made, relay_key);
       SSL_CTX_set_cookie_generate_cb(made, make_cookie);
       SSL_CTX_set_cookie_verify_cb(made, check_cookie);
+      SSL_CTX_set_alpn_protos(made, kProtocols.data(), kProtocols.size());
+      SSL_CTX_set_alpn_select_cb(made, choose_protocol, nullptr);
       return made;
     }();
     return shared;
@@ -149,7 +170,7 @@ Dtls::Dtls() : ssl_(SSL_new(Hooks::context())) {
   BIO_set_data(bio, &call_);
   SSL_set_bio(ssl_, bio, bio);
   SSL_set_app_data(ssl_, this);
-  SSL_set_mtu(ssl_, kMaxPacketBytes);
+  SSL_set_mtu(ssl_, kOldPacketBytes);
   DTLS_set_timer_cb(ssl_, [](SSL*, unsigned) { return std::numeric_limits<unsigned>::max(); });
 }
 
@@ -194,6 +215,13 @@ bool Dtls::shake_hands() {
   // The queue of errors belongs to the thread, and would mislead its other users of OpenSSL.
   ERR_clear_error();
   return up;
+}
+
+std::uint16_t Dtls::packet_bytes() const {
+  const unsigned char* protocol = nullptr;
+  unsigned size = 0;
+  SSL_get0_alpn_selected(ssl_, &protocol, &size);
+  return size > 0 ? kMaxPacketBytes : kOldPacketBytes;
 }
 
 void Dtls::seal(std::string_view datagram, std::string& out) {

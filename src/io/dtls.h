@@ -16,6 +16,9 @@
 
 namespace leash::io {
 
+// DTLS drops a packet that 64 later ones of its session have overtaken. This leaves a margin.
+inline constexpr std::uint32_t kMaxOvertaken = 44;
+
 // Each flight of a handshake fits in one packet, so a packet's first bytes tell whom it is for.
 enum class PacketKind : std::uint8_t {
   kData,
@@ -31,6 +34,15 @@ PacketKind kind_of(std::string_view packet);
 
 // The same in each copy of one kHello, and in no other.
 std::string_view hello_nonce(std::string_view hello);
+
+// What a kData packet says in the clear. It is proved only once the packet opens.
+struct RecordId {
+  // The same in all packets that one end of a session sends, and random. DTLS 1.2 has no
+  // connection id, but OpenSSL counts its nonces up from a random start, in step with `sequence`.
+  std::uint64_t stream = 0;
+  std::uint64_t sequence = 0;
+};
+RecordId record_id(std::string_view packet);
 
 // One end of one session. What it wants sent is appended to `out`.
 class Dtls {
@@ -52,6 +64,9 @@ class Dtls {
 
   // For a dialler: the name in the greeting, which the session proves once it is up.
   [[nodiscard]] const std::string& relay_name() const { return relay_name_; }
+
+  // Once it is up: the size of its full packets.
+  [[nodiscard]] std::uint16_t packet_bytes() const;
 
   void seal(std::string_view datagram, std::string& out);
   // Takes a kData packet. Empty if it is forged, damaged, repeated or another session's.

@@ -7,19 +7,19 @@
 namespace leash::io {
 
 struct Lookup::State {
-  std::function<void(Result<Address>)> callback;
+  Callback callback;
   std::mutex mutex;
   Loop* loop = nullptr;  // Null once the answer is not wanted. Only the loop's thread writes it.
 };
 
 // getaddrinfo() cannot be interrupted. With a thread for each call, a silent name server holds up
 // neither other names nor the process's exit.
-Lookup::Lookup(Loop& loop, std::string address, std::function<void(Result<Address>)> callback)
+Lookup::Lookup(Loop& loop, std::string address, Callback callback)
     : state_(std::make_shared<State>()) {
   state_->callback = std::move(callback);
   state_->loop = &loop;
   std::thread([state = state_, address = std::move(address)] {
-    Result<Address> found = resolve_address(address);
+    Result<std::vector<Address>> found = resolve_addresses(address);
     const std::lock_guard lock(state->mutex);
     if (state->loop == nullptr) return;
     state->loop->post([state, found = std::move(found)] {

@@ -13,7 +13,9 @@ namespace leash::io {
 // Calls back once, on the loop, unless it is destroyed first. It must not outlive its loop.
 class Lookup {
  public:
-  Lookup(Loop& loop, std::string address, std::function<void(Result<Address>)> callback);
+  using Callback = std::function<void(Result<std::vector<Address>>)>;
+
+  Lookup(Loop& loop, std::string address, Callback callback);
   Lookup(const Lookup&) = delete;
   Lookup& operator=(const Lookup&) = delete;
   ~Lookup();

@@ -3,13 +3,11 @@
 #include <cerrno>
 #include <utility>
 
-#include "io/socket.h"
-
 namespace leash::io {
 namespace {
 
 // The most whole packets that one call may carry.
-constexpr std::size_t kMaxSegmentedBytes = 46 * kMaxPacketBytes;
+constexpr std::size_t kMaxSegments = 46;
 constexpr Duration kRetryAfter = 1ms;
 
 }  // namespace
@@ -31,15 +29,15 @@ void Outbox::send(const Address& to, std::string_view burst) {
 }
 
 std::size_t Outbox::push(const Address& to, std::string_view burst) {
-  std::size_t step = kMaxSegmentedBytes;
+  std::size_t step = kMaxSegments * to.packet_bytes;
   for (std::size_t done = 0; done < burst.size();) {
     const std::string_view part = burst.substr(done, step);
     const int error = transmit_(to, part);
     if (error == EAGAIN) return done;
     // The kernel will not cut a burst for a tunnel with a small MTU, or for a device that computes
-    // no checksums, as many radios do not.
-    if (part.size() > kMaxPacketBytes && (error == EIO || error == EINVAL || error == EMSGSIZE)) {
-      step = kMaxPacketBytes;
+    // no checksums, as many radios do not. Each version has its own error for that.
+    if (error != 0 && part.size() > to.packet_bytes) {
+      step = to.packet_bytes;
     } else {
       done += part.size();
     }

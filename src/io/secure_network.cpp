@@ -23,9 +23,28 @@ constexpr Duration kRenewalGap = 2s;
 
 // What one link may send. Full packets are the pieces of frames: the largest, with parity, 30 times
 // a second. They have a budget of their own, so that heartbeats pass when it is spent.
-constexpr Rate kFullPackets{.interval = 64us, .burst = 2000};
+constexpr Rate kFullPackets{.interval = 52us, .burst = 2500};
 constexpr Rate kShortPacketsOfRobot{.interval = 2ms, .burst = 250};
 constexpr Rate kShortPacketsOfServer{.interval = 100us, .burst = 5000};
+
+// Guesses how many full packets are still queued for a slow radio. DTLS would drop them if a marked
+// packet overtook too many.
+class QueuedPackets {
+ public:
+  void add(Instant now, std::size_t packets) {
+    gone_at_ =
+        std::min(std::max(gone_at_, now) + kEach * static_cast<int>(packets), now + kLongest);
+  }
+  [[nodiscard]] bool may_be_overtaken(Instant now) const {
+    return gone_at_ <= now + kEach * kMaxOvertaken;
+  }
+
+ private:
+  static constexpr Duration kEach = 2ms;  // 5 Mbit/s.
+  static constexpr Duration kLongest = 300ms;
+
+  Instant gone_at_ = Instant::min();
+};
 
 }  // namespace
 
@@ -83,6 +102,10 @@ class SecureNetwork::Links {
     Link& link = found->second;
     unlist(by_address_, link.address, link);
     unlist(accepted_, {link.peer.role, link.peer.name}, link);
+    if (const auto entry = by_stream_.find(link.newest.stream);
+        entry != by_stream_.end() && entry->second == &link) {
+      by_stream_.erase(entry);
+    }
     last_heard_ = nullptr;
     links_.erase(found);
   }
@@ -91,10 +114,22 @@ class SecureNetwork::Links {
     Link* const link = find(id);
     if (link == nullptr) return;
     sealed_.clear();
-    for (std::size_t at = 0; at < bytes.size(); at += wire::kMaxDatagramBytes) {
-      link->dtls->seal(bytes.substr(at, wire::kMaxDatagramBytes), sealed_);
+    const std::size_t step = link->datagram_bytes();
+    for (std::size_t at = 0; at < bytes.size(); at += step) {
+      link->dtls->seal(bytes.substr(at, step), sealed_);
     }
-    endpoint_.send(link->address, sealed_);
+    // A robot marks all of its links alike, or its standby would seem the quicker.
+    QueuedPackets& queued = acceptor_ ? link->queued : queued_;
+    const Instant now = endpoint_.now();
+    if (bytes.size() > step) queued.add(now, bytes.size() / step + 1);
+    Address to = link->address;
+    to.expedited = bytes.size() <= step && queued.may_be_overtaken(now);
+    endpoint_.send(to, sealed_);
+  }
+
+  std::size_t datagram_bytes(LinkId id) {
+    const Link* link = find(id);
+    return link != nullptr ? link->datagram_bytes() : wire::kMaxDatagramBytes;
   }
 
  private:
@@ -104,6 +139,12 @@ class SecureNetwork::Links {
     bool renewing = false;
     TokenBucket full_packets;
     TokenBucket short_packets;
+    QueuedPackets queued;
+    RecordId newest;  // Of the packets that it has opened.
+
+    [[nodiscard]] std::size_t datagram_bytes() const {
+      return address.packet_bytes - (kMaxPacketBytes - wire::kMaxDatagramBytes);
+    }
   };
   using NodeName = std::pair<wire::Role, std::string>;
 
@@ -149,6 +190,7 @@ class SecureNetwork::Links {
   }
 
   Link& add(LinkId id, Session session) {
+    session.address.packet_bytes = session.dtls->packet_bytes();
     Link& link = links_.emplace(id, Link{std::move(session), id}).first->second;
     by_address_[link.address].push_back(&link);
     return link;
@@ -223,25 +265,54 @@ class SecureNetwork::Links {
     bool over_rate = false;
     if (const auto found = by_address_.find(from); found != by_address_.end()) {
       for (Link*& link : found->second) {
-        const bool full = packet.size() == kMaxPacketBytes;
-        const bool robot = link->peer.role == wire::Role::kRobot;
-        const Rate& rate = full    ? kFullPackets
-                           : robot ? kShortPacketsOfRobot
-                                   : kShortPacketsOfServer;
-        TokenBucket& budget = full ? link->full_packets : link->short_packets;
-        if (budget.empty(now, rate)) {
-          over_rate = true;
-          continue;
-        }
-        const std::string_view datagram = link->dtls->open(packet, opened_);
+        const std::string_view datagram = open(now, *link, packet, over_rate);
         if (datagram.empty()) continue;
-        // Charged only now, so that a forger cannot spend it.
-        if (link->peer.role != wire::Role::kRelay) budget.take(now, rate);
         std::swap(link, found->second.front());
         return deliver(now, *found->second.front(), datagram);
       }
     }
+    const RecordId record = record_id(packet);
+    if (const auto known = by_stream_.find(record.stream);
+        known != by_stream_.end() && known->second->address != from) {
+      Link& link = *known->second;
+      // As in RFC 9146, only a packet that is authentic and the newest moves a link.
+      const bool newest = record.sequence > link.newest.sequence;
+      if (const std::string_view datagram = open(now, link, packet, over_rate); !datagram.empty()) {
+        if (newest) move(link, from);
+        return deliver(now, link, datagram);
+      }
+    }
     ++(over_rate ? endpoint_.stats.over_rate_packets : endpoint_.stats.refused_packets);
+  }
+
+  // Empty if the packet is not this link's, or the link has spent its budget.
+  std::string_view open(Instant now, Link& link, std::string_view packet, bool& over_rate) {
+    const bool full = packet.size() == link.address.packet_bytes;
+    const bool robot = link.peer.role == wire::Role::kRobot;
+    const Rate& rate = full ? kFullPackets : robot ? kShortPacketsOfRobot : kShortPacketsOfServer;
+    TokenBucket& budget = full ? link.full_packets : link.short_packets;
+    if (budget.empty(now, rate)) {
+      over_rate = true;
+      return {};
+    }
+    const std::string_view datagram = link.dtls->open(packet, opened_);
+    if (datagram.empty()) return {};
+    // Charged only now, so that a forger cannot spend it.
+    if (link.peer.role != wire::Role::kRelay) budget.take(now, rate);
+    const RecordId record = record_id(packet);
+    if (!link.up) {
+      link.newest = record;
+      by_stream_.emplace(record.stream, &link);
+    }
+    link.newest.sequence = std::max(link.newest.sequence, record.sequence);
+    return datagram;
+  }
+
+  void move(Link& link, Address to) {
+    unlist(by_address_, link.address, link);
+    to.packet_bytes = link.address.packet_bytes;
+    link.address = to;
+    by_address_[to].push_back(&link);
   }
 
   void deliver(Instant now, Link& link, std::string_view datagram) {
@@ -269,10 +340,12 @@ class SecureNetwork::Links {
   // Last used first.
   std::pmr::unordered_map<Address, boost::container::small_vector<Link*, 2>> by_address_{
       &side_by_side_};
+  std::map<std::uint64_t, Link*> by_stream_;         // Accepted links that are up.
   std::map<NodeName, std::vector<Link*>> accepted_;  // Oldest first.
   std::deque<std::pair<Instant, LinkId>> newest_;    // Accepted sessions, and when each must be up.
   Link* last_heard_ = nullptr;
-  std::array<char, kMaxPacketBytes> opened_{};
+  QueuedPackets queued_;
+  std::array<char, kOldPacketBytes> opened_{};
   std::string sealed_;
 };
 
@@ -289,5 +362,8 @@ NetworkStats SecureNetwork::stats() const { return links_->stats(); }
 LinkId SecureNetwork::dial(const std::string& address) { return links_->dial(address); }
 void SecureNetwork::close(LinkId link) { links_->close(link); }
 void SecureNetwork::send(LinkId link, std::string_view bytes) { links_->send(link, bytes); }
+std::size_t SecureNetwork::datagram_bytes(LinkId link) const {
+  return links_->datagram_bytes(link);
+}
 
 }  // namespace leash::io

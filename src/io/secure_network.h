@@ -36,7 +36,7 @@ struct NetworkStats {
 };
 
 // Used on its loop's thread only. An accepted link comes up with its dialler's first datagram, and
-// then replaces any earlier one from the same node.
+// then replaces any earlier one from the same node. It follows its dialler to a new address.
 class SecureNetwork final : public wire::Network {
  public:
   // A session that has carried no datagram by then is forgotten: its dialler has given it up.
@@ -64,6 +64,7 @@ class SecureNetwork final : public wire::Network {
   LinkId dial(const std::string& address) override;
   void close(LinkId link) override;
   void send(LinkId link, std::string_view bytes) override;
+  [[nodiscard]] std::size_t datagram_bytes(LinkId link) const override;
 
  private:
   class Links;

@@ -1,5 +1,6 @@
 #include "io/socket.h"
 
+#include <netinet/ip.h>
 #include <netinet/udp.h>
 #include <sys/socket.h>
 #include <unistd.h>
@@ -27,9 +28,9 @@ bool set_option(int fd, int level, int name, int value) {
   return setsockopt(fd, level, name, &value, sizeof value) == 0;
 }
 
-// Room for a segment's size and a local address.
+// Room for a segment's size, a traffic class and a local address.
 struct alignas(cmsghdr) Control {
-  std::array<char, CMSG_SPACE(sizeof(int)) + CMSG_SPACE(sizeof(in6_pktinfo))> bytes;
+  std::array<char, 2 * CMSG_SPACE(sizeof(int)) + CMSG_SPACE(sizeof(in6_pktinfo))> bytes;
 };
 
 template <typename Value>
@@ -55,6 +56,7 @@ class UdpSocket final : public Socket {
   UdpSocket(Loop& loop, int fd)
       : clock_(loop.clock()),
         fd_(fd),
+        cuts_bursts_(set_option(fd, SOL_UDP, UDP_SEGMENT, 0)),
         outbox_(loop,
                 [this](const Address& to, std::string_view bytes) { return transmit(to, bytes); }),
         backlog_(clock_, [this](const Arrival& arrival) { deliver(arrival); }),
@@ -87,9 +89,13 @@ class UdpSocket final : public Socket {
                    .msg_iov = &part,
                    .msg_iovlen = 1,
                    .msg_control = &control};
-    if (bytes.size() > kMaxPacketBytes) {
-      attach(message, SOL_UDP, UDP_SEGMENT, std::uint16_t{kMaxPacketBytes});
+    if (bytes.size() > to.packet_bytes) {
+      if (!cuts_bursts_) return EOPNOTSUPP;
+      attach(message, SOL_UDP, UDP_SEGMENT, to.packet_bytes);
     }
+    if (to.expedited && is_ipv4(to)) attach(message, IPPROTO_IP, IP_TOS, int{IPTOS_DSCP_EF});
+    if (to.expedited && !is_ipv4(to))
+      attach(message, IPPROTO_IPV6, IPV6_TCLASS, int{IPTOS_DSCP_EF});
     if (to.via != Ip{}) {
       const SocketAddress via = to_socket_address({.ip = to.via});
       if (via.any.sa_family == AF_INET) {
@@ -153,6 +159,7 @@ class UdpSocket final : public Socket {
 
   const Clock& clock_;
   int fd_;
+  bool cuts_bursts_;  // A kernel that cannot would send a burst as one huge datagram.
   Outbox outbox_;
   Backlog backlog_;
   Timer resume_;

@@ -133,17 +133,23 @@ struct Channel::State {
 Channel::Channel(io::Loop& loop) : state_(std::make_unique<State>(loop)) {}
 Channel::~Channel() = default;
 
-void Channel::dial(const io::Address& address, const io::NodeKey& key, Done done) {
+void Channel::dial(std::vector<io::Address> addresses, const io::NodeKey& key, Done done) {
   State& state = *state_;
   state.key = key;
-  state.peer = endpoint_of(address);
+  state.peer = endpoint_of(addresses.front());
+  addresses.erase(addresses.begin());
   const auto advise = [](const Error& error) {
     return Error{"the handshake failed (" + error.message +
                  "); check that its keyring issued this robot's key, and has not revoked it"};
   };
   state.stream.next_layer().async_connect(
-      state.peer,
-      state.within(kHandshakeWithin, [&state, advise, done = std::move(done)](Result<> connected) {
+      state.peer, state.within(kHandshakeWithin, [this, &state, advise, rest = std::move(addresses),
+                                                  done = std::move(done)](Result<> connected) {
+        if (!connected && !rest.empty()) {
+          state.close();
+          state.why.clear();
+          return dial(rest, io::NodeKey(state.key), done);
+        }
         if (!connected) return done(std::move(connected));
         state.shake_hands(asio::ssl::stream_base::client,
                           [=](Result<> shaken) { done(std::move(shaken).map_error(advise)); });

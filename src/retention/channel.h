@@ -24,7 +24,8 @@ class Channel {
   explicit Channel(io::Loop& loop);
   ~Channel();
 
-  void dial(const io::Address& address, const io::NodeKey& key, Done done);
+  // Takes the first of the addresses that answers.
+  void dial(std::vector<io::Address> addresses, const io::NodeKey& key, Done done);
   // For a channel from a Listener.
   void answer(KeyFor key_for, Done done);
   void send(std::string_view message, Done done);

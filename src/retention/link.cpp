@@ -52,9 +52,10 @@ class TlsLink final : public Link {
 
   Result<> connect() {
     if (lookup_) return {};
-    return await<io::Address>([&](auto done) { lookup_.emplace(loop_, address_, done); })
-        .and_then([&](const io::Address& address) {
-          return await<void>([&](auto done) { channel_.dial(address, key_, done); });
+    return await<std::vector<io::Address>>(
+               [&](auto done) { lookup_.emplace(loop_, address_, done); })
+        .and_then([&](const std::vector<io::Address>& addresses) {
+          return await<void>([&](auto done) { channel_.dial(addresses, key_, done); });
         });
   }
 

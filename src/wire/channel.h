@@ -15,6 +15,7 @@ class Channel {
  public:
   enum class Received : std::uint8_t { kMessage, kNothingYet, kMalformed };
 
+  // The link must be up.
   Channel(Network& network, LinkId link);
   Channel(Channel&&) noexcept;
   Channel& operator=(Channel&&) noexcept;

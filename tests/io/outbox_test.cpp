@@ -10,7 +10,7 @@ namespace {
 class Outboxes : public testing::Test {
  protected:
   Outboxes() {
-    for (int packet = 0; packet < 390; ++packet)
+    for (int packet = 0; packet < 443; ++packet)
       frame.append(kMaxPacketBytes, static_cast<char>(packet));
   }
 

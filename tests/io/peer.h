@@ -29,12 +29,14 @@ class TappedSocket final : public Socket {
 
   void set_receiver(Receiver receiver) override { real_->set_receiver(std::move(receiver)); }
   void send(const Address& to, std::string_view burst) override {
+    last_to = to;
     if (!tap || tap(burst)) real_->send(to, burst);
   }
   [[nodiscard]] Address local_address() const override { return real_->local_address(); }
   Socket& real() { return *real_; }
 
   std::function<bool(std::string_view burst)> tap;  // False drops it.
+  Address last_to;
 
  private:
   std::unique_ptr<Socket> real_;

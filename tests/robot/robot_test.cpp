@@ -89,7 +89,7 @@ class RobotTest : public testing::Test {
 
   void drive_for(PuppetRelay& relay, Duration time) {
     for (const Instant end = board_.now() + time; board_.now() < end; board_.run_for(100ms)) {
-      relay.send_plan(relay.frames.back(), relay.epoch);
+      if (!relay.frames.empty()) relay.send_plan(relay.frames.back(), relay.epoch);
     }
   }
 

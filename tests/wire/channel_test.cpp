@@ -104,16 +104,16 @@ TEST_F(Channels, ShuffledAndDoubledPiecesGiveEachMessageOnce) {
 TEST_F(Channels, ACleanLinkCarriesNoParity) {
   chat(1000, 0);
   const Datagrams datagrams = cut(robot, frame(24'000));
-  EXPECT_EQ(datagrams.size(), 18U);
+  EXPECT_EQ(datagrams.size(), 21U);
   EXPECT_TRUE(feed(relay, {datagrams.begin() + 1, datagrams.end()}).empty());
 }
 
 TEST_F(Channels, ParityFollowsTheLossThatTheFarEndMeasures) {
   chat(5000, 0.02);
   EXPECT_NEAR(robot.outbound_loss(), 0.02, 0.01);
-  EXPECT_GT(cut(robot, frame(24'000)).size(), 18U);
+  EXPECT_GT(cut(robot, frame(24'000)).size(), 21U);
   chat(10'000, 0);
-  EXPECT_EQ(cut(robot, frame(24'000)).size(), 18U);
+  EXPECT_EQ(cut(robot, frame(24'000)).size(), 21U);
 }
 
 TEST_F(Channels, AnOutageIsNotTakenForLoss) {
@@ -152,7 +152,7 @@ TEST_F(Channels, SequenceNumbersWrapAround) {
     }
     EXPECT_EQ(feed(relay, datagrams).size(), 1U);
   }
-  EXPECT_EQ(next, 10U);
+  EXPECT_EQ(next, 13U);
 }
 
 TEST_F(Channels, AMessageOverTheLimitIsNotSent) {
@@ -174,7 +174,7 @@ TEST_F(Channels, APieceThatContradictsItsHeaderIsMalformed) {
            std::string(),
            piece.substr(0, piece.size() - 1),
            piece + "x",
-           with([](Piece& p) { p.index = 18; }),
+           with([](Piece& p) { p.index = 21; }),
            with([](Piece& p) { p.layout.message_bytes = kMaxMessageBytes + 1; }),
            with([](Piece& p) { p.layout.message_bytes = 0; }),
            with([](Piece& p) { p.layout.parity_per_group = kMaxParityBlocks + 1; }),
