@@ -25,6 +25,7 @@ constexpr Duration kEmptyPatience = 1s;
 constexpr Duration kFirstChoice = 100ms;
 // An echo that is later by a tick would cost each lease a tick.
 constexpr Duration kRaceMargin = 20ms;
+constexpr double kGoodRadioLoss = 0.01;
 // Of a standby's level to the primary's. Robots that move close the gap, and none move within it.
 constexpr float kBetterLevel = 1.25F;
 constexpr float kAsGoodLevel = 0.9F;
@@ -182,9 +183,11 @@ void Attachment::send_heartbeats(Instant now, const std::function<void(RelayLink
   for (RelayLink& relay : links_) {
     if (&relay != current && due(relay)) others.push_back(&relay);
   }
+  const bool suspected =
+      with_primary && now >= current->echoes.overdue_at() && radio_loss_ < kGoodRadioLoss;
   if (with_primary) send(*current);
   for (RelayLink* other : others) {
-    if (with_primary) other->race.start_round(now);
+    if (with_primary) other->race.start_round(now, suspected);
     send(*other);
   }
 }

@@ -40,7 +40,11 @@ bool Backoff::forgotten(Instant now) const {
 
 bool Backoff::at_longest(Instant now) const { return doublings_ == kMaxDoublings && now < ends(); }
 
-void Race::start_round(Instant now) {
+void Race::start_round(Instant now, bool suspected) {
+  if (suspected) {
+    in_doubt_ = true;
+    ties_ = 0;
+  }
   if (rounds_.size() == kMaxOpenRounds) {
     rounds_.erase(rounds_.begin());
     in_doubt_ = false;  // Neither relay answers.

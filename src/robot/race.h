@@ -34,7 +34,8 @@ class Race {
 
   explicit Race(Backoff earlier = {}) : backoff(earlier) {}
 
-  void start_round(Instant now);
+  // `suspected`: the primary has just missed an echo, and the radio seldom does.
+  void start_round(Instant now, bool suspected);
   // The echo of a later heartbeat will do as well.
   void on_echo(Instant now, Side side, Instant sent);
   // Judges the rounds whose first echo came more than `margin` ago. `radio_loss` follows the share
