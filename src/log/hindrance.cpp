@@ -32,6 +32,12 @@ std::string_view describe(Hindrance::Reason reason) {
       return "the model's answers are outside this robot's limits, or malformed";
     case Hindrance::MODEL_FAILS:
       return "the model fails on this robot's frames";
+    case Hindrance::STOP_SOURCE_LOST:
+      return "a source of stops has gone";
+    case Hindrance::BASE_OVERRAN:
+      return "the base ran faster than it was told, so check its own limiter and brakes";
+    case Hindrance::BASE_ASTRAY:
+      return "the wheels do not follow their commands";
     default:
       return "a hindrance that this release does not know";
   }

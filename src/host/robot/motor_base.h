@@ -4,6 +4,7 @@
 #include <optional>
 
 #include "guard/guard.h"
+#include "log/record.pb.h"
 
 namespace leash::host {
 
@@ -14,6 +15,10 @@ class MotorBase {
 
   // Once at the start of each tick.
   virtual guard::Senses sense() = 0;
+  // Why the local stop was last on. This one call comes from the control thread.
+  [[nodiscard]] virtual log::Hindrance::Reason stop_reason() const {
+    return log::Hindrance::LOCAL_STOP;
+  }
   // At most once a tick.
   virtual void send(const guard::Command& command) = 0;
   // For a base whose send() only hands the command to another thread: when the last one really

@@ -2,11 +2,34 @@
 
 #include <fmt/format.h>
 
+#include <cmath>
+
 #include "config/limits.h"
 
 namespace leash::host {
+namespace {
+
+OdometryTolerance read_odometry(config::Table table) {
+  const auto noise = [&](std::string_view key, std::int32_t fallback) {
+    return static_cast<std::int32_t>(
+        std::lround(table.number(key, fallback / 1e6, {0.01, 100}) * 1e6));
+  };
+  const OdometryTolerance usual;
+  return {table.duration("lag_ms", usual.lag, {20, FollowingCheck::kMaxLag / 1ms}),
+          {noise("speed_noise", usual.noise.linear_um_s),
+           noise("turn_rate_noise", usual.noise.angular_urad_s)}};
+}
+
+}  // namespace
 
 RobotConfig read_robot_config(config::Table root) {
+  RobotConfig config = read_deadline_robot_config(root);
+  // No default is safe: only the robot's builder knows what its base does when commands cease.
+  root.table("limits").require("base_timeout_ms", "40");
+  return config;
+}
+
+RobotConfig read_deadline_robot_config(config::Table root) {
   RobotConfig config{.membership = read_membership(root, wire::Role::kRobot)};
   RobotOptions& options = config.options;
   options.name = config.membership.key.claim.identity.name;
@@ -19,11 +42,10 @@ RobotConfig read_robot_config(config::Table root) {
   options.past_frames = {.count = static_cast<int>(root.integer("past_frames", 0, {0, 15})),
                          .apart = root.duration("past_frames_apart_ms", 0ms, {0, 1000})};
 
-  // No default is safe: only the robot's builder knows what its base does when commands cease.
   config::Table limits = root.table("limits");
-  limits.require("base_timeout_ms", "40");
   options.limits =
       config::read_limits(limits, limits.duration("base_timeout_ms", 0ms, {0, 60'000}));
+  config.odometry = read_odometry(root.table("odometry"));
 
   config::Table log = root.table("log");
   log.require("folder", R"("/var/lib/leash-robot")");

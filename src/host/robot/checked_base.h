@@ -1,0 +1,44 @@
+// A base that holds the robot, as a local stop does, when its odometry does not follow its
+// commands.
+#pragma once
+
+#include <atomic>
+#include <boost/lockfree/spsc_queue.hpp>
+#include <mutex>
+
+#include "host/robot/following_check.h"
+#include "host/robot/motor_base.h"
+#include "io/clock.h"
+
+namespace leash::host {
+
+class CheckedBase final : public MotorBase {
+ public:
+  CheckedBase(const io::Clock& clock, MotorBase& base, OdometryTolerance tolerance)
+      : clock_(clock), base_(base), check_(tolerance) {}
+
+  // Any thread but the tick thread may make these two calls. Without odometry nothing is checked.
+  void add_odometry(Instant measured, double linear_m_s, double angular_rad_s);
+  void clear_fault() { clear_ = true; }
+
+  guard::Senses sense() override;
+  log::Hindrance::Reason stop_reason() const override { return stop_reason_; }
+  void send(const guard::Command& command) override;
+  std::optional<Instant> left_at() override { return base_.left_at(); }
+
+ private:
+  struct Reading {
+    Instant measured;
+    Velocity velocity;
+  };
+
+  const io::Clock& clock_;
+  MotorBase& base_;
+  FollowingCheck check_;
+  std::mutex adding_;
+  boost::lockfree::spsc_queue<Reading, boost::lockfree::capacity<64>> readings_;
+  std::atomic<bool> clear_ = false;
+  std::atomic<log::Hindrance::Reason> stop_reason_ = log::Hindrance::LOCAL_STOP;
+};
+
+}  // namespace leash::host

@@ -1,0 +1,33 @@
+#include "host/robot/memory_lock.h"
+
+#include <gmock/gmock.h>
+#include <sys/mman.h>
+#include <unistd.h>
+
+#include <cstdint>
+
+namespace leash::host {
+namespace {
+
+bool is_locked(const void* address) {
+  const auto offset = reinterpret_cast<std::uintptr_t>(address) % getpagesize();
+  return msync(const_cast<char*>(static_cast<const char*>(address)) - offset, 1, MS_INVALIDATE) !=
+         0;
+}
+
+TEST(MemoryLock, LocksTheStackAndTheCodeOrSaysWhyNot) {
+#if defined(__SANITIZE_ADDRESS__) || defined(__SANITIZE_THREAD__)
+  GTEST_SKIP() << "the sanitizers turn mlock off";
+#endif
+  const int on_the_stack = 0;
+  if (const Result<> locked = lock_memory()) {
+    EXPECT_TRUE(is_locked(&on_the_stack));
+    EXPECT_TRUE(is_locked(reinterpret_cast<const void*>(&lock_memory)));
+    munlockall();
+  } else {
+    EXPECT_THAT(locked.error().message, testing::HasSubstr("LimitMEMLOCK"));
+  }
+}
+
+}  // namespace
+}  // namespace leash::host
