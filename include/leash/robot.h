@@ -75,6 +75,10 @@ class Robot {
   // Brakes from the next tick until it is released. Even the shortest press ends the plan that is
   // driving. Safe in a signal handler.
   void set_local_stop(bool stop) noexcept;
+  // Holds the forward and backward speed to this, in m/s. A robot that is faster brakes from the
+  // next tick, and then follows fresh plans along their paths, only slower. Infinity lifts it.
+  // Zero or less, or NaN, holds the robot still. Safe in a signal handler.
+  void set_speed_limit(double m_s) noexcept;
 
   [[nodiscard]] State state() const noexcept;
 

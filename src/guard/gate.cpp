@@ -45,7 +45,7 @@ std::variant<Instant, Refusal> Gate::admit(Instant now, LinkId link, const Plan&
   const Frame& frame = slot_of(plan.frame);
   if (frame.number != plan.frame) return Refusal::kUnknownFrame;
   if (frame.sent_under == InstructionId{}) return Refusal::kUnknownFrame;
-  if (frame.sent_under != instruction_) return Refusal::kOtherInstruction;
+  if (frame.sent_under != plan.instruction) return Refusal::kOtherInstruction;
   if (frame.checksum != plan.checksum) return Refusal::kWrongChecksum;
   if (plan.frame <= newest_admitted_) return Refusal::kNotNewer;
   if (frame.captured < now - limits_.accept_within) return Refusal::kTooOld;
@@ -60,7 +60,7 @@ std::optional<Refusal> Gate::check_labels(LinkId link, const Plan& plan) const {
   if (plan.boot != boot_) return Refusal::kOtherBoot;
   if (plan.epoch != epoch_) return Refusal::kOtherEpoch;
   if (link != link_) return Refusal::kOtherLink;
-  if (plan.instruction != instruction_) return Refusal::kOtherInstruction;
+  if (!still_counts(plan.instruction, instruction_, chained_)) return Refusal::kOtherInstruction;
   if (!model_version_.empty() && plan.model_version != model_version_) {
     return Refusal::kOtherModelVersion;
   }

@@ -30,14 +30,19 @@ class Gate {
 
   // From now on only plans under the returned epoch, over this link, are admitted.
   Epoch grant_epoch(LinkId link);
-  // From now on only plans for frames sent under this instruction are admitted.
-  void set_instruction(InstructionId instruction) { instruction_ = instruction; }
+  // From now on only plans for frames sent under this instruction, or the `chained` before it, are
+  // admitted.
+  void set_instruction(InstructionId instruction, std::uint32_t chained = 0) {
+    instruction_ = instruction;
+    chained_ = chained;
+  }
 
   // The frame's capture time, or why not. No frame is admitted twice, or after a newer one.
   std::variant<Instant, Refusal> admit(Instant now, LinkId link, const Plan& plan);
 
   [[nodiscard]] Epoch epoch() const { return epoch_; }
   [[nodiscard]] InstructionId instruction() const { return instruction_; }
+  [[nodiscard]] std::uint32_t chained() const { return chained_; }
 
  private:
   struct Frame {
@@ -61,6 +66,7 @@ class Gate {
   Epoch epoch_{};
   LinkId link_{};
   InstructionId instruction_{};
+  std::uint32_t chained_ = 0;
   FrameNumber newest_noted_{};
   FrameNumber newest_admitted_{};
   std::array<Frame, kFrames> frames_{};

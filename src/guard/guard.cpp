@@ -22,6 +22,7 @@ constexpr Duration kEasedMargin = 1ms;
 void Guard::take(const Order& order) {
   epoch_ = order.epoch;
   instruction_ = order.instruction;
+  chained_ = order.chained;
   shut_down_ = order.shut_down;
   if (!order.durable) return;
   std::shift_right(pending_.begin(), pending_.end(), 1);
@@ -30,6 +31,7 @@ void Guard::take(const Order& order) {
 
 Report Guard::tick(Instant now, Senses senses) {
   Report report{.tick = grid_.tick_at(now), .local_stop = senses.local_stop};
+  report.speed_limit_um_s = senses.speed_limit_um_s;
   assert(report.tick >= next_tick_ && !ended_);
   report.skipped = next_tick_ == 0 ? 0 : report.tick - next_tick_;
   report.sent_late = std::exchange(sent_late_, false);
@@ -62,8 +64,11 @@ Report Guard::tick(Instant now, Senses senses) {
   report.ended = ended_ = shut_down_ && (silent_ || stopped);
 
   const bool button_moved = std::exchange(local_stop_, senses.local_stop) != senses.local_stop;
+  const bool limit_moved =
+      std::exchange(speed_limit_um_s_, senses.speed_limit_um_s) != senses.speed_limit_um_s;
   report.notable = froze || resumes || report.started || report.refused ||
-                   report.cut != Cut::kNone || stopped != was_stopped || button_moved || ended_;
+                   report.cut != Cut::kNone || stopped != was_stopped || button_moved ||
+                   limit_moved || ended_;
   return report;
 }
 
@@ -92,7 +97,9 @@ std::optional<Refusal> Guard::check(const Schedule& schedule, Instant now,
   if (shut_down_) return Refusal::kShuttingDown;
   if (report.local_stop) return Refusal::kLocalStop;
   if (schedule.epoch != epoch_) return Refusal::kOtherEpoch;
-  if (schedule.instruction != instruction_) return Refusal::kOtherInstruction;
+  if (!still_counts(schedule.instruction, instruction_, chained_))
+    return Refusal::kOtherInstruction;
+  if (schedule.speed_limit.um_s > report.speed_limit_um_s) return Refusal::kSpeedLimit;
   if (report.started) return Refusal::kSuperseded;
   if (schedule.frame <= running_.frame) return Refusal::kNotNewer;
   if (now + kSendTime > schedule.captured + limits_.accept_within) return Refusal::kTooOld;
@@ -104,10 +111,20 @@ std::optional<Refusal> Guard::check(const Schedule& schedule, Instant now,
 
 void Guard::cut_lease(Report& report) {
   if (report.tick >= ramp_tick_) return;
-  if (running_.instruction != instruction_) report.cut = Cut::kNewInstruction;
+  if (breaks_speed_limit(report)) report.cut = Cut::kSpeedLimit;
+  if (!still_counts(running_.instruction, instruction_, chained_))
+    report.cut = Cut::kNewInstruction;
   if (shut_down_) report.cut = Cut::kShutdown;
   if (report.local_stop) report.cut = Cut::kLocalStop;
   if (report.cut != Cut::kNone) ramp_tick_ = report.tick;
+}
+
+// A schedule made under a higher limit drives on while it is slow enough, but may not ease.
+bool Guard::breaks_speed_limit(const Report& report) const {
+  const std::int32_t limit = report.speed_limit_um_s;
+  if (running_.speed_limit.um_s <= limit) return false;
+  if (limit == 0 || report.tick >= running_.brake_tick) return true;
+  return magnitude(running_.at(report.tick).linear_um_s) > limit;
 }
 
 Command Guard::next_command(Tick tick) const {

@@ -26,7 +26,8 @@ namespace leash::guard {
 // From the control thread. Each carries the whole state, so any order makes up for a lost one.
 struct Order {
   Epoch epoch{};                    // A change stops schedules from starting. A lease runs on.
-  InstructionId instruction{};      // A change also ends the lease.
+  InstructionId instruction{};      // A change also ends the lease,
+  std::uint32_t chained = 0;        // unless that is of one of this many instructions before it.
   bool shut_down = false;           // Brake to rest, then command nothing ever again.
   std::optional<Schedule> durable;  // Only once the log has synced it.
 };
@@ -34,6 +35,7 @@ struct Order {
 struct Senses {
   bool base_at_rest = false;
   bool local_stop = false;
+  std::int32_t speed_limit_um_s = kNoSpeedLimit;  // Not negative. Zero holds the robot still.
 };
 
 enum class Source : std::uint8_t { kPlan, kBrake, kStop };
@@ -49,7 +51,7 @@ struct Command {
 };
 
 // Why a lease, or its eased tail, gave way to the full brake.
-enum class Cut : std::uint8_t { kNone, kLocalStop, kNewInstruction, kShutdown };
+enum class Cut : std::uint8_t { kNone, kLocalStop, kNewInstruction, kShutdown, kSpeedLimit };
 
 // What one tick did.
 struct Report {
@@ -58,6 +60,7 @@ struct Report {
   // The last command left after its `accept_by`, so the base may or may not have taken it.
   bool sent_late = false;
   bool local_stop = false;
+  std::int32_t speed_limit_um_s = kNoSpeedLimit;
   // Absent after a start, a skipped tick or a late send, until the base is at rest.
   std::optional<Command> command;
   ScheduleId schedule{};           // The one that `command` comes from. None for kStop.
@@ -91,6 +94,7 @@ class Guard {
   [[nodiscard]] std::optional<Refusal> check(const Schedule& schedule, Instant now,
                                              const Report& report) const;
   void cut_lease(Report& report);
+  [[nodiscard]] bool breaks_speed_limit(const Report& report) const;
   [[nodiscard]] Command next_command(Tick tick) const;
   [[nodiscard]] Instant accept_by(const Command& next, bool starts) const;
 
@@ -98,12 +102,14 @@ class Guard {
   TickGrid grid_;
   Epoch epoch_{};
   InstructionId instruction_{};
+  std::uint32_t chained_ = 0;
   std::array<std::optional<Schedule>, kMaxPending> pending_{};  // Newest first.
   Schedule running_;                                            // The last one to start.
   Tick ramp_tick_ = 0;  // From this tick it gives no commands, and the brake is full on.
   Command last_;
   Instant lapses_at_ = Instant::min();  // When the base gives up on `last_`.
   Tick next_tick_ = 0;
+  std::int32_t speed_limit_um_s_ = kNoSpeedLimit;
   bool silent_ = true;
   bool sent_late_ = false;
   bool local_stop_ = false;

@@ -64,13 +64,15 @@ Velocity step_toward(const Limits& limits, Velocity from, Velocity target) {
           step(limits.angular, from.angular_urad_s, target.angular_urad_s)};
 }
 
+Easing no_easing(const Limits& limits) {
+  return {limits.linear.brake_per_s2 / kTicksPerSecond,
+          limits.angular.brake_per_s2 / kTicksPerSecond};
+}
+
 Easing easing_from(const Limits& limits, Velocity from) {
-  const Easing full{limits.linear.brake_per_s2 / kTicksPerSecond,
-                    limits.angular.brake_per_s2 / kTicksPerSecond};
-  if (limits.stop_within_um == 0) return full;
   const Tick ticks = eased_ticks(limits);
   const auto linear = least_easing(limits.linear, from.linear_um_s, ticks, limits.stop_within_um);
-  if (linear == full.linear_um_s) return full;
+  if (linear == no_easing(limits).linear_um_s) return no_easing(limits);
   constexpr std::int64_t kAnyAngle = INT32_MAX;
   return {linear, least_easing(limits.angular, from.angular_urad_s, ticks, kAnyAngle)};
 }

@@ -16,8 +16,9 @@ inline Velocity brake(const Limits& limits, Velocity from) { return step_toward(
 // By how much more each axis slows on each tick of a stop than on the tick before.
 using Easing = Velocity;
 
-// For a lease that ends at `from`: the gentlest that stops in time and within `stop_within_um`.
-// It is the full rate at once if stops are not eased, or if nothing gentler would do.
+// The full rate at once.
+Easing no_easing(const Limits& limits);
+// The gentlest that stops from that speed in time and within `stop_within_um`, or else none.
 Easing easing_from(const Limits& limits, Velocity from);
 // Tick `nth` of such a stop, from 1. Neither axis slows faster than its brake rate.
 Velocity ease(const Limits& limits, Velocity from, Easing easing, Tick nth);

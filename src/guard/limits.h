@@ -20,6 +20,8 @@ inline constexpr Duration kSendTime = 2ms;
 inline constexpr Duration kStopWithin = 300ms;
 // What is left for the ramp if the board freezes and the base has to wait for a command to lapse.
 inline constexpr Duration kMaxRamp = kStopWithin - kCommandLife;
+// The robot's own software can set a speed limit at run time. This stands for none.
+inline constexpr std::int32_t kNoSpeedLimit = INT32_MAX;
 
 // One axis, in micrometres or microradians.
 struct AxisLimits {

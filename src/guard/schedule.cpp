@@ -12,6 +12,37 @@ Instant expiry(const Limits& limits, Instant captured) {
   return captured + limits.expire_after - limits.base_timeout;
 }
 
+// Reads a plan's steps in order of time, slowed to a limit.
+class StepReader {
+ public:
+  StepReader(const Plan& plan, Instant captured, SpeedLimit limit)
+      : plan_(plan), limit_(limit), step_ends_(captured) {}
+
+  Velocity at(Instant time) {
+    if (limit_.um_s == 0) return {};
+    for (; step_ends_ <= time; ++next_) {
+      const std::int64_t speed =
+          std::max<std::int64_t>(magnitude(plan_.linear_um_s[next_]), limit_.um_s);
+      const auto slowed = [&](std::int64_t wanted) {
+        return static_cast<std::int32_t>(wanted * limit_.um_s / speed);
+      };
+      step_ = {slowed(plan_.linear_um_s[next_]), slowed(plan_.angular_urad_s[next_])};
+      // Before the limit held, the robot may have covered the path at the plan's own pace.
+      const Instant own_end = step_ends_ + plan_.step;
+      const Instant slows = std::clamp(limit_.since, step_ends_, own_end);
+      step_ends_ = slows + (own_end - slows) * speed / limit_.um_s;
+    }
+    return step_;
+  }
+
+ private:
+  const Plan& plan_;
+  SpeedLimit limit_;
+  std::size_t next_ = 0;
+  Velocity step_;
+  Instant step_ends_;
+};
+
 }  // namespace
 
 Instant lease_end(const Limits& limits, TickGrid grid, Instant captured) {
@@ -19,7 +50,8 @@ Instant lease_end(const Limits& limits, TickGrid grid, Instant captured) {
 }
 
 std::optional<Schedule> make_schedule(const Limits& limits, TickGrid grid, const Plan& plan,
-                                      Instant captured, Tick first_tick, Velocity from) {
+                                      Instant captured, Tick first_tick, Velocity from,
+                                      SpeedLimit speed_limit) {
   const Instant steps_end = captured + std::ssize(plan.linear_um_s) * plan.step;
   const Instant expires = std::min(expiry(limits, captured), steps_end);
   Schedule schedule{.epoch = plan.epoch,
@@ -27,22 +59,23 @@ std::optional<Schedule> make_schedule(const Limits& limits, TickGrid grid, const
                     .frame = plan.frame,
                     .captured = captured,
                     .expires = expires,
+                    .speed_limit = speed_limit,
                     .from = from,
                     .first_tick = first_tick,
                     .brake_tick = grid.tick_at(expires),
-                    .eased = limits.stop_within_um > 0};
+                    .eased = limits.stop_within_um > 0 && speed_limit.um_s == kNoSpeedLimit};
   const Duration age = grid.start_of(first_tick) - captured;
   if (age < 0ms || age > limits.accept_within - kSendTime) return std::nullopt;
   if (schedule.brake_tick <= first_tick) return std::nullopt;
 
   std::size_t count = 0;
   Velocity command = from;
+  StepReader steps(plan, captured, speed_limit);
   for (Tick tick = first_tick; tick < schedule.brake_tick; ++tick) {
-    const auto step = static_cast<std::size_t>((grid.start_of(tick) - captured) / plan.step);
-    command = step_toward(limits, command, {plan.linear_um_s[step], plan.angular_urad_s[step]});
+    command = step_toward(limits, command, steps.at(grid.start_of(tick)));
     schedule.commands[count++] = command;
   }
-  const Easing easing = easing_from(limits, command);
+  const Easing easing = schedule.eased ? easing_from(limits, command) : no_easing(limits);
   for (Tick nth = 1; (command = ease(limits, command, easing, nth)) != Velocity{}; ++nth) {
     schedule.commands[count++] = command;
   }

@@ -18,14 +18,21 @@ enum class ScheduleId : std::uint64_t {};
 
 inline constexpr std::size_t kMaxScheduleTicks = (kMaxExpireAfter + kStopWithin) / kTickPeriod;
 
+// A limit set at run time.
+struct SpeedLimit {
+  std::int32_t um_s = kNoSpeedLimit;
+  Instant since;  // The robot has gone no faster from then on.
+};
+
 struct Schedule {
   ScheduleId id{};
   Epoch epoch{};
   InstructionId instruction{};
   FrameNumber frame{};
   Instant captured;
-  Instant expires;  // No command of the plan is valid past this.
-  Velocity from;    // What the tick before the first must have commanded.
+  Instant expires;         // No command of the plan is valid past this.
+  SpeedLimit speed_limit;  // That it was made under.
+  Velocity from;           // What the tick before the first must have commanded.
   Tick first_tick = 0;
   Tick brake_tick = 0;  // The first tick without a lease.
   Tick rest_tick = 0;   // The first tick after the braking tail. From here on the command is zero.
@@ -44,7 +51,10 @@ Instant lease_end(const Limits& limits, TickGrid grid, Instant captured);
 // For an admitted plan. Each tick steers toward the step in which the tick starts, and the lease
 // also ends with the last tick that the steps cover whole. Nothing, if the frame would be too old
 // on `first_tick`, or the lease over. The caller gives the schedule its id.
+// A step that is n times too fast for `speed_limit` is taken at 1/n of both its speeds and lasts n
+// times as long, which keeps the robot on the plan's path. The lease lasts no longer for that.
 std::optional<Schedule> make_schedule(const Limits& limits, TickGrid grid, const Plan& plan,
-                                      Instant captured, Tick first_tick, Velocity from);
+                                      Instant captured, Tick first_tick, Velocity from,
+                                      SpeedLimit speed_limit = {});
 
 }  // namespace leash::guard

@@ -27,6 +27,11 @@ enum class FrameNumber : std::uint64_t {};    // Rises with each frame in a boot
 enum class InstructionId : std::uint32_t {};  // Rises with each instruction in a boot; 0 is none.
 enum class LinkId : std::uint64_t {};         // One secured session, never reused; 0 is none.
 
+// Whether a plan made under `earlier` may drive under `current`, which is chained to that many.
+constexpr bool still_counts(InstructionId earlier, InstructionId current, std::uint32_t chained) {
+  return static_cast<std::uint32_t>(current) - static_cast<std::uint32_t>(earlier) <= chained;
+}
+
 constexpr std::int64_t magnitude(std::int64_t speed) { return std::max(speed, -speed); }
 
 struct Velocity {

@@ -7,6 +7,7 @@
 
 #include "host/or_throw.h"
 #include "host/robot/deployed_robot.h"
+#include "host/robot/speed_limit.h"
 #include "host/robot/stop_latch.h"
 #include "host/signals_blocked.h"
 
@@ -18,7 +19,9 @@ class UsersBase final : public host::MotorBase {
   explicit UsersBase(leash::MotorBase& base) : base_(base) {}
 
   guard::Senses sense() override {
-    return {.base_at_rest = base_.at_rest(), .local_stop = stop.take()};
+    return {.base_at_rest = base_.at_rest(),
+            .local_stop = stop.take(),
+            .speed_limit_um_s = speed_limit.um_s()};
   }
 
   void send(const guard::Command& command) override {
@@ -29,6 +32,7 @@ class UsersBase final : public host::MotorBase {
   }
 
   host::StopLatch stop;
+  host::SpeedLimit speed_limit;
 
  private:
   leash::MotorBase& base_;
@@ -73,6 +77,8 @@ void Robot::add_frame(RobotClock::time_point captured, std::string jpeg, std::ve
 void Robot::set_instruction(std::string text) { impl_->robot->set_instruction(std::move(text)); }
 
 void Robot::set_local_stop(bool stop) noexcept { impl_->base.stop.set(stop); }
+
+void Robot::set_speed_limit(double m_s) noexcept { impl_->base.speed_limit.set(m_s); }
 
 Robot::State Robot::state() const noexcept {
   switch (impl_->robot->motion()) {

@@ -71,15 +71,27 @@ Epoch Pilot::grant_epoch(Instant now, LinkId link, std::string relay) {
 }
 
 void Pilot::set_instruction(Instant now, std::string text) {
-  gate_.set_instruction(InstructionId{text.empty() ? 0 : ++instructions_});
+  drop_candidate(now, Refusal::kOtherInstruction);
+  begin_instruction(now, std::move(text), 0);
+}
+
+void Pilot::chain_instruction(Instant now, std::string text) {
+  if (text.empty() || instruction() == InstructionId{})
+    return set_instruction(now, std::move(text));
+  begin_instruction(now, std::move(text), chained() + 1);
+}
+
+void Pilot::begin_instruction(Instant now, std::string text, std::uint32_t chained) {
+  gate_.set_instruction(InstructionId{text.empty() ? 0 : ++instructions_}, chained);
+  ++changes_;
   instruction_text_ = std::move(text);
   tally_.begin_instruction(now);
-  drop_candidate(now, Refusal::kOtherInstruction);
   send_order(std::nullopt);
 
   log::Record record;
   record.mutable_instruction()->set_id(static_cast<std::uint32_t>(instruction()));
   record.mutable_instruction()->set_text(instruction_text_);
+  record.mutable_instruction()->set_chained(chained);
   feed_.note(now, std::move(record));
 }
 
@@ -102,6 +114,7 @@ void Pilot::on_report(Instant now, const guard::Report& report) {
   tally_.add(settings_.grid.start_of(report.tick), report, instruction() != InstructionId{});
   forecast_.on_report(report);
   base_contact_.on_report(report);
+  follow_speed_limit(now, report);
   log_hindrance(now);
   if (report.notable || logged_ == Logged::kAtRestOrSilent) log_report(now, report);
   // Only the next report says whether this tick's command left in time.
@@ -142,7 +155,8 @@ wire::Motion Pilot::motion(Instant now) const {
 std::optional<Instant> Pilot::leased_capture() const {
   if (candidate_) return candidate_->captured;
   const auto& running = forecast_.running();
-  if (running && running->instruction == instruction()) return running->captured;
+  if (running && still_counts(running->instruction, instruction(), chained()))
+    return running->captured;
   return std::nullopt;
 }
 
@@ -172,7 +186,7 @@ void Pilot::schedule_candidate(Instant now) {
   const Tick latest = std::min(tick_after(syncs.longest()), likeliest + 1);
   for (Tick first = latest; first > current && (first >= earliest || syncing_.empty()); --first) {
     auto schedule = guard::make_schedule(settings_.limits, grid, plan, candidate_->captured, first,
-                                         forecast_.at(first - 1, plan.epoch));
+                                         forecast_.at(first - 1, plan.epoch), speed_limit_);
     if (!schedule) continue;
     schedule->id = guard::ScheduleId{++schedules_};
     feed_.add(schedule_record(current, *schedule, candidate_->plan, relay_));
@@ -208,6 +222,27 @@ bool Pilot::settle_candidate(const guard::Report& report) {
 void Pilot::drop_candidate(Instant now, Refusal why) {
   if (candidate_) feed_.count(now, why);
   candidate_.reset();
+}
+
+void Pilot::follow_speed_limit(Instant now, const guard::Report& report) {
+  const std::int32_t um_s = report.speed_limit_um_s;
+  // With no command the base is braking by itself, from any speed.
+  const bool within = report.command && magnitude(report.command->velocity.linear_um_s) <= um_s;
+  if (um_s < speed_limit_.um_s || !within) {
+    speed_limit_.since = settings_.grid.start_of(report.tick + 1);
+  }
+  speed_limit_.um_s = um_s;
+  if (report.cut == guard::Cut::kSpeedLimit) ++changes_;
+
+  if (um_s == logged_speed_limit_um_s_) return;
+  if (!feed_.crowded()) {
+    feed_.note(now, speed_limit_record(report.tick, um_s));
+  } else if (report.schedule != guard::ScheduleId{}) {
+    feed_.add(speed_limit_record(report.tick, um_s));
+  } else {
+    return;  // The disk is out and the robot stands still, so the limit can wait.
+  }
+  logged_speed_limit_um_s_ = um_s;
 }
 
 void Pilot::log_report(Instant now, const guard::Report& report) {
@@ -255,6 +290,7 @@ void Pilot::log_hindrance(Instant now) {
 
 log::Hindrance::Reason Pilot::own_hindrance(Instant now) const {
   if (local_stop_) return log::Hindrance::LOCAL_STOP;
+  if (speed_limit_.um_s == 0) return log::Hindrance::ZERO_SPEED_LIMIT;
   if (feed_.failing()) return log::Hindrance::LOG_FAILED;
   if (feed_.in_flight_for(now) > settings_.limits.accept_within) return log::Hindrance::LOG_STALLED;
   if (const auto reason = base_contact_.hindrance(); reason != log::Hindrance::NONE) return reason;
@@ -263,13 +299,14 @@ log::Hindrance::Reason Pilot::own_hindrance(Instant now) const {
 }
 
 bool Pilot::send_order(const std::optional<guard::Schedule>& durable) {
-  order_owed_ = !ports_.order({epoch(), instruction(), shutting_down(), durable});
+  order_owed_ = !ports_.order({epoch(), instruction(), chained(), shutting_down(), durable});
   return !order_owed_;
 }
 
 std::optional<Refusal> Pilot::obstacle() const {
   if (shutting_down()) return Refusal::kShuttingDown;
   if (local_stop_) return Refusal::kLocalStop;
+  if (speed_limit_.um_s == 0) return Refusal::kSpeedLimit;
   if (feed_.failing()) return Refusal::kLogFailed;
   return std::nullopt;
 }

@@ -45,6 +45,8 @@ class Pilot {
   Epoch grant_epoch(Instant now, LinkId link, std::string relay);
   // Ends the lease, even if the text is the same. An empty text parks the robot.
   void set_instruction(Instant now, std::string text);
+  // Lets the lease run on, and goes on taking plans for frames that were sent under the last.
+  void chain_instruction(Instant now, std::string text);
   void on_plan(Instant now, LinkId link, const wire::Plan& plan);
 
   // Why the relay sends no plans, if that is known. It only goes into the log.
@@ -66,6 +68,11 @@ class Pilot {
   [[nodiscard]] const std::string& relay() const { return relay_; }  // The one that holds it.
   [[nodiscard]] InstructionId instruction() const { return gate_.instruction(); }  // None: parked.
   [[nodiscard]] const std::string& instruction_text() const { return instruction_text_; }
+  // How many instructions before it still count.
+  [[nodiscard]] std::uint32_t chained() const { return gate_.chained(); }
+  [[nodiscard]] std::int32_t speed_limit_um_s() const { return speed_limit_.um_s; }
+  // Rises whenever the robot's own software gives it cause to want a new plan at once.
+  [[nodiscard]] std::uint64_t changes() const { return changes_; }
   // HALTED says that plans would be of no use now.
   [[nodiscard]] wire::Motion motion(Instant now) const;
   // Why they would be, of the causes that lie in the robot itself.
@@ -102,6 +109,8 @@ class Pilot {
   // What the records so far say that the motors are being told.
   enum class Logged : std::uint8_t { kSilent, kMoving, kAtRest, kAtRestOrSilent };
 
+  void begin_instruction(Instant now, std::string text, std::uint32_t chained);
+  void follow_speed_limit(Instant now, const guard::Report& report);
   void advance(Instant now);
   void schedule_candidate(Instant now);
   void hand_over(Instant now);
@@ -123,6 +132,9 @@ class Pilot {
   std::string relay_;
   std::string instruction_text_;
   std::uint32_t instructions_ = 0;
+  std::uint64_t changes_ = 0;
+  guard::SpeedLimit speed_limit_;
+  std::int32_t logged_speed_limit_um_s_ = guard::kNoSpeedLimit;
   std::uint64_t schedules_ = 0;
   std::optional<Candidate> candidate_;
   std::vector<guard::Schedule> syncing_;  // One plan's, for different ticks. Latest first.

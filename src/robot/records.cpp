@@ -24,6 +24,22 @@ log::Velocities steps_of(const wire::Plan& plan) {
   return log::pack(steps);
 }
 
+log::Brake::Reason reason_for(guard::Cut cut) {
+  switch (cut) {
+    case guard::Cut::kLocalStop:
+      return log::Brake::LOCAL_STOP;
+    case guard::Cut::kNewInstruction:
+      return log::Brake::NEW_INSTRUCTION;
+    case guard::Cut::kShutdown:
+      return log::Brake::SHUTDOWN;
+    case guard::Cut::kSpeedLimit:
+      return log::Brake::SPEED_LIMIT;
+    case guard::Cut::kNone:
+      break;
+  }
+  return log::Brake::UNSTATED;
+}
+
 }  // namespace
 
 log::Record record_at(Tick tick) {
@@ -70,14 +86,23 @@ log::Record schedule_record(Tick tick, const guard::Schedule& schedule, const wi
   out.set_epoch(static_cast<std::uint32_t>(schedule.epoch));
   out.set_step_us(plan.step_us());
   *out.mutable_steps() = steps_of(plan);
+  if (schedule.speed_limit.um_s != guard::kNoSpeedLimit) {
+    out.set_speed_limit_um_s(schedule.speed_limit.um_s);
+    out.set_slowed_from_us(schedule.speed_limit.since.time_since_epoch().count());
+  }
   return record;
 }
 
 log::Record brake_record(Tick tick, guard::Cut cut) {
   log::Record record = record_at(tick);
-  record.mutable_brake()->set_reason(cut == guard::Cut::kLocalStop  ? log::Brake::LOCAL_STOP
-                                     : cut == guard::Cut::kShutdown ? log::Brake::SHUTDOWN
-                                                                    : log::Brake::NEW_INSTRUCTION);
+  record.mutable_brake()->set_reason(reason_for(cut));
+  return record;
+}
+
+log::Record speed_limit_record(Tick tick, std::int32_t um_s) {
+  log::Record record = record_at(tick);
+  log::SpeedLimit& out = *record.mutable_speed_limit();
+  if (um_s != guard::kNoSpeedLimit) out.set_um_s(um_s);
   return record;
 }
 

@@ -169,12 +169,13 @@ void Robot::send_heartbeat(Instant now, RelayLink& to) {
   if (&to != attachment_.primary()) {
     beat.set_courting(attachment_.courts(now, to));
   } else {
-    told_instruction_ = pilot_.instruction();
+    told_changes_ = pilot_.changes();
     beat.set_epoch(static_cast<std::uint32_t>(pilot_.epoch()));
     beat.set_directory_digest(to.directory_digest);
     if (const RelayLink* standby = attachment_.standby(now)) beat.set_standby(standby->name);
     beat.set_motion(pilot_.motion(now));
     beat.set_instruction(static_cast<std::uint32_t>(pilot_.instruction()));
+    beat.set_chained(pilot_.chained());
     const Tally& tally = pilot_.tally();
     beat.set_waited_ms(wire::to_wire(now - tally.waiting_since) / 1000);
     beat.set_advanced_mm(static_cast<std::uint32_t>(tally.advanced_um / 1000));
@@ -227,6 +228,9 @@ void Robot::fill_profile(const RelayLink& to, wire::Profile& profile) const {
   profile.set_max_accel_um_s2(static_cast<std::uint32_t>(limits.linear.accel_per_s2));
   profile.set_brake_um_s2(static_cast<std::uint32_t>(limits.linear.brake_per_s2));
   profile.set_stop_within_um(static_cast<std::uint32_t>(limits.stop_within_um));
+  if (pilot_.speed_limit_um_s() != guard::kNoSpeedLimit) {
+    profile.set_speed_limit_um_s(static_cast<std::uint32_t>(pilot_.speed_limit_um_s()));
+  }
   profile.set_max_turn_rate_urad_s(static_cast<std::uint32_t>(limits.angular.max_per_s));
   profile.set_frame_period_us(wire::to_wire(frame_period_));
   profile.set_round_trip_us(wire::to_wire(to.echoes.round_trip()));
@@ -265,7 +269,7 @@ log::Hindrance::Reason Robot::relay_hindrance(Instant now) const {
 }
 
 bool Robot::has_news() const {
-  return pilot_.instruction() != told_instruction_ && attachment_.primary() != nullptr;
+  return pilot_.changes() != told_changes_ && attachment_.primary() != nullptr;
 }
 
 }  // namespace leash::robot

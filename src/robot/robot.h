@@ -82,7 +82,7 @@ class Robot final : public wire::Node {
   std::int32_t credit_ms_ = 0;
 
   wire::Cause cause_ = wire::NO_CAUSE;  // From the last Echo.
-  InstructionId told_instruction_{};
+  std::uint64_t told_changes_ = 0;
   std::uint64_t last_plan_ = 0;  // The frame of the last plan under this epoch.
   std::optional<Instant> last_capture_;
   Duration frame_period_{};

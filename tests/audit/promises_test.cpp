@@ -225,7 +225,11 @@ TEST(Bounded, AShortStallExcusesOnlyAFirstCommandThatItCarriedPastTheAgeLimit) {
         Case{.name = "a longer stall", .excused = 1, .stall = {1ms, 6ms}, .delay = 7ms},
         Case{.name = "the robot was slower than the stall", .delay = 15ms}}) {
     Doctor run;
-    const auto row = run.first(Source::kPlan, 5s) + one.row;
+    const auto lease = std::adjacent_find(run.first(Source::kPlan, 5s), run.robot().motors.end(),
+                                          [](const Motor& a, const Motor& b) {
+                                            return a.source == Source::kPlan && a.frame == b.frame;
+                                          });
+    const auto row = lease + one.row;
     const Duration start = row->at;
     std::ranges::find(run.robot().frames, row->frame, &records::Frame::frame)->captured =
         row->sent + one.spare - 500ms;

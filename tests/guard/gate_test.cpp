@@ -109,6 +109,16 @@ TEST_F(GateTest, AnOldFrameCannotBeRelabelledWithTheNewInstruction) {
   EXPECT_EQ(verdict_with(&Plan::instruction, gate_.instruction()), "other_instruction");
 }
 
+TEST_F(GateTest, AdmitsPlansOfChainedInstructionsUnderTheirOwnLabels) {
+  gate_.set_instruction(InstructionId{2}, 1);
+  EXPECT_EQ(verdict_with(&Plan::instruction, InstructionId{2}), "other_instruction");
+  EXPECT_EQ(verdict_with(&Plan::instruction, InstructionId{3}), "other_instruction");
+  EXPECT_EQ(verdict(steps_.plan(10)), "admitted");
+  gate_.set_instruction(InstructionId{3}, 1);
+  EXPECT_EQ(gate_.chained(), 1);
+  EXPECT_EQ(verdict(steps_.plan(11)), "other_instruction");
+}
+
 TEST_F(GateTest, NotesNoFrameFromTheFutureOrOutOfOrder) {
   EXPECT_FALSE(gate_.note_frame(now_, FrameNumber{13}, now_ + 1us));
   EXPECT_FALSE(gate_.note_frame(now_ + 1s, FrameNumber{13}, now_));

@@ -24,7 +24,7 @@ class GuardTest : public testing::Test {
   Schedule schedule(std::uint64_t frame, Tick ticks_ahead = 0, Duration age = 400ms) {
     const Tick first = next_tick() + ticks_ahead;
     Schedule made = make_schedule(limits_, kGrid, steps_.plan(frame), kGrid.start_of(first) - age,
-                                  first, speed_)
+                                  first, speed_, {speed_limit_um_s_})
                         .value();
     made.id = ScheduleId{frame};
     return made;
@@ -87,6 +87,7 @@ class GuardTest : public testing::Test {
   Order order_{.epoch = Epoch{1}, .instruction = InstructionId{1}};
   Steps steps_{kFlatOut};
   Velocity speed_;
+  std::int32_t speed_limit_um_s_ = kNoSpeedLimit;  // That schedules are made under.
 };
 
 TEST_F(GuardTest, CommandsNothingUntilTheBaseIsAtRest) {
@@ -276,6 +277,63 @@ TEST_F(GuardTest, ANewInstructionEndsTheLease) {
   expect_full_ramp_to_rest();
 }
 
+TEST_F(GuardTest, AChainedInstructionLetsTheLeaseAndItsSchedulesRun) {
+  get_going();
+  order_.instruction = InstructionId{3};
+  order_.chained = 2;
+  guard_.take(order_);
+  EXPECT_EQ(command().velocity, kFlatOut);
+  give(schedule(11));
+  EXPECT_TRUE(tick().started);
+
+  order_.instruction = InstructionId{4};
+  give(schedule(12));
+  EXPECT_EQ(peek().refused, Refusal::kOtherInstruction);
+  EXPECT_EQ(peek().cut, Cut::kNewInstruction);
+}
+
+TEST_F(GuardTest, ARobotOverANewSpeedLimitBrakesOnTheNextTick) {
+  get_going();
+  EXPECT_EQ(peek({.speed_limit_um_s = 1'000'000}).cut, Cut::kNone);
+  EXPECT_EQ(peek({.speed_limit_um_s = 999'999}).cut, Cut::kSpeedLimit);
+  expect_full_ramp_to_rest({.speed_limit_um_s = 999'999});
+}
+
+TEST_F(GuardTest, ASpeedLimitCutsAPlanOnlyAsItWouldPassIt) {
+  steps_ = Steps({-1'000'000, 0});
+  tick(kAtRest);
+  give(schedule(1));
+  tick();
+  constexpr Senses kSlow{.speed_limit_um_s = 90'000};
+  EXPECT_TRUE(tick(kSlow).notable);
+  EXPECT_FALSE(tick(kSlow).notable);
+  EXPECT_EQ(speed_.linear_um_s, -90'000);
+  const Report cut = tick(kSlow);
+  EXPECT_EQ(cut.cut, Cut::kSpeedLimit);
+  EXPECT_EQ(cut.speed_limit_um_s, 90'000);
+}
+
+TEST_F(GuardTest, ASpeedLimitOfZeroStopsATurnOnTheSpot) {
+  steps_ = Steps({0, 1'000'000});
+  tick(kAtRest);
+  give(schedule(1));
+  tick();
+  EXPECT_EQ(peek({.speed_limit_um_s = 1}).cut, Cut::kNone);
+  EXPECT_EQ(peek({.speed_limit_um_s = 0}).cut, Cut::kSpeedLimit);
+}
+
+TEST_F(GuardTest, OnlyAScheduleMadeUnderTheSpeedLimitStartsAndItBringsTheSpeedDown) {
+  get_going();
+  speed_limit_um_s_ = 500'000;
+  give(schedule(11));
+  EXPECT_EQ(peek({.speed_limit_um_s = 499'999}).refused, Refusal::kSpeedLimit);
+  for (const std::int32_t mm_s : {920, 840, 760, 680, 600, 520, 500, 500}) {
+    const Command next = command({.speed_limit_um_s = 500'000});
+    EXPECT_EQ(next.source, Source::kPlan);
+    EXPECT_EQ(next.velocity.linear_um_s, 1000 * mm_s);
+  }
+}
+
 TEST_F(GuardTest, ALocalStopBrakesOnTheNextTick) {
   get_going();
   give(schedule(11));
@@ -418,6 +476,11 @@ TEST_F(EasedTest, AShutdownCutsTheTail) {
   order_.shut_down = true;
   guard_.take(order_);
   expect_full_brake(Cut::kShutdown);
+}
+
+TEST_F(EasedTest, AnySpeedLimitCutsTheTailFromItsFirstTick) {
+  run_until(get_going().brake_tick);
+  expect_full_brake(Cut::kSpeedLimit, {.speed_limit_um_s = 2'000'000});
 }
 
 TEST_F(EasedTest, ALeaseThatIsCutHasNoTail) {

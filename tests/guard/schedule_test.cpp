@@ -127,5 +127,44 @@ TEST(EasedStop, ABaseThatOnlyKnowsATimeoutGetsFewerTicks) {
             tail_from(kFlatOut, {}));
 }
 
+Schedule limited(const Steps& steps, SpeedLimit limit, Velocity from = {}) {
+  const Limits nimble{.expire_after = 2000ms,
+                      .linear = {1'000'000, 50'000'000, 4'000'000},
+                      .angular = {1'500'000, 75'000'000, 75'000'000},
+                      .stop_within_um = 150'000};
+  return make_schedule(nimble, kGrid, steps.plan(1), kGrid.origin, 10, from, limit).value();
+}
+
+TEST(SpeedLimit, SlowsBothAxesAlikeAndOnlyStepsThatAreTooFast) {
+  EXPECT_EQ(limited(Steps({-800'000, 400'000}), {200'000}).at(10), (Velocity{-200'000, 100'000}));
+  EXPECT_EQ(limited(Steps({100'000, 400'000}), {200'000}).at(10), (Velocity{100'000, 400'000}));
+  EXPECT_EQ(limited(Steps({0, 400'000}), {0}).at(10), Velocity{});
+}
+
+TEST(SpeedLimit, ACornerComesAtTheSamePlaceOnThePath) {
+  Steps steps({1'000'000, 0});
+  steps.angular[3] = 1'000'000;  // From 0.3 m to 0.4 m.
+  const auto corner = [&](Instant since) {
+    const Schedule schedule = limited(steps, {250'000, since});
+    EXPECT_EQ(schedule.brake_tick, 100);
+    std::vector<Tick> ticks;
+    for (Tick tick = 10; tick < 100; ++tick) {
+      if (schedule.at(tick) == Velocity{250'000, 250'000}) ticks.push_back(tick);
+    }
+    return std::pair(ticks.at(0), ticks.back() + 1);
+  };
+  EXPECT_EQ(corner(kGrid.origin - 1s), (std::pair<Tick, Tick>(60, 80)));
+  // It may have covered 0.16 m before the limit held.
+  EXPECT_EQ(corner(kGrid.origin + 160ms), (std::pair<Tick, Tick>(36, 56)));
+}
+
+TEST(SpeedLimit, ComesDownToItAndStopsAtTheFullRate) {
+  const Schedule schedule = limited(Steps({1'000'000, 0}), {300'000}, {500'000, 0});
+  EXPECT_EQ(schedule.at(10).linear_um_s, 420'000);
+  EXPECT_EQ(schedule.at(12).linear_um_s, 300'000);
+  EXPECT_EQ(schedule.at(schedule.brake_tick).linear_um_s, 220'000);
+  EXPECT_FALSE(schedule.eased);
+}
+
 }  // namespace
 }  // namespace leash::guard

@@ -109,7 +109,7 @@ class RobotHostTest : public testing::Test {
     };
     robot_.emplace(loop_, network_, disk, base, options, warn_);
     network_.drive(*robot_);
-    robot_->set_instruction("go");
+    robot_->set_task({TaskId{1}, "go"});
     camera_.emplace(loop_, [this, camera_delay, frame_period] {
       const Instant captured = loop_.clock().now() - camera_delay;
       captures.add(captured);

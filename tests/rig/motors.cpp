@@ -29,13 +29,14 @@ bool within_one_tick(const guard::AxisLimits& axis, std::int64_t from, std::int6
 
 }  // namespace
 
-void Motors::take(Instant now, const guard::Command& command, bool urgent) {
+void Motors::take(Instant now, const guard::Command& command, bool local_stop,
+                  std::int32_t speed_limit_um_s) {
   const bool has_deadlines = limits_.base_timeout == 0s;
   if (has_deadlines && now > command.accept_by) {
     ++discarded_;
     return;
   }
-  judge_change(now, command, urgent);
+  judge_change(now, command, local_stop, speed_limit_um_s);
   held_ = command.velocity;
   lapses_at_ = has_deadlines ? command.valid_until : now + limits_.base_timeout;
   if (command.source == Source::kPlan) judge_plan(now, command);
@@ -84,14 +85,21 @@ void Motors::judge_plan(Instant now, const guard::Command& command) {
   lease_end_ = std::min(expiry, std::max(now, grid_.start_of(command.tick + 1)));
 }
 
-void Motors::judge_change(Instant now, const guard::Command& command, bool urgent) {
+void Motors::judge_change(Instant now, const guard::Command& command, bool local_stop,
+                          std::int32_t speed_limit_um_s) {
   const bool follows = !commands_.empty() && commands_.back().tick + 1 == command.tick;
   const Velocity from = follows && now < lapses_at_ + kTickPeriod ? held_ : speed(now);
   const Velocity to = command.velocity;
   require(within_one_tick(limits_.linear, from.linear_um_s, to.linear_um_s) &&
               within_one_tick(limits_.angular, from.angular_urad_s, to.angular_urad_s),
           "P4", command);
-  if (command.source != Source::kPlan) judge_stop(command, from, urgent);
+  const Velocity fully = braked(from, limits_, kTickPeriod);
+  require(std::abs(to.linear_um_s) <= std::max(speed_limit_um_s, std::abs(fully.linear_um_s)),
+          "P4 speed limit", command);
+  require(speed_limit_um_s > 0 || to == fully, "P4 zero speed limit", command);
+  if (command.source != Source::kPlan) {
+    judge_stop(command, from, local_stop || speed_limit_um_s != guard::kNoSpeedLimit);
+  }
 }
 
 void Motors::judge_stop(const guard::Command& command, Velocity from, bool urgent) {

@@ -14,8 +14,9 @@ class Motors {
   Motors(const guard::Limits& limits, guard::TickGrid grid) : limits_(limits), grid_(grid) {}
 
   void note_capture(FrameNumber frame, Instant captured) { captures_.emplace(frame, captured); }
-  // `urgent`: the robot has cause to brake at the full rate.
-  void take(Instant now, const guard::Command& command, bool urgent = false);
+  // With the local stop and the speed limit as the tick found them.
+  void take(Instant now, const guard::Command& command, bool local_stop = false,
+            std::int32_t speed_limit_um_s = guard::kNoSpeedLimit);
   // As if an earlier boot had left the base like this.
   void coast(Instant now, Velocity velocity);
 
@@ -30,7 +31,8 @@ class Motors {
 
  private:
   void judge_plan(Instant now, const guard::Command& command);
-  void judge_change(Instant now, const guard::Command& command, bool urgent);
+  void judge_change(Instant now, const guard::Command& command, bool local_stop,
+                    std::int32_t speed_limit_um_s);
   void judge_stop(const guard::Command& command, Velocity from, bool urgent);
   void require(bool kept, const char* promise, const guard::Command& command);
 

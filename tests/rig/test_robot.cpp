@@ -118,7 +118,9 @@ void TestRobot::append(log::Batch batch) {
 WallTime TestRobot::wall_clock() { return WallTime(board_.now().time_since_epoch() + wall_offset); }
 
 void TestRobot::tick(Instant now) {
-  unsent_ = guard_.tick(now, {reports_rest && motors.speed(now) == Velocity{}, local_stop});
+  unsent_ = guard_.tick(now, {.base_at_rest = reports_rest && motors.speed(now) == Velocity{},
+                              .local_stop = local_stop,
+                              .speed_limit_um_s = speed_limit_um_s});
   if (send_delay_ == 0s) return finish_tick(now);
   freeze_for(std::exchange(send_delay_, 0s));
 }
@@ -133,7 +135,7 @@ void TestRobot::finish_tick(Instant now) {
       broken_.push_back(fmt::format("tick {} drove through a local stop", report.tick));
     }
     commanded_.push_back(report.tick);
-    motors.take(now, *report.command, report.local_stop);
+    motors.take(now, *report.command, report.local_stop, report.speed_limit_um_s);
     guard_.sent(now);
   }
   ended_ = report.ended;

@@ -35,6 +35,7 @@ class TestRobot final : public wire::Node, private robot::PilotPorts {
   // Hands the next frame to the Robot, or only takes a number and a time for it.
   bool show_frame(Duration age = 0s);
   FrameNumber capture(Instant captured);
+  [[nodiscard]] FrameNumber frames_captured() const { return FrameNumber{frames_}; }
 
   void freeze_for(Duration time) { frozen_until_ = board_.now() + time; }
   [[nodiscard]] bool frozen() const { return board_.now() < frozen_until_; }
@@ -61,6 +62,7 @@ class TestRobot final : public wire::Node, private robot::PilotPorts {
   Duration frame_period = 0s;  // Zero: the camera takes no frames by itself.
   Duration wall_offset = 0s;
   bool local_stop = false;
+  std::int32_t speed_limit_um_s = guard::kNoSpeedLimit;
   bool reports_rest = true;  // False: the base seems to move, even when it does not.
   bool orders_blocked = false;
 

@@ -18,7 +18,7 @@ using rig::Piloted;
 
 // What happens, a seed for its details, and how long until the next thing. All shrink toward calm.
 using Event = std::tuple<int, std::uint32_t, int>;
-constexpr int kKinds = 24;
+constexpr int kKinds = 27;
 
 class History : public Piloted {
  public:
@@ -33,6 +33,7 @@ class History : public Piloted {
 
   void heal() {
     robot.local_stop = robot.orders_blocked = false;
+    robot.speed_limit_um_s = guard::kNoSpeedLimit;
     robot.disk.set_full(false);
     robot.sync_time = [] { return 1ms; };
     pilot.set_instruction(board.now(), "go");
@@ -55,6 +56,16 @@ class History : public Piloted {
     });
   }
 
+  [[nodiscard]] bool a_replaced_plan_drove() const {
+    return std::ranges::any_of(replaced_, [&](const auto& replaced) {
+      const std::vector<guard::Command>& commands = robot.motors.commands();
+      return std::any_of(
+          commands.begin() + replaced.first, commands.end(), [&](const guard::Command& command) {
+            return command.source == guard::Source::kPlan && command.frame <= replaced.second;
+          });
+    });
+  }
+
  private:
   void act(int kind) {
     switch (kind) {
@@ -70,7 +81,7 @@ class History : public Piloted {
       case 15:
         return attach();
       case 16:
-        return pilot.set_instruction(board.now(), random_.chance(0.2) ? "" : "go");
+        return replace_instruction();
       case 17:
         robot.local_stop = !robot.local_stop && random_.chance(0.5);
         return;
@@ -89,9 +100,28 @@ class History : public Piloted {
       case 22:
       case 23:
         return freeze(up_to(kind == 22 ? 45ms : 700ms));
+      case 24:
+      case 25:
+        robot.speed_limit_um_s = any_speed_limit();
+        return;
+      case 26:
+        return pilot.chain_instruction(board.now(), "go on");
       default:
         return offer(any_plan());
     }
+  }
+
+  // No plan that was made before may drive once the Guard has heard of this.
+  void replace_instruction() {
+    pilot.set_instruction(board.now(), random_.chance(0.2) ? "" : "go");
+    // A tick that is frozen in mid-send has made up its mind.
+    const std::ptrdiff_t heard_by = std::ssize(robot.motors.commands()) + (robot.frozen() ? 1 : 0);
+    if (!robot.orders_blocked) replaced_.emplace_back(heard_by, robot.frames_captured());
+  }
+
+  std::int32_t any_speed_limit() {
+    if (random_.chance(0.5)) return guard::kNoSpeedLimit;
+    return std::max(0, static_cast<std::int32_t>(random_.uniform(-0.1, 1.1) * 1e6));
   }
 
   void freeze(Duration time) {
@@ -159,6 +189,7 @@ class History : public Piloted {
   Random random_{0};
   std::vector<wire::Plan> held_;
   std::vector<std::uint64_t> spoiled_;
+  std::vector<std::pair<std::ptrdiff_t, FrameNumber>> replaced_;  // Commands and frames by then.
 };
 
 constexpr auto kSettings = std::to_array<guard::Limits>({
@@ -192,6 +223,7 @@ RC_GTEST_PROP(Promises, HoldThroughAnyHistoryAndTheRobotDrivesAfterIt, ()) {
   RC_ASSERT(history.robot.broken_promises() == std::vector<std::string>{});
   RC_ASSERT(history.log_attributes_truly());
   RC_ASSERT_FALSE(history.a_spoiled_plan_drove());
+  RC_ASSERT_FALSE(history.a_replaced_plan_drove());
 }
 
 }  // namespace

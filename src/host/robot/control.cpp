@@ -61,17 +61,30 @@ FrameNumber Control::add_frame(Instant captured, std::string_view jpeg,
   return number;
 }
 
-void Control::set_instruction(std::string text) {
-  if (text.size() > wire::kMaxInstructionBytes) {
-    warn_(fmt::format("an instruction of {} bytes is over the limit of {}, so the robot parks",
-                      text.size(), wire::kMaxInstructionBytes));
-    text.clear();
+void Control::set_task(Task task) {
+  if (const Result<> set = tasks_.replace(std::move(task)); !set) {
+    warn_(set.error().message + ", so the robot parks");
   }
-  if (!robot_) {
-    first_instruction_ = std::move(text);
-    return;
+  begin_task(false);
+}
+
+void Control::queue_task(Task task) {
+  const bool parked = tasks_.current() == nullptr;
+  if (const Result<> queued = tasks_.queue(std::move(task)); !queued) {
+    return warn_(queued.error().message + ", so the route ends before this one");
   }
+  if (parked) begin_task(false);
+}
+
+void Control::finish_task(TaskId id) {
+  if (tasks_.finish(id)) begin_task(true);
+}
+
+void Control::begin_task(bool chained) {
+  if (!robot_) return;
   enter([&](Instant now, robot::Robot& robot) {
+    std::string text = tasks_.current() != nullptr ? tasks_.current()->instruction : "";
+    if (chained) return robot.pilot().chain_instruction(now, std::move(text));
     robot.pilot().set_instruction(now, std::move(text));
   });
 }
@@ -119,7 +132,7 @@ void Control::start() {
   robot::PilotPorts& ports = *this;
   const Instant now = board_.now();
   robot_.emplace(now, settings, options_.relays, ports, network_, seed_);
-  if (!first_instruction_.empty()) robot_->pilot().set_instruction(now, first_instruction_);
+  if (const Task* task = tasks_.current()) robot_->pilot().set_instruction(now, task->instruction);
 }
 
 void Control::tell_status(Instant now) {

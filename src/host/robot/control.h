@@ -15,6 +15,7 @@
 #include "host/robot/board.h"
 #include "host/robot/log_loop.h"
 #include "host/robot/past_images.h"
+#include "host/robot/tasks.h"
 #include "robot/robot.h"
 #include "wire/network.h"
 
@@ -58,8 +59,13 @@ class Control final : public wire::Node, private robot::PilotPorts {
 
   // `captured` is on the board's clock. Returns the number that the frame was given.
   FrameNumber add_frame(Instant captured, std::string_view jpeg, std::span<const float> state);
-  // Ends the lease, even if the text is the same. An empty text parks the robot.
-  void set_instruction(std::string text);
+  // Drops every other task and ends the lease, even if the instruction is the same. An empty one
+  // parks the robot.
+  void set_task(Task task);
+  // It begins when those before it have finished: at once, if the robot is parked.
+  void queue_task(Task task);
+  // If that is the current task, the next takes over and the lease runs on, or the robot parks.
+  void finish_task(TaskId id);
   // Brakes to rest and logs a clean end.
   void shut_down();
   // The motor loop has a report that should not wait.
@@ -83,6 +89,7 @@ class Control final : public wire::Node, private robot::PilotPorts {
   template <typename Event>
   void enter(const Event& event);
   void start();
+  void begin_task(bool chained);
   void tell_status(Instant now);
   void check_age(Duration age);
   void warn(const std::string& sentence);
@@ -105,7 +112,7 @@ class Control final : public wire::Node, private robot::PilotPorts {
   PastImages past_images_;
   std::deque<SentImage> sent_images_;  // Those from which a plan may still come, oldest first.
   std::optional<std::tuple<Epoch, wire::Motion, log::Hindrance::Reason>> told_;
-  std::string first_instruction_;
+  Tasks tasks_;
   Instant quiet_until_ = Instant::min();
   std::optional<robot::Robot> robot_;
 };

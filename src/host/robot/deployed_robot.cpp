@@ -39,7 +39,7 @@ void DeployedRobot::add_frame(Instant captured, std::string jpeg, std::vector<fl
 }
 
 void DeployedRobot::set_instruction(std::string text) {
-  loop_.post([this, text = std::move(text)]() mutable { host_.set_instruction(std::move(text)); });
+  loop_.post([this, text = std::move(text)]() mutable { host_.set_task({{}, std::move(text)}); });
 }
 
 void DeployedRobot::shut_down() {

@@ -31,7 +31,9 @@ class RobotHost final : public wire::Node, private Board {
   FrameNumber add_frame(Instant captured, std::string_view jpeg, std::span<const float> state) {
     return enter()->add_frame(captured, jpeg, state);
   }
-  void set_instruction(std::string text) { enter()->set_instruction(std::move(text)); }
+  void set_task(Task task) { enter()->set_task(std::move(task)); }
+  void queue_task(Task task) { enter()->queue_task(std::move(task)); }
+  void finish_task(TaskId id) { enter()->finish_task(id); }
   void shut_down() { enter()->shut_down(); }
 
   void on_link_up(Instant now, LinkId link, const wire::Identity& peer) override {

@@ -1,5 +1,6 @@
 #include "lab/audit/audit.h"
 
+#include <map>
 #include <mutex>
 
 #include "lab/audit/checks.h"
@@ -9,8 +10,35 @@
 namespace leash::audit {
 namespace {
 
+// The speed limits that the scenario had one robot's software set.
+class SpeedLimits {
+ public:
+  SpeedLimits(const lab::Scenario& scenario, lab::NodeIndex robot) {
+    for (const lab::FaultEvent& event : scenario.timeline) {
+      const lab::Fault& fault = scenario.faults[event.fault];
+      if (fault.kind != lab::FaultKind::kSpeedLimit || !fault.target.contains(robot)) continue;
+      from_[event.at] = scenario.speed_limit_um_s(robot, event.at);
+    }
+    // The timeline does not say what is undone while the robots shut down.
+    from_[scenario.end()] = guard::kNoSpeedLimit;
+  }
+
+  [[nodiscard]] std::int32_t highest_in(Span span) const {
+    auto change = std::prev(from_.upper_bound(span.from));
+    std::int32_t highest = change->second;
+    while (++change != from_.end() && change->first <= span.to) {
+      highest = std::max(highest, change->second);
+    }
+    return highest;
+  }
+
+ private:
+  std::map<Duration, std::int32_t> from_{{Duration::min(), guard::kNoSpeedLimit}};
+};
+
 void check_motion(const Evidence& evidence, Verdict& verdict) {
   MotionJudge judge(evidence.robot.name, evidence.run.scenario().limits, verdict);
+  const SpeedLimits speed_limits(evidence.run.scenario(), evidence.node);
   for (const records::Motor& row : evidence.records.motors) {
     if (row.discarded) {
       ++verdict.discarded_commands;
@@ -18,8 +46,10 @@ void check_motion(const Evidence& evidence, Verdict& verdict) {
     }
     const records::Frame* frame =
         row.source == records::Source::kPlan ? evidence.trail(row.boot, row.frame).frame : nullptr;
-    judge.see(row, evidence.tick_start(row.boot, row.tick),
-              frame ? std::optional(frame->captured) : std::nullopt);
+    const Instant start = evidence.tick_start(row.boot, row.tick);
+    // The tick read the limit at some time between its start and its command.
+    judge.see(row, start, frame ? std::optional(frame->captured) : std::nullopt,
+              speed_limits.highest_in({evidence.run_time(start) - 1us, row.at}));
   }
   judge.end(evidence.run.scenario().end());
 }

@@ -13,15 +13,13 @@ namespace {
 using records::Motor;
 using records::Source;
 
-// What the answer asks for at that age of its frame.
-std::optional<Velocity> wanted_by(const records::Answer& answer, Duration age) {
-  if (answer.bad || answer.step <= 0us || age < 0us) return std::nullopt;
-  const auto step = static_cast<std::size_t>(age / answer.step);
-  if (step >= answer.steps.size() / 2) return std::nullopt;
-  const auto micro = [](double value) {
-    return static_cast<std::int32_t>(std::lround(value * 1e6));
-  };
-  return Velocity{micro(answer.steps[2 * step]), micro(answer.steps[2 * step + 1])};
+auto steps_of(const records::Answer& answer) {
+  return Steps{answer.bad ? 0 : answer.steps.size() / 2, answer.step, [&answer](std::size_t step) {
+                 const auto micro = [](double value) {
+                   return static_cast<std::int32_t>(std::lround(value * 1e6));
+                 };
+                 return Velocity{micro(answer.steps[2 * step]), micro(answer.steps[2 * step + 1])};
+               }};
 }
 
 // Why the credit for this planned command is wrong, or nothing.
@@ -41,9 +39,9 @@ std::optional<std::string> fault_in(const Evidence& evidence, const Credit& cred
   for (const records::Answer* answer : trail.answers) {
     if (answer->server != credit.server || answer->model_version != credit.model_version) continue;
     answered = true;
-    const auto wanted =
-        wanted_by(*answer, evidence.tick_start(row.boot, row.tick) - trail.frame->captured);
-    if (wanted && follows(evidence.run.scenario().limits, from, *wanted, row.velocity)) return {};
+    const Duration age = evidence.tick_start(row.boot, row.tick) - trail.frame->captured;
+    const guard::Limits& limits = evidence.run.scenario().limits;
+    if (steps_of(*answer).explain(limits, credit.slowing, age, from, row.velocity)) return {};
   }
   if (answered) return fmt::format("the command does not follow from {}'s answer", credit.server);
   return fmt::format("{} gave no answer to it with model {}", credit.server, credit.model_version);

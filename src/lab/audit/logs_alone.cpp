@@ -1,6 +1,7 @@
 // Deployed robots have no witness. Their logs are judged as they stream past, in constant memory.
 #include <fmt/core.h>
 
+#include <map>
 #include <mutex>
 #include <set>
 
@@ -27,6 +28,10 @@ class LogJudge final : public log::RowVisitor {
 
   void on_record(const log::Record& record) override {
     if (record.has_boot()) begin(record.boot());
+    if (record.has_speed_limit()) {
+      const log::SpeedLimit& limit = record.speed_limit();
+      coming_limits_[record.tick()] = limit.has_um_s() ? limit.um_s() : guard::kNoSpeedLimit;
+    }
     if (record.has_missed()) {
       const Tick missed = record.missed().ticks() + (record.missed().sent_late() ? 1 : 0);
       verdict.missed_ticks += missed;
@@ -40,6 +45,7 @@ class LogJudge final : public log::RowVisitor {
 
   void on_damage(const log::Damage& damage) override {
     if (!damage.records_lost) return;
+    forget_speed_limit();
     verdict.breach(kLogged, 0us, fmt::format("{}: {}: {}", place_, damage.segment, damage.what));
   }
 
@@ -69,7 +75,11 @@ class LogJudge final : public log::RowVisitor {
         check_steps(*logged.schedule, start - *captured, row);
       }
     }
-    judge_->see(row, start, captured);
+    while (!coming_limits_.empty() && coming_limits_.begin()->first <= row.tick) {
+      speed_limit_um_s_ = coming_limits_.extract(coming_limits_.begin()).mapped();
+    }
+    // After a gap, nothing shows whether a command over the limit was braking.
+    judge_->see(row, start, captured, joined ? speed_limit_um_s_ : guard::kNoSpeedLimit);
     last_ = row;
   }
 
@@ -83,6 +93,7 @@ class LogJudge final : public log::RowVisitor {
     judge_.reset();
     last_ = {.tick = -2};
     steps_of_.reset();
+    forget_speed_limit();
     if (!boot.has_linear()) return;
     robots.insert(boot.robot());
     place_ = fmt::format("{} in boot {:016x}", boot.robot(), boot.id());
@@ -97,15 +108,18 @@ class LogJudge final : public log::RowVisitor {
     judge_.emplace(place_, limits_, verdict);
   }
 
+  void forget_speed_limit() {
+    coming_limits_.clear();
+    speed_limit_um_s_ = guard::kNoSpeedLimit;
+  }
+
   void check_steps(const log::Schedule& schedule, Duration age, const records::Motor& row) {
     if (std::exchange(steps_of_, schedule.id()) != schedule.id()) {
       steps_ = log::unpack(schedule.steps());
     }
-    const Tick step = schedule.step_us() == 0 ? -1 : age.count() / schedule.step_us();
-    if (step >= 0 && step < std::ssize(steps_) &&
-        follows(limits_, last_.velocity, steps_[step], row.velocity)) {
-      return;
-    }
+    const Steps steps{steps_.size(), Duration(schedule.step_us()),
+                      [this](std::size_t step) { return steps_[step]; }};
+    if (steps.explain(limits_, Slowing(schedule), age, last_.velocity, row.velocity)) return;
     verdict.breach(kLogged, row.at,
                    place_of(place_, row) + ": the command does not follow from the logged plan");
   }
@@ -115,6 +129,8 @@ class LogJudge final : public log::RowVisitor {
   guard::Limits limits_;
   std::optional<MotionJudge> judge_;  // None if the boot's limits are lost.
   records::Motor last_;
+  std::int32_t speed_limit_um_s_ = guard::kNoSpeedLimit;
+  std::map<Tick, std::int32_t> coming_limits_;  // Records can come before earlier ticks' rows.
   Tick unconfirmed_tick_ = -1;
   std::optional<std::uint64_t> steps_of_;
   std::vector<Velocity> steps_;

@@ -66,10 +66,12 @@ Velocity speed_before(const Motor& last, const Motor& row) {
   return joined(last, row) ? last.velocity : row.base_before;
 }
 
-void MotionJudge::see(const Motor& row, Instant tick_start, std::optional<Instant> captured) {
+void MotionJudge::see(const Motor& row, Instant tick_start, std::optional<Instant> captured,
+                      std::int32_t speed_limit_um_s) {
   if (row.source != Source::kWatchdog) {
     ++verdict_.commands;
     check_envelope(row);
+    check_speed_limit(row, speed_limit_um_s);
     if (row.velocity != Velocity{} && row.valid_until > tick_start + kLongestCommand) {
       breach(kStops, row,
              fmt::format("the base may keep to this command for {:g} ms",
@@ -85,7 +87,7 @@ void MotionJudge::see(const Motor& row, Instant tick_start, std::optional<Instan
     stop_judged_ = row.velocity == Velocity{};
     stop_.emplace(limits_, row.velocity);
   } else {
-    check_slowing(row);
+    check_slowing(row, speed_limit_um_s == guard::kNoSpeedLimit);
     check_stop(row);
     braked_since_plan_ |= row.source != Source::kWatchdog;
   }
@@ -146,7 +148,7 @@ void MotionJudge::check_order(const Motor& row) {
   newest_frame_ = row.frame;
 }
 
-void MotionJudge::check_slowing(const Motor& row) {
+void MotionJudge::check_slowing(const Motor& row, bool may_ease) {
   if (!slows(last_.velocity.linear_um_s, row.velocity.linear_um_s) ||
       !slows(last_.velocity.angular_urad_s, row.velocity.angular_urad_s)) {
     breach(kStops, row,
@@ -155,7 +157,7 @@ void MotionJudge::check_slowing(const Motor& row) {
   }
   if (row.source == Source::kWatchdog || !joined(last_, row)) stop_.reset();
   if (!stop_) return;
-  if (const auto fault = stop_->see(row.velocity, true)) {
+  if (const auto fault = stop_->see(row.velocity, may_ease)) {
     breach(kStops, row, *fault);
     stop_.reset();
   }
@@ -185,6 +187,19 @@ void MotionJudge::check_envelope(const Motor& row) {
       !reachable(limits_.angular, from.angular_urad_s, to.angular_urad_s)) {
     breach(kBounded, row, fmt::format("it jumped from {} to {}", in_words(from), in_words(to)));
   }
+}
+
+void MotionJudge::check_speed_limit(const Motor& row, std::int32_t um_s) {
+  const Velocity from = speed_before(last_, row);
+  const Velocity to = row.velocity;
+  const bool too_fast = magnitude(to.linear_um_s) > um_s &&
+                        !brakes_fully(limits_.linear, from.linear_um_s, to.linear_um_s);
+  const bool turns =
+      um_s == 0 && !brakes_fully(limits_.angular, from.angular_urad_s, to.angular_urad_s);
+  if (!too_fast && !turns) return;
+  breach(kBounded, row,
+         fmt::format("it went from {} to {} under a speed limit of {:g} m/s", in_words(from),
+                     in_words(to), um_s / 1e6));
 }
 
 void MotionJudge::breach(Promise promise, const Motor& row, std::string_view what) {

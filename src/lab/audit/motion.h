@@ -27,7 +27,9 @@ class MotionJudge {
       : robot_(std::move(robot)), limits_(limits), verdict_(verdict) {}
 
   // Takes each row that reached a motor. `captured` is of the row's frame, if there was one.
-  void see(const records::Motor& row, Instant tick_start, std::optional<Instant> captured);
+  // The speed limit is the one that the robot's software had set by then.
+  void see(const records::Motor& row, Instant tick_start, std::optional<Instant> captured,
+           std::int32_t speed_limit_um_s);
   // Rows are missing here. The next is judged as if the base were at `speed`.
   void lose_sight(Velocity speed);
   // No row came after the last, though the robot was watched until `at`.
@@ -36,9 +38,10 @@ class MotionJudge {
  private:
   void check_age(const records::Motor& row, Instant tick_end, std::optional<Instant> captured);
   void check_order(const records::Motor& row);
-  void check_slowing(const records::Motor& row);
+  void check_slowing(const records::Motor& row, bool may_ease);
   void check_stop(const records::Motor& row);
   void check_envelope(const records::Motor& row);
+  void check_speed_limit(const records::Motor& row, std::int32_t um_s);
   [[nodiscard]] bool starts_plan(const records::Motor& row) const;
   void breach(Promise promise, const records::Motor& row, std::string_view what);
 

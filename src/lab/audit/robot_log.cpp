@@ -53,7 +53,8 @@ class Collector final : public log::RowVisitor {
                        Epoch{schedule.epoch()},
                        schedule.model_version(),
                        schedule.server(),
-                       schedule.relay()};
+                       schedule.relay(),
+                       Slowing(schedule)};
     }
     return found->second;
   }

@@ -10,6 +10,7 @@
 
 #include "base/result.h"
 #include "guard/units.h"
+#include "lab/audit/steps.h"
 #include "lab/records/records.h"
 #include "log/course.h"
 
@@ -23,6 +24,7 @@ struct Credit {
   std::string model_version;
   std::string server;
   std::string relay;
+  Slowing slowing;
 };
 
 struct LoggedRow {

@@ -4,6 +4,7 @@
 #include <cassert>
 
 #include "io/disk/posix_disk.h"
+#include "lab/world/dispatch.h"
 
 namespace leash::lab {
 
@@ -33,7 +34,11 @@ void Rig::attach(host::RobotHost& robot) {
   camera_timer_.set(skew_.read(next_capture_));
 }
 
-guard::Senses Rig::sense() { return {.base_at_rest = look().at_rest()}; }
+guard::Senses Rig::sense() {
+  return {.base_at_rest = look().at_rest(),
+          .speed_limit_um_s =
+              station_.scenario.speed_limit_um_s(station_.node, station_.site.clock.now())};
+}
 
 void Rig::send(const guard::Command& command) {
   const Duration now = station_.site.clock.now();
@@ -49,7 +54,8 @@ Body Rig::look() {
 
 void Rig::tell_trip() {
   const Body body = bay_.sense(station_.site.clock.now());
-  if (told_trip_.exchange(body.trip()) != body.trip()) robot_->set_instruction(body.instruction());
+  const std::uint32_t told = told_trip_.exchange(body.trip());
+  if (told != body.trip()) dispatch(*robot_, group_, told, body);
 }
 
 void Rig::on_camera_timer() {

@@ -35,6 +35,7 @@ enum class FaultKind : std::uint8_t {
   kDiskFull,
   kClockStep,
   kSlow,
+  kSpeedLimit,
   // Only the simulator makes the rest.
   kLocalStop,
   kCameraStall,
@@ -43,10 +44,10 @@ enum class FaultKind : std::uint8_t {
 };
 
 // As scenarios spell them, indexed by FaultKind.
-inline constexpr std::array<std::string_view, 15> kFaultNames = {
-    "kill", "pause",      "power_loss",   "wipe",      "drain",
-    "cut",  "link",       "disk_stall",   "disk_full", "clock_step",
-    "slow", "local_stop", "camera_stall", "failover",  "misbehave"};
+inline constexpr std::array<std::string_view, 16> kFaultNames = {
+    "kill",       "pause",        "power_loss", "wipe",       "drain", "cut",
+    "link",       "disk_stall",   "disk_full",  "clock_step", "slow",  "speed_limit",
+    "local_stop", "camera_stall", "failover",   "misbehave"};
 
 constexpr std::string_view name_of(FaultKind kind) {
   return kFaultNames[static_cast<std::size_t>(kind)];
@@ -93,9 +94,10 @@ struct Fault {
   std::optional<Duration> jitter;
   std::optional<double> loss;
   std::optional<double> duplicate;
-  Duration step{};    // clock_step
-  double factor = 1;  // slow
-  double share = 1;   // misbehave, or an ambush: of the plans
+  Duration step{};           // clock_step
+  double factor = 1;         // slow
+  std::int32_t to_um_s = 0;  // speed_limit
+  double share = 1;          // misbehave, or an ambush: of the plans
 
   // How many of its repeats have been made and not undone by `time`.
   [[nodiscard]] std::int64_t in_force(Duration time) const;

@@ -1,4 +1,5 @@
 #include <algorithm>
+#include <cmath>
 #include <tuple>
 
 #include "lab/scenario/keys.h"
@@ -51,6 +52,11 @@ void read_effect(config::Table& table, const Scenario& scenario, Fault& fault) {
       require_role(table, scenario, fault, wire::Role::kServer,
                    "only servers can be slow; name a group of [[servers]]");
       break;
+    case FaultKind::kSpeedLimit:
+      table.require("to", "0.3");
+      fault.to_um_s =
+          static_cast<std::int32_t>(std::lround(table.number("to", 0, {0, 1'000}) * 1e6));
+      [[fallthrough]];
     case FaultKind::kLocalStop:
     case FaultKind::kCameraStall:
     case FaultKind::kFailover:
@@ -117,7 +123,7 @@ void read_faults(config::Table root, Stage stage, Scenario& scenario) {
   for (config::Table table : root.tables("faults")) {
     Fault fault = read_fault(table, scenario);
     fault.place = static_cast<std::uint32_t>(scenario.faults.size() + scenario.ambushes.size());
-    if (stage == Stage::kProcesses && fault.kind > FaultKind::kSlow)
+    if (stage == Stage::kProcesses && fault.kind >= FaultKind::kLocalStop)
       table.refuse("kind", kOnlySimulator);
     if (table.has("at_step")) {
       if (stage == Stage::kProcesses) table.refuse("at_step", kOnlySimulator);

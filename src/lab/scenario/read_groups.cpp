@@ -1,6 +1,7 @@
 #include <algorithm>
 #include <cctype>
 #include <cmath>
+#include <numbers>
 #include <set>
 
 #include "base/random.h"
@@ -62,6 +63,10 @@ class GroupReader {
     group.weight = table.number("weight", group.weight, {0.01, 1'000});
     group.trip_m = read_range(table, "trip_m", group.trip_m, {0.6, 10'000});
     group.dwell_s = read_range(table, "dwell_s", group.dwell_s, kRunSeconds);
+    if (table.has("bend_deg")) {
+      group.bend_rad = table.number("bend_deg", 0, {0, 180}) * std::numbers::pi / 180;
+    }
+    group.chain = table.boolean("chain", group.chain);
     group.in_step = table.boolean("in_step", group.in_step);
     group.camera_fps = table.number("camera_fps", group.camera_fps, {0.1, 120});
     group.camera_delay = table.duration("camera_ms", group.camera_delay, kDelayMs);

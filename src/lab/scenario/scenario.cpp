@@ -89,4 +89,15 @@ std::vector<NodeIndex> Scenario::first_relays(NodeIndex node) const {
   return chosen;
 }
 
+std::int32_t Scenario::speed_limit_um_s(NodeIndex robot, Duration time) const {
+  std::int32_t lowest = guard::kNoSpeedLimit;
+  for (const Fault& fault : faults) {
+    if (fault.kind == FaultKind::kSpeedLimit && fault.target.contains(robot) &&
+        fault.in_force(time) > 0) {
+      lowest = std::min(lowest, fault.to_um_s);
+    }
+  }
+  return lowest;
+}
+
 }  // namespace leash::lab

@@ -34,6 +34,8 @@ struct RobotGroup {
   double weight = 1;
   config::Range trip_m{10, 40};
   config::Range dwell_s{0, 0};
+  std::optional<double> bend_rad;  // The most between one trip's bearing and the next's.
+  bool chain = false;              // A trip that follows another at once is chained to it.
   bool in_step = false;
   double camera_fps = 15;
   Duration camera_delay{};
@@ -129,6 +131,8 @@ struct Scenario {
   [[nodiscard]] std::optional<NodeIndex> find(std::string_view name) const;
   // GROUP, GROUP:3, GROUP:0-39 or GROUP:25%.
   [[nodiscard]] Result<NodeRange> resolve(std::string_view target) const;
+  // The lowest of the `speed_limit` faults that are in force, or guard::kNoSpeedLimit.
+  [[nodiscard]] std::int32_t speed_limit_um_s(NodeIndex robot, Duration time) const;
   // Whose addresses `node` starts with: at most three founders, or all of them for a relay.
   [[nodiscard]] std::vector<NodeIndex> first_relays(NodeIndex node) const;
 };

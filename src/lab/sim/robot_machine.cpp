@@ -6,6 +6,7 @@
 
 #include "lab/records/folder.h"
 #include "lab/world/conditions.h"
+#include "lab/world/dispatch.h"
 
 namespace leash::sim {
 namespace {
@@ -54,6 +55,7 @@ void RobotMachine::settle() {
   disk_stalled_ = suffers(FaultKind::kDiskStall);
   disk_full_ = suffers(FaultKind::kDiskFull);
   local_stop_ = suffers(FaultKind::kLocalStop);
+  speed_limit_um_s_ = shard_.scenario.speed_limit_um_s(index_, time());
   const bool camera_was_stalled = std::exchange(camera_stalled_, suffers(FaultKind::kCameraStall));
   Machine::settle();
   if (process_ && camera_was_stalled) frame_timer_.set(time());
@@ -70,7 +72,8 @@ bool RobotMachine::may_doze() const {
   return report.command && report.command->source == guard::Source::kStop &&
          process.control.send_from() == kNever && report.tick >= process.last_ordered &&
          process.orders.empty() && !process.batch && report.local_stop == local_stop_ &&
-         process.trip == body_.trip() && body_.next_event() > time() &&
+         report.speed_limit_um_s == speed_limit_um_s_ && process.trip == body_.trip() &&
+         body_.next_event() > time() &&
          tick_timer_.due() < clock_.reaches(process.motors->next_tick_at() + kTickPeriod);
 }
 
@@ -160,8 +163,8 @@ bool RobotMachine::take_report(guard::Report& report) {
 }
 
 void RobotMachine::follow_trip() {
-  if (std::exchange(process_->trip, body_.trip()) == body_.trip()) return;
-  process_->control.set_instruction(body_.instruction());
+  const std::uint32_t told = std::exchange(process_->trip, body_.trip());
+  if (told != body_.trip()) lab::dispatch(process_->control, group_, told, body_);
 }
 
 void RobotMachine::capture() {

@@ -68,7 +68,11 @@ class RobotMachine final : public Machine,
   bool take_report(guard::Report& report) override;
   void append(log::Batch batch) override;
 
-  guard::Senses sense() override { return {body_.at_rest(), local_stop_}; }
+  guard::Senses sense() override {
+    return {.base_at_rest = body_.at_rest(),
+            .local_stop = local_stop_,
+            .speed_limit_um_s = speed_limit_um_s_};
+  }
   void send(const guard::Command& command) override;
 
   void see(const records::Motor& motor) override;
@@ -99,6 +103,7 @@ class RobotMachine final : public Machine,
   bool disk_full_ = false;
   bool camera_stalled_ = false;
   bool local_stop_ = false;
+  std::int32_t speed_limit_um_s_ = guard::kNoSpeedLimit;
   const lab::Ambush* ambush_ = nullptr;
   Reminder ambush_alarm_{shard_.agenda, [this] { spring_ambush(); }};
   std::unique_ptr<Process> process_;

@@ -44,6 +44,7 @@ Body::Body(const Scenario& scenario, NodeIndex robot)
       clock_(scenario.nodes[robot].clock),
       trip_m_(scenario.robot_group(robot).trip_m),
       dwell_s_(scenario.robot_group(robot).dwell_s),
+      bend_rad_(scenario.robot_group(robot).bend_rad),
       random_(stable_hash("body", scenario.nodes[robot].seed)),
       next_trip_at_(scenario.nodes[robot].start_at) {
   const double side_m = std::sqrt(kFloorPerRobotM2 * scenario.robot_count());
@@ -136,9 +137,10 @@ void Body::show_watchdog(Witness& witness) {
 }
 
 void Body::begin_trip(Witness& witness) {
-  const double bearing = random_.uniform(-std::numbers::pi, std::numbers::pi);
+  bearing_ = bend_rad_ && trips_ > 0 ? bearing_ + random_.uniform(-*bend_rad_, *bend_rad_)
+                                     : random_.uniform(-std::numbers::pi, std::numbers::pi);
   const double length_m = random_.uniform(trip_m_.low, trip_m_.high);
-  goal_ = Pose{pose_.position, bearing}.moved(length_m, 0).position;
+  goal_ = Pose{pose_.position, bearing_}.moved(length_m, 0).position;
   next_trip_at_ = Duration::max();
   witness.see(records::Trip{posed_at_, ++trips_, false, to_goal_um()});
 }

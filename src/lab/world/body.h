@@ -3,6 +3,7 @@
 #pragma once
 
 #include <cstdint>
+#include <optional>
 #include <string>
 #include <type_traits>
 
@@ -56,6 +57,7 @@ class Body {
   SkewedClock clock_;
   config::Range trip_m_;
   config::Range dwell_s_;
+  std::optional<double> bend_rad_;
   Random random_;
 
   Duration now_{};
@@ -68,6 +70,7 @@ class Body {
   Duration next_watchdog_at_ = Duration::max();
 
   std::uint32_t trips_ = 0;
+  double bearing_ = 0;
   Point goal_;
   Duration next_trip_at_;
 };

@@ -1,0 +1,72 @@
+// What a plan asks for at one age of its frame, as docs/promises.md defines it.
+#pragma once
+
+#include <algorithm>
+#include <cmath>
+#include <cstddef>
+#include <optional>
+
+#include "guard/limits.h"
+#include "lab/audit/motion.h"
+#include "log/record.pb.h"
+
+namespace leash::audit {
+
+// The speed limit that a schedule says it was made under.
+struct Slowing {
+  Slowing() = default;
+  explicit Slowing(const log::Schedule& schedule)
+      : from_us(static_cast<double>(schedule.slowed_from_us()) -
+                static_cast<double>(schedule.captured_us())) {
+    if (schedule.has_speed_limit_um_s()) um_s = schedule.speed_limit_um_s();
+  }
+
+  std::optional<double> um_s;
+  double from_us = 0;  // As an age of the frame.
+};
+
+// `step_at` gives the velocity of each of the plan's `count` steps.
+template <typename StepAt>
+struct Steps {
+  std::size_t count;
+  Duration each;
+  StepAt step_at;
+
+  // Whether one tick, which starts at that age, steers from `from` as the plan asks.
+  [[nodiscard]] bool explain(const guard::Limits& limits, const Slowing& slowing, Duration age,
+                             Velocity from, Velocity command) const {
+    const auto asks = [&](std::optional<Velocity> wanted) {
+      return wanted && follows(limits, from, *wanted, command);
+    };
+    if (count == 0 || each <= 0us || age < 0us) return false;
+    if (!slowing.um_s) {
+      const auto step = static_cast<std::size_t>(age / each);
+      return step < count && asks(step_at(step));
+    }
+    // The robot rounds the end of each slowed step down to a microsecond.
+    return asks(slowed(*slowing.um_s, slowing.from_us, age - 1us)) ||
+           asks(slowed(*slowing.um_s, slowing.from_us, age + Duration(count)));
+  }
+
+ private:
+  [[nodiscard]] std::optional<Velocity> slowed(double um_s, double from_us, Duration age) const {
+    if (um_s <= 0) return Velocity{};
+    double ends_us = 0;
+    for (std::size_t step = 0; step < count; ++step) {
+      const Velocity wanted = step_at(step);
+      const double times = std::max(1.0, std::abs(1.0 * wanted.linear_um_s) / um_s);
+      const auto each_us = static_cast<double>(each.count());
+      ends_us += each_us + (times - 1) * std::clamp(ends_us + each_us - from_us, 0.0, each_us);
+      if (static_cast<double>(age.count()) < ends_us) {
+        return Velocity{static_cast<std::int32_t>(wanted.linear_um_s / times),
+                        static_cast<std::int32_t>(wanted.angular_urad_s / times)};
+      }
+    }
+    return std::nullopt;
+  }
+};
+
+template <typename StepAt>
+Steps(std::size_t, Duration, StepAt) -> Steps<StepAt>;
+
+}  // namespace leash::audit
