@@ -30,7 +30,7 @@ class InstantModel final : public server::Model {
   }
 
   void start(Instant /*now*/, const server::ModelCall& call) override {
-    seen_.add(call.rows.front().observation);
+    if (!call.trial) seen_.add(call.rows.front().observation);
     const wire::ModelOutput output =
         rig::steady_output(Site::kPlan.linear_um_s / 1e6F, Site::kPlan.angular_urad_s / 1e6F);
     loop_.post([this, id = call.id, output] {
