@@ -52,4 +52,22 @@ LinkId choose_borrower(Instant now, std::span<const Borrower> borrowers, LinkId 
   return random.chance(chance) ? needier->link() : holder;
 }
 
+void quote_market(Instant now, std::span<const Borrower> borrowers, wire::Offer& offer) {
+  double weight = 0;
+  double spending = 0;
+  double bidders = 0;
+  double log_price = 0;
+  for (const Borrower& borrower : borrowers) {
+    if (!borrower.can_borrow(now)) continue;
+    const wire::Need& need = borrower.need;
+    weight += need.weight();
+    spending += need.spending();
+    if (!(need.price() > 0)) continue;
+    bidders += demand(need);
+    log_price += demand(need) * std::log(need.price());
+  }
+  if (weight > 0) offer.set_share(static_cast<float>(spending / weight));
+  if (bidders > 0) offer.set_price(static_cast<float>(std::exp(log_price / bidders)));
+}
+
 }  // namespace leash::server

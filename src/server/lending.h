@@ -16,4 +16,8 @@ inline constexpr Duration kLendingPeriod = 100ms;
 LinkId choose_borrower(Instant now, std::span<const Borrower> borrowers, LinkId holder,
                        Random& random);
 
+// Tells each relay what all of them pay and spend. They then act as one market, whichever of them
+// holds a slot.
+void quote_market(Instant now, std::span<const Borrower> borrowers, wire::Offer& offer);
+
 }  // namespace leash::server

@@ -315,6 +315,7 @@ class Server::Logic final : private ModelListener {
     for (const Duration time : model_.call_times()) offer.add_call_us(wire::to_wire(time));
     offer.set_slots(model_.shape().slots);
     offer.set_timed(model_.timed());
+    quote_market(now, borrowers_, offer);
     slots_.describe(to.link(), offer);
   }
 
