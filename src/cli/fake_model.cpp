@@ -1,3 +1,5 @@
+#include <fmt/ranges.h>
+
 #include <csignal>
 #include <filesystem>
 #include <memory>
@@ -13,11 +15,14 @@ struct Arguments {
   std::string protocol;
   std::uint16_t port = 8000;
   std::filesystem::path scenario;
+  std::vector<std::string> keys;
 };
 
 Result<Exit> serve(const Arguments& arguments) {
   const Result<lab::Scenario> scenario =
-      arguments.scenario.empty() ? lab::parse_scenario("") : lab::load_scenario(arguments.scenario);
+      arguments.scenario.empty()
+          ? lab::parse_scenario(fmt::format("[[servers]]\n{}", fmt::join(arguments.keys, "\n")))
+          : lab::load_scenario(arguments.scenario);
   if (!scenario) return tl::unexpected(scenario.error());
   const lab::NodeIndex server = scenario->relays.nodes.end;
   if (server == scenario->nodes.size()) return fail("the scenario has no server; add one");
@@ -48,8 +53,16 @@ void add_fake_model(CLI::App& app) {
       ->required()
       ->check(CLI::IsMember({"openpi", "kserve"}));
   command.add_option("--port", arguments->port, "0 picks a free one")->capture_default_str();
-  command.add_option("--scenario", arguments->scenario,
-                     "Take the limits, version and latencies from this scenario's first server");
+  CLI::Option* scenario = command.add_option(
+      "--scenario", arguments->scenario,
+      "Take the limits, version, latencies and batching from this scenario's first server");
+  command
+      .add_option(
+          "--set", arguments->keys,
+          "A key of a scenario's [[servers]], such as batch=8, runs_at_once=1 or dynamic_batch=8")
+      ->type_name("KEY=VALUE")
+      ->allow_extra_args(false)
+      ->excludes(scenario);
 }
 
 }  // namespace leash::cli

@@ -3,7 +3,9 @@
 
 #include <fmt/format.h>
 
+#include <atomic>
 #include <memory>
+#include <random>
 #include <stop_token>
 #include <string>
 
@@ -15,8 +17,9 @@ namespace leash::models {
 inline constexpr std::size_t kMaxReplyBytes = 16 * 1024 * 1024;
 
 struct Reply {
-  Result<Tensors> outputs;  // An error here: the model declined this call, and can take another.
-  std::string version;      // Empty if the model reports none.
+  Result<Tensors> outputs;     // An error here: the model declined this call, and can take another.
+  std::string version;         // Empty if the model reports none.
+  bool blames_inputs = false;  // It declined, and might take some of the rows by themselves.
 };
 
 // After any error, a Client must be thrown away: the model may still be at work, and its answer
@@ -25,12 +28,25 @@ class Client {
  public:
   virtual ~Client() = default;
 
-  virtual Result<Reply> infer(const Tensors& inputs, Duration timeout) = 0;
+  // A `budget` above zero lets the model drop a request that it has not started by then.
+  virtual Result<Reply> infer(const Tensors& inputs, Duration timeout, Duration budget) = 0;
   // Keeps an idle connection open, and notices when it is not.
   virtual Result<> probe() = 0;
+  // The next call makes a new connection.
+  virtual void hang_up() = 0;
   // Fails if the model declares inputs that differ from these.
   virtual Result<> compare_with_declared(const Tensors& inputs) = 0;
 };
+
+// No other call, on any connection or server, has this id.
+inline std::string unique_id() {
+  static const std::uint64_t process = [] {
+    std::random_device device;
+    return std::uniform_int_distribution<std::uint64_t>()(device);
+  }();
+  static std::atomic<std::uint64_t> calls = 0;
+  return fmt::format("{:016x}-{}", process, ++calls);
+}
 
 // A model's complaint, quoted. Some name the cause first and some last, around a dump of the input.
 inline std::string excerpt(std::string_view text) {

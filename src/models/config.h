@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "guard/units.h"
+#include "models/tensor.h"
 #include "models/url.h"
 #include "wire/messages.pb.h"
 
@@ -31,6 +32,13 @@ struct ImageInput {
   // A float32 pixel is (value / 255 - mean) / deviation, for red, green and blue.
   std::array<float, 3> mean{0, 0, 0};
   std::array<float, 3> deviation{1, 1, 1};
+  std::string camera;  // Empty: the main one, which alone has past frames.
+};
+
+struct GoalInput {
+  ImageInput image{.name = ""};
+  // An input that is 1 for a task with no goal image, which then gets a black one.
+  std::string mask_name;
 };
 
 struct StateInput {
@@ -49,6 +57,12 @@ struct BudgetInput {
   std::string name;
 };
 
+// A text that no other row ever has. A model that sends it back proves whose answer it gave.
+struct EchoInput {
+  std::string name;
+  bool required = false;  // Otherwise it is offered in the warm-up, and dropped if not echoed.
+};
+
 struct Output {
   std::string name = "actions";
   wire::ModelOutput::Kind kind = wire::ModelOutput::VELOCITIES;
@@ -56,18 +70,26 @@ struct Output {
   Duration step = 100ms;
   float linear_scale = 1;
   float angular_scale = 1;
+  std::string done;                // Empty: "done", if the reply has such a number.
+  std::vector<std::string> named;  // Other single numbers for the robot's software.
 };
 
 struct Config {
   Url url;
   std::string api_key;
   std::string ca_file;  // Empty: the system's authorities.
-  std::string version;  // Stands in when the model reports none.
+  std::string version;  // Names a model that reports no version, or only a small number.
   Duration timeout = 10s;
   Duration warm_up_timeout = 120s;
-  bool batch = false;  // Every input gets a first dimension of 1.
+  bool batch = false;  // Inputs have a first dimension even if max_batch is 1.
+  std::size_t max_batch = 1;
   ImageInput image;
+  std::vector<ImageInput> views;
+  GoalInput goal;
   StateInput state;
+  std::vector<StateInput> states;
+  Tensors constants;
+  EchoInput echo{.name = url.protocol == Protocol::kOpenpi ? "request_id" : ""};
   InstructionInput instruction;
   BudgetInput budget;
   Output output;

@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <cstring>
 
+#include "base/random.h"
 #include "base/time.h"
 #include "models/image.h"
 #include "wire/network.h"
@@ -63,13 +64,7 @@ std::string arrange(const ImageInput& image, const std::vector<std::string>& fra
   return numbers;
 }
 
-Result<Tensor> image_tensor(const ImageInput& image, const wire::Observation& observation) {
-  if (observation.images().empty()) return fail("the robot sent no image");
-  std::vector<std::string> frames;
-  const int first = observation.images_size() - static_cast<int>(image.frames);
-  for (int i = first; i < observation.images_size(); ++i) {
-    frames.push_back(observation.images(std::max(i, 0)));
-  }
+Result<Tensor> image_tensor(const ImageInput& image, std::vector<std::string> frames) {
   for (std::string& frame : frames) {
     Result<std::string> whole = image.pixels == Pixels::kJpeg
                                     ? checked_jpeg(frame)
@@ -102,12 +97,40 @@ Result<Tensor> image_tensor(const ImageInput& image, const wire::Observation& ob
                 arrange<float>(image, frames, normalise)};
 }
 
+Result<Tensor> camera_tensor(const ImageInput& image, const wire::Observation& observation) {
+  if (!image.camera.empty()) {
+    const auto view = std::ranges::find(observation.views(), image.camera, &wire::View::camera);
+    if (view == observation.views().end()) {
+      return fail("the robot sent no view from the camera {:?}", image.camera);
+    }
+    return image_tensor(image, {view->image()});
+  }
+  if (observation.images().empty()) return fail("the robot sent no image");
+  std::vector<std::string> frames;
+  const int first = observation.images_size() - static_cast<int>(image.frames);
+  for (int i = first; i < observation.images_size(); ++i) {
+    frames.push_back(observation.images(std::max(i, 0)));
+  }
+  return image_tensor(image, std::move(frames));
+}
+
+std::string plain_picture(const ImageInput& image, char shade) {
+  return encode_jpeg(std::string(kColours * image.width * image.height, shade), image.width,
+                     image.height);
+}
+
+Result<Tensor> goal_tensor(const GoalInput& goal, const wire::Observation& observation) {
+  if (!observation.goal().empty()) return image_tensor(goal.image, {observation.goal()});
+  if (goal.mask_name.empty()) return fail("the model takes a goal image, and the task has none");
+  return image_tensor(goal.image, {plain_picture(goal.image, 0)});
+}
+
 Result<Tensor> state_tensor(const StateInput& state, const wire::Observation& observation) {
   std::vector<float> values;
   for (const std::size_t column : state.columns) {
     if (std::cmp_greater_equal(column, observation.state_size())) {
-      return fail("model.state.columns has {}, but the robot sent only {} state values", column,
-                  observation.state_size());
+      return fail("the input {} has column {}, but the robot sent only {} state values",
+                  quote_name(state.name), column, observation.state_size());
     }
     values.push_back(observation.state(static_cast<int>(column)));
   }
@@ -128,11 +151,20 @@ Result<Tensor> instruction_tensor(const InstructionInput& instruction,
 Result<Tensors> make_inputs(const Config& config, const wire::Observation& observation,
                             Duration budget) {
   std::vector<Result<Tensor>> made;
-  if (!config.image.name.empty()) made.push_back(image_tensor(config.image, observation));
-  if (!config.state.name.empty()) made.push_back(state_tensor(config.state, observation));
-  if (!config.instruction.name.empty()) {
-    made.push_back(instruction_tensor(config.instruction, observation));
+  const auto add = [&](const std::string& name, auto make, const auto& input) {
+    if (!name.empty()) made.push_back(make(input, observation));
+  };
+  add(config.image.name, camera_tensor, config.image);
+  for (const ImageInput& view : config.views) add(view.name, camera_tensor, view);
+  add(config.goal.image.name, goal_tensor, config.goal);
+  if (!config.goal.mask_name.empty()) {
+    const std::array masked{observation.goal().empty() ? 1.0 : 0.0};
+    made.emplace_back(number_tensor(config.goal.mask_name, Type::kInt64, masked));
   }
+  add(config.state.name, state_tensor, config.state);
+  for (const StateInput& state : config.states) add(state.name, state_tensor, state);
+  add(config.instruction.name, instruction_tensor, config.instruction);
+  made.insert(made.end(), config.constants.begin(), config.constants.end());
   if (!config.budget.name.empty()) {
     const std::array budget_ms{static_cast<float>(to_seconds(budget) * 1000)};
     made.emplace_back(float_tensor(config.budget.name, {1}, budget_ms));
@@ -140,20 +172,51 @@ Result<Tensors> make_inputs(const Config& config, const wire::Observation& obser
   Tensors inputs;
   for (Result<Tensor>& tensor : made) {
     if (!tensor) return tl::unexpected(tensor.error());
-    if (config.batch) tensor->shape.insert(tensor->shape.begin(), 1);
     inputs.push_back(std::move(*tensor));
   }
   return inputs;
 }
 
-Result<Tensors> warm_up_inputs(const Config& config) {
+Tensors join_rows(const Config& config, std::span<const Tensors* const> rows) {
+  if (config.max_batch > 1) return stack(rows);
+  Tensors inputs = *rows.front();
+  for (Tensor& tensor : inputs) {
+    // In openpi's messages, one more dimension would make a list of a lone string.
+    const bool stays_plain = tensor.holds_strings() && config.url.protocol == Protocol::kOpenpi;
+    if (config.batch && !stays_plain) tensor.shape.insert(tensor.shape.begin(), 1);
+  }
+  return inputs;
+}
+
+wire::Observation sample_observation(const Config& config, std::size_t sample) {
   const ImageInput& image = config.image;
   wire::Observation observation;
   observation.set_instruction(config.instruction.warm_up);
   observation.mutable_state()->Resize(wire::kMaxStateValues, 0);
-  const std::string grey(kColours * image.width * image.height, '\x80');
-  observation.add_images(encode_jpeg(grey, image.width, image.height));
-  return make_inputs(config, observation, config.warm_up_timeout);
+  std::string rgb(kColours * image.width * image.height, '\x80');
+  if (sample > 0) {
+    Random random(sample);
+    // Neither rising nor falling, in case the model sorts its rows by length.
+    observation.mutable_instruction()->append((sample + 1) % 3, ' ');
+    for (float& value : *observation.mutable_state()) {
+      value = static_cast<float>(random.uniform(-0.5, 0.5));
+    }
+    const std::array<std::uint64_t, 2> halves{random(), random()};
+    const std::size_t edge = random() % image.width;
+    for (std::size_t i = 0; i < rgb.size(); ++i) {
+      const std::uint64_t colour = halves[i / kColours % image.width < edge ? 0 : 1];
+      rgb[i] = static_cast<char>(colour >> (8 * (i % kColours)));
+    }
+  }
+  const std::string jpeg = encode_jpeg(rgb, image.width, image.height);
+  observation.add_images(jpeg);
+  for (const ImageInput& input : config.views) {
+    wire::View& view = *observation.add_views();
+    view.set_camera(input.camera);
+    view.set_image(jpeg);
+  }
+  if (!config.goal.image.name.empty()) observation.set_goal(jpeg);
+  return observation;
 }
 
 }  // namespace leash::models

@@ -6,11 +6,15 @@
 
 namespace leash::models {
 
-// A model that wants more frames than the robot sent gets the oldest one repeated.
+// One row's inputs. A model that wants more frames than the robot sent gets the oldest repeated.
 Result<Tensors> make_inputs(const Config& config, const wire::Observation& observation,
                             Duration budget);
 
-// The inputs for a grey image from a robot at rest: what a model is warmed and checked with.
-Result<Tensors> warm_up_inputs(const Config& config);
+// What a request holds for these rows: more than one only if the model takes a batch.
+Tensors join_rows(const Config& config, std::span<const Tensors* const> rows);
+
+// Sample 0 is a grey view from a robot at rest, which a model is warmed, timed and checked with.
+// Each of the others has its own picture, state and length of instruction.
+wire::Observation sample_observation(const Config& config, std::size_t sample = 0);
 
 }  // namespace leash::models

@@ -68,8 +68,10 @@ void fill_from_json(Tensor& tensor, const Json& data) {
     const auto byte = static_cast<std::uint8_t>(std::clamp(data.get<double>(), 0.0, 255.0));
     tensor.numbers.push_back(static_cast<char>(byte));
   } else {
-    tensor.type = Type::kFloat32;
-    const float value = data.is_null() ? NAN : data.get<float>();
+    tensor.type = Type::kFloat64;
+    const double value = data.is_null()      ? NAN
+                         : data.is_boolean() ? static_cast<double>(data.get<bool>())
+                                             : data.get<double>();
     tensor.numbers.append(reinterpret_cast<const char*>(&value), sizeof(value));
   }
 }
@@ -115,6 +117,7 @@ bool fits(const Tensor& tensor, const Json& declared) {
 Body pack(Direction direction, const Message& message) {
   Json json{{"id", message.id}, {tensors_key(direction), Json::array()}};
   if (direction == Direction::kRequest) json["parameters"]["binary_data_output"] = true;
+  if (message.timeout > 0s) json["parameters"]["timeout"] = message.timeout.count();
   if (!message.model_name.empty()) json["model_name"] = message.model_name;
   if (!message.model_version.empty()) json["model_version"] = message.model_version;
   std::size_t binary_bytes = 0;
@@ -148,7 +151,8 @@ Result<Message> unpack(Direction direction, std::string_view body,
   if (!json) return tl::unexpected(json.error());
   return read_tensors(json->at(tensors_key(direction)), body.substr(split)).map([&](auto tensors) {
     return Message{text_at(*json, "id"), text_at(*json, "model_name"),
-                   text_at(*json, "model_version"), std::move(tensors)};
+                   text_at(*json, "model_version"), std::move(tensors),
+                   Duration(json->value(Json::json_pointer("/parameters/timeout"), 0U))};
   });
 } catch (const Json::exception& error) {
   return fail("the body is not KServe v2: {}", error.what());

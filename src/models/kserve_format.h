@@ -6,6 +6,7 @@
 #include <string>
 #include <string_view>
 
+#include "guard/units.h"
 #include "models/tensor.h"
 
 namespace leash::models::kserve {
@@ -20,6 +21,7 @@ struct Message {
   std::string model_name;
   std::string model_version;
   Tensors tensors;
+  Duration timeout{};  // Triton drops a request that waits in its queue for longer. Zero: none.
 };
 
 struct Body {

@@ -18,7 +18,7 @@ Config read_config(config::Table model);
 // loop is not running.
 std::unique_ptr<server::Model> connect(const Config& config, int slots, io::Loop& loop);
 
-// Makes one call, and tells what went in and came out, or what does not match.
+// Calls the model, and tells what went in and came out, or what does not match.
 Result<std::string> check(const Config& config);
 
 }  // namespace leash::models

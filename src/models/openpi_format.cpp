@@ -19,14 +19,18 @@ Packer& pack_bin(Packer& packer, std::string_view bytes) {
   return packer.pack_bin(size).pack_bin_body(bytes.data(), size);
 }
 
-void pack_strings(Packer& packer, const Tensor& tensor) {
-  if (tensor.strings.size() != 1) packer.pack_array(tensor.strings.size());
-  for (const std::string& string : tensor.strings) {
-    if (tensor.type == Type::kText) {
-      packer.pack(string);
-    } else {
-      pack_bin(packer, string);
+void pack_strings(Packer& packer, Type type, std::span<const std::string> strings,
+                  std::span<const std::size_t> shape) {
+  if (shape.size() > 1 || (shape.size() == 1 && shape.front() != 1)) {
+    packer.pack_array(shape.front());
+    for (std::size_t i = 0; i < shape.front(); ++i) {
+      const std::size_t each = strings.size() / shape.front();
+      pack_strings(packer, type, strings.subspan(i * each, each), shape.subspan(1));
     }
+  } else if (type == Type::kText) {
+    packer.pack(strings.front());
+  } else {
+    pack_bin(packer, strings.front());
   }
 }
 
@@ -37,6 +41,31 @@ void pack_array(Packer& packer, const Tensor& tensor) {
   pack_bin(pack_bin(packer, "data"), tensor.numbers);
   pack_bin(packer, "dtype").pack(info(tensor.type).numpy);
   pack_bin(packer, "shape").pack(tensor.shape);
+}
+
+// Each name is what is left of the tensor's own at this depth.
+using Branch = std::vector<std::pair<std::string_view, const Tensor*>>;
+
+void pack_branch(Packer& packer, const Branch& branch) {
+  std::map<std::string_view, Branch> nested;
+  Branch leaves;
+  for (const auto& [name, tensor] : branch) {
+    if (const std::size_t end = name.find(kNesting); end != std::string_view::npos) {
+      nested[name.substr(0, end)].emplace_back(name.substr(end + 1), tensor);
+    } else {
+      leaves.emplace_back(name, tensor);
+    }
+  }
+  packer.pack_map(leaves.size() + nested.size());
+  for (const auto& [name, tensor] : leaves) {
+    packer.pack(name);
+    if (tensor->holds_strings()) {
+      pack_strings(packer, tensor->type, tensor->strings, tensor->shape);
+    } else {
+      pack_array(packer, *tensor);
+    }
+  }
+  for (const auto& [name, inner] : nested) pack_branch(packer.pack(name), inner);
 }
 
 Map entries_of(const msgpack::object& map) {
@@ -58,26 +87,68 @@ std::optional<Tensor> read_array(Map fields) {
                 .numbers = fields["data"].as<std::string>()};
 }
 
+std::optional<Tensor> read_value(const msgpack::object& value);
+
+// Its elements must all be of one type and shape.
+std::optional<Tensor> read_list(std::span<const msgpack::object> elements) {
+  std::optional<Tensor> list;
+  for (const msgpack::object& element : elements) {
+    std::optional<Tensor> next = read_value(element);
+    if (!next || (list && (next->type != list->type || next->shape != list->shape))) {
+      return std::nullopt;
+    }
+    if (!list) list = Tensor{.type = next->type, .shape = next->shape};
+    list->numbers += next->numbers;
+    std::ranges::move(next->strings, std::back_inserter(list->strings));
+  }
+  if (list) list->shape.insert(list->shape.begin(), elements.size());
+  return list;
+}
+
 std::optional<Tensor> read_value(const msgpack::object& value) {
-  const auto one = [](Type type, std::string string) {
-    return Tensor{.type = type, .shape = {1}, .strings = {std::move(string)}};
+  const auto string = [&](Type type) {
+    return Tensor{.type = type, .shape = {1}, .strings = {value.as<std::string>()}};
+  };
+  const auto number = [](double held) {
+    Tensor tensor = number_tensor("", Type::kFloat64, {&held, 1});
+    tensor.shape.clear();
+    return tensor;
   };
   switch (value.type) {
     case msgpack::type::MAP: {
       Map fields = entries_of(value);
       return fields.contains("__npgeneric__") ? read_value(fields["data"]) : read_array(fields);
     }
+    case msgpack::type::ARRAY:
+      return read_list({value.via.array.ptr, value.via.array.size});
     case msgpack::type::STR:
-      return one(Type::kText, value.as<std::string>());
+      return string(Type::kText);
     case msgpack::type::BIN:
-      return one(Type::kBlob, value.as<std::string>());
+      return string(Type::kBlob);
+    case msgpack::type::BOOLEAN:
+      return number(value.via.boolean ? 1 : 0);
     case msgpack::type::POSITIVE_INTEGER:
-      return one(Type::kText, std::to_string(value.via.u64));
+    case msgpack::type::NEGATIVE_INTEGER:
     case msgpack::type::FLOAT32:
     case msgpack::type::FLOAT64:
-      return one(Type::kText, fmt::format("{}", value.via.f64));
+      return number(value.as<double>());
     default:
       return std::nullopt;
+  }
+}
+
+void read_branch(const Map& entries, const std::string& prefix, Tensors& tensors) {
+  constexpr std::size_t kMaxNameBytes = 1024;
+  for (const auto& [key, value] : entries) {
+    if (prefix.size() + key.size() > kMaxNameBytes) continue;
+    if (std::optional<Tensor> tensor = read_value(value)) {
+      tensor->name = prefix + std::string(key);
+      tensors.push_back(std::move(*tensor));
+    } else if (value.type == msgpack::type::MAP) {
+      const Map inner = entries_of(value);
+      if (!inner.contains("__ndarray__"))
+        read_branch(inner, prefix + std::string(key) + kNesting, tensors);
+    }
   }
 }
 
@@ -90,15 +161,13 @@ std::string pack(const Tensors& tensors) {
   Sink sink;
   sink.bytes.reserve(room);
   Packer packer(sink);
-  packer.pack_map(tensors.size());
-  for (const Tensor& tensor : tensors) {
-    packer.pack(tensor.name);
-    (tensor.holds_strings() ? pack_strings : pack_array)(packer, tensor);
-  }
+  Branch root;
+  for (const Tensor& tensor : tensors) root.emplace_back(tensor.name, &tensor);
+  pack_branch(packer, root);
   return std::move(sink.bytes);
 }
 
-Result<Tensors> unpack(std::string_view message) try {
+Result<Tensors> unpack(std::string_view message, std::string_view bare_name) try {
   // msgpack reserves memory for a container's claimed size before it reads the contents.
   constexpr std::size_t kMaxEntries = 65536;
   constexpr std::size_t kMaxDepth = 32;
@@ -106,13 +175,14 @@ Result<Tensors> unpack(std::string_view message) try {
   const msgpack::unpack_limit limit(kMaxEntries, kMaxEntries, size, size, size, kMaxDepth);
   const msgpack::object_handle root =
       msgpack::unpack(message.data(), size, nullptr, nullptr, limit);
-  if (root->type != msgpack::type::MAP) return fail("the message is not a msgpack map");
   Tensors tensors;
-  for (const auto& [name, value] : entries_of(*root)) {
-    if (std::optional<Tensor> tensor = read_value(value)) {
-      tensor->name = name;
-      tensors.push_back(std::move(*tensor));
-    }
+  if (std::optional<Tensor> bare = read_value(*root); bare && !bare_name.empty()) {
+    bare->name = bare_name;
+    tensors.push_back(std::move(*bare));
+  } else if (root->type == msgpack::type::MAP) {
+    read_branch(entries_of(*root), "", tensors);
+  } else {
+    return fail("the message is not a msgpack map");
   }
   return tensors;
 } catch (const msgpack::unpack_error& error) {

@@ -8,11 +8,11 @@
 
 namespace leash::models::openpi {
 
-// A tensor of one string travels as a plain str or bytes, and one of several as a list.
+// Strings travel as plain str or bytes, in lists by their shape, less a last dimension of 1.
 std::string pack(const Tensors& tensors);
 
-// Leaves out every entry that is neither an array of a supported type, a string nor an integer.
-// An integer becomes its digits, because versions are often numbers.
-Result<Tensors> unpack(std::string_view message);
+// Takes arrays of a supported type, strings, numbers, and lists of either, also from nested maps.
+// A message that is one bare array gives a tensor named `bare_name`.
+Result<Tensors> unpack(std::string_view message, std::string_view bare_name = "");
 
 }  // namespace leash::models::openpi

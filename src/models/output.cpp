@@ -9,10 +9,25 @@ namespace {
 
 constexpr std::size_t kMaxRows = 4096;
 
+// Such as "1", "v2" or "1.0.3": it counts one model's versions, and unrelated models share it.
+bool is_only_a_count(std::string_view version) {
+  constexpr std::size_t kMaxDigits = 3;
+  if (version.starts_with('v')) version.remove_prefix(1);
+  return version.find_first_not_of("0123456789.") == std::string_view::npos &&
+         version.substr(0, version.find('.')).size() <= kMaxDigits;
+}
+
 Result<wire::ModelVersion> version_of(const Config& config, const Reply& reply) {
   wire::ModelVersion version;
-  version.set_reported(!reply.version.empty());
-  version.set_name(version.reported() ? reply.version : config.version);
+  if (reply.version.empty()) {
+    version.set_name(config.version);
+  } else if (is_only_a_count(reply.version) && !config.version.empty() &&
+             config.version != reply.version) {
+    version.set_name(config.version + "/" + reply.version);
+  } else {
+    version.set_name(reply.version);
+    version.set_reported(true);
+  }
   if (version.name().empty()) {
     return fail(
         "the model reports no version, and each plan is logged with one: set model.version");
@@ -28,7 +43,7 @@ Result<std::vector<float>> chosen_values(const Output& output, const Tensor& ten
   const Shape& shape = tensor.shape;
   if (shape.size() < 2 ||
       std::any_of(shape.begin(), shape.end() - 2, [](std::size_t size) { return size != 1; })) {
-    return fail("{} must be [steps, columns] or [1, steps, columns]", describe(tensor));
+    return fail("{} must be [steps, columns] for each frame", describe(tensor));
   }
   const std::size_t rows = shape[shape.size() - 2];
   const std::size_t width = shape.back();
@@ -45,9 +60,48 @@ Result<std::vector<float>> chosen_values(const Output& output, const Tensor& ten
   });
 }
 
+// A reply to one row may leave out the first dimension.
+Result<Tensor> own_part(const Tensor& tensor, std::size_t row, std::size_t rows) {
+  return rows == 1 ? tensor : row_of(tensor, row, rows);
+}
+
+Result<double> single_number(const Tensors& outputs, const std::string& name, std::size_t row,
+                             std::size_t rows) {
+  return find_tensor(outputs, name).and_then([&](const Tensor* tensor) {
+    return own_part(*tensor, row, rows)
+        .and_then(numbers_of)
+        .and_then([&](const std::vector<double>& numbers) -> Result<double> {
+          if (numbers.size() == 1) return numbers.front();
+          return fail("{} must hold one number for each frame", describe(*tensor));
+        });
+  });
+}
+
+Result<> add_named(const Output& wanted, const Tensors& outputs, std::size_t row, std::size_t rows,
+                   wire::ModelOutput& output) {
+  const auto add = [&](const std::string& name, const std::string& source) {
+    return single_number(outputs, source, row, rows).map([&](double value) {
+      wire::NamedValue& named = *output.add_named();
+      named.set_name(name);
+      named.set_value(value);
+    });
+  };
+  const Result<> done = add("done", wanted.done.empty() ? "done" : wanted.done);
+  if (!done && !wanted.done.empty()) {
+    return fail("in the reply {}: mend model.output.done", done.error().message);
+  }
+  for (const std::string& name : wanted.named) {
+    if (const Result<> added = add(name, name); !added) {
+      return fail("in the reply {}: mend model.output.named", added.error().message);
+    }
+  }
+  return {};
+}
+
 }  // namespace
 
-Result<wire::ModelOutput> read_output(const Config& config, const Reply& reply) {
+Result<wire::ModelOutput> read_output(const Config& config, const Reply& reply, std::size_t row,
+                                      std::size_t rows) {
   if (!reply.outputs) return tl::unexpected(reply.outputs.error());
   const Result<const Tensor*> tensor = find_tensor(*reply.outputs, config.output.name);
   if (!tensor) {
@@ -56,7 +110,10 @@ Result<wire::ModelOutput> read_output(const Config& config, const Reply& reply) 
         "openpi, a numpy array in a dict)",
         tensor.error().message);
   }
-  const Result<std::vector<float>> values = chosen_values(config.output, **tensor);
+  const Result<std::vector<float>> values =
+      own_part(**tensor, row, rows).and_then([&](const Tensor& own) {
+        return chosen_values(config.output, own);
+      });
   if (!values) return tl::unexpected(values.error());
   const Result<wire::ModelVersion> version = version_of(config, reply);
   if (!version) return tl::unexpected(version.error());
@@ -68,7 +125,11 @@ Result<wire::ModelOutput> read_output(const Config& config, const Reply& reply) 
   output.set_angular_scale(config.output.angular_scale);
   output.mutable_values()->Add(values->begin(), values->end());
   *output.mutable_version() = *version;
-  return output;
+  // A model that gave up has nothing else to say.
+  if (values->empty()) return output;
+  return add_named(config.output, *reply.outputs, row, rows, output).map([&] {
+    return std::move(output);
+  });
 }
 
 }  // namespace leash::models

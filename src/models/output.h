@@ -6,6 +6,7 @@
 namespace leash::models {
 
 // Checks names, types and shapes. The values are the relay's and the robot's to judge.
-Result<wire::ModelOutput> read_output(const Config& config, const Reply& reply);
+Result<wire::ModelOutput> read_output(const Config& config, const Reply& reply, std::size_t row = 0,
+                                      std::size_t rows = 1);
 
 }  // namespace leash::models

@@ -1,8 +1,11 @@
+#include <fmt/ranges.h>
+
 #include <algorithm>
 #include <cmath>
 #include <fstream>
 
 #include "models/models.h"
+#include "server/curve.h"
 #include "wire/network.h"
 
 namespace leash::models {
@@ -11,10 +14,61 @@ namespace {
 constexpr config::Range kScales{-1e6, 1e6};
 constexpr config::Range kSides{1, 2048};
 
+bool is_whole(double number) { return number == std::floor(number); }
+
+// A list of keys names a place in nested maps.
+std::string read_name(config::Table table, std::string_view key, const std::string& fallback) {
+  const std::vector<std::string> keys = table.texts(key);
+  constexpr std::size_t kMaxDepth = 8;
+  if (keys.size() > kMaxDepth) table.refuse(key, fmt::format("write at most {} keys", kMaxDepth));
+  if (!table.has(key)) return fallback;
+  return fmt::format("{}", fmt::join(keys, std::string(1, kNesting)));
+}
+
+// Refuses the names that no request could hold together.
+class InputNames {
+ public:
+  explicit InputNames(Protocol protocol) : protocol_(protocol) {}
+
+  std::string read(config::Table table, const std::string& fallback,
+                   std::string_view key = "name") {
+    std::string name = read_name(table, key, fallback);
+    if (name.empty()) return name;
+    if (protocol_ == Protocol::kKserve && name.find(kNesting) != std::string::npos) {
+      table.refuse(key, "KServe has no nested inputs; write one name");
+    }
+    const std::string branch = name + kNesting;
+    for (const std::string& other : branches_) {
+      if (branch.starts_with(other) || other.starts_with(branch)) {
+        table.refuse(key, fmt::format("another input is named {}; give each a name of its own",
+                                      quote_name(other.substr(0, other.size() - 1))));
+      }
+    }
+    branches_.push_back(branch);
+    return name;
+  }
+
+  std::string read_required(config::Table table) {
+    table.require("name", R"("observation/wrist_image")");
+    return read(table, "");
+  }
+
+ private:
+  Protocol protocol_;
+  std::vector<std::string> branches_;
+};
+
+std::vector<config::Table> few_tables(config::Table model, std::string_view key) {
+  constexpr std::size_t kMost = 16;
+  std::vector<config::Table> tables = model.tables(key);
+  if (tables.size() <= kMost) return tables;
+  model.refuse(key, fmt::format("write at most {} of these", kMost));
+  return {};
+}
+
 std::vector<std::size_t> read_columns(config::Table table, std::vector<std::size_t> fallback) {
   const std::vector<double> numbers = table.numbers("columns", {0, wire::kMaxStateValues - 1});
   if (!table.has("columns")) return fallback;
-  const auto is_whole = [](double number) { return number == std::floor(number); };
   if (numbers.empty() || !std::ranges::all_of(numbers, is_whole)) {
     table.refuse("columns", "write a list of whole numbers, counted from 0");
     return fallback;
@@ -37,17 +91,16 @@ std::array<float, 3> read_colours(config::Table table, std::string_view key, Pix
   return colours;
 }
 
-ImageInput read_image(config::Table table) {
-  ImageInput image;
-  image.name = table.text("name", image.name);
+// A key that is absent keeps its value in `image`.
+ImageInput read_image(config::Table table, std::string name, ImageInput image) {
+  image.name = std::move(name);
   image.pixels = table.choice(
       "pixels", image.pixels,
       {{"jpeg", Pixels::kJpeg}, {"uint8", Pixels::kUint8}, {"float32", Pixels::kFloat32}});
-  image.frames = table.integer("frames", 1, {1, 16});
   image.width = static_cast<int>(table.integer("width", image.width, kSides));
   image.height = static_cast<int>(table.integer("height", image.height, kSides));
   image.fit = table.choice("fit", image.fit, {{"pad", Fit::kPad}, {"stretch", Fit::kStretch}});
-  image.layout = table.choice("layout", image.frames > 1 ? Layout::kThwc : Layout::kHwc,
+  image.layout = table.choice("layout", image.layout,
                               {{"HWC", Layout::kHwc},
                                {"CHW", Layout::kChw},
                                {"THWC", Layout::kThwc},
@@ -57,9 +110,77 @@ ImageInput read_image(config::Table table) {
   return image;
 }
 
+void read_images(config::Table model, InputNames& names, Config& config) {
+  config::Table main = model.table("image");
+  config.image.frames = main.integer("frames", 1, {1, 16});
+  if (config.image.frames > 1) config.image.layout = Layout::kThwc;
+  config.image = read_image(main, names.read(main, config.image.name), config.image);
+
+  // The others are as one frame of the main image.
+  ImageInput still = config.image;
+  if (std::exchange(still.frames, 1) > 1) {
+    still.layout =
+        still.layout == Layout::kHwc || still.layout == Layout::kThwc ? Layout::kHwc : Layout::kChw;
+  }
+  for (config::Table view : few_tables(model, "views")) {
+    view.require("camera", R"("wrist")");
+    config.views.push_back(read_image(view, names.read_required(view), still));
+    config.views.back().camera = view.text("camera");
+  }
+  config::Table goal = model.table("goal");
+  config.goal = {read_image(goal, names.read(goal, ""), still), names.read(goal, "", "mask_name")};
+  if (goal.has("mask_name")) goal.require("name", R"("goal_img")");
+}
+
+Tensor read_constant(config::Table table, InputNames& names) {
+  table.require("values", "[0]");
+  const Type type = table.choice("type", Type::kFloat32,
+                                 {{"float32", Type::kFloat32},
+                                  {"int32", Type::kInt32},
+                                  {"int64", Type::kInt64},
+                                  {"bool", Type::kBool}});
+  const std::vector<double> values =
+      table.numbers("values", type == Type::kBool ? config::Range{0, 1} : config::Range{-2e9, 2e9});
+  if (type != Type::kFloat32 && !std::ranges::all_of(values, is_whole)) {
+    table.refuse("values", "write whole numbers");
+  }
+  return number_tensor(names.read_required(table), type, values);
+}
+
+void read_inputs(config::Table model, Config& config) {
+  InputNames names(config.url.protocol);
+  read_images(model, names, config);
+  config::Table state = model.table("state");
+  config.state = {names.read(state, config.state.name), read_columns(state, config.state.columns)};
+  for (config::Table more : few_tables(model, "states")) {
+    more.require("columns", "[5, 6]");
+    config.states.push_back({names.read_required(more), read_columns(more, {})});
+  }
+  for (config::Table constant : few_tables(model, "constants")) {
+    config.constants.push_back(read_constant(constant, names));
+  }
+  config::Table instruction = model.table("instruction");
+  config.instruction.name = names.read(instruction, config.instruction.name);
+  config.instruction.warm_up = instruction.text("warm_up", config.instruction.warm_up);
+  config.budget.name = names.read(model.table("budget"), "");
+  config::Table echo = model.table("echo");
+  config.echo = {names.read(echo, config.echo.name), echo.has("name")};
+}
+
 Output read_output(config::Table table) {
   Output output;
-  output.name = table.text("name", output.name);
+  output.name = read_name(table, "name", output.name);
+  output.done = read_name(table, "done", "");
+  output.named = table.texts("named");
+  std::erase(output.named, "done");
+  const auto is_too_long = [](const std::string& name) {
+    return name.size() > wire::kMaxNameBytes;
+  };
+  if (output.named.size() >= wire::kMaxNamedValues ||
+      std::ranges::any_of(output.named, is_too_long)) {
+    table.refuse("named", fmt::format("write at most {} names, of at most {} bytes",
+                                      wire::kMaxNamedValues - 1, wire::kMaxNameBytes));
+  }
   output.kind = table.choice(
       "kind", output.kind,
       {{"velocities", wire::ModelOutput::VELOCITIES}, {"waypoints", wire::ModelOutput::WAYPOINTS}});
@@ -100,13 +221,10 @@ std::string read_api_key(config::Table model) {
 }  // namespace
 
 Config read_config(config::Table model) {
-  Config config;
   model.require("url", R"("ws://127.0.0.1:8000")");
-  if (const Result<Url> url = parse_url(model.text("url"))) {
-    config.url = *url;
-  } else if (model.has("url")) {
-    model.refuse("url", url.error().message);
-  }
+  const Result<Url> url = parse_url(model.text("url"));
+  if (!url && model.has("url")) model.refuse("url", url.error().message);
+  Config config{.url = url.value_or(Url{})};
   config.api_key = read_api_key(model);
   config.ca_file = model.path("ca_file");
   if (!config.ca_file.empty() && !config.url.tls) {
@@ -119,15 +237,8 @@ Config read_config(config::Table model) {
   config.timeout = model.duration("timeout_s", config.timeout, {0.1, 600});
   config.warm_up_timeout = model.duration("warm_up_timeout_s", config.warm_up_timeout, {0.1, 3600});
   config.batch = model.boolean("batch", config.batch);
-
-  config.image = read_image(model.table("image"));
-  config::Table state = model.table("state");
-  config.state.name = state.text("name", config.state.name);
-  config.state.columns = read_columns(state, config.state.columns);
-  config::Table instruction = model.table("instruction");
-  config.instruction.name = instruction.text("name", config.instruction.name);
-  config.instruction.warm_up = instruction.text("warm_up", config.instruction.warm_up);
-  config.budget.name = model.table("budget").text("name");
+  config.max_batch = model.integer("max_batch", 1, {1, server::kMaxBatch});
+  read_inputs(model, config);
   config.output = read_output(model.table("output"));
   return config;
 }

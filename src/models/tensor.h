@@ -12,7 +12,21 @@
 
 namespace leash::models {
 
-enum class Type : std::uint8_t { kUint8, kFloat16, kFloat32, kFloat64, kBlob, kText };
+enum class Type : std::uint8_t {
+  kBool,
+  kUint8,
+  kInt32,
+  kInt64,
+  kFloat16,
+  kFloat32,
+  kFloat64,
+  kBlob,
+  kText,
+};
+
+// Parts the keys in the name of a tensor that lies in nested maps. Real names hold dots and
+// slashes.
+inline constexpr char kNesting = '\x1f';
 
 using Shape = std::vector<std::size_t>;
 
@@ -41,12 +55,23 @@ const TypeInfo& info(Type type);
 Result<Type> type_named(std::string_view TypeInfo::*protocol, std::string_view name);
 
 Tensor float_tensor(std::string name, Shape shape, std::span<const float> values);
+// A vector of `values`, as a type that holds numbers other than kFloat16.
+Tensor number_tensor(std::string name, Type type, std::span<const double> values);
+// Fails unless the tensor holds exactly as many numbers as its shape says.
+Result<std::vector<double>> numbers_of(const Tensor& tensor);
 // Fails unless the tensor holds floating-point numbers, and exactly as many as its shape says.
 Result<std::vector<float>> floats_of(const Tensor& tensor);
+
+// Gives each tensor a first dimension, along which the rows lie. They must have the same shapes.
+Tensors stack(std::span<const Tensors* const> rows);
+// Fails unless the first dimension is `rows`, and the data fills the shape.
+Result<Tensor> row_of(const Tensor& tensor, std::size_t row, std::size_t rows);
 
 // On failure the error lists the names that there are.
 Result<const Tensor*> find_tensor(const Tensors& tensors, std::string_view name);
 
+// Such as `"prompt"` or `"images"."cam_high"`.
+std::string quote_name(std::string_view name);
 // Such as `"actions" FP32 [20, 2]`.
 std::string describe(const Tensor& tensor);
 

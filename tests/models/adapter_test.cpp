@@ -1,13 +1,11 @@
 // Each adapter against a model that misbehaves, over real sockets.
 #include <atomic>
 #include <condition_variable>
-#include <deque>
 #include <mutex>
 
 #include "lab/serving/connection.h"
 #include "lab/serving/fake_service.h"
-#include "lab/serving/service.h"
-#include "models/helpers.h"
+#include "models/adapter.h"
 
 namespace leash::models {
 namespace {
@@ -15,105 +13,6 @@ namespace {
 using testing::AllOf;
 using testing::HasSubstr;
 using testing::StartsWith;
-
-// Answers with the state's first value. Like a real model, it runs one call at a time, and goes on
-// with it when the client has gone.
-class EchoModel {
- public:
-  void hold(bool held) {
-    const std::scoped_lock lock(mutex_);
-    held_ = held;
-    changed_.notify_all();
-  }
-
-  void await_call() {
-    std::unique_lock lock(mutex_);
-    changed_.wait(lock, [&] { return running_; });
-  }
-
-  lab::Service service(std::string version) {
-    return {std::move(version), [this](const Tensors& inputs, const std::stop_token& stop) {
-              return infer(floats_of(**find_tensor(inputs, "observation/state"))->front(), stop);
-            }};
-  }
-
- private:
-  Result<Tensors> infer(float mark, const std::stop_token& stop) {
-    const std::scoped_lock one_at_a_time(gpu_);
-    std::unique_lock lock(mutex_);
-    running_ = true;
-    changed_.notify_all();
-    changed_.wait(lock, stop, [&] { return !held_; });
-    running_ = false;
-    if (mark < 0) return fail("out of memory");
-    return Tensors{actions({1, 2}, {mark, 0})};
-  }
-
-  std::mutex gpu_;
-  std::mutex mutex_;
-  std::condition_variable_any changed_;
-  bool held_ = false;
-  bool running_ = false;
-};
-
-class Adapter : public testing::TestWithParam<Protocol>, private server::ModelListener {
- protected:
-  void serve(lab::Session session) {
-    listener_.reset();
-    listener_ = lab::Listener::open(port_, std::move(session)).value();
-    port_ = listener_->port();
-    config_.url = parse_url(lab::served_url(GetParam(), port_)).value();
-  }
-  void serve_version(std::string version) {
-    serve(lab::session_for(GetParam(), echo_.service(std::move(version))));
-  }
-
-  void open(int slots = 1) {
-    model_ = connect(config_, slots, loop_);
-    model_->open({}, *this);
-  }
-
-  void start(int frame) { start(frame, observation_marked(static_cast<float>(frame))); }
-  void start(int call, const wire::Observation& observation, Duration budget = {}) {
-    const server::ModelRow row{.observation = observation};
-    model_->start({}, {.id = server::CallId(call), .rows = {&row, 1}, .budget = budget});
-  }
-
-  // The next thing that the server would hear.
-  std::string next(Duration patience = 60s) {
-    io::Timer timer(loop_, [&] { hear("nothing"); });
-    timer.set(loop_.clock().now() + patience);
-    while (events_.empty()) loop_.run();
-    std::string event = std::move(events_.front());
-    events_.pop_front();
-    return event;
-  }
-
-  EchoModel echo_;
-  Config config_;
-  std::unique_ptr<lab::Listener> listener_;
-  std::uint16_t port_ = 0;
-  io::Loop loop_;
-  std::unique_ptr<server::Model> model_;
-
- private:
-  void hear(std::string event) {
-    events_.push_back(std::move(event));
-    loop_.stop();
-  }
-  void on_model_ready(Instant, const std::string& version) override { hear("ready " + version); }
-  void on_model_lost(Instant) override { hear("lost"); }
-  void on_model_done(Instant, server::CallId call, server::ModelOutputs outputs) override {
-    const Result<wire::ModelOutput>& output = outputs.front();
-    const auto frame = static_cast<int>(call);
-    if (!output) return hear(fmt::format("{} failed: {}", frame, output.error().message));
-    hear(fmt::format("{} got {} from {} {}", frame, output->values(0),
-                     output->version().reported() ? "reported" : "configured",
-                     output->version().name()));
-  }
-
-  std::deque<std::string> events_;
-};
 
 TEST_P(Adapter, JoinsOnlyOnceWarmThoughTheFirstCallOutlastsTheTimeout) {
   config_.timeout = 1s;
@@ -227,6 +126,23 @@ TEST_P(Adapter, TheConfiguredVersionStandsInOnlyForAMissingOne) {
   EXPECT_EQ(next(), "ready b");
 }
 
+TEST_P(Adapter, ModelsThatOnlyCountTheirVersionsAreToldApartByTheirConfigs) {
+  for (const auto& [configured, reported, logged] : {std::tuple{"nav_old", "1", "nav_old/1"},
+                                                     {"nav_new", "1", "nav_new/1"},
+                                                     {"nav_new", "v2.1", "nav_new/v2.1"},
+                                                     {"", "1", "1"},
+                                                     {"2", "2", "2"},
+                                                     {"nav", "20260601", "20260601"}}) {
+    config_.version = configured;
+    serve_version(reported);
+    open();
+    ASSERT_EQ(next(), fmt::format("ready {}", logged));
+    start(1);
+    EXPECT_THAT(next(), testing::EndsWith(fmt::format(" {}", logged)));
+    model_.reset();
+  }
+}
+
 TEST_P(Adapter, AModelWithNoVersionAtAllNeverJoins) {
   serve_version("");
   open();
@@ -239,14 +155,7 @@ TEST_P(Adapter, ServesAgainAfterTheModelFailsACall) {
   open();
   ASSERT_EQ(next(), "ready a");
   start(-1);
-  const bool closes = GetParam() == Protocol::kOpenpi;
-  if (closes) {
-    EXPECT_EQ(next(), "lost");
-  }
   EXPECT_THAT(next(), AllOf(StartsWith("-1 failed"), HasSubstr("out of memory")));
-  if (closes) {
-    EXPECT_EQ(next(), "ready a");
-  }
   start(2);
   EXPECT_EQ(next(), "2 got 2 from reported a");
 }

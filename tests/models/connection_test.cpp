@@ -76,6 +76,14 @@ class SecureModel : public testing::Test {
     }
   }
 
+  static std::string id_in(const Request& request) {
+    const std::string_view key = R"("id":")";
+    const std::size_t start = request.body().find(key);
+    if (start == std::string::npos) return "";
+    const std::string rest = request.body().substr(start + key.size());
+    return rest.substr(0, rest.find('"'));
+  }
+
   void talk(lab::Connection& client) try {
     Stream stream(client.socket, tls_);
     stream.handshake(asio::ssl::stream_base::server);
@@ -90,7 +98,7 @@ class SecureModel : public testing::Test {
           known ? http::status::ok : http::status::unauthorized, 11,
           fmt::format(R"({{"id": "{}", "outputs": [{{"name": "actions", "datatype": "FP32",
                            "shape": [1, 2], "data": [0.5, 0]}}]}})",
-                      request.target().starts_with("/v2/models/muddled") ? 99 : 1));
+                      request.target().starts_with("/v2/models/muddled") ? "99" : id_in(request)));
       response.prepare_payload();
       http::write(stream, response);
     }
@@ -121,7 +129,7 @@ TEST_F(SecureModel, IsNotTrustedWithoutItsAuthorityOrUnderAnotherName) {
 
 TEST_F(SecureModel, AReplyWithAnotherRequestsIdIsRefused) {
   EXPECT_THAT(error_of(check(config_for("https://127.0.0.1", "muddled"))),
-              HasSubstr(R"(the reply to request "1" has the id "99")"));
+              HasSubstr(R"(the reply has the id "99")"));
 }
 
 TEST(Connection, DoesNotWaitOutADelayedAcknowledgementBetweenHeaderAndBody) {

@@ -35,12 +35,26 @@ TEST(OpenpiFormat, ReadsWhatItsOwnServerWrites) {
 
 TEST(OpenpiFormat, ReadsAVersionThatIsANumberOrANumpyScalar) {
   const auto version = [](const std::string& value) {
-    return openpi::unpack("\x81\xa1v" + value).value().at(0).strings.at(0);
+    return fmt::to_string(numbers_of(openpi::unpack("\x81\xa1v" + value).value().at(0))->at(0));
   };
   EXPECT_EQ(version("\xcb\x3f\xf8\0\0\0\0\0\0"s), "1.5");
   EXPECT_EQ(version("\x82\xc4\x0d__npgeneric__\xc3\xc4\x04"
                     "data\x07"),
             "7");
+}
+
+TEST(OpenpiFormat, NestsMapsAndListsAsPythonDoes) {
+  const auto text = [](std::string name, Shape shape, std::vector<std::string> strings) {
+    std::ranges::replace(name, '>', kNesting);
+    return Tensor{name, Type::kText, std::move(shape), {}, std::move(strings)};
+  };
+  const Tensors tensors{text("a>b", {1}, {"x"}), text("a>c", {2, 1}, {"y", "z"})};
+  // {"a": {"b": "x", "c": ["y", "z"]}}
+  EXPECT_EQ(openpi::pack(tensors), boost::algorithm::unhex("81a16182a162a178a16392a179a17a"s));
+  EXPECT_EQ(openpi::unpack(openpi::pack(tensors)), tensors);
+  // [[1, 2.5]]
+  EXPECT_THAT(floats_of(openpi::unpack("\x91\x92\x01\xca\x40\x20\0\0"s, "a").value().at(0)).value(),
+              ElementsAre(1, 2.5));
 }
 
 TEST(Excerpt, KeepsBothEndsOfALongComplaint) {
@@ -115,6 +129,42 @@ TEST(Output, TakesTheChosenColumnsWithTheirUnits) {
   EXPECT_EQ(output.kind(), wire::ModelOutput::WAYPOINTS);
   EXPECT_EQ(output.step_us(), 250'000U);
   EXPECT_FLOAT_EQ(output.linear_scale(), 0.1F);
+}
+
+std::string named_in(const std::string& keys, const Tensors& more, std::size_t rows = 1) {
+  Tensors outputs{actions({rows, 1, 2}, std::vector<float>(2 * rows))};
+  outputs.insert(outputs.end(), more.begin(), more.end());
+  const auto output =
+      read_output(parse_config("url = 'ws://m'\n" + keys).value(), {outputs, "v"}, rows - 1, rows);
+  if (!output) return output.error().message;
+  std::string text;
+  for (const auto& named : output->named())
+    text += fmt::format("{}={} ", named.name(), named.value());
+  return text;
+}
+
+TEST(Output, CarriesDoneAndTheNamedValuesOfItsOwnRow) {
+  const Tensor done = number_tensor("done", Type::kBool, std::array{0.0, 1.0});
+  const Tensor shelf = number_tensor("shelf", Type::kInt64, std::array{5.0, -7.0});
+  EXPECT_EQ(named_in("", {done, shelf}, 2), "done=1 ");
+  EXPECT_EQ(named_in("output.named = ['shelf']", {done, shelf}, 2), "done=1 shelf=-7 ");
+  EXPECT_EQ(named_in("output.done = 'shelf'", {done, shelf}, 2), "done=-7 ");
+  EXPECT_EQ(named_in("", {done}), "") << "one for each step is not Leash's to read";
+  EXPECT_THAT(named_in("output.done = 'done'", {done}), HasSubstr("one number for each frame"));
+  EXPECT_THAT(named_in("output.named = ['gone']", {}), HasSubstr("mend model.output.named"));
+}
+
+TEST(Output, TakesDoneAsPythonOrJsonWritesIt) {
+  for (const std::string& value : {"\xc3"s, "\x01"s, "\x91\xc3"s}) {
+    EXPECT_EQ(named_in("", openpi::unpack("\x81\xa4"
+                                          "done" +
+                                          value)
+                               .value()),
+              "done=1 ");
+  }
+  const std::string body =
+      R"({"outputs": [{"name": "done", "datatype": "BOOL", "shape": [1], "data": [true]}]})";
+  EXPECT_EQ(named_in("", kserve::unpack(Direction::kReply, body, "").value().tensors), "done=1 ");
 }
 
 TEST(Output, ExplainsAWrongNameShapeOrType) {

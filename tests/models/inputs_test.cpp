@@ -14,10 +14,17 @@ using testing::Pointwise;
 const std::string kRed = "\xff\0\0"s;
 const std::string kBlue = "\0\0\xff"s;
 
+Result<Tensors> request_for(const std::string& keys, const wire::Observation& observation) {
+  const Config config = parse_config("url = 'ws://m'\n" + keys).value();
+  return make_inputs(config, observation, 412'500us).map([&](const Tensors& row) {
+    return join_rows(config, std::array{&row});
+  });
+}
+
 Result<Tensors> inputs_for(const std::string& keys, const std::vector<std::string>& images) {
   wire::Observation observation = observation_marked(0);
   observation.mutable_images()->Assign(images.begin(), images.end());
-  return make_inputs(parse_config("url = 'ws://m'\n" + keys).value(), observation, 412'500us);
+  return request_for(keys, observation);
 }
 
 // One digit for each byte: 1 if it is bright.
@@ -95,6 +102,47 @@ TEST(Inputs, AreNormalisedChosenAndBatched) {
   EXPECT_EQ(inputs[1], float_tensor("observation/state", {1, 2}, std::vector<float>{4, 3}));
 }
 
+TEST(Inputs, EachCameraAndEachPartOfTheStateGoesToItsOwnPlace) {
+  const std::string keys = R"(
+    image = { name = ["images", "high"], width = 1, height = 1, frames = 2, layout = "TCHW" }
+    views = [{ camera = "left", name = ["images", "wrist"] },
+             { camera = "right", name = "right", width = 2, layout = "HWC", fit = "stretch" }]
+    state = { name = "joints", columns = [1, 2] }
+    states = [{ name = "gripper", columns = [4] }]
+    constants = [{ name = "modality", type = "int64", values = [6] }])";
+  wire::Observation observation = observation_marked(0);
+  observation.set_images(0, plain_jpeg(8, 8, "\0\xff\0"s));
+  for (const auto& [camera, colour] : {std::pair{"right", kBlue}, {"left", kRed}}) {
+    EXPECT_THAT(error_of(request_for(keys, observation)), HasSubstr(R"(from the camera "left")"));
+    wire::View& view = *observation.add_views();
+    view.set_camera(camera);
+    view.set_image(plain_jpeg(8, 8, colour));
+  }
+  const Tensors inputs = request_for(keys, observation).value();
+  ASSERT_EQ(inputs.size(), 7U);
+  EXPECT_EQ(describe(inputs[0]) + bright(inputs[0].numbers),
+            R"("images"."high" UINT8 [2, 3, 1, 1]010010)");
+  EXPECT_EQ(describe(inputs[1]) + bright(inputs[1].numbers),
+            R"("images"."wrist" UINT8 [3, 1, 1]100)");
+  EXPECT_EQ(describe(inputs[2]) + bright(inputs[2].numbers), R"("right" UINT8 [1, 2, 3]001001)");
+  EXPECT_EQ(inputs[3], float_tensor("joints", {2}, std::array{1.0F, 2.0F}));
+  EXPECT_EQ(inputs[4], float_tensor("gripper", {1}, std::array{4.0F}));
+  EXPECT_EQ(inputs[6], (Tensor{"modality", Type::kInt64, {1}, "\6\0\0\0\0\0\0\0"s}));
+}
+
+TEST(Inputs, ATaskWithNoGoalImageIsRefusedUnlessTheModelTakesAMask) {
+  const std::string keys = "image = { width = 1, height = 1 }\ngoal.name = 'goal'\n";
+  const auto goal_and_mask = [&](const wire::Observation& observation) {
+    const Tensors inputs = request_for(keys + "goal.mask_name = 'mask'", observation).value();
+    return fmt::format("{} {}", bright(inputs[1].numbers), numbers_of(inputs[2])->at(0));
+  };
+  wire::Observation observation = observation_marked(0);
+  EXPECT_THAT(error_of(request_for(keys, observation)), HasSubstr("the task has none"));
+  EXPECT_EQ(goal_and_mask(observation), "000 1");
+  observation.set_goal(plain_jpeg(8, 8, kBlue));
+  EXPECT_EQ(goal_and_mask(observation), "001 0");
+}
+
 TEST(Inputs, RefuseADamagedImageAndAShortState) {
   const std::string jpeg = plain_jpeg(64, 64, kRed);
   for (const std::string& image : {""s, "text"s, jpeg.substr(0, jpeg.size() - 20)}) {
@@ -122,6 +170,11 @@ TEST(Config, NamesTheKeyThatIsWrong) {
            {"url = 'ws://m'\napi_key_file = 'absent'", "api_key_file"},
            {"url = 'ws://m'\nimage.mean = [0, 0, 0]", "image.mean"},
            {"url = 'ws://m'\noutput.columns = [1, 1]", "output.columns"},
+           {"url = 'ws://user@m'", "api_key_file"},
+           {"url = 'ws://m'\nmax_batch = 0", "max_batch"},
+           {"url = 'ws://m'\nviews = [{ name = 'wrist' }]", "camera"},
+           {"url = 'ws://m'\nimage.name = ['prompt', 'a']", "a name of its own"},
+           {"url = 'http://m/v2/models/m'\nimage.name = ['a', 'b']", "no nested inputs"},
            {"url = 'ws://m'\noutput.stepms = 100", "output.stepms"}}) {
     EXPECT_THAT(error_of(parse_config(text)), HasSubstr(key));
   }

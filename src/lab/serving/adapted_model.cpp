@@ -46,7 +46,9 @@ Result<std::unique_ptr<server::Model>> open_adapted_model(const Scenario& scenar
   }
   const Result<models::Url> parsed = models::parse_url(url);
   if (!parsed) return fail("model_url of {}: {}", group.name, parsed.error().message);
-  models::Config config{.url = *parsed, .version = group.model_version};
+  models::Config config{.url = *parsed,
+                        .version = group.model_version,
+                        .max_batch = static_cast<std::size_t>(group.batch)};
   if (fake != nullptr && group.cancel_step > 0s) config.budget.name = kBudgetName;
   return std::make_unique<AdaptedModel>(std::move(fake),
                                         models::connect(config, group.slots, loop));

@@ -1,9 +1,13 @@
 #include "lab/serving/fake_service.h"
 
+#include <cmath>
 #include <condition_variable>
+#include <map>
 #include <mutex>
 
 #include "base/time.h"
+#include "io/clock.h"
+#include "lab/world/accelerator.h"
 #include "lab/world/fake_policy.h"
 #include "lab/world/motion.h"
 #include "models/config.h"
@@ -13,24 +17,59 @@ namespace {
 
 using models::Tensors;
 
-Result<wire::Observation> observation_in(const Tensors& inputs) {
-  const auto state =
-      models::find_tensor(inputs, models::StateInput().name).and_then([](const auto* tensor) {
-        return models::floats_of(*tensor);
-      });
+struct Request {
+  std::vector<wire::Observation> rows;
+  bool is_batch = false;  // Its tensors have a first dimension for the rows.
+};
+
+Result<Request> read_request(const Tensors& inputs, int most_rows) {
+  const auto state = models::find_tensor(inputs, models::StateInput().name);
   if (!state) return tl::unexpected(state.error());
+  const Result<std::vector<float>> values = models::floats_of(**state);
+  if (!values) return tl::unexpected(values.error());
   const auto instruction = models::find_tensor(inputs, models::InstructionInput().name);
   if (!instruction) return tl::unexpected(instruction.error());
-  if ((*instruction)->strings.size() != 1) {
-    return fail("{} must be one string", models::describe(**instruction));
+
+  Request request{.is_batch = (*state)->shape.size() > 1};
+  const std::size_t rows = request.is_batch ? (*state)->shape.front() : 1;
+  if (rows < 1 || std::cmp_greater(rows, most_rows)) {
+    return fail("a call must have from 1 to {} rows", most_rows);
   }
-  wire::Observation observation;
-  observation.mutable_state()->Add(state->begin(), state->end());
-  // The call that warms a model names no goal.
-  const std::string& text = (*instruction)->strings.front();
-  const bool warms_up = text == models::InstructionInput().warm_up;
-  observation.set_instruction(warms_up ? instruction_for(0, {1, 0}) : text);
-  return observation;
+  if ((*instruction)->strings.size() != rows) {
+    return fail("{} must be one string for each row", models::describe(**instruction));
+  }
+  const std::size_t width = values->size() / rows;
+  for (const std::string& text : (*instruction)->strings) {
+    const auto own = std::span(*values).subspan(request.rows.size() * width, width);
+    wire::Observation& observation = request.rows.emplace_back();
+    observation.mutable_state()->Add(own.begin(), own.end());
+    // The calls that warm and test a model name no goal.
+    const bool warms_up = text.starts_with(models::InstructionInput().warm_up);
+    observation.set_instruction(warms_up ? instruction_for(0, {1, 0}) : text);
+  }
+  return request;
+}
+
+// One tensor holds plans of one length, so in a batch a row of another is spoilt by NaNs instead.
+Tensors write_reply(std::span<const wire::ModelOutput> outputs, bool is_batch) {
+  const int length = outputs.size() == 1 ? outputs.front().values_size() : 2 * FakePolicy::kSteps;
+  std::vector<float> values;
+  for (const wire::ModelOutput& output : outputs) {
+    if (output.values_size() == length) {
+      values.insert(values.end(), output.values().begin(), output.values().end());
+    } else {
+      values.insert(values.end(), length, NAN);
+    }
+  }
+  models::Shape shape{static_cast<std::size_t>(length / 2), 2};
+  if (is_batch) shape.insert(shape.begin(), outputs.size());
+  return {models::float_tensor(models::Output().name, shape, values)};
+}
+
+Tensors no_steps(const Request& request) {
+  return {models::float_tensor(
+      models::Output().name,
+      request.is_batch ? models::Shape{request.rows.size(), 0, 2} : models::Shape{0, 2}, {})};
 }
 
 std::optional<Duration> budget_in(const Tensors& inputs) {
@@ -38,50 +77,96 @@ std::optional<Duration> budget_in(const Tensors& inputs) {
   const auto ms = models::find_tensor(inputs, kBudgetName).and_then([](const auto* tensor) {
     return models::floats_of(*tensor);
   });
-  if (!ms || ms->size() != 1 || !(ms->front() >= 0 && ms->front() <= kLongestMs))
-    return std::nullopt;
+  if (!ms || ms->empty() || !(ms->front() >= 0 && ms->front() <= kLongestMs)) return std::nullopt;
   return from_seconds(ms->front() / 1e3);
 }
 
-class SharedPolicy {
+// Each call waits on its own thread, and whichever wakes moves the Accelerator on for all.
+class SharedModel {
  public:
-  SharedPolicy(const Scenario& scenario, NodeIndex server, std::uint64_t seed)
-      : policy_(scenario.server_group(server), scenario.limits, stable_hash("model", seed)),
-        cancel_step_(scenario.server_group(server).cancel_step) {}
+  SharedModel(const Scenario& scenario, NodeIndex server, std::uint64_t seed,
+              std::function<double()> slow_factor)
+      : group_(scenario.server_group(server)),
+        policy_(group_, scenario.limits, stable_hash("model", seed)),
+        accelerator_(
+            group_, [this] { return policy_.draw_latency(); },
+            [slow_factor = std::move(slow_factor)](Instant) { return slow_factor(); }) {}
 
-  Result<Tensors> infer(const Tensors& inputs, double slow_factor, const std::stop_token& stop) {
+  Result<Tensors> infer(const Tensors& inputs, std::optional<Duration> timeout,
+                        const std::stop_token& stop) {
+    const Result<Request> request =
+        read_request(inputs, std::max(group_.batch, group_.dynamic_batch));
+    if (!request) return tl::unexpected(request.error());
     std::unique_lock lock(mutex_);
-    const auto slowed = [&](Duration time) { return from_seconds(to_seconds(time) * slow_factor); };
-    const Duration latency = slowed(policy_.draw_latency());
+    std::vector<wire::ModelOutput> outputs;
+    for (const wire::Observation& row : request->rows) {
+      Result<wire::ModelOutput> output = policy_.answer(row);
+      if (!output) return tl::unexpected(output.error());
+      outputs.push_back(std::move(*output));
+    }
     const std::optional<Duration> budget = budget_in(inputs);
-    const Duration step = slowed(cancel_step_);
-    const Duration worked =
-        budget && step > 0s ? std::min(latency, next_stop(*budget, step)) : latency;
-    const Result<wire::ModelOutput> output = observation_in(inputs).and_then(
-        [&](const wire::Observation& observation) { return policy_.answer(observation); });
-    if (!output) return tl::unexpected(output.error());
-    std::condition_variable_any().wait_for(lock, stop, worked, [] { return false; });
-    const std::span<const float> values(output->values().data(),
-                                        worked < latency ? 0 : output->values_size());
-    return Tensors{models::float_tensor(models::Output().name, {values.size() / 2, 2}, values)};
+    const bool finished = work(lock, outputs.size(), budget ? budget : timeout, stop);
+    if (!finished && !budget) return Tensors();
+    Tensors reply = finished ? write_reply(outputs, request->is_batch) : no_steps(*request);
+    if (const auto id = models::find_tensor(inputs, models::Config().echo.name)) {
+      reply.push_back(**id);
+    }
+    return reply;
   }
 
  private:
+  // False if the call was given up.
+  bool work(std::unique_lock<std::mutex>& lock, std::size_t rows, std::optional<Duration> budget,
+            const std::stop_token& stop) {
+    const io::Clock& clock = io::system_clock();
+    const std::uint64_t call = ++calls_;
+    Instant give_up_at = budget ? clock.now() + *budget : kNever;
+    accelerator_.submit(clock.now(), call, static_cast<int>(rows));
+    bool has_changed = true;
+    while (!stop.stop_requested()) {
+      const Instant now = clock.now();
+      if (now >= give_up_at) {
+        give_up_at = kNever;
+        accelerator_.cancel(now, call);
+        has_changed = true;
+      }
+      while (const auto ended = accelerator_.advance(now)) {
+        finished_[ended->call] = !ended->cancelled;
+        has_changed = true;
+      }
+      if (std::exchange(has_changed, false)) {
+        ++changes_;
+        changed_.notify_all();
+      }
+      if (auto own = finished_.extract(call)) return own.mapped();
+      changed_.wait_for(lock, stop, std::min(give_up_at, accelerator_.next_timer()) - now,
+                        [&, seen = changes_] { return changes_ != seen; });
+    }
+    return true;
+  }
+
+  const ServerGroup& group_;
   std::mutex mutex_;
+  std::condition_variable_any changed_;
   FakePolicy policy_;
-  Duration cancel_step_;
+  Accelerator accelerator_;
+  std::uint64_t calls_ = 0;
+  std::uint64_t changes_ = 0;
+  std::map<std::uint64_t, bool> finished_;
 };
 
 }  // namespace
 
 Service fake_service(const Scenario& scenario, NodeIndex server, std::uint64_t seed,
                      std::function<double()> slow_factor) {
-  return {.version = scenario.server_group(server).model_version,
-          .infer = [policy = std::make_shared<SharedPolicy>(scenario, server, seed),
-                    slow_factor = std::move(slow_factor)](const Tensors& inputs,
-                                                          const std::stop_token& stop) {
-            return policy->infer(inputs, slow_factor(), stop);
-          }};
+  const ServerGroup& group = scenario.server_group(server);
+  const auto model = std::make_shared<SharedModel>(scenario, server, seed, std::move(slow_factor));
+  Service service{.version = group.model_version,
+                  .infer = [model](const Tensors& inputs, const std::stop_token& stop) {
+                    return model->infer(inputs, std::nullopt, stop);
+                  }};
+  if (group.dynamic_batch > 1) service.infer_within = std::bind_front(&SharedModel::infer, model);
+  return service;
 }
 
 }  // namespace leash::lab

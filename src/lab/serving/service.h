@@ -5,6 +5,7 @@
 #include <stop_token>
 #include <string>
 
+#include "guard/units.h"
 #include "lab/serving/listener.h"
 #include "models/tensor.h"
 #include "models/url.h"
@@ -15,6 +16,10 @@ struct Service {
   std::string version;  // Empty: it reports none.
   // Called on each connection's thread. Nothing but `stop` cuts it short.
   std::function<Result<models::Tensors>(const models::Tensors&, const std::stop_token& stop)> infer;
+  // If it is set, it takes the KServe requests that have a `timeout`. No outputs: that ran out.
+  std::function<Result<models::Tensors>(const models::Tensors&, Duration timeout,
+                                        const std::stop_token& stop)>
+      infer_within;
 };
 
 Session openpi_session(Service service);

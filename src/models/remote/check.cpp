@@ -1,13 +1,13 @@
+#include <fmt/ranges.h>
+
 #include <algorithm>
-#include <chrono>
 #include <cmath>
 
 #include "base/time.h"
 #include "guard/limits.h"
-#include "models/client.h"
 #include "models/inputs.h"
 #include "models/models.h"
-#include "models/output.h"
+#include "models/row_order.h"
 
 namespace leash::models {
 namespace {
@@ -29,7 +29,7 @@ std::string summarise(const wire::ModelOutput& output) {
                          ? fmt::format("{:.3g} m/s and {:.3g} rad/s", linear, second)
                          : fmt::format("{:.3g} m forward and {:.3g} m left", linear, second),
                      output.version().name(),
-                     output.version().reported() ? "reported by the model" : "from the config");
+                     output.version().reported() ? "reported by the model" : "named in the config");
 }
 
 // What relays drop whatever the robot's limits.
@@ -58,30 +58,63 @@ std::string note_if_brief(const wire::ModelOutput& output) {
       to_seconds(length) * 1000);
 }
 
-Result<std::string> call_once(const Config& config, Client& client, const Tensors& inputs) {
+std::string list_named(const wire::ModelOutput& output) {
+  std::string lines;
+  for (const wire::NamedValue& named : output.named()) {
+    lines += fmt::format("named    {:?} = {:g}\n", named.name(), named.value());
+  }
+  return lines;
+}
+
+std::string tell_echoes(const Config& config, const Caller& caller) {
+  std::vector<std::string> names;
+  if (config.url.protocol == Protocol::kKserve) names.emplace_back("the request's id");
+  for (const std::string& name : caller.echoes()) names.push_back(quote_name(name));
+  if (names.empty()) return "echo     none, so only its connection ties a reply to its request\n";
+  return fmt::format("echo     {}\n", fmt::join(names, ", "));
+}
+
+Result<std::string> check_batch(const Config& config, Caller& caller) {
+  if (config.max_batch == 1) return "";
+  return test_row_order(caller, config.max_batch)
+      .and_then([](const RowOrder& order) -> Result<std::string> {
+        if (order.verdict == RowOrder::kWrong || order.verdict == RowOrder::kDeclined) {
+          return fail("{}: mend the model, or lower model.max_batch", order.account);
+        }
+        return fmt::format("batch    {}\n", order.account);
+      });
+}
+
+Result<std::string> call(const Config& config, Client& client, const Tensors& inputs) {
   if (Result<> fits = client.compare_with_declared(inputs); !fits)
     return tl::unexpected(fits.error());
+  Caller caller(config, client);
   const Instant start = io::system_clock().now();
-  const Result<Reply> reply = client.infer(inputs, config.warm_up_timeout);
+  const Result<Caller::WarmUp> warm = caller.warm_up();
   const Duration took = io::system_clock().now() - start;
-  const Result<wire::ModelOutput> output =
-      reply.and_then([&](const Reply& whole) { return read_output(config, whole); });
-  if (!output) return tl::unexpected(output.error());
-  if (Result<> usable = could_drive(config.output.name, *output); !usable)
-    return tl::unexpected(usable.error());
-  return fmt::format("{}{}{}time     {:.0f} ms\n{}", list("input", inputs),
-                     list("output", *reply->outputs), summarise(*output), to_seconds(took) * 1000,
-                     note_if_brief(*output));
+  if (!warm) return tl::unexpected(warm.error());
+  return could_drive(config.output.name, warm->output)
+      .and_then([&] { return check_batch(config, caller); })
+      .map([&](const std::string& batch) {
+        return fmt::format("{}{}{}{}{}{}time     {:.0f} ms\n{}", list("input", inputs),
+                           list("output", warm->outputs), summarise(warm->output),
+                           list_named(warm->output), tell_echoes(config, caller), batch,
+                           to_seconds(took) * 1000, note_if_brief(warm->output));
+      });
 }
 
 }  // namespace
 
 Result<std::string> check(const Config& config) {
-  const Result<Tensors> inputs = warm_up_inputs(config);
-  if (!inputs) return tl::unexpected(inputs.error());
+  Result<Tensors> row = make_inputs(config, sample_observation(config), config.warm_up_timeout);
+  if (!row) return tl::unexpected(row.error());
+  if (config.echo.required && !config.echo.name.empty()) {
+    row->push_back({config.echo.name, Type::kText, {1}, {}, {""}});
+  }
+  const Tensors inputs = join_rows(config, std::array<const Tensors*, 1>{&*row});
   return open_client(config, {}).and_then([&](const auto& client) {
-    return call_once(config, *client, *inputs).map_error([&](const Error& error) {
-      return Error{fmt::format("{}\n{}", error.message, list("input", *inputs))};
+    return call(config, *client, inputs).map_error([&](const Error& error) {
+      return Error{fmt::format("{}\n{}", error.message, list("input", inputs))};
     });
   });
 }

@@ -18,11 +18,16 @@ tl::unexpected<Error> refusal(const Response& response) {
               excerpt(response.body()));
 }
 
-// These come from the model itself, once it has stopped. Any other status means that it is gone,
-// or comes from a proxy that gave up while the model works on.
-bool only_this_call_failed(http::status status) {
+// These come from the model itself, once it has stopped.
+bool is_failure_of_model(http::status status) {
   return status == http::status::bad_request || status == http::status::unprocessable_entity ||
          status == http::status::internal_server_error;
+}
+
+// Triton answers so when its queue is full, or a request's timeout has passed there. Any status but
+// these means that the model is gone, or comes from a proxy that gave up while it works on.
+bool is_busy(http::status status) {
+  return status == http::status::service_unavailable || status == http::status::too_many_requests;
 }
 
 class KserveClient final : public Client {
@@ -30,24 +35,31 @@ class KserveClient final : public Client {
   KserveClient(const Config& config, std::stop_token stop)
       : config_(config), stop_(std::move(stop)) {}
 
-  Result<Reply> infer(const Tensors& inputs, Duration timeout) override {
-    const std::string id = std::to_string(++requests_);
-    kserve::Body body = kserve::pack(kserve::Direction::kRequest, {.id = id, .tensors = inputs});
+  Result<Reply> infer(const Tensors& inputs, Duration timeout, Duration budget) override {
+    const std::string id = unique_id();
+    kserve::Body body =
+        kserve::pack(kserve::Direction::kRequest, {.id = id, .tensors = inputs, .timeout = budget});
     Request request(http::verb::post, config_.url.path + "/infer", 11, std::move(body.bytes));
     request.set(http::field::content_type, "application/octet-stream");
     request.set(kserve::kJsonBytesHeader, std::to_string(body.json_bytes));
 
     const Result<Response> response = exchange(request, timeout);
     if (!response) return tl::unexpected(response.error());
-    if (only_this_call_failed(response->result())) return Reply{refusal(*response)};
+    if (is_failure_of_model(response->result())) {
+      return Reply{.outputs = refusal(*response), .blames_inputs = true};
+    }
+    if (is_busy(response->result())) return probe().map([&] { return Reply{refusal(*response)}; });
     if (response->result() != http::status::ok) return refusal(*response);
     Result<kserve::Message> reply =
         kserve::unpack(kserve::Direction::kReply, response->body(),
                        std::string((*response)[kserve::kJsonBytesHeader]));
     if (!reply) return tl::unexpected(reply.error());
     if (reply->id != id) {
-      return fail("the reply to request {:?} has the id {}: the model must echo each request's id",
-                  id, excerpt(reply->id));
+      hang_up();
+      return Reply{
+          fail("the reply has the id {}, not its request's: the model must echo each id, and "
+               "nothing on the way may mix up replies",
+               excerpt(reply->id))};
     }
     return Reply{std::move(reply->tensors), std::move(reply->model_version)};
   }
@@ -55,6 +67,8 @@ class KserveClient final : public Client {
   Result<> probe() override {
     return get("/ready").map([](const std::string&) {});
   }
+
+  void hang_up() override { socket_.reset(); }
 
   Result<> compare_with_declared(const Tensors& inputs) override {
     return get("").and_then(
@@ -110,7 +124,6 @@ class KserveClient final : public Client {
   const Config& config_;
   std::stop_token stop_;
   std::optional<Socket> socket_;
-  std::uint64_t requests_ = 0;
 };
 
 }  // namespace

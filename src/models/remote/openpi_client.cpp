@@ -14,9 +14,20 @@ namespace {
 namespace beast = boost::beast;
 namespace websocket = beast::websocket;
 
-std::string version_in(const Tensors& message) {
-  const Result<const Tensor*> version = find_tensor(message, "model_version");
-  return version && !(*version)->strings.empty() ? (*version)->strings.front() : "";
+// Empty if there is none. Versions are often numbers.
+std::string text_in(const Tensors& message, std::string_view name) {
+  const auto tensor = std::ranges::find(message, name, &Tensor::name);
+  if (tensor == message.end()) return "";
+  if (!tensor->strings.empty()) return tensor->strings.front();
+  const std::vector<double> numbers = numbers_of(*tensor).value_or(std::vector<double>());
+  return numbers.size() == 1 ? fmt::format("{}", numbers.front()) : "";
+}
+
+// As vLLM-Omni and SGLang report a failure.
+std::string complaint_in(const Tensors& message) {
+  if (text_in(message, "type") == "error") return "error: " + text_in(message, "message");
+  const auto error = std::ranges::find(message, "error", &Tensor::name);
+  return error != message.end() && !error->strings.empty() ? error->strings.front() : "";
 }
 
 // A traceback names its cause last.
@@ -31,28 +42,26 @@ std::string last_lines(std::string_view traceback) {
   return lines;
 }
 
-class OpenpiClient final : public Client {
+// After any error it must be thrown away.
+class Websocket {
  public:
-  explicit OpenpiClient(const std::stop_token& stop) : socket_(stop) {}
+  struct Message {
+    std::string bytes;
+    bool is_text = false;
+  };
 
-  Result<> open(const Config& config) {
+  explicit Websocket(const std::stop_token& stop) : socket_(stop) {}
+
+  // Gives the model's metadata.
+  Result<Message> open(const Config& config) {
     socket_.expire_after(config.timeout);
-    return socket_.connect(config)
-        .and_then([&] { return upgrade(config); })
-        .and_then([&] {
-          listen();
-          return receive("waiting for the model's metadata");
-        })
-        .and_then([](const std::string& metadata) {
-          return openpi::unpack(metadata).map_error([](const Error& why) {
-            return Error{"cannot read the model's metadata: " + why.message};
-          });
-        })
-        .map([&](const Tensors& metadata) { version_ = version_in(metadata); });
+    return socket_.connect(config).and_then([&] { return upgrade(config); }).and_then([&] {
+      listen();
+      return receive("waiting for the model's metadata");
+    });
   }
 
-  Result<Reply> infer(const Tensors& inputs, Duration timeout) override {
-    const std::string request = openpi::pack(inputs);
+  Result<Message> exchange(const std::string& request, Duration timeout) {
     socket_.expire_after(timeout);
     return probe()
         .and_then([&] {
@@ -60,24 +69,20 @@ class OpenpiClient final : public Client {
             stream_.async_write(boost::asio::buffer(request), done);
           });
         })
-        .and_then([&] { return receive("waiting for the model's reply"); })
-        .map([&](const std::string& message) {
-          Reply reply{openpi::unpack(message)};
-          if (reply.outputs) reply.version = version_in(*reply.outputs);
-          if (reply.version.empty()) reply.version = version_;
-          return reply;
-        });
+        .and_then([&] { return receive("waiting for the model's reply"); });
   }
 
-  Result<> probe() override {
+  Result<> probe() {
     socket_.poll();
     if (!received_) return {};
     if (*received_) return fail("the connection ended: {}", received_->message());
     return fail("the model sent a message that answers no request");
   }
 
-  // openpi declares nothing.
-  Result<> compare_with_declared(const Tensors&) override { return {}; }
+  // As a model does that finds a connection idle. One that shuts down gives another code.
+  [[nodiscard]] bool was_closed_normally() const {
+    return stream_.reason().code == websocket::close_code::normal;
+  }
 
  private:
   Result<> upgrade(const Config& config) {
@@ -110,26 +115,95 @@ class OpenpiClient final : public Client {
     stream_.async_read(buffer_, Socket::into(received_));
   }
 
-  Result<std::string> receive(std::string_view doing) {
-    if (Result<> read = socket_.wait(received_, doing); !read) return tl::unexpected(read.error());
-    std::string message(static_cast<const char*>(buffer_.data().data()), buffer_.size());
-    if (stream_.got_text()) return fail("the model failed:{}", last_lines(message));
-    listen();
-    return message;
+  Result<Message> receive(std::string_view doing) {
+    return socket_.wait(received_, doing).map([&] {
+      Message message{{static_cast<const char*>(buffer_.data().data()), buffer_.size()},
+                      stream_.got_text()};
+      listen();
+      return message;
+    });
   }
 
   Socket socket_;
   websocket::stream<Stream&, false> stream_{socket_.stream()};
   beast::flat_buffer buffer_;
   Socket::Outcome received_;
-  std::string version_;
+};
+
+class OpenpiClient final : public Client {
+ public:
+  OpenpiClient(const Config& config, std::stop_token stop)
+      : config_(config), stop_(std::move(stop)) {}
+
+  Result<Reply> infer(const Tensors& inputs, Duration timeout, Duration /*budget*/) override {
+    const std::string request = openpi::pack(inputs);
+    const auto exchange = [&] {
+      return probe().and_then([&] { return websocket_->exchange(request, timeout); });
+    };
+    Result<Websocket::Message> answer = exchange();
+    // The request crossed the model's closing of an idle connection.
+    if (!answer && websocket_ && websocket_->was_closed_normally()) {
+      hang_up();
+      answer = exchange();
+    }
+    return answer.map([&](const Websocket::Message& message) { return read_reply(message); });
+  }
+
+  Result<> probe() override {
+    if (!websocket_) return connect();
+    Result<> well = websocket_->probe();
+    return websocket_->was_closed_normally() ? connect() : well;
+  }
+
+  void hang_up() override { websocket_.reset(); }
+
+  // openpi declares nothing.
+  Result<> compare_with_declared(const Tensors&) override { return {}; }
+
+ private:
+  Result<> connect() {
+    return websocket_.emplace(stop_).open(config_).and_then(
+        [&](const Websocket::Message& message) -> Result<> {
+          if (message.is_text) return fail("the model failed:{}", last_lines(message.bytes));
+          const Result<Tensors> metadata = openpi::unpack(message.bytes);
+          if (!metadata) {
+            return fail("cannot read the model's metadata: {}", metadata.error().message);
+          }
+          const std::string version = text_in(*metadata, "model_version");
+          if (version_.value_or(version) != version) return fail("the model has been replaced");
+          version_ = version;
+          return {};
+        });
+  }
+
+  Reply read_reply(const Websocket::Message& message) {
+    Reply reply{openpi::unpack(message.bytes, config_.output.name)};
+    std::string complaint = message.bytes;
+    if (!message.is_text) {
+      if (!reply.outputs) return reply;
+      complaint = complaint_in(*reply.outputs);
+    }
+    if (message.is_text || !complaint.empty()) {
+      // Most servers close the connection next.
+      hang_up();
+      return {.outputs = fail("the model failed:{}", last_lines(complaint)), .blames_inputs = true};
+    }
+    reply.version = text_in(*reply.outputs, "model_version");
+    if (reply.version.empty()) reply.version = *version_;
+    return reply;
+  }
+
+  const Config& config_;
+  std::stop_token stop_;
+  std::optional<Websocket> websocket_;
+  std::optional<std::string> version_;  // In the metadata.
 };
 
 }  // namespace
 
 Result<std::unique_ptr<Client>> open_openpi(const Config& config, const std::stop_token& stop) {
-  auto client = std::make_unique<OpenpiClient>(stop);
-  return client->open(config).map([&]() -> std::unique_ptr<Client> { return std::move(client); });
+  auto client = std::make_unique<OpenpiClient>(config, stop);
+  return client->probe().map([&]() -> std::unique_ptr<Client> { return std::move(client); });
 }
 
 }  // namespace leash::models

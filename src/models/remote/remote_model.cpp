@@ -3,6 +3,7 @@
 
 #include <algorithm>
 #include <deque>
+#include <set>
 
 #include "models/models.h"
 #include "models/remote/slot.h"
@@ -10,89 +11,154 @@
 namespace leash::models {
 namespace {
 
-// Brings the slots' events to the loop's thread, and makes one health of them: the model is ready
-// while every slot is, so a slot whose work may still be running is never lent.
+// Triton, told to stop, refuses new connections, serves on over the old ones, and waits for them to
+// close. So only a new connection shows it.
+void watch_for_refusal(const Config& config, const std::stop_token& stop,
+                       const std::function<void()>& on_refused) {
+  std::mutex mutex;
+  std::unique_lock lock(mutex);
+  std::condition_variable_any never;
+  while (!never.wait_for(lock, stop, 1s, [&] { return stop.stop_requested(); })) {
+    if (!open_client(config, stop)) on_refused();
+  }
+}
+
+// Brings the slots' events to the loop's thread. The model is in service while any slot is. Each
+// slot that is not keeps one call unfinished, so that the server does not lend it.
 class RemoteModel final : public server::Model {
  public:
   RemoteModel(Config config, int slots, io::Loop& loop)
-      : config_(std::move(config)), loop_(loop), slot_is_ready_(slots) {}
+      : config_(std::move(config)), loop_(loop), states_(slots, State::kAwaited) {}
 
   void open(Instant, server::ModelListener& listener) override {
     listener_ = &listener;
-    for (std::size_t slot = 0; slot < slot_is_ready_.size(); ++slot) {
+    for (std::size_t slot = 0; slot < states_.size(); ++slot) {
       const auto ready = [this, slot](const std::string& version) {
         post([=, this] { on_ready(slot, version); });
       };
       const auto lost = [this, slot](const Error& why) { post([=, this] { on_lost(slot, why); }); };
-      const auto done = [this](server::CallId call, const Result<wire::ModelOutput>& output) {
-        post([=, this] { on_done(call, output); });
+      const auto done = [this, slot](server::CallId call, const server::ModelOutputs& outputs) {
+        post([=, this] { on_done({call, outputs}, states_[slot] != State::kReady); });
       };
-      slots_.emplace_back(config_, Slot::Events{ready, lost, done});
+      slots_.emplace_back(config_, permit_, Slot::Events{ready, lost, done});
     }
+    if (config_.url.protocol != Protocol::kKserve) return;
+    watcher_ = std::jthread([this](const std::stop_token& stop) {
+      watch_for_refusal(config_, stop, [this] { std::ranges::for_each(slots_, &Slot::reconnect); });
+    });
   }
 
   void start(Instant, const server::ModelCall& call) override {
+    if (call.trial) trials_.insert(call.id);
     for (Slot& slot : slots_) {
       if (slot.try_start(call)) return;
     }
-    post([this, id = call.id] { on_done(id, fail("the connection has just been lost")); });
+    const Ended ended{call.id, {call.rows.size(), fail("no connection to the model is free")}};
+    post([=, this] { on_done(ended, true); });
   }
 
   // Neither protocol can cancel, and closing the connection would not stop the work.
   void cancel(Instant, server::CallId) override {}
 
  private:
+  // The model joins once no slot is awaited, since the server then counts how many it can use.
+  enum class State : std::uint8_t { kAwaited, kReady, kDown };
+
+  struct Ended {
+    server::CallId call;
+    server::ModelOutputs outputs;
+  };
+
   void post(std::function<void()> task) {
     loop_.post([alive = std::weak_ptr(alive_), task = std::move(task)] {
       if (!alive.expired()) task();
     });
   }
 
-  [[nodiscard]] bool ready() const { return std::ranges::count(slot_is_ready_, false) == 0; }
-
-  void announce(const std::string& version) {
-    version_ = version;
-    if (!ready()) return;
-    spdlog::info("the model is ready, at version {:?}", version);
-    last_complaint_.clear();
-    listener_->on_model_ready(loop_.clock().now(), version);
-  }
+  [[nodiscard]] std::size_t count(State state) const { return std::ranges::count(states_, state); }
 
   void on_ready(std::size_t slot, const std::string& version) {
-    slot_is_ready_[slot] = true;
-    announce(version);
+    if (count(State::kReady) == 0) std::ranges::fill(states_, State::kAwaited);
+    states_[slot] = State::kReady;
+    review(version);
   }
 
   void on_lost(std::size_t slot, const Error& why) {
-    const bool was_ready = ready();
-    slot_is_ready_[slot] = false;
-    complain("the model is out of service: " + why.message);
-    if (was_ready) listener_->on_model_lost(loop_.clock().now());
+    states_[slot] = State::kDown;
+    complain((count(State::kReady) == 0 ? "the model is out of service: "
+                                        : "a connection to the model is out of service: ") +
+             why.message);
+    review(version_);
   }
 
-  void on_done(server::CallId call, const Result<wire::ModelOutput>& output) {
-    if (!output) {
-      complain("a call failed: " + output.error().message);
-    } else if (output->version().name() != version_) {
-      announce(output->version().name());
+  void review(const std::string& version) {
+    const bool was_serving = std::exchange(
+        serving_, count(State::kReady) > 0 && (serving_ || count(State::kAwaited) == 0));
+    const bool is_news = version != version_ || !was_serving;
+    version_ = version;
+    if (serving_ && is_news) {
+      spdlog::info("the model is ready, at version {:?}", version_);
+      last_complaint_.clear();
+      listener_->on_model_ready(loop_.clock().now(), version_);
+    } else if (!serving_ && was_serving) {
+      permit_.forget();
+      listener_->on_model_lost(loop_.clock().now());
     }
-    const bool gave_up = output && output->values().empty() && !config_.budget.name.empty();
-    listener_->on_model_done(loop_.clock().now(), call,
-                             {gave_up ? fail("the model gave up") : output});
+    release_held();
+  }
+
+  void on_done(Ended ended, bool slot_is_down) {
+    const bool is_trial = trials_.erase(ended.call) > 0;
+    for (Result<wire::ModelOutput>& output : ended.outputs) {
+      if (!output) {
+        complain((is_trial ? "a trial call failed: " : "a call failed: ") + output.error().message);
+        continue;
+      }
+      if (output->version().name() != version_) review(output->version().name());
+      if (output->values().empty() && !config_.budget.name.empty()) {
+        output = fail("the model gave up");
+      }
+    }
+    if (is_trial || !slot_is_down) return finish(std::move(ended));
+    held_.push_back(std::move(ended));
+    release_held();
+  }
+
+  void release_held() {
+    while (held_.size() > (serving_ ? count(State::kDown) : 0)) {
+      Ended ended = std::move(held_.front());
+      held_.pop_front();
+      finish(std::move(ended));
+    }
+  }
+
+  void finish(Ended ended) {
+    listener_->on_model_done(loop_.clock().now(), ended.call, std::move(ended.outputs));
   }
 
   void complain(const std::string& complaint) {
-    if (std::exchange(last_complaint_, complaint) != complaint) spdlog::warn("{}", complaint);
+    const Instant now = loop_.clock().now();
+    if (complaint == last_complaint_ || (serving_ && now < quiet_until_)) return;
+    last_complaint_ = complaint;
+    quiet_until_ = now + 1s;
+    spdlog::warn("{}", complaint);
   }
 
   const Config config_;
   io::Loop& loop_;
   server::ModelListener* listener_ = nullptr;
-  std::vector<bool> slot_is_ready_;
+  std::vector<State> states_;
+  bool serving_ = false;
   std::string version_;
+  std::set<server::CallId> trials_;
+  std::deque<Ended> held_;
   std::string last_complaint_;
+  Instant quiet_until_;
   const std::shared_ptr<bool> alive_ = std::make_shared<bool>();
-  std::deque<Slot> slots_;  // Last, so that the threads end first.
+  BatchPermit permit_;
+  // Last, so that the threads end first.
+  std::deque<Slot> slots_;
+  std::jthread watcher_;
 };
 
 }  // namespace

@@ -1,0 +1,251 @@
+// The habits of real model servers, and of what stands in front of them.
+#include "lab/serving/connection.h"
+
+#include <atomic>
+#include <barrier>
+#include <boost/beast/core/buffers_to_string.hpp>
+#include <boost/beast/core/flat_buffer.hpp>
+#include <boost/beast/http.hpp>
+#include <boost/beast/websocket/stream.hpp>
+#include <thread>
+
+#include "models/adapter.h"
+#include "models/kserve_format.h"
+#include "models/openpi_format.h"
+
+namespace leash::models {
+namespace {
+
+using namespace std::string_literals;
+using testing::AllOf;
+using testing::HasSubstr;
+using testing::StartsWith;
+using testing::UnorderedElementsAre;
+namespace beast = boost::beast;
+namespace http = beast::http;
+
+Tensors plan_for(const Tensors& inputs) { return {actions({1, 2}, {states_in(inputs)[0], 0})}; }
+
+// The frames marked 1 and 2 each get the reply that was made for the other.
+template <typename Reply>
+class Crossing {
+ public:
+  Reply pass(const Tensors& inputs, Reply reply) {
+    const auto mark = static_cast<int>(states_in(inputs)[0]);
+    if (mark != 1 && mark != 2) return reply;
+    replies_.at(mark - 1) = std::move(reply);
+    both_.arrive_and_wait();
+    return replies_.at(2 - mark);
+  }
+
+ private:
+  std::array<Reply, 2> replies_;
+  std::barrier<> both_{2};
+};
+
+class Triton : public testing::Test, protected AdapterRig {
+ protected:
+  Triton() : AdapterRig(Protocol::kKserve) {
+    serve([this](lab::Connection& client) {
+      if (stopping_) return;
+      ++connections_;
+      talk(client);
+      --connections_;
+    });
+  }
+  ~Triton() override { listener_.reset(); }
+
+  std::atomic<bool> stopping_ = false;
+  std::atomic<bool> loaded_ = true;
+  std::atomic<int> connections_ = 0;
+  std::atomic<Duration> timeout_;
+  std::atomic<bool> saw_parameter_ = false;
+
+ private:
+  // A frame whose mark is an HTTP status is answered with that.
+  http::response<http::string_body> respond(const http::request<http::string_body>& request) {
+    if (!loaded_) return {http::status::service_unavailable, 11};
+    if (request.method() == http::verb::get) return {http::status::ok, 11};
+    const kserve::Message call = kserve::unpack(kserve::Direction::kRequest, request.body(),
+                                                std::string(request[kserve::kJsonBytesHeader]))
+                                     .value();
+    timeout_ = call.timeout;
+    saw_parameter_ = request.body().find(R"("timeout":)") != std::string::npos;
+    if (const auto mark = static_cast<unsigned>(states_in(call.tensors)[0]); mark >= 400) {
+      echo_.hold(mark == 504);
+      return {http::int_to_status(mark), 11};
+    }
+    const Tensors plan = echo_.service("").infer(call.tensors, {}).value();
+    const kserve::Body body = crossing_.pass(
+        call.tensors, kserve::pack(kserve::Direction::kReply, {call.id, "nav", "a", plan}));
+    http::response<http::string_body> response(http::status::ok, 11, body.bytes);
+    response.set(kserve::kJsonBytesHeader, std::to_string(body.json_bytes));
+    return response;
+  }
+
+  void talk(lab::Connection& client) try {
+    for (beast::flat_buffer buffer;;) {
+      http::request<http::string_body> request;
+      http::read(client.socket, buffer, request);
+      http::response<http::string_body> response = respond(request);
+      response.prepare_payload();
+      http::write(client.socket, response);
+    }
+  } catch (const boost::system::system_error&) {
+    // The client has gone.
+  }
+
+  Crossing<kserve::Body> crossing_;
+};
+
+TEST_F(Triton, RepliesThatAProxySwappedDriveNobody) {
+  open(2);
+  ASSERT_EQ(next(), "ready a");
+  start(1);
+  start(2);
+  EXPECT_THAT((std::vector{next(), next()}), testing::Each(HasSubstr("not its request's")));
+  start(3);
+  EXPECT_EQ(next(), "3 got 3 from reported a");
+}
+
+TEST_F(Triton, ABusyAnswerCostsOneCallAndNoSlot) {
+  open(1);
+  ASSERT_EQ(next(), "ready a");
+  for (const int status : {503, 429}) {
+    start(status);
+    EXPECT_THAT(next(),
+                StartsWith(fmt::format("{0} failed: the model answered with status {0}", status)));
+    start(3);
+    EXPECT_EQ(next(), "3 got 3 from reported a");
+  }
+  loaded_ = false;
+  start(4);
+  EXPECT_EQ(next(), "lost");
+}
+
+TEST_F(Triton, ASlotThatAProxyGaveUpOnStaysTakenWhileTheOthersServe) {
+  open(2);
+  ASSERT_EQ(next(), "ready a");
+  start(504);
+  echo_.await_call();
+  EXPECT_EQ(next(200ms), "nothing") << "the model may still be at work";
+  start(3);
+  echo_.hold(false);
+  EXPECT_THAT((std::vector{next(), next()}),
+              UnorderedElementsAre(StartsWith("504 failed"), "3 got 3 from reported a"));
+}
+
+TEST_F(Triton, IsToldTheBudgetOfACallButNoneForTheWarmUp) {
+  open();
+  ASSERT_EQ(next(), "ready a");
+  EXPECT_FALSE(saw_parameter_);
+  start(3, observation_marked(3), 1000s);
+  EXPECT_EQ(next(), "3 got 3 from reported a");
+  EXPECT_TRUE(saw_parameter_);
+  EXPECT_THAT(timeout_.load(), AllOf(testing::Gt(900s), testing::Le(1000s)));
+}
+
+TEST_F(Triton, IsLetGoWhenItShutsDownThoughItStillAnswers) {
+  open(2);
+  ASSERT_EQ(next(), "ready a");
+  stopping_ = true;
+  std::string event;
+  for (int calls = 0; calls < 3000 && event != "lost"; ++calls) {
+    start(3);
+    event = next();
+    std::this_thread::sleep_for(10ms);
+  }
+  ASSERT_EQ(event, "lost");
+  while (connections_ > 0) std::this_thread::sleep_for(1ms);
+}
+
+class Openpi : public testing::Test, protected AdapterRig {
+ protected:
+  Openpi() : AdapterRig(Protocol::kOpenpi) {}
+};
+
+TEST_F(Openpi, SwappedRepliesDriveNobodyIfTheModelEchoesTheIdOrTheState) {
+  for (const std::string echoed : {"request_id", "observation/state"}) {
+    serve_with([echoed, crossing = std::make_shared<Crossing<Tensors>>()](const Tensors& inputs) {
+      Tensors reply = plan_for(inputs);
+      reply.push_back(*find_tensor(inputs, echoed).value());
+      return crossing->pass(inputs, reply);
+    });
+    open(2);
+    ASSERT_EQ(next(), "ready a");
+    start(1);
+    start(2);
+    EXPECT_THAT((std::vector{next(), next()}), testing::Each(HasSubstr("another's answer")));
+    start(3);
+    EXPECT_EQ(next(), "3 got 3 from reported a");
+    model_.reset();
+  }
+}
+
+TEST_F(Openpi, AModelThatTakesNoIdServesWithoutOne) {
+  serve_with([](const Tensors& inputs) -> Result<Tensors> {
+    if (inputs.size() > 3) return fail("unexpected keyword argument");
+    return plan_for(inputs);
+  });
+  open();
+  ASSERT_EQ(next(), "ready a");
+  start(3);
+  EXPECT_EQ(next(), "3 got 3 from reported a");
+  config_.echo.required = true;
+  EXPECT_THAT(error_of(check(config_)), HasSubstr("unexpected keyword"));
+}
+
+// A bare array for a reply, and maps for errors: vLLM-Omni's for a mark of -1, and SGLang's, which
+// then closes, for -2. It closes as if idle after a mark of 5, and in place of answering the
+// first 6.
+void talk_as_vllm(lab::Connection& client, std::atomic<bool>& crossed) try {
+  beast::websocket::stream<boost::asio::ip::tcp::socket&, false> stream(client.socket);
+  stream.accept();
+  stream.binary(true);
+  const auto send = [&](const std::string& bytes) { stream.write(boost::asio::buffer(bytes)); };
+  send("\x81\xa5input\x81\xa4size\x92\x01\x02");
+  for (beast::flat_buffer request; stream.read(request) > 0; request.clear()) {
+    const Tensors inputs = openpi::unpack(beast::buffers_to_string(request.data())).value();
+    const float mark = states_in(inputs)[0];
+    if (mark == -1) {
+      send(
+          "\x82\xa4type\xa5"
+          "error\xa7message\xa4oops");
+    } else if (mark == -2) {
+      send(
+          "\x81\xa5"
+          "error\xa4oops");
+      return stream.close(beast::websocket::close_code::internal_error);
+    } else if (mark == 6 && !crossed.exchange(true)) {
+      return stream.close(beast::websocket::close_code::normal);
+    } else {
+      send(openpi::pack(plan_for(inputs))
+               .substr("\x81\xa7"
+                       "actions"s.size()));
+      if (mark == 5) return stream.close(beast::websocket::close_code::normal);
+    }
+  }
+} catch (const boost::system::system_error&) {
+  // The client has gone.
+}
+
+TEST_F(Openpi, VllmOmniAndSglangServeThroughErrorsAndIdleCloses) {
+  config_.version = "pi0";
+  serve([crossed = std::make_shared<std::atomic<bool>>()](lab::Connection& client) {
+    talk_as_vllm(client, *crossed);
+  });
+  open();
+  ASSERT_EQ(next(), "ready pi0");
+  for (const int mark : {3, -1, 3, -2, 5, 3, 6, 5}) {
+    start(mark);
+    if (mark < 0) {
+      EXPECT_THAT(next(), AllOf(HasSubstr("the model failed"), HasSubstr("oops")));
+    } else {
+      EXPECT_EQ(next(), fmt::format("{0} got {0} from configured pi0", mark));
+    }
+  }
+  EXPECT_EQ(next(1300ms), "nothing");
+}
+
+}  // namespace
+}  // namespace leash::models
