@@ -1,11 +1,13 @@
 // Packs records into bytes. A record is its tag, a mask of the fields that differ from what the
-// records before it predict, and those differences as varints. A robot at rest costs two bytes a
-// tick.
+// records before it predict, and those differences, all in protobuf's varints. A robot at rest
+// costs two bytes a tick.
 #pragma once
+
+#include <google/protobuf/io/coded_stream.h>
+#include <google/protobuf/wire_format_lite.h>
 
 #include <array>
 #include <cstdint>
-#include <cstring>
 #include <string>
 #include <string_view>
 #include <type_traits>
@@ -15,6 +17,10 @@
 #include "lab/records/fields.h"
 
 namespace leash::records {
+
+using google::protobuf::internal::WireFormatLite;
+using google::protobuf::io::CodedInputStream;
+using google::protobuf::io::CodedOutputStream;
 
 // Every number is packed as 64 bits, and differences wrap around.
 template <typename Number>
@@ -80,9 +86,7 @@ class Encoder {
               });
     for_pairs(Fields<Record>::other(record), Fields<Record>::other(last),
               [&](const auto& field, auto& before) { mask |= put(field, before) << place++; });
-    std::string mask_bytes;
-    put_varint(mask_bytes, mask);
-    bytes_.insert(mask_offset, mask_bytes);
+    put_varint(mask, mask_offset);
   }
 
   [[nodiscard]] std::string_view bytes() const { return bytes_; }
@@ -101,15 +105,17 @@ class Encoder {
     (std::index_sequence_for<A...>{});
   }
 
-  static void put_varint(std::string& out, std::uint64_t value) {
-    for (; value >= 0x80; value >>= 7) out.push_back(static_cast<char>(value | 0x80));
-    out.push_back(static_cast<char>(value));
+  void put_varint(std::uint64_t value, std::size_t offset) {
+    std::array<std::uint8_t, 10> varint;
+    const std::uint8_t* end = CodedOutputStream::WriteVarint64ToArray(value, varint.data());
+    bytes_.insert(offset, reinterpret_cast<const char*>(varint.data()), end - varint.data());
   }
 
   // These return 1 if they wrote anything.
   std::uint64_t put_difference(std::uint64_t difference) {
     if (difference == 0) return 0;
-    put_varint(bytes_, (difference << 1) ^ (0 - (difference >> 63)));  // Zigzag.
+    put_varint(WireFormatLite::ZigZagEncode64(static_cast<std::int64_t>(difference)),
+               bytes_.size());
     return 1;
   }
 
@@ -117,7 +123,7 @@ class Encoder {
   std::uint64_t put(const Field& field, Field& before) {
     if constexpr (List<Field>) {
       if (field == before) return 0;
-      put_varint(bytes_, field.size());
+      put_varint(field.size(), bytes_.size());
       bytes_.append(reinterpret_cast<const char*>(field.data()), field.size() * sizeof(field[0]));
       before = field;
       return 1;
@@ -132,11 +138,12 @@ class Encoder {
 
 class Decoder {
  public:
-  explicit Decoder(std::string_view bytes) : rest_(bytes) {}
+  explicit Decoder(std::string_view bytes)
+      : in_(reinterpret_cast<const std::uint8_t*>(bytes.data()), static_cast<int>(bytes.size())) {}
 
   // Hands each record to `visit`. Returns false if the bytes are not an Encoder's.
   bool read_all(auto visit) {
-    while (well_ && !rest_.empty()) {
+    while (well_ && in_.BytesUntilLimit() > 0) {
       std::uint64_t tag = get_varint();
       const auto read_if_tagged = [&](auto& prediction) {
         if (tag-- != 0) return false;
@@ -170,36 +177,26 @@ class Decoder {
 
   std::uint64_t get_varint() {
     std::uint64_t value = 0;
-    for (int shift = 0; shift < 64 && !rest_.empty(); shift += 7) {
-      const auto byte = static_cast<std::uint8_t>(rest_.front());
-      rest_.remove_prefix(1);
-      value |= std::uint64_t{byte & 0x7fU} << shift;
-      if (byte < 0x80) return value;
-    }
-    well_ = false;
-    return 0;
+    well_ &= in_.ReadVarint64(&value);
+    return value;
   }
 
-  std::uint64_t get_difference() {
-    const std::uint64_t zigzag = get_varint();
-    return (zigzag >> 1) ^ (0 - (zigzag & 1));
-  }
+  std::uint64_t get_difference() { return WireFormatLite::ZigZagDecode64(get_varint()); }
 
   template <typename Field>
   void get(Field& field) {
     if constexpr (List<Field>) {
       const std::uint64_t count = get_varint();
-      well_ = well_ && count <= rest_.size() / sizeof(field[0]);
+      well_ = well_ && count <= in_.BytesUntilLimit() / sizeof(field[0]);
       if (!well_) return;
       field.resize(count);
-      rest_.remove_prefix(
-          rest_.copy(reinterpret_cast<char*>(field.data()), count * sizeof(field[0])));
+      if (count > 0) in_.ReadRaw(field.data(), static_cast<int>(count * sizeof(field[0])));
     } else {
       field = from_bits<Field>(to_bits(field) + get_difference());
     }
   }
 
-  std::string_view rest_;
+  CodedInputStream in_;
   bool well_ = true;
   Predictions predictions_;
 };
