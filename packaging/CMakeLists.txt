@@ -3,7 +3,7 @@ include(GNUInstallDirs)
 include(CMakePackageConfigHelpers)
 
 add_custom_target(installable)
-add_dependencies(installable leash leash-robot leash_shared)
+add_dependencies(installable leash leash-node leash-robot leash_shared)
 set(data "${CMAKE_INSTALL_DATADIR}/leash")
 
 # A node's commented config, its systemd unit, and the user that the unit runs as.
@@ -16,25 +16,28 @@ function(install_node node component)
   set(${component}_nodes ${${component}_nodes} ${node} PARENT_SCOPE)
 endfunction()
 
-function(install_program program component)
-  install(TARGETS ${program} COMPONENT ${component})
+function(install_program target program component)
+  install(PROGRAMS "$<TARGET_FILE:${target}>" RENAME ${program} TYPE BIN COMPONENT ${component})
   configure_file(man/${program}.1 ${program}.1 @ONLY)
   install(FILES "${CMAKE_CURRENT_BINARY_DIR}/${program}.1" DESTINATION "${CMAKE_INSTALL_MANDIR}/man1"
           COMPONENT ${component})
 endfunction()
 
-install_program(leash main)
+install_program(leash-node leash main)
 install_node(relay main)
 install_node(server main)
 install_node(archive main)
 install(FILES socket-buffers.conf RENAME 60-leash.conf DESTINATION lib/sysctl.d COMPONENT main)
-install(DIRECTORY ../scenarios ../examples DESTINATION "${data}" COMPONENT main
+install(DIRECTORY ../examples DESTINATION "${data}" COMPONENT main
         USE_SOURCE_PERMISSIONS PATTERN __pycache__ EXCLUDE)
 install(FILES alerts.yml DESTINATION "${data}" COMPONENT main)
 install(FILES ../README.md ../CHANGELOG.md TYPE DOC COMPONENT main)
 install(DIRECTORY ../docs TYPE DOC COMPONENT main)
 
-install_program(leash-robot robot)
+install_program(leash leash-lab lab)
+install(DIRECTORY ../scenarios DESTINATION "${data}" COMPONENT lab)
+
+install_program(leash-robot leash-robot robot)
 install_node(robot robot)
 install(FILES socket-buffers.conf RENAME 60-leash-robot.conf DESTINATION lib/sysctl.d
         COMPONENT robot)

@@ -19,8 +19,16 @@ This package holds")
 
 set(CPACK_DEBIAN_MAIN_PACKAGE_NAME leash)
 set(CPACK_DEBIAN_MAIN_DESCRIPTION
-    "${about} the relay, the server, the operator's tools and the\nsimulator.")
+    "${about} the relay, the server, the archive and the operator's\ntools.")
 set(CPACK_DEBIAN_MAIN_PACKAGE_RECOMMENDS ca-certificates)
+set(CPACK_DEBIAN_MAIN_PACKAGE_SUGGESTS leash-lab)
+
+set(CPACK_DEBIAN_LAB_PACKAGE_NAME leash-lab)
+set(CPACK_DEBIAN_LAB_DESCRIPTION "${about} the simulator, the audit and the fake model.")
+set(CPACK_DEBIAN_LAB_PACKAGE_DEPENDS "leash (= ${PROJECT_VERSION})")
+# The scenarios were in that package.
+set(CPACK_DEBIAN_LAB_PACKAGE_BREAKS "leash (<< 0.2.0)")
+set(CPACK_DEBIAN_LAB_PACKAGE_REPLACES "leash (<< 0.2.0)")
 
 set(CPACK_DEBIAN_ROBOT_PACKAGE_NAME leash-robot)
 set(CPACK_DEBIAN_ROBOT_DESCRIPTION

@@ -1,19 +1,25 @@
-file(GLOB sources CONFIGURE_DEPENDS *.cpp)
-add_executable(leash ${sources})
-set_target_properties(leash PROPERTIES RUNTIME_OUTPUT_DIRECTORY "${PROJECT_BINARY_DIR}")
-target_link_libraries(leash PRIVATE
+# `leash` has every command. Deployed nodes get the smaller programs in the folders below.
+set(node_commands archive.cpp keys.cpp log.cpp relay.cpp server.cpp watch.cpp)
+add_library(leash_node_commands STATIC ${node_commands})
+target_link_libraries(leash_node_commands PUBLIC
   leash_archive
-  leash_base
-  leash_capacity
-  leash_search
-  leash_run
-  leash_io
   leash_log_inspect
-  leash_report
   leash_ops
   leash_relay_host
   leash_remote_models
-  leash_ros
   leash_server_host
+)
+
+file(GLOB sources CONFIGURE_DEPENDS RELATIVE "${CMAKE_CURRENT_SOURCE_DIR}" *.cpp)
+list(REMOVE_ITEM sources ${node_commands})
+add_executable(leash ${sources})
+set_target_properties(leash PROPERTIES RUNTIME_OUTPUT_DIRECTORY "${PROJECT_BINARY_DIR}")
+target_link_libraries(leash PRIVATE
+  leash_capacity
+  leash_node_commands
+  leash_report
+  leash_ros
+  leash_run
+  leash_search
   leash_serving
 )

@@ -19,4 +19,14 @@ void add_robot(CLI::App& app);
 void add_relay(CLI::App& app);
 void add_server(CLI::App& app);
 
+// Those that a relay's or a server's machine has.
+inline void add_node_commands(CLI::App& app) {
+  add_relay(app);
+  add_server(app);
+  add_archive(app);
+  add_keys(app);
+  add_watch(app);
+  add_log(app);
+}
+
 }  // namespace leash::cli

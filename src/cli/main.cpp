@@ -1,3 +1,4 @@
+// Every command in one program: build/leash, and `leash-lab` once installed.
 #include "cli/commands.h"
 #include "cli/program.h"
 
@@ -10,14 +11,9 @@ void add_commands(CLI::App& app) {
   add_run(app);
   add_audit(app);
   add_capacity(app);
-  add_watch(app);
-  add_robot(app);
-  add_relay(app);
-  add_server(app);
-  add_archive(app);
-  add_log(app);
   add_fake_model(app);
-  add_keys(app);
+  add_robot(app);
+  add_node_commands(app);
 }
 
 }  // namespace

@@ -1,4 +1,4 @@
-// The main() of `leash` and of `leash-robot`.
+// The main() of each program.
 #pragma once
 
 #include <cerrno>

@@ -19,7 +19,7 @@ class OldKeyring : public testing::Test {
     return written;
   }
   static std::string sample(const std::string& name) {
-    return test::text_of(LEASH_SOURCE_DIR "/tests/keys/release-0.1.0/" + name);
+    return test::text_of(LEASH_SOURCE_DIR "/tests/release-0.1.0/" + name);
   }
   [[nodiscard]] io::NodeKey key(const std::string& name) const {
     return io::read_key(put(name, sample(name + ".key"))).value();
