@@ -2,12 +2,15 @@
 #include <sys/mman.h>
 #include <unistd.h>
 
+#include <algorithm>
 #include <cstdio>
 #include <cstdlib>
 #include <filesystem>
 #include <memory>
 #include <optional>
+#include <string>
 #include <thread>
+#include <vector>
 
 #include "cli/commands.h"
 #include "lab/report/conclude.h"
@@ -23,7 +26,7 @@ constexpr std::uint64_t kTrialsPerLine = 1000;
 struct Flags {
   std::filesystem::path scenario;
   std::filesystem::path out;
-  search::Search search{.trials = 0, .jobs = std::max(1U, std::thread::hardware_concurrency())};
+  search::Search search{.seeds = 0, .jobs = std::max(1U, std::thread::hardware_concurrency())};
   std::optional<std::uint64_t> replay;
   bool shrink = false;
 };
@@ -61,37 +64,69 @@ Result<Exit> run_search(const search::Search& search) {
   std::uint64_t trials = 0;
   std::uint64_t failures = 0;
   search::Verdict total;
-  const auto on_verdict = [&](std::uint64_t seed, const search::Verdict& verdict) {
+  const auto sum_up = [&] {
+    fmt::print("{} trials, {:.1f} robot-hours, {:.1f} km driven, {} failed\n", trials,
+               total.robot_hours, total.metres / 1000, failures);
+  };
+  const auto on_verdict = [&](search::Case drawn, const search::Verdict& verdict) {
+    if (trials > 0 && trials % kTrialsPerLine == 0) sum_up();
+    ++trials;
     total.robot_hours += verdict.robot_hours;
     total.metres += verdict.metres;
     if (!verdict.failure.empty()) {
       ++failures;
-      fmt::print("seed {0}: {1}\n  leash sim --replay {0} --out DIR\n", seed, verdict.failure);
-    }
-    ++trials;
-    if (trials % kTrialsPerLine == 0 || trials == search.trials) {
-      fmt::print("{} trials, {:.1f} robot-hours, {:.1f} km driven, {} failed\n", trials,
-                 total.robot_hours, total.metres / 1000, failures);
+      fmt::print("seed {0}: {1}\n  leash sim --replay {0} --property {2} --out DIR\n", drawn.seed,
+                 verdict.failure, name_of(drawn.property));
     }
     std::fflush(stdout);
   };
   return search::run(search, on_verdict).map([&] {
+    sum_up();
     return failures == 0 ? Exit::kWell : Exit::kBrokenPromise;
   });
 }
 
+Result<search::Verdict> judge_again(std::uint64_t seed, const Flags& flags) {
+  const std::vector<search::Property>& properties = flags.search.properties;
+  if (properties.size() > 1) return fail("--replay runs one trial; give one --property");
+  const search::Case drawn{properties.empty() ? search::Property::kRecovery : properties[0], seed};
+  if (!flags.shrink) return search::judge(drawn, flags.out);
+  if (drawn.property != search::Property::kRecovery) {
+    return fail("--shrink leaves out faults, so it goes only with --property recovery");
+  }
+  return search::shrink(search::draw_trial(seed)).map([&](const search::Trial& trial) {
+    return search::judge(trial, flags.out);
+  });
+}
+
 Result<Exit> replay(std::uint64_t seed, const Flags& flags) {
-  Result<search::Trial> trial = search::draw_trial(seed);
-  if (flags.shrink) trial = search::shrink(*trial);
-  if (!trial) return tl::unexpected(trial.error());
-  const std::string failure = search::judge(*trial, flags.out).failure;
-  const Result<Exit> exit = conclude(flags.out);
-  fmt::print("seed {}: {}\n", seed, failure.empty() ? "passed" : failure);
-  return exit && !failure.empty() ? Exit::kBrokenPromise : exit;
+  return judge_again(seed, flags).and_then([&](const search::Verdict& verdict) -> Result<Exit> {
+    const Result<Exit> exit = conclude(flags.out);
+    fmt::print("seed {}: {}\n", seed, verdict.failure.empty() ? "passed" : verdict.failure);
+    return exit && !verdict.failure.empty() ? Exit::kBrokenPromise : exit;
+  });
+}
+
+void add_property_option(CLI::App& command, std::vector<search::Property>& properties) {
+  const std::vector<std::string> names(search::kPropertyNames.begin(),
+                                       search::kPropertyNames.end());
+  command
+      .add_option_function<std::vector<std::string>>(
+          "--property",
+          [&properties, names](const std::vector<std::string>& given) {
+            for (const std::string& name : given) {
+              properties.push_back(
+                  static_cast<search::Property>(std::ranges::find(names, name) - names.begin()));
+            }
+          },
+          "Try each seed for just these, parted by commas")
+      ->delimiter(',')
+      ->check(CLI::IsMember(names))
+      ->excludes("scenario");
 }
 
 Result<Exit> run(const Flags& flags) {
-  if (flags.search.trials > 0) return run_search(flags.search);
+  if (flags.search.seeds > 0) return run_search(flags.search);
   if (flags.replay) return replay(*flags.replay, flags);
   if (!flags.scenario.empty()) return simulate(flags);
   return fail("name a scenario file, or give --search or --replay; see leash sim --help");
@@ -109,7 +144,7 @@ void add_sim(CLI::App& app) {
   auto* scenario = command.add_option("scenario", flags->scenario, "A scenario file")->needs(out);
   auto* search =
       command
-          .add_option("--search", flags->search.trials, "Try this many random fleets and faults")
+          .add_option("--search", flags->search.seeds, "Try the random fleets of this many seeds")
           ->check(CLI::Range(std::uint64_t{1}, kMaxSeed))
           ->excludes(scenario, out);
   command.add_option("--seed", flags->search.first_seed, "The search's first seed")
@@ -123,6 +158,7 @@ void add_sim(CLI::App& app) {
           ->check(CLI::Range(kMaxSeed))
           ->needs(out)
           ->excludes(scenario, search);
+  add_property_option(command, flags->search.properties);
   command
       .add_flag("--shrink", flags->shrink,
                 "First leave out the faults that the failure can do without")

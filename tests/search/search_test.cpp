@@ -5,6 +5,7 @@
 #include <set>
 
 #include "lab/scenario/scenario.h"
+#include "lab/search/comparison.h"
 #include "log/rig/files.h"
 
 namespace leash::search {
@@ -62,15 +63,66 @@ TEST(Shrink, KeepsOnlyTheFaultThatMatters) {
   EXPECT_THAT(shrink(trial).value().faults, ElementsAre(culprit));
 }
 
+TEST(Pair, IsValidAndMixesLimitsInOneFleet) {
+  int mixed = 0;
+  for (std::uint64_t seed = 1; seed <= 700; ++seed) {
+    const Pair pair =
+        draw_pair(static_cast<Property>(1 + seed % (kPropertyNames.size() - 1)), seed);
+    const Result<lab::Scenario> variant = lab::parse_scenario(pair.variant);
+    ASSERT_TRUE(variant) << seed << ": " << variant.error().message;
+    EXPECT_TRUE(lab::parse_scenario(pair.reference)) << seed;
+    EXPECT_NE(pair.variant, pair.reference);
+    const std::vector<lab::RobotGroup>& groups = variant->robots;
+    mixed += groups.front().limits.expire_after != groups.back().limits.expire_after ? 1 : 0;
+  }
+  EXPECT_GT(mixed, 100);
+}
+
+std::string fleet_of(std::string_view robots, std::string_view servers) {
+  return fmt::format("warmup_s = 3\nduration_s = 6\nrobots = [{}]\nservers = [{}]", robots,
+                     servers);
+}
+
+std::string failure_of(const Pair& pair) {
+  return compare(pair, 1, log::rig::ScratchFolder().path()).value().failure;
+}
+
+// Each variant is made worse in truth, which stands in for a scheduler that wastes it.
+TEST(Compare, SeesWhatAChangeCosts) {
+  const std::string robots = "{count = 3, frame_kb = 1, limits = {expire_after_ms = 1000}}";
+  const std::string servers = "{count = 6, tail_share = 0}";
+  const std::string reference = fleet_of(robots, servers);
+  EXPECT_EQ(failure_of({Property::kOneMoreServer, reference, reference}), "");
+  EXPECT_THAT(failure_of({Property::kOneMoreServer, reference, fleet_of(robots, "{count = 1}")}),
+              StartsWith("lost metres"));
+  EXPECT_THAT(failure_of({Property::kUselessServers, fleet_of(robots, "{count = 1}"),
+                          fleet_of(robots, "{count = 1}, {name = 'useless', count = 3}")}),
+              StartsWith("useless work"));
+  EXPECT_THAT(failure_of({Property::kPinnedRobots, "",
+                          fleet_of(robots + ", {name = 'pinned', count = 1, model_version = 'x'}",
+                                   servers)}),
+              StartsWith("pinned robots lag"));
+}
+
 TEST(Search, GivesInOrderTheVerdictsThatReplaysGive) {
   std::uint64_t expected = 5;
-  ASSERT_TRUE(run(
-      {.first_seed = 5, .trials = 3, .jobs = 2}, [&](std::uint64_t seed, const Verdict& verdict) {
-        EXPECT_EQ(seed, expected++);
+  ASSERT_TRUE(
+      run({.first_seed = 5, .seeds = 3, .jobs = 2}, [&](Case drawn, const Verdict& verdict) {
+        EXPECT_EQ(drawn.seed, expected++);
         EXPECT_GT(verdict.metres, 0);
-        EXPECT_EQ(verdict.metres, judge(draw_trial(seed), log::rig::ScratchFolder().path()).metres);
+        EXPECT_EQ(verdict.metres, judge(drawn, log::rig::ScratchFolder().path()).metres);
       }));
   EXPECT_EQ(expected, 8);
+}
+
+TEST(Search, TriesEveryPropertyUnlessToldWhich) {
+  std::set<Property> tried;
+  for (std::uint64_t seed = 1; seed <= 28; ++seed) {
+    for (const Case drawn : Search().cases_of(seed)) tried.insert(drawn.property);
+  }
+  EXPECT_EQ(tried.size(), kPropertyNames.size());
+  EXPECT_EQ(Search{.properties = {Property::kBatching}}.cases_of(1).at(0).property,
+            Property::kBatching);
 }
 
 }  // namespace

@@ -61,6 +61,39 @@ TEST(Sim, ARelayWithASlowProcessorServesFewerRobotsAndGoesOn) {
   EXPECT_LT(metres_with(100), 0.7 * unhindered);
 }
 
+TEST(Sim, EachGroupKeepsItsOwnLimits) {
+  const Simulated run(R"(
+    warmup_s = 4
+    duration_s = 4
+    limits = {max_accel = 0.05}
+    robots = [{count = 1}, {name = "bold", count = 1, limits = {expire_after_ms = 1500, max_accel = 2}}]
+    servers = [{count = 12}])");
+  EXPECT_GT(run.report.groups.at("bold").metres, 2 * run.report.groups.at("pickers").metres);
+  EXPECT_EQ(run.report.limits.expire_after, 1500ms);
+  EXPECT_GT(run.report.verdict.oldest_at_end, 500ms);
+}
+
+// Each call holds several robots' frames.
+class MidBatch : public testing::TestWithParam<const char*> {};
+
+TEST_P(MidBatch, TheOtherServersKeepTheFleetDriving) {
+  const Simulated run(fmt::format(R"(
+    warmup_s = 0
+    duration_s = 12
+    limits = {{expire_after_ms = 1000}}
+    relays = {{count = 2}}
+    robots = [{{count = 24, frame_kb = 1}}]
+    servers = [{{count = 4, median_ms = 120, tail_share = 0, batch = 16, batch_cost = 0.05}}]
+    faults = [{{at_s = 5, for_s = 3, target = "pool:0-1", {}}}])",
+                                  GetParam()));
+  EXPECT_GT(run.fresh_share_in(7), 0.3 * run.fresh_share_in(4));
+  EXPECT_GT(run.fresh_share_in(11), 0.8 * run.fresh_share_in(4));
+}
+
+INSTANTIATE_TEST_SUITE_P(Sim, MidBatch,
+                         testing::Values("kind = 'kill'", "kind = 'pause'", "kind = 'drain'",
+                                         "kind = 'cut'", "kind = 'slow', factor = 30"));
+
 class Stopping : public testing::TestWithParam<const char*> {};
 
 TEST_P(Stopping, TheFleetStandsAndThenDrivesAgain) {

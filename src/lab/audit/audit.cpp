@@ -37,7 +37,7 @@ class SpeedLimits {
 };
 
 void check_motion(const Evidence& evidence, Verdict& verdict) {
-  MotionJudge judge(evidence.robot.name, evidence.run.scenario().limits, verdict);
+  MotionJudge judge(evidence.robot.name, evidence.limits(), verdict);
   const SpeedLimits speed_limits(evidence.run.scenario(), evidence.node);
   for (const records::Motor& row : evidence.records.motors) {
     if (row.discarded) {

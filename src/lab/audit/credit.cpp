@@ -40,7 +40,7 @@ std::optional<std::string> fault_in(const Evidence& evidence, const Credit& cred
     if (answer->server != credit.server || answer->model_version != credit.model_version) continue;
     answered = true;
     const Duration age = evidence.tick_start(row.boot, row.tick) - trail.frame->captured;
-    const guard::Limits& limits = evidence.run.scenario().limits;
+    const guard::Limits& limits = evidence.limits();
     if (steps_of(*answer).explain(limits, credit.slowing, age, from, row.velocity)) return {};
   }
   if (answered) return fmt::format("the command does not follow from {}'s answer", credit.server);

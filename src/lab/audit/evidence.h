@@ -33,6 +33,9 @@ class Evidence {
   Evidence(const Run& of_run, lab::NodeIndex index, const records::RobotRecords& witnessed,
            const RobotLog& logged);
 
+  [[nodiscard]] const guard::Limits& limits() const {
+    return run.scenario().robot_group(node).limits;
+  }
   [[nodiscard]] Instant tick_start(BootId boot, Tick tick) const;
   [[nodiscard]] Duration run_time(Instant instant) const { return robot.clock.reaches(instant); }
   [[nodiscard]] const FrameTrail& trail(BootId boot, FrameNumber frame) const;

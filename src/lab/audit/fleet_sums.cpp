@@ -27,7 +27,7 @@ void serve(Share& share, Service service, double weight) {
 FleetSums::FleetSums(const Run& run)
     : run_(run),
       scenario_(run.scenario()),
-      report_{.limits = scenario_.limits,
+      report_{.limits = scenario_.loosest_limits(),
               .robots = scenario_.robot_count(),
               .seed = scenario_.seed,
               .relay_count = scenario_.relays.nodes.size(),

@@ -93,7 +93,7 @@ class BootTicks {
     const records::Frame* frame = evidence_.trail(boot_, row.frame).frame;
     if (row.source != records::Source::kPlan || row.frame == last_frame_ || !frame) return false;
     const Instant start = evidence_.tick_start(boot_, row.tick);
-    const Instant limit = frame->captured + evidence_.run.scenario().limits.accept_within;
+    const Instant limit = frame->captured + evidence_.limits().accept_within;
     const Instant came = evidence_.robot.clock.read(row.at);
     const auto stalled_until = [&](Instant end) {
       return evidence_.run.stalled(evidence_.robot.name,

@@ -50,6 +50,12 @@ std::optional<NodeRange> select(NodeRange group, std::string_view part) {
 
 }  // namespace
 
+const guard::Limits& Scenario::loosest_limits() const {
+  const auto loosest = std::ranges::max_element(
+      robots, {}, [](const RobotGroup& group) { return group.limits.expire_after; });
+  return loosest == robots.end() ? limits : loosest->limits;
+}
+
 std::int64_t Scenario::slot_count() const {
   std::int64_t slots = 0;
   for (const ServerGroup& group : servers)

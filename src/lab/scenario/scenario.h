@@ -31,6 +31,7 @@ struct LinkQuality {
 struct RobotGroup {
   std::string name = "pickers";
   NodeRange nodes;
+  guard::Limits limits;  // The scenario's, but for what the group sets itself.
   double weight = 1;
   config::Range trip_m{10, 40};
   config::Range dwell_s{0, 0};
@@ -106,7 +107,7 @@ struct Scenario {
   std::uint64_t seed = 1;
   Duration duration = 120s;
   Duration warmup = 10s;
-  guard::Limits limits;
+  guard::Limits limits;  // What the fake model plans for, and the robots hold by default.
   RelayGroup relays;
   std::vector<RobotGroup> robots;
   std::vector<ServerGroup> servers;
@@ -122,6 +123,8 @@ struct Scenario {
   [[nodiscard]] Duration end() const { return warmup + duration; }
   [[nodiscard]] NodeIndex robot_count() const { return relays.nodes.first; }
   [[nodiscard]] std::int64_t slot_count() const;
+  // Those of the group whose plans expire last.
+  [[nodiscard]] const guard::Limits& loosest_limits() const;
   [[nodiscard]] const RobotGroup& robot_group(NodeIndex node) const {
     return robots[nodes[node].group];
   }

@@ -11,7 +11,8 @@
 
 namespace leash::search {
 
-std::optional<std::string> misconduct(std::string_view robot, const records::RobotRecords& records,
+std::optional<std::string> misconduct(std::string_view robot, bool chains,
+                                      const records::RobotRecords& records,
                                       const records::HostRecords& host) {
   std::map<std::pair<BootId, FrameNumber>, Duration> reached_model;
   for (const records::Work& work : records.work)
@@ -41,7 +42,8 @@ std::optional<std::string> misconduct(std::string_view robot, const records::Rob
       }
     }
     for (; trip != records.trips.end() && trip->at <= row.at; ++trip) {
-      if (trip->ended) trip_ended_at = trip->at;
+      const bool goes_on = chains && trip + 1 != records.trips.end() && trip[1].at == trip->at;
+      if (trip->ended && !goes_on) trip_ended_at = trip->at;
     }
     last_command_at = row.at;
   }

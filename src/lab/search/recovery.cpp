@@ -28,13 +28,22 @@ Duration last_fault_ends(const lab::Scenario& scenario) {
   return last;
 }
 
+// A server that batches times its model with some trial calls before it serves.
+Duration time_to_start(const lab::Scenario& scenario, std::string_view name) {
+  const std::optional<lab::NodeIndex> node = scenario.find(name);
+  if (!node || scenario.nodes[*node].role != wire::Role::kServer) return 0s;
+  const lab::ServerGroup& group = scenario.server_group(*node);
+  return group.batch > 1 ? 1s + 12 * group.median : 0s;
+}
+
 // How many robots the pool can keep going at once, if each needs a new plan whenever the least that
 // a plan can be counted on to drive has passed.
 double robots_sustained(const lab::Scenario& scenario) {
-  Duration delays{};
+  Duration left = Duration::max();  // Of a lease, for the model and for driving.
   for (const lab::RobotGroup& group : scenario.robots) {
-    delays = std::max(delays, group.camera_delay + 2 * (group.radio.delay + group.radio.jitter) +
-                                  group.sync_delay + from_seconds(1 / group.camera_fps));
+    const Duration delays = group.camera_delay + 2 * (group.radio.delay + group.radio.jitter) +
+                            group.sync_delay + from_seconds(1 / group.camera_fps);
+    left = std::min(left, group.limits.expire_after - delays);
   }
   double robots = 0;
   for (const lab::ServerGroup& group : scenario.servers) {
@@ -43,7 +52,7 @@ double robots_sustained(const lab::Scenario& scenario) {
     };
     if (std::ranges::any_of(scenario.robots, refuses)) continue;
     const double work_s = to_seconds(group.median) * std::exp(2 * group.sigma);
-    const double drives_s = to_seconds(scenario.limits.expire_after - delays) - work_s;
+    const double drives_s = to_seconds(left) - work_s;
     robots += group.slots * group.nodes.size() / std::ceil(work_s / std::max(drives_s, 0.06));
   }
   return robots;
@@ -55,7 +64,8 @@ Recovery::Recovery(const lab::Scenario& scenario, const records::HostRecords& ho
     : scenario_(scenario), calm_from_(last_fault_ends(scenario)) {
   // A node that was drained starts again only once it has exited.
   for (const records::Life& life : host.lives) {
-    if (life.event == records::Life::Event::kStarted) calm_from_ = std::max(calm_from_, life.at);
+    if (life.event != records::Life::Event::kStarted) continue;
+    calm_from_ = std::max(calm_from_, life.at + time_to_start(scenario, life.node));
   }
 }
 

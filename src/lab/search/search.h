@@ -1,35 +1,43 @@
-// Looks for a fleet and faults under which a promise breaks, or the fleet stays down.
+// Looks for a fleet under which a promise breaks, or that drives less than it should.
 #pragma once
 
 #include <cstdint>
 #include <filesystem>
 #include <functional>
-#include <string>
+#include <vector>
 
 #include "base/result.h"
+#include "lab/search/pair.h"
+#include "lab/search/property.h"
 #include "lab/search/trial.h"
+#include "lab/search/verdict.h"
 
 namespace leash::search {
 
-struct Verdict {
-  std::string failure;  // Empty if all is well. Up to its first colon, it names the kind.
-  double robot_hours = 0;
-  double metres = 0;
+// All that it takes to draw one trial again.
+struct Case {
+  Property property = Property::kRecovery;
+  std::uint64_t seed = 0;
 };
 
-// Simulates and audits a trial in `dir`, in this process.
+// Each simulates and audits in `dir`, in this process. The first is for kRecovery.
 Verdict judge(const Trial& trial, const std::filesystem::path& dir);
+Verdict judge(Case drawn, const std::filesystem::path& dir);
 
 struct Search {
   std::uint64_t first_seed = 1;
-  std::uint64_t trials = 1;
+  std::uint64_t seeds = 1;
   unsigned jobs = 1;
+  // Each seed is tried for each of these. If there are none, each is tried for kRecovery, and every
+  // fourth also for one of the others, in turn.
+  std::vector<Property> properties;
+
+  [[nodiscard]] std::vector<Case> cases_of(std::uint64_t seed) const;
 };
 
-// Judges each seed's trial in a process of its own, so that a crash or a hang is a verdict too.
-// Verdicts come in the order of their seeds. No other thread may be running.
-Result<> run(const Search& search,
-             const std::function<void(std::uint64_t seed, const Verdict&)>& on_verdict);
+// Judges each case in a process of its own, so that a crash or a hang is a verdict too. Verdicts
+// come in the order of their seeds. No other thread may be running.
+Result<> run(const Search& search, const std::function<void(Case, const Verdict&)>& on_verdict);
 
 // Leaves out each fault without which the trial still fails in the same way.
 Result<Trial> shrink(Trial trial);

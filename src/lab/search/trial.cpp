@@ -5,11 +5,10 @@
 #include <algorithm>
 #include <array>
 #include <cmath>
-#include <initializer_list>
 #include <string_view>
 
-#include "base/random.h"
 #include "lab/scenario/fault.h"
+#include "lab/search/drawing.h"
 
 namespace leash::search {
 namespace {
@@ -17,72 +16,36 @@ namespace {
 constexpr double kStormEndsS = 22;
 constexpr double kRunEndsS = 32;
 
-// The order in which a call's arguments are worked out varies by compiler, so each draw here is a
-// statement of its own.
-class Table {
- public:
-  explicit Table(std::string_view head) : text_(fmt::format("\n{}\n", head)) {}
-
-  template <typename T>
-  T set(std::string_view key, T value) {
-    if constexpr (std::is_floating_point_v<T>) value = std::round(value * 1e3) / 1e3;
-    if constexpr (std::is_arithmetic_v<T>) {
-      text_ += fmt::format("{} = {}\n", key, value);
-    } else {
-      text_ += fmt::format("{} = \"{}\"\n", key, value);
-    }
-    return value;
-  }
-  void set_range(std::string_view key, double low, double high) {
-    text_ += fmt::format("{} = [{}, {}]\n", key, low, high);
-  }
-  [[nodiscard]] const std::string& text() const { return text_; }
-
- private:
-  std::string text_;
-};
-
 struct Group {
   std::string_view name;
   int count;
 };
 
-class Draw {
+class Draw : private Dice {
  public:
-  explicit Draw(std::uint64_t seed) : random_(stable_hash("trial", seed)) {
+  explicit Draw(std::uint64_t seed) : Dice("trial", seed), extras_("extras", seed) {
     trial_.fleet = fmt::format("seed = {}\nwarmup_s = 0\nduration_s = {}\n", seed, kRunEndsS);
     // A lossy radio or a late answer can hold up a handful of robots by sheer bad luck. Small
     // fleets get those only as faults, which end.
-    rough_ = random_.chance(0.4);
+    rough_ = chance(0.4);
     draw_limits();
     draw_robots("pickers", rough_ ? scattered(12, 40) : scattered(1, 16), false);
-    if (random_.chance(0.4)) draw_robots("dwellers", scattered(1, 12), true);
+    if (chance(0.4)) draw_robots("dwellers", scattered(1, 12), true);
     draw_relays();
     draw_servers();
     for (int count = scattered(1, 14); count > 0; --count) draw_fault();
+    while (extras_.chance(0.25)) draw_speed_limit();
   }
 
   [[nodiscard]] const Trial& trial() const { return trial_; }
 
  private:
-  // Each order of magnitude is as likely.
-  double scattered(double low, double high) {
-    return low * std::pow(high / low, random_.uniform());
-  }
-  int scattered(int low, int high) { return static_cast<int>(scattered(1.0 * low, high + 1.0)); }
-  int below(int count) { return static_cast<int>(random_() % count); }
-  template <typename T>
-  T one_of(std::initializer_list<T> options) {
-    return options.begin()[random_() % options.size()];
-  }
-
   void draw_limits() {
     Table table("[limits]");
     const int accept_ms = table.set("accept_within_ms", one_of({500, 500, 500, 430, 300}));
-    const int expire_ms =
-        table.set("expire_after_ms", one_of({500, 500, 500, 1500, 1500, 2000, 777, 410}));
-    budget_ms_ = std::min(accept_ms, expire_ms - 40);
-    if (random_.chance(0.4)) {
+    expire_ms_ = table.set("expire_after_ms", one_of({500, 500, 500, 1500, 1500, 2000, 777, 410}));
+    budget_ms_ = std::min(accept_ms, expire_ms_ - 40);
+    if (chance(0.4)) {
       const double speed = table.set("max_speed", scattered(0.2, 3.0));
       table.set("max_accel", scattered(0.5, 8.0));
       table.set("brake", speed / 0.26 * scattered(1.01, 3.0));
@@ -94,7 +57,7 @@ class Draw {
   }
 
   void draw_clocks(Table& table) {
-    if (!random_.chance(0.3)) return;
+    if (!chance(0.3)) return;
     table.set("clock_offset_ms", one_of({0, 5'000, 3'600'000}));
     table.set("clock_drift_ppm", one_of({0, 100, 1'000}));
   }
@@ -102,12 +65,13 @@ class Draw {
   void draw_robots(std::string_view name, int count, bool dwells) {
     Table table("[[robots]]");
     robots_.push_back({table.set("name", name), table.set("count", count)});
-    if (random_.chance(0.1)) table.set("model_version", "pool-1");
+    if (chance(0.1)) table.set("model_version", "pool-1");
     table.set("weight", one_of({1, 1, 2, 5}));
     table.set_range("trip_m", 1, one_of({3, 10, 40}));
     if (dwells) table.set_range("dwell_s", 0, one_of({0.1, 1.0, 6.0}));
-    if (dwells && random_.chance(0.3)) table.set("start_at_s", random_.uniform(0, 10));
-    table.set("in_step", random_.chance(0.3));
+    if (dwells && chance(0.3)) table.set("start_at_s", uniform(0, 10));
+    table.set("chain", extras_.chance(0.3));
+    table.set("in_step", chance(0.3));
     table.set("camera_fps", one_of({15, 15, 15, 10, 30}));
     table.set("frame_kb", one_of({1, 1, 4, 4, 24, rough_ ? 24 : 100}));
     double delays_ms = table.set("camera_ms", one_of({0, 0, 10, 35}));
@@ -119,14 +83,26 @@ class Draw {
     table.set("duplicate", one_of({0.0, 0.0, 0.05}));
     draw_clocks(table);
     trial_.fleet += table.text();
+    if (extras_.chance(0.3)) draw_own_limits();
+  }
+
+  // None of them makes a plan of the fleet's model less welcome.
+  void draw_own_limits() {
+    Table table("[robots.limits]");
+    table.set("stop_within_m", extras_.one_of({0.0, 0.05, 0.15, 1.0}));
+    if (extras_.chance(0.5)) table.set("max_accel", extras_.scattered(0.4, 8.0));
+    if (extras_.chance(0.5))
+      table.set("expire_after_ms", std::min(2000, expire_ms_ + extras_.scattered(7, 1500)));
+    trial_.fleet += table.text();
   }
 
   void draw_relays() {
     Table table("[relays]");
     relays_.push_back({"relays", table.set("count", one_of({1, 2, 2, 3, 4, 4, 7}))});
-    if (random_.chance(0.15)) table.set("join_at_s", random_.uniform(1, 15));
+    if (chance(0.15)) table.set("join_at_s", uniform(1, 15));
     table.set("max_wait_s", one_of({15, 15, 4}));
     table.set("uplink", one_of({"paced", "paced", "paced", "all"}));
+    table.set("cpu_factor", extras_.one_of({1, 1, 1, 1, 4, 10}));
     draw_clocks(table);
     trial_.fleet += table.text();
   }
@@ -135,7 +111,7 @@ class Draw {
     const double per_robot = scattered(rough_ ? 1.0 : 0.3, 6.0);
     const int slots = std::max(1, static_cast<int>(per_robot * robots_.front().count));
     draw_pool("pool", slots);
-    if (random_.chance(0.3)) draw_pool("spare", 1 + slots / 4);
+    if (chance(0.3)) draw_pool("spare", 1 + slots / 4);
   }
 
   void draw_pool(std::string_view name, int slots) {
@@ -149,13 +125,17 @@ class Draw {
     table.set("median_ms", longest_ms * one_of({1.0, 1.0, 0.8, 0.5, 0.2}));
     table.set("tail_share", rough_ ? one_of({0.02, 0.05}) : 0.0);
     table.set("cancel_step_ms", one_of({35, 35, 0}));
+    if (extras_.chance(0.3)) {
+      table.set("batch", extras_.one_of({2, 4, 16}));
+      table.set("batch_cost", extras_.one_of({0.0, 0.05, 0.26}));
+    }
     if (rough_) table.set("bad_share", one_of({0.0, 0.0, 0.05}));
     draw_clocks(table);
     trial_.fleet += table.text();
   }
 
   std::string draw_target(const std::vector<Group>& groups) {
-    const auto& [name, count] = groups[random_() % groups.size()];
+    const auto& [name, count] = groups[below(groups.size())];
     const int first = below(count);
     switch (below(3)) {
       case 0:
@@ -174,11 +154,11 @@ class Draw {
   // Faults crowd around a few moments, so that they overlap, and one begins as another ends.
   void draw_time(Table& table, double shortest_s, double longest_s) {
     const double lasts_s = table.set("for_s", scattered(shortest_s, longest_s));
-    double at_s = random_.uniform(0, kStormEndsS - lasts_s);
-    if (random_.chance(0.6)) {
-      at_s = moments_s_[random_() % moments_s_.size()];
+    double at_s = uniform(0, kStormEndsS - lasts_s);
+    if (chance(0.6)) {
+      at_s = moments_s_[below(moments_s_.size())];
       at_s += one_of({-1.0, 0.0, 1.0}) * 0.5;
-      at_s += random_.chance(0.5) ? scattered(0.001, 0.5) : 0;
+      at_s += chance(0.5) ? scattered(0.001, 0.5) : 0;
     }
     at_s = table.set("at_s", std::clamp(at_s, 0.0, kStormEndsS - lasts_s));
     moments_s_.insert(moments_s_.end(), {at_s, at_s + lasts_s});
@@ -198,8 +178,8 @@ class Draw {
       case 4:
         table.set("kind", "cut");
         table.set("target", draw_target(any_role()));
-        if (random_.chance(0.7)) table.set("from", draw_target(any_role()));
-        table.set("one_way", random_.chance(0.4));
+        if (chance(0.7)) table.set("from", draw_target(any_role()));
+        table.set("one_way", chance(0.4));
         break;
       case 5:
       case 10:
@@ -220,7 +200,17 @@ class Draw {
       default:
         return draw_ambush(table);
     }
-    draw_time(table, random_.chance(0.5) ? 0.005 : 0.5, 8);
+    draw_time(table, chance(0.5) ? 0.005 : 0.5, 8);
+    trial_.faults.push_back(table.text());
+  }
+
+  void draw_speed_limit() {
+    Table table("[[faults]]");
+    table.set("kind", "speed_limit");
+    table.set("target", robots_[extras_.below(robots_.size())].name);
+    table.set("to", extras_.one_of({0.0, 0.1, 0.5, 0.9}));
+    const double lasts_s = table.set("for_s", extras_.scattered(0.005, 8.0));
+    table.set("at_s", extras_.uniform(0, kStormEndsS - lasts_s));
     trial_.faults.push_back(table.text());
   }
 
@@ -251,7 +241,7 @@ class Draw {
   // Short freezes, one after another. `every_s` would never end.
   void draw_stutter() {
     const std::string target = draw_target(robots_);
-    double at_s = random_.uniform(0, kStormEndsS - 8);
+    double at_s = uniform(0, kStormEndsS - 8);
     for (int count = scattered(3, 15); count > 0; --count) {
       Table table("[[faults]]");
       table.set("kind", "pause");
@@ -266,7 +256,7 @@ class Draw {
   // Only a power cut shows what a robot did while its log was not durable.
   void draw_bad_disk_and_power_cut() {
     const std::string target = draw_target(robots_);
-    const double at_s = random_.uniform(1, kStormEndsS - 4);
+    const double at_s = uniform(1, kStormEndsS - 4);
     Table disk("[[faults]]");
     disk.set("kind", one_of({"disk_stall", "disk_full"}));
     disk.set("target", target);
@@ -275,7 +265,7 @@ class Draw {
     Table cut("[[faults]]");
     cut.set("kind", "power_loss");
     cut.set("target", target);
-    cut.set("at_s", at_s + lasts_s * random_.uniform(0.2, 1.2));
+    cut.set("at_s", at_s + lasts_s * uniform(0.2, 1.2));
     cut.set("for_s", scattered(0.005, 1.0));
     trial_.faults.insert(trial_.faults.end(), {disk.text(), cut.text()});
   }
@@ -284,15 +274,18 @@ class Draw {
     table.set("kind", one_of({"disk_stall", "local_stop", "failover", "power_loss", "power_loss",
                               "pause", "pause", "kill", "disk_full"}));
     table.set("target", draw_target(robots_));
-    table.set("at_step", lab::kStepNames[random_() % lab::kStepNames.size()]);
+    table.set("at_step", lab::kStepNames[below(lab::kStepNames.size())]);
     table.set("share", one_of({0.1, 0.3, 1.0}));
     table.set("hold_ms", one_of({30, 100, 600}));
     draw_time(table, 2, 15);
     trial_.faults.push_back(table.text());
   }
 
-  Random random_;
+  // For what would otherwise change every later draw of a seed: batches, chains, own limits and
+  // more.
+  Dice extras_;
   Trial trial_;
+  int expire_ms_ = 0;
   bool rough_ = false;
   double budget_ms_ = 0;  // From a capture until its plan must have started.
   double delays_ms_ = 0;  // The most of that which any robot spends outside the model.

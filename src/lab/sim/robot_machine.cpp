@@ -93,7 +93,7 @@ Result<> RobotMachine::finish() {
 host::RobotOptions RobotMachine::options() {
   host::RobotOptions options{.name = node_.name,
                              .relays = first_relays(),
-                             .limits = shard_.scenario.limits,
+                             .limits = group_.limits,
                              .model_version = group_.model_version};
   if (shard_.scenario.ambushes.empty()) return options;
   options.keep_image = [this](BootId, FrameNumber, const std::string&) {

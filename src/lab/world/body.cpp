@@ -40,7 +40,7 @@ records::Source recorded(guard::Source source) {
 }  // namespace
 
 Body::Body(const Scenario& scenario, NodeIndex robot)
-    : limits_(scenario.limits),
+    : limits_(scenario.robot_group(robot).limits),
       clock_(scenario.nodes[robot].clock),
       trip_m_(scenario.robot_group(robot).trip_m),
       dwell_s_(scenario.robot_group(robot).dwell_s),

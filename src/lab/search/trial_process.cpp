@@ -1,4 +1,4 @@
-#include "lab/search/hearing.h"
+#include "lab/search/trial_process.h"
 
 #include <sys/resource.h>
 #include <sys/wait.h>
@@ -22,12 +22,13 @@ struct Message {
   std::array<char, 2000> failure;
 };
 
-[[noreturn]] void hear(const Trial& trial, const std::filesystem::path& dir, int pipe) {
+[[noreturn]] void run_child(const TrialProcess::Judge& judge, const std::filesystem::path& dir,
+                            int pipe) {
   // After Ctrl-C it still finishes, and so leaves no folder behind.
   std::signal(SIGINT, SIG_IGN);
   const rlimit limit{kCpuSeconds, kCpuSeconds + 1};
   ::setrlimit(RLIMIT_CPU, &limit);
-  const Verdict verdict = judge(trial, dir);
+  const Verdict verdict = judge(dir);
   std::error_code ignored;
   std::filesystem::remove_all(dir, ignored);
   Message message{verdict.robot_hours, verdict.metres, {}};
@@ -37,23 +38,23 @@ struct Message {
 
 }  // namespace
 
-Result<Hearing> Hearing::open(const Trial& trial) {
+Result<TrialProcess> TrialProcess::open(const Judge& judge) {
   std::string dir = std::filesystem::temp_directory_path() / "leash-search-XXXXXX";
   if (::mkdtemp(dir.data()) == nullptr)
     return fail("cannot make {}: {}", dir, std::strerror(errno));
   std::array<int, 2> ends{};
-  Hearing hearing;
-  hearing.child_ = ::pipe(ends.data()) == 0 ? ::fork() : -1;
-  if (hearing.child_ < 0)
+  TrialProcess process;
+  process.child_ = ::pipe(ends.data()) == 0 ? ::fork() : -1;
+  if (process.child_ < 0)
     return fail("cannot start a trial: {}; lower --jobs", std::strerror(errno));
-  if (hearing.child_ == 0) hear(trial, dir, ends[1]);
+  if (process.child_ == 0) run_child(judge, dir, ends[1]);
   ::close(ends[1]);
-  hearing.pipe_ = ends[0];
-  hearing.dir_ = dir;
-  return hearing;
+  process.pipe_ = ends[0];
+  process.dir_ = dir;
+  return process;
 }
 
-Verdict Hearing::close() {
+Verdict TrialProcess::close() {
   Message message{};
   const bool whole = ::read(pipe_, &message, sizeof message) == sizeof message;
   ::close(pipe_);

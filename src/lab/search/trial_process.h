@@ -4,15 +4,18 @@
 #include <sys/types.h>
 
 #include <filesystem>
+#include <functional>
 
 #include "base/result.h"
-#include "lab/search/search.h"
+#include "lab/search/verdict.h"
 
 namespace leash::search {
 
-class Hearing {
+class TrialProcess {
  public:
-  static Result<Hearing> open(const Trial& trial);
+  using Judge = std::function<Verdict(const std::filesystem::path& dir)>;
+
+  static Result<TrialProcess> open(const Judge& judge);
 
   // Waits for the child, and removes its folder. Call it exactly once.
   Verdict close();

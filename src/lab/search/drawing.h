@@ -1,0 +1,64 @@
+// What it takes to write a random scenario file.
+#pragma once
+
+#include <fmt/core.h>
+
+#include <cmath>
+#include <cstdint>
+#include <initializer_list>
+#include <string>
+#include <string_view>
+
+#include "base/random.h"
+
+namespace leash::search {
+
+// The order in which a call's arguments are worked out varies by compiler, so each draw should be a
+// statement of its own.
+class Dice {
+ public:
+  Dice(std::string_view purpose, std::uint64_t seed) : random_(stable_hash(purpose, seed)) {}
+
+  bool chance(double share) { return random_.chance(share); }
+  double uniform(double low, double high) { return random_.uniform(low, high); }
+  // Each order of magnitude is as likely.
+  double scattered(double low, double high) {
+    return low * std::pow(high / low, random_.uniform());
+  }
+  int scattered(int low, int high) { return static_cast<int>(scattered(1.0 * low, high + 1.0)); }
+  int below(std::size_t count) { return static_cast<int>(random_() % count); }
+  template <typename T>
+  T one_of(std::initializer_list<T> options) {
+    return options.begin()[below(options.size())];
+  }
+
+ private:
+  Random random_;
+};
+
+// A TOML table.
+class Table {
+ public:
+  explicit Table(std::string_view head) : text_(fmt::format("\n{}\n", head)) {}
+
+  // Returns the value as it was written.
+  template <typename T>
+  T set(std::string_view key, T value) {
+    if constexpr (std::is_floating_point_v<T>) value = std::round(value * 1e3) / 1e3;
+    if constexpr (std::is_arithmetic_v<T>) {
+      text_ += fmt::format("{} = {}\n", key, value);
+    } else {
+      text_ += fmt::format("{} = \"{}\"\n", key, value);
+    }
+    return value;
+  }
+  void set_range(std::string_view key, double low, double high) {
+    text_ += fmt::format("{} = [{}, {}]\n", key, low, high);
+  }
+  [[nodiscard]] const std::string& text() const { return text_; }
+
+ private:
+  std::string text_;
+};
+
+}  // namespace leash::search
