@@ -143,6 +143,22 @@ TEST(Figures, EachFaultHasACostAndTheWorstIsNamedFirst) {
   EXPECT_THAT(text, HasSubstr("At 0 s, link"));
 }
 
+TEST(Figures, ALastingFaultIsNotChargedForALaterOne) {
+  Doctor run(
+      "[[faults]]\nat_s = 2\nkind = 'link'\nloss = 0\ntarget = 'pickers:0'\n"
+      "[[faults]]\nat_s = 7\nkind = 'link'\nloss = 0\ntarget = 'pickers:0'\n");
+  run.robot() = known_journey();
+  std::int64_t to_goal_um = 9'000'000;
+  run.robot().trips = {{0s, 1, false, to_goal_um}};
+  for (records::Motor& row : run.robot().motors) {
+    row.trip = 1;
+    row.to_goal_um = to_goal_um -= row.at < 7s ? 20'000 : 0;
+  }
+  const Report report = run.audit();
+  EXPECT_NEAR(report.faults.front().metres_lost.value_or(9), 0, 0.01);
+  EXPECT_GT(report.faults.back().metres_lost, 0.9);
+}
+
 TEST(Distribution, QuantilesAreNeverLowAndBarelyHigh) {
   Distribution low;
   Distribution high;

@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <numeric>
 
+#include "base/time.h"
+
 namespace leash::audit {
 namespace {
 
@@ -34,15 +36,25 @@ FaultCosts::FaultCosts(const lab::Scenario& scenario) : scenario_(scenario) {
   }
   // A fault that is still in force belongs to the usual state. One that was undone does not.
   std::vector<Duration> first_undone(seconds_in(scenario), Duration::max());
-  for (Account& account : accounts_) {
-    const Span span = seconds_of(account.mark);
-    const auto settled = std::min(scenario.warmup, kAftermath) / 1s;
+  for (auto account = accounts_.begin(); account != accounts_.end(); ++account) {
+    const Span span = seconds_of(account->mark);
+    const Duration settled = std::min(scenario.warmup, kAftermath);
     for (auto second = span.from / 1s - 1;
-         second >= settled && account.usual_seconds.size() < kUsualSeconds; --second) {
-      if (first_undone[second] > account.mark.at) account.usual_seconds.push_back(second);
+         second >= settled / 1s && account->usual_seconds.size() < kUsualSeconds; --second) {
+      if (second < account->usual_from / 1s && !account->usual_seconds.empty()) break;
+      if (first_undone[second] > account->mark.at) account->usual_seconds.push_back(second);
     }
     for (auto second = span.from / 1s; second < span.to / 1s; ++second) {
-      first_undone[second] = std::min(first_undone[second], account.mark.until);
+      first_undone[second] = std::min(first_undone[second], account->mark.until);
+    }
+    for (auto later = account + 1; later != accounts_.end() && later->mark.at < span.to; ++later) {
+      account->mark.overlaps = later->mark.overlaps = true;
+      if (later->mark.at < account->mark.at + kAftermath || later->mark.at >= account->mark.until ||
+          !lies_in(later->robots, account->robots)) {
+        continue;
+      }
+      account->inner.push_back(later - accounts_.begin());
+      later->usual_from = span.from + 1s;
     }
   }
 }
@@ -80,7 +92,12 @@ void FaultCosts::add(lab::NodeIndex robot, const Progress& progress, const PoolU
     for (const std::size_t second : account.usual_seconds) {
       account.usual_um += progress.seconds[second].progress_um;
     }
-    const Span lapse = worst_lapse(progress.lapses, {mark.at, mark.until + kAftermath}).span;
+    Span own{mark.at, mark.until + kAftermath};
+    for (const std::size_t inner : account.inner) {
+      const Account& other = accounts_[inner];
+      if (other.robots.contains(robot)) own.to = std::min(own.to, other.mark.at);
+    }
+    const Span lapse = worst_lapse(progress.lapses, own).span;
     mark.longest_lapse = std::max(mark.longest_lapse, lapse.to - std::max(lapse.from, mark.at));
     if (account.relays) add_failover(account, progress, use);
   }
@@ -104,24 +121,31 @@ void FaultCosts::add_failover(Account& account, const Progress& progress,
   account.failover.before.add(before.within({0us, at}).length());
 }
 
+std::optional<double> FaultCosts::metres_lost(const Account& account) const {
+  if (account.usual_seconds.empty()) return std::nullopt;
+  const Span span = seconds_of(account.mark);
+  const double usual_um = static_cast<double>(account.usual_um * (span.length() / 1s)) /
+                          static_cast<double>(account.usual_seconds.size());
+  double lost = (usual_um - static_cast<double>(account.progress_um)) / 1e6;
+  for (const std::size_t inner : account.inner) {
+    const FaultMark& other = accounts_[inner].mark;
+    const Span its = seconds_of(other);
+    lost -= other.metres_lost.value_or(0) * to_seconds(its.within(span).length()) /
+            to_seconds(std::max<Duration>(its.length(), 1s));
+  }
+  return std::max(lost, 0.0);
+}
+
 void FaultCosts::finish(Report& report) && {
-  Duration latest_end = Duration::min();  // Of the faults so far.
-  for (auto account = accounts_.begin(); account != accounts_.end(); ++account) {
-    FaultMark& mark = account->mark;
-    const Span span = seconds_of(mark);
-    const auto next = std::next(account);
-    mark.overlaps = latest_end > mark.at || (next != accounts_.end() && next->mark.at < span.to);
-    latest_end = std::max(latest_end, span.to);
-    mark.robots = account->robots.size();
-    if (!account->usual_seconds.empty()) {
-      const double usual_m = static_cast<double>(account->usual_um * (span.length() / 1s)) / 1e6 /
-                             static_cast<double>(account->usual_seconds.size());
-      mark.metres_lost = std::max(usual_m - static_cast<double>(account->progress_um) / 1e6, 0.0);
-    }
-    report.faults.push_back(mark);
-    if (!account->relays) continue;
-    account->failover.fault = mark;
-    report.failovers.push_back(std::move(account->failover));
+  for (auto last = accounts_.rbegin(); last != accounts_.rend(); ++last) {
+    last->mark.metres_lost = metres_lost(*last);
+  }
+  for (Account& account : accounts_) {
+    account.mark.robots = account.robots.size();
+    report.faults.push_back(account.mark);
+    if (!account.relays) continue;
+    account.failover.fault = account.mark;
+    report.failovers.push_back(std::move(account.failover));
   }
 }
 

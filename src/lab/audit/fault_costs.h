@@ -25,6 +25,9 @@ class FaultCosts {
     lab::NodeRange robots;                 // Those that it can touch.
     std::optional<lab::NodeRange> relays;  // For a failover: those that are lost.
     Failover failover;
+    // Faults that began while it was in force and had settled. They bear their own cost.
+    std::vector<std::size_t> inner;
+    Duration usual_from{};
     std::vector<std::size_t> usual_seconds;  // What its seconds are compared with.
     std::int64_t usual_um = 0;
     std::int64_t progress_um = 0;
@@ -32,6 +35,8 @@ class FaultCosts {
 
   void open_account(const lab::Fault& fault, Duration at);
   void add_failover(Account& account, const Progress& progress, const PoolUse& use) const;
+  // Those of its inner faults must be known.
+  [[nodiscard]] std::optional<double> metres_lost(const Account& account) const;
   // The whole seconds from the fault until the fleet has had time to recover.
   [[nodiscard]] Span seconds_of(const FaultMark& fault) const;
 

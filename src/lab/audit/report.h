@@ -43,7 +43,7 @@ struct FaultMark {
   std::int64_t robots = 0;
   std::optional<double> metres_lost;  // None if no time before it can be compared.
   Duration longest_lapse{};
-  bool overlaps = false;  // With another fault, whose cost is then in these figures too.
+  bool overlaps = false;  // With another fault, so that it is less sure which cost what.
 };
 
 // One fault of relays, as their robots felt it.

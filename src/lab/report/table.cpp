@@ -80,7 +80,7 @@ std::vector<std::string> fault_costs(const audit::Report& report) {
         fmt::format("At {:g} s, {} of {}", to_seconds(fault.at), fault.kind, fault.target));
     if (fault.metres_lost) {
       text += fmt::format(" cost {} m{}", whole(*fault.metres_lost),
-                          fault.overlaps ? ", along with other faults" : "");
+                          fault.overlaps ? ", amid other faults" : "");
     }
     const auto failover = std::ranges::find_if(report.failovers, [&](const audit::Failover& one) {
       return one.fault.at == fault.at && one.fault.kind == fault.kind &&
