@@ -1,7 +1,25 @@
-# Alert rules for Prometheus. Scrape relays and servers under job names that begin with "leash".
+# Alert rules for Prometheus. Scrape relays, servers and a `leash watch`, under job names that
+# begin with "leash".
 groups:
   - name: leash-fleet
     rules:
+      # The verdict, which only a watcher serves. The cause may change while it lasts.
+      - alert: LeashFleetFault
+        expr: leash_fleet_verdict{level="fault"} == 1
+        for: 30s
+        labels: {severity: critical}
+        annotations:
+          summary: >
+            The fleet has a fault:
+            {{ range query "leash_fleet_finding{level='fault'}" }}{{ .Labels.cause }} {{ end }}
+
+      - alert: LeashFleetWarning
+        expr: leash_fleet_finding{level="warning"} == 1
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "The fleet needs attention: {{ $labels.cause }}. `leash status` says more."
+
       - alert: LeashNoRelayOpen
         expr: absent(leash_relay_open == 1)
         for: 30s
@@ -34,8 +52,23 @@ groups:
         annotations:
           summary: Robots refuse over a fifth of their plans. `leash status` shows why.
 
+      - alert: LeashModelCallsWasted
+        expr: >
+          sum by (model_version) (rate(leash_relay_outcomes_total{outcome!="planned"}[5m]))
+          > 0.5 * sum by (model_version) (rate(leash_relay_outcomes_total[5m]))
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: Over half of the calls to {{ $labels.model_version }} give no plan.
+
   - name: leash-robots
     rules:
+      - alert: LeashRobotKeyDoubled
+        expr: max by (robot) (max_over_time(leash_robot_key_doubled[2m]))
+        labels: {severity: critical}
+        annotations:
+          summary: Two running robots use the key of {{ $labels.robot }}.
+
       # A robot has this series only once it has missed a tick, and takes it from relay to relay.
       - alert: LeashRobotMissedTicks
         expr: >
@@ -91,6 +124,13 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "{{ $labels.instance }} has no warm model, or hears no relay."
+
+      - alert: LeashKeyringsDiffer
+        expr: count(count by (digest) (leash_relay_keyring_info)) > 1
+        for: 5m
+        labels: {severity: critical}
+        annotations:
+          summary: The relays' keyrings differ, so a revoked key may still work.
 
       - alert: LeashKeysRefused
         expr: rate(leash_network_refused_handshakes_total[5m]) > 0

@@ -12,7 +12,14 @@
 
 namespace leash::cli {
 
-enum class Exit : int { kWell = 0, kBrokenPromise = 1, kBadInput = 2, kNodeCrashed = 3 };
+enum class Exit : int {
+  kWell = 0,
+  kBrokenPromise = 1,
+  kBadInput = 2,
+  kNodeCrashed = 3,
+  kFleetWarning = 4,
+  kFleetFault = 5,
+};
 
 // Adds a command with an example in its help. An Error from `action` is printed, and exits with 2.
 inline CLI::App& add_command(CLI::App& parent, const std::string& name, const std::string& summary,

@@ -12,7 +12,7 @@ namespace {
 struct Flags {
   ops::Relays relays{{"127.0.0.1:7300"}};
   std::string listen = "127.0.0.1:7380";
-  bool json = false;
+  ops::StatusForm form;
 };
 
 Result<Exit> watch(const Flags& flags) {
@@ -23,9 +23,10 @@ Result<Exit> watch(const Flags& flags) {
 }
 
 Result<Exit> status(const Flags& flags) {
-  return ops::fleet_status(flags.relays, flags.json).map([](const std::string& text) {
-    fmt::print("{}", text);
-    return Exit::kWell;
+  return ops::fleet_status(flags.relays, flags.form).map([](const ops::Status& status) {
+    fmt::print("{}", status.text);
+    if (status.verdict == ops::Level::kFault) return Exit::kFleetFault;
+    return status.verdict == ops::Level::kWarning ? Exit::kFleetWarning : Exit::kWell;
   });
 }
 
@@ -49,10 +50,12 @@ void add_watch(CLI::App& app) {
   add_relays(page, flags->relays);
   page.add_option("--listen", flags->listen, "Where to serve it")->capture_default_str();
 
-  CLI::App& once = add_command(app, "status", "Show a cluster's robots, relays and servers",
-                               "leash status 10.0.0.7:7300", [flags] { return status(*flags); });
+  CLI::App& once = add_command(
+      app, "status", "Say whether a cluster is well; exit with 4 for a warning, 5 for a fault",
+      "leash status 10.0.0.7:7300", [flags] { return status(*flags); });
   add_relays(once, flags->relays);
-  once.add_flag("--json", flags->json, "Print JSON");
+  once.add_flag("--json", flags->form.json, "Print JSON");
+  once.add_flag("--all", flags->form.all, "List every robot in trouble; in JSON, every node too");
 }
 
 }  // namespace leash::cli

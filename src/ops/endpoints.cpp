@@ -1,10 +1,13 @@
 #include "ops/endpoints.h"
 
+#include <mutex>
 #include <optional>
 #include <thread>
 
 #include "io/clock.h"
+#include "ops/account.h"
 #include "ops/metrics.h"
+#include "ops/repeat.h"
 
 namespace leash::ops {
 namespace {
@@ -45,79 +48,46 @@ class Snapshots {
 // `unready` is why the node should get no work, or empty.
 Reply common_reply(std::string_view path, std::string_view unready,
                    const std::function<std::string()>& metrics) {
-  if (path == "/metrics") return {200, metrics(), "text/plain; version=0.0.4; charset=utf-8"};
+  if (path == "/metrics") return {200, metrics(), kMetricsType};
   if (path == "/readyz" && !unready.empty()) return {503, std::string(unready)};
   if (path == "/readyz" || path == "/healthz") return {200, "ok\n"};
   return {404, "Ask for /healthz, /readyz or /metrics. `leash watch` serves the live page.\n"};
 }
 
-RelayState state_of(const host::RelayHost::Snapshot& snapshot) {
-  RelayState state;
-  state.set_name(snapshot.view.name);
-  state.set_open(snapshot.view.open);
-  state.set_busy_share(static_cast<float>(snapshot.busy_share));
-  for (const relay::RobotView& view : snapshot.view.robots) {
-    RobotState& robot = *state.add_robots();
-    robot.set_name(view.name);
-    robot.set_boot(static_cast<std::uint64_t>(view.boot));
-    robot.set_epoch(static_cast<std::uint32_t>(view.epoch));
-    robot.set_motion(view.motion);
-    robot.set_model_version(view.model_version);
-    robot.set_fruitless(static_cast<std::uint32_t>(view.fruitless));
-    robot.set_waited_ms(view.waited / 1ms);
-    robot.set_silent_ms((snapshot.at - view.heard) / 1ms);
-    robot.set_weight(static_cast<float>(view.weight));
-    if (view.telemetry) *robot.mutable_telemetry() = *view.telemetry;
-  }
-  for (const relay::ServerView& view : snapshot.view.servers) {
-    ServerState& server = *state.add_servers();
-    server.set_name(view.name);
-    server.set_model_version(view.model_version);
-    server.set_health(static_cast<std::uint32_t>(view.health));
-    server.set_lent(view.lent);
-    server.set_busy(view.busy);
-    server.set_latency_ms(view.latency / 1ms);
-  }
-  for (const auto& [name, address] : snapshot.view.relays) {
-    wire::RelayAddress& relay = *state.add_directory();
-    relay.set_name(name);
-    relay.set_address(address);
-  }
-  return state;
-}
-
 class RelayEndpoints {
  public:
-  explicit RelayEndpoints(host::RelayHost& relay) : relay_(relay), snapshots_(relay) {}
+  explicit RelayEndpoints(host::RelayHost& relay)
+      : relay_(relay), snapshots_(relay), sampler_(repeat(Account::kPeriod, [this] {
+          const std::scoped_lock lock(mutex_);
+          if (io::system_clock().now() - taken_at_ > Account::kPeriod / 4) refresh();
+        })) {}
 
   Reply reply(std::string_view path, std::string_view query) {
-    const bool refreshed = snapshots_.refresh();
+    const std::scoped_lock lock(mutex_);
+    refresh();
     if (!snapshots_.newest) return stuck();
     const host::RelayHost::Snapshot& snapshot = *snapshots_.newest;
-    if (refreshed) take(snapshot);
-    if (path == "/state") return {200, states_.SerializeAsString(), kProtobuf};
-    if (path == "/timeline") return timeline(snapshot.at, std::string(query));
+    if (path == "/state") return {200, account_.states().SerializeAsString(), kProtobuf};
+    if (path == "/timeline") return timeline(snapshot, std::string(query));
     return common_reply(
         path, snapshot.view.open ? "" : "It has no servers, or is draining.\n",
-        [&] { return relay_metrics(snapshot, states_.relays(0), odometer_.total()); });
+        [&] { return relay_metrics(snapshot, account_.states().relays(0), account_.counts()); });
   }
 
  private:
-  void take(const host::RelayHost::Snapshot& snapshot) {
+  void refresh() {
+    if (!snapshots_.refresh() || !snapshots_.newest) return;
     taken_at_ = io::system_clock().now();
-    states_.Clear();
-    *states_.add_relays() = state_of(snapshot);
-    for (const RobotState& robot : states_.relays(0).robots()) odometer_.see(robot);
-    odometer_.end_round();
+    account_.take(*snapshots_.newest);
   }
 
-  Reply timeline(Instant snapshot_at, std::string robot) {
+  Reply timeline(const host::RelayHost::Snapshot& snapshot, std::string robot) {
     std::this_thread::sleep_for(kTimelineGap);
     auto events = relay_.timeline(std::move(robot));
     if (events.wait_for(kLoopPatience) != std::future_status::ready) return stuck();
-    const Instant now = snapshot_at + (io::system_clock().now() - taken_at_);
+    const Instant now = snapshot.at + (io::system_clock().now() - taken_at_);
     Timeline timeline;
-    timeline.set_relay(states_.relays(0).name());
+    timeline.set_relay(snapshot.view.name);
     for (const relay::TimelineEvent& from : events.get()) {
       Timeline::Event& event = *timeline.add_events();
       event.set_kind(static_cast<std::uint32_t>(from.kind));
@@ -130,10 +100,11 @@ class RelayEndpoints {
   }
 
   host::RelayHost& relay_;
+  std::mutex mutex_;
   Snapshots<host::RelayHost> snapshots_;
-  Instant taken_at_;
-  States states_;
-  Odometer odometer_;
+  Instant taken_at_ = io::system_clock().now();
+  Account account_;
+  std::jthread sampler_;  // So that a node's death is known though nobody was watching.
 };
 
 }  // namespace

@@ -3,10 +3,12 @@
 #include <prometheus/metric_family.h>
 #include <prometheus/text_serializer.h>
 
+#include <limits>
 #include <map>
 #include <optional>
 #include <sstream>
 
+#include "base/build.h"
 #include "base/time.h"
 #include "ops/names.h"
 
@@ -31,6 +33,21 @@ class Sheet {
     family.metric.push_back({.label = std::move(labels), .counter = {number}, .gauge = {number}});
   }
 
+  void add(const std::string& name, std::string_view help, const relay::Histogram& times) {
+    prometheus::ClientMetric::Histogram histogram{.sample_sum = to_seconds(times.sum)};
+    for (std::size_t i = 0; i < times.counts.size(); ++i) {
+      histogram.sample_count += times.counts[i];
+      const auto& bounds = relay::Histogram::kBounds;
+      histogram.bucket.push_back(
+          {histogram.sample_count,
+           i < bounds.size() ? to_seconds(bounds[i]) : std::numeric_limits<double>::infinity()});
+    }
+    families_[name] = {"leash_" + name,
+                       std::string(help),
+                       prometheus::MetricType::Histogram,
+                       {{.histogram = std::move(histogram)}}};
+  }
+
   std::string text() && {
     std::vector<prometheus::MetricFamily> families;
     families.reserve(families_.size());
@@ -43,6 +60,10 @@ class Sheet {
  private:
   std::map<std::string, prometheus::MetricFamily> families_;
 };
+
+void add_build(Sheet& sheet) {
+  sheet.add("build_info", "The build that the node runs.", 1, {{"build", std::string(build())}});
+}
 
 void add_network(Sheet& sheet, const io::NetworkStats& network) {
   sheet.add("network_received_bytes_total", "Bytes of datagrams received.", network.bytes_in);
@@ -62,11 +83,18 @@ void add_network(Sheet& sheet, const io::NetworkStats& network) {
 
 void add_robots(Sheet& sheet, const RelayState& state) {
   std::array<int, kRobotStates.size()> by_state{};
+  std::map<std::size_t, int> by_cause{{wire::NO_TURN, 0}};
   std::uint32_t longest_wait_ms = 0;
   std::optional<double> least_disk_s;
   for (const RobotState& robot : state.robots()) {
     ++by_state[state_of(robot)];
     if (state_of(robot) == kUnheard) continue;
+    if (robot.doubled()) {
+      sheet.add("robot_key_doubled", "1, only while two running robots use this name's key.", 1,
+                {{"robot", robot.name()}});
+    }
+    if (state_of(robot) == wire::WAITING)
+      ++by_cause[std::min<std::size_t>(robot.cause(), kCauses.size())];
     if (wants_to_move(robot)) longest_wait_ms = std::max(longest_wait_ms, robot.waited_ms());
     const wire::Telemetry& telemetry = robot.telemetry();
     if (telemetry.missed_ticks() > 0) {
@@ -84,6 +112,10 @@ void add_robots(Sheet& sheet, const RelayState& state) {
   for (std::size_t i = 0; i < by_state.size(); ++i) {
     sheet.add("relay_robots", "Attached robots.", by_state[i],
               {{"state", word_for(kRobotStates, i)}});
+  }
+  for (const auto& [cause, count] : by_cause) {
+    sheet.add("relay_waiting_robots", "Robots at rest for want of a plan.", count,
+              {{"cause", word_for(kCauses, cause)}});
   }
   sheet.add("relay_longest_wait_seconds", "The longest that a robot has waited to gain a metre.",
             longest_wait_ms / 1e3);
@@ -110,6 +142,24 @@ void add_servers(Sheet& sheet, const RelayState& state) {
   sheet.add("relay_busy_slots", "Those of them that are at work.", busy);
 }
 
+void add_models(Sheet& sheet, const relay::View& view) {
+  std::map<std::pair<std::string, std::string>, std::uint64_t> calls;
+  for (const auto& [version, outcomes] : view.outcomes) {
+    for (const auto& [outcome, count] : {std::pair{"planned", outcomes.planned},
+                                         {"late", outcomes.late},
+                                         {"invalid", outcomes.invalid},
+                                         {"failed", outcomes.failed}}) {
+      calls[{as_text(version), outcome}] += count;
+    }
+  }
+  for (const auto& [kind, count] : calls) {
+    sheet.add("relay_outcomes_total", "What came of the frames that each model was given.", count,
+              {{"model_version", kind.first}, {"outcome", kind.second}});
+  }
+  sheet.add("relay_model_latency_seconds", "From a request to its answer.", view.model_latency);
+  sheet.add("relay_plan_age_seconds", "From a capture until its plan leaves.", view.plan_age);
+}
+
 }  // namespace
 
 std::string relay_metrics(const host::RelayHost::Snapshot& snapshot, const RelayState& state,
@@ -119,6 +169,9 @@ std::string relay_metrics(const host::RelayHost::Snapshot& snapshot, const Relay
             {{"relay", state.name()}});
   sheet.add("relay_load_ratio", "The share of time that its thread works.", snapshot.busy_share);
   sheet.add("relay_peers", "Relays that it hears, itself included.", state.directory_size());
+  sheet.add("relay_short_of_slots", "1 while its robots take turns.", state.short_of_slots());
+  sheet.add("relay_keyring_info", "Relays that admit the same keys have the same digest.", 1,
+            {{"digest", state.keyring_digest()}});
   for (const auto& [event, count] : snapshot.view.counts) {
     sheet.add("relay_events_total", "What became of frames and answers.", count,
               {{"event", event}});
@@ -136,6 +189,8 @@ std::string relay_metrics(const host::RelayHost::Snapshot& snapshot, const Relay
   }
   add_robots(sheet, state);
   add_servers(sheet, state);
+  add_models(sheet, snapshot.view);
+  add_build(sheet);
   add_network(sheet, snapshot.network);
   return std::move(sheet).text();
 }
@@ -158,7 +213,35 @@ std::string server_metrics(const host::ServerHost::Snapshot& snapshot) {
                                        {"malformed", view.malformed}}) {
     sheet.add("server_requests_total", "Requests by outcome.", count, {{"outcome", outcome}});
   }
+  add_build(sheet);
   add_network(sheet, snapshot.network);
+  return std::move(sheet).text();
+}
+
+std::string fleet_metrics(const Fleet& fleet, const std::vector<Finding>& findings) {
+  Sheet sheet;
+  for (const std::string_view level : kLevels) {
+    sheet.add("fleet_verdict", "1 for the present verdict, and 0 for the others.",
+              level == name_of(findings.front().level), {{"level", std::string(level)}});
+  }
+  for (const Finding& finding : findings) {
+    sheet.add(
+        "fleet_finding", "1 for each present cause.", 1,
+        {{"cause", std::string(finding.cause)}, {"level", std::string(name_of(finding.level))}});
+  }
+  for (std::size_t i = 0; i < kRobotStates.size(); ++i) {
+    sheet.add("fleet_robots", "Robots, each once.", fleet.robots_by_state[i],
+              {{"state", word_for(kRobotStates, i)}});
+  }
+  std::map<std::pair<std::string, std::size_t>, int> by_kind;
+  for (const ServerState* server : fleet.servers) {
+    ++by_kind[{as_text(server->model_version()), health_of(*server)}];
+  }
+  for (const auto& [kind, count] : by_kind) {
+    sheet.add("fleet_servers", "Servers, each once.", count,
+              {{"model_version", kind.first}, {"health", word_for(kServerHealths, kind.second)}});
+  }
+  add_build(sheet);
   return std::move(sheet).text();
 }
 

@@ -2,16 +2,23 @@
 #pragma once
 
 #include <string>
+#include <string_view>
+#include <vector>
 
 #include "host/relay/relay_host.h"
 #include "host/server/server_host.h"
 #include "ops/odometer.h"
+#include "ops/verdict.h"
 
 namespace leash::ops {
+
+inline constexpr std::string_view kMetricsType = "text/plain; version=0.0.4; charset=utf-8";
 
 // `state` is the snapshot's, and `counts` are those of the relay's robots.
 std::string relay_metrics(const host::RelayHost::Snapshot& snapshot, const RelayState& state,
                           const Counts& counts);
 std::string server_metrics(const host::ServerHost::Snapshot& snapshot);
+// A watcher's.
+std::string fleet_metrics(const Fleet& fleet, const std::vector<Finding>& findings);
 
 }  // namespace leash::ops

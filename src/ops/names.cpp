@@ -1,12 +1,20 @@
 #include "ops/names.h"
 
+#include <fmt/core.h>
+
 #include <boost/locale/utf.hpp>
 #include <iterator>
 
+#include "relay/view.h"
+
 namespace leash::ops {
+namespace {
+
+constexpr std::uint32_t kUnheardAfterMs = 2000;
+
+}  // namespace
 
 std::size_t state_of(const RobotState& robot) {
-  constexpr std::uint32_t kUnheardAfterMs = 2000;
   const auto motion = static_cast<std::size_t>(robot.motion());
   return robot.silent_ms() > kUnheardAfterMs ? kUnheard : std::min(motion, kUnheard);
 }
@@ -14,6 +22,23 @@ std::size_t state_of(const RobotState& robot) {
 bool wants_to_move(const RobotState& robot) {
   const std::size_t state = state_of(robot);
   return state == wire::WAITING || state == wire::DRIVING || state == wire::BRAKING;
+}
+
+std::size_t health_of(const ServerState& server) {
+  // A relay takes a silent server for a cold one first.
+  const bool cold = server.health() == static_cast<std::uint32_t>(relay::ServerHealth::kCold);
+  if (server.silent_ms() > (cold ? kUnheardAfterMs / 2 : kUnheardAfterMs)) return kServerUnheard;
+  return std::min<std::size_t>(server.health(), kServerUnheard - 1);
+}
+
+std::string counted(std::size_t count, std::string_view noun) {
+  return fmt::format("{} {}{}", count, noun, count == 1 ? "" : "s");
+}
+
+std::string rough_time(double seconds) {
+  if (seconds < 120) return fmt::format("{:.0f} s", seconds);
+  if (seconds < 7200) return fmt::format("{:.0f} min", seconds / 60);
+  return fmt::format("{:.1f} h", seconds / 3600);
 }
 
 std::string as_text(std::string_view bytes) {

@@ -14,8 +14,13 @@ namespace leash::ops {
 inline constexpr auto kRobotStates = std::to_array<std::string_view>(
     {"parked", "waiting", "driving", "braking", "halted", "unheard"});
 inline constexpr std::size_t kUnheard = kRobotStates.size() - 1;
+// Those of relay::ServerHealth, and likewise.
 inline constexpr auto kServerHealths =
-    std::to_array<std::string_view>({"well", "cold", "slow", "wrong"});
+    std::to_array<std::string_view>({"well", "cold", "slow", "wrong", "unheard"});
+inline constexpr std::size_t kServerUnheard = kServerHealths.size() - 1;
+// Those of wire::Cause.
+inline constexpr auto kCauses = std::to_array<std::string_view>(
+    {"none", "no_turn", "no_servers", "too_late", "over_limits", "model_fails"});
 inline constexpr auto kEventKinds =
     std::to_array<std::string_view>({"attached", "dispatched", "dropped", "plan", "no_plan"});
 
@@ -28,6 +33,13 @@ std::string word_for(const std::array<std::string_view, kCount>& words, std::siz
 // An index into kRobotStates.
 std::size_t state_of(const RobotState& robot);
 bool wants_to_move(const RobotState& robot);
+// An index into kServerHealths.
+std::size_t health_of(const ServerState& server);
+
+// Such as "1 robot" and "12 robots".
+std::string counted(std::size_t count, std::string_view noun);
+// Such as "40 s", "12 min" and "3.5 h".
+std::string rough_time(double seconds);
 
 // Valid UTF-8 with no control characters, whatever the bytes were.
 std::string as_text(std::string_view bytes);

@@ -2,61 +2,45 @@
 #pragma once
 
 #include <deque>
-#include <map>
-#include <nlohmann/json.hpp>
-#include <optional>
-#include <string>
+#include <memory>
+#include <vector>
 
 #include "guard/units.h"
-#include "ops/odometer.h"
+#include "ops/fleet.h"
 #include "ops/survey.h"
+#include "ops/verdict.h"
 
 namespace leash::ops {
 
-using Json = nlohmann::ordered_json;
-
 class Picture {
  public:
-  // `now` rises from call to call, and `unix_s` only labels the history.
-  void update(Instant now, double unix_s, Round round);
-
-  [[nodiscard]] const Round& round() const { return round_; }
-  // What `leash status --json` prints. docs/operating.md lists its keys.
-  [[nodiscard]] Json status() const;
-  // A list for each column, with the robots in the same order in each.
-  [[nodiscard]] Json floor() const;
-  [[nodiscard]] Json history() const;
-  // Null if there is no such robot.
-  [[nodiscard]] Json robot(const std::string& name) const;
-
- private:
-  struct Robot {
-    RobotState state;
-    std::string relay;
-    Instant heard;
-    Instant listed;
-  };
   struct Sample {
     Instant at;
     double unix_s = 0;
-    Counts counts;
-    double wait_max_s = 0;
-    double wait_p50_s = 0;
-    // Over the last few seconds. None until there are two samples, or nobody wants to move.
-    std::optional<double> metres_per_s;
-    std::optional<double> fresh_share;
+    Figures figures;
   };
 
-  void take_robot(Instant now, const std::string& relay, const RobotState& state);
-  void add_sample(Instant now, double unix_s);
-  [[nodiscard]] Json relays() const;
-  [[nodiscard]] Json servers() const;
-  [[nodiscard]] Json robots_in_trouble() const;
+  Picture() = default;
+  Picture(const Picture&) = delete;
+  Picture& operator=(const Picture&) = delete;
 
+  // `now` rises from call to call, and `unix_s` only labels the history.
+  void update(Instant now, double unix_s, Round round);
+
+  // These hold until the next update.
+  [[nodiscard]] const Round& round() const { return round_; }
+  [[nodiscard]] const Fleet& fleet() const { return *fleet_; }
+  [[nodiscard]] const std::vector<Finding>& findings() const { return findings_; }
+  [[nodiscard]] const std::deque<Sample>& history() const { return history_; }
+  // From which another Picture comes to the same verdict.
+  [[nodiscard]] States states() const;
+
+ private:
   Round round_;
-  std::map<std::string, Robot> robots_;
-  Odometer odometer_;
-  std::deque<Sample> samples_;
+  Roster roster_;
+  std::unique_ptr<Fleet> fleet_ = std::make_unique<Fleet>(round_.states, roster_);
+  std::vector<Finding> findings_ = judge(*fleet_);
+  std::deque<Sample> history_;
 };
 
 }  // namespace leash::ops

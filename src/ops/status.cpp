@@ -1,14 +1,17 @@
 #include "ops/status.h"
 
+#include <boost/algorithm/string/case_conv.hpp>
 #include <thread>
 
 #include "io/clock.h"
+#include "ops/documents.h"
 #include "ops/picture.h"
 
 namespace leash::ops {
 namespace {
 
-constexpr Duration kMeasureFor = 2s;
+// Rates are known at once, unless robots or relays have only just started.
+constexpr int kMostRounds = 3;
 
 // Such as "3 parked, 40 driving".
 std::string listed(const Json& counts) {
@@ -27,55 +30,90 @@ std::string percent(const Json& share) {
   return share.is_null() ? "-" : fmt::format("{:.0f}%", 100 * share.get<double>());
 }
 
-std::string row(const Json& name, const Json& cells) {
-  std::string text = fmt::format("{:<24}", text_of(name));
-  for (const Json& cell : cells) text += fmt::format("{:>9}", text_of(cell));
-  return text + '\n';
+std::string with_unit(const Json& value, std::string_view unit) {
+  return value.is_null() ? "unknown" : fmt::format("{:.1f} {}", value.get<double>(), unit);
 }
 
-std::string to_text(const Json& status) {
-  const Json& speed = status["metres_per_s"];
-  std::string text = fmt::format(
-      "Robots    {}\nDriving   {:.1f} m/s in all; a plan for {} of the time wanted; longest wait "
-      "{:.1f} s\nRefused   {}\n\n",
-      listed(status["robots"]), speed.is_null() ? 0 : speed.get<double>(),
-      percent(status["fresh_share"]), status["wait_max_s"].get<double>(),
-      listed(status["refusals"]));
+std::string row(const Json& name, const Json& cells, std::string_view rest = "") {
+  std::string text = fmt::format("{:<20}", text_of(name));
+  for (const Json& cell : cells)
+    text += fmt::format(" {:>8}", cell.is_null() ? "-" : text_of(cell));
+  return fmt::format("{}{}{}\n", text, rest.empty() ? "" : "  ", rest);
+}
 
-  text += row("Relay", {"state", "robots", "slots", "busy", "load"});
+std::string verdict_text(const Json& findings) {
+  std::string text;
+  for (const Json& finding : findings) {
+    text += fmt::format("{:<10}{}\n", boost::to_upper_copy(text_of(finding["level"])),
+                        text_of(finding["words"]));
+  }
+  return text;
+}
+
+std::string relays_text(const Json& status) {
+  std::string text = row("Relay", {"state", "robots", "slots", "busy", "load", "keyring"}, "build");
   for (const Json& relay : status["relays"]) {
     text += relay.contains("why")
-                ? row(relay["name"], {relay["state"], "  " + text_of(relay["why"])})
-                : row(relay["name"], {relay["state"], relay["robots"], relay["slots"],
-                                      relay["busy_slots"], percent(relay["load"])});
+                ? row(relay["name"], Json::array({relay["state"]}), text_of(relay["why"]))
+                : row(relay["name"],
+                      {relay["state"], relay["robots"], relay["slots"], relay["busy_slots"],
+                       percent(relay["load"]), relay["keyring"]},
+                      relay["build"].is_null() ? "-" : text_of(relay["build"]));
   }
   if (status["unseen_relays"] != 0) {
     text += status["unseen_relays"].dump() +
             " more cannot be seen from here. Their robots are left out.\n";
   }
-  text += '\n' + row("Model", {"well", "cold", "slow", "wrong", "ms"});
-  for (const Json& model : status["models"]) {
-    text += row(model["version"],
-                {model["well"], model["cold"], model["slow"], model["wrong"], model["latency_ms"]});
+  return text;
+}
+
+std::string models_text(const Json& models) {
+  std::string text = row("Model", {"well", "cold", "slow", "wrong", "unheard", "ms"});
+  for (const Json& model : models) {
+    text += row(model["version"], {model["well"], model["cold"], model["slow"], model["wrong"],
+                                   model["unheard"], model["latency_ms"]});
     for (const Json& server : model["first_unwell"]) {
       text += fmt::format("  {} is {}\n", text_of(server["name"]), text_of(server["health"]));
     }
+  }
+  text += '\n' + row("In the last minute", {"planned", "late", "invalid", "failed", "pinned"});
+  for (const Json& model : models) {
+    const Json& calls = model["outcomes"];
+    text += row(model["version"], {calls["planned"], calls["late"], calls["invalid"],
+                                   calls["failed"], model["pinned_robots"]});
+  }
+  return text;
+}
+
+std::string to_text(const Json& status) {
+  std::string text = fmt::format(
+      "{}\nRobots    {}\nDriving   {} in all; a plan for {} of the time wanted; longest wait "
+      "{}\nRefused   {}\n\n{}\n{}\n",
+      verdict_text(status["findings"]), listed(status["robots"]),
+      with_unit(status["metres_per_s"], "m/s"), percent(status["fresh_share"]),
+      with_unit(status["wait_max_s"], "s"), listed(status["refusals"]), relays_text(status),
+      models_text(status["models"]));
+  text += row("Build", {"relays", "servers", "robots"});
+  for (const Json& build : status["builds"]) {
+    text += row(build["build"].is_null() ? "(not said)" : build["build"],
+                {build["relays"], build["servers"], build["robots"]});
   }
   const Json& trouble = status["robots_in_trouble"];
   if (trouble["count"] != 0) text += "\nRobots in trouble: " + trouble["count"].dump() + '\n';
   for (const Json& robot : trouble["first"]) {
     text += fmt::format("  {}: {}\n", text_of(robot["name"]), text_of(robot["trouble"]));
   }
+  if (trouble["count"] > trouble["first"].size()) text += "  --all lists the rest\n";
   return text;
 }
 
 }  // namespace
 
-Result<std::string> fleet_status(Relays relays, bool as_json) {
+Result<Status> fleet_status(Relays relays, StatusForm form) {
   Survey survey(std::move(relays));
   Picture picture;
-  for (const Duration wait : {0us, kMeasureFor}) {
-    std::this_thread::sleep_for(wait);
+  for (int rounds = 0; rounds < kMostRounds && !picture.fleet().figures.metres_per_s; ++rounds) {
+    if (rounds > 0) std::this_thread::sleep_for(1s);
     const Instant now = io::system_clock().now();
     picture.update(now, 0, survey.ask());
     if (const Round& round = picture.round(); round.answered.empty()) {
@@ -83,7 +121,14 @@ Result<std::string> fleet_status(Relays relays, bool as_json) {
                   round.states.silent().empty() ? "none was given" : round.states.silent(0).why());
     }
   }
-  return as_json ? picture.status().dump(2) + '\n' : to_text(picture.status());
+  Json status = status_json(picture.fleet(), picture.findings());
+  if (form.all) {
+    status["robots_in_trouble"]["first"] = troubles_json(picture.fleet());
+    status["all_robots"] = robots_json(picture.fleet());
+    status["all_servers"] = servers_json(picture.fleet());
+  }
+  return Status{picture.findings().front().level,
+                form.json ? status.dump(2) + '\n' : to_text(status)};
 }
 
 }  // namespace leash::ops

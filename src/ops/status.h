@@ -5,10 +5,21 @@
 
 #include "base/result.h"
 #include "ops/survey.h"
+#include "ops/verdict.h"
 
 namespace leash::ops {
 
-// Takes two seconds, to measure rates. It is an Error if no relay answers.
-Result<std::string> fleet_status(Relays relays, bool as_json);
+struct StatusForm {
+  bool json = false;
+  bool all = false;  // Every robot in trouble, and in JSON every robot and server.
+};
+
+struct Status {
+  Level verdict = Level::kWell;
+  std::string text;
+};
+
+// It is an Error if no relay answers.
+Result<Status> fleet_status(Relays relays, StatusForm form);
 
 }  // namespace leash::ops

@@ -9,8 +9,7 @@ namespace {
 
 constexpr Duration kPatience = 700ms;
 constexpr std::size_t kMostRelays = 1000;
-// A relay that nobody has heard for this many rounds was retired, and is no longer missed.
-constexpr int kRoundsMissed = 600;
+constexpr int kRoundsMissed = kRelayMissedFor / 1s;
 
 }  // namespace
 
@@ -64,6 +63,7 @@ void Survey::ask_at(const std::vector<std::string>& addresses, Round& round) {
     }
     round.answered.push_back(address);
     round.states.mutable_silent()->MergeFrom(states.silent());
+    round.states.mutable_missing()->MergeFrom(states.missing());
     if (!states.gathered()) {
       names_[address] = states.relays(0).name();
       if (given_.follow) learn_from(states.relays(0));
@@ -79,6 +79,11 @@ void Survey::learn_from(const RelayState& relay) {
     if (learnt_.size() < kMostRelays || learnt_.contains(other.name())) {
       learnt_[other.name()] = {other.address()};
     }
+  }
+  for (const LostRelay& lost : relay.lost()) {
+    if (learnt_.size() == kMostRelays) break;
+    learnt_.try_emplace(lost.relay().name(),
+                        Learnt{lost.relay().address(), static_cast<int>(lost.silent_ms() / 1000)});
   }
 }
 

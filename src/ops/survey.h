@@ -6,9 +6,13 @@
 #include <string>
 #include <vector>
 
+#include "guard/units.h"
 #include "ops/state.pb.h"
 
 namespace leash::ops {
+
+// A relay that nobody has heard for this long was retired.
+inline constexpr Duration kRelayMissedFor = 10min;
 
 struct Relays {
   std::vector<std::string> addresses;  // Where relays, or other watchers, serve HTTP.

@@ -4,25 +4,28 @@
 
 #include "log/hindrance.h"
 #include "ops/names.h"
-#include "relay/view.h"
 
 namespace leash::ops {
 namespace {
 
 constexpr double kLowDiskHours = 48;
+constexpr double kFullDiskS = 60;
 
 std::optional<std::string> why_no_plans(const RobotState& robot,
                                         const std::optional<Versions>& served) {
   const std::string& pin = robot.model_version();
-  if (!pin.empty() && served && !served->contains(pin)) {
+  // A robot that takes turns has a server of its fallback version.
+  if (!pin.empty() && served && !served->contains(pin) && robot.cause() != wire::NO_TURN) {
     return fmt::format("it is pinned to the model version {:?}, which no server has", pin);
   }
-  switch (static_cast<relay::Fruitless>(robot.fruitless())) {
-    case relay::Fruitless::kFailed:
+  switch (robot.cause()) {
+    case wire::NO_SERVERS:
+      return "its relay has no server for it";
+    case wire::MODEL_FAILS:
       return "the model fails on its frames; the server's log says why";
-    case relay::Fruitless::kInvalid:
+    case wire::OVER_LIMITS:
       return "the model's plans for it are malformed, or over its max_speed or max_turn_rate";
-    case relay::Fruitless::kLate:
+    case wire::TOO_LATE:
       return "the model's plans for it come too late to start";
     default:
       return std::nullopt;
@@ -34,7 +37,9 @@ std::optional<std::string> why_no_plans(const RobotState& robot,
 Versions versions_in(const States& states) {
   Versions versions;
   for (const RelayState& relay : states.relays()) {
-    for (const ServerState& server : relay.servers()) versions.insert(server.model_version());
+    for (const ServerState& server : relay.servers()) {
+      if (health_of(server) != kServerUnheard) versions.insert(server.model_version());
+    }
   }
   return versions;
 }
@@ -45,22 +50,28 @@ std::optional<std::string> hindrance_of(const RobotState& robot) {
   return std::string(log::describe(reason));
 }
 
-std::optional<std::string> trouble_of(const RobotState& robot,
-                                      const std::optional<Versions>& served) {
+std::optional<Trouble> trouble_of(const RobotState& robot, const std::optional<Versions>& served) {
   const wire::Telemetry& telemetry = robot.telemetry();
-  if (state_of(robot) == kUnheard) return fmt::format("unheard for {} s", robot.silent_ms() / 1000);
-  if (telemetry.has_log_hours_left() && telemetry.log_hours_left() < kLowDiskHours) {
-    return fmt::format("its disk is full in {:.1f} h", telemetry.log_hours_left());
+  if (robot.doubled()) return Trouble{Trouble::kDoubled, "two running robots use this key"};
+  if (state_of(robot) == kUnheard) {
+    return Trouble{Trouble::kUnheard, "unheard for " + rough_time(robot.silent_ms() / 1e3)};
   }
   if (robot.motion() == wire::HALTED) {
     const auto why = hindrance_of(robot);
-    return why ? "halted: " + *why : "halted";
+    return Trouble{Trouble::kHalted, why ? "halted: " + *why : "halted"};
   }
   if (robot.motion() == wire::WAITING) {
-    if (auto why = why_no_plans(robot, served)) return why;
+    if (auto why = why_no_plans(robot, served)) return Trouble{Trouble::kNoPlans, std::move(*why)};
+  }
+  if (telemetry.has_log_hours_left() && telemetry.log_hours_left() < kLowDiskHours) {
+    const double left_s = telemetry.log_hours_left() * 3600.0;
+    return Trouble{Trouble::kDiskLow, left_s < kFullDiskS
+                                          ? "its disk is full"
+                                          : "its disk is full in " + rough_time(left_s)};
   }
   if (telemetry.missed_ticks() == 0) return std::nullopt;
-  return fmt::format("missed {} ticks since its boot", telemetry.missed_ticks());
+  return Trouble{Trouble::kMissedTicks, fmt::format("missed {} since its boot",
+                                                    counted(telemetry.missed_ticks(), "tick"))};
 }
 
 }  // namespace leash::ops

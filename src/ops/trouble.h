@@ -1,6 +1,8 @@
 // What is wrong with a robot, in an operator's words.
 #pragma once
 
+#include <array>
+#include <cstdint>
 #include <optional>
 #include <set>
 #include <string>
@@ -12,13 +14,22 @@ namespace leash::ops {
 
 using Versions = std::set<std::string_view>;
 
-// Of the servers' models. They point into `states`.
+struct Trouble {
+  // Worst first.
+  enum Kind : std::uint8_t { kDoubled, kHalted, kUnheard, kNoPlans, kDiskLow, kMissedTicks };
+  static constexpr auto kNames = std::to_array<std::string_view>(
+      {"doubled", "halted", "unheard", "no_plans", "disk_low", "missed_ticks"});
+
+  Kind kind = kHalted;
+  std::string words;
+};
+
+// Of the models of the servers that are heard. They point into `states`.
 Versions versions_in(const States& states);
 
 // What the robot itself says keeps it from using a plan.
 std::optional<std::string> hindrance_of(const RobotState& robot);
 // The worst thing, if any. `served` is absent where the fleet's versions are not all known.
-std::optional<std::string> trouble_of(const RobotState& robot,
-                                      const std::optional<Versions>& served);
+std::optional<Trouble> trouble_of(const RobotState& robot, const std::optional<Versions>& served);
 
 }  // namespace leash::ops

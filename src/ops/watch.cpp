@@ -3,14 +3,17 @@
 #include <sys/resource.h>
 #include <unistd.h>
 
+#include <atomic>
 #include <boost/algorithm/hex.hpp>
-#include <condition_variable>
 #include <mutex>
 #include <thread>
 
 #include "io/clock.h"
+#include "ops/documents.h"
+#include "ops/metrics.h"
 #include "ops/names.h"
 #include "ops/picture.h"
+#include "ops/repeat.h"
 #include "web/assets.h"
 
 namespace leash::ops {
@@ -22,6 +25,24 @@ constexpr std::string_view kJson = "application/json";
 
 double unix_seconds() {
   return std::chrono::duration<double>(std::chrono::system_clock::now().time_since_epoch()).count();
+}
+
+// A "+" stays one: names may hold that, and no spaces.
+std::optional<std::string> name_in(std::string_view query) try {
+  constexpr std::string_view kKey = "name=";
+  if (!query.starts_with(kKey)) return std::nullopt;
+  std::string name;
+  for (std::size_t at = kKey.size(); at < query.size() && query[at] != '&'; ++at) {
+    if (query[at] != '%') {
+      name += query[at];
+      continue;
+    }
+    name += boost::algorithm::unhex(std::string(query.substr(at + 1, 2)));
+    at += 2;
+  }
+  return name;
+} catch (const boost::algorithm::hex_decode_error&) {
+  return std::nullopt;
 }
 
 Json events_of(const std::vector<std::string>& relays, const std::string& robot) {
@@ -46,65 +67,70 @@ Json events_of(const std::vector<std::string>& relays, const std::string& robot)
 class Watch::State {
  public:
   State(const Port& port, Relays relays)
-      : survey_(std::move(relays)),
-        surveyor_([this](const std::stop_token& stop) { keep_asking(stop); }),
-        server_(port, std::bind_front(&State::reply, this)) {}
+      : survey_(std::move(relays)), surveyor_(repeat(kRoundPeriod, [this] { survey(); })) {
+    surveyed_.wait(false);  // Before that, the verdict would be that no relay answers.
+    server_.emplace(port, std::bind_front(&State::reply, this));
+  }
 
  private:
-  void keep_asking(const std::stop_token& stop) {
-    std::condition_variable_any asleep;
-    while (!stop.stop_requested()) {
-      const auto next = std::chrono::steady_clock::now() + kRoundPeriod;
-      const Instant now = io::system_clock().now();
-      Round round = survey_.ask();
-      std::unique_lock lock(mutex_);
-      picture_.update(now, unix_seconds(), std::move(round));
-      fleet_json_.clear();
-      asleep.wait_until(lock, stop, next, [] { return false; });
-    }
+  void survey() {
+    const Instant now = io::system_clock().now();
+    Round round = survey_.ask();
+    const std::scoped_lock lock(mutex_);
+    picture_.update(now, unix_seconds(), std::move(round));
+    documents_.clear();
+    surveyed_ = true;
+    surveyed_.notify_one();
   }
 
   Reply reply(std::string_view path, std::string_view query) {
-    if (path == "/robot.json") return robot(query);
     if (const auto asset = web::find(path == "/" ? "live.html" : path.substr(!path.empty()))) {
       return {200, std::string(asset->text), asset->type};
     }
-    const std::scoped_lock lock(mutex_);
-    if (path == "/state") {
-      States states = picture_.round().states;
-      states.set_gathered(true);
-      return {200, states.SerializeAsString(), kProtobuf};
+    if (path == "/healthz") return {200, "ok\n"};
+    std::unique_lock lock(mutex_);
+    const Fleet& fleet = picture_.fleet();
+    if (path == "/state") return {200, picture_.states().SerializeAsString(), kProtobuf};
+    if (path == "/metrics") return {200, fleet_metrics(fleet, picture_.findings()), kMetricsType};
+    if (path == "/robot.json" || path == "/timeline.json") {
+      const std::optional<std::string> name = name_in(query);
+      if (!name) return {400, "End the address with ?name= and a robot's name, percent-encoded.\n"};
+      const auto robot = fleet.roster.robots().find(*name);
+      if (robot == fleet.roster.robots().end()) return {404, "No relay reports this robot.\n"};
+      if (path == "/robot.json") return {200, robot_json(fleet, robot->second).dump(), kJson};
+      const std::vector<std::string> relays = picture_.round().answered;
+      lock.unlock();
+      return {200, events_of(relays, as_text(*name)).dump(), kJson};
     }
-    if (path == "/status.json") return {200, picture_.status().dump(), kJson};
-    if (path != "/fleet.json") return {404, "There is no such page.\n"};
-    if (fleet_json_.empty()) {
-      fleet_json_ =
-          fmt::format(R"({{"status":{},"floor":{},"history":{}}})", picture_.status().dump(),
-                      picture_.floor().dump(), picture_.history().dump());
+    auto made = documents_.find(path);
+    if (made == documents_.end()) {
+      std::optional<std::string> text = document(path);
+      if (!text) return {404, "There is no such page.\n"};
+      made = documents_.emplace(path, std::move(*text)).first;
     }
-    return {200, fleet_json_, kJson};
+    return {200, made->second, kJson};
   }
 
-  // The name comes in hex, because a name may hold any sign that means something in a URL.
-  Reply robot(std::string_view hex_name) try {
-    const std::string name = boost::algorithm::unhex(std::string(hex_name));
-    std::unique_lock lock(mutex_);
-    Json robot = picture_.robot(name);
-    const std::vector<std::string> relays = picture_.round().answered;
-    lock.unlock();
-    // No error: a robot that is between relays is in nobody's state for a moment.
-    if (!robot.is_null()) robot["events"] = events_of(relays, robot["name"]);
-    return {200, robot.dump(), kJson};
-  } catch (const boost::algorithm::hex_decode_error&) {
-    return {400, "Give the robot's name in hex.\n"};
+  [[nodiscard]] std::optional<std::string> document(std::string_view path) const {
+    const Fleet& fleet = picture_.fleet();
+    if (path == "/status.json") return status_json(fleet, picture_.findings()).dump();
+    if (path == "/robots.json") return robots_json(fleet).dump();
+    if (path == "/servers.json") return servers_json(fleet).dump();
+    if (path == "/trouble.json") return troubles_json(fleet).dump();
+    if (path != "/fleet.json") return std::nullopt;
+    return fmt::format(R"({{"status":{},"floor":{},"history":{}}})",
+                       status_json(fleet, picture_.findings()).dump(), floor_json(fleet).dump(),
+                       history_json(picture_.history()).dump());
   }
 
   Survey survey_;
   std::mutex mutex_;
   Picture picture_;
-  std::string fleet_json_;  // Made when the first browser asks for this round's.
+  // By path. Each is made when it is first asked for in a round.
+  std::map<std::string, std::string, std::less<>> documents_;
+  std::atomic<bool> surveyed_ = false;
   std::jthread surveyor_;
-  HttpServer server_;
+  std::optional<HttpServer> server_;
 };
 
 Watch::Watch(const Port& port, Relays relays)

@@ -5,6 +5,8 @@
 const STATES = ['parked', 'waiting', 'driving', 'braking', 'halted', 'unheard'];
 const GLIDE_MS = 1000;
 const ARROWS_UP_TO = 1500;  // More robots than this in view are drawn as dots.
+const [MOUSE_REACH, FINGER_REACH] = [20, 32];  // Pixels.
+const MOST_SCALE = 200;
 
 class Floor {
   constructor(canvas, onPick) {
@@ -16,30 +18,70 @@ class Floor {
     this.fits = true;
     this.picked = null;
     this.frame = null;
-
-    let dragged = 0;
-    canvas.onpointerdown = (event) => { dragged = 0; canvas.setPointerCapture(event.pointerId); };
-    canvas.onpointermove = (event) => {
-      if (event.buttons === 0) return;
-      dragged += Math.hypot(event.movementX, event.movementY);
-      if (dragged > 4) this.pan(event.movementX, event.movementY);
-    };
-    canvas.onclick = (event) => { if (dragged <= 4) onPick(this.nearest(event)); };
-    canvas.ondblclick = () => { this.fits = true; this.fit(); };
-    canvas.onwheel = (event) => {
-      event.preventDefault();
-      const dx = event.offsetX - canvas.clientWidth / 2;
-      const dy = event.offsetY - canvas.clientHeight / 2;
-      this.pan(-dx, -dy);
-      this.view.scale *= event.deltaY < 0 ? 1.25 : 0.8;
-      this.pan(dx, dy);
-    };
+    this.listen(onPick);
+    new ResizeObserver(() => this.fits ? this.fit() : this.redraw()).observe(canvas);
   }
 
-  pan(dx, dy) {
+  // One finger scrolls the page, as anywhere else. Two move and zoom the floor.
+  listen(onPick) {
+    const { canvas } = this;
+    let dragged = 0;
+    let reach = MOUSE_REACH;
+    canvas.onpointerdown = (event) => {
+      dragged = 0;
+      reach = event.pointerType === 'touch' ? FINGER_REACH : MOUSE_REACH;
+      if (event.pointerType !== 'touch') canvas.setPointerCapture(event.pointerId);
+    };
+    canvas.onpointermove = (event) => {
+      if (event.buttons === 0 || event.pointerType === 'touch') return;
+      dragged += Math.hypot(event.movementX, event.movementY);
+      if (dragged > 4) this.move({ dx: event.movementX, dy: event.movementY });
+    };
+    canvas.onclick = (event) => { if (dragged <= 4) onPick(this.nearest(event, reach)); };
+    canvas.ondblclick = () => this.fit();
+    canvas.onwheel = (event) => {
+      event.preventDefault();
+      this.move({ factor: event.deltaY < 0 ? 1.25 : 0.8, x: event.clientX, y: event.clientY });
+    };
+
+    let last = null;
+    const onTouch = (event) => {
+      const [a, b] = event.targetTouches;
+      const now = b && {
+        x: (a.clientX + b.clientX) / 2, y: (a.clientY + b.clientY) / 2,
+        apart: Math.max(Math.hypot(a.clientX - b.clientX, a.clientY - b.clientY), 1),
+      };
+      if (now && event.cancelable) event.preventDefault();
+      if (now && last && event.type === 'touchmove') {
+        const factor = now.apart / last.apart;
+        this.move({ ...last, factor, dx: now.x - last.x, dy: now.y - last.y });
+      }
+      last = now;
+    };
+    for (const type of ['touchstart', 'touchmove', 'touchend']) {
+      canvas.addEventListener(type, onTouch, { passive: false });
+    }
+  }
+
+  // Zooms about the window's point x, y, or the middle, and then drags. The view's middle
+  // stays among the robots, so that they cannot be lost.
+  move({ factor = 1, x, y, dx = 0, dy = 0 }) {
+    const whole = this.whole();
+    if (whole === null) return;
+    const { view } = this;
+    const box = this.canvas.getBoundingClientRect();
+    const right = x === undefined ? 0 : x - box.left - box.width / 2;
+    const down = y === undefined ? 0 : y - box.top - box.height / 2;
+    const within = (value, low, high) => Math.min(Math.max(value, low), high);
+    const scale = within(view.scale * factor, whole.scale / 2, Math.max(whole.scale, MOST_SCALE));
+    this.view = {
+      scale,
+      x: within(view.x + right / view.scale - (right + dx) / scale,
+        whole.x - whole.width / 2, whole.x + whole.width / 2),
+      y: within(view.y - down / view.scale + (down + dy) / scale,
+        whole.y - whole.height / 2, whole.y + whole.height / 2),
+    };
     this.fits = false;
-    this.view.x -= dx / this.view.scale;
-    this.view.y += dy / this.view.scale;
     this.redraw();
   }
 
@@ -62,8 +104,8 @@ class Floor {
   }
 
   // The frame moves in whole steps, so that it does not follow every robot at its edge.
-  fit() {
-    if (this.robots.name.length === 0) return;
+  whole() {
+    if (this.robots.name.length === 0) return null;
     const [[x, width], [y, height]] = [this.robots.x, this.robots.y].map((values) => {
       const low = values.reduce((a, b) => Math.min(a, b)) - 1;
       const high = values.reduce((a, b) => Math.max(a, b)) + 1;
@@ -72,7 +114,12 @@ class Floor {
       return [(first + last) / 2, last - first];
     });
     const scale = Math.min(this.canvas.clientWidth / width, this.canvas.clientHeight / height);
-    this.view = { x, y, scale };
+    return { x, y, width, height, scale };
+  }
+
+  fit() {
+    this.fits = true;
+    this.view = this.whole() ?? this.view;
     this.redraw();
   }
 
@@ -81,14 +128,16 @@ class Floor {
     const { view, canvas: { clientWidth, clientHeight } } = this;
     const glided = this.glided();
     return {
-      x: this.robots.x.map((_, i) => clientWidth / 2 + (this.at('x', i, glided) - view.x) * view.scale),
-      y: this.robots.y.map((_, i) => clientHeight / 2 - (this.at('y', i, glided) - view.y) * view.scale),
+      x: this.robots.x.map((_, i) =>
+        clientWidth / 2 + (this.at('x', i, glided) - view.x) * view.scale),
+      y: this.robots.y.map((_, i) =>
+        clientHeight / 2 - (this.at('y', i, glided) - view.y) * view.scale),
     };
   }
 
-  nearest({ offsetX, offsetY }) {
+  nearest({ offsetX, offsetY }, reach) {
     const { x, y } = this.pixels();
-    let [best, least] = [null, 20];
+    let [best, least] = [null, reach];
     x.forEach((_, i) => {
       const distance = Math.hypot(x[i] - offsetX, y[i] - offsetY);
       if (distance < least) [best, least] = [this.robots.name[i], distance];
@@ -116,9 +165,10 @@ class Floor {
     const arrows = inView.reduce((sum, list) => sum + list.length, 0) <= ARROWS_UP_TO;
     inView.forEach((list, state) => {
       pen.fillStyle = colour(STATES[state]);
+      const dot = state >= STATES.indexOf('halted') ? 6 : 2.5;
       for (const i of list) {
         if (arrows) drawArrow(pen, x[i], y[i], robots.yaw[i]);
-        else pen.fillRect(x[i] - 1.25, y[i] - 1.25, 2.5, 2.5);
+        else pen.fillRect(x[i] - dot / 2, y[i] - dot / 2, dot, dot);
       }
     });
 

@@ -1,101 +1,118 @@
 // The live page. It asks the watcher, never a relay, so more browsers cost the fleet nothing.
 'use strict';
 
-const floor = new Floor(byId('floor'), pick);
-let timeline = null;
+const VERDICTS = { well: 'Well', short: 'Well, taking turns', warning: 'Warning', fault: 'Fault' };
+const OLD_AFTER_S = 4;
+const LONGEST_CLICK_MS = 1000;
 
-async function ask(url) {
-  const reply = await fetch(url, { signal: AbortSignal.timeout(5000) });
-  if (!reply.ok) throw new Error(await reply.text());
-  return reply.json();
+let newest = null;  // The watcher's newest round: its findings, its label, and when it came.
+let showsAll = false;
+let pressedAt = -Infinity;
+
+const withUnit = (value, unit) => value === null ? '–' : `${number(value, 1)} ${unit}`;
+
+function showVerdict() {
+  const age = (Date.now() - (newest?.came ?? performance.timeOrigin)) / 1000;
+  const old = age > OLD_AFTER_S;
+  if (newest === null && !old) return;
+  const [verdict, ...others] = newest?.findings ?? [];
+  const since = age < 120 ? `${number(age)} s` : `${number(age / 60)} min`;
+  const title = old ? 'Not known' : VERDICTS[verdict.level];
+  byId('top').dataset.level = old ? 'old' : verdict.level;
+  byId('main').classList.toggle('old', old);
+  patch(byId('verdict'), title);
+  patch(byId('cause'), !old ? verdict.words :
+    `The watcher does not answer.${newest ? ` What is shown is ${since} old.` : ''}`);
+  patch(byId('link'), old ? '' : `Live at ${new Date(newest.came).toLocaleTimeString()}`);
+  document.title = `${title} – Leash`;
+  byId('also').hidden = others.length === 0;
+  patch(byId('findings'), ...others.map(({ level, cause, words }) =>
+    html('li', { class: level, 'data-key': cause }, words)));
 }
 
-function pick(name) {
-  floor.picked = name || null;
-  floor.redraw();
-  timeline = new Timeline('timeline');
-  byId('find').value = name ?? '';
-  byId('timeline').replaceChildren();
-  byId('robot').replaceChildren(name ? '' : 'Click a robot on the floor, or type its name.');
-  showRobot();
-}
-
-async function showRobot() {
-  const name = floor.picked;
-  if (name === null) return;
-  const hex = [...new TextEncoder().encode(name)].map((byte) => byte.toString(16).padStart(2, '0'));
-  const robot = await ask(`robot.json?${hex.join('')}`).catch((error) => error);
-  if (name !== floor.picked) return;
-  if (robot instanceof Error) return byId('robot').replaceChildren(robot.message);
-  if (robot === null) return byId('robot').replaceChildren('No relay reports this robot now.');
-  const refused = Object.entries(robot.refusals).map(([reason, count]) => `${count} ${reason}`);
-  byId('robot').replaceChildren(
-    html('p', {}, html('b', {}, robot.name),
-      ` is ${robot.state}${robot.hindrance ? `, and ${robot.hindrance}` : ''}. Instruction: `,
-      robot.instruction ? html('q', {}, html('bdi', {}, robot.instruction)) : 'none'),
-    html('p', { class: 'soft' },
-      `Epoch ${robot.epoch} on ${robot.relay}, weight ${robot.weight}, waiting ` +
-      `${number(robot.waited_s, 1)} s for its next metre. Since its boot: ` +
-      `${number(robot.driven_m)} m, ${number(robot.missed_ticks)} missed ticks, ` +
-      `plans refused: ${refused.join(', ').replaceAll('_', ' ') || 'none'}.`));
-  timeline.show(robot.events);
-}
-
-function showHistory(history, status) {
-  const now = history.at(-1)?.unix_s ?? 0;
-  const span = { from: Math.min((history[0]?.unix_s ?? now) - now, -30), to: 0, height: 96 };
-  const of = (key) => history.map((row) => [row.unix_s - now, row[key]]);
+function showHistory(rows, status) {
+  const now = rows.at(-1)?.unix_s ?? 0;
+  const height = innerWidth < 700 ? 64 : 90;
+  const span = { from: Math.min((rows[0]?.unix_s ?? now) - now, -30), to: 0, height };
+  const of = (key) => rows.map((row) => [row.unix_s - now, row[key]]);
   showPlot('metres', { ...span, series: [of('metres_per_s')] });
   showPlot('fresh', { ...span, series: [of('fresh_share')], top: 1, format: percent });
   showPlot('waits', { ...span, series: [of('wait_max_s'), of('wait_p50_s')] });
-  byId('metres-now').textContent = `${number(status.metres_per_s, 1)} m/s`;
-  byId('fresh-now').textContent = percent(status.fresh_share);
-  byId('waits-now').textContent = `${number(status.wait_max_s, 1)} s`;
+  patch(byId('metres-now'), withUnit(status.metres_per_s, 'm/s'));
+  patch(byId('fresh-now'), percent(status.fresh_share));
+  patch(byId('waits-now'), withUnit(status.wait_max_s, 's'));
+}
+
+function showRelays({ relays, unseen_relays }) {
+  const keyrings = new Set(relays.map((relay) => relay.keyring).filter(Boolean)).size > 1;
+  showTable('relays',
+    ['Relay', 'state', 'robots', 'slots', 'busy', 'load', ...keyrings ? ['keyring'] : []],
+    relays.map((relay) => [html('span', { title: relay.build ?? '' }, relay.name),
+      html('span', { class: relay.state === 'open' ? 'good' : 'bad', title: relay.why ?? '' },
+        relay.state),
+      number(relay.robots), number(relay.slots), number(relay.busy_slots), percent(relay.load),
+      ...keyrings ? [html('span', { class: 'warn' }, relay.keyring ?? '–')] : []]));
+  patch(byId('unseen'), ...unseen_relays === 0 ? [] :
+    [`${unseen_relays} more cannot be seen from here. Their robots are left out.`]);
+}
+
+function showModels(models) {
+  const nameOf = (model) => model.version || '(none yet)';
+  const bad = (count) => html('span', { class: count > 0 ? 'bad' : 'soft' }, number(count));
+  const healths = ['cold', 'slow', 'wrong', 'unheard'];
+  showTable('models', ['Model', 'well', ...healths, 'ms'], models.map((model) =>
+    [nameOf(model), number(model.well), ...healths.map((health) => bad(model[health])),
+      number(model.latency_ms)]));
+  const unwell = models.flatMap((model) => model.first_unwell);
+  patch(byId('unwell'), ...healths.flatMap((health) => {
+    const names = unwell.filter((server) => server.health === health).map(({ name }) => name);
+    const rest = models.reduce((sum, model) => sum + model[health], 0) - names.length;
+    return names.length === 0 ? [] :
+      `${names.join(', ')}${rest > 0 ? ` and ${number(rest)} more` : ''}: ${health}. `;
+  }));
+  const outcomes = ['planned', 'late', 'invalid', 'failed'];
+  showTable('outcomes', ['Model', ...outcomes, 'robots pinned'], models.map((model) =>
+    [nameOf(model), ...outcomes.map((outcome) => number(model.outcomes[outcome])),
+      number(model.pinned_robots)]));
+}
+
+function showTrouble({ count, first }, all) {
+  byId('trouble').hidden = count === 0;
+  byId('show-all').hidden = count <= first.length;
+  byId('trouble-list').classList.toggle('all', all !== null);
+  patch(byId('trouble-count'), number(count));
+  patch(byId('show-all'), all ? `Show the worst ${first.length}` : 'Show all');
+  patch(byId('trouble-list'), ...(all ?? first).map(({ name, kind, trouble }) =>
+    html('li', { class: kind, 'data-key': name }, robotButton(name), ` ${trouble}`)));
 }
 
 function showStatus(status) {
-  byId('legend').replaceChildren(...Object.entries(status.robots).map(([state, count]) => {
-    const swatch = html('i', {});
-    swatch.style.background = `var(--${state})`;
-    return html('span', {}, swatch, `${number(count)} ${state}`);
-  }));
-  showTable('relays', ['Relay', 'state', 'robots', 'slots', 'busy', 'load'],
-    status.relays.map((relay) => [relay.name,
-      html('span', { class: relay.state === 'open' ? 'good' : 'bad', title: relay.why ?? '' },
-        relay.state),
-      number(relay.robots), number(relay.slots), number(relay.busy_slots), percent(relay.load)]));
-  byId('unseen').textContent = status.unseen_relays === 0 ? '' :
-    `${status.unseen_relays} more cannot be seen from here. Their robots are left out.`;
-  showTable('models', ['Model', 'well', 'cold', 'slow', 'wrong', 'ms'], status.models.map((model) =>
-    [model.version || '(none yet)',
-      ...['well', 'cold', 'slow', 'wrong', 'latency_ms'].map((key) => number(model[key]))]));
-  byId('unwell').textContent = status.models.flatMap((model) => model.first_unwell)
-    .map((server) => `${server.name} is ${server.health}`).join(', ');
+  patch(byId('legend'), ...Object.entries(status.robots).map(([state, count]) =>
+    html('span', {}, html('i', { class: state }), `${number(count)} ${state}`)));
+  showRelays(status);
+  showModels(status.models);
   showRefusals('refusals', status.refusals);
-
-  const { count, first } = status.robots_in_trouble;
-  byId('trouble').hidden = count === 0;
-  byId('trouble-count').textContent = number(count);
-  byId('trouble-list').replaceChildren(...first.map(({ name, trouble }) => {
-    const button = html('button', { class: 'link' }, name);
-    button.onclick = () => pick(name);
-    return html('li', {}, button, ` ${trouble}`);
-  }));
-}
-
-function say(sentence, well) {
-  byId('link').textContent = sentence;
-  byId('link').className = well ? 'soft' : 'bad';
+  showTable('builds', ['Build', 'relays', 'servers', 'robots'], status.builds.map((row) =>
+    [row.build ?? '(not said)', number(row.relays), number(row.servers), number(row.robots)]));
 }
 
 async function refresh() {
   if (document.hidden) return;
-  const fleet = await ask('fleet.json').catch(() => null);
-  if (fleet === null) return say('The watcher does not answer. What is shown is old.', false);
-  const heard = fleet.status.relays.some((relay) => relay.state !== 'silent');
-  say(heard ? `Live at ${new Date().toLocaleTimeString()}` : 'No relay answers.', heard);
+  const [fleet, all] = await Promise.all([ask('fleet.json'), showsAll ? ask('trouble.json') : null])
+    .catch(() => []);
+  if (fleet === undefined) return;
+  // Nothing may move from under a button that is being pressed.
+  while (performance.now() - pressedAt < LONGEST_CLICK_MS) {
+    await new Promise((resume) => setTimeout(resume, 30));
+  }
+  const round = fleet.history.at(-1)?.unix_s;
+  if (round !== newest?.round) {
+    newest = { findings: fleet.status.findings, round, came: Date.now() };
+  }
+  showVerdict();
   showHistory(fleet.history, fleet.status);
   showStatus(fleet.status);
+  showTrouble(fleet.status.robots_in_trouble, all);
   floor.show(fleet.floor);
   await showRobot();
 }
@@ -109,6 +126,13 @@ async function keepFresh() {
   }
 }
 
-byId('find').onchange = (event) => pick(event.target.value.trim());
-pick(null);
+addEventListener('pointerdown', ({ target }) => {
+  if (target.closest('button')) pressedAt = performance.now();
+});
+for (const type of ['click', 'pointercancel']) {
+  addEventListener(type, () => { pressedAt = -Infinity; });
+}
+byId('show-all').onclick = () => { showsAll = !showsAll; refresh(); };
+document.onvisibilitychange = refresh;
+setInterval(() => { if (!document.hidden) showVerdict(); }, 1000);
 keepFresh();

@@ -23,11 +23,12 @@ class Timeline {
     }
     const all = [...this.events.values()].sort((a, b) => a.at - b.at);
 
-    const { plot, x } = timeAxis(this.id, { from: -TIMELINE_S, to: 2, height: 100, left: 56 });
+    const shown = byId(this.id).clientWidth < 500 ? TIMELINE_S / 2 : TIMELINE_S;
+    const { plot, x } = timeAxis(this.id, { from: -shown, to: 2, height: 100, left: 56 });
     const lanes = { frames: 2, answers: 22, leases: 42, epochs: 62 };
     for (const [name, y] of Object.entries(lanes)) plot.append(svg('text', { y: y + 12 }, name));
     const bar = (kind, lane, from, to, title) => {
-      if (to < now - TIMELINE_S) return;
+      if (to < now - shown) return;
       const left = x(from - now);
       plot.append(svg('rect',
         { class: kind, x: left, width: Math.max(x(to - now) - left, 2), y: lane, height: 16 },

@@ -20,6 +20,13 @@ tests:
       - {series: 'leash_robot_log_left_seconds{robot="r"}', values: 500000x60}
       - {series: 'leash_server_serving', values: 1x60}
       - {series: 'leash_network_refused_handshakes_total', values: 7x60}
+      - {series: 'leash_fleet_verdict{level="short"}', values: 1x60}
+      - {series: 'leash_fleet_verdict{level="fault"}', values: 0x60}
+      - {series: 'leash_fleet_finding{level="short",cause="pool_short"}', values: 1x60}
+      - {series: 'leash_relay_keyring_info{instance="a",digest="1"}', values: 1x60}
+      - {series: 'leash_relay_keyring_info{instance="b",digest="1"}', values: 1x60}
+      - {series: 'leash_relay_outcomes_total{outcome="planned"}', values: 0+70x60}
+      - {series: 'leash_relay_outcomes_total{outcome="late"}', values: 0+30x60}
     promql_expr_test:
       - {expr: ALERTS, eval_time: 30m, exp_samples: []}
 
@@ -42,6 +49,20 @@ tests:
       - {series: 'leash_robot_log_left_seconds{robot="lower"}', values: 3600x60}
       - {series: 'leash_server_serving', values: 0x60}
       - {series: 'leash_network_refused_handshakes_total', values: 0+1x60}
+      - {series: 'leash_fleet_verdict{level="fault"}', values: 1x60}
+      - {series: 'leash_fleet_finding{level="fault",cause="stalled"}', values: 1x60}
+      - {series: 'leash_fleet_finding{level="warning",cause="relay_down"}', values: 1x60}
+      - {series: 'leash_relay_keyring_info{instance="a",digest="1"}', values: 1x60}
+      - {series: 'leash_relay_keyring_info{instance="b",digest="2"}', values: 1x60}
+      - {series: 'leash_relay_outcomes_total{outcome="planned"}', values: 0+30x60}
+      - {series: 'leash_relay_outcomes_total{outcome="late"}', values: 0+70x60}
+      - {series: 'leash_robot_key_doubled{robot="twin"}', values: 1x60}
+    alert_rule_test:
+      - alertname: LeashFleetFault
+        eval_time: 30m
+        exp_alerts:
+          - exp_labels: {severity: critical, level: fault}
+            exp_annotations: {summary: "The fleet has a fault: stalled \n"}
     promql_expr_test:
       - expr: count by (alertname) (ALERTS{alertstate="firing"})
         eval_time: 30m
@@ -58,3 +79,8 @@ tests:
           - {labels: '{alertname="LeashServersUnwell"}', value: 1}
           - {labels: '{alertname="LeashServerNotServing"}', value: 1}
           - {labels: '{alertname="LeashKeysRefused"}', value: 1}
+          - {labels: '{alertname="LeashFleetFault"}', value: 1}
+          - {labels: '{alertname="LeashFleetWarning"}', value: 1}
+          - {labels: '{alertname="LeashModelCallsWasted"}', value: 1}
+          - {labels: '{alertname="LeashRobotKeyDoubled"}', value: 1}
+          - {labels: '{alertname="LeashKeyringsDiffer"}', value: 1}

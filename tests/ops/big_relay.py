@@ -4,8 +4,10 @@ import http.server
 import math
 import random
 import struct
+import sys
 import threading
 import time
+from collections.abc import Callable
 
 INSTRUCTION = '<img src=x onerror="document.title=1"> & 倉庫'
 MODEL = '<script>document.title=2</script>'
@@ -28,27 +30,37 @@ def robot_name(index: int) -> str:
     return f'<b>{index}?&#%'
 
 
-def state(robots: int, seconds: float) -> bytes:
+def state(robots: int, seconds: float, *, halted: int = 0, missing_ticks: int = 0,
+          dead_servers: int = 0, short: bool = False) -> bytes:
+    """The last robots by name are halted, and the first have missed ticks."""
     draw = random.Random(1)
-    parts = [field(1, '<i>relay'), field(2, 1)]
-    for index in range(robots):
+    parts = [field(1, '<i>relay'), field(2, 1), field(11, int(short))]
+    for place, name in enumerate(sorted(map(robot_name, range(robots)))):
         yaw = draw.uniform(0, 7) + seconds / 10
+        stands = place >= robots - halted
         telemetry = (field(1, draw.uniform(0, 800) + 10 * math.sin(yaw))
                      + field(2, draw.uniform(0, 500) - 10 * math.cos(yaw)) + field(3, yaw)
-                     + field(4, int(seconds * 1000)) + field(9, INSTRUCTION))
-        parts.append(field(4, field(1, robot_name(index)) + field(3, 1) + field(4, index % 4)
-                           + field(8, telemetry)))
-    parts += [field(5, field(1, f's{i}') + field(2, MODEL)) for i in range(robots // 2)]
+                     + field(7, int(place < missing_ticks)) + field(9, INSTRUCTION)
+                     + field(14, 2 * stands))
+        rates = field(1, 0.5) + field(2, 1.0) + field(3, 0.5)
+        parts.append(field(4, field(1, name) + field(3, 1) + field(4, 4 if stands else place % 4)
+                           + field(8, telemetry) + field(13, rates)))
+    parts += [field(5, field(1, f's{i}') + field(2, MODEL) + field(7, 3000 * (i < dead_servers)))
+              for i in range(robots // 2)]
     return field(1, b''.join(parts))
 
 
-def serve(robots: int) -> str:
+def moving(robots: int, **troubles: int) -> Callable[[], bytes]:
+    states = [state(robots, second, **troubles) for second in range(6)]
+    return lambda: states[abs(int(time.time()) % 10 - 5)]
+
+
+def serve(state_now: Callable[[], bytes]) -> str:
     """Returns its address. It serves until the program ends."""
-    states = [state(robots, second) for second in range(6)]
 
     class Handler(http.server.BaseHTTPRequestHandler):
         def do_GET(self) -> None:
-            body = states[abs(int(time.time()) % 10 - 5)] if self.path == '/state' else b''
+            body = state_now() if self.path == '/state' else b''
             self.send_response(200)
             self.send_header('Content-Length', str(len(body)))
             self.end_headers()
@@ -60,3 +72,8 @@ def serve(robots: int) -> str:
     server = http.server.ThreadingHTTPServer(('127.0.0.1', 0), Handler)
     threading.Thread(target=server.serve_forever, daemon=True).start()
     return f'127.0.0.1:{server.server_port}'
+
+
+if __name__ == '__main__':
+    print(serve(moving(int(sys.argv[1]))), flush=True)
+    threading.Event().wait()

@@ -1,6 +1,7 @@
 """The live page and report.html, in Chromium. Screenshots are left in build-checks/pages."""
 
 import contextlib
+import json
 import os
 import pathlib
 import re
@@ -8,6 +9,8 @@ import shutil
 import subprocess
 import tempfile
 import unittest
+import urllib.parse
+import urllib.request
 from collections.abc import Iterator
 
 from selenium import webdriver
@@ -35,7 +38,9 @@ at_s = 4
 for_s = 2
 kind = "kill"
 target = "relays:0"
+{more}
 '''
+KILL_SERVERS = '[[faults]]\nat_s = {at}\nkind = "kill"\ntarget = "pool:{which}"\n'
 FRAME_GAPS = '''
 const [done, times] = [arguments[0], []];
 requestAnimationFrame(function next(time) {
@@ -54,6 +59,17 @@ def serving(*arguments: str) -> Iterator[str]:
             yield next(url for line in process.stderr for url in re.findall(r'http://\S+', line))
         finally:
             process.terminate()
+
+
+def status(url: str, *flags: str) -> tuple[int, str]:
+    done = subprocess.run([LEASH, 'status', *flags, urllib.parse.urlsplit(url).netloc],
+                          stdout=subprocess.PIPE, text=True, check=False)
+    return done.returncode, done.stdout
+
+
+def get(url: str) -> str:
+    with urllib.request.build_opener(urllib.request.ProxyHandler({})).open(url) as reply:
+        return str(reply.read().decode())
 
 
 class Pages(unittest.TestCase):
@@ -78,6 +94,46 @@ class Pages(unittest.TestCase):
     def wait_for(self, element: str, words: str) -> None:
         WebDriverWait(self.browser, 120).until(lambda _: words in self.text(element), words)
 
+    def js(self, script: str, *arguments: object):
+        return self.browser.execute_script(script, *arguments)
+
+    def until(self, expression: str) -> None:
+        WebDriverWait(self.browser, 120, 0.1).until(
+            lambda _: self.js(f'return {expression}'), expression)
+
+    def wait_for_refresh(self) -> None:
+        self.until(f'newest.round > {self.js("return newest.round")}')
+
+    def on_screen(self, element: str) -> bool:
+        return bool(self.js('''
+            const box = byId(arguments[0]).getBoundingClientRect();
+            return box.height > 0 && box.top >= 0 && box.bottom <= innerHeight + 1;
+        ''', element))
+
+    def become_phone(self) -> None:
+        self.browser.execute_cdp_cmd('Emulation.setDeviceMetricsOverride', {
+            'width': 360, 'height': 740, 'deviceScaleFactor': 1.5, 'mobile': True})
+        self.browser.execute_cdp_cmd('Emulation.setTouchEmulationEnabled',
+                                     {'enabled': True, 'maxTouchPoints': 5})
+
+    def touch(self, *steps: list[tuple[float, float]]) -> None:
+        """Each step gives every finger's place."""
+        kinds = ['touchStart', *['touchMove'] * (len(steps) - 1), 'touchEnd']
+        for kind, fingers in zip(kinds, [*steps, []]):
+            self.browser.execute_cdp_cmd('Input.dispatchTouchEvent', {
+                'type': kind,
+                'touchPoints': [{'x': x, 'y': y, 'id': i} for i, (x, y) in enumerate(fingers)]})
+
+    @contextlib.contextmanager
+    def watching(self, robots: int, **troubles: int) -> Iterator[str]:
+        """A `leash watch` of a made-up relay. Set `self.state` to change what that says."""
+        self.state = big_relay.state(robots, 0, **troubles)
+        relay = big_relay.serve(lambda: self.state)
+        with serving('watch', relay, '--listen', '127.0.0.1:0') as url:
+            self.browser.get(url)
+            self.until(f'floor.robots.name.length === {robots}')
+            yield url
+
     def click_first_robot(self) -> None:
         """With the real pointer. The floor is held still meanwhile, so that it cannot miss."""
         x, y = self.browser.execute_script('''
@@ -90,30 +146,57 @@ class Pages(unittest.TestCase):
             self.browser.find_element('id', 'floor'), x, y).click().perform()
         self.browser.execute_script('delete floor.show')
 
-    def scenario(self, seconds: int) -> list[str]:
-        (self.scratch / 'fleet.toml').write_text(FLEET.format(seconds=seconds))
+    def scenario(self, seconds: int, more: str) -> list[str]:
+        (self.scratch / 'fleet.toml').write_text(FLEET.format(seconds=seconds, more=more))
         return [str(self.scratch / 'fleet.toml'), '--out', str(self.scratch / 'out')]
 
     def expect_sound(self, shot: str, origin: str) -> None:
         SHOTS.mkdir(parents=True, exist_ok=True)
         self.browser.save_screenshot(str(SHOTS / shot))
         self.assertEqual(self.browser.get_log('browser'), [])
+        self.assertTrue(self.js('return document.body.scrollWidth <= visualViewport.width'))
         for url in self.browser.execute_script(
                 'return performance.getEntriesByType("resource").map((entry) => entry.name)'):
             self.assertTrue(url.startswith(origin), url)
 
     def test_a_report_stands_alone_and_marks_its_faults(self) -> None:
-        subprocess.run([LEASH, 'sim', *self.scenario(10)], check=True, stdout=subprocess.DEVNULL)
+        faults = KILL_SERVERS.format(at=3.9, which=0) + KILL_SERVERS.format(at=12, which='1-5')
+        subprocess.run([LEASH, 'sim', *self.scenario(16, faults)], check=True,
+                       stdout=subprocess.DEVNULL)
         report = (self.scratch / 'out/report.html').rename(self.scratch / 'alone.html')
         self.browser.get(report.as_uri())
         self.assertEqual(self.text('headline'), 'All five promises were kept.')
         self.assertIn('kill relays:0', self.text('metres'))
-        self.assertEqual(self.count('rect.fault'), 3)
+        self.assertEqual(self.count('rect.fault'), 9)
         self.assertEqual(self.count('path.series[d*=L]'), 3)
+        self.assertEqual(self.browser.find_element('css selector', '#faults td').text,
+                         '1. kill pool:1-5')
+        self.expect_labels_on_their_faults()
         self.expect_sound('report.png', 'nothing')
+        self.become_phone()
+        self.browser.refresh()
+        self.expect_labels_on_their_faults()
+        self.assertTrue(self.js("""return [...document.querySelectorAll('.scroll')]
+            .every((box) => box.scrollWidth <= box.clientWidth)"""))
+        self.js('byId("metres").scrollIntoView()')
+        self.expect_sound('report-phone.png', 'nothing')
+
+    def expect_labels_on_their_faults(self) -> None:
+        """Each touches the line at its own fault's start, and no other label."""
+        labels, onsets = self.js("""
+            const all = (selector) => [...byId('metres').querySelectorAll(selector)];
+            return [all('text.bad').map((text) => [parseInt(text.textContent), text.getBBox()]),
+                    all('.onset').map((line) => line.x1.baseVal.value)];""")
+        self.assertEqual(len(labels), 3)
+        for place, box in labels:
+            left, right = box['x'], box['x'] + box['width']
+            self.assertLess(min(abs(left - onsets[place - 1]), abs(right - onsets[place - 1])), 5)
+            self.assertEqual([place], [other for other, its in labels if its['y'] == box['y']
+                                       and its['x'] < right and left < its['x'] + its['width']])
 
     def test_a_run_is_shown_live_and_the_page_says_when_it_ends(self) -> None:
-        with serving('run', *self.scenario(600)) as url:
+        scenario = self.scenario(600, KILL_SERVERS.format(at=7, which='0-3'))
+        with serving('run', *scenario) as url:
             self.browser.get(url)
             self.wait_for('models', '</script><b>v1')
             self.wait_for('relays', 'relays:1')
@@ -123,18 +206,93 @@ class Pages(unittest.TestCase):
             self.wait_for('robot', 'drive to')
             self.wait_for('timeline', 'Lease from frame')
             self.wait_for('timeline', 'Epoch')
+            self.wait_for('cause', '4 of 6 servers are dead or cut off')
+            self.assertEqual(self.text('verdict'), 'Fault')
+            history = json.loads(get(url + 'fleet.json'))['history']
+            self.assertTrue(0 < max(row['metres_per_s'] or 0 for row in history) < 6.02)
             self.expect_sound('run.png', url)
-        self.wait_for('link', 'does not answer')
+        self.js('scrollTo(0, 9999)')
+        self.wait_for('cause', 's old')
+        self.assertEqual(self.text('verdict'), 'Not known')
+        self.assertTrue(self.on_screen('cause'))
+        self.browser.save_screenshot(str(SHOTS / 'old.png'))
+
+    def test_the_page_the_status_and_the_metric_give_one_verdict(self) -> None:
+        with self.watching(40) as url:
+            for troubles, title, level, code in (({}, 'Well', 'well', 0),
+                                                 ({'short': True}, 'taking turns', 'short', 0),
+                                                 ({'halted': 1}, 'Warning', 'warning', 4),
+                                                 ({'dead_servers': 15}, 'Fault', 'fault', 5)):
+                self.state = big_relay.state(40, 0, **troubles)
+                self.until(f'newest.findings[0].level === "{level}"')
+                self.wait_for('verdict', title)
+                exit_status, text = status(url)
+                self.assertEqual((exit_status, text.splitlines()[0].split(maxsplit=1)),
+                                 (code, [level.upper(), self.text('cause')]))
+                self.assertIn(f'leash_fleet_verdict{{level="{level}"}} 1', get(url + 'metrics'))
+
+    def test_the_list_has_the_worst_first_and_keeps_clicks_focus_and_selection(self) -> None:
+        with self.watching(60, halted=1, missing_ticks=40) as url:
+            worst = self.browser.find_element('css selector', '#trouble-list button')
+            name = worst.text
+            self.assertIn('camera', self.js('return arguments[0].parentNode.textContent', worst))
+            self.assertEqual(self.count('#trouble-list li'), 20)
+            self.browser.find_element('id', 'show-all').click()
+            self.until('byId("trouble-list").children.length === 41')
+            self.assertEqual(len(json.loads(status(url, '--json', '--all')[1])['all_robots']), 60)
+
+            self.js('arguments[0].focus(); getSelection().selectAllChildren(arguments[0])', worst)
+            self.state = big_relay.state(60, 0, halted=3, missing_ticks=40)
+            self.wait_for('trouble-count', '43')
+            self.assertEqual(self.browser.switch_to.active_element, worst)
+            self.assertEqual(self.js('return getSelection().toString()'), name)
+
+            webdriver.ActionChains(self.browser).click_and_hold(worst).perform()
+            self.wait_for_refresh()
+            webdriver.ActionChains(self.browser).release().perform()
+            self.wait_for('robot', f'{name} is halted')
+            self.browser.refresh()
+            self.wait_for('robot', f'{name} is halted')
+            robot = json.loads(get(f'{url}robot.json?name={urllib.parse.quote(name)}'))
+            self.assertEqual(robot, json.loads(get(url + 'robots.json'))[-1])
+            manual = pathlib.Path('docs/operating.md').read_text()
+            self.assertEqual([key for key in robot if f'`{key}`' not in manual], [])
+            self.expect_sound('list.png', url)
+
+    def test_fingers_scroll_the_page_pinch_the_floor_and_pick_a_robot(self) -> None:
+        self.become_phone()
+        with self.watching(40, dead_servers=15) as url:
+            self.js('floor.canvas.scrollIntoView({ block: "center" })')
+            view, scrolled = self.js('return [floor.view, scrollY]')
+            self.touch(*[[(180 - 10 * i, 370), (200 + 10 * i, 370)] for i in range(1, 9)])
+            self.until(f'floor.view.scale > 2 * {view["scale"]}')
+            self.assertEqual(self.js('return [scrollY, visualViewport.scale]'), [scrolled, 1])
+            self.browser.find_element('id', 'fit').click()
+
+            name, x, y = self.js('''
+                const [box, { x, y }] = [floor.canvas.getBoundingClientRect(), floor.pixels()];
+                return [floor.robots.name[0], box.left + x[0], box.top + y[0]];''')
+            self.touch([(x, y)])
+            self.wait_for('robot', name)
+            self.assertTrue(self.on_screen('robot') and self.on_screen('cause'))
+            self.expect_sound('phone.png', url)
+
+            self.touch(*[[(180, 380 - 20 * i)] for i in range(8)])
+            self.until(f'scrollY > {scrolled} + 50')
+            self.assertEqual(self.js('return floor.view'), view)
 
     def test_ten_thousand_robots_whose_names_look_like_markup(self) -> None:
-        with serving('watch', big_relay.serve(10_000), '--listen', '127.0.0.1:0') as url:
+        relay = big_relay.serve(big_relay.moving(10_000))
+        with serving('watch', relay, '--listen', '127.0.0.1:0') as url:
             self.browser.get(url)
             self.wait_for('legend', '2,500 driving')
             self.browser.find_element('id', 'floor').click()
             self.wait_for('robot', big_relay.INSTRUCTION)
             self.browser.find_element('id', 'find').clear()
-            self.browser.find_element('id', 'find').send_keys(big_relay.robot_name(7) + '\n')
-            self.wait_for('robot', big_relay.robot_name(7))
+            self.browser.find_element('id', 'find').send_keys('B>777')
+            self.wait_for('matches', big_relay.robot_name(7770))
+            self.browser.find_element('id', 'find').send_keys('\n')
+            self.wait_for('robot', big_relay.robot_name(777))
             self.wait_for('robot', big_relay.INSTRUCTION)
             self.assertIn(big_relay.MODEL, self.text('models'))
             self.assertIn('<i>relay', self.text('relays'))

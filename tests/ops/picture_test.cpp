@@ -3,6 +3,7 @@
 #include <gmock/gmock.h>
 
 #include "log/record.pb.h"
+#include "ops/documents.h"
 #include "ops/metrics.h"
 #include "ops/names.h"
 
@@ -34,15 +35,19 @@ class OneRobot : public testing::Test {
       robot.set_epoch(sighting.epoch);
       robot.set_motion(wire::DRIVING);
       robot.set_silent_ms(sighting.silent_ms);
-      if (sighting.driven_mm) robot.mutable_telemetry()->set_driven_mm(*sighting.driven_mm);
+      if (sighting.driven_mm) {
+        robot.mutable_telemetry()->set_driven_mm(*sighting.driven_mm);
+        robot.mutable_telemetry()->set_ticks(*sighting.driven_mm / 20);
+      }
       if (sighting.halted_by) {
         robot.set_motion(wire::HALTED);
         robot.mutable_telemetry()->set_hindrance(*sighting.halted_by);
       }
     }
     picture_.update(now_ += 1s, 0, round);
-    return picture_.status();
+    return status_json(picture_.fleet(), picture_.findings());
   }
+  Json robot() const { return robots_json(picture_.fleet()).at(0); }
 
   Picture picture_;
   Instant now_{1h};
@@ -51,13 +56,13 @@ class OneRobot : public testing::Test {
 
 TEST_F(OneRobot, ItsPastIsNoSpikeAndAFailoverLosesNoMetre) {
   EXPECT_TRUE(see({{}})["metres_per_s"].is_null());
-  EXPECT_EQ(see({{.driven_mm = 90'000}})["metres_per_s"], 0);
-  see({{.driven_mm = 91'000}});
+  EXPECT_TRUE(see({{.driven_mm = 90'000}})["metres_per_s"].is_null());
+  EXPECT_EQ(see({{.driven_mm = 91'000}})["metres_per_s"], 1);
   const Sighting left_behind{.driven_mm = 91'000, .silent_ms = 900};
   const Json status = see({{.relay = "b", .epoch = 2}, left_behind});
   EXPECT_EQ(status["robots"]["driving"], 1);
-  EXPECT_EQ(picture_.robot("r")["relay"], "b");
-  EXPECT_EQ(picture_.floor()["name"].size(), 1);
+  EXPECT_EQ(robot()["relay"], "b");
+  EXPECT_EQ(floor_json(picture_.fleet())["name"].size(), 1);
   EXPECT_EQ(see({{.relay = "b", .epoch = 2, .driven_mm = 93'000}, left_behind})["metres_per_s"], 1);
 }
 
@@ -67,7 +72,7 @@ TEST_F(OneRobot, SaysWhyItIsHalted) {
   };
   EXPECT_EQ(trouble(log::Hindrance::BASE_NOT_AT_REST),
             "halted: the base does not report that it is at rest");
-  EXPECT_EQ(picture_.robot("r")["hindrance"], "the base does not report that it is at rest");
+  EXPECT_EQ(robot()["hindrance"], "the base does not report that it is at rest");
   EXPECT_EQ(trouble(log::Hindrance::NONE), "halted");
   EXPECT_EQ(trouble(999), "halted: a hindrance that this release does not know");
 }
@@ -77,8 +82,8 @@ TEST_F(OneRobot, ANewBootReplacesTheOldWhateverItsEpoch) {
   see({old});
   Sighting stale = old;
   stale.silent_ms = 1000;
-  EXPECT_EQ(see({{.relay = "b", .boot = 2, .driven_mm = 5}, stale})["metres_per_s"], 0);
-  EXPECT_EQ(picture_.robot("r")["epoch"], 1);
+  EXPECT_TRUE(see({{.relay = "b", .boot = 2, .driven_mm = 5}, stale})["metres_per_s"].is_null());
+  EXPECT_EQ(robot()["epoch"], 1);
 }
 
 TEST_F(OneRobot, OnceUnheardItIsNamedAndLaterForgotten) {
@@ -93,10 +98,10 @@ TEST_F(OneRobot, OnceUnheardItIsNamedAndLaterForgotten) {
 
 TEST_F(OneRobot, ThatMayHaveMovedToAnUnseenRelayIsNotInTrouble) {
   partial_ = true;
-  EXPECT_EQ(see({{}})["unseen_relays"], 1);
+  EXPECT_EQ(see({{.relay = "idle"}})["unseen_relays"], 1);
   now_ += 5s;
   EXPECT_EQ(see({})["robots_in_trouble"]["count"], 0);
-  see({{.silent_ms = 3000}});
+  see({{.relay = "idle", .silent_ms = 3000}});
   EXPECT_EQ(see({})["robots_in_trouble"]["count"], 1);
 }
 
@@ -111,9 +116,10 @@ TEST(Picture, AServerThatTwoRelaysKnowCountsOnce) {
   }
   Picture picture;
   picture.update({}, 0, round);
-  EXPECT_EQ(picture.status()["models"].dump(),
-            R"([{"version":"v�","well":0,"cold":0,"slow":1,"wrong":0,)"
-            R"("first_unwell":[{"name":"s","health":"slow"}],"latency_ms":0}])");
+  EXPECT_EQ(status_json(picture.fleet(), picture.findings())["models"].dump(),
+            R"([{"version":"v�","well":0,"cold":0,"slow":1,"wrong":0,"unheard":0,)"
+            R"("first_unwell":[{"name":"s","health":"slow"}],"latency_ms":null,)"
+            R"("outcomes":{"planned":0,"late":0,"invalid":0,"failed":0},"pinned_robots":0}])");
 }
 
 TEST(Metrics, NameOnlyTheRobotsThatNeedAttention) {

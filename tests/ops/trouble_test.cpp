@@ -2,13 +2,17 @@
 
 #include <gmock/gmock.h>
 
-#include "relay/view.h"
-
 namespace leash::ops {
 namespace {
 
 using testing::HasSubstr;
 using testing::Optional;
+
+std::optional<std::string> words_for(const RobotState& robot,
+                                     const std::optional<Versions>& served) {
+  const auto trouble = trouble_of(robot, served);
+  return trouble ? std::optional(trouble->words) : std::nullopt;
+}
 
 TEST(Trouble, NamesAPinOnlyIfNoServerCanHaveIt) {
   States states;
@@ -16,26 +20,26 @@ TEST(Trouble, NamesAPinOnlyIfNoServerCanHaveIt) {
   RobotState robot;
   robot.set_motion(wire::WAITING);
   robot.set_model_version("new\xff");
-  EXPECT_THAT(trouble_of(robot, versions_in(states)),
+  EXPECT_THAT(words_for(robot, versions_in(states)),
               Optional(HasSubstr(R"("new\xff", which no server has)")));
-  EXPECT_EQ(trouble_of(robot, std::nullopt), std::nullopt);
+  EXPECT_EQ(words_for(robot, std::nullopt), std::nullopt);
   states.add_relays()->add_servers()->set_model_version("new\xff");
-  EXPECT_EQ(trouble_of(robot, versions_in(states)), std::nullopt);
+  EXPECT_EQ(words_for(robot, versions_in(states)), std::nullopt);
 }
 
 TEST(Trouble, SaysWhyAWaitingRobotsCallsComeToNothing) {
   RobotState robot;
   robot.set_motion(wire::WAITING);
-  const auto trouble = [&](relay::Fruitless how) {
-    robot.set_fruitless(static_cast<std::uint32_t>(how));
-    return trouble_of(robot, Versions{});
+  const auto trouble = [&](wire::Cause how) {
+    robot.set_cause(how);
+    return words_for(robot, Versions{});
   };
-  EXPECT_EQ(trouble(relay::Fruitless::kNo), std::nullopt);
-  EXPECT_THAT(trouble(relay::Fruitless::kFailed), Optional(HasSubstr("fails on its frames")));
-  EXPECT_THAT(trouble(relay::Fruitless::kInvalid), Optional(HasSubstr("max_speed")));
-  EXPECT_THAT(trouble(relay::Fruitless::kLate), Optional(HasSubstr("too late")));
+  EXPECT_EQ(trouble(wire::NO_TURN), std::nullopt);
+  EXPECT_THAT(trouble(wire::MODEL_FAILS), Optional(HasSubstr("fails on its frames")));
+  EXPECT_THAT(trouble(wire::OVER_LIMITS), Optional(HasSubstr("max_speed")));
+  EXPECT_THAT(trouble(wire::TOO_LATE), Optional(HasSubstr("too late")));
   robot.set_motion(wire::PARKED);
-  EXPECT_EQ(trouble(relay::Fruitless::kLate), std::nullopt);
+  EXPECT_EQ(trouble(wire::TOO_LATE), std::nullopt);
 }
 
 }  // namespace

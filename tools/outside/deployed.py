@@ -94,7 +94,7 @@ class Site:
 
     def status(self) -> dict[str, Any]:
         status, text = self.leash("status", "--json", *self.addresses.values())
-        return dict(json.loads(text)) if status == 0 else {}
+        return dict(json.loads(text)) if status in (0, 4, 5) else {}
 
     def ticks(self) -> list[dict[str, str]]:
         """The planned ticks that the robot's log has confirmed so far."""

@@ -12,6 +12,9 @@ RelayHost::RelayHost(io::Loop& loop, io::Socket& socket, io::Keyring keyring,
                      const relay::Options& options, io::SecureNetwork::Warn warn)
     : loop_(loop),
       name_(options.name),
+      started_(loop.clock().now()),
+      max_wait_(options.max_wait),
+      keyring_digest_(io::digest(keyring)),
       network_(loop, socket, io::RelayKeys{name_, std::move(keyring)}, std::move(warn)),
       relay_(loop.clock().now(), options, network_, entropy()),
       load_timer_(loop, [this] { report_load(); }),
@@ -27,13 +30,15 @@ void RelayHost::drain() {
 }
 
 void RelayHost::set_keyring(io::Keyring keyring) {
+  keyring_digest_ = io::digest(keyring);
   network_.set_credentials(io::RelayKeys{name_, std::move(keyring)});
 }
 
 std::future<RelayHost::Snapshot> RelayHost::snapshot() {
   return ask(loop_, [this] {
     const Instant now = loop_.clock().now();
-    return Snapshot{now, relay_.view(now), network_.stats(), busy_share_};
+    return Snapshot{now,       relay_.view(now), network_.stats(), busy_share_, now - started_,
+                    max_wait_, keyring_digest_};
   });
 }
 

@@ -21,6 +21,9 @@ class RelayHost {
     relay::View view;
     io::NetworkStats network;
     double busy_share = 0;
+    Duration up{};
+    Duration max_wait{};
+    std::string keyring_digest;
   };
 
   // `loop` and `socket` must outlive it, and the loop must not run again once it is gone.
@@ -41,6 +44,9 @@ class RelayHost {
 
   io::Loop& loop_;
   std::string name_;
+  Instant started_;
+  Duration max_wait_;
+  std::string keyring_digest_;
   io::SecureNetwork network_;
   relay::Relay relay_;
   io::Timer load_timer_;

@@ -1,0 +1,103 @@
+#include "ops/account.h"
+
+#include "base/build.h"
+#include "ops/survey.h"
+
+namespace leash::ops {
+namespace {
+
+constexpr Duration kOutcomesOver = 1min;
+
+RelayState state_in(const host::RelayHost::Snapshot& snapshot) {
+  RelayState state;
+  state.set_name(snapshot.view.name);
+  state.set_open(snapshot.view.open);
+  state.set_busy_share(static_cast<float>(snapshot.busy_share));
+  state.set_up_ms(snapshot.up / 1ms);
+  state.set_short_of_slots(snapshot.view.short_of_slots);
+  state.set_max_wait_ms(snapshot.max_wait / 1ms);
+  state.set_build(std::string(build()));
+  state.set_keyring_digest(snapshot.keyring_digest);
+  for (const relay::RobotView& view : snapshot.view.robots) {
+    RobotState& robot = *state.add_robots();
+    robot.set_name(view.name);
+    robot.set_boot(static_cast<std::uint64_t>(view.boot));
+    robot.set_epoch(static_cast<std::uint32_t>(view.epoch));
+    robot.set_motion(view.motion);
+    robot.set_model_version(view.model_version);
+    robot.set_cause(view.cause);
+    robot.set_doubled(view.doubled);
+    robot.set_waited_ms(view.waited / 1ms);
+    robot.set_silent_ms((snapshot.at - view.heard) / 1ms);
+    robot.set_weight(static_cast<float>(view.weight));
+    if (view.telemetry) *robot.mutable_telemetry() = *view.telemetry;
+  }
+  for (const relay::ServerView& view : snapshot.view.servers) {
+    ServerState& server = *state.add_servers();
+    server.set_name(view.name);
+    server.set_model_version(view.model_version);
+    server.set_health(static_cast<std::uint32_t>(view.health));
+    server.set_lent(view.lent);
+    server.set_busy(view.busy);
+    server.set_latency_ms(view.latency / 1ms);
+    server.set_build(view.build);
+  }
+  for (const auto& [name, address] : snapshot.view.relays) {
+    wire::RelayAddress& relay = *state.add_directory();
+    relay.set_name(name);
+    relay.set_address(address);
+  }
+  return state;
+}
+
+}  // namespace
+
+void Account::take(const host::RelayHost::Snapshot& snapshot) {
+  states_.Clear();
+  RelayState& state = *states_.add_relays() = state_in(snapshot);
+  roster_.update(snapshot.at, states_, true);
+  for (RobotState& robot : *state.mutable_robots()) {
+    odometer_.see(robot);
+    const RobotState& known = roster_.robots().at(robot.name()).state;
+    robot.set_doubled(known.doubled());
+    if (known.has_rates()) *robot.mutable_rates() = known.rates();
+  }
+  odometer_.end_round();
+  *state.mutable_missing() = std::move(roster_.missing()[state.name()]);
+  add_lost_relays(snapshot.at, snapshot.view, state);
+  add_outcomes(snapshot.at, snapshot.view, state);
+}
+
+void Account::add_lost_relays(Instant now, const relay::View& view, RelayState& state) {
+  for (const auto& [name, address] : view.relays) peers_[name] = {address, now};
+  std::erase_if(peers_,
+                [&](const auto& peer) { return now - peer.second.heard > kRelayMissedFor; });
+  for (const auto& [name, peer] : peers_) {
+    if (view.relays.contains(name)) continue;
+    LostRelay& lost = *state.add_lost();
+    lost.mutable_relay()->set_name(name);
+    lost.mutable_relay()->set_address(peer.address);
+    lost.set_silent_ms((now - peer.heard) / 1ms);
+  }
+}
+
+void Account::add_outcomes(Instant now, const relay::View& view, RelayState& state) {
+  if (outcomes_.empty() || now - outcomes_.back().first >= 1s) {
+    outcomes_.emplace_back(now, view.outcomes);
+  }
+  while (now - outcomes_.front().first > kOutcomesOver) outcomes_.pop_front();
+  for (const auto& [version, total] : view.outcomes) {
+    const relay::Outcomes& then = outcomes_.front().second[version];
+    const auto since = [&, &total = total](std::uint64_t relay::Outcomes::*count) {
+      return total.*count - std::min(then.*count, total.*count);
+    };
+    Outcomes& recent = *state.add_outcomes();
+    recent.set_model_version(version);
+    recent.set_planned(since(&relay::Outcomes::planned));
+    recent.set_late(since(&relay::Outcomes::late));
+    recent.set_invalid(since(&relay::Outcomes::invalid));
+    recent.set_failed(since(&relay::Outcomes::failed));
+  }
+}
+
+}  // namespace leash::ops

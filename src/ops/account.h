@@ -1,0 +1,43 @@
+// A relay's account of itself, from snapshot after snapshot: its present state, with the rates and
+// the missing nodes that no single snapshot shows.
+#pragma once
+
+#include <deque>
+#include <map>
+#include <string>
+#include <utility>
+
+#include "host/relay/relay_host.h"
+#include "ops/odometer.h"
+#include "ops/roster.h"
+
+namespace leash::ops {
+
+class Account {
+ public:
+  // With snapshots much further apart, a node that dies may go unnoticed.
+  static constexpr Duration kPeriod = 2s;
+
+  void take(const host::RelayHost::Snapshot& snapshot);
+
+  // It holds the one relay, once there has been a snapshot.
+  [[nodiscard]] const States& states() const { return states_; }
+  [[nodiscard]] const Counts& counts() const { return odometer_.total(); }
+
+ private:
+  struct Peer {
+    std::string address;
+    Instant heard;
+  };
+
+  void add_lost_relays(Instant now, const relay::View& view, RelayState& state);
+  void add_outcomes(Instant now, const relay::View& view, RelayState& state);
+
+  States states_;
+  Roster roster_;
+  Odometer odometer_;
+  std::map<std::string, Peer> peers_;
+  std::deque<std::pair<Instant, std::map<std::string, relay::Outcomes>>> outcomes_;
+};
+
+}  // namespace leash::ops

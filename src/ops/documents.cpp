@@ -1,0 +1,277 @@
+#include "ops/documents.h"
+
+#include <fmt/core.h>
+
+#include <algorithm>
+#include <cmath>
+
+#include "base/time.h"
+#include "guard/refusal.h"
+
+namespace leash::ops {
+namespace {
+
+constexpr std::size_t kMostNamed = 20;
+
+double rounded(double value, double parts = 100) { return std::round(value * parts) / parts; }
+
+Json or_null(const std::optional<double>& value) {
+  return value ? Json(rounded(*value, 1000)) : Json();
+}
+
+Json text_or_null(std::string_view bytes) { return bytes.empty() ? Json() : Json(as_text(bytes)); }
+
+Json refusals_by_reason(const auto& counts) {
+  Json by_reason = Json::object();
+  for (std::size_t i = 0; const std::uint64_t count : counts) {
+    if (count > 0) by_reason[word_for(guard::kRefusalNames, i)] = count;
+    ++i;
+  }
+  return by_reason;
+}
+
+Json json_of(const Finding& finding) {
+  return {{"level", name_of(finding.level)}, {"cause", finding.cause}, {"words", finding.words}};
+}
+
+Json relays_json(const Fleet& fleet) {
+  Json list = Json::array();
+  for (const SilentRelay& relay : fleet.states.silent()) {
+    list.push_back(
+        {{"name", as_text(relay.name())}, {"state", "silent"}, {"why", as_text(relay.why())}});
+  }
+  for (const auto& [relay, robots, isolated] : fleet.relays) {
+    std::uint64_t slots = 0;
+    std::uint64_t busy = 0;
+    for (const ServerState& server : relay->servers()) {
+      slots += server.lent();
+      busy += server.busy();
+    }
+    const char* state = relay->open() ? "open" : "closed";
+    list.push_back({{"name", as_text(relay->name())},
+                    {"state", isolated ? "isolated" : state},
+                    {"robots", robots},
+                    {"slots", slots},
+                    {"busy_slots", busy},
+                    {"load", rounded(relay->busy_share())},
+                    {"keyring", text_or_null(relay->keyring_digest())},
+                    {"build", text_or_null(relay->build())}});
+  }
+  return list;
+}
+
+struct Model {
+  std::vector<const ServerState*> servers;
+  std::array<std::uint64_t, 4> outcomes{};
+  std::size_t pinned_robots = 0;
+};
+
+Json json_of(std::string_view version, Model& model) {
+  Json json = {{"version", as_text(version)}};
+  const auto health = [](const ServerState* server) { return health_of(*server); };
+  for (std::size_t i = 0; i < kServerHealths.size(); ++i) {
+    json[kServerHealths[i]] = std::ranges::count(model.servers, i, health);
+  }
+  std::ranges::stable_sort(model.servers, std::greater(), health);
+  Json unwell = Json::array();
+  std::vector<std::uint32_t> latencies;
+  for (const ServerState* server : model.servers) {
+    if (health(server) != kServerUnheard && server->latency_ms() > 0) {
+      latencies.push_back(server->latency_ms());
+    }
+    if (health(server) == 0 || unwell.size() == kMostNamed) continue;
+    unwell.push_back(
+        {{"name", as_text(server->name())}, {"health", kServerHealths[health(server)]}});
+  }
+  json["first_unwell"] = std::move(unwell);
+  std::ranges::sort(latencies);
+  json["latency_ms"] = latencies.empty() ? Json() : Json(latencies[latencies.size() / 2]);
+  const auto [planned, late, invalid, failed] = model.outcomes;
+  json["outcomes"] = {
+      {"planned", planned}, {"late", late}, {"invalid", invalid}, {"failed", failed}};
+  json["pinned_robots"] = model.pinned_robots;
+  return json;
+}
+
+Json models_json(const Fleet& fleet) {
+  std::map<std::string_view, Model> models;
+  for (const ServerState* server : fleet.servers) {
+    models[server->model_version()].servers.push_back(server);
+  }
+  for (const RelayState& relay : fleet.states.relays()) {
+    for (const Outcomes& calls : relay.outcomes()) {
+      const std::array counts{calls.planned(), calls.late(), calls.invalid(), calls.failed()};
+      if (counts == decltype(counts){}) continue;
+      auto& sums = models[calls.model_version()].outcomes;
+      std::ranges::transform(sums, counts, sums.begin(), std::plus());
+    }
+  }
+  for (const auto& [name, robot] : fleet.roster.robots()) {
+    const std::string& pin = robot.state.model_version();
+    if (!pin.empty() && state_of(robot.state) != kUnheard) ++models[pin].pinned_robots;
+  }
+  Json list = Json::array();
+  for (auto& [version, model] : models) list.push_back(json_of(version, model));
+  return list;
+}
+
+// Of the nodes that are heard.
+Json builds_json(const Fleet& fleet) {
+  struct Nodes {
+    std::size_t relays = 0, servers = 0, robots = 0;
+  };
+  std::map<std::string_view, Nodes> builds;
+  for (const RelayState& relay : fleet.states.relays()) ++builds[relay.build()].relays;
+  for (const ServerState* server : fleet.servers) {
+    if (health_of(*server) != kServerUnheard) ++builds[server->build()].servers;
+  }
+  for (const auto& [name, robot] : fleet.roster.robots()) {
+    if (state_of(robot.state) != kUnheard) ++builds[robot.state.telemetry().build()].robots;
+  }
+  Json list = Json::array();
+  for (const auto& [build, nodes] : builds) {
+    list.push_back({{"build", text_or_null(build)},
+                    {"relays", nodes.relays},
+                    {"servers", nodes.servers},
+                    {"robots", nodes.robots}});
+  }
+  return list;
+}
+
+bool has_place(const RobotState& robot) {
+  return robot.has_telemetry() && std::isfinite(robot.telemetry().x_m() + robot.telemetry().y_m());
+}
+
+}  // namespace
+
+Json status_json(const Fleet& fleet, const std::vector<Finding>& findings) {
+  std::array<std::uint64_t, guard::kRefusalCount> refusals{};
+  std::uint64_t missed_ticks = 0;
+  for (const auto& [name, robot] : fleet.roster.robots()) {
+    const wire::Telemetry& telemetry = robot.state.telemetry();
+    missed_ticks += telemetry.missed_ticks();
+    for (int i = 0; i < std::min<int>(telemetry.refusals_size(), refusals.size()); ++i) {
+      refusals[i] += telemetry.refusals(i);
+    }
+  }
+  Json status = {{"verdict", json_of(findings.front())},
+                 {"findings", Json::array()},
+                 {"metres_per_s", or_null(fleet.figures.metres_per_s)},
+                 {"fresh_share", or_null(fleet.figures.fresh_share)},
+                 {"wait_max_s", or_null(fleet.figures.wait_max_s)},
+                 {"missed_ticks", missed_ticks}};
+  for (const Finding& finding : findings) status["findings"].push_back(json_of(finding));
+  for (std::size_t i = 0; i < kRobotStates.size(); ++i) {
+    status["robots"][kRobotStates[i]] = fleet.robots_by_state[i];
+  }
+  status["robots_in_trouble"] = {{"count", fleet.troubled.size()},
+                                 {"first", troubles_json(fleet, kMostNamed)}};
+  status["relays"] = relays_json(fleet);
+  status["unseen_relays"] = fleet.unseen.size();
+  status["models"] = models_json(fleet);
+  status["builds"] = builds_json(fleet);
+  status["refusals"] = refusals_by_reason(refusals);
+  return status;
+}
+
+Json troubles_json(const Fleet& fleet, std::size_t most) {
+  Json list = Json::array();
+  for (const auto& [robot, trouble] : fleet.troubled) {
+    if (list.size() == most) break;
+    list.push_back({{"name", as_text(robot->name())},
+                    {"kind", Trouble::kNames[trouble.kind]},
+                    {"trouble", trouble.words}});
+  }
+  return list;
+}
+
+Json robot_json(const Fleet& fleet, const Roster::Robot& entry) {
+  const RobotState& robot = entry.state;
+  const wire::Telemetry& telemetry = robot.telemetry();
+  const auto trouble = trouble_of(robot, fleet.served);
+  const auto hindrance = hindrance_of(robot);
+  const auto placed = [&](float value) { return has_place(robot) ? Json(rounded(value)) : Json(); };
+  const bool rated = robot.has_rates() && state_of(robot) != kUnheard;
+  Json json;
+  json["name"] = as_text(robot.name());
+  json["state"] = kRobotStates[state_of(robot)];
+  json["cause"] =
+      state_of(robot) == wire::WAITING ? Json(word_for(kCauses, robot.cause())) : Json();
+  json["trouble_kind"] = trouble ? Json(Trouble::kNames[trouble->kind]) : Json();
+  json["trouble"] = trouble ? Json(trouble->words) : Json();
+  json["hindrance"] = hindrance ? Json(*hindrance) : Json();
+  json["instruction"] = as_text(telemetry.instruction());
+  json["x_m"] = placed(telemetry.x_m());
+  json["y_m"] = placed(telemetry.y_m());
+  json["yaw_rad"] = placed(telemetry.yaw_rad());
+  json["metres_per_s"] = rated ? Json(rounded(robot.rates().metres_per_s())) : Json();
+  json["waited_s"] = wants_to_move(robot) ? Json(robot.waited_ms() / 1e3) : Json();
+  json["silent_s"] = robot.silent_ms() / 1e3;
+  json["relay"] = as_text(entry.relay);
+  json["epoch"] = robot.epoch();
+  json["weight"] = rounded(robot.weight(), 1000);
+  json["pinned_version"] = text_or_null(robot.model_version());
+  json["build"] = text_or_null(telemetry.build());
+  json["boot"] = fmt::format("{:016x}", robot.boot());
+  json["driven_m"] = static_cast<double>(telemetry.driven_mm()) / 1e3;
+  json["missed_ticks"] = telemetry.missed_ticks();
+  json["log_hours_left"] =
+      telemetry.has_log_hours_left() ? Json(rounded(telemetry.log_hours_left())) : Json();
+  json["refusals"] = refusals_by_reason(telemetry.refusals());
+  return json;
+}
+
+Json robots_json(const Fleet& fleet) {
+  Json list = Json::array();
+  for (const auto& [name, robot] : fleet.roster.robots()) list.push_back(robot_json(fleet, robot));
+  return list;
+}
+
+Json servers_json(const Fleet& fleet) {
+  Json list = Json::array();
+  for (const ServerState* server : fleet.servers) {
+    list.push_back({{"name", as_text(server->name())},
+                    {"health", kServerHealths[health_of(*server)]},
+                    {"version", as_text(server->model_version())},
+                    {"latency_ms", server->latency_ms() > 0 ? Json(server->latency_ms()) : Json()},
+                    {"silent_s", server->silent_ms() / 1e3},
+                    {"build", text_or_null(server->build())}});
+  }
+  return list;
+}
+
+Json floor_json(const Fleet& fleet) {
+  Json names = Json::array(), xs = names, ys = names, yaws = names, states = names;
+  for (const auto& [name, robot] : fleet.roster.robots()) {
+    if (!has_place(robot.state)) continue;
+    const wire::Telemetry& telemetry = robot.state.telemetry();
+    names.push_back(as_text(name));
+    xs.push_back(rounded(telemetry.x_m()));
+    ys.push_back(rounded(telemetry.y_m()));
+    yaws.push_back(rounded(telemetry.yaw_rad(), 10));
+    states.push_back(state_of(robot.state));
+  }
+  Json floor = Json::object();
+  floor["name"] = std::move(names);
+  floor["x"] = std::move(xs);
+  floor["y"] = std::move(ys);
+  floor["yaw"] = std::move(yaws);
+  floor["state"] = std::move(states);
+  return floor;
+}
+
+Json history_json(const std::deque<Picture::Sample>& history) {
+  Json rows = Json::array();
+  for (const auto& [at, label, figures] : history) {
+    // Counted back from the newest, so that a step of the wall clock folds no line over itself.
+    const double unix_s = history.back().unix_s - to_seconds(history.back().at - at);
+    rows.push_back({{"unix_s", rounded(unix_s)},
+                    {"metres_per_s", or_null(figures.metres_per_s)},
+                    {"fresh_share", or_null(figures.fresh_share)},
+                    {"wait_p50_s", or_null(figures.wait_p50_s)},
+                    {"wait_max_s", or_null(figures.wait_max_s)}});
+  }
+  return rows;
+}
+
+}  // namespace leash::ops

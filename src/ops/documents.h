@@ -1,0 +1,25 @@
+// The JSON that a watcher serves. docs/operating.md lists the keys of all but the page's own.
+#pragma once
+
+#include <cstddef>
+#include <limits>
+#include <nlohmann/json.hpp>
+
+#include "ops/picture.h"
+
+namespace leash::ops {
+
+using Json = nlohmann::ordered_json;
+
+Json status_json(const Fleet& fleet, const std::vector<Finding>& findings);
+// Worst first.
+Json troubles_json(const Fleet& fleet, std::size_t most = std::numeric_limits<std::size_t>::max());
+Json robot_json(const Fleet& fleet, const Roster::Robot& entry);
+Json robots_json(const Fleet& fleet);
+Json servers_json(const Fleet& fleet);
+
+// For the page: a list for each column, with the robots in the same order in each.
+Json floor_json(const Fleet& fleet);
+Json history_json(const std::deque<Picture::Sample>& history);
+
+}  // namespace leash::ops

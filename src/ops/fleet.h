@@ -1,0 +1,49 @@
+// The whole fleet in one round: each node once, and the figures that sum it up.
+#pragma once
+
+#include <array>
+#include <cstdint>
+#include <optional>
+#include <string_view>
+#include <vector>
+
+#include "ops/names.h"
+#include "ops/roster.h"
+#include "ops/trouble.h"
+
+namespace leash::ops {
+
+// Each is absent while it is not known.
+struct Figures {
+  std::optional<double> metres_per_s;
+  std::optional<double> fresh_share;
+  std::optional<double> wait_p50_s;
+  std::optional<double> wait_max_s;
+};
+
+// It points into what it is made from.
+struct Fleet {
+  struct Relay {
+    const RelayState* state = nullptr;
+    std::size_t robots = 0;  // That it steers.
+    bool isolated = false;   // It hears no robot, though chance cannot explain that.
+  };
+  struct Troubled {
+    const RobotState* robot = nullptr;
+    Trouble trouble;
+  };
+
+  Fleet(const States& round, const Roster& all);
+
+  const States& states;
+  const Roster& roster;
+  std::set<std::string_view> unseen;
+  std::vector<Relay> relays;
+  std::vector<const ServerState*> servers;  // Without those that have drained.
+  std::optional<Versions> served;           // Absent if a relay that is unseen may have more.
+  std::vector<Troubled> troubled;           // Worst first.
+  std::array<std::size_t, kRobotStates.size()> robots_by_state{};
+  Figures figures;
+};
+
+}  // namespace leash::ops

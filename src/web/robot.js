@@ -1,0 +1,100 @@
+// Picking one robot, and what is shown of it. Its name is kept in the page's address.
+'use strict';
+
+const MOST_MATCHES = 8;
+const floor = new Floor(byId('floor'), pick);
+let timeline = null;
+
+async function ask(url) {
+  const reply = await fetch(url, { signal: AbortSignal.timeout(4000) });
+  if (!reply.ok) throw new Error(await reply.text());
+  return reply.json();
+}
+
+const robotButton = (name) => html('button', { class: 'link', 'data-robot': name }, name);
+
+function pick(name) {
+  if (name !== null && name === floor.picked) return;
+  floor.picked = name;
+  floor.redraw();
+  history.replaceState(null, '',
+    name === null ? location.pathname : `#${new URLSearchParams({ robot: name })}`);
+  timeline = new Timeline('timeline');
+  byId('picked').hidden = name === null;
+  byId('timeline').replaceChildren();
+  byId('robot').replaceChildren();
+  showRobot();
+}
+
+const pickFromAddress = () => pick(new URLSearchParams(location.hash.slice(1)).get('robot'));
+
+async function showRobot() {
+  const name = floor.picked;
+  if (name === null) return;
+  const [robot, events] = await Promise.all(['robot', 'timeline'].map((page) =>
+    ask(`${page}.json?name=${encodeURIComponent(name)}`).catch((error) => error)));
+  if (name !== floor.picked) return;
+  if (robot instanceof Error) {
+    return patch(byId('robot'), html('p', {}, `${name}: ${robot.message}`));
+  }
+  const refused = Object.entries(robot.refusals).map(([reason, count]) => `${count} ${reason}`);
+  const facts = [
+    `Epoch ${robot.epoch} on ${robot.relay}`,
+    `weight ${robot.weight}`,
+    robot.pinned_version && `pinned to ${robot.pinned_version}`,
+    robot.build && `build ${robot.build}`,
+  ];
+  patch(byId('robot'),
+    html('p', {}, html('b', {}, robot.name),
+      ` is ${robot.state}${robot.cause === 'no_turn' ? ' for its turn' : ''}. `,
+      html('span', { class: 'bad' }, robot.trouble ? `In trouble: ${robot.trouble}. ` : ''),
+      'Instruction: ',
+      robot.instruction ? html('q', {}, html('bdi', {}, robot.instruction)) : 'none'),
+    html('p', { class: 'soft' }, `${facts.filter(Boolean).join(', ')}. `,
+      `Since its boot: ${number(robot.driven_m)} m, `,
+      `${number(robot.missed_ticks)} missed ticks, `,
+      `plans refused: ${refused.join(', ').replaceAll('_', ' ') || 'none'}. `,
+      robot.waited_s === null ? '' : `${number(robot.waited_s, 1)} s since its last metre.`));
+  if (!(events instanceof Error)) timeline.show(events);
+}
+
+// Names that hold each word typed, in any case. The shortest fit best.
+function matches() {
+  const typed = byId('find').value.trim();
+  const words = typed.toLowerCase().split(/\s+/);
+  if (typed === '') return [];
+  return floor.robots.name
+    .filter((name) => words.every((word) => name.toLowerCase().includes(word)))
+    .sort((a, b) => (b === typed) - (a === typed) || a.length - b.length);
+}
+
+function showMatches() {
+  const names = matches();
+  const rest = names.length - MOST_MATCHES;
+  byId('matches').hidden = byId('find').value.trim() === '';
+  patch(byId('matches'), ...names.slice(0, MOST_MATCHES).map(robotButton),
+    ...rest > 0 || names.length === 0 ?
+      [html('span', { class: 'soft' }, rest > 0 ? `${number(rest)} more` : 'No such robot')] : []);
+}
+
+function pickFound(name) {
+  byId('find').value = '';
+  showMatches();
+  pick(name);
+}
+
+byId('find').oninput = showMatches;
+byId('find').onkeydown = ({ key, target }) => {
+  // A robot that has not yet said where it is can still be picked by its whole name.
+  if (key === 'Enter' && target.value.trim()) pickFound(matches()[0] ?? target.value.trim());
+};
+addEventListener('click', ({ target }) => {
+  if (target.dataset?.robot) pickFound(target.dataset.robot);
+});
+addEventListener('keydown', ({ key }) => { if (key === 'Escape') pickFound(null); });
+addEventListener('hashchange', pickFromAddress);
+byId('close').onclick = () => pick(null);
+byId('zoom-in').onclick = () => floor.move({ factor: 1.5 });
+byId('zoom-out').onclick = () => floor.move({ factor: 1 / 1.5 });
+byId('fit').onclick = () => floor.fit();
+pickFromAddress();

@@ -1,0 +1,100 @@
+// The figures of the live page and of `leash status`.
+#include "log/record.pb.h"
+#include "ops/scene.h"
+
+namespace leash::ops {
+namespace {
+
+using Figure = Scene;
+
+TEST_F(Figure, SpeedHoldsHoweverReportsFallAmongRounds) {
+  for (const int ticks : {45, 0, 90, 45, 0, 0, 200}) {
+    EXPECT_EQ(next(ticks)["metres_per_s"], 40) << ticks;
+  }
+}
+
+TEST_F(Figure, SpeedHoldsWhenARelayDiesAndItsRobotsMove) {
+  RelayState dead = relay(1);
+  kill_last_relay();
+  EXPECT_EQ(next()["metres_per_s"], 40);
+  for (RobotState& moved : *dead.mutable_robots()) {
+    moved.set_epoch(2);
+    *relay(0).add_robots() = moved;
+  }
+  EXPECT_EQ(next(100)["metres_per_s"], 40);
+  EXPECT_EQ(next()["relays"][1]["robots"], 40);
+}
+
+TEST_F(Figure, ARobotThatMovesToADyingRelayIsNotForgotten) {
+  relay(0).mutable_robots()->DeleteSubrange(0, 10);
+  kill_last_relay();
+  EXPECT_EQ(next()["metres_per_s"], 40);
+}
+
+TEST_F(Figure, NothingIsKnownWhileNoRelayAnswers) {
+  kill_last_relay();
+  kill_last_relay();
+  const Json status = next();
+  EXPECT_TRUE(status["wait_max_s"].is_null());
+  EXPECT_TRUE(status["metres_per_s"].is_null());
+  EXPECT_TRUE(history_json(picture_.history()).back()["wait_p50_s"].is_null());
+}
+
+TEST_F(Figure, RobotsThatDieWithTheirRelayStayOnTheFloor) {
+  kill_last_relay();
+  for (int round = 0; round < 15; ++round) {
+    if (round == 2) relay(0).mutable_directory()->RemoveLast();
+    next();
+    EXPECT_EQ(floor_json(picture_.fleet())["name"].size(), 40) << round;
+  }
+  EXPECT_EQ(next()["robots"]["unheard"], 20);
+
+  Picture second_hand;
+  second_hand.update(Instant(9h), 0, {picture_.states()});
+  EXPECT_EQ(second_hand.fleet().robots_by_state[kUnheard], 20);
+}
+
+TEST_F(Figure, AFullDiskIsFull) {
+  robot(0).mutable_telemetry()->set_log_hours_left(0);
+  robot(1).mutable_telemetry()->set_log_hours_left(0.04F);
+  const Json first = next()["robots_in_trouble"]["first"];
+  EXPECT_EQ(first[0]["trouble"], "its disk is full");
+  EXPECT_EQ(first[1]["trouble"], "its disk is full in 2 min");
+}
+
+TEST_F(Figure, TheWorstTroubleIsFirst) {
+  each_robot([](RobotState& robot) { robot.mutable_telemetry()->set_missed_ticks(1); });
+  RobotState& last = *relay(1).mutable_robots(19);
+  last.set_motion(wire::HALTED);
+  last.mutable_telemetry()->set_hindrance(log::Hindrance::LOG_FAILED);
+  last.mutable_telemetry()->set_log_hours_left(0);
+  const Json trouble = next()["robots_in_trouble"];
+  EXPECT_EQ(trouble["count"], 40);
+  EXPECT_EQ(trouble["first"].size(), 20);
+  EXPECT_EQ(trouble["first"][0]["name"], "b29");
+  EXPECT_EQ(trouble["first"][0]["kind"], "halted");
+  EXPECT_EQ(troubles_json(picture_.fleet()).size(), 40);
+}
+
+TEST_F(Figure, EachVersionHasItsOutcomesAndEachBuildItsNodes) {
+  first_servers(2, [](ServerState& server) {
+    server.set_model_version("v2");
+    server.set_build("new");
+  });
+  robot(0).set_model_version("v2");
+  for (const int place : {0, 1}) {
+    Outcomes& calls = *relay(place).add_outcomes();
+    calls.set_model_version("v2");
+    calls.set_planned(5);
+    calls.set_invalid(place);
+  }
+  const Json status = next();
+  EXPECT_EQ(status["models"][0]["outcomes"]["planned"], 0);
+  EXPECT_EQ(status["models"][1]["outcomes"].dump(),
+            R"({"planned":10,"late":0,"invalid":1,"failed":0})");
+  EXPECT_EQ(status["models"][1]["pinned_robots"], 1);
+  EXPECT_EQ(status["builds"][1].dump(), R"({"build":"new","relays":0,"servers":2,"robots":0})");
+}
+
+}  // namespace
+}  // namespace leash::ops

@@ -1,0 +1,152 @@
+#include "log/record.pb.h"
+#include "ops/account.h"
+#include "ops/metrics.h"
+#include "ops/scene.h"
+
+namespace leash::ops {
+namespace {
+
+using Verdict = Scene;
+using testing::HasSubstr;
+
+void wait_for_turn(RobotState& robot) {
+  robot.set_motion(wire::WAITING);
+  robot.set_cause(wire::NO_TURN);
+  robot.set_waited_ms(14'000);
+}
+
+TEST_F(Verdict, AShortPoolIsNoFaultUntilARobotStarves) {
+  EXPECT_EQ(next_verdict(), "well none");
+  relay(0).set_short_of_slots(true);
+  std::ranges::for_each(*relay(0).mutable_robots(), wait_for_turn);
+  EXPECT_EQ(next_verdict(), "short pool_short");
+  robot(3).set_waited_ms(61'000);
+  EXPECT_EQ(next_verdict(), "warning long_waits");
+  EXPECT_THAT(words_, HasSubstr("a13"));
+}
+
+TEST_F(Verdict, DeadServersAreAFaultLongAfterRelaysDropThem) {
+  relay(0).set_short_of_slots(true);
+  now_ += 3s;
+  first_servers(15, [](ServerState& server) { server.set_silent_ms(3000); });
+  EXPECT_EQ(next_verdict(), "fault servers_unheard");
+  for (const int place : {0, 1}) relay(place).mutable_servers()->DeleteSubrange(0, 15);
+  now_ += 8h;
+  EXPECT_EQ(next_verdict(), "fault servers_unheard");
+  EXPECT_EQ(words_, "15 of 20 servers are dead or cut off: s10, s11, s12 and 12 more.");
+  const std::string metrics = fleet_metrics(picture_.fleet(), picture_.findings());
+  EXPECT_THAT(metrics, HasSubstr(R"(leash_fleet_verdict{level="fault"} 1)"));
+  EXPECT_THAT(metrics, HasSubstr(R"(leash_fleet_verdict{level="well"} 0)"));
+  EXPECT_THAT(metrics, HasSubstr(R"({cause="servers_unheard",level="fault"} 1)"));
+  relay(0).set_short_of_slots(false);
+  EXPECT_EQ(next_verdict(), "well none") << "nobody has needed them for hours";
+}
+
+TEST_F(Verdict, AServerThatDrainedOrThatOneRelayHearsIsNotMissed) {
+  now_ += 3s;
+  first_servers(10, [](ServerState& server) {
+    server.set_silent_ms(3000);
+    server.set_leaving(true);
+  });
+  relay(1).mutable_servers(19)->set_silent_ms(3000);
+  EXPECT_EQ(next_verdict(), "well none");
+  EXPECT_EQ(next()["models"][0]["well"], 10);
+}
+
+TEST_F(Verdict, AFewSlowServersAreUsualAndManyAreNot) {
+  for (const auto& [slow, verdict] :
+       {std::pair{1, "well none"}, {2, "warning servers_slow"}, {10, "fault servers_slow"}}) {
+    first_servers(slow, [](ServerState& server) { server.set_health(2); });
+    EXPECT_EQ(next_verdict(), verdict);
+  }
+}
+
+TEST_F(Verdict, AFleetThatStandsIsAFaultWhateverTheRelaysThink) {
+  relay(0).set_short_of_slots(true);
+  each_robot(wait_for_turn);
+  EXPECT_EQ(next_verdict(), "fault stalled");
+  each_robot([](RobotState& robot) { robot.set_cause(wire::TOO_LATE); });
+  EXPECT_EQ(next_verdict(), "fault robots_without_plans");
+  EXPECT_THAT(words_, HasSubstr("too late"));
+}
+
+TEST_F(Verdict, OneHaltedRobotIsAWarningThatSaysWhy) {
+  robot(0).set_motion(wire::HALTED);
+  robot(0).mutable_telemetry()->set_hindrance(log::Hindrance::CAMERA_SILENT);
+  EXPECT_EQ(next_verdict(), "warning robots_halted");
+  EXPECT_THAT(words_, HasSubstr("camera"));
+}
+
+TEST_F(Verdict, ARelayThatHearsNoRobotIsCutOff) {
+  for (RobotState& moved : *relay(1).mutable_robots()) moved.set_epoch(2);
+  relay(0).mutable_robots()->MergeFrom(relay(1).robots());
+  relay(1).clear_robots();
+  EXPECT_EQ(next_verdict(), "well none") << "it is their standby";
+  relay(1).set_standbys(0);
+  EXPECT_EQ(next_verdict(), "warning relay_isolated");
+  EXPECT_EQ(next()["relays"][1]["state"], "isolated");
+}
+
+TEST_F(Verdict, ARelayIsDownOnlyIfNoOtherHearsIt) {
+  relay(1).clear_robots();
+  kill_last_relay();
+  EXPECT_EQ(next_verdict(), "well none");
+  EXPECT_THAT(words_, HasSubstr("1 more relay cannot be seen"));
+  relay(0).mutable_directory()->RemoveLast();
+  EXPECT_EQ(next_verdict(), "warning relay_down");
+  kill_last_relay();
+  EXPECT_EQ(next_verdict(), "fault no_relay");
+}
+
+TEST_F(Verdict, KeyringsThatDifferAreNamed) {
+  relay(1).set_keyring_digest("ffff0000");
+  EXPECT_EQ(next_verdict(), "warning keyrings_differ");
+  EXPECT_THAT(words_, HasSubstr("0123abcd on a; ffff0000 on b"));
+}
+
+TEST_F(Verdict, ARestartIsNoSecondRobot) {
+  RobotState& restarted = *relay(1).add_robots() = robot(0);
+  restarted.set_boot(2);
+  for (const std::uint32_t silent_ms : {100, 1100, 2100, 3100}) {
+    robot(0).set_silent_ms(silent_ms);
+    EXPECT_EQ(next_verdict(), "well none");
+  }
+}
+
+TEST_F(Verdict, TwoRobotsWithOneKeyOnTwoRelays) {
+  (*relay(1).add_robots() = robot(0)).set_boot(2);
+  next();
+  next();
+  EXPECT_EQ(next_verdict(), "fault key_doubled");
+  EXPECT_THAT(words_, HasSubstr("a10"));
+  relay(1).mutable_robots()->RemoveLast();
+  next();
+  now_ += 1min;
+  EXPECT_EQ(next_verdict(), "well none");
+}
+
+TEST_F(Verdict, TwoRobotsWithOneKeyThatTakeTurnsOnOneRelay) {
+  for (const std::uint64_t boot : {2, 1, 2}) {
+    robot(0).set_boot(boot);
+    next();
+  }
+  EXPECT_EQ(next_verdict(), "fault key_doubled");
+}
+
+TEST(Metrics, GiveHistogramsAndOutcomesForEachVersion) {
+  host::RelayHost::Snapshot snapshot;
+  snapshot.view.outcomes["v2"].late = 3;
+  snapshot.view.model_latency.add(300ms);
+  snapshot.view.model_latency.add(5s);
+  snapshot.view.plan_age.add(340ms);
+  const std::string text = relay_metrics(snapshot, {}, {});
+  EXPECT_THAT(text,
+              HasSubstr(R"(leash_relay_outcomes_total{model_version="v2",outcome="late"} 3)"));
+  EXPECT_THAT(text, HasSubstr(R"(leash_relay_model_latency_seconds_bucket{le="0.25"} 0)"));
+  EXPECT_THAT(text, HasSubstr(R"(leash_relay_model_latency_seconds_bucket{le="0.5"} 1)"));
+  EXPECT_THAT(text, HasSubstr(R"(leash_relay_model_latency_seconds_bucket{le="+Inf"} 2)"));
+  EXPECT_THAT(text, HasSubstr("leash_relay_plan_age_seconds_count 1"));
+}
+
+}  // namespace
+}  // namespace leash::ops
