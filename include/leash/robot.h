@@ -3,8 +3,10 @@
 #pragma once
 
 #include <chrono>
+#include <cstdint>
 #include <filesystem>
 #include <functional>
+#include <map>
 #include <memory>
 #include <string>
 #include <vector>
@@ -44,6 +46,27 @@ class MotorBase {
   virtual void send(const MotorCommand& command) noexcept = 0;
 };
 
+// Rises with each task that a Robot is given.
+enum class TaskId : std::uint64_t {};
+
+// See docs/tasks.md.
+struct Task {
+  std::string instruction;
+  std::string goal_image{};  // A JPEG of up to 256 KiB, for a model that takes one.
+  // Its weight when servers are short, up to that of the robot's key. 0: the config's `priority`.
+  double priority = 0;
+};
+
+// What the model said with a plan that the robot admitted.
+struct Answer {
+  TaskId task{};
+  RobotClock::time_point captured;  // Of the plan's frame.
+  std::string model_version;
+  std::map<std::string, double> values;  // The model's named outputs.
+  // Its `done` was 0.5 or more, which has ended the task. True once for a task at most.
+  bool done = false;
+};
+
 // Any thread may call it. Only the constructor, the destructor and reload_key() wait for a disk.
 class Robot {
  public:
@@ -70,8 +93,27 @@ class Robot {
   // `captured` is when the camera took the picture, not when the program got it. `state` goes to
   // the model with the image; begin it with x, y, yaw, v and w, as they were at the capture.
   void add_frame(RobotClock::time_point captured, std::string jpeg, std::vector<float> state = {});
-  // Ends the plan that is driving, even if the text is the same. An empty text parks the robot.
+  // From one of the config's `cameras`. A frame is sent with a new image from each, and its plan is
+  // only as fresh as the oldest.
+  void add_view(std::string camera, RobotClock::time_point captured, std::string jpeg);
+
+  // Drops every other task, and ends the plan that is driving, even if the instruction is the same.
+  // An empty one parks the robot.
+  TaskId set_task(Task task);
+  // Short for set_task({text}).
   void set_instruction(std::string text);
+  // It begins when those before it have ended, with no stop between: at once, if there are none.
+  TaskId queue_task(Task task);
+  // Ends the task as the model's `done` would. Does nothing unless it is the current one.
+  void finish_task(TaskId task);
+  // As Task::priority, for the current task or a queued one.
+  void set_priority(TaskId task, double priority);
+  // `listener` gets each answer, in order, on a thread of its own, and may call the robot. If it
+  // falls a thousand behind it misses some, but none that is `done`. The destructor waits for it.
+  void on_answer(std::function<void(const Answer&)> listener);
+  // From now on only `version` may plan, or `fallback` while no server has that. Empty: any.
+  void set_model(std::string version, std::string fallback = {});
+
   // Brakes from the next tick until it is released. Even the shortest press ends the plan that is
   // driving. Safe in a signal handler.
   void set_local_stop(bool stop) noexcept;

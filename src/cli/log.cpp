@@ -97,18 +97,32 @@ Result<Exit> verify(const Arguments& arguments) {
   return worst;
 }
 
+Result<> save(const fs::path& path, const std::string& bytes) {
+  return write_file(path, [&](std::ostream& out) {
+    out << bytes;
+    return Result<>();
+  });
+}
+
 Result<> save_image(io::Disk& disk, const std::vector<log::Moment>& moments, const fs::path& path) {
   if (moments.size() != 1) return fail("there is no single frame for that time");
   const log::Moment& moment = moments.front();
   if (!moment.plan) return fail("the log has no plan from before that time, so no image");
   const FrameNumber frame{moment.plan->frame()};
   return log::ImageIndex::make(disk).and_then([&](const log::ImageIndex& ring) -> Result<> {
-    const std::optional<std::string> jpeg = ring.find(BootId{moment.boot.id()}, frame);
-    if (!jpeg) return fail("that frame is not in the ring, which keeps the latest on the robot");
-    return write_file(path, [&bytes = *jpeg](std::ostream& out) {
-      out << bytes;
-      return Result<>();
-    });
+    const std::optional<log::Image> image = ring.find_all(BootId{moment.boot.id()}, frame);
+    if (!image) return fail("that frame is not in the ring, which keeps the latest on the robot");
+    Result<> saved = save(path, image->jpeg());
+    const auto save_beside = [&](const std::string& name, const std::string& jpeg) {
+      const fs::path other = fs::path(path).replace_filename(
+          fmt::format("{}-{}{}", path.stem().string(), name, path.extension().string()));
+      if (!saved || jpeg.empty() || name.find('/') != std::string::npos) return;
+      saved = save(other, jpeg).map([&] { std::cout << "Also wrote " << other.string() << '\n'; });
+    };
+    for (const log::Image::View& view : image->views())
+      save_beside("view-" + view.camera(), view.jpeg());
+    save_beside("goal", image->goal());
+    return saved;
   });
 }
 

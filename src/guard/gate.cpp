@@ -61,7 +61,8 @@ std::optional<Refusal> Gate::check_labels(LinkId link, const Plan& plan) const {
   if (plan.epoch != epoch_) return Refusal::kOtherEpoch;
   if (link != link_) return Refusal::kOtherLink;
   if (!still_counts(plan.instruction, instruction_, chained_)) return Refusal::kOtherInstruction;
-  if (!model_version_.empty() && plan.model_version != model_version_) {
+  if (!model_version_.empty() && plan.model_version != model_version_ &&
+      plan.model_version != fallback_) {
     return Refusal::kOtherModelVersion;
   }
   return std::nullopt;

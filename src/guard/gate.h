@@ -37,6 +37,13 @@ class Gate {
     chained_ = chained;
   }
 
+  // From now on only plans of these versions are admitted. Both must outlive the gate, or last
+  // until the next call. An empty `model_version` admits any.
+  void pin(std::string_view model_version, std::string_view fallback) {
+    model_version_ = model_version;
+    fallback_ = fallback.empty() ? model_version : fallback;
+  }
+
   // The frame's capture time, or why not. No frame is admitted twice, or after a newer one.
   std::variant<Instant, Refusal> admit(Instant now, LinkId link, const Plan& plan);
 
@@ -63,6 +70,7 @@ class Gate {
   std::string_view robot_;
   BootId boot_;
   std::string_view model_version_;
+  std::string_view fallback_ = model_version_;
   Epoch epoch_{};
   LinkId link_{};
   InstructionId instruction_{};

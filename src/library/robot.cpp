@@ -38,6 +38,12 @@ class UsersBase final : public host::MotorBase {
   leash::MotorBase& base_;
 };
 
+TaskId outer(host::TaskId id) { return TaskId{static_cast<std::uint64_t>(id)}; }
+host::TaskId inner(TaskId id) { return host::TaskId{static_cast<std::uint64_t>(id)}; }
+host::Task inner(Task task) {
+  return {{}, std::move(task.instruction), std::move(task.goal_image), task.priority};
+}
+
 }  // namespace
 
 RobotClock::time_point RobotClock::now() noexcept {
@@ -75,6 +81,34 @@ void Robot::add_frame(RobotClock::time_point captured, std::string jpeg, std::ve
 }
 
 void Robot::set_instruction(std::string text) { impl_->robot->set_instruction(std::move(text)); }
+
+void Robot::add_view(std::string camera, RobotClock::time_point captured, std::string jpeg) {
+  impl_->robot->add_view(std::move(camera), Instant(captured.time_since_epoch()), std::move(jpeg));
+}
+
+TaskId Robot::set_task(Task task) { return outer(impl_->robot->set_task(inner(std::move(task)))); }
+
+TaskId Robot::queue_task(Task task) {
+  return outer(impl_->robot->queue_task(inner(std::move(task))));
+}
+
+void Robot::finish_task(TaskId task) { impl_->robot->finish_task(inner(task)); }
+
+void Robot::set_priority(TaskId task, double priority) {
+  impl_->robot->set_priority(inner(task), priority);
+}
+
+void Robot::on_answer(std::function<void(const Answer&)> listener) {
+  if (!listener) return impl_->robot->on_answer({});
+  impl_->robot->on_answer([listener = std::move(listener)](const host::Answer& answer) {
+    listener({outer(answer.task), RobotClock::time_point(answer.captured.time_since_epoch()),
+              answer.model_version, answer.values, answer.done});
+  });
+}
+
+void Robot::set_model(std::string version, std::string fallback) {
+  impl_->robot->set_model(std::move(version), std::move(fallback));
+}
 
 void Robot::set_local_stop(bool stop) noexcept { impl_->base.stop.set(stop); }
 

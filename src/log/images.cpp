@@ -87,6 +87,7 @@ Result<ImageIndex> ImageIndex::make(io::Disk& disk) {
       BlockScanner scanner(disk, file.name, 0);
       while (const std::optional<Block> block = scanner.next().value_or(std::nullopt)) {
         if (!parse(block, image)) continue;
+        if (!image.goal().empty()) index.goals_[image.goal_digest()] = {file.name, block->offset};
         index.places_[{BootId{image.boot()}, FrameNumber{image.frame()}}] = {file.name,
                                                                              block->offset};
       }
@@ -96,12 +97,26 @@ Result<ImageIndex> ImageIndex::make(io::Disk& disk) {
 }
 
 std::optional<std::string> ImageIndex::find(BootId boot, FrameNumber frame) const {
+  std::optional<Image> image = find_all(boot, frame);
+  if (!image) return std::nullopt;
+  return std::move(*image->mutable_jpeg());
+}
+
+std::optional<Image> ImageIndex::find_all(BootId boot, FrameNumber frame) const {
   const auto place = places_.find({boot, frame});
   if (place == places_.end()) return std::nullopt;
-  BlockScanner scanner(*disk_, place->second.file, place->second.offset);
+  std::optional<Image> image = read(place->second);
+  if (image && goals_.contains(image->goal_digest())) {
+    image->set_goal(read(goals_.at(image->goal_digest())).value_or(Image()).goal());
+  }
+  return image;
+}
+
+std::optional<Image> ImageIndex::read(const Place& place) const {
+  BlockScanner scanner(*disk_, place.file, place.offset);
   Image image;
   if (!parse(scanner.next().value_or(std::nullopt), image)) return std::nullopt;
-  return std::move(*image.mutable_jpeg());
+  return image;
 }
 
 }  // namespace leash::log

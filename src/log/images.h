@@ -44,6 +44,8 @@ class ImageIndex {
 
   // Nothing if the ring has dropped the image, or never had it.
   [[nodiscard]] std::optional<std::string> find(BootId boot, FrameNumber frame) const;
+  // With the other cameras' views, and the goal image if the ring still has that.
+  [[nodiscard]] std::optional<Image> find_all(BootId boot, FrameNumber frame) const;
 
  private:
   struct Place {
@@ -52,9 +54,11 @@ class ImageIndex {
   };
 
   explicit ImageIndex(io::Disk& disk) : disk_(&disk) {}
+  [[nodiscard]] std::optional<Image> read(const Place& place) const;
 
   io::Disk* disk_;
   std::map<std::pair<BootId, FrameNumber>, Place> places_;
+  std::map<std::uint64_t, Place> goals_;  // By digest.
 };
 
 }  // namespace leash::log

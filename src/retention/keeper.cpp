@@ -32,14 +32,11 @@ Keeper::Keeper(io::Disk& disk, BootId boot, KeeperSettings settings, io::NodeKey
       image_thread_([this](const std::stop_token& stop) { write_images(stop); }),
       segment_thread_([this](const std::stop_token& stop) { tend_segments(stop); }) {}
 
-void Keeper::keep_image(FrameNumber frame, std::string jpeg) {
+void Keeper::keep_image(log::Image image) {
   if (settings_.image_bytes == 0) return;
   const std::lock_guard lock(images_mutex_);
-  if (images_.size() * jpeg.size() > kMaxWaitingImageBytes) return;
-  log::Image& image = images_.emplace_back();
-  image.set_boot(static_cast<std::uint64_t>(boot_));
-  image.set_frame(static_cast<std::uint64_t>(frame));
-  image.set_jpeg(std::move(jpeg));
+  if (images_.size() * image.ByteSizeLong() > kMaxWaitingImageBytes) return;
+  images_.push_back(std::move(image));
   images_came_.notify_one();
 }
 

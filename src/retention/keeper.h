@@ -37,7 +37,7 @@ class Keeper {
          std::function<void(const std::string&)> warn);
 
   // If the disk has fallen behind, the image is dropped.
-  void keep_image(FrameNumber frame, std::string jpeg);
+  void keep_image(log::Image image);
   void set_key(const io::NodeKey& key);
 
  private:

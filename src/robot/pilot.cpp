@@ -6,6 +6,7 @@
 #include <variant>
 
 #include "robot/records.h"
+#include "wire/channel.h"
 #include "wire/network.h"
 
 namespace leash::robot {
@@ -38,12 +39,25 @@ bool is_name(const std::string& text) {
   return !text.empty() && text.size() <= wire::kMaxNameBytes;
 }
 
+bool is_labelled(const wire::Plan& plan) {
+  return is_name(plan.server()) && is_name(plan.model_version().name()) &&
+         plan.named_size() <= wire::kMaxNamedValues &&
+         std::ranges::all_of(plan.named(), is_name, &wire::NamedValue::name);
+}
+
+// Models give it as a flag or as a probability.
+bool says_done(const wire::Plan& plan) {
+  return std::ranges::any_of(plan.named(), [](const wire::NamedValue& named) {
+    return named.name() == "done" && named.value() >= 0.5;
+  });
+}
+
 }  // namespace
 
 Pilot::Pilot(PilotSettings settings, PilotPorts& ports)
     : settings_(std::move(settings)),
       ports_(ports),
-      gate_(settings_.limits, settings_.robot, settings_.boot, settings_.model_version),
+      gate_(settings_.limits, settings_.robot, settings_.boot, {}),
       feed_(settings_.grid, ports),
       forecast_(settings_.limits),
       camera_seen_at_(settings_.grid.origin) {
@@ -70,21 +84,24 @@ Epoch Pilot::grant_epoch(Instant now, LinkId link, std::string relay) {
   return epoch();
 }
 
-void Pilot::set_instruction(Instant now, std::string text) {
+void Pilot::set_instruction(Instant now, std::string text, std::string goal_image) {
   drop_candidate(now, Refusal::kOtherInstruction);
-  begin_instruction(now, std::move(text), 0);
+  begin_instruction(now, std::move(text), std::move(goal_image), 0);
 }
 
-void Pilot::chain_instruction(Instant now, std::string text) {
+void Pilot::chain_instruction(Instant now, std::string text, std::string goal_image) {
   if (text.empty() || instruction() == InstructionId{})
-    return set_instruction(now, std::move(text));
-  begin_instruction(now, std::move(text), chained() + 1);
+    return set_instruction(now, std::move(text), std::move(goal_image));
+  begin_instruction(now, std::move(text), std::move(goal_image), chained() + 1);
 }
 
-void Pilot::begin_instruction(Instant now, std::string text, std::uint32_t chained) {
+void Pilot::begin_instruction(Instant now, std::string text, std::string goal_image,
+                              std::uint32_t chained) {
   gate_.set_instruction(InstructionId{text.empty() ? 0 : ++instructions_}, chained);
   ++changes_;
   instruction_text_ = std::move(text);
+  goal_image_ = std::move(goal_image);
+  goal_digest_ = wire::goal_digest(goal_image_);
   tally_.begin_instruction(now);
   send_order(std::nullopt);
 
@@ -92,21 +109,42 @@ void Pilot::begin_instruction(Instant now, std::string text, std::uint32_t chain
   record.mutable_instruction()->set_id(static_cast<std::uint32_t>(instruction()));
   record.mutable_instruction()->set_text(instruction_text_);
   record.mutable_instruction()->set_chained(chained);
+  record.mutable_instruction()->set_goal_digest(goal_digest_);
+  feed_.note(now, std::move(record));
+}
+
+void Pilot::set_priority(Instant now, float weight) {
+  if (std::exchange(priority_, weight) == weight) return;
+  ++changes_;
+  log::Record record;
+  record.mutable_priority()->set_weight(weight);
+  feed_.note(now, std::move(record));
+}
+
+void Pilot::set_pin(Instant now, Pin pin) {
+  if (pin == pin_) return;
+  pin_ = std::move(pin);
+  gate_.pin(pin_.version, pin_.fallback);
+  ++changes_;
+  log::Record record;
+  record.mutable_pin()->set_version(pin_.version);
+  record.mutable_pin()->set_fallback(pin_.fallback);
   feed_.note(now, std::move(record));
 }
 
 void Pilot::on_plan(Instant now, LinkId link, const wire::Plan& plan) {
-  if (!is_name(plan.server()) || !is_name(plan.model_version().name())) {
-    return feed_.count(now, Refusal::kMalformed);
-  }
+  if (!is_labelled(plan)) return feed_.count(now, Refusal::kMalformed);
   const auto verdict = gate_.admit(now, link, view_of(plan));
   if (const auto* refusal = std::get_if<Refusal>(&verdict)) return feed_.count(now, *refusal);
+
+  const bool done = says_done(plan) && InstructionId{plan.frame().instruction()} == instruction();
+  if (done) feed_.note(now, done_record(plan));
+  if (!ports_.plan_admitted(plan, std::get<Instant>(verdict), done)) return;
 
   // One that already has a schedule may still get to drive until this one starts.
   if (candidate_ && !candidate_->scheduled()) drop_candidate(now, Refusal::kSuperseded);
   candidate_ = Candidate{.plan = plan, .captured = std::get<Instant>(verdict)};
   advance(now);
-  if (candidate_) ports_.plan_accepted(FrameNumber{plan.frame().number()});
 }
 
 void Pilot::on_report(Instant now, const guard::Report& report) {
@@ -115,6 +153,7 @@ void Pilot::on_report(Instant now, const guard::Report& report) {
   forecast_.on_report(report);
   base_contact_.on_report(report);
   follow_speed_limit(now, report);
+  if (report.started) relay_cause_.on_plan_started();
   log_hindrance(now);
   if (report.notable || logged_ == Logged::kAtRestOrSilent) log_report(now, report);
   // Only the next report says whether this tick's command left in time.
@@ -281,7 +320,8 @@ void Pilot::log_report(Instant now, const guard::Report& report) {
 
 void Pilot::log_hindrance(Instant now) {
   log::Hindrance::Reason reason = own_hindrance(now);
-  if (reason == log::Hindrance::NONE && instruction() != InstructionId{}) reason = relay_hindrance_;
+  if (reason == log::Hindrance::NONE && instruction() != InstructionId{})
+    reason = relay_cause_.at(now);
   if (std::exchange(logged_hindrance_, reason) == reason) return;
   log::Record record;
   record.mutable_hindrance()->set_reason(reason);

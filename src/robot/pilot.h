@@ -13,6 +13,7 @@
 #include "robot/forecast.h"
 #include "robot/log_feed.h"
 #include "robot/pilot_ports.h"
+#include "robot/relay_cause.h"
 #include "robot/tally.h"
 #include "wire/messages.pb.h"
 
@@ -21,9 +22,16 @@ namespace leash::robot {
 struct PilotSettings {
   std::string robot;
   BootId boot{};
-  guard::Limits limits;       // They have passed find_bad_limit().
-  guard::TickGrid grid;       // The same as the Guard's.
-  std::string model_version;  // Only this version may plan for the robot. Empty: any.
+  guard::Limits limits;  // They have passed find_bad_limit().
+  guard::TickGrid grid;  // The same as the Guard's.
+};
+
+// The model versions that may plan for a robot.
+struct Pin {
+  std::string version;   // Empty: any.
+  std::string fallback;  // The relay uses it while it has no server for `version`. May be empty.
+
+  friend bool operator==(const Pin&, const Pin&) = default;
 };
 
 // A state machine on the control thread, which reads no clock and does no I/O. `now` never falls.
@@ -44,13 +52,17 @@ class Pilot {
   // Takes plans only over this link from now on. `relay` is the name that the link proved.
   Epoch grant_epoch(Instant now, LinkId link, std::string relay);
   // Ends the lease, even if the text is the same. An empty text parks the robot.
-  void set_instruction(Instant now, std::string text);
+  void set_instruction(Instant now, std::string text, std::string goal_image = {});
   // Lets the lease run on, and goes on taking plans for frames that were sent under the last.
-  void chain_instruction(Instant now, std::string text);
+  void chain_instruction(Instant now, std::string text, std::string goal_image = {});
+  // The weight to ask the relay for. 0: that of the robot's key.
+  void set_priority(Instant now, float weight);
+  // A plan that has been admitted still drives.
+  void set_pin(Instant now, Pin pin);
   void on_plan(Instant now, LinkId link, const wire::Plan& plan);
 
   // Why the relay sends no plans, if that is known. It only goes into the log.
-  void set_relay_hindrance(log::Hindrance::Reason reason) { relay_hindrance_ = reason; }
+  void set_relay_hindrance(log::Hindrance::Reason reason) { relay_cause_.set(reason); }
 
   // Every tick's, in order.
   void on_report(Instant now, const guard::Report& report);
@@ -68,6 +80,10 @@ class Pilot {
   [[nodiscard]] const std::string& relay() const { return relay_; }  // The one that holds it.
   [[nodiscard]] InstructionId instruction() const { return gate_.instruction(); }  // None: parked.
   [[nodiscard]] const std::string& instruction_text() const { return instruction_text_; }
+  [[nodiscard]] const std::string& goal_image() const { return goal_image_; }
+  [[nodiscard]] std::uint64_t goal_digest() const { return goal_digest_; }
+  [[nodiscard]] float priority() const { return priority_; }
+  [[nodiscard]] const Pin& pin() const { return pin_; }
   // How many instructions before it still count.
   [[nodiscard]] std::uint32_t chained() const { return gate_.chained(); }
   [[nodiscard]] std::int32_t speed_limit_um_s() const { return speed_limit_.um_s; }
@@ -109,7 +125,8 @@ class Pilot {
   // What the records so far say that the motors are being told.
   enum class Logged : std::uint8_t { kSilent, kMoving, kAtRest, kAtRestOrSilent };
 
-  void begin_instruction(Instant now, std::string text, std::uint32_t chained);
+  void begin_instruction(Instant now, std::string text, std::string goal_image,
+                         std::uint32_t chained);
   void follow_speed_limit(Instant now, const guard::Report& report);
   void advance(Instant now);
   void schedule_candidate(Instant now);
@@ -131,6 +148,10 @@ class Pilot {
   Tally tally_;
   std::string relay_;
   std::string instruction_text_;
+  std::string goal_image_;
+  std::uint64_t goal_digest_ = 0;
+  float priority_ = 0;
+  Pin pin_;
   std::uint32_t instructions_ = 0;
   std::uint64_t changes_ = 0;
   guard::SpeedLimit speed_limit_;
@@ -141,7 +162,7 @@ class Pilot {
   Instant camera_seen_at_;
   Instant give_up_at_ = kNever;
   Logged logged_ = Logged::kSilent;
-  log::Hindrance::Reason relay_hindrance_ = log::Hindrance::NONE;
+  RelayCause relay_cause_;
   log::Hindrance::Reason logged_hindrance_ = log::Hindrance::NONE;
   bool order_owed_ = false;
   bool local_stop_ = false;

@@ -4,6 +4,7 @@
 #include "base/time.h"
 #include "guard/guard.h"
 #include "log/record.pb.h"
+#include "wire/messages.pb.h"
 
 namespace leash::robot {
 
@@ -18,8 +19,11 @@ class PilotPorts {
   virtual void append(log::Batch batch) = 0;
   // Only for the log's anchors.
   virtual WallTime wall_clock() = 0;
-  // A plan made from this frame was admitted, so its image is worth keeping.
-  virtual void plan_accepted(FrameNumber /*frame*/) {}
+  // The gate has let this plan in. `done`: it says so of the present instruction. False if the
+  // robot is about to park for that, so that the plan is not worth scheduling.
+  virtual bool plan_admitted(const wire::Plan& /*plan*/, Instant /*captured*/, bool /*done*/) {
+    return true;
+  }
 };
 
 }  // namespace leash::robot

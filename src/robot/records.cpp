@@ -24,6 +24,14 @@ log::Velocities steps_of(const wire::Plan& plan) {
   return log::pack(steps);
 }
 
+void copy_named(const wire::Plan& plan, auto& out) {
+  for (const wire::NamedValue& named : plan.named()) {
+    log::NamedValue& copy = *out.add_named();
+    copy.set_name(named.name());
+    copy.set_value(named.value());
+  }
+}
+
 log::Brake::Reason reason_for(guard::Cut cut) {
   switch (cut) {
     case guard::Cut::kLocalStop:
@@ -86,10 +94,22 @@ log::Record schedule_record(Tick tick, const guard::Schedule& schedule, const wi
   out.set_epoch(static_cast<std::uint32_t>(schedule.epoch));
   out.set_step_us(plan.step_us());
   *out.mutable_steps() = steps_of(plan);
+  copy_named(plan, out);
   if (schedule.speed_limit.um_s != guard::kNoSpeedLimit) {
     out.set_speed_limit_um_s(schedule.speed_limit.um_s);
     out.set_slowed_from_us(schedule.speed_limit.since.time_since_epoch().count());
   }
+  return record;
+}
+
+log::Record done_record(const wire::Plan& plan) {
+  log::Record record;
+  log::Done& out = *record.mutable_done();
+  out.set_instruction(plan.frame().instruction());
+  out.set_frame(plan.frame().number());
+  out.set_model_version(plan.model_version().name());
+  out.set_server(plan.server());
+  copy_named(plan, out);
   return record;
 }
 

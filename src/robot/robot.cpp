@@ -37,11 +37,13 @@ Robot::Robot(Instant now, PilotSettings settings, const std::vector<std::string>
 
 Result<bool> Robot::on_frame(Instant now, const CameraFrame& frame) {
   now_ = now;
-  std::size_t bytes = frame.image.size();
+  std::size_t bytes = frame.image.size() + pilot_.goal_image().size();
+  for (const View& view : frame.views) bytes += view.image.size();
   for (const std::string_view past : frame.past_images) bytes += past.size();
   if (bytes > wire::kMaxImageBytes) {
-    return fail("a frame of {} bytes is over the limit of {}; lower its size or JPEG quality",
-                bytes, wire::kMaxImageBytes);
+    return fail(
+        "a frame of {} bytes is over the limit of {}; lower its images' size or JPEG quality",
+        bytes, wire::kMaxImageBytes);
   }
   if (frame.state.size() > wire::kMaxStateValues) {
     return fail("a state of {} values is over the limit of {}", frame.state.size(),
@@ -69,6 +71,7 @@ Result<bool> Robot::on_frame(Instant now, const CameraFrame& frame) {
 
   RelayLink* relay = attachment_.primary();
   if (relay == nullptr || frame.captured < send_from_) return false;
+  send_goal(now, *relay);
   send_frame(now, *relay, frame);
   return true;
 }
@@ -135,6 +138,7 @@ void Robot::on_echo(Instant now, RelayLink& from, const wire::Echo& echo) {
     send_from_ = echo.has_send_from_us() ? wire::to_instant(echo.send_from_us()) : kNever;
     credit_ms_ = echo.credit_ms();
     cause_ = echo.cause();
+    goal_sender_.on_echo(wire::to_instant(echo.heartbeat_sent_us()), echo.goal_digest());
     attachment_.set_in_turn(echo.in_turn());
   }
   review_attachment(now);
@@ -156,6 +160,7 @@ void Robot::review_attachment(Instant now) {
   attachment_.attach(now, *next);
   pilot_.grant_epoch(now, next->link(), next->name);
   last_plan_ = 0;
+  goal_sender_.on_attached();
   send_heartbeat(now, *next);
   if (last != nullptr) send_heartbeat(now, *last);
 }
@@ -175,6 +180,7 @@ void Robot::send_heartbeat(Instant now, RelayLink& to) {
     if (const RelayLink* standby = attachment_.standby(now)) beat.set_standby(standby->name);
     beat.set_motion(pilot_.motion(now));
     beat.set_instruction(static_cast<std::uint32_t>(pilot_.instruction()));
+    beat.set_weight(pilot_.priority());
     beat.set_chained(pilot_.chained());
     const Tally& tally = pilot_.tally();
     beat.set_waited_ms(wire::to_wire(now - tally.waiting_since) / 1000);
@@ -197,6 +203,13 @@ void Robot::send_heartbeat(Instant now, RelayLink& to) {
   to.channel.send(message);
 }
 
+void Robot::send_goal(Instant now, RelayLink& to) {
+  if (!goal_sender_.take_turn(now, pilot_.goal_digest())) return;
+  wire::Envelope message;
+  message.mutable_goal()->set_image(pilot_.goal_image());
+  to.channel.send(message);
+}
+
 void Robot::send_frame(Instant now, RelayLink& to, const CameraFrame& frame) {
   wire::Observation observation;
   observation.set_instruction(pilot_.instruction_text());
@@ -205,6 +218,12 @@ void Robot::send_frame(Instant now, RelayLink& to, const CameraFrame& frame) {
     observation.add_images(past.data(), past.size());
   }
   observation.add_images(frame.image.data(), frame.image.size());
+  for (const auto& [camera, image] : frame.views) {
+    wire::View& view = *observation.add_views();
+    view.set_camera(camera.data(), camera.size());
+    view.set_image(image.data(), image.size());
+  }
+  observation.set_goal_digest(pilot_.goal_digest());
 
   wire::Envelope message;
   wire::Frame& sent = *message.mutable_frame();
@@ -213,6 +232,7 @@ void Robot::send_frame(Instant now, RelayLink& to, const CameraFrame& frame) {
   sent.mutable_id()->set_instruction(static_cast<std::uint32_t>(pilot_.instruction()));
   sent.set_epoch(static_cast<std::uint32_t>(pilot_.epoch()));
   sent.set_captured_us(wire::to_wire(frame.captured));
+  sent.set_goal_digest(pilot_.goal_digest());
   sent.set_age_us(wire::to_wire(now - frame.captured));
   sent.set_lease_us(wire::to_wire(pilot_.lease_end(frame.captured) - frame.captured));
   observation.SerializeToString(sent.mutable_observation());
@@ -235,7 +255,8 @@ void Robot::fill_profile(const RelayLink& to, wire::Profile& profile) const {
   profile.set_frame_period_us(wire::to_wire(frame_period_));
   profile.set_round_trip_us(wire::to_wire(to.echoes.round_trip()));
   profile.set_sync_us(wire::to_wire(pilot_.expected_sync()));
-  profile.set_model_version(pilot_.settings().model_version);
+  profile.set_model_version(pilot_.pin().version);
+  profile.set_fallback_version(pilot_.pin().fallback);
 }
 
 void Robot::fill_telemetry(wire::Telemetry& telemetry) const {

@@ -10,18 +10,26 @@
 
 #include "base/result.h"
 #include "robot/attachment.h"
+#include "robot/goal_sender.h"
 #include "robot/pilot.h"
 #include "wire/network.h"
 
 namespace leash::robot {
 
+// What a camera other than the main one sees.
+struct View {
+  std::string_view camera;
+  std::string_view image;
+};
+
 // Valid only during Robot::on_frame.
 struct CameraFrame {
   FrameNumber number{};
-  Instant captured;
+  Instant captured;        // Of `image` or a view, whichever is oldest.
   std::string_view image;  // JPEG.
   std::span<const float> state;
   std::span<const std::string_view> past_images;  // Oldest first.
+  std::span<const View> views;
 };
 
 // The first instant from `now` on that makes a good start for tick 0. Leases are cut to whole
@@ -66,6 +74,7 @@ class Robot final : public wire::Node {
   void on_plan(Instant now, const RelayLink& from, const wire::Plan& plan);
   void review_attachment(Instant now);
   void send_heartbeat(Instant now, RelayLink& to);
+  void send_goal(Instant now, RelayLink& to);
   void send_frame(Instant now, RelayLink& to, const CameraFrame& frame);
   void fill_profile(const RelayLink& to, wire::Profile& profile) const;
   void fill_telemetry(wire::Telemetry& telemetry) const;
@@ -76,6 +85,7 @@ class Robot final : public wire::Node {
   Pilot pilot_;
   Attachment attachment_;
   wire::Envelope inbox_;
+  GoalSender goal_sender_;
 
   // What the relay last granted. It moves with the robot to the next relay.
   Instant send_from_ = kNever;

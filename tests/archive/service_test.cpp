@@ -174,7 +174,11 @@ TEST_F(Archive, AKeeperWarnsOfAWrongKeyAndCatchesUpWithANewOne) {
           .size();
     };
     while (listed() < 3) std::this_thread::sleep_for(5ms);
-    keeper.keep_image(FrameNumber{9}, "a picture");
+    log::Image image;
+    image.set_boot(4);
+    image.set_frame(9);
+    image.set_jpeg("a picture");
+    keeper.keep_image(image);
   }
   expect_archived("pickers:7");
   EXPECT_EQ(log::ImageIndex::make(disk).value().find(BootId{4}, FrameNumber{9}), "a picture");

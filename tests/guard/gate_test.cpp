@@ -158,5 +158,14 @@ TEST_F(PinnedGateTest, AdmitsOnlyItsModelVersion) {
   EXPECT_EQ(verdict(steps_.plan(10)), "admitted");
 }
 
+TEST_F(PinnedGateTest, ANewPinAdmitsItsVersionAndItsFallbackAlone) {
+  gate_.pin("v2", "");
+  EXPECT_EQ(verdict(steps_.plan(10)), "other_model_version");
+  EXPECT_EQ(verdict_with(&Plan::model_version, std::string_view()), "other_model_version");
+  gate_.pin("v2", "v1");
+  EXPECT_EQ(verdict_with(&Plan::model_version, std::string_view("v3")), "other_model_version");
+  EXPECT_EQ(verdict(steps_.plan(10)), "admitted");
+}
+
 }  // namespace
 }  // namespace leash::guard

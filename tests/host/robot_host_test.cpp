@@ -103,9 +103,9 @@ class RobotHostTest : public testing::Test {
     options.on_status = [this](const RobotStatus& status) {
       relays.add(std::string(status.relay));
     };
-    options.keep_image = [this](BootId, FrameNumber frame, const std::string& jpeg) {
-      EXPECT_EQ(jpeg, image_of(static_cast<int>(frame)));
-      kept.add(frame);
+    options.keep_image = [this](const log::Image& image) {
+      EXPECT_EQ(image.jpeg(), image_of(static_cast<int>(image.frame())));
+      kept.add(FrameNumber{image.frame()});
     };
     robot_.emplace(loop_, network_, disk, base, options, warn_);
     network_.drive(*robot_);

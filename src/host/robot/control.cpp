@@ -8,6 +8,7 @@ namespace {
 
 constexpr Duration kFirstFrameWait = 200ms;
 constexpr Duration kSilenceWorthAWord = 2s;
+constexpr double kHeaviest = 1e9;  // Over any key's weight, and within a float.
 
 }  // namespace
 
@@ -20,7 +21,9 @@ Control::Control(Board& board, wire::Network& network, RobotOptions options, Boo
       boot_(boot),
       seed_(seed),
       warn_(std::move(warn)),
-      past_images_(options_.past_frames) {}
+      past_images_(options_.past_frames),
+      cameras_(options_.cameras),
+      first_pin_(options_.pin) {}
 
 // Every event reaches the logic through here, after the reports of all ticks so far.
 template <typename Event>
@@ -34,31 +37,47 @@ void Control::enter(const Event& event) {
     }
   }
   event(board_.now(), *robot_);
+  pass_on_answer(board_.now());
   next_timer_ = robot_->next_timer();
   if (options_.on_status) tell_status(board_.now());
 }
 
 FrameNumber Control::add_frame(Instant captured, std::string_view jpeg,
                                std::span<const float> state) {
+  if (const auto frame = cameras_.add({}, captured, jpeg, state)) take_frame(*frame);
+  return FrameNumber{frames_};
+}
+
+void Control::add_view(std::string_view camera, Instant captured, std::string_view jpeg) {
+  if (camera.empty() || !cameras_.has(camera)) {
+    return warn(fmt::format("dropped an image from {:?}, which is not among the config's `cameras`",
+                            camera));
+  }
+  // One from the future would pass, since a frame has the time of its oldest image.
+  if (captured > board_.now()) return check_age(board_.now() - captured);
+  if (const auto frame = cameras_.add(camera, captured, jpeg, {})) take_frame(*frame);
+}
+
+void Control::take_frame(const Cameras::Frame& frame) {
   const FrameNumber number{++frames_};
   if (!robot_) {
-    early_capture_ = captured;
-    if (frames_ < robot::starting_frame(boot_)) return number;
+    early_capture_ = frame.captured;
+    if (frames_ < robot::starting_frame(boot_)) return;
   }
   enter([&](Instant now, robot::Robot& robot) {
-    const std::vector<std::string_view> past = past_images_.before(captured);
-    const Result<bool> sent = robot.on_frame(now, {number, captured, jpeg, state, past});
+    if (frame.main_captured > now) return check_age(now - frame.main_captured);
+    const std::vector<std::string_view> past = past_images_.before(frame.main_captured);
+    const robot::CameraFrame whole{number,      frame.captured, frame.image,
+                                   frame.state, past,           frame.views};
+    const Result<bool> sent = robot.on_frame(now, whole);
     if (!sent) warn(sent.error().message);
-    check_age(now - captured);
+    check_age(now - frame.captured);
     if (!options_.keep_image) return;
-    while (!sent_images_.empty() &&
-           sent_images_.front().captured < now - options_.limits.accept_within) {
-      sent_images_.pop_front();
-    }
-    if (sent.value_or(false)) sent_images_.push_back({number, captured, std::string(jpeg)});
+    sent_images_.forget_before(now - options_.limits.accept_within);
+    if (sent.value_or(false)) sent_images_.add(whole, robot.pilot());
   });
-  if (options_.past_frames.count > 0) past_images_.add(captured, std::string(jpeg));
-  return number;
+  if (options_.past_frames.count > 0)
+    past_images_.add(frame.main_captured, std::string(frame.image));
 }
 
 void Control::set_task(Task task) {
@@ -80,13 +99,55 @@ void Control::finish_task(TaskId id) {
   if (tasks_.finish(id)) begin_task(true);
 }
 
+void Control::set_priority(TaskId id, double priority) {
+  if (const Result<> set = tasks_.set_priority(id, priority); !set) {
+    return warn_(set.error().message + ", so the task keeps the one it had");
+  }
+  if (robot_) enter([&](Instant now, robot::Robot&) { tell_priority(now); });
+}
+
+void Control::set_pin(robot::Pin pin) {
+  if (std::max(pin.version.size(), pin.fallback.size()) > wire::kMaxNameBytes) {
+    return warn_(fmt::format("a model version is over the limit of {} bytes, so the pin stays",
+                             wire::kMaxNameBytes));
+  }
+  if (pin.version.empty()) pin.fallback.clear();
+  if (!robot_) {
+    first_pin_ = std::move(pin);
+    return;
+  }
+  enter([&](Instant now, robot::Robot& robot) { robot.pilot().set_pin(now, std::move(pin)); });
+}
+
 void Control::begin_task(bool chained) {
-  if (!robot_) return;
-  enter([&](Instant now, robot::Robot& robot) {
-    std::string text = tasks_.current() != nullptr ? tasks_.current()->instruction : "";
-    if (chained) return robot.pilot().chain_instruction(now, std::move(text));
-    robot.pilot().set_instruction(now, std::move(text));
-  });
+  if (robot_) enter([&](Instant now, robot::Robot&) { tell_pilot(now, chained); });
+}
+
+void Control::tell_pilot(Instant now, bool chained) {
+  robot::Pilot& pilot = robot_->pilot();
+  Task task = tasks_.current() != nullptr ? *tasks_.current() : Task();
+  if (chained) {
+    pilot.chain_instruction(now, std::move(task.instruction), std::move(task.goal_image));
+  } else {
+    pilot.set_instruction(now, std::move(task.instruction), std::move(task.goal_image));
+  }
+  tell_priority(now);
+  if (pilot.chained() == 0) recent_tasks_.clear();
+  if (recent_tasks_.size() > Tasks::kMaxQueued) recent_tasks_.erase(recent_tasks_.begin());
+  recent_tasks_[pilot.instruction()] = task.id;
+}
+
+void Control::tell_priority(Instant now) {
+  const double asked = tasks_.current() != nullptr ? tasks_.current()->priority : 0;
+  const double weight = std::min(asked > 0 ? asked : options_.priority, kHeaviest);
+  robot_->pilot().set_priority(now, static_cast<float>(weight));
+}
+
+void Control::pass_on_answer(Instant now) {
+  if (!answer_) return;
+  Answer answer = *std::exchange(answer_, std::nullopt);
+  if (answer.done && tasks_.finish(answer.task)) tell_pilot(now, true);
+  if (options_.on_answer) options_.on_answer(std::move(answer));
 }
 
 void Control::shut_down() {
@@ -127,12 +188,12 @@ void Control::start() {
   const robot::PilotSettings settings{.robot = options_.name,
                                       .boot = boot_,
                                       .limits = options_.limits,
-                                      .grid = board_.start_ticks(options_.limits, early_capture_),
-                                      .model_version = options_.model_version};
+                                      .grid = board_.start_ticks(options_.limits, early_capture_)};
   robot::PilotPorts& ports = *this;
   const Instant now = board_.now();
   robot_.emplace(now, settings, options_.relays, ports, network_, seed_);
-  if (const Task* task = tasks_.current()) robot_->pilot().set_instruction(now, task->instruction);
+  robot_->pilot().set_pin(now, std::move(first_pin_));
+  tasks_.current() != nullptr ? tell_pilot(now, false) : tell_priority(now);
 }
 
 void Control::tell_status(Instant now) {
@@ -163,9 +224,18 @@ void Control::warn(const std::string& sentence) {
   warn_(sentence);
 }
 
-void Control::plan_accepted(FrameNumber frame) {
-  const auto image = std::ranges::find(sent_images_, frame, &SentImage::number);
-  if (image != sent_images_.end()) options_.keep_image(boot_, frame, std::move(image->jpeg));
+bool Control::plan_admitted(const wire::Plan& plan, Instant captured, bool done) {
+  if (auto image = sent_images_.take(plan.frame().number())) options_.keep_image(*std::move(image));
+  const auto task = recent_tasks_.find(InstructionId{plan.frame().instruction()});
+  if (task == recent_tasks_.end() || (!done && !options_.on_answer)) return true;
+  Answer& answer = answer_.emplace(Answer{task->second,
+                                          FrameNumber{plan.frame().number()},
+                                          captured,
+                                          plan.model_version().name(),
+                                          {},
+                                          done});
+  for (const wire::NamedValue& named : plan.named()) answer.values[named.name()] = named.value();
+  return !done || tasks_.has_next();
 }
 
 }  // namespace leash::host

@@ -2,8 +2,8 @@
 #pragma once
 
 #include <cstdint>
-#include <deque>
 #include <functional>
+#include <map>
 #include <optional>
 #include <span>
 #include <string>
@@ -13,8 +13,10 @@
 
 #include "guard/limits.h"
 #include "host/robot/board.h"
+#include "host/robot/cameras.h"
 #include "host/robot/log_loop.h"
 #include "host/robot/past_images.h"
+#include "host/robot/sent_images.h"
 #include "host/robot/tasks.h"
 #include "robot/robot.h"
 #include "wire/network.h"
@@ -31,13 +33,16 @@ struct RobotStatus {
 
 struct RobotOptions {
   std::string name;
-  std::vector<std::string> relays;  // Addresses to start from.
-  guard::Limits limits;             // They have passed find_bad_limit().
-  std::string model_version;        // Only this version may plan for the robot. Empty: any.
+  std::vector<std::string> relays;   // Addresses to start from.
+  guard::Limits limits;              // They have passed find_bad_limit().
+  robot::Pin pin;                    // To begin with.
+  double priority = 0;               // The everyday weight. 0: that of the robot's key.
+  std::vector<std::string> cameras;  // Besides the main one.
   PastFrames past_frames;
-  // Either may be empty. The control thread calls them, so they must not wait.
+  // Any may be empty. The control thread calls them, so they must not wait.
   std::function<void(const RobotStatus&)> on_status;  // At the start, and on each change.
-  std::function<void(BootId, FrameNumber, std::string jpeg)> keep_image;  // Of each accepted plan.
+  std::function<void(log::Image)> keep_image;         // Of each admitted plan.
+  std::function<void(Answer)> on_answer;  // Likewise, and after a task that it ends has ended.
 };
 
 // Ticks begin with one of the first three frames, or after 200 ms. The caller reads next_timer()
@@ -50,15 +55,17 @@ class Control final : public wire::Node, private robot::PilotPorts {
           std::uint64_t seed, Warn warn);
 
   [[nodiscard]] BootId boot() const { return boot_; }
-  // The number that add_frame() will give next.
+  // The number that the next frame will get.
   [[nodiscard]] FrameNumber next_frame() const { return FrameNumber{frames_ + 1}; }
   // No frame that was captured before this is sent.
   [[nodiscard]] Instant send_from() const { return robot_ ? robot_->send_from() : kNever; }
   // It has shut down.
   [[nodiscard]] bool done() const { return robot_ && robot_->pilot().done(); }
 
-  // `captured` is on the board's clock. Returns the number that the frame was given.
+  // `captured` is on the board's clock. Returns the number of the newest frame.
+  // With several cameras, a frame waits for a new image from each.
   FrameNumber add_frame(Instant captured, std::string_view jpeg, std::span<const float> state);
+  void add_view(std::string_view camera, Instant captured, std::string_view jpeg);
   // Drops every other task and ends the lease, even if the instruction is the same. An empty one
   // parks the robot.
   void set_task(Task task);
@@ -66,6 +73,8 @@ class Control final : public wire::Node, private robot::PilotPorts {
   void queue_task(Task task);
   // If that is the current task, the next takes over and the lease runs on, or the robot parks.
   void finish_task(TaskId id);
+  void set_priority(TaskId id, double priority);
+  void set_pin(robot::Pin pin);
   // Brakes to rest and logs a clean end.
   void shut_down();
   // The motor loop has a report that should not wait.
@@ -80,16 +89,14 @@ class Control final : public wire::Node, private robot::PilotPorts {
   [[nodiscard]] Instant next_timer() const override { return next_timer_; }
 
  private:
-  struct SentImage {
-    FrameNumber number;
-    Instant captured;
-    std::string jpeg;
-  };
-
   template <typename Event>
   void enter(const Event& event);
   void start();
+  void take_frame(const Cameras::Frame& frame);
   void begin_task(bool chained);
+  void tell_pilot(Instant now, bool chained);
+  void tell_priority(Instant now);
+  void pass_on_answer(Instant now);
   void tell_status(Instant now);
   void check_age(Duration age);
   void warn(const std::string& sentence);
@@ -97,7 +104,7 @@ class Control final : public wire::Node, private robot::PilotPorts {
   bool order(const guard::Order& order) override { return board_.order(order); }
   void append(log::Batch batch) override { board_.append(std::move(batch)); }
   WallTime wall_clock() override { return board_.wall_clock(); }
-  void plan_accepted(FrameNumber frame) override;
+  bool plan_admitted(const wire::Plan& plan, Instant captured, bool done) override;
 
   Board& board_;
   Instant next_timer_;
@@ -110,9 +117,13 @@ class Control final : public wire::Node, private robot::PilotPorts {
   Warn warn_;
   std::optional<Instant> early_capture_;  // The last before the start, which places the ticks.
   PastImages past_images_;
-  std::deque<SentImage> sent_images_;  // Those from which a plan may still come, oldest first.
+  Cameras cameras_;
+  SentImages sent_images_;
   std::optional<std::tuple<Epoch, wire::Motion, log::Hindrance::Reason>> told_;
   Tasks tasks_;
+  std::map<InstructionId, TaskId> recent_tasks_;  // Those for which a plan may still come.
+  robot::Pin first_pin_;
+  std::optional<Answer> answer_;  // From the event that is under way.
   Instant quiet_until_ = Instant::min();
   std::optional<robot::Robot> robot_;
 };

@@ -29,17 +29,72 @@ DeployedRobot::DeployedRobot(io::Loop& loop, const RobotConfig& config,
       network_(loop, *socket_, membership_.key, voice.warn),
       host_(loop, network_, *disk_, base, with_hooks(config.options), voice.warn),
       keeper_(*disk_, host_.boot(), config.keeper, membership_.key, voice.warn) {
+  filters_.try_emplace("");
+  for (const std::string& camera : config.options.cameras) filters_.try_emplace(camera);
   network_.drive(host_);
 }
 
 void DeployedRobot::add_frame(Instant captured, std::string jpeg, std::vector<float> state) {
   loop_.post([this, captured, jpeg = std::move(jpeg), state = std::move(state)]() mutable {
-    host_.add_frame(captured, std::move(jpeg), state);
+    if (clean({}, jpeg)) host_.add_frame(captured, jpeg, state);
   });
 }
 
-void DeployedRobot::set_instruction(std::string text) {
-  loop_.post([this, text = std::move(text)]() mutable { host_.set_task({{}, std::move(text)}); });
+void DeployedRobot::add_view(std::string camera, Instant captured, std::string jpeg) {
+  loop_.post([this, camera = std::move(camera), captured, jpeg = std::move(jpeg)]() mutable {
+    if (clean(camera, jpeg)) host_.add_view(camera, captured, jpeg);
+  });
+}
+
+bool DeployedRobot::clean(const std::string& camera, std::string& jpeg) {
+  const auto filter = filters_.find(camera);
+  if (filter == filters_.end()) return true;  // The host refuses it, by name.
+  const Result<> whole = filter->second.clean(jpeg);
+  if (!whole) {
+    warnings_.say(loop_.clock().now(),
+                  fmt::format("dropped an image from the {} camera: {}",
+                              camera.empty() ? "main" : camera, whole.error().message));
+  }
+  return whole.has_value();
+}
+
+TaskId DeployedRobot::set_task(Task task) {
+  const TaskId id = task.id = TaskId{++tasks_};
+  loop_.post([this, task = std::move(task)]() mutable { host_.set_task(std::move(task)); });
+  return id;
+}
+
+TaskId DeployedRobot::queue_task(Task task) {
+  const TaskId id = task.id = TaskId{++tasks_};
+  loop_.post([this, task = std::move(task)]() mutable { host_.queue_task(std::move(task)); });
+  return id;
+}
+
+void DeployedRobot::finish_task(TaskId id) {
+  loop_.post([this, id] { host_.finish_task(id); });
+}
+
+void DeployedRobot::set_priority(TaskId id, double priority) {
+  loop_.post([this, id, priority] { host_.set_priority(id, priority); });
+}
+
+void DeployedRobot::set_model(std::string version, std::string fallback) {
+  loop_.post(
+      [this, pin = robot::Pin{std::move(version), std::move(fallback)}] { host_.set_pin(pin); });
+}
+
+void DeployedRobot::on_answer(std::function<void(const Answer&)> listener) {
+  loop_.post([this, listener = std::move(listener)] {
+    listener_ = listener ? std::make_shared<std::function<void(const Answer&)>>(listener) : nullptr;
+    if (!answers_) answers_.emplace();
+  });
+}
+
+void DeployedRobot::pass_on(Answer answer) {
+  if (!listener_ || !answers_) return;
+  const bool done = answer.done;
+  Outlet::Call call = [listener = listener_, answer = std::move(answer)] { (*listener)(answer); };
+  done ? answers_->insist(std::move(call)) : answers_->offer(std::move(call));
 }
 
 void DeployedRobot::shut_down() {
@@ -58,9 +113,8 @@ Result<> DeployedRobot::reload_key() {
 
 RobotOptions DeployedRobot::with_hooks(RobotOptions options) {
   options.on_status = [this](const RobotStatus& status) { on_status(status); };
-  options.keep_image = [this](BootId, FrameNumber frame, std::string jpeg) {
-    keeper_.keep_image(frame, std::move(jpeg));
-  };
+  options.keep_image = [this](log::Image image) { keeper_.keep_image(std::move(image)); };
+  options.on_answer = [this](Answer answer) { pass_on(std::move(answer)); };
   return options;
 }
 

@@ -2,15 +2,21 @@
 #pragma once
 
 #include <atomic>
+#include <functional>
+#include <map>
 #include <memory>
 #include <optional>
 #include <string>
+#include <utility>
 #include <vector>
 
 #include "host/console.h"
+#include "host/outlet.h"
 #include "host/robot/robot_config.h"
 #include "host/robot/robot_host.h"
 #include "io/secure_network.h"
+#include "io/warnings.h"
+#include "jpeg/frame_filter.h"
 
 namespace leash::host {
 
@@ -27,8 +33,19 @@ class DeployedRobot {
 
   // As in RobotHost.
   void add_frame(Instant captured, std::string jpeg, std::vector<float> state);
-  void set_instruction(std::string text);
+  void add_view(std::string camera, Instant captured, std::string jpeg);
+  // Both give the task its id.
+  TaskId set_task(Task task);
+  TaskId queue_task(Task task);
+  void set_instruction(std::string text) { set_task({.instruction = std::move(text)}); }
+  void finish_task(TaskId id);
+  void set_priority(TaskId id, double priority);
+  void set_model(std::string version, std::string fallback);
   void shut_down();
+
+  // `listener` is called on a thread of its own, which the destructor waits for. If it falls a
+  // thousand answers behind, it misses some, but none that is `done`.
+  void on_answer(std::function<void(const Answer&)> listener);
 
   // Reads the key's file again, for the handshakes from now on. On an error the old key stays.
   Result<> reload_key();
@@ -39,11 +56,15 @@ class DeployedRobot {
  private:
   RobotOptions with_hooks(RobotOptions options);
   void on_status(const RobotStatus& status);
+  bool clean(const std::string& camera, std::string& jpeg);
+  void pass_on(Answer answer);
 
   io::Loop& loop_;
   const Membership membership_;
   const Voice voice_;
-  std::optional<Epoch> epoch_;  // Absent until the first status.
+  io::Warnings warnings_{voice_.warn};
+  std::map<std::string, jpeg::FrameFilter> filters_;  // By camera.
+  std::optional<Epoch> epoch_;                        // Absent until the first status.
   bool ending_ = false;
   std::atomic<wire::Motion> motion_ = wire::PARKED;
   std::atomic<log::Hindrance::Reason> hindrance_ = log::Hindrance::NONE;
@@ -53,6 +74,9 @@ class DeployedRobot {
   io::SecureNetwork network_;
   RobotHost host_;
   retention::Keeper keeper_;
+  std::atomic<std::uint64_t> tasks_ = 0;
+  std::shared_ptr<std::function<void(const Answer&)>> listener_;
+  std::optional<Outlet> answers_;  // Last, since the listener may call any of the above.
 };
 
 }  // namespace leash::host

@@ -2,6 +2,8 @@
 
 #include <fmt/format.h>
 
+#include <algorithm>
+#include <cctype>
 #include <cmath>
 
 #include "config/limits.h"
@@ -20,6 +22,57 @@ OdometryTolerance read_odometry(config::Table table) {
            noise("turn_rate_noise", usual.noise.angular_urad_s)}};
 }
 
+std::vector<std::string> read_cameras(config::Table root) {
+  std::vector<std::string> cameras = root.texts("cameras");
+  if (cameras.size() > Cameras::kMaxOthers) {
+    root.refuse("cameras", fmt::format("may name at most {}", Cameras::kMaxOthers));
+    return {};
+  }
+  const auto plain = [](unsigned char c) { return std::isalnum(c) != 0 || c == '_' || c == '-'; };
+  for (const std::string& name : cameras) {
+    if (name.empty() || name.size() > 64 || !std::ranges::all_of(name, plain) ||
+        std::ranges::count(cameras, name) > 1) {
+      root.refuse(
+          "cameras",
+          R"(must be different names, each 1 to 64 of A-Z, a-z, 0-9, _ and -, like ["wrist"])");
+    }
+  }
+  return cameras;
+}
+
+robot::Pin read_pin(config::Table root) {
+  const auto version = [&](std::string_view key) {
+    std::string name = root.text(key);
+    if (name.size() > wire::kMaxNameBytes) {
+      root.refuse(key, fmt::format("must be at most {} bytes", wire::kMaxNameBytes));
+    }
+    return name;
+  };
+  robot::Pin pin{version("model_version"), version("fallback_version")};
+  if (pin.version.empty() && !pin.fallback.empty()) {
+    root.refuse("fallback_version", "has no effect without model_version; set that, or remove it");
+  }
+  return pin;
+}
+
+std::string describe_tasks(const RobotConfig& config) {
+  const RobotOptions& options = config.options;
+  const double most = config.membership.key.claim.identity.weight;
+  std::string text =
+      fmt::format("  asks for a weight of {:g}, and its key allows {:g}\n",
+                  options.priority > 0 ? std::min(options.priority, most) : most, most);
+  if (!options.pin.version.empty()) {
+    text += fmt::format("  takes plans from model {}{}{}\n", options.pin.version,
+                        options.pin.fallback.empty() ? " alone" : ", or else from ",
+                        options.pin.fallback);
+  }
+  if (!options.cameras.empty()) {
+    text += fmt::format("  each frame waits for the cameras {} too\n",
+                        fmt::join(options.cameras, ", "));
+  }
+  return text;
+}
+
 }  // namespace
 
 RobotConfig read_robot_config(config::Table root) {
@@ -35,10 +88,9 @@ RobotConfig read_deadline_robot_config(config::Table root) {
   options.name = config.membership.key.claim.identity.name;
   options.relays = config.membership.relays;
 
-  options.model_version = root.text("model_version");
-  if (options.model_version.size() > wire::kMaxNameBytes) {
-    root.refuse("model_version", fmt::format("must be at most {} bytes", wire::kMaxNameBytes));
-  }
+  options.pin = read_pin(root);
+  options.priority = root.number("priority", 0, {0.01, 1'000});
+  options.cameras = read_cameras(root);
   options.past_frames = {.count = static_cast<int>(root.integer("past_frames", 0, {0, 15})),
                          .apart = root.duration("past_frames_apart_ms", 0ms, {0, 1000})};
 
@@ -62,10 +114,10 @@ std::string describe(const RobotConfig& config) {
   };
   return fmt::format(
       "robot {}, joining at {}\n  plans start within {} ms of their frame, and expire after {} ms\n"
-      "  drives {}\n  turns {}\n  the base times out after {} ms\n  {}\n",
+      "  drives {}\n  turns {}\n  the base times out after {} ms\n{}  {}\n",
       config.options.name, fmt::join(config.options.relays, ", "), limits.accept_within / 1ms,
       limits.expire_after / 1ms, axis(limits.linear, "m"), axis(limits.angular, "rad"),
-      limits.base_timeout / 1ms, describe(config.keeper));
+      limits.base_timeout / 1ms, describe_tasks(config), describe(config.keeper));
 }
 
 }  // namespace leash::host

@@ -31,9 +31,14 @@ class RobotHost final : public wire::Node, private Board {
   FrameNumber add_frame(Instant captured, std::string_view jpeg, std::span<const float> state) {
     return enter()->add_frame(captured, jpeg, state);
   }
+  void add_view(std::string_view camera, Instant captured, std::string_view jpeg) {
+    enter()->add_view(camera, captured, jpeg);
+  }
   void set_task(Task task) { enter()->set_task(std::move(task)); }
   void queue_task(Task task) { enter()->queue_task(std::move(task)); }
   void finish_task(TaskId id) { enter()->finish_task(id); }
+  void set_priority(TaskId id, double priority) { enter()->set_priority(id, priority); }
+  void set_pin(robot::Pin pin) { enter()->set_pin(std::move(pin)); }
   void shut_down() { enter()->shut_down(); }
 
   void on_link_up(Instant now, LinkId link, const wire::Identity& peer) override {

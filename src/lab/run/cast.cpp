@@ -61,7 +61,7 @@ Result<> run_robot_over(Station& station, wire::Network& network,
       .name = station.name(),
       .relays = station.first_relays(),
       .limits = station.scenario.robot_group(station.node).limits,
-      .model_version = station.scenario.robot_group(station.node).model_version};
+      .pin = {station.scenario.robot_group(station.node).model_version}};
   host::RobotHost robot(station.loop, network, **disk, rig, options, station.warner());
   drive(robot);
   rig.attach(robot);

@@ -94,9 +94,9 @@ host::RobotOptions RobotMachine::options() {
   host::RobotOptions options{.name = node_.name,
                              .relays = first_relays(),
                              .limits = group_.limits,
-                             .model_version = group_.model_version};
+                             .pin = {group_.model_version}};
   if (shard_.scenario.ambushes.empty()) return options;
-  options.keep_image = [this](BootId, FrameNumber, const std::string&) {
+  options.keep_image = [this](const log::Image&) {
     process_->plan_link = port_.last_heard();
     reach(Step::kAdmitted);
   };

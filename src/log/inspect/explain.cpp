@@ -57,7 +57,7 @@ std::string explain_plan(const Moment& moment, const Schedule& plan) {
                                           moment.boot.has_linear()
                                               ? fmt::format(", captured {:.3f} s before", age_s)
                                               : "")) +
-         line(last + "model", describe_model(plan)) +
+         line(last + "model", describe_model(plan) + describe(plan.named())) +
          line(last + "relay", fmt::format("{}, epoch {}", printable(plan.relay()), plan.epoch()));
 }
 
@@ -68,6 +68,8 @@ std::string explain_state(const Moment& moment) {
     text +=
         line("instruction", order.id() == 0 ? "none: parked" : fmt::format("{:?}", order.text()));
   }
+  if (moment.priority) text += line("priority", describe(*moment.priority, moment.boot));
+  if (moment.pin) text += line("pin", describe(*moment.pin, moment.boot));
   if (moment.plan) text += explain_plan(moment, *moment.plan);
   if (moment.attached &&
       (!moment.plan || moment.plan->epoch() != moment.attached->attached().epoch())) {

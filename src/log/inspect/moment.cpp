@@ -85,6 +85,8 @@ class Witness final : public DatedVisitor {
   void on_dated_record(When time, const Record& record) override {
     if (record.tick() <= moment_.tick) {
       if (record.has_instruction()) moment_.instruction = record;
+      if (record.has_priority()) moment_.priority = record;
+      if (record.has_pin()) moment_.pin = record;
       if (record.has_attached()) moment_.attached = record;
       if (record.has_hindrance()) moment_.hindrance = record;
       if (record.has_missed())
@@ -92,7 +94,12 @@ class Witness final : public DatedVisitor {
     }
     if (settled_) return;
     if (record.has_started()) return on_started(time, record.tick());
-    if (record.has_brake()) cut_by_ = describe(record.brake().reason());
+    if (record.has_done()) done_ = true;
+    if (record.has_instruction() && record.instruction().id() != 0) done_ = false;
+    if (record.has_brake()) {
+      const bool by_done = done_ && record.brake().reason() == Brake::NEW_INSTRUCTION;
+      cut_by_ = by_done ? "its last task was done" : describe(record.brake().reason());
+    }
     if (record.has_missed() && !moment_.stop) {
       moment_.stop =
           Stop{.began = time, .why = "its computer froze, so the base's watchdog braked"};
@@ -106,7 +113,8 @@ class Witness final : public DatedVisitor {
     }
     if (record.has_refusals()) refused_ = describe(record, boot());
     if (record.has_hindrance() || record.has_attached() || record.has_instruction() ||
-        record.has_refusals() || record.has_missed() || record.has_end()) {
+        record.has_refusals() || record.has_missed() || record.has_end() || record.has_done() ||
+        record.has_pin()) {
       add_event({time, describe(record, boot())});
     }
   }
@@ -202,6 +210,7 @@ class Witness final : public DatedVisitor {
   Flaws flaws_;
   bool settled_ = false;
   bool saw_batch_ = false;
+  bool done_ = false;  // By the model's word, with no instruction since.
   Tick ticks_run_ = 0;
   Tick last_leased_tick_ = 0;
   std::uint64_t last_frame_ = 0;

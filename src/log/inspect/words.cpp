@@ -19,10 +19,17 @@ std::string describe_boot(const Boot& boot) {
 std::string describe_schedule(const Schedule& schedule, const Boot& boot) {
   return fmt::format(
       "plan {} is ready for {} ticks from {}: frame {} ({} ms old), model {}, relay {}, "
-      "epoch {}",
+      "epoch {}{}",
       schedule.id(), schedule.leased_ticks(), schedule.first_tick(), schedule.frame(),
       frame_age(schedule, schedule.first_tick(), boot) / 1ms, describe_model(schedule),
-      printable(schedule.relay()), schedule.epoch());
+      printable(schedule.relay()), schedule.epoch(), describe(schedule.named()));
+}
+
+std::string describe_pin(const Pin& pin) {
+  if (pin.version().empty()) return "takes plans from any model";
+  return fmt::format("takes plans from model {}{}{}", printable(pin.version()),
+                     pin.fallback().empty() ? " alone" : ", or else from ",
+                     printable(pin.fallback()));
 }
 
 std::string describe_refusals(const Refusals& refusals) {
@@ -64,8 +71,9 @@ std::string describe(const Record& record, const Boot& boot) {
                          record.attached().epoch());
     case Record::kInstruction:
       if (record.instruction().id() == 0) return "parked";
-      return fmt::format("instruction {}{}: {:?}", record.instruction().id(),
+      return fmt::format("instruction {}{}{}: {:?}", record.instruction().id(),
                          record.instruction().chained() > 0 ? ", chained to the last" : "",
+                         record.instruction().goal_digest() != 0 ? ", with a goal image" : "",
                          record.instruction().text());
     case Record::kRefusals:
       return describe_refusals(record.refusals());
@@ -78,10 +86,28 @@ std::string describe(const Record& record, const Boot& boot) {
     case Record::kSpeedLimit:
       if (!record.speed_limit().has_um_s()) return "the speed limit is lifted";
       return fmt::format("the speed is limited to {:g} m/s", record.speed_limit().um_s() / 1e6);
+    case Record::kDone:
+      return fmt::format("instruction {} is done, says model {} on {} of frame {}{}",
+                         record.done().instruction(), printable(record.done().model_version()),
+                         printable(record.done().server()), record.done().frame(),
+                         describe(record.done().named()));
+    case Record::kPriority:
+      if (record.priority().weight() == 0) return "asks for the weight of its key";
+      return fmt::format("asks for a weight of {:g}", record.priority().weight());
+    case Record::kPin:
+      return describe_pin(record.pin());
     case Record::BODY_NOT_SET:
       break;
   }
   return "a record that only a later release can read";
+}
+
+std::string describe(const NamedValues& values) {
+  std::string text;
+  for (const NamedValue& named : values) {
+    text += fmt::format(", {} = {:g}", printable(named.name()), named.value());
+  }
+  return text;
 }
 
 std::string describe(const Damage& damage) {

@@ -14,6 +14,9 @@ std::string printable(std::string_view text);
 
 // One line, with no time.
 std::string describe(const Record& record, const Boot& boot);
+// Each after a comma.
+using NamedValues = google::protobuf::RepeatedPtrField<NamedValue>;
+std::string describe(const NamedValues& values);
 std::string describe(const Damage& damage);
 std::string describe_torn_tail(const std::string& segment, std::uint64_t bytes);
 std::string_view describe(Brake::Reason reason);

@@ -99,6 +99,20 @@ TEST_F(At, NamesACauseThatTheRelayLearnsAfterTheStop) {
   }
 }
 
+TEST_F(At, ACauseThatFlickersDoesNotFloodTheLog) {
+  drive.run(4s);
+  drive.plan_every = 0;
+  for (int i = 0; i < 1000; ++i) {
+    drive.pilot().set_relay_hindrance(i % 2 == 0 ? Hindrance::MODEL_FAILS : Hindrance::NONE);
+    drive.run(60ms);
+  }
+  drive.shut_down();
+  EXPECT_LE(std::ranges::count_if(drive.durable, &Record::has_hindrance), 15);
+  for (Duration asked = 7s; asked < 60s; asked += 1700ms) {
+    EXPECT_THAT(answer(asked), HasSubstr("hindrance    the model fails on"));
+  }
+}
+
 TEST_F(At, FindsTheReasonInAnEarlierSegmentOrSaysThatItIsGone) {
   drive.run(11min);
   drive.local_stop = true;
