@@ -264,6 +264,7 @@ void Robot::fill_telemetry(wire::Telemetry& telemetry) const {
   telemetry = telemetry_;
   telemetry.set_build(std::string(build()));
   telemetry.set_driven_mm(tally.driven_um / 1000);
+  telemetry.set_ticks(tally.ticks);
   telemetry.set_wanting_ticks(tally.wanting_ticks);
   telemetry.set_fresh_ticks(tally.fresh_ticks);
   telemetry.set_missed_ticks(tally.missed_ticks);
