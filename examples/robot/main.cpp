@@ -18,7 +18,8 @@ using namespace std::chrono_literals;
 using leash::RobotClock;
 
 // The 50 Hz thread calls it and the main thread reads it, so it shares through atomics, not locks.
-class Wheels final : public leash::MotorBase {
+// Derive yours from leash::MotorBase, unless its controller too obeys each command's deadlines.
+class Wheels final : public leash::DeadlineMotorBase {
  public:
   // A real base asks its encoders. This one's watchdog stops it within 260 ms of a deadline.
   bool at_rest() noexcept override { return RobotClock::now() > valid_until_ + 260ms; }
@@ -77,6 +78,7 @@ int main(int argc, char** argv) try {
     const RobotClock::time_point captured = RobotClock::now();
     const std::vector<float> state = wheels.odometry();
     robot.add_frame(captured, take_picture(), state);
+    robot.add_odometry(captured, state[3], state[4]);  // It halts if the wheels do not follow.
 
     const double to_go = std::hypot(goal_x - state[0], goal_y - state[1]);
     if (frame % 15 == 0) std::printf("%.2f m to go, at %.2f m/s\n", to_go, state[3]);

@@ -46,6 +46,10 @@ class MotorBase {
   virtual void send(const MotorCommand& command) noexcept = 0;
 };
 
+// Derive from this instead only if the motor controller itself obeys `valid_until` and `accept_by`.
+// The config then needs no base_timeout_ms.
+class DeadlineMotorBase : public MotorBase {};
+
 // Rises with each task that a Robot is given.
 enum class TaskId : std::uint64_t {};
 
@@ -85,6 +89,7 @@ class Robot {
   // Starts the robot, parked. `base` must outlive it. Notices go to standard error by default.
   // Throws std::runtime_error, saying what to mend, for a bad config, key or log folder.
   Robot(const std::filesystem::path& config, MotorBase& base, const Notice& notice = {});
+  Robot(const std::filesystem::path& config, DeadlineMotorBase& base, const Notice& notice = {});
   Robot(const Robot&) = delete;
   Robot& operator=(const Robot&) = delete;
   // Brakes to rest, and ends the log cleanly.
@@ -121,6 +126,12 @@ class Robot {
   // next tick, and then follows fresh plans along their paths, only slower. Infinity lifts it.
   // Zero or less, or NaN, holds the robot still. Safe in a signal handler.
   void set_speed_limit(double m_s) noexcept;
+
+  // Give it the wheels' measured speeds, ten times a second or more, and the robot halts when they
+  // do not follow its commands. Not from the base's own calls: it takes a lock.
+  void add_odometry(RobotClock::time_point measured, double linear_m_s, double angular_rad_s);
+  // Ends the halt of a base that ran faster than it was told. It is for a person to decide.
+  void clear_fault() noexcept;
 
   [[nodiscard]] State state() const noexcept;
 

@@ -1,5 +1,3 @@
-#include <sys/mman.h>
-
 #include <filesystem>
 
 #include "cli/commands.h"
@@ -11,8 +9,6 @@ namespace leash::cli {
 namespace {
 
 Result<Exit> run_robot(const ros::Config& config) {
-  // Where it is allowed, code that has once run is never paged out, to be read back in mid-tick.
-  mlockall(MCL_CURRENT | MCL_ONFAULT);
   io::Loop loop;
   ros::Bridge bridge(loop, config, {});
   host::obey_signals(

@@ -60,6 +60,13 @@ class Robot::Impl {
           loop.run();
         }) {}
 
+  static std::unique_ptr<Impl> start(Result<host::RobotConfig> config, MotorBase& base,
+                                     const Notice& notice) {
+    const host::SignalsBlocked blocked;
+    return std::make_unique<Impl>(host::or_throw(std::move(config)), base,
+                                  notice ? host::voice_to(notice) : host::Voice{});
+  }
+
   ~Impl() { robot->shut_down(); }
 
   io::Loop loop;
@@ -68,11 +75,12 @@ class Robot::Impl {
   std::jthread thread;
 };
 
-Robot::Robot(const std::filesystem::path& config, MotorBase& base, const Notice& notice) {
-  const host::SignalsBlocked blocked;
-  impl_ = std::make_unique<Impl>(host::or_throw(host::load_config(config, host::read_robot_config)),
-                                 base, notice ? host::voice_to(notice) : host::Voice{});
-}
+Robot::Robot(const std::filesystem::path& config, MotorBase& base, const Notice& notice)
+    : impl_(Impl::start(host::load_config(config, host::read_robot_config), base, notice)) {}
+
+Robot::Robot(const std::filesystem::path& config, DeadlineMotorBase& base, const Notice& notice)
+    : impl_(
+          Impl::start(host::load_config(config, host::read_deadline_robot_config), base, notice)) {}
 
 Robot::~Robot() = default;
 
@@ -113,6 +121,12 @@ void Robot::set_model(std::string version, std::string fallback) {
 void Robot::set_local_stop(bool stop) noexcept { impl_->base.stop.set(stop); }
 
 void Robot::set_speed_limit(double m_s) noexcept { impl_->base.speed_limit.set(m_s); }
+
+void Robot::add_odometry(RobotClock::time_point measured, double linear_m_s, double angular_rad_s) {
+  impl_->robot->add_odometry(Instant(measured.time_since_epoch()), linear_m_s, angular_rad_s);
+}
+
+void Robot::clear_fault() noexcept { impl_->robot->clear_fault(); }
 
 Robot::State Robot::state() const noexcept {
   switch (impl_->robot->motion()) {

@@ -329,7 +329,7 @@ void Pilot::log_hindrance(Instant now) {
 }
 
 log::Hindrance::Reason Pilot::own_hindrance(Instant now) const {
-  if (local_stop_) return log::Hindrance::LOCAL_STOP;
+  if (local_stop_) return stop_reason_;
   if (speed_limit_.um_s == 0) return log::Hindrance::ZERO_SPEED_LIMIT;
   if (feed_.failing()) return log::Hindrance::LOG_FAILED;
   if (feed_.in_flight_for(now) > settings_.limits.accept_within) return log::Hindrance::LOG_STALLED;

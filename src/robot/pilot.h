@@ -63,6 +63,8 @@ class Pilot {
 
   // Why the relay sends no plans, if that is known. It only goes into the log.
   void set_relay_hindrance(log::Hindrance::Reason reason) { relay_cause_.set(reason); }
+  // Likewise, why the local stop is on in the reports that follow.
+  void set_stop_reason(log::Hindrance::Reason reason) { stop_reason_ = reason; }
 
   // Every tick's, in order.
   void on_report(Instant now, const guard::Report& report);
@@ -163,6 +165,7 @@ class Pilot {
   Instant give_up_at_ = kNever;
   Logged logged_ = Logged::kSilent;
   RelayCause relay_cause_;
+  log::Hindrance::Reason stop_reason_ = log::Hindrance::LOCAL_STOP;
   log::Hindrance::Reason logged_hindrance_ = log::Hindrance::NONE;
   bool order_owed_ = false;
   bool local_stop_ = false;

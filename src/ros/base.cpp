@@ -1,54 +1,80 @@
 #include "ros/base.h"
 
+#include <cmath>
+#include <utility>
+
 #include "ros/track.h"
 
 namespace leash::ros {
 
-Base::Base(const io::Clock& clock, const Participant& participant, const Settings& settings,
-           Duration timeout)
+Base::Base(const io::Clock& clock, const Config& config)
     : clock_(clock),
-      settings_(settings),
-      timeout_(timeout),
-      stops_(settings.stops.size()),
-      driven_until_(clock.now() + timeout),
-      writer_(participant, settings.command,
-              settings.stamped ? geometry_msgs_msg_dds__TwistStamped__desc
-                               : geometry_msgs_msg_dds__Twist__desc,
-              guard::kCommandLife),
+      config_(config),
+      driven_until_(clock.now() + config.robot.options.limits.base_timeout),
       publisher_(clock, [this](const guard::Command& command) { return write(command); }) {
-  for (host::StopLatch& stop : stops_) stop.set(true);
+  stop_.set(true);
 }
 
-void Base::set_odometry(Instant measured, bool at_rest) {
+void Base::set_writer(const Writer* writer) {
+  const std::lock_guard lock(writing_);
+  writer_ = writer;
+  subscribers_met_ = 0;
+}
+
+void Base::set_stop(bool stop, log::Hindrance::Reason reason) {
+  if (stop) stop_reason_ = reason;
+  stop_.set(stop);
+}
+
+void Base::set_odometry(Instant measured, Speeds speeds, bool at_rest) {
+  linear_m_s_ = speeds.linear_m_s;
+  angular_rad_s_ = speeds.angular_rad_s;
   seen_at_rest_ = at_rest ? measured : Instant::min();
+  seen_moving_ = at_rest ? Instant::min() : measured;
 }
 
 guard::Senses Base::sense() {
   const Instant seen = seen_at_rest_;
-  guard::Senses senses{.base_at_rest =
-                           seen > driven_until_ && seen > clock_.now() - kOdometryReach};
-  for (host::StopLatch& stop : stops_) senses.local_stop |= stop.take();
-  return senses;
+  return {.base_at_rest = seen > driven_until_ && seen > clock_.now() - kOdometryReach,
+          .local_stop = stop_.take()};
 }
 
 void Base::send(const guard::Command& command) {
-  if (command.velocity != Velocity{}) driven_until_ = command.valid_until + timeout_;
+  if (command.velocity != Velocity{}) {
+    driven_until_ = command.valid_until + config_.robot.options.limits.base_timeout;
+  }
   publisher_.send(command);
 }
 
-// The wall clock is read before the deadline is checked, so a command that is held up after the
-// check shows its age in its stamp.
-bool Base::write(const guard::Command& command) const {
+bool Base::write(const guard::Command& command) {
+  const std::lock_guard lock(writing_);
+  if (writer_ == nullptr) return false;
+  const Speeds speeds{command.velocity.linear_um_s / 1e6, command.velocity.angular_urad_s / 1e6};
+  // A new subscriber may be the base itself, where only a recorder was listening. If the command
+  // would be a jump for it, the guard starts again from rest, as after any command that was late.
+  const std::uint32_t met = writer_->subscribers_met();
+  const bool joined = std::exchange(subscribers_met_, met) != met;
+  if (joined && command.velocity != Velocity{} && !moves_at(speeds)) return false;
+
+  // The wall clock is read before the deadline is checked, so a command that is held up after the
+  // check shows its age in its stamp.
   const WallTime wall = clock_.wall();
   if (clock_.now() > command.accept_by) return false;
   const auto seconds = std::chrono::floor<std::chrono::seconds>(wall);
   geometry_msgs_msg_dds__TwistStamped_ message{};
   message.header.stamp = {static_cast<std::int32_t>(seconds.time_since_epoch().count()),
                           static_cast<std::uint32_t>((wall - seconds) / 1ns)};
-  message.header.frame_id = const_cast<char*>(settings_.frame_id.c_str());
-  message.twist.linear.x = command.velocity.linear_um_s / 1e6;
-  message.twist.angular.z = command.velocity.angular_urad_s / 1e6;
-  return writer_.write(settings_.stamped ? static_cast<void*>(&message) : &message.twist);
+  message.header.frame_id = const_cast<char*>(config_.ros.frame_id.c_str());
+  message.twist.linear.x = speeds.linear_m_s;
+  message.twist.angular.z = speeds.angular_rad_s;
+  return writer_->write(config_.ros.stamped ? static_cast<void*>(&message) : &message.twist);
+}
+
+bool Base::moves_at(Speeds speeds) const {
+  const Velocity noise = config_.robot.odometry.noise;
+  return seen_moving_.load() > clock_.now() - kOdometryReach &&
+         std::abs(speeds.linear_m_s - linear_m_s_) <= noise.linear_um_s / 1e6 &&
+         std::abs(speeds.angular_rad_s - angular_rad_s_) <= noise.angular_urad_s / 1e6;
 }
 
 }  // namespace leash::ros

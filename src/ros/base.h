@@ -2,41 +2,52 @@
 #pragma once
 
 #include <atomic>
-#include <deque>
+#include <cstdint>
+#include <mutex>
 
 #include "host/robot/motor_base.h"
 #include "host/robot/stop_latch.h"
 #include "ros/dds.h"
 #include "ros/publisher.h"
+#include "ros/stillness.h"
 
 namespace leash::ros {
 
 class Base final : public host::MotorBase {
  public:
-  // `settings` must outlive it. Each stop starts out held: it may have been pressed before now.
-  Base(const io::Clock& clock, const Participant& participant, const Settings& settings,
-       Duration timeout);
+  // `config` must outlive it. It starts out stopped.
+  Base(const io::Clock& clock, const Config& config);
 
-  // Any thread may make these calls. A stop's index is its topic's in the settings.
-  void set_stop(std::size_t index, bool stop) { stops_[index].set(stop); }
-  void set_odometry(Instant measured, bool at_rest);
-  [[nodiscard]] bool listens() const { return writer_.has_subscriber(); }
-  [[nodiscard]] bool wants_other_qos() const { return writer_.has_met_other_qos(); }
+  // Any thread may make these calls.
+  // Commands leave only while there is a writer. Once this returns, the last is no longer used.
+  void set_writer(const Writer* writer);
+  void set_stop(bool stop, log::Hindrance::Reason reason);
+  void set_odometry(Instant measured, Speeds speeds, bool at_rest);
+  // Writes the commands that are waiting, and no more after them.
+  void finish() { publisher_.finish(); }
 
   guard::Senses sense() override;
+  log::Hindrance::Reason stop_reason() const override { return stop_reason_; }
   void send(const guard::Command& command) override;
   std::optional<Instant> left_at() override { return publisher_.left_at(); }
 
  private:
-  [[nodiscard]] bool write(const guard::Command& command) const;
+  [[nodiscard]] bool write(const guard::Command& command);
+  [[nodiscard]] bool moves_at(Speeds speeds) const;
 
   const io::Clock& clock_;
-  const Settings& settings_;
-  const Duration timeout_;
-  std::deque<host::StopLatch> stops_;
-  std::atomic<Instant> seen_at_rest_ = Instant::min();  // By the newest odometry.
+  const Config& config_;
+  host::StopLatch stop_;
+  std::atomic<log::Hindrance::Reason> stop_reason_ = log::Hindrance::LOCAL_STOP;
+  // By the newest odometry.
+  std::atomic<Instant> seen_at_rest_ = Instant::min();
+  std::atomic<Instant> seen_moving_ = Instant::min();
+  std::atomic<double> linear_m_s_ = 0;
+  std::atomic<double> angular_rad_s_ = 0;
   Instant driven_until_;  // Odometry from before this cannot show that the base has stopped.
-  Writer writer_;
+  std::mutex writing_;    // Guards the next two.
+  const Writer* writer_ = nullptr;
+  std::uint32_t subscribers_met_ = 0;
   Publisher publisher_;
 };
 

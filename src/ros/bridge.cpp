@@ -5,11 +5,13 @@
 #include <utility>
 
 #include "host/or_throw.h"
+#include "ros/image_format.h"
 
 namespace leash::ros {
 namespace {
 
 constexpr Duration kReviewPeriod = 3s;
+constexpr Duration kAddressPeriod = 1s;
 constexpr std::string_view kSilent =
     "nothing arrives; check the topic's name and type, domain_id and discovery";
 
@@ -46,75 +48,125 @@ Bridge::Bridge(io::Loop& loop, Config config, const host::Voice& voice)
       odometry_health_{config_.ros.odometry, std::string(kSilent)},
       command_health_{config_.ros.command},
       review_timer_(loop, [this] { review(); }),
-      participant_(loop, config_.ros),
-      base_(loop.clock(), participant_, config_.ros, config_.robot.options.limits.base_timeout),
-      robot_(host::or_throw(host::DeployedRobot::open(loop, config_.robot, base_, voice))) {
-  for (const std::string& topic : config_.ros.stops) {
-    stop_healths_.push_back({topic, "the robot is held until this topic first says false"});
-  }
-  subscribe();
+      address_timer_(loop, [this] { follow_addresses(); }),
+      base_(loop.clock(), config_),
+      robot_(host::or_throw(host::DeployedRobot::open(loop, config_.robot, base_, voice))),
+      stops_(loop.clock(), config_.ros.stops, base_, robot_->disk(), voice) {
+  if (config_.ros.discovery != Discovery::kSubnet) introducer_.emplace(loop, config_.ros);
+  open();
   review_timer_.set(loop.clock().now() + kReviewPeriod);
+  if (config_.ros.discovery != Discovery::kLoopback) {
+    address_timer_.set(loop.clock().now() + kAddressPeriod);
+  }
+}
+
+// The last command, which is zero, may still be waiting to leave.
+Bridge::~Bridge() { base_.finish(); }
+
+Bridge::Session::Session(const Settings& settings, std::optional<std::uint16_t> introducer)
+    : participant(settings, introducer),
+      commands(participant, settings.command,
+               settings.stamped ? geometry_msgs_msg_dds__TwistStamped__desc
+                                : geometry_msgs_msg_dds__Twist__desc,
+               guard::kCommandLife) {}
+
+void Bridge::open() {
+  addresses_ = network_addresses();
+  session_.emplace(config_.ros, introducer_ ? std::optional(introducer_->port()) : std::nullopt);
+  subscribe();
+  base_.set_writer(&session_->commands);
+}
+
+// A robot that is moving is stopped by its base's timeout, as after a freeze.
+void Bridge::close() {
+  base_.set_writer(nullptr);
+  session_.reset();
+  stops_.forget_publishers();
+}
+
+// Cyclone reads the addresses once. With one that has gone, or none, a node that starts later
+// cannot reach the bridge, and that node may bring a stop.
+void Bridge::follow_addresses() {
+  const std::vector<in_addr_t> addresses = network_addresses();
+  // Nodes on this computer reach it at any of its addresses, so one more changes nothing for them.
+  const bool any_will_do = config_.ros.discovery == Discovery::kLocalhost && !addresses_.empty();
+  if (!session_ ||
+      (any_will_do ? !std::ranges::includes(addresses, addresses_) : addresses != addresses_)) {
+    if (session_) voice_.inform("the network's addresses have changed, so DDS starts again");
+    close();
+    try {
+      open();
+    } catch (const std::runtime_error& error) {
+      voice_.warn(error.what());
+      close();
+    }
+  }
+  address_timer_.set(loop_.clock().now() + kAddressPeriod);
 }
 
 void Bridge::subscribe() {
   const Settings& settings = config_.ros;
-  readers_.emplace_back(
-      participant_, settings.image, sensor_msgs_msg_dds__CompressedImage__desc,
-      Delivery::kBestEffort, [this](const void* message) {
+  session_->readers.emplace_back(
+      session_->participant, settings.image, sensor_msgs_msg_dds__CompressedImage__desc,
+      Delivery::kBestEffort, [this](const void* message, Origin) {
         const auto& image = *static_cast<const sensor_msgs_msg_dds__CompressedImage_*>(message);
         std::string bytes(reinterpret_cast<const char*>(image.data._buffer), image.data._length);
-        loop_.post([this, stamp = stamp_of(image.header), bytes = std::move(bytes)]() mutable {
-          on_image(stamp, std::move(bytes));
+        loop_.post(
+            [this, stamp = stamp_of(image.header), format = std::string(image.format),
+             bytes = std::move(bytes)]() mutable { on_image(stamp, format, std::move(bytes)); });
+      });
+  session_->readers.emplace_back(
+      session_->participant, settings.odometry, nav_msgs_msg_dds__Odometry__desc,
+      Delivery::kBestEffort, [this](const void* message, Origin) {
+        const auto& odometry = *static_cast<const nav_msgs_msg_dds__Odometry_*>(message);
+        loop_.post([this, stamp = stamp_of(odometry.header), state = state_of(odometry)] {
+          on_odometry(stamp, state);
         });
       });
-  readers_.emplace_back(participant_, settings.odometry, nav_msgs_msg_dds__Odometry__desc,
-                        Delivery::kBestEffort, [this](const void* message) {
-                          const auto& odometry =
-                              *static_cast<const nav_msgs_msg_dds__Odometry_*>(message);
-                          loop_.post([this, stamp = stamp_of(odometry.header),
-                                      state = state_of(odometry)] { on_odometry(stamp, state); });
-                        });
-  follow(settings.instruction, std_msgs_msg_dds__String__desc, [this](const void* message) {
-    std::string text = static_cast<const std_msgs_msg_dds__String_*>(message)->data;
-    loop_.post([this, text = std::move(text)]() mutable { on_instruction(std::move(text)); });
-  });
+  follow(settings.instruction, std_msgs_msg_dds__String__desc,
+         [this](const void* message, Origin origin) {
+           std::string text = static_cast<const std_msgs_msg_dds__String_*>(message)->data;
+           loop_.post([this, origin, text = std::move(text)]() mutable {
+             on_instruction(origin, std::move(text));
+           });
+         });
   for (std::size_t i = 0; i < settings.stops.size(); ++i) {
-    follow(settings.stops[i], std_msgs_msg_dds__Bool__desc, [this, i](const void* message) {
-      // Straight to the tick thread, however busy the loop is.
-      base_.set_stop(i, static_cast<const std_msgs_msg_dds__Bool_*>(message)->data);
-      loop_.post([this, i] { stop_healths_[i].well = true; });
-    });
+    follow(
+        settings.stops[i], std_msgs_msg_dds__Bool__desc,
+        [this, i](const void* message, Origin origin) {
+          stops_.on_word(i, origin, static_cast<const std_msgs_msg_dds__Bool_*>(message)->data);
+        },
+        [this, i](PublisherId id, Presence presence) { stops_.on_presence(i, id, presence); });
   }
 }
 
-// For a topic whose last message is what counts. No one reader both hears every kind of publisher
-// and gets all that it offers, so there is one of each, and a message may come three times.
+// For a topic of which no message should be missed. No one reader both hears every kind of
+// publisher and gets all that it offers, so there is one of each, and a message may come three
+// times. The first meets every publisher.
 void Bridge::follow(const std::string& topic, const dds_topic_descriptor_t& type,
-                    const std::function<void(const void*)>& on_message) {
-  for (const Delivery delivery : {Delivery::kBestEffort, Delivery::kReliable, Delivery::kLatched}) {
-    readers_.emplace_back(participant_, topic, type, delivery, on_message);
-  }
+                    const Reader::OnMessage& on_message, const Reader::OnPresence& on_presence) {
+  auto& [participant, commands, readers] = *session_;
+  readers.emplace_back(participant, topic, type, Delivery::kBestEffort, on_message, on_presence);
+  readers.emplace_back(participant, topic, type, Delivery::kReliable, on_message);
+  readers.emplace_back(participant, topic, type, Delivery::kLatched, on_message);
 }
 
-void Bridge::on_image(WallTime stamp, std::string image) {
-  const std::optional<Instant> captured = image_clock_.convert(stamp);
-  if (!captured) {
-    image_health_.trouble = bad_stamp(stamp);
-    return;
-  }
-  if (!image.starts_with("\xff\xd8")) {
-    image_health_.trouble = "its images are not JPEG; set the publisher's format to jpeg";
+void Bridge::on_image(WallTime stamp, const std::string& format, std::string image) {
+  const std::optional<Instant> stamped = image_clock_.convert(stamp);
+  if (auto fault = stamped ? find_image_fault(format, image) : bad_stamp(stamp)) {
+    image_health_.trouble = *std::move(fault);
     return;
   }
   image_health_.well = true;
-  // Commands that nobody hears would ramp up unseen, and the base would then join in at speed.
-  const std::optional<State> state = track_.at(*captured);
-  if (!state || !base_.listens()) return;
-  robot_->add_frame(*captured, std::move(image), {state->begin(), state->end()});
+  const Instant captured = *stamped - config_.ros.image_stamp_lag;
+  const std::optional<State> state = track_.at(captured);
+  if (!state || !base_listens()) return;
+  robot_->add_frame(captured, std::move(image), {state->begin(), state->end()});
 }
 
 void Bridge::on_odometry(WallTime stamp, const State& state) {
   image_clock_.watch();
+  review_stops();
   const std::optional<Instant> measured = odometry_clock_.convert(stamp);
   if (!measured || *measured < loop_.clock().now() - kOdometryReach) {
     odometry_health_.trouble = bad_stamp(stamp);
@@ -122,7 +174,8 @@ void Bridge::on_odometry(WallTime stamp, const State& state) {
   }
   const bool finite = std::ranges::all_of(state, [](float value) { return std::isfinite(value); });
   seen_at_rest_ = stillness_.add(*measured, {state[3], state[4]}) && finite;
-  base_.set_odometry(*measured, seen_at_rest_);
+  base_.set_odometry(*measured, {state[3], state[4]}, seen_at_rest_);
+  robot_->add_odometry(*measured, state[3], state[4]);
   if (!finite) {
     odometry_health_.trouble = "its pose or twist is not a number";
     return;
@@ -132,11 +185,17 @@ void Bridge::on_odometry(WallTime stamp, const State& state) {
 }
 
 // ROS nodes often repeat themselves, and each new instruction ends the lease.
-void Bridge::on_instruction(std::string text) {
-  if (text == instruction_) return;
+void Bridge::on_instruction(Origin origin, std::string text) {
+  if (!instruction_copies_.is_news(origin) || text == instruction_) return;
   instruction_ = std::move(text);
   robot_->set_instruction(instruction_);
 }
+
+void Bridge::review_stops() {
+  if (stops_.review()) robot_->clear_fault();
+}
+
+bool Bridge::base_listens() const { return session_ && session_->commands.has_subscriber(); }
 
 std::string Bridge::bad_stamp(WallTime stamp) const {
   return fmt::format(
@@ -146,16 +205,17 @@ std::string Bridge::bad_stamp(WallTime stamp) const {
 }
 
 void Bridge::review() {
-  participant_.nudge();
-  command_health_.well = base_.listens();
+  if (session_) session_->participant.nudge();
+  command_health_.well = base_listens();
   command_health_.trouble =
-      base_.wants_other_qos()
+      session_ && session_->commands.has_met_other_qos()
           ? "a subscriber asks for other QoS; make it volatile, with no deadline and the default "
             "liveliness"
           : fmt::format("no base subscribes to it as a {}; check command_type and command_topic",
                         config_.ros.stamped ? "TwistStamped" : "Twist");
   review(command_health_);
-  for (Health& health : stop_healths_) review(health);
+  review_stops();
+  stops_.report();
   if (odometry_health_.well && !seen_at_rest_ &&
       robot_->hindrance() == log::Hindrance::BASE_NOT_AT_REST) {
     odometry_health_.well = false;

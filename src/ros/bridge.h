@@ -7,9 +7,12 @@
 
 #include "host/robot/deployed_robot.h"
 #include "ros/base.h"
+#include "ros/copies.h"
 #include "ros/dds.h"
+#include "ros/introducer.h"
 #include "ros/stamp_clock.h"
 #include "ros/stillness.h"
+#include "ros/stops.h"
 #include "ros/track.h"
 
 namespace leash::ros {
@@ -19,6 +22,7 @@ class Bridge {
  public:
   // Throws std::runtime_error if DDS, the socket or the log's folder cannot be opened.
   Bridge(io::Loop& loop, Config config, const host::Voice& voice);
+  ~Bridge();
 
   [[nodiscard]] host::DeployedRobot& robot() { return *robot_; }
 
@@ -31,12 +35,26 @@ class Bridge {
     std::string reported;  // The kind of trouble that the operator knows of, if any.
   };
 
+  // All that is tied to the computer's present addresses.
+  struct Session {
+    Session(const Settings& settings, std::optional<std::uint16_t> introducer);
+
+    Participant participant;
+    Writer commands;
+    std::deque<Reader> readers;
+  };
+
+  void open();
+  void close();
+  void follow_addresses();
   void subscribe();
   void follow(const std::string& topic, const dds_topic_descriptor_t& type,
-              const std::function<void(const void*)>& on_message);
-  void on_image(WallTime stamp, std::string image);
+              const Reader::OnMessage& on_message, const Reader::OnPresence& on_presence = {});
+  void on_image(WallTime stamp, const std::string& format, std::string image);
   void on_odometry(WallTime stamp, const State& state);
-  void on_instruction(std::string text);
+  void on_instruction(Origin origin, std::string text);
+  void review_stops();
+  [[nodiscard]] bool base_listens() const;
   [[nodiscard]] std::string bad_stamp(WallTime stamp) const;
   void review();
   void review(Health& health) const;
@@ -53,12 +71,15 @@ class Bridge {
   Health image_health_;
   Health odometry_health_;
   Health command_health_;
-  std::vector<Health> stop_healths_;
+  Copies instruction_copies_;
   io::Timer review_timer_;
-  Participant participant_;
+  io::Timer address_timer_;
+  std::optional<Introducer> introducer_;
   Base base_;
   std::unique_ptr<host::DeployedRobot> robot_;
-  std::deque<Reader> readers_;
+  Stops stops_;
+  std::vector<in_addr_t> addresses_;  // As the session found them.
+  std::optional<Session> session_;
 };
 
 }  // namespace leash::ros

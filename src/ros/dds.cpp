@@ -2,9 +2,13 @@
 
 #include <cstdlib>
 #include <memory>
+#include <mutex>
 #include <stdexcept>
 #include <utility>
 
+#include "host/console.h"
+#include "io/warnings.h"
+#include "ros/introducer.h"
 #include "ros/type_hashes.h"
 
 namespace leash::ros {
@@ -17,7 +21,7 @@ using Listener = std::unique_ptr<dds_listener_t, decltype(&dds_delete_listener)>
 constexpr int kReaderDepth = 8;
 
 // As in ROS, CYCLONEDDS_URI comes last.
-std::string domain_config(Discovery discovery, const std::optional<Introducer>& introducer) {
+std::string domain_config(Discovery discovery, std::optional<std::uint16_t> introducer) {
   // Nodes without multicast look for each other on the well-known ports, so it takes one.
   std::string config =
       "<Discovery><ParticipantIndex>auto</ParticipantIndex>"
@@ -29,7 +33,7 @@ std::string domain_config(Discovery discovery, const std::optional<Introducer>& 
         R"(<AllowMulticast>false</AllowMulticast></General>,)"
         R"(<Discovery><Peers><Peer address="127.0.0.1"/><Peer address="127.0.0.1:{}"/></Peers>)"
         R"(<SPDPInterval>3 s</SPDPInterval></Discovery>,)",
-        introducer->port());
+        *introducer);
   }
   // Many nodes on this computer give only its network address, and answer no one who lacks one.
   // With no network, Cyclone would pick loopback a second time, and refuse to start.
@@ -41,9 +45,20 @@ std::string domain_config(Discovery discovery, const std::optional<Introducer>& 
   return config + (users != nullptr ? users : "");
 }
 
-std::optional<Introducer> introducer_for(io::Loop& loop, const Settings& settings) {
-  if (settings.discovery == Discovery::kSubnet) return std::nullopt;
-  return std::make_optional<Introducer>(loop, settings);
+// Cyclone would write to standard error itself, for each packet that it cannot send, and wait
+// there.
+void pass_on(void* /*unused*/, const dds_log_data_t* line) {
+  static std::mutex mutex;
+  static io::Warnings warnings(host::warn);
+  std::string_view text(line->message, line->size);
+  if (text.ends_with('\n')) text.remove_suffix(1);
+  const std::lock_guard lock(mutex);
+  warnings.say(io::system_clock().now(), fmt::format("DDS: {}", text));
+}
+
+dds_entity_t create_domain(const Settings& settings, std::optional<std::uint16_t> introducer) {
+  dds_set_log_sink(pass_on, nullptr);
+  return dds_create_domain(settings.domain, domain_config(settings.discovery, introducer).c_str());
 }
 
 dds_entity_t checked(dds_entity_t handle, const std::string& what) {
@@ -84,33 +99,46 @@ dds_entity_t create_writer(const Participant& participant, const std::string& to
 
 Entity::Entity(dds_entity_t handle, const std::string& what) : handle_(checked(handle, what)) {}
 
-Participant::Participant(io::Loop& loop, const Settings& settings)
-    : introducer_(introducer_for(loop, settings)),
-      domain_(dds_create_domain(settings.domain,
-                                domain_config(settings.discovery, introducer_).c_str()),
-              fmt::format("domain {}", settings.domain)),
+Participant::Participant(const Settings& settings, std::optional<std::uint16_t> introducer)
+    : domain_(create_domain(settings, introducer), fmt::format("domain {}", settings.domain)),
       participant_(dds_create_participant(settings.domain, nullptr, nullptr), "a participant") {}
 
 Reader::Reader(const Participant& participant, const std::string& topic,
-               const dds_topic_descriptor_t& type, Delivery delivery,
-               std::function<void(const void*)> on_message)
-    : on_message_(std::move(on_message)),
-      reader_(create(participant, topic, type, delivery), topic) {}
+               const dds_topic_descriptor_t& type, Delivery delivery, OnMessage on_message,
+               OnPresence on_presence)
+    : delivery_(delivery),
+      on_message_(std::move(on_message)),
+      on_presence_(std::move(on_presence)),
+      reader_(create(participant, topic, type), topic) {}
 
 dds_entity_t Reader::create(const Participant& participant, const std::string& topic,
-                            const dds_topic_descriptor_t& type, Delivery delivery) {
+                            const dds_topic_descriptor_t& type) {
   const Listener listener(dds_create_listener(this), dds_delete_listener);
   dds_lset_data_available(listener.get(), on_data);
+  if (on_presence_) dds_lset_liveliness_changed(listener.get(), on_liveliness);
   return dds_create_reader(participant.get(), open_topic(participant, topic, type),
-                           make_qos(type, delivery, kReaderDepth).get(), listener.get());
+                           make_qos(type, delivery_, kReaderDepth).get(), listener.get());
 }
 
 void Reader::on_data(dds_entity_t reader, void* self) {
+  const auto& own = *static_cast<Reader*>(self);
   dds_sample_info_t info;
   for (void* loan = nullptr; dds_take(reader, &loan, &info, 1, 1) > 0; loan = nullptr) {
-    if (info.valid_data) static_cast<Reader*>(self)->on_message_(loan);
+    if (info.valid_data) {
+      own.on_message_(loan,
+                      {PublisherId{info.publication_handle}, own.delivery_, info.source_timestamp});
+    }
     dds_return_loan(reader, &loan, 1);
   }
+}
+
+// Cyclone calls once for each change of one publisher.
+void Reader::on_liveliness(dds_entity_t /*reader*/, dds_liveliness_changed_status_t status,
+                           void* self) {
+  const Presence presence = status.alive_count_change > 0       ? Presence::kAlive
+                            : status.not_alive_count_change > 0 ? Presence::kUnresponsive
+                                                                : Presence::kLeft;
+  static_cast<Reader*>(self)->on_presence_(PublisherId{status.last_publication_handle}, presence);
 }
 
 Writer::Writer(const Participant& participant, const std::string& topic,
@@ -121,10 +149,14 @@ bool Writer::write(const void* message) const {
   return dds_write(writer_.get(), message) == DDS_RETCODE_OK;
 }
 
-bool Writer::has_subscriber() const {
+bool Writer::has_subscriber() const { return matches().current_count > 0; }
+
+std::uint32_t Writer::subscribers_met() const { return matches().total_count; }
+
+dds_publication_matched_status_t Writer::matches() const {
   dds_publication_matched_status_t status{};
   dds_get_publication_matched_status(writer_.get(), &status);
-  return status.current_count > 0;
+  return status;
 }
 
 bool Writer::has_met_other_qos() const {

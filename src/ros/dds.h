@@ -8,8 +8,8 @@
 #include <optional>
 #include <string>
 
-#include "ros/introducer.h"
 #include "ros/messages.h"
+#include "ros/origin.h"
 #include "ros/settings.h"
 
 namespace leash::ros {
@@ -28,11 +28,12 @@ class Entity {
   dds_entity_t handle_;
 };
 
-// One to a process and domain. It must outlive its readers and writers, and its loop must not
-// run again once it is gone.
+// One to a process and domain. It must outlive its readers and writers. It keeps to the network
+// addresses that the computer had when it was made.
 class Participant {
  public:
-  Participant(io::Loop& loop, const Settings& settings);
+  // With an Introducer's port, Cyclone itself uses no multicast.
+  Participant(const Settings& settings, std::optional<std::uint16_t> introducer);
 
   [[nodiscard]] dds_entity_t get() const { return participant_.get(); }
   // Cyclone's timers sleep on the wall clock, so after a step back it falls silent for as long as
@@ -40,27 +41,30 @@ class Participant {
   void nudge() const { dds_assert_liveliness(get()); }
 
  private:
-  std::optional<Introducer> introducer_;  // Where Cyclone itself has no multicast.
   Entity domain_;
   Entity participant_;
 };
 
-// A reader hears every writer that offers at least this much.
-enum class Delivery : std::uint8_t { kBestEffort, kReliable, kLatched };
-
 class Reader {
  public:
-  // A DDS thread calls `on_message` with each message, a `type`, which is valid during the call.
+  // DDS's threads call both. A message is of the reader's type, and valid during the call.
+  using OnMessage = std::function<void(const void* message, Origin)>;
+  using OnPresence = std::function<void(PublisherId, Presence)>;
+
   Reader(const Participant& participant, const std::string& topic,
-         const dds_topic_descriptor_t& type, Delivery delivery,
-         std::function<void(const void*)> on_message);
+         const dds_topic_descriptor_t& type, Delivery delivery, OnMessage on_message,
+         OnPresence on_presence = {});
 
  private:
   static void on_data(dds_entity_t reader, void* self);
+  static void on_liveliness(dds_entity_t reader, dds_liveliness_changed_status_t status,
+                            void* self);
   dds_entity_t create(const Participant& participant, const std::string& topic,
-                      const dds_topic_descriptor_t& type, Delivery delivery);
+                      const dds_topic_descriptor_t& type);
 
-  std::function<void(const void*)> on_message_;
+  Delivery delivery_;
+  OnMessage on_message_;
+  OnPresence on_presence_;
   Entity reader_;
 };
 
@@ -73,10 +77,14 @@ class Writer {
 
   [[nodiscard]] bool write(const void* message) const;
   [[nodiscard]] bool has_subscriber() const;
+  // Counts those that have left too.
+  [[nodiscard]] std::uint32_t subscribers_met() const;
   // Some subscriber has asked for more than this writer offers.
   [[nodiscard]] bool has_met_other_qos() const;
 
  private:
+  [[nodiscard]] dds_publication_matched_status_t matches() const;
+
   Entity writer_;
 };
 

@@ -37,6 +37,7 @@ std::vector<in_addr_t> network_addresses() {
       addresses.push_back(reinterpret_cast<const sockaddr_in*>(entry->ifa_addr)->sin_addr.s_addr);
     }
   }
+  std::ranges::sort(addresses);
   return addresses;
 }
 

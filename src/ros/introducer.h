@@ -13,7 +13,8 @@
 
 namespace leash::ros {
 
-// The IPv4 addresses of the interfaces that are up, but for loopback, in network byte order.
+// The IPv4 addresses of the interfaces that are up, but for loopback, in network byte order
+// and sorted.
 std::vector<in_addr_t> network_addresses();
 
 // It works while its loop runs, and the loop must not run again once it is gone.

@@ -14,10 +14,14 @@ Publisher::Publisher(const io::Clock& clock, Write write)
 }
 
 Publisher::~Publisher() {
-  thread_.request_stop();
+  finish();
+  sem_destroy(&wake_);
+}
+
+void Publisher::finish() {
+  if (!thread_.request_stop()) return;
   sem_post(&wake_);
   thread_.join();
-  sem_destroy(&wake_);
 }
 
 void Publisher::send(const guard::Command& command) {

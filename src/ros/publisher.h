@@ -19,8 +19,10 @@ class Publisher {
   using Write = std::function<bool(const guard::Command&)>;
 
   Publisher(const io::Clock& clock, Write write);
-  // First writes what is waiting.
   ~Publisher();
+
+  // Writes what is waiting, and nothing after it.
+  void finish();
 
   // These two are for the tick thread, and are as in host::MotorBase.
   void send(const guard::Command& command);

@@ -79,6 +79,8 @@ Settings read_settings(config::Table table) {
                                      {"subnet", Discovery::kSubnet}});
   Names names(table);
   settings.image = names.read("image_topic", "image_raw/compressed");
+  settings.image_stamp_lag =
+      table.duration("image_stamp_lag_ms", settings.image_stamp_lag, {0, 400});
   settings.odometry = names.read("odometry_topic", "odom");
   settings.instruction = names.read("instruction_topic", "leash/instruction");
   settings.command = names.read("command_topic", "cmd_vel");
@@ -108,11 +110,12 @@ Config read_config(config::Table root) {
 std::string describe(const Settings& settings) {
   constexpr std::array kRanges{"loopback", "this computer", "the subnet"};
   return fmt::format(
-      "ROS 2 domain {}, on {}\n  images from {}\n  odometry from {}\n  instructions from {}\n"
-      "  stops from [{}]\n  {} to {}\n",
+      "ROS 2 domain {}, on {}\n  images from {}, taken {} ms before their stamps\n"
+      "  odometry from {}\n  instructions from {}\n  stops from [{}]\n  {} to {}\n",
       settings.domain, kRanges.at(static_cast<std::size_t>(settings.discovery)), settings.image,
-      settings.odometry, settings.instruction, fmt::join(settings.stops, ", "),
-      settings.stamped ? "TwistStamped" : "Twist", settings.command);
+      settings.image_stamp_lag / 1ms, settings.odometry, settings.instruction,
+      fmt::join(settings.stops, ", "), settings.stamped ? "TwistStamped" : "Twist",
+      settings.command);
 }
 
 }  // namespace leash::ros

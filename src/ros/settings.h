@@ -18,6 +18,8 @@ struct Settings {
   // Robots that share a network and a domain would otherwise drive each other's motors.
   Discovery discovery = Discovery::kLocalhost;
   std::string image;
+  // Many drivers stamp an image when it reaches them, about a frame after its exposure.
+  Duration image_stamp_lag = 30ms;
   std::string odometry;
   std::string instruction;
   std::vector<std::string> stops;

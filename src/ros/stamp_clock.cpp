@@ -12,6 +12,10 @@ constexpr Duration kSmallestStep = 2 * kMaxReadTime;
 // Covers both of those, toward the past.
 constexpr Duration kSlack = kMaxReadTime + kSmallestStep;
 constexpr std::size_t kMaxStretches = 1000;
+// Computers that share a time server are nearer than this.
+constexpr Duration kMaxLead = 50ms;
+// A lead that is not seen again fades by one part in this many, as fast as NTP slews a clock.
+constexpr int kLeadFade = 2000;
 
 }  // namespace
 
@@ -39,7 +43,21 @@ void StampClock::watch() {
 }
 
 std::optional<Instant> StampClock::convert(WallTime stamp) {
+  const Duration ahead = stamp - clock_.wall();
   watch();
+  const Instant now = stretches_.back().until;
+  const Duration lead = std::max(lead_ - (now - lead_seen_at_) / kLeadFade, 0us);
+  std::optional<Instant> time = earliest_meaning(stamp - lead);
+  if (!time && ahead > lead && ahead <= kMaxLead) {
+    lead_ = ahead;
+    lead_seen_at_ = now;
+    time = earliest_meaning(stamp - lead_);
+  }
+  last_ = time.value_or(last_);
+  return time;
+}
+
+std::optional<Instant> StampClock::earliest_meaning(WallTime stamp) const {
   std::optional<Instant> earliest;
   for (const Stretch& stretch : stretches_) {
     const Instant time(stamp.time_since_epoch() + stretch.offset - kSlack);
@@ -47,7 +65,6 @@ std::optional<Instant> StampClock::convert(WallTime stamp) {
     if (time < last_ || time < stretch.from - 2 * kSlack || time > stretch.until) continue;
     earliest = std::min(time, earliest.value_or(time));
   }
-  last_ = earliest.value_or(last_);
   return earliest;
 }
 

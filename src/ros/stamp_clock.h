@@ -16,7 +16,8 @@ class StampClock {
 
   // Steps are seen by comparing the two clocks, so call this often while the topic is silent.
   void watch();
-  // Absent if the wall clock has not shown `stamp` since the last message's capture.
+  // Absent if the wall clock has not shown `stamp` since the last message's capture. A publisher
+  // whose clock proves to be ahead, by up to 50 ms, has that lead taken off its stamps.
   std::optional<Instant> convert(WallTime stamp);
 
  private:
@@ -27,9 +28,13 @@ class StampClock {
     Duration offset;  // From the wall clock to the robot's.
   };
 
+  [[nodiscard]] std::optional<Instant> earliest_meaning(WallTime stamp) const;
+
   const io::Clock& clock_;
   std::deque<Stretch> stretches_;  // Oldest first.
   Instant last_ = Instant::min();
+  Duration lead_{};
+  Instant lead_seen_at_;
 };
 
 }  // namespace leash::ros

@@ -111,6 +111,19 @@ TEST_F(LibraryTest, HaltsAndSaysWhyWhileSendBlocks) {
   EXPECT_TRUE(drives());
 }
 
+TEST_F(LibraryTest, OdometryThatOverrunsHaltsItUntilTheFaultIsCleared) {
+  robot->set_instruction("go");
+  ASSERT_TRUE(eventually([&] {
+    if (wheels.linear > 0) robot->add_odometry(RobotClock::now(), 0.9, 0);
+    return notices.any([](const std::string& text) {
+      return text.starts_with("halted: the base ran faster than it was told");
+    });
+  }));
+  ASSERT_TRUE(rests_as(Robot::State::kHalted));
+  robot->clear_fault();
+  EXPECT_TRUE(drives());
+}
+
 TEST_F(LibraryTest, TheDestructorEndsTheLogAtRest) {
   robot->set_instruction("go");
   ASSERT_TRUE(drives());

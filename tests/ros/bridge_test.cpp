@@ -1,127 +1,11 @@
 #include "ros/bridge.h"
 
-#include <gmock/gmock.h>
-#include <unistd.h>
-
-#include <cmath>
-#include <thread>
-
-#include "ros/peer/peer.h"
-#include "site/site.h"
+#include "ros/bridge_fixture.h"
 
 namespace leash::ros {
 namespace {
 
-using test::eventually;
-using test::Offer;
 using testing::FloatNear;
-
-class SteppedClock final : public io::Clock {
- public:
-  [[nodiscard]] Instant now() const override { return real_.now(); }
-  [[nodiscard]] WallTime wall() const override { return real_.wall() + step.load(); }
-  void sleep_until(Instant time) const override { real_.sleep_until(time); }
-
-  std::atomic<Duration> step = 0us;
-
- private:
-  const io::Clock& real_ = io::system_clock();
-};
-
-class BridgeTest : public testing::Test {
- protected:
-  BridgeTest() { unsetenv("CYCLONEDDS_URI"); }
-
-  void start(const std::string& more = "") {
-    const std::string table =
-        fmt::format("[ros]\ndiscovery = \"loopback\"\ndomain_id = {}\nnamespace = \"{}\"\n{}",
-                    domain_, space_, more);
-    const auto tell = [this](const std::string& sentence) { notices_.add(sentence); };
-    bridge_.emplace(loop_,
-                    host::load_config(site.write_robot_config(100, table), read_config).value(),
-                    host::Voice{tell, tell});
-    thread_ = std::thread([this] { loop_.run(); });
-  }
-
-  void listen(bool stamped = true, Offer offer = Offer::kReliable) {
-    peer.subscribe(topic("cmd_vel"), stamped, offer, [this](const test::Twist& twist) {
-      twists.add(twist);
-      v = twist.v;
-    });
-  }
-
-  void instruct() { peer.text(topic("leash/instruction"), "to aisle 7", Offer::kLatched); }
-  void set_stop(bool stop) { peer.flag(topic("leash/stop"), stop, Offer::kLatched); }
-
-  void start_all() {
-    listen();
-    instruct();
-    set_stop(false);
-    start();
-  }
-
-  void finish() {
-    if (!bridge_) return;
-    bridge_->robot().shut_down();
-    thread_.join();
-    bridge_.reset();
-  }
-
-  void TearDown() override { finish(); }
-
-  [[nodiscard]] std::string topic(const std::string& name) const { return space_ + "/" + name; }
-  [[nodiscard]] std::uint32_t domain() const { return domain_; }
-  log::Hindrance::Reason hindrance() { return bridge_->robot().hindrance(); }
-  bool reaches(double speed) {
-    return eventually([&] { return v == speed; });
-  }
-  bool says(const std::string& part) {
-    return eventually([&] {
-      return notices_.any([&](const std::string& text) { return text.find(part) != text.npos; });
-    });
-  }
-  bool moved() {
-    return twists.any([](const test::Twist& twist) { return twist.v != 0; });
-  }
-
- private:
-  // Tests that run side by side may share a domain, and never a namespace.
-  const std::uint32_t domain_ = 1 + getpid() % 100;
-  const std::string space_ = fmt::format("/test{}", getpid());
-
- protected:
-  test::Site site;
-  SteppedClock clock;
-  test::Shared<test::Twist> twists;
-  std::atomic<double> v = 0;
-  std::atomic<double> rolling = 0;  // What odometry reports.
-  std::atomic<double> flicker = 0;  // Added to that and taken from it, in turn.
-  std::atomic<Duration> camera_delay = 0us;
-  std::atomic<WallTime> frozen_stamp = WallTime{};
-  std::atomic<bool> png = false;
-  std::atomic<std::size_t> image_bytes = 24'000;
-  test::Peer peer{domain_};
-
- private:
-  void sense(const std::stop_token& stop) {
-    for (int turn = 0; !stop.stop_requested(); ++turn, std::this_thread::sleep_for(22ms)) {
-      const double speed = rolling + (turn % 2 == 0 ? 1 : -1) * flicker;
-      peer.odometry(topic("odom"), clock.wall(), {.x = 1, .y = -2, .yaw = 2.5, .v = speed});
-      if (turn % 3 != 0) continue;
-      std::string image = png ? "\x89PNG" : "\xff\xd8";
-      image.resize(image_bytes, 'x');
-      const WallTime frozen = frozen_stamp;
-      peer.image(topic("image_raw/compressed"),
-                 frozen != WallTime{} ? frozen : clock.wall() - camera_delay.load(), image);
-    }
-  }
-
-  test::Shared<std::string> notices_;
-  io::Loop loop_{clock};
-  std::optional<Bridge> bridge_;
-  std::thread thread_;
-  std::jthread sensors_{[this](const std::stop_token& stop) { sense(stop); }};
-};
 
 TEST_F(BridgeTest, DrivesABaseOnAnotherDdsAndEndsAtRest) {
   const WallTime before = clock.wall();
@@ -133,10 +17,14 @@ TEST_F(BridgeTest, DrivesABaseOnAnotherDdsAndEndsAtRest) {
   EXPECT_GT(twist.stamp, before);
   EXPECT_LT(twist.stamp, clock.wall());
 
-  const wire::Observation seen = site.seen().all().back();
+  const wire::Observation seen = site.seen().all().front();
   EXPECT_EQ(seen.instruction(), "to aisle 7");
   EXPECT_EQ(seen.images(0), "\xff\xd8" + std::string(23'998, 'x'));
   EXPECT_THAT(seen.state(), testing::ElementsAre(1, -2, FloatNear(2.5, 1e-6), 0, 0));
+  EXPECT_TRUE(eventually([&] {
+    const wire::Observation last = site.seen().all().back();
+    return last.state(3) == 0.5 && last.state(4) == 0.25;
+  }));
 
   finish();
   const test::Logged logged = test::read_log(site.folder() / "log");
@@ -297,6 +185,115 @@ TEST_F(BridgeTest, RefusesStampsFromAnotherClock) {
   start_all();
   EXPECT_TRUE(says("use_sim_time"));
   EXPECT_FALSE(moved());
+}
+
+TEST_F(BridgeTest, DrivesThoughTheBasesClockIsALittleAhead) {
+  clock_lead = 20ms;
+  start_all();
+  EXPECT_TRUE(reaches(0.5));
+}
+
+TEST_F(BridgeTest, AllowsByDefaultForADriverThatStampsLate) {
+  start_all();
+  ASSERT_TRUE(reaches(0.5));
+  finish();
+  int plans = 0;
+  for (const log::Record& record : test::read_log(site.folder() / "log").records) {
+    if (!record.has_schedule()) continue;
+    ++plans;
+    const Instant captured{Duration(record.schedule().captured_us())};
+    EXPECT_TRUE(stampings.any([&](const std::pair<Instant, Instant>& span) {
+      return captured + 30ms > span.first - 1ms && captured + 30ms <= span.second;
+    }));
+  }
+  EXPECT_GT(plans, 0);
+}
+
+TEST_F(BridgeTest, RefusesImagesWhoseFormatSaysThatThePixelsAreWrong) {
+  format = "bayer_rggb8; jpeg compressed ";
+  start_all();
+  ASSERT_TRUE(says("raw Bayer mosaic"));
+  format = "rgb8; jpeg compressed rgb8";
+  ASSERT_TRUE(says("red and blue are swapped"));
+  EXPECT_TRUE(site.seen().all().empty());
+  format = "bayer_rggb8; jpeg compressed bgr8";
+  EXPECT_TRUE(reaches(0.5));
+}
+
+TEST_F(BridgeTest, ABaseThatJoinsAfterARecorderRampsFromRest) {
+  test::Shared<test::Twist> recorded;
+  test::Peer recorder(domain());
+  recorder.subscribe(topic("cmd_vel"), true, Offer::kReliable,
+                     [&](const test::Twist& twist) { recorded.add(twist); });
+  instruct();
+  set_stop(false);
+  start();
+  ASSERT_TRUE(
+      eventually([&] { return recorded.any([](const auto& twist) { return twist.v > 0.2; }); }));
+  listen();
+  ASSERT_TRUE(reaches(0.5));
+  EXPECT_LE(twists.all().front().v, 0.03);
+}
+
+TEST_F(BridgeTest, ABaseWithItsOwnLimiterHaltsTheRobotUntilItIsReleasedByHand) {
+  lag_ms = 200;
+  braking = 0.5;
+  start_all();
+  ASSERT_TRUE(reaches(0.5));
+  ASSERT_TRUE(eventually([&] {
+    return site.seen().any([](const wire::Observation& seen) { return seen.state(3) == 0.5; });
+  }));
+  set_stop(true);
+  ASSERT_TRUE(halts_for("the base ran faster than it was told"));
+  set_stop(false);
+  EXPECT_TRUE(stays_at_rest());
+  say_by_hand(false);
+  EXPECT_TRUE(reaches(0.5));
+  EXPECT_TRUE(logged(log::Hindrance::BASE_OVERRAN));
+}
+
+TEST_F(BridgeTest, AStopSourceThatHasGoneHoldsTheRobotUntilItIsBack) {
+  listen();
+  instruct();
+  start();
+  {
+    test::Peer scanner(domain());
+    ASSERT_TRUE(eventually([&, stood = std::optional<Instant>()]() mutable {
+      scanner.flag(topic("leash/stop"), false, Offer::kReliable);
+      if (v == 0.5 && !stood) stood = clock.now();
+      return stood && clock.now() > *stood + 1500ms;
+    }));
+    // It hangs, and DDS cannot tell.
+    ASSERT_TRUE(halts_for("a source of stops has gone"));
+  }
+  EXPECT_TRUE(stays_at_rest());
+  set_stop(false);
+  EXPECT_TRUE(reaches(0.5));
+  EXPECT_TRUE(logged(log::Hindrance::STOP_SOURCE_LOST));
+}
+
+TEST_F(BridgeTest, AStopSourceWhoseLivelinessLapsesHoldsTheRobot) {
+  peer.promise_liveliness(topic("leash/stop"), 2s);
+  start_all();
+  ASSERT_TRUE(eventually([&] {
+    if (hindrance() == log::Hindrance::STOP_SOURCE_LOST) set_stop(false);
+    return moved();
+  }));
+  EXPECT_TRUE(halts_for("a source of stops has gone"));
+}
+
+TEST_F(BridgeTest, AStopByHandOutlastsOtherPublishersAndARestart) {
+  start_all();
+  ASSERT_TRUE(reaches(0.5));
+  say_by_hand(true);
+  ASSERT_TRUE(says("it was stopped by hand"));
+  set_stop(false);
+  EXPECT_TRUE(stays_at_rest());
+  finish();
+  start();
+  EXPECT_TRUE(stays_at_rest());
+  say_by_hand(false);
+  EXPECT_TRUE(reaches(0.5));
 }
 
 }  // namespace

@@ -54,6 +54,28 @@ TEST_F(SettingsTest, TheShippedConfigNeedsItsBasesTimeoutAndShowsTheDefaults) {
   EXPECT_EQ(uncommented.robot.options.limits.expire_after, 500ms);
 }
 
+TEST_F(SettingsTest, NoExampleStatesABasesTimeout) {
+  int examples = 0;
+  for (const auto& entry : std::filesystem::directory_iterator(LEASH_SOURCE_DIR "/examples")) {
+    if (!exists(entry.path() / "robot.toml")) continue;
+    ++examples;
+    std::ostringstream shipped;
+    shipped << std::ifstream(entry.path() / "robot.toml").rdbuf();
+    EXPECT_THAT(refusal(load(shipped.str())), HasSubstr("base_timeout_ms: missing")) << entry;
+  }
+  EXPECT_GE(examples, 2);
+}
+
+TEST_F(SettingsTest, TheDiffDriveExampleAllowsItsControllersTimeoutAtTheDefaultSpeeds) {
+  std::ostringstream shipped;
+  shipped << std::ifstream(LEASH_SOURCE_DIR "/examples/diff_drive/robot.toml").rdbuf();
+  const Config config =
+      load(std::regex_replace(shipped.str(), std::regex("#base"), "base")).value();
+  EXPECT_EQ(config.robot.options.limits.base_timeout, 50ms);
+  EXPECT_EQ(config.ros.command, "/diff_drive_controller/cmd_vel");
+  EXPECT_EQ(config.ros.odometry, "/diff_drive_controller/odom");
+}
+
 TEST_F(SettingsTest, RefusesABaseTimeoutThatWouldBreakAPromise) {
   EXPECT_THAT(refusal(read("", "base_timeout_ms = 500")), HasSubstr("at most 300 ms"));
   EXPECT_THAT(refusal(read("", "base_timeout_ms = 51")), HasSubstr("at most 300 ms"));

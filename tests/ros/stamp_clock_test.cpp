@@ -51,11 +51,20 @@ TEST_F(StampClockTest, IsExactAgainAtOnceAfterALongStepBack) {
 }
 
 TEST_F(StampClockTest, RefusesTheFutureTheUnsetAndTheOutOfOrder) {
-  EXPECT_FALSE(stamps.convert(clock.wall() + 1ms));
+  EXPECT_FALSE(stamps.convert(clock.wall() + 51ms));
   EXPECT_FALSE(stamps.convert(WallTime{}));
   clock.time += 1s;
   EXPECT_TRUE(stamps.convert(clock.wall()));
   EXPECT_FALSE(stamps.convert(clock.wall() - 100ms));
+}
+
+TEST_F(StampClockTest, TakesAPublishersLeadOffItsStampsUntilItFades) {
+  clock.time += 1s;
+  EXPECT_EQ(stamps.convert(clock.wall() + 2ms), clock.now() - 300us);
+  clock.time += 10ms;
+  EXPECT_EQ(stamps.convert(clock.wall() + 2ms - 5ms), clock.now() - 5ms - 295us);
+  clock.time += 10s;
+  EXPECT_EQ(error_of_image(66ms), 300us);
 }
 
 TEST(StampClock, NoStepsEverMakeAnImageLookYounger) {

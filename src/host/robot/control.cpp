@@ -30,6 +30,9 @@ template <typename Event>
 void Control::enter(const Event& event) {
   if (!robot_) start();
   for (guard::Report report; board_.take_report(report);) {
+    if (report.local_stop && options_.stop_reason) {
+      robot_->pilot().set_stop_reason(options_.stop_reason());
+    }
     robot_->pilot().on_report(board_.now(), report);
     silent_ticks_ = report.command ? 0 : silent_ticks_ + 1;
     if (silent_ticks_ == kSilenceWorthAWord / kTickPeriod) {

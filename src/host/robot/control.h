@@ -40,8 +40,9 @@ struct RobotOptions {
   std::vector<std::string> cameras;  // Besides the main one.
   PastFrames past_frames;
   // Any may be empty. The control thread calls them, so they must not wait.
-  std::function<void(const RobotStatus&)> on_status;  // At the start, and on each change.
-  std::function<void(log::Image)> keep_image;         // Of each admitted plan.
+  std::function<log::Hindrance::Reason()> stop_reason;  // As in MotorBase.
+  std::function<void(const RobotStatus&)> on_status;    // At the start, and on each change.
+  std::function<void(log::Image)> keep_image;           // Of each admitted plan.
   std::function<void(Answer)> on_answer;  // Likewise, and after a task that it ends has ended.
 };
 

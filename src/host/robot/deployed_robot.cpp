@@ -2,6 +2,7 @@
 
 #include <utility>
 
+#include "host/robot/memory_lock.h"
 #include "io/disk/posix_disk.h"
 #include "log/hindrance.h"
 
@@ -27,7 +28,8 @@ DeployedRobot::DeployedRobot(io::Loop& loop, const RobotConfig& config,
       socket_(std::move(socket)),
       disk_(std::move(disk)),
       network_(loop, *socket_, membership_.key, voice.warn),
-      host_(loop, network_, *disk_, base, with_hooks(config.options), voice.warn),
+      base_(loop.clock(), base, config.odometry),
+      host_(loop, network_, *disk_, base_, with_hooks(config.options), voice.warn),
       keeper_(*disk_, host_.boot(), config.keeper, membership_.key, voice.warn) {
   filters_.try_emplace("");
   for (const std::string& camera : config.options.cameras) filters_.try_emplace(camera);
@@ -112,6 +114,7 @@ Result<> DeployedRobot::reload_key() {
 }
 
 RobotOptions DeployedRobot::with_hooks(RobotOptions options) {
+  options.stop_reason = [this] { return base_.stop_reason(); };
   options.on_status = [this](const RobotStatus& status) { on_status(status); };
   options.keep_image = [this](log::Image image) { keeper_.keep_image(std::move(image)); };
   options.on_answer = [this](Answer answer) { pass_on(std::move(answer)); };
@@ -123,6 +126,9 @@ void DeployedRobot::on_status(const RobotStatus& status) {
     voice_.warn(
         "the motor loop has no real-time priority, so a busy computer can make it miss ticks; "
         "allow priority 40 with LimitRTPRIO or `ulimit -r`");
+  }
+  if (const Result<> locked = epoch_ ? Result<>() : lock_memory(); !locked) {
+    voice_.warn(locked.error().message);
   }
   if (std::exchange(epoch_, status.epoch) != status.epoch && status.epoch != Epoch{}) {
     voice_.inform(fmt::format("attached to {} under epoch {}", status.relay,

@@ -12,6 +12,7 @@
 
 #include "host/console.h"
 #include "host/outlet.h"
+#include "host/robot/checked_base.h"
 #include "host/robot/robot_config.h"
 #include "host/robot/robot_host.h"
 #include "io/secure_network.h"
@@ -47,6 +48,15 @@ class DeployedRobot {
   // thousand answers behind, it misses some, but none that is `done`.
   void on_answer(std::function<void(const Answer&)> listener);
 
+  // As in CheckedBase.
+  void add_odometry(Instant measured, double linear_m_s, double angular_rad_s) {
+    base_.add_odometry(measured, linear_m_s, angular_rad_s);
+  }
+  void clear_fault() { base_.clear_fault(); }
+
+  // The log's folder, for what else must outlive the process.
+  [[nodiscard]] io::Disk& disk() { return *disk_; }
+
   // Reads the key's file again, for the handshakes from now on. On an error the old key stays.
   Result<> reload_key();
 
@@ -72,6 +82,7 @@ class DeployedRobot {
   std::unique_ptr<io::Socket> socket_;
   std::unique_ptr<io::Disk> disk_;
   io::SecureNetwork network_;
+  CheckedBase base_;
   RobotHost host_;
   retention::Keeper keeper_;
   std::atomic<std::uint64_t> tasks_ = 0;

@@ -110,25 +110,25 @@ Qos qos_of(Offer offer) {
   return qos;
 }
 
-dds::DomainParticipantQos on_loopback(Presence presence) {
+dds::DomainParticipantQos on_address(const std::string& address, Presence presence) {
   const auto transport = std::make_shared<eprosima::fastdds::rtps::UDPv4TransportDescriptor>();
-  transport->interfaceWhiteList = {"127.0.0.1"};
-  rtps::Locator_t loopback;
-  rtps::IPLocator::setIPv4(loopback, "127.0.0.1");
+  transport->interfaceWhiteList = {address};
+  rtps::Locator_t own;
+  rtps::IPLocator::setIPv4(own, address);
   dds::DomainParticipantQos qos;
   qos.transport().use_builtin_transports = false;
   qos.transport().user_transports.push_back(transport);
   if (presence == Presence::kOnlyMulticast) {
     rtps::Locator_t group;
     rtps::IPLocator::setIPv4(group, "239.255.0.1");
-    loopback.port = 61'000;  // Nobody calls there. If it is taken, Fast DDS tries further ones.
+    own.port = 61'000;  // Nobody calls there. If it is taken, Fast DDS tries further ones.
     qos.wire_protocol().builtin.metatrafficMulticastLocatorList.push_back(group);
-    qos.wire_protocol().builtin.metatrafficUnicastLocatorList.push_back(loopback);
+    qos.wire_protocol().builtin.metatrafficUnicastLocatorList.push_back(own);
     return qos;
   }
   // Naming both turns multicast off.
-  qos.wire_protocol().builtin.metatrafficUnicastLocatorList.push_back(loopback);
-  qos.wire_protocol().builtin.initialPeersList.push_back(loopback);
+  qos.wire_protocol().builtin.metatrafficUnicastLocatorList.push_back(own);
+  qos.wire_protocol().builtin.initialPeersList.push_back(own);
   return qos;
 }
 
@@ -136,8 +136,8 @@ dds::DomainParticipantQos on_loopback(Presence presence) {
 
 class Peer::Node {
  public:
-  Node(std::uint32_t domain, Presence presence)
-      : participant_(factory().create_participant(domain, on_loopback(presence))),
+  Node(std::uint32_t domain, const std::string& address, Presence presence)
+      : participant_(factory().create_participant(domain, on_address(address, presence))),
         publisher_(participant_->create_publisher(dds::PUBLISHER_QOS_DEFAULT)),
         subscriber_(participant_->create_subscriber(dds::SUBSCRIBER_QOS_DEFAULT)) {}
 
@@ -156,9 +156,29 @@ class Peer::Node {
     const std::lock_guard lock(mutex_);
     dds::DataWriter*& writer = writers_[topic];
     if (writer == nullptr) {
-      writer = publisher_->create_datawriter(open(topic, type), qos_of<dds::DataWriterQos>(offer));
+      auto qos = qos_of<dds::DataWriterQos>(offer);
+      if (const auto lease = leases_.find(topic); lease != leases_.end()) {
+        qos.liveliness().kind = dds::MANUAL_BY_TOPIC_LIVELINESS_QOS;
+        qos.liveliness().lease_duration = to_seconds(lease->second);
+      }
+      writer = publisher_->create_datawriter(open(topic, type), qos);
     }
     writer->write(&sample);
+  }
+
+  bool delivered(const std::string& topic) {
+    const std::lock_guard lock(mutex_);
+    dds::DataWriter& writer = *writers_.at(topic);
+    dds::PublicationMatchedStatus matches;
+    writer.get_publication_matched_status(matches);
+    // The bridge's latched reader is the last of its three.
+    return matches.current_count >= 3 &&
+           writer.wait_for_acknowledgments({0, 0}) == ReturnCode_t::RETCODE_OK;
+  }
+
+  void promise_liveliness(const std::string& topic, Duration lease) {
+    const std::lock_guard lock(mutex_);
+    leases_[topic] = lease;
   }
 
   void subscribe(const std::string& topic, bool stamped, Offer offer,
@@ -185,19 +205,22 @@ class Peer::Node {
   dds::Publisher* publisher_;
   dds::Subscriber* subscriber_;
   std::map<std::string, dds::DataWriter*> writers_;
+  std::map<std::string, Duration> leases_;
   std::list<TwistListener> listeners_;
 };
 
 Peer::Peer(std::uint32_t domain, Presence presence)
-    : node_(std::make_unique<Node>(domain, presence)) {}
+    : node_(std::make_unique<Node>(domain, "127.0.0.1", presence)) {}
+Peer::Peer(std::uint32_t domain, const std::string& address)
+    : node_(std::make_unique<Node>(domain, address, Presence::kOnlyMulticast)) {}
 Peer::~Peer() = default;
 
-void Peer::image(const std::string& topic, WallTime stamp, const std::string& bytes) {
+void Peer::image(const std::string& topic, WallTime stamp, const std::string& bytes,
+                 const std::string& format) {
   node_->publish(topic, "sensor_msgs::msg::dds_::CompressedImage_", Offer::kBestEffort,
                  [&](Cdr& cdr) {
                    put_header(cdr, stamp);
-                   cdr << std::string("rgb8; jpeg compressed bgr8")
-                       << std::vector<std::uint8_t>(bytes.begin(), bytes.end());
+                   cdr << format << std::vector<std::uint8_t>(bytes.begin(), bytes.end());
                  });
 }
 
@@ -217,6 +240,12 @@ void Peer::text(const std::string& topic, const std::string& text, Offer offer) 
 
 void Peer::flag(const std::string& topic, bool flag, Offer offer) {
   node_->publish(topic, "std_msgs::msg::dds_::Bool_", offer, [&](Cdr& cdr) { cdr << flag; });
+}
+
+bool Peer::delivered(const std::string& topic) { return node_->delivered(topic); }
+
+void Peer::promise_liveliness(const std::string& topic, Duration lease) {
+  node_->promise_liveliness(topic, lease);
 }
 
 void Peer::subscribe(const std::string& topic, bool stamped, Offer offer,

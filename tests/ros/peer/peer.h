@@ -35,12 +35,19 @@ struct Twist {
 class Peer {
  public:
   explicit Peer(std::uint32_t domain, Presence presence = Presence::kWellKnownPort);
+  // On that address of this computer, in place of loopback. Only for a network namespace.
+  Peer(std::uint32_t domain, const std::string& address);
   ~Peer();
 
-  void image(const std::string& topic, WallTime stamp, const std::string& bytes);
+  void image(const std::string& topic, WallTime stamp, const std::string& bytes,
+             const std::string& format = "rgb8; jpeg compressed bgr8");
   void odometry(const std::string& topic, WallTime stamp, const Odometry& odometry);
   void text(const std::string& topic, const std::string& text, Offer offer);
   void flag(const std::string& topic, bool flag, Offer offer);
+  // A latched topic has reached a bridge, which has acknowledged all its messages.
+  bool delivered(const std::string& topic);
+  // Before a topic's first message: its publisher lapses unless it writes this often.
+  void promise_liveliness(const std::string& topic, Duration lease);
   void subscribe(const std::string& topic, bool stamped, Offer offer,
                  const std::function<void(const Twist&)>& on_twist);
 

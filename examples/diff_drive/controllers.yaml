@@ -1,0 +1,24 @@
+# ros2_control's stock diff_drive_controller, set up for robot.toml in this folder. Put in your own
+# joints and sizes, and keep the rest. The names are the same from Humble on.
+controller_manager:
+  ros__parameters:
+    # The controller sees a timeout only at its next update, so one period counts toward
+    # base_timeout_ms: 40 + 10 ms.
+    update_rate: 100
+    diff_drive_controller:
+      type: diff_drive_controller/DiffDriveController
+
+diff_drive_controller:
+  ros__parameters:
+    left_wheel_names: [left_wheel_joint]
+    right_wheel_names: [right_wheel_joint]
+    wheel_separation: 0.5
+    wheel_radius: 0.1
+
+    cmd_vel_timeout: 0.04
+    # Odometry must come from the wheels, and within [odometry] lag_ms: this window delays it 50 ms.
+    open_loop: false
+    velocity_rolling_window_size: 10
+
+    # Set no limits under linear.x or angular.z. Leash's commands are already within [limits], and
+    # a limiter would lengthen every stop, even one by timeout.

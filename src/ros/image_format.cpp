@@ -1,0 +1,29 @@
+#include "ros/image_format.h"
+
+#include <fmt/format.h>
+
+namespace leash::ros {
+
+std::optional<std::string> find_image_fault(std::string_view format, std::string_view bytes) {
+  const auto says = [&](std::string_view words) { return format.find(words) != format.npos; };
+  if (!bytes.starts_with("\xff\xd8")) {
+    return "its images are not JPEG; set the publisher's format to jpeg";
+  }
+  // ROS names the order in which OpenCV's decoder gives the channels, so BGR is an ordinary JPEG.
+  if (says("compressed bgr")) return std::nullopt;
+  if (says("compressed rgb")) {
+    return fmt::format(
+        "its format, {:?}, says that red and blue are swapped in the JPEG; compress it as bgr8, or "
+        "set the format to \"jpeg\" if the colours are right",
+        format.substr(0, 100));
+  }
+  if (says("bayer")) {
+    return fmt::format(
+        "its format, {:?}, says that the JPEG holds a raw Bayer mosaic or its grey; debayer it "
+        "first, as image_proc does for image_color",
+        format.substr(0, 100));
+  }
+  return std::nullopt;
+}
+
+}  // namespace leash::ros

@@ -1,0 +1,169 @@
+// A bridge between a small cluster and a camera and base on another DDS.
+#pragma once
+
+#include <gmock/gmock.h>
+#include <unistd.h>
+
+#include <cmath>
+#include <ranges>
+#include <thread>
+
+#include "ros/bridge.h"
+#include "ros/peer/peer.h"
+#include "site/site.h"
+
+namespace leash::ros {
+
+using test::eventually;
+using test::Offer;
+
+class SteppedClock final : public io::Clock {
+ public:
+  [[nodiscard]] Instant now() const override { return real_.now(); }
+  [[nodiscard]] WallTime wall() const override { return real_.wall() + step.load(); }
+  void sleep_until(Instant time) const override { real_.sleep_until(time); }
+
+  std::atomic<Duration> step = 0us;
+
+ private:
+  const io::Clock& real_ = io::system_clock();
+};
+
+class BridgeTest : public testing::Test {
+ protected:
+  BridgeTest() { unsetenv("CYCLONEDDS_URI"); }
+
+  void start(const std::string& more = "") {
+    // A busy machine delays the base's threads, which must not pass for a slow base.
+    const std::string table = fmt::format(
+        "[odometry]\nlag_ms = {}\n[ros]\ndiscovery = \"{}\"\ndomain_id = {}\nnamespace = "
+        "\"{}\"\n{}",
+        lag_ms, discovery, domain_, space_, more);
+    const auto tell = [this](const std::string& sentence) { notices_.add(sentence); };
+    loop_.emplace(clock);
+    bridge_.emplace(*loop_,
+                    host::load_config(site.write_robot_config(100, table), read_config).value(),
+                    host::Voice{tell, tell});
+    thread_ = std::thread([this] { loop_->run(); });
+  }
+
+  void listen(bool stamped = true, Offer offer = Offer::kReliable) {
+    peer.subscribe(topic("cmd_vel"), stamped, offer, [this](const test::Twist& twist) {
+      twists.add(twist);
+      v = twist.v;
+      w_ = twist.w;
+      told_at_ = clock.now();
+    });
+  }
+
+  void instruct() { peer.text(topic("leash/instruction"), "to aisle 7", Offer::kLatched); }
+  void set_stop(bool stop) { peer.flag(topic("leash/stop"), stop, Offer::kLatched); }
+
+  // As `ros2 topic pub --once --keep-alive` does.
+  void say_by_hand(bool stop) {
+    test::Peer hand(domain_);
+    hand.flag(topic("leash/stop"), stop, Offer::kLatched);
+    ASSERT_TRUE(eventually([&] { return hand.delivered(topic("leash/stop")); }));
+  }
+
+  void start_all() {
+    listen();
+    instruct();
+    set_stop(false);
+    start();
+  }
+
+  void finish() {
+    if (!bridge_) return;
+    bridge_->robot().shut_down();
+    thread_.join();
+    bridge_.reset();
+  }
+
+  void TearDown() override { finish(); }
+
+  [[nodiscard]] std::string topic(const std::string& name) const { return space_ + "/" + name; }
+  [[nodiscard]] std::uint32_t domain() const { return domain_; }
+  log::Hindrance::Reason hindrance() { return bridge_->robot().hindrance(); }
+  bool reaches(double speed) {
+    return eventually([&] { return v == speed; });
+  }
+  bool says(const std::string& part) {
+    return eventually([&] {
+      return notices_.any([&](const std::string& text) { return text.find(part) != text.npos; });
+    });
+  }
+  bool halts_for(const std::string& why) { return says("halted: " + why) && reaches(0); }
+  bool logged(log::Hindrance::Reason reason) {
+    finish();
+    return std::ranges::any_of(
+        test::read_log(site.folder() / "log").records,
+        [&](const log::Record& record) { return record.hindrance().reason() == reason; });
+  }
+  // True if the base is told no speed for as long as the robot would need to start many times over.
+  bool stays_at_rest() {
+    const std::size_t from = twists.all().size();
+    if (!eventually([&] { return twists.all().size() > from + 40; })) return false;
+    return std::ranges::all_of(twists.all() | std::views::drop(from),
+                               [](const test::Twist& twist) { return twist.v == 0; });
+  }
+  bool moved() {
+    return twists.any([](const test::Twist& twist) { return twist.v != 0; });
+  }
+
+ private:
+  // Tests that run side by side may share a domain, and never a namespace.
+  const std::uint32_t domain_ = 1 + getpid() % 100;
+  const std::string space_ = fmt::format("/test{}", getpid());
+  std::atomic<double> w_ = 0;
+  std::atomic<Instant> told_at_;
+
+ protected:
+  int lag_ms = 1000;
+  std::string discovery = "loopback";
+  test::Site site;
+  SteppedClock clock;
+  test::Shared<test::Twist> twists;
+  test::Shared<std::pair<Instant, Instant>> stampings;  // When each image got its stamp.
+  std::atomic<double> v = 0;
+  std::atomic<double> rolling = 0;         // Odometry reports this on top of the wheels' speed.
+  std::atomic<double> braking = 1000;      // The most that the wheels can slow by, in m/s^2.
+  std::atomic<Duration> clock_lead = 0us;  // Of the base's and the camera's computer.
+  std::atomic<const char*> format = "rgb8; jpeg compressed bgr8";
+  std::atomic<double> flicker = 0;  // Added to that and taken from it, in turn.
+  std::atomic<Duration> camera_delay = 0us;
+  std::atomic<WallTime> frozen_stamp = WallTime{};
+  std::atomic<bool> png = false;
+  std::atomic<std::size_t> image_bytes = 24'000;
+  test::Peer peer{domain_};
+
+ private:
+  void sense(const std::stop_token& stop) {
+    double wheels = 0;
+    for (int turn = 0; !stop.stop_requested(); ++turn, std::this_thread::sleep_for(22ms)) {
+      const bool told = clock.now() < told_at_.load() + 100ms;
+      wheels = std::max(told ? v.load() : 0, wheels - braking * 0.022);
+      const double speed = wheels + rolling + (turn % 2 == 0 ? 1 : -1) * flicker;
+      const WallTime stamp = clock.wall() + clock_lead.load();
+      peer.odometry(topic("odom"), stamp,
+                    {.x = 1, .y = -2, .yaw = 2.5, .v = speed, .w = told ? w_.load() : 0});
+      if (turn % 3 != 0) continue;
+      std::string image = png ? "\x89PNG" : "\xff\xd8";
+      image.resize(image_bytes, 'x');
+      const WallTime frozen = frozen_stamp;
+      const Instant before = clock.now();
+      const WallTime taken = clock.wall() + clock_lead.load() - camera_delay.load();
+      stampings.add({before, clock.now()});
+      peer.image(topic("image_raw/compressed"), frozen != WallTime{} ? frozen : taken, image,
+                 format.load());
+    }
+  }
+
+  test::Shared<std::string> notices_;
+  std::optional<io::Loop> loop_;
+  std::optional<Bridge> bridge_;
+  std::thread thread_;
+  std::jthread sensors_{[this](const std::stop_token& stop) { sense(stop); }};
+};
+
+}  // namespace leash::ros
