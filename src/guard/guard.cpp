@@ -66,9 +66,10 @@ Report Guard::tick(Instant now, Senses senses) {
   const bool button_moved = std::exchange(local_stop_, senses.local_stop) != senses.local_stop;
   const bool limit_moved =
       std::exchange(speed_limit_um_s_, senses.speed_limit_um_s) != senses.speed_limit_um_s;
-  report.notable = froze || resumes || report.started || report.refused ||
-                   report.cut != Cut::kNone || stopped != was_stopped || button_moved ||
-                   limit_moved || ended_;
+  const bool eventful = froze || resumes || report.started || report.refused ||
+                        report.cut != Cut::kNone || stopped != was_stopped || ended_;
+  report.notable = eventful || button_moved || limit_moved;
+  report.dispensable = !eventful && report.schedule == ScheduleId{};
   return report;
 }
 

@@ -5,8 +5,8 @@
 //   report = guard.tick(clock(), senses);
 //   if (report.command) { send it to the base;  guard.sent(clock()); }
 //   hand the report to the control thread, and wake that if report.notable.
-// The log is written from the reports, so none that is notable or moves the robot may be lost: with
-// no room for one, skip the tick.
+// The log is written from the reports, so only dispensable ones may be lost: with no room for
+// another, skip the tick.
 #pragma once
 
 #include <array>
@@ -69,6 +69,7 @@ struct Report {
   std::optional<Refusal> refused;  // Why a schedule that was due did not start.
   bool ended = false;              // Shut down: no later tick will command anything.
   bool notable = false;            // The control thread has something to do at once.
+  bool dispensable = false;        // It stood still as before, so the log can do without this.
 };
 
 static_assert(std::is_trivially_copyable_v<Order> && std::is_trivially_copyable_v<Report>);

@@ -344,6 +344,15 @@ TEST_F(GuardTest, ALocalStopBrakesOnTheNextTick) {
   EXPECT_TRUE(tick(kAtRest).notable);
 }
 
+TEST_F(GuardTest, TheLogCanDoWithoutOnlyTheTicksOnWhichItStoodStillAsBefore) {
+  const Schedule running = get_going();
+  while (next_tick() <= running.rest_tick) EXPECT_FALSE(tick().dispensable);
+  EXPECT_TRUE(tick().dispensable);
+  EXPECT_TRUE(tick(kStopPressed).dispensable);
+  EXPECT_FALSE(tick(kMoving, kTickPeriod).dispensable);
+  EXPECT_TRUE(tick().dispensable);
+}
+
 TEST_F(GuardTest, ReleasingALocalStopDoesNotBringTheLeaseBack) {
   get_going();
   tick(kStopPressed);

@@ -34,10 +34,14 @@ class SteppedClock final : public io::Clock {
 };
 
 struct CountingBase final : MotorBase {
-  guard::Senses sense() override { return {.base_at_rest = true, .local_stop = button}; }
+  guard::Senses sense() override {
+    if (chatters) button = !button;
+    return {.base_at_rest = true, .local_stop = button};
+  }
   void send(const guard::Command& command) override { gaps += command.tick != commands++ ? 1 : 0; }
 
   std::atomic<bool> button = false;
+  std::atomic<bool> chatters = false;
   std::atomic<Tick> commands = 0;
   std::atomic<int> gaps = 0;
 };
@@ -83,6 +87,14 @@ TEST_F(TickThreadTest, GoesOnWhileNobodyTakesItsReportsAndKeepsThoseThatMatter) 
   while (ticks->take_report(last)) EXPECT_EQ(last.skipped, 0);
   EXPECT_TRUE(last.local_stop);
   EXPECT_EQ(last.tick, kMinute + 1);
+}
+
+TEST_F(TickThreadTest, AChatteringButtonCostsNoTickWhileNobodyTakesReports) {
+  base.chatters = true;
+  start();
+  EXPECT_TRUE(runs_through(60s / kTickPeriod));
+  EXPECT_EQ(base.gaps, 0);
+  for (guard::Report report; ticks->take_report(report);) EXPECT_EQ(report.skipped, 0);
 }
 
 }  // namespace

@@ -43,12 +43,11 @@ void TickThread::run(const std::stop_token& stop, MotorLoop loop) {
   }
 }
 
-// However long the control thread is held up, the loop goes on. The log needs no word of a tick on
-// which the robot stood still as before.
+// However long the control thread is held up, the loop goes on. A button or a speed limit that
+// keeps changing may not use up the room.
 void TickThread::hand_over(const guard::Report& report) {
   const std::size_t untaken = kMaxReports - reports_.write_available();
-  const bool stands = !report.command || report.command->source == guard::Source::kStop;
-  if (untaken > kBacklog && stands && !report.notable) return;
+  if (report.dispensable && untaken > kBacklog + (report.notable ? kBacklog / 10 : 0)) return;
   reports_.push(report);
   if (report.notable || untaken == kBacklog) doorbell_.ring();
 }
