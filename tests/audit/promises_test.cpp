@@ -124,6 +124,40 @@ TEST(Stops, AnEasedStopSlowsOnEveryTickAndEverFaster) {
   }
 }
 
+const std::string kSlowZone =
+    "[[faults]]\nkind = 'speed_limit'\ntarget = 'pickers'\nat_s = 1.5\nto = 0.25";
+
+TEST(SpeedLimit, IsHeldToTheScenarioAndNotToWhatTheRobotSays) {
+  Doctor run(kSlowZone);
+  const Report report = run.audit();
+  EXPECT_EQ(report.broken_promises, 0) << report::to_text({report});
+  EXPECT_GT(report.metres_by_second.at(6), 0.1);
+  const std::string honest = run.scenario;
+  run.scenario = boost::replace_all_copy(honest, "to = 0.25", "to = 0.249");
+  EXPECT_TRUE(breaks(run.audit(), kBounded, "under a speed limit of 0.249 m/s"));
+  run.scenario = boost::replace_all_copy(honest, "at_s = 1.5", "at_s = 1.3");
+  EXPECT_TRUE(breaks(run.audit(), kBounded, "under a speed limit of 0.25 m/s"));
+}
+
+TEST(SpeedLimit, NoStopIsEasedUnderIt) {
+  Doctor run("stop_within_m = 0.15");
+  run.scenario += "\n" + boost::replace_all_copy(kSlowZone, "0.25", "2");
+  EXPECT_TRUE(breaks(run.audit(), kStops, "did not brake at the full rate"));
+}
+
+TEST(SpeedLimit, TheLogMustAccountForSlowedCommands) {
+  Doctor run(kSlowZone);
+  EXPECT_EQ(audit_logs({run.dir() / "logs"}).value().broken_promises, 0);
+  run.change_log([](log::Record& record) {
+    if (record.has_schedule()) record.mutable_schedule()->clear_speed_limit_um_s();
+    if (record.has_speed_limit()) record.mutable_speed_limit()->set_um_s(200'000);
+  });
+  EXPECT_TRUE(breaks(run.audit(), kLogged, "does not follow from"));
+  const Report alone = audit_logs({run.dir() / "logs"}).value();
+  EXPECT_TRUE(breaks(alone, kLogged, "does not follow from"));
+  EXPECT_TRUE(breaks(alone, kBounded, "under a speed limit of 0.2 m/s"));
+}
+
 TEST(Stops, MovingOffWithoutAPlan) {
   Doctor run;
   run.first(Source::kStop, 4500ms)->velocity.angular_urad_s = 1;

@@ -101,5 +101,12 @@ TEST_F(Faults, AnswersOfSlowServersAreNeverUsed) {
   EXPECT_FALSE(drove_through());
 }
 
+TEST_F(Faults, RobotsOnChainedTripsDriveOnUnderASpeedLimit) {
+  run("chain = true\ntrip_m = [1, 2]\nbend_deg = 20\n" +
+      fault("speed_limit", "pickers", "to = 0.25"));
+  EXPECT_TRUE(drove_through());
+  EXPECT_LE(report_.metres_by_second.at(3), 4 * 0.26);
+}
+
 }  // namespace
 }  // namespace leash::lab

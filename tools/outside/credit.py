@@ -153,8 +153,28 @@ def _follows(robot: Robot, lease: Lease, capture_us: int, credit: Credit) -> boo
             v, w = row.v, row.w
         return True
 
-    answers = robot.records.answers.get((lease.rows[0].boot, credit.frame, credit.server), [])
-    return any(follows(json.loads(answer.steps)) for answer in answers if not answer.bad)
+    def follows_slowly(steps: list[list[float]], limit: float) -> bool:
+        """It takes the steps in order, none before its time, with both speeds scaled alike."""
+        v, w = (lease.before.v, lease.before.w) if lease.before else (0.0, 0.0)
+        place = 0
+        for row in lease.rows:
+            for place in range(place, (robot.tick_start(row) - capture_us) // STEP_US + 1):
+                scale = limit / max(limit, abs(steps[place][0])) if limit else 0
+                if (abs(toward(v, steps[place][0] * scale, linear) - row.v) <= FOLLOWS
+                        and abs(toward(w, steps[place][1] * scale, angular) - row.w) <= FOLLOWS):
+                    break
+            else:
+                return False
+            v, w = row.v, row.w
+        return True
+
+    first = lease.rows[0]
+    limits = robot.faults.speed_limits(robot.name, on_run_clock(capture_us, first) - TICK_US,
+                                       first.run_us)
+    plans = [json.loads(answer.steps) for answer in robot.records.answers.get(
+        (first.boot, credit.frame, credit.server), []) if not answer.bad]
+    return any(follows(steps) or any(follows_slowly(steps, limit) for limit in limits)
+               for steps in plans)
 
 
 def _check_possible(robot: Robot, first: Motor, capture_us: int, credit: Credit) -> None:

@@ -54,6 +54,12 @@ def draw(seed: int) -> str:
         faults.append(dict(
             at_s=round(rng.uniform(4, 12), 3), for_s=pick([0.01, 0.03, 0.25, 1, 4]), kind=kind,
             target=target(servers if kind == "slow" else groups), **extra.get(kind, {})))
+    limits["stop_within_m"] = pick([0, 0, 0.02, 0.15, 5])
+    for group in robots:
+        group["chain"] = pick([True, False])
+    faults += [dict(at_s=round(rng.uniform(4, 12), 3), for_s=pick([0.01, 0.25, 4]),
+                    kind="speed_limit", target=target(robots), to=pick([0, 0.1, 0.5, 2]) * speed)
+               for _ in range(pick([0, 1, 4]))]
     return "\n".join([
         "# expect: first_back_s <= 2", "# expect: promises.ordered.plans >= 1",
         f"seed = {seed}", f"warmup_s = {pick([0, 1.5])}", "duration_s = 22",

@@ -46,6 +46,14 @@ class Faults:
         self._stalled = _merged([(due, due + by) for due, by in late if by >= STALLED_US])
         self.power_cuts: list[tuple[int, int]] = []  # Of whole machines, made from outside.
 
+        # A robot's software sets these by its own reading of the scenario.
+        self._speed_limits: dict[str, list[Span]] = defaultdict(list)
+        for fault, nodes in zip(scenario.faults, targets):
+            for node in nodes if fault["kind"] == "speed_limit" else ():
+                lasts = micros(fault["for_s"]) if "for_s" in fault else FOREVER
+                self._speed_limits[node] += [Span(at, at + lasts, fault["kind"], fault)
+                                             for at in _due(fault, scenario.end_us)]
+
         # An invented fault would excuse missed ticks, and one that is left out tests nothing.
         for index, fault in enumerate(scenario.faults):
             if "at_step" in fault:
@@ -76,6 +84,16 @@ class Faults:
     def during(self, node: str, kinds: Container[str], start: int, end: int) -> list[Span]:
         return [span for span in self.spans.get(node, [])
                 if span.kind in kinds and span.start <= end and span.end >= start]
+
+    def speed_limit(self, node: str, start: int, end: int) -> float:
+        """The lowest that was in force all through that time."""
+        return min((span.fault["to"] for span in self._speed_limits.get(node, [])
+                    if span.start < start and end < span.end), default=math.inf)
+
+    def speed_limits(self, node: str, start: int, end: int) -> set[float]:
+        """Each that was in force at some moment of that time."""
+        return {span.fault["to"] for span in self._speed_limits.get(node, [])
+                if span.start <= end and start <= span.end}
 
     def calms(self, end_us: int) -> list[tuple[int, int]]:
         """The stretches after a fault in which none is in force. One that stays does not count."""

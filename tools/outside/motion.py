@@ -1,5 +1,6 @@
 """P1 to P4, apart from the beat: what reached the motors, against the cameras and the limits."""
 
+import math
 from itertools import pairwise
 
 from robot import PROMPT_US, VALID_US, Robot, on_run_clock
@@ -8,6 +9,7 @@ from tables import NONE, Motor
 
 ROUNDING = 2e-6  # Two cells of six decimals.
 STOP_US = 300_000
+EASED_TICKS = 14
 
 
 def check_fresh(robot: Robot) -> None:
@@ -54,6 +56,7 @@ def check_stops_and_bounds(robot: Robot) -> None:
     linear, angular = robot.scenario.axes
     last = Motor("", NONE, 0, 0, 0.0, 0.0, "stop", NONE, NONE, 0.0)
     planned: Motor | None = None
+    rolled_m, eased = 0.0, False
     for row in robot.motors:
         if (last.v or last.w) and robot.rested_between(last, row):
             if planned and robot.rests_at(last) > on_run_clock(
@@ -72,11 +75,20 @@ def check_stops_and_bounds(robot: Robot) -> None:
             robot.broke("P4: too sudden", row, f"after {last.v} {last.w}")
         if moved:
             _check_hand_over(robot, last, row)
+        limit = math.inf if row.source == "watchdog" else robot.faults.speed_limit(
+            robot.name, on_run_clock(robot.tick_start(row), row) - PROMPT_US, row.run_us)
+        fully_v, fully_w = toward(last.v, 0, linear), toward(last.w, 0, angular)
+        if abs(row.v) > max(limit, abs(fully_v)) + ROUNDING:
+            robot.broke("P4: over the speed limit", row, f"of {limit}, after {last.v}")
         if row.source == "plan":
-            planned = row
+            planned, rolled_m, eased = row, 0.0, False
         else:
-            if (abs(row.v - toward(last.v, 0, linear)) > ROUNDING
-                    or abs(row.w - toward(last.w, 0, angular)) > ROUNDING):
+            if (planned and robot.scenario.stop_within_m and row.source != "watchdog"
+                    and limit == math.inf):
+                rolled_m += abs(row.v) * TICK_US / 1e6
+                eased = eased or abs(row.v - fully_v) > ROUNDING
+                _check_easing(robot, planned, last, row, rolled_m if eased else 0)
+            elif abs(row.v - fully_v) > ROUNDING or abs(row.w - fully_w) > ROUNDING:
                 robot.broke("P3: not braking at the full rate", row, f"after {last.v} {last.w}")
             if planned is None or planned.boot != row.boot:
                 robot.broke("P3: moving before any plan", row)
@@ -87,6 +99,17 @@ def check_stops_and_bounds(robot: Robot) -> None:
         last = row
     if (last.v or last.w) and last.run_us < robot.scenario.end_us - VALID_US - TICK_US:
         robot.broke("P3: left moving", last)
+
+
+def _check_easing(robot: Robot, planned: Motor, last: Motor, row: Motor, rolled_m: float) -> None:
+    ticks = min(row.tick - planned.tick, EASED_TICKS)
+    left = 1 - ticks * (ticks + 1) / (EASED_TICKS * (EASED_TICKS + 1))
+    for start, before, speed in ((planned.v, last.v, row.v), (planned.w, last.w, row.w)):
+        if speed and not (0 < speed / (before or -speed) < 1
+                          and abs(speed) <= abs(start) * left + ROUNDING):
+            robot.broke("P3: an eased stop slows too little", row, f"after {last.v} {last.w}")
+    if rolled_m > robot.scenario.stop_within_m + ROUNDING:
+        robot.broke("P3: an eased stop rolls too far", row, f"{rolled_m} m")
 
 
 def _check_hand_over(robot: Robot, last: Motor, row: Motor) -> None:
@@ -103,12 +126,15 @@ def _check_hand_over(robot: Robot, last: Motor, row: Motor) -> None:
 
 
 def check_instructions(robot: Robot) -> None:
-    """A new instruction ends the lease, and a frame from before it starts none."""
+    """Unless it is chained, a new instruction ends the lease, and older frames start none."""
     changed_us, trip = 0, NONE
     for row in robot.motors:
         if row.trip != trip:
             # A first trip has no instruction before it, and a dwelling robot takes no plans.
-            changed_us, trip = (row.run_us if trip != NONE else changed_us), row.trip
+            chained = robot.group["chain"] and row.trip != NONE
+            changed_us, trip = (changed_us if trip == NONE or chained else row.run_us), row.trip
+            if chained and row.run_us - changed_us <= 2.5 * TICK_US:
+                changed_us = 0  # The robot may never have seen so short a dwell.
         if row.source != "plan" or row.run_us - changed_us <= 2.5 * TICK_US:
             continue
         capture = robot.records.captures.get((row.boot, row.frame), row.t_us)

@@ -12,9 +12,9 @@ Table = dict[str, Any]
 TICK_US = 20_000
 SECOND_US = 1_000_000
 LIMITS = dict(accept_within_ms=500, expire_after_ms=500, max_speed=1.0, max_accel=1.5, brake=4.0,
-              max_turn_rate=1.5, max_turn_accel=3.0, turn_brake=6.0)
+              max_turn_rate=1.5, max_turn_accel=3.0, turn_brake=6.0, stop_within_m=0)
 ROBOTS = dict(name="pickers", count=400, start_at_s=0, camera_ms=0, camera_fps=15, sync_ms=0,
-              delay_ms=3, model_version=None, trip_m=[10, 40])
+              delay_ms=3, model_version=None, trip_m=[10, 40], chain=False)
 SERVERS = dict(name="pool", count=200, slots=1, model_version="fake-1", start_at_s=0)
 
 
@@ -42,6 +42,7 @@ class Scenario:
         limits: Table = LIMITS | top.get("limits", {})
         self.accept_us = round(limits["accept_within_ms"] * 1000)
         self.expire_us = round(limits["expire_after_ms"] * 1000)
+        self.stop_within_m: float = limits["stop_within_m"]
         self.axes = (
             Axis(limits["max_speed"], limits["max_accel"] / 50, limits["brake"] / 50),
             Axis(limits["max_turn_rate"], limits["max_turn_accel"] / 50, limits["turn_brake"] / 50))

@@ -89,6 +89,7 @@ class Witness final : public DatedVisitor {
       if (record.has_pin()) moment_.pin = record;
       if (record.has_attached()) moment_.attached = record;
       if (record.has_hindrance()) moment_.hindrance = record;
+      if (record.has_speed_limit()) moment_.speed_limit = record;
       if (record.has_missed())
         moment_.why_none = "its computer froze, and the base braked by itself";
     }
@@ -114,7 +115,7 @@ class Witness final : public DatedVisitor {
     if (record.has_refusals()) refused_ = describe(record, boot());
     if (record.has_hindrance() || record.has_attached() || record.has_instruction() ||
         record.has_refusals() || record.has_missed() || record.has_end() || record.has_done() ||
-        record.has_pin()) {
+        record.has_pin() || record.has_speed_limit()) {
       add_event({time, describe(record, boot())});
     }
   }

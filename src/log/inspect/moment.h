@@ -44,11 +44,12 @@ struct Moment {
   bool confirmed = false;
   std::string why_none;               // If there is no candidate.
   std::optional<Schedule> plan;       // The last one to start by then.
-  std::optional<Record> instruction;  // These five were in force.
+  std::optional<Record> instruction;  // These six were in force.
   std::optional<Record> priority;
   std::optional<Record> pin;
   std::optional<Record> attached;
   std::optional<Record> hindrance;
+  std::optional<Record> speed_limit;
   std::optional<Stop> stop;  // Absent if it drove on for at least a minute.
   When last_record;          // Only if the boot's log ends before this.
   bool running = false;
