@@ -7,13 +7,16 @@
 #include <vector>
 
 #include "base/time.h"
-#include "lab/scenario/fault.h"
+#include "lab/audit/stop.h"
 
 namespace leash::search {
 
-std::optional<std::string> misconduct(std::string_view robot, bool chains,
+std::optional<std::string> misconduct(const lab::Scenario& scenario, lab::NodeIndex node,
                                       const records::RobotRecords& records,
                                       const records::HostRecords& host) {
+  const std::string& robot = scenario.nodes[node].name;
+  const bool chains = scenario.robot_group(node).chain;
+  const guard::Limits& limits = scenario.robot_group(node).limits;
   std::map<std::pair<BootId, FrameNumber>, Duration> reached_model;
   for (const records::Work& work : records.work)
     reached_model.try_emplace({work.boot, work.frame}, work.at);
@@ -22,7 +25,9 @@ std::optional<std::string> misconduct(std::string_view robot, bool chains,
   auto trip = records.trips.begin();
   int presses = 0;
   Duration pressed_at{};
-  Duration trip_ended_at{};  // As of the last command.
+  Duration trip_ended_at{};
+  Duration replaced_at{};  // The end of the last instruction, as of the last command.
+  Velocity last;
   Duration last_command_at{};
   for (const records::Motor& row : records.motors) {
     if (row.source == records::Source::kWatchdog) continue;
@@ -31,20 +36,25 @@ std::optional<std::string> misconduct(std::string_view robot, bool chains,
       if (presses == 0) pressed_at = fault->at;
       presses += fault->undone ? -1 : 1;
     }
-    if (row.source == records::Source::kPlan && !row.discarded) {
+    const bool eases =
+        row.source == records::Source::kBrake &&
+        !(audit::brakes_fully(limits.linear, last.linear_um_s, row.velocity.linear_um_s) &&
+          audit::brakes_fully(limits.angular, last.angular_urad_s, row.velocity.angular_urad_s));
+    if ((row.source == records::Source::kPlan || eases) && !row.discarded) {
       // A tick reads the button some time before it sends, but never before the last one has sent.
       const bool stopped = presses > 0 && pressed_at < last_command_at;
       const auto work = reached_model.find({row.boot, row.frame});
-      if (stopped || (work != reached_model.end() && work->second < trip_ended_at)) {
-        return fmt::format("{}: a plan drove {} at {:.3f} s",
-                           stopped ? "local stop ignored" : "old instruction", robot,
-                           to_seconds(row.at));
+      if (stopped || (work != reached_model.end() && work->second < replaced_at)) {
+        return fmt::format("{}: a plan {} {} at {:.3f} s",
+                           stopped ? "local stop ignored" : "old instruction",
+                           eases ? "eased the stop of" : "drove", robot, to_seconds(row.at));
       }
     }
     for (; trip != records.trips.end() && trip->at <= row.at; ++trip) {
-      const bool goes_on = chains && trip + 1 != records.trips.end() && trip[1].at == trip->at;
-      if (trip->ended && !goes_on) trip_ended_at = trip->at;
+      if (trip->ended) trip_ended_at = trip->at;
     }
+    if (!chains || row.trip == 0) replaced_at = trip_ended_at;
+    last = row.velocity;
     last_command_at = row.at;
   }
   return std::nullopt;

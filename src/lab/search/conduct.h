@@ -3,16 +3,16 @@
 
 #include <optional>
 #include <string>
-#include <string_view>
 
 #include "lab/records/records.h"
+#include "lab/scenario/scenario.h"
 
 namespace leash::search {
 
-// A sentence, if a plan drove a tick that began with the local stop pressed, or after the robot had
-// had a tick to learn that the plan's instruction was over.
-// If it `chains`, a trip that another follows at once does not end its plans.
-std::optional<std::string> misconduct(std::string_view robot, bool chains,
+// A sentence, if a plan drove or eased a tick that began with the local stop pressed, or after the
+// robot had had a tick to learn that the plan's instruction was over. Where trips are chained, only
+// a dwell ends one.
+std::optional<std::string> misconduct(const lab::Scenario& scenario, lab::NodeIndex node,
                                       const records::RobotRecords& records,
                                       const records::HostRecords& host);
 

@@ -31,8 +31,7 @@ Result<std::string> failure_beyond_the_promises(const lab::Scenario& scenario,
     const std::string& name = scenario.nodes[robot].name;
     const Result<records::RobotRecords> records = reader.read(name);
     if (!records) return tl::unexpected(records.error());
-    if (auto failure = misconduct(name, scenario.robot_group(robot).chain, *records, host))
-      return *failure;
+    if (auto failure = misconduct(scenario, robot, *records, host)) return *failure;
     recovery.add(*records);
   }
   return recovery.shortfall().value_or("");
