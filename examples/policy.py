@@ -11,6 +11,8 @@ import asyncio
 import contextlib
 import math
 import re
+from collections.abc import Callable
+from functools import partial
 from typing import Any
 
 import msgpack
@@ -19,6 +21,7 @@ import websockets
 from websockets.exceptions import ConnectionClosed
 
 STEPS, STEP_S = 20, 0.1
+Policy = Callable[[dict[str, Any]], Any]
 
 
 def infer(observation: dict[str, Any]) -> Any:
@@ -45,17 +48,19 @@ def pack_array(array: Any) -> dict[bytes, Any]:
     return {b"__ndarray__": True, **fields}
 
 
-async def talk(socket: Any) -> None:
-    await socket.send(msgpack.packb({"model_version": "example-1"}))
+async def talk(policy: Policy, version: str, socket: Any) -> None:
+    await socket.send(msgpack.packb({"model_version": version}))
     with contextlib.suppress(ConnectionClosed):
         async for request in socket:
-            actions = infer(msgpack.unpackb(request, object_hook=unpack_array))
-            await socket.send(msgpack.packb({"actions": actions}, default=pack_array))
+            observation = msgpack.unpackb(request, object_hook=unpack_array)
+            # The id lets Leash prove that each reply answers its own request.
+            reply = {"actions": policy(observation), "request_id": observation.get("request_id")}
+            await socket.send(msgpack.packb(reply, default=pack_array))
 
 
-async def serve(port: int) -> None:
+async def serve(policy: Policy, version: str, port: int) -> None:
     listen = websockets.serve  # type: ignore[attr-defined]
-    async with listen(talk, "127.0.0.1", port, max_size=None) as server:
+    async with listen(partial(talk, policy, version), "127.0.0.1", port, max_size=None) as server:
         print(f"ws://127.0.0.1:{next(iter(server.sockets)).getsockname()[1]}", flush=True)
         await server.wait_closed()
 
@@ -63,4 +68,4 @@ async def serve(port: int) -> None:
 if __name__ == "__main__":
     parser = argparse.ArgumentParser(description=__doc__.splitlines()[0])
     parser.add_argument("--port", type=int, default=8000, help="0 picks a free one")
-    asyncio.run(serve(parser.parse_args().port))
+    asyncio.run(serve(infer, "example-1", parser.parse_args().port))

@@ -41,12 +41,15 @@ class Waiter final : public server::ModelListener {
 
 void call(benchmark::State& state) {
   const auto protocol = state.range(0) == 0 ? Protocol::kOpenpi : Protocol::kKserve;
-  const auto answer = [](const Tensors&, const std::stop_token&) {
-    return Tensors{float_tensor("actions", {20, 2}, std::vector<float>(40))};
+  const auto answer = [](const Tensors& inputs, const std::stop_token&) {
+    const Shape& state_shape = inputs.at(1).shape;
+    const std::size_t rows = state_shape.size() > 1 ? state_shape.front() : 1;
+    return Tensors{float_tensor("actions", {rows, 20, 2}, std::vector<float>(rows * 40))};
   };
   const auto model = lab::Listener::open(0, lab::session_for(protocol, {"1", answer})).value();
   Config config{.url = parse_url(lab::served_url(protocol, model->port())).value()};
   config.image.pixels = static_cast<Pixels>(state.range(1));
+  config.max_batch = state.range(3);
 
   const auto height = static_cast<int>(state.range(2));
   const int width = height == 224 ? 224 : height * 16 / 9;
@@ -58,11 +61,11 @@ void call(benchmark::State& state) {
   const auto adapter = connect(config, 1, waiter.loop);
   adapter->open({}, waiter);
   waiter.loop.run();
-  const server::ModelRow row{.observation = observation};
+  const std::vector<server::ModelRow> rows(config.max_batch, {.observation = observation});
   std::vector<Duration> times;
   for ([[maybe_unused]] auto _ : state) {
     const Instant start = io::system_clock().now();
-    adapter->start(start, {.rows = {&row, 1}});
+    adapter->start(start, {.rows = rows});
     waiter.loop.run();
     times.push_back(io::system_clock().now() - start);
   }
@@ -70,13 +73,14 @@ void call(benchmark::State& state) {
   state.counters["p50_ms"] = 1000 * to_seconds(times[times.size() / 2]);
   state.counters["p99_ms"] = 1000 * to_seconds(times[times.size() * 99 / 100]);
   constexpr std::array kPixels{"jpeg", "uint8", "float32"};
-  state.SetLabel(fmt::format("{} {} from {}x{}, {} kB", state.range(0) == 0 ? "openpi" : "kserve",
-                             kPixels.at(state.range(1)), width, height,
-                             observation.images(0).size() / 1024));
+  state.SetLabel(fmt::format("{} {} from {} of {}x{}, {} kB",
+                             state.range(0) == 0 ? "openpi" : "kserve", kPixels.at(state.range(1)),
+                             rows.size(), width, height, observation.images(0).size() / 1024));
 }
 
 BENCHMARK(call)
-    ->ArgsProduct({{0, 1}, {0, 1, 2}, {224, 360, 1080}})
+    ->ArgsProduct({{0, 1}, {0, 1, 2}, {224, 360, 1080}, {1}})
+    ->ArgsProduct({{0, 1}, {1}, {224, 1080}, {8}})
     ->Iterations(500)
     ->Unit(benchmark::kMillisecond);
 

@@ -68,11 +68,11 @@ void fill_from_json(Tensor& tensor, const Json& data) {
     const auto byte = static_cast<std::uint8_t>(std::clamp(data.get<double>(), 0.0, 255.0));
     tensor.numbers.push_back(static_cast<char>(byte));
   } else {
-    tensor.type = Type::kFloat64;
+    if (tensor.type != Type::kFloat32) tensor.type = Type::kFloat64;
     const double value = data.is_null()      ? NAN
                          : data.is_boolean() ? static_cast<double>(data.get<bool>())
                                              : data.get<double>();
-    tensor.numbers.append(reinterpret_cast<const char*>(&value), sizeof(value));
+    tensor.numbers += number_tensor("", tensor.type, {&value, 1}).numbers;
   }
 }
 

@@ -27,14 +27,14 @@ RowOrder judge(const server::ModelOutputs& alone, const server::ModelOutputs& to
     bool is_clear = true;
     for (std::size_t other = 0; other < together.size(); ++other) {
       if (other == row) continue;
-      const bool differ = distance(*alone[row], *alone[other]) > kClearly * noise + kRounding;
+      const double apart = distance(*alone[row], *alone[other]) - kClearly * noise;
       const double theirs = distance(*together[row], *alone[other]);
-      if (differ && kClearly * theirs < own) {
+      if (apart > kRounding && kClearly * theirs < own) {
         return {RowOrder::kWrong,
                 fmt::format("the model mixes up a batch: row {} of {} got the answer for row {}",
                             row, together.size(), other)};
       }
-      is_clear = is_clear && differ && kClearly * own < theirs;
+      is_clear = is_clear && apart > 0 && kClearly * own < theirs;
     }
     proved += is_clear ? 1 : 0;
   }

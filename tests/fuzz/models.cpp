@@ -1,6 +1,7 @@
 // What a model sends back, and what a robot sends for it.
 #include <cassert>
 
+#include "jpeg/frame_filter.h"
 #include "models/image.h"
 #include "models/inputs.h"
 #include "models/kserve_format.h"
@@ -26,6 +27,7 @@ void follow_to_the_robot(const Result<models::Tensors>& outputs) {
   profile.set_expire_after_us(1'500'000);
   for (const auto kind : {wire::ModelOutput::VELOCITIES, wire::ModelOutput::WAYPOINTS}) {
     const auto output = models::read_output({.version = "1", .output = {.kind = kind}}, {outputs});
+    models::read_output({.version = "1", .output = {.named = {"n"}}}, {outputs}, 2, 3);
     wire::Plan plan;
     if (!output || !relay::translate(*output, profile, plan)) continue;
     for (const std::int32_t speed : plan.linear_um_s()) assert(std::abs(speed) <= 1'000'000);
@@ -35,7 +37,7 @@ void follow_to_the_robot(const Result<models::Tensors>& outputs) {
 
 const Target kOpenpi(
     "openpi", 50'000, [] { return Inputs{models::openpi::pack(actions())}; },
-    [](std::string_view input) { follow_to_the_robot(models::openpi::unpack(input)); });
+    [](std::string_view input) { follow_to_the_robot(models::openpi::unpack(input, "actions")); });
 
 // The input's first line is the header that gives the JSON's length.
 const Target kKserve(
@@ -71,6 +73,31 @@ const Target kObservations(
       wire::Observation observation;
       if (!observation.ParseFromArray(input.data(), static_cast<int>(input.size()))) return;
       models::make_inputs({.image = {.frames = 2, .width = 16, .height = 16}}, observation, {});
+    });
+
+// Whatever the robot cuts off, a picture that the server would take is still taken.
+const Target kFrames(
+    "frames", 20'000,
+    [] {
+      using namespace std::string_literals;
+      std::string rgb(32 * 16 * 3, 'x');
+      for (std::size_t i = 0; i < rgb.size(); i += 7) rgb[i] = static_cast<char>(i);
+      const std::string plain = models::encode_jpeg(rgb, 32, 16);
+      const std::string turned =
+          "\xff\xe1\0\x22"
+          "Exif\0\0MM\0*\0\0\0\x08\0\1\1\x12\0\3\0\0\0\1\0\6\0\0\0\0\0\0"s;
+      return Inputs{plain, std::string(plain).insert(2, turned),
+                    std::string(plain).insert(2, "\xff\xdd\0\4\0\2"s)};
+    },
+    [](std::string_view input) {
+      const auto found = jpeg::examine(input, jpeg::Effort::kCount);
+      if (found && *found && std::max((*found)->width, (*found)->height) > 512) return;  // Slow.
+      std::string frame(input);
+      jpeg::FrameFilter filter;
+      const bool sent = filter.clean(frame).has_value();
+      const auto pixels = models::decode_jpeg(input, 12, 9, models::Fit::kPad);
+      assert(!pixels || (sent && models::decode_jpeg(frame, 12, 9, models::Fit::kPad) == *pixels));
+      models::checked_jpeg(input);
     });
 
 }  // namespace
