@@ -95,7 +95,8 @@ class Examiner {
   }
 
   void read_frame(Marker marker, std::string_view body) {
-    frame_ = marker;
+    picture_.progressive = marker == kProgressiveFrame;
+    is_arithmetic_ = marker >= kArithmeticFrame;
     picture_.height = word_at(body, 1);
     picture_.width = word_at(body, 3);
     components_.clear();
@@ -111,7 +112,7 @@ class Examiner {
 
   Result<> read_scan(std::string_view header) {
     if (++scans_ > kMaxScans) return fail("it has over {} scans", kMaxScans);
-    if (frame_ >= kArithmeticFrame) return fail("it is arithmetic-coded, which hides a lost end");
+    if (is_arithmetic_) return fail("it is arithmetic-coded, which hides a lost end");
     std::vector<Member> members;
     for (int i = 0; i < std::max(1, byte_at(header, 0)); ++i) {
       // Some cameras give every component the same id.
@@ -130,8 +131,7 @@ class Examiner {
     std::string_view data = delimit_scan(rest_);
     std::string_view after = rest_.substr(data.size());
     const bool ends_well = take_stretch(after).marker == kEndOfImage && !ends_in_a_run(data);
-    picture_.counted = frame_ != kProgressiveFrame && (effort_ == Effort::kCount || !ends_well);
-    if (picture_.counted) {
+    if (!picture_.progressive && (effort_ == Effort::kCount || !ends_well)) {
       const Result<std::string_view> counted = count(members);
       if (!counted) return tl::unexpected(counted.error());
       data = *counted;
@@ -148,7 +148,7 @@ class Examiner {
 
   // Sequential scans hold every coefficient, whatever some cameras write in these three bytes.
   [[nodiscard]] std::uint64_t finished_by(std::string_view selection) const {
-    if (frame_ != kProgressiveFrame) return kEveryCoefficient;
+    if (!picture_.progressive) return kEveryCoefficient;
     if ((byte_at(selection, 2) & 15) != 0) return 0;
     return kEveryCoefficient << (byte_at(selection, 0) & 63) &
            kEveryCoefficient >> (63 - (byte_at(selection, 1) & 63));
@@ -184,7 +184,7 @@ class Examiner {
   std::string_view rest_;
   Effort effort_;
   Picture picture_;
-  Marker frame_ = kNoMarker;
+  bool is_arithmetic_ = false;
   std::vector<Component> components_;
   std::array<std::array<std::string_view, 4>, 2> definitions_;  // By kind and id.
   std::size_t restart_interval_ = 0;

@@ -18,8 +18,7 @@ struct Picture {
   std::string_view exif;   // The APP1 segment's body, if there is one.
   int width = 0;
   int height = 0;
-  // Every block was found. Otherwise, as for a progressive picture, only a decoder can tell.
-  bool counted = false;
+  bool progressive = false;  // Its blocks are never counted: only a decoder can miss them.
 
   // With its end marker, and nothing after that.
   [[nodiscard]] std::string file() const { return std::string(bytes).append("\xff\xd9"); }

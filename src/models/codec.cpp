@@ -58,7 +58,7 @@ bool run_decoder(Decoder& decoder, std::string_view file, Size size, int halving
 }  // namespace
 
 Result<> decompress(const jpeg::Picture& picture, int halvings, Canvas canvas) {
-  Decoder decoder{.counted = picture.counted};
+  Decoder decoder{.counted = !picture.progressive};
   decoder.state.err = jpeg_std_error(&decoder.errors);
   decoder.state.client_data = &decoder;
   decoder.errors.error_exit = give_up;

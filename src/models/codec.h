@@ -26,7 +26,8 @@ struct Canvas {
   int pixel_bytes;
 };
 
-// Each halving rounds up, and there may be three. Fails if any pixel would be made up.
+// Each halving rounds up, and there may be three. Fails if any pixel of a progressive picture would
+// be made up; the blocks of any other are the caller's to count.
 Result<> decompress(const jpeg::Picture& picture, int halvings, Canvas canvas);
 
 std::string encode_jpeg(std::string_view rgb, int width, int height, int quality = 80);

@@ -8,6 +8,7 @@
 #include <algorithm>
 #include <array>
 #include <cstdint>
+#include <future>
 #include <memory>
 #include <vector>
 
@@ -73,8 +74,8 @@ int halvings_to_cover(Size image, Size wanted) {
   return kMaxHalvings;
 }
 
-Result<std::optional<jpeg::Picture>> find_picture(std::string_view bytes) {
-  Result<std::optional<jpeg::Picture>> found = jpeg::examine(bytes, jpeg::Effort::kCount);
+Result<std::optional<jpeg::Picture>> find_picture(std::string_view bytes, jpeg::Effort effort) {
+  Result<std::optional<jpeg::Picture>> found = jpeg::examine(bytes, effort);
   if (found && *found && std::max((*found)->width, (*found)->height) > kMaxImageSide) {
     return fail("the image is {}x{}, and each side must be from 1 to {}", (*found)->width,
                 (*found)->height, kMaxImageSide);
@@ -121,26 +122,35 @@ Result<std::string> pixels_of(const jpeg::Picture& picture, Size box, Fit fit) {
 }  // namespace
 
 Result<std::string> decode_jpeg(std::string_view jpeg, int width, int height, Fit fit) {
-  return find_picture(jpeg).and_then([&](const auto& picture) -> Result<std::string> {
-    if (!picture) return fail("the image is no JPEG");
-    return pixels_of(*picture, {width, height}, fit);
-  });
+  // From this size on, counting takes much longer than starting a thread for it.
+  constexpr std::size_t kLargeBytes = 64 * 1024;
+  auto counting = std::async(jpeg.size() < kLargeBytes ? std::launch::deferred : std::launch::async,
+                             jpeg::examine, jpeg, jpeg::Effort::kCount);
+  Result<std::string> rgb = find_picture(jpeg, jpeg::Effort::kCountIfPadded)
+                                .and_then([&](const auto& picture) -> Result<std::string> {
+                                  if (!picture) return fail("the image is no JPEG");
+                                  return pixels_of(*picture, {width, height}, fit);
+                                });
+  return counting.get().and_then([&](auto&&) { return std::move(rgb); });
 }
 
 Result<std::string> checked_jpeg(std::string_view jpeg) {
-  return find_picture(jpeg).and_then([&](const auto& picture) -> Result<std::string> {
-    if (!picture) return std::string(jpeg);
-    // Some decoders heed the orientation and some don't, so the model gets none to heed.
-    if (const Orientation orientation = orientation_of(*picture); !orientation.is_upright()) {
-      constexpr int kQuality = 95;
-      const Size size = orientation.turned({picture->width, picture->height});
-      return pixels_of(*picture, size, Fit::kStretch).map([&](const std::string& rgb) {
-        return encode_jpeg(rgb, size.width, size.height, kQuality);
+  return find_picture(jpeg, jpeg::Effort::kCount)
+      .and_then([&](const auto& picture) -> Result<std::string> {
+        if (!picture) return std::string(jpeg);
+        // Some decoders heed the orientation and some don't, so the model gets none to heed.
+        if (const Orientation orientation = orientation_of(*picture); !orientation.is_upright()) {
+          constexpr int kQuality = 95;
+          const Size size = orientation.turned({picture->width, picture->height});
+          return pixels_of(*picture, size, Fit::kStretch).map([&](const std::string& rgb) {
+            return encode_jpeg(rgb, size.width, size.height, kQuality);
+          });
+        }
+        if (!picture->progressive) return picture->file();
+        return pixels_of(*picture, {1, 1}, Fit::kStretch).map([&](auto&&) {
+          return picture->file();
+        });
       });
-    }
-    if (picture->counted) return picture->file();
-    return pixels_of(*picture, {1, 1}, Fit::kStretch).map([&](auto&&) { return picture->file(); });
-  });
 }
 
 }  // namespace leash::models

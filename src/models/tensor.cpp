@@ -15,11 +15,13 @@ namespace {
 static_assert(std::endian::native == std::endian::little, "Tensors are copied as they lie");
 
 constexpr std::array kTypes{
-    TypeInfo{Type::kBool, 1, "BOOL", "|b1"},    TypeInfo{Type::kInt32, 4, "INT32", "<i4"},
-    TypeInfo{Type::kInt64, 8, "INT64", "<i8"},  TypeInfo{Type::kUint8, 1, "UINT8", "|u1"},
-    TypeInfo{Type::kFloat16, 2, "FP16", "<f2"}, TypeInfo{Type::kFloat32, 4, "FP32", "<f4"},
-    TypeInfo{Type::kFloat64, 8, "FP64", "<f8"}, TypeInfo{Type::kBlob, 0, "BYTES", "bytes"},
-    TypeInfo{Type::kText, 0, "BYTES", "str"},
+    TypeInfo{Type::kUint16, 2, "UINT16", "<u2"}, TypeInfo{Type::kUint32, 4, "UINT32", "<u4"},
+    TypeInfo{Type::kUint64, 8, "UINT64", "<u8"}, TypeInfo{Type::kInt8, 1, "INT8", "|i1"},
+    TypeInfo{Type::kInt16, 2, "INT16", "<i2"},   TypeInfo{Type::kBool, 1, "BOOL", "|b1"},
+    TypeInfo{Type::kInt32, 4, "INT32", "<i4"},   TypeInfo{Type::kInt64, 8, "INT64", "<i8"},
+    TypeInfo{Type::kUint8, 1, "UINT8", "|u1"},   TypeInfo{Type::kFloat16, 2, "FP16", "<f2"},
+    TypeInfo{Type::kFloat32, 4, "FP32", "<f4"},  TypeInfo{Type::kFloat64, 8, "FP64", "<f8"},
+    TypeInfo{Type::kBlob, 0, "BYTES", "bytes"},  TypeInfo{Type::kText, 0, "BYTES", "str"},
 };
 
 float from_half(std::uint16_t bits) {
@@ -34,10 +36,19 @@ float from_half(std::uint16_t bits) {
 template <typename Use>
 auto with_element(Type type, Use use) {
   switch (type) {
+    case Type::kUint32:
+      return use(std::uint32_t{});
+    case Type::kUint64:
+      return use(std::uint64_t{});
+    case Type::kInt8:
+      return use(std::int8_t{});
+    case Type::kInt16:
+      return use(std::int16_t{});
     case Type::kInt32:
       return use(std::int32_t{});
     case Type::kInt64:
       return use(std::int64_t{});
+    case Type::kUint16:
     case Type::kFloat16:
       return use(std::uint16_t{});
     case Type::kFloat32:
@@ -97,7 +108,7 @@ Result<std::vector<double>> numbers_of(const Tensor& tensor) {
       for (std::size_t i = 0; i < values.size(); ++i) {
         std::memcpy(&element, &tensor.numbers[i * sizeof element], sizeof element);
         if constexpr (std::is_same_v<Element, std::uint16_t>) {
-          values[i] = from_half(element);
+          values[i] = tensor.type == Type::kFloat16 ? double{from_half(element)} : element;
         } else {
           values[i] = static_cast<double>(element);
         }

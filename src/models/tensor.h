@@ -15,6 +15,11 @@ namespace leash::models {
 enum class Type : std::uint8_t {
   kBool,
   kUint8,
+  kUint16,
+  kUint32,
+  kUint64,
+  kInt8,
+  kInt16,
   kInt32,
   kInt64,
   kFloat16,

@@ -1,1 +1,1 @@
-leash_test(library LABEL threaded leash_test_site leash::robot)
+leash_test(library LABEL threaded leash_test_site leash::robot jpeg)

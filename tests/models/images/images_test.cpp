@@ -107,6 +107,13 @@ TEST(Images, TheServerAloneSeesTooManyBlocksOrTooFew) {
   }
 }
 
+TEST(Images, ALargePictureIsCountedToo) {
+  const std::string jpeg = photograph({.width = 800, .height = 600});
+  ASSERT_GT(jpeg.size(), 100'000U);
+  EXPECT_TRUE(pixels(jpeg));
+  EXPECT_FALSE(pixels(std::string(jpeg).erase(jpeg.size() / 2, 3000)));
+}
+
 TEST(Images, AStillOrRenderedSceneIsNotTakenForAnEarlierFrame) {
   jpeg::FrameFilter filter;
   std::string still = photograph();
