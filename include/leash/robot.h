@@ -56,7 +56,8 @@ enum class TaskId : std::uint64_t {};
 // See docs/tasks.md.
 struct Task {
   std::string instruction;
-  std::string goal_image{};  // A JPEG of up to 256 KiB, for a model that takes one.
+  // A JPEG of up to 256 KiB, for a model that takes one.
+  std::string goal_image{};  // NOLINT(readability-redundant-member-init): {"text"} is enough.
   // Its weight when servers are short, up to that of the robot's key. 0: the config's `priority`.
   double priority = 0;
 };

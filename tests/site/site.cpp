@@ -31,8 +31,15 @@ class InstantModel final : public server::Model {
 
   void start(Instant /*now*/, const server::ModelCall& call) override {
     if (!call.trial) seen_.add(call.rows.front().observation);
-    const wire::ModelOutput output =
+    wire::ModelOutput output =
         rig::steady_output(Site::kPlan.linear_um_s / 1e6F, Site::kPlan.angular_urad_s / 1e6F);
+    if (const auto& state = call.rows.front().observation.state(); state.size() > Site::kDoneAt) {
+      for (const char* name : {"done", "copy"}) {
+        wire::NamedValue& named = *output.add_named();
+        named.set_name(name);
+        named.set_value(state[Site::kDoneAt]);
+      }
+    }
     loop_.post([this, id = call.id, output] {
       listener_->on_model_done(loop_.clock().now(), id, {output});
     });

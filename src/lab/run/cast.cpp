@@ -4,6 +4,7 @@
 #include "host/server/server_host.h"
 #include "lab/run/rig.h"
 #include "lab/serving/adapted_model.h"
+#include "lab/world/dispatch.h"
 #include "lab/world/fake_model.h"
 #include "lab/world/recorded_model.h"
 #include "ops/endpoints.h"
@@ -57,11 +58,8 @@ Result<> run_robot_over(Station& station, wire::Network& network,
   const auto disk = open_robot_disk(station);
   if (!disk) return tl::unexpected(disk.error());
   Rig rig(station);
-  const host::RobotOptions options{
-      .name = station.name(),
-      .relays = station.first_relays(),
-      .limits = station.scenario.robot_group(station.node).limits,
-      .pin = {station.scenario.robot_group(station.node).model_version}};
+  host::RobotOptions options = robot_options(station.scenario, station.node);
+  options.relays = station.first_relays();
   host::RobotHost robot(station.loop, network, **disk, rig, options, station.warner());
   drive(robot);
   rig.attach(robot);

@@ -60,6 +60,7 @@ void Rig::tell_trip() {
 
 void Rig::on_camera_timer() {
   const Duration now = station_.site.clock.now();
+  heed_orders(*robot_, station_.scenario, station_.node, told_trip_, now);
   if (next_capture_ <= now) {
     // The past cannot be sensed, so a robot that was frozen at the capture loses that frame.
     if (now - next_capture_ <= kTickPeriod) {
@@ -79,9 +80,10 @@ void Rig::on_camera_timer() {
 void Rig::hand_over(const Exposure& exposure) {
   const FrameNumber number{++frames_};
   const Instant captured = skew_.read(exposure.at);
-  bay_.frames.add({exposure.at, boot_, number, captured});
-  [[maybe_unused]] const FrameNumber given =
-      robot_->add_frame(captured, picture_.take(number, exposure.state), exposure.state);
+  const Instant oldest = captured - group_.views_lead;
+  bay_.frames.add({std::max(exposure.at - group_.views_lead, 0us), boot_, number, oldest});
+  [[maybe_unused]] const FrameNumber given = show(
+      *robot_, group_, captured, oldest, picture_.take(number, exposure.state), exposure.state);
   assert(given == number);
 }
 

@@ -36,6 +36,8 @@ enum class FaultKind : std::uint8_t {
   kClockStep,
   kSlow,
   kSpeedLimit,
+  kPriority,
+  kPin,
   // Only the simulator makes the rest.
   kLocalStop,
   kCameraStall,
@@ -44,10 +46,10 @@ enum class FaultKind : std::uint8_t {
 };
 
 // As scenarios spell them, indexed by FaultKind.
-inline constexpr std::array<std::string_view, 16> kFaultNames = {
-    "kill",       "pause",        "power_loss", "wipe",       "drain", "cut",
-    "link",       "disk_stall",   "disk_full",  "clock_step", "slow",  "speed_limit",
-    "local_stop", "camera_stall", "failover",   "misbehave"};
+inline constexpr std::array<std::string_view, 18> kFaultNames = {
+    "kill",     "pause",      "power_loss", "wipe",         "drain",    "cut",
+    "link",     "disk_stall", "disk_full",  "clock_step",   "slow",     "speed_limit",
+    "priority", "pin",        "local_stop", "camera_stall", "failover", "misbehave"};
 
 constexpr std::string_view name_of(FaultKind kind) {
   return kFaultNames[static_cast<std::size_t>(kind)];
@@ -94,10 +96,13 @@ struct Fault {
   std::optional<Duration> jitter;
   std::optional<double> loss;
   std::optional<double> duplicate;
-  Duration step{};           // clock_step
-  double factor = 1;         // slow
-  std::int32_t to_um_s = 0;  // speed_limit
-  double share = 1;          // misbehave, or an ambush: of the plans
+  Duration step{};            // clock_step
+  double factor = 1;          // slow
+  std::int32_t to_um_s = 0;   // speed_limit
+  double priority = 0;        // priority
+  std::string model_version;  // pin
+  std::string fallback_version;
+  double share = 1;  // misbehave, or an ambush: of the plans
 
   // How many of its repeats have been made and not undone by `time`.
   [[nodiscard]] std::int64_t in_force(Duration time) const;

@@ -11,6 +11,7 @@ inline constexpr config::Range kDelayMs{0, 60'000};
 inline constexpr config::Range kShare{0, 1};
 
 // Each fills its part of `scenario`. Faults name groups, so those come first.
+void read_pin(config::Table& table, std::string& version, std::string& fallback);
 void read_groups(config::Table root, Scenario& scenario);
 void read_faults(config::Table root, Stage stage, Scenario& scenario);
 

@@ -52,6 +52,16 @@ void read_effect(config::Table& table, const Scenario& scenario, Fault& fault) {
       require_role(table, scenario, fault, wire::Role::kServer,
                    "only servers can be slow; name a group of [[servers]]");
       break;
+    case FaultKind::kPriority:
+      table.require("to", "8");
+      fault.priority = table.number("to", 1, {0.01, 1'000});
+      require_role(table, scenario, fault, wire::Role::kRobot, kOnlyRobots);
+      break;
+    case FaultKind::kPin:
+      table.require("model_version", R"("fake-2")");
+      read_pin(table, fault.model_version, fault.fallback_version);
+      require_role(table, scenario, fault, wire::Role::kRobot, kOnlyRobots);
+      break;
     case FaultKind::kSpeedLimit:
       table.require("to", "0.3");
       fault.to_um_s =

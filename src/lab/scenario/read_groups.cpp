@@ -52,6 +52,21 @@ void read_batching(config::Table& table, ServerGroup& group) {
   group.runs_at_once = static_cast<int>(table.integer("runs_at_once", usual, {0, 256}));
 }
 
+void read_tasks(config::Table& table, RobotGroup& group) {
+  group.priority = table.number("priority", group.priority, {0.01, 1'000});
+  group.until_done = table.boolean("until_done", group.until_done);
+  group.goal_bytes = std::lround(1024 * table.number("goal_kb", 0, {0.5, 256}));
+  group.views = static_cast<int>(table.integer("views", group.views, {0, 7}));
+  if (group.goal_bytes + (1 + group.views) * group.frame_bytes > wire::kMaxImageBytes) {
+    table.refuse("frame_kb", "is over 512 with the views and the goal image; lower one of them");
+  }
+  // Any earlier, and they would be nearer to the main camera's last image than to its next.
+  group.views_lead = table.duration("views_lead_ms", group.views_lead, {0, 500 / group.camera_fps});
+  if (group.views_lead > 0s && group.views == 0) {
+    table.refuse("views_lead_ms", "has no effect without views; set that, or remove it");
+  }
+}
+
 class GroupReader {
  public:
   explicit GroupReader(Scenario& scenario) : scenario_(scenario) {}
@@ -79,10 +94,8 @@ class GroupReader {
     group.radio.loss = table.number("loss", group.radio.loss, kShare);
     group.radio.duplicate = table.number("duplicate", group.radio.duplicate, kShare);
     group.sync_delay = table.duration("sync_ms", group.sync_delay, kDelayMs);
-    group.model_version = table.text("model_version");
-    if (group.model_version.size() > wire::kMaxNameBytes) {
-      table.refuse("model_version", fmt::format("must have at most {} bytes", wire::kMaxNameBytes));
-    }
+    read_pin(table, group.model_version, group.fallback_version);
+    read_tasks(table, group);
     scenario_.robots.push_back(std::move(group));
   }
 
@@ -122,6 +135,7 @@ class GroupReader {
     group.latencies_ms = read_latencies(table);
     group.cancel_step = table.duration("cancel_step_ms", group.cancel_step, {0, kModelMs.high});
     group.bad_share = table.number("bad_share", group.bad_share, kShare);
+    group.says_done = table.boolean("says_done", group.says_done);
     group.adapter = table.choice("adapter", group.adapter,
                                  {{"builtin", Adapter::kBuiltin},
                                   {"openpi", Adapter::kOpenpi},
@@ -190,6 +204,21 @@ std::vector<config::Table> group_tables(config::Table& root, std::string_view ke
 }
 
 }  // namespace
+
+void read_pin(config::Table& table, std::string& version, std::string& fallback) {
+  const auto read = [&](std::string_view key) {
+    std::string name = table.text(key);
+    if (name.size() > wire::kMaxNameBytes) {
+      table.refuse(key, fmt::format("must have at most {} bytes", wire::kMaxNameBytes));
+    }
+    return name;
+  };
+  version = read("model_version");
+  fallback = read("fallback_version");
+  if (version.empty() && !fallback.empty()) {
+    table.refuse("fallback_version", "has no effect without model_version; set that, or remove it");
+  }
+}
 
 void read_groups(config::Table root, Scenario& scenario) {
   GroupReader reader(scenario);

@@ -44,6 +44,12 @@ struct RobotGroup {
   LinkQuality radio{.delay = 3ms, .jitter = 1ms};
   Duration sync_delay{};
   std::string model_version;  // Only this version may plan for the group. Empty: any.
+  std::string fallback_version;
+  double priority = 0;      // The everyday weight. 0: `weight`, which is the key's.
+  bool until_done = false;  // At a trip's end, only the model's `done` parks the robot.
+  std::size_t goal_bytes = 0;
+  int views = 0;          // Cameras besides the main one.
+  Duration views_lead{};  // They fire this long before it.
 };
 
 // How `leash run` connects a server to the fake model. The simulator always uses kBuiltin.
@@ -74,6 +80,7 @@ struct ServerGroup {
       latencies_ms;             // If there are any, each draw is one of them and not the curve.
   Duration cancel_step = 35ms;  // Zero: work cannot be stopped.
   double bad_share = 0;
+  bool says_done = false;
   Adapter adapter = Adapter::kBuiltin;
   std::string model_url;  // A model that is already running, in place of the fake one.
 

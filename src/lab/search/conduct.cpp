@@ -25,6 +25,7 @@ std::optional<std::string> misconduct(const lab::Scenario& scenario, lab::NodeIn
   auto trip = records.trips.begin();
   int presses = 0;
   Duration pressed_at{};
+  Duration trip_began_at{};
   Duration trip_ended_at{};
   Duration replaced_at{};  // The end of the last instruction, as of the last command.
   Velocity last;
@@ -51,9 +52,13 @@ std::optional<std::string> misconduct(const lab::Scenario& scenario, lab::NodeIn
       }
     }
     for (; trip != records.trips.end() && trip->at <= row.at; ++trip) {
-      if (trip->ended) trip_ended_at = trip->at;
+      (trip->ended ? trip_ended_at : trip_began_at) = trip->at;
     }
-    if (!chains || row.trip == 0) replaced_at = trip_ended_at;
+    if (!scenario.robot_group(node).until_done) {
+      if (!chains || row.trip == 0) replaced_at = trip_ended_at;
+    } else if (!chains) {
+      replaced_at = trip_began_at;
+    }
     last = row.velocity;
     last_command_at = row.at;
   }

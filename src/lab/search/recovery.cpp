@@ -42,7 +42,8 @@ double robots_sustained(const lab::Scenario& scenario) {
   Duration left = Duration::max();  // Of a lease, for the model and for driving.
   for (const lab::RobotGroup& group : scenario.robots) {
     const Duration delays = group.camera_delay + 2 * (group.radio.delay + group.radio.jitter) +
-                            group.sync_delay + from_seconds(1 / group.camera_fps);
+                            group.sync_delay + group.views_lead +
+                            from_seconds(1 / group.camera_fps);
     left = std::min(left, group.limits.expire_after - delays);
   }
   double robots = 0;

@@ -23,7 +23,8 @@ struct Group {
 
 class Draw : private Dice {
  public:
-  explicit Draw(std::uint64_t seed) : Dice("trial", seed), extras_("extras", seed) {
+  explicit Draw(std::uint64_t seed)
+      : Dice("trial", seed), extras_("extras", seed), tasks_("tasks", seed) {
     trial_.fleet = fmt::format("seed = {}\nwarmup_s = 0\nduration_s = {}\n", seed, kRunEndsS);
     // A lossy radio or a late answer can hold up a handful of robots by sheer bad luck. Small
     // fleets get those only as faults, which end.
@@ -35,6 +36,7 @@ class Draw : private Dice {
     draw_servers();
     for (int count = scattered(1, 14); count > 0; --count) draw_fault();
     while (extras_.chance(0.25)) draw_speed_limit();
+    while (tasks_.chance(0.3)) draw_order();
   }
 
   [[nodiscard]] const Trial& trial() const { return trial_; }
@@ -73,17 +75,28 @@ class Draw : private Dice {
     table.set("chain", extras_.chance(0.3));
     table.set("in_step", chance(0.3));
     table.set("camera_fps", one_of({15, 15, 15, 10, 30}));
-    table.set("frame_kb", one_of({1, 1, 4, 4, 24, rough_ ? 24 : 100}));
+    const int frame_kb = table.set("frame_kb", one_of({1, 1, 4, 4, 24, rough_ ? 24 : 100}));
     double delays_ms = table.set("camera_ms", one_of({0, 0, 10, 35}));
     delays_ms += 2 * table.set("delay_ms", one_of({0, 3, 3, 10}));
     delays_ms += 2 * table.set("jitter_ms", one_of({0, 1, 1, 10}));
     delays_ms += table.set("sync_ms", one_of({0, 0, 5, 19, 30}));
+    delays_ms += draw_tasks(table, frame_kb);
     delays_ms_ = std::max(delays_ms_, delays_ms);
     if (rough_) table.set("loss", one_of({0.0, 0.002, 0.02}));
     table.set("duplicate", one_of({0.0, 0.0, 0.05}));
     draw_clocks(table);
     trial_.fleet += table.text();
     if (extras_.chance(0.3)) draw_own_limits();
+  }
+
+  // Returns how much older the other cameras make a frame, in ms.
+  int draw_tasks(Table& table, int frame_kb) {
+    if (tasks_.chance(0.3)) table.set("priority", tasks_.one_of({0.5, 1.0, 3.0}));
+    if (says_done_ && tasks_.chance(0.6)) table.set("until_done", true);
+    if (tasks_.chance(0.25)) table.set("goal_kb", tasks_.one_of({1, 8, 24}));
+    if (frame_kb > 4 || !tasks_.chance(0.3)) return 0;
+    table.set("views", tasks_.one_of({1, 1, 3}));
+    return table.set("views_lead_ms", tasks_.one_of({0, 5, 16}));
   }
 
   // None of them makes a plan of the fleet's model less welcome.
@@ -129,6 +142,7 @@ class Draw : private Dice {
       table.set("batch", extras_.one_of({2, 4, 16}));
       table.set("batch_cost", extras_.one_of({0.0, 0.05, 0.26}));
     }
+    if (says_done_) table.set("says_done", true);
     if (rough_) table.set("bad_share", one_of({0.0, 0.0, 0.05}));
     draw_clocks(table);
     trial_.fleet += table.text();
@@ -201,6 +215,22 @@ class Draw : private Dice {
         return draw_ambush(table);
     }
     draw_time(table, chance(0.5) ? 0.005 : 0.5, 8);
+    trial_.faults.push_back(table.text());
+  }
+
+  void draw_order() {
+    Table table("[[faults]]");
+    if (tasks_.chance(0.4)) {
+      table.set("kind", "priority");
+      table.set("to", tasks_.one_of({0.01, 2.0, 1000.0}));
+    } else {
+      table.set("kind", "pin");
+      table.set("model_version", tasks_.one_of({"pool-1", "spare-1", "spare-1", "none"}));
+      if (tasks_.chance(0.6)) table.set("fallback_version", "pool-1");
+    }
+    table.set("target", robots_[tasks_.below(robots_.size())].name);
+    const double lasts_s = table.set("for_s", tasks_.scattered(0.005, 12.0));
+    table.set("at_s", tasks_.uniform(0, kStormEndsS - lasts_s));
     trial_.faults.push_back(table.text());
   }
 
@@ -284,6 +314,8 @@ class Draw : private Dice {
   // For what would otherwise change every later draw of a seed: batches, chains, own limits and
   // more.
   Dice extras_;
+  Dice tasks_;
+  bool says_done_ = tasks_.chance(0.4);
   Trial trial_;
   int expire_ms_ = 0;
   bool rough_ = false;

@@ -63,7 +63,14 @@ Tensors write_reply(std::span<const wire::ModelOutput> outputs, bool is_batch) {
   }
   models::Shape shape{static_cast<std::size_t>(length / 2), 2};
   if (is_batch) shape.insert(shape.begin(), outputs.size());
-  return {models::float_tensor(models::Output().name, shape, values)};
+  Tensors reply{models::float_tensor(models::Output().name, shape, values)};
+  std::vector<float> done;
+  for (const wire::ModelOutput& output : outputs) {
+    if (!output.named().empty()) done.push_back(static_cast<float>(output.named(0).value()));
+  }
+  if (done.size() == outputs.size())
+    reply.push_back(models::float_tensor("done", {done.size()}, done));
+  return reply;
 }
 
 Tensors no_steps(const Request& request) {

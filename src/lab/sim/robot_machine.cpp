@@ -58,6 +58,8 @@ void RobotMachine::settle() {
   speed_limit_um_s_ = shard_.scenario.speed_limit_um_s(index_, time());
   const bool camera_was_stalled = std::exchange(camera_stalled_, suffers(FaultKind::kCameraStall));
   Machine::settle();
+  const auto mine = [&](const lab::Fault& fault) { return lab::gives_orders(fault, index_); };
+  if (process_ && std::ranges::any_of(shard_.scenario.faults, mine)) orders_timer_.set(time());
   if (process_ && camera_was_stalled) frame_timer_.set(time());
   if (process_ && !disk_stalled_ && std::exchange(process_->awaits_disk, false)) {
     sync_timer_.set(time() + kFastestSync);
@@ -91,10 +93,8 @@ Result<> RobotMachine::finish() {
 }
 
 host::RobotOptions RobotMachine::options() {
-  host::RobotOptions options{.name = node_.name,
-                             .relays = first_relays(),
-                             .limits = group_.limits,
-                             .pin = {group_.model_version}};
+  host::RobotOptions options = lab::robot_options(shard_.scenario, index_);
+  options.relays = first_relays();
   if (shard_.scenario.ambushes.empty()) return options;
   options.keep_image = [this](const log::Image&) {
     process_->plan_link = port_.last_heard();
@@ -164,7 +164,13 @@ bool RobotMachine::take_report(guard::Report& report) {
 
 void RobotMachine::follow_trip() {
   const std::uint32_t told = std::exchange(process_->trip, body_.trip());
-  if (told != body_.trip()) lab::dispatch(process_->control, group_, told, body_);
+  if (told == body_.trip()) return;
+  lab::dispatch(process_->control, group_, told, body_);
+  heed_orders();
+}
+
+void RobotMachine::heed_orders() {
+  lab::heed_orders(process_->control, shard_.scenario, index_, process_->trip, time());
 }
 
 void RobotMachine::capture() {
@@ -188,8 +194,9 @@ void RobotMachine::hand_over_frames() {
     host::Control& control = process_->control;
     const FrameNumber number = control.next_frame();
     const Instant captured = clock_.read(at);
-    frames_.push_back({at, control.boot(), number, captured});
-    control.add_frame(captured, picture_.take(number, state), state);
+    const Instant oldest = captured - group_.views_lead;
+    frames_.push_back({std::max(at - group_.views_lead, 0us), control.boot(), number, oldest});
+    lab::show(control, group_, captured, oldest, picture_.take(number, state), state);
   }
 }
 

@@ -85,6 +85,7 @@ class RobotMachine final : public Machine,
   void capture();
   void hand_over_frames();
   void follow_trip();
+  void heed_orders();
   void finish_sync();
   void write_records();
   // True if an ambush is about to strike, within `within`.
@@ -111,6 +112,7 @@ class RobotMachine final : public Machine,
   Timer frame_timer_{*this, [this] { hand_over_frames(); }, Timer::Kind::kRoutine};
   Timer tick_timer_{*this, [this] { tick(); }, Timer::Kind::kRoutine};
   Timer trip_timer_{*this, [] {}};  // Ends a doze when a dwell ends.
+  Timer orders_timer_{*this, [this] { heed_orders(); }};
   Timer send_timer_{*this, [this] { finish_tick(); }};
   Timer sync_timer_{*this, [this] { finish_sync(); }};
   Timer synced_timer_{*this, [this] { process_->control.on_log_done(process_->synced); }};

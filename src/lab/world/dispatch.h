@@ -1,20 +1,70 @@
-// What a lab robot's own software does when its trip changes.
+// What a lab robot's own software does. `Robot` is a host::Control, or takes the same calls.
 #pragma once
 
+#include <algorithm>
 #include <cstdint>
+#include <string>
 
-#include "host/robot/tasks.h"
+#include "host/robot/control.h"
 #include "lab/world/body.h"
+#include "lab/world/camera.h"
 
 namespace leash::lab {
 
-// `robot` takes tasks as host::Control does, and was last told of trip `told`.
+inline std::string view_name(int index) { return "view-" + std::to_string(index + 1); }
+
+inline host::RobotOptions robot_options(const Scenario& scenario, NodeIndex node) {
+  const RobotGroup& group = scenario.robot_group(node);
+  host::RobotOptions options{.name = scenario.nodes[node].name,
+                             .limits = group.limits,
+                             .pin = {group.model_version, group.fallback_version},
+                             .priority = group.priority};
+  for (int view = 0; view < group.views; ++view) options.cameras.push_back(view_name(view));
+  return options;
+}
+
+// When its trip changes. It was last told of trip `told`.
 template <typename Robot>
 void dispatch(Robot& robot, const RobotGroup& group, std::uint32_t told, const Body& body) {
-  const host::Task task{host::TaskId{body.trip()}, body.instruction()};
-  if (!group.chain || body.trip() == 0) return robot.set_task(task);
-  robot.queue_task(task);
+  if (body.trip() == 0 && group.until_done) return;
+  host::Task task{host::TaskId{body.trip()}, body.instruction()};
+  if (body.trip() != 0 && group.goal_bytes > 0) {
+    task.goal_image = Picture(group.goal_bytes).take(FrameNumber{body.trip()}, {});
+  }
+  if (!group.chain || body.trip() == 0 || told == 0) return robot.set_task(std::move(task));
+  robot.queue_task(std::move(task));
   robot.finish_task(host::TaskId{told});
+}
+
+inline bool gives_orders(const Fault& fault, NodeIndex node) {
+  return (fault.kind == FaultKind::kPriority || fault.kind == FaultKind::kPin) &&
+         fault.target.contains(node);
+}
+
+// The `priority` and `pin` faults that are in force at `time`. Of several, the file's last holds.
+template <typename Robot>
+void heed_orders(Robot& robot, const Scenario& scenario, NodeIndex node, std::uint32_t trip,
+                 Duration time) {
+  const auto mine = [&](const Fault& fault) { return gives_orders(fault, node); };
+  if (std::ranges::none_of(scenario.faults, mine)) return;
+  const RobotGroup& group = scenario.robot_group(node);
+  robot::Pin pin{group.model_version, group.fallback_version};
+  double priority = 0;
+  for (const Fault& fault : scenario.faults) {
+    if (!mine(fault) || fault.in_force(time) == 0) continue;
+    if (fault.kind == FaultKind::kPin) pin = {fault.model_version, fault.fallback_version};
+    if (fault.kind == FaultKind::kPriority) priority = fault.priority;
+  }
+  robot.set_pin(std::move(pin));
+  robot.set_priority(host::TaskId{trip}, priority);
+}
+
+// Gives it the images of one frame. `oldest` is when the other cameras fired.
+template <typename Robot>
+FrameNumber show(Robot& robot, const RobotGroup& group, Instant captured, Instant oldest,
+                 const std::string& jpeg, const StateVector& state) {
+  for (int view = 0; view < group.views; ++view) robot.add_view(view_name(view), oldest, jpeg);
+  return robot.add_frame(captured, jpeg, state);
 }
 
 }  // namespace leash::lab

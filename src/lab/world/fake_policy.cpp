@@ -83,6 +83,12 @@ Result<wire::ModelOutput> FakePolicy::answer(const wire::Observation& observatio
 
   Motion motion{{{state[0], state[1]}, state[2]},
                 {to_micro(state[3], limits_.linear), to_micro(state[4], limits_.angular)}};
+  if (group_.says_done) {
+    // A little inside the circle, so that the physics has always ended the trip by then.
+    wire::NamedValue& done = *output.add_named();
+    done.set_name("done");
+    done.set_value(motion.pose.distance_to(*goal) < 0.9 * kArrivalM ? 1 : 0);
+  }
   Velocity wish = steer(limits_, motion.pose, *goal);
   bool arrived = false;
   for (int step = 0; step < kSteps; ++step) {

@@ -1,0 +1,160 @@
+#include <gmock/gmock.h>
+
+#include <atomic>
+#include <optional>
+#include <thread>
+
+#include "leash/robot.h"
+#include "site/program.h"
+
+namespace leash {
+namespace {
+
+using test::eventually;
+using testing::AllOf;
+using testing::Contains;
+using testing::ElementsAre;
+using testing::HasSubstr;
+using testing::Pair;
+
+class TaskTest : public testing::Test, public MotorBase {
+ protected:
+  bool at_rest() noexcept override { return true; }
+  void send(const MotorCommand& command) noexcept override { speed = command.linear_m_s; }
+
+  // `keys` go at the top of its config.
+  void start(const std::string& keys = "") {
+    const std::string config = keys + test::text_of(site.write_robot_config());
+    robot.emplace(site.folder().write("robot.toml", config), *this,
+                  [this](const std::string& sentence) { notices.add(sentence); });
+    robot->on_answer([this](const Answer& answer) { answers.add(answer); });
+    camera = std::jthread([this](const std::stop_token& stop) {
+      for (; !stop.stop_requested(); std::this_thread::sleep_for(66ms)) {
+        std::vector<float> state(test::Site::kDoneAt + 1);
+        state.back() = done;
+        if (wrist_works) robot->add_view("wrist", RobotClock::now() - 10ms, "a gripper");
+        robot->add_frame(RobotClock::now(), "a picture", state);
+      }
+    });
+  }
+
+  bool drives() {
+    return eventually([&] { return speed == 0.5; });
+  }
+  bool stands_as(Robot::State state) {
+    return eventually([&] { return speed == 0 && robot->state() == state; });
+  }
+  bool answered(TaskId task) {
+    return eventually(
+        [&] { return answers.any([&](const Answer& one) { return one.task == task; }); });
+  }
+  bool warned(const std::string& words) {
+    return eventually([&] { return testing::Value(notices.all(), Contains(HasSubstr(words))); });
+  }
+  std::vector<TaskId> finished() {
+    std::vector<TaskId> tasks;
+    for (const Answer& answer : answers.all()) {
+      if (answer.done) tasks.push_back(answer.task);
+    }
+    return tasks;
+  }
+  test::Logged end() {
+    camera = {};
+    robot.reset();
+    return test::read_log(site.folder() / "log");
+  }
+
+  test::Site site;
+  std::atomic<double> speed = 0;
+  std::atomic<float> done = 0.25;
+  std::atomic<bool> wrist_works = false;
+  test::Shared<std::string> notices;
+  test::Shared<Answer> answers;
+  std::optional<Robot> robot;
+  std::jthread camera;
+};
+
+TEST_F(TaskTest, NamedValuesComeWithEachPlanAndDoneEndsEachTaskOnce) {
+  start();
+  const TaskId first = robot->queue_task({"to the shelf"});
+  const TaskId second = robot->queue_task({"to the dock"});
+  ASSERT_TRUE(drives());
+  ASSERT_TRUE(answered(first));
+  const Answer answer = answers.all().front();
+  EXPECT_THAT(answer.values, ElementsAre(Pair("copy", 0.25), Pair("done", 0.25)));
+  EXPECT_EQ(answer.model_version, "v1");
+  EXPECT_THAT(finished(), testing::IsEmpty());
+
+  done = 1;
+  ASSERT_TRUE(stands_as(Robot::State::kParked));
+  const test::Logged logged = end();
+  EXPECT_THAT(finished(), ElementsAre(first, second));
+  EXPECT_EQ(logged.count(log::Record::kDone), 2);
+}
+
+TEST_F(TaskTest, SoftwareCanFinishATaskAndTheNextTakesOverWithNoBrake) {
+  start();
+  const TaskId first = robot->set_task({"to the shelf"});
+  const TaskId second = robot->queue_task({"to the dock"});
+  ASSERT_TRUE(drives());
+  robot->finish_task(second);
+  robot->finish_task(first);
+  ASSERT_TRUE(answered(second));
+  for (const log::Record& record : end().records) {
+    EXPECT_NE(record.brake().reason(), log::Brake::NEW_INSTRUCTION);
+  }
+}
+
+TEST_F(TaskTest, TheModelSeesEachCameraAndTheGoalAndASilentCameraHalts) {
+  wrist_works = true;
+  start("cameras = ['wrist']\n");
+  robot->set_task({"to this shelf", "a shelf"});
+  ASSERT_TRUE(drives());
+  const wire::Observation seen = site.seen().all().back();
+  EXPECT_THAT(seen.images(), ElementsAre("a picture"));
+  ASSERT_EQ(seen.views_size(), 1);
+  EXPECT_EQ(seen.views(0).camera(), "wrist");
+  EXPECT_EQ(seen.views(0).image(), "a gripper");
+  EXPECT_EQ(seen.goal(), "a shelf");
+
+  ASSERT_TRUE(answered(robot->set_task({"anywhere"})));
+  EXPECT_EQ(site.seen().all().back().goal(), "");
+  wrist_works = false;
+  EXPECT_TRUE(stands_as(Robot::State::kHalted));
+}
+
+TEST_F(TaskTest, APinChangesWhileItDrives) {
+  start();
+  robot->set_instruction("go");
+  ASSERT_TRUE(drives());
+  robot->set_model("v2");
+  ASSERT_TRUE(stands_as(Robot::State::kWaiting));
+  robot->set_model("v1");
+  EXPECT_TRUE(drives());
+}
+
+TEST_F(TaskTest, BadOrdersAreNamedAndChangeNothingElse) {
+  start();
+  const TaskId task = robot->set_task({"go"});
+  robot->set_priority(task, -1);
+  robot->set_model(std::string(200, 'v'));
+  robot->add_view("mast", RobotClock::now(), "a ceiling");
+  robot->queue_task({"far", std::string(300'000, 'x')});
+  for (const char* words :
+       {"priority of -1", "so the pin stays", "\"mast\"", "goal image of 300000"}) {
+    EXPECT_TRUE(warned(words)) << words;
+  }
+  EXPECT_TRUE(drives());
+}
+
+TEST_F(TaskTest, BadKeysAreRefused) {
+  for (const std::string keys :
+       {"fallback_version = 'a'", "cameras = ['a', 'a']", "cameras = ['a/b']", "priority = 0"}) {
+    EXPECT_THAT([&] { start(keys + "\n"); },
+                testing::ThrowsMessage<std::runtime_error>(
+                    AllOf(HasSubstr("robot.toml:1"), HasSubstr(keys.substr(0, 7)))));
+  }
+}
+
+}  // namespace
+}  // namespace leash

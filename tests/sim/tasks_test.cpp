@@ -1,0 +1,57 @@
+// Tasks that end, priorities, several cameras, goal images and pins, in whole simulated fleets.
+#include <set>
+
+#include "io/disk/posix_disk.h"
+#include "lab/records/folder.h"
+#include "log/replay.h"
+#include "simulated.h"
+
+namespace leash::sim {
+namespace {
+
+// By the second since its boot: the model versions that drove a robot.
+std::map<Tick, std::set<std::string>> versions_of(const Simulated& run, const std::string& robot) {
+  struct : log::RowVisitor {
+    void on_row(const log::Row& row) override {
+      if (row.source == log::Source::kPlan)
+        driven[row.tick / 50].insert(row.schedule->model_version());
+    }
+    std::map<Tick, std::set<std::string>> driven;
+  } reader;
+  EXPECT_TRUE(
+      log::replay(*io::open_disk(records::log_folder(run.dir(), robot, 0)).value(), reader));
+  return reader.driven;
+}
+
+TEST(Tasks, ARobotThatIsDoneCostsNoServer) {
+  const std::string fleet = R"(
+    warmup_s = 20
+    duration_s = 10
+    robots = [{count = 4, trip_m = [2, 3], dwell_s = [100], until_done = true, frame_kb = 1},
+              {name = "busy", count = 1, frame_kb = 1}]
+    [[servers]]
+    count = 30
+  )";
+  const Simulated told(fleet + "says_done = true");
+  const Simulated untold(fleet);
+  EXPECT_EQ(told.report.groups.at("pickers").server_s, 0);
+  EXPECT_GT(untold.report.groups.at("pickers").server_s, 10);
+  EXPECT_FALSE(versions_of(told, "pickers:0").empty());
+}
+
+// The audit takes each frame's time from the cameras that fire first.
+TEST(Tasks, ViewsAndGoalImagesKeepEveryPromiseOverALossyRadioAndAFailover) {
+  const Simulated run(R"(
+    warmup_s = 0
+    duration_s = 20
+    relays = {count = 2}
+    robots = [{count = 6, frame_kb = 2, views = 2, views_lead_ms = 30, goal_kb = 40, loss = 0.02}]
+    servers = [{count = 40, median_ms = 200}]
+    faults = [{at_s = 8, kind = "kill", target = "relays:0"}]
+  )");
+  EXPECT_GT(run.fresh_share_in(6), 0.7);
+  EXPECT_GT(run.fresh_share_in(15), 0.7);
+}
+
+}  // namespace
+}  // namespace leash::sim
