@@ -8,5 +8,6 @@ add_custom_command(OUTPUT "${generated}/messages.c" "${generated}/messages.h" DE
   COMMAND "${IDLC_PROGRAM}" -t -x final -n false -o "${generated}"
           "${CMAKE_CURRENT_SOURCE_DIR}/messages.idl")
 
-leash_library(ros leash_robot_host "${DDSC_LIBRARY}")
+find_package(nlohmann_json REQUIRED)
+leash_library(ros leash_robot_host nlohmann_json::nlohmann_json "${DDSC_LIBRARY}")
 leash_generated_sources(ros "${generated}/messages.c" "${generated}/messages.h")

@@ -26,6 +26,13 @@ void Base::set_stop(bool stop, log::Hindrance::Reason reason) {
   stop_.set(stop);
 }
 
+void Base::set_speed_limit(const SpeedLimit& limit) {
+  const double percent_m_s = config_.robot.options.limits.linear.max_per_s / 1e8;
+  const double m_s = limit.speed_limit * (limit.percentage ? percent_m_s : 1);
+  // Nav2 writes no limit as zero.
+  speed_limit_.set(limit.speed_limit == 0 ? HUGE_VAL : m_s);
+}
+
 void Base::set_odometry(Instant measured, Speeds speeds, bool at_rest) {
   linear_m_s_ = speeds.linear_m_s;
   angular_rad_s_ = speeds.angular_rad_s;
@@ -36,7 +43,8 @@ void Base::set_odometry(Instant measured, Speeds speeds, bool at_rest) {
 guard::Senses Base::sense() {
   const Instant seen = seen_at_rest_;
   return {.base_at_rest = seen > driven_until_ && seen > clock_.now() - kOdometryReach,
-          .local_stop = stop_.take()};
+          .local_stop = stop_.take(),
+          .speed_limit_um_s = speed_limit_.um_s()};
 }
 
 void Base::send(const guard::Command& command) {
@@ -61,7 +69,7 @@ bool Base::write(const guard::Command& command) {
   const WallTime wall = clock_.wall();
   if (clock_.now() > command.accept_by) return false;
   const auto seconds = std::chrono::floor<std::chrono::seconds>(wall);
-  geometry_msgs_msg_dds__TwistStamped_ message{};
+  TwistStamped message{};
   message.header.stamp = {static_cast<std::int32_t>(seconds.time_since_epoch().count()),
                           static_cast<std::uint32_t>((wall - seconds) / 1ns)};
   message.header.frame_id = const_cast<char*>(config_.ros.frame_id.c_str());

@@ -6,6 +6,7 @@
 #include <mutex>
 
 #include "host/robot/motor_base.h"
+#include "host/robot/speed_limit.h"
 #include "host/robot/stop_latch.h"
 #include "ros/dds.h"
 #include "ros/publisher.h"
@@ -22,6 +23,7 @@ class Base final : public host::MotorBase {
   // Commands leave only while there is a writer. Once this returns, the last is no longer used.
   void set_writer(const Writer* writer);
   void set_stop(bool stop, log::Hindrance::Reason reason);
+  void set_speed_limit(const SpeedLimit& limit);
   void set_odometry(Instant measured, Speeds speeds, bool at_rest);
   // Writes the commands that are waiting, and no more after them.
   void finish() { publisher_.finish(); }
@@ -37,6 +39,7 @@ class Base final : public host::MotorBase {
 
   const io::Clock& clock_;
   const Config& config_;
+  host::SpeedLimit speed_limit_;
   host::StopLatch stop_;
   std::atomic<log::Hindrance::Reason> stop_reason_ = log::Hindrance::LOCAL_STOP;
   // By the newest odometry.

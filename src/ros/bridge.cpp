@@ -25,7 +25,7 @@ std::string without_figures(std::string sentence) {
   return sentence;
 }
 
-State state_of(const nav_msgs_msg_dds__Odometry_& odometry) {
+State state_of(const Odometry& odometry) {
   const auto& [position, turn] = odometry.pose.pose;
   const auto& [linear, angular] = odometry.twist.twist;
   const double yaw =
@@ -41,17 +41,30 @@ Bridge::Bridge(io::Loop& loop, Config config, const host::Voice& voice)
     : loop_(loop),
       config_(std::move(config)),
       voice_(voice),
-      image_clock_(loop.clock()),
       odometry_clock_(loop.clock()),
       stillness_({config_.ros.rest_m_s, config_.ros.rest_rad_s}, config_.robot.options.limits),
-      image_health_{config_.ros.image, std::string(kSilent)},
       odometry_health_{config_.ros.odometry, std::string(kSilent)},
       command_health_{config_.ros.command},
       review_timer_(loop, [this] { review(); }),
       address_timer_(loop, [this] { follow_addresses(); }),
       base_(loop.clock(), config_),
       robot_(host::or_throw(host::DeployedRobot::open(loop, config_.robot, base_, voice))),
-      stops_(loop.clock(), config_.ros.stops, base_, robot_->disk(), voice) {
+      stops_(loop.clock(), config_.ros.stops, base_, robot_->disk(), voice),
+      dispatch_(
+          *robot_, [this](const std::string& json) { tell_status(json); },
+          [this](const std::string& json) {
+            if (session_) session_->answers.say(json);
+          },
+          [this](const std::string& sentence) { warnings_.say(loop_.clock().now(), sentence); }) {
+  cameras_.push_back({"", StampClock(loop.clock()), {config_.ros.image, std::string(kSilent)}});
+  for (const auto& [name, topic] : config_.ros.views) {
+    cameras_.push_back({name, StampClock(loop.clock()), {topic, std::string(kSilent)}});
+  }
+  robot_->on_answer([this, &loop](const host::Answer& answer) {
+    loop.post([this, answer] {
+      dispatch_.on_answer(answer, loop_.clock().wall() - (loop_.clock().now() - answer.captured));
+    });
+  });
   if (config_.ros.discovery != Discovery::kSubnet) introducer_.emplace(loop, config_.ros);
   open();
   review_timer_.set(loop.clock().now() + kReviewPeriod);
@@ -63,18 +76,14 @@ Bridge::Bridge(io::Loop& loop, Config config, const host::Voice& voice)
 // The last command, which is zero, may still be waiting to leave.
 Bridge::~Bridge() { base_.finish(); }
 
-Bridge::Session::Session(const Settings& settings, std::optional<std::uint16_t> introducer)
-    : participant(settings, introducer),
-      commands(participant, settings.command,
-               settings.stamped ? geometry_msgs_msg_dds__TwistStamped__desc
-                                : geometry_msgs_msg_dds__Twist__desc,
-               guard::kCommandLife) {}
-
 void Bridge::open() {
   addresses_ = network_addresses();
-  session_.emplace(config_.ros, introducer_ ? std::optional(introducer_->port()) : std::nullopt);
-  subscribe();
-  base_.set_writer(&session_->commands);
+  Session& session = session_.emplace(
+      config_.ros, introducer_ ? std::optional(introducer_->port()) : std::nullopt);
+  subscribe_to_sensors(session);
+  subscribe_to_orders(session);
+  for (const std::string& json : statuses_) session.status.say(json);
+  base_.set_writer(&session.commands);
 }
 
 // A robot that is moving is stopped by its base's timeout, as after a freeze.
@@ -104,68 +113,75 @@ void Bridge::follow_addresses() {
   address_timer_.set(loop_.clock().now() + kAddressPeriod);
 }
 
-void Bridge::subscribe() {
-  const Settings& settings = config_.ros;
-  session_->readers.emplace_back(
-      session_->participant, settings.image, sensor_msgs_msg_dds__CompressedImage__desc,
-      Delivery::kBestEffort, [this](const void* message, Origin) {
-        const auto& image = *static_cast<const sensor_msgs_msg_dds__CompressedImage_*>(message);
-        std::string bytes(reinterpret_cast<const char*>(image.data._buffer), image.data._length);
-        loop_.post(
-            [this, stamp = stamp_of(image.header), format = std::string(image.format),
-             bytes = std::move(bytes)]() mutable { on_image(stamp, format, std::move(bytes)); });
-      });
-  session_->readers.emplace_back(
-      session_->participant, settings.odometry, nav_msgs_msg_dds__Odometry__desc,
-      Delivery::kBestEffort, [this](const void* message, Origin) {
-        const auto& odometry = *static_cast<const nav_msgs_msg_dds__Odometry_*>(message);
-        loop_.post([this, stamp = stamp_of(odometry.header), state = state_of(odometry)] {
-          on_odometry(stamp, state);
+void Bridge::subscribe_to_sensors(Session& session) {
+  for (Camera& camera : cameras_) {
+    session.read<CompressedImage>(
+        camera.health.topic, Delivery::kBestEffort,
+        [this, &camera](const CompressedImage& image, Origin) {
+          std::string bytes(reinterpret_cast<const char*>(image.data._buffer), image.data._length);
+          loop_.post([this, &camera, stamp = stamp_of(image.header),
+                      format = std::string(image.format), bytes = std::move(bytes)]() mutable {
+            on_image(camera, stamp, format, std::move(bytes));
+          });
         });
-      });
-  follow(settings.instruction, std_msgs_msg_dds__String__desc,
-         [this](const void* message, Origin origin) {
-           std::string text = static_cast<const std_msgs_msg_dds__String_*>(message)->data;
-           loop_.post([this, origin, text = std::move(text)]() mutable {
-             on_instruction(origin, std::move(text));
-           });
-         });
+  }
+  session.read<Odometry>(config_.ros.odometry, Delivery::kBestEffort,
+                         [this](const Odometry& odometry, Origin) {
+                           loop_.post([this, stamp = stamp_of(odometry.header),
+                                       state = state_of(odometry)] { on_odometry(stamp, state); });
+                         });
+}
+
+// Stops and speed limits go straight to the tick thread, however busy the loop is.
+void Bridge::subscribe_to_orders(Session& session) {
+  const Settings& settings = config_.ros;
   for (std::size_t i = 0; i < settings.stops.size(); ++i) {
-    follow(
-        settings.stops[i], std_msgs_msg_dds__Bool__desc,
-        [this, i](const void* message, Origin origin) {
-          stops_.on_word(i, origin, static_cast<const std_msgs_msg_dds__Bool_*>(message)->data);
-        },
+    session.follow<Bool>(
+        settings.stops[i],
+        [this, i](const Bool& stop, Origin origin) { stops_.on_word(i, origin, stop.data); },
         [this, i](PublisherId id, Presence presence) { stops_.on_presence(i, id, presence); });
   }
+  session.follow<SpeedLimit>(settings.speed_limit, [this](const SpeedLimit& limit, Origin origin) {
+    speed_limits_.if_news(origin, [&] { base_.set_speed_limit(limit); });
+  });
+  session.follow<String>(settings.model, [this](const String& pin, Origin origin) {
+    pins_.if_news(origin, [&] {
+      loop_.post([this, json = std::string(pin.data)] { dispatch_.on_model(json); });
+    });
+  });
+  session.follow<String>(settings.instruction, [this](const String& instruction, Origin origin) {
+    instructions_.if_news(origin, [&] {
+      loop_.post([this, text = std::string(instruction.data)] { dispatch_.on_instruction(text); });
+    });
+  });
+  // One reader takes each task once and in order. A latched one would run old routes at a restart.
+  session.read<String>(settings.task, Delivery::kReliable, [this](const String& task, Origin) {
+    loop_.post([this, json = std::string(task.data)] { dispatch_.on_task(json); });
+  });
 }
 
-// For a topic of which no message should be missed. No one reader both hears every kind of
-// publisher and gets all that it offers, so there is one of each, and a message may come three
-// times. The first meets every publisher.
-void Bridge::follow(const std::string& topic, const dds_topic_descriptor_t& type,
-                    const Reader::OnMessage& on_message, const Reader::OnPresence& on_presence) {
-  auto& [participant, commands, readers] = *session_;
-  readers.emplace_back(participant, topic, type, Delivery::kBestEffort, on_message, on_presence);
-  readers.emplace_back(participant, topic, type, Delivery::kReliable, on_message);
-  readers.emplace_back(participant, topic, type, Delivery::kLatched, on_message);
+void Bridge::tell_status(const std::string& json) {
+  statuses_.push_back(json);
+  if (session_) session_->status.say(json);
 }
 
-void Bridge::on_image(WallTime stamp, const std::string& format, std::string image) {
-  const std::optional<Instant> stamped = image_clock_.convert(stamp);
+void Bridge::on_image(Camera& camera, WallTime stamp, const std::string& format,
+                      std::string image) {
+  const std::optional<Instant> stamped = camera.clock.convert(stamp);
   if (auto fault = stamped ? find_image_fault(format, image) : bad_stamp(stamp)) {
-    image_health_.trouble = *std::move(fault);
+    camera.health.trouble = *std::move(fault);
     return;
   }
-  image_health_.well = true;
+  camera.health.well = true;
   const Instant captured = *stamped - config_.ros.image_stamp_lag;
+  if (!camera.name.empty()) return robot_->add_view(camera.name, captured, std::move(image));
   const std::optional<State> state = track_.at(captured);
   if (!state || !base_listens()) return;
   robot_->add_frame(captured, std::move(image), {state->begin(), state->end()});
 }
 
 void Bridge::on_odometry(WallTime stamp, const State& state) {
-  image_clock_.watch();
+  for (Camera& camera : cameras_) camera.clock.watch();
   review_stops();
   const std::optional<Instant> measured = odometry_clock_.convert(stamp);
   if (!measured || *measured < loop_.clock().now() - kOdometryReach) {
@@ -182,13 +198,6 @@ void Bridge::on_odometry(WallTime stamp, const State& state) {
   }
   odometry_health_.well = true;
   track_.add(*measured, state);
-}
-
-// ROS nodes often repeat themselves, and each new instruction ends the lease.
-void Bridge::on_instruction(Origin origin, std::string text) {
-  if (!instruction_copies_.is_news(origin) || text == instruction_) return;
-  instruction_ = std::move(text);
-  robot_->set_instruction(instruction_);
 }
 
 void Bridge::review_stops() {
@@ -221,10 +230,12 @@ void Bridge::review() {
     odometry_health_.well = false;
     odometry_health_.trouble = stillness_.describe();
   }
-  for (Health* health : {&image_health_, &odometry_health_}) {
-    review(*health);
-    *health = {health->topic, std::string(kSilent), false, health->reported};
-  }
+  const auto review_anew = [this](Health& health) {
+    review(health);
+    health = {health.topic, std::string(kSilent), false, health.reported};
+  };
+  for (Camera& camera : cameras_) review_anew(camera.health);
+  review_anew(odometry_health_);
   review_timer_.set(loop_.clock().now() + kReviewPeriod);
 }
 

@@ -1,4 +1,4 @@
-// A robot whose camera, odometry, instructions, stops and motors are ROS 2 topics.
+// A robot whose camera, odometry, tasks, stops and motors are ROS 2 topics.
 #pragma once
 
 #include <deque>
@@ -8,8 +8,9 @@
 #include "host/robot/deployed_robot.h"
 #include "ros/base.h"
 #include "ros/copies.h"
-#include "ros/dds.h"
+#include "ros/dispatch.h"
 #include "ros/introducer.h"
+#include "ros/session.h"
 #include "ros/stamp_clock.h"
 #include "ros/stillness.h"
 #include "ros/stops.h"
@@ -35,24 +36,20 @@ class Bridge {
     std::string reported;  // The kind of trouble that the operator knows of, if any.
   };
 
-  // All that is tied to the computer's present addresses.
-  struct Session {
-    Session(const Settings& settings, std::optional<std::uint16_t> introducer);
-
-    Participant participant;
-    Writer commands;
-    std::deque<Reader> readers;
+  struct Camera {
+    std::string name;  // Empty for the main one.
+    StampClock clock;
+    Health health;
   };
 
   void open();
   void close();
   void follow_addresses();
-  void subscribe();
-  void follow(const std::string& topic, const dds_topic_descriptor_t& type,
-              const Reader::OnMessage& on_message, const Reader::OnPresence& on_presence = {});
-  void on_image(WallTime stamp, const std::string& format, std::string image);
+  void subscribe_to_sensors(Session& session);
+  void subscribe_to_orders(Session& session);
+  void tell_status(const std::string& json);
+  void on_image(Camera& camera, WallTime stamp, const std::string& format, std::string image);
   void on_odometry(WallTime stamp, const State& state);
-  void on_instruction(Origin origin, std::string text);
   void review_stops();
   [[nodiscard]] bool base_listens() const;
   [[nodiscard]] std::string bad_stamp(WallTime stamp) const;
@@ -62,22 +59,26 @@ class Bridge {
   io::Loop& loop_;
   const Config config_;
   const host::Voice voice_;
-  StampClock image_clock_;
+  io::Warnings warnings_{voice_.warn};
+  std::deque<Camera> cameras_;
   StampClock odometry_clock_;
   Stillness stillness_;
   bool seen_at_rest_ = false;
   Track track_;
-  std::string instruction_;
-  Health image_health_;
   Health odometry_health_;
   Health command_health_;
-  Copies instruction_copies_;
+  Copies instructions_;
+  Copies pins_;
+  Copies speed_limits_;
+  // For the next session to say again.
+  boost::circular_buffer<std::string> statuses_{Session::kStatusDepth};
   io::Timer review_timer_;
   io::Timer address_timer_;
   std::optional<Introducer> introducer_;
   Base base_;
   std::unique_ptr<host::DeployedRobot> robot_;
   Stops stops_;
+  Dispatch dispatch_;
   std::vector<in_addr_t> addresses_;  // As the session found them.
   std::optional<Session> session_;
 };

@@ -17,8 +17,8 @@ namespace {
 using Qos = std::unique_ptr<dds_qos_t, decltype(&dds_delete_qos)>;
 using Listener = std::unique_ptr<dds_listener_t, decltype(&dds_delete_listener)>;
 
-// Deep enough that a press and its release are both seen.
-constexpr int kReaderDepth = 8;
+// Deep enough that a press and its release are both seen, and every task of a route.
+constexpr int kReaderDepth = 1024;
 
 // As in ROS, CYCLONEDDS_URI comes last.
 std::string domain_config(Discovery discovery, std::optional<std::uint16_t> introducer) {
@@ -87,9 +87,12 @@ Qos make_qos(const dds_topic_descriptor_t& type, Delivery delivery, int depth) {
 }
 
 dds_entity_t create_writer(const Participant& participant, const std::string& topic,
-                           const dds_topic_descriptor_t& type, Duration lifespan) {
-  const Qos qos = make_qos(type, Delivery::kReliable, 1);
-  dds_qset_lifespan(qos.get(), DDS_USECS(lifespan.count()));
+                           const dds_topic_descriptor_t& type, WriterQos offer) {
+  const Qos qos = make_qos(type, offer.delivery, offer.depth);
+  if (offer.lifespan) dds_qset_lifespan(qos.get(), DDS_USECS(offer.lifespan->count()));
+  // This is where Cyclone looks for how much a latched writer keeps.
+  dds_qset_durability_service(qos.get(), 0, DDS_HISTORY_KEEP_LAST, offer.depth,
+                              DDS_LENGTH_UNLIMITED, DDS_LENGTH_UNLIMITED, DDS_LENGTH_UNLIMITED);
   dds_qset_writer_data_lifecycle(qos.get(), false);
   return dds_create_writer(participant.get(), open_topic(participant, topic, type), qos.get(),
                            nullptr);
@@ -142,11 +145,16 @@ void Reader::on_liveliness(dds_entity_t /*reader*/, dds_liveliness_changed_statu
 }
 
 Writer::Writer(const Participant& participant, const std::string& topic,
-               const dds_topic_descriptor_t& type, Duration lifespan)
-    : writer_(create_writer(participant, topic, type, lifespan), topic) {}
+               const dds_topic_descriptor_t& type, WriterQos qos)
+    : writer_(create_writer(participant, topic, type, qos), topic) {}
 
 bool Writer::write(const void* message) const {
   return dds_write(writer_.get(), message) == DDS_RETCODE_OK;
+}
+
+void Writer::say(const std::string& text) const {
+  const String message{const_cast<char*>(text.c_str())};
+  dds_write(writer_.get(), &message);
 }
 
 bool Writer::has_subscriber() const { return matches().current_count > 0; }

@@ -8,9 +8,9 @@
 #include <optional>
 #include <string>
 
-#include "ros/messages.h"
 #include "ros/origin.h"
 #include "ros/settings.h"
+#include "ros/types.h"
 
 namespace leash::ros {
 
@@ -68,14 +68,23 @@ class Reader {
   Entity reader_;
 };
 
-// Reliable, which suits both kinds of subscriber, but only the newest message is ever sent again.
+// Reliable at least, which suits both kinds of subscriber.
+struct WriterQos {
+  Delivery delivery = Delivery::kReliable;
+  int depth = 1;  // Only this many of the newest messages are ever sent again.
+  // A message is not sent again after this, and Cyclone subscribers keep it no longer.
+  std::optional<Duration> lifespan;
+};
+
+// No call waits for a subscriber.
 class Writer {
  public:
-  // A message is not sent again after `lifespan`, and Cyclone subscribers keep it no longer.
   Writer(const Participant& participant, const std::string& topic,
-         const dds_topic_descriptor_t& type, Duration lifespan);
+         const dds_topic_descriptor_t& type, WriterQos qos);
 
   [[nodiscard]] bool write(const void* message) const;
+  // For a topic of strings.
+  void say(const std::string& text) const;
   [[nodiscard]] bool has_subscriber() const;
   // Counts those that have left too.
   [[nodiscard]] std::uint32_t subscribers_met() const;

@@ -71,7 +71,7 @@ std::uint32_t read_domain(config::Table table) {
   return domain;
 }
 
-Settings read_settings(config::Table table) {
+Settings read_settings(config::Table table, const std::vector<std::string>& cameras) {
   Settings settings{.domain = read_domain(table)};
   settings.discovery = table.choice("discovery", settings.discovery,
                                     {{"loopback", Discovery::kLoopback},
@@ -79,10 +79,21 @@ Settings read_settings(config::Table table) {
                                      {"subnet", Discovery::kSubnet}});
   Names names(table);
   settings.image = names.read("image_topic", "image_raw/compressed");
+  for (const std::string& camera : cameras) {
+    std::string usual = camera + "/image_raw/compressed";
+    std::ranges::replace(usual, '-', '_');
+    settings.views[camera] =
+        names.resolve("camera_topics", table.table("camera_topics").text(camera, usual));
+  }
   settings.image_stamp_lag =
       table.duration("image_stamp_lag_ms", settings.image_stamp_lag, {0, 400});
   settings.odometry = names.read("odometry_topic", "odom");
   settings.instruction = names.read("instruction_topic", "leash/instruction");
+  settings.task = names.read("task_topic", "leash/task");
+  settings.task_status = names.read("task_status_topic", "leash/task_status");
+  settings.answer = names.read("answer_topic", "leash/answer");
+  settings.model = names.read("model_topic", "leash/model");
+  settings.speed_limit = names.read("speed_limit_topic", "speed_limit");
   settings.command = names.read("command_topic", "cmd_vel");
   settings.stops = table.has("stop_topics") ? table.texts("stop_topics")
                                             : std::vector<std::string>{"leash/stop"};
@@ -97,7 +108,8 @@ Settings read_settings(config::Table table) {
 }  // namespace
 
 Config read_config(config::Table root) {
-  Config config{host::read_robot_config(root), read_settings(root.table("ros"))};
+  Config config{host::read_robot_config(root)};
+  config.ros = read_settings(root.table("ros"), config.robot.options.cameras);
   config::Table limits = root.table("limits");
   if (limits.has("base_timeout_ms") && config.robot.options.limits.base_timeout == 0ms) {
     limits.refuse("base_timeout_ms",
@@ -109,13 +121,21 @@ Config read_config(config::Table root) {
 
 std::string describe(const Settings& settings) {
   constexpr std::array kRanges{"loopback", "this computer", "the subnet"};
-  return fmt::format(
-      "ROS 2 domain {}, on {}\n  images from {}, taken {} ms before their stamps\n"
-      "  odometry from {}\n  instructions from {}\n  stops from [{}]\n  {} to {}\n",
-      settings.domain, kRanges.at(static_cast<std::size_t>(settings.discovery)), settings.image,
-      settings.image_stamp_lag / 1ms, settings.odometry, settings.instruction,
-      fmt::join(settings.stops, ", "), settings.stamped ? "TwistStamped" : "Twist",
-      settings.command);
+  std::string text =
+      fmt::format("ROS 2 domain {}, on {}\n  images from {}, taken {} ms before their stamps\n",
+                  settings.domain, kRanges.at(static_cast<std::size_t>(settings.discovery)),
+                  settings.image, settings.image_stamp_lag / 1ms);
+  for (const auto& [camera, topic] : settings.views) {
+    text += fmt::format("  images of {} from {}\n", camera, topic);
+  }
+  return text +
+         fmt::format(
+             "  odometry from {}\n  instructions from {}\n  tasks from {}, and their states to {}\n"
+             "  answers to {}\n  model pins from {}\n  speed limits from {}\n  stops from [{}]\n"
+             "  {} to {}\n",
+             settings.odometry, settings.instruction, settings.task, settings.task_status,
+             settings.answer, settings.model, settings.speed_limit, fmt::join(settings.stops, ", "),
+             settings.stamped ? "TwistStamped" : "Twist", settings.command);
 }
 
 }  // namespace leash::ros

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <cstdint>
+#include <map>
 #include <string>
 #include <vector>
 
@@ -18,10 +19,16 @@ struct Settings {
   // Robots that share a network and a domain would otherwise drive each other's motors.
   Discovery discovery = Discovery::kLocalhost;
   std::string image;
+  std::map<std::string, std::string> views;  // The other cameras' images, by camera.
   // Many drivers stamp an image when it reaches them, about a frame after its exposure.
   Duration image_stamp_lag = 30ms;
   std::string odometry;
   std::string instruction;
+  std::string task;
+  std::string task_status;
+  std::string answer;
+  std::string model;
+  std::string speed_limit;
   std::vector<std::string> stops;
   std::string command;
   bool stamped = true;  // TwistStamped, not Twist.

@@ -29,6 +29,8 @@ inline constexpr std::array kTypeHashes{
              "9c45bf16fe0983d80e3cfe750d6835843d265a9a6c46bd2e609fcddde6fb8d2a"},
     TypeHash{&geometry_msgs_msg_dds__TwistStamped__desc,
              "5f0fcd4f81d5d06ad9b4c4c63e3ea51b82d6ae4d0558f1d475229b1121db6f64"},
+    TypeHash{&nav2_msgs_msg_dds__SpeedLimit__desc,
+             "83d8e4e842559f4d9a988b19d31b162216ec738536389f98438d1a166f91845a"},
 };
 
 // A reader's or writer's user data. `type` is one of those above.

@@ -5,7 +5,9 @@
 #include <unistd.h>
 
 #include <cmath>
+#include <fstream>
 #include <ranges>
+#include <sstream>
 #include <thread>
 
 #include "ros/bridge.h"
@@ -40,10 +42,11 @@ class BridgeTest : public testing::Test {
         "\"{}\"\n{}",
         lag_ms, discovery, domain_, space_, more);
     const auto tell = [this](const std::string& sentence) { notices_.add(sentence); };
+    std::ostringstream rest;
+    rest << std::ifstream(site.write_robot_config(100, table)).rdbuf();
+    const std::filesystem::path file = site.folder().write("robot.toml", root_keys + rest.str());
     loop_.emplace(clock);
-    bridge_.emplace(*loop_,
-                    host::load_config(site.write_robot_config(100, table), read_config).value(),
-                    host::Voice{tell, tell});
+    bridge_.emplace(*loop_, host::load_config(file, read_config).value(), host::Voice{tell, tell});
     thread_ = std::thread([this] { loop_->run(); });
   }
 
@@ -119,6 +122,7 @@ class BridgeTest : public testing::Test {
   std::atomic<Instant> told_at_;
 
  protected:
+  std::string root_keys;
   int lag_ms = 1000;
   std::string discovery = "loopback";
   test::Site site;

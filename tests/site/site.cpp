@@ -40,6 +40,11 @@ class InstantModel final : public server::Model {
         named.set_value(state[Site::kDoneAt]);
       }
     }
+    if (call.rows.front().observation.instruction().starts_with("arrive")) {
+      wire::NamedValue& done = *output.add_named();
+      done.set_name("done");
+      done.set_value(1);
+    }
     loop_.post([this, id = call.id, output] {
       listener_->on_model_done(loop_.clock().now(), id, {output});
     });

@@ -70,7 +70,8 @@ class Site {
  public:
   // The model answers everything at once, with two seconds of this.
   static constexpr Velocity kPlan{500'000, 250'000};
-  // If the state has a value here, the model gives that as `done`, and as `copy`.
+  // If the state has a value here, the model gives that as `done`, and as `copy`. It is also
+  // done at once with an instruction that starts with "arrive".
   static constexpr int kDoneAt = 9;
 
   // The relays are "relay-0", "relay-1" and so on.

@@ -56,41 +56,40 @@ class EncodedType final : public dds::TopicDataType {
   static std::string& bytes(void* sample) { return *static_cast<std::string*>(sample); }
 };
 
-class TwistListener final : public dds::DataReaderListener {
+class Listener final : public dds::DataReaderListener {
  public:
-  TwistListener(bool stamped, std::function<void(const Twist&)> on_twist)
-      : stamped_(stamped), on_twist_(std::move(on_twist)) {}
+  explicit Listener(std::function<void(Cdr&)> decode) : decode_(std::move(decode)) {}
 
   void on_data_available(dds::DataReader* reader) override {
     std::string sample;
     dds::SampleInfo info;
     while (reader->take_next_sample(&sample, &info) == ReturnCode_t::RETCODE_OK) {
-      if (info.valid_data) on_twist_(decode(sample));
+      if (!info.valid_data) continue;
+      FastBuffer buffer(sample.data(), sample.size());
+      Cdr cdr(buffer, Cdr::DEFAULT_ENDIAN, Cdr::DDS_CDR);
+      cdr.read_encapsulation();
+      decode_(cdr);
     }
   }
 
  private:
-  Twist decode(std::string& sample) const {
-    FastBuffer buffer(sample.data(), sample.size());
-    Cdr cdr(buffer, Cdr::DEFAULT_ENDIAN, Cdr::DDS_CDR);
-    cdr.read_encapsulation();
-    Twist twist;
-    if (stamped_) {
-      std::int32_t sec = 0;
-      std::uint32_t nanosec = 0;
-      cdr >> sec >> nanosec >> twist.frame_id;
-      twist.stamp = WallTime(sec * 1s + nanosec / 1000 * 1us);
-    }
-    std::array<double, 6> axes{};
-    cdr >> axes;
-    twist.v = axes[0];
-    twist.w = axes[5];
-    return twist;
-  }
-
-  bool stamped_;
-  std::function<void(const Twist&)> on_twist_;
+  std::function<void(Cdr&)> decode_;
 };
+
+Twist take_twist(Cdr& cdr, bool stamped) {
+  Twist twist;
+  if (stamped) {
+    std::int32_t sec = 0;
+    std::uint32_t nanosec = 0;
+    cdr >> sec >> nanosec >> twist.frame_id;
+    twist.stamp = WallTime(sec * 1s + nanosec / 1000 * 1us);
+  }
+  std::array<double, 6> axes{};
+  cdr >> axes;
+  twist.v = axes[0];
+  twist.w = axes[5];
+  return twist;
+}
 
 void put_header(Cdr& cdr, WallTime stamp) {
   cdr << static_cast<std::int32_t>(stamp.time_since_epoch() / 1s)
@@ -181,14 +180,15 @@ class Peer::Node {
     leases_[topic] = lease;
   }
 
-  void subscribe(const std::string& topic, bool stamped, Offer offer,
-                 const std::function<void(const Twist&)>& on_twist) {
+  void subscribe(const std::string& topic, const std::string& type, Offer offer,
+                 const std::function<void(Cdr&)>& decode) {
     const std::lock_guard lock(mutex_);
-    const std::string type = stamped ? "TwistStamped_" : "Twist_";
-    subscriber_->create_datareader(open(topic, "geometry_msgs::msg::dds_::" + type),
-                                   qos_of<dds::DataReaderQos>(offer),
-                                   &listeners_.emplace_back(stamped, on_twist));
+    auto qos = qos_of<dds::DataReaderQos>(offer);
+    qos.history().depth = 256;
+    subscriber_->create_datareader(open(topic, type), qos, &listeners_.emplace_back(decode));
   }
+
+  void unsubscribe() { subscriber_->delete_contained_entities(); }
 
  private:
   static dds::DomainParticipantFactory& factory() {
@@ -206,7 +206,7 @@ class Peer::Node {
   dds::Subscriber* subscriber_;
   std::map<std::string, dds::DataWriter*> writers_;
   std::map<std::string, Duration> leases_;
-  std::list<TwistListener> listeners_;
+  std::list<Listener> listeners_;
 };
 
 Peer::Peer(std::uint32_t domain, Presence presence)
@@ -242,6 +242,13 @@ void Peer::flag(const std::string& topic, bool flag, Offer offer) {
   node_->publish(topic, "std_msgs::msg::dds_::Bool_", offer, [&](Cdr& cdr) { cdr << flag; });
 }
 
+void Peer::speed_limit(const std::string& topic, bool percentage, double limit) {
+  node_->publish(topic, "nav2_msgs::msg::dds_::SpeedLimit_", Offer::kReliable, [&](Cdr& cdr) {
+    put_header(cdr, {});
+    cdr << percentage << limit;
+  });
+}
+
 bool Peer::delivered(const std::string& topic) { return node_->delivered(topic); }
 
 void Peer::promise_liveliness(const std::string& topic, Duration lease) {
@@ -250,7 +257,20 @@ void Peer::promise_liveliness(const std::string& topic, Duration lease) {
 
 void Peer::subscribe(const std::string& topic, bool stamped, Offer offer,
                      const std::function<void(const Twist&)>& on_twist) {
-  node_->subscribe(topic, stamped, offer, on_twist);
+  const std::string type = stamped ? "TwistStamped_" : "Twist_";
+  node_->subscribe(topic, "geometry_msgs::msg::dds_::" + type, offer,
+                   [stamped, on_twist](Cdr& cdr) { on_twist(take_twist(cdr, stamped)); });
 }
+
+void Peer::subscribe_to_text(const std::string& topic, Offer offer,
+                             const std::function<void(const std::string&)>& on_text) {
+  node_->subscribe(topic, "std_msgs::msg::dds_::String_", offer, [on_text](Cdr& cdr) {
+    std::string text;
+    cdr >> text;
+    on_text(text);
+  });
+}
+
+void Peer::unsubscribe() { node_->unsubscribe(); }
 
 }  // namespace leash::test

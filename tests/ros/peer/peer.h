@@ -44,12 +44,17 @@ class Peer {
   void odometry(const std::string& topic, WallTime stamp, const Odometry& odometry);
   void text(const std::string& topic, const std::string& text, Offer offer);
   void flag(const std::string& topic, bool flag, Offer offer);
+  void speed_limit(const std::string& topic, bool percentage, double limit);
   // A latched topic has reached a bridge, which has acknowledged all its messages.
   bool delivered(const std::string& topic);
   // Before a topic's first message: its publisher lapses unless it writes this often.
   void promise_liveliness(const std::string& topic, Duration lease);
   void subscribe(const std::string& topic, bool stamped, Offer offer,
                  const std::function<void(const Twist&)>& on_twist);
+  void subscribe_to_text(const std::string& topic, Offer offer,
+                         const std::function<void(const std::string&)>& on_text);
+  // No callback runs once this has returned.
+  void unsubscribe();
 
  private:
   class Node;

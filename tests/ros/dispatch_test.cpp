@@ -1,0 +1,178 @@
+#include <nlohmann/json.hpp>
+
+#include "ros/bridge_fixture.h"
+
+namespace leash::ros {
+namespace {
+
+using testing::HasSubstr;
+
+class DispatchBridgeTest : public BridgeTest {
+ protected:
+  void begin() {
+    peer.subscribe_to_text(topic("leash/task_status"), Offer::kLatched,
+                           [this](const std::string& json) { statuses.add(parse(json)); });
+    peer.subscribe_to_text(topic("leash/answer"), Offer::kReliable,
+                           [this](const std::string& json) { answers.add(parse(json)); });
+    listen();
+    set_stop(false);
+    start();
+    // Until it is heard, as a dispatcher should.
+    ASSERT_TRUE(eventually([&] {
+      give(R"({"id": "park", "instruction": ""})");
+      return has("park", "done");
+    }));
+  }
+
+  void give(const std::string& json) { peer.text(topic("leash/task"), json, Offer::kReliable); }
+  bool becomes(const std::string& id, const std::string& state) {
+    return eventually([&] { return has(id, state); });
+  }
+  std::string refusal_of(const std::string& json) {
+    const auto refusals = [&] {
+      std::vector<nlohmann::json> all = statuses.all();
+      std::erase_if(all, [](const nlohmann::json& status) { return !status.contains("why"); });
+      return all;
+    };
+    const std::size_t before = refusals().size();
+    give(json);
+    if (!eventually([&] { return refusals().size() > before; })) return "";
+    return refusals().back()["why"];
+  }
+  bool model_sees(const std::string& instruction) {
+    return eventually([&] {
+      return site.seen().any([&](const auto& seen) { return seen.instruction() == instruction; });
+    });
+  }
+
+  test::Shared<nlohmann::json> statuses;
+  test::Shared<nlohmann::json> answers;
+
+  // Its subscribers must not outlive the lists above.
+  void TearDown() override {
+    BridgeTest::TearDown();
+    peer.unsubscribe();
+  }
+
+ private:
+  static nlohmann::json parse(const std::string& json) { return nlohmann::json::parse(json); }
+  bool has(const std::string& id, const std::string& state) {
+    return statuses.any([&](const nlohmann::json& status) {
+      return status["id"] == id && status["state"] == state;
+    });
+  }
+};
+
+TEST_F(DispatchBridgeTest, DrivesARouteAndTellsWhenEachTaskIsDone) {
+  begin();
+  give(R"({"id": "a", "instruction": "to aisle 1"})");
+  give(R"({"id": "b", "after": "a", "instruction": "arrive at aisle 2"})");
+  give(R"({"id": "c", "after": "b", "instruction": "to aisle 3", "goal_image": "/9hnb2Fscw=="})");
+  ASSERT_TRUE(becomes("c", "accepted"));
+  ASSERT_TRUE(reaches(0.5));
+  EXPECT_THAT(refusal_of(R"({"id": "c", "finish": true})"), HasSubstr("only the current"));
+  give(R"({"id": "a", "finish": true})");
+  ASSERT_TRUE(becomes("b", "done"));
+  EXPECT_TRUE(eventually([&] {
+    return answers.any([](const nlohmann::json& answer) {
+      return answer["id"] == "b" && answer["done"] && answer["values"]["done"] == 1 &&
+             answer["model_version"] == "v1";
+    });
+  }));
+  ASSERT_TRUE(model_sees("to aisle 3"));
+  EXPECT_EQ(site.seen().all().back().goal(), "\xff\xd8goals");
+
+  peer.text(topic("leash/instruction"), "", Offer::kLatched);
+  EXPECT_TRUE(becomes("c", "dropped"));
+  EXPECT_TRUE(reaches(0));
+}
+
+TEST_F(DispatchBridgeTest, ATaskThatIsSentAgainIsNotRunAgain) {
+  begin();
+  ASSERT_TRUE(eventually([&] {
+    give(R"({"id": "a", "instruction": "to aisle 1"})");
+    return v == 0.5;
+  }));
+  finish();
+  const test::Logged logged = test::read_log(site.folder() / "log");
+  EXPECT_EQ(std::ranges::count_if(logged.records,
+                                  [](const log::Record& record) {
+                                    return record.instruction().text() == "to aisle 1";
+                                  }),
+            1);
+}
+
+TEST_F(DispatchBridgeTest, RefusesABadTaskWithTheReasonAndDrivesOn) {
+  begin();
+  give(R"({"id": "a", "instruction": "to aisle 1"})");
+  const std::vector<std::pair<std::string, std::string>> bad{
+      {"to aisle 2", "not a JSON object"},
+      {std::string(10'000, '['), "not a JSON object"},
+      {R"({"instruction": "x"})", "id must be"},
+      {R"({"id": "b", "instuction": "x"})", R"("instuction" is not one of its keys)"},
+      {R"({"id": "b", "instruction": 7})", "instruction must be a string"},
+      {R"({"id": "b", "priority": 2})", "no task has that id"},
+      {R"({"id": "a", "priority": -2})", "0 or more"},
+      {R"({"id": "c", "after": "b", "instruction": "x"})", R"(last task that was accepted, "a")"},
+      {R"({"id": "b", "instruction": "x", "goal_image": "goal.jpg"})", "JPEG in base64"},
+      {R"({"id": "b", "after": "a", "instruction": ")" + std::string(5000, 'x') + "\"}", "4096"}};
+  for (const auto& [json, why] : bad) EXPECT_THAT(refusal_of(json), HasSubstr(why));
+  EXPECT_TRUE(reaches(0.5));
+  EXPECT_EQ(site.seen().all().back().instruction(), "to aisle 1");
+}
+
+TEST_F(DispatchBridgeTest, ChangesATasksPriorityAndTheModelPinWhileItRuns) {
+  begin();
+  give(R"({"id": "a", "instruction": "to aisle 1", "priority": 0.25})");
+  ASSERT_TRUE(reaches(0.5));
+  give(R"({"id": "a", "priority": 0.75})");
+  peer.text(topic("leash/model"), R"({"version": "v2"})", Offer::kLatched);
+  ASSERT_TRUE(reaches(0));
+  ASSERT_TRUE(stays_at_rest());
+  peer.text(topic("leash/model"), R"({"version": "v1", "fallback": "v0"})", Offer::kLatched);
+  EXPECT_TRUE(reaches(0.5));
+  finish();
+  std::vector<double> priorities;
+  std::string fallback;
+  for (const log::Record& record : test::read_log(site.folder() / "log").records) {
+    if (record.has_priority()) priorities.push_back(record.priority().weight());
+    if (record.has_pin()) fallback = record.pin().fallback();
+  }
+  EXPECT_THAT(priorities, testing::IsSupersetOf({0.25, 0.75}));
+  EXPECT_EQ(fallback, "v0");
+}
+
+TEST_F(BridgeTest, ObeysNav2sSpeedLimit) {
+  start_all();
+  const auto limits_to = [&](bool percentage, double limit, double speed) {
+    return eventually([&] {
+      peer.speed_limit(topic("speed_limit"), percentage, limit);
+      return twists.all().size() > 5 &&
+             std::ranges::all_of(twists.all() | std::views::reverse | std::views::take(5),
+                                 [&](const test::Twist& twist) { return twist.v == speed; });
+    });
+  };
+  ASSERT_TRUE(reaches(0.5));
+  EXPECT_TRUE(limits_to(false, 0.2, 0.2));
+  EXPECT_TRUE(limits_to(true, 50, 0.25));
+  EXPECT_TRUE(limits_to(false, std::nan(""), 0));
+  EXPECT_TRUE(limits_to(true, 0, 0.5));
+}
+
+TEST_F(BridgeTest, WaitsForEveryCameraAndGivesTheModelEachView) {
+  root_keys = R"(cameras = ["left-wrist"])";
+  start_all();
+  ASSERT_TRUE(says("left_wrist/image_raw/compressed: nothing arrives"));
+  EXPECT_FALSE(moved());
+  ASSERT_TRUE(eventually([&] {
+    peer.image(topic("left_wrist/image_raw/compressed"), clock.wall(), "\xff\xd8wrist");
+    return v == 0.5;
+  }));
+  const wire::Observation seen = site.seen().all().back();
+  ASSERT_EQ(seen.views_size(), 1);
+  EXPECT_EQ(seen.views(0).camera(), "left-wrist");
+  EXPECT_EQ(seen.views(0).image(), "\xff\xd8wrist");
+}
+
+}  // namespace
+}  // namespace leash::ros
