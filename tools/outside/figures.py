@@ -63,7 +63,7 @@ def tally(robot: Robot, missed: Missed, unconfirmed: int) -> Tally:
         if row.trip != NONE:
             if row.trip != last.trip or row.to_goal_m <= wait_goal - 1:
                 wait_from, wait_goal = row.run_us, row.to_goal_m
-            if row.source == "plan":
+            if row.source == "plan" or (robot.group["chain"] and last.trip not in (NONE, row.trip)):
                 planned_trip = row.trip
             if measured:
                 wanting += 1

@@ -23,6 +23,9 @@ class TripMeter {
         wait_from_(start.at),
         last_(before) {}
 
+  // The last trip's plans go on into this one.
+  void chain() { led_ = true; }
+
   void see(const Motor& row) {
     count(row);
     count_ride(row);
@@ -103,6 +106,7 @@ Progress measure_progress(const Evidence& evidence) {
   const Span measured = evidence.run.measured();
   const auto& [motors, trips] = std::tie(evidence.records.motors, evidence.records.trips);
   Progress progress{.seconds = std::vector<Second>(seconds_in(evidence.run.scenario()))};
+  const bool chains = evidence.run.scenario().robot_group(evidence.node).chain;
   auto row = motors.begin();
   for (auto trip = trips.begin(); trip != trips.end(); ++trip) {
     if (trip->ended) {
@@ -111,7 +115,9 @@ Progress measure_progress(const Evidence& evidence) {
     }
     const Span span{trip->at, trip + 1 == trips.end() ? measured.to : trip[1].at};
     while (row != motors.end() && row->trip < trip->trip) ++row;
-    TripMeter meter(*trip, row == motors.begin() ? Motor{} : row[-1], measured, progress);
+    const Motor before = row == motors.begin() ? Motor{} : row[-1];
+    TripMeter meter(*trip, before, measured, progress);
+    if (chains && before.trip != 0) meter.chain();
     for (; row != motors.end() && row->trip <= trip->trip; ++row) {
       if (row->trip == trip->trip && !row->discarded) meter.see(*row);
     }
