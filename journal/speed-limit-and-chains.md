@@ -1,0 +1,52 @@
+# A speed limit at run time, and tasks that chain
+
+## The problem
+
+Nothing could slow a robot in an aisle where people walk. A plan over `max_speed` is refused whole, and
+clamping in `send()` makes the log wrong. And each new instruction ended the lease, so a robot braked
+at every waypoint.
+
+## How a limit reaches the wheels
+
+| option | why not |
+| --- | --- |
+| Clamp the running schedule on the tick thread | Those commands are not in the log, which breaks P5. |
+| Log a slower schedule, and then start it | It waits for the disk. |
+| Send the limit with the control thread's orders | It waits for that thread. |
+| Tell the model | It waits for the model, and trusts it. |
+
+So the tick thread reads the limit as it reads the stop button, and takes the one way out that the log
+already permits: the full brake. The price is that a robot often comes to rest before its next plan.
+
+Eight robots at 1 m/s were limited to 0.3 m/s six times, with a 350 ms model and the first release's
+pacing. The figures are from `motors.csv`.
+
+| | cases | first braking command | under the limit | next plan: median, longest | came to rest |
+| --- | --- | --- | --- | --- | --- |
+| simulated, expiry 500 | 46 | the next tick | 9th tick | 40, 160 ms | 0 |
+| simulated, expiry 1,500 | 48 | the next tick | 9th tick | 300, 580 ms | 30 |
+| real processes, expiry 1,500 | 48 | the next tick | 9th tick | 240, 500 ms | 22 |
+
+## Keeping to the path
+
+Scaling both speeds keeps each arc's radius, but not its place: a robot at a quarter of the speed
+would reach a corner's step after a quarter of the distance. So a slowed step also lasts longer.
+
+The first idea was to stretch the plan from its capture. That is wrong just after the limit falls,
+when the robot has covered the start of the path at full speed: it would drive on past the place where
+the plan stops. Stretching only from the first tick cuts corners instead, on every plan. The robot
+therefore stretches from the time since which it has been within the limit, and logs that time.
+
+## Chains
+
+The guard needs one number, how many earlier instructions still count. P1 and P2 already shut out an
+earlier waypoint's plans soon enough. The queue lives outside the guard. A task is finished by its id,
+since the model and the robot's software may both say that it is done, and must not skip the next.
+
+ROUTES
+The outside check found that the audit left out a stop which came before a chained trip's first plan.
+
+## The model
+
+A second Spin model, of the tick thread alone, has 0.2 million states. The first has 5.7 million, and
+each new choice would have multiplied them.
