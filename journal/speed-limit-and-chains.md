@@ -43,7 +43,20 @@ The guard needs one number, how many earlier instructions still count. P1 and P2
 earlier waypoint's plans soon enough. The queue lives outside the guard. A task is finished by its id,
 since the model and the robot's software may both say that it is done, and must not skip the next.
 
-ROUTES
+Twenty simulated robots drove legs of 3 m for 120 s, on a pool with slots to spare. A leg ends 0.5 m
+short, so ten take 25 s at top speed in a straight line. The figures are the time for ten legs and the
+jolts a metre, under the first release's pacing, which drops a chained instruction's work in flight.
+
+| expiry | `bend_deg` | single tasks | chained |
+| --- | --- | --- | --- |
+| 500 | 30 | 31.5 s, 1.05 | 30.5 s, 1.05 |
+| 500 | 90 | 33.2 s, 1.17 | 33.1 s, 1.09 |
+| 1,500 | 30 | 31.4 s, 0.40 | 27.5 s, 0.01 |
+| 1,500 | 90 | 33.6 s, 0.40 | 31.8 s, 0.01 |
+
+Sharp bends gain less: the robot drives straight on for as long as the new instruction's first plan
+takes, and then has further to come back.
+
 The outside check found that the audit left out a stop which came before a chained trip's first plan.
 
 ## The model
