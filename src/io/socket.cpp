@@ -93,9 +93,8 @@ class UdpSocket final : public Socket {
       if (!cuts_bursts_) return EOPNOTSUPP;
       attach(message, SOL_UDP, UDP_SEGMENT, to.packet_bytes);
     }
-    if (to.expedited && is_ipv4(to)) attach(message, IPPROTO_IP, IP_TOS, int{IPTOS_DSCP_EF});
-    if (to.expedited && !is_ipv4(to))
-      attach(message, IPPROTO_IPV6, IPV6_TCLASS, int{IPTOS_DSCP_EF});
+    if (to.expedited && is_ipv4(to)) attach(message, IPPROTO_IP, IP_TOS, IPTOS_DSCP_EF);
+    if (to.expedited && !is_ipv4(to)) attach(message, IPPROTO_IPV6, IPV6_TCLASS, IPTOS_DSCP_EF);
     if (to.via != Ip{}) {
       const SocketAddress via = to_socket_address({.ip = to.via});
       if (via.any.sa_family == AF_INET) {

@@ -40,6 +40,10 @@ void note_since(Instant now, bool holds, Instant& since) {
   since = holds ? std::min(since, now) : kNever;
 }
 
+bool is_nearer(const RelayLink& relay, const RelayLink& primary) {
+  return relay.race.primary_has_lost() && relay.welcome >= primary.welcome;
+}
+
 // What a relay offers the robot, over what `primary` does.
 float offer_ratio(const RelayLink& relay, const RelayLink& primary) {
   const auto kind = [](const RelayLink& link) { return std::pair(link.welcome, !link.too_late); };
@@ -77,13 +81,14 @@ void Attachment::on_link_down(LinkId link) {
 bool Attachment::on_echo(Instant now, RelayLink& from, const wire::Echo& echo) {
   const Instant sent = wire::to_instant(echo.heartbeat_sent_us());
   if (sent > now) return false;
-  const bool from_primary = from.link() == primary_;
-  for (RelayLink& relay : links_) {
-    if (!from_primary) break;
-    relay.race.on_echo(now, Race::Side::kPrimary, sent);
-    relay.echoes_alone = 0;
+  if (from.link() == primary_) {
+    for (RelayLink& relay : links_) {
+      relay.race.on_echo(now, Race::Side::kPrimary, sent);
+      relay.echoes_alone = 0;
+    }
+  } else {
+    from.race.on_echo(now, Race::Side::kOther, sent);
   }
-  if (!from_primary) from.race.on_echo(now, Race::Side::kOther, sent);
   if (echo.sequence() <= from.echo_sequence) return false;
   from.echo_sequence = echo.sequence();
   if (has_lapsed(sent, from)) from.better_since = from.as_good_since = kNever;
@@ -134,7 +139,8 @@ RelayLink* Attachment::choose(Instant now, bool wants_plans) {
   if (current != nullptr && now >= current->echoes.overdue_at()) {
     RelayLink* refuge = nullptr;
     for (RelayLink& other : links_) {
-      if (other.welcome == wire::CLOSED || !primary_has_failed(now, other)) continue;
+      if (other.welcome == wire::CLOSED) continue;
+      if (!primary_has_failed(now, other) && !is_nearer(other, *current)) continue;
       if (refuge == nullptr || &other == standby(now)) refuge = &other;
     }
     return refuge;
@@ -151,9 +157,8 @@ RelayLink* Attachment::choose(Instant now, bool wants_plans) {
   const Duration patience = current->welcome < other->welcome ? kEmptyPatience : settle_;
   const bool starved = current->welcome < other->welcome || !in_turn_;
   const bool better = wants_plans && starved && now - patience > other->better_since;
-  const bool nearer = other->race.primary_has_lost() && other->welcome >= current->welcome;
   const bool preferred = other->rank > current->rank && now - settle_ > other->as_good_since;
-  return better || nearer || preferred ? other : nullptr;
+  return better || is_nearer(*other, *current) || preferred ? other : nullptr;
 }
 
 void Attachment::attach(Instant now, RelayLink& relay) {
