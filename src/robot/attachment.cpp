@@ -25,10 +25,13 @@ constexpr Duration kEmptyPatience = 1s;
 constexpr Duration kFirstChoice = 100ms;
 // An echo that is later by a tick would cost each lease a tick.
 constexpr Duration kRaceMargin = 20ms;
+// With a slower path to every relay, late answers are the radio's doing.
+constexpr Duration kBlamelessRoundTrip = 50ms;
 constexpr double kGoodRadioLoss = 0.01;
 // Of a standby's level to the primary's. Robots that move close the gap, and none move within it.
 constexpr float kBetterLevel = 1.25F;
 constexpr float kAsGoodLevel = 0.9F;
+constexpr float kFarBetterLevel = 2;  // Then all leave at once.
 
 // A radio that loses rounds can silence the primary three times in a row. This keeps the chance of
 // a needless move at about one in 10,000 rounds.
@@ -46,9 +49,14 @@ bool is_nearer(const RelayLink& relay, const RelayLink& primary) {
 
 // What a relay offers the robot, over what `primary` does.
 float offer_ratio(const RelayLink& relay, const RelayLink& primary) {
-  const auto kind = [](const RelayLink& link) { return std::pair(link.welcome, !link.too_late); };
-  if (kind(relay) != kind(primary)) return kind(relay) > kind(primary) ? INFINITY : 0;
-  return !relay.too_late && relay.level > 0 && primary.level > 0 ? relay.level / primary.level : 1;
+  if (relay.welcome != primary.welcome) return relay.welcome > primary.welcome ? INFINITY : 0;
+  // Both judge by the round trip that the robot tells them, and the standby's is slower to rise.
+  if (relay.echoes.round_trip() + kRaceMargin / 2 < primary.echoes.round_trip()) return 1;
+  if (primary.too_late) {
+    return !relay.too_late && primary.echoes.round_trip() < kBlamelessRoundTrip ? INFINITY : 1;
+  }
+  if (relay.too_late) return 0;
+  return relay.level > 0 && primary.level > 0 ? relay.level / primary.level : 1;
 }
 
 // A standby that has missed two heartbeats is no refuge.
@@ -154,7 +162,8 @@ RelayLink* Attachment::choose(Instant now, bool wants_plans) {
       other->welcome >= current->welcome) {
     return other;
   }
-  const Duration patience = current->welcome < other->welcome ? kEmptyPatience : settle_;
+  const bool far_better = offer_ratio(*other, *current) > kFarBetterLevel;
+  const Duration patience = far_better ? kEmptyPatience : settle_;
   const bool starved = current->welcome < other->welcome || !in_turn_;
   const bool better = wants_plans && starved && now - patience > other->better_since;
   const bool preferred = other->rank > current->rank && now - settle_ > other->as_good_since;
@@ -164,9 +173,10 @@ RelayLink* Attachment::choose(Instant now, bool wants_plans) {
 void Attachment::attach(Instant now, RelayLink& relay) {
   if (primary_ == LinkId{}) found_one_ = now;
   if (RelayLink* last = primary()) {
-    last->left_for_more = relay.better_since != kNever && relay.welcome == last->welcome;
+    last->left_for_more =
+        now - kEmptyPatience > relay.better_since && relay.welcome == last->welcome;
     if (now >= last->echoes.overdue_at()) last->race.backoff.on_lost(now);
-    if (relay.race.primary_has_lost() || last->too_late) last->race.backoff.set_longest(now);
+    if (relay.race.primary_has_lost() || last->left_for_more) last->race.backoff.set_longest(now);
   }
   for (RelayLink& link : links_) {
     link.race = Race(link.race.backoff);
