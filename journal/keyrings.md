@@ -1,0 +1,28 @@
+# A keyring cut short
+
+## The problem
+
+A keyring listed its secrets first and its nodes after. A node with no entry is admitted, so that a new
+robot needs no change on the relays. A copy that ended before a robot's entry, or before its `revoked`
+line, was therefore a good keyring that admitted that robot.
+
+## Options
+
+| option | verdict |
+| --- | --- |
+| A checksum or count at the end | A file without one must still open, as all old keyrings do. So the cut just removes the check. |
+| A count at the start | Relays of 0.1.0 refuse an unknown key, so no key could be revoked during an upgrade. In a comment, it would make comments matter. |
+| Admit only listed nodes | Each new robot would need a reload of every relay. A cut inside `revoked = 12` would still pass. |
+| **The secrets last** | No prefix of the file is a keyring. The nodes become an inline array, which 0.1.0 reads unchanged, and so is protected too. |
+
+That covers only files that this release wrote. An old file cut between two entries is byte for byte an
+older, whole keyring, so only memory can tell.
+
+| memory | verdict |
+| --- | --- |
+| Rewrite the keyring on loading it | A service cannot write `/etc`, and the next copy from the master would undo it. |
+| Merge remembered revocations into whatever is read | The relay would start, but `leash keys` would then write the damaged file back as a whole one. |
+| **Note revocations in a file, and refuse a keyring that lacks one** | It also catches a restored backup. |
+
+One hole is left: a relay that can write nowhere, with an old-layout keyring, across a restart. It warns.
+Refusing to start would have broken deployments that work.
