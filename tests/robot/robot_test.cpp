@@ -47,6 +47,9 @@ class PuppetRelay final : public rig::Puppet {
   wire::Cause cause = wire::NO_CAUSE;
   bool in_turn = true;
   bool silent = false;
+  std::string goal;
+  int goals = 0;
+  int goals_lost = 0;
   std::function<bool()> loses = [] { return false; };
   Duration delay{};
   Duration jitter{};  // Four echoes in eight are this late.
@@ -54,6 +57,7 @@ class PuppetRelay final : public rig::Puppet {
  private:
   void hear(const std::string& peer, const wire::Envelope& message) override {
     if (message.has_frame()) frames.push_back(message.frame());
+    if (message.has_goal() && ++goals > goals_lost) goal = message.goal().image();
     if (!message.has_heartbeat() || silent || loses()) return;
     epoch = std::max(epoch, message.heartbeat().epoch());
     if (first_halted.motion() != wire::HALTED) first_halted = message.heartbeat();
@@ -65,6 +69,7 @@ class PuppetRelay final : public rig::Puppet {
     echo.set_in_turn(in_turn);
     echo.set_level(level);
     echo.set_cause(cause);
+    echo.set_goal_digest(wire::goal_digest(goal));
     echo.set_send_from_us(0);
     echo.set_epoch(message.heartbeat().epoch());
     switchboard_.after(delay + heartbeats / 4 % 2 * jitter, [=, this] { send(peer, reply); });
@@ -267,6 +272,30 @@ TEST_F(RobotTest, LeavesARelayWhoseAnswersComeTooLateUnlessAllDo) {
   EXPECT_FALSE(fails_over_within(20s));
   standby_->cause = wire::NO_CAUSE;
   EXPECT_TRUE(fails_over_within(6s));
+}
+
+TEST_F(RobotTest, AGoalImageCrossesOnceAndAgainIfItIsLostOrTheRelayDies) {
+  const std::string shelf(30'000, 's');
+  robot_.pilot().set_instruction(board_.now(), "go", shelf);
+  drive_for(*primary_, 3s);
+  robot_.pilot().chain_instruction(board_.now(), "go on", shelf);
+  drive_for(*primary_, 3s);
+  EXPECT_EQ(primary_->goals, 1);
+  EXPECT_EQ(primary_->frames.back().goal_digest(), wire::goal_digest(shelf));
+
+  standby_->goals_lost = 2;
+  primary_->silent = true;
+  ASSERT_TRUE(fails_over_within(1s));
+  drive_for(*standby_, 3s);
+  EXPECT_EQ(standby_->goals, 3);
+  EXPECT_EQ(standby_->goal, shelf);
+}
+
+TEST_F(RobotTest, ARelayThatNeverTakesAGoalImageGetsItSeldom) {
+  primary_->goals_lost = 1000;
+  robot_.pilot().set_instruction(board_.now(), "go", "a shelf");
+  drive_for(*primary_, 30s);
+  EXPECT_THAT(primary_->goals, testing::AllOf(testing::Gt(10), testing::Lt(25)));
 }
 
 TEST_F(RobotTest, LogsEachCauseThatItsRelayGives) {

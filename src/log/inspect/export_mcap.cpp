@@ -2,6 +2,7 @@
 #include <fmt/compile.h>
 #include <openssl/evp.h>
 
+#include <map>
 #include <nlohmann/json.hpp>
 
 #include "log/images.h"
@@ -20,7 +21,7 @@ constexpr std::string_view kCommandSchema = R"({"type":"object","properties":{
 constexpr std::string_view kPlanSchema = R"({"type":"object","properties":{
   "boot":{"type":"string"},"frame":{"type":"integer"},"age_ms":{"type":"number"},
   "model_version":{"type":"string"},"server":{"type":"string"},"relay":{"type":"string"},
-  "epoch":{"type":"integer"},"step_ms":{"type":"number"},
+  "epoch":{"type":"integer"},"step_ms":{"type":"number"},"values":{"type":"object"},
   "steps":{"type":"array","items":{"type":"object","properties":{
     "v":{"type":"number"},"w":{"type":"number"}}}}}})";
 constexpr std::string_view kEventSchema = R"({"type":"object","properties":{
@@ -31,6 +32,8 @@ constexpr std::string_view kImageSchema = R"({"type":"object","properties":{
   "timestamp":{"type":"object","properties":{"sec":{"type":"integer"},"nsec":{"type":"integer"}}},
   "frame_id":{"type":"string"},"data":{"type":"string","contentEncoding":"base64"},
   "format":{"type":"string"}}})";
+
+constexpr std::size_t kMaxOtherTopics = 256;
 
 enum Level { kDebug = 1, kInfo = 2, kWarning = 3, kError = 4 };
 
@@ -94,27 +97,52 @@ class McapExport final : public DatedVisitor {
       steps += fmt::format(FMT_COMPILE(R"({{"v":{},"w":{}}})"), step.linear_um_s / 1e6,
                            step.angular_urad_s / 1e6);
     }
+    std::string values;
+    for (const NamedValue& named : plan.named()) {
+      if (!values.empty()) values += ',';
+      values += json_text(named.name()) + ':' + nlohmann::json(named.value()).dump();
+    }
     mcap_.add_message(
         plans_, now_,
         fmt::format(R"({{"boot":"{:016x}","frame":{},"age_ms":{},"model_version":{},"server":{},)"
-                    R"("relay":{},"epoch":{},"step_ms":{},"steps":[{}]}})",
+                    R"("relay":{},"epoch":{},"step_ms":{},"steps":[{}],"values":{{{}}}}})",
                     boot().id(), plan.frame(),
                     1e3 * to_seconds(frame_age(plan, plan.first_tick(), boot())),
                     json_text(plan.model_version()), json_text(plan.server()),
-                    json_text(plan.relay()), plan.epoch(), plan.step_us() / 1e3, steps));
+                    json_text(plan.relay()), plan.epoch(), plan.step_us() / 1e3, steps, values));
   }
 
   void add_image(const Schedule& plan, Tick tick) {
     const std::pair image(BootId{boot().id()}, FrameNumber{plan.frame()});
     if (image.first == last_image_.first && image.second <= last_image_.second) return;
     last_image_ = image;
-    const std::optional<std::string> jpeg = ring_.find(image.first, image.second);
-    if (!jpeg) return;
+    const std::optional<Image> seen = ring_.find_all(image.first, image.second);
+    if (!seen) return;
     const WallTime captured = now_ - (boot().has_linear() ? frame_age(plan, tick, boot()) : 0s);
-    mcap_.add_message(
-        images_, captured,
-        fmt::format(R"({{"timestamp":{},"frame_id":"camera","data":"{}","format":"jpeg"}})",
-                    timestamp(captured), base64(*jpeg)));
+    add_jpeg(images_, captured, "camera", seen->jpeg());
+    for (const Image::View& view : seen->views()) {
+      add_other("/leash/view/" + printable(view.camera()), captured, view.camera(), view.jpeg());
+    }
+    if (std::exchange(last_goal_, seen->goal_digest()) != seen->goal_digest() &&
+        !seen->goal().empty()) {
+      add_other("/leash/goal", captured, "goal", seen->goal());
+    }
+  }
+
+  void add_other(const std::string& topic, WallTime time, const std::string& camera,
+                 const std::string& jpeg) {
+    if (!others_.contains(topic)) {
+      if (others_.size() == kMaxOtherTopics) return;
+      others_[topic] = mcap_.add_channel(topic, "foxglove.CompressedImage", kImageSchema);
+    }
+    add_jpeg(others_.at(topic), time, camera, jpeg);
+  }
+
+  void add_jpeg(McapWriter::Channel channel, WallTime time, const std::string& camera,
+                const std::string& jpeg) {
+    mcap_.add_message(channel, time,
+                      fmt::format(R"({{"timestamp":{},"frame_id":{},"data":"{}","format":"jpeg"}})",
+                                  timestamp(time), json_text(camera), base64(jpeg)));
   }
 
   void add_event(Level level, const std::string& message) {
@@ -135,6 +163,8 @@ class McapExport final : public DatedVisitor {
   McapWriter::Channel events_ = mcap_.add_channel("/leash/events", "foxglove.Log", kEventSchema);
   McapWriter::Channel images_ =
       mcap_.add_channel("/leash/image", "foxglove.CompressedImage", kImageSchema);
+  std::map<std::string, McapWriter::Channel> others_;  // Of images, by topic.
+  std::uint64_t last_goal_ = 0;
   WallTime now_;  // What has no time of its own goes with what came before.
   std::pair<BootId, FrameNumber> last_image_;
 };

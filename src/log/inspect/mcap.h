@@ -18,7 +18,7 @@ class McapWriter {
 
   explicit McapWriter(std::ostream& out);
 
-  // Before the first message. `schema` is a JSON Schema.
+  // `schema` is a JSON Schema.
   Channel add_channel(std::string_view topic, std::string_view schema_name,
                       std::string_view schema);
   // In any order of time.

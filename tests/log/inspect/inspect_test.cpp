@@ -99,6 +99,9 @@ TEST_F(Afternoon, McapHasEachCommandAndTheImagesThatTheRingHas) {
   image.set_boot(0xb001);
   image.set_frame(80);
   image.set_jpeg("jpeg");
+  image.add_views()->set_camera("wrist");
+  image.set_goal("goal");
+  image.set_goal_digest(1);
   ASSERT_TRUE(ImageRing(disk, kMinRingBytes).add(image));
   ASSERT_TRUE(export_mcap(disk, {}, out));
 
@@ -115,6 +118,9 @@ TEST_F(Afternoon, McapHasEachCommandAndTheImagesThatTheRingHas) {
   ASSERT_EQ(messages[5].size(), 1);
   EXPECT_EQ(messages[5][0]["data"], "anBlZw==");
   EXPECT_EQ(messages[5][0]["timestamp"], json({{"sec", 1'773'064'981}, {"nsec", 600'000'000}}));
+  EXPECT_EQ(messages[6].at(0)["frame_id"], "wrist");
+  EXPECT_EQ(messages[7].at(0)["data"], "Z29hbA==");
+  EXPECT_EQ(messages[3].at(0)["values"], json::object());
 }
 
 }  // namespace

@@ -70,6 +70,30 @@ TEST_F(Program, ExplainsADriveWithItsImage) {
   EXPECT_THAT(run("audit " + log), HasSubstr("Not checked: that the motors"));
 }
 
+TEST_F(Program, GivesEachViewAndTheGoalOfALaterFrame) {
+  std::atomic<int> answers = 0;
+  {
+    const std::string config = "cameras = ['wrist']\n" + text_of(site.write_robot_config());
+    Robot robot(site.folder().write("robot.toml", config), *this);
+    robot.on_answer([&answers](const Answer&) { ++answers; });
+    robot.set_task({"to this shelf", "a shelf"});
+    ASSERT_TRUE(eventually([&] {
+      std::this_thread::sleep_for(66ms);
+      robot.add_view("wrist", RobotClock::now(), "a gripper");
+      robot.add_frame(RobotClock::now(), "a picture");
+      return answers >= 3 && speed == 0.5;
+    }));
+  }
+  const std::string shown = run("log show " + log);
+  const std::string last_start = shown.substr(shown.rfind('\n', shown.rfind(" starts")) + 1);
+  const std::string time =
+      std::regex_replace(first_match(last_start, "(.*)  tick"), std::regex(" ([+-])"), "999 $1");
+  const std::string image = site.folder() / "frame.jpg";
+  EXPECT_THAT(run(fmt::format("log at {} '{}' --image {}", log, time, image)), HasSubstr("exit 0"));
+  EXPECT_EQ(text_of(site.folder() / "frame-view-wrist.jpg"), "a gripper");
+  EXPECT_EQ(text_of(site.folder() / "frame-goal.jpg"), "a shelf");
+}
+
 TEST_F(Program, FollowsARobotThatDrives) {
   drive_once();
   const Leash follower("log follow " + log);
