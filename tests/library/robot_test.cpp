@@ -3,6 +3,7 @@
 #include <gmock/gmock.h>
 
 #include <atomic>
+#include <limits>
 #include <optional>
 #include <thread>
 
@@ -78,6 +79,17 @@ TEST_F(LibraryTest, ALocalStopHoldsUntilItIsReleased) {
   robot->set_local_stop(true);
   ASSERT_TRUE(rests_as(Robot::State::kHalted));
   robot->set_local_stop(false);
+  EXPECT_TRUE(drives());
+}
+
+TEST_F(LibraryTest, ASpeedLimitSlowsBothAxesUntilItIsLifted) {
+  robot->set_instruction("go");
+  ASSERT_TRUE(drives());
+  robot->set_speed_limit(0.125);
+  EXPECT_TRUE(eventually([&] { return wheels.linear == 0.125 && wheels.angular == 0.0625; }));
+  robot->set_speed_limit(0);
+  EXPECT_TRUE(rests_as(Robot::State::kHalted));
+  robot->set_speed_limit(std::numeric_limits<double>::infinity());
   EXPECT_TRUE(drives());
 }
 
