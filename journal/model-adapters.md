@@ -32,6 +32,9 @@ loop should not spend.
     crowded machine. It also decodes BYTES as UTF-8, so it refuses a JPEG.
   - `--check` passed a plan of NaNs, and one of 150 steps, both of which relays drop. Cutting a long plan
     short was rejected, since an oversized answer is also how a broken model shows itself.
+- openpi's server was later run with its own ALOHA, DROID and LIBERO input transforms in front of a dummy
+  model, and `--check` passed for each. vLLM-Omni, SGLang and Triton were not run: their habits were read from
+  their sources and are played by mocks in the tests.
 
 ## What failed
 

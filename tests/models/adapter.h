@@ -56,7 +56,7 @@ class AdapterRig : private server::ModelListener {
       : config_{.url = {.protocol = protocol}}, protocol_(protocol) {}
 
   template <typename Infer>
-  void serve_with(Infer infer, std::string version = "a") {
+  void serve_with(const Infer& infer, std::string version = "a") {
     serve(lab::session_for(protocol_, {std::move(version), [infer](const Tensors& inputs, auto&&) {
                                          return Result<Tensors>(infer(inputs));
                                        }}));
@@ -87,6 +87,7 @@ class AdapterRig : private server::ModelListener {
     std::vector<std::string> robots;
     robots.reserve(observations.size());
     std::vector<server::ModelRow> rows;
+    rows.reserve(observations.size());
     for (const wire::Observation& observation : observations) {
       rows.push_back({.robot = robots.emplace_back(std::to_string(observation.state(0))),
                       .observation = observation});

@@ -17,12 +17,12 @@ namespace {
 
 using models::Tensors;
 
-struct Request {
+struct Frames {
   std::vector<wire::Observation> rows;
   bool is_batch = false;  // Its tensors have a first dimension for the rows.
 };
 
-Result<Request> read_request(const Tensors& inputs, int most_rows) {
+Result<Frames> read_frames(const Tensors& inputs, int most_rows) {
   const auto state = models::find_tensor(inputs, models::StateInput().name);
   if (!state) return tl::unexpected(state.error());
   const Result<std::vector<float>> values = models::floats_of(**state);
@@ -30,8 +30,8 @@ Result<Request> read_request(const Tensors& inputs, int most_rows) {
   const auto instruction = models::find_tensor(inputs, models::InstructionInput().name);
   if (!instruction) return tl::unexpected(instruction.error());
 
-  Request request{.is_batch = (*state)->shape.size() > 1};
-  const std::size_t rows = request.is_batch ? (*state)->shape.front() : 1;
+  Frames frames{.is_batch = (*state)->shape.size() > 1};
+  const std::size_t rows = frames.is_batch ? (*state)->shape.front() : 1;
   if (rows < 1 || std::cmp_greater(rows, most_rows)) {
     return fail("a call must have from 1 to {} rows", most_rows);
   }
@@ -40,14 +40,14 @@ Result<Request> read_request(const Tensors& inputs, int most_rows) {
   }
   const std::size_t width = values->size() / rows;
   for (const std::string& text : (*instruction)->strings) {
-    const auto own = std::span(*values).subspan(request.rows.size() * width, width);
-    wire::Observation& observation = request.rows.emplace_back();
+    const auto own = std::span(*values).subspan(frames.rows.size() * width, width);
+    wire::Observation& observation = frames.rows.emplace_back();
     observation.mutable_state()->Add(own.begin(), own.end());
     // The calls that warm and test a model name no goal.
     const bool warms_up = text.starts_with(models::InstructionInput().warm_up);
     observation.set_instruction(warms_up ? instruction_for(0, {1, 0}) : text);
   }
-  return request;
+  return frames;
 }
 
 // One tensor holds plans of one length, so in a batch a row of another is spoilt by NaNs instead.
@@ -73,10 +73,10 @@ Tensors write_reply(std::span<const wire::ModelOutput> outputs, bool is_batch) {
   return reply;
 }
 
-Tensors no_steps(const Request& request) {
+Tensors no_steps(const Frames& frames) {
   return {models::float_tensor(
       models::Output().name,
-      request.is_batch ? models::Shape{request.rows.size(), 0, 2} : models::Shape{0, 2}, {})};
+      frames.is_batch ? models::Shape{frames.rows.size(), 0, 2} : models::Shape{0, 2}, {})};
 }
 
 std::optional<Duration> budget_in(const Tensors& inputs) {
@@ -101,12 +101,11 @@ class SharedModel {
 
   Result<Tensors> infer(const Tensors& inputs, std::optional<Duration> timeout,
                         const std::stop_token& stop) {
-    const Result<Request> request =
-        read_request(inputs, std::max(group_.batch, group_.dynamic_batch));
-    if (!request) return tl::unexpected(request.error());
+    const Result<Frames> frames = read_frames(inputs, std::max(group_.batch, group_.dynamic_batch));
+    if (!frames) return tl::unexpected(frames.error());
     std::unique_lock lock(mutex_);
     std::vector<wire::ModelOutput> outputs;
-    for (const wire::Observation& row : request->rows) {
+    for (const wire::Observation& row : frames->rows) {
       Result<wire::ModelOutput> output = policy_.answer(row);
       if (!output) return tl::unexpected(output.error());
       outputs.push_back(std::move(*output));
@@ -114,7 +113,7 @@ class SharedModel {
     const std::optional<Duration> budget = budget_in(inputs);
     const bool finished = work(lock, outputs.size(), budget ? budget : timeout, stop);
     if (!finished && !budget) return Tensors();
-    Tensors reply = finished ? write_reply(outputs, request->is_batch) : no_steps(*request);
+    Tensors reply = finished ? write_reply(outputs, frames->is_batch) : no_steps(*frames);
     if (const auto id = models::find_tensor(inputs, models::Config().echo.name)) {
       reply.push_back(**id);
     }

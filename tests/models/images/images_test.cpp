@@ -39,6 +39,7 @@ bool passes_robot_and_server(const std::string& frame, const jpeg::FrameFilter& 
 }
 
 std::string open_ended(const std::string& jpeg) { return jpeg.substr(0, jpeg.size() - 2); }
+std::string closed(const std::string& bytes) { return bytes + kEnd; }
 std::size_t first_scan(const std::string& jpeg) { return jpeg.find("\xff\xda"); }
 
 std::string noise(std::size_t size) {
@@ -70,7 +71,7 @@ TEST(Images, NoPartOfAJpegThatIsFilledUpOrCutShortReachesAModel) {
       const std::string half = jpeg.substr(0, cut);
       for (const std::string& frame :
            {half, half + kEnd, torn(jpeg, cut, ""), torn(jpeg, cut, std::string(jpeg.size(), 'U')),
-            half + std::string(100'000, '\0') + kEnd}) {
+            closed(half + std::string(100'000, '\0'))}) {
         EXPECT_FALSE(reaches_a_model(frame) || passes_robot_and_server(frame))
             << "kind " << &shot - kKinds.data() << " cut at " << cut << " of " << jpeg.size()
             << " in " << frame.size();
@@ -133,8 +134,8 @@ TEST(Images, AWholeJpegIsTakenWithAnyPaddingAndSentWithoutIt) {
       const std::string open = open_ended(jpeg);
       for (const std::string& frame :
            {jpeg + zeros, jpeg + noise(zeros.size()), jpeg + photograph({.pan = 1}), open,
-            open + zeros, open + zeros + kEnd, open + "\0\0\0"s + kEnd,
-            open + std::string(zeros.size(), '\xff') + kEnd}) {
+            open + zeros, closed(open + zeros), closed(open + "\0\0\0"s),
+            closed(open + std::string(zeros.size(), '\xff'))}) {
         EXPECT_EQ(pixels(frame), pixels(jpeg).value());
         const std::string sent = as_sent(frame).value();
         EXPECT_LE(sent.size(), jpeg.size() + 4);

@@ -1,0 +1,45 @@
+# Whole pictures: count the blocks
+
+Half a JPEG, filled to its size and closed with an end marker, drove a robot. The server let through one
+libjpeg warning, "extraneous bytes", because webcams cause it with every frame. But almost any bytes
+decode: the filling stood in for the lost blocks, and what was left over gave that same warning. libjpeg
+also reports only its first warning, so a webcam's stray bytes hid every later one.
+
+| option | verdict |
+| --- | --- |
+| Refuse every warning | Stops Logitech webcams, which leave 1 to 9 stray bytes before restart markers. |
+| Judge each warning through libjpeg's own interface | It cannot say where the data ended, so padding and filling look alike. It accepts invalid codes in silence. Kept for progressive pictures, with trailing zeros cut off first. |
+| Walk the Huffman codes without making pixels | Chosen. It gives the exact end of the data, which is also what trims padding, and the robot needs no JPEG library. |
+
+## What the count cannot see
+
+Huffman codes fall back into step after a splice. If the old frame has as many blocks left as the new one
+lost, the result is a valid JPEG. In a still scene that is common. Only the robot has the old frame, so it
+keeps the last eight, and drops a frame whose detailed end matches one byte for byte, in the same place.
+
+Frames that reached a model, of 1,000 each: a 640x480 photograph with fresh noise in each frame, still or
+panning, cut at 10 to 90%. The ranges cover 4:2:2, 4:2:0, restart markers and optimised tables.
+
+| filled with | 38bda4f | the count alone | with the robot's memory |
+| --- | --- | --- | --- |
+| zeros | 0, or 1,000 with restart markers | 0 | 0 |
+| the last frame's bytes, to its own size | 132 to 541 | 0 to 111 | 0 |
+| the last frame's bytes, to that one's end | 275 to 547 | 0 to 210 | 0 |
+
+None of 640 whole frames was refused. With 1 to 2,000 random bytes before the end marker, 2 to 12% were:
+a few hundred random bytes often read as valid blocks, and so cannot be told from a splice.
+
+## Where it runs
+
+The robot counts only when a frame does not end as it should, so a sound frame costs it 0.01 ms. The server
+always counts, also for a model that takes JPEG bytes, since that model's decoder would be as lenient. The
+built-in model needs neither: it reads no pixels, and only the lab's camera feeds it.
+
+## What failed
+
+- The robot first required an eighth of the bytes to differ from the old frame, to spare rendered scenes. Early
+  tears passed, 6 to 24 in 1,000. The bar is now 256 bytes.
+- The first walk took as long as decoding: 5.1 ms for 625 kB. Several codes in each look-up made it 2.6 ms.
+  For a large picture it now runs beside the decoder, and the two take 5.8 ms against 5.6 ms before. A
+  16 kB picture went from 0.22 to 0.28 ms.
+- TurboJPEG 2.1 was dropped for libjpeg's own interface, since it gives one message for a whole picture.
