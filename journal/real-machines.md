@@ -23,7 +23,7 @@ kernel lives on. A cut of the whole board needs a witness outside it, such as a 
 
 ## Faults, on 11 machines
 
-The faults are listed in docs/running.md. These are all three runs, each of 170 s:
+The faults are listed [below](#on-several-machines). These are all three runs, each of 170 s:
 
 | code | expiry | broken | `fresh_share` | m per server-second | missed ticks | unconfirmed commands |
 | --- | --- | --- | --- | --- | --- | --- |
@@ -75,3 +75,70 @@ for each session from a rising high-water mark, 40 robots were restarted every 2
 every 3 s for 8 minutes, about 12,000 starts and five times as many as in a soak. The relays went from
 17,558 to 18,400 kB, no more than in a soak, so we took it that sessions were not what grew. That was
 wrong, as a heap profile showed: see [relay-cost.md](relay-cost.md#memory).
+
+## The runs behind 38bda4f
+
+No promise was broken in any of these runs. Every missed tick was one of a robot that the scenario
+had frozen, or one during which the bare timer was held up too.
+
+### On one machine
+
+A 32-core virtual machine with ext4 on a virtual disk, as root. Other work kept its load average
+at 30 or more, so each run had a scheduling group of its own, ahead of that work.
+
+| run | result |
+| --- | --- |
+| The everyday fleet for 10 minutes (`duration_s = 600`) | no missed tick in 12.2 million; 99.9% started within 0.8 ms, the latest after 17 ms |
+| The mix of `scale-10000.toml` with 1,200 robots, 600 servers and 12 relays, for 60 s | 0.241 m per server-second; no missed tick |
+| The same with 1,600 and with 2,000 robots | the processors run short and the fleet barely drives; no missed tick |
+
+`scenarios/soak.toml` makes 478 faults of all eleven kinds in 30 minutes, on 100 robots that have a
+plan 94% of the time. This is the mean resident memory, by `ps`, of the nodes that never restart:
+
+| kB at minute | 5 | 11 | 20 | 29 |
+| --- | --- | --- | --- | --- |
+| 75 robots | 12,604 | 12,621 | 12,630 | 12,632 |
+| 40 servers | 12,286 | 12,314 | 12,330 | 12,336 |
+| 2 relays, with the fleet cut to 60 robots and 30 servers | 18,496 | 19,039 | 19,083 | 19,110 |
+
+Robots and servers are flat. So are relays, once each kind of fault has come.
+
+### On several machines
+
+Virtual machines with AMD EPYC processors, joined by tunnels with a 1,500-byte MTU and a round trip
+of about 2 ms. The tunnels use the machines' own cores.
+
+The everyday fleet ran for 170 s at each expiry on 11 machines: one for each relay and for a fifth
+relay that joins late, four for the robots and two for the servers. One robots' machine started with
+its wall clock 10 minutes slow. These faults followed each other, made outside Leash but for the
+disk stall:
+
+| fault | fleet's `fresh_share` in its worst second, at expiry 1,500 (otherwise 0.98) |
+| --- | --- |
+| A relay's machine cut off for 10 s | 0.97 |
+| One-way cuts of 8 s, from a relay to the robots and from the robots to another | 0.97 |
+| A relay paused for 10 s, waking beside its replacement | 0.97 |
+| Power loss under 100 robots, with unsynced writes dropped; back after 5 s | 0.86 as they start again |
+| Wall clocks stepped by +1 hour under 100 robots, and by -5 minutes under a relay and 100 servers | 0.98 |
+| The disk of 100 robots capped at 20 operations a second for 12 s, then power loss | 0.73: those robots stand |
+| The disks of 100 robots stalled for 5 s | 0.73: those robots stand |
+| The machines split in two halves for 10 s | 0.81 |
+
+Neither run missed a tick, and each of the 3.5 million commands in each was in its robot's log.
+
+The scale scenarios ran on 115 machines: 40 of 4 cores with a relay each, 50 of 6 cores with 200
+robots each, and 25 of 4 or 8 cores with 200 servers each.
+
+| | `scale-400.toml` | `scale-10000.toml` | `scale-10000-failover.toml` |
+| --- | --- | --- | --- |
+| robots, servers, relays | 400, 200, 4 | 10,000, 5,000, 40 | the same; 10 relays die |
+| `duration_s` | 100 | 100 | 60 |
+| `metres_per_server_s` | 0.248 | 0.250 | 0.247 |
+| server time against weight, by relay | 1.00 | 0.97 to 1.01 | 0.96 to 1.01 |
+| `wait_p99_s`, `wait_max_s` | 29, 34 | 28, 43 | 26, 38 |
+| busiest relay's share of a core, and largest relay | 21%, 39 MB | 44%, 115 MB | 46%, 108 MB |
+| missed ticks | 0 of 2.4 million | 3 of 60 million | 4 of 40 million |
+| 99.9% of ticks started within | 1.3 ms | 2.7 ms | 2.5 ms |
+
+In the second in which a quarter of the relays died, the fleet drove 89% as far as before, and in
+the next 98%. With this mix the longest waits are well past the 15 s that pacing aims for.

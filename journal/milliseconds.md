@@ -1,0 +1,99 @@
+# Milliseconds on a real board
+
+## The problem
+
+A board with a 35 ms camera, a 10 ms sync and a jittery radio drove a third as far as an ideal one.
+Its leases last about 70 ms and come 67 ms apart, so they often just fail to join. A tick without a
+lease takes 0.08 m/s off the speed and a tick with one adds 0.03, so each millisecond is worth 3%.
+
+Every figure here is `metres_per_server_s`, simulated with the scheduler of 38bda4f, as the mean of
+seeds 1 to 4. Seeds differ by about 1%. The board is `camera_ms = 35`, `sync_ms = 10`, `delay_ms = 5`,
+`jitter_ms = 10`, `loss = 0.005`, with `cancel_step_ms = 0`.
+
+## Where the 500 ms went
+
+Means over the 52,000 plans of one run that were handed to the guard, in ms.
+
+| stage | before | after | can the product shorten it? |
+| --- | --- | --- | --- |
+| camera | 35.0 | 35.0 | no |
+| radio, up | 10.0 | 10.0 | only in the simulator; see below |
+| in the relay, and to the server | 0.7 | 0.7 | hardly |
+| model | 339 | 340 | no. It rose because slower answers are now in time |
+| radio, down | 8.9 | 8.9 | 0.6 by always sending a plan twice |
+| behind another sync | 0.6 | 0.6 | hardly |
+| sync | 11.0 | 11.0 | it can overlap the next stage |
+| until the first tick begins | 10.7 | 6.2 | yes |
+| leased | 77.1 | 81.0 | |
+| cut off the lease's end, to whole ticks | 6.9 | 6.9 | only where the camera drifts, which makes it 10 |
+
+The lease grew by just 4 ms on average because plans that overlap the last lease gain nothing, and are
+left as they were. For those that end a gap it grew by nearly 10.
+
+## A tick that waits for a sync
+
+A plan that had arrived before a tick, and was durable 1 ms after it, cost that whole tick. Now a tick
+that no lease covers waits for a schedule that is being synced, if that should end in time.
+
+| the tick may wait | board | longest wait, s | jolts a metre |
+| --- | --- | --- | --- |
+| not at all | 0.0817 | 44 | 10.5 |
+| 5 ms | 0.0948 | 38 | 8.6 |
+| 10 ms, but not on the tick right after a lease | 0.0978 | 37 | 9.2 |
+| **10 ms** | **0.1038** | **33** | **7.6** |
+| 15 ms | 0.1058 | 33 | 7.4 |
+
+Half a tick was chosen. It rounds a plan's start to the nearest tick and not up, so on average the robot
+accelerates no sooner than a controller with no ticks would. It also leaves 10 ms before the tick counts
+as missed. A fifth of the plans wait, for 4.5 ms on average: one tick in 200.
+
+It needed no new rule in the guard, which already had to be right however late a tick runs. The price is
+that a sync which overruns holds one tick of a brake back by 10 ms, or 1 cm at 1 m/s. That happens only
+while the robot holds a fresh plan.
+
+With 80 robots as real processes, for 40 s on a busy machine, one run each: 0.061 before and 0.079
+after. With cameras on their own clock, 0.053 and 0.070. No tick was missed.
+
+## Ticks that follow a camera
+
+Ticks are placed at boot so that one lease in three ends just after a tick does. A camera on its own
+clock, as all real ones are, slips off that place within seconds.
+
+| | cameras on the robot's clock | on their own clock |
+| --- | --- | --- |
+| ideal boards, cameras in step: before | 0.2118 | 0.2025 |
+| with the wait alone | 0.2168 | 0.2066 |
+| and following | 0.2160 | 0.2163 |
+| real boards, cameras in step: before | 0.0784 | 0.0705 |
+| with the wait alone | 0.0994 | 0.0946 |
+| and following | not run | 0.0942 |
+
+The first idea was to move the grid itself. That changes what a tick's number means in the log, the audit
+and every reader. Instead all ticks run late by one amount: the least that any frame of the last second
+has to spare. A lease's end is known 500 ms ahead, so nothing is predicted, and jitter in the stamps
+cannot make a tick end late. On slow disks it adds nothing, since the wait has used the same half tick.
+
+## Tried, and left out
+
+Each is on top of both changes, where the board gives 0.1037.
+
+| option | result | why not |
+| --- | --- | --- |
+| Every frame sent twice | 0.1078 | The simulator draws each copy's jitter anew. A real radio queues the copy behind the first, and the uplink doubles. |
+| Every plan sent three times | 0.1071 | Likewise, for the third copy. |
+| Every plan sent twice, once | 0.1055, 0.1002 | The second copy also covers loss, so it is real. It is the relay's choice. |
+| The start and the rest logged with the next plan's sync | 0.1039 | No gain, and the log would know less after a power cut. |
+| A margin of 0.1 ms on the grid in place of 0.3 | 0.1045 | Real ticks start later than that. |
+| Telling the relay a sync 4 or 8 ms shorter | 0.1034, 0.1027 | No gain. |
+
+Not built:
+
+- **A tighter guess of the sync, or more first ticks logged ahead.** One sync already carries up to
+  three, and the guard gets the earliest that can start. Under 0.5% of plans miss their tick.
+- **Fewer packets to a frame.** A frame leaves in one system call, and parity covers its losses.
+- **The last partial tick of a lease.** A plan drives no tick that would end past its expiry. The wait
+  does use that time: the next plan may start in it.
+- **Driving while the sync is in flight.** A power cut would leave a command that no log holds.
+- **Logging a guess before the plan comes.** The first command's turn rate is the model's own number.
+- **Waiting for a plan that has not come.** It would put off the brake with no plan in hand, which is an
+  eased stop that nobody chose.
