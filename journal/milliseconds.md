@@ -27,8 +27,8 @@ Means over the 52,000 plans of one run that were handed to the guard, in ms.
 | leased | 77.1 | 81.0 | |
 | cut off the lease's end, to whole ticks | 6.9 | 6.9 | only where the camera drifts, which makes it 10 |
 
-The lease grew by just 4 ms on average because plans that overlap the last lease gain nothing, and are
-left as they were. For those that end a gap it grew by nearly 10.
+The lease grew by just 4 ms on average, since a plan that overlaps the last lease is left as it was. All
+of the gain falls on the gaps, where it counts.
 
 ## A tick that waits for a sync
 
