@@ -23,6 +23,13 @@
 
 namespace leash::guard {
 
+// When ticks run, within their periods. It is for the tick thread, and the Guard ignores it.
+struct Timing {
+  Duration delay{};  // Of every tick.
+  // A schedule is being synced, and the tick in which this time falls may wait for it until then.
+  Instant await_until = Instant::min();
+};
+
 // From the control thread. Each carries the whole state, so any order makes up for a lost one.
 struct Order {
   Epoch epoch{};                    // A change stops schedules from starting. A lease runs on.
@@ -30,6 +37,7 @@ struct Order {
   std::uint32_t chained = 0;        // unless that is of one of this many instructions before it.
   bool shut_down = false;           // Brake to rest, then command nothing ever again.
   std::optional<Schedule> durable;  // Only once the log has synced it.
+  Timing timing;
 };
 
 struct Senses {

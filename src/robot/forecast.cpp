@@ -23,7 +23,9 @@ void Forecast::on_report(const guard::Report& report) {
   std::erase_if(pending_, [&](const guard::Schedule& s) { return s.first_tick <= report.tick; });
 }
 
-Velocity Forecast::at(Tick tick, Epoch epoch) const {
+Velocity Forecast::at(Tick tick, Epoch epoch) const { return under(ruling(tick, epoch), tick); }
+
+const guard::Schedule* Forecast::ruling(Tick tick, Epoch epoch) const {
   // One that names the wrong speed will be refused. Building on it would doom the next one too,
   // and so on for as long as plans come faster than syncs.
   const guard::Schedule* ruling = running_ ? &*running_ : nullptr;
@@ -31,7 +33,7 @@ Velocity Forecast::at(Tick tick, Epoch epoch) const {
     const bool may_start = next.first_tick <= tick && next.epoch == epoch;
     if (may_start && next.from == under(ruling, next.first_tick - 1)) ruling = &next;
   }
-  return under(ruling, tick);
+  return ruling;
 }
 
 Velocity Forecast::under(const guard::Schedule* schedule, Tick tick) const {

@@ -20,6 +20,8 @@ class Forecast {
 
   // For the last reported tick or a later one, given that no schedule of another epoch starts.
   [[nodiscard]] Velocity at(Tick tick, Epoch epoch) const;
+  // The schedule that such a tick follows, in its lease or after. Null if there is none.
+  [[nodiscard]] const guard::Schedule* ruling(Tick tick, Epoch epoch) const;
   // Nothing while the Guard waits for the base to come to rest.
   [[nodiscard]] const std::optional<guard::Command>& last_command() const { return last_; }
   // The last schedule to start, unless it was cut short or dropped.

@@ -60,6 +60,7 @@ Pilot::Pilot(PilotSettings settings, PilotPorts& ports)
       gate_(settings_.limits, settings_.robot, settings_.boot, {}),
       feed_(settings_.grid, ports),
       forecast_(settings_.limits),
+      timing_(settings_.limits, settings_.grid),
       camera_seen_at_(settings_.grid.origin) {
   feed_.add(boot_record(settings_.robot, settings_.boot, settings_.limits, settings_.grid));
 }
@@ -68,7 +69,13 @@ bool Pilot::note_frame(Instant now, FrameNumber number, Instant captured) {
   if (!gate_.note_frame(now, number, captured)) return false;
   if (captured < now - settings_.limits.accept_within) return false;
   camera_seen_at_ = now;
+  timing_.note_frame(captured);
   return true;
+}
+
+void Pilot::note_sent(FrameNumber number, std::uint32_t checksum) {
+  gate_.note_sent(number, checksum);
+  if (timing_.follow_camera()) send_order(std::nullopt);
 }
 
 Epoch Pilot::grant_epoch(Instant now, LinkId link, std::string relay) {
@@ -149,6 +156,7 @@ void Pilot::on_plan(Instant now, LinkId link, const wire::Plan& plan) {
 
 void Pilot::on_report(Instant now, const guard::Report& report) {
   local_stop_ = report.local_stop;
+  last_tick_ = report.tick;
   tally_.add(settings_.grid.start_of(report.tick), report, instruction() != InstructionId{});
   forecast_.on_report(report);
   base_contact_.on_report(report);
@@ -215,11 +223,13 @@ void Pilot::advance(Instant now) {
 void Pilot::schedule_candidate(Instant now) {
   const guard::TickGrid grid = settings_.grid;
   const guard::Plan plan = view_of(candidate_->plan);
+  const Tick current = std::max(grid.tick_at(now - timing_.delay()), last_tick_);
   const auto tick_after = [&](Duration sync) {
-    return grid.tick_at(now + std::min(sync, settings_.limits.accept_within)) + 1;
+    const Instant durable = now + std::min(sync, settings_.limits.accept_within);
+    const Tick tick = grid.tick_at(durable);
+    return tick > current && durable < latest_start(tick, candidate_->captured) ? tick : tick + 1;
   };
   const SyncTimes& syncs = feed_.sync_times();
-  const Tick current = grid.tick_at(now);
   const Tick likeliest = tick_after(syncs.median());
   const Tick earliest = std::max(tick_after(syncs.shortest()), likeliest - 1);
   const Tick latest = std::min(tick_after(syncs.longest()), likeliest + 1);
@@ -232,13 +242,22 @@ void Pilot::schedule_candidate(Instant now) {
     syncing_.push_back(*schedule);
   }
   if (syncing_.empty()) return drop_candidate(now, candidate_->if_too_late);
+  const Tick awaited = std::min(likeliest, syncing_.front().first_tick);
+  await_until_ = latest_start(awaited, candidate_->captured);
+  if (await_until_ > timing_.due(awaited)) send_order(std::nullopt);
   candidate_->syncing = true;
+}
+
+Instant Pilot::latest_start(Tick tick, Instant captured) const {
+  return timing_.latest(tick, captured, forecast_.ruling(tick, epoch()));
 }
 
 // Of the schedules that have just become durable, the Guard gets the first that can still start.
 void Pilot::hand_over(Instant now) {
   const auto next = std::find_if(syncing_.rbegin(), syncing_.rend(), [&](const auto& schedule) {
-    return now < settings_.grid.start_of(schedule.first_tick);
+    const Tick first = schedule.first_tick;
+    const bool waits = now < await_until_ && settings_.grid.tick_at(await_until_) == first;
+    return first > last_tick_ && (waits || now < timing_.due(first));
   });
   if (next == syncing_.rend() || !send_order(*next)) return;
   forecast_.expect(*next);
@@ -339,7 +358,11 @@ log::Hindrance::Reason Pilot::own_hindrance(Instant now) const {
 }
 
 bool Pilot::send_order(const std::optional<guard::Schedule>& durable) {
-  order_owed_ = !ports_.order({epoch(), instruction(), chained(), shutting_down(), durable});
+  guard::Timing timing{timing_.delay()};
+  if (candidate_ && !syncing_.empty() && !durable && !shutting_down())
+    timing.await_until = await_until_;
+  order_owed_ =
+      !ports_.order({epoch(), instruction(), chained(), shutting_down(), durable, timing});
   return !order_owed_;
 }
 

@@ -15,6 +15,7 @@
 #include "robot/pilot_ports.h"
 #include "robot/relay_cause.h"
 #include "robot/tally.h"
+#include "robot/tick_timing.h"
 #include "wire/messages.pb.h"
 
 namespace leash::robot {
@@ -47,7 +48,7 @@ class Pilot {
   // from the future, or its number or capture time is not above the last frame's.
   bool note_frame(Instant now, FrameNumber number, Instant captured);
   // The frame left for a relay, with the current instruction, as bytes that have this checksum.
-  void note_sent(FrameNumber number, std::uint32_t checksum) { gate_.note_sent(number, checksum); }
+  void note_sent(FrameNumber number, std::uint32_t checksum);
 
   // Takes plans only over this link from now on. `relay` is the name that the link proved.
   Epoch grant_epoch(Instant now, LinkId link, std::string relay);
@@ -102,7 +103,7 @@ class Pilot {
   [[nodiscard]] std::optional<Instant> leased_capture() const;
   // The end of the last whole tick that a plan from a frame captured then could drive.
   [[nodiscard]] Instant lease_end(Instant captured) const {
-    return guard::lease_end(settings_.limits, settings_.grid, captured);
+    return guard::lease_end(settings_.limits, settings_.grid, captured) + timing_.delay();
   }
 
  private:
@@ -132,6 +133,7 @@ class Pilot {
   void follow_speed_limit(Instant now, const guard::Report& report);
   void advance(Instant now);
   void schedule_candidate(Instant now);
+  [[nodiscard]] Instant latest_start(Tick tick, Instant captured) const;
   void hand_over(Instant now);
   bool settle_candidate(const guard::Report& report);
   void drop_candidate(Instant now, guard::Refusal why);
@@ -146,6 +148,7 @@ class Pilot {
   guard::Gate gate_;
   LogFeed feed_;
   Forecast forecast_;
+  TickTiming timing_;
   BaseContact base_contact_;
   Tally tally_;
   std::string relay_;
@@ -161,6 +164,8 @@ class Pilot {
   std::uint64_t schedules_ = 0;
   std::optional<Candidate> candidate_;
   std::vector<guard::Schedule> syncing_;  // One plan's, for different ticks. Latest first.
+  Instant await_until_;                   // The likeliest of those ticks waits for them.
+  Tick last_tick_ = -1;                   // That was reported.
   Instant camera_seen_at_;
   Instant give_up_at_ = kNever;
   Logged logged_ = Logged::kSilent;

@@ -14,8 +14,6 @@ constexpr Duration kTelemetryPeriod = 900ms;
 constexpr std::size_t kTelemetryInstructionBytes = 200;
 // An echo or two that are lost are not worth a line in the log.
 constexpr Duration kRelaySilence = 300ms;
-// Room for a capture time to wander without costing its lease a whole tick.
-constexpr Duration kGridMargin = 300us;
 
 }  // namespace
 
@@ -234,9 +232,9 @@ void Robot::send_frame(Instant now, RelayLink& to, const CameraFrame& frame) {
   sent.set_captured_us(wire::to_wire(frame.captured));
   sent.set_goal_digest(pilot_.goal_digest());
   sent.set_age_us(wire::to_wire(now - frame.captured));
-  sent.set_lease_us(wire::to_wire(pilot_.lease_end(frame.captured) - frame.captured));
   observation.SerializeToString(sent.mutable_observation());
   pilot_.note_sent(frame.number, wire::checksum(sent.observation()));
+  sent.set_lease_us(wire::to_wire(pilot_.lease_end(frame.captured) - frame.captured));
   to.channel.send(message);
 }
 

@@ -22,7 +22,7 @@ TestRobot::TestRobot(Switchboard& board, const std::string& name, const guard::L
       grid{board.now()},
       motors(limits, grid),
       board_(board),
-      guard_(limits, grid),
+      loop_(board.now(), limits, std::nullopt, *this),
       robot_(board.now(), {name, kBoot, limits, grid}, relays, *this, port, stable_hash(name)),
       next_frame_(board.now()) {
   port.plug(*this);
@@ -70,7 +70,7 @@ std::vector<std::string> TestRobot::broken_promises() {
   }
   for (const auto& [row, schedule] : log) {
     const bool moved = row.confirmed && row.source != log::Source::kStop;
-    if (moved && !std::ranges::binary_search(commanded_, row.tick)) {
+    if (moved && !sent_at.contains(row.tick)) {
       broken.push_back(fmt::format("P5: the log confirms tick {}, which never ran", row.tick));
     }
   }
@@ -87,7 +87,7 @@ void TestRobot::on_datagram(Instant now, LinkId link, std::string_view datagram)
 
 void TestRobot::on_timer(Instant now) {
   if (unsent_) return finish_tick(now);
-  if (!ended_ && now >= guard_.next_tick_at()) return tick(now);
+  if (!loop_.report().ended && now >= loop_.wake_at()) return tick();
   if (now >= synced_at_) return finish_sync(now);
   if (frame_period > 0s && now >= next_frame_) {
     next_frame_ = now + frame_period;
@@ -99,13 +99,13 @@ void TestRobot::on_timer(Instant now) {
 
 Instant TestRobot::next_timer() const {
   if (unsent_) return frozen_until_;
-  const Instant next = std::min({ended_ ? kNever : guard_.next_tick_at(), synced_at_,
+  const Instant next = std::min({loop_.report().ended ? kNever : loop_.wake_at(), synced_at_,
                                  frame_period > 0s ? next_frame_ : kNever, robot_.next_timer()});
   return std::max(next, frozen_until_);
 }
 
 bool TestRobot::order(const guard::Order& order) {
-  if (!orders_blocked) guard_.take(order);
+  if (!orders_blocked) loop_.take(order);
   return !orders_blocked;
 }
 
@@ -117,29 +117,36 @@ void TestRobot::append(log::Batch batch) {
 
 WallTime TestRobot::wall_clock() { return WallTime(board_.now().time_since_epoch() + wall_offset); }
 
-void TestRobot::tick(Instant now) {
-  unsent_ = guard_.tick(now, {.base_at_rest = reports_rest && motors.speed(now) == Velocity{},
-                              .local_stop = local_stop,
-                              .speed_limit_um_s = speed_limit_um_s});
-  if (send_delay_ == 0s) return finish_tick(now);
+guard::Senses TestRobot::sense() {
+  const Instant now = board_.now();
+  return {.base_at_rest = reports_rest && motors.speed(now) == Velocity{},
+          .local_stop = local_stop,
+          .speed_limit_um_s = speed_limit_um_s};
+}
+
+void TestRobot::tick() {
+  unsent_ = loop_.decide(board_);
+  if (!unsent_) return;
+  if (send_delay_ == 0s) return finish_tick(board_.now());
   freeze_for(std::exchange(send_delay_, 0s));
 }
 
 void TestRobot::finish_tick(Instant now) {
-  const guard::Report report = *std::exchange(unsent_, std::nullopt);
-  if (report.command) {
-    if (report.command->source == guard::Source::kPlan && !is_durable(*report.command)) {
-      broken_.push_back(fmt::format("P5: tick {} ran before it was durable", report.tick));
-    }
-    if (report.local_stop && report.command->source == guard::Source::kPlan) {
-      broken_.push_back(fmt::format("tick {} drove through a local stop", report.tick));
-    }
-    commanded_.push_back(report.tick);
-    motors.take(now, *report.command, report.local_stop, report.speed_limit_um_s);
-    guard_.sent(now);
+  unsent_ = false;
+  loop_.send(board_);
+  pilot().on_report(now, loop_.report());
+}
+
+void TestRobot::send(const guard::Command& command) {
+  const guard::Report& report = loop_.report();
+  if (command.source == guard::Source::kPlan && !is_durable(command)) {
+    broken_.push_back(fmt::format("P5: tick {} ran before it was durable", report.tick));
   }
-  ended_ = report.ended;
-  pilot().on_report(now, report);
+  if (report.local_stop && command.source == guard::Source::kPlan) {
+    broken_.push_back(fmt::format("tick {} drove through a local stop", report.tick));
+  }
+  sent_at.emplace(report.tick, board_.now());
+  motors.take(board_.now(), command, report.local_stop, report.speed_limit_um_s);
 }
 
 void TestRobot::finish_sync(Instant now) {

@@ -1,13 +1,15 @@
-// A whole robot in virtual time: the shipped Robot, Guard and log writer, with a made-up camera,
-// disk and motor base that a test can make misbehave.
+// A whole robot in virtual time: the shipped Robot, motor loop and log writer, with a made-up
+// camera, disk and motor base that a test can make misbehave.
 #pragma once
 
 #include <cstdint>
 #include <functional>
+#include <map>
 #include <optional>
 #include <string>
 #include <vector>
 
+#include "host/robot/motor_loop.h"
 #include "io/disk/memory_disk.h"
 #include "log/course.h"
 #include "log/writer.h"
@@ -23,7 +25,7 @@ struct LoggedTick {
   log::Schedule schedule;
 };
 
-class TestRobot final : public wire::Node, private robot::PilotPorts {
+class TestRobot final : public wire::Node, private robot::PilotPorts, private host::MotorBase {
  public:
   static constexpr BootId kBoot{0xb007};
 
@@ -58,6 +60,7 @@ class TestRobot final : public wire::Node, private robot::PilotPorts {
   Motors motors;
   io::MemoryDisk disk;
   std::vector<log::Batch> synced;
+  std::map<Tick, Instant> sent_at;
   std::function<Duration()> sync_time = [] { return 1ms; };
   Duration frame_period = 0s;  // Zero: the camera takes no frames by itself.
   Duration wall_offset = 0s;
@@ -70,25 +73,25 @@ class TestRobot final : public wire::Node, private robot::PilotPorts {
   bool order(const guard::Order& order) override;
   void append(log::Batch batch) override;
   WallTime wall_clock() override;
+  guard::Senses sense() override;
+  void send(const guard::Command& command) override;
 
-  void tick(Instant now);
+  void tick();
   void finish_tick(Instant now);
   void finish_sync(Instant now);
   [[nodiscard]] bool is_durable(const guard::Command& command) const;
 
   Switchboard& board_;
-  guard::Guard guard_;
+  host::MotorLoop loop_;
   log::Writer writer_{disk};
   robot::Robot robot_;
   std::optional<log::Batch> syncing_;
   Instant synced_at_ = kNever;
-  std::optional<guard::Report> unsent_;
+  bool unsent_ = false;
   Duration send_delay_{};
   Instant frozen_until_;
   Instant next_frame_;
   std::uint64_t frames_ = 0;
-  bool ended_ = false;
-  std::vector<Tick> commanded_;
   std::vector<std::string> broken_;
 };
 

@@ -1,6 +1,7 @@
 // All that a robot's process does on its tick thread, on a real board and in the simulator.
 #pragma once
 
+#include <algorithm>
 #include <optional>
 
 #include "guard/guard.h"
@@ -9,9 +10,9 @@
 
 namespace leash::host {
 
-// At each next_tick_at(), the thread has it take() the orders that wait, decide() and send(), until
-// a report has `ended`. No call allocates, locks or waits. `clock.now()` is read at the last
-// moment.
+// At each wake_at(), the thread has it take() the orders that wait, decide() and, if that is true,
+// send(), until a report has `ended`. No call allocates, locks or waits. `clock.now()` is read at
+// the last moment.
 class MotorLoop {
  public:
   // Places the ticks to suit a camera with that capture time.
@@ -20,19 +21,36 @@ class MotorLoop {
       : base_(base), grid_{robot::tick_origin(now, a_capture, limits)}, guard_(limits, grid_) {}
 
   [[nodiscard]] guard::TickGrid grid() const { return grid_; }
+  // When the period of the next tick begins.
   [[nodiscard]] Instant next_tick_at() const { return guard_.next_tick_at(); }
-  // Of the last decide().
+  [[nodiscard]] Instant wake_at() const {
+    return senses_ ? look_again_at_ : std::min(next_tick_at() + timing_.delay, latest());
+  }
+  // Of the last tick that was decided.
   [[nodiscard]] const guard::Report& report() const { return report_; }
 
-  void take(const guard::Order& order) { guard_.take(order); }
+  void take(const guard::Order& order) {
+    guard_.take(order);
+    timing_ = order.timing;
+  }
 
+  // False while the tick waits for a schedule that is being synced.
   template <typename Clock>
-  void decide(const Clock& clock) {
-    if (report_.command) {
-      if (const std::optional<Instant> left = base_.left_at()) guard_.sent(*left);
+  bool decide(const Clock& clock) {
+    if (!senses_) {
+      if (report_.command) {
+        if (const std::optional<Instant> left = base_.left_at()) guard_.sent(*left);
+      }
+      senses_ = base_.sense();
     }
-    const guard::Senses senses = base_.sense();
-    report_ = guard_.tick(clock.now(), senses);
+    const Instant now = clock.now();
+    if (const Instant until = waits_until(*senses_); now < until) {
+      look_again_at_ = std::min(until, now + kLookEvery);
+      return false;
+    }
+    report_ = guard_.tick(now, *senses_);
+    senses_.reset();
+    return true;
   }
 
   template <typename Clock>
@@ -43,8 +61,28 @@ class MotorLoop {
   }
 
  private:
+  static constexpr Duration kLookEvery = 500us;
+
+  // Whatever it is told, a tick runs in the first half of its period, and before the base would
+  // give up on the last command.
+  [[nodiscard]] Instant latest() const {
+    const Instant half_gone = next_tick_at() + guard::kMaxTickWait;
+    const bool moves = report_.command && report_.command->velocity != Velocity{};
+    return moves ? std::clamp(report_.command->valid_until, next_tick_at(), half_gone) : half_gone;
+  }
+
+  // Nothing that the robot's own software or button asks for is kept waiting.
+  [[nodiscard]] Instant waits_until(const guard::Senses& senses) const {
+    const bool urgent = senses.local_stop || senses.speed_limit_um_s < report_.speed_limit_um_s;
+    const bool meant = timing_.await_until < next_tick_at() + kTickPeriod;
+    return meant && !urgent ? std::min(timing_.await_until, latest()) : Instant::min();
+  }
+
   MotorBase& base_;
   guard::TickGrid grid_;
+  guard::Timing timing_;
+  std::optional<guard::Senses> senses_;  // Of the tick that waits.
+  Instant look_again_at_;
   guard::Report report_;
   guard::Guard guard_;
 };

@@ -30,14 +30,14 @@ MotorLoop TickThread::begin(const guard::Limits& limits, std::optional<Instant> 
 
 void TickThread::run(const std::stop_token& stop, MotorLoop loop) {
   while (!stop.stop_requested() && !loop.report().ended) {
-    clock_.sleep_until(loop.next_tick_at());
+    clock_.sleep_until(loop.wake_at());
     if (reports_.write_available() == 0) {
       doorbell_.ring();
       clock_.sleep_until(clock_.now() + kTickPeriod);
       continue;
     }
     orders_.consume_all([&](const guard::Order& order) { loop.take(order); });
-    loop.decide(clock_);
+    if (!loop.decide(clock_)) continue;
     loop.send(clock_);
     hand_over(loop.report());
   }

@@ -132,7 +132,7 @@ void RobotMachine::tick() {
   process_->orders.clear();
   body_.advance(time(), *this);
   process_->woke = now();
-  motors.decide(board());
+  if (!motors.decide(board())) return tick_timer_.set(motors.wake_at() + kTickLateness);
   if (motors.report().started && reach(Step::kSending)) return send_timer_.set(time() + kHandOver);
   finish_tick();
 }
@@ -141,7 +141,7 @@ void RobotMachine::finish_tick() {
   host::MotorLoop& motors = *process_->motors;
   motors.send(board());
   const guard::Report& report = process_->reports.emplace_back(motors.report());
-  if (!report.ended) tick_timer_.set(motors.next_tick_at() + kTickLateness);
+  if (!report.ended) tick_timer_.set(motors.wake_at() + kTickLateness);
   if (report.started) reach(Step::kStarted);
   if (report.notable) process_->control.on_doorbell();
   follow_trip();

@@ -1,0 +1,157 @@
+// Ticks that wait for a sync, and ticks that follow a camera.
+#include <gmock/gmock.h>
+#include <gtest/gtest.h>
+
+#include <algorithm>
+
+#include "rig/piloted.h"
+
+namespace leash::robot {
+namespace {
+
+using guard::Source;
+using rig::kFlatOut;
+
+// It starts at the start of a tick, with a disk that is known to take 12 ms.
+class TickTimingTest : public testing::Test, protected rig::Piloted {
+ protected:
+  void SetUp() override {
+    robot.sync_time = [] { return 12ms; };
+    drive_for(2s);
+    board.run_for(2s);
+    first_ = robot.grid.tick_at(board.now());
+    ASSERT_EQ(board.now(), start_of(0));
+  }
+  void TearDown() override {
+    EXPECT_THAT(robot.broken_promises(), testing::IsEmpty());
+    EXPECT_EQ(robot.motors.discarded(), 0);
+    EXPECT_EQ(pilot.tally().missed_ticks, 0);
+  }
+
+  [[nodiscard]] Instant start_of(Tick tick) const { return robot.grid.start_of(first_ + tick); }
+  void run_to(Tick tick, Duration into = 0s) { board.run_for(start_of(tick) + into - board.now()); }
+  // A plan whose lease has nothing to spare after that tick.
+  wire::Plan plan_through(Tick tick) { return plan(board.now() + 500ms - start_of(tick + 1)); }
+
+  [[nodiscard]] Source source_of(Tick tick) const {
+    const std::vector<guard::Command>& commands = robot.motors.commands();
+    return std::ranges::find(commands, first_ + tick, &guard::Command::tick)->source;
+  }
+  [[nodiscard]] Duration lateness_of(Tick tick) const {
+    return robot.sent_at.at(first_ + tick) - start_of(tick);
+  }
+
+ private:
+  Tick first_ = 0;
+};
+
+TEST_F(TickTimingTest, ATickWaitsForAPlanThatIsBeingSynced) {
+  run_to(0, 15ms);
+  offer(plan_through(6));
+  run_to(10);
+  EXPECT_EQ(source_of(1), Source::kPlan);
+  EXPECT_LE(lateness_of(1), 7500us);
+  EXPECT_EQ(lateness_of(2), 0ms);
+}
+
+TEST_F(TickTimingTest, ItDoesNotWaitForASyncThatWouldTakeOverHalfOfIt) {
+  run_to(0, 19ms);
+  offer(plan_through(6));
+  run_to(10);
+  EXPECT_EQ(source_of(1), Source::kStop);
+  EXPECT_EQ(lateness_of(1), 0ms);
+  EXPECT_EQ(source_of(2), Source::kPlan);
+}
+
+TEST_F(TickTimingTest, AStalledDiskHoldsUpOneTickOfABrakeForHalfItsPeriod) {
+  offer(plan_through(15));
+  run_to(16, 15ms);
+  robot.sync_time = [] { return 1s; };
+  offer(plan_through(25));
+  run_to(30);
+  EXPECT_EQ(source_of(17), Source::kBrake);
+  EXPECT_EQ(lateness_of(17), 10ms);
+  EXPECT_EQ(lateness_of(18), 0ms);
+  EXPECT_EQ(speed(), Velocity{});
+  board.run_for(2s);
+}
+
+TEST_F(TickTimingTest, NoTickWaitsUnderALeaseOrPastItsExpiry) {
+  offer(plan_through(5));
+  run_to(2, 15ms);
+  offer(plan_through(8));
+  run_to(8, 15ms);
+  offer(plan_through(15));
+  run_to(20);
+  for (Tick tick = 1; tick < 20; ++tick) EXPECT_EQ(lateness_of(tick), 0ms) << tick;
+  EXPECT_EQ(source_of(9), Source::kBrake);
+  EXPECT_EQ(source_of(10), Source::kPlan);
+}
+
+TEST_F(TickTimingTest, APlanThatWouldGoStaleWithinAPeriodIsNotWaitedFor) {
+  run_to(0, 15ms);
+  offer(plan_through(1));
+  run_to(5);
+  EXPECT_EQ(source_of(1), Source::kStop);
+  EXPECT_EQ(lateness_of(1), 0ms);
+}
+
+TEST_F(TickTimingTest, ALocalStopOrANewInstructionIsNotKeptWaiting) {
+  run_to(0, 15ms);
+  offer(plan_through(6));
+  robot.local_stop = true;
+  run_to(5);
+  EXPECT_EQ(lateness_of(1), 0ms);
+  robot.local_stop = false;
+
+  run_to(10, 15ms);
+  offer(plan_through(16));
+  run_to(11, 2ms);
+  pilot.set_instruction(board.now(), "elsewhere");
+  run_to(15);
+  EXPECT_LE(lateness_of(11), 3ms);
+  EXPECT_EQ(source_of(11), Source::kStop);
+}
+
+// At 15 frames a second, some frame's lease can always end with under 7 ms to spare.
+TEST_F(TickTimingTest, TicksFollowADriftingCameraSoThatOneLeaseInThreeIsUsedToItsEnd) {
+  constexpr Duration kFramePeriod = 66'700us;
+  Duration most_delay{};
+  for (int round = 0; round < 100; ++round) {
+    Duration least_spare = 1s;
+    for (int frame = 0; frame < 3; ++frame) {
+      offer(plan(300ms));
+      const Instant captured = board.now() - 300ms;
+      least_spare = std::min(least_spare, captured + 500ms - pilot.lease_end(captured));
+      board.run_for(kFramePeriod);
+    }
+    EXPECT_GE(least_spare, 0ms);
+    EXPECT_LT(least_spare, 1ms) << round;
+    const auto& [tick, sent] = *robot.sent_at.rbegin();
+    most_delay = std::max(most_delay, sent - robot.grid.start_of(tick));
+  }
+  EXPECT_EQ(speed(), kFlatOut);
+  EXPECT_GT(most_delay, 5ms);
+  EXPECT_LT(most_delay, 7ms);
+}
+
+TEST(MotorLoop, WhateverItIsToldATickRunsInTheFirstHalfOfItsPeriod) {
+  struct : host::MotorBase {
+    guard::Senses sense() override { return {.base_at_rest = true}; }
+    void send(const guard::Command& /*command*/) override {}
+    [[nodiscard]] Instant now() const { return time; }
+
+    Instant time;
+  } board;
+  host::MotorLoop loop(board.time, {}, std::nullopt, board);
+  loop.take({.timing = {.delay = 1s}});
+  EXPECT_EQ(loop.wake_at(), Instant(10ms));
+
+  loop.take({.timing = {.await_until = Instant(19ms)}});
+  while (!loop.decide(board)) board.time = loop.wake_at();
+  EXPECT_EQ(board.time, Instant(10ms));
+  EXPECT_TRUE(loop.report().command);
+}
+
+}  // namespace
+}  // namespace leash::robot
