@@ -202,7 +202,11 @@ std::string server_metrics(const host::ServerHost::Snapshot& snapshot) {
             view.serving, {{"server", view.name}});
   sheet.add("server_model_info", "The model behind the server.", 1,
             {{"model_version", as_text(view.model_version)}});
-  sheet.add("server_slots", "Requests that it runs at once.", view.slots);
+  sheet.add("server_slots", "Calls that its model runs at once.", view.slots);
+  for (std::size_t i = 0; i < view.call_times.size(); ++i) {
+    sheet.add("server_call_seconds", "The median time of a call with so many frames. 0: unknown.",
+              to_seconds(view.call_times[i]), {{"frames", std::to_string(i + 1)}});
+  }
   sheet.add("server_busy_slots", "Slots at work.", view.busy_slots);
   sheet.add("server_relays", "Relays that it hears.", view.relays);
   sheet.add("server_work_seconds_total", "Slot time at work.", to_seconds(view.worked));

@@ -29,6 +29,8 @@ class Curve {
   void add(const Sample& sample);
   // Zero until there is a sample.
   [[nodiscard]] Duration median(int rows) const;
+  // How many times as long so many rows take as one.
+  [[nodiscard]] double shape(int rows) const;
   // The calls that the level rests on.
   [[nodiscard]] int timed() const { return static_cast<int>(recent_.size()); }
 
@@ -39,7 +41,6 @@ class Curve {
 
   // How much of each doubling lies between one row and so many.
   static Vector doublings_in(int rows);
-  [[nodiscard]] double shape(int rows) const;
   void learn_shape(const Sample& before, const Sample& after);
   // Of the latest so many samples.
   [[nodiscard]] double level_of(std::size_t count) const;

@@ -9,9 +9,10 @@ namespace leash::server {
 namespace {
 
 // A survey takes the server out of service, so a model that keeps changing gets ever fewer.
-constexpr Duration kFirstSurveyGap = 2s;
+constexpr Duration kFirstSurveyGap = 500ms;
 constexpr Duration kLongestSurveyGap = 10min;
-constexpr double kChange = 1.3;
+constexpr Duration kLongestStart = 1s;
+constexpr double kSpeedUp = 1.7;
 constexpr int kSettled = 11;  // So many calls give the time to within a few percent.
 constexpr int kMostFailedBatches = 5;
 
@@ -35,10 +36,13 @@ void MeasuredModel::start(Instant now, const ModelCall& call) {
 }
 
 void MeasuredModel::run(Instant now, const ModelCall& call, std::size_t parts) {
+  const bool alone = jobs_.empty();
+  for (auto& [first, job] : jobs_) job.alone = false;
   jobs_[parts_ + 1] = {.call = call.trial ? std::nullopt : std::optional(call.id),
                        .parts = parts,
                        .started = now,
-                       .outputs = ModelOutputs(call.rows.size(), tl::unexpected(Error{}))};
+                       .outputs = ModelOutputs(call.rows.size(), tl::unexpected(Error{})),
+                       .alone = alone};
   const std::size_t rows = call.rows.size() / parts;
   for (std::size_t part = 0; part < parts; ++part) {
     model_.start(now,
@@ -54,9 +58,37 @@ void MeasuredModel::cancel(Instant now, CallId call) {
   }
 }
 
+// A model that is starting is kept waiting only if it plainly runs one call at a time. Any other
+// gets all its slots at once, and the queue watch finds out if that was wrong.
+void MeasuredModel::on_timer(Instant now) {
+  if (!on_trust_ || !ready_ || !survey_ || most_calls_ == 1) return;
+  const Job* trial = jobs_.empty() ? nullptr : &jobs_.begin()->second;
+  const bool in_burst = trial != nullptr && trial->parts > 1;
+  if (in_burst ? !ends_one_by_one(now, *trial) : now >= serve_by_) end_survey(now);
+}
+
+bool MeasuredModel::ends_one_by_one(Instant now, const Job& burst) const {
+  const Duration longest = trial_curve_.median(1) * 8 / 5;
+  Duration last{};
+  for (const Duration time : burst.times) {
+    const Duration gap = time - std::exchange(last, time);
+    if (gap > longest || gap < longest / 3) return false;
+  }
+  return now - burst.started - last <= longest;
+}
+
+Shape MeasuredModel::shape() const {
+  Shape shape = shape_;
+  for (const auto& [first, job] : jobs_) {
+    if (job.outlived) shape.slots -= static_cast<int>(job.parts - job.ended);
+  }
+  return shape;
+}
+
 void MeasuredModel::on_model_ready(Instant now, const std::string& version) {
   ready_ = true;
   version_ = version;
+  serve_by_ = now + kLongestStart;
   survey_ ? go_on_surveying(now) : listener_.on_model_ready(now, version);
 }
 
@@ -76,7 +108,10 @@ void MeasuredModel::on_model_done(Instant now, CallId id, ModelOutputs outputs) 
     job.times.push_back(now - job.started);
     std::ranges::move(outputs, &job.outputs[part * outputs.size()]);
   }
-  if (++job.ended < job.parts) return;
+  ++job.ended;
+  if (!job.call) on_timer(now);
+  if (job.outlived && !survey_ && ready_) listener_.on_model_ready(now, version_);
+  if (job.ended < job.parts) return;
   Job ended = std::move(jobs_.extract(found).mapped());
   if (const std::optional<CallId> call = ended.call) {
     end_call(now, *call, std::move(ended));
@@ -94,28 +129,36 @@ void MeasuredModel::end_call(Instant now, CallId call, Job job) {
   if (!failed || cut_short) {
     curve_.add({now, rows, now - job.started, cut_short});
     refresh_call_times();
+    if (shape_.slots > 1 && !survey_) watch(now, job, cut_short);
   }
   if (rows > 1) failed_batches_ = failed && !job.cancelled ? failed_batches_ + 1 : 0;
   if (!survey_ && now >= next_survey_ && has_changed()) {
     survey_.emplace(most_calls_, most_rows_);
+    queue_watch_ = {};
     listener_.on_model_lost(now);
   }
   listener_.on_model_done(now, call, std::move(job.outputs));
 }
 
-// Calls that queue look like a model that has slowed. One that has sped up may have been busy with
-// other work when it was surveyed.
+void MeasuredModel::watch(Instant now, const Job& job, bool cut_short) {
+  const double scale = curve_.shape(static_cast<int>(job.outputs.size()));
+  queue_watch_.add(to_seconds(std::max(now - job.started, Duration(1ms))) / scale, job.alone,
+                   cut_short);
+}
+
 bool MeasuredModel::has_changed() const {
-  if (most_calls_ == 1 && most_rows_ == 1) return false;
-  if (version_ != surveyed_version_ || failed_batches_ >= kMostFailedBatches) return true;
-  if (timed() < kSettled || surveyed_time_ == 0s) return false;
-  const double ratio = to_seconds(curve_.median(1)) / to_seconds(surveyed_time_);
-  return (ratio > kChange && shape_.slots > 1) ||
-         (ratio < 1 / (kChange * kChange) && shape_.slots < most_calls_);
+  if (version_ != surveyed_version_ && (most_rows_ > 1 || shape_.slots < most_calls_)) return true;
+  if (failed_batches_ >= kMostFailedBatches) return true;
+  if (shape_.slots > 1 && queue_watch_.sees_a_queue()) return true;
+  // It may have been busy with other work when its slots were taken away.
+  return shape_.slots < most_calls_ && timed() >= kSettled &&
+         curve_.median(1) * kSpeedUp < surveyed_time_;
 }
 
 void MeasuredModel::end_trial(Instant now, const Job& job) {
-  if (!survey_) return;
+  if (job.outputs.size() == 1 && !job.times.empty()) watch(now, job, false);
+  if (!survey_ || job.outlived) return;
+  if (job.parts > 1) on_trust_ = false;
   if (job.times.size() == job.parts) {
     const Curve::Sample sample{now, static_cast<int>(job.outputs.size()), job.times.back()};
     if (job.parts == 1) trial_curve_.add(sample);
@@ -126,14 +169,20 @@ void MeasuredModel::end_trial(Instant now, const Job& job) {
 
 void MeasuredModel::go_on_surveying(Instant now) {
   if (!survey_ || !ready_ || !jobs_.empty()) return;
-  if (const std::optional<Trial> trial = survey_->next()) {
+  if (const auto trial = survey_->next(); trial && (!on_trust_ || now < serve_by_)) {
     const wire::Observation blank;
     const std::vector rows(static_cast<std::size_t>(trial->calls * trial->rows),
                            ModelRow{.observation = blank});
     return run(now, {.rows = rows, .trial = true}, static_cast<std::size_t>(trial->calls));
   }
+  end_survey(now);
+}
+
+void MeasuredModel::end_survey(Instant now) {
   const Shape before = std::exchange(shape_, survey_->shape());
   survey_.reset();
+  on_trust_ = false;
+  for (auto& [first, job] : jobs_) job.outlived = true;
   const Curve trials = shape_.fan_out ? burst_curve_ : trial_curve_;
   burst_curve_ = trial_curve_ = {};
   // Real calls are the better guide, if they were made in the same way.

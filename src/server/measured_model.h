@@ -1,5 +1,5 @@
-// Stands between a server and its model. It surveys the model before it calls it ready, times
-// every call, and surveys it again when it no longer behaves as it did.
+// Stands between a server and its model. It times the model briefly before it calls it ready, and
+// then times every call. If calls queue or the model changes, it takes it out for a full survey.
 #pragma once
 
 #include <cstdint>
@@ -10,6 +10,7 @@
 
 #include "server/curve.h"
 #include "server/model.h"
+#include "server/queue_watch.h"
 #include "server/survey.h"
 
 namespace leash::server {
@@ -23,8 +24,11 @@ class MeasuredModel final : public ModelListener {
   void start(Instant now, const ModelCall& call);
   void cancel(Instant now, CallId call);
 
-  // It changes only while no call runs, and the listener is then told that the model is ready.
-  [[nodiscard]] Shape shape() const { return shape_; }
+  // Call it a few times a second.
+  void on_timer(Instant now);
+
+  // It shrinks only while no call runs. After each change, the listener hears that it is ready.
+  [[nodiscard]] Shape shape() const;
   // The median time of a call of 1, 2, ... shape().rows rows. Zero: unknown.
   [[nodiscard]] const std::vector<Duration>& call_times() const { return call_times_; }
   [[nodiscard]] int timed() const { return curve_.timed(); }
@@ -42,13 +46,18 @@ class MeasuredModel final : public ModelListener {
     ModelOutputs outputs;
     std::size_t ended = 0;
     std::vector<Duration> times;  // Of the parts that gave an output.
+    bool alone = false;           // No other job has overlapped it.
     bool cancelled = false;
+    bool outlived = false;  // A trial whose survey is over. It still takes up slots.
   };
 
   void run(Instant now, const ModelCall& call, std::size_t parts);
   void end_call(Instant now, CallId call, Job job);
+  [[nodiscard]] bool ends_one_by_one(Instant now, const Job& burst) const;
+  void watch(Instant now, const Job& job, bool cut_short);
   void end_trial(Instant now, const Job& job);
   void go_on_surveying(Instant now);
+  void end_survey(Instant now);
   [[nodiscard]] bool has_changed() const;
   void refresh_call_times();
 
@@ -64,8 +73,11 @@ class MeasuredModel final : public ModelListener {
   Shape shape_;
   Curve curve_;
   std::vector<Duration> call_times_;
+  QueueWatch queue_watch_;
 
   std::optional<Survey> survey_;
+  bool on_trust_ = true;  // The first survey may be cut short.
+  Instant serve_by_;
   Curve trial_curve_;    // Of single calls.
   Curve burst_curve_;    // Of rows that are fanned out.
   Instant next_survey_;  // At the earliest.

@@ -80,6 +80,7 @@ class Server::Logic final : private ModelListener {
     if (now >= next_lending_) {
       next_lending_ = now + kLendingPeriod;
       for (const LinkId closed : roster_.maintain(now)) forget(closed);
+      model_.on_timer(now);
       lend(now);
       follow_referral(now);
     }

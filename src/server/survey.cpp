@@ -15,7 +15,7 @@ namespace {
 constexpr int kGrowth = 4;
 // The sizes are run again, for a better first curve, while that is cheap.
 constexpr int kMostPasses = 3;
-constexpr Duration kTimeForPasses = 800ms;
+constexpr Duration kTimeForPasses = 450ms;
 
 constexpr std::size_t kMostBursts = 8;
 // A call that waited for another takes twice as long. These are logarithms of ratios.
@@ -60,12 +60,15 @@ double count_within(const std::vector<double>& sorted, double limit) {
   return static_cast<double>(std::ranges::upper_bound(sorted, limit) - sorted.begin());
 }
 
+// A much larger batch might still be in time.
+bool is_quick(Duration time) { return time < kLongestBudget / 2; }
+
 double log_of(Duration time) { return std::log(to_seconds(std::max(time, Duration(1ms)))); }
 
 }  // namespace
 
 Survey::Survey(int most_calls, int most_rows)
-    : most_calls_(most_calls), shape_{.rows = most_rows}, rows_known_(most_rows == 1) {
+    : most_calls_(most_calls), shape_{most_calls, most_rows}, rows_known_(most_rows == 1) {
   if (most_calls == 1 && most_rows == 1) stage_ = Stage::kDone;
 }
 
@@ -84,14 +87,13 @@ void Survey::report(const std::vector<Duration>& times) {
   if (stage_ == Stage::kBurst) return report_burst(times);
   if (!whole) {
     // A model that fails the trial input cannot be surveyed, and is taken at its config's word.
-    shape_.slots = most_calls_;
     stage_ = Stage::kDone;
     return;
   }
   alone_.push_back(log_of(times[0]));
+  spent_ += times[0];
   if (!rows_known_) {
-    spent_on_rows_ += times[0];
-    rows_ = std::min(kGrowth, shape_.rows);
+    rows_ = std::min(is_quick(times[0]) ? kGrowth : 2, shape_.rows);
     stage_ = Stage::kRows;
   } else if (width_ == 1) {
     widen();
@@ -103,8 +105,8 @@ void Survey::report(const std::vector<Duration>& times) {
 void Survey::report_rows(std::optional<Duration> took) {
   if (took) {
     rows_taken_ = std::max(rows_taken_, rows_);
-    spent_on_rows_ += *took;
-    if (rows_ < shape_.rows && *took < kLongestBudget) {
+    spent_ += *took;
+    if (rows_ < shape_.rows && is_quick(*took)) {
       rows_ = std::min(rows_ * kGrowth, shape_.rows);
       return;
     }
@@ -113,17 +115,18 @@ void Survey::report_rows(std::optional<Duration> took) {
     rows_ = shape_.rows = std::max(rows_ / 2, std::min(rows_taken_, rows_ - 1));
     if (rows_ > rows_taken_) return;
   }
-  rows_known_ = ++passes_ == kMostPasses || spent_on_rows_ > kTimeForPasses || shape_.rows == 1;
+  rows_known_ = ++passes_ == kMostPasses || spent_ > kTimeForPasses || shape_.rows == 1;
   stage_ = Stage::kAlone;
   if (rows_known_) widen();
 }
 
 void Survey::widen() {
-  shape_.slots = width_;
+  proven_ = width_;
   bursts_.clear();
   if (width_ >= most_calls_) {
+    shape_.slots = width_;
     stage_ = Stage::kDone;
-  } else if (alone_.size() < 2) {
+  } else if (alone_.size() < 2 && spent_ < kTimeForPasses / 2) {
     stage_ = Stage::kAlone;
   } else {
     width_ = std::min(width_ * kGrowth, most_calls_);
@@ -134,8 +137,8 @@ void Survey::widen() {
 void Survey::report_burst(const std::vector<Duration>& times) {
   if (std::ssize(times) < width_) {
     // The model turns away what it cannot hold.
-    most_calls_ = std::max(shape_.slots, static_cast<int>(times.size()));
-    width_ = shape_.slots;
+    most_calls_ = std::max(proven_, static_cast<int>(times.size()));
+    width_ = proven_;
     return widen();
   }
   std::vector<double>& burst = bursts_.emplace_back(times.size());
@@ -159,10 +162,12 @@ void Survey::judge_bursts() {
   const bool last = bursts_.size() == kMostBursts;
   const bool counts_agree = std::abs(prompt - std::round(prompt)) < 0.35;
   if (last ? score > 3.5
-           : rounds >= 2 && score > 5 && (counts_agree || last_calls_end_together())) {
+           : (rounds >= 2 || prompt == 1) && score > 5 &&
+                 (counts_agree || last_calls_end_together())) {
     return narrow(std::max(1, static_cast<int>(std::lround(prompt))));
   }
-  if ((slower < kNoSlower && prompt >= 0.85 * width_) || (rounds >= 3 && score < 1.5) || last) {
+  if ((alone_.size() > 1 && slower < kNoSlower && prompt >= 0.85 * width_) ||
+      (rounds >= 3 && score < 1.5) || last) {
     // These calls too had the model as if alone.
     for (const auto& burst : bursts_) alone_.insert(alone_.end(), burst.begin(), burst.end());
     return widen();

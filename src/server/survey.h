@@ -38,6 +38,7 @@ class Survey {
   [[nodiscard]] std::optional<Trial> next() const;
   // Takes the times of the calls of next() that succeeded, shortest first.
   void report(const std::vector<Duration>& times);
+  // Until the end, what is not known is taken on trust.
   [[nodiscard]] Shape shape() const { return shape_; }
 
  private:
@@ -60,10 +61,11 @@ class Survey {
   int rows_ = 1;  // Of the next trial.
   int rows_taken_ = 1;
   int passes_ = 0;  // Through the sizes.
-  Duration spent_on_rows_{};
+  Duration spent_{};
   bool failed_once_ = false;
 
-  int width_ = 1;
+  int proven_ = 1;                           // So many calls have been seen to run at once.
+  int width_ = 1;                            // Of the next burst.
   std::vector<std::vector<double>> bursts_;  // Of `width_` calls. Logarithms, sorted.
 };
 

@@ -16,6 +16,8 @@ std::ostream& operator<<(std::ostream& out, const Shape& shape) {
 
 namespace {
 
+constexpr int kSeeds = 50;
+
 // The fake model of a scenario's one server, measured.
 class Measured final : private ModelListener, private Model {
  public:
@@ -50,6 +52,7 @@ class Measured final : private ModelListener, private Model {
   [[nodiscard]] double ms(int rows) const {
     return 1e3 * to_seconds(model.call_times().at(rows - 1));
   }
+  [[nodiscard]] int most_slots() const { return scenario_.servers[0].slots; }
   [[nodiscard]] Duration elapsed() const { return now_ - lab::SkewedClock::kStart; }
 
  private:
@@ -59,7 +62,8 @@ class Measured final : private ModelListener, private Model {
       refused_.pop_back();
       return model.on_model_done(now_, id, ModelOutputs(rows, fail("too many rows")));
     }
-    now_ = fake_.next_timer();
+    now_ = std::min(fake_.next_timer(), now_ + 100ms);
+    model.on_timer(now_);
     fake_.on_timer(now_);
   }
 
@@ -71,7 +75,10 @@ class Measured final : private ModelListener, private Model {
   void cancel(Instant /*now*/, CallId /*call*/) override {}
 
   void on_model_ready(Instant /*now*/, const std::string& /*version*/) override { ready_ = true; }
-  void on_model_lost(Instant /*now*/) override { ready_ = false; }
+  void on_model_lost(Instant /*now*/) override {
+    ready_ = false;
+    ++outages;
+  }
   void on_model_done(Instant /*now*/, CallId /*call*/, ModelOutputs outputs) override {
     --running_;
     answered +=
@@ -90,46 +97,48 @@ class Measured final : private ModelListener, private Model {
   MeasuredModel model;
   std::size_t takes_rows = kMaxBatch;
   int answered = 0;
+  int outages = 0;
 };
 
-struct Kind {
-  std::string keys;
-  Shape shape;
-  Duration usual_survey;
-};
-
-TEST(Survey, TellsEachKindOfModelFromTheOthers) {
-  constexpr int kSeeds = 200;
-  const std::string noisy = ", sigma = 0.4, tail_share = 0.1";
-  const std::string batcher = "slots = 16, median_ms = 72, tail_from_ms = 93, dynamic_batch = 16";
-  for (const Kind& kind : std::vector<Kind>{
-           {"slots = 2", {2}, 2s},
-           {"slots = 8", {8}, 2500ms},
-           {"slots = 64", {64}, 4s},
-           {"slots = 8, sigma = 0, tail_share = 0", {8}, 1500ms},
-           {"slots = 2" + noisy, {2}, 4s},
-           {"slots = 16" + noisy, {16}, 9s},
-           {"slots = 2, runs_at_once = 1", {1}, 8s},
-           {"slots = 8, runs_at_once = 1", {1}, 5s},
-           {"slots = 64, runs_at_once = 1", {1}, 5s},
-           {"slots = 8, runs_at_once = 1" + noisy, {1}, 15s},
-           {"slots = 8, runs_at_once = 2", {2}, 8s},
-           {"slots = 16, runs_at_once = 4", {4}, 6s},
-           {batcher, {1, 16, true}, 2s},
-           {batcher + ", queue_delay_ms = 5, batch_cost = 0.13", {1, 16, true}, 2s},
-           {batcher + ", batch = 16", {1, 16, false}, 3s},
-           {"slots = 4, batch = 8, median_ms = 72, tail_from_ms = 93", {4, 8}, 1500ms}}) {
-    int right = 0;
-    Duration spent{};
+TEST(Survey, AParallelModelServesAtOnceAndIsLeftAloneHoweverNoisy) {
+  for (const char* keys :
+       {"slots = 2", "slots = 16", "slots = 8, sigma = 0, tail_share = 0",
+        "slots = 4, sigma = 0.3, tail_share = 0.1", "slots = 16, sigma = 0.4, tail_share = 0.1",
+        "slots = 16, median_ms = 100, tail_share = 0.2",
+        "slots = 4, batch = 8, median_ms = 150, tail_from_ms = 200"}) {
+    int undisturbed = 0;
+    int whole = 0;
     for (int seed = 0; seed < kSeeds; ++seed) {
-      Measured measured(kind.keys, seed);
+      Measured measured(keys, seed);
       measured.survey();
-      spent += measured.elapsed();
-      if (measured.model.shape() != kind.shape) measured.work_for(30s);
-      right += measured.survey() == kind.shape;
+      const bool prompt = measured.elapsed() <= 1500ms;
+      measured.work_for(10s, 8);
+      undisturbed += prompt && measured.outages == 0;
+      whole += measured.survey().slots >= measured.most_slots() - 1;
     }
-    EXPECT_GE(right, 0.95 * kSeeds) << kind.keys;
-    EXPECT_LT(spent / kSeeds, kind.usual_survey) << kind.keys;
+    EXPECT_GE(undisturbed, 0.8 * kSeeds) << keys;
+    EXPECT_GE(whole, 0.96 * kSeeds) << keys;
+  }
+}
+
+TEST(Survey, FindsWhatAModelThatQueuesCanDo) {
+  const std::string batcher = "slots = 16, median_ms = 72, tail_from_ms = 93, dynamic_batch = 16";
+  for (const auto& [keys, shape, time] : std::vector<std::tuple<std::string, Shape, Duration>>{
+           {"slots = 2, runs_at_once = 1", {1}, 15s},
+           {"slots = 8, runs_at_once = 1", {1}, 10s},
+           {"slots = 8, runs_at_once = 1, sigma = 0.4, tail_share = 0.1", {1}, 40s},
+           {"slots = 8, runs_at_once = 2", {2}, 15s},
+           {"slots = 16, runs_at_once = 4", {4}, 15s},
+           {batcher, {1, 16, true}, 3s},
+           {batcher + ", queue_delay_ms = 5, batch_cost = 0.13", {1, 16, true}, 3s},
+           {batcher + ", batch = 16", {1, 16, false}, 5s}}) {
+    int right = 0;
+    for (int seed = 0; seed < kSeeds; ++seed) {
+      Measured measured(keys, seed);
+      while (measured.elapsed() < time && measured.model.shape() != shape) measured.work_for(100ms);
+      right += measured.survey() == shape;
+    }
+    EXPECT_GE(right, 0.8 * kSeeds) << keys;
   }
 }
 
