@@ -15,6 +15,7 @@ namespace {
 struct Flags {
   std::filesystem::path scenario;
   capacity::LatencyFile latencies;
+  std::vector<std::string> curve;
   capacity::Question question;
   std::filesystem::path save;
   bool json = false;
@@ -31,11 +32,27 @@ Result<capacity::Question> read_question(const Flags& flags) {
       flags.scenario.empty() ? lab::parse_scenario("") : lab::load_scenario(flags.scenario);
   if (!fleet) return tl::unexpected(fleet.error());
   question.fleet = std::move(*fleet);
-  if (flags.latencies.path.empty()) return question;
-  return capacity::read_latencies(flags.latencies).map([&](std::vector<double> ms) {
-    question.latencies_ms = std::move(ms);
-    return std::move(question);
-  });
+  capacity::Batching& batching = question.batching;
+  if (!flags.latencies.path.empty()) {
+    auto measured = capacity::read_latencies(flags.latencies);
+    if (!measured) return tl::unexpected(measured.error());
+    question.latencies_ms = std::move(measured->latencies_ms);
+    // A file of single calls says nothing of batches.
+    if (measured->curve_ms.size() > 1 || question.latencies_ms.empty()) {
+      batching.curve_ms = std::move(measured->curve_ms);
+    }
+  }
+  if (!batching.curve_ms.empty() && (batching.batch_cost || !flags.curve.empty())) {
+    return fail("{} gives the time of each batch size; leave out --curve and --batch-cost",
+                flags.latencies.path.string());
+  }
+  if (flags.curve.empty()) return question;
+  return capacity::parse_call_times(flags.curve)
+      .and_then(capacity::curve_through)
+      .map([&](std::vector<double> curve) {
+        batching.curve_ms = std::move(curve);
+        return std::move(question);
+      });
 }
 
 Result<Exit> run(const Flags& flags) {
@@ -84,6 +101,19 @@ void add_capacity(CLI::App& app) {
   command.add_option("--unit", flags->latencies.unit, "Their unit, unless the file states it")
       ->check(CLI::IsMember({"ms", "s", "us", "ns"}))
       ->needs(latencies);
+  command.add_option("--batch", flags->question.batching.batch, "The most frames in one call")
+      ->check(CLI::Range(1, lab::kMaxBatch));
+  auto* cost =
+      command
+          .add_option("--batch-cost", flags->question.batching.batch_cost,
+                      "What each further frame adds to a call, as a share of one frame's time")
+          ->check(CLI::Range(0.0, 10.0));
+  command
+      .add_option("--curve", flags->curve,
+                  "Measured median times of calls, as FRAMES=MILLISECONDS, like 1=72,4=92,8=137")
+      ->delimiter(',')
+      ->allow_extra_args(false)
+      ->excludes(cost);
   command.add_option("--save", flags->save,
                      "A folder for a scenario of each pool, to check by leash run");
   command.add_flag("--json", flags->json, "Print JSON");

@@ -21,10 +21,14 @@ struct Saved {
   std::string column;
 };
 
-Result<std::vector<double>> read(const Saved& saved) {
+Result<Measured> measured(const Saved& saved) {
   const log::rig::ScratchFolder folder;
   std::ofstream(folder.path() / "calls.csv", std::ios::binary) << saved.text;
   return read_latencies({folder.path() / "calls.csv", saved.column, saved.unit});
+}
+
+Result<std::vector<double>> read(const Saved& saved) {
+  return measured(saved).map([](const Measured& all) { return all.latencies_ms; });
 }
 
 std::string utf16(std::u16string_view text, bool low_first) {
@@ -107,6 +111,20 @@ TEST(Latencies, AreNeverGuessedOrSkipped) {
 TEST(Latencies, LeaveOutASumThatHasNoLabel) {
   EXPECT_THAT(read({"ms\n300\n310\n320\n330\n1260\n"}).value(), ElementsAre(300, 310, 320, 330));
   EXPECT_THAT(read({"ms\n300\n310\n320\n330\n1300\n"}).value(), testing::Contains(1300));
+}
+
+TEST(Latencies, OfBatchesGiveACurveAndTheSpreadOfOneFrame) {
+  const Measured calls = measured({"batch_size,ms\n1,70\n4,100\n1,70\n4,200\n4,100\n"}).value();
+  EXPECT_THAT(calls.curve_ms, ElementsAre(70, DoubleEq(80), DoubleEq(90), 100));
+  EXPECT_THAT(calls.latencies_ms, ElementsAre(70, 70, 70, 70, 140));
+
+  const Measured table = measured({"Batch;Latency (ms)\n2;80\n3;90\n"}).value();
+  EXPECT_THAT(table.curve_ms, ElementsAre(70, 80, 90));
+  EXPECT_THAT(table.latencies_ms, testing::IsEmpty());
+
+  EXPECT_THAT(measured({"batch,ms\n64,80\n65,90\n"})->curve_ms, testing::IsEmpty());
+  EXPECT_FALSE(measured({"batch size,ms\n64,80\n65,90\n"}));
+  EXPECT_FALSE(measured({"batch size,ms\n8,80\n8,90\n"}));
 }
 
 TEST(Latencies, KeepTheirMeanAndTheirSharesWhenCondensed) {

@@ -21,6 +21,17 @@ TEST(Sample, OfASmallFleetIsThatFleet) {
   EXPECT_EQ(sample.limits.expire_after, 1500ms);
 }
 
+TEST(Sample, TakesAMeasuredCurveInPlaceOfItsOwn) {
+  const auto fleet = lab::parse_scenario("servers = {batch = 16, batch_cost = 1}").value();
+  const auto curve = parse_call_times({"1=70", "3 = 105 ms"}).and_then(curve_through).value();
+  const lab::ServerGroup group =
+      sample_of(with_batching(fleet, {.curve_ms = curve}).value(), 7).servers[0];
+  EXPECT_EQ(group.batch, 3);
+  EXPECT_EQ(group.median, 70ms);
+  EXPECT_EQ(group.tail_from, 90ms);
+  EXPECT_DOUBLE_EQ(group.batch_factor(2), 1.25);
+}
+
 TEST(Sample, OfALargeFleetIsSmallAndKeepsItsMix) {
   const auto fleet = lab::load_scenario(LEASH_SOURCE_DIR "/scenarios/scale-10000.toml").value();
   const lab::Scenario sample = sample_of(fleet, 5000);

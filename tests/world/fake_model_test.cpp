@@ -101,5 +101,30 @@ TEST(FakeModel, IsSlowedInAllItsTimes) {
       700ms);
 }
 
+// When calls of so many rows end, in ms, if they come 1 ms apart to a model of 100 ms.
+std::vector<std::int64_t> ends(const std::string& keys, const std::vector<int>& calls) {
+  const ServerGroup group = parse_scenario("[[servers]]\n" + keys).value().servers[0];
+  Accelerator accelerator(
+      group, [] { return 100ms; }, [](Instant) { return 1.0; });
+  std::vector<std::int64_t> ends(calls.size());
+  for (std::size_t call = 0; call < calls.size(); ++call) {
+    accelerator.submit(Instant(call * 1ms), call, calls[call]);
+  }
+  for (Instant now; (now = accelerator.next_timer()) != kNever;) {
+    while (const auto ended = accelerator.advance(now)) ends[ended->call] = (now - Instant()) / 1ms;
+  }
+  return ends;
+}
+
+TEST(Accelerator, BatchesQueuesAndMergesAsItsKeysSay) {
+  using testing::ElementsAre;
+  EXPECT_THAT(ends("batch = 4", {1, 4}), ElementsAre(100, 179));
+  EXPECT_THAT(ends("batch_curve = [2, 3]", {1, 2}), ElementsAre(100, 151));
+  EXPECT_THAT(ends("runs_at_once = 2", {1, 1, 1}), ElementsAre(100, 101, 200));
+  EXPECT_THAT(ends("dynamic_batch = 2", {1, 1, 1, 1}), ElementsAre(100, 226, 226, 326));
+  EXPECT_THAT(ends("dynamic_batch = 4\nqueue_delay_ms = 10", {1, 1}), ElementsAre(136, 136));
+  EXPECT_THAT(ends("dynamic_batch = 2\nqueue_delay_ms = 10", {1, 1}), ElementsAre(127, 127));
+}
+
 }  // namespace
 }  // namespace leash::lab

@@ -69,6 +69,11 @@ std::vector<std::string> remarks_on(const Answer& answer) {
         "The model_url of {} was not called, and its latency curve was used; give --latencies.",
         group.name));
   }
+  if (question.batching.batch_cost && std::ranges::all_of(question.fleet.servers, [](auto& group) {
+        return group.batch == 1 && group.dynamic_batch == 1;
+      })) {
+    remarks.emplace_back("No server batches, so --batch-cost had no effect; give --batch too.");
+  }
   if (answer.broken_promises > 0) {
     remarks.push_back(fmt::format("The simulations broke a promise {} times; see leash sim.",
                                   answer.broken_promises));
@@ -83,11 +88,16 @@ Result<Answer> answer(Question question, int jobs) {
   if (server_count(question.fleet) == 0) {
     return fail("the fleet has no servers; give each group a count, which sets the pool's mix");
   }
-  if (!question.latencies_ms.empty()) {
-    Result<lab::Scenario> fleet = with_latencies(question.fleet, condensed(question.latencies_ms));
-    if (!fleet) return tl::unexpected(fleet.error());
-    question.fleet = std::move(*fleet);
+  const auto sizes = std::ssize(question.batching.curve_ms);
+  if (sizes > 0 && question.batching.batch > sizes) {
+    return fail("the curve ends at {} frames; lower --batch, or time a larger batch", sizes);
   }
+  Result<lab::Scenario> fleet = with_batching(question.fleet, question.batching);
+  if (fleet && !question.latencies_ms.empty()) {
+    fleet = with_latencies(*fleet, condensed(question.latencies_ms));
+  }
+  if (!fleet) return tl::unexpected(fleet.error());
+  question.fleet = std::move(*fleet);
   if (question.pools.empty()) question.pools = {server_count(question.fleet)};
 
   Answer answer{std::move(question)};

@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "base/result.h"
+#include "lab/capacity/batching.h"
 #include "lab/capacity/sizing.h"
 #include "lab/scenario/scenario.h"
 
@@ -17,6 +18,7 @@ struct Question {
   std::vector<double> latencies_ms;  // Sorted. If there are any, they replace every server's own.
   std::vector<std::int64_t> pools;   // In servers. Empty: the fleet's own.
   double fresh_share = 0.9;          // The wanted one.
+  Batching batching;
 };
 
 struct AtExpiry {

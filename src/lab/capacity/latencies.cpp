@@ -9,10 +9,13 @@
 #include <charconv>
 #include <cmath>
 #include <functional>
+#include <map>
 #include <numeric>
+#include <optional>
 #include <regex>
 #include <tuple>
 
+#include "lab/capacity/batching.h"
 #include "lab/capacity/sheet.h"
 #include "lab/scenario/scenario.h"
 
@@ -197,8 +200,44 @@ Result<double> read_latency(const Sheet& sheet, std::size_t column, double state
   });
 }
 
+struct Calls {
+  std::vector<double> ms;
+  std::vector<int> frames;  // As many, or else the file does not give them.
+};
+
+bool names_a_batch_size(const std::string& heading) {
+  static const std::regex kWords("batch([ _-]?size)?|frames", std::regex::icase);
+  return std::regex_match(heading.substr(0, kLongestCell), kWords);
+}
+
+std::optional<int> batch_size_in(const Cells& cells, std::size_t column) {
+  if (column >= cells.size()) return std::nullopt;
+  const double size = read_cell(cells[column], ',').value_or(Reading{}).value;
+  if (!(size >= 1 && size <= lab::kMaxBatch) || size != std::floor(size)) return std::nullopt;
+  return static_cast<int>(size);
+}
+
+Result<Measured> scaled_to_one_frame(Calls calls) {
+  if (calls.frames.size() < calls.ms.size()) return Measured{std::move(calls.ms)};
+  std::map<int, std::vector<double>> by_size;
+  for (std::size_t i = 0; i < calls.ms.size(); ++i) by_size[calls.frames[i]].push_back(calls.ms[i]);
+  CallTimes medians;
+  for (auto& [frames, times] : by_size) {
+    std::ranges::sort(times);
+    medians[frames] = times[(times.size() - 1) / 2];
+  }
+  return curve_through(medians).map([&](std::vector<double> curve) {
+    for (std::size_t i = 0; i < calls.ms.size(); ++i) {
+      calls.ms[i] *= curve.front() / medians[calls.frames[i]];
+    }
+    // One time for each size tells nothing of the spread.
+    if (calls.ms.size() == medians.size()) calls.ms.clear();
+    return Measured{std::move(calls.ms), std::move(curve)};
+  });
+}
+
 // An Error is about the sheet's current row.
-Result<std::vector<double>> read_rows(Sheet& sheet, const LatencyFile& file) {
+Result<Calls> read_rows(Sheet& sheet, const LatencyFile& file) {
   const Cells headings = is_header(sheet.cells()) ? sheet.cells() : Cells{};
   const std::size_t width = sheet.cells().size();
   const Result<std::size_t> column = choose_column(headings, width, file.column);
@@ -209,7 +248,9 @@ Result<std::vector<double>> read_rows(Sheet& sheet, const LatencyFile& file) {
     return fail("the heading \"{:.100}\" gives another unit than --unit {}; mend one of them",
                 headings[*column], file.unit);
   }
-  std::vector<double> latencies;
+  const auto sizes = static_cast<std::size_t>(std::ranges::find_if(headings, names_a_batch_size) -
+                                              headings.begin());
+  Calls calls;
   bool has_decimal_comma = false;
   bool has_point = false;
   for (bool more = headings.empty() || sheet.next(); more; more = sheet.next()) {
@@ -223,7 +264,15 @@ Result<std::vector<double>> read_rows(Sheet& sheet, const LatencyFile& file) {
     }
     const Result<double> ms = read_latency(sheet, *column, std::max(headed_ms, flagged_ms));
     if (!ms) return tl::unexpected(ms.error());
-    latencies.push_back(*ms);
+    calls.ms.push_back(*ms);
+    if (sizes < headings.size()) {
+      const std::optional<int> frames = batch_size_in(cells, sizes);
+      if (frames) calls.frames.push_back(*frames);
+      // A bare "batch" may number the batches.
+      if (!frames && boost::icontains(headings[sizes], "size")) {
+        return fail("a batch size must be a whole number from 1 to {}", lab::kMaxBatch);
+      }
+    }
     const std::string& cell = cells[*column];
     if (cell.find('.') == cell.npos && cell.find(',') != cell.npos) has_decimal_comma = true;
     if (cell.find('.') != cell.npos) has_point = true;
@@ -231,20 +280,22 @@ Result<std::vector<double>> read_rows(Sheet& sheet, const LatencyFile& file) {
       return fail("beside decimal commas, a point may mark thousands; write numbers like 1234,5");
     }
   }
-  drop_sum(latencies);
-  return latencies;
+  if (calls.frames.size() < calls.ms.size()) drop_sum(calls.ms);
+  return calls;
 }
 
 }  // namespace
 
-Result<std::vector<double>> read_latencies(const LatencyFile& file) {
-  return Sheet::load(file.path).and_then([&](Sheet sheet) -> Result<std::vector<double>> {
-    Result<std::vector<double>> ms =
-        find_table(sheet, file.column) ? read_rows(sheet, file) : std::vector<double>();
-    if (!ms) return fail("{}:{}: {}", file.path.string(), sheet.line(), ms.error().message);
-    if (ms->empty()) return fail("{}: it holds no latencies; write one a line", file.path.string());
-    std::ranges::sort(*ms);
-    return ms;
+Result<Measured> read_latencies(const LatencyFile& file) {
+  const std::string name = file.path.string();
+  return Sheet::load(file.path).and_then([&](Sheet sheet) -> Result<Measured> {
+    Result<Calls> calls = find_table(sheet, file.column) ? read_rows(sheet, file) : Calls();
+    if (!calls) return fail("{}:{}: {}", name, sheet.line(), calls.error().message);
+    if (calls->ms.empty()) return fail("{}: it holds no latencies; write one a line", name);
+    Result<Measured> measured = scaled_to_one_frame(std::move(*calls));
+    if (!measured) return fail("{}: {}", name, measured.error().message);
+    std::ranges::sort(measured->latencies_ms);
+    return measured;
   });
 }
 

@@ -15,9 +15,14 @@ struct LatencyFile {
   std::string unit;    // Likewise.
 };
 
-// In milliseconds, sorted. It guesses no unit and skips no call, for either would size a pool
-// wrong. Titles and totals are no calls.
-Result<std::vector<double>> read_latencies(const LatencyFile& file);
+struct Measured {
+  std::vector<double> latencies_ms;  // Sorted, and scaled to calls of one frame.
+  std::vector<double> curve_ms;      // Empty, unless the file gives each call's number of frames.
+};
+
+// It guesses no unit and skips no call, for either would size a pool wrong.
+// Titles and totals are no calls.
+Result<Measured> read_latencies(const LatencyFile& file);
 
 // Few enough for a scenario. Each is the mean of an equal slice, so a rare long call keeps its
 // cost.

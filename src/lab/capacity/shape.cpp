@@ -111,7 +111,7 @@ double least_scale(const lab::Scenario& fleet, const Shape& whole, bool ample) {
   if (ample) return kLeastDrivers / 2 / drivers;
   double slots = 0;
   for (std::size_t group = 0; group < whole.servers.size(); ++group) {
-    slots += static_cast<double>(whole.servers[group] * fleet.servers[group].slots);
+    slots += static_cast<double>(whole.servers[group] * fleet.servers[group].real_slots());
   }
   const auto relays =
       static_cast<double>(relays_for_faults(fleet, {whole.robots, 1, whole.servers}));
@@ -147,7 +147,7 @@ Shape sample_shape(const lab::Scenario& fleet, std::int64_t servers, bool ample)
         {misplaced(whole.robots, shape.robots, scale,
                    [&](std::size_t group) { return duty_of(fleet.robots[group], fleet.limits); }),
          misplaced(whole.servers, shape.servers, scale,
-                   [&](std::size_t group) { return fleet.servers[group].slots; }),
+                   [&](std::size_t group) { return fleet.servers[group].real_slots(); }),
          faults_misplaced(fleet, shape)});
     if (off >= best_off) continue;
     best_off = off;

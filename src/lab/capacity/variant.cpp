@@ -2,6 +2,7 @@
 
 #include <toml++/toml.h>
 
+#include <algorithm>
 #include <sstream>
 
 #include "base/time.h"
@@ -37,6 +38,25 @@ bool retarget(toml::table& fault, std::string_view key, const lab::Scenario& fle
   return !target.empty();
 }
 
+toml::array array_of(const std::vector<double>& numbers) {
+  toml::array array;
+  array.insert(array.end(), numbers.begin(), numbers.end());
+  return array;
+}
+
+void set_median(toml::table& keys, const lab::ServerGroup& group, double ms) {
+  if (std::vector<double> times = group.latencies_ms; !times.empty()) {
+    std::ranges::sort(times);
+    const double factor = ms / times[(times.size() - 1) / 2];
+    for (double& time : times) time *= factor;
+    keys.insert_or_assign("latencies_ms", array_of(times));
+    return;
+  }
+  keys.insert_or_assign("median_ms", ms);
+  keys.insert_or_assign("tail_from_ms",
+                        ms * to_seconds(group.tail_from) / to_seconds(group.median));
+}
+
 Result<lab::Scenario> read_back(const toml::table& root) {
   return lab::parse_scenario((std::ostringstream() << root << '\n').str());
 }
@@ -64,13 +84,33 @@ Result<lab::Scenario> varied(const lab::Scenario& fleet, const Variant& variant)
   return read_back(root);
 }
 
+Result<lab::Scenario> with_batching(const lab::Scenario& fleet, const Batching& batching) {
+  if (!batching.batch && !batching.batch_cost && batching.curve_ms.empty()) return fleet;
+  toml::table root = toml::parse(fleet.text);
+  auto group = fleet.servers.begin();
+  for (toml::table* keys : tables_in(root, "servers")) {
+    if (!batching.curve_ms.empty()) {
+      keys->erase("batch");
+      keys->erase("batch_cost");
+      keys->insert_or_assign("batch_curve", array_of(batching.curve_ms));
+      set_median(*keys, *group, batching.curve_ms.front());
+    }
+    if (batching.batch_cost) {
+      keys->erase("batch_curve");
+      keys->insert_or_assign("batch_cost", *batching.batch_cost);
+      if (!group->batch_curve.empty()) keys->insert_or_assign("batch", group->batch);
+    }
+    if (batching.batch) keys->insert_or_assign("batch", *batching.batch);
+    ++group;
+  }
+  return read_back(root);
+}
+
 Result<lab::Scenario> with_latencies(const lab::Scenario& fleet, const std::vector<double>& ms) {
   toml::table root = toml::parse(fleet.text);
-  toml::array latencies;
-  latencies.insert(latencies.end(), ms.begin(), ms.end());
   for (toml::table* group : tables_in(root, "servers")) {
     for (const std::string_view key : lab::kCurveKeys) group->erase(key);
-    group->insert_or_assign("latencies_ms", latencies);
+    group->insert_or_assign("latencies_ms", array_of(ms));
   }
   return read_back(root);
 }

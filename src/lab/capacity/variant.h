@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "base/result.h"
+#include "lab/capacity/batching.h"
 #include "lab/capacity/shape.h"
 #include "lab/scenario/scenario.h"
 
@@ -18,6 +19,9 @@ struct Variant {
 };
 
 Result<lab::Scenario> varied(const lab::Scenario& fleet, const Variant& variant);
+
+// Every server batches so. A curve also sets its median, and its other times move in proportion.
+Result<lab::Scenario> with_batching(const lab::Scenario& fleet, const Batching& batching);
 
 // Every server draws from these in place of its own.
 Result<lab::Scenario> with_latencies(const lab::Scenario& fleet, const std::vector<double>& ms);

@@ -18,7 +18,8 @@ std::int64_t slots_in(const lab::Scenario& fleet, const Outcome& outcome) {
   const Shape shape = whole_shape(fleet, outcome.servers);
   return std::inner_product(
       shape.servers.begin(), shape.servers.end(), fleet.servers.begin(), std::int64_t{0},
-      std::plus(), [](std::int64_t count, const auto& group) { return count * group.slots; });
+      std::plus(),
+      [](std::int64_t count, const auto& group) { return count * group.real_slots(); });
 }
 
 double metres_per_server_s(const lab::Scenario& fleet, const Outcome& outcome) {
@@ -68,7 +69,7 @@ Json json_of(const lab::Scenario& fleet, const Outcome& outcome) {
 }  // namespace
 
 std::string to_text(const Answer& answer) {
-  const auto& [fleet, latencies, pools, wanted] = answer.question;
+  const auto& [fleet, latencies, pools, wanted, batching] = answer.question;
   std::string text =
       fmt::format("Robots: {}. The fresh share is their time with a plan, when wanting to move.\n",
                   fleet.robot_count());
@@ -76,6 +77,10 @@ std::string to_text(const Answer& answer) {
     text += fmt::format(
         "Measured latencies: {}. Half are within {:g} ms, and 99% within {:g} ms.\n",
         latencies.size(), audit::quantile(latencies, 0.5), audit::quantile(latencies, 0.99));
+  }
+  if (const std::vector<double>& curve = batching.curve_ms; curve.size() > 1) {
+    text += fmt::format("A call takes {:g} ms for one frame, and {:g} ms for {}.\n", curve.front(),
+                        curve.back(), curve.size());
   }
   for (const AtExpiry& at : answer.expiries) {
     text += fmt::format("\nPlans expire after {:g} ms\n", audit::to_ms(at.expiry));
@@ -113,6 +118,7 @@ std::string to_json(const Answer& answer) {
   const Json json{{"robots", fleet.robot_count()},
                   {"duration_s", to_seconds(fleet.duration)},
                   {"measured_latencies", question.latencies_ms.size()},
+                  {"curve_ms", question.batching.curve_ms},
                   {"wanted_fresh_share", question.fresh_share},
                   {"expiries", expiries},
                   {"remarks", answer.remarks},

@@ -16,7 +16,6 @@ constexpr std::size_t kMaxNodes = 100'000;
 constexpr std::size_t kMaxGroups = 1'000;
 constexpr std::size_t kMaxGroupNameBytes = 64;
 constexpr double kMaxRelays = 256;
-constexpr double kMaxBatch = 64;
 
 config::Range read_range(config::Table& table, std::string_view key, config::Range fallback,
                          config::Range allowed) {
@@ -40,9 +39,15 @@ std::vector<double> read_latencies(config::Table& table) {
 }
 
 void read_batching(config::Table& table, ServerGroup& group) {
-  group.batch = static_cast<int>(table.integer("batch", group.batch, {1, kMaxBatch}));
+  group.batch_curve = table.numbers("batch_curve", {1e-6, 1e12});
+  const auto known = static_cast<int>(std::min<std::size_t>(group.batch_curve.size(), kMaxBatch));
+  const config::Range sizes{1, static_cast<double>(known > 0 ? known : kMaxBatch)};
+  if (known > 0 && table.has("batch_cost")) {
+    table.refuse("batch_cost", "has no effect beside batch_curve; remove one of them");
+  }
+  group.batch = static_cast<int>(table.integer("batch", std::max(1, known), sizes));
   group.batch_cost = table.number("batch_cost", group.batch_cost, {0, 10});
-  group.dynamic_batch = static_cast<int>(table.integer("dynamic_batch", 1, {1, kMaxBatch}));
+  group.dynamic_batch = static_cast<int>(table.integer("dynamic_batch", 1, sizes));
   group.queue_delay = table.duration("queue_delay_ms", group.queue_delay, kDelayMs);
   if (group.queue_delay > 0s && group.dynamic_batch == 1) {
     table.refuse("queue_delay_ms", "has no effect without dynamic_batch; set that, or remove it");

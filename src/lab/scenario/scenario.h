@@ -55,6 +55,7 @@ struct RobotGroup {
 // How `leash run` connects a server to the fake model. The simulator always uses kBuiltin.
 enum class Adapter : std::uint8_t { kBuiltin, kOpenpi, kKserve };
 
+inline constexpr int kMaxBatch = 64;
 inline constexpr config::Range kModelMs{0.1, 600'000};
 // The keys of a server group that `latencies_ms` stands in for.
 inline constexpr std::array<std::string_view, 6> kCurveKeys = {
@@ -66,7 +67,8 @@ struct ServerGroup {
   int slots = 1;
   int batch = 1;  // The most frames in one call.
   double batch_cost = 0.26;
-  int runs_at_once = 0;    // Further calls wait their turn. 0: as many as it is given.
+  std::vector<double> batch_curve;  // In place of that: times for 1, 2, ... frames, in any unit.
+  int runs_at_once = 0;             // Further calls wait their turn. 0: as many as it is given.
   int dynamic_batch = 1;   // The model itself merges waiting calls, up to this many frames.
   Duration queue_delay{};  // How long it waits for that many.
   std::string model_version = "fake-1";
@@ -85,7 +87,10 @@ struct ServerGroup {
   std::string model_url;  // A model that is already running, in place of the fake one.
 
   // How many times as long a run of so many frames takes as a run of one.
-  [[nodiscard]] double batch_factor(int frames) const { return 1 + batch_cost * (frames - 1); }
+  [[nodiscard]] double batch_factor(int frames) const {
+    if (batch_curve.empty()) return 1 + batch_cost * (frames - 1);
+    return batch_curve.at(static_cast<std::size_t>(frames) - 1) / batch_curve.front();
+  }
   // The slots that have hardware behind them.
   [[nodiscard]] int real_slots() const {
     return runs_at_once > 0 ? std::min(slots, runs_at_once) : slots;

@@ -77,6 +77,9 @@ TEST_F(Capacity, RefusesBadInputInWords) {
   for (const auto& [arguments, words] : std::vector<std::pair<std::string, std::string>>{
            {"--fresh-share 95", "write 0.95 for 95%"},
            {"--fresh-share nan", "from 0.01 to 1"},
+           {"--curve 72,77", "write 1=72,2=77"},
+           {"--curve 1=72,100=900", "from 1 to 64 frames"},
+           {"--curve 1=72,4=92 --batch 8", "the curve ends at 4 frames"},
            {"--servers 0", "--servers"},
            {"--latencies " + file("calls", "350"), "give --unit"},
            {file("a.toml", "robots.count = 0"), "no robots"},
