@@ -13,7 +13,7 @@ namespace {
 using records::Motor;
 using records::Source;
 
-auto steps_of(const records::Answer& answer) {
+auto plan_in(const records::Answer& answer) {
   return Steps{answer.bad ? 0 : answer.steps.size() / 2, answer.step, [&answer](std::size_t step) {
                  const auto micro = [](double value) {
                    return static_cast<std::int32_t>(std::lround(value * 1e6));
@@ -41,7 +41,7 @@ std::optional<std::string> fault_in(const Evidence& evidence, const Credit& cred
     answered = true;
     const Duration age = evidence.tick_start(row.boot, row.tick) - trail.frame->captured;
     const guard::Limits& limits = evidence.limits();
-    if (steps_of(*answer).explain(limits, credit.slowing, age, from, row.velocity)) return {};
+    if (plan_in(*answer).explain(limits, credit.slowing, age, from, row.velocity)) return {};
   }
   if (answered) return fmt::format("the command does not follow from {}'s answer", credit.server);
   return fmt::format("{} gave no answer to it with model {}", credit.server, credit.model_version);
