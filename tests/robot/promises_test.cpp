@@ -155,7 +155,7 @@ class History : public Piloted {
     wire::Plan bad = plan(250ms);
     spoiled_.push_back(bad.frame().number());
     const LinkId link{bad.epoch()};
-    switch (random_() % 7) {
+    switch (random_() % 8) {
       case 0:
         bad.set_robot("another");
         break;
@@ -174,6 +174,10 @@ class History : public Piloted {
       case 5:
         bad.mutable_frame()->set_instruction(bad.frame().instruction() + 1);
         break;
+      case 6:
+        pilot.set_pin(board.now(), {"canary", "stable"});
+        pilot.on_plan(board.now(), link, bad);
+        return pilot.set_pin(board.now(), {});
       default:
         return pilot.on_plan(board.now(), LinkId{9999}, bad);
     }
