@@ -11,21 +11,19 @@ SECONDS = {"empty": 18, "empty-1500": 15, "uneven": None, "real-board": 45,
            "batching-0.13": 20, "batching-0.26": 20, "batching-0.47": 20}
 
 
-def batcher_steps(cost: float, batches: tuple[int, ...], turns: bool) -> list[list[str]]:
-    """A grid of batches and rates, then each other flag. Turns ask for what the pool can serve."""
+def batcher_steps(cost: float, starts: list[tuple[int, float]], turns: bool) -> list[list[str]]:
+    """Some batches and rates, then the other flags. Turns ask for what the pool can serve."""
     def start(batch: int, hz: float) -> str:
         served_hz = 15 * batch / (0.075 * (1 + cost * (batch - 1)))
-        return (f"batch={batch} rate-hz={hz} batch-delay-ms=160 "
-                + (f"queue-ms=45 cycle-s=14 turn-share={min(1, 0.95 * served_hz / hz / 400):.3f}"
-                   if turns else "queue-ms=5"))
-    return [
-        [start(batch, hz) for batch in batches for hz in (5, 3.75, 3)],
-        [f"queue-ms={ms}" for ms in ((15, 30, 70, 100) if turns else (1, 12, 25, 45))],
-        ["batch-delay-ms=0", "batch-delay-ms=30", "depth=1.25 give-up-ms=60", "resend=1"],
-        [f"turn-share*{factor}" for factor in (0.92, 0.96, 1.04, 1.08)] if turns
-        else ["batch+1", "batch+-1", "rate-hz=2.5", "balance=first"],
-        ["cycle-s=18", "cycle-s=10", "balance=first"] if turns else [],
-    ]
+        rota = f"queue-ms=45 cycle-s=16 turn-share={0.96 * served_hz / hz / 400:.3f}"
+        return (f"balance=first batch={batch} batch-delay-ms=160 rate-hz={hz} "
+                + (rota if turns else "queue-ms=5"))
+    grid = [start(batch, hz) for batch, hz in starts]
+    if turns:
+        return [grid, ["queue-ms=30", "queue-ms=70", "resend=1"],
+                [f"turn-share*{factor}" for factor in (0.95, 1.03, 1.06)]]
+    return [grid, [f"queue-ms={ms}" for ms in (1, 12, 25)],
+            ["depth=1.25 give-up-ms=60", "depth=1.25 give-up-ms=30", "balance=leastconn"]]
 
 
 # Each step tries its changes on the best settings so far. Turns come round within 18 s, the longest
@@ -73,8 +71,11 @@ SEARCHES: dict[tuple[str, str], list[list[str]]] = {
         [f"cycle-s=18 turn-share={share} rate-hz={hz} queue-ms=30"
          for hz, share in ((1.3, 0.9), (2, 0.6))],
     ],
-    **{(f"batching-{cost}", peer): batcher_steps(cost, batches, peer == "turns")
-       for cost, batches in ((0.13, (6, 8, 10, 12)), (0.26, (3, 4, 5, 6)), (0.47, (2, 3, 4)))
+    **{(f"batching-{cost}", peer): batcher_steps(cost, starts, peer == "turns")
+       for cost, starts in (
+           (0.13, [(6, 3.75), (7, 3.75), (8, 3.75), (9, 3.75), (10, 3.75), (12, 5), (6, 3), (7, 3)]),
+           (0.26, [(3, 3.75), (4, 3.75), (5, 3.75), (6, 3.75), (3, 3), (4, 3), (5, 3), (6, 5)]),
+           (0.47, [(1, 3), (2, 3.75), (3, 3.75), (4, 3.75), (2, 3), (3, 3), (1, 2.5), (2, 2.5)]))
        for peer in ("haproxy", "turns")},
 }
 
@@ -86,13 +87,10 @@ def best_settings(rows: list[Row], workload: str, peer: str) -> str:
 
 
 def changed(settings: str, change: str) -> str:
-    """A change sets flags, as "a=1 b=2" does, or scales or shifts one: "a*1.1", "a+2"."""
+    """A change sets flags, as "a=1 b=2" does, or scales one, as "a*1.1" does."""
     flags = dict(flag.split("=") for flag in settings.split())
-    for name, sign, value in re.findall(r"([a-z-]+)([=*+])(\S+)", change):
-        if sign != "=":
-            old = float(flags[name])
-            value = f"{old * float(value) if sign == '*' else old + float(value):.3g}"
-        flags[name] = value
+    for name, sign, value in re.findall(r"([a-z-]+)([=*])(\S+)", change):
+        flags[name] = value if sign == "=" else f"{float(flags[name]) * float(value):.3f}"
     return " ".join(f"{name}={value}" for name, value in flags.items() if value != "0")
 
 
