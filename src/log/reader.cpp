@@ -68,7 +68,7 @@ Result<> Reader::read(std::span<const Segment> segments) {
     const bool told = segment.name == segment_.name && !segment_.missing_after.empty();
     segment_ = segment;
     if (Result<> read = read_segment(); !read) return read;
-    if (!told && !segment.missing_after.empty()) report(segment.missing_after);
+    if (!told && !segment.missing_after.empty()) report(segment.missing_after, true);
   }
   return {};
 }

@@ -24,12 +24,9 @@ Result<> Tasks::replace(Task task) {
 }
 
 Result<> Tasks::queue(Task task) {
-  Result<> checked = jpeg::FrameFilter()
-                         .clean(task.goal_image)
-                         .map_error([](const Error& why) {
-                           return Error{"the goal image is refused: " + why.message};
-                         })
-                         .and_then([&] { return check(task); });
+  const Result<> whole = jpeg::FrameFilter().clean(task.goal_image);
+  Result<> checked =
+      whole ? check(task) : fail("the goal image is refused: {}", whole.error().message);
   refused_ = !checked;
   if (refused_) return checked;
   goal_bytes_ += task.goal_image.size();

@@ -96,7 +96,7 @@ Result<std::vector<SurveyedBoot>> survey(io::Disk& disk) {
       Segment& newest = boot.segments.back();
       boot.running = disk.being_written(newest.name);
       if (!newest.missing_after.empty()) {
-        boot.missing_after = {newest.name, std::exchange(newest.missing_after, {})};
+        boot.missing_after = {newest.name, std::exchange(newest.missing_after, {}), true};
       }
       // A full disk or a power cut can leave the last segment with nothing in it.
       for (auto last = boot.segments.rbegin(); last != boot.segments.rend(); ++last) {

@@ -97,6 +97,8 @@ TEST_F(LogAt, DamageIsNamedWhereverItFalls) {
   EXPECT_THAT(at(20min + 18s),
               AllOf(HasSubstr("unreadable bytes"), Not(HasSubstr("standing still"))));
   std::filesystem::remove(segment(5, 5));
+  EXPECT_THAT(test::run("audit " + scratch.path().string()),
+              damaged("segments 5 to 5 are missing"));
   EXPECT_THAT(at(40min + 5s), damaged("segments 5 to 5 are missing"));
 }
 
