@@ -56,6 +56,50 @@ and only a latched reader gets a stop that was pressed before the start. Any one
 stops in silence, so the bridge has all three. A volatile publisher still cannot tell a restarted bridge
 of an earlier press, so each stop starts out held.
 
+One word for a whole topic was still wrong in two ways. A node that died after saying false left the robot
+with no stop input, and a node that repeated false undid a stop by hand within a period.
+
+| option | verdict |
+| --- | --- |
+| Hold whenever a publisher leaves | `ros2 topic pub --once` leaves too, so no release by hand would last. |
+| Tell a clean exit from a lapsed lease | A node that is shut down cleanly has gone just as much. |
+| A second topic for hands | Exact, but it breaks the documented command, and a hand on the old topic would hold the robot. |
+| Ask for a short liveliness lease | Publishers with ROS's default QoS would not match, and their stops would go unheard. |
+| Tell a hand by its short life (chosen) | A killed node lingers for its lease of 10 s or more, so 8 s never mistakes one. |
+
+With real processes, a node that repeated at 10 Hz was missed 0.5 s after SIGKILL. One that had spoken once was
+missed after 17.6 s and 1.8 m. Cyclone 0.10 can neither cap a peer's lease nor name its process or port, so the
+bridge can only warn of such a source.
+
+## A base that does something else
+
+A recorder on `cmd_vel` passed for a base, so the real one joined at speed. Odometry alone finds that too late:
+with 200 ms allowed for lag, the ramp is at 0.6 m/s before a standing base is certain. So the bridge also
+withholds the first command after any new subscriber, unless the wheels are at that speed. The guard already
+starts from rest after a command that did not leave, and needed no new rule.
+
+One symmetric band around the commands would not do. Loads and skidding turns slow
+sound bases, and only excess speed breaks a promise, so the band is a tenth above and a half below.
+A fault that cleared itself would let a base with bad brakes drive on between trips of the check, and one that
+always latched would strand every robot that is pushed. So only an overrun near a command latches.
+
+On a simulated base with a 50 ms motor and a 100 ms average, a 1 m/s² limiter was named 0.4 s into its first
+stop. It had driven 29 m before that stop: its slow start fits within the band.
+
+The check is not in the guard. It only raises the local stop, and its reason goes to the log beside the guard.
+
+## Addresses
+
+Cyclone reads the interfaces once. In a network namespace, a node that knew only an address which came after the
+bridge's start never got a command. Starting DDS again only when a topic falls silent would spare the robot a
+stop, but the node that cannot be heard may be a stop by hand, so the bridge starts again at once.
+
+## Tasks
+
+A message package would make every user build one, so tasks are JSON in strings. A goal image on a topic of its
+own could arrive after its task, so it travels inside. DDS drops what is published before a match, and a bare
+"queue" flag would then drive a route with a hole in it. So each task names the one before it.
+
 ## A base that never reports rest
 
 After a start or a freeze the guard commands nothing until the base is at rest. The robot called that

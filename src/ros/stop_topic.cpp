@@ -98,6 +98,13 @@ StopTopic::State StopTopic::review(Instant now) {
   return stopped_by_hand_ ? State::kStoppedByHand : std::max(state, vacancy_);
 }
 
+bool StopTopic::has_quiet_source(Instant now) const {
+  return std::ranges::any_of(publishers_, [&](const auto& entry) {
+    const Publisher& publisher = entry.second;
+    return publisher.stop && !publisher.patience && now - publisher.since > kLongestHand;
+  });
+}
+
 void StopTopic::fall_silent(Instant now, Publisher& publisher) {
   if (std::exchange(publisher.silent, true)) return;
   publisher.source = true;

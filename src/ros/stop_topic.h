@@ -27,6 +27,8 @@ class StopTopic {
 
   // Also notices the sources that have fallen silent, so call it often.
   State review(Instant now);
+  // A source does not repeat itself, so only DDS can tell that it has died.
+  [[nodiscard]] bool has_quiet_source(Instant now) const;
   [[nodiscard]] bool stopped_by_hand() const { return stopped_by_hand_; }
   [[nodiscard]] std::uint64_t releases_by_hand() const { return releases_by_hand_; }
 

@@ -91,7 +91,14 @@ void Stops::report() {
     const std::string& name = topics_[i].name;
     std::unique_lock lock(mutex_);
     Hold state = topics_[i].state;
+    const bool quiet = topics_[i].rules.has_quiet_source(clock_.now());
     lock.unlock();
+    if (quiet && !std::exchange(handled_[i].told_of_quiet, true)) {
+      voice_.warn(fmt::format(
+          "a node does not repeat its word on {}, so unless it offers a liveliness lease, its "
+          "death can go unnoticed for 20 s; publish at 10 Hz to make that half a second",
+          name));
+    }
     // A press is a topic that works.
     if (state == Hold::kPressed) state = Hold::kClear;
     if (std::exchange(handled_[i].reported, state) == state) continue;

@@ -41,6 +41,7 @@ class Stops {
   // What has been done about a topic. The loop alone uses it.
   struct Handled {
     bool saved_stop = false;
+    bool told_of_quiet = false;
     std::uint64_t releases = 0;
     StopTopic::State reported = StopTopic::State::kClear;
   };

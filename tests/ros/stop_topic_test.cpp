@@ -109,13 +109,16 @@ TEST_F(StopTopicTest, ASourceThatRepeatsItselfIsMissedAfterThreeGaps) {
   EXPECT_EQ(after(3s), kClear);
   EXPECT_EQ(after(1ms), kSourceLost);
   repeat(scanner, 50ms, 50);
+  EXPECT_FALSE(topic.has_quiet_source(now));
   EXPECT_EQ(after(500ms), kClear);
   EXPECT_EQ(after(1ms), kSourceLost);
 }
 
 TEST_F(StopTopicTest, ABurstIsNoPromiseToRepeat) {
   repeat(join(false), 100ms, 5);
+  EXPECT_FALSE(topic.has_quiet_source(now));
   EXPECT_EQ(after(1h), kClear);
+  EXPECT_TRUE(topic.has_quiet_source(now));
 }
 
 TEST_F(StopTopicTest, ANodeThatIsStartedAgainReplacesItsDeadSelf) {
