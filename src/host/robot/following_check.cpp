@@ -12,14 +12,14 @@ constexpr Duration kTimeAstray = 50ms;
 // A base that is blocked, pushed or deaf is tried again, from rest, after this long.
 constexpr Duration kHold = 3s;
 
-enum class Error : std::uint8_t { kNone, kSlow, kFast };
+enum class Deviation : std::uint8_t { kNone, kSlow, kFast };
 
-Error error_of(std::int64_t measured, std::int64_t low, std::int64_t high, std::int64_t noise) {
+Deviation error_of(std::int64_t measured, std::int64_t low, std::int64_t high, std::int64_t noise) {
   const auto most = [](std::int64_t told) { return std::max<std::int64_t>(told + told / 10, 0); };
-  if (measured > most(high) + noise || -measured > most(-low) + noise) return Error::kFast;
+  if (measured > most(high) + noise || -measured > most(-low) + noise) return Deviation::kFast;
   const bool slow =
       (low > 0 && measured < low / 2 - noise) || (high < 0 && measured > high / 2 + noise);
-  return slow ? Error::kSlow : Error::kNone;
+  return slow ? Deviation::kSlow : Deviation::kNone;
 }
 
 }  // namespace
@@ -35,9 +35,9 @@ void FollowingCheck::on_odometry(Instant measured, Velocity velocity) {
   const auto on = [&](std::int32_t Velocity::*axis) {
     return error_of(velocity.*axis, told->low.*axis, told->high.*axis, tolerance_.noise.*axis);
   };
-  const Error error =
-      told ? std::max(on(&Velocity::linear_um_s), on(&Velocity::angular_urad_s)) : Error::kNone;
-  if (error == Error::kNone) {
+  const Deviation error =
+      told ? std::max(on(&Velocity::linear_um_s), on(&Velocity::angular_urad_s)) : Deviation::kNone;
+  if (error == Deviation::kNone) {
     readings_astray_ = 0;
     return;
   }
@@ -46,7 +46,8 @@ void FollowingCheck::on_odometry(Instant measured, Velocity velocity) {
   if (readings_astray_ < kReadingsAstray || measured - astray_since_ < kTimeAstray) return;
   held_until_ = measured + kHold;
   // A robot that is pushed while it stands says nothing of its brakes.
-  overran_ |= error == Error::kFast && driven_at_ > measured - tolerance_.lag - guard::kStopWithin;
+  overran_ |=
+      error == Deviation::kFast && driven_at_ > measured - tolerance_.lag - guard::kStopWithin;
 }
 
 std::optional<log::Hindrance::Reason> FollowingCheck::fault(Instant now) const {
