@@ -28,14 +28,6 @@ Duration last_fault_ends(const lab::Scenario& scenario) {
   return last;
 }
 
-// A server that batches times its model with some trial calls before it serves.
-Duration time_to_start(const lab::Scenario& scenario, std::string_view name) {
-  const std::optional<lab::NodeIndex> node = scenario.find(name);
-  if (!node || scenario.nodes[*node].role != wire::Role::kServer) return 0s;
-  const lab::ServerGroup& group = scenario.server_group(*node);
-  return group.batch > 1 ? 1s + 12 * group.median : 0s;
-}
-
 // How many robots the pool can keep going at once, if each needs a new plan whenever the least that
 // a plan can be counted on to drive has passed.
 double robots_sustained(const lab::Scenario& scenario) {
@@ -65,8 +57,7 @@ Recovery::Recovery(const lab::Scenario& scenario, const records::HostRecords& ho
     : scenario_(scenario), calm_from_(last_fault_ends(scenario)) {
   // A node that was drained starts again only once it has exited.
   for (const records::Life& life : host.lives) {
-    if (life.event != records::Life::Event::kStarted) continue;
-    calm_from_ = std::max(calm_from_, life.at + time_to_start(scenario, life.node));
+    if (life.event == records::Life::Event::kStarted) calm_from_ = std::max(calm_from_, life.at);
   }
 }
 
