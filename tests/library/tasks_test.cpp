@@ -22,6 +22,11 @@ class TaskTest : public testing::Test, public MotorBase {
   bool at_rest() noexcept override { return true; }
   void send(const MotorCommand& command) noexcept override { speed = command.linear_m_s; }
 
+  void TearDown() override {
+    camera = {};
+    robot.reset();
+  }
+
   // `keys` go at the top of its config.
   void start(const std::string& keys = "") {
     const std::string config = keys + test::text_of(site.write_robot_config());
@@ -59,8 +64,7 @@ class TaskTest : public testing::Test, public MotorBase {
     return tasks;
   }
   test::Logged end() {
-    camera = {};
-    robot.reset();
+    TearDown();
     return test::read_log(site.folder() / "log");
   }
 
