@@ -61,6 +61,12 @@ TEST(Sim, ARelayWithASlowProcessorServesFewerRobotsAndGoesOn) {
   EXPECT_LT(metres_with(100), 0.7 * unhindered);
 }
 
+TEST(Sim, AnOverloadedRelayRecovers) {
+  const Simulated run(fleet_with("kind = 'slow_cpu', target = 'relays', factor = 1000"));
+  EXPECT_LT(run.fresh_share_in(6), 0.5);
+  EXPECT_GT(run.fresh_share_in(11), 0.8);
+}
+
 TEST(Sim, EachGroupKeepsItsOwnLimits) {
   const Simulated run(R"(
     warmup_s = 4

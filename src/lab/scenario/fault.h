@@ -43,13 +43,14 @@ enum class FaultKind : std::uint8_t {
   kCameraStall,
   kFailover,
   kMisbehave,
+  kSlowCpu,
 };
 
 // As scenarios spell them, indexed by FaultKind.
-inline constexpr std::array<std::string_view, 18> kFaultNames = {
-    "kill",     "pause",      "power_loss", "wipe",         "drain",    "cut",
-    "link",     "disk_stall", "disk_full",  "clock_step",   "slow",     "speed_limit",
-    "priority", "pin",        "local_stop", "camera_stall", "failover", "misbehave"};
+inline constexpr std::array<std::string_view, 19> kFaultNames = {
+    "kill",       "pause",        "power_loss", "wipe",      "drain",       "cut",      "link",
+    "disk_stall", "disk_full",    "clock_step", "slow",      "speed_limit", "priority", "pin",
+    "local_stop", "camera_stall", "failover",   "misbehave", "slow_cpu"};
 
 constexpr std::string_view name_of(FaultKind kind) {
   return kFaultNames[static_cast<std::size_t>(kind)];

@@ -52,6 +52,10 @@ void read_effect(config::Table& table, const Scenario& scenario, Fault& fault) {
       require_role(table, scenario, fault, wire::Role::kServer,
                    "only servers can be slow; name a group of [[servers]]");
       break;
+    case FaultKind::kSlowCpu:
+      table.require("factor", "50");
+      fault.factor = table.number("factor", 1, {1, 1'000});
+      break;
     case FaultKind::kPriority:
       table.require("to", "8");
       fault.priority = table.number("to", 1, {0.01, 1'000});

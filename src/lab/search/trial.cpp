@@ -37,6 +37,7 @@ class Draw : private Dice {
     for (int count = scattered(1, 14); count > 0; --count) draw_fault();
     while (extras_.chance(0.25)) draw_speed_limit();
     while (tasks_.chance(0.3)) draw_order();
+    while (extras_.chance(0.2)) draw_overload();
   }
 
   [[nodiscard]] const Trial& trial() const { return trial_; }
@@ -231,6 +232,16 @@ class Draw : private Dice {
     table.set("target", robots_[tasks_.below(robots_.size())].name);
     const double lasts_s = table.set("for_s", tasks_.scattered(0.005, 12.0));
     table.set("at_s", tasks_.uniform(0, kStormEndsS - lasts_s));
+    trial_.faults.push_back(table.text());
+  }
+
+  void draw_overload() {
+    Table table("[[faults]]");
+    table.set("kind", "slow_cpu");
+    table.set("target", extras_.one_of({"relays", "relays", "relays:0", "pool", "pickers"}));
+    table.set("factor", extras_.scattered(10.0, 300.0));
+    const double lasts_s = table.set("for_s", extras_.scattered(0.5, 12.0));
+    table.set("at_s", extras_.uniform(0, kStormEndsS - lasts_s));
     trial_.faults.push_back(table.text());
   }
 

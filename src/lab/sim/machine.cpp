@@ -16,6 +16,7 @@ using records::Life;
 
 // After a freeze, the threads of a process get going in any order within this time.
 constexpr Duration kThaw = 200us;
+constexpr Duration kLongTurn = 1ms;
 constexpr int kMaxSpins = 100'000;
 
 }  // namespace
@@ -104,6 +105,8 @@ void Machine::strike(FaultKind kind) {
 }
 
 void Machine::settle() {
+  port_.processor().set_factor(
+      node_.cpu_factor * lab::slow_factor(shard_.scenario, index_, time(), FaultKind::kSlowCpu));
   const bool kept_down = retired_ || (improvised_ != nullptr && ends_process(improvised_->kind));
   if (!running_ && !kept_down && lab::should_be_up(shard_.scenario, index_, time())) {
     running_ = true;
@@ -127,7 +130,7 @@ Result<> Machine::finish() {
 }
 
 void Machine::reschedule() {
-  logic_timer_.set(logic_->next_timer());
+  logic_timer_.set(std::max(logic_->next_timer(), timer_rests_until_));
   if (draining_ && drained()) exit_timer_.set(time());
 }
 
@@ -150,6 +153,7 @@ void Machine::end(Life::Event how) {
   if (!std::exchange(running_, false)) return;
   logic_ = nullptr;
   frozen_ = draining_ = false;
+  timer_rests_until_ = Instant::min();
   for (Timer* timer : timers_) {
     timer->reading_ = kNever;
     timer->set(kNoTime);
@@ -190,6 +194,9 @@ void Machine::serve_logic_timer() {
     std::abort();
   }
   logic_->on_timer(now());
+  // A real loop takes turns between its timer and its socket, however far behind it is.
+  const Duration owed = port_.processor().free_at() - time();
+  if (owed > kLongTurn) timer_rests_until_ = now() + 2 * owed;
 }
 
 void Machine::catch_up() {

@@ -112,6 +112,7 @@ class Machine : private Tenant {
   Duration behind_{};  // While it catches up.
   std::array<Timer*, 3> routine_{};
   const lab::Fault* improvised_ = nullptr;
+  Instant timer_rests_until_ = Instant::min();
   Duration served_at_{};
   int spins_ = 0;
   std::vector<Timer*> timers_;

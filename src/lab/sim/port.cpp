@@ -53,7 +53,6 @@ Port::Port(const lab::Scenario& scenario, NodeIndex node, Agenda& agenda, Fabric
       agenda_(agenda),
       fabric_(fabric),
       clock_(scenario.nodes[node].clock),
-      processor_(scenario.nodes[node].cpu_factor),
       random_(stable_hash("port", scenario.nodes[node].seed)),
       processor_free_(agenda, [this] { serve_queues(); }) {
   fabric.attach(node, *this);

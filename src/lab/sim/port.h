@@ -49,8 +49,7 @@ class Port final : public wire::Network {
   void close(LinkId link) override;
   void send(LinkId link, std::string_view bytes) override;
 
-  // Of the time since the last call.
-  double take_busy_share() { return processor_.take_busy_share(agenda_.now()); }
+  [[nodiscard]] Processor& processor() { return processor_; }
   // The link on which the newest datagram came.
   [[nodiscard]] LinkId last_heard() const { return last_heard_; }
   // With the headers of DTLS, UDP and IP.

@@ -14,8 +14,8 @@ namespace leash::sim {
 // Times are on the run's clock. The costs are fitted to the measured relay in docs/relay-cost.md.
 class Processor {
  public:
-  // It takes `factor` times as long over everything.
-  explicit Processor(double factor) : factor_(factor) {}
+  // From now on it takes this many times as long over everything.
+  void set_factor(double factor) { factor_ = factor; }
 
   // A message is received or sent. Returns how long it is until that is done.
   Duration handle(Duration now, std::size_t datagrams) {
@@ -58,7 +58,7 @@ class Processor {
     return free_at() - now;
   }
 
-  double factor_;
+  double factor_ = 1;
   Fine free_at_{};
   Fine busy_{};
   Duration measured_from_{};

@@ -20,12 +20,12 @@ void RelayMachine::boot() {
                          .uplink = group.uplink_all ? relay::Uplink::kAll : relay::Uplink::kPaced};
   options.on_plan = [this](const wire::Plan& plan) { record(plan); };
   drive(relay_.emplace(now(), std::move(options), misbehaviour_, random_()));
-  port_.take_busy_share();
+  port_.processor().take_busy_share(time());
   load_timer_.set(time() + host::kLoadPeriod);
 }
 
 void RelayMachine::report_load() {
-  relay_->on_load(now(), port_.take_busy_share());
+  relay_->on_load(now(), port_.processor().take_busy_share(time()));
   load_timer_.set(time() + host::kLoadPeriod);
 }
 

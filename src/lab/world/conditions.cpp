@@ -45,11 +45,11 @@ bool should_be_up(const Scenario& scenario, NodeIndex node, Duration time) {
          });
 }
 
-double slow_factor(const Scenario& scenario, NodeIndex node, Duration time) {
+double slow_factor(const Scenario& scenario, NodeIndex node, Duration time, FaultKind kind) {
   constexpr double kMaxFactor = 1e6;  // Keeps a product of many within a Duration.
   double factor = 1;
   for (const Fault& fault : scenario.faults) {
-    if (fault.kind == FaultKind::kSlow && afflicts(fault, node, time)) factor *= fault.factor;
+    if (fault.kind == kind && afflicts(fault, node, time)) factor *= fault.factor;
   }
   return std::min(factor, kMaxFactor);
 }

@@ -21,8 +21,9 @@ bool suffers(const Scenario& scenario, NodeIndex node, FaultKind kind, Duration 
 // Whether the node has started, and no fault keeps its process from running.
 bool should_be_up(const Scenario& scenario, NodeIndex node, Duration time);
 
-// What a server's times are multiplied by.
-double slow_factor(const Scenario& scenario, NodeIndex node, Duration time);
+// What a server's times are multiplied by, or with kSlowCpu those of any node's processor.
+double slow_factor(const Scenario& scenario, NodeIndex node, Duration time,
+                   FaultKind kind = FaultKind::kSlow);
 
 // How far the node's wall clock has jumped.
 Duration wall_step(const Scenario& scenario, NodeIndex node, Duration time);
