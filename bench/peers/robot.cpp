@@ -5,7 +5,7 @@
 
 #include "http_client.h"
 #include "peer.h"
-#include "relay/translate.h"
+#include "relay/plans/translate.h"
 #include "timetable.h"
 #include "wire/channel.h"
 #include "wire/stamp.h"

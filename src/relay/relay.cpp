@@ -5,20 +5,26 @@
 #include <optional>
 #include <utility>
 
+#include "relay/cluster/fitness.h"
+#include "relay/cluster/mesh.h"
 #include "relay/counts.h"
-#include "relay/courier.h"
-#include "relay/fitness.h"
-#include "relay/fleet.h"
-#include "relay/mesh.h"
+#include "relay/plans/delivery.h"
+#include "relay/robots/fleet.h"
+#include "relay/scheduler/scheduler.h"
+#include "relay/servers/pool.h"
+#include "wire/stamp.h"
 
 namespace leash::relay {
 namespace {
 
-constexpr Duration kPacingPeriod = 25ms;
+constexpr Duration kSteeringPeriod = 20ms;
 constexpr Duration kSweepPeriod = 100ms;
 // Long enough for servers to hear of it, and at most for robots that have nowhere to go.
 constexpr Duration kShortestDrain = 300ms;
 constexpr Duration kLongestDrain = 1500ms;
+constexpr Duration kStandbySilence = 2s;
+// With more links than this to each relay, hashing gives every relay its servers.
+constexpr std::size_t kFewServers = 16;
 
 }  // namespace
 
@@ -27,17 +33,20 @@ class Relay::Logic {
   Logic(Instant now, Options options, wire::Network& network, std::uint64_t seed)
       : options_(std::move(options)),
         mesh_(options_.name, options_.address, options_.relays, network),
-        fleet_(network, options_.max_wait, counts_, seed),
-        courier_(fleet_, counts_, options_.on_plan),
-        next_pacing_(now),
+        fleet_(network),
+        pool_(network),
+        scheduler_(fleet_, pool_, mesh_, counts_, options_.max_wait, seed,
+                   [this](Instant at, RobotLink& robot) { echo(at, robot, true); }),
+        delivery_(fleet_, pool_, counts_, options_.on_plan),
+        next_steering_(now + Duration(Random(seed)() % kSteeringPeriod.count())),
         next_sweep_(now) {}
 
   void on_link_up(Instant now, LinkId link, const wire::Identity& peer) {
     switch (peer.role) {
       case wire::Role::kRobot:
-        return fleet_.add_robot(now, link, peer);
+        return fleet_.add(now, link, peer);
       case wire::Role::kServer:
-        return fleet_.add_server(now, link, peer);
+        return pool_.add(now, link, peer.name);
       case wire::Role::kRelay:
         return mesh_.on_link_up(now, link, peer);
     }
@@ -45,14 +54,15 @@ class Relay::Logic {
 
   void on_link_down(Instant now, LinkId link) {
     fleet_.forget(now, link);
+    pool_.forget(link);
     mesh_.on_link_down(link);
   }
 
   void on_datagram(Instant now, LinkId link, std::string_view datagram) {
     bool understood = true;
-    if (RobotLink* robot = fleet_.robot(link)) {
+    if (RobotLink* robot = fleet_.find(link)) {
       understood = !receive(robot->channel, datagram) || from_robot(now, *robot);
-    } else if (ServerLink* server = fleet_.server(link)) {
+    } else if (ServerLink* server = pool_.find(link)) {
       understood = !receive(server->channel, datagram) || from_server(now, *server);
     } else if (wire::Channel* relay = mesh_.channel(link)) {
       understood = !receive(*relay, datagram) || from_relay(now, link);
@@ -60,44 +70,47 @@ class Relay::Logic {
     if (!understood) counts_.add(Event::kMalformed);
   }
 
-  // Each step walks all robots, so packets get a turn between them.
   void on_timer(Instant now) {
-    if (now < next_pacing_) return;
-    if (paced_) {
-      ask_all_for_frames(now);
-      next_pacing_ = *std::exchange(paced_, std::nullopt) + kPacingPeriod;
+    if (now >= next_steering_) {
+      next_steering_ = now + kSteeringPeriod;
+      scheduler_.steer(now, fitness_.usable());
     } else if (now >= next_sweep_) {
       next_sweep_ = now + kSweepPeriod;
       fleet_.sweep(now);
-      mesh_.maintain(now, fleet_.is_short());
-    } else {
-      for (auto& [version, pool] : fleet_.pools()) pool.pace(now, fitness_.usable());
-      paced_ = now;
+      pool_.sweep(now);
+      scheduler_.sweep(now);
+      mesh_.maintain(now, pool_.is_short());
+      drained_ = fitness_.draining() && now - fitness_.draining_since() >= time_to_drain();
     }
   }
 
-  [[nodiscard]] Instant next_timer() const { return next_pacing_; }
+  [[nodiscard]] Instant next_timer() const { return std::min(next_steering_, next_sweep_); }
 
   void on_load(double busy_share) { fitness_.on_load(busy_share); }
 
   void drain(Instant now) {
     fitness_.drain(now);
-    for (auto& [version, pool] : fleet_.pools()) {
-      for (RobotLink* robot : pool.robots()) echo(now, *robot, true);
+    for (RobotLink& robot : fleet_.robots()) {
+      if (robot.attached()) echo(now, robot, true);
     }
   }
 
   [[nodiscard]] bool drained() const { return drained_; }
 
   [[nodiscard]] View view(Instant now) const {
-    View view{.name = options_.name, .open = fitness_.open(now), .counts = counts_.by_name()};
-    for (const auto& [version, pool] : fleet_.pools()) {
-      view.robots.reserve(view.robots.size() + pool.robots().size());
-      for (const RobotLink* robot : pool.robots()) view.robots.push_back(robot->view());
+    View view{.name = options_.name,
+              .open = fitness_.open(now),
+              .servers = pool_.view(now),
+              .counts = counts_.by_name(),
+              .short_of_slots = pool_.is_short()};
+    for (const RobotLink& robot : fleet_.robots()) {
+      if (robot.attached()) {
+        view.robots.push_back(robot.view(now));
+      } else if (now - robot.heard() < kStandbySilence) {
+        ++view.standbys;
+      }
     }
-    view.short_of_slots = fleet_.is_short();
-    view.servers.reserve(fleet_.servers().size());
-    for (const auto& [link, server] : fleet_.servers()) view.servers.push_back(server.view(now));
+    delivery_.describe(view);
     for (const wire::RelayAddress& relay : mesh_.directory().directory().relays()) {
       view.relays.emplace(relay.name(), relay.address());
     }
@@ -105,7 +118,7 @@ class Relay::Logic {
   }
 
   [[nodiscard]] std::vector<TimelineEvent> timeline(const std::string& name) const {
-    const RobotLink* robot = fleet_.robot(name);
+    const RobotLink* robot = fleet_.find(name);
     if (robot == nullptr) return {};
     return {robot->timeline.begin(), robot->timeline.end()};
   }
@@ -121,16 +134,14 @@ class Relay::Logic {
   bool from_robot(Instant now, RobotLink& robot) {
     if (inbox_.has_heartbeat()) return on_heartbeat(now, robot, *inbox_.mutable_heartbeat());
     if (inbox_.has_goal()) {
-      robot.goal.swap(*inbox_.mutable_goal()->mutable_image());
-      robot.goal_digest = wire::goal_digest(robot.goal);
+      robot.on_goal(*inbox_.mutable_goal());
       echo(now, robot, true);
       return true;
     }
     if (!inbox_.has_frame()) return false;
     counts_.add(Event::kFrameReceived);
     if (robot.on_frame(now, *inbox_.mutable_frame())) {
-      robot.pool->dispatcher().on_frame(now, robot);
-      ask_for_frames(now, robot);
+      scheduler_.on_frame(now, robot);
     } else {
       counts_.add(Event::kFrameRefused);
     }
@@ -150,13 +161,13 @@ class Relay::Logic {
       on_copy(now, answer);
       return true;
     }
-    RobotLink* robot = courier_.on_answer(now, server, answer);
-    on_offer(now, server, answer.offer());
-    if (robot == nullptr) return true;
-    if (answer.outcome() == wire::Answer::REFUSED) {
-      robot->pool->dispatcher().on_refused(now, *robot, answer.frame().number());
+    const std::optional<Job> job = server.finish(answer.request());
+    RobotLink* robot = job ? delivery_.on_answer(now, server, *job, answer) : nullptr;
+    if (!job) counts_.add(Event::kAnswerStale);
+    if (answer.has_offer()) on_offer(now, server, answer.offer());
+    if (job && robot != nullptr) {
+      scheduler_.on_answer(now, *robot, *job, answer.outcome() == wire::Answer::REFUSED);
     }
-    ask_for_frames(now, *robot);
     return true;
   }
 
@@ -164,13 +175,14 @@ class Relay::Logic {
     switch (inbox_.body_case()) {
       case wire::Envelope::kHello:
         mesh_.on_hello(now, link, inbox_.hello());
+        scheduler_.on_turn_elsewhere(inbox_.hello().turn_version(), inbox_.hello().turn_slots());
         return true;
       case wire::Envelope::kDirectory:
         mesh_.on_directory(inbox_.directory());
         return true;
       case wire::Envelope::kAnswer:
         if (inbox_.answer().server().size() > wire::kMaxNameBytes) return false;
-        courier_.on_copy(now, *inbox_.mutable_answer());
+        delivery_.on_copy(now, *inbox_.mutable_answer());
         return true;
       default:
         return false;
@@ -181,97 +193,78 @@ class Relay::Logic {
     const std::uint32_t epoch = robot.last().epoch();
     const std::uint32_t instruction = robot.last().instruction();
     if (!robot.on_heartbeat(now, beat)) return false;
-    fleet_.place(now, robot);
     if (robot.attached()) {
       if (robot.last().epoch() != epoch) {
         counts_.add(Event::kAttached);
         robot.note(TimelineEvent::Kind::kAttached, now, 0);
-        courier_.on_attached(now, robot);
-      } else if (robot.last().instruction() != instruction) {
-        courier_.recall_before(robot, std::numeric_limits<std::uint64_t>::max());
-        robot.outlook.granted = {};
+        fleet_.on_attached(robot);
+        scheduler_.on_attached(now, robot);
+        delivery_.on_attached(now, robot);
+      } else if (robot.last().instruction() != instruction && robot.last().chained() == 0) {
+        delivery_.recall_before(robot, std::numeric_limits<std::uint64_t>::max());
       }
-      robot.pool->admit(now, robot);
       robot.directory_feed.serve(now, robot.last().directory_digest(), mesh_.directory(),
                                  robot.channel);
     }
+    scheduler_.on_heartbeat(now, robot);
     echo(now, robot, false);
     return true;
   }
 
   void on_offer(Instant now, ServerLink& server, const wire::Offer& offer) {
-    if (!server.on_offer(now, offer)) return;
-    if (server.serving(now)) fitness_.on_server_heard(now, fleet_.lenders());
-    server.pool->dispatcher().on_slots(now, server);
+    if (!pool_.on_offer(now, server, offer)) return;
+    if (server.serving(now)) fitness_.on_server_heard(now, pool_.lenders());
+    scheduler_.on_offer(now, server, offer);
   }
 
   void answer_offer(Instant now, ServerLink& server, const wire::Offer& offer) {
     wire::Envelope message;
-    wire::Need& need = *message.mutable_need() = fleet_.place(now, server);
+    wire::Need& need = *message.mutable_need();
+    scheduler_.describe(server, need);
     need.set_offer_sent_us(offer.sent_us());
     need.set_closed(fitness_.draining());
     server.respite = fitness_.respite_for(server.channel.link());
-    if (fleet_.may_refer()) need.set_referral(mesh_.referral_for(server.name));
+    if (pool_.size() <= kFewServers && !pool_.is_short()) {
+      need.set_referral(mesh_.referral_for(server.name));
+    }
     need.set_respite_ms(server.respite / 1ms);
     server.channel.send(message);
     server.directory_feed.serve(now, offer.directory_digest(), mesh_.directory(), server.channel);
   }
 
   void on_copy(Instant now, wire::Answer& copy) {
-    if (copy.copy_for() == options_.name) return courier_.on_copy(now, copy);
+    if (copy.copy_for() == options_.name) return delivery_.on_copy(now, copy);
     if (wire::Channel* relay = mesh_.channel_to(copy.copy_for())) relay->send(inbox_);
   }
 
-  [[nodiscard]] wire::Welcome welcome(Instant now, const RobotLink& robot) {
-    if (!fitness_.open(now)) return wire::CLOSED;
-    // Robots leave an overloaded relay for a better one. If all are overloaded, they stay put.
-    return std::min(fleet_.welcome(robot),
-                    fitness_.turns_away(robot.name) ? wire::SCANT : wire::OPEN);
-  }
-
-  [[nodiscard]] std::optional<RobotInstant> send_from(Instant now, const RobotLink& robot) const {
-    if (robot.pool == nullptr) return std::nullopt;
-    if (options_.uplink == Uplink::kAll && !fitness_.overloaded()) return kLongAgo;
-    return robot.pool->dispatcher().send_from(now, robot);
-  }
-
   void echo(Instant now, RobotLink& robot, bool unasked) {
-    robot.level = fleet_.pools().at({}).level(1);
-    robot.send_echo(welcome(now, robot), send_from(now, robot),
-                    fitness_.respite_for(robot.channel.link()), unasked);
+    wire::Envelope message;
+    wire::Echo& echo = *message.mutable_echo();
+    scheduler_.describe(robot, echo);
+    // Robots leave an overloaded relay for a better one. If all are overloaded, they stay put.
+    if (fitness_.turns_away(robot.name)) echo.set_welcome(std::min(echo.welcome(), wire::SCANT));
+    if (!fitness_.open(now)) echo.set_welcome(wire::CLOSED);
+    echo.set_respite_ms(fitness_.respite_for(robot.channel.link()) / 1ms);
+    robot.send_echo(message, unasked, options_.uplink == Uplink::kAll && !fitness_.overloaded());
   }
 
-  // Tells the robot at once if it should send other frames than it was last told to.
-  void ask_for_frames(Instant now, RobotLink& robot) {
-    const std::optional<RobotInstant> wanted = send_from(now, robot);
-    const std::optional<RobotInstant> told = robot.told_send_from();
-    if (wanted.has_value() != told.has_value() ||
-        (wanted && std::chrono::abs(*wanted - *told) > robot.frame_period() / 2)) {
-      echo(now, robot, true);
-    }
-  }
-
-  void ask_all_for_frames(Instant now) {
-    bool has_robots = false;
-    for (auto& [version, pool] : fleet_.pools()) {
-      for (RobotLink* robot : pool.robots()) ask_for_frames(now, *robot);
-      has_robots = has_robots || !pool.robots().empty();
-    }
-    const bool handing_over = has_robots && mesh_.directory().directory().relays_size() > 1;
-    drained_ = fitness_.draining() &&
-               now - fitness_.draining_since() >= (handing_over ? kLongestDrain : kShortestDrain);
+  [[nodiscard]] Duration time_to_drain() const {
+    const bool handing_over = std::ranges::any_of(fleet_.robots(), &RobotLink::attached) &&
+                              mesh_.directory().directory().relays_size() > 1;
+    return handing_over ? kLongestDrain : kShortestDrain;
   }
 
   Options options_;
   Counts counts_;
   Mesh mesh_;
   Fleet fleet_;
-  Courier courier_;
+  Pool pool_;
+  Scheduler scheduler_;
+  Delivery delivery_;
   Fitness fitness_;
   wire::Envelope inbox_;
-  Instant next_pacing_;
+  Instant next_steering_;
   Instant next_sweep_;
-  std::optional<Instant> paced_;  // Set until the robots have been told.
   bool drained_ = false;
 };
 

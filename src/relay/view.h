@@ -13,9 +13,6 @@
 
 namespace leash::relay {
 
-// How the last of a long run of calls for one robot came to nothing.
-enum class Fruitless : std::uint8_t { kNo, kFailed, kInvalid, kLate };
-
 struct RobotView {
   std::string name;
   double weight = 1;
@@ -28,7 +25,6 @@ struct RobotView {
   // Null until one has come. It is shared, because copying each would hold the relay up.
   std::shared_ptr<const wire::Telemetry> telemetry;
   std::string model_version;  // The one that it is pinned to, if any.
-  Fruitless fruitless = Fruitless::kNo;
   wire::Cause cause = wire::NO_CAUSE;
   bool doubled = false;  // Two running robots have lately used this name's key here.
 };
@@ -43,6 +39,8 @@ struct ServerView {
   int busy = 0;
   Duration latency{};
   std::string build;
+  Instant heard;         // Its last offer.
+  bool leaving = false;  // It is draining.
 };
 
 // What came of the frames that servers of one model version were given.
@@ -57,6 +55,7 @@ struct View {
   std::string name;
   bool open = false;              // It has servers and is not draining.
   std::vector<RobotView> robots;  // Attached here; standbys are left out.
+  int standbys = 0;               // Running robots that hold this relay in reserve.
   std::vector<ServerView> servers;
   std::map<std::string, std::string> relays;    // Addresses by name, this relay's too.
   std::map<std::string, std::uint64_t> counts;  // Events since the start, by name.
@@ -68,7 +67,7 @@ struct View {
 
 // One of the last things that happened to a robot at this relay.
 struct TimelineEvent {
-  enum class Kind : std::uint8_t { kAttached, kDispatched, kDropped, kPlanSent, kNoPlan };
+  enum class Kind : std::uint8_t { kAttached, kDispatched, kPlanSent = 3, kNoPlan };
 
   Kind kind = Kind::kAttached;
   Instant at;

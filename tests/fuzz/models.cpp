@@ -7,7 +7,7 @@
 #include "models/kserve_format.h"
 #include "models/openpi_format.h"
 #include "models/output.h"
-#include "relay/translate.h"
+#include "relay/plans/translate.h"
 #include "target.h"
 
 namespace leash::fuzz {

@@ -171,12 +171,12 @@ TEST_F(RelayTest, ShowsWhyARobotsCallsComeToNothingUntilTheyDoNot) {
       host.latency = latency;
     }
     board_.run_for(30s);
-    return view().robots.at(0).fruitless;
+    return view().robots.at(0).cause;
   };
-  EXPECT_EQ(after(rig::straight_ahead(2), 300ms), Fruitless::kInvalid);
-  EXPECT_EQ(after(fail("no JPEG"), 300ms), Fruitless::kFailed);
-  EXPECT_EQ(after(rig::straight_ahead(), 900ms), Fruitless::kLate);
-  EXPECT_EQ(after(rig::straight_ahead(), 300ms), Fruitless::kNo);
+  EXPECT_EQ(after(rig::straight_ahead(2), 300ms), wire::OVER_LIMITS);
+  EXPECT_EQ(after(fail("no JPEG"), 300ms), wire::MODEL_FAILS);
+  EXPECT_EQ(after(rig::straight_ahead(), 900ms), wire::TOO_LATE);
+  EXPECT_EQ(after(rig::straight_ahead(), 300ms), wire::NO_CAUSE);
 }
 
 TEST_F(RelayTest, AnAnswerToAFrameFarAheadDoesNotHoldUpTheTrueOnes) {

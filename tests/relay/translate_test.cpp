@@ -1,4 +1,4 @@
-#include "relay/translate.h"
+#include "relay/plans/translate.h"
 
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>

@@ -1,0 +1,150 @@
+#include "relay/plans/delivery.h"
+
+#include <algorithm>
+#include <memory>
+#include <utility>
+
+#include "base/time.h"
+#include "relay/plans/translate.h"
+
+namespace leash::relay {
+namespace {
+
+// After this long, an answer's frame is too old for all but the very fastest models.
+constexpr Duration kRescueWithin = 300ms;
+constexpr std::size_t kMaxCopyBytes = 4096;
+// The relay's idea of a frame's age is an estimate, and the robot is the judge.
+constexpr Duration kBenefitOfDoubt = 10ms;
+constexpr std::size_t kMaxVersionsCounted = 64;
+
+}  // namespace
+
+Delivery::Delivery(Fleet& fleet, Pool& pool, Counts& counts, OnPlan on_plan)
+    : fleet_(fleet), pool_(pool), counts_(counts), on_plan_(std::move(on_plan)) {}
+
+RobotLink* Delivery::on_answer(Instant now, ServerLink& from, const Job& job,
+                               const wire::Answer& answer) {
+  RobotLink* robot = fleet_.find(job.robot);
+  if (robot == nullptr || !robot->attached() || answer.robot() != robot->name) {
+    counts_.add(Event::kAnswerStale);
+    return nullptr;
+  }
+  std::erase_if(robot->outlook.flights, [&](const Flight& flight) {
+    return flight.server == from.channel.link() && flight.request == job.request;
+  });
+  const bool answered = answer.outcome() == wire::Answer::ANSWERED;
+  const bool valid = answered && write_plan(*robot, from.name, answer);
+  const bool in_time = now <= job.useless + kBenefitOfDoubt;
+  if (valid && in_time && robot->accepts(answer.frame())) {
+    send_plan(now, *robot, job.window);
+  } else {
+    counts_.add(valid      ? Event::kAnswerStale
+                : answered ? Event::kAnswerInvalid
+                           : Event::kAnswerMissing);
+    robot->note(TimelineEvent::Kind::kNoPlan, now, answer.frame().number());
+  }
+  if (answered) {
+    judge(now, from, *robot, job,
+          !valid    ? Outcome::kInvalid
+          : in_time ? Outcome::kInTime
+                    : Outcome::kLate);
+  } else if (answer.outcome() == wire::Answer::FAILED) {
+    judge(now, from, *robot, job, Outcome::kFailed);
+  } else if (answer.outcome() == wire::Answer::CANCELLED) {
+    judge(now, from, *robot, job, job.recalled ? Outcome::kRecalled : Outcome::kGivenUp);
+  }
+  return robot;
+}
+
+// The robot's heartbeats say whether a plan that was in time drove.
+void Delivery::judge(Instant now, ServerLink& server, RobotLink& robot, const Job& job,
+                     Outcome outcome) {
+  Trust& trust = robot.standing.trust;
+  pool_.judge(now, server, job, outcome, trust.vouches());
+  if (outcome == Outcome::kRecalled) return;
+  model_latency_.add(now - job.sent);
+  if (outcomes_.size() == kMaxVersionsCounted && !outcomes_.contains(server.model_version())) {
+    outcomes_.erase(outcomes_.begin());
+  }
+  Outcomes& counted = outcomes_[server.model_version()];
+  // While other servers do well for the robot, a probe says nothing of it.
+  const auto fail = [&](std::uint64_t& count, wire::Cause cause) {
+    ++count;
+    if (!job.probe || !robot.in_turn) trust.add_failure(now, cause);
+  };
+  if (outcome == Outcome::kInTime) ++counted.planned;
+  if (outcome == Outcome::kLate || outcome == Outcome::kGivenUp) fail(counted.late, wire::TOO_LATE);
+  if (outcome == Outcome::kInvalid) fail(counted.invalid, wire::OVER_LIMITS);
+  if (outcome == Outcome::kFailed) fail(counted.failed, wire::MODEL_FAILS);
+}
+
+void Delivery::on_copy(Instant now, wire::Answer& copy) {
+  RobotLink* robot = fleet_.find(copy.robot());
+  if (robot == nullptr || copy.outcome() != wire::Answer::ANSWERED) return;
+  if (robot->attached()) return deliver_copy(now, *robot, copy);
+  if (copy.ByteSizeLong() > kMaxCopyBytes) return;
+  if (robot->rescued == nullptr) robot->rescued = std::make_unique<Rescued>();
+  Rescued& kept = *robot->rescued;
+  const bool superseded =
+      copy.frame().number() <= kept.answer.frame().number() && now - kept.arrived < kRescueWithin;
+  if (superseded) return;
+  kept.arrived = now;
+  kept.answer.Swap(&copy);
+}
+
+void Delivery::on_attached(Instant now, RobotLink& robot) {
+  const std::unique_ptr<Rescued> kept = std::move(robot.rescued);
+  if (kept != nullptr && now - kept->arrived < kRescueWithin) {
+    deliver_copy(now, robot, kept->answer);
+  }
+}
+
+void Delivery::recall_before(RobotLink& robot, std::uint64_t frame) {
+  std::erase_if(robot.outlook.flights, [&](const Flight& flight) {
+    if (flight.frame >= frame) return false;
+    if (ServerLink* server = pool_.find(flight.server)) server->recall(flight.request);
+    counts_.add(Event::kCancelled);
+    return true;
+  });
+}
+
+void Delivery::describe(View& view) const {
+  view.outcomes = outcomes_;
+  view.model_latency = model_latency_;
+  view.plan_age = plan_age_;
+}
+
+bool Delivery::write_plan(const RobotLink& robot, const std::string& server,
+                          const wire::Answer& answer) {
+  const wire::ModelVersion& version = answer.output().version();
+  if (version.name().empty() || version.name().size() > wire::kMaxNameBytes) return false;
+  wire::Plan& plan = *outbox_.mutable_plan();
+  plan.set_robot(robot.name);
+  plan.mutable_frame()->set_boot(answer.frame().boot());
+  plan.mutable_frame()->set_number(answer.frame().number());
+  plan.mutable_frame()->set_instruction(answer.frame().instruction());
+  plan.set_epoch(robot.last().epoch());
+  plan.set_checksum(answer.checksum());
+  plan.set_server(server);
+  plan.mutable_model_version()->set_name(version.name());
+  plan.mutable_model_version()->set_reported(version.reported());
+  return translate(answer.output(), robot.profile(), plan);
+}
+
+void Delivery::send_plan(Instant now, RobotLink& robot, const std::optional<Window>& window) {
+  if (on_plan_) on_plan_(outbox_.plan());
+  robot.send_plan(now, outbox_, window);
+  counts_.add(Event::kPlanSent);
+  if (window)
+    plan_age_.add(
+        from_seconds(std::clamp(robot.timing.time_at(now) - window->captured_s, 0.0, 10.0)));
+  recall_before(robot, outbox_.plan().frame().number() + 1);
+}
+
+void Delivery::deliver_copy(Instant now, RobotLink& robot, const wire::Answer& copy) {
+  if (!robot.accepts(copy.frame()) || !write_plan(robot, copy.server(), copy)) return;
+  counts_.add(Event::kAnswerRescued);
+  send_plan(now, robot, std::nullopt);
+}
+
+}  // namespace leash::relay

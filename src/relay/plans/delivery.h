@@ -1,0 +1,49 @@
+// The way back: from a server's answer to a plan on a robot's link, and a verdict on both.
+#pragma once
+
+#include <functional>
+#include <map>
+#include <optional>
+#include <string>
+
+#include "relay/counts.h"
+#include "relay/robots/fleet.h"
+#include "relay/servers/pool.h"
+
+namespace leash::relay {
+
+class Delivery {
+ public:
+  using OnPlan = std::function<void(const wire::Plan&)>;
+
+  Delivery(Fleet& fleet, Pool& pool, Counts& counts, OnPlan on_plan);
+
+  // The answer to one of this relay's jobs. Returns its robot, if that is still attached.
+  RobotLink* on_answer(Instant now, ServerLink& from, const Job& job, const wire::Answer& answer);
+  // A copy of an answer to another relay's request. Its `server` has been set from a link.
+  void on_copy(Instant now, wire::Answer& copy);
+  // Hands a robot that has just attached the copy that was kept for it, under its new epoch.
+  void on_attached(Instant now, RobotLink& robot);
+  // Cancels the work on the robot's frames before this one.
+  void recall_before(RobotLink& robot, std::uint64_t frame);
+
+  // Adds the outcomes and the histograms.
+  void describe(View& view) const;
+
+ private:
+  void judge(Instant now, ServerLink& server, RobotLink& robot, const Job& job, Outcome outcome);
+  bool write_plan(const RobotLink& robot, const std::string& server, const wire::Answer& answer);
+  void send_plan(Instant now, RobotLink& robot, const std::optional<Window>& window);
+  void deliver_copy(Instant now, RobotLink& robot, const wire::Answer& copy);
+
+  Fleet& fleet_;
+  Pool& pool_;
+  Counts& counts_;
+  OnPlan on_plan_;
+  wire::Envelope outbox_;
+  std::map<std::string, Outcomes> outcomes_;
+  Histogram model_latency_;
+  Histogram plan_age_;
+};
+
+}  // namespace leash::relay

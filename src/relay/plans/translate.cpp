@@ -1,0 +1,100 @@
+#include "relay/plans/translate.h"
+
+#include <algorithm>
+#include <cmath>
+#include <cstdint>
+#include <limits>
+#include <numbers>
+
+#include "base/time.h"
+#include "guard/limits.h"
+#include "wire/network.h"
+
+namespace leash::relay {
+namespace {
+
+// A model that asks for exactly the limit lands this close to it, in single precision.
+constexpr double kRounding = 1e-5;
+// A shorter move between waypoints has no direction worth steering by.
+constexpr double kLeastMoveM = 1e-3;
+
+using Speeds = google::protobuf::RepeatedField<std::int32_t>;
+
+bool add_speed(double per_s, std::uint32_t limit, Speeds& speeds) {
+  const double max = std::min<double>(limit, std::numeric_limits<std::int32_t>::max());
+  const double micro = per_s * 1e6;
+  if (!(std::abs(micro) <= max * (1 + kRounding))) return false;
+  speeds.Add(static_cast<std::int32_t>(std::lround(std::clamp(micro, -max, max))));
+  return true;
+}
+
+bool add_step(double v, double w, const wire::Profile& robot, wire::Plan& plan) {
+  return add_speed(v, robot.max_speed_um_s(), *plan.mutable_linear_um_s()) &&
+         add_speed(w, robot.max_turn_rate_urad_s(), *plan.mutable_angular_urad_s());
+}
+
+bool from_velocities(const wire::ModelOutput& output, const wire::Profile& robot,
+                     wire::Plan& plan) {
+  for (int i = 0; i < output.values_size(); i += 2) {
+    const double v = double{output.values(i)} * output.linear_scale();
+    const double w = double{output.values(i + 1)} * output.angular_scale();
+    if (!add_step(v, w, robot, plan)) return false;
+  }
+  return true;
+}
+
+// Each step turns toward its leg of the path as fast as the robot may, and covers as much of that
+// leg as lies ahead. Waypoints say nothing of turn rates, so a sharp corner is no fault of theirs.
+bool from_waypoints(const wire::ModelOutput& output, const wire::Profile& robot, wire::Plan& plan) {
+  const double step_s = to_seconds(Duration(output.step_us()));
+  const double max_turn = robot.max_turn_rate_urad_s() / 1e6 * step_s;
+  const double max_leg_m = robot.max_speed_um_s() / 1e6 * step_s * (1 + kRounding);
+  double x = 0;
+  double y = 0;
+  double heading = 0;
+  for (int i = 0; i < output.values_size(); i += 2) {
+    const double dx = double{output.values(i)} * output.linear_scale() - x;
+    const double dy = double{output.values(i + 1)} * output.linear_scale() - y;
+    x += dx;
+    y += dy;
+    const double leg_m = std::hypot(dx, dy);
+    if (!(leg_m <= max_leg_m)) return false;
+    const double error = leg_m < kLeastMoveM
+                             ? 0
+                             : std::remainder(std::atan2(dy, dx) - heading, 2 * std::numbers::pi);
+    const double turn = std::clamp(error, -max_turn, max_turn);
+    heading += turn;
+    const double ahead_m = leg_m * std::max(0.0, std::cos(error - turn));
+    if (!add_step(ahead_m / step_s, turn / step_s, robot, plan)) return false;
+  }
+  return true;
+}
+
+}  // namespace
+
+bool translate(const wire::ModelOutput& output, const wire::Profile& robot, wire::Plan& plan) {
+  const int steps = output.values_size() / 2;
+  if (steps == 0 || steps > guard::kMaxPlanSteps || output.values_size() % 2 != 0) return false;
+  if (output.step_us() == 0) return false;
+  const auto is_small = [](const wire::NamedValue& value) {
+    return value.name().size() <= wire::kMaxNameBytes;
+  };
+  if (output.named_size() > wire::kMaxNamedValues ||
+      !std::ranges::all_of(output.named(), is_small)) {
+    return false;
+  }
+  *plan.mutable_named() = output.named();
+  plan.set_step_us(output.step_us());
+  plan.clear_linear_um_s();
+  plan.clear_angular_urad_s();
+  switch (output.kind()) {
+    case wire::ModelOutput::VELOCITIES:
+      return from_velocities(output, robot, plan);
+    case wire::ModelOutput::WAYPOINTS:
+      return from_waypoints(output, robot, plan);
+    default:
+      return false;
+  }
+}
+
+}  // namespace leash::relay

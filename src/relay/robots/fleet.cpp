@@ -1,0 +1,56 @@
+#include "relay/robots/fleet.h"
+
+#include <vector>
+
+namespace leash::relay {
+namespace {
+
+// Long enough for a board to restart.
+constexpr Duration kRememberFor = 2min;
+
+}  // namespace
+
+void Fleet::add(Instant now, LinkId link, const wire::Identity& peer) {
+  RobotLink& added =
+      robots_.try_emplace(link, now, wire::Channel(network_, link), peer).first->second;
+  if (const RobotLink* earlier = find(peer.name)) {
+    added.standing = earlier->standing;
+  } else if (const auto was = departed_.extract(peer.name)) {
+    added.standing = was.mapped().standing;
+  }
+  by_name_[peer.name] = &added;
+}
+
+void Fleet::forget(Instant now, LinkId link) {
+  RobotLink* gone = find(link);
+  if (gone != nullptr && find(gone->name) == gone) {
+    departed_[gone->name] = {now, gone->standing};
+    by_name_.erase(gone->name);
+  }
+  robots_.erase(link);
+}
+
+void Fleet::sweep(Instant now) {
+  std::erase_if(departed_, [&](const auto& entry) { return now - entry.second.at > kRememberFor; });
+  std::vector<LinkId> silent;
+  for (auto& [link, robot] : robots_) {
+    robot.drop_stale_frame(now);
+    if (now - robot.heard() > kForgetPeerAfter) silent.push_back(link);
+  }
+  for (const LinkId link : silent) {
+    network_.close(link);
+    forget(now, link);
+  }
+}
+
+RobotLink* Fleet::find(LinkId link) {
+  const auto found = robots_.find(link);
+  return found == robots_.end() ? nullptr : &found->second;
+}
+
+RobotLink* Fleet::find(const std::string& name) const {
+  const auto found = by_name_.find(name);
+  return found == by_name_.end() ? nullptr : found->second;
+}
+
+}  // namespace leash::relay

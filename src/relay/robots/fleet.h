@@ -1,0 +1,43 @@
+// The robots that have links to a relay.
+#pragma once
+
+#include <memory_resource>
+#include <ranges>
+#include <string>
+#include <unordered_map>
+
+#include "relay/robots/robot_link.h"
+
+namespace leash::relay {
+
+class Fleet {
+ public:
+  explicit Fleet(wire::Network& network) : network_(network) {}
+
+  void add(Instant now, LinkId link, const wire::Identity& peer);
+  void forget(Instant now, LinkId link);
+  // Answers that name the robot go to this link.
+  void on_attached(RobotLink& robot) { by_name_[robot.name] = &robot; }
+  // Closes the links that have long been silent, and drops stale frames.
+  void sweep(Instant now);
+
+  [[nodiscard]] RobotLink* find(LinkId link);
+  [[nodiscard]] RobotLink* find(const std::string& name) const;
+  [[nodiscard]] auto robots() { return std::views::values(robots_); }
+  [[nodiscard]] auto robots() const { return std::views::values(robots_); }
+
+ private:
+  struct Departed {
+    Instant at;
+    Standing standing;
+  };
+
+  wire::Network& network_;
+  // Sweeps walk them all. From the common heap, each would lie on a page of its own.
+  std::pmr::unsynchronized_pool_resource side_by_side_;
+  std::pmr::unordered_map<LinkId, RobotLink> robots_{&side_by_side_};
+  std::unordered_map<std::string, RobotLink*> by_name_;
+  std::unordered_map<std::string, Departed> departed_;
+};
+
+}  // namespace leash::relay

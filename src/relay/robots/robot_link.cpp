@@ -1,0 +1,215 @@
+#include "relay/robots/robot_link.h"
+
+#include <algorithm>
+#include <cmath>
+#include <utility>
+
+#include "base/time.h"
+#include "guard/limits.h"
+
+namespace leash::relay {
+namespace {
+
+constexpr std::size_t kTimelineEvents = 96;
+constexpr std::size_t kMaxHeartbeatBytes = 2048;
+// Leaves room for a request's labels.
+constexpr std::size_t kMaxObservationBytes = wire::kMaxMessageBytes - 1024;
+// Longer than a roaming gap, and than two heartbeats of a robot that waits.
+constexpr Duration kSilenceInTurn = 350ms;
+constexpr Duration kSilenceWaiting = 800ms;
+// Above this share of lost packets, what is urgent and small is sent twice.
+constexpr double kLossWorthRepeating = 0.002;
+constexpr Duration kDoubledFor = 30s;
+constexpr double kLuckyDelivery = 0.6;  // Of the usual time.
+
+}  // namespace
+
+RobotLink::RobotLink(Instant now, wire::Channel link, const wire::Identity& identity)
+    : channel(std::move(link)),
+      name(identity.name),
+      timeline(kTimelineEvents),
+      key_weight_(identity.weight),
+      heard_(now) {}
+
+bool RobotLink::on_heartbeat(Instant now, wire::Heartbeat& beat) {
+  if (std::max({beat.standby().size(), beat.profile().model_version().size(),
+                beat.profile().fallback_version().size()}) > wire::kMaxNameBytes ||
+      beat.ByteSizeLong() > kMaxHeartbeatBytes) {
+    return false;
+  }
+  if (echoes_ > 0 && beat.sent_us() < last_.sent_us()) return true;
+  heard_ = now;
+  if (beat.has_telemetry()) telemetry_.reset(beat.release_telemetry());
+  if (beat.profile().model_version() != profile_.model_version()) prospect.generation = 0;
+  profile_ = beat.profile();
+  beat.clear_profile();
+  last_.Swap(&beat);
+  timing.on_heartbeat(now, last_.sent_us(), profile_);
+  if (last_.boot() != standing.boot) {
+    if (last_.boot() == standing.earlier_boot) standing.doubled = now;
+    standing.earlier_boot = std::exchange(standing.boot, last_.boot());
+  }
+  if (!attached()) {
+    standing.progress.forget();
+    unconfirmed_s_.reset();
+    return true;
+  }
+  if (last_.instruction() != beat.instruction() && last_.chained() == 0) {
+    outlook.held.reset();
+    turn = {};
+    unconfirmed_s_.reset();
+  }
+  if (last_.instruction() != beat.instruction()) turn = {};
+  standing.progress.on_heartbeat(now, last_);
+  read_lease(now);
+  return true;
+}
+
+// The robot knows best what it holds: a plan may have been lost, or have come from another relay.
+void RobotLink::read_lease(Instant now) {
+  std::optional<double> captured_s;
+  if (last_.leased_capture_us() != 0) captured_s = timing.time_of(last_.leased_capture_us());
+  const bool plan_on_the_way = now - 2 * Duration(profile_.round_trip_us()) - 5ms < planned_at_;
+  if (unconfirmed_s_ && captured_s >= unconfirmed_s_) {
+    standing.trust.add_success();
+    unconfirmed_s_.reset();
+  } else if (unconfirmed_s_ && !plan_on_the_way) {
+    if (wanting(now)) standing.trust.add_failure(now, wire::TOO_LATE);
+    unconfirmed_s_.reset();
+  }
+  const auto held_s = outlook.held ? std::optional(outlook.held->captured_s) : std::nullopt;
+  if (captured_s == held_s || (captured_s < held_s && plan_on_the_way)) return;
+  reviewed = Instant::min();
+  if (!captured_s) return outlook.held.reset();
+  const double usual_speed = prospect.cruise ? prospect.cruise->speed() : 1;
+  const double speed = outlook.held ? outlook.held->lease.speed : usual_speed;
+  outlook.held = {*captured_s, {timing.window(*captured_s).ends_s, speed}};
+}
+
+bool RobotLink::on_frame(Instant now, wire::Frame& frame) {
+  const bool has_goal = frame.goal_digest() != 0;
+  if (frame.epoch() != last_.epoch() || frame.id().number() <= held.id.number() ||
+      (has_goal && frame.goal_digest() != goal_digest_) ||
+      frame.observation().size() + (has_goal ? goal_.size() : 0) > kMaxObservationBytes) {
+    return false;
+  }
+  // No true answer comes before its frame, and a false one must not shut out those that follow.
+  planned_frame_ = std::min(planned_frame_, frame.id().number() - 1);
+  if (!accepts(frame.id())) return false;
+  held.id.set_boot(frame.id().boot());
+  held.id.set_number(frame.id().number());
+  held.id.set_instruction(frame.id().instruction());
+  held.observation.swap(*frame.mutable_observation());
+  const double uplink_s = timing.uplink_s();
+  held.window = timing.on_frame(now, frame);
+  if (std::abs(timing.uplink_s() - uplink_s) > 0.01) prospect.generation = 0;
+  held.arrived = now;
+  held.has_goal = has_goal;
+  held.refusals = 0;
+  return true;
+}
+
+void RobotLink::on_goal(wire::Goal& goal) {
+  goal_.swap(*goal.mutable_image());
+  goal_digest_ = wire::goal_digest(goal_);
+  if (held.has_goal) held.waits = false;
+}
+
+void RobotLink::drop_stale_frame(Instant now) {
+  if (held.observation.empty() || now - held.arrived <= guard::kMaxAcceptWithin) return;
+  std::string().swap(held.observation);
+  held.waits = false;
+}
+
+void RobotLink::send_echo(wire::Envelope& message, bool unasked, bool every_frame) {
+  wire::Echo& echo = *message.mutable_echo();
+  echo.set_heartbeat_sent_us(last_.sent_us());
+  echo.set_sequence(++echoes_);
+  echo.set_credit_ms(static_cast<std::int32_t>(standing.credit_s * 1e3));
+  echo.set_epoch(last_.epoch());
+  echo.set_in_turn(in_turn);
+  echo.set_cause(cause);
+  echo.set_goal_digest(goal_digest_);
+  if (in_turn) echo.clear_respite_ms();
+  const std::chrono::milliseconds respite(echo.respite_ms());
+  respite_ = unasked ? std::max<Duration>(respite_, respite) : respite;
+  if (send_from_s) echo.set_send_from_us(timing.stamp_of(*send_from_s));
+  if (every_frame && attached()) echo.set_send_from_us(timing.stamp_of(-1));
+  channel.send(message);
+  // A robot that is not sending frames will not ask again for a while.
+  if (unasked && !told_from_s_ && channel.outbound_loss() > kLossWorthRepeating) {
+    channel.send(message);
+  }
+  told_from_s_ = send_from_s;
+}
+
+bool RobotLink::has_news() const {
+  if (!send_from_s || !told_from_s_) return send_from_s.has_value() != told_from_s_.has_value();
+  // Frames that have gone by make no difference.
+  const double next_s = held.window.captured_s + timing.frame_period_s() / 2;
+  return std::abs(std::max(*send_from_s, next_s) - std::max(*told_from_s_, next_s)) >
+         timing.frame_period_s() / 2;
+}
+
+bool RobotLink::accepts(const wire::FrameId& frame) const {
+  return attached() && frame.boot() == last_.boot() && frame.number() > planned_frame_ &&
+         frame.instruction() <= last_.instruction() &&
+         last_.instruction() - frame.instruction() <= last_.chained();
+}
+
+void RobotLink::send_plan(Instant now, const wire::Envelope& plan,
+                          const std::optional<Window>& window) {
+  planned_frame_ = plan.plan().frame().number();
+  planned_at_ = now;
+  channel.send(plan);
+  channel.send(plan);
+  Instant lease_end = now;
+  if (window) {
+    const double time_s = timing.time_at(now);
+    outlook.grant(timing.ramps(), *window, time_s + timing.delivery_s());
+    if (!unconfirmed_s_) unconfirmed_s_ = window->captured_s;
+    lease_end += from_seconds(std::max(0.0, window->ends_s - time_s));
+  }
+  note(TimelineEvent::Kind::kPlanSent, now, planned_frame_, lease_end);
+}
+
+void RobotLink::note(TimelineEvent::Kind kind, Instant now, std::uint64_t frame,
+                     Instant lease_end) {
+  timeline.push_back({.kind = kind,
+                      .at = now,
+                      .epoch = Epoch{last_.epoch()},
+                      .frame = FrameNumber{frame},
+                      .lease_end = lease_end});
+}
+
+bool RobotLink::wanting(Instant now) const {
+  return attached() && last_.motion() != wire::PARKED && last_.motion() != wire::HALTED &&
+         now - heard_ <= (last_.in_turn() ? kSilenceInTurn : kSilenceWaiting) + 2 * respite_;
+}
+
+double RobotLink::weight() const {
+  return last_.weight() > 0 ? std::min<double>(last_.weight(), key_weight_) : key_weight_;
+}
+
+Instant RobotLink::deadline(Instant now, const Window& window) const {
+  const double left_s =
+      window.last_start_s - kLuckyDelivery * timing.delivery_s() - timing.time_at(now);
+  return now + from_seconds(std::clamp(left_s, 0.0, to_seconds(guard::kMaxAcceptWithin)));
+}
+
+RobotView RobotLink::view(Instant now) const {
+  return {.name = name,
+          .weight = weight(),
+          .boot = BootId{last_.boot()},
+          .epoch = Epoch{last_.epoch()},
+          .motion = last_.motion(),
+          .in_turn = in_turn,
+          .waited = std::chrono::milliseconds(last_.waited_ms()),
+          .heard = heard_,
+          .telemetry = telemetry_,
+          .model_version = profile_.model_version(),
+          .cause = cause,
+          .doubled = standing.doubled > now - kDoubledFor};
+}
+
+}  // namespace leash::relay

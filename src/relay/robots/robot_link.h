@@ -1,0 +1,141 @@
+// A robot, as a relay sees it. All of it is rebuilt from one heartbeat after a failover.
+#pragma once
+
+#include <boost/circular_buffer.hpp>
+#include <cstdint>
+#include <memory>
+#include <optional>
+#include <string>
+
+#include "relay/cluster/mesh.h"
+#include "relay/robots/progress.h"
+#include "relay/robots/trust.h"
+#include "relay/timing/cruise.h"
+#include "relay/timing/outlook.h"
+#include "relay/timing/robot_timing.h"
+#include "relay/view.h"
+#include "wire/channel.h"
+
+namespace leash::relay {
+
+// The newest frame.
+struct HeldFrame {
+  wire::FrameId id;
+  std::string observation;
+  Window window;
+  Instant arrived;
+  bool has_goal = false;
+  bool waits = false;  // For a slot.
+  int refusals = 0;
+};
+
+// An answer that another relay asked for, kept in case the robot comes here.
+struct Rescued {
+  Instant arrived;
+  wire::Answer answer;
+};
+
+// What the pool can do for a robot, on the tier that would drive it furthest.
+struct Prospect {
+  std::optional<Cruise> cruise;  // None if no tier can answer in time.
+  std::uint64_t tier = 0;
+  double row_s = 0;
+  double decay = 0;
+  double call_s = 0;
+  std::string version;  // The robot's pin, or else its fallback. Empty: any.
+  std::uint64_t generation = 0;
+  Instant stale_at = Instant::min();
+};
+
+// What outlasts a link, so that a new handshake gains a robot nothing.
+struct Standing {
+  Progress progress;
+  Trust trust;
+  double credit_s = 0;                // Server time that it is owed.
+  Instant attached = Instant::min();  // When it last was.
+  std::uint64_t boot = 0;
+  std::uint64_t earlier_boot = 0;
+  Instant doubled = Instant::min();  // When the earlier boot last came back.
+};
+
+class RobotLink {
+ public:
+  RobotLink(Instant now, wire::Channel link, const wire::Identity& identity);
+
+  // False if the heartbeat is malformed. One that was overtaken changes nothing.
+  bool on_heartbeat(Instant now, wire::Heartbeat& beat);
+  // Takes the frame's bytes. False if it is not a new frame of this attachment.
+  bool on_frame(Instant now, wire::Frame& frame);
+  void on_goal(wire::Goal& goal);
+  // Frees the held frame's bytes once no plan could come of them.
+  void drop_stale_frame(Instant now);
+
+  // Fills in what the link knows, and sends the echo in `message`.
+  void send_echo(wire::Envelope& message, bool unasked, bool every_frame);
+  // Whether a plan for this frame could still be taken.
+  [[nodiscard]] bool accepts(const wire::FrameId& frame) const;
+  // `window` is unknown for an answer that another relay asked for.
+  void send_plan(Instant now, const wire::Envelope& plan, const std::optional<Window>& window);
+  void note(TimelineEvent::Kind kind, Instant now, std::uint64_t frame, Instant lease_end = {});
+
+  [[nodiscard]] bool attached() const { return last_.epoch() != 0; }
+  // It is attached, alive, and able to use a plan.
+  [[nodiscard]] bool wanting(Instant now) const;
+  // What its task asks for, up to what its key allows.
+  [[nodiscard]] double weight() const;
+  [[nodiscard]] Instant heard() const { return heard_; }
+  [[nodiscard]] const wire::Heartbeat& last() const { return last_; }
+  [[nodiscard]] const wire::Profile& profile() const { return profile_; }
+  [[nodiscard]] const std::string& goal() const { return goal_; }
+  // The robot's idea of which frames to send differs from `send_from_s`.
+  [[nodiscard]] bool has_news() const;
+  // The last moment at which a plan for the window could leave here and, on a lucky trip and sync,
+  // drive a tick.
+  [[nodiscard]] Instant deadline(Instant now, const Window& window) const;
+  [[nodiscard]] RobotView view(Instant now) const;
+
+  wire::Channel channel;
+  const std::string name;
+  DirectoryFeed directory_feed;
+  RobotTiming timing;
+  Outlook outlook;
+  HeldFrame held;
+  Standing standing;
+  std::unique_ptr<Rescued> rescued;
+  boost::circular_buffer_space_optimized<TimelineEvent> timeline;
+
+  // The scheduler keeps these.
+  Prospect prospect;
+  std::optional<double> send_from_s;
+  bool in_turn = false;
+  struct {
+    double owed_m = 0;
+    Instant owed_until;
+    double price = 0;
+  } turn;
+  double reserved = 0;
+  bool in_line = false;
+  wire::Cause cause = wire::NO_CAUSE;
+  Instant reviewed = Instant::min();  // When `send_from_s` was worked out.
+  Instant tried = Instant::min();     // When it last sent a frame with no hope for it.
+
+ private:
+  void read_lease(Instant now);
+
+  double key_weight_;
+  wire::Heartbeat last_;
+  // Taken out of the heartbeat: scheduling reads it often, and a pointer costs a cache miss.
+  wire::Profile profile_;
+  std::shared_ptr<const wire::Telemetry> telemetry_;
+  std::string goal_;
+  std::uint64_t goal_digest_ = 0;
+  Instant heard_;
+  Duration respite_{};  // The longest that it has been asked for since.
+  Instant planned_at_ = Instant::min();
+  std::uint64_t planned_frame_ = 0;
+  std::optional<double> unconfirmed_s_;  // The capture of the oldest plan that it has yet to show.
+  std::uint64_t echoes_ = 0;
+  std::optional<double> told_from_s_;
+};
+
+}  // namespace leash::relay

@@ -1,0 +1,46 @@
+// Whether calls for one robot end in plans that it drives. One that fails everywhere gets only a
+// trial now and then, and casts no blame on servers.
+#pragma once
+
+#include <algorithm>
+
+#include "guard/units.h"
+#include "wire/messages.pb.h"
+
+namespace leash::relay {
+
+class Trust {
+ public:
+  void add_success() {
+    failures_ = 0;
+    share_ = std::max(kAfterRecovery, share_ + kGain * (1 - share_));
+  }
+
+  void add_failure(Instant now, wire::Cause cause) {
+    if (failures_ == 0) failing_since_ = now;
+    failures_ = std::min(failures_ + 1, kLostAfter);
+    share_ -= kGain * share_;
+    cause_ = cause;
+  }
+
+  // The recent share of calls that drove.
+  [[nodiscard]] double share() const { return share_; }
+  [[nodiscard]] bool vouches() const { return failures_ < kDoubtedAfter; }
+  [[nodiscard]] bool lost() const { return failures_ == kLostAfter; }
+  [[nodiscard]] Instant failing_since() const { return failing_since_; }
+  // Of the last failure.
+  [[nodiscard]] wire::Cause cause() const { return cause_; }
+
+ private:
+  static constexpr int kDoubtedAfter = 2;
+  static constexpr int kLostAfter = 8;
+  static constexpr double kGain = 0.05;
+  static constexpr double kAfterRecovery = 0.3;
+
+  double share_ = 1;
+  int failures_ = 0;  // In a row.
+  Instant failing_since_;
+  wire::Cause cause_ = wire::NO_CAUSE;
+};
+
+}  // namespace leash::relay

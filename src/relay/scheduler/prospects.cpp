@@ -1,0 +1,105 @@
+#include "relay/scheduler/prospects.h"
+
+#include <algorithm>
+#include <cmath>
+
+#include "base/time.h"
+#include "relay/tune.h"
+
+namespace leash::relay {
+namespace {
+
+constexpr Duration kProspectLasts = 1500ms;
+// A tier that answers a robot in time less often than this is of no use to it.
+constexpr double kLeastChance = 0.1;
+
+Prospect best_prospect(const RobotLink& robot, const Pool& pool, const std::string& version) {
+  Prospect best{.version = version};
+  double most = 0;
+  for (const Tier& tier : pool.tiers()) {
+    if (!version.empty() && tier.version != version) continue;
+    for (const Cruise& cruise : cruises(robot.timing, tier.latency(tier.batch), tier.queued_s)) {
+      const double yield = tier.slots() * cruise.gain / tier.row_s();
+      if (yield <= most || cruise.chance < kLeastChance) continue;
+      most = yield;
+      best.cruise = cruise;
+      best.tier = tier.id;
+      best.row_s = tier.row_s();
+      best.call_s = tier.call_s(tier.batch);
+    }
+  }
+  if (best.cruise) {
+    const Tier& tier = *pool.tier(best.tier);
+    const Cruise later = cruise_at(robot.timing, tier.latency(tier.batch), tier.queued_s + 0.01,
+                                   best.cruise->period_s);
+    best.decay = std::max(0.0, 1 - later.gain / best.cruise->gain) / 0.01;
+  }
+  return best;
+}
+
+}  // namespace
+
+void review_prospect(Instant now, RobotLink& robot, const Pool& pool, Random& random) {
+  Prospect& prospect = robot.prospect;
+  const bool settled = prospect.cruise && prospect.generation != 0 &&
+                       prospect.version == robot.profile().model_version() &&
+                       pool.tier(prospect.tier) != nullptr;
+  if (now < prospect.stale_at && (settled || prospect.generation == pool.generation())) return;
+  prospect = best_prospect(robot, pool, robot.profile().model_version());
+  if (const std::string& fallback = robot.profile().fallback_version();
+      !prospect.cruise && !fallback.empty()) {
+    Prospect second = best_prospect(robot, pool, fallback);
+    if (second.cruise || pool.slots(prospect.version) == 0) prospect = std::move(second);
+  }
+  prospect.generation = pool.generation();
+  prospect.stale_at = now + from_seconds(to_seconds(kProspectLasts) * random.uniform(0.5, 1) /
+                                         (prospect.cruise ? 1 : 3));
+}
+
+int timely_slots(const RobotLink& robot, const Pool& pool) {
+  const RobotTiming& timing = robot.timing;
+  const double left_s = timing.window(0).last_start_s - timing.uplink_s() - timing.delivery_s();
+  const wire::Profile& pins = robot.profile();
+  int slots = 0;
+  for (const Tier& tier : pool.tiers()) {
+    const bool suits = pins.model_version().empty() || tier.version == pins.model_version() ||
+                       tier.version == pins.fallback_version();
+    if (suits && tier.latency(1).within(left_s) >= kLeastChance) slots += tier.slots();
+  }
+  return slots;
+}
+
+void plan_batch(Tier& tier, const RobotLink& robot) {
+  struct Option {
+    int rows;
+    Cruise cruise;
+  };
+  std::vector<Option> options;
+  double best_yield = 0;
+  const double lent = std::max(1.0, TUNE("GSH", 0.5) * tier.slots());
+  for (int rows = 1; rows <= tier.most_rows(); rows += 1 + rows / 8) {
+    // The first frames of a batch wait for the last, and for a slot.
+    const double queued_s =
+        std::min(robot.timing.frame_period_s(), tier.call_s(rows) / lent) * (rows - 1) / rows / 2;
+    for (const Cruise& cruise : cruises(robot.timing, tier.latency(rows), queued_s)) {
+      options.push_back({rows, cruise});
+      best_yield = std::max(best_yield, cruise.gain * rows / tier.call_s(rows));
+    }
+  }
+  if (best_yield == 0) return;
+  const double price = std::min(tier.price.steady() * TUNE("BP", 1), 1.0);
+  std::vector<double> scores(tier.batch_score.size(), -1);
+  for (const auto& [rows, cruise] : options) {
+    const double surplus =
+        (cruise.gain - price * best_yield * tier.call_s(rows) / rows) / cruise.period_s;
+    scores[rows - 1] = std::max(scores[rows - 1], surplus);
+  }
+  for (std::size_t i = 0; i < scores.size(); ++i) {
+    tier.batch_score[i] += (scores[i] - tier.batch_score[i]) * TUNE("BG", 0.2);
+  }
+  tier.batch =
+      1 + static_cast<int>(std::ranges::max_element(tier.batch_score) - tier.batch_score.begin());
+  if (TUNE("B", 0) > 0) tier.batch = std::min<int>(TUNE("B", 0), tier.most_rows());
+}
+
+}  // namespace leash::relay

@@ -1,0 +1,152 @@
+#include "relay/scheduler/shares.h"
+
+#include <algorithm>
+#include <cmath>
+#include <utility>
+
+#include "base/time.h"
+#include "relay/tune.h"
+
+namespace leash::relay {
+namespace {
+
+constexpr double kLeastShare = 1e-3;
+constexpr double kMostShare = 1e3;
+// Robots take credit away when they stop, so what is left is drawn back to a mean of zero.
+constexpr double kRecentreS = 30;
+// A robot that even at its best crawls below this share of its top speed has less weight.
+constexpr double kUsefulSpeed = 0.15;
+// A robot that has yet to move on its trip may first have to turn round.
+constexpr double kTurnRoundS = 2.5;
+constexpr double kMostMetreCostS = 60;
+
+double useful_weight(const RobotLink& robot) {
+  const auto& cruise = robot.prospect.cruise;
+  if (!cruise || robot.standing.trust.lost()) return 0;
+  const double useful =
+      std::min(1.0, cruise->speed() * robot.standing.trust.share() / kUsefulSpeed);
+  return robot.weight() * useful * useful;
+}
+
+double metre_cost_s(const RobotLink& robot) {
+  const auto& cruise = robot.prospect.cruise;
+  return cruise ? std::min(kMostMetreCostS, cruise->metre_calls * robot.prospect.row_s) : 0;
+}
+
+// How far the leases that it holds or has coming will take it, at the least.
+double coast_m(Instant now, const RobotLink& robot) {
+  const double time_s = robot.timing.time_at(now);
+  const Lease last = robot.outlook.forecast(robot.timing.ramps(), time_s).likeliest();
+  return TUNE("COAST", 0.6) * last.speed * robot.timing.top_speed_m_s() *
+         std::max(0.0, last.ends_s + 0.1 - time_s);
+}
+
+}  // namespace
+
+Shares::Shares(Duration max_wait) : max_wait_s_(to_seconds(max_wait)) {}
+
+void Shares::on_attached(Instant now, RobotLink& robot) const {
+  Standing& standing = robot.standing;
+  const double away_s = to_seconds(now - std::max(standing.attached, now - 1h));
+  const double could_have_s = standing.credit_s + away_s * share_ * robot.weight();
+  standing.credit_s = std::min(robot.last().credit_ms() / 1e3, could_have_s);
+  standing.attached = now;
+}
+
+void Shares::pay(RobotLink& robot, double cost_s) {
+  if (robot.standing.credit_s < most_credit_s(robot) * 0.75) spent_s_ += cost_s;
+  robot.standing.credit_s -= cost_s;
+}
+
+void Shares::hear(double share) {
+  if (!(share > 0)) return;
+  heard_sum_ += std::min(share, kMostShare);
+  ++heard_;
+}
+
+void Shares::settle(Instant now, Fleet& fleet) {
+  const double elapsed_s =
+      std::min(to_seconds(now - std::min(now, std::exchange(settled_, now))), 1.0);
+  double credit_s = 0;
+  weight_ = sharing_weight_ = 0;
+  pinned_.clear();
+  for (RobotLink& robot : fleet.robots()) {
+    if (robot.attached()) robot.standing.attached = now;
+    if (!robot.wanting(now)) continue;
+    // One that is failing, or waits for servers to be timed, still attracts a few slots.
+    const double weight = std::max(useful_weight(robot), robot.weight() / 100);
+    weight_ += weight;
+    if (!robot.prospect.version.empty()) pinned_[robot.prospect.version] += weight;
+    double& credit = robot.standing.credit_s;
+    const double most_s = most_credit_s(robot);
+    credit = std::min(credit + useful_weight(robot) * share_ * elapsed_s, most_s);
+    // One that cannot spend what it earns leaves the rest to the others.
+    if (credit >= most_s * 0.75) continue;
+    sharing_weight_ += useful_weight(robot);
+    credit_s += credit;
+  }
+  busy_s_ = spent_s_ > 0 || busy_s_ > 0 ? std::min(busy_s_ + elapsed_s, TUNE("SMEM", 5)) : 0;
+  spent_rate_ += (std::exchange(spent_s_, 0) - spent_rate_ * elapsed_s) / std::max(busy_s_, 0.1);
+  spending_ = std::max(0.0, spent_rate_ - credit_s / kRecentreS);
+  if (heard_ > 0) {
+    share_ = std::exchange(heard_sum_, 0) / std::exchange(heard_, 0);
+  } else if (sharing_weight_ > 0) {
+    share_ += (std::min(spending_ / sharing_weight_, kMostShare) - share_) * elapsed_s;
+  }
+}
+
+double Shares::fairness(const RobotLink& robot) const {
+  const double income = useful_weight(robot) * share_;
+  const double ahead =
+      robot.standing.credit_s / std::max({income * max_wait_s_, metre_cost_s(robot), 0.1});
+  return std::exp(TUNE("FAIR", 0.4) * std::clamp(ahead, -8.0, 3.0));
+}
+
+bool Shares::affords(const RobotLink& robot) const {
+  return useful_weight(robot) * share_ >=
+             TUNE("AFF", 1) * robot.prospect.row_s / robot.prospect.cruise.value().period_s &&
+         robot.standing.credit_s > -most_credit_s(robot);
+}
+
+Factor Shares::factor(Instant now, const RobotLink& robot) const {
+  const auto& turn = robot.turn;
+  return {fairness(robot),
+          affords(robot) || (robot.last().advanced_mm() / 1e3 + coast_m(now, robot) < turn.owed_m &&
+                             now < turn.owed_until)};
+}
+
+double Shares::starting_bid(Instant now, const RobotLink& robot) const {
+  const Cruise& cruise = robot.prospect.cruise.value();
+  const Standing& standing = robot.standing;
+  const double income = std::max(kLeastShare, useful_weight(robot) * share_);
+  const double cost_s = metre_cost_s(robot);
+  const double metre_s = cruise.metre_calls * cruise.period_s;
+
+  // Weights win over waits: the aim is never less than the time to earn a metre.
+  const double aim_s = std::max(
+      max_wait_s_, (TUNE("COST", 0.8) * cost_s - TUNE("DEBT", 0.2) * standing.credit_s) / income);
+  const double wait_s = robot.prospect.call_s + (standing.progress.under_way() ? 0 : kTurnRoundS) +
+                        standing.progress.wait_s(now, coast_m(now, robot), 1 / metre_s);
+  double slack_s = aim_s - wait_s - TUNE("LEAD", 0);
+  // One that is owed much is due whatever its wait, and one deep in debt is not.
+  slack_s =
+      std::min(slack_s, (most_credit_s(robot) * TUNE("RICH", 0.5) - standing.credit_s) / income);
+  slack_s = std::max(slack_s, (-standing.credit_s - 3 * cost_s) / income - max_wait_s_);
+
+  const double late = -slack_s / TUNE("SOFT", 1.5);
+  const double urgency = late < 0 ? std::exp(late) : 1 + late;
+  return std::max(TUNE("TURN", 0.4), cruise.first_gain / cruise.gain) * fairness(robot) +
+         TUNE("URG", 0.5) * urgency;
+}
+
+double Shares::weight_pinned_to(const std::string& version) const {
+  const auto found = pinned_.find(version);
+  return found == pinned_.end() ? 0 : found->second;
+}
+
+double Shares::most_credit_s(const RobotLink& robot) const {
+  return TUNE("CAP", 4) *
+         std::max({1.0, metre_cost_s(robot), share_ * max_wait_s_ * std::min(1.0, robot.weight())});
+}
+
+}  // namespace leash::relay

@@ -1,0 +1,58 @@
+// Fairness. Each robot earns server time by its weight and pays for its calls. Its credit and its
+// wait set the factor by which its bids are raised.
+#pragma once
+
+#include <map>
+#include <string>
+
+#include "relay/robots/fleet.h"
+
+namespace leash::relay {
+
+struct Factor {
+  double fair = 1;
+  bool owed = false;
+};
+class Shares {
+ public:
+  explicit Shares(Duration max_wait);
+
+  // The robot brings its credit from its last relay.
+  void on_attached(Instant now, RobotLink& robot) const;
+  // A negative cost is a refund.
+  void pay(RobotLink& robot, double cost_s);
+  // The server time that a unit of weight gets each second, over all the relays of one server.
+  void hear(double share);
+  // Pays every robot its share of what all have spent.
+  void settle(Instant now, Fleet& fleet);
+
+  [[nodiscard]] bool affords(const RobotLink& robot) const;
+  Factor factor(Instant now, const RobotLink& robot) const;
+  double starting_bid(Instant now, const RobotLink& robot) const;
+  double fairness(const RobotLink& robot) const;
+  // Of the robots that want to move and could: all, or those that take a version.
+  [[nodiscard]] double weight() const { return weight_; }
+  [[nodiscard]] double weight_pinned_to(const std::string& version) const;
+  // For hear() at other relays: the weight that is short of server time, and what it spends.
+  [[nodiscard]] double sharing_weight() const { return sharing_weight_; }
+  [[nodiscard]] double spending() const { return spending_; }
+  [[nodiscard]] double share() const { return share_; }
+
+ private:
+  [[nodiscard]] double most_credit_s(const RobotLink& robot) const;
+
+  double max_wait_s_;
+  Instant settled_ = kNever;
+  double spent_s_ = 0;
+  double busy_s_ = 0;
+  double spent_rate_ = 0;
+  double spending_ = 0;
+  double share_ = 0;
+  double heard_sum_ = 0;
+  int heard_ = 0;
+  double weight_ = 0;
+  double sharing_weight_ = 0;
+  std::map<std::string, double> pinned_;
+};
+
+}  // namespace leash::relay

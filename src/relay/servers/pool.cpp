@@ -1,0 +1,193 @@
+#include "relay/servers/pool.h"
+
+#include <algorithm>
+#include <cmath>
+
+#include "base/time.h"
+#include "guard/limits.h"
+#include "relay/tune.h"
+
+namespace leash::relay {
+namespace {
+
+constexpr double kUsualSpread = 0.12;
+constexpr double kLeastSpread = 0.04;
+// A server is probed again after a quarter of the time for which it has had no work.
+constexpr Duration kShortestProbePeriod = 300ms;
+constexpr Duration kLongestProbePeriod = 30s;
+
+double spread_of(const Tier* tier) {
+  return tier != nullptr ? std::max(kLeastSpread, tier->shape->spread()) : kUsualSpread;
+}
+
+double spread_for(const ServerLink& server) { return spread_of(server.tier); }
+
+ServerHealth health_of(Instant now, const ServerLink& server, Duration latency) {
+  if (!server.serving(now)) return ServerHealth::kCold;
+  if (server.tier == nullptr && server.record.last_was_wrong()) return ServerHealth::kWrong;
+  const bool slow = server.record.suspect() || latency > guard::kMaxAcceptWithin;
+  return slow ? ServerHealth::kSlow : ServerHealth::kWell;
+}
+
+}  // namespace
+
+void Pool::add(Instant now, LinkId link, const std::string& name) {
+  servers_.try_emplace(link, now, wire::Channel(network_, link), name);
+}
+
+void Pool::forget(LinkId link) {
+  ServerLink* gone = find(link);
+  if (gone != nullptr && gone->tier != nullptr) gone->tier->remove(*gone);
+  servers_.erase(link);
+}
+
+bool Pool::on_offer(Instant now, ServerLink& server, const wire::Offer& offer) {
+  const bool was_serving = server.serving(now);
+  if (!server.on_offer(now, offer)) return false;
+  if (server.tier == nullptr || !offer.serving() || !server.tier->could_hold(server)) {
+    place(now, server);
+  }
+  if (!was_serving && offer.serving()) {
+    slots_[server.model_version()] += server.slots();
+    if (server.tier == nullptr && server.free() > 0) to_probe_.push_back(server.channel.link());
+  }
+  if (server.tier == nullptr) return true;
+  server.tier->file(server);
+  server.tier->price.hear(offer.price());
+  return true;
+}
+
+void Pool::judge(Instant now, ServerLink& server, const Job& job, Outcome outcome,
+                 bool answerable) {
+  Record& record = server.record;
+  Tier* tier = server.tier;
+  const int rows = std::min(job.rows, static_cast<int>(server.stretch().size()));
+  const double took_s = to_seconds(now - job.sent);
+  const bool wrong = outcome == Outcome::kInvalid || outcome == Outcome::kFailed;
+  if (wrong) {
+    if (!answerable) return;
+    if (tier != nullptr) tier->shape->add_failure();
+    record.add_failure(tier != nullptr ? 1 - tier->latency(1).within(1e3) : 0, true);
+  } else if (job.request == job.call) {  // The other rows of a call took the same time.
+    const bool given_up = outcome == Outcome::kGivenUp || outcome == Outcome::kRecalled;
+    if (outcome == Outcome::kInTime) record.add_success();
+    if (tier != nullptr) {
+      if (outcome != Outcome::kInTime && outcome != Outcome::kRecalled) {
+        record.add_failure(1 - tier->latency(rows).within(to_seconds(job.useless - job.sent)),
+                           false);
+      }
+      const double times = took_s / tier->call_s(rows);
+      given_up ? tier->shape->add_longer_than(times) : tier->shape->add(times);
+    }
+    if (record.add_time(took_s / server.stretch()[rows - 1], given_up, spread_for(server))) {
+      record.acquit();
+    }
+  }
+  place(now, server);
+  const bool may_be_well = outcome == Outcome::kInTime || record.suspect();
+  if (record.mending() ? job.probe
+                       : server.tier == nullptr && may_be_well && is_due_for_probe(now, server)) {
+    to_probe_.push_back(server.channel.link());
+  }
+}
+
+// It joins the largest tier that it may belong to, and leaves only one that it plainly does not.
+void Pool::place(Instant now, ServerLink& server) {
+  const Record::Pace pace = server.record.pace(spread_for(server));
+  const bool usable = server.serving(now) && pace.calls > 0 && !server.record.suspect();
+  Tier* best = nullptr;
+  for (Tier& tier : tiers_) {
+    if (!usable || !tier.could_hold(server)) continue;
+    const double doubt = spread_of(&tier) / std::sqrt(pace.calls);
+    const double alike = &tier == server.tier ? TUNE("STAY", 0.05) + 2.5 * doubt
+                                              : std::max(TUNE("JOIN", 0.06), 2.5 * doubt);
+    if (std::abs(pace.log_s - tier.log_s()) > alike) continue;
+    if (best == nullptr || tier.slots() > best->slots()) best = &tier;
+  }
+  if (usable && best == nullptr) {
+    best = &tiers_.emplace_back(++generation_, server, pace.log_s,
+                                server.tier != nullptr ? server.tier->price : Price());
+  }
+  if (best == server.tier) return;
+  if (server.tier != nullptr) server.tier->remove(server);
+  if (best != nullptr) best->add(server);
+}
+
+void Pool::sweep(Instant now) {
+  std::vector<LinkId> silent;
+  lenders_ = 0;
+  slots_.clear();
+  to_probe_.clear();
+  for (auto& [link, server] : servers_) {
+    if (now - server.heard() > kForgetPeerAfter) silent.push_back(link);
+    place(now, server);
+    if (!server.serving(now)) continue;
+    lenders_ += server.lent() > 0 ? 1 : 0;
+    slots_[server.model_version()] += server.slots();
+    if (server.idle() > 0 && is_due_for_probe(now, server)) to_probe_.push_back(link);
+  }
+  for (const LinkId link : silent) {
+    network_.close(link);
+    forget(link);
+  }
+  generation_ += tiers_.remove_if([](const Tier& tier) { return tier.empty(); });
+  for (Tier& tier : tiers_) tier.survey();
+}
+
+bool Pool::is_due_for_probe(Instant now, const ServerLink& server) const {
+  Duration period =
+      std::clamp((now - server.in_use) / 4, kShortestProbePeriod, kLongestProbePeriod);
+  if (in_use() < now - 1s || server.record.mending()) period = kShortestProbePeriod;
+  // That is mostly for the relay that holds the slot.
+  if (server.free() == 0) period *= 4;
+  const Instant last_work = server.tier != nullptr ? server.tier->in_use : Instant::min();
+  return std::max(server.called(), last_work) < now - period;
+}
+
+bool Pool::wants_frames_to_probe(Instant now) const {
+  return !to_probe_.empty() && in_use() < now - kShortestProbePeriod;
+}
+
+bool Pool::is_short() const {
+  return std::ranges::any_of(tiers_, [](const Tier& tier) { return tier.price.steady() > 0.3; });
+}
+
+Instant Pool::in_use() const {
+  Instant last = Instant::min();
+  for (const Tier& tier : tiers_) last = std::max(last, tier.in_use);
+  return last;
+}
+
+ServerLink* Pool::find(LinkId link) {
+  const auto found = servers_.find(link);
+  return found == servers_.end() ? nullptr : &found->second;
+}
+
+int Pool::slots(const std::string& version) const {
+  int sum = 0;
+  for (const auto& [served, slots] : slots_)
+    sum += version.empty() || served == version ? slots : 0;
+  return sum;
+}
+
+std::vector<ServerView> Pool::view(Instant now) const {
+  std::vector<ServerView> views;
+  views.reserve(servers_.size());
+  for (const auto& [link, server] : servers_) {
+    const Record::Pace pace = server.record.pace(spread_for(server));
+    const Duration latency = pace.calls > 0 ? from_seconds(std::exp(pace.log_s)) : 0s;
+    const int lent = server.serving(now) ? server.lent() : 0;
+    views.push_back({.name = server.name,
+                     .model_version = server.model_version(),
+                     .health = health_of(now, server, latency),
+                     .lent = lent,
+                     .busy = std::max(0, lent - server.free()),
+                     .latency = latency,
+                     .build = server.build(),
+                     .heard = server.heard(),
+                     .leaving = server.leaving()});
+  }
+  return views;
+}
+
+}  // namespace leash::relay

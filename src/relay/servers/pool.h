@@ -1,0 +1,89 @@
+// The servers that have links to a relay, sorted into tiers by what has come of their calls.
+#pragma once
+
+#include <cstdint>
+#include <list>
+#include <map>
+#include <memory_resource>
+#include <string>
+#include <unordered_map>
+#include <vector>
+
+#include "relay/servers/server_link.h"
+#include "relay/servers/tier.h"
+#include "relay/view.h"
+
+namespace leash::relay {
+
+enum class Outcome : std::uint8_t { kInTime, kLate, kGivenUp, kRecalled, kInvalid, kFailed };
+
+class Pool {
+ public:
+  explicit Pool(wire::Network& network) : network_(network) {}
+
+  void add(Instant now, LinkId link, const std::string& name);
+  void forget(LinkId link);
+  // False if a newer offer has overtaken this one.
+  bool on_offer(Instant now, ServerLink& server, const wire::Offer& offer);
+  // `answerable` is false if the robot's frames fail everywhere, so the server is not to blame.
+  void judge(Instant now, ServerLink& server, const Job& job, Outcome outcome, bool answerable);
+  // Closes the links that have long been silent, sorts the servers again, and finds those that are
+  // due for a probe.
+  void sweep(Instant now);
+
+  // An idle server that gets no work, and should have a chance to show that it has changed. Only
+  // one that `suits` is taken.
+  template <typename Suits>
+  ServerLink* take_for_probe(Instant now, Suits suits) {
+    for (auto link = to_probe_.rbegin(); link != to_probe_.rend(); ++link) {
+      ServerLink* server = find(*link);
+      if (server == nullptr || !suits(*server)) continue;
+      to_probe_.erase(std::next(link).base());
+      return server->idle() > 0 && server->serving(now) ? server : nullptr;
+    }
+    return nullptr;
+  }
+  // Servers wait to be probed, and no other frames come that could be copied to them.
+  [[nodiscard]] bool wants_frames_to_probe(Instant now) const;
+
+  [[nodiscard]] ServerLink* find(LinkId link);
+  [[nodiscard]] std::list<Tier>& tiers() { return tiers_; }
+  [[nodiscard]] const std::list<Tier>& tiers() const { return tiers_; }
+  [[nodiscard]] const Tier* tier(std::uint64_t id) const {
+    for (auto& t : tiers_)
+      if (t.id == id) return &t;
+    return nullptr;
+  }
+  [[nodiscard]] Tier* tier(std::uint64_t id) {
+    for (auto& t : tiers_)
+      if (t.id == id) return &t;
+    return nullptr;
+  }
+  // It rises whenever a tier comes or goes.
+  [[nodiscard]] std::uint64_t generation() const { return generation_; }
+  [[nodiscard]] std::size_t size() const { return servers_.size(); }
+  // Some tier that is in use has a price that only joined leases can pay.
+  [[nodiscard]] bool is_short() const;
+  // As of the last sweep.
+  [[nodiscard]] int lenders() const { return lenders_; }
+  // The slots of serving servers of that version, or if it is empty, of all.
+  [[nodiscard]] int slots(const std::string& version) const;
+  [[nodiscard]] std::vector<ServerView> view(Instant now) const;
+
+ private:
+  void place(Instant now, ServerLink& server);
+  [[nodiscard]] bool is_due_for_probe(Instant now, const ServerLink& server) const;
+  [[nodiscard]] Instant in_use() const;
+
+  wire::Network& network_;
+  // Sweeps walk them all. From the common heap, each would lie on a page of its own.
+  std::pmr::unsynchronized_pool_resource side_by_side_;
+  std::pmr::unordered_map<LinkId, ServerLink> servers_{&side_by_side_};
+  std::list<Tier> tiers_;
+  std::vector<LinkId> to_probe_;
+  std::map<std::string, int> slots_;
+  std::uint64_t generation_ = 1;
+  int lenders_ = 0;
+};
+
+}  // namespace leash::relay

@@ -1,0 +1,50 @@
+// The price of a second of one tier's time. It is the scheduler's only feedback loop.
+//
+// A price of 1 is what that second yields to a robot at full cruise. Relays that share servers
+// keep their prices together, so a slot goes to the same bids whichever relay holds it.
+#pragma once
+
+#include <algorithm>
+#include <cmath>
+
+#include "relay/tune.h"
+
+namespace leash::relay {
+
+class Price {
+ public:
+  // Even an idle slot is not worth using for less.
+  static double floor() { return TUNE("FLOOR", 0.015); }
+
+  // `excess` is the calls that wait for a slot less the slots that are idle, on average.
+  void steer(double elapsed_s, double excess, int slots) {
+    const double root = std::sqrt(std::max(slots, 1));
+    const double error =
+        std::clamp(excess / root * std::pow(14 / root, TUNE("SMALL", 0.3)) + TUNE("RESERVE", 0.1),
+                   -TUNE("ERRLO", 3), TUNE("ERRHI", 5));
+    log_ += elapsed_s * TUNE("GAIN", 0.5) * error;
+    if (heard_ > 0) log_ += std::min(1.0, elapsed_s * TUNE("PULL", 2)) * (heard_log_ - log_);
+    log_ = std::clamp(log_, std::log(floor()), kMostLog);
+    value_ = std::max(floor(), std::exp(log_ + TUNE("PROP", 0.2) * error));
+  }
+
+  // The mean over the relays of one server.
+  void hear(double price) {
+    if (!(price > 0)) return;
+    heard_ = std::min(heard_ + 1, 8.0);
+    heard_log_ += (std::min(std::log(price), kMostLog) - heard_log_) / heard_;
+  }
+
+  [[nodiscard]] double value() const { return value_; }
+  [[nodiscard]] double steady() const { return std::exp(log_); }
+
+ private:
+  static constexpr double kMostLog = 8;
+
+  double log_ = std::log(TUNE("START", 0.5));
+  double value_ = std::exp(log_);
+  double heard_log_ = 0;
+  double heard_ = 0;
+};
+
+}  // namespace leash::relay

@@ -1,0 +1,70 @@
+#include "relay/servers/record.h"
+
+#include <algorithm>
+#include <cmath>
+
+#include "relay/tune.h"
+
+namespace leash::relay {
+namespace {
+
+constexpr double kMemoryCalls = 64;
+constexpr double kFar = 2.3;  // Standard deviations.
+// Tails make slow calls common, so more of them are needed.
+constexpr int kSlowRun = 3;
+constexpr int kFastRun = -2;
+// Two failures in a row, where one in twenty is usual.
+constexpr double kSuspectAt = 5.5;
+constexpr double kMostSurprise = 6.9;
+constexpr double kForgiven = 1.5;
+
+}  // namespace
+
+bool Record::add_time(double time_s, bool given_up, double spread) {
+  const Pace before = pace(spread);
+  double log_s = std::log(std::max(time_s, 1e-3));
+  if (given_up) {
+    if (before.calls > 0 && log_s < before.log_s) return false;
+    log_s += spread;
+  }
+  const double far = kFar * spread;
+  const double off = before.calls > 0 ? log_s - before.log_s : 0;
+  const int side = off > far ? 1 : off < -far ? -1 : 0;
+  if (side * run_ <= 0) run_log_s_ = run_ = 0;
+  run_ += side;
+  run_log_s_ += log_s;
+  if (run_ >= kSlowRun || run_ <= kFastRun) {
+    measured_ = {run_log_s_ / std::abs(run_), 1.0 * std::abs(run_)};
+    run_ = 0;
+    return true;
+  }
+  measured_.calls = std::min(measured_.calls + 1, kMemoryCalls);
+  measured_.log_s += (log_s - off + std::clamp(off, -far, far) - measured_.log_s) / measured_.calls;
+  return false;
+}
+
+void Record::on_report(double time_s, double calls) {
+  const Pace report{std::log(std::max(time_s, 1e-3)), std::min(calls, kMemoryCalls)};
+  // Another relay's calls have shown a change that this one has yet to see.
+  if (reported_.calls > 0 && std::abs(report.log_s - reported_.log_s) > 0.2) measured_ = {};
+  reported_ = report;
+}
+
+void Record::add_success() {
+  surprise_ = std::max(0.0, surprise_ - kForgiven);
+  wrong_ = false;
+}
+
+void Record::add_failure(double chance, bool wrong) {
+  surprise_ = std::min(kMostSurprise, surprise_ - std::log(std::clamp(chance, 0.03, 1.0)));
+  wrong_ = wrong;
+}
+
+Record::Pace Record::pace(double spread) const {
+  const double off = std::abs(measured_.log_s - reported_.log_s) * std::sqrt(measured_.calls);
+  return reported_.calls <= measured_.calls || off > 3 * spread ? measured_ : reported_;
+}
+
+bool Record::suspect() const { return surprise_ > kSuspectAt; }
+
+}  // namespace leash::relay

@@ -1,0 +1,43 @@
+// What has come of the calls that a relay gave one server.
+#pragma once
+
+#include <cstdint>
+
+namespace leash::relay {
+
+class Record {
+ public:
+  // The mean logarithm of a call's time in seconds, and the calls that it rests on.
+  struct Pace {
+    double log_s = 0;
+    double calls = 0;
+  };
+
+  // `spread` is the usual standard deviation of that logarithm. True if the server has plainly
+  // changed its pace, and its past has been dropped.
+  bool add_time(double time_s, bool given_up, double spread);
+  // The server has timed all relays' calls, but not their way here and back.
+  void on_report(double time_s, double calls);
+  void add_success();
+  // `chance` is that of such a failure on a well server.
+  void add_failure(double chance, bool wrong);
+  void acquit() { surprise_ = 0; }
+
+  // The server's own report, unless what was measured here plainly differs.
+  [[nodiscard]] Pace pace(double spread) const;
+  // It has failed more than chance explains.
+  [[nodiscard]] bool suspect() const;
+  // Its last answer was much faster than its pace.
+  [[nodiscard]] bool mending() const { return run_ < 0; }
+  [[nodiscard]] bool last_was_wrong() const { return wrong_; }
+
+ private:
+  Pace measured_;
+  Pace reported_;
+  int run_ = 0;  // Calls in a row that were far slower than its pace, or if negative, faster.
+  double run_log_s_ = 0;
+  double surprise_ = 0;  // The logarithm of the odds against its recent failures.
+  bool wrong_ = false;
+};
+
+}  // namespace leash::relay

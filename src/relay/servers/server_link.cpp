@@ -1,0 +1,106 @@
+#include "relay/servers/server_link.h"
+
+#include <algorithm>
+#include <utility>
+
+namespace leash::relay {
+namespace {
+
+constexpr std::uint32_t kMaxSlots = 4096;
+constexpr int kMaxRows = 256;
+// Each is two missed offers and some slack.
+constexpr Duration kLenderSilence = 260ms;
+constexpr Duration kBystanderSilence = 1s;
+// A request that the server has still not seen after this long was lost.
+constexpr Duration kRequestTravel = 80ms;
+constexpr Duration kAnswerLostAfter = 2s;
+
+int count_of(std::uint32_t slots) { return static_cast<int>(std::min(slots, kMaxSlots)); }
+
+}  // namespace
+
+ServerLink::ServerLink(Instant now, wire::Channel link, std::string server_name)
+    : channel(std::move(link)), name(std::move(server_name)), in_use(now), heard_(now) {}
+
+bool ServerLink::on_offer(Instant now, const wire::Offer& offer) {
+  if (offer.sequence() <= offer_sequence_) return false;
+  offer_sequence_ = offer.sequence();
+  heard_ = now;
+  if (const auto version = std::string_view(offer.model_version()).substr(0, wire::kMaxNameBytes);
+      version != model_version_) {
+    model_version_ = version;
+    record = {};
+  }
+  if (!offer.build().empty()) build_ = offer.build().substr(0, wire::kMaxNameBytes);
+  serving_ = offer.serving();
+  leaving_ = offer.leaving();
+  read_curve(offer);
+
+  std::erase_if(jobs_, [&](const Job& job) {
+    return now - job.sent > kAnswerLostAfter &&
+           std::ranges::count(offer.running(), job.request) == 0;
+  });
+  const auto on_the_way = std::ranges::count_if(jobs_, [&](const Job& job) {
+    return job.request == job.call && job.call > offer.last_request() &&
+           now - job.sent < kRequestTravel;
+  });
+  lent_ = count_of(offer.lent());
+  const int unasked = std::min(count_of(offer.free()), lent_) - static_cast<int>(on_the_way);
+  free_ = std::max(0, unasked);
+  spare_ = std::max(0, count_of(offer.spare()) + std::min(0, unasked));
+  slots_ = std::max({1, count_of(offer.slots()), lent_ + spare_});
+  if (jobs_.size() >= kMaxSlots) free_ = spare_ = 0;
+  return true;
+}
+
+// A size that the server has yet to time is taken to cost no more than the last.
+void ServerLink::read_curve(const wire::Offer& offer) {
+  stretch_.assign(std::clamp(offer.call_us_size(), 1, kMaxRows), 1);
+  if (offer.call_us_size() == 0 || offer.call_us(0) == 0) return;
+  record.on_report(offer.call_us(0) / 1e6, offer.timed());
+  for (std::size_t i = 1; i < stretch_.size(); ++i) {
+    const double stretch = 1.0 * offer.call_us(static_cast<int>(i)) / offer.call_us(0);
+    stretch_[i] = std::max(stretch_[i - 1], stretch);
+  }
+}
+
+std::uint64_t ServerLink::begin_call() {
+  --(free_ > 0 ? free_ : spare_);
+  return requests_ + 1;
+}
+
+std::uint64_t ServerLink::send(Job job, wire::Envelope& message) {
+  job.request = ++requests_;
+  wire::Request& request = *message.mutable_request();
+  request.set_id(job.request);
+  if (job.rows > 1) {
+    request.set_call(job.call);
+    request.set_rows(job.rows);
+  }
+  channel.send(message);
+  called_ = job.sent;
+  if (!job.probe) in_use = job.sent;
+  return jobs_.emplace_back(job).request;
+}
+
+void ServerLink::recall(std::uint64_t request) {
+  const auto job = std::ranges::find(jobs_, request, &Job::request);
+  if (job == jobs_.end() || std::exchange(job->recalled, true)) return;
+  wire::Envelope message;
+  message.mutable_cancel()->set_request(request);
+  channel.send(message);
+}
+
+std::optional<Job> ServerLink::finish(std::uint64_t request) {
+  const auto found = std::ranges::find(jobs_, request, &Job::request);
+  if (found == jobs_.end()) return std::nullopt;
+  const Job job = *found;
+  jobs_.erase(found);
+  return job;
+}
+
+bool ServerLink::serving(Instant now) const {
+  return serving_ && now - heard_ <= (lent_ > 0 ? kLenderSilence : kBystanderSilence) + 2 * respite;
+}
+
+}  // namespace leash::relay

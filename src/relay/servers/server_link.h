@@ -1,0 +1,97 @@
+// A server, as a relay sees it: the slots that it offers, and the requests that it has been given.
+#pragma once
+
+#include <boost/intrusive/list_hook.hpp>
+#include <cstdint>
+#include <optional>
+#include <span>
+#include <string>
+#include <vector>
+
+#include "relay/cluster/mesh.h"
+#include "relay/servers/record.h"
+#include "relay/timing/gain.h"
+#include "wire/channel.h"
+
+namespace leash::relay {
+
+class Tier;
+using IdleHook =
+    boost::intrusive::list_member_hook<boost::intrusive::link_mode<boost::intrusive::auto_unlink>>;
+
+// One frame of one call.
+struct Job {
+  std::uint64_t request = 0;
+  std::uint64_t call = 0;  // The call's first request.
+  int rows = 1;
+  LinkId robot{};
+  Window window;
+  Instant sent;
+  Instant useless;    // The end of its budget.
+  double cost_s = 0;  // The server time that the robot paid. A probe is free.
+  bool probe = false;
+  bool recalled = false;  // The relay cancelled it, so it says nothing of the server.
+};
+
+class ServerLink {
+ public:
+  ServerLink(Instant now, wire::Channel link, std::string server_name);
+
+  // False if a newer offer has overtaken this one.
+  bool on_offer(Instant now, const wire::Offer& offer);
+  // Takes an idle slot for a call, and gives the id of its first request.
+  std::uint64_t begin_call();
+  // Gives the request in `message` the call's next id, and sends it.
+  std::uint64_t send(Job job, wire::Envelope& message);
+  void recall(std::uint64_t request);
+  // Forgets the job that an answer names, if it is known.
+  std::optional<Job> finish(std::uint64_t request);
+
+  // It is warm and well, and has been heard from as recently as it should have been.
+  [[nodiscard]] bool serving(Instant now) const;
+  [[nodiscard]] int slots() const { return slots_; }
+  [[nodiscard]] int lent() const { return lent_; }
+  [[nodiscard]] int free() const { return free_; }
+  // Those, and idle slots that are lent to another relay but go to whoever asks first.
+  [[nodiscard]] int idle() const { return free_ + spare_; }
+  // The time of a call with 1, 2, ... rows, over that of a call with one.
+  [[nodiscard]] std::span<const double> stretch() const { return stretch_; }
+  [[nodiscard]] Instant heard() const { return heard_; }
+  [[nodiscard]] Instant called() const { return called_; }
+  [[nodiscard]] const std::string& model_version() const { return model_version_; }
+  [[nodiscard]] const std::string& build() const { return build_; }
+  [[nodiscard]] bool leaving() const { return leaving_; }
+
+  wire::Channel channel;
+  const std::string name;
+  DirectoryFeed directory_feed;
+  Record record;
+  Duration respite{};  // That it was last asked for.
+  Instant in_use;      // When it last had more than probes.
+
+  // Its tier keeps these. It has none while it is silent, untimed or suspect.
+  Tier* tier = nullptr;
+  IdleHook idle_hook;
+  int filed_idle = 0;
+  bool filed_as_own = false;
+
+ private:
+  void read_curve(const wire::Offer& offer);
+
+  std::vector<Job> jobs_;
+  std::vector<double> stretch_{1};
+  std::string model_version_;
+  std::string build_;
+  std::uint64_t requests_ = 0;
+  std::uint64_t offer_sequence_ = 0;
+  Instant heard_;
+  Instant called_ = Instant::min();
+  int slots_ = 0;
+  int lent_ = 0;
+  int free_ = 0;
+  int spare_ = 0;
+  bool serving_ = false;
+  bool leaving_ = false;
+};
+
+}  // namespace leash::relay

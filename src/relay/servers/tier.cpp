@@ -1,0 +1,75 @@
+#include "relay/servers/tier.h"
+
+#include <cmath>
+#include <utility>
+
+namespace leash::relay {
+
+Tier::Tier(std::uint64_t tier_id, const ServerLink& founder, double log_s, const Price& first_price)
+    : id(tier_id),
+      version(founder.model_version()),
+      price(first_price),
+      batch_score(founder.stretch().size()),
+      log_s_(log_s) {
+  for (const double stretch : founder.stretch()) call_s_.push_back(std::exp(log_s) * stretch);
+}
+
+void Tier::add(ServerLink& server) {
+  server.tier = this;
+  members_.push_back(&server);
+  slots_ += server.slots();
+  file(server);
+}
+
+void Tier::remove(ServerLink& server) {
+  server.tier = nullptr;
+  server.idle_hook.unlink();
+  idle_ -= std::exchange(server.filed_idle, 0);
+  slots_ = std::max(0, slots_ - server.slots());
+  std::erase(members_, &server);
+}
+
+void Tier::file(ServerLink& server) {
+  idle_ += server.idle() - std::exchange(server.filed_idle, server.idle());
+  const bool own = server.free() > 0;
+  if (server.idle() == 0 || std::exchange(server.filed_as_own, own) != own) {
+    server.idle_hook.unlink();
+  }
+  if (server.idle() > 0 && !server.idle_hook.is_linked()) (own ? own_ : spare_).push_back(server);
+}
+
+void Tier::survey() {
+  shape->refresh();
+  slots_ = lent_ = 0;
+  double log_s = 0;
+  std::vector<double> stretch(call_s_.size());
+  for (const ServerLink* server : members_) {
+    slots_ += server->slots();
+    lent_ += server->lent();
+    log_s += server->slots() * server->record.pace(shape->spread()).log_s;
+    for (std::size_t i = 0; i < stretch.size(); ++i) {
+      stretch[i] += server->slots() * server->stretch()[i];
+    }
+  }
+  if (slots_ == 0) return;
+  log_s_ = log_s / slots_;
+  for (std::size_t i = 0; i < stretch.size(); ++i) {
+    call_s_[i] = std::exp(log_s_) * stretch[i] / slots_;
+  }
+}
+
+ServerLink* Tier::idle_server(Instant now) {
+  for (IdleList* list : {&own_, &spare_}) {
+    while (!list->empty()) {
+      if (list->back().serving(now)) return &list->back();
+      remove(list->back());
+    }
+  }
+  return nullptr;
+}
+
+bool Tier::could_hold(const ServerLink& server) const {
+  return server.model_version() == version && server.stretch().size() == call_s_.size();
+}
+
+}  // namespace leash::relay

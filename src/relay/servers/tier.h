@@ -1,0 +1,83 @@
+// Servers that are alike in model version, speed and batch size, and so share one price.
+#pragma once
+
+#include <boost/intrusive/list.hpp>
+#include <cstdint>
+#include <memory>
+#include <string>
+#include <vector>
+
+#include "relay/servers/price.h"
+#include "relay/servers/server_link.h"
+#include "relay/timing/latency.h"
+
+namespace leash::relay {
+
+class Tier {
+ public:
+  // A frame that waits for a slot, and what it was last worth.
+  struct Bid {
+    double value = 0;
+    LinkId robot{};
+    std::uint64_t frame = 0;
+    int refusals = 0;  // Of the frame, when the bid was made.
+    Instant renewed;
+    double plain = 0;
+
+    bool operator<(const Bid& other) const { return value < other.value; }
+  };
+
+  Tier(std::uint64_t tier_id, const ServerLink& founder, double log_s, const Price& first_price);
+
+  void add(ServerLink& server);
+  void remove(ServerLink& server);
+  // Call it whenever the server's idle slots have changed.
+  void file(ServerLink& server);
+  // Takes the members' mean pace and curve, and counts their slots.
+  void survey();
+
+  // The last to fall idle, of this relay's own slots if it can. The slots that nobody needs thus
+  // stay idle, where other relays can find them.
+  [[nodiscard]] ServerLink* idle_server(Instant now);
+
+  [[nodiscard]] bool could_hold(const ServerLink& server) const;
+  [[nodiscard]] bool empty() const { return members_.empty(); }
+  [[nodiscard]] int slots() const { return slots_; }
+  [[nodiscard]] int lent() const { return lent_; }
+  [[nodiscard]] int idle() const { return idle_; }
+  [[nodiscard]] double log_s() const { return log_s_; }
+  [[nodiscard]] int most_rows() const { return static_cast<int>(call_s_.size()); }
+  [[nodiscard]] double call_s(int rows) const { return call_s_[rows - 1]; }
+  [[nodiscard]] Latency latency(int rows) const { return {shape, call_s(rows)}; }
+  // The time that one frame takes up in a call of the planned size.
+  [[nodiscard]] double row_s() const { return call_s(batch) / batch; }
+
+  const std::uint64_t id;
+  const std::string version;
+  const std::shared_ptr<LatencyShape> shape = std::make_shared<LatencyShape>();
+  Price price;
+  int batch = 1;                    // The size that calls are planned to have.
+  std::vector<double> batch_score;  // By size.
+  double queued_s = 0;              // How long frames have lately waited for a slot.
+  std::vector<Bid> bids;            // A heap.
+  std::vector<Bid> starters;
+  double mean_idle = 0;
+  double promised = 0;
+  Instant in_use = Instant::min();  // When it last had more than probes.
+
+ private:
+  using IdleList = boost::intrusive::list<
+      ServerLink, boost::intrusive::member_hook<ServerLink, IdleHook, &ServerLink::idle_hook>,
+      boost::intrusive::constant_time_size<false>>;
+
+  std::vector<ServerLink*> members_;
+  IdleList own_;
+  IdleList spare_;
+  std::vector<double> call_s_;
+  double log_s_;
+  int slots_ = 0;
+  int lent_ = 0;
+  int idle_ = 0;
+};
+
+}  // namespace leash::relay

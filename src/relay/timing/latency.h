@@ -1,0 +1,48 @@
+// How long calls take, as a distribution that is learnt from their outcomes.
+#pragma once
+
+#include <array>
+#include <cstddef>
+#include <memory>
+
+namespace leash::relay {
+
+// Times are multiples of a typical call's, so the shape outlasts a change of pace or batch size.
+class LatencyShape {
+ public:
+  LatencyShape();
+
+  void add(double times);
+  // The call was given up after this long.
+  void add_longer_than(double times);
+  void add_failure();
+  // Brings within() and spread() up to date.
+  void refresh();
+
+  // The share of calls that have given a usable answer by then.
+  [[nodiscard]] double within(double times) const;
+  // Hardly any answers sooner.
+  [[nodiscard]] double least() const { return least_; }
+  // The standard deviation of the logarithm, judged by the quartiles.
+  [[nodiscard]] double spread() const { return spread_; }
+
+ private:
+  static constexpr std::size_t kBinsEach = 64;
+  static constexpr std::size_t kBins = 5 * kBinsEach;
+
+  // The last count is of calls that never answered.
+  std::array<double, kBins + 1> counts_{};
+  std::array<double, kBins + 1> below_{};
+  double added_ = 0;  // Since the last refresh.
+  double least_ = 0;
+  double spread_ = 0;
+};
+
+struct Latency {
+  std::shared_ptr<const LatencyShape> shape;
+  double typical_s = 0;
+
+  [[nodiscard]] double within(double time_s) const { return shape->within(time_s / typical_s); }
+};
+
+}  // namespace leash::relay

@@ -1,0 +1,52 @@
+// One robot's clock, camera, ticks and delays, as far as its messages show them. This is the only
+// place where the relay's clock meets a robot's.
+#pragma once
+
+#include <cstdint>
+
+#include "guard/units.h"
+#include "relay/timing/gain.h"
+#include "wire/messages.pb.h"
+
+namespace leash::relay {
+
+class RobotTiming {
+ public:
+  void on_heartbeat(Instant now, std::int64_t sent_us, const wire::Profile& profile);
+  // Returns the frame's window.
+  Window on_frame(Instant now, const wire::Frame& frame);
+
+  // The robot's time for one of its stamps, and for an instant here.
+  [[nodiscard]] double time_of(std::int64_t stamp_us) const;
+  [[nodiscard]] double time_at(Instant now) const;
+  [[nodiscard]] std::int64_t stamp_of(double time_s) const;
+
+  [[nodiscard]] Window window(double captured_s) const;
+  // The first capture that can reach the relay after that time.
+  [[nodiscard]] double next_capture_s(double after_s) const;
+  // From a capture until the relay has the frame.
+  [[nodiscard]] double uplink_s() const { return round_trip_s_ / 2 + lag_s_; }
+  // From a plan's leaving the relay until it could start.
+  [[nodiscard]] double delivery_s() const { return delivery_s_; }
+  [[nodiscard]] double frame_period_s() const { return frame_period_s_; }
+  [[nodiscard]] const Ramps& ramps() const { return ramps_; }
+  [[nodiscard]] double top_speed_m_s() const { return top_speed_m_s_; }
+
+ private:
+  bool heard_ = false;
+  bool seen_ = false;
+  std::int64_t origin_us_ = 0;  // The first stamp. Times count from it, so they stay exact.
+  double offset_s_ = 0;         // The robot's time at which a message left, less ours on arrival.
+  double round_trip_s_ = 0;
+  double lag_s_ = 0;  // The uplink's time, beyond a small packet's.
+  double delivery_s_ = 0;
+  double frame_period_s_ = 1;
+  double accept_within_s_ = 0;
+  double expiry_s_ = 0;
+  double last_capture_s_ = 0;
+  double a_tick_s_ = 0;
+  double top_speed_m_s_ = 1;
+  Ramps ramps_;
+};
+
+}  // namespace leash::relay
