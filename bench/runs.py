@@ -5,6 +5,7 @@ import shutil
 import subprocess
 import sys
 import tempfile
+import tomllib
 from collections.abc import Sequence
 from pathlib import Path
 from typing import Any
@@ -15,16 +16,40 @@ LEASH = ROOT / "build/leash"
 FOLDERS = ROOT / "out/bench"
 
 
-def audited(name: str, command: Sequence[str | Path], scenario: str) -> Any:
+def to_toml(value: Any) -> str:
+    if isinstance(value, dict):
+        return "{" + ", ".join(f"{key} = {to_toml(item)}" for key, item in value.items()) + "}"
+    if isinstance(value, list):
+        return "[" + ", ".join(map(to_toml, value)) + "]"
+    return json.dumps(value)
+
+
+def varied(name: str, **changes: Any) -> str:
+    """The text of scenarios/NAME.toml with other values.
+
+    A dict sets keys in a table, or in every group of robots or servers. All else replaces.
+    """
+    keys = tomllib.loads((ROOT / f"scenarios/{name}.toml").read_text())
+    for key, change in changes.items():
+        if isinstance(change, dict):
+            old = keys.get(key, {})
+            change = [group | change for group in old] if isinstance(old, list) else old | change
+        keys[key] = change
+    return "".join(f"{key} = {to_toml(value)}\n" for key, value in keys.items())
+
+
+def audited(name: str, command: Sequence[str | Path], scenario: str, limit_s: int = 7200) -> Any:
     """The report of `command`, such as [LEASH, "run"], on a scenario with that text.
 
     A run that breaks a promise or fails may never do so again, so its folder is kept and named on
-    standard error. A failure, such as a node's crash, also ends the script.
+    standard error. A failure, such as a node's crash or a run that outlasts `limit_s`, also ends
+    the script.
     """
     FOLDERS.mkdir(parents=True, exist_ok=True)
     folder = Path(tempfile.mkdtemp(prefix=f"{name}-", dir=FOLDERS))
     (folder / "scenario.toml").write_text(scenario)
-    ran = subprocess.run([*command, folder / "scenario.toml", "--out", folder / "out"], text=True,
+    ran = subprocess.run(["timeout", "--verbose", "--foreground", "--kill-after=10", str(limit_s),
+                          *command, folder / "scenario.toml", "--out", folder / "out"], text=True,
                          stdout=subprocess.PIPE, stderr=subprocess.STDOUT, check=False)
     (folder / "output.txt").write_text(f"{' '.join(map(str, ran.args))}\n{ran.stdout}")
     report_file = folder / "out/report.json"

@@ -26,6 +26,9 @@ def contenders(workload: str, sweep: list[Row]) -> dict[str, str]:
     tuned = {peer: best_settings(sweep, workload, peer) for of, peer in SEARCHES if of == workload}
     if workload.startswith("batching"):
         return {"leash": "", **tuned}
+    if workload == "oversized":
+        return {"leash": "", **{f"haproxy-{hz}hz": f"rate-hz={hz} queue-ms=1 give-up-ms=485"
+                                for hz in (6, 7.5, 10, 15, 30)}}
     peers = {"leash": "",
              "pinned": f"route=pinned {plain}",
              "round-robin": f"route=rotate {plain}",

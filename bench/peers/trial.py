@@ -1,41 +1,32 @@
 """One audited run of Leash or of a peer, as a row of figures."""
 
 import csv
-import json
 import subprocess
 import sys
 import tempfile
-import tomllib
 from dataclasses import dataclass
 from pathlib import Path
 from typing import Any
 
 sys.path.append(str(Path(__file__).resolve().parents[1]))
-from runs import LEASH, ROOT, audited  # noqa: E402
+from runs import LEASH, ROOT, audited, varied  # noqa: E402
 
 RESULTS = ROOT / "bench/results"
 Row = dict[str, str]
 
-# A file in scenarios/, and keys that replace those of its tables.
+# A name in scenarios/, and keys that replace those of its tables.
 WORKLOADS: dict[str, tuple[str, dict[str, Any]]] = {
-    "empty": ("empty.toml", {}),
-    "empty-1500": ("empty.toml", {"limits": {"expire_after_ms": 1500}}),
-    "uneven": ("uneven.toml", {}),
-    "real-board": ("real-board.toml", {}),
-    **{f"batching-{cost}": ("batching.toml", {"servers": {"batch_cost": cost}})
+    "empty": ("empty", {}),
+    "empty-1500": ("empty", {"limits": {"expire_after_ms": 1500}}),
+    "uneven": ("uneven", {}),
+    "real-board": ("real-board", {}),
+    "oversized": ("oversized", {}),
+    **{f"batching-{cost}": ("batching", {"servers": {"batch_cost": cost}})
        for cost in (0.13, 0.26, 0.47)},
 }
 FIGURES = {"metres": ".0f", "metres_per_server_s": ".4f", "fresh_share": ".4f",
            "stops_per_100m": ".1f", "wait_max_s": ".1f", "pool_busy": ".3f",
            "wasted_share": ".3f", "broken_promises": "d"}
-
-
-def to_toml(value: Any) -> str:
-    if isinstance(value, dict):
-        return "{" + ", ".join(f"{key} = {to_toml(item)}" for key, item in value.items()) + "}"
-    if isinstance(value, list):
-        return "[" + ", ".join(map(to_toml, value)) + "]"
-    return json.dumps(value)
 
 
 @dataclass(frozen=True)
@@ -48,18 +39,14 @@ class Trial:
     seconds: int | None = None  # Shortens the run, and its warm-up to 4 s.
 
     def scenario(self) -> str:
-        file, changes = WORKLOADS[self.workload]
-        keys = tomllib.loads((ROOT / "scenarios" / file).read_text())
-        for table, change in changes.items():
-            old = keys.get(table, {})
-            keys[table] = [each | change for each in old] if isinstance(old, list) else old | change
-        keys["seed"] = self.seed
+        name, changes = WORKLOADS[self.workload]
+        keys = changes | {"seed": self.seed}
         if self.settings.startswith("adapter="):
-            keys["servers"] = [group | {"adapter": self.settings.removeprefix("adapter=")}
-                               for group in keys.get("servers", [{}])]
+            adapter = self.settings.removeprefix("adapter=")
+            keys["servers"] = changes.get("servers", {}) | {"adapter": adapter}
         if self.seconds:
             keys |= {"duration_s": self.seconds, "warmup_s": 4}
-        return "".join(f"{key} = {to_toml(value)}\n" for key, value in keys.items())
+        return varied(name, **keys)
 
     def command(self, folder: Path) -> list[str | Path]:
         if self.peer.startswith("leash"):

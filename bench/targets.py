@@ -1,0 +1,243 @@
+"""The rows of bench/pacing.py: the runs that each needs, its figures, and their targets.
+
+A figure that needs a peer is nan until bench/peers/compare.py has measured that peer.
+"""
+
+import csv
+import math
+from collections.abc import Callable
+from functools import partial
+from itertools import pairwise
+from statistics import fmean
+from typing import Any, NamedTuple
+
+from runs import ROOT, varied
+
+Report = Any
+
+
+class Figure(NamedTuple):
+    name: str
+    value: float
+    least: float | None = None
+    most: float | None = None
+
+
+class Row(NamedTuple):
+    scenarios: list[str]
+    figures: Callable[..., list[Figure]]  # From the report of each scenario.
+
+
+def ratio(part: float, whole: float) -> float:
+    return part / whole if whole else math.nan
+
+
+def metres_against(what: str, run: Report, reference: Report, least: float) -> Figure:
+    return Figure(f"metres against {what}", ratio(run["metres"], reference["metres"]), least)
+
+
+def busy_slots(run: Report) -> float:
+    return float(run["pool_busy"] * run["scenario"]["slots"])
+
+
+def peer_runs(workload: str) -> dict[str, dict[str, str]]:
+    """Each peer's latest run."""
+    rows = csv.DictReader((ROOT / "bench/results/peers.csv").read_text().splitlines())
+    return {row["peer"]: row for row in rows if row["workload"] == workload}
+
+
+def against_peer(run: Report, workload: str, peer: str, least: float) -> Figure:
+    metres = float(peer_runs(workload).get(peer, {}).get("metres", math.nan))
+    return Figure(f"metres against {peer}", run["metres"] / metres, least)
+
+
+def alone(scenario: str, **bounds: float | None) -> Row:
+    """Keys of one report. Metres and fresh ticks have a lower bound, and the rest an upper one."""
+    def figures(run: Report) -> list[Figure]:
+        return [Figure(key, run[key], least=bound) if key.startswith(("metres", "fresh"))
+                else Figure(key, run[key], most=bound) for key, bound in bounds.items()]
+    return Row([scenario], figures)
+
+
+def uneven(run: Report) -> list[Figure]:
+    turns = peer_runs("uneven")["turns"]
+    return [Figure("metres", run["metres"]), against_peer(run, "uneven", "turns", 1.3),
+            Figure("wait_max_s", run["wait_max_s"], most=float(turns["wait_max_s"]))]
+
+
+def bad_relay(name: str, relay: str, at_s: int) -> Row:
+    def figures(bad: Report, dead: Report) -> list[Figure]:
+        stayed_s = bad["relays"][relay]["wanting_s"] - dead["relays"][relay]["wanting_s"]
+        robots = bad["scenario"]["robots"] / bad["scenario"]["relays"]
+        return [metres_against("that relay dead", bad, dead, 0.95),
+                Figure("wait_max_s", bad["wait_max_s"], most=round(dead["wait_max_s"] + 5, 1)),
+                Figure("seconds more that its robots stay, mean", stayed_s / robots)]
+    return Row([varied(name), varied(name, faults=[dict(at_s=at_s, kind="kill", target=relay)])],
+               figures)
+
+
+def late_robots(**flaw: Any) -> Row:
+    def figures(mixed: Report, healthy: Report) -> list[Figure]:
+        return [metres_against("a fleet without them", mixed["groups"]["pickers"], healthy, 0.95)]
+    healthy = dict(count=270)
+    return Row([varied("late-robots", robots=[healthy, dict(name="late", count=130, **flaw)]),
+                varied("late-robots", robots=[healthy])], figures)
+
+
+def mixed_boards(run: Report) -> list[Figure]:
+    error = max(abs(group["against_weight"] - 1) for group in run["groups"].values())
+    return [Figure("server time, off its weight by", error, most=0.1),
+            Figure("wait_max_s", run["wait_max_s"], most=45), Figure("metres", run["metres"])]
+
+
+def canary(run: Report) -> list[Figure]:
+    speed = {name: group["metres"] / group["wanting_s"] for name, group in run["groups"].items()}
+    return [Figure("pinned robots' speed against the rest",
+                   ratio(speed["canary"], speed["pickers"]), least=0.8),
+            Figure("wait_max_s", run["wait_max_s"], most=25)]
+
+
+def useless_servers(mixed: Report, useful: Report) -> list[Figure]:
+    slots = mixed["scenario"]["slots"] - useful["scenario"]["slots"]
+    return [metres_against("the pool without them", mixed, useful, 0.99),
+            Figure("extra work, as a share of their time",
+                   (busy_slots(mixed) - busy_slots(useful)) / slots, most=0.1)]
+
+
+def sweep(what: str, scenarios: dict[int, str]) -> Row:
+    """Each scenario should drive as far as the one before."""
+    def figures(*runs: Report) -> list[Figure]:
+        loss, before, after = max((1 - ratio(later["metres"], run["metres"]), step, next_step)
+                                  for (step, run), (next_step, later)
+                                  in pairwise(zip(scenarios, runs)))
+        return [Figure(f"worst loss: {what} {before} to {after}", loss, most=0.03),
+                Figure("metres, mean", fmean(run["metres"] for run in runs))]
+    return Row(list(scenarios.values()), figures)
+
+
+def small_fleet(robots: int, servers: int, **limits: float) -> str:
+    return varied("empty", robots={"count": robots}, servers={"count": servers}, limits=limits)
+
+
+def oversized(run: Report) -> list[Figure]:
+    """HAProxy drives as far if it is within 1%. If it never does, its furthest run counts."""
+    rates = [row for peer, row in peer_runs("oversized").items() if peer.startswith("haproxy")]
+    enough = min(run["metres"], max((float(row["metres"]) for row in rates), default=0)) * 0.99
+    busy = min((float(row["pool_busy"]) for row in rates if float(row["metres"]) >= enough),
+               default=math.nan)
+    return [Figure("metres", run["metres"]), Figure("busy slots", busy_slots(run)),
+            Figure("server time against haproxy", run["pool_busy"] / busy, most=1.2)]
+
+
+def outage(name: str, **changes: Any) -> Row:
+    """Every relay is dead for 5 s. The fleet has recovered once no 3 s fall short of the pace."""
+    back_s, window_s = 35, 3
+
+    def figures(run: Report, unharmed: Report) -> list[Figure]:
+        pace = fmean(unharmed["by_second"]["metres"][back_s:])
+        since = run["by_second"]["metres"][back_s:]
+        short = [second for second in range(len(since) - window_s + 1)
+                 if fmean(since[second:second + window_s]) < 0.9 * pace]
+        return [Figure("seconds until 90% of the pace", max(short, default=-1) + 1, most=5),
+                Figure("first 10 s against the pace", ratio(fmean(since[:10]), pace))]
+    kill = dict(at_s=back_s - 5, for_s=5, kind="kill", target="relays")
+    return Row([varied(name, duration_s=55, faults=faults, **changes) for faults in ([kill], [])],
+               figures)
+
+
+def failover(run: Report) -> list[Figure]:
+    faults = ["killed", "paused", "cut from robots", "cut from servers"]
+    return [Figure(f"p99 ms without a lease, {how}", fault["without_lease_ms"]["p99"])
+            for how, fault in zip(faults, run["failovers"])]
+
+
+def pair(what: str, scenario: str, reference: str, least: float) -> Row:
+    return Row([scenario, reference], lambda run, other: [metres_against(what, run, other, least)])
+
+
+def batching_against_peers(cost: float, haproxy: float, run: Report) -> list[Figure]:
+    return [against_peer(run, f"batching-{cost}", "haproxy", haproxy),
+            against_peer(run, f"batching-{cost}", "turns", 0.9)]
+
+
+def batches_allowed(name: str) -> Row:
+    return pair("batch = 1", varied(name, servers={"batch": 16}), varied(name), 0.98)
+
+
+def half_batching(batch: int) -> str:
+    fast = dict(median_ms=72, tail_from_ms=93, cancel_step_ms=0, batch_cost=0.13)
+    return varied("batching", servers=[dict(count=8, **fast),
+                                       dict(name="batching", count=7, batch=batch, **fast)])
+
+
+def serial_model(slots: int) -> str:
+    return varied("empty", robots={"count": 20},
+                  servers={"count": 10, "slots": slots, "runs_at_once": 1})
+
+
+EASED = {"stop_within_m": 0.15}
+EXPIRIES_MS = [500, 550, 600, 650, 700, 750, 800, 900, 1000, 1200, 1500]
+
+ROWS: dict[str, Row] = {
+    "empty": alone(varied("empty"), metres_per_server_s=0.225, wait_max_s=17, jolts_per_m=None),
+    "strict-board": alone(varied("strict-board"),
+                          metres_per_server_s=0.08, wait_max_s=44, jolts_per_m=None),
+    "eased-empty": alone(varied("empty", limits=EASED), metres_per_server_s=0.285, wait_max_s=16,
+                         jolts_per_m=1.5, unleased_share=0.333),
+    "eased-strict-board": alone(varied("strict-board", limits=EASED), metres_per_server_s=0.12,
+                                wait_max_s=28, jolts_per_m=1.8, unleased_share=0.333),
+    "uneven": Row([varied("uneven")], uneven),
+    "slow-relay": bad_relay("slow-relay", "relays:1", 25),
+    "half-cut-relay": bad_relay("half-cut-relay", "relays:2", 20),
+    "lossy-relay": bad_relay("lossy-relay", "relays:1", 25),
+    "late-camera": late_robots(camera_ms=200),
+    "late-radio": late_robots(delay_ms=100),
+    "late-disk": late_robots(sync_ms=200),
+    "late-model": late_robots(limits={"max_speed": 0.01}),  # Every plan exceeds that.
+    "mixed-boards": Row([varied("mixed-boards")], mixed_boards),
+    "canary": Row([varied("canary")], canary),
+    "useless-servers": Row([varied("useless-servers"),
+                            varied("useless-servers", servers=[{"count": 50}])], useless_servers),
+    **{f"sweep-servers-{accel}": sweep("servers", {
+        servers: small_fleet(20, servers, max_accel=accel) for servers in range(3, 13)})
+       for accel in (1.5, 0.4)},
+    **{f"sweep-expiry-{accel}": sweep("expiry", {
+        ms: small_fleet(40, 10, max_accel=accel, expire_after_ms=ms) for ms in EXPIRIES_MS})
+       for accel in (1.5, 0.8, 0.4)},
+    "expiry-1000": alone(varied("empty", limits={"expire_after_ms": 1000}),
+                         metres_per_server_s=1.5, jolts_per_m=0.7),
+    "ample": alone(varied("ample"), jolts_per_m=0.15, metres=None, pool_busy=None),
+    "oversized": Row([varied("oversized")], oversized),
+    "outage-long-trips": outage("empty", robots={"trip_m": [150, 200]}),
+    "outage-dwelling": outage("empty", robots={"trip_m": [5, 25], "dwell_s": [10, 40]}),
+    "outage-busy-pool": outage("long-expiry"),
+    "in-step": pair("empty", varied("in-step"), varied("empty"), 0.9),
+
+    "failover": Row([varied("failover")], failover),
+    "long-expiry": alone(varied("long-expiry"), fresh_share=None),
+    "long-expiry-140": alone(varied("long-expiry-140"), fresh_share=None),
+    "real-board": alone(varied("real-board"), metres=None, stops_per_100m=None),
+    "weights": Row([varied("weights")], lambda run: [
+        Figure(f"server time against weight, {name}", group["against_weight"])
+        for name, group in run["groups"].items()]),
+    "lossy": pair("empty", varied("lossy"), varied("empty"), 0.96),
+    **{name: pair("pool-180", varied(name), varied("pool-180"), 0.96)
+       for name in ("slow-servers", "wrong-servers")},
+
+    "batch": alone(varied("batching"), metres_per_server_s=12, wait_max_s=16),
+    **{f"batch-peers-{cost}": Row([varied("batching", servers={"batch_cost": cost})],
+                                  partial(batching_against_peers, cost, haproxy))
+       for cost, haproxy in ((0.13, 1.1), (0.26, 1.4), (0.47, 1.5))},
+    "batch-40-servers": alone(varied("batching", servers={"count": 40}), fresh_share=0.95),
+    "batch-30-servers": alone(varied("batching", servers={"count": 30}), fresh_share=None),
+    "batch-long-expiry": alone(varied("batching", limits={"expire_after_ms": 1500},
+                                      servers={"count": 4, "batch_cost": 0.26}),
+                               metres_per_server_s=35, wait_max_s=16),
+    "batch-dynamic": alone(varied("batching",
+                                  servers={"batch": 1, "slots": 32, "dynamic_batch": 16}),
+                           metres_per_server_s=None, wait_max_s=None),
+    "batch-serial-model": pair("slots = 1", serial_model(8), serial_model(1), 0.9),
+    "batch-mixed": pair("batch = 1", half_batching(16), half_batching(1), 0.98),
+    **{f"batch-{name}": batches_allowed(name)
+       for name in ("empty", "strict-board", "uneven", "real-board", "ample")},
+}
