@@ -137,8 +137,8 @@ std::optional<double> FaultCosts::metres_lost(const Account& account) const {
 }
 
 void FaultCosts::finish(Report& report) && {
-  for (auto last = accounts_.rbegin(); last != accounts_.rend(); ++last) {
-    last->mark.metres_lost = metres_lost(*last);
+  for (std::size_t i = accounts_.size(); i-- > 0;) {
+    accounts_[i].mark.metres_lost = metres_lost(accounts_[i]);
   }
   for (Account& account : accounts_) {
     account.mark.robots = account.robots.size();
