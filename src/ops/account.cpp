@@ -13,6 +13,7 @@ RelayState state_in(const host::RelayHost::Snapshot& snapshot) {
   state.set_name(snapshot.view.name);
   state.set_open(snapshot.view.open);
   state.set_busy_share(static_cast<float>(snapshot.busy_share));
+  state.set_standbys(snapshot.view.standbys);
   state.set_up_ms(snapshot.up / 1ms);
   state.set_short_of_slots(snapshot.view.short_of_slots);
   state.set_max_wait_ms(snapshot.max_wait / 1ms);
@@ -40,6 +41,8 @@ RelayState state_in(const host::RelayHost::Snapshot& snapshot) {
     server.set_lent(view.lent);
     server.set_busy(view.busy);
     server.set_latency_ms(view.latency / 1ms);
+    server.set_silent_ms((snapshot.at - view.heard) / 1ms);
+    server.set_leaving(view.leaving);
     server.set_build(view.build);
   }
   for (const auto& [name, address] : snapshot.view.relays) {
@@ -63,6 +66,9 @@ void Account::take(const host::RelayHost::Snapshot& snapshot) {
     if (known.has_rates()) *robot.mutable_rates() = known.rates();
   }
   odometer_.end_round();
+  for (ServerState& server : *state.mutable_servers()) {
+    server.set_unwell_ms(roster_.servers().at(server.name()).state.unwell_ms());
+  }
   *state.mutable_missing() = std::move(roster_.missing()[state.name()]);
   add_lost_relays(snapshot.at, snapshot.view, state);
   add_outcomes(snapshot.at, snapshot.view, state);

@@ -72,7 +72,13 @@ void Roster::update(Instant now, const States& states, bool partial) {
     robot.state.set_silent_ms((now - robot.heard) / 1ms);
     robot.state.set_doubled(now < robot.doubled_until);
   }
-  for (auto& [name, server] : servers_) server.state.set_silent_ms((now - server.heard) / 1ms);
+  for (auto& [name, server] : servers_) {
+    server.state.set_silent_ms((now - server.heard) / 1ms);
+    const Instant since =
+        std::min(server.unwell_since.value_or(now), now - server.state.unwell_ms() * 1ms);
+    server.unwell_since = server.state.health() == 0 ? std::nullopt : std::optional(since);
+    server.state.set_unwell_ms((now - server.unwell_since.value_or(now)) / 1ms);
+  }
 }
 
 // After a failover two relays list the robot for a while, and the new one lacks its telemetry.
@@ -128,7 +134,7 @@ void Roster::take(const std::string& relay, const ServerState& state, bool liste
                             : !added && heard + (listed ? kAccountsDiffer : 0s) < server.heard) {
     return;
   }
-  server = {state, relay, heard, listed ? now_ : server.listed};
+  server = {{state, relay, heard, listed ? now_ : server.listed}, server.unwell_since};
 }
 
 void Roster::forget(const States& states, bool partial) {

@@ -32,7 +32,9 @@ class Roster {
     std::optional<std::uint64_t> earlier_boot;
     Instant doubled_until = Instant::min();
   };
-  using Server = Entry<ServerState>;
+  struct Server : Entry<ServerState> {
+    std::optional<Instant> unwell_since;
+  };
 
   // `partial`: a node that has left these relays may be on another. `now` rises from call to call.
   void update(Instant now, const States& states, bool partial);

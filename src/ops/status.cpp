@@ -3,6 +3,7 @@
 #include <boost/algorithm/string/case_conv.hpp>
 #include <thread>
 
+#include "guard/limits.h"
 #include "io/clock.h"
 #include "ops/documents.h"
 #include "ops/picture.h"
@@ -72,6 +73,9 @@ std::string models_text(const Json& models) {
   for (const Json& model : models) {
     text += row(model["version"], {model["well"], model["cold"], model["slow"], model["wrong"],
                                    model["unheard"], model["latency_ms"]});
+    if (model["latency_ms"] > guard::kMaxAcceptWithin / 1ms) {
+      text += "  Calls this slow are cancelled, so the model may be slower still.\n";
+    }
     for (const Json& server : model["first_unwell"]) {
       text += fmt::format("  {} is {}\n", text_of(server["name"]), text_of(server["health"]));
     }

@@ -14,13 +14,10 @@ constexpr double kFullDiskS = 60;
 std::optional<std::string> why_no_plans(const RobotState& robot,
                                         const std::optional<Versions>& served) {
   const std::string& pin = robot.model_version();
-  // A robot that takes turns has a server of its fallback version.
-  if (!pin.empty() && served && !served->contains(pin) && robot.cause() != wire::NO_TURN) {
-    return fmt::format("it is pinned to the model version {:?}, which no server has", pin);
-  }
   switch (robot.cause()) {
     case wire::NO_SERVERS:
-      return "its relay has no server for it";
+      if (pin.empty() || !served || served->contains(pin)) return "its relay has no server for it";
+      return fmt::format("it is pinned to the model version {:?}, which no server has", pin);
     case wire::MODEL_FAILS:
       return "the model fails on its frames; the server's log says why";
     case wire::OVER_LIMITS:

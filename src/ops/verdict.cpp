@@ -13,7 +13,8 @@ namespace {
 
 // Of the robots or the servers.
 constexpr double kFaultShare = 0.25;
-// A few servers are always benched for a run of bad luck.
+// A run of bad luck makes any server slow or wrong for a moment.
+constexpr std::uint32_t kBenchedAfterMs = 1900;
 constexpr double kBenchedWarningShare = 0.1;
 constexpr double kBenchedFaultShare = 0.5;
 constexpr double kOverloaded = 0.9;
@@ -35,7 +36,7 @@ std::string some_of(const Names& names) {
 std::string names_of(const std::vector<const Fleet::Troubled*>& robots) {
   Names names;
   for (const Fleet::Troubled* one : robots) names.push_back(one->robot->name());
-  return some_of(names);
+  return ": " + some_of(names);
 }
 
 // One of them that has the commonest trouble, with that trouble.
@@ -44,8 +45,10 @@ std::string typical_of(const std::vector<const Fleet::Troubled*>& robots) {
   for (const Fleet::Troubled* one : robots) ++counts[one->trouble.words];
   const Fleet::Troubled* typical = std::ranges::max(
       robots, {}, [&](const Fleet::Troubled* one) { return counts[one->trouble.words]; });
-  return fmt::format("{}{} ({})", robots.size() > 1 ? "such as " : "",
-                     as_text(typical->robot->name()), typical->trouble.words);
+  const RobotState& robot = *typical->robot;
+  const auto why = typical->trouble.kind == Trouble::kHalted ? hindrance_of(robot) : std::nullopt;
+  return fmt::format(", {} {}: {}", robots.size() > 1 ? "such as" : "namely", as_text(robot.name()),
+                     why.value_or(typical->trouble.words));
 }
 
 // Such as "1 of 20 servers is".
@@ -83,11 +86,16 @@ class Judge {
   }
 
   void judge_servers() {
+    using enum relay::ServerHealth;
     const std::size_t all = fleet_.servers.size();
     if (all == 0) return add(Level::kFault, "no_servers", "No server is connected.");
     std::array<Names, kServerHealths.size()> by_health;
     for (const ServerState* server : fleet_.servers) {
-      by_health[health_of(*server)].push_back(server->name());
+      const std::size_t health = health_of(*server);
+      const bool benched =
+          health == static_cast<std::size_t>(kSlow) || health == static_cast<std::size_t>(kWrong);
+      if (!benched || server->unwell_ms() >= kBenchedAfterMs)
+        by_health[health].push_back(server->name());
     }
     const auto tell = [&](std::size_t health, std::string_view cause, double warning, double fault,
                           std::string_view words) {
@@ -96,7 +104,6 @@ class Judge {
       add(fault_if(reaches(names.size(), fault, all)), cause, "{} {}: {}.",
           part_of(names.size(), all, "server"), words, some_of(names));
     };
-    using enum relay::ServerHealth;
     tell(kServerUnheard, "servers_unheard", 0, kFaultShare, "dead or cut off");
     tell(static_cast<std::size_t>(kCold), "servers_cold", 0, kFaultShare, "without a ready model");
     tell(static_cast<std::size_t>(kWrong), "servers_wrong", kBenchedWarningShare,
@@ -157,7 +164,7 @@ class Judge {
     std::array<std::vector<const Fleet::Troubled*>, Trouble::kNames.size()> by_kind;
     for (const Fleet::Troubled& one : fleet_.troubled) by_kind[one.trouble.kind].push_back(&one);
     if (const auto& doubled = by_kind[Trouble::kDoubled]; !doubled.empty()) {
-      add(Level::kFault, "key_doubled", "Two running robots use one key: {}. Give each its own.",
+      add(Level::kFault, "key_doubled", "Two running robots use one key{}. Give each its own.",
           names_of(doubled));
     }
     const std::size_t all = fleet_.roster.robots().size();
@@ -169,10 +176,10 @@ class Judge {
       const std::size_t stopped = std::ranges::count_if(robots, [&](const Fleet::Troubled* one) {
         return kind != Trouble::kDiskLow && one->robot->motion() != wire::PARKED;
       });
-      add(fault_if(reaches(stopped, kFaultShare, all)), cause, "{} {}: {}.",
+      add(fault_if(reaches(stopped, kFaultShare, all)), cause, "{} {}{}.",
           part_of(robots.size(), all, "robot"), words, detail(robots));
     };
-    tell(Trouble::kHalted, "robots_halted", "standing", typical_of);
+    tell(Trouble::kHalted, "robots_halted", "halted", typical_of);
     tell(Trouble::kUnheard, "robots_unheard", "unheard", names_of);
     tell(Trouble::kNoPlans, "robots_without_plans", "without plans", typical_of);
     tell(Trouble::kDiskLow, "disk_low", "short of disk", names_of);

@@ -3,6 +3,7 @@
 
 const VERDICTS = { well: 'Well', short: 'Well, taking turns', warning: 'Warning', fault: 'Fault' };
 const OLD_AFTER_S = 4;
+const CANCELLED_AFTER_MS = 500;
 const LONGEST_CLICK_MS = 1000;
 
 let newest = null;  // The watcher's newest round: its findings, its label, and when it came.
@@ -70,8 +71,9 @@ function showModels(models) {
     return names.length === 0 ? [] :
       `${names.join(', ')}${rest > 0 ? ` and ${number(rest)} more` : ''}: ${health}. `;
   }));
+  byId('cancelled').hidden = !models.some((model) => model.latency_ms > CANCELLED_AFTER_MS);
   const outcomes = ['planned', 'late', 'invalid', 'failed'];
-  showTable('outcomes', ['Model', ...outcomes, 'robots pinned'], models.map((model) =>
+  showTable('outcomes', ['Model', ...outcomes, 'pinned'], models.map((model) =>
     [nameOf(model), ...outcomes.map((outcome) => number(model.outcomes[outcome])),
       number(model.pinned_robots)]));
 }

@@ -20,11 +20,13 @@ TEST(Trouble, NamesAPinOnlyIfNoServerCanHaveIt) {
   RobotState robot;
   robot.set_motion(wire::WAITING);
   robot.set_model_version("new\xff");
+  EXPECT_EQ(words_for(robot, versions_in(states)), std::nullopt) << "its fallback serves it";
+  robot.set_cause(wire::NO_SERVERS);
   EXPECT_THAT(words_for(robot, versions_in(states)),
               Optional(HasSubstr(R"("new\xff", which no server has)")));
-  EXPECT_EQ(words_for(robot, std::nullopt), std::nullopt);
+  EXPECT_EQ(words_for(robot, std::nullopt), "its relay has no server for it");
   states.add_relays()->add_servers()->set_model_version("new\xff");
-  EXPECT_EQ(words_for(robot, versions_in(states)), std::nullopt);
+  EXPECT_EQ(words_for(robot, versions_in(states)), "its relay has no server for it");
 }
 
 TEST(Trouble, SaysWhyAWaitingRobotsCallsComeToNothing) {

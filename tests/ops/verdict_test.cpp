@@ -57,6 +57,8 @@ TEST_F(Verdict, AFewSlowServersAreUsualAndManyAreNot) {
   for (const auto& [slow, verdict] :
        {std::pair{1, "well none"}, {2, "warning servers_slow"}, {10, "fault servers_slow"}}) {
     first_servers(slow, [](ServerState& server) { server.set_health(2); });
+    EXPECT_NE(next_verdict(), "fault servers_slow") << "it may be bad luck";
+    next();
     EXPECT_EQ(next_verdict(), verdict);
   }
 }
@@ -131,6 +133,33 @@ TEST_F(Verdict, TwoRobotsWithOneKeyThatTakeTurnsOnOneRelay) {
     next();
   }
   EXPECT_EQ(next_verdict(), "fault key_doubled");
+}
+
+TEST(Account, TellsANewcomerOfTheDeadButNotOfThoseThatMoved) {
+  host::RelayHost::Snapshot snapshot{.at = Instant(1h), .view = {.name = "a", .open = true}};
+  const Instant dead = snapshot.at - 3s;
+  snapshot.view.robots = {{.name = "dead", .heard = dead}, {.name = "moved", .heard = snapshot.at}};
+  snapshot.view.servers = {{.name = "gpu", .model_version = "v1", .heard = dead}};
+  snapshot.view.relays = {{"a", "127.0.0.1:1"}, {"b", "127.0.0.1:2"}};
+  snapshot.view.outcomes["v1"].planned = 100;
+  Account account;
+  account.take(snapshot);
+  snapshot.view.robots.clear();
+  snapshot.view.servers.clear();
+  snapshot.view.relays.erase("b");
+  for (int period = 0; period < 100; ++period) {
+    snapshot.at += Account::kPeriod;
+    snapshot.view.outcomes["v1"].planned += 2;
+    account.take(snapshot);
+  }
+  Picture picture;
+  picture.update(Instant(9h), 0, {account.states()});
+  const Json status = status_json(picture.fleet(), picture.findings());
+  EXPECT_EQ(status["verdict"]["words"], "1 of 1 server is dead or cut off: gpu.");
+  EXPECT_EQ(status["robots_in_trouble"]["first"].dump(),
+            R"([{"name":"dead","kind":"unheard","trouble":"unheard for 3 min"}])");
+  EXPECT_EQ(status["models"][0]["outcomes"]["planned"], 60);
+  EXPECT_EQ(account.states().relays(0).lost(0).relay().name(), "b");
 }
 
 TEST(Metrics, GiveHistogramsAndOutcomesForEachVersion) {
