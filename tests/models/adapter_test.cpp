@@ -41,6 +41,19 @@ TEST_P(Adapter, NeverTakesALateReplyForTheNextRequests) {
   EXPECT_EQ(next(), "11 got 11 from reported a");
 }
 
+TEST_P(Adapter, AModelThatHangsIsLostThoughItsOtherConnectionsLookWell) {
+  config_.timeout = 2s;
+  serve_version("a");
+  open(3);
+  ASSERT_EQ(next(), "ready a");
+  echo_.hold(true);
+  start(10);
+  EXPECT_EQ(next(), "lost");
+  EXPECT_THAT(next(), StartsWith("10 failed: gave up waiting"));
+  echo_.hold(false);
+  EXPECT_EQ(next(), "ready a");
+}
+
 TEST_P(Adapter, ACancelledCallKeepsItsSlotUntilTheModelAnswers) {
   serve_version("a");
   open();

@@ -195,6 +195,18 @@ TEST_F(Openpi, AModelThatTakesNoIdServesWithoutOne) {
   EXPECT_THAT(error_of(check(config_)), HasSubstr("unexpected keyword"));
 }
 
+TEST_F(Openpi, ServesOverTheConnectionsThatTheModelAllows) {
+  serve([open = std::make_shared<std::atomic<int>>(),
+         speak = lab::openpi_session(echo_.service("a"))](lab::Connection& connection) {
+    if (++*open <= 2) speak(connection);
+    --*open;
+  });
+  open(6);
+  ASSERT_EQ(next(), "ready a");
+  start(1);
+  EXPECT_EQ(next(), "1 got 1 from reported a");
+}
+
 // A bare array for a reply, and maps for errors: vLLM-Omni's for a mark of -1, and SGLang's, which
 // then closes, for -2. It closes as if idle after a mark of 5, and in place of answering the
 // first 6.

@@ -54,7 +54,7 @@ class RemoteModel final : public server::Model {
       if (slot.try_start(call)) return;
     }
     const Ended ended{call.id, {call.rows.size(), fail("no connection to the model is free")}};
-    post([=, this] { on_done(ended, true); });
+    post([=, this] { on_done(ended, false); });
   }
 
   // Neither protocol can cancel, and closing the connection would not stop the work.
@@ -80,31 +80,40 @@ class RemoteModel final : public server::Model {
   void on_ready(std::size_t slot, const std::string& version) {
     if (count(State::kReady) == 0) std::ranges::fill(states_, State::kAwaited);
     states_[slot] = State::kReady;
+    last_answer_ = loop_.clock().now();
     review(version);
+    release_held(1);
   }
 
   void on_lost(std::size_t slot, const Error& why) {
-    states_[slot] = State::kDown;
-    complain((count(State::kReady) == 0 ? "the model is out of service: "
-                                        : "a connection to the model is out of service: ") +
+    // Idle connections to a model that hangs look well. This slot's warm-up will tell.
+    const bool may_hang = states_[slot] == State::kReady && count(State::kReady) > 1 &&
+                          loop_.clock().now() - last_answer_ >= config_.timeout;
+    states_[slot] = may_hang ? State::kAwaited : State::kDown;
+    if (may_hang) leave();
+    complain((!serving_ || count(State::kReady) == 0
+                  ? "the model is out of service: "
+                  : "a connection to the model is out of service: ") +
              why.message);
     review(version_);
   }
 
   void review(const std::string& version) {
-    const bool was_serving = std::exchange(
-        serving_, count(State::kReady) > 0 && (serving_ || count(State::kAwaited) == 0));
-    const bool is_news = version != version_ || !was_serving;
+    const bool is_news = !serving_ || version != version_;
     version_ = version;
-    if (serving_ && is_news) {
-      spdlog::info("the model is ready, at version {:?}", version_);
-      last_complaint_.clear();
-      listener_->on_model_ready(loop_.clock().now(), version_);
-    } else if (!serving_ && was_serving) {
-      permit_.forget();
-      listener_->on_model_lost(loop_.clock().now());
-    }
-    release_held();
+    if (count(State::kReady) == 0) return leave();
+    if (!is_news || (!serving_ && count(State::kAwaited) > 0)) return;
+    serving_ = true;
+    spdlog::info("the model is ready, at version {:?}", version_);
+    last_complaint_.clear();
+    listener_->on_model_ready(loop_.clock().now(), version_);
+  }
+
+  void leave() {
+    if (!std::exchange(serving_, false)) return;
+    permit_.forget();
+    listener_->on_model_lost(loop_.clock().now());
+    release_held(held_.size());
   }
 
   void on_done(Ended ended, bool slot_is_down) {
@@ -114,18 +123,18 @@ class RemoteModel final : public server::Model {
         complain((is_trial ? "a trial call failed: " : "a call failed: ") + output.error().message);
         continue;
       }
+      last_answer_ = loop_.clock().now();
       if (output->version().name() != version_) review(output->version().name());
       if (output->values().empty() && !config_.budget.name.empty()) {
         output = fail("the model gave up");
       }
     }
-    if (is_trial || !slot_is_down) return finish(std::move(ended));
+    if (is_trial || !slot_is_down || !serving_) return finish(std::move(ended));
     held_.push_back(std::move(ended));
-    release_held();
   }
 
-  void release_held() {
-    while (held_.size() > (serving_ ? count(State::kDown) : 0)) {
+  void release_held(std::size_t calls) {
+    for (; calls > 0 && !held_.empty(); --calls) {
       Ended ended = std::move(held_.front());
       held_.pop_front();
       finish(std::move(ended));
@@ -150,6 +159,7 @@ class RemoteModel final : public server::Model {
   std::vector<State> states_;
   bool serving_ = false;
   std::string version_;
+  Instant last_answer_;
   std::set<server::CallId> trials_;
   std::deque<Ended> held_;
   std::string last_complaint_;

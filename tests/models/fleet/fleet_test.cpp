@@ -103,6 +103,28 @@ model_version = "withdrawn"
   EXPECT_THAT(versions, ElementsAre("canary new", "steady old"));
 }
 
+TEST_F(Models, BatchesDriveAFleetOverEitherAdapter) {
+  const auto group = [](const char* adapter) {
+    return fmt::format(R"(
+[[robots]]
+name = "on-{0}"
+count = 6
+model_version = "{0}"
+[[servers]]
+name = "{0}"
+count = 1
+batch = 8
+batch_cost = 0.05
+median_ms = 100
+tail_share = 0
+adapter = "{0}"
+model_version = "{0}")",
+                       adapter);
+  };
+  run("warmup_s = 0\nduration_s = 10\n[relays]\ncount = 1" + group("openpi") + group("kserve"));
+  EXPECT_THAT(logged_versions(), ElementsAre("on-kserve kserve", "on-openpi openpi"));
+}
+
 TEST_F(Models, TheExamplePolicyDrivesAFleet) {
   const std::string url = serve("/usr/bin/python3 " LEASH_SOURCE_DIR "/examples/policy.py");
   run(fmt::format("{}model_url = '{}'", kFleet, url));
