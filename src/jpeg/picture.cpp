@@ -40,6 +40,8 @@ class Examiner {
     while (!is_finished()) {
       const Marker marker = take_stretch(rest_).marker;
       if (marker == kStartOfImage && scans_ == 0) {
+        // Whatever came before belongs to a frame that the camera gave up.
+        *this = Examiner(rest_, effort_);
         picture_.bytes = {rest_.data() - 2, 2};
         continue;
       }

@@ -8,6 +8,7 @@
 #include <thread>
 
 #include "fleet/small_fleet.h"
+#include "lab/records/reader.h"
 #include "lab/run/child.h"
 
 namespace leash::lab {
@@ -64,6 +65,16 @@ class Models : public testing::Test {
       found.insert(line.substr(0, line.find(':')) + " " + cell);
     }
     return found;
+  }
+
+  [[nodiscard]] bool shared_a_call(const std::string& group) const {
+    const records::Reader reader = or_throw(records::Reader::open({dir_.path() / "out"}));
+    for (int robot = 0; robot < 6; ++robot) {
+      const records::RobotRecords own = or_throw(reader.read(fmt::format("{}:{}", group, robot)));
+      const auto is_shared = [](const records::Work& work) { return work.share_ppm < 1'000'000; };
+      if (std::ranges::any_of(own.work, is_shared)) return true;
+    }
+    return false;
   }
 
  private:
@@ -123,6 +134,8 @@ model_version = "{0}")",
   };
   run("warmup_s = 0\nduration_s = 10\n[relays]\ncount = 1" + group("openpi") + group("kserve"));
   EXPECT_THAT(logged_versions(), ElementsAre("on-kserve kserve", "on-openpi openpi"));
+  EXPECT_TRUE(shared_a_call("on-openpi"));
+  EXPECT_TRUE(shared_a_call("on-kserve"));
 }
 
 TEST_F(Models, TheExamplePolicyDrivesAFleet) {

@@ -173,6 +173,8 @@ TEST(Images, AWebcamsHabitsChangeNoPixel) {
            {"an empty segment", with(2, 0, "\xff\xe4\0\0"s)},
            {"a vendor's segment with markers in it", with(2, 0, "\xff\xe4\0\x06\xff\xd9\xff\xd8"s)},
            {"two start markers", with(0, 0, "\xff\xd8")},
+           {"an abandoned start",
+            "\xff\xd8\xff\xc4\0\4\0\1"s + with(tables, jpeg.find("\xff\xdd") - tables, "")},
            {"a USB header", with(0, 0, "\x0c\x8d\1\2\3\4\5\6\7\0\0\0"s)},
            {"zeros among the headers", with(scan, 0, std::string(300, '\0'))},
            {"fill bytes among the headers", with(scan, 0, std::string(300, '\xff'))},
