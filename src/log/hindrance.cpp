@@ -38,6 +38,8 @@ std::string_view describe(Hindrance::Reason reason) {
       return "the base ran faster than it was told, so check its own limiter and brakes";
     case Hindrance::BASE_ASTRAY:
       return "the wheels do not follow their commands";
+    case Hindrance::NO_PLANS:
+      return "the relay sends no plans, and gives no cause";
     default:
       return "a hindrance that this release does not know";
   }

@@ -6,7 +6,8 @@
 
 namespace leash::robot {
 
-// It takes on at most one new cause for each plan that starts, and one in kHold besides.
+// It takes on at most one new cause for each plan that starts, and one in kHold besides. Only a
+// relay's silence ends as soon as it is over.
 class RelayCause {
  public:
   using Reason = log::Hindrance::Reason;
@@ -18,7 +19,7 @@ class RelayCause {
     if (latest_ != log::Hindrance::NONE) seen_until_ = now + kHold;
     if (latest_ == steady_) return steady_;
     // That a relay tries again does not end a cause. A plan does, or a while without it.
-    const bool free = held_until_ == Instant::min() ||
+    const bool free = held_until_ == Instant::min() || steady_ == log::Hindrance::NO_RELAY ||
                       now >= (latest_ == log::Hindrance::NONE ? seen_until_ : held_until_);
     if (!free) return steady_;
     steady_ = latest_;

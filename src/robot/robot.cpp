@@ -14,6 +14,8 @@ constexpr Duration kTelemetryPeriod = 900ms;
 constexpr std::size_t kTelemetryInstructionBytes = 200;
 // An echo or two that are lost are not worth a line in the log.
 constexpr Duration kRelaySilence = 300ms;
+// Longer than any lease, so a robot that drives never reaches it.
+constexpr Duration kLongestUnexplained = 3s;
 
 }  // namespace
 
@@ -30,6 +32,7 @@ Robot::Robot(Instant now, PilotSettings settings, const std::vector<std::string>
              PilotPorts& ports, wire::Network& network, std::uint64_t seed)
     : pilot_(std::move(settings), ports),
       attachment_(now, pilot_.settings().robot, relays, network, seed),
+      explained_at_(now),
       next_telemetry_(now),
       now_(now) {}
 
@@ -117,7 +120,10 @@ void Robot::on_timer(Instant now) {
   if (now >= pilot_.next_timer()) pilot_.on_timer(now);
   attachment_.maintain(now);
   review_attachment(now);
-  pilot_.set_relay_hindrance(relay_hindrance(now));
+  const log::Hindrance::Reason hindrance = relay_hindrance(now);
+  if (hindrance != log::Hindrance::NONE || !wants_plans(now)) explained_at_ = now;
+  const bool unexplained = now - explained_at_ > kLongestUnexplained;
+  pilot_.set_relay_hindrance(unexplained ? log::Hindrance::NO_PLANS : hindrance);
   if (has_news()) {
     // A robot in mid-turn offers its next frame unasked, which saves a round trip.
     if (send_from_ != kNever) send_from_ = Instant::min();
@@ -148,6 +154,7 @@ void Robot::on_plan(Instant now, const RelayLink& from, const wire::Plan& plan) 
       std::exchange(last_plan_, plan.frame().number()) == plan.frame().number()) {
     return;
   }
+  explained_at_ = now;
   pilot_.on_plan(now, from.link(), plan);
 }
 

@@ -97,6 +97,7 @@ class Robot final : public wire::Node {
   std::optional<Instant> last_capture_;
   Duration frame_period_{};
   wire::Telemetry telemetry_;  // The parts that the Pilot does not know.
+  Instant explained_at_;       // When it last got a plan, wanted none, or knew why none came.
   Instant next_telemetry_;
   Instant now_;
 };

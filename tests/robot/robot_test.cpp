@@ -300,6 +300,7 @@ TEST_F(RobotTest, ARelayThatNeverTakesAGoalImageGetsItSeldom) {
 
 TEST_F(RobotTest, LogsEachCauseThatItsRelayGives) {
   const std::map<wire::Cause, log::Hindrance::Reason> reasons = {
+      {wire::NO_CAUSE, log::Hindrance::NO_PLANS},
       {wire::NO_TURN, log::Hindrance::NO_TURN},
       {wire::NO_SERVERS, log::Hindrance::NO_SERVERS},
       {wire::TOO_LATE, log::Hindrance::TOO_LATE},
@@ -308,7 +309,7 @@ TEST_F(RobotTest, LogsEachCauseThatItsRelayGives) {
   drive_for(*primary_, 1s);
   for (const auto& [cause, reason] : reasons) {
     primary_->cause = standby_->cause = cause;
-    board_.run_for(8s);
+    board_.run_for(10s);
     log::Hindrance::Reason logged = log::Hindrance::NONE;
     for (const log::Batch& batch : robot_.synced) {
       for (const log::Record& record : batch.records()) {
