@@ -21,6 +21,12 @@ class Echoes {
     if (echoed_[0] == Instant::min()) {
       round_trip_ = std::min(now - sent, kLongestRoundTrip);
       deviation_ = round_trip_ / 2;
+    } else if (const Duration fall = round_trip_ - (now - sent);
+               fall > std::max(round_trip_ / 2, kMostJitter)) {
+      // A slow spell is over. Relays give no slots while the round trip looks hopeless, so it may
+      // not take seconds to sink. The patience stays as it was.
+      round_trip_ -= fall;
+      deviation_ += fall / 4;
     } else {
       const Duration sample = std::min(now - sent, 2 * patience());
       deviation_ += (std::chrono::abs(sample - round_trip_) - deviation_) / 4;
@@ -45,6 +51,7 @@ class Echoes {
 
  private:
   static constexpr Duration kLongestRoundTrip = 500ms;
+  static constexpr Duration kMostJitter = 40ms;
 
   Instant sent_ = Instant::min();
   Instant unanswered_since_ = kNever;
