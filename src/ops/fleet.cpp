@@ -48,9 +48,11 @@ Fleet::Fleet(const States& round, const Roster& all)
   if (!states.relays().empty()) figures = figures_of(roster);
 
   std::map<std::string_view, std::size_t> steered;
+  double settled = 0;  // Robots that hold their links. Two with one key take each other's.
   for (const auto& [name, robot] : roster.robots()) {
     ++robots_by_state[state_of(robot.state)];
     if (state_of(robot.state) != kUnheard) ++steered[robot.relay];
+    if (state_of(robot.state) != kUnheard && !robot.state.doubled()) ++settled;
     if (auto trouble = trouble_of(robot.state, served)) {
       troubled.push_back({&robot.state, std::move(*trouble)});
     }
@@ -59,13 +61,12 @@ Fleet::Fleet(const States& round, const Roster& all)
 
   const std::size_t up = states.relays().size() + unseen.size();
   const double passed_over = std::max(1 - kRelaysOfARobot / static_cast<double>(up), 0.0);
-  const auto heard = static_cast<double>(roster.robots().size() - robots_by_state[kUnheard]);
   for (const RelayState& relay : states.relays()) {
     const std::size_t robots = steered[relay.name()];
     relays.push_back({&relay, robots,
                       robots + relay.standbys() == 0 && relay.open() &&
                           relay.up_ms() > kRelayFoundMs &&
-                          std::pow(passed_over, heard) < kLeastChance});
+                          std::pow(passed_over, settled) < kLeastChance});
   }
 
   // A server leaves a relay without a word.
