@@ -1,6 +1,8 @@
 // Each test doctors the records of a run that kept its promises, and expects the audit to see it.
 #include <boost/algorithm/string/replace.hpp>
 
+#include <ranges>
+
 #include "audit/doctor.h"
 #include "lab/audit/audit.h"
 #include "lab/audit/stop.h"
@@ -128,14 +130,15 @@ const std::string kSlowZone =
     "[[faults]]\nkind = 'speed_limit'\ntarget = 'pickers'\nat_s = 1.5\nto = 0.25";
 
 TEST(SpeedLimit, IsHeldToTheScenarioAndNotToWhatTheRobotSays) {
-  Doctor run(kSlowZone);
+  // By then a robot has turned to its goal and is up to speed, wherever that lies.
+  Doctor run(boost::replace_all_copy(kSlowZone, "at_s = 1.5", "at_s = 2.9"));
   const Report report = run.audit();
   EXPECT_EQ(report.broken_promises, 0) << report::to_text({report});
   EXPECT_GT(report.metres_by_second.at(6), 0.1);
   const std::string honest = run.scenario;
   run.scenario = boost::replace_all_copy(honest, "to = 0.25", "to = 0.249");
   EXPECT_TRUE(breaks(run.audit(), kBounded, "under a speed limit of 0.249 m/s"));
-  run.scenario = boost::replace_all_copy(honest, "at_s = 1.5", "at_s = 1.3");
+  run.scenario = boost::replace_all_copy(honest, "at_s = 2.9", "at_s = 2.7");
   EXPECT_TRUE(breaks(run.audit(), kBounded, "under a speed limit of 0.25 m/s"));
 }
 
@@ -259,10 +262,16 @@ TEST(Bounded, AShortStallExcusesOnlyAFirstCommandThatItCarriedPastTheAgeLimit) {
         Case{.name = "a longer stall", .excused = 1, .stall = {1ms, 6ms}, .delay = 7ms},
         Case{.name = "the robot was slower than the stall", .delay = 15ms}}) {
     Doctor run;
-    const auto lease = std::adjacent_find(run.first(Source::kPlan, 5s), run.robot().motors.end(),
-                                          [](const Motor& a, const Motor& b) {
-                                            return a.source == Source::kPlan && a.frame == b.frame;
-                                          });
+    // The cases count from the tick's start, so they need a command that left just then.
+    const auto origin = [](const Motor& of) { return of.sent - of.tick * kTickPeriod; };
+    const Instant on_time = std::ranges::min(run.robot().motors | std::views::transform(origin));
+    const auto starts = [&](const Motor& a, const Motor& b) {
+      return a.source == Source::kPlan && a.frame == b.frame && origin(a) < on_time + 100us &&
+             std::prev(&a)->frame != a.frame;
+    };
+    const auto lease =
+        std::adjacent_find(run.first(Source::kPlan, 5s), run.robot().motors.end(), starts);
+    ASSERT_NE(lease, run.robot().motors.end());
     const auto row = lease + one.row;
     const Duration start = row->at;
     std::ranges::find(run.robot().frames, row->frame, &records::Frame::frame)->captured =

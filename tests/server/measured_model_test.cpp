@@ -160,32 +160,49 @@ TEST(Survey, FindsHowManyRowsTheModelTakes) {
 }
 
 TEST(Survey, IsRepeatedWhenTheModelStopsTakingBatches) {
-  Measured measured("batch = 16, median_ms = 72", 1);
-  EXPECT_EQ(measured.survey().rows, 16);
-  measured.work_for(3s, 16);
-  measured.takes_rows = 1;
-  measured.work_for(3s, 16);
-  EXPECT_EQ(measured.survey().rows, 1);
+  int prompt = 0;
+  for (int seed = 0; seed < kSeeds; ++seed) {
+    Measured measured("batch = 16, median_ms = 72", seed);
+    EXPECT_EQ(measured.survey().rows, 16) << seed;
+    measured.work_for(3s, 16);
+    measured.takes_rows = 1;
+    measured.work_for(3s, 16);
+    prompt += measured.survey().rows == 1;
+    // Earlier surveys may have put the next one off.
+    while (measured.survey().rows != 1 && measured.elapsed() < 11min) measured.work_for(1s, 16);
+    EXPECT_EQ(measured.survey().rows, 1) << seed;
+  }
+  EXPECT_GE(prompt, 0.8 * kSeeds);
 }
 
 TEST(Survey, AParallelModelThatSlowsKeepsItsSlots) {
-  Measured measured("slots = 8, median_ms = 100", 1,
-                    "{at_s = 10, kind = 'slow', factor = 2, target = 'pool'}");
-  measured.work_for(30s);
-  EXPECT_EQ(measured.survey().slots, 8);
-  EXPECT_GT(measured.answered, 0.8 * 8 * (10 / 0.1 + 20 / 0.2) * 100 / 120);
+  int kept = 0;
+  int answered = 0;
+  for (int seed = 0; seed < kSeeds; ++seed) {
+    Measured measured("slots = 8, median_ms = 100", seed,
+                      "{at_s = 10, kind = 'slow', factor = 2, target = 'pool'}");
+    measured.work_for(30s);
+    kept += measured.survey().slots == 8;
+    answered += measured.answered;
+  }
+  EXPECT_GE(kept, 0.96 * kSeeds);
+  EXPECT_GT(answered / kSeeds, 0.8 * 8 * (10 / 0.1 + 20 / 0.2) * 100 / 120);
 }
 
 TEST(Curve, LearnsEverySizeAndFollowsAModelThatSlows) {
-  Measured measured("batch = 16, batch_cost = 0.13, median_ms = 72, tail_from_ms = 93", 1,
-                    "{at_s = 31, kind = 'slow', factor = 3, target = 'pool'}");
-  measured.work_for(30s, 16);
-  for (const int rows : {1, 3, 8, 16}) {
-    EXPECT_NEAR(measured.ms(rows) / (72 * (1 + 0.13 * (rows - 1))), 1, 0.1) << rows;
+  int right = 0;
+  for (int seed = 0; seed < kSeeds; ++seed) {
+    Measured measured("batch = 16, batch_cost = 0.13, median_ms = 72, tail_from_ms = 93", seed,
+                      "{at_s = 31, kind = 'slow', factor = 3, target = 'pool'}");
+    const auto near = [&](int rows, double factor, double tolerance) {
+      return std::abs(measured.ms(rows) / (factor * 72 * (1 + 0.13 * (rows - 1))) - 1) <= tolerance;
+    };
+    measured.work_for(30s, 16);
+    const bool learnt = near(1, 1, 0.1) && near(3, 1, 0.1) && near(8, 1, 0.1) && near(16, 1, 0.1);
+    measured.work_for(10s);
+    right += learnt && near(1, 3, 0.1) && near(16, 3, 0.15);
   }
-  measured.work_for(10s);
-  EXPECT_NEAR(measured.ms(1) / (3 * 72), 1, 0.1);
-  EXPECT_NEAR(measured.ms(16) / (3 * 72 * 2.95), 1, 0.15);
+  EXPECT_GE(right, 0.86 * kSeeds);
 }
 
 TEST(Curve, ACallThatWasCutShortCountsAsAtLeastThatLong) {

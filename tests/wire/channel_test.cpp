@@ -125,12 +125,15 @@ TEST_F(Channels, AnOutageIsNotTakenForLoss) {
 
 TEST_F(Channels, NearlyEveryFrameSurvivesTwoPercentLoss) {
   chat(500, 0.02);
-  for (const auto& [bytes, frames] : {std::pair{24'000UL, 1000}, {kMaxImageBytes, 100}}) {
+  // So many that chance cannot carry the share across the limit.
+  const int frames = 1500;
+  for (const std::size_t bytes : {24'000UL, kMaxImageBytes}) {
+    const Envelope message = frame(bytes);
+    const std::string whole = message.SerializeAsString();
     int arrived = 0;
     for (int i = 0; i < frames; ++i) {
-      const Envelope message = frame(bytes);
       for (const std::string& got : feed(relay, lose(cut(robot, message), 0.02))) {
-        ASSERT_TRUE(got == message.SerializeAsString());
+        ASSERT_TRUE(got == whole);
         ++arrived;
       }
       chat(1, 0.02);
