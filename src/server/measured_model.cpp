@@ -149,9 +149,7 @@ void MeasuredModel::watch(Instant now, const Job& job, bool cut_short) {
 bool MeasuredModel::has_changed() const {
   if (version_ != surveyed_version_ && (most_rows_ > 1 || shape_.slots < most_calls_)) return true;
   if (failed_batches_ >= kMostFailedBatches) return true;
-  if (shape_.slots > 1 && survey_gap_ <= 4 * kFirstSurveyGap && queue_watch_.sees_a_queue()) {
-    return true;
-  }
+  if (shape_.slots > 1 && queue_watch_.sees_a_queue()) return true;
   // It may have been busy with other work when its slots were taken away.
   return shape_.slots < most_calls_ && timed() >= kSettled &&
          curve_.median(1) * kSpeedUp < surveyed_time_;

@@ -178,7 +178,9 @@ void Survey::judge_bursts() {
 void Survey::narrow(int slots) {
   stage_ = Stage::kDone;
   const bool merges = last_calls_end_together();
-  if (!merges) shape_.slots = slots;
+  shape_.slots = merges ? 1 : slots;
+  shape_.fan_out = merges && shape_.rows == 1;
+  if (shape_.fan_out) shape_.rows = std::min(most_calls_, kMaxBatch);
 }
 
 // The mark of a batcher. The first call may have started before the others came.
