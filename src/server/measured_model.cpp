@@ -12,6 +12,7 @@ namespace {
 constexpr Duration kFirstSurveyGap = 500ms;
 constexpr Duration kLongestSurveyGap = 10min;
 constexpr Duration kLongestStart = 1s;
+constexpr int kNextAtPercent = 80;  // Of the median. Few calls end sooner.
 constexpr double kSpeedUp = 1.7;
 constexpr int kSettled = 11;  // So many calls give the time to within a few percent.
 constexpr int kMostFailedBatches = 5;
@@ -77,6 +78,15 @@ bool MeasuredModel::ends_one_by_one(Instant now, const Job& burst) const {
   return now - burst.started - last <= longest;
 }
 
+Instant MeasuredModel::wants_next_at() const {
+  if (!shape_.overlap || survey_ || jobs_.size() != 1) return kNever;
+  const Job& job = jobs_.begin()->second;
+  const auto rows = static_cast<int>(job.parts);
+  const bool first_went_ahead = job.started >= last_end_ && rows > 1;
+  return std::max(job.started, last_end_) + (first_went_ahead ? run_curve_.median(1) : 0s) +
+         run_curve_.median(rows) * kNextAtPercent / 100;
+}
+
 Shape MeasuredModel::shape() const {
   Shape shape = shape_;
   for (const auto& [first, job] : jobs_) {
@@ -131,6 +141,10 @@ void MeasuredModel::end_call(Instant now, CallId call, Job job) {
     refresh_call_times();
     if (shape_.slots > 1 && !survey_) watch(now, job, cut_short);
   }
+  const Instant free_since = std::exchange(last_end_, now);
+  if (shape_.overlap && !failed && (rows == 1 || job.started < free_since)) {
+    run_curve_.add({now, rows, now - std::max(job.started, free_since)});
+  }
   if (rows > 1) failed_batches_ = failed && !job.cancelled ? failed_batches_ + 1 : 0;
   if (!survey_ && now >= next_survey_ && has_changed()) {
     survey_.emplace(most_calls_, most_rows_);
@@ -183,7 +197,8 @@ void MeasuredModel::end_survey(Instant now) {
   survey_.reset();
   on_trust_ = false;
   for (auto& [first, job] : jobs_) job.outlived = true;
-  const Curve trials = shape_.fan_out ? burst_curve_ : trial_curve_;
+  const Curve trials = shape_.fan_out && !shape_.overlap ? burst_curve_ : trial_curve_;
+  run_curve_ = trial_curve_;
   burst_curve_ = trial_curve_ = {};
   // Real calls are the better guide, if they were made in the same way.
   if (shape_ != before || timed() < kSettled) curve_ = trials;

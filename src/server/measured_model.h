@@ -29,6 +29,8 @@ class MeasuredModel final : public ModelListener {
 
   // It shrinks only while no call runs. After each change, the listener hears that it is ready.
   [[nodiscard]] Shape shape() const;
+  // For a shape that overlaps: when the one running call is nearly over.
+  [[nodiscard]] Instant wants_next_at() const;
   // The median time of a call of 1, 2, ... shape().rows rows. Zero: unknown.
   [[nodiscard]] const std::vector<Duration>& call_times() const { return call_times_; }
   [[nodiscard]] int timed() const { return curve_.timed(); }
@@ -74,6 +76,8 @@ class MeasuredModel final : public ModelListener {
   Curve curve_;
   std::vector<Duration> call_times_;
   QueueWatch queue_watch_;
+  Curve run_curve_;  // Of calls that overlap, less their wait for the one before.
+  Instant last_end_;
 
   std::optional<Survey> survey_;
   bool on_trust_ = true;  // The first survey may be cut short.

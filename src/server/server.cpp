@@ -77,6 +77,9 @@ class Server::Logic final : private ModelListener {
         if (slots_.spare() == 1) offer_to_all(now, slot.lent_to);
       }
     }
+    if (now >= next_shunt()) {
+      if (Borrower* holder = find(slots_.shunt(now).lent_to)) send_offer(now, *holder);
+    }
     if (now >= next_lending_) {
       next_lending_ = now + kLendingPeriod;
       for (const LinkId closed : roster_.maintain(now)) forget(closed);
@@ -92,7 +95,7 @@ class Server::Logic final : private ModelListener {
   }
 
   [[nodiscard]] Instant next_timer() const {
-    Instant next = std::min(next_lending_, slots_.next_change());
+    Instant next = std::min({next_lending_, slots_.next_change(), next_shunt()});
     for (const Borrower& borrower : borrowers_) next = std::min(next, next_offer(borrower));
     return next;
   }
@@ -113,13 +116,17 @@ class Server::Logic final : private ModelListener {
     view.serving = serving();
     view.slots = model_.shape().slots;
     view.call_times = model_.call_times();
-    view.busy_slots = slots_.busy();
+    view.busy_slots = std::min(slots_.busy(), view.slots);
     view.relays = static_cast<int>(borrowers_.size());
     return view;
   }
 
  private:
   [[nodiscard]] bool serving() const { return ready_ && drain_ends_ == kNever; }
+
+  [[nodiscard]] Instant next_shunt() const {
+    return slots_.can_shunt() ? model_.wants_next_at() : kNever;
+  }
 
   Borrower* find(LinkId link) {
     const auto borrower = std::ranges::find(borrowers_, link, &Borrower::link);
@@ -225,7 +232,7 @@ class Server::Logic final : private ModelListener {
   void on_model_ready(Instant now, const std::string& version) override {
     ready_ = true;
     view_.model_version = version;
-    slots_.resize(model_.shape().slots);
+    slots_.resize(model_.shape().slots, model_.shape().overlap);
     offer_to_all(now);
   }
 
@@ -244,7 +251,10 @@ class Server::Logic final : private ModelListener {
 
   void finish(Instant now, Slot& slot, ModelOutputs outputs) {
     Call call = slot.finish(now);
-    view_.worked += now - call.started;
+    // Calls that overlap must not count the same time twice.
+    const Instant last_end = std::exchange(last_end_, now);
+    view_.worked +=
+        now - (model_.shape().overlap ? std::max(call.started, last_end) : call.started);
     Borrower* asker = find(call.asker);
     for (std::size_t i = 0; i < call.rows.size(); ++i) {
       Row& row = call.rows[i];
@@ -278,6 +288,7 @@ class Server::Logic final : private ModelListener {
   void lend(Instant now) {
     std::vector<LinkId> changed;
     for (Slot& slot : slots_) {
+      if (slot.siding) continue;
       const LinkId next = choose_borrower(now, borrowers_, slot.lent_to, random_);
       if (next != slot.lent_to) changed.insert(changed.end(), {slot.lent_to, next});
       slot.lent_to = next;
@@ -369,6 +380,7 @@ class Server::Logic final : private ModelListener {
   std::uint64_t calls_ = 0;
   std::uint64_t offers_ = 0;
   Instant next_lending_;
+  Instant last_end_;
   Instant drain_ends_ = kNever;
   bool gave_up_draining_ = false;
   bool ready_ = false;

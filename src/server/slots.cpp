@@ -24,8 +24,27 @@ Instant Call::next_change() const {
 }
 
 Call Slot::finish(Instant now) {
-  spare_at = now + kSpareAfter;
+  if (!siding) spare_at = now + kSpareAfter;
   return std::exchange(call, std::nullopt).value_or(Call{});
+}
+
+void Slots::resize(int count, bool overlap) {
+  const bool had_siding = !slots_.empty() && slots_.back().siding;
+  if (had_siding && overlap) return;
+  if (had_siding) slots_.pop_back();
+  slots_.resize(static_cast<std::size_t>(count));
+  if (overlap) slots_.push_back({.spare = false, .siding = true});
+}
+
+bool Slots::can_shunt() const {
+  if (slots_.empty() || !slots_.back().siding || slots_.back().call) return false;
+  const std::optional<Call>& call = slots_.front().call;
+  return call && !call->gathering();
+}
+
+Slot& Slots::shunt(Instant now) {
+  slots_.back().call = slots_.front().finish(now);
+  return slots_.front();
 }
 
 Slot* Slots::idle_for(LinkId relay) {

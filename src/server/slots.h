@@ -39,6 +39,7 @@ struct Slot {
   std::optional<Call> call;
   Instant spare_at = kNever;  // If it is idle until then, any relay may use it for one request.
   bool spare = true;
+  bool siding = false;  // Never lent. A call ends here, while the next one waits in the model.
 
   // Frees the slot, and gives the call that it ran.
   Call finish(Instant now);
@@ -48,8 +49,12 @@ class Slots {
  public:
   explicit Slots(int count) : slots_(static_cast<std::size_t>(count)) {}
 
-  // No slot that goes may be busy.
-  void resize(int count) { slots_.resize(static_cast<std::size_t>(count)); }
+  // No slot that goes may be busy. With `overlap`, there is a siding too.
+  void resize(int count, bool overlap);
+  // There is an empty siding, and a running call to move to it.
+  [[nodiscard]] bool can_shunt() const;
+  // Moves that call, and gives the slot that is now idle.
+  Slot& shunt(Instant now);
 
   // An idle slot that is lent to the relay, or else a spare one. Null if there is neither.
   [[nodiscard]] Slot* idle_for(LinkId relay);

@@ -180,14 +180,19 @@ void Survey::narrow(int slots) {
   const bool merges = last_calls_end_together();
   shape_.slots = merges ? 1 : slots;
   shape_.fan_out = merges && shape_.rows == 1;
-  if (shape_.fan_out) shape_.rows = std::min(most_calls_, kMaxBatch);
+  shape_.overlap = shape_.fan_out && std::ranges::any_of(bursts_, [](const auto& burst) {
+                     return burst.back() - burst.front() >= kTogether;
+                   });
+  if (shape_.fan_out) shape_.rows = std::min(most_calls_ / (shape_.overlap ? 2 : 1), kMaxBatch);
 }
 
 // The mark of a batcher. The first call may have started before the others came.
 bool Survey::last_calls_end_together() const {
-  const std::size_t first = width_ > 2 ? 1 : 0;
-  return std::ranges::all_of(
-      bursts_, [&](const auto& burst) { return burst.back() - burst[first] < kTogether; });
+  const auto together = [first = width_ > 2 ? 1 : 0](const auto& burst) {
+    return burst.back() - burst[first] < kTogether;
+  };
+  return width_ > 2 ? std::ranges::any_of(bursts_, together)
+                    : std::ranges::all_of(bursts_, together);
 }
 
 }  // namespace leash::server

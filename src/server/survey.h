@@ -20,6 +20,9 @@ struct Shape {
   // The model takes only single calls, and merges them itself. A slot's rows go to it together,
   // each as a call of its own.
   bool fan_out = false;
+  // Its batcher starts on the first of them and does not wait for the rest, unless it is busy. So
+  // the slot takes its next call just before the last one ends.
+  bool overlap = false;
 
   bool operator==(const Shape&) const = default;
 };

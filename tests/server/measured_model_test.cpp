@@ -11,7 +11,8 @@
 namespace leash::server {
 
 std::ostream& operator<<(std::ostream& out, const Shape& shape) {
-  return out << shape.slots << " slots of " << shape.rows << (shape.fan_out ? ", fanned out" : "");
+  return out << shape.slots << " slots of " << shape.rows << (shape.fan_out ? ", fanned out" : "")
+             << (shape.overlap ? ", overlapping" : "");
 }
 
 namespace {
@@ -129,7 +130,7 @@ TEST(Survey, FindsWhatAModelThatQueuesCanDo) {
            {"slots = 8, runs_at_once = 1, sigma = 0.4, tail_share = 0.1", {1}, 40s},
            {"slots = 8, runs_at_once = 2", {2}, 15s},
            {"slots = 16, runs_at_once = 4", {4}, 15s},
-           {batcher, {1, 16, true}, 3s},
+           {batcher, {1, 8, true, true}, 3s},
            {batcher + ", queue_delay_ms = 5, batch_cost = 0.13", {1, 16, true}, 3s},
            {batcher + ", batch = 16", {1, 16, false}, 5s}}) {
     int right = 0;

@@ -1,0 +1,1 @@
+leash_test(server_fleet leash_sim leash_audit leash_log_rig)
