@@ -68,3 +68,18 @@ about as far as Leash it is much cheaper, without TLS: 4.0 with turns, and 0.46 
   handshakes. They now open one at a time.
 - With the machine's load above 100 from other work, Leash fell to 0.127 and 0.063, and HAProxy with
   TLS to 0.005. Comparisons need a machine of their own.
+
+## With a dynamic batcher
+
+For `scenarios/batching.toml`, each peer's server has a batcher like Triton's, with a largest batch and
+a queue delay. HAProxy gives it one batch of requests at a time, or more with a timeout in the batcher.
+
+- The queue delay must be long. With none, or 30 ms, a server's requests split into two groups that each
+  wait for the other, and HAProxy fell from 8.3 to 1.5 m per server-second.
+- Holding more than one batch never helped on a quiet machine. Nor did sending again.
+- The optimum is narrow. At `batch_cost` 0.13 and batches of 10, turns drove 9.9 with every fourth frame
+  and 3.4 with every fifth.
+- The first search ran six fleets at once and overloaded the machine, so it served only to narrow the
+  second. In the second, the host held up the first three runs of each HAProxy search.
+- In each search one run skipped ticks, which breaks P4, while the machine's load was over 100. Their
+  records were lost with the machine. The second is in `sweep.csv`.

@@ -1,0 +1,63 @@
+# Letting the server find out what its model can do
+
+## The problem
+
+`slots = 8` in front of a model that serves one call at a time drove 0 m, where `slots = 1` drove 26:
+every call waited behind seven others and came too late. Batching would have added a second number to
+guess, and a curve. The server has to measure all three, without costing a parallel model its slots.
+
+## How many calls at once
+
+Under load, a serial model and a slow parallel one look alike: by Little's law both give the same time
+for the same number of calls in flight. Telling them apart needs a call that had the model alone.
+
+| design | serial, 8 slots, 350 ms: right after | parallel: serves after | why not |
+| --- | --- | --- | --- |
+| A full survey before serving (17f5d6b) | 4.5 s | 2 s; up to 9 s with a fifth of calls in the tail | The fault search and the outside check both flagged restarts. |
+| One quick burst, and the full survey if it is in doubt | 4.4 s | 1 s; 7 s if noisy | Noise and tails always leave doubt. |
+| Serve at once, and survey when calls prove to queue | 9 s | one call | The queue must build, be noticed and drain first. |
+| That, but keep a model whose first burst ends one by one | 4.7 s | two calls | Chosen. |
+
+Those are means of 1,000 seeds of the fake model, driven as in `tests/server/measured_model_test.cpp`.
+A model that runs 2 of 8 or 4 of 16 calls at once is found after 12 s, and one with its own batcher
+after 2 s. With 100 simulated robots on 50 serial servers, `slots = 8` drove 98.4% of `slots = 1`.
+
+What failed:
+
+- The first test took its noise from three single calls. It took slots from a parallel model in 1% of
+  starts, and in 9% with a `sigma` of 0.4. It now also compares bursts place by place.
+- A call that *started* on an idle model was first taken as having it alone. A batcher merges that call
+  with the next fifteen, so the baseline rose to the batch's time and the queue went unseen in 64% of starts.
+
+Still weak: with `slots = 2` and a `sigma` of 0.4, the first burst looks serial by chance in about a fifth
+of starts, which then take a few seconds. A batcher with several model instances is taken for that many
+plain slots.
+
+## A model with its own batcher
+
+Simulated `scenarios/batching.toml` for 40 s, with `dynamic_batch = 16` in place of `batch`, in metres per
+server-second. Batches formed by Leash gave 12.7 and 4.6, and single calls 3.9.
+
+| `batch_cost`, queue delay | independent calls (dda7b13), 16, 6 and 3 slots | one slot, fanned out | and overlapped |
+| --- | --- | --- | --- |
+| 0.13, none | 2.7, 7.0, 4.6 | 4.9 | 9.6 |
+| 0.13, 1 ms | 3.1, 7.0, 4.6 | 13.0 | |
+| 0.13, 10 ms | 2.9, 6.7, 4.6 | 11.4 | |
+| 0.47, none | 0.1, 1.1, 3.2 | 3.7 | 3.7 |
+| 0.47, 1 ms | 0.1, 1.0, 3.2 | 4.6 | |
+
+An independent call first waits for the run under way, so it takes half as long again as its batch,
+and the best number of slots depends on the cost. Fanning a slot's rows out at one instant lets the
+relay plan the batch as it does any other.
+
+With no queue delay, which is Triton's default, the first row runs alone and the rest wait for it. Even
+with that curve known exactly, the fleet drove 6.1. Such a batcher merges only what arrives while it is
+busy, so the server now takes the next batch at 80% of the running one's median. The cost is the wait
+of about 25 ms, which is why `max_batch` remains the better way. As real processes over KServe, 54 robots
+on two servers drove 11.2 with `max_batch`, 10.2 fanned out with a 5 ms delay, and 7.3 overlapped.
+
+## The curve
+
+A median for each size would be jagged, and the relay would pick the lucky sizes. A straight line does
+not fit published times (72, 77, 92 and 137 ms for 1, 2, 4 and 8). So the time is a level times a shape.
+The shape is learnt from the ratios of consecutive calls, which a model that slows does not change.
