@@ -39,6 +39,24 @@ TEST(Tasks, ARobotThatIsDoneCostsNoServer) {
   EXPECT_FALSE(versions_of(told, "pickers:0").empty());
 }
 
+TEST(Tasks, PriorityBuysMoreOfAShortPoolUpToTheKeysWeight) {
+  const Simulated run(R"(
+    duration_s = 90
+    relays = {count = 1}
+    robots = [{name = "usual", count = 24, weight = 4, priority = 1, frame_kb = 1},
+              {name = "urgent", count = 3, weight = 4, priority = 1, frame_kb = 1},
+              {name = "capped", count = 3, weight = 1, frame_kb = 1}]
+    servers = [{count = 16}]
+    faults = [{at_s = 5, kind = "priority", to = 4, target = "urgent"},
+              {at_s = 5, kind = "priority", to = 100, target = "capped"}]
+  )");
+  const auto each = [&](const char* group, int robots) {
+    return run.report.groups.at(group).server_s / robots;
+  };
+  EXPECT_GT(each("urgent", 3), 2.5 * each("usual", 24));
+  EXPECT_LT(each("capped", 3), 1.5 * each("usual", 24));
+}
+
 // The audit takes each frame's time from the cameras that fire first.
 TEST(Tasks, ViewsAndGoalImagesKeepEveryPromiseOverALossyRadioAndAFailover) {
   const Simulated run(R"(

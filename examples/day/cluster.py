@@ -1,0 +1,111 @@
+"""Starts a cluster on this machine, from keys and config files as a deployment has them."""
+
+import queue
+import random
+import subprocess
+import threading
+from pathlib import Path
+
+MODEL = """
+[[servers]]
+count = 1
+model_version = "{version}"
+median_ms = 280
+says_done = true
+"""
+RELAY = """
+name = "{name}"
+address = "{address}"
+listen = "{address}"
+http = "{address}"
+keyring = "keyring.toml"
+relays = {relays}
+"""
+SERVER = """
+key = "{name}.key"
+relays = {relays}
+slots = {slots}
+[model]
+url = "{url}"
+"""
+ROBOT = """
+key = "{name}.key"
+relays = {relays}
+model_version = "nav-1"
+priority = 1  # Its key allows 8, for a task that is rushed.
+[limits]
+expire_after_ms = 1000
+[log]
+folder = "logs/{name}"
+keep_days = 7
+"""
+
+Process = subprocess.Popen[str]
+
+
+class Cluster:
+    """Two relays to begin with. Each node's messages go to NAME.txt in the folder."""
+
+    def __init__(self, leash: str, folder: Path) -> None:
+        self.leash, self.folder = leash, folder
+        self.nodes: dict[str, Process] = {}
+        self.heard: queue.Queue[list[str]] = queue.Queue()  # A robot's name, then its words.
+        host = f"127.{random.randint(1, 250)}.{random.randint(1, 250)}.1"
+        self.relays = [f"{host}:7300", f"{host}:7302"]
+        self.run("keys", "init", "keyring.toml")
+
+    def run(self, *arguments: str) -> str:
+        done = subprocess.run([self.leash, *arguments], cwd=self.folder, text=True,
+                              stdout=subprocess.PIPE, stderr=subprocess.STDOUT)
+        if done.returncode != 0:
+            raise RuntimeError(f"leash {' '.join(arguments)} failed:\n{done.stdout}")
+        return done.stdout
+
+    def start(self, name: str, command: list[str], config: str, **values: object) -> Process:
+        text = config.format(name=name, relays=self.relays, **values)
+        (self.folder / f"{name}.toml").write_text(text)
+        with open(self.folder / f"{name}.txt", "w") as messages:
+            self.nodes[name] = subprocess.Popen(
+                [*command, f"{name}.toml"], cwd=self.folder, text=True, bufsize=1,
+                stdin=subprocess.PIPE, stdout=subprocess.PIPE, stderr=messages)
+        return self.nodes[name]
+
+    def add_relays(self) -> None:
+        for name, address in zip(["relay-a", "relay-b"], self.relays):
+            self.start(name, [self.leash, "relay"], RELAY, address=address)
+
+    def add_server(self, name: str, version: str, slots: int) -> None:
+        serve = [self.leash, "fake-model", "openpi", "--port", "0", "--scenario"]
+        model = self.start(f"{name}-model", serve, MODEL, version=version)
+        assert model.stdout
+        self.run("keys", "issue", "keyring.toml", name, "--role", "server")
+        self.start(name, [self.leash, "server"], SERVER, slots=slots,
+                   url=model.stdout.readline().strip())
+
+    def add_robot(self, name: str, program: str) -> None:
+        self.run("keys", "issue", "keyring.toml", name, "--role", "robot", "--weight", "8")
+        robot = self.start(name, [program], ROBOT)
+
+        def listen() -> None:
+            for line in robot.stdout or []:
+                self.heard.put([name, *line.split()])
+        threading.Thread(target=listen, daemon=True).start()
+
+    def tell(self, robot: str, order: str) -> None:
+        print(order, file=self.nodes[robot].stdin)
+
+    def stop(self, name: str) -> None:
+        """A robot ends when its orders do, and any other node drains on SIGTERM."""
+        node = self.nodes.pop(name)
+        assert node.stdin
+        node.stdin.close()
+        if name.startswith("picker"):
+            node.wait()
+        node.terminate()
+        if node.wait() != 0:
+            raise RuntimeError(f"{name} failed:\n{(self.folder / f'{name}.txt').read_text()}")
+
+    def kill(self) -> None:
+        for node in self.nodes.values():
+            node.kill()
+            node.wait()

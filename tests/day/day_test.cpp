@@ -1,0 +1,93 @@
+// The example's dispatcher checks each step itself, and fails if one goes wrong.
+#include <gmock/gmock.h>
+
+#include <cstdlib>
+#include <future>
+#include <list>
+
+#include "host/robot/priority.h"
+#include "lab/audit/audit.h"
+#include "lab/run/processor_timer.h"
+#include "lab/run/processors.h"
+#include "site/program.h"
+
+namespace leash {
+namespace {
+
+using testing::AllOf;
+using testing::HasSubstr;
+
+// When the machine held up a bare timer, on the robots' clock, while `work` ran.
+std::vector<records::HoldUp> hold_ups_during(const std::function<void()>& work) {
+  std::list<lab::ProcessorTimer> timers;
+  std::jthread([&] {
+    host::run_urgently(pthread_self());
+    for (const int processor : lab::allowed_processors())
+      timers.emplace_back(lab::RunClock(), processor);
+  }).join();
+  std::vector<records::HoldUp> all;
+  const std::future<void> done = std::async(std::launch::async, work);
+  for (bool last_round = false; !last_round;) {
+    last_round = done.wait_for(50ms) == std::future_status::ready;
+    for (lab::ProcessorTimer& timer : timers) {
+      timer.collect([&](const records::HoldUp& one) { all.push_back(one); });
+    }
+  }
+  return all;
+}
+
+// Logs alone cannot tell whose fault a missed tick is. As in a run's audit, it breaks a promise
+// unless a bare timer was held up then too.
+void expect_every_promise_kept(const std::filesystem::path& logs,
+                               const std::vector<records::HoldUp>& hold_ups) {
+  const audit::Report report = audit::audit_logs({logs}).value();
+  EXPECT_EQ(report.robots, 10);
+  EXPECT_EQ(report.broken_promises, report.verdict.missed_ticks)
+      << testing::PrintToString(report.findings);
+  for (const auto& robot : std::filesystem::directory_iterator(logs)) {
+    const std::vector<log::Record> records = test::read_log(robot).records;
+    for (const log::Record& record : records) {
+      if (!record.has_missed()) continue;
+      const Duration due =
+          Duration(records.front().boot().tick_origin_us()) + record.tick() * kTickPeriod;
+      // A short stall can carry a plan's first command past its frame's age limit.
+      const Duration least = record.missed().ticks() > 0 ? 8ms : 1ms;
+      EXPECT_TRUE(std::ranges::any_of(hold_ups,
+                                      [&](const records::HoldUp& one) {
+                                        return one.late >= least &&
+                                               one.at <= due + 2 * kTickPeriod &&
+                                               one.at + one.late >= due - kTickPeriod;
+                                      }))
+          << robot << " missed tick " << record.tick();
+    }
+  }
+}
+
+TEST(Day, IsWorkedByARealClusterAndItsLogsTellOfIt) {
+  const test::Folder folder;
+  const std::string day = folder / "day";
+  const std::string output = folder / "output";
+  const std::string command = fmt::format(
+      "python3 -B '{}/examples/day/dispatcher.py' --leash '{}' --robot '{}' --out '{}' >'{}' 2>&1",
+      LEASH_SOURCE_DIR, LEASH_PROGRAM, DAY_ROBOT, day, output);
+  int status = 0;
+  const auto hold_ups = hold_ups_during([&] { status = std::system(command.c_str()); });
+  const std::string text = test::text_of(output);
+  ASSERT_THAT(text, AllOf(HasSubstr("all 30 tasks are done"), HasSubstr("pinned to nav-1 again"),
+                          HasSubstr("P5 Logs every command")));
+  EXPECT_EQ(status == 0, text.find("show no broken promise") != std::string::npos) << text;
+  expect_every_promise_kept(day + "/logs", hold_ups);
+
+  const auto log_of = [&](int picker) {
+    return test::run(fmt::format("log show {}/logs/picker-{}", day, picker));
+  };
+  EXPECT_THAT(log_of(0),
+              AllOf(HasSubstr("asks for a weight of 8"), HasSubstr("instruction 3, chained"),
+                    HasSubstr("instruction 3 is done")));
+  EXPECT_THAT(log_of(1), HasSubstr("the speed is limited to 0.3 m/s"));
+  EXPECT_THAT(log_of(2),
+              AllOf(HasSubstr("model nav-2, or else from nav-1"), HasSubstr("on gpu-canary")));
+}
+
+}  // namespace
+}  // namespace leash
