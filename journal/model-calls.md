@@ -57,3 +57,15 @@ server-second. Both had the same relay. No promise was broken.
 | 1 | 0.185 | 0.182 | 0.182 | 0.189 |
 | 2 | 0.178 | 0.177 | 0.171 | 0.177 |
 | 3 | 0.187 | 0.185 | 0.189 | 0.179 |
+
+With the new relay as well, at 4505b48:
+
+| seed | openpi, old | new | KServe, old | new |
+| --- | --- | --- | --- | --- |
+| 1 | 0.183 | 0.190 | 0.177 | 0.184 |
+| 2 | 0.171 | 0.160 | 0.176 | 0.176 |
+| 3 | 0.170 | 0.173 | 0.180 | 0.196 |
+
+Batches cost more. With 40 robots on two 72 ms servers of `batch = 16`, for 25 s, three seeds drove 604 to 711 m with
+the built-in model, 566 to 600 m over openpi and 580 to 617 m over KServe. Preparing and sending 16 rows should
+explain about 3% of that gap. The machine was crowded, and the rest was not traced.

@@ -42,4 +42,6 @@ built-in model needs neither: it reads no pixels, and only the lab's camera feed
 - The first walk took as long as decoding: 5.1 ms for 625 kB. Several codes in each look-up made it 2.6 ms.
   For a large picture it now runs beside the decoder, and the two take 5.8 ms against 5.6 ms before. A
   16 kB picture went from 0.22 to 0.28 ms.
+- Tables from before a second start marker were kept for the count, though the decoder never saw them. The
+  fuzzer found it, by asserting that the robot's trimming changes no pixel.
 - TurboJPEG 2.1 was dropped for libjpeg's own interface, since it gives one message for a whole picture.
