@@ -17,13 +17,15 @@ class GoalSender {
   void on_echo(Instant asked, std::uint64_t digest) {
     // A heartbeat queues behind the image on the radio, so a slow one causes no second copy.
     if (asked >= doubt_from_) sent_ = digest;
+    takes_goals_ |= digest != 0;
   }
 
   // Before each frame. True if the image with this digest is to be sent now.
   bool take_turn(Instant now, std::uint64_t digest) {
     if (digest == 0 || digest == sent_) return false;
-    // A relay of the first release never takes one.
-    patience_ = digest == tried_ ? std::min(2 * patience_, kLongestPatience) : kFirstPatience;
+    // A relay of the first release never takes one. With any other, the robot stands until it has.
+    patience_ = digest == tried_ && !takes_goals_ ? std::min(2 * patience_, kLongestPatience)
+                                                  : kFirstPatience;
     sent_ = tried_ = digest;
     doubt_from_ = now + patience_;
     return true;
@@ -38,6 +40,7 @@ class GoalSender {
   std::uint64_t tried_ = 0;
   Instant doubt_from_ = Instant::min();
   Duration patience_{};
+  bool takes_goals_ = false;
 };
 
 }  // namespace leash::robot

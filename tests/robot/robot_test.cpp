@@ -291,6 +291,15 @@ TEST_F(RobotTest, AGoalImageCrossesOnceAndAgainIfItIsLostOrTheRelayDies) {
   EXPECT_EQ(standby_->goal, shelf);
 }
 
+TEST_F(RobotTest, ARelayThatHasTakenAGoalImageGetsALostOneAgainAtOnce) {
+  robot_.pilot().set_instruction(board_.now(), "go", "a shelf");
+  drive_for(*primary_, 1s);
+  primary_->goals_lost = 1000;
+  robot_.pilot().set_instruction(board_.now(), "go on", "a door");
+  drive_for(*primary_, 4s);
+  EXPECT_GT(primary_->goals, 15);
+}
+
 TEST_F(RobotTest, ARelayThatNeverTakesAGoalImageGetsItSeldom) {
   primary_->goals_lost = 1000;
   robot_.pilot().set_instruction(board_.now(), "go", "a shelf");
