@@ -30,7 +30,8 @@ constexpr Duration kBlamelessRoundTrip = 50ms;
 constexpr double kGoodRadioLoss = 0.01;
 // Of a standby's level to the primary's. Robots that move close the gap, and none move within it.
 constexpr float kBetterLevel = 1.25F;
-constexpr float kAsGoodLevel = 0.9F;
+constexpr float kAsGoodLevel = 0.95F;
+constexpr int kSlowerReturn = 5;
 constexpr float kFarBetterLevel = 2;  // Then all leave at once.
 
 // A radio that loses rounds can silence the primary three times in a row. This keeps the chance of
@@ -120,6 +121,10 @@ void Attachment::compare(Instant now, RelayLink& other) {
       radio_loss_);
   const float ratio = now < other.race.backoff.ends() ? 0 : offer_ratio(other, *current);
   note_since(now, ratio > kBetterLevel, other.better_since);
+  // The first robots to leave raise the level, but the last would be left with a crippled pool.
+  if (now - kEmptyPatience / 2 < other.far_better_since || ratio == 0) {
+    note_since(now, ratio > kFarBetterLevel && ratio != INFINITY, other.far_better_since);
+  }
   // Slots follow robots, so a level is held against a relay only once they have failed to.
   note_since(now, ratio > (other.left_for_more ? kAsGoodLevel : 0) && other.welcome == wire::OPEN,
              other.as_good_since);
@@ -162,11 +167,13 @@ RelayLink* Attachment::choose(Instant now, bool wants_plans) {
       other->welcome >= current->welcome) {
     return other;
   }
-  const bool far_better = offer_ratio(*other, *current) > kFarBetterLevel;
-  const Duration patience = far_better ? kEmptyPatience : settle_;
+  const Duration patience = offer_ratio(*other, *current) == INFINITY ? kEmptyPatience : settle_;
   const bool starved = current->welcome < other->welcome || !in_turn_;
-  const bool better = wants_plans && starved && now - patience > other->better_since;
-  const bool preferred = other->rank > current->rank && now - settle_ > other->as_good_since;
+  const bool better = wants_plans && ((starved && now - patience > other->better_since) ||
+                                      now - kEmptyPatience > other->far_better_since);
+  // Those that left together must trickle back, for its level to stop them in time.
+  const Duration settle = other->left_for_more ? kSlowerReturn * settle_ : settle_;
+  const bool preferred = other->rank > current->rank && now - settle > other->as_good_since;
   return better || is_nearer(*other, *current) || preferred ? other : nullptr;
 }
 
@@ -174,13 +181,14 @@ void Attachment::attach(Instant now, RelayLink& relay) {
   if (primary_ == LinkId{}) found_one_ = now;
   if (RelayLink* last = primary()) {
     last->left_for_more =
-        now - kEmptyPatience > relay.better_since && relay.welcome == last->welcome;
+        now - kEmptyPatience > std::min(relay.better_since, relay.far_better_since) &&
+        relay.welcome == last->welcome;
     if (now >= last->echoes.overdue_at()) last->race.backoff.on_lost(now);
     if (relay.race.primary_has_lost() || last->left_for_more) last->race.backoff.set_longest(now);
   }
   for (RelayLink& link : links_) {
     link.race = Race(link.race.backoff);
-    link.better_since = link.as_good_since = kNever;
+    link.better_since = link.far_better_since = link.as_good_since = kNever;
   }
   relay.respite = 0s;  // That was asked of a standby.
   primary_ = relay.link();

@@ -35,6 +35,7 @@ struct RelayLink {
   // Since when it has offered clearly more than the primary, and at least about as much.
   Instant better_since = kNever;
   Instant as_good_since = kNever;
+  Instant far_better_since = kNever;  // Once that has lasted, it stands until the robot moves.
   Duration respite{};
 
   [[nodiscard]] LinkId link() const { return channel.link(); }

@@ -8,6 +8,7 @@ namespace {
 
 // Levels are up to kBystanderOfferPeriod old. This closes about a third of a gap in that time.
 constexpr double kGain = 0.1;
+constexpr double kUnderserved = 0.85;
 
 // Draws one borrower, with a chance in proportion to its weight.
 template <typename Weigh>
@@ -68,6 +69,14 @@ void quote_market(Instant now, std::span<const Borrower> borrowers, wire::Offer&
   }
   if (weight > 0) offer.set_share(static_cast<float>(spending / weight));
   if (bidders > 0) offer.set_price(static_cast<float>(std::exp(log_price / bidders)));
+}
+
+bool is_underserved(Instant now, std::span<const Borrower> borrowers, LinkId relay) {
+  const auto held = std::ranges::find(borrowers, relay, &Borrower::link);
+  if (held == borrowers.end() || !held->can_borrow(now)) return false;
+  wire::Offer market;
+  quote_market(now, borrowers, market);
+  return held->need.spending() < kUnderserved * market.share() * held->need.weight();
 }
 
 }  // namespace leash::server

@@ -20,4 +20,8 @@ LinkId choose_borrower(Instant now, std::span<const Borrower> borrowers, LinkId 
 // holds a slot.
 void quote_market(Instant now, std::span<const Borrower> borrowers, wire::Offer& offer);
 
+// Whether the relay's robots get clearly less of the pool than the others' do. Its idle slots then
+// wait for it: a relay that hears few servers cannot win back elsewhere what others take from it.
+bool is_underserved(Instant now, std::span<const Borrower> borrowers, LinkId relay);
+
 }  // namespace leash::server

@@ -71,6 +71,9 @@ class Server::Logic final : private ModelListener {
       if (slot.call && now >= slot.call->next_change()) {
         slot.call->gathering() ? start(now, slot, *slot.call) : cancel(now, *slot.call);
       }
+      if (now >= slot.spare_at && is_underserved(now, borrowers_, slot.lent_to)) {
+        slot.spare_at = now + kLendingPeriod;
+      }
       if (now >= slot.spare_at) {
         slot.spare_at = kNever;
         slot.spare = true;

@@ -254,8 +254,8 @@ TEST_F(RobotTest, ALossyRadioMakesItSlowerToBelieveThatARelayIsDead) {
   EXPECT_TRUE(fails_over_within(600ms));
 }
 
-TEST_F(RobotTest, LeavesARelayThatKeepsItWaitingWithFarFewerSlots) {
-  primary_->level = 0.3F;
+TEST_F(RobotTest, LeavesARelayThatKeepsItWaitingWithFewerSlots) {
+  primary_->level = 0.7F;
   drive_for(*primary_, 10s);
   ASSERT_GT(primary_->epoch, standby_->epoch) << "it had slots enough";
   primary_->in_turn = false;
@@ -263,6 +263,13 @@ TEST_F(RobotTest, LeavesARelayThatKeepsItWaitingWithFarFewerSlots) {
   const Epoch epoch = robot_.pilot().epoch();
   drive_for(*standby_, 60s);
   EXPECT_EQ(robot_.pilot().epoch(), epoch);
+}
+
+TEST_F(RobotTest, LeavesARelayThatFellFarShortEvenIfOthersLeavingRaisesItsLevel) {
+  primary_->level = 0.3F;
+  drive_for(*primary_, 800ms);
+  primary_->level = 1;
+  EXPECT_TRUE(fails_over_within(500ms));
 }
 
 TEST_F(RobotTest, LeavesARelayWhoseAnswersComeTooLateUnlessAllDo) {

@@ -46,6 +46,7 @@ class PuppetRelay final : public rig::Puppet {
   }
 
   float robots;
+  float spending = 0;
   bool closed = false;
   wire::Offer offer;
   std::vector<Answer> answers;
@@ -64,6 +65,8 @@ class PuppetRelay final : public rig::Puppet {
     need.set_level_with_one_more((slots + 1) / robots);
     need.set_level_with_one_less(std::max(0.0F, slots - 1) / robots);
     need.set_closed(closed);
+    need.set_weight(robots);
+    need.set_spending(spending);
     send(peer, reply);
   }
 };
@@ -356,6 +359,19 @@ TEST_F(LendingTest, SlotsFollowTheRobots) {
   board_.run_for(10s);
   EXPECT_NEAR(busy_.offer.lent(), 10, 2);
   EXPECT_NEAR(calm_.offer.lent(), 30, 2);
+}
+
+TEST_F(LendingTest, ASlotWaitsForARelayWhoseRobotsGetTooLittle) {
+  busy_.spending = 10;
+  calm_.spending = 10;
+  const std::uint32_t spare = calm_.offer.spare();
+  board_.run_for(1s);
+  busy_.ask(10);
+  board_.run_for(1s);
+  EXPECT_EQ(calm_.offer.spare(), spare - 1);
+  busy_.spending = 30;
+  board_.run_for(1s);
+  EXPECT_EQ(calm_.offer.spare(), spare);
 }
 
 TEST_F(LendingTest, ADeadRelaysSlotsMoveWithinHalfASecond) {
