@@ -9,7 +9,7 @@ change of priority or model took a new key or a restart.
 | Is the plan that says `done` driven? | Only if a task follows. | Otherwise it costs a sync, and is then counted as refused for every finished task. |
 | Which thread calls the listener? | Its own. | On the control thread, one `printf` to a full pipe stops the robot. |
 | How do several cameras arrive? | One image at a time; the host pairs them. | A call with all the images makes each program, and the ROS bridge, solve the pairing itself. |
-| Do frames wait until the relay has the goal? | No, they follow it at once. | A round trip at each task and failover would break a chain. The relay and the server both refuse a frame without its goal. |
+| Do frames wait until the relay has the goal? | No. | A round trip at each task and failover would break a chain. The relay and the server both refuse a frame without its goal. |
 | When is the goal sent again? | When the echo of a later heartbeat lacks it. | A timer sends it twice on a slow radio. A heartbeat queues behind the image, so its echo cannot come early. |
 
 ## Pairing cameras
@@ -20,6 +20,11 @@ plan has left to drive. So a frame waits one more image if that would bring the 
 
 ## What went wrong
 
+- The goal first left just before the task's first frame, and each repeat before another. The fault
+  search found a robot that then stood for 5 s: DTLS forgets a packet that 64 others have overtaken,
+  a frame of 100 kB has more, and seven copies in a row were lost so. The goal now leaves when the
+  task begins, and again on an echo. With such frames and 5% duplicates, plans drove 0.815 of the ticks
+  before and 0.969 after, against 0.975 with no goal. A fault in the reassembly was the first guess.
 - The example's pool was first not short: at 150 ms a call, the rushed robot finished ahead of 1 to 7
   of the other nine. At 280 ms it was ahead of all nine in three runs of three.
 - The example's canary "drove on its fallback" 0.1 s after its server stopped. It had been sent to

@@ -20,7 +20,7 @@ class GoalSender {
     takes_goals_ |= digest != 0;
   }
 
-  // Before each frame. True if the image with this digest is to be sent now.
+  // True if the image with this digest is to be sent now.
   bool take_turn(Instant now, std::uint64_t digest) {
     if (digest == 0 || digest == sent_) return false;
     // A relay of the first release never takes one. With any other, the robot stands until it has.

@@ -72,7 +72,7 @@ Result<bool> Robot::on_frame(Instant now, const CameraFrame& frame) {
 
   RelayLink* relay = attachment_.primary();
   if (relay == nullptr || frame.captured < send_from_) return false;
-  send_goal(now, *relay);
+  send_goal(now);
   send_frame(now, *relay, frame);
   return true;
 }
@@ -130,6 +130,7 @@ void Robot::on_timer(Instant now) {
     send_heartbeat(now, *attachment_.primary());
   }
   attachment_.send_heartbeats(now, [&](RelayLink& relay) { send_heartbeat(now, relay); });
+  send_goal(now);
 }
 
 Instant Robot::next_timer() const {
@@ -146,6 +147,7 @@ void Robot::on_echo(Instant now, RelayLink& from, const wire::Echo& echo) {
     attachment_.set_in_turn(echo.in_turn());
   }
   review_attachment(now);
+  send_goal(now);
 }
 
 void Robot::on_plan(Instant now, const RelayLink& from, const wire::Plan& plan) {
@@ -208,11 +210,14 @@ void Robot::send_heartbeat(Instant now, RelayLink& to) {
   to.channel.send(message);
 }
 
-void Robot::send_goal(Instant now, RelayLink& to) {
-  if (!goal_sender_.take_turn(now, pilot_.goal_digest())) return;
+// It goes as soon as it is due, and so seldom just before a frame. A link forgets a packet that 64
+// others have overtaken, and a large frame would do that to it again and again.
+void Robot::send_goal(Instant now) {
+  RelayLink* relay = attachment_.primary();
+  if (relay == nullptr || !goal_sender_.take_turn(now, pilot_.goal_digest())) return;
   wire::Envelope message;
   message.mutable_goal()->set_image(pilot_.goal_image());
-  to.channel.send(message);
+  relay->channel.send(message);
 }
 
 void Robot::send_frame(Instant now, RelayLink& to, const CameraFrame& frame) {

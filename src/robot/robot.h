@@ -74,7 +74,7 @@ class Robot final : public wire::Node {
   void on_plan(Instant now, const RelayLink& from, const wire::Plan& plan);
   void review_attachment(Instant now);
   void send_heartbeat(Instant now, RelayLink& to);
-  void send_goal(Instant now, RelayLink& to);
+  void send_goal(Instant now);
   void send_frame(Instant now, RelayLink& to, const CameraFrame& frame);
   void fill_profile(const RelayLink& to, wire::Profile& profile) const;
   void fill_telemetry(wire::Telemetry& telemetry) const;

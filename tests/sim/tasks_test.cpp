@@ -57,6 +57,24 @@ TEST(Tasks, PriorityBuysMoreOfAShortPoolUpToTheKeysWeight) {
   EXPECT_LT(each("capped", 3), 1.5 * each("usual", 24));
 }
 
+// A link forgets a packet that 64 others have overtaken, and a large frame has more than that.
+TEST(Tasks, AGoalImageIsNotCrowdedOutByLargeFrames) {
+  const std::string fleet = R"(
+    warmup_s = 2
+    duration_s = 30
+    relays = {count = 1}
+    servers = [{count = 30, median_ms = 150}]
+    [[robots]]
+    count = 4
+    trip_m = [2, 3]
+    chain = true
+    frame_kb = 100
+    duplicate = 0.05
+  )";
+  EXPECT_GT(Simulated(fleet + "goal_kb = 24").report.fresh_share,
+            0.95 * Simulated(fleet).report.fresh_share);
+}
+
 // The audit takes each frame's time from the cameras that fire first.
 TEST(Tasks, ViewsAndGoalImagesKeepEveryPromiseOverALossyRadioAndAFailover) {
   const Simulated run(R"(
