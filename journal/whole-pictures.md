@@ -8,7 +8,7 @@ also reports only its first warning, so a webcam's stray bytes hid every later o
 | option | verdict |
 | --- | --- |
 | Refuse every warning | Stops Logitech webcams, which leave 1 to 9 stray bytes before restart markers. |
-| Judge each warning through libjpeg's own interface | It cannot say where the data ended, so padding and filling look alike. It accepts invalid codes in silence. Kept for progressive pictures, with trailing zeros cut off first. |
+| Judge each warning through libjpeg's own interface | It cannot say where the data ended, so padding and filling look alike. It accepts invalid codes in silence. Kept for progressive pictures, with a trailing run of one byte cut off first. |
 | Walk the Huffman codes without making pixels | Chosen. It gives the exact end of the data, which is also what trims padding, and the robot needs no JPEG library. |
 
 ## What the count cannot see

@@ -137,10 +137,10 @@ class Examiner {
       const Result<std::string_view> counted = count(members);
       if (!counted) return tl::unexpected(counted.error());
       data = *counted;
-    } else if (is_finished() && ends_in_a_run(data) && data.back() == '\0') {
-      // If these zeros stood in for lost data, the decoder will now miss it.
-      constexpr std::size_t kOwnZeros = 4;
-      data = data.substr(0, data.find_last_not_of('\0') + 1 + kOwnZeros);
+    } else if (is_finished() && ends_in_a_run(data)) {
+      // If this run stood in for lost data, the decoder will now miss it.
+      constexpr std::size_t kOwnBytes = 4;
+      data = data.substr(0, data.find_last_not_of(data.back()) + 1 + kOwnBytes);
     }
     rest_.remove_prefix(data.size());
     picture_.bytes = {picture_.bytes.data(), rest_.data()};
