@@ -79,7 +79,7 @@ class Relay::Logic {
       fleet_.sweep(now);
       pool_.sweep(now);
       scheduler_.sweep(now);
-      mesh_.maintain(now, pool_.is_short());
+      mesh_.maintain(now, pool_.is_short(now));
       drained_ = fitness_.draining() && now - fitness_.draining_since() >= time_to_drain();
     }
   }
@@ -102,7 +102,7 @@ class Relay::Logic {
               .open = fitness_.open(now),
               .servers = pool_.view(now),
               .counts = counts_.by_name(),
-              .short_of_slots = pool_.is_short()};
+              .short_of_slots = pool_.is_short(now)};
     for (const RobotLink& robot : fleet_.robots()) {
       if (robot.attached()) {
         view.robots.push_back(robot.view(now));
@@ -175,7 +175,6 @@ class Relay::Logic {
     switch (inbox_.body_case()) {
       case wire::Envelope::kHello:
         mesh_.on_hello(now, link, inbox_.hello());
-        scheduler_.on_turn_elsewhere(inbox_.hello().turn_version(), inbox_.hello().turn_slots());
         return true;
       case wire::Envelope::kDirectory:
         mesh_.on_directory(inbox_.directory());
@@ -220,11 +219,12 @@ class Relay::Logic {
   void answer_offer(Instant now, ServerLink& server, const wire::Offer& offer) {
     wire::Envelope message;
     wire::Need& need = *message.mutable_need();
-    scheduler_.describe(server, need);
+    scheduler_.describe(now, server, need);
     need.set_offer_sent_us(offer.sent_us());
     need.set_closed(fitness_.draining());
     server.respite = fitness_.respite_for(server.channel.link());
-    if (pool_.size() <= kFewServers && !pool_.is_short()) {
+    if (pool_.size() <= kFewServers &&
+        !(server.tier != nullptr ? server.tier->is_short(now) : pool_.is_short(now))) {
       need.set_referral(mesh_.referral_for(server.name));
     }
     need.set_respite_ms(server.respite / 1ms);

@@ -8,6 +8,8 @@ namespace {
 
 // Levels are up to kBystanderOfferPeriod old. This closes about a third of a gap in that time.
 constexpr double kGain = 0.1;
+// A relay that holds fewer takes turns with the others, on all of their slots.
+constexpr std::uint32_t kSlotsToUseAlone = 12;
 constexpr double kUnderserved = 0.85;
 
 // Draws one borrower, with a chance in proportion to its weight.
@@ -63,6 +65,9 @@ void quote_market(Instant now, std::span<const Borrower> borrowers, wire::Offer&
     const wire::Need& need = borrower.need;
     weight += need.weight();
     spending += need.spending();
+    if (need.has_late_s() && (!offer.has_late_s() || need.late_s() > offer.late_s())) {
+      offer.set_late_s(need.late_s());
+    }
     if (!(need.price() > 0)) continue;
     bidders += demand(need);
     log_price += demand(need) * std::log(need.price());
@@ -74,6 +79,7 @@ void quote_market(Instant now, std::span<const Borrower> borrowers, wire::Offer&
 bool is_underserved(Instant now, std::span<const Borrower> borrowers, LinkId relay) {
   const auto held = std::ranges::find(borrowers, relay, &Borrower::link);
   if (held == borrowers.end() || !held->can_borrow(now)) return false;
+  if (held->need.slots() < kSlotsToUseAlone) return false;
   wire::Offer market;
   quote_market(now, borrowers, market);
   return held->need.spending() < kUnderserved * market.share() * held->need.weight();

@@ -90,7 +90,7 @@ TEST_P(SlowingModel, ShowsWithinSecondsAndSoDoesItsRecovery) {
   EXPECT_NEAR(status["models"][0]["latency_ms"].get<double>(), 300, 30) << status;
 }
 
-INSTANTIATE_TEST_SUITE_P(ThatCancelsOrNot, SlowingModel, testing::Values(false));
+INSTANTIATE_TEST_SUITE_P(ThatCancelsOrNot, SlowingModel, testing::Bool());
 
 TEST_F(Cluster, AShortPoolIsToldFromDeadServersAndFromDrainedOnes) {
   start(12, 8, 500ms);

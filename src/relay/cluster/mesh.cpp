@@ -1,5 +1,6 @@
 #include "relay/cluster/mesh.h"
 
+#include <ranges>
 #include <utility>
 
 #include "base/random.h"
@@ -11,6 +12,9 @@ namespace {
 constexpr Duration kHelloPeriod = 400ms;
 constexpr Duration kDirectoryPeriod = 450ms;
 constexpr Duration kListedFor = 3s;
+constexpr Duration kLoadLasts = 1s;
+constexpr int kMaxLoads = 8;
+constexpr std::size_t kMaxHelloBytes = 2048;
 
 }  // namespace
 
@@ -46,7 +50,9 @@ void Mesh::on_link_down(LinkId link) {
 
 void Mesh::on_hello(Instant now, LinkId link, const wire::Hello& hello) {
   Link& from = links_.at(link);
-  if (from.name == name_ || hello.address().size() > wire::kMaxNameBytes) return;
+  if (from.name == name_ || hello.address().size() > wire::kMaxNameBytes ||
+      hello.ByteSizeLong() > kMaxHelloBytes)
+    return;
   from.heard = now;
   if (hello.is_echo()) {
     roster_.on_echo(now, link, std::min(now, wire::to_instant(hello.sent_us())), true);
@@ -54,8 +60,8 @@ void Mesh::on_hello(Instant now, LinkId link, const wire::Hello& hello) {
     greet(from, hello.sent_us(), true);
   }
   if (listed_.size() < wire::kMaxRelays || listed_.contains(from.name)) {
-    const Listing was =
-        std::exchange(listed_[from.name], {hello.address(), now, hello.short_of_slots()});
+    const Listing was = std::exchange(
+        listed_[from.name], {hello.address(), now, hello.short_of_slots(), hello.loads()});
     if (was.address != hello.address()) publish();
   }
   from.feed.serve(now, hello.directory_digest(), directory_, from.channel);
@@ -78,13 +84,24 @@ void Mesh::maintain(Instant now, bool short_of_slots) {
   if (std::erase_if(listed_, silent) > 0) publish();
 }
 
-void Mesh::announce_turn(Instant now, const std::string& version, double slots) {
-  wire::Envelope message;
-  message.mutable_hello()->set_turn_slots(static_cast<float>(slots));
-  message.mutable_hello()->set_turn_version(version);
+void Mesh::set_loads(Instant now, const Loads& loads, bool at_once) {
+  loads_ = loads;
+  if (!at_once) return;
   for (auto& [id, link] : links_) {
-    if (link.dialled && link.name != name_) greet(link, wire::to_wire(now), false, message);
+    if (link.dialled && link.name != name_) greet(link, wire::to_wire(now), false);
   }
+}
+
+double Mesh::load_elsewhere(Instant now, const std::string& version) const {
+  double slots = 0;
+  for (const auto& [name, listing] : listed_) {
+    for (const wire::Hello::Load& load : listing.loads) {
+      const bool counts =
+          load.version() == version && load.slots() > 0 && now - listing.heard < kLoadLasts;
+      if (counts) slots += load.slots();
+    }
+  }
+  return slots;
 }
 
 std::string Mesh::referral_for(const std::string& server) const {
@@ -108,13 +125,19 @@ wire::Channel* Mesh::channel_to(const std::string& relay) {
   return nullptr;
 }
 
-void Mesh::greet(Link& link, std::int64_t sent_us, bool is_echo, wire::Envelope message) {
+void Mesh::greet(Link& link, std::int64_t sent_us, bool is_echo) {
+  wire::Envelope message;
   wire::Hello& hello = *message.mutable_hello();
   hello.set_sent_us(sent_us);
   hello.set_is_echo(is_echo);
   hello.set_address(address_);
   hello.set_short_of_slots(short_of_slots_);
   hello.set_directory_digest(directory_.directory().digest());
+  for (const auto& [version, slots] : loads_ | std::views::take(kMaxLoads)) {
+    wire::Hello::Load& load = *hello.add_loads();
+    load.set_version(version);
+    load.set_slots(static_cast<float>(slots));
+  }
   link.channel.send(message);
 }
 

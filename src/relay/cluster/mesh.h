@@ -25,6 +25,9 @@ class DirectoryFeed {
   Instant next_ = Instant::min();
 };
 
+// The slots that robots in turn need, by the version that they are pinned to. Under no name: all.
+using Loads = std::map<std::string, double>;
+
 class Mesh {
  public:
   Mesh(std::string name, std::string address, const std::vector<std::string>& seeds,
@@ -36,7 +39,9 @@ class Mesh {
   void on_directory(const wire::Directory& directory) { roster_.on_directory(directory); }
   // Greets, dials and forgets relays, when that is due.
   void maintain(Instant now, bool short_of_slots);
-  void announce_turn(Instant now, const std::string& version, double slots);
+  // Greetings carry these loads from now on. If `at_once`, every relay is greeted now.
+  void set_loads(Instant now, const Loads& loads, bool at_once);
+  [[nodiscard]] double load_elsewhere(Instant now, const std::string& version) const;
   // Another relay that is short of slots, or nothing. Servers are spread over those that are.
   [[nodiscard]] std::string referral_for(const std::string& server) const;
 
@@ -58,9 +63,10 @@ class Mesh {
     std::string address;
     Instant heard;
     bool short_of_slots = false;
+    google::protobuf::RepeatedPtrField<wire::Hello::Load> loads;
   };
 
-  void greet(Link& link, std::int64_t sent_us, bool is_echo, wire::Envelope message = {});
+  void greet(Link& link, std::int64_t sent_us, bool is_echo);
   void publish();
 
   std::string name_;
@@ -71,6 +77,7 @@ class Mesh {
   std::map<std::string, Listing> listed_;
   wire::Envelope directory_;
   Instant next_maintenance_ = Instant::min();
+  Loads loads_;
   bool short_of_slots_ = false;
 };
 

@@ -70,6 +70,8 @@ void Delivery::judge(Instant now, ServerLink& server, RobotLink& robot, const Jo
   // While other servers do well for the robot, a probe says nothing of it.
   const auto fail = [&](std::uint64_t& count, wire::Cause cause) {
     ++count;
+    // Nor is it news that one which is known to be too late was late again.
+    if (cause == wire::TOO_LATE && robot.prospect.tier == 0) return;
     if (!job.probe || !robot.in_turn) trust.add_failure(now, cause);
   };
   if (outcome == Outcome::kInTime) ++counted.planned;

@@ -15,11 +15,17 @@ class Progress {
  public:
   void on_heartbeat(Instant now, const wire::Heartbeat& beat);
   // The next heartbeat says how long the robot has waited elsewhere.
-  void forget() { boot_.reset(); }
+  void forget(std::uint64_t boot) {
+    if (boot_ == boot) boot_.reset();
+  }
 
   // The longest that a metre will have taken, if the robot drives `coast_m` on the leases that it
   // has coming, and only then needs to start again and drive the rest at that speed.
   [[nodiscard]] double wait_s(Instant now, double coast_m, double speed_m_s) const;
+  // How far it must have advanced to have surely passed one more true metre.
+  [[nodiscard]] double next_metre_m() const {
+    return static_cast<double>(point_ + 1) / kPoints + 1;
+  }
   [[nodiscard]] bool under_way() const { return point_ > kPoints / 3; }
 
  private:

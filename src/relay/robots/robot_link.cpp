@@ -19,6 +19,8 @@ constexpr Duration kSilenceInTurn = 350ms;
 constexpr Duration kSilenceWaiting = 800ms;
 // Above this share of lost packets, what is urgent and small is sent twice.
 constexpr double kLossWorthRepeating = 0.002;
+constexpr double kUsefulSpeed = 0.15;   // Of its top speed.
+constexpr double kPlainChangeS = 0.01;  // Of a delay. It calls for a new prospect.
 constexpr Duration kDoubledFor = 30s;
 constexpr double kLuckyDelivery = 0.6;  // Of the usual time.
 
@@ -44,22 +46,23 @@ bool RobotLink::on_heartbeat(Instant now, wire::Heartbeat& beat) {
   profile_ = beat.profile();
   beat.clear_profile();
   last_.Swap(&beat);
+  const double delivery_s = timing.delivery_s();
   timing.on_heartbeat(now, last_.sent_us(), profile_);
+  if (delivery_s - timing.delivery_s() > kPlainChangeS) prospect.generation = 0;
   if (last_.boot() != standing.boot) {
     if (last_.boot() == standing.earlier_boot) standing.doubled = now;
     standing.earlier_boot = std::exchange(standing.boot, last_.boot());
   }
   if (!attached()) {
-    standing.progress.forget();
+    standing.progress.forget(last_.boot());
     unconfirmed_s_.reset();
     return true;
   }
   if (last_.instruction() != beat.instruction() && last_.chained() == 0) {
     outlook.held.reset();
-    turn = {};
     unconfirmed_s_.reset();
   }
-  if (last_.instruction() != beat.instruction()) turn = {};
+  if (last_.instruction() != beat.instruction()) turn.owed_until = now;
   standing.progress.on_heartbeat(now, last_);
   read_lease(now);
   return true;
@@ -81,7 +84,7 @@ void RobotLink::read_lease(Instant now) {
   if (captured_s == held_s || (captured_s < held_s && plan_on_the_way)) return;
   reviewed = Instant::min();
   if (!captured_s) return outlook.held.reset();
-  const double usual_speed = prospect.cruise ? prospect.cruise->speed() : 1;
+  const double usual_speed = prospect.tier != 0 ? prospect.speed : 1;
   const double speed = outlook.held ? outlook.held->lease.speed : usual_speed;
   outlook.held = {*captured_s, {timing.window(*captured_s).ends_s, speed}};
 }
@@ -102,7 +105,7 @@ bool RobotLink::on_frame(Instant now, wire::Frame& frame) {
   held.observation.swap(*frame.mutable_observation());
   const double uplink_s = timing.uplink_s();
   held.window = timing.on_frame(now, frame);
-  if (std::abs(timing.uplink_s() - uplink_s) > 0.01) prospect.generation = 0;
+  if (std::abs(timing.uplink_s() - uplink_s) > kPlainChangeS) prospect.generation = 0;
   held.arrived = now;
   held.has_goal = has_goal;
   held.refusals = 0;
@@ -127,10 +130,10 @@ void RobotLink::send_echo(wire::Envelope& message, bool unasked, bool every_fram
   echo.set_sequence(++echoes_);
   echo.set_credit_ms(static_cast<std::int32_t>(standing.credit_s * 1e3));
   echo.set_epoch(last_.epoch());
-  echo.set_in_turn(in_turn);
+  echo.set_in_turn(in_turn || !outlook.flights.empty());
   echo.set_cause(cause);
   echo.set_goal_digest(goal_digest_);
-  if (in_turn) echo.clear_respite_ms();
+  if (echo.in_turn()) echo.clear_respite_ms();
   const std::chrono::milliseconds respite(echo.respite_ms());
   respite_ = unasked ? std::max<Duration>(respite_, respite) : respite;
   if (send_from_s) echo.set_send_from_us(timing.stamp_of(*send_from_s));
@@ -189,6 +192,11 @@ bool RobotLink::wanting(Instant now) const {
 
 double RobotLink::weight() const {
   return last_.weight() > 0 ? std::min<double>(last_.weight(), key_weight_) : key_weight_;
+}
+
+double RobotLink::usefulness() const {
+  const double speed = may_bid() ? prospect.speed * standing.trust.share() : 0;
+  return std::pow(std::min(1.0, speed / kUsefulSpeed), 2);
 }
 
 Instant RobotLink::deadline(Instant now, const Window& window) const {

@@ -10,7 +10,6 @@
 #include "relay/cluster/mesh.h"
 #include "relay/robots/progress.h"
 #include "relay/robots/trust.h"
-#include "relay/timing/cruise.h"
 #include "relay/timing/outlook.h"
 #include "relay/timing/robot_timing.h"
 #include "relay/view.h"
@@ -37,14 +36,25 @@ struct Rescued {
 
 // What the pool can do for a robot, on the tier that would drive it furthest.
 struct Prospect {
-  std::optional<Cruise> cruise;  // None if no tier can answer in time.
-  std::uint64_t tier = 0;
-  double row_s = 0;
-  double decay = 0;
+  std::string version;     // The robot's pin, or else its fallback. Empty: any.
+  std::uint64_t tier = 0;  // Zero if none can answer in time. Then so is the rest.
+  double speed = 0;        // At which it would cruise.
+  double need = 0;         // The slots that this would take.
+  double worth = 0;        // Of a unit of gain: a call at full speed is worth its server time.
+  double first_gain = 0;   // Of a call from rest.
+  double decay = 0;        // The share of its speed that each second of delay costs.
   double call_s = 0;
-  std::string version;  // The robot's pin, or else its fallback. Empty: any.
-  std::uint64_t generation = 0;
+  double metre_s = 0;            // That its first metre takes.
+  std::uint64_t generation = 0;  // The pool's.
   Instant stale_at = Instant::min();
+};
+
+struct Turn {
+  // Its frames beat any price until it has advanced so far, or this time has come.
+  double owed_m = 0;
+  Instant owed_until = Instant::min();
+  double counted = 0;                                      // The slots that it was taken to need.
+  std::optional<std::pair<std::uint64_t, Instant>> place;  // In line: its tier, and when it is due.
 };
 
 // What outlasts a link, so that a new handshake gains a robot nothing.
@@ -83,6 +93,9 @@ class RobotLink {
   [[nodiscard]] bool wanting(Instant now) const;
   // What its task asks for, up to what its key allows.
   [[nodiscard]] double weight() const;
+  [[nodiscard]] bool may_bid() const { return prospect.tier != 0 && !standing.trust.lost(); }
+  // One, unless even at its best the robot would only crawl.
+  [[nodiscard]] double usefulness() const;
   [[nodiscard]] Instant heard() const { return heard_; }
   [[nodiscard]] const wire::Heartbeat& last() const { return last_; }
   [[nodiscard]] const wire::Profile& profile() const { return profile_; }
@@ -108,13 +121,7 @@ class RobotLink {
   Prospect prospect;
   std::optional<double> send_from_s;
   bool in_turn = false;
-  struct {
-    double owed_m = 0;
-    Instant owed_until;
-    double price = 0;
-  } turn;
-  double reserved = 0;
-  bool in_line = false;
+  Turn turn;
   wire::Cause cause = wire::NO_CAUSE;
   Instant reviewed = Instant::min();  // When `send_from_s` was worked out.
   Instant tried = Instant::min();     // When it last sent a frame with no hope for it.

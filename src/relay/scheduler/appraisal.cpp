@@ -11,6 +11,7 @@ namespace {
 
 // A fast camera's next frame may end on the same tick, so several are looked at.
 constexpr double kLookAheadS = 0.06;
+constexpr int kMostFramesAhead = 160;
 constexpr double kLookApartS = 0.016;
 
 }  // namespace
@@ -19,27 +20,28 @@ double least_bid(const Tier& tier) {
   const double one_more_s = tier.batch == 1
                                 ? tier.row_s()
                                 : (tier.call_s(tier.batch) - tier.call_s(1)) / (tier.batch - 1);
-  return tier.price.value() * std::max(one_more_s, tier.row_s() * TUNE("MARG", 0.5));
+  return tier.price.value() * std::max(one_more_s, tier.row_s() * TUNE("MARG", 0.4));
 }
 
-Appraisal::Appraisal(const RobotLink& robot, const Pool& pool, const Factor& factor,
+Appraisal::Appraisal(const RobotLink& robot, const Pool& pool, const Claim& claim,
                      const Window& window, double time_s)
     : robot_(robot),
       pool_(pool),
-      factor_(factor.fair),
+      factor_(claim.factor),
       window_(window),
       time_s_(time_s),
       forecast_(robot.outlook.forecast(robot.timing.ramps(), time_s)),
-      worth_(robot.prospect.row_s / robot.prospect.cruise.value().gain) {
+      worth_(robot.prospect.worth) {
   const Lease& last = forecast_.likeliest();
   from_rest_ = last.ends_s + last.speed / robot.timing.ramps().brake <
                time_s + robot.prospect.call_s * TUNE("REST", 1);
   const Tier* main = pool.tier(robot.prospect.tier);
-  if (factor.owed && main != nullptr) {
+  if (claim.owed && main != nullptr) {
     const double value = std::max(option(*main, window, time_s).value,
-                                  worth_ * robot.prospect.cruise->first_gain * TUNE("FIRST", 0.7));
-    factor_ = std::max(factor_, main->price.value() * (TUNE("BOOST", 1.2) * main->row_s() / value +
-                                                       TUNE("BOOST2", 0.3)));
+                                  worth_ * robot.prospect.first_gain * TUNE("FIRST", 0.7));
+    factor_ = std::max(
+        factor_, main->price.value() * std::min(1.0, main->price.top() / main->price.steady()) *
+                     (TUNE("BOOST", 1.4) * main->row_s() / value + TUNE("BOOST2", 0.3)));
   }
 }
 
@@ -94,6 +96,27 @@ void Appraisal::look_ahead() {
       later_.push_back(option(tier, window, std::max(time_s_, time_s)));
     }
   }
+}
+
+std::optional<double> first_worth_sending(Instant now, const RobotLink& robot, const Pool& pool,
+                                          const Claim& claim) {
+  const RobotTiming& timing = robot.timing;
+  const auto& flights = robot.outlook.flights;
+  const double time_s = timing.time_at(now);
+  const double frame_s = timing.frame_period_s();
+  double captured_s = timing.next_capture_s(time_s);
+  for (int ahead = 0; ahead < kMostFramesAhead; ++ahead) {
+    Appraisal appraisal(robot, pool, claim, timing.window(captured_s),
+                        std::max(time_s, captured_s + timing.uplink_s()));
+    for (const Tier& tier : pool.tiers()) {
+      if (appraisal.bid(tier) >= (appraisal.from_rest() ? 1 : TUNE("ASK", 0.7)) * least_bid(tier))
+        return (ahead == 0 ? robot.held.window.captured_s + frame_s : captured_s) - frame_s / 2;
+    }
+    const bool awaits = !flights.empty() && captured_s < flights.back().attempt.window.last_start_s;
+    if (appraisal.from_rest() && !awaits) break;
+    captured_s += std::ceil(kLookApartS / frame_s) * frame_s;
+  }
+  return std::nullopt;
 }
 
 }  // namespace leash::relay

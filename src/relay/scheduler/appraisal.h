@@ -19,7 +19,7 @@ double least_bid(const Tier& tier);
 class Appraisal {
  public:
   // The frame would go to a server at `time_s`. The robot must have a cruise.
-  Appraisal(const RobotLink& robot, const Pool& pool, const Factor& factor, const Window& window,
+  Appraisal(const RobotLink& robot, const Pool& pool, const Claim& claim, const Window& window,
             double time_s);
 
   [[nodiscard]] double bid(const Tier& tier);
@@ -49,5 +49,10 @@ class Appraisal {
   bool from_rest_;
   boost::container::small_vector<Option, 8> later_;
 };
+
+// The capture time from which the robot's frames will be worth their fare, if no answer comes until
+// then. None if it will come to rest first.
+std::optional<double> first_worth_sending(Instant now, const RobotLink& robot, const Pool& pool,
+                                          const Claim& claim);
 
 }  // namespace leash::relay

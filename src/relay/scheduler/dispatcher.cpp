@@ -20,16 +20,12 @@ constexpr Duration kShortestTrialPeriod = 250ms;
 constexpr Duration kUsualTrialPeriod = 1s;
 constexpr Duration kLongestTrialPeriod = 15s;
 
-bool may_bid(const RobotLink& robot) {
-  return robot.prospect.cruise && !robot.standing.trust.lost();
-}
-
 }  // namespace
 
 Instant next_trial(Instant now, const RobotLink& robot, const Pool& pool) {
   if (pool.wants_frames_to_probe(now)) return robot.tried + kShortestTrialPeriod;
   // A robot that is too late needs no server to show that it no longer is.
-  const bool costs = robot.prospect.cruise && pool.is_short();
+  const bool costs = robot.prospect.tier != 0 && pool.is_short(now);
   const Duration failing = now - robot.standing.trust.failing_since();
   return robot.tried + (costs ? std::clamp(failing / 3, kUsualTrialPeriod, kLongestTrialPeriod)
                               : kUsualTrialPeriod);
@@ -45,22 +41,22 @@ Dispatcher::Dispatcher(Fleet& fleet, Pool& pool, Shares& shares, Counts& counts,
 
 void Dispatcher::on_frame(Instant now, RobotLink& robot) {
   if (std::exchange(robot.held.waits, false)) counts_.add(Event::kFrameShed);
-  if (!robot.wanting(now) || (may_bid(robot) && !robot.in_turn) ||
+  if (!robot.wanting(now) || (robot.may_bid() && !robot.in_turn) ||
       robot.outlook.flights.size() >= kMaxFlights) {
     return counts_.add(Event::kFrameShed);
   }
-  may_bid(robot) ? offer(now, robot) : give_trial(now, robot);
+  robot.may_bid() ? offer(now, robot) : give_trial(now, robot);
 }
 
 void Dispatcher::on_refused(Instant now, RobotLink& robot, const Job& job) {
   shares_.pay(robot, -job.cost_s);
   HeldFrame& frame = robot.held;
   if (job.probe || job.window.captured_s != frame.window.captured_s || frame.waits) return;
-  if (++frame.refusals <= kMaxRefusals && may_bid(robot)) offer(now, robot);
+  if (++frame.refusals <= kMaxRefusals && robot.may_bid()) offer(now, robot);
 }
 
 void Dispatcher::offer(Instant now, RobotLink& robot) {
-  Appraisal appraisal(robot, pool_, shares_.factor(now, robot), robot.held.window,
+  Appraisal appraisal(robot, pool_, shares_.claim(now, robot), robot.held.window,
                       robot.timing.time_at(now));
   boost::container::small_vector<std::pair<double, Tier*>, 8> by_surplus;
   for (Tier& tier : pool_.tiers()) {
@@ -84,7 +80,7 @@ void Dispatcher::give_trial(Instant now, RobotLink& robot) {
     return counts_.add(Event::kFrameShed);
   }
   robot.tried = now;
-  if (!robot.prospect.cruise || pool_.wants_frames_to_probe(now)) return probe(now, robot);
+  if (robot.prospect.tier == 0 || pool_.wants_frames_to_probe(now)) return probe(now, robot);
   Tier* best = nullptr;
   for (Tier& tier : pool_.tiers()) {
     if (serves(tier.version, robot) && (best == nullptr || tier.log_s() < best->log_s()))
@@ -113,14 +109,14 @@ void Dispatcher::on_slots(Instant now, Tier& tier) {
       bids.pop_back();
       RobotLink* robot = bidder(bid);
       if (robot == nullptr) continue;
-      if (bid.renewed != now && may_bid(*robot)) {
+      if (bid.renewed != now && robot->may_bid()) {
         appraise(now, *robot, tier, bid);
         if (bid.value < least_bid(tier)) continue;
         bids.push_back(bid);
         std::push_heap(bids.begin(), bids.end());
         continue;
       }
-      sum += may_bid(*robot) ? bid.plain : 1;
+      sum += robot->may_bid() ? bid.plain : 1;
       taken.push_back(bid);
       robots.push_back(robot);
     }
@@ -134,6 +130,8 @@ void Dispatcher::on_slots(Instant now, Tier& tier) {
       }
       return;
     }
+    if (robots.front()->may_bid())
+      tier.price.note_yield(std::min(sum / tier.call_s(static_cast<int>(taken.size())), 2.5));
     call(now, *server, {robots.data(), robots.size()});
   }
 }
@@ -142,7 +140,7 @@ double Dispatcher::review(Instant now, Tier& tier) {
   std::erase_if(tier.bids, [&](Tier::Bid& bid) {
     const RobotLink* robot = bidder(bid);
     if (robot == nullptr) return true;
-    if (!may_bid(*robot)) return now - robot->held.arrived > 50ms;
+    if (!robot->may_bid()) return now - robot->held.arrived > 50ms;
     appraise(now, *robot, tier, bid);
     return bid.value < least_bid(tier);
   });
@@ -168,7 +166,7 @@ RobotLink* Dispatcher::bidder(const Tier::Bid& bid) {
 
 void Dispatcher::appraise(Instant now, const RobotLink& robot, const Tier& tier,
                           Tier::Bid& bid) const {
-  Appraisal appraisal(robot, pool_, shares_.factor(now, robot), robot.held.window,
+  Appraisal appraisal(robot, pool_, shares_.claim(now, robot), robot.held.window,
                       robot.timing.time_at(now));
   bid.value = appraisal.bid(tier);
   bid.plain = std::min(bid.value, appraisal.plain());
@@ -190,20 +188,9 @@ void Dispatcher::call(Instant now, ServerLink& server, std::span<RobotLink* cons
          .sent_s = time_s,
          .attempt = {frame.window, time_s + robot->timing.delivery_s(), tier.latency(rows)}});
     frame.waits = false;
-    if (TUNE("TRACE", 0) > 0)
-      printf(
-          "T %s %.3f f=%lu q=%.1f p=%.2f fac=%.2f v=%.2f adv=%u cr=%.2f g=%.3f/%.3f per=%.3f "
-          "mc=%.1f\n",
-          robot->name.c_str(), to_seconds(now.time_since_epoch()) - 86400, frame.id.number(),
-          to_seconds(now - frame.arrived) * 1e3, tier.price.value(),
-          may_bid(*robot) ? shares_.factor(now, *robot).owed * 1.0 : 0,
-          robot->outlook.forecast(robot->timing.ramps(), time_s).likeliest().speed,
-          robot->last().advanced_mm(), robot->standing.credit_s, robot->prospect.cruise->gain,
-          robot->prospect.cruise->first_gain, robot->prospect.cruise->period_s,
-          robot->prospect.cruise->metre_calls);
     shares_.pay(*robot, job.cost_s);
     tier.queued_s += (to_seconds(now - frame.arrived) - tier.queued_s) / 64;
-    if (may_bid(*robot)) tier.in_use = now;
+    if (robot->may_bid()) tier.in_use = now;
     robot->note(TimelineEvent::Kind::kDispatched, now, frame.id.number());
     counts_.add(Event::kDispatched);
   }

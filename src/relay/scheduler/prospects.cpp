@@ -4,6 +4,7 @@
 #include <cmath>
 
 #include "base/time.h"
+#include "relay/timing/cruise.h"
 #include "relay/tune.h"
 
 namespace leash::relay {
@@ -14,46 +15,55 @@ constexpr Duration kProspectLasts = 1500ms;
 constexpr double kLeastChance = 0.1;
 
 Prospect best_prospect(const RobotLink& robot, const Pool& pool, const std::string& version) {
-  Prospect best{.version = version};
+  const Tier* tier = nullptr;
+  Cruise best;
   double most = 0;
-  for (const Tier& tier : pool.tiers()) {
-    if (!version.empty() && tier.version != version) continue;
-    for (const Cruise& cruise : cruises(robot.timing, tier.latency(tier.batch), tier.queued_s)) {
-      const double yield = tier.slots() * cruise.gain / tier.row_s();
+  double top_gain = 0;
+  for (const Tier& other : pool.tiers()) {
+    if (!version.empty() && other.version != version) continue;
+    const auto strides = cruises(robot.timing, other.latency(other.batch), other.queued_s);
+    for (const Cruise& cruise : strides) {
+      const double yield = other.slots() * cruise.gain / other.row_s();
       if (yield <= most || cruise.chance < kLeastChance) continue;
-      most = yield;
-      best.cruise = cruise;
-      best.tier = tier.id;
-      best.row_s = tier.row_s();
-      best.call_s = tier.call_s(tier.batch);
+      std::tie(most, best, tier) = std::tuple(yield, cruise, &other);
+      top_gain = std::ranges::max(strides, {}, &Cruise::top_gain).top_gain;
     }
   }
-  if (best.cruise) {
-    const Tier& tier = *pool.tier(best.tier);
-    const Cruise later = cruise_at(robot.timing, tier.latency(tier.batch), tier.queued_s + 0.01,
-                                   best.cruise->period_s);
-    best.decay = std::max(0.0, 1 - later.gain / best.cruise->gain) / 0.01;
-  }
-  return best;
+  if (tier == nullptr) return {.version = version};
+  constexpr double kNudgeS = 0.01;
+  const Cruise delayed =
+      cruise_at(robot.timing, tier->latency(tier->batch), tier->queued_s + kNudgeS, best.period_s);
+  return {.version = version,
+          .tier = tier->id,
+          .speed = best.speed(),
+          .need = tier->row_s() / best.period_s,
+          .worth = tier->row_s() / top_gain,
+          .first_gain = std::max(best.first_gain, best.gain / 100),
+          .decay = std::max(0.0, 1 - delayed.gain / best.gain) / kNudgeS,
+          .call_s = tier->call_s(tier->batch),
+          .metre_s = best.metre_calls * best.period_s};
 }
 
 }  // namespace
 
 void review_prospect(Instant now, RobotLink& robot, const Pool& pool, Random& random) {
   Prospect& prospect = robot.prospect;
-  const bool settled = prospect.cruise && prospect.generation != 0 &&
+  const Tier* tier = pool.tier(prospect.tier);
+  if (tier != nullptr && std::abs(tier->call_s(tier->batch) / prospect.call_s - 1) > 0.04)
+    prospect.generation = 0;
+  const bool settled = prospect.generation != 0 &&
                        prospect.version == robot.profile().model_version() &&
                        pool.tier(prospect.tier) != nullptr;
   if (now < prospect.stale_at && (settled || prospect.generation == pool.generation())) return;
   prospect = best_prospect(robot, pool, robot.profile().model_version());
   if (const std::string& fallback = robot.profile().fallback_version();
-      !prospect.cruise && !fallback.empty()) {
+      prospect.tier == 0 && !fallback.empty()) {
     Prospect second = best_prospect(robot, pool, fallback);
-    if (second.cruise || pool.slots(prospect.version) == 0) prospect = std::move(second);
+    if (second.tier != 0 || pool.slots(prospect.version) == 0) prospect = std::move(second);
   }
   prospect.generation = pool.generation();
   prospect.stale_at = now + from_seconds(to_seconds(kProspectLasts) * random.uniform(0.5, 1) /
-                                         (prospect.cruise ? 1 : 3));
+                                         (prospect.tier != 0 ? 1 : 3));
 }
 
 int timely_slots(const RobotLink& robot, const Pool& pool) {

@@ -3,10 +3,12 @@
 
 #include <cstdint>
 #include <functional>
+#include <optional>
 
 #include "base/random.h"
 #include "relay/scheduler/dispatcher.h"
 #include "relay/scheduler/shares.h"
+#include "relay/scheduler/turns.h"
 
 namespace leash::relay {
 
@@ -18,47 +20,38 @@ class Scheduler {
   Scheduler(Fleet& fleet, Pool& pool, Mesh& mesh, Counts& counts, Duration max_wait,
             std::uint64_t seed, OnNews on_news);
 
-  void on_attached(Instant now, RobotLink& robot) {
-    shares_.on_attached(now, robot);
-    robot.in_turn = robot.last().in_turn();
-  }
+  void on_attached(Instant now, RobotLink& robot);
   // An echo must follow.
   void on_heartbeat(Instant now, RobotLink& robot);
   void on_frame(Instant now, RobotLink& robot);
   // A job has ended, with a plan or without.
   void on_answer(Instant now, RobotLink& robot, const Job& job, bool refused);
   void on_offer(Instant now, ServerLink& server, const wire::Offer& offer);
+  // Begins turns and moves prices. `usable` is the share of its slots that the relay has the time
+  // to feed.
   void steer(Instant now, double usable);
-  void on_turn_elsewhere(const std::string& version, double slots) {
-    for (Tier& t : pool_.tiers())
-      if (std::abs(slots) > 0 && t.version == version)
-        t.promised += std::clamp<double>(slots, -t.slots(), t.slots());
-  }
-  void begin_turn(Instant now, RobotLink& robot, Tier& tier);
+  // Pays out shares and plans batches.
   void sweep(Instant now);
 
   // What this relay can do for the robot.
   void describe(const RobotLink& robot, wire::Echo& echo) const;
   // How much it wants the server's slots.
-  void describe(const ServerLink& server, wire::Need& need) const;
+  void describe(Instant now, const ServerLink& server, wire::Need& need) const;
 
  private:
-  void review(Instant now, RobotLink& robot);
-  bool admit(Instant now, RobotLink& robot);
-  double starting_bid(Instant now, const RobotLink& robot, const Tier& tier) const;
-  Instant steered_ = kNever;
-  void review2(Instant now, RobotLink& robot);
   void tell(Instant now, RobotLink& robot);
-  [[nodiscard]] std::optional<double> first_worth_sending(Instant now,
-                                                          const RobotLink& robot) const;
+  void review(Instant now, RobotLink& robot);
+  void review_turn(Instant now, RobotLink& robot, bool was_in_turn);
+  void review_hopeless(Instant now, RobotLink& robot);
 
   Fleet& fleet_;
   Pool& pool_;
-  Mesh& mesh_;
   Shares shares_;
+  Turns turns_;
   Dispatcher dispatcher_;
   Random random_;
   OnNews on_news_;
+  Instant steered_ = kNever;
 };
 
 }  // namespace leash::relay

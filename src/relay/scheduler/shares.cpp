@@ -14,23 +14,14 @@ constexpr double kLeastShare = 1e-3;
 constexpr double kMostShare = 1e3;
 // Robots take credit away when they stop, so what is left is drawn back to a mean of zero.
 constexpr double kRecentreS = 30;
-// A robot that even at its best crawls below this share of its top speed has less weight.
-constexpr double kUsefulSpeed = 0.15;
 // A robot that has yet to move on its trip may first have to turn round.
 constexpr double kTurnRoundS = 2.5;
 constexpr double kMostMetreCostS = 60;
 
-double useful_weight(const RobotLink& robot) {
-  const auto& cruise = robot.prospect.cruise;
-  if (!cruise || robot.standing.trust.lost()) return 0;
-  const double useful =
-      std::min(1.0, cruise->speed() * robot.standing.trust.share() / kUsefulSpeed);
-  return robot.weight() * useful * useful;
-}
+double useful_weight(const RobotLink& robot) { return robot.weight() * robot.usefulness(); }
 
 double metre_cost_s(const RobotLink& robot) {
-  const auto& cruise = robot.prospect.cruise;
-  return cruise ? std::min(kMostMetreCostS, cruise->metre_calls * robot.prospect.row_s) : 0;
+  return std::min(kMostMetreCostS, robot.prospect.metre_s * robot.prospect.need);
 }
 
 // How far the leases that it holds or has coming will take it, at the least.
@@ -45,7 +36,9 @@ double coast_m(Instant now, const RobotLink& robot) {
 
 Shares::Shares(Duration max_wait) : max_wait_s_(to_seconds(max_wait)) {}
 
-void Shares::on_attached(Instant now, RobotLink& robot) const {
+void Shares::on_attached(Instant now, RobotLink& robot) {
+  // What it spent at its last relay comes with it.
+  if (robot.last().epoch() > 1 && robot.wanting(now)) spent_rate_ += share_ * robot.weight();
   Standing& standing = robot.standing;
   const double away_s = to_seconds(now - std::max(standing.attached, now - 1h));
   const double could_have_s = standing.credit_s + away_s * share_ * robot.weight();
@@ -65,18 +58,24 @@ void Shares::hear(double share) {
 }
 
 void Shares::settle(Instant now, Fleet& fleet) {
-  const double elapsed_s =
-      std::min(to_seconds(now - std::min(now, std::exchange(settled_, now))), 1.0);
+  const Instant before = std::exchange(settled_, now);
+  const double elapsed_s = std::min(to_seconds(now - std::min(now, before)), 1.0);
   double credit_s = 0;
   weight_ = sharing_weight_ = 0;
   pinned_.clear();
   for (RobotLink& robot : fleet.robots()) {
-    if (robot.attached()) robot.standing.attached = now;
+    if (robot.attached()) {
+      robot.standing.attached = now;
+    } else if (robot.standing.attached >= before) {
+      spent_rate_ = std::max(0.0, spent_rate_ - share_ * robot.weight());
+    }
     if (!robot.wanting(now)) continue;
     // One that is failing, or waits for servers to be timed, still attracts a few slots.
     const double weight = std::max(useful_weight(robot), robot.weight() / 100);
     weight_ += weight;
-    if (!robot.prospect.version.empty()) pinned_[robot.prospect.version] += weight;
+    const std::string& pin = robot.profile().model_version();
+    if (!pin.empty()) pinned_[pin] += weight;
+    if (robot.prospect.version != pin) pinned_[robot.prospect.version] += weight;
     double& credit = robot.standing.credit_s;
     const double most_s = most_credit_s(robot);
     credit = std::min(credit + useful_weight(robot) * share_ * elapsed_s, most_s);
@@ -95,48 +94,40 @@ void Shares::settle(Instant now, Fleet& fleet) {
   }
 }
 
-double Shares::fairness(const RobotLink& robot) const {
-  const double income = useful_weight(robot) * share_;
-  const double ahead =
-      robot.standing.credit_s / std::max({income * max_wait_s_, metre_cost_s(robot), 0.1});
-  return std::exp(TUNE("FAIR", 0.4) * std::clamp(ahead, -8.0, 3.0));
-}
-
 bool Shares::affords(const RobotLink& robot) const {
-  return useful_weight(robot) * share_ >=
-             TUNE("AFF", 1) * robot.prospect.row_s / robot.prospect.cruise.value().period_s &&
+  return useful_weight(robot) * share_ >= TUNE("AFF", 1) * robot.prospect.need &&
          robot.standing.credit_s > -most_credit_s(robot);
 }
 
-Factor Shares::factor(Instant now, const RobotLink& robot) const {
-  const auto& turn = robot.turn;
-  return {fairness(robot),
-          affords(robot) || (robot.last().advanced_mm() / 1e3 + coast_m(now, robot) < turn.owed_m &&
-                             now < turn.owed_until)};
+Claim Shares::claim(Instant now, const RobotLink& robot) const {
+  const double turn_s =
+      std::max({useful_weight(robot) * share_ * max_wait_s_, metre_cost_s(robot), 0.1});
+  const double turns_ahead = std::clamp(robot.standing.credit_s / turn_s, -8.0, 3.0);
+  const bool owed = now < robot.turn.owed_until &&
+                    robot.last().advanced_mm() / 1e3 + coast_m(now, robot) < robot.turn.owed_m;
+  return {std::exp(TUNE("FAIR", 0.3) * turns_ahead) * robot.usefulness(), owed || affords(robot)};
 }
 
-double Shares::starting_bid(Instant now, const RobotLink& robot) const {
-  const Cruise& cruise = robot.prospect.cruise.value();
+Instant Shares::due(Instant now, const RobotLink& robot) const {
   const Standing& standing = robot.standing;
   const double income = std::max(kLeastShare, useful_weight(robot) * share_);
-  const double cost_s = metre_cost_s(robot);
-  const double metre_s = cruise.metre_calls * cruise.period_s;
-
-  // Weights win over waits: the aim is never less than the time to earn a metre.
-  const double aim_s = std::max(
-      max_wait_s_, (TUNE("COST", 0.8) * cost_s - TUNE("DEBT", 0.2) * standing.credit_s) / income);
-  const double wait_s = robot.prospect.call_s + (standing.progress.under_way() ? 0 : kTurnRoundS) +
-                        standing.progress.wait_s(now, coast_m(now, robot), 1 / metre_s);
-  double slack_s = aim_s - wait_s - TUNE("LEAD", 0);
-  // One that is owed much is due whatever its wait, and one deep in debt is not.
+  const double wait_s =
+      robot.prospect.call_s + (standing.progress.under_way() ? 0 : kTurnRoundS) +
+      standing.progress.wait_s(now, coast_m(now, robot), 1 / robot.prospect.metre_s);
+  double slack_s = max_wait_s_ / std::max(robot.usefulness(), 1e-3) -
+                   std::min(wait_s, 20 * max_wait_s_) - TUNE("LEAD", 0);
+  // Weights win over waits. A debt puts the turn off, and much credit brings it on.
+  slack_s +=
+      TUNE("DEBT", 0.6) *
+      std::max(0.0, -standing.credit_s - TUNE("TOL", 4) * std::max(0.0, income * max_wait_s_ -
+                                                                            metre_cost_s(robot))) /
+      income;
+  slack_s -= TUNE("RICHK", 1) *
+             std::max(0.0, standing.credit_s - most_credit_s(robot) * TUNE("RICH", 0.4)) / income;
+  // One that is deep in debt gains nothing by claiming a long wait.
   slack_s =
-      std::min(slack_s, (most_credit_s(robot) * TUNE("RICH", 0.5) - standing.credit_s) / income);
-  slack_s = std::max(slack_s, (-standing.credit_s - 3 * cost_s) / income - max_wait_s_);
-
-  const double late = -slack_s / TUNE("SOFT", 1.5);
-  const double urgency = late < 0 ? std::exp(late) : 1 + late;
-  return std::max(TUNE("TURN", 0.4), cruise.first_gain / cruise.gain) * fairness(robot) +
-         TUNE("URG", 0.5) * urgency;
+      std::max(slack_s, (-standing.credit_s - most_credit_s(robot)) / income - 4 * max_wait_s_);
+  return now + from_seconds(std::clamp(slack_s, -1e5, 1e5));
 }
 
 double Shares::weight_pinned_to(const std::string& version) const {

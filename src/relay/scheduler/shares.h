@@ -9,16 +9,18 @@
 
 namespace leash::relay {
 
-struct Factor {
-  double fair = 1;
-  bool owed = false;
+// How strongly a robot bids.
+struct Claim {
+  double factor = 1;  // Above 1 if it has had less than its share.
+  bool owed = false;  // Its ripe frames beat the price, whatever that is.
 };
+
 class Shares {
  public:
   explicit Shares(Duration max_wait);
 
   // The robot brings its credit from its last relay.
-  void on_attached(Instant now, RobotLink& robot) const;
+  void on_attached(Instant now, RobotLink& robot);
   // A negative cost is a refund.
   void pay(RobotLink& robot, double cost_s);
   // The server time that a unit of weight gets each second, over all the relays of one server.
@@ -26,10 +28,12 @@ class Shares {
   // Pays every robot its share of what all have spent.
   void settle(Instant now, Fleet& fleet);
 
+  // Its share pays for driving all the time.
   [[nodiscard]] bool affords(const RobotLink& robot) const;
-  Factor factor(Instant now, const RobotLink& robot) const;
-  double starting_bid(Instant now, const RobotLink& robot) const;
-  double fairness(const RobotLink& robot) const;
+  [[nodiscard]] Claim claim(Instant now, const RobotLink& robot) const;
+  // When its next turn should begin.
+  [[nodiscard]] Instant due(Instant now, const RobotLink& robot) const;
+
   // Of the robots that want to move and could: all, or those that take a version.
   [[nodiscard]] double weight() const { return weight_; }
   [[nodiscard]] double weight_pinned_to(const std::string& version) const;

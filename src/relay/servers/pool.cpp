@@ -12,7 +12,8 @@ namespace {
 
 constexpr double kUsualSpread = 0.12;
 constexpr double kLeastSpread = 0.04;
-// A server is probed again after a quarter of the time for which it has had no work.
+constexpr double kFairBudget = 0.7;  // Of a call's usual time.
+constexpr int kCallsBetweenProbes = 30;
 constexpr Duration kShortestProbePeriod = 300ms;
 constexpr Duration kLongestProbePeriod = 30s;
 
@@ -25,7 +26,7 @@ double spread_for(const ServerLink& server) { return spread_of(server.tier); }
 ServerHealth health_of(Instant now, const ServerLink& server, Duration latency) {
   if (!server.serving(now)) return ServerHealth::kCold;
   if (server.tier == nullptr && server.record.last_was_wrong()) return ServerHealth::kWrong;
-  const bool slow = server.record.suspect() || latency > guard::kMaxAcceptWithin;
+  const bool slow = server.record.failing() || latency > guard::kMaxAcceptWithin;
   return slow ? ServerHealth::kSlow : ServerHealth::kWell;
 }
 
@@ -51,9 +52,7 @@ bool Pool::on_offer(Instant now, ServerLink& server, const wire::Offer& offer) {
     slots_[server.model_version()] += server.slots();
     if (server.tier == nullptr && server.free() > 0) to_probe_.push_back(server.channel.link());
   }
-  if (server.tier == nullptr) return true;
-  server.tier->file(server);
-  server.tier->price.hear(offer.price());
+  if (server.tier != nullptr) server.tier->file(server);
   return true;
 }
 
@@ -73,8 +72,14 @@ void Pool::judge(Instant now, ServerLink& server, const Job& job, Outcome outcom
     if (outcome == Outcome::kInTime) record.add_success();
     if (tier != nullptr) {
       if (outcome != Outcome::kInTime && outcome != Outcome::kRecalled) {
-        record.add_failure(1 - tier->latency(rows).within(to_seconds(job.useless - job.sent)),
-                           false);
+        const double budget_s = to_seconds(job.useless - job.sent);
+        double chance = 1 - tier->latency(rows).within(budget_s);
+        // Calls that are given up show only that it is slower than their budget. A pace that rests
+        // on those would excuse them all.
+        if (budget_s > kFairBudget * tier->call_s(rows)) {
+          chance = std::min(chance, record.has_answered() ? 0.5 : 0.05);
+        }
+        record.add_failure(chance, false);
       }
       const double times = took_s / tier->call_s(rows);
       given_up ? tier->shape->add_longer_than(times) : tier->shape->add(times);
@@ -101,7 +106,10 @@ void Pool::place(Instant now, ServerLink& server) {
     const double doubt = spread_of(&tier) / std::sqrt(pace.calls);
     const double alike = &tier == server.tier ? TUNE("STAY", 0.05) + 2.5 * doubt
                                               : std::max(TUNE("JOIN", 0.06), 2.5 * doubt);
-    if (std::abs(pace.log_s - tier.log_s()) > alike) continue;
+    if (std::abs(pace.log_s +
+                 std::log(server.stretch()[tier.batch - 1] / tier.call_s(tier.batch))) >
+        alike * (tier.batch > 1 ? TUNE("BAL", 1.5) : 1))
+      continue;
     if (best == nullptr || tier.slots() > best->slots()) best = &tier;
   }
   if (usable && best == nullptr) {
@@ -134,22 +142,32 @@ void Pool::sweep(Instant now) {
   for (Tier& tier : tiers_) tier.survey();
 }
 
+// After a quarter of the time for which it has had no work, or up to all of it if its calls are
+// long.
 bool Pool::is_due_for_probe(Instant now, const ServerLink& server) const {
+  const Duration unused = now - server.in_use;
+  const Duration for_its_cost = std::min(unused, kCallsBetweenProbes * server.call_time());
   Duration period =
-      std::clamp((now - server.in_use) / 4, kShortestProbePeriod, kLongestProbePeriod);
-  if (in_use() < now - 1s || server.record.mending()) period = kShortestProbePeriod;
+      std::clamp(std::max(unused / 4, for_its_cost), kShortestProbePeriod, kLongestProbePeriod);
+  // One that has been of use is likely to be so again.
+  if (server.record.has_answered())
+    period = std::min(period, std::max(unused / 4, kShortestProbePeriod));
+  if ((stranded_ && in_use() < now - 1s) || server.record.mending()) period = kShortestProbePeriod;
   // That is mostly for the relay that holds the slot.
   if (server.free() == 0) period *= 4;
   const Instant last_work = server.tier != nullptr ? server.tier->in_use : Instant::min();
-  return std::max(server.called(), last_work) < now - period;
+  // The server reports its pace, so if it is too slow for any robot, one relay's probes serve all.
+  const bool hopeless =
+      server.call_time() > guard::kMaxAcceptWithin * 4 / 5 && !server.record.mending();
+  return std::max(hopeless ? server.seen_busy() : server.called(), last_work) < now - period;
 }
 
 bool Pool::wants_frames_to_probe(Instant now) const {
   return !to_probe_.empty() && in_use() < now - kShortestProbePeriod;
 }
 
-bool Pool::is_short() const {
-  return std::ranges::any_of(tiers_, [](const Tier& tier) { return tier.price.steady() > 0.3; });
+bool Pool::is_short(Instant now) const {
+  return std::ranges::any_of(tiers_, [&](const Tier& tier) { return tier.is_short(now); });
 }
 
 Instant Pool::in_use() const {

@@ -43,6 +43,8 @@ class Pool {
     }
     return nullptr;
   }
+  // No robot that wants plans has a server of any use. Probes are then urgent.
+  void set_stranded(bool stranded) { stranded_ = stranded; }
   // Servers wait to be probed, and no other frames come that could be copied to them.
   [[nodiscard]] bool wants_frames_to_probe(Instant now) const;
 
@@ -62,8 +64,7 @@ class Pool {
   // It rises whenever a tier comes or goes.
   [[nodiscard]] std::uint64_t generation() const { return generation_; }
   [[nodiscard]] std::size_t size() const { return servers_.size(); }
-  // Some tier that is in use has a price that only joined leases can pay.
-  [[nodiscard]] bool is_short() const;
+  [[nodiscard]] bool is_short(Instant now) const;
   // As of the last sweep.
   [[nodiscard]] int lenders() const { return lenders_; }
   // The slots of serving servers of that version, or if it is empty, of all.
@@ -83,6 +84,7 @@ class Pool {
   std::vector<LinkId> to_probe_;
   std::map<std::string, int> slots_;
   std::uint64_t generation_ = 1;
+  bool stranded_ = true;
   int lenders_ = 0;
 };
 

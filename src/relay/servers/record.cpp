@@ -8,7 +8,7 @@
 namespace leash::relay {
 namespace {
 
-constexpr double kMemoryCalls = 64;
+constexpr double kPaceCalls = 64;
 constexpr double kFar = 2.3;  // Standard deviations.
 // Tails make slow calls common, so more of them are needed.
 constexpr int kSlowRun = 3;
@@ -38,13 +38,13 @@ bool Record::add_time(double time_s, bool given_up, double spread) {
     run_ = 0;
     return true;
   }
-  measured_.calls = std::min(measured_.calls + 1, kMemoryCalls);
+  measured_.calls = std::min(measured_.calls + 1, kPaceCalls);
   measured_.log_s += (log_s - off + std::clamp(off, -far, far) - measured_.log_s) / measured_.calls;
   return false;
 }
 
 void Record::on_report(double time_s, double calls) {
-  const Pace report{std::log(std::max(time_s, 1e-3)), std::min(calls, kMemoryCalls)};
+  const Pace report{std::log(std::max(time_s, 1e-3)), std::min(calls, kPaceCalls)};
   // Another relay's calls have shown a change that this one has yet to see.
   if (reported_.calls > 0 && std::abs(report.log_s - reported_.log_s) > 0.2) measured_ = {};
   reported_ = report;
@@ -52,18 +52,23 @@ void Record::on_report(double time_s, double calls) {
 
 void Record::add_success() {
   surprise_ = std::max(0.0, surprise_ - kForgiven);
+  answered_ = true;
   wrong_ = false;
+  misses_ = 0;
 }
 
 void Record::add_failure(double chance, bool wrong) {
   surprise_ = std::min(kMostSurprise, surprise_ - std::log(std::clamp(chance, 0.03, 1.0)));
   wrong_ = wrong;
+  misses_ = std::min(misses_ + 1, kSlowRun);
 }
 
 Record::Pace Record::pace(double spread) const {
   const double off = std::abs(measured_.log_s - reported_.log_s) * std::sqrt(measured_.calls);
   return reported_.calls <= measured_.calls || off > 3 * spread ? measured_ : reported_;
 }
+
+bool Record::failing() const { return suspect() || misses_ == kSlowRun; }
 
 bool Record::suspect() const { return surprise_ > kSuspectAt; }
 

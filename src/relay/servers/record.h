@@ -29,6 +29,9 @@ class Record {
   [[nodiscard]] bool suspect() const;
   // Its last answer was much faster than its pace.
   [[nodiscard]] bool mending() const { return run_ < 0; }
+  // Or has failed its last few calls, whatever the reason.
+  [[nodiscard]] bool failing() const;
+  [[nodiscard]] bool has_answered() const { return answered_; }  // In time, ever.
   [[nodiscard]] bool last_was_wrong() const { return wrong_; }
 
  private:
@@ -37,6 +40,8 @@ class Record {
   int run_ = 0;  // Calls in a row that were far slower than its pace, or if negative, faster.
   double run_log_s_ = 0;
   double surprise_ = 0;  // The logarithm of the odds against its recent failures.
+  int misses_ = 0;       // In a row.
+  bool answered_ = false;
   bool wrong_ = false;
 };
 

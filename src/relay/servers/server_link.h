@@ -1,6 +1,7 @@
 // A server, as a relay sees it: the slots that it offers, and the requests that it has been given.
 #pragma once
 
+#include <algorithm>
 #include <boost/intrusive/list_hook.hpp>
 #include <cstdint>
 #include <optional>
@@ -58,6 +59,10 @@ class ServerLink {
   [[nodiscard]] std::span<const double> stretch() const { return stretch_; }
   [[nodiscard]] Instant heard() const { return heard_; }
   [[nodiscard]] Instant called() const { return called_; }
+  // When it last had a call, from any relay.
+  [[nodiscard]] Instant seen_busy() const { return std::max(called_, timed_at_); }
+  // Of a call with one row, by its own report. Zero: unknown.
+  [[nodiscard]] Duration call_time() const { return call_time_; }
   [[nodiscard]] const std::string& model_version() const { return model_version_; }
   [[nodiscard]] const std::string& build() const { return build_; }
   [[nodiscard]] bool leaving() const { return leaving_; }
@@ -86,6 +91,9 @@ class ServerLink {
   std::uint64_t offer_sequence_ = 0;
   Instant heard_;
   Instant called_ = Instant::min();
+  Instant timed_at_ = Instant::min();
+  Duration call_time_{};
+  std::uint32_t timed_ = 0;
   int slots_ = 0;
   int lent_ = 0;
   int free_ = 0;

@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "relay/servers/price.h"
+#include "relay/servers/room.h"
 #include "relay/servers/server_link.h"
 #include "relay/timing/latency.h"
 
@@ -41,6 +42,10 @@ class Tier {
   [[nodiscard]] ServerLink* idle_server(Instant now);
 
   [[nodiscard]] bool could_hold(const ServerLink& server) const;
+  // This relay's robots have used it within a turn's time, at a price that only joined leases pay.
+  [[nodiscard]] bool is_short(Instant now) const {
+    return in_use > now - 2s && price.steady() > 0.2;
+  }
   [[nodiscard]] bool empty() const { return members_.empty(); }
   [[nodiscard]] int slots() const { return slots_; }
   [[nodiscard]] int lent() const { return lent_; }
@@ -60,9 +65,7 @@ class Tier {
   std::vector<double> batch_score;  // By size.
   double queued_s = 0;              // How long frames have lately waited for a slot.
   std::vector<Bid> bids;            // A heap.
-  std::vector<Bid> starters;
-  double mean_idle = 0;
-  double promised = 0;
+  Room room;
   Instant in_use = Instant::min();  // When it last had more than probes.
 
  private:

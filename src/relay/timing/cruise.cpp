@@ -24,6 +24,9 @@ Cruise cruise_at(const RobotTiming& robot, const Latency& latency, double queued
     const double captured_s = first_s + call * period_s;
     const Attempt attempt{robot.window(captured_s), captured_s + delay_s, latency};
     const Gain gain = expect_gain(robot.ramps(), lease, attempt);
+    if (call >= kCalls - 3) {
+      cruise.top_gain += expect_gain(robot.ramps(), {lease.ends_s, 1}, attempt).distance / 3;
+    }
     const double if_it_fails = std::max(0.0, lease.speed - robot.ramps().brake * period_s);
     lease = {attempt.window.ends_s, gain.speed + (1 - gain.chance) * if_it_fails};
     if (call == 0) cruise.first_gain = gain.distance;

@@ -12,6 +12,7 @@ struct Cruise {
   double period_s = 1;     // Between calls.
   double first_gain = 0;   // Of the first call.
   double gain = 0;         // Of each call, once under way.
+  double top_gain = 0;     // Of a call at full speed.
   double chance = 0;       // That a call drives.
   double metre_calls = 0;  // That the first metre takes.
 

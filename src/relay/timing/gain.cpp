@@ -9,7 +9,6 @@
 namespace leash::relay {
 namespace {
 
-constexpr double kTickS = to_seconds(kTickPeriod);
 constexpr double kNegligible = 0.003;
 
 // A plan that starts at `starts_s` and drives until `ends_s`.

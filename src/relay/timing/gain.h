@@ -5,9 +5,12 @@
 // seconds at that speed, so that robots with different limits compare.
 #pragma once
 
+#include "base/time.h"
 #include "relay/timing/latency.h"
 
 namespace leash::relay {
+
+inline constexpr double kTickS = to_seconds(kTickPeriod);
 
 // Shares of the top speed, each second.
 struct Ramps {

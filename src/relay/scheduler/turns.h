@@ -1,0 +1,53 @@
+// Who starts next. A robot that starts will need a stream of calls until it has driven a metre, so
+// it waits in line until its tier has room for them, and its urgency beats the tier's price.
+#pragma once
+
+#include <cstdint>
+#include <functional>
+#include <map>
+#include <set>
+#include <string>
+#include <utility>
+
+#include "relay/cluster/mesh.h"
+#include "relay/robots/fleet.h"
+#include "relay/servers/pool.h"
+
+namespace leash::relay {
+
+class Turns {
+ public:
+  Turns(Fleet& fleet, Pool& pool, Mesh& mesh) : fleet_(fleet), pool_(pool), mesh_(mesh) {}
+
+  // Puts the robot in line for its prospect's tier, to have started by `due`.
+  void wait(RobotLink& robot, Instant due);
+  void leave(RobotLink& robot);
+  // Owes the robot its next metre.
+  static void begin(Instant now, RobotLink& robot);
+  // Call it when the robot may have begun or ceased to send frames.
+  void count(Instant now, RobotLink& robot);
+  // Robots that have gone were not counted out.
+  void recount(Instant now);
+
+  // Takes robots out of the line while the tier has room, and hands each to `start`. Gives the
+  // slots that those still waiting ask for.
+  double admit(Instant now, Tier& tier, const std::function<void(RobotLink&)>& start);
+  // By how much the first in line is overdue.
+  [[nodiscard]] std::optional<double> late_s(Instant now, const Tier& tier) const;
+
+ private:
+  // By tier, and then by when they are due.
+  using Line = std::set<std::tuple<std::uint64_t, Instant, LinkId>>;
+
+  [[nodiscard]] Line::const_iterator first_in(std::uint64_t tier) const;
+  [[nodiscard]] bool has_room(Instant now, const Tier& tier, const RobotLink& robot) const;
+  void add_load(const RobotLink& robot, double slots);
+
+  Fleet& fleet_;
+  Pool& pool_;
+  Mesh& mesh_;
+  Loads loads_;
+  Line line_;
+};
+
+}  // namespace leash::relay
