@@ -92,3 +92,29 @@ like the fifth cause, and were not traced further.
 A first mend for the shunned servers probed every server with any recent failure. It raised
 `wasted_share` on `real-board.toml` from 21% to 24%. Probing only those whose mean is marred costs
 0.4 points there, and nothing on the everyday fleet.
+
+## Comparing two runs
+
+A fleet can keep every promise, recover from every fault, and still be badly served. Each such case had
+been found by writing a scenario for it. The search now draws a fleet, makes one change that should be
+harmless, and compares.
+
+| question | rejected | chosen |
+| --- | --- | --- |
+| What is noise? | A wider limit: it would hide a steady loss of 5%. Large fleets: the faults live in small ones. | A pair that falls short gets up to five more seeds, and fails only if the mean is three standard errors past the limit. |
+| How are new keys drawn? | From a seed's one stream: every old seed would become another trial. | From a second stream. |
+| Does overload get searched? | A fixed `cpu_factor`: it never shows a relay coming back. | The `slow_cpu` fault. |
+
+The scheduler of 38bda4f failed 42 of 140 comparisons: all 20 for useless servers, 14 for late robots
+and 8 for pinned ones. The first form of the value-and-price scheduler failed 54 of 350, and 12 of 1,500
+trials of recovery. These were the causes:
+
+| symptom | cause | mend |
+| --- | --- | --- |
+| A fleet stands for 2 to 5 s after overload or a slow link | The robot's round trip sank by an eighth with each echo, and until then the relay took it to be hopeless. The old scheduler had tried such robots anyway. | One far quicker echo resets it. |
+| After that mend, a robot stands for good | The relay kept a frame's lag as its age less half the round trip. That went negative, so it always asked for a frame in the future. | It is never below zero. |
+| A robot with a goal image stands for seconds | Resending backed off to 2 s, for the sake of relays that never take one. | No backoff once the relay has taken one. |
+| Robots wait on one relay while a fast server idles on four others | Relays with no robots mirrored the price, called themselves short, and drew the referrals. | Only a relay whose own robots use a dear tier is short. |
+| Servers of 1,350 ms are half busy | A call that is cancelled shows only its budget. They read as 525 ms, which left a one-in-four chance, so they got real frames for ever. | Missing a fair budget counts against a server. |
+| Useless servers are a fifth busy | Each relay probed every 300 ms whenever it had no robot in turn. | Probes are urgent only if no robot can be served, and are spaced by their cost. |
+| A batching server serves 3 s after its start | It timed the model first. | It serves sooner. The search's allowance for that was removed again. |
