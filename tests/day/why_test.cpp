@@ -27,6 +27,7 @@ TEST(WhyDidItStop, TheRobotsLogHasTheRelaysCause) {
     return test::run(fmt::format("log at {}/logs/{}/0 00:00:35Z", run, robot));
   };
   EXPECT_THAT(at("gentle:0"), ContainsRegex("hindrance +the model's answers are outside"));
+  EXPECT_THAT(at("late:0"), ContainsRegex("hindrance +no server can answer this robot's frames"));
   EXPECT_THAT(at("pinned:0"), ContainsRegex("hindrance +the relay has no server"));
   std::string crowd;
   for (int robot = 0; robot < 30; ++robot) crowd += at(fmt::format("crowd:{}", robot));
