@@ -22,6 +22,8 @@ constexpr Duration kProbingLasts = 600ms;
 constexpr Duration kMaintenancePeriod = 250ms;
 // Slots follow robots, so a relay that has none gets this long to attract some.
 constexpr Duration kEmptyPatience = 1s;
+// A relay that answers this soon after it was left for dead is slow or lossy.
+constexpr Duration kFlakyWithin = 1s;
 constexpr Duration kFirstChoice = 100ms;
 // An echo that is later by a tick would cost each lease a tick.
 constexpr Duration kRaceMargin = 20ms;
@@ -103,6 +105,7 @@ bool Attachment::on_echo(Instant now, RelayLink& from, const wire::Echo& echo) {
   if (has_lapsed(sent, from)) from.better_since = from.as_good_since = kNever;
   from.echoes.on_echo(now, sent);
   ++from.echoes_alone;
+  if (now - kFlakyWithin < from.left_for_dead) from.race.backoff.set_longest(now);
   from.welcome = echo.welcome();
   from.level = echo.level();
   from.too_late = echo.cause() == wire::TOO_LATE;
@@ -183,7 +186,7 @@ void Attachment::attach(Instant now, RelayLink& relay) {
     last->left_for_more =
         now - kEmptyPatience > std::min(relay.better_since, relay.far_better_since) &&
         relay.welcome == last->welcome;
-    if (now >= last->echoes.overdue_at()) last->race.backoff.on_lost(now);
+    if (now >= last->echoes.overdue_at()) last->left_for_dead = now;
     if (relay.race.primary_has_lost() || last->left_for_more) last->race.backoff.set_longest(now);
   }
   for (RelayLink& link : links_) {

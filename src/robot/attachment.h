@@ -30,6 +30,7 @@ struct RelayLink {
   std::uint64_t directory_digest = 0;
   wire::Welcome welcome = wire::CLOSED;
   float level = 0;
+  Instant left_for_dead = Instant::min();
   bool left_for_more = false;  // The robot left it for a higher level.
   bool too_late = false;       // It says that its servers cannot answer this robot in time.
   // Since when it has offered clearly more than the primary, and at least about as much.

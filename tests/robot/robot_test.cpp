@@ -233,6 +233,15 @@ TEST_F(RobotTest, LeavesALossyRelayAndStaysAway) {
   EXPECT_EQ(robot_.pilot().epoch(), epoch);
 }
 
+TEST_F(RobotTest, StaysAwayFromARelayThatWasOnlyBrieflySilent) {
+  primary_->silent = true;
+  ASSERT_TRUE(fails_over_within(300ms));
+  primary_->silent = false;
+  drive_for(*standby_, 30s);
+  EXPECT_GT(standby_->epoch, primary_->epoch);
+  EXPECT_TRUE(board_.run_until([&] { return primary_->epoch > standby_->epoch; }, 10s));
+}
+
 TEST_F(RobotTest, ASlowRadioMovesItNowhere) {
   const Epoch epoch = robot_.pilot().epoch();
   east_.delay = west_.delay = 100ms;
