@@ -50,6 +50,8 @@ after its last echo. The first guess, the respite, was wrong. Probes are now at 
 That is the worse of two seeds in `leash sim`, with 60 robots, 360 slots of a 250 ms model, and one of
 two relays killed. `bad-wifi.toml` drives as far as before, and refuses 29 plans of an old epoch for 17.
 
+A radio that loses packets now raises the number of heartbeats needed: see [relay-choice.md](relay-choice.md).
+
 ## Overload fed itself
 
 With the machine short of CPU, the fleet fell to nothing and stayed there. Each relay told its robots

@@ -37,10 +37,8 @@ constexpr int kSlowerReturn = 5;
 constexpr float kFarBetterLevel = 2;  // Then all leave at once.
 
 // A radio that loses rounds can silence the primary three times in a row. This keeps the chance of
-// a needless move at about one in 10,000 rounds.
-int echoes_to_fail_over(double radio_loss) {
-  return std::max(3, static_cast<int>(1.5 + 50 * radio_loss));
-}
+// a needless move at under one in 100,000 rounds.
+int echoes_to_fail_over(double radio_loss) { return 3 + static_cast<int>(50 * radio_loss); }
 
 void note_since(Instant now, bool holds, Instant& since) {
   since = holds ? std::min(since, now) : kNever;

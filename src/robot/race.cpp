@@ -1,13 +1,17 @@
 #include "robot/race.h"
 
 #include <algorithm>
+#include <cmath>
 #include <utility>
 
 namespace leash::robot {
 namespace {
 
-// By chance alone, fewer than one in 500,000 rounds that are not ties begins such a run.
-constexpr int kLossesToLeave = 20;
+// By chance alone, one in 500,000 rounds that are not ties begins a run of the most. A good radio
+// has so many ties that the fewest is as rare.
+constexpr double kFewestLossesToLeave = 7;
+constexpr double kMostLossesToLeave = 20;
+constexpr double kLossesForRadioLoss = 150;
 constexpr int kLossesUndoneByAWin = 4;
 // With one more for each loss so far, this many ties in a row clear the primary.
 constexpr int kTiesToClear = 6;
@@ -71,20 +75,21 @@ void Race::judge(Instant now, Duration margin, double& radio_loss) {
     if (tie) {
       if (++ties_ < kTiesToClear + primary_losses_) continue;
       primary_losses_ = 0;
-      in_doubt_ = false;
+      in_doubt_ = primary_has_lost_ = false;
     } else if (other < primary) {
-      primary_losses_ = std::min(primary_losses_ + 1, kLossesToLeave);
-      in_doubt_ = !primary_has_lost();
+      const double enough =
+          std::min(kFewestLossesToLeave + kLossesForRadioLoss * radio_loss, kMostLossesToLeave);
+      primary_has_lost_ = primary_losses_ + 1 >= std::floor(enough);
+      if (!primary_has_lost_) ++primary_losses_;
+      in_doubt_ = !primary_has_lost_;
       backoff.on_won();
     } else {
       primary_losses_ = std::max(primary_losses_ - kLossesUndoneByAWin, 0);
-      in_doubt_ = false;
+      in_doubt_ = primary_has_lost_ = false;
       if (other_lost) backoff.on_lost(now);
     }
     ties_ = 0;
   }
 }
-
-bool Race::primary_has_lost() const { return primary_losses_ == kLossesToLeave; }
 
 }  // namespace leash::robot

@@ -44,7 +44,7 @@ class Race {
 
   // The primary has just lost a round, so more rounds are worth their packets.
   [[nodiscard]] bool in_doubt() const { return in_doubt_; }
-  [[nodiscard]] bool primary_has_lost() const;
+  [[nodiscard]] bool primary_has_lost() const { return primary_has_lost_; }
 
   Backoff backoff;  // The other relay's.
 
@@ -59,6 +59,7 @@ class Race {
   int primary_losses_ = 0;
   int ties_ = 0;  // In a row.
   bool in_doubt_ = false;
+  bool primary_has_lost_ = false;
   bool other_heard_ = true;  // Since it last lost. An outage counts once.
 };
 

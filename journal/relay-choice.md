@@ -1,0 +1,46 @@
+# Alive is not enough
+
+## The problem
+
+A robot left its relay only on silence, or when the relay called itself empty. Its longest wait, in
+`leash sim`, was 68 s on a relay with 60 ms more delay, 33 s on one that lost 15% of packets, and 56 s on
+one cut off from nine servers in ten. With that relay dead it was 17 s.
+
+## The path
+
+Comparing the two links' smoothed round trips and loss rates was the first idea, and was not built. The
+standby is sampled ten times less often, so when the robot's own radio turns bad the primary's figures rise
+first, and every robot would move. Heartbeats that leave at the same instant share the radio's state, and a
+sign test on them needs no model of that radio.
+
+| step | what happened |
+| --- | --- |
+| the race, needing 20 losses | The slow relay emptied in a second. The lossy one's robots came back again and again: 330 moves by 106 robots. |
+| a backoff that is remembered, and outlives the link | About a third still came back once. The rule for dead relays usually fires before the race ends, and a relay that was thought dead was not held to account. |
+| a relay that answers within 1 s of being left for dead is shunned | At most three came back. |
+| 7 losses on a clean radio | Nine in ten leave within 4 s, and the last mostly within 7. |
+
+Counting moves showed a fault that was there all along. With 15% loss on its own radio, a fleet of 400
+failed over 20 times a second, since three echoes in a row go missing by chance. The number needed now
+follows the share of rounds that standbys lose. That leaves about one move in 3 s, and one in 3 s at 2% loss too.
+
+## The pool
+
+| step | half-cut relay's longest wait |
+| --- | --- |
+| leave when the standby's level is a quarter higher | 32 to 45 s |
+| the relay states what its robots really got | 29 to 33 s, and robots churned after every restart. Dropped. |
+| a server keeps idle slots for a relay whose robots get too little | 23 to 29 s |
+| all leave, but without the server's part | 33 to 51 s |
+| below half, all leave, in their turn or not; they return over 5 to 25 s | 19 to 24 s |
+
+We expected the level to settle it: robots would leave until the rest had their share. They did, and the
+rest starved. Their relay held 20 slots, but each slot that idled for 5 ms went to another relay as spare,
+and it could borrow from none of theirs. Its robots got 0.30 of a slot each, against 0.50. Keeping slots
+from 95% of the mean, in place of 85%, cost 1 to 2% of metres with no fault.
+
+Two more wrong turns. Holding the level against every return kept robots from a restarted relay, which has
+no slots until they come. And a robot whose own radio was too slow blamed each relay in turn for late
+answers, so that now counts only when its round trip is under 50 ms.
+
+Servers needed no rule for a slow relay: its slots follow its robots.
