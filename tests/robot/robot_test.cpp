@@ -190,6 +190,7 @@ TEST_F(RobotTest, FailsOverWithoutStoppingAndFencesTheOldRelay) {
 }
 
 TEST_F(RobotTest, LeavesADeadRelayPromptlyAfterUnevenEchoes) {
+  standby_->welcome = wire::SCANT;  // Or the robot would leave for its even echoes alone.
   primary_->jitter = 40ms;
   drive_for(*primary_, 2s);
   ASSERT_GT(primary_->epoch, standby_->epoch);
