@@ -149,12 +149,12 @@ TEST(Connection, DoesNotWaitOutADelayedAcknowledgementBetweenHeaderAndBody) {
       parse_config(fmt::format("url = 'http://127.0.0.1:{}/v2/models/m'", listener->port()))
           .value();
   const auto client = open_client(config, {}).value();
-  // Each would take 40 ms. A busy machine may slow a few.
-  int quick = 0;
-  for (int call = 0; call < 20; ++call) {
+  // Each would take 40 ms or more. A busy machine can slow a call, but never hurry one.
+  int quick = 0;  // In a row.
+  for (int call = 0; call < 500 && quick < 5; ++call) {
     const auto start = std::chrono::steady_clock::now();
     ASSERT_TRUE(client->probe());
-    quick += std::chrono::steady_clock::now() - start < 35ms ? 1 : 0;
+    quick = std::chrono::steady_clock::now() - start < 35ms ? quick + 1 : 0;
   }
   EXPECT_GE(quick, 5);
 }

@@ -48,7 +48,7 @@ TEST_F(AddressBridgeTest, FindsItsTopicsWhenTheNetworkComesUpAndWhenItsAddressCh
   instruct();
   set_stop(false);
   start();
-  for (const std::string address : {"10.77.1.2", "10.77.2.9"}) {
+  for (const std::string address : {"192.0.2.2", "198.51.100.9"}) {
     move_to(address);
     // It knows only the network's address, as most nodes on Cyclone do.
     std::atomic<bool> driven = false;

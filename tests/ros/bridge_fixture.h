@@ -130,7 +130,9 @@ class BridgeTest : public testing::Test {
   test::Shared<test::Twist> twists;
   test::Shared<std::pair<Instant, Instant>> stampings;  // When each image got its stamp.
   std::atomic<double> v = 0;
-  std::atomic<double> rolling = 0;         // Odometry reports this on top of the wheels' speed.
+  std::atomic<double> rolling = 0;  // Odometry reports this on top of the wheels' speed.
+  std::atomic<double> turning = 0;  // Likewise.
+  std::atomic<double> wheel_speed = 0;
   std::atomic<double> braking = 1000;      // The most that the wheels can slow by, in m/s^2.
   std::atomic<Duration> clock_lead = 0us;  // Of the base's and the camera's computer.
   std::atomic<const char*> format = "rgb8; jpeg compressed bgr8";
@@ -143,14 +145,14 @@ class BridgeTest : public testing::Test {
 
  private:
   void sense(const std::stop_token& stop) {
-    double wheels = 0;
     for (int turn = 0; !stop.stop_requested(); ++turn, std::this_thread::sleep_for(22ms)) {
       const bool told = clock.now() < told_at_.load() + 100ms;
-      wheels = std::max(told ? v.load() : 0, wheels - braking * 0.022);
-      const double speed = wheels + rolling + (turn % 2 == 0 ? 1 : -1) * flicker;
+      wheel_speed = std::max(told ? v.load() : 0, wheel_speed - braking * 0.022);
+      const double speed = wheel_speed + rolling + (turn % 2 == 0 ? 1 : -1) * flicker;
       const WallTime stamp = clock.wall() + clock_lead.load();
-      peer.odometry(topic("odom"), stamp,
-                    {.x = 1, .y = -2, .yaw = 2.5, .v = speed, .w = told ? w_.load() : 0});
+      peer.odometry(
+          topic("odom"), stamp,
+          {.x = 1, .y = -2, .yaw = 2.5, .v = speed, .w = turning + (told ? w_.load() : 0)});
       if (turn % 3 != 0) continue;
       std::string image = png ? "\x89PNG" : "\xff\xd8";
       image.resize(image_bytes, 'x');

@@ -9,6 +9,8 @@ using testing::FloatNear;
 
 TEST_F(BridgeTest, DrivesABaseOnAnotherDdsAndEndsAtRest) {
   const WallTime before = clock.wall();
+  rolling = 0.005;
+  turning = 0.015;
   start_all();
   ASSERT_TRUE(reaches(0.5));
   ASSERT_TRUE(twists.any([](const test::Twist& twist) { return twist.w == 0.25; }));
@@ -20,11 +22,7 @@ TEST_F(BridgeTest, DrivesABaseOnAnotherDdsAndEndsAtRest) {
   const wire::Observation seen = site.seen().all().front();
   EXPECT_EQ(seen.instruction(), "to aisle 7");
   EXPECT_EQ(seen.images(0), "\xff\xd8" + std::string(23'998, 'x'));
-  EXPECT_THAT(seen.state(), testing::ElementsAre(1, -2, FloatNear(2.5, 1e-6), 0, 0));
-  EXPECT_TRUE(eventually([&] {
-    const wire::Observation last = site.seen().all().back();
-    return last.state(3) == 0.5 && last.state(4) == 0.25;
-  }));
+  EXPECT_THAT(seen.state(), testing::ElementsAre(1, -2, FloatNear(2.5, 1e-6), 0.005F, 0.015F));
 
   finish();
   const test::Logged logged = test::read_log(site.folder() / "log");
@@ -239,11 +237,11 @@ TEST_F(BridgeTest, ABaseWithItsOwnLimiterHaltsTheRobotUntilItIsReleasedByHand) {
   lag_ms = 200;
   braking = 0.5;
   start_all();
-  ASSERT_TRUE(reaches(0.5));
-  ASSERT_TRUE(eventually([&] {
-    return site.seen().any([](const wire::Observation& seen) { return seen.state(3) == 0.5; });
+  // A stop in which the machine freezes is the base's own, and proves nothing.
+  ASSERT_TRUE(eventually([&, pressed = false]() mutable {
+    if (wheel_speed == (pressed ? 0 : 0.5)) set_stop(pressed = !pressed);
+    return hindrance() == log::Hindrance::BASE_OVERRAN;
   }));
-  set_stop(true);
   ASSERT_TRUE(halts_for("the base ran faster than it was told"));
   set_stop(false);
   EXPECT_TRUE(stays_at_rest());

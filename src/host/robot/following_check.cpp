@@ -14,7 +14,8 @@ constexpr Duration kHold = 3s;
 
 enum class Deviation : std::uint8_t { kNone, kSlow, kFast };
 
-Deviation error_of(std::int64_t measured, std::int64_t low, std::int64_t high, std::int64_t noise) {
+Deviation mismatch_of(std::int64_t measured, std::int64_t low, std::int64_t high,
+                      std::int64_t noise) {
   const auto most = [](std::int64_t told) { return std::max<std::int64_t>(told + told / 10, 0); };
   if (measured > most(high) + noise || -measured > most(-low) + noise) return Deviation::kFast;
   const bool slow =
@@ -33,11 +34,11 @@ void FollowingCheck::on_command(Instant sent, Velocity velocity) {
 void FollowingCheck::on_odometry(Instant measured, Velocity velocity) {
   const std::optional<Span> told = commands_before(measured);
   const auto on = [&](std::int32_t Velocity::*axis) {
-    return error_of(velocity.*axis, told->low.*axis, told->high.*axis, tolerance_.noise.*axis);
+    return mismatch_of(velocity.*axis, told->low.*axis, told->high.*axis, tolerance_.noise.*axis);
   };
-  const Deviation error =
+  const Deviation mismatch =
       told ? std::max(on(&Velocity::linear_um_s), on(&Velocity::angular_urad_s)) : Deviation::kNone;
-  if (error == Deviation::kNone) {
+  if (mismatch == Deviation::kNone) {
     readings_astray_ = 0;
     return;
   }
@@ -47,7 +48,7 @@ void FollowingCheck::on_odometry(Instant measured, Velocity velocity) {
   held_until_ = measured + kHold;
   // A robot that is pushed while it stands says nothing of its brakes.
   overran_ |=
-      error == Deviation::kFast && driven_at_ > measured - tolerance_.lag - guard::kStopWithin;
+      mismatch == Deviation::kFast && driven_at_ > measured - tolerance_.lag - guard::kStopWithin;
 }
 
 std::optional<log::Hindrance::Reason> FollowingCheck::fault(Instant now) const {
