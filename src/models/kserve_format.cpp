@@ -35,6 +35,11 @@ std::string text_at(const Json& object, const char* key) {
   return value->is_string() ? value->get<std::string>() : value->dump();
 }
 
+// Throws for a negative number or a fraction, which get() would cast.
+std::size_t count_in(const Json& number) {
+  return number.get_ref<const Json::number_unsigned_t&>();
+}
+
 std::string join_strings(const std::vector<std::string>& strings) {
   std::string bytes;
   for (const std::string& string : strings) {
@@ -81,15 +86,15 @@ Result<Tensors> read_tensors(const Json& entries, std::string_view binary) {
   Tensors tensors;
   for (const Json& entry : entries) {
     const bool is_binary = entry.contains(size_at);
-    const std::size_t size = is_binary ? entry.at(size_at).get<std::size_t>() : 0;
+    const std::size_t size = is_binary ? count_in(entry.at(size_at)) : 0;
     if (size > binary.size()) return fail("the binary tensors are cut short");
     const std::string_view bytes = binary.substr(0, size);
     binary.remove_prefix(size);
 
     const Result<Type> type = type_named(&TypeInfo::kserve, text_at(entry, "datatype"));
     if (!type) continue;
-    Tensor& tensor =
-        tensors.emplace_back(Tensor{text_at(entry, "name"), *type, entry.at("shape").get<Shape>()});
+    Tensor& tensor = tensors.emplace_back(Tensor{text_at(entry, "name"), *type});
+    for (const Json& side : entry.at("shape")) tensor.shape.push_back(count_in(side));
     if (!is_binary) {
       fill_from_json(tensor, entry.at("data"));
     } else if (!tensor.holds_strings()) {
@@ -104,12 +109,11 @@ Result<Tensors> read_tensors(const Json& entries, std::string_view binary) {
 }
 
 bool fits(const Tensor& tensor, const Json& declared) {
-  const auto size_fits = [](std::int64_t wanted, std::size_t size) {
-    return wanted == -1 || std::cmp_equal(wanted, size);
+  const auto size_fits = [](const Json& wanted, std::size_t size) {
+    return wanted == -1 || wanted == size;
   };
   return text_at(declared, "datatype") == info(tensor.type).kserve &&
-         std::ranges::equal(declared.at("shape").get<std::vector<std::int64_t>>(), tensor.shape,
-                            size_fits);
+         std::ranges::equal(declared.at("shape").get<std::vector<Json>>(), tensor.shape, size_fits);
 }
 
 }  // namespace
@@ -150,9 +154,10 @@ Result<Message> unpack(Direction direction, std::string_view body,
   const Result<Json> json = parse_object(body.substr(0, split));
   if (!json) return tl::unexpected(json.error());
   return read_tensors(json->at(tensors_key(direction)), body.substr(split)).map([&](auto tensors) {
-    return Message{text_at(*json, "id"), text_at(*json, "model_name"),
-                   text_at(*json, "model_version"), std::move(tensors),
-                   Duration(json->value(Json::json_pointer("/parameters/timeout"), 0U))};
+    return Message{
+        text_at(*json, "id"), text_at(*json, "model_name"), text_at(*json, "model_version"),
+        std::move(tensors),
+        Duration(count_in(json->value(Json::json_pointer("/parameters/timeout"), Json(0U))))};
   });
 } catch (const Json::exception& error) {
   return fail("the body is not KServe v2: {}", error.what());

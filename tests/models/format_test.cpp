@@ -96,7 +96,9 @@ TEST(KserveFormat, ReadsFlatAndNestedJsonTensors) {
 
 TEST(KserveFormat, RefusesOtherJson) {
   for (const std::string& body :
-       {"[]"s, "{}"s, R"({"outputs": [{"datatype": "FP32"}]})"s, std::string(100'000, '[')}) {
+       {"[]"s, "{}"s, R"({"outputs": [{"datatype": "FP32"}]})"s,
+        R"({"outputs": [{"datatype": "FP32", "shape": [-3.2], "data": []}]})"s,
+        std::string(100'000, '[')}) {
     EXPECT_FALSE(kserve::unpack(Direction::kReply, body, ""));
   }
 }
