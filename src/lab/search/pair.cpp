@@ -215,9 +215,19 @@ class PairDraw : private Dice {
 
   // A step shows only in a small pool.
   std::string add_server() {
+    if (chance(0.4)) return add_faster_servers();
     const int count = reference_.servers[0].count = scattered(3, 12);
     variant_.servers[0].count = count + 1;
     return fmt::format("{} servers in place of {}", count + 1, count);
+  }
+
+  std::string add_faster_servers() {
+    Servers faster = reference_.servers[0];
+    faster.name = "faster";
+    faster.count = 1 + faster.count / 10;
+    faster.median_ms *= uniform(0.3, 0.8);
+    variant_.servers.push_back(faster);
+    return fmt::format("{} more servers of {:.0f} ms", faster.count, faster.median_ms);
   }
 
   std::string extend_expiry() {
