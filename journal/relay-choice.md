@@ -22,7 +22,22 @@ sign test on them needs no model of that radio.
 
 Counting moves showed a fault that was there all along. With 15% loss on its own radio, a fleet of 400
 failed over 20 times a second, since three echoes in a row go missing by chance. The number needed now
-follows the share of rounds that standbys lose. That leaves about one move in 3 s, and one in 3 s at 2% loss too.
+follows the share of heartbeats to standbys that get no echo, up to seven. After the first ten seconds that
+leaves one move in 6 s. At 5% loss it is still one a second, and at 2%, where three echoes are kept, one in 2 s.
+
+That has a price. The longest time without a lease when one of two relays is killed, in ms, for four seeds of
+60 robots and 360 slots of a 250 ms model:
+
+| radio | three echoes always | now |
+| --- | --- | --- |
+| clean | 21–62 | 0–61 |
+| 20 ms of jitter | 141–181 | 101–201 |
+| 40 ms of jitter | 441–621 | 301–641 |
+| 2% loss | 81–160 | 41–141 |
+| 5% loss | 0–141 | 141–380 |
+
+The first version took a late echo for a lost one, and raced so fast that it put off the verdict on a dead
+relay. With 40 ms of jitter it stalled for 740 to 920 ms. `failover.toml` has a clean radio, and did not show it.
 
 ## The pool
 

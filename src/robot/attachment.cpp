@@ -29,6 +29,7 @@ constexpr Duration kFirstChoice = 100ms;
 constexpr Duration kRaceMargin = 20ms;
 // With a slower path to every relay, late answers are the radio's doing.
 constexpr Duration kBlamelessRoundTrip = 50ms;
+constexpr int kHeartbeatsInRadioLoss = 32;
 constexpr double kGoodRadioLoss = 0.01;
 // Of a standby's level to the primary's. Robots that move close the gap, and none move within it.
 constexpr float kBetterLevel = 1.25F;
@@ -36,13 +37,19 @@ constexpr float kAsGoodLevel = 0.95F;
 constexpr int kSlowerReturn = 5;
 constexpr float kFarBetterLevel = 2;  // Then all leave at once.
 
-// A radio that loses rounds can silence the primary three times in a row. This keeps the chance of
-// a needless move at under one in 100,000 rounds.
-int echoes_to_fail_over(double radio_loss) { return 3 + static_cast<int>(50 * radio_loss); }
+// A lossy radio can silence the primary three times in a row. Each further echo that the robot
+// waits for makes a real failover 25 ms longer, so up to 2% of packets lost it waits for none.
+int echoes_to_fail_over(double radio_loss) {
+  return std::clamp(static_cast<int>(70 * radio_loss), 3, 7);
+}
 
 void note_since(Instant now, bool holds, Instant& since) {
   since = holds ? std::min(since, now) : kNever;
 }
+
+// Probes must not be what keeps a slow relay slow. And unless three of them span the patience, each
+// echo of a witness puts off the verdict of primary_has_failed() again.
+Duration least_probe_gap(const RelayLink& primary) { return primary.echoes.patience() / 2 + 1ms; }
 
 bool is_nearer(const RelayLink& relay, const RelayLink& primary) {
   return relay.race.primary_has_lost() && relay.welcome >= primary.welcome;
@@ -97,6 +104,7 @@ bool Attachment::on_echo(Instant now, RelayLink& from, const wire::Echo& echo) {
     }
   } else {
     from.race.on_echo(now, Race::Side::kOther, sent);
+    ++from.count.echoed;
   }
   if (echo.sequence() <= from.echo_sequence) return false;
   from.echo_sequence = echo.sequence();
@@ -189,6 +197,7 @@ void Attachment::attach(Instant now, RelayLink& relay) {
   }
   for (RelayLink& link : links_) {
     link.race = Race(link.race.backoff);
+    link.count = {};
     link.better_since = link.far_better_since = link.as_good_since = kNever;
   }
   relay.respite = 0s;  // That was asked of a standby.
@@ -211,9 +220,30 @@ void Attachment::send_heartbeats(Instant now, const std::function<void(RelayLink
       with_primary && now >= current->echoes.overdue_at() && radio_loss_ < kGoodRadioLoss;
   if (with_primary) send(*current);
   for (RelayLink* other : others) {
+    measure_radio(now, *other);
     if (with_primary) other->race.start_round(now, suspected);
     send(*other);
   }
+}
+
+// A late echo is not a lost one, so heartbeats that may yet be answered are carried over. An outage
+// is not counted beyond its first.
+void Attachment::measure_radio(Instant now, RelayLink& standby) {
+  RelayLink::Count& count = standby.count;
+  const bool settled = now - kIdlePeriod >= standby.echoes.last_sent();
+  if (count.sent >= (settled ? 1 : kHeartbeatsInRadioLoss / 2)) {
+    const int missing = std::max(0, count.sent - count.echoed);
+    const int pending =
+        settled ? 0 : std::min<int>(missing, 1 + standby.echoes.patience() / kProbePeriod);
+    const bool silent = count.echoed == 0;
+    if (!silent || !count.was_silent) {
+      const int sent = silent ? 1 : count.sent - pending;
+      const int lost = silent ? 1 : missing - pending;
+      radio_loss_ += (lost - sent * radio_loss_) / kHeartbeatsInRadioLoss;
+    }
+    count = {.sent = pending, .was_silent = silent};
+  }
+  ++count.sent;
 }
 
 bool Attachment::courts(Instant now, const RelayLink& relay) const {
@@ -226,15 +256,15 @@ Instant Attachment::next_heartbeat(const RelayLink& relay) const {
   Duration period = in_turn_ ? kInTurnPeriod : kIdlePeriod;
   if (relay.link() != primary_) period = primary_ == LinkId{} ? kIdlePeriod : kStandbyPeriod;
   const RelayLink* current = primary();
-  if (relay.race.in_doubt() && current != nullptr && current->respite == 0s) period = kInTurnPeriod;
+  if (relay.race.in_doubt() && current != nullptr && current->respite == 0s) {
+    period = std::clamp(least_probe_gap(*current), kInTurnPeriod, period);
+  }
   period += relay.respite;
   const Instant overdue = current != nullptr ? current->echoes.overdue_at() : kNever;
   if (overdue == kNever || sent > overdue + kProbingLasts + 2 * current->respite)
     return sent + period;
-  // Probes must not be what keeps a slow relay slow. And unless three of them span the patience,
-  // each echo of a witness puts off the verdict of primary_has_failed() again.
   const Duration probe =
-      std::max(in_turn_ ? kProbePeriod : kIdleProbePeriod, current->echoes.patience() / 2 + 1ms) +
+      std::max(in_turn_ ? kProbePeriod : kIdleProbePeriod, least_probe_gap(*current)) +
       current->respite / 2;
   return std::min(sent + period, std::max(overdue, sent + probe));
 }

@@ -26,6 +26,12 @@ struct RelayLink {
   Race race;  // Against the primary.
   Echoes echoes;
   std::uint64_t echo_sequence = 0;
+  // A standby's heartbeats since they were last counted toward the radio's loss.
+  struct Count {
+    int sent = 0;
+    int echoed = 0;
+    bool was_silent = false;
+  } count;
   int echoes_alone = 0;  // Since the primary was last heard.
   std::uint64_t directory_digest = 0;
   wire::Welcome welcome = wire::CLOSED;
@@ -77,6 +83,7 @@ class Attachment {
 
  private:
   [[nodiscard]] Instant next_heartbeat(const RelayLink& relay) const;
+  void measure_radio(Instant now, RelayLink& standby);
   void compare(Instant now, RelayLink& other);
   [[nodiscard]] bool primary_has_failed(Instant now, const RelayLink& witness) const;
   void forget(LinkId link);
@@ -89,7 +96,7 @@ class Attachment {
   Duration settle_;
   Instant next_maintenance_;
   Instant found_one_ = Instant::min();  // When it last attached after having no relay.
-  double radio_loss_ = 0;
+  double radio_loss_ = 0;               // The share of heartbeats to standbys that get no echo.
   bool in_turn_ = false;
 };
 

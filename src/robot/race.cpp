@@ -16,7 +16,6 @@ constexpr int kLossesUndoneByAWin = 4;
 // With one more for each loss so far, this many ties in a row clear the primary.
 constexpr int kTiesToClear = 6;
 constexpr std::size_t kMaxOpenRounds = 16;
-constexpr double kRoundsInRadioLoss = 32;
 
 constexpr Duration kShortestBackoff = 500ms;
 constexpr int kMaxDoublings = 6;
@@ -64,15 +63,12 @@ void Race::on_echo(Instant now, Side side, Instant sent) {
   }
 }
 
-void Race::judge(Instant now, Duration margin, double& radio_loss) {
+void Race::judge(Instant now, Duration margin, double radio_loss) {
   for (; !rounds_.empty(); rounds_.erase(rounds_.begin())) {
     const auto [sent, primary, other] = rounds_.front();
     const auto [first, second] = std::minmax(primary, other);
     if (second == kNever && first >= now - margin) return;
-    const bool tie = first >= second - margin;
-    const bool other_lost = !tie && primary < other && std::exchange(other_heard_, false);
-    radio_loss += (static_cast<double>(other_lost) - radio_loss) / kRoundsInRadioLoss;
-    if (tie) {
+    if (first >= second - margin) {
       if (++ties_ < kTiesToClear + primary_losses_) continue;
       primary_losses_ = 0;
       in_doubt_ = primary_has_lost_ = false;
@@ -86,7 +82,7 @@ void Race::judge(Instant now, Duration margin, double& radio_loss) {
     } else {
       primary_losses_ = std::max(primary_losses_ - kLossesUndoneByAWin, 0);
       in_doubt_ = primary_has_lost_ = false;
-      if (other_lost) backoff.on_lost(now);
+      if (std::exchange(other_heard_, false)) backoff.on_lost(now);
     }
     ties_ = 0;
   }

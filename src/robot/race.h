@@ -38,9 +38,9 @@ class Race {
   void start_round(Instant now, bool suspected);
   // The echo of a later heartbeat will do as well.
   void on_echo(Instant now, Side side, Instant sent);
-  // Judges the rounds whose first echo came more than `margin` ago. `radio_loss` follows the share
-  // of rounds that other relays lose, which is how often the primary would by no fault of its own.
-  void judge(Instant now, Duration margin, double& radio_loss);
+  // Judges the rounds whose first echo came more than `margin` ago. The higher `radio_loss` is, the
+  // more of them the primary must lose.
+  void judge(Instant now, Duration margin, double radio_loss);
 
   // The primary has just lost a round, so more rounds are worth their packets.
   [[nodiscard]] bool in_doubt() const { return in_doubt_; }
