@@ -12,7 +12,7 @@
 #include "relay/robots/fleet.h"
 #include "relay/scheduler/scheduler.h"
 #include "relay/servers/pool.h"
-#include "wire/stamp.h"
+#include "relay/tune.h"
 
 namespace leash::relay {
 namespace {
@@ -199,7 +199,8 @@ class Relay::Logic {
         fleet_.on_attached(robot);
         scheduler_.on_attached(now, robot);
         delivery_.on_attached(now, robot);
-      } else if (robot.last().instruction() != instruction && robot.last().chained() == 0) {
+      } else if (robot.last().instruction() != instruction &&
+                 (robot.last().chained() == 0 || robot.prospect.need < 1)) {
         delivery_.recall_before(robot, std::numeric_limits<std::uint64_t>::max());
       }
       robot.directory_feed.serve(now, robot.last().directory_digest(), mesh_.directory(),

@@ -60,7 +60,7 @@ RobotLink* Delivery::on_answer(Instant now, ServerLink& from, const Job& job,
 void Delivery::judge(Instant now, ServerLink& server, RobotLink& robot, const Job& job,
                      Outcome outcome) {
   Trust& trust = robot.standing.trust;
-  pool_.judge(now, server, job, outcome, trust.vouches());
+  pool_.judge(now, server, job, outcome, trust.vouches() && trust.proven());
   if (outcome == Outcome::kRecalled) return;
   model_latency_.add(now - job.sent);
   if (outcomes_.size() == kMaxVersionsCounted && !outcomes_.contains(server.model_version())) {

@@ -6,6 +6,7 @@
 
 #include "base/time.h"
 #include "guard/limits.h"
+#include "relay/tune.h"
 
 namespace leash::relay {
 namespace {
@@ -62,7 +63,13 @@ bool RobotLink::on_heartbeat(Instant now, wire::Heartbeat& beat) {
     outlook.held.reset();
     unconfirmed_s_.reset();
   }
-  if (last_.instruction() != beat.instruction()) turn.owed_until = now;
+  if (last_.instruction() != beat.instruction()) {
+    turn.owed_until = now;
+    reviewed = Instant::min();
+  }
+  // The last task's plans keep the robot going, but it needs one for the next as soon as can be.
+  if (last_.instruction() != beat.instruction())
+    outlook.end_by(timing.time_at(now) + prospect.call_s + TUNE("CH", 0.15));
   standing.progress.on_heartbeat(now, last_);
   read_lease(now);
   return true;

@@ -63,6 +63,7 @@ struct Standing {
   Trust trust;
   double credit_s = 0;                // Server time that it is owed.
   Instant attached = Instant::min();  // When it last was.
+  bool here = false;
   std::uint64_t boot = 0;
   std::uint64_t earlier_boot = 0;
   Instant doubled = Instant::min();  // When the earlier boot last came back.

@@ -13,6 +13,7 @@ class Trust {
  public:
   void add_success() {
     failures_ = 0;
+    proven_ = true;
     share_ = std::max(kAfterRecovery, share_ + kGain * (1 - share_));
   }
 
@@ -26,6 +27,8 @@ class Trust {
   // The recent share of calls that drove.
   [[nodiscard]] double share() const { return share_; }
   [[nodiscard]] bool vouches() const { return failures_ < kDoubtedAfter; }
+  // Some plan has suited it, so one that does not may be the server's fault.
+  [[nodiscard]] bool proven() const { return proven_; }
   [[nodiscard]] bool lost() const { return failures_ == kLostAfter; }
   [[nodiscard]] Instant failing_since() const { return failing_since_; }
   // Of the last failure.
@@ -38,6 +41,7 @@ class Trust {
   static constexpr double kAfterRecovery = 0.3;
 
   double share_ = 1;
+  bool proven_ = false;
   int failures_ = 0;  // In a row.
   Instant failing_since_;
   wire::Cause cause_ = wire::NO_CAUSE;

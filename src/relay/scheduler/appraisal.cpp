@@ -47,6 +47,12 @@ Appraisal::Appraisal(const RobotLink& robot, const Pool& pool, const Claim& clai
 
 double Appraisal::bid(const Tier& tier) {
   if (!serves(tier.version, robot_)) return 0;
+  // Robots that are pinned to another version must not find it dearer for this one's bids.
+  const Tier* main = pool_.tier(robot_.prospect.tier);
+  if (tier.has_pinned && main != nullptr && main->version != tier.version &&
+      tier.price.steady() > TUNE("PIN", 0.92) * main->price.steady()) {
+    return 0;
+  }
   const Option now = option(tier, window_, time_s_);
   // A robot's debts do not keep it from slots that nobody else wants.
   const double floor = std::min(now.value, Price::floor() * tier.row_s());
@@ -56,13 +62,14 @@ double Appraisal::bid(const Tier& tier) {
   if (later_.empty()) look_ahead();
   const double accel = robot_.timing.ramps().accel;
   for (const Option& later : later_) {
+    if (later.same == tier.id) continue;
     const double momentum_s =
-        TUNE("MOM", 0.45) / accel + TUNE("MOMV", 0) * (1 - (now.speed + later.speed) / 2) / accel;
+        TUNE("MOM", 0.36) / accel + TUNE("MOMV", 0) * (1 - (now.speed + later.speed) / 2) / accel;
     const double value = later.value + worth_ * momentum_s * (later.speed - now.speed);
     if (now.value * later.fare * TUNE("RIPE", 1) >= value * now.fare) continue;
     const double dearer = now.fare / now.span_s - later.fare / later.span_s;
     const double better = now.value / now.span_s - value / later.span_s;
-    bid = std::min(bid, dearer > 0 ? now.fare * better / dearer : 0);
+    bid = std::min(bid, dearer > 0 ? now.fare * better / dearer / tier.markup : 0);
   }
   return bid;
 }
@@ -85,7 +92,8 @@ Appraisal::Option Appraisal::option(const Tier& tier, const Window& window, doub
 void Appraisal::look_ahead() {
   const RobotTiming& timing = robot_.timing;
   const double step_s = std::ceil(kLookApartS / timing.frame_period_s()) * timing.frame_period_s();
-  for (double ahead_s = step_s; ahead_s < kLookAheadS + step_s; ahead_s += step_s) {
+  for (double ahead_s = TUNE("NOWALT", 1) > 0 && pool_.tiers().size() > 1 ? 0 : step_s;
+       ahead_s < kLookAheadS + step_s; ahead_s += step_s) {
     const Window window = timing.window(window_.captured_s + ahead_s);
     for (const Tier& tier : pool_.tiers()) {
       if (!serves(tier.version, robot_)) continue;
@@ -93,7 +101,13 @@ void Appraisal::look_ahead() {
           window.captured_s + timing.uplink_s() +
           (tier.id == robot_.prospect.tier ? tier.queued_s
                                            : tier.call_s(tier.batch) / std::max(1, tier.slots()));
-      later_.push_back(option(tier, window, std::max(time_s_, time_s)));
+      later_.push_back(option(
+          tier, window,
+          ahead_s == 0
+              ? time_s_ +
+                    (tier.idle() > 0 ? 0 : tier.call_s(tier.batch) / std::max(1, tier.slots()))
+              : std::max(time_s_, time_s)));
+      if (ahead_s == 0) later_.back().same = tier.id;
     }
   }
 }
@@ -109,7 +123,7 @@ std::optional<double> first_worth_sending(Instant now, const RobotLink& robot, c
     Appraisal appraisal(robot, pool, claim, timing.window(captured_s),
                         std::max(time_s, captured_s + timing.uplink_s()));
     for (const Tier& tier : pool.tiers()) {
-      if (appraisal.bid(tier) >= (appraisal.from_rest() ? 1 : TUNE("ASK", 0.7)) * least_bid(tier))
+      if (appraisal.bid(tier) >= (appraisal.from_rest() ? 1 : TUNE("ASK", 0.55)) * least_bid(tier))
         return (ahead == 0 ? robot.held.window.captured_s + frame_s : captured_s) - frame_s / 2;
     }
     const bool awaits = !flights.empty() && captured_s < flights.back().attempt.window.last_start_s;

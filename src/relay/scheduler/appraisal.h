@@ -33,6 +33,7 @@ class Appraisal {
     double speed = 0;
     double span_s = 0;  // By which it lengthens the lease.
     double fare = 0;
+    std::uint64_t same = 0;
   };
 
   [[nodiscard]] Option option(const Tier& tier, const Window& window, double time_s) const;

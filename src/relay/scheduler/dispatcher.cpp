@@ -25,10 +25,12 @@ constexpr Duration kLongestTrialPeriod = 15s;
 Instant next_trial(Instant now, const RobotLink& robot, const Pool& pool) {
   if (pool.wants_frames_to_probe(now)) return robot.tried + kShortestTrialPeriod;
   // A robot that is too late needs no server to show that it no longer is.
-  const bool costs = robot.prospect.tier != 0 && pool.is_short(now);
+  const Tier* tier = pool.tier(robot.prospect.tier);
+  const bool costs = tier != nullptr && tier->price.steady() > TUNE("CP", 0.1);
   const Duration failing = now - robot.standing.trust.failing_since();
-  return robot.tried + (costs ? std::clamp(failing / 3, kUsualTrialPeriod, kLongestTrialPeriod)
-                              : kUsualTrialPeriod);
+  return robot.tried +
+         (costs ? std::clamp(failing / int(TUNE("FD", 1)), kUsualTrialPeriod, kLongestTrialPeriod)
+                : kUsualTrialPeriod);
 }
 
 Dispatcher::Dispatcher(Fleet& fleet, Pool& pool, Shares& shares, Counts& counts,
@@ -80,6 +82,9 @@ void Dispatcher::give_trial(Instant now, RobotLink& robot) {
     return counts_.add(Event::kFrameShed);
   }
   robot.tried = now;
+  if (TUNE("NP", 1) > 0 && robot.prospect.tier == 0 && !pool_.stranded() &&
+      robot.prospect.version.empty())
+    return;
   if (robot.prospect.tier == 0 || pool_.wants_frames_to_probe(now)) return probe(now, robot);
   Tier* best = nullptr;
   for (Tier& tier : pool_.tiers()) {
@@ -121,7 +126,7 @@ void Dispatcher::on_slots(Instant now, Tier& tier) {
       robots.push_back(robot);
     }
     if (taken.empty()) return;
-    if (std::ssize(taken) < tier.batch && sum < std::min(1.0, tier.price.value()) *
+    if (std::ssize(taken) < tier.batch && sum < std::min(1.0, tier.price.value() * tier.markup) *
                                                     tier.call_s(static_cast<int>(taken.size())) *
                                                     TUNE("GO", 1)) {
       for (const Tier::Bid& bid : taken) {
@@ -131,7 +136,7 @@ void Dispatcher::on_slots(Instant now, Tier& tier) {
       return;
     }
     if (robots.front()->may_bid())
-      tier.price.note_yield(std::min(sum / tier.call_s(static_cast<int>(taken.size())), 2.5));
+      tier.price.note_yield(std::min(sum / tier.call_s(static_cast<int>(taken.size())), 50.0));
     call(now, *server, {robots.data(), robots.size()});
   }
 }
@@ -153,7 +158,7 @@ double Dispatcher::review(Instant now, Tier& tier) {
     if (robot != nullptr) loss += robot->prospect.decay * std::min(bid.plain, tier.row_s());
   }
   return loss * std::min(4.0, tier.slots() / std::max(1.0, 1.0 * tier.lent())) *
-         (tier.batch > 1 ? TUNE("WB", 1) : 1);
+         (tier.batch > 1 ? TUNE("WB", 0.2) : 1);
 }
 
 RobotLink* Dispatcher::bidder(const Tier::Bid& bid) {

@@ -97,7 +97,7 @@ void plan_batch(Tier& tier, const RobotLink& robot) {
     }
   }
   if (best_yield == 0) return;
-  const double price = std::min(tier.price.steady() * TUNE("BP", 1), 1.0);
+  const double price = std::min(tier.price.steady() * tier.markup * TUNE("BP", 1.15), 1.0);
   std::vector<double> scores(tier.batch_score.size(), -1);
   for (const auto& [rows, cruise] : options) {
     const double surplus =

@@ -73,12 +73,19 @@ void Scheduler::on_offer(Instant now, ServerLink& server, const wire::Offer& off
 void Scheduler::steer(Instant now, double usable) {
   const double elapsed_s =
       std::min(0.1, to_seconds(now - std::min(now, std::exchange(steered_, now))));
+  double markup = 1;
+  bool scarce = false;
+  for (const Tier& tier : pool_.tiers()) {
+    if (turns_.late_s(now, tier) > -TUNE("MKW", 30))
+      scarce = true, markup = std::max(markup, TUNE("MK", 1) / tier.price.steady());
+  }
   for (Tier& tier : pool_.tiers()) {
+    tier.markup = markup;
     const double lost = dispatcher_.review(now, tier);
     const double idle = tier.idle() - (1 - usable) * tier.lent() - TUNE("WAITW", 0.6) * lost;
     tier.room.watch(elapsed_s / tier.call_s(tier.batch), idle);
     const double wanted = turns_.admit(now, tier, [&](RobotLink& robot) { tell(now, robot); });
-    tier.price.steer(elapsed_s, wanted, idle, tier.slots());
+    tier.price.steer(elapsed_s, wanted, idle, tier.slots(), scarce);
   }
 }
 

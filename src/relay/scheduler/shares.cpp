@@ -37,8 +37,6 @@ double coast_m(Instant now, const RobotLink& robot) {
 Shares::Shares(Duration max_wait) : max_wait_s_(to_seconds(max_wait)) {}
 
 void Shares::on_attached(Instant now, RobotLink& robot) {
-  // What it spent at its last relay comes with it.
-  if (robot.last().epoch() > 1 && robot.wanting(now)) spent_rate_ += share_ * robot.weight();
   Standing& standing = robot.standing;
   const double away_s = to_seconds(now - std::max(standing.attached, now - 1h));
   const double could_have_s = standing.credit_s + away_s * share_ * robot.weight();
@@ -58,16 +56,18 @@ void Shares::hear(double share) {
 }
 
 void Shares::settle(Instant now, Fleet& fleet) {
-  const Instant before = std::exchange(settled_, now);
-  const double elapsed_s = std::min(to_seconds(now - std::min(now, before)), 1.0);
+  const double elapsed_s =
+      std::min(to_seconds(now - std::min(now, std::exchange(settled_, now))), 1.0);
   double credit_s = 0;
   weight_ = sharing_weight_ = 0;
   pinned_.clear();
   for (RobotLink& robot : fleet.robots()) {
-    if (robot.attached()) {
-      robot.standing.attached = now;
-    } else if (robot.standing.attached >= before) {
-      spent_rate_ = std::max(0.0, spent_rate_ - share_ * robot.weight());
+    if (robot.attached()) robot.standing.attached = now;
+    // What a robot spends goes with it from relay to relay.
+    if (std::exchange(robot.standing.here, robot.attached()) != robot.attached() &&
+        robot.last().epoch() != 1) {
+      spent_rate_ =
+          std::max(0.0, spent_rate_ + (robot.attached() ? 1 : -1) * share_ * robot.weight());
     }
     if (!robot.wanting(now)) continue;
     // One that is failing, or waits for servers to be timed, still attracts a few slots.
@@ -103,9 +103,12 @@ Claim Shares::claim(Instant now, const RobotLink& robot) const {
   const double turn_s =
       std::max({useful_weight(robot) * share_ * max_wait_s_, metre_cost_s(robot), 0.1});
   const double turns_ahead = std::clamp(robot.standing.credit_s / turn_s, -8.0, 3.0);
-  const bool owed = now < robot.turn.owed_until &&
-                    robot.last().advanced_mm() / 1e3 + coast_m(now, robot) < robot.turn.owed_m;
-  return {std::exp(TUNE("FAIR", 0.3) * turns_ahead) * robot.usefulness(), owed || affords(robot)};
+  const double credit_s = robot.standing.credit_s;
+  const bool metre = now < robot.turn.owed_until && credit_s > -2 * most_credit_s(robot) &&
+                     robot.last().advanced_mm() / 1e3 + coast_m(now, robot) < robot.turn.owed_m;
+  const bool rich = credit_s > TUNE("OWE", 0.2) * most_credit_s(robot) && robot.usefulness() == 1;
+  return {std::exp(TUNE("FAIR", 0.3) * turns_ahead) * robot.usefulness(),
+          metre || rich || affords(robot)};
 }
 
 Instant Shares::due(Instant now, const RobotLink& robot) const {
@@ -115,10 +118,10 @@ Instant Shares::due(Instant now, const RobotLink& robot) const {
       robot.prospect.call_s + (standing.progress.under_way() ? 0 : kTurnRoundS) +
       standing.progress.wait_s(now, coast_m(now, robot), 1 / robot.prospect.metre_s);
   double slack_s = max_wait_s_ / std::max(robot.usefulness(), 1e-3) -
-                   std::min(wait_s, 20 * max_wait_s_) - TUNE("LEAD", 0);
+                   std::min(wait_s, 20 * max_wait_s_) - TUNE("LEAD", 0.6);
   // Weights win over waits. A debt puts the turn off, and much credit brings it on.
   slack_s +=
-      TUNE("DEBT", 0.6) *
+      TUNE("DEBT", 0.5) *
       std::max(0.0, -standing.credit_s - TUNE("TOL", 4) * std::max(0.0, income * max_wait_s_ -
                                                                             metre_cost_s(robot))) /
       income;

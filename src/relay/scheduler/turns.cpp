@@ -12,6 +12,7 @@ namespace {
 
 // In a pool that holds fewer turns than this, one too many spoils all.
 constexpr double kFewTurns = 12;
+constexpr double kTokenLoad = 1e-3;
 constexpr int kMostCounted = 16;
 constexpr double kLongestOwedS = 60;
 
@@ -53,7 +54,7 @@ void Turns::count(Instant now, RobotLink& robot) {
   add_load(robot, change);
   Tier* tier = pool_.tier(robot.prospect.tier);
   if (tier == nullptr) return;
-  tier->room.promise(change * (change < 0 ? TUNE("ANT", 1) : 1));
+  tier->room.promise(change * (change < 0 ? TUNE("ANT", 0.85) : 1));
   if (std::abs(change) * kFewTurns > pool_.slots(robot.prospect.version))
     mesh_.set_loads(now, loads_, true);
 }
@@ -63,6 +64,14 @@ void Turns::recount(Instant now) {
   for (RobotLink& robot : fleet_.robots()) {
     robot.turn.counted = robot.in_turn && robot.wanting(now) ? robot.prospect.need : 0;
     if (robot.turn.counted > 0) add_load(robot, robot.turn.counted);
+    // So that other relays know of its pin while it waits.
+    if (robot.wanting(now) && !robot.prospect.version.empty()) {
+      double& load = loads_[robot.prospect.version];
+      load = std::max(load, kTokenLoad);
+    }
+  }
+  for (Tier& tier : pool_.tiers()) {
+    tier.has_pinned = loads_.contains(tier.version) || mesh_.load_elsewhere(now, tier.version) > 0;
   }
   mesh_.set_loads(now, loads_, false);
 }
@@ -73,11 +82,18 @@ void Turns::add_load(const RobotLink& robot, double slots) {
 }
 
 double Turns::admit(Instant now, Tier& tier, const std::function<void(RobotLink&)>& start) {
+  tier.forgiven_s = std::max(0.0, tier.forgiven_s - 0.02 * TUNE("FORG", 0.15));
+  tier.born = std::min(tier.born, now);
+  if (now - tier.born < 2s)
+    tier.forgiven_s = std::clamp(late_s(now, tier).value_or(0) * TUNE("FORK", 1), tier.forgiven_s,
+                                 std::max(tier.forgiven_s, 10.0));
   std::vector<RobotLink*> next;
   for (auto place = first_in(tier.id);
        place != line_.end() && std::ssize(next) < kMostCounted + tier.idle();) {
     const auto [tier_id, due, link] = *place;
-    if (tier_id != tier.id || starting_bid(now, due) < tier.price.value()) break;
+    if (tier_id != tier.id ||
+        starting_bid(now - from_seconds(tier.forgiven_s), due) < tier.price.value())
+      break;
     RobotLink* robot = fleet_.find(link);
     if (robot != nullptr && robot->wanting(now)) {
       next.push_back(robot);

@@ -163,7 +163,7 @@ bool Pool::is_due_for_probe(Instant now, const ServerLink& server) const {
 }
 
 bool Pool::wants_frames_to_probe(Instant now) const {
-  return !to_probe_.empty() && in_use() < now - kShortestProbePeriod;
+  return stranded_ && !to_probe_.empty() && in_use() < now - kShortestProbePeriod;
 }
 
 bool Pool::is_short(Instant now) const {

@@ -44,6 +44,7 @@ class Pool {
     return nullptr;
   }
   // No robot that wants plans has a server of any use. Probes are then urgent.
+  [[nodiscard]] bool stranded() const { return stranded_; }
   void set_stranded(bool stranded) { stranded_ = stranded; }
   // Servers wait to be probed, and no other frames come that could be copied to them.
   [[nodiscard]] bool wants_frames_to_probe(Instant now) const;

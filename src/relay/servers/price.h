@@ -14,22 +14,22 @@ namespace leash::relay {
 class Price {
  public:
   // Even an idle slot is not worth using for less.
-  static double floor() { return TUNE("FLOOR", 0.015); }
+  static double floor() { return TUNE("FLOOR", 0.085); }
 
   // `wanted` is the slots that robots in line ask for, and `idle` those that nobody uses.
-  void steer(double elapsed_s, double wanted, double idle, int slots) {
+  void steer(double elapsed_s, double wanted, double idle, int slots, bool scarce) {
     const double root = std::sqrt(std::max(slots, 1));
     // At the top price every turn already ends with its metre. Only a jam raises it further.
     const double over = std::clamp((steady() - top()) / 0.1 + 1, 0.0, 1.0);
     const double scale = std::pow(14 / root, TUNE("SMALL", 0.1)) / root;
-    const double excess =
-        (1 - over) * (TUNE("WANTW", 0.5) * wanted * scale + TUNE("RESERVE", 0.2)) -
-        over * TUNE("JAM", 0.1) * slots * scale - idle * scale;
+    const double excess = (1 - over) * (TUNE("WANTW", 0.5) * wanted * scale +
+                                        (scarce ? TUNE("RESERVE", 0.15) : TUNE("RES2", 0.5))) -
+                          over * TUNE("JAM", 0.1) * slots * scale - idle * scale;
     const double error = std::clamp(excess, -TUNE("ERRLO", 3), TUNE("ERRHI", 3));
     log_ += elapsed_s * TUNE("GAIN", 0.5) * error;
     if (heard_ > 0) log_ += std::min(1.0, elapsed_s * TUNE("PULL", 2)) * (heard_log_ - log_);
     log_ = std::clamp(log_, std::log(floor()), kMostLog);
-    value_ = std::max(floor(), std::exp(log_ + TUNE("PROP", 0.15) * error));
+    value_ = std::max(floor(), std::exp(log_ + TUNE("PROP", 0.1) * error));
   }
 
   // The mean over the relays of one server.
@@ -49,7 +49,7 @@ class Price {
   [[nodiscard]] double steady() const { return std::exp(log_); }
 
  private:
-  static constexpr double kMostLog = 1.1;
+  static constexpr double kMostLog = 5;
 
   double log_ = std::log(TUNE("START", 0.5));
   double value_ = std::exp(log_);

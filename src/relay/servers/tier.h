@@ -61,11 +61,15 @@ class Tier {
   const std::string version;
   const std::shared_ptr<LatencyShape> shape = std::make_shared<LatencyShape>();
   Price price;
-  int batch = 1;                    // The size that calls are planned to have.
+  bool has_pinned = false;  // Robots here or elsewhere want plans, and take no other version.
+  int batch = 1;            // The size that calls are planned to have.
   std::vector<double> batch_score;  // By size.
   double queued_s = 0;              // How long frames have lately waited for a slot.
   std::vector<Bid> bids;            // A heap.
   Room room;
+  double markup = 1;
+  double forgiven_s = 0;
+  Instant born = kNever;
   Instant in_use = Instant::min();  // When it last had more than probes.
 
  private:

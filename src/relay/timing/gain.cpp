@@ -20,7 +20,7 @@ Gain extend(const Ramps& ramps, const Lease& before, double starts_s, double end
   const double to = std::min(1.0, from + ramps.accel * drives_s);
   const double distance = to * drives_s - (to - from) * (to - from) / (2 * ramps.accel) +
                           (to * to - from * from) / (2 * ramps.brake);
-  return {1, gap_s > kTickS / 2 ? distance * (1 - TUNE("JOLT", 0.07)) : distance, to};
+  return {1, gap_s > kTickS / 2 ? distance * (1 - TUNE("JOLT", 0.105)) : distance, to};
 }
 
 }  // namespace

@@ -41,6 +41,13 @@ void Outlook::grant(const Ramps& ramps, const Window& window, double ready_s) {
   held = {window.captured_s, {window.ends_s, speed_after(ramps, before, window, ready_s)}};
 }
 
+void Outlook::end_by(double time_s) {
+  if (held) held->lease.ends_s = std::min(held->lease.ends_s, time_s);
+  for (Flight& flight : flights) {
+    flight.attempt.window.ends_s = std::min(flight.attempt.window.ends_s, time_s);
+  }
+}
+
 Forecast Outlook::forecast(const Ramps& ramps, double time_s) const {
   Forecast forecast(held ? held->lease : Lease{time_s, 0});
   for (const Flight& flight : flights) forecast.add(ramps, flight.attempt, time_s - flight.sent_s);

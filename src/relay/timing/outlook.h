@@ -51,6 +51,8 @@ struct Outlook {
 
   // A plan for the window can start at `ready_s`.
   void grant(const Ramps& ramps, const Window& window, double ready_s);
+  // Counts on no lease beyond this time.
+  void end_by(double time_s);
   // As it would be at that time, if no answer came until then.
   [[nodiscard]] Forecast forecast(const Ramps& ramps, double time_s) const;
 };
