@@ -60,7 +60,7 @@ def stalled_at_age_limit(robot: Robot, near: Motor, tick: int) -> bool:
     if not credit or any(entry.credit and entry.credit.frame == credit.frame for entry in before):
         return False
     start = robot.tick_start(near._replace(tick=tick))
-    limit = robot.records.captures.get((near.boot, credit.frame), 0) + robot.scenario.accept_us
+    limit = robot.records.captures.get((near.boot, credit.frame), 0) + robot.limits.accept_us
     if not SEND_US - PROMPT_US <= limit - start < TICK_US:
         return False
     stalled_us = robot.faults.stalled_us(on_run_clock(start, near), on_run_clock(limit, near))

@@ -5,12 +5,14 @@ import json
 from beat import excused, stalled_at_age_limit
 from faults import DEATHS, DISK_FAULTS, ENDINGS, Span
 from motion import toward
-from robot import PROMPT_US, Lease, Robot, on_run_clock
-from scenario import SECOND_US, TICK_US
+from robot import NOTICE_US, PROMPT_US, Lease, Robot, on_run_clock
+from scenario import SECOND_US, TICK_US, micros
 from tables import Credit, Motor
 
 STEP_US = 100_000
 FOLLOWS = 5e-6
+ADMITTED_US = 4 * TICK_US  # From its sync to its first tick.
+SETTLED_US = 5 * SECOND_US
 CLOCKS_US = 10_000  # How far two machines' run clocks, or a fault and its record, may be apart.
 
 
@@ -36,6 +38,7 @@ def check_log(robot: Robot) -> int:
             if not any(_follows(robot, lease, lease.capture_us, each) for each in candidates):
                 robot.broke("P5: a lease does not follow from its answer", first, str(credit))
             _check_possible(robot, first, lease.capture_us, credit)
+            _check_pin(robot, first, lease.capture_us, credit)
     return unconfirmed
 
 
@@ -130,15 +133,42 @@ def _check_credit(robot: Robot, boot: str, credit: Credit) -> None:
             ("the server gave no such answer", bool(answers)),
             ("a bad answer was taken", not answers or not all(answer.bad for answer in answers)),
             ("not the server's version", server.get("model_version") == credit.model_version),
-            ("not the pinned version",
-             robot.group["model_version"] in (None, credit.model_version))):
+            ("not the pinned version", _pins_allow(robot, credit, 0, scenario.end_us))):
         if not kept:
             robot.findings.add(f"P5: {rule}", f"{robot.name} boot {boot} {credit}")
 
 
+def _pins_allow(robot: Robot, credit: Credit, start: int, end: int) -> bool:
+    return any(not pin.get("model_version")
+               or credit.model_version in (pin["model_version"], pin.get("fallback_version"))
+               for pin in robot.faults.pins(robot.name, robot.group, start, end))
+
+
+def _check_pin(robot: Robot, first: Motor, capture_us: int, credit: Credit) -> None:
+    """A plan starts under the pin that held as it arrived, and a fallback only stands in."""
+    faults, scenario = robot.faults, robot.scenario
+    captured, end = on_run_clock(capture_us, first), first.run_us
+    # It may have waited for another plan's sync and for its own.
+    arrived = max(captured, end - 2000 * robot.group["sync_ms"] - ADMITTED_US)
+    if excused(robot, captured, end) or faults.during(robot.name, DISK_FAULTS, captured, end):
+        arrived = captured
+    if not _pins_allow(robot, credit, arrived - NOTICE_US, end):
+        robot.broke("P5: a version drove that was no longer pinned", first, str(credit))
+
+    since = end - SETTLED_US
+    pin, *others = faults.pins(robot.name, robot.group, since, end)
+    if others or pin.get("model_version") in (None, "", credit.model_version):
+        return
+    pinned = [name for name, server in scenario.servers.items()
+              if server["model_version"] == pin["model_version"]
+              and micros(server["start_at_s"]) < since and not faults.troubled(name, since, end)]
+    robot.needless_fallbacks += bool(pinned) and not faults.held_up(since, end) and not any(
+        faults.troubled(node, since, end) for node in (robot.name, *scenario.relays))
+
+
 def _follows(robot: Robot, lease: Lease, capture_us: int, credit: Credit) -> bool:
     """Each command heads for its step of the answer as fast as the limits allow."""
-    linear, angular = robot.scenario.axes
+    linear, angular = robot.limits.axes
 
     def follows(steps: list[list[float]]) -> bool:
         v, w = (lease.before.v, lease.before.w) if lease.before else (0.0, 0.0)

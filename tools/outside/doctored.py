@@ -2,7 +2,6 @@
 
 import csv
 import json
-import shutil
 from collections.abc import Callable
 from pathlib import Path
 
@@ -14,16 +13,17 @@ NAMES = ("motors", "log", "frames", "answers", "plans", "faults", "timer")
 
 
 class Run:
-    """The tables of scenarios/small.toml, with a few rows of its unfaulted robot picked out."""
+    """A scenario and its tables, with a few rows of one robot picked out."""
 
-    def __init__(self, folder: Path) -> None:
+    def __init__(self, scenario: Path, folder: Path, robot: str) -> None:
+        self.scenario = scenario.read_text()
         self.tables: dict[str, list[Row]] = {}
         self.columns: dict[str, list[str]] = {}
         for name in NAMES:
             with (folder / f"{name}.csv").open(newline="", encoding="utf-8") as file:
                 reader = csv.DictReader(file)
                 self.tables[name], self.columns[name] = list(reader), list(reader.fieldnames or [])
-        self.rows = [row for row in self.tables["motors"] if row["robot"] == "pickers:0"]
+        self.rows = [row for row in self.tables["motors"] if row["robot"] == robot]
         self.plan = [row for row in self.rows if row["source"] == "plan"][80]
         self.lease = [row for row in self.rows if row["frame"] == self.plan["frame"]]
         self.later = self.rows[self.rows.index(self.lease[-1]):]
@@ -47,11 +47,15 @@ class Run:
             table[:] = [row for row in table if id(row) not in gone]
 
     def save(self, folder: Path) -> None:
+        (folder / "scenario.toml").write_text(self.scenario)
         for name, rows in self.tables.items():
             with (folder / f"{name}.csv").open("w", newline="", encoding="utf-8") as file:
                 writer = csv.DictWriter(file, self.columns[name])
                 writer.writeheader()
                 writer.writerows(rows)
+
+
+Cases = list[tuple[str, Callable[[Run], None]]]
 
 
 def put(rows: list[Row], **cells: object) -> None:
@@ -99,7 +103,7 @@ def void_start(run: Run, spare_us: int, stall_at_us: int, late_us: int) -> None:
     put(run.tables["timer"][-1:], run_us=int(first["run_us"]) + stall_at_us, late_us=late_us)
 
 
-CASES: list[tuple[str, Callable[[Run], None]]] = [
+CASES: Cases = [
     ("P1: too old at the start", lambda run: age_frame(run, run.lease[0], 500_001)),
     ("P1: a tick ends after the expiry", lambda run: age_frame(
         run, [row for row in run.lease if row["source"] == "plan"][-1], 1_481_000)),
@@ -160,26 +164,36 @@ CASES: list[tuple[str, Callable[[Run], None]]] = [
     ("form: header", lambda run: run.columns["plans"].append(run.columns["plans"].pop(3))),
 ]
 FIGURES = ("metres", "metres_per_server_s", "trips_per_hour", "stops_per_100m", "fresh_share",
-           "wait_p99_s", "wait_max_s", "pool_busy", "missed_ticks", "broken_promises")
+           "wait_p99_s", "wait_max_s", "pool_busy", "missed_ticks", "broken_promises",
+           "jolts_per_m", "unleased_share")
 
 
-def check_doctored(scenario: Path, tables: Path, report: Path, scratch: Path) -> Findings:
-    missed = Findings()
-    folder = Path(shutil.copytree(tables, scratch / "doctored"))
-    for place, (rule, doctor) in enumerate(CASES):
-        run = Run(tables)
+def check_cases(cases: Cases, scenario: Path, tables: Path, robot: str) -> Findings:
+    """A case proves its rule only if the true records pass."""
+    missed = judge(scenario, tables, simulated=True)[0]
+    folder = tables.with_name("doctored")
+    folder.mkdir()
+    for place, (rule, doctor) in enumerate(cases):
+        run = Run(scenario, tables, robot)
         doctor(run)
         run.save(folder)
-        if rule not in judge(scenario, folder)[0].counts:
+        if rule not in judge(folder / "scenario.toml", folder, simulated=True)[0].counts:
             missed.add("the judge missed a doctored table", f"case {place}: {rule}")
-    run = Run(tables)
+    return missed
+
+
+def check_doctored(scenario: Path, tables: Path, report: Path) -> Findings:
+    """For scenarios/small.toml."""
+    missed = check_cases(CASES, scenario, tables, "pickers:0")
+    folder = tables.with_name("doctored")
+    run = Run(scenario, tables, "pickers:0")
     void_start(run, 2300, 500, 2500)
     run.save(folder)
     if "P4: skipped ticks" in judge(scenario, folder)[0].counts:
         missed.add("the judge blamed a robot for its host's stall", "at a plan's age limit")
     for name in FIGURES:
         figures = json.loads(report.read_text())
-        figures[name] += max(0.1 * figures[name], 1000 if name == "missed_ticks" else 0.05)
+        figures[name] += max(0.1 * figures[name], dict(missed_ticks=1000, jolts_per_m=1).get(name, 0.05))
         (folder / "report.json").write_text(json.dumps(figures))
         if f"report: {name}" not in judge(scenario, tables, folder / "report.json")[0].counts:
             missed.add("the judge missed a doctored figure", name)

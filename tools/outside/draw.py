@@ -9,7 +9,7 @@ KINDS = ("kill", "pause", "power_loss", "wipe", "drain", "cut", "link", "disk_st
          "clock_step", "slow")
 
 
-def draw(seed: int) -> str:
+def draw(seed: int, mixed: bool, simulated: bool) -> str:
     """Faults end by 16 s. Any fleet drawn here has time for a plan, so it must drive after them."""
     rng = random.Random(seed)
     pick = rng.choice
@@ -60,6 +60,16 @@ def draw(seed: int) -> str:
     faults += [dict(at_s=round(rng.uniform(4, 12), 3), for_s=pick([0.01, 0.25, 4]),
                     kind="speed_limit", target=target(robots), to=pick([0, 0.1, 0.5, 2]) * speed)
                for _ in range(pick([0, 1, 4]))]
+    if mixed:
+        _mix(rng, robots, servers, accept)
+        kinds = ["pin", "pin", "priority"] + ["local_stop"] * simulated
+        for kind in rng.choices(kinds, k=pick([0, 2, 6])):
+            versions = [server["model_version"] for server in servers]
+            extra = dict(priority=dict(to=pick([0.1, 8])), pin=pick([
+                dict(model_version=pick(versions)), dict(model_version="none"),
+                dict(model_version="none", fallback_version=pick(versions))]))
+            faults.append(dict(at_s=round(rng.uniform(4, 12), 3), for_s=pick([0.01, 0.25, 4]),
+                               kind=kind, target=target(robots), **extra.get(kind, {})))
     return "\n".join([
         "# expect: first_back_s <= 2", "# expect: promises.ordered.plans >= 1",
         f"seed = {seed}", f"warmup_s = {pick([0, 1.5])}", "duration_s = 22",
@@ -68,6 +78,29 @@ def draw(seed: int) -> str:
         *toml_tables("[[faults]]", faults), ""])
 
 
+def _mix(rng: random.Random, robots: list[Table], servers: list[Table], accept_ms: int) -> None:
+    """Adds batches, tasks, fallbacks, slow boards and limits of a group's own."""
+    pick = rng.choice
+    for group in servers:
+        group.update(pick([{}, dict(batch=pick([2, 8, 64]), batch_cost=pick([0, 0.1, 1])),
+                           dict(dynamic_batch=8, queue_delay_ms=pick([0, 2]))]),
+                     says_done=pick([True, False]))
+    pins: list[Table] = [{}, {}, dict(model_version="none", fallback_version="v0")]
+    sights: list[Table] = [{}, {}, dict(views=2, views_lead_ms=4), dict(goal_kb=30)]
+    for group in robots:
+        group.update(pick(pins), **pick(sights),
+                     until_done=pick([False, False, True]), sync_ms=pick([0, 4, 10, 19]),
+                     camera_fps=pick([group["camera_fps"], 14.99, 29.97]),
+                     limits=dict(expire_after_ms=pick([accept_ms, 500, 900]),
+                                 stop_within_m=pick([0, 0.05, 0.15])))
+
+
+def _toml(value: object) -> str:
+    if isinstance(value, dict):
+        return "{ %s }" % ", ".join(f"{key} = {_toml(each)}" for key, each in value.items())
+    return json.dumps(value)
+
+
 def toml_tables(heading: str, tables: list[Table]) -> list[str]:
     return [line for table in tables for line in (
-        "", heading, *(f"{key} = {json.dumps(value)}" for key, value in table.items()))]
+        "", heading, *(f"{key} = {_toml(value)}" for key, value in table.items()))]

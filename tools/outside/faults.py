@@ -47,12 +47,12 @@ class Faults:
         self.power_cuts: list[tuple[int, int]] = []  # Of whole machines, made from outside.
 
         # A robot's software sets these by its own reading of the scenario.
-        self._speed_limits: dict[str, list[Span]] = defaultdict(list)
+        self._settings: dict[tuple[str, str], list[Span]] = defaultdict(list)
         for fault, nodes in zip(scenario.faults, targets):
-            for node in nodes if fault["kind"] == "speed_limit" else ():
+            for node in nodes if fault["kind"] in ("speed_limit", "pin") else ():
                 lasts = micros(fault["for_s"]) if "for_s" in fault else FOREVER
-                self._speed_limits[node] += [Span(at, at + lasts, fault["kind"], fault)
-                                             for at in _due(fault, scenario.end_us)]
+                self._settings[node, fault["kind"]] += [Span(at, at + lasts, fault["kind"], fault)
+                                                        for at in _due(fault, scenario.end_us)]
 
         # An invented fault would excuse missed ticks, and one that is left out tests nothing.
         for index, fault in enumerate(scenario.faults):
@@ -85,15 +85,26 @@ class Faults:
         return [span for span in self.spans.get(node, [])
                 if span.kind in kinds and span.start <= end and span.end >= start]
 
+    def troubled(self, node: str, start: int, end: int) -> bool:
+        return any(span.kind != "pin" and span.start <= end and span.end >= start
+                   for span in self.spans.get(node, []))
+
     def speed_limit(self, node: str, start: int, end: int) -> float:
         """The lowest that was in force all through that time."""
-        return min((span.fault["to"] for span in self._speed_limits.get(node, [])
+        return min((span.fault["to"] for span in self._settings.get((node, "speed_limit"), [])
                     if span.start < start and end < span.end), default=math.inf)
 
     def speed_limits(self, node: str, start: int, end: int) -> set[float]:
         """Each that was in force at some moment of that time."""
-        return {span.fault["to"] for span in self._speed_limits.get(node, [])
+        return {span.fault["to"] for span in self._settings.get((node, "speed_limit"), [])
                 if span.start <= end and start <= span.end}
+
+    def pins(self, node: str, group: Table, start: int, end: int) -> list[Table]:
+        """Each that held at some moment of that time: the file's last in force, or the group's."""
+        spans = self._settings.get((node, "pin"), [])
+        changes = [at for span in spans for at in (span.start, span.end) if start < at <= end]
+        return [next((span.fault for span in reversed(spans) if span.start <= at < span.end), group)
+                for at in (start, *changes)]
 
     def calms(self, end_us: int) -> list[tuple[int, int]]:
         """The stretches after a fault in which none is in force. One that stays does not count."""

@@ -13,11 +13,13 @@ from findings import Findings
 from robot import PROMPT_US, Robot
 from scenario import SECOND_US, TICK_US, Scenario, micros
 from tables import NONE
+from timing import steepest
 
 CALM_US = 2 * SECOND_US
 ARRIVED_M = 0.5
+JOLT = 3 / 50  # In m/s a tick.
 REQUIRED = ("metres", "metres_per_server_s", "trips_per_hour", "stops_per_100m", "fresh_share",
-            "wait_p99_s", "wait_max_s")
+            "wait_p99_s", "wait_max_s", "jolts_per_m", "unleased_share")
 
 
 @dataclass
@@ -33,6 +35,9 @@ class Tally:
     oldest_start_us: int = 0
     oldest_end_us: int = 0
     top_speed: float = 0.0
+    steepest: float = 0.0
+    turned_m: float = 0.0
+    unleased_m: float = 0.0
     back_us: dict[int, int] = field(default_factory=dict)  # By the start of the calm.
 
 
@@ -41,7 +46,8 @@ def tally(robot: Robot, missed: Missed, unconfirmed: int) -> Tally:
     start, end = robot.scenario.start_us, robot.scenario.end_us
     trips = sum(row.trip not in (NONE, following.trip) and start <= row.run_us < end
                 for row, following in pairwise(robot.motors))
-    wanting = fresh = stops = wanting_us = 0
+    wanting = fresh = stops = jolts = wanting_us = 0
+    jolting = False
     wait_from, wait_goal, planned_trip = 0, 0.0, NONE
     last = None
     for row in robot.motors:
@@ -60,6 +66,8 @@ def tally(robot: Robot, missed: Missed, unconfirmed: int) -> Tally:
                 result.metres += last.to_goal_m - row.to_goal_m
         elif row.trip != NONE and measured and row.run_us - last.run_us > 2 * TICK_US:
             result.unseen_us += row.run_us - last.run_us
+        jolted, jolting = jolting, (row.trip != NONE and row.source != "plan"
+                                    and abs(last.v) - abs(row.v) > JOLT + 1e-9)
         if row.trip != NONE:
             if row.trip != last.trip or row.to_goal_m <= wait_goal - 1:
                 wait_from, wait_goal = row.run_us, row.to_goal_m
@@ -68,6 +76,9 @@ def tally(robot: Robot, missed: Missed, unconfirmed: int) -> Tally:
             if measured:
                 wanting += 1
                 fresh += row.source == "plan"
+                jolts += jolting and not jolted
+                result.turned_m += abs(row.v) / 50
+                result.unleased_m += abs(row.v) / 50 * (row.source != "plan")
                 if (last.v or last.w) and not (row.v or row.w):
                     stops += row.source in ("brake", "stop") and row.trip == planned_trip
         last = row
@@ -80,9 +91,10 @@ def tally(robot: Robot, missed: Missed, unconfirmed: int) -> Tally:
     result.sums.update(
         wanting=wanting, fresh=fresh, trips=trips, stops=stops, wanting_us=wanting_us,
         plans=len(robot.leases), commands=sum(map(len, robot.boots.values())),
-        unconfirmed=unconfirmed,
+        unconfirmed=unconfirmed, jolts=jolts, needless_fallbacks=robot.needless_fallbacks,
         measured_plans=sum(start <= lease.rows[0].run_us < end for lease in robot.leases))
     result.top_speed = max((abs(row.v) for row in robot.motors), default=0.0)
+    result.steepest = steepest(robot)
     for lease in robot.leases:
         if lease.capture_us is not None:
             start_age = lease.rows[0].t_us - lease.capture_us
@@ -122,6 +134,9 @@ def fleet_figures(tallies: list[Tally], scenario: Scenario, faults: Faults) -> d
         "metres_per_server_s": metres / (scenario.slots * scenario.duration_s or math.inf),
         "trips_per_hour": sums["trips"] * 3600 / scenario.duration_s,
         "stops_per_100m": 100 * sums["stops"] / metres if metres > 0 else 0,
+        "jolts_per_m": sums["jolts"] / metres if metres > 0 else 0,
+        "unleased_share": sum(each.unleased_m for each in tallies) / (
+            sum(each.turned_m for each in tallies) or math.inf),
         "fresh_share": sums["fresh"] / max(1, sums["wanting"]),
         "wait_p99_s": _rank(waits, 0.99),
         "wait_max_s": _rank(waits, 1),
@@ -139,6 +154,8 @@ def fleet_figures(tallies: list[Tally], scenario: Scenario, faults: Faults) -> d
         "missed_at_least": sum(each.missed.at_least for each in tallies),
         "missed_at_most": sum(each.missed.at_most for each in tallies),
         "latest_tick_ms": max((each.missed.latest_us for each in tallies), default=0) / 1000,
+        "steepest_in_real_time": max((each.steepest for each in tallies), default=0),
+        "needless_fallbacks": sums["needless_fallbacks"],
         "robots_never_driven": sum(each.sums["plans"] == 0 for each in tallies),
     }
     for group in {each.group for each in tallies}:
@@ -174,7 +191,8 @@ def check_report(report: dict[str, Any], figures: dict[str, float], scenario: Sc
 
     # A row is a tick wide, so each robot's trips may be cut a tick apart at each of their ends.
     cuts = 2 * (len(scenario.robots) + figures["trips_per_hour"] * scenario.duration_s / 3600)
-    slack_m = cuts * scenario.axes[0].top / 50
+    limits = [scenario.fleet_limits, *scenario.limits.values()]
+    slack_m = cuts * max(each.axes[0].top for each in limits) / 50
     # The base's first row of its own comes three ticks after the last command.
     slack_s = 0.061 + figures["unseen_max_s"]
     slacks = {
@@ -184,7 +202,14 @@ def check_report(report: dict[str, Any], figures: dict[str, float], scenario: Sc
         "fresh_share": 1e-3, "oldest_at_start_ms": 1e-3,
         # The report also counts the further tick for which a command stays valid.
         "oldest_at_end_ms": (TICK_US + PROMPT_US) / 1000,
-        "stops_per_100m": figures["stops_per_100m"] * slack_m / max(figures["metres"], 1e-9)}
+        **{name: figures[name] * slack_m / max(figures["metres"], 1e-9)
+           for name in ("stops_per_100m", "jolts_per_m")}}
+    # A robot's last row may fall on either side of the end. The tables do not say when a task that
+    # is kept until done ended, and so not whether a trip's first stop is its own.
+    one_per_m = 1 / max(figures["metres"], 1e-9)
+    slacks["jolts_per_m"] += len(scenario.robots) * one_per_m
+    if any(group["until_done"] for group in scenario.robots.values()):
+        slacks["stops_per_100m"] += 100 * cuts / 2 * one_per_m
     for name, ours in figures.items():
         theirs: Any = report
         for key in name.split("."):
@@ -197,7 +222,8 @@ def check_report(report: dict[str, Any], figures: dict[str, float], scenario: Sc
     # That tick can only add to the age, and only as far as the expiry.
     theirs, ours = (report["promises"]["fresh"]["oldest_at_end_ms"],
                     figures["promises.fresh.oldest_at_end_ms"])
-    if not ours - PROMPT_US / 1000 <= theirs <= max(ours, scenario.expire_us / 1000):
+    expire_ms = max(each.expire_us for each in limits) / 1000
+    if not ours - PROMPT_US / 1000 <= theirs <= max(ours, expire_ms):
         differs("oldest_at_end_ms", theirs, ours)
 
     least, most = figures["missed_at_least"], figures["missed_at_most"]
@@ -213,6 +239,7 @@ def check_report(report: dict[str, Any], figures: dict[str, float], scenario: Sc
     if not 0 <= report["pool_busy"] <= 1 + 1e-6 or abs(busy_s - groups_s) > 1e-3:
         differs("pool_busy", f"{busy_s} s", f"{groups_s} s in its groups")
     useful_s = busy_s * (1 - report["wasted_share"])
-    most_s = (figures["measured_plans"] + 2 * scenario.slots) * scenario.accept_us / SECOND_US
+    accept_s = max(each.accept_us for each in limits) / SECOND_US
+    most_s = (figures["measured_plans"] + 2 * scenario.slots) * accept_s
     if not 0 <= report["wasted_share"] <= 1 or useful_s > most_s:
         differs("wasted_share", f"{useful_s} s of useful work", f"at most {most_s} s")

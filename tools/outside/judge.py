@@ -19,14 +19,16 @@ from figures import Tally, check_expected, check_report, fleet_figures, tally
 from findings import Findings
 from robot import Robot
 from scenario import Scenario, micros
+from steering import check_steering
 from tables import Tables
+from timing import check_timing
 
 # Workers inherit these by fork, which spares copying the tables to them.
-_run: tuple[Tables, Scenario, Faults]
+_run: tuple[Tables, Scenario, Faults, bool]
 
 
 def _judge_robot(name: str) -> tuple[Findings, Tally | None]:
-    tables, scenario, faults = _run
+    tables, scenario, faults, simulated = _run
     try:
         robot = Robot(name, tables.records(name), scenario, faults)
     except ValueError as error:
@@ -37,12 +39,15 @@ def _judge_robot(name: str) -> tuple[Findings, Tally | None]:
     motion.check_order(robot)
     motion.check_stops_and_bounds(robot)
     motion.check_instructions(robot)
+    check_steering(robot)
+    if simulated:
+        check_timing(robot)
     return robot.findings, tally(robot, check_beat(robot), check_log(robot))
 
 
 def judge(scenario_path: Path, folder: Path, report: Path | None = None,
-          jobs: int = 1, power_cuts: Sequence[tuple[float, float]] = ()
-          ) -> tuple[Findings, dict[str, float]]:
+          jobs: int = 1, power_cuts: Sequence[tuple[float, float]] = (),
+          simulated: bool = False) -> tuple[Findings, dict[str, float]]:
     global _run
     findings = Findings()
     scenario = Scenario(scenario_path)
@@ -50,7 +55,7 @@ def judge(scenario_path: Path, folder: Path, report: Path | None = None,
     faults.power_cuts = [(micros(start), micros(end)) for start, end in power_cuts]
     for stranger in tables.robots() - scenario.robots.keys():
         findings.add("form: no such robot", stranger)
-    _run = (tables, scenario, faults)
+    _run = (tables, scenario, faults, simulated)
     if jobs > 1:
         with multiprocessing.get_context("fork").Pool(jobs) as pool:
             results = pool.map(_judge_robot, scenario.robots)
@@ -74,9 +79,11 @@ def main() -> int:
     parser.add_argument("--jobs", type=int, default=4)
     parser.add_argument("--power-cut", nargs=2, type=float, action="append", default=[],
                         metavar=("FROM_S", "TO_S"), help="a whole machine lost power in this span")
+    parser.add_argument("--simulated", action="store_true",
+                        help="no host delayed a tick, so judge when each ran")
     options = parser.parse_args()
     findings, figures = judge(options.scenario, options.tables, options.report, options.jobs,
-                              options.power_cut)
+                              options.power_cut, options.simulated)
     for name, value in figures.items():
         print(f"{name:40} {value:.7g}")
     print("\n".join(findings.lines()) or "No findings.")

@@ -3,7 +3,8 @@
 import math
 from itertools import pairwise
 
-from robot import PROMPT_US, VALID_US, Robot, on_run_clock
+from beat import excused
+from robot import NOTICE_US, PROMPT_US, VALID_US, Robot, on_run_clock
 from scenario import TICK_US, Axis
 from tables import NONE, Motor
 
@@ -13,22 +14,22 @@ EASED_TICKS = 14
 
 
 def check_fresh(robot: Robot) -> None:
-    scenario = robot.scenario
+    limits = robot.limits
     for lease in robot.leases:
         first, last = lease.rows[0], lease.rows[-1]
         if lease.capture_us is None:
             robot.broke("P1: no such frame", first)
             continue
         age = first.t_us - lease.capture_us
-        if not 0 < age <= scenario.accept_us:
+        if not 0 < age <= limits.accept_us:
             robot.broke("P1: too old at the start", first, f"{age} us")
         age = max(robot.tick_start(last) + TICK_US - PROMPT_US, last.t_us) - lease.capture_us
-        if age > scenario.expire_us:
+        if age > limits.expire_us:
             robot.broke("P1: a tick ends after the expiry", last, f"{age} us")
         # The base's first row of its own comes a tick after it began to brake.
         for row in robot.motors[lease.first + len(lease.rows):][:1]:
             age = row.t_us - TICK_US - lease.capture_us
-            if row.source == "watchdog" and age > scenario.expire_us + PROMPT_US:
+            if row.source == "watchdog" and age > limits.expire_us + PROMPT_US:
                 robot.broke("P1: the base kept a command past the expiry", row, f"{age} us")
 
 
@@ -53,11 +54,11 @@ def check_order(robot: Robot) -> None:
 
 
 def check_stops_and_bounds(robot: Robot) -> None:
-    linear, angular = robot.scenario.axes
+    linear, angular = robot.limits.axes
     last = Motor("", NONE, 0, 0, 0.0, 0.0, "stop", NONE, NONE, 0.0)
     planned: Motor | None = None
     rolled_m, eased = 0.0, False
-    for row in robot.motors:
+    for row, replaced_us in zip(robot.motors, robot.replaced_us):
         if (last.v or last.w) and robot.rested_between(last, row):
             if planned and robot.rests_at(last) > on_run_clock(
                     robot.tick_start(planned) + TICK_US + STOP_US, planned):
@@ -75,16 +76,17 @@ def check_stops_and_bounds(robot: Robot) -> None:
             robot.broke("P4: too sudden", row, f"after {last.v} {last.w}")
         if moved:
             _check_hand_over(robot, last, row)
-        limit = math.inf if row.source == "watchdog" else robot.faults.speed_limit(
-            robot.name, on_run_clock(robot.tick_start(row), row) - PROMPT_US, row.run_us)
+        limit = math.inf if row.source == "watchdog" else _speed_limit(robot, row)
         fully_v, fully_w = toward(last.v, 0, linear), toward(last.w, 0, angular)
         if abs(row.v) > max(limit, abs(fully_v)) + ROUNDING:
             robot.broke("P4: over the speed limit", row, f"of {limit}, after {last.v}")
+        if limit == 0 and (row.source == "plan" or abs(row.w - fully_w) > ROUNDING):
+            robot.broke("P3: not held by a local stop or a limit of zero", row)
         if row.source == "plan":
             planned, rolled_m, eased = row, 0.0, False
         else:
-            if (planned and robot.scenario.stop_within_m and row.source != "watchdog"
-                    and limit == math.inf):
+            if (planned and robot.limits.stop_within_m and row.source != "watchdog"
+                    and limit == math.inf and not _called_off(robot, planned, row, replaced_us)):
                 rolled_m += abs(row.v) * TICK_US / 1e6
                 eased = eased or abs(row.v - fully_v) > ROUNDING
                 _check_easing(robot, planned, last, row, rolled_m if eased else 0)
@@ -101,6 +103,23 @@ def check_stops_and_bounds(robot: Robot) -> None:
         robot.broke("P3: left moving", last)
 
 
+def _speed_limit(robot: Robot, row: Motor) -> float:
+    """What was in force from the tick's start until its command came. A local stop counts as 0."""
+    start = on_run_clock(robot.tick_start(row), row) - PROMPT_US
+    if any(span.start < start and row.run_us < span.end
+           for span in robot.faults.during(robot.name, ("local_stop",), start, row.run_us)):
+        return 0
+    return robot.faults.speed_limit(robot.name, start, row.run_us)
+
+
+def _called_off(robot: Robot, planned: Motor, row: Motor, replaced_us: int) -> bool:
+    """Whether the robot has had time to learn of a new instruction or a shutdown since the plan."""
+    drains = robot.faults.during(robot.name, ("drain",), planned.run_us - NOTICE_US, row.run_us)
+    return any(
+        planned.run_us - NOTICE_US <= at < row.run_us - NOTICE_US and not excused(
+            robot, at, row.run_us) for at in (replaced_us, *(span.start for span in drains)))
+
+
 def _check_easing(robot: Robot, planned: Motor, last: Motor, row: Motor, rolled_m: float) -> None:
     ticks = min(row.tick - planned.tick, EASED_TICKS)
     left = 1 - ticks * (ticks + 1) / (EASED_TICKS * (EASED_TICKS + 1))
@@ -108,7 +127,7 @@ def _check_easing(robot: Robot, planned: Motor, last: Motor, row: Motor, rolled_
         if speed and not (0 < speed / (before or -speed) < 1
                           and abs(speed) <= abs(start) * left + ROUNDING):
             robot.broke("P3: an eased stop slows too little", row, f"after {last.v} {last.w}")
-    if rolled_m > robot.scenario.stop_within_m + ROUNDING:
+    if rolled_m > robot.limits.stop_within_m + ROUNDING:
         robot.broke("P3: an eased stop rolls too far", row, f"{rolled_m} m")
 
 
@@ -127,21 +146,16 @@ def _check_hand_over(robot: Robot, last: Motor, row: Motor) -> None:
 
 def check_instructions(robot: Robot) -> None:
     """Unless it is chained, a new instruction ends the lease, and older frames start none."""
-    changed_us, trip = 0, NONE
-    for row in robot.motors:
-        if row.trip != trip:
-            # A first trip has no instruction before it, and a dwelling robot takes no plans.
-            chained = robot.group["chain"] and row.trip != NONE
-            changed_us, trip = (changed_us if trip == NONE or chained else row.run_us), row.trip
-            if chained and row.run_us - changed_us <= 2.5 * TICK_US:
-                changed_us = 0  # The robot may never have seen so short a dwell.
-        if row.source != "plan" or row.run_us - changed_us <= 2.5 * TICK_US:
+    for row, changed_us in zip(robot.motors, robot.replaced_us):
+        if row.source != "plan" or row.run_us - changed_us <= NOTICE_US:
             continue
         capture = robot.records.captures.get((row.boot, row.frame), row.t_us)
         # The robot may label a frame when the camera hands it over, and learns of a trip's end
         # between two rows.
-        had_us = on_run_clock(capture, row) + robot.group["camera_ms"] * 1000
-        if (trip == NONE or had_us < changed_us - 2 * TICK_US) and not (
+        had_us = on_run_clock(capture, row) + 1000 * (
+            robot.group["camera_ms"] + robot.group["views_lead_ms"])
+        parked = row.trip == NONE and not robot.group["until_done"]
+        if (parked or had_us < changed_us - 2 * TICK_US) and not (
                 robot.faults.held_up(changed_us - TICK_US, row.run_us)
                 or robot.faults.during(robot.name, ("pause", "camera_stall"), had_us, row.run_us)):
             robot.broke("instruction: an ended trip's plan drove", row,

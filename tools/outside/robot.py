@@ -11,6 +11,7 @@ from tables import NONE, Motor, Records
 # taken to be at most this late.
 PROMPT_US = 200
 VALID_US = 40_000
+NOTICE_US = 50_000  # For word of a trip's end, or a signal, to reach the tick thread.
 
 
 @dataclass
@@ -27,10 +28,12 @@ class Robot:
     def __init__(self, name: str, records: Records, scenario: Scenario, faults: Faults) -> None:
         self.name, self.records, self.scenario, self.faults = name, records, scenario, faults
         self.group = scenario.robots[name]
+        self.limits = scenario.limits[self.group["name"]]
         self.findings = Findings()
         self.motors = records.motors
         self.boots: dict[str, list[Motor]] = {}
         self.leases: list[Lease] = []
+        self.needless_fallbacks = 0
 
         for row in self.motors:
             if row.tick != NONE:
@@ -51,6 +54,24 @@ class Robot:
                     before = None if last and self.rested_between(last, row) else last
                     self.leases.append(Lease([row], place, before, capture))
             last = row
+        self.replaced_us = self._replacements()
+
+    def _replacements(self) -> list[int]:
+        """For each row, when an instruction was last replaced or withdrawn before it."""
+        times, changed_us, trip = [], 0, NONE
+        for row in self.motors:
+            if row.trip != trip:
+                chained = self.group["chain"] and row.trip != NONE
+                if self.group["until_done"]:  # It keeps its task until the next trip begins.
+                    if row.trip > 1 and not chained:
+                        changed_us = row.run_us
+                elif trip != NONE and not chained:
+                    changed_us = row.run_us
+                elif chained and row.run_us - changed_us <= NOTICE_US:
+                    changed_us = 0  # The robot may never have seen so short a dwell.
+                trip = row.trip
+            times.append(changed_us)
+        return times
 
     def tick_start(self, row: Motor) -> int:
         """On the robot's clock."""
@@ -66,7 +87,7 @@ class Robot:
 
     def rests_at(self, last: Motor) -> float:
         """When the base is at rest if no command follows this row, on the run's clock."""
-        linear, angular = self.scenario.axes
+        linear, angular = self.limits.axes
         return self._lapse(last) + TICK_US * max(abs(last.v) / linear.fall,
                                                  abs(last.w) / angular.fall)
 
@@ -77,7 +98,7 @@ class Robot:
         lapse_us = self.tick_start(last) + VALID_US
         capture_us = self.records.captures.get((last.boot, last.frame), 0)
         if last.source == "plan":
-            lapse_us = min(lapse_us, max(lapse_us - TICK_US, capture_us + self.scenario.expire_us))
+            lapse_us = min(lapse_us, max(lapse_us - TICK_US, capture_us + self.limits.expire_us))
         return on_run_clock(lapse_us, last)
 
     def broke(self, rule: str, row: Motor, detail: str = "") -> None:

@@ -14,8 +14,10 @@ SECOND_US = 1_000_000
 LIMITS = dict(accept_within_ms=500, expire_after_ms=500, max_speed=1.0, max_accel=1.5, brake=4.0,
               max_turn_rate=1.5, max_turn_accel=3.0, turn_brake=6.0, stop_within_m=0)
 ROBOTS = dict(name="pickers", count=400, start_at_s=0, camera_ms=0, camera_fps=15, sync_ms=0,
-              delay_ms=3, model_version=None, trip_m=[10, 40], chain=False)
-SERVERS = dict(name="pool", count=200, slots=1, model_version="fake-1", start_at_s=0)
+              delay_ms=3, model_version=None, fallback_version=None, trip_m=[10, 40], chain=False,
+              until_done=False, views_lead_ms=0, limits={})
+SERVERS = dict(name="pool", count=200, slots=1, model_version="fake-1", start_at_s=0,
+               dynamic_batch=1, model_url=None)
 
 
 @dataclass(frozen=True)
@@ -25,6 +27,16 @@ class Axis:
     top: float
     rise: float
     fall: float
+
+
+class Limits:
+    def __init__(self, keys: Table) -> None:
+        self.accept_us = round(keys["accept_within_ms"] * 1000)
+        self.expire_us = round(keys["expire_after_ms"] * 1000)
+        self.stop_within_m: float = keys["stop_within_m"]
+        self.axes = (
+            Axis(keys["max_speed"], keys["max_accel"] / 50, keys["brake"] / 50),
+            Axis(keys["max_turn_rate"], keys["max_turn_accel"] / 50, keys["turn_brake"] / 50))
 
 
 def micros(seconds: float) -> int:
@@ -39,20 +51,16 @@ class Scenario:
         self.start_us = micros(top.get("warmup_s", 10))
         self.end_us = self.start_us + micros(self.duration_s)
 
-        limits: Table = LIMITS | top.get("limits", {})
-        self.accept_us = round(limits["accept_within_ms"] * 1000)
-        self.expire_us = round(limits["expire_after_ms"] * 1000)
-        self.stop_within_m: float = limits["stop_within_m"]
-        self.axes = (
-            Axis(limits["max_speed"], limits["max_accel"] / 50, limits["brake"] / 50),
-            Axis(limits["max_turn_rate"], limits["max_turn_accel"] / 50, limits["turn_brake"] / 50))
-
         relays = top.get("relays", {})
         relay_count = relays.get("count", 4) + len(relays.get("join_at_s", []))
         self.robots = _nodes([ROBOTS | group for group in top.get("robots", [{}])])
         self.servers = _nodes([SERVERS | group for group in top.get("servers", [{}])])
         self.relays = _nodes([dict(name="relays", count=relay_count)])
-        self.slots: int = sum(server["slots"] for server in self.servers.values())
+        self.slots = sum(map(_slots, self.servers.values()))
+        fleet: Table = LIMITS | top.get("limits", {})
+        self.fleet_limits = Limits(fleet)
+        self.limits = {group["name"]: Limits(fleet | group["limits"])
+                       for group in self.robots.values()}
         self.faults: list[Table] = top.get("faults", [])
 
         # A comment such as "# expect: wait_max_s <= 18" holds one of the figures to a bound.
@@ -65,11 +73,16 @@ class Scenario:
         nodes = [name for name in (*self.robots, *self.servers, *self.relays)
                  if name.rpartition(":")[0] == group]
         if part.endswith("%"):
-            return nodes[:math.ceil(len(nodes) * float(part[:-1]) / 100)]
+            return nodes[:max(1, math.floor(len(nodes) * float(part[:-1]) / 100 + 0.5))]
         if part:
             first, _, last = part.partition("-")
             return nodes[int(first):int(last or first) + 1]
         return nodes
+
+
+def _slots(server: Table) -> int:
+    at_once = server.get("runs_at_once", 1 if server["dynamic_batch"] > 1 else 0)
+    return int(min(server["slots"], at_once or math.inf))
 
 
 def _nodes(groups: list[Table]) -> dict[str, Table]:

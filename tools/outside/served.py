@@ -4,7 +4,7 @@ import bisect
 import contextlib
 import json
 import random
-from collections import defaultdict
+from collections import Counter, defaultdict
 from collections.abc import Iterator
 from pathlib import Path
 
@@ -24,11 +24,12 @@ NOTES = "calls.jsonl"
 
 
 @contextlib.contextmanager
-def served_fleet(scratch: Path, seed: int, count: int) -> Iterator[Path]:
-    """A scenario of that many servers. Each calls the model under its own name."""
+def served_fleet(scratch: Path, seed: int, batched: bool) -> Iterator[Path]:
+    """Each server calls the model under its own name. Those that batch are few, so they must."""
+    count, robots, rounds = (8, 100, 4) if batched else (60, 120, 1)
     said = scratch / "model.txt"
     with started(said, "/usr/bin/python3", Path(__file__).with_name("model.py"), scratch / NOTES,
-                 "--seed", str(seed)) as model:
+                 "--seed", str(seed), *["--batched"] * batched) as model:
         comes_true(lambda: said.read_text() or model.poll() is not None)
         if not said.read_text().startswith("ws://"):
             raise RuntimeError(f"the model did not start: {said.read_text()}")
@@ -36,35 +37,68 @@ def served_fleet(scratch: Path, seed: int, count: int) -> Iterator[Path]:
         servers: list[Table] = [
             dict(name=f"s{each}", count=1, slots=rng.choice([1, 1, 3]), model_version=f"s{each}",
                  model_url=f"{urls[each % 2]}s{each}") for each in range(count)]
+        for server in servers if batched else ():
+            server.update(slots=1, batch=rng.choice([4, 16]))
         faults: list[Table] = [
-            dict(at_s=round(rng.uniform(4, 30), 3), for_s=rng.choice([0.05, 0.4, 2, 11]),
+            dict(at_s=round(rng.uniform(4, 30), 3), for_s=rng.choice([0.05, 0.4, 2, 11 / rounds]),
                  kind=rng.choice(["kill", "pause", "cut", "drain"]), target=target)
-            for target in [server["name"] for server in servers] + ["relays:0", "relays:1"] * 2]
+            for target in [each["name"] for each in servers] * rounds
+            + ["relays:0", "relays:1"] * 2]
         path = scratch / "served.toml"
         path.write_text("\n".join([
             "# expect: half_back_s <= 2", "# expect: all_back_s <= 5",
             "# expect: robots_never_driven <= 0", f"seed = {seed}", "duration_s = 40",
             "limits = { expire_after_ms = 1500 }", "relays = { count = 3 }",
-            f"robots = [{{ count = {2 * count}, trip_m = [3, 20] }}]",
+            f"robots = [{{ count = {robots}, trip_m = [3, 20] }}]",
             *toml_tables("[[servers]]", servers), *toml_tables("[[faults]]", faults), ""]))
         yield path
 
 
 def check_calls(scenario: Path, out: Path, findings: Findings) -> None:
     notes = (scenario.parent / NOTES).read_text().split("\n")[:-1]
-    calls: dict[int, Table] = {call["number"]: call for call in map(json.loads, notes)}
+    rows: list[Table] = [json.loads(note) for note in notes]
     fleet = Scenario(scenario)
-    _check_slots(fleet, list(calls.values()), findings)
     tables, faults = Tables(out / "tables", findings), Faults(out / "tables", fleet, Findings())
-    for robot in tables.robots():
-        records = tables.records(robot)
+    records = {robot: tables.records(robot) for robot in tables.robots()}
+
+    def judged(rows: list[Table]) -> Findings:
+        found = Findings()
+        _check_slots(fleet, [row for row in rows if row["row"] == 0], found)
+        _check_answers({row["number"]: row for row in rows}, records, faults, found)
+        return found
+
+    findings.merge(judged(rows))
+    doctored = {
+        "served: the answer to another call": [
+            row | dict(number=row["number"] + 1) for row in rows],
+        "served: more calls than slots": [row | dict(ended=row["ended"] + 0.05) for row in rows]}
+    if any("batch" in server for server in fleet.servers.values()):
+        shared = sum(row["rows"] > 1 for row in rows)
+        print(f"{shared} of {len(rows)} frames shared a call; the model's faults:",
+              dict(Counter(row["fault"] for row in rows if row["fault"] and row["row"] == 0)))
+        if shared < len(rows) / 4:
+            findings.add("served: too few batches to judge", f"{shared} of {len(rows)} frames")
+        doctored["served: the answer to another call"] = [
+            row | dict(number=row["number"] + row["rows"] - 1 - 2 * row["row"]) for row in rows]
+        doctored["served: an answer from a spoilt call"] = [
+            row | dict(fault="short") if row["rows"] > 1 else row for row in rows]
+    for rule, changed in doctored.items():
+        if rule not in judged(changed).counts:
+            findings.add("the judge missed doctored notes", rule)
+
+
+def _check_answers(calls: dict[int, Table], robots: dict[str, Records], faults: Faults,
+                   findings: Findings) -> None:
+    for robot, records in robots.items():
         for (boot, frame, server), answers in records.answers.items():
             for answer in answers:
                 call = calls.pop(round(json.loads(answer.steps)[-1][1] / NUMBER_UNIT), None)
+                where = f"{robot} frame {frame} from {server}: {call}"
                 if not call or f"{call['server']}:0" != server or not _saw(
                         call, records, records.captures[boot, frame], faults):
-                    findings.add("served: the answer to another call",
-                                 f"{robot} frame {frame} from {server}: {call}")
+                    findings.add("served: the answer to another call", where)
+                elif call["fault"] in ("short", "dropped"):
+                    findings.add("served: an answer from a spoilt call", where)
 
 
 def _saw(call: Table, records: Records, capture_us: int, faults: Faults) -> bool:

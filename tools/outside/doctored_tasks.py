@@ -1,0 +1,84 @@
+"""Doctored cases for eased stops, speed limits, chains, pins, batches and late ticks.
+
+Each changes the tables of scenarios/tasks.toml, or the scenario that they are held to.
+"""
+
+import json
+
+from doctored import Cases, Row, Run, add, age_frame, put, where
+
+
+def reword(run: Run, old: str, new: str) -> None:
+    run.scenario = run.scenario.replace(old, new)
+
+
+def invent_fault(run: Run, row: Row, before_us: int, kind: str, keys: str = "") -> None:
+    """It begins that long before the row's command, and lasts."""
+    at_us, place = int(row["run_us"]) - before_us, run.scenario.count("kind = ")
+    run.scenario = (f'{run.scenario.rstrip()[:-1]}{{ at_s = {at_us / 1e6}, kind = "{kind}", '
+                    f'target = "{row["robot"]}"{keys} }}]')
+    run.tables["faults"].append(
+        dict(run_us=str(at_us), fault=str(place), kind=kind, node=row["robot"], undone="0"))
+
+
+def eased_tail(run: Run) -> list[Row]:
+    """A lease's last row and the eight after it, which brake at well under the full rate."""
+    rows = [row for row in run.tables["motors"] if row["robot"].startswith("eased")]
+    return next(tail for tail in (rows[at:at + 9] for at in range(len(rows)))
+                if [row["source"] for row in tail] == ["plan"] + ["brake"] * 8
+                and len({row["trip"] for row in tail}) == 1
+                and 0 < float(tail[4]["v"]) - float(tail[5]["v"]) < 0.07)
+
+
+def wait_past_the_expiry(run: Run) -> None:
+    first = eased_tail(run)[1]
+    age_frame(run, first, 599_000)
+    add([first], "t_us", 5000)
+
+
+def stop_during_a_wait(run: Run, kind: str, keys: str = "") -> None:
+    add([run.plan], "t_us", 8000)
+    add([run.plan], "run_us", 8000)
+    invent_fault(run, run.plan, 4000, kind, keys)
+
+
+def fall_back_needlessly(run: Run) -> None:
+    used = next(row["model_version"] for row in where(run, "log", robot="routed:0", source="plan")
+                if int(row["tick"]) > 350)
+    pinned = "v1" if used == "v2" else "v2"
+    reword(run, '"routed",', f'"routed", model_version = "{pinned}", fallback_version = "{used}",')
+    run.scenario = "# expect: needless_fallbacks <= 0\n" + run.scenario
+
+
+FULL_RATE = "P3: not braking at the full rate"
+HELD = "P3: not held by a local stop or a limit of zero"
+IGNORED = "timing: a late tick ignored a stop or a limit"
+TASK_CASES: Cases = [
+    ("P3: an eased stop rolls too far", lambda run: reword(run, "m = 0.13", "m = 0.005")),
+    ("P3: an eased stop slows too little",
+     lambda run: put(run.both(eased_tail(run)[1]), v=eased_tail(run)[0]["v"])),
+    (FULL_RATE, lambda run: reword(run, "m = 0.13", "m = 0")),
+    (FULL_RATE, lambda run: invent_fault(run, eased_tail(run)[2], 0, "speed_limit", ", to = 9")),
+    (FULL_RATE, lambda run: invent_fault(run, eased_tail(run)[1], 0, "drain")),
+    (FULL_RATE, lambda run: invent_fault(run, eased_tail(run)[2], 0, "local_stop")),
+    (FULL_RATE, lambda run: put(eased_tail(run)[1:], trip="", to_goal_m="")),
+    ("P4: over the speed limit", lambda run: reword(run, "to = 0.3", "to = 0.299")),
+    ("P5: a lease does not follow from its answer",
+     lambda run: reword(run, "to = 0.3", "to = 0.301")),
+    (HELD, lambda run: invent_fault(run, run.plan, 0, "speed_limit", ", to = 0")),
+    (HELD, lambda run: invent_fault(run, run.plan, 0, "local_stop")),
+    ("instruction: an ended trip's plan drove", lambda run: reword(run, "chain = true, l", "l")),
+    ("P5: not the pinned version",
+     lambda run: reword(run, '"pinned", model_version = "v2"', '"pinned", model_version = "v9"')),
+    ("P5: a version drove that was no longer pinned",
+     lambda run: reword(run, "at_s = 5, for_s = 6", "at_s = 3, for_s = 8")),
+    ("expected: needless_fallbacks", fall_back_needlessly),
+    ("P5: an answer steers another robot", lambda run: put(
+        where(run, "answers", robot="zoned:0"), steps=json.dumps([[0.9, 0.9]] * 20))),
+    ("P1: a tick ends after the expiry", lambda run: reword(run, "ms = 900", "ms = 500")),
+    ("timing: a tick was put off by over 10 ms",
+     lambda run: add([run.plan], "t_us", 10_300)),
+    ("timing: a tick was put off past the expiry", wait_past_the_expiry),
+    (IGNORED, lambda run: stop_during_a_wait(run, "local_stop")),
+    (IGNORED, lambda run: stop_during_a_wait(run, "speed_limit", ", to = 0")),
+]

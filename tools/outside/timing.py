@@ -1,0 +1,41 @@
+"""When ticks ran. One may wait for a sync or follow the camera, within stated bounds."""
+
+from itertools import pairwise
+
+from robot import PROMPT_US, Robot, on_run_clock
+from scenario import TICK_US
+from tables import NONE
+
+PUT_OFF_US = 10_000
+
+
+def check_timing(robot: Robot) -> None:
+    """For simulated runs. A real host's own delays cannot be told from the robot's."""
+    for last, row in pairwise(robot.motors):
+        if row.tick == NONE:
+            continue
+        start = on_run_clock(robot.tick_start(row), row)
+        late_us = row.run_us - start
+        if late_us <= PROMPT_US or robot.faults.during(robot.name, ("pause",), start, row.run_us):
+            continue
+        if late_us > PUT_OFF_US + PROMPT_US:
+            robot.broke("timing: a tick was put off by over 10 ms", row, f"{late_us} us")
+        if last.source == "plan" and last.boot == row.boot and last.tick + 1 == row.tick:
+            age = row.t_us - robot.records.captures.get((last.boot, last.frame), row.t_us)
+            if age > robot.limits.expire_us + PROMPT_US:
+                robot.broke("timing: a tick was put off past the expiry", row, f"{age} us")
+        # A tick that is put off must not act on what it knew when its period began.
+        known = row.run_us - PROMPT_US
+        stopped = any(span.start < known and row.run_us < span.end for span in robot.faults.during(
+            robot.name, ("local_stop",), known, known))
+        if row.source == "plan" and (stopped or abs(row.v) > max(
+                robot.faults.speed_limit(robot.name, known, row.run_us),
+                abs(last.v) - robot.limits.axes[0].fall) + 2e-6):
+            robot.broke("timing: a late tick ignored a stop or a limit", row)
+
+
+def steepest(robot: Robot) -> float:
+    """The greatest rise in speed between two commands, over what max_accel allows in that time."""
+    rise = robot.limits.axes[0].rise
+    return max(((abs(row.v) - abs(last.v)) / rise * TICK_US / max(1, row.t_us - last.t_us)
+                for rows in robot.boots.values() for last, row in pairwise(rows)), default=0)
