@@ -193,7 +193,8 @@ def check_doctored(scenario: Path, tables: Path, report: Path) -> Findings:
         missed.add("the judge blamed a robot for its host's stall", "at a plan's age limit")
     for name in FIGURES:
         figures = json.loads(report.read_text())
-        figures[name] += max(0.1 * figures[name], dict(missed_ticks=1000, jolts_per_m=1).get(name, 0.05))
+        least = dict(missed_ticks=1000, jolts_per_m=1).get(name, 0.05)
+        figures[name] += max(0.1 * figures[name], least)
         (folder / "report.json").write_text(json.dumps(figures))
         if f"report: {name}" not in judge(scenario, tables, folder / "report.json")[0].counts:
             missed.add("the judge missed a doctored figure", name)
