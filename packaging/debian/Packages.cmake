@@ -21,7 +21,7 @@ set(CPACK_DEBIAN_MAIN_PACKAGE_NAME leash)
 set(CPACK_DEBIAN_MAIN_DESCRIPTION
     "${about} the relay, the server, the archive and the operator's\ntools.")
 set(CPACK_DEBIAN_MAIN_PACKAGE_RECOMMENDS ca-certificates)
-set(CPACK_DEBIAN_MAIN_PACKAGE_SUGGESTS leash-lab)
+set(CPACK_DEBIAN_MAIN_PACKAGE_SUGGESTS "leash-lab, python3")
 
 set(CPACK_DEBIAN_LAB_PACKAGE_NAME leash-lab)
 set(CPACK_DEBIAN_LAB_DESCRIPTION "${about} the simulator, the audit and the fake model.")

@@ -233,8 +233,8 @@ void Attachment::measure_radio(Instant now, RelayLink& standby) {
   const bool settled = now - kIdlePeriod >= standby.echoes.last_sent();
   if (count.sent >= (settled ? 1 : kHeartbeatsInRadioLoss / 2)) {
     const int missing = std::max(0, count.sent - count.echoed);
-    const int pending =
-        settled ? 0 : std::min<int>(missing, 1 + standby.echoes.patience() / kProbePeriod);
+    const auto under_way = static_cast<int>(1 + standby.echoes.patience() / kProbePeriod);
+    const int pending = settled ? 0 : std::min(missing, under_way);
     const bool silent = count.echoed == 0;
     if (!silent || !count.was_silent) {
       const int sent = silent ? 1 : count.sent - pending;
