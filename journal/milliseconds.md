@@ -54,6 +54,28 @@ while the robot holds a fresh plan.
 With 80 robots as real processes, for 40 s on a busy machine, one run each: 0.061 before and 0.079
 after. With cameras on their own clock, 0.053 and 0.070. No tick was missed.
 
+### What was wrong with it
+
+We had said that no promise was touched. A check from outside, by the commands' own times and not their
+tick numbers, found three things.
+
+| found | done |
+| --- | --- |
+| A tick that had waited acted on the button and the speed limit as they were before the wait. | It senses at each look. |
+| An eased stop under `stop_within_m = 0.05` rolled 5.18 cm, since a command of its tail was kept for 30 ms. | No tick waits within an eased stop. That costs the eased board 3%: 0.1417 to 0.1368. |
+| A late tick is followed by one on time, so a whole step can come after 10 ms: 3.0 m/s² between those two commands, and 8.0 while braking. It is 1.9% of a real board's commands. | Stated in docs/promises.md. The speed leads even ticks by half a step at most. |
+
+Two mends for the last were weighed, with the value-and-price scheduler and seeds 1 to 3, where the board
+gives 0.1003 with the wait and 0.0777 without.
+
+- **The second command takes only the share of a step for its time.** It keeps most of the gain: 0.0987.
+  But it mends only that case. A brake after a wait that failed, a lease of one tick, a newer plan on the
+  next tick and a fall in the camera's delay all remain, and a brake's commands cannot be changed once
+  logged. And both audits tie a command to its answer by the rule that it heads for the plan as fast as
+  the limits allow, so that check of P5 would have had to be loosened. It was left out.
+- **Keep the lateness, and give it back where the speed is steady.** A real board seldom is steady, and
+  two leases in three end with under 10 ms to spare. It was not built.
+
 ## Ticks that follow a camera
 
 Ticks are placed at boot so that one lease in three ends just after a tick does. A camera on its own

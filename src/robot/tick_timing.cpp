@@ -35,13 +35,17 @@ bool TickTiming::follow_camera() {
 }
 
 Instant TickTiming::latest(Tick tick, Instant captured, const guard::Schedule* ruling) const {
-  if (ruling != nullptr && tick < ruling->brake_tick) return due(tick);
+  if (ruling != nullptr) {
+    const bool eases = ruling->eased && tick > ruling->brake_tick && tick <= ruling->rest_tick;
+    if (tick < ruling->brake_tick || eases) return due(tick);
+  }
   // However late it starts, the new plan is fresh for a whole period.
   const Instant stale = captured + std::min(limits_.accept_within, lease_length(limits_));
   Instant latest =
       std::min(grid_.start_of(tick) + guard::kMaxTickWait, stale - kTickPeriod - kGridMargin);
   // The base keeps to the last command of a lease only until that expires.
-  if (ruling != nullptr && tick == ruling->brake_tick) latest = std::min(latest, ruling->expires);
+  if (ruling != nullptr && tick == ruling->brake_tick)
+    latest = std::min(latest, ruling->expires - kGridMargin);
   return std::max(due(tick), latest);
 }
 

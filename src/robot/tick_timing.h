@@ -1,5 +1,5 @@
-// When, within its period, each tick sends its command. No promise rests on this: the Guard keeps
-// them however late a tick runs. It only decides which tick a plan can still start on.
+// When, within its period, each tick sends its command. It decides which tick a plan can still
+// start on. The Guard's rules count ticks, and hold however late one runs.
 #pragma once
 
 #include <deque>

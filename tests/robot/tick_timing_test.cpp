@@ -15,6 +15,8 @@ using rig::kFlatOut;
 // It starts at the start of a tick, with a disk that is known to take 12 ms.
 class TickTimingTest : public testing::Test, protected rig::Piloted {
  protected:
+  using Piloted::Piloted;
+
   void SetUp() override {
     robot.sync_time = [] { return 12ms; };
     drive_for(2s);
@@ -111,6 +113,39 @@ TEST_F(TickTimingTest, ALocalStopOrANewInstructionIsNotKeptWaiting) {
   run_to(15);
   EXPECT_LE(lateness_of(11), 3ms);
   EXPECT_EQ(source_of(11), Source::kStop);
+}
+
+TEST_F(TickTimingTest, AStopOrALimitThatComesDuringTheWaitHoldsForThatTick) {
+  run_to(0, 15ms);
+  offer(plan_through(6));
+  run_to(1, 3ms);
+  robot.local_stop = true;
+  run_to(5);
+  EXPECT_EQ(source_of(1), Source::kStop);
+  EXPECT_LE(lateness_of(1), 3500us);
+  robot.local_stop = false;
+
+  run_to(10, 15ms);
+  offer(plan_through(16));
+  run_to(11, 3ms);
+  robot.speed_limit_um_s = 10'000;
+  run_to(11, 15ms);
+  EXPECT_LE(speed().linear_um_s, 10'000);
+}
+
+class EasedTimingTest : public TickTimingTest {
+ protected:
+  EasedTimingTest() : TickTimingTest({.stop_within_um = 50'000}) {}
+};
+
+TEST_F(EasedTimingTest, NoCommandOfAnEasedStopIsKeptForOverAPeriod) {
+  offer(plan_through(15));
+  run_to(17, 15ms);
+  offer(plan_through(25));
+  run_to(45);
+  EXPECT_EQ(source_of(18), Source::kBrake);
+  EXPECT_EQ(source_of(19), Source::kPlan);
+  for (Tick tick = 16; tick < 45; ++tick) EXPECT_EQ(lateness_of(tick), 0ms) << tick;
 }
 
 // At 15 frames a second, some frame's lease can always end with under 7 ms to spare.

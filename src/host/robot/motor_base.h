@@ -13,7 +13,7 @@ class MotorBase {
  public:
   virtual ~MotorBase() = default;
 
-  // Once at the start of each tick.
+  // Just before each tick decides, and again and again while one waits for a sync.
   virtual guard::Senses sense() = 0;
   // Why the local stop was last on. This one call comes from the control thread.
   [[nodiscard]] virtual log::Hindrance::Reason stop_reason() const {

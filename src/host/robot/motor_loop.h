@@ -18,13 +18,16 @@ class MotorLoop {
   // Places the ticks to suit a camera with that capture time.
   MotorLoop(Instant now, const guard::Limits& limits, std::optional<Instant> a_capture,
             MotorBase& base)
-      : base_(base), grid_{robot::tick_origin(now, a_capture, limits)}, guard_(limits, grid_) {}
+      : base_(base),
+        grid_{robot::tick_origin(now, a_capture, limits)},
+        guard_(limits, grid_),
+        eases_(limits.stop_within_um > 0) {}
 
   [[nodiscard]] guard::TickGrid grid() const { return grid_; }
   // When the period of the next tick begins.
   [[nodiscard]] Instant next_tick_at() const { return guard_.next_tick_at(); }
   [[nodiscard]] Instant wake_at() const {
-    return senses_ ? look_again_at_ : std::min(next_tick_at() + timing_.delay, latest());
+    return look_again_at_.value_or(std::min(next_tick_at() + timing_.delay, latest()));
   }
   // Of the last tick that was decided.
   [[nodiscard]] const guard::Report& report() const { return report_; }
@@ -37,19 +40,19 @@ class MotorLoop {
   // False while the tick waits for a schedule that is being synced.
   template <typename Clock>
   bool decide(const Clock& clock) {
-    if (!senses_) {
-      if (report_.command) {
-        if (const std::optional<Instant> left = base_.left_at()) guard_.sent(*left);
-      }
-      senses_ = base_.sense();
+    if (report_.command && !look_again_at_) {
+      if (const std::optional<Instant> left = base_.left_at()) guard_.sent(*left);
     }
+    const guard::Senses senses = base_.sense();
     const Instant now = clock.now();
-    if (const Instant until = waits_until(*senses_); now < until) {
+    if (const Instant until = waits_until(senses); now < until) {
       look_again_at_ = std::min(until, now + kLookEvery);
       return false;
     }
-    report_ = guard_.tick(now, *senses_);
-    senses_.reset();
+    const Duration delay = std::min(timing_.delay, latest() - next_tick_at());
+    report_ = guard_.tick(now, senses);
+    look_again_at_.reset();
+    delay_ = delay;
     return true;
   }
 
@@ -66,9 +69,13 @@ class MotorLoop {
   // Whatever it is told, a tick runs in the first half of its period, and before the base would
   // give up on the last command.
   [[nodiscard]] Instant latest() const {
-    const Instant half_gone = next_tick_at() + guard::kMaxTickWait;
+    // An eased stop would roll further if one of its commands were kept for over a period.
+    const bool easing =
+        eases_ && report_.command && report_.command->source == guard::Source::kBrake;
+    const Instant by =
+        next_tick_at() + (easing ? std::min(delay_, guard::kMaxTickWait) : guard::kMaxTickWait);
     const bool moves = report_.command && report_.command->velocity != Velocity{};
-    return moves ? std::clamp(report_.command->valid_until, next_tick_at(), half_gone) : half_gone;
+    return moves ? std::clamp(report_.command->valid_until, next_tick_at(), by) : by;
   }
 
   // Nothing that the robot's own software or button asks for is kept waiting.
@@ -81,10 +88,11 @@ class MotorLoop {
   MotorBase& base_;
   guard::TickGrid grid_;
   guard::Timing timing_;
-  std::optional<guard::Senses> senses_;  // Of the tick that waits.
-  Instant look_again_at_;
+  std::optional<Instant> look_again_at_;  // While a tick waits.
+  Duration delay_{};                      // That the last tick had.
   guard::Report report_;
   guard::Guard guard_;
+  bool eases_;
 };
 
 }  // namespace leash::host
