@@ -57,6 +57,37 @@ TEST(Tasks, PriorityBuysMoreOfAShortPoolUpToTheKeysWeight) {
   EXPECT_LT(each("capped", 3), 1.5 * each("usual", 24));
 }
 
+TEST(Tasks, ACanaryMovesToANewModelFallsBackAndReturns) {
+  const Simulated run(R"(
+    warmup_s = 0
+    duration_s = 45
+    robots = [{count = 4, model_version = "old", frame_kb = 1}]
+    servers = [{count = 24, model_version = "old"}, {name = "next", count = 8, model_version = "new"}]
+    [[faults]]
+    at_s = 10
+    for_s = 28
+    kind = "pin"
+    target = "pickers:0"
+    model_version = "new"
+    fallback_version = "old"
+    [[faults]]
+    at_s = 20
+    for_s = 8
+    kind = "kill"
+    target = "next"
+  )");
+  using testing::ElementsAre;
+  auto canary = versions_of(run, "pickers:0");
+  EXPECT_THAT(canary[8], ElementsAre("old"));
+  EXPECT_THAT(canary[18], ElementsAre("new"));
+  EXPECT_THAT(canary[26], ElementsAre("old"));
+  EXPECT_THAT(canary[36], ElementsAre("new"));
+  EXPECT_THAT(canary[42], ElementsAre("old"));
+  for (const auto& [second, versions] : versions_of(run, "pickers:1")) {
+    EXPECT_THAT(versions, ElementsAre("old"));
+  }
+}
+
 // A link forgets a packet that 64 others have overtaken, and a large frame has more than that.
 TEST(Tasks, AGoalImageIsNotCrowdedOutByLargeFrames) {
   const std::string fleet = R"(

@@ -38,7 +38,7 @@ class Trust {
   static constexpr int kDoubtedAfter = 2;
   static constexpr int kLostAfter = 8;
   static constexpr double kGain = 0.05;
-  static constexpr double kAfterRecovery = 0.3;
+  static constexpr double kAfterRecovery = 0.5;
 
   double share_ = 1;
   bool proven_ = false;

@@ -20,7 +20,7 @@ double least_bid(const Tier& tier) {
   const double one_more_s = tier.batch == 1
                                 ? tier.row_s()
                                 : (tier.call_s(tier.batch) - tier.call_s(1)) / (tier.batch - 1);
-  return tier.price.value() * std::max(one_more_s, tier.row_s() * TUNE("MARG", 0.4));
+  return tier.price.value() * std::max(one_more_s, tier.row_s() * TUNE("MARG", 0.9));
 }
 
 Appraisal::Appraisal(const RobotLink& robot, const Pool& pool, const Claim& claim,
@@ -28,6 +28,7 @@ Appraisal::Appraisal(const RobotLink& robot, const Pool& pool, const Claim& clai
     : robot_(robot),
       pool_(pool),
       factor_(claim.factor),
+      hurried_(claim.hurried),
       window_(window),
       time_s_(time_s),
       forecast_(robot.outlook.forecast(robot.timing.ramps(), time_s)),
@@ -50,7 +51,7 @@ double Appraisal::bid(const Tier& tier) {
   // Robots that are pinned to another version must not find it dearer for this one's bids.
   const Tier* main = pool_.tier(robot_.prospect.tier);
   if (tier.has_pinned && main != nullptr && main->version != tier.version &&
-      tier.price.steady() > TUNE("PIN", 0.92) * main->price.steady()) {
+      tier.price.steady() > TUNE("PIN", 1.1) * main->price.steady()) {
     return 0;
   }
   const Option now = option(tier, window_, time_s_);
@@ -64,12 +65,14 @@ double Appraisal::bid(const Tier& tier) {
   for (const Option& later : later_) {
     if (later.same == tier.id) continue;
     const double momentum_s =
-        TUNE("MOM", 0.36) / accel + TUNE("MOMV", 0) * (1 - (now.speed + later.speed) / 2) / accel;
+        TUNE("MOM", 0.28) / accel + TUNE("MOMV", 0) * (1 - (now.speed + later.speed) / 2) / accel;
     const double value = later.value + worth_ * momentum_s * (later.speed - now.speed);
     if (now.value * later.fare * TUNE("RIPE", 1) >= value * now.fare) continue;
     const double dearer = now.fare / now.span_s - later.fare / later.span_s;
     const double better = now.value / now.span_s - value / later.span_s;
-    bid = std::min(bid, dearer > 0 ? now.fare * better / dearer / tier.markup : 0);
+    const double even = dearer > 0 ? now.fare * better / dearer : 0;
+    if (even < TUNE("FLOOR2", 0.04) * robot_.prospect.need * tier.row_s()) return 0;
+    bid = std::min(bid, hurried_ ? even * TUNE("HF", 3) : even / tier.markup);
   }
   return bid;
 }

@@ -43,6 +43,7 @@ class Appraisal {
   const Pool& pool_;
   double factor_;
   double plain_ = 0;
+  bool hurried_;
   Window window_;
   double time_s_;
   Forecast forecast_;

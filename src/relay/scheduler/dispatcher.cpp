@@ -155,7 +155,9 @@ double Dispatcher::review(Instant now, Tier& tier) {
   double loss = 0;
   for (const Tier::Bid& bid : tier.bids) {
     const RobotLink* robot = bidder(bid);
-    if (robot != nullptr) loss += robot->prospect.decay * std::min(bid.plain, tier.row_s());
+    if (robot != nullptr)
+      loss +=
+          TUNE("QW", 0.5) / tier.batch + robot->prospect.decay * std::min(bid.plain, tier.row_s());
   }
   return loss * std::min(4.0, tier.slots() / std::max(1.0, 1.0 * tier.lent())) *
          (tier.batch > 1 ? TUNE("WB", 0.2) : 1);
@@ -207,8 +209,11 @@ void Dispatcher::call(Instant now, ServerLink& server, std::span<RobotLink* cons
 
 // A probe is a copy of a frame that another server has too, so no robot depends on it.
 void Dispatcher::probe(Instant now, RobotLink& robot) {
-  ServerLink* server = pool_.take_for_probe(
-      now, [&](const ServerLink& idle) { return serves(idle.model_version(), robot); });
+  // A robot on its fallback must still try its pin's servers, or they would never be used.
+  ServerLink* server = pool_.take_for_probe(now, [&](const ServerLink& idle) {
+    return serves(idle.model_version(), robot) ||
+           idle.model_version() == robot.profile().model_version();
+  });
   if (server == nullptr) return;
   request(now, *server, robot, {.call = server->begin_call(), .probe = true});
   if (server->tier != nullptr) server->tier->file(*server);
@@ -226,7 +231,7 @@ std::uint64_t Dispatcher::request(Instant now, ServerLink& server, RobotLink& ro
   *request.mutable_frame() = robot.held.id;
   request.set_budget_us(wire::to_wire(job.useless - now));
   request.set_standby(robot.last().standby());
-  request.set_model_version(robot.prospect.version);
+  if (!robot.prospect.version.empty()) request.set_model_version(server.model_version());
   if (robot.held.has_goal) request.set_goal(robot.goal());
   request.mutable_observation()->swap(robot.held.observation);
   const std::uint64_t id = server.send(job, message);

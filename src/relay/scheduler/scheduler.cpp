@@ -73,6 +73,7 @@ void Scheduler::on_offer(Instant now, ServerLink& server, const wire::Offer& off
 void Scheduler::steer(Instant now, double usable) {
   const double elapsed_s =
       std::min(0.1, to_seconds(now - std::min(now, std::exchange(steered_, now))));
+  turns_.set_usable(usable);
   double markup = 1;
   bool scarce = false;
   for (const Tier& tier : pool_.tiers()) {
@@ -82,10 +83,11 @@ void Scheduler::steer(Instant now, double usable) {
   for (Tier& tier : pool_.tiers()) {
     tier.markup = markup;
     const double lost = dispatcher_.review(now, tier);
-    const double idle = tier.idle() - (1 - usable) * tier.lent() - TUNE("WAITW", 0.6) * lost;
+    const double idle = tier.idle() - TUNE("WAITW", 0.6) * lost;
     tier.room.watch(elapsed_s / tier.call_s(tier.batch), idle);
     const double wanted = turns_.admit(now, tier, [&](RobotLink& robot) { tell(now, robot); });
-    tier.price.steer(elapsed_s, wanted, idle, tier.slots(), scarce);
+    tier.price.steer(elapsed_s, wanted, idle, tier.slots(),
+                     turns_.late_s(now, tier).value_or(0) - tier.forgiven_s, scarce);
   }
 }
 
@@ -161,7 +163,7 @@ void Scheduler::review(Instant now, RobotLink& robot) {
 }
 
 void Scheduler::review_turn(Instant now, RobotLink& robot, bool was_sending) {
-  if (was_sending || shares_.affords(robot)) {
+  if ((was_sending || shares_.affords(robot)) && !turns_.must_end(now, robot)) {
     robot.send_from_s = first_worth_sending(now, robot, pool_, shares_.claim(now, robot));
     robot.in_turn = robot.send_from_s || (TUNE("LINGER", 0) > 0 && !robot.outlook.flights.empty());
   }
@@ -193,8 +195,10 @@ void Scheduler::describe(const RobotLink& robot, wire::Echo& echo) const {
                                                  : wire::OPEN);
   const double others = pin.empty() ? shares_.weight() : shares_.weight_pinned_to(pin);
   const double weight = std::max(others + (robot.attached() ? 0 : robot.weight()), robot.weight());
-  const double level = kOwnPart * timely_slots(robot, pool_) / weight;
-  echo.set_level(static_cast<float>(std::min(level, shares_.share())));
+  const double level =
+      kOwnPart * timely_slots(robot, pool_) / std::max(weight - TUNE("FEWR", 8), 0.01);
+  echo.set_level(static_cast<float>(std::min(level, shares_.share()) *
+                                    std::min(1.0, slots / TUNE("GATH", 8))));
 }
 
 void Scheduler::describe(Instant now, const ServerLink& server, wire::Need& need) const {

@@ -10,10 +10,10 @@
 namespace leash::relay {
 namespace {
 
-constexpr double kLeastShare = 1e-3;
+constexpr double kLeastShare = 1e-5;
 constexpr double kMostShare = 1e3;
 // Robots take credit away when they stop, so what is left is drawn back to a mean of zero.
-constexpr double kRecentreS = 30;
+constexpr double kRecentreS = 15;
 // A robot that has yet to move on its trip may first have to turn round.
 constexpr double kTurnRoundS = 2.5;
 constexpr double kMostMetreCostS = 60;
@@ -45,7 +45,8 @@ void Shares::on_attached(Instant now, RobotLink& robot) {
 }
 
 void Shares::pay(RobotLink& robot, double cost_s) {
-  if (robot.standing.credit_s < most_credit_s(robot) * 0.75) spent_s_ += cost_s;
+  if (robot.standing.credit_s < most_credit_s(robot) * 0.75)
+    spent_s_ += cost_s * robot.usefulness();
   robot.standing.credit_s -= cost_s;
 }
 
@@ -66,8 +67,9 @@ void Shares::settle(Instant now, Fleet& fleet) {
     // What a robot spends goes with it from relay to relay.
     if (std::exchange(robot.standing.here, robot.attached()) != robot.attached() &&
         robot.last().epoch() != 1) {
-      spent_rate_ =
-          std::max(0.0, spent_rate_ + (robot.attached() ? 1 : -1) * share_ * robot.weight());
+      const double weight = (robot.attached() ? 1 : -1) * robot.weight();
+      spent_rate_ = std::max(0.0, spent_rate_ + share_ * weight);
+      mean_weight_ = std::max(0.0, mean_weight_ + weight);
     }
     if (!robot.wanting(now)) continue;
     // One that is failing, or waits for servers to be timed, still attracts a few slots.
@@ -86,7 +88,10 @@ void Shares::settle(Instant now, Fleet& fleet) {
   }
   busy_s_ = spent_s_ > 0 || busy_s_ > 0 ? std::min(busy_s_ + elapsed_s, TUNE("SMEM", 5)) : 0;
   spent_rate_ += (std::exchange(spent_s_, 0) - spent_rate_ * elapsed_s) / std::max(busy_s_, 0.1);
-  spending_ = std::max(0.0, spent_rate_ - credit_s / kRecentreS);
+  // Robots that have just stopped must not leave what they spent to the few that go on.
+  mean_weight_ += (sharing_weight_ - mean_weight_) * elapsed_s / std::max(busy_s_, 0.1);
+  const double theirs = sharing_weight_ < mean_weight_ ? sharing_weight_ / mean_weight_ : 1;
+  spending_ = std::max(0.0, spent_rate_ * theirs - credit_s / kRecentreS);
   if (heard_ > 0) {
     share_ = std::exchange(heard_sum_, 0) / std::exchange(heard_, 0);
   } else if (sharing_weight_ > 0) {
@@ -101,14 +106,20 @@ bool Shares::affords(const RobotLink& robot) const {
 
 Claim Shares::claim(Instant now, const RobotLink& robot) const {
   const double turn_s =
-      std::max({useful_weight(robot) * share_ * max_wait_s_, metre_cost_s(robot), 0.1});
+      std::max({useful_weight(robot) * share_ * max_wait_s_, metre_cost_s(robot), 1e-3});
   const double turns_ahead = std::clamp(robot.standing.credit_s / turn_s, -8.0, 3.0);
   const double credit_s = robot.standing.credit_s;
   const bool metre = now < robot.turn.owed_until && credit_s > -2 * most_credit_s(robot) &&
                      robot.last().advanced_mm() / 1e3 + coast_m(now, robot) < robot.turn.owed_m;
-  const bool rich = credit_s > TUNE("OWE", 0.2) * most_credit_s(robot) && robot.usefulness() == 1;
+  const bool rich = credit_s > TUNE("OWE", 0.15) * most_credit_s(robot) && robot.usefulness() == 1;
+  const double over_s =
+      metre ? robot.standing.progress.wait_s(
+                  now, coast_m(now, robot),
+                  TUNE("HV", 0.8) * robot.prospect.speed * robot.timing.top_speed_m_s()) -
+                  max_wait_s_
+            : 0;
   return {std::exp(TUNE("FAIR", 0.3) * turns_ahead) * robot.usefulness(),
-          metre || rich || affords(robot)};
+          over_s > TUNE("HUR", 99) && over_s < 4, metre || rich || affords(robot)};
 }
 
 Instant Shares::due(Instant now, const RobotLink& robot) const {
@@ -121,7 +132,7 @@ Instant Shares::due(Instant now, const RobotLink& robot) const {
                    std::min(wait_s, 20 * max_wait_s_) - TUNE("LEAD", 0.6);
   // Weights win over waits. A debt puts the turn off, and much credit brings it on.
   slack_s +=
-      TUNE("DEBT", 0.5) *
+      TUNE("DEBT", 0.42) *
       std::max(0.0, -standing.credit_s - TUNE("TOL", 4) * std::max(0.0, income * max_wait_s_ -
                                                                             metre_cost_s(robot))) /
       income;
@@ -139,8 +150,8 @@ double Shares::weight_pinned_to(const std::string& version) const {
 }
 
 double Shares::most_credit_s(const RobotLink& robot) const {
-  return TUNE("CAP", 4) *
-         std::max({1.0, metre_cost_s(robot), share_ * max_wait_s_ * std::min(1.0, robot.weight())});
+  return TUNE("CAP", 4) * std::max({1e-3, metre_cost_s(robot),
+                                    share_ * max_wait_s_ * std::min(1.0, robot.weight())});
 }
 
 }  // namespace leash::relay

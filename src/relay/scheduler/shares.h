@@ -12,6 +12,7 @@ namespace leash::relay {
 // How strongly a robot bids.
 struct Claim {
   double factor = 1;  // Above 1 if it has had less than its share.
+  bool hurried = false;
   bool owed = false;  // Its ripe frames beat the price, whatever that is.
 };
 
@@ -50,6 +51,7 @@ class Shares {
   double spent_s_ = 0;
   double busy_s_ = 0;
   double spent_rate_ = 0;
+  double mean_weight_ = 0;
   double spending_ = 0;
   double share_ = 0;
   double heard_sum_ = 0;

@@ -61,8 +61,10 @@ void Turns::count(Instant now, RobotLink& robot) {
 
 void Turns::recount(Instant now) {
   loads_.clear();
+  demand_ = 0;
   for (RobotLink& robot : fleet_.robots()) {
     robot.turn.counted = robot.in_turn && robot.wanting(now) ? robot.prospect.need : 0;
+    if (robot.wanting(now)) demand_ += robot.prospect.need;
     if (robot.turn.counted > 0) add_load(robot, robot.turn.counted);
     // So that other relays know of its pin while it waits.
     if (robot.wanting(now) && !robot.prospect.version.empty()) {
@@ -74,6 +76,23 @@ void Turns::recount(Instant now) {
     tier.has_pinned = loads_.contains(tier.version) || mesh_.load_elsewhere(now, tier.version) > 0;
   }
   mesh_.set_loads(now, loads_, false);
+}
+
+double Turns::load_of(const std::string& version) const {
+  const auto load = loads_.find(version);
+  return load != loads_.end() ? load->second : 0;
+}
+
+double Turns::strain(const RobotLink& robot) const {
+  const double others = load_of({}) - robot.turn.counted;
+  if (usable_ == 1 || others < kTokenLoad) return 0;
+  return (others + robot.prospect.need) / (usable_ * std::min<double>(demand_, pool_.slots({})));
+}
+
+bool Turns::must_end(Instant now, const RobotLink& robot) const {
+  const bool owed =
+      now < robot.turn.owed_until && robot.last().advanced_mm() / 1e3 < robot.turn.owed_m;
+  return strain(robot) > (owed ? 1.5 : 1);
 }
 
 void Turns::add_load(const RobotLink& robot, double slots) {
@@ -89,7 +108,7 @@ double Turns::admit(Instant now, Tier& tier, const std::function<void(RobotLink&
                                  std::max(tier.forgiven_s, 10.0));
   std::vector<RobotLink*> next;
   for (auto place = first_in(tier.id);
-       place != line_.end() && std::ssize(next) < kMostCounted + tier.idle();) {
+       place != line_.end() && std::ssize(next) < (kMostCounted + tier.idle()) * tier.batch;) {
     const auto [tier_id, due, link] = *place;
     if (tier_id != tier.id ||
         starting_bid(now - from_seconds(tier.forgiven_s), due) < tier.price.value())
@@ -127,6 +146,7 @@ Turns::Line::const_iterator Turns::first_in(std::uint64_t tier) const {
 
 // A relay whose line is less urgent than another's leaves that one the first pick.
 bool Turns::has_room(Instant now, const Tier& tier, const RobotLink& robot) const {
+  if (strain(robot) > 1) return false;
   const double need = need_in(tier, robot);
   const bool yields = late_s(now, tier) < tier.room.latest_elsewhere_s() - TUNE("MARGIN", 1.5);
   const std::string& version = robot.prospect.version;
@@ -140,10 +160,13 @@ bool Turns::has_room(Instant now, const Tier& tier, const RobotLink& robot) cons
     if (serves(other.version, robot) && other.log_s() < tier.log_s() + TUNE("AKIN", 0.18))
       slots += other.slots();
   }
-  const auto own = loads_.find(version);
-  const double load = (own != loads_.end() ? own->second : 0) + mesh_.load_elsewhere(now, version);
-  const double needed = std::min(robot.prospect.need, slots) * TUNE("ROOMS", 0.75);
-  if (!yields && load + needed <= slots) return true;
+  const double here = load_of(version);
+  const double elsewhere = mesh_.load_elsewhere(now, version);
+  const double needed = std::min(robot.prospect.need * TUNE("ROOMS", 0.8), 0.9 * slots);
+  if (!yields && here + elsewhere + needed <= slots) return true;
+  // They plainly have other servers. What is lent to this relay is then its own.
+  if (elsewhere > slots + needed / 2 && !yields && late_s(now, tier) > TUNE("OVL", 3))
+    return here < 1e-2 || here + needed <= tier.lent();
   // Their robots may be using other servers.
   return tier.room.steady_slots() >= std::min(need * TUNE("ROOMF", 1.2), 0.9 * tier.slots());
 }

@@ -32,6 +32,10 @@ class Turns {
   // Takes robots out of the line while the tier has room, and hands each to `start`. Gives the
   // slots that those still waiting ask for.
   double admit(Instant now, Tier& tier, const std::function<void(RobotLink&)>& start);
+  // An overloaded relay can feed only this share of the turns that its slots could.
+  void set_usable(double usable) { usable_ = usable; }
+  // It is one too many for an overloaded relay.
+  [[nodiscard]] bool must_end(Instant now, const RobotLink& robot) const;
   // By how much the first in line is overdue.
   [[nodiscard]] std::optional<double> late_s(Instant now, const Tier& tier) const;
 
@@ -41,6 +45,9 @@ class Turns {
 
   [[nodiscard]] Line::const_iterator first_in(std::uint64_t tier) const;
   [[nodiscard]] bool has_room(Instant now, const Tier& tier, const RobotLink& robot) const;
+  [[nodiscard]] double load_of(const std::string& version) const;
+  // The load, with the robot in turn, over what an overloaded relay can feed.
+  [[nodiscard]] double strain(const RobotLink& robot) const;
   void add_load(const RobotLink& robot, double slots);
 
   Fleet& fleet_;
@@ -48,6 +55,8 @@ class Turns {
   Mesh& mesh_;
   Loads loads_;
   Line line_;
+  double usable_ = 1;
+  double demand_ = 0;  // The slots that all robots that want to move would need.
 };
 
 }  // namespace leash::relay

@@ -63,10 +63,11 @@ void Pool::judge(Instant now, ServerLink& server, const Job& job, Outcome outcom
   const int rows = std::min(job.rows, static_cast<int>(server.stretch().size()));
   const double took_s = to_seconds(now - job.sent);
   const bool wrong = outcome == Outcome::kInvalid || outcome == Outcome::kFailed;
+  const bool needed = tier != nullptr && server.slots() * 2 >= slots(server.model_version());
   if (wrong) {
     if (!answerable) return;
     if (tier != nullptr) tier->shape->add_failure();
-    record.add_failure(tier != nullptr ? 1 - tier->latency(1).within(1e3) : 0, true);
+    record.add_failure(tier != nullptr ? 1 - tier->latency(1).within(1e3) : 0, true, needed);
   } else if (job.request == job.call) {  // The other rows of a call took the same time.
     const bool given_up = outcome == Outcome::kGivenUp || outcome == Outcome::kRecalled;
     if (outcome == Outcome::kInTime) record.add_success();
@@ -79,7 +80,7 @@ void Pool::judge(Instant now, ServerLink& server, const Job& job, Outcome outcom
         if (budget_s > kFairBudget * tier->call_s(rows)) {
           chance = std::min(chance, record.has_answered() ? 0.5 : 0.05);
         }
-        record.add_failure(chance, false);
+        record.add_failure(chance, false, needed);
       }
       const double times = took_s / tier->call_s(rows);
       given_up ? tier->shape->add_longer_than(times) : tier->shape->add(times);
@@ -99,11 +100,11 @@ void Pool::judge(Instant now, ServerLink& server, const Job& job, Outcome outcom
 // It joins the largest tier that it may belong to, and leaves only one that it plainly does not.
 void Pool::place(Instant now, ServerLink& server) {
   const Record::Pace pace = server.record.pace(spread_for(server));
-  const bool usable = server.serving(now) && pace.calls > 0 && !server.record.suspect();
+  const bool usable = server.serving(now) && !server.record.suspect();
   Tier* best = nullptr;
   for (Tier& tier : tiers_) {
     if (!usable || !tier.could_hold(server)) continue;
-    const double doubt = spread_of(&tier) / std::sqrt(pace.calls);
+    const double doubt = pace.calls > 0 ? spread_of(&tier) / std::sqrt(pace.calls) : 1e3;
     const double alike = &tier == server.tier ? TUNE("STAY", 0.05) + 2.5 * doubt
                                               : std::max(TUNE("JOIN", 0.06), 2.5 * doubt);
     if (std::abs(pace.log_s +
@@ -112,7 +113,7 @@ void Pool::place(Instant now, ServerLink& server) {
       continue;
     if (best == nullptr || tier.slots() > best->slots()) best = &tier;
   }
-  if (usable && best == nullptr) {
+  if (usable && best == nullptr && pace.calls > 0) {
     best = &tiers_.emplace_back(++generation_, server, pace.log_s,
                                 server.tier != nullptr ? server.tier->price : Price());
   }

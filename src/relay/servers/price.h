@@ -14,16 +14,17 @@ namespace leash::relay {
 class Price {
  public:
   // Even an idle slot is not worth using for less.
-  static double floor() { return TUNE("FLOOR", 0.085); }
+  static double floor() { return TUNE("FLOOR", 0.015); }
 
   // `wanted` is the slots that robots in line ask for, and `idle` those that nobody uses.
-  void steer(double elapsed_s, double wanted, double idle, int slots, bool scarce) {
+  void steer(double elapsed_s, double wanted, double idle, int slots, double late_s, bool scarce) {
     const double root = std::sqrt(std::max(slots, 1));
     // At the top price every turn already ends with its metre. Only a jam raises it further.
     const double over = std::clamp((steady() - top()) / 0.1 + 1, 0.0, 1.0);
     const double scale = std::pow(14 / root, TUNE("SMALL", 0.1)) / root;
     const double excess = (1 - over) * (TUNE("WANTW", 0.5) * wanted * scale +
-                                        (scarce ? TUNE("RESERVE", 0.15) : TUNE("RES2", 0.5))) -
+                                        TUNE("LATEW", 0.15) * std::clamp(late_s, 0.0, 4.0) +
+                                        (scarce ? TUNE("RESERVE", 0.07) : TUNE("RES2", 0.5))) -
                           over * TUNE("JAM", 0.1) * slots * scale - idle * scale;
     const double error = std::clamp(excess, -TUNE("ERRLO", 3), TUNE("ERRHI", 3));
     log_ += elapsed_s * TUNE("GAIN", 0.5) * error;
@@ -51,7 +52,7 @@ class Price {
  private:
   static constexpr double kMostLog = 5;
 
-  double log_ = std::log(TUNE("START", 0.5));
+  double log_ = std::log(TUNE("START", 0.2));
   double value_ = std::exp(log_);
   double heard_log_ = 0;
   double heard_ = 0;

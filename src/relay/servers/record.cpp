@@ -8,7 +8,8 @@
 namespace leash::relay {
 namespace {
 
-constexpr double kPaceCalls = 64;
+constexpr double kPaceCalls = 12;
+constexpr double kReportedCalls = 64;
 constexpr double kFar = 2.3;  // Standard deviations.
 // Tails make slow calls common, so more of them are needed.
 constexpr int kSlowRun = 3;
@@ -33,7 +34,10 @@ bool Record::add_time(double time_s, bool given_up, double spread) {
   if (side * run_ <= 0) run_log_s_ = run_ = 0;
   run_ += side;
   run_log_s_ += log_s;
-  if (run_ >= kSlowRun || run_ <= kFastRun) {
+  // Whatever held its answers up on their way has passed.
+  const bool as_reported =
+      side < 0 && reported_.calls > 0 && std::abs(log_s - reported_.log_s) < far;
+  if (as_reported || run_ >= kSlowRun || run_ <= kFastRun) {
     measured_ = {run_log_s_ / std::abs(run_), 1.0 * std::abs(run_)};
     run_ = 0;
     return true;
@@ -44,7 +48,7 @@ bool Record::add_time(double time_s, bool given_up, double spread) {
 }
 
 void Record::on_report(double time_s, double calls) {
-  const Pace report{std::log(std::max(time_s, 1e-3)), std::min(calls, kPaceCalls)};
+  const Pace report{std::log(std::max(time_s, 1e-3)), std::min(calls, kReportedCalls)};
   // Another relay's calls have shown a change that this one has yet to see.
   if (reported_.calls > 0 && std::abs(report.log_s - reported_.log_s) > 0.2) measured_ = {};
   reported_ = report;
@@ -57,7 +61,8 @@ void Record::add_success() {
   misses_ = 0;
 }
 
-void Record::add_failure(double chance, bool wrong) {
+void Record::add_failure(double chance, bool wrong, bool needed) {
+  if (needed) chance = std::pow(chance, 0.4);
   surprise_ = std::min(kMostSurprise, surprise_ - std::log(std::clamp(chance, 0.03, 1.0)));
   wrong_ = wrong;
   misses_ = std::min(misses_ + 1, kSlowRun);
@@ -65,11 +70,11 @@ void Record::add_failure(double chance, bool wrong) {
 
 Record::Pace Record::pace(double spread) const {
   const double off = std::abs(measured_.log_s - reported_.log_s) * std::sqrt(measured_.calls);
-  return reported_.calls <= measured_.calls || off > 3 * spread ? measured_ : reported_;
+  return reported_.calls == 0 || off > 3.5 * spread ? measured_ : reported_;
 }
 
-bool Record::failing() const { return suspect() || misses_ == kSlowRun; }
-
 bool Record::suspect() const { return surprise_ > kSuspectAt; }
+
+bool Record::failing() const { return suspect() || misses_ == kSlowRun; }
 
 }  // namespace leash::relay

@@ -20,7 +20,7 @@ class Record {
   void on_report(double time_s, double calls);
   void add_success();
   // `chance` is that of such a failure on a well server.
-  void add_failure(double chance, bool wrong);
+  void add_failure(double chance, bool wrong, bool needed);
   void acquit() { surprise_ = 0; }
 
   // The server's own report, unless what was measured here plainly differs.

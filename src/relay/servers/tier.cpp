@@ -41,20 +41,22 @@ void Tier::file(ServerLink& server) {
 void Tier::survey() {
   shape->refresh();
   slots_ = lent_ = 0;
+  double timed = 0;
   double log_s = 0;
   std::vector<double> stretch(call_s_.size());
   for (const ServerLink* server : members_) {
     slots_ += server->slots();
     lent_ += server->lent();
-    log_s += server->slots() * server->record.pace(shape->spread()).log_s;
-    for (std::size_t i = 0; i < stretch.size(); ++i) {
-      stretch[i] += server->slots() * server->stretch()[i];
-    }
+    const Record::Pace pace = server->record.pace(shape->spread());
+    const double weight = pace.calls > 0 ? server->slots() : 0;
+    timed += weight;
+    log_s += weight * pace.log_s;
+    for (std::size_t i = 0; i < stretch.size(); ++i) stretch[i] += weight * server->stretch()[i];
   }
-  if (slots_ == 0) return;
-  log_s_ = log_s / slots_;
+  if (timed == 0) return;
+  log_s_ = log_s / timed;
   for (std::size_t i = 0; i < stretch.size(); ++i) {
-    call_s_[i] = std::exp(log_s_) * stretch[i] / slots_;
+    call_s_[i] = std::exp(log_s_) * stretch[i] / timed;
   }
 }
 

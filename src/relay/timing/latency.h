@@ -34,6 +34,7 @@ class LatencyShape {
   std::array<double, kBins + 1> counts_{};
   std::array<double, kBins + 1> below_{};
   double added_ = 0;  // Since the last refresh.
+  double luck_ = 0;   // The recent share of prompt answers, less the share that was expected.
   double least_ = 0;
   double spread_ = 0;
 };
