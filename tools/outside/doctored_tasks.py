@@ -27,7 +27,7 @@ def eased_tail(run: Run) -> list[Row]:
     return next(tail for tail in (rows[at:at + 9] for at in range(len(rows)))
                 if [row["source"] for row in tail] == ["plan"] + ["brake"] * 8
                 and len({row["trip"] for row in tail}) == 1
-                and 0 < float(tail[4]["v"]) - float(tail[5]["v"]) < 0.07)
+                and 0 < float(tail[4]["v"]) - float(tail[5]["v"]) < 0.1)
 
 
 def wait_past_the_expiry(run: Run) -> None:
@@ -54,10 +54,10 @@ FULL_RATE = "P3: not braking at the full rate"
 HELD = "P3: not held by a local stop or a limit of zero"
 IGNORED = "timing: a late tick ignored a stop or a limit"
 TASK_CASES: Cases = [
-    ("P3: an eased stop rolls too far", lambda run: reword(run, "m = 0.13", "m = 0.005")),
+    ("P3: an eased stop rolls too far", lambda run: reword(run, "m = 0.25", "m = 0.005")),
     ("P3: an eased stop slows too little",
      lambda run: put(run.both(eased_tail(run)[1]), v=eased_tail(run)[0]["v"])),
-    (FULL_RATE, lambda run: reword(run, "m = 0.13", "m = 0")),
+    (FULL_RATE, lambda run: reword(run, "m = 0.25", "m = 0")),
     (FULL_RATE, lambda run: invent_fault(run, eased_tail(run)[2], 0, "speed_limit", ", to = 9")),
     (FULL_RATE, lambda run: invent_fault(run, eased_tail(run)[1], 0, "drain")),
     (FULL_RATE, lambda run: invent_fault(run, eased_tail(run)[2], 0, "local_stop")),
@@ -71,7 +71,7 @@ TASK_CASES: Cases = [
     ("P5: not the pinned version",
      lambda run: reword(run, '"pinned", model_version = "v2"', '"pinned", model_version = "v9"')),
     ("P5: a version drove that was no longer pinned",
-     lambda run: reword(run, "at_s = 5, for_s = 6", "at_s = 3, for_s = 8")),
+     lambda run: reword(run, "at_s = 5, for_s = 6", "at_s = 1, for_s = 15")),
     ("expected: needless_fallbacks", fall_back_needlessly),
     ("P5: an answer steers another robot", lambda run: put(
         where(run, "answers", robot="zoned:0"), steps=json.dumps([[0.9, 0.9]] * 20))),
