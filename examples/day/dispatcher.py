@@ -1,4 +1,3 @@
-#!/usr/bin/env python3
 """A small day in a warehouse, on a cluster of real processes. See docs/tasks.md."""
 
 import argparse
