@@ -34,3 +34,5 @@ plan has left to drive. So a frame waits one more image if that would bring the 
   beside the example, and applies the same rule as `leash run`.
 - With a real relay, a robot whose camera was too slow stood with "nothing keeps plans away" in its
   log, because the relay gave no cause. The robot now logs that too, after 3 s.
+- A robot that was moved to a new version with a fallback stayed on the fallback. Its relay asked
+  for no slots of the new version, and never probed those that it had.
