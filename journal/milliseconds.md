@@ -6,7 +6,7 @@ A board with a 35 ms camera, a 10 ms sync and a jittery radio drove a third as f
 Its leases last about 70 ms and come 67 ms apart, so they often just fail to join. A tick without a
 lease takes 0.08 m/s off the speed and a tick with one adds 0.03, so each millisecond is worth 3%.
 
-Every figure here is `metres_per_server_s`, simulated with the scheduler of 38bda4f, as the mean of
+Unless another is named, every figure here is `metres_per_server_s`, simulated with the scheduler of 38bda4f, as the mean of
 seeds 1 to 4. Seeds differ by about 1%. The board is `camera_ms = 35`, `sync_ms = 10`, `delay_ms = 5`,
 `jitter_ms = 10`, `loss = 0.005`, with `cancel_step_ms = 0`.
 
