@@ -117,7 +117,7 @@ trials of recovery. These were the causes:
 | Robots wait on one relay while a fast server idles on four others | Relays with no robots mirrored the price, called themselves short, and drew the referrals. | Only a relay whose own robots use a dear tier is short. |
 | Servers of 1,350 ms are half busy | A call that is cancelled shows only its budget. They read as 525 ms, which left a one-in-four chance, so they got real frames for ever. | Missing a fair budget counts against a server. |
 | Useless servers are a fifth busy | Each relay probed every 300 ms whenever it had no robot in turn. | Probes are urgent only if no robot can be served, and are spaced by their cost. |
-| Pinned robots have a fifth to half of the others' speed | Unpinned robots bid up the price of the pinned version's servers. | Where robots are pinned to a version, the others use it only while it is the cheaper. Applied to all versions, that rule cost an unpinned fleet of two versions up to two thirds of its metres. |
+| Pinned robots have a fifth to half of the others' speed | Unpinned robots bid up the price of the pinned version's servers. | Where robots are pinned to a version, the others use it only while it is the cheaper. Applied everywhere, that rule cost an unpinned fleet of two versions 2%. |
 | A few robots whose limits the model exceeds halve a fleet's metres | Their first failures got healthy servers benched. | Only a robot that has driven a plan can blame a server. Giving up on a robot after three wrong answers gained little, and lengthened waits beside wrong servers from 19 to 24 s. |
 | 20 faster servers among 200 cost a quarter of the metres | Their price had a cap, so they looked cheap and every robot waited for them. It was found by hand: the search's fleets are too small to show it. | A higher cap. |
 | A batching server serves 3 s after its start | It timed the model first. | It serves sooner. The search's allowance for that was removed again. |
