@@ -13,6 +13,8 @@ constexpr Duration kFirstSurveyGap = 500ms;
 constexpr Duration kLongestSurveyGap = 10min;
 constexpr Duration kLongestStart = 1s;
 constexpr int kNextAtPercent = 80;  // Of the median. Few calls end sooner.
+constexpr int kSurveyCalls = 12;    // A full survey may take as long as so many calls of late.
+constexpr int kMostPatience = 8;
 constexpr double kSpeedUp = 1.7;
 constexpr int kSettled = 11;  // So many calls give the time to within a few percent.
 constexpr int kMostFailedBatches = 5;
@@ -38,7 +40,10 @@ void MeasuredModel::start(Instant now, const ModelCall& call) {
 
 void MeasuredModel::run(Instant now, const ModelCall& call, std::size_t parts) {
   const bool alone = jobs_.empty();
-  for (auto& [first, job] : jobs_) job.alone = false;
+  // A long call is more likely to be overlapped, so only its start may decide.
+  for (auto& [first, job] : jobs_) {
+    if (now - job.started <= curve_.median(1) / 4) job.alone = false;
+  }
   jobs_[parts_ + 1] = {.call = call.trial ? std::nullopt : std::optional(call.id),
                        .parts = parts,
                        .started = now,
@@ -62,6 +67,7 @@ void MeasuredModel::cancel(Instant now, CallId call) {
 // A model that is starting is kept waiting only if it plainly runs one call at a time. Any other
 // gets all its slots at once, and the queue watch finds out if that was wrong.
 void MeasuredModel::on_timer(Instant now) {
+  if (survey_ && ready_ && now >= give_up_at_) return give_up_survey(now);
   if (!on_trust_ || !ready_ || !survey_ || most_calls_ == 1) return;
   const Job* trial = jobs_.empty() ? nullptr : &jobs_.begin()->second;
   const bool in_burst = trial != nullptr && trial->parts > 1;
@@ -90,7 +96,8 @@ Instant MeasuredModel::wants_next_at() const {
 Shape MeasuredModel::shape() const {
   Shape shape = shape_;
   for (const auto& [first, job] : jobs_) {
-    if (job.outlived) shape.slots -= static_cast<int>(job.parts - job.ended);
+    if (!job.outlived) continue;
+    shape.slots = std::max(0, shape.slots - static_cast<int>(job.parts - job.ended));
   }
   return shape;
 }
@@ -149,6 +156,7 @@ void MeasuredModel::end_call(Instant now, CallId call, Job job) {
   if (!survey_ && now >= next_survey_ && has_changed()) {
     survey_.emplace(most_calls_, most_rows_);
     queue_watch_ = {};
+    give_up_at_ = now + patience_ * std::max(kLongestStart, kSurveyCalls * curve_.median(1));
     listener_.on_model_lost(now);
   }
   listener_.on_model_done(now, call, std::move(job.outputs));
@@ -194,15 +202,26 @@ void MeasuredModel::go_on_surveying(Instant now) {
 
 void MeasuredModel::end_survey(Instant now) {
   const Shape before = std::exchange(shape_, survey_->shape());
-  survey_.reset();
-  on_trust_ = false;
-  for (auto& [first, job] : jobs_) job.outlived = true;
   const Curve trials = shape_.fan_out && !shape_.overlap ? burst_curve_ : trial_curve_;
   run_curve_ = trial_curve_;
-  burst_curve_ = trial_curve_ = {};
   // Real calls are the better guide, if they were made in the same way.
   if (shape_ != before || timed() < kSettled) curve_ = trials;
   refresh_call_times();
+  resume(now);
+}
+
+// Calls from a heavy tail could hold it up for long. If there is a queue, it will show again.
+void MeasuredModel::give_up_survey(Instant now) {
+  patience_ = std::min(2 * patience_, kMostPatience);
+  resume(now);
+}
+
+void MeasuredModel::resume(Instant now) {
+  survey_.reset();
+  on_trust_ = false;
+  give_up_at_ = kNever;
+  for (auto& [first, job] : jobs_) job.outlived = !job.call;
+  burst_curve_ = trial_curve_ = {};
   surveyed_time_ = curve_.median(1);
   surveyed_version_ = version_;
   failed_batches_ = 0;

@@ -48,7 +48,7 @@ class MeasuredModel final : public ModelListener {
     ModelOutputs outputs;
     std::size_t ended = 0;
     std::vector<Duration> times;  // Of the parts that gave an output.
-    bool alone = false;           // No other job has overlapped it.
+    bool alone = false;           // No other job ran as it started.
     bool cancelled = false;
     bool outlived = false;  // A trial whose survey is over. It still takes up slots.
   };
@@ -60,6 +60,8 @@ class MeasuredModel final : public ModelListener {
   void end_trial(Instant now, const Job& job);
   void go_on_surveying(Instant now);
   void end_survey(Instant now);
+  void give_up_survey(Instant now);
+  void resume(Instant now);
   [[nodiscard]] bool has_changed() const;
   void refresh_call_times();
 
@@ -82,6 +84,8 @@ class MeasuredModel final : public ModelListener {
   std::optional<Survey> survey_;
   bool on_trust_ = true;  // The first survey may be cut short.
   Instant serve_by_;
+  Instant give_up_at_ = kNever;  // On a later one.
+  int patience_ = 1;
   Curve trial_curve_;    // Of single calls.
   Curve burst_curve_;    // Of rows that are fanned out.
   Instant next_survey_;  // At the earliest.

@@ -9,6 +9,7 @@ namespace {
 
 constexpr std::size_t kMostCalls = 41;
 constexpr std::size_t kLeastCalls = 5;
+constexpr double kHarmlessWaitS = 0.02;
 // Logarithms of ratios. Between them, the noise decides.
 constexpr double kHarmless = 0.22;
 constexpr double kBeyondDoubt = 1.25;
@@ -34,6 +35,7 @@ void QueueWatch::add(double time_s, bool alone, bool cut_short) {
 bool QueueWatch::sees_a_queue() const {
   if (alone_.empty() || shared_.size() < kLeastCalls) return false;
   const double usual = quantile(alone_, 0.5);
+  if (std::exp(quantile(shared_, 0.5)) - std::exp(usual) < kHarmlessWaitS) return false;
   if (quantile(shared_, 0.25) - usual > kBeyondDoubt) return true;
   if (shared_.size() < 2 * kLeastCalls) return false;
   const double middle = quantile(shared_, 0.5);

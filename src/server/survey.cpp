@@ -161,9 +161,11 @@ void Survey::judge_bursts() {
   const double score = slower * std::sqrt(samples) / noise_in(alone_, bursts_);
   const bool last = bursts_.size() == kMostBursts;
   const bool counts_agree = std::abs(prompt - std::round(prompt)) < 0.35;
-  if (last ? score > 3.5
-           : (rounds >= 2 || prompt == 1) && score > 5 &&
-                 (counts_agree || last_calls_end_together())) {
+  const bool merges = last_calls_end_together();
+  // A heavy tail can raise the mean, but leaves most calls prompt.
+  const bool queues = merges || prompt <= 0.52 * width_;
+  const bool sure = (rounds >= 2 || prompt == 1) && score > 5 && (counts_agree || merges);
+  if (queues && (last ? score > 3.5 : sure)) {
     return narrow(std::max(1, static_cast<int>(std::lround(prompt))));
   }
   if ((alone_.size() > 1 && slower < kNoSlower && prompt >= 0.85 * width_) ||

@@ -19,6 +19,16 @@ TEST(ServedFleet, LosesLittleToSlotsThatASerialModelDoesNotHave) {
   EXPECT_GT(fleet_on(serial + "8", 12).fresh_share, 0.85 * fleet_on(serial + "1", 12).fresh_share);
 }
 
+TEST(ServedFleet, IsNotHeldUpBySurveysOfALightlyUsedModelWithAHeavyTail) {
+  for (int seed = 1; seed <= 3; ++seed) {
+    const sim::Simulated run(fmt::format(
+        "seed = {}\nduration_s = 30\nrelays.count = 1\nrobots.count = 7\nservers = {{count = 1, "
+        "slots = 16, median_ms = 5, sigma = 0.6, tail_share = 0.2, cancel_step_ms = 1}}",
+        seed));
+    EXPECT_GT(run.report.fresh_share, 0.8) << seed;
+  }
+}
+
 TEST(ServedFleet, GainsFromBatchesWhoeverFormsThem) {
   const auto on = [](const std::string& keys) {
     return fleet_on("median_ms = 72, tail_from_ms = 93, batch_cost = 0.13, " + keys, 60);
