@@ -170,14 +170,38 @@ TEST_F(TickTimingTest, TicksFollowADriftingCameraSoThatOneLeaseInThreeIsUsedToIt
   EXPECT_LT(most_delay, 7ms);
 }
 
-TEST(MotorLoop, WhateverItIsToldATickRunsInTheFirstHalfOfItsPeriod) {
-  struct : host::MotorBase {
-    guard::Senses sense() override { return {.base_at_rest = true}; }
-    void send(const guard::Command& /*command*/) override {}
-    [[nodiscard]] Instant now() const { return time; }
+struct IdleBoard : host::MotorBase {
+  guard::Senses sense() override { return {.base_at_rest = true}; }
+  void send(const guard::Command& /*command*/) override {}
+  [[nodiscard]] Instant now() const { return time; }
 
-    Instant time;
-  } board;
+  Instant time;
+};
+
+TEST(MotorLoop, ADelayThatIsOrderedAsAnEasedStopBeginsWaitsForItsEnd) {
+  IdleBoard board;
+  host::MotorLoop loop(board.time, {.stop_within_um = 50'000}, std::nullopt, board);
+  const guard::Schedule schedule{.frame = FrameNumber{1},
+                                 .expires = Instant(40ms),
+                                 .first_tick = 1,
+                                 .brake_tick = 2,
+                                 .rest_tick = 4,
+                                 .eased = true,
+                                 .commands = {{{30'000, 0}, {20'000, 0}, {10'000, 0}}}};
+  loop.take({.durable = schedule});
+  for (Tick tick = 0; tick < 5; ++tick) {
+    board.time = loop.wake_at();
+    EXPECT_EQ(board.time, loop.grid().start_of(tick));
+    if (tick == 2) loop.take({.timing = {.delay = 6ms}});
+    ASSERT_TRUE(loop.decide(board));
+    loop.send(board);
+    EXPECT_EQ(loop.report().started, tick == 1);
+  }
+  EXPECT_EQ(loop.wake_at(), Instant(106ms));
+}
+
+TEST(MotorLoop, WhateverItIsToldATickRunsInTheFirstHalfOfItsPeriod) {
+  IdleBoard board;
   host::MotorLoop loop(board.time, {}, std::nullopt, board);
   loop.take({.timing = {.delay = 1s}});
   EXPECT_EQ(loop.wake_at(), Instant(10ms));

@@ -49,10 +49,10 @@ class MotorLoop {
       look_again_at_ = std::min(until, now + kLookEvery);
       return false;
     }
-    const Duration delay = std::min(timing_.delay, latest() - next_tick_at());
+    // A longer one may have been ordered while the thread slept.
+    delay_ = std::min(timing_.delay, std::min(now, latest()) - next_tick_at());
     report_ = guard_.tick(now, senses);
     look_again_at_.reset();
-    delay_ = delay;
     return true;
   }
 
