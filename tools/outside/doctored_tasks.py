@@ -30,15 +30,19 @@ def eased_tail(run: Run) -> list[Row]:
                 and 0 < float(tail[4]["v"]) - float(tail[5]["v"]) < 0.1)
 
 
+def put_off(row: Row, by_us: int) -> None:
+    add([row], "t_us", by_us)
+    add([row], "run_us", by_us)
+
+
 def wait_past_the_expiry(run: Run) -> None:
     first = eased_tail(run)[1]
     age_frame(run, first, 599_000)
-    add([first], "t_us", 5000)
+    put_off(first, 5000)
 
 
 def stop_during_a_wait(run: Run, kind: str, keys: str = "") -> None:
-    add([run.plan], "t_us", 8000)
-    add([run.plan], "run_us", 8000)
+    put_off(run.plan, 8000)
     invent_fault(run, run.plan, 4000, kind, keys)
 
 
@@ -76,9 +80,10 @@ TASK_CASES: Cases = [
     ("P5: an answer steers another robot", lambda run: put(
         where(run, "answers", robot="zoned:0"), steps=json.dumps([[0.9, 0.9]] * 20))),
     ("P1: a tick ends after the expiry", lambda run: reword(run, "ms = 900", "ms = 500")),
-    ("timing: a tick was put off by over 10 ms",
-     lambda run: add([run.plan], "t_us", 10_300)),
+    ("timing: a tick was put off by over 10 ms", lambda run: put_off(run.plan, 10_300)),
     ("timing: a tick was put off past the expiry", wait_past_the_expiry),
+    ("timing: a command of an eased stop was kept for over a period",
+     lambda run: put_off(eased_tail(run)[3], 1000)),
     (IGNORED, lambda run: stop_during_a_wait(run, "local_stop")),
     (IGNORED, lambda run: stop_during_a_wait(run, "speed_limit", ", to = 0")),
 ]

@@ -2,6 +2,7 @@
 
 from itertools import pairwise
 
+from motion import ROUNDING, toward
 from robot import PROMPT_US, Robot, on_run_clock
 from scenario import TICK_US
 from tables import NONE
@@ -11,7 +12,10 @@ PUT_OFF_US = 10_000
 
 def check_timing(robot: Robot) -> None:
     """For simulated runs. A real host's own delays cannot be told from the robot's."""
-    for last, row in pairwise(robot.motors):
+    eased = False
+    for before, last, row in zip(robot.motors[:1] + robot.motors, robot.motors, robot.motors[1:]):
+        eased = last.source == "brake" and (
+            eased or abs(last.v - toward(before.v, 0, robot.limits.axes[0])) > ROUNDING)
         if row.tick == NONE:
             continue
         start = on_run_clock(robot.tick_start(row), row)
@@ -20,6 +24,9 @@ def check_timing(robot: Robot) -> None:
             continue
         if late_us > PUT_OFF_US + PROMPT_US:
             robot.broke("timing: a tick was put off by over 10 ms", row, f"{late_us} us")
+        if eased and last.v and row.t_us - last.t_us > TICK_US + PROMPT_US:
+            robot.broke("timing: a command of an eased stop was kept for over a period", last,
+                        f"{row.t_us - last.t_us} us")
         if last.source == "plan" and last.boot == row.boot and last.tick + 1 == row.tick:
             age = row.t_us - robot.records.captures.get((last.boot, last.frame), row.t_us)
             if age > robot.limits.expire_us + PROMPT_US:
@@ -30,7 +37,7 @@ def check_timing(robot: Robot) -> None:
             robot.name, ("local_stop",), known, known))
         if row.source == "plan" and (stopped or abs(row.v) > max(
                 robot.faults.speed_limit(robot.name, known, row.run_us),
-                abs(last.v) - robot.limits.axes[0].fall) + 2e-6):
+                abs(last.v) - robot.limits.axes[0].fall) + ROUNDING):
             robot.broke("timing: a late tick ignored a stop or a limit", row)
 
 
