@@ -128,6 +128,35 @@ simulated scenarios, 200 drawn fleets (from 753000), seven real scenarios and `s
 The tighter excuse for a voided first command (8790aff) only adds conditions, in both judges. Two of its
 doctored cases pass the old rule. The tables hold no discarded command, so only the audit sees its delay.
 
+## Eased stops, batches, limits, pins and late ticks
+
+A fourth model extended the check to these, from the documents and the programs' output. It read the
+tests' changes and the search's rules, and none of the nodes' source.
+
+| question | how it is judged | what was tried first |
+| --- | --- | --- |
+| Does a batch's row reach its own robot? | The served model takes batches and numbers each row. In simulation the fake model's first step gives the cosine of the robot's heading off its goal, and the physics gives it too. They agreed to 0.016 in 14,578 answers | Only the served model, which needs real time and so few seeds |
+| Does the envelope hold in real time? | By the commands' own times. Every earlier rule counted ticks, and passed | Bounds on real runs too. A host's delay cannot be told from the robot's, so they hold only in simulation |
+| Was a plan's model pinned? | By the pin in force as the plan arrived | |
+
+The rules for eased stops, speed limits and chains had come with those features, and nothing had shown
+that they could fail. 22 doctored cases now do, for them and the new rules. Two of those needed a lucky
+run at first, and failed on 5 of 40 seeds: from 1 m/s an eased stop is mostly the full brake, so its group
+now has a stronger one.
+
+| finding | how it showed | outcome |
+| --- | --- | --- |
+| Between two commands the speed rose at 3.0 m/s² against a limit of 1.5, and fell at 7.1 against 4 | A tick that waited 10 ms, and then one on time. 1.5% of a slow board's commands, with no fault; none at 38bda4f | Stated in P4. [Milliseconds](milliseconds.md) has the mends that were weighed |
+| A tick that had waited ignored a stop button or a speed limit that came meanwhile | A robot at rest was given its first command with the button held | Mended |
+| An eased stop rolled past `stop_within_m` in real time | 5.18 cm against 5. After the first mend, following the camera still kept a command for 25.6 ms | Both mended |
+| A server with 16 slots and a model with a heavy tail stood its fleet for up to 15 s, again and again | 5 of 5 seeds, with no fault | Mended |
+| Turning batches on stood small fleets | 15 of 300 mixed fleets were slow to recover or never drove. Most drove well without the keys for batches | See below |
+| Two scenarios missed their bounds for recovery under the new scheduler | 8.0 s against 5, and 2.6 s against 2 | Mended; the bounds were left |
+
+Wrong guesses: a wait of 37 s in a served fleet looked like starvation, but the robot had plans throughout.
+The served model keeps its speed near the goal, and can circle it. And the judge first missed a jolt that
+began in a dwell and ran on into a trip.
+
 ## Still open
 
 In a short pool, a robot that restarts every 11 s waited up to 67 s for a metre, and the others at most
