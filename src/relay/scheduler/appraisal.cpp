@@ -65,7 +65,7 @@ double Appraisal::bid(const Tier& tier) {
   for (const Option& later : later_) {
     if (later.same == tier.id) continue;
     const double momentum_s =
-        TUNE("MOM", 0.28) / accel + TUNE("MOMV", 0) * (1 - (now.speed + later.speed) / 2) / accel;
+        TUNE("MOM", 0.34) / accel + TUNE("MOMV", 0) * (1 - (now.speed + later.speed) / 2) / accel;
     const double value = later.value + worth_ * momentum_s * (later.speed - now.speed);
     if (now.value * later.fare * TUNE("RIPE", 1) >= value * now.fare) continue;
     const double dearer = now.fare / now.span_s - later.fare / later.span_s;

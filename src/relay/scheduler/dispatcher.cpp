@@ -157,7 +157,7 @@ double Dispatcher::review(Instant now, Tier& tier) {
     const RobotLink* robot = bidder(bid);
     if (robot != nullptr)
       loss +=
-          TUNE("QW", 0.5) / tier.batch + robot->prospect.decay * std::min(bid.plain, tier.row_s());
+          TUNE("QW", 0.5) / tier.batch + TUNE("DEC", 1) * robot->prospect.decay * std::min(bid.plain, tier.row_s());
   }
   return loss * std::min(4.0, tier.slots() / std::max(1.0, 1.0 * tier.lent())) *
          (tier.batch > 1 ? TUNE("WB", 0.2) : 1);

@@ -119,7 +119,7 @@ Claim Shares::claim(Instant now, const RobotLink& robot) const {
                   max_wait_s_
             : 0;
   return {std::exp(TUNE("FAIR", 0.3) * turns_ahead) * robot.usefulness(),
-          over_s > TUNE("HUR", 99) && over_s < 4, metre || rich || affords(robot)};
+          over_s > TUNE("HUR", 0.3) && over_s < 4, metre || rich || affords(robot)};
 }
 
 Instant Shares::due(Instant now, const RobotLink& robot) const {
@@ -129,7 +129,7 @@ Instant Shares::due(Instant now, const RobotLink& robot) const {
       robot.prospect.call_s + (standing.progress.under_way() ? 0 : kTurnRoundS) +
       standing.progress.wait_s(now, coast_m(now, robot), 1 / robot.prospect.metre_s);
   double slack_s = max_wait_s_ / std::max(robot.usefulness(), 1e-3) -
-                   std::min(wait_s, 20 * max_wait_s_) - TUNE("LEAD", 0.6);
+                   std::min(wait_s, 20 * max_wait_s_) - TUNE("LEAD", 0.7);
   // Weights win over waits. A debt puts the turn off, and much credit brings it on.
   slack_s +=
       TUNE("DEBT", 0.42) *
