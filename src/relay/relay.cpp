@@ -12,7 +12,6 @@
 #include "relay/robots/fleet.h"
 #include "relay/scheduler/scheduler.h"
 #include "relay/servers/pool.h"
-#include "relay/tune.h"
 
 namespace leash::relay {
 namespace {
@@ -73,12 +72,12 @@ class Relay::Logic {
   void on_timer(Instant now) {
     if (now >= next_steering_) {
       next_steering_ = now + kSteeringPeriod;
-      scheduler_.steer(now, fitness_.usable());
+      scheduler_.steer(now);
     } else if (now >= next_sweep_) {
       next_sweep_ = now + kSweepPeriod;
       fleet_.sweep(now);
       pool_.sweep(now);
-      scheduler_.sweep(now);
+      scheduler_.sweep(now, fitness_.usable());
       mesh_.maintain(now, pool_.is_short(now));
       drained_ = fitness_.draining() && now - fitness_.draining_since() >= time_to_drain();
     }
@@ -201,6 +200,7 @@ class Relay::Logic {
         delivery_.on_attached(now, robot);
       } else if (robot.last().instruction() != instruction &&
                  (robot.last().chained() == 0 || robot.prospect.need < 1)) {
+        // A chained task keeps its calls only if its leases are too short to outlast a new one.
         delivery_.recall_before(robot, std::numeric_limits<std::uint64_t>::max());
       }
       robot.directory_feed.serve(now, robot.last().directory_digest(), mesh_.directory(),

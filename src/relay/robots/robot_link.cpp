@@ -6,7 +6,6 @@
 
 #include "base/time.h"
 #include "guard/limits.h"
-#include "relay/tune.h"
 
 namespace leash::relay {
 namespace {
@@ -22,6 +21,7 @@ constexpr Duration kSilenceWaiting = 800ms;
 constexpr double kLossWorthRepeating = 0.002;
 constexpr double kUsefulSpeed = 0.15;   // Of its top speed.
 constexpr double kPlainChangeS = 0.01;  // Of a delay. It calls for a new prospect.
+constexpr double kChainSlackS = 0.15;
 constexpr Duration kDoubledFor = 30s;
 constexpr double kLuckyDelivery = 0.6;  // Of the usual time.
 
@@ -59,20 +59,20 @@ bool RobotLink::on_heartbeat(Instant now, wire::Heartbeat& beat) {
     unconfirmed_s_.reset();
     return true;
   }
-  if (last_.instruction() != beat.instruction() && last_.chained() == 0) {
-    outlook.held.reset();
-    unconfirmed_s_.reset();
-  }
-  if (last_.instruction() != beat.instruction()) {
-    turn.owed_until = now;
-    reviewed = Instant::min();
-  }
-  // The last task's plans keep the robot going, but it needs one for the next as soon as can be.
-  if (last_.instruction() != beat.instruction())
-    outlook.end_by(timing.time_at(now) + prospect.call_s + TUNE("CH", 0.15));
+  if (last_.instruction() != beat.instruction()) on_new_instruction(now);
   standing.progress.on_heartbeat(now, last_);
   read_lease(now);
   return true;
+}
+
+void RobotLink::on_new_instruction(Instant now) {
+  turn.owed_until = now;
+  reviewed = Instant::min();
+  // A chained task's last plans keep the robot going, but it needs one for the next task soon.
+  outlook.end_by(timing.time_at(now) + prospect.call_s + kChainSlackS);
+  if (last_.chained() > 0) return;
+  outlook.held.reset();
+  unconfirmed_s_.reset();
 }
 
 // The robot knows best what it holds: a plan may have been lost, or have come from another relay.
@@ -156,7 +156,7 @@ void RobotLink::send_echo(wire::Envelope& message, bool unasked, bool every_fram
 bool RobotLink::has_news() const {
   if (!send_from_s || !told_from_s_) return send_from_s.has_value() != told_from_s_.has_value();
   // Frames that have gone by make no difference.
-  const double next_s = held.window.captured_s + timing.frame_period_s() / 2;
+  const double next_s = next_frame_s();
   return std::abs(std::max(*send_from_s, next_s) - std::max(*told_from_s_, next_s)) >
          timing.frame_period_s() / 2;
 }

@@ -63,7 +63,7 @@ struct Standing {
   Trust trust;
   double credit_s = 0;                // Server time that it is owed.
   Instant attached = Instant::min();  // When it last was.
-  bool here = false;
+  bool here = false;                  // Its spending is counted at this relay.
   std::uint64_t boot = 0;
   std::uint64_t earlier_boot = 0;
   Instant doubled = Instant::min();  // When the earlier boot last came back.
@@ -95,12 +95,23 @@ class RobotLink {
   // What its task asks for, up to what its key allows.
   [[nodiscard]] double weight() const;
   [[nodiscard]] bool may_bid() const { return prospect.tier != 0 && !standing.trust.lost(); }
+  [[nodiscard]] bool takes(const std::string& version) const {
+    return prospect.version.empty() || prospect.version == version;
+  }
+  // Its turn has yet to take it a metre, even if it drives `coast_m` more.
+  [[nodiscard]] bool is_owed_a_metre(Instant now, double coast_m) const {
+    return now < turn.owed_until && last_.advanced_mm() / 1e3 + coast_m < turn.owed_m;
+  }
   // One, unless even at its best the robot would only crawl.
   [[nodiscard]] double usefulness() const;
   [[nodiscard]] Instant heard() const { return heard_; }
   [[nodiscard]] const wire::Heartbeat& last() const { return last_; }
   [[nodiscard]] const wire::Profile& profile() const { return profile_; }
   [[nodiscard]] const std::string& goal() const { return goal_; }
+  // A capture time that lies between the held frame's and the next one's.
+  [[nodiscard]] double next_frame_s() const {
+    return held.window.captured_s + timing.frame_period_s() / 2;
+  }
   // The robot's idea of which frames to send differs from `send_from_s`.
   [[nodiscard]] bool has_news() const;
   // The last moment at which a plan for the window could leave here and, on a lucky trip and sync,
@@ -128,6 +139,7 @@ class RobotLink {
   Instant tried = Instant::min();     // When it last sent a frame with no hope for it.
 
  private:
+  void on_new_instruction(Instant now);
   void read_lease(Instant now);
 
   double key_weight_;

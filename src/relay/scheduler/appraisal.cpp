@@ -3,78 +3,80 @@
 #include <algorithm>
 #include <cmath>
 
-#include "relay/scheduler/prospects.h"
-#include "relay/tune.h"
-
 namespace leash::relay {
 namespace {
 
 // A fast camera's next frame may end on the same tick, so several are looked at.
 constexpr double kLookAheadS = 0.06;
-constexpr int kMostFramesAhead = 160;
 constexpr double kLookApartS = 0.016;
+constexpr int kMostFramesAhead = 160;
+// Speed that is lost stays lost for this share of the time that gaining top speed takes.
+constexpr double kMomentum = 0.34;
+// Even an idle slot is used only if it adds this share of a robot's top speed.
+constexpr double kLeastSpeedForASlot = 0.04;
+constexpr double kOwedOverPrice = 1.5;
+constexpr double kHurriedFactor = 3;
+// Prices move, so a robot under way is asked for frames that bid this share of their fare.
+constexpr double kWorthSending = 0.55;
+constexpr double kPinnedPremium = 1.1;
+
+double step_s(const RobotTiming& timing) {
+  return std::ceil(kLookApartS / timing.frame_period_s()) * timing.frame_period_s();
+}
 
 }  // namespace
-
-double least_bid(const Tier& tier) {
-  const double one_more_s = tier.batch == 1
-                                ? tier.row_s()
-                                : (tier.call_s(tier.batch) - tier.call_s(1)) / (tier.batch - 1);
-  return tier.price.value() * std::max(one_more_s, tier.row_s() * TUNE("MARG", 0.9));
-}
 
 Appraisal::Appraisal(const RobotLink& robot, const Pool& pool, const Claim& claim,
                      const Window& window, double time_s)
     : robot_(robot),
       pool_(pool),
-      factor_(claim.factor),
-      hurried_(claim.hurried),
+      main_(pool.tier(robot.prospect.tier)),
+      claim_(claim),
       window_(window),
       time_s_(time_s),
-      forecast_(robot.outlook.forecast(robot.timing.ramps(), time_s)),
-      worth_(robot.prospect.worth) {
+      forecast_(robot.outlook.forecast(robot.timing.ramps(), time_s)) {
   const Lease& last = forecast_.likeliest();
-  from_rest_ = last.ends_s + last.speed / robot.timing.ramps().brake <
-               time_s + robot.prospect.call_s * TUNE("REST", 1);
-  const Tier* main = pool.tier(robot.prospect.tier);
-  if (claim.owed && main != nullptr) {
-    const double value = std::max(option(*main, window, time_s).value,
-                                  worth_ * robot.prospect.first_gain * TUNE("FIRST", 0.7));
-    factor_ = std::max(
-        factor_, main->price.value() * std::min(1.0, main->price.top() / main->price.steady()) *
-                     (TUNE("BOOST", 1.4) * main->row_s() / value + TUNE("BOOST2", 0.3)));
-  }
+  const Prospect& prospect = robot.prospect;
+  from_rest_ = last.ends_s + last.speed / robot.timing.ramps().brake < time_s + prospect.call_s;
+  if (!claim.owed || main_ == nullptr) return;
+  // It beats the price unless the tier is jammed, or the frame is much worse than one from rest.
+  const double value =
+      std::max(option(*main_, window, time_s).value, 0.7 * prospect.worth * prospect.first_gain);
+  const double fare = main_->fare() * std::min(1.0, main_->price.top() / main_->price.steady());
+  claim_.factor = std::max(claim.factor, kOwedOverPrice * fare / value);
 }
 
-double Appraisal::bid(const Tier& tier) {
-  if (!serves(tier.version, robot_)) return 0;
+bool Appraisal::bid(const Tier& tier, Tier::Bid& bid) {
+  bid.value = bid.plain = 0;
   // Robots that are pinned to another version must not find it dearer for this one's bids.
-  const Tier* main = pool_.tier(robot_.prospect.tier);
-  if (tier.has_pinned && main != nullptr && main->version != tier.version &&
-      tier.price.steady() > TUNE("PIN", 1.1) * main->price.steady()) {
-    return 0;
-  }
+  const bool for_others = tier.has_pinned && main_ != nullptr && main_->version != tier.version &&
+                          tier.price.steady() > kPinnedPremium * main_->price.steady();
+  if (for_others || !robot_.takes(tier.version)) return false;
   const Option now = option(tier, window_, time_s_);
   // A robot's debts do not keep it from slots that nobody else wants.
-  const double floor = std::min(now.value, Price::floor() * tier.row_s());
-  plain_ = now.value;
-  double bid = std::max(factor_ * now.value, floor + factor_ * (now.value - floor));
-  if (from_rest_ || bid < least_bid(tier)) return bid;
-  if (later_.empty()) look_ahead();
-  const double accel = robot_.timing.ramps().accel;
-  for (const Option& later : later_) {
-    if (later.same == tier.id) continue;
-    const double momentum_s =
-        TUNE("MOM", 0.34) / accel + TUNE("MOMV", 0) * (1 - (now.speed + later.speed) / 2) / accel;
-    const double value = later.value + worth_ * momentum_s * (later.speed - now.speed);
-    if (now.value * later.fare * TUNE("RIPE", 1) >= value * now.fare) continue;
-    const double dearer = now.fare / now.span_s - later.fare / later.span_s;
-    const double better = now.value / now.span_s - value / later.span_s;
-    const double even = dearer > 0 ? now.fare * better / dearer : 0;
-    if (even < TUNE("FLOOR2", 0.04) * robot_.prospect.need * tier.row_s()) return 0;
-    bid = std::min(bid, hurried_ ? even * TUNE("HF", 3) : even / tier.markup);
+  const double floor = std::min(now.value, Price::kFloor * tier.row_s());
+  bid.value = std::max(claim_.factor * now.value, std::lerp(floor, now.value, claim_.factor));
+  if (!from_rest_ && bid.value >= kWorthSending * tier.least_bid()) {
+    bid.value = std::min(bid.value, break_even(tier, now));
   }
-  return bid;
+  bid.plain = std::min(bid.value, now.value);
+  return bid.value >= tier.least_bid();
+}
+
+double Appraisal::break_even(const Tier& tier, const Option& now) {
+  if (alternatives_.empty()) list_alternatives();
+  const double speed_worth = robot_.prospect.worth * kMomentum / robot_.timing.ramps().accel;
+  double least = INFINITY;
+  for (const Option& other : alternatives_) {
+    const double value = other.value + speed_worth * (other.speed - now.speed);
+    if (other.now_on == &tier || now.value * other.fare >= value * now.fare) continue;
+    // Both for each second of lease.
+    const double dearer = now.fare / now.span_s - other.fare / other.span_s;
+    const double better = now.value / now.span_s - value / other.span_s;
+    least = std::min(least, dearer > 0 ? now.fare * better / dearer : 0);
+  }
+  if (least < kLeastSpeedForASlot * robot_.prospect.need * tier.row_s()) return 0;
+  return claim_.hurried ? least * kHurriedFactor : least / tier.markup;
 }
 
 Appraisal::Option Appraisal::option(const Tier& tier, const Window& window, double time_s) const {
@@ -84,33 +86,28 @@ Appraisal::Option Appraisal::option(const Tier& tier, const Window& window, doub
   const Lease& last = forecast_.likeliest();
   const double span_s = std::max(1e-3, window.ends_s - last.ends_s);
   const double retry = gain_of_retry(timing.ramps(), last, attempt, timing.frame_period_s());
-  const double if_it_fails = std::max(0.0, last.speed - timing.ramps().brake * span_s);
-  return {.value = worth_ * (gain.distance + (1 - gain.chance) * gain.chance * retry),
-          .speed = gain.speed +
-                   (1 - gain.chance) * (retry > 0 ? last.speed : TUNE("FS", 1) * if_it_fails),
+  const double braked = retry > 0 ? 0 : std::min(last.speed, timing.ramps().brake * span_s);
+  const double distance = gain.distance + (1 - gain.chance) * gain.chance * retry;
+  return {.value = robot_.prospect.worth * distance,
+          .speed = gain.speed + (1 - gain.chance) * (last.speed - braked),
           .span_s = span_s,
-          .fare = tier.price.value() * tier.row_s()};
+          .fare = tier.fare()};
 }
 
-void Appraisal::look_ahead() {
+void Appraisal::list_alternatives() {
   const RobotTiming& timing = robot_.timing;
-  const double step_s = std::ceil(kLookApartS / timing.frame_period_s()) * timing.frame_period_s();
-  for (double ahead_s = TUNE("NOWALT", 1) > 0 && pool_.tiers().size() > 1 ? 0 : step_s;
-       ahead_s < kLookAheadS + step_s; ahead_s += step_s) {
-    const Window window = timing.window(window_.captured_s + ahead_s);
-    for (const Tier& tier : pool_.tiers()) {
-      if (!serves(tier.version, robot_)) continue;
-      const double time_s =
-          window.captured_s + timing.uplink_s() +
-          (tier.id == robot_.prospect.tier ? tier.queued_s
-                                           : tier.call_s(tier.batch) / std::max(1, tier.slots()));
-      later_.push_back(option(
-          tier, window,
-          ahead_s == 0
-              ? time_s_ +
-                    (tier.idle() > 0 ? 0 : tier.call_s(tier.batch) / std::max(1, tier.slots()))
-              : std::max(time_s_, time_s)));
-      if (ahead_s == 0) later_.back().same = tier.id;
+  const double step = step_s(timing);
+  for (const Tier& tier : pool_.tiers()) {
+    if (!robot_.takes(tier.version)) continue;
+    const double next_slot_s = tier.call_s(tier.batch) / std::max(1, tier.slots());
+    if (pool_.tiers().size() > 1) {
+      alternatives_.push_back(option(tier, window_, time_s_ + (tier.idle() > 0 ? 0 : next_slot_s)));
+      alternatives_.back().now_on = &tier;
+    }
+    const double delay_s = timing.uplink_s() + (&tier == main_ ? tier.queued_s : next_slot_s);
+    for (int ahead = 1; (ahead - 1) * step < kLookAheadS; ++ahead) {
+      const Window later = timing.window(window_.captured_s + ahead * step);
+      alternatives_.push_back(option(tier, later, std::max(time_s_, later.captured_s + delay_s)));
     }
   }
 }
@@ -120,18 +117,19 @@ std::optional<double> first_worth_sending(Instant now, const RobotLink& robot, c
   const RobotTiming& timing = robot.timing;
   const auto& flights = robot.outlook.flights;
   const double time_s = timing.time_at(now);
-  const double frame_s = timing.frame_period_s();
-  double captured_s = timing.next_capture_s(time_s);
   for (int ahead = 0; ahead < kMostFramesAhead; ++ahead) {
+    const double captured_s = timing.next_capture_s(time_s) + ahead * step_s(timing);
     Appraisal appraisal(robot, pool, claim, timing.window(captured_s),
                         std::max(time_s, captured_s + timing.uplink_s()));
     for (const Tier& tier : pool.tiers()) {
-      if (appraisal.bid(tier) >= (appraisal.from_rest() ? 1 : TUNE("ASK", 0.55)) * least_bid(tier))
-        return (ahead == 0 ? robot.held.window.captured_s + frame_s : captured_s) - frame_s / 2;
+      Tier::Bid bid;
+      appraisal.bid(tier, bid);
+      if (bid.value < (appraisal.from_rest() ? 1 : kWorthSending) * tier.least_bid()) continue;
+      // Whichever comes next is asked for, in case the camera is slower than is thought.
+      return ahead == 0 ? robot.next_frame_s() : captured_s - timing.frame_period_s() / 2;
     }
     const bool awaits = !flights.empty() && captured_s < flights.back().attempt.window.last_start_s;
     if (appraisal.from_rest() && !awaits) break;
-    captured_s += std::ceil(kLookApartS / frame_s) * frame_s;
   }
   return std::nullopt;
 }

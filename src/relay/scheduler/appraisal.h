@@ -1,8 +1,7 @@
 // The rule: what one frame of one robot bids for each tier.
 //
-// A frame is ripe if no later one would add more for its fare. It then bids its gain, times the
-// robot's factor. An unripe frame bids only the fare at which sending it and waiting break even.
-// Bids and fares are in seconds of a server that yields what it would to this robot at full cruise.
+// A frame is ripe if no later frame and no other tier would add more for its fare. It then bids its
+// gain, times its robot's claim. An unripe one bids the fare at which the two would break even.
 #pragma once
 
 #include <boost/container/small_vector.hpp>
@@ -13,43 +12,40 @@
 
 namespace leash::relay {
 
-// What a frame must bid to be worth a place in a call.
-double least_bid(const Tier& tier);
-
 class Appraisal {
  public:
-  // The frame would go to a server at `time_s`. The robot must have a cruise.
+  // The frame would go to a server at `time_s`. The robot must be one that may bid.
   Appraisal(const RobotLink& robot, const Pool& pool, const Claim& claim, const Window& window,
             double time_s);
 
-  [[nodiscard]] double bid(const Tier& tier);
-  double plain() const { return plain_; }
+  // Fills in the bid's values. True if it is worth a place in a call.
+  bool bid(const Tier& tier, Tier::Bid& bid);
   // The robot will have come to rest before the frame's plan starts.
   [[nodiscard]] bool from_rest() const { return from_rest_; }
 
  private:
   struct Option {
+    const Tier* now_on = nullptr;  // Null for a later frame.
     double value = 0;
     double speed = 0;
     double span_s = 0;  // By which it lengthens the lease.
     double fare = 0;
-    std::uint64_t same = 0;
   };
 
   [[nodiscard]] Option option(const Tier& tier, const Window& window, double time_s) const;
-  void look_ahead();
+  // Infinite if the frame is ripe.
+  double break_even(const Tier& tier, const Option& now);
+  void list_alternatives();
 
   const RobotLink& robot_;
   const Pool& pool_;
-  double factor_;
-  double plain_ = 0;
-  bool hurried_;
+  const Tier* main_;
+  Claim claim_;
   Window window_;
   double time_s_;
   Forecast forecast_;
-  double worth_;  // Of a unit of gain.
   bool from_rest_;
-  boost::container::small_vector<Option, 8> later_;
+  boost::container::small_vector<Option, 8> alternatives_;
 };
 
 // The capture time from which the robot's frames will be worth their fare, if no answer comes until

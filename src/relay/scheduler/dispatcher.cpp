@@ -7,7 +7,6 @@
 #include "base/time.h"
 #include "relay/scheduler/appraisal.h"
 #include "relay/scheduler/prospects.h"
-#include "relay/tune.h"
 #include "wire/stamp.h"
 
 namespace leash::relay {
@@ -19,6 +18,16 @@ constexpr std::size_t kMaxFlights = 32;
 constexpr Duration kShortestTrialPeriod = 250ms;
 constexpr Duration kUsualTrialPeriod = 1s;
 constexpr Duration kLongestTrialPeriod = 15s;
+constexpr Duration kTrialWaits = 50ms;
+
+Tier::Bid bid_of(Instant now, const RobotLink& robot) {
+  return {robot.channel.link(), robot.held.id.number(), robot.held.refusals, now};
+}
+
+void push(Tier& tier, const Tier::Bid& bid) {
+  tier.bids.push_back(bid);
+  std::push_heap(tier.bids.begin(), tier.bids.end());
+}
 
 }  // namespace
 
@@ -26,11 +35,10 @@ Instant next_trial(Instant now, const RobotLink& robot, const Pool& pool) {
   if (pool.wants_frames_to_probe(now)) return robot.tried + kShortestTrialPeriod;
   // A robot that is too late needs no server to show that it no longer is.
   const Tier* tier = pool.tier(robot.prospect.tier);
-  const bool costs = tier != nullptr && tier->price.steady() > TUNE("CP", 0.1);
+  const bool costs = tier != nullptr && tier->price.steady() > 0.1;
   const Duration failing = now - robot.standing.trust.failing_since();
   return robot.tried +
-         (costs ? std::clamp(failing / int(TUNE("FD", 1)), kUsualTrialPeriod, kLongestTrialPeriod)
-                : kUsualTrialPeriod);
+         (costs ? std::clamp(failing, kUsualTrialPeriod, kLongestTrialPeriod) : kUsualTrialPeriod);
 }
 
 Dispatcher::Dispatcher(Fleet& fleet, Pool& pool, Shares& shares, Counts& counts,
@@ -62,12 +70,10 @@ void Dispatcher::offer(Instant now, RobotLink& robot) {
                       robot.timing.time_at(now));
   boost::container::small_vector<std::pair<double, Tier*>, 8> by_surplus;
   for (Tier& tier : pool_.tiers()) {
-    const double bid = appraisal.bid(tier);
-    if (bid < least_bid(tier)) continue;
-    by_surplus.emplace_back(bid / (tier.price.value() * tier.row_s()), &tier);
-    tier.bids.push_back({bid, robot.channel.link(), robot.held.id.number(), robot.held.refusals,
-                         now, std::min(bid, appraisal.plain())});
-    std::push_heap(tier.bids.begin(), tier.bids.end());
+    Tier::Bid bid = bid_of(now, robot);
+    if (!appraisal.bid(tier, bid)) continue;
+    by_surplus.emplace_back(bid.value / tier.fare(), &tier);
+    push(tier, bid);
   }
   robot.held.waits = !by_surplus.empty();
   if (by_surplus.empty()) counts_.add(Event::kFrameShed);
@@ -82,85 +88,64 @@ void Dispatcher::give_trial(Instant now, RobotLink& robot) {
     return counts_.add(Event::kFrameShed);
   }
   robot.tried = now;
-  if (TUNE("NP", 1) > 0 && robot.prospect.tier == 0 && !pool_.stranded() &&
-      robot.prospect.version.empty())
+  Tier* tier = pool_.tier(robot.prospect.tier);
+  if (tier == nullptr || pool_.wants_frames_to_probe(now)) {
+    // Otherwise other robots' frames serve as probes, and they have the time for one.
+    if (pool_.stranded() || !robot.prospect.version.empty()) probe(now, robot);
     return;
-  if (robot.prospect.tier == 0 || pool_.wants_frames_to_probe(now)) return probe(now, robot);
-  Tier* best = nullptr;
-  for (Tier& tier : pool_.tiers()) {
-    if (serves(tier.version, robot) && (best == nullptr || tier.log_s() < best->log_s()))
-      best = &tier;
   }
-  if (best == nullptr) return;
   robot.held.waits = true;
-  best->bids.push_back(
-      {best->price.value() * best->call_s(1) * 2, robot.channel.link(), robot.held.id.number(), 0});
-  std::push_heap(best->bids.begin(), best->bids.end());
-  on_slots(now, *best);
+  Tier::Bid bid = bid_of(now, robot);
+  bid.value = bid.plain = 2 * std::max(1.0, tier->price.value()) * tier->call_s(1);
+  push(*tier, bid);
+  on_slots(now, *tier);
 }
 
 void Dispatcher::on_slots(Instant now, Tier& tier) {
-  auto& bids = tier.bids;
-  while (!bids.empty()) {
-    ServerLink* server = tier.idle_server(now);
-    if (server == nullptr) return;
-    // Bids only fall as their frames age, so one that is still the highest when renewed is best.
+  while (ServerLink* server = tier.bids.empty() ? nullptr : tier.idle_server(now)) {
+    // Bids fall as their frames age, so one that is still the highest when renewed is the best.
     boost::container::small_vector<Tier::Bid, 16> taken;
-    boost::container::small_vector<RobotLink*, 16> robots;
     double sum = 0;
-    while (!bids.empty() && std::ssize(taken) < tier.batch) {
-      std::pop_heap(bids.begin(), bids.end());
-      Tier::Bid bid = bids.back();
-      bids.pop_back();
-      RobotLink* robot = bidder(bid);
-      if (robot == nullptr) continue;
-      if (bid.renewed != now && robot->may_bid()) {
-        appraise(now, *robot, tier, bid);
-        if (bid.value < least_bid(tier)) continue;
-        bids.push_back(bid);
-        std::push_heap(bids.begin(), bids.end());
-        continue;
+    while (!tier.bids.empty() && std::ssize(taken) < tier.batch) {
+      std::pop_heap(tier.bids.begin(), tier.bids.end());
+      Tier::Bid bid = tier.bids.back();
+      tier.bids.pop_back();
+      if (bid.renewed != now) {
+        if (renew(now, tier, bid)) push(tier, bid);
+      } else if (bidder(bid) != nullptr) {
+        sum += taken.emplace_back(bid).plain;
       }
-      sum += robot->may_bid() ? bid.plain : 1;
-      taken.push_back(bid);
-      robots.push_back(robot);
     }
     if (taken.empty()) return;
-    if (std::ssize(taken) < tier.batch && sum < std::min(1.0, tier.price.value() * tier.markup) *
-                                                    tier.call_s(static_cast<int>(taken.size())) *
-                                                    TUNE("GO", 1)) {
-      for (const Tier::Bid& bid : taken) {
-        bids.push_back(bid);
-        std::push_heap(bids.begin(), bids.end());
-      }
+    const double yield = sum / tier.call_s(static_cast<int>(taken.size()));
+    // A slot waits for more frames only while slots are worth saving.
+    const double asked = std::min(1.0, tier.price.value() * tier.markup) - 2 * Price::kFloor;
+    if (std::ssize(taken) < tier.batch && yield < asked &&
+        tier.idle() <= std::max(1, tier.slots() / 2)) {
+      for (const Tier::Bid& bid : taken) push(tier, bid);
       return;
     }
-    if (robots.front()->may_bid())
-      tier.price.note_yield(std::min(sum / tier.call_s(static_cast<int>(taken.size())), 50.0));
+    boost::container::small_vector<RobotLink*, 16> robots;
+    for (const Tier::Bid& bid : taken) robots.push_back(bidder(bid));
+    if (robots.front()->may_bid()) tier.price.note_yield(yield);
     call(now, *server, {robots.data(), robots.size()});
   }
 }
 
 double Dispatcher::review(Instant now, Tier& tier) {
-  std::erase_if(tier.bids, [&](Tier::Bid& bid) {
-    const RobotLink* robot = bidder(bid);
-    if (robot == nullptr) return true;
-    if (!robot->may_bid()) return now - robot->held.arrived > 50ms;
-    appraise(now, *robot, tier, bid);
-    return bid.value < least_bid(tier);
-  });
+  std::erase_if(tier.bids, [&](Tier::Bid& bid) { return !renew(now, tier, bid); });
   std::make_heap(tier.bids.begin(), tier.bids.end());
   on_slots(now, tier);
   if (tier.idle() > 0) return 0;
   double loss = 0;
   for (const Tier::Bid& bid : tier.bids) {
     const RobotLink* robot = bidder(bid);
-    if (robot != nullptr)
-      loss +=
-          TUNE("QW", 0.5) / tier.batch + TUNE("DEC", 1) * robot->prospect.decay * std::min(bid.plain, tier.row_s());
+    if (robot == nullptr) continue;
+    loss += 0.5 / tier.batch + robot->prospect.decay * std::min(bid.plain, tier.row_s());
   }
-  return loss * std::min(4.0, tier.slots() / std::max(1.0, 1.0 * tier.lent())) *
-         (tier.batch > 1 ? TUNE("WB", 0.2) : 1);
+  // Frames wait at the other relays too. Those of a batch mostly wait for each other.
+  const double relays = std::min(4.0, tier.slots() / std::max(1.0, 1.0 * tier.lent()));
+  return loss * relays * (tier.batch > 1 ? 0.12 : 0.6);
 }
 
 RobotLink* Dispatcher::bidder(const Tier::Bid& bid) {
@@ -171,13 +156,14 @@ RobotLink* Dispatcher::bidder(const Tier::Bid& bid) {
   return waits ? robot : nullptr;
 }
 
-void Dispatcher::appraise(Instant now, const RobotLink& robot, const Tier& tier,
-                          Tier::Bid& bid) const {
-  Appraisal appraisal(robot, pool_, shares_.claim(now, robot), robot.held.window,
-                      robot.timing.time_at(now));
-  bid.value = appraisal.bid(tier);
-  bid.plain = std::min(bid.value, appraisal.plain());
+bool Dispatcher::renew(Instant now, const Tier& tier, Tier::Bid& bid) {
+  const RobotLink* robot = bidder(bid);
+  if (robot == nullptr) return false;
   bid.renewed = now;
+  if (!robot->may_bid()) return now - robot->held.arrived < kTrialWaits;
+  const Claim claim = shares_.claim(now, *robot);
+  return Appraisal(*robot, pool_, claim, robot->held.window, robot->timing.time_at(now))
+      .bid(tier, bid);
 }
 
 void Dispatcher::call(Instant now, ServerLink& server, std::span<RobotLink* const> robots) {
@@ -211,7 +197,7 @@ void Dispatcher::call(Instant now, ServerLink& server, std::span<RobotLink* cons
 void Dispatcher::probe(Instant now, RobotLink& robot) {
   // A robot on its fallback must still try its pin's servers, or they would never be used.
   ServerLink* server = pool_.take_for_probe(now, [&](const ServerLink& idle) {
-    return serves(idle.model_version(), robot) ||
+    return robot.takes(idle.model_version()) ||
            idle.model_version() == robot.profile().model_version();
   });
   if (server == nullptr) return;

@@ -25,8 +25,7 @@ class Dispatcher {
   // The server had no slot for the job after all.
   void on_refused(Instant now, RobotLink& robot, const Job& job);
   void on_slots(Instant now, Tier& tier);
-  // Sheds the frames that are no longer worth a slot, and steers the prices. `usable` is the share
-  // of its slots that the relay has the time to feed.
+  // Drops the bids that have lapsed. Gives the slots that waiting now costs, in lost gain.
   double review(Instant now, Tier& tier);
 
  private:
@@ -35,7 +34,8 @@ class Dispatcher {
   void probe(Instant now, RobotLink& robot);
   // Null if its frame no longer waits.
   RobotLink* bidder(const Tier::Bid& bid);
-  void appraise(Instant now, const RobotLink& robot, const Tier& tier, Tier::Bid& bid) const;
+  // False if the bid has lapsed.
+  bool renew(Instant now, const Tier& tier, Tier::Bid& bid);
   void call(Instant now, ServerLink& server, std::span<RobotLink* const> robots);
   std::uint64_t request(Instant now, ServerLink& server, RobotLink& robot, Job job);
 
@@ -44,7 +44,6 @@ class Dispatcher {
   Shares& shares_;
   Counts& counts_;
   OnSettled on_settled_;
-  Instant steered_ = kNever;
 };
 
 // When a robot with no hope of a bid should next send a frame all the same, so that a change for

@@ -5,7 +5,6 @@
 
 #include "base/time.h"
 #include "relay/timing/cruise.h"
-#include "relay/tune.h"
 
 namespace leash::relay {
 namespace {
@@ -49,12 +48,11 @@ Prospect best_prospect(const RobotLink& robot, const Pool& pool, const std::stri
 void review_prospect(Instant now, RobotLink& robot, const Pool& pool, Random& random) {
   Prospect& prospect = robot.prospect;
   const Tier* tier = pool.tier(prospect.tier);
-  if (tier != nullptr && std::abs(tier->call_s(tier->batch) / prospect.call_s - 1) > 0.04)
-    prospect.generation = 0;
-  const bool settled = prospect.generation != 0 &&
-                       prospect.version == robot.profile().model_version() &&
-                       pool.tier(prospect.tier) != nullptr;
-  if (now < prospect.stale_at && (settled || prospect.generation == pool.generation())) return;
+  const bool moved =
+      tier != nullptr && std::abs(tier->call_s(tier->batch) / prospect.call_s - 1) > 0.04;
+  const bool settled = tier != nullptr && prospect.version == robot.profile().model_version();
+  const bool holds = settled ? prospect.generation != 0 : prospect.generation == pool.generation();
+  if (now < prospect.stale_at && holds && !moved) return;
   prospect = best_prospect(robot, pool, robot.profile().model_version());
   if (const std::string& fallback = robot.profile().fallback_version();
       prospect.tier == 0 && !fallback.empty()) {
@@ -86,18 +84,18 @@ void plan_batch(Tier& tier, const RobotLink& robot) {
   };
   std::vector<Option> options;
   double best_yield = 0;
-  const double lent = std::max(1.0, TUNE("GSH", 0.5) * tier.slots());
+  const double slots = std::max(1.0, tier.slots() / 2.0);  // Other relays take the rest.
   for (int rows = 1; rows <= tier.most_rows(); rows += 1 + rows / 8) {
     // The first frames of a batch wait for the last, and for a slot.
     const double queued_s =
-        std::min(robot.timing.frame_period_s(), tier.call_s(rows) / lent) * (rows - 1) / rows / 2;
+        std::min(robot.timing.frame_period_s(), tier.call_s(rows) / slots) * (rows - 1) / rows / 2;
     for (const Cruise& cruise : cruises(robot.timing, tier.latency(rows), queued_s)) {
       options.push_back({rows, cruise});
       best_yield = std::max(best_yield, cruise.gain * rows / tier.call_s(rows));
     }
   }
   if (best_yield == 0) return;
-  const double price = std::min(tier.price.steady() * tier.markup * TUNE("BP", 1.15), 1.0);
+  const double price = std::min(tier.price.steady() * tier.markup * 1.15, 1.0);
   std::vector<double> scores(tier.batch_score.size(), -1);
   for (const auto& [rows, cruise] : options) {
     const double surplus =
@@ -105,11 +103,10 @@ void plan_batch(Tier& tier, const RobotLink& robot) {
     scores[rows - 1] = std::max(scores[rows - 1], surplus);
   }
   for (std::size_t i = 0; i < scores.size(); ++i) {
-    tier.batch_score[i] += (scores[i] - tier.batch_score[i]) * TUNE("BG", 0.2);
+    tier.batch_score[i] += (scores[i] - tier.batch_score[i]) / 5;
   }
   tier.batch =
       1 + static_cast<int>(std::ranges::max_element(tier.batch_score) - tier.batch_score.begin());
-  if (TUNE("B", 0) > 0) tier.batch = std::min<int>(TUNE("B", 0), tier.most_rows());
 }
 
 }  // namespace leash::relay

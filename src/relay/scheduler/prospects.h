@@ -8,10 +8,6 @@
 
 namespace leash::relay {
 
-inline bool serves(const std::string& version, const RobotLink& robot) {
-  return robot.prospect.version.empty() || robot.prospect.version == version;
-}
-
 // Works the robot's prospect out again, if it is stale.
 void review_prospect(Instant now, RobotLink& robot, const Pool& pool, Random& random);
 

@@ -27,11 +27,10 @@ class Scheduler {
   // A job has ended, with a plan or without.
   void on_answer(Instant now, RobotLink& robot, const Job& job, bool refused);
   void on_offer(Instant now, ServerLink& server, const wire::Offer& offer);
-  // Begins turns and moves prices. `usable` is the share of its slots that the relay has the time
-  // to feed.
-  void steer(Instant now, double usable);
-  // Pays out shares and plans batches.
-  void sweep(Instant now);
+  // Begins turns and moves prices.
+  void steer(Instant now);
+  // Pays out shares and plans batches. The relay has the time to feed the `usable` share of slots.
+  void sweep(Instant now, double usable);
 
   // What this relay can do for the robot.
   void describe(const RobotLink& robot, wire::Echo& echo) const;

@@ -5,7 +5,6 @@
 #include <utility>
 
 #include "base/time.h"
-#include "relay/tune.h"
 
 namespace leash::relay {
 namespace {
@@ -17,6 +16,16 @@ constexpr double kRecentreS = 15;
 // A robot that has yet to move on its trip may first have to turn round.
 constexpr double kTurnRoundS = 2.5;
 constexpr double kMostMetreCostS = 60;
+constexpr double kMemoryS = 5;
+constexpr double kMostTurnsOwed = 4;
+// Shares of the most credit: from this it is never priced out, and from this it cannot spend it.
+constexpr double kRich = 0.15;
+constexpr double kSaturated = 0.75;
+constexpr double kClaimForEachTurn = 0.3;
+// Of the time that it takes to earn a debt back, by which a turn is put off.
+constexpr double kPutOff = 0.42;
+// A turn is due this long before it would have to start, since some are slow.
+constexpr double kLeadS = 0.7;
 
 double useful_weight(const RobotLink& robot) { return robot.weight() * robot.usefulness(); }
 
@@ -28,7 +37,7 @@ double metre_cost_s(const RobotLink& robot) {
 double coast_m(Instant now, const RobotLink& robot) {
   const double time_s = robot.timing.time_at(now);
   const Lease last = robot.outlook.forecast(robot.timing.ramps(), time_s).likeliest();
-  return TUNE("COAST", 0.6) * last.speed * robot.timing.top_speed_m_s() *
+  return 0.6 * last.speed * robot.timing.top_speed_m_s() *
          std::max(0.0, last.ends_s + 0.1 - time_s);
 }
 
@@ -45,7 +54,7 @@ void Shares::on_attached(Instant now, RobotLink& robot) {
 }
 
 void Shares::pay(RobotLink& robot, double cost_s) {
-  if (robot.standing.credit_s < most_credit_s(robot) * 0.75)
+  if (robot.standing.credit_s < most_credit_s(robot) * kSaturated)
     spent_s_ += cost_s * robot.usefulness();
   robot.standing.credit_s -= cost_s;
 }
@@ -60,8 +69,8 @@ void Shares::settle(Instant now, Fleet& fleet) {
   const double elapsed_s =
       std::min(to_seconds(now - std::min(now, std::exchange(settled_, now))), 1.0);
   double credit_s = 0;
-  weight_ = sharing_weight_ = 0;
-  pinned_.clear();
+  sharing_weight_ = 0;
+  weights_.clear();
   for (RobotLink& robot : fleet.robots()) {
     if (robot.attached()) robot.standing.attached = now;
     // What a robot spends goes with it from relay to relay.
@@ -74,22 +83,22 @@ void Shares::settle(Instant now, Fleet& fleet) {
     if (!robot.wanting(now)) continue;
     // One that is failing, or waits for servers to be timed, still attracts a few slots.
     const double weight = std::max(useful_weight(robot), robot.weight() / 100);
-    weight_ += weight;
+    weights_[{}] += weight;
     const std::string& pin = robot.profile().model_version();
-    if (!pin.empty()) pinned_[pin] += weight;
-    if (robot.prospect.version != pin) pinned_[robot.prospect.version] += weight;
+    if (!pin.empty()) weights_[pin] += weight;
+    if (robot.prospect.version != pin) weights_[robot.prospect.version] += weight;
     double& credit = robot.standing.credit_s;
     const double most_s = most_credit_s(robot);
     credit = std::min(credit + useful_weight(robot) * share_ * elapsed_s, most_s);
     // One that cannot spend what it earns leaves the rest to the others.
-    if (credit >= most_s * 0.75) continue;
+    if (credit >= most_s * kSaturated) continue;
     sharing_weight_ += useful_weight(robot);
     credit_s += credit;
   }
-  busy_s_ = spent_s_ > 0 || busy_s_ > 0 ? std::min(busy_s_ + elapsed_s, TUNE("SMEM", 5)) : 0;
-  spent_rate_ += (std::exchange(spent_s_, 0) - spent_rate_ * elapsed_s) / std::max(busy_s_, 0.1);
+  memory_s_ = spent_s_ > 0 || memory_s_ > 0 ? std::min(memory_s_ + elapsed_s, kMemoryS) : 0;
+  spent_rate_ += (std::exchange(spent_s_, 0) - spent_rate_ * elapsed_s) / std::max(memory_s_, 0.1);
   // Robots that have just stopped must not leave what they spent to the few that go on.
-  mean_weight_ += (sharing_weight_ - mean_weight_) * elapsed_s / std::max(busy_s_, 0.1);
+  mean_weight_ += (sharing_weight_ - mean_weight_) * elapsed_s / std::max(memory_s_, 0.1);
   const double theirs = sharing_weight_ < mean_weight_ ? sharing_weight_ / mean_weight_ : 1;
   spending_ = std::max(0.0, spent_rate_ * theirs - credit_s / kRecentreS);
   if (heard_ > 0) {
@@ -100,57 +109,53 @@ void Shares::settle(Instant now, Fleet& fleet) {
 }
 
 bool Shares::affords(const RobotLink& robot) const {
-  return useful_weight(robot) * share_ >= TUNE("AFF", 1) * robot.prospect.need &&
+  return useful_weight(robot) * share_ >= robot.prospect.need &&
          robot.standing.credit_s > -most_credit_s(robot);
 }
 
 Claim Shares::claim(Instant now, const RobotLink& robot) const {
+  const double credit_s = robot.standing.credit_s;
+  const double most_s = most_credit_s(robot);
   const double turn_s =
       std::max({useful_weight(robot) * share_ * max_wait_s_, metre_cost_s(robot), 1e-3});
-  const double turns_ahead = std::clamp(robot.standing.credit_s / turn_s, -8.0, 3.0);
-  const double credit_s = robot.standing.credit_s;
-  const bool metre = now < robot.turn.owed_until && credit_s > -2 * most_credit_s(robot) &&
-                     robot.last().advanced_mm() / 1e3 + coast_m(now, robot) < robot.turn.owed_m;
-  const bool rich = credit_s > TUNE("OWE", 0.15) * most_credit_s(robot) && robot.usefulness() == 1;
-  const double over_s =
-      metre ? robot.standing.progress.wait_s(
-                  now, coast_m(now, robot),
-                  TUNE("HV", 0.8) * robot.prospect.speed * robot.timing.top_speed_m_s()) -
-                  max_wait_s_
-            : 0;
-  return {std::exp(TUNE("FAIR", 0.3) * turns_ahead) * robot.usefulness(),
-          over_s > TUNE("HUR", 0.3) && over_s < 4, metre || rich || affords(robot)};
+  const double turns_ahead = std::clamp(credit_s / turn_s, -8.0, 3.0);
+  Claim claim{.factor = std::exp(kClaimForEachTurn * turns_ahead) * robot.usefulness(),
+              .owed = affords(robot) || (credit_s > kRich * most_s && robot.usefulness() == 1)};
+  if (credit_s < -2 * most_s || !robot.is_owed_a_metre(now, 0)) return claim;
+  const double coast = coast_m(now, robot);
+  if (!robot.is_owed_a_metre(now, coast)) return claim;
+  const double speed_m_s = 0.8 * robot.prospect.speed * robot.timing.top_speed_m_s();
+  const double over_s = robot.standing.progress.wait_s(now, coast, speed_m_s) - max_wait_s_;
+  claim.owed = true;
+  // Only a robot whose leases are short gains speed by it, and only one whose share can keep the
+  // wait. When many are far over, hurrying one makes the others later.
+  claim.hurried =
+      over_s > 0.3 && over_s < 4 && robot.prospect.need > 1 && turn_s > 1.2 * metre_cost_s(robot);
+  return claim;
 }
 
 Instant Shares::due(Instant now, const RobotLink& robot) const {
-  const Standing& standing = robot.standing;
+  const Progress& progress = robot.standing.progress;
+  const double wait_s = robot.prospect.call_s + (progress.under_way() ? 0 : kTurnRoundS) +
+                        progress.wait_s(now, coast_m(now, robot), 1 / robot.prospect.metre_s);
+  double slack_s = max_wait_s_ / std::max(robot.usefulness(), 1e-3) - wait_s - kLeadS;
+  // Weights win over waits. A debt puts the turn off, unless a few short turns will pay it back.
   const double income = std::max(kLeastShare, useful_weight(robot) * share_);
-  const double wait_s =
-      robot.prospect.call_s + (standing.progress.under_way() ? 0 : kTurnRoundS) +
-      standing.progress.wait_s(now, coast_m(now, robot), 1 / robot.prospect.metre_s);
-  double slack_s = max_wait_s_ / std::max(robot.usefulness(), 1e-3) -
-                   std::min(wait_s, 20 * max_wait_s_) - TUNE("LEAD", 0.7);
-  // Weights win over waits. A debt puts the turn off, and much credit brings it on.
-  slack_s +=
-      TUNE("DEBT", 0.42) *
-      std::max(0.0, -standing.credit_s - TUNE("TOL", 4) * std::max(0.0, income * max_wait_s_ -
-                                                                            metre_cost_s(robot))) /
-      income;
-  slack_s -= TUNE("RICHK", 1) *
-             std::max(0.0, standing.credit_s - most_credit_s(robot) * TUNE("RICH", 0.4)) / income;
+  const double debt_s = -robot.standing.credit_s;
+  const double spare_s = std::max(0.0, income * max_wait_s_ - metre_cost_s(robot));
+  slack_s += kPutOff * std::max(0.0, debt_s - kMostTurnsOwed * spare_s) / income;
   // One that is deep in debt gains nothing by claiming a long wait.
-  slack_s =
-      std::max(slack_s, (-standing.credit_s - most_credit_s(robot)) / income - 4 * max_wait_s_);
-  return now + from_seconds(std::clamp(slack_s, -1e5, 1e5));
+  slack_s = std::max(slack_s, (debt_s - most_credit_s(robot)) / income - 4 * max_wait_s_);
+  return now + from_seconds(std::clamp(slack_s, -1e3, 1e5));
 }
 
-double Shares::weight_pinned_to(const std::string& version) const {
-  const auto found = pinned_.find(version);
-  return found == pinned_.end() ? 0 : found->second;
+double Shares::weight(const std::string& version) const {
+  const auto found = weights_.find(version);
+  return found == weights_.end() ? 0 : found->second;
 }
 
 double Shares::most_credit_s(const RobotLink& robot) const {
-  return TUNE("CAP", 4) * std::max({1e-3, metre_cost_s(robot),
+  return kMostTurnsOwed * std::max({1e-3, metre_cost_s(robot),
                                     share_ * max_wait_s_ * std::min(1.0, robot.weight())});
 }
 

@@ -11,9 +11,9 @@ namespace leash::relay {
 
 // How strongly a robot bids.
 struct Claim {
-  double factor = 1;  // Above 1 if it has had less than its share.
-  bool hurried = false;
-  bool owed = false;  // Its ripe frames beat the price, whatever that is.
+  double factor = 1;     // Above 1 if it has had less than its share.
+  bool owed = false;     // Its ripe frames beat the price.
+  bool hurried = false;  // It is about to miss its wait, so unripe ones may too.
 };
 
 class Shares {
@@ -35,9 +35,8 @@ class Shares {
   // When its next turn should begin.
   [[nodiscard]] Instant due(Instant now, const RobotLink& robot) const;
 
-  // Of the robots that want to move and could: all, or those that take a version.
-  [[nodiscard]] double weight() const { return weight_; }
-  [[nodiscard]] double weight_pinned_to(const std::string& version) const;
+  // Of the robots that want to move and could: those pinned to a version, or if it is empty, all.
+  [[nodiscard]] double weight(const std::string& version) const;
   // For hear() at other relays: the weight that is short of server time, and what it spends.
   [[nodiscard]] double sharing_weight() const { return sharing_weight_; }
   [[nodiscard]] double spending() const { return spending_; }
@@ -48,17 +47,16 @@ class Shares {
 
   double max_wait_s_;
   Instant settled_ = kNever;
-  double spent_s_ = 0;
-  double busy_s_ = 0;
+  double spent_s_ = 0;  // Since then.
+  double memory_s_ = 0;
   double spent_rate_ = 0;
-  double mean_weight_ = 0;
+  double mean_weight_ = 0;  // Of the robots that spent it.
   double spending_ = 0;
+  double sharing_weight_ = 0;
   double share_ = 0;
   double heard_sum_ = 0;
   int heard_ = 0;
-  double weight_ = 0;
-  double sharing_weight_ = 0;
-  std::map<std::string, double> pinned_;
+  std::map<std::string, double> weights_;
 };
 
 }  // namespace leash::relay

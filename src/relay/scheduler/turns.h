@@ -1,13 +1,12 @@
 // Who starts next. A robot that starts will need a stream of calls until it has driven a metre, so
-// it waits in line until its tier has room for them, and its urgency beats the tier's price.
+// it waits in line until its urgency beats its tier's price, and the tier has room for them.
 #pragma once
 
 #include <cstdint>
 #include <functional>
-#include <map>
 #include <set>
 #include <string>
-#include <utility>
+#include <tuple>
 
 #include "relay/cluster/mesh.h"
 #include "relay/robots/fleet.h"
@@ -24,26 +23,20 @@ class Turns {
   void leave(RobotLink& robot);
   // Owes the robot its next metre.
   static void begin(Instant now, RobotLink& robot);
-  // Call it when the robot may have begun or ceased to send frames.
+  // Call it when the robot's turn may have begun or ended.
   void count(Instant now, RobotLink& robot);
-  // Robots that have gone were not counted out.
-  void recount(Instant now);
+  // An overloaded relay can feed only the `usable` share of the turns that its slots could.
+  void recount(Instant now, double usable);
 
   // Takes robots out of the line while the tier has room, and hands each to `start`. Gives the
   // slots that those still waiting ask for.
   double admit(Instant now, Tier& tier, const std::function<void(RobotLink&)>& start);
-  // An overloaded relay can feed only this share of the turns that its slots could.
-  void set_usable(double usable) { usable_ = usable; }
   // It is one too many for an overloaded relay.
   [[nodiscard]] bool must_end(Instant now, const RobotLink& robot) const;
   // By how much the first in line is overdue.
   [[nodiscard]] std::optional<double> late_s(Instant now, const Tier& tier) const;
 
  private:
-  // By tier, and then by when they are due.
-  using Line = std::set<std::tuple<std::uint64_t, Instant, LinkId>>;
-
-  [[nodiscard]] Line::const_iterator first_in(std::uint64_t tier) const;
   [[nodiscard]] bool has_room(Instant now, const Tier& tier, const RobotLink& robot) const;
   [[nodiscard]] double load_of(const std::string& version) const;
   // The load, with the robot in turn, over what an overloaded relay can feed.
@@ -53,10 +46,9 @@ class Turns {
   Fleet& fleet_;
   Pool& pool_;
   Mesh& mesh_;
+  std::set<std::tuple<std::uint64_t, Instant, LinkId>> line_;  // By tier, then by when each is due.
   Loads loads_;
-  Line line_;
-  double usable_ = 1;
-  double demand_ = 0;  // The slots that all robots that want to move would need.
+  double most_load_ = 0;  // Zero unless the relay is overloaded.
 };
 
 }  // namespace leash::relay

@@ -5,11 +5,11 @@
 
 #include "base/time.h"
 #include "guard/limits.h"
-#include "relay/tune.h"
 
 namespace leash::relay {
 namespace {
 
+constexpr double kAlike = 0.055;  // Of a call's time.
 constexpr double kUsualSpread = 0.12;
 constexpr double kLeastSpread = 0.04;
 constexpr double kFairBudget = 0.7;  // Of a call's usual time.
@@ -63,6 +63,7 @@ void Pool::judge(Instant now, ServerLink& server, const Job& job, Outcome outcom
   const int rows = std::min(job.rows, static_cast<int>(server.stretch().size()));
   const double took_s = to_seconds(now - job.sent);
   const bool wrong = outcome == Outcome::kInvalid || outcome == Outcome::kFailed;
+  // Half of the pool is not given up lightly.
   const bool needed = tier != nullptr && server.slots() * 2 >= slots(server.model_version());
   if (wrong) {
     if (!answerable) return;
@@ -105,12 +106,12 @@ void Pool::place(Instant now, ServerLink& server) {
   for (Tier& tier : tiers_) {
     if (!usable || !tier.could_hold(server)) continue;
     const double doubt = pace.calls > 0 ? spread_of(&tier) / std::sqrt(pace.calls) : 1e3;
-    const double alike = &tier == server.tier ? TUNE("STAY", 0.05) + 2.5 * doubt
-                                              : std::max(TUNE("JOIN", 0.06), 2.5 * doubt);
-    if (std::abs(pace.log_s +
-                 std::log(server.stretch()[tier.batch - 1] / tier.call_s(tier.batch))) >
-        alike * (tier.batch > 1 ? TUNE("BAL", 1.5) : 1))
-      continue;
+    const double alike =
+        &tier == server.tier ? kAlike + 2.5 * doubt : std::max(kAlike, 2.5 * doubt);
+    // A curve is known best at the size that is run.
+    const double off =
+        pace.log_s + std::log(server.stretch()[tier.batch - 1] / tier.call_s(tier.batch));
+    if (std::abs(off) > alike * (tier.batch > 1 ? 1.5 : 1)) continue;
     if (best == nullptr || tier.slots() > best->slots()) best = &tier;
   }
   if (usable && best == nullptr && pace.calls > 0) {

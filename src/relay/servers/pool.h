@@ -1,12 +1,14 @@
 // The servers that have links to a relay, sorted into tiers by what has come of their calls.
 #pragma once
 
+#include <algorithm>
 #include <cstdint>
 #include <list>
 #include <map>
 #include <memory_resource>
 #include <string>
 #include <unordered_map>
+#include <utility>
 #include <vector>
 
 #include "relay/servers/server_link.h"
@@ -53,14 +55,11 @@ class Pool {
   [[nodiscard]] std::list<Tier>& tiers() { return tiers_; }
   [[nodiscard]] const std::list<Tier>& tiers() const { return tiers_; }
   [[nodiscard]] const Tier* tier(std::uint64_t id) const {
-    for (auto& t : tiers_)
-      if (t.id == id) return &t;
-    return nullptr;
+    const auto found = std::ranges::find(tiers_, id, &Tier::id);
+    return found == tiers_.end() ? nullptr : &*found;
   }
   [[nodiscard]] Tier* tier(std::uint64_t id) {
-    for (auto& t : tiers_)
-      if (t.id == id) return &t;
-    return nullptr;
+    return const_cast<Tier*>(std::as_const(*this).tier(id));
   }
   // It rises whenever a tier comes or goes.
   [[nodiscard]] std::uint64_t generation() const { return generation_; }

@@ -3,8 +3,6 @@
 #include <algorithm>
 #include <cmath>
 
-#include "relay/tune.h"
-
 namespace leash::relay {
 namespace {
 

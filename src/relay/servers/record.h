@@ -19,7 +19,7 @@ class Record {
   // The server has timed all relays' calls, but not their way here and back.
   void on_report(double time_s, double calls);
   void add_success();
-  // `chance` is that of such a failure on a well server.
+  // `chance` is that of such a failure on a well server. A `needed` one must fail more often.
   void add_failure(double chance, bool wrong, bool needed);
   void acquit() { surprise_ = 0; }
 

@@ -7,6 +7,7 @@
 #include <string>
 #include <vector>
 
+#include "relay/servers/backlog.h"
 #include "relay/servers/price.h"
 #include "relay/servers/room.h"
 #include "relay/servers/server_link.h"
@@ -16,14 +17,14 @@ namespace leash::relay {
 
 class Tier {
  public:
-  // A frame that waits for a slot, and what it was last worth.
+  // A frame that waits for a slot, and what it was last worth, in seconds at a price of 1.
   struct Bid {
-    double value = 0;
     LinkId robot{};
     std::uint64_t frame = 0;
     int refusals = 0;  // Of the frame, when the bid was made.
     Instant renewed;
-    double plain = 0;
+    double value = 0;
+    double plain = 0;  // Without its robot's claim.
 
     bool operator<(const Bid& other) const { return value < other.value; }
   };
@@ -56,6 +57,9 @@ class Tier {
   [[nodiscard]] Latency latency(int rows) const { return {shape, call_s(rows)}; }
   // The time that one frame takes up in a call of the planned size.
   [[nodiscard]] double row_s() const { return call_s(batch) / batch; }
+  [[nodiscard]] double fare() const { return price.value() * row_s(); }
+  // One more frame adds less than its part to a batch's time.
+  [[nodiscard]] double least_bid() const { return batch > 1 ? 0.9 * fare() : fare(); }
 
   const std::uint64_t id;
   const std::string version;
@@ -66,11 +70,13 @@ class Tier {
   std::vector<double> batch_score;  // By size.
   double queued_s = 0;              // How long frames have lately waited for a slot.
   std::vector<Bid> bids;            // A heap.
-  Room room;
+  // While robots wait in line, a slot could always go to a whole turn. What only refines a drive
+  // must then pay this many times the price.
   double markup = 1;
-  double forgiven_s = 0;
-  Instant born = kNever;
-  Instant in_use = Instant::min();  // When it last had more than probes.
+  Room room;
+  Backlog backlog;
+  double latest_elsewhere_s = -1e3;  // How overdue the first in line is, where that is most.
+  Instant in_use = Instant::min();   // When it last had more than probes.
 
  private:
   using IdleList = boost::intrusive::list<

@@ -12,6 +12,7 @@ constexpr int kCallsUnderWay = 6;
 constexpr double kStridesApartS = 0.025;
 
 }  // namespace
+
 Cruise cruise_at(const RobotTiming& robot, const Latency& latency, double queued_s,
                  double period_s) {
   const double delay_s = robot.uplink_s() + queued_s + robot.delivery_s();

@@ -19,13 +19,13 @@ struct Cruise {
   [[nodiscard]] double speed() const { return gain / period_s; }
 };
 
+// `queued_s` is how long frames wait for a slot.
 Cruise cruise_at(const RobotTiming& robot, const Latency& latency, double queued_s,
                  double period_s);
 
 inline constexpr std::size_t kStridesTried = 5;
 
-// For the strides that about join one lease to the next. `queued_s` is how long frames wait for
-// a slot.
+// For the strides that about join one lease to the next.
 boost::container::static_vector<Cruise, kStridesTried> cruises(const RobotTiming& robot,
                                                                const Latency& latency,
                                                                double queued_s);

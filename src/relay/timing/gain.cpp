@@ -4,12 +4,14 @@
 #include <cmath>
 
 #include "base/time.h"
-#include "relay/tune.h"
 
 namespace leash::relay {
 namespace {
 
 constexpr double kNegligible = 0.003;
+// A plan that leaves a gap jolts the load, and is worth this much less.
+constexpr double kJoltCost = 0.11;
+constexpr double kPlainlyFailed = 1.25;  // Times a typical call.
 
 // A plan that starts at `starts_s` and drives until `ends_s`.
 Gain extend(const Ramps& ramps, const Lease& before, double starts_s, double ends_s) {
@@ -20,7 +22,7 @@ Gain extend(const Ramps& ramps, const Lease& before, double starts_s, double end
   const double to = std::min(1.0, from + ramps.accel * drives_s);
   const double distance = to * drives_s - (to - from) * (to - from) / (2 * ramps.accel) +
                           (to * to - from * from) / (2 * ramps.brake);
-  return {1, gap_s > kTickS / 2 ? distance * (1 - TUNE("JOLT", 0.105)) : distance, to};
+  return {1, gap_s > kTickS / 2 ? distance * (1 - kJoltCost) : distance, to};
 }
 
 }  // namespace
@@ -55,7 +57,7 @@ double speed_after(const Ramps& ramps, const Lease& before, const Window& window
 double gain_of_retry(const Ramps& ramps, const Lease& before, const Attempt& attempt,
                      double frame_period_s) {
   const double asked_s =
-      attempt.ready_s + TUNE("DOUBT", 1.25) * attempt.latency.typical_s + frame_period_s / 2;
+      attempt.ready_s + kPlainlyFailed * attempt.latency.typical_s + frame_period_s / 2;
   return extend(ramps, before, asked_s + attempt.latency.typical_s, attempt.window.ends_s).distance;
 }
 

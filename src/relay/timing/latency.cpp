@@ -6,8 +6,6 @@
 #include <numeric>
 #include <span>
 
-#include "relay/tune.h"
-
 namespace leash::relay {
 namespace {
 

@@ -5,7 +5,6 @@
 
 #include "base/time.h"
 #include "guard/limits.h"
-#include "relay/tune.h"
 #include "wire/stamp.h"
 
 namespace leash::relay {
@@ -14,6 +13,8 @@ namespace {
 constexpr Duration kUsualFramePeriod = 67ms;  // Until the robot has had two frames.
 // A heartbeat that a paused node sat on says little about the path.
 constexpr double kMostDelayedS = 0.04;
+// A tick that no lease covers waits for a sync under way.
+constexpr double kSyncHidden = 0.7;
 
 double seconds(std::uint32_t time_us, Duration most) {
   return to_seconds(std::min(Duration(time_us), most));
@@ -35,7 +36,7 @@ void RobotTiming::on_heartbeat(Instant now, std::int64_t sent_us, const wire::Pr
 
   round_trip_s_ = seconds(profile.round_trip_us(), 1s);
   delivery_s_ = round_trip_s_ / 2 + seconds(profile.sync_us(), 1s) -
-                TUNE("HID", 0.7) * seconds(profile.sync_us(), 10ms);
+                kSyncHidden * seconds(profile.sync_us(), guard::kMaxTickWait);
   frame_period_s_ = profile.frame_period_us() == 0
                         ? to_seconds(kUsualFramePeriod)
                         : std::max(1e-3, seconds(profile.frame_period_us(), 2s));
@@ -53,7 +54,8 @@ Window RobotTiming::on_frame(Instant now, const wire::Frame& frame) {
   last_capture_s_ = time_of(frame.captured_us());
   a_tick_s_ = last_capture_s_ + seconds(frame.lease_us(), guard::kMaxExpireAfter);
   const double lag_s = std::clamp(time_at(now) - last_capture_s_ - round_trip_s_ / 2, 0.0, 1.0);
-  lag_s_ += (lag_s - lag_s_) * (seen_ && lag_s > lag_s_ - kMostDelayedS ? 0.25 : 1);
+  const double off = lag_s - lag_s_;
+  lag_s_ += seen_ && off > -kMostDelayedS ? std::min(off, kMostDelayedS) / 4 : off;
   seen_ = true;
   return window(last_capture_s_);
 }
