@@ -47,3 +47,10 @@ Marking every short packet looked harmless. But DTLS drops a packet that 64 late
 so a heartbeat that passes a queued 100 kB frame in the radio would destroy the frame. Marking frames
 too would put a whole fleet's video in the voice queue. So a sender guesses what is still queued, at
 5 Mbit/s, and marks nothing while that is over 44 packets. This was not tried on a real radio.
+
+## An upgrade under way
+
+Two relays, two servers and four robots of 38bda4f, with 24 kB frames and a 150 ms model, were replaced one at a
+time by f9e858c: servers first, relays first, and in a mixed order. In each order every robot drove 54 to 57 m in
+about a minute, no two plans of one boot were over 380 ms apart, and the audit of each log passed. A run before
+that had no real-time priority, on a busy machine. There robots of both builds missed ticks, and 7 of 12 audits failed.

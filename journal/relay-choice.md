@@ -59,3 +59,18 @@ no slots until they come. And a robot whose own radio was too slow blamed each r
 answers, so that now counts only when its round trip is under 50 ms.
 
 Servers needed no rule for a slow relay: its slots follow its robots.
+
+## Result
+
+`leash sim` at f9e858c, seeds 1 to 4, against the same run with that relay killed:
+
+| relay | metres | longest wait, s | with it dead, s |
+| --- | --- | --- | --- |
+| slow | 99–101% | 17.0–18.2 | 17.2–17.6 |
+| 15% loss | 98–101% | 18.2–20.4 | 17.2–17.6 |
+| half cut | 98–100% | 20.8–23.5; seeds 5 to 8, 23.2–25.4 | 17.1–17.4 |
+
+The half-cut relay misses the aim of 5 s over the dead one's wait on six seeds of eight, by up to 3 s. After
+32 s about 40 robots return to it, because its level is good again, and get about 0.41 of a slot each.
+Keeping slots from 90% of the mean gave 20.3–25.5 s and cost 0.7% of metres elsewhere. Staying away for
+longer would only have put the same waits after the end of the run.
