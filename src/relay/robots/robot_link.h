@@ -53,7 +53,8 @@ struct Turn {
   // Its frames beat any price until it has advanced so far, or this time has come.
   double owed_m = 0;
   Instant owed_until = Instant::min();
-  double counted = 0;                                      // The slots that it was taken to need.
+  bool ample = false;  // The slots lent to this relay can carry all of its robots.
+  double counted = 0;  // The slots that it was taken to need.
   std::optional<std::pair<std::uint64_t, Instant>> place;  // In line: its tier, and when it is due.
 };
 

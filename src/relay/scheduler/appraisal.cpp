@@ -15,7 +15,7 @@ constexpr double kMomentum = 0.34;
 // Even an idle slot is used only if it adds this share of a robot's top speed.
 constexpr double kLeastSpeedForASlot = 0.04;
 constexpr double kOwedOverPrice = 1.5;
-constexpr double kHurriedFactor = 3;
+constexpr double kHurriedFactor = 2.8;
 // Prices move, so a robot under way is asked for frames that bid this share of their fare.
 constexpr double kWorthSending = 0.55;
 constexpr double kPinnedPremium = 1.1;

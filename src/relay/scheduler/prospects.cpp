@@ -77,7 +77,7 @@ int timely_slots(const RobotLink& robot, const Pool& pool) {
   return slots;
 }
 
-void plan_batch(Tier& tier, const RobotLink& robot) {
+void plan_batch(Tier& tier, const RobotLink& robot, int robots) {
   struct Option {
     int rows;
     Cruise cruise;
@@ -85,7 +85,7 @@ void plan_batch(Tier& tier, const RobotLink& robot) {
   std::vector<Option> options;
   double best_yield = 0;
   const double slots = std::max(1.0, tier.slots() / 2.0);  // Other relays take the rest.
-  for (int rows = 1; rows <= tier.most_rows(); rows += 1 + rows / 8) {
+  for (int rows = 1; rows <= std::min(robots, tier.most_rows()); rows += 1 + rows / 8) {
     // The first frames of a batch wait for the last, and for a slot.
     const double queued_s =
         std::min(robot.timing.frame_period_s(), tier.call_s(rows) / slots) * (rows - 1) / rows / 2;

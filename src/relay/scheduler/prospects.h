@@ -15,7 +15,7 @@ void review_prospect(Instant now, RobotLink& robot, const Pool& pool, Random& ra
 int timely_slots(const RobotLink& robot, const Pool& pool);
 
 // Moves the tier's batch size toward the one that gives most for its price, taking this robot as a
-// sample of the fleet.
-void plan_batch(Tier& tier, const RobotLink& robot);
+// sample of the `robots` that could fill it.
+void plan_batch(Tier& tier, const RobotLink& robot, int robots);
 
 }  // namespace leash::relay

@@ -103,12 +103,12 @@ void Scheduler::sweep(Instant now, double usable) {
   for (Tier& tier : pool_.tiers()) {
     if (tier.most_rows() == 1) continue;
     const RobotLink* sample = nullptr;
-    double seen = 0;
+    int seen = 0;
     for (const RobotLink& robot : fleet_.robots()) {
       const bool counts = robot.wanting(now) && robot.takes(tier.version);
-      if (counts && random_.chance(1 / ++seen)) sample = &robot;
+      if (counts && random_.chance(1.0 / ++seen)) sample = &robot;
     }
-    if (sample != nullptr) plan_batch(tier, *sample);
+    if (sample != nullptr) plan_batch(tier, *sample, seen);
   }
 }
 
@@ -171,8 +171,8 @@ void Scheduler::describe(const RobotLink& robot, wire::Echo& echo) const {
                                                  : wire::OPEN);
   const double weight = shares_.weight(pin) + (robot.attached() ? 0 : robot.weight());
   const double own = kOwnPart * timely_slots(robot, pool_) / std::max(weight - kFew, 0.01);
-  // A few robots gather at the relay that hears most of a few servers.
-  echo.set_level(static_cast<float>(std::min(own, shares_.share()) * std::min(1.0, slots / kFew)));
+  // A few slots are used less well, so robots gather at the relay that hears more.
+  echo.set_level(static_cast<float>(std::min(own, shares_.share()) * slots / (slots + kFew)));
 }
 
 void Scheduler::describe(Instant now, const ServerLink& server, wire::Need& need) const {

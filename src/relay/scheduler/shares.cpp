@@ -109,8 +109,8 @@ void Shares::settle(Instant now, Fleet& fleet) {
 }
 
 bool Shares::affords(const RobotLink& robot) const {
-  return useful_weight(robot) * share_ >= robot.prospect.need &&
-         robot.standing.credit_s > -most_credit_s(robot);
+  const bool earns = useful_weight(robot) * share_ >= robot.prospect.need;
+  return (earns || robot.turn.ample) && robot.standing.credit_s > -most_credit_s(robot);
 }
 
 Claim Shares::claim(Instant now, const RobotLink& robot) const {
@@ -144,6 +144,8 @@ Instant Shares::due(Instant now, const RobotLink& robot) const {
   const double debt_s = -robot.standing.credit_s;
   const double spare_s = std::max(0.0, income * max_wait_s_ - metre_cost_s(robot));
   slack_s += kPutOff * std::max(0.0, debt_s - kMostTurnsOwed * spare_s) / income;
+  // One that is owed much comes sooner, or it could never spend it.
+  slack_s -= std::max(0.0, -debt_s - 2 * kRich * most_credit_s(robot)) / income;
   // One that is deep in debt gains nothing by claiming a long wait.
   slack_s = std::max(slack_s, (debt_s - most_credit_s(robot)) / income - 4 * max_wait_s_);
   return now + from_seconds(std::clamp(slack_s, -1e3, 1e5));

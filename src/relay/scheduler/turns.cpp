@@ -66,6 +66,10 @@ void Turns::recount(Instant now, double usable) {
     demand += robot.prospect.need;
     add_load(robot, robot.turn.counted);
   }
+  for (RobotLink& robot : fleet_.robots()) {
+    const Tier* tier = robot.attached() ? pool_.tier(robot.prospect.tier) : nullptr;
+    robot.turn.ample = tier != nullptr && demand <= tier->lent() && robot.usefulness() == 1;
+  }
   // So that other relays know of a pin while its robots wait.
   for (auto& [version, load] : loads_) load = std::max(load, kTokenLoad);
   for (Tier& tier : pool_.tiers()) {

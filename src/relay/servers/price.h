@@ -22,7 +22,8 @@ class Price {
     const double over = std::clamp((steady() - top()) / 0.1 + 1, 0.0, 1.0);
     const double excess = std::lerp(usual, -kJam * slots * scale, over) - idle * scale;
     const double error = std::clamp(excess, -3.0, 3.0);
-    log_ += elapsed_s * kGainPerS * error;
+    // Near the floor a doubling changes little, so there it moves faster.
+    log_ += elapsed_s * kGainPerS * error * std::min(4.0, 1 + 0.1 / steady());
     if (heard_ > 0) log_ += elapsed_s * kPullPerS * (heard_log_ - log_);
     log_ = std::clamp(log_, std::log(kFloor), kMostLog);
     value_ = std::max(kFloor, std::exp(log_ + kAtOnce * error));

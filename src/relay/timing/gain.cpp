@@ -14,14 +14,14 @@ constexpr double kJoltCost = 0.11;
 constexpr double kPlainlyFailed = 1.25;  // Times a typical call.
 
 // A plan that starts at `starts_s` and drives until `ends_s`.
-Gain extend(const Ramps& ramps, const Lease& before, double starts_s, double ends_s) {
+inline Gain extend(const Ramps& ramps, const Lease& before, double starts_s, double ends_s) {
   const double gap_s = std::max(0.0, starts_s - before.ends_s);
   const double drives_s = ends_s - before.ends_s - gap_s;
   if (drives_s < kTickS / 2) return {};
   const double from = std::max(0.0, before.speed - ramps.brake * gap_s);
   const double to = std::min(1.0, from + ramps.accel * drives_s);
-  const double distance = to * drives_s - (to - from) * (to - from) / (2 * ramps.accel) +
-                          (to * to - from * from) / (2 * ramps.brake);
+  const double distance = to * drives_s - (to - from) * (to - from) * (0.5 / ramps.accel) +
+                          (to * to - from * from) * (0.5 / ramps.brake);
   return {1, gap_s > kTickS / 2 ? distance * (1 - kJoltCost) : distance, to};
 }
 
@@ -43,7 +43,7 @@ Gain expect_gain(const Ramps& ramps, const Lease& before, const Attempt& attempt
     const double share = latency.within(starts_s - ready_s) - counted;
     if (share <= 0) continue;
     counted += share;
-    gain.add(extend(ramps, before, starts_s, window.ends_s), share / (1 - known));
+    gain.add(extend(ramps, before, starts_s, window.ends_s), share * (1 / (1 - known)));
   }
   return gain;
 }

@@ -71,10 +71,4 @@ void LatencyShape::refresh() {
   spread_ = std::log((quantile(0.75) + 1e-3) / (quantile(0.25) + 1e-3)) / kQuartilesApart;
 }
 
-double LatencyShape::within(double times) const {
-  const double place = std::clamp<double>(times * kBinsEach, 0, kBins - 1e-6);
-  const auto bin = static_cast<std::size_t>(place);
-  return below_[bin] + (place - static_cast<double>(bin)) * (below_[bin + 1] - below_[bin]);
-}
-
 }  // namespace leash::relay

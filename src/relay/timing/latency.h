@@ -1,6 +1,7 @@
 // How long calls take, as a distribution that is learnt from their outcomes.
 #pragma once
 
+#include <algorithm>
 #include <array>
 #include <cstddef>
 #include <memory>
@@ -20,7 +21,11 @@ class LatencyShape {
   void refresh();
 
   // The share of calls that have given a usable answer by then.
-  [[nodiscard]] double within(double times) const;
+  [[nodiscard]] double within(double times) const {
+    const double place = std::clamp<double>(times * kBinsEach, 0, kBins - 1e-6);
+    const auto bin = static_cast<int>(place);
+    return below_[bin] + (place - bin) * (below_[bin + 1] - below_[bin]);
+  }
   // Hardly any answers sooner.
   [[nodiscard]] double least() const { return least_; }
   // The standard deviation of the logarithm, judged by the quartiles.
@@ -43,7 +48,9 @@ struct Latency {
   std::shared_ptr<const LatencyShape> shape;
   double typical_s = 0;
 
-  [[nodiscard]] double within(double time_s) const { return shape->within(time_s / typical_s); }
+  [[nodiscard]] double within(double time_s) const {
+    return shape->within(time_s * (1 / typical_s));
+  }
 };
 
 }  // namespace leash::relay
