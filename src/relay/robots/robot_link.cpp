@@ -135,7 +135,7 @@ void RobotLink::send_echo(wire::Envelope& message, bool unasked, bool every_fram
   wire::Echo& echo = *message.mutable_echo();
   echo.set_heartbeat_sent_us(last_.sent_us());
   echo.set_sequence(++echoes_);
-  echo.set_credit_ms(static_cast<std::int32_t>(standing.credit_s * 1e3));
+  echo.set_credit_ms(static_cast<std::int32_t>(std::clamp(standing.credit_s * 1e3, -2e9, 2e9)));
   echo.set_epoch(last_.epoch());
   echo.set_in_turn(in_turn || !outlook.flights.empty());
   echo.set_cause(cause);

@@ -4,6 +4,7 @@
 #include <cmath>
 
 #include "base/time.h"
+#include "guard/limits.h"
 
 namespace leash::relay {
 namespace {
@@ -12,6 +13,8 @@ constexpr double kNegligible = 0.003;
 // A plan that leaves a gap jolts the load, and is worth this much less.
 constexpr double kJoltCost = 0.11;
 constexpr double kPlainlyFailed = 1.25;  // Times a typical call.
+// Only a frame that is stamped in the future has a longer window.
+constexpr double kMostTicks = 2 * to_seconds(guard::kMaxAcceptWithin) / kTickS;
 
 // A plan that starts at `starts_s` and drives until `ends_s`.
 inline Gain extend(const Ramps& ramps, const Lease& before, double starts_s, double ends_s) {
@@ -37,7 +40,8 @@ Gain expect_gain(const Ramps& ramps, const Lease& before, const Attempt& attempt
   const double first_s =
       std::max(before.ends_s, ready_s + latency.shape->least() * latency.typical_s);
   double counted = known;
-  for (double ticks = std::max(0.0, std::floor((window.last_start_s - first_s) / kTickS + 0.5));
+  const double early = std::floor((window.last_start_s - first_s) / kTickS + 0.5);
+  for (auto ticks = static_cast<int>(std::min(kMostTicks, std::max(0.0, early)));
        ticks >= 0 && in_time - counted >= kNegligible; --ticks) {
     const double starts_s = window.last_start_s - ticks * kTickS;
     const double share = latency.within(starts_s - ready_s) - counted;

@@ -24,7 +24,7 @@ constexpr double kQuartilesApart = 1.349;  // Standard deviations, on a normal c
 LatencyShape::LatencyShape() {
   double below = 0;
   for (std::size_t bin = 0; bin < kBins; ++bin) {
-    const double z = std::log((bin + 1.0) / kBinsEach) / kFirstSpread;
+    const double z = std::log(static_cast<double>(bin + 1) / kBinsEach) / kFirstSpread;
     const double share = (1 - kFirstLostShare) * std::erfc(-z / std::numbers::sqrt2) / 2;
     counts_[bin] = kFirstCalls * (share - below);
     below = share;
