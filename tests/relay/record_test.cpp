@@ -1,0 +1,101 @@
+#include "relay/servers/record.h"
+
+#include <gtest/gtest.h>
+
+#include <cmath>
+
+namespace leash::relay {
+namespace {
+
+class RecordTest : public testing::Test {
+ protected:
+  static constexpr double kSpread = 0.1;
+
+  RecordTest() {
+    for (int call = 0; call < 20; ++call) answer(0.3);
+  }
+
+  bool answer(double time_s) { return record_.add_time(time_s, false, kSpread); }
+  [[nodiscard]] double pace_s() const { return std::exp(record_.pace(kSpread).log_s); }
+
+  int failures_until_suspect(double chance, bool needed) {
+    Record record;
+    int failures = 0;
+    for (; failures < 100 && !record.suspect(); ++failures)
+      record.add_failure(chance, false, needed);
+    return failures;
+  }
+
+  Record record_;
+};
+
+TEST_F(RecordTest, ACallInTheTailHardlyMovesThePace) {
+  EXPECT_FALSE(answer(5));
+  EXPECT_NEAR(pace_s(), 0.3, 0.01);
+}
+
+TEST_F(RecordTest, ThreeSlowCallsInARowAreANewPace) {
+  for (const double time_s : {0.6, 0.6, 0.3, 0.6, 0.6}) EXPECT_FALSE(answer(time_s));
+  EXPECT_TRUE(answer(0.6));
+  EXPECT_NEAR(pace_s(), 0.6, 1e-9);
+}
+
+TEST_F(RecordTest, TwoFastCallsAreANewPace) {
+  EXPECT_FALSE(answer(0.1));
+  EXPECT_TRUE(record_.mending());
+  EXPECT_TRUE(answer(0.1));
+  EXPECT_FALSE(record_.mending());
+  EXPECT_NEAR(pace_s(), 0.1, 1e-9);
+}
+
+TEST_F(RecordTest, ACallThatWasGivenUpNeverMakesItLookFaster) {
+  for (int call = 0; call < 20; ++call) record_.add_time(0.05, true, kSpread);
+  EXPECT_NEAR(pace_s(), 0.3, 1e-9);
+  for (int call = 0; call < 3; ++call) record_.add_time(0.5, true, kSpread);
+  EXPECT_GT(pace_s(), 0.5);
+}
+
+TEST_F(RecordTest, TheServersReportHoldsUnlessThePathIsPlainlySlower) {
+  record_.on_report(0.29, 64);
+  EXPECT_NEAR(pace_s(), 0.29, 1e-9);
+  for (int call = 0; call < 3; ++call) answer(0.6);
+  EXPECT_NEAR(pace_s(), 0.6, 1e-9);
+  EXPECT_TRUE(answer(0.29)) << "the path has cleared";
+  EXPECT_NEAR(pace_s(), 0.29, 1e-9);
+}
+
+TEST_F(RecordTest, AReportOfANewPaceDropsWhatWasMeasured) {
+  record_.on_report(0.3, 64);
+  record_.on_report(0.9, 3);
+  EXPECT_NEAR(pace_s(), 0.9, 1e-9);
+}
+
+TEST_F(RecordTest, IsSuspectOnceChanceCannotExplainItsFailures) {
+  EXPECT_EQ(failures_until_suspect(0, false), 2);
+  EXPECT_EQ(failures_until_suspect(0.05, false), 2);
+  EXPECT_EQ(failures_until_suspect(0.5, false), 8);
+  EXPECT_EQ(failures_until_suspect(1, false), 100);
+  EXPECT_EQ(failures_until_suspect(0.05, true), 5) << "needed";
+}
+
+TEST_F(RecordTest, OneSuccessEndsSuspicionButOneFailureRenewsIt) {
+  for (int call = 0; call < 50; ++call) record_.add_failure(0.05, true, false);
+  EXPECT_TRUE(record_.last_was_wrong());
+  EXPECT_FALSE(record_.has_answered());
+  record_.add_success();
+  EXPECT_FALSE(record_.failing());
+  EXPECT_TRUE(record_.has_answered());
+  record_.add_failure(0.05, false, false);
+  EXPECT_TRUE(record_.suspect());
+  record_.acquit();
+  EXPECT_FALSE(record_.suspect());
+}
+
+TEST_F(RecordTest, FailuresThatWereExpectedStillShowToOperators) {
+  for (int call = 0; call < 3; ++call) record_.add_failure(1, false, false);
+  EXPECT_FALSE(record_.suspect());
+  EXPECT_TRUE(record_.failing());
+}
+
+}  // namespace
+}  // namespace leash::relay
