@@ -54,3 +54,35 @@ A fleet that dwells needs a sample of about 180 robots to keep its demand steady
 duration on each pool. That costs five minutes of CPU, against under one for the everyday fleet. Its
 metres also differ by a few percent between samples, so a smaller pool can read a little further than a
 larger one when both are enough.
+
+## Accuracy and time under the first scheduler
+
+Measured up to 38bda4f, before frames were scheduled by value and price.
+
+`bench/capacity/check bench/capacity/*.toml` asks for a share of 0.8 on three fleets that the method
+was not tuned to, and runs each pool of each answer as real processes, once for 50 s. All 14 runs are
+in [`bench/results/capacity.csv`](../bench/results/capacity.csv). The table gives the answer against
+the real run.
+
+| fleet | pools | `fresh_share` | metres |
+| --- | --- | --- | --- |
+| 150 robots, a model with two modes, three expiries | 41 to 368 servers | -1.5% to +2.2% | -0.1% to +5.5% |
+| 260 fast robots, most of which dwell; no cancelling | 7 to 39 servers of 4 slots | -1.2% to +3.1% | +0.1% to +1.9% |
+| 70 robots, a lossy radio, slow spells | 21 to 175 servers | 0% to +1.9% | 0% to +4.0% |
+
+On the everyday fleet at 500 ms it reads 4% low in metres, because the sample's small pool stands idle
+a little more. No answer for more than 400 robots has been checked against real processes.
+
+The time depends on the sample and on the scenario's duration, and hardly on the size of the fleet.
+Both tables come from a virtual machine with 32 AMD EPYC cores that other work kept overloaded, which
+stretches the wall times.
+
+| input | CPU | wall, `--jobs 4` |
+| --- | --- | --- |
+| 10 robots | 11 s | 7 s |
+| the everyday fleet, 400 robots | 46 s | 23 s |
+| 60,000 robots | 57 s | 30 s |
+| `real-board.toml`: faults, 130 s | 97 s | 42 s |
+| `uneven.toml`: dwelling and faults, 160 s | 319 s | 149 s |
+| `scale-10000.toml`: dwelling, 180 s | 309 s | 158 s |
+| 1 robot and 5 million latencies in 109 MB of CSV | 2 s | 2 s |

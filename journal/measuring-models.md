@@ -19,6 +19,7 @@ for the same number of calls in flight. Telling them apart needs a call that had
 | That, but keep a model whose first burst ends one by one | 4.7 s | two calls | Chosen. |
 
 Those are means of 1,000 seeds of the fake model, driven as in `tests/server/measured_model_test.cpp`.
+Parallel models kept their slots in 99.6% of starts or more, and up to 6% of noisy ones paid for a needless survey.
 A model that runs 2 of 8 or 4 of 16 calls at once is found after 12 s, and one with its own batcher
 after 2 s. With 100 simulated robots on 50 serial servers, `slots = 8` drove 98.4% of `slots = 1`.
 
@@ -28,10 +29,14 @@ What failed:
   starts, and in 9% with a `sigma` of 0.4. It now also compares bursts place by place.
 - A call that *started* on an idle model was first taken as having it alone. A batcher merges that call
   with the next fifteen, so the baseline rose to the batch's time and the queue went unseen in 64% of starts.
+- The mend for that, counting only calls that nothing overlapped, was biased: long calls are the
+  likeliest to be overlapped. A lightly used model with a heavy tail then seemed to queue, stood out of the
+  pool for 6 s and lost its slots, and `fresh_share` fell to 0.43. The tests had only kept models busy.
+  Only the start of a call now decides, a survey has a time limit, and that fleet gets 0.94.
 
 Still weak: with `slots = 2` and a `sigma` of 0.4, the first burst looks serial by chance in about a fifth
 of starts, which then take a few seconds. A batcher with several model instances is taken for that many
-plain slots.
+plain slots. A model that runs more than half of its `slots` at once may keep them all.
 
 ## A model with its own batcher
 

@@ -83,3 +83,17 @@ a queue delay. HAProxy gives it one batch of requests at a time, or more with a 
   second. In the second, the host held up the first three runs of each HAProxy search.
 - In each search one run skipped ticks, which breaks P4, while the machine's load was over 100. Their
   records were lost with the machine. The second is in `sweep.csv`.
+- Ten more HAProxy runs filled those gaps, and two of them were held up too. One of these settings,
+  batches of 8, was therefore run in full. It beat the search's choice, and is the one to divide by.
+
+Whole scenarios, seed 1, two fleets at once on 32 AMD EPYC cores, in metres per server-second (longest
+wait). None broke a promise.
+
+| `batch_cost` | 0.13 | 0.26 | 0.47 |
+| --- | --- | --- | --- |
+| Leash at 2e98caf | 13.55 (12.7) | 7.39 (12.9) | 4.60 (13.2) |
+| Leash at 8aa0f43 | 10.66 (15.3) | 6.79 (15.9) | 4.47 (15.9) |
+| HAProxy | 9.31 (15.1) | 4.14 (27.8) | 2.54 (43.1) |
+| turns | 13.08 (11.5) | 7.40 (15.0) | 4.42 (30.4) |
+
+A first pair of peers at 0.26 was held up by the host, and drove 3.57 and 6.22.
