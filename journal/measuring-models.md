@@ -21,7 +21,8 @@ for the same number of calls in flight. Telling them apart needs a call that had
 Those are means of 1,000 seeds of the fake model, driven as in `tests/server/measured_model_test.cpp`.
 Parallel models kept their slots in 99.6% of starts or more, and up to 6% of noisy ones paid for a needless survey.
 A model that runs 2 of 8 or 4 of 16 calls at once is found after 12 s, and one with its own batcher
-after 2 s. With 100 simulated robots on 50 serial servers, `slots = 8` drove 98.4% of `slots = 1`.
+after 2 s. With 100 simulated robots on 50 serial servers, `slots = 8` drove 95 to 96% of `slots = 1` on two seeds,
+and 98% under an earlier tuning of the relay.
 
 What failed:
 
