@@ -246,11 +246,6 @@ void Attachment::measure_radio(Instant now, RelayLink& standby) {
   ++count.sent;
 }
 
-bool Attachment::courts(Instant now, const RelayLink& relay) const {
-  const RelayLink* current = primary();
-  return current != nullptr && relay.rank > current->rank && !relay.race.backoff.at_longest(now);
-}
-
 Instant Attachment::next_heartbeat(const RelayLink& relay) const {
   const Instant sent = relay.echoes.last_sent();
   Duration period = in_turn_ ? kInTurnPeriod : kIdlePeriod;

@@ -72,8 +72,6 @@ class Attachment {
 
   // Calls `send` for each relay whose heartbeat is due.
   void send_heartbeats(Instant now, const std::function<void(RelayLink&)>& send);
-  // Whether the robot would move to this standby, if it had slots.
-  [[nodiscard]] bool courts(Instant now, const RelayLink& relay) const;
   [[nodiscard]] Instant next_timer() const;
 
   [[nodiscard]] RelayLink* find(LinkId link);

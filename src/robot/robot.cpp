@@ -178,9 +178,7 @@ void Robot::send_heartbeat(Instant now, RelayLink& to) {
   beat.set_sent_us(wire::to_wire(now));
   beat.set_boot(static_cast<std::uint64_t>(pilot_.settings().boot));
   fill_profile(to, *beat.mutable_profile());
-  if (&to != attachment_.primary()) {
-    beat.set_courting(attachment_.courts(now, to));
-  } else {
+  if (&to == attachment_.primary()) {
     told_changes_ = pilot_.changes();
     beat.set_epoch(static_cast<std::uint32_t>(pilot_.epoch()));
     beat.set_directory_digest(to.directory_digest);
@@ -257,7 +255,6 @@ void Robot::fill_profile(const RelayLink& to, wire::Profile& profile) const {
   profile.set_max_speed_um_s(static_cast<std::uint32_t>(limits.linear.max_per_s));
   profile.set_max_accel_um_s2(static_cast<std::uint32_t>(limits.linear.accel_per_s2));
   profile.set_brake_um_s2(static_cast<std::uint32_t>(limits.linear.brake_per_s2));
-  profile.set_stop_within_um(static_cast<std::uint32_t>(limits.stop_within_um));
   if (pilot_.speed_limit_um_s() != guard::kNoSpeedLimit) {
     profile.set_speed_limit_um_s(static_cast<std::uint32_t>(pilot_.speed_limit_um_s()));
   }

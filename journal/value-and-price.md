@@ -1,0 +1,91 @@
+# Scheduling by value and price
+
+This replaces the designs in turns.md, strides.md, lanes.md, renewals.md and allowance.md.
+
+## The problem
+
+The first scheduler was within a tenth of its ceiling on a uniform, ideal fleet, and broke anywhere else.
+With a third of the fleet hopelessly late, the rest drove 4% as far. Six pinned robots drove at 18% of the
+others' speed. A later expiry could cost 49%. It had about 120 constants and nine feedback loops, and could
+not batch.
+
+## Two designs
+
+Both ran every row of `bench/pacing.py` in the simulator, with the same robots. The first two columns are
+two seeds; the last is the mean of three to seven, on the commits just before this file's.
+
+| | first design (0b0b676) | pared down (e86d550) | value and price |
+| --- | --- | --- | --- |
+| empty: m per server-second; wait | 0.231; 16.7 s | 0.230; 17.0 s | 0.228; 17.1 s |
+| strict-board | 0.104; 34 s | 0.104; 35 s | 0.100; 42 s |
+| uneven: metres; wait | 7,590; 36 s | 6,940; 31 s | 7,740; 22 s |
+| the healthy robots' metres beside late ones | 0 to 16% | 95 to 98% | 99 to 100% (one seed) |
+| mixed-boards: off its weight; wait | 19%; 25 s | 2%; 38 s | 5%; 36 s |
+| canary: pinned robots' speed; wait | 18%; 105 s | 59%; 37 s | 77%; 33 s |
+| useless-servers: metres; their time at work | 93%; 76% | 98%; 14% | 100%; 4% (one seed) |
+| half-cut-relay: wait | 24 s | 28 s | 17 s |
+| `max_accel` 0.4 on 3 to 12 servers: mean metres | 7 | 22 | 51 (one seed) |
+| expiry 1,000: m per server-second; jolts | 1.62; 1.41 | 1.52; 0.55 | 1.51; 0.67 |
+| oversized: server time against HAProxy | 1.9 | 1.0 | 1.16 |
+| in-step: m per server-second | 0.216 | 0.217 | 0.209 |
+| batching | 3.8 | 3.7 | 13.8 |
+| lines in `src/relay` | 3,925 | 3,288 | about 4,600 |
+
+The pared-down design drops lanes, fillers, strides and the surplus loop, and adds six small rules. It is
+the smaller, and as good or a little better on a uniform fleet. We kept value and price, since it alone uses
+servers of different speeds, and it batches by the same rule. It did not come out smaller, as we had hoped:
+the rule is 200 lines, but learning latencies, clocks and blame, and making several relays one market, is not.
+
+## What went wrong
+
+Commits 977ad1b to eb17284 have each constant as an environment variable.
+
+- **A price alone is no admission control.** The first version drove 0.188 on empty and 0.05 on three servers.
+  A start looks cheap, but commits 2.6 slots for seconds. The price saw that only later, so load came in waves,
+  and everyone missed their metre together. Hence the line and its room.
+- **Idle slots say little in a small pool.** Every relay saw the same free slots and started a robot on
+  them. Announcing each start, to decay like a local one, still jammed. Adding up the turns' needs did not.
+- **One noisy server made a tier of its own**, and every robot waited for that phantom's faster answer. An
+  alternative now includes the wait for its slot.
+- **We compared a frame only with later frames.** On uneven it then took a cheap slow server and lost its
+  speed: 7,060 m, against 7,750 once the same frame on other tiers counted.
+- **The price settles below what a slot is worth.** It is set by the slowest robot that goes on, so short
+  strides and small batches looked affordable while others waited. Marking them up gave batching 19%.
+- **We capped the price at three times cruise.** Twenty fast servers among 180 were worth more, looked cheap,
+  and the fleet fell from 0.28 to 0.16.
+- **A call at mean cruise was our unit of value.** On a real board a call at full speed is worth twice that, so
+  turns ran on and waits reached 55 s, for 0.120 m per server-second. That trade is there for a longer `max_wait_s`.
+- **The robot's count of metres is not the true one.** Keeping the wait from every point of its last metre
+  needs no guess of where the true marks lie.
+- **A robot could stand for ever**, in three ways: its frames were always asked for just ahead of its late
+  camera; its estimated lag went negative; and one held-up frame made it seem to crawl, so that it was never
+  asked for another. The search found two, and a real run the third.
+- **A bad spell poisoned the shape of latency** for a thousand calls. It is now dropped when calls keep beating it.
+- **Keeping a poor relay's idle slots for it** starved small pools, where one robot needs every relay's slots.
+
+## What each part is worth
+
+Change in metres with the part off, on eb17284, three seeds. Small pools vary by about 3% from noise.
+
+| without | empty | strict-board | uneven | batching | also |
+| --- | --- | --- | --- | --- | --- |
+| momentum in ripeness | -0.7% | -23% | -3.7% | -1.9% | |
+| the markup | -0.1% | 0 | -0.9% | -19% | |
+| the cost of waiting in the price | -0.1% | 0 | -0.3% | -3.4% | in-step -2.7% |
+| allowing for other relays' starts | -0.6% | -1.5% | -0.2% | -4.3% | |
+| credit in bids | 0 | 0 | +0.4% | 0 | waits 3 to 10 s longer |
+| yielding to a more overdue relay | 0 | 0 | 0 | 0 | waits 26 s longer on six servers |
+| the shared price | 0 | 0 | +0.5% | -0.8% | waits 7 to 10 s longer on canary, half-cut and nine servers |
+| the gain of a retry | 0 | 0 | 0 | 0 | stops on real-board 6.1 to 6.6 |
+
+A speed term in owed bids, a lateness term in the price, and a smaller credit for a turn's end showed nothing,
+and are gone. We also removed bringing on the turn of a robot that is owed much, and put it back: no scenario
+in that trial had a heavy robot that takes turns.
+
+## Still weak
+
+- uneven is 1.2 times retuned timer turns, against a goal of 1.3, though at 22 s of wait against their 58. By our
+  sums the pool's ceiling is about 8,400 m.
+- canary waits 33 s: its four servers hold one turn at a time, and each robot's first includes turning round.
+- strict-board and in-step drive 3 to 4% less far than under the first design with the same robots.
+- `leash sim` takes about twice as long, mostly in working out gains.
