@@ -10,25 +10,16 @@
 #include "fleet/small_fleet.h"
 #include "lab/records/reader.h"
 #include "lab/run/child.h"
+#include "rig/quick_pool.h"
 
 namespace leash::lab {
 namespace {
 
 using testing::ElementsAre;
 
-constexpr const char* kFleet = R"(
-warmup_s = 0
-duration_s = 8
-[relays]
-count = 2
-[[robots]]
-count = 4
-[[servers]]
-count = 4
-slots = 4
-median_ms = 100
-tail_share = 0
-)";
+std::string fleet() {
+  return "warmup_s = 0\nduration_s = 8\n[[robots]]\ncount = 4" + rig::quick_pool();
+}
 
 class Models : public testing::Test {
  protected:
@@ -87,7 +78,7 @@ class Models : public testing::Test {
 };
 
 TEST_F(Models, PinnedGroupsDriveOnlyByTheirOwnVersionOverEitherAdapter) {
-  run(kFleet + std::string(R"(adapter = "openpi"
+  run(fleet() + std::string(R"(adapter = "openpi"
 model_version = "old"
 [[servers]]
 name = "trial"
@@ -140,18 +131,18 @@ model_version = "{0}")",
 
 TEST_F(Models, TheExamplePolicyDrivesAFleet) {
   const std::string url = serve("/usr/bin/python3 " LEASH_SOURCE_DIR "/examples/policy.py");
-  run(fmt::format("{}model_url = '{}'", kFleet, url));
+  run(fmt::format("{}model_url = '{}'", fleet(), url));
   EXPECT_THAT(logged_versions(), ElementsAre("pickers example-1"));
 }
 
 TEST_F(Models, TheFakeModelDrivesAFleetFromAProcessOfItsOwn) {
   const std::string url = serve(LEASH_PROGRAM " fake-model kserve");
-  run(fmt::format("{}model_url = '{}'\n[limits]\nexpire_after_ms = 1500", kFleet, url));
+  run(fmt::format("{}model_url = '{}'\n[limits]\nexpire_after_ms = 1500", fleet(), url));
   EXPECT_THAT(logged_versions(), ElementsAre("pickers fake-1"));
 }
 
 TEST_F(Models, HaproxyDrivesAFleetAsAPeer) {
-  run(kFleet, PEER_PROGRAM " --rate-hz 5 --queue-ms 10 --give-up-ms 455");
+  run(fleet(), PEER_PROGRAM " --rate-hz 5 --queue-ms 10 --give-up-ms 455");
   EXPECT_THAT(logged_versions(), ElementsAre("pickers fake-1"));
 }
 
