@@ -2,8 +2,12 @@
 // of its messages, which reaches states that made-up messages never would.
 #include <google/protobuf/io/coded_stream.h>
 
+#include <algorithm>
 #include <cassert>
 #include <deque>
+#include <map>
+#include <set>
+#include <utility>
 
 #include "relay/relay.h"
 #include "rig/test_robot.h"
@@ -94,10 +98,10 @@ class Tampered final : public wire::Node {
 
   void on_link_up(Instant now, LinkId link, const wire::Identity& peer) override {
     // As on a real network, a robot's new link ends its last.
-    if (peer.role == wire::Role::kRobot && robots_link_ != LinkId{}) {
-      node_.on_link_down(now, robots_link_);
+    if (peer.role == wire::Role::kRobot) {
+      const LinkId last = std::exchange(robots_links_[peer.name], link);
+      if (last != LinkId{}) node_.on_link_down(now, last);
     }
-    if (peer.role == wire::Role::kRobot) robots_link_ = link;
     node_.on_link_up(now, link, peer);
   }
   void on_link_down(Instant now, LinkId link) override { node_.on_link_down(now, link); }
@@ -110,7 +114,7 @@ class Tampered final : public wire::Node {
  private:
   wire::Node& node_;
   Rules& rules_;
-  LinkId robots_link_{};
+  std::map<std::string, LinkId> robots_links_;
 };
 
 class SteadyModel final : public server::Model {
@@ -139,7 +143,8 @@ class SteadyModel final : public server::Model {
   server::ModelListener* listener_ = nullptr;
 };
 
-const Target kNodes("nodes", 1500, no_seeds, [](std::string_view input) {
+// In a crowd, robots compete for few slots, one of which takes batches.
+void drive(std::string_view input, bool crowded) {
   Rules rules(input);
   rig::Switchboard board;
   const std::vector<std::string> addresses{"a", "b"};
@@ -150,23 +155,40 @@ const Target kNodes("nodes", 1500, no_seeds, [](std::string_view input) {
     relays.emplace_back(board.now(), relay::Options{name, name, addresses}, port, 1);
     plugs.emplace_back(port, relays.back(), rules);
   }
-  SteadyModel model(board);
-  rig::Port& port = board.add("pool", wire::Role::kServer);
-  server::Server server(board.now(), {"pool", addresses, 4}, port, model, 1);
-  plugs.emplace_back(port, server, rules);
-  rig::TestRobot robot(board, "picker", {}, addresses);
-  plugs.emplace_back(robot.port, robot, rules);
-  robot.frame_period = 67ms;
-  robot.pilot().set_instruction(board.now(), "go");
-
-  board.run_for(2s);
-  for (const relay::Relay& relay : relays) {
-    const std::vector<relay::RobotView> seen = relay.view(board.now()).robots;
-    assert(seen.empty() || (seen.size() == 1 && seen.front().name == "picker"));
+  std::vector<server::Options> pool{{"pool", addresses, crowded ? 1 : 4}};
+  if (crowded) pool.push_back({"batcher", addresses, 1, 4});
+  std::deque<SteadyModel> models;
+  std::deque<server::Server> servers;
+  for (const server::Options& options : pool) {
+    rig::Port& port = board.add(options.name, wire::Role::kServer);
+    servers.emplace_back(board.now(), options, port, models.emplace_back(board), 1);
+    plugs.emplace_back(port, servers.back(), rules);
   }
-  assert(robot.broken_promises().empty());
-  if (input.empty()) assert(robot.pilot().tally().driven_um > 0);
-});
+  std::set<std::string> names{"picker"};
+  if (crowded) names.insert({"tugger", "sweeper"});
+  std::deque<rig::TestRobot> robots;
+  for (const std::string& name : names) {
+    rig::TestRobot& robot = robots.emplace_back(board, name, guard::Limits{}, addresses);
+    plugs.emplace_back(robot.port, robot, rules);
+    robot.frame_period = 67ms;
+    robot.pilot().set_instruction(board.now(), "go");
+  }
+
+  board.run_for(crowded ? 5s : 2s);
+  for (const relay::Relay& relay : relays) {
+    std::set<std::string> unseen = names;
+    for (const relay::RobotView& seen : relay.view(board.now()).robots) {
+      assert(unseen.contains(seen.name));
+      unseen.erase(seen.name);
+    }
+  }
+  for (rig::TestRobot& robot : robots) assert(robot.broken_promises().empty());
+  const auto drove = [](rig::TestRobot& robot) { return robot.pilot().tally().driven_um > 0; };
+  if (input.empty()) assert(std::ranges::any_of(robots, drove));
+}
+
+const Target kNodes("nodes", 1500, no_seeds, [](std::string_view input) { drive(input, false); });
+const Target kCrowd("crowd", 150, no_seeds, [](std::string_view input) { drive(input, true); });
 
 }  // namespace
 }  // namespace leash::fuzz
