@@ -128,6 +128,14 @@ TEST_F(SharesTest, ATurnIsDueInTimeToKeepTheWaitUnlessADebtPutsItOff) {
   EXPECT_GT(shares_.due(now_, robot), due + 10s);
 }
 
+TEST_F(SharesTest, ARobotThatIsOwedMuchIsDueSooner) {
+  RobotLink& robot = add(1);
+  hear(0.5);
+  const Instant due = shares_.due(now_, robot);
+  shares_.pay(robot, -20);
+  EXPECT_LT(shares_.due(now_, robot), due - 5s);
+}
+
 TEST_F(SharesTest, ARobotIsOwedItsMetreAndHurriedOnlyIfJustOverdue) {
   RobotLink& robot = add(1);
   hear(0.5);
