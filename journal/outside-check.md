@@ -150,14 +150,20 @@ now has a stronger one.
 | A tick that had waited ignored a stop button or a speed limit that came meanwhile | A robot at rest was given its first command with the button held | Mended |
 | An eased stop rolled past `stop_within_m` in real time | 5.18 cm against 5. After the first mend, following the camera still kept a command for 25.6 ms | Both mended |
 | A server with 16 slots and a model with a heavy tail stood its fleet for up to 15 s, again and again | 5 of 5 seeds, with no fault | Mended |
-| Turning batches on stood small fleets | 15 of 300 mixed fleets were slow to recover or never drove. Most drove well without the keys for batches | See below |
+| Turning batches on stood small fleets | 15 of 300 mixed fleets were slow to recover or never drove. Most drove well without the keys for batches | Mended in part: 3 of 600 remain, against 14 |
 | Two scenarios missed their bounds for recovery under the new scheduler | 8.0 s against 5, and 2.6 s against 2 | Mended; the bounds were left |
 
-Wrong guesses: a wait of 37 s in a served fleet looked like starvation, but the robot had plans throughout.
+Otherwise no promise broke in 2,600 drawn fleets and 60 runs of real processes, spread over the builds from
+0a703bb to d71d3d6. On the last, 7 of 1,200 drawn fleets took over 2 s to drive after their faults.
+
+Wrong guesses: a wait of 30 s in a served fleet looked like starvation, but the robot had plans throughout.
 The served model keeps its speed near the goal, and can circle it. And the judge first missed a jolt that
 began in a dwell and ran on into a trip.
 
 ## Still open
+
+On 40ce8ef, `server-faults.toml` misses its bound for recovery, simulated and real. After every server
+was paused for 3 s, the six robots that are pinned to one group stand for 30 s more. It passed on d98a05e.
 
 In a short pool, a robot that restarts every 11 s waited up to 67 s for a metre, and the others at most
 30 s. The simulator gives a longest wait of 52 s for `machines.toml` at expiry 500. The likely cause is
