@@ -28,7 +28,8 @@ void QueueWatch::add(double time_s, bool alone, bool cut_short) {
   const double time = std::log(time_s);
   if (cut_short && (alone_.empty() || time < quantile(alone_, 0.5))) return;
   std::deque<double>& calls = alone ? alone_ : shared_;
-  calls.push_back(time);
+  // Otherwise a spell of short budgets would make all later calls seem to have queued.
+  calls.push_back(alone && cut_short ? time + kHarmless : time);
   if (calls.size() > kMostCalls) calls.pop_front();
 }
 

@@ -51,11 +51,13 @@ Dispatcher::Dispatcher(Fleet& fleet, Pool& pool, Shares& shares, Counts& counts,
 
 void Dispatcher::on_frame(Instant now, RobotLink& robot) {
   if (std::exchange(robot.held.waits, false)) counts_.add(Event::kFrameShed);
-  if (!robot.wanting(now) || (robot.may_bid() && !robot.in_turn) ||
-      robot.outlook.flights.size() >= kMaxFlights) {
+  if (!robot.wanting(now) || robot.outlook.flights.size() >= kMaxFlights) {
     return counts_.add(Event::kFrameShed);
   }
-  robot.may_bid() ? offer(now, robot) : give_trial(now, robot);
+  if (!robot.may_bid()) return give_trial(now, robot);
+  if (robot.in_turn) return offer(now, robot);
+  // It may only seem to crawl, by a pace that its servers no longer have.
+  pool_.wants_frames_to_probe(now) ? probe(now, robot) : counts_.add(Event::kFrameShed);
 }
 
 void Dispatcher::on_refused(Instant now, RobotLink& robot, const Job& job) {

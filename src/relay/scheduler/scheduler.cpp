@@ -12,6 +12,7 @@ namespace leash::relay {
 namespace {
 
 constexpr Duration kReviewPeriod = 200ms;
+constexpr Duration kUnusedAfter = 2s;
 constexpr double kAnswerLostAfterS = 0.1;
 // So that a relay with no robots has a level too.
 constexpr double kIdleRelayWeight = 0.05;
@@ -97,8 +98,9 @@ void Scheduler::steer(Instant now) {
 void Scheduler::sweep(Instant now, double usable) {
   shares_.settle(now, fleet_);
   turns_.recount(now, usable);
+  const bool unused = pool_.in_use() < now - kUnusedAfter;
   pool_.set_stranded(std::ranges::none_of(fleet_.robots(), [&](const RobotLink& robot) {
-    return robot.wanting(now) && robot.may_bid();
+    return robot.wanting(now) && robot.may_bid() && (!unused || robot.usefulness() == 1);
   }));
   for (Tier& tier : pool_.tiers()) {
     if (tier.most_rows() == 1) continue;

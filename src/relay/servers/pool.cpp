@@ -144,11 +144,10 @@ void Pool::sweep(Instant now) {
   for (Tier& tier : tiers_) tier.survey();
 }
 
-// After a quarter of the time for which it has had no work, or up to all of it if its calls are
-// long.
+// After a quarter of the time for which it has had no work, or up to half if its calls are long.
 bool Pool::is_due_for_probe(Instant now, const ServerLink& server) const {
   const Duration unused = now - server.in_use;
-  const Duration for_its_cost = std::min(unused, kCallsBetweenProbes * server.call_time());
+  const Duration for_its_cost = std::min(unused / 2, kCallsBetweenProbes * server.call_time());
   Duration period =
       std::clamp(std::max(unused / 4, for_its_cost), kShortestProbePeriod, kLongestProbePeriod);
   // One that has been of use is likely to be so again.

@@ -65,6 +65,8 @@ class Pool {
   [[nodiscard]] std::uint64_t generation() const { return generation_; }
   [[nodiscard]] std::size_t size() const { return servers_.size(); }
   [[nodiscard]] bool is_short(Instant now) const;
+  // When any tier last had more than probes.
+  [[nodiscard]] Instant in_use() const;
   // As of the last sweep.
   [[nodiscard]] int lenders() const { return lenders_; }
   // The slots of serving servers of that version, or if it is empty, of all.
@@ -74,7 +76,6 @@ class Pool {
  private:
   void place(Instant now, ServerLink& server);
   [[nodiscard]] bool is_due_for_probe(Instant now, const ServerLink& server) const;
-  [[nodiscard]] Instant in_use() const;
 
   wire::Network& network_;
   // Sweeps walk them all. From the common heap, each would lie on a page of its own.

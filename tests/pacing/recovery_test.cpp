@@ -1,0 +1,53 @@
+// A bad spell leaves wrong beliefs about servers. None may keep robots standing once it has passed.
+#include <string>
+
+#include "sim/simulated.h"
+
+namespace leash::sim {
+namespace {
+
+void expect_fresh_on_every_seed(const std::string& scenario, double share) {
+  for (int seed = 1; seed <= 8; ++seed) {
+    const Simulated run("seed = " + std::to_string(seed) + scenario);
+    EXPECT_GT(run.report.fresh_share, share) << "seed " << seed;
+  }
+}
+
+TEST(Recovery, PinnedRobotsReturnToAServerWhoseLastCallsSpannedAPause) {
+  expect_fresh_on_every_seed(R"(
+    warmup_s = 14
+    duration_s = 5
+    relays.count = 2
+    limits.expire_after_ms = 1500
+    robots = [{count = 4, frame_kb = 1, trip_m = [50, 60]},
+              {name = "pinned", count = 4, model_version = "new", trip_m = [50, 60]}]
+    servers = [{count = 4}, {name = "new", count = 1, slots = 8, model_version = "new"}]
+    faults = [{at_s = 5, for_s = 4, kind = "pause", target = "new"}])",
+                             0.95);
+}
+
+TEST(Recovery, RobotsThatSeemToCrawlSendProbes) {
+  expect_fresh_on_every_seed(R"(
+    warmup_s = 12
+    duration_s = 5
+    relays.count = 1
+    limits.max_accel = 0.2
+    robots = [{count = 4, frame_kb = 1, trip_m = [50, 60]}]
+    servers = [{count = 4, median_ms = 100, sigma = 0.01, tail_share = 0}]
+    faults = [{at_s = 0, for_s = 6, kind = "slow", target = "pool", factor = 4.5}])",
+                             0.95);
+}
+
+TEST(Recovery, CallsThatWereCutShortStartNoSurvey) {
+  expect_fresh_on_every_seed(R"(
+    warmup_s = 6
+    duration_s = 5
+    relays.count = 1
+    robots = [{count = 12, frame_kb = 1, trip_m = [50, 60]}]
+    servers = [{count = 1, slots = 60}]
+    faults = [{at_s = 0, for_s = 4, kind = "link", target = "pickers", delay_ms = 140}])",
+                             0.8);
+}
+
+}  // namespace
+}  // namespace leash::sim
