@@ -49,5 +49,17 @@ TEST(Recovery, CallsThatWereCutShortStartNoSurvey) {
                              0.8);
 }
 
+TEST(Recovery, AnswersOverSomeRobotsLimitsStillShowTheServersPace) {
+  for (int seed = 1; seed <= 8; ++seed) {
+    const Simulated run("seed = " + std::to_string(seed) + R"(
+      duration_s = 40
+      relays.count = 1
+      robots = [{count = 20, frame_kb = 1},
+                {name = "slow", count = 20, frame_kb = 1, limits = {max_speed = 0.3}}]
+      servers = [{count = 1, slots = 15}])");
+    EXPECT_GT(run.report.metres, 90) << "seed " << seed;
+  }
+}
+
 }  // namespace
 }  // namespace leash::sim

@@ -66,6 +66,10 @@ void Pool::judge(Instant now, ServerLink& server, const Job& job, Outcome outcom
   // Half of the pool is not given up lightly.
   const bool needed = tier != nullptr && server.slots() * 2 >= slots(server.model_version());
   if (wrong) {
+    // Untimed, it would leave the pace to the slow calls that are given up.
+    if (outcome == Outcome::kInvalid && job.request == job.call) {
+      record.add_time(took_s / server.stretch()[rows - 1], false, spread_for(server));
+    }
     if (!answerable) return;
     if (tier != nullptr) tier->shape->add_failure();
     record.add_failure(tier != nullptr ? 1 - tier->latency(1).within(1e3) : 0, true, needed);
