@@ -132,10 +132,13 @@ TEST_F(DispatchBridgeTest, ChangesATasksPriorityAndTheModelPinWhileItRuns) {
   EXPECT_TRUE(reaches(0.5));
   finish();
   std::vector<double> priorities;
+  std::string fallback;
   for (const log::Record& record : test::read_log(site.folder() / "log").records) {
     if (record.has_priority()) priorities.push_back(record.priority().weight());
+    if (record.has_pin()) fallback = record.pin().fallback();
   }
   EXPECT_THAT(priorities, testing::IsSupersetOf({0.25, 0.75}));
+  EXPECT_EQ(fallback, "v1");
 }
 
 TEST_F(BridgeTest, ObeysNav2sSpeedLimit) {
