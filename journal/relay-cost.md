@@ -82,6 +82,34 @@ Not built:
 
 What is left to gain is in sending fewer heartbeats and offers, which trades against failover time.
 
+## Before the value-and-price scheduler
+
+The medians of three runs at 38bda4f, with 1,400-byte packets. Rows marked * ran without real-time priority;
+without it even 200 robots had a p99 of 1.2 to 3.3 ms. They were not timed alternately with the figures in
+the manual, and the load's own logic has changed since, so small differences mean nothing.
+
+| robots for each relay | options | CPU, % of a core | time in the relay, p99, ms | memory, MB | keeps up |
+| --- | --- | --- | --- | --- | --- |
+| 400 | | 35 (31–37) | 0.59 (0.47–2.0) | 47 | yes |
+| 1,250 | | 72 (64–75) | 1.3 (0.61–3.1) | 115 | yes |
+| 1,250 | `--relays 2` | 72 (70–82) | 2.9 (2.2–5.0) | 200 | yes |
+| 1,250 | `--expire-after-ms 1500` | 84 (79–90) | 3.5 (2.0–15) | 136 | yes |
+| 2,500* | | 86 (81–88) | 9.0 (3.7–42) | 219 | 11–16% fresh |
+| 4,000* | | 87 (86–87) | 5.2 (3.8–6.7) | 336 | 8–10% fresh |
+| 6,000* | | 85 (84–89) | 9.6 (9.0–10) | 481 | 3.5–4.3% fresh |
+| 400 | `--uplink all` | 49 (44–54) | 0.92 (0.59–1.9) | 56 | yes |
+| 400 | `--uplink all --single-packets` | 62 (59–68) | 0.71 (0.52–0.75) | 63 | yes |
+| 700* | `--uplink all` | 72 (71–82) | 0.97 (0.65–2.7) | 85 | yes |
+
+With 400 cameras in step and `uplink = "all"`, 99% of answers pass within about 2 ms while frames wait
+up to 45.
+
+A lone relay has time for about 400 robots on a plan at expiry 500. With 4,000 robots it keeps 320 to
+390 on a plan, and with 6,000 it keeps 210 to 260. In both cases 99% of echoes take under 8 ms.
+
+Robots and servers from before 38bda4f ignore a respite. 4,000 of them filled a lone relay's core, and the
+fleet stood.
+
 ## Mistakes in measuring
 
 - The load's threads slept, and the relay paid about a fifth of its time for waking them. They now
