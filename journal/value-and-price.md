@@ -82,10 +82,29 @@ A speed term in owed bids, a lateness term in the price, and a smaller credit fo
 and are gone. We also removed bringing on the turn of a robot that is owed much, and put it back: no scenario
 in that trial had a heavy robot that takes turns.
 
+Small fleets in `tests/pacing/mechanisms_test.cpp` show most parts by their absence. They showed no gain from
+hurrying, credit in bids, putting a debtor's turn off, comparing tiers on one frame, or the pinned lending level.
+Only unit tests cover those. Sending part batches early cost three robots on one server a fifth of their metres.
+
+## Beliefs that outlived their cause
+
+Others' tests found four late, each a fleet that stood beside well servers. `tests/pacing/recovery_test.cpp` has them.
+
+| belief | why it lasted | stood for |
+| --- | --- | --- |
+| a server is slow, from calls that spanned a pause | its probe was due after the whole time for which it had been unused, which never comes | 30 s |
+| robots would only crawl, from one slow call | they were not stranded, so nobody sent probes | to the end |
+| a server is slow, from given-up calls alone | answers over a slow robot's limits were not timed | 36 s |
+| a model queues its calls | calls cut short by a small budget passed for quick ones, and the server left for a survey | 4 s |
+
+Our first mend of the second counted every slow fleet as stranded. The search then found late robots' probes taking
+two thirds of a three-slot pool.
+
 ## Still weak
 
 - uneven is 1.2 times retuned timer turns, against a goal of 1.3, though at 22 s of wait against their 58. By our
   sums the pool's ceiling is about 8,400 m.
 - canary waits 33 s: its four servers hold one turn at a time, and each robot's first includes turning round.
+- In other small pools pinned robots drive 56 to 83% as far as the rest, against a goal of 80.
 - strict-board and in-step drive 3 to 4% less far than under the first design with the same robots.
 - `leash sim` takes about twice as long, mostly in working out gains.
