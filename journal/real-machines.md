@@ -49,6 +49,45 @@ tenth of its packets. Three things changed before the second: pacing asked only 
 would use, plans and heartbeats overtook frames inside a busy node, and the relays' machines had
 room for their tunnels. Their shares of the gain were not separated.
 
+## The new scheduler, on 175 machines
+
+[running.md](../docs/running.md#10000-robots) describes the machines and the faults. These are all
+the runs. None broke a promise or missed a tick.
+
+| scenario | commit | m per server-second | `wait_p99_s`, `wait_max_s` | robots on a relay | server time against weight, by relay | busiest relay's share of a core |
+| --- | --- | --- | --- | --- | --- | --- |
+| `scale-10000-batching.toml` | a72c08f | 13.04 | 11.6, 13.6 | 67 to 126 | 0.82 to 1.21 | 21% |
+| the same | 59c81fa | 12.92 | 12.1, 17.9 | 34 to 160 | 0.81 to 1.77 | 24% |
+| the same, its servers on 24 machines | 74303d7 | 12.82 | 11.8, 16.7 | 31 to 156 | 0.80 to 1.91 | 28% |
+| `batching.toml` for 60 s, seeds 1 to 3 | 59c81fa | 13.07, 12.72, 12.77 | longest 11.4, 11.1, 11.7 | | | 18%, 17%, 19% |
+| `scale-10000-routes.toml` with faults | a72c08f | 15.33 | 14.4, 21.1 | | | 24% |
+| the same, split 3 s later | 59c81fa | 14.98 | 14.4, 20.1 | | | 27% |
+| `scale-10000.toml` | 59c81fa | 0.267 | 32.7, 79.8 | | 0.93 to 1.08 | 43% |
+
+**Some robots wait 100 s for their first turn.** `scale-10000.toml` drives 7% further than at 38bda4f,
+but its longest wait rose from 43 s to 80 s, or 100 s with the warm-up. In `motors.csv`, 526 waits that
+ended were over 30 s. Of those, 483 began in the run's first second, and two after its tenth, of 45 and
+48 s. The twelve worst robots had no plan, or only a few in the first 6 s, until 78 to 97 s, and then
+drove at full speed. Nine were on one relay. So some relays put robots that have never driven late in
+their line. The rule that does it was not found.
+
+**Robots spread less evenly after a72c08f,** and the longest wait on batching servers passed 16 s. The
+suspect is d71d3d6, which draws robots to the relay that hears more slots, while slots follow robots.
+It was not tried alone.
+
+**Two fifths of what robots send reaches no server.** On batching servers they sent 79 GB, and servers
+received 48. The fleet of 400 does the same, so it is not a matter of scale.
+
+**The outside check** judged both runs with faults. The tables of 47 million commands are too large
+for one `judge.py`, so each robots' machine applied its rules to the rows of its own 200 robots. Only
+that machine's bare timer could excuse a tick, which is stricter than usual. The comparison with
+`report.json` needs the whole fleet, and was not run. The shards' longest wait equalled the audit's,
+and their metres added up to 0.15% less, within a tick at each end of a trip.
+
+Each run had one kind of finding: a speed limit of 300 robots was not made on time. In the second run
+we traced it. It fell due at 68 s, while their five machines had no power, and was recorded at 71 s,
+as they rejoined.
+
 ## What failed
 
 **Overload fed itself.** On one machine 1,200 robots drove at 0.241 m per server-second, and 2,000 at
