@@ -100,8 +100,26 @@ Others' tests found four late, each a fleet that stood beside well servers. `tes
 Our first mend of the second counted every slow fleet as stranded. The search then found late robots' probes taking
 two thirds of a three-slot pool.
 
+## Slow boards on a mixed pool
+
+On real machines some of 10,000 robots waited 100 s for their first turn. We did not trace those, but found a
+like case in the simulator: a robot with a late camera suits only the fastest tier, and stands in its line. Everyone
+else's frames fill that tier at its top price, so it never has room. A first frame that was held up would do the same.
+
+1,000 robots on 500 servers of 300, 350 and 430 ms, two seeds of 70 s; the slow ones are extra:
+
+| | 100 with a 60 ms camera: their wait, all metres | 100 with 30 ms | 30 with 100 ms |
+| --- | --- | --- | --- |
+| before | 60 s, 8,032 | 43 s, 8,169 | 42 s, 8,226 |
+| start them without room, up to the tier's size | 70 s, 7,219 | 46 s, 7,695 | 46 s, 7,923 |
+| **others' bids count less while that line is more overdue** | 32 s, 7,748 | 30 s, 7,997 | 28 s, 8,185 |
+
+Starting them anyway only jammed the tier. The metres that are lost go on serving robots that drive half as far.
+
 ## Still weak
 
+- With real processes one run of empty had a wait of 54 s, and another 27 s (d71d3d6). Three more real runs and
+  sixteen simulated ones with pauses, stalls and jitter stayed under 22 s. The cause is not known.
 - uneven is 1.2 times retuned timer turns, against a goal of 1.3, though at 22 s of wait against their 58. By our
   sums the pool's ceiling is about 8,400 m.
 - canary waits 33 s: its four servers hold one turn at a time, and each robot's first includes turning round.

@@ -68,6 +68,16 @@ TEST_F(AppraisalTest, AFrameGoesToTheTierThatAddsMoreForItsFare) {
   EXPECT_GT(bid(faster, 0.2), 1);
 }
 
+TEST_F(AppraisalTest, AFasterTierIsLeftToItsOwnRobotsWhileTheyAreMoreOverdue) {
+  Tier& faster = add_tier(290ms, 1, 0.3);
+  EXPECT_LT(bid(tier_, 0.2), 1);
+  faster.overdue_s = 60;
+  EXPECT_LT(bid(faster, 0.2), 1);
+  EXPECT_GT(bid(tier_, 0.2), 1);
+  tier_.overdue_s = 60;
+  EXPECT_GT(bid(faster, 0.2), 1);
+}
+
 TEST_F(AppraisalTest, AVersionThatPinnedRobotsAreShortOfIsLeftToThem) {
   Tier& other = add_tier(350ms, 4, 0.5, "v2");
   EXPECT_GT(bid(other, 0.6), 0);

@@ -19,9 +19,18 @@ constexpr double kHurriedFactor = 2.8;
 // Prices move, so a robot under way is asked for frames that bid this share of their fare.
 constexpr double kWorthSending = 0.55;
 constexpr double kPinnedPremium = 1.1;
+constexpr double kLevelWithinS = 2;
+constexpr double kHalfWelcomeS = 8;
 
 double step_s(const RobotTiming& timing) {
   return std::ceil(kLookApartS / timing.frame_period_s()) * timing.frame_period_s();
+}
+
+// Robots of slower tiers would fill a fast one, and starve those that can use no other. So their
+// bids count for less while its own line is the more overdue.
+double welcome(const Tier& tier, const Tier* home) {
+  const double behind_s = home != nullptr ? tier.overdue_s - home->overdue_s - kLevelWithinS : 0;
+  return 1 / (1 + std::max(0.0, behind_s) / kHalfWelcomeS);
 }
 
 }  // namespace
@@ -88,7 +97,7 @@ Appraisal::Option Appraisal::option(const Tier& tier, const Window& window, doub
   const double retry = gain_of_retry(timing.ramps(), last, attempt, timing.frame_period_s());
   const double braked = retry > 0 ? 0 : std::min(last.speed, timing.ramps().brake * span_s);
   const double distance = gain.distance + (1 - gain.chance) * gain.chance * retry;
-  return {.value = robot_.prospect.worth * distance,
+  return {.value = robot_.prospect.worth * distance * welcome(tier, main_),
           .speed = gain.speed + (1 - gain.chance) * (last.speed - braked),
           .span_s = span_s,
           .fare = tier.fare()};

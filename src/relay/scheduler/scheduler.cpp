@@ -87,6 +87,7 @@ void Scheduler::steer(Instant now) {
   }
   for (Tier& tier : pool_.tiers()) {
     tier.markup = markup;
+    tier.overdue_s = std::max({0.0, turns_.late_s(now, tier).value_or(0), tier.latest_elsewhere_s});
     const double lost = dispatcher_.review(now, tier);
     const double idle = tier.idle() - lost;
     tier.room.watch(elapsed_s / tier.call_s(tier.batch), idle);

@@ -76,6 +76,7 @@ class Tier {
   Room room;
   Backlog backlog;
   double latest_elsewhere_s = -1e3;  // How overdue the first in line is, where that is most.
+  double overdue_s = 0;              // The same, counting this relay, and at least zero.
   Instant in_use = Instant::min();   // When it last had more than probes.
 
  private:
