@@ -15,6 +15,8 @@ constexpr Duration kWallClockStep = 50ms;
 // Relays send no plans to a robot whose syncs take too long, so no plan would show that the disk
 // has recovered. While syncs are this slow, the feed keeps timing them.
 constexpr Duration kSlowSync = 100ms;
+// From this on it would only crawl, and gets few turns. Such syncs are timed now and then.
+constexpr Duration kCostlySync = 25ms;
 
 }  // namespace
 
@@ -75,8 +77,12 @@ void LogFeed::on_done(Instant now, bool ok) {
   batch_.Clear();
   sync_times_.add(took);
   if (retried && !records_.empty()) due_ = now;
-  const bool slow = sync_times_.median() > kSlowSync;
-  if (!closed_) due_ = std::min(due_, slow ? now + kSlowSync : anchor_due_);
+  if (closed_) return;
+  due_ = std::min(due_, anchor_due_);
+  const Duration usual = sync_times_.median();
+  if (usual <= kCostlySync) return;
+  const bool mending = took < usual / 2;
+  due_ = std::min(due_, now + (usual > kSlowSync || mending ? kSlowSync : kNoteWithin));
 }
 
 log::Record& LogFeed::new_record(Instant now) {

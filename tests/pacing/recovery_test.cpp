@@ -61,5 +61,22 @@ TEST(Recovery, AnswersOverSomeRobotsLimitsStillShowTheServersPace) {
   }
 }
 
+TEST(Recovery, RobotsTimeTheirDisksAgainAfterASlowSpell) {
+  std::string scenario = R"(
+    warmup_s = 0
+    duration_s = 60
+    relays.count = 1
+    robots = [{count = 20, frame_kb = 1}, {name = "slowed", count = 30, frame_kb = 1}]
+    servers = [{count = 1, slots = 30}])";
+  for (int stall = 0; stall < 90; ++stall) {
+    scenario += "\n[[faults]]\nkind = 'disk_stall'\ntarget = 'slowed'\nfor_s = 0.129\nat_s = " +
+                std::to_string(stall * 0.13);
+  }
+  for (int seed = 1; seed <= 4; ++seed) {
+    const Simulated run("seed = " + std::to_string(seed) + scenario);
+    EXPECT_LT(run.report.wait_max_s, 40) << "seed " << seed;
+  }
+}
+
 }  // namespace
 }  // namespace leash::sim
