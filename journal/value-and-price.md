@@ -97,6 +97,11 @@ Others' tests found four late, each a fleet that stood beside well servers. `tes
 | a server is slow, from given-up calls alone | answers over a slow robot's limits were not timed | 36 s |
 | a model queues its calls | calls cut short by a small budget passed for quick ones, and the server left for a survey | 4 s |
 
+A fifth was the robot's. With real processes a few robots of empty waited 27 to 54 s, which pauses, jitter and single
+disk stalls did not reproduce. A spell of syncs just under 100 ms did: the relay took the robot to crawl and put its
+turn off, and the robot timed its disk again only above 100 ms. It now does so from 25 ms, and the longest wait in
+that case fell from 70 s to 30. The real runs' records were gone, so this cause is inferred.
+
 Our first mend of the second counted every slow fleet as stranded. The search then found late robots' probes taking
 two thirds of a three-slot pool.
 
@@ -118,8 +123,6 @@ Starting them anyway only jammed the tier. The metres that are lost go on servin
 
 ## Still weak
 
-- With real processes one run of empty had a wait of 54 s, and another 27 s (d71d3d6). Three more real runs and
-  sixteen simulated ones with pauses, stalls and jitter stayed under 22 s. The cause is not known.
 - uneven is 1.2 times retuned timer turns, against a goal of 1.3, though at 22 s of wait against their 58. By our
   sums the pool's ceiling is about 8,400 m.
 - canary waits 33 s: its four servers hold one turn at a time, and each robot's first includes turning round.
