@@ -89,6 +89,23 @@ TEST(Figures, AJoltIsTheStartOfHardBrakingWithNoLease) {
   EXPECT_DOUBLE_EQ(report.unleased_share, 8890.0 / (8890 + 920 + 140'000));
 }
 
+TEST(Figures, ABrakeThatSpansTwoTripsIsOneJolt) {
+  Doctor run;
+  run.robot() = known_journey();
+  run.robots["pickers:1"] = {.trips = {{6s, 1, false, 9'000'000}}};
+  run.robot().trips.push_back({7s, 2, false, 500'000});
+  std::int32_t speed_um_s = 1'000'000;
+  for (records::Motor& row : run.robot().motors) {
+    if (row.at < 6960ms) continue;
+    speed_um_s = std::max(0, speed_um_s - 80'000);
+    row.velocity = {speed_um_s, 0};
+    row.source = Source::kBrake;
+    if (row.at > 7s) row.trip = 2;
+  }
+  const Report report = run.audit();
+  EXPECT_DOUBLE_EQ(report.jolts_per_m * report.metres, 2);  // The other is at 2 s.
+}
+
 TEST(Figures, WorkWhoseAnswerDroveNoTickIsWaste) {
   Doctor run;
   const Report before = run.audit();

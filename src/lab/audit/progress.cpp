@@ -11,6 +11,11 @@ constexpr std::int64_t kMetreUm = 1'000'000;
 constexpr std::int32_t kJoltUmS = 3'000'000 / kTicksPerSecond;
 constexpr Duration kFirstPlanWithin = 1s;
 
+bool brakes_hard(const Motor& last, const Motor& row) {
+  return row.source != Source::kPlan &&
+         std::abs(last.velocity.linear_um_s) - std::abs(row.velocity.linear_um_s) > kJoltUmS;
+}
+
 // Follows the rows of one trip.
 class TripMeter {
  public:
@@ -25,6 +30,8 @@ class TripMeter {
 
   // The last trip's plans go on into this one.
   void chain() { led_ = true; }
+  // The last trip ended in a jolt, which has been counted.
+  void go_on_braking() { braking_hard_ = true; }
 
   void see(const Motor& row) {
     count(row);
@@ -69,7 +76,7 @@ class TripMeter {
   void count_ride(const Motor& row) {
     const std::int32_t speed = std::abs(row.velocity.linear_um_s);
     const bool leased = row.source == Source::kPlan;
-    const bool hard = !leased && std::abs(last_.velocity.linear_um_s) - speed > kJoltUmS;
+    const bool hard = brakes_hard(last_, row);
     const bool was_hard = std::exchange(braking_hard_, hard);
     if (!measured_.contains(row.at)) return;
     if (hard && !was_hard) ++progress_.ride.jolts;
@@ -118,6 +125,9 @@ Progress measure_progress(const Evidence& evidence) {
     const Motor before = row == motors.begin() ? Motor{} : row[-1];
     TripMeter meter(*trip, before, measured, progress);
     if (chains && before.trip != 0) meter.chain();
+    if (before.trip != 0 && row - motors.begin() > 1 && brakes_hard(row[-2], before)) {
+      meter.go_on_braking();
+    }
     for (; row != motors.end() && row->trip <= trip->trip; ++row) {
       if (row->trip == trip->trip && !row->discarded) meter.see(*row);
     }
