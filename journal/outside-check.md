@@ -175,3 +175,16 @@ Drawn fleets must drive within 2 s of a fault's end, and a few in a thousand do 
 took 2.0 to 2.5 s, for one of two reasons. A lone robot with two frames a second and a model that is
 often late or wrong has too few tries. Or the only relay was drained, which takes 2 s when there is
 nobody to hand over to, and the judge's clock starts at the fault's stated end. The bound was left as it is.
+
+## The repeat at c55c6ce
+
+Seed 7310000, beside a full test run: 1,262 passed and 19 failed. None was of P1, P2, P3 or P5.
+
+| finding | cause |
+| --- | --- |
+| three real runs, each with one to three late or missed ticks | Not proved. Half were a boot's first tick, with a zero command, and no thread had real-time priority. The bare timer did not excuse them. |
+| the report counted 50 jolts, and the judge 45 | Leash's: a brake that spanned two trips counted twice. Mended. |
+| drawn and mixed 7310358, skipped ticks | The judge's: it ignores a drain that comes while a robot is paused, before its first row. |
+| drawn 7310508 and mixed 7310332, figures | The judge starts a wait later after a power cut, and counts a row at the run's very end. |
+| `served`, one frame's pose | The simulated camera seems to have read it 10.8 ms late. The answers fit that robot. |
+| ten of 1,200 fleets took 2.1 to 6.6 s to recover | All drove under 1.2 m in all. Eight had a dynamic batcher, which runs one call at a time. Not traced further. |
