@@ -7,11 +7,9 @@ namespace leash::relay {
 
 struct Cadence {
   Duration frame_period;
-  Duration expiry;
   Duration lease_length;  // From a capture to the end of its last tick, on average.
   Duration accept_within;
   Duration overhead;  // From a capture to the first tick of its plan, the server's time aside.
-  Ramps ramps;
 
   // The most frames' time that may pass between requests to servers with this latency. Zero if
   // even every frame would not join the leases.
@@ -20,7 +18,7 @@ struct Cadence {
   [[nodiscard]] Duration shortest_period(Duration latency) const;
 
   // The first capture after `lease` that keeps to `period`, on average over the dither.
-  [[nodiscard]] RobotInstant renewal(const Lease& lease, Duration period, Duration latency) const;
+  [[nodiscard]] RobotInstant renewal(const Lease& lease, Duration period) const;
   // With slots to spare, how long to count on an answer before asking again with a newer frame.
   // `left_of_lease` runs from the capture of the frame that was asked about.
   [[nodiscard]] Duration patience(Duration left_of_lease, Duration latency) const;

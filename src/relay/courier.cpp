@@ -56,10 +56,12 @@ RobotLink* Courier::on_answer(Instant now, ServerLink& from, const wire::Answer&
   const bool usable = valid && in_time && robot->accepts(answer.frame());
   // A probe has no flight of its own, so the lease is looked up by its frame.
   const auto same_frame = std::ranges::find(flights, frame, &Flight::frame);
-  if (usable && same_frame != flights.end()) robot->grant(now, same_frame->lease);
-  std::erase_if(flights, [&](const Flight& flight) {
+  if (usable && same_frame != flights.end()) robot->outlook.granted = same_frame->lease;
+  const auto landed = std::erase_if(flights, [&](const Flight& flight) {
     return flight.server == from.channel.link() && flight.request == job->request;
   });
+  // A probe was not charged to the robot, so there is nothing to refund or to send again.
+  if (landed == 0 && answer.outcome() == wire::Answer::REFUSED) return nullptr;
   if (usable) {
     send_plan(now, *robot);
   } else {
@@ -68,7 +70,6 @@ RobotLink* Courier::on_answer(Instant now, ServerLink& from, const wire::Answer&
                            : Event::kAnswerMissing);
     robot->note(TimelineEvent::Kind::kNoPlan, now, frame);
   }
-  robot->outlook.forecast(robot->cadence().ramps);
   return robot;
 }
 
@@ -123,8 +124,11 @@ void Courier::send_plan(Instant now, RobotLink& robot) {
   const std::uint64_t frame = outbox_.plan().frame().number();
   if (on_plan_) on_plan_(outbox_.plan());
   robot.send_plan(now, outbox_);
-  const Instant lease_end =
-      robot.held.captured + (robot.outlook.granted.ends - robot.held.lease.captured);
+  // A rescued plan can come before any frame, which alone relates the two clocks.
+  const RobotInstant captured = robot.held.lease.captured;
+  const RobotInstant ends = robot.outlook.granted.ends;
+  const bool known = captured != kLongAgo && ends != kLongAgo;
+  const Instant lease_end = known ? robot.held.captured + (ends - captured) : now;
   robot.note(TimelineEvent::Kind::kPlanSent, now, frame, std::max(now, lease_end));
   counts_.add(Event::kPlanSent);
   recall_before(robot, frame + 1);

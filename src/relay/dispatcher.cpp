@@ -12,7 +12,8 @@ constexpr Duration kLongestHold = 30ms;
 constexpr int kMaxRefusals = 6;
 // By the relay that holds the slot, and by the others.
 constexpr Duration kProbePeriod = 700ms;
-constexpr Duration kBystanderProbePeriod = 8s;
+constexpr Duration kLongestProbePeriod = 8s;
+constexpr Duration kBystanderProbePeriod = 32s;
 
 }  // namespace
 
@@ -22,7 +23,6 @@ void Dispatcher::on_frame(Instant now, RobotLink& robot) {
   if (match.server != nullptr) return dispatch(now, robot, match);
   if (match.use != Match::Use::kDue) {
     robot.pace.starved_since = kNever;
-    if (match.use == Match::Use::kRenewal) governor_.on_renewal_shed();
     return counts_.add(Event::kFrameShed);
   }
   robot.pace.starved_since = std::min(robot.pace.starved_since, now);
@@ -35,8 +35,7 @@ void Dispatcher::on_refused(Instant now, RobotLink& robot, std::uint64_t frame) 
   robot.allowance.spend(-to_seconds(supply_.service));
   // Either the loan fell through, or another relay has borrowed this one's slot.
   governor_.on_borrowed(-1);
-  const bool only_a_probe = std::ranges::count(robot.outlook.flights, frame, &Flight::frame) > 0;
-  if (frame != robot.held.id.number() || only_a_probe) return;
+  if (frame != robot.held.id.number()) return;
   if (++robot.held.refusals <= kMaxRefusals) on_frame(now, robot);
 }
 
@@ -72,6 +71,7 @@ void Dispatcher::dispatch(Instant now, RobotLink& robot, const Match& match) {
                        std::max(cadence.frame_period, cadence.joining_period(latency)));
   if (server.free(now) == 0) governor_.on_borrowed(1);
   pace.requested = now;
+  if (pace.hopeless) pace.in_turn = false;
   pace.spent_s += to_seconds(supply_.service_of(server));
   robot.allowance.spend(to_seconds(supply_.service_of(server)));
 
@@ -80,19 +80,14 @@ void Dispatcher::dispatch(Instant now, RobotLink& robot, const Match& match) {
     const Duration left = robot.outlook.granted.ends - frame.lease.captured;
     doubted = std::min(doubted, now + cadence.patience(left, latency));
   }
-  if (match.use == Match::Use::kFiller) doubted = frame.arrived;
-  const Duration until_start = (now - frame.arrived) + cadence.overhead + latency;
   frame.lease.dither = random_.uniform();
   std::erase_if(robot.outlook.flights, [&](const Flight& old) { return old.useless + 1s < now; });
   robot.outlook.flights.push_back({.server = server.channel.link(),
                                    .request = request(now, robot, server),
                                    .frame = frame.id.number(),
                                    .lease = frame.lease,
-                                   .starts = frame.lease.captured + until_start,
-                                   .spread = from_seconds(supply_.spread * to_seconds(latency)),
                                    .doubted = frame.lease.captured + (doubted - frame.arrived),
                                    .useless = robot.deadline()});
-  robot.outlook.forecast(cadence.ramps);
   robot.note(TimelineEvent::Kind::kDispatched, now, frame.id.number());
   counts_.add(Event::kDispatched);
   probe(now, robot);
@@ -103,14 +98,17 @@ void Dispatcher::dispatch(Instant now, RobotLink& robot, const Match& match) {
 // a short pool leaves idle for being slow, since a slow spell may have spoilt its mean.
 void Dispatcher::probe(Instant now, RobotLink& robot) {
   ServerLink* server = idle_.find_benched([&](const ServerLink& benched) {
-    const Duration period = benched.free(now) > 0 ? kProbePeriod : kBystanderProbePeriod;
+    // The longer it has been of no use, the less often it is tried.
+    const Duration backed_off = kProbePeriod * benched.reputation.failures_in_a_row();
+    const Duration period =
+        benched.free(now) > 0 ? std::min(backed_off, kLongestProbePeriod) : kBystanderProbePeriod;
     const bool mending = benched.reputation.last() == Reputation::Verdict::kGood;
     return benched.idle(now) > 0 && (mending || now - period >= benched.probed);
   });
   if (server == nullptr) {
     server = idle_.find_own([&](const ServerLink& own) {
       const bool passed_over = !robot.pace.period && own.idle_since < now - kProbePeriod &&
-                               supply_.latency_of(own) > supply_.fastest() * 9 / 8;
+                               supply_.latency_of(own) > supply_.latency * 9 / 8;
       return own.free(now) > 0 && (own.reputation.marred() || passed_over) &&
              now - kProbePeriod >= own.probed;
     });

@@ -25,8 +25,8 @@ class Dispatcher {
   void on_slots(Instant now, ServerLink& server);
   void forget(const RobotLink& robot) { std::erase(holding_, &robot); }
 
-  [[nodiscard]] std::optional<RobotInstant> send_from(Instant now, const RobotLink& robot) const {
-    return matcher_.send_from(now, robot);
+  [[nodiscard]] std::optional<RobotInstant> send_from(const RobotLink& robot) const {
+    return matcher_.send_from(robot);
   }
 
  private:

@@ -15,6 +15,7 @@ constexpr Duration kCourtingLasts = 1200ms;
 constexpr Duration kRememberFor = 2min;
 // With more links than this to each relay, hashing gives every relay its servers.
 constexpr std::size_t kFewServers = 16;
+constexpr double kPinnedFirst = 0.01;
 
 template <typename Map, typename Key>
 auto* find_in(Map& map, const Key& key) {
@@ -134,10 +135,11 @@ wire::Need Fleet::place(Instant now, ServerLink& server) {
   Pool* pinned = find_in(pools_, server.model_version());
   if (pinned == nullptr) pinned = unpinned;
   const int lent = std::max(1, server.lent(now));
-  // Pinned robots have no other servers to turn to, so they get and keep a first slot.
+  // Pinned robots have no other servers to turn to, so they go first until one has a slot to spare.
   const auto level = [&](const Pool* pool, int extra) {
-    const bool first = pool->slots() + std::min(extra, 0) <= 0;
-    return pool != unpinned && first && pool->has_demand() ? 0 : pool->level(extra);
+    const bool first = pool->slots() + std::min(extra, 0) < pool->largest_need() + 1;
+    return pool->level(extra) *
+           (pool != unpinned && first && pool->has_demand() ? kPinnedFirst : 1);
   };
   Pool* const needier = level(pinned, lent) < level(unpinned, lent) ? pinned : unpinned;
   const bool misplaced = server.pool != pinned && server.pool != unpinned;
@@ -151,7 +153,7 @@ wire::Need Fleet::place(Instant now, ServerLink& server) {
   // A benched server is worth nothing to anyone, so it stays where its faults are known.
   need.set_level_with_one_more(
       server.benched ? std::numeric_limits<float>::max()
-                     : static_cast<float>(std::min(pinned->level(1), unpinned->level(1))));
+                     : static_cast<float>(std::min(level(pinned, 1), level(unpinned, 1))));
   need.set_level_with_one_less(server.benched ? 0 : static_cast<float>(level(server.pool, -1)));
   return need;
 }

@@ -21,11 +21,6 @@ constexpr Duration kBorrowingAsWait = 3ms;
 // A longer wait is a fault, and says nothing of how full the slots are.
 constexpr Duration kLongestWait = 250ms;
 
-// Renewals shed for each request. Asking for more would only load the radio.
-constexpr double kBestShedShare = 0.3;
-constexpr double kSurplusGain = 0.05;
-constexpr double kMostSurplus = 1.2;
-
 }  // namespace
 
 void Governor::on_request(Duration waited, Duration covers) {
@@ -40,11 +35,6 @@ void Governor::on_borrowed(int slots) {
 
 void Governor::adjust(int slots, bool anyone_waits) {
   if (!anyone_waits) fill_ += (kUsualFill - fill_) / 50;
-  if (requests_ > 0) {
-    const double shed = static_cast<double>(renewals_shed_) / requests_;
-    surplus_used_ -= kSurplusGain * std::min(shed - kBestShedShare, 0.5);
-    surplus_used_ = std::clamp(surplus_used_, 0.0, kMostSurplus);
-  }
   if (requests_ > 0 && anyone_waits) {
     const double best = kBestWaitShare / std::sqrt(std::max(slots, 1));
     const double error = to_seconds(waited_) / to_seconds(covered_) / best - 1;
@@ -56,7 +46,7 @@ void Governor::adjust(int slots, bool anyone_waits) {
 
 void Governor::forget() {
   waited_ = covered_ = 0s;
-  requests_ = renewals_shed_ = 0;
+  requests_ = 0;
 }
 
 }  // namespace leash::relay

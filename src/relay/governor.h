@@ -14,8 +14,6 @@ class Governor {
   void on_request(Duration waited, Duration covers);
   // The relay took this many of other relays' idle slots. Negative if they took its own.
   void on_borrowed(int slots);
-  // A frame that was asked for early found no slot to spare.
-  void on_renewal_shed() { ++renewals_shed_; }
   // What has happened since the last adjustment says nothing of how full the slots should be.
   void forget();
   // Call it ten times a second.
@@ -23,18 +21,14 @@ class Governor {
 
   // The part of the slots that is shared out.
   [[nodiscard]] double fill() const { return fill_; }
-  // The part of a share beyond its need that a robot is asked to use.
-  [[nodiscard]] double surplus_used() const { return surplus_used_; }
 
  private:
   static constexpr double kUsualFill = 0.95;
 
   double fill_ = kUsualFill;
-  double surplus_used_ = 1;
   Duration waited_{};
   Duration covered_{};
   int requests_ = 0;
-  int renewals_shed_ = 0;
 };
 
 }  // namespace leash::relay

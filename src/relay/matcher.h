@@ -14,7 +14,6 @@ struct Match {
     kNone,
     kDue,      // The robot's leases would not join without it.
     kRenewal,  // It is early, so a failure can be made good before the lease ends.
-    kFiller,   // For a slow server with nothing better to do. Its answer is not counted on.
   };
 
   Use use = Use::kNone;
@@ -28,14 +27,11 @@ class Matcher {
   // For the frame that the robot holds.
   [[nodiscard]] Match match(Instant now, const RobotLink& robot) const;
   // The first capture that the robot should send, if any.
-  [[nodiscard]] std::optional<RobotInstant> send_from(Instant now, const RobotLink& robot) const;
+  [[nodiscard]] std::optional<RobotInstant> send_from(const RobotLink& robot) const;
 
  private:
-  [[nodiscard]] RobotInstant due_from(const RobotLink& robot, const Cadence& cadence,
-                                      const Lease& lease) const;
-  [[nodiscard]] ServerLink* best_in_lane(Instant now, const RobotLink& robot) const;
-  [[nodiscard]] ServerLink* best_of_all(Instant now, bool may_borrow) const;
-  [[nodiscard]] ServerLink* filler(Instant now, const Cadence& cadence) const;
+  [[nodiscard]] RobotInstant due_from(const Cadence& cadence, const Lease& lease) const;
+  [[nodiscard]] ServerLink* best_server(Instant now, bool may_borrow) const;
 
   const Supply& supply_;
   IdleServers& idle_;

@@ -3,12 +3,10 @@
 
 #include <algorithm>
 #include <chrono>
-#include <cmath>
 #include <cstdint>
 #include <vector>
 
 #include "guard/units.h"
-#include "relay/ramps.h"
 #include "wire/stamp.h"
 
 namespace leash::relay {
@@ -26,13 +24,6 @@ struct Lease {
   RobotInstant captured = kLongAgo;
   RobotInstant ends = kLongAgo;
   double dither = 0;  // In [0, 1). It spreads renewals, and lets a period fall between frames.
-  double speed = 0;   // The share of its top speed that the robot can have reached by the end.
-
-  // Works out `speed`, if this lease takes over from `last` at `starts`.
-  void follow(const Lease& last, RobotInstant starts, const Ramps& ramps) {
-    const RobotInstant from = std::max(last.ends, std::min(starts, ends));
-    speed = ramps.run(last.speed, from - last.ends, std::max<Duration>(ends - from, 0s)).speed;
-  }
 };
 
 // A frame that a server is working on.
@@ -41,33 +32,13 @@ struct Flight {
   std::uint64_t request = 0;
   std::uint64_t frame = 0;
   Lease lease;
-  RobotInstant starts;   // Its lease, most likely.
-  Duration spread;       // The standard deviation of that.
   RobotInstant doubted;  // With no answer by this time, it is not counted on.
   Instant useless;       // An answer after this time could drive no tick.
 };
 
 struct Outlook {
-  static constexpr double kDoubt = 1.2;  // A normal curve has 0.8. The rest is for its tail.
-
   Lease granted;
   std::vector<Flight> flights;  // Oldest frame first, all newer than `granted`.
-
-  // Call it when a flight has begun or ended.
-  void forecast(const Ramps& ramps) {
-    const Lease* last = &granted;
-    for (Flight& flight : flights) {
-      // An early answer gains nothing and a late one costs, so doubt lengthens the mean gap.
-      const double late_s = to_seconds(flight.starts - last->ends);
-      const double gap_s = (late_s + std::hypot(late_s, kDoubt * to_seconds(flight.spread))) / 2;
-      flight.lease.follow(*last, last->ends + from_seconds(gap_s), ramps);
-      last = &flight.lease;
-    }
-  }
-
-  [[nodiscard]] const Lease& newest() const {
-    return flights.empty() ? granted : flights.back().lease;
-  }
 
   // The newest lease that can be counted on at that time.
   [[nodiscard]] const Lease& expected(RobotInstant at) const {

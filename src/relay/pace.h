@@ -2,26 +2,18 @@
 #pragma once
 
 #include <cstdint>
-#include <memory>
 #include <optional>
 
 #include "guard/units.h"
 
 namespace leash::relay {
 
-class Strides;
-
-struct LaneServers {
-  Duration fastest{};
-  Duration latency{};  // The mean of the slowest kind.
-};
-
 struct Pace {
   double need = 0;   // The slots that it takes to join its leases.
   double share = 0;  // The slots that it may have, on average. Below its need, it takes turns.
-  std::optional<Duration> period;          // Between renewals, if its share is above its need.
-  std::optional<LaneServers> lane;         // The servers that it counts on.
-  std::shared_ptr<const Strides> strides;  // For those servers. Null: the joining period.
+  std::optional<Duration> period;  // Between renewals, if its share is above its need.
+
+  bool hopeless = false;  // No plan can be expected to drive it, so it gets only probes.
 
   double credit_s = 0;  // Server time that it is owed.
   double spent_s = 0;   // Not yet taken from its credit.
@@ -34,13 +26,7 @@ struct Pace {
   Instant ended = Instant::min();
   double began_at_m = 0;
   std::uint32_t instruction = 0;
-  bool lagging = false;       // Each of its frames is due.
   bool owed_a_metre = false;  // The turn was ended, and not because the robot was stuck.
-
-  // The latency that sets its cadence, in a pool whose mean is `usual`.
-  [[nodiscard]] Duration counted_on(Duration usual) const {
-    return lane && !period ? lane->latency : usual;
-  }
 };
 
 }  // namespace leash::relay

@@ -44,24 +44,24 @@ void Pool::remove(Instant now, ServerLink& server) {
 void Pool::pace(Instant now, double usable) {
   if (now >= next_share_out_) share_out(now, usable);
   turns_.review(now, robots_, governor_.fill() * usable * supply_.slots);
-  lanes_.assign(robots_);
   for (RobotLink* robot : robots_) {
     Pace& pace = robot->pace;
-    if (pace.in_turn) pace.strides = book_.find(robot->cadence(), pace.counted_on(supply_.latency));
+    // A hopeless robot gets no turns, only a frame now and then to show that it has mended.
+    if (pace.hopeless) {
+      pace.in_turn = robot->asking(now) && now - (is_short_ ? max_wait_ : 1s) > pace.requested;
+    }
   }
 }
 
 void Pool::share_out(Instant now, double usable) {
   next_share_out_ = now + kShareOutPeriod;
   supply_.survey(now, servers_);
-  book_.begin_round(supply_.spread);
   if (turns_.swamped(now)) governor_.forget();
   governor_.adjust(supply_.slots, turns_.anyone_waits());
-  const auto typical = std::ranges::find_if(robots_, [](auto* r) { return r->pace.in_turn; });
-  if (typical != robots_.end()) lanes_.lay_out((*typical)->cadence(), supply_, book_);
   demand_ = suitors_;
   for (RobotLink* robot : robots_) {
     robot->pace.need = need_of(*robot);
+    robot->pace.hopeless = robot->is_hopeless(supply_.latency);
     if (robot->wanting(now)) {
       demand_.add(robot->weight, robot->pace.need);
     } else {
@@ -79,6 +79,12 @@ void Pool::share_out(Instant now, double usable) {
   }
 }
 
+double Pool::need_of(const RobotLink& robot) const {
+  const Cadence cadence = robot.cadence();
+  const Duration period = std::max(cadence.frame_period, cadence.joining_period(supply_.latency));
+  return to_seconds(supply_.service) / to_seconds(period);
+}
+
 void Pool::set_share(RobotLink& robot) const {
   Pace& pace = robot.pace;
   const Cadence cadence = robot.cadence();
@@ -86,8 +92,7 @@ void Pool::set_share(RobotLink& robot) const {
   pace.share = share_at(level_, robot.weight, pace.need);
   pace.period.reset();
   if (pace.share <= pace.need) return;
-  const double slots = pace.need + governor_.surplus_used() * (pace.share - pace.need);
-  pace.period = std::max(from_seconds(to_seconds(supply_.service) / slots),
+  pace.period = std::max(from_seconds(to_seconds(supply_.service) / pace.share),
                          cadence.shortest_period(supply_.latency));
 }
 

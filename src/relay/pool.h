@@ -4,7 +4,6 @@
 #include <vector>
 
 #include "relay/dispatcher.h"
-#include "relay/lanes.h"
 #include "relay/shares.h"
 #include "relay/supply.h"
 #include "relay/turns.h"
@@ -31,9 +30,9 @@ class Pool {
 
   // Slots for each unit of weight, if the pool had `extra` more. The lowest is the neediest.
   [[nodiscard]] double level(int extra) const { return demand_.bid(supply_.slots + extra); }
-  [[nodiscard]] double need_of(const RobotLink& robot) const {
-    return slots_to_join(robot.cadence(), supply_, book_);
-  }
+  // The slots that it takes to keep the robot's leases joined.
+  [[nodiscard]] double need_of(const RobotLink& robot) const;
+  [[nodiscard]] double largest_need() const { return demand_.largest_need(); }
   [[nodiscard]] bool has_demand() const { return !demand_.empty(); }
   [[nodiscard]] bool is_short() const { return is_short_; }
   [[nodiscard]] int slots() const { return supply_.slots; }
@@ -52,8 +51,6 @@ class Pool {
   Governor governor_;
   Dispatcher dispatcher_;
   Turns turns_;
-  Lanes lanes_;
-  mutable StrideBook book_;  // Only a cache.
   Demand suitors_;
   double level_ = 0;
   bool is_short_ = false;

@@ -229,21 +229,21 @@ class Relay::Logic {
                     fitness_.turns_away(robot.name) ? wire::SCANT : wire::OPEN);
   }
 
-  [[nodiscard]] std::optional<RobotInstant> send_from(Instant now, const RobotLink& robot) const {
+  [[nodiscard]] std::optional<RobotInstant> send_from(const RobotLink& robot) const {
     if (robot.pool == nullptr) return std::nullopt;
     if (options_.uplink == Uplink::kAll && !fitness_.overloaded()) return kLongAgo;
-    return robot.pool->dispatcher().send_from(now, robot);
+    return robot.pool->dispatcher().send_from(robot);
   }
 
   void echo(Instant now, RobotLink& robot, bool unasked) {
     robot.level = fleet_.pools().at({}).level(1);
-    robot.send_echo(welcome(now, robot), send_from(now, robot),
+    robot.send_echo(welcome(now, robot), send_from(robot),
                     fitness_.respite_for(robot.channel.link()), unasked);
   }
 
   // Tells the robot at once if it should send other frames than it was last told to.
   void ask_for_frames(Instant now, RobotLink& robot) {
-    const std::optional<RobotInstant> wanted = send_from(now, robot);
+    const std::optional<RobotInstant> wanted = send_from(robot);
     const std::optional<RobotInstant> told = robot.told_send_from();
     if (wanted.has_value() != told.has_value() ||
         (wanted && std::chrono::abs(*wanted - *told) > robot.frame_period() / 2)) {

@@ -18,22 +18,15 @@ class Reputation {
     service_.add(std::min(took, kLongestCounted));
     success_ += kSuccessGain * ((verdict == Verdict::kGood ? 1 : 0) - success_);
     // A fast wrong answer must not make a server look fast.
-    if (verdict == Verdict::kGood) {
-      if (latency() > 0s) {
-        const double off = std::abs(to_seconds(took) / to_seconds(latency()) - 1);
-        spread_ += kSpreadGain * (kDeviationPerOff * std::min(off, 1.0) - spread_);
-      }
-      latency_.add(took);
-    }
+    if (verdict == Verdict::kGood) latency_.add(took);
     last_ = verdict;
+    failures_in_a_row_ = verdict == Verdict::kGood ? 0 : failures_in_a_row_ + 1;
   }
 
   [[nodiscard]] int samples() const { return service_.samples; }
   [[nodiscard]] bool known() const { return latency_.samples > 0; }
   // Of good answers. Zero until known.
   [[nodiscard]] Duration latency() const { return latency_.value; }
-  // Their standard deviation, as a share of the latency.
-  [[nodiscard]] double spread() const { return spread_; }
   // How long a request holds its slot, whatever comes of it. Zero until one has.
   [[nodiscard]] Duration service() const { return service_.value; }
   // The recent share of good answers.
@@ -41,12 +34,11 @@ class Reputation {
   // Late answers still weigh on service().
   [[nodiscard]] bool marred() const { return service() > latency() * 6 / 5; }
   [[nodiscard]] Verdict last() const { return last_; }
+  [[nodiscard]] int failures_in_a_row() const { return failures_in_a_row_; }
 
  private:
   // Two faults in a row halve a clean record, and one halves a stranger's.
   static constexpr double kSuccessGain = 0.35;
-  static constexpr double kSpreadGain = 0.05;
-  static constexpr double kDeviationPerOff = 1.25;  // For a normal curve.
   static constexpr Duration kLongestCounted = 520ms;
 
   // The mean of all samples at first, then of about the last kMemory. It starts again when a few in
@@ -69,8 +61,8 @@ class Reputation {
 
   Mean latency_;
   Mean service_;
-  double spread_ = 0.12;
   double success_ = 0.7;
+  int failures_in_a_row_ = 0;
   Verdict last_ = Verdict::kGood;
 };
 

@@ -126,13 +126,6 @@ bool RobotLink::accepts(const wire::FrameId& frame) const {
          frame.number() > planned_frame_;
 }
 
-void RobotLink::grant(Instant now, Lease lease) {
-  const RobotInstant ready = held.lease.captured + (now - held.captured) + delivery();
-  const RobotInstant starts = lease.ends - (lease.ends - ready) / kTickPeriod * kTickPeriod;
-  lease.follow(outlook.granted, starts, cadence().ramps);
-  outlook.granted = lease;
-}
-
 void RobotLink::send_plan(Instant now, const wire::Envelope& plan) {
   planned_frame_ = plan.plan().frame().number();
   planned_at_ = now;
@@ -149,7 +142,12 @@ void RobotLink::note(TimelineEvent::Kind kind, Instant now, std::uint64_t frame,
                       .lease_end = lease_end});
 }
 
-bool RobotLink::wanting(Instant now) const {
+bool RobotLink::is_hopeless(Duration latency) const {
+  const Cadence own = cadence();
+  return failures_in_a_row >= kWorthTelling || own.overhead + latency * 9 / 10 > own.accept_within;
+}
+
+bool RobotLink::asking(Instant now) const {
   return attached() && !allowance.exhausted() && last_.motion() != wire::PARKED &&
          last_.motion() != wire::HALTED &&
          now - heard_ <= (last_.in_turn() ? kSilenceInTurn : kSilenceWaiting) + 2 * respite_;
@@ -161,20 +159,12 @@ Duration RobotLink::frame_period() const {
 }
 
 Cadence RobotLink::cadence() const {
-  const auto ramp_time = [&](std::uint32_t stated, std::int32_t usual) {
-    const double time_s = stated == 0 ? guard::Limits().linear.max_per_s / double(usual)
-                                      : profile().max_speed_um_s() / double(stated);
-    return std::max<Duration>(from_seconds(time_s), 1ms);
-  };
   const Duration expiry = std::min(Duration(profile().expire_after_us()), guard::kMaxExpireAfter);
   return {
       .frame_period = frame_period(),
-      .expiry = expiry,
       .lease_length = expiry - kTickPeriod / 3,
       .accept_within = std::min(Duration(profile().accept_within_us()), guard::kMaxAcceptWithin),
-      .overhead = held.arrived - held.captured + delivery() + kTickPeriod / 2,
-      .ramps = {ramp_time(profile().max_accel_um_s2(), guard::Limits().linear.accel_per_s2),
-                ramp_time(profile().brake_um_s2(), guard::Limits().linear.brake_per_s2)}};
+      .overhead = held.arrived - held.captured + delivery() + kTickPeriod / 2};
 }
 
 Duration RobotLink::delivery() const {

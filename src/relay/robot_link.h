@@ -56,14 +56,15 @@ class RobotLink {
                  bool unasked);
   // Whether a plan for this frame could still be taken.
   [[nodiscard]] bool accepts(const wire::FrameId& frame) const;
-  // The plan for this lease is about to leave.
-  void grant(Instant now, Lease lease);
   void send_plan(Instant now, const wire::Envelope& plan);
   void note(TimelineEvent::Kind kind, Instant now, std::uint64_t frame, Instant lease_end = {});
 
   [[nodiscard]] bool attached() const { return last_.epoch() != 0; }
   // It is attached, alive, able to use a plan, and within its allowance.
-  [[nodiscard]] bool wanting(Instant now) const;
+  [[nodiscard]] bool asking(Instant now) const;
+  [[nodiscard]] bool wanting(Instant now) const { return !pace.hopeless && asking(now); }
+  // Its calls keep coming to nothing, or its own delays leave these servers too little time.
+  [[nodiscard]] bool is_hopeless(Duration latency) const;
   [[nodiscard]] Instant heard() const { return heard_; }
   [[nodiscard]] const wire::Heartbeat& last() const { return last_; }
   [[nodiscard]] const wire::Profile& profile() const { return profile_; }

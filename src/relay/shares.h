@@ -23,6 +23,7 @@ class Demand {
   void add_suitor(double weight, double need);
 
   [[nodiscard]] bool empty() const { return by_weight_.empty(); }
+  [[nodiscard]] double largest_need() const { return largest_need_; }
   // The level at which the robots take all of `slots`.
   [[nodiscard]] double level(double slots) const;
   // The level that servers are told, if the pool had that many slots. Fewer than one robot needs

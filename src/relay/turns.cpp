@@ -3,7 +3,6 @@
 #include <algorithm>
 #include <limits>
 
-#include "base/random.h"
 #include "base/time.h"
 #include "guard/limits.h"
 
@@ -29,9 +28,6 @@ constexpr double kCoastS = 0.22;
 // How far the robot's count may be out over one metre: on the straight, and while it turns round.
 constexpr double kStraightErrorM = 0.01;
 constexpr double kTurningErrorM = 0.12;
-// A metre that is this overdue, in a turn that should have reached it, is worth every frame.
-constexpr double kOverdueS = 0.8;
-constexpr std::size_t kBacklog = 6;  // More overdue robots than this in line are a backlog.
 // A turn may end without its metre after this many times what that should take.
 constexpr double kStuckAfter = 1.5;
 // Deadlines are treated as this much later, so that one close deadline does not end many turns.
@@ -42,9 +38,10 @@ constexpr double kFastestCatchUp = 1.5;
 constexpr double kCreditGain = 0.3;
 // In seconds of driving. It bounds what a robot can bring from another relay, or claim to.
 constexpr double kMaxCreditS = 30;
-constexpr double kShuffleS = 0.5;
-// When a turn is to end, top speed weighs as much as this many seconds of driving that are owed.
-constexpr double kSpeedWorthS = 4;
+constexpr double kAlikeDuty = 0.8;
+
+// The part of the time for which its share can keep it driving.
+double duty(const RobotLink& robot) { return robot.pace.share / robot.pace.need; }
 
 double top_speed(const RobotLink& robot) {
   return std::max(0.05, robot.profile().max_speed_um_s() / 1e6);
@@ -68,19 +65,6 @@ bool is_stuck(Instant now, const RobotLink& robot) {
 bool may_end_turn(Instant now, const RobotLink& robot) {
   const double coast_m = std::min(kCoastS * top_speed(robot), 0.5);
   return short_by_m(robot) <= coast_m || is_stuck(now, robot);
-}
-
-// A run of slow answers has kept it from gathering speed.
-bool is_lagging(Instant now, const RobotLink& robot, Duration max_wait) {
-  return robot.last().waited_ms() / 1e3 > to_seconds(max_wait) + kOverdueS &&
-         !may_end_turn(now, robot) && robot.pace.need > 1 &&
-         to_seconds(now - robot.pace.began) > time_to_drive_s(robot, robot.pace.began_at_m, 0.4);
-}
-
-// Robots that were switched on at the same moment have their cameras in like phases. In the order
-// of their deadlines they would drive together, and their frames would come in waves.
-double shuffle_s(const RobotLink& robot) {
-  return kShuffleS * (Random(robot.last().boot()).uniform() - 0.5);
 }
 
 // Its last turn was cut short, or the last plans of that turn failed.
@@ -119,17 +103,14 @@ void Turns::begin(Instant now, RobotLink& robot) {
 
 // Returns the needs of those in turn.
 double Turns::sort_out(Instant now, std::span<RobotLink* const> robots) {
-  // When many are late, hurrying one only makes the others later.
-  const bool backlog = waiting_.size() > kBacklog && waiting_[kBacklog].first < -kOverdueS;
   takers_.clear();
   waiting_.clear();
-  heaviest_ = 0;
+  heaviest_ = best_duty_ = 0;
   double load = 0;
   for (RobotLink* robot : robots) {
     Pace& pace = robot->pace;
     const bool new_trip = pace.instruction != robot->last().instruction();
     if (new_trip) pace.owed_a_metre = false;
-    pace.lagging = false;
     if (!robot->wanting(now)) {
       pace.in_turn = false;
     } else if (pace.share >= pace.need) {
@@ -143,14 +124,14 @@ double Turns::sort_out(Instant now, std::span<RobotLink* const> robots) {
         pace.in_turn = pace.share > pace.need / 2 && owed_s(*robot) > 0;
       }
       takers_.push_back(robot);
-      pace.lagging = pace.in_turn && !backlog && is_lagging(now, *robot, max_wait_);
       heaviest_ = std::max(heaviest_, robot->weight);
+      best_duty_ = std::max(best_duty_, duty(*robot));
     }
     if (pace.in_turn) load += pace.need;
   }
   for (RobotLink* robot : takers_) {
     if (robot->pace.in_turn) continue;
-    waiting_.emplace_back(slack_s(now, *robot) + shuffle_s(*robot), robot);
+    waiting_.emplace_back(slack_s(now, *robot), robot);
   }
   std::ranges::stable_sort(waiting_, {}, &Ranked::first);
   return load;
@@ -233,9 +214,9 @@ double Turns::slack_s(Instant now, const RobotLink& robot) const {
   if (fell_short(robot)) return -std::numeric_limits<double>::infinity();
   if (pace.share <= 0) return slack;
   // Weights win over waits. One that is owed a whole wait's worth is due, and one that is lighter
-  // than others is not due until it has earned its next turn.
+  // or dearer to drive than others is not due until it has earned its next turn.
   slack = std::min(slack, max_wait_s + (2 * pace.need - pace.credit_s) / pace.share);
-  if (robot.weight == heaviest_) return slack;
+  if (duty(robot) >= kAlikeDuty * best_duty_) return slack;
   const double turn_s = pace.need * time_to_drive_s(robot, 1, 0.6);
   const double debt_s = turn_s / 2 - pace.credit_s;  // It starts a fair turn half of it in credit.
   return std::max(slack, (turn_s + kCreditGain * debt_s) / pace.share - waited_s);
@@ -246,15 +227,14 @@ double Turns::owed_s(const RobotLink& robot) const {
   return robot.pace.credit_s + robot.pace.share * to_seconds(max_wait_) / 2;
 }
 
-// Ends the turn of the robot that is owed least and has least speed to lose, if there is one to
+// Ends the turn of the robot that is owed least, if there is one to
 // end. One that is still owed time does not make way for a lighter one.
 bool Turns::end_a_turn(Instant now, bool even_if_unfinished, double for_weight) {
   RobotLink* chosen = nullptr;
   std::pair least{true, std::numeric_limits<double>::infinity()};
   for (RobotLink* robot : takers_) {
     if (!robot->pace.in_turn) continue;
-    const double under_way_s = kSpeedWorthS * robot->outlook.newest().speed * robot->pace.need;
-    const std::pair owed{!may_end_turn(now, *robot), owed_s(*robot) + under_way_s};
+    const std::pair owed{!may_end_turn(now, *robot), owed_s(*robot)};
     if (owed >= least || (robot->weight > for_weight && owed_s(*robot) > 0)) continue;
     least = owed;
     chosen = robot;

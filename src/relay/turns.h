@@ -48,6 +48,7 @@ class Turns {
   Instant swamped_until_ = Instant::min();
   double room_ = 0;      // The capacity that those in turn leave over.
   double heaviest_ = 0;  // Of the takers' weights.
+  double best_duty_ = 0;
   double turns_owed_ = 0;
   bool anyone_waits_ = false;
 };
