@@ -1,6 +1,6 @@
 # The final figures
 
-The last section has the runs behind docs/performance.md. The others are of the first release.
+The last two sections have the runs behind docs/performance.md. The others are of the first release.
 
 ## The first release against the baseline
 
@@ -224,3 +224,30 @@ batch-real-board    metres against batch = 1                       0.9997  >= 0.
 batch-ample         metres against batch = 1                       0.9978  >= 0.98          [0.9976 0.9975 0.9981]
 321 runs, 0 broken promises
 ```
+
+## The longest wait on `empty`, again
+
+a3c9746 keeps a robot timing its disk after a spell of slow syncs, the inferred cause of the waits of 27 to 54 s
+([value-and-price.md](value-and-price.md)). We ran c55c6ce, without it, and 6a03241, with it, alternately, on a 32-core
+AMD EPYC machine that ran nothing else. Each round was four `leash run` fleets at once, each on its own 8 cores, of a
+scenario with only `seed`, `warmup_s = 10` and `duration_s = 50`. There was no warm-up round, and no run was repeated or
+left out. None broke a promise or missed a tick. Cells are metres per server-second (`wait_max_s`, `wait_p99_s`).
+
+| seed | c55c6ce | 6a03241 | held in that round, s |
+| --- | --- | --- | --- |
+| 401 | 0.2142 (16.76, 16.48) | 0.2135 (17.16, 16.70) | 1.7 and 3.6 |
+| 402 | 0.2174 (16.48, 16.22) | 0.2164 (16.73, 16.34) | |
+| 403 | 0.2150 (16.86, 16.56) | 0.2148 (16.90, 16.58) | |
+| 404 | 0.2114 (16.94, 16.70) | 0.2097 (17.10, 17.03) | |
+| 405 | 0.2146 (17.00, 16.52) | 0.2150 (16.70, 16.42) | 1.3 and 1.4 |
+| 406 | 0.2131 (17.46, 16.87) | 0.2130 (17.14, 16.58) | |
+| 407 | 0.2165 (25.69, 16.46) | 0.2175 (17.44, 16.33) | |
+| 408 | 0.2124 (16.96, 16.62) | 0.2112 (17.22, 17.04) | |
+| 409 | 0.2141 (16.94, 16.72) | 0.2148 (16.94, 16.63) | 7.2 and 2.5 |
+| 410 | 0.2132 (18.28, 17.80) | 0.2145 (17.91, 17.16) | |
+| 411 | 0.2105 (17.04, 16.50) | 0.2155 (17.08, 16.46) | |
+| 412 | 0.2158 (16.86, 16.34) | 0.2137 (16.95, 16.46) | |
+
+The change cost no metres that these runs can show. They neither confirm nor refute the cause: one long wait in twelve
+against none in twelve could be chance. The host was quiet, holding the machine for 1 to 7 s a round against 18 to 91 s in
+the rounds with the long waits. Syncs were not examined, and the records were not kept.
