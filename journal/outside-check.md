@@ -188,3 +188,14 @@ Seed 7310000, beside a full test run: 1,262 passed and 19 failed. None was of P1
 | drawn 7310508 and mixed 7310332, figures | The judge starts a wait later after a power cut, and counts a row at the run's very end. |
 | `served`, one frame's pose | The simulated camera seems to have read it 10.8 ms late. The answers fit that robot. |
 | ten of 1,200 fleets took 2.1 to 6.6 s to recover | All drove under 1.2 m in all. Eight had a dynamic batcher, which runs one call at a time. Not traced further. |
+
+## The repeat at c71442c
+
+Seed 8420000, with nothing else running: 1,274 passed and 7 failed. None was of P1, P2, P3 or P5.
+
+| finding | cause |
+| --- | --- |
+| `late-ticks`: two robots' first ticks, both zero commands at rest, were 32 and 40 ms late | **Open.** It is the first tick again, so the load of the last repeat was no explanation. Both ran at 0.133 s, while the fleet's processes started, and had no real-time priority. A new thread may wait for a core where the bare timer does not. Starting the ticks a period or two later has not been tried. |
+| drawn 8420077, a command before the base was at rest | The judge's: it holds an eased command for 40 ms, and it is valid for 39. |
+| drawn 8420015, and `served` | As in the last repeat: the row at the run's end, and a pose read 8.6 ms late. |
+| three of 1,200 fleets took 2.1 to 3.0 s to recover | Not traced. |
