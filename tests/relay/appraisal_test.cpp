@@ -41,41 +41,11 @@ TEST_F(AppraisalTest, TheMarkupLowersOnlyUnripeBids) {
   EXPECT_EQ(bid(tier_, 0.16), ripe);
 }
 
-TEST_F(AppraisalTest, HurryingRaisesOnlyUnripeBids) {
-  EXPECT_GT(bid(tier_, 0.06, {.hurried = true}), 2 * bid(tier_, 0.06));
-  EXPECT_EQ(bid(tier_, 0.16, {.hurried = true}), bid(tier_, 0.16));
-}
-
 TEST_F(AppraisalTest, AnOwedFrameBeatsThePriceOnceItIsRipe) {
   set_price(tier_, 1);
   EXPECT_LT(bid(tier_, 0.3), 1);
   EXPECT_GT(bid(tier_, 0.3, {.owed = true}), 1.2);
   EXPECT_LT(bid(tier_, 0.06, {.owed = true}), 1);
-}
-
-TEST_F(AppraisalTest, AFrameWaitsForAFasterTierUnlessItsOwnIsFarCheaper) {
-  const Tier& fast = add_tier(150ms, 4, 0.3);
-  EXPECT_LT(bid(tier_, 0.14), 1);
-  EXPECT_LT(bid(fast, 0.14), 1);
-  EXPECT_GT(bid(fast, 0.32), 1);
-  set_price(tier_, 0.02);
-  EXPECT_GT(bid(tier_, 0.14), 1);
-}
-
-TEST_F(AppraisalTest, AFrameGoesToTheTierThatAddsMoreForItsFare) {
-  const Tier& faster = add_tier(290ms, 1, 0.3);
-  EXPECT_LT(bid(tier_, 0.2), 1);
-  EXPECT_GT(bid(faster, 0.2), 1);
-}
-
-TEST_F(AppraisalTest, AFasterTierIsLeftToItsOwnRobotsWhileTheyAreMoreOverdue) {
-  Tier& faster = add_tier(290ms, 1, 0.3);
-  EXPECT_LT(bid(tier_, 0.2), 1);
-  faster.overdue_s = 60;
-  EXPECT_LT(bid(faster, 0.2), 1);
-  EXPECT_GT(bid(tier_, 0.2), 1);
-  tier_.overdue_s = 60;
-  EXPECT_GT(bid(faster, 0.2), 1);
 }
 
 TEST_F(AppraisalTest, AVersionThatPinnedRobotsAreShortOfIsLeftToThem) {

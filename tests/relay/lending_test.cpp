@@ -15,21 +15,17 @@ class MarketTest : public testing::Test {
     relays_.push_back(
         {.channel = {port_, static_cast<LinkId>(relays_.size() + 1)}, .echoed = true});
     wire::Need& need = relays_.back().need;
-    need.set_weight(static_cast<float>(weight));
-    hold(need, slots);
+    weights_.push_back(static_cast<float>(weight));
+    hold(relays_.back(), slots);
     return need;
   }
 
-  static void hold(wire::Need& need, int slots) {
+  void hold(Borrower& relay, int slots) {
+    wire::Need& need = relay.need;
+    const float weight = weights_[static_cast<std::size_t>(relay.link()) - 1];
     need.set_slots(slots);
-    need.set_level_with_one_more(static_cast<float>(slots + 1) / need.weight());
-    need.set_level_with_one_less(static_cast<float>(slots - 1) / need.weight());
-  }
-
-  [[nodiscard]] wire::Offer quote() const {
-    wire::Offer offer;
-    quote_market(board_.now(), relays_, offer);
-    return offer;
+    need.set_level_with_one_more(static_cast<float>(slots + 1) / weight);
+    need.set_level_with_one_less(static_cast<float>(slots - 1) / weight);
   }
 
   LinkId next_holder(LinkId holder) {
@@ -39,37 +35,13 @@ class MarketTest : public testing::Test {
   rig::Switchboard board_;
   rig::Port& port_ = board_.add("server", wire::Role::kServer);
   std::vector<Borrower> relays_;
+  std::vector<float> weights_;
   Random random_{1};
 };
-
-TEST_F(MarketTest, TheShareIsAllSpendingOverAllWeight) {
-  add_relay(30, 5).set_spending(6);
-  add_relay(10, 5).set_spending(14);
-  EXPECT_FLOAT_EQ(quote().share(), 0.5);
-}
-
-TEST_F(MarketTest, ThePriceIsAGeometricMeanByTheRelaysRobots) {
-  add_relay(30, 5).set_price(1);
-  add_relay(10, 5).set_price(1.0 / 16);
-  add_relay(50, 5);  // It names no price.
-  EXPECT_FLOAT_EQ(quote().price(), 0.5);
-}
-
-TEST_F(MarketTest, TheMostOverdueLineIsQuoted) {
-  add_relay(10, 5);
-  EXPECT_FALSE(quote().has_late_s());
-  add_relay(10, 5).set_late_s(-2);
-  add_relay(10, 5).set_late_s(-7);
-  EXPECT_EQ(quote().late_s(), -2);
-}
 
 TEST_F(MarketTest, AClosedRelayCountsForNothing) {
   wire::Need& closed = add_relay(10, 5);
   closed.set_closed(true);
-  closed.set_spending(5);
-  closed.set_price(1);
-  closed.set_late_s(3);
-  EXPECT_EQ(quote().ByteSizeLong(), 0);
   EXPECT_EQ(next_holder(LinkId{1}), LinkId{});
   add_relay(1, 50);
   EXPECT_EQ(next_holder(LinkId{1}), LinkId{2});
@@ -85,7 +57,7 @@ TEST_F(MarketTest, SlotsMoveUntilLevelsMeetAndThenStay) {
       const LinkId last = std::exchange(holder, next_holder(holder));
       moves += holder != last ? 1 : 0;
       for (Borrower& relay : relays_) {
-        hold(relay.need, static_cast<int>(std::ranges::count(holders, relay.link())));
+        hold(relay, static_cast<int>(std::ranges::count(holders, relay.link())));
       }
     }
   }

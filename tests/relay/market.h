@@ -36,9 +36,7 @@ class Market : public testing::Test {
   }
 
   static void set_price(Tier& tier, double price) {
-    tier.price = {};
-    tier.price.hear(price);
-    for (int step = 0; step < 500; ++step) tier.price.steer(0.02, 0, 0, 1 << 30, true);
+    tier.price.follow(price);
   }
 
   // It wants to move, and its clock reads zero.

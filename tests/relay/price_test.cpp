@@ -3,7 +3,6 @@
 
 #include <gtest/gtest.h>
 
-#include "relay/servers/backlog.h"
 #include "relay/servers/room.h"
 
 namespace leash::relay {
@@ -43,20 +42,12 @@ TEST(Price, ItsTopFollowsTheBestFrames) {
   EXPECT_NEAR(price.top(), 2.1, 0.01);
 }
 
-TEST(Price, FollowsThatOfTheOtherRelays) {
-  Price price;
-  price.hear(0.8);
-  for (const double none : {0.0, -1.0, std::nan("")}) price.hear(none);
-  EXPECT_NEAR(steered(price, 5, 2, 1).steady(), 0.8, 0.03);
-}
-
 TEST(Room, ShrinksAtOnceByWhatAllRelaysAreLikelyToPromise) {
   Room room;
   room.watch(10, 12);
   EXPECT_EQ(room.slots(), 12);
   room.promise(3);
   EXPECT_EQ(room.slots(), 3);
-  EXPECT_EQ(room.lasting_slots(), 9);
   room.watch(1, 9);
   EXPECT_EQ(room.slots(), 9) << "the idle slots now show the turn";
 }
@@ -65,35 +56,7 @@ TEST(Room, GrowsAtOnceByATurnThatHasEnded) {
   Room room;
   room.promise(-3);
   EXPECT_EQ(room.slots(), 3);
-  EXPECT_EQ(room.lasting_slots(), 0);
 }
-
-TEST(Room, LastsOnlyIfSlotsStayIdleForSeveralCalls) {
-  Room room;
-  room.watch(0.3, 10);
-  EXPECT_EQ(room.slots(), 10);
-  EXPECT_NEAR(room.lasting_slots(), 2, 1e-9);
-  for (int step = 0; step < 15; ++step) room.watch(0.3, 10);
-  EXPECT_GT(room.lasting_slots(), 9.5);
-  room.watch(0.3, 0);
-  EXPECT_EQ(room.lasting_slots(), 0);
-}
-
-TEST(Backlog, ForgivesTheLatenessThatItFindsAndTakesItBackSlowly) {
-  Backlog backlog;
-  EXPECT_EQ(backlog.forgiven_s(Instant(100s), 0), 0);
-  EXPECT_EQ(backlog.forgiven_s(Instant(101s), 6), 6);
-  EXPECT_NEAR(backlog.forgiven_s(Instant(122s), 6), 3, 1e-9);
-  EXPECT_EQ(backlog.forgiven_s(Instant(150s), 6), 0);
-}
-
-TEST(Backlog, ForgivesNoLatenessThatComesLater) {
-  Backlog backlog;
-  EXPECT_EQ(backlog.forgiven_s(Instant(100s), -5), 0);
-  EXPECT_EQ(backlog.forgiven_s(Instant(103s), 6), 0);
-}
-
-TEST(Backlog, ForgivesTenSecondsAtMost) { EXPECT_EQ(Backlog().forgiven_s(Instant(), 1e3), 10); }
 
 }  // namespace
 }  // namespace leash::relay

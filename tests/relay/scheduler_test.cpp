@@ -8,9 +8,9 @@ namespace {
 class SchedulerTest : public Market {
  protected:
   wire::Need need_for(const Tier& tier) {
-    scheduler_.sweep(now_, 1);
+    scheduler_.sweep(now_, 1, {});
     wire::Need need;
-    scheduler_.describe(now_, *pool_.tier(tier.id)->idle_server(now_), need);
+    scheduler_.describe(*pool_.tier(tier.id)->idle_server(now_), need);
     return need;
   }
 
@@ -28,9 +28,8 @@ class SchedulerTest : public Market {
   }
 
   Tier& tier_ = add_tier(350ms, 20, 0.6);
-  Mesh mesh_{"relay", "relay", {}, port_};
   Counts counts_;
-  Scheduler scheduler_{fleet_, pool_, mesh_, counts_, 15s, 1, [](Instant, RobotLink&) {}};
+  Scheduler scheduler_{fleet_, pool_, counts_, 15s, 1, [](Instant, RobotLink&) {}};
 };
 
 TEST_F(SchedulerTest, LevelsAreSlotsForEachUnitOfWeight) {
@@ -67,7 +66,7 @@ TEST_F(SchedulerTest, TheMarkupHoldsOnlyWhileARobotWaitsInLine) {
 
 TEST_F(SchedulerTest, NobodyWaitsInLineIfTheSlotsAreEnoughForAll) {
   RobotLink& robot = add_robot();
-  scheduler_.sweep(now_, 1);
+  scheduler_.sweep(now_, 1, {});
   scheduler_.on_heartbeat(now_, robot);
   EXPECT_TRUE(robot.in_turn);
 }
@@ -79,7 +78,7 @@ TEST_F(SchedulerTest, TheShareThatAServerQuotesCanPayForDrivingAllTheTime) {
   for (const double needs : {0.5, 1.5}) {
     offer.set_share(static_cast<float>(needs * robot.prospect.need));
     scheduler_.on_offer(now_, *tier_.idle_server(now_), offer);
-    scheduler_.sweep(now_, 1);
+    scheduler_.sweep(now_, 1, {});
     scheduler_.on_heartbeat(now_, robot);
     EXPECT_EQ(robot.in_turn, needs > 1);
   }

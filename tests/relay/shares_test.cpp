@@ -49,14 +49,14 @@ class SharesTest : public testing::Test {
         shares_.pay(*robot, 0.1);
         if (step >= 0) had[robot] += 1.0 / kSteps;
       }
-      shares_.settle(now_, fleet_);
+      shares_.settle(now_, fleet_, true);
     }
     return had;
   }
 
   void hear(double share) {
-    shares_.hear(share);
-    shares_.settle(now_, fleet_);
+    shares_.follow(share);
+    shares_.settle(now_, fleet_, false);
   }
 
   rig::Switchboard board_;
@@ -100,12 +100,6 @@ TEST_F(SharesTest, AParkedRobotEarnsNothingAndCostsNothing) {
   EXPECT_EQ(parked_->standing.credit_s, 0);
 }
 
-TEST_F(SharesTest, AreTheMeanOfWhatServersQuote) {
-  for (const double share : {0.25, 0.0, -1.0, std::nan("")}) shares_.hear(share);
-  hear(0.75);
-  EXPECT_EQ(shares_.share(), 0.5);
-}
-
 TEST_F(SharesTest, CreditRaisesBidsAndDebtLowersThem) {
   RobotLink& robot = add(1);
   hear(0.5);
@@ -136,15 +130,12 @@ TEST_F(SharesTest, ARobotThatIsOwedMuchIsDueSooner) {
   EXPECT_LT(shares_.due(now_, robot), due - 5s);
 }
 
-TEST_F(SharesTest, ARobotIsOwedItsMetreAndHurriedOnlyIfJustOverdue) {
+TEST_F(SharesTest, ARobotIsOwedItsMetre) {
   RobotLink& robot = add(1);
   hear(0.5);
   EXPECT_FALSE(shares_.claim(now_, robot).owed);
   robot.turn = {.owed_m = 1, .owed_until = now_ + 1min};
   EXPECT_TRUE(shares_.claim(now_, robot).owed);
-  EXPECT_FALSE(shares_.claim(now_ + 10s, robot).hurried);
-  EXPECT_TRUE(shares_.claim(now_ + 15s, robot).hurried);
-  EXPECT_FALSE(shares_.claim(now_ + 30s, robot).hurried);
   shares_.pay(robot, 100);
   EXPECT_FALSE(shares_.claim(now_, robot).owed) << "deep in debt";
 }

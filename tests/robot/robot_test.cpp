@@ -67,7 +67,6 @@ class PuppetRelay final : public rig::Puppet {
     echo.set_sequence(++heartbeats);
     echo.set_welcome(welcome);
     echo.set_in_turn(in_turn);
-    echo.set_level(level);
     echo.set_cause(cause);
     echo.set_goal_digest(wire::goal_digest(goal));
     echo.set_send_from_us(0);

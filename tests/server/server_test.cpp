@@ -65,8 +65,6 @@ class PuppetRelay final : public rig::Puppet {
     need.set_level_with_one_more((slots + 1) / robots);
     need.set_level_with_one_less(std::max(0.0F, slots - 1) / robots);
     need.set_closed(closed);
-    need.set_weight(robots);
-    need.set_spending(spending);
     send(peer, reply);
   }
 };
