@@ -9,6 +9,7 @@ from scenario import SECOND_US, TICK_US, micros
 from tables import Motor
 
 START_US = 10 * SECOND_US
+BOOT_US = 100_000  # From waking to a first tick.
 DRAIN_US = SECOND_US  # A drained robot has only to brake and to close its log.
 SILENT_TICKS = 16  # After a freeze the robot waits for its base to come to rest.
 SEND_US = 2000  # The least that a plan's first tick leaves for its command to reach the base.
@@ -87,11 +88,13 @@ def _check_lifetimes(robot: Robot, missed: Missed) -> None:
     """Only a fault ends a boot, and a robot that should be up is."""
     faults, end_us = robot.faults, robot.scenario.end_us
     boots = list(robot.boots.values())
-    for rows in boots:
-        last = rows[-1]
-        # A frozen robot acts on a drain when it wakes, which can be long after.
+    for rows, ended_us in zip(boots, [0] + [rows[-1].run_us for rows in boots]):
+        last, began_us = rows[-1], rows[0].run_us - TICK_US
+        # A frozen robot acts on a drain when it wakes, which can be long after, or before any row.
+        frozen = faults.during(robot.name, ("pause",), began_us - BOOT_US, began_us)
+        began_us = min([began_us] + [max(span.start, ended_us) for span in frozen])
         until = min([span.start for span in faults.spans.get(robot.name, [])
-                     if span.kind in ENDINGS and span.start >= rows[0].run_us - TICK_US
+                     if span.kind in ENDINGS and span.start >= began_us
                      and (span.kind == "drain" or span.start >= last.run_us - TICK_US)] + [end_us])
         ticks = (until - last.run_us) // TICK_US - 1
         if ticks > 0:

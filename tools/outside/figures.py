@@ -51,7 +51,7 @@ def tally(robot: Robot, missed: Missed, unconfirmed: int) -> Tally:
     wait_from, wait_goal, planned_trip = 0, 0.0, NONE
     last = None
     for row in robot.motors:
-        if row.run_us > end:
+        if row.run_us >= end:
             break
         measured = row.run_us >= start
         if last is None:  # The first trip begins when the robot is switched on.
@@ -71,6 +71,10 @@ def tally(robot: Robot, missed: Missed, unconfirmed: int) -> Tally:
         if row.trip != NONE:
             if row.trip != last.trip or row.to_goal_m <= wait_goal - 1:
                 wait_from, wait_goal = row.run_us, row.to_goal_m
+            if last.trip not in (NONE, row.trip):  # The trip began a dwell after the last row.
+                soonest, wait_from = (min(row.run_us, last.run_us + micros(dwell_s))
+                                      for dwell_s in robot.group["dwell_s"])
+                result.unseen_us += (wait_from - soonest) * (wait_from - soonest > 2 * TICK_US)
             if row.source == "plan" or (robot.group["chain"] and last.trip not in (NONE, row.trip)):
                 planned_trip = row.trip
             if measured:

@@ -11,6 +11,7 @@ from tables import NONE, Motor, Records
 # taken to be at most this late.
 PROMPT_US = 200
 VALID_US = 40_000
+EASED_VALID_US = 39_000
 NOTICE_US = 50_000  # For word of a trip's end, or a signal, to reach the tick thread.
 
 
@@ -83,6 +84,8 @@ class Robot:
                 last.source != "watchdog" and (row.boot, row.tick) == (last.boot, last.tick + 1)):
             return False
         rest_us, due_us = self.rests_at(last), self._lapse(last) + TICK_US
+        if last.source == "brake" and self.limits.stop_within_m:
+            rest_us -= VALID_US - EASED_VALID_US
         return rest_us <= due_us and rest_us - PROMPT_US <= row.run_us <= due_us + PROMPT_US
 
     def rests_at(self, last: Motor) -> float:

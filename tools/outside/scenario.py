@@ -15,7 +15,7 @@ LIMITS = dict(accept_within_ms=500, expire_after_ms=500, max_speed=1.0, max_acce
               max_turn_rate=1.5, max_turn_accel=3.0, turn_brake=6.0, stop_within_m=0)
 ROBOTS = dict(name="pickers", count=400, start_at_s=0, camera_ms=0, camera_fps=15, sync_ms=0,
               delay_ms=3, model_version=None, fallback_version=None, trip_m=[10, 40], chain=False,
-              until_done=False, views_lead_ms=0, limits={})
+              dwell_s=[0, 0], until_done=False, views_lead_ms=0, limits={})
 SERVERS = dict(name="pool", count=200, slots=1, model_version="fake-1", start_at_s=0,
                dynamic_batch=1, model_url=None)
 

@@ -9,11 +9,10 @@ from collections.abc import Iterator
 from pathlib import Path
 
 from draw import toml_tables
-from faults import ENDINGS, Faults
+from faults import ENDINGS
 from findings import Findings
 from program import comes_true, started
-from robot import on_run_clock
-from scenario import SECOND_US, TICK_US, Scenario, Table
+from scenario import SECOND_US, Scenario, Table
 from tables import Records, Tables
 
 NUMBER_UNIT = 2 ** -20
@@ -58,13 +57,13 @@ def check_calls(scenario: Path, out: Path, findings: Findings) -> None:
     notes = (scenario.parent / NOTES).read_text().split("\n")[:-1]
     rows: list[Table] = [json.loads(note) for note in notes]
     fleet = Scenario(scenario)
-    tables, faults = Tables(out / "tables", findings), Faults(out / "tables", fleet, Findings())
+    tables = Tables(out / "tables", findings)
     records = {robot: tables.records(robot) for robot in tables.robots()}
 
     def judged(rows: list[Table]) -> Findings:
         found = Findings()
         _check_slots(fleet, [row for row in rows if row["row"] == 0], found)
-        _check_answers({row["number"]: row for row in rows}, records, faults, found)
+        _check_answers({row["number"]: row for row in rows}, records, found)
         return found
 
     findings.merge(judged(rows))
@@ -87,31 +86,27 @@ def check_calls(scenario: Path, out: Path, findings: Findings) -> None:
             findings.add("the judge missed doctored notes", rule)
 
 
-def _check_answers(calls: dict[int, Table], robots: dict[str, Records], faults: Faults,
-                   findings: Findings) -> None:
+def _check_answers(calls: dict[int, Table], robots: dict[str, Records], findings: Findings) -> None:
     for robot, records in robots.items():
         for (boot, frame, server), answers in records.answers.items():
             for answer in answers:
                 call = calls.pop(round(json.loads(answer.steps)[-1][1] / NUMBER_UNIT), None)
                 where = f"{robot} frame {frame} from {server}: {call}"
                 if not call or f"{call['server']}:0" != server or not _saw(
-                        call, records, records.captures[boot, frame], faults):
+                        call, records, records.captures[boot, frame]):
                     findings.add("served: the answer to another call", where)
                 elif call["fault"] in ("short", "dropped"):
                     findings.add("served: an answer from a spoilt call", where)
 
 
-def _saw(call: Table, records: Records, capture_us: int, faults: Faults) -> bool:
+def _saw(call: Table, records: Records, capture_us: int) -> bool:
     """Whether the call had the trip and the place that the robot had at that capture."""
     at = bisect.bisect_left(records.motors, capture_us, key=lambda row: row.t_us)
-    rows = records.motors[max(0, at - 1):at + 2]
-    # On a stalled host the camera reads the pose and the trip a little after its capture time.
-    captured = on_run_clock(capture_us, rows[0])
-    late_us = faults.stalled_us(captured, captured + TICK_US)
-    near = [row for row in rows[:3 if late_us else 2] if row.trip == call.get("trip")]
+    # The robot labels a frame when it has it, up to a tick later, and may know a new trip by then.
+    near = [row for row in records.motors[max(0, at - 1):at + 2] if row.trip == call.get("trip")]
     return bool(near) and all(
         abs(row.to_goal_m - call["to_goal_m"]) - ROUNDING_M
-        <= TOP_SPEED * (abs(row.t_us - capture_us) + late_us) / SECOND_US for row in near)
+        <= TOP_SPEED * abs(row.t_us - capture_us) / SECOND_US for row in near)
 
 
 def _check_slots(scenario: Scenario, calls: list[Table], findings: Findings) -> None:

@@ -66,7 +66,8 @@ struct BodyState {
 struct Bay {
   explicit Bay(const Body& body) : saved{{{body}, {body}}} { states.add({body}); }
 
-  // What the robot's sensors read: the last state, played on through the commands sent since.
+  // What the robot's sensors read at `time`, which may be up to a tick ago: the last state before
+  // it, played on through the commands sent since.
   [[nodiscard]] Body sense(Duration time) const;
 
   Recent<SentCommand, 1024> commands;   // From the tick thread: twenty seconds.

@@ -36,6 +36,7 @@ class Body {
   // When advance() next has something to show, if no command comes. Duration::max() for never.
   [[nodiscard]] Duration next_event() const;
 
+  [[nodiscard]] Duration now() const { return now_; }
   [[nodiscard]] Motion motion() const { return {pose_at(now_), velocity_at(now_)}; }
   [[nodiscard]] bool at_rest() const { return velocity_at(now_) == Velocity{}; }
   // From 1. It is 0 while the robot dwells.
