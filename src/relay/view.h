@@ -51,11 +51,17 @@ struct Outcomes {
   std::uint64_t failed = 0;
 };
 
+// A site steers with as few relays as its size needs. The next is a standby, which robots keep
+// warm. The rest have no robots or slots, and may have no links to servers.
+enum class Duty : std::uint8_t { kSteering, kStandby, kReserve };
+
 struct View {
   std::string name;
+  Duty duty = Duty::kSteering;
+  int cells = 0;                  // The relays that steer, as far as this one knows.
   bool open = false;              // It has servers and is not draining.
   std::vector<RobotView> robots;  // Attached here; standbys are left out.
-  int standbys = 0;               // Running robots that hold this relay in reserve.
+  int standbys = 0;               // Running robots that would move here if their relay failed.
   std::vector<ServerView> servers;
   std::map<std::string, std::string> relays;    // Addresses by name, this relay's too.
   std::map<std::string, std::uint64_t> counts;  // Events since the start, by name.

@@ -149,6 +149,19 @@ TEST_F(TwoMachines, AreAuditedTogether) {
   EXPECT_FALSE(report::conclude({dirs_[0]}));
 }
 
+// Robots shape their own links, so those on the other machine must learn which relay is cut.
+TEST_F(TwoMachines, AgreeOnWhichRelaySteers) {
+  const Scenario scenario = small_fleet(fault("cut", "relays:steering"));
+  Child second = start_run(scenario, options_[1]);
+  or_throw(run_scenario(scenario, options_[0]));
+  ASSERT_TRUE(second.wait().clean());
+  const audit::Report report = or_throw(report::conclude(dirs_));
+  expect_kept_and_driving_at_end(report);
+  EXPECT_EQ(report.failovers.at(0).without_lease.count(), 4);
+  EXPECT_GT(report.fresh_share_by_second.at(3), 0);
+  for (const auto& [name, relay] : report.relays) EXPECT_LT(relay.wanting_s, 4 * 6.5) << name;
+}
+
 TEST_F(TwoMachines, OneWithAnotherScenarioIsRefused) {
   const Child first = start_run(small_fleet(), options_[0]);
   const Result<RunOutcome> second = run_scenario(small_fleet("weight = 2"), options_[1]);

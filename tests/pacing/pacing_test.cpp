@@ -148,7 +148,7 @@ TEST_P(Failover, WorkInFlightOutlivesItsRelay) {
     duration_s = 12
     robots = [{{count = 40, trip_m = [150, 200], frame_kb = 2}}]
     servers = [{{count = 64, slots = 2}}]
-    faults = [{{at_s = 14, for_s = 6, target = "relays:1", {}}}])",
+    faults = [{{at_s = 14, for_s = 6, target = "relays:steering", {}}}])",
                                   GetParam()));
   const audit::Distribution& lapses = run.report.failovers.at(0).without_lease;
   EXPECT_GT(lapses.count(), 3);

@@ -129,15 +129,28 @@ class Harmless : public testing::TestWithParam<const char*> {};
 TEST_P(Harmless, TheFleetDrivesOn) {
   const Simulated run(fleet_with(GetParam()));
   EXPECT_GT(run.fresh_share_in(6), 0.8);
+  for (const auto& failover : run.report.failovers) EXPECT_EQ(failover.without_lease.count(), 3);
   EXPECT_EQ(run.report.verdict.missed_ticks, 0);
 }
 
 INSTANTIATE_TEST_SUITE_P(Sim, Harmless,
-                         testing::Values("kind = 'kill', target = 'relays:0'",
-                                         "kind = 'pause', target = 'relays:1'",
+                         testing::Values("kind = 'kill', target = 'relays:steering'",
+                                         "kind = 'pause', target = 'relays:steering'",
                                          "kind = 'clock_step', target = 'pickers', by_ms = -5000",
                                          "kind = 'link', target = 'pickers', duplicate = 1",
                                          "kind = 'failover', target = 'pickers'"));
+
+TEST(Sim, EachRepeatOfAFaultFindsTheRelayThatSteersThen) {
+  const Simulated run(R"(
+    warmup_s = 0
+    duration_s = 16
+    robots = [{count = 3, frame_kb = 3, trip_m = [50, 50]}]
+    servers = [{count = 8}]
+    faults = [{at_s = 3, for_s = 1, every_s = 5, kind = "kill", target = "relays:steering"}])");
+  EXPECT_EQ(run.records().hosts().at(0).faults.size(), 6);
+  ASSERT_EQ(run.report.failovers.size(), 3);
+  for (const auto& failover : run.report.failovers) EXPECT_EQ(failover.without_lease.count(), 3);
+}
 
 TEST(Sim, AStalledDiskCostsNoTick) {
   EXPECT_EQ(

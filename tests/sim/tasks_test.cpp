@@ -114,7 +114,7 @@ TEST(Tasks, ViewsAndGoalImagesKeepEveryPromiseOverALossyRadioAndAFailover) {
     relays = {count = 2}
     robots = [{count = 6, frame_kb = 2, views = 2, views_lead_ms = 30, goal_kb = 40, loss = 0.02}]
     servers = [{count = 40, median_ms = 200}]
-    faults = [{at_s = 8, kind = "kill", target = "relays:0"}]
+    faults = [{at_s = 8, kind = "kill", target = "relays:steering"}]
   )");
   EXPECT_GT(run.fresh_share_in(6), 0.7);
   EXPECT_GT(run.fresh_share_in(15), 0.7);

@@ -58,6 +58,16 @@ class Faults:
         for index, fault in enumerate(scenario.faults):
             if "at_step" in fault:
                 continue
+            if ":steering" in fault["target"]:
+                struck = [at for node in targets[index] for at in times[index, node][0]]
+                due = _due(fault, scenario.end_us)
+                if not (all(any(-1000 <= at - planned <= SECOND_US for planned in due)
+                            for at in struck)
+                        and all(any(-1000 <= at - planned <= SECOND_US for at in struck)
+                                for planned in due if planned < scenario.end_us - SECOND_US)):
+                    findings.add("faults: not made as the scenario says",
+                                 f"{fault['kind']} of {fault['target']}: made {struck[:5]}")
+                continue
             for node in targets[index]:
                 due = _due(fault, scenario.end_us)
                 made = sorted(times[index, node][0])

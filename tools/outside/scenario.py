@@ -72,6 +72,8 @@ class Scenario:
         group, _, part = target.partition(":")
         nodes = [name for name in (*self.robots, *self.servers, *self.relays)
                  if name.rpartition(":")[0] == group]
+        if part.startswith("steering"):
+            return nodes
         if part.endswith("%"):
             return nodes[:max(1, math.floor(len(nodes) * float(part[:-1]) / 100 + 0.5))]
         if part:

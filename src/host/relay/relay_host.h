@@ -34,6 +34,7 @@ class RelayHost {
   void drain();
   // Links whose keys this refuses end at once.
   void set_keyring(io::Keyring keyring);
+  [[nodiscard]] std::uint32_t steered() const { return relay_.steered(); }
 
   // Any thread may ask. Wait with a timeout: a loop that has stopped never answers.
   std::future<Snapshot> snapshot();

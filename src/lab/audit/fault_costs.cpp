@@ -63,7 +63,8 @@ void FaultCosts::open_account(const lab::Fault& fault, Duration at) {
   const Duration until = std::min(at + fault.lasts.value_or(scenario_.end()), scenario_.end());
   const lab::NodeRange fleet{0, scenario_.robot_count()};
   Account account{.mark = {std::string(name_of(fault.kind)), fault.target_name, at, until},
-                  .robots = fleet};
+                  .robots = fleet,
+                  .fault = &fault};
   std::vector sides{fault.target};
   if (fault.kind == lab::FaultKind::kCut) sides.insert(sides.begin(), fault.from);
   for (const lab::NodeRange side : sides) {
@@ -112,6 +113,7 @@ void FaultCosts::add_failover(Account& account, const Progress& progress,
   if (stay == use.stays.end()) return;
   const auto relay = scenario_.find(stay->relay);
   if (!relay || !account.relays || !account.relays->contains(*relay)) return;
+  if (account.fault->steering && !account.fault->strikes(*relay)) return;
   const Span after{at, at + kAftermath};
   if (std::ranges::none_of(progress.wanting, [&](Span s) { return s.touches(after); })) return;
   const Lapse worst = worst_lapse(progress.lapses, after);

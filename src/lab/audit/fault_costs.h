@@ -24,6 +24,7 @@ class FaultCosts {
     FaultMark mark;
     lab::NodeRange robots;                 // Those that it can touch.
     std::optional<lab::NodeRange> relays;  // For a failover: those that are lost.
+    const lab::Fault* fault = nullptr;
     Failover failover;
     // Faults that began while it was in force and had settled. They bear their own cost.
     std::vector<std::size_t> inner;

@@ -32,6 +32,22 @@ std::span<const Span> touching(const std::vector<Span>& spans, Span span) {
   return {first, std::ranges::upper_bound(first, spans.end(), span.to, {}, &Span::from)};
 }
 
+// Only the records tell which relays were steering. Each belongs to the repeat that was due
+// nearest.
+void note_struck(const records::Fault& record, lab::Scenario& scenario) {
+  lab::Fault* nearest = nullptr;
+  for (lab::Fault& fault : scenario.faults) {
+    if (!fault.steering || fault.place != record.index) continue;
+    if (nearest == nullptr || abs(fault.at - record.at) < abs(nearest->at - record.at)) {
+      nearest = &fault;
+    }
+  }
+  const auto node = scenario.find(record.node);
+  if (nearest == nullptr || !node || !nearest->target.contains(*node)) return;
+  lab::RelaySet struck = nearest->struck ? *nearest->struck : lab::RelaySet();
+  nearest->struck = std::make_shared<lab::RelaySet>(struck.set(*node - nearest->target.first));
+}
+
 }  // namespace
 
 Result<Run> Run::open(const std::vector<fs::path>& dirs) {
@@ -82,6 +98,7 @@ void Run::add_host(const records::HostRecords& host) {
     if (life.event == Event::kCrashed) history.crashes.push_back(life.at);
   }
   for (const records::Fault& fault : host.faults) {
+    if (!fault.undone) note_struck(fault, scenario_);
     NodeHistory& history = histories_[fault.node];
     if (fault.kind == "drain" && !fault.undone) history.ends.push_back(fault.at);
     if (fault.kind != "pause") continue;

@@ -33,7 +33,9 @@ void set_counts(toml::table& root, std::string_view key, const std::vector<std::
 bool retarget(toml::table& fault, std::string_view key, const lab::Scenario& fleet,
               const Shape& shape) {
   if (!fault.contains(key)) return true;
-  const std::string target = target_in(fleet, shape, *fleet.resolve(fault[key].ref<std::string>()));
+  const Result<lab::NodeRange> nodes = fleet.resolve(fault[key].ref<std::string>());
+  if (!nodes) return true;  // Those that steer are found as it runs.
+  const std::string target = target_in(fleet, shape, *nodes);
   fault.insert_or_assign(key, target);
   return !target.empty();
 }

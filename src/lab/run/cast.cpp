@@ -94,6 +94,11 @@ Result<> run_relay_on(Station& station, const ops::Port* http) {
                         station.warner());
   std::optional<ops::HttpServer> endpoints;
   if (http) endpoints.emplace(*http, ops::endpoints_of(relay));
+  io::Timer counting(station.loop, [&] {
+    station.site.locker(station.node).steered = relay.steered();
+    counting.set(station.clock.now() + 100ms);
+  });
+  counting.set(station.clock.now());
   station.run([&] { relay.drain(); });
   return records->close();
 }

@@ -24,6 +24,7 @@ class Conductor {
 
   Result<RunOutcome> conduct() {
     return start_equipment()
+        .and_then([&] { return fleet_.open(); })
         .and_then([&] { return follow_scenario(); })
         .and_then([&] { return end_nodes(); })
         .and_then([&] { return end_witnesses(); })

@@ -33,7 +33,7 @@ count = {}
 at_s = {:.1f}
 for_s = {:.1f}
 kind = "kill"
-target = "relays:0"
+target = "relays:steering"
 )",
                                     to_seconds(kWarmup), to_seconds(duration), expiry / 1ms,
                                     std::max(2, robots / 100), robots, (robots + 1) / 2,

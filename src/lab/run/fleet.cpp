@@ -17,7 +17,8 @@ Fleet::Fleet(const Site& site, const Cast& cast, const RelayPorts& ports, record
       ports_(ports),
       records_(records),
       random_(stable_hash("power", site.scenario.seed)),
-      bookmark_(*site.bookmark) {
+      bookmark_(*site.bookmark),
+      relay_counts_(site) {
   note_outage();
   // Robots come first among the nodes. They start last, to find the rest waiting.
   std::vector<NodeIndex> order = site.nodes;
@@ -49,6 +50,7 @@ Duration Fleet::next_event() const {
 
 Result<> Fleet::follow_scenario(Duration time) {
   bookmark_.last_alive = time;
+  relay_counts_.refresh(time);
   while (next_event() <= time) {
     const Duration due = next_event();
     bookmark_.followed = std::max(bookmark_.followed, due);
@@ -63,23 +65,27 @@ Result<> Fleet::follow_scenario(Duration time) {
 
 Result<> Fleet::make(const FaultEvent& event) {
   const Fault& fault = scenario_.faults[event.fault];
-  const auto first = processes_.lower_bound(fault.target.first);
-  const auto end = processes_.lower_bound(fault.target.end);
+  if (fault.steering && event.made) {
+    site_.struck[event.fault] = Scenario::aim(fault, relay_counts_.robots());
+  }
+  std::vector<NodeIndex> targets;
+  std::ranges::copy_if(site_.nodes, std::back_inserter(targets),
+                       [&](NodeIndex node) { return fault.strikes(node); });
   const auto record = [&](NodeIndex node) {
-    records_.write(records::Fault{site_.clock.now(), event.fault, std::string(name_of(fault.kind)),
+    records_.write(records::Fault{site_.clock.now(), fault.place, std::string(name_of(fault.kind)),
                                   scenario_.nodes[node].name, !event.made});
   };
   // A fault's two records enclose its effect. Every target is hit before any is waited for.
-  for (auto at = first; event.made && at != end; ++at) {
-    record(at->first);
-    if (ends_process(fault.kind) && fault.kind != FaultKind::kDrain) send_kill(at->second);
-    if (fault.kind == FaultKind::kPause) set_paused(at->first);
+  for (const NodeIndex node : event.made ? targets : std::vector<NodeIndex>()) {
+    record(node);
+    if (ends_process(fault.kind) && fault.kind != FaultKind::kDrain) send_kill(processes_[node]);
+    if (fault.kind == FaultKind::kPause) set_paused(node);
   }
-  for (auto at = first; at != end; ++at) {
-    Result<> done = event.made ? strike(at->first, fault.kind) : Result<>();
-    if (done) done = settle(at->first);
+  for (const NodeIndex node : targets) {
+    Result<> done = event.made ? strike(node, fault.kind) : Result<>();
+    if (done) done = settle(node);
     if (!done) return done;
-    if (!event.made) record(at->first);
+    if (!event.made) record(node);
   }
   return {};
 }
@@ -115,6 +121,7 @@ void Fleet::set_paused(NodeIndex node) {
   const bool paused = suffers(scenario_, node, FaultKind::kPause, bookmark_.followed);
   if (process.child && std::exchange(process.paused, paused) != paused) {
     process.child->signal(paused ? SIGSTOP : SIGCONT);
+    site_.locker(node).steered = 0;
   }
 }
 
@@ -186,6 +193,7 @@ void Fleet::note_end(NodeIndex node, Event event, const Ending& ending) {
   const Duration at = processes_[node].killed_at.value_or(site_.clock.now());
   records_.write(records::Life{at, name, event});
   locker.up = false;
+  locker.steered = 0;
   records_.write(records::Usage{name, ending.cpu, ending.peak_kb * 1024, traffic.sent_bytes,
                                 traffic.received_bytes});
 }

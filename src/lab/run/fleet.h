@@ -10,6 +10,7 @@
 #include "lab/records/writer.h"
 #include "lab/run/cast.h"
 #include "lab/run/child.h"
+#include "lab/run/relay_counts.h"
 #include "lab/run/relay_ports.h"
 
 namespace leash::lab {
@@ -19,6 +20,7 @@ class Fleet {
   // Every argument must outlive it.
   Fleet(const Site& site, const Cast& cast, const RelayPorts& ports, records::Writer& records);
 
+  Result<> open() { return relay_counts_.open(); }
   // Starts or ends processes and makes faults, as the scenario has them up to `time`.
   Result<> follow_scenario(Duration time);
   // When follow_scenario() next has something to do.
@@ -64,6 +66,7 @@ class Fleet {
   std::map<NodeIndex, Process> processes_;
   std::multimap<Duration, NodeIndex> to_settle_;
   Bookmark& bookmark_;
+  RelayCounts relay_counts_;
   std::vector<std::string> crashes_;
 };
 

@@ -25,7 +25,8 @@ class Venue {
  public:
   Venue(const Scenario& scenario, const RunOptions& options)
       : share_(options.share),
-        site_{scenario, options.dir, options.disks.empty() ? options.dir : options.disks} {}
+        scenario_(scenario),
+        site_{scenario_, options.dir, options.disks.empty() ? options.dir : options.disks} {}
 
   [[nodiscard]] const Site& site() const { return site_; }
   [[nodiscard]] const RelayPorts& ports() const { return ports_; }
@@ -35,7 +36,12 @@ class Venue {
         .and_then([&] { return check_size(); })
         .and_then([&] { return lock_folders(); })
         .and_then([&] { return bind_relays(); })
-        .and_then([&] { return share_.rejoin ? rejoin() : begin(); });
+        .and_then([&] { return share_.rejoin ? rejoin() : begin(); })
+        .map([&] {
+          for (const RelaySet* struck = site_.struck; Fault & fault : scenario_.faults) {
+            fault.struck = {struck++, [](const RelaySet*) {}};
+          }
+        });
   }
 
   Result<> clear_away() const try {
@@ -69,6 +75,8 @@ class Venue {
         .and_then([&](Placement placement) {
           site_.nodes = placement.nodes_on(share_.me);
           site_.relay_addresses = placement.relay_addresses(site_.scenario);
+          site_.machines = placement.machines;
+          site_.me = share_.me;
           site_.dial_from = {placement.machines[share_.me].ip, 0};
           digest_ = placement.digest + share_.me;
           placement_ = std::move(placement);
@@ -146,6 +154,7 @@ class Venue {
   }
 
   const Share& share_;
+  Scenario scenario_;  // A copy, whose faults are aimed in the shared memory.
   Site site_;
   FolderLocks locks_;
   RelayPorts ports_;

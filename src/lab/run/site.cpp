@@ -9,7 +9,7 @@ namespace leash::lab {
 
 std::size_t Site::memory_bytes() const {
   return sizeof(Floor) + sizeof(Bookmark) + nodes.size() * sizeof(Locker) +
-         robots().size() * sizeof(Bay);
+         robots().size() * sizeof(Bay) + scenario.faults.size() * sizeof(RelaySet);
 }
 
 void Site::furnish(SharedMemory& memory, bool has_run) {
@@ -17,6 +17,7 @@ void Site::furnish(SharedMemory& memory, bool has_run) {
   bookmark = memory.carve<Bookmark>(1);
   lockers = memory.carve<Locker>(nodes.size());
   bays = memory.carve<Bay>(robots().size());
+  struck = memory.carve<RelaySet>(scenario.faults.size());
   if (has_run) return;
   std::construct_at(floor);
   std::construct_at(bookmark);

@@ -24,6 +24,7 @@ struct Locker {
   int lives = 0;
   int wipes = 0;
   bool up = false;
+  std::atomic<std::uint32_t> steered = 0;  // A relay's robots.
   Traffic traffic;
   UnsyncedFiles unsynced;
 };
@@ -74,7 +75,9 @@ struct Site {
   std::vector<NodeIndex> nodes;  // Those on this machine, in order.
   io::Keyring keyring;
   std::vector<io::Address> relay_addresses;  // Of every relay of the scenario, in order.
-  io::Address dial_from;                     // What robots and servers bind.
+  std::vector<io::Address> machines;         // Each one's own port. Empty if there is only this.
+  std::size_t me = 0;
+  io::Address dial_from;  // What robots and servers bind.
   RunClock clock;
 
   // In memory that all the processes share.
@@ -82,6 +85,7 @@ struct Site {
   Bookmark* bookmark = nullptr;
   Locker* lockers = nullptr;
   Bay* bays = nullptr;
+  RelaySet* struck = nullptr;  // For each of the scenario's faults.
 };
 
 }  // namespace leash::lab

@@ -2,7 +2,9 @@
 #pragma once
 
 #include <array>
+#include <bitset>
 #include <cstdint>
+#include <memory>
 #include <optional>
 #include <string>
 #include <string_view>
@@ -22,6 +24,9 @@ struct NodeRange {
   [[nodiscard]] bool contains(NodeIndex node) const { return first <= node && node < end; }
   [[nodiscard]] NodeIndex size() const { return end - first; }
 };
+
+// Indexed from a scenario's first relay.
+using RelaySet = std::bitset<512>;
 
 enum class FaultKind : std::uint8_t {
   kKill,
@@ -90,6 +95,10 @@ struct Fault {
   Duration every{};               // Zero: made once.
   std::string target_name;        // As written, such as "pool:20%".
   NodeRange target;
+  // Set for "relays:steering", to the part that follows, such as "25%". Then `target` is every
+  // relay, each repeat is a Fault of its own, and whoever makes it says which relays were `struck`.
+  std::optional<std::string> steering;
+  std::shared_ptr<const RelaySet> struck;
 
   NodeRange from;        // cut: the other side. Every node, unless the scenario names some.
   bool one_way = false;  // cut: only what `target` sends is lost.
@@ -105,6 +114,9 @@ struct Fault {
   std::string fallback_version;
   double share = 1;  // misbehave, or an ambush: of the plans
 
+  [[nodiscard]] bool strikes(NodeIndex node) const {
+    return target.contains(node) && (!steering || (struck && (*struck)[node - target.first]));
+  }
   // How many of its repeats have been made and not undone by `time`.
   [[nodiscard]] std::int64_t in_force(Duration time) const;
 };

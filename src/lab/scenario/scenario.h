@@ -7,6 +7,7 @@
 #include <cstdint>
 #include <filesystem>
 #include <optional>
+#include <span>
 #include <string>
 #include <string_view>
 #include <vector>
@@ -146,6 +147,8 @@ struct Scenario {
   [[nodiscard]] std::optional<NodeIndex> find(std::string_view name) const;
   // GROUP, GROUP:3, GROUP:0-39 or GROUP:25%.
   [[nodiscard]] Result<NodeRange> resolve(std::string_view target) const;
+  // The relays that a `steering` fault strikes, given how many robots each relay has now.
+  [[nodiscard]] static RelaySet aim(const Fault& fault, std::span<const std::uint32_t> robots);
   // The lowest of the `speed_limit` faults that are in force, or guard::kNoSpeedLimit.
   [[nodiscard]] std::int32_t speed_limit_um_s(NodeIndex robot, Duration time) const;
   // Whose addresses `node` starts with: at most three founders, or all of them for a relay.

@@ -99,7 +99,7 @@ Table relay_fault(std::string_view kind) {
   Table table("[[faults]]");
   table.set("at_s", kRelayFailsAtS);
   table.set("kind", kind);
-  table.set("target", "relays:0");
+  table.set("target", "relays:steering");
   return table;
 }
 

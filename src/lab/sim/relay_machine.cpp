@@ -38,7 +38,7 @@ void RelayMachine::settle() {
   Machine::settle();
   double share = 0;
   for (const lab::Fault& fault : shard_.scenario.faults) {
-    if (fault.kind == lab::FaultKind::kMisbehave && fault.target.contains(index_) &&
+    if (fault.kind == lab::FaultKind::kMisbehave && fault.strikes(index_) &&
         fault.in_force(time()) > 0) {
       share = std::max(share, fault.share);
     }
