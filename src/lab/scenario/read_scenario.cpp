@@ -5,6 +5,12 @@
 namespace leash::lab {
 namespace {
 
+Wires read_wires(config::Table table) {
+  return {.median = table.duration("median_ms", {}, {0, 1'000}),
+          .sigma = table.number("sigma", 0, {0, 3}),
+          .bit_s = 1e6 * table.number("mbit_s", 0, {1, 1e6})};
+}
+
 Result<Scenario> read(config::Document document, Stage stage) {
   config::Table root = document.root();
   Scenario scenario{.text = document.text()};
@@ -12,6 +18,7 @@ Result<Scenario> read(config::Document document, Stage stage) {
   scenario.duration = root.duration("duration_s", scenario.duration, {0.1, kRunSeconds.high});
   scenario.warmup = root.duration("warmup_s", scenario.warmup, kRunSeconds);
   scenario.limits = config::read_limits(root.table("limits"));
+  scenario.wires = read_wires(root.table("network"));
   read_groups(root, scenario);
   read_faults(root, stage, scenario);
   return document.finish().map([&] { return std::move(scenario); });

@@ -29,6 +29,13 @@ struct LinkQuality {
   double duplicate = 0;  // Likewise.
 };
 
+// What the machines and the wires between them add to every link. Only the simulator heeds it.
+struct Wires {
+  Duration median{};  // For a short message.
+  double sigma = 0;   // Each message's time is lognormal.
+  double bit_s = 0;   // A message's size adds to its median. 0: it does not.
+};
+
 struct RobotGroup {
   std::string name = "pickers";
   NodeRange nodes;
@@ -121,6 +128,7 @@ struct Scenario {
   Duration duration = 120s;
   Duration warmup = 10s;
   guard::Limits limits;  // What the fake model plans for, and the robots hold by default.
+  Wires wires;
   RelayGroup relays;
   std::vector<RobotGroup> robots;
   std::vector<ServerGroup> servers;

@@ -68,6 +68,7 @@ class Port final : public wire::Network {
     std::uint32_t attempts = 0;  // At a handshake.
     std::uint32_t backlog = 0;   // Its datagrams in `backlog_`.
     Duration redial_at{};
+    Duration crossed_at{};  // When its last message leaves the wires.
   };
 
   struct Waiting {
@@ -88,6 +89,7 @@ class Port final : public wire::Network {
   void send_and_await(LinkId id, int flight);
   void send_flight(Packet packet);
   void bring_up(wire::Node& logic, LinkId id);
+  Duration cross_wires(Link& link, Duration leaves_in, std::size_t bytes);
   Duration draw_delay(const lab::LinkQuality& quality);
   [[nodiscard]] Instant now() const { return clock_.read(agenda_.now()); }
 
