@@ -18,7 +18,7 @@ from statistics import fmean
 from typing import Any
 
 from runs import LEASH, audited
-from targets import ROWS, Figure, Row
+from targets import ROWS, Row, target_of
 
 
 def mean_of(parts: list[Any]) -> Any:
@@ -30,14 +30,6 @@ def mean_of(parts: list[Any]) -> Any:
     if isinstance(first, list):
         return [mean_of(list(items)) for items in zip(*parts)]
     return fmean(parts) if all(isinstance(part, int | float) for part in parts) else first
-
-
-def target_of(figure: Figure) -> str:
-    if figure.least is not None:
-        return f">= {figure.least:g}" + ("" if figure.value >= figure.least else " MISSED")
-    if figure.most is not None:
-        return f"<= {figure.most:g}" + ("" if figure.value <= figure.most else " MISSED")
-    return ""
 
 
 def print_row(name: str, row: Row, by_seed: list[list[Any]]) -> None:

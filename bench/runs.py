@@ -1,6 +1,7 @@
 """Runs a scenario and reads its audited report, for every script in bench/."""
 
 import json
+import re
 import shutil
 import subprocess
 import sys
@@ -14,6 +15,10 @@ ROOT = Path(__file__).resolve().parents[1]
 LEASH = ROOT / "build/leash"
 # Not under /tmp, where a sync may cost nothing, nor under build/, which is deleted freely.
 FOLDERS = ROOT / "out/bench"
+
+
+class UnknownKey(SystemExit):
+    """The program does not know a key of the scenario, or a kind of fault."""
 
 
 def to_toml(value: Any) -> str:
@@ -53,6 +58,9 @@ def audited(name: str, command: Sequence[str | Path], scenario: str, limit_s: in
                          stdout=subprocess.PIPE, stderr=subprocess.STDOUT, check=False)
     (folder / "output.txt").write_text(f"{' '.join(map(str, ran.args))}\n{ran.stdout}")
     report_file = folder / "out/report.json"
+    if ran.returncode == 2 and re.search("unknown key|is not known", ran.stdout):
+        shutil.rmtree(folder)
+        raise UnknownKey(ran.stdout)
     if ran.returncode not in (0, 1) or "Crashed" in ran.stdout or not report_file.exists():
         raise SystemExit(f"{ran.stdout[-2000:]}{name} failed. Its records are kept in {folder}")
     report = json.loads(report_file.read_text())

@@ -8,6 +8,7 @@ import math
 from collections.abc import Callable
 from functools import partial
 from itertools import pairwise
+from pathlib import Path
 from statistics import fmean
 from typing import Any, NamedTuple
 
@@ -21,6 +22,16 @@ class Figure(NamedTuple):
     value: float
     least: float | None = None
     most: float | None = None
+
+    def met(self) -> bool:
+        return ((self.least is None or self.value >= self.least)
+                and (self.most is None or self.value <= self.most))
+
+
+def target_of(figure: Figure) -> str:
+    bounds = [f"{sign} {bound:.4g}" for sign, bound in ((">=", figure.least), ("<=", figure.most))
+              if bound is not None]
+    return " ".join(bounds) + ("" if figure.met() else " MISSED")
 
 
 class Row(NamedTuple):
@@ -60,9 +71,9 @@ def alone(scenario: str, **bounds: float | None) -> Row:
 
 
 def uneven(run: Report) -> list[Figure]:
-    turns = peer_runs("uneven")["turns"]
-    return [Figure("metres", run["metres"]), against_peer(run, "uneven", "turns", 1.3),
-            Figure("wait_max_s", run["wait_max_s"], most=float(turns["wait_max_s"]))]
+    return [Figure("metres_per_server_s", run["metres_per_server_s"], least=0.26),
+            against_peer(run, "uneven", "turns", 1.3),
+            Figure("wait_max_s", run["wait_max_s"], most=20)]
 
 
 def bad_relay(name: str, relay: str, at_s: int) -> Row:
@@ -95,6 +106,12 @@ def canary(run: Report) -> list[Figure]:
     return [Figure("pinned robots' speed against the rest",
                    ratio(speed["canary"], speed["pickers"]), least=0.8),
             Figure("wait_max_s", run["wait_max_s"], most=25)]
+
+
+def pinned_group(robots: int, servers: int) -> str:
+    return varied("canary",
+                  robots=[dict(count=40), dict(name="canary", count=robots, model_version="next")],
+                  servers=[dict(count=20), dict(name="next", count=servers, model_version="next")])
 
 
 def useless_servers(mixed: Report, useful: Report) -> list[Figure]:
@@ -175,13 +192,27 @@ def serial_model(slots: int) -> str:
                   servers={"count": 10, "slots": slots, "runs_at_once": 1})
 
 
+def hard_case(file: Path) -> Row:
+    """A site on which some release did badly, against the better release there."""
+    def figures(run: Report) -> list[Figure]:
+        table = (ROOT / "bench/results/hard.csv").read_text().splitlines()
+        rows = [row for row in csv.DictReader(table) if row["case"] == file.stem]
+        run = run["groups"].get("well", run)
+        return [Figure("metres against the better release",
+                       run["metres"] / max(float(row["metres"]) for row in rows), least=0.98),
+                Figure("wait against the better release",
+                       run["wait_max_s"] / min(float(row["wait_max_s"]) for row in rows),
+                       most=1.25)]
+    return Row([file.read_text()], figures)
+
+
 EASED = {"stop_within_m": 0.15}
 EXPIRIES_MS = [500, 550, 600, 650, 700, 750, 800, 900, 1000, 1200, 1500]
 
 ROWS: dict[str, Row] = {
-    "empty": alone(varied("empty"), metres_per_server_s=0.225, wait_max_s=17, jolts_per_m=None),
+    "empty": alone(varied("empty"), metres_per_server_s=0.228, wait_max_s=17.5, jolts_per_m=None),
     "strict-board": alone(varied("strict-board"),
-                          metres_per_server_s=0.08, wait_max_s=44, jolts_per_m=None),
+                          metres_per_server_s=0.097, wait_max_s=38, jolts_per_m=None),
     "eased-empty": alone(varied("empty", limits=EASED), metres_per_server_s=0.285, wait_max_s=16,
                          jolts_per_m=1.5, unleased_share=0.333),
     "eased-strict-board": alone(varied("strict-board", limits=EASED), metres_per_server_s=0.12,
@@ -196,6 +227,8 @@ ROWS: dict[str, Row] = {
     "late-model": late_robots(limits={"max_speed": 0.01}),  # Every plan exceeds that.
     "mixed-boards": Row([varied("mixed-boards")], mixed_boards),
     "canary": Row([varied("canary")], canary),
+    **{f"canary-{robots}-on-{servers}": Row([pinned_group(robots, servers)], canary)
+       for robots, servers in ((3, 3), (4, 5), (10, 6))},
     "useless-servers": Row([varied("useless-servers"),
                             varied("useless-servers", servers=[{"count": 50}])], useless_servers),
     **{f"sweep-servers-{accel}": sweep("servers", {
@@ -224,12 +257,13 @@ ROWS: dict[str, Row] = {
     **{name: pair("pool-180", varied(name), varied("pool-180"), 0.96)
        for name in ("slow-servers", "wrong-servers")},
 
-    "batch": alone(varied("batching"), metres_per_server_s=12, wait_max_s=16),
+    "batch": alone(varied("batching"), metres_per_server_s=13.7, wait_max_s=16),
     **{f"batch-peers-{cost}": Row([varied("batching", servers={"batch_cost": cost})],
                                   partial(batching_against_peers, cost, haproxy))
        for cost, haproxy in ((0.13, 1.1), (0.26, 1.4), (0.47, 1.5))},
     "batch-40-servers": alone(varied("batching", servers={"count": 40}), fresh_share=0.95),
-    "batch-30-servers": alone(varied("batching", servers={"count": 30}), fresh_share=None),
+    "batch-31-servers": alone(varied("batching", servers={"count": 31}), fresh_share=0.95),
+    "batch-27-servers": alone(varied("batching", servers={"count": 27}), fresh_share=None),
     "batch-long-expiry": alone(varied("batching", limits={"expire_after_ms": 1500},
                                       servers={"count": 4, "batch_cost": 0.26}),
                                metres_per_server_s=35, wait_max_s=16),
@@ -240,4 +274,6 @@ ROWS: dict[str, Row] = {
     "batch-mixed": pair("batch = 1", half_batching(16), half_batching(1), 0.98),
     **{f"batch-{name}": batches_allowed(name)
        for name in ("empty", "strict-board", "uneven", "real-board", "ample")},
+
+    **{f"hard-{file.stem}": hard_case(file) for file in sorted((ROOT / "bench/hard").iterdir())},
 }
