@@ -11,6 +11,8 @@
 #include <string>
 #include <vector>
 
+#include "leash/task_status.h"
+
 namespace leash {
 
 // CLOCK_BOOTTIME. It never jumps, and runs on while the computer is suspended.
@@ -50,9 +52,6 @@ class MotorBase {
 // The config then needs no base_timeout_ms.
 class DeadlineMotorBase : public MotorBase {};
 
-// Rises with each task that a Robot is given.
-enum class TaskId : std::uint64_t {};
-
 // See docs/tasks.md.
 struct Task {
   std::string instruction;
@@ -81,6 +80,7 @@ class Robot {
     kDriving,
     kBraking,
     kHalted,  // A local stop, its camera, its disk or its base. A notice says which.
+    kHeld,    // By set_hold(), with no fault.
   };
 
   // Gets a sentence for the operator, on a thread of its own. While it waits, the robot drives on,
@@ -93,7 +93,7 @@ class Robot {
   Robot(const std::filesystem::path& config, DeadlineMotorBase& base, const Notice& notice = {});
   Robot(const Robot&) = delete;
   Robot& operator=(const Robot&) = delete;
-  // Brakes to rest, and ends the log cleanly.
+  // Drops the tasks, brakes to rest, ends the log cleanly and signs off with the relay.
   ~Robot();
 
   // `captured` is when the camera took the picture, not when the program got it. `state` goes to
@@ -110,10 +110,21 @@ class Robot {
   void set_instruction(std::string text);
   // It begins when those before it have ended, with no stop between: at once, if there are none.
   TaskId queue_task(Task task);
+  // It begins now, and ends the plan that is driving. The one that it interrupts is next.
+  TaskId insert_task(Task task);
+  // False if it has ended already. Cancelling the current one ends the plan that is driving.
+  bool cancel_task(TaskId task);
   // Ends the task as the model's `done` would. Does nothing unless it is the current one.
   void finish_task(TaskId task);
   // As Task::priority, for the current task or a queued one.
   void set_priority(TaskId task, double priority);
+  // These two show every call that has returned, so a refusal shows at once.
+  [[nodiscard]] TaskStatus task_status(TaskId task) const;
+  [[nodiscard]] std::vector<OpenTask> tasks() const;  // The current one first.
+  // The log's id for this run of the robot. With a new one, all earlier orders have been lost.
+  [[nodiscard]] std::uint64_t boot() const noexcept;
+  // `listener` hears once of each task's end, in order, on the same thread as on_answer()'s.
+  void on_task_end(std::function<void(const TaskStatus&)> listener);
   // `listener` gets each answer, in order, on a thread of its own, and may call the robot. If it
   // falls a thousand behind it misses some, but none that is `done`. The destructor waits for it.
   void on_answer(std::function<void(const Answer&)> listener);
@@ -123,6 +134,9 @@ class Robot {
   // Brakes from the next tick until it is released. Even the shortest press ends the plan that is
   // driving. Safe in a signal handler.
   void set_local_stop(bool stop) noexcept;
+  // Brakes just as the local stop does, but is no fault: for giving way in traffic. The robot keeps
+  // its tasks and its place in line for servers. Safe in a signal handler.
+  void set_hold(bool hold) noexcept;
   // Holds the forward and backward speed to this, in m/s. A robot that is faster brakes from the
   // next tick, and then follows fresh plans along their paths, only slower. Infinity lifts it.
   // Zero or less, or NaN, holds the robot still. Safe in a signal handler.

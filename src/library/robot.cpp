@@ -38,8 +38,6 @@ class UsersBase final : public host::MotorBase {
   leash::MotorBase& base_;
 };
 
-TaskId outer(host::TaskId id) { return TaskId{static_cast<std::uint64_t>(id)}; }
-host::TaskId inner(TaskId id) { return host::TaskId{static_cast<std::uint64_t>(id)}; }
 host::Task inner(Task task) {
   return {{}, std::move(task.instruction), std::move(task.goal_image), task.priority};
 }
@@ -94,22 +92,42 @@ void Robot::add_view(std::string camera, RobotClock::time_point captured, std::s
   impl_->robot->add_view(std::move(camera), Instant(captured.time_since_epoch()), std::move(jpeg));
 }
 
-TaskId Robot::set_task(Task task) { return outer(impl_->robot->set_task(inner(std::move(task)))); }
+TaskId Robot::set_task(Task task) { return impl_->robot->set_task(inner(std::move(task))); }
 
-TaskId Robot::queue_task(Task task) {
-  return outer(impl_->robot->queue_task(inner(std::move(task))));
-}
+TaskId Robot::queue_task(Task task) { return impl_->robot->queue_task(inner(std::move(task))); }
 
-void Robot::finish_task(TaskId task) { impl_->robot->finish_task(inner(task)); }
+TaskId Robot::insert_task(Task task) { return impl_->robot->insert_task(inner(std::move(task))); }
+
+bool Robot::cancel_task(TaskId task) { return impl_->robot->cancel_task(task); }
+
+void Robot::finish_task(TaskId task) { impl_->robot->finish_task(task); }
 
 void Robot::set_priority(TaskId task, double priority) {
-  impl_->robot->set_priority(inner(task), priority);
+  impl_->robot->set_priority(task, priority);
+}
+
+TaskStatus Robot::task_status(TaskId task) const { return impl_->robot->tasks().status(task); }
+
+std::vector<OpenTask> Robot::tasks() const {
+  std::vector<OpenTask> open;
+  for (const auto& task : impl_->robot->tasks().open()) {
+    open.push_back({task->id, task->instruction, task->priority});
+  }
+  return open;
+}
+
+std::uint64_t Robot::boot() const noexcept {
+  return static_cast<std::uint64_t>(impl_->robot->boot());
+}
+
+void Robot::on_task_end(std::function<void(const TaskStatus&)> listener) {
+  impl_->robot->on_task_end(std::move(listener));
 }
 
 void Robot::on_answer(std::function<void(const Answer&)> listener) {
   if (!listener) return impl_->robot->on_answer({});
   impl_->robot->on_answer([listener = std::move(listener)](const host::Answer& answer) {
-    listener({outer(answer.task), RobotClock::time_point(answer.captured.time_since_epoch()),
+    listener({answer.task, RobotClock::time_point(answer.captured.time_since_epoch()),
               answer.model_version, answer.values, answer.done});
   });
 }
@@ -119,6 +137,8 @@ void Robot::set_model(std::string version, std::string fallback) {
 }
 
 void Robot::set_local_stop(bool stop) noexcept { impl_->base.stop.set(stop); }
+
+void Robot::set_hold(bool hold) noexcept { impl_->robot->set_hold(hold); }
 
 void Robot::set_speed_limit(double m_s) noexcept { impl_->base.speed_limit.set(m_s); }
 
@@ -139,7 +159,7 @@ Robot::State Robot::state() const noexcept {
     case wire::HALTED:
       return State::kHalted;
     default:
-      return State::kParked;
+      return impl_->robot->hindrance() == log::Hindrance::HELD ? State::kHeld : State::kParked;
   }
 }
 

@@ -40,6 +40,8 @@ std::string_view describe(Hindrance::Reason reason) {
       return "the wheels do not follow their commands";
     case Hindrance::NO_PLANS:
       return "the relay sends no plans, and gives no cause";
+    case Hindrance::HELD:
+      return "its own software holds it in traffic";
     default:
       return "a hindrance that this release does not know";
   }

@@ -4,6 +4,7 @@
 #include <cstdint>
 #include <map>
 #include <memory>
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -26,7 +27,14 @@ struct RobotView {
   std::shared_ptr<const wire::Telemetry> telemetry;
   std::string model_version;  // The one that it is pinned to, if any.
   wire::Cause cause = wire::NO_CAUSE;
-  bool doubled = false;  // Two running robots have lately used this name's key here.
+  bool doubled = false;          // Two running robots have lately used this name's key here.
+  std::optional<Duration> held;  // For how long its own software has held it in traffic.
+};
+
+// A robot that exited cleanly at rest.
+struct SignedOff {
+  RobotView robot;  // As it last was.
+  wire::SignOff sign_off;
 };
 
 enum class ServerHealth : std::uint8_t { kWell, kCold, kSlow, kWrong };
@@ -62,6 +70,8 @@ struct View {
   bool open = false;              // It has servers and is not draining.
   std::vector<RobotView> robots;  // Attached here; standbys are left out.
   int standbys = 0;               // Running robots that would move here if their relay failed.
+  // In the last hour, unless they have come back here since. They are not in `robots`.
+  std::vector<SignedOff> signed_off;
   std::vector<ServerView> servers;
   std::map<std::string, std::string> relays;    // Addresses by name, this relay's too.
   std::map<std::string, std::uint64_t> counts;  // Events since the start, by name.

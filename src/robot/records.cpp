@@ -113,9 +113,9 @@ log::Record done_record(const wire::Plan& plan) {
   return record;
 }
 
-log::Record brake_record(Tick tick, guard::Cut cut) {
-  log::Record record = record_at(tick);
-  record.mutable_brake()->set_reason(reason_for(cut));
+log::Record brake_record(const guard::Report& report) {
+  log::Record record = record_at(report.tick);
+  record.mutable_brake()->set_reason(report.only_held ? log::Brake::HOLD : reason_for(report.cut));
   return record;
 }
 

@@ -15,7 +15,7 @@ log::Record boot_record(std::string_view robot, BootId boot, const guard::Limits
 log::Record schedule_record(Tick tick, const guard::Schedule& schedule, const wire::Plan& plan,
                             std::string_view relay);
 log::Record done_record(const wire::Plan& plan);
-log::Record brake_record(Tick tick, guard::Cut cut);
+log::Record brake_record(const guard::Report& report);
 log::Record speed_limit_record(Tick tick, std::int32_t um_s);
 
 }  // namespace leash::robot

@@ -9,7 +9,13 @@ void Tally::add(Instant tick_start, const guard::Report& report, bool wanting) {
   constexpr std::uint64_t kMetre = 1'000'000;
   missed_ticks += static_cast<std::uint64_t>(report.skipped);
   ticks += 1 + static_cast<std::uint64_t>(report.skipped);
-  if (wanting) ++wanting_ticks;
+  if (!report.only_held) {
+    held_since.reset();
+    if (wanting) ++wanting_ticks;
+  } else {
+    held_since = held_since.value_or(tick_start);
+    if (waiting_since + kTickPeriod <= tick_start) waiting_since += kTickPeriod;
+  }
   if (!report.command) return;
   if (wanting && report.command->source == guard::Source::kPlan) ++fresh_ticks;
 

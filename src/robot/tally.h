@@ -3,6 +3,7 @@
 
 #include <complex>
 #include <cstdint>
+#include <optional>
 
 #include "guard/guard.h"
 
@@ -14,8 +15,9 @@ namespace leash::robot {
 // there. Its advance is the distance made good along that heading, taken a metre at a time.
 struct Tally {
   std::uint64_t driven_um = 0;
-  std::uint64_t advanced_um = 0;  // Under this instruction.
-  Instant waiting_since;          // The instruction's start, or the last whole metre under it.
+  std::uint64_t advanced_um = 0;      // Under this instruction.
+  Instant waiting_since;              // The instruction's start, or the last whole metre under it.
+  std::optional<Instant> held_since;  // While it is held, its wait does not grow.
   std::complex<double> since_metre_m{};  // Ahead and to the left, as the robot now faces.
   std::uint64_t ticks = 0;
   std::uint64_t wanting_ticks = 0;

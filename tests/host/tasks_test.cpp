@@ -10,6 +10,7 @@ namespace leash::host {
 namespace {
 
 using testing::HasSubstr;
+using testing::Pair;
 
 TEST(Tasks, RunInOrderAndOnlyTheCurrentOneCanFinish) {
   Tasks tasks;
@@ -17,9 +18,9 @@ TEST(Tasks, RunInOrderAndOnlyTheCurrentOneCanFinish) {
   EXPECT_FALSE(tasks.finish(TaskId{2}));
   EXPECT_TRUE(tasks.finish(TaskId{1}));
   EXPECT_FALSE(tasks.finish(TaskId{1})) << "the model and the software may both say so";
-  EXPECT_EQ(tasks.current()->instruction, "b");
+  EXPECT_EQ(tasks.head().task->instruction, "b");
   EXPECT_TRUE(tasks.finish(TaskId{2}));
-  EXPECT_EQ(tasks.current(), nullptr);
+  EXPECT_EQ(tasks.head().task, nullptr);
 }
 
 TEST(Tasks, ReplacingDropsTheQueue) {
@@ -27,7 +28,7 @@ TEST(Tasks, ReplacingDropsTheQueue) {
   ASSERT_TRUE(tasks.queue({TaskId{1}, "a"}) && tasks.queue({TaskId{2}, "b"}));
   ASSERT_TRUE(tasks.replace({TaskId{3}, "c"}));
   EXPECT_TRUE(tasks.finish(TaskId{3}));
-  EXPECT_EQ(tasks.current(), nullptr);
+  EXPECT_EQ(tasks.head().task, nullptr);
 }
 
 TEST(Tasks, ARouteEndsBeforeAWaypointThatWasRefused) {
@@ -37,9 +38,42 @@ TEST(Tasks, ARouteEndsBeforeAWaypointThatWasRefused) {
     EXPECT_FALSE(tasks.queue({TaskId{2}, bad}));
     EXPECT_THAT(tasks.queue({TaskId{3}, "c"}).error().message, HasSubstr("was refused"));
     EXPECT_TRUE(tasks.finish(TaskId{1}));
-    EXPECT_EQ(tasks.current(), nullptr);
+    EXPECT_EQ(tasks.head().task, nullptr);
     EXPECT_TRUE(tasks.replace({TaskId{4}, ""}) && tasks.queue({TaskId{5}, "e"}));
   }
+}
+
+TEST(Tasks, EachEndsOnceAndOnlyWhatDisplacesTheCurrentOneCutsItsPlan) {
+  std::vector<std::pair<int, TaskState>> ends;
+  Tasks tasks([&](const TaskStatus& status) {
+    EXPECT_NE(status.reason, "");
+    ends.emplace_back(static_cast<int>(status.id), status.state);
+  });
+  for (const std::uint64_t id : {1, 2, 3, 4}) ASSERT_TRUE(tasks.queue({TaskId{id}, "on"}));
+  EXPECT_TRUE(tasks.cancel(TaskId{3}));
+  EXPECT_FALSE(tasks.cancel(TaskId{3}));
+  EXPECT_FALSE(tasks.insert({TaskId{5}, ""}));
+  EXPECT_EQ(tasks.head().cuts, 0);
+
+  ASSERT_TRUE(tasks.insert({TaskId{6}, "urgent"}));
+  EXPECT_EQ(tasks.status(TaskId{1}).state, TaskState::kQueued);
+  EXPECT_FALSE(tasks.finish(TaskId{1})) << "a late `done` for the interrupted one";
+  EXPECT_TRUE(tasks.finish(TaskId{6}));
+  EXPECT_EQ(tasks.status(TaskId{1}).state, TaskState::kCurrent);
+  EXPECT_EQ(tasks.head().cuts, 1);
+  EXPECT_TRUE(tasks.cancel(TaskId{1}));
+  EXPECT_EQ(tasks.head().cuts, 2);
+  ASSERT_TRUE(tasks.queue({TaskId{7}, "on"})) << "a refused insertion leaves the route whole";
+  ASSERT_TRUE(tasks.replace({TaskId{8}, "away"}));
+  EXPECT_EQ(tasks.close().size(), 1);
+  EXPECT_FALSE(tasks.queue({TaskId{9}, "on"}));
+
+  using enum TaskState;
+  EXPECT_THAT(ends, testing::ElementsAre(Pair(3, kCancelled), Pair(5, kRefused), Pair(6, kDone),
+                                         Pair(1, kCancelled), Pair(2, kDropped), Pair(4, kDropped),
+                                         Pair(7, kDropped), Pair(8, kDropped)));
+  EXPECT_EQ(tasks.status(TaskId{9}).state, kRefused);
+  EXPECT_EQ(tasks.status(TaskId{10}).state, kUnknown);
 }
 
 TEST(Tasks, TheQueueIsBounded) {

@@ -14,6 +14,7 @@ using test::eventually;
 using testing::AllOf;
 using testing::Contains;
 using testing::ElementsAre;
+using testing::Field;
 using testing::HasSubstr;
 using testing::Pair;
 
@@ -33,6 +34,7 @@ class TaskTest : public testing::Test, public MotorBase {
     robot.emplace(site.folder().write("robot.toml", config), *this,
                   [this](const std::string& sentence) { notices.add(sentence); });
     robot->on_answer([this](const Answer& answer) { answers.add(answer); });
+    robot->on_task_end([this](const TaskStatus& status) { ends.add({status.id, status.state}); });
     camera = std::jthread([this](const std::stop_token& stop) {
       for (; !stop.stop_requested(); std::this_thread::sleep_for(66ms)) {
         std::vector<float> state(test::Site::kDoneAt + 1);
@@ -74,6 +76,7 @@ class TaskTest : public testing::Test, public MotorBase {
   std::atomic<bool> wrist_works = false;
   test::Shared<std::string> notices;
   test::Shared<Answer> answers;
+  test::Shared<std::pair<TaskId, TaskState>> ends;
   std::optional<Robot> robot;
   std::jthread camera;
 };
@@ -107,6 +110,91 @@ TEST_F(TaskTest, SoftwareCanFinishATaskAndTheNextTakesOverWithNoBrake) {
   for (const log::Record& record : end().records) {
     EXPECT_NE(record.brake().reason(), log::Brake::NEW_INSTRUCTION);
   }
+}
+
+TEST_F(TaskTest, AnUrgentTaskGoesFirstAndLosesNoOtherAndEachEndsOnce) {
+  using enum TaskState;
+  start();
+  const TaskId first = robot->queue_task({"to the shelf"});
+  const TaskId second = robot->queue_task({"to the dock"});
+  const TaskId third = robot->queue_task({"to the charger"});
+  ASSERT_TRUE(drives());
+  robot->set_hold(true);
+  const TaskId urgent = robot->insert_task({"arrive at the spill"});
+  const TaskId bad = robot->insert_task({"anywhere", "", -1});
+  EXPECT_EQ(robot->task_status(bad).state, kRefused);
+  EXPECT_THAT(robot->task_status(bad).reason, HasSubstr("priority of -1"));
+  EXPECT_TRUE(robot->cancel_task(second));
+  EXPECT_THAT(robot->tasks(), ElementsAre(Field(&OpenTask::id, urgent), Field(&OpenTask::id, first),
+                                          Field(&OpenTask::instruction, "to the charger")));
+  robot->set_hold(false);
+  ASSERT_TRUE(eventually([&] { return robot->task_status(urgent).state == kDone; }));
+  ASSERT_TRUE(
+      eventually([&] { return answers.all().back().task == first && !finished().empty(); }));
+  ASSERT_TRUE(drives());
+
+  const log::End signed_off = end().last(log::Record::kEnd).end();
+  EXPECT_EQ(signed_off.unfinished(), 2);
+  EXPECT_THAT(signed_off.tasks(), ElementsAre("to the shelf", "to the charger"));
+  EXPECT_THAT(ends.all(),
+              ElementsAre(Pair(bad, kRefused), Pair(second, kCancelled), Pair(urgent, kDone),
+                          Pair(first, kDropped), Pair(third, kDropped)));
+}
+
+TEST_F(TaskTest, CancellingTheCurrentTaskEndsItsPlan) {
+  start();
+  const TaskId first = robot->queue_task({"to the shelf"});
+  const TaskId second = robot->queue_task({"to the dock"});
+  ASSERT_TRUE(drives());
+  EXPECT_TRUE(robot->cancel_task(first));
+  ASSERT_TRUE(answered(second));
+  EXPECT_FALSE(robot->cancel_task(first));
+  EXPECT_EQ(end().last(log::Record::kInstruction).instruction().chained(), 0);
+}
+
+TEST_F(TaskTest, ARestartShowsThatItsOrdersWereLost) {
+  start();
+  const TaskId before = robot->set_task({"go"});
+  const std::uint64_t boot = robot->boot();
+  TearDown();
+  start();
+  robot->set_task({"go"});
+  EXPECT_NE(robot->boot(), boot);
+  EXPECT_EQ(robot->task_status(before).state, TaskState::kUnknown);
+  EXPECT_FALSE(robot->cancel_task(before));
+  EXPECT_TRUE(drives());
+}
+
+TEST_F(TaskTest, AListenerThatAnswersEachEndWithATaskDoesNotHoldUpTheExit) {
+  start();
+  Robot* raw = &*robot;
+  robot->on_task_end([raw](const TaskStatus&) { raw->queue_task({"again"}); });
+  robot->set_task({"go"});
+  EXPECT_TRUE(drives());
+}
+
+TEST_F(TaskTest, AHoldIsNoFaultDrawsNoServerAndHidesNoFault) {
+  start();
+  robot->set_instruction("go");
+  ASSERT_TRUE(drives());
+  robot->set_hold(true);
+  ASSERT_TRUE(stands_as(Robot::State::kHeld));
+  std::this_thread::sleep_for(500ms);
+  const std::size_t calls = site.seen().all().size();
+  std::this_thread::sleep_for(1500ms);
+  EXPECT_EQ(site.seen().all().size(), calls);
+  EXPECT_THAT(notices.all(), testing::Not(Contains(HasSubstr("halted"))));
+
+  robot->set_local_stop(true);
+  EXPECT_TRUE(stands_as(Robot::State::kHalted));
+  robot->set_local_stop(false);
+  EXPECT_TRUE(stands_as(Robot::State::kHeld));
+  robot->set_hold(false);
+  ASSERT_TRUE(drives());
+
+  robot->set_hold(true);
+  camera = {};
+  EXPECT_TRUE(warned("halted: the camera"));
 }
 
 TEST_F(TaskTest, TheModelSeesEachCameraAndTheGoalAndASilentCameraHalts) {

@@ -351,5 +351,22 @@ TEST_F(RelayTest, ARelayAddedUnderLoadTakesAShare) {
   EXPECT_FALSE(relays_[1].plans.empty());
 }
 
+TEST_F(RelayTest, AHeldRobotDrawsNoServersAndASignOffOutlastsItsLink) {
+  start(1, 2, 1);
+  robots_[0].local_stop = robots_[0].only_held = true;
+  board_.run_for(1s);
+  const std::size_t before = calls();
+  board_.run_for(9s);
+  EXPECT_EQ(calls(), before);
+  EXPECT_GT(view().robots.at(0).held, 9500ms);
+
+  robots_[0].logic().shut_down(board_.now(), std::vector<std::string_view>{"go"});
+  ASSERT_TRUE(board_.run_until([&] { return robots_[0].logic().done(); }, 200ms));
+  robots_[0].freeze_for(1h);
+  board_.run_for(20s);
+  EXPECT_THAT(view().robots, IsEmpty());
+  EXPECT_THAT(view().signed_off.at(0).sign_off.tasks(), testing::ElementsAre("go"));
+}
+
 }  // namespace
 }  // namespace leash::relay

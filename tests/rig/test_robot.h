@@ -32,6 +32,7 @@ class TestRobot final : public wire::Node, private robot::PilotPorts, private ho
   TestRobot(Switchboard& board, const std::string& name, const guard::Limits& limits,
             const std::vector<std::string>& relays = {});
 
+  [[nodiscard]] robot::Robot& logic() { return robot_; }
   [[nodiscard]] robot::Pilot& pilot() { return robot_.pilot(); }
   [[nodiscard]] std::uint64_t refused(guard::Refusal why) const;
   // Hands the next frame to the Robot, or only takes a number and a time for it.
@@ -65,6 +66,7 @@ class TestRobot final : public wire::Node, private robot::PilotPorts, private ho
   Duration frame_period = 0s;  // Zero: the camera takes no frames by itself.
   Duration wall_offset = 0s;
   bool local_stop = false;
+  bool only_held = false;
   std::int32_t speed_limit_um_s = guard::kNoSpeedLimit;
   bool reports_rest = true;  // False: the base seems to move, even when it does not.
   bool orders_blocked = false;

@@ -42,6 +42,7 @@ class PuppetRelay final : public rig::Puppet {
   std::uint32_t epoch = 0;  // The last that it was granted.
   int heartbeats = 0;
   wire::Heartbeat first_halted;
+  wire::Heartbeat last;
   wire::Welcome welcome = wire::OPEN;
   float level = 1;
   wire::Cause cause = wire::NO_CAUSE;
@@ -60,6 +61,7 @@ class PuppetRelay final : public rig::Puppet {
     if (message.has_goal() && ++goals > goals_lost) goal = message.goal().image();
     if (!message.has_heartbeat() || silent || loses()) return;
     epoch = std::max(epoch, message.heartbeat().epoch());
+    last = message.heartbeat();
     if (first_halted.motion() != wire::HALTED) first_halted = message.heartbeat();
     wire::Envelope reply;
     wire::Echo& echo = *reply.mutable_echo();
@@ -127,6 +129,60 @@ TEST_F(RobotTest, TellsItsRelayThatPlansAreOfNoUseAndWhyInOneHeartbeat) {
   board_.run_for(2s);
   EXPECT_EQ(primary_->first_halted.motion(), wire::HALTED);
   EXPECT_EQ(primary_->first_halted.telemetry().hindrance(), log::Hindrance::BASE_NOT_AT_REST);
+}
+
+TEST_F(RobotTest, AHoldBrakesFromTheNextTickAndItsWaitStandsStill) {
+  drive_for(*primary_, 1s);
+  robot_.local_stop = robot_.only_held = true;
+  board_.run_for(kTickPeriod);
+  EXPECT_EQ(speed(), 920'000);
+  drive_for(*primary_, 1s);
+  const std::uint32_t waited_ms = primary_->last.waited_ms();
+  drive_for(*primary_, 10s);
+  EXPECT_EQ(speed(), 0);
+  EXPECT_EQ(primary_->last.motion(), wire::PARKED);
+  EXPECT_NEAR(primary_->last.held_ms(), 11'000, 300);
+  EXPECT_NEAR(primary_->last.waited_ms(), waited_ms, 20);
+  EXPECT_NE(primary_->first_halted.motion(), wire::HALTED);
+
+  robot_.local_stop = robot_.only_held = false;
+  drive_for(*primary_, 1s);
+  EXPECT_FALSE(primary_->last.has_held_ms());
+  EXPECT_EQ(speed(), 1'000'000);
+}
+
+TEST_F(RobotTest, SignsOffOnlyAtRestAndRepeatsItUntilItIsEchoed) {
+  drive_for(*primary_, 1s);
+  const std::string long_name(4096, 'x');
+  robot_.logic().shut_down(board_.now(), std::vector<std::string_view>(12, long_name));
+  int lost = 0;
+  primary_->loses = [&] { return robot_.pilot().done() && ++lost <= 2; };
+  standby_->silent = true;
+  ASSERT_TRUE(board_.run_until([&] { return primary_->last.has_sign_off(); }, 1s));
+  EXPECT_EQ(speed(), 0);
+  EXPECT_FALSE(robot_.logic().done());
+  EXPECT_EQ(primary_->last.sign_off().unfinished(), 12);
+  EXPECT_LT(primary_->last.ByteSizeLong(), 1400);
+  EXPECT_NE(primary_->first_halted.motion(), wire::HALTED);
+  EXPECT_TRUE(board_.run_until([&] { return robot_.logic().done(); }, 20ms));
+}
+
+TEST_F(RobotTest, ExitsWithinASecondThoughNoRelayAnswers) {
+  drive_for(*primary_, 1s);
+  primary_->silent = standby_->silent = true;
+  robot_.logic().shut_down(board_.now(), {});
+  EXPECT_TRUE(board_.run_until([&] { return robot_.logic().done(); }, 1s));
+}
+
+TEST_F(RobotTest, DoesNotSignOffWhileItsBaseMayBeMoving) {
+  drive_for(*primary_, 1s);
+  robot_.reports_rest = false;
+  robot_.freeze_for(60ms);
+  board_.run_for(100ms);
+  robot_.logic().shut_down(board_.now(), {});
+  board_.run_for(1s);
+  EXPECT_TRUE(robot_.logic().done());
+  EXPECT_FALSE(primary_->last.has_sign_off());
 }
 
 TEST_F(RobotTest, RefusesPlansThatTheNetworkHeldForTwoSeconds) {

@@ -62,6 +62,11 @@ struct Logged {
   std::vector<log::Record> records;
 
   [[nodiscard]] int count(log::Record::BodyCase kind) const;
+  [[nodiscard]] log::Record last(log::Record::BodyCase kind) const {
+    const auto found =
+        std::ranges::find(records.rbegin(), records.rend(), kind, &log::Record::body_case);
+    return found == records.rend() ? log::Record() : *found;
+  }
 };
 
 Logged read_log(const std::filesystem::path& folder);

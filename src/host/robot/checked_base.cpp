@@ -32,6 +32,8 @@ guard::Senses CheckedBase::sense() {
     senses.local_stop = true;
     stop_reason_ = *fault;
   }
+  senses.only_held = hold_.take() && !senses.local_stop;
+  senses.local_stop |= senses.only_held;
   return senses;
 }
 

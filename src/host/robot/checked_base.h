@@ -8,6 +8,7 @@
 
 #include "host/robot/following_check.h"
 #include "host/robot/motor_base.h"
+#include "host/robot/stop_latch.h"
 #include "io/clock.h"
 
 namespace leash::host {
@@ -20,6 +21,8 @@ class CheckedBase final : public MotorBase {
   // Any thread but the tick thread may make these two calls. Without odometry nothing is checked.
   void add_odometry(Instant measured, double linear_m_s, double angular_rad_s);
   void clear_fault() { clear_ = true; }
+  // A local stop that is no fault. From any thread, or a signal handler.
+  void set_hold(bool hold) { hold_.set(hold); }
 
   guard::Senses sense() override;
   log::Hindrance::Reason stop_reason() const override { return stop_reason_; }
@@ -35,6 +38,7 @@ class CheckedBase final : public MotorBase {
   const io::Clock& clock_;
   MotorBase& base_;
   FollowingCheck check_;
+  StopLatch hold_;
   std::mutex adding_;
   boost::lockfree::spsc_queue<Reading, boost::lockfree::capacity<64>> readings_;
   std::atomic<bool> clear_ = false;

@@ -23,6 +23,10 @@ Control::Control(Board& board, wire::Network& network, RobotOptions options, Boo
       warn_(std::move(warn)),
       past_images_(options_.past_frames),
       cameras_(options_.cameras),
+      tasks_([this](const TaskStatus& status) {
+        if (status.state == TaskState::kRefused) warn_(status.reason);
+        if (options_.on_task_end) options_.on_task_end(status);
+      }),
       first_pin_(options_.pin) {}
 
 // Every event reaches the logic through here, after the reports of all ticks so far.
@@ -83,30 +87,26 @@ void Control::take_frame(const Cameras::Frame& frame) {
     past_images_.add(frame.main_captured, std::string(frame.image));
 }
 
+void Control::follow_tasks() {
+  if (robot_) enter([this](Instant now, robot::Robot&) { tell_pilot(now); });
+}
+
 void Control::set_task(Task task) {
-  if (const Result<> set = tasks_.replace(std::move(task)); !set) {
-    warn_(set.error().message + ", so the robot parks");
-  }
-  begin_task(false);
+  std::ignore = tasks_.replace(std::move(task));
+  follow_tasks();
 }
 
 void Control::queue_task(Task task) {
-  const bool parked = tasks_.current() == nullptr;
-  if (const Result<> queued = tasks_.queue(std::move(task)); !queued) {
-    return warn_(queued.error().message + ", so the route ends before this one");
-  }
-  if (parked) begin_task(false);
+  std::ignore = tasks_.queue(std::move(task));
+  follow_tasks();
 }
 
 void Control::finish_task(TaskId id) {
-  if (tasks_.finish(id)) begin_task(true);
+  if (tasks_.finish(id)) follow_tasks();
 }
 
 void Control::set_priority(TaskId id, double priority) {
-  if (const Result<> set = tasks_.set_priority(id, priority); !set) {
-    return warn_(set.error().message + ", so the task keeps the one it had");
-  }
-  if (robot_) enter([&](Instant now, robot::Robot&) { tell_priority(now); });
+  if (tasks_.set_priority(id, priority)) follow_tasks();
 }
 
 void Control::set_pin(robot::Pin pin) {
@@ -122,39 +122,43 @@ void Control::set_pin(robot::Pin pin) {
   enter([&](Instant now, robot::Robot& robot) { robot.pilot().set_pin(now, std::move(pin)); });
 }
 
-void Control::begin_task(bool chained) {
-  if (robot_) enter([&](Instant now, robot::Robot&) { tell_pilot(now, chained); });
-}
-
-void Control::tell_pilot(Instant now, bool chained) {
+void Control::tell_pilot(Instant now) {
+  if (shutting_down_) return;
   robot::Pilot& pilot = robot_->pilot();
-  Task task = tasks_.current() != nullptr ? *tasks_.current() : Task();
-  if (chained) {
-    pilot.chain_instruction(now, std::move(task.instruction), std::move(task.goal_image));
-  } else {
-    pilot.set_instruction(now, std::move(task.instruction), std::move(task.goal_image));
+  const Tasks::Head head = tasks_.head();
+  const Task parked;
+  const Task& task = head.task ? *head.task : parked;
+  if (const auto told = std::exchange(told_head_, {task.id, head.cuts}); told != told_head_) {
+    if (told.second == head.cuts) {
+      pilot.chain_instruction(now, task.instruction, task.goal_image);
+    } else {
+      pilot.set_instruction(now, task.instruction, task.goal_image);
+    }
+    if (pilot.chained() == 0) recent_tasks_.clear();
+    if (recent_tasks_.size() > Tasks::kMaxQueued) recent_tasks_.erase(recent_tasks_.begin());
+    recent_tasks_[pilot.instruction()] = task.id;
   }
-  tell_priority(now);
-  if (pilot.chained() == 0) recent_tasks_.clear();
-  if (recent_tasks_.size() > Tasks::kMaxQueued) recent_tasks_.erase(recent_tasks_.begin());
-  recent_tasks_[pilot.instruction()] = task.id;
-}
-
-void Control::tell_priority(Instant now) {
-  const double asked = tasks_.current() != nullptr ? tasks_.current()->priority : 0;
-  const double weight = std::min(asked > 0 ? asked : options_.priority, kHeaviest);
-  robot_->pilot().set_priority(now, static_cast<float>(weight));
+  const double weight = std::min(task.priority > 0 ? task.priority : options_.priority, kHeaviest);
+  pilot.set_priority(now, static_cast<float>(weight));
 }
 
 void Control::pass_on_answer(Instant now) {
   if (!answer_) return;
   Answer answer = *std::exchange(answer_, std::nullopt);
-  if (answer.done && tasks_.finish(answer.task)) tell_pilot(now, true);
+  if (answer.done) tell_pilot(now);
   if (options_.on_answer) options_.on_answer(std::move(answer));
 }
 
 void Control::shut_down() {
-  enter([](Instant now, robot::Robot& robot) { robot.pilot().shut_down(now); });
+  enter([this](Instant now, robot::Robot& robot) {
+    if (std::exchange(shutting_down_, true)) return;
+    std::vector<std::string_view> names;
+    const Tasks::List unfinished = tasks_.close();
+    for (const auto& task : unfinished) {
+      names.emplace_back(task->name.empty() ? task->instruction : task->name);
+    }
+    robot.shut_down(now, names);
+  });
 }
 
 void Control::on_doorbell() {
@@ -196,7 +200,7 @@ void Control::start() {
   const Instant now = board_.now();
   robot_.emplace(now, settings, options_.relays, ports, network_, seed_);
   robot_->pilot().set_pin(now, std::move(first_pin_));
-  tasks_.current() != nullptr ? tell_pilot(now, false) : tell_priority(now);
+  tell_pilot(now);
 }
 
 void Control::tell_status(Instant now) {
@@ -231,14 +235,15 @@ bool Control::plan_admitted(const wire::Plan& plan, Instant captured, bool done)
   if (auto image = sent_images_.take(plan.frame().number())) options_.keep_image(*std::move(image));
   const auto task = recent_tasks_.find(InstructionId{plan.frame().instruction()});
   if (task == recent_tasks_.end() || (!done && !options_.on_answer)) return true;
-  Answer& answer = answer_.emplace(Answer{task->second,
-                                          FrameNumber{plan.frame().number()},
-                                          captured,
-                                          plan.model_version().name(),
-                                          {},
-                                          done});
+  Answer& answer = answer_.emplace(
+      Answer{task->second,
+             FrameNumber{plan.frame().number()},
+             captured,
+             plan.model_version().name(),
+             {},
+             done && tasks_.finish(task->second, "the model said that it was done")});
   for (const wire::NamedValue& named : plan.named()) answer.values[named.name()] = named.value();
-  return !done || tasks_.has_next();
+  return !done || tasks_.head().task != nullptr;
 }
 
 }  // namespace leash::host

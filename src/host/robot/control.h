@@ -44,6 +44,7 @@ struct RobotOptions {
   std::function<void(const RobotStatus&)> on_status;    // At the start, and on each change.
   std::function<void(log::Image)> keep_image;           // Of each admitted plan.
   std::function<void(Answer)> on_answer;  // Likewise, and after a task that it ends has ended.
+  std::function<void(const TaskStatus&)> on_task_end;  // As in Tasks, on whichever thread ended it.
 };
 
 // Ticks begin with one of the first three frames, or after 200 ms. The caller reads next_timer()
@@ -61,22 +62,22 @@ class Control final : public wire::Node, private robot::PilotPorts {
   // No frame that was captured before this is sent.
   [[nodiscard]] Instant send_from() const { return robot_ ? robot_->send_from() : kNever; }
   // It has shut down.
-  [[nodiscard]] bool done() const { return robot_ && robot_->pilot().done(); }
+  [[nodiscard]] bool done() const { return robot_ && robot_->done(); }
 
   // `captured` is on the board's clock. Returns the number of the newest frame.
   // With several cameras, a frame waits for a new image from each.
   FrameNumber add_frame(Instant captured, std::string_view jpeg, std::span<const float> state);
   void add_view(std::string_view camera, Instant captured, std::string_view jpeg);
-  // Drops every other task and ends the lease, even if the instruction is the same. An empty one
-  // parks the robot.
+  // Any thread may change these, and the control thread then calls follow_tasks().
+  [[nodiscard]] Tasks& tasks() { return tasks_; }
+  void follow_tasks();
+  // Each changes the tasks and follows them.
   void set_task(Task task);
-  // It begins when those before it have finished: at once, if the robot is parked.
   void queue_task(Task task);
-  // If that is the current task, the next takes over and the lease runs on, or the robot parks.
   void finish_task(TaskId id);
   void set_priority(TaskId id, double priority);
   void set_pin(robot::Pin pin);
-  // Brakes to rest and logs a clean end.
+  // Drops the tasks, brakes to rest, logs a clean end and signs off.
   void shut_down();
   // The motor loop has a report that should not wait.
   void on_doorbell();
@@ -94,9 +95,7 @@ class Control final : public wire::Node, private robot::PilotPorts {
   void enter(const Event& event);
   void start();
   void take_frame(const Cameras::Frame& frame);
-  void begin_task(bool chained);
-  void tell_pilot(Instant now, bool chained);
-  void tell_priority(Instant now);
+  void tell_pilot(Instant now);
   void pass_on_answer(Instant now);
   void tell_status(Instant now);
   void check_age(Duration age);
@@ -122,6 +121,8 @@ class Control final : public wire::Node, private robot::PilotPorts {
   SentImages sent_images_;
   std::optional<std::tuple<Epoch, wire::Motion, log::Hindrance::Reason>> told_;
   Tasks tasks_;
+  std::pair<TaskId, std::uint64_t> told_head_{};  // The current task and the cuts, as last told.
+  bool shutting_down_ = false;
   std::map<InstructionId, TaskId> recent_tasks_;  // Those for which a plan may still come.
   robot::Pin first_pin_;
   std::optional<Answer> answer_;  // From the event that is under way.

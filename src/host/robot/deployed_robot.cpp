@@ -7,6 +7,14 @@
 #include "log/hindrance.h"
 
 namespace leash::host {
+namespace {
+
+template <typename Function>
+std::shared_ptr<const Function> share(Function function) {
+  return function ? std::make_shared<Function>(std::move(function)) : nullptr;
+}
+
+}  // namespace
 
 Result<std::unique_ptr<DeployedRobot>> DeployedRobot::open(io::Loop& loop,
                                                            const RobotConfig& config,
@@ -60,24 +68,32 @@ bool DeployedRobot::clean(const std::string& camera, std::string& jpeg) {
   return whole.has_value();
 }
 
-TaskId DeployedRobot::set_task(Task task) {
-  const TaskId id = task.id = TaskId{++tasks_};
-  loop_.post([this, task = std::move(task)]() mutable { host_.set_task(std::move(task)); });
+TaskId DeployedRobot::add(Task task, Result<> (Tasks::*how)(Task)) {
+  const TaskId id = task.id = TaskId{++last_task_};
+  std::ignore = (host_.tasks().*how)(std::move(task));  // Its end tells of a refusal.
+  follow_tasks();
   return id;
 }
 
-TaskId DeployedRobot::queue_task(Task task) {
-  const TaskId id = task.id = TaskId{++tasks_};
-  loop_.post([this, task = std::move(task)]() mutable { host_.queue_task(std::move(task)); });
-  return id;
+bool DeployedRobot::cancel_task(TaskId id) {
+  const bool cancelled = host_.tasks().cancel(id);
+  follow_tasks();
+  return cancelled;
 }
 
 void DeployedRobot::finish_task(TaskId id) {
-  loop_.post([this, id] { host_.finish_task(id); });
+  if (host_.tasks().finish(id)) follow_tasks();
 }
 
 void DeployedRobot::set_priority(TaskId id, double priority) {
-  loop_.post([this, id, priority] { host_.set_priority(id, priority); });
+  if (const Result<> set = host_.tasks().set_priority(id, priority); !set) {
+    return voice_.warn(set.error().message + ", so the task keeps the one it had");
+  }
+  follow_tasks();
+}
+
+void DeployedRobot::follow_tasks() {
+  loop_.post([this] { host_.follow_tasks(); });
 }
 
 void DeployedRobot::set_model(std::string version, std::string fallback) {
@@ -86,17 +102,23 @@ void DeployedRobot::set_model(std::string version, std::string fallback) {
 }
 
 void DeployedRobot::on_answer(std::function<void(const Answer&)> listener) {
-  loop_.post([this, listener = std::move(listener)] {
-    listener_ = listener ? std::make_shared<std::function<void(const Answer&)>>(listener) : nullptr;
-    if (!answers_) answers_.emplace();
-  });
+  auto shared = share(std::move(listener));
+  const std::lock_guard lock(listeners_mutex_);
+  answer_listener_.swap(shared);
 }
 
-void DeployedRobot::pass_on(Answer answer) {
-  if (!listener_ || !answers_) return;
-  const bool done = answer.done;
-  Outlet::Call call = [listener = listener_, answer = std::move(answer)] { (*listener)(answer); };
-  done ? answers_->insist(std::move(call)) : answers_->offer(std::move(call));
+void DeployedRobot::on_task_end(std::function<void(const TaskStatus&)> listener) {
+  auto shared = share(std::move(listener));
+  const std::lock_guard lock(listeners_mutex_);
+  end_listener_.swap(shared);
+}
+
+template <typename News>
+void DeployedRobot::tell(const Listener<News>& listener, News news, bool may_be_missed) {
+  const std::lock_guard lock(listeners_mutex_);
+  if (!listener) return;
+  Outlet::Call call = [listener, news = std::move(news)] { (*listener)(news); };
+  may_be_missed ? outlet_.offer(std::move(call)) : outlet_.insist(std::move(call));
 }
 
 void DeployedRobot::shut_down() {
@@ -117,7 +139,10 @@ RobotOptions DeployedRobot::with_hooks(RobotOptions options) {
   options.stop_reason = [this] { return base_.stop_reason(); };
   options.on_status = [this](const RobotStatus& status) { on_status(status); };
   options.keep_image = [this](log::Image image) { keeper_.keep_image(std::move(image)); };
-  options.on_answer = [this](Answer answer) { pass_on(std::move(answer)); };
+  options.on_answer = [this](const Answer& answer) {
+    tell(answer_listener_, answer, !answer.done);
+  };
+  options.on_task_end = [this](const TaskStatus& status) { tell(end_listener_, status, false); };
   return options;
 }
 

@@ -5,6 +5,7 @@
 #include <functional>
 #include <map>
 #include <memory>
+#include <mutex>
 #include <optional>
 #include <string>
 #include <utility>
@@ -35,9 +36,13 @@ class DeployedRobot {
   // As in RobotHost.
   void add_frame(Instant captured, std::string jpeg, std::vector<float> state);
   void add_view(std::string camera, Instant captured, std::string jpeg);
-  // Both give the task its id.
-  TaskId set_task(Task task);
-  TaskId queue_task(Task task);
+  [[nodiscard]] BootId boot() const { return host_.boot(); }
+  // As in Tasks, which they have changed when they return. The first three give the task its id.
+  TaskId set_task(Task task) { return add(std::move(task), &Tasks::replace); }
+  TaskId queue_task(Task task) { return add(std::move(task), &Tasks::queue); }
+  TaskId insert_task(Task task) { return add(std::move(task), &Tasks::insert); }
+  bool cancel_task(TaskId id);
+  [[nodiscard]] const Tasks& tasks() { return host_.tasks(); }
   void set_instruction(std::string text) { set_task({.instruction = std::move(text)}); }
   void finish_task(TaskId id);
   void set_priority(TaskId id, double priority);
@@ -47,12 +52,15 @@ class DeployedRobot {
   // `listener` is called on a thread of its own, which the destructor waits for. If it falls a
   // thousand answers behind, it misses some, but none that is `done`.
   void on_answer(std::function<void(const Answer&)> listener);
+  // On the same thread. It misses none.
+  void on_task_end(std::function<void(const TaskStatus&)> listener);
 
   // As in CheckedBase.
   void add_odometry(Instant measured, double linear_m_s, double angular_rad_s) {
     base_.add_odometry(measured, linear_m_s, angular_rad_s);
   }
   void clear_fault() { base_.clear_fault(); }
+  void set_hold(bool hold) { base_.set_hold(hold); }
 
   // The log's folder, for what else must outlive the process.
   [[nodiscard]] io::Disk& disk() { return *disk_; }
@@ -64,10 +72,16 @@ class DeployedRobot {
   [[nodiscard]] log::Hindrance::Reason hindrance() const { return hindrance_; }
 
  private:
+  template <typename News>
+  using Listener = std::shared_ptr<const std::function<void(const News&)>>;
+
   RobotOptions with_hooks(RobotOptions options);
   void on_status(const RobotStatus& status);
   bool clean(const std::string& camera, std::string& jpeg);
-  void pass_on(Answer answer);
+  TaskId add(Task task, Result<> (Tasks::*how)(Task));
+  void follow_tasks();
+  template <typename News>
+  void tell(const Listener<News>& listener, News news, bool may_be_missed);
 
   io::Loop& loop_;
   const Membership membership_;
@@ -85,9 +99,11 @@ class DeployedRobot {
   CheckedBase base_;
   RobotHost host_;
   retention::Keeper keeper_;
-  std::atomic<std::uint64_t> tasks_ = 0;
-  std::shared_ptr<std::function<void(const Answer&)>> listener_;
-  std::optional<Outlet> answers_;  // Last, since the listener may call any of the above.
+  std::atomic<std::uint64_t> last_task_ = static_cast<std::uint64_t>(host_.boot()) >> 12;
+  std::mutex listeners_mutex_;
+  Listener<Answer> answer_listener_;
+  Listener<TaskStatus> end_listener_;
+  Outlet outlet_;  // Last, since a listener may call any of the above.
 };
 
 }  // namespace leash::host

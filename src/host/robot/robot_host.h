@@ -34,6 +34,8 @@ class RobotHost final : public wire::Node, private Board {
   void add_view(std::string_view camera, Instant captured, std::string_view jpeg) {
     enter()->add_view(camera, captured, jpeg);
   }
+  [[nodiscard]] Tasks& tasks() { return control_.tasks(); }
+  void follow_tasks() { enter()->follow_tasks(); }
   void set_task(Task task) { enter()->set_task(std::move(task)); }
   void queue_task(Task task) { enter()->queue_task(std::move(task)); }
   void finish_task(TaskId id) { enter()->finish_task(id); }

@@ -14,56 +14,144 @@ Result<> check_priority(double priority) {
   return fail("a priority of {} is not 0 or more", priority);
 }
 
-}  // namespace
-
-Result<> Tasks::replace(Task task) {
-  tasks_.clear();
-  goal_bytes_ = 0;
-  refused_ = false;
-  return task.instruction.empty() ? Result<>() : queue(std::move(task));
-}
-
-Result<> Tasks::queue(Task task) {
-  const Result<> whole = jpeg::FrameFilter().clean(task.goal_image);
-  Result<> checked =
-      whole ? check(task) : fail("the goal image is refused: {}", whole.error().message);
-  refused_ = !checked;
-  if (refused_) return checked;
-  goal_bytes_ += task.goal_image.size();
-  tasks_.push_back(std::move(task));
-  return {};
-}
-
-bool Tasks::finish(TaskId id) {
-  if (tasks_.empty() || tasks_.front().id != id) return false;
-  goal_bytes_ -= tasks_.front().goal_image.size();
-  tasks_.pop_front();
-  return true;
-}
-
-Result<> Tasks::set_priority(TaskId id, double priority) {
-  return check_priority(priority).map([&] {
-    const auto task = std::ranges::find(tasks_, id, &Task::id);
-    if (task != tasks_.end()) task->priority = priority;
-  });
-}
-
-Result<> Tasks::check(const Task& task) const {
-  if (refused_) return fail("an earlier instruction was refused, and none has been set since");
+// It reads the whole goal image, so it runs outside the lock.
+Result<> check(Task& task) {
   if (task.instruction.empty()) return fail("an empty instruction cannot be queued");
   if (task.instruction.size() > wire::kMaxInstructionBytes) {
     return fail("an instruction of {} bytes is over the limit of {}", task.instruction.size(),
                 wire::kMaxInstructionBytes);
   }
-  if (tasks_.size() > kMaxQueued) return fail("{} instructions are queued already", kMaxQueued);
-  if (task.goal_image.size() > kMaxGoalBytes) {
-    return fail("a goal image of {} bytes is over the limit of {}", task.goal_image.size(),
-                kMaxGoalBytes);
+  if (const Result<> whole = jpeg::FrameFilter().clean(task.goal_image); !whole) {
+    return fail("the goal image is refused: {}", whole.error().message);
   }
-  if (goal_bytes_ + task.goal_image.size() > kMaxQueuedGoalBytes) {
-    return fail("{} MiB of goal images are queued already", kMaxQueuedGoalBytes >> 20);
+  if (task.goal_image.size() > Tasks::kMaxGoalBytes) {
+    return fail("a goal image of {} bytes is over the limit of {}", task.goal_image.size(),
+                Tasks::kMaxGoalBytes);
   }
   return check_priority(task.priority);
+}
+
+auto find(auto& tasks, TaskId id) { return std::ranges::find(tasks, id, &Task::id); }
+
+}  // namespace
+
+Result<> Tasks::replace(Task task) {
+  const Result<> checked = check(task);
+  const std::lock_guard lock(mutex_);
+  drop_all("another task replaced it");
+  ++cuts_;
+  route_broken_ = !checked && !task.instruction.empty();
+  if (!task.instruction.empty()) return add(std::move(task), checked, true, "the robot parks");
+  end({task.id, TaskState::kDone, "an empty instruction only parks the robot"});
+  return {};
+}
+
+Result<> Tasks::queue(Task task) {
+  Result<> checked = check(task);
+  const std::lock_guard lock(mutex_);
+  if (route_broken_)
+    checked = fail("an earlier instruction was refused, and none has been set since");
+  Result<> added = add(std::move(task), checked, false, "the route ends before this one");
+  route_broken_ = !added;
+  return added;
+}
+
+Result<> Tasks::insert(Task task) {
+  const Result<> checked = check(task);
+  const std::lock_guard lock(mutex_);
+  return add(std::move(task), checked, true, "the other tasks go on").map([this] { ++cuts_; });
+}
+
+bool Tasks::finish(TaskId id, std::string reason) {
+  const std::lock_guard lock(mutex_);
+  if (open_.empty() || open_.front()->id != id) return false;
+  remove(open_.begin(), TaskState::kDone, std::move(reason));
+  // The last task's plan must not drive on into one that is queued a moment later.
+  if (open_.empty()) ++cuts_;
+  return true;
+}
+
+bool Tasks::cancel(TaskId id) {
+  const std::lock_guard lock(mutex_);
+  const auto task = find(open_, id);
+  if (task == open_.end()) return false;
+  if (task == open_.begin()) ++cuts_;
+  remove(task, TaskState::kCancelled, "the robot's software cancelled it");
+  return true;
+}
+
+Result<> Tasks::set_priority(TaskId id, double priority) {
+  const std::lock_guard lock(mutex_);
+  return check_priority(priority).map([&] {
+    const auto task = find(open_, id);
+    if (task == open_.end() || (*task)->priority == priority) return;
+    const auto changed = std::make_shared<Task>(**task);
+    changed->priority = priority;
+    *task = changed;
+  });
+}
+
+Tasks::List Tasks::close() {
+  const std::lock_guard lock(mutex_);
+  List unfinished = open_;
+  drop_all("the robot shut down");
+  closed_ = true;
+  return unfinished;
+}
+
+Tasks::Head Tasks::head() const {
+  const std::lock_guard lock(mutex_);
+  return {open_.empty() ? nullptr : open_.front(), cuts_};
+}
+
+Tasks::List Tasks::open() const {
+  const std::lock_guard lock(mutex_);
+  return open_;
+}
+
+TaskStatus Tasks::status(TaskId id) const {
+  const std::lock_guard lock(mutex_);
+  if (const auto task = find(open_, id); task != open_.end()) {
+    return {id, task == open_.begin() ? TaskState::kCurrent : TaskState::kQueued, {}};
+  }
+  const auto ended = std::ranges::find(ended_, id, &TaskStatus::id);
+  if (ended != ended_.end()) return *ended;
+  return {id, TaskState::kUnknown, "a restart lost it, or it ended too long ago"};
+}
+
+Result<> Tasks::check_room(const Task& task) const {
+  if (closed_) return fail("the robot has shut down");
+  if (open_.size() > kMaxQueued) return fail("{} instructions are queued already", kMaxQueued);
+  if (goal_bytes_ + task.goal_image.size() <= kMaxQueuedGoalBytes) return {};
+  return fail("{} MiB of goal images are queued already", kMaxQueuedGoalBytes >> 20);
+}
+
+Result<> Tasks::add(Task task, const Result<>& checked, bool first, std::string_view if_refused) {
+  Result<> taken = checked.and_then([&] { return check_room(task); });
+  if (taken) {
+    goal_bytes_ += task.goal_image.size();
+    open_.insert(first ? open_.begin() : open_.end(), std::make_shared<Task>(std::move(task)));
+  } else {
+    end({task.id, TaskState::kRefused,
+         fmt::format("{}, so {}", taken.error().message, if_refused)});
+  }
+  return taken;
+}
+
+void Tasks::remove(const List::iterator& task, TaskState state, std::string reason) {
+  goal_bytes_ -= (*task)->goal_image.size();
+  end({(*task)->id, state, std::move(reason)});
+  open_.erase(task);
+}
+
+void Tasks::drop_all(const std::string& reason) {
+  while (!open_.empty()) remove(open_.begin(), TaskState::kDropped, reason);
+}
+
+void Tasks::end(TaskStatus status) {
+  if (on_end_ && !closed_) on_end_(status);
+  if (ended_.size() == kEndsRemembered) ended_.pop_front();
+  ended_.push_back(std::move(status));
 }
 
 }  // namespace leash::host

@@ -1,25 +1,30 @@
-// The task that a robot is on, and those that its software has queued behind it.
+// The task that a robot is on, those that wait behind it, and how the last ones ended.
 #pragma once
 
+#include <leash/task_status.h>
 #include <cstddef>
 #include <cstdint>
 #include <deque>
+#include <functional>
 #include <map>
+#include <memory>
+#include <mutex>
 #include <string>
+#include <vector>
 
 #include "base/result.h"
 #include "guard/units.h"
 
 namespace leash::host {
 
-// Whoever hands out tasks numbers them, and never uses a number twice.
-enum class TaskId : std::uint64_t {};
+using leash::TaskId;
 
 struct Task {
-  TaskId id{};
+  TaskId id{};  // Whoever hands out tasks numbers them, and never uses a number twice.
   std::string instruction;
   std::string goal_image;  // JPEG. May be empty.
   double priority = 0;     // The weight to ask for. 0: the robot's everyday one.
+  std::string name;        // What a sign-off calls it. Empty: its instruction.
 };
 
 // What a model said with a plan that the robot admitted.
@@ -32,33 +37,61 @@ struct Answer {
   bool done = false;  // It has ended the task.
 };
 
-// A route that left out a waypoint would lead somewhere else. So once a task has been refused, none
-// is queued until the next replace().
+// Any thread may call it. Each task that it is given ends once, even one that it refuses.
 class Tasks {
  public:
   static constexpr std::size_t kMaxQueued = 10'000;
+  static constexpr std::size_t kEndsRemembered = 2 * kMaxQueued;
   // Half of what a frame may hold, since the two reach the server together.
   static constexpr std::size_t kMaxGoalBytes = 256 << 10;
   static constexpr std::size_t kMaxQueuedGoalBytes = 64 << 20;
 
+  using List = std::deque<std::shared_ptr<const Task>>;  // The current one first.
+
+  struct Head {
+    std::shared_ptr<const Task> task;  // Null while the robot is parked.
+    std::uint64_t cuts = 0;            // How often the plan that was driving had to end at once.
+  };
+
+  // `on_end` is called under the lock, so it must neither wait nor call back.
+  explicit Tasks(std::function<void(const TaskStatus&)> on_end = {}) : on_end_(std::move(on_end)) {}
+
   // Drops all others. If the instruction is empty or refused, there is no task.
   Result<> replace(Task task);
+  // A route that left out a waypoint would lead somewhere else. So once this or replace() has
+  // refused a task, none is queued until the next replace().
   Result<> queue(Task task);
+  // Before all others. The one that it interrupts is next.
+  Result<> insert(Task task);
   // True if that is the current task. The next, if any, takes its place.
-  bool finish(TaskId id);
-  // Of a task that has finished, it does nothing.
+  bool finish(TaskId id, std::string reason = "the robot's software finished it");
+  // True if that task was current or queued.
+  bool cancel(TaskId id);
+  // Of a task that has ended, it does nothing.
   Result<> set_priority(TaskId id, double priority);
+  // Drops all and returns them. Later ones are refused, and `on_end` is not told, or a listener
+  // that answers each end with a new task would never stop.
+  List close();
 
-  // Null while the robot is parked.
-  [[nodiscard]] const Task* current() const { return tasks_.empty() ? nullptr : &tasks_.front(); }
-  [[nodiscard]] bool has_next() const { return tasks_.size() > 1; }
+  [[nodiscard]] Head head() const;
+  [[nodiscard]] List open() const;
+  [[nodiscard]] TaskStatus status(TaskId id) const;
 
  private:
-  [[nodiscard]] Result<> check(const Task& task) const;
+  [[nodiscard]] Result<> check_room(const Task& task) const;
+  Result<> add(Task task, const Result<>& checked, bool first, std::string_view if_refused);
+  void remove(const List::iterator& task, TaskState state, std::string reason);
+  void drop_all(const std::string& reason);
+  void end(TaskStatus status);
 
-  std::deque<Task> tasks_;
+  const std::function<void(const TaskStatus&)> on_end_;
+  mutable std::mutex mutex_;
+  List open_;
+  std::deque<TaskStatus> ended_;
+  std::uint64_t cuts_ = 0;
   std::size_t goal_bytes_ = 0;
-  bool refused_ = false;
+  bool route_broken_ = false;
+  bool closed_ = false;
 };
 
 }  // namespace leash::host

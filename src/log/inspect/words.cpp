@@ -32,6 +32,13 @@ std::string describe_pin(const Pin& pin) {
                      printable(pin.fallback()));
 }
 
+std::string describe_end(const End& end) {
+  if (end.unfinished() == 0) return "exited cleanly";
+  std::string text = fmt::format("exited cleanly, leaving {} unfinished:", end.unfinished());
+  for (const std::string& task : end.tasks()) text += fmt::format(" {:?}", task);
+  return text;
+}
+
 std::string describe_refusals(const Refusals& refusals) {
   std::string text = "refused plans:";
   for (const Refusals::Count& count : refusals.counts()) {
@@ -80,7 +87,7 @@ std::string describe(const Record& record, const Boot& boot) {
     case Record::kAnchor:
       return "read the wall clock";
     case Record::kEnd:
-      return "exited cleanly";
+      return describe_end(record.end());
     case Record::kHindrance:
       return std::string(describe(record.hindrance().reason()));
     case Record::kSpeedLimit:
@@ -123,6 +130,8 @@ std::string_view describe(Brake::Reason reason) {
   switch (reason) {
     case Brake::LOCAL_STOP:
       return "a local stop";
+    case Brake::HOLD:
+      return "a hold in traffic";
     case Brake::NEW_INSTRUCTION:
       return "the instruction changed";
     case Brake::NEW_EPOCH:
