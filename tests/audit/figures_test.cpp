@@ -152,11 +152,12 @@ TEST(Figures, EachFaultHasACostAndTheWorstIsNamedFirst) {
   const auto costly = std::ranges::find(report.faults, 2s, &FaultMark::at);
   ASSERT_NE(costly, report.faults.end());
   EXPECT_EQ(costly->robots, 1);
-  EXPECT_NEAR(costly->metres_lost.value_or(0), 6 * 1 - 2.02, 1e-9);
+  EXPECT_NEAR(costly->metres_lost.value_or(0), 2.97, 0.01)
+      << "it stood for 3 s, and its rest after the trip is no loss";
   EXPECT_EQ(costly->longest_lapse, 3s);
   EXPECT_TRUE(costly->overlaps);
   const std::string text = report::to_text({report});
-  EXPECT_LT(text.find("At 2 s, link of pickers:0 cost 4 m"), text.find("At 0 s, link"));
+  EXPECT_LT(text.find("At 2 s, link of pickers:0 cost 3 m"), text.find("At 0 s, link"));
   EXPECT_THAT(text, HasSubstr("At 0 s, link"));
 }
 
@@ -169,7 +170,9 @@ TEST(Figures, ALastingFaultIsNotChargedForALaterOne) {
   run.robot().trips = {{0s, 1, false, to_goal_um}};
   for (records::Motor& row : run.robot().motors) {
     row.trip = 1;
-    row.to_goal_um = to_goal_um -= row.at < 7s ? 20'000 : 0;
+    row.source = row.at < 7s ? Source::kPlan : Source::kStop;
+    row.velocity = {row.at < 7s ? 1'000'000 : 0, 0};
+    row.to_goal_um = to_goal_um -= row.velocity.linear_um_s / kTicksPerSecond;
   }
   const Report report = run.audit();
   EXPECT_NEAR(report.faults.front().metres_lost.value_or(9), 0, 0.01);

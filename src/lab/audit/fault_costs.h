@@ -1,12 +1,12 @@
 // What each of a scenario's faults cost the robots. docs/audit.md defines the figures.
 #pragma once
 
-#include <cstdint>
+#include <cstddef>
 #include <optional>
 #include <vector>
 
-#include "lab/audit/figures.h"
 #include "lab/audit/report.h"
+#include "lab/audit/shortfall.h"
 
 namespace leash::audit {
 
@@ -20,29 +20,36 @@ class FaultCosts {
   void finish(Report& report) &&;
 
  private:
-  struct Account {
+  // Robots that some fault can touch. The first part is the whole fleet.
+  struct Part {
+    lab::NodeRange robots;
+    Seconds seconds;
+  };
+  struct Charge {
     FaultMark mark;
-    lab::NodeRange robots;                 // Those that it can touch.
-    std::optional<lab::NodeRange> relays;  // For a failover: those that are lost.
     const lab::Fault* fault = nullptr;
+    std::size_t part = 0;
+    std::optional<lab::NodeRange> relays;  // For a failover: those that are lost.
     Failover failover;
-    // Faults that began while it was in force and had settled. They bear their own cost.
+    // Later faults that began while it was in force, and bear their own cost.
     std::vector<std::size_t> inner;
     Duration usual_from{};
-    std::vector<std::size_t> usual_seconds;  // What its seconds are compared with.
-    std::int64_t usual_um = 0;
-    std::int64_t progress_um = 0;
+    Comparison comparison;
+    std::vector<double> lost_m;  // For each part that lies within its own.
   };
 
-  void open_account(const lab::Fault& fault, Duration at);
-  void add_failover(Account& account, const Progress& progress, const PoolUse& use) const;
+  void open_charge(const lab::Fault& fault, Duration at);
+  // Returns the lapses that no fault of the robot itself accounts for.
+  std::vector<Lapse> charge_lapses(lab::NodeIndex robot, const std::vector<Lapse>& lapses);
+  void add_failover(Charge& charge, const Progress& progress, const std::vector<Lapse>& lapses,
+                    const PoolUse& use) const;
   // Those of its inner faults must be known.
-  [[nodiscard]] std::optional<double> metres_lost(const Account& account) const;
-  // The whole seconds from the fault until the fleet has had time to recover.
-  [[nodiscard]] Span seconds_of(const FaultMark& fault) const;
+  [[nodiscard]] double metres_lost(const Charge& charge, std::size_t part) const;
+  [[nodiscard]] bool lies_in(std::size_t part, std::size_t whole) const;
 
   const lab::Scenario& scenario_;
-  std::vector<Account> accounts_;  // In order of time.
+  std::vector<Part> parts_;
+  std::vector<Charge> charges_;  // In order of time.
 };
 
 }  // namespace leash::audit

@@ -29,6 +29,20 @@ struct Second {
   std::int64_t progress_um = 0;
   std::int64_t wanting_ticks = 0;
   std::int64_t fresh_ticks = 0;
+  // These leave out each trip's first second, which its first plan is allowed.
+  std::int64_t under_way_ticks = 0;
+  std::int64_t queued_ticks = 0;  // No plan had driven for over a second.
+  std::int64_t wheels_um = 0;     // Turning at the top rate counts as driving at the top speed.
+
+  Second& operator+=(const Second& more) {
+    progress_um += more.progress_um;
+    wanting_ticks += more.wanting_ticks;
+    fresh_ticks += more.fresh_ticks;
+    under_way_ticks += more.under_way_ticks;
+    queued_ticks += more.queued_ticks;
+    wheels_um += more.wheels_um;
+    return *this;
+  }
 };
 
 // How the trips felt, and how much of them no plan drove.
