@@ -1,48 +1,62 @@
 #!/usr/bin/env python3
 """Checks Leash from outside, by its commands and exported tables alone. Exits with 1 on a finding.
 
+In simulation, --jobs at once:
   doctored  the judge catches wrong records
   commands  exit statuses, errors, repeatable simulations, and no process left behind
-  sim       each scenario in scenarios/, simulated
-  drawn     simulated fleets with odd values, drawn from --seed on
+  released  the logs and keyrings of earlier releases
+  sim       each scenario in scenarios/
+  drawn     fleets with odd values, drawn from --seed on
   mixed     the same, with batches, tasks, pins and limits of each group's own
+
+As real processes, --fleets at once:
+  run       each scenario in scenarios/
   deployed  keys, relays, a server and the example robot, set up as docs/deploy.md says
+  upgrade   the same site of an --older release, upgraded node by node
+  field     robots on the library, judged by what their bases receive, while nodes fail
+  models    the same, on models that spoil their batches, reload, or keep history
   served    a failing fleet on a model that notes each call, over openpi and KServe
   batched   the same with batches, which the model sometimes stalls, drops, cuts short or reorders
-  run       each scenario in scenarios/, as real processes
-  drawn-run the first tenth of the drawn fleets, as real processes
+  drawn-run the first tenth of the drawn fleets
   mixed-run likewise
 
 Example: tools/outside/check.py sim run --only relay-faults
 """
 
 import argparse
+import os
 import shutil
 import sys
-from collections.abc import Callable, Iterable
-from concurrent.futures import ProcessPoolExecutor
+from collections.abc import Callable
+from concurrent.futures import ProcessPoolExecutor, as_completed
 from functools import partial
 from pathlib import Path
+from traceback import format_exception
 
 from commands import check_commands
-from deployed import check_deployed
+from deployed import check_deployed, check_upgrade
 from doctored import check_cases, check_doctored
 from doctored_tasks import TASK_CASES
 from draw import draw
+from field import check_field
 from findings import Findings
 from judge import judge
 from program import Leash
+from released import check_released
 from served import check_calls, served_fleet
 
 HERE = Path(__file__).resolve().parent
 ROOT = HERE.parent.parent
 SMALL = HERE / "scenarios/small.toml"
 TASKS = HERE / "scenarios/tasks.toml"
-PARTS = ("doctored", "commands", "sim", "drawn", "mixed", "deployed", "served", "batched", "run",
-         "drawn-run", "mixed-run")
+SIMULATED = ("doctored", "commands", "released", "sim", "drawn", "mixed")
+REAL = ("run", "deployed", "upgrade", "field", "models", "served", "batched", "drawn-run",
+        "mixed-run")
+UPGRADE = ("gpu-1", "relay-a", "relay-b", "robot")
 SHOWN = ("metres", "fresh_share", "wait_max_s", "all_back_s", "promises.logged.commands")
 
 Result = tuple[str, Findings]
+Job = Callable[[], Result]
 
 
 def play(leash: Leash, command: str, scratch: Path, jobs: int, scenario: Path,
@@ -64,41 +78,59 @@ def play(leash: Leash, command: str, scratch: Path, jobs: int, scenario: Path,
     return f"{out.name:24} {summary}", findings
 
 
-def run_part(part: str, options: argparse.Namespace) -> Iterable[Result]:
+def play_served(leash: Leash, scratch: Path, seed: int) -> Result:
+    with served_fleet(scratch, seed, scratch.name == "batched") as scenario:
+        title, findings = play(leash, "run", scratch, 2, scenario, check_calls)
+    return title.replace("served", scratch.name), findings
+
+
+def play_doctored(leash: Leash, scratch: Path, scenario: Path) -> Result:
+    out = scratch / scenario.stem
+    leash.must("sim", scenario, "--out", out)
+    leash.must("export", out, "--csv", out / "tables")
+    return f"doctored {scenario.stem}", (
+        check_doctored(SMALL, out / "tables", out / "report.json") if scenario == SMALL
+        else check_cases(TASK_CASES, TASKS, out / "tables", "zoned:0"))
+
+
+def titled(title: str, check: Callable[..., Findings], *arguments: object) -> Result:
+    return title, check(*arguments)
+
+
+def jobs_of(part: str, options: argparse.Namespace) -> list[Job]:
     leash, scratch = Leash(options.leash.resolve()), options.out.resolve() / part
+    release = leash.path.parent.parent if leash.path.parent.name == "bin" else leash.path.parent
     shutil.rmtree(scratch, ignore_errors=True)
     scratch.mkdir(parents=True)
-    scenarios = [path for path in sorted(HERE.glob("scenarios/*.toml"))
-                 if not options.only or path.stem in options.only]
     if part == "doctored":
-        for scenario in (SMALL, TASKS):
-            out = scratch / scenario.stem
-            leash.must("sim", scenario, "--out", out)
-            leash.must("export", out, "--csv", out / "tables")
-        yield part, check_doctored(SMALL, scratch / "small/tables", scratch / "small/report.json")
-        yield "doctored tasks", check_cases(TASK_CASES, TASKS, scratch / "tasks/tables", "zoned:0")
-    elif part == "commands":
-        yield part, check_commands(leash, SMALL, scratch, real_time=not options.untimed)
-    elif part == "deployed":
-        yield part, check_deployed(options.leash.resolve().parent, ROOT / "examples/robot", scratch)
-    elif part in ("served", "batched"):
-        with served_fleet(scratch, options.seed, part == "batched") as scenario:
-            yield play(leash, "run", scratch, options.jobs, scenario, check_calls)
-    elif part == "run":
-        with ProcessPoolExecutor(options.fleets) as pool:
-            yield from pool.map(
-                partial(play, leash, "run", scratch, options.jobs),
-                (path for path in scenarios if "# only: sim" not in path.read_text()))
+        return [partial(play_doctored, leash, scratch, path) for path in (SMALL, TASKS)]
+    if part == "commands":
+        return [partial(titled, part, check_commands, leash, SMALL, scratch, not options.untimed)]
+    if part == "released":
+        return [partial(titled, part, check_released, leash, ROOT / "tests", scratch)]
+    if part == "deployed":
+        return [partial(titled, part, check_deployed, release, scratch)]
+    if part == "upgrade":
+        return [partial(titled, f"upgrade from {order[0]} on", check_upgrade, options.older,
+                        release, scratch / order[0], order)
+                for order in (UPGRADE, UPGRADE[::-1]) if options.older]
+    if part in ("field", "models"):
+        return [partial(check_field, part, release, scratch, options.seed)]
+    if part in ("served", "batched"):
+        return [partial(play_served, leash, scratch, options.seed)]
+
+    command = "run" if part in REAL else "sim"
+    if part == command:
+        scenarios = [path for path in sorted(HERE.glob("scenarios/*.toml"))
+                     if (not options.only or path.stem in options.only)
+                     and not (command == "run" and "# only: sim" in path.read_text())]
     else:
-        command = "run" if part.endswith("-run") else "sim"
-        if part != "sim":
-            draws = options.draws // (10 if command == "run" else 1)
-            seeds = range(options.seed, options.seed + draws)
-            scenarios = [scratch / f"seed-{seed}.toml" for seed in seeds]
-            for seed, path in zip(seeds, scenarios):
-                path.write_text(draw(seed, part.startswith("mixed"), command == "sim"))
-        with ProcessPoolExecutor(options.jobs) as pool:
-            yield from pool.map(partial(play, leash, command, scratch, 1), scenarios)
+        seeds = range(options.seed, options.seed + options.draws // (10 if command == "run" else 1))
+        scenarios = [scratch / f"{part.partition('-')[0]}-{seed}.toml" for seed in seeds]
+        for seed, path in zip(seeds, scenarios):
+            path.write_text(draw(seed, part.startswith("mixed"), command == "sim"))
+    return [partial(play, leash, command, scratch, 2 if part == command else 1, path)
+            for path in scenarios]
 
 
 def main() -> int:
@@ -111,24 +143,37 @@ def main() -> int:
     parser.add_argument("--only", nargs="+", metavar="SCENARIO", default=[])
     parser.add_argument("--seed", type=int, default=1)
     parser.add_argument("--draws", type=int, default=200)
-    parser.add_argument("--jobs", type=int, default=4)
-    parser.add_argument("--fleets", type=int, default=1, help="how many `run` has at once")
+    cores = len(os.sched_getaffinity(0))
+    parser.add_argument("--jobs", type=int, default=cores, help="by default, one for each core")
+    parser.add_argument("--fleets", type=int, default=(cores + 1) // 2, help="by default, half")
+    parser.add_argument("--older", type=Path, metavar="FOLDER",
+                        help="an earlier release's build folder, or where it is installed")
     parser.add_argument("--untimed", action="store_true",
                         help="leave out the check of `commands` that needs a responsive machine")
     options = parser.parse_args()
-    for name in set(options.parts) - set(PARTS):
-        parser.error(f"{name} is not one of {', '.join(PARTS)}")
+    for name in set(options.parts) - set(SIMULATED + REAL):
+        parser.error(f"{name} is not one of {', '.join(SIMULATED + REAL)}")
     for name in options.only:
         if not (HERE / f"scenarios/{name}.toml").exists():
             parser.error(f"there is no {name}.toml in {HERE / 'scenarios'}")
+    if "upgrade" in options.parts and not options.older:
+        parser.error("upgrade needs --older")
     passed = failed = 0
-    for part in options.parts or PARTS:
-        for title, findings in run_part(part, options):
-            failed += bool(findings.counts)
-            passed += not findings.counts
-            if findings.counts or not part.startswith(("drawn", "mixed")):
-                print("FAILED" if findings.counts else "ok    ", title)
-            print("".join(f"    {line}\n" for line in findings.lines()), end="", flush=True)
+    for parts, at_once in ((SIMULATED, options.jobs), (REAL, options.fleets)):
+        with ProcessPoolExecutor(at_once) as pool:
+            jobs = {pool.submit(job): part for part in parts if part in (options.parts or parts)
+                    for job in jobs_of(part, options)}
+            for job in as_completed(jobs):
+                if error := job.exception():
+                    title, findings = jobs[job], Findings()
+                    findings.add("the check broke down", "".join(format_exception(error)))
+                else:
+                    title, findings = job.result()
+                failed += bool(findings.counts)
+                passed += not findings.counts
+                if findings.counts or not jobs[job].startswith(("drawn", "mixed")):
+                    print("FAILED" if findings.counts else "ok    ", title)
+                print("".join(f"    {line}\n" for line in findings.lines()), end="", flush=True)
     print(f"{passed} passed, {failed} failed")
     return 1 if failed else 0
 

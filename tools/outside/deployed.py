@@ -15,12 +15,19 @@ from program import Leash, comes_true, started
 from tables import small_table
 
 
-def install(build: Path, example: Path, scratch: Path) -> None:
-    prefix, robot = scratch / "prefix", shutil.copytree(example, scratch / "robot")
+def install(release: Path, scratch: Path) -> None:
+    """From a build folder or an installed prefix, into scratch/prefix."""
+    if (release / "bin").exists():
+        shutil.copytree(release, scratch / "prefix", symlinks=True)
+    else:
+        subprocess.run(["cmake", "--install", release, "--prefix", scratch / "prefix"], check=True,
+                       stdout=subprocess.DEVNULL)
+
+
+def build(source: Path, prefix: Path) -> None:
     commands: list[list[str | Path]] = [
-        ["cmake", "--install", build, "--prefix", prefix],
-        ["cmake", "-S", robot, "-B", robot / "build", f"-DCMAKE_PREFIX_PATH={prefix}"],
-        ["cmake", "--build", robot / "build"]]
+        ["cmake", "-S", source, "-B", source / "build", f"-DCMAKE_PREFIX_PATH={prefix}"],
+        ["cmake", "--build", source / "build"]]
     for command in commands:
         subprocess.run(command, check=True, stdout=subprocess.DEVNULL)
 
@@ -32,15 +39,34 @@ def free_address() -> str:
         return "%s:%d" % stream.getsockname()
 
 
-class Site:
+class Processes:
+    """Named programs, whose output goes to files in one folder. None outlives the stack."""
+
+    def __init__(self, folder: Path, stack: contextlib.ExitStack) -> None:
+        self.folder, self.stack = folder, stack
+        self.nodes: dict[str, subprocess.Popen[bytes]] = {}
+
+    def start(self, name: str, *command: str | Path) -> None:
+        self.nodes[name] = self.stack.enter_context(started(self.folder / f"{name}.txt", *command))
+
+    def end(self, name: str, how: signal.Signals) -> int:
+        self.nodes[name].send_signal(how)
+        return self.nodes[name].wait()
+
+    def said(self, name: str) -> str:
+        return (self.folder / f"{name}.txt").read_text()
+
+
+class Site(Processes):
     """Two relays, a server with the fake model, and a robot."""
 
     def __init__(self, scratch: Path, stack: contextlib.ExitStack) -> None:
-        self.folder, self.stack = scratch, stack
+        super().__init__(scratch, stack)
+        build(shutil.copytree(scratch / "prefix/share/leash/examples/robot", scratch / "robot"),
+              scratch / "prefix")
         self.leash = Leash(scratch / "prefix/bin/leash")
         self.keyring, self.log = scratch / "keyring.toml", scratch / "robot/log"
         self.addresses = {"relay-a": free_address(), "relay-b": free_address()}
-        self.nodes: dict[str, subprocess.Popen[bytes]] = {}
 
         self.leash.must("keys", "init", self.keyring)
         self.issue("gpu-1", "server", scratch / "server.key")
@@ -70,9 +96,6 @@ class Site:
             text = text.replace(old, new)
         (self.folder / name).write_text(text)
 
-    def start(self, name: str, *command: str | Path) -> None:
-        self.nodes[name] = self.stack.enter_context(started(self.folder / f"{name}.txt", *command))
-
     def start_node(self, role: str, name: str) -> None:
         self.start(name, self.leash.path, role, self.folder / f"{name}.toml")
 
@@ -84,13 +107,6 @@ class Site:
     def start_robot(self, metres: int) -> None:
         self.start("robot", self.folder / "robot/build/pretend-robot",
                    self.folder / "robot/robot.toml", str(metres), "1")
-
-    def end(self, name: str, how: signal.Signals) -> int:
-        self.nodes[name].send_signal(how)
-        return self.nodes[name].wait()
-
-    def said(self, name: str) -> str:
-        return (self.folder / f"{name}.txt").read_text()
 
     def status(self) -> dict[str, Any]:
         status, text = self.leash("status", "--json", *self.addresses.values())
@@ -111,14 +127,14 @@ class Site:
             lambda: sum(cells.items() <= row.items() for row in self.ticks()[known:]) >= 50)
 
 
-def check_deployed(build: Path, example: Path, scratch: Path) -> Findings:
+def check_deployed(release: Path, scratch: Path) -> Findings:
     findings = Findings()
 
     def expect(what: str, kept: object) -> None:
         if not kept:
             findings.add("deployed", what)
 
-    install(build, example, scratch)
+    install(release, scratch)
     with contextlib.ExitStack() as stack:
         site = Site(scratch, stack)
         leash = site.leash
@@ -182,4 +198,39 @@ def check_deployed(build: Path, example: Path, scratch: Path) -> Findings:
         said = leash("log", "at", site.log, tick["time"])[1]
         expect(f"`log at` names the frame, model and relay: {said}",
                all(tick[key] in said for key in ("frame", "model_version", "server", "relay")))
+    return findings
+
+
+def check_upgrade(older: Path, release: Path, scratch: Path, order: tuple[str, ...]) -> Findings:
+    """A site of the older release keeps its files, and drives after each node's upgrade."""
+    findings, new = Findings(), scratch / "new"
+    new.mkdir(parents=True)
+    install(older, scratch)
+    install(release, new)
+    build(shutil.copytree(scratch / "prefix/share/leash/examples/robot", new / "robot"),
+          new / "prefix")
+    with contextlib.ExitStack() as stack:
+        site = Site(scratch, stack)
+        roles = {"gpu-1": "server", "relay-a": "relay", "relay-b": "relay"}
+        site.start_model("nav-1")
+        site.start_robot(500)
+        for name, role in roles.items():
+            site.start_node(role, name)
+        if not site.drives():
+            findings.add("upgrade", "the older site does not drive")
+        site.leash = Leash(new / "prefix/bin/leash")
+        for name in order:
+            site.end(name, signal.SIGTERM)
+            if name in site.addresses and not site.drives():
+                findings.add("upgrade", f"the other relay does not take over from {name}")
+            if name == "robot":
+                site.start(name, new / "robot/build/pretend-robot", scratch / "robot/robot.toml",
+                           "500", "1")
+            else:
+                site.start_node(roles[name], name)
+            if not site.drives() or not site.status():
+                findings.add("upgrade", f"no plan or no status after {name}, of {order}")
+        site.end("robot", signal.SIGTERM)
+        if site.leash("log", "verify", site.log)[0] != 0:
+            findings.add("upgrade", "the log of both releases does not verify")
     return findings

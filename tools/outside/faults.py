@@ -15,6 +15,7 @@ DEATHS = ("kill", "power_loss", "wipe")
 ENDINGS = (*DEATHS, "drain")
 DISK_FAULTS = ("disk_stall", "disk_full")
 FOREVER = 1 << 62
+LAST_DRAIN_US = 2 * SECOND_US
 HELD_UP_US = 8000
 STALLED_US = 1000
 
@@ -39,6 +40,13 @@ class Faults:
                 findings.add("faults: not made as the scenario says", f"{fault['kind']} of {node}")
             for start, end in zip(sorted(made), sorted(undone) + [FOREVER] * len(made)):
                 self.spans[node].append(Span(start, end, fault["kind"], fault))
+
+        # A relay with nobody to hand over to takes this long to exit, and only then starts again.
+        self._last_drains = [
+            (span.start, span.start + LAST_DRAIN_US) for relay in scenario.relays
+            for span in self.during(relay, ("drain",), 0, FOREVER) if all(
+                self.during(other, (*ENDINGS, "pause", "cut"), span.start, span.start)
+                for other in scenario.relays)]
 
         late = [(int(row["run_us"]), int(row["late_us"]))
                 for row in small_table(folder / "timer.csv")]
@@ -119,7 +127,7 @@ class Faults:
     def calms(self, end_us: int) -> list[tuple[int, int]]:
         """The stretches after a fault in which none is in force. One that stays does not count."""
         storms = _merged([(span.start, span.start if span.end == FOREVER else span.end)
-                          for spans in self.spans.values() for span in spans])
+                          for spans in self.spans.values() for span in spans] + self._last_drains)
         next_starts = [start for start, _ in storms[1:]] + [end_us]
         return [(end, until) for (_, end), until in zip(storms, next_starts)]
 

@@ -1,0 +1,185 @@
+"""Deploys a fleet on loopback, with bases in a process of their own, and fails its nodes."""
+
+import contextlib
+import os
+import random
+import shutil
+import signal
+import socket
+import time
+from collections import Counter
+from collections.abc import Callable
+from dataclasses import dataclass
+from functools import partial
+from pathlib import Path
+
+from deployed import Processes, build, free_address, install
+from findings import Findings
+from program import Leash, comes_true
+from scenario import LIMITS, Limits, Table
+from tables import small_table
+from tags import Message, Witnessed, judge_base, judge_log, tag_of
+from witness import now_us
+
+HERE = Path(__file__).resolve().parent
+DURATION_S = 45  # Tags repeat after 75 s.
+RELAYS = ("a", "b", "c")
+TURNS = dict(max_turn_accel=400, turn_brake=400)
+# Each server is named for its model, which field_model.py describes.
+SERVERS = {"good": (16, 1), "wild": (6, 1), "history": (2, 1), "first-row": (1, 8),
+           "five-rows": (1, 8), "reloads": (1, 8)}  # Slots and max_batch.
+
+
+@dataclass(frozen=True)
+class Kind:
+    count: int
+    model: str = "good"
+    timeout_ms: int = 0
+    sync_ms: int = 0
+    expire_ms: int = 500
+
+
+FLEETS = {
+    "field": [Kind(3), Kind(3, sync_ms=10), Kind(3, timeout_ms=40), Kind(2, expire_ms=900),
+              Kind(3, timeout_ms=50, sync_ms=8)],
+    "models": [Kind(2, "wild"), Kind(1, "history"), Kind(8, "first-row"), Kind(16, "five-rows"),
+               Kind(8, "reloads")]}
+
+
+class Field(Processes):
+    def __init__(self, scratch: Path, stack: contextlib.ExitStack, kinds: list[Kind]) -> None:
+        super().__init__(scratch, stack)
+        self.leash = Leash(scratch / "prefix/bin/leash")
+        self.commands: dict[str, list[str | Path]] = {}
+        self.robots: dict[str, Witnessed] = {}
+        self.cores: dict[str, int] = {}
+        cores = sorted(os.sched_getaffinity(0))[-4:]
+        for core in cores:
+            self.start(f"timer-{core}", "taskset", "-c", str(core), HERE / "witness.py", "timer")
+        self.start("base", HERE / "witness.py", "base")
+        self.start("model", "/usr/bin/python3", HERE / "field_model.py")
+        comes_true(lambda: self.said("base") and self.said("model"))
+        self.port, url = int(self.said("base")), self.said("model").split()[0]
+
+        self.leash.must("keys", "init", scratch / "keyring.toml")
+        addresses = [free_address() for _ in RELAYS]
+        self.relays = f"relays = {addresses}"
+        for name, at in zip(RELAYS, addresses):
+            self.add(name, "relay", f"name = '{name}'", f"address = '{at}'", f"listen = '{at}'",
+                     "keyring = 'keyring.toml'")
+        for name in {"good"} | {kind.model for kind in kinds}:
+            self.add(name, "server", f"slots = {SERVERS[name][0]}", "[model]",
+                     f"url = '{url}{name}'", f"max_batch = {SERVERS[name][1]}",
+                     "image = { width = 16, height = 16 }")
+        for index, kind in enumerate(kind for kind in kinds for _ in range(kind.count)):
+            self.add_robot(index, kind, cores[index % len(cores)])
+
+    def add(self, name: str, role: str, *lines: str) -> None:
+        if role != "relay":
+            self.leash.must("keys", "issue", self.folder / "keyring.toml", name, "--role", role,
+                            "--out", self.folder)
+            lines = (f"key = '{name}.key'", *lines)
+        config = self.folder / f"{name}.toml"
+        config.write_text("\n".join([self.relays, *lines, ""]))
+        self.commands[name] = [self.leash.path, role, config]
+
+    def add_robot(self, index: int, kind: Kind, core: int) -> None:
+        name = f"{kind.model}-{index}"
+        limits: Table = TURNS | dict(expire_after_ms=kind.expire_ms)
+        fallback = dict(reloads="reloads-2").get(kind.model, "good")
+        self.add(name, "robot", f"model_version = '{kind.model}'",
+                 *[f"fallback_version = '{fallback}'"] * (fallback != kind.model),
+                 f"log = {{ folder = '{name}', keep_days = 1, images_mb = 0 }}", "[limits]",
+                 *(f"{key} = {value}" for key, value in limits.items()),
+                 *[f"base_timeout_ms = {kind.timeout_ms}"] * bool(kind.timeout_ms))
+        self.commands[name] = [
+            "taskset", "-c", str(core), self.folder / "field/build/field-robot",
+            self.folder / f"{name}.toml",
+            *map(str, (index, self.port, kind.timeout_ms, kind.sync_ms))]
+        self.robots[name] = Witnessed(name, Limits(LIMITS | limits), kind.timeout_ms * 1000)
+        self.cores[name] = core
+
+    def boot(self, name: str) -> None:
+        self.start(name, *self.commands[name])
+
+    def kill(self, name: str) -> None:
+        self.end(name, signal.SIGKILL)
+        if name in self.robots:
+            self.robots[name].deaths.append(now_us())
+
+    def freeze(self, name: str, for_s: float) -> None:
+        began_us = now_us()
+        self.nodes[name].send_signal(signal.SIGSTOP)
+        time.sleep(for_s)
+        self.nodes[name].send_signal(signal.SIGCONT)
+        if name in self.robots:
+            self.robots[name].freezes.append((began_us, now_us()))
+
+    def play(self, rng: random.Random) -> None:
+        """The relay that steers fails three times. Every other robot is frozen, and killed."""
+        victims = list(self.robots)[::2]
+        steps: list[tuple[float, Callable[[], object]]] = [
+            (8, partial(self.kill, "a")), (11, partial(self.boot, "a")),
+            (20, partial(self.freeze, "b", 1.5)), (26, partial(self.kill, "good")),
+            (26.5, partial(self.boot, "good")), (32, partial(self.kill, "b")),
+            (33, partial(self.kill, "c")), (34, partial(self.kill, "a")),
+            *((35, partial(self.boot, name)) for name in RELAYS)]
+        steps += [(rng.uniform(3, DURATION_S - 1), partial(
+            self.freeze, rng.choice(victims), rng.choice([0.004, 0.012, 0.03, 0.06, 0.15])))
+            for _ in range(80)]
+        for name in victims:
+            at_s = rng.uniform(3, DURATION_S - 5)
+            steps += [(at_s, partial(self.kill, name)), (at_s, partial(self.boot, name))]
+        for name in self.commands:
+            self.boot(name)
+        began = time.monotonic()
+        for at_s, step in sorted(steps, key=lambda step: step[0]) + [(DURATION_S, lambda: None)]:
+            time.sleep(max(0, began + at_s - time.monotonic()))
+            step()
+        for name in self.robots:
+            self.nodes[name].terminate()
+        for name in self.robots:
+            self.nodes[name].wait()
+        with socket.socket(type=socket.SOCK_DGRAM) as port:
+            port.sendto(b"", ("127.0.0.1", self.port))
+        self.nodes["base"].wait()
+
+    def judge(self, findings: Findings) -> Counter[str]:
+        robots, seen = list(self.robots.values()), Counter[str]()
+        for line in self.said("base").splitlines()[1:]:
+            at, index, kind, v, w, time_us, accept_by = line.split()
+            robots[int(index)].messages.append(
+                Message(int(at), int(kind), float(v), float(w), int(time_us), int(accept_by)))
+        notes = [line.split() for line in self.said("model").split("\n")[1:-1]]
+        answered = {(version, tag_of(float(turn))) for version, turn, _ in notes}
+        seen["batched"] = sum(rows != "1" for _, _, rows in notes)
+        for name, robot in self.robots.items():
+            robot.stalls = [(int(due), int(woke)) for due, woke in map(
+                str.split, self.said(f"timer-{self.cores[name]}").split("\n")[:-1])]
+            ticks = self.folder / f"{name}.csv"
+            self.leash.must("log", "export", self.folder / name, "--csv", ticks)
+            rows = small_table(ticks)
+            planned = [row for row in rows if row["source"] == "plan"]
+            if len({row["relay"] for row in planned}) < 2 or not any(
+                    each.w for each in robot.commands()[-400:]):
+                findings.add("field: a robot did not drive on through the faults", name)
+                continue
+            if any(row["model_version"] == "history" for row in planned):
+                findings.add("field: a model that keeps history drove", name)
+            seen += judge_base(robot, findings)
+            judge_log(robot, rows, answered, findings)
+        for name in self.commands:
+            if self.nodes[name].poll() not in (None, 0) and name != "history":
+                findings.add("field: a node crashed", f"{name}: {self.said(name)[-300:]}")
+        return seen
+
+
+def check_field(part: str, prefix: Path, scratch: Path, seed: int) -> tuple[str, Findings]:
+    findings = Findings()
+    install(prefix, scratch)
+    build(shutil.copytree(HERE / "field", scratch / "field"), scratch / "prefix")
+    with contextlib.ExitStack() as stack:
+        field = Field(scratch, stack, FLEETS[part])
+        field.play(random.Random(seed))
+        seen = field.judge(findings)
+    return f"{part:24} " + "  ".join(f"{name} {count}" for name, count in seen.items()), findings

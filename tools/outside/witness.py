@@ -1,0 +1,56 @@
+#!/usr/bin/env python3
+"""The witnesses of a deployed fleet, each in a process of its own. Times are CLOCK_BOOTTIME.
+
+  base   prints its UDP port, and then each message with the time at which the kernel had it
+  timer  prints each time that this core woke it late: when it was due, and when it woke
+
+Example: taskset -c 2 tools/outside/witness.py timer
+"""
+
+import contextlib
+import gc
+import os
+import socket
+import struct
+import sys
+import time
+
+MESSAGE = struct.Struct("=iiddqq")
+SO_TIMESTAMPNS = 35
+TICK_PRIORITY = 40
+PERIOD_US = 1000
+
+
+def now_us() -> int:
+    return time.clock_gettime_ns(time.CLOCK_BOOTTIME) // 1000
+
+
+def base() -> None:
+    offset_us = max(now_us() - time.time_ns() // 1000 for _ in range(1000))
+    with socket.socket(type=socket.SOCK_DGRAM) as port:
+        port.setsockopt(socket.SOL_SOCKET, SO_TIMESTAMPNS, 1)
+        port.setsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF, 1 << 24)
+        port.bind(("127.0.0.1", 0))
+        print(port.getsockname()[1], flush=True)
+        while True:
+            message, [(_, _, stamp)], _, _ = port.recvmsg(MESSAGE.size, 64)
+            if not message:
+                return
+            seconds, nanoseconds = struct.unpack("=qq", stamp)
+            print(seconds * 1_000_000 + nanoseconds // 1000 + offset_us, *MESSAGE.unpack(message))
+
+
+def timer() -> None:
+    while True:
+        due_us = now_us() + PERIOD_US
+        time.sleep(PERIOD_US / 1e6)
+        if (woke_us := now_us()) > due_us + PERIOD_US // 2:
+            print(due_us, woke_us, flush=True)
+
+
+if __name__ == "__main__":
+    gc.disable()
+    with contextlib.suppress(PermissionError):  # Then the robots' ticks have no priority either.
+        os.sched_setscheduler(0, os.SCHED_FIFO,
+                              os.sched_param(TICK_PRIORITY if sys.argv[1] == "timer" else 1))
+    dict(base=base, timer=timer)[sys.argv[1]]()
