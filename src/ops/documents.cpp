@@ -34,7 +34,7 @@ Json json_of(const Finding& finding) {
   return {{"level", name_of(finding.level)}, {"cause", finding.cause}, {"words", finding.words}};
 }
 
-Json relays_json(const Fleet& fleet) {
+Json relays_json(const Overview& fleet) {
   Json list = Json::array();
   for (const SilentRelay& relay : fleet.states.silent()) {
     list.push_back(
@@ -93,7 +93,7 @@ Json json_of(std::string_view version, Model& model) {
   return json;
 }
 
-Json models_json(const Fleet& fleet) {
+Json models_json(const Overview& fleet) {
   std::map<std::string_view, Model> models;
   for (const ServerState* server : fleet.servers) {
     models[server->model_version()].servers.push_back(server);
@@ -106,7 +106,7 @@ Json models_json(const Fleet& fleet) {
       std::ranges::transform(sums, counts, sums.begin(), std::plus());
     }
   }
-  for (const auto& [name, robot] : fleet.roster.robots()) {
+  for (const auto& [name, robot] : fleet.registry.robots()) {
     const std::string& pin = robot.state.model_version();
     if (!pin.empty() && state_of(robot.state) != kUnheard) ++models[pin].pinned_robots;
   }
@@ -116,7 +116,7 @@ Json models_json(const Fleet& fleet) {
 }
 
 // Of the nodes that are heard.
-Json builds_json(const Fleet& fleet) {
+Json builds_json(const Overview& fleet) {
   struct Nodes {
     std::size_t relays = 0, servers = 0, robots = 0;
   };
@@ -125,7 +125,7 @@ Json builds_json(const Fleet& fleet) {
   for (const ServerState* server : fleet.servers) {
     if (health_of(*server) != kServerUnheard) ++builds[server->build()].servers;
   }
-  for (const auto& [name, robot] : fleet.roster.robots()) {
+  for (const auto& [name, robot] : fleet.registry.robots()) {
     if (state_of(robot.state) != kUnheard) ++builds[robot.state.telemetry().build()].robots;
   }
   Json list = Json::array();
@@ -144,10 +144,10 @@ bool has_place(const RobotState& robot) {
 
 }  // namespace
 
-Json status_json(const Fleet& fleet, const std::vector<Finding>& findings) {
+Json status_json(const Overview& fleet, const std::vector<Finding>& findings) {
   std::array<std::uint64_t, guard::kRefusalCount> refusals{};
   std::uint64_t missed_ticks = 0;
-  for (const auto& [name, robot] : fleet.roster.robots()) {
+  for (const auto& [name, robot] : fleet.registry.robots()) {
     const wire::Telemetry& telemetry = robot.state.telemetry();
     missed_ticks += telemetry.missed_ticks();
     for (int i = 0; i < std::min<int>(telemetry.refusals_size(), refusals.size()); ++i) {
@@ -174,7 +174,7 @@ Json status_json(const Fleet& fleet, const std::vector<Finding>& findings) {
   return status;
 }
 
-Json troubles_json(const Fleet& fleet, std::size_t most) {
+Json troubles_json(const Overview& fleet, std::size_t most) {
   Json list = Json::array();
   for (const auto& [robot, trouble] : fleet.troubled) {
     if (list.size() == most) break;
@@ -185,7 +185,7 @@ Json troubles_json(const Fleet& fleet, std::size_t most) {
   return list;
 }
 
-Json robot_json(const Fleet& fleet, const Roster::Robot& entry) {
+Json robot_json(const Overview& fleet, const Registry::Robot& entry) {
   const RobotState& robot = entry.state;
   const wire::Telemetry& telemetry = robot.telemetry();
   const auto trouble = trouble_of(robot, fleet.served);
@@ -221,13 +221,14 @@ Json robot_json(const Fleet& fleet, const Roster::Robot& entry) {
   return json;
 }
 
-Json robots_json(const Fleet& fleet) {
+Json robots_json(const Overview& fleet) {
   Json list = Json::array();
-  for (const auto& [name, robot] : fleet.roster.robots()) list.push_back(robot_json(fleet, robot));
+  for (const auto& [name, robot] : fleet.registry.robots())
+    list.push_back(robot_json(fleet, robot));
   return list;
 }
 
-Json servers_json(const Fleet& fleet) {
+Json servers_json(const Overview& fleet) {
   Json list = Json::array();
   for (const ServerState* server : fleet.servers) {
     list.push_back({{"name", as_text(server->name())},
@@ -240,9 +241,9 @@ Json servers_json(const Fleet& fleet) {
   return list;
 }
 
-Json floor_json(const Fleet& fleet) {
+Json floor_json(const Overview& fleet) {
   Json names = Json::array(), xs = names, ys = names, yaws = names, states = names;
-  for (const auto& [name, robot] : fleet.roster.robots()) {
+  for (const auto& [name, robot] : fleet.registry.robots()) {
     if (!has_place(robot.state)) continue;
     const wire::Telemetry& telemetry = robot.state.telemetry();
     names.push_back(as_text(name));
@@ -260,7 +261,7 @@ Json floor_json(const Fleet& fleet) {
   return floor;
 }
 
-Json history_json(const std::deque<Picture::Sample>& history) {
+Json history_json(const std::deque<Monitor::Sample>& history) {
   Json rows = Json::array();
   for (const auto& [at, label, figures] : history) {
     // Counted back from the newest, so that a step of the wall clock folds no line over itself.

@@ -5,21 +5,22 @@
 #include <limits>
 #include <nlohmann/json.hpp>
 
-#include "ops/picture.h"
+#include "ops/monitor.h"
 
 namespace leash::ops {
 
 using Json = nlohmann::ordered_json;
 
-Json status_json(const Fleet& fleet, const std::vector<Finding>& findings);
+Json status_json(const Overview& fleet, const std::vector<Finding>& findings);
 // Worst first.
-Json troubles_json(const Fleet& fleet, std::size_t most = std::numeric_limits<std::size_t>::max());
-Json robot_json(const Fleet& fleet, const Roster::Robot& entry);
-Json robots_json(const Fleet& fleet);
-Json servers_json(const Fleet& fleet);
+Json troubles_json(const Overview& fleet,
+                   std::size_t most = std::numeric_limits<std::size_t>::max());
+Json robot_json(const Overview& fleet, const Registry::Robot& entry);
+Json robots_json(const Overview& fleet);
+Json servers_json(const Overview& fleet);
 
 // For the page: a list for each column, with the robots in the same order in each.
-Json floor_json(const Fleet& fleet);
-Json history_json(const std::deque<Picture::Sample>& history);
+Json floor_json(const Overview& fleet);
+Json history_json(const std::deque<Monitor::Sample>& history);
 
 }  // namespace leash::ops

@@ -5,9 +5,9 @@
 #include <thread>
 
 #include "io/clock.h"
-#include "ops/account.h"
 #include "ops/metrics.h"
 #include "ops/repeat.h"
+#include "ops/sampler.h"
 
 namespace leash::ops {
 namespace {
@@ -57,9 +57,9 @@ Reply common_reply(std::string_view path, std::string_view unready,
 class RelayEndpoints {
  public:
   explicit RelayEndpoints(host::RelayHost& relay)
-      : relay_(relay), snapshots_(relay), sampler_(repeat(Account::kPeriod, [this] {
+      : relay_(relay), snapshots_(relay), sampling_(repeat(Sampler::kPeriod, [this] {
           const std::scoped_lock lock(mutex_);
-          if (io::system_clock().now() - taken_at_ > Account::kPeriod / 4) refresh();
+          if (io::system_clock().now() - taken_at_ > Sampler::kPeriod / 4) refresh();
         })) {}
 
   Reply reply(std::string_view path, std::string_view query) {
@@ -67,18 +67,18 @@ class RelayEndpoints {
     refresh();
     if (!snapshots_.newest) return stuck();
     const host::RelayHost::Snapshot& snapshot = *snapshots_.newest;
-    if (path == "/state") return {200, account_.states().SerializeAsString(), kProtobuf};
+    if (path == "/state") return {200, sampler_.states().SerializeAsString(), kProtobuf};
     if (path == "/timeline") return timeline(snapshot, std::string(query));
     return common_reply(
         path, snapshot.view.open ? "" : "It has no servers, or is draining.\n",
-        [&] { return relay_metrics(snapshot, account_.states().relays(0), account_.counts()); });
+        [&] { return relay_metrics(snapshot, sampler_.states().relays(0), sampler_.counts()); });
   }
 
  private:
   void refresh() {
     if (!snapshots_.refresh() || !snapshots_.newest) return;
     taken_at_ = io::system_clock().now();
-    account_.take(*snapshots_.newest);
+    sampler_.take(*snapshots_.newest);
   }
 
   Reply timeline(const host::RelayHost::Snapshot& snapshot, std::string robot) {
@@ -103,8 +103,8 @@ class RelayEndpoints {
   std::mutex mutex_;
   Snapshots<host::RelayHost> snapshots_;
   Instant taken_at_ = io::system_clock().now();
-  Account account_;
-  std::jthread sampler_;  // So that a node's death is known though nobody was watching.
+  Sampler sampler_;
+  std::jthread sampling_;  // So that a node's death is known though nobody was watching.
 };
 
 }  // namespace

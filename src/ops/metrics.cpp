@@ -18,7 +18,7 @@ namespace {
 // A robot has series of its own only while it needs attention, so a large fleet stays cheap.
 constexpr double kDiskWorthNamingS = 7 * 24 * 3600;
 
-class Sheet {
+class Exposition {
  public:
   using Labels = std::vector<prometheus::ClientMetric::Label>;
 
@@ -61,27 +61,27 @@ class Sheet {
   std::map<std::string, prometheus::MetricFamily> families_;
 };
 
-void add_build(Sheet& sheet) {
-  sheet.add("build_info", "The build that the node runs.", 1, {{"build", std::string(build())}});
+void add_build(Exposition& metrics) {
+  metrics.add("build_info", "The build that the node runs.", 1, {{"build", std::string(build())}});
 }
 
-void add_network(Sheet& sheet, const io::NetworkStats& network) {
-  sheet.add("network_received_bytes_total", "Bytes of datagrams received.", network.bytes_in);
-  sheet.add("network_sent_bytes_total", "Bytes of datagrams sent.", network.bytes_out);
-  sheet.add("network_received_packets_total", "Datagrams received.", network.packets_in);
-  sheet.add("network_sent_packets_total", "Datagrams sent.", network.packets_out);
-  sheet.add("network_handshakes_total", "Handshakes that became links.", network.handshakes);
-  sheet.add("network_refused_handshakes_total", "Handshakes with a wrong, retired or revoked key.",
-            network.refused_handshakes);
-  sheet.add("network_refused_packets_total", "Datagrams from strangers, damaged or replayed.",
-            network.refused_packets);
-  sheet.add("network_over_rate_packets_total", "Datagrams beyond what one link may send.",
-            network.over_rate_packets);
-  sheet.add("network_shed_packets_total", "Pieces of frames for which there was no time.",
-            network.shed_packets);
+void add_network(Exposition& metrics, const io::NetworkStats& network) {
+  metrics.add("network_received_bytes_total", "Bytes of datagrams received.", network.bytes_in);
+  metrics.add("network_sent_bytes_total", "Bytes of datagrams sent.", network.bytes_out);
+  metrics.add("network_received_packets_total", "Datagrams received.", network.packets_in);
+  metrics.add("network_sent_packets_total", "Datagrams sent.", network.packets_out);
+  metrics.add("network_handshakes_total", "Handshakes that became links.", network.handshakes);
+  metrics.add("network_refused_handshakes_total",
+              "Handshakes with a wrong, retired or revoked key.", network.refused_handshakes);
+  metrics.add("network_refused_packets_total", "Datagrams from strangers, damaged or replayed.",
+              network.refused_packets);
+  metrics.add("network_over_rate_packets_total", "Datagrams beyond what one link may send.",
+              network.over_rate_packets);
+  metrics.add("network_shed_packets_total", "Pieces of frames for which there was no time.",
+              network.shed_packets);
 }
 
-void add_robots(Sheet& sheet, const RelayState& state) {
+void add_robots(Exposition& metrics, const RelayState& state) {
   std::array<int, kRobotStates.size()> by_state{};
   std::map<std::size_t, int> by_cause{{wire::NO_TURN, 0}};
   std::uint32_t longest_wait_ms = 0;
@@ -90,42 +90,42 @@ void add_robots(Sheet& sheet, const RelayState& state) {
     ++by_state[state_of(robot)];
     if (state_of(robot) == kUnheard) continue;
     if (robot.doubled()) {
-      sheet.add("robot_key_doubled", "1, only while two running robots use this name's key.", 1,
-                {{"robot", robot.name()}});
+      metrics.add("robot_key_doubled", "1, only while two running robots use this name's key.", 1,
+                  {{"robot", robot.name()}});
     }
     if (state_of(robot) == wire::WAITING)
       ++by_cause[std::min<std::size_t>(robot.cause(), kCauses.size())];
     if (wants_to_move(robot)) longest_wait_ms = std::max(longest_wait_ms, robot.waited_ms());
     const wire::Telemetry& telemetry = robot.telemetry();
     if (telemetry.missed_ticks() > 0) {
-      sheet.add("robot_missed_ticks", "Ticks missed since the robot's boot, if any.",
-                telemetry.missed_ticks(), {{"robot", robot.name()}});
+      metrics.add("robot_missed_ticks", "Ticks missed since the robot's boot, if any.",
+                  telemetry.missed_ticks(), {{"robot", robot.name()}});
     }
     if (!telemetry.has_log_hours_left()) continue;
     const double disk_s = telemetry.log_hours_left() * 3600.0;
     least_disk_s = std::min(least_disk_s.value_or(disk_s), disk_s);
     if (disk_s < kDiskWorthNamingS) {
-      sheet.add("robot_log_left_seconds", "Time until the log fills the disk, if under a week.",
-                disk_s, {{"robot", robot.name()}});
+      metrics.add("robot_log_left_seconds", "Time until the log fills the disk, if under a week.",
+                  disk_s, {{"robot", robot.name()}});
     }
   }
   for (std::size_t i = 0; i < by_state.size(); ++i) {
-    sheet.add("relay_robots", "Attached robots.", by_state[i],
-              {{"state", word_for(kRobotStates, i)}});
+    metrics.add("relay_robots", "Attached robots.", by_state[i],
+                {{"state", word_for(kRobotStates, i)}});
   }
   for (const auto& [cause, count] : by_cause) {
-    sheet.add("relay_waiting_robots", "Robots at rest for want of a plan.", count,
-              {{"cause", word_for(kCauses, cause)}});
+    metrics.add("relay_waiting_robots", "Robots at rest for want of a plan.", count,
+                {{"cause", word_for(kCauses, cause)}});
   }
-  sheet.add("relay_longest_wait_seconds", "The longest that a robot has waited to gain a metre.",
-            longest_wait_ms / 1e3);
+  metrics.add("relay_longest_wait_seconds", "The longest that a robot has waited to gain a metre.",
+              longest_wait_ms / 1e3);
   if (least_disk_s) {
-    sheet.add("relay_least_log_left_seconds", "Time until the first robot's log fills its disk.",
-              *least_disk_s);
+    metrics.add("relay_least_log_left_seconds", "Time until the first robot's log fills its disk.",
+                *least_disk_s);
   }
 }
 
-void add_servers(Sheet& sheet, const RelayState& state) {
+void add_servers(Exposition& metrics, const RelayState& state) {
   std::map<std::pair<std::string, std::uint32_t>, int> by_kind;
   std::uint64_t lent = 0;
   std::uint64_t busy = 0;
@@ -135,14 +135,14 @@ void add_servers(Sheet& sheet, const RelayState& state) {
     busy += server.busy();
   }
   for (const auto& [kind, count] : by_kind) {
-    sheet.add("relay_servers", "Servers that lend this relay a slot.", count,
-              {{"model_version", kind.first}, {"health", word_for(kServerHealths, kind.second)}});
+    metrics.add("relay_servers", "Servers that lend this relay a slot.", count,
+                {{"model_version", kind.first}, {"health", word_for(kServerHealths, kind.second)}});
   }
-  sheet.add("relay_slots", "Slots lent to this relay.", lent);
-  sheet.add("relay_busy_slots", "Those of them that are at work.", busy);
+  metrics.add("relay_slots", "Slots lent to this relay.", lent);
+  metrics.add("relay_busy_slots", "Those of them that are at work.", busy);
 }
 
-void add_models(Sheet& sheet, const relay::View& view) {
+void add_models(Exposition& metrics, const relay::View& view) {
   std::map<std::pair<std::string, std::string>, std::uint64_t> calls;
   for (const auto& [version, outcomes] : view.outcomes) {
     for (const auto& [outcome, count] : {std::pair{"planned", outcomes.planned},
@@ -153,100 +153,100 @@ void add_models(Sheet& sheet, const relay::View& view) {
     }
   }
   for (const auto& [kind, count] : calls) {
-    sheet.add("relay_outcomes_total", "What came of the frames that each model was given.", count,
-              {{"model_version", kind.first}, {"outcome", kind.second}});
+    metrics.add("relay_outcomes_total", "What came of the frames that each model was given.", count,
+                {{"model_version", kind.first}, {"outcome", kind.second}});
   }
-  sheet.add("relay_model_latency_seconds", "From a request to its answer.", view.model_latency);
-  sheet.add("relay_plan_age_seconds", "From a capture until its plan leaves.", view.plan_age);
+  metrics.add("relay_model_latency_seconds", "From a request to its answer.", view.model_latency);
+  metrics.add("relay_plan_age_seconds", "From a capture until its plan leaves.", view.plan_age);
 }
 
 }  // namespace
 
 std::string relay_metrics(const host::RelayHost::Snapshot& snapshot, const RelayState& state,
-                          const Counts& counts) {
-  Sheet sheet;
-  sheet.add("relay_open", "1 if the relay has servers and is not draining.", state.open(),
-            {{"relay", state.name()}});
-  sheet.add("relay_load_ratio", "The share of time that its thread works.", snapshot.busy_share);
-  sheet.add("relay_peers", "Relays that it hears, itself included.", state.directory_size());
-  sheet.add("relay_short_of_slots", "1 while its robots take turns.", state.short_of_slots());
-  sheet.add("relay_keyring_info", "Relays that admit the same keys have the same digest.", 1,
-            {{"digest", state.keyring_digest()}});
+                          const Totals& counts) {
+  Exposition metrics;
+  metrics.add("relay_open", "1 if the relay has servers and is not draining.", state.open(),
+              {{"relay", state.name()}});
+  metrics.add("relay_load_ratio", "The share of time that its thread works.", snapshot.busy_share);
+  metrics.add("relay_peers", "Relays that it hears, itself included.", state.directory_size());
+  metrics.add("relay_short_of_slots", "1 while its robots take turns.", state.short_of_slots());
+  metrics.add("relay_keyring_info", "Relays that admit the same keys have the same digest.", 1,
+              {{"digest", state.keyring_digest()}});
   for (const auto& [event, count] : snapshot.view.counts) {
-    sheet.add("relay_events_total", "What became of frames and answers.", count,
-              {{"event", event}});
+    metrics.add("relay_events_total", "What became of frames and answers.", count,
+                {{"event", event}});
   }
   const double tick_s = to_seconds(kTickPeriod);
-  sheet.add("relay_driven_meters_total", "Distance driven by its robots.",
-            static_cast<double>(counts.driven_mm) / 1e3);
-  sheet.add("relay_wanting_seconds_total", "Time for which its robots wanted to move.",
-            static_cast<double>(counts.wanting_ticks) * tick_s);
-  sheet.add("relay_fresh_seconds_total", "The part of that time which a plan drove.",
-            static_cast<double>(counts.fresh_ticks) * tick_s);
+  metrics.add("relay_driven_meters_total", "Distance driven by its robots.",
+              static_cast<double>(counts.driven_mm) / 1e3);
+  metrics.add("relay_wanting_seconds_total", "Time for which its robots wanted to move.",
+              static_cast<double>(counts.wanting_ticks) * tick_s);
+  metrics.add("relay_fresh_seconds_total", "The part of that time which a plan drove.",
+              static_cast<double>(counts.fresh_ticks) * tick_s);
   for (std::size_t i = 0; i < counts.refusals.size(); ++i) {
-    sheet.add("relay_refusals_total", "Plans that its robots refused.", counts.refusals[i],
-              {{"reason", word_for(guard::kRefusalNames, i)}});
+    metrics.add("relay_refusals_total", "Plans that its robots refused.", counts.refusals[i],
+                {{"reason", word_for(guard::kRefusalNames, i)}});
   }
-  add_robots(sheet, state);
-  add_servers(sheet, state);
-  add_models(sheet, snapshot.view);
-  add_build(sheet);
-  add_network(sheet, snapshot.network);
-  return std::move(sheet).text();
+  add_robots(metrics, state);
+  add_servers(metrics, state);
+  add_models(metrics, snapshot.view);
+  add_build(metrics);
+  add_network(metrics, snapshot.network);
+  return std::move(metrics).text();
 }
 
 std::string server_metrics(const host::ServerHost::Snapshot& snapshot) {
   const server::View& view = snapshot.view;
-  Sheet sheet;
-  sheet.add("server_serving", "1 if the model is warm and well, and the server is not draining.",
-            view.serving, {{"server", view.name}});
-  sheet.add("server_model_info", "The model behind the server.", 1,
-            {{"model_version", as_text(view.model_version)}});
-  sheet.add("server_slots", "Calls that its model runs at once.", view.slots);
+  Exposition metrics;
+  metrics.add("server_serving", "1 if the model is warm and well, and the server is not draining.",
+              view.serving, {{"server", view.name}});
+  metrics.add("server_model_info", "The model behind the server.", 1,
+              {{"model_version", as_text(view.model_version)}});
+  metrics.add("server_slots", "Calls that its model runs at once.", view.slots);
   for (std::size_t i = 0; i < view.call_times.size(); ++i) {
-    sheet.add("server_call_seconds", "The median time of a call with so many frames. 0: unknown.",
-              to_seconds(view.call_times[i]), {{"frames", std::to_string(i + 1)}});
+    metrics.add("server_call_seconds", "The median time of a call with so many frames. 0: unknown.",
+                to_seconds(view.call_times[i]), {{"frames", std::to_string(i + 1)}});
   }
-  sheet.add("server_busy_slots", "Slots at work.", view.busy_slots);
-  sheet.add("server_relays", "Relays that it hears.", view.relays);
-  sheet.add("server_work_seconds_total", "Slot time at work.", to_seconds(view.worked));
+  metrics.add("server_busy_slots", "Slots at work.", view.busy_slots);
+  metrics.add("server_relays", "Relays that it hears.", view.relays);
+  metrics.add("server_work_seconds_total", "Slot time at work.", to_seconds(view.worked));
   for (const auto& [outcome, count] : {std::pair{"answered", view.answered},
                                        {"cancelled", view.cancelled},
                                        {"failed", view.failed},
                                        {"refused", view.refused},
                                        {"malformed", view.malformed}}) {
-    sheet.add("server_requests_total", "Requests by outcome.", count, {{"outcome", outcome}});
+    metrics.add("server_requests_total", "Requests by outcome.", count, {{"outcome", outcome}});
   }
-  add_build(sheet);
-  add_network(sheet, snapshot.network);
-  return std::move(sheet).text();
+  add_build(metrics);
+  add_network(metrics, snapshot.network);
+  return std::move(metrics).text();
 }
 
-std::string fleet_metrics(const Fleet& fleet, const std::vector<Finding>& findings) {
-  Sheet sheet;
+std::string fleet_metrics(const Overview& fleet, const std::vector<Finding>& findings) {
+  Exposition metrics;
   for (const std::string_view level : kLevels) {
-    sheet.add("fleet_verdict", "1 for the present verdict, and 0 for the others.",
-              level == name_of(findings.front().level), {{"level", std::string(level)}});
+    metrics.add("fleet_verdict", "1 for the present verdict, and 0 for the others.",
+                level == name_of(findings.front().level), {{"level", std::string(level)}});
   }
   for (const Finding& finding : findings) {
-    sheet.add(
+    metrics.add(
         "fleet_finding", "1 for each present cause.", 1,
         {{"cause", std::string(finding.cause)}, {"level", std::string(name_of(finding.level))}});
   }
   for (std::size_t i = 0; i < kRobotStates.size(); ++i) {
-    sheet.add("fleet_robots", "Robots, each once.", fleet.robots_by_state[i],
-              {{"state", word_for(kRobotStates, i)}});
+    metrics.add("fleet_robots", "Robots, each once.", fleet.robots_by_state[i],
+                {{"state", word_for(kRobotStates, i)}});
   }
   std::map<std::pair<std::string, std::size_t>, int> by_kind;
   for (const ServerState* server : fleet.servers) {
     ++by_kind[{as_text(server->model_version()), health_of(*server)}];
   }
   for (const auto& [kind, count] : by_kind) {
-    sheet.add("fleet_servers", "Servers, each once.", count,
-              {{"model_version", kind.first}, {"health", word_for(kServerHealths, kind.second)}});
+    metrics.add("fleet_servers", "Servers, each once.", count,
+                {{"model_version", kind.first}, {"health", word_for(kServerHealths, kind.second)}});
   }
-  add_build(sheet);
-  return std::move(sheet).text();
+  add_build(metrics);
+  return std::move(metrics).text();
 }
 
 }  // namespace leash::ops

@@ -16,9 +16,9 @@ inline constexpr std::string_view kMetricsType = "text/plain; version=0.0.4; cha
 
 // `state` is the snapshot's, and `counts` are those of the relay's robots.
 std::string relay_metrics(const host::RelayHost::Snapshot& snapshot, const RelayState& state,
-                          const Counts& counts);
+                          const Totals& counts);
 std::string server_metrics(const host::ServerHost::Snapshot& snapshot);
 // A watcher's.
-std::string fleet_metrics(const Fleet& fleet, const std::vector<Finding>& findings);
+std::string fleet_metrics(const Overview& fleet, const std::vector<Finding>& findings);
 
 }  // namespace leash::ops

@@ -11,7 +11,7 @@
 
 namespace leash::ops {
 
-struct Counts {
+struct Totals {
   std::uint64_t driven_mm = 0;
   std::uint64_t wanting_ticks = 0;
   std::uint64_t fresh_ticks = 0;
@@ -25,16 +25,16 @@ class Odometer {
   // Forgets the robots that were not seen since the last call.
   void end_round();
 
-  [[nodiscard]] const Counts& total() const { return total_; }
+  [[nodiscard]] const Totals& total() const { return total_; }
 
  private:
   struct Reading {
     std::uint64_t boot = 0;
-    Counts counts;
+    Totals counts;
     bool seen = false;
   };
 
-  Counts total_;
+  Totals total_;
   std::unordered_map<std::string, Reading> readings_;
 };
 

@@ -6,7 +6,7 @@
 #include "guard/limits.h"
 #include "io/clock.h"
 #include "ops/documents.h"
-#include "ops/picture.h"
+#include "ops/monitor.h"
 
 namespace leash::ops {
 namespace {
@@ -114,24 +114,24 @@ std::string to_text(const Json& status) {
 }  // namespace
 
 Result<Status> fleet_status(Relays relays, StatusForm form) {
-  Survey survey(std::move(relays));
-  Picture picture;
-  for (int rounds = 0; rounds < kMostRounds && !picture.fleet().figures.metres_per_s; ++rounds) {
+  Poller poller(std::move(relays));
+  Monitor monitor;
+  for (int rounds = 0; rounds < kMostRounds && !monitor.fleet().figures.metres_per_s; ++rounds) {
     if (rounds > 0) std::this_thread::sleep_for(1s);
     const Instant now = io::system_clock().now();
-    picture.update(now, 0, survey.ask());
-    if (const Round& round = picture.round(); round.answered.empty()) {
+    monitor.update(now, 0, poller.ask());
+    if (const Round& round = monitor.round(); round.answered.empty()) {
       return fail("no relay answered ({}): give the address in a relay's `http` key",
                   round.states.silent().empty() ? "none was given" : round.states.silent(0).why());
     }
   }
-  Json status = status_json(picture.fleet(), picture.findings());
+  Json status = status_json(monitor.fleet(), monitor.findings());
   if (form.all) {
-    status["robots_in_trouble"]["first"] = troubles_json(picture.fleet());
-    status["all_robots"] = robots_json(picture.fleet());
-    status["all_servers"] = servers_json(picture.fleet());
+    status["robots_in_trouble"]["first"] = troubles_json(monitor.fleet());
+    status["all_robots"] = robots_json(monitor.fleet());
+    status["all_servers"] = servers_json(monitor.fleet());
   }
-  return Status{picture.findings().front().level,
+  return Status{monitor.findings().front().level,
                 form.json ? status.dump(2) + '\n' : to_text(status)};
 }
 

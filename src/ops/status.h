@@ -4,7 +4,7 @@
 #include <string>
 
 #include "base/result.h"
-#include "ops/survey.h"
+#include "ops/poller.h"
 #include "ops/verdict.h"
 
 namespace leash::ops {

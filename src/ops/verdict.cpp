@@ -33,18 +33,18 @@ std::string some_of(const Names& names) {
   return shown == names.size() ? text : fmt::format("{} and {} more", text, names.size() - shown);
 }
 
-std::string names_of(const std::vector<const Fleet::Troubled*>& robots) {
+std::string names_of(const std::vector<const Overview::Troubled*>& robots) {
   Names names;
-  for (const Fleet::Troubled* one : robots) names.push_back(one->robot->name());
+  for (const Overview::Troubled* one : robots) names.push_back(one->robot->name());
   return ": " + some_of(names);
 }
 
 // One of them that has the commonest trouble, with that trouble.
-std::string typical_of(const std::vector<const Fleet::Troubled*>& robots) {
+std::string typical_of(const std::vector<const Overview::Troubled*>& robots) {
   std::map<std::string_view, int> counts;
-  for (const Fleet::Troubled* one : robots) ++counts[one->trouble.words];
-  const Fleet::Troubled* typical = std::ranges::max(
-      robots, {}, [&](const Fleet::Troubled* one) { return counts[one->trouble.words]; });
+  for (const Overview::Troubled* one : robots) ++counts[one->trouble.words];
+  const Overview::Troubled* typical = std::ranges::max(
+      robots, {}, [&](const Overview::Troubled* one) { return counts[one->trouble.words]; });
   const RobotState& robot = *typical->robot;
   const auto why = typical->trouble.kind == Trouble::kHalted ? hindrance_of(robot) : std::nullopt;
   return fmt::format(", {} {}: {}", robots.size() > 1 ? "such as" : "namely", as_text(robot.name()),
@@ -64,7 +64,7 @@ Level fault_if(bool grave) { return grave ? Level::kFault : Level::kWarning; }
 
 class Judge {
  public:
-  explicit Judge(const Fleet& fleet) : fleet_(fleet) {}
+  explicit Judge(const Overview& fleet) : fleet_(fleet) {}
 
   std::vector<Finding> findings() && {
     if (fleet_.relays.empty()) return {{Level::kFault, "no_relay", "No relay answers."}};
@@ -117,12 +117,12 @@ class Judge {
     for (const SilentRelay& relay : fleet_.states.silent()) {
       if (!fleet_.unseen.contains(relay.name())) down.push_back(relay.name());
     }
-    const auto settled = [](const Fleet::Relay& relay) {
+    const auto settled = [](const Overview::Relay& relay) {
       return relay.state->up_ms() > kSettlingMs;
     };
     const auto peers = std::ranges::count_if(fleet_.relays, settled);
     const bool serving = std::ranges::any_of(fleet_.states.relays(), &RelayState::open);
-    for (const Fleet::Relay& relay : fleet_.relays) {
+    for (const Overview::Relay& relay : fleet_.relays) {
       const RelayState& state = *relay.state;
       if (relay.isolated) isolated.push_back(state.name());
       if (!settled(relay)) continue;
@@ -161,19 +161,19 @@ class Judge {
   }
 
   void judge_robots() {
-    std::array<std::vector<const Fleet::Troubled*>, Trouble::kNames.size()> by_kind;
-    for (const Fleet::Troubled& one : fleet_.troubled) by_kind[one.trouble.kind].push_back(&one);
+    std::array<std::vector<const Overview::Troubled*>, Trouble::kNames.size()> by_kind;
+    for (const Overview::Troubled& one : fleet_.troubled) by_kind[one.trouble.kind].push_back(&one);
     if (const auto& doubled = by_kind[Trouble::kDoubled]; !doubled.empty()) {
       add(Level::kFault, "key_doubled", "Two running robots use one key{}. Give each its own.",
           names_of(doubled));
     }
-    const std::size_t all = fleet_.roster.robots().size();
+    const std::size_t all = fleet_.registry.robots().size();
     const auto tell = [&](Trouble::Kind kind, std::string_view cause, std::string_view words,
                           const auto& detail) {
       const auto& robots = by_kind[kind];
       if (robots.empty()) return;
       // One that was parked may have been switched off.
-      const std::size_t stopped = std::ranges::count_if(robots, [&](const Fleet::Troubled* one) {
+      const std::size_t stopped = std::ranges::count_if(robots, [&](const Overview::Troubled* one) {
         return kind != Trouble::kDiskLow && one->robot->motion() != wire::PARKED;
       });
       add(fault_if(reaches(stopped, kFaultShare, all)), cause, "{} {}{}.",
@@ -195,21 +195,21 @@ class Judge {
       aim_ms = std::max(aim_ms, relay.max_wait_ms());
     }
     Names starved;
-    for (const auto& [name, robot] : fleet_.roster.robots()) {
+    for (const auto& [name, robot] : fleet_.registry.robots()) {
       if (aim_ms > 0 && state_of(robot.state) == wire::WAITING &&
           robot.state.waited_ms() > kStarvedAfterAims * aim_ms) {
         starved.push_back(name);
       }
     }
     if (starved.empty()) return;
-    const std::size_t all = fleet_.roster.robots().size();
+    const std::size_t all = fleet_.registry.robots().size();
     add(fault_if(reaches(starved.size(), kFaultShare, all)), "long_waits",
         "{} still waiting for a metre after {}: {}.", part_of(starved.size(), all, "robot"),
         rough_time(kStarvedAfterAims * aim_ms / 1e3), some_of(starved));
   }
 
   void add_well() {
-    const std::size_t robots = fleet_.roster.robots().size();
+    const std::size_t robots = fleet_.registry.robots().size();
     if (std::ranges::any_of(fleet_.states.relays(), &RelayState::short_of_slots)) {
       add(Level::kShort, "pool_short", "Nothing has failed. {} take turns on {}.",
           counted(robots, "robot"), counted(fleet_.servers.size(), "server"));
@@ -222,12 +222,12 @@ class Judge {
         fmt::format(" {} cannot be seen from here.", counted(fleet_.unseen.size(), "more relay"));
   }
 
-  const Fleet& fleet_;
+  const Overview& fleet_;
   std::vector<Finding> findings_;
 };
 
 }  // namespace
 
-std::vector<Finding> judge(const Fleet& fleet) { return Judge(fleet).findings(); }
+std::vector<Finding> judge(const Overview& fleet) { return Judge(fleet).findings(); }
 
 }  // namespace leash::ops

@@ -7,7 +7,7 @@
 #include <string_view>
 #include <vector>
 
-#include "ops/fleet.h"
+#include "ops/overview.h"
 
 namespace leash::ops {
 
@@ -25,6 +25,6 @@ struct Finding {
 
 // Worst first, and among equals a cause before its effects. The first is the verdict, so there
 // always is one.
-std::vector<Finding> judge(const Fleet& fleet);
+std::vector<Finding> judge(const Overview& fleet);
 
 }  // namespace leash::ops

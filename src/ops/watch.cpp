@@ -11,8 +11,8 @@
 #include "io/clock.h"
 #include "ops/documents.h"
 #include "ops/metrics.h"
+#include "ops/monitor.h"
 #include "ops/names.h"
-#include "ops/picture.h"
 #include "ops/repeat.h"
 #include "web/assets.h"
 
@@ -67,20 +67,20 @@ Json events_of(const std::vector<std::string>& relays, const std::string& robot)
 class Watch::State {
  public:
   State(const Port& port, Relays relays)
-      : survey_(std::move(relays)), surveyor_(repeat(kRoundPeriod, [this] { survey(); })) {
-    surveyed_.wait(false);  // Before that, the verdict would be that no relay answers.
+      : poller_(std::move(relays)), polling_(repeat(kRoundPeriod, [this] { poll(); })) {
+    polled_.wait(false);  // Before that, the verdict would be that no relay answers.
     server_.emplace(port, std::bind_front(&State::reply, this));
   }
 
  private:
-  void survey() {
+  void poll() {
     const Instant now = io::system_clock().now();
-    Round round = survey_.ask();
+    Round round = poller_.ask();
     const std::scoped_lock lock(mutex_);
-    picture_.update(now, unix_seconds(), std::move(round));
+    monitor_.update(now, unix_seconds(), std::move(round));
     documents_.clear();
-    surveyed_ = true;
-    surveyed_.notify_one();
+    polled_ = true;
+    polled_.notify_one();
   }
 
   Reply reply(std::string_view path, std::string_view query) {
@@ -89,16 +89,16 @@ class Watch::State {
     }
     if (path == "/healthz") return {200, "ok\n"};
     std::unique_lock lock(mutex_);
-    const Fleet& fleet = picture_.fleet();
-    if (path == "/state") return {200, picture_.states().SerializeAsString(), kProtobuf};
-    if (path == "/metrics") return {200, fleet_metrics(fleet, picture_.findings()), kMetricsType};
+    const Overview& fleet = monitor_.fleet();
+    if (path == "/state") return {200, monitor_.states().SerializeAsString(), kProtobuf};
+    if (path == "/metrics") return {200, fleet_metrics(fleet, monitor_.findings()), kMetricsType};
     if (path == "/robot.json" || path == "/timeline.json") {
       const std::optional<std::string> name = name_in(query);
       if (!name) return {400, "End the address with ?name= and a robot's name, percent-encoded.\n"};
-      const auto robot = fleet.roster.robots().find(*name);
-      if (robot == fleet.roster.robots().end()) return {404, "No relay reports this robot.\n"};
+      const auto robot = fleet.registry.robots().find(*name);
+      if (robot == fleet.registry.robots().end()) return {404, "No relay reports this robot.\n"};
       if (path == "/robot.json") return {200, robot_json(fleet, robot->second).dump(), kJson};
-      const std::vector<std::string> relays = picture_.round().answered;
+      const std::vector<std::string> relays = monitor_.round().answered;
       lock.unlock();
       return {200, events_of(relays, as_text(*name)).dump(), kJson};
     }
@@ -112,24 +112,24 @@ class Watch::State {
   }
 
   [[nodiscard]] std::optional<std::string> document(std::string_view path) const {
-    const Fleet& fleet = picture_.fleet();
-    if (path == "/status.json") return status_json(fleet, picture_.findings()).dump();
+    const Overview& fleet = monitor_.fleet();
+    if (path == "/status.json") return status_json(fleet, monitor_.findings()).dump();
     if (path == "/robots.json") return robots_json(fleet).dump();
     if (path == "/servers.json") return servers_json(fleet).dump();
     if (path == "/trouble.json") return troubles_json(fleet).dump();
     if (path != "/fleet.json") return std::nullopt;
     return fmt::format(R"({{"status":{},"floor":{},"history":{}}})",
-                       status_json(fleet, picture_.findings()).dump(), floor_json(fleet).dump(),
-                       history_json(picture_.history()).dump());
+                       status_json(fleet, monitor_.findings()).dump(), floor_json(fleet).dump(),
+                       history_json(monitor_.history()).dump());
   }
 
-  Survey survey_;
+  Poller poller_;
   std::mutex mutex_;
-  Picture picture_;
+  Monitor monitor_;
   // By path. Each is made when it is first asked for in a round.
   std::map<std::string, std::string, std::less<>> documents_;
-  std::atomic<bool> surveyed_ = false;
-  std::jthread surveyor_;
+  std::atomic<bool> polled_ = false;
+  std::jthread polling_;
   std::optional<HttpServer> server_;
 };
 

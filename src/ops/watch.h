@@ -4,7 +4,7 @@
 #include <memory>
 
 #include "ops/http.h"
-#include "ops/survey.h"
+#include "ops/poller.h"
 
 namespace leash::ops {
 

@@ -3,8 +3,8 @@
 
 #include <deque>
 
-#include "ops/account.h"
 #include "ops/documents.h"
+#include "ops/sampler.h"
 #include "rig/test_robot.h"
 #include "rig/test_server.h"
 
@@ -23,7 +23,7 @@ class Cluster : public testing::Test {
 
     rig::Port& port;
     relay::Relay logic;
-    Account account;
+    Sampler sampler;
   };
 
   // The model takes 300 ms.
@@ -45,18 +45,18 @@ class Cluster : public testing::Test {
 
   Json status_after(Duration time) {
     Round round;
-    for (; time > 0s; time -= Account::kPeriod) {
-      board_.run_for(Account::kPeriod);
+    for (; time > 0s; time -= Sampler::kPeriod) {
+      board_.run_for(Sampler::kPeriod);
       const Instant now = board_.now();
       for (Relay& relay : relays_) {
-        relay.account.take(
+        relay.sampler.take(
             {.at = now, .view = relay.logic.view(now), .up = now - started_, .max_wait = 15s});
       }
     }
-    for (const Relay& relay : relays_) round.states.MergeFrom(relay.account.states());
-    Picture picture;
-    picture.update(Instant(9h), 0, round);
-    return status_json(picture.fleet(), picture.findings());
+    for (const Relay& relay : relays_) round.states.MergeFrom(relay.sampler.states());
+    Monitor monitor;
+    monitor.update(Instant(9h), 0, round);
+    return status_json(monitor.fleet(), monitor.findings());
   }
 
   rig::Switchboard board_;

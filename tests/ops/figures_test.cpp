@@ -37,7 +37,7 @@ TEST_F(Figure, NothingIsKnownWhileNoRelayAnswers) {
   const Json status = next();
   EXPECT_TRUE(status["wait_max_s"].is_null());
   EXPECT_TRUE(status["metres_per_s"].is_null());
-  EXPECT_TRUE(history_json(picture_.history()).back()["wait_p50_s"].is_null());
+  EXPECT_TRUE(history_json(monitor_.history()).back()["wait_p50_s"].is_null());
 }
 
 TEST_F(Figure, RobotsThatDieWithTheirRelayStayOnTheFloor) {
@@ -45,12 +45,12 @@ TEST_F(Figure, RobotsThatDieWithTheirRelayStayOnTheFloor) {
   for (int round = 0; round < 15; ++round) {
     if (round == 2) relay(0).mutable_directory()->RemoveLast();
     next();
-    EXPECT_EQ(floor_json(picture_.fleet())["name"].size(), 40) << round;
+    EXPECT_EQ(floor_json(monitor_.fleet())["name"].size(), 40) << round;
   }
   EXPECT_EQ(next()["robots"]["unheard"], 20);
 
-  Picture second_hand;
-  second_hand.update(Instant(9h), 0, {picture_.states()});
+  Monitor second_hand;
+  second_hand.update(Instant(9h), 0, {monitor_.states()});
   EXPECT_EQ(second_hand.fleet().robots_by_state[kUnheard], 20);
 }
 
@@ -73,7 +73,7 @@ TEST_F(Figure, TheWorstTroubleIsFirst) {
   EXPECT_EQ(trouble["first"].size(), 20);
   EXPECT_EQ(trouble["first"][0]["name"], "b29");
   EXPECT_EQ(trouble["first"][0]["kind"], "halted");
-  EXPECT_EQ(troubles_json(picture_.fleet()).size(), 40);
+  EXPECT_EQ(troubles_json(monitor_.fleet()).size(), 40);
 }
 
 TEST_F(Figure, EachVersionHasItsOutcomesAndEachBuildItsNodes) {

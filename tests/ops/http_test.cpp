@@ -8,7 +8,7 @@
 
 #include "io/address.h"
 #include "ops/endpoints.h"
-#include "ops/survey.h"
+#include "ops/poller.h"
 #include "site/site.h"
 
 namespace leash::ops {
@@ -86,7 +86,7 @@ TEST(Endpoints, HealthFollowsTheLoopAndReadinessTheServers) {
   }));
 }
 
-TEST(Survey, OneRelayLeadsToTheRestAndASilentOneIsNamed) {
+TEST(Poller, OneRelayLeadsToTheRestAndASilentOneIsNamed) {
   const std::map<std::string, Port> ports{
       {"a", free_port()}, {"b", free_port()}, {"c", free_port()}};
   std::list<HttpServer> servers;
@@ -102,11 +102,11 @@ TEST(Survey, OneRelayLeadsToTheRestAndASilentOneIsNamed) {
       return Reply{200, states.SerializeAsString()};
     });
   }
-  Survey survey({{ports.at("a").address()}});
+  Poller poller({{ports.at("a").address()}});
   Round round;
   const auto comes_to = [&](int heard, int silent) {
     return test::eventually([&] {
-      round = survey.ask();
+      round = poller.ask();
       return round.states.relays_size() == heard && round.states.silent_size() == silent;
     });
   };

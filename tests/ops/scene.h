@@ -67,8 +67,8 @@ class Scene : public testing::Test {
       counts.set_fresh_ticks(counts.fresh_ticks() + ticks);
       counts.set_driven_mm(counts.driven_mm() + 20ULL * ticks);
     });
-    picture_.update(now_ += 1s, 0, {states_});
-    return status_json(picture_.fleet(), picture_.findings());
+    monitor_.update(now_ += 1s, 0, {states_});
+    return status_json(monitor_.fleet(), monitor_.findings());
   }
   // Such as "fault servers_unheard".
   std::string next_verdict() {
@@ -78,7 +78,7 @@ class Scene : public testing::Test {
   }
 
   States states_;
-  Picture picture_;
+  Monitor monitor_;
   Instant now_{1h};
   std::string words_;
 };

@@ -1,6 +1,6 @@
 #include "log/record.pb.h"
-#include "ops/account.h"
 #include "ops/metrics.h"
+#include "ops/sampler.h"
 #include "ops/scene.h"
 
 namespace leash::ops {
@@ -34,7 +34,7 @@ TEST_F(Verdict, DeadServersAreAFaultLongAfterRelaysDropThem) {
   now_ += 8h;
   EXPECT_EQ(next_verdict(), "fault servers_unheard");
   EXPECT_EQ(words_, "15 of 20 servers are dead or cut off: s10, s11, s12 and 12 more.");
-  const std::string metrics = fleet_metrics(picture_.fleet(), picture_.findings());
+  const std::string metrics = fleet_metrics(monitor_.fleet(), monitor_.findings());
   EXPECT_THAT(metrics, HasSubstr(R"(leash_fleet_verdict{level="fault"} 1)"));
   EXPECT_THAT(metrics, HasSubstr(R"(leash_fleet_verdict{level="well"} 0)"));
   EXPECT_THAT(metrics, HasSubstr(R"({cause="servers_unheard",level="fault"} 1)"));
@@ -135,31 +135,31 @@ TEST_F(Verdict, TwoRobotsWithOneKeyThatTakeTurnsOnOneRelay) {
   EXPECT_EQ(next_verdict(), "fault key_doubled");
 }
 
-TEST(Account, TellsANewcomerOfTheDeadButNotOfThoseThatMoved) {
+TEST(Sampler, TellsANewcomerOfTheDeadButNotOfThoseThatMoved) {
   host::RelayHost::Snapshot snapshot{.at = Instant(1h), .view = {.name = "a", .open = true}};
   const Instant dead = snapshot.at - 3s;
   snapshot.view.robots = {{.name = "dead", .heard = dead}, {.name = "moved", .heard = snapshot.at}};
   snapshot.view.servers = {{.name = "gpu", .model_version = "v1", .heard = dead}};
   snapshot.view.relays = {{"a", "127.0.0.1:1"}, {"b", "127.0.0.1:2"}};
   snapshot.view.outcomes["v1"].planned = 100;
-  Account account;
-  account.take(snapshot);
+  Sampler sampler;
+  sampler.take(snapshot);
   snapshot.view.robots.clear();
   snapshot.view.servers.clear();
   snapshot.view.relays.erase("b");
   for (int period = 0; period < 100; ++period) {
-    snapshot.at += Account::kPeriod;
+    snapshot.at += Sampler::kPeriod;
     snapshot.view.outcomes["v1"].planned += 2;
-    account.take(snapshot);
+    sampler.take(snapshot);
   }
-  Picture picture;
-  picture.update(Instant(9h), 0, {account.states()});
-  const Json status = status_json(picture.fleet(), picture.findings());
+  Monitor monitor;
+  monitor.update(Instant(9h), 0, {sampler.states()});
+  const Json status = status_json(monitor.fleet(), monitor.findings());
   EXPECT_EQ(status["verdict"]["words"], "1 of 1 server is dead or cut off: gpu.");
   EXPECT_EQ(status["robots_in_trouble"]["first"].dump(),
             R"([{"name":"dead","kind":"unheard","trouble":"unheard for 3 min"}])");
   EXPECT_EQ(status["models"][0]["outcomes"]["planned"], 60);
-  EXPECT_EQ(account.states().relays(0).lost(0).relay().name(), "b");
+  EXPECT_EQ(sampler.states().relays(0).lost(0).relay().name(), "b");
 }
 
 TEST(Metrics, GiveHistogramsAndOutcomesForEachVersion) {

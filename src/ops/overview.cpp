@@ -1,4 +1,4 @@
-#include "ops/fleet.h"
+#include "ops/overview.h"
 
 #include <algorithm>
 #include <cmath>
@@ -15,10 +15,10 @@ constexpr double kLeastChance = 1e-3;
 constexpr double kRelaysOfARobot = 2;
 constexpr std::size_t kRelaysOfAServer = 4;
 
-Figures figures_of(const Roster& roster) {
+Figures figures_of(const Registry& registry) {
   double heard = 0, rated = 0, metres_per_s = 0, wanting = 0, fresh = 0;
   std::vector<std::uint32_t> waits_ms;
-  for (const auto& [name, entry] : roster.robots()) {
+  for (const auto& [name, entry] : registry.robots()) {
     const RobotState& robot = entry.state;
     if (state_of(robot) == kUnheard) continue;
     ++heard;
@@ -30,7 +30,7 @@ Figures figures_of(const Roster& roster) {
     fresh += robot.rates().fresh_share();
   }
   Figures figures;
-  if (heard == 0 && !roster.robots().empty()) return figures;
+  if (heard == 0 && !registry.robots().empty()) return figures;
   std::ranges::sort(waits_ms);
   figures.wait_max_s = waits_ms.empty() ? 0 : waits_ms.back() / 1e3;
   figures.wait_p50_s = waits_ms.empty() ? 0 : waits_ms[(waits_ms.size() - 1) / 2] / 1e3;
@@ -42,14 +42,14 @@ Figures figures_of(const Roster& roster) {
 
 }  // namespace
 
-Fleet::Fleet(const States& round, const Roster& all)
-    : states(round), roster(all), unseen(unseen_relays(round)) {
+Overview::Overview(const States& round, const Registry& all)
+    : states(round), registry(all), unseen(unseen_relays(round)) {
   if (unseen.empty()) served = versions_in(states);
-  if (!states.relays().empty()) figures = figures_of(roster);
+  if (!states.relays().empty()) figures = figures_of(registry);
 
   std::map<std::string_view, std::size_t> steered;
   double settled = 0;  // Robots that hold their links. Two with one key take each other's.
-  for (const auto& [name, robot] : roster.robots()) {
+  for (const auto& [name, robot] : registry.robots()) {
     ++robots_by_state[state_of(robot.state)];
     if (state_of(robot.state) != kUnheard) ++steered[robot.relay];
     if (state_of(robot.state) != kUnheard && !robot.state.doubled()) ++settled;
@@ -71,7 +71,7 @@ Fleet::Fleet(const States& round, const Roster& all)
 
   // A server leaves a relay without a word.
   const bool may_be_elsewhere = !unseen.empty() && up > kRelaysOfAServer;
-  for (const auto& [name, server] : roster.servers()) {
+  for (const auto& [name, server] : registry.servers()) {
     const bool unheard = health_of(server.state) == kServerUnheard;
     if (!server.state.leaving() && !(unheard && may_be_elsewhere)) servers.push_back(&server.state);
   }

@@ -8,7 +8,7 @@
 #include <vector>
 
 #include "ops/names.h"
-#include "ops/roster.h"
+#include "ops/registry.h"
 #include "ops/trouble.h"
 
 namespace leash::ops {
@@ -22,7 +22,7 @@ struct Figures {
 };
 
 // It points into what it is made from.
-struct Fleet {
+struct Overview {
   struct Relay {
     const RelayState* state = nullptr;
     std::size_t robots = 0;  // That it steers.
@@ -33,10 +33,10 @@ struct Fleet {
     Trouble trouble;
   };
 
-  Fleet(const States& round, const Roster& all);
+  Overview(const States& round, const Registry& all);
 
   const States& states;
-  const Roster& roster;
+  const Registry& registry;
   std::set<std::string_view> unseen;
   std::vector<Relay> relays;
   std::vector<const ServerState*> servers;  // Without those that have drained.

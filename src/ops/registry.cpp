@@ -1,4 +1,4 @@
-#include "ops/roster.h"
+#include "ops/registry.h"
 
 #include <algorithm>
 #include <memory>
@@ -57,7 +57,7 @@ std::set<std::string_view> unseen_relays(const States& states) {
   return names;
 }
 
-void Roster::update(Instant now, const States& states, bool partial) {
+void Registry::update(Instant now, const States& states, bool partial) {
   now_ = now;
   const auto take_all = [&](const std::string& relay, const auto& lists, bool listed) {
     for (const RobotState& robot : lists.robots()) take(relay, robot, listed);
@@ -82,7 +82,7 @@ void Roster::update(Instant now, const States& states, bool partial) {
 }
 
 // After a failover two relays list the robot for a while, and the new one lacks its telemetry.
-void Roster::take(const std::string& relay, const RobotState& state, bool listed) {
+void Registry::take(const std::string& relay, const RobotState& state, bool listed) {
   const Instant heard = now_ - state.silent_ms() * 1ms;
   const auto [found, added] = robots_.try_emplace(state.name());
   Robot& robot = found->second;
@@ -126,7 +126,7 @@ void Roster::take(const std::string& relay, const RobotState& state, bool listed
   }
 }
 
-void Roster::take(const std::string& relay, const ServerState& state, bool listed) {
+void Registry::take(const std::string& relay, const ServerState& state, bool listed) {
   const Instant heard = now_ - state.silent_ms() * 1ms;
   const auto [found, added] = servers_.try_emplace(state.name());
   Server& server = found->second;
@@ -137,7 +137,7 @@ void Roster::take(const std::string& relay, const ServerState& state, bool liste
   server = {{state, relay, heard, listed ? now_ : server.listed}, server.unwell_since};
 }
 
-void Roster::forget(const States& states, bool partial) {
+void Registry::forget(const States& states, bool partial) {
   std::set<std::string_view> answered;
   for (const RelayState& relay : states.relays()) answered.insert(relay.name());
   const std::set<std::string_view> unseen = unseen_relays(states);
@@ -158,7 +158,7 @@ void Roster::forget(const States& states, bool partial) {
   });
 }
 
-std::map<std::string, Missing> Roster::missing() const {
+std::map<std::string, Missing> Registry::missing() const {
   std::map<std::string, Missing> by_relay;
   for (const auto& [name, robot] : robots_) {
     if (robot.listed != now_) *by_relay[robot.relay].add_robots() = robot.state;

@@ -1,4 +1,4 @@
-#include "ops/survey.h"
+#include "ops/poller.h"
 
 #include <algorithm>
 
@@ -13,7 +13,7 @@ constexpr int kRoundsMissed = kRelayMissedFor / 1s;
 
 }  // namespace
 
-Round Survey::ask() {
+Round Poller::ask() {
   Round round;
   heard_.clear();
   std::set<std::string> asked;
@@ -48,7 +48,7 @@ Round Survey::ask() {
   return round;
 }
 
-void Survey::ask_at(const std::vector<std::string>& addresses, Round& round) {
+void Poller::ask_at(const std::vector<std::string>& addresses, Round& round) {
   const std::vector<Result<std::string>> replies = get_all(addresses, "/state", kPatience);
   for (std::size_t i = 0; i < addresses.size(); ++i) {
     const std::string& address = addresses[i];
@@ -74,7 +74,7 @@ void Survey::ask_at(const std::vector<std::string>& addresses, Round& round) {
   }
 }
 
-void Survey::learn_from(const RelayState& relay) {
+void Poller::learn_from(const RelayState& relay) {
   for (const wire::RelayAddress& other : relay.directory()) {
     if (learnt_.size() < kMostRelays || learnt_.contains(other.name())) {
       learnt_[other.name()] = {other.address()};

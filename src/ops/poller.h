@@ -25,9 +25,9 @@ struct Round {
   std::vector<std::string> answered;  // Addresses.
 };
 
-class Survey {
+class Poller {
  public:
-  explicit Survey(Relays relays) : given_(std::move(relays)) {}
+  explicit Poller(Relays relays) : given_(std::move(relays)) {}
 
   Round ask();
 

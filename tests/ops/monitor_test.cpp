@@ -1,4 +1,4 @@
-#include "ops/picture.h"
+#include "ops/monitor.h"
 
 #include <gmock/gmock.h>
 
@@ -44,12 +44,12 @@ class OneRobot : public testing::Test {
         robot.mutable_telemetry()->set_hindrance(*sighting.halted_by);
       }
     }
-    picture_.update(now_ += 1s, 0, round);
-    return status_json(picture_.fleet(), picture_.findings());
+    monitor_.update(now_ += 1s, 0, round);
+    return status_json(monitor_.fleet(), monitor_.findings());
   }
-  Json robot() const { return robots_json(picture_.fleet()).at(0); }
+  Json robot() const { return robots_json(monitor_.fleet()).at(0); }
 
-  Picture picture_;
+  Monitor monitor_;
   Instant now_{1h};
   bool partial_ = false;
 };
@@ -62,7 +62,7 @@ TEST_F(OneRobot, ItsPastIsNoSpikeAndAFailoverLosesNoMetre) {
   const Json status = see({{.relay = "b", .epoch = 2}, left_behind});
   EXPECT_EQ(status["robots"]["driving"], 1);
   EXPECT_EQ(robot()["relay"], "b");
-  EXPECT_EQ(floor_json(picture_.fleet())["name"].size(), 1);
+  EXPECT_EQ(floor_json(monitor_.fleet())["name"].size(), 1);
   EXPECT_EQ(see({{.relay = "b", .epoch = 2, .driven_mm = 93'000}, left_behind})["metres_per_s"], 1);
 }
 
@@ -105,7 +105,7 @@ TEST_F(OneRobot, ThatMayHaveMovedToAnUnseenRelayIsNotInTrouble) {
   EXPECT_EQ(see({})["robots_in_trouble"]["count"], 1);
 }
 
-TEST(Picture, AServerThatTwoRelaysKnowCountsOnce) {
+TEST(Monitor, AServerThatTwoRelaysKnowCountsOnce) {
   Round round;
   for (const std::uint32_t lent : {0, 1}) {
     ServerState& server = *round.states.add_relays()->add_servers();
@@ -114,9 +114,9 @@ TEST(Picture, AServerThatTwoRelaysKnowCountsOnce) {
     server.set_lent(lent);
     server.set_health(lent * 2);
   }
-  Picture picture;
-  picture.update({}, 0, round);
-  EXPECT_EQ(status_json(picture.fleet(), picture.findings())["models"].dump(),
+  Monitor monitor;
+  monitor.update({}, 0, round);
+  EXPECT_EQ(status_json(monitor.fleet(), monitor.findings())["models"].dump(),
             R"([{"version":"v�","well":0,"cold":0,"slow":1,"wrong":0,"unheard":0,)"
             R"("first_unwell":[{"name":"s","health":"slow"}],"latency_ms":null,)"
             R"("outcomes":{"planned":0,"late":0,"invalid":0,"failed":0},"pinned_robots":0}])");

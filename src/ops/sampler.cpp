@@ -1,7 +1,7 @@
-#include "ops/account.h"
+#include "ops/sampler.h"
 
 #include "base/build.h"
-#include "ops/survey.h"
+#include "ops/poller.h"
 
 namespace leash::ops {
 namespace {
@@ -55,26 +55,26 @@ RelayState state_in(const host::RelayHost::Snapshot& snapshot) {
 
 }  // namespace
 
-void Account::take(const host::RelayHost::Snapshot& snapshot) {
+void Sampler::take(const host::RelayHost::Snapshot& snapshot) {
   states_.Clear();
   RelayState& state = *states_.add_relays() = state_in(snapshot);
-  roster_.update(snapshot.at, states_, true);
+  registry_.update(snapshot.at, states_, true);
   for (RobotState& robot : *state.mutable_robots()) {
     odometer_.see(robot);
-    const RobotState& known = roster_.robots().at(robot.name()).state;
+    const RobotState& known = registry_.robots().at(robot.name()).state;
     robot.set_doubled(known.doubled());
     if (known.has_rates()) *robot.mutable_rates() = known.rates();
   }
   odometer_.end_round();
   for (ServerState& server : *state.mutable_servers()) {
-    server.set_unwell_ms(roster_.servers().at(server.name()).state.unwell_ms());
+    server.set_unwell_ms(registry_.servers().at(server.name()).state.unwell_ms());
   }
-  *state.mutable_missing() = std::move(roster_.missing()[state.name()]);
+  *state.mutable_missing() = std::move(registry_.missing()[state.name()]);
   add_lost_relays(snapshot.at, snapshot.view, state);
   add_outcomes(snapshot.at, snapshot.view, state);
 }
 
-void Account::add_lost_relays(Instant now, const relay::View& view, RelayState& state) {
+void Sampler::add_lost_relays(Instant now, const relay::View& view, RelayState& state) {
   for (const auto& [name, address] : view.relays) peers_[name] = {address, now};
   std::erase_if(peers_,
                 [&](const auto& peer) { return now - peer.second.heard > kRelayMissedFor; });
@@ -87,7 +87,7 @@ void Account::add_lost_relays(Instant now, const relay::View& view, RelayState& 
   }
 }
 
-void Account::add_outcomes(Instant now, const relay::View& view, RelayState& state) {
+void Sampler::add_outcomes(Instant now, const relay::View& view, RelayState& state) {
   if (outcomes_.empty() || now - outcomes_.back().first >= 1s) {
     outcomes_.emplace_back(now, view.outcomes);
   }

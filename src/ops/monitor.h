@@ -6,13 +6,13 @@
 #include <vector>
 
 #include "guard/units.h"
-#include "ops/fleet.h"
-#include "ops/survey.h"
+#include "ops/overview.h"
+#include "ops/poller.h"
 #include "ops/verdict.h"
 
 namespace leash::ops {
 
-class Picture {
+class Monitor {
  public:
   struct Sample {
     Instant at;
@@ -20,25 +20,25 @@ class Picture {
     Figures figures;
   };
 
-  Picture() = default;
-  Picture(const Picture&) = delete;
-  Picture& operator=(const Picture&) = delete;
+  Monitor() = default;
+  Monitor(const Monitor&) = delete;
+  Monitor& operator=(const Monitor&) = delete;
 
   // `now` rises from call to call, and `unix_s` only labels the history.
   void update(Instant now, double unix_s, Round round);
 
   // These hold until the next update.
   [[nodiscard]] const Round& round() const { return round_; }
-  [[nodiscard]] const Fleet& fleet() const { return *fleet_; }
+  [[nodiscard]] const Overview& fleet() const { return *fleet_; }
   [[nodiscard]] const std::vector<Finding>& findings() const { return findings_; }
   [[nodiscard]] const std::deque<Sample>& history() const { return history_; }
-  // From which another Picture comes to the same verdict.
+  // From which another Monitor comes to the same verdict.
   [[nodiscard]] States states() const;
 
  private:
   Round round_;
-  Roster roster_;
-  std::unique_ptr<Fleet> fleet_ = std::make_unique<Fleet>(round_.states, roster_);
+  Registry registry_;
+  std::unique_ptr<Overview> fleet_ = std::make_unique<Overview>(round_.states, registry_);
   std::vector<Finding> findings_ = judge(*fleet_);
   std::deque<Sample> history_;
 };

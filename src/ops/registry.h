@@ -1,5 +1,5 @@
 // Every robot and server of a fleet, each once, as last heard. Relays list a node only for a few
-// seconds after it falls silent; a roster remembers it.
+// seconds after it falls silent; a registry remembers it.
 #pragma once
 
 #include <cstdint>
@@ -17,7 +17,7 @@ namespace leash::ops {
 // The relays that are up, by the others' account, but gave no state. They point into `states`.
 std::set<std::string_view> unseen_relays(const States& states);
 
-class Roster {
+class Registry {
  public:
   template <typename State>
   struct Entry {

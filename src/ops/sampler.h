@@ -9,11 +9,11 @@
 
 #include "host/relay/relay_host.h"
 #include "ops/odometer.h"
-#include "ops/roster.h"
+#include "ops/registry.h"
 
 namespace leash::ops {
 
-class Account {
+class Sampler {
  public:
   // With snapshots much further apart, a node that dies may go unnoticed.
   static constexpr Duration kPeriod = 2s;
@@ -22,7 +22,7 @@ class Account {
 
   // It holds the one relay, once there has been a snapshot.
   [[nodiscard]] const States& states() const { return states_; }
-  [[nodiscard]] const Counts& counts() const { return odometer_.total(); }
+  [[nodiscard]] const Totals& counts() const { return odometer_.total(); }
 
  private:
   struct Peer {
@@ -34,7 +34,7 @@ class Account {
   void add_outcomes(Instant now, const relay::View& view, RelayState& state);
 
   States states_;
-  Roster roster_;
+  Registry registry_;
   Odometer odometer_;
   std::map<std::string, Peer> peers_;
   std::deque<std::pair<Instant, std::map<std::string, relay::Outcomes>>> outcomes_;
