@@ -94,6 +94,7 @@ log::Record schedule_record(Tick tick, const guard::Schedule& schedule, const wi
   out.set_epoch(static_cast<std::uint32_t>(schedule.epoch));
   out.set_step_us(plan.step_us());
   *out.mutable_steps() = steps_of(plan);
+  out.set_catch_up_us(schedule.catch_up.count());
   copy_named(plan, out);
   if (schedule.speed_limit.um_s != guard::kNoSpeedLimit) {
     out.set_speed_limit_um_s(schedule.speed_limit.um_s);

@@ -190,6 +190,36 @@ TEST(Bounded, EachRateIsHeldToItsOwnLimit) {
   }
 }
 
+TEST(Bounded, AWholeStepSoonAfterALateCommandIsExcusedOnlyByAStallAtThatTime) {
+  Doctor run;
+  Motor& late = *run.first(Source::kBrake, 3s);
+  const Duration due = late.at;
+  late.sent += 1ms;
+  EXPECT_EQ(run.audit().broken_promises, 0);
+  late.sent += 100us;
+  late.at += 1100us;
+  EXPECT_TRUE(breaks(run.audit(), kBounded, "1.1 ms sooner than its rates allow"));
+  run.host.hold_ups = {{due + 15ms, 3ms}};
+  EXPECT_TRUE(breaks(run.audit(), kBounded, "sooner than its rates allow"));
+  run.host.hold_ups = {{due, 1100us}};
+  EXPECT_EQ(run.audit().broken_promises, 0);
+}
+
+TEST(Bounded, StepsThatAreEachALittleEarlyAddUp) {
+  Doctor run;
+  const auto brake = run.first(Source::kBrake, 3s);
+  for (int i = 0; i < 3; ++i) brake[i].sent += (3 - i) * 600us;
+  EXPECT_TRUE(breaks(run.audit(), kBounded, "1.2 ms sooner than its rates allow"));
+}
+
+TEST(Logged, AShortStepMustBeTheOneThatTheLogStates) {
+  Doctor run;
+  run.change_log([](log::Record& record) {
+    if (record.has_schedule()) record.mutable_schedule()->set_catch_up_us(0);
+  });
+  EXPECT_TRUE(breaks(run.audit(), kLogged, "does not follow"));
+}
+
 TEST(Bounded, ASkippedTickIsExcusedOnlyByAFreezeOrAHoldUpAtThatTime) {
   Doctor run;
   const auto row = run.first(Source::kStop, 4500ms);

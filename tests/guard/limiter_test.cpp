@@ -46,6 +46,22 @@ TEST(Limiter, AReversalBrakesToZeroAndAcceleratesBeyondIt) {
   EXPECT_EQ(step_toward({}, {0, 0}, reverse).linear_um_s, -30'000);
 }
 
+TEST(Limiter, AShortStepScalesEveryRate) {
+  const Limits limits = stepping_in({}, 15ms);
+  EXPECT_EQ(step_toward(limits, {}, kFlatOut), (Velocity{22'500, 45'000}));
+  EXPECT_EQ(brake(limits, kFlatOut), (Velocity{940'000, 1'410'000}));
+}
+
+TEST(Limiter, TimeBetweenTwoCommandsIsThatOfTheSlowerAxis) {
+  EXPECT_EQ(time_between({}, kFlatOut, kFlatOut), 0ms);
+  EXPECT_EQ(time_between({}, {30'000, 0}, {45'000, 3'000}), 10ms);
+  EXPECT_EQ(time_between({}, {-30'000, 0}, {-45'000, 45'000}), 15ms);
+  EXPECT_EQ(time_between({}, {-90'000, 0}, {-10'000, 0}), 20ms);
+  EXPECT_EQ(time_between({}, {90'000, 0}, {50'000, 0}), 10ms);
+  // 5 ms to brake, and 15 to accelerate.
+  EXPECT_EQ(time_between({}, {20'000, 0}, {-22'500, 0}), 20ms);
+}
+
 TEST(Limiter, TimeToStopIsTheSlowerAxisRoundedUp) {
   EXPECT_EQ(time_to_stop({}, {}), 0us);
   EXPECT_EQ(time_to_stop({}, {1, 0}), 1us);

@@ -33,6 +33,26 @@ TEST(Schedule, RampsUpThenBrakesToRest) {
   EXPECT_EQ(schedule.at(10'000), Velocity{});
 }
 
+TEST(Schedule, OnlyItsSecondStepIsShortenedToCatchUp) {
+  const Schedule schedule =
+      make_schedule({}, kGrid, kAhead.plan(1), kGrid.origin, 20, {}, {}, 5ms).value();
+  EXPECT_EQ(schedule.catch_up, 5ms);
+  EXPECT_EQ(schedule.at(20), (Velocity{30'000, 60'000}));
+  EXPECT_EQ(schedule.at(21), (Velocity{52'500, 105'000}));
+  EXPECT_EQ(schedule.at(22), (Velocity{82'500, 165'000}));
+}
+
+TEST(Schedule, NoBrakeIsShortenedToCatchUp) {
+  const auto from_flat_out = [](Tick first, std::int32_t limit, Duration catch_up) {
+    return make_schedule({}, kGrid, kAhead.plan(1), kGrid.origin, first, kFlatOut, {limit},
+                         catch_up);
+  };
+  EXPECT_EQ(from_flat_out(24, kNoSpeedLimit, 5ms).value().at(25).linear_um_s, 920'000);
+  EXPECT_EQ(from_flat_out(20, 860'000, 5ms).value().at(21).linear_um_s, 860'000);
+  EXPECT_FALSE(from_flat_out(20, 859'999, 5ms));
+  EXPECT_TRUE(from_flat_out(20, 100'000, 0ms));
+}
+
 TEST(Schedule, DrivesNoTickThatWouldEndAfterTheExpiry) {
   EXPECT_EQ(from_tick(20, {}, kGrid.origin - 1us).value().brake_tick, 24);
   EXPECT_EQ(lease_end({}, kGrid, kGrid.origin - 1us), kGrid.start_of(24));

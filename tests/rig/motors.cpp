@@ -20,11 +20,15 @@ Velocity braked(Velocity from, const guard::Limits& limits, Duration time) {
           braked(from.angular_urad_s, limits.angular, time)};
 }
 
-bool within_one_tick(const guard::AxisLimits& axis, std::int64_t from, std::int64_t to) {
+double seconds_needed(const guard::AxisLimits& axis, std::int64_t from, std::int64_t to) {
   const std::int64_t kept = from * to > 0 ? std::min(std::abs(from), std::abs(to)) : 0;
-  const double seconds = static_cast<double>(std::abs(from) - kept) / axis.brake_per_s2 +
-                         static_cast<double>(std::abs(to) - kept) / axis.accel_per_s2;
-  return std::abs(to) <= axis.max_per_s && seconds <= 0.020'000'001;
+  return static_cast<double>(std::abs(from) - kept) / axis.brake_per_s2 +
+         static_cast<double>(std::abs(to) - kept) / axis.accel_per_s2;
+}
+
+bool within(const guard::AxisLimits& axis, std::int64_t from, std::int64_t to, Duration time) {
+  return std::abs(to) <= axis.max_per_s &&
+         seconds_needed(axis, from, to) * 1e6 <= static_cast<double>(time.count()) + 0.001;
 }
 
 }  // namespace
@@ -38,6 +42,8 @@ void Motors::take(Instant now, const guard::Command& command, bool local_stop,
   }
   judge_change(now, command, local_stop, speed_limit_um_s);
   held_ = command.velocity;
+  sent_at_ = now;
+  stalled_ = now == thaws_at_;
   lapses_at_ = has_deadlines ? command.valid_until : now + limits_.base_timeout;
   if (command.source == Source::kPlan) judge_plan(now, command);
   if (command.source != Source::kPlan) {
@@ -90,8 +96,11 @@ void Motors::judge_change(Instant now, const guard::Command& command, bool local
   const bool follows = !commands_.empty() && commands_.back().tick + 1 == command.tick;
   const Velocity from = follows && now < lapses_at_ + kTickPeriod ? held_ : speed(now);
   const Velocity to = command.velocity;
-  require(within_one_tick(limits_.linear, from.linear_um_s, to.linear_um_s) &&
-              within_one_tick(limits_.angular, from.angular_urad_s, to.angular_urad_s),
+  // Virtual time has no jitter, so only rounding is allowed for.
+  const Duration time =
+      follows && now - sent_at_ < kTickPeriod && !stalled_ ? now - sent_at_ + 2us : kTickPeriod;
+  require(within(limits_.linear, from.linear_um_s, to.linear_um_s, time) &&
+              within(limits_.angular, from.angular_urad_s, to.angular_urad_s, time),
           "P4", command);
   const Velocity fully = braked(from, limits_, kTickPeriod);
   require(std::abs(to.linear_um_s) <= std::max(speed_limit_um_s, std::abs(fully.linear_um_s)),

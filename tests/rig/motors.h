@@ -13,6 +13,8 @@ class Motors {
  public:
   Motors(const guard::Limits& limits, guard::TickGrid grid) : limits_(limits), grid_(grid) {}
 
+  // A command that comes just then was held up, so the next may follow it sooner than it needs.
+  void note_freeze(Instant until) { thaws_at_ = until; }
   void note_capture(FrameNumber frame, Instant captured) { captures_.emplace(frame, captured); }
   // With the local stop and the speed limit as the tick found them.
   void take(Instant now, const guard::Command& command, bool local_stop = false,
@@ -42,6 +44,9 @@ class Motors {
   std::vector<guard::Command> commands_;
   int discarded_ = 0;
   Velocity held_;
+  Instant sent_at_;
+  bool stalled_ = false;
+  Instant thaws_at_ = kNever;
   Instant lapses_at_;
   FrameNumber newest_{};
   Instant lease_end_;

@@ -35,10 +35,10 @@ class TickTimingTest : public testing::Test, protected rig::Piloted {
   // A plan whose lease has nothing to spare after that tick.
   wire::Plan plan_through(Tick tick) { return plan(board.now() + 500ms - start_of(tick + 1)); }
 
-  [[nodiscard]] Source source_of(Tick tick) const {
-    const std::vector<guard::Command>& commands = robot.motors.commands();
-    return std::ranges::find(commands, first_ + tick, &guard::Command::tick)->source;
+  [[nodiscard]] const guard::Command& command_of(Tick tick) const {
+    return *std::ranges::find(robot.motors.commands(), first_ + tick, &guard::Command::tick);
   }
+  [[nodiscard]] Source source_of(Tick tick) const { return command_of(tick).source; }
   [[nodiscard]] Duration lateness_of(Tick tick) const {
     return robot.sent_at.at(first_ + tick) - start_of(tick);
   }
@@ -56,8 +56,68 @@ TEST_F(TickTimingTest, ATickWaitsForAPlanThatIsBeingSynced) {
   EXPECT_EQ(lateness_of(2), 0ms);
 }
 
-TEST_F(TickTimingTest, ItDoesNotWaitForASyncThatWouldTakeOverHalfOfIt) {
-  run_to(0, 19ms);
+TEST_F(TickTimingTest, TheTickAfterAWaitIsOnTimeAndTakesAShorterStep) {
+  run_to(0, 12ms);
+  offer(plan_through(6));
+  run_to(10);
+  EXPECT_THAT(lateness_of(1), testing::AllOf(testing::Ge(4ms), testing::Le(4800us)));
+  EXPECT_EQ(lateness_of(2), 0ms);
+  EXPECT_EQ(command_of(1).velocity, (Velocity{30'000, 60'000}));
+  EXPECT_EQ(command_of(2).velocity, (Velocity{52'800, 105'600}));  // In 15.2 ms.
+  EXPECT_EQ(command_of(3).velocity, (Velocity{82'800, 165'600}));
+}
+
+TEST_F(TickTimingTest, ASlowerSyncThanUsualStillCatchesItsTick) {
+  robot.sync_time = [] { return 15ms; };
+  run_to(0, 12ms);
+  offer(plan_through(6));
+  run_to(10);
+  EXPECT_EQ(source_of(1), Source::kPlan);
+  EXPECT_GE(lateness_of(1), 7ms);
+  EXPECT_EQ(lateness_of(2), 0ms);
+}
+
+TEST_F(TickTimingTest, ASyncThatFailsEndsTheWait) {
+  run_to(0, 10ms);
+  robot.disk.set_full(true);
+  offer(plan_through(6));
+  run_to(5);
+  EXPECT_EQ(source_of(1), Source::kStop);
+  EXPECT_LE(lateness_of(1), 2500us);
+  robot.disk.set_full(false);
+  board.run_for(2s);
+}
+
+TEST_F(TickTimingTest, ALocalStopAfterAWaitBrakesFullyOnTheNextTick) {
+  offer(plan_through(15));
+  run_to(16, 15ms);
+  offer(plan_through(25));
+  run_to(17, 10ms);
+  robot.local_stop = true;
+  run_to(18, 1ms);
+  robot.local_stop = false;
+  run_to(30);
+  EXPECT_EQ(source_of(17), Source::kPlan);
+  EXPECT_EQ(source_of(18), Source::kBrake);
+  EXPECT_EQ(command_of(18).velocity.linear_um_s, command_of(17).velocity.linear_um_s - 80'000);
+  EXPECT_EQ(lateness_of(18), lateness_of(17));
+}
+
+// Whenever it begins, and however long the tick has already been put off.
+TEST_F(TickTimingTest, NoStallOf12MsCostsATick) {
+  Tick tick = 0;
+  for (Duration into = 0ms; into < kTickPeriod; into += 100us, tick += 8) {
+    run_to(tick, 15'600us);
+    offer(plan_through(tick + 6));
+    run_to(tick + 1, into);
+    robot.freeze_for(12ms);
+  }
+  run_to(tick);
+  EXPECT_GT(robot.motors.ticks_from(Source::kPlan), 1000);
+}
+
+TEST_F(TickTimingTest, ItDoesNotWaitForASyncThatWouldLeaveItUnder12Ms) {
+  run_to(0, 16ms);
   offer(plan_through(6));
   run_to(10);
   EXPECT_EQ(source_of(1), Source::kStop);
@@ -65,15 +125,16 @@ TEST_F(TickTimingTest, ItDoesNotWaitForASyncThatWouldTakeOverHalfOfIt) {
   EXPECT_EQ(source_of(2), Source::kPlan);
 }
 
-TEST_F(TickTimingTest, AStalledDiskHoldsUpOneTickOfABrakeForHalfItsPeriod) {
+TEST_F(TickTimingTest, AStalledDiskPutsOffABrakeOnceAndItsStepsStayAPeriodApart) {
   offer(plan_through(15));
   run_to(16, 15ms);
   robot.sync_time = [] { return 1s; };
   offer(plan_through(25));
   run_to(30);
   EXPECT_EQ(source_of(17), Source::kBrake);
-  EXPECT_EQ(lateness_of(17), 10ms);
-  EXPECT_EQ(lateness_of(18), 0ms);
+  EXPECT_EQ(lateness_of(17), 7700us);
+  EXPECT_EQ(lateness_of(18), 7700us);
+  EXPECT_EQ(lateness_of(25), 0ms);
   EXPECT_EQ(speed(), Velocity{});
   board.run_for(2s);
 }
@@ -200,16 +261,18 @@ TEST(MotorLoop, ADelayThatIsOrderedAsAnEasedStopBeginsWaitsForItsEnd) {
   EXPECT_EQ(loop.wake_at(), Instant(106ms));
 }
 
-TEST(MotorLoop, WhateverItIsToldATickRunsInTheFirstHalfOfItsPeriod) {
+TEST(MotorLoop, WhateverItIsToldATickLeaves12MsOfItsPeriod) {
   IdleBoard board;
   host::MotorLoop loop(board.time, {}, std::nullopt, board);
   loop.take({.timing = {.delay = 1s}});
-  EXPECT_EQ(loop.wake_at(), Instant(10ms));
+  ASSERT_TRUE(loop.decide(board));
+  EXPECT_EQ(loop.wake_at(), Instant(27'700us));
 
-  loop.take({.timing = {.await_until = Instant(19ms)}});
-  while (!loop.decide(board)) board.time = loop.wake_at();
-  EXPECT_EQ(board.time, Instant(10ms));
-  EXPECT_TRUE(loop.report().command);
+  host::MotorLoop waiting(board.time, {}, std::nullopt, board);
+  waiting.take({.timing = {.await_until = Instant(19ms)}});
+  while (!waiting.decide(board)) board.time = waiting.wake_at();
+  EXPECT_EQ(board.time, Instant(7700us));
+  EXPECT_TRUE(waiting.report().command);
 }
 
 }  // namespace
