@@ -5,6 +5,7 @@
 
 #include "audit/doctor.h"
 #include "lab/audit/audit.h"
+#include "lab/audit/steps.h"
 #include "lab/audit/stop.h"
 #include "lab/records/folder.h"
 #include "lab/report/conclude.h"
@@ -212,14 +213,6 @@ TEST(Bounded, StepsThatAreEachALittleEarlyAddUp) {
   EXPECT_TRUE(breaks(run.audit(), kBounded, "1.2 ms sooner than its rates allow"));
 }
 
-TEST(Logged, AShortStepMustBeTheOneThatTheLogStates) {
-  Doctor run;
-  run.change_log([](log::Record& record) {
-    if (record.has_schedule()) record.mutable_schedule()->set_catch_up_us(0);
-  });
-  EXPECT_TRUE(breaks(run.audit(), kLogged, "does not follow"));
-}
-
 TEST(Bounded, ASkippedTickIsExcusedOnlyByAFreezeOrAHoldUpAtThatTime) {
   Doctor run;
   const auto row = run.first(Source::kStop, 4500ms);
@@ -337,6 +330,21 @@ TEST(Logged, ACommandThatDiffersByAMicrometre) {
   Doctor run;
   run.first(Source::kPlan, 2s)->velocity.linear_um_s -= 1;
   EXPECT_TRUE(breaks(run.audit(), kLogged, "does not hold this command"));
+}
+
+TEST(Logged, AShortStepMustBeOnTheTickAndOfTheLengthThatTheLogStates) {
+  log::Schedule schedule;
+  schedule.set_first_tick(7);
+  const Steps ahead{20, 100ms, [](std::size_t) { return Velocity{1'000'000, 0}; }};
+  const auto explains = [&](std::uint32_t catch_up_us, Tick tick, std::int32_t um_s) {
+    schedule.set_catch_up_us(catch_up_us);
+    return ahead.explain({}, Slowing(schedule), tick, 400ms, {}, {um_s, 0});
+  };
+  EXPECT_TRUE(explains(5000, 8, 22'500));
+  EXPECT_FALSE(explains(5000, 7, 22'500));
+  EXPECT_FALSE(explains(5000, 9, 22'500));
+  EXPECT_FALSE(explains(4900, 8, 22'500));
+  EXPECT_FALSE(explains(15'000, 8, 7'500));
 }
 
 TEST(Logged, NoLog) {
