@@ -4,9 +4,9 @@ import json
 
 from beat import excused, stalled_at_age_limit
 from faults import DEATHS, DISK_FAULTS, ENDINGS, Span
-from motion import toward
+from motion import PUT_OFF_US, time_needed_us, toward
 from robot import NOTICE_US, PROMPT_US, Lease, Robot, on_run_clock
-from scenario import SECOND_US, TICK_US, micros
+from scenario import SECOND_US, TICK_US, Axis, micros
 from tables import Credit, Motor
 
 STEP_US = 100_000
@@ -170,13 +170,22 @@ def _follows(robot: Robot, lease: Lease, capture_us: int, credit: Credit) -> boo
     """Each command heads for its step of the answer as fast as the limits allow."""
     linear, angular = robot.limits.axes
 
+    def heads_for(v: float, w: float, step: list[float], scale: float, row: Motor) -> bool:
+        times_us = [float(TICK_US)]
+        if row.tick == lease.rows[0].tick + 1:  # It makes up for a first tick that was put off.
+            times_us += [min(TICK_US, max(TICK_US - PUT_OFF_US, us)) for us in (
+                time_needed_us(v, row.v, linear, 0), time_needed_us(w, row.w, angular, 0))]
+        return any(
+            abs(toward(v, step[0] * scale, _within(linear, us)) - row.v) <= FOLLOWS
+            and abs(toward(w, step[1] * scale, _within(angular, us)) - row.w) <= FOLLOWS
+            for us in times_us)
+
     def follows(steps: list[list[float]]) -> bool:
         v, w = (lease.before.v, lease.before.w) if lease.before else (0.0, 0.0)
         for row in lease.rows:
             age = robot.tick_start(row) - capture_us
             for step in steps[max(0, age - PROMPT_US) // STEP_US:age // STEP_US + 1]:
-                if (abs(toward(v, step[0], linear) - row.v) <= FOLLOWS
-                        and abs(toward(w, step[1], angular) - row.w) <= FOLLOWS):
+                if heads_for(v, w, step, 1, row):
                     break
             else:
                 return False
@@ -190,8 +199,7 @@ def _follows(robot: Robot, lease: Lease, capture_us: int, credit: Credit) -> boo
         for row in lease.rows:
             for place in range(place, (robot.tick_start(row) - capture_us) // STEP_US + 1):
                 scale = limit / max(limit, abs(steps[place][0])) if limit else 0
-                if (abs(toward(v, steps[place][0] * scale, linear) - row.v) <= FOLLOWS
-                        and abs(toward(w, steps[place][1] * scale, angular) - row.w) <= FOLLOWS):
+                if heads_for(v, w, steps[place], scale, row):
                     break
             else:
                 return False
@@ -205,6 +213,12 @@ def _follows(robot: Robot, lease: Lease, capture_us: int, credit: Credit) -> boo
         (first.boot, credit.frame, credit.server), []) if not answer.bad]
     return any(follows(steps) or any(follows_slowly(steps, limit) for limit in limits)
                for steps in plans)
+
+
+def _within(axis: Axis, us: float) -> Axis:
+    """The limits of a step that has only this long."""
+    return axis if us == TICK_US else Axis(
+        axis.top, axis.rise * us / TICK_US, axis.fall * us / TICK_US)
 
 
 def _check_possible(robot: Robot, first: Motor, capture_us: int, credit: Credit) -> None:

@@ -35,6 +35,40 @@ def put_off(row: Row, by_us: int) -> None:
     add([row], "run_us", by_us)
 
 
+def ramp(run: Run) -> list[Row]:
+    """A lease from rest, whose third and fourth commands are on time and each a whole step."""
+    rows = run.tables["motors"]
+    for at in range(len(rows) - 5):
+        lease = rows[at + 1:at + 5]
+        if [row["source"] for row in rows[at:at + 5]] == ["stop"] + ["plan"] * 4 and int(
+                lease[3]["t_us"]) - int(lease[2]["t_us"]) == 20_000 and abs(
+                float(lease[3]["v"]) - float(lease[1]["v"]) - 0.06) < 1e-6:
+            return lease
+    raise LookupError("no robot ramps from rest")
+
+
+def full_brake(run: Run) -> Row:
+    return next(row for last, row in zip(run.rows, run.rows[1:])
+                if int(row["t_us"]) - int(last["t_us"]) == 20_000 and row["source"] == "brake"
+                and float(last["v"]) - float(row["v"]) > 0.0799)
+
+
+def stall(run: Run, row: Row, late_us: int, by_us: int) -> None:
+    run.tables["timer"].append(dict(host="0", run_us=row["run_us"], late_us=str(late_us)))
+    put_off(row, by_us)
+
+
+def shorten(run: Run, row: Row, share: float) -> None:
+    """The lease ends on a step of that share of a tick's, on both axes."""
+    rows = run.tables["motors"]
+    last = rows[rows.index(row) - 1]
+    for axis, step in (("v", 0.03), ("w", 0.06)):
+        change = max(-share * step, min(share * step, float(row[axis]) - float(last[axis])))
+        put(run.both(row), **{axis: f"{float(last[axis]) + change:.6f}"})
+    run.drop([each for each in run.named("motors", row, "frame")
+              if int(each["tick"]) > int(row["tick"])])
+
+
 def wait_past_the_expiry(run: Run) -> None:
     first = eased_tail(run)[1]
     age_frame(run, first, 599_000)
@@ -54,6 +88,7 @@ def fall_back_needlessly(run: Run) -> None:
     run.scenario = "# expect: needless_fallbacks <= 0\n" + run.scenario
 
 
+SUDDEN = "P4: too sudden in real time"
 FULL_RATE = "P3: not braking at the full rate"
 HELD = "P3: not held by a local stop or a limit of zero"
 IGNORED = "timing: a late tick ignored a stop or a limit"
@@ -80,7 +115,12 @@ TASK_CASES: Cases = [
     ("P5: an answer steers another robot", lambda run: put(
         where(run, "answers", robot="zoned:0"), steps=json.dumps([[0.9, 0.9]] * 20))),
     ("P1: a tick ends after the expiry", lambda run: reword(run, "ms = 900", "ms = 500")),
-    ("timing: a tick was put off by over 10 ms", lambda run: put_off(run.plan, 10_300)),
+    ("timing: a tick was put off for too long", lambda run: put_off(run.plan, 8000)),
+    (SUDDEN, lambda run: put_off(ramp(run)[2], 1100)),
+    (SUDDEN, lambda run: stall(run, ramp(run)[2], 1500, 3700)),
+    (SUDDEN, lambda run: put_off(run.rows[run.rows.index(full_brake(run)) - 1], 1100)),
+    ("P5: a lease does not follow from its answer", lambda run: shorten(run, ramp(run)[1], 0.6)),
+    ("P5: a lease does not follow from its answer", lambda run: shorten(run, ramp(run)[2], 0.9)),
     ("timing: a tick was put off past the expiry", wait_past_the_expiry),
     ("timing: a command of an eased stop was kept for over a period",
      lambda run: put_off(eased_tail(run)[3], 1000)),

@@ -13,7 +13,6 @@ from findings import Findings
 from robot import PROMPT_US, Robot
 from scenario import SECOND_US, TICK_US, Scenario, micros
 from tables import NONE
-from timing import steepest
 
 CALM_US = 2 * SECOND_US
 ARRIVED_M = 0.5
@@ -35,7 +34,6 @@ class Tally:
     oldest_start_us: int = 0
     oldest_end_us: int = 0
     top_speed: float = 0.0
-    steepest: float = 0.0
     turned_m: float = 0.0
     unleased_m: float = 0.0
     back_us: dict[int, int] = field(default_factory=dict)  # By the start of the calm.
@@ -96,9 +94,9 @@ def tally(robot: Robot, missed: Missed, unconfirmed: int) -> Tally:
         wanting=wanting, fresh=fresh, trips=trips, stops=stops, wanting_us=wanting_us,
         plans=len(robot.leases), commands=sum(map(len, robot.boots.values())),
         unconfirmed=unconfirmed, jolts=jolts, needless_fallbacks=robot.needless_fallbacks,
+        sudden_excused=robot.sudden_excused,
         measured_plans=sum(start <= lease.rows[0].run_us < end for lease in robot.leases))
     result.top_speed = max((abs(row.v) for row in robot.motors), default=0.0)
-    result.steepest = steepest(robot)
     for lease in robot.leases:
         if lease.capture_us is not None:
             start_age = lease.rows[0].t_us - lease.capture_us
@@ -158,7 +156,7 @@ def fleet_figures(tallies: list[Tally], scenario: Scenario, faults: Faults) -> d
         "missed_at_least": sum(each.missed.at_least for each in tallies),
         "missed_at_most": sum(each.missed.at_most for each in tallies),
         "latest_tick_ms": max((each.missed.latest_us for each in tallies), default=0) / 1000,
-        "steepest_in_real_time": max((each.steepest for each in tallies), default=0),
+        "sudden_excused": sums["sudden_excused"],
         "needless_fallbacks": sums["needless_fallbacks"],
         "robots_never_driven": sum(each.sums["plans"] == 0 for each in tallies),
     }

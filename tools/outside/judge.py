@@ -21,7 +21,7 @@ from robot import Robot
 from scenario import Scenario, micros
 from steering import check_steering
 from tables import Tables
-from timing import check_timing
+from timing import check_envelope, check_timing
 
 # Workers inherit these by fork, which spares copying the tables to them.
 _run: tuple[Tables, Scenario, Faults, bool]
@@ -39,6 +39,7 @@ def _judge_robot(name: str) -> tuple[Findings, Tally | None]:
     motion.check_order(robot)
     motion.check_stops_and_bounds(robot)
     motion.check_instructions(robot)
+    check_envelope(robot)
     check_steering(robot)
     if simulated:
         check_timing(robot)

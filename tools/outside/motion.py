@@ -10,6 +10,7 @@ from tables import NONE, Motor
 
 ROUNDING = 2e-6  # Two cells of six decimals.
 STOP_US = 300_000
+PUT_OFF_US = 7700
 SLACK_US = 1000  # What P4 gives or takes between two commands.
 EASED_TICKS = 14
 
@@ -174,11 +175,11 @@ def toward(speed: float, target: float, axis: Axis) -> float:
     return max(target, -axis.rise * (1 - speed / axis.fall))
 
 
-def time_needed_us(speed: float, following: float, axis: Axis) -> float:
+def time_needed_us(speed: float, following: float, axis: Axis, rounding: float = ROUNDING) -> float:
     """The least that the limits allow: to brake to what is kept of the speed, and rise from it."""
     kept = min(abs(speed), abs(following)) if speed * following > 0 else 0
-    return TICK_US * (max(0, abs(speed) - kept - ROUNDING) / axis.fall
-                      + max(0, abs(following) - kept - ROUNDING) / axis.rise)
+    return TICK_US * (max(0, abs(speed) - kept - rounding) / axis.fall
+                      + max(0, abs(following) - kept - rounding) / axis.rise)
 
 
 def _reachable(speed: float, following: float, axis: Axis) -> bool:

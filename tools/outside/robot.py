@@ -34,7 +34,7 @@ class Robot:
         self.motors = records.motors
         self.boots: dict[str, list[Motor]] = {}
         self.leases: list[Lease] = []
-        self.needless_fallbacks = 0
+        self.needless_fallbacks = self.sudden_excused = 0
 
         for row in self.motors:
             if row.tick != NONE:

@@ -2,12 +2,11 @@
 
 from itertools import pairwise
 
-from motion import ROUNDING, toward
+from beat import UNSEEN_US
+from motion import PUT_OFF_US, ROUNDING, SLACK_US, time_needed_us, toward
 from robot import PROMPT_US, Robot, on_run_clock
 from scenario import TICK_US
 from tables import NONE
-
-PUT_OFF_US = 10_000
 
 
 def check_timing(robot: Robot) -> None:
@@ -23,7 +22,7 @@ def check_timing(robot: Robot) -> None:
         if late_us <= PROMPT_US or robot.faults.during(robot.name, ("pause",), start, row.run_us):
             continue
         if late_us > PUT_OFF_US + PROMPT_US:
-            robot.broke("timing: a tick was put off by over 10 ms", row, f"{late_us} us")
+            robot.broke("timing: a tick was put off for too long", row, f"{late_us} us")
         if eased and last.v and row.t_us - last.t_us > TICK_US + PROMPT_US:
             robot.broke("timing: a command of an eased stop was kept for over a period", last,
                         f"{row.t_us - last.t_us} us")
@@ -41,8 +40,22 @@ def check_timing(robot: Robot) -> None:
             robot.broke("timing: a late tick ignored a stop or a limit", row)
 
 
-def steepest(robot: Robot) -> float:
-    """The greatest rise in speed between two commands, over what max_accel allows in that time."""
-    rise = robot.limits.axes[0].rise
-    return max(((abs(row.v) - abs(last.v)) / rise * TICK_US / max(1, row.t_us - last.t_us)
-                for rows in robot.boots.values() for last, row in pairwise(rows)), default=0)
+def check_envelope(robot: Robot) -> None:
+    """P4 in real time. A host that delays one command brings the next that much nearer."""
+    for rows in robot.boots.values():
+        for last, row in pairwise(rows):
+            if (last.v, last.w) == (row.v, row.w) or row.t_us - last.t_us >= TICK_US:
+                continue  # One tick's step is motion.py's.
+            linear, angular = robot.limits.axes
+            over_us = max(time_needed_us(last.v, row.v, linear),
+                          time_needed_us(last.w, row.w, angular)) - (row.t_us - last.t_us)
+            if over_us <= SLACK_US:
+                continue
+            start = on_run_clock(robot.tick_start(last), last)
+            stalled_us = robot.faults.stalled_us(start, last.run_us)
+            if robot.faults.during(robot.name, ("pause",), start, last.run_us) or (
+                    stalled_us and over_us <= SLACK_US + stalled_us + UNSEEN_US):
+                robot.sudden_excused += 1
+            else:
+                robot.broke("P4: too sudden in real time", row,
+                            f"{row.t_us - last.t_us} us after {last.v} {last.w}")
