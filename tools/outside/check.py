@@ -53,7 +53,8 @@ SIMULATED = ("doctored", "commands", "released", "sim", "drawn", "mixed")
 REAL = ("run", "deployed", "upgrade", "field", "models", "served", "batched", "drawn-run",
         "mixed-run")
 UPGRADE = ("gpu-1", "relay-a", "relay-b", "robot")
-SHOWN = ("metres", "fresh_share", "wait_max_s", "all_back_s", "promises.logged.commands")
+SHOWN = ("metres", "fresh_share", "wait_max_s", "all_back_s", "all_moved_s",
+         "promises.logged.commands")
 
 Result = tuple[str, Findings]
 Job = Callable[[], Result]

@@ -8,7 +8,7 @@ from itertools import pairwise
 from typing import Any
 
 from beat import Missed
-from faults import Faults
+from faults import ENDINGS, FOREVER, Faults
 from findings import Findings
 from robot import PROMPT_US, Robot
 from scenario import SECOND_US, TICK_US, Scenario, micros
@@ -37,6 +37,7 @@ class Tally:
     turned_m: float = 0.0
     unleased_m: float = 0.0
     back_us: dict[int, int] = field(default_factory=dict)  # By the start of the calm.
+    moved_us: dict[tuple[str, int], int] = field(default_factory=dict)  # By its relay's fault.
 
 
 def tally(robot: Robot, missed: Missed, unconfirmed: int) -> Tally:
@@ -104,6 +105,7 @@ def tally(robot: Robot, missed: Missed, unconfirmed: int) -> Tally:
             result.oldest_start_us = max(result.oldest_start_us, start_age)
             result.oldest_end_us = max(result.oldest_end_us, end_age)
     _time_recoveries(robot, result)
+    _time_takeovers(robot, result)
     return result
 
 
@@ -125,6 +127,22 @@ def _time_recoveries(robot: Robot, result: Tally) -> None:
             if (row.source == "plan" and row.frame != last.frame) or row.run_us >= end - TICK_US:
                 result.back_us[start] = row.run_us - start if stalled else 0
                 break
+
+
+def _time_takeovers(robot: Robot, result: Tally) -> None:
+    """After each fault of the robot's relay: the time to another's plan, or to the fault's end."""
+    starts = [(lease.rows[0].run_us, entry.credit.relay) for lease in robot.leases
+              for entry in robot.records.log.get((lease.rows[0].boot, lease.rows[0].tick), [])[:1]
+              if entry.credit]
+    for relay in robot.scenario.relays:
+        for span in robot.faults.during(relay, (*ENDINGS, "pause", "cut"), 0, FOREVER):
+            at = bisect.bisect(starts, (span.start, ""))
+            cut_from = span.fault.get("from", "")
+            partly = cut_from == "relays" or ":" in cut_from  # It may well steer on.
+            if at and starts[at - 1][1] == relay and not partly:
+                result.moved_us[relay, span.start] = min(span.end, next(
+                    (run_us for run_us, other in starts[at:] if other != relay),
+                    robot.scenario.end_us)) - span.start
 
 
 def fleet_figures(tallies: list[Tally], scenario: Scenario, faults: Faults) -> dict[str, float]:
@@ -170,6 +188,11 @@ def fleet_figures(tallies: list[Tally], scenario: Scenario, faults: Faults) -> d
              for start, _ in faults.calms(scenario.end_us)]
     for name, share in (("first_back_s", 0), ("half_back_s", 0.5), ("all_back_s", 1)):
         figures[name] = max((_rank(times, share) for times in backs), default=0)
+    moves = [sorted(each.moved_us[fault] / SECOND_US for each in tallies if fault in each.moved_us)
+             for fault in {fault for each in tallies for fault in each.moved_us}]
+    figures["steering_struck"] = len(moves)
+    for name, share in (("half_moved_s", 0.5), ("all_moved_s", 1)):
+        figures[name] = max((_rank(times, share) for times in moves), default=0)
     return figures
 
 
