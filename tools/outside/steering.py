@@ -31,6 +31,9 @@ def check_steering(robot: Robot) -> None:
                 or rows[at + 1].trip != before.trip or before.to_goal_m < FAR_M * max(1, top)
                 or excused(robot, before.run_us, after.run_us)):
             continue
+        if after.run_us > robot.scenario.end_us or robot.faults.during(
+                robot.name, ("drain",), before.run_us - SECOND_US, after.run_us):
+            continue  # A robot that is shutting down takes no new instruction.
         gap_s = (after.t_us - before.t_us) / SECOND_US
         cosine = max(0, (before.to_goal_m - after.to_goal_m) / (before.v * gap_s))
         # The pose may be read a little after the frame's time, and the robot turns meanwhile.
