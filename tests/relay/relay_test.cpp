@@ -256,11 +256,15 @@ TEST_F(RelayTest, KeepsWorkFromAFastButWrongServerUntilItMends) {
   EXPECT_FALSE(is_wrong());
 }
 
-TEST_F(RelayTest, NodesLearnEveryRelayFromOneAndSlotsFollowTheRobots) {
+TEST_F(RelayTest, NodesLearnEveryRelayFromOneAndStandbysDrawNoSlots) {
   start(3, 12, 18);
   for (int relay = 0; relay < 3; ++relay) {
     EXPECT_EQ(view(relay).relays.size(), 3);
-    EXPECT_FALSE(view(relay).robots.empty());
+    EXPECT_EQ(view(relay).duty, static_cast<Duty>(relay));
+    EXPECT_EQ(view(relay).robots.size(), relay == 0 ? 18 : 0);
+    EXPECT_EQ(view(relay).standbys, relay == 1 ? 18 : 0);
+    ASSERT_EQ(view(relay).servers.size(), 12);
+    for (const ServerView& server : view(relay).servers) EXPECT_EQ(server.lent, relay == 0 ? 1 : 0);
   }
   EXPECT_GT(least_fresh_share(10s), 0.95);
 }
@@ -292,14 +296,14 @@ TEST_F(RelayTest, ADrainingRelayHandsOverItsRobotsWithoutStoppingThem) {
   EXPECT_THAT(view(0).robots, IsEmpty());
 }
 
-TEST_F(RelayTest, AnOverloadedRelaySendsRobotsElsewhereAndTakesThemBackOnceWell) {
+TEST_F(RelayTest, AnOverloadedRelaySendsRobotsElsewhereAndTheFleetEndsUpTogether) {
   start(2, 16, 16);
   const std::size_t before = view(0).robots.size();
   ASSERT_GT(before, 3);
   load_for(1.0, 8s);
   EXPECT_LT(view(0).robots.size(), before / 2);
   load_for(0.3, 10s);
-  EXPECT_EQ(view(0).robots.size(), before);
+  EXPECT_EQ(std::max(view(0).robots.size(), view(1).robots.size()), before);
   EXPECT_GT(least_fresh_share(5s), 0.9);
 }
 
@@ -343,12 +347,15 @@ TEST_F(RelayTest, ParkedRobotsLeaveABusyRelayWithinThreeSecondsWhenItDies) {
   EXPECT_EQ(view(1).robots.size(), 8);
 }
 
-TEST_F(RelayTest, ARelayAddedUnderLoadTakesAShare) {
+TEST_F(RelayTest, ARelayAddedUnderLoadMovesNobodyAndIsReadyToTakeOver) {
   start(1, 12, 18);
+  const std::vector<Epoch> settled = epochs();
   add_relay();
   EXPECT_GT(least_fresh_share(10s), 0.8);
-  EXPECT_GE(view(1).robots.size(), 4);
-  EXPECT_FALSE(relays_[1].plans.empty());
+  EXPECT_EQ(epochs(), settled);
+  relays_[0].port.unplug();
+  EXPECT_GT(least_fresh_share(5s), 0.8);
+  EXPECT_EQ(view(1).robots.size(), 18);
 }
 
 TEST_F(RelayTest, AHeldRobotDrawsNoServersAndASignOffOutlastsItsLink) {

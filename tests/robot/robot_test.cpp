@@ -44,7 +44,7 @@ class PuppetRelay final : public rig::Puppet {
   wire::Heartbeat first_halted;
   wire::Heartbeat last;
   wire::Welcome welcome = wire::OPEN;
-  float level = 1;
+  std::uint32_t reach = 100;
   wire::Cause cause = wire::NO_CAUSE;
   bool in_turn = true;
   bool silent = false;
@@ -69,6 +69,7 @@ class PuppetRelay final : public rig::Puppet {
     echo.set_sequence(++heartbeats);
     echo.set_welcome(welcome);
     echo.set_in_turn(in_turn);
+    echo.set_reach(reach);
     echo.set_cause(cause);
     echo.set_goal_digest(wire::goal_digest(goal));
     echo.set_send_from_us(0);
@@ -319,22 +320,22 @@ TEST_F(RobotTest, ALossyRadioMakesItSlowerToBelieveThatARelayIsDead) {
   EXPECT_TRUE(fails_over_within(600ms));
 }
 
-TEST_F(RobotTest, LeavesARelayThatKeepsItWaitingWithFewerSlots) {
-  primary_->level = 0.7F;
-  drive_for(*primary_, 10s);
-  ASSERT_GT(primary_->epoch, standby_->epoch) << "it had slots enough";
-  primary_->in_turn = false;
-  ASSERT_TRUE(fails_over_within(2s));
+TEST_F(RobotTest, LeavesARelayThatHearsFewerSlotsAndStaysAway) {
+  drive_for(*primary_, 1s);
+  primary_->reach = 90;
+  ASSERT_TRUE(fails_over_within(1300ms));
   const Epoch epoch = robot_.pilot().epoch();
   drive_for(*standby_, 60s);
   EXPECT_EQ(robot_.pilot().epoch(), epoch);
 }
 
-TEST_F(RobotTest, LeavesARelayThatFellFarShortEvenIfOthersLeavingRaisesItsLevel) {
-  primary_->level = 0.3F;
-  drive_for(*primary_, 800ms);
-  primary_->level = 1;
-  EXPECT_TRUE(fails_over_within(500ms));
+TEST_F(RobotTest, StaysWhenServersDieAndTheStandbyIsLateToMissThem) {
+  const Epoch epoch = robot_.pilot().epoch();
+  primary_->reach = 10;
+  drive_for(*primary_, 700ms);
+  standby_->reach = 10;
+  drive_for(*primary_, 10s);
+  EXPECT_EQ(robot_.pilot().epoch(), epoch);
 }
 
 TEST_F(RobotTest, LeavesARelayWhoseAnswersComeTooLateUnlessAllDo) {

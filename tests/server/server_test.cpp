@@ -46,7 +46,6 @@ class PuppetRelay final : public rig::Puppet {
   }
 
   float robots;
-  float spending = 0;
   bool closed = false;
   wire::Offer offer;
   std::vector<Answer> answers;
@@ -354,22 +353,9 @@ class LendingTest : public testing::Test {
 TEST_F(LendingTest, SlotsFollowTheRobots) {
   EXPECT_NEAR(busy_.offer.lent(), 30, 2);
   std::swap(busy_.robots, calm_.robots);
-  board_.run_for(10s);
+  board_.run_for(1s);
   EXPECT_NEAR(busy_.offer.lent(), 10, 2);
   EXPECT_NEAR(calm_.offer.lent(), 30, 2);
-}
-
-TEST_F(LendingTest, ASlotWaitsForARelayWhoseRobotsGetTooLittle) {
-  busy_.spending = 10;
-  calm_.spending = 10;
-  const std::uint32_t spare = calm_.offer.spare();
-  board_.run_for(1s);
-  busy_.ask(10);
-  board_.run_for(1s);
-  EXPECT_EQ(calm_.offer.spare(), spare - 1);
-  busy_.spending = 30;
-  board_.run_for(1s);
-  EXPECT_EQ(calm_.offer.spare(), spare);
 }
 
 TEST_F(LendingTest, ADeadRelaysSlotsMoveWithinHalfASecond) {

@@ -1,4 +1,4 @@
-// How servers turn what relays report into one market, and into loans of slots.
+// How servers turn what relays report into loans of slots.
 #include "server/lending.h"
 
 #include <gtest/gtest.h>
@@ -8,7 +8,7 @@
 namespace leash::server {
 namespace {
 
-class MarketTest : public testing::Test {
+class LevelsTest : public testing::Test {
  protected:
   // The relay holds `slots` for robots of that weight. Links count from 1.
   wire::Need& add_relay(double weight, int slots) {
@@ -28,9 +28,11 @@ class MarketTest : public testing::Test {
     need.set_level_with_one_less(static_cast<float>(slots - 1) / weight);
   }
 
-  LinkId next_holder(LinkId holder) {
-    return choose_borrower(board_.now(), relays_, holder, random_);
+  [[nodiscard]] double chance(std::size_t from, std::size_t to) const {
+    return chance_of_move(board_.now(), relays_, relays_[from], relays_[to]);
   }
+
+  LinkId heir() { return choose_heir(board_.now(), relays_, random_); }
 
   rig::Switchboard board_;
   rig::Port& port_ = board_.add("server", wire::Role::kServer);
@@ -39,25 +41,26 @@ class MarketTest : public testing::Test {
   Random random_{1};
 };
 
-TEST_F(MarketTest, AClosedRelayCountsForNothing) {
-  wire::Need& closed = add_relay(10, 5);
-  closed.set_closed(true);
-  EXPECT_EQ(next_holder(LinkId{1}), LinkId{});
+TEST_F(LevelsTest, AClosedRelayCountsForNothing) {
+  add_relay(10, 0).set_closed(true);
+  EXPECT_EQ(heir(), LinkId{});
   add_relay(1, 50);
-  EXPECT_EQ(next_holder(LinkId{1}), LinkId{2});
+  EXPECT_EQ(heir(), LinkId{2});
+  EXPECT_EQ(chance(1, 0), 0);
 }
 
-TEST_F(MarketTest, SlotsMoveUntilLevelsMeetAndThenStay) {
+TEST_F(LevelsTest, SlotsMoveUntilLevelsMeetAndThenStay) {
   add_relay(10, 40);
   add_relay(30, 0);
-  std::vector<LinkId> holders(40, LinkId{1});
+  std::vector<std::size_t> holders(40, 0);
   int moves = 0;
   for (int round = 0; round < 1000; ++round) {
-    for (LinkId& holder : holders) {
-      const LinkId last = std::exchange(holder, next_holder(holder));
-      moves += holder != last ? 1 : 0;
-      for (Borrower& relay : relays_) {
-        hold(relay, static_cast<int>(std::ranges::count(holders, relay.link())));
+    for (std::size_t& holder : holders) {
+      if (!random_.chance(chance(holder, 1 - holder))) continue;
+      holder = 1 - holder;
+      ++moves;
+      for (const std::size_t relay : {0, 1}) {
+        hold(relays_[relay], static_cast<int>(std::ranges::count(holders, relay)));
       }
     }
   }
@@ -65,10 +68,24 @@ TEST_F(MarketTest, SlotsMoveUntilLevelsMeetAndThenStay) {
   EXPECT_EQ(moves, relays_[1].need.slots());
 }
 
-TEST_F(MarketTest, ASlotStaysIfItsMoveWouldOnlySwapWhoIsShort) {
+TEST_F(LevelsTest, ServersThatAllDrawAtOnceMoveJustEnough) {
+  add_relay(100, 3000);
+  add_relay(300, 1000);
+  EXPECT_NEAR(3000 * chance(0, 1), 2000, 5);
+  EXPECT_EQ(chance(1, 0), 0);
+}
+
+TEST_F(LevelsTest, ASlotStaysIfItsMoveWouldOnlySwapWhoIsShort) {
   add_relay(10, 2);
   add_relay(10, 1);
-  for (int round = 0; round < 1000; ++round) ASSERT_EQ(next_holder(LinkId{1}), LinkId{1});
+  EXPECT_EQ(chance(0, 1), 0);
+}
+
+TEST_F(LevelsTest, NoSlotMovesOnALevelFromBeforeTheLastMove) {
+  add_relay(10, 40);
+  add_relay(30, 0);
+  relays_[1].loan_changed = board_.now() + 1ms;
+  EXPECT_EQ(chance(0, 1), 0);
 }
 
 }  // namespace
