@@ -76,15 +76,23 @@ def uneven(run: Report) -> list[Figure]:
             Figure("wait_max_s", run["wait_max_s"], most=20)]
 
 
-def bad_relay(name: str, relay: str, at_s: int) -> Row:
+def struck(run: Report) -> float:
+    """The fewest robots that any of the run's faults of relays struck. None would test nothing."""
+    fewest = float(min(fault["robots"] for fault in run["failovers"]))
+    if not fewest:
+        raise SystemExit("a fault of a relay struck no robots")
+    return fewest
+
+
+def bad_relay(name: str, at_s: int) -> Row:
     def figures(bad: Report, dead: Report) -> list[Figure]:
-        stayed_s = bad["relays"][relay]["wanting_s"] - dead["relays"][relay]["wanting_s"]
-        robots = bad["scenario"]["robots"] / bad["scenario"]["relays"]
+        stayed_s = bad["relays"]["relays:0"]["wanting_s"] - dead["relays"]["relays:0"]["wanting_s"]
         return [metres_against("that relay dead", bad, dead, 0.95),
                 Figure("wait_max_s", bad["wait_max_s"], most=round(dead["wait_max_s"] + 5, 1)),
-                Figure("seconds more that its robots stay, mean", stayed_s / robots)]
-    return Row([varied(name), varied(name, faults=[dict(at_s=at_s, kind="kill", target=relay)])],
-               figures)
+                Figure("seconds more that its robots stay, mean",
+                       stayed_s / min(struck(bad), struck(dead)))]
+    kill = dict(at_s=at_s, kind="kill", target="relays:steering")
+    return Row([varied(name), varied(name, faults=[kill])], figures)
 
 
 def late_robots(**flaw: Any) -> Row:
@@ -146,26 +154,51 @@ def oversized(run: Report) -> list[Figure]:
             Figure("server time against haproxy", run["pool_busy"] / busy, most=1.2)]
 
 
+def seconds_to_recover(run: Report, unharmed: Report, from_s: int) -> int:
+    """The fleet has recovered once no 3 s fall short of 90% of what it drives without the fault."""
+    struck(run)
+    since, usual = (report["by_second"]["metres"][from_s:] for report in (run, unharmed))
+    return 1 + max((second for second in range(len(since) - 2)
+                    if fmean(since[second:second + 3]) < 0.9 * fmean(usual)), default=-1)
+
+
 def outage(name: str, **changes: Any) -> Row:
-    """Every relay is dead for 5 s. The fleet has recovered once no 3 s fall short of the pace."""
-    back_s, window_s = 35, 3
+    """Every relay is dead for 5 s."""
+    back_s = 35
 
     def figures(run: Report, unharmed: Report) -> list[Figure]:
-        pace = fmean(unharmed["by_second"]["metres"][back_s:])
-        since = run["by_second"]["metres"][back_s:]
-        short = [second for second in range(len(since) - window_s + 1)
-                 if fmean(since[second:second + window_s]) < 0.9 * pace]
-        return [Figure("seconds until 90% of the pace", max(short, default=-1) + 1, most=5),
-                Figure("first 10 s against the pace", ratio(fmean(since[:10]), pace))]
+        since, usual = (report["by_second"]["metres"][back_s:] for report in (run, unharmed))
+        return [Figure("seconds until 90% of the pace", seconds_to_recover(run, unharmed, back_s),
+                       most=5),
+                Figure("first 10 s against the pace", ratio(fmean(since[:10]), fmean(usual)))]
     kill = dict(at_s=back_s - 5, for_s=5, kind="kill", target="relays")
     return Row([varied(name, duration_s=55, faults=faults, **changes) for faults in ([kill], [])],
                figures)
 
 
+RELAY_FAULTS: dict[str, dict[str, str]] = {
+    "killed": {"kind": "kill"}, "paused": {"kind": "pause"},
+    "cut from robots": {"kind": "cut", "from": "pickers"},
+    "cut from servers": {"kind": "cut", "from": "pool"}}
+
+
 def failover(run: Report) -> list[Figure]:
-    faults = ["killed", "paused", "cut from robots", "cut from servers"]
-    return [Figure(f"p99 ms without a lease, {how}", fault["without_lease_ms"]["p99"])
-            for how, fault in zip(faults, run["failovers"])]
+    struck(run)
+    return [Figure(f"p99 ms without a lease, {how}", fault["without_lease_ms"]["p99"], most=320)
+            for how, fault in zip(RELAY_FAULTS, run["failovers"])]
+
+
+def takeover() -> Row:
+    """The relay that steers a short pool fails, on trips too long to end meanwhile."""
+    at_s = 40
+
+    def figures(unharmed: Report, *runs: Report) -> list[Figure]:
+        return [Figure(f"seconds until 90% of the pace, {how}",
+                       seconds_to_recover(run, unharmed, at_s), most=2)
+                for how, run in zip(RELAY_FAULTS, runs)]
+    faults = [[dict(at_s=at_s, target="relays:steering", **keys)] for keys in RELAY_FAULTS.values()]
+    return Row([varied("empty", duration_s=40, robots={"trip_m": [150, 200]}, faults=some)
+                for some in [[], *faults]], figures)
 
 
 def pair(what: str, scenario: str, reference: str, least: float) -> Row:
@@ -218,9 +251,9 @@ ROWS: dict[str, Row] = {
     "eased-strict-board": alone(varied("strict-board", limits=EASED), metres_per_server_s=0.12,
                                 wait_max_s=28, jolts_per_m=1.8, unleased_share=0.333),
     "uneven": Row([varied("uneven")], uneven),
-    "slow-relay": bad_relay("slow-relay", "relays:1", 25),
-    "half-cut-relay": bad_relay("half-cut-relay", "relays:2", 20),
-    "lossy-relay": bad_relay("lossy-relay", "relays:1", 25),
+    "slow-relay": bad_relay("slow-relay", 25),
+    "half-cut-relay": bad_relay("half-cut-relay", 20),
+    "lossy-relay": bad_relay("lossy-relay", 25),
     "late-camera": late_robots(camera_ms=200),
     "late-radio": late_robots(delay_ms=100),
     "late-disk": late_robots(sync_ms=200),
@@ -247,6 +280,7 @@ ROWS: dict[str, Row] = {
     "in-step": pair("empty", varied("in-step"), varied("empty"), 0.9),
 
     "failover": Row([varied("failover")], failover),
+    "takeover": takeover(),
     "long-expiry": alone(varied("long-expiry"), fresh_share=None),
     "long-expiry-140": alone(varied("long-expiry-140"), fresh_share=None),
     "real-board": alone(varied("real-board"), metres=None, stops_per_100m=None),
