@@ -17,7 +17,7 @@ COMMAND, FRAME, STOPPED, RELEASING, REPLACED = range(5)
 ROBOTS = 64
 TAG_UNIT = 2e-6
 HELD_UP_US = 8000
-UNSEEN_US = 1500  # The timer sleeps through this much of a stall.
+UNSEEN_US = 750  # The timer sleeps through this much of a stall.
 SILENT_US = 19 * TICK_US  # After a freeze the robot waits for its base to come to rest.
 
 

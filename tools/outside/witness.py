@@ -18,7 +18,7 @@ import time
 MESSAGE = struct.Struct("=iiddqq")
 SO_TIMESTAMPNS = 35
 TICK_PRIORITY = 40
-PERIOD_US = 1000
+PERIOD_US = 500
 
 
 def now_us() -> int:
