@@ -199,3 +199,49 @@ Seed 8420000, with nothing else running: 1,274 passed and 7 failed. None was of 
 | drawn 8420077, a command before the base was at rest | The judge's: it holds an eased command for 40 ms, and it is valid for 39. |
 | drawn 8420015, and `served` | As in the last repeat: the row at the run's end, and a pose read 8.6 ms late. |
 | three of 1,200 fleets took 2.1 to 3.0 s to recover | Not traced. |
+
+## Mending the judge, and P4 in real time
+
+Two repeats had ended with findings that had to be explained away. Each was replayed from its seed on 0.2.0.
+
+| false finding | cause | mend |
+| --- | --- | --- |
+| Skipped ticks (7310358) | A drain came while the robot was frozen, before its first row | Such a drain counts |
+| A wait 1.6 s short (7310508) | The base ended a trip by itself after a power cut, and the next began before the next row | A trip begins a dwell after the last one's end |
+| `unleased_share` (7310332, 8420015) | A row at the run's very end | The end is left out |
+| A command before rest (8420077) | An eased command lapses after 39 ms, not 40 | So judged |
+| A pose read late, in `served` | The camera took the physics' newest state, which could be past the capture, and a body cannot be played backwards | It plays on from an earlier state. The rule's allowance for lateness is gone |
+| Slow recovery after a drain | The last relay takes 2 s to exit | The fault lasts that long |
+| Slow recovery in 6 of 800 drawn fleets | Three were the model's luck: the only usable server sat in a call of up to 5 s that cannot be cancelled. In the others a lone server's pool was idle for 4 to 7 s, with no fault | See below |
+
+No scheduler can beat that luck, so the premise "any drawn fleet can drive within 2 s" was wrong. Stopping
+the clock while the pool was busy was weighed, but it would also excuse a scheduler that fills the pool with
+hopeless frames. The bound is now worked out beforehand, from the model's latencies: the least whole number of
+seconds that a perfect scheduler misses once in 1,000 runs. It stays at 2 s for 92% of the fleets. The cost is
+that it also hides the idle lone server, whose fleets all fall in the other 8%.
+
+The rule for P4 had counted ticks. It now takes the commands' own times, and a stall excuses a pair only by
+its own length. On 0.2.0 it finds 618 pairs in `late-ticks.toml`, and 2 in `small.toml`, which has fast disks.
+The one short step that the robot may take, a lease's second, must be the same share of a tick on both axes.
+
+## A base in its own process
+
+The lab stamps each command inside the robot's process, and its tables take the robot's word for a command's
+tick and frame. `field` trusts none of that. Robots on the installed library send each command to another
+process, and the kernel stamps it. Each robot has one core, with a bare timer of its own.
+
+The difficulty was to know a command's frame without asking the robot. Joining the log to the base's record
+would have trusted the log. So each frame carries a tag, the model returns it as the rate of turning, and
+the limits let any such rate be reached in one step. A swapped row then shows at the wheels as another
+robot's tag. The cost is that only the forward speed's envelope is exercised there.
+
+| on 0.2.0, in 45 s | found |
+| --- | --- |
+| 14 robots, 6 with a base that only knows a timeout; freezes, kills and three takeovers | 148 pairs too sudden, in 30,759 commands |
+| a model that is reloaded, and then reverses its rows | 4,417 commands of another robot's plan |
+| a model that fills only five rows of a batch | 1,575 logged commands that the model never gave, with the reversed rows |
+| a model that says that it keeps history | it drove |
+
+Once, three fleets on a crowded virtual machine all skipped ticks in the same 0.2 s, and no bare timer was late
+until its end. Only some robots were hit. The likely cause is the hypervisor's page faults, which put one
+thread to sleep and let its core run on. That was not proved, and both judges blame the robots.
