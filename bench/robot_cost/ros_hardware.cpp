@@ -18,13 +18,13 @@ int main(int argc, char** argv) {
     heard = clock.now();
   });
   peer.text("/leash/instruction", "drive to x=1000 y=0", test::Offer::kLatched);
-  peer.flag("/leash/stop", false, test::Offer::kLatched);
   lab::Picture picture(24 * 1024);
   const Instant start = clock.now();
   for (std::int64_t turn = 0;; ++turn) {
     clock.sleep_until(start + turn * 1'000'000us / 30);
     if (clock.now() > heard.load() + 40ms) v = 0;
     peer.odometry("/odom", clock.wall(), {.v = v});
+    if (turn % 3 == 0) peer.flag("/leash/stop", false, test::Offer::kLatched);
     if (turn % 2 == 0) peer.image("/image_raw/compressed", clock.wall(), picture.take({}, {}));
   }
 }

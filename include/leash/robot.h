@@ -139,13 +139,14 @@ class Robot {
   void set_hold(bool hold) noexcept;
   // Holds the forward and backward speed to this, in m/s. A robot that is faster brakes from the
   // next tick, and then follows fresh plans along their paths, only slower. Infinity lifts it.
-  // Zero or less, or NaN, holds the robot still. Safe in a signal handler.
+  // Zero or less, or NaN, holds the robot still. It outlasts a restart. Safe in a signal handler.
   void set_speed_limit(double m_s) noexcept;
 
   // Give it the wheels' measured speeds, ten times a second or more, and the robot halts when they
   // do not follow its commands. Not from the base's own calls: it takes a lock.
   void add_odometry(RobotClock::time_point measured, double linear_m_s, double angular_rad_s);
-  // Ends the halt of a base that ran faster than it was told. It is for a person to decide.
+  // Ends the halt of a base that ran faster than it was told. It is for a person to decide, and
+  // no restart does it.
   void clear_fault() noexcept;
 
   [[nodiscard]] State state() const noexcept;

@@ -7,7 +7,6 @@
 
 #include "host/or_throw.h"
 #include "host/robot/deployed_robot.h"
-#include "host/robot/speed_limit.h"
 #include "host/robot/stop_latch.h"
 #include "host/signals_blocked.h"
 
@@ -19,9 +18,7 @@ class UsersBase final : public host::MotorBase {
   explicit UsersBase(leash::MotorBase& base) : base_(base) {}
 
   guard::Senses sense() override {
-    return {.base_at_rest = base_.at_rest(),
-            .local_stop = stop.take(),
-            .speed_limit_um_s = speed_limit.um_s()};
+    return {.base_at_rest = base_.at_rest(), .local_stop = stop.take()};
   }
 
   void send(const guard::Command& command) override {
@@ -32,7 +29,6 @@ class UsersBase final : public host::MotorBase {
   }
 
   host::StopLatch stop;
-  host::SpeedLimit speed_limit;
 
  private:
   leash::MotorBase& base_;
@@ -140,7 +136,9 @@ void Robot::set_local_stop(bool stop) noexcept { impl_->base.stop.set(stop); }
 
 void Robot::set_hold(bool hold) noexcept { impl_->robot->set_hold(hold); }
 
-void Robot::set_speed_limit(double m_s) noexcept { impl_->base.speed_limit.set(m_s); }
+void Robot::set_speed_limit(double m_s) noexcept {
+  impl_->robot->restraints().set_speed_limit(m_s);
+}
 
 void Robot::add_odometry(RobotClock::time_point measured, double linear_m_s, double angular_rad_s) {
   impl_->robot->add_odometry(Instant(measured.time_since_epoch()), linear_m_s, angular_rad_s);

@@ -34,10 +34,14 @@ std::string_view describe(Hindrance::Reason reason) {
       return "the model fails on this robot's frames";
     case Hindrance::STOP_SOURCE_LOST:
       return "a source of stops has gone";
+    case Hindrance::STOP_SOURCE_UNWATCHED:
+      return "a source of stops could die unnoticed, so have it repeat its word at 10 Hz";
     case Hindrance::BASE_OVERRAN:
-      return "the base ran faster than it was told, so check its own limiter and brakes";
+      return "the base ran faster than it was told, so check its own limiter and brakes, or "
+             "whether a joystick drove it";
     case Hindrance::BASE_ASTRAY:
-      return "the wheels do not follow their commands";
+      return "the wheels do not follow their commands: they are blocked or pushed, or a joystick "
+             "or collision monitor overrides them";
     case Hindrance::NO_PLANS:
       return "the relay sends no plans, and gives no cause";
     case Hindrance::HELD:

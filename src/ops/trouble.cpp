@@ -44,7 +44,8 @@ Versions versions_in(const States& states) {
 std::optional<std::string> hindrance_of(const RobotState& robot) {
   const auto reason = static_cast<log::Hindrance::Reason>(robot.telemetry().hindrance());
   if (reason == log::Hindrance::NONE) return std::nullopt;
-  return std::string(log::describe(reason));
+  const std::string& note = robot.telemetry().note();
+  return fmt::format("{}{}{}", log::describe(reason), note.empty() ? "" : "; ", as_text(note));
 }
 
 std::optional<Trouble> trouble_of(const RobotState& robot, const std::optional<Versions>& served) {
@@ -66,6 +67,7 @@ std::optional<Trouble> trouble_of(const RobotState& robot, const std::optional<V
                                           ? "its disk is full"
                                           : "its disk is full in " + rough_time(left_s)};
   }
+  if (!telemetry.note().empty()) return Trouble{Trouble::kRestrained, as_text(telemetry.note())};
   if (telemetry.missed_ticks() == 0) return std::nullopt;
   return Trouble{Trouble::kMissedTicks, fmt::format("missed {} since its boot",
                                                     counted(telemetry.missed_ticks(), "tick"))};

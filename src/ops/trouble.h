@@ -16,9 +16,17 @@ using Versions = std::set<std::string_view>;
 
 struct Trouble {
   // Worst first.
-  enum Kind : std::uint8_t { kDoubled, kHalted, kUnheard, kNoPlans, kDiskLow, kMissedTicks };
+  enum Kind : std::uint8_t {
+    kDoubled,
+    kHalted,
+    kUnheard,
+    kNoPlans,
+    kDiskLow,
+    kRestrained,
+    kMissedTicks
+  };
   static constexpr auto kNames = std::to_array<std::string_view>(
-      {"doubled", "halted", "unheard", "no_plans", "disk_low", "missed_ticks"});
+      {"doubled", "halted", "unheard", "no_plans", "disk_low", "restrained", "missed_ticks"});
 
   Kind kind = kHalted;
   std::string words;

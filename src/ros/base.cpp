@@ -21,16 +21,14 @@ void Base::set_writer(const Writer* writer) {
   subscribers_met_ = 0;
 }
 
-void Base::set_stop(bool stop, log::Hindrance::Reason reason) {
-  if (stop) stop_reason_ = reason;
-  stop_.set(stop);
+void Base::stop(log::Hindrance::Reason reason) {
+  stop_reason_ = reason;
+  stop_.set(true);
 }
 
-void Base::set_speed_limit(const SpeedLimit& limit) {
-  const double percent_m_s = config_.robot.options.limits.linear.max_per_s / 1e8;
-  const double m_s = limit.speed_limit * (limit.percentage ? percent_m_s : 1);
-  // Nav2 writes no limit as zero.
-  speed_limit_.set(limit.speed_limit == 0 ? HUGE_VAL : m_s);
+void Base::allow_until(Instant until) {
+  allowed_until_ = until;
+  stop_.set(false);
 }
 
 void Base::set_odometry(Instant measured, Speeds speeds, bool at_rest) {
@@ -41,10 +39,13 @@ void Base::set_odometry(Instant measured, Speeds speeds, bool at_rest) {
 }
 
 guard::Senses Base::sense() {
+  const Instant now = clock_.now();
+  const bool stopped = stop_.take();
+  const bool lapsed = !stopped && now > allowed_until_.load();
+  if (lapsed) stop_reason_ = log::Hindrance::STOP_SOURCE_LOST;
   const Instant seen = seen_at_rest_;
-  return {.base_at_rest = seen > driven_until_ && seen > clock_.now() - kOdometryReach,
-          .local_stop = stop_.take(),
-          .speed_limit_um_s = speed_limit_.um_s()};
+  return {.base_at_rest = seen > driven_until_ && seen > now - kOdometryReach,
+          .local_stop = stopped || lapsed};
 }
 
 void Base::send(const guard::Command& command) {

@@ -6,7 +6,6 @@
 #include <mutex>
 
 #include "host/robot/motor_base.h"
-#include "host/robot/speed_limit.h"
 #include "host/robot/stop_latch.h"
 #include "ros/dds.h"
 #include "ros/publisher.h"
@@ -22,8 +21,9 @@ class Base final : public host::MotorBase {
   // Any thread may make these calls.
   // Commands leave only while there is a writer. Once this returns, the last is no longer used.
   void set_writer(const Writer* writer);
-  void set_stop(bool stop, log::Hindrance::Reason reason);
-  void set_speed_limit(const SpeedLimit& limit);
+  void stop(log::Hindrance::Reason reason);
+  // Ends the stop. After `until` it takes a source of stops for lost.
+  void allow_until(Instant until);
   void set_odometry(Instant measured, Speeds speeds, bool at_rest);
   // Writes the commands that are waiting, and no more after them.
   void finish() { publisher_.finish(); }
@@ -39,8 +39,8 @@ class Base final : public host::MotorBase {
 
   const io::Clock& clock_;
   const Config& config_;
-  host::SpeedLimit speed_limit_;
   host::StopLatch stop_;
+  std::atomic<Instant> allowed_until_ = kNever;
   std::atomic<log::Hindrance::Reason> stop_reason_ = log::Hindrance::LOCAL_STOP;
   // By the newest odometry.
   std::atomic<Instant> seen_at_rest_ = Instant::min();

@@ -35,6 +35,11 @@ State state_of(const Odometry& odometry) {
           static_cast<float>(linear.x), static_cast<float>(angular.z)};
 }
 
+double m_s_of(const SpeedLimit& limit, const guard::Limits& limits) {
+  if (limit.speed_limit == 0) return HUGE_VAL;  // Nav2 writes no limit so.
+  return limit.speed_limit * (limit.percentage ? limits.linear.max_per_s / 1e8 : 1);
+}
+
 }  // namespace
 
 Bridge::Bridge(io::Loop& loop, Config config, const host::Voice& voice)
@@ -49,7 +54,7 @@ Bridge::Bridge(io::Loop& loop, Config config, const host::Voice& voice)
       address_timer_(loop, [this] { follow_addresses(); }),
       base_(loop.clock(), config_),
       robot_(host::or_throw(host::DeployedRobot::open(loop, config_.robot, base_, voice))),
-      stops_(loop.clock(), config_.ros.stops, base_, robot_->disk(), voice),
+      stops_(loop.clock(), config_.ros, base_, *robot_, voice),
       dispatch_(
           *robot_, [this](const std::string& json) { tell_status(json); },
           [this](const std::string& json) {
@@ -142,8 +147,15 @@ void Bridge::subscribe_to_orders(Session& session) {
         [this, i](PublisherId id, Presence presence) { stops_.on_presence(i, id, presence); });
   }
   session.follow<SpeedLimit>(settings.speed_limit, [this](const SpeedLimit& limit, Origin origin) {
-    speed_limits_.if_news(origin, [&] { base_.set_speed_limit(limit); });
+    speed_limits_.if_news(origin, [&] {
+      robot_->restraints().set_speed_limit(m_s_of(limit, config_.robot.options.limits));
+    });
   });
+  // Its one reader is volatile, so it is never given a latched publisher's history.
+  session.read<String>(settings.release, Delivery::kReliable,
+                       [this](const String& what, Origin origin) {
+                         stops_.on_release(origin.publisher, what.data);
+                       });
   session.follow<String>(settings.model, [this](const String& pin, Origin origin) {
     pins_.if_news(origin, [&] {
       loop_.post([this, json = std::string(pin.data)] { dispatch_.on_model(json); });
@@ -182,7 +194,7 @@ void Bridge::on_image(Camera& camera, WallTime stamp, const std::string& format,
 
 void Bridge::on_odometry(WallTime stamp, const State& state) {
   for (Camera& camera : cameras_) camera.clock.watch();
-  review_stops();
+  stops_.review();
   const std::optional<Instant> measured = odometry_clock_.convert(stamp);
   if (!measured || *measured < loop_.clock().now() - kOdometryReach) {
     odometry_health_.trouble = bad_stamp(stamp);
@@ -198,10 +210,6 @@ void Bridge::on_odometry(WallTime stamp, const State& state) {
   }
   odometry_health_.well = true;
   track_.add(*measured, state);
-}
-
-void Bridge::review_stops() {
-  if (stops_.review()) robot_->clear_fault();
 }
 
 bool Bridge::base_listens() const { return session_ && session_->commands.has_subscriber(); }
@@ -223,7 +231,6 @@ void Bridge::review() {
           : fmt::format("no base subscribes to it as a {}; check command_type and command_topic",
                         config_.ros.stamped ? "TwistStamped" : "Twist");
   review(command_health_);
-  review_stops();
   stops_.report();
   if (odometry_health_.well && !seen_at_rest_ &&
       robot_->hindrance() == log::Hindrance::BASE_NOT_AT_REST) {

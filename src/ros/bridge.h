@@ -50,7 +50,6 @@ class Bridge {
   void tell_status(const std::string& json);
   void on_image(Camera& camera, WallTime stamp, const std::string& format, std::string image);
   void on_odometry(WallTime stamp, const State& state);
-  void review_stops();
   [[nodiscard]] bool base_listens() const;
   [[nodiscard]] std::string bad_stamp(WallTime stamp) const;
   void review();

@@ -98,6 +98,14 @@ dds_entity_t create_writer(const Participant& participant, const std::string& to
                            nullptr);
 }
 
+bool has_short_lease(dds_entity_t reader, dds_instance_handle_t publisher) {
+  const std::unique_ptr<dds_builtintopic_endpoint_t, decltype(&dds_builtintopic_free_endpoint)>
+      offer(dds_get_matched_publication_data(reader, publisher), dds_builtintopic_free_endpoint);
+  dds_duration_t lease = 0;
+  return offer && dds_qget_liveliness(offer->qos, nullptr, &lease) &&
+         lease <= DDS_USECS(kShortLease.count());
+}
+
 }  // namespace
 
 Entity::Entity(dds_entity_t handle, const std::string& what) : handle_(checked(handle, what)) {}
@@ -136,11 +144,14 @@ void Reader::on_data(dds_entity_t reader, void* self) {
 }
 
 // Cyclone calls once for each change of one publisher.
-void Reader::on_liveliness(dds_entity_t /*reader*/, dds_liveliness_changed_status_t status,
+void Reader::on_liveliness(dds_entity_t reader, dds_liveliness_changed_status_t status,
                            void* self) {
-  const Presence presence = status.alive_count_change > 0       ? Presence::kAlive
-                            : status.not_alive_count_change > 0 ? Presence::kUnresponsive
-                                                                : Presence::kLeft;
+  Presence presence = status.not_alive_count_change > 0 ? Presence::kUnresponsive : Presence::kLeft;
+  if (status.alive_count_change > 0) {
+    presence = has_short_lease(reader, status.last_publication_handle)
+                   ? Presence::kAliveOnShortLease
+                   : Presence::kAlive;
+  }
   static_cast<Reader*>(self)->on_presence_(PublisherId{status.last_publication_handle}, presence);
 }
 

@@ -23,6 +23,14 @@ std::optional<std::string> find_image_fault(std::string_view format, std::string
         "first, as image_proc does for image_color",
         format.substr(0, 100));
   }
+  // Humble's image_transport takes YUV for one channel of grey.
+  const bool yuv = says("yuv") || says("yuyv") || says("uyvy") || format.starts_with("nv");
+  if (yuv || (says("compressed mono") && (says("rgb") || says("bgr")))) {
+    return fmt::format(
+        "its format, {:?}, says that a colour image was compressed as grey; have the driver "
+        "publish rgb8, as usb_cam does with pixel_format yuyv2rgb or mjpeg2rgb",
+        format.substr(0, 100));
+  }
   return std::nullopt;
 }
 

@@ -3,6 +3,8 @@
 
 #include <cstdint>
 
+#include "guard/units.h"
+
 namespace leash::ros {
 
 // A reader hears every writer that offers at least this much.
@@ -12,7 +14,8 @@ enum class Delivery : std::uint8_t { kBestEffort, kReliable, kLatched };
 enum class PublisherId : std::uint64_t {};
 
 // A publisher is unresponsive once the liveliness lease that it offered has lapsed.
-enum class Presence : std::uint8_t { kAlive, kUnresponsive, kLeft };
+enum class Presence : std::uint8_t { kAlive, kAliveOnShortLease, kUnresponsive, kLeft };
+inline constexpr Duration kShortLease = 1s;  // At most.
 
 struct Origin {
   PublisherId publisher{};

@@ -98,6 +98,7 @@ Settings read_settings(config::Table table, const std::vector<std::string>& came
   settings.stops = table.has("stop_topics") ? table.texts("stop_topics")
                                             : std::vector<std::string>{"leash/stop"};
   for (std::string& stop : settings.stops) stop = names.resolve("stop_topics", stop);
+  settings.release = names.read("release_topic", "leash/release");
   settings.stamped = table.choice("command_type", true, {{"TwistStamped", true}, {"Twist", false}});
   settings.frame_id = table.text("frame_id", settings.frame_id);
   settings.rest_m_s = table.number("rest_speed", settings.rest_m_s, {0, 0.05});
@@ -105,11 +106,22 @@ Settings read_settings(config::Table table, const std::vector<std::string>& came
   return settings;
 }
 
+std::string publish_once(const std::string& topic, std::string_view type, std::string_view yaml) {
+  return fmt::format("ros2 topic pub --once --keep-alive 4 {} {} '{{{}}}'", topic, type, yaml);
+}
+
 }  // namespace
+
+std::string release_command(const Settings& settings, std::string_view what) {
+  return publish_once(settings.release, "std_msgs/msg/String", fmt::format("data: {}", what));
+}
 
 Config read_config(config::Table root) {
   Config config{host::read_robot_config(root)};
   config.ros = read_settings(root.table("ros"), config.robot.options.cameras);
+  config.robot.how_to = {.lift_limit = publish_once(config.ros.speed_limit,
+                                                    "nav2_msgs/msg/SpeedLimit", "speed_limit: 0"),
+                         .clear_fault = release_command(config.ros, "fault")};
   config::Table limits = root.table("limits");
   if (limits.has("base_timeout_ms") && config.robot.options.limits.base_timeout == 0ms) {
     limits.refuse("base_timeout_ms",
@@ -132,10 +144,10 @@ std::string describe(const Settings& settings) {
          fmt::format(
              "  odometry from {}\n  instructions from {}\n  tasks from {}, and their states to {}\n"
              "  answers to {}\n  model pins from {}\n  speed limits from {}\n  stops from [{}]\n"
-             "  {} to {}\n",
+             "  releases from {}\n  {} to {}\n",
              settings.odometry, settings.instruction, settings.task, settings.task_status,
              settings.answer, settings.model, settings.speed_limit, fmt::join(settings.stops, ", "),
-             settings.stamped ? "TwistStamped" : "Twist", settings.command);
+             settings.release, settings.stamped ? "TwistStamped" : "Twist", settings.command);
 }
 
 }  // namespace leash::ros

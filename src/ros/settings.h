@@ -4,6 +4,7 @@
 #include <cstdint>
 #include <map>
 #include <string>
+#include <string_view>
 #include <vector>
 
 #include "config/document.h"
@@ -30,6 +31,7 @@ struct Settings {
   std::string model;
   std::string speed_limit;
   std::vector<std::string> stops;
+  std::string release;
   std::string command;
   bool stamped = true;  // TwistStamped, not Twist.
   std::string frame_id = "base_link";
@@ -45,6 +47,9 @@ struct Config {
 
 // The robot's keys, and the [ros] table. Also reads ROS_DOMAIN_ID.
 Config read_config(config::Table root);
+
+// The shell command with which a person releases `what`.
+std::string release_command(const Settings& settings, std::string_view what);
 
 // For an operator to check, a line for each topic.
 std::string describe(const Settings& settings);

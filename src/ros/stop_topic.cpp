@@ -6,127 +6,110 @@
 namespace leash::ros {
 namespace {
 
-// DDS takes 10 s or more to notice a node that was killed, so that is never taken for a hand.
-constexpr Duration kLongestHand = 8s;
-// It takes 20 s at most, and a node that was started meanwhile is the dead one's successor.
-constexpr Duration kSuccession = 30s;
-// A last word may be handed over just after the news that its publisher has left.
-constexpr Duration kLastWordWait = 100ms;
-// A publisher repeats itself if it says the same this often, for this long, at no longer gaps.
-constexpr int kRepeats = 3;
-constexpr Duration kRepeatsFor = 1s;
-constexpr Duration kLongestGap = 2500ms;
+// A publisher repeats itself once it has spoken for this long, which a latched history does not
+// take, at gaps no longer than this. It is missed after three gaps, within these bounds.
+constexpr Duration kRepeatsFor = 200ms;
+constexpr Duration kLongestGap = 600ms;
 constexpr Duration kLeastPatience = 500ms;
+constexpr Duration kMostPatience = 900ms;
+// A newcomer holds the robot too, but is not blamed for this long.
+constexpr Duration kGrace = 1s;
 
 }  // namespace
 
-void StopTopic::Publisher::note_rhythm(Instant now, bool word) {
-  const Duration gap = now - std::exchange(spoke_at, now);
-  if (std::exchange(stop, word) != word || gap > kLongestGap) {
-    repeats = 0;
-    repeats_since = now;
-    longest_gap = {};
+void StopTopic::on_word(Instant now, Origin origin, bool stop) {
+  // A last word may be handed over after the news that its publisher has left.
+  if (std::ranges::count(left_, origin.publisher) > 0) {
+    latched_ |= stop;
     return;
   }
-  repeats = std::min(repeats + 1, kRepeats);
-  longest_gap = std::max(longest_gap, gap);
-  if (repeats < kRepeats || now - repeats_since < kRepeatsFor) return;
-  patience = std::max(3 * longest_gap, kLeastPatience);
-  source = true;
-  // One hiccup must not lengthen the patience for good.
-  repeats = 0;
-  repeats_since = now;
-  longest_gap = {};
-}
-
-void StopTopic::on_word(Instant now, Origin origin, bool stop) {
-  Publisher& speaker = publishers_[origin.publisher];
+  Publisher& speaker = publishers_.try_emplace(origin.publisher, now).first->second;
   // Each reader that matches brings a copy, and a lesser reader's may be out of date.
   if (origin.delivery < speaker.delivery) return;
-  if (std::exchange(speaker.delivery, origin.delivery) != origin.delivery) speaker.repeats = -1;
-  if (!speaker.stop) {
-    speaker.since = now;
-    for (auto& [id, other] : publishers_) other.replaced = other.silent;
+  speaker.delivery = origin.delivery;
+  const Duration gap = now - std::exchange(speaker.alive_at, now);
+  if (!std::exchange(speaker.stop, stop) || gap > kLongestGap) speaker.repeats_since = now;
+  if (now - speaker.repeats_since >= kRepeatsFor) {
+    speaker.expected_by =
+        std::max(speaker.expected_by, now + std::clamp(3 * gap, kLeastPatience, kMostPatience));
   }
-  speaker.note_rhythm(now, stop);
-  speaker.silent = speaker.replaced = false;
-  if (!stop && speaker.since >= vacant_since_) vacancy_ = State::kClear;
+  speaker.source |= !stop && speaker.watched(now);
+  speaker.excused = false;
 }
 
 void StopTopic::on_presence(Instant now, PublisherId id, Presence presence) {
   if (presence == Presence::kLeft && !publishers_.contains(id)) return;
-  Publisher& publisher = publishers_.try_emplace(id, Publisher{.since = now}).first->second;
-  switch (presence) {
-    case Presence::kAlive:
-      publisher.silent = publisher.replaced = false;
-      break;
-    case Presence::kUnresponsive:
-      fall_silent(now, publisher);
-      break;
-    case Presence::kLeft:
-      publisher.left_at = now;
+  Publisher& publisher = publishers_.try_emplace(id, now).first->second;
+  if (std::exchange(publisher.leased, presence == Presence::kAliveOnShortLease)) {
+    publisher.alive_at = std::max(publisher.alive_at, now - kShortLease);
   }
+  publisher.source |= publisher.stop == false && publisher.watched(now);
+  publisher.excused &= !publisher.leased;
+  if (presence != Presence::kLeft) return;
+  if (publisher.source) {
+    if (!publisher.excused) lose(publisher.alive_at);
+  } else if (publisher.stop == false) {
+    // One that was found at about the same time is no successor.
+    lose(std::min(now, publisher.alive_at + kGrace));
+  } else {
+    latched_ = true;  // A word that never arrived may have been a stop.
+  }
+  publishers_.erase(id);
+  left_.push_back(id);
 }
 
 void StopTopic::forget_publishers(Instant now) {
-  for (auto& [id, publisher] : std::exchange(publishers_, {})) {
-    publisher.source |= publisher.left_at == kNever && !publisher.stop.value_or(false);
-    publisher.left_at = std::min(publisher.left_at, now);
-    settle(now, publisher);
+  latched_ = must_be_saved(now);
+  for (const auto& [id, publisher] : std::exchange(publishers_, {})) {
+    if (!publisher.excused) lose(now);
+  }
+}
+
+void StopTopic::lose(Instant alive_at) {
+  vacancy_ = State::kSourceLost;
+  vacant_since_ = std::max(vacant_since_, alive_at);
+}
+
+void StopTopic::do_without_lost_sources(Instant now) {
+  vacancy_ = State::kClear;
+  for (auto& [id, publisher] : publishers_) {
+    publisher.excused |= publisher.source && !publisher.watched(now) && publisher.stop == false;
   }
 }
 
 StopTopic::State StopTopic::review(Instant now) {
-  State state = State::kClear;
-  for (auto entry = publishers_.begin(); entry != publishers_.end();) {
-    Publisher& publisher = entry->second;
-    if (publisher.left_at <= now - kLastWordWait) {
-      settle(now, publisher);
-      entry = publishers_.erase(entry);
-      continue;
-    }
-    if (publisher.patience && now - publisher.spoke_at > *publisher.patience) {
-      fall_silent(now, publisher);
-    }
-    if (publisher.silent) {
-      if (!publisher.replaced) state = std::max(state, State::kSourceLost);
-    } else if (publisher.stop.value_or(false)) {
-      state = State::kPressed;
-    }
-    ++entry;
+  std::optional<Instant> newest;
+  for (const auto& [id, publisher] : publishers_) {
+    if (publisher.watched(now)) newest = std::max(newest, std::optional(publisher.since));
   }
-  return stopped_by_hand_ ? State::kStoppedByHand : std::max(state, vacancy_);
-}
-
-bool StopTopic::has_quiet_source(Instant now) const {
-  return std::ranges::any_of(publishers_, [&](const auto& entry) {
-    const Publisher& publisher = entry.second;
-    return publisher.stop && !publisher.patience && now - publisher.since > kLongestHand;
-  });
-}
-
-void StopTopic::fall_silent(Instant now, Publisher& publisher) {
-  if (std::exchange(publisher.silent, true)) return;
-  publisher.source = true;
-  publisher.replaced = std::ranges::any_of(publishers_, [&](const auto& entry) {
-    const Publisher& other = entry.second;
-    return other.stop && !other.silent && other.left_at == kNever &&
-           other.since > std::max(publisher.spoke_at, now - kSuccession);
-  });
-}
-
-void StopTopic::settle(Instant now, Publisher& leaver) {
-  if (leaver.source || leaver.left_at - leaver.since > kLongestHand) {
-    fall_silent(now, leaver);
-    if (leaver.replaced) return;
-    vacancy_ = State::kSourceLost;
-    vacant_since_ = now;
-  } else if (leaver.spoke_at >= last_hand_at_) {
-    last_hand_at_ = leaver.spoke_at;
-    // A word that never arrived may have been a stop.
-    stopped_by_hand_ = leaver.stop.value_or(true);
-    if (!stopped_by_hand_) ++releases_by_hand_;
+  if (newest >= vacant_since_) vacancy_ = State::kClear;
+  State state = latched_ ? State::kLatched : vacancy_;
+  for (auto& [id, publisher] : publishers_) {
+    if (publisher.source && !publisher.watched(now)) {
+      publisher.excused |= newest > publisher.alive_at;
+      if (!publisher.excused) state = std::max(state, State::kSourceLost);
+    } else if (publisher.stop == true) {
+      state = std::max(state, State::kPressed);
+    } else if (!publisher.watched(now)) {
+      state = std::max(state, now < publisher.since + kGrace ? State::kUnheard : State::kUnwatched);
+    }
   }
+  return state;
+}
+
+Instant StopTopic::clear_until() const {
+  Instant until = kNever;
+  for (const auto& [id, publisher] : publishers_) {
+    if (!publisher.leased && !publisher.excused) until = std::min(until, publisher.expected_by);
+  }
+  return until;
+}
+
+bool StopTopic::must_be_saved(Instant now) const {
+  return latched_ || std::ranges::any_of(publishers_, [&](const auto& entry) {
+           const Publisher& publisher = entry.second;
+           return publisher.stop == true && !publisher.source && !publisher.watched(now);
+         });
 }
 
 }  // namespace leash::ros

@@ -1,6 +1,7 @@
 // What the publishers of one stop topic add up to. docs/ros.md gives the rules.
 #pragma once
 
+#include <boost/circular_buffer.hpp>
 #include <cstdint>
 #include <map>
 #include <optional>
@@ -10,56 +11,54 @@
 
 namespace leash::ros {
 
-// A publisher is a *source*, such as a scanner's node, or a *hand*: a command that says its word
-// and exits. Which it was shows only when it leaves. `now` never falls.
+// A publisher is *watched* while its death would be seen within a second. The robot drives only
+// while every publisher is watched and says false. `now` never falls.
 class StopTopic {
  public:
   // Every state but the first holds the robot.
-  enum class State : std::uint8_t { kClear, kUnheard, kSourceLost, kPressed, kStoppedByHand };
+  enum class State : std::uint8_t { kClear, kUnheard, kSourceLost, kUnwatched, kPressed, kLatched };
 
   // The topic starts out held: a stop may have been pressed before now.
-  explicit StopTopic(bool stopped_by_hand) : stopped_by_hand_(stopped_by_hand) {}
+  explicit StopTopic(bool latched) : latched_(latched) {}
 
   void on_word(Instant now, Origin origin, bool stop);
   void on_presence(Instant now, PublisherId id, Presence presence);
   // The readers are gone, so each source has to speak again.
   void forget_publishers(Instant now);
 
-  // Also notices the sources that have fallen silent, so call it often.
+  // A person's acts. Neither overrides a publisher that is there and says true, or is not watched.
+  void unlatch() { latched_ = false; }
+  void do_without_lost_sources(Instant now);
+
   State review(Instant now);
-  // A source does not repeat itself, so only DDS can tell that it has died.
-  [[nodiscard]] bool has_quiet_source(Instant now) const;
-  [[nodiscard]] bool stopped_by_hand() const { return stopped_by_hand_; }
-  [[nodiscard]] std::uint64_t releases_by_hand() const { return releases_by_hand_; }
+  // With no further word, a clear topic holds the robot after this.
+  [[nodiscard]] Instant clear_until() const;
+  // There is a stop that nobody would repeat to a bridge that has restarted.
+  [[nodiscard]] bool must_be_saved(Instant now) const;
 
  private:
   struct Publisher {
-    Instant since;  // Its first word, or until then its arrival.
-    Instant spoke_at = since;
+    Instant since;
+    Instant alive_at = since;  // Its last word, or the last time that its lease vouched for it.
     std::optional<bool> stop;
     Delivery delivery = Delivery::kBestEffort;  // The best by which it has been heard.
-    // Its latest run of the same word, at short gaps.
-    int repeats = 0;
     Instant repeats_since;
-    Duration longest_gap{};
-    std::optional<Duration> patience;  // Once it is known to repeat itself.
-    bool source = false;               // Known for certain.
-    bool silent = false;
-    bool replaced = false;  // Silent, and another has taken its place.
-    Instant left_at = kNever;
+    Instant expected_by = Instant::min();  // Its next word, if it repeats itself.
+    bool leased = false;
+    bool source = false;   // It has said false while watched, so its true is no one-off.
+    bool excused = false;  // A silent source that has a successor, or that a person does without.
 
-    void note_rhythm(Instant now, bool word);
+    [[nodiscard]] bool watched(Instant now) const { return stop && (leased || now <= expected_by); }
   };
 
-  void fall_silent(Instant now, Publisher& publisher);
-  void settle(Instant now, Publisher& leaver);
+  void lose(Instant alive_at);
 
   std::map<PublisherId, Publisher> publishers_;
-  State vacancy_ = State::kUnheard;  // Or kSourceLost, or kClear.
+  boost::circular_buffer<PublisherId> left_{64};
+  // Until a watched publisher comes that is newer than `vacant_since_`.
+  State vacancy_ = State::kUnheard;
   Instant vacant_since_ = Instant::min();
-  bool stopped_by_hand_;
-  Instant last_hand_at_ = Instant::min();
-  std::uint64_t releases_by_hand_ = 0;
+  bool latched_;
 };
 
 }  // namespace leash::ros

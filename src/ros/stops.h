@@ -1,60 +1,61 @@
-// The stop topics, between DDS's threads, the tick thread and the loop.
+// The stop topics and the release topic, between DDS's threads and the tick thread.
 #pragma once
 
 #include <cstddef>
 #include <mutex>
 #include <string>
+#include <string_view>
 #include <vector>
 
-#include "host/console.h"
-#include "io/clock.h"
-#include "io/disk/disk.h"
+#include "host/robot/deployed_robot.h"
 #include "ros/base.h"
 #include "ros/stop_topic.h"
 
 namespace leash::ros {
 
-// A topic's index is its place in `names`. A stop by hand outlives the process, as an empty file
-// on `disk`.
+// Any thread may call it, and each call reaches the base at once, however busy the loop is. A
+// topic's index is its place in the settings.
 class Stops {
  public:
-  Stops(const io::Clock& clock, const std::vector<std::string>& names, Base& base, io::Disk& disk,
+  // All four references must outlive it.
+  Stops(const io::Clock& clock, const Settings& settings, Base& base, host::DeployedRobot& robot,
         host::Voice voice);
 
-  // Any thread may make these calls. They reach the base at once, however busy the loop is.
   void on_word(std::size_t index, Origin origin, bool stop);
   void on_presence(std::size_t index, PublisherId id, Presence presence);
-
-  // The rest are for the loop.
+  void on_release(PublisherId id, std::string_view what);
   void forget_publishers();
-  // Call it at 10 Hz or more while the robot can move. True if there has been a release by hand.
-  bool review();
+  // Notices the sources that have fallen silent. The base does so by itself.
+  void review();
   // Says why each topic holds the robot, where that is news.
   void report();
 
  private:
   struct Topic {
     std::string name;
-    StopTopic rules;
+    host::Restraints::Flag& saved_stop;
+    StopTopic rules{saved_stop.is_set()};
     StopTopic::State state = StopTopic::State::kUnheard;
-  };
-  // What has been done about a topic. The loop alone uses it.
-  struct Handled {
-    bool saved_stop = false;
-    bool told_of_quiet = false;
-    std::uint64_t releases = 0;
     StopTopic::State reported = StopTopic::State::kClear;
   };
+  struct Release {
+    PublisherId publisher{};
+    std::string what;
+    Instant at = Instant::min();
+  };
 
+  Result<> release(std::string_view what);
   void apply();
+  [[nodiscard]] std::string advice(const std::string& topic, StopTopic::State state) const;
 
   const io::Clock& clock_;
+  const Settings& settings_;
   Base& base_;
-  io::Disk& disk_;
+  host::DeployedRobot& robot_;
   const host::Voice voice_;
   std::mutex mutex_;
   std::vector<Topic> topics_;
-  std::vector<Handled> handled_;
+  boost::circular_buffer<Release> releases_{16};
 };
 
 }  // namespace leash::ros

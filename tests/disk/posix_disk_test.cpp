@@ -113,6 +113,11 @@ TEST_F(RealDisk, AppendsIntoReservedSpaceAndTrimsItOnClosing) {
   EXPECT_EQ(disk->read("x", 0, 100).value(), "hello");
 }
 
+TEST_F(RealDisk, SaysHowToLetAServiceWriteWhereItMayOnlyRead) {
+  next_error = EROFS;
+  EXPECT_THAT(error_of(disk->create("x")), HasSubstr("add the folder to ReadWritePaths="));
+}
+
 TEST_F(RealDisk, HasOneWriterAndAnyNumberOfReaders) {
   EXPECT_THAT(error_of(make_disk(folder)), HasSubstr("already has a writer"));
   EXPECT_TRUE(open_disk(folder));

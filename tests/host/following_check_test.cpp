@@ -4,6 +4,7 @@
 
 #include <cmath>
 #include <deque>
+#include <numbers>
 #include <numeric>
 
 #include "base/random.h"
@@ -25,6 +26,8 @@ struct Drive {
   double bias = 0;
   double noise = 0;  // A standard deviation.
   bool turns = false;
+  double count = 0;        // Odometry moves in whole steps of this distance.
+  int loops_a_packet = 1;  // The counts reach the driver only this often.
 };
 
 class Bench {
@@ -36,28 +39,40 @@ class Bench {
     for (const Instant end = now_ + span; now_ < end; now_ += 10ms, ++loops_) {
       if (loops_ % 2 == 0 && !frozen) {
         told_ = guard::step_toward({}, told_, fault() ? Velocity{} : on_axis(micro));
-        check.on_command(now_, told_);
+        check.on_command(told_at_ = now_, told_);
       }
       const double step = drive.limiter_per_s2 * 0.01;
+      if (frozen && now_ > told_at_ + 40ms) told_ = {};
       const double wanted = (told_.linear_um_s + told_.angular_urad_s) / 1e6;
       limited_ += std::clamp(wanted - limited_, -step, step);
       wheels_ += (limited_ * drive.gain - wheels_) * (1 - std::exp(-0.01 / drive.motor_lag_s));
-      recent_.push_back(wheels_);
+      travelled_ += wheels_ * 0.01;
+      const double counted = counted_;
+      if (loops_ % drive.loops_a_packet == 0) {
+        counted_ =
+            drive.count > 0 ? std::floor(travelled_ / drive.count) * drive.count : travelled_;
+      }
+      recent_.push_back((counted_ - counted) / 0.01);
       if (recent_.size() > drive.window) recent_.pop_front();
       if (loops_ % drive.loops_a_reading != 0) continue;
       const double mean =
           std::reduce(recent_.begin(), recent_.end()) / static_cast<double>(recent_.size());
       const double reading = mean + drive.bias + drive.noise * normal();
       check.on_odometry(now_, on_axis(static_cast<std::int32_t>(reading * 1e6)));
+      overran |= check.take_overrun();
       fastest = std::max(fastest, std::abs(wheels_));
     }
   }
 
-  [[nodiscard]] std::optional<Hindrance::Reason> fault() const { return check.fault(now_); }
+  [[nodiscard]] std::optional<Hindrance::Reason> fault() const {
+    if (overran) return Hindrance::BASE_OVERRAN;
+    return check.astray(now_) ? std::optional(Hindrance::BASE_ASTRAY) : std::nullopt;
+  }
 
   Drive drive;
   FollowingCheck check{{}};
   bool frozen = false;
+  bool overran = false;
   double fastest = 0;
 
  private:
@@ -74,19 +89,38 @@ class Bench {
   Instant now_{1h};
   int loops_ = 0;
   Velocity told_;
+  Instant told_at_;
+  double travelled_ = 0;
+  double counted_ = 0;
   double limited_ = 0;
   double wheels_ = 0;
   std::deque<double> recent_;
 };
 
-TEST(FollowingCheck, OrdinaryLagAndNoiseNeverHaltARobot) {
-  const std::vector<Drive> drives{
+constexpr double kDegree = std::numbers::pi / 180;
+
+// Six counts of a fine encoder and of a hub motor's Hall sensors, counts that come in every sixth
+// loop or reading, and headings in whole degrees; raw, and behind an average.
+const std::vector<Drive> kCoarse{
+    {.loops_a_reading = 1, .count = 0.006},
+    {.motor_lag_s = 0.05, .window = 2, .count = 0.035},
+    {.motor_lag_s = 0.05, .window = 10, .count = 0.035},
+    {.motor_lag_s = 0.05, .window = 10, .loops_a_reading = 10, .count = 0.035},
+    {.motor_lag_s = 0.05, .loops_a_reading = 1, .loops_a_packet = 6},
+    {.motor_lag_s = 0.05, .window = 10, .loops_a_packet = 6},
+    {.motor_lag_s = 0.02, .window = 2, .loops_a_packet = 12},
+    {.motor_lag_s = 0.05, .loops_a_reading = 1, .turns = true, .count = kDegree},
+    {.motor_lag_s = 0.05, .window = 2, .turns = true, .count = kDegree}};
+
+TEST(FollowingCheck, LagNoiseAndCoarseCountsNeverHaltARobot) {
+  std::vector<Drive> drives{
       {},
       {.motor_lag_s = 0.05, .window = 20, .noise = 0.02},
       {.motor_lag_s = 0.1, .window = 10, .noise = 0.02},
       {.motor_lag_s = 0.05, .loops_a_reading = 10, .gain = 1.05, .noise = 0.02},
       {.limiter_per_s2 = 4, .motor_lag_s = 0.05, .window = 10, .gain = 0.9},
       {.motor_lag_s = 0.1, .window = 10, .gain = 0.6, .noise = 0.07, .turns = true}};
+  drives.insert(drives.end(), kCoarse.begin(), kCoarse.end());
   for (std::size_t i = 0; i < drives.size(); ++i) {
     for (std::uint64_t seed = 0; seed < 5; ++seed) {
       Bench bench(drives[i], seed);
@@ -110,8 +144,52 @@ TEST(FollowingCheck, ALimiterIsFoundInItsFirstSlowStopAndHoldsUntilItIsCleared) 
     EXPECT_EQ(bench.fault(), Hindrance::BASE_OVERRAN) << speed;
     bench.run(speed, 60s);
     EXPECT_EQ(bench.fault(), Hindrance::BASE_OVERRAN);
-    bench.check.clear_fault();
+    bench.overran = false;
+    bench.run(0, 1s);
     EXPECT_FALSE(bench.fault());
+  }
+}
+
+TEST(FollowingCheck, ALimiterIsFoundInAStopFromHalfAMetreASecondAndInAFreeze) {
+  for (const auto& [speed, freezes] : {std::pair(0.52, false), {0.9, true}}) {
+    Bench bench({.limiter_per_s2 = 1, .window = 10});
+    for (int step = 1; step <= 10; ++step) bench.run(speed * step / 10, 200ms);
+    ASSERT_FALSE(bench.fault());
+    bench.frozen = freezes;
+    bench.run(0, 1s);
+    EXPECT_EQ(bench.fault(), Hindrance::BASE_OVERRAN) << speed;
+  }
+}
+
+TEST(FollowingCheck, ABaseThatIsTooFastIsFoundHoweverCoarseItsCounts) {
+  for (std::size_t i = 0; i < kCoarse.size(); ++i) {
+    Bench bench(kCoarse[i]);
+    bench.drive.gain = 1.6;
+    bench.run(bench.drive.turns ? 1 : 0.5, 3s);
+    EXPECT_EQ(bench.fault(), Hindrance::BASE_OVERRAN) << i;
+  }
+}
+
+TEST(FollowingCheck, ABaseThatIsWiredBackwardsOverruns) {
+  Bench bench({.gain = -1});
+  bench.run(0, 1s);
+  bench.run(1, 1s);
+  EXPECT_EQ(bench.fault(), Hindrance::BASE_OVERRAN);
+}
+
+TEST(FollowingCheck, ABlockedRobotThatIsBumpedGoesOnOnceItIsFree) {
+  for (Duration blocked = 0ms; blocked < 2s; blocked += 50ms) {
+    for (const double bump : {-0.4, 0.4}) {
+      Bench bench({.gain = 0});
+      bench.run(0, 1s);
+      bench.run(0.5, blocked);
+      bench.drive.bias = bump;
+      bench.run(0.5, blocked < 550ms ? 150ms : 400ms);
+      bench.drive = {};
+      bench.run(0.5, 5s);
+      EXPECT_FALSE(bench.fault()) << blocked / 1ms << " ms, " << bump;
+      EXPECT_GT(bench.fastest, 0.49);
+    }
   }
 }
 

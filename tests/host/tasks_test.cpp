@@ -4,8 +4,6 @@
 
 #include <limits>
 
-#include "host/robot/speed_limit.h"
-
 namespace leash::host {
 namespace {
 
@@ -82,23 +80,6 @@ TEST(Tasks, TheQueueIsBounded) {
     ASSERT_TRUE(tasks.queue({TaskId{id}, "on"}));
   }
   EXPECT_THAT(tasks.queue({TaskId{20'000}, "on"}).error().message, HasSubstr("10000"));
-}
-
-TEST(SpeedLimit, WhatMakesNoSenseHoldsTheRobotAndOnlyAHugeOneLiftsIt) {
-  using Limits = std::numeric_limits<double>;
-  const auto um_s = [](double m_s) {
-    SpeedLimit limit;
-    limit.set(m_s);
-    return limit.um_s();
-  };
-  EXPECT_EQ(SpeedLimit().um_s(), guard::kNoSpeedLimit);
-  EXPECT_EQ(um_s(0.3), 300'000);
-  for (const double still : {0.0, -1.0, -Limits::infinity(), Limits::quiet_NaN()}) {
-    EXPECT_EQ(um_s(still), 0);
-  }
-  for (const double none : {3e3, Limits::max(), Limits::infinity()}) {
-    EXPECT_EQ(um_s(none), guard::kNoSpeedLimit);
-  }
 }
 
 }  // namespace

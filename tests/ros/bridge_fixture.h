@@ -16,6 +16,7 @@
 
 namespace leash::ros {
 
+using namespace std::string_literals;
 using test::eventually;
 using test::Offer;
 
@@ -60,13 +61,32 @@ class BridgeTest : public testing::Test {
   }
 
   void instruct() { peer.text(topic("leash/instruction"), "to aisle 7", Offer::kLatched); }
-  void set_stop(bool stop) { peer.flag(topic("leash/stop"), stop, Offer::kLatched); }
+  // A node repeats it from now on.
+  void set_stop(bool stop) { stop_word_ = stop ? 1 : 0; }
 
-  // As `ros2 topic pub --once --keep-alive` does.
-  void say_by_hand(bool stop) {
+  // As `ros2 topic pub --keep-alive` does.
+  void say_and_exit(bool stop, int times = 1) {
     test::Peer hand(domain_);
-    hand.flag(topic("leash/stop"), stop, Offer::kLatched);
-    ASSERT_TRUE(eventually([&] { return hand.delivered(topic("leash/stop")); }));
+    for (int i = 0; i < times; ++i) {
+      if (i > 0) std::this_thread::sleep_for(100ms);
+      hand.flag(topic("leash/stop"), stop, Offer::kLatched);
+      ASSERT_TRUE(eventually([&] { return hand.delivered(topic("leash/stop"), 3); }));
+    }
+  }
+
+  // Until the bridge has taken or refused it.
+  void release(const std::string& what) {
+    test::Peer hand(domain_);
+    const auto answers = [&] { return count("released: ") + count("release was refused"); };
+    const std::size_t earlier = answers();
+    ASSERT_TRUE(eventually([&] {
+      hand.text(topic("leash/release"), what, Offer::kLatched);
+      return answers() > earlier;
+    }));
+  }
+
+  [[nodiscard]] std::filesystem::path saved_stop() const {
+    return site.folder() / "log" / fmt::format("stopped.test{}.leash.stop", getpid());
   }
 
   void start_all() {
@@ -91,10 +111,18 @@ class BridgeTest : public testing::Test {
   bool reaches(double speed) {
     return eventually([&] { return v == speed; });
   }
-  bool says(const std::string& part) {
-    return eventually([&] {
-      return notices_.any([&](const std::string& text) { return text.find(part) != text.npos; });
-    });
+  bool cruises_at(double speed) {
+    const std::vector<test::Twist> all = twists.all();
+    return all.size() > 5 &&
+           std::ranges::all_of(all | std::views::reverse | std::views::take(5),
+                               [&](const test::Twist& twist) { return twist.v == speed; });
+  }
+  std::size_t count(const std::string& part) {
+    return std::ranges::count_if(
+        notices_.all(), [&](const std::string& text) { return text.find(part) != text.npos; });
+  }
+  bool says(const std::string& part, std::size_t times = 1) {
+    return eventually([&] { return count(part) >= times; });
   }
   bool halts_for(const std::string& why) { return says("halted: " + why) && reaches(0); }
   bool logged(log::Hindrance::Reason reason) {
@@ -119,6 +147,7 @@ class BridgeTest : public testing::Test {
   const std::uint32_t domain_ = 1 + getpid() % 100;
   const std::string space_ = fmt::format("/test{}", getpid());
   std::atomic<double> w_ = 0;
+  std::atomic<int> stop_word_ = -1;
   std::atomic<Instant> told_at_;
 
  protected:
@@ -154,6 +183,7 @@ class BridgeTest : public testing::Test {
           topic("odom"), stamp,
           {.x = 1, .y = -2, .yaw = 2.5, .v = speed, .w = turning + (told ? w_.load() : 0)});
       if (turn % 3 != 0) continue;
+      if (stop_word_ >= 0) peer.flag(topic("leash/stop"), stop_word_ == 1, Offer::kLatched);
       std::string image = png ? "\x89PNG" : "\xff\xd8";
       image.resize(image_bytes, 'x');
       const WallTime frozen = frozen_stamp;

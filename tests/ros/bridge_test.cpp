@@ -44,42 +44,6 @@ TEST_F(BridgeTest, CarriesAnImageThatDdsMustCutUp) {
   EXPECT_EQ(site.seen().all().back().images(0).size(), 150'000U);
 }
 
-TEST_F(BridgeTest, HearsStopsFromEveryKindOfPublisher) {
-  const std::vector<std::pair<std::string, Offer>> stops{
-      {"a", Offer::kBestEffort}, {"b", Offer::kReliable}, {"c", Offer::kLatched}};
-  const auto drives_with_only = [&](const std::string& pressed, double speed) {
-    return eventually([&] {
-      for (const auto& [name, offer] : stops) peer.flag(topic(name), name == pressed, offer);
-      return v == speed;
-    });
-  };
-  listen();
-  instruct();
-  start(R"(stop_topics = ["a", "b", "c"])");
-  for (const auto& [name, offer] : stops) {
-    ASSERT_TRUE(drives_with_only("", 0.5));
-    ASSERT_TRUE(drives_with_only(name, 0)) << name;
-  }
-}
-
-TEST_F(BridgeTest, HearsAStopFromANodeThatOnlyAnnouncesItselfByMulticast) {
-  start_all();
-  ASSERT_TRUE(reaches(0.5));
-  test::Peer button(domain(), test::Presence::kOnlyMulticast);
-  button.flag(topic("leash/stop"), true, Offer::kLatched);
-  EXPECT_TRUE(eventually([&] { return hindrance() == log::Hindrance::LOCAL_STOP; }));
-}
-
-TEST_F(BridgeTest, IsHeldUntilItsStopTopicHasSpoken) {
-  listen();
-  instruct();
-  start();
-  ASSERT_TRUE(says("until this topic first says false"));
-  EXPECT_FALSE(moved());
-  set_stop(false);
-  EXPECT_TRUE(reaches(0.5));
-}
-
 TEST_F(BridgeTest, ARepeatedInstructionIsNotANewOne) {
   start_all();
   ASSERT_TRUE(eventually([&] {
@@ -213,6 +177,8 @@ TEST_F(BridgeTest, RefusesImagesWhoseFormatSaysThatThePixelsAreWrong) {
   ASSERT_TRUE(says("raw Bayer mosaic"));
   format = "rgb8; jpeg compressed rgb8";
   ASSERT_TRUE(says("red and blue are swapped"));
+  format = "yuv422_yuy2; jpeg compressed mono8";
+  ASSERT_TRUE(says("a colour image was compressed as grey"));
   EXPECT_TRUE(site.seen().all().empty());
   format = "bayer_rggb8; jpeg compressed bgr8";
   EXPECT_TRUE(reaches(0.5));
@@ -231,67 +197,6 @@ TEST_F(BridgeTest, ABaseThatJoinsAfterARecorderRampsFromRest) {
   listen();
   ASSERT_TRUE(reaches(0.5));
   EXPECT_LE(twists.all().front().v, 0.03);
-}
-
-TEST_F(BridgeTest, ABaseWithItsOwnLimiterHaltsTheRobotUntilItIsReleasedByHand) {
-  lag_ms = 200;
-  braking = 0.5;
-  start_all();
-  // A stop in which the machine freezes is the base's own, and proves nothing.
-  ASSERT_TRUE(eventually([&, pressed = false]() mutable {
-    if (wheel_speed == (pressed ? 0 : 0.5)) set_stop(pressed = !pressed);
-    return hindrance() == log::Hindrance::BASE_OVERRAN;
-  }));
-  ASSERT_TRUE(halts_for("the base ran faster than it was told"));
-  set_stop(false);
-  EXPECT_TRUE(stays_at_rest());
-  say_by_hand(false);
-  EXPECT_TRUE(reaches(0.5));
-  EXPECT_TRUE(logged(log::Hindrance::BASE_OVERRAN));
-}
-
-TEST_F(BridgeTest, AStopSourceThatHasGoneHoldsTheRobotUntilItIsBack) {
-  listen();
-  instruct();
-  start();
-  {
-    test::Peer scanner(domain());
-    ASSERT_TRUE(eventually([&, stood = std::optional<Instant>()]() mutable {
-      scanner.flag(topic("leash/stop"), false, Offer::kReliable);
-      if (v == 0.5 && !stood) stood = clock.now();
-      return stood && clock.now() > *stood + 1500ms;
-    }));
-    // It hangs, and DDS cannot tell.
-    ASSERT_TRUE(halts_for("a source of stops has gone"));
-  }
-  EXPECT_TRUE(stays_at_rest());
-  set_stop(false);
-  EXPECT_TRUE(reaches(0.5));
-  EXPECT_TRUE(logged(log::Hindrance::STOP_SOURCE_LOST));
-}
-
-TEST_F(BridgeTest, AStopSourceWhoseLivelinessLapsesHoldsTheRobot) {
-  peer.promise_liveliness(topic("leash/stop"), 2s);
-  start_all();
-  ASSERT_TRUE(eventually([&] {
-    if (hindrance() == log::Hindrance::STOP_SOURCE_LOST) set_stop(false);
-    return moved();
-  }));
-  EXPECT_TRUE(halts_for("a source of stops has gone"));
-}
-
-TEST_F(BridgeTest, AStopByHandOutlastsOtherPublishersAndARestart) {
-  start_all();
-  ASSERT_TRUE(reaches(0.5));
-  say_by_hand(true);
-  ASSERT_TRUE(says("it was stopped by hand"));
-  set_stop(false);
-  EXPECT_TRUE(stays_at_rest());
-  finish();
-  start();
-  EXPECT_TRUE(stays_at_rest());
-  say_by_hand(false);
-  EXPECT_TRUE(reaches(0.5));
 }
 
 }  // namespace

@@ -146,9 +146,7 @@ TEST_F(BridgeTest, ObeysNav2sSpeedLimit) {
   const auto limits_to = [&](bool percentage, double limit, double speed) {
     return eventually([&] {
       peer.speed_limit(topic("speed_limit"), percentage, limit);
-      return twists.all().size() > 5 &&
-             std::ranges::all_of(twists.all() | std::views::reverse | std::views::take(5),
-                                 [&](const test::Twist& twist) { return twist.v == speed; });
+      return cruises_at(speed);
     });
   };
   ASSERT_TRUE(reaches(0.5));

@@ -2,6 +2,8 @@
 
 #include <gtest/gtest.h>
 
+#include <map>
+
 namespace leash::ros {
 namespace {
 
@@ -9,14 +11,21 @@ using enum StopTopic::State;
 
 class StopTopicTest : public testing::Test {
  protected:
-  PublisherId join() {
+  PublisherId join(Presence presence = Presence::kAlive) {
     const PublisherId id{++publishers_};
-    topic.on_presence(now, id, Presence::kAlive);
+    topic.on_presence(now, id, presence);
     return id;
   }
-  PublisherId join(bool stop) {
-    const PublisherId id = join();
+  PublisherId join(bool stop, Presence presence = Presence::kAlive) {
+    const PublisherId id = join(presence);
     say(id, stop);
+    return id;
+  }
+  // It says its word at 10 Hz from now on.
+  PublisherId start_source(bool stop) {
+    const PublisherId id = join(stop);
+    repeating[id] = stop;
+    after(300ms);
     return id;
   }
   void say(PublisherId id, bool stop) {
@@ -24,134 +33,211 @@ class StopTopicTest : public testing::Test {
       topic.on_word(now, {id, by}, stop);
     }
   }
-  void repeat(PublisherId id, Duration gap, int times) {
-    for (int i = 0; i < times; ++i) {
-      after(gap);
-      say(id, false);
-    }
+  void leave(PublisherId id) {
+    repeating.erase(id);
+    topic.on_presence(now, id, Presence::kLeft);
   }
-  void leave(PublisherId id) { topic.on_presence(now, id, Presence::kLeft); }
-  StopTopic::State by_hand(bool stop) {
-    const PublisherId hand = join(stop);
-    after(4s);
-    leave(hand);
+  // Says it that often, and exits.
+  StopTopic::State pass_by(bool stop, int times = 1, Duration gap = 100ms) {
+    const PublisherId id = join();
+    for (int i = 0; i < times; ++i) {
+      say(id, stop);
+      after(gap);
+    }
+    leave(id);
     return after(100ms);
   }
-  StopTopic::State after(Duration span) { return topic.review(now += span); }
+  StopTopic::State after(Duration span) {
+    for (const Instant end = now + span; now < end;) {
+      now = std::min(end, now + 100ms);
+      for (const auto& [id, stop] : repeating) say(id, stop);
+      topic.review(now);
+    }
+    return topic.review(now);
+  }
+  StopTopic::State release_all() {
+    topic.unlatch();
+    topic.do_without_lost_sources(now);
+    return after(0s);
+  }
 
   Instant now{1h};
   StopTopic topic{false};
+  std::map<PublisherId, bool> repeating;
 
  private:
   std::uint64_t publishers_ = 0;
 };
 
-TEST_F(StopTopicTest, AHandAloneReleasesAndStops) {
-  EXPECT_EQ(after(1s), kUnheard);
-  EXPECT_EQ(by_hand(false), kClear);
-  EXPECT_EQ(after(1h), kClear);
-  EXPECT_EQ(by_hand(true), kStoppedByHand);
-  EXPECT_EQ(by_hand(false), kClear);
-  EXPECT_EQ(topic.releases_by_hand(), 2U);
-}
-
-TEST_F(StopTopicTest, NoSourceUndoesAStopByHand) {
-  const PublisherId scanner = join(false);
-  const PublisherId hand = join(true);
-  say(scanner, false);
-  EXPECT_EQ(after(1s), kPressed);
-  leave(hand);
-  say(scanner, true);
-  say(scanner, false);
-  join(false);
-  EXPECT_EQ(after(1h), kStoppedByHand);
-}
-
-TEST_F(StopTopicTest, NoHandUndoesALiveSourcesStop) {
-  const PublisherId scanner = join(true);
-  EXPECT_EQ(by_hand(false), kPressed);
-  say(scanner, false);
-  EXPECT_EQ(after(0s), kClear);
-}
-
-TEST_F(StopTopicTest, OfTwoHandsTheLaterWordWinsWhicheverLeavesLast) {
-  for (const bool later : {false, true}) {
-    const PublisherId first = join(!later);
-    after(1s);
-    leave(join(later));
-    after(1s);
-    leave(first);
-    EXPECT_EQ(after(1s), later ? kStoppedByHand : kClear);
+TEST_F(StopTopicTest, NoTimingOfFalsePassesForARelease) {
+  for (const int times : {1, 2, 5, 50}) {
+    for (const Duration gap : {0ms, 10ms, 100ms, 1000ms, 4000ms}) {
+      topic = StopTopic(false);
+      EXPECT_EQ(pass_by(false, times, gap), kSourceLost);
+      topic = StopTopic(true);
+      EXPECT_EQ(pass_by(false, times, gap), kLatched);
+    }
   }
 }
 
-TEST_F(StopTopicTest, AHandWhoseWordIsLostCountsAsAStop) {
-  join(false);
+TEST_F(StopTopicTest, APersonCanDoWithoutASourceUntilOneComesAndGoes) {
+  EXPECT_EQ(after(1s), kUnheard);
+  topic.unlatch();
+  EXPECT_EQ(after(0s), kUnheard);
+  topic.do_without_lost_sources(now);
+  EXPECT_EQ(after(1min), kClear);
+  const PublisherId scanner = start_source(false);
+  repeating.erase(scanner);
+  EXPECT_EQ(after(1s), kSourceLost);
+  EXPECT_EQ(release_all(), kClear);
+  leave(scanner);
+  EXPECT_EQ(after(1s), kClear);
+  leave(start_source(false));
+  EXPECT_EQ(after(0s), kSourceLost);
+}
+
+TEST_F(StopTopicTest, ATrueByHandLatchesHoweverItIsSaid) {
+  start_source(false);
+  for (const int times : {1, 5, 200}) {
+    for (const Duration gap : {100ms, 1000ms}) {
+      ASSERT_EQ(after(1s), kClear);
+      EXPECT_EQ(pass_by(true, times, gap), kLatched);
+      EXPECT_TRUE(topic.must_be_saved(now));
+      topic.unlatch();
+    }
+  }
+}
+
+TEST_F(StopTopicTest, NoSourceUndoesAStopByHand) {
+  const PublisherId scanner = start_source(false);
+  const PublisherId hand = join(true);
+  EXPECT_TRUE(topic.must_be_saved(now)) << "the bridge may die before the command exits";
+  EXPECT_EQ(after(1s), kPressed);
+  leave(hand);
+  say(scanner, true);
+  start_source(false);
+  topic.do_without_lost_sources(now);
+  EXPECT_EQ(after(1min), kLatched);
+}
+
+TEST_F(StopTopicTest, NoReleaseUndoesALiveTrue) {
+  const PublisherId scanner = start_source(true);
+  EXPECT_FALSE(topic.must_be_saved(now)) << "it would tell a new bridge itself";
+  EXPECT_EQ(release_all(), kPressed);
+  repeating[scanner] = false;
+  EXPECT_EQ(after(100ms), kClear);
+
+  const PublisherId hand = join(true);
+  EXPECT_EQ(release_all(), kPressed);
+  leave(hand);
+  EXPECT_EQ(after(0s), kLatched);
+
+  say(scanner, true);
+  repeating.erase(scanner);
+  after(1s);
+  EXPECT_EQ(release_all(), kSourceLost);
+}
+
+TEST_F(StopTopicTest, AHandWhoseWordIsLostOrLateCountsAsAStop) {
+  start_source(false);
   leave(join());
-  EXPECT_EQ(after(100ms), kStoppedByHand);
+  EXPECT_EQ(after(0s), kLatched);
+  const PublisherId hand = join(false);
+  leave(hand);
+  EXPECT_EQ(release_all(), kClear);
+  say(hand, true);
+  EXPECT_EQ(after(0s), kLatched);
+  EXPECT_EQ(release_all(), kClear);
 }
 
 TEST_F(StopTopicTest, ASourceThatLeavesHoldsTheRobotThoughAnotherGoesOn) {
-  const PublisherId other = join(false);
-  after(1s);
-  const PublisherId scanner = join(false);
+  for (const bool leased : {false, true}) {
+    topic = StopTopic(false);
+    repeating.clear();
+    const PublisherId scanner =
+        leased ? join(false, Presence::kAliveOnShortLease) : start_source(false);
+    after(5s);
+    start_source(false);
+    EXPECT_EQ(after(1min), kClear);
+    leave(scanner);
+    EXPECT_EQ(after(1min), kSourceLost);
+  }
+}
+
+TEST_F(StopTopicTest, ARobotIsNeverClearForOverASecondWithoutAWord) {
+  for (Duration gap = 10ms; gap < 3s; gap += 10ms) {
+    topic = StopTopic(false);
+    const PublisherId scanner = join(false);
+    for (int i = 0; i < 30; ++i) {
+      after(gap);
+      say(scanner, false);
+    }
+    if (gap > 600ms) {
+      EXPECT_EQ(release_all(), kUnwatched);
+      continue;
+    }
+    const Instant until = topic.clear_until();
+    EXPECT_LE(until - now, gap <= 100ms ? 500ms : 900ms);
+    EXPECT_GT(until - now, gap);
+    EXPECT_EQ(after(until - now), kClear);
+    EXPECT_EQ(after(1ms), kSourceLost);
+  }
+}
+
+TEST_F(StopTopicTest, APublisherThatIsQuietHoldsTheRobotBesideAGoodOne) {
+  for (const int words : {0, 1, 10}) {
+    topic = StopTopic(false);
+    repeating.clear();
+    const PublisherId quiet = join();
+    for (int i = 0; i < words; ++i) say(quiet, false);
+    start_source(false);
+    EXPECT_EQ(after(0s), kUnheard);
+    EXPECT_EQ(after(1s), kUnwatched);
+    EXPECT_EQ(release_all(), kUnwatched);
+    leave(quiet);
+    EXPECT_NE(after(1s), kClear);
+  }
+}
+
+TEST_F(StopTopicTest, AShortLeaseStandsInForRepeats) {
+  const PublisherId button = join(false, Presence::kAliveOnShortLease);
   EXPECT_EQ(after(1min), kClear);
-  leave(scanner);
-  EXPECT_EQ(after(100ms), kSourceLost);
-  say(other, false);
-  EXPECT_EQ(after(1s), kSourceLost);
-  EXPECT_EQ(by_hand(false), kClear);
-}
-
-TEST_F(StopTopicTest, ASourceThatRepeatsItselfIsMissedAfterThreeGaps) {
-  const PublisherId scanner = join(false);
-  repeat(scanner, 1s, 4);
-  EXPECT_EQ(after(3s), kClear);
-  EXPECT_EQ(after(1ms), kSourceLost);
-  repeat(scanner, 50ms, 50);
-  EXPECT_FALSE(topic.has_quiet_source(now));
-  EXPECT_EQ(after(500ms), kClear);
-  EXPECT_EQ(after(1ms), kSourceLost);
-}
-
-TEST_F(StopTopicTest, ABurstIsNoPromiseToRepeat) {
-  repeat(join(false), 100ms, 5);
-  EXPECT_FALSE(topic.has_quiet_source(now));
-  EXPECT_EQ(after(1h), kClear);
-  EXPECT_TRUE(topic.has_quiet_source(now));
+  EXPECT_EQ(topic.clear_until(), kNever);
+  topic.on_presence(now, button, Presence::kUnresponsive);
+  EXPECT_EQ(after(0s), kSourceLost);
+  topic.on_presence(now, button, Presence::kAliveOnShortLease);
+  EXPECT_EQ(after(0s), kClear);
 }
 
 TEST_F(StopTopicTest, ANodeThatIsStartedAgainReplacesItsDeadSelf) {
-  const PublisherId quiet = join(false);
-  after(1h);
-  const PublisherId repeating = join(false);
-  after(19s);
-  leave(quiet);
-  EXPECT_EQ(after(1s), kClear);
-
-  repeat(repeating, 100ms, 20);
+  const PublisherId killed = start_source(false);
+  repeating.erase(killed);
   EXPECT_EQ(after(1s), kSourceLost);
-  join(false);
+  start_source(false);
   EXPECT_EQ(after(19s), kClear);
-  leave(repeating);
+  leave(killed);
   EXPECT_EQ(after(1s), kClear);
 }
 
 TEST_F(StopTopicTest, ALesserReadersLateCopyIsIgnored) {
-  const PublisherId scanner = join(true);
+  const PublisherId scanner = start_source(true);
   topic.on_word(now, {scanner, Delivery::kBestEffort}, false);
   EXPECT_EQ(after(0s), kPressed);
 }
 
 TEST_F(StopTopicTest, WithNewReadersEachSourceMustSpeakAgainAndNoHand) {
-  by_hand(false);
+  release_all();
   topic.forget_publishers(now);
   EXPECT_EQ(after(1s), kClear);
-  join(false);
+  start_source(true);
+  repeating.clear();
   topic.forget_publishers(now);
   EXPECT_EQ(after(1s), kSourceLost);
-  join(false);
+  start_source(false);
   EXPECT_EQ(after(1s), kClear);
+  join(true);
+  topic.forget_publishers(now);
+  EXPECT_EQ(after(0s), kLatched);
 }
 
 }  // namespace

@@ -42,6 +42,16 @@ std::optional<Cameras::Frame> Cameras::add(std::string_view camera, Instant capt
   return frame;
 }
 
+std::string Cameras::name_those_behind(Instant time) const {
+  std::string names;
+  for (const Camera& one : cameras_) {
+    if (cameras_.size() == 1 || (one.seen && one.captured >= time)) continue;
+    names += names.empty() ? "no fresh image from the " : " or the ";
+    names += (one.name.empty() ? "main" : one.name) + " camera";
+  }
+  return names;
+}
+
 // Cameras that fire together would otherwise stay paired a whole period apart, if they once were.
 bool Cameras::worth_waiting() const {
   std::vector<std::pair<Instant, Duration>> times;

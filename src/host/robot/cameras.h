@@ -33,6 +33,8 @@ class Cameras {
   // time. `state` goes with the main camera's.
   std::optional<Frame> add(std::string_view camera, Instant captured, std::string_view jpeg,
                            std::span<const float> state);
+  // Names those with no image since `time`, for the operator. Empty if there is only one camera.
+  [[nodiscard]] std::string name_those_behind(Instant time) const;
 
  private:
   struct Camera {

@@ -12,6 +12,16 @@ std::int32_t to_micro(double speed) {
 
 }  // namespace
 
+CheckedBase::CheckedBase(const io::Clock& clock, MotorBase& base, OdometryTolerance tolerance,
+                         Restraints& restraints, const std::string& how_to_clear_fault)
+    : clock_(clock),
+      base_(base),
+      restraints_(restraints),
+      overran_(restraints.add_flag(
+          "base_overran",
+          "the base's fault stands from before the restart; to clear it: " + how_to_clear_fault)),
+      check_(tolerance) {}
+
 void CheckedBase::add_odometry(Instant measured, double linear_m_s, double angular_rad_s) {
   if (std::isnan(linear_m_s) || std::isnan(angular_rad_s)) return;
   const std::lock_guard lock(adding_);
@@ -20,17 +30,18 @@ void CheckedBase::add_odometry(Instant measured, double linear_m_s, double angul
 }
 
 guard::Senses CheckedBase::sense() {
-  if (clear_.exchange(false)) check_.clear_fault();
   readings_.consume_all(
       [this](const Reading& reading) { check_.on_odometry(reading.measured, reading.velocity); });
+  if (check_.take_overrun()) overran_.set(true);
   guard::Senses senses = base_.sense();
-  const std::optional<log::Hindrance::Reason> fault = check_.fault(clock_.now());
+  senses.speed_limit_um_s = restraints_.speed_limit_um_s();
+  const bool overran = overran_.is_set();
   // A stopped robot is often pushed, and the stop is then the better explanation.
-  if (senses.local_stop && fault != log::Hindrance::BASE_OVERRAN) {
+  if (senses.local_stop && !overran) {
     stop_reason_ = base_.stop_reason();
-  } else if (fault) {
+  } else if (overran || check_.astray(clock_.now())) {
     senses.local_stop = true;
-    stop_reason_ = *fault;
+    stop_reason_ = overran ? log::Hindrance::BASE_OVERRAN : log::Hindrance::BASE_ASTRAY;
   }
   senses.only_held = hold_.take() && !senses.local_stop;
   senses.local_stop |= senses.only_held;

@@ -1,5 +1,5 @@
-// A base that holds the robot, as a local stop does, when its odometry does not follow its
-// commands.
+// A base that is under the robot's speed limit, and that holds the robot, as a local stop does,
+// when its odometry does not follow its commands.
 #pragma once
 
 #include <atomic>
@@ -8,6 +8,7 @@
 
 #include "host/robot/following_check.h"
 #include "host/robot/motor_base.h"
+#include "host/robot/restraints.h"
 #include "host/robot/stop_latch.h"
 #include "io/clock.h"
 
@@ -15,12 +16,12 @@ namespace leash::host {
 
 class CheckedBase final : public MotorBase {
  public:
-  CheckedBase(const io::Clock& clock, MotorBase& base, OdometryTolerance tolerance)
-      : clock_(clock), base_(base), check_(tolerance) {}
+  CheckedBase(const io::Clock& clock, MotorBase& base, OdometryTolerance tolerance,
+              Restraints& restraints, const std::string& how_to_clear_fault);
 
   // Any thread but the tick thread may make these two calls. Without odometry nothing is checked.
   void add_odometry(Instant measured, double linear_m_s, double angular_rad_s);
-  void clear_fault() { clear_ = true; }
+  void clear_fault() { overran_.set(false); }
   // A local stop that is no fault. From any thread, or a signal handler.
   void set_hold(bool hold) { hold_.set(hold); }
 
@@ -37,11 +38,12 @@ class CheckedBase final : public MotorBase {
 
   const io::Clock& clock_;
   MotorBase& base_;
+  const Restraints& restraints_;
+  Restraints::Flag& overran_;
   FollowingCheck check_;
   StopLatch hold_;
   std::mutex adding_;
   boost::lockfree::spsc_queue<Reading, boost::lockfree::capacity<64>> readings_;
-  std::atomic<bool> clear_ = false;
   std::atomic<log::Hindrance::Reason> stop_reason_ = log::Hindrance::LOCAL_STOP;
 };
 

@@ -205,8 +205,15 @@ void Control::start() {
 
 void Control::tell_status(Instant now) {
   const robot::Pilot& pilot = robot_->pilot();
-  const RobotStatus status{pilot.epoch(), pilot.relay(), pilot.motion(now),
-                           pilot.own_hindrance(now), board_.real_time()};
+  const log::Hindrance::Reason hindrance = pilot.own_hindrance(now);
+  std::string note = options_.inherited ? options_.inherited() : "";
+  if (hindrance == log::Hindrance::CAMERA_SILENT && pilot.motion(now) == wire::HALTED) {
+    const std::string behind = cameras_.name_those_behind(now - options_.limits.accept_within);
+    if (!behind.empty()) note = note.empty() ? behind : behind + "; " + note;
+  }
+  robot_->set_note(shutting_down_ ? "" : note);
+  const RobotStatus status{pilot.epoch(), pilot.relay(),      pilot.motion(now),
+                           hindrance,     board_.real_time(), note};
   const std::tuple news(status.epoch, status.motion, status.hindrance);
   if (std::exchange(told_, news) != news) options_.on_status(status);
 }

@@ -29,6 +29,7 @@ struct RobotStatus {
   wire::Motion motion = wire::PARKED;
   log::Hindrance::Reason hindrance = log::Hindrance::NONE;  // The robot's own.
   bool real_time = false;  // The tick thread has real-time priority.
+  std::string_view note;   // As in wire::Telemetry.
 };
 
 struct RobotOptions {
@@ -41,6 +42,7 @@ struct RobotOptions {
   PastFrames past_frames;
   // Any may be empty. The control thread calls them, so they must not wait.
   std::function<log::Hindrance::Reason()> stop_reason;  // As in MotorBase.
+  std::function<std::string()> inherited;               // As in Restraints.
   std::function<void(const RobotStatus&)> on_status;    // At the start, and on each change.
   std::function<void(log::Image)> keep_image;           // Of each admitted plan.
   std::function<void(Answer)> on_answer;  // Likewise, and after a task that it ends has ended.

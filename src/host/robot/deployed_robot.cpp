@@ -33,10 +33,12 @@ DeployedRobot::DeployedRobot(io::Loop& loop, const RobotConfig& config,
     : loop_(loop),
       membership_(config.membership),
       voice_(voice),
+      how_to_(config.how_to),
       socket_(std::move(socket)),
       disk_(std::move(disk)),
       network_(loop, *socket_, membership_.key, voice.warn),
-      base_(loop.clock(), base, config.odometry),
+      restraints_(loop.clock(), *disk_, voice.warn, how_to_.lift_limit),
+      base_(loop.clock(), base, config.odometry, restraints_, how_to_.clear_fault),
       host_(loop, network_, *disk_, base_, with_hooks(config.options), voice.warn),
       keeper_(*disk_, host_.boot(), config.keeper, membership_.key, voice.warn) {
   filters_.try_emplace("");
@@ -137,6 +139,7 @@ Result<> DeployedRobot::reload_key() {
 
 RobotOptions DeployedRobot::with_hooks(RobotOptions options) {
   options.stop_reason = [this] { return base_.stop_reason(); };
+  options.inherited = [this] { return restraints_.inherited(); };
   options.on_status = [this](const RobotStatus& status) { on_status(status); };
   options.keep_image = [this](log::Image image) { keeper_.keep_image(std::move(image)); };
   options.on_answer = [this](const Answer& answer) {
@@ -163,8 +166,11 @@ void DeployedRobot::on_status(const RobotStatus& status) {
   hindrance_ = status.hindrance;
   const auto halt = status.motion == wire::HALTED ? status.hindrance : log::Hindrance::NONE;
   if (std::exchange(told_halt_, halt) == halt || ending_) return;
-  voice_.inform(halt == log::Hindrance::NONE ? "no longer halted"
-                                             : fmt::format("halted: {}", log::describe(halt)));
+  if (halt == log::Hindrance::NONE) return voice_.inform("no longer halted");
+  const std::string more = halt == log::Hindrance::BASE_OVERRAN
+                               ? "to clear the fault: " + how_to_.clear_fault
+                               : std::string(status.note);
+  voice_.inform(fmt::format("halted: {}{}{}", log::describe(halt), more.empty() ? "" : "; ", more));
 }
 
 }  // namespace leash::host

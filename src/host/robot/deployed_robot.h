@@ -62,8 +62,7 @@ class DeployedRobot {
   void clear_fault() { base_.clear_fault(); }
   void set_hold(bool hold) { base_.set_hold(hold); }
 
-  // The log's folder, for what else must outlive the process.
-  [[nodiscard]] io::Disk& disk() { return *disk_; }
+  [[nodiscard]] Restraints& restraints() { return restraints_; }
 
   // Reads the key's file again, for the handshakes from now on. On an error the old key stays.
   Result<> reload_key();
@@ -86,6 +85,7 @@ class DeployedRobot {
   io::Loop& loop_;
   const Membership membership_;
   const Voice voice_;
+  const HowTo how_to_;
   io::Warnings warnings_{voice_.warn};
   std::map<std::string, jpeg::FrameFilter> filters_;  // By camera.
   std::optional<Epoch> epoch_;                        // Absent until the first status.
@@ -96,6 +96,7 @@ class DeployedRobot {
   std::unique_ptr<io::Socket> socket_;
   std::unique_ptr<io::Disk> disk_;
   io::SecureNetwork network_;
+  Restraints restraints_;
   CheckedBase base_;
   RobotHost host_;
   retention::Keeper keeper_;

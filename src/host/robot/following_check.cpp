@@ -1,29 +1,47 @@
 #include "host/robot/following_check.h"
 
 #include <algorithm>
-#include <cstdint>
+#include <cmath>
+#include <utility>
+
+#include "base/time.h"
 
 namespace leash::host {
 namespace {
 
-// A spike or a bump is shorter than both of these.
-constexpr int kReadingsAstray = 3;
-constexpr Duration kTimeAstray = 50ms;
-// A base that is blocked, pushed or deaf is tried again, from rest, after this long.
+// Times the noise, this is the most that a burst of counts or a bump may add: 6 cm by default.
+constexpr double kSlackS = 0.75;
+// A burst or a bump is also over within this time. A slow stop is not, and is allowed only 1 cm.
+constexpr Duration kLongestBurst = 190ms;
+constexpr double kSteadySlackS = 0.125;
+// A reading says little of the time before this.
+constexpr Duration kLongestStep = 200ms;
+// A robot that bounces off what blocked it says nothing of its brakes.
+constexpr Duration kBounce = 2s;
 constexpr Duration kHold = 3s;
 
-enum class Deviation : std::uint8_t { kNone, kSlow, kFast };
-
-Deviation mismatch_of(std::int64_t measured, std::int64_t low, std::int64_t high,
-                      std::int64_t noise) {
-  const auto most = [](std::int64_t told) { return std::max<std::int64_t>(told + told / 10, 0); };
-  if (measured > most(high) + noise || -measured > most(-low) + noise) return Deviation::kFast;
-  const bool slow =
-      (low > 0 && measured < low / 2 - noise) || (high < 0 && measured > high / 2 + noise);
-  return slow ? Deviation::kSlow : Deviation::kNone;
-}
+constexpr std::array kAxes{&Velocity::linear_um_s, &Velocity::angular_urad_s};
 
 }  // namespace
+
+bool FollowingCheck::Excess::add(const Step& step, Duration lag) {
+  const double most = std::max(1.1 * step.high, 0.0);
+  const double over = step.speed - most - step.noise;
+  if (sum == 0) since = step.at;
+  sum = std::max(sum + over * step.seconds, 0.0);
+  growing_since = over > 0 ? std::min(growing_since, step.at) : kNever;
+  if (growing_since < step.at - kLongestBurst) return sum > step.noise * kSteadySlackS;
+  // Counts that were held back for up to `lag` may come all at once.
+  return sum > step.noise * kSlackS + most * to_seconds(lag);
+}
+
+bool FollowingCheck::Shortfall::add(const Step& step) {
+  if (sum == 0) *this = {.since = step.at};
+  const double under = step.low / 2 - step.noise - step.speed;
+  sum = step.low > 0 ? std::max(sum + under * step.seconds, 0.0) : 0;
+  asked += step.low * step.seconds;
+  return sum > 0 && asked > step.noise * kSlackS && step.at - since >= kLongestBurst - kTickPeriod;
+}
 
 void FollowingCheck::on_command(Instant sent, Velocity velocity) {
   sent_[next_] = {sent, velocity};
@@ -32,48 +50,70 @@ void FollowingCheck::on_command(Instant sent, Velocity velocity) {
 }
 
 void FollowingCheck::on_odometry(Instant measured, Velocity velocity) {
-  const std::optional<Span> told = commands_before(measured);
-  const auto on = [&](std::int32_t Velocity::*axis) {
-    return mismatch_of(velocity.*axis, told->low.*axis, told->high.*axis, tolerance_.noise.*axis);
-  };
-  const Deviation mismatch =
-      told ? std::max(on(&Velocity::linear_um_s), on(&Velocity::angular_urad_s)) : Deviation::kNone;
-  if (mismatch == Deviation::kNone) {
-    readings_astray_ = 0;
-    return;
+  const Duration passed = measured - measured_at_.value_or(measured);
+  if (passed < 0us) return;
+  measured_at_ = measured;
+  const Span told = commands_before(measured);
+  bool still = true;
+  bool behind = false;
+  for (std::size_t way = 0; way < excess_.size(); ++way) {
+    const auto axis = kAxes[way / 2];
+    const double unit = way % 2 == 0 ? 1e-6 : -1e-6;
+    const double one_end = told.low.*axis * unit;
+    const double other_end = told.high.*axis * unit;
+    const Step step{.at = measured,
+                    .seconds = to_seconds(std::min(passed, kLongestStep)),
+                    .speed = velocity.*axis * unit,
+                    .low = std::min(one_end, other_end),
+                    .high = std::max(one_end, other_end),
+                    .noise = tolerance_.noise.*axis * 1e-6};
+    behind |= shortfall_[way].add(step);
+    if (Excess& excess = excess_[way]; excess.add(step, tolerance_.lag)) {
+      overran_ |= blames_the_base(excess.since);
+      // While there are no commands, the guard already waits for rest.
+      if (told.unbroken) held_until_ = measured + kHold;
+      excess.sum = 0;
+    }
+    still &= step.speed <= step.noise;
   }
-  if (readings_astray_ == 0) astray_since_ = measured;
-  readings_astray_ = std::min(readings_astray_ + 1, kReadingsAstray);
-  if (readings_astray_ < kReadingsAstray || measured - astray_since_ < kTimeAstray) return;
-  held_until_ = measured + kHold;
-  // A robot that is pushed while it stands says nothing of its brakes.
-  overran_ |=
-      mismatch == Deviation::kFast && driven_at_ > measured - tolerance_.lag - guard::kStopWithin;
+  if (behind) held_until_ = measured + kHold;
+  if (still) still_at_ = measured;
+  if (still && behind) blocked_at_ = measured;
 }
 
-std::optional<log::Hindrance::Reason> FollowingCheck::fault(Instant now) const {
-  if (overran_) return log::Hindrance::BASE_OVERRAN;
-  if (now < held_until_) return log::Hindrance::BASE_ASTRAY;
-  return std::nullopt;
+bool FollowingCheck::take_overrun() { return std::exchange(overran_, false); }
+
+// A robot that is pushed while it stands says nothing of its brakes either.
+bool FollowingCheck::blames_the_base(Instant since) const {
+  const bool driven = driven_at_ > std::min(still_at_, since - tolerance_.lag - guard::kStopWithin);
+  return driven && blocked_at_ < since - kBounce;
 }
 
-// Absent if commands had a gap then: the base was braking by itself, and the guard waits for rest.
-std::optional<FollowingCheck::Span> FollowingCheck::commands_before(Instant time) const {
+// After a gap in the commands, the base may keep to the last for up to kStopWithin.
+FollowingCheck::Span FollowingCheck::commands_before(Instant time) const {
   std::optional<Span> span;
-  Instant later = time;
-  for (std::size_t age = 1; age <= sent_.size(); ++age) {
-    const auto& [at, velocity] = sent_[(next_ + sent_.size() - age) % sent_.size()];
-    if (at > time) continue;
-    if (at < later - guard::kCommandLife) break;
-    later = at;
+  const auto include = [&](Velocity velocity) {
     if (!span) span = {velocity, velocity};
-    for (const auto axis : {&Velocity::linear_um_s, &Velocity::angular_urad_s}) {
+    for (const auto axis : kAxes) {
       span->low.*axis = std::min(span->low.*axis, velocity.*axis);
       span->high.*axis = std::max(span->high.*axis, velocity.*axis);
     }
-    if (at <= time - tolerance_.lag) return span;
+  };
+  const Instant from = time - tolerance_.lag;
+  bool unbroken = true;
+  Instant later = time;
+  for (std::size_t age = 1; age <= sent_.size() && later > from; ++age) {
+    const auto& [at, velocity] = sent_[(next_ + sent_.size() - age) % sent_.size()];
+    if (at > time) continue;
+    unbroken &= at >= later - guard::kCommandLife;
+    if (at > from - guard::kStopWithin) include(velocity);
+    later = at;
   }
-  return std::nullopt;
+  // The reading is older than all that is remembered.
+  if (later > from) return {{INT32_MIN, INT32_MIN}, {INT32_MAX, INT32_MAX}, false};
+  if (!unbroken) include({});
+  span->unbroken = unbroken;
+  return *span;
 }
 
 }  // namespace leash::host

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <filesystem>
+#include <string>
 
 #include "config/document.h"
 #include "host/common_config.h"
@@ -11,12 +12,19 @@
 
 namespace leash::host {
 
+// What a message tells the operator to do.
+struct HowTo {
+  std::string lift_limit = "call set_speed_limit(INFINITY)";
+  std::string clear_fault = "call clear_fault()";
+};
+
 struct RobotConfig {
   Membership membership;
   RobotOptions options;
   OdometryTolerance odometry;
   std::filesystem::path log_folder;
   retention::KeeperSettings keeper;
+  HowTo how_to;
 };
 
 // Also reads the key.

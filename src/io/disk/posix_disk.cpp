@@ -19,7 +19,12 @@ namespace fs = std::filesystem;
 
 tl::unexpected<Error> cannot(std::string_view action, const fs::path& path,
                              std::error_code why = {errno, std::generic_category()}) {
-  return fail("cannot {} {}: {}", action, path.string(), why.message());
+  const bool read_only = why == std::errc::read_only_file_system;
+  return fail("cannot {} {}: {}{}", action, path.string(), why.message(),
+              read_only ? "; Leash's systemd units may write only to their own folder in /var/lib, "
+                          "so for another run `systemctl edit` on the unit and add the folder to "
+                          "ReadWritePaths= under [Service]"
+                        : "");
 }
 
 class Descriptor {

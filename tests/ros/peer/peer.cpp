@@ -165,13 +165,12 @@ class Peer::Node {
     writer->write(&sample);
   }
 
-  bool delivered(const std::string& topic) {
+  bool delivered(const std::string& topic, int readers) {
     const std::lock_guard lock(mutex_);
     dds::DataWriter& writer = *writers_.at(topic);
     dds::PublicationMatchedStatus matches;
     writer.get_publication_matched_status(matches);
-    // The bridge's latched reader is the last of its three.
-    return matches.current_count >= 3 &&
+    return matches.current_count >= readers &&
            writer.wait_for_acknowledgments({0, 0}) == ReturnCode_t::RETCODE_OK;
   }
 
@@ -249,7 +248,9 @@ void Peer::speed_limit(const std::string& topic, bool percentage, double limit) 
   });
 }
 
-bool Peer::delivered(const std::string& topic) { return node_->delivered(topic); }
+bool Peer::delivered(const std::string& topic, int readers) {
+  return node_->delivered(topic, readers);
+}
 
 void Peer::promise_liveliness(const std::string& topic, Duration lease) {
   node_->promise_liveliness(topic, lease);

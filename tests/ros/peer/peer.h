@@ -45,8 +45,8 @@ class Peer {
   void text(const std::string& topic, const std::string& text, Offer offer);
   void flag(const std::string& topic, bool flag, Offer offer);
   void speed_limit(const std::string& topic, bool percentage, double limit);
-  // A latched topic has reached a bridge, which has acknowledged all its messages.
-  bool delivered(const std::string& topic);
+  // The topic has reached that many readers, which have acknowledged all its messages.
+  bool delivered(const std::string& topic, int readers);
   // Before a topic's first message: its publisher lapses unless it writes this often.
   void promise_liveliness(const std::string& topic, Duration lease);
   void subscribe(const std::string& topic, bool stamped, Offer offer,

@@ -1,0 +1,75 @@
+// What holds a robot back until somebody lifts it, and so has to outlast the process.
+#pragma once
+
+#include <semaphore.h>
+
+#include <atomic>
+#include <cstdint>
+#include <deque>
+#include <mutex>
+#include <string>
+#include <thread>
+
+#include "guard/limits.h"
+#include "host/robot/limit_file.h"
+#include "io/clock.h"
+#include "io/warnings.h"
+
+namespace leash::host {
+
+// A change is in force at once. A thread of its own then saves it, and tries again each second
+// while that fails. Any thread or signal handler may read or change a value, and never waits.
+class Restraints {
+ public:
+  // It is saved as an empty file.
+  class Flag {
+   public:
+    Flag(Restraints& owner, std::string file, std::string if_inherited, bool saved);
+    void set(bool on);
+    [[nodiscard]] bool is_set() const { return on_; }
+
+   private:
+    friend Restraints;
+    Restraints& owner_;
+    const std::string file_;
+    const std::string if_inherited_;
+    std::atomic<bool> on_;
+    std::atomic<bool> inherited_;
+    bool saved_;
+  };
+
+  // `warn` hears what is inherited, and what cannot be saved. `clock` and `disk` must outlive it.
+  Restraints(const io::Clock& clock, io::Disk& disk, io::Warn warn,
+             const std::string& how_to_lift_limit);
+  // Saves what is left.
+  ~Restraints();
+
+  // For start-up, since it reads the disk. `if_inherited` is a sentence for the operator.
+  Flag& add_flag(std::string file, std::string if_inherited);
+
+  // Infinity lifts it. What is not above zero, NaN included, holds the robot still.
+  void set_speed_limit(double m_s);
+  [[nodiscard]] std::int32_t speed_limit_um_s() const { return limit_um_s_; }
+
+  // What an earlier process set, and how to lift it. Empty if nothing is left of that.
+  [[nodiscard]] std::string inherited() const;
+
+ private:
+  void run(const std::stop_token& stop);
+  Result<> save_flags();
+  Result<> save_limit(Instant now);
+
+  const io::Clock& clock_;
+  io::Disk& disk_;
+  const io::Warn warn_;
+  std::atomic<std::int32_t> limit_um_s_ = guard::kNoSpeedLimit;
+  std::atomic<bool> limit_inherited_ = false;
+  std::string if_limit_inherited_;
+  mutable std::mutex flags_mutex_;  // Never held across a call to the disk.
+  std::deque<Flag> flags_;
+  sem_t changed_{};
+  LimitFile limit_file_{disk_};
+  std::jthread thread_;
+};
+
+}  // namespace leash::host

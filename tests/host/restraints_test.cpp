@@ -1,0 +1,156 @@
+#include "host/robot/restraints.h"
+
+#include <gmock/gmock.h>
+
+#include <cmath>
+
+#include "io/disk/posix_disk.h"
+#include "log/rig/flaky_disk.h"
+#include "site/site.h"
+
+namespace leash::host {
+namespace {
+
+using testing::HasSubstr;
+
+double saved_on(io::Disk& disk) { return LimitFile(disk).load().value(); }
+
+TEST(LimitFile, AKillKeepsTheLastLimitAndAPowerCutTheLastThatWasDue) {
+  for (int good_calls = 0; good_calls < 40; ++good_calls) {
+    for (const bool power_cut : {false, true}) {
+      log::rig::FlakyDisk disk;
+      Random random(good_calls);
+      LimitFile file(disk);
+      ASSERT_EQ(file.load(), HUGE_VAL);
+      ASSERT_TRUE(file.save(Instant(1h), 2));
+      disk.fail(good_calls, 1 + good_calls % 3);
+      Instant now{1h};
+      for (int step = 1; step <= 20; ++step) {
+        const double limit = step % 7 == 0 ? HUGE_VAL : 1.0 / step;
+        while (!file.save(now += 100ms, limit)) {
+          EXPECT_GT(saved_on(disk), 0) << "a failure leaves an earlier limit";
+        }
+        ASSERT_EQ(saved_on(disk), limit);
+      }
+      while (!file.save(now += 500ms, 1.0 / 20)) {
+      }
+      if (power_cut) disk.lose_power(random);
+      EXPECT_EQ(saved_on(disk), 1.0 / 20);
+    }
+  }
+}
+
+TEST(LimitFile, ALimitThatChangesAtFiftyHertzIsSyncedEveryFiveSecondsInBoundedRoom) {
+  log::rig::FlakyDisk disk;
+  LimitFile file(disk);
+  ASSERT_TRUE(file.load());
+  int syncs = 0;
+  for (int tick = 0; tick < 50 * 3600; ++tick) {
+    ASSERT_TRUE(file.save(Instant(1h + tick * kTickPeriod), 0.5 + tick % 2 * 0.01));
+    syncs += file.sync_due() == kNever ? 1 : 0;
+  }
+  EXPECT_NEAR(syncs, 3600 / 5, 5);
+  EXPECT_THAT(disk.list().value(),
+              testing::ElementsAre(testing::Field(&io::FileInfo::bytes, testing::Lt(500'000))));
+}
+
+// Its calls hang, or fail, while a test says so.
+class BalkyDisk final : public io::Disk {
+ public:
+  Result<std::unique_ptr<io::File>> create(const std::string& name) override {
+    hangs.wait(true);
+    if (fails) return fail("no space left");
+    return real_->create(name);
+  }
+  Result<> rename(const std::string& from, const std::string& to) override {
+    return real_->rename(from, to);
+  }
+  Result<> remove(const std::string& name) override { return real_->remove(name); }
+  Result<std::vector<io::FileInfo>> list() override { return real_->list(); }
+  Result<std::string> read(const std::string& name, std::uint64_t at, std::size_t bytes) override {
+    return real_->read(name, at, bytes);
+  }
+  Result<std::uint64_t> free_bytes() override { return real_->free_bytes(); }
+
+  std::atomic<bool> hangs = false;
+  std::atomic<bool> fails = false;
+
+ private:
+  test::Folder folder_;
+  std::unique_ptr<io::Disk> real_ = io::make_disk(folder_ / "log").value();
+};
+
+class RestraintsTest : public testing::Test {
+ protected:
+  Restraints::Flag& restart() {
+    restraints.emplace(
+        io::system_clock(), disk, [this](const std::string& text) { warnings.add(text); }, "lift");
+    return restraints->add_flag("fault", "a fault stands");
+  }
+
+  BalkyDisk disk;
+  test::Shared<std::string> warnings;
+  std::optional<Restraints> restraints;
+};
+
+TEST_F(RestraintsTest, OutlastEveryRestartUntilTheyAreLifted) {
+  restart().set(true);
+  restraints->set_speed_limit(0.3);
+  EXPECT_EQ(restraints->inherited(), "");
+  for (int boot = 0; boot < 3; ++boot) {
+    EXPECT_TRUE(restart().is_set());
+    EXPECT_EQ(restraints->speed_limit_um_s(), 300'000);
+    EXPECT_EQ(restraints->inherited(),
+              "a fault stands; a speed limit of 0.3 m/s stands from before the restart; to lift "
+              "it: lift");
+  }
+  restart().set(false);
+  restraints->set_speed_limit(INFINITY);
+  EXPECT_EQ(restraints->inherited(), "");
+  EXPECT_FALSE(restart().is_set());
+  EXPECT_EQ(restraints->speed_limit_um_s(), guard::kNoSpeedLimit);
+  EXPECT_EQ(warnings.all().size(), 8U);
+}
+
+TEST_F(RestraintsTest, AreInForceWhileTheDiskHangsOrFailsAndAreSavedOnceItWorks) {
+  disk.fails = true;
+  Restraints::Flag& fault = restart();
+  disk.hangs = true;
+  fault.set(true);
+  for (const double limit : {0.5, 0.25}) restraints->set_speed_limit(limit);
+  EXPECT_EQ(restraints->speed_limit_um_s(), 250'000);
+  disk.hangs = false;
+  disk.hangs.notify_all();
+  ASSERT_TRUE(test::eventually([&] { return !warnings.all().empty(); }));
+  EXPECT_THAT(warnings.all().front(), HasSubstr("a restart now would forget"));
+  disk.fails = false;
+  EXPECT_TRUE(test::eventually(
+      [&] { return LimitFile(disk).load() == 0.25 && disk.size_of("fault").value().has_value(); }));
+}
+
+TEST_F(RestraintsTest, ALimitThatCannotBeReadHoldsTheRobot) {
+  ASSERT_TRUE(disk.create("speed_limit.7").value()->append("junk\n0.3"));
+  restart();
+  EXPECT_EQ(restraints->speed_limit_um_s(), 0);
+  EXPECT_THAT(restraints->inherited(), HasSubstr("speed_limit.7 is damaged; to lift it"));
+}
+
+TEST_F(RestraintsTest, ALimitThatMakesNoSenseHoldsTheRobotAndOnlyAHugeOneLiftsIt) {
+  using Limits = std::numeric_limits<double>;
+  restart();
+  const auto um_s = [&](double m_s) {
+    restraints->set_speed_limit(m_s);
+    return restraints->speed_limit_um_s();
+  };
+  EXPECT_EQ(restraints->speed_limit_um_s(), guard::kNoSpeedLimit);
+  EXPECT_EQ(um_s(0.3), 300'000);
+  for (const double still : {0.0, -1.0, -Limits::infinity(), Limits::quiet_NaN()}) {
+    EXPECT_EQ(um_s(still), 0);
+  }
+  for (const double none : {3e3, Limits::max(), Limits::infinity()}) {
+    EXPECT_EQ(um_s(none), guard::kNoSpeedLimit);
+  }
+}
+
+}  // namespace
+}  // namespace leash::host

@@ -1,0 +1,201 @@
+#include "ros/bridge_fixture.h"
+
+namespace leash::ros {
+namespace {
+
+using log::Hindrance;
+
+TEST_F(BridgeTest, HearsStopsFromEveryKindOfPublisher) {
+  const std::vector<std::pair<std::string, Offer>> stops{
+      {"a", Offer::kBestEffort}, {"b", Offer::kReliable}, {"c", Offer::kLatched}};
+  const auto drives_with_only = [&](const std::string& pressed, double speed) {
+    return eventually([&] {
+      for (const auto& [name, offer] : stops) peer.flag(topic(name), name == pressed, offer);
+      return v == speed && (speed > 0 || hindrance() == Hindrance::LOCAL_STOP);
+    });
+  };
+  listen();
+  instruct();
+  start(R"(stop_topics = ["a", "b", "c"])");
+  for (const auto& [name, offer] : stops) {
+    ASSERT_TRUE(drives_with_only("", 0.5));
+    ASSERT_TRUE(drives_with_only(name, 0)) << name;
+  }
+}
+
+TEST_F(BridgeTest, HearsAStopFromANodeThatOnlyAnnouncesItselfByMulticast) {
+  start_all();
+  ASSERT_TRUE(reaches(0.5));
+  {
+    test::Peer button(domain(), test::Presence::kOnlyMulticast);
+    button.flag(topic("leash/stop"), true, Offer::kLatched);
+    EXPECT_TRUE(eventually([&] { return exists(saved_stop()); }));
+  }
+  EXPECT_TRUE(reaches(0));
+}
+
+TEST_F(BridgeTest, IsHeldUntilItsStopTopicHasSpoken) {
+  listen();
+  instruct();
+  start();
+  ASSERT_TRUE(says("held until a node repeats false"));
+  EXPECT_FALSE(moved());
+  set_stop(false);
+  EXPECT_TRUE(reaches(0.5));
+}
+
+TEST_F(BridgeTest, AStopSourceThatHasGoneHoldsTheRobotUntilItIsBack) {
+  listen();
+  instruct();
+  start();
+  {
+    test::Peer scanner(domain());
+    ASSERT_TRUE(eventually([&] {
+      scanner.flag(topic("leash/stop"), false, Offer::kReliable);
+      return v == 0.5;
+    }));
+    // It hangs, and DDS cannot tell.
+    ASSERT_TRUE(halts_for("a source of stops has gone"));
+  }
+  EXPECT_TRUE(stays_at_rest());
+  set_stop(false);
+  EXPECT_TRUE(reaches(0.5));
+  EXPECT_TRUE(logged(Hindrance::STOP_SOURCE_LOST));
+}
+
+TEST_F(BridgeTest, AStopSourceWhoseLivelinessLapsesHoldsTheRobot) {
+  peer.promise_liveliness(topic("leash/stop"), 1s);
+  listen();
+  instruct();
+  start();
+  // Too seldom to count as repeating.
+  ASSERT_TRUE(eventually([&, next = clock.now()]() mutable {
+    if (clock.now() > next) {
+      peer.flag(topic("leash/stop"), false, Offer::kLatched);
+      next = clock.now() + 700ms;
+    }
+    return v == 0.5;
+  }));
+  EXPECT_TRUE(halts_for("a source of stops has gone"));
+}
+
+TEST_F(BridgeTest, ASourceWhoseDeathWouldGoUnseenHoldsTheRobot) {
+  listen();
+  instruct();
+  peer.promise_liveliness(topic("leash/stop"), 1h);
+  peer.flag(topic("leash/stop"), false, Offer::kLatched);
+  start();
+  ASSERT_TRUE(says("would not be seen within a second; have each repeat its word at 10 Hz"));
+  EXPECT_TRUE(halts_for("a source of stops could die unnoticed"));
+  release("without " + topic("leash/stop"));
+  EXPECT_TRUE(stays_at_rest());
+  EXPECT_FALSE(moved());
+  set_stop(false);
+  EXPECT_TRUE(reaches(0.5));
+}
+
+TEST_F(BridgeTest, ANodeThatSaysFalseAndExitsReleasesNothing) {
+  listen();
+  instruct();
+  start();
+  say_and_exit(true);
+  say_and_exit(false, 5);
+  EXPECT_TRUE(stays_at_rest());
+  EXPECT_TRUE(exists(saved_stop()));
+  release("stop");
+  EXPECT_TRUE(stays_at_rest()) << "it has no source of stops";
+  EXPECT_FALSE(moved());
+  release("without " + topic("leash/stop"));
+  EXPECT_TRUE(reaches(0.5));
+}
+
+TEST_F(BridgeTest, AStopByHandOutlastsOtherPublishersARestartAndALatchedRelease) {
+  start_all();
+  ASSERT_TRUE(reaches(0.5));
+  peer.text(topic("leash/release"), "stop", Offer::kLatched);
+  ASSERT_TRUE(eventually([&] { return peer.delivered(topic("leash/release"), 1); }));
+  say_and_exit(true);
+  ASSERT_TRUE(says("it was stopped by hand"));
+  EXPECT_TRUE(stays_at_rest());
+  finish();
+  start();
+  EXPECT_TRUE(says("stands from before the restart; to release it: ros2 topic pub"));
+  ASSERT_TRUE(says(topic("leash/stop") + ": it was stopped by hand", 2));
+  EXPECT_TRUE(stays_at_rest());
+  release("stop");
+  EXPECT_TRUE(reaches(0.5));
+  finish();
+  EXPECT_FALSE(exists(saved_stop()));
+}
+
+TEST_F(BridgeTest, AReleaseThatIsLeftRepeatingUndoesNoLaterStop) {
+  start_all();
+  const std::jthread forgotten([&](const std::stop_token& stop) {
+    for (; !stop.stop_requested(); std::this_thread::sleep_for(100ms)) {
+      peer.text(topic("leash/release"), "stop", Offer::kReliable);
+    }
+  });
+  ASSERT_TRUE(says("released: stop") && reaches(0.5));
+  say_and_exit(true);
+  ASSERT_TRUE(says("it was stopped by hand"));
+  EXPECT_TRUE(stays_at_rest());
+}
+
+TEST_F(BridgeTest, AReleaseNeverOverridesALiveTrue) {
+  start_all();
+  ASSERT_TRUE(reaches(0.5));
+  set_stop(true);
+  ASSERT_TRUE(reaches(0));
+  for (const std::string& what : {"stop"s, "fault"s, "without " + topic("leash/stop")}) {
+    release(what);
+  }
+  EXPECT_TRUE(says("still says true"));
+  EXPECT_TRUE(stays_at_rest());
+  release("false");
+  EXPECT_TRUE(says(R"(a release was refused: "false" is not "stop")"));
+  set_stop(false);
+  EXPECT_TRUE(reaches(0.5));
+}
+
+TEST_F(BridgeTest, ABaseWithItsOwnLimiterHaltsTheRobotUntilItsFaultIsReleased) {
+  lag_ms = 200;
+  braking = 0.5;
+  start_all();
+  ASSERT_TRUE(reaches(0.5));
+  ASSERT_TRUE(eventually([&] { return wheel_speed == 0.5; }));
+  set_stop(true);
+  ASSERT_TRUE(halts_for("the base ran faster than it was told"));
+  set_stop(false);
+  ASSERT_TRUE(eventually([&] { return wheel_speed == 0; }));
+  finish();
+  start();
+  EXPECT_TRUE(says("the base's fault stands from before the restart; to clear it: ros2 topic pub"));
+  say_and_exit(false, 5);
+  release("stop");
+  release("without " + topic("leash/stop"));
+  EXPECT_TRUE(stays_at_rest());
+  release("fault");
+  EXPECT_TRUE(reaches(0.5));
+  EXPECT_TRUE(logged(Hindrance::BASE_OVERRAN));
+}
+
+TEST_F(BridgeTest, ASpeedLimitThatIsNeverRepeatedOutlastsARestart) {
+  start_all();
+  ASSERT_TRUE(eventually([&] {
+    peer.speed_limit(topic("speed_limit"), false, 0.2);
+    return cruises_at(0.2);
+  }));
+  finish();
+  const std::size_t before = twists.all().size();
+  start();
+  EXPECT_TRUE(says("a speed limit of 0.2 m/s stands from before the restart"));
+  ASSERT_TRUE(eventually([&] { return twists.all().size() > before + 5 && cruises_at(0.2); }));
+  for (const test::Twist& twist : twists.all() | std::views::drop(before)) EXPECT_LE(twist.v, 0.2);
+  EXPECT_TRUE(eventually([&] {
+    peer.speed_limit(topic("speed_limit"), false, 0);
+    return v == 0.5;
+  }));
+}
+
+}  // namespace
+}  // namespace leash::ros
