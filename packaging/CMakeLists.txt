@@ -51,4 +51,12 @@ write_basic_package_version_file(leashConfigVersion.cmake COMPATIBILITY SameMajo
 install(FILES "${CMAKE_CURRENT_BINARY_DIR}/leashConfigVersion.cmake" DESTINATION "${cmake_folder}"
         COMPONENT dev)
 
+if(TARGET leash_python)
+  add_dependencies(installable leash_python)
+  set(module lib/python3/dist-packages/leash)
+  install(TARGETS leash_python DESTINATION ${module} COMPONENT python)
+  install(FILES "${PROJECT_BINARY_DIR}/python/leash/__init__.pyi"
+                "${PROJECT_BINARY_DIR}/python/leash/py.typed" DESTINATION ${module} COMPONENT python)
+endif()
+
 include(debian/Packages.cmake)

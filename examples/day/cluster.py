@@ -3,6 +3,7 @@
 import queue
 import random
 import subprocess
+import sys
 import threading
 from pathlib import Path
 
@@ -64,7 +65,7 @@ class Cluster:
     def start(self, name: str, command: list[str], config: str, **values: object) -> Process:
         text = config.format(name=name, relays=self.relays, **values)
         (self.folder / f"{name}.toml").write_text(text)
-        with open(self.folder / f"{name}.txt", "w") as messages:
+        with open(self.folder / f"{name}.txt", "a") as messages:
             self.nodes[name] = subprocess.Popen(
                 [*command, f"{name}.toml"], cwd=self.folder, text=True, bufsize=1,
                 stdin=subprocess.PIPE, stdout=subprocess.PIPE, stderr=messages)
@@ -82,9 +83,13 @@ class Cluster:
         self.start(name, [self.leash, "server"], SERVER, slots=slots,
                    url=model.stdout.readline().strip())
 
-    def add_robot(self, name: str, program: str) -> None:
+    def add_robot(self, name: str) -> None:
         self.run("keys", "issue", "keyring.toml", name, "--role", "robot", "--weight", "8")
-        robot = self.start(name, [program], ROBOT)
+        self.start_robot(name)
+
+    def start_robot(self, name: str) -> None:
+        program = Path(__file__).resolve().with_name("robot.py")
+        robot = self.start(name, [sys.executable, str(program)], ROBOT)
 
         def listen() -> None:
             for line in robot.stdout or []:
@@ -105,7 +110,11 @@ class Cluster:
         if node.wait() != 0:
             raise RuntimeError(f"{name} failed:\n{(self.folder / f'{name}.txt').read_text()}")
 
-    def kill(self) -> None:
-        for node in self.nodes.values():
-            node.kill()
-            node.wait()
+    def kill(self, name: str) -> None:
+        node = self.nodes.pop(name)
+        node.kill()
+        node.wait()
+
+    def status(self) -> str:
+        return subprocess.run([self.leash, "status", *self.relays], text=True,
+                              stdout=subprocess.PIPE).stdout

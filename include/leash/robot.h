@@ -8,6 +8,7 @@
 #include <functional>
 #include <map>
 #include <memory>
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -44,8 +45,13 @@ class MotorBase {
   // True only if the wheels are known to stand still now. After a start or a freeze, no command
   // comes until they do.
   virtual bool at_rest() noexcept = 0;
-  // At most once a tick. The command must have left for the controller when this returns.
+  // At most once a tick. The command must have left for the controller when this returns,
+  // unless left_at() says when it did.
   virtual void send(const MotorCommand& command) noexcept = 0;
+  // For a base whose send() can fail, or only hands the command on: when the last one left, or a
+  // time past its `accept_by` if it has not. The robot then logs a missed tick, and starts again
+  // from rest.
+  virtual std::optional<RobotClock::time_point> left_at() noexcept { return std::nullopt; }
 };
 
 // Derive from this instead only if the motor controller itself obeys `valid_until` and `accept_by`.

@@ -6,7 +6,8 @@ foreach(component IN LISTS CPACK_COMPONENTS_ALL)
   file(COPY "${CMAKE_CURRENT_LIST_DIR}/changelog" DESTINATION "${docs}")
   file(GLOB manuals "${usr}/share/man/man1/*")
   execute_process(COMMAND gzip -9n "${docs}/changelog" ${manuals} COMMAND_ERROR_IS_FATAL ANY)
-  file(GLOB binaries "${usr}/bin/*" "${usr}/lib*/*.so.${CPACK_PACKAGE_VERSION}")
+  file(GLOB binaries "${usr}/bin/*" "${usr}/lib*/*.so.${CPACK_PACKAGE_VERSION}"
+       "${usr}/lib/python3/*/leash/*.so")
   foreach(binary IN LISTS binaries)
     execute_process(COMMAND strip --strip-unneeded --remove-section=.comment "${binary}"
                     COMMAND_ERROR_IS_FATAL ANY)

@@ -28,6 +28,11 @@ class UsersBase final : public host::MotorBase {
                 .accept_by = RobotClock::time_point(command.accept_by.time_since_epoch())});
   }
 
+  std::optional<Instant> left_at() override {
+    const auto left = base_.left_at();
+    return left ? std::optional(Instant(left->time_since_epoch())) : std::nullopt;
+  }
+
   host::StopLatch stop;
 
  private:

@@ -46,10 +46,11 @@ void expect_every_promise_kept(const std::filesystem::path& logs,
       << testing::PrintToString(report.findings);
   for (const auto& robot : std::filesystem::directory_iterator(logs)) {
     const std::vector<log::Record> records = test::read_log(robot).records;
+    Duration origin{};
     for (const log::Record& record : records) {
+      if (record.has_boot()) origin = Duration(record.boot().tick_origin_us());
       if (!record.has_missed()) continue;
-      const Duration due =
-          Duration(records.front().boot().tick_origin_us()) + record.tick() * kTickPeriod;
+      const Duration due = origin + record.tick() * kTickPeriod;
       // A short stall can carry a plan's first command past its frame's age limit.
       const Duration least = record.missed().ticks() > 0 ? 8ms : 1ms;
       EXPECT_TRUE(std::ranges::any_of(hold_ups,
@@ -67,13 +68,14 @@ TEST(Day, IsWorkedByARealClusterAndItsLogsTellOfIt) {
   const test::Folder folder;
   const std::string day = folder / "day";
   const std::string output = folder / "output";
-  const std::string command = fmt::format(
-      "python3 -B '{}/examples/day/dispatcher.py' --leash '{}' --robot '{}' --out '{}' >'{}' 2>&1",
-      LEASH_SOURCE_DIR, LEASH_PROGRAM, DAY_ROBOT, day, output);
+  const std::string command =
+      fmt::format("{} '{}/examples/day/dispatcher.py' --leash '{}' --out '{}' >'{}' 2>&1", PYTHON,
+                  LEASH_SOURCE_DIR, LEASH_PROGRAM, day, output);
   int status = 0;
   const auto hold_ups = hold_ups_during([&] { status = std::system(command.c_str()); });
   const std::string text = test::text_of(output);
   ASSERT_THAT(text, AllOf(HasSubstr("all 30 tasks are done"), HasSubstr("pinned to nav-1 again"),
+                          HasSubstr("gets 2 lost tasks again"), HasSubstr("all have signed off"),
                           HasSubstr("P5 Logs every command")));
   EXPECT_EQ(status == 0, text.find("show no broken promise") != std::string::npos) << text;
   expect_every_promise_kept(day + "/logs", hold_ups);
@@ -87,6 +89,9 @@ TEST(Day, IsWorkedByARealClusterAndItsLogsTellOfIt) {
   EXPECT_THAT(log_of(1), HasSubstr("the speed is limited to 0.3 m/s"));
   EXPECT_THAT(log_of(2),
               AllOf(HasSubstr("model nav-2, or else from nav-1"), HasSubstr("on gpu-canary")));
+  EXPECT_THAT(log_of(3), AllOf(HasSubstr("brakes early: the instruction changed"),
+                               HasSubstr("leaving 1 unfinished: \"drive to x=90 y=0\"")));
+  EXPECT_THAT(log_of(4), HasSubstr("its own software holds it in traffic"));
 }
 
 }  // namespace

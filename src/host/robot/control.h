@@ -123,7 +123,7 @@ class Control final : public wire::Node, private robot::PilotPorts {
   SentImages sent_images_;
   std::optional<std::tuple<Epoch, wire::Motion, log::Hindrance::Reason>> told_;
   Tasks tasks_;
-  std::pair<TaskId, std::uint64_t> told_head_{};  // The current task and the cuts, as last told.
+  std::pair<TaskId, std::uint64_t> told_head_;  // The current task and the cuts, as last told.
   bool shutting_down_ = false;
   std::map<InstructionId, TaskId> recent_tasks_;  // Those for which a plan may still come.
   robot::Pin first_pin_;

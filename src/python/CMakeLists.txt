@@ -1,0 +1,19 @@
+# The Python module, in build/python/leash. It holds the whole library, so that folder can be copied
+# anywhere. An interpreter loads neither another processor's code nor a sanitizer's.
+if(CMAKE_CROSSCOMPILING OR LEASH_SANITIZE)
+  return()
+endif()
+set(Python3_EXECUTABLE /usr/bin/python3 CACHE FILEPATH "The interpreter to build the module for")
+find_package(Python3 REQUIRED COMPONENTS Interpreter Development.Module)
+find_package(pybind11 REQUIRED)
+
+file(GLOB sources CONFIGURE_DEPENDS *.cpp *.h)
+Python3_add_library(leash_python MODULE WITH_SOABI ${sources} ../library/robot.cpp)
+target_link_libraries(leash_python PRIVATE leash_robot_host pybind11::headers)
+target_link_options(leash_python PRIVATE "LINKER:--exclude-libs,ALL")
+set(package "${PROJECT_BINARY_DIR}/python/leash")
+set_target_properties(leash_python PROPERTIES
+  OUTPUT_NAME __init__ LIBRARY_OUTPUT_DIRECTORY "${package}" CXX_VISIBILITY_PRESET hidden
+  PYTHON_VERSION ${Python3_VERSION_MAJOR}.${Python3_VERSION_MINOR})
+configure_file(leash/__init__.pyi "${package}/__init__.pyi" COPYONLY)
+file(CONFIGURE OUTPUT "${package}/py.typed" CONTENT "")

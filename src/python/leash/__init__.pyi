@@ -1,0 +1,146 @@
+"""Puts a robot on Leash. See docs/robots.md. Times are seconds on CLOCK_BOOTTIME."""
+
+import os
+from typing import Any, Callable, ClassVar, Protocol, Sequence
+
+class _HasFileno(Protocol):
+    def fileno(self) -> int: ...
+
+class _Array(Protocol):
+    def __array__(self) -> Any: ...
+
+_Jpeg = bytes | bytearray | memoryview | _Array
+
+def now() -> float:
+    """CLOCK_BOOTTIME. It never jumps, and runs on while the computer is suspended."""
+
+class State:
+    PARKED: ClassVar[State]
+    WAITING: ClassVar[State]
+    DRIVING: ClassVar[State]
+    BRAKING: ClassVar[State]
+    HALTED: ClassVar[State]
+    HELD: ClassVar[State]
+    @property
+    def name(self) -> str: ...
+    @property
+    def value(self) -> int: ...
+
+class TaskState:
+    UNKNOWN: ClassVar[TaskState]
+    CURRENT: ClassVar[TaskState]
+    QUEUED: ClassVar[TaskState]
+    DONE: ClassVar[TaskState]
+    DROPPED: ClassVar[TaskState]
+    CANCELLED: ClassVar[TaskState]
+    REFUSED: ClassVar[TaskState]
+    @property
+    def name(self) -> str: ...
+    @property
+    def value(self) -> int: ...
+
+class MotorCommand:
+    """The controller discards it after `accept_by`, and brakes from `valid_until`."""
+    @property
+    def linear_m_s(self) -> float: ...
+    @property
+    def angular_rad_s(self) -> float: ...
+    @property
+    def valid_until(self) -> float: ...
+    @property
+    def accept_by(self) -> float: ...
+
+class TaskStatus:
+    @property
+    def id(self) -> int: ...
+    @property
+    def state(self) -> TaskState: ...
+    @property
+    def reason(self) -> str: ...
+
+class OpenTask:
+    @property
+    def id(self) -> int: ...
+    @property
+    def instruction(self) -> str: ...
+    @property
+    def priority(self) -> float: ...
+
+class Answer:
+    """What the model said with a plan that the robot admitted."""
+    @property
+    def task(self) -> int: ...
+    @property
+    def captured(self) -> float: ...
+    @property
+    def model_version(self) -> str: ...
+    @property
+    def values(self) -> dict[str, float]: ...
+    @property
+    def done(self) -> bool: ...
+
+class Base:
+    """It is at rest while the robot's odometry is fresh, and within the two rest speeds."""
+
+def descriptor_base(fd: int | _HasFileno, format: str = ..., *, obeys_deadlines: bool = False,
+                    rest_speed: float = ..., rest_turn_rate: float = ...) -> Base:
+    """Native code writes each command to a serial port, a socket or a pipe.
+
+    `format` has the fields linear_m_s, angular_rad_s, valid_for_us, valid_until_us and
+    accept_by_us. Unless the controller obeys the last two, the config must state base_timeout_ms.
+    """
+
+def deadline_base(send: Callable[[MotorCommand], object], *, rest_speed: float = ...,
+                  rest_turn_rate: float = ...) -> Base:
+    """Calls `send` on a thread of its own. Only for a controller that obeys both deadlines."""
+
+class Robot:
+    """Any thread may call it. It runs until close(), the end of `with` or the program's exit."""
+    def __init__(self, config: str | os.PathLike[str], base: Base,
+                 notice: Callable[[str], object] | None = None) -> None:
+        """Starts it, parked. Raises RuntimeError for a bad config, key or log folder."""
+    def close(self) -> None:
+        """Drops the tasks, brakes to rest and signs off. No callback may call it."""
+    def __enter__(self) -> Robot: ...
+    def __exit__(self, *exception: object) -> None: ...
+    def add_frame(self, captured: float, jpeg: _Jpeg,
+                  state: Sequence[float] | _Array = ...) -> None:
+        """`captured` is the time of exposure. Begin `state` with x, y, yaw, v and w."""
+    def add_view(self, camera: str, captured: float, jpeg: _Jpeg) -> None:
+        """From one of the config's `cameras`."""
+    def add_odometry(self, measured: float, linear_m_s: float, angular_rad_s: float) -> None:
+        """Ten times a second or more. No command is sent until it has shown rest."""
+    def set_task(self, instruction: str, goal_image: _Jpeg = b"", priority: float = 0) -> int:
+        """Drops every other task, and brakes. An empty instruction parks the robot."""
+    def set_instruction(self, text: str) -> None: ...
+    def queue_task(self, instruction: str, goal_image: _Jpeg = b"", priority: float = 0) -> int:
+        """It begins when those before it have ended, with no stop between."""
+    def insert_task(self, instruction: str, goal_image: _Jpeg = b"", priority: float = 0) -> int:
+        """It begins now. The one that it interrupts is next."""
+    def cancel_task(self, task: int) -> bool:
+        """False if it has ended already."""
+    def finish_task(self, task: int) -> None:
+        """Does nothing unless it is the current one."""
+    def set_priority(self, task: int, priority: float) -> None: ...
+    def task_status(self, task: int) -> TaskStatus: ...
+    def tasks(self) -> list[OpenTask]:
+        """The current one first."""
+    def boot(self) -> int:
+        """With a new one, all earlier orders have been lost."""
+    def on_task_end(self, listener: Callable[[TaskStatus], object] | None) -> None:
+        """`listener` hears once of each task's end, on a thread of its own."""
+    def on_answer(self, listener: Callable[[Answer], object] | None) -> None:
+        """On the same thread. If it falls a thousand behind, it misses some that are not done."""
+    def set_model(self, version: str, fallback: str = "") -> None:
+        """Only `version` may plan, or `fallback` while no server has that. Empty: any."""
+    def set_local_stop(self, stop: bool) -> None:
+        """Brakes from the next tick until it is released."""
+    def set_hold(self, hold: bool) -> None:
+        """The same, but no fault: for giving way in traffic."""
+    def set_speed_limit(self, m_s: float) -> None:
+        """math.inf lifts it."""
+    def clear_fault(self) -> None:
+        """Ends the halt of a base that ran faster than it was told."""
+    def state(self) -> State: ...
+    def reload_key(self) -> None:
+        """Takes a rotated key from the same file. On RuntimeError the old key stays."""

@@ -1,0 +1,225 @@
+// The Python module. leash/__init__.pyi describes it, and a test holds both to leash/robot.h.
+#include <pybind11/stl.h>
+#include <pybind11/stl/filesystem.h>
+
+#include "python/casters.h"
+#include "python/running_robot.h"
+
+namespace leash::python {
+namespace {
+
+namespace py = pybind11;
+using namespace py::literals;
+
+constexpr RestSpeeds kUsualRest{.linear_m_s = 0.01, .angular_rad_s = 0.02};
+
+// Models and relays may send bytes that are not UTF-8.
+py::str text(const std::string& bytes) {
+  return py::bytes(bytes).attr("decode")("utf-8", "replace");
+}
+
+template <typename Owner>
+auto text_of(std::string Owner::*field) {
+  return [field](const Owner& owner) { return text(owner.*field); };
+}
+
+// Encoders give bytes, arrays or views.
+std::string bytes_of(const py::buffer& buffer) {
+  return py::type::of(py::bytes())(buffer).cast<std::string>();
+}
+
+template <typename Value>
+py::class_<Value> value_class(py::module_& module, const char* name) {
+  return py::class_<Value>(module, name).def("__repr__", [name](const py::object& self) {
+    py::list fields;
+    for (const py::handle field : py::type::of(self).attr("__dict__")) {
+      if (field.cast<std::string>().starts_with('_')) continue;
+      fields.append(py::str("{}={!r}").format(field, self.attr(field)));
+    }
+    return py::str("{}({})").format(name, py::str(", ").attr("join")(fields));
+  });
+}
+
+void bind_values(py::module_& module) {
+  py::enum_<Robot::State>(module, "State")
+      .value("PARKED", Robot::State::kParked)
+      .value("WAITING", Robot::State::kWaiting)
+      .value("DRIVING", Robot::State::kDriving)
+      .value("BRAKING", Robot::State::kBraking)
+      .value("HALTED", Robot::State::kHalted)
+      .value("HELD", Robot::State::kHeld);
+  py::enum_<TaskState>(module, "TaskState")
+      .value("UNKNOWN", TaskState::kUnknown)
+      .value("CURRENT", TaskState::kCurrent)
+      .value("QUEUED", TaskState::kQueued)
+      .value("DONE", TaskState::kDone)
+      .value("DROPPED", TaskState::kDropped)
+      .value("CANCELLED", TaskState::kCancelled)
+      .value("REFUSED", TaskState::kRefused);
+  value_class<MotorCommand>(module, "MotorCommand")
+      .def_readonly("linear_m_s", &MotorCommand::linear_m_s)
+      .def_readonly("angular_rad_s", &MotorCommand::angular_rad_s)
+      .def_readonly("valid_until", &MotorCommand::valid_until)
+      .def_readonly("accept_by", &MotorCommand::accept_by);
+  value_class<TaskStatus>(module, "TaskStatus")
+      .def_readonly("id", &TaskStatus::id)
+      .def_readonly("state", &TaskStatus::state)
+      .def_property_readonly("reason", text_of(&TaskStatus::reason));
+  value_class<OpenTask>(module, "OpenTask")
+      .def_readonly("id", &OpenTask::id)
+      .def_property_readonly("instruction", text_of(&OpenTask::instruction))
+      .def_readonly("priority", &OpenTask::priority);
+  value_class<Answer>(module, "Answer")
+      .def_readonly("task", &Answer::task)
+      .def_readonly("captured", &Answer::captured)
+      .def_property_readonly("model_version", text_of(&Answer::model_version))
+      .def_property_readonly("values",
+                             [](const Answer& answer) {
+                               py::dict values;
+                               for (const auto& [name, value] : answer.values) {
+                                 values[text(name)] = value;
+                               }
+                               return values;
+                             })
+      .def_readonly("done", &Answer::done);
+}
+
+BaseRecipe descriptor_base(const py::object& file, const std::string& format, bool obeys_deadlines,
+                           double rest_speed, double rest_turn_rate) {
+  const int fd = PyObject_AsFileDescriptor(file.ptr());
+  if (fd < 0) throw py::error_already_set();
+  // Made now, so that the descriptor is checked and duplicated before Python can close it.
+  auto base = std::make_shared<DescriptorBase>(fd, format, obeys_deadlines,
+                                               RestSpeeds{rest_speed, rest_turn_rate});
+  return {[base] {
+    if (base.use_count() > 1) throw std::invalid_argument("another robot is driving this base");
+    return base;
+  }};
+}
+
+BaseRecipe deadline_base(py::function send, double rest_speed, double rest_turn_rate) {
+  const auto deliver = [send = Callback(std::move(send))](const MotorCommand& command) {
+    bool in_time = false;
+    const bool returned = send.run([&](const py::function& call) {
+      in_time = RobotClock::now() <= command.accept_by;  // The interpreter may have been held.
+      if (in_time) call(MotorCommand(command));
+    });
+    return returned && in_time;
+  };
+  return {[deliver, rest = RestSpeeds{rest_speed, rest_turn_rate}] {
+    return std::make_shared<CallbackBase>(deliver, rest);
+  }};
+}
+
+void bind_bases(py::module_& module) {
+  const py::arg_v rest_speed = "rest_speed"_a = kUsualRest.linear_m_s;
+  const py::arg_v rest_turn_rate = "rest_turn_rate"_a = kUsualRest.angular_rad_s;
+  const py::class_<BaseRecipe> base(module, "Base");
+  module.def("descriptor_base", descriptor_base, "fd"_a,
+             "format"_a = "{linear_m_s:.6f} {angular_rad_s:.6f} {valid_until_us} {accept_by_us}\n",
+             py::kw_only(), "obeys_deadlines"_a = false, rest_speed, rest_turn_rate);
+  module.def("deadline_base", deadline_base, "send"_a, py::kw_only(), rest_speed, rest_turn_rate);
+}
+
+template <typename Returned, typename... Arguments>
+auto forward(Returned (Robot::*method)(Arguments...)) {
+  return [method](RunningRobot& self, Arguments... arguments) {
+    return (self.robot().*method)(std::move(arguments)...);
+  };
+}
+
+template <typename Returned, typename... Arguments>
+auto forward(Returned (Robot::*method)(Arguments...) const) {
+  return [method](RunningRobot& self, Arguments... arguments) {
+    return (self.robot().*method)(arguments...);
+  };
+}
+
+std::shared_ptr<RunningRobot> start(const std::filesystem::path& config, const BaseRecipe& base,
+                                    std::optional<py::function> notice) {
+  if (!notice) return RunningRobot::start(config, base, {});
+  return RunningRobot::start(
+      config, base, [callback = Callback(*std::move(notice))](const std::string& sentence) {
+        callback.run([&](const py::function& call) { call(text(sentence)); });
+      });
+}
+
+void bind_robot(py::module_& module) {
+  py::class_<RunningRobot, std::shared_ptr<RunningRobot>> robot(module, "Robot");
+  for (const auto& [name, give] :
+       {std::pair("set_task", &Robot::set_task), std::pair("queue_task", &Robot::queue_task),
+        std::pair("insert_task", &Robot::insert_task)}) {
+    robot.def(
+        name,
+        [give = give](RunningRobot& self, std::string instruction, const py::buffer& goal_image,
+                      double priority) {
+          Task task{std::move(instruction), bytes_of(goal_image), priority};
+          return (self.robot().*give)(std::move(task));
+        },
+        "instruction"_a, "goal_image"_a = py::bytes(), "priority"_a = 0.0);
+  }
+  robot.def(py::init(&start), "config"_a, "base"_a, "notice"_a = py::none())
+      .def("close", &RunningRobot::close)
+      .def("__enter__", [](const py::object& self) { return self; })
+      .def("__exit__", [](RunningRobot& self, const py::args&) { self.close(); })
+      .def(
+          "add_frame",
+          [](RunningRobot& self, RobotClock::time_point captured, const py::buffer& jpeg,
+             std::vector<float> state) {
+            std::string bytes = bytes_of(jpeg);
+            self.robot().add_frame(captured, std::move(bytes), std::move(state));
+          },
+          "captured"_a, "jpeg"_a, "state"_a = py::tuple())
+      .def(
+          "add_view",
+          [](RunningRobot& self, std::string camera, RobotClock::time_point captured,
+             const py::buffer& jpeg) {
+            std::string bytes = bytes_of(jpeg);
+            self.robot().add_view(std::move(camera), captured, std::move(bytes));
+          },
+          "camera"_a, "captured"_a, "jpeg"_a)
+      .def("add_odometry", &RunningRobot::add_odometry, "measured"_a, "linear_m_s"_a,
+           "angular_rad_s"_a)
+      .def(
+          "on_answer",
+          [](RunningRobot& self, std::optional<py::function> listener) {
+            self.robot().on_answer(self.listener<Answer>(std::move(listener)));
+          },
+          "listener"_a)
+      .def(
+          "on_task_end",
+          [](RunningRobot& self, std::optional<py::function> listener) {
+            self.robot().on_task_end(self.listener<TaskStatus>(std::move(listener)));
+          },
+          "listener"_a)
+      .def("set_instruction", forward(&Robot::set_instruction), "text"_a)
+      .def("cancel_task", forward(&Robot::cancel_task), "task"_a)
+      .def("finish_task", forward(&Robot::finish_task), "task"_a)
+      .def("set_priority", forward(&Robot::set_priority), "task"_a, "priority"_a)
+      .def("task_status", forward(&Robot::task_status), "task"_a)
+      .def("tasks", forward(&Robot::tasks))
+      .def("boot", forward(&Robot::boot))
+      .def("set_model", forward(&Robot::set_model), "version"_a, "fallback"_a = "")
+      .def("set_local_stop", forward(&Robot::set_local_stop), "stop"_a)
+      .def("set_hold", forward(&Robot::set_hold), "hold"_a)
+      .def("set_speed_limit", forward(&Robot::set_speed_limit), "m_s"_a)
+      .def("clear_fault", forward(&Robot::clear_fault))
+      .def("state", forward(&Robot::state))
+      .def("reload_key", forward(&Robot::reload_key));
+}
+
+}  // namespace
+
+// NOLINTNEXTLINE(misc-use-anonymous-namespace, misc-const-correctness)
+PYBIND11_MODULE(leash, module) {
+  module.doc() = "Puts a robot on Leash. See docs/robots.md.";
+  module.def("now", &RobotClock::now);
+  bind_values(module);
+  bind_bases(module);
+  bind_robot(module);
+  py::module_::import("atexit").attr("register")(py::cpp_function(&RunningRobot::close_all));
+  py::module_::import("os").attr("register_at_fork")(
+      "after_in_child"_a = py::cpp_function(&RunningRobot::forget_all));
+}
+
+}  // namespace leash::python

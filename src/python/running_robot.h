@@ -1,0 +1,66 @@
+// A Robot's life inside an interpreter. The robot's threads call Python, so it has to end before
+// the interpreter does, and never on one of those threads.
+#pragma once
+
+#include <pybind11/pybind11.h>
+
+#include <filesystem>
+#include <functional>
+#include <memory>
+#include <optional>
+
+#include "python/base.h"
+
+namespace leash::python {
+
+// A Python function that any thread may copy, call and destroy. It takes the interpreter's lock.
+class Callback {
+ public:
+  explicit Callback(pybind11::function function);
+
+  // Runs `use` on the function. False if that raised an exception, which is printed.
+  bool run(const std::function<void(const pybind11::function&)>& use) const;
+
+ private:
+  std::shared_ptr<pybind11::function> function_;
+};
+
+// Makes the base anew for each robot, so that the base's thread ends with that robot.
+struct BaseRecipe {
+  std::function<std::shared_ptr<Base>()> make;
+};
+
+// Every call needs the interpreter's lock, which also keeps close() apart from the others.
+class RunningRobot {
+ public:
+  // It runs until close(), even if Python drops it.
+  static std::shared_ptr<RunningRobot> start(const std::filesystem::path& config,
+                                             const BaseRecipe& recipe, const Robot::Notice& notice);
+  // For the interpreter's exit.
+  static void close_all();
+  // For a forked child, which has none of the robots' threads.
+  static void forget_all();
+
+  void close();
+  // Throws std::runtime_error once it is closed, but not yet for the listeners that it waits for.
+  [[nodiscard]] Robot& robot();
+  void add_odometry(RobotClock::time_point measured, double linear_m_s, double angular_rad_s);
+
+  template <typename News>
+  std::function<void(const News&)> listener(std::optional<pybind11::function> function) {
+    if (!function) return {};
+    return [this, callback = Callback(*std::move(function))](const News& news) {
+      listening_to = this;
+      callback.run([&](const pybind11::function& call) { call(News(news)); });
+    };
+  }
+
+ private:
+  static inline thread_local const RunningRobot* listening_to = nullptr;
+
+  std::shared_ptr<Base> base_;
+  std::unique_ptr<Robot> owned_;  // Null once close() has begun.
+  Robot* robot_ = nullptr;
+};
+
+}  // namespace leash::python

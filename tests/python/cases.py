@@ -1,0 +1,267 @@
+"""cases.py CASE CONFIG. The model's plans all say 0.5 m/s."""
+
+import collections
+import contextlib
+import ctypes
+import os
+import re
+import socket
+import struct
+import subprocess
+import sys
+import threading
+import time
+import unittest
+from pathlib import Path
+
+import leash
+
+CONFIG = Path(sys.argv[2])
+CONFIG.write_text(CONFIG.read_text().replace("expire_after_ms = 1500", "expire_after_ms = 700"))
+SO_TIMESTAMP = 29
+expect = unittest.TestCase()
+Command = collections.namedtuple("Command", "arrived v w valid_until accept_by")
+
+
+def hold_the_interpreter():
+    ctypes.PyDLL(None).usleep(1_000_000)  # PyDLL keeps the lock.
+
+
+def eventually(condition):
+    give_up = time.monotonic() + 60
+    while not condition():
+        assert time.monotonic() < give_up
+        time.sleep(0.01)
+
+
+def parse(arrived, line):
+    v, w, valid_until_us, accept_by_us = map(float, line.split())
+    return Command(arrived, v, w, valid_until_us / 1e6, accept_by_us / 1e6)
+
+
+class Controller:
+    """It obeys both deadlines."""
+
+    def __init__(self):
+        self.offered, self.taken = [], [Command(0, 0, 0, 0, 0)]
+
+    def take(self, command):
+        self.offered.append(command)
+        if command.arrived <= command.accept_by:
+            self.taken.append(command)
+
+    def send(self, command):
+        self.take(Command(leash.now(), command.linear_m_s, command.angular_rad_s,
+                          command.valid_until, command.accept_by))
+
+    def speeds(self, now):
+        last = self.taken[-1]
+        left = max(0, min(1, 1 - (now - last.valid_until) / 0.125))
+        return last.v * left, last.w * left
+
+    def cruises(self):
+        since = leash.now()
+        eventually(lambda: self.taken[-1].arrived > since and self.taken[-1].v == 0.5)
+
+    def check_ramps(self):
+        for last, command in zip(self.taken, self.taken[1:]):
+            stood = command.arrived > last.valid_until + 0.125
+            assert command.v <= (0 if stood else last.v) + 0.030001, (last, command)
+
+
+@contextlib.contextmanager
+def driving(controller, base, notice=None):
+    with leash.Robot(CONFIG, base, notice) as robot:
+        working = True
+
+        def look():
+            while working:
+                now = leash.now()
+                robot.add_frame(now, b"a picture")
+                robot.add_odometry(now, *controller.speeds(now))
+                time.sleep(1 / 15)
+        camera = threading.Thread(target=look)
+        camera.start()
+        try:
+            yield robot
+        finally:
+            working = False
+            camera.join()
+
+
+def in_background(work):
+    threading.Thread(target=work, daemon=True).start()
+
+
+def held_with_a_descriptor():
+    controller = Controller()
+    inlet, outlet = socket.socket(type=socket.SOCK_DGRAM), socket.socket(type=socket.SOCK_DGRAM)
+    outlet.bind(("127.0.0.1", 0))
+    outlet.setsockopt(socket.SOL_SOCKET, SO_TIMESTAMP, 1)
+    inlet.connect(outlet.getsockname())
+    wall_offset = time.time() - leash.now()
+
+    def read():  # The kernel notes when each came.
+        while True:
+            line, ((_, _, stamp),), _, _ = outlet.recvmsg(256, 64)
+            seconds, us = struct.unpack("ll", stamp)
+            controller.take(parse(seconds + us / 1e6 - wall_offset, line))
+    in_background(read)
+    with driving(controller, leash.descriptor_base(inlet)) as robot:
+        robot.set_task("go")
+        for _ in range(3):
+            controller.cruises()
+            began = leash.now()
+            hold_the_interpreter()
+            controller.cruises()
+            during = [one for one in controller.taken if began < one.arrived < began + 1]
+            assert during[-1].v == 0, "with no frames, the lease runs out"
+    assert all(one.arrived < one.accept_by + 0.1 for one in controller.offered)
+    assert len(controller.taken) > 150
+    controller.check_ramps()
+
+
+def held_with_a_callback():
+    controller = Controller()
+    armed = set()
+
+    def pass_through(place):
+        if place in armed:
+            armed.remove(place)
+            if place == "an exception":
+                raise OSError("the cable is out")
+            hold_the_interpreter()
+
+    def send(command):
+        if leash.now() > command.accept_by + 0.1:
+            stale.append(command)
+        pass_through("before the write")
+        pass_through("an exception")
+        controller.send(command)
+        pass_through("after the write")
+
+    stale = []
+    with driving(controller, leash.deadline_base(send)) as robot:
+        robot.on_answer(lambda _: pass_through("a listener"))
+        robot.set_task("go")
+        for place in ["main", "before the write", "after the write", "a listener", "an exception",
+                      "main"]:
+            controller.cruises()
+            began = leash.now()
+            armed.add(place)
+            pass_through("main")
+            eventually(lambda: not armed)
+            eventually(lambda: any(one.arrived > began and one.v == 0 for one in controller.taken))
+        controller.cruises()
+    assert not stale, stale
+    controller.check_ramps()
+
+
+def stalled_reader():
+    controller = Controller()
+    outlet, inlet = os.pipe()
+    lines_at_once = []
+
+    def read():
+        while True:
+            lines = os.read(outlet, 4096).splitlines()
+            lines_at_once.append(len(lines))
+            for line in lines:
+                controller.take(parse(leash.now(), line))
+    in_background(read)
+    with driving(controller, leash.descriptor_base(inlet, obeys_deadlines=True)) as robot:
+        robot.set_task("go")
+        controller.cruises()
+        hold_the_interpreter()
+        controller.cruises()
+    assert max(lines_at_once) == 1
+    controller.check_ramps()
+
+
+def tasks():
+    controller = Controller()
+    ends, answers, notices = [], [], []
+    with driving(controller, leash.deadline_base(controller.send), notices.append) as robot:
+        robot.on_task_end(lambda end: ends.append((end.id, robot.task_status(end.id).state.name)))
+        robot.on_answer(answers.append)
+        first = robot.queue_task("to the shelf", bytearray(b"a shelf"), priority=2)
+        second = robot.queue_task("to the dock")
+        controller.cruises()
+        robot.set_hold(True)
+        eventually(lambda: robot.state() == leash.State.HELD and controller.taken[-1].v == 0)
+        urgent = robot.insert_task("arrive at the spill")
+        refused = robot.insert_task("x" * 5000)
+        assert "over the limit" in robot.task_status(refused).reason
+        assert robot.cancel_task(second)
+        assert [(task.id, task.priority) for task in robot.tasks()] == [(urgent, 0), (first, 2)]
+        robot.set_hold(False)
+        eventually(lambda: robot.task_status(first).state == leash.TaskState.CURRENT)
+        controller.cruises()
+    assert ends == [(refused, "REFUSED"), (second, "CANCELLED"), (urgent, "DONE"),
+                    (first, "DROPPED")], ends
+    assert [answer.task for answer in answers if answer.done] == [urgent]
+    assert "model_version='v1'" in repr(answers[0])
+    assert 0 < leash.now() - answers[-1].captured < 60
+    assert any("over the limit" in notice for notice in notices)
+    assert controller.taken[-1].v == 0
+
+
+def never_closed():
+    controller = Controller()
+    robot = leash.Robot(CONFIG, leash.deadline_base(controller.send))
+    robot.on_answer(lambda answer: None)
+    robot.set_task("go")
+    while controller.taken[-1].v < 0.5:
+        now = leash.now()
+        robot.add_frame(now, b"a picture")
+        robot.add_odometry(now, *controller.speeds(now))
+        time.sleep(1 / 15)
+    if os.fork() == 0:
+        expect.assertRaisesRegex(RuntimeError, "closed", robot.state)
+        sys.exit()
+    assert os.wait()[1] == 0
+
+
+def bad_input():
+    refuses = expect.assertRaisesRegex
+    outlet, inlet = os.pipe()
+    refuses(ValueError, "its fields are", leash.descriptor_base, inlet, "{speed}")
+    refuses(ValueError, "256 bytes", leash.descriptor_base, inlet, "{linear_m_s:300}")
+    refuses(ValueError, "needs valid_until_us", leash.descriptor_base, inlet, "{linear_m_s}",
+            obeys_deadlines=True)
+    refuses(ValueError, "rest_speed", leash.descriptor_base, inlet, rest_speed=-1)
+    for fd in [outlet, 999, CONFIG.open("a")]:
+        refuses(ValueError, "open for writing", leash.descriptor_base, fd)
+    CONFIG.write_text(CONFIG.read_text().replace("base_timeout_ms = 0", ""))
+    refuses(RuntimeError, "base_timeout_ms", leash.Robot, CONFIG, leash.descriptor_base(inlet))
+
+    base = leash.descriptor_base(inlet, obeys_deadlines=True)
+    refuses(RuntimeError, "none.toml", leash.Robot, "none.toml", base)
+    errors = []
+    sys.unraisablehook = lambda error: errors.append(str(error.exc_value))
+    with leash.Robot(CONFIG, base) as robot:
+        refuses(ValueError, "another robot", leash.Robot, CONFIG, base)
+        refuses(ValueError, "in seconds", robot.add_frame, float("nan"), b"a picture")
+        refuses(TypeError, "add_frame", robot.add_frame, leash.now(), "text")
+        robot.on_task_end(lambda _: robot.close())
+        robot.set_task("")
+        eventually(lambda: errors)
+    assert "waits for callbacks" in errors[0]
+    refuses(RuntimeError, "closed", robot.tasks)
+    robot.close()
+
+
+def interface():
+    header = (Path(__file__).parents[2] / "include/leash/robot.h").read_text()
+    robot = re.sub("//.*", "", header[header.index("class Robot {"):header.rindex("private:")])
+    methods = set(re.findall(r" ([a-z_]+)\(", robot))
+    assert len(methods) > 20 and not methods - set(dir(leash.Robot)), methods
+    assert len(re.findall(r"\bk[A-Z]", robot)) == len(leash.State.__members__)
+    # The rest are the binding library's own.
+    allowed = CONFIG.with_name("allowed")
+    allowed.write_text("leash\\.\\w+\\.__\\w+__\nleash\\.[A-Z]\\w+\n")
+    subprocess.run([sys.executable, "-m", "mypy.stubtest", "leash", "--allowlist", allowed],
+                   cwd=CONFIG.parent, check=True)
+
+
+globals()[sys.argv[1]]()

@@ -1,0 +1,65 @@
+// Runs each case of cases.py against a relay and a server, and then reads the robot's log.
+#include <gmock/gmock.h>
+
+#include <cstdlib>
+
+#include "site/program.h"
+
+namespace leash {
+namespace {
+
+class Python : public testing::Test {
+ protected:
+  void run(const std::string& name, int base_timeout_ms = 0) {
+    const std::string output = site.folder() / "output";
+    const std::string command =
+        fmt::format("{} '{}/tests/python/cases.py' {} '{}' >'{}' 2>&1", PYTHON, LEASH_SOURCE_DIR,
+                    name, site.write_robot_config(base_timeout_ms).string(), output);
+    const int status = std::system(command.c_str());
+    EXPECT_EQ(status, 0) << test::text_of(output);
+  }
+  test::Logged logged() { return test::read_log(site.folder() / "log"); }
+
+  // Of the commands that the log vouches for, those that a plan drove.
+  std::size_t ticks_driven() {
+    return std::ranges::count_if(logged().rows, [](const log::Row& row) {
+      return row.confirmed && row.source == log::Source::kPlan;
+    });
+  }
+
+  test::Site site;
+};
+
+TEST_F(Python, ADescriptorGetsEveryTickOnTimeWhileTheInterpreterIsHeld) {
+  run("held_with_a_descriptor", 40);
+  EXPECT_GT(ticks_driven(), 50);
+}
+
+TEST_F(Python, ACallbackGetsNoStaleCommandWhereverTheInterpreterIsHeld) {
+  run("held_with_a_callback");
+  EXPECT_GE(logged().count(log::Record::kMissed), 6);
+}
+
+TEST_F(Python, CommandsDoNotPileUpBehindAReaderThatHasStalled) {
+  run("stalled_reader");
+  EXPECT_GE(logged().count(log::Record::kMissed), 1);
+}
+
+TEST_F(Python, TasksHoldsAndTheSignOff) {
+  run("tasks");
+  EXPECT_EQ(logged().last(log::Record::kEnd).end().unfinished(), 1);
+  EXPECT_THAT(site.seen().all().front().goal(), "a shelf");
+}
+
+TEST_F(Python, ARobotThatIsNeverClosedStillEndsCleanly) {
+  run("never_closed");
+  EXPECT_GT(ticks_driven(), 10);
+  EXPECT_EQ(logged().count(log::Record::kEnd), 1);
+}
+
+TEST_F(Python, BadInputRaisesAnErrorThatSaysWhatToMend) { run("bad_input"); }
+
+TEST_F(Python, TheModuleAndItsStubsHaveTheLibrarysWholeInterface) { run("interface"); }
+
+}  // namespace
+}  // namespace leash
