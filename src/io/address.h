@@ -16,9 +16,8 @@ namespace leash::io {
 
 using Ip = std::array<std::uint8_t, 16>;  // IPv6, or IPv4 mapped into it.
 
-// The payloads of UDP that hold wire::kMaxDatagramBytes and wire::kOldDatagramBytes.
+// The payload of UDP that holds wire::kMaxDatagramBytes.
 inline constexpr std::size_t kMaxPacketBytes = 1232;
-inline constexpr std::size_t kOldPacketBytes = 1400;
 
 struct Address {
   Ip ip{};
@@ -29,7 +28,6 @@ struct Address {
   // In a packet's sender: which of this machine's addresses it was sent to. A reply must leave from
   // that one, or the peer will not know it.
   Ip via{};
-  std::uint16_t packet_bytes = kMaxPacketBytes;  // Where a burst is cut.
   bool expedited = false;  // Marked with the DSCP that Wi-Fi sends ahead of other traffic.
 
   bool operator==(const Address& other) const { return ip == other.ip && port == other.port; }

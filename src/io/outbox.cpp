@@ -29,15 +29,15 @@ void Outbox::send(const Address& to, std::string_view burst) {
 }
 
 std::size_t Outbox::push(const Address& to, std::string_view burst) {
-  std::size_t step = kMaxSegments * to.packet_bytes;
+  std::size_t step = kMaxSegments * kMaxPacketBytes;
   for (std::size_t done = 0; done < burst.size();) {
     const std::string_view part = burst.substr(done, step);
     const int error = transmit_(to, part);
     if (error == EAGAIN) return done;
     // The kernel will not cut a burst for a tunnel with a small MTU, or for a device that computes
     // no checksums, as many radios do not. Each version has its own error for that.
-    if (error != 0 && part.size() > to.packet_bytes) {
-      step = to.packet_bytes;
+    if (error != 0 && part.size() > kMaxPacketBytes) {
+      step = kMaxPacketBytes;
     } else {
       done += part.size();
     }

@@ -17,7 +17,7 @@ class Outbox {
   // With this much waiting, new bursts are lost.
   static constexpr std::size_t kMaxBytes = 512 << 10;
 
-  // Asks the kernel to send bytes, cut every `to.packet_bytes`. Returns 0, or errno.
+  // Asks the kernel to send bytes, cut every kMaxPacketBytes. Returns 0, or errno.
   using Transmit = std::function<int(const Address& to, std::string_view bytes)>;
 
   Outbox(Loop& loop, Transmit transmit);

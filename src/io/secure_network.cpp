@@ -114,22 +114,17 @@ class SecureNetwork::Links {
     Link* const link = find(id);
     if (link == nullptr) return;
     sealed_.clear();
-    const std::size_t step = link->datagram_bytes();
-    for (std::size_t at = 0; at < bytes.size(); at += step) {
-      link->dtls->seal(bytes.substr(at, step), sealed_);
+    for (std::size_t at = 0; at < bytes.size(); at += wire::kMaxDatagramBytes) {
+      link->dtls->seal(bytes.substr(at, wire::kMaxDatagramBytes), sealed_);
     }
     // A robot marks all of its links alike, or its standby would seem the quicker.
     QueuedPackets& queued = acceptor_ ? link->queued : queued_;
     const Instant now = endpoint_.now();
-    if (bytes.size() > step) queued.add(now, bytes.size() / step + 1);
+    if (bytes.size() > wire::kMaxDatagramBytes)
+      queued.add(now, bytes.size() / wire::kMaxDatagramBytes + 1);
     Address to = link->address;
-    to.expedited = bytes.size() <= step && queued.may_be_overtaken(now);
+    to.expedited = bytes.size() <= wire::kMaxDatagramBytes && queued.may_be_overtaken(now);
     endpoint_.send(to, sealed_);
-  }
-
-  std::size_t datagram_bytes(LinkId id) {
-    const Link* link = find(id);
-    return link != nullptr ? link->datagram_bytes() : wire::kMaxDatagramBytes;
   }
 
  private:
@@ -141,10 +136,6 @@ class SecureNetwork::Links {
     TokenBucket short_packets;
     QueuedPackets queued;
     RecordId newest;  // Of the packets that it has opened.
-
-    [[nodiscard]] std::size_t datagram_bytes() const {
-      return address.packet_bytes - (kMaxPacketBytes - wire::kMaxDatagramBytes);
-    }
   };
   using NodeName = std::pair<wire::Role, std::string>;
 
@@ -190,7 +181,6 @@ class SecureNetwork::Links {
   }
 
   Link& add(LinkId id, Session session) {
-    session.address.packet_bytes = session.dtls->packet_bytes();
     Link& link = links_.emplace(id, Link{std::move(session), id}).first->second;
     by_address_[link.address].push_back(&link);
     return link;
@@ -207,7 +197,16 @@ class SecureNetwork::Links {
     }
   }
 
+  bool is_too_old(const Session& session) {
+    if (session.dtls->agreed_on_protocol()) return false;
+    endpoint_.warnings.say(
+        endpoint_.now(),
+        fmt::format("refused {}, which runs release 0.1.0: upgrade it", session.peer.name));
+    return true;
+  }
+
   void on_dialled(LinkId id, Session session) {
+    if (is_too_old(session)) return;
     // The relay takes the new key, so it is safe to end the link. The node then dials afresh.
     if (links_.contains(id)) return end(id);
     bring_up(add(id, std::move(session)));
@@ -215,6 +214,7 @@ class SecureNetwork::Links {
   }
 
   void on_accepted(Session session) {
+    if (is_too_old(session)) return;
     Link& link = add(new_id(), std::move(session));
     std::vector<Link*>& same_node = accepted_[{link.peer.role, link.peer.name}];
     same_node.push_back(&link);
@@ -287,7 +287,7 @@ class SecureNetwork::Links {
 
   // Empty if the packet is not this link's, or the link has spent its budget.
   std::string_view open(Instant now, Link& link, std::string_view packet, bool& over_rate) {
-    const bool full = packet.size() == link.address.packet_bytes;
+    const bool full = packet.size() == kMaxPacketBytes;
     const bool robot = link.peer.role == wire::Role::kRobot;
     const Rate& rate = full ? kFullPackets : robot ? kShortPacketsOfRobot : kShortPacketsOfServer;
     TokenBucket& budget = full ? link.full_packets : link.short_packets;
@@ -308,9 +308,8 @@ class SecureNetwork::Links {
     return datagram;
   }
 
-  void move(Link& link, Address to) {
+  void move(Link& link, const Address& to) {
     unlist(by_address_, link.address, link);
-    to.packet_bytes = link.address.packet_bytes;
     link.address = to;
     by_address_[to].push_back(&link);
   }
@@ -345,7 +344,7 @@ class SecureNetwork::Links {
   std::deque<std::pair<Instant, LinkId>> newest_;    // Accepted sessions, and when each must be up.
   Link* last_heard_ = nullptr;
   QueuedPackets queued_;
-  std::array<char, kOldPacketBytes> opened_{};
+  std::array<char, kMaxPacketBytes> opened_{};
   std::string sealed_;
 };
 
@@ -362,8 +361,5 @@ NetworkStats SecureNetwork::stats() const { return links_->stats(); }
 LinkId SecureNetwork::dial(const std::string& address) { return links_->dial(address); }
 void SecureNetwork::close(LinkId link) { links_->close(link); }
 void SecureNetwork::send(LinkId link, std::string_view bytes) { links_->send(link, bytes); }
-std::size_t SecureNetwork::datagram_bytes(LinkId link) const {
-  return links_->datagram_bytes(link);
-}
 
 }  // namespace leash::io

@@ -64,7 +64,6 @@ class SecureNetwork final : public wire::Network {
   LinkId dial(const std::string& address) override;
   void close(LinkId link) override;
   void send(LinkId link, std::string_view bytes) override;
-  [[nodiscard]] std::size_t datagram_bytes(LinkId link) const override;
 
  private:
   class Links;

@@ -23,7 +23,7 @@ struct Endpoint {
 
   void send(const Address& to, std::string_view burst) {
     if (burst.empty()) return;
-    stats.packets_out += (burst.size() + to.packet_bytes - 1) / to.packet_bytes;
+    stats.packets_out += (burst.size() + kMaxPacketBytes - 1) / kMaxPacketBytes;
     stats.bytes_out += burst.size();
     socket.send(to, burst);
   }

@@ -89,9 +89,9 @@ class UdpSocket final : public Socket {
                    .msg_iov = &part,
                    .msg_iovlen = 1,
                    .msg_control = &control};
-    if (bytes.size() > to.packet_bytes) {
+    if (bytes.size() > kMaxPacketBytes) {
       if (!cuts_bursts_) return EOPNOTSUPP;
-      attach(message, SOL_UDP, UDP_SEGMENT, to.packet_bytes);
+      attach(message, SOL_UDP, UDP_SEGMENT, std::uint16_t{kMaxPacketBytes});
     }
     if (to.expedited && is_ipv4(to)) attach(message, IPPROTO_IP, IP_TOS, IPTOS_DSCP_EF);
     if (to.expedited && !is_ipv4(to)) attach(message, IPPROTO_IPV6, IPV6_TCLASS, IPTOS_DSCP_EF);

@@ -22,7 +22,7 @@ class Socket {
   // Replaces the receiver, which the loop calls for each packet, and never from within send().
   // With an empty one, packets are dropped. Short packets may overtake full ones.
   virtual void set_receiver(Receiver receiver) = 0;
-  // Sends `burst` cut every `to.packet_bytes`. Never blocks: what cannot be sent is lost.
+  // Sends `burst` cut every kMaxPacketBytes. Never blocks: what cannot be sent is lost.
   virtual void send(const Address& to, std::string_view burst) = 0;
   [[nodiscard]] virtual Address local_address() const = 0;
   // Pieces of frames that were dropped because the thread could not keep up.

@@ -25,20 +25,19 @@ void write_header(const Header& header, char* datagram) {
   bytes[11] = header.piece->layout.parity_per_group;
 }
 
-std::optional<Header> read_header(std::string_view datagram, std::size_t datagram_bytes) {
-  if (datagram.size() < kWholeHeaderBytes || datagram.size() > datagram_bytes) return {};
+std::optional<Header> read_header(std::string_view datagram) {
+  if (datagram.size() < kWholeHeaderBytes || datagram.size() > kMaxDatagramBytes) return {};
   const auto* bytes = reinterpret_cast<const unsigned char*>(datagram.data());
   Header header{.sequence = endian::load_little_u32(bytes), .loss = bytes[4] * kLossUnit};
   if (bytes[5] == kWhole) return header;
   if (bytes[5] != kPiece || datagram.size() < kPieceHeaderBytes) return {};
 
   const Layout layout{.message_bytes = endian::load_little_u24(bytes + 8),
-                      .parity_per_group = bytes[11],
-                      .piece_bytes = datagram_bytes - kPieceHeaderBytes};
+                      .parity_per_group = bytes[11]};
   const std::size_t index = endian::load_little_u16(bytes + 6);
-  if (layout.message_bytes + kWholeHeaderBytes <= datagram_bytes ||
-      layout.message_bytes > kMaxMessageBytes || layout.parity_per_group > kMaxParityBlocks ||
-      index >= layout.pieces() || datagram.size() != kPieceHeaderBytes + layout.bytes_in(index)) {
+  if (layout.message_bytes <= kMaxWholeBytes || layout.message_bytes > kMaxMessageBytes ||
+      layout.parity_per_group > kMaxParityBlocks || index >= layout.pieces() ||
+      datagram.size() != kPieceHeaderBytes + layout.bytes_in(index)) {
     return {};
   }
   header.piece = Piece{layout, index};

@@ -30,10 +30,9 @@ inline constexpr std::size_t kPieceBytes = kMaxDatagramBytes - kPieceHeaderBytes
 struct Layout {
   std::size_t message_bytes = 0;
   std::size_t parity_per_group = 0;
-  std::size_t piece_bytes = kPieceBytes;
 
   [[nodiscard]] std::size_t data_pieces() const {
-    return (message_bytes + piece_bytes - 1) / piece_bytes;
+    return (message_bytes + kPieceBytes - 1) / kPieceBytes;
   }
   [[nodiscard]] std::size_t groups() const {
     return (data_pieces() + kMaxDataBlocks - 1) / kMaxDataBlocks;
@@ -45,11 +44,10 @@ struct Layout {
   [[nodiscard]] std::size_t data_pieces_in(std::size_t group) const {
     return (data_pieces() - group + groups() - 1) / groups();
   }
-  [[nodiscard]] std::size_t datagram_bytes() const { return kPieceHeaderBytes + piece_bytes; }
   // Only the end of a burst may be short, so the last data piece is padded if parity follows.
   [[nodiscard]] std::size_t bytes_in(std::size_t index) const {
     const bool ends_burst = parity_per_group == 0 && index + 1 == data_pieces();
-    return ends_burst ? message_bytes - index * piece_bytes : piece_bytes;
+    return ends_burst ? message_bytes - index * kPieceBytes : kPieceBytes;
   }
 
   bool operator==(const Layout&) const = default;
@@ -69,8 +67,7 @@ struct Header {
 };
 
 void write_header(const Header& header, char* datagram);
-// Also checks that the datagram's length fits its header, and the link's `datagram_bytes`.
-std::optional<Header> read_header(std::string_view datagram,
-                                  std::size_t datagram_bytes = kMaxDatagramBytes);
+// Also checks that the datagram's length fits its header.
+std::optional<Header> read_header(std::string_view datagram);
 
 }  // namespace leash::wire

@@ -13,8 +13,6 @@ namespace leash::wire {
 // What fits in a 1,232-byte UDP payload after DTLS has added its header, nonce and tag. That makes
 // a packet of 1,280 bytes, which every IPv6 path must carry, and so every common tunnel does.
 inline constexpr std::size_t kMaxDatagramBytes = 1195;
-// A link to a node of release 0.1.0 uses this in its place, in both directions.
-inline constexpr std::size_t kOldDatagramBytes = 1363;
 // The images of one observation, together.
 inline constexpr std::size_t kMaxImageBytes = 512 * 1024;
 inline constexpr std::size_t kMaxInstructionBytes = 4096;
@@ -43,13 +41,9 @@ class Network {
   virtual LinkId dial(const std::string& address) = 0;
   // Forgets a link, with no word to the far end and no on_link_down.
   virtual void close(LinkId link) = 0;
-  // Sends `bytes` as one burst of datagrams, cut every datagram_bytes(). Each may be lost,
+  // Sends `bytes` as one burst of datagrams, cut every kMaxDatagramBytes. Each may be lost,
   // doubled or overtaken. Dropped if the link is not up.
   virtual void send(LinkId link, std::string_view bytes) = 0;
-  // For a link that is up. Both of its ends agree on it.
-  [[nodiscard]] virtual std::size_t datagram_bytes(LinkId /*link*/) const {
-    return kMaxDatagramBytes;
-  }
 };
 
 // A node's logic: a state machine that reads no clock and does no I/O. One thread calls it, with

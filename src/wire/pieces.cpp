@@ -28,20 +28,20 @@ Group blocks_of(const Layout& layout, std::size_t group, char* first, std::size_
 }  // namespace
 
 Burst::Burst(const Envelope& message, const Layout& layout, Header first)
-    : size_((layout.pieces() - 1) * layout.datagram_bytes() + kPieceHeaderBytes +
+    : size_((layout.pieces() - 1) * kMaxDatagramBytes + kPieceHeaderBytes +
             layout.bytes_in(layout.pieces() - 1)),
       bytes_(std::make_unique_for_overwrite<char[]>(size_)) {
   char* const bytes = bytes_.get();
   message.SerializeWithCachedSizesToArray(reinterpret_cast<std::uint8_t*>(bytes));
   if (layout.parity_per_group > 0) {
     std::memset(bytes + layout.message_bytes, 0,
-                layout.data_pieces() * layout.piece_bytes - layout.message_bytes);
+                layout.data_pieces() * kPieceBytes - layout.message_bytes);
   }
   // From the back, so that making room for a header overwrites nothing that has yet to move.
   for (std::size_t index = layout.pieces(); index-- > 0;) {
-    char* const datagram = bytes + index * layout.datagram_bytes();
+    char* const datagram = bytes + index * kMaxDatagramBytes;
     if (index < layout.data_pieces()) {
-      std::memmove(datagram + kPieceHeaderBytes, bytes + index * layout.piece_bytes,
+      std::memmove(datagram + kPieceHeaderBytes, bytes + index * kPieceBytes,
                    layout.bytes_in(index));
     }
     write_header({.sequence = static_cast<Sequence>(first.sequence + index),
@@ -51,25 +51,24 @@ Burst::Burst(const Envelope& message, const Layout& layout, Header first)
   }
   if (layout.parity_per_group == 0) return;
   for (std::size_t group = 0; group < layout.groups(); ++group) {
-    const Group blocks =
-        blocks_of(layout, group, bytes + kPieceHeaderBytes, layout.datagram_bytes(), {});
-    make_parity(blocks.data, blocks.parity, layout.piece_bytes);
+    const Group blocks = blocks_of(layout, group, bytes + kPieceHeaderBytes, kMaxDatagramBytes, {});
+    make_parity(blocks.data, blocks.parity, kPieceBytes);
   }
 }
 
 Assembly::Assembly(Sequence first, const Layout& layout)
     : first_(first),
       layout_(layout),
-      bytes_(std::make_unique_for_overwrite<char[]>(layout.pieces() * layout.piece_bytes)) {}
+      bytes_(std::make_unique_for_overwrite<char[]>(layout.pieces() * kPieceBytes)) {}
 
 bool Assembly::add(std::size_t index, std::string_view bytes) {
-  std::memcpy(bytes_.get() + index * layout_.piece_bytes, bytes.data(), bytes.size());
+  std::memcpy(bytes_.get() + index * kPieceBytes, bytes.data(), bytes.size());
   present_[index] = true;
   const std::size_t group = layout_.group_of(index);
   if (++present_in_group_[group] != layout_.data_pieces_in(group)) return false;
   if (layout_.parity_per_group > 0) {
-    const Group blocks = blocks_of(layout_, group, bytes_.get(), layout_.piece_bytes, present_);
-    repair(blocks.data, blocks.parity, layout_.piece_bytes);
+    const Group blocks = blocks_of(layout_, group, bytes_.get(), kPieceBytes, present_);
+    repair(blocks.data, blocks.parity, kPieceBytes);
   }
   return ++whole_groups_ == layout_.groups();
 }

@@ -206,7 +206,7 @@ TEST_F(Networks, EachAddressOfANameIsTried) {
 }
 
 // As release 0.1.0 shook hands: with no name for its protocol.
-TEST(OldNode, GetsThePacketsThatItKnows) {
+TEST(OldNode, IsToldFromANewOne) {
   const std::unique_ptr<SSL_CTX, decltype(&SSL_CTX_free)> context(SSL_CTX_new(DTLS_method()),
                                                                   SSL_CTX_free);
   SSL_CTX_set_cipher_list(context.get(), "PSK-AES128-GCM-SHA256");
@@ -219,15 +219,15 @@ TEST(OldNode, GetsThePacketsThatItKnows) {
       });
   const std::unique_ptr<SSL, decltype(&SSL_free)> old(SSL_new(context.get()), SSL_free);
   SSL_set_bio(old.get(), BIO_new(BIO_s_mem()), BIO_new(BIO_s_mem()));
-  SSL_set_mtu(old.get(), kOldPacketBytes);
+  SSL_set_mtu(old.get(), kMaxPacketBytes);
   DTLS_set_timer_cb(old.get(), [](SSL*, unsigned) { return UINT_MAX; });
   std::string reply;
   const auto flight = [&] {
     BIO_write(SSL_get_rbio(old.get()), reply.data(), static_cast<int>(reply.size()));
     reply.clear();
     SSL_connect(old.get());
-    std::string packet(kOldPacketBytes, '\0');
-    packet.resize(BIO_read(SSL_get_wbio(old.get()), packet.data(), kOldPacketBytes));
+    std::string packet(kMaxPacketBytes, '\0');
+    packet.resize(BIO_read(SSL_get_wbio(old.get()), packet.data(), kMaxPacketBytes));
     return packet;
   };
   const auto relay = Dtls::listen("relay");
@@ -235,27 +235,7 @@ TEST(OldNode, GetsThePacketsThatItKnows) {
   ASSERT_TRUE(relay->take_hello(flight(), "cookie", reply));
   ASSERT_TRUE(relay->take_proof(
       flight(), [](std::string_view) { return Secret{}; }, reply));
-  EXPECT_EQ(relay->packet_bytes(), 1400);
-}
-
-TEST(OldNode, GetsThePiecesThatItKnows) {
-  struct OldLink final : wire::Network {
-    LinkId dial(const std::string& /*address*/) override { return {}; }
-    void close(LinkId /*link*/) override {}
-    void send(LinkId /*link*/, std::string_view bytes) override { burst = bytes; }
-    [[nodiscard]] std::size_t datagram_bytes(LinkId /*link*/) const override { return 1363; }
-    std::string burst;
-  } link;
-  for (const std::size_t bytes : {1300, 1360, 24'000}) {
-    wire::Channel(link, {}).send(frame_of(bytes));
-    wire::Channel receiver(link, {});
-    wire::Envelope message;
-    for (std::size_t at = 0; at < link.burst.size(); at += 1363) {
-      EXPECT_NE(receiver.receive(std::string_view(link.burst).substr(at, 1363), message),
-                wire::Channel::Received::kMalformed);
-    }
-    EXPECT_EQ(message.frame().observation().size(), bytes);
-  }
+  EXPECT_FALSE(relay->agreed_on_protocol());
 }
 
 }  // namespace
