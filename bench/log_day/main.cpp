@@ -3,8 +3,8 @@
 #include <filesystem>
 #include <fstream>
 
-#include "io/disk/memory_disk.h"
 #include "log/rig/drive.h"
+#include "rig/disk/memory_disk.h"
 
 int main(int argc, char** argv) try {
   using namespace leash;

@@ -33,7 +33,7 @@ void add_batchers(const Peer& peer, lab::Scenario& scenario) {
 }
 
 Result<int> run(const std::string& file, const std::string& dir, Peer peer) {
-  Result<lab::Scenario> scenario = lab::load_scenario(file, lab::Stage::kProcesses);
+  Result<lab::Scenario> scenario = lab::load_scenario(file, lab::Runner::kProcesses);
   if (!scenario) return tl::unexpected(scenario.error());
   if (scenario->slot_count() == 0) return fail("{} has no server", file);
   for (const lab::Fault& fault : scenario->faults) {

@@ -152,7 +152,7 @@ Result<> run_server(const Peer& peer, lab::Station& station) {
     lab::RecordedModel recorded(station.scenario, station.node, *model, *records);
     HttpServer server(peer, station, recorded);
     station.run([&] { station.loop.stop(); });
-    return records->close();
+    return records->flush();
   });
 }
 

@@ -9,11 +9,11 @@
 #include <thread>
 
 #include "archive/service.h"
-#include "io/disk/memory_disk.h"
 #include "io/disk/posix_disk.h"
 #include "log/replayed.h"
 #include "log/rig/files.h"
 #include "retention/keeper.h"
+#include "rig/disk/memory_disk.h"
 
 namespace leash {
 namespace {

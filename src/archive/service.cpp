@@ -25,8 +25,8 @@ constexpr std::size_t kDiskThreads = 8;
 // What a file takes on the disk however small it is.
 constexpr std::uint64_t kBytesPerOffer = 4096;
 
-struct Session {
-  std::unique_ptr<retention::Channel> channel;
+struct Caller {
+  std::unique_ptr<retention::TlsChannel> channel;
   io::Claim claim;
   bool proven = false;
   bool closed = false;
@@ -49,7 +49,7 @@ class Service::Sessions {
       : loop_(loop),
         config_(std::move(config)),
         warnings_(std::move(warn)),
-        listener_(loop, [this](std::unique_ptr<retention::Channel> channel) {
+        listener_(loop, [this](std::unique_ptr<retention::TlsChannel> channel) {
           greet(std::move(channel));
         }) {}
 
@@ -65,14 +65,14 @@ class Service::Sessions {
   void set_keyring(io::Keyring keyring) { config_.keyring = std::move(keyring); }
 
  private:
-  using Handle = std::list<Session>::iterator;
+  using Handle = std::list<Caller>::iterator;
 
-  void greet(std::unique_ptr<retention::Channel> channel) {
+  void greet(std::unique_ptr<retention::TlsChannel> channel) {
     if (sessions_.size() >= kMaxSessions) {
       // Strangers who only connect must not keep robots out. A robot turned away calls again.
-      const auto stranger =
-          std::find_if(sessions_.begin(), sessions_.end(),
-                       [](const Session& one) { return !one.proven && !one.closed; });
+      const auto stranger = std::find_if(sessions_.begin(), sessions_.end(), [](const Caller& one) {
+        return !one.proven && !one.closed;
+      });
       if (stranger == sessions_.end()) return;
       stranger->close();
     }
@@ -104,7 +104,7 @@ class Service::Sessions {
       sessions_.erase(session);
       return;
     }
-    for (Session& earlier : sessions_) {
+    for (Caller& earlier : sessions_) {
       if (earlier.proven && earlier.claim.identity.name == name) earlier.close();
     }
     session->proven = true;
@@ -140,7 +140,7 @@ class Service::Sessions {
   }
 
   // On a disk thread.
-  Result<Reply::Kind> take(Session& session, const Request& request) {
+  Result<Reply::Kind> take(Caller& session, const Request& request) {
     if (session.intake) return session.intake->take(request);
     const std::string& name = session.claim.identity.name;
     return io::make_disk(config_.folder / folder_name(name)).and_then([&](auto disk) {
@@ -174,8 +174,8 @@ class Service::Sessions {
   std::unique_ptr<io::Disk> root_;  // Held, so that a second archive cannot start on it.
   std::map<std::string, std::uint64_t> taken_today_;
   Instant day_ends_ = Instant::min();
-  std::list<Session> sessions_;  // Oldest first.
-  retention::Listener listener_;
+  std::list<Caller> sessions_;  // Oldest first.
+  retention::TlsListener listener_;
   boost::asio::thread_pool disk_threads_{kDiskThreads};  // Last, so that they end first.
 };
 

@@ -45,7 +45,7 @@ Result<std::unique_ptr<io::Disk>> open_log(const fs::path& folder) {
 
 Result<log::Window> read_window(io::Disk& disk, const Arguments& arguments) {
   if (arguments.from.empty() && arguments.to.empty()) return log::Window{};
-  return log::survey(disk).and_then([&](const auto& boots) -> Result<log::Window> {
+  return log::index_boots(disk).and_then([&](const auto& boots) -> Result<log::Window> {
     const auto read = [&](const std::string& text, WallTime fallback) {
       return text.empty() ? fallback : log::parse_time(text, end_of(boots));
     };
@@ -110,7 +110,7 @@ Result<> save_image(io::Disk& disk, const std::vector<log::Moment>& moments, con
   if (!moment.plan) return fail("the log has no plan from before that time, so no image");
   const FrameNumber frame{moment.plan->frame()};
   return log::ImageIndex::make(disk).and_then([&](const log::ImageIndex& ring) -> Result<> {
-    const std::optional<log::Image> image = ring.find_all(BootId{moment.boot.id()}, frame);
+    const std::optional<log::Image> image = ring.find(BootId{moment.boot.id()}, frame);
     if (!image) return fail("that frame is not in the ring, which keeps the latest on the robot");
     Result<> saved = save(path, image->jpeg());
     const auto save_beside = [&](const std::string& name, const std::string& jpeg) {
@@ -128,7 +128,7 @@ Result<> save_image(io::Disk& disk, const std::vector<log::Moment>& moments, con
 
 Result<Exit> at(io::Disk& disk, const Arguments& arguments) {
   const WallTime now = io::system_clock().wall();
-  const auto boots = log::survey(disk);
+  const auto boots = log::index_boots(disk);
   if (!boots) return tl::unexpected(boots.error());
   const Result<WallTime> time = log::parse_time(arguments.time, end_of(*boots));
   if (!time) return tl::unexpected(time.error());

@@ -17,7 +17,7 @@ constexpr const char* kShareDone =
     "This machine's share is done. Give the folders of all machines to `leash audit`.\n";
 
 // A node that crashes is a failure even if every promise held.
-struct Verdict {
+struct Runs {
   std::vector<audit::Report> reports;
   std::vector<std::string> crashes;
 
@@ -57,12 +57,12 @@ struct RunFlags {
 Result<Exit> run(const RunFlags& flags) {
   const Result<ops::Port> page = ops::Port::open(flags.listen);
   if (!page) return tl::unexpected(page.error());
-  Verdict verdict;
-  return lab::load_scenario(flags.scenario, lab::Stage::kProcesses)
+  Runs runs;
+  return lab::load_scenario(flags.scenario, lab::Runner::kProcesses)
       .and_then([&](const lab::Scenario& scenario) {
-        return verdict.add_run(scenario, flags.options, *page);
+        return runs.add_run(scenario, flags.options, *page);
       })
-      .map([&] { return verdict.print(); });
+      .map([&] { return runs.print(); });
 }
 
 struct DemoFlags {
@@ -81,7 +81,7 @@ Result<Exit> demo(const DemoFlags& flags) {
     fmt::print(stderr, "This machine has {:g} processors, so it runs {} robots in place of {}.\n",
                processors, robots, lab::kEverydayRobots);
   }
-  Verdict verdict;
+  Runs runs;
   std::string pages;
   for (const Duration expiry : {500ms, 1500ms}) {
     const auto scenario = lab::demo_scenario(robots, expiry, std::chrono::seconds(flags.seconds));
@@ -91,12 +91,12 @@ Result<Exit> demo(const DemoFlags& flags) {
                "its own process:\n",
                expiry / 1ms, robots, scenario->relays.nodes.size(), scenario->slot_count());
     const fs::path dir = flags.dir / fmt::format("expiry-{}", expiry / 1ms);
-    if (Result<> ran = verdict.add_run(*scenario, {dir}, *page); !ran)
+    if (Result<> ran = runs.add_run(*scenario, {dir}, *page); !ran)
       return tl::unexpected(ran.error());
     pages += fmt::format("  {}\n", (dir / "report.html").string());
   }
   fmt::print("\n");
-  const Exit exit = verdict.print();
+  const Exit exit = runs.print();
   fmt::print("\nWith plots:\n{}", pages);
   return exit;
 }
@@ -114,7 +114,7 @@ void add_run(CLI::App& app) {
   command.add_option("--listen", flags->listen, kListenHelp);
   command.add_option("--disks", flags->options.disks, "Keep the robots' logs here during the run");
 
-  lab::Share& share = flags->options.share;
+  lab::MachineShare& share = flags->options.share;
   CLI::Option_group& several = *command.add_option_group("On several machines");
   CLI::Option* machines =
       several.add_option("--machines", share.machines, "HOST:PORT,... the same on each machine")

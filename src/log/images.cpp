@@ -96,13 +96,7 @@ Result<ImageIndex> ImageIndex::make(io::Disk& disk) {
   });
 }
 
-std::optional<std::string> ImageIndex::find(BootId boot, FrameNumber frame) const {
-  std::optional<Image> image = find_all(boot, frame);
-  if (!image) return std::nullopt;
-  return std::move(*image->mutable_jpeg());
-}
-
-std::optional<Image> ImageIndex::find_all(BootId boot, FrameNumber frame) const {
+std::optional<Image> ImageIndex::find(BootId boot, FrameNumber frame) const {
   const auto place = places_.find({boot, frame});
   if (place == places_.end()) return std::nullopt;
   std::optional<Image> image = read(place->second);

@@ -42,10 +42,9 @@ class ImageIndex {
  public:
   static Result<ImageIndex> make(io::Disk& disk);
 
-  // Nothing if the ring has dropped the image, or never had it.
-  [[nodiscard]] std::optional<std::string> find(BootId boot, FrameNumber frame) const;
-  // With the other cameras' views, and the goal image if the ring still has that.
-  [[nodiscard]] std::optional<Image> find_all(BootId boot, FrameNumber frame) const;
+  // With the other cameras' views, and the goal image if the ring still has that. Nothing if the
+  // ring has dropped the image, or never had it.
+  [[nodiscard]] std::optional<Image> find(BootId boot, FrameNumber frame) const;
 
  private:
   struct Place {

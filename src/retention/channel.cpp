@@ -52,7 +52,7 @@ unsigned give_key(const io::Secret& node_key, unsigned char* out) {
 
 }  // namespace
 
-struct Channel::State {
+struct TlsChannel::State {
   explicit State(io::Loop& owner)
       : loop(owner), stream(loop.context(), context()), deadline(loop, [this] {
           why = "no answer in time";
@@ -130,10 +130,10 @@ struct Channel::State {
   std::string buffer;
 };
 
-Channel::Channel(io::Loop& loop) : state_(std::make_unique<State>(loop)) {}
-Channel::~Channel() = default;
+TlsChannel::TlsChannel(io::Loop& loop) : state_(std::make_unique<State>(loop)) {}
+TlsChannel::~TlsChannel() = default;
 
-void Channel::dial(std::vector<io::Address> addresses, const io::NodeKey& key, Done done) {
+void TlsChannel::dial(std::vector<io::Address> addresses, const io::NodeKey& key, Done done) {
   State& state = *state_;
   state.key = key;
   state.peer = endpoint_of(addresses.front());
@@ -156,12 +156,12 @@ void Channel::dial(std::vector<io::Address> addresses, const io::NodeKey& key, D
       }));
 }
 
-void Channel::answer(KeyFor key_for, Done done) {
+void TlsChannel::answer(KeyFor key_for, Done done) {
   state_->key_for = std::move(key_for);
   state_->shake_hands(asio::ssl::stream_base::server, std::move(done));
 }
 
-void Channel::send(std::string_view message, Done done) {
+void TlsChannel::send(std::string_view message, Done done) {
   State& state = *state_;
   state.length = message.size();
   state.buffer.assign(reinterpret_cast<const char*>(state.length.data()), sizeof state.length);
@@ -170,7 +170,7 @@ void Channel::send(std::string_view message, Done done) {
                     state.within(kMessageWithin, std::move(done)));
 }
 
-void Channel::receive(std::function<void(Result<std::string>)> done) {
+void TlsChannel::receive(std::function<void(Result<std::string>)> done) {
   State& state = *state_;
   const auto read = [&state](asio::mutable_buffer into, Done then) {
     asio::async_read(state.stream, into, state.within(kMessageWithin, std::move(then)));
@@ -186,23 +186,23 @@ void Channel::receive(std::function<void(Result<std::string>)> done) {
        });
 }
 
-void Channel::close() { state_->close(); }
+void TlsChannel::close() { state_->close(); }
 
-std::string Channel::peer_host() const { return state_->peer.address().to_string(); }
+std::string TlsChannel::peer_host() const { return state_->peer.address().to_string(); }
 
-struct Listener::State {
+struct TlsListener::State {
   io::Loop& loop;
   Accepted accepted;
   io::Timer retry;
   tcp::acceptor acceptor{loop.context()};
-  std::unique_ptr<Channel> next;
+  std::unique_ptr<TlsChannel> next;
 };
 
-Listener::Listener(io::Loop& loop, Accepted accepted)
+TlsListener::TlsListener(io::Loop& loop, Accepted accepted)
     : state_(new State{loop, std::move(accepted), {loop, [this] { accept(); }}}) {}
-Listener::~Listener() = default;
+TlsListener::~TlsListener() = default;
 
-Result<std::uint16_t> Listener::listen(const io::Address& address) try {
+Result<std::uint16_t> TlsListener::listen(const io::Address& address) try {
   tcp::acceptor& acceptor = state_->acceptor;
   const tcp::endpoint endpoint = endpoint_of(address);
   acceptor.open(endpoint.protocol());
@@ -216,10 +216,10 @@ Result<std::uint16_t> Listener::listen(const io::Address& address) try {
   return fail("cannot listen on {}: {}", to_string(address), error.code().message());
 }
 
-void Listener::accept() {
+void TlsListener::accept() {
   State& state = *state_;
-  state.next = std::make_unique<Channel>(state.loop);
-  Channel::State& next = *state.next->state_;
+  state.next = std::make_unique<TlsChannel>(state.loop);
+  TlsChannel::State& next = *state.next->state_;
   state.acceptor.async_accept(next.stream.next_layer(), next.peer,
                               [this, &state](error_code error) {
                                 // Out of descriptors, most likely, which trying again at once would

@@ -15,18 +15,18 @@ namespace leash::retention {
 
 // It does one thing at a time, and calls back once for each, with an error if the peer takes too
 // long. Destroy it in such a callback, between things, or when its loop will not run again.
-class Channel {
+class TlsChannel {
  public:
   using Done = std::function<void(Result<>)>;
   // The node key that goes with a claim, if that is to be admitted.
   using KeyFor = std::function<Result<io::Secret>(std::string_view claim)>;
 
-  explicit Channel(io::Loop& loop);
-  ~Channel();
+  explicit TlsChannel(io::Loop& loop);
+  ~TlsChannel();
 
   // Takes the first of the addresses that answers.
   void dial(std::vector<io::Address> addresses, const io::NodeKey& key, Done done);
-  // For a channel from a Listener.
+  // For a channel from a TlsListener.
   void answer(KeyFor key_for, Done done);
   void send(std::string_view message, Done done);
   void receive(std::function<void(Result<std::string>)> done);
@@ -36,18 +36,18 @@ class Channel {
   [[nodiscard]] std::string peer_host() const;
 
  private:
-  friend class Listener;
+  friend class TlsListener;
   struct State;
   std::unique_ptr<State> state_;
 };
 
 // Its loop must not run again once it is gone.
-class Listener {
+class TlsListener {
  public:
-  using Accepted = std::function<void(std::unique_ptr<Channel>)>;
+  using Accepted = std::function<void(std::unique_ptr<TlsChannel>)>;
 
-  Listener(io::Loop& loop, Accepted accepted);
-  ~Listener();
+  TlsListener(io::Loop& loop, Accepted accepted);
+  ~TlsListener();
 
   // Returns the port, which is a free one if the address had 0.
   Result<std::uint16_t> listen(const io::Address& address);

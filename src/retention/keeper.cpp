@@ -10,7 +10,7 @@
 #include "base/random.h"
 #include "io/clock.h"
 #include "log/images.h"
-#include "retention/custody.h"
+#include "retention/archiver.h"
 
 namespace leash::retention {
 namespace {
@@ -30,7 +30,7 @@ Keeper::Keeper(io::Disk& disk, BootId boot, KeeperSettings settings, io::NodeKey
       key_(std::move(key)),
       warnings_(std::move(warn)),
       image_thread_([this](const std::stop_token& stop) { write_images(stop); }),
-      segment_thread_([this](const std::stop_token& stop) { tend_segments(stop); }) {}
+      segment_thread_([this](const std::stop_token& stop) { archive_segments(stop); }) {}
 
 void Keeper::keep_image(log::Image image) {
   if (settings_.image_bytes == 0) return;
@@ -66,11 +66,11 @@ void Keeper::write_images(const std::stop_token& stop) {
   }
 }
 
-void Keeper::tend_segments(const std::stop_token& stop) {
+void Keeper::archive_segments(const std::stop_token& stop) {
   pthread_setname_np(pthread_self(), "leash-archive");
   // On Linux this holds for one thread. Disk schedulers that know priorities follow it too.
   setpriority(PRIO_PROCESS, gettid(), 19);
-  Custody custody(disk_, boot_, settings_.keep);
+  Archiver archiver(disk_, boot_, settings_.keep);
   Random random(static_cast<std::uint64_t>(boot_));
   bool told_early = false;
   double told_hours = -1;
@@ -83,14 +83,14 @@ void Keeper::tend_segments(const std::stop_token& stop) {
     if (!settings_.archive.empty()) {
       link = make_link(settings_.archive, key, settings_.bytes_per_s, stop);
     }
-    const Result<> tended = custody.tend(link.get());
+    const Result<> tended = archiver.run(link.get());
     link.reset();
     if (!tended && !stop.stop_requested())
       warn("old logs are piling up: " + tended.error().message);
-    if (custody.deleted_early() > 0 && !std::exchange(told_early, true)) {
+    if (archiver.deleted_early() > 0 && !std::exchange(told_early, true)) {
       warn("the log's disk is too small for keep_days, so archived records are deleted sooner");
     }
-    const double hours = std::ceil(custody.hours_left());
+    const double hours = std::ceil(archiver.hours_left());
     if (hours <= kWarnAtHours && std::exchange(told_hours, hours) != hours) {
       warn(
           fmt::format("the log's disk has room for {} h of driving at most, and then the robot "

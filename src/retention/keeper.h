@@ -42,7 +42,7 @@ class Keeper {
 
  private:
   void write_images(const std::stop_token& stop);
-  void tend_segments(const std::stop_token& stop);
+  void archive_segments(const std::stop_token& stop);
   void warn(const std::string& sentence);
 
   io::Disk& disk_;

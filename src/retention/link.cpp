@@ -76,7 +76,7 @@ class TlsLink final : public Link {
   std::stop_callback<std::function<void()>> on_stop_;
   std::stop_token stop_;
   std::optional<io::Lookup> lookup_;
-  Channel channel_{loop_};
+  TlsChannel channel_{loop_};
   Instant next_send_ = loop_.clock().now();
 };
 

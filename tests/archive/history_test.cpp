@@ -6,11 +6,11 @@
 #include <set>
 
 #include "archive/intake.h"
-#include "io/disk/memory_disk.h"
 #include "log/block.h"
 #include "log/reader.h"
 #include "log/rig/drive.h"
 #include "log/rig/files.h"
+#include "rig/disk/memory_disk.h"
 
 namespace leash::archive {
 namespace {

@@ -8,7 +8,6 @@
 #include <thread>
 
 #include "host/ask.h"
-#include "io/disk/memory_disk.h"
 #include "io/disk/posix_disk.h"
 #include "io/socket_address.h"
 #include "log/images.h"
@@ -16,14 +15,15 @@
 #include "log/rig/drive.h"
 #include "log/rig/files.h"
 #include "log/rig/flaky_disk.h"
-#include "retention/custody.h"
+#include "retention/archiver.h"
 #include "retention/keeper.h"
+#include "rig/disk/memory_disk.h"
 
 namespace leash::archive {
 namespace {
 
 using log::rig::files_of;
-using retention::Custody;
+using retention::Archiver;
 using retention::Keeper;
 using retention::KeeperSettings;
 using retention::make_link;
@@ -57,9 +57,9 @@ class Archive : public testing::Test {
     return io::issue_key(config.keyring, name, role).value();
   }
 
-  std::string tend(const io::NodeKey& with, double bytes_per_s = kUnpaced) {
+  std::string run(const io::NodeKey& with, double bytes_per_s = kUnpaced) {
     const auto link = make_link(address, with, bytes_per_s, {});
-    const Result<> tended = Custody(disk, BootId{4}, 0s).tend(link.get());
+    const Result<> tended = Archiver(disk, BootId{4}, 0s).run(link.get());
     return tended ? "done" : tended.error().message;
   }
 
@@ -87,7 +87,7 @@ class Archive : public testing::Test {
 TEST_F(Archive, FilesSegmentsUnderTheNameThatTheKeyProves) {
   const io::NodeKey other = issue("../pickers:7");
   start();
-  EXPECT_EQ(tend(other), "done");
+  EXPECT_EQ(run(other), "done");
   expect_archived("%2E.%2Fpickers:7");
   EXPECT_EQ(files_of(disk).size(), 2);
 }
@@ -100,11 +100,11 @@ TEST_F(Archive, RefusesEveryOtherKey) {
                             io::issue_key(elsewhere, "pickers:7", wire::Role::kRobot).value()};
   config.keyring.nodes["stolen"].revoked = 1;
   start();
-  for (const io::NodeKey& bad : keys) EXPECT_THAT(tend(bad), HasSubstr("check that its keyring"));
+  for (const io::NodeKey& bad : keys) EXPECT_THAT(run(bad), HasSubstr("check that its keyring"));
   EXPECT_TRUE(files_of(disk) == written);
   EXPECT_TRUE(std::filesystem::is_empty(config.folder));
 
-  EXPECT_EQ(tend(key), "done");
+  EXPECT_EQ(run(key), "done");
   stop();
   EXPECT_THAT(warnings,
               Contains("refused stolen at 127.0.0.1: generation 1 of its key is revoked"));
@@ -124,7 +124,7 @@ TEST_F(Archive, CutsOffARobotThatIsRevokedInMidConversation) {
 TEST_F(Archive, BoundsWhatOneKeyCanStore) {
   config.bytes_per_robot_day = 10'000;
   start();
-  EXPECT_THAT(tend(key), HasSubstr("max_gb_per_robot_day"));
+  EXPECT_THAT(run(key), HasSubstr("max_gb_per_robot_day"));
   EXPECT_TRUE(files_of(disk) == written);
 }
 
@@ -136,14 +136,14 @@ TEST_F(Archive, ServesRobotsWhileIdleConnectionsFillIt) {
     fd = socket(AF_INET, SOCK_STREAM, 0);
     ASSERT_EQ(connect(fd, &to.any, sizeof to), 0);
   }
-  EXPECT_EQ(tend(key), "done");
+  EXPECT_EQ(run(key), "done");
   for (const int fd : idle) close(fd);
 }
 
 TEST_F(Archive, IsSentNoMoreThanTheRate) {
   start();
   const auto began = std::chrono::steady_clock::now();
-  EXPECT_EQ(tend(key, 200'000), "done");
+  EXPECT_EQ(run(key, 200'000), "done");
   const std::size_t paced_bytes = 2 * written.begin()->second.size();
   EXPECT_GT(std::chrono::steady_clock::now() - began,
             1s * (static_cast<double>(paced_bytes) / 200'000));
@@ -181,7 +181,8 @@ TEST_F(Archive, AKeeperWarnsOfAWrongKeyAndCatchesUpWithANewOne) {
     keeper.keep_image(image);
   }
   expect_archived("pickers:7");
-  EXPECT_EQ(log::ImageIndex::make(disk).value().find(BootId{4}, FrameNumber{9}), "a picture");
+  EXPECT_EQ(log::ImageIndex::make(disk).value().find(BootId{4}, FrameNumber{9}).value().jpeg(),
+            "a picture");
 }
 
 TEST_F(Archive, AKeeperWarnsTwoDaysBeforeTheDiskIsFull) {

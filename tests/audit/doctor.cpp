@@ -44,7 +44,7 @@ void Doctor::save_to(const fs::path& folder, bool robots_side, bool pool_side) {
   fs::remove_all(records::records_folder(folder));
   fs::create_directories(records::records_folder(folder));
   or_throw(records::write_text(records::scenario_file(folder), scenario));
-  auto writer = or_throw(records::Writer::open(folder, "all", records::Delivery::kBuffered));
+  auto writer = or_throw(records::Writer::open(folder, "all", records::Buffering::kByRobot));
   for (const auto& entry : robots) {
     const auto write = [&](const auto&... lists) {
       (std::ranges::for_each(lists, [&](auto& record) { writer.write(entry.first, record); }), ...);
@@ -63,7 +63,7 @@ void Doctor::save_to(const fs::path& folder, bool robots_side, bool pool_side) {
   for (const records::HoldUp& hold_up : host.hold_ups) {
     if (pool_side) writer.write(hold_up);
   }
-  or_throw(writer.close());
+  or_throw(writer.flush());
   or_throw(records::seal_folder(folder));
 }
 

@@ -2,10 +2,10 @@
 #include <cassert>
 
 #include "archive/intake.h"
-#include "io/disk/memory_disk.h"
 #include "log/block.h"
 #include "log/segment.h"
 #include "retention/transfer.h"
+#include "rig/disk/memory_disk.h"
 #include "target.h"
 
 namespace leash::fuzz {

@@ -5,13 +5,13 @@
 #include "host/relay/relay_config.h"
 #include "host/robot/robot_config.h"
 #include "host/server/server_config.h"
-#include "io/disk/memory_disk.h"
 #include "io/key_files.h"
 #include "lab/records/codec.h"
 #include "lab/scenario/scenario.h"
 #include "log/block.h"
 #include "log/replay.h"
 #include "log/rig/drive.h"
+#include "rig/disk/memory_disk.h"
 #include "target.h"
 
 namespace leash::fuzz {

@@ -1,11 +1,11 @@
 // A damaged log yields every intact record, says what is missing, and never gives a false row.
 #include <set>
 
-#include "io/disk/memory_disk.h"
 #include "log/block.h"
 #include "log/rig/files.h"
 #include "log/rig/flaky_disk.h"
 #include "replayed.h"
+#include "rig/disk/memory_disk.h"
 
 namespace leash::log {
 namespace {

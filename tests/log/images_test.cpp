@@ -15,7 +15,8 @@ Image image_of(std::uint64_t boot, std::uint64_t frame, std::size_t bytes = 100'
 }
 
 bool has(const ImageIndex& index, const Image& image) {
-  return index.find(BootId{image.boot()}, FrameNumber{image.frame()}) == image.jpeg();
+  const auto found = index.find(BootId{image.boot()}, FrameNumber{image.frame()});
+  return found && found->jpeg() == image.jpeg();
 }
 
 TEST(ImageRing, StaysWithinItsBytesAcrossBootsAndKeepsTheNewest) {

@@ -10,9 +10,9 @@
 #include <vector>
 
 #include "host/robot/motor_loop.h"
-#include "io/disk/memory_disk.h"
 #include "log/course.h"
 #include "log/writer.h"
+#include "rig/disk/memory_disk.h"
 #include "rig/motors.h"
 #include "rig/switchboard.h"
 #include "robot/robot.h"

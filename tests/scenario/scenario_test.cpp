@@ -110,7 +110,7 @@ TEST(Scenario, RealProcessesRefuseTheSimulatorsOwnFaults) {
   for (const char* keys : {"kind = 'local_stop'", "kind = 'kill', at_step = 'writing'"}) {
     std::ofstream(file) << "faults = [{at_s = 0, target = 'pickers', " << keys << "}]";
     EXPECT_TRUE(load_scenario(file));
-    EXPECT_THAT(load_scenario(file, Stage::kProcesses).error().message,
+    EXPECT_THAT(load_scenario(file, Runner::kProcesses).error().message,
                 HasSubstr("only `leash sim`"));
   }
   std::filesystem::remove(file);

@@ -1,63 +1,26 @@
 #include "io/disk/posix_disk.h"
 
-#include <fcntl.h>
 #include <sys/file.h>
 #include <sys/stat.h>
 #include <unistd.h>
 
 #include <algorithm>
-#include <cerrno>
 #include <mutex>
 #include <optional>
-#include <system_error>
-#include <utility>
+
+#include "io/disk/descriptor.h"
 
 namespace leash::io {
 namespace {
 
 namespace fs = std::filesystem;
 
-tl::unexpected<Error> cannot(std::string_view action, const fs::path& path,
-                             std::error_code why = {errno, std::generic_category()}) {
-  const bool read_only = why == std::errc::read_only_file_system;
-  return fail("cannot {} {}: {}{}", action, path.string(), why.message(),
-              read_only ? "; Leash's systemd units may write only to their own folder in /var/lib, "
-                          "so for another run `systemctl edit` on the unit and add the folder to "
-                          "ReadWritePaths= under [Service]"
-                        : "");
-}
-
-class Descriptor {
- public:
-  Descriptor(const fs::path& path, int flags)
-      : number_(::open(path.c_str(), flags | O_CLOEXEC, 0644)) {}
-  Descriptor(Descriptor&& other) noexcept : number_(std::exchange(other.number_, -1)) {}
-  ~Descriptor() {
-    if (is_open()) ::close(number_);
-  }
-
-  [[nodiscard]] bool is_open() const { return number_ >= 0; }
-  [[nodiscard]] int number() const { return number_; }
-
-  // Whether `path` still leads to this file, and it holds that much.
-  [[nodiscard]] bool is_at(const fs::path& path, off_t bytes = 0) const {
-    struct stat mine {};
-    struct stat named {};
-    return ::fstat(number_, &mine) == 0 && ::stat(path.c_str(), &named) == 0 &&
-           mine.st_dev == named.st_dev && mine.st_ino == named.st_ino && mine.st_size >= bytes;
-  }
-
- private:
-  int number_;
-};
-
-// Syncing a file does not sync its name, which belongs to the folder.
-Result<> sync_folder(const fs::path& path) {
-  const Descriptor folder(path, O_RDONLY | O_DIRECTORY);
-  if (!folder.is_open() || TEMP_FAILURE_RETRY(::fsync(folder.number())) != 0) {
-    return cannot("sync", path);
-  }
-  return {};
+// Whether `path` still leads to this file, and it holds that much.
+bool is_at(const Descriptor& file, const fs::path& path, off_t bytes = 0) {
+  struct stat mine {};
+  struct stat named {};
+  return ::fstat(file.number(), &mine) == 0 && ::stat(path.c_str(), &named) == 0 &&
+         mine.st_dev == named.st_dev && mine.st_ino == named.st_ino && mine.st_size >= bytes;
 }
 
 Result<> make_folder(const fs::path& path) {
@@ -103,14 +66,10 @@ class PosixFile final : public File {
   Result<> append(std::string_view bytes) override {
     // A write would hide that the file had been cut short, by filling the hole with zeros.
     if (Result<> in_place = check_in_place(); !in_place) return in_place;
-    while (!bytes.empty()) {
-      const ssize_t written =
-          TEMP_FAILURE_RETRY(::write(file_.number(), bytes.data(), bytes.size()));
-      if (written < 0) return cannot("write", path_);
-      bytes.remove_prefix(written);
-      written_ += written;
-    }
-    return {};
+    const std::size_t size = bytes.size();
+    const bool whole = file_.write(bytes);
+    written_ += static_cast<off_t>(size - bytes.size());
+    return whole ? Result<>() : cannot("write", path_);
   }
 
   Result<> sync() override {
@@ -128,7 +87,7 @@ class PosixFile final : public File {
 
  private:
   [[nodiscard]] Result<> check_in_place() const {
-    if (file_.is_at(path_, written_)) return {};
+    if (is_at(file_, path_, written_)) return {};
     return fail("{} was removed, moved or cut short while it was being written", path_.string());
   }
 
@@ -227,7 +186,7 @@ class PosixDisk final : public Disk {
  private:
   Result<> hold_folder() {
     const std::lock_guard guard(mutex_);
-    if (!lock_ || lock_->is_at(folder_)) return {};
+    if (!lock_ || is_at(*lock_, folder_)) return {};
     return take_folder(folder_).map([&](Descriptor lock) { lock_.emplace(std::move(lock)); });
   }
 

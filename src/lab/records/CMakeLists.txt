@@ -1,1 +1,1 @@
-leash_library(records leash_base protobuf::libprotobuf-lite isal)
+leash_library(records leash_disk protobuf::libprotobuf-lite isal)

@@ -52,7 +52,7 @@ concept List = requires(Field field) {
 template <typename Record>
 struct Prediction {
   Record last;
-  std::array<std::uint64_t, std::tuple_size_v<decltype(Fields<Record>::steady(last))>> change{};
+  std::array<std::uint64_t, std::tuple_size_v<decltype(steady_fields(last))>> change{};
 };
 
 template <typename... Records>
@@ -77,14 +77,14 @@ class Encoder {
     std::size_t place = 0;
     bytes_.push_back(static_cast<char>(tag_of<Record>()));
     const std::size_t mask_offset = bytes_.size();
-    for_pairs(Fields<Record>::steady(record), Fields<Record>::steady(last),
+    for_pairs(steady_fields(record), steady_fields(last),
               [&, &changes = change](const auto& field, auto& before) {
                 const std::uint64_t now = to_bits(field) - to_bits(before);
                 mask |= put_difference(now - std::exchange(changes[place], now)) << place;
                 before = field;
                 ++place;
               });
-    for_pairs(Fields<Record>::other(record), Fields<Record>::other(last),
+    for_pairs(other_fields(record), other_fields(last),
               [&](const auto& field, auto& before) { mask |= put(field, before) << place++; });
     put_varint(mask, mask_offset);
   }
@@ -170,8 +170,8 @@ class Decoder {
     const auto other = [&](auto& field) {
       if ((mask >> place++ & 1) != 0) get(field);
     };
-    std::apply([&](auto&... all) { (steady(all), ...); }, Fields<Record>::steady(prediction.last));
-    std::apply([&](auto&... all) { (other(all), ...); }, Fields<Record>::other(prediction.last));
+    std::apply([&](auto&... all) { (steady(all), ...); }, steady_fields(prediction.last));
+    std::apply([&](auto&... all) { (other(all), ...); }, other_fields(prediction.last));
     static_cast<void>(steady);
   }
 

@@ -1,14 +1,13 @@
 #include "lab/records/reader.h"
 
-#include <fcntl.h>
 #include <sys/mman.h>
 #include <unistd.h>
 
 #include <algorithm>
-#include <cerrno>
 #include <cstring>
 #include <tuple>
 
+#include "io/disk/descriptor.h"
 #include "lab/records/block.h"
 #include "lab/records/codec.h"
 #include "lab/records/folder.h"
@@ -89,18 +88,12 @@ Result<RobotRecords> Reader::read(std::string_view robot) const {
 }
 
 Result<> Reader::add_file(const fs::path& path) {
-  const auto unreadable = [&] {
-    return fail("cannot read {}: {}", path.string(), std::strerror(errno));
-  };
-  const int descriptor = ::open(path.c_str(), O_RDONLY | O_CLOEXEC);
-  if (descriptor < 0) return unreadable();
-  const auto size = static_cast<std::size_t>(::lseek(descriptor, 0, SEEK_END));
-  void* mapping = ::mmap(nullptr, size, PROT_READ, MAP_PRIVATE, descriptor, 0);
-  ::close(descriptor);
+  const io::Descriptor file(path, O_RDONLY);
+  if (!file.is_open()) return io::cannot("read", path);
+  const auto size = static_cast<std::size_t>(::lseek(file.number(), 0, SEEK_END));
   if (size == 0) return {};
-  if (mapping == MAP_FAILED) return unreadable();
-  const char* bytes = static_cast<const char*>(mapping);
-  files_.push_back({path, {bytes, [mapping, size](const char*) { ::munmap(mapping, size); }}});
+  const char* bytes = files_.emplace_back(File{path, file.map(size, PROT_READ)}).bytes.get();
+  if (bytes == nullptr) return io::cannot("read", path);
 
   for (std::size_t offset = 0; size - offset >= sizeof(BlockHeader);) {
     const BlockHeader header = header_at(bytes + offset);

@@ -1,51 +1,61 @@
 // Appends records to a new file in a run's folder.
 #pragma once
 
+#include <atomic>
 #include <cstdint>
 #include <filesystem>
-#include <memory>
+#include <list>
 #include <string_view>
+#include <unordered_map>
 
-#include "base/result.h"
-#include "lab/records/records.h"
+#include "io/disk/descriptor.h"
+#include "lab/records/codec.h"
 
 namespace leash::records {
 
-enum class Delivery : std::uint8_t {
-  kAtOnce,    // Each record is in the kernel when write() returns. Any thread may write.
-  kBuffered,  // Far smaller and faster, and whole only after close(). One thread writes.
+enum class Buffering : std::uint8_t {
+  kNone,     // Each record is in the kernel when write() returns. Any thread may write.
+  kByRobot,  // Far smaller and faster, and whole only after flush(). One thread writes.
 };
 
 class Writer {
  public:
   // `name` is the writing process's, such as "physics" or "pool:12". It may be used again.
   static Result<Writer> open(const std::filesystem::path& dir, std::string_view name,
-                             Delivery delivery);
-  Writer(Writer&&) noexcept;
-  Writer& operator=(Writer&&) noexcept;
-  ~Writer();
+                             Buffering buffering);
 
-  void write(std::string_view robot, const Motor& record);
-  void write(std::string_view robot, const Trip& record);
-  void write(std::string_view robot, const Frame& record);
-  void write(std::string_view robot, const Work& record);
-  void write(std::string_view robot, const Answer& record);
-  void write(std::string_view robot, const Plan& record);
-  void write(const Life& record);
-  void write(const Fault& record);
-  void write(const HoldUp& record);
-  void write(const Usage& record);
+  // For the kinds in RobotRecords.
+  template <typename Record>
+  void write(std::string_view robot, const Record& record) {
+    if (buffering_ == Buffering::kNone) {
+      Encoder encoder;
+      encoder.add(record);
+      return write_block(robot, encoder);
+    }
+    Encoder& encoder = encoder_for(robot);
+    encoder.add(record);
+    if (encoder.bytes().size() >= kBlockBytes) write_block(robot, encoder);
+  }
+  // For those in HostRecords.
+  void write(const auto& record) { write("", record); }
 
-  [[nodiscard]] const std::filesystem::path& path() const;
+  [[nodiscard]] const std::filesystem::path& path() const { return path_; }
 
-  // Writes what is buffered, and returns the first failure of any write. More may follow.
-  Result<> close();
+  // Writes what is buffered, and returns the first failure of any write.
+  Result<> flush();
 
  private:
-  class File;
-  explicit Writer(std::unique_ptr<File> file);
+  static constexpr std::size_t kBlockBytes = 3500;
 
-  std::unique_ptr<File> file_;
+  Encoder& encoder_for(std::string_view robot);
+  void write_block(std::string_view robot, Encoder& encoder);
+
+  std::filesystem::path path_;
+  io::Descriptor file_;
+  Buffering buffering_ = Buffering::kNone;
+  std::unique_ptr<std::atomic<int>> failure_ = std::make_unique<std::atomic<int>>();
+  std::list<std::pair<std::string, Encoder>> buffers_;  // In an order that repeats.
+  std::unordered_map<std::string_view, Encoder*> by_robot_;
 };
 
 }  // namespace leash::records

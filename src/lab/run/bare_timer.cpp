@@ -1,4 +1,4 @@
-#include "lab/run/bare_timer.h"
+#include "lab/run/witnesses.h"
 
 #include <pthread.h>
 
@@ -13,7 +13,7 @@
 namespace leash::lab {
 
 Result<> run_bare_timer(const Site& site) {
-  auto records = records::Writer::open(site.dir, "timer", records::Delivery::kAtOnce);
+  auto records = records::Writer::open(site.dir, "timer", records::Buffering::kNone);
   if (!records) return tl::unexpected(records.error());
   // The timers inherit this, and so keep watch from the first moment.
   if (!host::run_urgently(pthread_self())) {
@@ -23,14 +23,14 @@ Result<> run_bare_timer(const Site& site) {
   }
   std::list<ProcessorTimer> timers;
   for (const int processor : allowed_processors()) timers.emplace_back(site.clock, processor);
-  const Precedence precedence;
+  const RealTimePriority priority;
   for (bool last_round = false; !last_round;) {
     last_round = wait_for_signal({SIGTERM}, 50ms) != 0;
     for (ProcessorTimer& timer : timers) {
       timer.collect([&](const records::HoldUp& hold_up) { records->write(hold_up); });
     }
   }
-  return records->close();
+  return records->flush();
 }
 
 }  // namespace leash::lab

@@ -73,7 +73,7 @@ struct Bay {
   Recent<SentCommand, 1024> commands;   // From the tick thread: twenty seconds.
   Recent<records::Frame, 1024> frames;  // From the camera.
   Recent<BodyState, 4> states;          // From the physics.
-  std::array<BodyState, 2> saved;       // Likewise, by the parity of Bookmark::saved's count.
+  std::array<BodyState, 2> saved;       // Likewise, by the parity of Checkpoint::saved's count.
 };
 
 }  // namespace leash::lab

@@ -50,7 +50,7 @@ Result<std::unique_ptr<server::Model>> open_model(Station& station) {
 }
 
 Result<records::Writer> open_records(const Station& station) {
-  return records::Writer::open(station.site.dir, station.name(), records::Delivery::kAtOnce);
+  return records::Writer::open(station.site.dir, station.name(), records::Buffering::kNone);
 }
 
 Result<> run_robot_over(Station& station, wire::Network& network,
@@ -95,12 +95,12 @@ Result<> run_relay_on(Station& station, const ops::Port* http) {
   std::optional<ops::HttpServer> endpoints;
   if (http) endpoints.emplace(*http, ops::endpoints_of(relay));
   io::Timer counting(station.loop, [&] {
-    station.site.locker(station.node).steered = relay.steered();
+    station.site.state(station.node).steered = relay.steered();
     counting.set(station.clock.now() + 100ms);
   });
   counting.set(station.clock.now());
   station.run([&] { relay.drain(); });
-  return records->close();
+  return records->flush();
 }
 
 Result<> run_server(Station& station) {
@@ -116,7 +116,7 @@ Result<> run_server(Station& station) {
   host::ServerHost server(station.loop, station.socket, station.key(), options, recorded,
                           station.warner());
   station.run([&] { server.drain(); });
-  return records->close();
+  return records->flush();
 }
 
 }  // namespace leash::lab

@@ -37,7 +37,7 @@ Duration to_duration(const timeval& time) {
 
 }  // namespace
 
-std::string Ending::describe() const {
+std::string ExitStatus::describe() const {
   if (signal == 0) return fmt::format("exited with status {}", exit_code);
   return fmt::format("was killed by signal {} ({})", signal, strsignal(signal));
 }
@@ -76,25 +76,25 @@ void Child::signal(int number) const {
   ::kill(pid_, number);
 }
 
-std::optional<Ending> Child::poll() { return reap(WNOHANG); }
+std::optional<ExitStatus> Child::poll() { return reap(WNOHANG); }
 
-Ending Child::wait() { return reap(0).value_or(Ending{.signal = SIGKILL}); }
+ExitStatus Child::wait() { return reap(0).value_or(ExitStatus{.signal = SIGKILL}); }
 
-Ending Child::kill() {
+ExitStatus Child::kill() {
   signal(SIGKILL);
   return wait();
 }
 
-std::optional<Ending> Child::reap(int flags) {
+std::optional<ExitStatus> Child::reap(int flags) {
   assert(pid_ > 0);
   int status = 0;
   rusage usage{};
   if (TEMP_FAILURE_RETRY(wait4(pid_, &status, flags, &usage)) != pid_) return std::nullopt;
   pid_ = 0;
-  return Ending{.exit_code = WIFEXITED(status) ? WEXITSTATUS(status) : 0,
-                .signal = WIFSIGNALED(status) ? WTERMSIG(status) : 0,
-                .cpu = to_duration(usage.ru_utime) + to_duration(usage.ru_stime),
-                .peak_kb = usage.ru_maxrss};
+  return ExitStatus{.exit_code = WIFEXITED(status) ? WEXITSTATUS(status) : 0,
+                    .signal = WIFSIGNALED(status) ? WTERMSIG(status) : 0,
+                    .cpu = to_duration(usage.ru_utime) + to_duration(usage.ru_stime),
+                    .peak_kb = usage.ru_maxrss};
 }
 
 }  // namespace leash::lab

@@ -13,7 +13,7 @@
 
 namespace leash::lab {
 
-struct Ending {
+struct ExitStatus {
   int exit_code = 0;
   int signal = 0;  // The one that killed it, or 0.
   Duration cpu{};
@@ -39,14 +39,15 @@ class Child {
   [[nodiscard]] pid_t pid() const { return pid_; }
   void signal(int number) const;
 
-  // Nothing while the process lives. Once any of these has given an Ending, only destroy the Child.
-  std::optional<Ending> poll();
-  Ending wait();
-  Ending kill();
+  // Nothing while the process lives. Once any of these has given an ExitStatus, only destroy the
+  // Child.
+  std::optional<ExitStatus> poll();
+  ExitStatus wait();
+  ExitStatus kill();
 
  private:
   explicit Child(pid_t pid) : pid_(pid) {}
-  std::optional<Ending> reap(int flags);
+  std::optional<ExitStatus> reap(int flags);
 
   pid_t pid_ = 0;
 };

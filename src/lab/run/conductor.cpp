@@ -3,12 +3,12 @@
 #include <algorithm>
 #include <utility>
 
-#include "lab/run/bare_timer.h"
-#include "lab/run/fleet.h"
-#include "lab/run/physics.h"
+#include "host/signals_blocked.h"
 #include "lab/run/processors.h"
 #include "lab/run/progress.h"
 #include "lab/run/signals.h"
+#include "lab/run/supervisor.h"
+#include "lab/run/witnesses.h"
 
 namespace leash::lab {
 namespace {
@@ -19,16 +19,16 @@ constexpr Duration kWakePeriod = 100ms;
 
 class Conductor {
  public:
-  Conductor(const Site& site, const Cast& cast, const RelayPorts& ports, records::Writer& records)
-      : site_(site), cast_(cast), fleet_(site, cast, ports, records) {}
+  Conductor(const Site& site, const Cast& cast, records::Writer& records)
+      : site_(site), cast_(cast), supervisor_(site, cast, records) {}
 
   Result<RunOutcome> conduct() {
     return start_equipment()
-        .and_then([&] { return fleet_.open(); })
+        .and_then([&] { return supervisor_.open(); })
         .and_then([&] { return follow_scenario(); })
         .and_then([&] { return end_nodes(); })
         .and_then([&] { return end_witnesses(); })
-        .map([&] { return RunOutcome{fleet_.crashes()}; });
+        .map([&] { return RunOutcome{supervisor_.crashes()}; });
   }
 
  private:
@@ -51,23 +51,24 @@ class Conductor {
   }
 
   Result<> follow_scenario() {
-    Progress progress(site_, fleet_);
+    ProgressLine progress(site_, supervisor_);
     const Duration end = site_.scenario.end();
     for (Duration now = site_.clock.now(); now < end; now = site_.clock.now()) {
-      if (Result<> followed = fleet_.follow_scenario(now); !followed) return followed;
+      if (Result<> followed = supervisor_.follow_scenario(now); !followed) return followed;
       progress.show(now);
-      if (Result<> waited = wait_until(std::min(fleet_.next_event(), end)); !waited) return waited;
+      if (Result<> waited = wait_until(std::min(supervisor_.next_event(), end)); !waited)
+        return waited;
     }
     return {};
   }
 
   Result<> end_nodes() {
-    fleet_.shut_down_robots();
+    supervisor_.shut_down_robots();
     const Duration give_up = site_.clock.now() + kShutdownPatience;
-    while (fleet_.running(wire::Role::kRobot) > 0 && site_.clock.now() < give_up) {
+    while (supervisor_.running(wire::Role::kRobot) > 0 && site_.clock.now() < give_up) {
       if (Result<> waited = wait_until(give_up); !waited) return waited;
     }
-    fleet_.kill_all();
+    supervisor_.kill_all();
     // The record should show the bases of killed robots coming to rest.
     site_.clock.sleep_until(site_.clock.now() + guard::kStopWithin + guard::kCommandLife);
     return {};
@@ -76,7 +77,8 @@ class Conductor {
   Result<> end_witnesses() {
     for (Equipment& witness : std::span(equipment_).first(kWitnesses)) {
       witness.child.signal(SIGTERM);
-      if (const Ending ending = witness.child.wait(); !ending.clean()) return lost(witness, ending);
+      if (const ExitStatus ending = witness.child.wait(); !ending.clean())
+        return lost(witness, ending);
     }
     return {};
   }
@@ -87,11 +89,11 @@ class Conductor {
                                        std::min(time - site_.clock.now(), kWakePeriod));
     if (signal == 0 || (signal == SIGHUP && is_ignored(SIGHUP))) return {};  // As under nohup.
     if (signal != SIGCHLD) {
-      fleet_.kill_all();
+      supervisor_.kill_all();
       std::raise(signal);  // It waits until the rest has been cleared away.
       return fail("the run was interrupted");
     }
-    fleet_.reap();
+    supervisor_.reap();
     for (auto next = equipment_.begin(); next != equipment_.end();) {
       const auto ending = next->child.poll();
       if (ending && next < equipment_.begin() + kWitnesses) return lost(*next, *ending);
@@ -103,25 +105,25 @@ class Conductor {
     return {};
   }
 
-  static tl::unexpected<Error> lost(const Equipment& equipment, const Ending& ending) {
+  static tl::unexpected<Error> lost(const Equipment& equipment, const ExitStatus& ending) {
     return fail("the run cannot be judged: its {} process {}", equipment.name, ending.describe());
   }
 
   const Site& site_;
   const Cast& cast_;
   std::vector<Equipment> equipment_;
-  Fleet fleet_;
+  Supervisor supervisor_;
 };
 
 }  // namespace
 
-Result<RunOutcome> conduct(const Site& site, const Cast& cast, const RelayPorts& ports) {
-  auto records = records::Writer::open(site.dir, "run", records::Delivery::kAtOnce);
+Result<RunOutcome> conduct(const Site& site, const Cast& cast) {
+  auto records = records::Writer::open(site.dir, "run", records::Buffering::kNone);
   if (!records) return tl::unexpected(records.error());
-  const Precedence precedence;
-  const BlockedSignals blocked{SIGCHLD, SIGINT, SIGTERM, SIGHUP};
-  Result<RunOutcome> outcome = Conductor(site, cast, ports, *records).conduct();
-  return records->close().and_then([&] { return outcome; });
+  const RealTimePriority priority;
+  const host::SignalsBlocked blocked(signal_set({SIGCHLD, SIGINT, SIGTERM, SIGHUP}));
+  Result<RunOutcome> outcome = Conductor(site, cast, *records).conduct();
+  return records->flush().and_then([&] { return outcome; });
 }
 
 }  // namespace leash::lab

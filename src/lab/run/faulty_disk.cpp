@@ -5,7 +5,7 @@
 #include <iterator>
 #include <utility>
 
-#include "io/disk/memory_disk.h"
+#include "lab/world/power_cut.h"
 
 namespace leash::lab {
 namespace {
@@ -121,7 +121,7 @@ Result<> UnsyncedFiles::lose_power(const std::filesystem::path& folder, Random& 
     std::error_code error;
     std::filesystem::resize_file(path, file.synced_bytes, error);
     std::ofstream after(path, std::ios::binary | std::ios::app);
-    after << io::tear(unsynced, random) << std::flush;
+    after << tear(unsynced, random) << std::flush;
     if (error || !after) return fail("cannot tear the end of {}", path.string());
   }
   return {};

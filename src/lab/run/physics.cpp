@@ -1,4 +1,4 @@
-#include "lab/run/physics.h"
+#include "lab/run/witnesses.h"
 
 #include <csignal>
 
@@ -21,7 +21,7 @@ class Mover final : private Witness {
         bay_(site.bay(robot)),
         floor_(*site.floor),
         records_(records),
-        state_(bay_.saved[site.bookmark->saved.count() % 2]) {}
+        state_(bay_.saved[site.checkpoint->saved.count() % 2]) {}
 
   [[nodiscard]] const Body& body() const { return state_.body; }
 
@@ -70,17 +70,17 @@ class Mover final : private Witness {
 
 // Makes the records whole, and notes where they and the bodies stand.
 Result<> save(const Site& site, std::vector<Mover>& movers, records::Writer& records) {
-  return records.close().map([&] {
-    for (Mover& mover : movers) mover.save(site.bookmark->saved.count() + 1);
-    Bookmark::Saved saved{.bytes = std::filesystem::file_size(records.path())};
+  return records.flush().map([&] {
+    for (Mover& mover : movers) mover.save(site.checkpoint->saved.count() + 1);
+    Checkpoint::Saved saved{.bytes = std::filesystem::file_size(records.path())};
     records.path().filename().string().copy(saved.file.data(), saved.file.size() - 1);
-    site.bookmark->saved.add(saved);
+    site.checkpoint->saved.add(saved);
   });
 }
 
 // What a killed physics process recorded after it last saved is played again from the bays.
 void drop_unsaved(const Site& site) {
-  if (const std::optional<Bookmark::Saved> saved = site.bookmark->saved.last()) {
+  if (const std::optional<Checkpoint::Saved> saved = site.checkpoint->saved.last()) {
     const auto file = records::records_folder(site.dir) / saved->file.data();
     std::filesystem::resize_file(file, saved->bytes);
   }
@@ -89,9 +89,9 @@ void drop_unsaved(const Site& site) {
 }  // namespace
 
 Result<> run_physics(const Site& site) try {
-  const Precedence precedence;
+  const RealTimePriority priority;
   drop_unsaved(site);
-  auto records = records::Writer::open(site.dir, "physics", records::Delivery::kBuffered);
+  auto records = records::Writer::open(site.dir, "physics", records::Buffering::kByRobot);
   if (!records) return tl::unexpected(records.error());
   std::vector<Mover> movers;
   for (const NodeIndex robot : site.robots()) movers.emplace_back(site, robot, *records);
@@ -114,7 +114,7 @@ Result<> run_physics(const Site& site) try {
     site.floor->wanting = wanting;
     site.floor->moving = moving;
   }
-  return records->close();
+  return records->flush();
 } catch (const std::filesystem::filesystem_error& error) {
   return fail("{}", error.what());
 }

@@ -23,13 +23,15 @@ double usable_processors() {
   return limit >> quota >> period ? std::min(processors, quota / period) : processors;
 }
 
-Precedence::Precedence() : policy_before_(sched_getscheduler(0)) {
+RealTimePriority::RealTimePriority() : policy_before_(sched_getscheduler(0)) {
   sched_getparam(0, &before_);
   constexpr sched_param kLowest{.sched_priority = 1};
   sched_setscheduler(0, SCHED_FIFO | SCHED_RESET_ON_FORK, &kLowest);
 }
 
 // Only root may take the flag off again.
-Precedence::~Precedence() { sched_setscheduler(0, policy_before_ | SCHED_RESET_ON_FORK, &before_); }
+RealTimePriority::~RealTimePriority() {
+  sched_setscheduler(0, policy_before_ | SCHED_RESET_ON_FORK, &before_);
+}
 
 }  // namespace leash::lab

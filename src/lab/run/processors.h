@@ -13,12 +13,12 @@ double usable_processors();
 
 // While it lives, this thread runs ahead of the nodes, but behind their ticks, if the system allows
 // it. One process among thousands would otherwise starve. Its children start as ordinary ones.
-class Precedence {
+class RealTimePriority {
  public:
-  Precedence();
-  Precedence(const Precedence&) = delete;
-  Precedence& operator=(const Precedence&) = delete;
-  ~Precedence();
+  RealTimePriority();
+  RealTimePriority(const RealTimePriority&) = delete;
+  RealTimePriority& operator=(const RealTimePriority&) = delete;
+  ~RealTimePriority();
 
  private:
   int policy_before_;

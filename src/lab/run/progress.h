@@ -4,18 +4,18 @@
 #include <cstddef>
 #include <string>
 
-#include "lab/run/fleet.h"
+#include "lab/run/supervisor.h"
 
 namespace leash::lab {
 
 // A terminal gets one line that is kept current. A file gets a line every ten seconds. Both get a
 // line for each fault and crash.
-class Progress {
+class ProgressLine {
  public:
-  Progress(const Site& site, const Fleet& fleet);
-  Progress(const Progress&) = delete;
-  Progress& operator=(const Progress&) = delete;
-  ~Progress();
+  ProgressLine(const Site& site, const Supervisor& supervisor);
+  ProgressLine(const ProgressLine&) = delete;
+  ProgressLine& operator=(const ProgressLine&) = delete;
+  ~ProgressLine();
 
   void show(Duration time);
 
@@ -23,7 +23,7 @@ class Progress {
   void say(const std::string& line) const;
 
   const Site& site_;
-  const Fleet& fleet_;
+  const Supervisor& supervisor_;
   const bool terminal_;
   Duration next_status_{};
   std::size_t faults_told_;

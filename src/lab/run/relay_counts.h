@@ -14,9 +14,6 @@ class RelayCounts {
  public:
   explicit RelayCounts(const Site& site)
       : site_(site), robots_(site.scenario.relays.nodes.size()) {}
-  RelayCounts(const RelayCounts&) = delete;
-  RelayCounts& operator=(const RelayCounts&) = delete;
-  ~RelayCounts();
 
   // Binds this machine's own port, if there are others to tell.
   Result<> open();
@@ -27,7 +24,7 @@ class RelayCounts {
  private:
   const Site& site_;
   std::vector<std::uint32_t> robots_;
-  int socket_ = -1;
+  io::Descriptor socket_;
   Duration next_telling_{};
 };
 

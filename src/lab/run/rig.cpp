@@ -12,7 +12,7 @@ Result<std::unique_ptr<io::Disk>> open_robot_disk(const Station& station) {
   const Site& site = station.site;
   return io::make_disk(site.log_folder(station.node)).map([&](std::unique_ptr<io::Disk> disk) {
     return make_faulty(std::move(disk), site.scenario, station.node, site.clock,
-                       site.locker(station.node).unsynced);
+                       site.state(station.node).unsynced);
   });
 }
 

@@ -1,17 +1,19 @@
 #include "lab/run/run.h"
 
+#include <sys/file.h>
+#include <sys/mman.h>
+
 #include <algorithm>
 #include <numeric>
 #include <optional>
-#include <utility>
+#include <thread>
 
 #include "io/key_files.h"
 #include "lab/records/folder.h"
 #include "lab/run/conductor.h"
-#include "lab/run/folder_lock.h"
 #include "lab/run/machines.h"
-#include "lab/run/muster.h"
 #include "lab/run/processors.h"
+#include "lab/run/start.h"
 
 namespace leash::lab {
 namespace {
@@ -21,15 +23,14 @@ namespace fs = std::filesystem;
 constexpr double kMostRobotsPerProcessor = 75;
 
 // The steps before and after a run. Those that can find bad input touch no earlier run's folder.
-class Venue {
+class RunSetup {
  public:
-  Venue(const Scenario& scenario, const RunOptions& options)
+  RunSetup(const Scenario& scenario, const RunOptions& options)
       : share_(options.share),
         scenario_(scenario),
         site_{scenario_, options.dir, options.disks.empty() ? options.dir : options.disks} {}
 
   [[nodiscard]] const Site& site() const { return site_; }
-  [[nodiscard]] const RelayPorts& ports() const { return ports_; }
 
   Result<> set_up() {
     return (share_.machines.empty() ? take_all_nodes() : take_share())
@@ -105,11 +106,25 @@ class Venue {
     return {};
   }
 
+  // Keeps a second run out of the folder while any process of this one is alive.
+  Result<> lock(const fs::path& folder) {
+    std::error_code error;
+    fs::create_directories(folder, error);
+    if (error) return io::cannot("make the folder", folder, error);
+    const io::Descriptor& open = locks_.emplace_back(folder, O_RDONLY | O_DIRECTORY);
+    if (!open.is_open()) return io::cannot("open", folder);
+    // The processes of a run that was just killed take a moment to go.
+    for (Duration waited{}; waited < 2s; waited += 20ms) {
+      if (::flock(open.number(), LOCK_EX | LOCK_NB) == 0 || errno != EWOULDBLOCK) return {};
+      std::this_thread::sleep_for(20ms);
+    }
+    return fail("another run is using {}: wait for it, or choose another folder", folder.string());
+  }
+
   Result<> lock_folders() {
-    return locks_.take(site_.dir).and_then([&] {
+    return lock(site_.dir).and_then([&] {
       std::error_code missing;
-      return fs::equivalent(site_.disks, site_.dir, missing) ? Result<>()
-                                                             : locks_.take(site_.disks);
+      return fs::equivalent(site_.disks, site_.dir, missing) ? Result<>() : lock(site_.disks);
     });
   }
 
@@ -117,60 +132,78 @@ class Venue {
     const NodeRange relays = site_.scenario.relays.nodes;
     for (const NodeIndex node : site_.nodes) {
       if (!relays.contains(node)) continue;
-      const Result<io::Address> bound = ports_.bind(node, site_.address_of(node));
-      if (!bound) return tl::unexpected(bound.error());
-      site_.relay_addresses[node - relays.first] = *bound;
+      const Result<int> socket = io::bind_udp(site_.address_of(node));
+      if (!socket) return tl::unexpected(socket.error());
+      site_.relay_sockets.emplace(node, *socket);
+      site_.relay_addresses[node - relays.first] = io::bound_address(*socket);
     }
     return {};
   }
 
+  // A file outlasts every process. It belongs on a tmpfs, where no write can wait for a disk.
+  Result<> share_memory(const io::Descriptor& file) {
+    memory_ = file.map(site_.memory_bytes(), PROT_READ | PROT_WRITE);
+    if (!memory_) return io::cannot("map", fmt::format("{} bytes", site_.memory_bytes()));
+    site_.lay_out(memory_.get(), share_.rejoin);
+    return {};
+  }
+
+  Result<> share_new_memory() {
+    if (share_.memory.empty()) return share_memory(io::Descriptor());
+    const io::Descriptor file(share_.memory, O_RDWR | O_CREAT | O_EXCL, 0600);
+    if (!file.is_open()) {
+      return fail("{}. If a run left it, remove it, or pass --rejoin",
+                  io::cannot("create", share_.memory).value().message);
+    }
+    const int why = ::posix_fallocate(file.number(), 0, static_cast<off_t>(site_.memory_bytes()));
+    if (why == 0) return share_memory(file);
+    ::unlink(share_.memory.c_str());
+    return io::cannot("make room for", share_.memory, {why, std::generic_category()});
+  }
+
   Result<> begin() {
-    const std::size_t bytes = site_.memory_bytes();
-    return (share_.memory.empty() ? SharedMemory::anonymous(bytes)
-                                  : SharedMemory::create(share_.memory, bytes))
-        .and_then([&](SharedMemory memory) {
-          site_.furnish(memory_.emplace(std::move(memory)), false);
-          return records::create_folder(site_.disks, site_.scenario.text);
-        })
+    return share_new_memory()
+        .and_then([&] { return records::create_folder(site_.disks, site_.scenario.text); })
         .and_then([&] { return records::create_folder(site_.dir, site_.scenario.text); })
         .and_then([&] {
-          return placement_ ? muster(*placement_, share_.me, site_.keyring)
+          return placement_ ? agree_on_start(*placement_, share_.me, site_.keyring)
                             : RunClock{io::system_clock().now()};
         })
         .map([&](RunClock clock) {
-          site_.clock = site_.bookmark->clock = clock;
-          site_.bookmark->digest = digest_;
+          site_.clock = site_.checkpoint->clock = clock;
+          site_.checkpoint->digest = digest_;
         });
   }
 
   Result<> rejoin() {
-    Result<SharedMemory> memory = SharedMemory::reopen(share_.memory, site_.memory_bytes());
-    if (!memory) return tl::unexpected(memory.error());
-    site_.furnish(memory_.emplace(std::move(*memory)), true);
-    site_.clock = site_.bookmark->clock;
-    if (site_.bookmark->digest == digest_) return {};
+    const io::Descriptor file(share_.memory, O_RDWR);
+    if (::lseek(file.number(), 0, SEEK_END) != static_cast<off_t>(site_.memory_bytes())) {
+      return fail("{} does not hold this machine's share of the run", share_.memory.string());
+    }
+    if (Result<> shared = share_memory(file); !shared) return shared;
+    site_.clock = site_.checkpoint->clock;
+    if (site_.checkpoint->digest == digest_) return {};
     return fail("{} is from another run: rejoin with the flags that this machine started with",
                 share_.memory.string());
   }
 
-  const Share& share_;
+  const MachineShare& share_;
   Scenario scenario_;  // A copy, whose faults are aimed in the shared memory.
   Site site_;
-  FolderLocks locks_;
-  RelayPorts ports_;
+  std::vector<io::Descriptor> locks_;
   std::optional<Placement> placement_;
   std::uint64_t digest_ = 0;
-  std::optional<SharedMemory> memory_;
+  std::shared_ptr<char> memory_;
 };
 
 }  // namespace
 
 Result<RunOutcome> run_scenario(const Scenario& scenario, const RunOptions& options) {
-  Venue venue(scenario, options);
-  return venue.set_up()
-      .and_then([&] { return conduct(venue.site(), options.cast, venue.ports()); })
+  RunSetup setup(scenario, options);
+  return setup.set_up()
+      .and_then([&] { return conduct(setup.site(), options.cast); })
       .and_then([&](const RunOutcome& outcome) {
-        return venue.clear_away().map([&] { return outcome; });
+        return setup.clear_away().map([&] { return outcome; });
       });
 }
 

@@ -13,7 +13,7 @@
 namespace leash::lab {
 
 // This machine's part in a run on several. See docs/running.md.
-struct Share {
+struct MachineShare {
   std::vector<std::string> machines;  // Empty: the whole run is here, on loopback.
   std::vector<std::string> rules;
   std::size_t me = 0;
@@ -25,7 +25,7 @@ struct Share {
 struct RunOptions {
   std::filesystem::path dir;
   std::filesystem::path disks;  // If given, the robots' logs are here until the run ends.
-  Share share;
+  MachineShare share;
   Cast cast;
 };
 

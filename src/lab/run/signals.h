@@ -31,19 +31,4 @@ inline bool is_ignored(int signal) {
   return action.sa_handler == SIG_IGN;
 }
 
-// Keeps signals waiting while it lives. Children forked meanwhile start with them blocked.
-class BlockedSignals {
- public:
-  BlockedSignals(std::initializer_list<int> signals) {
-    const sigset_t set = signal_set(signals);
-    pthread_sigmask(SIG_BLOCK, &set, &before_);
-  }
-  BlockedSignals(const BlockedSignals&) = delete;
-  BlockedSignals& operator=(const BlockedSignals&) = delete;
-  ~BlockedSignals() { pthread_sigmask(SIG_SETMASK, &before_, nullptr); }
-
- private:
-  sigset_t before_{};
-};
-
 }  // namespace leash::lab

@@ -5,22 +5,23 @@
 #include <atomic>
 #include <cstdint>
 #include <filesystem>
+#include <map>
 #include <span>
 #include <vector>
 
 #include "io/address.h"
+#include "io/disk/descriptor.h"
 #include "io/keys.h"
 #include "lab/run/bay.h"
 #include "lab/run/clocks.h"
 #include "lab/run/faulty_disk.h"
 #include "lab/run/shaped_socket.h"
-#include "lab/run/shared.h"
 #include "lab/scenario/scenario.h"
 
 namespace leash::lab {
 
 // What outlasts a node's process.
-struct Locker {
+struct NodeState {
   int lives = 0;
   int wipes = 0;
   bool up = false;
@@ -37,7 +38,7 @@ struct Floor {
 };
 
 // Where to go on from, if all the machine's processes are killed and it rejoins the run.
-struct Bookmark {
+struct Checkpoint {
   // The physics' file is whole up to here, and then the bodies were as Bay::saved has them.
   struct Saved {
     std::array<char, 64> file{};
@@ -54,11 +55,11 @@ struct Bookmark {
 
 struct Site {
   // Points into `memory`, of memory_bytes(). Unless it `has_run`, it is filled first.
-  void furnish(SharedMemory& memory, bool has_run);
+  void lay_out(char* memory, bool has_run);
   [[nodiscard]] std::size_t memory_bytes() const;
 
   // Both are for a node on this machine.
-  [[nodiscard]] Locker& locker(NodeIndex node) const { return lockers[place_of(node)]; }
+  [[nodiscard]] NodeState& state(NodeIndex node) const { return states[place_of(node)]; }
   [[nodiscard]] Bay& bay(NodeIndex robot) const { return bays[place_of(robot)]; }
   [[nodiscard]] std::filesystem::path log_folder(NodeIndex robot) const;
 
@@ -68,6 +69,8 @@ struct Site {
     return relay_addresses[relay - scenario.relays.nodes.first];
   }
   [[nodiscard]] std::filesystem::path warnings_file() const;
+  // For a node that is starting. A relay's has lost what was sent to it while it was dead.
+  [[nodiscard]] Result<int> socket_for(NodeIndex node) const;
 
   const Scenario& scenario;
   std::filesystem::path dir;
@@ -78,12 +81,14 @@ struct Site {
   std::vector<io::Address> machines;         // Each one's own port. Empty if there is only this.
   std::size_t me = 0;
   io::Address dial_from;  // What robots and servers bind.
+  // Bound for the whole run, so that a relay comes back at its old address.
+  std::map<NodeIndex, io::Descriptor> relay_sockets;
   RunClock clock;
 
-  // In memory that all the processes share.
+  // In memory that all the processes share, and so with no pointers. They are never destroyed.
   Floor* floor = nullptr;
-  Bookmark* bookmark = nullptr;
-  Locker* lockers = nullptr;
+  Checkpoint* checkpoint = nullptr;
+  NodeState* states = nullptr;
   Bay* bays = nullptr;
   RelaySet* struck = nullptr;  // For each of the scenario's faults.
 };

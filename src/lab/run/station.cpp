@@ -12,11 +12,11 @@ Station::Station(const Site& on, NodeIndex index, int udp)
     : site(on),
       scenario(on.scenario),
       node(index),
-      seed(scenario.nodes[node].seed + site.locker(node).lives),
+      seed(scenario.nodes[node].seed + site.state(node).lives),
       clock(scenario, node, site.clock),
       loop(clock),
       socket(loop, io::adopt_udp(loop, udp), scenario, node, site.relay_addresses,
-             stable_hash("links", seed), site.locker(node).traffic) {}
+             stable_hash("links", seed), site.state(node).traffic) {}
 
 io::NodeKey Station::key() const {
   const wire::Role role = scenario.nodes[node].role;

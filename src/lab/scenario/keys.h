@@ -13,6 +13,6 @@ inline constexpr config::Range kShare{0, 1};
 // Each fills its part of `scenario`. Faults name groups, so those come first.
 void read_pin(config::Table& table, std::string& version, std::string& fallback);
 void read_groups(config::Table root, Scenario& scenario);
-void read_faults(config::Table root, Stage stage, Scenario& scenario);
+void read_faults(config::Table root, Runner runner, Scenario& scenario);
 
 }  // namespace leash::lab

@@ -11,7 +11,7 @@ Wires read_wires(config::Table table) {
           .bit_s = 1e6 * table.number("mbit_s", 0, {1, 1e6})};
 }
 
-Result<Scenario> read(config::Document document, Stage stage) {
+Result<Scenario> read(config::Document document, Runner runner) {
   config::Table root = document.root();
   Scenario scenario{.text = document.text()};
   scenario.seed = root.integer("seed", 1, {0, 9e18});
@@ -20,20 +20,20 @@ Result<Scenario> read(config::Document document, Stage stage) {
   scenario.limits = config::read_limits(root.table("limits"));
   scenario.wires = read_wires(root.table("network"));
   read_groups(root, scenario);
-  read_faults(root, stage, scenario);
+  read_faults(root, runner, scenario);
   return document.finish().map([&] { return std::move(scenario); });
 }
 
 }  // namespace
 
-Result<Scenario> load_scenario(const std::filesystem::path& file, Stage stage) {
+Result<Scenario> load_scenario(const std::filesystem::path& file, Runner runner) {
   return config::Document::load(file).and_then(
-      [&](config::Document document) { return read(std::move(document), stage); });
+      [&](config::Document document) { return read(std::move(document), runner); });
 }
 
 Result<Scenario> parse_scenario(std::string text, const std::filesystem::path& file) {
   return config::Document::parse(std::move(text), file).and_then([](config::Document document) {
-    return read(std::move(document), Stage::kSimulator);
+    return read(std::move(document), Runner::kSimulator);
   });
 }
 

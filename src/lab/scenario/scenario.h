@@ -164,9 +164,10 @@ struct Scenario {
 };
 
 // Real processes refuse the faults that only the simulator can make.
-enum class Stage : std::uint8_t { kSimulator, kProcesses };
+enum class Runner : std::uint8_t { kSimulator, kProcesses };
 
-Result<Scenario> load_scenario(const std::filesystem::path& file, Stage stage = Stage::kSimulator);
+Result<Scenario> load_scenario(const std::filesystem::path& file,
+                               Runner runner = Runner::kSimulator);
 // `file` is only named in errors.
 Result<Scenario> parse_scenario(std::string text, const std::filesystem::path& file = "scenario");
 

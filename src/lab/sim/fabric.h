@@ -35,9 +35,9 @@ struct Packet {
 class Port;
 
 // What all shards share. Node N belongs to shard N modulo their count.
-class Exchange {
+class Mailboxes {
  public:
-  Exchange(std::size_t nodes, std::size_t shards)
+  Mailboxes(std::size_t nodes, std::size_t shards)
       : ports_(nodes), boxes_(shards * shards), shards_(shards) {}
 
   // Starts a round, in which shards collect what was posted in the last. None may be running.
@@ -64,10 +64,10 @@ class Exchange {
 
 class Fabric {
  public:
-  Fabric(Exchange& exchange, std::size_t shard, Agenda& agenda)
-      : exchange_(exchange), shard_(shard), agenda_(agenda) {}
+  Fabric(Mailboxes& mailboxes, std::size_t shard, Agenda& agenda)
+      : mailboxes_(mailboxes), shard_(shard), agenda_(agenda) {}
 
-  void attach(NodeIndex node, Port& port) { exchange_.ports_[node] = &port; }
+  void attach(NodeIndex node, Port& port) { mailboxes_.ports_[node] = &port; }
   void post(Duration delay, Packet packet);
   // Takes in what other shards posted in the last round, in an order that no thread's timing sways.
   void collect();
@@ -86,7 +86,7 @@ class Fabric {
 
   void expect(Duration arrives, Packet&& packet);
 
-  Exchange& exchange_;
+  Mailboxes& mailboxes_;
   std::size_t shard_;
   Agenda& agenda_;
   std::deque<Delivery> deliveries_;

@@ -16,7 +16,7 @@
 
 namespace leash::sim {
 
-class Machine : private Tenant {
+class Machine : private PortOwner {
  public:
   Machine(Shard& shard, NodeIndex index);
 

@@ -20,9 +20,9 @@
 namespace leash::sim {
 
 // The process behind a Port.
-class Tenant {
+class PortOwner {
  public:
-  virtual ~Tenant() = default;
+  virtual ~PortOwner() = default;
 
   // The two bracket each visit to the process's logic.
   virtual wire::Node& enter() = 0;
@@ -35,7 +35,7 @@ class Port final : public wire::Network {
   Port(const Port&) = delete;
   Port& operator=(const Port&) = delete;
 
-  void open(Tenant& tenant) { tenant_ = &tenant; }
+  void open(PortOwner& owner) { owner_ = &owner; }
   // Every link is forgotten, and what arrives is lost.
   void shut();
   // What arrives waits in the socket's buffer, as far as it fits, until release().
@@ -98,7 +98,7 @@ class Port final : public wire::Network {
   const Agenda& agenda_;
   Fabric& fabric_;
   lab::SkewedClock clock_;
-  Tenant* tenant_ = nullptr;
+  PortOwner* owner_ = nullptr;
   std::vector<Link> links_{1};  // Indexed by LinkId.
   LinkId last_heard_{};
   bool holding_ = false;

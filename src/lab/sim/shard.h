@@ -15,11 +15,11 @@ namespace leash::sim {
 
 struct alignas(64) Shard {
   Shard(const lab::Scenario& run, std::filesystem::path folder, records::Writer writer,
-        Exchange& exchange, std::size_t index)
+        Mailboxes& mailboxes, std::size_t index)
       : scenario(run),
         dir(std::move(folder)),
         records(std::move(writer)),
-        fabric(exchange, index, agenda) {}
+        fabric(mailboxes, index, agenda) {}
 
   lab::Picture& picture(std::size_t bytes) {
     return pictures.try_emplace(bytes, bytes).first->second;

@@ -4,7 +4,7 @@
 #include <cstring>
 #include <fstream>
 
-#include "io/disk/memory_disk.h"
+#include "lab/world/power_cut.h"
 
 namespace leash::sim {
 namespace {
@@ -71,7 +71,7 @@ Result<std::uint64_t> SpillingDisk::free_bytes() { return kFreeBytes; }
 
 void SpillingDisk::lose_power(Random& random) {
   for (auto& [name, file] : files_) {
-    const std::string left = io::tear(std::string_view(file.tail).substr(file.synced), random);
+    const std::string left = lab::tear(std::string_view(file.tail).substr(file.synced), random);
     file.tail.replace(file.synced, std::string::npos, left);
     file.synced = file.tail.size();
   }

@@ -18,7 +18,7 @@ Result<> DatedVisitor::replay_window(Window window) {
   if (window.is_all()) {
     return list_history(disk_).and_then([&](const auto& all) { return replay_all_of(all); });
   }
-  return survey(disk_).and_then([&](const std::vector<SurveyedBoot>& boots) {
+  return index_boots(disk_).and_then([&](const std::vector<BootIndex>& boots) {
     Result<> read;
     note_restarts(boots);
     for (auto boot = boots.begin(); boot != boots.end() && read; ++boot) {
@@ -75,15 +75,15 @@ void DatedVisitor::begin(const Boot& boot) {
   if (const When zero = read_opening(disk_, *find()).tick_zero) tick_zeros_[0] = *zero;
 }
 
-void DatedVisitor::note_restarts(std::span<const SurveyedBoot> boots) {
+void DatedVisitor::note_restarts(std::span<const BootIndex> boots) {
   restarts_.emplace();
-  for (const SurveyedBoot& boot : boots) {
+  for (const BootIndex& boot : boots) {
     if (boot.restart) (*restarts_)[boot.segments.front().boot] = *boot.restart;
   }
 }
 
 bool DatedVisitor::had_restarted(Tick tick) {
-  if (!restarts_) note_restarts(survey(disk_).value_or(std::vector<SurveyedBoot>()));
+  if (!restarts_) note_restarts(index_boots(disk_).value_or(std::vector<BootIndex>()));
   const auto restart = restarts_->find(BootId{boot_.id()});
   return restart != restarts_->end() && tick >= restart->second;
 }

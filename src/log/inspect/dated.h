@@ -7,7 +7,7 @@
 #include <string>
 #include <vector>
 
-#include "log/inspect/survey.h"
+#include "log/inspect/boots.h"
 #include "log/replay.h"
 
 namespace leash::log {
@@ -41,8 +41,8 @@ class DatedVisitor : public RowVisitor {
   [[nodiscard]] When time_of(Tick tick) const;
   [[nodiscard]] io::Disk& disk() const { return disk_; }
   void set_window(Window window) { window_ = window; }
-  // Spares a survey of its own.
-  void note_restarts(std::span<const SurveyedBoot> boots);
+  // Spares an index of its own.
+  void note_restarts(std::span<const BootIndex> boots);
 
  private:
   void begin(const Boot& boot);

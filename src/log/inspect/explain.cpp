@@ -91,7 +91,7 @@ std::string explain_stop(const Stop& stop, WallTime asked) {
     text += line(stop.began > asked ? "next stop" : "stopped", local_text(stop.began));
   text += line(stop.began ? "because" : "its stop", stop.why);
   if (stop.at_rest) text += line("at rest", local_text(stop.at_rest));
-  for (const Event& event : stop.events) {
+  for (const DatedText& event : stop.events) {
     text += line(&event == &stop.events.front() ? "around then" : "",
                  fmt::format("{}  {}", local_text(event.time), event.what));
   }
@@ -118,11 +118,11 @@ std::string explain(const Flaws& flaws) {
   return text;
 }
 
-std::string explain_absence(std::span<const SurveyedBoot> boots, WallTime time) {
+std::string explain_absence(std::span<const BootIndex> boots, WallTime time) {
   When before;
   When after;
   const char* how = "";
-  for (const SurveyedBoot& boot : boots) {
+  for (const BootIndex& boot : boots) {
     if (boot.ends() && boot.ends() <= time && boot.ends() > before) {
       before = boot.ends();
       how = boot.ending.clean ? ", a clean exit"

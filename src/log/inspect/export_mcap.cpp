@@ -116,7 +116,7 @@ class McapExport final : public DatedVisitor {
     const std::pair image(BootId{boot().id()}, FrameNumber{plan.frame()});
     if (image.first == last_image_.first && image.second <= last_image_.second) return;
     last_image_ = image;
-    const std::optional<Image> seen = ring_.find_all(image.first, image.second);
+    const std::optional<Image> seen = ring_.find(image.first, image.second);
     if (!seen) return;
     const WallTime captured = now_ - (boot().has_linear() ? frame_age(plan, tick, boot()) : 0s);
     add_jpeg(images_, captured, "camera", seen->jpeg());

@@ -6,7 +6,7 @@
 #include <string>
 #include <vector>
 
-#include "log/inspect/survey.h"
+#include "log/inspect/boots.h"
 
 namespace leash::log {
 

@@ -52,9 +52,10 @@ class TickFinder final : public Visitor {
 };
 
 // Watches one boot go by, and keeps what bears on one tick of it.
-class Witness final : public DatedVisitor {
+class MomentFinder final : public DatedVisitor {
  public:
-  Witness(io::Disk& disk, const SurveyedBoot& boot, Tick tick, WallTime time) : DatedVisitor(disk) {
+  MomentFinder(io::Disk& disk, const BootIndex& boot, Tick tick, WallTime time)
+      : DatedVisitor(disk) {
     note_restarts({&boot, 1});
     moment_.tick = tick;
     moment_.time = time;
@@ -62,7 +63,7 @@ class Witness final : public DatedVisitor {
     moment_.stop = Stop{.why = "it had not driven since it started"};
   }
 
-  Moment finish(const SurveyedBoot& whole, bool to_the_end) {
+  Moment finish(const BootIndex& whole, bool to_the_end) {
     moment_.boot = boot();
     moment_.running = whole.running;
     if (moment_.tick >= ticks_run_) moment_.last_record = time_of(ticks_run_);
@@ -190,7 +191,7 @@ class Witness final : public DatedVisitor {
     if (!settled_) flaws_.torn_tails.push_back(describe_torn_tail(segment, bytes));
   }
 
-  void add_event(Event event) {
+  void add_event(DatedText event) {
     if (events_.size() < kMaxEvents) {
       events_.push_back(std::move(event));
     } else {
@@ -216,19 +217,19 @@ class Witness final : public DatedVisitor {
   Tick last_leased_tick_ = 0;
   std::uint64_t last_frame_ = 0;
   std::string_view cut_by_;
-  std::optional<Event> hindered_;
+  std::optional<DatedText> hindered_;
   std::string refused_;       // The last such record since a plan started.
   bool unexplained_ = false;  // A lease ran out, and no cause is known yet.
-  std::vector<Event> events_;
+  std::vector<DatedText> events_;
   std::size_t more_events_ = 0;
 };
 
 }  // namespace
 
-Result<std::vector<Moment>> find_moments(io::Disk& disk, std::span<const SurveyedBoot> boots,
+Result<std::vector<Moment>> find_moments(io::Disk& disk, std::span<const BootIndex> boots,
                                          WallTime time, WallTime now) {
   std::vector<Moment> moments;
-  for (const SurveyedBoot& boot : boots) {
+  for (const BootIndex& boot : boots) {
     const std::span<const Segment> segments = boot.covering({time, time + kLookAhead});
     if (segments.empty() || (boot.running && time > std::max(now, boot.ends().value_or(now))))
       continue;
@@ -238,17 +239,17 @@ Result<std::vector<Moment>> find_moments(io::Disk& disk, std::span<const Surveye
       return tl::unexpected(read.error());
     }
     for (const Tick tick : finder.finish(to_the_end ? boot.horizon : 0)) {
-      Witness witness(disk, boot, tick, time);
-      if (Result<> read = witness.replay_all_of(segments); !read) {
+      MomentFinder watcher(disk, boot, tick, time);
+      if (Result<> read = watcher.replay_all_of(segments); !read) {
         return tl::unexpected(read.error());
       }
-      moments.push_back(witness.finish(boot, to_the_end));
+      moments.push_back(watcher.finish(boot, to_the_end));
     }
   }
   return moments;
 }
 
-Flaws find_flaws(io::Disk& disk, std::span<const SurveyedBoot> boots, WallTime time) {
+Flaws find_flaws(io::Disk& disk, std::span<const BootIndex> boots, WallTime time) {
   struct : Visitor {
     void on_damage(const Damage& damage) override { flaws.damage.push_back(describe(damage)); }
     void on_torn_tail(const std::string& segment, std::uint64_t bytes) override {
@@ -256,7 +257,7 @@ Flaws find_flaws(io::Disk& disk, std::span<const SurveyedBoot> boots, WallTime t
     }
     Flaws flaws;
   } found;
-  const auto ended = [&](const SurveyedBoot& boot) { return boot.ends() && boot.ends() <= time; };
+  const auto ended = [&](const BootIndex& boot) { return boot.ends() && boot.ends() <= time; };
   const auto before = std::find_if(boots.rbegin(), boots.rend(), ended);
   for (auto boot = before == boots.rend() ? boots.begin() : std::prev(before.base());
        boot != boots.end(); ++boot) {

@@ -9,7 +9,7 @@
 
 namespace leash::log {
 
-struct Event {
+struct DatedText {
   When time;
   std::string what;
 };
@@ -20,7 +20,7 @@ struct Stop {
   When at_rest;
   When drove_on;
   std::string why;
-  std::vector<Event> events;  // The first few since its last plan started.
+  std::vector<DatedText> events;  // The first few since its last plan started.
   std::size_t more_events = 0;
 };
 
@@ -56,16 +56,16 @@ struct Moment {
   Flaws flaws;
 };
 
-// None if the log has no record of that time. `now` is the time, or just before it, of the survey.
+// None if the log has no record of that time. `now` is the time, or just before it, of the index.
 // Several if the clock was set back over it.
-Result<std::vector<Moment>> find_moments(io::Disk& disk, std::span<const SurveyedBoot> boots,
+Result<std::vector<Moment>> find_moments(io::Disk& disk, std::span<const BootIndex> boots,
                                          WallTime time, WallTime now = WallTime::max());
 // For a time with no moment: between the records on either side of it.
-Flaws find_flaws(io::Disk& disk, std::span<const SurveyedBoot> boots, WallTime time);
+Flaws find_flaws(io::Disk& disk, std::span<const BootIndex> boots, WallTime time);
 
 std::string explain(const Moment& moment);
 std::string explain(const Flaws& flaws);
 // For a time with no moment.
-std::string explain_absence(std::span<const SurveyedBoot> boots, WallTime time);
+std::string explain_absence(std::span<const BootIndex> boots, WallTime time);
 
 }  // namespace leash::log

@@ -6,9 +6,9 @@
 #include <cstdlib>
 #include <sstream>
 
-#include "io/disk/memory_disk.h"
 #include "log/rig/drive.h"
 #include "log/rig/files.h"
+#include "rig/disk/memory_disk.h"
 
 namespace leash::log {
 

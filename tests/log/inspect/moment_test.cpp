@@ -9,13 +9,14 @@ namespace {
 class At : public Afternoon {
  protected:
   std::vector<Moment> moments(Duration after_start) {
-    return find_moments(disk, survey(disk).value(), kAfternoon + after_start).value();
+    return find_moments(disk, index_boots(disk).value(), kAfternoon + after_start).value();
   }
 
   std::string answer(Duration after_start) {
     std::string text;
     for (const Moment& moment : moments(after_start)) text += explain(moment);
-    return text.empty() ? explain_absence(survey(disk).value(), kAfternoon + after_start) : text;
+    return text.empty() ? explain_absence(index_boots(disk).value(), kAfternoon + after_start)
+                        : text;
   }
 };
 

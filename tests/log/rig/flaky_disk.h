@@ -6,7 +6,7 @@
 #include <limits>
 #include <utility>
 
-#include "io/disk/memory_disk.h"
+#include "rig/disk/memory_disk.h"
 
 namespace leash::log::rig {
 

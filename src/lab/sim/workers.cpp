@@ -1,4 +1,4 @@
-#include "lab/sim/crew.h"
+#include "lab/sim/workers.h"
 
 #include <utility>
 
@@ -11,7 +11,7 @@ constexpr int kSpinsBeforeYielding = 1'000'000;
 }  // namespace
 
 // A round is shorter than it takes to wake a thread, so members poll where std::barrier sleeps.
-Crew::Crew(std::size_t members, std::size_t jobs, std::function<void(std::size_t)> task)
+Workers::Workers(std::size_t members, std::size_t jobs, std::function<void(std::size_t)> task)
     : task_(std::move(task)), claims_(jobs) {
   for (std::size_t member = 1; member < members; ++member) {
     threads_.emplace_back([this,
@@ -24,7 +24,7 @@ Crew::Crew(std::size_t members, std::size_t jobs, std::function<void(std::size_t
   }
 }
 
-void Crew::work() {
+void Workers::work() {
   unfinished_ = claims_.size();
   take_jobs(0, ++round_);
   for (std::int64_t spins = 0; unfinished_ > 0; ++spins) {
@@ -34,7 +34,7 @@ void Crew::work() {
 
 // A member starts with the jobs whose memory is in its cache, and goes on to those that are left.
 // So no round waits for a member that the system has not given a processor.
-void Crew::take_jobs(std::size_t first, std::uint64_t round) {
+void Workers::take_jobs(std::size_t first, std::uint64_t round) {
   for (std::size_t i = 0; i < claims_.size(); ++i) {
     const std::size_t job = (first + i) % claims_.size();
     std::uint64_t last = round - 1;

@@ -1,5 +1,5 @@
 // Both ends of the transfer, joined directly, on disks that fail and lose power.
-#include "retention/custody.h"
+#include "retention/archiver.h"
 
 #include <gmock/gmock.h>
 
@@ -15,7 +15,7 @@ using log::rig::Files;
 using log::rig::files_of;
 using log::rig::FlakyDisk;
 using log::rig::put;
-using retention::Custody;
+using retention::Archiver;
 using retention::kMaxSegmentBytes;
 using retention::Link;
 using testing::ElementsAre;
@@ -70,9 +70,9 @@ struct Site {
     for (const auto& [name, bytes] : five_boots()) put(robot, name, bytes);
   }
 
-  Result<> tend(Duration keep = 0s) {
+  Result<> run(Duration keep = 0s) {
     link.emplace(archive);
-    return Custody(robot, kRunning, keep).tend(&*link);
+    return Archiver(robot, kRunning, keep).run(&*link);
   }
 
   void expect_nothing_lost() {
@@ -95,7 +95,7 @@ struct Site {
 
 TEST(Archiving, CopiesWhatIsSealedAndDeletesWhatIsConfirmed) {
   Site site;
-  ASSERT_TRUE(site.tend());
+  ASSERT_TRUE(site.run());
   site.expect_finished();
   EXPECT_GT(site.link->pieces, 4);
   EXPECT_THAT(site.link->warnings, IsEmpty());
@@ -109,11 +109,11 @@ TEST(Archiving, LosesNothingIfEitherSideLosesPowerAtAnyCallToItsDisk) {
       Site site;
       Random random(run);
       (site.*side).fail(run / 8);
-      cuts += !site.tend();
+      cuts += !site.run();
       site.robot.lose_power(random);
       site.archive.lose_power(random);
       site.expect_nothing_lost();
-      ASSERT_TRUE(site.tend());
+      ASSERT_TRUE(site.run());
       site.expect_finished();
     }
     EXPECT_GE(cuts, 3 * 8);
@@ -127,10 +127,10 @@ TEST(Archiving, LosesNothingIfAnyReplyIsLost) {
     Random random(replies);
     DirectLink link(site.archive);
     link.replies_left = replies;
-    EXPECT_FALSE(Custody(site.robot, kRunning, 0s).tend(&link));
+    EXPECT_FALSE(Archiver(site.robot, kRunning, 0s).run(&link));
     site.archive.lose_power(random);
     site.expect_nothing_lost();
-    ASSERT_TRUE(site.tend());
+    ASSERT_TRUE(site.run());
     site.expect_finished();
   }
 }
@@ -139,10 +139,10 @@ TEST(Archiving, ConfirmsNothingThatReadsBackWrongOrDoesNotFit) {
   Site site;
   DirectLink link(site.archive);
   link.garbles = true;
-  EXPECT_THAT(Custody(site.robot, kRunning, 0s).tend(&link).error().message,
+  EXPECT_THAT(Archiver(site.robot, kRunning, 0s).run(&link).error().message,
               HasSubstr("does not read back"));
   site.archive.memory.set_full(true);
-  EXPECT_THAT(site.tend().error().message, HasSubstr("full"));
+  EXPECT_THAT(site.run().error().message, HasSubstr("full"));
   EXPECT_TRUE(files_of(site.robot) == five_boots());
 }
 
@@ -151,7 +151,7 @@ TEST(Archiving, NeverReplacesAStoredSegmentNorTrustsItsSize) {
   std::string other = five_boots().at(name_of(1));
   other[500] ^= 1;
   put(site.archive, name_of(1), other);
-  ASSERT_TRUE(site.tend());
+  ASSERT_TRUE(site.run());
 
   const Files stored = files_of(site.archive);
   EXPECT_TRUE(stored.at(name_of(1)) == other);
@@ -165,7 +165,7 @@ TEST(Archiving, KeepsDamagedAndEmptySegmentsAndSaysSo) {
   damaged[5000] ^= 1;
   put(site.robot, name_of(1), "");
   put(site.robot, name_of(2), damaged);
-  ASSERT_TRUE(site.tend());
+  ASSERT_TRUE(site.run());
   EXPECT_EQ(files_of(site.archive).at(name_of(1)), "");
   EXPECT_TRUE(files_of(site.archive).at(name_of(2)) == damaged);
   EXPECT_THAT(site.link->warnings, ElementsAre(HasSubstr("came damaged")));
@@ -175,32 +175,32 @@ TEST(Archiving, GoesOnPastAFileThatItCannotSend) {
   Site site;
   const std::string odd = log::segment_name(1, BootId{1}, "copy");
   put(site.robot, odd, "?");
-  EXPECT_THAT(site.tend().error().message, HasSubstr("cannot archive " + odd));
+  EXPECT_THAT(site.run().error().message, HasSubstr("cannot archive " + odd));
   EXPECT_EQ(segments_of(site.archive).size(), 4);
   EXPECT_TRUE(files_of(site.robot).contains(odd));
 }
 
 TEST(Archiving, WithDaysToKeepCopiesOnceAndAsksAgainBeforeDeleting) {
   Site site;
-  ASSERT_TRUE(site.tend(24h));
+  ASSERT_TRUE(site.run(24h));
   EXPECT_TRUE(files_of(site.robot) == five_boots());
-  ASSERT_TRUE(site.tend(24h));
+  ASSERT_TRUE(site.run(24h));
   EXPECT_EQ(site.link->pieces, 0);
 
   ASSERT_TRUE(site.archive.remove(name_of(1)));
-  ASSERT_TRUE(site.tend(30s));
+  ASSERT_TRUE(site.run(30s));
   site.expect_finished();
 }
 
 TEST(AFullDisk, LosesItsArchivedSegmentsEarlyAndNeverAnOnlyCopy) {
   Site site;
   site.robot.memory.set_full(true);
-  EXPECT_TRUE(Custody(site.robot, kRunning, 24h).tend(nullptr));
+  EXPECT_TRUE(Archiver(site.robot, kRunning, 24h).run(nullptr));
   site.archive.memory.set_full(true);
-  EXPECT_FALSE(site.tend(24h));
+  EXPECT_FALSE(site.run(24h));
   EXPECT_TRUE(files_of(site.robot) == five_boots());
   site.archive.memory.set_full(false);
-  ASSERT_TRUE(site.tend(24h));
+  ASSERT_TRUE(site.run(24h));
   site.expect_finished();
 }
 
@@ -214,7 +214,7 @@ TEST(KeepingDays, CountsRunningTimeAndIgnoresTheWallClock) {
   second.wall_step = 100'000h;
   const auto oldest_after = [&](Duration running) {
     second.run(running);
-    EXPECT_TRUE(Custody(disk, kRunning, 30min).tend(nullptr));
+    EXPECT_TRUE(Archiver(disk, kRunning, 30min).run(nullptr));
     return log::list_segments(disk).value().front().number;
   };
   EXPECT_EQ(oldest_after(1min), 1);   // 25 minutes are sealed after it.

@@ -1,4 +1,4 @@
-// A disk in memory that can fill up and lose power, for the simulator and for tests.
+// A disk in memory that can fill up and lose power.
 #pragma once
 
 #include <map>
@@ -8,10 +8,6 @@
 #include "io/disk/disk.h"
 
 namespace leash::io {
-
-// What a power cut leaves of bytes that were appended and not synced: none, all, a first part, or
-// all but a hole of zeros.
-std::string tear(std::string_view unsynced, Random& random);
 
 // It must outlive its files.
 class MemoryDisk final : public Disk {

@@ -1,4 +1,4 @@
-#include "retention/custody.h"
+#include "retention/archiver.h"
 
 #include <algorithm>
 #include <cmath>
@@ -22,7 +22,7 @@ Request offer_of(const log::Segment& segment, const std::string& sha256) {
 
 }  // namespace
 
-Result<> Custody::tend(Link* archive) {
+Result<> Archiver::run(Link* archive) {
   Result<std::vector<log::Segment>> listed = log::list_segments(disk_);
   if (!listed) return tl::unexpected(listed.error());
   std::vector<log::Segment>& segments = *listed;
@@ -57,12 +57,12 @@ Result<> Custody::tend(Link* archive) {
   return trouble_;
 }
 
-double Custody::hours_left() {
+double Archiver::hours_left() {
   const Result<std::uint64_t> free = disk_.free_bytes();
   return free ? log::hours_left(*free, last_bytes_, last_span_) : HUGE_VAL;
 }
 
-std::size_t Custody::count_expired(const std::vector<log::Segment>& segments) {
+std::size_t Archiver::count_expired(const std::vector<log::Segment>& segments) {
   if (segments.size() <= kAlwaysKept) return 0;
   // The first `count` segments are followed by `age` of running.
   std::size_t count = segments.size() - 1;
@@ -72,7 +72,7 @@ std::size_t Custody::count_expired(const std::vector<log::Segment>& segments) {
   return std::min(count, segments.size() - kAlwaysKept);
 }
 
-Duration Custody::span_of(const log::Segment& segment, const log::Segment& next) {
+Duration Archiver::span_of(const log::Segment& segment, const log::Segment& next) {
   const auto [span, is_new] = spans_.try_emplace(segment.name);
   if (!is_new) return span->second;
   const std::optional<Tick> begin = log::read_opening(disk_, segment).tick;
@@ -82,7 +82,7 @@ Duration Custody::span_of(const log::Segment& segment, const log::Segment& next)
   return span->second = std::max<Tick>(*end - begin.value_or(*end), 0) * kTickPeriod;
 }
 
-Result<bool> Custody::copy(Link& archive, const log::Segment& segment, bool must_confirm) {
+Result<bool> Archiver::copy(Link& archive, const log::Segment& segment, bool must_confirm) {
   const auto skip = [&](const Error& why) {
     trouble_ = fail("cannot archive {}: {}", segment.name, why.message);
     return false;
@@ -101,7 +101,7 @@ Result<bool> Custody::copy(Link& archive, const log::Segment& segment, bool must
   return send(archive, segment, *sha256).map([] { return true; });
 }
 
-Result<> Custody::send(Link& archive, const log::Segment& segment, const std::string& sha256) {
+Result<> Archiver::send(Link& archive, const log::Segment& segment, const std::string& sha256) {
   Result<Reply::Kind> reply = archive.ask(offer_of(segment, sha256));
   for (std::uint64_t sent = 0; reply == Reply::WANTED && sent < segment.bytes;
        sent += kPieceBytes) {

@@ -14,16 +14,16 @@ namespace leash::retention {
 
 // It reads no clock. A segment's age is the running time that the log holds after it, so a wall
 // clock that is wrong can never delete a record.
-class Custody {
+class Archiver {
  public:
   // `running` is the boot that is writing to `disk`.
-  Custody(io::Disk& disk, BootId running, Duration keep)
+  Archiver(io::Disk& disk, BootId running, Duration keep)
       : disk_(disk), running_(running), keep_(keep) {}
 
   // Copies what is sealed, oldest first, and deletes what is older than `keep`: with an archive,
   // only what it has just confirmed, and younger ones too while the disk has under kRoomWanted.
   // Blocks. A segment that cannot be read holds up no other.
-  Result<> tend(Link* archive);
+  Result<> run(Link* archive);
 
   // Of driving, until the disk is full. At the rate of the last sealed segment, or the usual.
   [[nodiscard]] double hours_left();
@@ -49,7 +49,7 @@ class Custody {
   std::uint64_t last_bytes_ = 0;
   Duration last_span_{};
   std::uint64_t deleted_early_ = 0;
-  Result<> trouble_;  // The last that did not end the present tend().
+  Result<> trouble_;  // The last that did not end the present run().
 };
 
 }  // namespace leash::retention

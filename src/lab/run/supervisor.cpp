@@ -1,4 +1,4 @@
-#include "lab/run/fleet.h"
+#include "lab/run/supervisor.h"
 
 #include <algorithm>
 #include <csignal>
@@ -10,14 +10,13 @@ namespace leash::lab {
 
 using Event = records::Life::Event;
 
-Fleet::Fleet(const Site& site, const Cast& cast, const RelayPorts& ports, records::Writer& records)
+Supervisor::Supervisor(const Site& site, const Cast& cast, records::Writer& records)
     : site_(site),
       scenario_(site.scenario),
       cast_(cast),
-      ports_(ports),
       records_(records),
       random_(stable_hash("power", site.scenario.seed)),
-      bookmark_(*site.bookmark),
+      checkpoint_(*site.checkpoint),
       relay_counts_(site) {
   note_outage();
   // Robots come first among the nodes. They start last, to find the rest waiting.
@@ -30,10 +29,10 @@ Fleet::Fleet(const Site& site, const Cast& cast, const RelayPorts& ports, record
 }
 
 // Nodes that are up before any has been started died with the machine's last `leash run`.
-void Fleet::note_outage() {
+void Supervisor::note_outage() {
   for (const NodeIndex node : site_.nodes) {
-    if (!std::exchange(site_.locker(node).up, false)) continue;
-    Duration died = bookmark_.last_alive;
+    if (!std::exchange(site_.state(node).up, false)) continue;
+    Duration died = checkpoint_.last_alive;
     if (node < scenario_.robot_count()) {
       const auto last = site_.bay(node).commands.last();
       died = std::max(died, last ? last->at : died);
@@ -42,28 +41,28 @@ void Fleet::note_outage() {
   }
 }
 
-Duration Fleet::next_event() const {
+Duration Supervisor::next_event() const {
   const Duration start = to_settle_.empty() ? Duration::max() : to_settle_.begin()->first;
-  if (bookmark_.faults_followed == scenario_.timeline.size()) return start;
-  return std::min(start, scenario_.timeline[bookmark_.faults_followed].at);
+  if (checkpoint_.faults_followed == scenario_.timeline.size()) return start;
+  return std::min(start, scenario_.timeline[checkpoint_.faults_followed].at);
 }
 
-Result<> Fleet::follow_scenario(Duration time) {
-  bookmark_.last_alive = time;
+Result<> Supervisor::follow_scenario(Duration time) {
+  checkpoint_.last_alive = time;
   relay_counts_.refresh(time);
   while (next_event() <= time) {
     const Duration due = next_event();
-    bookmark_.followed = std::max(bookmark_.followed, due);
-    const bool fault_due = bookmark_.faults_followed < scenario_.timeline.size() &&
-                           scenario_.timeline[bookmark_.faults_followed].at == due;
-    Result<> done = fault_due ? make(scenario_.timeline[bookmark_.faults_followed++])
+    checkpoint_.followed = std::max(checkpoint_.followed, due);
+    const bool fault_due = checkpoint_.faults_followed < scenario_.timeline.size() &&
+                           scenario_.timeline[checkpoint_.faults_followed].at == due;
+    Result<> done = fault_due ? make(scenario_.timeline[checkpoint_.faults_followed++])
                               : settle(to_settle_.extract(to_settle_.begin()).mapped());
     if (!done) return done;
   }
   return {};
 }
 
-Result<> Fleet::make(const FaultEvent& event) {
+Result<> Supervisor::make(const FaultEvent& event) {
   const Fault& fault = scenario_.faults[event.fault];
   if (fault.steering && event.made) {
     site_.struck[event.fault] = Scenario::aim(fault, relay_counts_.robots());
@@ -90,55 +89,55 @@ Result<> Fleet::make(const FaultEvent& event) {
   return {};
 }
 
-Result<> Fleet::strike(NodeIndex node, FaultKind kind) {
+Result<> Supervisor::strike(NodeIndex node, FaultKind kind) {
   if (kind == FaultKind::kDrain) {
     ask_to_end(processes_[node]);
   } else if (ends_process(kind)) {
     kill(node);
   }
-  Locker& locker = site_.locker(node);
+  NodeState& state = site_.state(node);
   if (kind == FaultKind::kPowerLoss) {
-    return locker.unsynced.lose_power(site_.log_folder(node), random_);
+    return state.unsynced.lose_power(site_.log_folder(node), random_);
   }
   if (kind == FaultKind::kWipe) {
-    ++locker.wipes;
-    locker.unsynced.forget();
+    ++state.wipes;
+    state.unsynced.forget();
   }
   return {};
 }
 
-Result<> Fleet::settle(NodeIndex node) {
+Result<> Supervisor::settle(NodeIndex node) {
   Process& process = processes_[node];
-  if (!process.child && !process.crashed && should_be_up(scenario_, node, bookmark_.followed)) {
+  if (!process.child && !process.crashed && should_be_up(scenario_, node, checkpoint_.followed)) {
     if (Result<> started = start(node); !started) return started;
   }
   set_paused(node);
   return {};
 }
 
-void Fleet::set_paused(NodeIndex node) {
+void Supervisor::set_paused(NodeIndex node) {
   Process& process = processes_[node];
-  const bool paused = suffers(scenario_, node, FaultKind::kPause, bookmark_.followed);
+  const bool paused = suffers(scenario_, node, FaultKind::kPause, checkpoint_.followed);
   if (process.child && std::exchange(process.paused, paused) != paused) {
     process.child->signal(paused ? SIGSTOP : SIGCONT);
-    site_.locker(node).steered = 0;
+    site_.state(node).steered = 0;
   }
 }
 
-Result<> Fleet::start(NodeIndex node) {
+Result<> Supervisor::start(NodeIndex node) {
   const Node& about = scenario_.nodes[node];
   const bool relay = about.role == wire::Role::kRelay;
   const Cast::NodeMain& main =
       relay ? cast_.relay : (about.role == wire::Role::kRobot ? cast_.robot : cast_.server);
-  Locker& locker = site_.locker(node);
-  locker.unsynced.forget();
-  ++locker.lives;
-  bookmark_.last_alive = site_.clock.now();
-  records_.write(records::Life{bookmark_.last_alive, about.name, Event::kStarted});
-  locker.up = true;
+  NodeState& state = site_.state(node);
+  state.unsynced.forget();
+  ++state.lives;
+  checkpoint_.last_alive = site_.clock.now();
+  records_.write(records::Life{checkpoint_.last_alive, about.name, Event::kStarted});
+  state.up = true;
   const std::string title = fmt::format("leash-{}", io::to_string(about.role));
   Result<Child> child = Child::start(title, about.name, [&] {
-    return (relay ? ports_.reopen(node) : io::bind_udp(site_.dial_from)).and_then([&](int udp) {
+    return site_.socket_for(node).and_then([&](int udp) {
       Station station(site_, node, udp);
       return main(station);
     });
@@ -148,35 +147,35 @@ Result<> Fleet::start(NodeIndex node) {
   return {};
 }
 
-void Fleet::ask_to_end(Process& process) {
+void Supervisor::ask_to_end(Process& process) {
   if (process.child && !std::exchange(process.asked_to_end, true)) process.child->signal(SIGTERM);
 }
 
-void Fleet::send_kill(Process& process) const {
+void Supervisor::send_kill(Process& process) const {
   if (!process.child || process.killed_at) return;
   process.child->signal(SIGKILL);
   process.killed_at = site_.clock.now();
 }
 
-void Fleet::kill(NodeIndex node) {
+void Supervisor::kill(NodeIndex node) {
   std::optional<Child>& child = processes_[node].child;
   if (!child) return;
   send_kill(processes_[node]);
-  const Ending ending = child->wait();
+  const ExitStatus ending = child->wait();
   note_end(node, ending.signal == SIGKILL ? Event::kKilled : judge(node, ending), ending);
 }
 
-void Fleet::reap() {
+void Supervisor::reap() {
   for (auto& [node, process] : processes_) {
-    const std::optional<Ending> ending = process.child ? process.child->poll() : std::nullopt;
+    const std::optional<ExitStatus> ending = process.child ? process.child->poll() : std::nullopt;
     if (!ending) continue;
     note_end(node, judge(node, *ending), *ending);
-    to_settle_.emplace(bookmark_.followed, node);  // A drain may have been undone already.
+    to_settle_.emplace(checkpoint_.followed, node);  // A drain may have been undone already.
   }
 }
 
 // For a process that ended by itself. One that crashed stays down.
-Event Fleet::judge(NodeIndex node, const Ending& ending) {
+Event Supervisor::judge(NodeIndex node, const ExitStatus& ending) {
   Process& process = processes_[node];
   if (process.asked_to_end && ending.clean()) return Event::kExited;
   process.crashed = true;
@@ -185,20 +184,20 @@ Event Fleet::judge(NodeIndex node, const Ending& ending) {
   return Event::kCrashed;
 }
 
-void Fleet::note_end(NodeIndex node, Event event, const Ending& ending) {
+void Supervisor::note_end(NodeIndex node, Event event, const ExitStatus& ending) {
   const std::string& name = scenario_.nodes[node].name;
   processes_[node].child.reset();
-  Locker& locker = site_.locker(node);
-  const Traffic traffic = std::exchange(locker.traffic, {});
+  NodeState& state = site_.state(node);
+  const Traffic traffic = std::exchange(state.traffic, {});
   const Duration at = processes_[node].killed_at.value_or(site_.clock.now());
   records_.write(records::Life{at, name, event});
-  locker.up = false;
-  locker.steered = 0;
+  state.up = false;
+  state.steered = 0;
   records_.write(records::Usage{name, ending.cpu, ending.peak_kb * 1024, traffic.sent_bytes,
                                 traffic.received_bytes});
 }
 
-void Fleet::shut_down_robots() {
+void Supervisor::shut_down_robots() {
   for (const NodeIndex robot : site_.robots()) {
     Process& process = processes_[robot];
     if (process.paused) kill(robot);
@@ -206,12 +205,12 @@ void Fleet::shut_down_robots() {
   }
 }
 
-void Fleet::kill_all() {
+void Supervisor::kill_all() {
   for (auto& [node, process] : processes_) send_kill(process);
   for (const NodeIndex node : site_.nodes) kill(node);
 }
 
-int Fleet::running(wire::Role role) const {
+int Supervisor::running(wire::Role role) const {
   return static_cast<int>(std::ranges::count_if(processes_, [&](const auto& entry) {
     return entry.second.child && !entry.second.paused && scenario_.nodes[entry.first].role == role;
   }));

@@ -10,10 +10,10 @@
 
 namespace leash::sim {
 
-class Crew {
+class Workers {
  public:
-  // The caller is one of the members, so a crew of one starts no thread.
-  Crew(std::size_t members, std::size_t jobs, std::function<void(std::size_t job)> task);
+  // The caller is one of the members, so a pool of one starts no thread.
+  Workers(std::size_t members, std::size_t jobs, std::function<void(std::size_t job)> task);
 
   // Returns when every job has been done once more.
   void work();

@@ -12,6 +12,7 @@ namespace leash::lab {
 
 // Blocks until every machine has called the first over a secure link, and the run starts. The
 // clocks that they get differ by at most half of a round trip.
-Result<RunClock> muster(const Placement& placement, std::size_t me, const io::Keyring& keyring);
+Result<RunClock> agree_on_start(const Placement& placement, std::size_t me,
+                                const io::Keyring& keyring);
 
 }  // namespace leash::lab

@@ -1,4 +1,4 @@
-#include "lab/run/muster.h"
+#include "lab/run/start.h"
 
 #include <fmt/format.h>
 
@@ -15,16 +15,16 @@ constexpr Duration kCallPeriod = 100ms;
 constexpr Duration kCountdown = 3s;
 
 // A call, and also its answer.
-struct Roll {
+struct Greeting {
   std::uint64_t digest = 0;
   std::uint64_t machine = 0;
   Instant called;                        // On the caller's clock.
   Duration starts_in = Duration::max();  // Until all have called.
 };
 
-class Muster final : public wire::Node {
+class StartBarrier final : public wire::Node {
  public:
-  Muster(io::Loop& loop, wire::Network& network, const Placement& placement, std::size_t me)
+  StartBarrier(io::Loop& loop, wire::Network& network, const Placement& placement, std::size_t me)
       : loop_(loop),
         network_(network),
         placement_(placement),
@@ -51,30 +51,31 @@ class Muster final : public wire::Node {
   }
 
   void on_datagram(Instant now, LinkId link, std::string_view datagram) override {
-    Roll roll;
-    if (datagram.size() != sizeof roll) return;
-    std::memcpy(&roll, datagram.data(), sizeof roll);
+    Greeting greeting;
+    if (datagram.size() != sizeof greeting) return;
+    std::memcpy(&greeting, datagram.data(), sizeof greeting);
     if (me_ == 0) {
-      send(link,
-           {placement_.digest, 0, roll.called, start_ == kNever ? Duration::max() : start_ - now});
+      send(link, {placement_.digest, 0, greeting.called,
+                  start_ == kNever ? Duration::max() : start_ - now});
     }
-    if (roll.digest != placement_.digest) {
+    if (greeting.digest != placement_.digest) {
       // The first machine waits on, for the other to be started afresh.
       if (me_ == 0) return;
       return end(fail(
           "machine 0 has another scenario, --machines or --place, or sees other addresses behind "
           "the names: give every machine the same"));
     }
-    absent_.erase(roll.machine);
-    if (me_ != 0 && roll.starts_in != Duration::max() && now - roll.called < best_round_trip_) {
-      best_round_trip_ = now - roll.called;
-      start_ = now - best_round_trip_ / 2 + roll.starts_in;
+    absent_.erase(greeting.machine);
+    if (me_ != 0 && greeting.starts_in != Duration::max() &&
+        now - greeting.called < best_round_trip_) {
+      best_round_trip_ = now - greeting.called;
+      start_ = now - best_round_trip_ / 2 + greeting.starts_in;
     }
   }
 
  private:
-  void send(LinkId link, const Roll& roll) {
-    network_.send(link, {reinterpret_cast<const char*>(&roll), sizeof roll});
+  void send(LinkId link, const Greeting& greeting) {
+    network_.send(link, {reinterpret_cast<const char*>(&greeting), sizeof greeting});
   }
 
   [[nodiscard]] tl::unexpected<Error> nobody_came() const {
@@ -111,7 +112,8 @@ io::Credentials credentials_for(std::size_t machine, const io::Keyring& keyring)
 
 }  // namespace
 
-Result<RunClock> muster(const Placement& placement, std::size_t me, const io::Keyring& keyring) {
+Result<RunClock> agree_on_start(const Placement& placement, std::size_t me,
+                                const io::Keyring& keyring) {
   const Result<int> udp = io::bind_udp(placement.machines[me]);
   if (!udp) return tl::unexpected(udp.error());
   fmt::print(stderr, "Machine {} waits until all {} are ready.\n", me, placement.machines.size());
@@ -120,10 +122,10 @@ Result<RunClock> muster(const Placement& placement, std::size_t me, const io::Ke
   io::SecureNetwork network(
       loop, *socket, credentials_for(me, keyring),
       [](const std::string& warning) { fmt::print(stderr, "{}\n", warning); });
-  Muster muster(loop, network, placement, me);
-  network.drive(muster);
+  StartBarrier barrier(loop, network, placement, me);
+  network.drive(barrier);
   loop.run();
-  return muster.outcome();
+  return barrier.outcome();
 }
 
 }  // namespace leash::lab

@@ -1,7 +1,9 @@
-#include "io/disk/memory_disk.h"
+#include "rig/disk/memory_disk.h"
 
 #include <algorithm>
 #include <utility>
+
+#include "lab/world/power_cut.h"
 
 namespace leash::io {
 namespace {
@@ -11,22 +13,6 @@ constexpr std::uint64_t kFreeBytes = std::uint64_t{8} << 30;
 tl::unexpected<Error> no_space() { return fail("the disk is full"); }
 
 }  // namespace
-
-std::string tear(std::string_view unsynced, Random& random) {
-  std::string left(unsynced);
-  const std::size_t cut = random() % (left.size() + 1);
-  switch (random() % 4) {
-    case 0:
-      return {};
-    case 1:
-      return left;
-    case 2:
-      return left.substr(0, cut);
-    default:
-      std::fill_n(&left[cut], random() % (left.size() - cut + 1), '\0');
-      return left;
-  }
-}
 
 class MemoryDisk::OpenFile final : public File {
  public:
@@ -109,7 +95,8 @@ void MemoryDisk::lose_power(Random& random) {
     if (random.chance(0.5)) files_.insert(file);
   }
   for (auto& [name, content] : files_) {
-    const std::string left = tear(std::string_view(content->bytes).substr(content->synced), random);
+    const std::string left =
+        lab::tear(std::string_view(content->bytes).substr(content->synced), random);
     content->bytes.replace(content->synced, std::string::npos, left);
     content->synced = content->bytes.size();
   }

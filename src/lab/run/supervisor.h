@@ -11,14 +11,13 @@
 #include "lab/run/cast.h"
 #include "lab/run/child.h"
 #include "lab/run/relay_counts.h"
-#include "lab/run/relay_ports.h"
 
 namespace leash::lab {
 
-class Fleet {
+class Supervisor {
  public:
   // Every argument must outlive it.
-  Fleet(const Site& site, const Cast& cast, const RelayPorts& ports, records::Writer& records);
+  Supervisor(const Site& site, const Cast& cast, records::Writer& records);
 
   Result<> open() { return relay_counts_.open(); }
   // Starts or ends processes and makes faults, as the scenario has them up to `time`.
@@ -54,18 +53,17 @@ class Fleet {
   void set_paused(NodeIndex node);
   void send_kill(Process& process) const;
   void kill(NodeIndex node);
-  records::Life::Event judge(NodeIndex node, const Ending& ending);
-  void note_end(NodeIndex node, records::Life::Event event, const Ending& ending);
+  records::Life::Event judge(NodeIndex node, const ExitStatus& ending);
+  void note_end(NodeIndex node, records::Life::Event event, const ExitStatus& ending);
 
   const Site& site_;
   const Scenario& scenario_;
   const Cast& cast_;
-  const RelayPorts& ports_;
   records::Writer& records_;
   Random random_;
   std::map<NodeIndex, Process> processes_;
   std::multimap<Duration, NodeIndex> to_settle_;
-  Bookmark& bookmark_;
+  Checkpoint& checkpoint_;
   RelayCounts relay_counts_;
   std::vector<std::string> crashes_;
 };

@@ -18,7 +18,7 @@ struct Window {
 };
 
 // What the log has of one boot.
-struct SurveyedBoot {
+struct BootIndex {
   std::vector<Segment> segments;  // Never empty.
   std::vector<Opening> openings;  // One for each.
   Ending ending;
@@ -35,9 +35,9 @@ struct SurveyedBoot {
   [[nodiscard]] std::span<const Segment> covering(Window window) const;
 };
 
-Result<std::vector<SurveyedBoot>> survey(io::Disk& disk);
+Result<std::vector<BootIndex>> index_boots(io::Disk& disk);
 
 // The time of the latest record, or 1970 if none has one.
-WallTime end_of(std::span<const SurveyedBoot> boots);
+WallTime end_of(std::span<const BootIndex> boots);
 
 }  // namespace leash::log

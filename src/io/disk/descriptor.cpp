@@ -1,0 +1,49 @@
+#include "io/disk/descriptor.h"
+
+#include <sys/mman.h>
+#include <unistd.h>
+
+namespace leash::io {
+
+tl::unexpected<Error> cannot(std::string_view action, const std::filesystem::path& path,
+                             std::error_code why) {
+  const bool read_only = why == std::errc::read_only_file_system;
+  return fail("cannot {} {}: {}{}", action, path.string(), why.message(),
+              read_only ? "; Leash's systemd units may write only to their own folder in /var/lib, "
+                          "so for another run `systemctl edit` on the unit and add the folder to "
+                          "ReadWritePaths= under [Service]"
+                        : "");
+}
+
+Descriptor& Descriptor::operator=(Descriptor&& other) noexcept {
+  std::swap(number_, other.number_);
+  return *this;
+}
+
+Descriptor::~Descriptor() {
+  if (is_open()) ::close(number_);
+}
+
+bool Descriptor::write(std::string_view& bytes) const {
+  while (!bytes.empty()) {
+    const ssize_t written = TEMP_FAILURE_RETRY(::write(number_, bytes.data(), bytes.size()));
+    if (written < 0) return false;
+    bytes.remove_prefix(written);
+  }
+  return true;
+}
+
+std::shared_ptr<char> Descriptor::map(std::size_t bytes, int protection) const {
+  void* const start =
+      ::mmap(nullptr, bytes, protection, MAP_SHARED | (is_open() ? 0 : MAP_ANONYMOUS), number_, 0);
+  if (start == MAP_FAILED) return nullptr;
+  return {static_cast<char*>(start), [bytes](char* mapped) { ::munmap(mapped, bytes); }};
+}
+
+Result<> sync_folder(const std::filesystem::path& path) {
+  const Descriptor folder(path, O_RDONLY | O_DIRECTORY);
+  if (folder.is_open() && TEMP_FAILURE_RETRY(::fsync(folder.number())) == 0) return {};
+  return cannot("sync", path);
+}
+
+}  // namespace leash::io

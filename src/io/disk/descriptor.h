@@ -1,0 +1,47 @@
+// An open file, folder or socket of the kernel's, which is closed with this.
+#pragma once
+
+#include <fcntl.h>
+
+#include <cerrno>
+#include <filesystem>
+#include <memory>
+#include <string_view>
+#include <system_error>
+#include <utility>
+
+#include "base/result.h"
+
+namespace leash::io {
+
+// Like "cannot open /a/b: Permission denied".
+tl::unexpected<Error> cannot(std::string_view action, const std::filesystem::path& path,
+                             std::error_code why = {errno, std::generic_category()});
+
+// A call that fails leaves the cause in errno.
+class Descriptor {
+ public:
+  explicit Descriptor(int number = -1) : number_(number) {}
+  Descriptor(const std::filesystem::path& path, int flags, mode_t mode = 0644)
+      : number_(::open(path.c_str(), flags | O_CLOEXEC, mode)) {}
+  Descriptor(Descriptor&& other) noexcept : number_(std::exchange(other.number_, -1)) {}
+  Descriptor& operator=(Descriptor&& other) noexcept;
+  ~Descriptor();
+
+  [[nodiscard]] bool is_open() const { return number_ >= 0; }
+  [[nodiscard]] int number() const { return number_; }
+
+  // Takes off `bytes` what it has written, which is all unless it fails.
+  [[nodiscard]] bool write(std::string_view& bytes) const;
+  // Shared with forked children, and valid after the close. Zeros, if it is not open. Null on
+  // failure.
+  [[nodiscard]] std::shared_ptr<char> map(std::size_t bytes, int protection) const;
+
+ private:
+  int number_;
+};
+
+// Syncing a file does not sync its name, which belongs to the folder.
+Result<> sync_folder(const std::filesystem::path& path);
+
+}  // namespace leash::io
