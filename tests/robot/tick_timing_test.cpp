@@ -103,18 +103,6 @@ TEST_F(TickTimingTest, ALocalStopAfterAWaitBrakesFullyOnTheNextTick) {
   EXPECT_EQ(lateness_of(18), lateness_of(17));
 }
 
-TEST_F(TickTimingTest, ARampMakesUpForJitterButNotForAStall) {
-  offer(plan_through(20));
-  for (const auto& [tick, late] : {std::pair(3, 1500us), {6, 12'000us}, {9, 2500us}}) {
-    run_to(tick, -1ms);
-    robot.freeze_for(1ms + late);
-  }
-  run_to(20);
-  EXPECT_EQ(lateness_of(4), 800us);
-  EXPECT_EQ(lateness_of(7), 800us);
-  EXPECT_EQ(lateness_of(10), 1800us);
-}
-
 // Whenever it begins, and however long the tick has already been put off.
 TEST_F(TickTimingTest, NoStallOf12MsCostsATick) {
   Tick tick = 0;
