@@ -56,7 +56,8 @@ end:
   od
 }
 
-/* guard::Guard::check, on a schedule that may have come for this tick. */
+/* guard::Guard::check, on a schedule that may have come for this tick. One that was made under a
+ * higher limit may start here even if it is too fast, which the guard refuses. */
 inline start_any_schedule() {
   select (next : 1 .. instruction);
   ordered.instruction = next;
@@ -65,8 +66,7 @@ inline start_any_schedule() {
   ordered.from = next;
   if :: ordered.brake_tick = now + 1 :: ordered.brake_tick = now + 3 fi;
   if
-  :: (!silent && !local_stop && counts(ordered) && ordered.from == commanded &&
-      ordered.limit <= limit) ->
+  :: (!silent && !local_stop && counts(ordered) && ordered.from == commanded) ->
      running.instruction = ordered.instruction; running.limit = ordered.limit;
      running.brake_tick = ordered.brake_tick;
 #if NO_FULL_BRAKE_UNDER_LIMIT

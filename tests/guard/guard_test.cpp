@@ -107,10 +107,11 @@ TEST_F(GuardTest, CommandsNothingUntilTheBaseIsAtRest) {
   EXPECT_EQ(command().velocity, kFirstStep);
 }
 
-TEST_F(GuardTest, ALateFirstTickSkipsNothing) {
+TEST_F(GuardTest, ALateFirstTickReportsThoseThatItSkipped) {
   const Report first = tick(kAtRest, 100ms);
   EXPECT_EQ(first.tick, 5);
-  EXPECT_EQ(first.skipped, 0);
+  EXPECT_EQ(first.skipped, 5);
+  EXPECT_TRUE(first.notable);
 }
 
 TEST_F(GuardTest, AScheduleStartsOnExactlyItsTick) {
@@ -292,6 +293,30 @@ TEST_F(GuardTest, AChainedInstructionLetsTheLeaseAndItsSchedulesRun) {
   EXPECT_EQ(peek().cut, Cut::kNewInstruction);
 }
 
+TEST_F(GuardTest, AnInstructionEndsWhenItIsReplacedThoughNoOrderSaysSoYet) {
+  order_.chained = UINT32_MAX;
+  guard_.take(order_);
+  get_going();
+  give(schedule(11));
+  EXPECT_EQ(peek({.replaced = true}).refused, Refusal::kOtherInstruction);
+  EXPECT_EQ(peek({.replaced = true}).cut, Cut::kNewInstruction);
+}
+
+TEST_F(GuardTest, AScheduleMadeUnderAHigherLimitStartsIfItsWholeLeaseIsSlowEnough) {
+  tick(kAtRest);
+  Schedule slow = schedule(1);
+  slow.brake_tick = slow.first_tick + 3;
+  give(slow);
+  EXPECT_TRUE(peek({.speed_limit_um_s = 90'000}).started);
+  EXPECT_EQ(peek({.speed_limit_um_s = 89'999}).refused, Refusal::kSpeedLimit);
+
+  tick(kStopPressed);
+  steps_ = Steps({0, 1'000'000});
+  give(schedule(2));
+  EXPECT_TRUE(peek({.speed_limit_um_s = 1}).started);
+  EXPECT_EQ(peek({.speed_limit_um_s = 0}).refused, Refusal::kSpeedLimit);
+}
+
 TEST_F(GuardTest, ARobotOverANewSpeedLimitBrakesOnTheNextTick) {
   get_going();
   EXPECT_EQ(peek({.speed_limit_um_s = 1'000'000}).cut, Cut::kNone);
@@ -322,7 +347,7 @@ TEST_F(GuardTest, ASpeedLimitOfZeroStopsATurnOnTheSpot) {
   EXPECT_EQ(peek({.speed_limit_um_s = 0}).cut, Cut::kSpeedLimit);
 }
 
-TEST_F(GuardTest, OnlyAScheduleMadeUnderTheSpeedLimitStartsAndItBringsTheSpeedDown) {
+TEST_F(GuardTest, OverASpeedLimitOnlyAScheduleMadeUnderItStartsAndItBringsTheSpeedDown) {
   get_going();
   speed_limit_um_s_ = 500'000;
   give(schedule(11));

@@ -3,7 +3,9 @@
 #include <gtest/gtest.h>
 
 #include <atomic>
+#include <functional>
 #include <thread>
+#include <utility>
 
 #include "site/site.h"
 
@@ -35,11 +37,13 @@ class SteppedClock final : public io::Clock {
 
 struct CountingBase final : MotorBase {
   guard::Senses sense() override {
+    if (first_sense) std::exchange(first_sense, {})();
     if (chatters) button = !button;
     return {.base_at_rest = true, .local_stop = button};
   }
   void send(const guard::Command& command) override { gaps += command.tick != commands++ ? 1 : 0; }
 
+  std::function<void()> first_sense;
   std::atomic<bool> button = false;
   std::atomic<bool> chatters = false;
   std::atomic<Tick> commands = 0;
@@ -48,7 +52,7 @@ struct CountingBase final : MotorBase {
 
 class TickThreadTest : public testing::Test {
  protected:
-  void start() { ticks.emplace(clock, guard::Limits{}, std::nullopt, base, doorbell_); }
+  void start() { ticks.emplace(clock, guard::Limits{}, std::nullopt, base, cuts, doorbell_); }
   bool runs_through(Tick tick) {
     clock.end = ticks->grid().start_of(tick);
     return eventually([&] { return base.commands == tick + 1; });
@@ -61,6 +65,7 @@ class TickThreadTest : public testing::Test {
 
   SteppedClock clock;
   CountingBase base;
+  MotorLoop::Cuts cuts = 0;
   std::optional<TickThread> ticks;
 
  private:
@@ -72,6 +77,13 @@ TEST_F(TickThreadTest, NoTickFallsDueWhileTheNewThreadWaitsForACore) {
   clock.first_wait = 700ms;
   start();
   EXPECT_TRUE(runs_through(5));
+  EXPECT_EQ(base.gaps, 0);
+}
+
+TEST_F(TickThreadTest, NoTickFallsDueWhileTheBasesCodeIsReadIn) {
+  base.first_sense = [this] { clock.first_wait = 124ms; };
+  start();
+  EXPECT_TRUE(runs_through(20));
   EXPECT_EQ(base.gaps, 0);
 }
 

@@ -2,6 +2,7 @@
 #include <gmock/gmock.h>
 
 #include <algorithm>
+#include <functional>
 #include <vector>
 
 #include "guard/fixtures.h"
@@ -122,6 +123,49 @@ TEST_F(SoftwareTest, TheEndOfAChainParksAtOnce) {
   EXPECT_EQ(speed().linear_um_s, 920'000);
   EXPECT_EQ(pilot.motion(board.now()), wire::PARKED);
 }
+
+// Plans come every 100 ms, and the limit changes on every tick.
+class MovingLimitTest : public testing::TestWithParam<Duration>, protected rig::Piloted {
+ protected:
+  MovingLimitTest() : Piloted({.expire_after = GetParam()}) {}
+
+  // The share that it drove of the most that the plans and the limit allowed, over the last 8 s.
+  double share_driven(std::int32_t planned_um_s, const std::function<double(int)>& limit_m_s) {
+    double driven = 0;
+    double allowed = 0;
+    for (int tick = 0; tick < 500; ++tick) {
+      robot.speed_limit_um_s = static_cast<std::int32_t>(limit_m_s(tick) * 1e6);
+      if (tick % (GetParam() > 500ms ? 40 : 5) == 0) offer(plan(350ms, {planned_um_s, 0}));
+      board.run_for(kTickPeriod);
+      if (tick < 100) continue;
+      driven += speed().linear_um_s;
+      allowed += std::min(planned_um_s, robot.speed_limit_um_s);
+    }
+    EXPECT_THAT(robot.broken_promises(), testing::IsEmpty());
+    return driven / allowed;
+  }
+};
+
+TEST_P(MovingLimitTest, OneThatFallsButStaysAboveThePlansCostsNothing) {
+  EXPECT_EQ(share_driven(400'000, [](int tick) { return 1 - tick * 0.001; }), 1);
+  EXPECT_EQ(robot.refused(guard::Refusal::kSpeedLimit), 0);
+}
+
+TEST_P(MovingLimitTest, OneThatBindsAndFallsIsFollowedClosely) {
+  EXPECT_GT(share_driven(1'000'000, [](int tick) { return 1 - tick * 0.001; }), 0.9);
+}
+
+TEST_P(MovingLimitTest, OneThatBindsAndJittersCostsLittleMoreThanItsJitter) {
+  Random random(1);
+  EXPECT_GT(share_driven(1'000'000, [&](int) { return 0.5 * random.uniform(0.99, 1.01); }), 0.96);
+}
+
+TEST_P(MovingLimitTest, OneThatJittersIsLiftedAtOnce) {
+  const auto limit = [](int tick) { return tick < 20 ? 0.3 + 0.001 * (tick % 2) : 2; };
+  EXPECT_GT(share_driven(500'000, limit), 0.999);
+}
+
+INSTANTIATE_TEST_SUITE_P(Expiries, MovingLimitTest, testing::Values(500ms, 1500ms));
 
 }  // namespace
 }  // namespace leash::robot

@@ -231,6 +231,20 @@ TEST_F(TickTimingTest, TicksFollowADriftingCameraSoThatOneLeaseInThreeIsUsedToIt
   EXPECT_LT(most_delay, 7ms);
 }
 
+TEST(Boot, TicksThatAreSkippedBeforeTheFirstAreLogged) {
+  rig::Switchboard board;
+  rig::TestRobot robot(board, "picker", {});
+  robot.freeze_for(65ms);
+  board.run_for(1s);
+  EXPECT_EQ(robot.pilot().tally().missed_ticks, 3);
+  EXPECT_TRUE(std::ranges::any_of(robot.synced, [](const log::Batch& batch) {
+    return std::ranges::any_of(batch.records(), [](const log::Record& record) {
+      return record.tick() == 0 && record.missed().ticks() == 3;
+    });
+  }));
+  EXPECT_THAT(robot.broken_promises(), testing::IsEmpty());
+}
+
 struct IdleBoard : host::MotorBase {
   guard::Senses sense() override { return {.base_at_rest = true}; }
   void send(const guard::Command& /*command*/) override {}

@@ -4,7 +4,7 @@
 #include <optional>
 
 #include "base/time.h"
-#include "guard/guard.h"
+#include "host/robot/motor_loop.h"
 #include "log/record.pb.h"
 
 namespace leash::host {
@@ -18,8 +18,8 @@ class Board {
   [[nodiscard]] virtual WallTime wall_clock() const = 0;
 
   // Once. Starts a MotorLoop that suits a camera with that capture time, and returns its ticks.
-  virtual guard::TickGrid start_ticks(const guard::Limits& limits,
-                                      std::optional<Instant> a_capture) = 0;
+  virtual guard::TickGrid start_ticks(const guard::Limits& limits, std::optional<Instant> a_capture,
+                                      const MotorLoop::Cuts& cuts) = 0;
   // The system granted that loop real-time priority.
   [[nodiscard]] virtual bool real_time() const = 0;
   // For the next tick. False if there is no room.

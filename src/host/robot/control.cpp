@@ -192,10 +192,11 @@ void Control::on_timer(Instant /*now*/) {
 }
 
 void Control::start() {
-  const robot::PilotSettings settings{.robot = options_.name,
-                                      .boot = boot_,
-                                      .limits = options_.limits,
-                                      .grid = board_.start_ticks(options_.limits, early_capture_)};
+  const robot::PilotSettings settings{
+      .robot = options_.name,
+      .boot = boot_,
+      .limits = options_.limits,
+      .grid = board_.start_ticks(options_.limits, early_capture_, tasks_.cuts())};
   robot::PilotPorts& ports = *this;
   const Instant now = board_.now();
   robot_.emplace(now, settings, options_.relays, ports, network_, seed_);
@@ -236,6 +237,12 @@ void Control::warn(const std::string& sentence) {
   if (board_.now() < quiet_until_) return;
   quiet_until_ = board_.now() + 10s;
   warn_(sentence);
+}
+
+bool Control::order(const guard::Order& order) {
+  guard::Order stamped = order;
+  stamped.cuts = told_head_.second;
+  return board_.order(stamped);
 }
 
 bool Control::plan_admitted(const wire::Plan& plan, Instant captured, bool done) {

@@ -103,7 +103,7 @@ class Control final : public wire::Node, private robot::PilotPorts {
   void check_age(Duration age);
   void warn(const std::string& sentence);
 
-  bool order(const guard::Order& order) override { return board_.order(order); }
+  bool order(const guard::Order& order) override;
   void append(log::Batch batch) override { board_.append(std::move(batch)); }
   WallTime wall_clock() override { return board_.wall_clock(); }
   bool plan_admitted(const wire::Plan& plan, Instant captured, bool done) override;

@@ -2,7 +2,6 @@
 
 #include <utility>
 
-#include "host/robot/memory_lock.h"
 #include "io/disk/posix_disk.h"
 #include "log/hindrance.h"
 
@@ -47,15 +46,34 @@ DeployedRobot::DeployedRobot(io::Loop& loop, const RobotConfig& config,
 }
 
 void DeployedRobot::add_frame(Instant captured, std::string jpeg, std::vector<float> state) {
-  loop_.post([this, captured, jpeg = std::move(jpeg), state = std::move(state)]() mutable {
-    if (clean({}, jpeg)) host_.add_frame(captured, jpeg, state);
-  });
+  add_image({std::nullopt, captured, std::move(jpeg), std::move(state)});
 }
 
 void DeployedRobot::add_view(std::string camera, Instant captured, std::string jpeg) {
-  loop_.post([this, camera = std::move(camera), captured, jpeg = std::move(jpeg)]() mutable {
-    if (clean(camera, jpeg)) host_.add_view(camera, captured, jpeg);
-  });
+  add_image({std::move(camera), captured, std::move(jpeg), {}});
+}
+
+void DeployedRobot::add_image(Image image) {
+  const std::lock_guard lock(images_mutex_);
+  if (images_.empty()) loop_.post([this] { take_images(); });
+  if (images_.size() == kMaxWaitingImages) images_.pop_front();
+  images_.push_back(std::move(image));
+}
+
+void DeployedRobot::take_images() {
+  std::deque<Image> images;
+  {
+    const std::lock_guard lock(images_mutex_);
+    images.swap(images_);
+  }
+  for (auto& [view, captured, jpeg, state] : images) {
+    if (!clean(view.value_or(""), jpeg)) continue;
+    if (view) {
+      host_.add_view(*view, captured, jpeg);
+    } else {
+      host_.add_frame(captured, jpeg, state);
+    }
+  }
 }
 
 bool DeployedRobot::clean(const std::string& camera, std::string& jpeg) {
@@ -155,9 +173,7 @@ void DeployedRobot::on_status(const RobotStatus& status) {
         "the motor loop has no real-time priority, so a busy computer can make it miss ticks; "
         "allow priority 40 with LimitRTPRIO or `ulimit -r`");
   }
-  if (const Result<> locked = epoch_ ? Result<>() : lock_memory(); !locked) {
-    voice_.warn(locked.error().message);
-  }
+  if (!epoch_ && !host_.memory_lock()) voice_.warn(host_.memory_lock().error().message);
   if (std::exchange(epoch_, status.epoch) != status.epoch && status.epoch != Epoch{}) {
     voice_.inform(fmt::format("attached to {} under epoch {}", status.relay,
                               static_cast<std::uint32_t>(status.epoch)));

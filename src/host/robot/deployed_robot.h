@@ -2,6 +2,7 @@
 #pragma once
 
 #include <atomic>
+#include <deque>
 #include <functional>
 #include <map>
 #include <memory>
@@ -32,6 +33,9 @@ class DeployedRobot {
 
   DeployedRobot(io::Loop& loop, const RobotConfig& config, std::unique_ptr<io::Socket> socket,
                 std::unique_ptr<io::Disk> disk, MotorBase& base, const Voice& voice);
+
+  // If the loop is held up, the oldest images give way.
+  static constexpr std::size_t kMaxWaitingImages = 32;
 
   // As in RobotHost.
   void add_frame(Instant captured, std::string jpeg, std::vector<float> state);
@@ -71,11 +75,20 @@ class DeployedRobot {
   [[nodiscard]] log::Hindrance::Reason hindrance() const { return hindrance_; }
 
  private:
+  struct Image {
+    std::optional<std::string> view;  // Absent: it is the main camera's.
+    Instant captured;
+    std::string jpeg;
+    std::vector<float> state;
+  };
+
   template <typename News>
   using Listener = std::shared_ptr<const std::function<void(const News&)>>;
 
   RobotOptions with_hooks(RobotOptions options);
   void on_status(const RobotStatus& status);
+  void add_image(Image image);
+  void take_images();
   bool clean(const std::string& camera, std::string& jpeg);
   TaskId add(Task task, Result<> (Tasks::*how)(Task));
   void follow_tasks();
@@ -89,6 +102,8 @@ class DeployedRobot {
   io::Warnings warnings_{voice_.warn};
   std::map<std::string, jpeg::FrameFilter> filters_;  // By camera.
   std::optional<Epoch> epoch_;                        // Absent until the first status.
+  std::mutex images_mutex_;
+  std::deque<Image> images_;
   bool ending_ = false;
   std::atomic<wire::Motion> motion_ = wire::PARKED;
   std::atomic<log::Hindrance::Reason> hindrance_ = log::Hindrance::NONE;

@@ -2,11 +2,13 @@
 
 #include <link.h>
 #include <sys/mman.h>
+#include <unistd.h>
 
 #include <cerrno>
 #include <cstdint>
 #include <span>
 #include <system_error>
+#include <utility>
 
 namespace leash::host {
 namespace {
@@ -19,14 +21,25 @@ bool locks_new_mappings() {
   return locked;
 }
 
-// For dl_iterate_phdr: 0 goes on to the next loaded file, and -1 is a failure.
-int lock_if_own_code(dl_phdr_info* file, std::size_t /*size*/, void* /*data*/) {
+// For dl_iterate_phdr, which lists the program first. That is where a base's code usually is.
+struct Locking {
+  bool is_program = true;
+  int error = 0;
+};
+
+int lock_code(dl_phdr_info* file, std::size_t /*size*/, void* data) {
+  Locking& locking = *static_cast<Locking*>(data);
+  const bool is_program = std::exchange(locking.is_program, false);
   const auto own = reinterpret_cast<std::uintptr_t>(&locks_new_mappings);
   for (const ElfW(Phdr) & segment : std::span(file->dlpi_phdr, file->dlpi_phnum)) {
     const std::uintptr_t start = file->dlpi_addr + segment.p_vaddr;
-    if (segment.p_type != PT_LOAD || own - start >= segment.p_memsz) continue;
-    // NOLINTNEXTLINE(performance-no-int-to-ptr)
-    return mlock(reinterpret_cast<const void*>(start), segment.p_memsz) == 0 ? 1 : -1;
+    if (segment.p_type != PT_LOAD || (segment.p_flags & PF_X) == 0) continue;
+    if (!is_program && own - start >= segment.p_memsz) continue;
+    const std::uintptr_t offset = start % getpagesize();
+    void* page = reinterpret_cast<void*>(start - offset);  // NOLINT(performance-no-int-to-ptr)
+    // Code that may not be locked is still read in.
+    madvise(page, offset + segment.p_memsz, MADV_POPULATE_READ);
+    if (mlock(page, offset + segment.p_memsz) != 0) locking.error = errno;
   }
   return 0;
 }
@@ -34,14 +47,14 @@ int lock_if_own_code(dl_phdr_info* file, std::size_t /*size*/, void* /*data*/) {
 }  // namespace
 
 Result<> lock_memory() {
-  if ((locks_new_mappings() || mlockall(MCL_CURRENT | MCL_ONFAULT) == 0) &&
-      dl_iterate_phdr(lock_if_own_code, nullptr) >= 0) {
-    return {};
-  }
+  Locking locking;
+  if (!locks_new_mappings() && mlockall(MCL_CURRENT | MCL_ONFAULT) != 0) locking.error = errno;
+  dl_iterate_phdr(lock_code, &locking);
+  if (locking.error == 0) return {};
   return fail(
       "the motor loop's memory cannot be locked ({}), so a computer that is short of memory can "
       "make it miss ticks; allow it with LimitMEMLOCK=infinity or `ulimit -l unlimited`",
-      std::generic_category().message(errno));
+      std::generic_category().message(locking.error));
 }
 
 }  // namespace leash::host

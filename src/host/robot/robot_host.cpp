@@ -21,8 +21,9 @@ void RobotHost::leave() {
 }
 
 guard::TickGrid RobotHost::start_ticks(const guard::Limits& limits,
-                                       std::optional<Instant> a_capture) {
-  return ticks_.emplace(loop_.clock(), limits, a_capture, base_, doorbell_).grid();
+                                       std::optional<Instant> a_capture,
+                                       const MotorLoop::Cuts& cuts) {
+  return ticks_.emplace(loop_.clock(), limits, a_capture, base_, cuts, doorbell_).grid();
 }
 
 }  // namespace leash::host

@@ -43,6 +43,9 @@ class RobotHost final : public wire::Node, private Board {
   void set_pin(robot::Pin pin) { enter()->set_pin(std::move(pin)); }
   void shut_down() { enter()->shut_down(); }
 
+  // Why the motor loop may have to wait for a page. Only once ticks have begun.
+  [[nodiscard]] const Result<>& memory_lock() const { return ticks_->memory_lock(); }
+
   void on_link_up(Instant now, LinkId link, const wire::Identity& peer) override {
     enter()->on_link_up(now, link, peer);
   }
@@ -67,8 +70,8 @@ class RobotHost final : public wire::Node, private Board {
 
   [[nodiscard]] Instant now() const override { return loop_.clock().now(); }
   [[nodiscard]] WallTime wall_clock() const override { return loop_.clock().wall(); }
-  guard::TickGrid start_ticks(const guard::Limits& limits,
-                              std::optional<Instant> a_capture) override;
+  guard::TickGrid start_ticks(const guard::Limits& limits, std::optional<Instant> a_capture,
+                              const MotorLoop::Cuts& cuts) override;
   [[nodiscard]] bool real_time() const override { return ticks_->urgent(); }
   bool order(const guard::Order& order) override { return ticks_->order(order); }
   bool take_report(guard::Report& report) override { return ticks_->take_report(report); }

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <leash/task_status.h>
+#include <atomic>
 #include <cstddef>
 #include <cstdint>
 #include <deque>
@@ -74,6 +75,8 @@ class Tasks {
   List close();
 
   [[nodiscard]] Head head() const;
+  // For the tick thread, which takes no lock.
+  [[nodiscard]] const std::atomic<std::uint64_t>& cuts() const { return cuts_; }
   [[nodiscard]] List open() const;
   [[nodiscard]] TaskStatus status(TaskId id) const;
 
@@ -88,7 +91,7 @@ class Tasks {
   mutable std::mutex mutex_;
   List open_;
   std::deque<TaskStatus> ended_;
-  std::uint64_t cuts_ = 0;
+  std::atomic<std::uint64_t> cuts_ = 0;
   std::size_t goal_bytes_ = 0;
   bool route_broken_ = false;
   bool closed_ = false;

@@ -2,27 +2,32 @@
 
 #include <pthread.h>
 
+#include "host/robot/memory_lock.h"
 #include "host/robot/priority.h"
 
 namespace leash::host {
 
 TickThread::TickThread(const io::Clock& clock, const guard::Limits& limits,
-                       std::optional<Instant> a_capture, MotorBase& base, Doorbell& doorbell)
+                       std::optional<Instant> a_capture, MotorBase& base,
+                       const MotorLoop::Cuts& cuts, Doorbell& doorbell)
     : clock_(clock),
       doorbell_(doorbell),
-      thread_([this, limits, a_capture, &base](const std::stop_token& stop) {
-        run(stop, begin(limits, a_capture, base));
+      thread_([this, limits, a_capture, &base, &cuts](const std::stop_token& stop) {
+        run(stop, begin(limits, a_capture, base, cuts));
       }) {
   begun_.wait();
 }
 
-// On a busy machine a new thread waits long for a core, and so may the one that made it. No tick
-// falls due until this one has its priority, which only it asks for: the call takes a lock.
+// On a busy machine a new thread waits long for a core, and for each page that it first uses. No
+// tick falls due until this one has its pages, has decided a tick that is never sent, and has its
+// priority, which only it asks for: the call takes a lock.
 MotorLoop TickThread::begin(const guard::Limits& limits, std::optional<Instant> a_capture,
-                            MotorBase& base) {
-  urgent_ = run_urgently(pthread_self());
+                            MotorBase& base, const MotorLoop::Cuts& cuts) {
   pthread_setname_np(pthread_self(), "leash-tick");
-  MotorLoop loop(clock_.now(), limits, a_capture, base);
+  memory_lock_ = lock_memory();
+  MotorLoop(clock_.now(), limits, std::nullopt, base).decide(clock_);
+  urgent_ = run_urgently(pthread_self());
+  MotorLoop loop(clock_.now(), limits, a_capture, base, &cuts);
   grid_ = loop.grid();
   begun_.count_down();
   return loop;

@@ -6,6 +6,7 @@
 #include <optional>
 #include <thread>
 
+#include "base/result.h"
 #include "host/robot/doorbell.h"
 #include "host/robot/motor_loop.h"
 #include "io/clock.h"
@@ -18,7 +19,7 @@ class TickThread {
   // Returns once the thread runs, and has placed its ticks to suit a camera with that capture time.
   // `doorbell` rings when reports should be taken without delay.
   TickThread(const io::Clock& clock, const guard::Limits& limits, std::optional<Instant> a_capture,
-             MotorBase& base, Doorbell& doorbell);
+             MotorBase& base, const MotorLoop::Cuts& cuts, Doorbell& doorbell);
 
   [[nodiscard]] guard::TickGrid grid() const { return grid_; }
 
@@ -27,6 +28,7 @@ class TickThread {
   bool take_report(guard::Report& report) { return reports_.pop(report); }
   // The system granted it real-time priority.
   [[nodiscard]] bool urgent() const { return urgent_; }
+  [[nodiscard]] const Result<>& memory_lock() const { return memory_lock_; }
 
   // Five seconds of ticks. With so many reports untaken, every lease has ended.
   static constexpr std::size_t kBacklog = 250;
@@ -34,7 +36,8 @@ class TickThread {
   static constexpr std::size_t kMaxReports = 2 * kBacklog;
 
  private:
-  MotorLoop begin(const guard::Limits& limits, std::optional<Instant> a_capture, MotorBase& base);
+  MotorLoop begin(const guard::Limits& limits, std::optional<Instant> a_capture, MotorBase& base,
+                  const MotorLoop::Cuts& cuts);
   void run(const std::stop_token& stop, MotorLoop loop);
   void hand_over(const guard::Report& report);
 
@@ -42,9 +45,10 @@ class TickThread {
   Doorbell& doorbell_;
   boost::lockfree::spsc_queue<guard::Order, boost::lockfree::capacity<8>> orders_;
   boost::lockfree::spsc_queue<guard::Report, boost::lockfree::capacity<kMaxReports>> reports_;
-  // The thread sets these two before it has begun.
+  // The thread sets these before it has begun.
   guard::TickGrid grid_;
   bool urgent_ = false;
+  Result<> memory_lock_;
   std::latch begun_{1};
   std::jthread thread_;
 };

@@ -13,7 +13,7 @@ namespace fs = std::filesystem;
 
 // Any busy host wakes a timer a little late. That explains no tick that was 20 ms late.
 constexpr Duration kLeastHoldUp = 8ms;
-constexpr Duration kLeastStall = 1ms;
+constexpr Duration kLeastStall = 400us;
 constexpr std::size_t kItemsPerThread = 16;
 
 // In order and apart.

@@ -25,9 +25,9 @@ class ProcessorTimer {
   void collect(const auto& take) { hold_ups_.consume_all(take); }
 
  private:
-  // A stall of 2 ms can void a plan's first command. Any such stall makes this timer 1 ms late.
-  static constexpr Duration kPeriod = 1ms;
-  static constexpr Duration kWorthRecording = 1ms;
+  // A stall of 1 ms can bring two commands too close. Any such stall makes this timer 0.4 ms late.
+  static constexpr Duration kPeriod = 500us;
+  static constexpr Duration kWorthRecording = 400us;
 
   void run(RunClock clock, int processor, const std::stop_token& stop) {
     cpu_set_t only{};

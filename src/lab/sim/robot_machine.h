@@ -61,8 +61,8 @@ class RobotMachine final : public Machine,
 
   [[nodiscard]] Instant now() const override { return Machine::now(); }
   [[nodiscard]] WallTime wall_clock() const override;
-  guard::TickGrid start_ticks(const guard::Limits& limits,
-                              std::optional<Instant> a_capture) override;
+  guard::TickGrid start_ticks(const guard::Limits& limits, std::optional<Instant> a_capture,
+                              const host::MotorLoop::Cuts& cuts) override;
   [[nodiscard]] bool real_time() const override { return true; }
   bool order(const guard::Order& order) override;
   bool take_report(guard::Report& report) override;
