@@ -202,7 +202,7 @@ TEST(Bounded, AWholeStepSoonAfterALateCommandIsExcusedOnlyByAStallAtThatTime) {
   EXPECT_TRUE(breaks(run.audit(), kBounded, "1.1 ms sooner than its rates allow"));
   run.host.hold_ups = {{due + 15ms, 3ms}};
   EXPECT_TRUE(breaks(run.audit(), kBounded, "sooner than its rates allow"));
-  run.host.hold_ups = {{due, 1100us}};
+  run.host.hold_ups = {{due + 450us, 650us}};
   EXPECT_EQ(run.audit().broken_promises, 0);
 }
 

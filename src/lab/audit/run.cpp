@@ -13,7 +13,7 @@ namespace fs = std::filesystem;
 
 // Any busy host wakes a timer a little late. That explains no tick that was 20 ms late.
 constexpr Duration kLeastHoldUp = 8ms;
-constexpr Duration kLeastStall = 400us;
+constexpr Duration kLeastStall = 1ms;
 constexpr std::size_t kItemsPerThread = 16;
 
 // In order and apart.
@@ -111,6 +111,7 @@ void Run::add_host(const records::HostRecords& host) {
   }
   hold_ups_.push_back(spans_of(host.hold_ups, kLeastHoldUp));
   stalls_.push_back(spans_of(host.hold_ups, kLeastStall));
+  late_wakes_.push_back(spans_of(host.hold_ups, 0ms));
 }
 
 std::vector<fs::path> Run::log_folders(std::string_view robot) const {
@@ -141,6 +142,10 @@ Duration Run::end_after(const std::string& node, Duration time) const {
 
 bool Run::held_up(const std::string& node, Span span) const {
   return !touching(hold_ups_[history(node).host], span).empty();
+}
+
+bool Run::woke_late(const std::string& node, Span span) const {
+  return !touching(late_wakes_[history(node).host], span).empty();
 }
 
 Duration Run::stalled(const std::string& node, Span span) const {
