@@ -3,7 +3,7 @@
 controller_manager:
   ros__parameters:
     # The controller sees a timeout only at its next update, so one period counts toward
-    # base_timeout_ms: 40 + 10 ms.
+    # base_timeout_ms: 40 + 10 ms. At 50 Hz, state 60 and lower the speeds to 0.96 and 1.44.
     update_rate: 100
     diff_drive_controller:
       type: diff_drive_controller/DiffDriveController
@@ -15,6 +15,7 @@ diff_drive_controller:
     wheel_separation: 0.5
     wheel_radius: 0.1
 
+    # Its default of 0.5 s is far too long, and 0 turns it off.
     cmd_vel_timeout: 0.04
     # Odometry must come from the wheels, and within [odometry] lag_ms: this window delays it 50 ms.
     open_loop: false

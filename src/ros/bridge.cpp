@@ -12,6 +12,9 @@ namespace {
 
 constexpr Duration kReviewPeriod = 3s;
 constexpr Duration kAddressPeriod = 1s;
+// A long route then costs one list, and not one for each task.
+constexpr Duration kListDelay = 50ms;
+constexpr Duration kLastStatusWait = 500ms;
 constexpr std::string_view kSilent =
     "nothing arrives; check the topic's name and type, domain_id and discovery";
 
@@ -50,6 +53,7 @@ Bridge::Bridge(io::Loop& loop, Config config, const host::Voice& voice)
       stillness_({config_.ros.rest_m_s, config_.ros.rest_rad_s}, config_.robot.options.limits),
       odometry_health_{config_.ros.odometry, std::string(kSilent)},
       command_health_{config_.ros.command},
+      list_timer_(loop, [this] { tell_list(); }),
       review_timer_(loop, [this] { review(); }),
       address_timer_(loop, [this] { follow_addresses(); }),
       base_(loop.clock(), config_),
@@ -70,6 +74,9 @@ Bridge::Bridge(io::Loop& loop, Config config, const host::Voice& voice)
       dispatch_.on_answer(answer, loop_.clock().wall() - (loop_.clock().now() - answer.captured));
     });
   });
+  robot_->on_task_end([this, &loop](const TaskStatus& status) {
+    loop.post([this, status] { dispatch_.on_task_end(status); });
+  });
   if (config_.ros.discovery != Discovery::kSubnet) introducer_.emplace(loop, config_.ros);
   open();
   review_timer_.set(loop.clock().now() + kReviewPeriod);
@@ -78,8 +85,13 @@ Bridge::Bridge(io::Loop& loop, Config config, const host::Voice& voice)
   }
 }
 
-// The last command, which is zero, may still be waiting to leave.
-Bridge::~Bridge() { base_.finish(); }
+// The last command, which is zero, may still be waiting to leave, and so may the tasks' ends.
+Bridge::~Bridge() {
+  base_.finish();
+  dispatch_.catch_up();
+  tell_list();
+  if (session_) session_->status.flush(kLastStatusWait);
+}
 
 void Bridge::open() {
   addresses_ = network_addresses();
@@ -88,6 +100,7 @@ void Bridge::open() {
   subscribe_to_sensors(session);
   subscribe_to_orders(session);
   for (const std::string& json : statuses_) session.status.say(json);
+  tell_list();
   base_.set_writer(&session.commands);
 }
 
@@ -137,7 +150,7 @@ void Bridge::subscribe_to_sensors(Session& session) {
                          });
 }
 
-// Stops and speed limits go straight to the tick thread, however busy the loop is.
+// Stops, holds and speed limits go straight to the tick thread, however busy the loop is.
 void Bridge::subscribe_to_orders(Session& session) {
   const Settings& settings = config_.ros;
   for (std::size_t i = 0; i < settings.stops.size(); ++i) {
@@ -150,6 +163,9 @@ void Bridge::subscribe_to_orders(Session& session) {
     speed_limits_.if_news(origin, [&] {
       robot_->restraints().set_speed_limit(m_s_of(limit, config_.robot.options.limits));
     });
+  });
+  session.follow<Bool>(settings.hold, [this](const Bool& hold, Origin origin) {
+    holds_.if_news(origin, [&] { robot_->set_hold(hold.data); });
   });
   // Its one reader is volatile, so it is never given a latched publisher's history.
   session.read<String>(settings.release, Delivery::kReliable,
@@ -175,6 +191,12 @@ void Bridge::subscribe_to_orders(Session& session) {
 void Bridge::tell_status(const std::string& json) {
   statuses_.push_back(json);
   if (session_) session_->status.say(json);
+  if (!std::exchange(list_is_due_, true)) list_timer_.set(loop_.clock().now() + kListDelay);
+}
+
+void Bridge::tell_list() {
+  list_is_due_ = false;
+  if (session_) session_->list.say(dispatch_.list());
 }
 
 void Bridge::on_image(Camera& camera, WallTime stamp, const std::string& format,

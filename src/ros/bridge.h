@@ -48,6 +48,7 @@ class Bridge {
   void subscribe_to_sensors(Session& session);
   void subscribe_to_orders(Session& session);
   void tell_status(const std::string& json);
+  void tell_list();
   void on_image(Camera& camera, WallTime stamp, const std::string& format, std::string image);
   void on_odometry(WallTime stamp, const State& state);
   [[nodiscard]] bool base_listens() const;
@@ -69,8 +70,11 @@ class Bridge {
   Copies instructions_;
   Copies pins_;
   Copies speed_limits_;
+  Copies holds_;
   // For the next session to say again.
   boost::circular_buffer<std::string> statuses_{Session::kStatusDepth};
+  bool list_is_due_ = false;
+  io::Timer list_timer_;
   io::Timer review_timer_;
   io::Timer address_timer_;
   std::optional<Introducer> introducer_;

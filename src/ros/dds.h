@@ -76,7 +76,7 @@ struct WriterQos {
   std::optional<Duration> lifespan;
 };
 
-// No call waits for a subscriber.
+// No call but flush() waits for a subscriber.
 class Writer {
  public:
   Writer(const Participant& participant, const std::string& topic,
@@ -85,6 +85,8 @@ class Writer {
   [[nodiscard]] bool write(const void* message) const;
   // For a topic of strings.
   void say(const std::string& text) const;
+  // Until every subscriber has what was written, or for that long.
+  void flush(Duration limit) const { dds_wait_for_acks(writer_.get(), DDS_USECS(limit.count())); }
   [[nodiscard]] bool has_subscriber() const;
   // Counts those that have left too.
   [[nodiscard]] std::uint32_t subscribers_met() const;

@@ -5,6 +5,7 @@
 
 #include <algorithm>
 #include <nlohmann/json.hpp>
+#include <set>
 #include <utility>
 
 #include "wire/network.h"
@@ -15,9 +16,6 @@ namespace {
 using Json = nlohmann::json;
 
 constexpr std::size_t kMaxMessageBytes = 1 << 20;
-constexpr std::size_t kRememberedIds = 2 * host::Tasks::kMaxQueued;
-// The copy of the robot's list needs no ids of its own, since only its first task ever ends.
-constexpr host::TaskId kAnyTask{};
 
 using IsRight = bool (Json::*)() const noexcept;
 struct Key {
@@ -59,10 +57,24 @@ std::string dump(const Json& json) {
   return json.dump(-1, ' ', false, Json::error_handler_t::replace);
 }
 
+std::string_view word_for(TaskState state) {
+  switch (state) {
+    case TaskState::kDone:
+      return "done";
+    case TaskState::kDropped:
+      return "dropped";
+    case TaskState::kCancelled:
+      return "cancelled";
+    default:
+      return "accepted";
+  }
+}
+
 }  // namespace
 
 Dispatch::Dispatch(host::DeployedRobot& robot, Publish status, Publish answers, io::Warn warn)
     : robot_(robot),
+      boot_(fmt::format("{:016x}", static_cast<std::uint64_t>(robot.boot()))),
       status_(std::move(status)),
       answers_(std::move(answers)),
       warn_(std::move(warn)) {}
@@ -70,9 +82,7 @@ Dispatch::Dispatch(host::DeployedRobot& robot, Publish status, Publish answers, 
 // ROS nodes often repeat themselves, and each new instruction ends the lease.
 void Dispatch::on_instruction(std::string text) {
   if (text == instruction_) return;
-  if (const Result<> added = add("", {.instruction = text}, false); !added) {
-    warn_("an instruction was refused, so the robot parks: " + added.error().message);
-  }
+  std::ignore = add({.instruction = text}, &host::DeployedRobot::set_task);  // The robot warns.
   instruction_ = std::move(text);
 }
 
@@ -90,65 +100,116 @@ void Dispatch::on_task(std::string_view json) {
                                 {"after", &Json::is_string, "a task's id"},
                                 {"priority", &Json::is_number, "a number"},
                                 {"goal_image", &Json::is_string, "a string"},
-                                {"finish", &Json::is_boolean, "true or false"}})
-        .and_then([&] { return obey(id, message); });
+                                {"first", &Json::is_boolean, "true or false"},
+                                {"finish", &Json::is_boolean, "true or false"},
+                                {"cancel", &Json::is_boolean, "true or false"}})
+        .and_then([&]() -> Result<> {
+          if (message.value("priority", 0.0) < 0) return fail("priority must be 0 or more");
+          const auto known = known_.find(id);
+          return known == known_.end() ? create(id, message) : change(id, known->second, message);
+        });
   });
   if (obeyed) return;
   warn_(fmt::format("task {:?} was refused: {}", id, obeyed.error().message));
-  status_(dump({{"id", id}, {"state", "refused"}, {"why", obeyed.error().message}}));
+  Json status{{"id", id}, {"state", "refused"}, {"why", obeyed.error().message}, {"boot", boot_}};
+  if (known_.contains(id)) status["task_state"] = word_for(known_[id].state);
+  status_(dump(status));
 }
 
-Result<> Dispatch::obey(const std::string& id, const Json& message) {
-  const double priority = message.value("priority", 0.0);
-  if (priority < 0) return fail("priority must be 0 or more");
-  const auto known = states_.find(id);
-  if (message.contains("instruction") && known == states_.end()) {
-    if (message.contains("finish")) return fail("finish cannot go with an instruction");
+Result<> Dispatch::create(const std::string& id, const Json& message) {
+  if (!message.contains("instruction")) {
+    return fail("no task has that id since the last restart, and a new one needs an instruction");
+  }
+  if (message.contains("finish") || message.contains("cancel")) {
+    return fail("finish and cancel cannot go with an instruction");
+  }
+  Add how = &host::DeployedRobot::set_task;
+  if (message.value("first", false)) {
+    if (message.contains("after")) return fail("first cannot go with after");
+    how = &host::DeployedRobot::insert_task;
+  } else if (message.contains("after")) {
     // A route that left out a waypoint would lead somewhere else.
-    const bool queued = message.contains("after");
-    if (queued && message.value("after", "") != last_id_) {
+    if (message.value("after", "") != last_id_) {
       return fail("after must name the last task that was accepted, {}",
                   last_id_ ? fmt::format("{:?}", *last_id_) : "and there is none");
     }
-    return from_base64(message.value("goal_image", "")).and_then([&](std::string goal) {
-      return add(id, {kAnyTask, message.value("instruction", ""), std::move(goal), priority},
-                 queued);
-    });
+    how = &host::DeployedRobot::queue_task;
   }
-  if (known == states_.end())
-    return fail("no task has that id, and a new one needs an instruction");
-  const auto task = std::ranges::find(open_, id, &Open::id);
-  if (task != open_.end() && !message.contains("instruction")) {
-    if (message.value("finish", false)) {
-      if (task != open_.begin()) return fail("only the current task can be finished");
-      robot_.finish_task(task->in_robot);
-      finish();
-      return {};
+  return from_base64(message.value("goal_image", "")).and_then([&](std::string goal) {
+    return add({.instruction = message.value("instruction", ""),
+                .goal_image = std::move(goal),
+                .priority = message.value("priority", 0.0),
+                .name = id},
+               how);
+  });
+}
+
+Result<> Dispatch::change(const std::string& id, const Known& task, const Json& message) {
+  const bool finish = message.value("finish", false);
+  const bool cancel = message.value("cancel", false);
+  // With its instruction, it is only the first message again.
+  if (task.state == TaskState::kQueued && !message.contains("instruction")) {
+    if (message.value("first", false) || message.contains("after")) {
+      return fail("a task cannot be moved; cancel it, and give it again with a new id");
     }
-    if (message.contains("priority")) robot_.set_priority(task->in_robot, priority);
+    if (finish && cancel) return fail("finish cannot go with cancel");
+    if (finish && robot_.tasks().status(task.in_robot).state == TaskState::kQueued) {
+      return fail("only the current task can be finished");
+    }
+    if (finish) robot_.finish_task(task.in_robot);
+    if (cancel) robot_.cancel_task(task.in_robot);
+    if (finish || cancel) return {};  // Its end is the answer.
+    if (message.contains("priority")) robot_.set_priority(task.in_robot, message["priority"]);
   }
-  tell(id, known->second);
+  tell(id, task);
   return {};
 }
 
-Result<> Dispatch::add(const std::string& id, host::Task task, bool queued) {
-  Result<> taken = queued ? tasks_.queue(task) : tasks_.replace(task);
-  instruction_.reset();
-  if (!queued) {
-    for (const Open& dropped : std::exchange(open_, {})) tell(dropped.id, "dropped");
-    last_id_.reset();
-    if (!taken || task.instruction.empty()) robot_.set_task({});
-  }
-  if (!taken) return taken;
-  last_id_ = id;
-  if (task.instruction.empty()) {
-    tell(id, "done");
-    return {};
-  }
-  open_.push_back(
-      {id, queued ? robot_.queue_task(std::move(task)) : robot_.set_task(std::move(task))});
-  tell(id, "accepted");
+Result<> Dispatch::add(host::Task task, Add how) {
+  const std::string id = task.name;
+  const bool parks = task.instruction.empty();
+  const TaskStatus status = robot_.tasks().status((robot_.*how)(std::move(task)));
+  const bool urgent = how == &host::DeployedRobot::insert_task;
+  if (!urgent) instruction_.reset();
+  if (how == &host::DeployedRobot::set_task) last_id_.reset();
+  if (status.state == TaskState::kRefused) return fail("{}", status.reason);
+  if (!urgent || !last_id_) last_id_ = id;
+  ids_[status.id] = id;
+  if (!id.empty()) known_[id] = {status.id};
+  if (!parks) tell(id, {status.id});
   return {};
+}
+
+void Dispatch::on_task_end(const TaskStatus& status) {
+  const auto id = ids_.find(status.id);
+  if (id == ids_.end()) return;
+  const Known ended{status.id, status.state, status.reason};
+  tell(id->second, ended);
+  // Every instruction has the same id, and nobody can ask after it.
+  if (!id->second.empty()) known_[id->second] = ended;
+  ended_.push_back(status.id);
+  if (ended_.size() <= host::Tasks::kEndsRemembered) return;
+  known_.erase(ids_.extract(ended_.front()).mapped());
+  ended_.pop_front();
+}
+
+void Dispatch::catch_up() {
+  std::set<TaskId> untold;
+  for (const auto& [in_robot, id] : ids_) untold.insert(in_robot);
+  for (const TaskId told : ended_) untold.erase(told);
+  for (const TaskId in_robot : untold) {
+    const TaskStatus status = robot_.tasks().status(in_robot);
+    if (status.state >= TaskState::kDone) on_task_end(status);
+  }
+}
+
+std::string Dispatch::list() const {
+  Json tasks = Json::array();
+  for (const auto& task : robot_.tasks().open()) {
+    tasks.push_back({{"id", task->name}, {"priority", task->priority}});
+    if (tasks.size() == 1) tasks.back()["instruction"] = task->instruction;
+  }
+  return dump({{"boot", boot_}, {"tasks", tasks}, {"last", last_id_ ? Json(*last_id_) : Json()}});
 }
 
 void Dispatch::on_model(std::string_view json) {
@@ -162,29 +223,19 @@ void Dispatch::on_model(std::string_view json) {
 }
 
 void Dispatch::on_answer(const host::Answer& answer, WallTime captured) {
-  if (open_.empty() || open_.front().in_robot != answer.task) return;
-  answers_(dump({{"id", open_.front().id},
+  const auto id = ids_.find(answer.task);
+  if (id == ids_.end()) return;
+  answers_(dump({{"id", id->second},
                  {"captured_s", to_seconds(captured.time_since_epoch())},
                  {"model_version", answer.model_version},
                  {"values", answer.values},
                  {"done", answer.done}}));
-  if (answer.done) finish();
 }
 
-void Dispatch::finish() {
-  tasks_.finish(kAnyTask);
-  tell(open_.front().id, "done");
-  open_.pop_front();
-}
-
-// `state` is a literal.
-void Dispatch::tell(const std::string& id, std::string_view state) {
-  status_(dump({{"id", id}, {"state", state}}));
-  if (!states_.insert_or_assign(id, state).second) return;
-  ids_.push_back(id);
-  if (ids_.size() <= kRememberedIds) return;
-  states_.erase(ids_.front());
-  ids_.pop_front();
+void Dispatch::tell(const std::string& id, const Known& task) {
+  Json status{{"id", id}, {"state", word_for(task.state)}, {"boot", boot_}};
+  if (!task.why.empty()) status["why"] = task.why;
+  status_(dump(status));
 }
 
 }  // namespace leash::ros

@@ -2,7 +2,6 @@
 // docs/ros.md gives the formats.
 #pragma once
 
-#include <cstdint>
 #include <deque>
 #include <functional>
 #include <map>
@@ -27,29 +26,37 @@ class Dispatch {
   void on_task(std::string_view json);
   void on_model(std::string_view json);
   void on_answer(const host::Answer& answer, WallTime captured);
+  void on_task_end(const TaskStatus& status);
+  // Tells the ends that on_task_end() has not been given yet.
+  void catch_up();
+
+  // The current task and the queue.
+  [[nodiscard]] std::string list() const;
 
  private:
-  struct Open {
-    std::string id;
-    host::TaskId in_robot;
+  struct Known {
+    TaskId in_robot{};
+    TaskState state = TaskState::kQueued;  // Until it ends, even while it is current.
+    std::string why;
   };
+  using Add = TaskId (host::DeployedRobot::*)(host::Task);
 
-  Result<> obey(const std::string& id, const nlohmann::json& message);
-  Result<> add(const std::string& id, host::Task task, bool queued);
-  void finish();
-  void tell(const std::string& id, std::string_view state);
+  Result<> create(const std::string& id, const nlohmann::json& message);
+  Result<> change(const std::string& id, const Known& task, const nlohmann::json& message);
+  Result<> add(host::Task task, Add how);
+  void tell(const std::string& id, const Known& task);
 
   host::DeployedRobot& robot_;
+  const std::string boot_;
   Publish status_;
   Publish answers_;
   io::Warn warn_;
-  // A copy of the robot's own list, which tells at once what the robot would refuse.
-  host::Tasks tasks_;
-  std::deque<Open> open_;  // The current one first.
-  std::optional<std::string> last_id_;
+  std::optional<std::string> last_id_;  // Of the route.
   std::optional<std::string> instruction_;
-  std::map<std::string, std::string_view> states_;  // By id, for a dispatcher that asks again.
-  std::deque<std::string> ids_;                     // Those in `states_`, oldest first.
+  // Every task that is open, and the last that have ended, for a dispatcher that asks again.
+  std::map<std::string, Known> known_;
+  std::map<TaskId, std::string> ids_;
+  std::deque<TaskId> ended_;  // Oldest first.
 };
 
 }  // namespace leash::ros

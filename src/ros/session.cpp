@@ -11,6 +11,7 @@ Session::Session(const Settings& settings, std::optional<std::uint16_t> introduc
                {.lifespan = guard::kCommandLife}),
       status(participant, settings.task_status, *kTypeOf<String>,
              {.delivery = Delivery::kLatched, .depth = kStatusDepth}),
+      list(participant, settings.task_list, *kTypeOf<String>, {.delivery = Delivery::kLatched}),
       answers(participant, settings.answer, *kTypeOf<String>, {.depth = 16}) {}
 
 }  // namespace leash::ros

@@ -45,6 +45,7 @@ class Session {
   const Participant participant;
   const Writer commands;
   const Writer status;
+  const Writer list;
   const Writer answers;
 
  private:

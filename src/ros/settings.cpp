@@ -91,6 +91,7 @@ Settings read_settings(config::Table table, const std::vector<std::string>& came
   settings.instruction = names.read("instruction_topic", "leash/instruction");
   settings.task = names.read("task_topic", "leash/task");
   settings.task_status = names.read("task_status_topic", "leash/task_status");
+  settings.task_list = names.read("task_list_topic", "leash/task_list");
   settings.answer = names.read("answer_topic", "leash/answer");
   settings.model = names.read("model_topic", "leash/model");
   settings.speed_limit = names.read("speed_limit_topic", "speed_limit");
@@ -99,6 +100,7 @@ Settings read_settings(config::Table table, const std::vector<std::string>& came
                                             : std::vector<std::string>{"leash/stop"};
   for (std::string& stop : settings.stops) stop = names.resolve("stop_topics", stop);
   settings.release = names.read("release_topic", "leash/release");
+  settings.hold = names.read("hold_topic", "leash/hold");
   settings.stamped = table.choice("command_type", true, {{"TwistStamped", true}, {"Twist", false}});
   settings.frame_id = table.text("frame_id", settings.frame_id);
   settings.rest_m_s = table.number("rest_speed", settings.rest_m_s, {0, 0.05});
@@ -140,14 +142,20 @@ std::string describe(const Settings& settings) {
   for (const auto& [camera, topic] : settings.views) {
     text += fmt::format("  images of {} from {}\n", camera, topic);
   }
-  return text +
-         fmt::format(
-             "  odometry from {}\n  instructions from {}\n  tasks from {}, and their states to {}\n"
-             "  answers to {}\n  model pins from {}\n  speed limits from {}\n  stops from [{}]\n"
-             "  releases from {}\n  {} to {}\n",
-             settings.odometry, settings.instruction, settings.task, settings.task_status,
-             settings.answer, settings.model, settings.speed_limit, fmt::join(settings.stops, ", "),
-             settings.release, settings.stamped ? "TwistStamped" : "Twist", settings.command);
+  const std::initializer_list<std::pair<std::string_view, std::string>> topics{
+      {"odometry from", settings.odometry},
+      {"instructions from", settings.instruction},
+      {"tasks from", settings.task + ", and their states to " + settings.task_status},
+      {"the list of tasks to", settings.task_list},
+      {"answers to", settings.answer},
+      {"model pins from", settings.model},
+      {"speed limits from", settings.speed_limit},
+      {"holds from", settings.hold},
+      {"stops from", fmt::format("[{}]", fmt::join(settings.stops, ", "))},
+      {"releases from", settings.release},
+      {settings.stamped ? "TwistStamped to" : "Twist to", settings.command}};
+  for (const auto& [what, topic] : topics) text += fmt::format("  {} {}\n", what, topic);
+  return text;
 }
 
 }  // namespace leash::ros

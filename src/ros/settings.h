@@ -27,11 +27,13 @@ struct Settings {
   std::string instruction;
   std::string task;
   std::string task_status;
+  std::string task_list;
   std::string answer;
   std::string model;
   std::string speed_limit;
   std::vector<std::string> stops;
   std::string release;
+  std::string hold;
   std::string command;
   bool stamped = true;  // TwistStamped, not Twist.
   std::string frame_id = "base_link";

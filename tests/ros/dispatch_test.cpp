@@ -5,6 +5,7 @@
 namespace leash::ros {
 namespace {
 
+using testing::ElementsAre;
 using testing::HasSubstr;
 
 class DispatchBridgeTest : public BridgeTest {
@@ -14,6 +15,8 @@ class DispatchBridgeTest : public BridgeTest {
                            [this](const std::string& json) { statuses.add(parse(json)); });
     peer.subscribe_to_text(topic("leash/answer"), Offer::kReliable,
                            [this](const std::string& json) { answers.add(parse(json)); });
+    peer.subscribe_to_text(topic("leash/task_list"), Offer::kLatched,
+                           [this](const std::string& json) { lists.add(parse(json)); });
     listen();
     set_stop(false);
     start();
@@ -31,13 +34,30 @@ class DispatchBridgeTest : public BridgeTest {
   std::string refusal_of(const std::string& json) {
     const auto refusals = [&] {
       std::vector<nlohmann::json> all = statuses.all();
-      std::erase_if(all, [](const nlohmann::json& status) { return !status.contains("why"); });
+      std::erase_if(all, [](const nlohmann::json& status) { return status["state"] != "refused"; });
       return all;
     };
     const std::size_t before = refusals().size();
     give(json);
     if (!eventually([&] { return refusals().size() > before; })) return "";
     return refusals().back()["why"];
+  }
+  bool lists_in_order(const std::vector<std::string>& ids) {
+    return eventually([&] {
+      const std::vector<nlohmann::json> all = lists.all();
+      return !all.empty() && std::ranges::equal(all.back()["tasks"], ids, {}, [](const auto& task) {
+        return task["id"].template get<std::string>();
+      });
+    });
+  }
+  // Each that was told of that task, as "STATE: WHY".
+  std::vector<std::string> ends_of(const std::string& id) {
+    std::vector<std::string> ends;
+    for (const nlohmann::json& status : statuses.all()) {
+      if (status["id"] != id || !status.contains("why") || status.contains("task_state")) continue;
+      ends.push_back(status.value("state", "") + ": " + status.value("why", ""));
+    }
+    return ends;
   }
   bool model_sees(const std::string& instruction) {
     return eventually([&] {
@@ -47,6 +67,7 @@ class DispatchBridgeTest : public BridgeTest {
 
   test::Shared<nlohmann::json> statuses;
   test::Shared<nlohmann::json> answers;
+  test::Shared<nlohmann::json> lists;
 
   // Its subscribers must not outlive the lists above.
   void TearDown() override {
@@ -87,6 +108,67 @@ TEST_F(DispatchBridgeTest, DrivesARouteAndTellsWhenEachTaskIsDone) {
   EXPECT_TRUE(reaches(0));
 }
 
+TEST_F(DispatchBridgeTest, PutsAnUrgentTaskFirstCancelsOneAndEndsEachOnce) {
+  begin();
+  give(R"({"id": "a", "instruction": "to aisle 1"})");
+  give(R"({"id": "b", "after": "a", "instruction": "to aisle 2"})");
+  ASSERT_TRUE(reaches(0.5));
+  give(R"({"id": "rush", "first": true, "instruction": "to the dock"})");
+  give(R"({"id": "c", "after": "b", "instruction": "to aisle 3"})");
+  ASSERT_TRUE(lists_in_order({"rush", "a", "b", "c"}));
+  EXPECT_EQ(lists.all().back()["tasks"][0]["instruction"], "to the dock");
+  EXPECT_EQ(lists.all().back()["last"], "c");
+  ASSERT_TRUE(model_sees("to the dock"));
+  EXPECT_THAT(refusal_of(R"({"id": "b", "finish": true})"), HasSubstr("only the current"));
+  EXPECT_EQ(statuses.all().back()["task_state"], "accepted");
+
+  give(R"({"id": "a", "cancel": true})");
+  give(R"({"id": "rush", "finish": true})");
+  ASSERT_TRUE(lists_in_order({"b", "c"}));
+  ASSERT_TRUE(model_sees("to aisle 2"));
+  finish();
+  ASSERT_TRUE(becomes("c", "dropped"));
+  EXPECT_THAT(ends_of("rush"), ElementsAre("done: the robot's software finished it"));
+  EXPECT_THAT(ends_of("a"), ElementsAre("cancelled: the robot's software cancelled it"));
+  EXPECT_THAT(ends_of("b"), ElementsAre("dropped: the robot shut down"));
+  EXPECT_THAT(ends_of("c"), ElementsAre("dropped: the robot shut down"));
+}
+
+TEST_F(DispatchBridgeTest, ADispatcherSeesThatARestartLostItsOrders) {
+  begin();
+  give(R"({"id": "a", "instruction": "to aisle 1"})");
+  ASSERT_TRUE(lists_in_order({"a"}) && becomes("a", "accepted") && reaches(0.5));
+  const nlohmann::json boot = lists.all().back()["boot"];
+  EXPECT_EQ(statuses.all().back()["boot"], boot);
+  finish();
+  start();
+  ASSERT_TRUE(eventually([&] { return lists.all().back()["boot"] != boot; }));
+  EXPECT_TRUE(lists_in_order({}));
+  EXPECT_TRUE(eventually([&] {
+    give(R"({"id": "a"})");
+    return statuses.all().back().value("why", "").starts_with("no task has that id since");
+  }));
+  EXPECT_NE(statuses.all().back()["boot"], boot);
+}
+
+TEST_F(BridgeTest, AHoldIsNoFaultAndHidesNone) {
+  start_all();
+  ASSERT_TRUE(reaches(0.5));
+  const auto shows = [&](log::Hindrance::Reason reason) {
+    return eventually([&] { return hindrance() == reason; });
+  };
+  peer.flag(topic("leash/hold"), true, Offer::kLatched);
+  ASSERT_TRUE(shows(log::Hindrance::HELD) && reaches(0));
+  EXPECT_TRUE(stays_at_rest());
+  set_stop(true);
+  EXPECT_TRUE(shows(log::Hindrance::LOCAL_STOP));
+  set_stop(false);
+  EXPECT_TRUE(shows(log::Hindrance::HELD));
+  peer.flag(topic("leash/hold"), false, Offer::kLatched);
+  EXPECT_TRUE(reaches(0.5));
+  EXPECT_TRUE(logged(log::Hindrance::HELD));
+}
+
 TEST_F(DispatchBridgeTest, ATaskThatIsSentAgainIsNotRunAgain) {
   begin();
   ASSERT_TRUE(eventually([&] {
@@ -114,6 +196,11 @@ TEST_F(DispatchBridgeTest, RefusesABadTaskWithTheReasonAndDrivesOn) {
       {R"({"id": "b", "priority": 2})", "no task has that id"},
       {R"({"id": "a", "priority": -2})", "0 or more"},
       {R"({"id": "c", "after": "b", "instruction": "x"})", R"(last task that was accepted, "a")"},
+      {R"({"id": "b", "cancel": true})", "no task has that id"},
+      {R"({"id": "a", "first": true})", "cannot be moved"},
+      {R"({"id": "a", "cancel": true, "finish": true})", "cannot go with"},
+      {R"({"id": "b", "first": true, "after": "a", "instruction": "x"})", "cannot go with"},
+      {R"({"id": "b", "first": true, "instruction": ""})", "empty instruction"},
       {R"({"id": "b", "instruction": "x", "goal_image": "goal.jpg"})", "JPEG in base64"},
       {R"({"id": "b", "after": "a", "instruction": ")" + std::string(5000, 'x') + "\"}", "4096"}};
   for (const auto& [json, why] : bad) EXPECT_THAT(refusal_of(json), HasSubstr(why));
