@@ -63,13 +63,18 @@ with no stop input, and a node that repeated false undid a stop by hand within a
 | --- | --- |
 | Hold whenever a publisher leaves | `ros2 topic pub --once` leaves too, so no release by hand would last. |
 | Tell a clean exit from a lapsed lease | A node that is shut down cleanly has gone just as much. |
-| A second topic for hands | Exact, but it breaks the documented command, and a hand on the old topic would hold the robot. |
+| A topic of its own for releases (chosen) | Exact. It was first passed over because it breaks the documented command. |
 | Ask for a short liveliness lease | Publishers with ROS's default QoS would not match, and their stops would go unheard. |
-| Tell a hand by its short life (chosen) | A killed node lingers for its lease of 10 s or more, so 8 s never mistakes one. |
+| Tell a hand by its short life | Released as 0.2.0, and wrong. A stop node that said false five times and failed was a hand, and deleted an operator's stop. |
 
 With real processes, a node that repeated at 10 Hz was missed 0.5 s after SIGKILL. One that had spoken once was
-missed after 17.6 s and 1.8 m. Cyclone 0.10 can neither cap a peer's lease nor name its process or port, so the
-bridge can only warn of such a source.
+missed after 17.6 s and 1.8 m. Cyclone 0.10 can neither cap a peer's lease nor name its process or port. 0.2.0 only
+warned of such a source. Now it holds the robot, unless it offers a short lease by itself.
+
+A release names what it ends. One word for all would let a person who clears a fault also waive a dead scanner.
+
+Latching every true whose publisher has gone is simplest, but a robot that is switched off with its button pressed
+would need a release each morning. So a publisher that has repeated false is a source, and its successor may speak for it.
 
 ## A base that does something else
 

@@ -51,7 +51,7 @@ class Base final : public host::MotorBase {
   std::mutex writing_;    // Guards the next two.
   const Writer* writer_ = nullptr;
   std::uint32_t subscribers_met_ = 0;
-  Publisher publisher_;
+  CommandPublisher publisher_;
 };
 
 }  // namespace leash::ros

@@ -6,34 +6,34 @@
 
 namespace leash::ros {
 
-Publisher::Publisher(const io::Clock& clock, Write write)
+CommandPublisher::CommandPublisher(const io::Clock& clock, Write write)
     : clock_(clock), write_(std::move(write)) {
   sem_init(&wake_, 0, 0);
   thread_ = std::jthread([this](const std::stop_token& stop) { run(stop); });
   host::run_urgently(thread_);
 }
 
-Publisher::~Publisher() {
+CommandPublisher::~CommandPublisher() {
   finish();
   sem_destroy(&wake_);
 }
 
-void Publisher::finish() {
+void CommandPublisher::finish() {
   if (!thread_.request_stop()) return;
   sem_post(&wake_);
   thread_.join();
 }
 
-void Publisher::send(const guard::Command& command) {
+void CommandPublisher::send(const guard::Command& command) {
   last_ = command;
   if (waiting_.push(command)) sem_post(&wake_);
 }
 
-Instant Publisher::left_at() const {
+Instant CommandPublisher::left_at() const {
   return written_tick_ == last_.tick ? written_at_.load() : last_.valid_until + 1us;
 }
 
-void Publisher::run(const std::stop_token& stop) {
+void CommandPublisher::run(const std::stop_token& stop) {
   pthread_setname_np(pthread_self(), "leash-publish");
   for (bool last_round = false; !last_round;) {
     sem_wait(&wake_);

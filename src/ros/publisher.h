@@ -13,13 +13,13 @@
 
 namespace leash::ros {
 
-class Publisher {
+class CommandPublisher {
  public:
   // Returns false if the command did not leave.
   using Write = std::function<bool(const guard::Command&)>;
 
-  Publisher(const io::Clock& clock, Write write);
-  ~Publisher();
+  CommandPublisher(const io::Clock& clock, Write write);
+  ~CommandPublisher();
 
   // Writes what is waiting, and nothing after it.
   void finish();

@@ -15,12 +15,12 @@ struct StillClock final : io::Clock {
   std::atomic<Instant> time = Instant(1s);
 };
 
-TEST(Publisher, ACommandThatIsHeldUpCountsAsLateAndOneThatLapsedIsNeverWritten) {
+TEST(CommandPublisher, ACommandThatIsHeldUpCountsAsLateAndOneThatLapsedIsNeverWritten) {
   StillClock clock;
   std::atomic<bool> blocked = false;
   test::Shared<Tick> written;
   {
-    Publisher publisher(clock, [&](const guard::Command& command) {
+    CommandPublisher publisher(clock, [&](const guard::Command& command) {
       written.add(command.tick);
       blocked.wait(true);
       return true;

@@ -1,0 +1,38 @@
+# What outlasts a restart
+
+A robot that was killed in a slow zone came back at full speed, since Nav2 says its limit once. One whose base had
+overrun came back too, and `Restart=always` made that automatic.
+
+| where to keep it | verdict |
+| --- | --- |
+| In the log, read back at start-up | The log already has both, but retention deletes it, and a limit is written only as ticks reach it. |
+| A shared mapping that the caller stores to | It outlasts a kill with no window at all, but a store to a page under writeback can wait for the disk, and the call is allowed in a signal handler. |
+| Write, sync and rename for each change | Three syncs for each change, on the disk that every plan waits for. |
+| Save only a lower bound, and raise it lazily | The robot would inherit a limit that nobody set, and a falling limit still syncs at every step. |
+| Append a line, and sync when it is steady (chosen) | An append outlasts a kill. A limit at 50 Hz is synced once in 5 s. |
+
+The first version renamed a draft into place and went on appending to it. The disk layer refuses a file that has
+moved, rightly, so the files are numbered instead.
+
+If saving fails the robot drives on under the limit. A disk that fails also fails the log, which halts it anyway.
+
+## Judging a base by distance
+
+The first check wanted three readings in a row outside a band. Counts that come in bursts broke it both ways: a
+filter spreads one burst over five readings, which halted a true base, and unfiltered bursts have zeros between
+them, which hid one that was 60% too fast.
+
+The check now sums the distance outside the band while that sum is positive, which tests every window at once.
+
+| rule | outcome |
+| --- | --- |
+| One allowance of distance | A hub motor's six counts are 3.5 cm, and a 1 m/s² limiter adds only 1.5 cm to a stop from 0.5 m/s. No allowance parts them. Worked out, not built. |
+| 6 cm, or any excess that grows for 0.2 s without a break | It finds that limiter, but halted true bases 25 times in 750,000 random moves, all with 3.5 cm counts at 10 Hz. |
+| The same, with 1 cm for the unbroken excess (chosen) | No halt in those 750,000 moves, over 15 kinds of base. |
+
+A robot that has been found blocked is not blamed for a bump. Taking any shortfall for blocked was wrong: the zeros
+between counts then excused a fast base.
+
+The check used to look away after a gap in the commands. A test of the bridge failed for that reason when the machine
+froze, and was made to press the stop again and again. But a freeze is just when a slow stop matters. The last command
+is now allowed for 300 ms, and rest is expected after it.
