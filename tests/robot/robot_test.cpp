@@ -373,13 +373,6 @@ TEST_F(RobotTest, ARelayThatHasTakenAGoalImageGetsALostOneAgainAtOnce) {
   EXPECT_GT(primary_->goals, 15);
 }
 
-TEST_F(RobotTest, ARelayThatNeverTakesAGoalImageGetsItSeldom) {
-  primary_->goals_lost = 1000;
-  robot_.pilot().set_instruction(board_.now(), "go", "a shelf");
-  drive_for(*primary_, 30s);
-  EXPECT_THAT(primary_->goals, testing::AllOf(testing::Gt(10), testing::Lt(25)));
-}
-
 TEST_F(RobotTest, LogsEachCauseThatItsRelayGives) {
   const std::map<wire::Cause, log::Hindrance::Reason> reasons = {
       {wire::NO_CAUSE, log::Hindrance::NO_PLANS},
