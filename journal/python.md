@@ -23,4 +23,10 @@ Both exist because the first writes only text, and some controllers need a vendo
 - **The module holds the library** instead of linking it. It can then be copied into any environment, and the code
   that the robot locks into memory includes the bases.
 
+On a pseudo-terminal and through a callback, with another Python thread spinning, neither base missed a tick in
+22 s at the default switch interval of 5 ms. A driving robot took about 2% of a core and 37 MB, with NumPy loaded.
+
+Calls after `close()` all raised at first. A camera's daemon thread then printed a traceback at many normal exits,
+so images and odometry are now ignored instead.
+
 A wrong guess: pybind11's `bytes` does not convert other buffers, so the first version refused a `bytearray`.

@@ -23,11 +23,6 @@ auto text_of(std::string Owner::*field) {
   return [field](const Owner& owner) { return text(owner.*field); };
 }
 
-// Encoders give bytes, arrays or views.
-std::string bytes_of(const py::buffer& buffer) {
-  return py::type::of(py::bytes())(buffer).cast<std::string>();
-}
-
 template <typename Value>
 py::class_<Value> value_class(py::module_& module, const char* name) {
   return py::class_<Value>(module, name).def("__repr__", [name](const py::object& self) {
@@ -162,22 +157,8 @@ void bind_robot(py::module_& module) {
       .def("close", &RunningRobot::close)
       .def("__enter__", [](const py::object& self) { return self; })
       .def("__exit__", [](RunningRobot& self, const py::args&) { self.close(); })
-      .def(
-          "add_frame",
-          [](RunningRobot& self, RobotClock::time_point captured, const py::buffer& jpeg,
-             std::vector<float> state) {
-            std::string bytes = bytes_of(jpeg);
-            self.robot().add_frame(captured, std::move(bytes), std::move(state));
-          },
-          "captured"_a, "jpeg"_a, "state"_a = py::tuple())
-      .def(
-          "add_view",
-          [](RunningRobot& self, std::string camera, RobotClock::time_point captured,
-             const py::buffer& jpeg) {
-            std::string bytes = bytes_of(jpeg);
-            self.robot().add_view(std::move(camera), captured, std::move(bytes));
-          },
-          "camera"_a, "captured"_a, "jpeg"_a)
+      .def("add_frame", &RunningRobot::add_frame, "captured"_a, "jpeg"_a, "state"_a = py::tuple())
+      .def("add_view", &RunningRobot::add_view, "camera"_a, "captured"_a, "jpeg"_a)
       .def("add_odometry", &RunningRobot::add_odometry, "measured"_a, "linear_m_s"_a,
            "angular_rad_s"_a)
       .def(

@@ -13,6 +13,9 @@
 
 namespace leash::python {
 
+// Encoders give bytes, arrays or views.
+std::string bytes_of(const pybind11::buffer& buffer);
+
 // A Python function that any thread may copy, call and destroy. It takes the interpreter's lock.
 class Callback {
  public:
@@ -44,6 +47,10 @@ class RunningRobot {
   void close();
   // Throws std::runtime_error once it is closed, but not yet for the listeners that it waits for.
   [[nodiscard]] Robot& robot();
+  // A sensor's thread often outlives the robot by a moment, so these three then do nothing.
+  void add_frame(RobotClock::time_point captured, const pybind11::buffer& jpeg,
+                 std::vector<float> state);
+  void add_view(std::string camera, RobotClock::time_point captured, const pybind11::buffer& jpeg);
   void add_odometry(RobotClock::time_point measured, double linear_m_s, double angular_rad_s);
 
   template <typename News>

@@ -23,6 +23,12 @@ class RestartTest : public testing::Test, protected MotorBase {
     fastest = std::max(fastest.load(), command.linear_m_s);
   }
 
+  // The base must outlive the robot.
+  void TearDown() override {
+    camera = {};
+    robot.reset();
+  }
+
   void start(const std::string& root_keys = "") {
     std::ostringstream rest;
     rest << std::ifstream(site.write_robot_config()).rdbuf();
@@ -108,7 +114,8 @@ TEST_F(RestartTest, AnOverrunOutlastsAKill) {
 
 TEST_F(RestartTest, TheCameraThatDidNotComeBackIsNamed) {
   views.add("left");
-  start(R"(cameras = ["left", "right"])" "\n");
+  start(R"(cameras = ["left", "right"])"
+        "\n");
   EXPECT_TRUE(says("gives no fresh frames; no fresh image from the right camera"));
   views.add("right");
   EXPECT_TRUE(reaches(0.5));

@@ -248,6 +248,7 @@ def bad_input():
         eventually(lambda: errors)
     assert "waits for callbacks" in errors[0]
     refuses(RuntimeError, "closed", robot.tasks)
+    robot.add_frame(leash.now(), b"a picture from a thread that has yet to end")
     robot.close()
 
 

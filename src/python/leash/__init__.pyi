@@ -100,7 +100,10 @@ class Robot:
                  notice: Callable[[str], object] | None = None) -> None:
         """Starts it, parked. Raises RuntimeError for a bad config, key or log folder."""
     def close(self) -> None:
-        """Drops the tasks, brakes to rest and signs off. No callback may call it."""
+        """Drops the tasks, brakes to rest and signs off. No callback may call it.
+
+        Later images and odometry are ignored, and other calls raise RuntimeError.
+        """
     def __enter__(self) -> Robot: ...
     def __exit__(self, *exception: object) -> None: ...
     def add_frame(self, captured: float, jpeg: _Jpeg,
@@ -138,9 +141,9 @@ class Robot:
     def set_hold(self, hold: bool) -> None:
         """The same, but no fault: for giving way in traffic."""
     def set_speed_limit(self, m_s: float) -> None:
-        """math.inf lifts it."""
+        """math.inf lifts it. It outlasts a restart."""
     def clear_fault(self) -> None:
-        """Ends the halt of a base that ran faster than it was told."""
+        """Ends the halt of a base that ran faster than it was told. No restart does."""
     def state(self) -> State: ...
     def reload_key(self) -> None:
         """Takes a rotated key from the same file. On RuntimeError the old key stays."""
