@@ -29,13 +29,10 @@ void refuse_weak_brake(Table& table, std::string_view speed_key, std::string_vie
 
 }  // namespace
 
-guard::Limits read_limits(Table table, Duration base_timeout) {
-  return amend_limits(table, {.base_timeout = base_timeout});
-}
-
-guard::Limits amend_limits(Table table, guard::Limits limits) {
+guard::Limits read_limits(Table table, guard::Limits limits) {
   limits.accept_within = table.duration("accept_within_ms", limits.accept_within, kAgeMs);
   limits.expire_after = table.duration("expire_after_ms", limits.expire_after, kAgeMs);
+  limits.base_timeout = table.duration("base_timeout_ms", limits.base_timeout, {0, 60'000});
   read_micro(table, "max_speed", limits.linear.max_per_s);
   read_micro(table, "max_accel", limits.linear.accel_per_s2);
   read_micro(table, "brake", limits.linear.brake_per_s2);

@@ -6,9 +6,7 @@
 
 namespace leash::config {
 
-// Refuses the limits that the guard would, on a base with this Limits::base_timeout.
-guard::Limits read_limits(Table table, Duration base_timeout = 0ms);
-// The same, but what the table leaves out is as in `limits`.
-guard::Limits amend_limits(Table table, guard::Limits limits);
+// Refuses the limits that the guard would. What the table leaves out is as in `limits`.
+guard::Limits read_limits(Table table, guard::Limits limits = {});
 
 }  // namespace leash::config

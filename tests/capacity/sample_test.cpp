@@ -65,6 +65,14 @@ TEST(Sample, HasEachFaultStrikeTheSameShareOfItsGroup) {
   EXPECT_NEAR(sample.faults[1].from.size(), sample.robot_count() / 2.0, 1);
 }
 
+TEST(Sample, KeepsAStandbyForAFaultOfTheSteeringRelay) {
+  const auto fleet =
+      lab::parse_scenario(R"(faults = [{at_s = 5, kind = "kill", target = "relays:steering"}])");
+  const lab::Scenario sample = sample_of(fleet.value(), 1200);
+  EXPECT_LT(sample.robot_count(), 60);
+  EXPECT_EQ(sample.relays.nodes.size(), 4);
+}
+
 TEST(Sample, HasAServerHoweverFewThereAre) {
   const auto fleet = lab::parse_scenario("robots.count = 9000").value();
   EXPECT_EQ(sample_of(fleet, 1).slot_count(), 1);

@@ -94,9 +94,7 @@ RobotConfig read_deadline_robot_config(config::Table root) {
   options.past_frames = {.count = static_cast<int>(root.integer("past_frames", 0, {0, 15})),
                          .apart = root.duration("past_frames_apart_ms", 0ms, {0, 1000})};
 
-  config::Table limits = root.table("limits");
-  options.limits =
-      config::read_limits(limits, limits.duration("base_timeout_ms", 0ms, {0, 60'000}));
+  options.limits = config::read_limits(root.table("limits"));
   config.odometry = read_odometry(root.table("odometry"));
 
   config::Table log = root.table("log");

@@ -12,7 +12,6 @@ using Counts = std::vector<std::int64_t>;
 
 // A small pool stands idle more than a large one: 20 slots drive 7% less each than 200, and 50 2%.
 constexpr double kLeastSlots = 80;
-constexpr double kLeastSlotsPerRelay = 30;
 constexpr double kLeastDrivers = 32;
 // How far the number of robots that want to move may swing about its mean, as a share of it.
 constexpr double kMostSwing = 0.1;
@@ -73,7 +72,8 @@ Part part_in(const lab::Scenario& fleet, const Shape& shape, lab::NodeRange node
   };
   const wire::Role role = fleet.nodes[nodes.first].role;
   const std::size_t group = fleet.nodes[nodes.first].group;
-  if (role == wire::Role::kRelay) return part("relays", fleet.relays.nodes, shape.relays);
+  if (role == wire::Role::kRelay)
+    return part("relays", fleet.relays.nodes, fleet.relays.nodes.size());
   if (role == wire::Role::kRobot) {
     return part(fleet.robots[group].name, fleet.robots[group].nodes, shape.robots[group]);
   }
@@ -90,16 +90,6 @@ double faults_misplaced(const lab::Scenario& fleet, const Shape& shape) {
   return worst;
 }
 
-// The fewest, from `shape`'s own number on, of which each fault can strike its share.
-std::int64_t relays_for_faults(const lab::Scenario& fleet, Shape shape) {
-  const lab::RelayGroup& relays = fleet.relays;
-  if (relays.founders.size() < relays.nodes.size()) return relays.nodes.size();
-  std::ranges::fill(shape.robots, 0);
-  std::ranges::fill(shape.servers, 0);
-  while (faults_misplaced(fleet, shape) > kMostMisplaced) ++shape.relays;
-  return shape.relays;
-}
-
 double least_scale(const lab::Scenario& fleet, const Shape& whole, bool ample) {
   double drivers = 0;
   double variance = 0;
@@ -113,17 +103,14 @@ double least_scale(const lab::Scenario& fleet, const Shape& whole, bool ample) {
   for (std::size_t group = 0; group < whole.servers.size(); ++group) {
     slots += static_cast<double>(whole.servers[group] * fleet.servers[group].real_slots());
   }
-  const auto relays =
-      static_cast<double>(relays_for_faults(fleet, {whole.robots, 1, whole.servers}));
-  return std::max({kLeastDrivers / drivers, variance / std::pow(kMostSwing * drivers, 2),
-                   std::max(kLeastSlots, kLeastSlotsPerRelay * relays) / slots});
+  return std::max(
+      {kLeastDrivers / drivers, variance / std::pow(kMostSwing * drivers, 2), kLeastSlots / slots});
 }
 
 }  // namespace
 
 Shape whole_shape(const lab::Scenario& fleet, std::int64_t servers) {
-  return {share_out(fleet.robot_count(), fleet.robots), fleet.relays.nodes.size(),
-          share_out(servers, fleet.servers)};
+  return {share_out(fleet.robot_count(), fleet.robots), share_out(servers, fleet.servers)};
 }
 
 Shape sample_shape(const lab::Scenario& fleet, std::int64_t servers, bool ample) {
@@ -140,9 +127,7 @@ Shape sample_shape(const lab::Scenario& fleet, std::int64_t servers, bool ample)
        ++count) {
     const double scale = static_cast<double>(count) / robots;
     Shape shape{share_out(count, fleet.robots),
-                std::max(1LL, std::llround(fleet.relays.nodes.size() * scale)),
                 share_out(std::max(1LL, std::llround(pool * scale)), fleet.servers), scale};
-    shape.relays = relays_for_faults(fleet, shape);
     const double off = std::max(
         {misplaced(whole.robots, shape.robots, scale,
                    [&](std::size_t group) { return duty_of(fleet.robots[group], fleet.limits); }),

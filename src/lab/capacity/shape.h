@@ -1,4 +1,5 @@
 // How many nodes each group of a fleet has, and which small fleet can stand in for a large one.
+// It keeps all the relays: those that it does not need are in reserve.
 #pragma once
 
 #include <cstdint>
@@ -10,8 +11,7 @@
 namespace leash::capacity {
 
 struct Shape {
-  std::vector<std::int64_t> robots;  // For each group of the scenario.
-  std::int64_t relays = 0;
+  std::vector<std::int64_t> robots;   // For each group of the scenario.
   std::vector<std::int64_t> servers;  // Likewise.
   double scale = 1;                   // Its robots for each of the scenario's.
 };

@@ -73,7 +73,6 @@ Result<lab::Scenario> varied(const lab::Scenario& fleet, const Variant& variant)
   table_in(root, "limits").insert_or_assign("expire_after_ms", audit::to_ms(variant.expiry));
   set_counts(root, "robots", shape.robots);
   set_counts(root, "servers", shape.servers);
-  if (shape.relays != fleet.relays.nodes.size()) set_counts(root, "relays", {shape.relays});
   if (root.contains("faults")) {
     toml::array kept;
     for (toml::table* fault : tables_in(root, "faults")) {

@@ -60,6 +60,19 @@ TEST_F(Capacity, GivesOneAnswerOnAnyNumberOfCores) {
             answer(fleet + " --servers 2,5 --jobs 8"));
 }
 
+TEST_F(Capacity, CountsTheLeaseThatABasesTimeoutTakes) {
+  const std::string fleet = "duration_s = 30\nrobots.count = 4\nservers.count = 4\n";
+  const json deadlines = answer(file("a.toml", fleet));
+  const json timeout = answer(file("b.toml", fleet + "limits.base_timeout_ms = 50"));
+  EXPECT_THAT(deadlines["remarks"].dump(), HasSubstr("base_timeout_ms"));
+  EXPECT_EQ(timeout["remarks"].size(), 0);
+  const auto metres = [](const json& got) -> double {
+    return got["expiries"][0]["pools"][0]["metres"];
+  };
+  EXPECT_GT(metres(timeout), 1);
+  EXPECT_LT(metres(timeout), 0.8 * metres(deadlines)) << "a lease of 130 ms has lost 50";
+}
+
 TEST_F(Capacity, SaysWhenNoPoolIsEnough) {
   const std::string small = "duration_s = 20\nrobots.count = 4\nservers.count = 2\n";
   const std::string arguments =
