@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <cmath>
+#include <ranges>
 
 #include "base/time.h"
 #include "guard/refusal.h"
@@ -12,6 +13,7 @@ namespace leash::ops {
 namespace {
 
 constexpr std::size_t kMostNamed = 20;
+constexpr std::uint32_t kLongExpiryMs = 1500;
 
 double rounded(double value, double parts = 100) { return std::round(value * parts) / parts; }
 
@@ -48,8 +50,10 @@ Json relays_json(const Overview& fleet) {
       busy += server.busy();
     }
     const char* state = relay->open() ? "open" : "closed";
+    if (in_reserve(*relay)) state = "reserve";
     list.push_back({{"name", as_text(relay->name())},
                     {"state", isolated ? "isolated" : state},
+                    {"duty", word_for(kDuties, relay->duty())},
                     {"robots", robots},
                     {"slots", slots},
                     {"busy_slots", busy},
@@ -108,7 +112,7 @@ Json models_json(const Overview& fleet) {
   }
   for (const auto& [name, robot] : fleet.registry.robots()) {
     const std::string& pin = robot.state.model_version();
-    if (!pin.empty() && state_of(robot.state) != kUnheard) ++models[pin].pinned_robots;
+    if (!pin.empty() && is_heard(robot.state)) ++models[pin].pinned_robots;
   }
   Json list = Json::array();
   for (auto& [version, model] : models) list.push_back(json_of(version, model));
@@ -126,7 +130,7 @@ Json builds_json(const Overview& fleet) {
     if (health_of(*server) != kServerUnheard) ++builds[server->build()].servers;
   }
   for (const auto& [name, robot] : fleet.registry.robots()) {
-    if (state_of(robot.state) != kUnheard) ++builds[robot.state.telemetry().build()].robots;
+    if (is_heard(robot.state)) ++builds[robot.state.telemetry().build()].robots;
   }
   Json list = Json::array();
   for (const auto& [build, nodes] : builds) {
@@ -136,6 +140,29 @@ Json builds_json(const Overview& fleet) {
                     {"robots", nodes.robots}});
   }
   return list;
+}
+
+Json pool_json(const ShortPool& pool) {
+  std::string words =
+      "The pool is short, so robots take turns on " + counted(pool.servers, "server");
+  if (pool.expire_after_ms > 0)
+    words += fmt::format(", with plans that expire after {} ms", pool.expire_after_ms);
+  words += '.';
+  if (pool.servers_wanted > 0)
+    words +=
+        fmt::format(" About {} would carry the fleet{}.", pool.servers_wanted,
+                    pool.expire_after_ms < kLongExpiryMs ? ", or fewer with a later expiry" : "");
+  const auto known = [](auto value) { return value > 0 ? Json(value) : Json(); };
+  Json waits = Json::array();
+  for (const RobotState* robot : pool.longest_waits) {
+    waits.push_back({{"name", as_text(robot->name())}, {"waited_s", robot->waited_ms() / 1e3}});
+  }
+  return {{"words", words},
+          {"servers", pool.servers},
+          {"servers_wanted", known(pool.servers_wanted)},
+          {"expire_after_ms", known(pool.expire_after_ms)},
+          {"s_per_metre", known(rounded(pool.s_per_metre))},
+          {"longest_waits", std::move(waits)}};
 }
 
 bool has_place(const RobotState& robot) {
@@ -166,6 +193,8 @@ Json status_json(const Overview& fleet, const std::vector<Finding>& findings) {
   }
   status["robots_in_trouble"] = {{"count", fleet.troubled.size()},
                                  {"first", troubles_json(fleet, kMostNamed)}};
+  status["robots_paused"] = paused_json(fleet, kMostNamed);
+  status["short_pool"] = fleet.short_pool ? pool_json(*fleet.short_pool) : Json();
   status["relays"] = relays_json(fleet);
   status["unseen_relays"] = fleet.unseen.size();
   status["models"] = models_json(fleet);
@@ -185,13 +214,30 @@ Json troubles_json(const Overview& fleet, std::size_t most) {
   return list;
 }
 
+Json paused_json(const Overview& fleet, std::size_t most) {
+  std::vector<const RobotState*> paused;
+  for (const auto& [name, robot] : fleet.registry.robots()) {
+    if (state_of(robot.state) == kHeld || robot.state.sign_off().unfinished() > 0) {
+      paused.push_back(&robot.state);
+    }
+  }
+  std::ranges::stable_sort(paused, std::greater(), [](const RobotState* robot) {
+    return std::pair(robot->has_sign_off(), robot->held_ms());
+  });
+  Json list = Json::array();
+  for (const RobotState* robot : paused | std::views::take(std::min(most, paused.size()))) {
+    list.push_back({{"name", as_text(robot->name())}, {"pause", pause_of(*robot).value_or("")}});
+  }
+  return {{"count", paused.size()}, {"first", std::move(list)}};
+}
+
 Json robot_json(const Overview& fleet, const Registry::Robot& entry) {
   const RobotState& robot = entry.state;
   const wire::Telemetry& telemetry = robot.telemetry();
   const auto trouble = trouble_of(robot, fleet.served);
   const auto hindrance = hindrance_of(robot);
   const auto placed = [&](float value) { return has_place(robot) ? Json(rounded(value)) : Json(); };
-  const bool rated = robot.has_rates() && state_of(robot) != kUnheard;
+  const bool rated = robot.has_rates() && is_heard(robot);
   Json json;
   json["name"] = as_text(robot.name());
   json["state"] = kRobotStates[state_of(robot)];
@@ -200,6 +246,9 @@ Json robot_json(const Overview& fleet, const Registry::Robot& entry) {
   json["trouble_kind"] = trouble ? Json(Trouble::kNames[trouble->kind]) : Json();
   json["trouble"] = trouble ? Json(trouble->words) : Json();
   json["hindrance"] = hindrance ? Json(*hindrance) : Json();
+  json["pause"] = text_or_null(pause_of(robot).value_or(""));
+  json["held_s"] = state_of(robot) == kHeld ? Json(robot.held_ms() / 1e3) : Json();
+  json["unfinished_tasks"] = robot.has_sign_off() ? Json(robot.sign_off().unfinished()) : Json();
   json["instruction"] = as_text(telemetry.instruction());
   json["x_m"] = placed(telemetry.x_m());
   json["y_m"] = placed(telemetry.y_m());

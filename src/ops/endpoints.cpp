@@ -69,9 +69,10 @@ class RelayEndpoints {
     const host::RelayHost::Snapshot& snapshot = *snapshots_.newest;
     if (path == "/state") return {200, sampler_.states().SerializeAsString(), kProtobuf};
     if (path == "/timeline") return timeline(snapshot, std::string(query));
+    const RelayState& state = sampler_.states().relays(0);
     return common_reply(
-        path, snapshot.view.open ? "" : "It has no servers, or is draining.\n",
-        [&] { return relay_metrics(snapshot, sampler_.states().relays(0), sampler_.counts()); });
+        path, state.open() || in_reserve(state) ? "" : "It has no servers, or is draining.\n",
+        [&] { return relay_metrics(snapshot, state, sampler_.counts()); });
   }
 
  private:

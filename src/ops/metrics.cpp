@@ -86,6 +86,7 @@ void add_robots(Exposition& metrics, const RelayState& state) {
   std::map<std::size_t, int> by_cause{{wire::NO_TURN, 0}};
   std::uint32_t longest_wait_ms = 0;
   std::optional<double> least_disk_s;
+  by_state[kSignedOff] = state.signed_off_size();
   for (const RobotState& robot : state.robots()) {
     ++by_state[state_of(robot)];
     if (state_of(robot) == kUnheard) continue;
@@ -167,6 +168,10 @@ std::string relay_metrics(const host::RelayHost::Snapshot& snapshot, const Relay
   Exposition metrics;
   metrics.add("relay_open", "1 if the relay has servers and is not draining.", state.open(),
               {{"relay", state.name()}});
+  for (std::size_t i = 0; i < kDuties.size(); ++i) {
+    metrics.add("relay_duty", "1 for the relay's present duty, and 0 for the others.",
+                i == state.duty(), {{"duty", word_for(kDuties, i)}});
+  }
   metrics.add("relay_load_ratio", "The share of time that its thread works.", snapshot.busy_share);
   metrics.add("relay_peers", "Relays that it hears, itself included.", state.directory_size());
   metrics.add("relay_short_of_slots", "1 while its robots take turns.", state.short_of_slots());
@@ -236,6 +241,11 @@ std::string fleet_metrics(const Overview& fleet, const std::vector<Finding>& fin
   for (std::size_t i = 0; i < kRobotStates.size(); ++i) {
     metrics.add("fleet_robots", "Robots, each once.", fleet.robots_by_state[i],
                 {{"state", word_for(kRobotStates, i)}});
+  }
+  if (fleet.short_pool && fleet.short_pool->servers_wanted > 0) {
+    metrics.add("fleet_servers_wanted",
+                "About how many would carry the fleet, if the pool is short.",
+                fleet.short_pool->servers_wanted);
   }
   std::map<std::pair<std::string, std::size_t>, int> by_kind;
   for (const ServerState* server : fleet.servers) {

@@ -15,13 +15,23 @@ constexpr std::uint32_t kUnheardAfterMs = 2000;
 }  // namespace
 
 std::size_t state_of(const RobotState& robot) {
-  const auto motion = static_cast<std::size_t>(robot.motion());
-  return robot.silent_ms() > kUnheardAfterMs ? kUnheard : std::min(motion, kUnheard);
+  if (robot.has_sign_off()) return kSignedOff;
+  if (robot.silent_ms() > kUnheardAfterMs) return kUnheard;
+  if (robot.motion() == wire::PARKED && robot.has_held_ms()) return kHeld;
+  return std::min(static_cast<std::size_t>(robot.motion()), kUnheard);
+}
+
+bool is_heard(const RobotState& robot) {
+  return !robot.has_sign_off() && state_of(robot) != kUnheard;
 }
 
 bool wants_to_move(const RobotState& robot) {
   const std::size_t state = state_of(robot);
   return state == wire::WAITING || state == wire::DRIVING || state == wire::BRAKING;
+}
+
+bool in_reserve(const RelayState& relay) {
+  return relay.duty() == static_cast<std::uint32_t>(relay::Duty::kReserve) && !relay.draining();
 }
 
 std::size_t health_of(const ServerState& server) {

@@ -10,19 +10,24 @@
 
 namespace leash::ops {
 
-// Those of wire::Motion, and one for a robot that no relay hears.
+// Those of wire::Motion, and three more.
 inline constexpr auto kRobotStates = std::to_array<std::string_view>(
-    {"parked", "waiting", "driving", "braking", "halted", "unheard"});
-inline constexpr std::size_t kUnheard = kRobotStates.size() - 1;
-// Those of relay::ServerHealth, and likewise.
+    {"parked", "waiting", "driving", "braking", "halted", "unheard", "held", "signed_off"});
+inline constexpr std::size_t kUnheard = 5, kHeld = 6, kSignedOff = 7;
+// Those of relay::ServerHealth, and one for a server that no relay hears.
 inline constexpr auto kServerHealths =
     std::to_array<std::string_view>({"well", "cold", "slow", "wrong", "unheard"});
 inline constexpr std::size_t kServerUnheard = kServerHealths.size() - 1;
+// Those of relay::Duty.
+inline constexpr auto kDuties = std::to_array<std::string_view>({"steering", "standby", "reserve"});
 // Those of wire::Cause.
 inline constexpr auto kCauses = std::to_array<std::string_view>(
     {"none", "no_turn", "no_servers", "too_late", "over_limits", "model_fails"});
 inline constexpr auto kEventKinds =
     std::to_array<std::string_view>({"attached", "dispatched", "dropped", "plan", "no_plan"});
+
+// A robot that waits this many times `max_wait_s` for a metre is starved.
+inline constexpr std::uint32_t kStarvedAfterAims = 4;
 
 // A later release may send numbers that this one has no word for.
 template <std::size_t kCount>
@@ -32,7 +37,10 @@ std::string word_for(const std::array<std::string_view, kCount>& words, std::siz
 
 // An index into kRobotStates.
 std::size_t state_of(const RobotState& robot);
+bool is_heard(const RobotState& robot);
 bool wants_to_move(const RobotState& robot);
+// It is idle by design, and may have no servers.
+bool in_reserve(const RelayState& relay);
 // An index into kServerHealths.
 std::size_t health_of(const ServerState& server);
 

@@ -14,13 +14,14 @@ constexpr std::uint64_t kRelayFoundMs = 10'000;
 constexpr double kLeastChance = 1e-3;
 constexpr double kRelaysOfARobot = 2;
 constexpr std::size_t kRelaysOfAServer = 4;
+constexpr std::size_t kLongestWaits = 5;
 
-Figures figures_of(const Registry& registry) {
+Figures figures_of(const Registry& registry, bool any_unheard) {
   double heard = 0, rated = 0, metres_per_s = 0, wanting = 0, fresh = 0;
   std::vector<std::uint32_t> waits_ms;
   for (const auto& [name, entry] : registry.robots()) {
     const RobotState& robot = entry.state;
-    if (state_of(robot) == kUnheard) continue;
+    if (!is_heard(robot)) continue;
     ++heard;
     if (wants_to_move(robot)) waits_ms.push_back(robot.waited_ms());
     if (!robot.has_rates()) continue;
@@ -30,7 +31,7 @@ Figures figures_of(const Registry& registry) {
     fresh += robot.rates().fresh_share();
   }
   Figures figures;
-  if (heard == 0 && !registry.robots().empty()) return figures;
+  if (heard == 0 && any_unheard) return figures;
   std::ranges::sort(waits_ms);
   figures.wait_max_s = waits_ms.empty() ? 0 : waits_ms.back() / 1e3;
   figures.wait_p50_s = waits_ms.empty() ? 0 : waits_ms[(waits_ms.size() - 1) / 2] / 1e3;
@@ -40,32 +41,70 @@ Figures figures_of(const Registry& registry) {
   return figures;
 }
 
+// To two digits: it is no more exact, and should not change with every look.
+std::size_t roughly(double count) {
+  const double unit = std::pow(10, std::max(std::floor(std::log10(count)) - 1, 0.0));
+  return std::llround(std::ceil(count / unit) * unit);
+}
+
+ShortPool short_pool_of(const Overview& fleet) {
+  ShortPool pool;
+  double lent = 0, wanted = 0;
+  for (const RelayState& relay : fleet.states.relays()) {
+    double its = 0;
+    for (const ServerState& server : relay.servers())
+      its += health_of(server) == 0 ? server.lent() : 0;
+    lent += its;
+    wanted += std::max<double>(its, relay.shortage().slots_wanted());
+    pool.level = std::max(pool.level, relay.shortage().level());
+    pool.s_per_metre = std::max<double>(pool.s_per_metre, relay.shortage().s_per_metre());
+  }
+  pool.servers = std::ranges::count(fleet.servers, 0U, [](auto* one) { return health_of(*one); });
+  if (lent > 0 && wanted > lent && pool.servers > 0 && fleet.unseen.empty()) {
+    pool.servers_wanted = roughly(static_cast<double>(pool.servers) * wanted / lent);
+  }
+  std::map<std::uint32_t, int> expiries;
+  auto& waits = pool.longest_waits;
+  for (const auto& [name, robot] : fleet.registry.robots()) {
+    if (!wants_to_move(robot.state) || robot.state.cause() > wire::NO_TURN) continue;
+    waits.push_back(&robot.state);
+    const std::uint32_t expiry = robot.state.telemetry().expire_after_ms();
+    if (++expiries[expiry] > expiries[pool.expire_after_ms]) pool.expire_after_ms = expiry;
+  }
+  std::ranges::stable_sort(waits, std::greater(), &RobotState::waited_ms);
+  waits.resize(std::min(waits.size(), kLongestWaits));
+  return pool;
+}
+
 }  // namespace
 
 Overview::Overview(const States& round, const Registry& all)
     : states(round), registry(all), unseen(unseen_relays(round)) {
   if (unseen.empty()) served = versions_in(states);
-  if (!states.relays().empty()) figures = figures_of(registry);
 
   std::map<std::string_view, std::size_t> steered;
   double settled = 0;  // Robots that hold their links. Two with one key take each other's.
   for (const auto& [name, robot] : registry.robots()) {
     ++robots_by_state[state_of(robot.state)];
-    if (state_of(robot.state) != kUnheard) ++steered[robot.relay];
-    if (state_of(robot.state) != kUnheard && !robot.state.doubled()) ++settled;
+    if (is_heard(robot.state)) ++steered[robot.relay];
+    if (is_heard(robot.state) && !robot.state.doubled()) ++settled;
     if (auto trouble = trouble_of(robot.state, served)) {
       troubled.push_back({&robot.state, std::move(*trouble)});
     }
   }
   std::ranges::stable_sort(troubled, {}, [](const Troubled& one) { return one.trouble.kind; });
 
+  robots = registry.robots().size() - robots_by_state[kSignedOff];
+  if (!states.relays().empty()) figures = figures_of(registry, robots_by_state[kUnheard] > 0);
+
   const std::size_t up = states.relays().size() + unseen.size();
-  const double passed_over = std::max(1 - kRelaysOfARobot / static_cast<double>(up), 0.0);
+  const std::size_t in_use = up - std::ranges::count_if(states.relays(), in_reserve);
+  const double passed_over = 1 - kRelaysOfARobot / std::max<double>(in_use, kRelaysOfARobot);
   for (const RelayState& relay : states.relays()) {
-    const std::size_t robots = steered[relay.name()];
-    relays.push_back({&relay, robots,
-                      robots + relay.standbys() == 0 && relay.open() &&
-                          relay.up_ms() > kRelayFoundMs &&
+    const std::size_t its = steered[relay.name()];
+    const bool found = relay.up_ms() > kRelayFoundMs && !relay.duty_is_new();
+    relays.push_back({&relay, its,
+                      its + relay.standbys() == 0 && relay.open() && !in_reserve(relay) && found &&
                           std::pow(passed_over, settled) < kLeastChance});
   }
 
@@ -74,6 +113,9 @@ Overview::Overview(const States& round, const Registry& all)
   for (const auto& [name, server] : registry.servers()) {
     const bool unheard = health_of(server.state) == kServerUnheard;
     if (!server.state.leaving() && !(unheard && may_be_elsewhere)) servers.push_back(&server.state);
+  }
+  if (std::ranges::any_of(states.relays(), &RelayState::short_of_slots)) {
+    short_pool = short_pool_of(*this);
   }
 }
 

@@ -21,6 +21,16 @@ struct Figures {
   std::optional<double> wait_max_s;
 };
 
+// A pool on which robots take turns. What is not known is 0.
+struct ShortPool {
+  Shortage::Level level = Shortage::MILD;
+  double s_per_metre = 0;   // Of the mean robot, on the relay where that is worst.
+  std::size_t servers = 0;  // That are well.
+  std::size_t servers_wanted = 0;
+  std::uint32_t expire_after_ms = 0;  // The commonest among the robots that want to move.
+  std::vector<const RobotState*> longest_waits;
+};
+
 // It points into what it is made from.
 struct Overview {
   struct Relay {
@@ -43,7 +53,9 @@ struct Overview {
   std::optional<Versions> served;           // Absent if a relay that is unseen may have more.
   std::vector<Troubled> troubled;           // Worst first.
   std::array<std::size_t, kRobotStates.size()> robots_by_state{};
+  std::size_t robots = 0;  // Without those that have signed off.
   Figures figures;
+  std::optional<ShortPool> short_pool;
 };
 
 }  // namespace leash::ops

@@ -39,6 +39,13 @@ std::optional<Rates> rates_between(const wire::Telemetry& then, const wire::Tele
   return rates;
 }
 
+// For how long something has been so, by this registry's own watch or by a relay's `said_ms`.
+std::uint32_t lasted_ms(Instant now, bool is_so, std::uint32_t said_ms,
+                        std::optional<Instant>& since) {
+  since = is_so ? std::optional(std::min(since.value_or(now), now - said_ms * 1ms)) : std::nullopt;
+  return (now - since.value_or(now)) / 1ms;
+}
+
 // Of the relays that hear a server, the one that borrows most from it knows it best.
 auto authority(const ServerState& server, Instant heard) {
   const bool unheard = health_of(server) == kServerUnheard;
@@ -63,7 +70,10 @@ void Registry::update(Instant now, const States& states, bool partial) {
     for (const RobotState& robot : lists.robots()) take(relay, robot, listed);
     for (const ServerState& server : lists.servers()) take(relay, server, listed);
   };
-  for (const RelayState& relay : states.relays()) take_all(relay.name(), relay, true);
+  for (const RelayState& relay : states.relays()) {
+    take_all(relay.name(), relay, true);
+    for (const RobotState& robot : relay.signed_off()) take(relay.name(), robot, true);
+  }
   for (const RelayState& relay : states.relays()) take_all(relay.name(), relay.missing(), false);
   for (const Missing& missing : states.missing()) take_all(missing.relay(), missing, false);
   forget(states, partial);
@@ -71,13 +81,13 @@ void Registry::update(Instant now, const States& states, bool partial) {
   for (auto& [name, robot] : robots_) {
     robot.state.set_silent_ms((now - robot.heard) / 1ms);
     robot.state.set_doubled(now < robot.doubled_until);
+    robot.state.set_halted_ms(lasted_ms(now, robot.state.motion() == wire::HALTED,
+                                        robot.state.halted_ms(), robot.halted_since));
   }
   for (auto& [name, server] : servers_) {
     server.state.set_silent_ms((now - server.heard) / 1ms);
-    const Instant since =
-        std::min(server.unwell_since.value_or(now), now - server.state.unwell_ms() * 1ms);
-    server.unwell_since = server.state.health() == 0 ? std::nullopt : std::optional(since);
-    server.state.set_unwell_ms((now - server.unwell_since.value_or(now)) / 1ms);
+    server.state.set_unwell_ms(
+        lasted_ms(now, server.state.health() != 0, server.state.unwell_ms(), server.unwell_since));
   }
 }
 
@@ -88,7 +98,10 @@ void Registry::take(const std::string& relay, const RobotState& state, bool list
   Robot& robot = found->second;
   if (!added && !listed && heard < robot.heard + kAccountsDiffer) return;
   const bool same_boot = !added && robot.state.boot() == state.boot();
-  if (same_boot && state.epoch() < robot.state.epoch()) return;
+  const auto rank = [](const RobotState& one) {
+    return std::pair(one.has_sign_off(), one.epoch());
+  };
+  if (same_boot && rank(state) < rank(robot.state)) return;
   if (!added && !same_boot) {
     // A boot that a restart ended is never heard again.
     if (state.boot() == robot.earlier_boot && heard > robot.boot_heard + kAccountsDiffer) {

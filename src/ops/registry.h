@@ -31,6 +31,7 @@ class Registry {
     Instant boot_heard;  // When this boot was first known to run.
     std::optional<std::uint64_t> earlier_boot;
     Instant doubled_until = Instant::min();
+    std::optional<Instant> halted_since;
   };
   struct Server : Entry<ServerState> {
     std::optional<Instant> unwell_since;

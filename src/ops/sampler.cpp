@@ -7,11 +7,31 @@ namespace leash::ops {
 namespace {
 
 constexpr Duration kOutcomesOver = 1min;
+constexpr Duration kDutyIsNewFor = 10s;
+
+RobotState state_in(Instant now, const relay::RobotView& view) {
+  RobotState robot;
+  robot.set_name(view.name);
+  robot.set_boot(static_cast<std::uint64_t>(view.boot));
+  robot.set_epoch(static_cast<std::uint32_t>(view.epoch));
+  robot.set_motion(view.motion);
+  robot.set_model_version(view.model_version);
+  robot.set_cause(view.cause);
+  robot.set_doubled(view.doubled);
+  robot.set_waited_ms(view.waited / 1ms);
+  robot.set_silent_ms((now - view.heard) / 1ms);
+  robot.set_weight(static_cast<float>(view.weight));
+  if (view.held) robot.set_held_ms(*view.held / 1ms);
+  if (view.telemetry) *robot.mutable_telemetry() = *view.telemetry;
+  return robot;
+}
 
 RelayState state_in(const host::RelayHost::Snapshot& snapshot) {
   RelayState state;
   state.set_name(snapshot.view.name);
   state.set_open(snapshot.view.open);
+  state.set_draining(snapshot.view.draining);
+  state.set_duty(static_cast<std::uint32_t>(snapshot.view.duty));
   state.set_busy_share(static_cast<float>(snapshot.busy_share));
   state.set_standbys(snapshot.view.standbys);
   state.set_up_ms(snapshot.up / 1ms);
@@ -20,18 +40,10 @@ RelayState state_in(const host::RelayHost::Snapshot& snapshot) {
   state.set_build(std::string(build()));
   state.set_keyring_digest(snapshot.keyring_digest);
   for (const relay::RobotView& view : snapshot.view.robots) {
-    RobotState& robot = *state.add_robots();
-    robot.set_name(view.name);
-    robot.set_boot(static_cast<std::uint64_t>(view.boot));
-    robot.set_epoch(static_cast<std::uint32_t>(view.epoch));
-    robot.set_motion(view.motion);
-    robot.set_model_version(view.model_version);
-    robot.set_cause(view.cause);
-    robot.set_doubled(view.doubled);
-    robot.set_waited_ms(view.waited / 1ms);
-    robot.set_silent_ms((snapshot.at - view.heard) / 1ms);
-    robot.set_weight(static_cast<float>(view.weight));
-    if (view.telemetry) *robot.mutable_telemetry() = *view.telemetry;
+    *state.add_robots() = state_in(snapshot.at, view);
+  }
+  for (const auto& [view, sign_off] : snapshot.view.signed_off) {
+    *(*state.add_signed_off() = state_in(snapshot.at, view)).mutable_sign_off() = sign_off;
   }
   for (const relay::ServerView& view : snapshot.view.servers) {
     ServerState& server = *state.add_servers();
@@ -63,12 +75,16 @@ void Sampler::take(const host::RelayHost::Snapshot& snapshot) {
     odometer_.see(robot);
     const RobotState& known = registry_.robots().at(robot.name()).state;
     robot.set_doubled(known.doubled());
+    robot.set_halted_ms(known.halted_ms());
     if (known.has_rates()) *robot.mutable_rates() = known.rates();
   }
   odometer_.end_round();
   for (ServerState& server : *state.mutable_servers()) {
     server.set_unwell_ms(registry_.servers().at(server.name()).state.unwell_ms());
   }
+  shortage_.see(snapshot.at, state);
+  if (std::exchange(duty_, snapshot.view.duty) != snapshot.view.duty) duty_since_ = snapshot.at;
+  state.set_duty_is_new(snapshot.at - kDutyIsNewFor < duty_since_);
   *state.mutable_missing() = std::move(registry_.missing()[state.name()]);
   add_lost_relays(snapshot.at, snapshot.view, state);
   add_outcomes(snapshot.at, snapshot.view, state);

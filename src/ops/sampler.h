@@ -10,6 +10,7 @@
 #include "host/relay/relay_host.h"
 #include "ops/odometer.h"
 #include "ops/registry.h"
+#include "ops/shortage.h"
 
 namespace leash::ops {
 
@@ -36,6 +37,9 @@ class Sampler {
   States states_;
   Registry registry_;
   Odometer odometer_;
+  ShortageMeter shortage_;
+  relay::Duty duty_ = relay::Duty::kSteering;
+  Instant duty_since_ = Instant::min();
   std::map<std::string, Peer> peers_;
   std::deque<std::pair<Instant, std::map<std::string, relay::Outcomes>>> outcomes_;
 };

@@ -51,19 +51,35 @@ std::string verdict_text(const Json& findings) {
   return text;
 }
 
+std::string pool_text(const Json& pool) {
+  if (pool.is_null()) return "";
+  std::string text = "Pool      " + text_of(pool["words"]);
+  if (const Json& waits = pool["longest_waits"]; !waits.empty()) {
+    text += fmt::format(" Longest wait: {}, {}.", text_of(waits[0]["name"]),
+                        rough_time(waits[0]["waited_s"]));
+  }
+  return text + '\n';
+}
+
+std::string robots_text(std::string_view title, const Json& robots, const char* key) {
+  if (robots["count"] == 0) return "";
+  std::string text = fmt::format("\n{}: {}\n", title, robots["count"].dump());
+  for (const Json& robot : robots["first"]) {
+    text += fmt::format("  {}: {}\n", text_of(robot["name"]), text_of(robot[key]));
+  }
+  return robots["count"] > robots["first"].size() ? text + "  --all lists the rest\n" : text;
+}
+
 std::string relays_text(const Json& status) {
   std::string text = row("Relay", {"state", "robots", "slots", "busy", "load", "keyring"}, "build");
   for (const Json& relay : status["relays"]) {
-    text += relay.contains("why")
-                ? row(relay["name"], Json::array({relay["state"]}), text_of(relay["why"]))
-                : row(relay["name"],
-                      {relay["state"], relay["robots"], relay["slots"], relay["busy_slots"],
-                       percent(relay["load"]), relay["keyring"]},
-                      relay["build"].is_null() ? "-" : text_of(relay["build"]));
-  }
-  if (status["unseen_relays"] != 0) {
-    text += status["unseen_relays"].dump() +
-            " more cannot be seen from here. Their robots are left out.\n";
+    text +=
+        relay.contains("why")
+            ? row(relay["name"], Json::array({relay["state"]}), text_of(relay["why"]))
+            : row(relay["name"],
+                  {relay[relay["state"] == "open" ? "duty" : "state"], relay["robots"],
+                   relay["slots"], relay["busy_slots"], percent(relay["load"]), relay["keyring"]},
+                  relay["build"].is_null() ? "-" : text_of(relay["build"]));
   }
   return text;
 }
@@ -91,9 +107,9 @@ std::string models_text(const Json& models) {
 
 std::string to_text(const Json& status) {
   std::string text = fmt::format(
-      "{}\nRobots    {}\nDriving   {} in all; a plan for {} of the time wanted; longest wait "
+      "{}{}\nRobots    {}\nDriving   {} in all; a plan for {} of the time wanted; longest wait "
       "{}\nRefused   {}\n\n{}\n{}\n",
-      verdict_text(status["findings"]), listed(status["robots"]),
+      verdict_text(status["findings"]), pool_text(status["short_pool"]), listed(status["robots"]),
       with_unit(status["metres_per_s"], "m/s"), percent(status["fresh_share"]),
       with_unit(status["wait_max_s"], "s"), listed(status["refusals"]), relays_text(status),
       models_text(status["models"]));
@@ -102,13 +118,8 @@ std::string to_text(const Json& status) {
     text += row(build["build"].is_null() ? "(not said)" : build["build"],
                 {build["relays"], build["servers"], build["robots"]});
   }
-  const Json& trouble = status["robots_in_trouble"];
-  if (trouble["count"] != 0) text += "\nRobots in trouble: " + trouble["count"].dump() + '\n';
-  for (const Json& robot : trouble["first"]) {
-    text += fmt::format("  {}: {}\n", text_of(robot["name"]), text_of(robot["trouble"]));
-  }
-  if (trouble["count"] > trouble["first"].size()) text += "  --all lists the rest\n";
-  return text;
+  return text + robots_text("Robots in trouble", status["robots_in_trouble"], "trouble") +
+         robots_text("Robots held, or signed off with tasks", status["robots_paused"], "pause");
 }
 
 }  // namespace
@@ -128,6 +139,7 @@ Result<Status> fleet_status(Relays relays, StatusForm form) {
   Json status = status_json(monitor.fleet(), monitor.findings());
   if (form.all) {
     status["robots_in_trouble"]["first"] = troubles_json(monitor.fleet());
+    status["robots_paused"] = paused_json(monitor.fleet());
     status["all_robots"] = robots_json(monitor.fleet());
     status["all_servers"] = servers_json(monitor.fleet());
   }

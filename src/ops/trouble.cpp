@@ -2,6 +2,8 @@
 
 #include <fmt/format.h>
 
+#include <utility>
+
 #include "log/hindrance.h"
 #include "ops/names.h"
 
@@ -48,18 +50,41 @@ std::optional<std::string> hindrance_of(const RobotState& robot) {
   return fmt::format("{}{}{}", log::describe(reason), note.empty() ? "" : "; ", as_text(note));
 }
 
+std::optional<std::string> pause_of(const RobotState& robot) {
+  if (state_of(robot) == kHeld) return "held in traffic for " + rough_time(robot.held_ms() / 1e3);
+  if (!robot.has_sign_off()) return std::nullopt;
+  const wire::SignOff& sign_off = robot.sign_off();
+  std::string words = fmt::format("signed off {} ago", rough_time(robot.silent_ms() / 1e3));
+  if (sign_off.unfinished() == 0) return words;
+  words += ", with " + counted(sign_off.unfinished(), "unfinished task");
+  for (const char* before = ":"; const std::string& task : sign_off.tasks()) {
+    words += fmt::format("{} \"{}\"", std::exchange(before, ","), as_text(task));
+  }
+  return std::cmp_less(sign_off.tasks_size(), sign_off.unfinished()) ? words + ", ..." : words;
+}
+
 std::optional<Trouble> trouble_of(const RobotState& robot, const std::optional<Versions>& served) {
   const wire::Telemetry& telemetry = robot.telemetry();
   if (robot.doubled()) return Trouble{Trouble::kDoubled, "two running robots use this key"};
   if (state_of(robot) == kUnheard) {
     return Trouble{Trouble::kUnheard, "unheard for " + rough_time(robot.silent_ms() / 1e3)};
   }
-  if (robot.motion() == wire::HALTED) {
+  // A base's fault stands until someone clears it, even if the robot has no task or has exited.
+  if (state_of(robot) == wire::HALTED || telemetry.hindrance() == log::Hindrance::BASE_OVERRAN ||
+      telemetry.hindrance() == log::Hindrance::BASE_ASTRAY) {
     const auto why = hindrance_of(robot);
     return Trouble{Trouble::kHalted, why ? "halted: " + *why : "halted"};
   }
+  if (robot.has_sign_off()) return std::nullopt;
   if (robot.motion() == wire::WAITING) {
     if (auto why = why_no_plans(robot, served)) return Trouble{Trouble::kNoPlans, std::move(*why)};
+  }
+  if (robot.creep_plan_ms() > 0) {
+    return Trouble{
+        Trouble::kCreeping,
+        fmt::format("its camera gives a frame every {} ms, and a plan drives for only {} "
+                    "ms; it needs a faster camera or model, or a later expiry",
+                    telemetry.frame_period_ms(), robot.creep_plan_ms())};
   }
   if (telemetry.has_log_hours_left() && telemetry.log_hours_left() < kLowDiskHours) {
     const double left_s = telemetry.log_hours_left() * 3600.0;

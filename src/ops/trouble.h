@@ -21,12 +21,14 @@ struct Trouble {
     kHalted,
     kUnheard,
     kNoPlans,
+    kCreeping,
     kDiskLow,
     kRestrained,
     kMissedTicks
   };
-  static constexpr auto kNames = std::to_array<std::string_view>(
-      {"doubled", "halted", "unheard", "no_plans", "disk_low", "restrained", "missed_ticks"});
+  static constexpr auto kNames =
+      std::to_array<std::string_view>({"doubled", "halted", "unheard", "no_plans", "creeping",
+                                       "disk_low", "restrained", "missed_ticks"});
 
   Kind kind = kHalted;
   std::string words;
@@ -37,6 +39,8 @@ Versions versions_in(const States& states);
 
 // What the robot itself says keeps it from using a plan.
 std::optional<std::string> hindrance_of(const RobotState& robot);
+// Of a hold or a sign-off, which are no trouble: its age, and any tasks that were left unfinished.
+std::optional<std::string> pause_of(const RobotState& robot);
 // The worst thing, if any. `served` is absent where the fleet's versions are not all known.
 std::optional<Trouble> trouble_of(const RobotState& robot, const std::optional<Versions>& served);
 

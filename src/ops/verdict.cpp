@@ -6,6 +6,7 @@
 #include <map>
 #include <span>
 
+#include "log/record.pb.h"
 #include "relay/view.h"
 
 namespace leash::ops {
@@ -21,7 +22,8 @@ constexpr double kOverloaded = 0.9;
 // A relay that has started needs this long to find its servers and peers.
 constexpr std::uint64_t kSettlingMs = 5000;
 constexpr double kStalledAfterS = 3;
-constexpr std::uint32_t kStarvedAfterAims = 4;
+// A robot may stand under its local stop to let another pass, but not for this long.
+constexpr std::uint32_t kBriefStopMs = 60'000;
 constexpr std::size_t kNamesInASentence = 3;
 
 using Names = std::vector<std::string_view>;
@@ -60,6 +62,18 @@ bool reaches(std::size_t part, double share, std::size_t whole) {
   return static_cast<double>(part) >= share * static_cast<double>(whole);
 }
 
+// Whether the robot would be driving but for its trouble. One that was parked may have been
+// switched off.
+bool is_kept_from_work(const Overview::Troubled* one) {
+  const RobotState& robot = *one->robot;
+  const Trouble::Kind kind = one->trouble.kind;
+  if (kind == Trouble::kDiskLow || kind == Trouble::kCreeping || robot.has_sign_off()) return false;
+  if (kind == Trouble::kHalted && robot.telemetry().hindrance() == log::Hindrance::LOCAL_STOP) {
+    return robot.halted_ms() > kBriefStopMs;
+  }
+  return robot.motion() != wire::PARKED || robot.has_held_ms();
+}
+
 Level fault_if(bool grave) { return grave ? Level::kFault : Level::kWarning; }
 
 class Judge {
@@ -72,6 +86,7 @@ class Judge {
     judge_relays();
     judge_keyrings();
     judge_robots();
+    judge_pool();
     judge_driving();
     if (findings_.empty()) add_well();
     std::ranges::stable_sort(findings_, std::greater(), &Finding::level);
@@ -88,7 +103,9 @@ class Judge {
   void judge_servers() {
     using enum relay::ServerHealth;
     const std::size_t all = fleet_.servers.size();
-    if (all == 0) return add(Level::kFault, "no_servers", "No server is connected.");
+    const bool in_view =
+        fleet_.unseen.empty() || !std::ranges::all_of(fleet_.states.relays(), in_reserve);
+    if (all == 0 && in_view) return add(Level::kFault, "no_servers", "No server is connected.");
     std::array<Names, kServerHealths.size()> by_health;
     for (const ServerState* server : fleet_.servers) {
       const std::size_t health = health_of(*server);
@@ -126,7 +143,7 @@ class Judge {
       const RelayState& state = *relay.state;
       if (relay.isolated) isolated.push_back(state.name());
       if (!settled(relay)) continue;
-      if (!state.open() && serving) closed.push_back(state.name());
+      if (!state.open() && !in_reserve(state) && serving) closed.push_back(state.name());
       if (state.directory_size() < peers) apart.push_back(state.name());
       if (state.busy_share() > kOverloaded) overloaded.push_back(state.name());
     }
@@ -137,6 +154,13 @@ class Judge {
           some_of(names));
     };
     tell(down, "relay_down", "down");
+    if (!fleet_.unseen.empty()) {
+      add(Level::kWarning, "relays_unseen",
+          "{} up, but cannot be seen from here: {}. Any robots there are left out; see the relay's "
+          "`http` key.",
+          part_of(fleet_.unseen.size(), all, "relay"),
+          some_of({fleet_.unseen.begin(), fleet_.unseen.end()}));
+    }
     tell(isolated, "relay_isolated", "cut off from every robot");
     tell(closed, "relay_closed", "draining, or without servers");
     tell(apart, "relays_apart", "out of touch with other relays");
@@ -167,59 +191,69 @@ class Judge {
       add(Level::kFault, "key_doubled", "Two running robots use one key{}. Give each its own.",
           names_of(doubled));
     }
-    const std::size_t all = fleet_.registry.robots().size();
+    const std::size_t all = fleet_.robots;
     const auto tell = [&](Trouble::Kind kind, std::string_view cause, std::string_view words,
                           const auto& detail) {
       const auto& robots = by_kind[kind];
       if (robots.empty()) return;
-      // One that was parked may have been switched off.
-      const std::size_t stopped = std::ranges::count_if(robots, [&](const Overview::Troubled* one) {
-        return kind != Trouble::kDiskLow && one->robot->motion() != wire::PARKED;
-      });
-      add(fault_if(reaches(stopped, kFaultShare, all)), cause, "{} {}{}.",
-          part_of(robots.size(), all, "robot"), words, detail(robots));
+      const std::size_t stopped = std::ranges::count_if(robots, is_kept_from_work);
+      add(fault_if(stopped > 0 && reaches(stopped, kFaultShare, all)), cause, "{} {}{}.",
+          part_of(robots.size(), std::max(all, robots.size()), "robot"), words, detail(robots));
     };
     tell(Trouble::kHalted, "robots_halted", "halted", typical_of);
     tell(Trouble::kUnheard, "robots_unheard", "unheard", names_of);
     tell(Trouble::kNoPlans, "robots_without_plans", "without plans", typical_of);
+    tell(Trouble::kCreeping, "robots_creeping", "creeping", typical_of);
     tell(Trouble::kDiskLow, "disk_low", "short of disk", names_of);
   }
 
+  void judge_pool() {
+    const std::optional<ShortPool>& pool = fleet_.short_pool;
+    if (!pool || pool->level == Shortage::MILD) return;
+    add(fault_if(pool->level == Shortage::STARVING), "pool_too_short",
+        "The pool is too short: a metre takes a robot {}, where max_wait_s asks for {}.",
+        rough_time(pool->s_per_metre), rough_time(aim_s()));
+  }
+
+  [[nodiscard]] double aim_s() const {
+    const auto& relays = fleet_.states.relays();
+    return std::ranges::max_element(relays, {}, &RelayState::max_wait_ms)->max_wait_ms() / 1e3;
+  }
+
   void judge_driving() {
-    if (fleet_.figures.fresh_share == 0 && fleet_.figures.wait_max_s > kStalledAfterS &&
+    // The share is unknown while robots go from relay to relay in search of plans.
+    if (fleet_.figures.fresh_share.value_or(0) == 0 && fleet_.figures.wait_max_s > kStalledAfterS &&
         fleet_.robots_by_state[wire::DRIVING] == 0 && fleet_.robots_by_state[wire::WAITING] > 0) {
       return add(Level::kFault, "stalled", "Robots want to move, and no plan drives any of them.");
     }
-    std::uint32_t aim_ms = 0;
-    for (const RelayState& relay : fleet_.states.relays()) {
-      aim_ms = std::max(aim_ms, relay.max_wait_ms());
-    }
+    // On a pool that is too short, every robot's wait is long.
+    const double usual_s = fleet_.short_pool && fleet_.short_pool->level != Shortage::MILD
+                               ? fleet_.short_pool->s_per_metre
+                               : 0;
+    const double limit_s = kStarvedAfterAims * std::max(aim_s(), usual_s);
     Names starved;
     for (const auto& [name, robot] : fleet_.registry.robots()) {
-      if (aim_ms > 0 && state_of(robot.state) == wire::WAITING &&
-          robot.state.waited_ms() > kStarvedAfterAims * aim_ms) {
+      if (limit_s > 0 && state_of(robot.state) == wire::WAITING &&
+          robot.state.waited_ms() / 1e3 > limit_s) {
         starved.push_back(name);
       }
     }
     if (starved.empty()) return;
-    const std::size_t all = fleet_.registry.robots().size();
+    const std::size_t all = fleet_.robots;
     add(fault_if(reaches(starved.size(), kFaultShare, all)), "long_waits",
         "{} still waiting for a metre after {}: {}.", part_of(starved.size(), all, "robot"),
-        rough_time(kStarvedAfterAims * aim_ms / 1e3), some_of(starved));
+        rough_time(limit_s), some_of(starved));
   }
 
   void add_well() {
-    const std::size_t robots = fleet_.registry.robots().size();
-    if (std::ranges::any_of(fleet_.states.relays(), &RelayState::short_of_slots)) {
+    const std::size_t robots = fleet_.robots;
+    if (fleet_.short_pool) {
       add(Level::kShort, "pool_short", "Nothing has failed. {} take turns on {}.",
           counted(robots, "robot"), counted(fleet_.servers.size(), "server"));
     } else {
       add(Level::kWell, "none", "{}, {} and {} are up.", counted(robots, "robot"),
           counted(fleet_.relays.size(), "relay"), counted(fleet_.servers.size(), "server"));
     }
-    if (fleet_.unseen.empty()) return;
-    findings_.back().words +=
-        fmt::format(" {} cannot be seen from here.", counted(fleet_.unseen.size(), "more relay"));
   }
 
   const Overview& fleet_;

@@ -66,8 +66,9 @@ enum class Duty : std::uint8_t { kSteering, kStandby, kReserve };
 struct View {
   std::string name;
   Duty duty = Duty::kSteering;
-  int cells = 0;                  // The relays that steer, as far as this one knows.
-  bool open = false;              // It has servers and is not draining.
+  int cells = 0;      // The relays that steer, as far as this one knows.
+  bool open = false;  // It has servers and is not draining.
+  bool draining = false;
   std::vector<RobotView> robots;  // Attached here; standbys are left out.
   int standbys = 0;               // Running robots that would move here if their relay failed.
   // In the last hour, unless they have come back here since. They are not in `robots`.

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <cstdlib>
+#include <utility>
 
 namespace leash::robot {
 
@@ -17,7 +18,10 @@ void Tally::add(Instant tick_start, const guard::Report& report, bool wanting) {
     if (waiting_since + kTickPeriod <= tick_start) waiting_since += kTickPeriod;
   }
   if (!report.command) return;
-  if (wanting && report.command->source == guard::Source::kPlan) ++fresh_ticks;
+  if (wanting && report.command->source == guard::Source::kPlan) {
+    ++fresh_ticks;
+    if (std::exchange(last_plan, report.command->frame) != report.command->frame) ++plans;
+  }
 
   const Velocity velocity = report.command->velocity;
   if (velocity == Velocity{}) return;

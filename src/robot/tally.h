@@ -23,6 +23,8 @@ struct Tally {
   std::uint64_t wanting_ticks = 0;
   std::uint64_t fresh_ticks = 0;
   std::uint64_t missed_ticks = 0;
+  std::uint64_t plans = 0;
+  FrameNumber last_plan{};
 
   void begin_instruction(Instant now) {
     advanced_um = 0;

@@ -15,6 +15,7 @@ const svg = (tag, attributes, ...children) =>
 
 const number = (value, digits = 0) => value === null || value === undefined ? '–' :
   value.toLocaleString('en', { minimumFractionDigits: digits, maximumFractionDigits: digits });
+const spaced = (word) => word.replaceAll('_', ' ');
 const percent = (share) =>
   share === null || share === undefined ? '–' : `${number(100 * share)}%`;
 
@@ -66,7 +67,7 @@ function showTable(id, header, rows) {
 function showRefusals(id, counts) {
   const rows = Object.entries(counts).sort((a, b) => b[1] - a[1]);
   showTable(id, ['Reason', 'plans'],
-    rows.map(([reason, count]) => [reason.replaceAll('_', ' '), number(count)]));
+    rows.map(([reason, count]) => [spaced(reason), number(count)]));
 }
 
 // The least of 1, 2 or 5 times a power of ten that is at least `size`.

@@ -2,7 +2,8 @@
 'use strict';
 
 // In the order of the numbers in fleet.json.
-const STATES = ['parked', 'waiting', 'driving', 'braking', 'halted', 'unheard'];
+const STATES =
+  ['parked', 'waiting', 'driving', 'braking', 'halted', 'unheard', 'held', 'signed_off'];
 const GLIDE_MS = 1000;
 const ARROWS_UP_TO = 1500;  // More robots than this in view are drawn as dots.
 const [MOUSE_REACH, FINGER_REACH] = [20, 32];  // Pixels.
@@ -85,6 +86,15 @@ class Floor {
     this.redraw();
   }
 
+  // Centres a zoomed floor on the robot. Returns its place down the canvas, if it has one.
+  reveal(name) {
+    const i = this.robots.name.indexOf(name);
+    if (i < 0) return null;
+    if (!this.fits) this.view = { ...this.view, x: this.robots.x[i], y: this.robots.y[i] };
+    this.redraw();
+    return this.pixels().y[i];
+  }
+
   show(robots) {
     const places = new Map(this.robots.name.map((name, i) => [name, i]));
     const glided = this.glided();
@@ -165,7 +175,7 @@ class Floor {
     const arrows = inView.reduce((sum, list) => sum + list.length, 0) <= ARROWS_UP_TO;
     inView.forEach((list, state) => {
       pen.fillStyle = colour(STATES[state]);
-      const dot = state >= STATES.indexOf('halted') ? 6 : 2.5;
+      const dot = ['halted', 'unheard'].includes(STATES[state]) ? 6 : 2.5;
       for (const i of list) {
         if (arrows) drawArrow(pen, x[i], y[i], robots.yaw[i]);
         else pen.fillRect(x[i] - dot / 2, y[i] - dot / 2, dot, dot);

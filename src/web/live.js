@@ -2,7 +2,9 @@
 'use strict';
 
 const VERDICTS = { well: 'Well', short: 'Well, taking turns', warning: 'Warning', fault: 'Fault' };
+const RELAY_CLASSES = { open: 'good', reserve: 'soft' };
 const OLD_AFTER_S = 4;
+const GAP_AFTER_S = 2.5;  // Rounds are a second apart, unless the watcher was frozen.
 const CANCELLED_AFTER_MS = 500;
 const LONGEST_CLICK_MS = 1000;
 
@@ -35,7 +37,9 @@ function showHistory(rows, status) {
   const now = rows.at(-1)?.unix_s ?? 0;
   const height = innerWidth < 700 ? 64 : 90;
   const span = { from: Math.min((rows[0]?.unix_s ?? now) - now, -30), to: 0, height };
-  const of = (key) => rows.map((row) => [row.unix_s - now, row[key]]);
+  const of = (key) => rows.flatMap((row, i) => [
+    ...row.unix_s - rows[i - 1]?.unix_s > GAP_AFTER_S ? [[row.unix_s - now, null]] : [],
+    [row.unix_s - now, row[key]]]);
   showPlot('metres', { ...span, series: [of('metres_per_s')] });
   showPlot('fresh', { ...span, series: [of('fresh_share')], top: 1, format: percent });
   showPlot('waits', { ...span, series: [of('wait_max_s'), of('wait_p50_s')] });
@@ -44,17 +48,24 @@ function showHistory(rows, status) {
   patch(byId('waits-now'), withUnit(status.wait_max_s, 's'));
 }
 
-function showRelays({ relays, unseen_relays }) {
+function showPool(pool) {
+  byId('pool').hidden = pool === null;
+  if (pool === null) return;
+  patch(byId('pool-words'), pool.words);
+  patch(byId('pool-waits'), ...pool.longest_waits.map(({ name, waited_s }, place) =>
+    html('span', { 'data-key': name }, place === 0 ? 'Longest waits: ' : ', ', robotButton(name),
+      `\u00a0${number(waited_s)}\u00a0s`)));
+}
+
+function showRelays(relays) {
   const keyrings = new Set(relays.map((relay) => relay.keyring).filter(Boolean)).size > 1;
   showTable('relays',
     ['Relay', 'state', 'robots', 'slots', 'busy', 'load', ...keyrings ? ['keyring'] : []],
     relays.map((relay) => [html('span', { title: relay.build ?? '' }, relay.name),
-      html('span', { class: relay.state === 'open' ? 'good' : 'bad', title: relay.why ?? '' },
-        relay.state),
+      html('span', { class: RELAY_CLASSES[relay.state] ?? 'bad', title: relay.why ?? '' },
+        relay.state === 'open' ? relay.duty : relay.state),
       number(relay.robots), number(relay.slots), number(relay.busy_slots), percent(relay.load),
       ...keyrings ? [html('span', { class: 'warn' }, relay.keyring ?? '–')] : []]));
-  patch(byId('unseen'), ...unseen_relays === 0 ? [] :
-    [`${unseen_relays} more cannot be seen from here. Their robots are left out.`]);
 }
 
 function showModels(models) {
@@ -88,10 +99,19 @@ function showTrouble({ count, first }, all) {
     html('li', { class: kind, 'data-key': name }, robotButton(name), ` ${trouble}`)));
 }
 
+function showPaused({ count, first }) {
+  byId('paused').hidden = count === 0;
+  patch(byId('paused-count'), number(count));
+  patch(byId('paused-list'), ...first.map(({ name, pause }) =>
+    html('li', { 'data-key': name }, robotButton(name), ` ${pause}`)));
+}
+
 function showStatus(status) {
   patch(byId('legend'), ...Object.entries(status.robots).map(([state, count]) =>
-    html('span', {}, html('i', { class: state }), `${number(count)} ${state}`)));
-  showRelays(status);
+    html('span', {}, html('i', { class: state }), `${number(count)} ${spaced(state)}`)));
+  showPool(status.short_pool);
+  showPaused(status.robots_paused);
+  showRelays(status.relays);
   showModels(status.models);
   showRefusals('refusals', status.refusals);
   showTable('builds', ['Build', 'relays', 'servers', 'robots'], status.builds.map((row) =>

@@ -17,7 +17,7 @@ showRefusals('refusals', report.refusals);
 
 showTable('stages', ['Stage', 'mean', 'median', '99%', 'most'],
   Object.entries(report.stages_ms).map(([stage, ms]) =>
-    [stage.replaceAll('_', ' '), ...[ms.mean, ms.p50, ms.p99, ms.max].map((v) => number(v, 1))]));
+    [spaced(stage), ...[ms.mean, ms.p50, ms.p99, ms.max].map((v) => number(v, 1))]));
 showTable('shares', ['Robots', 'metres', 'wanting, s', 'server, s', 'against weight'],
   [...Object.entries(report.groups),
     ...Object.entries(report.relays).map(([relay, share]) => [`on ${relay}`, share])]

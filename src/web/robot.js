@@ -2,8 +2,10 @@
 'use strict';
 
 const MOST_MATCHES = 8;
+const CLEARANCE = 30;  // Pixels.
 const floor = new Floor(byId('floor'), pick);
 let timeline = null;
+let chosen = 0;  // The place of the match that Enter picks.
 
 async function ask(url) {
   const reply = await fetch(url, { signal: AbortSignal.timeout(4000) });
@@ -13,7 +15,7 @@ async function ask(url) {
 
 const robotButton = (name) => html('button', { class: 'link', 'data-robot': name }, name);
 
-function pick(name) {
+async function pick(name) {
   if (name !== null && name === floor.picked) return;
   floor.picked = name;
   floor.redraw();
@@ -23,7 +25,7 @@ function pick(name) {
   byId('picked').hidden = name === null;
   byId('timeline').replaceChildren();
   byId('robot').replaceChildren();
-  showRobot();
+  await showRobot();
 }
 
 const pickFromAddress = () => pick(new URLSearchParams(location.hash.slice(1)).get('robot'));
@@ -46,14 +48,14 @@ async function showRobot() {
   ];
   patch(byId('robot'),
     html('p', {}, html('b', {}, robot.name),
-      ` is ${robot.state}${robot.cause === 'no_turn' ? ' for its turn' : ''}. `,
+      ` is ${robot.pause ?? robot.state}${robot.cause === 'no_turn' ? ' for its turn' : ''}. `,
       html('span', { class: 'bad' }, robot.trouble ? `In trouble: ${robot.trouble}. ` : ''),
       'Instruction: ',
       robot.instruction ? html('q', {}, html('bdi', {}, robot.instruction)) : 'none'),
     html('p', { class: 'soft' }, `${facts.filter(Boolean).join(', ')}. `,
       `Since its boot: ${number(robot.driven_m)} m, `,
       `${number(robot.missed_ticks)} missed ticks, `,
-      `plans refused: ${refused.join(', ').replaceAll('_', ' ') || 'none'}. `,
+      `plans refused: ${spaced(refused.join(', ')) || 'none'}. `,
       robot.waited_s === null ? '' : `${number(robot.waited_s, 1)} s since its last metre.`));
   if (!(events instanceof Error)) timeline.show(events);
 }
@@ -68,25 +70,42 @@ function matches() {
     .sort((a, b) => (b === typed) - (a === typed) || a.length - b.length);
 }
 
-function showMatches() {
+function showMatches(place = 0) {
   const names = matches();
-  const rest = names.length - MOST_MATCHES;
+  const shown = names.slice(0, MOST_MATCHES);
+  const rest = names.length - shown.length;
+  chosen = (place + shown.length) % shown.length || 0;
   byId('matches').hidden = byId('find').value.trim() === '';
-  patch(byId('matches'), ...names.slice(0, MOST_MATCHES).map(robotButton),
+  build(byId('find'),
+    { 'aria-expanded': !byId('matches').hidden, 'aria-activedescendant': `match-${chosen}` }, []);
+  patch(byId('matches'),
+    ...shown.map((name, i) => build(robotButton(name),
+      { id: `match-${i}`, role: 'option', 'aria-selected': i === chosen }, [])),
     ...rest > 0 || names.length === 0 ?
       [html('span', { class: 'soft' }, rest > 0 ? `${number(rest)} more` : 'No such robot')] : []);
 }
 
-function pickFound(name) {
+// Also scrolls the robot to the middle of what the header and its panel leave free, if need be.
+async function pickFound(name) {
   byId('find').value = '';
   showMatches();
-  pick(name);
+  await pick(name);
+  const down = name === floor.picked ? floor.reveal(name) : null;
+  if (down === null) return;
+  const y = floor.canvas.getBoundingClientRect().top + down;
+  const [top, bottom] = [byId('top').offsetHeight, innerHeight - byId('picked').offsetHeight];
+  if (y < top + CLEARANCE || y > bottom - CLEARANCE) scrollBy(0, y - (top + bottom) / 2);
 }
 
-byId('find').oninput = showMatches;
-byId('find').onkeydown = ({ key, target }) => {
+byId('find').oninput = () => showMatches();
+byId('find').onkeydown = (event) => {
+  const typed = event.target.value.trim();
+  const step = { ArrowDown: 1, ArrowUp: -1 }[event.key];
   // A robot that has not yet said where it is can still be picked by its whole name.
-  if (key === 'Enter' && target.value.trim()) pickFound(matches()[0] ?? target.value.trim());
+  if (event.key === 'Enter' && typed) pickFound(matches()[chosen] ?? typed);
+  if (step === undefined) return;
+  event.preventDefault();
+  showMatches(chosen + step);
 };
 addEventListener('click', ({ target }) => {
   if (target.dataset?.robot) pickFound(target.dataset.robot);

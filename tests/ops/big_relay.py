@@ -31,21 +31,25 @@ def robot_name(index: int) -> str:
 
 
 def state(robots: int, seconds: float, *, halted: int = 0, missing_ticks: int = 0,
-          dead_servers: int = 0, short: bool = False) -> bytes:
-    """The last robots by name are halted, and the first have missed ticks."""
+          dead_servers: int = 0, short: bool = False, held: int = 0) -> bytes:
+    """The last robots by name are halted, and the first have missed ticks or are held."""
     draw = random.Random(1)
     parts = [field(1, '<i>relay'), field(2, 1), field(11, int(short))]
+    if short:
+        parts.append(field(19, field(3, robots * 1.75)))
     for place, name in enumerate(sorted(map(robot_name, range(robots)))):
         yaw = draw.uniform(0, 7) + seconds / 10
         stands = place >= robots - halted
         telemetry = (field(1, draw.uniform(0, 800) + 10 * math.sin(yaw))
                      + field(2, draw.uniform(0, 500) - 10 * math.cos(yaw)) + field(3, yaw)
                      + field(7, int(place < missing_ticks)) + field(9, INSTRUCTION)
-                     + field(14, 2 * stands))
+                     + field(14, 2 * stands) + field(42, 500))
         rates = field(1, 0.5) + field(2, 1.0) + field(3, 0.5)
-        parts.append(field(4, field(1, name) + field(3, 1) + field(4, 4 if stands else place % 4)
+        motion = field(14, 90_000) if place < held else field(4, 4 if stands else place % 4)
+        parts.append(field(4, field(1, name) + field(3, 1) + motion + field(5, place % 50 * 1000)
                            + field(8, telemetry) + field(13, rates)))
-    parts += [field(5, field(1, f's{i}') + field(2, MODEL) + field(7, 3000 * (i < dead_servers)))
+    parts += [field(5, field(1, f's{i}') + field(2, MODEL) + field(4, 1)
+                    + field(7, 3000 * (i < dead_servers)))
               for i in range(robots // 2)]
     return field(1, b''.join(parts))
 

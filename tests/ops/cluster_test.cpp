@@ -28,10 +28,8 @@ class Cluster : public testing::Test {
 
   // The model takes 300 ms.
   void start(int robots, int servers, Duration expiry) {
-    for (const char* name : {"a", "b"}) relays_.emplace_back(board_, name);
-    for (int i = 0; i < servers; ++i) {
-      servers_.emplace_back(board_, server::Options{fmt::format("s{}", i), {"a"}}).warm_up();
-    }
+    for (const char* name : {"a", "b", "c"}) relays_.emplace_back(board_, name);
+    for (int i = 0; i < servers; ++i) add_server();
     for (int i = 0; i < robots; ++i) {
       rig::TestRobot& robot =
           robots_.emplace_back(board_, fmt::format("r{}", i), guard::Limits{.expire_after = expiry},
@@ -41,6 +39,11 @@ class Cluster : public testing::Test {
       board_.run_for(7ms);
     }
     ASSERT_GT(status_after(12s)["metres_per_s"], 0);
+  }
+
+  void add_server() {
+    const std::string name = fmt::format("s{}", servers_.size());
+    servers_.emplace_back(board_, server::Options{name, {"a"}}).warm_up();
   }
 
   Json status_after(Duration time) {
@@ -105,6 +108,63 @@ TEST_F(Cluster, AShortPoolIsToldFromDeadServersAndFromDrainedOnes) {
   for (const int dead : {1, 2, 3}) servers_[dead].port.unplug();
   EXPECT_EQ(status_after(20s)["verdict"]["words"],
             "3 of 7 servers are dead or cut off: s1, s2, s3.");
+}
+
+TEST_F(Cluster, APoolThatIsFarTooShortIsOneSteadyWarningThatSaysWhatWouldHelp) {
+  start(60, 6, 500ms);
+  Json status = status_after(40s);
+  for (int look = 0; look < 80; ++look) {
+    status = status_after(2s);
+    ASSERT_EQ(status["verdict"]["level"], "warning") << status;
+    ASSERT_THAT(status["findings"].dump(), testing::HasSubstr("pool_too_short"));
+  }
+  const Json pool = status["short_pool"];
+  EXPECT_EQ(pool["expire_after_ms"], 500);
+  EXPECT_EQ(pool["longest_waits"][0]["waited_s"], status["wait_max_s"]);
+
+  servers_[0].port.unplug();
+  status = status_after(10s);
+  EXPECT_EQ(status["verdict"]["cause"], "servers_unheard");
+  EXPECT_EQ(status["short_pool"]["servers"], 5) << "another fault does not hide it";
+
+  for (int i = 5; i < pool["servers_wanted"]; ++i) add_server();
+  status = status_after(30s);
+  EXPECT_GT(status["fresh_share"], 0.75) << pool;
+  EXPECT_LT(pool["servers_wanted"], 4 * 60) << "every frame of every robot takes 4.5 servers";
+}
+
+TEST_F(Cluster, ASlowCameraIsNamedForAsLongAsItsRobotCreeps) {
+  start(3, 20, 500ms);
+  robots_[1].frame_period = 250ms;
+  status_after(26s);
+  for (int look = 0; look < 15; ++look) {
+    const Json status = status_after(2s);
+    ASSERT_EQ(status["verdict"]["cause"], "robots_creeping") << status;
+    EXPECT_THAT(status["verdict"]["words"].get<std::string>(),
+                testing::ContainsRegex("1 of 3 .* r1: its camera gives a frame every 2[45]. ms"));
+  }
+  robots_[1].frame_period = 66'667us;
+  EXPECT_EQ(status_after(8s)["verdict"]["level"], "well");
+}
+
+TEST_F(Cluster, AShiftEndsWithoutAnAlarm) {
+  start(4, 12, 1500ms);
+  robots_[0].local_stop = robots_[0].only_held = true;
+  const std::array<std::string_view, 1> unfinished{"go"};
+  for (const int leaving : {1, 2}) {
+    rig::TestRobot& robot = robots_[leaving];
+    robot.logic().shut_down(board_.now(), unfinished);
+    board_.run_until([&] { return robot.logic().done(); });
+    robot.port.unplug();
+  }
+  const Json status = status_after(30s);
+  EXPECT_EQ(status["verdict"]["level"], "well") << status;
+  EXPECT_EQ(status["robots"]["signed_off"], 2) << status;
+  EXPECT_GT(status["metres_per_s"], 0.5);
+  const Json paused = status["robots_paused"]["first"];
+  ASSERT_EQ(paused.size(), 3);
+  EXPECT_THAT(paused[0]["pause"].get<std::string>(), testing::EndsWith(R"(task: "go")"));
+  EXPECT_THAT(paused[2]["pause"].get<std::string>(), testing::MatchesRegex("held .* 3. s"));
 }
 
 TEST_F(Cluster, AnAmplePoolIsWellAndABadVersionStandsOut) {

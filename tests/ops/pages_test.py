@@ -6,6 +6,7 @@ import os
 import pathlib
 import re
 import shutil
+import signal
 import subprocess
 import tempfile
 import unittest
@@ -15,6 +16,7 @@ from collections.abc import Iterator
 
 from selenium import webdriver
 from selenium.webdriver.chrome.service import Service
+from selenium.webdriver.common.keys import Keys
 from selenium.webdriver.support.wait import WebDriverWait
 
 import big_relay
@@ -51,12 +53,13 @@ requestAnimationFrame(function next(time) {
 
 
 @contextlib.contextmanager
-def serving(*arguments: str) -> Iterator[str]:
-    """Runs a command of leash's, and gives the address that it prints."""
+def serving(*arguments: str) -> Iterator[tuple[str, subprocess.Popen]]:
+    """Runs a command of leash's, and gives the address that it prints, and its process."""
     with subprocess.Popen([LEASH, *arguments], stderr=subprocess.PIPE, text=True) as process:
         try:
             assert process.stderr
-            yield next(url for line in process.stderr for url in re.findall(r'http://\S+', line))
+            urls = (url for line in process.stderr for url in re.findall(r'http://\S+', line))
+            yield next(urls), process
         finally:
             process.terminate()
 
@@ -129,7 +132,7 @@ class Pages(unittest.TestCase):
         """A `leash watch` of a made-up relay. Set `self.state` to change what that says."""
         self.state = big_relay.state(robots, 0, **troubles)
         relay = big_relay.serve(lambda: self.state)
-        with serving('watch', relay, '--listen', '127.0.0.1:0') as url:
+        with serving('watch', relay, '--listen', '127.0.0.1:0') as (url, self.watcher):
             self.browser.get(url)
             self.until(f'floor.robots.name.length === {robots}')
             yield url
@@ -181,6 +184,15 @@ class Pages(unittest.TestCase):
         self.js('byId("metres").scrollIntoView()')
         self.expect_sound('report-phone.png', 'nothing')
 
+    def test_a_reports_table_shows_every_fault_without_scrolling(self) -> None:
+        faults = KILL_SERVERS.format(at=1, which=0) + 'for_s = 0.5\nevery_s = 1\n'
+        subprocess.run([LEASH, 'sim', *self.scenario(30, faults)], check=True,
+                       stdout=subprocess.DEVNULL)
+        self.browser.get((self.scratch / 'out/report.html').as_uri())
+        self.assertEqual(self.count('#faults td:first-child'), 31)
+        self.assertEqual(self.js('return byId("faults").scrollHeight'),
+                         self.js('return byId("faults").clientHeight'))
+
     def expect_labels_on_their_faults(self) -> None:
         """Each touches the line at its own fault's start, and no other label."""
         labels, onsets = self.js("""
@@ -196,7 +208,7 @@ class Pages(unittest.TestCase):
 
     def test_a_run_is_shown_live_and_the_page_says_when_it_ends(self) -> None:
         scenario = self.scenario(600, KILL_SERVERS.format(at=7, which='0-3'))
-        with serving('run', *scenario) as url:
+        with serving('run', *scenario) as (url, _):
             self.browser.get(url)
             self.wait_for('models', '</script><b>v1')
             self.wait_for('relays', 'relays:1')
@@ -281,9 +293,60 @@ class Pages(unittest.TestCase):
             self.until(f'scrollY > {scrolled} + 50')
             self.assertEqual(self.js('return floor.view'), view)
 
+    def expect_in_view(self, name: str) -> None:
+        """Its panel is open, and its place on the floor is neither off the canvas nor covered."""
+        self.wait_for('robot', name)
+        self.until(f'''((i, box, {{ x, y }}) =>
+            document.elementFromPoint(box.left + x[i], box.top + y[i]) === floor.canvas)(
+            floor.robots.name.indexOf({json.dumps(name)}), floor.canvas.getBoundingClientRect(),
+            floor.pixels())''')
+
+    def test_a_short_pool_keeps_its_line_and_opens_the_robots_that_wait(self) -> None:
+        with self.watching(40, short=True, halted=1, held=2) as url:
+            self.wait_for('verdict', 'Warning')
+            words = self.text('pool-words')
+            self.assertIn('20 servers, with plans that expire after 500 ms. About 70 would', words)
+            longest = self.browser.find_element('css selector', '#pool button')
+            self.assertIn(f'{words} Longest wait: {longest.text}, 38 s.', status(url)[1])
+            self.assertIn('held in traffic for 90 s', self.text('paused-list'))
+            self.assertIn('held in traffic for 90 s', status(url)[1])
+            self.js('floor.move({ factor: 30 })')
+            longest.click()
+            self.expect_in_view(longest.text)
+            self.expect_sound('short.png', url)
+
+    def test_search_takes_arrow_keys_and_stays_above_a_phones_panel(self) -> None:
+        self.become_phone()
+        with self.watching(40, short=True) as url:
+            find = self.browser.find_element('id', 'find')
+            find.send_keys('b>1', Keys.DOWN, Keys.DOWN, Keys.DOWN, Keys.UP, Keys.ENTER)
+            self.expect_in_view(big_relay.robot_name(11))
+            find.send_keys('b>2', Keys.UP)
+            self.js('byId("find").scrollIntoView({ block: "center" })')
+            self.assertEqual(self.js('''return [...byId('matches').children].filter((match) => {
+                const { left, top } = match.getBoundingClientRect();
+                return document.elementFromPoint(left + 9, top + 9) === match;
+            }).length'''), 9)
+            self.expect_sound('search-phone.png', url)
+            find.send_keys(Keys.ENTER)
+            self.expect_in_view(big_relay.robot_name(26))
+            self.expect_sound('found-phone.png', url)
+
+    def test_plots_have_a_gap_where_the_watcher_was_frozen(self) -> None:
+        strokes = 'byId("metres").querySelector(".series").getAttribute("d").split("M")'
+        with self.watching(40):
+            self.wait_for_refresh()
+            before = self.js(f'return {strokes}.length')
+            self.watcher.send_signal(signal.SIGSTOP)
+            try:
+                self.wait_for('verdict', 'Not known')
+            finally:
+                self.watcher.send_signal(signal.SIGCONT)
+            self.until(f'{strokes}.length > {before} && {strokes}.at(-1).includes("L")')
+
     def test_ten_thousand_robots_whose_names_look_like_markup(self) -> None:
         relay = big_relay.serve(big_relay.moving(10_000))
-        with serving('watch', relay, '--listen', '127.0.0.1:0') as url:
+        with serving('watch', relay, '--listen', '127.0.0.1:0') as (url, _):
             self.browser.get(url)
             self.wait_for('legend', '2,500 driving')
             self.browser.find_element('id', 'floor').click()

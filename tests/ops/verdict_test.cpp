@@ -67,6 +67,8 @@ TEST_F(Verdict, AFleetThatStandsIsAFaultWhateverTheRelaysThink) {
   relay(0).set_short_of_slots(true);
   each_robot(wait_for_turn);
   EXPECT_EQ(next_verdict(), "fault stalled");
+  each_robot([](RobotState& robot) { robot.set_boot(2); });
+  EXPECT_EQ(next_verdict(), "fault stalled") << "no rates are known";
   each_robot([](RobotState& robot) { robot.set_cause(wire::TOO_LATE); });
   EXPECT_EQ(next_verdict(), "fault robots_without_plans");
   EXPECT_THAT(words_, HasSubstr("too late"));
@@ -92,12 +94,100 @@ TEST_F(Verdict, ARelayThatHearsNoRobotIsCutOff) {
 TEST_F(Verdict, ARelayIsDownOnlyIfNoOtherHearsIt) {
   relay(1).clear_robots();
   kill_last_relay();
-  EXPECT_EQ(next_verdict(), "well none");
-  EXPECT_THAT(words_, HasSubstr("1 more relay cannot be seen"));
+  EXPECT_EQ(next_verdict(), "warning relays_unseen") << "a robot there may be halted";
+  EXPECT_THAT(words_, HasSubstr("1 of 2 relays is up, but cannot be seen from here: b."));
   relay(0).mutable_directory()->RemoveLast();
   EXPECT_EQ(next_verdict(), "warning relay_down");
   kill_last_relay();
   EXPECT_EQ(next_verdict(), "fault no_relay");
+}
+
+TEST_F(Verdict, AReserveIsIdleByDesignUnlessItDrains) {
+  for (const int place : {0, 1}) relay(place).add_directory()->set_name("c");
+  RelayState& reserve = *states_.add_relays() = relay(0);
+  reserve.set_name("c");
+  reserve.clear_robots();
+  reserve.clear_standbys();
+  reserve.set_duty(static_cast<int>(relay::Duty::kStandby));
+  reserve.set_duty_is_new(true);
+  EXPECT_EQ(next_verdict(), "well none");
+  reserve.set_duty_is_new(false);
+  EXPECT_EQ(next_verdict(), "warning relay_isolated") << "robots should keep a standby warm";
+  reserve.set_duty(static_cast<int>(relay::Duty::kReserve));
+  EXPECT_EQ(next_verdict(), "well none");
+  reserve.clear_servers();
+  reserve.set_open(false);
+  EXPECT_EQ(next_verdict(), "well none");
+  EXPECT_EQ(next()["relays"][2]["state"], "reserve");
+
+  Monitor alone;
+  Round round;
+  *round.states.add_relays() = reserve;
+  alone.update(now_, 0, round);
+  EXPECT_EQ(alone.findings().front().cause, "relays_unseen") << "the servers are elsewhere";
+
+  reserve.set_draining(true);
+  EXPECT_EQ(next_verdict(), "warning relay_closed");
+}
+
+TEST_F(Verdict, AHoldIsNoFaultAndHidesNone) {
+  each_robot([](RobotState& robot) {
+    robot.set_motion(wire::PARKED);
+    robot.set_held_ms(5000);
+    robot.mutable_telemetry()->set_hindrance(log::Hindrance::HELD);
+  });
+  robot(7).set_held_ms(600'000);
+  EXPECT_EQ(next_verdict(), "well none");
+  EXPECT_EQ(next()["robots"]["held"], 40);
+  EXPECT_EQ(next()["robots_paused"]["first"][0].dump(),
+            R"({"name":"a17","pause":"held in traffic for 10 min"})");
+  robot(7).set_motion(wire::HALTED);
+  robot(7).mutable_telemetry()->set_hindrance(log::Hindrance::LOG_FAILED);
+  EXPECT_EQ(next_verdict(), "warning robots_halted");
+  each_robot([](RobotState& robot) { robot.set_silent_ms(3000); });
+  EXPECT_EQ(next_verdict(), "fault robots_unheard");
+}
+
+TEST_F(Verdict, LocalStopsAreAFaultOnlyOnceTheyLast) {
+  for (RobotState& robot : *relay(0).mutable_robots()) {
+    robot.set_motion(wire::HALTED);
+    robot.mutable_telemetry()->set_hindrance(log::Hindrance::LOCAL_STOP);
+  }
+  EXPECT_EQ(next_verdict(), "warning robots_halted");
+  now_ += 1min;
+  EXPECT_EQ(next_verdict(), "fault robots_halted");
+}
+
+TEST_F(Verdict, ASignOffIsNoFaultAndHidesNone) {
+  relay(0).mutable_signed_off()->Swap(relay(0).mutable_robots());
+  const auto pass = [&](Duration time) {
+    now_ += time - 1s;
+    for (RobotState& robot : *relay(0).mutable_signed_off()) {
+      robot.mutable_sign_off();
+      robot.set_silent_ms(robot.silent_ms() + time / 1ms);
+    }
+    return next_verdict();
+  };
+  RobotState& first = *relay(0).mutable_signed_off(0);
+  first.mutable_sign_off()->set_unfinished(3);
+  first.mutable_sign_off()->add_tasks("aisle 4");
+  EXPECT_EQ(pass(5min), "well none");
+  EXPECT_THAT(words_, HasSubstr("20 robots"));
+  EXPECT_EQ(paused_json(monitor_.fleet()).dump(),
+            R"({"count":1,"first":[{"name":"a10","pause":)"
+            R"("signed off 5 min ago, with 3 unfinished tasks: \"aisle 4\", ..."}]})");
+
+  first.mutable_telemetry()->set_hindrance(log::Hindrance::BASE_OVERRAN);
+  EXPECT_EQ(pass(1s), "warning robots_halted");
+  RobotState& back = *relay(1).add_robots() = relay(1).robots(0);
+  back.set_name("a10");
+  back.set_boot(2);
+  EXPECT_EQ(pass(5s), "well none");
+  EXPECT_EQ(paused_json(monitor_.fleet())["count"], 0);
+  relay(1).mutable_robots()->RemoveLast();
+  EXPECT_EQ(pass(5s), "warning robots_unheard") << "its last boot did not sign off";
+  for (int i = 0; i < 5; ++i) relay(1).mutable_robots()->RemoveLast();
+  EXPECT_EQ(pass(5s), "fault robots_unheard") << "that is a quarter of those at work";
 }
 
 TEST_F(Verdict, KeyringsThatDifferAreNamed) {
