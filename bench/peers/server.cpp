@@ -115,7 +115,7 @@ class HttpServer final : private server::ModelListener {
     start_waiting_jobs();
   }
 
-  void reply(std::list<Job>::iterator job, Result<wire::ModelOutput> output) {
+  void reply(std::list<Job>::iterator job, server::RowOutput output) {
     wire::Answer answer;
     *answer.mutable_frame() = job->request.frame();
     answer.set_checksum(wire::checksum(job->request.observation()));

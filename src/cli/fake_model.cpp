@@ -31,8 +31,10 @@ Result<Exit> serve(const Arguments& arguments) {
   for (const int signal : {SIGINT, SIGTERM}) loop.on_signal(signal, [&] { loop.stop(); });
   const auto protocol =
       arguments.protocol == "openpi" ? models::Protocol::kOpenpi : models::Protocol::kKserve;
-  const lab::Service service =
-      lab::fake_service(*scenario, server, scenario->seed, [] { return 1; });
+  const auto run_time = [&clock = loop.clock(), start = loop.clock().now()] {
+    return clock.now() - start;
+  };
+  const lab::Service service = lab::fake_service(*scenario, server, scenario->seed, run_time);
   return lab::Listener::open(arguments.port, lab::session_for(protocol, service))
       .map([&](const auto& listener) {
         fmt::print("{}\n", lab::served_url(protocol, listener->port()));
@@ -55,7 +57,7 @@ void add_fake_model(CLI::App& app) {
   command.add_option("--port", arguments->port, "0 picks a free one")->capture_default_str();
   CLI::Option* scenario = command.add_option(
       "--scenario", arguments->scenario,
-      "Take the limits, version, latencies and batching from this scenario's first server");
+      "Take the limits, version, latencies, batching and flaws from this scenario's first server");
   command
       .add_option(
           "--set", arguments->keys,

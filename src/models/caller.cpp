@@ -4,14 +4,11 @@
 #include <cmath>
 #include <thread>
 
-#include "io/clock.h"
 #include "models/inputs.h"
 #include "models/output.h"
 
 namespace leash::models {
 namespace {
-
-constexpr std::size_t kMaxSuspects = 1024;
 
 // A state may have been through the model's own scaling, and back.
 bool is_echo(const Tensors& inputs, const Tensors& outputs, const std::string& name) {
@@ -26,13 +23,13 @@ bool is_echo(const Tensors& inputs, const Tensors& outputs, const std::string& n
 }
 
 // Rows are decoded side by side, since all of them wait for the last.
-std::vector<Result<Tensors>> make_rows(const Config& config, std::span<const Row> rows,
-                                       Duration budget) {
+std::vector<Result<Tensors>> make_rows(const Config& config,
+                                       std::span<const wire::Observation> rows, Duration budget) {
   constexpr std::size_t kThreads = 4;
   std::vector<Result<Tensors>> inputs(rows.size());
   const auto make_from = [&](std::size_t first) {
     for (std::size_t row = first; row < rows.size(); row += kThreads) {
-      inputs[row] = make_inputs(config, rows[row].observation, budget);
+      inputs[row] = make_inputs(config, rows[row], budget);
     }
   };
   std::vector<std::jthread> helpers;
@@ -83,7 +80,7 @@ Result<Caller::WarmUp> Caller::warm_up() {
   const bool offers_id = !echo.name.empty();
   Result<Exchange> exchange = send(rows, offers_id, config_.warm_up_timeout, {});
   // A model may refuse an input that it does not know.
-  if (exchange && exchange->reply.blames_inputs && offers_id && !echo.required) {
+  if (exchange && exchange->reply.blames_inputs() && offers_id && !echo.required) {
     exchange = send(rows, false, config_.warm_up_timeout, {});
   }
   if (!exchange) return tl::unexpected(exchange.error());
@@ -108,81 +105,28 @@ Result<Caller::WarmUp> Caller::warm_up() {
   return WarmUp{std::move(exchange->inputs), std::move(outputs), std::move(*output)};
 }
 
-// The last group goes first.
-std::vector<Caller::Places> Caller::first_groups(std::span<const Row> rows,
-                                                 std::span<const Result<Tensors>> inputs) const {
-  std::vector<Places> groups;
-  Places trusted;
-  for (std::size_t row = 0; row < rows.size(); ++row) {
-    if (!inputs[row]) continue;
-    (suspects_.contains(rows[row].robot) ? groups.emplace_back() : trusted).push_back(row);
-  }
-  if (!trusted.empty()) groups.push_back(std::move(trusted));
-  return groups;
-}
-
-Result<server::ModelOutputs> Caller::answer(std::span<const Row> rows, Duration budget) {
-  const io::Clock& clock = io::system_clock();
-  const Instant ends = clock.now() + budget;
-  const std::vector<Result<Tensors>> inputs = make_rows(config_, rows, budget);
-  server::ModelOutputs outputs(rows.size(), fail("the model failed a call with this frame in it"));
-  for (std::size_t row = 0; row < rows.size(); ++row) {
-    if (!inputs[row]) outputs[row] = tl::unexpected(inputs[row].error());
-  }
-
-  std::vector<Places> groups = first_groups(rows, inputs);
-  Places declined;
-  // A request that may end too late would take the answers that there are already with it.
-  for (Duration slowest{}; !groups.empty() && (slowest == 0s || clock.now() + slowest < ends);) {
-    const Places group = std::move(groups.back());
-    groups.pop_back();
-    std::vector<const Tensors*> members;
-    for (const std::size_t row : group) members.push_back(&*inputs[row]);
-    const Instant asked = clock.now();
-    const Result<Reply> reply = ask(members, config_.timeout, std::max(ends - asked, 1us));
-    if (!reply) return tl::unexpected(reply.error());
-    slowest = std::max({slowest, clock.now() - asked, 1us});
-
-    for (std::size_t place = 0; place < group.size(); ++place) {
-      outputs[group[place]] = read_output(config_, *reply, place, group.size());
-      if (reply->outputs) suspects_.erase(rows[group[place]].robot);
-    }
-    if (!reply->blames_inputs) continue;
-    if (group.size() == 1) {
-      declined.push_back(group.front());
-    } else {
-      const auto middle = group.begin() + std::ssize(group) / 2;
-      groups.emplace_back(middle, group.end());
-      groups.emplace_back(group.begin(), middle);
-    }
-  }
-  if (suspects_.size() >= kMaxSuspects) suspects_.clear();
-  if (std::ranges::any_of(outputs, [](const auto& output) { return output.has_value(); })) {
-    for (const std::size_t row : declined) suspects_.insert(rows[row].robot);
-  }
-  return outputs;
-}
-
-Result<server::ModelOutputs> Caller::answer_samples(std::span<const std::size_t> samples) {
-  std::vector<Row> rows;
-  for (std::size_t row = 0; row < samples.size(); ++row) {
-    // Making a picture takes time that a robot's row would not.
-    const bool is_repeat = row > 0 && samples[row] == samples[row - 1];
-    rows.push_back(is_repeat ? rows.back() : Row{"", sample_observation(config_, samples[row])});
-  }
-  const std::vector<Result<Tensors>> inputs = make_rows(config_, rows, config_.warm_up_timeout);
+Result<server::ModelOutputs> Caller::answer(std::span<const wire::Observation> rows,
+                                            std::optional<Duration> budget) {
+  const std::vector<Result<Tensors>> inputs =
+      make_rows(config_, rows, budget.value_or(config_.warm_up_timeout));
   std::vector<const Tensors*> members;
   for (const Result<Tensors>& row : inputs) {
-    if (!row) return tl::unexpected(row.error());
-    members.push_back(&*row);
+    if (row) members.push_back(&*row);
   }
-  return ask(members, config_.warm_up_timeout, {}).map([&](const Reply& reply) {
-    server::ModelOutputs outputs;
-    for (std::size_t row = 0; row < rows.size(); ++row) {
-      outputs.push_back(read_output(config_, reply, row, rows.size()));
-    }
-    return outputs;
-  });
+  const Result<Reply> reply = members.empty() ? Reply()
+                              : budget ? ask(members, config_.timeout, std::max(*budget, 1us))
+                                       : ask(members, config_.warm_up_timeout, {});
+  if (!reply) return tl::unexpected(reply.error());
+  server::ModelOutputs outputs;
+  std::size_t place = 0;
+  for (const Result<Tensors>& row : inputs) {
+    Result<wire::ModelOutput> output =
+        row ? read_output(config_, *reply, place++, members.size()) : tl::unexpected(row.error());
+    outputs.push_back(std::move(output).map_error([&](Error error) {
+      return server::Failure(std::move(error), row ? reply->failure : server::Failure::kRejected);
+    }));
+  }
+  return outputs;
 }
 
 }  // namespace leash::models

@@ -1,7 +1,7 @@
 // Puts rows to a model over one Client, and ties each part of the reply to its row.
 #pragma once
 
-#include <set>
+#include <optional>
 #include <span>
 #include <string>
 #include <vector>
@@ -10,11 +10,6 @@
 #include "server/model.h"
 
 namespace leash::models {
-
-struct Row {
-  std::string robot;
-  wire::Observation observation;
-};
 
 // After any error, the Client must be thrown away.
 class Caller {
@@ -32,15 +27,12 @@ class Caller {
   // The inputs that a reply is checked against.
   [[nodiscard]] const std::vector<std::string>& echoes() const { return echoes_; }
 
-  // A row that cannot be made into inputs, or that the model declines, costs the others nothing
-  // but time.
-  Result<server::ModelOutputs> answer(std::span<const Row> rows, Duration budget);
-  // One request for these samples of sample_observation(), with the patience of a warm-up.
-  Result<server::ModelOutputs> answer_samples(std::span<const std::size_t> samples);
+  // One request. A row that cannot be made into inputs is left out of it. A call with no budget
+  // has the patience of a warm-up.
+  Result<server::ModelOutputs> answer(std::span<const wire::Observation> rows,
+                                      std::optional<Duration> budget);
 
  private:
-  using Places = std::vector<std::size_t>;
-
   struct Exchange {
     Tensors inputs;
     Reply reply;
@@ -50,13 +42,10 @@ class Caller {
                         Duration budget);
   // As send(), but a reply that does not echo what it should is turned into a failure.
   Result<Reply> ask(std::span<const Tensors* const> rows, Duration timeout, Duration budget);
-  [[nodiscard]] std::vector<Places> first_groups(std::span<const Row> rows,
-                                                 std::span<const Result<Tensors>> inputs) const;
 
   const Config& config_;
   Client& client_;
   std::vector<std::string> echoes_;
-  std::set<std::string> suspects_;  // Robots whose last row the model declined, among good ones.
 };
 
 }  // namespace leash::models

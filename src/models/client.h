@@ -11,15 +11,20 @@
 
 #include "models/config.h"
 #include "models/tensor.h"
+#include "server/model.h"
 
 namespace leash::models {
 
 inline constexpr std::size_t kMaxReplyBytes = 16 * 1024 * 1024;
 
 struct Reply {
-  Result<Tensors> outputs;     // An error here: the model declined this call, and can take another.
-  std::string version;         // Empty if the model reports none.
-  bool blames_inputs = false;  // It declined, and might take some of the rows by themselves.
+  Result<Tensors> outputs;  // An error here: the model declined this call, and can take another.
+  std::string version;      // Empty if the model reports none.
+  server::Failure::Kind failure = server::Failure::kFault;
+
+  [[nodiscard]] bool blames_inputs() const {
+    return failure == server::Failure::kError || failure == server::Failure::kRejected;
+  }
 };
 
 // After any error, a Client must be thrown away: the model may still be at work, and its answer

@@ -13,7 +13,7 @@ Result<Tensors> make_inputs(const Config& config, const wire::Observation& obser
 // What a request holds for these rows: more than one only if the model takes a batch.
 Tensors join_rows(const Config& config, std::span<const Tensors* const> rows);
 
-// Sample 0 is a grey view from a robot at rest, which a model is warmed, timed and checked with.
+// Sample 0 is a grey view from a robot at rest, which a model is warmed and checked with.
 // Each of the others has its own picture, state and length of instruction.
 wire::Observation sample_observation(const Config& config, std::size_t sample = 0);
 

@@ -21,9 +21,9 @@ Result<wire::ModelVersion> version_of(const Config& config, const Reply& reply) 
   wire::ModelVersion version;
   if (reply.version.empty()) {
     version.set_name(config.version);
-  } else if (is_only_a_count(reply.version) && !config.version.empty() &&
-             config.version != reply.version) {
-    version.set_name(config.version + "/" + reply.version);
+  } else if (const std::string& name = config.version.empty() ? config.url.model : config.version;
+             is_only_a_count(reply.version) && !name.empty() && name != reply.version) {
+    version.set_name(name + "/" + reply.version);
   } else {
     version.set_name(reply.version);
     version.set_reported(true);

@@ -52,9 +52,13 @@ Result<Url> parse_url(const std::string& text) {
   url.path.erase(url.path.find_last_not_of('/') + 1);
   if (url.protocol == Protocol::kOpenpi) return url;
   if (url.path.ends_with("/infer")) url.path.erase(url.path.rfind('/'));
-  if (url.path.find("/v2/models/") == std::string::npos) {
+  constexpr std::string_view kModels = "/v2/models/";
+  const std::size_t models = url.path.find(kModels);
+  if (models == std::string::npos) {
     return fail("name the KServe model, as in http://{}/v2/models/NAME", url.authority);
   }
+  url.model = url.path.substr(models + kModels.size());
+  url.model = url.model.substr(0, url.model.find('/'));
   return url;
 }
 

@@ -16,7 +16,8 @@ struct Url {
   std::string authority;  // Host and port, as they were written.
   std::string host;
   std::string port;
-  std::string path;  // With no slash at its end. For KServe it names the model.
+  std::string path;   // With no slash at its end. For KServe it names the model.
+  std::string model;  // That name alone.
 };
 
 Result<Url> parse_url(const std::string& text);

@@ -17,6 +17,7 @@ constexpr std::size_t kMostLatest = 11;
 constexpr std::size_t kLeastLatest = 3;
 constexpr Duration kLately = 10s;
 constexpr double kChangeOfPace = 1.18;
+constexpr double kNear = 0.3;  // The logarithm of a ratio.
 
 // Variances of logarithms, for the Kalman filter that learns the shape.
 constexpr double kSharedDoubt = 0.2 * 0.2;  // At first, of all doublings together.
@@ -26,6 +27,20 @@ constexpr double kDrift = 0.002 * 0.002;  // With each pair.
 
 double dot(const auto& a, const auto& b) {
   return std::inner_product(a.begin(), a.end(), b.begin(), 0.0);
+}
+
+// The mean of the times near the median varies less than the median itself.
+double steadied(const std::vector<std::pair<double, bool>>& levels, double median_s) {
+  double sum = 0;
+  int near = 0;
+  for (const auto& [level_s, cut_short] : levels) {
+    const double off = std::log(level_s / median_s);
+    if (std::abs(off) > kNear) continue;
+    if (cut_short) return median_s;
+    sum += off;
+    ++near;
+  }
+  return median_s * std::exp(sum / near);
 }
 
 }  // namespace
@@ -54,6 +69,11 @@ void Curve::add(const Sample& sample) {
     if (ratio > kChangeOfPace || ratio < 1 / kChangeOfPace) keep_latest(latest / 2 + 1);
   }
   level_s_ = level_of(recent_.size());
+}
+
+void Curve::restart(const Sample& sample) {
+  recent_.clear();
+  add(sample);
 }
 
 void Curve::keep_latest(std::size_t count) {
@@ -106,7 +126,7 @@ double Curve::level_of(std::size_t count) const {
   for (const auto& [level_s, cut_short] : levels) {
     if (!cut_short) running *= 1 - 1 / left;
     --left;
-    if (running < 0.5 + 1e-9) return level_s;
+    if (running < 0.5 + 1e-9) return steadied(levels, level_s);
   }
   return std::max(level_s_, levels.back().first);
 }

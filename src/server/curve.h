@@ -27,6 +27,8 @@ class Curve {
   Curve();
 
   void add(const Sample& sample);
+  // Starts the level afresh from this one, and keeps the shape.
+  void restart(const Sample& sample);
   // Zero until there is a sample.
   [[nodiscard]] Duration median(int rows) const;
   // How many times as long so many rows take as one.

@@ -5,6 +5,7 @@
 #include <span>
 #include <string>
 #include <string_view>
+#include <utility>
 #include <vector>
 
 #include "base/result.h"
@@ -12,6 +13,9 @@
 #include "wire/messages.pb.h"
 
 namespace leash::server {
+
+// No answer is of use later than this after its request.
+inline constexpr Duration kLongestBudget = 500ms;
 
 enum class CallId : std::uint64_t {};
 
@@ -28,13 +32,28 @@ struct ModelCall {
   CallId id;
   std::span<const ModelRow> rows;  // At least one, and at most the server's `max_batch`.
   Duration budget{};  // An answer that takes longer is of no use, and the call will be cancelled.
-  // The server is timing the model. The rows are blank, and the model takes its warm-up input for
-  // each. A model that cannot take so many rows, or so many calls at once, fails the call.
+  // The rows are old frames, with which the server tests a size of batch. It has no budget, since
+  // the model may have to compile first, and its answers drive nobody.
   bool trial = false;
 };
 
+// Why a row has no answer.
+struct Failure : Error {
+  enum Kind : std::uint8_t {
+    kFault,     // Of the model, or of the way to it.
+    kBusy,      // The model had no room for the call.
+    kError,     // The model raised one, perhaps because of one row.
+    kRejected,  // The model will not take one of the rows.
+  };
+
+  Failure(Error error, Kind why = kFault) : Error(std::move(error)), kind(why) {}
+
+  Kind kind;
+};
+
 // One for each row of a call, in the rows' order.
-using ModelOutputs = std::vector<Result<wire::ModelOutput>>;
+using RowOutput = tl::expected<wire::ModelOutput, Failure>;
+using ModelOutputs = std::vector<RowOutput>;
 
 // Called on the server's thread, and never from inside a call to the Model.
 class ModelListener {

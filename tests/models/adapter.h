@@ -58,7 +58,7 @@ class AdapterRig : private server::ModelListener {
   template <typename Infer>
   void serve_with(const Infer& infer, std::string version = "a") {
     serve(lab::session_for(protocol_, {std::move(version), [infer](const Tensors& inputs, auto&&) {
-                                         return Result<Tensors>(infer(inputs));
+                                         return lab::Served(infer(inputs));
                                        }}));
   }
   void serve(lab::Session session) {
@@ -80,19 +80,6 @@ class AdapterRig : private server::ModelListener {
   void start(int call, const wire::Observation& observation, Duration budget = {}) {
     const server::ModelRow row{.observation = observation};
     model_->start({}, {.id = server::CallId(call), .rows = {&row, 1}, .budget = budget});
-  }
-
-  // Each is the frame of a robot of its own.
-  void start_batch(const std::vector<wire::Observation>& observations, bool trial = false) {
-    std::vector<std::string> robots;
-    robots.reserve(observations.size());
-    std::vector<server::ModelRow> rows;
-    rows.reserve(observations.size());
-    for (const wire::Observation& observation : observations) {
-      rows.push_back({.robot = robots.emplace_back(std::to_string(observation.state(0))),
-                      .observation = observation});
-    }
-    model_->start({}, {.rows = rows, .budget = 60s, .trial = trial});
   }
 
   // The next thing that the server would hear.
@@ -120,12 +107,7 @@ class AdapterRig : private server::ModelListener {
   void on_model_ready(Instant, const std::string& version) override { hear("ready " + version); }
   void on_model_lost(Instant) override { hear("lost"); }
   void on_model_done(Instant, server::CallId call, server::ModelOutputs outputs) override {
-    if (outputs.size() > 1) {
-      std::string rows = "rows";
-      for (const auto& row : outputs) rows += row ? fmt::format(" {}", row->values(0)) : " failed";
-      return hear(rows);
-    }
-    const Result<wire::ModelOutput>& output = outputs.front();
+    const server::RowOutput& output = outputs.front();
     const auto frame = static_cast<int>(call);
     if (!output) return hear(fmt::format("{} failed: {}", frame, output.error().message));
     hear(fmt::format("{} got {} from {} {}", frame, output->values(0),

@@ -93,7 +93,7 @@ TEST_P(Adapter, TheServedFakeStopsAfterItsBudgetOnlyIfItsScenarioLetsIt) {
             fmt::format("[[servers]]\ntail_share = 0\ncancel_step_ms = {}", step_ms))
             .value();
     serve(lab::session_for(
-        GetParam(), lab::fake_service(scenario, scenario.relays.nodes.end, 1, [] { return 1; })));
+        GetParam(), lab::fake_service(scenario, scenario.relays.nodes.end, 1, [] { return 0s; })));
     open();
     ASSERT_EQ(next(), "ready fake-1");
     start(1, observation, 50ms);
@@ -140,10 +140,13 @@ TEST_P(Adapter, TheConfiguredVersionStandsInOnlyForAMissingOne) {
 }
 
 TEST_P(Adapter, ModelsThatOnlyCountTheirVersionsAreToldApartByTheirConfigs) {
+  // A KServe model has a name in its URL.
+  const char* unnamed = GetParam() == Protocol::kKserve ? "fake/1" : "1";
   for (const auto& [configured, reported, logged] : {std::tuple{"nav_old", "1", "nav_old/1"},
                                                      {"nav_new", "1", "nav_new/1"},
                                                      {"nav_new", "v2.1", "nav_new/v2.1"},
-                                                     {"", "1", "1"},
+                                                     {"", "1", unnamed},
+                                                     {"1", "1", "1"},
                                                      {"2", "2", "2"},
                                                      {"nav", "20260601", "20260601"}}) {
     config_.version = configured;

@@ -164,6 +164,33 @@ class Openpi : public testing::Test, protected AdapterRig {
   Openpi() : AdapterRig(Protocol::kOpenpi) {}
 };
 
+// As vLLM-Omni does.
+void talk_of_sessions(bool needs_id, lab::Connection& client) try {
+  beast::websocket::stream<boost::asio::ip::tcp::socket&, false> stream(client.socket);
+  stream.accept();
+  stream.binary(true);
+  stream.write(boost::asio::buffer("\x81\xb0needs_session_id"s + (needs_id ? '\xc3' : '\xc2')));
+  for (beast::flat_buffer request;; request.clear()) {
+    stream.read(request);
+    stream.write(boost::asio::buffer(openpi::pack({actions({1, 2}, {1, 0})})));
+  }
+} catch (const boost::system::system_error&) {
+  // The client has gone.
+}
+
+TEST_F(Openpi, AModelThatKeepsAHistoryIsRefused) {
+  for (const bool needs : {true, false}) {
+    serve(std::bind_front(talk_of_sessions, needs));
+    config_.version = "a";
+    open();
+    EXPECT_EQ(next(needs ? 300ms : 60s), needs ? "nothing" : "ready a");
+    if (needs) {
+      EXPECT_THAT(error_of(check(config_)), HasSubstr("keeps a history"));
+    }
+    model_.reset();
+  }
+}
+
 TEST_F(Openpi, SwappedRepliesDriveNobodyIfTheModelEchoesTheIdOrTheState) {
   for (const std::string echoed : {"request_id", "observation/state"}) {
     serve_with([echoed, crossing = std::make_shared<Crossing<Tensors>>()](const Tensors& inputs) {

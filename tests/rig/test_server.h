@@ -31,7 +31,7 @@ class TestServer final : private server::Model {
   Duration latency = 300ms;
   Duration row_time{};  // For each row after the first.
   bool can_cancel = true;
-  std::function<Result<wire::ModelOutput>(std::uint64_t frame)> output = [](std::uint64_t) {
+  std::function<server::RowOutput(std::uint64_t frame)> output = [](std::uint64_t) {
     return straight_ahead();
   };
   std::vector<std::uint64_t> frames;  // Of every row so far.
@@ -47,7 +47,8 @@ class TestServer final : private server::Model {
       const auto frame = static_cast<std::uint64_t>(row.frame);
       last_seen = row.observation;
       if (!call.trial) frames.push_back(frame);
-      outputs.push_back(call.trial ? wire::ModelOutput() : output(frame));
+      outputs.push_back(call.trial ? answers_.at(row.observation.images(0)) : output(frame));
+      answers_.insert_or_assign(row.observation.images(0), outputs.back());
     }
     running[call.id] = outputs.size();
     end_after(latency + row_time * (std::ssize(outputs) - 1), call.id, outputs);
@@ -65,6 +66,7 @@ class TestServer final : private server::Model {
   }
 
   Switchboard& board_;
+  std::map<std::string, server::RowOutput> answers_;  // To each image, for trials.
 };
 
 }  // namespace leash::rig

@@ -10,207 +10,278 @@
 
 namespace leash::server {
 
-std::ostream& operator<<(std::ostream& out, const Shape& shape) {
-  return out << shape.slots << " slots of " << shape.rows << (shape.fan_out ? ", fanned out" : "")
-             << (shape.overlap ? ", overlapping" : "");
+std::ostream& operator<<(std::ostream& out, const Capacity& found) {
+  return out << found.slots << " slots of " << found.rows << (found.fan_out ? ", fanned out" : "")
+             << (found.overlap ? ", overlapping" : "");
 }
 
 namespace {
 
-constexpr int kSeeds = 50;
+using testing::Contains;
+using testing::HasSubstr;
 
-// The fake model of a scenario's one server, measured.
-class Measured final : private ModelListener, private Model {
+constexpr int kSeeds = 200;
+constexpr int kRobots = 40;
+
+// The fake model of a scenario's one server, measured while it is kept busy.
+class Measured final : private ModelListener {
  public:
   Measured(const std::string& keys, std::uint64_t seed, const std::string& faults = "")
-      : scenario_(lab::parse_scenario("robots = [{count = 1}]\nservers = [{count = 1, " + keys +
-                                      "}]\nfaults = [" + faults + "]")
+      : scenario_(lab::parse_scenario("robots = [{count = 1}]\nservers = [{count = 1, "
+                                      "clock_offset_ms = 0, clock_drift_ppm = 0, " +
+                                      keys + "}]\nfaults = [" + faults + "]")
                       .value()),
         fake_(scenario_, scenario_.nodes.size() - 1, seed),
-        model(*this, *this, scenario_.servers[0].slots, scenario_.servers[0].batch) {
+        random_(seed),
+        model(fake_, *this, {scenario_.servers[0].slots, scenario_.servers[0].batch}, seed,
+              [this](const std::string& warning) { warnings.push_back(warning); }) {
+    lab::FakePolicy policy(scenario_.servers[0], scenario_.limits, seed);
+    for (int robot = 0; robot < kRobots; ++robot) {
+      wire::Observation& frame = frames.emplace_back();
+      frame.set_instruction(lab::instruction_for(1, {9 * std::cos(robot), 9 * std::sin(robot)}));
+      frame.mutable_state()->Resize(5, 0);
+      plans_.push_back(policy.answer(frame, false).value());
+      names_.push_back(std::to_string(robot));
+    }
     fake_.open(now_, model);
   }
 
-  Shape survey() {
-    while (!ready_) step();
-    return model.shape();
+  // Fills each idle slot within 2 ms, as a relay would, with calls of every size.
+  void work_for(Duration time) {
+    for (const Instant end = now_ + time; now_ < end;) {
+      const bool has_room = ready_ && std::ssize(running_) < model.capacity().slots;
+      const Instant next = has_room ? now_ + from_seconds(random_.uniform(0, 0.002)) : end;
+      now_ = std::min(next, fake_.next_timer());
+      has_room&& now_ == next ? start() : fake_.on_timer(now_);
+    }
   }
 
-  // Keeps every slot busy, with calls of up to `rows` rows.
-  void work_for(Duration time, int rows = 1) {
-    wire::Observation observation;
-    observation.set_instruction(lab::instruction_for(1, {3, 4}));
-    observation.mutable_state()->Resize(5, 0);
-    for (const Instant end = now_ + time; now_ < end; step()) {
-      for (; ready_ && running_ < model.shape().slots; ++running_) {
-        const std::vector all(1 + ++calls_ * 7 % std::min(rows, model.shape().rows),
-                              ModelRow{.observation = observation});
-        model.start(now_, {.id = CallId{calls_}, .rows = all});
-      }
-    }
+  // The share of that time for which the capacity was this one.
+  double share_at(const Capacity& capacity, Duration time) {
+    int right = 0;
+    for (int i = 0; i < time / 100ms; ++i, work_for(100ms)) right += model.capacity() == capacity;
+    return right / static_cast<double>(time / 100ms);
   }
 
   [[nodiscard]] double ms(int rows) const {
     return 1e3 * to_seconds(model.call_times().at(rows - 1));
   }
-  [[nodiscard]] int most_slots() const { return scenario_.servers[0].slots; }
-  [[nodiscard]] Duration elapsed() const { return now_ - lab::SkewedClock::kStart; }
+  [[nodiscard]] int rows() const { return model.capacity().rows; }
 
  private:
-  void step() {
-    if (!refused_.empty()) {
-      const auto [id, rows] = refused_.back();
-      refused_.pop_back();
-      return model.on_model_done(now_, id, ModelOutputs(rows, fail("too many rows")));
+  void start() {
+    const CallId call{++calls_};
+    std::vector<int>& robots = running_[call];
+    if (model.start_trial(now_, call)) return;
+    std::vector<ModelRow> rows;
+    for (int left = 1 + static_cast<int>(random_() % this->rows()); left > 0; --left) {
+      const int robot = robots.emplace_back(next_robot_++ % kRobots);
+      rows.push_back({.robot = names_[robot], .observation = frames[robot]});
     }
-    now_ = std::min(fake_.next_timer(), now_ + 100ms);
-    model.on_timer(now_);
-    fake_.on_timer(now_);
+    model.start(now_, {.id = call, .rows = rows, .budget = 1min});
   }
-
-  void open(Instant /*now*/, ModelListener& /*listener*/) override {}
-  void start(Instant now, const ModelCall& call) override {
-    if (call.rows.size() <= takes_rows) return fake_.start(now, call);
-    refused_.emplace_back(call.id, call.rows.size());
-  }
-  void cancel(Instant /*now*/, CallId /*call*/) override {}
 
   void on_model_ready(Instant /*now*/, const std::string& /*version*/) override { ready_ = true; }
-  void on_model_lost(Instant /*now*/) override {
-    ready_ = false;
-    ++outages;
-  }
-  void on_model_done(Instant /*now*/, CallId /*call*/, ModelOutputs outputs) override {
-    --running_;
-    answered +=
-        static_cast<int>(std::ranges::count(outputs, true, &ModelOutputs::value_type::has_value));
+  void on_model_lost(Instant /*now*/) override { ADD_FAILURE() << "it left the pool"; }
+  void on_model_done(Instant /*now*/, CallId call, ModelOutputs outputs) override {
+    const std::vector<int> robots = running_.extract(call).mapped();
+    ASSERT_EQ(outputs.size(), robots.size());
+    for (std::size_t row = 0; row < robots.size(); ++row) {
+      if (!outputs[row]) continue;
+      ++answered;
+      wrong += !std::ranges::equal(outputs[row]->values(), plans_[robots[row]].values());
+    }
   }
 
   lab::Scenario scenario_;
   lab::FakeModel fake_;
-  std::vector<std::pair<CallId, std::size_t>> refused_;
+  Random random_;
+  std::vector<wire::ModelOutput> plans_;
+  std::vector<std::string> names_;
+  std::map<CallId, std::vector<int>> running_;
   Instant now_ = lab::SkewedClock::kStart;
   std::uint64_t calls_ = 0;
-  int running_ = 0;
+  int next_robot_ = 0;
   bool ready_ = false;
 
  public:
   MeasuredModel model;
-  std::size_t takes_rows = kMaxBatch;
+  std::vector<wire::Observation> frames;
+  std::vector<std::string> warnings;
   int answered = 0;
-  int outages = 0;
+  int wrong = 0;
 };
 
-TEST(Survey, AParallelModelServesAtOnceAndIsLeftAloneHoweverNoisy) {
-  for (const char* keys :
-       {"slots = 2", "slots = 16", "slots = 8, sigma = 0, tail_share = 0",
-        "slots = 4, sigma = 0.3, tail_share = 0.1", "slots = 16, sigma = 0.4, tail_share = 0.1",
-        "slots = 16, median_ms = 100, tail_share = 0.2",
-        "slots = 4, batch = 8, median_ms = 150, tail_from_ms = 200"}) {
-    int undisturbed = 0;
-    int whole = 0;
-    for (int seed = 0; seed < kSeeds; ++seed) {
-      Measured measured(keys, seed);
-      measured.survey();
-      const bool prompt = measured.elapsed() <= 1500ms;
-      measured.work_for(10s, 8);
-      undisturbed += prompt && measured.outages == 0;
-      whole += measured.survey().slots >= measured.most_slots() - 1;
-    }
-    EXPECT_GE(undisturbed, 0.8 * kSeeds) << keys;
-    EXPECT_GE(whole, 0.96 * kSeeds) << keys;
-  }
+std::string quick(const std::string& keys) {
+  return "median_ms = 72, tail_from_ms = 93, batch_cost = 0.13, " + keys;
 }
 
-TEST(Survey, FindsWhatAModelThatQueuesCanDo) {
-  const std::string batcher = "slots = 16, median_ms = 72, tail_from_ms = 93, dynamic_batch = 16";
-  for (const auto& [keys, shape, time] : std::vector<std::tuple<std::string, Shape, Duration>>{
-           {"slots = 2, runs_at_once = 1", {1}, 15s},
-           {"slots = 8, runs_at_once = 1", {1}, 10s},
-           {"slots = 8, runs_at_once = 1, sigma = 0.4, tail_share = 0.1", {1}, 40s},
-           {"slots = 8, runs_at_once = 2", {2}, 15s},
-           {"slots = 16, runs_at_once = 4", {4}, 15s},
-           {batcher, {1, 8, true, true}, 3s},
-           {batcher + ", queue_delay_ms = 5, batch_cost = 0.13", {1, 16, true}, 3s},
-           {batcher + ", batch = 16", {1, 16, false}, 5s}}) {
-    int right = 0;
-    for (int seed = 0; seed < kSeeds; ++seed) {
-      Measured measured(keys, seed);
-      while (measured.elapsed() < time && measured.model.shape() != shape) measured.work_for(100ms);
-      right += measured.survey() == shape;
-    }
-    EXPECT_GE(right, 0.8 * kSeeds) << keys;
-  }
-}
+struct Kind {
+  std::string keys;
+  Capacity capacity;
+  Duration usual_time{};  // To find that.
+};
 
-TEST(Survey, IsSkippedWhenThereIsNothingToFindOut) {
-  Measured measured("slots = 1", 1);
-  EXPECT_EQ(measured.survey(), Shape());
-  EXPECT_EQ(measured.elapsed(), 0s);
-  EXPECT_EQ(measured.ms(1), 0);
-  measured.work_for(10s);
-  EXPECT_NEAR(measured.ms(1), 350, 35);
-}
+std::ostream& operator<<(std::ostream& out, const Kind& kind) { return out << kind.keys; }
 
-TEST(Survey, FindsHowManyRowsTheModelTakes) {
-  for (const int rows : {1, 2, 4, 8, 16}) {
-    Measured measured("batch = 64, median_ms = 20, tail_share = 0", 1);
-    measured.takes_rows = rows;
-    EXPECT_EQ(measured.survey().rows, rows);
-  }
-}
+class KindOfModel : public testing::TestWithParam<Kind> {};
 
-TEST(Survey, IsRepeatedWhenTheModelStopsTakingBatches) {
-  int prompt = 0;
+// A try of one more slot now and then is no error, so the capacity need only be right for most of
+// the time.
+TEST_P(KindOfModel, IsToldFromTheOthers) {
+  const Kind& kind = GetParam();
+  int right = 0;
+  Duration spent{};
   for (int seed = 0; seed < kSeeds; ++seed) {
-    Measured measured("batch = 16, median_ms = 72", seed);
-    EXPECT_EQ(measured.survey().rows, 16) << seed;
-    measured.work_for(3s, 16);
-    measured.takes_rows = 1;
-    measured.work_for(3s, 16);
-    prompt += measured.survey().rows == 1;
-    // Earlier surveys may have put the next one off.
-    while (measured.survey().rows != 1 && measured.elapsed() < 11min) measured.work_for(1s, 16);
-    EXPECT_EQ(measured.survey().rows, 1) << seed;
+    Measured measured(kind.keys, seed);
+    Duration time{};
+    for (; time < 20s && measured.model.capacity() != kind.capacity; time += 100ms) {
+      measured.work_for(100ms);
+    }
+    spent += time;
+    measured.work_for(20s - time);
+    right += measured.share_at(kind.capacity, 10s) > 0.5;
   }
-  EXPECT_GE(prompt, 0.8 * kSeeds);
+  EXPECT_GE(right, 0.95 * kSeeds);
+  EXPECT_LE(spent / kSeeds, kind.usual_time);
 }
 
-TEST(Survey, AParallelModelThatSlowsKeepsItsSlots) {
-  int kept = 0;
-  int answered = 0;
+std::vector<Kind> kinds() {
+  const std::string noisy = ", sigma = 0.4, tail_share = 0.1";
+  const std::string batcher = "slots = 16, median_ms = 72, tail_from_ms = 93, dynamic_batch = 16";
+  return {{"slots = 2", {2}},
+          {"slots = 8", {8}},
+          {"slots = 64", {64}},
+          {"slots = 8, sigma = 0, tail_share = 0", {8}},
+          {"slots = 2" + noisy, {2}},
+          {"slots = 16" + noisy, {16}},
+          {"slots = 16, median_ms = 100, tail_share = 0.2", {16}},
+          {"slots = 2, runs_at_once = 1", {1}, 8s},
+          {"slots = 8, runs_at_once = 1", {1}, 5s},
+          {"slots = 64, runs_at_once = 1", {1}, 5s},
+          {"slots = 8, runs_at_once = 1" + noisy, {1}, 15s},
+          {"slots = 8, runs_at_once = 2", {2}, 8s},
+          {"slots = 16, runs_at_once = 4", {4}, 6s},
+          {batcher, {1, 8, true, true}, 2s},
+          {batcher + ", queue_delay_ms = 5, batch_cost = 0.13", {1, 16, true}, 2s},
+          // These serve while they prove each size.
+          {batcher + ", batch = 16", {1, 16}, 10s},
+          {quick("slots = 4, batch = 8"), {4, 8}, 3s}};
+}
+
+INSTANTIATE_TEST_SUITE_P(Each, KindOfModel, testing::ValuesIn(kinds()));
+
+TEST(MeasuredModel, AParallelModelThatSlowsKeepsItsSlots) {
   for (int seed = 0; seed < kSeeds; ++seed) {
     Measured measured("slots = 8, median_ms = 100", seed,
                       "{at_s = 10, kind = 'slow', factor = 2, target = 'pool'}");
     measured.work_for(30s);
-    kept += measured.survey().slots == 8;
-    answered += measured.answered;
+    EXPECT_EQ(measured.model.capacity().slots, 8) << seed;
+    EXPECT_GT(measured.answered, 0.8 * 8 * (10 / 0.1 + 20 / 0.2) * 100 / 120) << seed;
   }
-  EXPECT_GE(kept, 0.96 * kSeeds);
-  EXPECT_GT(answered / kSeeds, 0.8 * 8 * (10 / 0.1 + 20 / 0.2) * 100 / 120);
+}
+
+TEST(MeasuredModel, FindsHowManyRowsTheModelTakes) {
+  for (const int rows : {1, 2, 3, 5, 8, 16, 64}) {
+    Measured measured(
+        fmt::format("batch = 64, median_ms = 20, tail_share = 0, fails_over_rows = {}", rows), 1);
+    measured.work_for(1min);
+    EXPECT_EQ(measured.rows(), rows);
+    EXPECT_EQ(measured.warnings.size(), rows < 64 ? 1 : 0);
+  }
+}
+
+TEST(MeasuredModel, BacksOffWhileBatchesFailAndThenComesBack) {
+  for (int seed = 0; seed < kSeeds; ++seed) {
+    Measured measured(quick("batch = 16, tail_cap_ms = 1000, fails_over_rows = 1, failing_from_s = "
+                            "15, failing_for_s = 5"),
+                      seed);
+    measured.work_for(15s);
+    EXPECT_EQ(measured.rows(), 16) << seed;
+    measured.work_for(3s);
+    EXPECT_EQ(measured.rows(), 1) << seed;
+    measured.work_for(22s);
+    EXPECT_EQ(measured.rows(), 16) << seed;
+  }
+}
+
+TEST(MeasuredModel, TheTimeToCompileASizeIsNotTakenForItsCost) {
+  Measured measured(quick("batch = 16, compile_ms = 500"), 1);
+  measured.work_for(30s);
+  ASSERT_EQ(measured.rows(), 16);
+  EXPECT_NEAR(measured.ms(16) / (72 * 2.95), 1, 0.1);
+}
+
+TEST(MeasuredModel, UsesOnlySizesInWhichEachRowGetsItsOwnAnswer) {
+  for (const auto& [flaw, rows] :
+       {std::pair{"computes_rows = 1", 1}, {"computes_rows = 5", 5}, {"reverses_rows = true", 1}}) {
+    for (const char* when : {"", ", reloaded_version = 'b', reload_at_s = 15"}) {
+      for (int seed = 0; seed < 20; ++seed) {
+        Measured measured(quick(fmt::format("slots = 2, batch = 16, {}{}", flaw, when)), seed);
+        measured.work_for(40s);
+        EXPECT_EQ(measured.rows(), rows) << flaw << when;
+        EXPECT_EQ(measured.wrong, 0) << flaw << when;
+        EXPECT_GT(measured.answered, 500) << flaw << when;
+        EXPECT_THAT(measured.warnings, Contains(HasSubstr(fmt::format("at most {} of 16", rows))));
+      }
+    }
+  }
+}
+
+TEST(MeasuredModel, AnswersThatWereAllAlikeProveNoOrder) {
+  Measured measured(quick("batch = 8, reverses_rows = true"), 1);
+  const std::vector<wire::Observation> varied = measured.frames;
+  std::ranges::fill(measured.frames, varied.front());
+  measured.work_for(15s);
+  EXPECT_EQ(measured.rows(), 8);
+  std::ranges::copy(varied, measured.frames.begin());
+  measured.work_for(400ms);
+  measured.wrong = 0;
+  EXPECT_EQ(measured.rows(), 1);
+  measured.work_for(30s);
+  EXPECT_EQ(measured.wrong, 0);
+}
+
+TEST(MeasuredModel, AModelThatChangesWithoutAWordIsFoundOutWithinAMinute) {
+  Measured measured(
+      quick("batch = 8, reverses_rows = true, model_version = 'a', reloaded_version = 'a', "
+            "reload_at_s = 15"),
+      1);
+  measured.work_for(15s);
+  EXPECT_EQ(measured.rows(), 8);
+  measured.work_for(1min);
+  EXPECT_EQ(measured.rows(), 1);
+}
+
+TEST(MeasuredModel, AnOrderThatTheModelRejectsCostsNoSize) {
+  Measured measured(quick("batch = 16"), 1);
+  measured.frames[7].set_instruction("dance");
+  measured.work_for(15s);
+  EXPECT_EQ(measured.share_at({1, 16}, 60s), 1);
 }
 
 TEST(Curve, LearnsEverySizeAndFollowsAModelThatSlows) {
   int right = 0;
   for (int seed = 0; seed < kSeeds; ++seed) {
-    Measured measured("batch = 16, batch_cost = 0.13, median_ms = 72, tail_from_ms = 93", seed,
+    Measured measured(quick("batch = 16"), seed,
                       "{at_s = 31, kind = 'slow', factor = 3, target = 'pool'}");
     const auto near = [&](int rows, double factor, double tolerance) {
       return std::abs(measured.ms(rows) / (factor * 72 * (1 + 0.13 * (rows - 1))) - 1) <= tolerance;
     };
-    measured.work_for(30s, 16);
+    measured.work_for(30s);
     const bool learnt = near(1, 1, 0.1) && near(3, 1, 0.1) && near(8, 1, 0.1) && near(16, 1, 0.1);
     measured.work_for(10s);
-    right += learnt && near(1, 3, 0.1) && near(16, 3, 0.15);
+    const bool follows = near(1, 3, 0.1) && near(16, 3, 0.15);
+    right += learnt && follows;
   }
-  EXPECT_GE(right, 0.86 * kSeeds);
+  EXPECT_GE(right, 0.95 * kSeeds);
 }
 
 TEST(Curve, ACallThatWasCutShortCountsAsAtLeastThatLong) {
   Curve curve;
   for (const int ms : {300, 310, 320}) curve.add({{}, 1, std::chrono::milliseconds(ms)});
   for (int i = 0; i < 10; ++i) curve.add({{}, 1, 35ms, true});
-  EXPECT_EQ(curve.median(1), 310ms);
+  EXPECT_NEAR(to_seconds(curve.median(1)), 0.31, 0.001);
   for (int i = 0; i < 6; ++i) curve.add({{}, 1, 490ms, true});
   EXPECT_EQ(curve.median(1), 490ms);
 }

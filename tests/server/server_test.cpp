@@ -201,6 +201,20 @@ TEST_F(ServerTest, AFailedCallIsReportedAndFreesTheSlot) {
   EXPECT_EQ(relay_.offer.free(), 1);
 }
 
+TEST_F(ServerTest, TellsARejectedRequestFromAFailureOfTheModel) {
+  std::uint64_t frame = 0;
+  for (const Failure::Kind kind : {Failure::kError, Failure::kRejected, Failure::kFault}) {
+    host_.output = [kind](std::uint64_t) {
+      return tl::unexpected(Failure({"no such dock"}, kind));
+    };
+    relay_.ask(++frame);
+    board_.run_for(310ms);
+    EXPECT_EQ(relay_.answers.back().outcome(), Answer::FAILED);
+    EXPECT_EQ(relay_.answers.back().rejected(), kind == Failure::kRejected);
+    EXPECT_EQ(relay_.answers.back().reason(), "no such dock");
+  }
+}
+
 TEST_F(ServerTest, LeavesThePoolWithItsModelAndRejoinsUnderTheNewVersion) {
   host_.server.on_model_lost(board_.now());
   relay_.ask(10);
@@ -244,7 +258,12 @@ class BatchTest : public testing::Test {
       return rig::straight_ahead(static_cast<float>(frame));
     };
     host_.warm_up();
-    board_.run_for(2s);
+    board_.run_for(1s);
+    // Its first frames become the examples with which it proves each size.
+    for (int frame = 1; frame <= 4; ++frame, board_.run_for(700ms)) relay_.ask(frame);
+    board_.run_for(1s);
+    relay_.answers.clear();
+    host_.frames.clear();
   }
 
   // Sends one row of the call whose first request is 10.
@@ -268,7 +287,7 @@ class BatchTest : public testing::Test {
   rig::TestServer host_{board_, {.name = "server", .relays = {"relay"}, .max_batch = 4}};
 };
 
-TEST_F(BatchTest, KnowsItsCurveBeforeAnyRequest) {
+TEST_F(BatchTest, KnowsItsCurveBeforeAnyBatch) {
   ASSERT_EQ(relay_.offer.call_us_size(), 4);
   for (int i = 0; i < 4; ++i) EXPECT_NEAR(relay_.offer.call_us(i), 100'000 + 20'000 * i, 4'000);
 }

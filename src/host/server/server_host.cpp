@@ -6,13 +6,21 @@
 #include "host/entropy.h"
 
 namespace leash::host {
+namespace {
+
+server::Options with(server::Options options, const io::SecureNetwork::Warn& warn) {
+  options.warn = warn;
+  return options;
+}
+
+}  // namespace
 
 ServerHost::ServerHost(io::Loop& loop, io::Socket& socket, io::NodeKey key, server::Options options,
-                       server::Model& model, io::SecureNetwork::Warn warn)
+                       server::Model& model, const io::SecureNetwork::Warn& warn)
     : loop_(loop),
-      network_(loop, socket, std::move(key), std::move(warn)),
+      network_(loop, socket, std::move(key), warn),
       model_(model, [this] { network_.reschedule(); }),
-      server_(loop.clock().now(), std::move(options), network_, model_, entropy()),
+      server_(loop.clock().now(), with(std::move(options), warn), network_, model_, entropy()),
       drain_watch_(loop, [this] { return server_.drained(); }) {
   network_.drive(server_);
 }

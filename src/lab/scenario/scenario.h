@@ -69,6 +69,23 @@ inline constexpr config::Range kModelMs{0.1, 600'000};
 inline constexpr std::array<std::string_view, 6> kCurveKeys = {
     "median_ms", "sigma", "tail_share", "tail_from_ms", "tail_alpha", "tail_cap_ms"};
 
+// How a fake model misbehaves. Times count from the start of the run.
+struct ModelFlaws {
+  Duration compile{};  // Added to the first run of each size above one.
+  int fails_over_rows = kMaxBatch;
+  Duration failing_from{};
+  Duration failing_until = Duration::max();
+  std::string reloaded_version;
+  Duration reload_at{};           // The flaws below begin then.
+  int computes_rows = kMaxBatch;  // The rest of a batch is zeros.
+  bool reverses_rows = false;
+
+  // Whether this row, counted from 0, gets anything but its own answer.
+  [[nodiscard]] bool wrongs(Duration time, int row, int rows) const {
+    return time >= reload_at && (row >= computes_rows || (reverses_rows && 2 * row + 1 != rows));
+  }
+};
+
 struct ServerGroup {
   std::string name = "pool";
   NodeRange nodes;
@@ -90,6 +107,7 @@ struct ServerGroup {
       latencies_ms;             // If there are any, each draw is one of them and not the curve.
   Duration cancel_step = 35ms;  // Zero: work cannot be stopped.
   double bad_share = 0;
+  ModelFlaws flaws;
   bool says_done = false;
   Adapter adapter = Adapter::kBuiltin;
   std::string model_url;  // A model that is already running, in place of the fake one.

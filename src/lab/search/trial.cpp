@@ -24,7 +24,7 @@ struct Group {
 class Draw : private Dice {
  public:
   explicit Draw(std::uint64_t seed)
-      : Dice("trial", seed), extras_("extras", seed), tasks_("tasks", seed) {
+      : Dice("trial", seed), extras_("extras", seed), tasks_("tasks", seed), flaws_("flaws", seed) {
     trial_.fleet = fmt::format("seed = {}\nwarmup_s = 0\nduration_s = {}\n", seed, kRunEndsS);
     // A lossy radio or a late answer can hold up a handful of robots by sheer bad luck. Small
     // fleets get those only as faults, which end.
@@ -142,11 +142,29 @@ class Draw : private Dice {
     if (extras_.chance(0.3)) {
       table.set("batch", extras_.one_of({2, 4, 16}));
       table.set("batch_cost", extras_.one_of({0.0, 0.05, 0.26}));
+      draw_flaws(table, name);
     }
     if (says_done_) table.set("says_done", true);
     if (rough_) table.set("bad_share", one_of({0.0, 0.0, 0.05}));
     draw_clocks(table);
     trial_.fleet += table.text();
+  }
+
+  // None of these keeps the model from answering single frames.
+  void draw_flaws(Table& table, std::string_view name) {
+    if (flaws_.chance(0.2)) table.set("compile_ms", flaws_.one_of({100, 500}));
+    if (flaws_.chance(0.3)) {
+      table.set("fails_over_rows", flaws_.one_of({1, 2, 5}));
+      table.set("failing_from_s", flaws_.one_of({0.0, flaws_.uniform(1, 15)}));
+      if (flaws_.chance(0.5)) table.set("failing_for_s", flaws_.uniform(1, 5));
+    }
+    if (flaws_.chance(0.6)) return;
+    flaws_.chance(0.5) ? void(table.set("reverses_rows", true))
+                       : void(table.set("computes_rows", flaws_.one_of({1, 3, 5})));
+    // A robot that is pinned to the old version would stand for good.
+    if (name != "spare" || flaws_.chance(0.3)) return;
+    table.set("reloaded_version", "spare-2");
+    table.set("reload_at_s", flaws_.uniform(1, 15));
   }
 
   std::string draw_target(const std::vector<Group>& groups) {
@@ -326,6 +344,7 @@ class Draw : private Dice {
   // more.
   Dice extras_;
   Dice tasks_;
+  Dice flaws_;
   bool says_done_ = tasks_.chance(0.4);
   Trial trial_;
   int expire_ms_ = 0;

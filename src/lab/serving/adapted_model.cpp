@@ -1,7 +1,6 @@
 #include "lab/serving/adapted_model.h"
 
 #include "lab/serving/fake_service.h"
-#include "lab/world/conditions.h"
 #include "models/models.h"
 
 namespace leash::lab {
@@ -35,11 +34,11 @@ Result<std::unique_ptr<server::Model>> open_adapted_model(const Scenario& scenar
   if (url.empty()) {
     const auto protocol =
         group.adapter == Adapter::kOpenpi ? models::Protocol::kOpenpi : models::Protocol::kKserve;
-    const auto slow = [&scenario, server, &clock = loop.clock()] {
-      return slow_factor(scenario, server, scenario.nodes[server].clock.reaches(clock.now()));
+    const auto time = [&scenario, server, &clock = loop.clock()] {
+      return scenario.nodes[server].clock.reaches(clock.now());
     };
     auto opened =
-        Listener::open(0, session_for(protocol, fake_service(scenario, server, seed, slow)));
+        Listener::open(0, session_for(protocol, fake_service(scenario, server, seed, time)));
     if (!opened) return tl::unexpected(opened.error());
     fake = std::move(*opened);
     url = served_url(protocol, fake->port());

@@ -8,6 +8,7 @@
 #include "base/time.h"
 #include "io/clock.h"
 #include "lab/world/accelerator.h"
+#include "lab/world/conditions.h"
 #include "lab/world/fake_policy.h"
 #include "lab/world/motion.h"
 #include "models/config.h"
@@ -92,21 +93,26 @@ std::optional<Duration> budget_in(const Tensors& inputs) {
 class SharedModel {
  public:
   SharedModel(const Scenario& scenario, NodeIndex server, std::uint64_t seed,
-              std::function<double()> slow_factor)
+              std::function<Duration()> run_time)
       : group_(scenario.server_group(server)),
+        run_time_(std::move(run_time)),
         policy_(group_, scenario.limits, stable_hash("model", seed)),
         accelerator_(
             group_, [this] { return policy_.draw_latency(); },
-            [slow_factor = std::move(slow_factor)](Instant) { return slow_factor(); }) {}
+            [this, &scenario, server](Instant) {
+              return slow_factor(scenario, server, run_time_());
+            }) {}
 
-  Result<Tensors> infer(const Tensors& inputs, std::optional<Duration> timeout,
-                        const std::stop_token& stop) {
+  Served infer(const Tensors& inputs, std::optional<Duration> timeout,
+               const std::stop_token& stop) {
     const Result<Frames> frames = read_frames(inputs, std::max(group_.batch, group_.dynamic_batch));
     if (!frames) return tl::unexpected(frames.error());
     std::unique_lock lock(mutex_);
+    std::vector<server::ModelRow> rows;
+    for (const wire::Observation& row : frames->rows) rows.push_back({.observation = row});
+    const Duration time = run_time_();
     std::vector<wire::ModelOutput> outputs;
-    for (const wire::Observation& row : frames->rows) {
-      Result<wire::ModelOutput> output = policy_.answer(row);
+    for (server::RowOutput& output : policy_.answer_call(rows, time)) {
       if (!output) return tl::unexpected(output.error());
       outputs.push_back(std::move(*output));
     }
@@ -116,6 +122,9 @@ class SharedModel {
     Tensors reply = finished ? write_reply(outputs, frames->is_batch) : no_steps(*frames);
     if (const auto id = models::find_tensor(inputs, models::Config().echo.name)) {
       reply.push_back(**id);
+    }
+    if (const std::string& version = policy_.version(time); version != group_.model_version) {
+      reply.push_back({"model_version", models::Type::kText, {1}, {}, {version}});
     }
     return reply;
   }
@@ -152,6 +161,7 @@ class SharedModel {
   }
 
   const ServerGroup& group_;
+  std::function<Duration()> run_time_;
   std::mutex mutex_;
   std::condition_variable_any changed_;
   FakePolicy policy_;
@@ -164,9 +174,9 @@ class SharedModel {
 }  // namespace
 
 Service fake_service(const Scenario& scenario, NodeIndex server, std::uint64_t seed,
-                     std::function<double()> slow_factor) {
+                     std::function<Duration()> run_time) {
   const ServerGroup& group = scenario.server_group(server);
-  const auto model = std::make_shared<SharedModel>(scenario, server, seed, std::move(slow_factor));
+  const auto model = std::make_shared<SharedModel>(scenario, server, seed, std::move(run_time));
   Service service{.version = group.model_version,
                   .infer = [model](const Tensors& inputs, const std::stop_token& stop) {
                     return model->infer(inputs, std::nullopt, stop);

@@ -13,9 +13,9 @@ namespace leash::lab {
 
 inline constexpr std::string_view kBudgetName = "budget_ms";
 
-// Takes and gives the default names of models::Config. Each drawn time is multiplied by
-// slow_factor(), which any thread may call. `scenario` must outlive the Service.
+// Takes and gives the default names of models::Config. Any thread may call run_time(), which gives
+// the time from the start of the scenario. `scenario` must outlive the Service.
 Service fake_service(const Scenario& scenario, NodeIndex server, std::uint64_t seed,
-                     std::function<double()> slow_factor);
+                     std::function<Duration()> run_time);
 
 }  // namespace leash::lab

@@ -25,18 +25,23 @@ Response json_response(http::status status, const nlohmann::json& body) {
 Response infer(const Service& service, const Request& request, const std::stop_token& stop) {
   const Result<kserve::Message> call = kserve::unpack(
       kserve::Direction::kRequest, request.body(), std::string(request[kserve::kJsonBytesHeader]));
-  const Result<models::Tensors> outputs = call.and_then([&](const auto& message) {
-    return message.timeout > 0s && service.infer_within
-               ? service.infer_within(message.tensors, message.timeout, stop)
-               : service.infer(message.tensors, stop);
-  });
-  if (!outputs)
-    return json_response(http::status::bad_request, {{"error", outputs.error().message}});
+  if (!call) return json_response(http::status::bad_request, {{"error", call.error().message}});
+  const Served outputs = call->timeout > 0s && service.infer_within
+                             ? service.infer_within(call->tensors, call->timeout, stop)
+                             : service.infer(call->tensors, stop);
+  if (!outputs) {
+    const bool is_error = outputs.error().kind == server::Failure::kError;
+    return json_response(is_error ? http::status::internal_server_error : http::status::bad_request,
+                         {{"error", outputs.error().message}});
+  }
   if (outputs->empty()) {
     return json_response(http::status::service_unavailable, {{"error", "Request timeout expired"}});
   }
-  kserve::Body body = kserve::pack(kserve::Direction::kReply,
-                                   {call->id, std::string(kServedName), service.version, *outputs});
+  const auto version = models::find_tensor(*outputs, "model_version");
+  kserve::Body body =
+      kserve::pack(kserve::Direction::kReply,
+                   {call->id, std::string(kServedName),
+                    version ? (*version)->strings.front() : service.version, *outputs});
   Response response(http::status::ok, 11, std::move(body.bytes));
   response.set(http::field::content_type, "application/octet-stream");
   response.set(kserve::kJsonBytesHeader, std::to_string(body.json_bytes));

@@ -25,9 +25,8 @@ void talk_openpi(const Service& service, Connection& connection) try {
 
   for (beast::flat_buffer request;; request.clear()) {
     stream.read(request);
-    const Result<models::Tensors> outputs =
-        models::openpi::unpack(beast::buffers_to_string(request.data()))
-            .and_then([&](const auto& inputs) { return service.infer(inputs, connection.stop); });
+    const Served inputs = models::openpi::unpack(beast::buffers_to_string(request.data()));
+    const Served outputs = inputs ? service.infer(*inputs, connection.stop) : inputs;
     if (!outputs) {
       stream.text(true);
       stream.write(boost::asio::buffer(outputs.error().message));

@@ -9,16 +9,20 @@
 #include "lab/serving/listener.h"
 #include "models/tensor.h"
 #include "models/url.h"
+#include "server/model.h"
 
 namespace leash::lab {
+
+// KServe gives status 500 for a Failure::kError, and 400 for any other. An output named
+// "model_version" takes the place of the Service's.
+using Served = tl::expected<models::Tensors, server::Failure>;
 
 struct Service {
   std::string version;  // Empty: it reports none.
   // Called on each connection's thread. Nothing but `stop` cuts it short.
-  std::function<Result<models::Tensors>(const models::Tensors&, const std::stop_token& stop)> infer;
+  std::function<Served(const models::Tensors&, const std::stop_token& stop)> infer;
   // If it is set, it takes the KServe requests that have a `timeout`. No outputs: that ran out.
-  std::function<Result<models::Tensors>(const models::Tensors&, Duration timeout,
-                                        const std::stop_token& stop)>
+  std::function<Served(const models::Tensors&, Duration timeout, const std::stop_token& stop)>
       infer_within;
 };
 

@@ -17,6 +17,11 @@ void Accelerator::submit(Instant now, std::uint64_t call, int rows) {
   start_due_runs(now);
 }
 
+void Accelerator::skip(Instant now, std::uint64_t call) {
+  ended_.push_back({call, false});
+  ended_at_ = now;
+}
+
 void Accelerator::cancel(Instant now, std::uint64_t call) {
   // A batcher's queue has timeouts, even where the work itself cannot stop.
   if ((group_.cancel_step > 0s || group_.dynamic_batch > 1) &&
@@ -76,6 +81,10 @@ void Accelerator::start_due_runs(Instant now) {
     const double slow = slow_factor_(now);
     run.cancel_step = from_seconds(to_seconds(group_.cancel_step) * slow);
     run.ends = now + from_seconds(to_seconds(draw_()) * slow * group_.batch_factor(rows));
+    if (compiled_.insert(rows).second && group_.flaws.compile > 0s) {
+      run.ends += group_.flaws.compile;
+      run.cancel_step = 0s;
+    }
     runs_.push_back(std::move(run));
   }
 }

@@ -6,6 +6,7 @@
 #include <deque>
 #include <functional>
 #include <optional>
+#include <set>
 #include <vector>
 
 #include "lab/scenario/scenario.h"
@@ -26,6 +27,8 @@ class Accelerator {
 
   // `rows` is from 1 to the group's `batch`.
   void submit(Instant now, std::uint64_t call, int rows);
+  // The call ends at once, without a run.
+  void skip(Instant now, std::uint64_t call);
   // A run stops, at its next step, once all of its calls are cancelled.
   void cancel(Instant now, std::uint64_t call);
 
@@ -59,6 +62,7 @@ class Accelerator {
   std::vector<Run> runs_;
   std::deque<Ended> ended_;
   Instant ended_at_;
+  std::set<int> compiled_{1};  // Sizes of run.
 };
 
 }  // namespace leash::lab

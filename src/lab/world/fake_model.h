@@ -28,12 +28,14 @@ class FakeModel final : public server::Model {
 
  private:
   const ServerGroup& group_;
+  const SkewedClock& clock_;
   FakePolicy policy_;
   FakePolicy trial_policy_;  // Trials draw apart, so that they change no other call's draws.
   bool in_trial_ = false;    // The latest call is one.
   Accelerator accelerator_;
   server::ModelListener* listener_ = nullptr;
   Instant ready_at_ = kNever;
+  std::string version_;  // That the listener last heard.
   std::map<server::CallId, server::ModelOutputs> outputs_;
 };
 

@@ -7,6 +7,7 @@
 #include "base/random.h"
 #include "base/result.h"
 #include "lab/scenario/scenario.h"
+#include "server/model.h"
 #include "wire/messages.pb.h"
 
 namespace leash::lab {
@@ -27,7 +28,12 @@ class FakePolicy {
   Duration draw_latency();
   // Velocities in m/s and rad/s, from the capture on. Reads the state and the instruction, and
   // fails if they give no pose or no goal. A bad_share of the answers are spoilt.
-  Result<wire::ModelOutput> answer(const wire::Observation& observation);
+  Result<wire::ModelOutput> answer(const wire::Observation& observation, bool may_spoil = true);
+  // The same for a whole call, with the group's flaws, at this time from the start of the run.
+  server::ModelOutputs answer_call(std::span<const server::ModelRow> rows, Duration time,
+                                   bool may_spoil = true);
+  [[nodiscard]] bool runs_out_of_memory(std::size_t rows, Duration time) const;
+  [[nodiscard]] const std::string& version(Duration time) const;
 
  private:
   void spoil(wire::ModelOutput& output);

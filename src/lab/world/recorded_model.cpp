@@ -11,7 +11,7 @@ RecordedModel::RecordedModel(const Scenario& scenario, NodeIndex server, server:
                              records::Writer& records)
     : node_(scenario.nodes[server]),
       limits_(scenario.limits),
-      real_slots_(scenario.server_group(server).real_slots()),
+      group_(scenario.server_group(server)),
       model_(model),
       records_(records) {}
 
@@ -24,7 +24,9 @@ void RecordedModel::start(Instant now, const server::ModelCall& call) {
   if (call.trial) return model_.start(now, call);
   share_time(now);
   Call& recorded = calls_[call.id] = {.started = now};
-  const auto share_ppm = static_cast<std::uint32_t>(1'000'000 / call.rows.size());
+  // This stands if the call never ends. It may then have shared the model with a call in each slot.
+  const auto share_ppm = static_cast<std::uint32_t>(1'000'000 * group_.real_slots() / group_.slots /
+                                                    std::ssize(call.rows));
   for (const server::ModelRow& row : call.rows) {
     recorded.rows.push_back({std::string(row.robot), row.boot, row.frame});
     records_.write(row.robot, records::Work{node_.clock.reaches(now), node_.name, row.boot,
@@ -52,14 +54,16 @@ void RecordedModel::on_model_done(Instant now, server::CallId id, server::ModelO
     for (std::size_t i = 0; i < outputs.size(); ++i) {
       const auto& [robot, boot, frame] = call.rows.at(i);
       records_.write(robot, records::Work{at, node_.name, boot, frame, true, share_ppm});
-      const Result<wire::ModelOutput>& output = outputs[i];
+      const server::RowOutput& output = outputs[i];
       if (!output) continue;
+      const bool is_wrong = group_.flaws.wrongs(
+          node_.clock.reaches(call.started), static_cast<int>(i), static_cast<int>(outputs.size()));
       records_.write(robot, records::Answer{at,
                                             node_.name,
                                             boot,
                                             frame,
                                             output->version().name(),
-                                            is_spoilt(*output, limits_),
+                                            is_spoilt(*output, limits_) || is_wrong,
                                             Duration(output->step_us()),
                                             {output->values().begin(), output->values().end()}});
     }
@@ -70,8 +74,8 @@ void RecordedModel::on_model_done(Instant now, server::CallId id, server::ModelO
 void RecordedModel::share_time(Instant now) {
   const Instant since = std::exchange(shared_until_, now);
   for (auto& [id, call] : calls_) {
-    call.slot_s +=
-        to_seconds(now - since) * std::min(1.0, real_slots_ / static_cast<double>(calls_.size()));
+    call.slot_s += to_seconds(now - since) *
+                   std::min(1.0, group_.real_slots() / static_cast<double>(calls_.size()));
   }
 }
 

@@ -5,9 +5,10 @@
 
 #include "base/time.h"
 #include "guard/limits.h"
+#include "models/caller.h"
 #include "models/inputs.h"
 #include "models/models.h"
-#include "models/row_order.h"
+#include "server/batch_proof.h"
 
 namespace leash::models {
 namespace {
@@ -74,15 +75,42 @@ std::string tell_echoes(const Config& config, const Caller& caller) {
   return fmt::format("echo     {}\n", fmt::join(names, ", "));
 }
 
+// As a server proves each size, but with made-up frames.
 Result<std::string> check_batch(const Config& config, Caller& caller) {
-  if (config.max_batch == 1) return "";
-  return test_row_order(caller, config.max_batch)
-      .and_then([](const RowOrder& order) -> Result<std::string> {
-        if (order.verdict == RowOrder::kWrong || order.verdict == RowOrder::kDeclined) {
-          return fail("{}: mend the model, or lower model.max_batch", order.account);
-        }
-        return fmt::format("batch    {}\n", order.account);
-      });
+  constexpr std::size_t kSamples = 20;
+  const auto most = static_cast<int>(config.max_batch);
+  if (most == 1) return "";
+  server::BatchProof proof(most);
+  // A random model may need a few tries to show how random it is.
+  for (std::size_t sample = 0, tries = 4; proof.rows() < most;) {
+    std::vector<wire::Observation> frames;
+    for (const server::ModelRow& row : proof.next_trial(proof.rows() + 1)) {
+      frames.push_back(row.observation);
+    }
+    if (frames.size() != 1 && sample < kSamples) {
+      const wire::Observation frame = sample_observation(config, ++sample);
+      const Result<server::ModelOutputs> alone = caller.answer({&frame, 1}, std::nullopt);
+      if (!alone) return tl::unexpected(alone.error());
+      std::ignore = proof.admit(std::array{server::ModelRow{.observation = frame}}, *alone);
+      continue;
+    }
+    if (frames.empty()) return "batch    untested, since the model fails made-up frames\n";
+    const Result<server::ModelOutputs> together = caller.answer(frames, std::nullopt);
+    if (!together) return tl::unexpected(together.error());
+    if (const Result<bool> proved = proof.judge(*together); !proved && --tries == 0) {
+      return fail("in a batch, {}: mend the model, or set model.max_batch = {}",
+                  proved.error().message, proof.rows());
+    }
+  }
+  if (proof.shows_order()) {
+    return fmt::format("batch    each row got its own answer, in calls of 2 to {}\n", most);
+  }
+  return fmt::format(
+      "batch    each row got an answer, in calls of 2 to {}. {}\n", most,
+      caller.echoes().empty()
+          ? "The answers are too alike or too random to show their order, which a server tests "
+            "again with real frames; an echo would prove it"
+          : "The echo shows their order");
 }
 
 Result<std::string> call(const Config& config, Client& client, const Tensors& inputs) {

@@ -18,16 +18,23 @@ tl::unexpected<Error> refusal(const Response& response) {
               excerpt(response.body()));
 }
 
-// These come from the model itself, once it has stopped.
-bool is_failure_of_model(http::status status) {
-  return status == http::status::bad_request || status == http::status::unprocessable_entity ||
-         status == http::status::internal_server_error;
-}
-
-// Triton answers so when its queue is full, or a request's timeout has passed there. Any status but
-// these means that the model is gone, or comes from a proxy that gave up while it works on.
-bool is_busy(http::status status) {
-  return status == http::status::service_unavailable || status == http::status::too_many_requests;
+// A status that is not listed means that the model is gone, or comes from a proxy that gave up
+// while it works on.
+std::optional<server::Failure::Kind> failure_in(http::status status) {
+  switch (status) {
+    case http::status::bad_request:
+    case http::status::unprocessable_entity:
+      return server::Failure::kRejected;
+    case http::status::payload_too_large:
+    case http::status::internal_server_error:
+      return server::Failure::kError;
+    // Triton answers so when its queue is full, or a request's timeout has passed there.
+    case http::status::service_unavailable:
+    case http::status::too_many_requests:
+      return server::Failure::kBusy;
+    default:
+      return std::nullopt;
+  }
 }
 
 class KserveClient final : public Client {
@@ -45,10 +52,10 @@ class KserveClient final : public Client {
 
     const Result<Response> response = exchange(request, timeout);
     if (!response) return tl::unexpected(response.error());
-    if (is_failure_of_model(response->result())) {
-      return Reply{.outputs = refusal(*response), .blames_inputs = true};
+    if (const auto failure = failure_in(response->result())) {
+      const Reply reply{.outputs = refusal(*response), .failure = *failure};
+      return *failure == server::Failure::kBusy ? probe().map([&] { return reply; }) : reply;
     }
-    if (is_busy(response->result())) return probe().map([&] { return Reply{refusal(*response)}; });
     if (response->result() != http::status::ok) return refusal(*response);
     Result<kserve::Message> reply =
         kserve::unpack(kserve::Direction::kReply, response->body(),

@@ -169,6 +169,13 @@ class OpenpiClient final : public Client {
           if (!metadata) {
             return fail("cannot read the model's metadata: {}", metadata.error().message);
           }
+          if (const std::string needs = text_in(*metadata, "needs_session_id");
+              !needs.empty() && needs != "0") {
+            return fail(
+                "the model keeps a history for each session (its metadata has needs_session_id). "
+                "A server takes frames from all robots, so they would share one history. Serve a "
+                "model that keeps none, and give it past frames with model.image.frames");
+          }
           const std::string version = text_in(*metadata, "model_version");
           if (version_.value_or(version) != version) return fail("the model has been replaced");
           version_ = version;
@@ -186,7 +193,8 @@ class OpenpiClient final : public Client {
     if (message.is_text || !complaint.empty()) {
       // Most servers close the connection next.
       hang_up();
-      return {.outputs = fail("the model failed:{}", last_lines(complaint)), .blames_inputs = true};
+      return {.outputs = fail("the model failed:{}", last_lines(complaint)),
+              .failure = server::Failure::kError};
     }
     reply.version = text_in(*reply.outputs, "model_version");
     if (reply.version.empty()) reply.version = *version_;

@@ -3,7 +3,6 @@
 
 #include <algorithm>
 #include <deque>
-#include <set>
 
 #include "models/models.h"
 #include "models/remote/slot.h"
@@ -40,7 +39,7 @@ class RemoteModel final : public server::Model {
       const auto done = [this, slot](server::CallId call, const server::ModelOutputs& outputs) {
         post([=, this] { on_done({call, outputs}, states_[slot] != State::kReady); });
       };
-      slots_.emplace_back(config_, permit_, Slot::Events{ready, lost, done});
+      slots_.emplace_back(config_, Slot::Events{ready, lost, done});
     }
     if (config_.url.protocol != Protocol::kKserve) return;
     watcher_ = std::jthread([this](const std::stop_token& stop) {
@@ -49,11 +48,11 @@ class RemoteModel final : public server::Model {
   }
 
   void start(Instant, const server::ModelCall& call) override {
-    if (call.trial) trials_.insert(call.id);
     for (Slot& slot : slots_) {
       if (slot.try_start(call)) return;
     }
-    const Ended ended{call.id, {call.rows.size(), fail("no connection to the model is free")}};
+    const server::Failure busy({"no connection to the model is free"}, server::Failure::kBusy);
+    const Ended ended{call.id, {call.rows.size(), tl::unexpected(busy)}};
     post([=, this] { on_done(ended, false); });
   }
 
@@ -61,7 +60,7 @@ class RemoteModel final : public server::Model {
   void cancel(Instant, server::CallId) override {}
 
  private:
-  // The model joins once no slot is awaited, since the server then counts how many it can use.
+  // The model joins once no slot is awaited, so that no call finds its connection cold.
   enum class State : std::uint8_t { kAwaited, kReady, kDown };
 
   struct Ended {
@@ -111,25 +110,23 @@ class RemoteModel final : public server::Model {
 
   void leave() {
     if (!std::exchange(serving_, false)) return;
-    permit_.forget();
     listener_->on_model_lost(loop_.clock().now());
     release_held(held_.size());
   }
 
   void on_done(Ended ended, bool slot_is_down) {
-    const bool is_trial = trials_.erase(ended.call) > 0;
-    for (Result<wire::ModelOutput>& output : ended.outputs) {
+    for (server::RowOutput& output : ended.outputs) {
       if (!output) {
-        complain((is_trial ? "a trial call failed: " : "a call failed: ") + output.error().message);
+        complain("a call failed: " + output.error().message);
         continue;
       }
       last_answer_ = loop_.clock().now();
       if (output->version().name() != version_) review(output->version().name());
       if (output->values().empty() && !config_.budget.name.empty()) {
-        output = fail("the model gave up");
+        output = server::RowOutput(fail("the model gave up"));
       }
     }
-    if (is_trial || !slot_is_down || !serving_) return finish(std::move(ended));
+    if (!slot_is_down || !serving_) return finish(std::move(ended));
     held_.push_back(std::move(ended));
   }
 
@@ -160,12 +157,10 @@ class RemoteModel final : public server::Model {
   bool serving_ = false;
   std::string version_;
   Instant last_answer_;
-  std::set<server::CallId> trials_;
   std::deque<Ended> held_;
   std::string last_complaint_;
   Instant quiet_until_;
   const std::shared_ptr<bool> alive_ = std::make_shared<bool>();
-  BatchPermit permit_;
   // Last, so that the threads end first.
   std::deque<Slot> slots_;
   std::jthread watcher_;

@@ -1,9 +1,5 @@
 #include "models/remote/slot.h"
 
-#include <spdlog/spdlog.h>
-
-#include "models/row_order.h"
-
 namespace leash::models {
 namespace {
 
@@ -13,32 +9,16 @@ constexpr Duration kProbeAfter = 1s;
 
 }  // namespace
 
-Result<> BatchPermit::settle(Caller& caller, std::size_t max_batch) {
-  // The fewest that a reversal, a rotation and a sort all change. Each row costs a call.
-  constexpr std::size_t kRows = 3;
-  const std::scoped_lock lock(settling_);
-  if (settled_ || max_batch == 1) return {};
-  return test_row_order(caller, std::min(kRows, max_batch)).map([&](const RowOrder& order) {
-    granted_ = order.verdict != RowOrder::kWrong;
-    settled_ = true;
-    if (!granted_) spdlog::error("{}, so it gets one frame in each call", order.account);
-    if (order.verdict == RowOrder::kDeclined) spdlog::warn("{}", order.account);
-  });
-}
-
-Slot::Slot(const Config& config, BatchPermit& permit, Events events)
+Slot::Slot(const Config& config, Events events)
     : config_(config),
-      permit_(permit),
       events_(std::move(events)),
       thread_([this](const std::stop_token& stop) { run(stop); }) {}
 
 bool Slot::try_start(const server::ModelCall& call) {
   const std::scoped_lock lock(mutex_);
   if (!connected_ || call_) return false;
-  call_ = Call{.id = call.id, .budget = call.budget, .trial = call.trial};
-  for (const server::ModelRow& row : call.rows) {
-    call_->rows.push_back({std::string(row.robot), row.observation});
-  }
+  call_ = Call{.id = call.id, .budget = call.trial ? std::nullopt : std::optional(call.budget)};
+  for (const server::ModelRow& row : call.rows) call_->rows.push_back(row.observation);
   called_.notify_one();
   return true;
 }
@@ -69,13 +49,11 @@ void Slot::run(const std::stop_token& stop) {
 // The warm-up also shows that a model which was given up on has finished: it waits behind that
 // work.
 Result<> Slot::warm_up(Caller& caller) {
-  return caller.warm_up().and_then([&](const Caller::WarmUp& warm) {
-    return permit_.settle(caller, config_.max_batch).map([&] {
-      std::unique_lock lock(mutex_);
-      connected_ = true;
-      lock.unlock();
-      events_.ready(warm.output.version().name());
-    });
+  return caller.warm_up().map([&](const Caller::WarmUp& warm) {
+    std::unique_lock lock(mutex_);
+    connected_ = true;
+    lock.unlock();
+    events_.ready(warm.output.version().name());
   });
 }
 
@@ -87,19 +65,12 @@ Result<> Slot::serve(Client& client, Caller& caller, const std::stop_token& stop
     const bool called = call_.has_value();
     if (std::exchange(must_reconnect_, false)) client.hang_up();
     lock.unlock();
-    well =
-        called ? answer(caller).map([&](const auto& outputs) { finish(outputs); }) : client.probe();
+    well = called ? caller.answer(call_->rows, call_->budget).map([&](const auto& outputs) {
+      finish(outputs);
+    })
+                  : client.probe();
   }
   return well;
-}
-
-Result<server::ModelOutputs> Slot::answer(Caller& caller) const {
-  const std::size_t rows = call_->rows.size();
-  if (rows > (permit_.is_granted() ? config_.max_batch : 1)) {
-    return server::ModelOutputs(rows, fail("the model cannot be given {} rows in a call", rows));
-  }
-  if (call_->trial) return caller.answer_samples(std::vector<std::size_t>(rows, 0));
-  return caller.answer(call_->rows, call_->budget);
 }
 
 void Slot::finish(const Result<server::ModelOutputs>& outputs) {

@@ -2,7 +2,6 @@
 // whenever the connection can no longer be trusted.
 #pragma once
 
-#include <atomic>
 #include <condition_variable>
 #include <functional>
 #include <mutex>
@@ -14,20 +13,6 @@
 
 namespace leash::models {
 
-// Whether a model may be given batches. The first slot to warm up finds out for all.
-class BatchPermit {
- public:
-  Result<> settle(Caller& caller, std::size_t max_batch);
-  [[nodiscard]] bool is_granted() const { return granted_; }
-  // The model may be another when it is back.
-  void forget() { settled_ = false; }
-
- private:
-  std::mutex settling_;
-  std::atomic<bool> settled_ = false;
-  std::atomic<bool> granted_ = false;
-};
-
 class Slot {
  public:
   // Called on the slot's thread. A call that its connection took down is done after `lost`.
@@ -37,8 +22,8 @@ class Slot {
     std::function<void(server::CallId, server::ModelOutputs)> done;
   };
 
-  // `config` and `permit` must outlive the Slot.
-  Slot(const Config& config, BatchPermit& permit, Events events);
+  // `config` must outlive the Slot.
+  Slot(const Config& config, Events events);
 
   // False if the slot is not connected, or has a call already.
   bool try_start(const server::ModelCall& call);
@@ -48,20 +33,17 @@ class Slot {
  private:
   struct Call {
     server::CallId id;
-    std::vector<Row> rows;
-    Duration budget;
-    bool trial;
+    std::vector<wire::Observation> rows;
+    std::optional<Duration> budget;
   };
 
   void run(const std::stop_token& stop);
   Result<> warm_up(Caller& caller);
   Result<> serve(Client& client, Caller& caller, const std::stop_token& stop);
-  Result<server::ModelOutputs> answer(Caller& caller) const;
   // Frees the slot for the next call, and ends the present one if there is one.
   void finish(const Result<server::ModelOutputs>& outputs);
 
   const Config& config_;
-  BatchPermit& permit_;
   Events events_;
   std::mutex mutex_;
   std::condition_variable_any called_;

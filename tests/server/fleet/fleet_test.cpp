@@ -16,10 +16,10 @@ audit::Report fleet_on(const std::string& servers, int robots) {
 
 TEST(ServedFleet, LosesLittleToSlotsThatASerialModelDoesNotHave) {
   const std::string serial = "median_ms = 150, tail_from_ms = 200, runs_at_once = 1, slots = ";
-  EXPECT_GT(fleet_on(serial + "8", 12).fresh_share, 0.85 * fleet_on(serial + "1", 12).fresh_share);
+  EXPECT_GT(fleet_on(serial + "8", 12).fresh_share, 0.9 * fleet_on(serial + "1", 12).fresh_share);
 }
 
-TEST(ServedFleet, IsNotHeldUpBySurveysOfALightlyUsedModelWithAHeavyTail) {
+TEST(ServedFleet, IsNotHeldUpByALightlyUsedModelWithAHeavyTail) {
   for (int seed = 1; seed <= 3; ++seed) {
     const sim::Simulated run(fmt::format(
         "seed = {}\nduration_s = 30\nrelays.count = 1\nrobots.count = 7\nservers = {{count = 1, "
@@ -27,6 +27,58 @@ TEST(ServedFleet, IsNotHeldUpBySurveysOfALightlyUsedModelWithAHeavyTail) {
         seed));
     EXPECT_GT(run.report.fresh_share, 0.8) << seed;
   }
+}
+
+// Metres from `from_s` on. The tail is short, since a server that it holds up is half of the pool.
+double metres_on(const std::string& keys, int from_s, const std::string& more = "") {
+  const sim::Simulated run(
+      fmt::format("duration_s = 20\nwarmup_s = {}\nrelays.count = 1\n"
+                  "robots = {{count = 54, camera_ms = 35, trip_m = [400, 500]}}\n"
+                  "servers = {{count = 2, cancel_step_ms = 0, median_ms = 72, tail_from_ms = 93, "
+                  "tail_cap_ms = 200, batch_cost = 0.13, {}}}\n{}",
+                  from_s, keys, more));
+  EXPECT_EQ(run.report.broken_promises, 0) << keys;
+  return run.report.metres;
+}
+
+TEST(ServedFleet, BatchesWithinHalfAMinuteThoughTheModelCompilesOrFailsAtFirst) {
+  const double sound = metres_on("batch = 16", 30);
+  EXPECT_GT(metres_on("batch = 16, compile_ms = 500", 30), 0.9 * sound);
+  EXPECT_GT(metres_on("batch = 16, fails_over_rows = 1, failing_for_s = 5", 30), 0.9 * sound);
+}
+
+TEST(ServedFleet, SoonDrivesOnTheSizesThatAFailingModelStillTakes) {
+  EXPECT_GT(metres_on("batch = 16, fails_over_rows = 2, failing_from_s = 15", 20),
+            0.9 * metres_on("batch = 2", 20));
+}
+
+TEST(ServedFleet, NeverDrivesOnARowThatIsNotItsOwn) {
+  const double single = metres_on("batch = 1", 20);
+  for (const char* flaw : {"computes_rows = 1", "computes_rows = 5",
+                           "reverses_rows = true, reloaded_version = 'b', reload_at_s = 15"}) {
+    EXPECT_GT(metres_on(fmt::format("batch = 16, {}", flaw), 20), 0.85 * single) << flaw;
+  }
+}
+
+TEST(ServedFleet, KeepsDrivingWhenEveryServerSlowsAtOnce) {
+  const sim::Simulated run(
+      "duration_s = 10\nwarmup_s = 15\nrobots.count = 100\n"
+      "servers = {count = 6, slots = 8, median_ms = 72, tail_from_ms = 93}\n"
+      "faults = [{at_s = 15, kind = 'slow', factor = 1.5, target = 'pool'}]");
+  for (std::size_t second = 15; second < 25; ++second) {
+    EXPECT_GT(run.report.fresh_share_by_second.at(second), 0.9) << second;
+  }
+}
+
+TEST(ServedFleet, CallsThatWaitInTheModelWhenTheRunEndsAreNoWork) {
+  const sim::Simulated run(
+      "duration_s = 10\nrobots.count = 54\nservers = {count = 2, median_ms = 72, cancel_step_ms = "
+      "0, "
+      "tail_from_ms = 93, batch_cost = 0.13, slots = 16, dynamic_batch = 16, queue_delay_ms = 30}\n"
+      "faults = [{at_s = 16, kind = 'slow', factor = 100, target = 'pool'}]");
+  EXPECT_GT(run.report.metres, 50);
+  EXPECT_GT(run.report.pool_busy, 0.5);
+  EXPECT_LE(run.report.pool_busy, 1);
 }
 
 TEST(ServedFleet, GainsFromBatchesWhoeverFormsThem) {
