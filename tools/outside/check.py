@@ -14,6 +14,7 @@ As real processes, --fleets at once:
   deployed  keys, relays, a server and the example robot, set up as docs/deploy.md says
   upgrade   the same site of an --older release, upgraded node by node
   field     robots on the library, judged by what their bases receive, while nodes fail
+  python    the same, on the Python module, with an interpreter that is often busy
   models    the same, on models that spoil their batches, reload, or keep history
   served    a failing fleet on a model that notes each call, over openpi and KServe
   batched   the same with batches, which the model sometimes stalls, drops, cuts short or reorders
@@ -50,8 +51,8 @@ ROOT = HERE.parent.parent
 SMALL = HERE / "scenarios/small.toml"
 TASKS = HERE / "scenarios/tasks.toml"
 SIMULATED = ("doctored", "commands", "released", "sim", "drawn", "mixed")
-REAL = ("run", "deployed", "upgrade", "field", "models", "served", "batched", "drawn-run",
-        "mixed-run")
+REAL = ("run", "deployed", "upgrade", "field", "python", "models", "served", "batched",
+        "drawn-run", "mixed-run")
 UPGRADE = ("gpu-1", "relay-a", "relay-b", "robot")
 SHOWN = ("metres", "fresh_share", "wait_max_s", "all_back_s", "all_moved_s",
          "promises.logged.commands")
@@ -115,7 +116,7 @@ def jobs_of(part: str, options: argparse.Namespace) -> list[Job]:
         return [partial(titled, f"upgrade from {order[0]} on", check_upgrade, options.older,
                         release, scratch / order[0], order)
                 for order in (UPGRADE, UPGRADE[::-1]) if options.older]
-    if part in ("field", "models"):
+    if part in ("field", "python", "models"):
         return [partial(check_field, part, release, scratch, options.seed)]
     if part in ("served", "batched"):
         return [partial(play_served, leash, scratch, options.seed)]

@@ -115,6 +115,8 @@ TASK_CASES: Cases = [
     ("P5: an answer steers another robot", lambda run: put(
         where(run, "answers", robot="zoned:0"), steps=json.dumps([[0.9, 0.9]] * 20))),
     ("P1: a tick ends after the expiry", lambda run: reword(run, "ms = 900", "ms = 500")),
+    ("P1: a tick ends after the expiry",
+     lambda run: reword(run, "ms = 900", "ms = 900, base_timeout_ms = 40")),
     ("timing: a tick was put off for too long", lambda run: put_off(run.plan, 8000)),
     (SUDDEN, lambda run: put_off(ramp(run)[2], 1100)),
     (SUDDEN, lambda run: stall(run, ramp(run)[2], 1500, 3700)),

@@ -64,6 +64,9 @@ def draw(seed: int, mixed: bool, simulated: bool) -> str:
                for _ in range(pick([0, 1, 4]))]
     if mixed:
         _mix(rng, robots, servers, accept)
+        for group in robots:  # Drawn apart, so that seeds keep their fleets.
+            if random.Random(f"{seed} {group['name']}").random() < 0.3:
+                group["limits"].update(base_timeout_ms=40)
         kinds = ["pin", "pin", "priority"] + ["local_stop"] * simulated
         for kind in rng.choices(kinds, k=pick([0, 2, 6])):
             versions = [server["model_version"] for server in servers]
@@ -89,6 +92,7 @@ def _recovers_within_s(robots: list[Table], servers: list[Table], accept_ms: int
     """
     budget_ms = accept_ms - min(
         group["camera_ms"] + group["sync_ms"] + 2 * group["delay_ms"] + group["jitter_ms"] + 20
+        + group.get("limits", {}).get("base_timeout_ms", 0)
         for group in robots)
     frames_a_s = sum(group["count"] * group["camera_fps"] for group in robots)
     if all("fallback_version" in group for group in robots):

@@ -18,6 +18,7 @@ FOREVER = 1 << 62
 LAST_DRAIN_US = 2 * SECOND_US
 HELD_UP_US = 8000
 STALLED_US = 1000
+TIMER_PERIOD_US = 500
 
 
 class Span(NamedTuple):
@@ -52,6 +53,7 @@ class Faults:
                 for row in small_table(folder / "timer.csv")]
         self._held_up = _merged([(due, due + by) for due, by in late if by >= HELD_UP_US])
         self._stalled = _merged([(due, due + by) for due, by in late if by >= STALLED_US])
+        self._jittered = _merged([(due, due + by) for due, by in late])
         self.power_cuts: list[tuple[int, int]] = []  # Of whole machines, made from outside.
 
         # A robot's software sets these by its own reading of the scenario.
@@ -92,6 +94,13 @@ class Faults:
 
     def stalled_us(self, start: int, end: int) -> int:
         return sum(max(0, min(end, woke) - max(start, due)) for due, woke in self._stalled)
+
+    def delayed_us(self, start: int, end: int) -> int:
+        """The most that the host can have delayed a thread: the timer sleeps through some of it."""
+        first = max(0, bisect.bisect(self._jittered, (start, 0)) - 1)
+        return sum(min(end, woke) - max(start, due) + TIMER_PERIOD_US
+                   for due, woke in self._jittered[first:bisect.bisect(self._jittered, (end, 0))]
+                   if woke > start)
 
     def blame_power_cuts(self, node: str, boots: list[tuple[int, int]]) -> None:
         """Takes a boot that ends during a machine's power cut to have been on that machine."""

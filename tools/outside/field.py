@@ -18,7 +18,7 @@ from findings import Findings
 from program import Leash, comes_true
 from scenario import LIMITS, Limits, Table
 from tables import small_table
-from tags import Message, Witnessed, judge_base, judge_log, tag_of
+from tags import BUSY, Message, Witnessed, judge_base, judge_log, tag_of
 from witness import now_us
 
 HERE = Path(__file__).resolve().parent
@@ -37,11 +37,14 @@ class Kind:
     timeout_ms: int = 0
     sync_ms: int = 0
     expire_ms: int = 500
+    python: str = ""  # The kind of base, as field/robot.py names it.
 
 
 FLEETS = {
     "field": [Kind(3), Kind(3, sync_ms=10), Kind(3, timeout_ms=40), Kind(2, expire_ms=900),
               Kind(3, timeout_ms=50, sync_ms=8)],
+    "python": [Kind(3, python="descriptor"), Kind(3, python="descriptor", timeout_ms=40),
+               Kind(3, python="callback")],
     "models": [Kind(2, "wild"), Kind(1, "history"), Kind(8, "first-row"), Kind(16, "five-rows"),
                Kind(8, "reloads")]}
 
@@ -84,7 +87,7 @@ class Field(Processes):
         self.commands[name] = [self.leash.path, role, config]
 
     def add_robot(self, index: int, kind: Kind, core: int) -> None:
-        name = f"{kind.model}-{index}"
+        name = f"{kind.python or kind.model}-{index}"
         limits: Table = TURNS | dict(expire_after_ms=kind.expire_ms)
         fallback = dict(reloads="reloads-2").get(kind.model, "good")
         self.add(name, "robot", f"model_version = '{kind.model}'",
@@ -92,10 +95,15 @@ class Field(Processes):
                  f"log = {{ folder = '{name}', keep_days = 1, images_mb = 0 }}", "[limits]",
                  *(f"{key} = {value}" for key, value in limits.items()),
                  *[f"base_timeout_ms = {kind.timeout_ms}"] * bool(kind.timeout_ms))
+        program: list[str | Path] = [self.folder / "field/build/field-robot"]
+        if kind.python:
+            prefix = self.folder / "prefix"
+            module = next(prefix.glob("lib/**/leash/__init__.pyi")).parent.parent
+            program = ["env", f"PYTHONPATH={module}:{prefix}/share/leash/examples/robot",
+                       "/usr/bin/python3", HERE / "field/robot.py"]
         self.commands[name] = [
-            "taskset", "-c", str(core), self.folder / "field/build/field-robot",
-            self.folder / f"{name}.toml",
-            *map(str, (index, self.port, kind.timeout_ms, kind.sync_ms))]
+            "taskset", "-c", str(core), *program, self.folder / f"{name}.toml",
+            *map(str, (index, self.port, kind.timeout_ms, kind.python or kind.sync_ms))]
         self.robots[name] = Witnessed(name, Limits(LIMITS | limits), kind.timeout_ms * 1000)
         self.cores[name] = core
 
@@ -156,6 +164,8 @@ class Field(Processes):
         for name, robot in self.robots.items():
             robot.stalls = [(int(due), int(woke)) for due, woke in map(
                 str.split, self.said(f"timer-{self.cores[name]}").split("\n")[:-1])]
+            robot.busy = [(each.time_us, each.at_us) for each in robot.messages
+                          if each.kind == BUSY and name.startswith("callback")]
             ticks = self.folder / f"{name}.csv"
             self.leash.must("log", "export", self.folder / name, "--csv", ticks)
             rows = small_table(ticks)

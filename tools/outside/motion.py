@@ -26,7 +26,9 @@ def check_fresh(robot: Robot) -> None:
         if not 0 < age <= limits.accept_us:
             robot.broke("P1: too old at the start", first, f"{age} us")
         age = max(robot.tick_start(last) + TICK_US - PROMPT_US, last.t_us) - lease.capture_us
-        if age > limits.expire_us:
+        if age > limits.expire_us or (  # A base that only knows a timeout keeps it that long.
+                robot.tick_start(last) + TICK_US - PROMPT_US + limits.timeout_us
+                > lease.capture_us + limits.expire_us):
             robot.broke("P1: a tick ends after the expiry", last, f"{age} us")
         # The base's first row of its own comes a tick after it began to brake.
         for row in robot.motors[lease.first + len(lease.rows):][:1]:

@@ -12,7 +12,8 @@ Table = dict[str, Any]
 TICK_US = 20_000
 SECOND_US = 1_000_000
 LIMITS = dict(accept_within_ms=500, expire_after_ms=500, max_speed=1.0, max_accel=1.5, brake=4.0,
-              max_turn_rate=1.5, max_turn_accel=3.0, turn_brake=6.0, stop_within_m=0)
+              max_turn_rate=1.5, max_turn_accel=3.0, turn_brake=6.0, stop_within_m=0,
+              base_timeout_ms=0)
 ROBOTS = dict(name="pickers", count=400, start_at_s=0, camera_ms=0, camera_fps=15, sync_ms=0,
               delay_ms=3, model_version=None, fallback_version=None, trip_m=[10, 40], chain=False,
               dwell_s=[0, 0], until_done=False, views_lead_ms=0, limits={})
@@ -33,6 +34,7 @@ class Limits:
     def __init__(self, keys: Table) -> None:
         self.accept_us = round(keys["accept_within_ms"] * 1000)
         self.expire_us = round(keys["expire_after_ms"] * 1000)
+        self.timeout_us = round(keys["base_timeout_ms"] * 1000)
         self.stop_within_m: float = keys["stop_within_m"]
         self.axes = (
             Axis(keys["max_speed"], keys["max_accel"] / 50, keys["brake"] / 50),

@@ -13,7 +13,7 @@ from findings import Findings
 from motion import SLACK_US, STOP_US, time_needed_us
 from scenario import TICK_US, Limits
 
-COMMAND, FRAME, STOPPED, RELEASING, REPLACED = range(5)
+COMMAND, FRAME, STOPPED, RELEASING, REPLACED, BUSY = range(6)
 ROBOTS = 64
 TAG_UNIT = 2e-6
 HELD_UP_US = 8000
@@ -26,7 +26,7 @@ class Message(NamedTuple):
     kind: int
     v: float
     w: float
-    time_us: int  # A command's valid_until, or a frame's capture.
+    time_us: int  # A command's valid_until, a frame's capture, or when Python became busy.
     accept_by_us: int
 
 
@@ -38,6 +38,7 @@ class Witnessed:
     messages: list[Message] = field(default_factory=list)
     stalls: list[tuple[int, int]] = field(default_factory=list)  # Of its core.
     freezes: list[tuple[int, int]] = field(default_factory=list)
+    busy: list[tuple[int, int]] = field(default_factory=list)  # If its base needs the interpreter.
     deaths: list[int] = field(default_factory=list)
 
     def commands(self) -> list[Message]:
@@ -55,7 +56,7 @@ class Witnessed:
 
     def held_up(self, start: int, end: int) -> bool:
         long = [(due, woke) for due, woke in self.stalls if woke - due >= HELD_UP_US]
-        return any(due <= end and woke >= start for due, woke in long + self.freezes)
+        return any(due <= end and woke >= start for due, woke in long + self.freezes + self.busy)
 
     def excuses_gap(self, start: int, end: int) -> bool:
         """A long stall does, or a short one that took a plan's first command past its age limit."""
@@ -138,7 +139,9 @@ def judge_base(robot: Witnessed, findings: Findings) -> Counter[str]:
             seen["stops_and_new_tasks"] += each.kind != RELEASING
         elif each.kind == FRAME:
             held = False  # It was killed with the stop on.
-        elif each.w and each.at_us > since_us + robot.delayed_us(each):
+        # Python may hand on a command of the tick before.
+        elif each.kind == COMMAND and each.w and (
+                each.at_us > since_us + robot.delayed_us(each) + TICK_US * bool(robot.busy)):
             if held:
                 broke("P3: a plan drove after a local stop", each, each.at_us - since_us)
             elif captures.get(tag_of(each.w), replaced_us) < replaced_us:

@@ -2,7 +2,6 @@
 
 from itertools import pairwise
 
-from beat import UNSEEN_US
 from motion import PUT_OFF_US, ROUNDING, SLACK_US, time_needed_us, toward
 from robot import PROMPT_US, Robot, on_run_clock
 from scenario import TICK_US
@@ -52,9 +51,8 @@ def check_envelope(robot: Robot) -> None:
             if over_us <= SLACK_US:
                 continue
             start = on_run_clock(robot.tick_start(last), last)
-            stalled_us = robot.faults.stalled_us(start, last.run_us)
             if robot.faults.during(robot.name, ("pause",), start, last.run_us) or (
-                    stalled_us and over_us <= SLACK_US + stalled_us + UNSEEN_US):
+                    over_us <= SLACK_US + robot.faults.delayed_us(start, last.run_us)):
                 robot.sudden_excused += 1
             else:
                 robot.broke("P4: too sudden in real time", row,

@@ -15,7 +15,6 @@ import struct
 import sys
 import time
 
-MESSAGE = struct.Struct("=iiddqq")
 SO_TIMESTAMPNS = 35
 TICK_PRIORITY = 40
 PERIOD_US = 500
@@ -33,11 +32,14 @@ def base() -> None:
         port.bind(("127.0.0.1", 0))
         print(port.getsockname()[1], flush=True)
         while True:
-            message, [(_, _, stamp)], _, _ = port.recvmsg(MESSAGE.size, 64)
+            message, [(_, _, stamp)], _, sender = port.recvmsg(200, 64)
             if not message:
                 return
             seconds, nanoseconds = struct.unpack("=qq", stamp)
-            print(seconds * 1_000_000 + nanoseconds // 1000 + offset_us, *MESSAGE.unpack(message))
+            line = f"{seconds * 1_000_000 + nanoseconds // 1000 + offset_us} {message.decode()}"
+            print(line)
+            if message.split()[1] == b"0":  # A command's echo stands in for the encoders.
+                port.sendto(line.encode(), sender)
 
 
 def timer() -> None:

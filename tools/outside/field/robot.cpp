@@ -6,7 +6,7 @@
 #include <sys/syscall.h>
 #include <unistd.h>
 
-#include <atomic>
+#include <array>
 #include <csignal>
 #include <cstdio>
 #include <optional>
@@ -26,14 +26,7 @@ constexpr int kSlots = 1500;
 constexpr auto kSlot = 50ms;
 constexpr double kTagUnit = 2e-6;
 
-enum Kind : std::int32_t { kCommand, kFrame, kStopped, kReleasing, kReplaced };
-
-struct Message {
-  std::int32_t robot;
-  Kind kind;
-  double v, w;
-  std::int64_t time_us, accept_by_us;
-};
+enum Kind { kCommand, kFrame, kStopped, kReleasing, kReplaced };
 
 volatile std::sig_atomic_t interrupted = 0;
 std::chrono::milliseconds sync_delay{};
@@ -58,10 +51,12 @@ class RemoteBase final : public leash::DeadlineMotorBase {
 
   void tell(Kind kind, double v = 0, double w = 0, RobotClock::time_point time = {},
             RobotClock::time_point accept_by = {}) const {
-    const Message message{
-        robot_, kind, v, w, time.time_since_epoch().count(), accept_by.time_since_epoch().count()};
-    sendto(socket_, &message, sizeof message, MSG_DONTWAIT,
-           reinterpret_cast<const sockaddr*>(&address_), sizeof address_);
+    std::array<char, 128> text{};
+    const int size =
+        std::snprintf(text.data(), text.size(), "%d %d %.6f %.6f %ld %ld", robot_, kind, v, w,
+                      time.time_since_epoch().count(), accept_by.time_since_epoch().count());
+    sendto(socket_, text.data(), size, MSG_DONTWAIT, reinterpret_cast<const sockaddr*>(&address_),
+           sizeof address_);
   }
 
  private:
