@@ -80,6 +80,10 @@ TEST(Day, IsWorkedByARealClusterAndItsLogsTellOfIt) {
   EXPECT_EQ(status == 0, text.find("show no broken promise") != std::string::npos) << text;
   expect_every_promise_kept(day + "/logs", hold_ups);
 
+  EXPECT_THAT(test::text_of(day + "/status.txt"),
+              AllOf(HasSubstr("picker-4: held in traffic for"), HasSubstr("picker-3: signed off"),
+                    HasSubstr("drive to x=90 y=0")));
+
   const auto log_of = [&](int picker) {
     return test::run(fmt::format("log show {}/logs/picker-{}", day, picker));
   };
