@@ -70,3 +70,30 @@ then meet a later block, which looks like damage. The reader now reads such a st
 
 Damage to the last blocks of a boot looks like a power cut. Telling them apart needs a second copy of
 the log's length, which is a second sync for each plan.
+
+## Sizes and times in 0.2.0
+
+Bytes per robot-day, from the size of `logs/` after `leash sim SCENARIO`, scaled from 130 s. The
+robots want to drive all day, and plans have 20 steps.
+
+| fleet | mean | largest robot |
+| --- | --- | --- |
+| the empty scenario, expiry 500 ms | 25 MB | 31 MB |
+| the same at expiry 1,500 ms | 38 MB | 42 MB |
+| `real-board.toml` | 34 MB | 37 MB |
+
+`leash log verify`, three runs each, on one core of a busy AMD EPYC machine with the files in the
+page cache. `build/bench/log_day/log_day FOLDER HOURS EXPIRY_MS TICKS_BETWEEN_PLANS` wrote the logs.
+
+| log | arguments | size | time | peak memory |
+| --- | --- | --- | --- | --- |
+| a day, parked | `24 500 0` | 66 kB | 0.09 s | 13 MB |
+| a day, a plan a second | `24 1500 50` | 45 MB | 0.3 to 0.5 s | 13 MB |
+| a day, 12.5 plans a second | `24 500 4` | 344 MB | 1.8 to 2.5 s | 13 MB |
+| a week, a plan a second | `168 1500 50` | 319 MB | 2.1 to 2.5 s | 15 MB |
+
+`at` takes 0.06 s on that week. The day of 45 MB exports to 518 MB of CSV in 6 s, or to 165 MB of MCAP
+in 7 s.
+
+As root, `build/bench/power_cut/power_cut` cuts the power of real ext4 images under a robot and its
+archive, 200 times each, and checks every command against what is left.

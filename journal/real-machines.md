@@ -51,8 +51,56 @@ room for their tunnels. Their shares of the gain were not separated.
 
 ## The new scheduler, on 175 machines
 
-[running.md](../docs/running.md#10000-robots) describes the machines and the faults. These are all
-the runs. None broke a promise or missed a tick.
+These ran on 175 virtual machines with AMD EPYC processors: 100 of 4 cores with at most one relay each,
+50 of 6 cores with 200 robots each, and 25 of 4 cores for the servers. Tunnels join them, with a
+1,500-byte MTU and a round trip of about 2 ms. The tunnels use the machines' own cores, and one
+machine's processor may be up to twice as fast as another's. Each machine ran this command, and
+`leash audit` read the 175 folders:
+
+```sh
+leash run scenarios/scale-10000-batching.toml --keyring keyring.toml --machines "$all" --me "$me" \
+    --out /dev/shm/out --memory /dev/shm/fleet --disks /mnt/tested/run \
+    --place relays=0-99 --place pickers=100-149 --place pool=150-174
+```
+
+No promise was broken and no tick was missed. Each large column is one run. The first column is three
+seeds, on nine of the 4-core machines. Processor and network figures are means over the whole run,
+from `usage` in the report.
+
+| | `batching.toml` | `scale-10000-batching.toml` | `scale-10000-routes.toml`, with the faults below | `scale-10000.toml` |
+| --- | --- | --- | --- | --- |
+| commit | 59c81fa | 74303d7 | 59c81fa | 59c81fa |
+| robots, servers, relays | 400, 15, 4 | 10,000, 375, 100 | 10,000, 375, 100 | 10,000, 5,000, 40 |
+| model | 72 ms, batches | 72 ms, batches | 72 ms, batches | 300 to 430 ms |
+| `warmup_s`, `duration_s` | 20, 60 | 20, 60 | 15, 80 | 20, 160 |
+| `metres_per_server_s` | 12.7 to 13.1 | 12.8 | 15.0 | 0.267 |
+| `wait_p99_s` | | 12 | 14 | 33 |
+| `wait_max_s` | 11 to 12 | 17 | 20 | 80 |
+| busiest relay's share of a core | 17 to 19% | 28% | 27% | 43% |
+| largest relay | 38 MB | 56 MB | 62 MB | 121 MB |
+| a relay receives, Mbit/s | 81 to 105 | 81 | 94 | 103 |
+| a server receives, Mbit/s | 13 to 15 | 13 | 13 | 0.65 |
+| commands audited | 1.6 million each | 40 million | 47 million | 90 million |
+
+The batching fleet drives as far for each server at 10,000 robots as at 400, but its longest wait is
+past the 15 s that pacing aims for. In `scale-10000.toml` the longest waits are for a first turn, when
+the whole fleet starts at once: a few robots stood for 100 s, warm-up included.
+
+**Faults under 10,000 robots**
+
+`scale-10000-routes.toml` has eased stops, chained trips and speed limits, and a fifth of its robots
+have expiry 1,000. No robot rests, and the pool is 92% busy. These faults were made outside Leash:
+
+| at | fault | effect |
+| --- | --- | --- |
+| 25 s | All that one relay sends takes 60 to 100 ms more, until the end | its robots move to other relays; the fleet's rate does not change |
+| 43 s | The machines are split in two halves for 10 s | the fleet drives 77% and 80% as far in the first two seconds, and 96% in the third |
+| 66 s | Power loss under 1,000 robots, 5 relays and 30 servers, with unsynced writes dropped; back after 5 s | 88% at worst, and the full rate 3 s after they are back |
+
+[The outside check](../tools/outside/README.md) also judged every robot of that run, and found no
+broken promise.
+
+These are all the runs. None broke a promise or missed a tick.
 
 | scenario | commit | m per server-second | `wait_p99_s`, `wait_max_s` | robots on a relay | server time against weight, by relay | busiest relay's share of a core |
 | --- | --- | --- | --- | --- | --- | --- |

@@ -125,3 +125,17 @@ trials of recovery. These were the causes:
 The three seeds that had failed for lasting slowness pass under the new scheduler, as they were drawn then
 and as they are drawn now. In 803859 the fleet without faults also drives less than it did: 39% of the
 ticks in the last 5 s, against 71%.
+
+## What it found in 0.2.0
+
+No trial broke a promise, and each of the seeds 1 to 999 recovered. Of the seeds 1 to 60, these failed a
+comparison:
+
+| property | fail | where |
+| --- | --- | --- |
+| `pinned-robots` | 7 | a version with 3 to 6 servers, where the pinned robots have 33 to 69% of the others' speed |
+| `late-robots` | 1 | 8 robots whose limits the model exceeds cost a fleet of 14 on 6 slots 15% |
+| `batching` | 1 | one server, shared by robots of two expiries, drives 57% as far |
+
+`bad-relay` and `useless-servers` have failed on about one seed in 15 under slightly other constants. CI
+ran 400 seeds of `recovery`, and 10 of each comparison but those two and `pinned-robots`.

@@ -40,3 +40,17 @@ while it dozed. The rule now looks at when the tick is due, which does not chang
 Each thread first had fixed shards. With twice as many runnable processes as cores, every round then
 waited for whichever thread had no core, and 8 threads were slower than one. Threads now take any
 shard that is left, so a round waits only for work that has begun.
+
+## The processor's costs
+
+They are fitted to the real relay of 38bda4f, with one server for two robots:
+
+| robots on one relay | real, % of a core | simulated |
+| --- | --- | --- |
+| 400 | 35 | 30 |
+| 400, `uplink = "all"` | 49 | 52 |
+| 700, `uplink = "all"` | 72 | 70 |
+| 1,250 | 72 | 68 |
+| 1,250 at expiry 1,500 | 84 | 88 |
+| 2,500 | 86 | 77 |
+| 4,000 | 87, with 8 to 10% fresh ticks | 87, with 10% |
