@@ -27,10 +27,11 @@ void TickTiming::note_frame(Instant captured) {
   while (recent_.front().captured < captured - kRecent) recent_.pop_front();
 }
 
-bool TickTiming::follow_camera() {
+bool TickTiming::follow_camera(Duration sync) {
   if (recent_.empty()) return false;
-  const Duration delay = std::clamp<Duration>(recent_.front().spare, 0s, guard::kMaxTickWait) /
-                         kDelayStep * kDelayStep;
+  const Duration most = sync < guard::kMaxTickWait ? guard::kMaxTickWait : 0ms;
+  const Duration delay =
+      std::clamp<Duration>(recent_.front().spare, 0s, most) / kDelayStep * kDelayStep;
   return std::exchange(delay_, delay) != delay;
 }
 

@@ -114,6 +114,11 @@ TEST_F(GuardTest, ALateFirstTickReportsThoseThatItSkipped) {
   EXPECT_TRUE(first.notable);
 }
 
+TEST_F(GuardTest, ReportsThatAStopIsOnlyAHold) {
+  EXPECT_TRUE(peek({.local_stop = true, .only_held = true}).only_held);
+  EXPECT_FALSE(peek(kStopPressed).only_held);
+}
+
 TEST_F(GuardTest, AScheduleStartsOnExactlyItsTick) {
   tick(kAtRest);
   give(schedule(1, 1));

@@ -77,6 +77,16 @@ TEST_F(TickTimingTest, ASlowerSyncThanUsualStillCatchesItsTick) {
   EXPECT_EQ(lateness_of(2), 0ms);
 }
 
+TEST_F(TickTimingTest, APlanThatMissesTheTickThatWaitedForItStillCatchesUp) {
+  robot.sync_time = [calls = 0]() mutable { return calls++ == 0 ? 15'700us : 12ms; };
+  run_to(0, 12ms);
+  offer(plan_through(9));
+  run_to(12);
+  EXPECT_EQ(source_of(1), Source::kStop);
+  EXPECT_EQ(source_of(2), Source::kPlan);
+  for (Tick tick = 3; tick < 12; ++tick) EXPECT_EQ(lateness_of(tick), 0ms) << tick;
+}
+
 TEST_F(TickTimingTest, ASyncThatFailsEndsTheWait) {
   run_to(0, 10ms);
   robot.disk.set_full(true);
@@ -209,9 +219,21 @@ TEST_F(EasedTimingTest, NoCommandOfAnEasedStopIsKeptForOverAPeriod) {
   for (Tick tick = 16; tick < 45; ++tick) EXPECT_EQ(lateness_of(tick), 0ms) << tick;
 }
 
+constexpr Duration kFramePeriod = 66'700us;
+
+TEST_F(TickTimingTest, TicksDoNotFollowACameraIfTheDiskIsSlow) {
+  for (int frame = 0; frame < 300; ++frame, board.run_for(kFramePeriod)) {
+    offer(plan(300ms));
+    const auto& [tick, sent] = *robot.sent_at.rbegin();
+    EXPECT_TRUE(frame < 3 || sent == robot.grid.start_of(tick)) << frame;
+  }
+  EXPECT_EQ(speed(), kFlatOut);
+}
+
 // At 15 frames a second, some frame's lease can always end with under 7 ms to spare.
 TEST_F(TickTimingTest, TicksFollowADriftingCameraSoThatOneLeaseInThreeIsUsedToItsEnd) {
-  constexpr Duration kFramePeriod = 66'700us;
+  robot.sync_time = [] { return 1ms; };
+  drive_for(2s);
   Duration most_delay{};
   for (int round = 0; round < 100; ++round) {
     Duration least_spare = 1s;
