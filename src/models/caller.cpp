@@ -53,6 +53,7 @@ Result<Caller::Exchange> Caller::send(std::span<const Tensors* const> rows, bool
     inputs.push_back(std::move(ids.front()));
   }
   return client_.infer(inputs, timeout, budget).map([&](Reply reply) {
+    was_answered_ = was_answered_ || reply.outputs;
     return Exchange{std::move(inputs), std::move(reply)};
   });
 }

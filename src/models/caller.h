@@ -24,6 +24,8 @@ class Caller {
   };
   // Comes first. It makes one good call, and learns what the model echoes.
   Result<WarmUp> warm_up();
+  // The model has given tensors, of use or not.
+  [[nodiscard]] bool was_answered() const { return was_answered_; }
   // The inputs that a reply is checked against.
   [[nodiscard]] const std::vector<std::string>& echoes() const { return echoes_; }
 
@@ -46,6 +48,7 @@ class Caller {
   const Config& config_;
   Client& client_;
   std::vector<std::string> echoes_;
+  bool was_answered_ = false;
 };
 
 }  // namespace leash::models

@@ -1,6 +1,7 @@
 // The [model] table of a server's config: where the model is, what it takes and what it gives.
 #pragma once
 
+#include <algorithm>
 #include <array>
 #include <cstddef>
 #include <cstdint>
@@ -81,7 +82,8 @@ struct Config {
   std::string version;  // Names a model that reports no version, or only a small number.
   Duration timeout = 10s;
   Duration warm_up_timeout = 120s;
-  bool batch = false;  // Inputs have a first dimension even if max_batch is 1.
+  bool json_tensors = false;  // For a KServe server that lacks the binary extension.
+  bool batch = false;         // Inputs have a first dimension even if max_batch is 1.
   std::size_t max_batch = 1;
   ImageInput image;
   std::vector<ImageInput> views;
@@ -93,6 +95,13 @@ struct Config {
   InstructionInput instruction;
   BudgetInput budget;
   Output output;
+
+  [[nodiscard]] bool sends_jpegs() const {
+    const auto is_jpeg = [](const ImageInput& input) {
+      return !input.name.empty() && input.pixels == Pixels::kJpeg;
+    };
+    return is_jpeg(image) || is_jpeg(goal.image) || std::ranges::any_of(views, is_jpeg);
+  }
 };
 
 }  // namespace leash::models

@@ -108,6 +108,32 @@ Result<Tensors> read_tensors(const Json& entries, std::string_view binary) {
   return tensors;
 }
 
+// A picture has too many numbers to make a Json value of each.
+std::string json_data(const Tensor& tensor) {
+  if (tensor.holds_strings()) return Json(tensor.strings).dump();
+  std::string data = "[";
+  const auto out = std::back_inserter(data);
+  if (tensor.type == Type::kUint8) {
+    for (const char byte : tensor.numbers) {
+      data.append(fmt::format_int(static_cast<std::uint8_t>(byte)).c_str()).push_back(',');
+    }
+  } else {
+    for (const double value : numbers_of(tensor).value_or(std::vector<double>())) {
+      if (!std::isfinite(value)) {
+        data += "null,";
+      } else if (tensor.type == Type::kBool) {
+        fmt::format_to(out, "{},", value != 0);
+      } else if (tensor.type == Type::kFloat32) {
+        fmt::format_to(out, "{},", static_cast<float>(value));
+      } else {
+        fmt::format_to(out, "{},", value);
+      }
+    }
+  }
+  if (data.ends_with(',')) data.pop_back();
+  return data + "]";
+}
+
 bool fits(const Tensor& tensor, const Json& declared) {
   const auto size_fits = [](const Json& wanted, std::size_t size) {
     return wanted == -1 || wanted == size;
@@ -141,6 +167,21 @@ Body pack(Direction direction, const Message& message) {
     body.bytes.append(tensor.numbers).append(join_strings(tensor.strings));
   }
   return body;
+}
+
+std::string pack_json(const Message& request) {
+  std::vector<std::string> inputs;
+  for (const Tensor& tensor : request.tensors) {
+    inputs.push_back(fmt::format(R"({{"name":{},"shape":{},"datatype":"{}","data":{}}})",
+                                 Json(tensor.name).dump(), Json(tensor.shape).dump(),
+                                 info(tensor.type).kserve, json_data(tensor)));
+  }
+  const std::string timeout =
+      request.timeout > 0s
+          ? fmt::format(R"("parameters":{{"timeout":{}}},)", request.timeout.count())
+          : "";
+  return fmt::format(R"({{"id":{},{}"inputs":[{}]}})", Json(request.id).dump(), timeout,
+                     fmt::join(inputs, ","));
 }
 
 Result<Message> unpack(Direction direction, std::string_view body,

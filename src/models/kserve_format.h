@@ -32,6 +32,9 @@ struct Body {
 // Every tensor is binary, and a request asks for the same in return.
 Body pack(Direction direction, const Message& message);
 
+// A request that is all JSON. It may hold no kBlob, and NaN becomes null.
+std::string pack_json(const Message& request);
+
 // Takes binary and JSON tensors, and leaves out those of a type that is not supported.
 // `json_bytes` is the value of kJsonBytesHeader, or empty.
 Result<Message> unpack(Direction direction, std::string_view body, std::string_view json_bytes);

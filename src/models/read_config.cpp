@@ -240,6 +240,12 @@ Config read_config(config::Table model) {
   config.max_batch = model.integer("max_batch", 1, {1, server::kMaxBatch});
   read_inputs(model, config);
   config.output = read_output(model.table("output"));
+  config.json_tensors = model.choice("tensors", false, {{"binary", false}, {"json", true}});
+  if (config.json_tensors && config.url.protocol != Protocol::kKserve) {
+    model.refuse("tensors", "it is only for KServe, whose url starts with http or https");
+  } else if (config.json_tensors && config.sends_jpegs()) {
+    model.refuse("tensors", R"(JSON cannot hold a JPEG; set each image's pixels to "uint8")");
+  }
   return config;
 }
 

@@ -159,6 +159,43 @@ TEST_F(Triton, IsLetGoWhenItShutsDownThoughItStillAnswers) {
   while (connections_ > 0) std::this_thread::sleep_for(1ms);
 }
 
+// As MLServer and TorchServe, which lack the binary extension.
+void talk_only_json(lab::Connection& client) try {
+  for (beast::flat_buffer buffer;;) {
+    http::request<http::string_body> request;
+    http::read(client.socket, buffer, request);
+    http::response<http::string_body> response(http::status::ok, 11, "{}");
+    const auto call = kserve::unpack(kserve::Direction::kRequest, request.body(), "");
+    if (call && request[http::field::content_type] == "application/json") {
+      EXPECT_EQ(call->tensors.front().numbers.size(), 224 * 224 * 3);
+      EXPECT_THAT(find_tensor(call->tensors, "prompt").value()->strings, testing::SizeIs(1));
+      response.body() =
+          fmt::format(R"({{"id": "{}", "model_version": "a", "outputs": [{{"name": "actions", )"
+                      R"("datatype": "FP32", "shape": [1, 2], "data": [{}, 0]}}]}})",
+                      call->id, states_in(call->tensors)[0]);
+    } else if (request.method() == http::verb::post) {
+      response.result(http::status::unprocessable_entity);
+    }
+    response.prepare_payload();
+    http::write(client.socket, response);
+  }
+} catch (const boost::system::system_error&) {
+  // The client has gone.
+}
+
+TEST_F(Triton, AServerThatTakesOnlyJsonIsNamedByTheCheckAndThenServes) {
+  serve(talk_only_json);
+  EXPECT_THAT(error_of(check(config_)), HasSubstr(R"(set model.tensors = "json")"));
+  config_.json_tensors = true;
+  EXPECT_TRUE(check(config_));
+  open();
+  ASSERT_EQ(next(), "ready a");
+  wire::Observation frame = observation_marked(0.1F);
+  frame.set_instruction("say \"gr\u00fc\u00df\"\n");
+  start(3, frame);
+  EXPECT_EQ(next(), "3 got 0.1 from reported a");
+}
+
 class Openpi : public testing::Test, protected AdapterRig {
  protected:
   Openpi() : AdapterRig(Protocol::kOpenpi) {}

@@ -113,6 +113,17 @@ Result<std::string> check_batch(const Config& config, Caller& caller) {
           : "The echo shows their order");
 }
 
+bool takes_only_json(Config config) {
+  if (config.url.protocol != Protocol::kKserve || config.json_tensors) return false;
+  config.json_tensors = true;
+  const auto client = open_client(config, {});
+  const auto row = make_inputs(config, sample_observation(config), config.warm_up_timeout);
+  if (config.sends_jpegs() || !client || !row) return false;
+  const Result<Reply> reply =
+      (*client)->infer(join_rows(config, std::array{&*row}), config.warm_up_timeout, {});
+  return reply && reply->outputs;
+}
+
 Result<std::string> call(const Config& config, Client& client, const Tensors& inputs) {
   if (Result<> fits = client.compare_with_declared(inputs); !fits)
     return tl::unexpected(fits.error());
@@ -120,6 +131,11 @@ Result<std::string> call(const Config& config, Client& client, const Tensors& in
   const Instant start = io::system_clock().now();
   const Result<Caller::WarmUp> warm = caller.warm_up();
   const Duration took = io::system_clock().now() - start;
+  if (!warm && !caller.was_answered() && takes_only_json(config)) {
+    return fail(R"({}
+It answers the same call in JSON: set model.tensors = "json")",
+                warm.error().message);
+  }
   if (!warm) return tl::unexpected(warm.error());
   return could_drive(config.output.name, warm->output)
       .and_then([&] { return check_batch(config, caller); })

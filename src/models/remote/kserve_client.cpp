@@ -44,11 +44,17 @@ class KserveClient final : public Client {
 
   Result<Reply> infer(const Tensors& inputs, Duration timeout, Duration budget) override {
     const std::string id = unique_id();
-    kserve::Body body =
-        kserve::pack(kserve::Direction::kRequest, {.id = id, .tensors = inputs, .timeout = budget});
-    Request request(http::verb::post, config_.url.path + "/infer", 11, std::move(body.bytes));
-    request.set(http::field::content_type, "application/octet-stream");
-    request.set(kserve::kJsonBytesHeader, std::to_string(body.json_bytes));
+    const kserve::Message call{.id = id, .tensors = inputs, .timeout = budget};
+    Request request(http::verb::post, config_.url.path + "/infer", 11);
+    if (config_.json_tensors) {
+      request.body() = kserve::pack_json(call);
+      request.set(http::field::content_type, "application/json");
+    } else {
+      kserve::Body body = kserve::pack(kserve::Direction::kRequest, call);
+      request.body() = std::move(body.bytes);
+      request.set(http::field::content_type, "application/octet-stream");
+      request.set(kserve::kJsonBytesHeader, std::to_string(body.json_bytes));
+    }
 
     const Result<Response> response = exchange(request, timeout);
     if (!response) return tl::unexpected(response.error());
