@@ -297,6 +297,37 @@ TEST(MotorLoop, ADelayThatIsOrderedAsAnEasedStopBeginsWaitsForItsEnd) {
   EXPECT_EQ(loop.wake_at(), Instant(106ms));
 }
 
+TEST(MotorLoop, ACommandThatItsBaseKeptPutsOffTheNextOrCostsItsTick) {
+  struct : IdleBoard {
+    void send(const guard::Command& /*command*/) override { left = time + keeps; }
+    std::optional<Instant> left_at() override { return left; }
+    Duration keeps{};
+    Instant left;
+  } board;
+  host::MotorLoop loop(board.time, {}, std::nullopt, board);
+  guard::Schedule ramp{.frame = FrameNumber{1},
+                       .expires = Instant(500ms),
+                       .first_tick = 1,
+                       .brake_tick = 25,
+                       .rest_tick = 25};
+  for (int i = 0; i < 24; ++i) ramp.commands[i] = {30'000 * (i + 1), 0};
+  loop.take({.durable = ramp});
+  const auto left_after = [&](Duration keeps) {
+    board.keeps = keeps;
+    for (board.time = loop.wake_at(); !loop.decide(board);) board.time = loop.wake_at();
+    loop.send(board);
+    return board.left.time_since_epoch();
+  };
+  EXPECT_EQ(left_after(2ms), 2ms);
+  EXPECT_EQ(left_after(2ms), 22ms);
+  EXPECT_EQ(left_after(12ms), 52ms);
+  EXPECT_EQ(left_after(2ms), 71'500us);
+  EXPECT_EQ(left_after(11ms), 100'500us);
+  left_after(2ms);
+  EXPECT_TRUE(loop.report().sent_late);
+  EXPECT_FALSE(loop.report().command);
+}
+
 TEST(MotorLoop, WhateverItIsToldATickLeaves12MsOfItsPeriod) {
   IdleBoard board;
   host::MotorLoop loop(board.time, {}, std::nullopt, board);
