@@ -1,7 +1,7 @@
 // Cells of CSV files, as in RFC 4180.
 #pragma once
 
-#include <fmt/compile.h>
+#include <fmt/format.h>
 
 #include <cstdint>
 #include <string>
@@ -19,8 +19,11 @@ inline std::string csv_text(std::string_view text) {
 
 // Millionths as a decimal: exact, and never with an exponent.
 inline std::string csv_micro(std::int64_t micro) {
-  return fmt::format(FMT_COMPILE("{}{}.{:06}"), micro < 0 ? "-" : "", std::abs(micro / 1'000'000),
-                     std::abs(micro % 1'000'000));
+  // With seven digits, the fraction has its zeros in front, and its 1 gives way to the point.
+  const fmt::format_int fraction(1'000'000 + std::abs(micro % 1'000'000));
+  std::string cell(micro < 0 ? 1 : 0, '-');
+  cell.append(fmt::format_int(std::abs(micro / 1'000'000)).c_str()).push_back('.');
+  return cell.append(fraction.data() + 1, 6);
 }
 
 }  // namespace leash

@@ -32,8 +32,11 @@ using Rows = std::array<std::string, kTables.size()>;
 
 constexpr std::size_t kRobotsAtOnce = 128;
 
+std::string_view text_of(std::string_view cell) { return cell; }
+std::string text_of(std::integral auto cell) { return fmt::format_int(cell).str(); }
+
 void add_row(std::string& table, const auto&... cells) {
-  (fmt::format_to(std::back_inserter(table), FMT_COMPILE("{},"), cells), ...);
+  (table.append(text_of(cells)).push_back(','), ...);
   table.back() = '\n';
 }
 

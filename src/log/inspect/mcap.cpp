@@ -4,6 +4,7 @@
 #include <zstd.h>
 
 #include <algorithm>
+#include <bit>
 #include <cassert>
 #include <type_traits>
 
@@ -40,15 +41,16 @@ void put(std::string& out, const Field& field) {
     put(out, static_cast<std::uint32_t>(std::string_view(field).size()));
     out += field;
   } else {
-    for (std::size_t i = 0; i < sizeof field; ++i) {
-      out += static_cast<char>(static_cast<std::uint64_t>(field) >> 8 * i);
-    }
+    static_assert(std::endian::native == std::endian::little);
+    out.append(reinterpret_cast<const char*>(&field), sizeof field);
   }
 }
 
+void put_all(std::string& out, const auto&... fields) { (put(out, fields), ...); }
+
 std::string join(const auto&... fields) {
   std::string out;
-  (put(out, fields), ...);
+  put_all(out, fields...);
   return out;
 }
 
@@ -89,9 +91,10 @@ void McapWriter::add_message(Channel channel, WallTime time, std::string_view js
   for (Span* span : {&whole_, &chunk_span_}) {
     *span = {std::min(span->first_ns, ns), std::max(span->last_ns, ns)};
   }
-  message_indexes_[channel] += join(ns, std::uint64_t{chunk_.size()});
+  put_all(message_indexes_[channel], ns, std::uint64_t{chunk_.size()});
   const auto sequence = static_cast<std::uint32_t>(++counts_[channel]);
-  chunk_ += record(Op::kMessage, channel, sequence, ns, ns, Raw{json});
+  const std::uint64_t bytes = sizeof channel + sizeof sequence + 2 * sizeof ns + json.size();
+  put_all(chunk_, Op::kMessage, bytes, channel, sequence, ns, ns, Raw{json});
   if (chunk_.size() >= kChunkBytes) write_chunk();
 }
 
