@@ -63,7 +63,7 @@ tick numbers, found three things.
 | --- | --- |
 | A tick that had waited acted on the button and the speed limit as they were before the wait. | It senses at each look. |
 | An eased stop under `stop_within_m = 0.05` rolled 5.18 cm, since a command of its tail was kept for 30 ms. | No tick waits within an eased stop. That costs the eased board 3%: 0.1417 to 0.1368. |
-| A late tick is followed by one on time, so a whole step can come after 10 ms: 3.0 m/s² between those two commands, and 8.0 while braking. It is 1.9% of a real board's commands. | Stated in docs/promises.md. The speed leads even ticks by half a step at most. |
+| A late tick is followed by one on time, so a whole step can come after 10 ms: 3.0 m/s² between those two commands, and 8.0 while braking. It is 1.9% of a real board's commands. | At first only stated in docs/promises.md. The next section mends it. |
 
 Two mends for the last were weighed, with the value-and-price scheduler and seeds 1 to 3, where the board
 gives 0.1003 with the wait and 0.0777 without.
@@ -75,6 +75,67 @@ gives 0.1003 with the wait and 0.0777 without.
   the limits allow, so that check of P5 would have had to be loosened. It was left out.
 - **Keep the lateness, and give it back where the speed is steady.** A real board seldom is steady, and
   two leases in three end with under 10 ms to spare. It was not built.
+
+## The rates in real time
+
+Stating that gap in the docs was the wrong answer: it reworded P4 to fit the code. The rule is now that between
+any two commands a speed changes by at most its rate times the time that passed, give or take 1 ms. A second
+rule came with it. Putting a tick off spends its slack, so no stall of 12 ms may cost a tick, and longer
+stalls may cost no more than they did at 803864e.
+
+Figures in this section are simulated with the scheduler of 4479f7b, on seeds 1 to 3.
+
+| design | empty | strict-board | verdict |
+| --- | --- | --- | --- |
+| 803864e's ticks | 0.2338 | 0.1086 | breaks the rates, and misses ticks under stalls of 12 ms |
+| **a wait of 7.7 ms at most, then a short step** | **0.2342** | **0.1035** | chosen |
+| that, and a lease's end waits for a plan that has not come | 0.2458 | 0.1009 | misses far more ticks |
+| that of the second row, and a first brake step only for the part of its tick past the expiry | 0.2523 | 0.1139 | not the full brake |
+
+So the rule costs 5% on a slow disk and nothing on a fast one.
+
+- **The short step is logged ahead,** as `catch_up_us`, so the audit's check that a command follows from its
+  answer stays exact. Nobody knows when a sync will end, so it carries up to three schedules for the awaited
+  tick: on time, after the likely wait, and after the longest. The guard gets the first that fits.
+- **Brakes are never short.** After a wait that failed, or a lease of one tick, the ramp runs late, and the next
+  schedule's short step wins the time back. The motor loop holds every command until its step is allowed, so a
+  wrong forecast costs slack and not the rule.
+- **The last row** spends no slack, and its commands never exceed a continuous brake that begins at the expiry.
+  But it is an eased stop that nobody chose, and the audit rightly refuses it.
+
+Ticks missed by 60 robots on 60 servers in 60 s, all paused every 137.3 ms, as the mean of two or three seeds:
+
+| board | stall, ms | 803864e's ticks | chosen | waiting for a plan that has not come |
+| --- | --- | --- | --- | --- |
+| ideal | 12 | 0 | 0 | 0 |
+| | 14 | 0 | 0 | 108 |
+| | 16 | 0 | 0 | 245 |
+| ideal, drifting camera | 14 | 28 | 27 | |
+| | 16 | 670 | 678 | |
+| | 19.5 | 3,503 | 3,507 | |
+| slow disk | 12 | 3 | 0 | |
+| | 14 | 9 | 3 | 66 |
+| | 16 | 24 | 10 | 194 |
+| slow disk, drifting camera | 16 | 694 | 20 | |
+| | 19.5 | 3,300 | 54 | |
+
+The last two rows fell because ticks no longer follow the camera on a slow disk, where that gained 0.5%.
+
+What failed:
+
+- **Keeping ticks late through a ramp, with a short last step,** as a first prototype did. It missed seven times
+  as many ticks on noisy cores. The short last step only serves the wait for a plan that has not come, and went
+  with it. That wait cannot be saved: a tick that runs 7.7 ms late has 12.3 ms left, however soon the next
+  returns to the grid. It could replace following the camera where the camera drifts, which was not built.
+- **Making up for jitter.** In real runs a tick now and then woke 1 to 2 ms late, which the bare timer slept
+  through, and the audit found five pairs in 40 s. Passing such lateness on to the next tick mended that. But the
+  tail of a long stall looks the same, and stalls of 18 ms then cost 10 ticks where they had cost none. The bare
+  timer now wakes every 0.5 ms instead.
+- **Forecasting from reports alone.** A schedule made while the tick before it was still waiting had no short
+  step, and its lease ended up to 2 ms past the expiry, with the base already braking. A check from outside found
+  it in 3 of 600 drawn fleets.
+- **Timing a command from when it was handed over.** A Python callback can hold one for 19 ms with no stall of the
+  host. The loop now passes on whatever a base's `left_at` shows beyond its quickest.
 
 ## Ticks that follow a camera
 
@@ -117,5 +178,3 @@ Not built:
   does use that time: the next plan may start in it.
 - **Driving while the sync is in flight.** A power cut would leave a command that no log holds.
 - **Logging a guess before the plan comes.** The first command's turn rate is the model's own number.
-- **Waiting for a plan that has not come.** It would put off the brake with no plan in hand, which is an
-  eased stop that nobody chose.

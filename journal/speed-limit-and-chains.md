@@ -63,3 +63,22 @@ The outside check found that the audit left out a stop which came before a chain
 
 A second Spin model, of the tick thread alone, has 0.2 million states. The first has 5.7 million, and
 each new choice would have multiplied them.
+
+## A limit that keeps moving
+
+A schedule could start only under a limit at least as high as the one that it was made under. A limit that
+fell on every tick therefore refused every plan, even one far below it, and the robot stood. Now such a
+schedule starts if all of its lease is within the limit.
+
+A limit that binds is harder. Any fall cuts a plan that was slowed to exactly the limit, and the robot brakes
+until its next plan, so jitter of 1% cost 30%. The guard cannot trim a command, since it was logged ahead. So
+once a limit has fallen three times in a second, plans keep below its lowest by as much as it spreads in a
+lease's time, and by a fifth at most. A rise by a quarter ends that at once.
+
+The share driven of what the plans and the limit allow, in `tests/robot/software_test.cpp`:
+
+| the limit | expiry 500 | expiry 1,500 |
+| --- | --- | --- |
+| falls, above the plans | 1 | 1 |
+| falls by 0.05 m/s each second, and binds | 0.99 | 0.95 |
+| jitters by 1%, and binds | 0.99 | 0.97 |
