@@ -86,3 +86,12 @@ stretches the wall times.
 | `uneven.toml`: dwelling and faults, 160 s | 319 s | 149 s |
 | `scale-10000.toml`: dwelling, 180 s | 309 s | 158 s |
 | 1 robot and 5 million latencies in 109 MB of CSV | 2 s | 2 s |
+
+## Relays, and the base's timeout
+
+A sample used to scale its relays down, and needed 30 slots for each. Once a site steered with as few relays as it
+needs, that saved nothing, and could leave a fault of the steering relay with no standby. A sample keeps them all.
+
+An answer of 10.6 m/s was reported for 22 robots, 2 servers and 3 relays that drove 7.3. Two such fleets, tried as real processes on the
+release that gave it, were within 1% of their simulations, so the simulator was not the cause. The scenario could
+not state `base_timeout_ms`, and 40 ms of it costs a tenth with a 100 ms model, and more with a slower one.

@@ -42,3 +42,30 @@ became 0.03 s at 10,000 robots.
   state that it found, and taken off the earlier one.
 - Old missed ticks were going to be a warning. They never clear before a reboot, so they stay in the
   list, last, and an alert covers new ones.
+
+## A verdict that was green and wrong
+
+**A pool that is far too short.** 40 robots on 6 servers finished no trips under "Well, taking turns",
+which became a warning whenever one robot's wait passed a minute: nine changes in 165 s. The longest wait
+is a poor signal, since it ends with each turn. The mean time for a metre is steady, 35 s there, and
+compares directly with `max_wait_s`. Each relay smooths it, because `leash status` has no past, and leaves
+a level only at three quarters of its threshold. The same fleet now changes its verdict once, after 30 s.
+The mean alone would warn at every start, when all robots turn on the spot, so some robot must also have
+waited twice the aim.
+
+**A slow camera.** A low fresh share would find it only on an ample pool, and comparing the frame period
+with the model's latency misses the robot's own delays. The time that one plan drives, over the time
+between frames, has neither fault. Simulated, with a 350 ms model at expiry 500:
+
+| robot | that ratio | m/s on an ample pool |
+| --- | --- | --- |
+| 4, 5, 6, 7 and 8 frames a second | 0.51, 0.65, 0.73, 0.82, 0.89 | 0.08, 0.22, 0.44, 0.70, 0.83 |
+| 15 frames a second; the same on a short pool | 1.22; 1.70 | 0.94 |
+| a slow board, on either pool | 0.98 | 0.67 |
+
+The first threshold, 0.65, missed a robot at 4 frames a second behind a 300 ms model, which drove at 0.15 m/s. It is
+0.78. A camera that is fast but 70 ms late gives 0.84 and 0.16 m/s, and is still missed.
+
+**Local stops.** A quarter of the fleet under a local stop was a fault at once, which woke people for robots
+that let each other pass. Ignoring local stops would hide a stuck button. They are a warning, and a fault
+after a minute.

@@ -107,7 +107,9 @@ groups:
         for: 5m
         labels: {severity: warning}
         annotations:
-          summary: "{{ $labels.instance }} is near the limit of its core. Add a relay."
+          summary: >
+            {{ $labels.instance }} is near the limit of its core. Add a relay if none is a standby
+            or a reserve, and otherwise give it a faster core.
 
       - alert: LeashServersUnwell
         expr: >

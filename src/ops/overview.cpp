@@ -99,7 +99,8 @@ Overview::Overview(const States& round, const Registry& all)
 
   const std::size_t up = states.relays().size() + unseen.size();
   const std::size_t in_use = up - std::ranges::count_if(states.relays(), in_reserve);
-  const double passed_over = 1 - kRelaysOfARobot / std::max<double>(in_use, kRelaysOfARobot);
+  const double passed_over =
+      1 - kRelaysOfARobot / std::max(static_cast<double>(in_use), kRelaysOfARobot);
   for (const RelayState& relay : states.relays()) {
     const std::size_t its = steered[relay.name()];
     const bool found = relay.up_ms() > kRelayFoundMs && !relay.duty_is_new();

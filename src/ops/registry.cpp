@@ -29,7 +29,7 @@ std::optional<Rates> rates_between(const wire::Telemetry& then, const wire::Tele
     return static_cast<double>((now.*count)() - std::min((then.*count)(), (now.*count)()));
   };
   const double wanting = since(&wire::Telemetry::wanting_ticks);
-  const double ticks = std::max(since(&wire::Telemetry::ticks), wanting);
+  const double ticks = since(&wire::Telemetry::ticks);
   if (ticks == 0) return std::nullopt;
   const double seconds = ticks * to_seconds(kTickPeriod);
   Rates rates;

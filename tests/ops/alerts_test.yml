@@ -7,6 +7,7 @@ tests:
     input_series:
       - {series: 'up{job="leash-relays"}', values: 1x60}
       - {series: 'leash_relay_open', values: 1x60}
+      - {series: 'leash_relay_open{instance="reserve"}', values: 0x60}
       - {series: 'leash_relay_fresh_seconds_total', values: 0+100x60}
       - {series: 'leash_relay_robots{state="waiting"}', values: 300x60}
       - {series: 'leash_relay_longest_wait_seconds', values: 15x60}

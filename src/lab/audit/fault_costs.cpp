@@ -172,11 +172,12 @@ double FaultCosts::metres_lost(const Charge& charge, std::size_t part) const {
 }
 
 void FaultCosts::finish(Report& report) && {
-  for (auto charge = charges_.rbegin(); charge != charges_.rend(); ++charge) {
+  for (std::size_t i = charges_.size(); i-- > 0;) {
+    Charge& charge = charges_[i];
     for (std::size_t part = 0; part < parts_.size(); ++part) {
-      charge->lost_m.push_back(metres_lost(*charge, part));
+      charge.lost_m.push_back(metres_lost(charge, part));
     }
-    if (!charge->comparison.usual.empty()) charge->mark.metres_lost = charge->lost_m[charge->part];
+    if (!charge.comparison.usual.empty()) charge.mark.metres_lost = charge.lost_m[charge.part];
   }
   for (Charge& charge : charges_) {
     report.faults.push_back(charge.mark);
