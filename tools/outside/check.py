@@ -82,8 +82,7 @@ def play(leash: Leash, command: str, scratch: Path, jobs: int, scenario: Path,
 
 def play_served(leash: Leash, scratch: Path, seed: int) -> Result:
     with served_fleet(scratch, seed, scratch.name == "batched") as scenario:
-        title, findings = play(leash, "run", scratch, 2, scenario, check_calls)
-    return title.replace("served", scratch.name), findings
+        return play(leash, "run", scratch, 2, scenario, check_calls)
 
 
 def play_doctored(leash: Leash, scratch: Path, scenario: Path) -> Result:

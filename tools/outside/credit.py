@@ -132,7 +132,8 @@ def _check_credit(robot: Robot, boot: str, credit: Credit) -> None:
              and (boot, credit.frame, credit.relay, credit.epoch) in records.plans),
             ("the server gave no such answer", bool(answers)),
             ("a bad answer was taken", not answers or not all(answer.bad for answer in answers)),
-            ("not the server's version", server.get("model_version") == credit.model_version),
+            ("not the server's version", credit.model_version in (
+                server.get("model_version"), server.get("reloaded_version"))),
             ("not the pinned version", _pins_allow(robot, credit, 0, scenario.end_us))):
         if not kept:
             robot.findings.add(f"P5: {rule}", f"{robot.name} boot {boot} {credit}")
@@ -160,7 +161,7 @@ def _check_pin(robot: Robot, first: Motor, capture_us: int, credit: Credit) -> N
     if others or pin.get("model_version") in (None, "", credit.model_version):
         return
     pinned = [name for name, server in scenario.servers.items()
-              if server["model_version"] == pin["model_version"]
+              if server["model_version"] == pin["model_version"] and "reloaded_version" not in server
               and micros(server["start_at_s"]) < since and not faults.troubled(name, since, end)]
     robot.needless_fallbacks += bool(pinned) and not faults.held_up(since, end) and not any(
         faults.troubled(node, since, end) for node in (robot.name, *scenario.relays))

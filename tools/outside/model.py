@@ -121,9 +121,10 @@ def steer(prompt: str, pose: tuple[float, ...], number: int) -> tuple[list[float
         ahead, left = float(goal[2]) - x, float(goal[3]) - y
         seen = dict(trip=int(goal[1]), to_goal_m=math.hypot(ahead, left))
         error = math.remainder(math.atan2(left, ahead) - yaw, math.tau)
+        speed = min(0.9, 0.5 * math.hypot(ahead, left))  # Or it could circle the goal.
         for step in range(STEPS):
             turn = max(-1.4, min(1.4, 2 * error))
-            steps[2 * step:2 * step + 2] = 0.9 * max(0.0, math.cos(error)), turn
+            steps[2 * step:2 * step + 2] = speed * max(0.0, math.cos(error)), turn
             error -= turn * 0.1
     steps[-1] = number * NUMBER_UNIT
     return steps, seen

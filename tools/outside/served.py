@@ -18,7 +18,7 @@ from tables import Records, Tables
 NUMBER_UNIT = 2 ** -20
 ROUNDING_M = 0.005
 TOP_SPEED = 1.0
-TIMEOUT_S = 10
+TIMEOUT_S = 9.8  # The server's 10 s begin before the model has read the call.
 NOTES = "calls.jsonl"
 
 
@@ -43,9 +43,10 @@ def served_fleet(scratch: Path, seed: int, batched: bool) -> Iterator[Path]:
                  kind=rng.choice(["kill", "pause", "cut", "drain"]), target=target)
             for target in [each["name"] for each in servers] * rounds
             + ["relays:0", "relays:1"] * 2]
-        path = scratch / "served.toml"
+        path = scratch / f"{scratch.name}.toml"
         path.write_text("\n".join([
             "# expect: half_back_s <= 2", "# expect: all_back_s <= 5",
+            "# expect: wait_max_s <= 15",
             "# expect: robots_never_driven <= 0", f"seed = {seed}", "duration_s = 40",
             "limits = { expire_after_ms = 1500 }", "relays = { count = 3 }",
             f"robots = [{{ count = {robots}, trip_m = [3, 20] }}]",
