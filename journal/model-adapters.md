@@ -84,3 +84,26 @@ Against the built-in model that can cancel, the last two rows are 5.7 to 6.8% be
 In KServe's first run, robots missed 21,311 ticks, each with a late bare timer beside it. That seed's six
 runs waited 247 s for the host's processors, and the other seeds' 8 and 21 s. Three more KServe runs, at
 01430b3 with seeds 201 to 203, drove 0.2240, 0.2231 and 0.2236.
+
+## Figures at 0.2.0
+
+`examples/conv_net.py` under ONNX Runtime on one core of an AMD EPYC, with 40 robots and three seeds over each protocol:
+
+| `batch` | metres a server-second | `fresh_share` | longest wait |
+| --- | --- | --- | --- |
+| 1 | 12.5 to 14.7 | 0.38 to 0.44 | 15 s |
+| 16 | 32.9 to 33.3 | 0.98 to 0.99 | 3.5 s |
+
+`adapter_bench`, median and p99 of 500 calls in ms, the worse of two runs on a busy machine:
+
+| camera's JPEG | `pixels` | rows | openpi | KServe |
+| --- | --- | --- | --- | --- |
+| 224x224, 22 kB | `jpeg` | 1 | 0.3, 0.3 | 0.3, 0.4 |
+| | `uint8` | 1 | 0.7, 0.8 | 0.7, 1.6 |
+| | `uint8` | 8 | 3.1, 5.0 | 2.9, 4.3 |
+| | `float32` | 1 | 1.4, 1.9 | 1.1, 1.5 |
+| 640x360, 41 kB | `uint8` | 1 | 1.0, 1.2 | 1.1, 1.5 |
+| | `float32` | 1 | 1.7, 2.9 | 1.4, 2.2 |
+| 1920x1080, 363 kB | `jpeg` | 1 | 2.4, 3.1 | 2.2, 2.8 |
+| | `uint8` | 1 | 5.5, 5.7 | 5.5, 5.7 |
+| | `uint8` | 8 | 13, 19 | 15, 29 |

@@ -45,9 +45,10 @@ double steadied(const std::vector<std::pair<double, bool>>& levels, double media
 
 }  // namespace
 
-// The first guess is that each further row adds a quarter of one row's time.
-Curve::Curve() : growth_{0.22, 0.34, 0.45, 0.55, 0.61, 0.65} {
+Curve::Curve(double row_cost) {
+  const auto guess = [&](std::size_t doublings) { return 1 + row_cost * ((1 << doublings) - 1); };
   for (std::size_t i = 0; i < kDoublings; ++i) {
+    growth_[i] = std::log(guess(i + 1) / guess(i));
     covariance_[i].fill(kSharedDoubt);
     covariance_[i][i] += kOwnDoubt;
   }

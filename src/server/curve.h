@@ -24,7 +24,8 @@ class Curve {
     bool cut_short = false;  // It would have taken longer.
   };
 
-  Curve();
+  // The first guess is that each further row adds this share of one row's time.
+  explicit Curve(double row_cost = 0.25);
 
   void add(const Sample& sample);
   // Starts the level afresh from this one, and keeps the shape.
@@ -50,7 +51,7 @@ class Curve {
 
   std::deque<Sample> recent_;
   double level_s_ = 0;
-  Vector growth_;  // Of the time's logarithm, with each doubling of the rows.
+  Vector growth_{};  // Of the time's logarithm, with each doubling of the rows.
   std::array<Vector, kDoublings> covariance_{};
 };
 
