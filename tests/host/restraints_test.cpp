@@ -49,7 +49,7 @@ TEST(LimitFile, ALimitThatChangesAtFiftyHertzIsSyncedEveryFiveSecondsInBoundedRo
     ASSERT_TRUE(file.save(Instant(1h + tick * kTickPeriod), 0.5 + tick % 2 * 0.01));
     syncs += file.sync_due() == kNever ? 1 : 0;
   }
-  EXPECT_NEAR(syncs, 3600 / 5, 5);
+  EXPECT_NEAR(syncs, 720, 5);
   EXPECT_THAT(disk.list().value(),
               testing::ElementsAre(testing::Field(&io::FileInfo::bytes, testing::Lt(500'000))));
 }

@@ -91,7 +91,7 @@ Result<> LimitFile::start_anew(double m_s) {
   sync_due_ = kNever;
   const std::string name = fmt::format("{}{}", kPrefix, ++number_);
   Result<std::unique_ptr<io::File>> file = disk_.create(name);
-  const Result<> written =
+  Result<> written =
       file.and_then([&](const auto& open) { return open->append(fmt::format("{}\n", m_s)); })
           .and_then([&] { return (*file)->sync(); });
   if (!written) {
