@@ -159,13 +159,16 @@ TEST_F(BridgeTest, AReleaseNeverOverridesALiveTrue) {
 
 TEST_F(BridgeTest, ABaseWithItsOwnLimiterHaltsTheRobotUntilItsFaultIsReleased) {
   lag_ms = 200;
-  braking = 0.5;
   start_all();
   ASSERT_TRUE(reaches(0.5));
-  ASSERT_TRUE(eventually([&] { return wheel_speed == 0.5; }));
+  ASSERT_EQ(count("ran faster"), 0U);
+  braking = 0.5;
+  // A freeze of the machine is a stop too, and may come first.
+  ASSERT_TRUE(eventually([&] { return wheel_speed == 0.5 || count("ran faster") > 0; }));
   set_stop(true);
   ASSERT_TRUE(halts_for("the base ran faster than it was told"));
   set_stop(false);
+  braking = 1000;
   ASSERT_TRUE(eventually([&] { return wheel_speed == 0; }));
   finish();
   start();
