@@ -11,6 +11,9 @@ overrun came back too, and `Restart=always` made that automatic.
 | Save only a lower bound, and raise it lazily | The robot would inherit a limit that nobody set, and a falling limit still syncs at every step. |
 | Append a line, and sync when it is steady (chosen) | An append outlasts a kill. A limit at 50 Hz is synced once in 5 s. |
 
+With real processes at expiry 600, a ROS robot drove 39.7 to 39.8 m in 40 s under a loose limit that changed at 50 Hz,
+and 39.6 to 39.8 m with none (three runs each, on a fast disk). Slow disks were not measured.
+
 The first version renamed a draft into place and went on appending to it. The disk layer refuses a file that has
 moved, rightly, so the files are numbered instead.
 
