@@ -1,7 +1,6 @@
 #include "archive/service.h"
 #include "cli/commands.h"
 #include "cli/node_command.h"
-#include "host/common_config.h"
 #include "host/signals.h"
 
 namespace leash::cli {
@@ -35,11 +34,7 @@ Result<Exit> show_archive(const archive::ServiceConfig& config) {
 
 void add_archive(CLI::App& app) {
   add_node_command(app, "archive", "Run an archive for robots' logs. SIGHUP reloads its keyring.",
-                   "Show what the config says, and exit",
-                   [](const std::filesystem::path& file, bool check) {
-                     return host::load_config(file, archive::read_service_config)
-                         .and_then(check ? show_archive : run_archive);
-                   });
+                   archive::read_service_config, run_archive, show_archive);
 }
 
 }  // namespace leash::cli

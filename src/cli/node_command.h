@@ -5,22 +5,24 @@
 #include <memory>
 
 #include "cli/command.h"
+#include "host/common_config.h"
 #include "host/console.h"
 
 namespace leash::cli {
 
-using NodeAction = std::function<Result<Exit>(const std::filesystem::path& config, bool check)>;
-
-inline void add_node_command(CLI::App& app, const std::string& node, const std::string& summary,
-                             const std::string& check_summary, NodeAction action) {
+// `read` takes the config's keys, which then go to `run`, or with --check to `show`.
+template <typename Config>
+void add_node_command(CLI::App& app, const std::string& node, const std::string& summary,
+                      Config (*read)(config::Table), Result<Exit> (*run)(const Config&),
+                      Result<Exit> (*show)(const Config&),
+                      const std::string& check_summary = "Show what the config says, and exit") {
   const auto file = std::make_shared<std::filesystem::path>();
   const auto check = std::make_shared<bool>();
-  CLI::App& command = add_command(app, node, summary,
-                                  fmt::format("{0} {1} /etc/leash/{1}.toml", app.get_name(), node),
-                                  [file, check, action = std::move(action)] {
-                                    if (!*check) host::route_spdlog_to_console();
-                                    return action(*file, *check);
-                                  });
+  CLI::App& command = add_command(
+      app, node, summary, fmt::format("{0} {1} /etc/leash/{1}.toml", app.get_name(), node), [=] {
+        if (!*check) host::route_spdlog_to_console();
+        return host::load_config(*file, read).and_then(*check ? show : run);
+      });
   command.add_option("CONFIG", *file, fmt::format("The {}'s config file", node))->required();
   command.add_flag("--check", *check, check_summary);
 }

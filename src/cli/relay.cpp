@@ -1,10 +1,7 @@
 #include <fmt/format.h>
 
-#include <filesystem>
-
 #include "cli/commands.h"
 #include "cli/node_command.h"
-#include "host/common_config.h"
 #include "host/relay/relay_config.h"
 #include "host/relay/relay_host.h"
 #include "host/signals.h"
@@ -47,11 +44,7 @@ Result<Exit> show_relay(const host::RelayConfig& config) {
 
 void add_relay(CLI::App& app) {
   add_node_command(app, "relay", "Run a relay. SIGTERM drains it, and SIGHUP reloads its keyring.",
-                   "Show what the config says, and exit",
-                   [](const std::filesystem::path& file, bool check) {
-                     return host::load_config(file, host::read_relay_config)
-                         .and_then(check ? show_relay : run_relay);
-                   });
+                   host::read_relay_config, run_relay, show_relay);
 }
 
 }  // namespace leash::cli

@@ -1,5 +1,3 @@
-#include <filesystem>
-
 #include "cli/commands.h"
 #include "cli/node_command.h"
 #include "host/signals.h"
@@ -27,12 +25,9 @@ Result<Exit> show_robot(const ros::Config& config) {
 }  // namespace
 
 void add_robot(CLI::App& app) {
-  add_node_command(
-      app, "robot",
-      "Run a robot over ROS 2. SIGTERM brakes it to rest, and SIGHUP reloads its key.",
-      "Show what the config says, and exit", [](const std::filesystem::path& file, bool check) {
-        return host::load_config(file, ros::read_config).and_then(check ? show_robot : run_robot);
-      });
+  add_node_command(app, "robot",
+                   "Run a robot over ROS 2. SIGTERM brakes it to rest, and SIGHUP reloads its key.",
+                   ros::read_config, run_robot, show_robot);
 }
 
 }  // namespace leash::cli

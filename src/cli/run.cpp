@@ -5,7 +5,6 @@
 #include "cli/commands.h"
 #include "lab/report/conclude.h"
 #include "lab/run/demo.h"
-#include "lab/run/live_page.h"
 #include "lab/run/processors.h"
 
 namespace leash::cli {

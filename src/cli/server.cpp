@@ -1,4 +1,3 @@
-#include <filesystem>
 #include <optional>
 
 #include "cli/commands.h"
@@ -49,11 +48,8 @@ Result<Exit> check_model(const host::ServerConfig& config) {
 void add_server(CLI::App& app) {
   add_node_command(app, "server",
                    "Run a server beside a model. SIGTERM drains it, and SIGHUP reloads its key.",
-                   "Make one call to the model, explain any mismatch, and exit",
-                   [](const std::filesystem::path& file, bool check) {
-                     return host::load_config(file, host::read_server_config)
-                         .and_then(check ? check_model : run_server);
-                   });
+                   host::read_server_config, run_server, check_model,
+                   "Make one call to the model, explain any mismatch, and exit");
 }
 
 }  // namespace leash::cli

@@ -3,7 +3,7 @@
 #include <algorithm>
 #include <cmath>
 
-#include "log/outline.h"
+#include "log/history.h"
 #include "log/space.h"
 
 namespace leash::retention {

@@ -2,6 +2,7 @@
 // behind it. Every call blocks.
 #pragma once
 
+#include <algorithm>
 #include <cstddef>
 #include <cstdint>
 #include <memory>
@@ -49,7 +50,12 @@ class Disk {
   // In order of name.
   virtual Result<std::vector<FileInfo>> list() = 0;
   // Nothing if there is no such file. A disk that can do better than list() should.
-  virtual Result<std::optional<std::uint64_t>> size_of(const std::string& name);
+  virtual Result<std::optional<std::uint64_t>> size_of(const std::string& name) {
+    return list().map([&](const std::vector<FileInfo>& files) {
+      const auto file = std::ranges::find(files, name, &FileInfo::name);
+      return file == files.end() ? std::nullopt : std::optional(file->bytes);
+    });
+  }
   // Gives fewer than `bytes` only at the file's end.
   virtual Result<std::string> read(const std::string& name, std::uint64_t offset,
                                    std::size_t bytes) = 0;

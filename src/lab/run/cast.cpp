@@ -1,5 +1,8 @@
 #include "lab/run/cast.h"
 
+#include <algorithm>
+#include <map>
+
 #include "host/relay/relay_host.h"
 #include "host/server/server_host.h"
 #include "lab/run/rig.h"
@@ -8,6 +11,7 @@
 #include "lab/world/fake_model.h"
 #include "lab/world/recorded_model.h"
 #include "ops/endpoints.h"
+#include "ops/watch.h"
 
 namespace leash::lab {
 namespace {
@@ -72,9 +76,7 @@ Result<> run_robot(Station& station) {
   return run_robot_over(station, network, [&](wire::Node& robot) { network.drive(robot); });
 }
 
-Result<> run_relay(Station& station) { return run_relay_on(station, nullptr); }
-
-Result<> run_relay_on(Station& station, const ops::Port* http) {
+Result<> run_relay(Station& station, const ops::Port* http) {
   auto records = open_records(station);
   if (!records) return tl::unexpected(records.error());
   const auto record = [&](const wire::Plan& plan) {
@@ -117,6 +119,26 @@ Result<> run_server(Station& station) {
                           station.warner());
   station.run([&] { server.drain(); });
   return records->flush();
+}
+
+Result<Cast> cast_with_live_page(const Scenario& scenario, const ops::Port& page) {
+  // They stay open for the whole run, so that a relay comes back where the watcher looks.
+  std::map<NodeIndex, ops::Port> ports;
+  for (NodeIndex relay = scenario.relays.nodes.first; relay < scenario.relays.nodes.end; ++relay) {
+    const Result<ops::Port> port = ops::Port::open("127.0.0.1:0");
+    if (!port) return tl::unexpected(port.error());
+    ports.emplace(relay, *port);
+  }
+  const auto watch = [ports, page](const Site& site) -> Result<> {
+    ops::Relays relays{.follow = false};
+    for (const auto& [relay, port] : ports) {
+      if (std::ranges::binary_search(site.nodes, relay)) relays.addresses.push_back(port.address());
+    }
+    ops::watch_for_ever(page, std::move(relays));
+  };
+  return Cast{
+      .relay = [ports](Station& station) { return run_relay(station, &ports.at(station.node)); },
+      .extras = {{"watch", watch}}};
 }
 
 }  // namespace leash::lab

@@ -16,11 +16,10 @@ namespace leash::lab {
 
 // Each returns once its node has finished cleanly.
 Result<> run_robot(Station& station);
-Result<> run_relay(Station& station);
+// It serves its state on `http`, unless that is null.
+Result<> run_relay(Station& station, const ops::Port* http = nullptr);
 Result<> run_server(Station& station);
 
-// The same relay, which also serves its state on `http` unless that is null.
-Result<> run_relay_on(Station& station, const ops::Port* http);
 // The same robot on another network. `drive` is to hand it that network's events from then on.
 Result<> run_robot_over(Station& station, wire::Network& network,
                         const std::function<void(wire::Node&)>& drive);
@@ -38,9 +37,12 @@ struct Cast {
   };
 
   NodeMain robot = run_robot;
-  NodeMain relay = run_relay;
+  NodeMain relay = [](Station& station) { return run_relay(station); };
   NodeMain server = run_server;
   std::vector<Extra> extras;
 };
+
+// The shipped nodes, and a process that serves the live page of this machine's relays on `page`.
+Result<Cast> cast_with_live_page(const Scenario& scenario, const ops::Port& page);
 
 }  // namespace leash::lab

@@ -1,11 +1,13 @@
 #include "lab/run/conductor.h"
 
+#include <unistd.h>
+
 #include <algorithm>
 #include <utility>
 
+#include "base/time.h"
 #include "host/signals_blocked.h"
 #include "lab/run/processors.h"
-#include "lab/run/progress.h"
 #include "lab/run/signals.h"
 #include "lab/run/supervisor.h"
 #include "lab/run/witnesses.h"
@@ -16,6 +18,52 @@ namespace {
 // A robot gives its disk two seconds to take the end of its log.
 constexpr Duration kShutdownPatience = 4s;
 constexpr Duration kWakePeriod = 100ms;
+constexpr const char* kClearLine = "\r\x1b[K";
+
+// Tells how a run is going, on standard error. A terminal gets one line that is kept current, and a
+// file gets a line every ten seconds. Both get a line for each fault and crash.
+class ProgressLine {
+ public:
+  ProgressLine(const Site& site, const Supervisor& supervisor)
+      : site_(site), supervisor_(supervisor) {}
+  ~ProgressLine() { std::fputs(terminal_ ? kClearLine : "", stderr); }
+
+  void show(Duration time) {
+    const Scenario& scenario = site_.scenario;
+    for (; faults_told_ < scenario.timeline.size(); ++faults_told_) {
+      const FaultEvent& event = scenario.timeline[faults_told_];
+      if (event.at > time) break;
+      const Fault& fault = scenario.faults[event.fault];
+      say(fmt::format("{:6.1f} s  {}{} {}", to_seconds(event.at), event.made ? "" : "end of ",
+                      name_of(fault.kind), fault.target_name));
+    }
+    while (crashes_told_ < supervisor_.crashes().size())
+      say(supervisor_.crashes()[crashes_told_++]);
+
+    if (time < next_status_) return;
+    const Duration period = terminal_ ? 200ms : 10s;
+    next_status_ = (time / period + 1) * period;
+    const Floor& floor = *site_.floor;
+    const std::string status = fmt::format(
+        "{:6.1f} s of {:.0f}  {} of {} robots moving  {:.0f} m  {} relays  {} servers",
+        to_seconds(time), to_seconds(scenario.end()), floor.moving.load(), floor.wanting.load(),
+        static_cast<double>(floor.advanced_um) / 1e6, supervisor_.running(wire::Role::kRelay),
+        supervisor_.running(wire::Role::kServer));
+    fmt::print(stderr, "{}", terminal_ ? kClearLine + status : status + "\n");
+  }
+
+ private:
+  void say(const std::string& line) const {
+    fmt::print(stderr, "{}", (terminal_ ? kClearLine : "") + line + "\n");
+  }
+
+  const Site& site_;
+  const Supervisor& supervisor_;
+  const bool terminal_ = isatty(STDERR_FILENO) != 0;
+  Duration next_status_ = 1s;
+  std::size_t faults_told_ = site_.checkpoint->faults_followed;
+  std::size_t crashes_told_ = 0;
+};
 
 class Conductor {
  public:

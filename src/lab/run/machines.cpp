@@ -1,10 +1,14 @@
 #include "lab/run/machines.h"
 
+#include <fmt/format.h>
+
 #include <charconv>
+#include <cstring>
 #include <set>
 #include <string_view>
 
 #include "base/random.h"
+#include "io/secure_network.h"
 
 namespace leash::lab {
 namespace {
@@ -49,6 +53,106 @@ Result<> check_ports(const Scenario& scenario, const Placement& placement) {
   return {};
 }
 
+constexpr Duration kPatience = 2min;
+constexpr Duration kCallPeriod = 100ms;
+constexpr Duration kCountdown = 3s;
+
+// A call, and also its answer.
+struct Greeting {
+  std::uint64_t digest = 0;
+  std::uint64_t machine = 0;
+  Instant called;                        // On the caller's clock.
+  Duration starts_in = Duration::max();  // Until all have called.
+};
+
+class StartBarrier final : public wire::Node {
+ public:
+  StartBarrier(io::Loop& loop, wire::Network& network, const Placement& placement, std::size_t me)
+      : loop_(loop),
+        network_(network),
+        placement_(placement),
+        me_(me),
+        give_up_at_(loop.clock().now() + kPatience) {
+    for (std::size_t other = 1; me == 0 && other < placement.machines.size(); ++other) {
+      absent_.insert(other);
+    }
+    if (me != 0) to_first_ = network.dial(io::to_string(placement.machines[0]));
+  }
+
+  [[nodiscard]] const Result<RunClock>& outcome() const { return outcome_; }
+
+  void on_link_up(Instant /*now*/, LinkId /*link*/, const wire::Identity& /*peer*/) override {}
+  void on_link_down(Instant /*now*/, LinkId /*link*/) override {}
+  [[nodiscard]] Instant next_timer() const override { return std::min(next_call_, start_); }
+
+  void on_timer(Instant now) override {
+    next_call_ = now + kCallPeriod;
+    if (now >= start_) return end(RunClock{start_});
+    if (now >= give_up_at_ && start_ == kNever) return end(nobody_came());
+    if (me_ != 0) return send(to_first_, {placement_.digest, me_, now});
+    if (absent_.empty() && start_ == kNever) start_ = now + kCountdown;
+  }
+
+  void on_datagram(Instant now, LinkId link, std::string_view datagram) override {
+    Greeting greeting;
+    if (datagram.size() != sizeof greeting) return;
+    std::memcpy(&greeting, datagram.data(), sizeof greeting);
+    if (me_ == 0) {
+      send(link, {placement_.digest, 0, greeting.called,
+                  start_ == kNever ? Duration::max() : start_ - now});
+    }
+    if (greeting.digest != placement_.digest) {
+      // The first machine waits on, for the other to be started afresh.
+      if (me_ == 0) return;
+      return end(fail(
+          "machine 0 has another scenario, --machines or --place, or sees other addresses behind "
+          "the names: give every machine the same"));
+    }
+    absent_.erase(greeting.machine);
+    if (me_ != 0 && greeting.starts_in != Duration::max() &&
+        now - greeting.called < best_round_trip_) {
+      best_round_trip_ = now - greeting.called;
+      start_ = now - best_round_trip_ / 2 + greeting.starts_in;
+    }
+  }
+
+ private:
+  void send(LinkId link, const Greeting& greeting) {
+    network_.send(link, {reinterpret_cast<const char*>(&greeting), sizeof greeting});
+  }
+
+  [[nodiscard]] tl::unexpected<Error> nobody_came() const {
+    const std::string first = io::to_string(placement_.machines[0]);
+    if (me_ != 0) return fail("machine 0 at {} did not start the run within two minutes", first);
+    return fail("these machines did not call {} within two minutes: {}", first,
+                fmt::join(absent_, ", "));
+  }
+
+  void end(Result<RunClock> outcome) {
+    outcome_ = std::move(outcome);
+    next_call_ = start_ = kNever;
+    loop_.stop();
+  }
+
+  io::Loop& loop_;
+  wire::Network& network_;
+  const Placement& placement_;
+  std::size_t me_;
+  Instant give_up_at_;
+  std::set<std::size_t> absent_;
+  LinkId to_first_{};
+  Instant next_call_;
+  Instant start_ = kNever;
+  Duration best_round_trip_ = Duration::max();
+  Result<RunClock> outcome_;
+};
+
+io::Credentials credentials_for(std::size_t machine, const io::Keyring& keyring) {
+  const std::string name = fmt::format("machine:{}", machine);
+  if (machine == 0) return io::RelayKeys{name, keyring};
+  return io::derive_key(keyring.secrets.back(), {name, wire::Role::kServer});
+}
+
 }  // namespace
 
 std::vector<NodeIndex> Placement::nodes_on(std::size_t machine) const {
@@ -89,6 +193,22 @@ Result<Placement> place(const Scenario& scenario, const std::vector<std::string>
     placement.digest = stable_hash(rule, placement.digest);
   }
   return check_ports(scenario, placement).map([&] { return std::move(placement); });
+}
+
+Result<RunClock> agree_on_start(const Placement& placement, std::size_t me,
+                                const io::Keyring& keyring) {
+  const Result<int> udp = io::bind_udp(placement.machines[me]);
+  if (!udp) return tl::unexpected(udp.error());
+  fmt::print(stderr, "Machine {} waits until all {} are ready.\n", me, placement.machines.size());
+  io::Loop loop;
+  const std::unique_ptr<io::Socket> socket = io::adopt_udp(loop, *udp);
+  io::SecureNetwork network(
+      loop, *socket, credentials_for(me, keyring),
+      [](const std::string& warning) { fmt::print(stderr, "{}\n", warning); });
+  StartBarrier barrier(loop, network, placement, me);
+  network.drive(barrier);
+  loop.run();
+  return barrier.outcome();
 }
 
 }  // namespace leash::lab

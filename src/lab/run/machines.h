@@ -1,4 +1,5 @@
-// How a scenario is spread over several machines. Each works out the same from the same flags.
+// How a scenario is spread over several machines, and how they agree on its start. Each works out
+// the same placement from the same flags.
 #pragma once
 
 #include <cstddef>
@@ -8,6 +9,8 @@
 
 #include "base/result.h"
 #include "io/address.h"
+#include "io/keys.h"
+#include "lab/run/clocks.h"
 #include "lab/scenario/scenario.h"
 
 namespace leash::lab {
@@ -26,5 +29,10 @@ struct Placement {
 // "pickers:25%=2-5" deals that target to those machines instead, and a later rule wins.
 Result<Placement> place(const Scenario& scenario, const std::vector<std::string>& machines,
                         const std::vector<std::string>& rules);
+
+// Blocks until every machine has called the first over a secure link, and the run starts. The
+// clocks that they get differ by at most half of a round trip.
+Result<RunClock> agree_on_start(const Placement& placement, std::size_t me,
+                                const io::Keyring& keyring);
 
 }  // namespace leash::lab

@@ -13,7 +13,6 @@
 #include "lab/run/conductor.h"
 #include "lab/run/machines.h"
 #include "lab/run/processors.h"
-#include "lab/run/start.h"
 
 namespace leash::lab {
 namespace {

@@ -1,7 +1,7 @@
 // A server and its fake model in the simulator.
 #pragma once
 
-#include <memory>
+#include <optional>
 
 #include "lab/sim/machine.h"
 #include "lab/world/fake_model.h"
@@ -16,20 +16,31 @@ class ServerMachine final : public Machine {
 
  private:
   struct Process {
-    explicit Process(ServerMachine& machine);
+    explicit Process(ServerMachine& machine)
+        : model(machine.shard_.scenario, machine.index_, machine.random_()),
+          recorded(machine.shard_.scenario, machine.index_, model, machine.shard_.records),
+          server(machine.now(),
+                 {.name = machine.node_.name,
+                  .relays = machine.first_relays(),
+                  .slots = machine.shard_.scenario.server_group(machine.index_).slots,
+                  .max_batch = machine.shard_.scenario.server_group(machine.index_).batch},
+                 machine.port_, recorded, machine.random_()) {}
 
     lab::FakeModel model;
     lab::RecordedModel recorded;
     server::Server server;
   };
 
-  void boot() override;
+  void boot() override { drive(process_.emplace(*this).server); }
   void halt() override { process_.reset(); }
   void drain() override { process_->server.drain(now()); }
   [[nodiscard]] bool drained() const override { return process_->server.drained(); }
-  void reschedule() override;
+  void reschedule() override {
+    Machine::reschedule();
+    model_timer_.set(process_->model.next_timer());
+  }
 
-  std::unique_ptr<Process> process_;
+  std::optional<Process> process_;
   Timer model_timer_{*this, [this] { process_->model.on_timer(now()); }};
 };
 

@@ -5,7 +5,7 @@
 #include <span>
 #include <vector>
 
-#include "log/outline.h"
+#include "log/history.h"
 
 namespace leash::log {
 

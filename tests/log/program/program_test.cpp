@@ -97,7 +97,9 @@ TEST_F(Program, GivesEachViewAndTheGoalOfALaterFrame) {
 TEST_F(Program, FollowsARobotThatDrives) {
   drive_once();
   const Leash follower("log follow " + log);
-  ASSERT_TRUE(eventually([&] { return follower.output().ends_with("exited cleanly\n"); }));
+  ASSERT_TRUE(eventually([&] {
+    return follower.output().find("exited cleanly, leaving 1 unfinished") != std::string::npos;
+  }));
   const std::size_t before = follower.output().size();
   meanwhile = [&] { return follower.output().find(" starts", before) != std::string::npos; };
   drive_once();
