@@ -161,7 +161,8 @@ def _check_pin(robot: Robot, first: Motor, capture_us: int, credit: Credit) -> N
     if others or pin.get("model_version") in (None, "", credit.model_version):
         return
     pinned = [name for name, server in scenario.servers.items()
-              if server["model_version"] == pin["model_version"] and "reloaded_version" not in server
+              if server["model_version"] == pin["model_version"]
+              and "reloaded_version" not in server
               and micros(server["start_at_s"]) < since and not faults.troubled(name, since, end)]
     robot.needless_fallbacks += bool(pinned) and not faults.held_up(since, end) and not any(
         faults.troubled(node, since, end) for node in (robot.name, *scenario.relays))
