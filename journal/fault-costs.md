@@ -20,6 +20,8 @@ pools), seven faults and three seeds. Two runs of one seed also differ by luck, 
 | The same, counting only what both route and wheels show. Chosen | 19 m | 372 m |
 
 The median error is 11 m. The worst is 32% too high, for a pool that becomes short only through the fault.
+Those figures compare with the 20 s before a fault. On a second set of pairs, under a later scheduler, 20, 40 and
+60 s gave mean errors of 23, 20 and 24 m, and worst ones of 494, 106 and 193 m. So it is 40 s.
 
 ## What failed
 

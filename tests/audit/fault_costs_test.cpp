@@ -12,12 +12,12 @@ using host::or_throw;
 constexpr const char* kDwell = "dwell_s = [10, 60]";
 
 // 40 robots at expiry 1,500, for 130 s. 22 servers are enough for them all.
-Report run(int servers, std::string_view robot_keys, std::string_view faults = "") {
+Report run(int servers, std::string_view robot_keys, std::string_view faults = "", int seed = 1) {
   const log::rig::ScratchFolder folder;
   const std::string text = fmt::format(
-      "faults = [{}]\n[limits]\nexpire_after_ms = 1500\n[relays]\ncount = 2\n"
+      "seed = {}\nfaults = [{}]\n[limits]\nexpire_after_ms = 1500\n[relays]\ncount = 2\n"
       "[[robots]]\ncount = 40\n{}\n[[servers]]\ncount = {}\n",
-      faults, robot_keys, servers);
+      seed, faults, robot_keys, servers);
   or_throw(sim::simulate(or_throw(lab::parse_scenario(text)), folder.path()));
   Report report = or_throw(audit_run({folder.path()}));
   EXPECT_GT(report.metres, 500);
@@ -46,12 +46,23 @@ TEST(FaultCosts, RobotsThatRestBetweenTripsAreNeitherALossNorHideOne) {
   }
 }
 
+// On a short pool, luck alone is worth up to 2% of one run. So these are sums over four seeds.
 TEST(FaultCosts, OnAShortPoolOthersDriveWhatAHaltedRobotDoesNot) {
-  const Report well = run(5, "");
-  for (const std::string& one : {fault("disk_full", "pickers:25%", "at_s = 50, for_s = 40"),
-                                 fault("kill", "pool:0-1", "at_s = 40")}) {
-    expect_cost(run(5, "", one), 0, well);
-  }
+  const auto sum_of = [](std::string_view faults) {
+    Report sum{.faults = {{.metres_lost = 0}}};
+    for (const int seed : {1, 2, 3, 4}) {
+      const Report one = run(5, "", faults, seed);
+      sum.metres += one.metres;
+      for (const FaultMark& mark : one.faults) {
+        sum.faults[0].metres_lost =
+            sum.faults[0].metres_lost.value_or(0) + mark.metres_lost.value_or(1e9);
+      }
+    }
+    return sum;
+  };
+  const Report well = sum_of("");
+  expect_cost(sum_of(fault("disk_full", "pickers:25%", "at_s = 50, for_s = 40")), 0, well);
+  expect_cost(sum_of(fault("kill", "pool:0-1", "at_s = 40")), 0, well);
 }
 
 TEST(FaultCosts, AHarmlessFaultIsChargedNeitherTheStandNorTheMetresOfAnother) {

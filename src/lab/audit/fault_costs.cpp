@@ -9,7 +9,7 @@ namespace {
 
 // What begins later than this after a fault is not laid at its door.
 constexpr Duration kAftermath = 5s;
-constexpr std::size_t kUsualSeconds = 20;
+constexpr std::size_t kUsualSeconds = 40;
 
 // `lapses` are in order and apart.
 Lapse worst_lapse(const std::vector<Lapse>& lapses, Span window) {
