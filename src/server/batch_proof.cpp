@@ -105,8 +105,9 @@ Result<bool> BatchProof::judge(const ModelOutputs& outputs) {
     Answer answer = answer_in(outputs[row]);
     if (answer.empty()) {
       if (was_proved) rows_ = std::max(1, size_ / 2);
-      // It may no longer take that frame.
-      if (must_repeat_) start_over();
+      // It may no longer take one of the frames, so each goes alone in turn.
+      repeat_ = (repeat_ + 1) % examples_.size();
+      if (std::exchange(must_repeat_, true)) start_over();
       return fail(
           "row {} of {} got {}", row + 1, outputs.size(),
           outputs[row] ? "an empty plan, or NaN" : "no answer: " + outputs[row].error().message);

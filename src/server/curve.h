@@ -15,6 +15,9 @@ namespace leash::server {
 
 inline constexpr int kMaxBatch = 64;
 
+// No trial times the sizes that a model's own batcher forms, so relays must be tempted to.
+inline constexpr double kBatchersRowCost = 0.08;
+
 class Curve {
  public:
   struct Sample {

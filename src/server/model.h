@@ -2,6 +2,7 @@
 #pragma once
 
 #include <cstdint>
+#include <functional>
 #include <span>
 #include <string>
 #include <string_view>
@@ -16,6 +17,9 @@ namespace leash::server {
 
 // No answer is of use later than this after its request.
 inline constexpr Duration kLongestBudget = 500ms;
+
+// Tells the operator why a model gets less than its config allows.
+using Warn = std::function<void(const std::string&)>;
 
 enum class CallId : std::uint64_t {};
 

@@ -2,7 +2,6 @@
 #pragma once
 
 #include <cstdint>
-#include <functional>
 #include <memory>
 #include <string>
 #include <vector>
@@ -17,8 +16,7 @@ struct Options {
   std::vector<std::string> relays;  // Addresses to start from.
   int slots = 1;                    // The most calls that the model is given at once.
   int max_batch = 1;                // The most rows in one call.
-  // Tells the operator why the model gets less than that.
-  std::function<void(const std::string&)> warn = [](const std::string&) {};
+  Warn warn = [](const std::string&) {};
 };
 
 // A copy of the server's state, for operators. Counts run from the start.
