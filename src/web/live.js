@@ -54,7 +54,7 @@ function showPool(pool) {
   patch(byId('pool-words'), pool.words);
   patch(byId('pool-waits'), ...pool.longest_waits.map(({ name, waited_s }, place) =>
     html('span', { 'data-key': name }, place === 0 ? 'Longest waits: ' : ', ', robotButton(name),
-      `\u00a0${number(waited_s)}\u00a0s`)));
+      `\u00a0(${number(waited_s)}\u00a0s)`)));
 }
 
 function showRelays(relays) {
