@@ -81,7 +81,8 @@ class Site:
             running.wait()
         role = name.partition("-")[0]
         if role == "robot":
-            self.lives.append(self.spawn(name, build, "./pretend-robot", f"{name}.toml", "900", "0"))
+            command = ["./pretend-robot", f"{name}.toml", "900", "0"]
+            self.lives.append(self.spawn(name, build, *command))
         else:
             self.spawn(name, build, build / "leash", role, f"{name}.toml")
 
@@ -102,7 +103,7 @@ def main() -> int:
     parser.add_argument("old", type=lambda path: Path(path).resolve())
     parser.add_argument("new", type=lambda path: Path(path).resolve())
     parser.add_argument("--seed", type=int, default=1)
-    parser.add_argument("--roles", help="take whole roles in this order, such as robot,relay,server")
+    parser.add_argument("--roles", help="whole roles in this order, such as robot,relay,server")
     flags = parser.parse_args()
     with tempfile.TemporaryDirectory() as folder:
         with contextlib.ExitStack() as stack:

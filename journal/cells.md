@@ -1,0 +1,67 @@
+# Cells
+
+## The problem
+
+Release 0.2.0 spread every fleet over all its relays, and had them share prices and loads so as to act
+as one. That worked for 400 robots on 200 servers. Two relays on 24 servers drove 30% less far than
+0.1.0, a batch was split four ways, and a canary's robots waited a minute. One relay alone did better in
+every such case, and one core paces 1,250 robots.
+
+## Options
+
+| option | verdict |
+| --- | --- |
+| More exchange between relays | Each addition had mended one case and added a feedback loop. |
+| An elected master | An election stands between a fault and the takeover, and needs a majority. |
+| A fixed order by name | A relay that returns would move the whole fleet a second time. |
+| **As few relays as the fleet needs; those that have the robots come first** | No election and no stored state. Robots fail over as before, and the order follows them. |
+
+The price is that a relay's fault strikes every robot of a small site. In the first version the p99
+stall in `failover.toml` rose from 220-320 ms to 380-1,520.
+
+## The takeover
+
+Figures are from `leash sim`: the share of the earlier pace in each second after the steering relay of
+a short pool fails, as a mean of three to six seeds. They were taken while the scheduler was changing, so
+compare only within a row.
+
+| what was wrong | the mend | before | after |
+| --- | --- | --- | --- |
+| Slots drifted to the new relay by a tenth of the gap in each 100 ms. | A server weighs a move on each fresh `Need`, by the chance that would level the relays if all servers drew at once. | killed: 56 60 80 | 90 86 109 |
+| The standby resumed every robot that had a call in flight or had just driven: 90 turns where 55 had run. It then evicted 35, and forgot all debts. | The robot carries a ticket with its turn and its account. | drained: 94 82 86 | 97 91 94 |
+| A relay that was cut from its servers started and ended hundreds of turns before its robots next asked. | It tells all robots at once, and they ignore what else that echo says. | cut: 50 32 84 | 63 72 89 |
+| It took 110 ms of silence to believe that. | It goes by the gaps that it has seen, down to 25 ms. | cut: 67 77 97 | 88 83 106 |
+| The standby guessed the phase of each robot's ticks, and for 2 s booked 3.3 slots for 2.7. | It thinks again at the robot's first frame. | | |
+| With one slot lent, every share was tiny, and 22 of 52 turns ended at once. | A resumed turn cannot end for 300 ms. | | |
+
+What remains is physics. A robot needs about 100 ms to be sure, so every driving robot brakes once, and
+all gather speed together.
+
+Tried and dropped:
+
+- **Probing every 12 ms, not 25.** It gained 8 points in the first second, and about 40 ms of stall. But
+  robots then left a relay whose echoes were suddenly 40 ms late, and no longer left one that lost a
+  quarter of them, since the next probe's echo hid each loss. Probes are 21 ms apart.
+- **Admitting nobody for 400 ms after a takeover, or evicting sooner.** No gain.
+- Not built: letting the standby call the failover when many robots probe at once. A stall of 40 ms on
+  the relay's host would then move the fleet.
+
+Much of the stall's p99 is no stall at all. With no fault the same figure is 200 to 360 ms, from the
+model's tail. Now that a fault strikes 100 robots and not 25, it reads higher for the same harm.
+
+## Wrong guesses
+
+- **Robots would leave a lossy relay by majority.** The fleet stayed split. A reserve that shelters
+  strays now claims the cell, sooner the more it has. A fixed 5 s left a lossy site at 55% for four.
+- **Cells need no borrowing.** Fleets of 1,400 or more lost 3 to 5%. With idle slots offered to the other
+  cells, two cells drive within 1% of one relay.
+- **Gathering pinned robots in one cell is enough.** The other cell took their servers between frames,
+  and a canary drove at 0.009 m/s against 0.026 on a lone relay. Those slots are now shared out by the
+  pinned robots alone, and other cells leave them be: 0.023.
+- **Every version should gather.** All 1,500 servers of a large version would then link to the same four
+  relays. Only a version with under 16 slots for each cell does.
+- **Whoever has the robots at start-up may keep them.** That was whichever relay answered first, so no
+  run could be foreseen. A robot now counts toward a relay's place only after 2 s.
+- **An upgrade needs no care, since unknown fields are skipped.** Nodes of 0.2.0 choose relays by hash.
+  With over four relays, their servers would have missed the one that steers. So every relay steers while
+  any such node is heard. `bench/upgrade.py` checks that with real processes.
