@@ -28,11 +28,14 @@ std::string fault(std::string_view kind, std::string_view target, std::string_vi
   return fmt::format("{{kind = '{}', target = '{}', {}}},", kind, target, times);
 }
 
-// Two runs also differ by luck, which is worth about 1% of their metres.
-void expect_cost(const Report& with, std::size_t place, const Report& without) {
+// Two runs also differ by luck, which is worth up to this share of their metres.
+constexpr double kLuck = 0.015;
+
+void expect_cost(const Report& with, std::size_t place, const Report& without,
+                 double luck = kLuck) {
   const double lost = without.metres - with.metres;
   const FaultMark& mark = with.faults.at(place);
-  EXPECT_NEAR(mark.metres_lost.value_or(-1e9), lost, 0.25 * std::abs(lost) + 0.015 * with.metres)
+  EXPECT_NEAR(mark.metres_lost.value_or(-1e9), lost, 0.25 * std::abs(lost) + luck * with.metres)
       << mark.kind << " " << mark.target;
 }
 
@@ -46,23 +49,22 @@ TEST(FaultCosts, RobotsThatRestBetweenTripsAreNeitherALossNorHideOne) {
   }
 }
 
-// On a short pool, luck alone is worth up to 2% of one run. So these are sums over four seeds.
+// On a short pool, luck alone is worth up to 2% of one run. It cancels in a sum over seeds.
 TEST(FaultCosts, OnAShortPoolOthersDriveWhatAHaltedRobotDoesNot) {
-  const auto sum_of = [](std::string_view faults) {
-    Report sum{.faults = {{.metres_lost = 0}}};
-    for (const int seed : {1, 2, 3, 4}) {
-      const Report one = run(5, "", faults, seed);
-      sum.metres += one.metres;
-      for (const FaultMark& mark : one.faults) {
-        sum.faults[0].metres_lost =
-            sum.faults[0].metres_lost.value_or(0) + mark.metres_lost.value_or(1e9);
-      }
+  std::vector<Report> well;
+  for (const int seed : {1, 2, 3, 4}) well.push_back(run(5, "", "", seed));
+  for (const std::string& one : {fault("disk_full", "pickers:25%", "at_s = 50, for_s = 40"),
+                                 fault("kill", "pool:0-1", "at_s = 40")}) {
+    double stated = 0, lost = 0, metres = 0;
+    for (const Report& without : well) {
+      const Report with = run(5, "", one, static_cast<int>(without.seed));
+      expect_cost(with, 0, without, 2 * kLuck);
+      stated += with.faults.at(0).metres_lost.value_or(0);
+      lost += without.metres - with.metres;
+      metres += with.metres;
     }
-    return sum;
-  };
-  const Report well = sum_of("");
-  expect_cost(sum_of(fault("disk_full", "pickers:25%", "at_s = 50, for_s = 40")), 0, well);
-  expect_cost(sum_of(fault("kill", "pool:0-1", "at_s = 40")), 0, well);
+    EXPECT_NEAR(stated, lost, 0.25 * std::abs(lost) + kLuck * metres) << one;
+  }
 }
 
 TEST(FaultCosts, AHarmlessFaultIsChargedNeitherTheStandNorTheMetresOfAnother) {
@@ -75,7 +77,7 @@ TEST(FaultCosts, AHarmlessFaultIsChargedNeitherTheStandNorTheMetresOfAnother) {
     EXPECT_LT(both.faults[killed].longest_lapse, 3s);
     EXPECT_LT(both.failovers.at(0).without_lease.max(), 3s);
     EXPECT_GT(both.faults[1 - killed].longest_lapse, 28s);
-    EXPECT_LT(both.faults[killed].metres_lost, 0.015 * both.metres);
+    EXPECT_LT(both.faults[killed].metres_lost, kLuck * both.metres);
     expect_cost(both, 1 - killed, run(22, "", kill));
   }
 }
@@ -85,7 +87,7 @@ TEST(FaultCosts, AnOutageIsNotChargedToAHarmlessFaultOfSomeRobots) {
                           fault("clock_step", "pickers:50%", "at_s = 30, by_ms = 10") +
                               fault("kill", "relays", "at_s = 60, for_s = 20"));
   EXPECT_LT(both.faults.at(0).longest_lapse, 3s);
-  EXPECT_LT(both.faults.at(0).metres_lost, 0.015 * both.metres);
+  EXPECT_LT(both.faults.at(0).metres_lost, kLuck * both.metres);
   EXPECT_GT(both.faults.at(1).longest_lapse, 18s);
   expect_cost(both, 1, run(22, ""));
 }
