@@ -76,12 +76,27 @@ void SlotLimit::add(const Sample& sample) {
   }
   // It started under an earlier limit, which has been judged.
   if (sample.crowd > slots_ && state_ != State::kChecking) return;
+  const Instant started = sample.ended - sample.took;
   if (sample.crowd > calm_) {
-    keep(crowded_, {time, sample.crowd, sample.cut_short ? calm_ : 0});
-  } else if (sample.early_crowd <= calm_ && (!sample.cut_short || state_ == State::kChecking)) {
+    // Only a call that did well at the same time can put such a crowd in doubt again.
+    if (sample.crowd <= proven_ && std::chrono::abs(started - did_well_) > sample.took / 2) return;
+    keep(crowded_, {time, sample.crowd, sample.cut_short ? proven_ : 0});
+  } else if (sample.cut_short) {
+    if (state_ != State::kChecking || ++cut_short_ < 2 * (calm_ + 2 + std::ssize(yardstick_)))
+      return;
+    // If even lone calls run out of time, the model is slow, and no limit helps.
+    if (calm_ > 1) return check(1);
+    *this = SlotLimit(most_, random_());
+  } else if (sample.early_crowd <= calm_) {
     keep(yardstick_, time);
+    if (time < quantile(yardstick_, 0.5) + kHarmless) did_well_ = started;
   }
   judge(sample.ended);
+}
+
+void SlotLimit::doubt() {
+  if (state_ == State::kComparing) proven_ = calm_ = 1;
+  if (state_ != State::kChecking) expires_ = Instant::min();
 }
 
 void SlotLimit::on_busy(Instant now, int crowd) {
@@ -136,6 +151,7 @@ void SlotLimit::judge(Instant now) {
   const bool is_close =
       std::round(width * std::exp(error)) > std::max(1.0, std::round(width / std::exp(error)));
   if (checking && !harmless && (!queues || is_close) && yardstick_.size() < kMostSamples) return;
+  if (queues && !checking && crowd <= proven_ && crowded_.size() < kMostSamples) return;
   if (!queues) {
     if (checking || (harmless && crowded_.size() >= enough)) widen(now, static_cast<int>(crowd));
   } else if (share_together() > 0.55) {
@@ -162,6 +178,7 @@ void SlotLimit::widen(Instant now, int crowd) {
   }
   crowded_.clear();
   calm_ = std::min(crowd, most_);
+  proven_ = std::max(proven_, calm_);
   if (state_ == State::kResting) return;
   step_ = std::min(2 * step_, most_);
   slots_ = std::clamp(calm_ + step_, slots_, most_);
@@ -172,14 +189,16 @@ void SlotLimit::widen(Instant now, int crowd) {
 
 void SlotLimit::check(int slots) {
   calm_ = slots_ = std::max(1, state_ == State::kChecking ? std::min(slots, calm_ - 1) : slots);
+  proven_ = std::min(proven_, calm_);
   yardstick_.clear();
+  cut_short_ = 0;
   state_ = State::kChecking;
   expires_ = kNever;
 }
 
 void SlotLimit::settle(Instant now, int slots) {
   slots_ = slots;
-  calm_ = std::min(calm_, slots);
+  proven_ = calm_ = std::min(calm_, slots);
   crowded_.clear();
   // It takes four calls at once to show a batcher, which only a quick model gains from.
   const bool may_merge = together_.size() < kSamplesForAQueue && usual_time_ < kLongestBudget / 2;
@@ -199,6 +218,8 @@ void SlotLimit::expire(Instant now) {
     slots_ = std::min(slots_ + step_, most_);
   } else {
     state_ = State::kComparing;
+    // Nothing could speak against more.
+    if (yardstick_.empty()) slots_ = std::min(2 * slots_, most_);
     calm_ = std::max(1, calm_ / 2);
     yardstick_.clear();
   }

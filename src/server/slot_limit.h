@@ -28,6 +28,8 @@ class SlotLimit {
   SlotLimit(int most, std::uint64_t seed) : random_(seed), most_(most), slots_(most), step_(most) {}
 
   void add(const Sample& sample);
+  // The model may be another now.
+  void doubt();
   // The model had no room for a call in such a crowd.
   void on_busy(Instant now, int crowd);
 
@@ -71,10 +73,13 @@ class SlotLimit {
   Random random_;
   int most_;
   int slots_;
-  int step_;      // By which the limit is next raised.
-  int calm_ = 1;  // The largest crowd that counts for the yardstick.
+  int step_;          // By which the limit is next raised.
+  int calm_ = 1;      // The largest crowd that counts for the yardstick.
+  Instant did_well_;  // When the latest such call of the usual length started.
+  int proven_ = 1;    // The largest crowd in which nothing was seen to queue.
   State state_ = State::kComparing;
   std::deque<double> yardstick_;
+  int cut_short_ = 0;  // Calls of this check that were of no use for it.
   std::deque<Crowded> crowded_;
   std::deque<bool> together_;  // For each call in a crowd of three or more: it ended with the last.
   Instant last_end_;

@@ -59,8 +59,8 @@ class KserveClient final : public Client {
     const Result<Response> response = exchange(request, timeout);
     if (!response) return tl::unexpected(response.error());
     if (const auto failure = failure_in(response->result())) {
-      const Reply reply{.outputs = refusal(*response), .failure = *failure};
-      return *failure == server::Failure::kBusy ? probe().map([&] { return reply; }) : reply;
+      const Result<> ready = *failure == server::Failure::kBusy ? probe() : Result<>();
+      return ready.map([&] { return Reply{.outputs = refusal(*response), .failure = *failure}; });
     }
     if (response->result() != http::status::ok) return refusal(*response);
     Result<kserve::Message> reply =
