@@ -121,6 +121,11 @@ Ticks missed by 60 robots on 60 servers in 60 s, all paused every 137.3 ms, as t
 
 The last two rows fell because ticks no longer follow the camera on a slow disk, where that gained 0.5%.
 
+As real processes, 30 robots with the slow disk ran for 40 s on four cores of a shared machine, which a thread of
+higher priority took away five times a second. One run each, so these are rough. Stalls of 2 to 11.5 ms cost
+no tick, before or after. Stalls of 12 to 19 ms cost 9 before and 8 after, and no pair of commands broke the rates
+without a stall.
+
 What failed:
 
 - **Keeping ticks late through a ramp, with a short last step,** as a first prototype did. It missed seven times

@@ -25,7 +25,7 @@ struct WatchedBase final : MotorBase {
     if (after_call_) ++(planned ? planned_after_call : others_after_call);
   }
 
-  std::atomic<FrameNumber> frame{};
+  std::atomic<FrameNumber> frame;
   std::atomic<bool> call_returned = false;
   std::atomic<int> planned_after_call = 0;
   std::atomic<int> others_after_call = 0;

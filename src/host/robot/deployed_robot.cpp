@@ -53,7 +53,7 @@ void DeployedRobot::add_view(std::string camera, Instant captured, std::string j
   add_image({std::move(camera), captured, std::move(jpeg), {}});
 }
 
-void DeployedRobot::add_image(Image image) {
+void DeployedRobot::add_image(WaitingImage image) {
   const std::lock_guard lock(images_mutex_);
   if (images_.empty()) loop_.post([this] { take_images(); });
   if (images_.size() == kMaxWaitingImages) images_.pop_front();
@@ -61,7 +61,7 @@ void DeployedRobot::add_image(Image image) {
 }
 
 void DeployedRobot::take_images() {
-  std::deque<Image> images;
+  std::deque<WaitingImage> images;
   {
     const std::lock_guard lock(images_mutex_);
     images.swap(images_);

@@ -75,7 +75,7 @@ class DeployedRobot {
   [[nodiscard]] log::Hindrance::Reason hindrance() const { return hindrance_; }
 
  private:
-  struct Image {
+  struct WaitingImage {
     std::optional<std::string> view;  // Absent: it is the main camera's.
     Instant captured;
     std::string jpeg;
@@ -87,7 +87,7 @@ class DeployedRobot {
 
   RobotOptions with_hooks(RobotOptions options);
   void on_status(const RobotStatus& status);
-  void add_image(Image image);
+  void add_image(WaitingImage image);
   void take_images();
   bool clean(const std::string& camera, std::string& jpeg);
   TaskId add(Task task, Result<> (Tasks::*how)(Task));
@@ -103,7 +103,7 @@ class DeployedRobot {
   std::map<std::string, jpeg::FrameFilter> filters_;  // By camera.
   std::optional<Epoch> epoch_;                        // Absent until the first status.
   std::mutex images_mutex_;
-  std::deque<Image> images_;
+  std::deque<WaitingImage> images_;
   bool ending_ = false;
   std::atomic<wire::Motion> motion_ = wire::PARKED;
   std::atomic<log::Hindrance::Reason> hindrance_ = log::Hindrance::NONE;
