@@ -15,7 +15,7 @@ namespace leash::relay {
 
 // Driving on every n-th frame.
 struct Stride {
-  Gait gait;
+  double haste = 0;
   double need = 0;          // The slots that it takes.
   double speed = 0;         // At which the robot then cruises.
   double yield = INFINITY;  // The speed that it adds to the last stride's, for each slot more.
@@ -25,6 +25,7 @@ struct Stride {
 struct Option {
   std::uint64_t tier = 0;
   double call_s = 0;       // The tier's, when this was worked out.
+  double queued_s = 0;
   double row_s = 0;        // The slot time of each frame.
   double chance = 0;       // That a call drives.
   double metre_calls = 0;  // That the first metre takes.

@@ -23,6 +23,8 @@ class Bookings {
   std::uint64_t try_add(RobotLink& robot);
   // Spends the slots that are left on denser strides, and leaves each tier's booking set.
   void settle();
+  // Books more of a tier while more of its slots idle than are lost by frames that wait.
+  void correct(double elapsed_s);
 
   [[nodiscard]] const std::vector<RobotLink*>& robots() const { return robots_; }
 

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 namespace leash::relay {
+namespace {
 
 const double kPooled = tune("Pooled", 1);
 
@@ -12,28 +13,22 @@ bool is_booked(const RobotLink& robot, const Tier& tier) {
   return kPooled > 0 && booking.lowest_rank <= robot.prospect.rank && robot.prospect.rank <= booking.highest_rank;
 }
 
-double due_from_s(const RobotLink& robot, const Option& option) {
-  const auto& [held, flights] = robot.outlook;
-  if (!held && flights.empty()) return -1e9;
-  const Window last = flights.empty()
-                          ? Window{.captured_s = held->captured_s, .ends_s = held->lease.ends_s}
-                          : flights.back().attempt.window;
-  // A new task may have cut the lease short.
-  const double cut_s = robot.timing.window(last.captured_s).ends_s - last.ends_s - kTickS;
-  const Gait& gait = option.densest(robot.turn->least_yield).gait;
-  return last.captured_s + gait.period_s(robot.turn->cruising) - std::max(0.0, cut_s) -
-         robot.timing.frame_period_s() / 2;
-}
+}  // namespace
 
-double next_capture_s(const RobotLink& robot, const Pool& pool, double after_s) {
-  double soonest = INFINITY;
+void plan_frames(Instant now, RobotLink& robot, const Pool& pool, double first_s) {
+  Turn& turn = *robot.turn;
+  const RobotTiming& timing = robot.timing;
+  const Forecast forecast = robot.outlook.forecast(timing.ramps(), timing.time_at(now));
+  turn.last = forecast.likeliest();
+  turn.planned = now;
+  turn.dues.clear();
   for (const Option& option : robot.prospect.options) {
     const Tier* tier = pool.tier(option.tier);
     if (tier == nullptr || !is_booked(robot, *tier)) continue;
-    const double from_s = due_from_s(robot, option);
-    if (from_s > after_s) soonest = std::min(soonest, from_s);
+    const Ripe ripe = ripest(timing, forecast, {tier->latency(tier->batch), option.queued_s},
+                             option.densest(turn.least_yield).haste, first_s);
+    turn.dues.push_back({tier->id, ripe.attempt.window.captured_s - timing.frame_period_s() / 2});
   }
-  return soonest == INFINITY ? after_s : soonest;
 }
 
 }  // namespace leash::relay
