@@ -6,6 +6,8 @@
 #include <cstddef>
 #include <memory>
 
+#include "relay/timing/lanes.h"
+
 namespace leash::relay {
 
 // Times are multiples of a typical call's, so the shape outlasts a change of pace or batch size.
@@ -26,6 +28,15 @@ class LatencyShape {
     const auto bin = static_cast<int>(place);
     return below_[bin] + (place - bin) * (below_[bin + 1] - below_[bin]);
   }
+  [[nodiscard]] Lanes within(Lanes times) const {
+    const Lanes place = at_most(at_least(times * kBinsEach, 0), kBins - 1e-3F);
+    const auto bin = __builtin_convertvector(place, WholeLanes);
+    const auto below = [&](WholeLanes at) {
+      return Lanes{below_[at[0]], below_[at[1]], below_[at[2]], below_[at[3]]};
+    };
+    return below(bin) +
+           (place - __builtin_convertvector(bin, Lanes)) * (below(bin + 1) - below(bin));
+  }
   // Hardly any answers sooner.
   [[nodiscard]] double least() const { return least_; }
   // The standard deviation of the logarithm, judged by the quartiles.
@@ -37,7 +48,7 @@ class LatencyShape {
 
   // The last count is of calls that never answered.
   std::array<double, kBins + 1> counts_{};
-  std::array<double, kBins + 1> below_{};
+  std::array<float, kBins + 1> below_{};
   double added_ = 0;  // Since the last refresh.
   double luck_ = 0;   // The recent share of prompt answers, less the share that was expected.
   double least_ = 0;
