@@ -47,6 +47,7 @@ struct Prospect {
   // Best first. Empty if no tier can answer in time.
   boost::container::small_vector<Option, 1> options{};
   std::uint64_t tiers = 0;  // A bit for each of those.
+  std::uint64_t peers = 0;  // The same, if it is pinned or they are under half of the pool. Else 0.
   // The fewer of the pool's slots suit it, the higher. Robots of a higher rank book first.
   int rank = 0;
   double speed = 0;   // On its best tier.

@@ -8,7 +8,7 @@ namespace {
 const double kPooled = tune("Pooled", 1);
 
 bool is_booked(const RobotLink& robot, const Tier& tier) {
-  if (tier.id == robot.turn->tier) return true;
+  if (tier.id == robot.turn->tier || (robot.turn->tiers & tier.bit()) != 0) return true;
   const Booking& booking = tier.booking;
   return kPooled > 0 && booking.lowest_rank <= robot.prospect.rank && robot.prospect.rank <= booking.highest_rank;
 }
