@@ -14,7 +14,7 @@ namespace leash::relay {
 class Market : public testing::Test {
  protected:
   // One idle server, which must be unlike the others. More rows add nothing to a call's time.
-  Tier& add_tier(Duration call, int slots, double price, const std::string& version = "v1",
+  Tier& add_tier(Duration call, int slots, const std::string& version = "v1",
                  int rows = 1) {
     const auto link = static_cast<LinkId>(++links_);
     pool_.add(now_, link, std::to_string(links_));
@@ -30,13 +30,7 @@ class Market : public testing::Test {
       offer.add_call_us(static_cast<std::uint32_t>(call.count()));
     pool_.on_offer(now_, *pool_.find(link), offer);
     pool_.sweep(now_);
-    Tier& tier = *pool_.find(link)->tier;
-    set_price(tier, price);
-    return tier;
-  }
-
-  static void set_price(Tier& tier, double price) {
-    tier.price.follow(price);
+    return *pool_.find(link)->tier;
   }
 
   // It wants to move, and its clock reads zero.
@@ -49,7 +43,7 @@ class Market : public testing::Test {
     beat.set_motion(wire::WAITING);
     *beat.mutable_profile() = profile;
     robot.on_heartbeat(now_, beat);
-    review_prospect(now_, robot, pool_, random_);
+    review_prospect(now_, robot, pool_);
     return robot;
   }
 

@@ -13,9 +13,9 @@
 
 namespace leash::relay {
 
-// Driving on every n-th frame.
+// One density of calls.
 struct Stride {
-  double haste = 0;
+  double haste = 0;  // See ripest().
   double need = 0;          // The slots that it takes.
   double speed = 0;         // At which the robot then cruises.
   double yield = INFINITY;  // The speed that it adds to the last stride's, for each slot more.
@@ -24,11 +24,8 @@ struct Stride {
 // What one tier can do for a robot.
 struct Option {
   std::uint64_t tier = 0;
-  double call_s = 0;       // The tier's, when this was worked out.
-  double queued_s = 0;
-  double row_s = 0;        // The slot time of each frame.
-  double chance = 0;       // That a call drives.
-  double metre_calls = 0;  // That the first metre takes.
+  double queued_s = 0;      // That its frames were taken to wait for a slot.
+  double metre_cost_s = 0;  // The slot time that its first metre takes.
   // The one that drives furthest for its slots, then ever denser and faster ones.
   boost::container::static_vector<Stride, Cruises::static_capacity> strides{};
 

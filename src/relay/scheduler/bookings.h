@@ -4,6 +4,7 @@
 // its next best.
 #pragma once
 
+#include <cstdint>
 #include <vector>
 
 #include "relay/robots/robot_link.h"
@@ -19,23 +20,23 @@ class Bookings {
   void reset(std::vector<RobotLink*> robots, double usable);
   // Takes out and gives a robot that is far too many, if the pool has shrunk or slowed.
   RobotLink* evict();
-  // Books a turn if it fits. Gives the tiers that are too full for it, or 0 if it does.
+  // Books a turn if it fits. Gives the bits of the tiers that are too full for it, or 0 if it does.
   std::uint64_t try_add(RobotLink& robot);
   // Spends the slots that are left on denser strides, and leaves each tier's booking set.
-  void settle();
-  // Books more of a tier while more of its slots idle than are lost by frames that wait.
-  void correct(double elapsed_s);
+  void densify();
+  // The count is only a forecast. So a tier's `fill` rises while more of its slots stand idle than
+  // are wasted by frames that wait, and otherwise falls.
+  void correct(Duration elapsed);
 
   [[nodiscard]] const std::vector<RobotLink*>& robots() const { return robots_; }
 
  private:
   struct Count {
-    RobotLink* left_out = nullptr;  // The first that lacks more than the allowed share of its need.
-    double lacking = 0;             // In turns.
+    RobotLink* left_out = nullptr;  // The first that lacks more than `squeeze` of its need.
     double speed = 0;               // Of all.
   };
 
-  Count count(double fill, double squeeze, double least_yield);
+  Count count(double fill, double squeeze, double least_yield = INFINITY);
 
   Pool& pool_;
   std::vector<RobotLink*> robots_;  // Highest rank first.

@@ -4,6 +4,7 @@
 #include <boost/container/static_vector.hpp>
 #include <cstdint>
 #include <optional>
+#include <tuple>
 #include <vector>
 
 #include "guard/units.h"
@@ -46,6 +47,9 @@ struct Outlook {
     Lease lease;
   };
 
+  // Differs whenever a call has begun or ended, or the lease has changed.
+  using Mark = std::tuple<double, std::size_t, double>;
+
   std::optional<Held> held;
   std::vector<Flight> flights;  // Oldest frame first.
 
@@ -53,6 +57,10 @@ struct Outlook {
   void grant(const Ramps& ramps, const Window& window, double ready_s);
   // Counts on no lease beyond this time.
   void end_by(double time_s);
+  [[nodiscard]] Mark mark() const {
+    return {held ? held->lease.ends_s : 0, flights.size(),
+            flights.empty() ? 0 : flights.back().attempt.window.ends_s};
+  }
   // As it would be at that time, if no answer came until then.
   [[nodiscard]] Forecast forecast(const Ramps& ramps, double time_s) const;
 };

@@ -1,0 +1,67 @@
+#include "relay/robots/account.h"
+
+#include <algorithm>
+#include <chrono>
+#include <utility>
+
+#include "relay/tune.h"
+
+namespace leash::relay {
+namespace {
+
+// The robot's count is off by a little, and by most while it first turns round.
+const double kMetre = tune("Metre", 1.03);
+const double kTurningM = tune("TurningM", 0.1);
+const double kUnderWayM = tune("UnderWayM", 0.35);
+// In turns. Turning round or a bad spell costs a few, and must not put the next turn off.
+const double kMostDebt = tune("MostDebt", 3);
+const double kMostCredit = tune("MostCredit", 1);
+const double kMostForfeit = tune("MostForfeit", 4);
+// Of a debt, at each turn. Otherwise a small error in what turns are thought to cost would add up.
+const double kForgiven = tune("Forgiven", 0.05);
+
+}  // namespace
+
+void Account::on_heartbeat(Instant now, const wire::Heartbeat& beat) {
+  const double before_m = std::exchange(advanced_m_, beat.advanced_mm() / 1e3);
+  const Instant heard = std::exchange(heard_, now);
+  const bool same_boot = std::exchange(boot_, beat.boot()) == beat.boot();
+  if (!same_boot) restarted_ = instruction_ != 0;
+  restarted_ &= beat.instruction() <= 1 && advanced_m_ < 1;
+  if (std::exchange(instruction_, beat.instruction()) != instruction_ || !same_boot) {
+    owed_m_ = 0;
+    // Otherwise a robot that restarts often would never be due for a turn.
+    if (restarted_) return;
+    waiting_since_ = std::max(ended_, now - std::chrono::milliseconds(beat.waited_ms()));
+  } else if (beat.has_held_ms()) {
+    waiting_since_ = std::min(now, std::min(now, waiting_since_) + (now - heard));
+  } else if (advanced_m_ > before_m && to_go_m() <= 0) {
+    waiting_since_ = now;
+  }
+}
+
+void Account::take_over(Instant now, const wire::Ticket& ticket) {
+  owed_m_ = std::min(ticket.owed_mm() / 1e3, advanced_m_ + 2 * kMetre);
+  const double debt = std::clamp(ticket.debt_milliturns() / 1e3, -kMostCredit, kMostDebt);
+  debt_ = debt_ > 0 ? std::max(debt_, debt) : debt;
+  waiting_since_ = std::max(ended_, now - std::chrono::milliseconds(ticket.waiting_ms()));
+}
+
+void Account::describe(Instant now, wire::Ticket& ticket) const {
+  ticket.set_owed_mm(static_cast<std::uint32_t>(std::min(owed_m_ * 1e3, 4e9)));
+  ticket.set_debt_milliturns(static_cast<std::int32_t>(debt_ * 1e3));
+  ticket.set_waiting_ms(std::min<Duration>(now - std::min(now, waiting_since_), 24h) / 1ms);
+}
+
+void Account::owe_a_metre() { owed_m_ = std::max(kTurningM, advanced_m_) + kMetre; }
+
+void Account::settle(Instant now, double over) {
+  ended_ = now;
+  const double debt = (1 - kForgiven) * debt_ + over;
+  debt_ = std::clamp(debt, -kMostCredit, kMostDebt);
+  forfeit_ = std::clamp(debt - kMostDebt, 0.0, kMostForfeit);
+}
+
+bool Account::under_way() const { return advanced_m_ > kUnderWayM; }
+
+}  // namespace leash::relay

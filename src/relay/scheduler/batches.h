@@ -1,0 +1,14 @@
+// How many frames a tier's calls should hold. A larger batch is cheaper for each frame, but slower,
+// so that robots need frames more often. The best size is the one that drives the fleet furthest.
+#pragma once
+
+#include "base/random.h"
+#include "relay/robots/fleet.h"
+#include "relay/servers/pool.h"
+
+namespace leash::relay {
+
+// Moves the size of each tier's batches toward the best, judging by one robot that is drawn.
+void plan_batches(Instant now, const Fleet& fleet, Pool& pool, Random& random);
+
+}  // namespace leash::relay

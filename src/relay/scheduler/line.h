@@ -1,0 +1,41 @@
+// The robots that wait for a turn, by when each is due.
+#pragma once
+
+#include <cstdint>
+#include <map>
+#include <span>
+#include <vector>
+
+#include "relay/scheduler/shares.h"
+
+namespace leash::relay {
+
+class Line {
+ public:
+  struct Place {
+    bool fresh = true;  // False if it only has its last turn's metre to finish. Those go first.
+    Instant due;
+    double turn_s = 0;
+    RobotLink* robot = nullptr;
+  };
+
+  // How hard the line presses on one turn.
+  struct Pressure {
+    Instant first_due = kNever;
+    double late_s = 0;  // The most that any robot will be, even if turns are short. Or early.
+  };
+
+  void clear() { places_.clear(); }
+  void add(RobotLink& robot, const Rhythm& rhythm);
+  // Sorts the line, and works out how late it will run behind these turns.
+  void order(Instant now, std::span<RobotLink* const> driving);
+
+  [[nodiscard]] Pressure pressure_on(const RobotLink& robot) const;
+  [[nodiscard]] const std::vector<Place>& places() const { return places_; }
+
+ private:
+  std::vector<Place> places_;
+  std::map<std::uint64_t, Pressure> pressures_;  // By Prospect::peers.
+};
+
+}  // namespace leash::relay
