@@ -14,8 +14,7 @@ namespace leash::relay {
 class Market : public testing::Test {
  protected:
   // One idle server, which must be unlike the others. More rows add nothing to a call's time.
-  Tier& add_tier(Duration call, int slots, const std::string& version = "v1",
-                 int rows = 1) {
+  Tier& add_tier(Duration call, int slots, const std::string& version = "v1", int rows = 1) {
     const auto link = static_cast<LinkId>(++links_);
     pool_.add(now_, link, std::to_string(links_));
     wire::Offer offer;

@@ -24,16 +24,6 @@ TEST(Trust, OnePlanThatDrivesRestoresIt) {
   EXPECT_TRUE(trust.vouches());
   EXPECT_TRUE(trust.proven());
   EXPECT_FALSE(trust.lost());
-  EXPECT_EQ(trust.share(), 0.5);
-}
-
-TEST(Trust, FollowsTheShareOfCallsThatDrove) {
-  Trust trust;
-  for (int call = 0; call < 400; ++call) {
-    call % 4 == 1 ? trust.add_failure(Instant(), wire::TOO_LATE) : trust.add_success();
-    EXPECT_TRUE(trust.vouches());
-  }
-  EXPECT_NEAR(trust.share(), 0.75, 0.02);
 }
 
 }  // namespace

@@ -15,7 +15,7 @@ namespace leash::relay {
 
 // One density of calls.
 struct Stride {
-  double haste = 0;  // See ripest().
+  double haste = 0;         // See ripest().
   double need = 0;          // The slots that it takes.
   double speed = 0;         // At which the robot then cruises.
   double yield = INFINITY;  // The speed that it adds to the last stride's, for each slot more.
@@ -47,10 +47,10 @@ struct Prospect {
   std::uint64_t peers = 0;  // The same, if it is pinned or they are under half of the pool. Else 0.
   // The fewer of the pool's slots suit it, the higher. Robots of a higher rank book first.
   int rank = 0;
-  double speed = 0;   // On its best tier.
-  double call_s = 0;  // Likewise.
-  double need = 0;    // The slots that its turn takes, in the mean over those that it can use.
-  double metre_s = 0;            // That its first metre takes, likewise.
+  double speed = 0;    // On its best tier.
+  double call_s = 0;   // Likewise.
+  double need = 0;     // The slots that its turn takes, in the mean over those that it can use.
+  double metre_s = 0;  // That its first metre takes, likewise.
   std::uint64_t generation = 0;  // The pool's. Zero: it must be worked out again.
   Instant made = Instant::min();
 
