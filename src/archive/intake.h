@@ -1,12 +1,12 @@
 // The archive's side of one conversation, on the folder of the robot that proved its name.
 #pragma once
 
-#include <functional>
 #include <memory>
 #include <string>
 #include <string_view>
 #include <utility>
 
+#include "io/warnings.h"
 #include "retention/transfer.h"
 
 namespace leash::archive {
@@ -21,10 +21,8 @@ std::string folder_name(std::string_view robot);
 // It never replaces a stored segment, and keeps a damaged one as it came.
 class Intake {
  public:
-  using Warn = std::function<void(const std::string&)>;
-
   // Every name on `disk` must be durable, as make_disk() leaves them.
-  Intake(io::Disk& disk, Warn warn) : disk_(disk), warn_(std::move(warn)) {}
+  Intake(io::Disk& disk, io::Warn warn) : disk_(disk), warn_(std::move(warn)) {}
 
   // Blocks. An error is a refusal, and the Intake must then be used no more.
   Result<Reply::Kind> take(const Request& request);
@@ -38,7 +36,7 @@ class Intake {
   void look_for_damage();
 
   io::Disk& disk_;
-  Warn warn_;
+  io::Warn warn_;
   Offer offer_;
   std::string final_name_;
   std::unique_ptr<io::File> incoming_;

@@ -59,7 +59,7 @@ ServiceConfig read_service_config(config::Table root) {
 // that has answered.
 class Service::Sessions {
  public:
-  Sessions(io::Loop& loop, ServiceConfig config, std::function<void(const std::string&)> warn)
+  Sessions(io::Loop& loop, ServiceConfig config, io::Warn warn)
       : loop_(loop),
         config_(std::move(config)),
         warnings_(std::move(warn)),
@@ -193,7 +193,7 @@ class Service::Sessions {
   boost::asio::thread_pool disk_threads_{kDiskThreads};  // Last, so that they end first.
 };
 
-Service::Service(io::Loop& loop, ServiceConfig config, std::function<void(const std::string&)> warn)
+Service::Service(io::Loop& loop, ServiceConfig config, io::Warn warn)
     : sessions_(std::make_unique<Sessions>(loop, std::move(config), std::move(warn))) {}
 Service::~Service() = default;
 

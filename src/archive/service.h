@@ -3,13 +3,13 @@
 
 #include <cstdint>
 #include <filesystem>
-#include <functional>
 #include <memory>
 #include <string>
 
 #include "config/document.h"
 #include "io/keys.h"
 #include "io/loop.h"
+#include "io/warnings.h"
 
 namespace leash::archive {
 
@@ -28,7 +28,7 @@ ServiceConfig read_service_config(config::Table root);
 // It belongs to its loop's thread, and the loop must not run again once it is gone.
 class Service {
  public:
-  Service(io::Loop& loop, ServiceConfig config, std::function<void(const std::string&)> warn);
+  Service(io::Loop& loop, ServiceConfig config, io::Warn warn);
   ~Service();
 
   // Takes the folder and listens. Returns the port.

@@ -2,7 +2,6 @@
 #pragma once
 
 #include <cstdint>
-#include <functional>
 #include <memory>
 #include <string>
 #include <variant>
@@ -10,6 +9,7 @@
 #include "io/keys.h"
 #include "io/loop.h"
 #include "io/socket.h"
+#include "io/warnings.h"
 #include "wire/network.h"
 
 namespace leash::io {
@@ -42,10 +42,7 @@ class SecureNetwork final : public wire::Network {
   // A session that has carried no datagram by then is forgotten: its dialler has given it up.
   static constexpr Duration kUnusedSessionLife = 5s;
 
-  // Gets a sentence for the operator, such as that a key is wrong. Repeats are held back.
-  using Warn = std::function<void(const std::string&)>;
-
-  // `loop` and `socket` must outlive it.
+  // `loop` and `socket` must outlive it. `warn` is told of such things as a wrong key.
   SecureNetwork(Loop& loop, Socket& socket, Credentials credentials, Warn warn);
   ~SecureNetwork() override;
 

@@ -5,7 +5,6 @@
 
 #include "io/dtls.h"
 #include "io/secure_network.h"
-#include "io/warnings.h"
 
 namespace leash::io {
 

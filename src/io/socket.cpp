@@ -9,6 +9,7 @@
 #include <utility>
 
 #include "io/backlog.h"
+#include "io/disk/descriptor.h"
 #include "io/outbox.h"
 #include "io/socket_address.h"
 
@@ -61,14 +62,10 @@ class UdpSocket final : public Socket {
                 [this](const Address& to, std::string_view bytes) { return transmit(to, bytes); }),
         backlog_(clock_, [this](const Arrival& arrival) { deliver(arrival); }),
         resume_(loop, [this] { receive(); }),
-        watch_(std::make_unique<Watch>(loop, fd, [this] { receive(); })) {}
-  ~UdpSocket() override {
-    watch_.reset();
-    ::close(fd_);
-  }
+        watch_(loop, fd, [this] { receive(); }) {}
 
   void set_receiver(Receiver receiver) override { receiver_ = std::move(receiver); }
-  [[nodiscard]] Address local_address() const override { return bound_address(fd_); }
+  [[nodiscard]] Address local_address() const override { return bound_address(fd_.number()); }
   [[nodiscard]] std::uint64_t shed_packets() const override { return backlog_.shed_packets(); }
 
   void send(const Address& to, std::string_view burst) override { outbox_.send(to, burst); }
@@ -103,7 +100,7 @@ class UdpSocket final : public Socket {
         attach(message, IPPROTO_IPV6, IPV6_PKTINFO, in6_pktinfo{.ipi6_addr = via.v6.sin6_addr});
       }
     }
-    return sendmsg(fd_, &message, MSG_DONTWAIT) >= 0 ? 0 : errno;
+    return sendmsg(fd_.number(), &message, MSG_DONTWAIT) >= 0 ? 0 : errno;
   }
 
   void receive() {
@@ -127,7 +124,7 @@ class UdpSocket final : public Socket {
                              .msg_control = &slot.control,
                              .msg_controllen = sizeof slot.control};
     }
-    const int count = recvmmsg(fd_, messages.data(), kBatch, MSG_DONTWAIT, nullptr);
+    const int count = recvmmsg(fd_.number(), messages.data(), kBatch, MSG_DONTWAIT, nullptr);
     for (int i = 0; i < count; ++i) backlog_.take(arrival_in(slots[i], messages[i]));
     return count;
   }
@@ -157,7 +154,7 @@ class UdpSocket final : public Socket {
   }
 
   const Clock& clock_;
-  int fd_;
+  Descriptor fd_;
   bool cuts_bursts_;  // A kernel that cannot would send a burst as one huge datagram.
   Outbox outbox_;
   Backlog backlog_;
@@ -166,7 +163,7 @@ class UdpSocket final : public Socket {
   // Left uncleared, so that a node pays only for the pages that packets reach.
   std::unique_ptr<char[]> buffer_ =
       std::make_unique_for_overwrite<char[]>(kBatch * kMaxJoinedBytes);
-  std::unique_ptr<Watch> watch_;
+  Watch watch_;
 };
 
 }  // namespace

@@ -55,8 +55,7 @@ std::string describe(const KeeperSettings& settings) {
                      settings.image_bytes / 1'000'000);
 }
 
-Keeper::Keeper(io::Disk& disk, BootId boot, KeeperSettings settings, io::NodeKey key,
-               std::function<void(const std::string&)> warn)
+Keeper::Keeper(io::Disk& disk, BootId boot, KeeperSettings settings, io::NodeKey key, io::Warn warn)
     : disk_(disk),
       boot_(boot),
       settings_(std::move(settings)),

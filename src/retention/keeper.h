@@ -3,7 +3,6 @@
 
 #include <condition_variable>
 #include <cstdint>
-#include <functional>
 #include <mutex>
 #include <string>
 #include <thread>
@@ -33,8 +32,7 @@ std::string describe(const KeeperSettings& settings);
 class Keeper {
  public:
   // `disk` must outlive it.
-  Keeper(io::Disk& disk, BootId boot, KeeperSettings settings, io::NodeKey key,
-         std::function<void(const std::string&)> warn);
+  Keeper(io::Disk& disk, BootId boot, KeeperSettings settings, io::NodeKey key, io::Warn warn);
 
   // If the disk has fallen behind, the image is dropped.
   void keep_image(log::Image image);

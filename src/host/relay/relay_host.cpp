@@ -9,7 +9,7 @@
 namespace leash::host {
 
 RelayHost::RelayHost(io::Loop& loop, io::Socket& socket, io::Keyring keyring,
-                     const relay::Options& options, io::SecureNetwork::Warn warn)
+                     const relay::Options& options, io::Warn warn)
     : loop_(loop),
       name_(options.name),
       started_(loop.clock().now()),

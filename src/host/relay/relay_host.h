@@ -28,7 +28,7 @@ class RelayHost {
 
   // `loop` and `socket` must outlive it, and the loop must not run again once it is gone.
   RelayHost(io::Loop& loop, io::Socket& socket, io::Keyring keyring, const relay::Options& options,
-            io::SecureNetwork::Warn warn);
+            io::Warn warn);
 
   // Hands its robots and slots over, and then stops the loop.
   void drain();

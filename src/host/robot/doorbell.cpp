@@ -1,7 +1,6 @@
 #include "host/robot/doorbell.h"
 
 #include <sys/eventfd.h>
-#include <unistd.h>
 
 #include <system_error>
 #include <utility>
@@ -10,19 +9,14 @@ namespace leash::host {
 
 Doorbell::Doorbell(io::Loop& loop, std::function<void()> answer)
     : fd_(eventfd(0, EFD_NONBLOCK | EFD_CLOEXEC)) {
-  if (fd_ < 0) throw std::system_error(errno, std::generic_category(), "eventfd");
-  watch_.emplace(loop, fd_, [this, answer = std::move(answer)] {
+  if (!fd_.is_open()) throw std::system_error(errno, std::generic_category(), "eventfd");
+  watch_.emplace(loop, fd_.number(), [this, answer = std::move(answer)] {
     eventfd_t rings = 0;
-    eventfd_read(fd_, &rings);
+    eventfd_read(fd_.number(), &rings);
     answer();
   });
 }
 
-Doorbell::~Doorbell() {
-  watch_.reset();
-  close(fd_);
-}
-
-void Doorbell::ring() const { eventfd_write(fd_, 1); }
+void Doorbell::ring() const { eventfd_write(fd_.number(), 1); }
 
 }  // namespace leash::host

@@ -4,6 +4,7 @@
 #include <functional>
 #include <optional>
 
+#include "io/disk/descriptor.h"
 #include "io/loop.h"
 
 namespace leash::host {
@@ -14,13 +15,12 @@ class Doorbell {
   Doorbell(io::Loop& loop, std::function<void()> answer);
   Doorbell(const Doorbell&) = delete;
   Doorbell& operator=(const Doorbell&) = delete;
-  ~Doorbell();
 
   // From any thread. Never blocks.
   void ring() const;
 
  private:
-  int fd_;
+  io::Descriptor fd_;
   std::optional<io::Watch> watch_;
 };
 

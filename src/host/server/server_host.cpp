@@ -8,7 +8,7 @@
 namespace leash::host {
 namespace {
 
-server::Options with(server::Options options, const io::SecureNetwork::Warn& warn) {
+server::Options with(server::Options options, const io::Warn& warn) {
   options.warn = warn;
   return options;
 }
@@ -16,7 +16,7 @@ server::Options with(server::Options options, const io::SecureNetwork::Warn& war
 }  // namespace
 
 ServerHost::ServerHost(io::Loop& loop, io::Socket& socket, io::NodeKey key, server::Options options,
-                       server::Model& model, const io::SecureNetwork::Warn& warn)
+                       server::Model& model, const io::Warn& warn)
     : loop_(loop),
       network_(loop, socket, std::move(key), warn),
       model_(model, [this] { network_.reschedule(); }),

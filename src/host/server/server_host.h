@@ -23,7 +23,7 @@ class ServerHost {
   // `loop`, `socket` and `model` must outlive it, and the loop must not run again once it is gone.
   // The model calls its listener on the loop, and need do nothing more to have the server act.
   ServerHost(io::Loop& loop, io::Socket& socket, io::NodeKey key, server::Options options,
-             server::Model& model, const io::SecureNetwork::Warn& warn);
+             server::Model& model, const io::Warn& warn);
 
   // Takes no more work, and stops the loop once the running work has ended.
   void drain();

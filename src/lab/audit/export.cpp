@@ -4,12 +4,11 @@
 #include <fmt/format.h>
 
 #include <array>
-#include <cerrno>
 #include <cmath>
-#include <cstring>
 #include <fstream>
 
 #include "base/csv.h"
+#include "io/disk/descriptor.h"
 #include "lab/audit/robot_log.h"
 #include "lab/audit/run.h"
 
@@ -140,7 +139,7 @@ Result<> export_csv(const std::vector<std::filesystem::path>& dirs,
   if (!run) return tl::unexpected(run.error());
   std::error_code error;
   std::filesystem::create_directories(out, error);
-  if (error) return fail("cannot make the folder {}: {}", out.string(), error.message());
+  if (error) return io::cannot("make the folder", out, error);
 
   std::array<std::ofstream, kTables.size()> files;
   const auto write = [&](const Rows& rows) -> Result<> {
@@ -148,7 +147,7 @@ Result<> export_csv(const std::vector<std::filesystem::path>& dirs,
       const std::filesystem::path path = out / kTables[table].first;
       if (!files[table].is_open()) files[table].open(path, std::ios::binary);
       if (!(files[table] << rows[table] << std::flush)) {
-        return fail("cannot write {}: {}", path.string(), std::strerror(errno));
+        return io::cannot("write", path);
       }
     }
     return {};

@@ -1,11 +1,11 @@
 #include "lab/records/folder.h"
 
-#include <cerrno>
-#include <cstring>
 #include <fstream>
 #include <iomanip>
 #include <map>
 #include <sstream>
+
+#include "io/disk/descriptor.h"
 
 namespace leash::records {
 namespace {
@@ -36,7 +36,7 @@ Result<> create_folder(const fs::path& dir, std::string_view scenario_toml) try 
   fs::create_directories(records_folder(dir));
   return write_text(scenario_file(dir), scenario_toml);
 } catch (const fs::filesystem_error& error) {
-  return fail("cannot prepare {}: {}", dir.string(), error.code().message());
+  return io::cannot("prepare", dir, error.code());
 }
 
 Result<> seal_folder(const fs::path& dir) try {
@@ -44,7 +44,7 @@ Result<> seal_folder(const fs::path& dir) try {
   for (const auto& [name, size] : file_sizes(dir)) seal << size << ' ' << std::quoted(name) << '\n';
   return write_text(seal_file(dir), seal.str());
 } catch (const fs::filesystem_error& error) {
-  return fail("cannot seal {}: {}", dir.string(), error.code().message());
+  return io::cannot("seal", dir, error.code());
 }
 
 Result<std::vector<fs::path>> sealed_files(const fs::path& dir) try {
@@ -71,7 +71,7 @@ Result<std::vector<fs::path>> sealed_files(const fs::path& dir) try {
   }
   return files;
 } catch (const fs::filesystem_error& error) {
-  return fail("cannot read {}: {}", dir.string(), error.code().message());
+  return io::cannot("read", dir, error.code());
 }
 
 fs::path records_folder(const fs::path& dir) { return dir / "records"; }
@@ -99,7 +99,7 @@ Result<> write_text(const fs::path& file, std::string_view text) {
   std::ofstream out(file, std::ios::binary);
   out << text;
   out.close();
-  if (!out) return fail("cannot write {}: {}", file.string(), std::strerror(errno));
+  if (!out) return io::cannot("write", file);
   return {};
 }
 

@@ -1,9 +1,8 @@
 #include "lab/sim/spilling_disk.h"
 
-#include <cerrno>
-#include <cstring>
 #include <fstream>
 
+#include "io/disk/descriptor.h"
 #include "lab/world/power_cut.h"
 
 namespace leash::sim {
@@ -93,7 +92,7 @@ void SpillingDisk::spill(const std::string& name, Content& content) {
   if (content.spilled == 0) std::filesystem::create_directories(folder_, seen_below);
   std::ofstream file(folder_ / name, std::ios::binary | std::ios::app);
   if (!(file << content.tail << std::flush) && spilled_) {
-    spilled_ = fail("cannot write {}: {}", (folder_ / name).string(), std::strerror(errno));
+    spilled_ = io::cannot("write", folder_ / name);
   }
   content.spilled += content.tail.size();
   content.tail.clear();
