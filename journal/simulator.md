@@ -41,6 +41,28 @@ Each thread first had fixed shards. With twice as many runnable processes as cor
 waited for whichever thread had no core, and 8 threads were slower than one. Threads now take any
 shard that is left, so a round waits only for work that has begun.
 
+## Half as fast in 0.2.0
+
+The second scheduler made the everyday fleet take 1.5 to 2 times as long. The expected gain of a call was
+16% of the time there, and 30% on drawn sites. No other function but `memmove` had over 2%. Each row below
+is from builds that shared one core, on the everyday fleet.
+
+| change | result |
+| --- | --- |
+| The expected gain with its divisions hoisted | nothing; dropped |
+| The same, weighing four first ticks at once in floats | 2.5 times as fast, within 0.1% of the old sums; kept |
+| Packets that reuse their memory, a cache of the last robot's record buffer, and no allocation in the audit's lookup | nothing, together; dropped |
+| glibc without fast bins; with a larger thread cache | nothing; 2%; dropped |
+| mimalloc, jemalloc, tcmalloc | 3%, 5% and 3%, not worth a dependency |
+| Link-time optimisation | 2%; dropped again |
+| Fetching all 13 kB of a robot's process ahead | nothing; dropped |
+| No fetching ahead at all | 1 to 3% slower, so it stays |
+| Frames of 1 kB, to bound what leaving out their bytes could gain | 8%; not built |
+
+The profile put 9% in `malloc` and `free`, and we expected most of that back. A run of 25 s has only a million
+events, of about 5 µs each, over 80 MB. We take it that removing one cache miss mostly moves the wait to the
+next, but the machine had no counters to show that.
+
 ## The processor's costs
 
 They are fitted to the real relay of 38bda4f, with one server for two robots:

@@ -1,0 +1,41 @@
+# How long each command takes
+
+Each was timed on a small and a large input, to find any that grows faster than its input or does needless work.
+Times are from three cores of a busy AMD EPYC virtual machine, with the files in the page cache. Most are single
+runs, which vary by a third.
+
+| command | small input | seconds | large input | seconds |
+| --- | --- | --- | --- | --- |
+| `audit` | 10 robots, 15 s | 0.02 | 400 robots, 130 s | 0.35 |
+| `audit`, logs alone | the same | 0.01 | the same | 0.15 |
+| `export` | the same | 0.02 | the same | 1.4 |
+| `log at`; `log show`, one minute | an hour, 4 MB | 0.02 | 72 hours, 272 MB | 0.03 |
+| `log verify` | the same | 0.04 | the same | 2.0 |
+| `log show` | the same | 0.06 | the same | 3.3 |
+| `audit`, one log | the same | 0.06 | the same | 3.9 |
+| `log export --csv` | the same | 0.24 | the same | **26** |
+| `log export --mcap` | the same | 0.22 | the same | 18 |
+| `archive`, with no limit on the rate | the same | 0.4 | the same | 10 |
+| `keys list`, `issue`, `revoke`, `rotate` | 1 node | 0.02 | a keyring of 15,000 | 0.2 |
+| `keys issue`, all at once | 1 key | 0.02 | 15,000 keys | 22 |
+| `capacity`, six jobs | 10 robots | 2.9 | 400 robots | 35 |
+| `status` | no robots | 0.02 | 200 robots | 0.02 |
+
+A log of 1,256 boots took under 0.4 s in every `log` command, and 9 s to archive.
+
+| library call | small input | µs | large input | µs |
+| --- | --- | --- | --- | --- |
+| `add_frame` | 1 kB | 19 | 500 kB | 22 |
+| `set_task` | text | 190 | over 9,000 queued tasks | 2,200 |
+| `queue_task`, `insert_task`, `finish_task` | a few queued | 24 to 88 | 9,000 queued | 22 to 39 |
+| `task_status`, `set_priority`, `cancel_task` | the same | 4 to 28 | the same | 140 to 210 |
+| `tasks` | the same | 12 | the same | 780 |
+| `add_odometry`, `set_speed_limit`, `state` | | 2 to 4 | | |
+| opening a robot; closing it | | 4,100; 20,000 | | |
+
+The worst was the CSV export, at 13 times the cost of reading the log. It formatted the date, the boot and the
+plan's origin again for each row. It now keeps them, and is 3.9 times as fast. The MCAP export and `leash export`
+gained a fifth and a sixth. All three write the same bytes as before.
+
+`keys issue` syncs each key's file and its folder. One sync for all would be quicker, but a power cut could then
+leave an empty file in place of a node's working key, so it was left.
