@@ -1,5 +1,5 @@
 cmake_minimum_required(VERSION 3.25)
-project(leash VERSION 0.2.0 LANGUAGES C CXX)
+project(leash VERSION 0.3.0 LANGUAGES C CXX)
 
 option(LEASH_TESTS "Build the tests and benchmarks" OFF)
 set(LEASH_SANITIZE "" CACHE STRING "Sanitizers to build with, such as address,undefined or thread")
