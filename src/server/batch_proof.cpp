@@ -8,7 +8,8 @@ namespace leash::server {
 namespace {
 
 constexpr std::size_t kMostExamples = 16;
-constexpr std::size_t kMostRepeats = 16;
+constexpr std::size_t kLeastRepeats = 4;
+constexpr std::size_t kMostSamples = 16;
 constexpr int kMostPatience = 1024;
 // Of an answer's size. Kernels for other batch sizes round differently, in as few as 8 bits.
 constexpr double kCoarse = 0.03;
@@ -22,6 +23,14 @@ double distance(std::span<const float> a, std::span<const float> b = {}) {
     sum += std::pow((i < a.size() ? a[i] : 0.0) - (i < b.size() ? b[i] : 0.0), 2);
   }
   return std::sqrt(sum);
+}
+
+void insert(std::vector<double>& sorted, double value) {
+  if (sorted.size() < kMostSamples) sorted.insert(std::ranges::upper_bound(sorted, value), value);
+}
+
+double quantile(const std::vector<double>& sorted, std::size_t one_in) {
+  return sorted.empty() ? 0 : sorted[(sorted.size() - 1) / one_in];
 }
 
 // Empty unless it could drive.
@@ -40,7 +49,8 @@ bool BatchProof::admit(std::span<const ModelRow> rows, const ModelOutputs& outpu
   for (std::size_t row = 0; row < rows.size(); ++row) {
     Answer answer = answer_in(outputs[row]);
     // Until the first example has been repeated, any difference may be noise.
-    if (answer.empty() || (noise_.empty() && !examples_.empty())) continue;
+    if (answer.empty() || (!knows_noise() && !examples_.empty())) continue;
+    if (distance(answer) > 0) insert(sizes_, distance(answer));
     answers_ = std::min(answers_ + 1, kMostPatience);
     if (!varied_ && !examples_.empty()) {
       const double apart = distance(answer, examples_.front().answer);
@@ -80,6 +90,8 @@ bool BatchProof::check_version(const ModelOutputs& outputs) {
 std::vector<ModelRow> BatchProof::next_trial(int size) {
   trial_.clear();
   if (examples_.empty() || (!must_repeat_ && !varied_ && answers_ < patience_)) return {};
+  // If noise is what makes all answers alike, that must be sure.
+  if (!varied_ && tolerance(0) > 0 && repeats_.size() < kMostSamples) must_repeat_ = true;
   if (std::exchange(size_, size) != size || digit_ == 1) {
     base_ = examples_.size();
     digit_ = 1;
@@ -100,6 +112,7 @@ std::vector<ModelRow> BatchProof::next_trial(int size) {
 Result<bool> BatchProof::judge(const ModelOutputs& outputs) {
   if (!check_version(outputs) || trial_.empty()) return false;
   const std::size_t digit = std::exchange(digit_, 1);
+  const bool passed_before = std::exchange(passed_once_, false);
   const bool was_proved = size_ <= rows_;
   for (std::size_t row = 0; row < trial_.size(); ++row) {
     Answer answer = answer_in(outputs[row]);
@@ -112,14 +125,11 @@ Result<bool> BatchProof::judge(const ModelOutputs& outputs) {
           "row {} of {} got {}", row + 1, outputs.size(),
           outputs[row] ? "an empty plan, or NaN" : "no answer: " + outputs[row].error().message);
     }
-    if (std::exchange(must_repeat_, false)) {
-      const double noise = distance(answer, examples_[repeat_].answer);
-      if (noise_.size() < kMostRepeats) {
-        noise_.insert(std::ranges::upper_bound(noise_, noise), noise);
-      }
-      examples_[repeat_].answer = std::move(answer);
+    if (must_repeat_) {
+      take_repeat(std::move(answer));
       return false;
     }
+    has_repeated_ = false;
     if (const Result<> own = compare(answer, trial_[row]); !own) {
       // The example may have been a freak, or the model more random than it seemed.
       must_repeat_ = true;
@@ -132,14 +142,34 @@ Result<bool> BatchProof::judge(const ModelOutputs& outputs) {
     digit_ = digit * base_;
     return false;
   }
+  // With two rows, one freak answer that matches a freak example could pass by luck.
+  passed_once_ = size_ == 2 && !passed_before;
+  if (passed_once_) return false;
   rows_ = std::max(rows_, size_);
   return true;
 }
 
+void BatchProof::take_repeat(Answer answer) {
+  Example example = std::move(examples_[repeat_]);
+  examples_.erase(examples_.begin() + static_cast<std::ptrdiff_t>(repeat_));
+  // An answer that came under suspicion is no fair sample of the noise, but the next one is.
+  const double apart = distance(answer, example.answer);
+  const bool is_fair = std::exchange(has_repeated_, true) || apart <= tolerance(kCoarse);
+  if (is_fair) insert(repeats_, apart);
+  // It may have stood out only by a freak answer.
+  if (is_new(answer)) examples_.push_back({std::move(example.observation), std::move(answer)});
+  varied_ = varied_ && examples_.size() > 1;
+  repeat_ = examples_.size() - 1;
+  must_repeat_ = !is_fair || !knows_noise();
+}
+
+bool BatchProof::knows_noise() const {
+  return !repeats_.empty() && (repeats_.front() == 0 || repeats_.size() >= kLeastRepeats);
+}
+
+// Freak answers must not make all others seem alike, so neither part rests on the largest.
 double BatchProof::tolerance(double rounding) const {
-  double largest = 0;
-  for (const Example& example : examples_) largest = std::max(largest, distance(example.answer));
-  return rounding * largest + (noise_.empty() ? 0 : kNoiseMargin * noise_[noise_.size() / 2]);
+  return rounding * quantile(sizes_, 2) + kNoiseMargin * quantile(repeats_, 4);
 }
 
 bool BatchProof::is_new(const Answer& answer) const {
@@ -157,12 +187,12 @@ Result<> BatchProof::compare(const Answer& answer, std::size_t own) const {
   for (const Example& other : examples_) {
     // Rounding could carry it some way toward an answer that is much like its own.
     const double apart = distance(other.answer, expected);
-    if (apart > tolerance(kFine) &&
-        (apart > alike ? 2 : 16) * distance(answer, other.answer) < off) {
+    if ((apart > alike ? 2 : 16) * distance(answer, other.answer) < off) {
       return fail("another row's answer");
     }
   }
-  if (off > 2 * alike) return fail("an answer that is not the one that its frame got before");
+  if (off > 2 * std::max(alike, kCoarse * distance(expected)))
+    return fail("an answer that is not the one that its frame got before");
   return {};
 }
 

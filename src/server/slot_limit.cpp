@@ -71,7 +71,10 @@ void SlotLimit::add(const Sample& sample) {
 
   double time = std::log(to_seconds(std::max(sample.took, Duration(1ms))) / sample.cost);
   if (sample.cut_short) {
-    if (!yardstick_.empty() && time < quantile(yardstick_, 0.5) - kCutShortBy) return;
+    // Its budget may have been too short for any call.
+    const double usual =
+        yardstick_.empty() ? std::log(to_seconds(usual_time_)) : quantile(yardstick_, 0.5);
+    if (time < usual + kHarmless / 4) return;
     time += kCutShortBy;
   }
   // It started under an earlier limit, which has been judged.

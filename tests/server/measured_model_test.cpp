@@ -3,6 +3,7 @@
 #include <gmock/gmock.h>
 
 #include <ostream>
+#include <ranges>
 
 #include "base/time.h"
 #include "lab/world/fake_model.h"
@@ -248,6 +249,38 @@ TEST(MeasuredModel, UsesOnlySizesInWhichEachRowGetsItsOwnAnswer) {
         EXPECT_THAT(measured.warnings, Contains(HasSubstr(fmt::format("at most {} of 16", rows))));
       }
     }
+  }
+}
+
+TEST(BatchProof, FreakAnswersHideNoFlaw) {
+  for (int seed = 0; seed < 1000; ++seed) {
+    Random random(seed);
+    BatchProof proof(4);
+    // The model reverses its rows. Most frames get the same plan.
+    const auto answer = [&](std::span<const ModelRow> rows) {
+      ModelOutputs outputs;
+      for (const ModelRow& row : rows | std::views::reverse) {
+        wire::ModelOutput& output = *outputs.emplace_back();
+        output.add_values(random.chance(0.05) ? std::exp(random.uniform(1, 20)) : 1.0);
+        output.add_values(row.observation.state(0));
+      }
+      return outputs;
+    };
+    int answered = 0;
+    for (int call = 0; call < 200; ++call) {
+      std::array<wire::Observation, 2> frames;
+      for (wire::Observation& frame : frames) frame.add_state(random.chance(0.1) ? 1 : 0);
+      const std::array both{ModelRow{.observation = frames[0]}, ModelRow{.observation = frames[1]}};
+      const auto rows = std::span(both).first(proof.rows() > 1 ? 2 : 1);
+      if (const ModelOutputs outputs = answer(rows); proof.admit(rows, outputs)) {
+        ++answered;
+        ASSERT_EQ(outputs[0]->values(1), frames[0].state(0)) << seed;
+      }
+      if (proof.rows() == 4) continue;
+      const std::vector trial = proof.next_trial(proof.rows() + 1);
+      if (!trial.empty()) std::ignore = proof.judge(answer(trial));
+    }
+    EXPECT_GT(answered, 190);
   }
 }
 
