@@ -1,0 +1,12 @@
+// The way out: from a robot's held frame to a request on a server's link.
+#pragma once
+
+#include "relay/robots/robot_link.h"
+#include "relay/servers/server_link.h"
+
+namespace leash::relay {
+
+// Fills in the rest of the job, and gives the request's id.
+std::uint64_t send_request(Instant now, ServerLink& server, RobotLink& robot, Job job);
+
+}  // namespace leash::relay
