@@ -15,7 +15,7 @@ constexpr int kFastRun = -2;
 // Two failures in a row, where one in twenty is usual.
 constexpr double kSuspectAt = 5.5;
 constexpr double kMostSurprise = 6.9;
-constexpr double kForgiven = 1.5;
+constexpr double kSurpriseForgiven = 1.5;
 
 }  // namespace
 
@@ -53,7 +53,7 @@ void Record::on_report(double time_s, double calls) {
 }
 
 void Record::add_success() {
-  surprise_ = std::max(0.0, surprise_ - kForgiven);
+  surprise_ = std::max(0.0, surprise_ - kSurpriseForgiven);
   answered_ = true;
   wrong_ = false;
   misses_ = 0;
