@@ -30,7 +30,8 @@ guard::SpeedLimit SpeedCeiling::for_lease(Duration length) const {
   const std::int64_t spread = highest.to_um_s - lowest.to_um_s;
   const std::int64_t room = std::clamp<std::int64_t>(
       spread * length / (falls_.back().at - falls_.front().at), 0, lowest.to_um_s / 5);
-  return {static_cast<std::int32_t>(lowest.to_um_s - room), limit_.since};
+  // After a dip that has been forgotten, the falls that are left may all lie above the limit.
+  return {std::min(static_cast<std::int32_t>(lowest.to_um_s - room), limit_.um_s), limit_.since};
 }
 
 }  // namespace leash::robot

@@ -165,6 +165,15 @@ TEST_P(MovingLimitTest, OneThatJittersIsLiftedAtOnce) {
   EXPECT_GT(share_driven(500'000, limit), 0.999);
 }
 
+TEST_P(MovingLimitTest, PlansKeepToOneThatDipsAndPartlyRecovers) {
+  const auto limit = [](int tick) {
+    if (tick < 96) return 1 - tick * 1e-5;
+    return tick < 98 ? 0.2 : 0.3;
+  };
+  EXPECT_GT(share_driven(1'000'000, limit), 0.9);
+  EXPECT_EQ(robot.refused(guard::Refusal::kSpeedLimit), 0);
+}
+
 INSTANTIATE_TEST_SUITE_P(Expiries, MovingLimitTest, testing::Values(500ms, 1500ms));
 
 }  // namespace
