@@ -8,9 +8,11 @@
 
 namespace leash::host {
 
-Outlet::Outlet(std::function<void(std::uint64_t)> on_loss) : on_loss_(std::move(on_loss)) {
+Outlet::Outlet(std::function<void(std::uint64_t)> on_loss, const char* thread_name)
+    : on_loss_(std::move(on_loss)) {
   const SignalsBlocked blocked;
   thread_ = std::thread([this] { run(); });
+  pthread_setname_np(thread_.native_handle(), thread_name);
 }
 
 Outlet::~Outlet() {
@@ -44,7 +46,6 @@ void Outlet::drain(Duration limit) {
 }
 
 void Outlet::run() {
-  pthread_setname_np(pthread_self(), "leash-outlet");
   std::unique_lock lock(mutex_);
   while (true) {
     changed_.wait(lock, [this] { return closing_ || !waiting_.empty(); });

@@ -19,7 +19,8 @@ class Outlet {
   static constexpr std::size_t kMaxWaiting = 1000;
 
   // `on_loss` is called in place of the calls that were dropped, with their number.
-  explicit Outlet(std::function<void(std::uint64_t)> on_loss = {});
+  explicit Outlet(std::function<void(std::uint64_t)> on_loss = {},
+                  const char* thread_name = "leash-outlet");
   // Waits for the calls that are left.
   ~Outlet();
 

@@ -10,7 +10,7 @@ CommandPublisher::CommandPublisher(const io::Clock& clock, Write write)
     : clock_(clock), write_(std::move(write)) {
   sem_init(&wake_, 0, 0);
   thread_ = std::jthread([this](const std::stop_token& stop) { run(stop); });
-  host::run_urgently(thread_);
+  host::run_urgently(thread_.native_handle());
 }
 
 CommandPublisher::~CommandPublisher() {

@@ -109,11 +109,11 @@ class RobotHostTest : public testing::Test {
     };
     robot_.emplace(loop_, network_, disk, base, options, warn_);
     network_.drive(*robot_);
-    robot_->set_task({TaskId{1}, "go"});
+    ASSERT_TRUE(robot_->tasks().replace({TaskId{1}, "go"}));
     camera_.emplace(loop_, [this, camera_delay, frame_period] {
       const Instant captured = loop_.clock().now() - camera_delay;
       captures.add(captured);
-      robot_->add_frame(captured, image_of(++frames_), {});
+      robot_->control()->add_frame(captured, image_of(++frames_), {});
       camera_->set(loop_.clock().now() + frame_period);
     });
     camera_->set(loop_.clock().now());
@@ -122,7 +122,7 @@ class RobotHostTest : public testing::Test {
 
   void finish() {
     disk.stall(false);
-    loop_.post([this] { robot_->shut_down(); });
+    loop_.post([this] { robot_->control()->shut_down(); });
     if (thread_.joinable()) thread_.join();
     robot_.reset();
   }

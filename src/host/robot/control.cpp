@@ -91,24 +91,6 @@ void Control::follow_tasks() {
   if (robot_) enter([this](Instant now, robot::Robot&) { tell_pilot(now); });
 }
 
-void Control::set_task(Task task) {
-  std::ignore = tasks_.replace(std::move(task));
-  follow_tasks();
-}
-
-void Control::queue_task(Task task) {
-  std::ignore = tasks_.queue(std::move(task));
-  follow_tasks();
-}
-
-void Control::finish_task(TaskId id) {
-  if (tasks_.finish(id)) follow_tasks();
-}
-
-void Control::set_priority(TaskId id, double priority) {
-  if (tasks_.set_priority(id, priority)) follow_tasks();
-}
-
 void Control::set_pin(robot::Pin pin) {
   if (std::max(pin.version.size(), pin.fallback.size()) > wire::kMaxNameBytes) {
     return warn_(fmt::format("a model version is over the limit of {} bytes, so the pin stays",

@@ -73,11 +73,6 @@ class Control final : public wire::Node, private robot::PilotPorts {
   // Any thread may change these, and the control thread then calls follow_tasks().
   [[nodiscard]] Tasks& tasks() { return tasks_; }
   void follow_tasks();
-  // Each changes the tasks and follows them.
-  void set_task(Task task);
-  void queue_task(Task task);
-  void finish_task(TaskId id);
-  void set_priority(TaskId id, double priority);
   void set_pin(robot::Pin pin);
   // Drops the tasks, brakes to rest, logs a clean end and signs off.
   void shut_down();

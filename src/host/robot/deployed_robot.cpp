@@ -69,9 +69,9 @@ void DeployedRobot::take_images() {
   for (auto& [view, captured, jpeg, state] : images) {
     if (!clean(view.value_or(""), jpeg)) continue;
     if (view) {
-      host_.add_view(*view, captured, jpeg);
+      host_.control()->add_view(*view, captured, jpeg);
     } else {
-      host_.add_frame(captured, jpeg, state);
+      host_.control()->add_frame(captured, jpeg, state);
     }
   }
 }
@@ -113,12 +113,13 @@ void DeployedRobot::set_priority(TaskId id, double priority) {
 }
 
 void DeployedRobot::follow_tasks() {
-  loop_.post([this] { host_.follow_tasks(); });
+  loop_.post([this] { host_.control()->follow_tasks(); });
 }
 
 void DeployedRobot::set_model(std::string version, std::string fallback) {
-  loop_.post(
-      [this, pin = robot::Pin{std::move(version), std::move(fallback)}] { host_.set_pin(pin); });
+  loop_.post([this, pin = robot::Pin{std::move(version), std::move(fallback)}] {
+    host_.control()->set_pin(pin);
+  });
 }
 
 void DeployedRobot::on_answer(std::function<void(const Answer&)> listener) {
@@ -144,7 +145,7 @@ void DeployedRobot::tell(const Listener<News>& listener, News news, bool may_be_
 void DeployedRobot::shut_down() {
   loop_.post([this] {
     ending_ = true;
-    host_.shut_down();
+    host_.control()->shut_down();
   });
 }
 

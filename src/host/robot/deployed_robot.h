@@ -37,7 +37,7 @@ class DeployedRobot {
   // If the loop is held up, the oldest images give way.
   static constexpr std::size_t kMaxWaitingImages = 32;
 
-  // As in RobotHost.
+  // As in Control.
   void add_frame(Instant captured, std::string jpeg, std::vector<float> state);
   void add_view(std::string camera, Instant captured, std::string jpeg);
   [[nodiscard]] BootId boot() const { return host_.boot(); }

@@ -3,8 +3,6 @@
 
 #include <pthread.h>
 
-#include <thread>
-
 namespace leash::host {
 
 // Puts `thread` ahead of all ordinary ones, if the system allows it. It stays below the kernel's
@@ -13,7 +11,5 @@ inline bool run_urgently(pthread_t thread) {
   constexpr sched_param kPriority{.sched_priority = 40};
   return pthread_setschedparam(thread, SCHED_FIFO, &kPriority) == 0;
 }
-
-inline bool run_urgently(std::jthread& thread) { return run_urgently(thread.native_handle()); }
 
 }  // namespace leash::host

@@ -1,5 +1,7 @@
 #include "host/robot/robot_host.h"
 
+#include <utility>
+
 #include "host/entropy.h"
 
 namespace leash::host {
@@ -8,10 +10,10 @@ RobotHost::RobotHost(io::Loop& loop, wire::Network& network, io::Disk& disk, Mot
                      RobotOptions options, Warn warn)
     : loop_(loop),
       base_(base),
-      timer_(loop, [this] { enter()->on_timer(now()); }),
-      doorbell_(loop, [this] { enter()->on_doorbell(); }),
-      log_(loop, disk, [this](const LogLoop::Outcome& outcome) { enter()->on_log_done(outcome); }),
+      timer_(loop, [this] { control()->on_timer(now()); }),
+      doorbell_(loop, [this] { control()->on_doorbell(); }),
       control_(*this, network, std::move(options), BootId{entropy()}, entropy(), std::move(warn)) {
+  log_thread_.insist([this, &disk] { log_.emplace(disk); });
   leave();
 }
 
@@ -24,6 +26,14 @@ guard::TickGrid RobotHost::start_ticks(const guard::Limits& limits,
                                        std::optional<Instant> a_capture,
                                        const MotorLoop::Cuts& cuts) {
   return ticks_.emplace(loop_.clock(), limits, a_capture, base_, cuts, doorbell_).grid();
+}
+
+void RobotHost::append(log::Batch batch) {
+  log_thread_.insist([this, batch = std::move(batch)]() mutable {
+    log_->append(std::move(batch), [this](const LogLoop::Outcome& outcome) {
+      loop_.post([this, outcome] { control()->on_log_done(outcome); });
+    });
+  });
 }
 
 }  // namespace leash::host

@@ -67,7 +67,7 @@ Result<> run_robot_over(Station& station, wire::Network& network,
   host::RobotHost robot(station.loop, network, **disk, rig, options, station.warner());
   drive(robot);
   rig.attach(robot);
-  station.run([&] { robot.shut_down(); });
+  station.run([&] { robot.control()->shut_down(); });
   return {};
 }
 

@@ -55,12 +55,12 @@ Body Rig::look() {
 void Rig::tell_trip() {
   const Body body = bay_.sense(station_.site.clock.now());
   const std::uint32_t told = told_trip_.exchange(body.trip());
-  if (told != body.trip()) dispatch(*robot_, group_, told, body);
+  if (told != body.trip()) dispatch(*robot_->control(), group_, told, body);
 }
 
 void Rig::on_camera_timer() {
   const Duration now = station_.site.clock.now();
-  heed_orders(*robot_, station_.scenario, station_.node, told_trip_, now);
+  heed_orders(*robot_->control(), station_.scenario, station_.node, told_trip_, now);
   if (next_capture_ <= now) {
     // The past cannot be sensed, so a robot that was frozen at the capture loses that frame.
     if (now - next_capture_ <= kTickPeriod) {
@@ -82,8 +82,9 @@ void Rig::hand_over(const Exposure& exposure) {
   const Instant captured = skew_.read(exposure.at);
   const Instant oldest = captured - group_.views_lead;
   bay_.frames.add({std::max(exposure.at - group_.views_lead, 0us), boot_, number, oldest});
-  [[maybe_unused]] const FrameNumber given = show(
-      *robot_, group_, captured, oldest, picture_.take(number, exposure.state), exposure.state);
+  [[maybe_unused]] const FrameNumber given =
+      show(*robot_->control(), group_, captured, oldest, picture_.take(number, exposure.state),
+           exposure.state);
   assert(given == number);
 }
 

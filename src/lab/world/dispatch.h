@@ -1,4 +1,4 @@
-// What a lab robot's own software does. `Robot` is a host::Control, or takes the same calls.
+// What a lab robot's own software does.
 #pragma once
 
 #include <algorithm>
@@ -24,16 +24,20 @@ inline host::RobotOptions robot_options(const Scenario& scenario, NodeIndex node
 }
 
 // When its trip changes. It was last told of trip `told`.
-template <typename Robot>
-void dispatch(Robot& robot, const RobotGroup& group, std::uint32_t told, const Body& body) {
+inline void dispatch(host::Control& robot, const RobotGroup& group, std::uint32_t told,
+                     const Body& body) {
   if (body.trip() == 0 && group.until_done) return;
   host::Task task{host::TaskId{body.trip()}, body.instruction()};
   if (body.trip() != 0 && group.goal_bytes > 0) {
     task.goal_image = Picture(group.goal_bytes).take(FrameNumber{body.trip()}, {});
   }
-  if (!group.chain || body.trip() == 0 || told == 0) return robot.set_task(std::move(task));
-  robot.queue_task(std::move(task));
-  robot.finish_task(host::TaskId{told});
+  if (group.chain && body.trip() != 0 && told != 0) {
+    std::ignore = robot.tasks().queue(std::move(task));
+    robot.tasks().finish(host::TaskId{told});
+  } else {
+    std::ignore = robot.tasks().replace(std::move(task));
+  }
+  robot.follow_tasks();
 }
 
 inline bool gives_orders(const Fault& fault, NodeIndex node) {
@@ -42,9 +46,8 @@ inline bool gives_orders(const Fault& fault, NodeIndex node) {
 }
 
 // The `priority` and `pin` faults that are in force at `time`. Of several, the file's last holds.
-template <typename Robot>
-void heed_orders(Robot& robot, const Scenario& scenario, NodeIndex node, std::uint32_t trip,
-                 Duration time) {
+inline void heed_orders(host::Control& robot, const Scenario& scenario, NodeIndex node,
+                        std::uint32_t trip, Duration time) {
   const auto mine = [&](const Fault& fault) { return gives_orders(fault, node); };
   if (std::ranges::none_of(scenario.faults, mine)) return;
   const RobotGroup& group = scenario.robot_group(node);
@@ -56,13 +59,12 @@ void heed_orders(Robot& robot, const Scenario& scenario, NodeIndex node, std::ui
     if (fault.kind == FaultKind::kPriority) priority = fault.priority;
   }
   robot.set_pin(std::move(pin));
-  robot.set_priority(host::TaskId{trip}, priority);
+  if (robot.tasks().set_priority(host::TaskId{trip}, priority)) robot.follow_tasks();
 }
 
 // Gives it the images of one frame. `oldest` is when the other cameras fired.
-template <typename Robot>
-FrameNumber show(Robot& robot, const RobotGroup& group, Instant captured, Instant oldest,
-                 const std::string& jpeg, const StateVector& state) {
+inline FrameNumber show(host::Control& robot, const RobotGroup& group, Instant captured,
+                        Instant oldest, const std::string& jpeg, const StateVector& state) {
   for (int view = 0; view < group.views; ++view) robot.add_view(view_name(view), oldest, jpeg);
   return robot.add_frame(captured, jpeg, state);
 }
