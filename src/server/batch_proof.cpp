@@ -92,10 +92,11 @@ std::vector<ModelRow> BatchProof::next_trial(int size) {
   if (examples_.empty() || (!must_repeat_ && !varied_ && answers_ < patience_)) return {};
   // If noise is what makes all answers alike, that must be sure.
   if (!varied_ && tolerance(0) > 0 && repeats_.size() < kMostSamples) must_repeat_ = true;
-  if (std::exchange(size_, size) != size || digit_ == 1) {
-    base_ = examples_.size();
+  if (std::exchange(size_, size) != size) {
     digit_ = 1;
+    passed_once_ = false;
   }
+  if (digit_ == 1) base_ = examples_.size();
   // No row has the example that it had in the last trial, in case the model keeps old answers.
   ++trials_;
   for (std::size_t row = 0; std::cmp_less(row, must_repeat_ ? 1 : size); ++row) {
@@ -129,7 +130,6 @@ Result<bool> BatchProof::judge(const ModelOutputs& outputs) {
       take_repeat(std::move(answer));
       return false;
     }
-    has_repeated_ = false;
     if (const Result<> own = compare(answer, trial_[row]); !own) {
       // The example may have been a freak, or the model more random than it seemed.
       must_repeat_ = true;
@@ -154,13 +154,18 @@ void BatchProof::take_repeat(Answer answer) {
   examples_.erase(examples_.begin() + static_cast<std::ptrdiff_t>(repeat_));
   // An answer that came under suspicion is no fair sample of the noise, but the next one is.
   const double apart = distance(answer, example.answer);
-  const bool is_fair = std::exchange(has_repeated_, true) || apart <= tolerance(kCoarse);
-  if (is_fair) insert(repeats_, apart);
-  // It may have stood out only by a freak answer.
-  if (is_new(answer)) examples_.push_back({std::move(example.observation), std::move(answer)});
+  const bool had_strayed = strayed_;
+  strayed_ = !had_strayed && apart > tolerance(kCoarse);
+  if (!strayed_) insert(repeats_, apart);
+  // It may have stood out only by a freak answer, or have no one answer at all.
+  if (examples_.empty() || (!had_strayed && is_new(answer))) {
+    examples_.push_back({std::move(example.observation), std::move(answer)});
+  } else {
+    strayed_ = false;
+  }
   varied_ = varied_ && examples_.size() > 1;
   repeat_ = examples_.size() - 1;
-  must_repeat_ = !is_fair || !knows_noise();
+  must_repeat_ = strayed_ || !knows_noise();
 }
 
 bool BatchProof::knows_noise() const {
@@ -191,8 +196,9 @@ Result<> BatchProof::compare(const Answer& answer, std::size_t own) const {
       return fail("another row's answer");
     }
   }
-  if (off > 2 * std::max(alike, kCoarse * distance(expected)))
+  if (off > 2 * std::max(alike, kCoarse * distance(expected))) {
     return fail("an answer that is not the one that its frame got before");
+  }
   return {};
 }
 

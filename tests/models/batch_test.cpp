@@ -242,6 +242,20 @@ TEST_P(Batches, NoiseAndRoundingAreNoFlawAndHideNone) {
   EXPECT_EQ(rows(), 1);
 }
 
+// As a diffusion model may pass an obstacle on either side.
+TEST_P(Batches, FramesWithTwoGoodAnswersDoNotKeepAModelFromBatches) {
+  serve_with([random = std::make_shared<Random>(1)](const Tensors& inputs) {
+    std::vector<float> values;
+    for (const float mark : marks_in(inputs)) {
+      const bool forks = static_cast<int>(mark) % 5 == 0;
+      values.insert(values.end(), {std::sin(mark), forks && random->chance(0.5) ? -1.0F : 1.0F});
+    }
+    return Tensors{actions({values.size() / 2, 1, 2}, values)};
+  });
+  for (int minutes = 0; minutes < 3; ++minutes) warm_up();
+  EXPECT_EQ(rows(), 8);
+}
+
 TEST_P(Batches, AnEchoProvesTheOrderOfAnswersThatAreAllAlike) {
   const auto reverses = std::make_shared<std::atomic<bool>>();
   serve_with([reverses](const Tensors& inputs) {
