@@ -14,6 +14,7 @@ class Overlap {
   void add(Instant started, std::span<const Instant> ends);
 
   [[nodiscard]] bool is_needed() const { return votes_ > 0; }
+  [[nodiscard]] const Curve& runs() const { return runs_; }
   // When the only running call is nearly over. `ends` are of the rows that have ended so far.
   [[nodiscard]] Instant next_at(Instant started, int rows, std::span<const Instant> ends) const;
 
