@@ -19,6 +19,7 @@ std::string fleet_with(std::string_view network) {
 std::vector<Duration> answers_ways(const Simulated& run) {
   const records::RobotRecords robot = run.records().read("pickers:0").value();
   std::vector<Duration> ways;
+  ways.reserve(robot.plans.size());
   for (const records::Plan& plan : robot.plans) {
     ways.push_back(plan.at -
                    std::ranges::find(robot.answers, plan.frame, &records::Answer::frame)->at);
