@@ -9,7 +9,7 @@ namespace {
 
 constexpr std::size_t kMostExamples = 16;
 constexpr std::size_t kLeastRepeats = 4;
-constexpr std::size_t kMostSamples = 16;
+constexpr std::size_t kMostMeasures = 16;
 constexpr int kMostPatience = 1024;
 // Of an answer's size. Kernels for other batch sizes round differently, in as few as 8 bits.
 constexpr double kCoarse = 0.03;
@@ -26,7 +26,7 @@ double distance(std::span<const float> a, std::span<const float> b = {}) {
 }
 
 void insert(std::vector<double>& sorted, double value) {
-  if (sorted.size() < kMostSamples) sorted.insert(std::ranges::upper_bound(sorted, value), value);
+  if (sorted.size() < kMostMeasures) sorted.insert(std::ranges::upper_bound(sorted, value), value);
 }
 
 double quantile(const std::vector<double>& sorted, std::size_t one_in) {
@@ -91,7 +91,7 @@ std::vector<ModelRow> BatchProof::next_trial(int size) {
   trial_.clear();
   if (examples_.empty() || (!must_repeat_ && !varied_ && answers_ < patience_)) return {};
   // If noise is what makes all answers alike, that must be sure.
-  if (!varied_ && tolerance(0) > 0 && repeats_.size() < kMostSamples) must_repeat_ = true;
+  if (!varied_ && tolerance(0) > 0 && repeats_.size() < kMostMeasures) must_repeat_ = true;
   if (std::exchange(size_, size) != size) {
     digit_ = 1;
     passed_once_ = false;

@@ -10,8 +10,8 @@
 namespace leash::server {
 namespace {
 
-constexpr std::size_t kMostSamples = 128;
-constexpr Duration kMemory = 2min;
+constexpr std::size_t kMostTimes = 128;
+constexpr Duration kTimesLast = 2min;
 // The latest calls show a change of pace. If the model is seldom called, they are few.
 constexpr std::size_t kMostLatest = 11;
 constexpr std::size_t kLeastLatest = 3;
@@ -62,7 +62,7 @@ void Curve::add(const Sample& sample) {
     const auto first = std::ranges::lower_bound(recent_, sample.ended - age, {}, &Sample::ended);
     return std::clamp(static_cast<std::size_t>(recent_.end() - first), kLeastLatest, most);
   };
-  keep_latest(since(kMemory, kMostSamples));
+  keep_latest(since(kTimesLast, kMostTimes));
   const std::size_t latest = since(kLately, kMostLatest);
   if (recent_.size() > latest) {
     const double ratio = level_of(latest) / level_s_;
