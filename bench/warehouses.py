@@ -43,7 +43,8 @@ def draw_servers(rng: random.Random, robots: int, expiry_ms: int) -> list[Keys]:
     batches = median <= 150 and rng.random() < 0.6
     to_cruise = median / (expiry_ms - median - 20) / (3 if batches else 1)
     count = max(3, min(300, round(robots * to_cruise * math.exp(rng.uniform(-2.3, 0.2)))))
-    model: Keys = dict(sigma=rng.choice([0.08, 0.12, 0.18]), tail_share=rng.choice([0.02, 0.02, 0.06]),
+    model: Keys = dict(sigma=rng.choice([0.08, 0.12, 0.18]),
+                       tail_share=rng.choice([0.02, 0.02, 0.06]),
                        cancel_step_ms=rng.choice([0, median // 10]))
     if batches:
         model.update(batch=16, batch_cost=rng.choice([0.13, 0.26]))

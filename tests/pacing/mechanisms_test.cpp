@@ -32,17 +32,17 @@ Report short_pool(int robots, std::string_view more = "") {
                                more, robots));
 }
 
-TEST(Bids, WaitUntilAFrameIsRipeAndPayForAJolt) {
+TEST(Frames, GoOnlyOnceRipeAndInTimeToSpareAJolt) {
   const Report report = short_pool(60, "limits.expire_after_ms = 1000");
   EXPECT_GT(report.metres_per_server_s, 1.25) << "ripeness";
-  EXPECT_LT(report.jolts_per_m, 1.2) << "the price of a jolt";
+  EXPECT_LT(report.jolts_per_m, 1.2) << "momentum";
 }
 
-TEST(Bids, KeepTheMomentumOfARobotThatIsSlowToGatherSpeed) {
+TEST(Frames, KeepTheMomentumOfARobotThatIsSlowToGatherSpeed) {
   EXPECT_GT(short_pool(38, "limits.max_accel = 0.5").metres_per_server_s, 0.052);
 }
 
-TEST(Bids, LeaveMostOfAnOversizedPoolIdle) {
+TEST(Frames, LeaveMostOfAnOversizedPoolIdle) {
   const Report report = report_of(R"(
     duration_s = 15
     relays.count = 1
@@ -52,7 +52,7 @@ TEST(Bids, LeaveMostOfAnOversizedPoolIdle) {
   EXPECT_LT(report.pool_busy, 0.53);
 }
 
-TEST(Bids, CountOnARetryInPlaceOfASpareCall) {
+TEST(Frames, CountOnARetryInPlaceOfASpareCall) {
   const Report report = report_of(R"(
     duration_s = 30
     relays.count = 1
@@ -122,7 +122,7 @@ TEST(Line, YieldsToARelayThatIsMoreOverdue) {
   EXPECT_LT(report.wait_max_s, 50);
 }
 
-TEST(Fairness, RelaysShareOnePriceAndPayByWeight) {
+TEST(Fairness, ServerTimeFollowsWeightOnEveryRelay) {
   const Report report = report_of(R"(
     duration_s = 90
     robots = [{count = 24, frame_kb = 1}, {name = "heavy", count = 6, weight = 4, frame_kb = 1}]

@@ -57,8 +57,9 @@ TEST(Pacing, AShortPoolIsSharedByWeightOnEveryRelay) {
               {name = "heavy", count = 15, weight = 3, frame_kb = 2}]
     servers = [{count = 45}]
     relays = {count = 2})");
+  EXPECT_EQ(run.report.groups.size(), 2);
+  EXPECT_EQ(run.report.relays.size(), 1) << "the other stands by";
   for (const auto* shares : {&run.report.groups, &run.report.relays}) {
-    EXPECT_EQ(shares->size(), 2);
     for (const auto& [name, share] : *shares) EXPECT_NEAR(share.against_weight, 1, 0.15) << name;
   }
 }

@@ -71,11 +71,11 @@ TEST(Outlook, NoLeaseIsRestAtTheTimeAsked) {
 TEST(Outlook, PlansThatJoinGatherSpeed) {
   Outlook outlook;
   outlook.grant(kRamps, kWindow, 0.29);
-  EXPECT_NEAR(outlook.held->lease.speed, 0.4, 1e-9);
+  EXPECT_FLOAT_EQ(outlook.held->lease.speed, 0.4);
   outlook.grant(kRamps, {0.2, 0.68, 0.7}, 0.45);
   EXPECT_EQ(outlook.held->captured_s, 0.2);
   EXPECT_EQ(outlook.held->lease.ends_s, 0.7);
-  EXPECT_NEAR(outlook.held->lease.speed, 0.8, 1e-9);
+  EXPECT_FLOAT_EQ(outlook.held->lease.speed, 0.8);
 }
 
 TEST(Outlook, CountsOnACallUntilItIsOverdue) {

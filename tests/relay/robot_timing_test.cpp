@@ -92,7 +92,7 @@ TEST_F(RobotTimingTest, ExpectsTheNextFrameOnTheCamerasBeat) {
 TEST_F(RobotTimingTest, ATickHidesPartOfASync) {
   profile_.set_sync_us(30'000);
   beat(0s);
-  EXPECT_NEAR(timing_.delivery_s(), 0.003 + 0.030 - 0.007, 1e-9);
+  EXPECT_NEAR(timing_.delivery_s(), 0.003 + 0.030 - 0.7 * 0.0077, 1e-9);
 }
 
 TEST_F(RobotTimingTest, RampsAreSharesOfTheSpeedLimitInForce) {

@@ -1,0 +1,86 @@
+#include "relay/timing/cruise.h"
+
+#include <gtest/gtest.h>
+
+#include <algorithm>
+#include <cmath>
+
+#include "relay/timings.h"
+
+namespace leash::relay {
+namespace {
+
+class CruiseTest : public testing::Test {
+ protected:
+  [[nodiscard]] RobotTiming timing() const {
+    RobotTiming timing;
+    timing.on_heartbeat(Instant(), 0, profile_);
+    return timing;
+  }
+
+  // The frames between calls, for the cruise that gains most from each.
+  [[nodiscard]] int stride(const Latency& latency, double queued_s = 0) const {
+    const Cruises all = cruises(timing(), {latency, queued_s});
+    if (all.empty()) return 0;
+    return static_cast<int>(std::lround(all.front().period_s / timing().frame_period_s()));
+  }
+
+  wire::Profile profile_ = usual_profile();
+};
+
+TEST_F(CruiseTest, JoinedLeasesReachTopSpeed) {
+  const Cruises all = cruises(timing(), {steady_latency(0.25)});
+  const auto joined = std::ranges::find_if(all, [](auto& each) { return each.period_s < 0.21; });
+  ASSERT_NE(joined, all.end());
+  const Cruise& cruise = *joined;
+  EXPECT_NEAR(cruise.period_s, 3 * 0.066667, 1e-6);
+  EXPECT_NEAR(cruise.gain, 0.2, 1e-6);
+  EXPECT_NEAR(cruise.chance, 1, 1e-6);
+  // A third of a metre goes to gathering speed. An eighth comes back in the stop, and the first
+  // lease is a fifth longer than the others.
+  EXPECT_NEAR(cruise.metre_calls, 5.8, 0.2);
+}
+
+TEST_F(CruiseTest, StridesLengthenWithFasterServers) {
+  EXPECT_EQ(stride(usual_latency(0.40)), 1);
+  EXPECT_EQ(stride(usual_latency(0.35)), 2);
+  EXPECT_EQ(stride(usual_latency(0.29)), 3);
+  EXPECT_EQ(stride(usual_latency(0.23)), 4);
+  EXPECT_NEAR(stride(usual_latency(0.16)), 5.5, 0.5) << "both gain as much";
+}
+
+TEST_F(CruiseTest, StridesShortenIfLostSpeedIsSlowToRegain) {
+  EXPECT_EQ(stride(usual_latency(0.305)), 3);
+  profile_.set_max_accel_um_s2(400'000);
+  EXPECT_EQ(stride(usual_latency(0.305)), 2);
+}
+
+TEST_F(CruiseTest, StridesShortenWithAQueueOrASlowDisk) {
+  EXPECT_EQ(stride(usual_latency(0.29), 0.06), 2);
+  profile_.set_sync_us(67'000);
+  EXPECT_EQ(stride(usual_latency(0.29)), 2);
+}
+
+TEST_F(CruiseTest, LongLeasesAreAboutJoined) {
+  profile_.set_expire_after_us(1'500'000);
+  EXPECT_NEAR(stride(usual_latency(0.35)), 17, 1);
+}
+
+TEST_F(CruiseTest, AFastCamerasStridesAreTriedFarEnoughApartToDiffer) {
+  profile_.set_frame_period_us(1'000);
+  EXPECT_NEAR(stride(usual_latency(0.35)), 133, 25);
+}
+
+TEST_F(CruiseTest, MoreHasteBuysSpeedWithDenserCalls) {
+  const Cruises all = cruises(timing(), {usual_latency(0.35)});
+  EXPECT_LT(all.back().period_s, all.front().period_s);
+  EXPECT_LT(all.back().gain, all.front().gain);
+  EXPECT_GT(all.back().speed(), all.front().speed());
+}
+
+TEST_F(CruiseTest, AModelThatIsNeverInTimeHasNoStride) {
+  EXPECT_TRUE(cruises(timing(), {usual_latency(0.8)}).empty());
+}
+
+}  // namespace
+}  // namespace leash::relay
