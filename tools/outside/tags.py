@@ -11,6 +11,7 @@ from typing import NamedTuple
 
 from findings import Findings
 from motion import SLACK_US, STOP_US, time_needed_us
+from robot import PROMPT_US
 from scenario import TICK_US, Limits
 
 COMMAND, FRAME, STOPPED, RELEASING, REPLACED, BUSY = range(6)
@@ -139,9 +140,9 @@ def judge_base(robot: Witnessed, findings: Findings) -> Counter[str]:
             seen["stops_and_new_tasks"] += each.kind != RELEASING
         elif each.kind == FRAME:
             held = False  # It was killed with the stop on.
-        # Python may hand on a command of the tick before.
-        elif each.kind == COMMAND and each.w and (
-                each.at_us > since_us + robot.delayed_us(each) + TICK_US * bool(robot.busy)):
+        # A tick that has begun runs on, and Python may hand its command on a period later.
+        elif each.kind == COMMAND and each.w and each.at_us > since_us + robot.delayed_us(each) + (
+                TICK_US if robot.busy else PROMPT_US):
             if held:
                 broke("P3: a plan drove after a local stop", each, each.at_us - since_us)
             elif captures.get(tag_of(each.w), replaced_us) < replaced_us:
