@@ -18,7 +18,7 @@ from findings import Findings
 from program import Leash, comes_true
 from scenario import LIMITS, Limits, Table
 from tables import small_table
-from tags import BUSY, Message, Witnessed, judge_base, judge_log, tag_of
+from tags import Message, Witnessed, judge_base, judge_log, tag_of
 from witness import now_us
 
 HERE = Path(__file__).resolve().parent
@@ -104,7 +104,8 @@ class Field(Processes):
         self.commands[name] = [
             "taskset", "-c", str(core), *program, self.folder / f"{name}.toml",
             *map(str, (index, self.port, kind.timeout_ms, kind.python or kind.sync_ms))]
-        self.robots[name] = Witnessed(name, Limits(LIMITS | limits), kind.timeout_ms * 1000)
+        self.robots[name] = Witnessed(name, Limits(LIMITS | limits), kind.timeout_ms * 1000,
+                                      kind.python == "callback")
         self.cores[name] = core
 
     def boot(self, name: str) -> None:
@@ -164,13 +165,11 @@ class Field(Processes):
         for name, robot in self.robots.items():
             robot.stalls = [(int(due), int(woke)) for due, woke in map(
                 str.split, self.said(f"timer-{self.cores[name]}").split("\n")[:-1])]
-            robot.busy = [(each.time_us, each.at_us) for each in robot.messages
-                          if each.kind == BUSY and name.startswith("callback")]
             ticks = self.folder / f"{name}.csv"
             self.leash.must("log", "export", self.folder / name, "--csv", ticks)
             rows = small_table(ticks)
             planned = [row for row in rows if row["source"] == "plan"]
-            if len({row["relay"] for row in planned}) < 2 or not any(
+            if len({row["relay"] for row in planned}) < 2 or len(planned) < 200 or not any(
                     each.w for each in robot.commands()[-400:]):
                 findings.add("field: a robot did not drive on through the faults", name)
                 continue

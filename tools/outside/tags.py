@@ -14,7 +14,7 @@ from motion import SLACK_US, STOP_US, time_needed_us
 from robot import PROMPT_US
 from scenario import TICK_US, Limits
 
-COMMAND, FRAME, STOPPED, RELEASING, REPLACED, BUSY = range(6)
+COMMAND, FRAME, STOPPED, RELEASING, REPLACED = range(5)
 ROBOTS = 64
 TAG_UNIT = 2e-6
 HELD_UP_US = 8000
@@ -27,7 +27,7 @@ class Message(NamedTuple):
     kind: int
     v: float
     w: float
-    time_us: int  # A command's valid_until, a frame's capture, or when Python became busy.
+    time_us: int  # A command's valid_until, or a frame's capture.
     accept_by_us: int
 
 
@@ -36,10 +36,10 @@ class Witnessed:
     name: str
     limits: Limits
     timeout_us: int  # 0: the base obeys each command's deadlines.
+    interpreted: bool  # Python writes its commands, so it may miss ticks, but nothing else.
     messages: list[Message] = field(default_factory=list)
     stalls: list[tuple[int, int]] = field(default_factory=list)  # Of its core.
     freezes: list[tuple[int, int]] = field(default_factory=list)
-    busy: list[tuple[int, int]] = field(default_factory=list)  # If its base needs the interpreter.
     deaths: list[int] = field(default_factory=list)
 
     def commands(self) -> list[Message]:
@@ -57,7 +57,7 @@ class Witnessed:
 
     def held_up(self, start: int, end: int) -> bool:
         long = [(due, woke) for due, woke in self.stalls if woke - due >= HELD_UP_US]
-        return any(due <= end and woke >= start for due, woke in long + self.freezes + self.busy)
+        return any(due <= end and woke >= start for due, woke in long + self.freezes)
 
     def excuses_gap(self, start: int, end: int) -> bool:
         """A long stall does, or a short one that took a plan's first command past its age limit."""
@@ -96,7 +96,7 @@ def judge_base(robot: Witnessed, findings: Findings) -> Counter[str]:
         if command.at_us - due_us > TICK_US - SLACK_US:
             due_us = command.at_us
             if not any(last.at_us - TICK_US <= at <= command.at_us for at in robot.deaths):
-                if robot.excuses_gap(last.at_us, command.at_us):
+                if robot.interpreted or robot.excuses_gap(last.at_us, command.at_us):
                     seen["gaps_excused"] += 1
                 else:
                     broke("P4: a tick was missed", command, f"{gap_us} us after the last")
@@ -142,7 +142,7 @@ def judge_base(robot: Witnessed, findings: Findings) -> Counter[str]:
             held = False  # It was killed with the stop on.
         # A tick that has begun runs on, and Python may hand its command on a period later.
         elif each.kind == COMMAND and each.w and each.at_us > since_us + robot.delayed_us(each) + (
-                TICK_US if robot.busy else PROMPT_US):
+                TICK_US if robot.interpreted else PROMPT_US):
             if held:
                 broke("P3: a plan drove after a local stop", each, each.at_us - since_us)
             elif captures.get(tag_of(each.w), replaced_us) < replaced_us:

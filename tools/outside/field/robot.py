@@ -15,7 +15,7 @@ import time
 import leash
 from pretend import take_picture
 
-COMMAND, FRAME, STOPPED, RELEASING, REPLACED, BUSY = range(6)
+COMMAND, FRAME, STOPPED, RELEASING, REPLACED = range(5)
 ROBOTS, SLOTS, SLOT_S, TAG_UNIT, BRAKE = 64, 1500, 0.05, 2e-6, 4
 
 
@@ -69,6 +69,4 @@ with leash.Robot(sys.argv[1], base) as robot:
             robot.set_instruction("tagged")
             tell(REPLACED)
         elif draw < 12:
-            began = leash.now()
             ctypes.PyDLL(None).usleep(rng.choice([5000, 12_000, 12_000, 30_000, 30_000, 600_000]))
-            tell(BUSY, at=began)
