@@ -4,7 +4,7 @@
 namespace leash::sim {
 namespace {
 
-std::string fleet_with(std::string_view network) {
+std::string fleet_over(std::string_view network) {
   return fmt::format(R"(
     warmup_s = 2
     duration_s = 20
@@ -40,7 +40,7 @@ Duration quickest_way_to_a_model(const Simulated& run) {
 
 TEST(Network, EachMessageTakesALognormalTime) {
   const std::vector<Duration> ways =
-      answers_ways(Simulated(fleet_with("median_ms = 2, sigma = 1")));
+      answers_ways(Simulated(fleet_over("median_ms = 2, sigma = 1")));
   ASSERT_GT(ways.size(), 100);
   EXPECT_NEAR(ways[ways.size() / 2] / 1us, 2300, 600);
   EXPECT_GT(ways.back(), 10ms);
@@ -48,8 +48,8 @@ TEST(Network, EachMessageTakesALognormalTime) {
 }
 
 TEST(Network, AFrameTakesLongerThanAnAnswerOnEachOfItsTwoLinks) {
-  const Simulated bare(fleet_with(""));
-  const Simulated slow(fleet_with("mbit_s = 100"));
+  const Simulated bare(fleet_over(""));
+  const Simulated slow(fleet_over("mbit_s = 100"));
   EXPECT_NEAR((quickest_way_to_a_model(slow) - quickest_way_to_a_model(bare)) / 1us, 4000, 200);
   EXPECT_LT(answers_ways(slow).front(), 300us);
 }
