@@ -46,6 +46,8 @@ class PuppetRelay final : public rig::Puppet {
   wire::Welcome welcome = wire::OPEN;
   std::uint32_t reach = 100;
   wire::Cause cause = wire::NO_CAUSE;
+  std::optional<wire::Ticket> ticket;
+  wire::Ticket brought;
   bool in_turn = true;
   bool silent = false;
   std::string goal;
@@ -60,6 +62,7 @@ class PuppetRelay final : public rig::Puppet {
     if (message.has_frame()) frames.push_back(message.frame());
     if (message.has_goal() && ++goals > goals_lost) goal = message.goal().image();
     if (!message.has_heartbeat() || silent || loses()) return;
+    if (message.heartbeat().epoch() > epoch) brought = message.heartbeat().ticket();
     epoch = std::max(epoch, message.heartbeat().epoch());
     last = message.heartbeat();
     if (first_halted.motion() != wire::HALTED) first_halted = message.heartbeat();
@@ -70,6 +73,7 @@ class PuppetRelay final : public rig::Puppet {
     echo.set_welcome(welcome);
     echo.set_in_turn(in_turn);
     echo.set_reach(reach);
+    if (ticket) *echo.mutable_ticket() = *ticket;
     echo.set_cause(cause);
     echo.set_goal_digest(wire::goal_digest(goal));
     echo.set_send_from_us(0);
@@ -243,6 +247,22 @@ TEST_F(RobotTest, FailsOverWithoutStoppingAndFencesTheOldRelay) {
   EXPECT_EQ(robot_.motors.ticks_from(guard::Source::kBrake), 0);
   EXPECT_EQ(robot_.refused(Refusal::kOtherEpoch), 1);
   EXPECT_EQ(robot_.refused(Refusal::kOtherLink), 1);
+}
+
+TEST_F(RobotTest, TakesItsTicketAndItsUnansweredFrameToTheNextRelay) {
+  primary_->ticket.emplace().set_owed_mm(1234);
+  drive_for(*primary_, 1s);
+  primary_->silent = true;
+  ASSERT_TRUE(fails_over_within(300ms));
+  board_.run_for(10ms);
+  EXPECT_EQ(standby_->brought.owed_mm(), 1234);
+  ASSERT_FALSE(standby_->frames.empty());
+  const wire::Frame resent = standby_->frames.front();
+  EXPECT_EQ(resent.observation(), primary_->frames.back().observation());
+  EXPECT_EQ(resent.epoch(), standby_->epoch);
+  standby_->send_plan(resent, standby_->epoch);
+  board_.run_for(60ms);
+  EXPECT_EQ(robot_.motors.frames().back(), resent.id().number());
 }
 
 TEST_F(RobotTest, LeavesADeadRelayPromptlyAfterUnevenEchoes) {
