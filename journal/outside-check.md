@@ -160,7 +160,7 @@ Wrong guesses: a wait of 30 s in a served fleet looked like starvation, but the 
 The served model keeps its speed near the goal, and can circle it. And the judge first missed a jolt that
 began in a dwell and ran on into a trip.
 
-## Still open
+## Open at 0.2.0
 
 On 40ce8ef, `server-faults.toml` misses its bound for recovery, simulated and real. After every server
 was paused for 3 s, the six robots that are pinned to one group stand for 30 s more. It passed on d98a05e.
@@ -195,7 +195,7 @@ Seed 8420000, with nothing else running: 1,274 passed and 7 failed. None was of 
 
 | finding | cause |
 | --- | --- |
-| `late-ticks`: two robots' first ticks, both zero commands at rest, were 32 and 40 ms late | **Open.** It is the first tick again, so the load of the last repeat was no explanation. Both ran at 0.133 s, while the fleet's processes started, and had no real-time priority. A new thread may wait for a core where the bare timer does not. Starting the ticks a period or two later has not been tried. |
+| `late-ticks`: two robots' first ticks, both zero commands at rest, were 32 and 40 ms late | It is the first tick again, so the load of the last repeat was no explanation. Both ran at 0.133 s, while the fleet's processes started, and had no real-time priority. A new thread may wait for a core where the bare timer does not. Starting the ticks a period or two later has not been tried. |
 | drawn 8420077, a command before the base was at rest | The judge's: it holds an eased command for 40 ms, and it is valid for 39. |
 | drawn 8420015, and `served` | As in the last repeat: the row at the run's end, and a pose read 8.6 ms late. |
 | three of 1,200 fleets took 2.1 to 3.0 s to recover | Not traced. |
@@ -241,6 +241,23 @@ robot's tag. The cost is that only the forward speed's envelope is exercised the
 | a model that is reloaded, and then reverses its rows | 4,417 commands of another robot's plan |
 | a model that fills only five rows of a batch | 1,575 logged commands that the model never gave, with the reversed rows |
 | a model that says that it keeps history | it drove |
+
+Python robots run the same way, while their interpreter is held for up to 600 ms.
+
+| fault found while 0.3.0 was built | how it showed | outcome |
+| --- | --- | --- |
+| A base that Python writes broke P4 | Its thread handed a command on up to 19 ms late, and the next on time: 43 pairs in 2,700 changes of speed, the worst at 14 times the rate | Mended: a late command puts off the next |
+| A late ramp put off the tick after a lease, past the expiry | By 0.5 to 2.1 ms, in 3 of 600 drawn fleets. The base braked by itself, so P1 held | Mended |
+| A fleet stood for good on an idle pool, under the priced scheduler with cells | 3 of 1,000 drawn fleets, all with `max_accel = 0.1` | Gone with the counting scheduler |
+| Under that one, a 5 ms model with a heavy tail is left idle for 3 to 4 s at a time | Mixed fleet 9300051, 1 of 1,800 | Open when this was written |
+
+Wrong guesses in the new rules: a command 82 µs after `set_task` returned was blamed, though its tick had begun
+before. A timed-out call was held for 10 s from when the model read it, though the server counts from sending.
+A robot that is shutting down ignores a new trip, which looked like another robot's answer. And Python's own
+base may miss ticks whenever its thread waits for a core, not only while the interpreter is held.
+
+With cells, most faults of `relays:0` would have struck a reserve. The scenarios now strike the relay that
+steers, and the judge counts from the logs how many faults did, and times each robot's first plan from another relay.
 
 Once, three fleets on a crowded virtual machine all skipped ticks in the same 0.2 s, and no bare timer was late
 until its end. Only some robots were hit. The likely cause is the hypervisor's page faults, which put one
