@@ -49,6 +49,13 @@ TEST(Cells, EachTakeoverLeavesAnotherStandbyReady) {
   for (int second = 20; second < 40; ++second) EXPECT_GT(run.fresh_share_in(second), 0.03);
 }
 
+// One robot needs most of them to join its leases.
+TEST(Cells, ThreeSlotsAreNeverSplit) {
+  const Simulated run = site_with("", 3);
+  EXPECT_THAT(run.report.relays, ElementsAre(Key("relays:0")));
+  EXPECT_GT(run.report.pool_busy, 0.7);
+}
+
 TEST(Cells, TwoShareThePoolByWeightAndAPinnedGroupMeetsItsServersInOne) {
   const Simulated run(R"(
     duration_s = 20

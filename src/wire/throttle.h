@@ -1,0 +1,19 @@
+// Heartbeats and offers alone can fill a relay's core. A busy relay therefore throttles the nodes
+// that have no lease to lose: it asks for more time between one and the next.
+#pragma once
+
+#include <algorithm>
+
+#include "guard/units.h"
+
+namespace leash::wire {
+
+inline constexpr Duration kMaxThrottle = 600ms;
+
+// From an Echo or a Need.
+template <typename Reply>
+Duration throttle_in(const Reply& reply) {
+  return std::min<Duration>(std::chrono::milliseconds(reply.throttle_ms()), kMaxThrottle);
+}
+
+}  // namespace leash::wire
