@@ -32,7 +32,13 @@ compare only within a row.
 | A relay that was cut from its servers started and ended hundreds of turns before its robots next asked. | It tells all robots at once, and they ignore what else that echo says. | cut: 50 32 84 | 63 72 89 |
 | It took 110 ms of silence to believe that. | It goes by the gaps that it has seen, down to 25 ms. | cut: 67 77 97 | 88 83 106 |
 | The standby guessed the phase of each robot's ticks, and for 2 s booked 3.3 slots for 2.7. | It thinks again at the robot's first frame. | | |
+| That did not end it. The standby had timed no call, and its first belief about their spread also led to the denser stride. It evicted four turns of 100 on an ample pool, for 1.3 s. | Copies of answers say how long each call took. | killed: 72 75 90 | 76 90 104 |
+| The last frame before the failover went to the dead relay, and the next was up to 67 ms away. | The robot sends it again. | median p99 stall: 290 ms | 260 ms |
 | With one slot lent, every share was tiny, and 22 of 52 turns ended at once. | A resumed turn cannot end for 300 ms. | | |
+
+In the end, over four seeds, the p99 stall in `failover.toml` is 286 ms for a kill, 290 for a pause, 260 for
+a cut from the robots and 281 for a cut from the servers. Single runs range from 220 to 341; those of 0.2.0
+range from 200 to 381.
 
 What remains is physics. A robot needs about 100 ms to be sure, so every driving robot brakes once, and
 all gather speed together.

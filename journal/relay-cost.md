@@ -110,6 +110,46 @@ A lone relay has time for about 400 robots on a plan at expiry 500. With 4,000 r
 Robots and servers from before 38bda4f ignore a respite. 4,000 of them filled a lone relay's core, and the
 fleet stood.
 
+## Release 0.2.0
+
+Each row is the median of three runs, with the range, on a 32-core AMD EPYC virtual machine with OpenSSL
+3.0. Frames are 24 kB, and there is one server for two robots. Other work overloaded the machine and at
+times starved the load's threads, so the p99 and the fresh ticks read worse than a quiet machine's would.
+A relay that keeps up gives about 15% fresh ticks at expiry 500, and 99% at 1,500.
+
+| robots for each relay | options | CPU, % of a core | time in the relay, p99, ms | memory, MB | fresh ticks, % |
+| --- | --- | --- | --- | --- | --- |
+| 400 | | 21 (19–24) | 1.3 (1.1–21) | 55 | 13.5–14.6 |
+| 1,250 | | 56 (53–62) | 2.7 (1.6–71) | 132 | 12.5–14.2 |
+| 1,250 | `--relays 2` | 71 (68–75) | 5.3 (2.0–113) | 223 | 11.4–15.1 |
+| 1,250 | `--expire-after-ms 1500` | 73 (69–75) | 38 (1.2–122) | 153 | 91–99 |
+| 2,500 | | 74 (70–79) | 4.1 (3.4–126) | 238 | 7.4–14.2 |
+| 4,000 | | 88 (83–92) | 11 (8.9–106) | 361 | 6.2–11.7 |
+| 400 | `--uplink all` | 44 (34–46) | 0.68 (0.30–1.3) | 58 | 14.3–15.0 |
+
+### Radio
+
+Pacing the uplink saves seven eighths of the bytes: `relay_load` counts 46 kB of UDP payload a second for
+each robot, against 379 with `uplink = "all"`. It costs no metres: `leash sim` of the empty scenario with
+seed 21 drives 5,492 m paced, and 5,478 m with every frame sent.
+
+On a lossy link a frame gets Reed-Solomon parity, sized from the loss that its receiver measures. At
+2% loss it adds a fifth to the bytes, and the simulated fleet keeps 99% of its metres.
+
+### Against a load balancer
+
+Relay CPU for each metre driven in the empty scenario, from `bench/peers/compare.py` at 38bda4f:
+
+| | CPU, ms a metre |
+| --- | --- |
+| Leash's four relays, encrypted | 14.5 |
+| HAProxy at its best request rate, without TLS | 40.3 |
+| HAProxy at its best request rate, with TLS (on an 8-core machine, where Leash takes 16.0) | 58.8 |
+| HAProxy with robots that take turns by their own timers, without TLS | 4.0 |
+
+At expiry 1,500 Leash takes 2.8 ms and HAProxy 0.46. Leash sends many more small packets: the
+heartbeats and offers that make its failover fast.
+
 ## Mistakes in measuring
 
 - The load's threads slept, and the relay paid about a fifth of its time for waking them. They now
