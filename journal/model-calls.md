@@ -28,6 +28,9 @@ Two Triton models both report "1". Robots and relays compare versions as strings
 | Always add the model's name from the URL | It would break every pin to a Triton version, in the middle of an upgrade. |
 | `version/number`, only where both are there and the number is small | Chosen. Only pins to a bare number on servers that also set `version` must change. |
 
+That left two models with no `version` both logged as "1", which is a wrong record. So the URL's name is now the default, and
+`version = "1"` keeps an old pin.
+
 ## One 503
 
 Any status but 400, 422 and 500 dropped the connection, and one lost connection took the whole server out. With
@@ -39,6 +42,8 @@ ready, and waits up to its exit timeout for clients to close. Reconnecting every
 handshakes in front of calls, so one more thread opens a new connection each second.
 
 ## Rows
+
+This is how 0.2.0 did it. [measuring-models.md](measuring-models.md) has the proof that replaced it.
 
 Nothing in either protocol says which row is whose. Sending a batch twice, rotated, would miss a model that
 itself rotates, so the test compares each row with the same input sent alone. It first ignored differences under

@@ -261,7 +261,8 @@ TEST(BatchProof, FreakAnswersHideNoFlaw) {
       ModelOutputs outputs;
       for (const ModelRow& row : rows | std::views::reverse) {
         wire::ModelOutput& output = *outputs.emplace_back();
-        output.add_values(random.chance(0.05) ? std::exp(random.uniform(1, 20)) : 1.0);
+        output.add_values(random.chance(0.05) ? std::exp(static_cast<float>(random.uniform(1, 20)))
+                                              : 1);
         output.add_values(row.observation.state(0));
       }
       return outputs;
