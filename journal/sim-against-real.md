@@ -52,6 +52,12 @@ With the mended scheduler and cells, means of three seeds of 40 s:
 | strict-board, 120 robots | 0.083 | 0.081 | 0.078 |
 | wifi-mixed, 200 robots | 0.249 | 0.243 | 0.236 (0.223, 0.245, 0.242) |
 
+With the counting scheduler, wifi-mixed gave 0.249 simulated and 0.230 real (0.232, 0.225, 0.234). The host's load
+average was 80, and answers took 1.2 ms to pass a relay, in place of 0.2. Before the run had a scheduling group
+ahead of that load, they took 4 ms and it gave 0.160 to 0.186. The last of the three runs broke P4 once: a command
+left 1.07 ms late, unseen by the bare timer, and a whole step of the brake followed on time. In the second, one
+robot never had a turn, which no simulated run showed.
+
 ## Between machines: `[network]`
 
 Real links added about 5 ms before the model and 2 after, with tails of 50 and 14 ms. A uniform jitter has no
@@ -60,3 +66,14 @@ the replay window, which wires do not. So each message takes a lognormal time wh
 and stays behind the link's earlier ones. A median of 0.5 ms, a sigma of 1.2 and 250 Mbit/s give those two means.
 The tails' percentiles were not recorded, so the sigma is a judgement.
 
+That explains half of the gap at scale, and not the collapse. With 803864e's scheduler:
+
+| `scale-10000-shift.toml` | m per server-second | longest wait, s |
+| --- | --- | --- |
+| a tenth of it, simulated, three seeds | 0.257 to 0.260 | 25 to 30 |
+| the same with that `[network]` | 0.239 | 20 to 21 |
+| all of it, with that `[network]` | 0.242 | 21 |
+| all of it, on 91 real machines | 0.205, 0.215 | 68 to 79 |
+
+Real stalls hold up all of a machine's links at once, and last for many messages. `[network]` draws each alone.
+That is the next thing to try.

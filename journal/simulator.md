@@ -57,11 +57,15 @@ is from builds that shared one core, on the everyday fleet.
 | Link-time optimisation | 2%; dropped again |
 | Fetching all 13 kB of a robot's process ahead | nothing; dropped |
 | No fetching ahead at all | 1 to 3% slower, so it stays |
+| Ending the forecast of a cruise once its calls repeat; keeping it for 6 s in place of 2 | 5% and 1% on drawn sites; dropped |
 | Frames of 1 kB, to bound what leaving out their bytes could gain | 8%; not built |
 
 The profile put 9% in `malloc` and `free`, and we expected most of that back. A run of 25 s has only a million
 events, of about 5 µs each, over 80 MB. We take it that removing one cache miss mostly moves the wait to the
-next, but the machine had no counters to show that.
+next, but did not show that.
+
+So most of the loss stands. Sharing one core, the everyday fleet took 9.7 s with 38bda4f, 14.4 s with 803864e and
+13.9 s with the counting scheduler. Seven drawn sites took 11.4, 16.0 and 15.1 s.
 
 ## The processor's costs
 
