@@ -64,6 +64,9 @@ since the curve was too flat at first. A firmer first guess only moved the bad r
 `scenarios/batching.toml` drove 14.0 to 14.2 m per server-second on seeds 11 to 13, and 803864e 12.8 to 13.7. Relays
 changed too.
 
+The hope of less code was wrong. Timing and slots take about 920 lines, where the survey took 850, though they now hold the
+halving of failed batches too. The proof and its timing take 400, where the test of three rows took 140.
+
 ## A batcher with no queue delay
 
 It drives 11.0 to 11.7 m, against 14.3 with a delay of 1 ms, and 9.2 to 9.6 at 803864e. The gain came from an optimistic
