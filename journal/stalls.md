@@ -63,6 +63,12 @@ over. The dip remains possible only on the tick after a lease's end.
 no room for a report there was no tick. By then the robot stands, so the tick thread now leaves out the
 reports of ticks on which nothing changed.
 
+**A freeze was taken for a tick's own delay.** The search found ticks skipped for seconds after a pause, in 5 of
+2,000 fleets. It needed a tick that had been put off, and then a pause long enough for the base to stop. The first
+command after it is zero, a step that needs 250 ms from top speed. That time had passed, but the loop counted it
+as a delay within the new tick's period, and passed it on to the following ticks. A delay is now counted from the
+start of the tick that ran. The first test written for it passed without the mend: its ticks were all on the grid.
+
 ## What remains
 
 - **Without real-time priority, an overloaded host does miss ticks.** By the kernel's own count, 80,775

@@ -297,6 +297,38 @@ TEST(MotorLoop, ADelayThatIsOrderedAsAnEasedStopBeginsWaitsForItsEnd) {
   EXPECT_EQ(loop.wake_at(), Instant(106ms));
 }
 
+// The first command after it is zero, which is a long step from the last.
+TEST(MotorLoop, AFreezeAfterATickThatWasPutOffCostsOnlyItsOwnTicks) {
+  for (Duration freeze = 45ms; freeze < 700ms; freeze += 13ms) {
+    IdleBoard board;
+    host::MotorLoop loop(board.time, {}, std::nullopt, board);
+    guard::Schedule ramp{.frame = FrameNumber{1},
+                         .expires = Instant(500ms),
+                         .first_tick = 1,
+                         .brake_tick = 25,
+                         .rest_tick = 25};
+    for (int i = 0; i < 24; ++i) ramp.commands[i] = {30'000 * (i + 1), 0};
+    const auto tick = [&] {
+      do {
+        board.time = std::max(board.time, loop.wake_at());
+      } while (!loop.decide(board));
+      loop.send(board);
+      return loop.report();
+    };
+    loop.take({.durable = ramp, .timing = {.delay = 5ms}});
+    while (tick().tick < 10) continue;
+    loop.take({});
+    while (tick().tick < 20) continue;
+    ASSERT_EQ(loop.report().put_off, 5ms);
+    ASSERT_EQ(loop.report().command.value_or(guard::Command{}).velocity.linear_um_s, 600'000);
+
+    board.time += freeze;
+    EXPECT_GT(tick().skipped, 0);
+    for (int i = 0; i < 50; ++i) ASSERT_EQ(tick().skipped, 0) << freeze.count();
+    EXPECT_TRUE(loop.report().command);
+  }
+}
+
 TEST(MotorLoop, ACommandThatItsBaseKeptPutsOffTheNextOrCostsItsTick) {
   struct : IdleBoard {
     void send(const guard::Command& /*command*/) override { left = time + keeps; }
