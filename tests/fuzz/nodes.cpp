@@ -18,6 +18,8 @@
 namespace leash::fuzz {
 namespace {
 
+constexpr std::uint64_t kMostFields = 64;  // Of any message.
+
 std::string varint(std::uint64_t value) {
   std::array<std::uint8_t, 10> bytes{};
   return {bytes.data(),
@@ -30,9 +32,8 @@ std::string nested(std::uint64_t field, std::string_view bytes) {
 
 // One protobuf field. Added to the end of a message, it replaces the one that was there.
 std::string some_field(Bytes& bytes, int depth = 0) {
-  const std::uint64_t choice = bytes.number();
-  const std::uint64_t field = choice % 20 + 1;
-  switch (choice / 20) {
+  const std::uint64_t field = bytes.number() % kMostFields + 1;
+  switch (bytes.number() % 13) {
     case 0:
     case 1:
       return varint(field << 3) + varint(bytes.number());
