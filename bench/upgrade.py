@@ -21,8 +21,6 @@ import tempfile
 import time
 from pathlib import Path
 
-from runs import ROOT
-
 RELAYS, SERVERS, ROBOTS = 6, 4, 8
 STEP_S = 4
 SETTLE_S = 20
@@ -35,14 +33,13 @@ def free_port() -> int:
 
 
 class Site:
-    def __init__(self, folder: Path, old: Path, stack: contextlib.ExitStack) -> None:
+    def __init__(self, folder: Path, old: Path, new: Path, stack: contextlib.ExitStack) -> None:
         self.folder, self.stack = folder, stack
         self.processes: dict[str, subprocess.Popen[bytes]] = {}
         self.lives: list[Path] = []  # What each of the robots' processes printed.
         self.addresses = [f"127.0.0.1:{free_port()}" for _ in range(RELAYS)]
         self.run(old / "leash", "keys", "init", "keyring.toml")
-        self.run("c++", "-std=c++17", f"-I{ROOT}/include", ROOT / "examples/robot/main.cpp",
-                 f"-L{old}/src/library", "-lleash", "-pthread", "-o", "pretend-robot")
+        self.robots = {build: self.compile_robot(build) for build in (old, new)}
         seeds = f"relays = {self.addresses[:3]}\n"
         self.configs = {f"relay-{i}": f'{seeds}name = "relay-{i}"\naddress = "{address}"\n'
                                       f'listen = "{address}"\nkeyring = "keyring.toml"\n'
@@ -66,6 +63,15 @@ class Site:
     def run(self, *command: str | Path) -> None:
         subprocess.run(command, cwd=self.folder, check=True, stdout=subprocess.DEVNULL)
 
+    def compile_robot(self, build: Path) -> Path:
+        """The example of the checkout that the build was made from."""
+        cache = (build / "CMakeCache.txt").read_text()
+        source, = re.findall(r"CMAKE_HOME_DIRECTORY:INTERNAL=(.*)", cache)
+        robot = self.folder / f"pretend-robot-{time.monotonic_ns()}"
+        self.run("c++", "-std=c++17", f"-I{source}/include", f"{source}/examples/robot/main.cpp",
+                 f"-L{build}/src/library", "-lleash", "-pthread", "-o", robot)
+        return robot
+
     def spawn(self, name: str, build: Path, *command: str | Path) -> Path:
         output = self.folder / f"{name}-{time.monotonic_ns()}.txt"
         self.processes[name] = process = subprocess.Popen(
@@ -81,7 +87,7 @@ class Site:
             running.wait()
         role = name.partition("-")[0]
         if role == "robot":
-            command = ["./pretend-robot", f"{name}.toml", "900", "0"]
+            command = [str(self.robots[build]), f"{name}.toml", "900", "0"]
             self.lives.append(self.spawn(name, build, *command))
         else:
             self.spawn(name, build, build / "leash", role, f"{name}.toml")
@@ -107,10 +113,11 @@ def main() -> int:
     flags = parser.parse_args()
     with tempfile.TemporaryDirectory() as folder:
         with contextlib.ExitStack() as stack:
-            site = Site(Path(folder), flags.old, stack)
+            site = Site(Path(folder), flags.old, flags.new, stack)
             order = random.Random(flags.seed).sample(list(site.configs), len(site.configs))
             if flags.roles:
-                order.sort(key=lambda name: flags.roles.index(name.partition("-")[0]))
+                roles: str = flags.roles
+                order.sort(key=lambda name: roles.index(name.partition("-")[0]))
             time.sleep(SETTLE_S)
             for name in order:
                 site.start(name, flags.new)
