@@ -250,6 +250,7 @@ Python robots run the same way, while their interpreter is held for up to 600 ms
 | A late ramp put off the tick after a lease, past the expiry | By 0.5 to 2.1 ms, in 3 of 600 drawn fleets. The base braked by itself, so P1 held | Mended |
 | A fleet stood for good on an idle pool, under the priced scheduler with cells | 3 of 1,000 drawn fleets, all with `max_accel = 0.1` | Gone with the counting scheduler |
 | Under that one, a 5 ms model with a heavy tail is left idle for 3 to 4 s at a time | Mixed fleet 9300051, 1 of 1,800 | Open when this was written |
+| With 60 model versions, its relay ran out of processor | `served` had `fresh_share` 0.20 to 0.35 in three runs, against 0.85 on 0.2.0, on crowded cores. The simulator charges nothing for scheduling, so it showed 0.96, but took 17 s for 12 | Open when this was written |
 
 Wrong guesses in the new rules: a command 82 µs after `set_task` returned was blamed, though its tick had begun
 before. A timed-out call was held for 10 s from when the model read it, though the server counts from sending.
