@@ -17,6 +17,9 @@ RobotState state_in(Instant now, const relay::RobotView& view) {
   robot.set_motion(view.motion);
   robot.set_model_version(view.model_version);
   robot.set_cause(view.cause);
+  robot.set_on_fallback(view.on_fallback);
+  robot.set_pin_cause(view.pin_cause);
+  robot.set_reason(view.reason);
   robot.set_doubled(view.doubled);
   robot.set_waited_ms(view.waited / 1ms);
   robot.set_silent_ms((now - view.heard) / 1ms);

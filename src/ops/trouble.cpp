@@ -13,22 +13,34 @@ namespace {
 constexpr double kLowDiskHours = 48;
 constexpr double kFullDiskS = 60;
 
-std::optional<std::string> why_no_plans(const RobotState& robot,
-                                        const std::optional<Versions>& served) {
-  const std::string& pin = robot.model_version();
-  switch (robot.cause()) {
-    case wire::NO_SERVERS:
-      if (pin.empty() || !served || served->contains(pin)) return "its relay has no server for it";
-      return fmt::format("it is pinned to the model version {:?}, which no server has", pin);
+std::optional<std::string> fault_of(const std::string& model, wire::Cause cause,
+                                    const std::string& reason) {
+  switch (cause) {
     case wire::MODEL_FAILS:
-      return "the model fails on its frames; the server's log says why";
+      if (reason.empty()) return model + " fails on its frames; the server's log says why";
+      return fmt::format("{} fails on its frames ({})", model, as_text(reason));
     case wire::OVER_LIMITS:
-      return "the model's plans for it are malformed, or over its max_speed or max_turn_rate";
+      return model + " gives it plans that are malformed, or over its max_speed or max_turn_rate";
     case wire::TOO_LATE:
-      return "the model's plans for it come too late to start";
+      return model + " gives it plans that come too late to start";
     default:
       return std::nullopt;
   }
+}
+
+std::string model_of(const RobotState& robot) {
+  const std::string& pin = robot.model_version();
+  return pin.empty() ? "the model" : fmt::format("the model version {:?}", pin);
+}
+
+std::optional<std::string> why_no_plans(const RobotState& robot,
+                                        const std::optional<Versions>& served) {
+  const std::string& pin = robot.model_version();
+  if (robot.cause() != wire::NO_SERVERS)
+    return fault_of(robot.on_fallback() ? "its fallback" : model_of(robot), robot.cause(),
+                    robot.reason());
+  if (pin.empty() || !served || served->contains(pin)) return "its relay has no server for it";
+  return fmt::format("it is pinned to {}, which no server has", model_of(robot));
 }
 
 }  // namespace
@@ -78,6 +90,12 @@ std::optional<Trouble> trouble_of(const RobotState& robot, const std::optional<V
   if (robot.has_sign_off()) return std::nullopt;
   if (robot.motion() == wire::WAITING) {
     if (auto why = why_no_plans(robot, served)) return Trouble{Trouble::kNoPlans, std::move(*why)};
+  }
+  // To stop a version's servers is one way to roll it back, and no trouble.
+  if (robot.on_fallback() && served && served->contains(robot.model_version())) {
+    return Trouble{Trouble::kOnFallback,
+                   fault_of(model_of(robot), robot.pin_cause(), robot.reason())
+                       .value_or(model_of(robot) + " has no server that can plan for it")};
   }
   if (robot.creep_plan_ms() > 0) {
     return Trouble{

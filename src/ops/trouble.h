@@ -21,14 +21,15 @@ struct Trouble {
     kHalted,
     kUnheard,
     kNoPlans,
+    kOnFallback,
     kCreeping,
     kDiskLow,
     kRestrained,
     kMissedTicks
   };
   static constexpr auto kNames =
-      std::to_array<std::string_view>({"doubled", "halted", "unheard", "no_plans", "creeping",
-                                       "disk_low", "restrained", "missed_ticks"});
+      std::to_array<std::string_view>({"doubled", "halted", "unheard", "no_plans", "on_fallback",
+                                       "creeping", "disk_low", "restrained", "missed_ticks"});
 
   Kind kind = kHalted;
   std::string words;

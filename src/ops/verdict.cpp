@@ -67,7 +67,9 @@ bool reaches(std::size_t part, double share, std::size_t whole) {
 bool is_kept_from_work(const Overview::Troubled* one) {
   const RobotState& robot = *one->robot;
   const Trouble::Kind kind = one->trouble.kind;
-  if (kind == Trouble::kDiskLow || kind == Trouble::kCreeping || robot.has_sign_off()) return false;
+  if (kind == Trouble::kDiskLow || kind == Trouble::kCreeping || kind == Trouble::kOnFallback ||
+      robot.has_sign_off())
+    return false;
   if (kind == Trouble::kHalted && robot.telemetry().hindrance() == log::Hindrance::LOCAL_STOP) {
     return robot.halted_ms() > kBriefStopMs;
   }
@@ -203,6 +205,7 @@ class Judge {
     tell(Trouble::kHalted, "robots_halted", "halted", typical_of);
     tell(Trouble::kUnheard, "robots_unheard", "unheard", names_of);
     tell(Trouble::kNoPlans, "robots_without_plans", "without plans", typical_of);
+    tell(Trouble::kOnFallback, "robots_on_fallback", "on the fallback", typical_of);
     tell(Trouble::kCreeping, "robots_creeping", "creeping", typical_of);
     tell(Trouble::kDiskLow, "disk_low", "short of disk", names_of);
   }

@@ -27,6 +27,9 @@ struct RobotView {
   std::shared_ptr<const wire::Telemetry> telemetry;
   std::string model_version;  // The one that it is pinned to, if any.
   wire::Cause cause = wire::NO_CAUSE;
+  bool on_fallback = false;
+  wire::Cause pin_cause = wire::NO_CAUSE;  // How the pinned version fails it, if it does.
+  std::string reason;                      // For either cause, in the model's own words.
   bool doubled = false;          // Two running robots have lately used this name's key here.
   std::optional<Duration> held;  // For how long its own software has held it in traffic.
 };

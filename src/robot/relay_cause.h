@@ -6,14 +6,14 @@
 
 namespace leash::robot {
 
-// It takes on at most one new cause for each plan that starts, and one in kHold besides. Only a
-// relay's silence ends as soon as it is over.
+// It takes on at most one new cause for each plan, instruction or pin, and one in kHold besides.
+// Only a relay's silence ends as soon as it is over.
 class RelayCause {
  public:
   using Reason = log::Hindrance::Reason;
 
   void set(Reason reason) { latest_ = reason; }
-  void on_plan_started() { held_until_ = Instant::min(); }
+  void let_change() { held_until_ = Instant::min(); }
 
   Reason at(Instant now) {
     if (latest_ != log::Hindrance::NONE) seen_until_ = now + kHold;

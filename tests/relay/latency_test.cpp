@@ -15,8 +15,8 @@ void add_calls(LatencyShape& shape, int calls, std::initializer_list<double> tim
 TEST(LatencyShape, BeginsAsALognormalThatLosesAFewCalls) {
   const LatencyShape shape;
   EXPECT_EQ(shape.within(-1), 0);
-  EXPECT_NEAR(shape.within(1), 0.49, 1e-9);
-  EXPECT_NEAR(shape.within(1e9), 0.98, 1e-9);
+  EXPECT_FLOAT_EQ(shape.within(1), 0.49);
+  EXPECT_FLOAT_EQ(shape.within(1e9), 0.98);
   EXPECT_NEAR(shape.spread(), 0.12, 0.02);
   EXPECT_NEAR(shape.least(), 0.71, 0.02);
 }
@@ -34,7 +34,7 @@ TEST(LatencyShape, AFailedCallNeverAnswers) {
   LatencyShape shape;
   for (int call = 0; call < 60; ++call) shape.add_failure();
   shape.refresh();
-  EXPECT_NEAR(shape.within(1e9), 0.49, 1e-9);
+  EXPECT_FLOAT_EQ(shape.within(1e9), 0.49);
 }
 
 TEST(LatencyShape, ACallThatWasGivenUpEndsAsLongerOnesDid) {
@@ -64,7 +64,7 @@ TEST(LatencyShape, ForgetsABadSpellWithinAFewGoodCalls) {
 
 TEST(LatencyShape, ScalesWithATypicalCall) {
   const Latency latency{std::make_shared<LatencyShape>(), 0.35};
-  EXPECT_NEAR(latency.within(0.35), 0.49, 1e-9);
+  EXPECT_FLOAT_EQ(latency.within(0.35), 0.49);
 }
 
 }  // namespace

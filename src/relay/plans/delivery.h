@@ -31,7 +31,9 @@ class Delivery {
   void describe(View& view) const;
 
  private:
-  void judge(Instant now, ServerLink& server, RobotLink& robot, const Job& job, Outcome outcome);
+  void judge(Instant now, ServerLink& server, RobotLink& robot, const Job& job, Outcome outcome,
+             std::string_view reason);
+  void forgive(const std::string& version);
   bool write_plan(const RobotLink& robot, const std::string& server, const wire::Answer& answer);
   void send_plan(Instant now, RobotLink& robot, const std::optional<Window>& window);
   void deliver_copy(Instant now, RobotLink& robot, const wire::Answer& copy);

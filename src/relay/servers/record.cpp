@@ -8,9 +8,12 @@ namespace {
 
 constexpr double kPaceCalls = 12;
 constexpr double kReportedCalls = 64;
+// A slower report may rest on calls that were all given up.
+constexpr double kUsefulCallS = 0.4;
 constexpr double kFar = 2.3;  // Standard deviations.
 // Tails make slow calls common, so more of them are needed.
 constexpr int kSlowRun = 3;
+constexpr int kSpellRun = 5;  // No tail explains so many.
 constexpr int kFastRun = -2;
 // Two failures in a row, where one in twenty is usual.
 constexpr double kSuspectAt = 5.5;
@@ -48,22 +51,29 @@ bool Record::add_time(double time_s, bool given_up, double spread) {
 void Record::on_report(double time_s, double calls) {
   const Pace report{std::log(std::max(time_s, 1e-3)), std::min(calls, kReportedCalls)};
   // Another relay's calls have shown a change that this one has yet to see.
-  if (reported_.calls > 0 && std::abs(report.log_s - reported_.log_s) > 0.2) measured_ = {};
+  if (reported_.calls > 0 && std::abs(report.log_s - reported_.log_s) > 0.2) {
+    measured_ = {};
+    if (report.log_s < reported_.log_s && !wrong_) surprise_ = misses_ = 0;
+  }
   reported_ = report;
+  promising_ |= calls >= kPaceCalls && time_s < kUsefulCallS;
 }
 
-void Record::add_success() {
+bool Record::add_success() {
+  const bool was_slow = promising_ && misses_ == kSpellRun && !wrong_;
+  promising_ |= answered_ && misses_ == 0;
   surprise_ = std::max(0.0, surprise_ - kSurpriseForgiven);
   answered_ = true;
   wrong_ = false;
   misses_ = 0;
+  return was_slow;
 }
 
 void Record::add_failure(double chance, bool wrong, bool needed) {
   if (needed) chance = std::pow(chance, 0.4);
   surprise_ = std::min(kMostSurprise, surprise_ - std::log(std::clamp(chance, 0.03, 1.0)));
   wrong_ = wrong;
-  misses_ = std::min(misses_ + 1, kSlowRun);
+  misses_ = std::min(misses_ + 1, kSpellRun);
 }
 
 Record::Pace Record::pace(double spread) const {
@@ -73,6 +83,6 @@ Record::Pace Record::pace(double spread) const {
 
 bool Record::suspect() const { return surprise_ > kSuspectAt; }
 
-bool Record::failing() const { return suspect() || misses_ == kSlowRun; }
+bool Record::failing() const { return suspect() || misses_ >= kSlowRun; }
 
 }  // namespace leash::relay

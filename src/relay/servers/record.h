@@ -18,7 +18,8 @@ class Record {
   bool add_time(double time_s, bool given_up, double spread);
   // The server has timed all relays' calls, but not their way here and back.
   void on_report(double time_s, double calls);
-  void add_success();
+  // True if it had been too slow, and was of use before that.
+  bool add_success();
   // `chance` is that of such a failure on a well server. A `needed` one must fail more often.
   void add_failure(double chance, bool wrong, bool needed);
   void acquit() { surprise_ = 0; }
@@ -32,6 +33,8 @@ class Record {
   // Or has failed its last few calls, whatever the reason.
   [[nodiscard]] bool failing() const;
   [[nodiscard]] bool has_answered() const { return answered_; }  // In time, ever.
+  // It has been of use at some time, to this relay or by its own report.
+  [[nodiscard]] bool promising() const { return promising_; }
   [[nodiscard]] bool last_was_wrong() const { return wrong_; }
 
  private:
@@ -42,6 +45,7 @@ class Record {
   double surprise_ = 0;  // The logarithm of the odds against its recent failures.
   int misses_ = 0;       // In a row.
   bool answered_ = false;
+  bool promising_ = false;
   bool wrong_ = false;
 };
 

@@ -19,6 +19,8 @@ class LatencyShape {
   // The call was given up after this long.
   void add_longer_than(double times);
   void add_failure();
+  // A call held its slot for this long, whatever came of it.
+  void add_cost(double times);
   // Brings within() and spread() up to date.
   void refresh();
 
@@ -41,6 +43,8 @@ class LatencyShape {
   [[nodiscard]] double least() const { return least_; }
   // The standard deviation of the logarithm, judged by the quartiles.
   [[nodiscard]] double spread() const { return spread_; }
+  // The mean of those costs.
+  [[nodiscard]] double overrun() const { return overrun_; }
 
  private:
   static constexpr std::size_t kBinsEach = 64;
@@ -51,6 +55,8 @@ class LatencyShape {
   std::array<float, kBins + 1> below_{};
   double added_ = 0;  // Since the last refresh.
   double luck_ = 0;   // The recent share of prompt answers, less the share that was expected.
+  double overrun_ = 1;
+  double costed_ = 100;  // The calls that it is taken to rest on.
   double least_ = 0;
   double spread_ = 0;
 };

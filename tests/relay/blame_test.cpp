@@ -1,0 +1,190 @@
+// Whose fault a failed call is, and how soon that is forgotten once it has been mended.
+#include <gmock/gmock.h>
+#include <gtest/gtest.h>
+
+#include <deque>
+#include <string>
+
+#include "relay/relay.h"
+#include "rig/test_robot.h"
+#include "rig/test_server.h"
+
+namespace leash::relay {
+namespace {
+
+using server::Failure;
+using server::RowOutput;
+
+RowOutput plan_of(const std::string& version, float speed = 1) {
+  wire::ModelOutput output = rig::straight_ahead(speed);
+  output.mutable_version()->set_name(version);
+  return output;
+}
+
+RowOutput rejection() { return tl::unexpected(Failure({"no such aisle"}, Failure::kRejected)); }
+
+class Blame : public testing::Test {
+ protected:
+  Blame() {
+    for (const char* name : {"a", "b", "c"}) {
+      rig::Port& port = board_.add(name, wire::Role::kRelay);
+      port.plug(relays_.emplace_back(
+          board_.now(), Options{.name = name, .address = name, .relays = {"a"}}, port, 1));
+    }
+  }
+
+  void TearDown() override {
+    for (rig::TestRobot& robot : robots_) EXPECT_THAT(robot.broken_promises(), testing::IsEmpty());
+  }
+
+  // Each rejects the order "nonsense". Those of v2 give `v2_` for any other.
+  void add_servers(int count, const std::string& version, int slots) {
+    while (count-- > 0) {
+      server::Options options{fmt::format("s{}", servers_.size()), {"a"}};
+      options.slots = slots;
+      rig::TestServer& host = servers_.emplace_back(board_, options);
+      host.output = [this, &host, version](std::uint64_t) {
+        if (host.last_seen.instruction() == "nonsense") return rejection();
+        return version == "v2" ? v2_ : plan_of(version);
+      };
+      host.warm_up(version);
+    }
+  }
+
+  void add_robots(int count, const robot::Pin& pin = {}) {
+    while (count-- > 0) {
+      rig::TestRobot& robot = robots_.emplace_back(board_, fmt::format("r{}", robots_.size()),
+                                                   guard::Limits{.expire_after = 1500ms},
+                                                   std::vector<std::string>{"a"});
+      robot.frame_period = 66'667us;
+      robot.pilot().set_pin(board_.now(), pin);
+      robot.pilot().set_instruction(board_.now(), "go");
+      board_.run_for(7ms);
+    }
+  }
+
+  // The share of the next `time` for which plans drive the robots from the `first` on.
+  double fresh_share(Duration time, std::size_t first = 0) {
+    const auto ticks = [&] {
+      double sum = 0;
+      for (std::size_t i = first; i < robots_.size(); ++i) {
+        sum += static_cast<double>(robots_[i].pilot().tally().fresh_ticks);
+      }
+      return sum / static_cast<double>(robots_.size() - first);
+    };
+    const double before = ticks();
+    board_.run_for(time);
+    return (ticks() - before) / static_cast<double>(time / kTickPeriod);
+  }
+
+  [[nodiscard]] View view() const { return relays_[0].view(board_.now()); }
+
+  [[nodiscard]] RobotView view_of(const std::string& name) const {
+    const View all = view();
+    const auto found = std::ranges::find(all.robots, name, &RobotView::name);
+    return found == all.robots.end() ? throw std::out_of_range(name) : *found;
+  }
+
+  log::Hindrance::Reason logged_hindrance(std::size_t index, Instant at) const {
+    const rig::TestRobot& robot = robots_[index];
+    log::Hindrance::Reason last = log::Hindrance::NONE;
+    for (const log::Batch& batch : robot.synced) {
+      for (const log::Record& record : batch.records()) {
+        if (record.has_hindrance() && robot.grid.start_of(Tick{record.tick()}) <= at)
+          last = record.hindrance().reason();
+      }
+    }
+    return last;
+  }
+
+  void expect_in_line_within_a_second() {
+    const auto before = robots_[0].pilot().tally().driven_um;
+    board_.run_for(1s);
+    const Instant then = board_.now();
+    EXPECT_THAT(view_of("r0").cause, testing::AnyOf(wire::NO_CAUSE, wire::NO_TURN));
+    board_.run_for(5s);
+    EXPECT_THAT(logged_hindrance(0, then),
+                testing::AnyOf(log::Hindrance::NONE, log::Hindrance::NO_TURN));
+    EXPECT_GT(robots_[0].pilot().tally().driven_um, before);
+  }
+
+  rig::Switchboard board_;
+  RowOutput v2_ = plan_of("v2");
+  std::deque<Relay> relays_;
+  std::deque<rig::TestServer> servers_;
+  std::deque<rig::TestRobot> robots_;
+};
+
+class BrokenPin : public Blame, public testing::WithParamInterface<RowOutput> {};
+
+TEST_P(BrokenPin, LeavesItsRobotsToTheirFallbackUntilItIsMended) {
+  add_servers(4, "v1", 4);
+  add_servers(2, "v2", 4);
+  v2_ = GetParam();
+  add_robots(12, {"v2", "v1"});
+  const auto on_fallback = [&] {
+    return std::ranges::count(view().robots, true, &RobotView::on_fallback);
+  };
+  // At first it has never worked, and then it has.
+  for (const Duration broken_for : {20s, 200s}) {
+    v2_ = GetParam();
+    board_.run_for(5s);
+    EXPECT_GT(fresh_share(broken_for), 0.97);
+    EXPECT_EQ(on_fallback(), 12) << broken_for / 1s;
+
+    v2_ = plan_of("v2");
+    board_.run_for(7s);
+    EXPECT_EQ(on_fallback(), 0) << broken_for / 1s;
+    EXPECT_GT(fresh_share(5s), 0.9);
+  }
+}
+
+INSTANTIATE_TEST_SUITE_P(ThatFailsRejectsOrSpeeds, BrokenPin,
+                         testing::Values(RowOutput(fail("out of memory")), rejection(),
+                                         plan_of("v2", 9)),
+                         [](const auto& test) { return std::to_string(test.index); });
+
+TEST_F(Blame, ARejectedOrderCostsNeitherNeighboursNorServers) {
+  add_servers(2, "v1", 2);
+  add_robots(22);
+  for (int i = 0; i < 3; ++i) robots_[i].pilot().set_instruction(board_.now(), "");
+  board_.run_for(20s);
+  const double without = fresh_share(60s, 3);
+  EXPECT_GT(without, 0.3);
+
+  for (int i = 0; i < 3; ++i) robots_[i].pilot().set_instruction(board_.now(), "nonsense");
+  double with = 0;
+  for (int look = 0; look < 600; ++look) {
+    with += fresh_share(100ms, 3) / 600;
+    for (const ServerView& server : view().servers) ASSERT_EQ(server.health, ServerHealth::kWell);
+  }
+  EXPECT_GT(with, 0.95 * without);
+  for (int i = 0; i < 3; ++i)
+    EXPECT_EQ(logged_hindrance(i, board_.now()), log::Hindrance::MODEL_FAILS);
+  EXPECT_EQ(view_of("r0").reason, "no such aisle");
+}
+
+TEST_F(Blame, ARobotIsInLineOnceItsOrderIsCorrected) {
+  add_servers(2, "v1", 1);
+  add_robots(8);
+  robots_[0].pilot().set_instruction(board_.now(), "nonsense");
+  board_.run_for(50s);
+  ASSERT_EQ(logged_hindrance(0, board_.now()), log::Hindrance::MODEL_FAILS);
+  robots_[0].pilot().set_instruction(board_.now(), "go");
+  expect_in_line_within_a_second();
+}
+
+TEST_F(Blame, ARobotIsInLineOnceItsPinIsRolledBack) {
+  add_servers(2, "v1", 1);
+  add_servers(1, "v2", 1);
+  v2_ = plan_of("v2", 9);
+  add_robots(1, {"v2", ""});
+  add_robots(7, {"v1", ""});
+  board_.run_for(50s);
+  ASSERT_EQ(logged_hindrance(0, board_.now()), log::Hindrance::OVER_LIMITS);
+  robots_[0].pilot().set_pin(board_.now(), {"v1", ""});
+  expect_in_line_within_a_second();
+}
+
+}  // namespace
+}  // namespace leash::relay
