@@ -38,10 +38,11 @@ class Blame : public testing::Test {
   }
 
   // Each rejects the order "nonsense". Those of v2 give `v2_` for any other.
-  void add_servers(int count, const std::string& version, int slots) {
+  void add_servers(int count, const std::string& version, int slots, int rows = 1) {
     while (count-- > 0) {
       server::Options options{fmt::format("s{}", servers_.size()), {"a"}};
       options.slots = slots;
+      options.max_batch = rows;
       rig::TestServer& host = servers_.emplace_back(board_, options);
       host.output = [this, &host, version](std::uint64_t) {
         if (host.last_seen.instruction() == "nonsense") return rejection();
@@ -162,6 +163,21 @@ TEST_F(Blame, ARejectedOrderCostsNeitherNeighboursNorServers) {
   for (int i = 0; i < 3; ++i)
     EXPECT_EQ(logged_hindrance(i, board_.now()), log::Hindrance::MODEL_FAILS);
   EXPECT_EQ(view_of("r0").reason, "no such aisle");
+}
+
+TEST_F(Blame, ARejectedFrameIsKeptOutOfBatchesAndItsRobotIsBatchedOnceMended) {
+  add_servers(2, "v1", 1, 8);
+  add_robots(30);
+  board_.run_for(20s);
+  robots_[0].pilot().set_instruction(board_.now(), "nonsense");
+  board_.run_for(20s);
+  ASSERT_EQ(view_of("r0").cause, wire::MODEL_FAILS);
+  robots_[0].pilot().set_instruction(board_.now(), "go");
+  board_.run_for(5s);
+  const auto before = robots_[0].pilot().tally().fresh_ticks;
+  const double others = fresh_share(60s, 1);
+  EXPECT_GT(others, 0.4) << "more than single calls give";
+  EXPECT_GT(robots_[0].pilot().tally().fresh_ticks - before, 0.8 * others * (60s / kTickPeriod));
 }
 
 TEST_F(Blame, ARobotIsInLineOnceItsOrderIsCorrected) {

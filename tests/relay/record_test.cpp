@@ -60,6 +60,7 @@ TEST_F(RecordTest, TheServersReportHoldsUnlessThePathIsPlainlySlower) {
   EXPECT_NEAR(pace_s(), 0.29, 1e-9);
   for (int call = 0; call < 3; ++call) answer(0.6);
   EXPECT_NEAR(pace_s(), 0.6, 1e-9);
+  answer(0.29);
   EXPECT_TRUE(answer(0.29)) << "the path has cleared";
   EXPECT_NEAR(pace_s(), 0.29, 1e-9);
 }
@@ -81,14 +82,33 @@ TEST_F(RecordTest, IsSuspectOnceChanceCannotExplainItsFailures) {
 TEST_F(RecordTest, OneSuccessEndsSuspicionButOneFailureRenewsIt) {
   for (int call = 0; call < 50; ++call) record_.add_failure(0.05, true, false);
   EXPECT_TRUE(record_.last_was_wrong());
-  EXPECT_FALSE(record_.has_answered());
   record_.add_success();
   EXPECT_FALSE(record_.failing());
-  EXPECT_TRUE(record_.has_answered());
   record_.add_failure(0.05, false, false);
   EXPECT_TRUE(record_.suspect());
   record_.acquit();
   EXPECT_FALSE(record_.suspect());
+}
+
+TEST_F(RecordTest, OnlyAServerThatWasOfUseCanComeOutOfASlowSpell) {
+  const auto ends_a_spell = [&](int misses) {
+    while (misses-- > 0) record_.add_failure(0.05, false, false);
+    return record_.add_success();
+  };
+  record_.on_report(0.49, 64);
+  EXPECT_FALSE(ends_a_spell(9));
+  EXPECT_FALSE(ends_a_spell(9)) << "lucky calls prove nothing";
+  record_.add_success();
+  EXPECT_TRUE(record_.promising());
+  EXPECT_FALSE(ends_a_spell(3));
+  EXPECT_TRUE(ends_a_spell(9));
+}
+
+TEST_F(RecordTest, AReportOfAFasterPaceEndsSuspicion) {
+  record_.on_report(0.49, 64);
+  for (int call = 0; call < 9; ++call) record_.add_failure(0.05, false, false);
+  record_.on_report(0.35, 6);
+  EXPECT_FALSE(record_.failing());
 }
 
 TEST_F(RecordTest, FailuresThatWereExpectedStillShowToOperators) {

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <cmath>
+#include <utility>
 
 namespace leash::relay {
 namespace {
@@ -35,10 +36,7 @@ bool Record::add_time(double time_s, bool given_up, double spread) {
   if (side * run_ <= 0) run_log_s_ = run_ = 0;
   run_ += side;
   run_log_s_ += log_s;
-  // Whatever held its answers up on their way has passed.
-  const bool as_reported =
-      side < 0 && reported_.calls > 0 && std::abs(log_s - reported_.log_s) < far;
-  if (as_reported || run_ >= kSlowRun || run_ <= kFastRun) {
+  if (run_ >= kSlowRun || run_ <= kFastRun) {
     measured_ = {run_log_s_ / std::abs(run_), 1.0 * std::abs(run_)};
     run_ = 0;
     return true;
@@ -61,9 +59,8 @@ void Record::on_report(double time_s, double calls) {
 
 bool Record::add_success() {
   const bool was_slow = promising_ && misses_ == kSpellRun && !wrong_;
-  promising_ |= answered_ && misses_ == 0;
+  promising_ |= std::exchange(in_time_, true);
   surprise_ = std::max(0.0, surprise_ - kSurpriseForgiven);
-  answered_ = true;
   wrong_ = false;
   misses_ = 0;
   return was_slow;
@@ -72,6 +69,7 @@ bool Record::add_success() {
 void Record::add_failure(double chance, bool wrong, bool needed) {
   if (needed) chance = std::pow(chance, 0.4);
   surprise_ = std::min(kMostSurprise, surprise_ - std::log(std::clamp(chance, 0.03, 1.0)));
+  in_time_ = false;
   wrong_ = wrong;
   misses_ = std::min(misses_ + 1, kSpellRun);
 }

@@ -32,8 +32,7 @@ class Record {
   [[nodiscard]] bool mending() const { return run_ < 0; }
   // Or has failed its last few calls, whatever the reason.
   [[nodiscard]] bool failing() const;
-  [[nodiscard]] bool has_answered() const { return answered_; }  // In time, ever.
-  // It has been of use at some time, to this relay or by its own report.
+  // It has once answered in time twice in a row, or has reported a useful pace.
   [[nodiscard]] bool promising() const { return promising_; }
   [[nodiscard]] bool last_was_wrong() const { return wrong_; }
 
@@ -42,9 +41,9 @@ class Record {
   Pace reported_;
   int run_ = 0;  // Calls in a row that were far slower than its pace, or if negative, faster.
   double run_log_s_ = 0;
-  double surprise_ = 0;  // The logarithm of the odds against its recent failures.
-  int misses_ = 0;       // In a row.
-  bool answered_ = false;
+  double surprise_ = 0;   // The logarithm of the odds against its recent failures.
+  int misses_ = 0;        // In a row.
+  bool in_time_ = false;  // Its last call was.
   bool promising_ = false;
   bool wrong_ = false;
 };
