@@ -95,6 +95,18 @@ TEST_P(SlowingModel, ShowsWithinSecondsAndSoDoesItsRecovery) {
 
 INSTANTIATE_TEST_SUITE_P(ThatCancelsOrNot, SlowingModel, testing::Bool());
 
+TEST_F(Cluster, AVersionThatFailsItsRobotsIsNamedWithItsOwnWords) {
+  start(3, 6, 1500ms);
+  add_server();
+  servers_.back().warm_up("v2");
+  servers_.back().output = [](std::uint64_t) { return fail("out of memory"); };
+  robots_[0].pilot().set_pin(board_.now(), {"v2", "v1"});
+  const Json status = status_after(12s);
+  EXPECT_THAT(status["findings"].dump(),
+              testing::ContainsRegex("on the fallback, namely r0: .*v2.* .out of memory."));
+  EXPECT_GT(status["fresh_share"], 0.95) << status;
+}
+
 TEST_F(Cluster, AShortPoolIsToldFromDeadServersAndFromDrainedOnes) {
   start(12, 8, 500ms);
   for (int look = 0; look < 15; ++look) {
