@@ -100,10 +100,10 @@ TEST_F(Cluster, AVersionThatFailsItsRobotsIsNamedWithItsOwnWords) {
   add_server();
   servers_.back().warm_up("v2");
   servers_.back().output = [](std::uint64_t) { return fail("out of memory"); };
-  robots_[0].pilot().set_pin(board_.now(), {"v2", "v1"});
-  const Json status = status_after(12s);
+  for (rig::TestRobot& robot : robots_) robot.pilot().set_pin(board_.now(), {"v2", "v1"});
+  const Json status = status_after(8s);
   EXPECT_THAT(status["findings"].dump(),
-              testing::ContainsRegex("on the fallback, namely r0: .*v2.* .out of memory."));
+              testing::ContainsRegex("on the fallback, such as r.: .*v2.* .out of memory."));
   EXPECT_GT(status["fresh_share"], 0.95) << status;
 }
 
