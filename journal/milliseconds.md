@@ -135,7 +135,14 @@ What failed:
 - **Making up for jitter.** In real runs a tick now and then woke 1 to 2 ms late, which the bare timer slept
   through, and the audit found five pairs in 40 s. Passing such lateness on to the next tick mended that. But the
   tail of a long stall looks the same, and stalls of 18 ms then cost 10 ticks where they had cost none. The bare
-  timer now wakes every 0.5 ms instead.
+  timer was made to wake every 0.5 ms instead, which was not enough: one command in 1.5 million still left 1.07 ms
+  late unseen. No robot had sent anything for 0.9 ms, and then a dozen did in 0.4, so it had probably queued behind a
+  stall too short to record. No timer closes that gap. So the excess over 0.9 ms is passed on after all, but only
+  1.5 ms of it in a whole ramp, where the first try allowed 2 ms, which is all that a stall of 18 ms leaves. With
+  100 real robots and stalls of 0.9 to 1.8 ms on each core, pairs over 1 ms too close, excused or not, fell from 45 to
+  0 in 30 s. Simulated stalls of 12 ms cost no tick, and those of 14 to 19 ms cost 1,713 against 1,684 in 64 runs; at
+  19 ms with a 1 ms sync, 35 against 28. What remains: jitter never puts a tick off past 7.7 ms, so a ramp that already
+  runs that late still needs the timer's excuse.
 - **Forecasting from reports alone.** A schedule made while the tick before it was still waiting had no short
   step, and its lease ended up to 2 ms past the expiry, with the base already braking. A check from outside found
   it in 3 of 600 drawn fleets.

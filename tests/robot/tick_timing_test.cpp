@@ -113,6 +113,49 @@ TEST_F(TickTimingTest, ALocalStopAfterAWaitBrakesFullyOnTheNextTick) {
   EXPECT_EQ(lateness_of(18), lateness_of(17));
 }
 
+// The lease's last command leaves 1.07 ms late, and a whole step of the brake follows it.
+TEST_F(TickTimingTest, ABrakeMakesUpForTheJitterOfTheCommandBeforeIt) {
+  offer(plan_through(15));
+  run_to(15, -1ms);
+  robot.freeze_for(2070us);
+  run_to(30);
+  ASSERT_EQ(lateness_of(15), 1070us);
+  EXPECT_EQ(source_of(16), Source::kBrake);
+  EXPECT_EQ(lateness_of(16), 170us);
+  EXPECT_EQ(lateness_of(20), 170us);
+  EXPECT_EQ(lateness_of(25), 0ms);
+}
+
+TEST_F(TickTimingTest, ARampMakesUpForSoLittleJitterThatAStallOf18MsCostsNoTick) {
+  offer(plan_through(20));
+  for (const auto& [tick, late] :
+       {std::pair(3, 1900us), {5, 12'000us}, {7, 2400us}, {9, 3000us}, {11, 3400us}}) {
+    run_to(tick, -1ms);
+    robot.freeze_for(1ms + late);
+  }
+  run_to(13, 1499us);
+  robot.freeze_for(18ms);
+  run_to(20);
+  EXPECT_EQ(lateness_of(4), 1000us);
+  EXPECT_EQ(lateness_of(6), 1000us);
+  EXPECT_EQ(lateness_of(8), 1500us);
+  EXPECT_EQ(lateness_of(12), 1500us);
+  EXPECT_EQ(source_of(19), Source::kPlan);
+}
+
+TEST_F(TickTimingTest, JitterAfterTheLongestWaitIsMadeUpForOnlyWhereThatLeaves12Ms) {
+  offer(plan_through(15));
+  run_to(16, 15ms);
+  robot.sync_time = [] { return 1s; };
+  offer(plan_through(25));
+  run_to(17, 7600us);
+  robot.freeze_for(1600us);
+  run_to(30);
+  EXPECT_EQ(lateness_of(17), 9200us);
+  EXPECT_EQ(lateness_of(18), 7700us);
+  board.run_for(2s);
+}
+
 // Whenever it begins, and however long the tick has already been put off.
 TEST_F(TickTimingTest, NoStallOf12MsCostsATick) {
   Tick tick = 0;
