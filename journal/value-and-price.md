@@ -1,6 +1,6 @@
 # Scheduling by value and price
 
-This replaces the designs in turns.md, strides.md, lanes.md, renewals.md and allowance.md.
+[counting.md](counting.md) replaces this design. It had replaced those in turns.md, strides.md, lanes.md, renewals.md and allowance.md.
 
 ## The problem
 
