@@ -78,5 +78,20 @@ TEST(Recovery, RobotsTimeTheirDisksAgainAfterASlowSpell) {
   }
 }
 
+// Their last frames before they join the line are held up, so their metres seem dear.
+TEST(Recovery, RobotsInLineShowThatTheirFramesAreQuickAgain) {
+  const std::string scenario = R"(
+    warmup_s = 0
+    duration_s = 40
+    relays.count = 1
+    robots = [{count = 100, frame_kb = 1}]
+    servers = [{count = 1, slots = 50}]
+    faults = [{kind = "link", target = "pickers:50%", jitter_ms = 200, at_s = 0, for_s = 2.5}])";
+  for (int seed = 1; seed <= 5; ++seed) {
+    const Simulated run("seed = " + std::to_string(seed) + scenario);
+    EXPECT_LT(run.report.wait_max_s, 25) << "seed " << seed;
+  }
+}
+
 }  // namespace
 }  // namespace leash::sim

@@ -74,13 +74,13 @@ TEST_F(AccountTest, ARobotSaysHowLongItHasWaitedButNotFromBeforeItsLastTurn) {
   beat_.set_waited_ms(4000);
   advance(60s, 30'000);
   EXPECT_EQ(waited(), 4s);
-  account_.settle(now_, 0);
+  account_.settle(now_, 0, 1);
   beat_.set_instruction(2);
   advance(1s, 0);
   EXPECT_EQ(waited(), 1s);
 }
 
-TEST_F(AccountTest, DISABLED_AWaitBeginsWhateverTheFirstHeartbeatLeavesOut) {
+TEST_F(AccountTest, AWaitBeginsWhateverTheFirstHeartbeatLeavesOut) {
   account_ = {};
   beat_.Clear();
   advance(1s, 0);
@@ -100,7 +100,7 @@ TEST_F(AccountTest, AHoldStopsTheWaitWhereItWas) {
 
 TEST_F(AccountTest, ATicketCarriesTheWaitTheMetreAndTheDebt) {
   advance(1s, 2000);
-  account_.settle(now_, 1.5);
+  account_.settle(now_, 1.5, 1);
   account_.owe_a_metre();
   advance(7s, 2400);
   const Account before = account_;
@@ -113,7 +113,7 @@ TEST_F(AccountTest, ATicketCarriesTheWaitTheMetreAndTheDebt) {
 }
 
 TEST_F(AccountTest, ATicketBringsNoMoreThanTheRobotCouldHaveEarnedAndClearsNoDebt) {
-  account_.settle(now_, -1e9);
+  account_.settle(now_, -1e9, 1);
   const double most_credit = account_.debt();
   EXPECT_GE(most_credit, -1);
   wire::Ticket forged;
@@ -123,7 +123,7 @@ TEST_F(AccountTest, ATicketBringsNoMoreThanTheRobotCouldHaveEarnedAndClearsNoDeb
   move_with(forged);
   EXPECT_EQ(account_.debt(), most_credit);
   EXPECT_LT(account_.to_go_m(), 2.5);
-  account_.settle(now_, 2);
+  account_.settle(now_, 2, 1);
   const double debt = account_.debt();
   account_.take_over(now_, forged);
   EXPECT_EQ(account_.debt(), debt);

@@ -56,7 +56,8 @@ TEST_F(CruiseTest, StridesShortenIfLostSpeedIsSlowToRegain) {
 }
 
 TEST_F(CruiseTest, StridesShortenWithAQueueOrASlowDisk) {
-  EXPECT_EQ(stride(usual_latency(0.29), 0.06), 2);
+  EXPECT_EQ(stride(usual_latency(0.315)), 3);
+  EXPECT_EQ(stride(usual_latency(0.315), 0.03), 2);
   profile_.set_sync_us(67'000);
   EXPECT_EQ(stride(usual_latency(0.29)), 2);
 }

@@ -95,14 +95,16 @@ TEST(Outlook, EndsEveryLeaseByAGivenTime) {
 TEST(Forecast, ASecondCallIsWorthWhatTheFirstMayMiss) {
   const Window window{.captured_s = 0, .last_start_s = 0.48, .ends_s = 1};
   Forecast forecast({0.6, 1});
-  forecast.add(kRamps, {window, 0, usual_latency(0.48)}, 0);
+  const Attempt first{window, 0, usual_latency(0.48)};
+  forecast.add(first, forecast.gain(kRamps, first));
   EXPECT_NEAR(forecast.gain(kRamps, {window, 0, steady_latency(0.1)}).distance, 0.51 * 0.4, 1e-6);
 }
 
 TEST(Forecast, LosesNoChanceHoweverManyCallsAreUnderWay) {
   Forecast forecast({0.6, 1});
   for (int call = 0; call < 32; ++call) {
-    forecast.add(kRamps, {{0, 0.48, 1 + call * kTickS}, 0, usual_latency(0.48)}, 0);
+    const Attempt attempt{{0, 0.48, 1 + call * kTickS}, 0, usual_latency(0.48)};
+    forecast.add(attempt, forecast.gain(kRamps, attempt));
   }
   EXPECT_NEAR(forecast.gain(kRamps, {{0, 0.48, 2}, 0, steady_latency(0.1)}).chance, 1, 1e-6);
 }

@@ -115,12 +115,6 @@ std::vector<Lie> lies() {
        }},
       {"ShortLease", [](Beat& beat) { beat.mutable_profile()->set_expire_after_us(1); }},
       {"FastShortLease", [](Beat& beat) { beat.mutable_profile()->set_expire_after_us(1); }, 1ms},
-  };
-}
-
-std::vector<Lie> lies_that_pay() {
-  using Beat = wire::Heartbeat;
-  return {
       {"AlwaysArriving",
        [beats = 0U](Beat& beat) mutable {
          beat.set_in_turn(true);
@@ -148,10 +142,6 @@ TEST_P(Greed, WinsNotMuchMoreOfAShortPool) { EXPECT_LT(gain_from(GetParam()), 1.
 
 INSTANTIATE_TEST_SUITE_P(Lies, Greed, testing::ValuesIn(lies()),
                          [](const auto& lie) { return lie.param.name; });
-
-TEST(LiesThatPay, DISABLED_WinNotMuchMoreOfAShortPool) {
-  for (const Lie& lie : lies_that_pay()) EXPECT_LT(gain_from(lie), 1.5) << lie.name;
-}
 
 TEST(Honesty, WinsItsShareOfAShortPool) { EXPECT_NEAR(gain_from({}), 1, 0.2); }
 

@@ -111,8 +111,7 @@ TEST_F(SchedulerTest, ALastSlotWaitsUntilItsBatchIsFull) {
 TEST_F(SchedulerTest, ALoneFrameWaitsForItsBatchNoLongerThanForTheNextFrame) {
   add_tier(200ms, 1, "v1", 4).batch = 4;
   EXPECT_FALSE(frame_goes());
-  now_ += 60ms;
-  scheduler_.steer(now_);
+  for (int step = 0; step < 3; ++step) scheduler_.steer(now_ += 20ms);
   EXPECT_EQ(counts_.by_name().at("requests"), 1);
 }
 
@@ -131,7 +130,7 @@ TEST_F(SchedulerTest, BatchesGrowWithTheRobotsForEachSlot) {
   EXPECT_EQ(tier.batch, 8);
 }
 
-TEST_F(SchedulerTest, DISABLED_ARefusedFrameGoesAgainButAProbeDoesNot) {
+TEST_F(SchedulerTest, ARefusedFrameGoesAgainButAProbeDoesNot) {
   add_tier(200ms, 4);
   ASSERT_TRUE(frame_goes());
   RobotLink& robot = fleet_.robots().front();
@@ -142,7 +141,7 @@ TEST_F(SchedulerTest, DISABLED_ARefusedFrameGoesAgainButAProbeDoesNot) {
   EXPECT_EQ(counts_.by_name().at("requests"), 2);
 }
 
-TEST_F(SchedulerTest, DISABLED_AForgedClockWinsFewMoreSlotsThanATurnHasBooked) {
+TEST_F(SchedulerTest, AForgedClockWinsFewMoreSlotsThanATurnHasBooked) {
   const Tier& tier = add_tier(350ms, 20);
   wire::Profile frugal = usual_profile();
   frugal.set_expire_after_us(1'500'000);

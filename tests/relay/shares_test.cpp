@@ -52,7 +52,7 @@ TEST_F(SharesTest, WhatAHeavyRobotCannotUseGoesToTheOthers) {
   EXPECT_NEAR(share_of(light), 1.0, 0.001);
 }
 
-TEST_F(SharesTest, DISABLED_WhatIsLeftPassesDownThroughEveryWeight) {
+TEST_F(SharesTest, WhatIsLeftPassesDownThroughEveryWeight) {
   add_tier(350ms, 12);
   const RobotLink& light = add(1, 1);
   for (const double weight : {8, 64, 512, 4096}) add(1, weight);
@@ -95,9 +95,9 @@ TEST_F(SharesTest, ATurnIsDueInTimeToKeepTheWaitUnlessADebtPutsItOff) {
   const Instant usual = due(robot);
   EXPECT_GT(usual, now_ + 8s);
   EXPECT_LT(usual, now_ + 13s);
-  robot.standing.account.settle(now_, 1);
+  robot.standing.account.settle(now_, 1, 1);
   EXPECT_EQ(due(robot), usual) << "a few short turns will pay that back";
-  robot.standing.account.settle(now_, 5);
+  robot.standing.account.settle(now_, 5, 1);
   EXPECT_GT(due(robot), usual + 10s);
 }
 

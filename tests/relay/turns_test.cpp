@@ -96,7 +96,7 @@ TEST_F(TurnsTest, ADebtShortensATurnAndCreditLengthensIt) {
   std::vector<RobotLink*> robots;
   for (const double debt : {1, 0, -1}) {
     robots.push_back(&line_up(5s));
-    robots.back()->standing.account.settle(now_, debt);
+    robots.back()->standing.account.settle(now_, debt, 1);
   }
   for (int robot = 0; robot < 7; ++robot) add_robot();
   run_for(12s);
@@ -142,7 +142,7 @@ TEST_F(TurnsTest, ARobotThatNeedsMoreThanThePoolHasDrivesAlone) {
   EXPECT_EQ(in_turn(), 1);
 }
 
-TEST_F(TurnsTest, DISABLED_AFullVersionHoldsUpNoRobotOfAnother) {
+TEST_F(TurnsTest, AFullVersionHoldsUpNoRobotOfAnother) {
   add_tier(350ms, 30);
   add_tier(350ms, 5, "v2");
   for (int robot = 0; robot < 4; ++robot) line_up(1min, pinned_to("v2"));
@@ -154,7 +154,7 @@ TEST_F(TurnsTest, DISABLED_AFullVersionHoldsUpNoRobotOfAnother) {
   EXPECT_TRUE(other.turn);
 }
 
-TEST_F(TurnsTest, DISABLED_VersionsStayApartHoweverManyTiersHaveComeAndGone) {
+TEST_F(TurnsTest, VersionsStayApartHoweverManyTiersHaveComeAndGone) {
   add_tier(350ms, 3);
   add_tier(350ms, 3, "v0");
   for (int robot = 0; robot < 2; ++robot) line_up(1min, pinned_to("v1"));
@@ -176,12 +176,11 @@ TEST_F(TurnsTest, AFastTierIsLeftToTheSlowBoardsThatNeedIt) {
   const RobotLink& usual = add_robot();
   run_for(20ms);
   EXPECT_EQ(usual.turn->tier, fast.id) << "while nobody needs it";
-  const RobotLink& first = add_robot(slow_board());
-  const RobotLink& second = add_robot(slow_board());
+  const RobotLink& board = line_up(1s, slow_board());
+  for (int more = 0; more < 5; ++more) add_robot(slow_board());
   run_for(20ms);
-  ASSERT_TRUE(usual.turn && first.turn && second.turn);
-  EXPECT_EQ(first.turn->tier, fast.id);
-  EXPECT_EQ(second.turn->tier, fast.id);
+  ASSERT_TRUE(usual.turn && board.turn);
+  EXPECT_EQ(board.turn->tier, fast.id);
   EXPECT_EQ(usual.turn->tier, slow.id);
 }
 
@@ -201,7 +200,7 @@ TEST_F(TurnsTest, AHoldKeepsItsPlaceInLineAndGainsNone) {
   EXPECT_TRUE(held.turn && !behind.turn);
 }
 
-TEST_F(TurnsTest, DISABLED_HoldsInMidTurnEarnNoCredit) {
+TEST_F(TurnsTest, HoldsInMidTurnEarnNoCredit) {
   add_tier(350ms, 3);
   const RobotLink& held = line_up(1s);
   for (int robot = 0; robot < 4; ++robot) add_robot();
@@ -242,7 +241,7 @@ TEST_F(TurnsTest, ATicketCarriesATurnPastTheLineAndDoesNotProlongIt) {
 TEST_F(TurnsTest, ATicketCarriesAPlaceInLineAndADebt) {
   add_tier(350ms, 3);
   RobotLink& before = line_up(9s);
-  before.standing.account.settle(now_ - 9s, 0.5);
+  before.standing.account.settle(now_ - 9s, 0.5, 1);
   wire::Ticket ticket;
   Turns::describe(now_, before, ticket);
   fleet_.forget(now_, before.channel.link());

@@ -2,8 +2,10 @@
 
 #include <algorithm>
 #include <chrono>
+#include <cmath>
 #include <utility>
 
+#include "base/time.h"
 #include "relay/tune.h"
 
 namespace leash::relay {
@@ -14,11 +16,12 @@ const double kMetre = tune("Metre", 1.03);
 const double kTurningM = tune("TurningM", 0.1);
 const double kUnderWayM = tune("UnderWayM", 0.35);
 // In turns. Turning round or a bad spell costs a few, and must not put the next turn off.
-const double kMostDebt = tune("MostDebt", 3);
+const double kMostDebt = tune("MostDebt", 5);
 const double kMostCredit = tune("MostCredit", 1);
+const double kMostSkipped = tune("MostSkipped", 0.5);
 const double kMostForfeit = tune("MostForfeit", 4);
-// Of a debt, at each turn. Otherwise a small error in what turns are thought to cost would add up.
-const double kForgiven = tune("Forgiven", 0.05);
+// Debts fade. Otherwise a small error in what turns are thought to cost would add up.
+const double kDebtLastsS = tune("DebtLastsS", 300);
 
 }  // namespace
 
@@ -28,7 +31,8 @@ void Account::on_heartbeat(Instant now, const wire::Heartbeat& beat) {
   const bool same_boot = std::exchange(boot_, beat.boot()) == beat.boot();
   if (!same_boot) restarted_ = instruction_ != 0;
   restarted_ &= beat.instruction() <= 1 && advanced_m_ < 1;
-  if (std::exchange(instruction_, beat.instruction()) != instruction_ || !same_boot) {
+  if (std::exchange(instruction_, beat.instruction()) != beat.instruction() || !same_boot ||
+      waiting_since_ == kNever) {
     owed_m_ = 0;
     // Otherwise a robot that restarts often would never be due for a turn.
     if (restarted_) return;
@@ -55,11 +59,12 @@ void Account::describe(Instant now, wire::Ticket& ticket) const {
 
 void Account::owe_a_metre() { owed_m_ = std::max(kTurningM, advanced_m_) + kMetre; }
 
-void Account::settle(Instant now, double over) {
-  ended_ = now;
-  const double debt = (1 - kForgiven) * debt_ + over;
-  debt_ = std::clamp(debt, -kMostCredit, kMostDebt);
-  forfeit_ = std::clamp(debt - kMostDebt, 0.0, kMostForfeit);
+void Account::settle(Instant now, double over, double most_credit) {
+  const Duration since = now - std::max(std::exchange(ended_, now), now - 1h);
+  const double debt = debt_ * std::exp(-to_seconds(since) / kDebtLastsS) + over;
+  debt_ = std::clamp(debt, -most_credit, kMostDebt);
+  forfeit_ = std::clamp(debt - debt_, -kMostSkipped, kMostForfeit);
+  if (forfeit_ > 0) waiting_since_ = now;
 }
 
 bool Account::under_way() const { return advanced_m_ > kUnderWayM; }

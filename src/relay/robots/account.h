@@ -21,10 +21,10 @@ class Account {
   // A turn begins, and is to take the robot a metre further.
   void owe_a_metre();
   // Its turn has ended, having run over by so many usual turns, or under if that is negative.
-  void settle(Instant now, double over);
+  // Credit that a longer turn cannot repay brings the next one forward.
+  void settle(Instant now, double over, double most_credit);
   // The plans that it has coming should finish its metre.
   void end_wait(Instant now) { waiting_since_ = now; }
-  void give_up_metre() { owed_m_ = 0; }
 
   [[nodiscard]] double to_go_m() const { return owed_m_ - advanced_m_; }
   // It has moved on its trip, and so has no need to turn round.
@@ -33,7 +33,8 @@ class Account {
   [[nodiscard]] Instant last_turn_ended() const { return ended_; }
   // In usual turns. It shortens the next ones.
   [[nodiscard]] double debt() const { return debt_; }
-  // The turns that it must sit out, since its debt was more than short ones could repay.
+  // The turns that it must sit out, since its debt was more than short ones could repay. Or if
+  // negative, the part of a gap that it may skip.
   [[nodiscard]] double forfeit() const { return forfeit_; }
 
  private:

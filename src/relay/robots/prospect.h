@@ -15,7 +15,7 @@ namespace leash::relay {
 
 // One density of calls.
 struct Stride {
-  double haste = 0;         // See ripest().
+  double lead_s = 0;        // See ripest().
   double need = 0;          // The slots that it takes.
   double speed = 0;         // At which the robot then cruises.
   double yield = INFINITY;  // The speed that it adds to the last stride's, for each slot more.
@@ -24,7 +24,9 @@ struct Stride {
 // What one tier can do for a robot.
 struct Option {
   std::uint64_t tier = 0;
-  double queued_s = 0;      // That its frames were taken to wait for a slot.
+  std::uint64_t like =
+      0;  // The tier that it was worked out for. Those of other versions may be alike.
+  bool denser_too = false;  // Denser strides have been looked for.
   double metre_cost_s = 0;  // The slot time that its first metre takes.
   // The one that drives furthest for its slots, then ever denser and faster ones.
   boost::container::static_vector<Stride, Cruises::static_capacity> strides{};

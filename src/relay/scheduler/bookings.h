@@ -17,7 +17,8 @@ class Bookings {
   explicit Bookings(Pool& pool) : pool_(pool) {}
 
   // Starts anew, with these robots in turn. The relay can feed the `usable` share of its slots.
-  void reset(std::vector<RobotLink*> robots, double usable);
+  // The `kept` tiers are only for pinned robots.
+  void reset(std::vector<RobotLink*> robots, double usable, std::uint64_t kept = 0);
   // Takes out and gives a robot that is far too many, if the pool has shrunk or slowed.
   RobotLink* evict();
   // Books a turn if it fits. Gives the bits of the tiers that are too full for it, or 0 if it does.
@@ -26,21 +27,26 @@ class Bookings {
   void densify();
   // The count is only a forecast. So a tier's `fill` rises while more of its slots stand idle than
   // are wasted by frames that wait, and otherwise falls.
-  void correct(Duration elapsed);
+  void correct(Instant now, Duration elapsed);
 
   [[nodiscard]] const std::vector<RobotLink*>& robots() const { return robots_; }
 
  private:
   struct Count {
     RobotLink* left_out = nullptr;  // The first that lacks more than `squeeze` of its need.
+    double lacking = 0;             // In turns.
     double speed = 0;               // Of all.
   };
 
-  Count count(double fill, double squeeze, double least_yield = INFINITY);
+  Count count(double fill, double squeeze, std::uint64_t tiers = ~std::uint64_t{0});
+  void densify(std::uint64_t peers);
+  // The tiers that it must leave to pinned robots.
+  [[nodiscard]] std::uint64_t barred(const RobotLink& robot) const;
 
   Pool& pool_;
   std::vector<RobotLink*> robots_;  // Highest rank first.
   double usable_ = 1;
+  std::uint64_t kept_ = 0;
 };
 
 }  // namespace leash::relay

@@ -9,13 +9,14 @@ namespace leash::relay {
 namespace {
 
 // Of its usual length: what a turn is counted at, in looking ahead.
+const double kNearEnoughM = tune("NearEnoughM", 0.03);
 const double kShortTurn = tune("ShortTurn", 0.8);
 
 // Its turn has ended, and its last plans have not taken it to its metre.
 bool fell_short(const RobotLink& robot) {
   const auto& [held, flights] = robot.outlook;
   const Account& account = robot.standing.account;
-  return account.to_go_m() > 0 && account.forfeit() == 0 && flights.empty() &&
+  return account.to_go_m() > kNearEnoughM && account.forfeit() <= 0 && flights.empty() &&
          robot.last().motion() == wire::WAITING &&
          (!held || held->lease.ends_s < robot.timing.time_of(robot.last().sent_us()));
 }

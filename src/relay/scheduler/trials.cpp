@@ -12,7 +12,11 @@ constexpr Duration kShortestTrialPeriod = 250ms;
 
 // A robot that is too late needs no server to show that it no longer is.
 bool trial_costs(const RobotLink& robot, const Pool& pool) {
-  return !robot.prospect.options.empty() && pool.is_short();
+  static const double kFull = tune("Full", 1);
+  return std::ranges::any_of(robot.prospect.options, [&](const Option& option) {
+    const Tier* tier = pool.tier(option.tier);
+    return tier != nullptr && (tier->is_short || tier->booking.room < kFull);
+  });
 }
 
 // A version that fails only some robots is never probed, so each of them must try it.

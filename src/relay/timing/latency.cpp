@@ -14,7 +14,6 @@ constexpr double kFirstSpread = 0.12;
 constexpr double kFirstLostShare = 0.02;
 constexpr double kFirstCalls = 60;
 constexpr double kMemoryCalls = 1000;
-constexpr double kCostMemoryCalls = 3000;
 constexpr double kPromptly = 1.2;
 constexpr double kLuckCalls = 20;
 constexpr double kTooLucky = 0.25;
@@ -56,16 +55,11 @@ void LatencyShape::add_longer_than(double times) {
 
 void LatencyShape::add_failure() { add(kBins); }
 
-void LatencyShape::add_cost(double times) {
-  costed_ = std::min(costed_ + 1, kCostMemoryCalls);
-  overrun_ += (times - overrun_) / costed_;
-}
-
 void LatencyShape::refresh() {
   if (added_ == 0) return;
   const double total = std::accumulate(counts_.begin(), counts_.end(), 0.0);
   for (std::size_t bin = 0; bin < kBins; ++bin)
-    below_[bin + 1] = below_[bin] + static_cast<float>(counts_[bin] / total);
+    below_[bin + 1] = below_[bin] + counts_[bin] / total;
   for (double& count : counts_) count *= std::min(1.0, kMemoryCalls / total);
   added_ = 0;
   const auto quantile = [&](double share) {

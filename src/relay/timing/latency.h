@@ -19,8 +19,6 @@ class LatencyShape {
   // The call was given up after this long.
   void add_longer_than(double times);
   void add_failure();
-  // A call held its slot for this long, whatever came of it.
-  void add_cost(double times);
   // Brings within() and spread() up to date.
   void refresh();
 
@@ -34,7 +32,8 @@ class LatencyShape {
     const Lanes place = at_most(at_least(times * kBinsEach, 0), kBins - 1e-3F);
     const auto bin = __builtin_convertvector(place, WholeLanes);
     const auto below = [&](WholeLanes at) {
-      return Lanes{below_[at[0]], below_[at[1]], below_[at[2]], below_[at[3]]};
+      const auto of = [&](int lane) { return static_cast<float>(below_[at[lane]]); };
+      return Lanes{of(0), of(1), of(2), of(3)};
     };
     return below(bin) +
            (place - __builtin_convertvector(bin, Lanes)) * (below(bin + 1) - below(bin));
@@ -43,8 +42,6 @@ class LatencyShape {
   [[nodiscard]] double least() const { return least_; }
   // The standard deviation of the logarithm, judged by the quartiles.
   [[nodiscard]] double spread() const { return spread_; }
-  // The mean of those costs.
-  [[nodiscard]] double overrun() const { return overrun_; }
 
  private:
   static constexpr std::size_t kBinsEach = 64;
@@ -52,11 +49,9 @@ class LatencyShape {
 
   // The last count is of calls that never answered.
   std::array<double, kBins + 1> counts_{};
-  std::array<float, kBins + 1> below_{};
+  std::array<double, kBins + 1> below_{};
   double added_ = 0;  // Since the last refresh.
   double luck_ = 0;   // The recent share of prompt answers, less the share that was expected.
-  double overrun_ = 1;
-  double costed_ = 100;  // The calls that it is taken to rest on.
   double least_ = 0;
   double spread_ = 0;
 };

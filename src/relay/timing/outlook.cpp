@@ -9,14 +9,10 @@ constexpr double kUnlikely = 0.01;
 
 }  // namespace
 
-void Forecast::add(const Ramps& ramps, const Attempt& attempt, double waited_s) {
-  Gain sum;
-  for (const auto& [chance, lease] : branches_) {
-    sum.add(expect_gain(ramps, lease, attempt, waited_s), chance);
-  }
-  if (sum.chance < kUnlikely) return;
-  for (Branch& branch : branches_) branch.chance *= 1 - sum.chance;
-  Branch added{sum.chance, {attempt.window.ends_s, sum.speed / sum.chance}};
+void Forecast::add(const Attempt& attempt, const Gain& gain) {
+  if (gain.chance < kUnlikely) return;
+  for (Branch& branch : branches_) branch.chance *= 1 - gain.chance;
+  Branch added{gain.chance, {attempt.window.ends_s, gain.speed / gain.chance}};
   while (!branches_.empty()) {
     const auto least = std::ranges::min_element(branches_, {}, &Branch::chance);
     if (least->chance >= kUnlikely && branches_.size() < branches_.capacity()) break;
@@ -26,9 +22,10 @@ void Forecast::add(const Ramps& ramps, const Attempt& attempt, double waited_s) 
   branches_.push_back(added);
 }
 
-Gain Forecast::gain(const Ramps& ramps, const Attempt& attempt) const {
+Gain Forecast::gain(const Ramps& ramps, const Attempt& attempt, double waited_s) const {
   Gain sum;
-  for (const auto& [chance, lease] : branches_) sum.add(expect_gain(ramps, lease, attempt), chance);
+  for (const auto& [chance, lease] : branches_)
+    sum.add(expect_gain(ramps, lease, attempt, waited_s), chance);
   return sum;
 }
 
@@ -50,7 +47,9 @@ void Outlook::end_by(double time_s) {
 
 Forecast Outlook::forecast(const Ramps& ramps, double time_s) const {
   Forecast forecast(held ? held->lease : Lease{time_s, 0});
-  for (const Flight& flight : flights) forecast.add(ramps, flight.attempt, time_s - flight.sent_s);
+  for (const Flight& flight : flights) {
+    forecast.add(flight.attempt, forecast.gain(ramps, flight.attempt, time_s - flight.sent_s));
+  }
   return forecast;
 }
 

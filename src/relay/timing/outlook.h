@@ -26,9 +26,10 @@ class Forecast {
  public:
   explicit Forecast(const Lease& held) : branches_{{1, held}} {}
 
-  void add(const Ramps& ramps, const Attempt& attempt, double waited_s);
+  // `gain` is the attempt's.
+  void add(const Attempt& attempt, const Gain& gain);
 
-  [[nodiscard]] Gain gain(const Ramps& ramps, const Attempt& attempt) const;
+  [[nodiscard]] Gain gain(const Ramps& ramps, const Attempt& attempt, double waited_s = 0) const;
   [[nodiscard]] const Lease& likeliest() const;
 
  private:
