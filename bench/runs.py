@@ -20,6 +20,10 @@ FOLDERS = ROOT / "out/bench"
 class UnknownKey(SystemExit):
     """The program does not know a key of the scenario, or a kind of fault."""
 
+    def __init__(self, said: str, folder: Path) -> None:
+        super().__init__(said)
+        self.folder = folder
+
 
 def to_toml(value: Any) -> str:
     if isinstance(value, dict):
@@ -58,11 +62,11 @@ def audited(name: str, command: Sequence[str | Path], scenario: str, limit_s: in
                          stdout=subprocess.PIPE, stderr=subprocess.STDOUT, check=False)
     (folder / "output.txt").write_text(f"{' '.join(map(str, ran.args))}\n{ran.stdout}")
     report_file = folder / "out/report.json"
+    failed = f"{ran.stdout[-2000:]}{name} failed. Its records are kept in {folder}"
     if ran.returncode == 2 and re.search("unknown key|is not known", ran.stdout):
-        shutil.rmtree(folder)
-        raise UnknownKey(ran.stdout)
+        raise UnknownKey(failed, folder)
     if ran.returncode not in (0, 1) or "Crashed" in ran.stdout or not report_file.exists():
-        raise SystemExit(f"{ran.stdout[-2000:]}{name} failed. Its records are kept in {folder}")
+        raise SystemExit(failed)
     report = json.loads(report_file.read_text())
     if report["broken_promises"]:
         print(*report["findings"][:3], f"{name} broke a promise. Its records are kept in {folder}",
