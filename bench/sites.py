@@ -15,6 +15,7 @@ import argparse
 import csv
 import math
 import os
+import shutil
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from statistics import geometric_mean
@@ -80,9 +81,10 @@ def main() -> int:
     def simulate(site: int) -> Any:
         try:
             return audited(f"site-{site}", [flags.leash.resolve(), "sim"], scenario(site))
-        except UnknownKey:
+        except UnknownKey as refused:
             if not flags.record:
                 raise
+            shutil.rmtree(refused.folder)
             return None  # An earlier release may lack a site's keys.
 
     with ThreadPoolExecutor(flags.jobs) as pool:
