@@ -32,7 +32,7 @@ class ByHand : public testing::Test {
   Tier& add_tier(Duration call, int slots, const std::string& version = "v1", int rows = 1) {
     const auto link = static_cast<LinkId>(++links_);
     pool_.add(now_, link, std::to_string(links_));
-    wire::Offer offer;
+    wire::Offer& offer = offers_[link];
     offer.set_sequence(1);
     offer.set_serving(true);
     offer.set_model_version(version);
@@ -47,6 +47,15 @@ class ByHand : public testing::Test {
     Tier& tier = *pool_.find(link)->tier;
     tier.fill = 1;
     return tier;
+  }
+
+  // All calls have ended.
+  void renew_offers() {
+    for (auto& [link, offer] : offers_) {
+      offer.set_sequence(offer.sequence() + 1);
+      offer.set_last_request(~0ULL);
+      pool_.on_offer(now_, *pool_.find(link), offer);
+    }
   }
 
   // It has just been given a task. Every robot's clock read zero when the test began.
@@ -96,6 +105,7 @@ class ByHand : public testing::Test {
 
  private:
   std::map<const RobotLink*, wire::Heartbeat> beats_;
+  std::map<LinkId, wire::Offer> offers_;
   int links_ = 0;
 };
 
