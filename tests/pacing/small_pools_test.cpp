@@ -13,6 +13,20 @@ TEST(IdleSlots, GoToARelayThatTheirServerWasNotLinkedTo) {
   EXPECT_GT(run.report.metres, 70);  // Two servers drive 56 m.
 }
 
+TEST(IdleSlots, TooFewForOneRobotAreNotLeftOnAnyRelay) {
+  // Half of the robots begin at another relay, which so gets some of the three slots.
+  const Simulated run(R"(
+    warmup_s = 20
+    duration_s = 40
+    relays.count = 2
+    robots = [{count = 2, frame_kb = 1}, {name = "strays", count = 2, frame_kb = 1}]
+    servers = [{count = 3, median_ms = 300}]
+    faults = [{at_s = 0, for_s = 5, kind = "cut", target = "pickers", from = "relays:0"},
+              {at_s = 0, for_s = 5, kind = "cut", target = "strays", from = "relays:1"}])");
+  EXPECT_EQ(run.report.relays.size(), 1);
+  EXPECT_GT(run.report.metres, 30);
+}
+
 TEST(IdleSlots, AreNotKeptForRobotsThatWillNeverCome) {
   const Simulated run(R"(
     duration_s = 40

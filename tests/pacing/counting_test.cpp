@@ -1,0 +1,88 @@
+// One small fleet for each rule by which turns are counted and ended. Each limit lies between the
+// mean of three seeds with that rule and without it.
+#include "sim/simulated.h"
+
+namespace leash::sim {
+namespace {
+
+struct Means {
+  double metres = 0;
+  double wait_s = 0;
+  double jolts_per_m = 0;
+};
+
+Means means_of(int duration_s, std::string_view fleet) {
+  Means means;
+  for (const int seed : {1, 2, 3}) {
+    const Simulated run(
+        fmt::format("seed = {}\nduration_s = {}\nrelays.count = 1\n{}", seed, duration_s, fleet));
+    means.metres += run.report.metres / 3;
+    means.wait_s += run.report.wait_max_s / 3;
+    means.jolts_per_m += run.report.jolts_per_m / 3;
+  }
+  return means;
+}
+
+TEST(Bookings, EndTurnsWhenMostServersDie) {
+  const Means means = means_of(20, R"(
+    robots = [{count = 40, frame_kb = 1}]
+    servers = [{count = 30}]
+    faults = [{at_s = 15, kind = "kill", target = "pool:0-21"}])");
+  EXPECT_GT(means.metres, 48);
+}
+
+TEST(Bookings, AreCorrectedByIdleSlotsAndWaitingFrames) {
+  const Means means = means_of(40, R"(
+    limits.max_accel = 0.5
+    robots = [{count = 30, frame_kb = 1}]
+    servers = [{count = 1, slots = 30}])");
+  EXPECT_GT(means.metres, 102);
+}
+
+TEST(Bookings, SpendSpareSlotsOnDenserStrides) {
+  const Means means = means_of(20, R"(
+    robots = [{count = 10, frame_kb = 1}]
+    servers = [{count = 1, slots = 40}])");
+  EXPECT_GT(means.metres, 166);
+  EXPECT_LT(means.jolts_per_m, 3.7);
+}
+
+TEST(Bookings, LeaveAFastTierToTheSlowBoardsThatNeedIt) {
+  const Means means = means_of(40, R"(
+    robots = [{count = 20, frame_kb = 1}, {name = "old", count = 8, frame_kb = 1, camera_ms = 200}]
+    servers = [{count = 16}, {name = "fast", count = 4, median_ms = 150}])");
+  EXPECT_LT(means.wait_s, 25);
+}
+
+TEST(Bookings, LeaveAVersionToItsPinnedRobots) {
+  const Means means = means_of(60, R"(
+    robots = [{count = 30, frame_kb = 1},
+              {name = "pinned", count = 5, frame_kb = 1, model_version = "v2"}]
+    servers = [{count = 18}, {name = "next", count = 4, model_version = "v2"}])");
+  EXPECT_LT(means.wait_s, 25);
+}
+
+TEST(Turns, AreNotDrawnOutJustBecauseTheWaitAllowsIt) {
+  const Means means = means_of(40, R"(
+    limits.expire_after_ms = 1500
+    robots = [{count = 60, frame_kb = 1}]
+    servers = [{count = 1, slots = 10}])");
+  EXPECT_LT(means.wait_s, 13);
+}
+
+TEST(Turns, EndEarlyOnceTheRobotHasLostItsSpeed) {
+  const Means means = means_of(30, R"(
+    robots = [{count = 40, frame_kb = 1}]
+    servers = [{count = 20}, {name = "fast", count = 3, median_ms = 150}])");
+  EXPECT_GT(means.metres, 193);
+}
+
+TEST(Frames, ThatHaveWaitedLongGiveWayToTheNext) {
+  const Means means = means_of(90, R"(
+    robots = [{count = 12, frame_kb = 1}]
+    servers = [{count = 6}])");
+  EXPECT_GT(means.metres, 92);
+}
+
+}  // namespace
+}  // namespace leash::sim
