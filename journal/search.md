@@ -139,3 +139,37 @@ comparison:
 
 `bad-relay` and `useless-servers` have failed on about one seed in 15 under slightly other constants. CI
 ran 400 seeds of `recovery`, and 10 of each comparison but those two and `pinned-robots`.
+
+## What it found in the counting scheduler
+
+Its first form passed 400 trials of recovery and failed 7 of 210 comparisons. Tuning it on the drawn
+sites then broke three that had passed, so CI now runs 30 seeds of all seven.
+
+| symptom | cause | mend |
+| --- | --- | --- |
+| Pinned robots have 15 to 59% of the others' speed | An unpinned robot at the head of the line held all its tiers, so pinned robots behind it waited beside their own idle servers. A pinned turn must also fit its tier whole, and the rest went to the others. | A version that is short is kept for its pinned robots, in the line and in the count. |
+| They still get half of their three slots | An unpinned turn that needed more than the pool was allowed only while alone, and a pinned turn beside it ended that. | Kept tiers do not count against being alone. |
+| One robot that no plan suits costs five others 10% | Its trials backed off only while robots waited in line. The pool was just full. | They back off whenever its tiers are full. |
+| An expiry 70 ms later costs 30% | The other run was the wrong one. Costly robots sat out a whole gap of 37 s before their first turn, and cheap ones drove on their share. Over 200 s there was no loss. | A first gap is half as long, down to the longest wait. |
+| Useless servers are 12% busy | Calls of 1.8 s that cannot be cancelled were probed at doubling times. | Sparser probes. |
+
+Our first guess for the pinned robots was the bookings alone. Barring the others from their tier, with
+no change to the line, cut the pinned robots from 16 m to 10.
+
+One check was wrong. Three slots cannot join the leases of a robot that needs 5.5, so in seed 1 the
+pinned robots reach 67% of the others' speed with nobody else there. Only slowing the others could pass.
+A pair now also passes at 95% of what its pinned robots drive alone. That is looser, but the two other
+failing seeds still failed until their causes were mended.
+
+## Robots that lie
+
+The search draws only honest robots. Reading the scheduler as a liar would found more, and each is now
+a unit test.
+
+| what the robot says | what it gained | mend |
+| --- | --- | --- |
+| It parks, pins itself or attaches anew for one heartbeat, before its metre | 3.5, 4.7 and 2.0 times its share. An honest hold in traffic earned a turn's credit. | A turn that is cut short keeps its place in line, and so owes its time. |
+| Its lease ends in the far future | Its turn never ended, and the search for its ripest frame had no bound. | Both are bounded by the longest expiry. |
+| Its clock runs 200 times too fast | Every slot, since turns were charged by time. | Calls are metered. |
+
+The fuzzer had drawn only fields 1 to 20, and so had never sent a ticket or a hold.
