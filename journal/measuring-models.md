@@ -118,6 +118,16 @@ Still weak: with `slots = 2` and a `sigma` of 0.4, the first burst looks serial 
 of starts, which then take a few seconds. A batcher with several model instances is taken for that many
 plain slots. A model that runs more than half of its `slots` at once may keep them all.
 
+### The relay must forget the queue too
+
+A serial model's first calls queue and are given up, so relays took the server for a bad one just as it
+found its limit. If its slot was then lent to another relay, the probe that would clear it took two
+minutes. Twenty robots on ten servers with `slots = 8` drove 0.86 as far as with `slots = 1` (ten
+simulated seeds, 0.37 to 1.00). The first guess was a pace measured during a try of two calls, but most
+lost servers were suspect from their first seconds and in no tier. A relay now drops what it holds against
+a server's speed when the server cuts its slots, and does not judge the speed of calls sent before: 0.99
+(0.98 to 1.01). Wrong answers still count.
+
 ### A model with its own batcher
 
 Simulated `scenarios/batching.toml` for 40 s, with `dynamic_batch = 16` in place of `batch`, in metres per

@@ -23,6 +23,25 @@ class PoolTest : public ByHand {
     }
   }
 
+  void offer_slots(int slots) {
+    wire::Offer offer;
+    offer.set_sequence(++sequence_);
+    offer.set_serving(true);
+    offer.set_model_version("v1");
+    offer.set_timed(64);
+    offer.add_call_us(100'000);
+    offer.set_slots(slots);
+    pool_.on_offer(now_, server(1), offer);
+    pool_.sweep(now_);
+  }
+
+  // So many of the first server's calls end now, after 200 ms.
+  void end_calls(int count, Outcome outcome) {
+    for (int call = 0; call < count; ++call) {
+      pool_.judge(now_, server(1), {.sent = now_ - 200ms, .useless = now_}, outcome, true);
+    }
+  }
+
   ServerLink& server(int link) { return *pool_.find(static_cast<LinkId>(link)); }
 
   std::uint64_t tier_;
@@ -47,6 +66,32 @@ TEST_F(PoolTest, AServerThatTakesFewerRowsHoldsNoOtherBackAndIsNeverGivenMore) {
   EXPECT_EQ(server(2).tier->most_rows(), 1);
   offer_rows(2, 1, 100ms);
   EXPECT_EQ(server(1).tier->most_rows(), 2);
+}
+
+TEST_F(PoolTest, AServerThatCutsItsSlotsIsNotBlamedForTheCallsThatQueued) {
+  offer_slots(8);
+  end_calls(8, Outcome::kGivenUp);
+  while (!server(1).record.suspect()) server(1).record.add_failure(0, false, false);
+  offer_slots(8);
+  ASSERT_EQ(server(1).tier, nullptr);
+  offer_slots(1);
+  EXPECT_EQ(server(1).tier, server(2).tier);
+  end_calls(8, Outcome::kGivenUp);
+  EXPECT_EQ(server(1).tier, server(2).tier) << "these too were sent before the cut";
+  now_ += 200ms;
+  offer_slots(1);
+  end_calls(8, Outcome::kGivenUp);
+  EXPECT_NE(server(1).tier, server(2).tier);
+}
+
+TEST_F(PoolTest, CuttingItsSlotsExcusesNoWrongAnswers) {
+  offer_slots(8);
+  end_calls(1, Outcome::kInvalid);
+  offer_slots(2);
+  end_calls(7, Outcome::kInvalid);
+  EXPECT_EQ(server(1).tier, nullptr);
+  offer_slots(1);
+  EXPECT_EQ(server(1).tier, nullptr);
 }
 
 }  // namespace

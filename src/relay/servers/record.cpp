@@ -74,6 +74,12 @@ void Record::add_failure(double chance, bool wrong, bool needed) {
   misses_ = std::min(misses_ + 1, kSpellRun);
 }
 
+void Record::forget_slowness() {
+  measured_ = {};
+  run_ = 0;
+  if (!wrong_) surprise_ = misses_ = 0;
+}
+
 Record::Pace Record::pace(double spread) const {
   const double off = std::abs(measured_.log_s - reported_.log_s) * std::sqrt(measured_.calls);
   return reported_.calls == 0 || off > 3.5 * spread ? measured_ : reported_;

@@ -23,6 +23,8 @@ class Record {
   // `chance` is that of such a failure on a well server. A `needed` one must fail more often.
   void add_failure(double chance, bool wrong, bool needed);
   void acquit() { surprise_ = 0; }
+  // Wrong answers are still held against it.
+  void forget_slowness();
 
   // The server's own report, unless what was measured here plainly differs.
   [[nodiscard]] Pace pace(double spread) const;
