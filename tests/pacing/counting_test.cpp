@@ -81,7 +81,7 @@ TEST(Frames, ThatHaveWaitedLongGiveWayToTheNext) {
   const Means means = means_of(90, R"(
     robots = [{count = 12, frame_kb = 1}]
     servers = [{count = 6}])");
-  EXPECT_GT(means.metres, 92);
+  EXPECT_GT(means.metres, 99);
 }
 
 }  // namespace
