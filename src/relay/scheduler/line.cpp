@@ -10,6 +10,7 @@ namespace {
 
 // Of its usual length: what a turn is counted at, in looking ahead.
 const double kNearEnoughM = tune("NearEnoughM", 0.03);
+constexpr Duration kLookAhead = 20s;
 const double kShortTurn = tune("ShortTurn", 0.8);
 
 // Its turn has ended, and its last plans have not taken it to its metre.
@@ -42,12 +43,14 @@ void Line::order(Instant now, std::span<RobotLink* const> driving) {
   pressures_.clear();
   for (const Place& place : places_) {
     if (!place.fresh) continue;
+    // Robots that are not due for long may well have stopped wanting a turn by then.
+    if (place.due > now + kLookAhead && pressures_.contains(place.robot->prospect.peers)) continue;
     const std::uint64_t peers = place.robot->prospect.peers;
     Ahead& ahead = aheads[peers];
     const double late_s = ahead.work_s / std::max(1, ahead.turns) - to_seconds(place.due - now);
     Pressure& pressure = pressures_.try_emplace(peers, Pressure{place.due, late_s}).first->second;
     pressure.late_s = std::max(pressure.late_s, late_s);
-    ahead.work_s += place.turn_s;
+    ahead.work_s += std::min(place.turn_s, to_seconds(kLookAhead));
   }
 }
 

@@ -12,10 +12,11 @@ constexpr Duration kShortestTrialPeriod = 250ms;
 
 // A robot that is too late needs no server to show that it no longer is.
 bool trial_costs(const RobotLink& robot, const Pool& pool) {
-  static const double kFull = tune("Full", 1);
+  // One that has driven before may well do so again, so it backs off only while others wait.
+  const double least_room = robot.standing.trust.proven() ? -1 : 1;
   return std::ranges::any_of(robot.prospect.options, [&](const Option& option) {
     const Tier* tier = pool.tier(option.tier);
-    return tier != nullptr && (tier->is_short || tier->booking.room < kFull);
+    return tier != nullptr && (tier->is_short || tier->booking.room < least_room);
   });
 }
 
