@@ -61,7 +61,7 @@ void Account::owe_a_metre() { owed_m_ = std::max(kTurningM, advanced_m_) + kMetr
 
 void Account::settle(Instant now, double over, double most_credit) {
   const Duration since = now - std::max(std::exchange(ended_, now), now - 1h);
-  const double debt = debt_ * std::exp(-to_seconds(since) / kDebtLastsS) + std::min(over, kMostDebt - 1);
+  const double debt = debt_ * std::exp(-to_seconds(since) / kDebtLastsS) + over;
   debt_ = std::clamp(debt, -most_credit, kMostDebt);
   forfeit_ = std::clamp(debt - debt_, -kMostSkipped, kMostForfeit);
   if (forfeit_ > 0) waiting_since_ = now;

@@ -29,7 +29,7 @@ struct Option {
   bool denser_too = false;  // Denser strides have been looked for.
   double metre_cost_s = 0;  // The slot time that its first metre takes.
   // The one that drives furthest for its slots, then ever denser and faster ones.
-  boost::container::static_vector<Stride, Cruises::static_capacity> strides{};
+  boost::container::static_vector<Stride, Cruises::static_capacity> strides;
 
   [[nodiscard]] const Stride& sparest() const { return strides.front(); }
   // The densest whose extra slots each add this much speed.
@@ -41,10 +41,11 @@ struct Option {
   [[nodiscard]] double yield() const { return sparest().speed / sparest().need; }
 };
 
+// NOLINTNEXTLINE(bugprone-exception-escape): a moved small_vector fits where it goes.
 struct Prospect {
   std::string version;  // The robot's pin, or else its fallback. Empty: any.
   // Best first. Empty if no tier can answer in time.
-  boost::container::small_vector<Option, 1> options{};
+  boost::container::small_vector<Option, 1> options;
   std::uint64_t tiers = 0;  // A bit for each of those.
   std::uint64_t peers = 0;  // The same, if it is pinned or they are under half of the pool. Else 0.
   // The fewer of the pool's slots suit it, the higher. Robots of a higher rank book first.

@@ -42,15 +42,15 @@ void Line::order(Instant now, std::span<RobotLink* const> driving) {
   for (const RobotLink* robot : driving) ++aheads[robot->prospect.peers].turns;
   pressures_.clear();
   for (const Place& place : places_) {
-    if (!place.fresh) continue;
     // Robots that are not due for long may well have stopped wanting a turn by then.
     if (place.due > now + kLookAhead && pressures_.contains(place.robot->prospect.peers)) continue;
     const std::uint64_t peers = place.robot->prospect.peers;
     Ahead& ahead = aheads[peers];
     const double late_s = ahead.work_s / std::max(1, ahead.turns) - to_seconds(place.due - now);
     Pressure& pressure = pressures_.try_emplace(peers, Pressure{place.due, late_s}).first->second;
+    pressure.first_due = std::min(pressure.first_due, place.due);
     pressure.late_s = std::max(pressure.late_s, late_s);
-    ahead.work_s += std::min(place.turn_s, to_seconds(kLookAhead));
+    if (place.fresh) ahead.work_s += std::min(place.turn_s, to_seconds(kLookAhead));
   }
 }
 
