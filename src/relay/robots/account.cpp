@@ -6,22 +6,21 @@
 #include <utility>
 
 #include "base/time.h"
-#include "relay/tune.h"
 
 namespace leash::relay {
 namespace {
 
 // The robot's count is off by a little, and by most while it first turns round.
-const double kMetre = tune("Metre", 1.03);
-const double kTurningM = tune("TurningM", 0.1);
-const double kUnderWayM = tune("UnderWayM", 0.35);
+constexpr double kMetre = 1.03;
+constexpr double kTurningM = 0.1;
+constexpr double kUnderWayM = 0.35;
 // In turns. Turning round or a bad spell costs a few, and must not put the next turn off.
-const double kMostDebt = tune("MostDebt", 5);
-const double kMostCredit = tune("MostCredit", 1);
-const double kMostSkipped = tune("MostSkipped", 0.5);
-const double kMostForfeit = tune("MostForfeit", 4);
+constexpr double kMostDebt = 5;
+constexpr double kMostCredit = 1;
+constexpr double kMostSkipped = 0.5;
+constexpr double kMostForfeit = 4;
 // Debts fade. Otherwise a small error in what turns are thought to cost would add up.
-const double kDebtLastsS = tune("DebtLastsS", 300);
+constexpr double kDebtLastsS = 300;
 
 }  // namespace
 

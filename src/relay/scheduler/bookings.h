@@ -12,6 +12,9 @@
 
 namespace leash::relay {
 
+// A turn starts even if this share of it does not fit.
+inline constexpr double kSqueeze = 0.25;
+
 class Bookings {
  public:
   explicit Bookings(Pool& pool) : pool_(pool) {}

@@ -9,9 +9,10 @@ namespace leash::relay {
 namespace {
 
 // Of its usual length: what a turn is counted at, in looking ahead.
-const double kNearEnoughM = tune("NearEnoughM", 0.03);
+// What a turn is owed has this much to spare.
+constexpr double kNearEnoughM = 0.03;
 constexpr Duration kLookAhead = 20s;
-const double kShortTurn = tune("ShortTurn", 0.8);
+constexpr double kShortTurn = 0.8;
 
 // Its turn has ended, and its last plans have not taken it to its metre.
 bool fell_short(const RobotLink& robot) {
