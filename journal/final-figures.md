@@ -1,6 +1,6 @@
 # The final figures
 
-The last two sections have the runs behind docs/performance.md. The others are of the first release.
+The last two sections have the runs behind [the figures of 0.2.0](figures-0.2.0.md). The others are of the first release.
 
 ## The first release against the baseline
 

@@ -20,7 +20,7 @@ Leash's own robot process, guard, log, physics, fake model and audit, and tunes 
 
 400 robots and 200 servers as real processes, seed 1, whole scenarios, on 32 AMD EPYC cores with
 two to five fleets at once. No promise was broken. Leash is at commit 0a04ffb; its current figures
-are in `docs/performance.md`. Waits are `wait_max_s`.
+are in [figures-0.2.0.md](figures-0.2.0.md). Waits are `wait_max_s`.
 
 | | empty: m per server-second (wait) | uneven: m (wait) | expiry 1,500: fresh share | real board: stops per 100 m (m) |
 | --- | --- | --- | --- | --- |
