@@ -93,9 +93,9 @@ std::optional<Trouble> trouble_of(const RobotState& robot, const std::optional<V
   }
   // To stop a version's servers is one way to roll it back, and no trouble.
   if (robot.on_fallback() && served && served->contains(robot.model_version())) {
+    const auto fault = fault_of(model_of(robot), robot.pin_cause(), robot.reason());
     return Trouble{Trouble::kOnFallback,
-                   fault_of(model_of(robot), robot.pin_cause(), robot.reason())
-                       .value_or(model_of(robot) + " has no server that can plan for it")};
+                   fault.value_or(model_of(robot) + " has no server that can plan for it"), !fault};
   }
   if (robot.creep_plan_ms() > 0) {
     return Trouble{

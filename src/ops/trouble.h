@@ -33,6 +33,7 @@ struct Trouble {
 
   Kind kind = kHalted;
   std::string words;
+  bool vague = false;  // Another robot may have seen the cause.
 };
 
 // Of the models of the servers that are heard. They point into `states`.

@@ -45,8 +45,10 @@ std::string names_of(const std::vector<const Overview::Troubled*>& robots) {
 std::string typical_of(const std::vector<const Overview::Troubled*>& robots) {
   std::map<std::string_view, int> counts;
   for (const Overview::Troubled* one : robots) ++counts[one->trouble.words];
-  const Overview::Troubled* typical = std::ranges::max(
-      robots, {}, [&](const Overview::Troubled* one) { return counts[one->trouble.words]; });
+  const Overview::Troubled* typical =
+      std::ranges::max(robots, {}, [&](const Overview::Troubled* one) {
+        return one->trouble.vague ? 0 : counts[one->trouble.words];
+      });
   const RobotState& robot = *typical->robot;
   const auto why = typical->trouble.kind == Trouble::kHalted ? hindrance_of(robot) : std::nullopt;
   return fmt::format(", {} {}: {}", robots.size() > 1 ? "such as" : "namely", as_text(robot.name()),
