@@ -85,6 +85,11 @@ Record::Pace Record::pace(double spread) const {
   return reported_.calls == 0 || off > 3.5 * spread ? measured_ : reported_;
 }
 
+std::optional<double> Record::slow_run_s() const {
+  if (run_ <= 0 || !suspect() || wrong_) return std::nullopt;
+  return std::exp(run_log_s_ / run_);
+}
+
 bool Record::suspect() const { return surprise_ > kSuspectAt; }
 
 bool Record::failing() const { return suspect() || misses_ >= kSlowRun; }

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <cstdint>
+#include <optional>
 
 namespace leash::relay {
 
@@ -28,6 +29,8 @@ class Record {
 
   // The server's own report, unless what was measured here plainly differs.
   [[nodiscard]] Pace pace(double spread) const;
+  // Of the slow calls that made it suspect, if they are still too few to have changed its pace.
+  [[nodiscard]] std::optional<double> slow_run_s() const;
   // It has failed more than chance explains.
   [[nodiscard]] bool suspect() const;
   // Its last answer was much faster than its pace.
