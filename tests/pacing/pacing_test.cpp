@@ -50,6 +50,17 @@ TEST(Pacing, SlowAndWrongServersCostAlmostNothing) {
   }
 }
 
+// At a cold start they answer first, and so found a tier of their own.
+TEST(Pacing, ManyQuickWrongServersDoNotExcuseEachOther) {
+  const Simulated run(R"(
+    seed = 3
+    duration_s = 15
+    relays.count = 1
+    robots = [{count = 400, frame_kb = 1}]
+    servers = [{count = 180}, {name = "wrong", count = 20, median_ms = 20, bad_share = 1.0}])");
+  EXPECT_GT(run.report.metres, 420);
+}
+
 TEST(Pacing, AShortPoolIsSharedByWeightOnEveryRelay) {
   const Simulated run(R"(
     duration_s = 100
