@@ -156,10 +156,10 @@ sites then broke three that had passed, so CI now runs 30 seeds of all seven.
 Our first guess for the pinned robots was the bookings alone. Barring the others from their tier, with
 no change to the line, cut the pinned robots from 16 m to 10.
 
-One check was wrong. Three slots cannot join the leases of a robot that needs 5.5, so in seed 1 the
-pinned robots reach 67% of the others' speed with nobody else there. Only slowing the others could pass.
-A pair now also passes at 95% of what its pinned robots drive alone. That is looser, but the two other
-failing seeds still failed until their causes were mended.
+We then took the check to be wrong. Three slots cannot join the leases of a robot that needs 5.5, and in seed 1
+the pinned robots reached 67% of the others' speed with nobody else there. So for a while a pair also passed at
+95% of what its pinned robots drove alone. The finished scheduler passes all 30 seeds without that allowance,
+and it is gone.
 
 ## Robots that lie
 

@@ -98,11 +98,10 @@ TEST(Compare, SeesWhatAChangeCosts) {
   EXPECT_THAT(failure_of({Property::kUselessServers, fleet_of(robots, "{count = 1}"),
                           fleet_of(robots, "{count = 1}, {name = 'useless', count = 3}")}),
               StartsWith("useless work"));
-  const std::string pinned = "{name = 'pinned', count = 1, model_version = 'x'}";
-  EXPECT_THAT(
-      failure_of({Property::kPinnedRobots, fleet_of(pinned, "{count = 3, model_version = 'x'}"),
-                  fleet_of(robots + ", " + pinned, servers)}),
-      StartsWith("pinned robots lag"));
+  EXPECT_THAT(failure_of({Property::kPinnedRobots, "",
+                          fleet_of(robots + ", {name = 'pinned', count = 1, model_version = 'x'}",
+                                   servers)}),
+              StartsWith("pinned robots lag"));
 }
 
 TEST(Search, GivesInOrderTheVerdictsThatReplaysGive) {

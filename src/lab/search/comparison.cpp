@@ -86,16 +86,13 @@ class Comparison {
     const std::string head = fmt::format("seed = {}\n", seed);
     const Result<audit::Report> variant = verdict_.run(head + pair_.variant, dir);
     if (!variant) return tl::unexpected(variant.error());
-    const Result<audit::Report> reference = verdict_.run(head + pair_.reference, dir / "reference");
-    if (!reference) return tl::unexpected(reference.error());
     if (pair_.property == Property::kPinnedRobots) {
-      // Too few servers to join one robot's leases drive less for each server, whoever shares them.
-      const double due = std::min(0.8 * speed_of(*variant, kUsualRobots),
-                                  0.95 * speed_of(*reference, kPinnedRobots));
-      add({"pinned robots lag", "{:.1f}% of the speed due to them", kAtLeast, 100},
-          percent(speed_of(*variant, kPinnedRobots), due));
+      add({"pinned robots lag", "{:.1f}% of the others' speed", kAtLeast, 80},
+          percent(speed_of(*variant, kPinnedRobots), speed_of(*variant, kUsualRobots)));
       return {};
     }
+    const Result<audit::Report> reference = verdict_.run(head + pair_.reference, dir / "reference");
+    if (!reference) return tl::unexpected(reference.error());
     add({"lost metres", "{:.1f}% of the metres", kAtLeast, least_share_of_metres(pair_.property)},
         percent(healthy_metres(*variant), reference->metres));
     if (pair_.property == Property::kBadRelay) {

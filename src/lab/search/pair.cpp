@@ -116,7 +116,8 @@ class PairDraw : private Dice {
 
   Pair pair() {
     std::string change = draw_change();
-    return {property_, reference_.text(), variant_.text(), std::move(change)};
+    return {property_, property_ == Property::kPinnedRobots ? "" : reference_.text(),
+            variant_.text(), std::move(change)};
   }
 
  private:
@@ -260,8 +261,6 @@ class PairDraw : private Dice {
     pinned.model_version = next.model_version = "fake-2";
     variant_.robots.push_back(pinned);
     variant_.servers.push_back(next);
-    reference_.robots = {pinned};
-    reference_.servers = {next};
     return fmt::format("{} robots pinned to {} servers", pinned.count, next.count);
   }
 

@@ -19,7 +19,7 @@ inline constexpr std::string_view kUsualRobots = "pickers";
 // Two scenario files, with no seed.
 struct Pair {
   Property property = Property::kLateRobots;
-  std::string reference;  // For kPinnedRobots, just those robots and their servers.
+  std::string reference;  // Empty for kPinnedRobots, which compares two groups of the variant.
   std::string variant;
   std::string change;  // In words.
 };
