@@ -60,6 +60,12 @@ TEST(Gain, FadesAsACallGoesUnanswered) {
   EXPECT_EQ(expect_gain(kRamps, {0.3, 1}, attempt, 0.48).chance, 0);
 }
 
+TEST(Gain, ARetryCountsOnlyIfTheWindowHasRoomForIt) {
+  const Attempt quick{kWindow, 0, steady_latency(0.1)};
+  EXPECT_FLOAT_EQ(gain_of_retry(kRamps, {0.3, 1}, quick, 0.05).distance, 0.2);
+  EXPECT_EQ(gain_of_retry(kRamps, {0.3, 1}, sure_attempt(), 0.05).distance, 0);
+}
+
 TEST(Outlook, NoLeaseIsRestAtTheTimeAsked) {
   for (const double time_s : {-1e6, 0.0, 1e6}) {
     const Forecast forecast = Outlook().forecast(kRamps, time_s);
