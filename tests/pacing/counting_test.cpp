@@ -62,6 +62,15 @@ TEST(Bookings, LeaveAVersionToItsPinnedRobots) {
   EXPECT_LT(means.wait_s, 25);
 }
 
+TEST(Bookings, SizeAVersionsBatchesByItsOwnSlots) {
+  const Means means = means_of(20, R"(
+    robots = [{name = "pinned", count = 16, frame_kb = 1, model_version = "v2"},
+              {count = 1, frame_kb = 1, model_version = "v1"}]
+    servers = [{name = "next", count = 1, batch = 5, median_ms = 62, model_version = "v2"},
+               {count = 1, slots = 24, model_version = "v1"}])");
+  EXPECT_GT(means.metres, 200);
+}
+
 TEST(Turns, AreNotDrawnOutJustBecauseTheWaitAllowsIt) {
   const Means means = means_of(40, R"(
     limits.expire_after_ms = 1500
