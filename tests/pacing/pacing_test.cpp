@@ -61,6 +61,19 @@ TEST(Pacing, ManyQuickWrongServersDoNotExcuseEachOther) {
   EXPECT_GT(run.report.metres, 420);
 }
 
+// Each race that is lost sends a whole frame to a server for nothing: 48 MB in all, if they race.
+TEST(Pacing, CellsDoNotRaceForEachOthersSlots) {
+  const Simulated run(R"(
+    warmup_s = 4
+    duration_s = 4
+    relays.count = 4
+    network = {median_ms = 1.5, sigma = 1.0}
+    robots = [{count = 1250, frame_kb = 10}]
+    servers = [{count = 150}])");
+  EXPECT_GT(run.report.metres, 60);
+  EXPECT_LT(run.report.costs.at("servers").received_bytes, 43'000'000);
+}
+
 TEST(Pacing, AShortPoolIsSharedByWeightOnEveryRelay) {
   const Simulated run(R"(
     duration_s = 100

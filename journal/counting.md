@@ -1,0 +1,57 @@
+# Counting turns, in place of a price
+
+## The problem
+
+Release 0.2.0 set a price on a slot-second, and steered it by about 14 feedback loops. On 120 drawn
+warehouses it drove only 1 to 3% further than 0.1.0, and it had cliffs: an uneven site of 10,000 robots
+fell by a third when a shift arrived, and never recovered. With [cells](cells.md), one relay sees a whole
+pool, so it can count what each turn needs instead of finding a price.
+
+## Options
+
+Both designs were built on cells and run on the same gate, in `leash sim`. Site figures are geometric
+means of metres and longest wait, against the better of 0.1.0 and 0.2.0 on each site.
+
+| | the price, mended (4479f7b) | counting, as first ported | counting, as shipped |
+| --- | --- | --- | --- |
+| sites 1 to 120: metres, wait | 1.041, 0.93 | 0.896, 1.07 | 1.054, 0.86 |
+| the worst of them | 0.94, 1.35 | | 0.97, 1.27 |
+| 60 sites with pins, zones and gentle robots | 1.087, 0.87 | | 1.14, 0.79 |
+| `empty`, m per server-second | 0.234 | | 0.238 |
+| `strict-board` | 0.104 | | 0.101 |
+| `uneven` | 0.263 | | 0.256 |
+| `batching` | 14.6 | | 14.0 |
+| small pinned groups: worst speed, wait | 0.57, 52 s | | 0.74, 20 s |
+| worst loss from adding servers, at `max_accel` 0.4 | 60% | | none |
+
+The price was measured before ticks were [held to real time](milliseconds.md), except on `strict-board`,
+where that cost it 5%. Counting won on the population and on its worst sites. It loses 2 to 4% on
+three rows, and it did not stay small: the mends below took back the whole saving in lines.
+
+## Wrong guesses
+
+| guess | what happened | what replaced it |
+| --- | --- | --- |
+| Counting needs no feedback. | Small errors in each turn's need added up, and a full tier made every frame late. | One loop for each tier moves its fill, by idle slots against waiting frames. |
+| Oldest frame first is fair. | On a short pool a queue stood, and every frame was too old. | Newest first, and a frame gives way to the next. |
+| A robot can keep one fixed stride. | Camera phase and tails decide whether two leases join. | Each frame is asked for when it is ripe, by a forecast of the calls in flight. |
+| A mean lease predicts a robot's speed. | It was three times too gloomy: speed depends on runs of leases that join. | A forecast that branches on each call's outcome. |
+| A few levels of haste can spend spare slots. | They jumped over the best strides. | A lead time for each stride. |
+| Measuring the queue, and learning each turn's overrun, will help. | Neither showed on the gate. | Both were deleted. |
+| A robot should have a seat on one tier. | It was within 1% of sharing them. | Tiers are shared by rank. |
+| A frame should skip a slow tier while a fast one idles. | It lost 2 to 4%. | A frame goes to the tiers that it is ripe for. |
+| Ranks can be strict. | Like robots fell on both sides of a boundary, and `wifi-mixed` collapsed. | Neighbouring ranks count as one. |
+| A robot's uplink time stays known while it waits. | One frame held up at a cold start starved it for 40 s. | A robot that seems slow sends a frame every 3 s. |
+| Tiers are few. | 60 model versions took a whole core. The simulator charges no processor time, and hid it. | Tiers of like speed are weighed once. |
+| Robots report honestly. | A review found reports that held a turn for ever. | Patience and forfeits are bounded. |
+| A server is judged well by its tier. | Twenty quick, wrong servers founded a tier, excused each other, and cost 12%. | No tier excuses more than half of the answers: 0.7%. |
+| A tier may be booked to 110%. | Three fast servers among 20 gave 166 to 212 m by seed. | 103%: 174 to 220 m, and the worst site rose from 0.94 to 0.97. At 100% the sites lost 0.5%. |
+| Any idle slot is worth a try. | Among many cells, four relays raced for each. [Real machines](real-machines.md#a-shift-arrives) lost 14%. | A relay with enough slots does not race. |
+
+## Still open
+
+- Mixed tiers are the weak spot. A robot sends frames for each tier that it may get, so an uneven
+  fleet's uplink is 40 to 65% above 0.1.0's, and `uneven` misses its 0.26.
+- Three or four pinned robots on a version of their own get 1.7 to 2 times the others' speed. Ten on six
+  servers get 0.8.
+- A robot of weight 3 gets 0.86 of its share, where the price gave 0.95.
