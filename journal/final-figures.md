@@ -1,6 +1,7 @@
 # The final figures
 
-The last two sections have the runs behind [the figures of 0.2.0](figures-0.2.0.md). The others are of the first release.
+The sections up to "With value and price" are of the first release. That one and the next have the runs behind
+[the figures of 0.2.0](figures-0.2.0.md), and the last is of 0.3.0.
 
 ## The first release against the baseline
 
@@ -251,3 +252,21 @@ left out. None broke a promise or missed a tick. Cells are metres per server-sec
 The change cost no metres that these runs can show. They neither confirm nor refute the cause: one long wait in twelve
 against none in twelve could be chance. The host was quiet, holding the machine for 1 to 7 s a round against 18 to 91 s in
 the rounds with the long waits. Syncs were not examined, and the records were not kept.
+
+## Counting, four fleets at once
+
+`leash run` ran commit 1eac629, just before the last changes to pacing, alternately with 0.2.0. Four fleets ran
+side by side, each on 8 cores of a 32-core AMD EPYC virtual machine. Cells are metres per server-second (wait, s)
+for seeds 7301 to 7303.
+
+| scenario | 1eac629 | 0.2.0 |
+| --- | --- | --- |
+| `empty` | 0.170 (30), 0.223 (20), 0.192 (28) | 0.112 (104), 0.199 (31), 0.208 (23) |
+| `strict-board` | 0.077 (56), 0.080 (52), 0.097 (37) | 0.030 (120), 0.075 (63), 0.090 (45) |
+| `uneven` | 0.205 (21), 0.239 (19), 0.242 (20) | 0.150 (70), 0.227 (25), 0.244 (24) |
+| `batching` | 9.9 (18), 12.0 (12), 12.7 (12) | 6.4 (34), 10.5 (17), 12.6 (14) |
+| CPU time that the host took away | 1.8, 0.5, 0.1% | 7.7, 1.7, 1.0% |
+
+**These runs show no gain in metres,** since the host held up 0.2.0 more in every pair. They reach only 69 to 96% of
+the simulator's metres: at expiry 500 every delay costs, so a busy machine reads low. 1eac629 broke no promise.
+In its worst round, 0.2.0 broke promises 35 times. Those printed were all skipped ticks, and the records were lost.
