@@ -263,3 +263,34 @@ steers, and the judge counts from the logs how many faults did, and times each r
 Once, three fleets on a crowded virtual machine all skipped ticks in the same 0.2 s, and no bare timer was late
 until its end. Only some robots were hit. The likely cause is the hypervisor's page faults, which put one
 thread to sleep and let its core run on. That was not proved, and both judges blame the robots.
+
+## The repeats before 0.3.0
+
+Another model, which had written none of the code, ran all of `check.py` twice, with 0.2.0 as `--older`. It had
+12 cores of a busy 32-core machine, and so ran six real fleets at once. No run broke P1 to P5.
+
+| commit | seed | passed | failed |
+| --- | --- | --- | --- |
+| 1eac629 | 16293000 | 494 | 8: `short-freezes` simulated, `models`, and six real scenarios |
+| 32e85dc | 16500000 | 494 | 8: seven real scenarios, and one order of `upgrade` |
+
+| finding | cause | outcome |
+| --- | --- | --- |
+| `short-freezes`: three ticks after a lease came 0.5 to 1.1 ms past the expiry | A freeze made a zero command late, and that jitter was carried through the next lease's whole ramp. The base braked by itself | Mended for jitter at rest (cb3f34c). **Open** for a moving robot: with freezes of 2.3 ms every 94 ms, 85 of 76,049 ticks do it. There P4 needs the late brake, and this rule forbids it |
+| `models`: robots that were pinned to a server with batches of five got single calls, and stood for up to 17 s | The relay sized batches by dividing pinned robots among every version's slots. Simulated, 16 robots drove 155 m, against 472 on 0.2.0 | Mended (9388467): 513 m |
+| Real scenarios missed their bounds for waits or recovery, both times: `adapters`, `batches`, `bad-batches`, `eager-plans`, `server-faults` and `everyday-500`, and the second time `everyday-1500`. In `everyday-500`, 244 and then 355 of 400 robots never drove | Crowded cores. All but `server-faults` start together, with 1,100 robots, and the load average reached 130 and 165. The p99 from capture to model was 110 to 320 ms | Run again on the same builds, one or two of them at a time, each met its bounds. That was a test of the cause, and the failures stand. It was not tried whether 0.2.0 does better when so crowded |
+| A fault of `relays:steering` struck nobody | In the crowded everyday fleets, the kill before it had struck every relay. In one repeat of `adapters`, the robots changed relay 0.1 s before it, and the lab's counts can be 0.2 s old | Open, in the lab |
+| One order of `upgrade` broke down before it began | The check chose a free TCP port whose UDP twin was in use | Both orders then passed. Open, in the check |
+
+Wrong guess: the failure of `models` first looked like turns on a short pool, and so like a rule that asked too
+much. The model's own notes showed that it had been sent almost no batches. `bad-batches` had shown the same
+loss in simulation, but inside its bounds.
+
+The rules cover P1 to P5, but not these statements of `docs/promises.md`:
+
+- P4 between *any* two commands. Only neighbours are compared, so the 1 ms could add up.
+- A stall of 12 ms costs no tick. Any pause excuses a missed tick, and so does a stall of 8 ms.
+- Ticks go on while the control thread is held up, and the robot halts if odometry disagrees.
+- An eased stop ends sooner on a base that only knows a timeout.
+
+`field` also skips the promises for a robot that drove too little, though that is itself a finding.
