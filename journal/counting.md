@@ -47,6 +47,7 @@ three rows, and it did not stay small: the mends below took back the whole savin
 | A server is judged well by its tier. | Twenty quick, wrong servers founded a tier, excused each other, and cost 12%. | No tier excuses more than half of the answers: 0.7%. |
 | A tier may be booked to 110%. | Three fast servers among 20 gave 166 to 212 m by seed. | 103%: 174 to 220 m, and the worst site rose from 0.94 to 0.97. At 100% the sites lost 0.5%. |
 | Any idle slot is worth a try. | Among many cells, four relays raced for each. [Real machines](real-machines.md#a-shift-arrives) lost 14%. | A relay with enough slots does not race. |
+| A robot's first turn can always come within the longest wait. | Robots that need minutes for a metre, and whose plans all fail, took turns and shares first: the rest lost 29%. | Such a robot keeps its long gap, and has no share until it has driven. |
 
 ## Still open
 
@@ -54,4 +55,5 @@ three rows, and it did not stay small: the mends below took back the whole savin
   fleet's uplink is 40 to 65% above 0.1.0's, and `uneven` misses its 0.26.
 - Three or four pinned robots on a version of their own get 1.7 to 2 times the others' speed. Ten on six
   servers get 0.8.
-- A robot of weight 3 gets 0.86 of its share, where the price gave 0.95.
+- On very large pools `fresh_share` is lower: 0.71 on 3,000 servers, where the price gave 0.83.
+- A robot of high weight gets 0.86 of its share, where the price gave 0.95.

@@ -136,6 +136,38 @@ Each run had one kind of finding: a speed limit of 300 robots was not made on ti
 we traced it. It fell due at 68 s, while their five machines had no power, and was recorded at 71 s,
 as they rejoined.
 
+## A shift arrives
+
+`scale-10000-shift.toml` ran on 76 virtual machines: 20 of 4 cores with two relays each, 12 of 4 cores for
+the servers, and 44 of 8 cores for the robots. Tunnels with a 60,000-byte MTU joined them, on the machines'
+own cores. The servers' machines were about 70% busy. Release 0.1.0 has no reserves, so its fault struck a
+quarter of all relays. These are all the runs, but for one of 0.1.0 whose records were copied incompletely.
+
+| code | seed | m per server-second | longest wait, s | capture to model, mean ms | pace in the five seconds after the kill, % | last 30 s against the best |
+| --- | --- | --- | --- | --- | --- | --- |
+| cells of 600 (1eac629) | 71 | 0.174 | 45 | 20.7 | 78 68 59 74 88 | 0.98 |
+| cells of 300 | 71 | 0.173 | 40 | 19.0 | 93 77 79 102 103 | 0.91 |
+| and no racing for slots | 72 | 0.200 | 26 | 17.1 | 85 66 71 89 94 | 0.98 |
+| 32e85dc | 72 | 0.191 | 30 | 18.4 | 84 71 79 89 99 | 1.00 |
+| 32e85dc | 73 | 0.199 | 26 | 17.3 | 85 72 77 92 98 | 0.92 |
+| 32e85dc | 74 | 0.194 | 27 | 18.1 | 84 59 71 90 96 | 0.98 |
+| 0.1.0 | 72 | 0.204 | 55 | 14.2 | 86 77 80 85 90 | 0.88 |
+| 0.1.0 | 73 | 0.209 | 78 | 13.4 | 84 85 90 90 95 | 0.90 |
+| 0.1.0 | 74 | 0.199 | 49 | 15.0 | 82 87 80 80 90 | 0.94 |
+
+The aim was 1.03 times 0.1.0's metres. It is 0.96, with half the wait and no lasting fall after the shift.
+
+- **A wrong guess: busy relays.** Smaller cells doubled the pace of the first 20 s and eased the takeover,
+  so they stay. They added no metres.
+- **The cause: lost races.** Servers received 95 GB where 0.1.0's got 66, for about as many calls. Up to four
+  relays sent a frame to each idle slot. Without that they received 60 GB. The simulator shows the bytes once
+  `[network]` is set, but not their cost: there, not racing loses 1 to 5%.
+- **What is left.** Robots send 88 GB where 0.1.0's send 63, since they send a frame for each tier that they may
+  get. That probably explains the 4 ms more before the model, and so the metres. It was not tested.
+- **The simulator is no guide here.** A sixteenth of the site gives 0.253. A sixth, with `[network]` at 1.5 ms, gives 0.204.
+- **One broken promise.** In seed 73 a robot skipped one tick. Its machine's timers were held up 44 times in
+  those 50 ms, each for 7 ms or less. The audit excuses only a longer single stall, and was left so.
+
 ## What failed
 
 **Overload fed itself.** On one machine 1,200 robots drove at 0.241 m per server-second, and 2,000 at
