@@ -30,6 +30,8 @@ class Trend {
 
 Velocities pack(std::span<const Velocity> velocities) {
   Velocities packed;
+  packed.mutable_linear_um_s()->Reserve(static_cast<int>(velocities.size()));
+  packed.mutable_angular_urad_s()->Reserve(static_cast<int>(velocities.size()));
   Trend linear;
   Trend angular;
   for (const Velocity velocity : velocities) {

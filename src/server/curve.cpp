@@ -17,7 +17,7 @@ constexpr std::size_t kMostLatest = 11;
 constexpr std::size_t kLeastLatest = 3;
 constexpr Duration kLately = 10s;
 constexpr double kChangeOfPace = 1.18;
-constexpr double kNear = 0.3;  // The logarithm of a ratio.
+constexpr double kNear = 1.3498588075760032;  // A ratio, whose logarithm is 0.3.
 
 // Variances of logarithms, for the Kalman filter that learns the shape.
 constexpr double kSharedDoubt = 0.2 * 0.2;  // At first, of all doublings together.
@@ -29,18 +29,18 @@ double dot(const auto& a, const auto& b) {
   return std::inner_product(a.begin(), a.end(), b.begin(), 0.0);
 }
 
-// The mean of the times near the median varies less than the median itself.
+// The geometric mean of the times near the median varies less than the median itself.
 double steadied(const std::vector<std::pair<double, bool>>& levels, double median_s) {
-  double sum = 0;
+  double product = 1;
   int near = 0;
   for (const auto& [level_s, cut_short] : levels) {
-    const double off = std::log(level_s / median_s);
-    if (std::abs(off) > kNear) continue;
+    const double ratio = level_s / median_s;
+    if (ratio > kNear || ratio * kNear < 1) continue;
     if (cut_short) return median_s;
-    sum += off;
+    product *= ratio;
     ++near;
   }
-  return median_s * std::exp(sum / near);
+  return median_s * std::pow(product, 1.0 / near);
 }
 
 }  // namespace
@@ -56,8 +56,13 @@ Curve::Curve(double row_cost) {
 
 void Curve::add(const Sample& sample) {
   if (sample.took <= 0s) return;
-  if (!recent_.empty()) learn_shape(recent_.back(), sample);
+  const bool reshaped = !recent_.empty() && learn_shape(recent_.back(), sample);
   recent_.push_back(sample);
+  if (reshaped) {
+    levels_ = levels_of(recent_.size());
+  } else {
+    levels_.insert(std::ranges::upper_bound(levels_, level_of(sample)), level_of(sample));
+  }
   const auto since = [&](Duration age, std::size_t most) {
     const auto first = std::ranges::lower_bound(recent_, sample.ended - age, {}, &Sample::ended);
     return std::clamp(static_cast<std::size_t>(recent_.end() - first), kLeastLatest, most);
@@ -65,20 +70,22 @@ void Curve::add(const Sample& sample) {
   keep_latest(since(kTimesLast, kMostTimes));
   const std::size_t latest = since(kLately, kMostLatest);
   if (recent_.size() > latest) {
-    const double ratio = level_of(latest) / level_s_;
+    const double ratio = median_of(levels_of(latest)) / level_s_;
     // Only the later half of them is surely from after the change.
     if (ratio > kChangeOfPace || ratio < 1 / kChangeOfPace) keep_latest(latest / 2 + 1);
   }
-  level_s_ = level_of(recent_.size());
+  level_s_ = median_of(levels_);
 }
 
 void Curve::restart(const Sample& sample) {
-  recent_.clear();
+  keep_latest(0);
   add(sample);
 }
 
 void Curve::keep_latest(std::size_t count) {
-  while (recent_.size() > count) recent_.pop_front();
+  for (; recent_.size() > count; recent_.pop_front()) {
+    levels_.erase(std::ranges::lower_bound(levels_, level_of(recent_.front())));
+  }
 }
 
 Duration Curve::median(int rows) const { return from_seconds(level_s_ * shape(rows)); }
@@ -94,8 +101,8 @@ double Curve::shape(int rows) const {
   return rows == 1 ? 1 : std::exp(dot(growth_, doublings_in(rows)));
 }
 
-void Curve::learn_shape(const Sample& before, const Sample& after) {
-  if (before.rows == after.rows || before.cut_short || after.cut_short) return;
+bool Curve::learn_shape(const Sample& before, const Sample& after) {
+  if (before.rows == after.rows || before.cut_short || after.cut_short) return false;
   Vector step;
   std::ranges::transform(doublings_in(after.rows), doublings_in(before.rows), step.begin(),
                          std::minus());
@@ -111,17 +118,23 @@ void Curve::learn_shape(const Sample& before, const Sample& after) {
     for (std::size_t j = 0; j < kDoublings; ++j) covariance_[i][j] -= gain[i] * gain[j] / variance;
     if (covariance_[i][i] < kOwnDoubt) covariance_[i][i] += kDrift;
   }
+  return true;
+}
+
+Curve::Level Curve::level_of(const Sample& sample) const {
+  return {to_seconds(sample.took) / shape(sample.rows), sample.cut_short};
+}
+
+std::vector<Curve::Level> Curve::levels_of(std::size_t count) const {
+  std::vector<Level> levels(count);
+  std::transform(recent_.end() - static_cast<std::ptrdiff_t>(count), recent_.end(), levels.begin(),
+                 [this](const Sample& sample) { return level_of(sample); });
+  std::ranges::sort(levels);
+  return levels;
 }
 
 // The Kaplan-Meier median. If most calls were cut short, the longest is all that is known.
-double Curve::level_of(std::size_t count) const {
-  std::vector<std::pair<double, bool>> levels;
-  levels.reserve(count);
-  for (std::size_t i = recent_.size() - count; i < recent_.size(); ++i) {
-    const Sample& sample = recent_[i];
-    levels.emplace_back(to_seconds(sample.took) / shape(sample.rows), sample.cut_short);
-  }
-  std::ranges::sort(levels);
+double Curve::median_of(const std::vector<Level>& levels) const {
   double running = 1;
   auto left = static_cast<double>(levels.size());
   for (const auto& [level_s, cut_short] : levels) {

@@ -8,6 +8,8 @@
 #include <array>
 #include <cstddef>
 #include <deque>
+#include <utility>
+#include <vector>
 
 #include "guard/units.h"
 
@@ -44,15 +46,20 @@ class Curve {
   static constexpr std::size_t kDoublings = 6;
   static_assert(1 << kDoublings == kMaxBatch);
   using Vector = std::array<double, kDoublings>;
+  using Level = std::pair<double, bool>;  // Seconds for one row, and whether it was cut short.
 
   // How much of each doubling lies between one row and so many.
   static Vector doublings_in(int rows);
-  void learn_shape(const Sample& before, const Sample& after);
-  // Of the latest so many samples.
-  [[nodiscard]] double level_of(std::size_t count) const;
+  // False if the pair says nothing of it.
+  bool learn_shape(const Sample& before, const Sample& after);
+  [[nodiscard]] Level level_of(const Sample& sample) const;
+  // Of the latest so many samples, in rising order.
+  [[nodiscard]] std::vector<Level> levels_of(std::size_t count) const;
+  [[nodiscard]] double median_of(const std::vector<Level>& levels) const;
   void keep_latest(std::size_t count);
 
   std::deque<Sample> recent_;
+  std::vector<Level> levels_;  // Theirs, in rising order.
   double level_s_ = 0;
   Vector growth_{};  // Of the time's logarithm, with each doubling of the rows.
   std::array<Vector, kDoublings> covariance_{};

@@ -37,10 +37,10 @@ void Agenda::run_until(Duration end) {
 
 void Agenda::turn_page() {
   std::vector<Entry>& page = pages_[++page_ % kPages];
-  open_.assign(page.begin(), page.end());
-  page.clear();
+  open_.clear();
   next_ = 0;
-  std::ranges::stable_sort(open_, {}, &Entry::at);
+  for (const Entry entry : page) insert(entry);
+  page.clear();
   while (!distant_.empty() && distant_.begin()->first / kPage < page_ + kPages) {
     const auto entry = distant_.extract(distant_.begin());
     add(entry.key(), *entry.mapped());
@@ -48,8 +48,10 @@ void Agenda::turn_page() {
 }
 
 void Agenda::insert(Entry entry) {
-  const auto waiting = open_.begin() + static_cast<std::ptrdiff_t>(next_);
-  open_.insert(std::ranges::upper_bound(waiting, open_.end(), entry.at, {}, &Entry::at), entry);
+  open_.push_back(entry);
+  std::size_t place = open_.size() - 1;
+  for (; place > next_ && open_[place - 1].at > entry.at; --place) open_[place] = open_[place - 1];
+  open_[place] = entry;
 }
 
 void Alarm::set(Duration at) {

@@ -53,8 +53,8 @@ class Agenda {
     Duration at;
     Event* event;
   };
-  static constexpr Duration kPage = 512us;
-  static constexpr std::int64_t kPages = 2048;
+  static constexpr Duration kPage = 256us;
+  static constexpr std::int64_t kPages = 4096;
 
   void turn_page();
   void insert(Entry entry);
