@@ -12,7 +12,7 @@ import re
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
-from trial import RESULTS, WORKLOADS, Row, Trial, append_rows, read_rows
+from trial import RESULTS, WORKLOADS, Machine, Row, Trial, append_rows, read_rows
 from tuning import SEARCHES, best_settings, changed, search
 
 COLUMNS = ["workload", "peer", "metres", "metres_per_server_s", "fresh_share", "stops_per_100m",
@@ -60,15 +60,16 @@ def main() -> int:
                                      formatter_class=argparse.RawDescriptionHelpFormatter)
     parser.add_argument("--only", default=".*", help="a pattern for the whole of 'WORKLOAD PEER'")
     parser.add_argument("--seed", type=int, default=1)
-    parser.add_argument("--jobs", type=int, default=1, help="fleets at once, with 16 cores each")
+    parser.add_argument("--jobs", type=int, default=1, help="fleets at once, each on its own cores")
     parser.add_argument("--sweep", action="store_true")
     parser.add_argument("--csv", type=Path, help="append the rows here, not in bench/results")
     args = parser.parse_args()
 
+    machine = Machine(args.jobs)
     if args.sweep:
-        for workload, peer in SEARCHES:
-            if re.fullmatch(args.only, f"{workload} {peer}"):
-                search(workload, peer, args.jobs, args.csv or RESULTS / "sweep.csv")
+        with ThreadPoolExecutor(args.jobs) as searches:
+            list(searches.map(lambda of: search(*of, machine, args.csv or RESULTS / "sweep.csv"),
+                              [of for of in SEARCHES if re.fullmatch(args.only, " ".join(of))]))
         return 0
 
     sweep = read_rows(RESULTS / "sweep.csv")
@@ -76,10 +77,9 @@ def main() -> int:
               for workload in WORKLOADS for peer, settings in contenders(workload, sweep).items()
               if re.fullmatch(args.only, f"{workload} {peer}")]
     rows = []
-    with ThreadPoolExecutor(args.jobs) as pool:
-        for row in pool.map(Trial.run, trials):
-            append_rows(args.csv or RESULTS / "peers.csv", [row])
-            rows.append(row)
+    for row in machine.run(trials):
+        append_rows(args.csv or RESULTS / "peers.csv", [row])
+        rows.append(row)
     print_table(rows)
     return int(any(row["broken_promises"] != "0" for row in rows))
 

@@ -38,6 +38,19 @@ listen pool
   default-server check inter 10s rise 1 on-error mark-down pool-purge-delay 10m{server_tls}
 )";
 
+// Requests are counted over two of a robot's periods, so the count follows the robots in a turn.
+std::string admission(const Peer& peer) {
+  constexpr const char* kRefuse = "  http-request return status 429 if { path /begin }";
+  std::string rules = fmt::format("{} {{ be_conn_free lt {} }}\n", kRefuse, peer.spare);
+  if (peer.admit_hz == 0) return rules;
+  const double window_s = 2 / peer.rate_hz;
+  return rules + fmt::format(
+                     "  stick-table type integer size 1 store http_req_rate({:.0f}ms)\n"
+                     "{} {{ int(1),table_http_req_rate ge {:.0f} }}\n"
+                     "  http-request track-sc0 int(1)\n",
+                     1000 * window_s, kRefuse, peer.admit_hz * window_s);
+}
+
 std::string config_for(const Peer& peer, const lab::Scenario& scenario) {
   const auto or_never = [](int ms) { return ms > 0 ? ms : 600'000; };
   const bool tls = !peer.pem.empty();
@@ -58,6 +71,7 @@ std::string config_for(const Peer& peer, const lab::Scenario& scenario) {
                         shuns ? "layer7 error-limit 2" : "layer4 error-limit 1",
                         shuns ? peer.shun_ms : 200);
   if (peer.timeout_server_ms > 0) config += "  option abortonclose\n";
+  if (peer.turn_s > 0) config += admission(peer);
 
   // The fastest come first, which `balance first` makes use of.
   std::vector<lab::ServerGroup> groups = scenario.servers;

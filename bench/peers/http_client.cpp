@@ -12,7 +12,7 @@ class HttpClient::Pool {
     if (tls) tls_.emplace(asio::ssl::context::tls_client);
   }
 
-  void post(std::uint16_t port, std::string body, Done done) {
+  void post(std::uint16_t port, const char* path, std::string body, Done done) {
     const auto idle = std::ranges::find(idle_, port, [](const auto& call) { return call->port; });
     const bool reused = idle != idle_.end();
     // Opening more connections to a busy proxy would only bury it in handshakes.
@@ -21,7 +21,7 @@ class HttpClient::Pool {
     const CallPtr call = reused ? *idle : std::make_shared<Call>(context_, port);
     if (reused) idle_.erase(idle);
     call->done = std::move(done);
-    call->connection.request = {http::verb::post, "/infer", 11, std::move(body)};
+    call->connection.request = {http::verb::post, path, 11, std::move(body)};
     call->connection.request.set(http::field::host, "pool");
     call->connection.request.prepare_payload();
     reused ? exchange(call) : connect(call);
@@ -91,8 +91,8 @@ class HttpClient::Pool {
 HttpClient::HttpClient(io::Loop& loop, bool tls) : pool_(std::make_unique<Pool>(loop, tls)) {}
 HttpClient::~HttpClient() = default;
 
-void HttpClient::post(std::uint16_t port, std::string body, Done done) {
-  pool_->post(port, std::move(body), std::move(done));
+void HttpClient::post(std::uint16_t port, const char* path, std::string body, Done done) {
+  pool_->post(port, path, std::move(body), std::move(done));
 }
 
 }  // namespace leash::peers

@@ -20,7 +20,7 @@ class HttpClient {
   ~HttpClient();
 
   // Never waits for an earlier request: it opens another connection, unless one is still opening.
-  void post(std::uint16_t port, std::string body, Done done);
+  void post(std::uint16_t port, const char* path, std::string body, Done done);
 
  private:
   class Pool;

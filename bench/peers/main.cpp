@@ -76,6 +76,10 @@ int main(int argc, char** argv) try {
   app.add_option("--cycle-s", peer.cycle_s, "Robots take turns in a cycle of this length");
   app.add_option("--turn-share", peer.turn_share, "The share of a cycle that a turn lasts");
   app.add_option("--resend", peer.resend, "1: after an error, send the next frame too");
+  app.add_option("--turn-s", peer.turn_s, "Robots ask HAProxy for turns of this length");
+  app.add_option("--backoff-s", peer.backoff_s, "The wait after a first refusal; it then halves");
+  app.add_option("--spare", peer.spare, "HAProxy grants no turn with fewer slots free");
+  app.add_option("--admit-hz", peer.admit_hz, "Nor while it passes on this many requests a second");
   app.add_option("--balance", peer.balance, "HAProxy's algorithm")
       ->check(CLI::IsMember({"leastconn", "first", "roundrobin"}));
   app.add_option("--queue-ms", peer.queue_ms, "HAProxy's queue timeout; 0 is none");

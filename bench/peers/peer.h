@@ -17,6 +17,9 @@ struct Peer {
   double cycle_s = 0;  // Above 0, a robot sends only in the first `turn_share` of each cycle.
   double turn_share = 1;
   bool resend = false;  // After an error, the next frame goes out of turn.
+  // Above 0, a robot asks HAProxy for each turn of this length, and backs off if it is refused.
+  double turn_s = 0;
+  double backoff_s = 10;
 
   // HAProxy. A time of 0 means no limit.
   std::string balance = "leastconn";
@@ -24,6 +27,9 @@ struct Peer {
   int timeout_server_ms = 0;
   int shun_ms = 0;  // Above 0, a server that has to give up twice in a row rests this long.
   int threads = 4;
+  // It grants a turn while this many slots are free, and it passes on fewer requests than this.
+  int spare = 0;
+  double admit_hz = 0;
 
   // Above 1, each server has a dynamic batcher like Triton's, within its scenario's `batch`.
   int batch = 1;

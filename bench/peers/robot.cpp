@@ -3,6 +3,7 @@
 #include <cmath>
 #include <map>
 
+#include "asked_turns.h"
 #include "http_client.h"
 #include "peer.h"
 #include "relay/plans/translate.h"
@@ -53,6 +54,7 @@ class Client {
         scenario_(station.scenario),
         records_(records),
         timetable_(peer, scenario_, station.node),
+        turns_(peer, station.seed),
         http_(station.loop, !peer.pem.empty()),
         random_(stable_hash("radio", station.seed)),
         next_server_(peer.route == "rotate" ? random_() : station.node),
@@ -103,8 +105,12 @@ class Client {
     if (message.has_heartbeat()) echo(message.heartbeat());
     if (!message.has_frame() || message.frame().id().instruction() == 0) return;
     wire::Frame& frame = *message.mutable_frame();
-    if (timetable_.sends(wire::to_instant(frame.captured_us()), frame.id().instruction()))
-      ask(frame);
+    const Instant captured = wire::to_instant(frame.captured_us());
+    if (peer_.turn_s > 0) {
+      if (const auto send = turns_.sends(captured)) ask(frame, *send == AskedTurns::Send::kFirst);
+    } else if (timetable_.sends(captured, frame.id().instruction())) {
+      ask(frame, false);
+    }
   }
 
   void echo(const wire::Heartbeat& heartbeat) {
@@ -127,15 +133,18 @@ class Client {
     return peer_.ports.at(first + next_server_ % (scenario_.nodes.size() - first));
   }
 
-  void ask(wire::Frame& frame) {
+  void ask(wire::Frame& frame, bool begins_turn) {
     wire::Request request;
     request.set_robot(station_.name());
     *request.mutable_frame() = frame.id();
     request.mutable_observation()->swap(*frame.mutable_observation());
-    after(radio_time(request.observation().size()), [this, body = request.SerializeAsString()] {
-      http_.post(choose_port(), body, [this](const std::optional<std::string>& reply) {
-        after(radio_time(0), [this, reply] { on_reply(reply); });
-      });
+    after(radio_time(request.observation().size()), [=, this, body = request.SerializeAsString()] {
+      http_.post(choose_port(), begins_turn ? "/begin" : "/infer", body,
+                 [=, this](const std::optional<std::string>& reply) {
+                   after(radio_time(0), [=, this] {
+                     begins_turn && !reply ? turns_.on_refused(now()) : on_reply(reply);
+                   });
+                 });
     });
   }
 
@@ -164,6 +173,7 @@ class Client {
   const lab::Scenario& scenario_;
   records::Writer& records_;
   Timetable timetable_;
+  AskedTurns turns_;
   HttpClient http_;
   Random random_;
   std::uint64_t next_server_;

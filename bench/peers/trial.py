@@ -1,9 +1,12 @@
 """One audited run of Leash or of a peer, as a row of figures."""
 
 import csv
+import os
 import subprocess
 import sys
 import tempfile
+from collections.abc import Iterator
+from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass
 from pathlib import Path
 from typing import Any
@@ -70,6 +73,20 @@ class Trial:
                 "seed": str(self.seed), "seconds": f"{seconds:g}",
                 **{key: format(report[key], form) for key, form in FIGURES.items()},
                 "relay_cpu_ms_per_m": f"{cpu_ms / max(report['metres'], 1):.2f}"}
+
+
+class Machine:
+    """Runs so many trials at once, each on its own share of the cores."""
+
+    def __init__(self, jobs: int) -> None:
+        cores = sorted(os.sched_getaffinity(0))
+        shares = [cores[len(cores) * job // jobs:len(cores) * (job + 1) // jobs]
+                  for job in range(jobs)]
+        self._pool = ThreadPoolExecutor(jobs,
+                                        initializer=lambda: os.sched_setaffinity(0, shares.pop()))
+
+    def run(self, trials: list[Trial]) -> Iterator[Row]:
+        return self._pool.map(Trial.run, trials)
 
 
 def read_rows(file: Path) -> list[Row]:

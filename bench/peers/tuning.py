@@ -1,14 +1,14 @@
 """Tunes a peer for a workload, one flag at a time, on short runs of the whole fleet."""
 
 import re
-from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
-from trial import Row, Trial, append_rows, read_rows
+from trial import Machine, Row, Trial, append_rows, read_rows
 
 SEED = 101  # No comparison uses it.
-SECONDS = {"empty": 18, "empty-1500": 15, "uneven": None, "real-board": 45,
-           "batching-0.13": 20, "batching-0.26": 20, "batching-0.47": 20}
+SECONDS = {"empty": 36, "empty-1500": 15, "uneven": None, "real-board": 45,
+           "batching-0.13": 18, "batching-0.26": 20, "batching-0.47": 20}
+BATCHER = "balance=first batch-delay-ms=160"
 
 
 def batcher_steps(cost: float, starts: list[tuple[int, float]], turns: bool) -> list[list[str]]:
@@ -29,17 +29,20 @@ def batcher_steps(cost: float, starts: list[tuple[int, float]], turns: bool) -> 
 # Each step tries its changes on the best settings so far. Turns come round within 18 s, the longest
 # wait that Leash allows itself.
 SEARCHES: dict[tuple[str, str], list[list[str]]] = {
-    ("empty", "haproxy"): [
-        [f"rate-hz={hz} queue-ms=1 give-up-ms=455" for hz in (15, 7.5, 5, 3.75, 3, 2.5, 2, 1.5)],
-        [f"queue-ms={ms}" for ms in (3, 10, 30, 100)],
-        ["give-up-ms=0", "give-up-ms=385", "give-up-ms=420", "give-up-ms=0 timeout-server-ms=450"],
+    ("empty", "asked"): [
+        [f"turn-s=3.4 backoff-s={backoff} rate-hz=7.5 queue-ms=20 give-up-ms=440 {gate}"
+         for gate in ("admit-hz=505", "admit-hz=520", "admit-hz=535", "admit-hz=550 spare=2")
+         for backoff in (6, 10, 14)],
     ],
     ("empty", "turns"): [
-        [f"cycle-s=18 turn-share={share} rate-hz={hz} queue-ms=10 give-up-ms=455"
-         for hz, share in ((5, 0.27), (7.5, 0.16), (7.5, 0.18), (7.5, 0.2), (10, 0.125),
-                           (10, 0.14), (15, 0.085), (15, 0.095))],
-        ["queue-ms=1", "queue-ms=30", "give-up-ms=420", "resend=1"],
-        ["turn-share=0.175", "turn-share=0.186"],
+        [f"cycle-s=18 turn-share={share} rate-hz=7.5 queue-ms={ms} give-up-ms=455 resend=1"
+         for share in (0.175, 0.18, 0.185) for ms in (10, 30)]
+        + [f"cycle-s=18 turn-share=0.18 rate-hz=7.5 queue-ms=20 give-up-ms={ms}"
+           for ms in (420, 455)],
+    ],
+    ("empty", "haproxy"): [
+        [f"rate-hz={hz} queue-ms=1 give-up-ms={ms}"
+         for hz, ms in ((7.5, 390), (7.5, 420), (7.5, 455), (15, 420))],
     ],
     ("empty-1500", "haproxy"): [
         [f"rate-hz={hz} queue-ms=100 give-up-ms=490" for hz in (1, 1.15, 1.3, 1.4, 2, 15)],
@@ -49,14 +52,18 @@ SEARCHES: dict[tuple[str, str], list[list[str]]] = {
         [f"cycle-s=18 turn-share={share} rate-hz={hz} queue-ms=100 give-up-ms=490"
          for hz, share in ((1.4, 0.95), (2, 0.68))],
     ],
-    ("uneven", "haproxy"): [
-        [f"rate-hz={hz} queue-ms=1 give-up-ms=455 balance=first" for hz in (15, 7.5, 5, 3)],
-        ["queue-ms=10", "balance=leastconn"],
+    ("uneven", "asked"): [
+        [f"turn-s=4.5 backoff-s={backoff} rate-hz=7.5 queue-ms=10 give-up-ms=440 balance=first "
+         f"admit-hz={hz} spare={spare}" for backoff, hz, spare in (
+             (8, 450, 3), (8, 490, 3), (8, 530, 3), (8, 490, 12), (8, 530, 12), (8, 560, 25),
+             (14, 490, 3))],
     ],
     ("uneven", "turns"): [
-        [f"cycle-s=18 turn-share={share} rate-hz=7.5 queue-ms=5 give-up-ms=455 balance=first"
-         for share in (0.2, 0.25, 0.32, 0.42)],
-        ["turn-share=0.225", "queue-ms=1 give-up-ms=420", "turn-share=0.225 resend=1"],
+        [f"cycle-s=18 turn-share={share} rate-hz=7.5 queue-ms=10 give-up-ms=455 balance=first"
+         for share in (0.22, 0.245, 0.27)],
+    ],
+    ("uneven", "haproxy"): [
+        [f"rate-hz=7.5 queue-ms=1 give-up-ms={ms} balance=first" for ms in (420, 455)],
     ],
     ("real-board", "haproxy"): [
         [f"rate-hz={hz} queue-ms=30" for hz in (1, 1.15, 1.3, 1.5, 2, 15)],
@@ -71,9 +78,23 @@ SEARCHES: dict[tuple[str, str], list[list[str]]] = {
         [f"cycle-s=18 turn-share={share} rate-hz={hz} queue-ms=30"
          for hz, share in ((1.3, 0.9), (2, 0.6))],
     ],
+    ("batching-0.13", "asked"): [
+        [f"{BATCHER} batch={batch} rate-hz=3.75 queue-ms=45 turn-s={turn} backoff-s=5 admit-hz={hz}"
+         for batch, rates in ((9, (790, 815, 840)), (10, (815, 840, 865))) for hz in rates
+         for turn in (9, 14)],
+    ],
+    ("batching-0.13", "turns"): [
+        [f"{BATCHER} batch={batch} rate-hz={hz} queue-ms=45 cycle-s=18 turn-share={share}"
+         for batch, hz, shares in ((8, 3.75, (0.535, 0.55)), (9, 3.75, (0.55, 0.565, 0.58)),
+                                   (10, 3.75, (0.565, 0.58, 0.595)), (11, 3.75, (0.6,)),
+                                   (6, 3, (0.6, 0.62)), (7, 3, (0.65,))) for share in shares],
+    ],
+    ("batching-0.13", "haproxy"): [
+        [f"{BATCHER} batch={batch} rate-hz={hz} queue-ms={ms}" for ms in (5, 12)
+         for batch, hz in ((6, 3), (7, 3), (7, 3.75), (8, 3.75), (9, 3.75), (10, 3.75))],
+    ],
     **{(f"batching-{cost}", peer): batcher_steps(cost, starts, peer == "turns")
        for cost, starts in (
-           (0.13, [*((batch, 3.75) for batch in range(6, 11)), (12, 5), (6, 3), (7, 3)]),
            (0.26, [(3, 3.75), (4, 3.75), (5, 3.75), (6, 3.75), (3, 3), (4, 3), (5, 3), (6, 5)]),
            (0.47, [(1, 3), (2, 3.75), (3, 3.75), (4, 3.75), (2, 3), (3, 3), (1, 2.5), (2, 2.5)]))
        for peer in ("haproxy", "turns")},
@@ -94,7 +115,7 @@ def changed(settings: str, change: str) -> str:
     return " ".join(f"{name}={value}" for name, value in flags.items() if value != "0")
 
 
-def search(workload: str, peer: str, jobs: int, file: Path) -> None:
+def search(workload: str, peer: str, machine: Machine, file: Path) -> None:
     """Appends each run to `file`, and repeats none that is already there."""
     rows: list[Row] = []
     known = {row["settings"]: row for row in read_rows(file)
@@ -103,9 +124,8 @@ def search(workload: str, peer: str, jobs: int, file: Path) -> None:
         wanted = [changed(best_settings(rows, workload, peer), change) for change in step]
         trials = [Trial(workload, peer, settings, SEED, SECONDS[workload])
                   for settings in wanted if settings not in known]
-        with ThreadPoolExecutor(jobs) as pool:
-            for row in pool.map(Trial.run, trials):
-                append_rows(file, [row])
-                known[row["settings"]] = row
+        for row in machine.run(trials):
+            append_rows(file, [row])
+            known[row["settings"]] = row
         rows += [known[settings] for settings in wanted]
     print(f"{workload} {peer}: {best_settings(rows, workload, peer)}")
