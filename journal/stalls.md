@@ -69,6 +69,14 @@ command after it is zero, a step that needs 250 ms from top speed. That time had
 as a delay within the new tick's period, and passed it on to the following ticks. A delay is now counted from the
 start of the tick that ran. The first test written for it passed without the mend: its ticks were all on the grid.
 
+**Three stalls were one.** Of 222 million commands on 76 virtual machines, one tick was skipped with no timer over
+7.2 ms late. We suspected a tick that waited and so needed two turns on a core. It was under a lease and waited for
+nothing: it followed its camera by 5.4 ms, which left 14.6. All eight processors of its host were starved for 18 ms. One
+timer was 6.1, 3.0 and 7.1 ms late on three wake-ups in a row, from 1.7 ms before that tick was due until 1 ms after its
+period. The records do not say on which processor the thread waited. In virtual time the same three stalls cost no tick,
+at any of 200 phases, if the thread runs for 10 µs between them. So the audit now adds up one timer's successive
+stalls, and excuses a tick only if they pass the 12 ms that a tick must outlast.
+
 ## What remains
 
 - **Without real-time priority, an overloaded host does miss ticks.** By the kernel's own count, 80,775

@@ -213,6 +213,27 @@ TEST(Bounded, StepsThatAreEachALittleEarlyAddUp) {
   EXPECT_TRUE(breaks(run.audit(), kBounded, "1.2 ms sooner than its rates allow"));
 }
 
+// The first row is of a real host, whose processor was away from the tick's time to its end.
+TEST(Bounded, StallsOfOneTimerCountAsOneOnlyIfTheyAreBackToBackForOver12Ms) {
+  Doctor run;
+  const auto row = run.first(Source::kStop, 4500ms);
+  const Duration at = row->at;
+  run.robot().motors.erase(row);
+  const auto broken_by = [&](const std::vector<Duration>& stalls, Duration apart) {
+    run.host.hold_ups.clear();
+    for (Duration due = at; const Duration late : stalls) {
+      run.host.hold_ups.push_back({due, late});
+      due += late + apart;
+    }
+    return run.audit().broken_promises;
+  };
+  EXPECT_EQ(broken_by({6125us, 3039us, 7147us}, 500us), 0);
+  EXPECT_EQ(broken_by({6125us, 3039us, 7147us}, 1ms), 1);
+  EXPECT_EQ(broken_by({7ms, 7ms, 7ms}, -7ms), 1);
+  EXPECT_EQ(broken_by({7ms, 5ms}, 500us), 1);
+  EXPECT_EQ(broken_by(std::vector<Duration>(10, 1900us), 500us), 1);
+}
+
 TEST(Bounded, ASkippedTickIsExcusedOnlyByAFreezeOrAHoldUpAtThatTime) {
   Doctor run;
   const auto row = run.first(Source::kStop, 4500ms);

@@ -1,6 +1,7 @@
 #include "lab/audit/run.h"
 
 #include <atomic>
+#include <map>
 #include <span>
 #include <thread>
 
@@ -14,7 +15,24 @@ namespace fs = std::filesystem;
 // Any busy host wakes a timer a little late. That explains no tick that was 20 ms late.
 constexpr Duration kLeastHoldUp = 8ms;
 constexpr Duration kLeastStall = 1ms;
+// Stalls that follow each other at once count as one, if they are longer than a tick must outlast.
+constexpr Duration kLeastInARow = 2ms;
+constexpr Duration kOutlasted = 12ms;
 constexpr std::size_t kItemsPerThread = 16;
+
+// Adds one for each row of hold-ups in which a timer was held up again as soon as it slept.
+std::vector<records::HoldUp> with_rows(std::vector<records::HoldUp> hold_ups) {
+  std::map<Duration, records::HoldUp> rows;  // By when that timer was next due.
+  for (const auto [at, late] : std::vector(hold_ups)) {
+    if (late < kLeastInARow) continue;
+    records::HoldUp row = rows.contains(at) ? rows.at(at) : records::HoldUp{at};
+    row.late += late;
+    rows[at + late + records::HoldUp::kPeriod] = row;
+    if (row.late > kOutlasted) hold_ups.push_back({row.at, at + late - row.at});
+  }
+  std::ranges::sort(hold_ups, {}, &records::HoldUp::at);
+  return hold_ups;
+}
 
 // In order and apart.
 std::vector<Span> spans_of(const std::vector<records::HoldUp>& hold_ups, Duration least) {
@@ -109,7 +127,7 @@ void Run::add_host(const records::HostRecords& host) {
       open->to = fault.at;
     }
   }
-  hold_ups_.push_back(spans_of(host.hold_ups, kLeastHoldUp));
+  hold_ups_.push_back(spans_of(with_rows(host.hold_ups), kLeastHoldUp));
   stalls_.push_back(spans_of(host.hold_ups, kLeastStall));
   late_wakes_.push_back(spans_of(host.hold_ups, 0ms));
 }

@@ -105,6 +105,8 @@ struct Fault {
 
 // The bare timer of this folder's host should have woken at `at`, and woke `late` after it.
 struct HoldUp {
+  static constexpr Duration kPeriod = 500us;  // From each time that it woke until it is due again.
+
   Duration at{};
   Duration late{};
 };

@@ -26,7 +26,7 @@ class ProcessorTimer {
 
  private:
   // A stall of 1 ms can bring two commands too close. Any such stall makes this timer 0.4 ms late.
-  static constexpr Duration kPeriod = 500us;
+  static constexpr Duration kPeriod = records::HoldUp::kPeriod;
   static constexpr Duration kWorthRecording = 400us;
 
   void run(RunClock clock, int processor, const std::stop_token& stop) {
