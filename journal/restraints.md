@@ -9,9 +9,15 @@ overrun came back too, and `Restart=always` made that automatic.
 | A shared mapping that the caller stores to | It outlasts a kill with no window at all, but a store to a page under writeback can wait for the disk, and the call is allowed in a signal handler. |
 | Write, sync and rename for each change | Three syncs for each change, on the disk that every plan waits for. |
 | Save only a lower bound, and raise it lazily | The robot would inherit a limit that nobody set, and a falling limit still syncs at every step. |
-| Append a line, and sync when it is steady (chosen) | An append outlasts a kill. A limit at 50 Hz is synced once in 5 s. |
+| Append a line, and sync when it is steady | An append outlasts a kill, but a power cut lost a lowering of the last 0.5 to 5 s. |
+| Sync each change of a steady limit, and a lower bound of one that keeps changing (chosen) | No restart finds a higher limit, once one sync has ended. |
 
-With real processes at expiry 600, a ROS robot drove 39.7 to 39.8 m in 40 s under a loose limit that changed at 50 Hz,
+The bound is a fifth below the limit, as plans are under a falling one, and gives way to the exact value after half a
+second of calm. Jitter at 50 Hz costs three syncs an hour, and a smooth fall from 1 to 0.3 m/s seven. The price is that a
+robot which dies while its limit moves comes back slower than it was told. Appending the exact values between syncs would
+spare a killed robot that, but a power cut may keep any one of them, and lose a lower one after it.
+
+With a sync every 5 s and real processes at expiry 600, a ROS robot drove 39.7 to 39.8 m in 40 s under a loose limit that changed at 50 Hz,
 and 39.6 to 39.8 m with none (three runs each, on a fast disk). Slow disks were not measured.
 
 The first version renamed a draft into place and went on appending to it. The disk layer refuses a file that has

@@ -15,9 +15,9 @@ using testing::HasSubstr;
 
 double saved_on(io::Disk& disk) { return LimitFile(disk).load().value(); }
 
-TEST(LimitFile, AKillKeepsTheLastLimitAndAPowerCutTheLastThatWasDue) {
+TEST(LimitFile, NoRestartFindsAHigherLimitAndAllFindOneThatIsSteady) {
   for (int good_calls = 0; good_calls < 40; ++good_calls) {
-    for (const bool power_cut : {false, true}) {
+    for (int steps = 1; steps <= 20; ++steps) {
       log::rig::FlakyDisk disk;
       Random random(good_calls);
       LimitFile file(disk);
@@ -25,33 +25,55 @@ TEST(LimitFile, AKillKeepsTheLastLimitAndAPowerCutTheLastThatWasDue) {
       ASSERT_TRUE(file.save(Instant(1h), 2));
       disk.fail(good_calls, 1 + good_calls % 3);
       Instant now{1h};
-      for (int step = 1; step <= 20; ++step) {
-        const double limit = step % 7 == 0 ? HUGE_VAL : 1.0 / step;
+      double limit = 0;
+      for (int step = 1; step <= steps; ++step) {
+        limit = step % 7 == 0 ? HUGE_VAL : 1.0 / step;
         while (!file.save(now += 100ms, limit)) {
           EXPECT_GT(saved_on(disk), 0) << "a failure leaves an earlier limit";
         }
-        ASSERT_EQ(saved_on(disk), limit);
+        ASSERT_LE(saved_on(disk), limit);
       }
-      while (!file.save(now += 500ms, 1.0 / 20)) {
+      const bool steady = good_calls % 2 == 0;
+      while (steady && !file.save(now += 500ms, limit)) {
       }
-      if (power_cut) disk.lose_power(random);
-      EXPECT_EQ(saved_on(disk), 1.0 / 20);
+      disk.lose_power(random);
+      EXPECT_LE(saved_on(disk), limit);
+      EXPECT_GE(saved_on(disk), steady ? limit : 0.8 * (1.0 / steps));
     }
   }
 }
 
-TEST(LimitFile, ALimitThatChangesAtFiftyHertzIsSyncedEveryFiveSecondsInBoundedRoom) {
-  log::rig::FlakyDisk disk;
-  LimitFile file(disk);
-  ASSERT_TRUE(file.load());
-  int syncs = 0;
-  for (int tick = 0; tick < 50 * 3600; ++tick) {
-    ASSERT_TRUE(file.save(Instant(1h + tick * kTickPeriod), 0.5 + tick % 2 * 0.01));
-    syncs += file.sync_due() == kNever ? 1 : 0;
+TEST(LimitFile, AChangeFromASteadyLimitOutlastsAPowerCutAtOnce) {
+  for (const double limit : {0.0, 0.3, 0.9, HUGE_VAL}) {
+    log::rig::FlakyDisk disk;
+    Random random(1);
+    LimitFile file(disk);
+    ASSERT_TRUE(file.load());
+    ASSERT_TRUE(file.save(Instant(1h), 0.6));
+    ASSERT_TRUE(file.save(Instant(1h + 500ms), limit));
+    disk.lose_power(random);
+    EXPECT_EQ(saved_on(disk), limit);
   }
-  EXPECT_NEAR(syncs, 720, 5);
-  EXPECT_THAT(disk.list().value(),
-              testing::ElementsAre(testing::Field(&io::FileInfo::bytes, testing::Lt(500'000))));
+}
+
+TEST(LimitFile, ALimitThatChangesAtFiftyHertzIsSeldomSyncedAndTakesBoundedRoom) {
+  const auto syncs_in = [](int seconds, const auto& limit_at) {
+    log::rig::FlakyDisk disk;
+    LimitFile file(disk);
+    EXPECT_TRUE(file.load());
+    int syncs = 0;
+    std::uint64_t bytes = 0;
+    for (int tick = 0; tick < 50 * seconds; ++tick) {
+      EXPECT_TRUE(file.save(Instant(1h + tick * kTickPeriod), limit_at(tick)));
+      const std::vector<io::FileInfo> files = disk.list().value();
+      EXPECT_TRUE(files.size() == 1 && files[0].bytes < 500'000);
+      syncs += std::exchange(bytes, files[0].bytes) != files[0].bytes ? 1 : 0;
+    }
+    return syncs;
+  };
+  EXPECT_LE(syncs_in(3600, [](int tick) { return 0.51 - tick % 2 * 0.01; }), 3);
+  EXPECT_LE(syncs_in(2, [](int tick) { return 1 - tick * 0.007; }), 7);
+  EXPECT_LE(syncs_in(36'000, [](int tick) { return 0.6 + 0.4 * std::sin(tick * 0.1); }), 36'000);
 }
 
 // Its calls hang, or fail, while a test says so.

@@ -12,11 +12,11 @@ namespace leash::host {
 namespace {
 
 constexpr std::string_view kPrefix = "speed_limit.";
-constexpr int kMaxLines = 100'000;
+constexpr int kMaxLines = 10'000;
 constexpr std::size_t kMaxLineBytes = 32;
-// The log's syncs share the disk, so a limit that keeps changing is seldom synced.
 constexpr Duration kSteady = 500ms;
-constexpr Duration kSyncPeriod = 5s;
+constexpr Duration kRaisePeriod = 5s;
+constexpr double kFloor = 0.8;
 
 template <typename Number>
 bool parse(std::string_view text, Number& number) {
@@ -55,7 +55,7 @@ Result<double> LimitFile::load() {
     for (std::string line; lines >> line;) {
       if (double m_s = 0; parse(line, m_s)) saved_ = m_s;
     }
-    if (saved_) return *saved_;
+    if (saved_) return limit_ = *saved_;
     // Unless a crash cut its first line short, in which case the one before it is still there.
     found = fail("the file {} is damaged", file.name);
   }
@@ -64,31 +64,30 @@ Result<double> LimitFile::load() {
 }
 
 Result<> LimitFile::save(Instant now, double m_s) {
-  if (!file_ || lines_ == kMaxLines) {
-    // With a file open, a change needs only an append. Until then nothing is lost without one.
-    const bool needed = saved_ != m_s || sync_due_ != kNever;
-    const Result<> started = start_anew(m_s);
-    return needed ? started : Result<>();
+  const bool was_steady = now >= steady_at_;
+  if (std::exchange(limit_, m_s) != m_s) steady_at_ = now + kSteady;
+  if (was_steady || !saved_) return write(now, m_s);
+  const bool raises = kFloor * m_s > *saved_ && now >= written_at_ + kRaisePeriod;
+  return m_s < *saved_ || raises ? write(now, kFloor * m_s) : Result<>();
+}
+
+Result<> LimitFile::write(Instant now, double m_s) {
+  if (saved_ == m_s) {
+    if (!file_) std::ignore = start_anew(m_s);  // So that a change needs only one sync.
+    return {};
   }
-  Result<> saved;
-  if (std::exchange(saved_, m_s) != m_s) {
-    saved = file_->append(fmt::format("{}\n", m_s));
-    ++lines_;
-    sync_due_ = std::min(now + kSteady, synced_at_ + kSyncPeriod);
-  }
-  if (saved && now >= sync_due_) {
-    saved = file_->sync();
-    synced_at_ = now;
-    sync_due_ = kNever;
-  }
-  if (saved) return {};
+  written_at_ = now;
   saved_.reset();
-  return start_anew(m_s);
+  const auto sync = [&] { return file_->sync(); };
+  if (!file_ || ++lines_ > kMaxLines || !file_->append(fmt::format("{}\n", m_s)).and_then(sync)) {
+    return start_anew(m_s);
+  }
+  saved_ = m_s;
+  return {};
 }
 
 Result<> LimitFile::start_anew(double m_s) {
   file_.reset();
-  sync_due_ = kNever;
   const std::string name = fmt::format("{}{}", kPrefix, ++number_);
   Result<std::unique_ptr<io::File>> file = disk_.create(name);
   Result<> written =

@@ -2,6 +2,7 @@
 // whole line of the highest N counts.
 #pragma once
 
+#include <cmath>
 #include <cstdint>
 #include <memory>
 #include <optional>
@@ -18,12 +19,13 @@ class LimitFile {
 
   // Call it first. Infinity if none was ever saved.
   Result<double> load();
-  // On return the limit outlasts the process. Call it again at sync_due(), and then it outlasts a
-  // power cut too.
+  // On return, no restart finds a higher limit. The log's syncs share the disk, so one that keeps
+  // changing is saved a fifth too low, and seldom raised. Call it again at exact_due().
   Result<> save(Instant now, double m_s);
-  [[nodiscard]] Instant sync_due() const { return sync_due_; }
+  [[nodiscard]] Instant exact_due() const { return saved_ == limit_ ? kNever : steady_at_; }
 
  private:
+  Result<> write(Instant now, double m_s);
   Result<> start_anew(double m_s);
 
   io::Disk& disk_;
@@ -31,8 +33,9 @@ class LimitFile {
   std::unique_ptr<io::File> file_;  // Null if the next line needs a new one.
   int lines_ = 0;
   std::optional<double> saved_;  // Absent while that is in doubt.
-  Instant synced_at_ = Instant::min();
-  Instant sync_due_ = kNever;
+  double limit_ = HUGE_VAL;
+  Instant steady_at_ = Instant::min();
+  Instant written_at_ = Instant::min();
 };
 
 }  // namespace leash::host

@@ -94,19 +94,19 @@ void Restraints::run(const std::stop_token& stop) {
   for (bool last_round = false; !last_round;) {
     last_round = stop.stop_requested();
     const Instant now = clock_.now();
-    Instant wake_at = now + 1h;
-    for (const Result<>& saved : {save_flags(), save_limit(now)}) {
-      if (saved) continue;
+    // In the last round the limit counts as steady, and so is saved exactly.
+    const Result<> limit = save_limit(last_round ? now + 1h : now);
+    const Result<> flags = save_flags();
+    Instant wake_at = std::min(now + 1h, limit_file_.exact_due());
+    if (!limit || !flags) {
       wake_at = now + kRetry;
       warnings.say(now,
                    "a restart now would forget the last speed limit, fault or stop, or its "
                    "lifting: " +
-                       saved.error().message);
+                       (limit ? flags : limit).error().message);
     }
-    wake_at = std::min(wake_at, limit_file_.sync_due());
     if (!stop.stop_requested()) wait_for(changed_, std::max(wake_at, now) - now);
   }
-  if (const Instant due = limit_file_.sync_due(); due != kNever) std::ignore = save_limit(due);
 }
 
 Result<> Restraints::save_flags() {
