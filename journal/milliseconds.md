@@ -149,6 +149,26 @@ What failed:
 - **Timing a command from when it was handed over.** A Python callback can hold one for 19 ms with no stall of the
   host. The loop now passes on whatever a base's `left_at` shows beyond its quickest.
 
+### Jitter at a lease's end
+
+Making up for jitter put some brakes past the expiry: a last command that leaves 2 ms late must be kept for 19, and
+most leases have 0.3 ms to spare. The base braked by itself, and the next command jumped back. Forty robots that were
+frozen for 2.3 ms every 93.7 did so on 85 of 76,049 ticks. Not making up for jitter from rest only made it rarer.
+
+| option | verdict |
+| --- | --- |
+| Brake at the expiry anyway | The step comes after 18 ms, which breaks P4. |
+| Size the step to the time that passed | That command is in no durable record, and a shorter first step is not the full brake. It breaks P5 and P3. |
+| Leave 1.5 ms more to spare in every lease | Not built. A margin of 0.2 ms costs 0.8% on a real board, on every lease. |
+| **A last tick that runs too late begins the brake** | Chosen. An early brake is always allowed, and needs no record first. |
+
+The late command is the one to change, and the tick knows that it is late before it decides. So jitter is now read
+then, and not after the send; a stall between the two is one that the bare timer sees. Jitter from rest is made up for again.
+
+Empty and strict-board drive exactly as far as before, since a simulated host has no jitter. Under freezes of 1.2 and
+2.3 ms, ten a second, on three kinds of board, the outside judge's findings fell from 209 to none. The metres moved by
++0.8 to -2.1%, one run each.
+
 ## Ticks that follow a camera
 
 Ticks are placed at boot so that one lease in three ends just after a tick does. A camera on its own

@@ -42,6 +42,8 @@ log::Brake::Reason reason_for(guard::Cut cut) {
       return log::Brake::SHUTDOWN;
     case guard::Cut::kSpeedLimit:
       return log::Brake::SPEED_LIMIT;
+    case guard::Cut::kLate:
+      return log::Brake::LATE_TICK;
     case guard::Cut::kNone:
       break;
   }

@@ -107,6 +107,26 @@ TEST_F(GuardTest, CommandsNothingUntilTheBaseIsAtRest) {
   EXPECT_EQ(command().velocity, kFirstStep);
 }
 
+TEST_F(GuardTest, ALastTickThatIsPutOffTooLongToEndByTheExpiryBeginsTheBrake) {
+  const Schedule running = get_going();
+  const Duration spare = running.expires - kGrid.start_of(running.brake_tick);
+  run_until(running.brake_tick - 2);
+  EXPECT_EQ(command({.put_off = spare + 1ms}).source, Source::kPlan);
+  EXPECT_EQ(peek({.put_off = spare}).cut, Cut::kNone);
+  EXPECT_EQ(peek({.put_off = spare + 1us}).cut, Cut::kLate);
+  expect_full_ramp_to_rest({.put_off = spare + 1us});
+}
+
+TEST_F(GuardTest, ALeaseOfOneTickDoesNotStartIfThatIsPutOffTooLong) {
+  tick(kAtRest);
+  steps_ = Steps(kFlatOut, 4);
+  give(schedule(1, 0, 379ms));
+  EXPECT_TRUE(peek({.put_off = 1ms}).started);
+  const Report late = peek({.put_off = 1001us});
+  EXPECT_EQ(late.refused, Refusal::kMissedTick);
+  EXPECT_EQ(late.command.value().source, Source::kStop);
+}
+
 TEST_F(GuardTest, ALateFirstTickReportsThoseThatItSkipped) {
   const Report first = tick(kAtRest, 100ms);
   EXPECT_EQ(first.tick, 5);

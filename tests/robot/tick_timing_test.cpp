@@ -32,8 +32,10 @@ class TickTimingTest : public testing::Test, protected rig::Piloted {
 
   [[nodiscard]] Instant start_of(Tick tick) const { return robot.grid.start_of(first_ + tick); }
   void run_to(Tick tick, Duration into = 0s) { board.run_for(start_of(tick) + into - board.now()); }
-  // A plan whose lease has nothing to spare after that tick.
-  wire::Plan plan_through(Tick tick) { return plan(board.now() + 500ms - start_of(tick + 1)); }
+  // A plan whose lease has that much to spare after that tick.
+  wire::Plan plan_through(Tick tick, Duration spare = 0ms) {
+    return plan(board.now() + 500ms - start_of(tick + 1) - spare);
+  }
 
   [[nodiscard]] const guard::Command& command_of(Tick tick) const {
     return *std::ranges::find(robot.motors.commands(), first_ + tick, &guard::Command::tick);
@@ -115,15 +117,45 @@ TEST_F(TickTimingTest, ALocalStopAfterAWaitBrakesFullyOnTheNextTick) {
 
 // The lease's last command leaves 1.07 ms late, and a whole step of the brake follows it.
 TEST_F(TickTimingTest, ABrakeMakesUpForTheJitterOfTheCommandBeforeIt) {
-  offer(plan_through(15));
+  offer(plan_through(15, 170us));
   run_to(15, -1ms);
   robot.freeze_for(2070us);
   run_to(30);
   ASSERT_EQ(lateness_of(15), 1070us);
+  EXPECT_EQ(source_of(15), Source::kPlan);
   EXPECT_EQ(source_of(16), Source::kBrake);
   EXPECT_EQ(lateness_of(16), 170us);
   EXPECT_EQ(lateness_of(20), 170us);
   EXPECT_EQ(lateness_of(25), 0ms);
+}
+
+// On each tick of a short lease, and on the one at rest before it.
+TEST_F(TickTimingTest, JitterNeitherCrowdsTwoCommandsNorPutsTheBrakePastTheExpiry) {
+  Tick first = 1;
+  for (const Tick length : {1, 2, 4}) {
+    for (Tick struck = -1; struck < length; ++struck) {
+      for (Duration late = 900us; late <= 2400us; late += 100us, first += 12) {
+        SCOPED_TRACE(testing::Message() << length << " " << struck << " " << late.count());
+        run_to(first + 1, -10ms);
+        offer(plan_through(first + 1 + length, 300us));
+        run_to(first + 2 + struck, -1us);
+        robot.freeze_for(late + 1us);
+        run_to(first + 11);
+        Duration lead{};
+        for (Tick tick = first + 1; tick < first + 10; ++tick) {
+          const guard::Command& last = command_of(tick - 1);
+          const Instant sent = start_of(tick) + lateness_of(tick);
+          lead = std::max<Duration>(lead, 0ms) - (sent - robot.sent_at.at(last.tick)) +
+                 guard::time_between({}, last.velocity, command_of(tick).velocity);
+          EXPECT_LE(lead, 1ms);
+          const bool woke_late = tick == first + 2 + struck;
+          EXPECT_TRUE(woke_late || sent <= last.valid_until);
+        }
+        EXPECT_TRUE(late > 1200us || source_of(first + 1 + length) == Source::kPlan);
+      }
+    }
+  }
+  EXPECT_GT(robot.motors.ticks_from(Source::kPlan), 300);
 }
 
 TEST_F(TickTimingTest, ARampMakesUpForSoLittleJitterThatAStallOf18MsCostsNoTick) {
@@ -164,6 +196,21 @@ TEST_F(TickTimingTest, NoStallOf12MsCostsATick) {
     offer(plan_through(tick + 6));
     run_to(tick + 1, into);
     robot.freeze_for(12ms);
+  }
+  run_to(tick);
+  EXPECT_GT(robot.motors.ticks_from(Source::kPlan), 1000);
+}
+
+TEST_F(TickTimingTest, NoBurstOfShortStallsCostsATickThatGetsAMomentBetweenThem) {
+  Tick tick = 0;
+  for (Duration into = 0ms; into < kTickPeriod; into += 100us, tick += 8) {
+    run_to(tick, 15'600us);
+    offer(plan_through(tick + 6));
+    run_to(tick + 1, into);
+    for (const Duration stall : {6125us, 3039us, 7147us}) {
+      robot.freeze_for(stall);
+      board.run_for(stall + 10us);
+    }
   }
   run_to(tick);
   EXPECT_GT(robot.motors.ticks_from(Source::kPlan), 1000);

@@ -138,6 +138,8 @@ std::string_view describe(Brake::Reason reason) {
       return "the relay changed";
     case Brake::SPEED_LIMIT:
       return "the speed limit was lowered";
+    case Brake::LATE_TICK:
+      return "the plan's last tick ran too late to end by its expiry";
     case Brake::SHUTDOWN:
       return "the robot was shut down";
     default:
