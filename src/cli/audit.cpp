@@ -6,7 +6,6 @@
 #include "lab/audit/export.h"
 #include "lab/records/folder.h"
 #include "lab/report/conclude.h"
-#include "lab/report/json.h"
 
 namespace leash::cli {
 namespace {

@@ -3,11 +3,12 @@
 #pragma once
 
 #include <cstdint>
-#include <memory>
 #include <string_view>
+#include <vector>
 
 #include "wire/messages.pb.h"
 #include "wire/network.h"
+#include "wire/pieces.h"
 
 namespace leash::wire {
 
@@ -16,10 +17,7 @@ class Channel {
   enum class Received : std::uint8_t { kMessage, kNothingYet, kMalformed };
 
   // The link must be up.
-  Channel(Network& network, LinkId link);
-  Channel(Channel&&) noexcept;
-  Channel& operator=(Channel&&) noexcept;
-  ~Channel();
+  Channel(Network& network, LinkId link) : link_(link), network_(&network) {}
 
   // A message in pieces gets as much parity as outbound_loss() calls for. One over
   // kMaxMessageBytes is lost: its size may come from a peer, so it must not stop the node.
@@ -29,16 +27,22 @@ class Channel {
   Received receive(std::string_view datagram, Envelope& message);
 
   // The share of the datagrams recently sent to this end that never came, outages aside.
-  [[nodiscard]] double inbound_loss() const;
+  [[nodiscard]] double inbound_loss() const { return arrivals_.loss(); }
   // The same for the other direction, as the far end last reported it.
-  [[nodiscard]] double outbound_loss() const;
+  [[nodiscard]] double outbound_loss() const { return outbound_loss_; }
 
   [[nodiscard]] LinkId link() const { return link_; }
 
  private:
-  struct State;
-  LinkId link_;  // Nodes search their channels by it, so it is kept at hand.
-  std::unique_ptr<State> state_;
+  Arrivals::Order note(const Header& header);
+  Received receive_piece(const Header& header, std::string_view bytes, Envelope& message);
+
+  LinkId link_;
+  Network* network_;
+  Sequence next_sequence_ = 0;
+  double outbound_loss_ = 0;
+  std::vector<Assembly> assemblies_;
+  Arrivals arrivals_;
 };
 
 // CRC-32C: the checksum that ties a plan to a serialized Observation.

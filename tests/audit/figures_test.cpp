@@ -7,7 +7,6 @@
 #include "lab/audit/audit.h"
 #include "lab/audit/export.h"
 #include "lab/report/conclude.h"
-#include "lab/report/json.h"
 
 namespace leash::audit {
 namespace {

@@ -5,7 +5,6 @@
 #include <set>
 
 #include "lab/scenario/scenario.h"
-#include "lab/search/comparison.h"
 #include "log/rig/files.h"
 
 namespace leash::search {

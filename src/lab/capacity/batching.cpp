@@ -1,4 +1,4 @@
-#include "lab/capacity/batching.h"
+#include "lab/capacity/latencies.h"
 
 #include <algorithm>
 #include <cmath>

@@ -7,7 +7,7 @@
 #include <vector>
 
 #include "base/result.h"
-#include "lab/capacity/batching.h"
+#include "lab/capacity/latencies.h"
 #include "lab/capacity/sizing.h"
 #include "lab/scenario/scenario.h"
 

@@ -15,7 +15,6 @@
 #include <regex>
 #include <tuple>
 
-#include "lab/capacity/batching.h"
 #include "lab/capacity/sheet.h"
 #include "lab/scenario/scenario.h"
 

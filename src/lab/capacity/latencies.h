@@ -1,13 +1,31 @@
-// A file of measured latencies. docs/capacity.md lists the forms that it may take.
+// What a user has measured of a model. docs/capacity.md lists the forms that it may take.
 #pragma once
 
 #include <filesystem>
+#include <map>
+#include <optional>
 #include <string>
 #include <vector>
 
 #include "base/result.h"
 
 namespace leash::capacity {
+
+// The median time of a call in milliseconds, by its number of frames.
+using CallTimes = std::map<int, double>;
+
+// In place of what the scenario says.
+struct Batching {
+  std::optional<int> batch;
+  std::optional<double> batch_cost;
+  std::vector<double> curve_ms;  // For 1, 2, ... frames.
+};
+
+// Each point is like "4=92".
+Result<CallTimes> parse_call_times(const std::vector<std::string>& points);
+
+// The times for every number of frames up to the largest, on straight lines between the points.
+Result<std::vector<double>> curve_through(const CallTimes& points);
 
 struct LatencyFile {
   std::filesystem::path path;

@@ -1,6 +1,8 @@
 #include "lab/capacity/prober.h"
 
 #include <algorithm>
+#include <boost/asio/packaged_task.hpp>
+#include <boost/asio/post.hpp>
 #include <future>
 
 #include "base/time.h"
@@ -27,28 +29,15 @@ bool is_steady(const lab::Scenario& fleet) {
          std::ranges::none_of(fleet.nodes, starts_late);
 }
 
-void Prober::Cores::lock() {
-  std::unique_lock lock(mutex_);
-  freed_.wait(lock, [this] { return free_ > 0; });
-  --free_;
-}
-
-void Prober::Cores::unlock() {
-  const std::scoped_lock lock(mutex_);
-  ++free_;
-  freed_.notify_one();
-}
-
 Result<std::vector<Outcome>> Prober::measure(Duration expiry,
                                              const std::vector<std::int64_t>& pools,
                                              Purpose purpose) {
   std::vector<std::future<Result<Outcome>>> probes;
   probes.reserve(pools.size());
   for (const std::int64_t servers : pools) {
-    probes.push_back(std::async(std::launch::async, [=, this] {
-      const std::scoped_lock core(cores_);
-      return probe(expiry, servers, purpose);
-    }));
+    probes.push_back(boost::asio::post(cores_, std::packaged_task<Result<Outcome>()>([=, this] {
+                                         return probe(expiry, servers, purpose);
+                                       })));
   }
   std::vector<Outcome> outcomes;
   for (auto& future : probes) {

@@ -1,14 +1,14 @@
 // Measures pools by simulating a sample of the fleet on each, several at a time.
 #pragma once
 
+// clang-format off
+#include <utility>  // Asio 1.74 forgets it.
+// clang-format on
 #include <atomic>
-#include <condition_variable>
-#include <cstdint>
-#include <mutex>
-#include <vector>
+#include <boost/asio/thread_pool.hpp>
 
-#include "lab/capacity/scratch.h"
 #include "lab/capacity/sizing.h"
+#include "lab/records/scratch.h"
 #include "lab/scenario/scenario.h"
 
 namespace leash::capacity {
@@ -35,26 +35,13 @@ class Prober {
   [[nodiscard]] std::int64_t broken_promises() const { return broken_promises_; }
 
  private:
-  // A semaphore that std::scoped_lock can hold.
-  class Cores {
-   public:
-    explicit Cores(int count) : free_(count) {}
-    void lock();
-    void unlock();
-
-   private:
-    std::mutex mutex_;
-    std::condition_variable freed_;
-    int free_;
-  };
-
   Result<Outcome> probe(Duration expiry, std::int64_t servers, Purpose purpose);
 
   const lab::Scenario& fleet_;
-  Scratch scratch_;
-  Cores cores_;
+  records::Scratch scratch_{"leash-capacity"};
   std::atomic<std::int64_t> runs_ = 0;
   std::atomic<std::int64_t> broken_promises_ = 0;
+  boost::asio::thread_pool cores_;
 };
 
 // Whether one minute of the scenario is like another: no fault, late start or dwelling.

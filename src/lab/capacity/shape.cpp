@@ -1,9 +1,10 @@
-#include "lab/capacity/shape.h"
-
+// Which small fleet can stand in for a large one.
 #include <algorithm>
 #include <cmath>
 #include <limits>
 #include <numeric>
+
+#include "lab/capacity/variant.h"
 
 namespace leash::capacity {
 namespace {

@@ -4,12 +4,28 @@
 
 #include <vector>
 
-#include "base/result.h"
-#include "lab/capacity/batching.h"
-#include "lab/capacity/shape.h"
+#include "lab/capacity/latencies.h"
 #include "lab/scenario/scenario.h"
 
 namespace leash::capacity {
+
+// How many nodes each group has. Every shape keeps all the relays: it has the rest in reserve.
+struct Shape {
+  std::vector<std::int64_t> robots;   // For each group of the scenario.
+  std::vector<std::int64_t> servers;  // Likewise.
+  double scale = 1;                   // Its robots for each of the scenario's.
+};
+
+// The whole fleet with so many servers, mixed as the scenario's are.
+Shape whole_shape(const lab::Scenario& fleet, std::int64_t servers);
+
+// The smallest fleet that is served as the whole one is. `ample` says that no robot waits for a
+// slot.
+Shape sample_shape(const lab::Scenario& fleet, std::int64_t servers, bool ample);
+
+// The same share of its group as `nodes` is in the scenario, written as a fault's target. Empty if
+// that comes to no node.
+std::string target_in(const lab::Scenario& fleet, const Shape& shape, lab::NodeRange nodes);
 
 struct Variant {
   Duration expiry{};

@@ -7,7 +7,7 @@
 #include "lab/audit/motion.h"
 #include "lab/audit/report.h"
 #include "lab/capacity/capacity.h"
-#include "lab/capacity/shape.h"
+#include "lab/capacity/variant.h"
 
 namespace leash::capacity {
 namespace {

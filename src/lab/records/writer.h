@@ -5,6 +5,8 @@
 #include <cstdint>
 #include <filesystem>
 #include <list>
+#include <optional>
+#include <span>
 #include <string_view>
 #include <unordered_map>
 
@@ -25,16 +27,17 @@ class Writer {
                              Buffering buffering);
 
   // For the kinds in RobotRecords.
-  template <typename Record>
-  void write(std::string_view robot, const Record& record) {
-    if (buffering_ == Buffering::kNone) {
-      Encoder encoder;
+  void write(std::string_view robot, const auto& record) {
+    write_all(robot, std::span(&record, 1));
+  }
+  void write_all(std::string_view robot, const auto& records) {
+    if (records.empty()) return;
+    std::optional<Encoder> unbuffered;
+    Encoder& encoder = buffering_ == Buffering::kNone ? unbuffered.emplace() : encoder_for(robot);
+    for (const auto& record : records) {
       encoder.add(record);
-      return write_block(robot, encoder);
+      if (unbuffered || encoder.bytes().size() >= kBlockBytes) write_block(robot, encoder);
     }
-    Encoder& encoder = encoder_for(robot);
-    encoder.add(record);
-    if (encoder.bytes().size() >= kBlockBytes) write_block(robot, encoder);
   }
   // For those in HostRecords.
   void write(const auto& record) { write("", record); }

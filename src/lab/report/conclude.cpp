@@ -1,11 +1,40 @@
 #include "lab/report/conclude.h"
 
+#include <fmt/format.h>
+
+#include <boost/algorithm/string/replace.hpp>
+#include <nlohmann/json.hpp>
+
 #include "lab/audit/audit.h"
 #include "lab/records/folder.h"
-#include "lab/report/html.h"
-#include "lab/report/json.h"
+#include "lab/report/table.h"
+#include "web/assets.h"
 
 namespace leash::report {
+namespace {
+
+// One file that needs no other.
+std::string to_html(const audit::Report& report) {
+  using Json = nlohmann::ordered_json;
+  Json data = {{"headline", headline_of(report)},
+               {"remarks", remarks_on(report)},
+               {"report", Json::parse(to_json(report))}};
+  for (const auto& [label, value, heading, bad] : table_of(report)) {
+    data["lines"].push_back(
+        {{"label", label}, {"value", value}, {"heading", heading}, {"bad", bad}});
+  }
+  // With no "<" in it, no name can end the element that holds the data.
+  const std::string text = boost::replace_all_copy(
+      data.dump(-1, ' ', false, Json::error_handler_t::replace), "<", "\\u003c");
+  const auto asset = [](std::string_view name) {
+    return web::find(name).value_or(web::Asset()).text;
+  };
+  return fmt::format(fmt::runtime(asset("report.html")), fmt::arg("style", asset("style.css")),
+                     fmt::arg("data", text), fmt::arg("draw", asset("draw.js")),
+                     fmt::arg("script", asset("report.js")));
+}
+
+}  // namespace
 
 Result<audit::Report> conclude(const std::vector<std::filesystem::path>& dirs) {
   return audit::audit_run(dirs).and_then([&](audit::Report report) {

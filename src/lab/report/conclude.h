@@ -1,7 +1,6 @@
 // The end of every run.
 #pragma once
 
-#include <cstdint>
 #include <filesystem>
 #include <string>
 #include <vector>
@@ -17,5 +16,7 @@ Result<audit::Report> conclude(const std::vector<std::filesystem::path>& dirs);
 
 // For a terminal: one run, or several side by side.
 std::string to_text(const std::vector<audit::Report>& reports);
+// report.json. See docs/audit.md.
+std::string to_json(const audit::Report& report);
 
 }  // namespace leash::report

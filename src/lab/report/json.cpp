@@ -1,4 +1,4 @@
-#include "lab/report/json.h"
+#include "lab/report/conclude.h"
 
 #include <fmt/core.h>
 

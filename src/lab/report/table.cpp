@@ -4,15 +4,18 @@
 
 #include <algorithm>
 #include <cmath>
+#include <sstream>
 
 #include "base/time.h"
 #include "lab/audit/motion.h"
+#include "lab/report/conclude.h"
 
 namespace leash::report {
 namespace {
 
 using audit::to_ms;
 
+constexpr std::size_t kColumns = 80;
 constexpr std::size_t kMostRemarks = 8;  // Of each kind; report.json has them all.
 
 // Such as "12,345".
@@ -107,6 +110,17 @@ void add_some(const std::vector<std::string>& sentences, std::vector<std::string
   }
 }
 
+std::string wrapped(const std::string& sentence) {
+  std::string text;
+  std::string line = "-";
+  std::istringstream words(sentence);
+  for (std::string word; words >> word;) {
+    if (line.size() + word.size() >= kColumns) text += std::exchange(line, " ") + '\n';
+    line += ' ' + word;
+  }
+  return text + line + '\n';
+}
+
 }  // namespace
 
 std::vector<Line> table_of(const audit::Report& report) {
@@ -155,6 +169,31 @@ std::vector<std::string> remarks_on(const audit::Report& report) {
   add_some(fault_costs(report), remarks);
   for (const std::string& what : report.unchecked) remarks.push_back("Not checked: " + what + '.');
   return remarks;
+}
+
+std::string to_text(const std::vector<audit::Report>& reports) {
+  std::vector<std::string> rows;
+  for (const audit::Report& report : reports) {
+    std::size_t row = 0;
+    for (const Line& line : table_of(report)) {
+      if (row == rows.size()) {
+        rows.push_back(
+            fmt::format(fmt::runtime(line.heading ? "\n{:<44}" : "   {:<41}"), line.label));
+      }
+      rows[row++] += fmt::format("{:>16}", line.value);
+    }
+  }
+  std::string text;
+  for (const std::string& row : rows) text += row + '\n';
+  for (const audit::Report& report : reports) {
+    text += '\n';
+    if (reports.size() > 1) {
+      text += fmt::format("At {:g} ms: ", audit::to_ms(report.limits.expire_after));
+    }
+    text += headline_of(report) + '\n';
+    for (const std::string& remark : remarks_on(report)) text += wrapped(remark);
+  }
+  return text;
 }
 
 }  // namespace leash::report

@@ -1,11 +1,9 @@
-#include "lab/run/witnesses.h"
-
 #include <pthread.h>
 
 #include <list>
 
 #include "host/robot/priority.h"
-#include "lab/records/writer.h"
+#include "lab/run/cast.h"
 #include "lab/run/processor_timer.h"
 #include "lab/run/processors.h"
 #include "lab/run/signals.h"

@@ -62,8 +62,8 @@ Result<> run_robot_over(Station& station, wire::Network& network,
   const auto disk = open_robot_disk(station);
   if (!disk) return tl::unexpected(disk.error());
   Rig rig(station);
-  host::RobotOptions options = robot_options(station.scenario, station.node);
-  options.relays = station.first_relays();
+  const host::RobotOptions options =
+      robot_options(station.scenario, station.node, station.first_relays());
   host::RobotHost robot(station.loop, network, **disk, rig, options, station.warner());
   drive(robot);
   rig.attach(robot);
@@ -79,19 +79,12 @@ Result<> run_robot(Station& station) {
 Result<> run_relay(Station& station, const ops::Port* http) {
   auto records = open_records(station);
   if (!records) return tl::unexpected(records.error());
-  const auto record = [&](const wire::Plan& plan) {
-    records->write(plan.robot(), records::Plan{station.site.clock.now(), station.name(),
-                                               BootId{plan.frame().boot()}, Epoch{plan.epoch()},
-                                               FrameNumber{plan.frame().number()}});
+  relay::Options options =
+      relay_options(station.scenario, station.node,
+                    io::to_string(station.site.address_of(station.node)), station.first_relays());
+  options.on_plan = [&](const wire::Plan& plan) {
+    records->write(plan.robot(), record_of(plan, station.name(), station.site.clock.now()));
   };
-  const RelayGroup& group = station.scenario.relays;
-  const relay::Options options{
-      .name = station.name(),
-      .address = io::to_string(station.site.address_of(station.node)),
-      .relays = station.first_relays(),
-      .max_wait = group.max_wait,
-      .uplink = group.uplink_all ? relay::Uplink::kAll : relay::Uplink::kPaced,
-      .on_plan = record};
   host::RelayHost relay(station.loop, station.socket, station.site.keyring, options,
                         station.warner());
   std::optional<ops::HttpServer> endpoints;
@@ -111,10 +104,7 @@ Result<> run_server(Station& station) {
   const auto model = open_model(station);
   if (!model) return tl::unexpected(model.error());
   RecordedModel recorded(station.scenario, station.node, **model, *records);
-  const server::Options options{.name = station.name(),
-                                .relays = station.first_relays(),
-                                .slots = station.scenario.server_group(station.node).slots,
-                                .max_batch = station.scenario.server_group(station.node).batch};
+  const auto options = server_options(station.scenario, station.node, station.first_relays());
   host::ServerHost server(station.loop, station.socket, station.key(), options, recorded,
                           station.warner());
   station.run([&] { server.drain(); });

@@ -1,5 +1,4 @@
-#include "lab/run/conductor.h"
-
+// Leads one machine's processes from the start of a run to its end.
 #include <unistd.h>
 
 #include <algorithm>
@@ -8,9 +7,9 @@
 #include "base/time.h"
 #include "host/signals_blocked.h"
 #include "lab/run/processors.h"
+#include "lab/run/run.h"
 #include "lab/run/signals.h"
 #include "lab/run/supervisor.h"
-#include "lab/run/witnesses.h"
 
 namespace leash::lab {
 namespace {

@@ -16,24 +16,11 @@ Result<Scenario> demo_scenario(int robots, Duration expiry, Duration duration) {
   constexpr Duration kWarmup = 5s;
   return parse_scenario(fmt::format(R"(warmup_s = {}
 duration_s = {}
-
-[limits]
-expire_after_ms = {}
-
-[relays]
-count = {}
-
-[[robots]]
-count = {}
-
-[[servers]]
-count = {}
-
-[[faults]]
-at_s = {:.1f}
-for_s = {:.1f}
-kind = "kill"
-target = "relays:steering"
+limits.expire_after_ms = {}
+relays.count = {}
+robots.count = {}
+servers.count = {}
+faults = [{{at_s = {:.1f}, for_s = {:.1f}, kind = "kill", target = "relays:steering"}}]
 )",
                                     to_seconds(kWarmup), to_seconds(duration), expiry / 1ms,
                                     std::max(2, robots / 100), robots, (robots + 1) / 2,

@@ -1,9 +1,7 @@
-#include "lab/run/witnesses.h"
-
 #include <csignal>
 
 #include "lab/records/folder.h"
-#include "lab/records/writer.h"
+#include "lab/run/cast.h"
 #include "lab/run/processors.h"
 #include "lab/run/signals.h"
 

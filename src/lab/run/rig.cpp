@@ -1,7 +1,6 @@
 #include "lab/run/rig.h"
 
 #include <algorithm>
-#include <cassert>
 
 #include "io/disk/posix_disk.h"
 #include "lab/world/dispatch.h"
@@ -69,23 +68,13 @@ void Rig::on_camera_timer() {
     next_capture_ = shutter_.next_capture(now);
   }
   while (!developing_.empty() && developing_.front().at + group_.camera_delay <= now) {
-    hand_over(developing_.front());
+    show(*robot_->control(), group_, skew_, picture_, developing_.front(),
+         [&](const records::Frame& frame) { bay_.frames.add(frame); });
     developing_.pop_front();
   }
   const Duration next_ready =
       developing_.empty() ? next_capture_ : developing_.front().at + group_.camera_delay;
   camera_timer_.set(skew_.read(std::min(next_capture_, next_ready)));
-}
-
-void Rig::hand_over(const Exposure& exposure) {
-  const FrameNumber number{++frames_};
-  const Instant captured = skew_.read(exposure.at);
-  const Instant oldest = captured - group_.views_lead;
-  bay_.frames.add({std::max(exposure.at - group_.views_lead, 0us), boot_, number, oldest});
-  [[maybe_unused]] const FrameNumber given =
-      show(*robot_->control(), group_, captured, oldest, picture_.take(number, exposure.state),
-           exposure.state);
-  assert(given == number);
 }
 
 }  // namespace leash::lab

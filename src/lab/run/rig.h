@@ -27,15 +27,9 @@ class Rig final : public host::MotorBase {
   void send(const guard::Command& command) override;
 
  private:
-  struct Exposure {
-    Duration at;
-    StateVector state;
-  };
-
   Body look();
   void tell_trip();
   void on_camera_timer();
-  void hand_over(const Exposure& exposure);
 
   Station& station_;
   Bay& bay_;
@@ -51,7 +45,6 @@ class Rig final : public host::MotorBase {
   Picture picture_;
   Duration next_capture_;
   std::deque<Exposure> developing_;
-  std::uint64_t frames_ = 0;
   io::Timer camera_timer_;
 };
 

@@ -10,7 +10,6 @@
 
 #include "io/key_files.h"
 #include "lab/records/folder.h"
-#include "lab/run/conductor.h"
 #include "lab/run/machines.h"
 #include "lab/run/processors.h"
 
@@ -92,8 +91,7 @@ class RunSetup {
     if (static_cast<double>(site_.nodes.size()) > most) {
       return fail(
           "{} nodes are too many for this machine, which starts at most {:.0f}: use `leash sim`, "
-          "or "
-          "spread them with --machines",
+          "or spread them with --machines",
           site_.nodes.size(), most);
     }
     if (static_cast<double>(site_.robots().size()) > kMostRobotsPerProcessor * processors) {

@@ -36,5 +36,7 @@ struct RunOutcome {
 // Leaves a sealed folder, ready for report::conclude. The caller must have one thread. SIGINT,
 // SIGTERM and SIGHUP end every process of the run, and then take their usual course.
 Result<RunOutcome> run_scenario(const Scenario& scenario, const RunOptions& options);
+// Its middle part: leads this machine's processes, of which none is left when it returns.
+Result<RunOutcome> conduct(const Site& site, const Cast& cast);
 
 }  // namespace leash::lab

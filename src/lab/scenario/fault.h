@@ -40,7 +40,7 @@ enum class FaultKind : std::uint8_t {
   kDiskFull,
   kClockStep,
   kSlow,
-  kSpeedLimit,
+  kSpeedLimit,  // From here to kFailover, only a robot can have them.
   kPriority,
   kPin,
   // Only the simulator makes the rest.
@@ -119,6 +119,9 @@ struct Fault {
   }
   // How many of its repeats have been made and not undone by `time`.
   [[nodiscard]] std::int64_t in_force(Duration time) const;
+  [[nodiscard]] bool afflicts(NodeIndex node, Duration time) const {
+    return strikes(node) && in_force(time) > 0;
+  }
 };
 
 // A fault that strikes only when a robot reaches a step. Only the simulator makes these.

@@ -1,1 +1,1 @@
-leash_library(search leash_sim leash_report)
+leash_library(search leash_sim leash_audit leash_run)

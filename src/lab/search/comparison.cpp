@@ -1,5 +1,4 @@
-#include "lab/search/comparison.h"
-
+// Judges whether a change cost a fleet more than it may, beyond what luck explains.
 #include <algorithm>
 #include <cmath>
 #include <numeric>
@@ -8,7 +7,7 @@
 
 #include "base/time.h"
 #include "lab/records/reader.h"
-#include "lab/scenario/scenario.h"
+#include "lab/search/verdict.h"
 
 namespace leash::search {
 namespace {

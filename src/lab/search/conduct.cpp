@@ -1,5 +1,4 @@
-#include "lab/search/conduct.h"
-
+// Rules of the robot that the five promises do not cover, and so no audit checks.
 #include <fmt/core.h>
 
 #include <map>
@@ -8,6 +7,7 @@
 
 #include "base/time.h"
 #include "lab/audit/stop.h"
+#include "lab/search/verdict.h"
 
 namespace leash::search {
 

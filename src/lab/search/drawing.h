@@ -61,4 +61,11 @@ class Table {
   std::string text_;
 };
 
+inline Table fault_of(std::string_view kind, std::string_view target) {
+  Table table("[[faults]]");
+  table.set("kind", kind);
+  table.set("target", target);
+  return table;
+}
+
 }  // namespace leash::search

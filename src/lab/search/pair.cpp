@@ -1,9 +1,8 @@
-#include "lab/search/pair.h"
-
 #include <algorithm>
 #include <cmath>
 #include <vector>
 
+#include "lab/search/cases.h"
 #include "lab/search/drawing.h"
 
 namespace leash::search {
@@ -96,10 +95,8 @@ struct Fleet {
 };
 
 Table relay_fault(std::string_view kind) {
-  Table table("[[faults]]");
+  Table table = fault_of(kind, "relays:steering");
   table.set("at_s", kRelayFailsAtS);
-  table.set("kind", kind);
-  table.set("target", "relays:steering");
   return table;
 }
 
@@ -115,7 +112,12 @@ class PairDraw : private Dice {
   }
 
   Pair pair() {
-    std::string change = draw_change();
+    // For each Property but the first.
+    constexpr std::array kChanges{&PairDraw::add_late_robots, &PairDraw::add_useless_servers,
+                                  &PairDraw::add_server,      &PairDraw::extend_expiry,
+                                  &PairDraw::spoil_relay,     &PairDraw::add_pinned_robots,
+                                  &PairDraw::allow_batches};
+    std::string change = (this->*kChanges.at(static_cast<std::size_t>(property_) - 1))();
     return {property_, property_ == Property::kPinnedRobots ? "" : reference_.text(),
             variant_.text(), std::move(change)};
   }
@@ -158,25 +160,6 @@ class PairDraw : private Dice {
     int count = 0;
     for (const Robots& group : reference_.robots) count += group.count;
     return count;
-  }
-
-  std::string draw_change() {
-    switch (property_) {
-      case Property::kLateRobots:
-        return add_late_robots();
-      case Property::kUselessServers:
-        return add_useless_servers();
-      case Property::kOneMoreServer:
-        return add_server();
-      case Property::kLaterExpiry:
-        return extend_expiry();
-      case Property::kBadRelay:
-        return spoil_relay();
-      case Property::kPinnedRobots:
-        return add_pinned_robots();
-      default:
-        return allow_batches();
-    }
   }
 
   std::string add_late_robots() {
@@ -257,15 +240,13 @@ class PairDraw : private Dice {
     pinned.count = scattered(2, 10);
     Servers next = reference_.servers[0];
     next.name = "next";
-    next.count = std::max(3, 1 + next.count * pinned.count / pinned_peers());
+    // The other group may need few slots, and leave the whole pool to the first.
+    next.count = std::max(3, 1 + next.count * pinned.count / reference_.robots[0].count);
     pinned.model_version = next.model_version = "fake-2";
     variant_.robots.push_back(pinned);
     variant_.servers.push_back(next);
     return fmt::format("{} robots pinned to {} servers", pinned.count, next.count);
   }
-
-  // The other group may need few slots, and leave the whole pool to these.
-  [[nodiscard]] int pinned_peers() const { return reference_.robots[0].count; }
 
   std::string allow_batches() {
     Servers& servers = reference_.servers[0];

@@ -1,12 +1,19 @@
-#include "lab/search/recovery.h"
-
 #include <algorithm>
 #include <cmath>
+#include <numeric>
+#include <span>
 
 #include "base/time.h"
+#include "lab/records/reader.h"
+#include "lab/search/verdict.h"
 
 namespace leash::search {
 namespace {
+
+constexpr Duration kFleetRecoversWithin = 2s;
+constexpr Duration kEachRecoversWithin = 5s;
+constexpr std::size_t kFinalSeconds = 5;
+constexpr double kLeastOfHealthyPace = 0.6;
 
 // A fault goes on for as long as what it held up is still on its way.
 Duration aftermath(const lab::Scenario& scenario, const lab::Fault& fault) {
@@ -17,13 +24,17 @@ Duration aftermath(const lab::Scenario& scenario, const lab::Fault& fault) {
   return fault.delay.value_or(0s) + fault.jitter.value_or(0s);
 }
 
-Duration last_fault_ends(const lab::Scenario& scenario) {
+Duration last_fault_ends(const lab::Scenario& scenario, const records::HostRecords& host) {
   Duration last{};
   for (const lab::Fault& fault : scenario.faults) {
     last = std::max(last, fault.at + fault.lasts.value_or(0s) + aftermath(scenario, fault));
   }
   for (const auto& [fault, step, hold] : scenario.ambushes) {
     last = std::max(last, fault.at + fault.lasts.value_or(0s) + hold);
+  }
+  // A node that was drained starts again only once it has exited.
+  for (const records::Life& life : host.lives) {
+    if (life.event == records::Life::Event::kStarted) last = std::max(last, life.at);
   }
   return last;
 }
@@ -51,54 +62,104 @@ double robots_sustained(const lab::Scenario& scenario) {
   return robots;
 }
 
-}  // namespace
+// From the end of the last fault on.
+struct Robot {
+  Duration first_driven = Duration::max();
+  Duration wants_until{};
 
-Recovery::Recovery(const lab::Scenario& scenario, const records::HostRecords& host)
-    : scenario_(scenario), calm_from_(last_fault_ends(scenario)) {
-  // A node that was drained starts again only once it has exited.
-  for (const records::Life& life : host.lives) {
-    if (life.event == records::Life::Event::kStarted) calm_from_ = std::max(calm_from_, life.at);
-  }
-}
-
-void Recovery::add(const records::RobotRecords& records) {
-  auto& [first_driven, wants_until] = robots_.emplace_back();
-  for (const records::Motor& motor : records.motors) {
-    if (motor.at >= calm_from_ && motor.source == records::Source::kPlan && !motor.discarded) {
-      first_driven = std::min(first_driven, motor.at);
+  Robot(const records::RobotRecords& records, Duration calm_from) {
+    for (const records::Motor& motor : records.motors) {
+      if (motor.at >= calm_from && motor.source == records::Source::kPlan && !motor.discarded) {
+        first_driven = std::min(first_driven, motor.at);
+      }
+    }
+    for (const records::Trip& trip : records.trips) {
+      // The next trip may begin at the instant at which the last one ends.
+      if (!trip.ended && trip.at <= std::max(calm_from, wants_until)) wants_until = Duration::max();
+      if (trip.ended) wants_until = std::min(wants_until, trip.at);
     }
   }
-  for (const records::Trip& trip : records.trips) {
-    // The next trip may begin at the instant at which the last one ends.
-    if (!trip.ended && trip.at <= std::max(calm_from_, wants_until)) wants_until = Duration::max();
-    if (trip.ended) wants_until = std::min(wants_until, trip.at);
-  }
-}
+};
 
-std::optional<std::string> Recovery::shortfall() const {
-  const double sustained = robots_sustained(scenario_);
-  const Duration soon = calm_from_ + kFleetRecoversWithin;
+// Empty if both of these hold. Within kFleetRecoversWithin, plans drive at least half as many
+// robots as want to move and the pool can keep going. If the pool can keep all going, then within
+// kEachRecoversWithin plans drive every robot that wants to move.
+std::string shortfall(const lab::Scenario& scenario, const std::vector<Robot>& robots,
+                      Duration calm_from) {
+  const double sustained = robots_sustained(scenario);
+  const Duration soon = calm_from + kFleetRecoversWithin;
   const auto wanting =
-      std::ranges::count_if(robots_, [&](const Robot& robot) { return robot.wants_until >= soon; });
-  const auto driven = std::ranges::count_if(
-      robots_, [&](const Robot& robot) { return robot.first_driven <= soon; });
+      std::ranges::count_if(robots, [&](const Robot& robot) { return robot.wants_until >= soon; });
+  const auto driven =
+      std::ranges::count_if(robots, [&](const Robot& robot) { return robot.first_driven <= soon; });
   if (static_cast<double>(driven) < std::min(static_cast<double>(wanting), sustained) / 2) {
     return fmt::format(
         "slow recovery: the last fault ended at {:.3f} s, and within {} s plans drove {} robots; "
-        "{} "
-        "wanted to move, and the pool can keep {:.1f} going",
-        to_seconds(calm_from_), to_seconds(kFleetRecoversWithin), driven, wanting, sustained);
+        "{} wanted to move, and the pool can keep {:.1f} going",
+        to_seconds(calm_from), to_seconds(kFleetRecoversWithin), driven, wanting, sustained);
   }
-  if (sustained < static_cast<double>(robots_.size())) return std::nullopt;
-  const Duration later = calm_from_ + kEachRecoversWithin;
-  for (lab::NodeIndex robot = 0; robot < robots_.size(); ++robot) {
-    if (robots_[robot].wants_until >= later && robots_[robot].first_driven > later) {
+  if (sustained < static_cast<double>(robots.size())) return "";
+  const Duration later = calm_from + kEachRecoversWithin;
+  for (lab::NodeIndex robot = 0; robot < robots.size(); ++robot) {
+    if (robots[robot].wants_until >= later && robots[robot].first_driven > later) {
       return fmt::format(
           "left behind: the last fault ended at {:.3f} s, and no plan drove {} within {} s",
-          to_seconds(calm_from_), scenario_.nodes[robot].name, to_seconds(kEachRecoversWithin));
+          to_seconds(calm_from), scenario.nodes[robot].name, to_seconds(kEachRecoversWithin));
     }
   }
-  return std::nullopt;
+  return "";
+}
+
+// Empty if there is none.
+Result<std::string> failure_in_records(const lab::Scenario& scenario,
+                                       const records::Reader& reader) {
+  const records::HostRecords& host = reader.hosts().front();
+  const Duration calm_from = last_fault_ends(scenario, host);
+  std::vector<Robot> robots;
+  for (lab::NodeIndex robot = 0; robot < scenario.robot_count(); ++robot) {
+    const Result<records::RobotRecords> records = reader.read(scenario.nodes[robot].name);
+    if (!records) return tl::unexpected(records.error());
+    if (auto failure = misconduct(scenario, robot, *records, host)) return *failure;
+    robots.emplace_back(*records, calm_from);
+  }
+  return shortfall(scenario, robots, calm_from);
+}
+
+double final_fresh_share(const audit::Report& report) {
+  const auto last = std::span(report.fresh_share_by_second).last(kFinalSeconds);
+  return std::accumulate(last.begin(), last.end(), 0.0) / kFinalSeconds;
+}
+
+// Compares the end of the run with the same fleet's pace when it has had no faults.
+Result<std::string> lasting_slowness(const Trial& trial, double fresh_share,
+                                     const std::filesystem::path& dir) {
+  if (fresh_share >= kLeastOfHealthyPace) return "";
+  return Verdict().run(trial.fleet, dir / "healthy").map([&](const audit::Report& report) {
+    const double healthy = final_fresh_share(report);
+    if (fresh_share >= kLeastOfHealthyPace * healthy) return std::string();
+    return fmt::format(
+        "lasting slowness: in the last {} s plans drove {:.0f}% of the ticks, and {:.0f}% with "
+        "no faults",
+        kFinalSeconds, 100 * fresh_share, 100 * healthy);
+  });
+}
+
+}  // namespace
+
+Result<Verdict> judge_recovery(const Trial& trial, const std::filesystem::path& dir) {
+  Verdict verdict;
+  const Result<audit::Report> report = verdict.run(trial.text(), dir);
+  if (!report) return tl::unexpected(report.error());
+  if (!verdict.failure.empty()) return verdict;
+  Result<std::string> failure =
+      records::Reader::open({dir}).and_then([&](const records::Reader& reader) {
+        return failure_in_records(lab::parse_scenario(trial.text()).value(), reader);
+      });
+  if (failure && failure->empty())
+    failure = lasting_slowness(trial, final_fresh_share(*report), dir);
+  return failure.map([&](const std::string& found) {
+    return Verdict{found, verdict.robot_hours, verdict.metres};
+  });
 }
 
 }  // namespace leash::search

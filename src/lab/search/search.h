@@ -6,10 +6,6 @@
 #include <functional>
 #include <vector>
 
-#include "base/result.h"
-#include "lab/search/pair.h"
-#include "lab/search/property.h"
-#include "lab/search/trial.h"
 #include "lab/search/verdict.h"
 
 namespace leash::search {

@@ -1,5 +1,3 @@
-#include "lab/search/trial.h"
-
 #include <fmt/core.h>
 
 #include <algorithm>
@@ -8,6 +6,7 @@
 #include <string_view>
 
 #include "lab/scenario/fault.h"
+#include "lab/search/cases.h"
 #include "lab/search/drawing.h"
 
 namespace leash::search {
@@ -237,6 +236,12 @@ class Draw : private Dice {
     trial_.faults.push_back(table.text());
   }
 
+  void add_at_any_time(Table& fault, Dice& dice, double shortest_s, double longest_s) {
+    const double lasts_s = fault.set("for_s", dice.scattered(shortest_s, longest_s));
+    fault.set("at_s", dice.uniform(0, kStormEndsS - lasts_s));
+    trial_.faults.push_back(fault.text());
+  }
+
   void draw_order() {
     Table table("[[faults]]");
     if (tasks_.chance(0.4)) {
@@ -248,29 +253,20 @@ class Draw : private Dice {
       if (tasks_.chance(0.6)) table.set("fallback_version", "pool-1");
     }
     table.set("target", robots_[tasks_.below(robots_.size())].name);
-    const double lasts_s = table.set("for_s", tasks_.scattered(0.005, 12.0));
-    table.set("at_s", tasks_.uniform(0, kStormEndsS - lasts_s));
-    trial_.faults.push_back(table.text());
+    add_at_any_time(table, tasks_, 0.005, 12.0);
   }
 
   void draw_overload() {
-    Table table("[[faults]]");
-    table.set("kind", "slow_cpu");
-    table.set("target", extras_.one_of({"relays", "relays", "relays:0", "pool", "pickers"}));
+    Table table =
+        fault_of("slow_cpu", extras_.one_of({"relays", "relays", "relays:0", "pool", "pickers"}));
     table.set("factor", extras_.scattered(10.0, 300.0));
-    const double lasts_s = table.set("for_s", extras_.scattered(0.5, 12.0));
-    table.set("at_s", extras_.uniform(0, kStormEndsS - lasts_s));
-    trial_.faults.push_back(table.text());
+    add_at_any_time(table, extras_, 0.5, 12.0);
   }
 
   void draw_speed_limit() {
-    Table table("[[faults]]");
-    table.set("kind", "speed_limit");
-    table.set("target", robots_[extras_.below(robots_.size())].name);
+    Table table = fault_of("speed_limit", robots_[extras_.below(robots_.size())].name);
     table.set("to", extras_.one_of({0.0, 0.1, 0.5, 0.9}));
-    const double lasts_s = table.set("for_s", extras_.scattered(0.005, 8.0));
-    table.set("at_s", extras_.uniform(0, kStormEndsS - lasts_s));
-    trial_.faults.push_back(table.text());
+    add_at_any_time(table, extras_, 0.005, 8.0);
   }
 
   void draw_link(Table& table) {
@@ -302,9 +298,7 @@ class Draw : private Dice {
     const std::string target = draw_target(robots_);
     double at_s = uniform(0, kStormEndsS - 8);
     for (int count = scattered(3, 15); count > 0; --count) {
-      Table table("[[faults]]");
-      table.set("kind", "pause");
-      table.set("target", target);
+      Table table = fault_of("pause", target);
       table.set("at_s", at_s);
       at_s += table.set("for_s", scattered(0.005, 0.1));
       at_s += scattered(0.001, 0.4);
@@ -316,14 +310,10 @@ class Draw : private Dice {
   void draw_bad_disk_and_power_cut() {
     const std::string target = draw_target(robots_);
     const double at_s = uniform(1, kStormEndsS - 4);
-    Table disk("[[faults]]");
-    disk.set("kind", one_of({"disk_stall", "disk_full"}));
-    disk.set("target", target);
+    Table disk = fault_of(one_of({"disk_stall", "disk_full"}), target);
     disk.set("at_s", at_s);
     const double lasts_s = disk.set("for_s", scattered(0.02, 2.0));
-    Table cut("[[faults]]");
-    cut.set("kind", "power_loss");
-    cut.set("target", target);
+    Table cut = fault_of("power_loss", target);
     cut.set("at_s", at_s + lasts_s * uniform(0.2, 1.2));
     cut.set("for_s", scattered(0.005, 1.0));
     trial_.faults.insert(trial_.faults.end(), {disk.text(), cut.text()});

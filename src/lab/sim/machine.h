@@ -4,6 +4,7 @@
 #include <array>
 #include <cstdint>
 #include <functional>
+#include <map>
 #include <string>
 #include <vector>
 
@@ -12,9 +13,25 @@
 #include "lab/scenario/scenario.h"
 #include "lab/sim/agenda.h"
 #include "lab/sim/port.h"
-#include "lab/sim/shard.h"
+#include "lab/world/camera.h"
 
 namespace leash::sim {
+
+// A part of the fleet that one thread at a time runs: all that its machines share.
+struct alignas(64) Shard {
+  lab::Picture& picture(std::size_t bytes) {
+    return pictures.try_emplace(bytes, bytes).first->second;
+  }
+
+  const lab::Scenario& scenario;
+  const std::filesystem::path dir;
+  records::Writer records;
+  Mailboxes& mailboxes;
+  std::size_t index = 0;
+  Agenda agenda;
+  Fabric fabric{mailboxes, index, agenda};
+  std::map<std::size_t, lab::Picture> pictures;  // By size.
+};
 
 class Machine : private PortOwner {
  public:

@@ -25,16 +25,11 @@ class RobotMachine final : public Machine,
   Result<> finish() override;
 
  private:
-  struct Capture {
-    Duration at;
-    lab::StateVector state;
-  };
-
   struct Process {
     explicit Process(RobotMachine& machine);
 
     std::uint32_t trip = 0;  // The one that the Control was last told of.
-    std::vector<Capture> captures;
+    std::vector<lab::Exposure> captures;
     std::vector<guard::Order> orders;
     std::vector<guard::Report> reports;
     std::size_t reports_taken = 0;

@@ -4,9 +4,9 @@
 #include <optional>
 
 #include "lab/sim/machine.h"
+#include "lab/world/dispatch.h"
 #include "lab/world/fake_model.h"
 #include "lab/world/recorded_model.h"
-#include "server/server.h"
 
 namespace leash::sim {
 
@@ -19,12 +19,10 @@ class ServerMachine final : public Machine {
     explicit Process(ServerMachine& machine)
         : model(machine.shard_.scenario, machine.index_, machine.random_()),
           recorded(machine.shard_.scenario, machine.index_, model, machine.shard_.records),
-          server(machine.now(),
-                 {.name = machine.node_.name,
-                  .relays = machine.first_relays(),
-                  .slots = machine.shard_.scenario.server_group(machine.index_).slots,
-                  .max_batch = machine.shard_.scenario.server_group(machine.index_).batch},
-                 machine.port_, recorded, machine.random_()) {}
+          server(
+              machine.now(),
+              lab::server_options(machine.shard_.scenario, machine.index_, machine.first_relays()),
+              machine.port_, recorded, machine.random_()) {}
 
     lab::FakeModel model;
     lab::RecordedModel recorded;

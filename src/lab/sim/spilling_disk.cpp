@@ -8,7 +8,6 @@
 namespace leash::sim {
 namespace {
 
-constexpr std::uint64_t kFreeBytes = std::uint64_t{1} << 34;
 constexpr std::size_t kSpillBytes = 15 << 10;
 
 }  // namespace
@@ -56,17 +55,6 @@ Result<std::vector<io::FileInfo>> SpillingDisk::list() {
   for (const auto& [name, file] : files_) files.push_back({name, file.spilled + file.tail.size()});
   return files;
 }
-
-Result<> SpillingDisk::rename(const std::string& /*from*/, const std::string& /*to*/) {
-  return fail("a simulated robot only writes its log");
-}
-
-Result<std::string> SpillingDisk::read(const std::string& /*name*/, std::uint64_t /*offset*/,
-                                       std::size_t /*bytes*/) {
-  return fail("a simulated robot only writes its log");
-}
-
-Result<std::uint64_t> SpillingDisk::free_bytes() { return kFreeBytes; }
 
 void SpillingDisk::lose_power(Random& random) {
   for (auto& [name, file] : files_) {

@@ -17,12 +17,13 @@ class SpillingDisk final : public io::Disk {
   explicit SpillingDisk(std::filesystem::path folder) : folder_(std::move(folder)) {}
 
   Result<std::unique_ptr<io::File>> create(const std::string& name) override;
-  Result<> rename(const std::string& from, const std::string& to) override;
+  Result<> rename(const std::string&, const std::string&) override { return fail(kOnlyWrites); }
   Result<> remove(const std::string& name) override;
   Result<std::vector<io::FileInfo>> list() override;
-  Result<std::string> read(const std::string& name, std::uint64_t offset,
-                           std::size_t bytes) override;
-  Result<std::uint64_t> free_bytes() override;
+  Result<std::string> read(const std::string&, std::uint64_t, std::size_t) override {
+    return fail(kOnlyWrites);
+  }
+  Result<std::uint64_t> free_bytes() override { return std::uint64_t{1} << 34; }
 
   // Lets so many more creates, appends and syncs succeed. Absent: all of them.
   void fail_after(std::optional<int> calls) { calls_left_ = calls; }
@@ -32,6 +33,8 @@ class SpillingDisk final : public io::Disk {
   Result<> close();
 
  private:
+  static constexpr std::string_view kOnlyWrites = "a simulated robot only writes its log";
+
   struct Content {
     std::uint64_t spilled = 0;
     std::string tail;

@@ -29,6 +29,11 @@ class Shutter {
 using StateVector = std::array<float, 5>;
 StateVector state_of(const Motion& motion);
 
+struct Exposure {
+  Duration at;
+  StateVector state;
+};
+
 // A grey 224x224 JPEG, padded to size with comments. The first holds the state and frame number.
 class Picture {
  public:

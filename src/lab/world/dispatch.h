@@ -1,4 +1,4 @@
-// What a lab robot's own software does.
+// How a scenario sets up the shipped nodes, and what a lab robot's own software does.
 #pragma once
 
 #include <algorithm>
@@ -8,19 +8,43 @@
 #include "host/robot/control.h"
 #include "lab/world/body.h"
 #include "lab/world/camera.h"
+#include "relay/relay.h"
+#include "server/server.h"
 
 namespace leash::lab {
 
 inline std::string view_name(int index) { return "view-" + std::to_string(index + 1); }
 
-inline host::RobotOptions robot_options(const Scenario& scenario, NodeIndex node) {
+inline host::RobotOptions robot_options(const Scenario& scenario, NodeIndex node,
+                                        std::vector<std::string> relays) {
   const RobotGroup& group = scenario.robot_group(node);
   host::RobotOptions options{.name = scenario.nodes[node].name,
                              .limits = group.limits,
                              .pin = {group.model_version, group.fallback_version},
                              .priority = group.priority};
+  options.relays = std::move(relays);
   for (int view = 0; view < group.views; ++view) options.cameras.push_back(view_name(view));
   return options;
+}
+
+inline relay::Options relay_options(const Scenario& scenario, NodeIndex node, std::string address,
+                                    std::vector<std::string> relays) {
+  return {.name = scenario.nodes[node].name,
+          .address = std::move(address),
+          .relays = std::move(relays),
+          .max_wait = scenario.relays.max_wait,
+          .uplink = scenario.relays.uplink_all ? relay::Uplink::kAll : relay::Uplink::kPaced};
+}
+
+inline server::Options server_options(const Scenario& scenario, NodeIndex node,
+                                      std::vector<std::string> relays) {
+  const ServerGroup& group = scenario.server_group(node);
+  return {scenario.nodes[node].name, std::move(relays), group.slots, group.batch};
+}
+
+inline records::Plan record_of(const wire::Plan& plan, const std::string& relay, Duration at) {
+  return {at, relay, BootId{plan.frame().boot()}, Epoch{plan.epoch()},
+          FrameNumber{plan.frame().number()}};
 }
 
 // When its trip changes. It was last told of trip `told`.
@@ -62,11 +86,17 @@ inline void heed_orders(host::Control& robot, const Scenario& scenario, NodeInde
   if (robot.tasks().set_priority(host::TaskId{trip}, priority)) robot.follow_tasks();
 }
 
-// Gives it the images of one frame. `oldest` is when the other cameras fired.
-inline FrameNumber show(host::Control& robot, const RobotGroup& group, Instant captured,
-                        Instant oldest, const std::string& jpeg, const StateVector& state) {
+// Gives it the images of one frame, once `witness` has been given the record of that.
+inline void show(host::Control& robot, const RobotGroup& group, const SkewedClock& clock,
+                 Picture& picture, const Exposure& exposure, const auto& witness) {
+  const Instant captured = clock.read(exposure.at);
+  const Instant oldest = captured - group.views_lead;  // When the other cameras fired.
+  const FrameNumber number = robot.next_frame();
+  witness(
+      records::Frame{std::max(exposure.at - group.views_lead, 0us), robot.boot(), number, oldest});
+  const std::string& jpeg = picture.take(number, exposure.state);
   for (int view = 0; view < group.views; ++view) robot.add_view(view_name(view), oldest, jpeg);
-  return robot.add_frame(captured, jpeg, state);
+  robot.add_frame(captured, jpeg, exposure.state);
 }
 
 }  // namespace leash::lab

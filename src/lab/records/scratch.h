@@ -1,16 +1,16 @@
-// A temporary folder that is removed however this process ends.
+// A temporary folder that is removed however this process and its children end.
 #pragma once
 
 #include <sys/types.h>
 
 #include <filesystem>
 
-namespace leash::capacity {
+namespace leash::records {
 
 class Scratch {
  public:
   // It forks, so make it before any thread. Throws std::system_error.
-  Scratch();
+  explicit Scratch(const std::string& name);
   Scratch(const Scratch&) = delete;
   ~Scratch();
 
@@ -22,4 +22,4 @@ class Scratch {
   int pipe_ = -1;
 };
 
-}  // namespace leash::capacity
+}  // namespace leash::records

@@ -1,4 +1,4 @@
-#include "lab/capacity/scratch.h"
+#include "lab/records/scratch.h"
 
 #include <fcntl.h>
 #include <sys/wait.h>
@@ -9,7 +9,7 @@
 #include <cstdlib>
 #include <system_error>
 
-namespace leash::capacity {
+namespace leash::records {
 namespace {
 
 [[noreturn]] void sweep(const std::filesystem::path& folder, int pipe) {
@@ -22,8 +22,8 @@ namespace {
 
 }  // namespace
 
-Scratch::Scratch() {
-  std::string pattern = std::filesystem::temp_directory_path() / "leash-capacity-XXXXXX";
+Scratch::Scratch(const std::string& name) {
+  std::string pattern = std::filesystem::temp_directory_path() / (name + "-XXXXXX");
   std::array<int, 2> ends{};
   if (::mkdtemp(pattern.data()) == nullptr || ::pipe2(ends.data(), O_CLOEXEC) != 0 ||
       (sweeper_ = ::fork()) < 0) {  // NOLINT(bugprone-assignment-in-if-condition)
@@ -40,4 +40,4 @@ Scratch::~Scratch() {
   ::waitpid(sweeper_, nullptr, 0);
 }
 
-}  // namespace leash::capacity
+}  // namespace leash::records

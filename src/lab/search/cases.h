@@ -1,0 +1,61 @@
+// The random fleets that the search draws, and what it holds them to.
+#pragma once
+
+#include <array>
+#include <cstdint>
+#include <string>
+#include <string_view>
+#include <vector>
+
+namespace leash::search {
+
+// Each also asks that no promise breaks. All but the first compare two runs or two groups.
+enum class Property : std::uint8_t {
+  kRecovery,
+  kLateRobots,
+  kUselessServers,
+  kOneMoreServer,
+  kLaterExpiry,
+  kBadRelay,
+  kPinnedRobots,
+  kBatching
+};
+
+inline constexpr std::array<std::string_view, 8> kPropertyNames = {
+    "recovery",     "late-robots", "useless-servers", "one-more-server",
+    "later-expiry", "bad-relay",   "pinned-robots",   "batching"};
+
+constexpr std::string_view name_of(Property property) {
+  return kPropertyNames[static_cast<std::size_t>(property)];
+}
+
+// A scenario file, in parts that can be left out.
+struct Trial {
+  std::string fleet;
+  std::vector<std::string> faults;
+
+  [[nodiscard]] std::string text() const;
+};
+
+// Every fault ends, and the fleet then has time enough to show that it recovers.
+Trial draw_trial(std::uint64_t seed);
+
+// Groups that only the variant has.
+inline constexpr std::string_view kLateRobots = "late";
+inline constexpr std::string_view kUselessServers = "useless";
+// A group of robots that is in all else like kUsualRobots.
+inline constexpr std::string_view kPinnedRobots = "pinned";
+inline constexpr std::string_view kUsualRobots = "pickers";
+
+// Two scenario files, with no seed: a fleet, and the same with a change that should cost it little.
+struct Pair {
+  Property property = Property::kLateRobots;
+  std::string reference;  // Empty for kPinnedRobots, which compares two groups of the variant.
+  std::string variant;
+  std::string change;  // In words.
+};
+
+// For any property but kRecovery.
+Pair draw_pair(Property property, std::uint64_t seed);
+
+}  // namespace leash::search
