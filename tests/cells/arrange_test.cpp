@@ -76,6 +76,28 @@ TEST_F(ArrangeTest, EveryRelaySteersWhileOneHearsANodeThatIgnoresPlaces) {
   EXPECT_THAT(places(), ElementsAre(0, 0, 0));
 }
 
+TEST_F(ArrangeTest, StrainSplitsACellInFourUnlessThatLeavesItsPartsTiny) {
+  for (const auto& [robots, cells] : {std::pair(400U, 4), {100U, 2}, {60U, 1}}) {
+    count({robots, 0, 0, 0, 0, 0});
+    censuses_[3].set_split_for_s(1);
+    EXPECT_EQ(std::ranges::count(places(), 0), cells) << robots;
+  }
+}
+
+TEST(CellSplit, IsShortForOneSpellAndLongIfTheStrainReturns) {
+  Instant now;
+  CellSplit split;
+  split.on_strain(now);
+  EXPECT_EQ(split.left(now), 20s);
+  split.on_strain(now += 25s);
+  EXPECT_EQ(split.left(now), 250s);
+  split.on_strain(now += 255s);
+  EXPECT_EQ(split.left(now), 10min);
+  EXPECT_EQ(split.left(now += 11min), 0s);
+  split.on_strain(now);
+  EXPECT_EQ(split.left(now), 20s);
+}
+
 TEST_F(ArrangeTest, OnlyAVersionWithFewSlotsGathers) {
   count({550, 550, 550, 550, 550});
   for (wire::Census& census : censuses_) {

@@ -56,6 +56,30 @@ TEST(Cells, ThreeSlotsAreNeverSplit) {
   EXPECT_GT(run.report.pool_busy, 0.7);
 }
 
+// One such relay can pace about a third of the fleet, and all of it wants to drive at once.
+Simulated starved(std::string_view times, std::string_view faults) {
+  return Simulated(fmt::format(R"(
+    {}
+    limits.expire_after_ms = 1500
+    robots = [{{count = 160, frame_kb = 1, trip_m = [150, 200]}}]
+    servers = [{{count = 80}}]
+    faults = [{{at_s = 4, kind = "slow_cpu", target = "relays", factor = 20, {}}}])",
+                               times, faults));
+}
+
+TEST(Cells, RelaysThatAreShortOfProcessorTimeShareTheFleetAndSurviveALoss) {
+  const Simulated run = starved("warmup_s = 12\nduration_s = 8",
+                                "for_s = 99}, {at_s = 14, kind = 'kill', target = 'relays:0'");
+  EXPECT_EQ(run.report.relays.size(), 4);
+  EXPECT_GT(run.report.fresh_share, 0.9);
+}
+
+TEST(Cells, TheyMergeAgainOnceThatHasPassed) {
+  const Simulated run = starved("warmup_s = 40\nduration_s = 2", "for_s = 2");
+  EXPECT_EQ(run.report.relays.size(), 1);
+  EXPECT_GT(run.report.fresh_share, 0.9);
+}
+
 TEST(Cells, TwoShareThePoolByWeightAndAPinnedGroupMeetsItsServersInOne) {
   const Simulated run(R"(
     duration_s = 20

@@ -20,7 +20,7 @@ limits.expire_after_ms = {}
 relays.count = {}
 robots.count = {}
 servers.count = {}
-faults = [{{at_s = {:.1f}, for_s = {:.1f}, kind = "kill", target = "relays:steering"}}]
+faults = [{{at_s = {:.1f}, for_s = {:.1f}, kind = "kill", target = "relays:steering:0"}}]
 )",
                                     to_seconds(kWarmup), to_seconds(duration), expiry / 1ms,
                                     std::max(2, robots / 100), robots, (robots + 1) / 2,
