@@ -7,6 +7,7 @@
 #include <utility>
 
 #include "io/warnings.h"
+#include "log/segment.h"
 #include "retention/transfer.h"
 
 namespace leash::archive {
@@ -30,15 +31,14 @@ class Intake {
  private:
   Result<Reply::Kind> take_offer(const Offer& offer);
   Result<Reply::Kind> take_piece(std::string_view piece);
-  Result<> store();
-  Result<> list_in_manifest();
+  Result<Reply::Kind> confirm();
   Result<bool> holds_offer(const std::string& name);
   void look_for_damage();
 
   io::Disk& disk_;
   io::Warn warn_;
   Offer offer_;
-  std::string final_name_;
+  log::Segment segment_;  // The offer's, under the name that it gets here.
   std::unique_ptr<io::File> incoming_;
   std::uint64_t bytes_to_come_ = 0;
 };

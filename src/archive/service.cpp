@@ -1,8 +1,6 @@
 #include "archive/service.h"
 
-// clang-format off
-#include <utility>  // Asio 1.74 forgets it.
-// clang-format on
+#include "retention/channel.h"
 
 #include <algorithm>
 #include <boost/asio/post.hpp>
@@ -12,10 +10,9 @@
 #include <optional>
 
 #include "archive/intake.h"
+#include "base/try.h"
 #include "host/common_config.h"
 #include "io/disk/posix_disk.h"
-#include "io/warnings.h"
-#include "retention/channel.h"
 
 namespace leash::archive {
 namespace {
@@ -26,18 +23,20 @@ constexpr std::size_t kDiskThreads = 8;
 // What a file takes on the disk however small it is.
 constexpr std::uint64_t kBytesPerOffer = 4096;
 
-struct Caller {
-  std::unique_ptr<retention::TlsChannel> channel;
+struct Connection {
+  Connection(io::Loop& loop, io::tcp::socket socket) : channel(loop, std::move(socket)) {}
+
+  void close() {
+    closed = true;
+    channel.close();
+  }
+
+  retention::TlsChannel channel;
   io::Claim claim;
   bool proven = false;
   bool closed = false;
   std::unique_ptr<io::Disk> disk;
   std::optional<Intake> intake;
-
-  void close() {
-    closed = true;
-    channel->close();
-  }
 };
 
 }  // namespace
@@ -60,65 +59,55 @@ ServiceConfig read_service_config(config::Table root) {
 class Service::Sessions {
  public:
   Sessions(io::Loop& loop, ServiceConfig config, io::Warn warn)
-      : loop_(loop),
-        config_(std::move(config)),
-        warnings_(std::move(warn)),
-        listener_(loop, [this](std::unique_ptr<retention::TlsChannel> channel) {
-          greet(std::move(channel));
-        }) {}
+      : loop_(loop), config_(std::move(config)), warnings_(std::move(warn)) {}
 
-  Result<std::uint16_t> start() {
-    return io::make_disk(config_.folder)
-        .and_then([&](std::unique_ptr<io::Disk> root) {
-          root_ = std::move(root);
-          return io::resolve_address(config_.listen);
-        })
-        .and_then([&](const io::Address& address) { return listener_.listen(address); });
+  Result<std::uint16_t> start() try {
+    root_ = TRY(io::make_disk(config_.folder));
+    io::listen(acceptor_, TRY(io::resolve_address(config_.listen)));
+    io::accept_each(acceptor_, [this](io::tcp::socket socket) { greet(std::move(socket)); });
+    return acceptor_.local_endpoint().port();
+  } catch (const boost::system::system_error& error) {
+    return fail("cannot listen on {}: {}", config_.listen, error.code().message());
   }
 
   void set_keyring(io::Keyring keyring) { config_.keyring = std::move(keyring); }
 
  private:
-  using Handle = std::list<Caller>::iterator;
+  using Handle = std::list<Connection>::iterator;
 
-  void greet(std::unique_ptr<retention::TlsChannel> channel) {
+  void greet(io::tcp::socket socket) {
     if (sessions_.size() >= kMaxSessions) {
       // Strangers who only connect must not keep robots out. A robot turned away calls again.
-      const auto stranger = std::find_if(sessions_.begin(), sessions_.end(), [](const Caller& one) {
-        return !one.proven && !one.closed;
-      });
+      const auto stranger = std::ranges::find_if(
+          sessions_, [](const Connection& one) { return !one.proven && !one.closed; });
       if (stranger == sessions_.end()) return;
       stranger->close();
     }
-    const auto session = sessions_.insert(sessions_.end(), {.channel = std::move(channel)});
-    session->channel->answer(
-        [this, session](std::string_view text) {
-          return io::parse_claim(text).and_then([&](const io::Claim& claim) {
-            session->claim = claim;
-            return key_for(claim);
-          });
+    boost::system::error_code gone;
+    const std::string host = socket.remote_endpoint(gone).address().to_string();
+    const auto session = sessions_.emplace(sessions_.end(), loop_, std::move(socket));
+    session->channel.answer(
+        [this, session](std::string_view text) -> Result<io::Secret> {
+          session->claim = TRY(io::parse_claim(text));
+          return key_for(session->claim);
         },
-        [this, session](const Result<>& shaken) { welcome(session, shaken); });
+        [this, session, host](const Result<>& shaken) {
+          if (shaken) return welcome(session);
+          const std::string& name = session->claim.identity.name;
+          if (!name.empty())
+            warn(fmt::format("refused {} at {}: {}", name, host, shaken.error().message));
+          sessions_.erase(session);
+        });
   }
 
   [[nodiscard]] Result<io::Secret> key_for(const io::Claim& claim) const {
     if (claim.identity.role != wire::Role::kRobot) return fail("its key is not a robot's");
-    return io::admit(config_.keyring, claim).map([&](const io::Secret& secret) {
-      return io::derive_key(secret, claim.identity).key;
-    });
+    return io::derive_key(TRY(io::admit(config_.keyring, claim)), claim.identity).key;
   }
 
-  void welcome(Handle session, const Result<>& shaken) {
+  void welcome(Handle session) {
     const std::string& name = session->claim.identity.name;
-    if (!shaken) {
-      if (!name.empty()) {
-        warn(fmt::format("refused {} at {}: {}", name, session->channel->peer_host(),
-                         shaken.error().message));
-      }
-      sessions_.erase(session);
-      return;
-    }
-    for (Caller& earlier : sessions_) {
+    for (Connection& earlier : sessions_) {
       if (earlier.proven && earlier.claim.identity.name == name) earlier.close();
     }
     session->proven = true;
@@ -126,7 +115,7 @@ class Service::Sessions {
   }
 
   void listen_to(Handle session) {
-    session->channel->receive([this, session](const Result<std::string>& message) {
+    session->channel.receive([this, session](const Result<std::string>& message) {
       Request request;
       if (!message || !request.ParseFromString(*message)) {
         sessions_.erase(session);
@@ -142,7 +131,7 @@ class Service::Sessions {
   }
 
   Result<> allow(const io::Claim& claim, const Request& request) {
-    if (const Result<io::Secret> key = key_for(claim); !key) return tl::unexpected(key.error());
+    TRY(key_for(claim));
     if (loop_.clock().now() >= day_ends_) {
       day_ends_ = loop_.clock().now() + 24h;
       taken_today_.clear();
@@ -154,16 +143,14 @@ class Service::Sessions {
   }
 
   // On a disk thread.
-  Result<Reply::Kind> take(Caller& session, const Request& request) {
+  Result<Reply::Kind> take(Connection& session, const Request& request) {
     if (session.intake) return session.intake->take(request);
     const std::string& name = session.claim.identity.name;
-    return io::make_disk(config_.folder / folder_name(name)).and_then([&](auto disk) {
-      session.disk = std::move(disk);
-      const auto tell = [this, name](const std::string& what) {
-        loop_.post([this, sentence = name + ": " + what] { warn(sentence); });
-      };
-      return session.intake.emplace(*session.disk, tell).take(request);
-    });
+    session.disk = TRY(io::make_disk(config_.folder / folder_name(name)));
+    const auto tell = [this, name](const std::string& what) {
+      loop_.post([this, sentence = name + ": " + what] { warn(sentence); });
+    };
+    return session.intake.emplace(*session.disk, tell).take(request);
   }
 
   void answer(Handle session, const Result<Reply::Kind>& outcome) {
@@ -173,11 +160,11 @@ class Service::Sessions {
       reply.set_why(outcome.error().message);
       warn(fmt::format("refused {}: {}", session->claim.identity.name, reply.why()));
     }
-    session->channel->send(reply.SerializeAsString(),
-                           [this, session, goes_on = outcome.has_value()](const Result<>& sent) {
-                             if (sent && goes_on) return listen_to(session);
-                             sessions_.erase(session);
-                           });
+    session->channel.send(reply.SerializeAsString(),
+                          [this, session, goes_on = outcome.has_value()](const Result<>& sent) {
+                            if (sent && goes_on) return listen_to(session);
+                            sessions_.erase(session);
+                          });
   }
 
   void warn(const std::string& sentence) { warnings_.say(loop_.clock().now(), sentence); }
@@ -188,8 +175,8 @@ class Service::Sessions {
   std::unique_ptr<io::Disk> root_;  // Held, so that a second archive cannot start on it.
   std::map<std::string, std::uint64_t> taken_today_;
   Instant day_ends_ = Instant::min();
-  std::list<Caller> sessions_;  // Oldest first.
-  retention::TlsListener listener_;
+  std::list<Connection> sessions_;  // Oldest first.
+  io::tcp::acceptor acceptor_{loop_.context()};
   boost::asio::thread_pool disk_threads_{kDiskThreads};  // Last, so that they end first.
 };
 

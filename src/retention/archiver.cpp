@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <cmath>
 
+#include "base/try.h"
 #include "log/history.h"
 #include "log/space.h"
 
@@ -23,9 +24,7 @@ Request offer_of(const log::Segment& segment, const std::string& sha256) {
 }  // namespace
 
 Result<> Archiver::run(Link* archive) {
-  Result<std::vector<log::Segment>> listed = log::list_segments(disk_);
-  if (!listed) return tl::unexpected(listed.error());
-  std::vector<log::Segment>& segments = *listed;
+  std::vector<log::Segment> segments = TRY(log::list_segments(disk_));
   // What is not sealed is the running boot's newest. Nothing after it was put there by this robot.
   const auto open = std::find_if(segments.rbegin(), segments.rend(),
                                  [&](const log::Segment& one) { return one.boot == running_; });
@@ -43,9 +42,7 @@ Result<> Archiver::run(Link* archive) {
     const bool goes = i < expired || (archive != nullptr && i + kAlwaysKept < segments.size() &&
                                       hours_left() < kRoomWanted.count());
     if (archive != nullptr && (goes || !copied_.contains(segment.name))) {
-      const Result<bool> copied = copy(*archive, segment, goes);
-      if (!copied) return tl::unexpected(copied.error());
-      if (!*copied) continue;
+      if (!TRY(copy(*archive, segment, goes))) continue;
       copied_.insert(segment.name);
     }
     if (!goes) continue;
@@ -90,30 +87,19 @@ Result<bool> Archiver::copy(Link& archive, const log::Segment& segment, bool mus
   if (const Result<> valid = check_segment({segment.name, segment.bytes}); !valid) {
     return skip(valid.error());
   }
-  if (!must_confirm) {
-    // After a start, this spares reading every segment that is being kept.
-    const Result<Reply::Kind> known = archive.ask(offer_of(segment, ""));
-    if (!known) return tl::unexpected(known.error());
-    if (*known == Reply::LISTED) return true;
-  }
+  // After a start, this spares reading every segment that is being kept.
+  if (!must_confirm && TRY(archive.ask(offer_of(segment, ""))) == Reply::LISTED) return true;
   const Result<std::string> sha256 = sha256_of(disk_, segment.name);
   if (!sha256) return skip(sha256.error());
-  return send(archive, segment, *sha256).map([] { return true; });
-}
-
-Result<> Archiver::send(Link& archive, const log::Segment& segment, const std::string& sha256) {
-  Result<Reply::Kind> reply = archive.ask(offer_of(segment, sha256));
+  Reply::Kind reply = TRY(archive.ask(offer_of(segment, *sha256)));
   for (std::uint64_t sent = 0; reply == Reply::WANTED && sent < segment.bytes;
        sent += kPieceBytes) {
-    reply = disk_.read(segment.name, sent, kPieceBytes).and_then([&](std::string piece) {
-      Request request;
-      request.set_piece(std::move(piece));
-      return archive.ask(request);
-    });
+    Request request;
+    *request.mutable_piece() = TRY(disk_.read(segment.name, sent, kPieceBytes));
+    reply = TRY(archive.ask(request));
   }
-  if (!reply) return tl::unexpected(reply.error());
-  if (*reply != Reply::CONFIRMED) return fail("the archive did not confirm {}", segment.name);
-  return {};
+  if (reply != Reply::CONFIRMED) return fail("the archive did not confirm {}", segment.name);
+  return true;
 }
 
 }  // namespace leash::retention

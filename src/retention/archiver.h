@@ -2,7 +2,6 @@
 #pragma once
 
 #include <map>
-#include <optional>
 #include <set>
 #include <string>
 #include <vector>
@@ -39,7 +38,6 @@ class Archiver {
   Duration span_of(const log::Segment& segment, const log::Segment& next);
   // False if the trouble is this segment's own. An error if it is the archive's.
   Result<bool> copy(Link& archive, const log::Segment& segment, bool must_confirm);
-  Result<> send(Link& archive, const log::Segment& segment, const std::string& sha256);
 
   io::Disk& disk_;
   BootId running_;

@@ -1,13 +1,11 @@
 // Whole messages over TCP, secured by TLS with a key that comes from the robot's node key.
 #pragma once
 
-#include <functional>
-#include <memory>
-#include <optional>
-#include <string>
-#include <string_view>
+#include "io/tcp.h"
 
-#include "io/address.h"
+#include <boost/asio/ssl/stream.hpp>
+#include <boost/endian/buffers.hpp>
+
 #include "io/keys.h"
 #include "io/loop.h"
 
@@ -19,44 +17,34 @@ class TlsChannel {
  public:
   using Done = std::function<void(Result<>)>;
   // The node key that goes with a claim, if that is to be admitted.
-  using KeyFor = std::function<Result<io::Secret>(std::string_view claim)>;
+  using KeyOfClaim = std::function<Result<io::Secret>(std::string_view claim)>;
 
-  explicit TlsChannel(io::Loop& loop);
-  ~TlsChannel();
+  TlsChannel(io::Loop& loop, io::tcp::socket socket);
 
-  // Takes the first of the addresses that answers.
-  void dial(std::vector<io::Address> addresses, const io::NodeKey& key, Done done);
-  // For a channel from a TlsListener.
-  void answer(KeyFor key_for, Done done);
+  // The robot's side. After a failure to connect, another address may be tried.
+  void connect(const io::Address& address, Done done);
+  void prove(const io::NodeKey& key, Done done);
+  // The archive's side.
+  void answer(KeyOfClaim key_of, Done done);
+
   void send(std::string_view message, Done done);
   void receive(std::function<void(Result<std::string>)> done);
   // What is under way fails, and so does all that follows.
   void close();
 
-  [[nodiscard]] std::string peer_host() const;
-
  private:
-  friend class TlsListener;
-  struct State;
-  std::unique_ptr<State> state_;
-};
+  static boost::asio::ssl::context& context();
+  auto within(Duration limit, Done done);
+  void shake_hands(boost::asio::ssl::stream_base::handshake_type side, Done done);
 
-// Its loop must not run again once it is gone.
-class TlsListener {
- public:
-  using Accepted = std::function<void(std::unique_ptr<TlsChannel>)>;
-
-  TlsListener(io::Loop& loop, Accepted accepted);
-  ~TlsListener();
-
-  // Returns the port, which is a free one if the address had 0.
-  Result<std::uint16_t> listen(const io::Address& address);
-
- private:
-  void accept();
-
-  struct State;
-  std::unique_ptr<State> state_;
+  io::Loop& loop_;
+  boost::asio::ssl::stream<io::tcp::socket> stream_;
+  io::Timer deadline_;
+  io::NodeKey key_;
+  KeyOfClaim key_of_;
+  std::string why_;  // A better reason than the socket's, if there is one.
+  boost::endian::big_uint32_buf_t length_{};
+  std::string buffer_;
 };
 
 }  // namespace leash::retention

@@ -1,9 +1,8 @@
 #include "retention/link.h"
 
-#include <functional>
 #include <optional>
-#include <utility>
 
+#include "base/try.h"
 #include "io/lookup.h"
 #include "retention/channel.h"
 
@@ -20,25 +19,14 @@ class TlsLink final : public Link {
         stop_(stop) {}
 
   Result<Reply::Kind> ask(const Request& request) override {
-    const std::string message = request.SerializeAsString();
-    return connect()
-        .and_then([&] { return pace(message.size()); })
-        .and_then([&] { return await<void>([&](auto done) { channel_.send(message, done); }); })
-        .and_then([&] { return await<std::string>([&](auto done) { channel_.receive(done); }); })
-        .and_then([](const std::string& bytes) -> Result<Reply::Kind> {
-          Reply reply;
-          if (!reply.ParseFromString(bytes)) return fail("its reply makes no sense");
-          if (reply.kind() == Reply::REFUSED) return fail("it refuses: {}", reply.why());
-          return reply.kind();
-        })
-        .map_error([&](const Error& error) {
-          return Error{fmt::format("the archive at {}: {}", address_, error.message)};
-        });
+    return exchange(request.SerializeAsString()).map_error([&](const Error& error) {
+      return Error{fmt::format("the archive at {}: {}", address_, error.message)};
+    });
   }
 
  private:
   // Starts something on the loop, and runs the loop until that is done.
-  template <typename T>
+  template <typename T = void>
   Result<T> await(const auto& start) {
     Result<T> outcome = fail("the robot is shutting down");
     if (stop_.stop_requested()) return outcome;
@@ -51,22 +39,33 @@ class TlsLink final : public Link {
   }
 
   Result<> connect() {
-    if (lookup_) return {};
-    return await<std::vector<io::Address>>(
-               [&](auto done) { lookup_.emplace(loop_, address_, done); })
-        .and_then([&](const std::vector<io::Address>& addresses) {
-          return await<void>([&](auto done) { channel_.dial(addresses, key_, done); });
-        });
+    const auto look_up = [&](auto done) { lookup_.emplace(loop_, address_, done); };
+    Result<> connected;
+    for (const io::Address& address : TRY(await<std::vector<io::Address>>(look_up))) {
+      connected = await([&](auto done) { channel_.connect(address, done); });
+      if (connected) break;
+    }
+    TRY(connected);
+    const Result<> proven = await([&](auto done) { channel_.prove(key_, done); });
+    if (proven) return {};
+    return fail(
+        "the handshake failed ({}); check that its keyring issued this robot's key, and has not "
+        "revoked it",
+        proven.error().message);
   }
 
-  Result<> pace(std::size_t bytes) {
-    std::optional<io::Timer> timer;
-    return await<void>(
-               [&](auto done) { timer.emplace(loop_, [done] { done({}); }).set(next_send_); })
-        .map([&] {
-          next_send_ =
-              loop_.clock().now() + from_seconds(static_cast<double>(bytes) / bytes_per_s_);
-        });
+  Result<Reply::Kind> exchange(const std::string& message) {
+    if (!lookup_) TRY(connect());
+    std::optional<io::Timer> pace;
+    TRY(await([&](auto done) { pace.emplace(loop_, [done] { done({}); }).set(next_send_); }));
+    next_send_ =
+        loop_.clock().now() + from_seconds(static_cast<double>(message.size()) / bytes_per_s_);
+    TRY(await([&](auto done) { channel_.send(message, done); }));
+    const std::string bytes = TRY(await<std::string>([&](auto done) { channel_.receive(done); }));
+    Reply reply;
+    if (!reply.ParseFromString(bytes)) return fail("its reply makes no sense");
+    if (reply.kind() == Reply::REFUSED) return fail("it refuses: {}", reply.why());
+    return reply.kind();
   }
 
   std::string address_;
@@ -76,7 +75,7 @@ class TlsLink final : public Link {
   std::stop_callback<std::function<void()>> on_stop_;
   std::stop_token stop_;
   std::optional<io::Lookup> lookup_;
-  TlsChannel channel_{loop_};
+  TlsChannel channel_{loop_, io::tcp::socket(loop_.context())};
   Instant next_send_ = loop_.clock().now();
 };
 

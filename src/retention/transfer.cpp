@@ -5,6 +5,7 @@
 
 #include <memory>
 
+#include "base/try.h"
 #include "log/segment.h"
 
 namespace leash::retention {
@@ -26,10 +27,9 @@ Result<std::string> sha256_of(io::Disk& disk, const std::string& name) {
                                                                      EVP_MD_CTX_free);
   bool ok = hash && EVP_DigestInit(hash.get(), EVP_sha256()) == 1;
   for (std::uint64_t offset = 0; ok; offset += kReadBytes) {
-    const Result<std::string> bytes = disk.read(name, offset, kReadBytes);
-    if (!bytes) return tl::unexpected(bytes.error());
-    ok = EVP_DigestUpdate(hash.get(), bytes->data(), bytes->size()) == 1;
-    if (bytes->size() < kReadBytes) break;
+    const std::string bytes = TRY(disk.read(name, offset, kReadBytes));
+    ok = EVP_DigestUpdate(hash.get(), bytes.data(), bytes.size()) == 1;
+    if (bytes.size() < kReadBytes) break;
   }
   std::string digest(SHA256_DIGEST_LENGTH, '\0');
   auto* const out = reinterpret_cast<unsigned char*>(digest.data());
