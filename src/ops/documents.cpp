@@ -17,11 +17,11 @@ constexpr std::uint32_t kLongExpiryMs = 1500;
 
 double rounded(double value, double parts = 100) { return std::round(value * parts) / parts; }
 
-Json or_null(const std::optional<double>& value) {
-  return value ? Json(rounded(*value, 1000)) : Json();
-}
-
-Json text_or_null(std::string_view bytes) { return bytes.empty() ? Json() : Json(as_text(bytes)); }
+// Null means unknown.
+Json only_if(bool known, const auto& value) { return known ? Json(value) : Json(); }
+Json or_null(std::optional<double> value) { return value ? Json(rounded(*value, 1000)) : Json(); }
+Json text_or_null(std::string_view bytes) { return only_if(!bytes.empty(), as_text(bytes)); }
+Json positive_or_null(auto value) { return only_if(value > 0, value); }
 
 Json refusals_by_reason(const auto& counts) {
   Json by_reason = Json::object();
@@ -43,12 +43,7 @@ Json relays_json(const Overview& fleet) {
         {{"name", as_text(relay.name())}, {"state", "silent"}, {"why", as_text(relay.why())}});
   }
   for (const auto& [relay, robots, isolated] : fleet.relays) {
-    std::uint64_t slots = 0;
-    std::uint64_t busy = 0;
-    for (const ServerState& server : relay->servers()) {
-      slots += server.lent();
-      busy += server.busy();
-    }
+    const auto [slots, busy] = slots_of(*relay);
     const char* state = relay->open() ? "open" : "closed";
     if (in_reserve(*relay)) state = "reserve";
     list.push_back({{"name", as_text(relay->name())},
@@ -64,13 +59,13 @@ Json relays_json(const Overview& fleet) {
   return list;
 }
 
-struct Model {
+struct ModelSums {
   std::vector<const ServerState*> servers;
   std::array<std::uint64_t, 4> outcomes{};
   std::size_t pinned_robots = 0;
 };
 
-Json json_of(std::string_view version, Model& model) {
+Json json_of(std::string_view version, ModelSums& model) {
   Json json = {{"version", as_text(version)}};
   const auto health = [](const ServerState* server) { return health_of(*server); };
   for (std::size_t i = 0; i < kServerHealths.size(); ++i) {
@@ -98,7 +93,7 @@ Json json_of(std::string_view version, Model& model) {
 }
 
 Json models_json(const Overview& fleet) {
-  std::map<std::string_view, Model> models;
+  std::map<std::string_view, ModelSums> models;
   for (const ServerState* server : fleet.servers) {
     models[server->model_version()].servers.push_back(server);
   }
@@ -152,16 +147,15 @@ Json pool_json(const ShortPool& pool) {
     words +=
         fmt::format(" About {} would carry the fleet{}.", pool.servers_wanted,
                     pool.expire_after_ms < kLongExpiryMs ? ", or fewer with a later expiry" : "");
-  const auto known = [](auto value) { return value > 0 ? Json(value) : Json(); };
   Json waits = Json::array();
   for (const RobotState* robot : pool.longest_waits) {
     waits.push_back({{"name", as_text(robot->name())}, {"waited_s", robot->waited_ms() / 1e3}});
   }
   return {{"words", words},
           {"servers", pool.servers},
-          {"servers_wanted", known(pool.servers_wanted)},
-          {"expire_after_ms", known(pool.expire_after_ms)},
-          {"s_per_metre", known(rounded(pool.s_per_metre))},
+          {"servers_wanted", positive_or_null(pool.servers_wanted)},
+          {"expire_after_ms", positive_or_null(pool.expire_after_ms)},
+          {"s_per_metre", positive_or_null(rounded(pool.s_per_metre))},
           {"longest_waits", std::move(waits)}};
 }
 
@@ -235,26 +229,24 @@ Json robot_json(const Overview& fleet, const Registry::Robot& entry) {
   const RobotState& robot = entry.state;
   const wire::Telemetry& telemetry = robot.telemetry();
   const auto trouble = trouble_of(robot, fleet.served);
-  const auto hindrance = hindrance_of(robot);
-  const auto placed = [&](float value) { return has_place(robot) ? Json(rounded(value)) : Json(); };
+  const auto placed = [&](float value) { return only_if(has_place(robot), rounded(value)); };
   const bool rated = robot.has_rates() && is_heard(robot);
   Json json;
   json["name"] = as_text(robot.name());
   json["state"] = kRobotStates[state_of(robot)];
-  json["cause"] =
-      state_of(robot) == wire::WAITING ? Json(word_for(kCauses, robot.cause())) : Json();
+  json["cause"] = only_if(state_of(robot) == wire::WAITING, word_for(kCauses, robot.cause()));
   json["trouble_kind"] = trouble ? Json(Trouble::kNames[trouble->kind]) : Json();
   json["trouble"] = trouble ? Json(trouble->words) : Json();
-  json["hindrance"] = hindrance ? Json(*hindrance) : Json();
+  json["hindrance"] = text_or_null(hindrance_of(robot).value_or(""));
   json["pause"] = text_or_null(pause_of(robot).value_or(""));
-  json["held_s"] = state_of(robot) == kHeld ? Json(robot.held_ms() / 1e3) : Json();
-  json["unfinished_tasks"] = robot.has_sign_off() ? Json(robot.sign_off().unfinished()) : Json();
+  json["held_s"] = only_if(state_of(robot) == kHeld, robot.held_ms() / 1e3);
+  json["unfinished_tasks"] = only_if(robot.has_sign_off(), robot.sign_off().unfinished());
   json["instruction"] = as_text(telemetry.instruction());
   json["x_m"] = placed(telemetry.x_m());
   json["y_m"] = placed(telemetry.y_m());
   json["yaw_rad"] = placed(telemetry.yaw_rad());
-  json["metres_per_s"] = rated ? Json(rounded(robot.rates().metres_per_s())) : Json();
-  json["waited_s"] = wants_to_move(robot) ? Json(robot.waited_ms() / 1e3) : Json();
+  json["metres_per_s"] = only_if(rated, rounded(robot.rates().metres_per_s()));
+  json["waited_s"] = only_if(wants_to_move(robot), robot.waited_ms() / 1e3);
   json["silent_s"] = robot.silent_ms() / 1e3;
   json["relay"] = as_text(entry.relay);
   json["epoch"] = robot.epoch();
@@ -265,7 +257,7 @@ Json robot_json(const Overview& fleet, const Registry::Robot& entry) {
   json["driven_m"] = static_cast<double>(telemetry.driven_mm()) / 1e3;
   json["missed_ticks"] = telemetry.missed_ticks();
   json["log_hours_left"] =
-      telemetry.has_log_hours_left() ? Json(rounded(telemetry.log_hours_left())) : Json();
+      only_if(telemetry.has_log_hours_left(), rounded(telemetry.log_hours_left()));
   json["refusals"] = refusals_by_reason(telemetry.refusals());
   return json;
 }
@@ -283,7 +275,7 @@ Json servers_json(const Overview& fleet) {
     list.push_back({{"name", as_text(server->name())},
                     {"health", kServerHealths[health_of(*server)]},
                     {"version", as_text(server->model_version())},
-                    {"latency_ms", server->latency_ms() > 0 ? Json(server->latency_ms()) : Json()},
+                    {"latency_ms", positive_or_null(server->latency_ms())},
                     {"silent_s", server->silent_ms() / 1e3},
                     {"build", text_or_null(server->build())}});
   }
@@ -291,22 +283,17 @@ Json servers_json(const Overview& fleet) {
 }
 
 Json floor_json(const Overview& fleet) {
-  Json names = Json::array(), xs = names, ys = names, yaws = names, states = names;
+  Json floor;
+  for (const char* column : {"name", "x", "y", "yaw", "state"}) floor[column] = Json::array();
   for (const auto& [name, robot] : fleet.registry.robots()) {
     if (!has_place(robot.state)) continue;
     const wire::Telemetry& telemetry = robot.state.telemetry();
-    names.push_back(as_text(name));
-    xs.push_back(rounded(telemetry.x_m()));
-    ys.push_back(rounded(telemetry.y_m()));
-    yaws.push_back(rounded(telemetry.yaw_rad(), 10));
-    states.push_back(state_of(robot.state));
+    floor["name"].push_back(as_text(name));
+    floor["x"].push_back(rounded(telemetry.x_m()));
+    floor["y"].push_back(rounded(telemetry.y_m()));
+    floor["yaw"].push_back(rounded(telemetry.yaw_rad(), 10));
+    floor["state"].push_back(state_of(robot.state));
   }
-  Json floor = Json::object();
-  floor["name"] = std::move(names);
-  floor["x"] = std::move(xs);
-  floor["y"] = std::move(ys);
-  floor["yaw"] = std::move(yaws);
-  floor["state"] = std::move(states);
   return floor;
 }
 

@@ -1,12 +1,15 @@
 #include "ops/endpoints.h"
 
+#include <sys/resource.h>
+#include <unistd.h>
+
+#include <condition_variable>
 #include <mutex>
 #include <optional>
 #include <thread>
 
 #include "io/clock.h"
 #include "ops/metrics.h"
-#include "ops/repeat.h"
 #include "ops/sampler.h"
 
 namespace leash::ops {
@@ -56,11 +59,7 @@ Reply common_reply(std::string_view path, std::string_view unready,
 
 class RelayEndpoints {
  public:
-  explicit RelayEndpoints(host::RelayHost& relay)
-      : relay_(relay), snapshots_(relay), sampling_(repeat(Sampler::kPeriod, [this] {
-          const std::scoped_lock lock(mutex_);
-          if (io::system_clock().now() - taken_at_ > Sampler::kPeriod / 4) refresh();
-        })) {}
+  explicit RelayEndpoints(host::RelayHost& relay) : relay_(relay), snapshots_(relay) {}
 
   Reply reply(std::string_view path, std::string_view query) {
     const std::scoped_lock lock(mutex_);
@@ -76,6 +75,16 @@ class RelayEndpoints {
   }
 
  private:
+  // So that a node's death is known though nobody was watching.
+  void sample(const std::stop_token& stop) {
+    ::setpriority(PRIO_PROCESS, ::gettid(), kWatchingNice);
+    std::condition_variable_any never;
+    for (std::unique_lock lock(mutex_); !stop.stop_requested();) {
+      if (io::system_clock().now() - taken_at_ > Sampler::kPeriod / 4) refresh();
+      never.wait_for(lock, stop, Sampler::kPeriod, [] { return false; });
+    }
+  }
+
   void refresh() {
     if (!snapshots_.refresh() || !snapshots_.newest) return;
     taken_at_ = io::system_clock().now();
@@ -105,7 +114,7 @@ class RelayEndpoints {
   Snapshots<host::RelayHost> snapshots_;
   Instant taken_at_ = io::system_clock().now();
   Sampler sampler_;
-  std::jthread sampling_;  // So that a node's death is known though nobody was watching.
+  std::jthread sampling_{std::bind_front(&RelayEndpoints::sample, this)};
 };
 
 }  // namespace

@@ -3,42 +3,30 @@
 #include <sys/resource.h>
 #include <unistd.h>
 
-// Asio 1.74 needs <utility> first.
-#include <utility>
-//
-#include <boost/asio/ip/tcp.hpp>
-#include <boost/asio/steady_timer.hpp>
+#include "io/tcp.h"
+
 #include <boost/beast/core/flat_buffer.hpp>
 #include <boost/beast/core/tcp_stream.hpp>
 #include <boost/beast/http.hpp>
 #include <list>
 #include <thread>
 
-#include "io/address.h"
+#include "base/try.h"
 
 namespace leash::ops {
 namespace {
 
 namespace asio = boost::asio;
 namespace http = boost::beast::http;
-using asio::ip::tcp;
 using boost::system::error_code;
+using io::tcp;
 
 constexpr Duration kClientPatience = 10s;
-constexpr Duration kAcceptRetry = 100ms;
 constexpr std::size_t kMostClients = 64;
 constexpr std::size_t kMostReplyBytes = 64 << 20;
 constexpr const char* kContentPolicy = "default-src 'self'; img-src data:; frame-ancestors 'none'";
 
 std::string_view view_of(boost::beast::string_view text) { return {text.data(), text.size()}; }
-
-Result<tcp::endpoint> endpoint_of(const std::string& text) {
-  return io::resolve_address(text).map([](const io::Address& address) {
-    const asio::ip::address_v6 ip(address.ip);
-    if (!ip.is_v4_mapped()) return tcp::endpoint(ip, address.port);
-    return tcp::endpoint(asio::ip::make_address_v4(asio::ip::v4_mapped, ip), address.port);
-  });
-}
 
 // A web site can point its own name at 127.0.0.1, and then read what is served there.
 bool names_loopback(std::string_view host) {
@@ -48,9 +36,9 @@ bool names_loopback(std::string_view host) {
   return name == "localhost" || asio::ip::make_address(name, no_address).is_loopback();
 }
 
-// One request and its reply.
-struct Exchange {
-  explicit Exchange(tcp::socket socket) : stream(std::move(socket)) {}
+// It gets one reply to one request.
+struct Client {
+  explicit Client(tcp::socket socket) : stream(std::move(socket)) {}
 
   boost::beast::tcp_stream stream;
   boost::beast::flat_buffer buffer;
@@ -58,75 +46,58 @@ struct Exchange {
   http::response<http::string_body> response;
 };
 
-class Call {
- public:
-  Call(asio::io_context& context, Result<std::string>& result)
-      : stream_(context), result_(result) {}
-
-  void start(const tcp::endpoint& endpoint, const std::string& host, const std::string& target) {
-    request_ = {http::verb::get, target, 11};
-    request_.set(http::field::host, host);
-    parser_.body_limit(kMostReplyBytes);
-    stream_.async_connect(endpoint, then([this] {
-                            http::async_write(stream_, request_, then([this] {
-                                                http::async_read(stream_, buffer_, parser_,
-                                                                 then([this] { finish(); }));
-                                              }));
-                          }));
-  }
-
- private:
-  struct Then {
-    Call& call;
-    std::function<void()> next;
-
-    void operator()(error_code error, std::size_t /*bytes*/ = 0) const {
+// It leaves `result` alone until it has a reply or an error.
+struct Get {
+  auto then(auto next) {
+    return [this, next](error_code error, auto...) {
       if (!error) return next();
-      call.result_ = fail("{}", error.message());
-    }
-  };
-
-  Then then(std::function<void()> next) { return {*this, std::move(next)}; }
-
-  void finish() {
-    result_ = std::move(parser_.get().body());
-    if (const unsigned status = parser_.get().result_int(); status != 200) {
-      result_ = fail("it answered with status {}", status);
-    }
+      result = fail("{}", error.message());
+    };
   }
 
-  boost::beast::tcp_stream stream_;
-  boost::beast::flat_buffer buffer_;
-  http::request<http::empty_body> request_;
-  http::response_parser<http::string_body> parser_;
-  Result<std::string>& result_;
+  void start(const io::Address& address, const std::string& target) {
+    request = {http::verb::get, target, 11};
+    request.set(http::field::host, io::to_string(address));
+    parser.body_limit(kMostReplyBytes);
+    const auto finish = then([this] {
+      const unsigned status = parser.get().result_int();
+      result = std::move(parser.get().body());
+      if (status != 200) result = fail("it answered with status {}", status);
+    });
+    const auto read = then([this, finish] { http::async_read(socket, buffer, parser, finish); });
+    const auto write = then([this, read] { http::async_write(socket, request, read); });
+    socket.async_connect(io::endpoint_of(address), write);
+  }
+
+  Result<std::string>& result;
+  tcp::socket socket;
+  boost::beast::flat_buffer buffer;
+  http::request<http::empty_body> request;
+  http::response_parser<http::string_body> parser;
 };
 
 }  // namespace
 
 Result<Port> Port::open(const std::string& address) try {
-  return endpoint_of(address).map([](const tcp::endpoint& endpoint) {
-    asio::io_context context;
-    tcp::acceptor acceptor(context, endpoint);
-    Port port;
-    port.address_ = (std::ostringstream() << acceptor.local_endpoint()).str();
-    port.descriptor_ = std::shared_ptr<int>(new int(acceptor.release()), [](const int* descriptor) {
-      ::close(*descriptor);
-      delete descriptor;
-    });
-    return port;
-  });
+  io::Address bound = TRY(io::resolve_address(address));
+  asio::io_context context;
+  tcp::acceptor acceptor(context);
+  io::listen(acceptor, bound);
+  bound.port = acceptor.local_endpoint().port();
+  return Port{bound, std::make_shared<io::Descriptor>(acceptor.release())};
 } catch (const boost::system::system_error& error) {
   return fail("cannot serve HTTP on {}: {}", address, error.code().message());
 }
 
 class HttpServer::State {
  public:
-  State(int descriptor, const tcp::endpoint& endpoint, Handler handler)
+  State(const Port& port, Handler handler)
       : handler_(std::move(handler)),
-        loopback_(endpoint.address().is_loopback()),
-        acceptor_(context_, endpoint.protocol(), ::dup(descriptor)) {
-    accept();
+        endpoint_(io::endpoint_of(port.bound)),
+        acceptor_(context_, endpoint_.protocol(), ::dup(port.descriptor->number())) {
+    io::accept_each(acceptor_, [this](tcp::socket socket) {
+      serve(std::make_shared<Client>(std::move(socket)));
+    });
     thread_ = std::jthread([this] {
       ::setpriority(PRIO_PROCESS, ::gettid(), kWatchingNice);
       context_.run();
@@ -135,31 +106,20 @@ class HttpServer::State {
   ~State() { context_.stop(); }
 
  private:
-  void accept() {
-    acceptor_.async_accept([this](error_code error, tcp::socket socket) {
-      if (!error) {
-        serve(std::make_shared<Exchange>(std::move(socket)));
-        return accept();
-      }
-      retry_.expires_after(kAcceptRetry);
-      retry_.async_wait([this](error_code) { accept(); });
-    });
-  }
-
-  void serve(const std::shared_ptr<Exchange>& exchange) {
-    clients_.remove_if([](const auto& client) { return client.expired(); });
+  void serve(const std::shared_ptr<Client>& client) {
+    clients_.remove_if([](const auto& other) { return other.expired(); });
     if (clients_.size() == kMostClients) {
       clients_.front().lock()->stream.close();
       clients_.pop_front();
     }
-    clients_.push_back(exchange);
-    exchange->stream.expires_after(kClientPatience);
-    http::async_read(exchange->stream, exchange->buffer, exchange->request,
-                     [this, exchange](error_code error, std::size_t) {
+    clients_.push_back(client);
+    client->stream.expires_after(kClientPatience);
+    http::async_read(client->stream, client->buffer, client->request,
+                     [this, client](error_code error, std::size_t) {
                        if (error) return;
-                       exchange->response = respond(exchange->request);
-                       http::async_write(exchange->stream, exchange->response,
-                                         [exchange](error_code, std::size_t) {});
+                       client->response = respond(client->request);
+                       http::async_write(client->stream, client->response,
+                                         [client](error_code, std::size_t) {});
                      });
   }
 
@@ -167,7 +127,7 @@ class HttpServer::State {
     if (request.method() != http::verb::get && request.method() != http::verb::head) {
       return {405, "Everything here is read-only.\n"};
     }
-    if (loopback_ && !names_loopback(view_of(request[http::field::host]))) {
+    if (endpoint_.address().is_loopback() && !names_loopback(view_of(request[http::field::host]))) {
       return {403, "This port is on loopback: ask for it as localhost or 127.0.0.1.\n"};
     }
     const std::string_view target = view_of(request.target());
@@ -190,17 +150,15 @@ class HttpServer::State {
   }
 
   Handler handler_;
-  bool loopback_;
+  tcp::endpoint endpoint_;
   asio::io_context context_;
   tcp::acceptor acceptor_;
-  asio::steady_timer retry_{context_};
-  std::list<std::weak_ptr<Exchange>> clients_;  // Oldest first.
+  std::list<std::weak_ptr<Client>> clients_;  // Oldest first.
   std::jthread thread_;
 };
 
 HttpServer::HttpServer(const Port& port, Handler handler)
-    : state_(std::make_unique<State>(*port.descriptor_, endpoint_of(port.address_).value(),
-                                     std::move(handler))) {}
+    : state_(std::make_unique<State>(port, std::move(handler))) {}
 
 HttpServer::~HttpServer() = default;
 
@@ -209,13 +167,12 @@ std::vector<Result<std::string>> get_all(const std::vector<std::string>& address
   std::vector<Result<std::string>> results(addresses.size(),
                                            fail("no answer within {} ms", patience / 1ms));
   asio::io_context context;
-  std::list<Call> calls;
+  std::vector<std::unique_ptr<Get>> gets;
   for (std::size_t i = 0; i < addresses.size(); ++i) {
-    if (const auto endpoint = endpoint_of(addresses[i])) {
-      const std::string host = (std::ostringstream() << *endpoint).str();
-      calls.emplace_back(context, results[i]).start(*endpoint, host, target);
+    if (const Result<io::Address> address = io::resolve_address(addresses[i])) {
+      gets.emplace_back(new Get{results[i], tcp::socket(context)})->start(*address, target);
     } else {
-      results[i] = tl::unexpected(endpoint.error());
+      results[i] = tl::unexpected(address.error());
     }
   }
   context.run_for(patience);

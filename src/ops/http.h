@@ -7,24 +7,21 @@
 #include <string_view>
 #include <vector>
 
-#include "base/result.h"
 #include "guard/units.h"
+#include "io/address.h"
+#include "io/disk/descriptor.h"
 
 namespace leash::ops {
 
 // A listening TCP socket. It may be opened before a fork, and served by one child after another.
-class Port {
- public:
+struct Port {
   // Takes "host:port". Port 0 picks a free one.
   static Result<Port> open(const std::string& address);
 
-  [[nodiscard]] const std::string& address() const { return address_; }
+  [[nodiscard]] std::string address() const { return io::to_string(bound); }
 
- private:
-  friend class HttpServer;
-
-  std::shared_ptr<const int> descriptor_;
-  std::string address_;
+  io::Address bound;
+  std::shared_ptr<const io::Descriptor> descriptor;
 };
 
 // Where a core is shared, a node's own threads come first.
@@ -37,8 +34,7 @@ struct Reply {
   std::string_view type = "text/plain; charset=utf-8";
 };
 
-// Serves on a thread of its own, from construction to destruction.  A slow client holds up no
-// other.
+// Serves on a thread of its own, from construction to destruction. A slow client holds up no other.
 class HttpServer {
  public:
   // Takes a path and its query, undecoded.

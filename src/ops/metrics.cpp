@@ -3,10 +3,10 @@
 #include <prometheus/metric_family.h>
 #include <prometheus/text_serializer.h>
 
+#include <algorithm>
 #include <limits>
 #include <map>
 #include <optional>
-#include <sstream>
 
 #include "base/build.h"
 #include "base/time.h"
@@ -22,15 +22,18 @@ class Exposition {
  public:
   using Labels = std::vector<prometheus::ClientMetric::Label>;
 
-  // A name that ends in _total is a counter. Any other is a gauge.
-  void add(const std::string& name, std::string_view help, auto value, Labels labels = {}) {
-    prometheus::MetricFamily& family = families_[name];
-    family.name = "leash_" + name;
-    family.help = help;
-    family.type =
-        name.ends_with("_total") ? prometheus::MetricType::Counter : prometheus::MetricType::Gauge;
-    const auto number = static_cast<double>(value);
-    family.metric.push_back({.label = std::move(labels), .counter = {number}, .gauge = {number}});
+  Exposition() {
+    add("build_info", "The build that the node runs.", 1, {{"build", std::string(build())}});
+  }
+
+  // A name that ends in _total is a counter. Any other is a gauge. Values with equal labels add up.
+  void add(const std::string& name, std::string_view help, auto value, const Labels& labels = {}) {
+    using enum prometheus::MetricType;
+    auto& series = family(name, help, name.ends_with("_total") ? Counter : Gauge).metric;
+    const auto [place, added] = places_.try_emplace({name, labels}, series.size());
+    if (added) series.push_back({.label = labels});
+    prometheus::ClientMetric& sum = series[place->second];
+    sum.counter.value = sum.gauge.value += static_cast<double>(value);
   }
 
   void add(const std::string& name, std::string_view help, const relay::Histogram& times) {
@@ -42,28 +45,26 @@ class Exposition {
           {histogram.sample_count,
            i < bounds.size() ? to_seconds(bounds[i]) : std::numeric_limits<double>::infinity()});
     }
-    families_[name] = {"leash_" + name,
-                       std::string(help),
-                       prometheus::MetricType::Histogram,
-                       {{.histogram = std::move(histogram)}}};
+    family(name, help, prometheus::MetricType::Histogram).metric = {{.histogram = histogram}};
   }
 
-  std::string text() && {
-    std::vector<prometheus::MetricFamily> families;
-    families.reserve(families_.size());
-    for (auto& [name, family] : families_) families.push_back(std::move(family));
-    std::ostringstream text;
-    prometheus::TextSerializer().Serialize(text, families);
-    return std::move(text).str();
+  [[nodiscard]] std::string text() {
+    std::ranges::sort(families_, {}, &prometheus::MetricFamily::name);
+    return prometheus::TextSerializer().Serialize(families_);
   }
 
  private:
-  std::map<std::string, prometheus::MetricFamily> families_;
-};
+  prometheus::MetricFamily& family(std::string name, std::string_view help,
+                                   prometheus::MetricType type) {
+    name.insert(0, "leash_");
+    const auto found = std::ranges::find(families_, name, &prometheus::MetricFamily::name);
+    if (found != families_.end()) return *found;
+    return families_.emplace_back(prometheus::MetricFamily{name, std::string(help), type});
+  }
 
-void add_build(Exposition& metrics) {
-  metrics.add("build_info", "The build that the node runs.", 1, {{"build", std::string(build())}});
-}
+  std::vector<prometheus::MetricFamily> families_;
+  std::map<std::pair<std::string, Labels>, std::size_t> places_;  // In their family.
+};
 
 void add_network(Exposition& metrics, const io::NetworkStats& network) {
   metrics.add("network_received_bytes_total", "Bytes of datagrams received.", network.bytes_in);
@@ -126,36 +127,31 @@ void add_robots(Exposition& metrics, const RelayState& state) {
   }
 }
 
+Exposition::Labels labels_of(const ServerState& server, std::size_t health) {
+  return {{"model_version", as_text(server.model_version())},
+          {"health", word_for(kServerHealths, health)}};
+}
+
 void add_servers(Exposition& metrics, const RelayState& state) {
-  std::map<std::pair<std::string, std::uint32_t>, int> by_kind;
-  std::uint64_t lent = 0;
-  std::uint64_t busy = 0;
   for (const ServerState& server : state.servers()) {
-    if (server.lent() > 0) ++by_kind[{as_text(server.model_version()), server.health()}];
-    lent += server.lent();
-    busy += server.busy();
+    if (server.lent() == 0) continue;
+    metrics.add("relay_servers", "Servers that lend this relay a slot.", 1,
+                labels_of(server, server.health()));
   }
-  for (const auto& [kind, count] : by_kind) {
-    metrics.add("relay_servers", "Servers that lend this relay a slot.", count,
-                {{"model_version", kind.first}, {"health", word_for(kServerHealths, kind.second)}});
-  }
+  const auto [lent, busy] = slots_of(state);
   metrics.add("relay_slots", "Slots lent to this relay.", lent);
   metrics.add("relay_busy_slots", "Those of them that are at work.", busy);
 }
 
 void add_models(Exposition& metrics, const relay::View& view) {
-  std::map<std::pair<std::string, std::string>, std::uint64_t> calls;
   for (const auto& [version, outcomes] : view.outcomes) {
     for (const auto& [outcome, count] : {std::pair{"planned", outcomes.planned},
                                          {"late", outcomes.late},
                                          {"invalid", outcomes.invalid},
                                          {"failed", outcomes.failed}}) {
-      calls[{as_text(version), outcome}] += count;
+      metrics.add("relay_outcomes_total", "What came of the frames that each model was given.",
+                  count, {{"model_version", as_text(version)}, {"outcome", outcome}});
     }
-  }
-  for (const auto& [kind, count] : calls) {
-    metrics.add("relay_outcomes_total", "What came of the frames that each model was given.", count,
-                {{"model_version", kind.first}, {"outcome", kind.second}});
   }
   metrics.add("relay_model_latency_seconds", "From a request to its answer.", view.model_latency);
   metrics.add("relay_plan_age_seconds", "From a capture until its plan leaves.", view.plan_age);
@@ -195,9 +191,8 @@ std::string relay_metrics(const host::RelayHost::Snapshot& snapshot, const Relay
   add_robots(metrics, state);
   add_servers(metrics, state);
   add_models(metrics, snapshot.view);
-  add_build(metrics);
   add_network(metrics, snapshot.network);
-  return std::move(metrics).text();
+  return metrics.text();
 }
 
 std::string server_metrics(const host::ServerHost::Snapshot& snapshot) {
@@ -222,9 +217,8 @@ std::string server_metrics(const host::ServerHost::Snapshot& snapshot) {
                                        {"malformed", view.malformed}}) {
     metrics.add("server_requests_total", "Requests by outcome.", count, {{"outcome", outcome}});
   }
-  add_build(metrics);
   add_network(metrics, snapshot.network);
-  return std::move(metrics).text();
+  return metrics.text();
 }
 
 std::string fleet_metrics(const Overview& fleet, const std::vector<Finding>& findings) {
@@ -247,16 +241,10 @@ std::string fleet_metrics(const Overview& fleet, const std::vector<Finding>& fin
                 "About how many would carry the fleet, if the pool is short.",
                 fleet.short_pool->servers_wanted);
   }
-  std::map<std::pair<std::string, std::size_t>, int> by_kind;
   for (const ServerState* server : fleet.servers) {
-    ++by_kind[{as_text(server->model_version()), health_of(*server)}];
+    metrics.add("fleet_servers", "Servers, each once.", 1, labels_of(*server, health_of(*server)));
   }
-  for (const auto& [kind, count] : by_kind) {
-    metrics.add("fleet_servers", "Servers, each once.", count,
-                {{"model_version", kind.first}, {"health", word_for(kServerHealths, kind.second)}});
-  }
-  add_build(metrics);
-  return std::move(metrics).text();
+  return metrics.text();
 }
 
 }  // namespace leash::ops

@@ -36,9 +36,18 @@ bool in_reserve(const RelayState& relay) {
 
 std::size_t health_of(const ServerState& server) {
   // A relay takes a silent server for a cold one first.
-  const bool cold = server.health() == static_cast<std::uint32_t>(relay::ServerHealth::kCold);
+  const bool cold = server.health() == kCold;
   if (server.silent_ms() > (cold ? kUnheardAfterMs / 2 : kUnheardAfterMs)) return kServerUnheard;
   return std::min<std::size_t>(server.health(), kServerUnheard - 1);
+}
+
+std::pair<std::uint64_t, std::uint64_t> slots_of(const RelayState& relay) {
+  std::uint64_t lent = 0, busy = 0;
+  for (const ServerState& server : relay.servers()) {
+    lent += server.lent();
+    busy += server.busy();
+  }
+  return {lent, busy};
 }
 
 std::string counted(std::size_t count, std::string_view noun) {

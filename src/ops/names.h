@@ -17,14 +17,15 @@ inline constexpr std::size_t kUnheard = 5, kHeld = 6, kSignedOff = 7;
 // Those of relay::ServerHealth, and one for a server that no relay hears.
 inline constexpr auto kServerHealths =
     std::to_array<std::string_view>({"well", "cold", "slow", "wrong", "unheard"});
-inline constexpr std::size_t kServerUnheard = kServerHealths.size() - 1;
+inline constexpr std::size_t kCold = 1, kSlow = 2, kWrong = 3, kServerUnheard = 4;
 // Those of relay::Duty.
 inline constexpr auto kDuties = std::to_array<std::string_view>({"steering", "standby", "reserve"});
 // Those of wire::Cause.
 inline constexpr auto kCauses = std::to_array<std::string_view>(
     {"none", "no_turn", "no_servers", "too_late", "over_limits", "model_fails"});
+// Those of relay::TimelineEvent::Kind.
 inline constexpr auto kEventKinds =
-    std::to_array<std::string_view>({"attached", "dispatched", "dropped", "plan", "no_plan"});
+    std::to_array<std::string_view>({"attached", "dispatched", "other", "plan", "no_plan"});
 
 // A robot that waits this many times `max_wait_s` for a metre is starved.
 inline constexpr std::uint32_t kStarvedAfterAims = 4;
@@ -43,6 +44,8 @@ bool wants_to_move(const RobotState& robot);
 bool in_reserve(const RelayState& relay);
 // An index into kServerHealths.
 std::size_t health_of(const ServerState& server);
+// Those that are lent to the relay, and those of them that are at work.
+std::pair<std::uint64_t, std::uint64_t> slots_of(const RelayState& relay);
 
 // Such as "1 robot" and "12 robots".
 std::string counted(std::size_t count, std::string_view noun);

@@ -1,7 +1,6 @@
 #include "ops/registry.h"
 
 #include <algorithm>
-#include <memory>
 #include <tuple>
 
 #include "base/time.h"

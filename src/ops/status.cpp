@@ -6,7 +6,6 @@
 #include "guard/limits.h"
 #include "io/clock.h"
 #include "ops/documents.h"
-#include "ops/monitor.h"
 
 namespace leash::ops {
 namespace {

@@ -7,7 +7,6 @@
 #include <span>
 
 #include "log/record.pb.h"
-#include "relay/view.h"
 
 namespace leash::ops {
 namespace {
@@ -105,7 +104,6 @@ class Judge {
   }
 
   void judge_servers() {
-    using enum relay::ServerHealth;
     const std::size_t all = fleet_.servers.size();
     const bool in_view =
         fleet_.unseen.empty() || !std::ranges::all_of(fleet_.states.relays(), in_reserve);
@@ -113,8 +111,7 @@ class Judge {
     std::array<Names, kServerHealths.size()> by_health;
     for (const ServerState* server : fleet_.servers) {
       const std::size_t health = health_of(*server);
-      const bool benched =
-          health == static_cast<std::size_t>(kSlow) || health == static_cast<std::size_t>(kWrong);
+      const bool benched = health == kSlow || health == kWrong;
       if (!benched || server->unwell_ms() >= kBenchedAfterMs)
         by_health[health].push_back(server->name());
     }
@@ -126,11 +123,10 @@ class Judge {
           part_of(names.size(), all, "server"), words, some_of(names));
     };
     tell(kServerUnheard, "servers_unheard", 0, kFaultShare, "dead or cut off");
-    tell(static_cast<std::size_t>(kCold), "servers_cold", 0, kFaultShare, "without a ready model");
-    tell(static_cast<std::size_t>(kWrong), "servers_wrong", kBenchedWarningShare,
-         kBenchedFaultShare, "failing, or answering wrongly");
-    tell(static_cast<std::size_t>(kSlow), "servers_slow", kBenchedWarningShare, kBenchedFaultShare,
-         "too slow");
+    tell(kCold, "servers_cold", 0, kFaultShare, "without a ready model");
+    tell(kWrong, "servers_wrong", kBenchedWarningShare, kBenchedFaultShare,
+         "failing, or answering wrongly");
+    tell(kSlow, "servers_slow", kBenchedWarningShare, kBenchedFaultShare, "too slow");
   }
 
   void judge_relays() {
@@ -174,8 +170,7 @@ class Judge {
   void judge_keyrings() {
     std::map<std::string_view, Names> by_digest;
     for (const RelayState& relay : fleet_.states.relays()) {
-      if (!relay.keyring_digest().empty())
-        by_digest[relay.keyring_digest()].push_back(relay.name());
+      by_digest[relay.keyring_digest()].push_back(relay.name());
     }
     if (by_digest.size() < 2) return;
     std::vector<std::string> groups;

@@ -1,19 +1,13 @@
 #include "ops/watch.h"
 
 #include <sys/resource.h>
-#include <unistd.h>
+#include <uriparser/Uri.h>
 
-#include <atomic>
-#include <boost/algorithm/hex.hpp>
 #include <mutex>
-#include <thread>
 
 #include "io/clock.h"
 #include "ops/documents.h"
 #include "ops/metrics.h"
-#include "ops/monitor.h"
-#include "ops/names.h"
-#include "ops/repeat.h"
 #include "web/assets.h"
 
 namespace leash::ops {
@@ -22,27 +16,13 @@ namespace {
 constexpr Duration kRoundPeriod = 1s;
 constexpr Duration kTimelinePatience = 300ms;
 constexpr std::string_view kJson = "application/json";
-
-double unix_seconds() {
-  return std::chrono::duration<double>(std::chrono::system_clock::now().time_since_epoch()).count();
-}
+constexpr std::string_view kNameKey = "name=";
 
 // A "+" stays one: names may hold that, and no spaces.
-std::optional<std::string> name_in(std::string_view query) try {
-  constexpr std::string_view kKey = "name=";
-  if (!query.starts_with(kKey)) return std::nullopt;
-  std::string name;
-  for (std::size_t at = kKey.size(); at < query.size() && query[at] != '&'; ++at) {
-    if (query[at] != '%') {
-      name += query[at];
-      continue;
-    }
-    name += boost::algorithm::unhex(std::string(query.substr(at + 1, 2)));
-    at += 2;
-  }
+std::string name_in(std::string_view query) {
+  std::string name(query.substr(0, query.find('&')).substr(kNameKey.size()));
+  name.resize(uriUnescapeInPlaceExA(name.data(), URI_FALSE, URI_BR_DONT_TOUCH) - name.data());
   return name;
-} catch (const boost::algorithm::hex_decode_error&) {
-  return std::nullopt;
 }
 
 Json events_of(const std::vector<std::string>& relays, const std::string& robot) {
@@ -62,25 +42,19 @@ Json events_of(const std::vector<std::string>& relays, const std::string& robot)
   return events;
 }
 
-}  // namespace
-
-class Watch::State {
+class Watcher {
  public:
-  State(const Port& port, Relays relays)
-      : poller_(std::move(relays)), polling_(repeat(kRoundPeriod, [this] { poll(); })) {
-    polled_.wait(false);  // Before that, the verdict would be that no relay answers.
-    server_.emplace(port, std::bind_front(&State::reply, this));
-  }
+  explicit Watcher(Relays relays) : poller_(std::move(relays)) {}
 
- private:
-  void poll() {
+  // Returns when it began.
+  Instant poll() {
     const Instant now = io::system_clock().now();
     Round round = poller_.ask();
     const std::scoped_lock lock(mutex_);
-    monitor_.update(now, unix_seconds(), std::move(round));
+    monitor_.update(now, to_seconds(io::system_clock().wall().time_since_epoch()),
+                    std::move(round));
     documents_.clear();
-    polled_ = true;
-    polled_.notify_one();
+    return now;
   }
 
   Reply reply(std::string_view path, std::string_view query) {
@@ -93,14 +67,16 @@ class Watch::State {
     if (path == "/state") return {200, monitor_.states().SerializeAsString(), kProtobuf};
     if (path == "/metrics") return {200, fleet_metrics(fleet, monitor_.findings()), kMetricsType};
     if (path == "/robot.json" || path == "/timeline.json") {
-      const std::optional<std::string> name = name_in(query);
-      if (!name) return {400, "End the address with ?name= and a robot's name, percent-encoded.\n"};
-      const auto robot = fleet.registry.robots().find(*name);
+      if (!query.starts_with(kNameKey)) {
+        return {400, "End the address with ?name= and a robot's name, percent-encoded.\n"};
+      }
+      const std::string name = name_in(query);
+      const auto robot = fleet.registry.robots().find(name);
       if (robot == fleet.registry.robots().end()) return {404, "No relay reports this robot.\n"};
       if (path == "/robot.json") return {200, robot_json(fleet, robot->second).dump(), kJson};
       const std::vector<std::string> relays = monitor_.round().answered;
       lock.unlock();
-      return {200, events_of(relays, as_text(*name)).dump(), kJson};
+      return {200, events_of(relays, as_text(name)).dump(), kJson};
     }
     auto made = documents_.find(path);
     if (made == documents_.end()) {
@@ -111,6 +87,7 @@ class Watch::State {
     return {200, made->second, kJson};
   }
 
+ private:
   [[nodiscard]] std::optional<std::string> document(std::string_view path) const {
     const Overview& fleet = monitor_.fleet();
     if (path == "/status.json") return status_json(fleet, monitor_.findings()).dump();
@@ -128,20 +105,19 @@ class Watch::State {
   Monitor monitor_;
   // By path. Each is made when it is first asked for in a round.
   std::map<std::string, std::string, std::less<>> documents_;
-  std::atomic<bool> polled_ = false;
-  std::jthread polling_;
-  std::optional<HttpServer> server_;
 };
 
-Watch::Watch(const Port& port, Relays relays)
-    : state_(std::make_unique<State>(port, std::move(relays))) {}
-
-Watch::~Watch() = default;
+}  // namespace
 
 void watch_for_ever(const Port& port, Relays relays) {
   ::setpriority(PRIO_PROCESS, 0, kWatchingNice);  // Its threads inherit this.
-  const Watch watch(port, std::move(relays));
-  for (;;) ::pause();
+  Watcher watcher(std::move(relays));
+  Instant began = watcher.poll();  // Before that, the verdict would be that no relay answers.
+  const HttpServer server(port, std::bind_front(&Watcher::reply, &watcher));
+  while (true) {
+    io::system_clock().sleep_until(began + kRoundPeriod);
+    began = watcher.poll();
+  }
 }
 
 }  // namespace leash::ops

@@ -2,9 +2,7 @@
 'use strict';
 
 const TIMELINE_S = 30;
-const OUTCOMES = {
-  dispatched: 'sent to a server', plan: 'became a plan', no_plan: 'gave no plan', dropped: 'dropped',
-};
+const OUTCOMES = { dispatched: 'sent to a server', plan: 'became a plan', no_plan: 'gave no plan' };
 
 class Timeline {
   constructor(id) {
@@ -37,7 +35,7 @@ class Timeline {
 
     for (const { kind, at, frame, lease_s } of all) {
       if (kind === 'attached') continue;
-      const lane = kind === 'dispatched' || kind === 'dropped' ? lanes.frames : lanes.answers;
+      const lane = kind === 'dispatched' ? lanes.frames : lanes.answers;
       bar(kind, lane, at, at, `Frame ${frame}: ${OUTCOMES[kind] ?? kind}`);
       if (kind === 'plan') bar('lease', lanes.leases, at, at + lease_s, `Lease from frame ${frame}`);
     }
