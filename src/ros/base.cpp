@@ -15,7 +15,7 @@ Base::Base(const io::Clock& clock, const Config& config)
   stop_.set(true);
 }
 
-void Base::set_writer(const Writer* writer) {
+void Base::set_writer(const TopicWriter* writer) {
   const std::lock_guard lock(writing_);
   writer_ = writer;
   subscribers_met_ = 0;
@@ -61,7 +61,7 @@ bool Base::write(const guard::Command& command) {
   const Speeds speeds{command.velocity.linear_um_s / 1e6, command.velocity.angular_urad_s / 1e6};
   // A new subscriber may be the base itself, where only a recorder was listening. If the command
   // would be a jump for it, the guard starts again from rest, as after any command that was late.
-  const std::uint32_t met = writer_->subscribers_met();
+  const std::uint32_t met = writer_->subscribers().total_count;
   const bool joined = std::exchange(subscribers_met_, met) != met;
   if (joined && command.velocity != Velocity{} && !moves_at(speeds)) return false;
 

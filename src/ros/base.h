@@ -20,7 +20,7 @@ class Base final : public host::MotorBase {
 
   // Any thread may make these calls.
   // Commands leave only while there is a writer. Once this returns, the last is no longer used.
-  void set_writer(const Writer* writer);
+  void set_writer(const TopicWriter* writer);
   void stop(log::Hindrance::Reason reason);
   // Ends the stop. After `until` it takes a source of stops for lost.
   void allow_until(Instant until);
@@ -49,7 +49,7 @@ class Base final : public host::MotorBase {
   std::atomic<double> angular_rad_s_ = 0;
   Instant driven_until_;  // Odometry from before this cannot show that the base has stopped.
   std::mutex writing_;    // Guards the next two.
-  const Writer* writer_ = nullptr;
+  const TopicWriter* writer_ = nullptr;
   std::uint32_t subscribers_met_ = 0;
   CommandPublisher publisher_;
 };

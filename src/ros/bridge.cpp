@@ -15,8 +15,6 @@ constexpr Duration kAddressPeriod = 1s;
 // A long route then costs one list, and not one for each task.
 constexpr Duration kListDelay = 50ms;
 constexpr Duration kLastStatusWait = 500ms;
-constexpr std::string_view kSilent =
-    "nothing arrives; check the topic's name and type, domain_id and discovery";
 
 WallTime stamp_of(const std_msgs_msg_dds__Header_& header) {
   return WallTime(std::chrono::seconds(header.stamp.sec) + Duration(header.stamp.nanosec / 1000));
@@ -28,7 +26,7 @@ std::string without_figures(std::string sentence) {
   return sentence;
 }
 
-State state_of(const Odometry& odometry) {
+BaseState state_of(const Odometry& odometry) {
   const auto& [position, turn] = odometry.pose.pose;
   const auto& [linear, angular] = odometry.twist.twist;
   const double yaw =
@@ -45,13 +43,22 @@ double m_s_of(const SpeedLimit& limit, const guard::Limits& limits) {
 
 }  // namespace
 
+Bridge::Session::Session(const Settings& settings, std::optional<std::uint16_t> introducer)
+    : participant(settings, introducer),
+      commands(participant.open_writer(settings.command, settings.stamped ? kTwistStamped : kTwist,
+                                       {.lifespan = guard::kCommandLife})),
+      status(participant.open_writer(settings.task_status, kString,
+                                     {Delivery::kLatched, kStatusDepth})),
+      list(participant.open_writer(settings.task_list, kString, {Delivery::kLatched})),
+      answers(participant.open_writer(settings.answer, kString, {.depth = 16})) {}
+
 Bridge::Bridge(io::Loop& loop, Config config, const host::Voice& voice)
     : loop_(loop),
       config_(std::move(config)),
       voice_(voice),
       odometry_clock_(loop.clock()),
       stillness_({config_.ros.rest_m_s, config_.ros.rest_rad_s}, config_.robot.options.limits),
-      odometry_health_{config_.ros.odometry, std::string(kSilent)},
+      odometry_health_{config_.ros.odometry},
       command_health_{config_.ros.command},
       list_timer_(loop, [this] { tell_list(); }),
       review_timer_(loop, [this] { review(); }),
@@ -65,9 +72,9 @@ Bridge::Bridge(io::Loop& loop, Config config, const host::Voice& voice)
             if (session_) session_->answers.say(json);
           },
           [this](const std::string& sentence) { warnings_.say(loop_.clock().now(), sentence); }) {
-  cameras_.push_back({"", StampClock(loop.clock()), {config_.ros.image, std::string(kSilent)}});
+  cameras_.push_back({"", StampClock(loop.clock()), {config_.ros.image}});
   for (const auto& [name, topic] : config_.ros.views) {
-    cameras_.push_back({name, StampClock(loop.clock()), {topic, std::string(kSilent)}});
+    cameras_.push_back({name, StampClock(loop.clock()), {topic}});
   }
   robot_->on_answer([this, &loop](const host::Answer& answer) {
     loop.post([this, answer] {
@@ -97,8 +104,8 @@ void Bridge::open() {
   addresses_ = network_addresses();
   Session& session = session_.emplace(
       config_.ros, introducer_ ? std::optional(introducer_->port()) : std::nullopt);
-  subscribe_to_sensors(session);
-  subscribe_to_orders(session);
+  subscribe_to_sensors(session.participant);
+  subscribe_to_orders(session.participant);
   for (const std::string& json : statuses_) session.status.say(json);
   tell_list();
   base_.set_writer(&session.commands);
@@ -131,59 +138,55 @@ void Bridge::follow_addresses() {
   address_timer_.set(loop_.clock().now() + kAddressPeriod);
 }
 
-void Bridge::subscribe_to_sensors(Session& session) {
+void Bridge::subscribe_to_sensors(Participant& dds) {
   for (Camera& camera : cameras_) {
-    session.read<CompressedImage>(
-        camera.health.topic, Delivery::kBestEffort,
-        [this, &camera](const CompressedImage& image, Origin) {
-          std::string bytes(reinterpret_cast<const char*>(image.data._buffer), image.data._length);
-          loop_.post([this, &camera, stamp = stamp_of(image.header),
-                      format = std::string(image.format), bytes = std::move(bytes)]() mutable {
-            on_image(camera, stamp, format, std::move(bytes));
-          });
-        });
+    const auto take_image = [this, &camera](const CompressedImage& image, Origin) {
+      std::string bytes(reinterpret_cast<const char*>(image.data._buffer), image.data._length);
+      loop_.post([this, &camera, stamp = stamp_of(image.header), format = std::string(image.format),
+                  bytes = std::move(bytes)]() mutable {
+        on_image(camera, stamp, format, std::move(bytes));
+      });
+    };
+    dds.read(camera.health.topic, kCompressedImage, Delivery::kBestEffort, take_image);
   }
-  session.read<Odometry>(config_.ros.odometry, Delivery::kBestEffort,
-                         [this](const Odometry& odometry, Origin) {
-                           loop_.post([this, stamp = stamp_of(odometry.header),
-                                       state = state_of(odometry)] { on_odometry(stamp, state); });
-                         });
+  const auto take_odometry = [this](const Odometry& odometry, Origin) {
+    loop_.post(
+        std::bind_front(&Bridge::on_odometry, this, stamp_of(odometry.header), state_of(odometry)));
+  };
+  dds.read(config_.ros.odometry, kOdometry, Delivery::kBestEffort, take_odometry);
 }
 
 // Stops, holds and speed limits go straight to the tick thread, however busy the loop is.
-void Bridge::subscribe_to_orders(Session& session) {
+void Bridge::subscribe_to_orders(Participant& dds) {
   const Settings& settings = config_.ros;
   for (std::size_t i = 0; i < settings.stops.size(); ++i) {
-    session.follow<Bool>(
-        settings.stops[i],
+    dds.follow(
+        settings.stops[i], kBool,
         [this, i](const Bool& stop, Origin origin) { stops_.on_word(i, origin, stop.data); },
         [this, i](PublisherId id, Presence presence) { stops_.on_presence(i, id, presence); });
   }
-  session.follow<SpeedLimit>(settings.speed_limit, [this](const SpeedLimit& limit, Origin origin) {
-    speed_limits_.if_news(origin, [&] {
-      robot_->restraints().set_speed_limit(m_s_of(limit, config_.robot.options.limits));
+  const auto follow = [&](std::string_view order, const std::string& topic, auto type, auto act) {
+    dds.follow(topic, type, [&repeats = repeats_[order], act](const auto& message, Origin origin) {
+      repeats.if_news(origin, [&] { act(message); });
     });
+  };
+  follow("limit", settings.speed_limit, kSpeedLimit, [this](const SpeedLimit& limit) {
+    robot_->restraints().set_speed_limit(m_s_of(limit, config_.robot.options.limits));
   });
-  session.follow<Bool>(settings.hold, [this](const Bool& hold, Origin origin) {
-    holds_.if_news(origin, [&] { robot_->set_hold(hold.data); });
+  follow("hold", settings.hold, kBool, [this](const Bool& hold) { robot_->set_hold(hold.data); });
+  follow("pin", settings.model, kString, [this](const String& pin) {
+    loop_.post([this, json = std::string(pin.data)] { dispatch_.on_model(json); });
+  });
+  follow("instruction", settings.instruction, kString, [this](const String& instruction) {
+    loop_.post([this, text = std::string(instruction.data)] { dispatch_.on_instruction(text); });
   });
   // Its one reader is volatile, so it is never given a latched publisher's history.
-  session.read<String>(settings.release, Delivery::kReliable,
-                       [this](const String& what, Origin origin) {
-                         stops_.on_release(origin.publisher, what.data);
-                       });
-  session.follow<String>(settings.model, [this](const String& pin, Origin origin) {
-    pins_.if_news(origin, [&] {
-      loop_.post([this, json = std::string(pin.data)] { dispatch_.on_model(json); });
-    });
-  });
-  session.follow<String>(settings.instruction, [this](const String& instruction, Origin origin) {
-    instructions_.if_news(origin, [&] {
-      loop_.post([this, text = std::string(instruction.data)] { dispatch_.on_instruction(text); });
-    });
-  });
+  dds.read(settings.release, kString, Delivery::kReliable,
+           [this](const String& what, Origin origin) {
+             stops_.on_release(origin.publisher, what.data);
+           });
   // One reader takes each task once and in order. A latched one would run old routes at a restart.
-  session.read<String>(settings.task, Delivery::kReliable, [this](const String& task, Origin) {
+  dds.read(settings.task, kString, Delivery::kReliable, [this](const String& task, Origin) {
     loop_.post([this, json = std::string(task.data)] { dispatch_.on_task(json); });
   });
 }
@@ -209,12 +212,12 @@ void Bridge::on_image(Camera& camera, WallTime stamp, const std::string& format,
   camera.health.well = true;
   const Instant captured = *stamped - config_.ros.image_stamp_lag;
   if (!camera.name.empty()) return robot_->add_view(camera.name, captured, std::move(image));
-  const std::optional<State> state = track_.at(captured);
+  const std::optional<BaseState> state = track_.at(captured);
   if (!state || !base_listens()) return;
   robot_->add_frame(captured, std::move(image), {state->begin(), state->end()});
 }
 
-void Bridge::on_odometry(WallTime stamp, const State& state) {
+void Bridge::on_odometry(WallTime stamp, const BaseState& state) {
   for (Camera& camera : cameras_) camera.clock.watch();
   stops_.review();
   const std::optional<Instant> measured = odometry_clock_.convert(stamp);
@@ -234,7 +237,9 @@ void Bridge::on_odometry(WallTime stamp, const State& state) {
   track_.add(*measured, state);
 }
 
-bool Bridge::base_listens() const { return session_ && session_->commands.has_subscriber(); }
+bool Bridge::base_listens() const {
+  return session_ && session_->commands.subscribers().current_count > 0;
+}
 
 std::string Bridge::bad_stamp(WallTime stamp) const {
   return fmt::format(
@@ -259,23 +264,17 @@ void Bridge::review() {
     odometry_health_.well = false;
     odometry_health_.trouble = stillness_.describe();
   }
-  const auto review_anew = [this](Health& health) {
-    review(health);
-    health = {health.topic, std::string(kSilent), false, health.reported};
-  };
-  for (Camera& camera : cameras_) review_anew(camera.health);
-  review_anew(odometry_health_);
+  for (Camera& camera : cameras_) review(camera.health);
+  review(odometry_health_);
   review_timer_.set(loop_.clock().now() + kReviewPeriod);
 }
 
 void Bridge::review(Health& health) const {
   const std::string news = health.well ? "" : without_figures(health.trouble);
-  if (std::exchange(health.reported, news) == news) return;
-  if (health.well) {
-    voice_.inform(health.topic + " works now");
-  } else {
-    voice_.warn(fmt::format("cannot drive for want of {}: {}", health.topic, health.trouble));
-  }
+  const Health was = std::exchange(health, {.topic = health.topic, .reported = news});
+  if (was.reported == news) return;
+  if (was.well) return voice_.inform(was.topic + " works now");
+  voice_.warn(fmt::format("cannot drive for want of {}: {}", was.topic, was.trouble));
 }
 
 }  // namespace leash::ros

@@ -2,15 +2,14 @@
 #pragma once
 
 #include <deque>
+#include <map>
 #include <memory>
 #include <string>
 
 #include "host/robot/deployed_robot.h"
 #include "ros/base.h"
-#include "ros/copies.h"
 #include "ros/dispatch.h"
 #include "ros/introducer.h"
-#include "ros/session.h"
 #include "ros/stamp_clock.h"
 #include "ros/stillness.h"
 #include "ros/stops.h"
@@ -31,8 +30,10 @@ class Bridge {
   // What an operator is told of a topic that the robot cannot drive without.
   struct Health {
     std::string topic;
-    std::string trouble;   // The latest.
-    bool well = false;     // Since the last review.
+    // These two are the latest since the last review.
+    std::string trouble =
+        "nothing arrives; check the topic's name and type, domain_id and discovery";
+    bool well = false;
     std::string reported;  // The kind of trouble that the operator knows of, if any.
   };
 
@@ -42,15 +43,26 @@ class Bridge {
     Health health;
   };
 
+  // It is tied to the computer's present addresses.
+  struct Session {
+    Session(const Settings& settings, std::optional<std::uint16_t> introducer);
+
+    Participant participant;
+    const TopicWriter commands, status, list, answers;
+  };
+
+  // A latched subscriber that comes late is given this many statuses.
+  static constexpr int kStatusDepth = 256;
+
   void open();
   void close();
   void follow_addresses();
-  void subscribe_to_sensors(Session& session);
-  void subscribe_to_orders(Session& session);
+  void subscribe_to_sensors(Participant& dds);
+  void subscribe_to_orders(Participant& dds);
   void tell_status(const std::string& json);
   void tell_list();
   void on_image(Camera& camera, WallTime stamp, const std::string& format, std::string image);
-  void on_odometry(WallTime stamp, const State& state);
+  void on_odometry(WallTime stamp, const BaseState& state);
   [[nodiscard]] bool base_listens() const;
   [[nodiscard]] std::string bad_stamp(WallTime stamp) const;
   void review();
@@ -67,12 +79,9 @@ class Bridge {
   Track track_;
   Health odometry_health_;
   Health command_health_;
-  Copies instructions_;
-  Copies pins_;
-  Copies speed_limits_;
-  Copies holds_;
+  std::map<std::string_view, RepeatFilter> repeats_;  // By kind of order.
   // For the next session to say again.
-  boost::circular_buffer<std::string> statuses_{Session::kStatusDepth};
+  boost::circular_buffer<std::string> statuses_{kStatusDepth};
   bool list_is_due_ = false;
   io::Timer list_timer_;
   io::Timer review_timer_;

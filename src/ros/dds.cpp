@@ -4,12 +4,10 @@
 #include <memory>
 #include <mutex>
 #include <stdexcept>
-#include <utility>
 
 #include "host/console.h"
 #include "io/warnings.h"
 #include "ros/introducer.h"
-#include "ros/type_hashes.h"
 
 namespace leash::ros {
 namespace {
@@ -56,26 +54,21 @@ void pass_on(void* /*unused*/, const dds_log_data_t* line) {
   warnings.say(io::system_clock().now(), fmt::format("DDS: {}", text));
 }
 
-dds_entity_t create_domain(const Settings& settings, std::optional<std::uint16_t> introducer) {
-  dds_set_log_sink(pass_on, nullptr);
-  return dds_create_domain(settings.domain, domain_config(settings.discovery, introducer).c_str());
-}
-
 dds_entity_t checked(dds_entity_t handle, const std::string& what) {
   if (handle >= 0) return handle;
   throw std::runtime_error(fmt::format("DDS cannot open {}: {}", what, dds_strretcode(handle)));
 }
 
 // The participant owns it.
-dds_entity_t open_topic(const Participant& participant, const std::string& name,
-                        const dds_topic_descriptor_t& type) {
+dds_entity_t open_topic(dds_entity_t participant, const std::string& name, MessageType type) {
   return checked(
-      dds_create_topic(participant.get(), &type, ("rt" + name).c_str(), nullptr, nullptr), name);
+      dds_create_topic(participant, type.descriptor, ("rt" + name).c_str(), nullptr, nullptr),
+      name);
 }
 
-Qos make_qos(const dds_topic_descriptor_t& type, Delivery delivery, int depth) {
+Qos make_qos(MessageType type, Delivery delivery, int depth) {
   Qos qos(dds_create_qos(), dds_delete_qos);
-  const std::string hash = type_hash_of(type);
+  const std::string hash = fmt::format("typehash=RIHS01_{};", type.sha256);
   dds_qset_userdata(qos.get(), hash.data(), hash.size());
   dds_qset_history(qos.get(), DDS_HISTORY_KEEP_LAST, depth);
   const bool reliable = delivery != Delivery::kBestEffort;
@@ -84,18 +77,6 @@ Qos make_qos(const dds_topic_descriptor_t& type, Delivery delivery, int depth) {
   if (delivery == Delivery::kLatched)
     dds_qset_durability(qos.get(), DDS_DURABILITY_TRANSIENT_LOCAL);
   return qos;
-}
-
-dds_entity_t create_writer(const Participant& participant, const std::string& topic,
-                           const dds_topic_descriptor_t& type, WriterQos offer) {
-  const Qos qos = make_qos(type, offer.delivery, offer.depth);
-  if (offer.lifespan) dds_qset_lifespan(qos.get(), DDS_USECS(offer.lifespan->count()));
-  // This is where Cyclone looks for how much a latched writer keeps.
-  dds_qset_durability_service(qos.get(), 0, DDS_HISTORY_KEEP_LAST, offer.depth,
-                              DDS_LENGTH_UNLIMITED, DDS_LENGTH_UNLIMITED, DDS_LENGTH_UNLIMITED);
-  dds_qset_writer_data_lifecycle(qos.get(), false);
-  return dds_create_writer(participant.get(), open_topic(participant, topic, type), qos.get(),
-                           nullptr);
 }
 
 bool has_short_lease(dds_entity_t reader, dds_instance_handle_t publisher) {
@@ -108,79 +89,74 @@ bool has_short_lease(dds_entity_t reader, dds_instance_handle_t publisher) {
 
 }  // namespace
 
-Entity::Entity(dds_entity_t handle, const std::string& what) : handle_(checked(handle, what)) {}
-
-Participant::Participant(const Settings& settings, std::optional<std::uint16_t> introducer)
-    : domain_(create_domain(settings, introducer), fmt::format("domain {}", settings.domain)),
-      participant_(dds_create_participant(settings.domain, nullptr, nullptr), "a participant") {}
-
-Reader::Reader(const Participant& participant, const std::string& topic,
-               const dds_topic_descriptor_t& type, Delivery delivery, OnMessage on_message,
-               OnPresence on_presence)
-    : delivery_(delivery),
-      on_message_(std::move(on_message)),
-      on_presence_(std::move(on_presence)),
-      reader_(create(participant, topic, type), topic) {}
-
-dds_entity_t Reader::create(const Participant& participant, const std::string& topic,
-                            const dds_topic_descriptor_t& type) {
-  const Listener listener(dds_create_listener(this), dds_delete_listener);
-  dds_lset_data_available(listener.get(), on_data);
-  if (on_presence_) dds_lset_liveliness_changed(listener.get(), on_liveliness);
-  return dds_create_reader(participant.get(), open_topic(participant, topic, type),
-                           make_qos(type, delivery_, kReaderDepth).get(), listener.get());
+Participant::Participant(const Settings& settings, std::optional<std::uint16_t> introducer) {
+  dds_set_log_sink(pass_on, nullptr);
+  const std::string config = domain_config(settings.discovery, introducer);
+  domain_ = checked(dds_create_domain(settings.domain, config.c_str()),
+                    fmt::format("domain {}", settings.domain));
+  handle_ = dds_create_participant(settings.domain, nullptr, nullptr);
+  if (handle_ < 0) dds_delete(domain_);
+  checked(handle_, "a participant");
 }
 
-void Reader::on_data(dds_entity_t reader, void* self) {
-  const auto& own = *static_cast<Reader*>(self);
+TopicWriter Participant::open_writer(const std::string& topic, MessageType type,
+                                     WriterQos offer) const {
+  const Qos qos = make_qos(type, offer.delivery, offer.depth);
+  if (offer.lifespan) dds_qset_lifespan(qos.get(), DDS_USECS(offer.lifespan->count()));
+  // This is where Cyclone looks for how much a latched writer keeps.
+  dds_qset_durability_service(qos.get(), 0, DDS_HISTORY_KEEP_LAST, offer.depth,
+                              DDS_LENGTH_UNLIMITED, DDS_LENGTH_UNLIMITED, DDS_LENGTH_UNLIMITED);
+  dds_qset_writer_data_lifecycle(qos.get(), false);
+  return {checked(dds_create_writer(handle_, open_topic(handle_, topic, type), qos.get(), nullptr),
+                  topic)};
+}
+
+void Participant::open_reader(const std::string& topic, MessageType type, Callbacks& callbacks) {
+  const Listener listener(dds_create_listener(&callbacks), dds_delete_listener);
+  dds_lset_data_available(listener.get(), on_data);
+  if (callbacks.on_presence) dds_lset_liveliness_changed(listener.get(), on_liveliness);
+  const Qos qos = make_qos(type, callbacks.delivery, kReaderDepth);
+  checked(dds_create_reader(handle_, open_topic(handle_, topic, type), qos.get(), listener.get()),
+          topic);
+}
+
+void Participant::on_data(dds_entity_t reader, void* callbacks) {
+  const auto& own = *static_cast<Callbacks*>(callbacks);
   dds_sample_info_t info;
   for (void* loan = nullptr; dds_take(reader, &loan, &info, 1, 1) > 0; loan = nullptr) {
-    if (info.valid_data) {
-      own.on_message_(loan,
-                      {PublisherId{info.publication_handle}, own.delivery_, info.source_timestamp});
-    }
+    const Origin origin{PublisherId{info.publication_handle}, own.delivery, info.source_timestamp};
+    if (info.valid_data) own.on_message(loan, origin);
     dds_return_loan(reader, &loan, 1);
   }
 }
 
 // Cyclone calls once for each change of one publisher.
-void Reader::on_liveliness(dds_entity_t reader, dds_liveliness_changed_status_t status,
-                           void* self) {
+void Participant::on_liveliness(dds_entity_t reader, dds_liveliness_changed_status_t status,
+                                void* callbacks) {
   Presence presence = status.not_alive_count_change > 0 ? Presence::kUnresponsive : Presence::kLeft;
   if (status.alive_count_change > 0) {
     presence = has_short_lease(reader, status.last_publication_handle)
                    ? Presence::kAliveOnShortLease
                    : Presence::kAlive;
   }
-  static_cast<Reader*>(self)->on_presence_(PublisherId{status.last_publication_handle}, presence);
+  static_cast<Callbacks*>(callbacks)->on_presence(PublisherId{status.last_publication_handle},
+                                                  presence);
 }
 
-Writer::Writer(const Participant& participant, const std::string& topic,
-               const dds_topic_descriptor_t& type, WriterQos qos)
-    : writer_(create_writer(participant, topic, type, qos), topic) {}
-
-bool Writer::write(const void* message) const {
-  return dds_write(writer_.get(), message) == DDS_RETCODE_OK;
-}
-
-void Writer::say(const std::string& text) const {
+void TopicWriter::say(const std::string& text) const {
   const String message{const_cast<char*>(text.c_str())};
-  dds_write(writer_.get(), &message);
+  dds_write(handle, &message);
 }
 
-bool Writer::has_subscriber() const { return matches().current_count > 0; }
-
-std::uint32_t Writer::subscribers_met() const { return matches().total_count; }
-
-dds_publication_matched_status_t Writer::matches() const {
+dds_publication_matched_status_t TopicWriter::subscribers() const {
   dds_publication_matched_status_t status{};
-  dds_get_publication_matched_status(writer_.get(), &status);
+  dds_get_publication_matched_status(handle, &status);
   return status;
 }
 
-bool Writer::has_met_other_qos() const {
+bool TopicWriter::has_met_other_qos() const {
   dds_offered_incompatible_qos_status_t status{};
-  dds_get_offered_incompatible_qos_status(writer_.get(), &status);
+  dds_get_offered_incompatible_qos_status(handle, &status);
   return status.total_count > 0;
 }
 

@@ -6,8 +6,10 @@
 #include <algorithm>
 #include <nlohmann/json.hpp>
 #include <set>
+#include <span>
 #include <utility>
 
+#include "base/try.h"
 #include "wire/network.h"
 
 namespace leash::ros {
@@ -17,12 +19,20 @@ using Json = nlohmann::json;
 
 constexpr std::size_t kMaxMessageBytes = 1 << 20;
 
-using IsRight = bool (Json::*)() const noexcept;
 struct Key {
   std::string_view name;
-  IsRight is_right;
-  std::string_view kind;
+  bool (Json::*is_right)() const noexcept = &Json::is_string;
+  std::string_view kind = "a string";
 };
+constexpr Key kPinKeys[] = {{"version"}, {"fallback"}};
+constexpr Key kTaskKeys[] = {{"id"},
+                             {"instruction"},
+                             {"goal_image"},
+                             {"after", &Json::is_string, "a task's id"},
+                             {"priority", &Json::is_number, "a number"},
+                             {"first", &Json::is_boolean, "true or false"},
+                             {"finish", &Json::is_boolean, "true or false"},
+                             {"cancel", &Json::is_boolean, "true or false"}};
 
 Result<Json> parse_object(std::string_view text) {
   if (text.size() > kMaxMessageBytes) return fail("it is over {} bytes", kMaxMessageBytes);
@@ -31,9 +41,9 @@ Result<Json> parse_object(std::string_view text) {
   return message;
 }
 
-Result<> check_keys(const Json& message, std::initializer_list<Key> keys) {
+Result<> check_keys(const Json& message, std::span<const Key> keys) {
   for (const auto& [name, value] : message.items()) {
-    const auto* key = std::ranges::find(keys, name, &Key::name);
+    const auto key = std::ranges::find(keys, name, &Key::name);
     if (key == keys.end()) return fail("{:?} is not one of its keys", name.substr(0, 100));
     if (!(value.*key->is_right)()) return fail("{} must be {}", name, key->kind);
   }
@@ -58,16 +68,9 @@ std::string dump(const Json& json) {
 }
 
 std::string_view word_for(TaskState state) {
-  switch (state) {
-    case TaskState::kDone:
-      return "done";
-    case TaskState::kDropped:
-      return "dropped";
-    case TaskState::kCancelled:
-      return "cancelled";
-    default:
-      return "accepted";
-  }
+  if (state == TaskState::kDone) return "done";
+  if (state == TaskState::kDropped) return "dropped";
+  return state == TaskState::kCancelled ? "cancelled" : "accepted";
 }
 
 }  // namespace
@@ -88,32 +91,26 @@ void Dispatch::on_instruction(std::string text) {
 
 void Dispatch::on_task(std::string_view json) {
   std::string id;
-  const Result<> obeyed = parse_object(json).and_then([&](const Json& message) -> Result<> {
-    if (const auto field = message.find("id"); field != message.end() && field->is_string()) {
-      id = field->get<std::string>().substr(0, wire::kMaxNameBytes + 1);
-    }
-    if (id.empty() || id.size() > wire::kMaxNameBytes) {
-      return fail("id must be a string of 1 to {} bytes", wire::kMaxNameBytes);
-    }
-    return check_keys(message, {{"id", &Json::is_string, "a string"},
-                                {"instruction", &Json::is_string, "a string"},
-                                {"after", &Json::is_string, "a task's id"},
-                                {"priority", &Json::is_number, "a number"},
-                                {"goal_image", &Json::is_string, "a string"},
-                                {"first", &Json::is_boolean, "true or false"},
-                                {"finish", &Json::is_boolean, "true or false"},
-                                {"cancel", &Json::is_boolean, "true or false"}})
-        .and_then([&]() -> Result<> {
-          if (message.value("priority", 0.0) < 0) return fail("priority must be 0 or more");
-          const auto known = known_.find(id);
-          return known == known_.end() ? create(id, message) : change(id, known->second, message);
-        });
-  });
+  const Result<> obeyed = obey(json, id);
   if (obeyed) return;
   warn_(fmt::format("task {:?} was refused: {}", id, obeyed.error().message));
   Json status{{"id", id}, {"state", "refused"}, {"why", obeyed.error().message}, {"boot", boot_}};
   if (known_.contains(id)) status["task_state"] = word_for(known_[id].state);
   status_(dump(status));
+}
+
+Result<> Dispatch::obey(std::string_view json, std::string& id) {
+  const Json message = TRY(parse_object(json));
+  if (const auto field = message.find("id"); field != message.end() && field->is_string()) {
+    id = field->get<std::string>().substr(0, wire::kMaxNameBytes + 1);
+  }
+  if (id.empty() || id.size() > wire::kMaxNameBytes) {
+    return fail("id must be a string of 1 to {} bytes", wire::kMaxNameBytes);
+  }
+  TRY(check_keys(message, kTaskKeys));
+  if (message.value("priority", 0.0) < 0) return fail("priority must be 0 or more");
+  const auto known = known_.find(id);
+  return known == known_.end() ? create(id, message) : change(id, known->second, message);
 }
 
 Result<> Dispatch::create(const std::string& id, const Json& message) {
@@ -135,13 +132,12 @@ Result<> Dispatch::create(const std::string& id, const Json& message) {
     }
     how = &host::DeployedRobot::queue_task;
   }
-  return from_base64(message.value("goal_image", "")).and_then([&](std::string goal) {
-    return add({.instruction = message.value("instruction", ""),
-                .goal_image = std::move(goal),
-                .priority = message.value("priority", 0.0),
-                .name = id},
-               how);
-  });
+  std::string goal = TRY(from_base64(message.value("goal_image", "")));
+  return add({.instruction = message.value("instruction", ""),
+              .goal_image = std::move(goal),
+              .priority = message.value("priority", 0.0),
+              .name = id},
+             how);
 }
 
 Result<> Dispatch::change(const std::string& id, const Known& task, const Json& message) {
@@ -214,10 +210,10 @@ std::string Dispatch::list() const {
 
 void Dispatch::on_model(std::string_view json) {
   const Result<> pinned = parse_object(json).and_then([&](const Json& message) {
-    return check_keys(message, {{"version", &Json::is_string, "a string"},
-                                {"fallback", &Json::is_string, "a string"}})
-        .map(
-            [&] { robot_.set_model(message.value("version", ""), message.value("fallback", "")); });
+    const auto pin = [&] {
+      robot_.set_model(message.value("version", ""), message.value("fallback", ""));
+    };
+    return check_keys(message, kPinKeys).map(pin);
   });
   if (!pinned) warn_("a model pin was refused, so the last one stays: " + pinned.error().message);
 }

@@ -41,6 +41,8 @@ class Dispatch {
   };
   using Add = TaskId (host::DeployedRobot::*)(host::Task);
 
+  // Sets `id` as soon as it is known.
+  Result<> obey(std::string_view json, std::string& id);
   Result<> create(const std::string& id, const nlohmann::json& message);
   Result<> change(const std::string& id, const Known& task, const nlohmann::json& message);
   Result<> add(host::Task task, Add how);

@@ -46,32 +46,33 @@ class Introducer::Impl {
   Impl(io::Loop& loop, const Settings& settings)
       : clock_(loop.clock()),
         only_loopback_(settings.discovery == Discovery::kLoopback),
-        desk_(loop.context(), {ip::address_v4::loopback(), 0}),
-        group_(loop.context(), udp::v4()) {
+        unicast_(loop.context(), {ip::address_v4::loopback(), 0}),
+        multicast_(loop.context(), udp::v4()) {
     // It joins no group. Linux hands it what comes to one that any node here has joined.
-    group_.set_option(udp::socket::reuse_address(true));
-    group_.bind(announcements(settings.domain));
-    desk_.non_blocking(true);
+    multicast_.set_option(udp::socket::reuse_address(true));
+    multicast_.bind(announcements(settings.domain));
+    unicast_.non_blocking(true);
     take_call();
     take_announcement();
   }
 
-  [[nodiscard]] std::uint16_t port() const { return desk_.local_endpoint().port(); }
+  [[nodiscard]] std::uint16_t port() const { return unicast_.local_endpoint().port(); }
 
  private:
   void take_call() {
-    desk_.async_receive_from(boost::asio::buffer(call_), caller_, [this](auto error, std::size_t) {
-      if (!error) participant_ = caller_;
-      take_call();
-    });
+    unicast_.async_receive_from(boost::asio::buffer(call_), caller_,
+                                [this](auto error, std::size_t) {
+                                  if (!error) participant_ = caller_;
+                                  take_call();
+                                });
   }
 
   void take_announcement() {
-    group_.async_receive_from(
+    multicast_.async_receive_from(
         boost::asio::buffer(announcement_), announcer_, [this](auto error, std::size_t size) {
           // Nodes repeat themselves, so one that is lost here does no harm.
           if (!error && participant_ && is_here(announcer_.address().to_v4())) {
-            desk_.send_to(boost::asio::buffer(announcement_, size), *participant_, 0, error);
+            unicast_.send_to(boost::asio::buffer(announcement_, size), *participant_, 0, error);
           }
           take_announcement();
         });
@@ -90,8 +91,8 @@ class Introducer::Impl {
 
   const io::Clock& clock_;
   const bool only_loopback_;
-  udp::socket desk_;
-  udp::socket group_;
+  udp::socket unicast_;
+  udp::socket multicast_;
   std::array<char, 1> call_{};  // Only its sender matters.
   std::array<char, 65536> announcement_{};
   udp::endpoint caller_;

@@ -6,6 +6,7 @@
 #include <array>
 #include <charconv>
 #include <cstdlib>
+#include <regex>
 #include <string_view>
 
 namespace leash::ros {
@@ -15,24 +16,14 @@ namespace {
 constexpr std::uint32_t kMaxDomain = 232;
 constexpr std::size_t kMaxTopicBytes = 247;
 
-bool is_digit(char letter) { return letter >= '0' && letter <= '9'; }
-
-bool is_full_name(std::string_view name) {
-  const auto allowed = [](char letter) {
-    return is_digit(letter) || (letter >= 'a' && letter <= 'z') ||
-           (letter >= 'A' && letter <= 'Z') || letter == '_' || letter == '/';
-  };
-  const auto starts_badly = [](char first, char second) {
-    return first == '/' && (second == '/' || is_digit(second));
-  };
-  return name.size() <= kMaxTopicBytes && !name.ends_with('/') &&
-         std::ranges::all_of(name, allowed) &&
-         std::ranges::adjacent_find(name, starts_badly) == name.end();
+bool is_full_name(const std::string& name) {
+  static const std::regex form("(/[A-Za-z_][A-Za-z_0-9]*)+");
+  return name.size() <= kMaxTopicBytes && std::regex_match(name, form);
 }
 
-class Names {
+class TopicNames {
  public:
-  explicit Names(config::Table table) : table_(table) {
+  explicit TopicNames(config::Table table) : table_(table) {
     std::string space = table.text("namespace");
     if (space.ends_with('/')) space.pop_back();
     if (!space.empty()) prefix_ = resolve("namespace", space) + "/";
@@ -77,7 +68,7 @@ Settings read_settings(config::Table table, const std::vector<std::string>& came
                                     {{"loopback", Discovery::kLoopback},
                                      {"localhost", Discovery::kLocalhost},
                                      {"subnet", Discovery::kSubnet}});
-  Names names(table);
+  TopicNames names(table);
   settings.image = names.read("image_topic", "image_raw/compressed");
   for (const std::string& camera : cameras) {
     std::string usual = camera + "/image_raw/compressed";

@@ -5,7 +5,6 @@
 #include <algorithm>
 #include <cmath>
 
-#include "base/time.h"
 #include "ros/track.h"
 
 namespace leash::ros {
@@ -40,13 +39,14 @@ bool Stillness::add(Instant measured, Speeds speeds) {
          (readings_.size() > 1 && measured - readings_[1].measured >= kSpan)) {
     readings_.pop_front();
   }
-  return within(speeds, rest_) || (measured - readings_.front().measured >= kSpan &&
-                                   within(peak(), one_brake_) && within(mean(), rest_));
+  if (within(speeds, rest_)) return true;
+  const auto [mean, peak] = mean_and_peak();
+  return measured - readings_.front().measured >= kSpan && within(peak, one_brake_) &&
+         within(mean, rest_);
 }
 
 std::string Stillness::describe() const {
-  const Speeds usual = mean();
-  const Speeds most = peak();
+  const auto [usual, most] = mean_and_peak();
   return fmt::format(
       "it never shows rest, but {:.3f} m/s and {:.3f} rad/s on average, and up to {:.3f} and "
       "{:.3f}; if the wheels stand still, mend the odometry or raise rest_speed ({:g}) or "
@@ -55,23 +55,16 @@ std::string Stillness::describe() const {
       rest_.angular_rad_s);
 }
 
-Speeds Stillness::mean() const {
+std::pair<Speeds, Speeds> Stillness::mean_and_peak() const {
   const auto count = static_cast<double>(readings_.size());
-  Speeds mean;
+  Speeds mean, peak;
   for (const auto& [measured, speeds] : readings_) {
     mean.linear_m_s += speeds.linear_m_s / count;
     mean.angular_rad_s += speeds.angular_rad_s / count;
-  }
-  return mean;
-}
-
-Speeds Stillness::peak() const {
-  Speeds peak;
-  for (const auto& [measured, speeds] : readings_) {
     peak.linear_m_s = std::max(peak.linear_m_s, std::abs(speeds.linear_m_s));
     peak.angular_rad_s = std::max(peak.angular_rad_s, std::abs(speeds.angular_rad_s));
   }
-  return peak;
+  return {mean, peak};
 }
 
 }  // namespace leash::ros

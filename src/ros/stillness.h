@@ -31,8 +31,7 @@ class Stillness {
     Speeds speeds;
   };
 
-  [[nodiscard]] Speeds mean() const;
-  [[nodiscard]] Speeds peak() const;
+  [[nodiscard]] std::pair<Speeds, Speeds> mean_and_peak() const;
 
   Speeds rest_;
   Speeds one_brake_;
