@@ -31,7 +31,7 @@ struct Range {
   double high = 0;
 };
 
-struct Section;
+struct Section;  // Hidden, since toml++ is slow to compile.
 
 // A handle to one table, valid while its Document lives.
 class Table {
@@ -83,10 +83,6 @@ class Document {
   // `file` is only named in errors, and anchors relative paths.
   static Result<Document> parse(std::string text, const std::filesystem::path& file);
 
-  Document(Document&&) noexcept;
-  Document& operator=(Document&&) noexcept;
-  ~Document();
-
   Table root();
   [[nodiscard]] const std::string& text() const;
   // The first wrong value, else the first key that nobody asked for, else the first missing one.
@@ -95,9 +91,9 @@ class Document {
   struct State;
 
  private:
-  explicit Document(std::unique_ptr<State> state);
+  explicit Document(std::shared_ptr<State> state) : state_(std::move(state)) {}
 
-  std::unique_ptr<State> state_;
+  std::shared_ptr<State> state_;
 };
 
 }  // namespace leash::config

@@ -6,6 +6,8 @@
 #include <boost/endian/buffers.hpp>
 #include <utility>
 
+#include "base/try.h"
+
 namespace leash::log {
 namespace {
 
@@ -82,18 +84,13 @@ Result<std::optional<Block>> BlockScanner::next() {
       offset_ += stuffed.size();
       return Block{offset_ - stuffed.size(), stuffed.size(), decode(stuffed, decoded_)};
     }
-    if (Result<> read = read_more(); !read) return tl::unexpected(read.error());
-  }
-}
-
-Result<> BlockScanner::read_more() {
-  const std::size_t wanted =
-      std::max(buffer_.empty() ? kFirstReadBytes : kReadBytes, unread_.size());
-  return disk_.read(name_, offset_ + unread_.size(), wanted).map([&](const std::string& more) {
+    const std::size_t wanted =
+        std::max(buffer_.empty() ? kFirstReadBytes : kReadBytes, unread_.size());
+    const std::string more = TRY(disk_.read(name_, offset_ + unread_.size(), wanted));
     at_end_ = more.size() < wanted;
     buffer_ = std::string(unread_) + more;
     unread_ = buffer_;
-  });
+  }
 }
 
 }  // namespace leash::log

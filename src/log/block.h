@@ -32,8 +32,6 @@ class BlockScanner {
   Result<std::optional<Block>> next();
 
  private:
-  Result<> read_more();
-
   io::Disk& disk_;
   std::string name_;
   std::uint64_t offset_;  // Of `unread_` in the file.

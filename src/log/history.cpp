@@ -4,6 +4,7 @@
 #include <iterator>
 #include <map>
 
+#include "base/try.h"
 #include "log/manifest.h"
 #include "log/recap.h"
 
@@ -158,24 +159,21 @@ Ending read_ending(io::Disk& disk, const Segment& segment) {
 }
 
 Result<std::vector<Segment>> list_history(io::Disk& disk) {
-  return list_segments(disk).and_then([&](std::vector<Segment> segments) {
-    std::vector<Segment> history;
-    for (Chain& chain : in_order(join(boots_of(disk, std::move(segments))))) {
-      if (!history.empty() && chain.previous_boot && chain.previous_boot != history.back().boot) {
-        history.back().missing_after = fmt::format(
-            "boot {:016x} is missing", static_cast<std::uint64_t>(*chain.previous_boot));
-      }
-      std::ranges::move(chain.segments, std::back_inserter(history));
+  std::vector<Segment> history;
+  std::vector<Chain> boots = boots_of(disk, TRY(list_segments(disk)));
+  for (Chain& chain : in_order(join(std::move(boots)))) {
+    if (!history.empty() && chain.previous_boot && chain.previous_boot != history.back().boot) {
+      history.back().missing_after =
+          fmt::format("boot {:016x} is missing", static_cast<std::uint64_t>(*chain.previous_boot));
     }
-    for (std::size_t i = 1; i < history.size(); ++i) {
-      std::string missing = missing_between(history[i - 1], history[i]);
-      if (!missing.empty()) history[i - 1].missing_after = std::move(missing);
-    }
-    return Manifest::read(disk).map([&](const Manifest& manifest) {
-      check_manifest(manifest, history);
-      return std::move(history);
-    });
-  });
+    std::ranges::move(chain.segments, std::back_inserter(history));
+  }
+  for (std::size_t i = 1; i < history.size(); ++i) {
+    std::string missing = missing_between(history[i - 1], history[i]);
+    if (!missing.empty()) history[i - 1].missing_after = std::move(missing);
+  }
+  check_manifest(TRY(Manifest::read(disk)), history);
+  return history;
 }
 
 }  // namespace leash::log

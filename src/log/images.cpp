@@ -4,6 +4,7 @@
 #include <charconv>
 #include <vector>
 
+#include "base/try.h"
 #include "log/block.h"
 
 namespace leash::log {
@@ -14,11 +15,9 @@ constexpr std::uint64_t kSmallestFileBytes = 4096;
 constexpr std::string_view kImageExtension = ".leashimg";
 
 Result<std::vector<io::FileInfo>> list_ring(io::Disk& disk) {
-  return disk.list().map([](std::vector<io::FileInfo> files) {
-    std::erase_if(files,
-                  [](const io::FileInfo& file) { return !file.name.ends_with(kImageExtension); });
-    return files;
-  });
+  std::vector<io::FileInfo> files = TRY(disk.list());
+  std::erase_if(files, [](const auto& file) { return !file.name.ends_with(kImageExtension); });
+  return files;
 }
 
 std::string name_after(const std::vector<io::FileInfo>& files) {
@@ -58,42 +57,38 @@ Result<> ImageRing::sync() {
 }
 
 Result<> ImageRing::open_file() {
-  if (Result<> synced = sync(); !synced) return synced;
+  TRY(sync());
   room_in_file_ = bytes_ / kFiles;
   if (disk_.free_bytes().value_or(0) < 2 * room_in_file_) return fail("the disk is nearly full");
-  const Result<std::vector<io::FileInfo>> files = list_ring(disk_);
-  if (!files) return tl::unexpected(files.error());
+  const std::vector<io::FileInfo> files = TRY(list_ring(disk_));
 
   const auto cost = [](const io::FileInfo& file) {
     return std::max(file.bytes, kSmallestFileBytes);
   };
   std::uint64_t total = room_in_file_;
-  for (const io::FileInfo& file : *files) total += cost(file);
-  for (const io::FileInfo& oldest : *files) {
+  for (const io::FileInfo& file : files) total += cost(file);
+  for (const io::FileInfo& oldest : files) {
     if (total <= bytes_) break;
-    if (Result<> removed = disk_.remove(oldest.name); !removed) return removed;
+    TRY(disk_.remove(oldest.name));
     total -= cost(oldest);
   }
-  return disk_.create(name_after(*files)).map([&](std::unique_ptr<io::File> file) {
-    file_ = std::move(file);
-  });
+  file_ = TRY(disk_.create(name_after(files)));
+  return {};
 }
 
 Result<ImageIndex> ImageIndex::make(io::Disk& disk) {
-  return list_ring(disk).map([&](const std::vector<io::FileInfo>& files) {
-    ImageIndex index(disk);
-    Image image;
-    for (const io::FileInfo& file : files) {
-      BlockScanner scanner(disk, file.name, 0);
-      while (const std::optional<Block> block = scanner.next().value_or(std::nullopt)) {
-        if (!parse(block, image)) continue;
-        if (!image.goal().empty()) index.goals_[image.goal_digest()] = {file.name, block->offset};
-        index.places_[{BootId{image.boot()}, FrameNumber{image.frame()}}] = {file.name,
-                                                                             block->offset};
-      }
+  ImageIndex index(disk);
+  Image image;
+  for (const io::FileInfo& file : TRY(list_ring(disk))) {
+    BlockScanner scanner(disk, file.name, 0);
+    while (const std::optional<Block> block = scanner.next().value_or(std::nullopt)) {
+      if (!parse(block, image)) continue;
+      const Place place{file.name, block->offset};
+      if (!image.goal().empty()) index.goals_[image.goal_digest()] = place;
+      index.places_[{BootId{image.boot()}, FrameNumber{image.frame()}}] = place;
     }
-    return index;
-  });
+  }
+  return index;
 }
 
 std::optional<Image> ImageIndex::find(BootId boot, FrameNumber frame) const {

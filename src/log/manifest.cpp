@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <sstream>
 
+#include "base/try.h"
+
 namespace leash::log {
 namespace {
 
@@ -12,26 +14,18 @@ constexpr std::uint64_t kMaxManifestBytes = 64 << 20;  // Over a million boots.
 }  // namespace
 
 Result<Manifest> Manifest::read(io::Disk& disk) {
-  return disk.size_of(kManifestName)
-      .and_then([&](std::optional<std::uint64_t> bytes) -> Result<std::string> {
-        if (!bytes) return "";
-        if (*bytes > kMaxManifestBytes) return fail("{} is over 64 MiB", kManifestName);
-        return disk.read(kManifestName, 0, *bytes);
-      })
-      .map([](const std::string& text) {
-        Manifest manifest;
-        std::istringstream lines(text);
-        for (std::string line; std::getline(lines, line);) {
-          std::uint64_t boot = 0;
-          Entry entry;
-          if (std::istringstream(line) >> std::hex >> boot >> std::dec >> entry.first >>
-              entry.last) {
-            entry.boot = BootId{boot};
-            manifest.entries_.push_back(entry);
-          }
-        }
-        return manifest;
-      });
+  Manifest manifest;
+  const std::optional<std::uint64_t> bytes = TRY(disk.size_of(kManifestName));
+  if (!bytes) return manifest;
+  if (*bytes > kMaxManifestBytes) return fail("{} is over 64 MiB", kManifestName);
+  std::istringstream lines(TRY(disk.read(kManifestName, 0, *bytes)));
+  for (std::string line; std::getline(lines, line);) {
+    std::uint64_t boot = 0, first = 0, last = 0;
+    if (std::istringstream(line) >> std::hex >> boot >> std::dec >> first >> last) {
+      manifest.entries_.push_back({BootId{boot}, first, last});
+    }
+  }
+  return manifest;
 }
 
 Result<> Manifest::write(io::Disk& disk) const {
@@ -39,12 +33,10 @@ Result<> Manifest::write(io::Disk& disk) const {
   for (const auto& [boot, first, last] : entries_) {
     text += fmt::format("{:016x} {} {}\n", static_cast<std::uint64_t>(boot), first, last);
   }
-  return disk.remove(kNextManifest)
-      .and_then([&] { return disk.create(kNextManifest); })
-      .and_then([&](const std::unique_ptr<io::File>& file) {
-        return file->append(text).and_then([&] { return file->sync(); });
-      })
-      .and_then([&] { return disk.rename(kNextManifest, kManifestName); });
+  TRY(disk.remove(kNextManifest));
+  const std::unique_ptr<io::File> file = TRY(disk.create(kNextManifest));
+  TRY(file->append(text).and_then([&] { return file->sync(); }));
+  return disk.rename(kNextManifest, kManifestName);
 }
 
 bool Manifest::add(const Segment& segment) {

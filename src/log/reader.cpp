@@ -1,10 +1,10 @@
 #include "log/reader.h"
 
 #include <algorithm>
-#include <functional>
 #include <utility>
 #include <vector>
 
+#include "base/try.h"
 #include "log/block.h"
 #include "log/history.h"
 
@@ -30,8 +30,8 @@ bool parse(const Block& block, Batch& batch) {
   }
   const Recap& recap = batch.recap();
   return is_tick(batch.ticks_run()) && recap.numbers_size() == recap.records_size() &&
-         std::all_of(batch.records().begin(), batch.records().end(), is_sane) &&
-         std::all_of(recap.records().begin(), recap.records().end(), is_sane);
+         std::ranges::all_of(batch.records(), is_sane) &&
+         std::ranges::all_of(recap.records(), is_sane);
 }
 
 }  // namespace
@@ -41,24 +41,21 @@ std::vector<Batch> first_batches(io::Disk& disk, const Segment& segment, std::si
   BlockScanner scanner(disk, segment.name, 0);
   while (batches.size() < count) {
     const std::optional<Block> block = scanner.next().value_or(std::nullopt);
-    if (Batch batch; block && parse(*block, batch)) {
-      batches.push_back(std::move(batch));
-    } else {
-      break;
-    }
+    Batch batch;
+    if (!block || !parse(*block, batch)) break;
+    batches.push_back(std::move(batch));
   }
   return batches;
 }
 
 Result<> Reader::read_on() {
-  Result<std::vector<Segment>> segments = list_history(disk_);
-  if (!segments) return tl::unexpected(segments.error());
-  const auto first = [&](auto compare) {
-    return std::find_if(segments->begin(), segments->end(),
-                        [&](const Segment& other) { return compare(other.name, segment_.name); });
-  };
-  const auto current = first(std::equal_to());  // Unless it has been deleted meanwhile.
-  return read({current != segments->end() ? current : first(std::greater()), segments->end()});
+  const std::vector<Segment> segments = TRY(list_history(disk_));
+  auto from = std::ranges::find(segments, segment_.name, &Segment::name);
+  if (from == segments.end()) {  // It has been deleted meanwhile.
+    from =
+        std::ranges::find_if(segments, [&](const auto& one) { return one.name > segment_.name; });
+  }
+  return read({from, segments.end()});
 }
 
 Result<> Reader::read(std::span<const Segment> segments) {
@@ -67,7 +64,7 @@ Result<> Reader::read(std::span<const Segment> segments) {
     if (segment.name != segment_.name || segment.bytes < offset_) offset_ = 0;
     const bool told = segment.name == segment_.name && !segment_.missing_after.empty();
     segment_ = segment;
-    if (Result<> read = read_segment(); !read) return read;
+    TRY(read_segment());
     if (!told && !segment.missing_after.empty()) report(segment.missing_after, true);
   }
   return {};
@@ -129,7 +126,13 @@ void Reader::take(const Batch& batch) {
     visitor_.on_record(!records.empty() && records[0].has_boot() ? records[0] : bare);
     if (may_begin_late) take_recap(batch);
   }
-  if (batch.first_record() > next_record_) skip_to(batch);
+  if (batch.first_record() > next_record_) {
+    report(fmt::format("records {} to {} of boot {:016x} are missing, between ticks {} and {}",
+                       next_record_, batch.first_record() - 1,
+                       static_cast<std::uint64_t>(segment_.boot), ticks_run_, batch.ticks_run()),
+           true);
+    take_recap(batch);
+  }
 
   // A batch that was retried after a failed sync can be in the log twice.
   std::uint64_t number = batch.first_record();
@@ -139,14 +142,6 @@ void Reader::take(const Batch& batch) {
   next_record_ = std::max(next_record_, number);
   ticks_run_ = std::max(ticks_run_, batch.ticks_run());
   visitor_.on_ticks_run(ticks_run_);
-}
-
-void Reader::skip_to(const Batch& batch) {
-  report(fmt::format("records {} to {} of boot {:016x} are missing, between ticks {} and {}",
-                     next_record_, batch.first_record() - 1,
-                     static_cast<std::uint64_t>(segment_.boot), ticks_run_, batch.ticks_run()),
-         true);
-  take_recap(batch);
 }
 
 void Reader::take_recap(const Batch& batch) {

@@ -50,7 +50,6 @@ class Reader {
   Result<> read_segment();
   void take(const Batch& batch);
   void take_recap(const Batch& batch);
-  void skip_to(const Batch& batch);
   void report(std::string what, bool records_lost = false);
 
   io::Disk& disk_;
@@ -64,7 +63,5 @@ class Reader {
 
 // The batches that open a segment. Fewer, if the segment ends or is unreadable before then.
 std::vector<Batch> first_batches(io::Disk& disk, const Segment& segment, std::size_t count);
-
-inline Result<> read(io::Disk& disk, Visitor& visitor) { return Reader(disk, visitor).read_on(); }
 
 }  // namespace leash::log

@@ -7,6 +7,7 @@
 #include <utility>
 #include <vector>
 
+#include "base/try.h"
 #include "log/history.h"
 
 namespace leash::log {
@@ -86,12 +87,9 @@ class Replay final : public Visitor {
   std::optional<Course> course_after(const Record& record) {
     if (record.has_rest() || record.missed().more_unlisted()) return Course();
     if (record.has_brake() && course_) return course_->braking_from(record.tick(), boot_);
-    if (record.has_started()) {
-      if (const auto started = waiting_.extract(record.started().schedule())) {
-        return started.mapped();
-      }
-    }
-    return std::nullopt;
+    if (!record.has_started()) return std::nullopt;
+    auto started = waiting_.extract(record.started().schedule());
+    return started ? std::optional(std::move(started.mapped())) : std::nullopt;
   }
 
   void confirm_until(Tick end) {
@@ -158,8 +156,7 @@ class Replay final : public Visitor {
 }  // namespace
 
 Result<> replay(io::Disk& disk, RowVisitor& visitor) {
-  return list_history(disk).and_then(
-      [&](const std::vector<Segment>& segments) { return replay(disk, segments, visitor); });
+  return replay(disk, TRY(list_history(disk)), visitor);
 }
 
 Result<> replay(io::Disk& disk, std::span<const Segment> segments, RowVisitor& visitor) {

@@ -14,7 +14,7 @@ class RowVisitor : public Visitor {
   virtual void on_row(const Row& row) = 0;
 };
 
-// Reads the log as read() does, and gives the rows too.
+// Reads the log as a Reader does, and gives the rows too.
 Result<> replay(io::Disk& disk, RowVisitor& visitor);
 // The same for neighbouring segments, as if the log held no others.
 Result<> replay(io::Disk& disk, std::span<const Segment> segments, RowVisitor& visitor);

@@ -4,6 +4,8 @@
 #include <charconv>
 #include <map>
 
+#include "base/try.h"
+
 namespace leash::log {
 namespace {
 
@@ -15,15 +17,6 @@ std::optional<std::uint64_t> parse_digits(std::string_view digits, int base) {
   std::uint64_t value = 0;
   if (std::from_chars(digits.begin(), digits.end(), value, base).ptr != digits.end()) return {};
   return value;
-}
-
-// A robot whose disk was replaced counts from 1 again, so in an archive two boots can interleave.
-void keep_boots_together(std::vector<Segment>& segments) {
-  std::map<BootId, std::size_t> order;
-  for (const Segment& segment : segments) order.try_emplace(segment.boot, order.size());
-  std::stable_sort(segments.begin(), segments.end(), [&](const Segment& a, const Segment& b) {
-    return order[a.boot] < order[b.boot];
-  });
 }
 
 }  // namespace
@@ -44,14 +37,15 @@ std::optional<Segment> parse_segment(const io::FileInfo& file) {
 }
 
 Result<std::vector<Segment>> list_segments(io::Disk& disk) {
-  return disk.list().map([](const std::vector<io::FileInfo>& files) {
-    std::vector<Segment> segments;
-    for (const io::FileInfo& file : files) {
-      if (const std::optional<Segment> segment = parse_segment(file)) segments.push_back(*segment);
-    }
-    keep_boots_together(segments);
-    return segments;
-  });
+  std::vector<Segment> segments;
+  for (const io::FileInfo& file : TRY(disk.list())) {
+    if (const std::optional<Segment> segment = parse_segment(file)) segments.push_back(*segment);
+  }
+  // A robot whose disk was replaced counts from 1 again, so in an archive two boots can interleave.
+  std::map<BootId, std::size_t> order;
+  for (const Segment& segment : segments) order.try_emplace(segment.boot, order.size());
+  std::ranges::stable_sort(segments, {}, [&](const Segment& one) { return order[one.boot]; });
+  return segments;
 }
 
 }  // namespace leash::log

@@ -4,6 +4,7 @@
 #include <cassert>
 #include <utility>
 
+#include "base/try.h"
 #include "log/block.h"
 #include "log/segment.h"
 
@@ -37,9 +38,7 @@ Result<> Writer::append(Batch batch) {
 
 // A new segment costs two more syncs, so it waits for a batch that no plan is waiting for.
 bool Writer::should_seal_before(const Batch& batch) const {
-  const bool has_plan = std::any_of(batch.records().begin(), batch.records().end(),
-                                    [](const Record& record) { return record.has_schedule(); });
-  const int patience = has_plan ? 2 : 1;
+  const int patience = std::ranges::any_of(batch.records(), &Record::has_schedule) ? 2 : 1;
   return segment_bytes_ >= patience * kSegmentBytes ||
          ticks_run_ - segment_opened_ >= patience * kSegmentTicks;
 }
@@ -47,19 +46,14 @@ bool Writer::should_seal_before(const Batch& batch) const {
 Result<> Writer::open_segment() {
   segment_.reset();  // Closing trims it, and it must not change once the next one exists.
   // Otherwise a full disk would gain a file with each retry.
-  if (!unproven_segment_.empty()) {
-    if (Result<> removed = disk_.remove(unproven_segment_); !removed) return removed;
-  }
+  if (!unproven_segment_.empty()) TRY(disk_.remove(unproven_segment_));
   if (next_number_ == 0) {
-    const Result<std::vector<Segment>> segments = list_segments(disk_);
-    if (!segments) return tl::unexpected(segments.error());
-    next_number_ = segments->empty() ? 1 : segments->back().number + 1;
-    if (!segments->empty()) previous_boot_ = segments->back().boot;
+    const std::vector<Segment> segments = TRY(list_segments(disk_));
+    next_number_ = segments.empty() ? 1 : segments.back().number + 1;
+    if (!segments.empty()) previous_boot_ = segments.back().boot;
   }
   unproven_segment_ = segment_name(next_number_, boot_);
-  Result<std::unique_ptr<io::File>> file = disk_.create(unproven_segment_);
-  if (!file) return tl::unexpected(file.error());
-  segment_ = std::move(*file);
+  segment_ = TRY(disk_.create(unproven_segment_));
   segment_bytes_ = reserved_bytes_ = 0;
   segment_opened_ = ticks_run_;
 

@@ -81,7 +81,7 @@ class ReplacedDisk : public testing::TestWithParam<bool> {
       void on_damage(const log::Damage& damage) override { all += damage.what + ";"; }
       std::string all;
     } reader;
-    EXPECT_TRUE(log::read(folder, reader));
+    EXPECT_TRUE(log::Reader(folder, reader).read_on());
     return reader.all;
   }
 

@@ -82,7 +82,7 @@ void Doctor::change_log(const std::function<void(log::Record&)>& change) const {
     std::vector<log::Batch> all{1};
   } batches;
   const fs::path folder = records::log_folder(dir(), kRobot, 0);
-  or_throw(log::read(*or_throw(io::open_disk(folder)), batches));
+  or_throw(log::Reader(*or_throw(io::open_disk(folder)), batches).read_on());
   batches.all.pop_back();
   fs::remove_all(folder);
   const auto disk = or_throw(io::make_disk(folder));

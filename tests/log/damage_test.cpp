@@ -271,7 +271,7 @@ TEST(Formats, ALaterOneIsRefusedWithAdvice) {
   io::MemoryDisk disk;
   rig::put(disk, segment_name(1, BootId{1}), encode_block(batch.SerializeAsString()));
   Visitor nobody;
-  const Result<> result = read(disk, nobody);
+  const Result<> result = Reader(disk, nobody).read_on();
   ASSERT_FALSE(result);
   EXPECT_THAT(result.error().message, HasSubstr("install a later one"));
 }

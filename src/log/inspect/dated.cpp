@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "base/try.h"
 #include "log/history.h"
 #include "log/inspect/words.h"
 
@@ -13,24 +14,20 @@ constexpr std::size_t kAnchorsKept = 8;
 
 }  // namespace
 
-Result<> DatedVisitor::replay_window(Window window) {
+Result<Findings> DatedVisitor::replay_window(Window window) {
   window_ = window;
-  if (window.is_all()) {
-    return list_history(disk_).and_then([&](const auto& all) { return replay_all_of(all); });
-  }
-  return index_boots(disk_).and_then([&](const std::vector<BootIndex>& boots) {
-    Result<> read;
-    note_restarts(boots);
-    for (auto boot = boots.begin(); boot != boots.end() && read; ++boot) {
-      read = replay_all_of(boot->covering(window));
-      const When resumes = boot + 1 != boots.end() ? boot[1].begins() : std::nullopt;
-      if (boot->missing_after && boot->ends() <= window.to &&
-          (!resumes || resumes >= window.from)) {
-        on_damage(*boot->missing_after);
-      }
+  if (window.is_all())
+    return replay_all_of(TRY(list_history(disk_))).map([&] { return findings_; });
+  const std::vector<BootIndex> boots = TRY(index_boots(disk_));
+  note_restarts(boots);
+  for (auto boot = boots.begin(); boot != boots.end(); ++boot) {
+    TRY(replay_all_of(boot->covering(window)));
+    const When resumes = boot + 1 != boots.end() ? boot[1].begins() : std::nullopt;
+    if (boot->missing_after && boot->ends() <= window.to && (!resumes || resumes >= window.from)) {
+      on_damage(*boot->missing_after);
     }
-    return read;
-  });
+  }
+  return findings_;
 }
 
 Result<> DatedVisitor::replay_all_of(std::span<const Segment> segments) {
@@ -66,10 +63,7 @@ When DatedVisitor::time_of(Tick tick) const {
 void DatedVisitor::begin(const Boot& boot) {
   boot_ = boot;
   tick_zeros_.clear();
-  const auto find = [&] {
-    return std::find_if(segments_.begin(), segments_.end(),
-                        [&](const Segment& segment) { return segment.boot == BootId{boot.id()}; });
-  };
+  const auto find = [&] { return std::ranges::find(segments_, BootId{boot.id()}, &Segment::boot); };
   if (find() == segments_.end()) segments_ = list_history(disk_).value_or(segments_);
   if (find() == segments_.end()) return;
   if (const When zero = read_opening(disk_, *find()).tick_zero) tick_zeros_[0] = *zero;

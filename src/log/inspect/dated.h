@@ -7,7 +7,7 @@
 #include <string>
 #include <vector>
 
-#include "log/inspect/boots.h"
+#include "log/inspect/inspect.h"
 #include "log/replay.h"
 
 namespace leash::log {
@@ -20,15 +20,14 @@ class DatedVisitor : public RowVisitor {
   explicit DatedVisitor(io::Disk& disk) : disk_(disk) {}
 
   // Gives what lies in `window`.
-  Result<> replay_window(Window window);
+  Result<Findings> replay_window(Window window);
   Result<> replay_all_of(std::span<const Segment> segments);
 
   void on_record(const Record& record) final;
   void on_row(const Row& row) final;
   void on_damage(const Damage& damage) override;
 
-  // The damage so far, a sentence each.
-  [[nodiscard]] const std::vector<std::string>& findings() const { return findings_; }
+  [[nodiscard]] const Findings& findings() const { return findings_; }
 
  protected:
   virtual void on_dated_record(When /*time*/, const Record& /*record*/) {}
@@ -39,7 +38,6 @@ class DatedVisitor : public RowVisitor {
   [[nodiscard]] const Boot& boot() const { return boot_; }
   // When a recent tick started.
   [[nodiscard]] When time_of(Tick tick) const;
-  [[nodiscard]] io::Disk& disk() const { return disk_; }
   void set_window(Window window) { window_ = window; }
   // Spares an index of its own.
   void note_restarts(std::span<const BootIndex> boots);
@@ -52,7 +50,7 @@ class DatedVisitor : public RowVisitor {
   io::Disk& disk_;
   Window window_;
   std::vector<Segment> segments_;
-  std::vector<std::string> findings_;
+  Findings findings_;
   Boot boot_;
   std::optional<std::map<BootId, Tick>> restarts_;  // Absent until they are needed.
   std::map<Tick, WallTime> tick_zeros_;             // By the tick of their anchor. The last few.

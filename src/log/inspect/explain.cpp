@@ -1,4 +1,3 @@
-#include <algorithm>
 
 #include "log/inspect/moment.h"
 #include "log/inspect/wall_time.h"

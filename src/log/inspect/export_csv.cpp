@@ -2,7 +2,6 @@
 
 #include "base/csv.h"
 #include "log/inspect/dated.h"
-#include "log/inspect/inspect.h"
 #include "log/inspect/wall_time.h"
 
 namespace leash::log {
@@ -15,12 +14,13 @@ class CsvExport final : public DatedVisitor {
   }
 
  private:
+  using Credit = std::pair<std::uint64_t, std::optional<std::uint64_t>>;  // Boot and schedule.
+
   // Most cells are the last row's, and formatting them again took most of an export's time.
   void on_dated_row(When time, const Row& row) override {
     const Schedule* plan = row.schedule;
-    if (const std::pair credit(boot().id(),
-                               plan != nullptr ? std::optional(plan->id()) : std::nullopt);
-        std::exchange(credited_, credit) != credit) {
+    const Credit credit(boot().id(), plan != nullptr ? std::optional(plan->id()) : std::nullopt);
+    if (std::exchange(credited_, credit) != credit) {
       boot_cells_ = fmt::format(FMT_COMPILE("{},{:016x}"), csv_text(boot().robot()), boot().id());
       credit_cells_ = plan == nullptr
                           ? ",,,,"
@@ -49,8 +49,7 @@ class CsvExport final : public DatedVisitor {
   fmt::memory_buffer line_;
   When second_;
   std::string second_text_;
-  std::optional<std::pair<std::uint64_t, std::optional<std::uint64_t>>>
-      credited_;  // Boot and schedule.
+  std::optional<Credit> credited_;
   std::string boot_cells_;
   std::string credit_cells_;
 };
@@ -58,8 +57,7 @@ class CsvExport final : public DatedVisitor {
 }  // namespace
 
 Result<Findings> export_csv(io::Disk& disk, Window window, std::ostream& out) {
-  CsvExport csv(disk, out);
-  return csv.replay_window(window).map([&] { return csv.findings(); });
+  return CsvExport(disk, out).replay_window(window);
 }
 
 }  // namespace leash::log

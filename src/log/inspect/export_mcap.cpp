@@ -5,9 +5,9 @@
 #include <map>
 #include <nlohmann/json.hpp>
 
+#include "base/try.h"
 #include "log/images.h"
 #include "log/inspect/dated.h"
-#include "log/inspect/inspect.h"
 #include "log/inspect/mcap.h"
 #include "log/inspect/words.h"
 #include "log/velocities.h"
@@ -35,9 +35,11 @@ constexpr std::string_view kImageSchema = R"({"type":"object","properties":{
 
 constexpr std::size_t kMaxOtherTopics = 256;
 
-enum Level { kDebug = 1, kInfo = 2, kWarning = 3, kError = 4 };
+using Channel = McapWriter::Channel;
 
-Level level_of(const Record& record) {
+enum Severity { kDebug = 1, kInfo = 2, kWarning = 3, kError = 4 };
+
+Severity severity_of(const Record& record) {
   if (record.has_schedule() || record.has_started() || record.has_anchor()) return kDebug;
   return record.has_missed() || record.has_refusals() ? kWarning : kInfo;
 }
@@ -62,15 +64,13 @@ std::string base64(const std::string& bytes) {
 
 class McapExport final : public DatedVisitor {
  public:
-  McapExport(io::Disk& disk, const ImageIndex& ring, std::ostream& out)
-      : DatedVisitor(disk), ring_(ring), mcap_(out) {}
-
-  void finish() { mcap_.finish(); }
+  McapExport(io::Disk& disk, const ImageIndex& ring, McapWriter& mcap)
+      : DatedVisitor(disk), ring_(ring), mcap_(mcap) {}
 
  private:
   void on_dated_record(When time, const Record& record) override {
     now_ = time.value_or(now_);
-    add_event(level_of(record), describe(record, boot()));
+    add_event(severity_of(record), describe(record, boot()));
   }
 
   void on_dated_row(When time, const Row& row) override {
@@ -138,14 +138,14 @@ class McapExport final : public DatedVisitor {
     add_jpeg(others_.at(topic), time, camera, jpeg);
   }
 
-  void add_jpeg(McapWriter::Channel channel, WallTime time, const std::string& camera,
+  void add_jpeg(Channel channel, WallTime time, const std::string& camera,
                 const std::string& jpeg) {
     mcap_.add_message(channel, time,
                       fmt::format(R"({{"timestamp":{},"frame_id":{},"data":"{}","format":"jpeg"}})",
                                   timestamp(time), json_text(camera), base64(jpeg)));
   }
 
-  void add_event(Level level, const std::string& message) {
+  void add_event(Severity level, const std::string& message) {
     mcap_.add_message(
         events_, now_,
         fmt::format(R"({{"timestamp":{},"level":{},"message":{},"name":{},"file":"","line":0}})",
@@ -154,16 +154,13 @@ class McapExport final : public DatedVisitor {
   }
 
   const ImageIndex& ring_;
-  McapWriter mcap_;
-  McapWriter::Channel commands_ =
-      mcap_.add_channel("/leash/command", "leash.Command", kCommandSchema);
-  McapWriter::Channel candidates_ =
-      mcap_.add_channel("/leash/unconfirmed", "leash.Command", kCommandSchema);
-  McapWriter::Channel plans_ = mcap_.add_channel("/leash/plan", "leash.Plan", kPlanSchema);
-  McapWriter::Channel events_ = mcap_.add_channel("/leash/events", "foxglove.Log", kEventSchema);
-  McapWriter::Channel images_ =
-      mcap_.add_channel("/leash/image", "foxglove.CompressedImage", kImageSchema);
-  std::map<std::string, McapWriter::Channel> others_;  // Of images, by topic.
+  McapWriter& mcap_;
+  Channel commands_ = mcap_.add_channel("/leash/command", "leash.Command", kCommandSchema);
+  Channel candidates_ = mcap_.add_channel("/leash/unconfirmed", "leash.Command", kCommandSchema);
+  Channel plans_ = mcap_.add_channel("/leash/plan", "leash.Plan", kPlanSchema);
+  Channel events_ = mcap_.add_channel("/leash/events", "foxglove.Log", kEventSchema);
+  Channel images_ = mcap_.add_channel("/leash/image", "foxglove.CompressedImage", kImageSchema);
+  std::map<std::string, Channel> others_;  // Of images, by topic.
   std::uint64_t last_goal_ = 0;
   WallTime now_;  // What has no time of its own goes with what came before.
   std::pair<BootId, FrameNumber> last_image_;
@@ -172,13 +169,11 @@ class McapExport final : public DatedVisitor {
 }  // namespace
 
 Result<Findings> export_mcap(io::Disk& disk, Window window, std::ostream& out) {
-  return ImageIndex::make(disk).and_then([&](const ImageIndex& ring) {
-    McapExport mcap(disk, ring, out);
-    return mcap.replay_window(window).map([&] {
-      mcap.finish();
-      return mcap.findings();
-    });
-  });
+  const ImageIndex ring = TRY(ImageIndex::make(disk));
+  McapWriter mcap(out);
+  Findings findings = TRY(McapExport(disk, ring, mcap).replay_window(window));
+  mcap.finish();
+  return findings;
 }
 
 }  // namespace leash::log

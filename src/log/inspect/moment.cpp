@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <utility>
 
+#include "base/try.h"
 #include "log/inspect/words.h"
 
 namespace leash::log {
@@ -235,14 +236,10 @@ Result<std::vector<Moment>> find_moments(io::Disk& disk, std::span<const BootInd
       continue;
     const bool to_the_end = &segments.back() == &boot.segments.back();
     TickFinder finder(time);
-    if (Result<> read = Reader(disk, finder).read(segments); !read) {
-      return tl::unexpected(read.error());
-    }
+    TRY(Reader(disk, finder).read(segments));
     for (const Tick tick : finder.finish(to_the_end ? boot.horizon : 0)) {
       MomentFinder watcher(disk, boot, tick, time);
-      if (Result<> read = watcher.replay_all_of(segments); !read) {
-        return tl::unexpected(read.error());
-      }
+      TRY(watcher.replay_all_of(segments));
       moments.push_back(watcher.finish(boot, to_the_end));
     }
   }

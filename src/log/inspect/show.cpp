@@ -1,6 +1,5 @@
-#include "log/history.h"
+#include "base/try.h"
 #include "log/inspect/dated.h"
-#include "log/inspect/inspect.h"
 #include "log/inspect/wall_time.h"
 #include "log/inspect/words.h"
 
@@ -39,24 +38,22 @@ class Printer final : public DatedVisitor {
 }  // namespace
 
 Result<Findings> show(io::Disk& disk, Window window, std::ostream& out) {
-  Printer printer(disk, out);
-  return printer.replay_window(window).map([&] { return printer.findings(); });
+  return Printer(disk, out).replay_window(window);
 }
 
 Result<Findings> follow(io::Disk& disk, const std::function<bool()>& wait, std::ostream& out) {
   Printer printer(disk, out);
   Reader reader(disk, printer);
-  Result<> read = list_history(disk).and_then([&](const std::vector<Segment>& segments) {
-    if (segments.empty()) return Result<>();
+  if (const std::vector<Segment> segments = TRY(list_history(disk)); !segments.empty()) {
     const Ending ending = read_ending(disk, segments.back());
     if (const When zero = ending.tick_zero) {
       printer.set_window({.from = *zero + ending.tick * kTickPeriod - kFollowFromBefore});
     }
-    return reader.read({&segments.back(), 1});
-  });
+    TRY(reader.read({&segments.back(), 1}));
+  }
   printer.set_window({});
-  while (read && out.flush() && wait()) read = reader.read_on();
-  return read.map([&] { return printer.findings(); });
+  while (out.flush() && wait()) TRY(reader.read_on());
+  return printer.findings();
 }
 
 }  // namespace leash::log

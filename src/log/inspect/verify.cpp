@@ -1,5 +1,5 @@
+#include "base/try.h"
 #include "log/inspect/dated.h"
-#include "log/inspect/inspect.h"
 #include "log/inspect/wall_time.h"
 #include "log/inspect/words.h"
 
@@ -75,10 +75,9 @@ class Verifier final : public DatedVisitor {
 
 Result<Findings> verify(io::Disk& disk, std::ostream& out) {
   Verifier verifier(disk, out);
-  return verifier.replay_window({}).map([&] {
-    verifier.sum_up_boot();
-    return verifier.findings();
-  });
+  Findings findings = TRY(verifier.replay_window({}));
+  verifier.sum_up_boot();
+  return findings;
 }
 
 }  // namespace leash::log

@@ -2,6 +2,8 @@
 
 #include <fmt/format.h>
 
+#include <map>
+
 namespace leash::log {
 namespace {
 
@@ -127,24 +129,16 @@ std::string describe_torn_tail(const std::string& segment, std::uint64_t bytes) 
 }
 
 std::string_view describe(Brake::Reason reason) {
-  switch (reason) {
-    case Brake::LOCAL_STOP:
-      return "a local stop";
-    case Brake::HOLD:
-      return "a hold in traffic";
-    case Brake::NEW_INSTRUCTION:
-      return "the instruction changed";
-    case Brake::NEW_EPOCH:
-      return "the relay changed";
-    case Brake::SPEED_LIMIT:
-      return "the speed limit was lowered";
-    case Brake::LATE_TICK:
-      return "the plan's last tick ran too late to end by its expiry";
-    case Brake::SHUTDOWN:
-      return "the robot was shut down";
-    default:
-      return "a reason that this release does not know";
-  }
+  static const std::map<Brake::Reason, std::string_view> kWords{
+      {Brake::LOCAL_STOP, "a local stop"},
+      {Brake::HOLD, "a hold in traffic"},
+      {Brake::NEW_INSTRUCTION, "the instruction changed"},
+      {Brake::NEW_EPOCH, "the relay changed"},
+      {Brake::SPEED_LIMIT, "the speed limit was lowered"},
+      {Brake::LATE_TICK, "the plan's last tick ran too late to end by its expiry"},
+      {Brake::SHUTDOWN, "the robot was shut down"},
+  };
+  return kWords.contains(reason) ? kWords.at(reason) : "a reason that this release does not know";
 }
 
 std::string describe_model(const Schedule& schedule) {
