@@ -1,5 +1,5 @@
 # `leash` has every command. Deployed nodes get the smaller programs in the folders below.
-set(node_commands archive.cpp keys.cpp log.cpp relay.cpp server.cpp watch.cpp)
+set(node_commands keys.cpp log.cpp nodes.cpp watch.cpp)
 add_library(leash_node_commands STATIC ${node_commands})
 target_link_libraries(leash_node_commands PUBLIC
   leash_archive

@@ -1,7 +1,7 @@
 #include <algorithm>
 #include <memory>
 
-#include "cli/commands.h"
+#include "cli/command.h"
 #include "lab/audit/audit.h"
 #include "lab/audit/export.h"
 #include "lab/records/folder.h"
@@ -20,11 +20,10 @@ Result<Exit> audit(const Options& options) {
   const bool of_run = std::ranges::any_of(options.dirs, [](const std::filesystem::path& dir) {
     return std::filesystem::exists(records::records_folder(dir));
   });
-  return (of_run ? report::conclude(options.dirs) : audit::audit_logs(options.dirs))
-      .map([&](const audit::Report& report) {
-        fmt::print("{}", options.json ? report::to_json(report) : report::to_text({report}));
-        return report.broken_promises == 0 ? Exit::kWell : Exit::kBrokenPromise;
-      });
+  const audit::Report report =
+      TRY(of_run ? report::conclude(options.dirs) : audit::audit_logs(options.dirs));
+  fmt::print("{}", options.json ? report::to_json(report) : report::to_text({report}));
+  return exit_for(report.broken_promises);
 }
 
 }  // namespace

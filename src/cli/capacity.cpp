@@ -2,12 +2,9 @@
 
 #include <unistd.h>
 
-#include <cstdio>
-#include <memory>
-#include <thread>
-
-#include "cli/commands.h"
+#include "cli/command.h"
 #include "lab/capacity/latencies.h"
+#include "lab/run/processors.h"
 
 namespace leash::cli {
 namespace {
@@ -19,7 +16,7 @@ struct Flags {
   capacity::Question question;
   std::filesystem::path save;
   bool json = false;
-  int jobs = std::max(1, static_cast<int>(std::thread::hardware_concurrency()));
+  int jobs = static_cast<int>(lab::allowed_processors().size());
 };
 
 Result<capacity::Question> read_question(const Flags& flags) {
@@ -28,18 +25,15 @@ Result<capacity::Question> read_question(const Flags& flags) {
   if (!(question.fresh_share >= 0.01 && question.fresh_share <= 1)) {
     return fail("--fresh-share must be from 0.01 to 1; write 0.95 for 95%");
   }
-  auto fleet =
-      flags.scenario.empty() ? lab::parse_scenario("") : lab::load_scenario(flags.scenario);
-  if (!fleet) return tl::unexpected(fleet.error());
-  question.fleet = std::move(*fleet);
+  question.fleet =
+      TRY(flags.scenario.empty() ? lab::parse_scenario("") : lab::load_scenario(flags.scenario));
   capacity::Batching& batching = question.batching;
   if (!flags.latencies.path.empty()) {
-    auto measured = capacity::read_latencies(flags.latencies);
-    if (!measured) return tl::unexpected(measured.error());
-    question.latencies_ms = std::move(measured->latencies_ms);
+    auto measured = TRY(capacity::read_latencies(flags.latencies));
+    question.latencies_ms = std::move(measured.latencies_ms);
     // A file of single calls says nothing of batches.
-    if (measured->curve_ms.size() > 1 || question.latencies_ms.empty()) {
-      batching.curve_ms = std::move(measured->curve_ms);
+    if (measured.curve_ms.size() > 1 || question.latencies_ms.empty()) {
+      batching.curve_ms = std::move(measured.curve_ms);
     }
   }
   if (!batching.curve_ms.empty() && (batching.batch_cost || !flags.curve.empty())) {
@@ -47,27 +41,18 @@ Result<capacity::Question> read_question(const Flags& flags) {
                 flags.latencies.path.string());
   }
   if (flags.curve.empty()) return question;
-  return capacity::parse_call_times(flags.curve)
-      .and_then(capacity::curve_through)
-      .map([&](std::vector<double> curve) {
-        batching.curve_ms = std::move(curve);
-        return std::move(question);
-      });
+  batching.curve_ms =
+      TRY(capacity::parse_call_times(flags.curve).and_then(capacity::curve_through));
+  return question;
 }
 
 Result<Exit> run(const Flags& flags) {
-  const Result<capacity::Answer> answer =
-      read_question(flags).and_then([&](capacity::Question question) {
-        if (::isatty(STDERR_FILENO) != 0)
-          fmt::print(stderr, "Simulating the fleet on several pools...\n");
-        return capacity::answer(std::move(question), flags.jobs);
-      });
-  if (!answer) return tl::unexpected(answer.error());
-  fmt::print("{}", flags.json ? capacity::to_json(*answer) : capacity::to_text(*answer));
-  const Result<> saved =
-      flags.save.empty() ? Result<>() : capacity::save_scenarios(*answer, flags.save);
-  return saved.map(
-      [&] { return answer->broken_promises == 0 ? Exit::kWell : Exit::kBrokenPromise; });
+  capacity::Question question = TRY(read_question(flags));
+  if (::isatty(STDERR_FILENO)) fmt::print(stderr, "Simulating the fleet on several pools...\n");
+  const capacity::Answer answer = TRY(capacity::answer(std::move(question), flags.jobs));
+  fmt::print("{}", flags.json ? capacity::to_json(answer) : capacity::to_text(answer));
+  if (!flags.save.empty()) TRY(capacity::save_scenarios(answer, flags.save));
+  return exit_for(answer.broken_promises);
 }
 
 }  // namespace

@@ -1,14 +1,12 @@
 // What the commands of `leash` share.
 #pragma once
 
-#include <fmt/core.h>
-
 #include <CLI/CLI.hpp>
 #include <functional>
 #include <string>
 #include <utility>
 
-#include "base/result.h"
+#include "base/try.h"
 
 namespace leash::cli {
 
@@ -20,6 +18,10 @@ enum class Exit : int {
   kFleetWarning = 4,
   kFleetFault = 5,
 };
+
+inline Exit exit_for(std::integral auto broken_promises) {
+  return broken_promises == 0 ? Exit::kWell : Exit::kBrokenPromise;
+}
 
 // Adds a command with an example in its help. An Error from `action` is printed, and exits with 2.
 inline CLI::App& add_command(CLI::App& parent, const std::string& name, const std::string& summary,
@@ -33,5 +35,18 @@ inline CLI::App& add_command(CLI::App& parent, const std::string& name, const st
   });
   return command;
 }
+
+// Each adds one command, or one family of commands.
+void add_sim(CLI::App& app);
+void add_run(CLI::App& app);
+void add_demo(CLI::App& app);
+void add_capacity(CLI::App& app);
+void add_audit(CLI::App& app);
+void add_watch(CLI::App& app);
+void add_fake_model(CLI::App& app);
+void add_keys(CLI::App& app);
+void add_log(CLI::App& app);
+void add_robot(CLI::App& app);
+void add_nodes(CLI::App& app);
 
 }  // namespace leash::cli

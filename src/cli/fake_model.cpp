@@ -4,7 +4,7 @@
 #include <filesystem>
 #include <memory>
 
-#include "cli/commands.h"
+#include "cli/command.h"
 #include "io/loop.h"
 #include "lab/serving/fake_service.h"
 
@@ -19,13 +19,12 @@ struct Arguments {
 };
 
 Result<Exit> serve(const Arguments& arguments) {
-  const Result<lab::Scenario> scenario =
-      arguments.scenario.empty()
-          ? lab::parse_scenario(fmt::format("[[servers]]\n{}", fmt::join(arguments.keys, "\n")))
-          : lab::load_scenario(arguments.scenario);
-  if (!scenario) return tl::unexpected(scenario.error());
-  const lab::NodeIndex server = scenario->relays.nodes.end;
-  if (server == scenario->nodes.size()) return fail("the scenario has no server; add one");
+  const std::string group = fmt::format("[[servers]]\n{}", fmt::join(arguments.keys, "\n"));
+  const lab::Scenario scenario =
+      TRY(arguments.scenario.empty() ? lab::parse_scenario(group)
+                                     : lab::load_scenario(arguments.scenario));
+  const lab::NodeIndex server = scenario.relays.nodes.end;
+  if (server == scenario.nodes.size()) return fail("the scenario has no server; add one");
 
   io::Loop loop;
   for (const int signal : {SIGINT, SIGTERM}) loop.on_signal(signal, [&] { loop.stop(); });
@@ -34,14 +33,13 @@ Result<Exit> serve(const Arguments& arguments) {
   const auto run_time = [&clock = loop.clock(), start = loop.clock().now()] {
     return clock.now() - start;
   };
-  const lab::Service service = lab::fake_service(*scenario, server, scenario->seed, run_time);
-  return lab::Listener::open(arguments.port, lab::session_for(protocol, service))
-      .map([&](const auto& listener) {
-        fmt::print("{}\n", lab::served_url(protocol, listener->port()));
-        std::fflush(stdout);
-        loop.run();
-        return Exit::kWell;
-      });
+  const lab::Service service = lab::fake_service(scenario, server, scenario.seed, run_time);
+  const auto listener =
+      TRY(lab::Listener::open(arguments.port, lab::session_for(protocol, service)));
+  fmt::print("{}\n", lab::served_url(protocol, listener->port()));
+  std::fflush(stdout);
+  loop.run();
+  return Exit::kWell;
 }
 
 }  // namespace

@@ -7,7 +7,7 @@
 #include <optional>
 #include <set>
 
-#include "cli/commands.h"
+#include "cli/command.h"
 #include "io/key_files.h"
 
 namespace leash::cli {
@@ -37,15 +37,13 @@ Result<> lock(const fs::path& keyring) {
 }
 
 Result<Exit> save(const Arguments& arguments, const io::Keyring& keyring, std::string_view done) {
-  return io::write_keyring(arguments.keyring, keyring).map([&] {
-    fmt::print("{}\n", done);
-    return Exit::kWell;
-  });
+  TRY(io::write_keyring(arguments.keyring, keyring));
+  fmt::print("{}\n", done);
+  return Exit::kWell;
 }
 
 Result<Exit> init(const Arguments& arguments) {
-  if (const Result<> locked = lock(arguments.keyring); !locked)
-    return tl::unexpected(locked.error());
+  TRY(lock(arguments.keyring));
   if (fs::exists(arguments.keyring)) {
     return fail(
         "{} exists, and a new keyring would lock out every node; to change its secret, use "
@@ -87,22 +85,18 @@ Result<io::NodeKey> next_key(const Arguments& arguments, io::Keyring& keyring,
 Result<Exit> issue(const Arguments& arguments, io::Keyring keyring) {
   std::vector<std::pair<fs::path, io::NodeKey>> keys;
   for (const std::string& name : std::set(arguments.names.begin(), arguments.names.end())) {
-    const Result<io::NodeKey> key = next_key(arguments, keyring, name);
-    if (!key) return tl::unexpected(key.error());
-    const Result<fs::path> file = key_file(arguments, name);
-    if (!file) return tl::unexpected(file.error());
-    keys.emplace_back(*file, *key);
+    const io::NodeKey key = TRY(next_key(arguments, keyring, name));
+    keys.emplace_back(TRY(key_file(arguments, name)), key);
   }
   // The keyring goes first: a key that it has not noted would outlive a revocation.
-  Result<> written = io::write_keyring(arguments.keyring, keyring);
+  TRY(io::write_keyring(arguments.keyring, keyring));
   for (const auto& [file, key] : keys) {
-    if (written) written = io::write_key(file, key);
-    if (!written) break;
+    TRY(io::write_key(file, key));
     const wire::Identity& node = key.claim.identity;
     fmt::print("Wrote {}: {} {}, weight {}, generation {}.\n", file.string(),
                io::to_string(node.role), node.name, node.weight, node.generation);
   }
-  return written.map([] { return Exit::kWell; });
+  return Exit::kWell;
 }
 
 Result<Exit> revoke(const Arguments& arguments, io::Keyring keyring) {
@@ -183,10 +177,9 @@ void add_keys(CLI::App& app) {
     return &command;
   };
   const auto on_keyring = [&](auto action) {
-    return [arguments, action] {
-      return lock(arguments->keyring)
-          .and_then([&] { return io::read_keyring(arguments->keyring); })
-          .and_then([&](io::Keyring&& keyring) { return action(*arguments, std::move(keyring)); });
+    return [arguments, action]() -> Result<Exit> {
+      TRY(lock(arguments->keyring));
+      return action(*arguments, TRY(io::read_keyring(arguments->keyring)));
     };
   };
 

@@ -1,11 +1,10 @@
-#include <cerrno>
 #include <cstring>
 #include <filesystem>
 #include <fstream>
 #include <iostream>
 #include <thread>
 
-#include "cli/commands.h"
+#include "cli/command.h"
 #include "io/clock.h"
 #include "io/disk/posix_disk.h"
 #include "log/images.h"
@@ -29,49 +28,49 @@ struct Arguments {
   fs::path mcap;
 };
 
-Exit exit_for(const log::Findings& findings) {
+Exit exit_after(const log::Findings& findings) {
   return findings.empty() ? Exit::kWell : Exit::kBrokenPromise;
 }
 
 Result<std::unique_ptr<io::Disk>> open_log(const fs::path& folder) {
-  Result<std::unique_ptr<io::Disk>> disk = io::open_disk(folder);
-  const auto segments = disk.and_then([](const auto& open) { return log::list_segments(*open); });
-  if (!segments) return tl::unexpected(segments.error());
-  if (!segments->empty()) return disk;
+  std::unique_ptr<io::Disk> disk = TRY(io::open_disk(folder));
+  if (!TRY(log::list_segments(*disk)).empty()) return disk;
   return fail(
       "{} holds no .leashlog file; name a robot's [log] folder, or its folder in an archive",
       folder.string());
 }
 
 Result<log::Window> read_window(io::Disk& disk, const Arguments& arguments) {
-  if (arguments.from.empty() && arguments.to.empty()) return log::Window{};
-  return log::index_boots(disk).and_then([&](const auto& boots) -> Result<log::Window> {
-    const auto read = [&](const std::string& text, WallTime fallback) {
-      return text.empty() ? fallback : log::parse_time(text, end_of(boots));
-    };
-    const Result<WallTime> from = read(arguments.from, WallTime::min());
-    const Result<WallTime> to = read(arguments.to, WallTime::max());
-    if (!from || !to) return tl::unexpected(from ? to.error() : from.error());
-    if (*from <= *to) return log::Window{*from, *to};
-    return fail("--from {} is after --to {}", log::local_text(*from), log::local_text(*to));
-  });
+  log::Window window;
+  if (arguments.from.empty() && arguments.to.empty()) return window;
+  const WallTime last_day = end_of(TRY(log::index_boots(disk)));
+  if (!arguments.from.empty()) window.from = TRY(log::parse_time(arguments.from, last_day));
+  if (!arguments.to.empty()) window.to = TRY(log::parse_time(arguments.to, last_day));
+  if (window.from <= window.to) return window;
+  return fail("--from {} is after --to {}", log::local_text(window.from),
+              log::local_text(window.to));
 }
 
-Result<> write_file(const fs::path& path, const std::function<Result<>(std::ostream&)>& write) {
+Result<std::ofstream> create(const fs::path& path) {
   if (log::parse_segment({path.filename()})) return fail("will not write over {}", path.string());
-  std::ofstream file(path, std::ios::binary);
-  if (file) {
-    if (Result<> written = write(file); !written) return written;
-    file.close();
-  }
-  if (!file) return fail("cannot write {}: {}", path.string(), std::strerror(errno));
-  return {};
+  if (std::ofstream file(path, std::ios::binary); file) return file;
+  return fail("cannot write {}: {}", path.string(), std::strerror(errno));
+}
+
+Result<> flush(std::ostream& out, const fs::path& name) {
+  if (out.flush()) return {};
+  out.clear();
+  out.put('\n').flush();  // errno may have changed since the failure, and this sets it again.
+  return fail("cannot write {}: {}", name.string(), std::strerror(errno));
+}
+
+Result<> save(const fs::path& path, const std::string& bytes) {
+  std::ofstream file = TRY(create(path));
+  return flush(file << bytes, path);
 }
 
 Result<Exit> show(io::Disk& disk, const Arguments& arguments) {
-  return read_window(disk, arguments)
-      .and_then([&](log::Window window) { return log::show(disk, window, std::cout); })
-      .map(exit_for);
+  return log::show(disk, TRY(read_window(disk, arguments)), std::cout).map(exit_after);
 }
 
 Result<Exit> follow(io::Disk& disk, const Arguments& /*arguments*/) {
@@ -79,7 +78,7 @@ Result<Exit> follow(io::Disk& disk, const Arguments& /*arguments*/) {
     std::this_thread::sleep_for(200ms);
     return true;
   };
-  return log::follow(disk, wait, std::cout).map(exit_for);
+  return log::follow(disk, wait, std::cout).map(exit_after);
 }
 
 Result<Exit> verify(const Arguments& arguments) {
@@ -92,85 +91,66 @@ Result<Exit> verify(const Arguments& arguments) {
     } else {
       std::cerr << "leash: " << findings.error().message << '\n';
     }
-    worst = std::max(worst, findings.map(exit_for).value_or(Exit::kBadInput));
+    worst = std::max(worst, findings.map(exit_after).value_or(Exit::kBadInput));
   }
+  TRY(flush(std::cout, "the output"));
   return worst;
-}
-
-Result<> save(const fs::path& path, const std::string& bytes) {
-  return write_file(path, [&](std::ostream& out) {
-    out << bytes;
-    return Result<>();
-  });
 }
 
 Result<> save_image(io::Disk& disk, const std::vector<log::Moment>& moments, const fs::path& path) {
   if (moments.size() != 1) return fail("there is no single frame for that time");
   const log::Moment& moment = moments.front();
   if (!moment.plan) return fail("the log has no plan from before that time, so no image");
-  const FrameNumber frame{moment.plan->frame()};
-  return log::ImageIndex::make(disk).and_then([&](const log::ImageIndex& ring) -> Result<> {
-    const std::optional<log::Image> image = ring.find(BootId{moment.boot.id()}, frame);
-    if (!image) return fail("that frame is not in the ring, which keeps the latest on the robot");
-    Result<> saved = save(path, image->jpeg());
-    const auto save_beside = [&](const std::string& name, const std::string& jpeg) {
-      const fs::path other = fs::path(path).replace_filename(
-          fmt::format("{}-{}{}", path.stem().string(), name, path.extension().string()));
-      if (!saved || jpeg.empty() || name.find('/') != std::string::npos) return;
-      saved = save(other, jpeg).map([&] { std::cout << "Also wrote " << other.string() << '\n'; });
-    };
-    for (const log::Image::View& view : image->views())
-      save_beside("view-" + view.camera(), view.jpeg());
-    save_beside("goal", image->goal());
-    return saved;
-  });
+  const std::optional<log::Image> image =
+      TRY(log::ImageIndex::make(disk))
+          .find(BootId{moment.boot.id()}, FrameNumber{moment.plan->frame()});
+  if (!image) return fail("that frame is not in the ring, which keeps the latest on the robot");
+  TRY(save(path, image->jpeg()));
+  const auto save_beside = [&](const std::string& name, const std::string& jpeg) -> Result<> {
+    if (jpeg.empty() || name.find('/') != std::string::npos) return {};
+    const fs::path other = fs::path(path).replace_filename(
+        fmt::format("{}-{}{}", path.stem().string(), name, path.extension().string()));
+    return save(other, jpeg).map([&] { std::cout << "Also wrote " << other.string() << '\n'; });
+  };
+  for (const auto& view : image->views()) TRY(save_beside("view-" + view.camera(), view.jpeg()));
+  return save_beside("goal", image->goal());
 }
 
 Result<Exit> at(io::Disk& disk, const Arguments& arguments) {
   const WallTime now = io::system_clock().wall();
-  const auto boots = log::index_boots(disk);
-  if (!boots) return tl::unexpected(boots.error());
-  const Result<WallTime> time = log::parse_time(arguments.time, end_of(*boots));
-  if (!time) return tl::unexpected(time.error());
-  const auto moments = log::find_moments(disk, *boots, *time, now);
-  if (!moments) return tl::unexpected(moments.error());
+  const std::vector<log::BootIndex> boots = TRY(log::index_boots(disk));
+  const WallTime time = TRY(log::parse_time(arguments.time, end_of(boots)));
+  const std::vector<log::Moment> moments = TRY(log::find_moments(disk, boots, time, now));
 
   bool damaged = false;
-  if (moments->empty()) {
-    const log::Flaws flaws = log::find_flaws(disk, *boots, *time);
-    std::cout << log::explain_absence(*boots, *time) << log::explain(flaws);
+  if (moments.empty()) {
+    const log::Flaws flaws = log::find_flaws(disk, boots, time);
+    std::cout << log::explain_absence(boots, time) << log::explain(flaws);
     damaged = !flaws.damage.empty();
   }
-  if (moments->size() > 1) std::cout << "The robot's clock showed that time more than once.\n";
-  for (const log::Moment& moment : *moments) {
+  if (moments.size() > 1) std::cout << "The robot's clock showed that time more than once.\n";
+  for (const log::Moment& moment : moments) {
     std::cout << log::explain(moment);
     damaged |= !moment.flaws.damage.empty();
   }
-  const Exit exit = damaged ? Exit::kBrokenPromise : Exit::kWell;
-  if (arguments.image.empty()) return exit;
-  return save_image(disk, *moments, arguments.image).map([&] { return exit; });
+  if (!arguments.image.empty()) TRY(save_image(disk, moments, arguments.image));
+  return damaged ? Exit::kBrokenPromise : Exit::kWell;
 }
 
 Result<Exit> export_log(io::Disk& disk, const Arguments& arguments) {
   if (arguments.csv.empty() && arguments.mcap.empty())
     return fail("give --csv FILE or --mcap FILE");
-  const Result<log::Window> window = read_window(disk, arguments);
-  if (!window) return tl::unexpected(window.error());
+  const log::Window window = TRY(read_window(disk, arguments));
   log::Findings findings;
-  const auto write = [&](const fs::path& path, auto exporter) -> Result<> {
-    if (path.empty()) return {};
-    return write_file(path, [&](std::ostream& out) {
-      return exporter(disk, *window, out).map([&](log::Findings met) {
-        findings = std::move(met);
-      });
-    });
-  };
-  return write(arguments.csv, log::export_csv)
-      .and_then([&] { return write(arguments.mcap, log::export_mcap); })
-      .map([&] {
-        for (const std::string& finding : findings) std::cerr << finding << '\n';
-        return exit_for(findings);
-      });
+  for (const auto& [path, write] :
+       {std::pair(arguments.csv, &log::export_csv), {arguments.mcap, &log::export_mcap}}) {
+    if (path.empty()) continue;
+    std::ofstream file = TRY(create(path));
+    findings = TRY(write(disk, window, file));
+    TRY(flush(file, path));
+  }
+  for (const std::string& finding : findings) std::cerr << finding << '\n';
+  return exit_after(findings);
 }
 
 }  // namespace
@@ -187,14 +167,12 @@ void add_log(CLI::App& app) {
 
   const auto add = [&](const std::string& verb, const std::string& summary, std::string_view rest,
                        auto action) -> CLI::App& {
-    CLI::App& command = add_command(family, verb, summary, example(verb, rest), [=] {
-      return open_log(arguments->folder)
-          .and_then([&](const auto& disk) { return action(*disk, *arguments); })
-          .and_then([](Exit exit) -> Result<Exit> {
-            if (std::cout.flush()) return exit;
-            return fail("cannot write the output: {}", std::strerror(errno));
-          });
-    });
+    CLI::App& command =
+        add_command(family, verb, summary, example(verb, rest), [=]() -> Result<Exit> {
+          const std::unique_ptr<io::Disk> disk = TRY(open_log(arguments->folder));
+          const Exit exit = TRY(action(*disk, *arguments));
+          return flush(std::cout, "the output").map([=] { return exit; });
+        });
     command.add_option("FOLDER", arguments->folder, "The log's folder")->required();
     return command;
   };

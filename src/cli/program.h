@@ -19,14 +19,14 @@ namespace leash::cli {
   std::_Exit(static_cast<int>(Exit::kBadInput));
 }
 
-inline int run_program(const char* name, void (*add_commands)(CLI::App&), int argc,
-                       char** argv) try {
+inline int run_program(const char* name, int argc, char** argv,
+                       std::initializer_list<void (*)(CLI::App&)> commands) try {
   std::set_new_handler(exit_for_lack_of_memory);
   CLI::App app("Leash lets small robots steer by a remote model, and never by a stale answer.",
                name);
   app.set_version_flag("--version", std::string(build()));
   app.require_subcommand(1);
-  add_commands(app);
+  for (const auto add : commands) add(app);
   try {
     app.parse(argc, argv);
   } catch (const CLI::RuntimeError& exit) {

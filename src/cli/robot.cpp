@@ -1,4 +1,3 @@
-#include "cli/commands.h"
 #include "cli/node_command.h"
 #include "host/signals.h"
 #include "ros/bridge.h"

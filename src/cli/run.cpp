@@ -2,7 +2,7 @@
 
 #include <memory>
 
-#include "cli/commands.h"
+#include "cli/command.h"
 #include "lab/report/conclude.h"
 #include "lab/run/demo.h"
 #include "lab/run/processors.h"
@@ -21,25 +21,18 @@ struct Runs {
   std::vector<std::string> crashes;
 
   Result<> add_run(const lab::Scenario& scenario, lab::RunOptions options, const ops::Port& page) {
-    const Result<lab::Cast> cast = lab::cast_with_live_page(scenario, page);
-    if (!cast) return tl::unexpected(cast.error());
-    options.cast = *cast;
+    options.cast = TRY(lab::cast_with_live_page(scenario, page));
     fmt::print(stderr, "Watch it live at http://{}/\n", page.address());
-    return lab::run_scenario(scenario, options).and_then([&](const lab::RunOutcome& outcome) {
-      crashes.insert(crashes.end(), outcome.crashes.begin(), outcome.crashes.end());
-      if (options.share.machines.size() > 1) return Result<>();
-      return report::conclude({options.dir}).map([&](audit::Report report) {
-        reports.push_back(std::move(report));
-      });
-    });
+    const lab::RunOutcome outcome = TRY(lab::run_scenario(scenario, options));
+    crashes.insert(crashes.end(), outcome.crashes.begin(), outcome.crashes.end());
+    if (options.share.machines.size() <= 1) reports.push_back(TRY(report::conclude({options.dir})));
+    return {};
   }
 
   [[nodiscard]] Exit print() const {
     fmt::print("{}", reports.empty() ? kShareDone : report::to_text(reports));
     for (const std::string& crash : crashes) fmt::print("Crashed: {}\n", crash);
-    const bool kept = std::ranges::all_of(
-        reports, [](const audit::Report& report) { return report.broken_promises == 0; });
-    if (!kept) return Exit::kBrokenPromise;
+    if (std::ranges::any_of(reports, &audit::Report::broken_promises)) return Exit::kBrokenPromise;
     return crashes.empty() ? Exit::kWell : Exit::kNodeCrashed;
   }
 };
@@ -54,14 +47,11 @@ struct RunFlags {
 };
 
 Result<Exit> run(const RunFlags& flags) {
-  const Result<ops::Port> page = ops::Port::open(flags.listen);
-  if (!page) return tl::unexpected(page.error());
+  const ops::Port page = TRY(ops::Port::open(flags.listen));
+  const lab::Scenario scenario = TRY(lab::load_scenario(flags.scenario, lab::Runner::kProcesses));
   Runs runs;
-  return lab::load_scenario(flags.scenario, lab::Runner::kProcesses)
-      .and_then([&](const lab::Scenario& scenario) {
-        return runs.add_run(scenario, flags.options, *page);
-      })
-      .map([&] { return runs.print(); });
+  TRY(runs.add_run(scenario, flags.options, page));
+  return runs.print();
 }
 
 struct DemoFlags {
@@ -72,8 +62,7 @@ struct DemoFlags {
 };
 
 Result<Exit> demo(const DemoFlags& flags) {
-  const Result<ops::Port> page = ops::Port::open(flags.listen);
-  if (!page) return tl::unexpected(page.error());
+  const ops::Port page = TRY(ops::Port::open(flags.listen));
   const double processors = lab::usable_processors();
   const int robots = flags.robots > 0 ? flags.robots : lab::demo_robots(processors);
   if (flags.robots == 0 && robots < lab::kEverydayRobots) {
@@ -83,15 +72,13 @@ Result<Exit> demo(const DemoFlags& flags) {
   Runs runs;
   std::string pages;
   for (const Duration expiry : {500ms, 1500ms}) {
-    const auto scenario = lab::demo_scenario(robots, expiry, std::chrono::seconds(flags.seconds));
-    if (!scenario) return tl::unexpected(scenario.error());
+    const lab::Scenario scenario = TRY(lab::demo_scenario(robots, expiry, flags.seconds * 1s));
     fmt::print(stderr,
                "\nPlans expire {} ms after their frame. {} robots, {} relays and {} servers, each "
                "its own process:\n",
-               expiry / 1ms, robots, scenario->relays.nodes.size(), scenario->slot_count());
+               expiry / 1ms, robots, scenario.relays.nodes.size(), scenario.slot_count());
     const fs::path dir = flags.dir / fmt::format("expiry-{}", expiry / 1ms);
-    if (Result<> ran = runs.add_run(*scenario, {dir}, *page); !ran)
-      return tl::unexpected(ran.error());
+    TRY(runs.add_run(scenario, {dir}, page));
     pages += fmt::format("  {}\n", (dir / "report.html").string());
   }
   fmt::print("\n");

@@ -9,11 +9,11 @@
 #include <memory>
 #include <optional>
 #include <string>
-#include <thread>
 #include <vector>
 
-#include "cli/commands.h"
+#include "cli/command.h"
 #include "lab/report/conclude.h"
+#include "lab/run/processors.h"
 #include "lab/search/search.h"
 #include "lab/sim/simulate.h"
 
@@ -26,16 +26,16 @@ constexpr std::uint64_t kTrialsPerLine = 1000;
 struct Flags {
   std::filesystem::path scenario;
   std::filesystem::path out;
-  search::Search search{.seeds = 0, .jobs = std::max(1U, std::thread::hardware_concurrency())};
+  search::Search search{.seeds = 0,
+                        .jobs = static_cast<unsigned>(lab::allowed_processors().size())};
   std::optional<std::uint64_t> replay;
   bool shrink = false;
 };
 
 Result<Exit> conclude(const std::filesystem::path& dir) {
-  return report::conclude({dir}).map([](const audit::Report& report) {
-    fmt::print("{}", report::to_text({report}));
-    return report.broken_promises == 0 ? Exit::kWell : Exit::kBrokenPromise;
-  });
+  const audit::Report report = TRY(report::conclude({dir}));
+  fmt::print("{}", report::to_text({report}));
+  return exit_for(report.broken_promises);
 }
 
 // A simulation visits its nodes in no order, and an eighth of its time went on finding their pages.
@@ -53,11 +53,9 @@ void prefer_huge_pages() {
 
 Result<Exit> simulate(const Flags& flags) {
   prefer_huge_pages();
-  return lab::load_scenario(flags.scenario)
-      .and_then([&](const lab::Scenario& scenario) {
-        return sim::simulate(scenario, flags.out, flags.search.jobs);
-      })
-      .and_then([&] { return conclude(flags.out); });
+  const lab::Scenario scenario = TRY(lab::load_scenario(flags.scenario));
+  TRY(sim::simulate(scenario, flags.out, flags.search.jobs));
+  return conclude(flags.out);
 }
 
 Result<Exit> run_search(const search::Search& search) {
@@ -80,31 +78,24 @@ Result<Exit> run_search(const search::Search& search) {
     }
     std::fflush(stdout);
   };
-  return search::run(search, on_verdict).map([&] {
-    sum_up();
-    return failures == 0 ? Exit::kWell : Exit::kBrokenPromise;
-  });
-}
-
-Result<search::Verdict> judge_again(std::uint64_t seed, const Flags& flags) {
-  const std::vector<search::Property>& properties = flags.search.properties;
-  if (properties.size() > 1) return fail("--replay runs one trial; give one --property");
-  const search::Case drawn{properties.empty() ? search::Property::kRecovery : properties[0], seed};
-  if (!flags.shrink) return search::judge(drawn, flags.out);
-  if (drawn.property != search::Property::kRecovery) {
-    return fail("--shrink leaves out faults, so it goes only with --property recovery");
-  }
-  return search::shrink(search::draw_trial(seed)).map([&](const search::Trial& trial) {
-    return search::judge(trial, flags.out);
-  });
+  TRY(search::run(search, on_verdict));
+  sum_up();
+  return exit_for(failures);
 }
 
 Result<Exit> replay(std::uint64_t seed, const Flags& flags) {
-  return judge_again(seed, flags).and_then([&](const search::Verdict& verdict) -> Result<Exit> {
-    const Result<Exit> exit = conclude(flags.out);
-    fmt::print("seed {}: {}\n", seed, verdict.failure.empty() ? "passed" : verdict.failure);
-    return exit && !verdict.failure.empty() ? Exit::kBrokenPromise : exit;
-  });
+  const std::vector<search::Property>& properties = flags.search.properties;
+  if (properties.size() > 1) return fail("--replay runs one trial; give one --property");
+  const search::Case drawn{properties.empty() ? search::Property::kRecovery : properties[0], seed};
+  if (flags.shrink && drawn.property != search::Property::kRecovery) {
+    return fail("--shrink leaves out faults, so it goes only with --property recovery");
+  }
+  const search::Verdict verdict =
+      flags.shrink ? search::judge(TRY(search::shrink(search::draw_trial(seed))), flags.out)
+                   : search::judge(drawn, flags.out);
+  const Result<Exit> exit = conclude(flags.out);
+  fmt::print("seed {}: {}\n", seed, verdict.failure.empty() ? "passed" : verdict.failure);
+  return exit && !verdict.failure.empty() ? Exit::kBrokenPromise : exit;
 }
 
 void add_property_option(CLI::App& command, std::vector<search::Property>& properties) {

@@ -2,7 +2,7 @@
 
 #include <memory>
 
-#include "cli/commands.h"
+#include "cli/command.h"
 #include "io/address.h"
 #include "ops/status.h"
 
@@ -23,11 +23,10 @@ Result<Exit> watch(const Flags& flags) {
 }
 
 Result<Exit> status(const Flags& flags) {
-  return ops::fleet_status(flags.relays, flags.form).map([](const ops::Status& status) {
-    fmt::print("{}", status.text);
-    if (status.verdict == ops::Level::kFault) return Exit::kFleetFault;
-    return status.verdict == ops::Level::kWarning ? Exit::kFleetWarning : Exit::kWell;
-  });
+  const ops::Status status = TRY(ops::fleet_status(flags.relays, flags.form));
+  fmt::print("{}", status.text);
+  if (status.verdict == ops::Level::kFault) return Exit::kFleetFault;
+  return status.verdict == ops::Level::kWarning ? Exit::kFleetWarning : Exit::kWell;
 }
 
 void add_relays(CLI::App& command, ops::Relays& relays) {

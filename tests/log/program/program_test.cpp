@@ -139,6 +139,10 @@ TEST_F(Program, TellsBadInputFromDamage) {
   EXPECT_THAT(run("log show " + stored + " --from 15:00 --to 14:00"), refusal("is after --to"));
   EXPECT_THAT(run("log export " + stored), refusal("give --csv"));
   EXPECT_THAT(run("log export " + stored + " --csv /dev/full"), refusal("No space left"));
+  for (const char* verb : {"show", "verify"}) {
+    EXPECT_THAT(run(fmt::format("log {} {} 2>&1 >/dev/full | cat", verb, stored)),
+                HasSubstr("No space left"));
+  }
 
   fs::copy(stored, log);
   fs::remove(log + "/0000000002-0000000000000001.leashlog");

@@ -1,0 +1,106 @@
+// The nodes that stay in one place: a relay, a server and an archive.
+#include <fmt/format.h>
+
+#include "archive/service.h"
+#include "cli/node_command.h"
+#include "host/relay/relay_config.h"
+#include "host/server/server_config.h"
+#include "host/signals.h"
+#include "models/models.h"
+#include "ops/endpoints.h"
+
+namespace leash::cli {
+namespace {
+
+Result<ops::Port> open_http(const std::string& address) {
+  const Result<ops::Port> port = ops::Port::open(address);
+  return port ? port : fail("{}; set `http` to another address", port.error().message);
+}
+
+Result<Exit> run_relay(const host::RelayConfig& config) {
+  io::Loop loop;
+  const std::unique_ptr<io::Socket> socket = TRY(io::open_udp(loop, config.listen));
+  host::RelayHost relay(loop, *socket, config.keyring, config.options, host::warn);
+  const ops::Port http = TRY(open_http(config.http));
+  const ops::HttpServer endpoints(http, ops::endpoints_of(relay));
+  host::obey_signals(
+      loop, [&] { relay.drain(); },
+      host::keyring_reloader(config.keyring_file, config.keyring,
+                             [&](const io::Keyring& keyring) { relay.set_keyring(keyring); }));
+  host::inform(fmt::format("relay {} listens on {}, and serves HTTP on {}", config.options.name,
+                           config.listen, http.address()));
+  loop.run();
+  return Exit::kWell;
+}
+
+Result<Exit> show_relay(const host::RelayConfig& config) {
+  const relay::Options& options = config.options;
+  fmt::print(
+      "relay {}, reached at {}, listening on {}, serving HTTP on {}\n  joins [{}]\n"
+      "  aims at waits of at most {} s, and asks for {} frames\n  its keyring names {} nodes, and "
+      "has the digest {}\n",
+      options.name, options.address, config.listen, config.http, fmt::join(options.relays, ", "),
+      to_seconds(options.max_wait), options.uplink == relay::Uplink::kAll ? "all" : "paced",
+      config.keyring.nodes.size(), io::digest(config.keyring));
+  return Exit::kWell;
+}
+
+Result<Exit> run_server(const host::ServerConfig& config) {
+  io::Loop loop;
+  const std::unique_ptr<io::Socket> socket = TRY(io::open_udp(loop, host::kAnyPort));
+  const auto model = models::connect(config.model, config.options.slots, loop);
+  host::ServerHost server(loop, *socket, config.membership.key, config.options, *model, host::warn);
+  std::optional<ops::HttpServer> endpoints;
+  if (!config.http.empty())
+    endpoints.emplace(TRY(open_http(config.http)), ops::endpoints_of(server));
+  const auto set_key = [&](const io::NodeKey& key) { server.set_key(key); };
+  host::obey_signals(
+      loop, [&] { server.drain(); },
+      [&] { return host::reread_key(config.membership).map(set_key); });
+  host::inform(fmt::format("server {} started", config.options.name));
+  loop.run();
+  return Exit::kWell;
+}
+
+Result<Exit> check_model(const host::ServerConfig& config) {
+  fmt::print("{}\n", TRY(models::check(config.model)));
+  return Exit::kWell;
+}
+
+Result<Exit> run_archive(const archive::ServiceConfig& config) {
+  io::Loop loop;
+  archive::Service service(loop, config, host::warn);
+  host::obey_signals(
+      loop, [&] { loop.stop(); },
+      host::keyring_reloader(config.keyring_file, config.keyring,
+                             [&](const io::Keyring& keyring) { service.set_keyring(keyring); }));
+  const std::uint16_t port = TRY(service.start());
+  host::inform(
+      fmt::format("the archive in {} listens on TCP port {}", config.folder.string(), port));
+  loop.run();
+  return Exit::kWell;
+}
+
+Result<Exit> show_archive(const archive::ServiceConfig& config) {
+  fmt::print(
+      "archive in {}, listening on {}\n  takes at most {} GB a day from each robot\n"
+      "  its keyring names {} nodes, and has the digest {}\n",
+      config.folder.string(), config.listen, static_cast<double>(config.bytes_per_robot_day) / 1e9,
+      config.keyring.nodes.size(), io::digest(config.keyring));
+  return Exit::kWell;
+}
+
+}  // namespace
+
+void add_nodes(CLI::App& app) {
+  add_node_command(app, "relay", "Run a relay. SIGTERM drains it, and SIGHUP reloads its keyring.",
+                   host::read_relay_config, run_relay, show_relay);
+  add_node_command(app, "server",
+                   "Run a server beside a model. SIGTERM drains it, and SIGHUP reloads its key.",
+                   host::read_server_config, run_server, check_model,
+                   "Make one call to the model, explain any mismatch, and exit");
+  add_node_command(app, "archive", "Run an archive for robots' logs. SIGHUP reloads its keyring.",
+                   archive::read_service_config, run_archive, show_archive);
+}
+
+}  // namespace leash::cli
