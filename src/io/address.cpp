@@ -8,17 +8,17 @@
 #include <cstring>
 #include <memory>
 
+#include "base/try.h"
 #include "io/socket_address.h"
 
 namespace leash::io {
 namespace {
 
 Result<std::vector<Address>> look_up(std::string_view text, int flags) {
-  const Result<HostAndPort> parts = split_address(text);
-  if (!parts) return tl::unexpected(parts.error());
+  const HostAndPort parts = TRY(split_address(text));
   const addrinfo hints{.ai_flags = flags, .ai_socktype = SOCK_DGRAM};
   addrinfo* first = nullptr;
-  if (const int error = getaddrinfo(parts->host.c_str(), nullptr, &hints, &first); error != 0) {
+  if (const int error = getaddrinfo(parts.host.c_str(), nullptr, &hints, &first); error != 0) {
     return fail("cannot find the host in \"{}\": {}", text, gai_strerror(error));
   }
   const std::unique_ptr<addrinfo, decltype(&freeaddrinfo)> owner(first, freeaddrinfo);
@@ -26,7 +26,7 @@ Result<std::vector<Address>> look_up(std::string_view text, int flags) {
   for (const addrinfo* entry = first; entry != nullptr; entry = entry->ai_next) {
     SocketAddress found{};
     std::memcpy(&found, entry->ai_addr, std::min<std::size_t>(entry->ai_addrlen, sizeof found));
-    all.push_back({.ip = from_socket_address(found).ip, .port = parts->port});
+    all.push_back({.ip = from_socket_address(found).ip, .port = parts.port});
   }
   return all;
 }

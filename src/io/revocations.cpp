@@ -7,6 +7,7 @@
 #include <map>
 #include <set>
 
+#include "base/try.h"
 #include "config/document.h"
 #include "io/replace_file.h"
 
@@ -53,16 +54,15 @@ std::filesystem::path notes_of(const std::filesystem::path& keyring) {
 Result<Revocations> read_notes(const std::filesystem::path& file) {
   std::error_code unreadable;
   if (!std::filesystem::exists(file, unreadable) && !unreadable) return {};
-  return config::Document::load(file).and_then([](config::Document document) {
-    config::Table root = document.root();
-    if (!root.has("secret_ids")) root.refuse("secret_ids", "missing; delete this damaged file");
-    Revocations noted;
-    for (config::Table node : root.tables("nodes")) {
-      noted.generations[node.text("name")] = node.integer("revoked", 0, {1, kMaxGeneration});
-    }
-    for (const std::string& id : root.texts("secret_ids")) noted.secret_ids.insert(id);
-    return document.finish().map([&] { return std::move(noted); });
-  });
+  config::Document document = TRY(config::Document::load(file));
+  config::Table root = document.root();
+  if (!root.has("secret_ids")) root.refuse("secret_ids", "missing; delete this damaged file");
+  Revocations noted;
+  for (config::Table node : root.tables("nodes")) {
+    noted.generations[node.text("name")] = node.integer("revoked", 0, {1, kMaxGeneration});
+  }
+  for (const std::string& id : root.texts("secret_ids")) noted.secret_ids.insert(id);
+  return document.finish().map([&] { return std::move(noted); });
 }
 
 Result<> write_notes(const std::filesystem::path& file, const Revocations& revocations) {
@@ -79,10 +79,9 @@ Result<> write_notes(const std::filesystem::path& file, const Revocations& revoc
 Result<> check_revocations(const std::filesystem::path& file, const Keyring& keyring,
                            const Keyring& in_use, const Warn& warn) {
   const std::filesystem::path notes = notes_of(file);
-  const Result<Revocations> noted = read_notes(notes);
-  if (!noted) return tl::unexpected(noted.error());
+  const Revocations noted = TRY(read_notes(notes));
   Revocations present = revocations_in(keyring);
-  for (const Revocations& earlier : {*noted, revocations_in(in_use)}) {
+  for (const Revocations& earlier : {noted, revocations_in(in_use)}) {
     const std::string name = undone(earlier, present);
     if (name.empty()) continue;
     return fail(
@@ -91,10 +90,10 @@ Result<> check_revocations(const std::filesystem::path& file, const Keyring& key
         file.string(), name, notes.string());
   }
   // A copy from before a secret was retired is still this cluster's.
-  if (same_cluster(*noted, present)) {
-    present.secret_ids.insert(noted->secret_ids.begin(), noted->secret_ids.end());
+  if (same_cluster(noted, present)) {
+    present.secret_ids.insert(noted.secret_ids.begin(), noted.secret_ids.end());
   }
-  if (present.generations.empty() || present == *noted) return {};
+  if (present.generations.empty() || present == noted) return {};
   if (const Result<> written = write_notes(notes, present); !written && warn) {
     warn(
         fmt::format("{}; so after a restart, an older copy of the keyring would go unnoticed. Set "

@@ -8,6 +8,7 @@
 #include <mutex>
 #include <optional>
 
+#include "base/try.h"
 #include "io/disk/descriptor.h"
 
 namespace leash::io {
@@ -26,7 +27,7 @@ bool is_at(const Descriptor& file, const fs::path& path, off_t bytes = 0) {
 Result<> make_folder(const fs::path& path) {
   const fs::path parent = path.parent_path();
   if (::access(path.c_str(), F_OK) != 0) {
-    if (Result<> made = make_folder(parent); !made) return made;
+    TRY(make_folder(parent));
     if (::mkdir(path.c_str(), 0755) != 0 && errno != EEXIST) return cannot("make the folder", path);
   }
   // Even if the folder was there: whoever made it may have been killed before this line.
@@ -35,7 +36,7 @@ Result<> make_folder(const fs::path& path) {
 
 // The descriptor holds the writer's lock.
 Result<Descriptor> take_folder(const fs::path& path) {
-  if (Result<> made = make_folder(path); !made) return tl::unexpected(made.error());
+  TRY(make_folder(path));
   Descriptor open(path, O_RDONLY | O_DIRECTORY);
   if (!open.is_open()) return cannot("open the folder", path);
   if (::flock(open.number(), LOCK_EX | LOCK_NB) != 0) {
@@ -65,7 +66,7 @@ class PosixFile final : public File {
 
   Result<> append(std::string_view bytes) override {
     // A write would hide that the file had been cut short, by filling the hole with zeros.
-    if (Result<> in_place = check_in_place(); !in_place) return in_place;
+    TRY(check_in_place());
     const std::size_t size = bytes.size();
     const bool whole = file_.write(bytes);
     written_ += static_cast<off_t>(size - bytes.size());
@@ -103,11 +104,11 @@ class PosixDisk final : public Disk {
       : folder_(std::move(folder)), lock_(std::move(lock)) {}
 
   Result<std::unique_ptr<File>> create(const std::string& name) override {
-    if (Result<> held = hold_folder(); !held) return tl::unexpected(held.error());
+    TRY(hold_folder());
     const fs::path path = folder_ / name;
     Descriptor file(path, O_WRONLY | O_CREAT | O_EXCL);
     if (!file.is_open()) return cannot("create", path);
-    if (Result<> synced = sync_folder(folder_); !synced) return tl::unexpected(synced.error());
+    TRY(sync_folder(folder_));
     return std::make_unique<PosixFile>(path, std::move(file));
   }
 
@@ -127,14 +128,12 @@ class PosixDisk final : public Disk {
   }
 
   Result<std::vector<FileInfo>> list() override {
-    if (Result<> held = hold_folder(); !held) return tl::unexpected(held.error());
+    TRY(hold_folder());
     std::vector<FileInfo> files;
     std::error_code error;
     for (fs::directory_iterator entry(folder_, error), end; entry != end; entry.increment(error)) {
       const std::string name = entry->path().filename();
-      const Result<std::optional<std::uint64_t>> size = size_of(name);
-      if (!size) return tl::unexpected(size.error());
-      if (const std::optional<std::uint64_t>& bytes = *size) files.push_back({name, *bytes});
+      if (const auto bytes = TRY(size_of(name))) files.push_back({name, *bytes});
     }
     if (error) return cannot("list", folder_, error);
     std::sort(files.begin(), files.end(),

@@ -6,6 +6,7 @@
 #include <set>
 
 #include "base/time.h"
+#include "base/try.h"
 #include "lab/audit/motion.h"
 #include "lab/capacity/latencies.h"
 #include "lab/capacity/prober.h"
@@ -38,22 +39,16 @@ Result<AtExpiry> answer_at(Duration expiry, const Question& question, Prober& pr
   };
   auto ceiling = std::async(std::launch::async, find_most, ample_pool(question.fleet),
                             measure_for(Purpose::kMostShare));
-  const Result<std::vector<Outcome>> pools =
-      prober.measure(expiry, question.pools, Purpose::kDistance);
-  const Result<Outcome> most = ceiling.get();
-  if (!pools) return tl::unexpected(pools.error());
-  if (!most) return tl::unexpected(most.error());
-
-  std::vector<Outcome> known{*most};
-  known.insert(known.end(), pools->begin(), pools->end());
-  AtExpiry at{expiry, *pools, std::ranges::max(known, {}, &Outcome::fresh_share).fresh_share};
+  const auto pools = TRY(prober.measure(expiry, question.pools, Purpose::kDistance));
+  std::vector<Outcome> known{TRY(ceiling.get())};
+  known.insert(known.end(), pools.begin(), pools.end());
+  AtExpiry at{expiry, pools, std::ranges::max(known, {}, &Outcome::fresh_share).fresh_share};
   at.reachable = at.most_share >= question.fresh_share;
   const double share = at.reachable ? question.fresh_share : at.most_share - kNearlyMost;
-  if (!at.reachable && share < kNearlyMost) return at;
-  return find_fewest(share, std::move(known), measure_for(Purpose::kShare)).map([&](Outcome found) {
-    at.fewest = found;
-    return at;
-  });
+  if (at.reachable || share >= kNearlyMost) {
+    at.fewest = TRY(find_fewest(share, std::move(known), measure_for(Purpose::kShare)));
+  }
+  return at;
 }
 
 std::vector<std::string> remarks_on(const Answer& answer) {
@@ -98,12 +93,10 @@ Result<Answer> answer(Question question, int jobs) {
   if (sizes > 0 && question.batching.batch > sizes) {
     return fail("the curve ends at {} frames; lower --batch, or time a larger batch", sizes);
   }
-  Result<lab::Scenario> fleet = with_batching(question.fleet, question.batching);
-  if (fleet && !question.latencies_ms.empty()) {
-    fleet = with_latencies(*fleet, condensed(question.latencies_ms));
+  question.fleet = TRY(with_batching(question.fleet, question.batching));
+  if (!question.latencies_ms.empty()) {
+    question.fleet = TRY(with_latencies(question.fleet, condensed(question.latencies_ms)));
   }
-  if (!fleet) return tl::unexpected(fleet.error());
-  question.fleet = std::move(*fleet);
   if (question.pools.empty()) question.pools = {server_count(question.fleet)};
 
   Answer answer{std::move(question)};
@@ -114,11 +107,7 @@ Result<Answer> answer(Question question, int jobs) {
     searches.push_back(std::async(std::launch::async, answer_at, expiry, std::cref(answer.question),
                                   std::ref(prober)));
   }
-  for (auto& search : searches) {
-    Result<AtExpiry> at = search.get();
-    if (!at) return tl::unexpected(at.error());
-    answer.expiries.push_back(std::move(*at));
-  }
+  for (auto& search : searches) answer.expiries.push_back(TRY(search.get()));
   answer.simulations = prober.runs();
   answer.broken_promises = prober.broken_promises();
   answer.remarks = remarks_on(answer);
@@ -133,12 +122,10 @@ Result<> save_scenarios(const Answer& answer, const std::filesystem::path& dir) 
     if (at.fewest.servers > 0) pools.push_back(at.fewest.servers);
     for (const std::int64_t servers : pools) {
       const auto file = dir / fmt::format("{:g}ms-{}.toml", audit::to_ms(at.expiry), servers);
-      const Result<> saved =
-          varied(fleet, {at.expiry, whole_shape(fleet, servers), fleet.warmup, fleet.duration})
-              .and_then([&](const lab::Scenario& whole) {
-                return records::write_text(file, whole.text);
-              });
+      const Variant whole{at.expiry, whole_shape(fleet, servers), fleet.warmup, fleet.duration};
+      const Result<lab::Scenario> saved = varied(fleet, whole);
       if (!saved) return fail("cannot save {}: {}", file.string(), saved.error().message);
+      TRY(records::write_text(file, saved->text));
     }
   }
   return {};

@@ -15,6 +15,7 @@
 #include <regex>
 #include <tuple>
 
+#include "base/try.h"
 #include "lab/capacity/sheet.h"
 #include "lab/scenario/scenario.h"
 
@@ -187,16 +188,15 @@ Result<std::size_t> choose_column(const Cells& headings, std::size_t width,
 // `stated_ms` is the unit of the column or of the flag, or zero.
 Result<double> read_latency(const Sheet& sheet, std::size_t column, double stated_ms) {
   const std::string cell = column < sheet.cells().size() ? sheet.cells()[column] : "";
-  return read_cell(cell, sheet.separator()).and_then([&](Reading reading) -> Result<double> {
-    if (!std::isfinite(reading.value)) return no_time(cell);
-    const double unit_ms = reading.unit_ms > 0 ? reading.unit_ms : stated_ms;
-    if (unit_ms == 0)
-      return fail("nothing says what unit {} is in; give --unit ms, s, us or ns", cell);
-    const double ms = reading.value * unit_ms;
-    if (ms >= lab::kModelMs.low && ms <= lab::kModelMs.high) return ms;
-    return fail("{:g} ms is not from {} to {} ms; are the column and the unit right?", ms,
-                lab::kModelMs.low, lab::kModelMs.high);
-  });
+  const Reading reading = TRY(read_cell(cell, sheet.separator()));
+  if (!std::isfinite(reading.value)) return no_time(cell);
+  const double unit_ms = reading.unit_ms > 0 ? reading.unit_ms : stated_ms;
+  if (unit_ms == 0)
+    return fail("nothing says what unit {} is in; give --unit ms, s, us or ns", cell);
+  const double ms = reading.value * unit_ms;
+  if (ms >= lab::kModelMs.low && ms <= lab::kModelMs.high) return ms;
+  return fail("{:g} ms is not from {} to {} ms; are the column and the unit right?", ms,
+              lab::kModelMs.low, lab::kModelMs.high);
 }
 
 struct Calls {
@@ -225,27 +225,25 @@ Result<Measured> scaled_to_one_frame(Calls calls) {
     std::ranges::sort(times);
     medians[frames] = times[(times.size() - 1) / 2];
   }
-  return curve_through(medians).map([&](std::vector<double> curve) {
-    for (std::size_t i = 0; i < calls.ms.size(); ++i) {
-      calls.ms[i] *= curve.front() / medians[calls.frames[i]];
-    }
-    // One time for each size tells nothing of the spread.
-    if (calls.ms.size() == medians.size()) calls.ms.clear();
-    return Measured{std::move(calls.ms), std::move(curve)};
-  });
+  std::vector<double> curve = TRY(curve_through(medians));
+  for (std::size_t i = 0; i < calls.ms.size(); ++i) {
+    calls.ms[i] *= curve.front() / medians[calls.frames[i]];
+  }
+  // One time for each size tells nothing of the spread.
+  if (calls.ms.size() == medians.size()) calls.ms.clear();
+  return Measured{std::move(calls.ms), std::move(curve)};
 }
 
 // An Error is about the sheet's current row.
 Result<Calls> read_rows(Sheet& sheet, const LatencyFile& file) {
   const Cells headings = is_header(sheet.cells()) ? sheet.cells() : Cells{};
   const std::size_t width = sheet.cells().size();
-  const Result<std::size_t> column = choose_column(headings, width, file.column);
-  if (!column) return tl::unexpected(column.error());
-  const double headed_ms = headings.empty() ? 0 : unit_in(headings[*column]);
+  const std::size_t column = TRY(choose_column(headings, width, file.column));
+  const double headed_ms = headings.empty() ? 0 : unit_in(headings[column]);
   const double flagged_ms = unit_named(file.unit);
   if (headed_ms > 0 && flagged_ms > 0 && headed_ms != flagged_ms) {
     return fail("the heading \"{:.100}\" gives another unit than --unit {}; mend one of them",
-                headings[*column], file.unit);
+                headings[column], file.unit);
   }
   const auto sizes = static_cast<std::size_t>(std::ranges::find_if(headings, names_a_batch_size) -
                                               headings.begin());
@@ -261,9 +259,7 @@ Result<Calls> read_rows(Sheet& sheet, const LatencyFile& file) {
       return fail("this row has more cells than the first; put quotes round a cell that holds '{}'",
                   sheet.separator());
     }
-    const Result<double> ms = read_latency(sheet, *column, std::max(headed_ms, flagged_ms));
-    if (!ms) return tl::unexpected(ms.error());
-    calls.ms.push_back(*ms);
+    calls.ms.push_back(TRY(read_latency(sheet, column, std::max(headed_ms, flagged_ms))));
     if (sizes < headings.size()) {
       const std::optional<int> frames = batch_size_in(cells, sizes);
       if (frames) calls.frames.push_back(*frames);
@@ -272,7 +268,7 @@ Result<Calls> read_rows(Sheet& sheet, const LatencyFile& file) {
         return fail("a batch size must be a whole number from 1 to {}", lab::kMaxBatch);
       }
     }
-    const std::string& cell = cells[*column];
+    const std::string& cell = cells[column];
     if (cell.find('.') == cell.npos && cell.find(',') != cell.npos) has_decimal_comma = true;
     if (cell.find('.') != cell.npos) has_point = true;
     if (sheet.separator() == ';' && has_decimal_comma && has_point) {
@@ -287,15 +283,14 @@ Result<Calls> read_rows(Sheet& sheet, const LatencyFile& file) {
 
 Result<Measured> read_latencies(const LatencyFile& file) {
   const std::string name = file.path.string();
-  return Sheet::load(file.path).and_then([&](Sheet sheet) -> Result<Measured> {
-    Result<Calls> calls = find_table(sheet, file.column) ? read_rows(sheet, file) : Calls();
-    if (!calls) return fail("{}:{}: {}", name, sheet.line(), calls.error().message);
-    if (calls->ms.empty()) return fail("{}: it holds no latencies; write one a line", name);
-    Result<Measured> measured = scaled_to_one_frame(std::move(*calls));
-    if (!measured) return fail("{}: {}", name, measured.error().message);
-    std::ranges::sort(measured->latencies_ms);
-    return measured;
-  });
+  Sheet sheet = TRY(Sheet::load(file.path));
+  Result<Calls> calls = find_table(sheet, file.column) ? read_rows(sheet, file) : Calls();
+  if (!calls) return fail("{}:{}: {}", name, sheet.line(), calls.error().message);
+  if (calls->ms.empty()) return fail("{}: it holds no latencies; write one a line", name);
+  Result<Measured> measured = scaled_to_one_frame(std::move(*calls));
+  if (!measured) return fail("{}: {}", name, measured.error().message);
+  std::ranges::sort(measured->latencies_ms);
+  return measured;
 }
 
 std::vector<double> condensed(const std::vector<double>& sorted_ms) {

@@ -6,6 +6,7 @@
 #include <future>
 
 #include "base/time.h"
+#include "base/try.h"
 #include "lab/audit/audit.h"
 #include "lab/capacity/variant.h"
 #include "lab/sim/simulate.h"
@@ -40,11 +41,8 @@ Result<std::vector<Outcome>> Prober::measure(Duration expiry,
                                        })));
   }
   std::vector<Outcome> outcomes;
-  for (auto& future : probes) {
-    const Result<Outcome> outcome = future.get();
-    if (!outcome) return tl::unexpected(outcome.error());
-    outcomes.push_back(*outcome);
-  }
+  outcomes.reserve(pools.size());
+  for (auto& future : probes) outcomes.push_back(TRY(future.get()));
   return outcomes;
 }
 

@@ -4,6 +4,7 @@
 #include <limits>
 #include <numeric>
 
+#include "base/time.h"
 #include "lab/capacity/variant.h"
 
 namespace leash::capacity {
@@ -13,6 +14,7 @@ using Counts = std::vector<std::int64_t>;
 
 // A small pool stands idle more than a large one: 20 slots drive 7% less each than 200, and 50 2%.
 constexpr double kLeastSlots = 80;
+constexpr double kLongestUsualCallMs = 250;  // Half of the shortest expiry that is asked about.
 constexpr double kLeastDrivers = 32;
 // How far the number of robots that want to move may swing about its mean, as a share of it.
 constexpr double kMostSwing = 0.1;
@@ -91,6 +93,17 @@ double faults_misplaced(const lab::Scenario& fleet, const Shape& shape) {
   return worst;
 }
 
+// How many plain slots one of these is worth to a sample. Batches leave little room for idling.
+int worth_of_slot(const lab::ServerGroup& group) {
+  const std::vector<double>& measured = group.latencies_ms;
+  const double one_ms = measured.empty() ? 1e3 * to_seconds(group.median)
+                                         : std::reduce(measured.begin(), measured.end()) /
+                                               static_cast<double>(measured.size());
+  int rows = std::max(group.batch, group.dynamic_batch);
+  while (rows > 1 && one_ms * group.batch_factor(rows) > kLongestUsualCallMs) --rows;
+  return std::max(1, rows / 4);
+}
+
 double least_scale(const lab::Scenario& fleet, const Shape& whole, bool ample) {
   double drivers = 0;
   double variance = 0;
@@ -102,7 +115,9 @@ double least_scale(const lab::Scenario& fleet, const Shape& whole, bool ample) {
   if (ample) return kLeastDrivers / 2 / drivers;
   double slots = 0;
   for (std::size_t group = 0; group < whole.servers.size(); ++group) {
-    slots += static_cast<double>(whole.servers[group] * fleet.servers[group].real_slots());
+    const lab::ServerGroup& servers = fleet.servers[group];
+    slots +=
+        static_cast<double>(whole.servers[group] * servers.real_slots() * worth_of_slot(servers));
   }
   return std::max(
       {kLeastDrivers / drivers, variance / std::pow(kMostSwing * drivers, 2), kLeastSlots / slots});

@@ -5,6 +5,8 @@
 #include <cmath>
 #include <utility>
 
+#include "base/try.h"
+
 namespace leash::capacity {
 namespace {
 
@@ -51,15 +53,12 @@ std::vector<std::int64_t> sizes_between(const Outcome& low, const Outcome& high,
 }  // namespace
 
 Result<Outcome> find_most(std::int64_t ample, const Measure& measure) {
-  Result<std::vector<Outcome>> seen = measure({ample, 2 * ample});
-  if (!seen) return tl::unexpected(seen.error());
-  Outcome before = seen->front();
-  Outcome last = seen->back();
+  const std::vector<Outcome> seen = TRY(measure({ample, 2 * ample}));
+  Outcome before = seen.front();
+  Outcome last = seen.back();
   while (last.fresh_share > before.fresh_share + kWorthDoubling &&
          last.servers < kMostOverAmple * ample) {
-    seen = measure({2 * last.servers});
-    if (!seen) return tl::unexpected(seen.error());
-    before = std::exchange(last, seen->front());
+    before = std::exchange(last, TRY(measure({2 * last.servers})).front());
   }
   return last.fresh_share > before.fresh_share ? last : before;
 }
@@ -79,10 +78,9 @@ Result<Outcome> find_fewest(double share, std::vector<Outcome> known, const Meas
       return Outcome{std::llround(servers), std::lerp(low.fresh_share, high.fresh_share, way),
                      std::lerp(low.metres_per_s, high.metres_per_s, way)};
     }
-    const Result<std::vector<Outcome>> seen =
-        measure(sizes_between(low, high, guesses(share, enough[-2], low, high)));
-    if (!seen) return tl::unexpected(seen.error());
-    known.insert(known.end(), seen->begin(), seen->end());
+    const std::vector<Outcome> seen =
+        TRY(measure(sizes_between(low, high, guesses(share, enough[-2], low, high))));
+    known.insert(known.end(), seen.begin(), seen.end());
   }
 }
 

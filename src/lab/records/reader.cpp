@@ -7,6 +7,7 @@
 #include <cstring>
 #include <tuple>
 
+#include "base/try.h"
 #include "io/disk/descriptor.h"
 #include "lab/records/block.h"
 #include "lab/records/codec.h"
@@ -64,14 +65,9 @@ Result<> Reader::decode(std::string_view robot, auto visit) const {
 Result<Reader> Reader::open(const std::vector<fs::path>& dirs) {
   Reader reader;
   for (const fs::path& dir : dirs) {
-    const auto files = sealed_files(dir);
-    if (!files) return tl::unexpected(files.error());
-    for (const fs::path& file : *files) {
-      if (auto added = reader.add_file(file); !added) return tl::unexpected(added.error());
-    }
+    for (const fs::path& file : TRY(sealed_files(dir))) TRY(reader.add_file(file));
     HostRecords& host = reader.hosts_.emplace_back();
-    auto decoded = reader.decode("", collect(host.lives, host.faults, host.hold_ups, host.usage));
-    if (!decoded) return tl::unexpected(decoded.error());
+    TRY(reader.decode("", collect(host.lives, host.faults, host.hold_ups, host.usage)));
     sort_by_time(host.lives, host.faults, host.hold_ups);
     reader.blocks_.erase("");
   }
@@ -80,11 +76,9 @@ Result<Reader> Reader::open(const std::vector<fs::path>& dirs) {
 
 Result<RobotRecords> Reader::read(std::string_view robot) const {
   RobotRecords all;
-  return decode(robot, collect(all.motors, all.trips, all.frames, all.work, all.answers, all.plans))
-      .map([&] {
-        sort_by_time(all.motors, all.trips, all.frames, all.work, all.answers, all.plans);
-        return std::move(all);
-      });
+  TRY(decode(robot, collect(all.motors, all.trips, all.frames, all.work, all.answers, all.plans)));
+  sort_by_time(all.motors, all.trips, all.frames, all.work, all.answers, all.plans);
+  return all;
 }
 
 Result<> Reader::add_file(const fs::path& path) {

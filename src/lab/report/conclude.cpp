@@ -5,6 +5,7 @@
 #include <boost/algorithm/string/replace.hpp>
 #include <nlohmann/json.hpp>
 
+#include "base/try.h"
 #include "lab/audit/audit.h"
 #include "lab/records/folder.h"
 #include "lab/report/table.h"
@@ -37,12 +38,10 @@ std::string to_html(const audit::Report& report) {
 }  // namespace
 
 Result<audit::Report> conclude(const std::vector<std::filesystem::path>& dirs) {
-  return audit::audit_run(dirs).and_then([&](audit::Report report) {
-    return records::write_text(dirs.front() / "report.json", to_json(report))
-        .and_then(
-            [&] { return records::write_text(dirs.front() / "report.html", to_html(report)); })
-        .map([&] { return std::move(report); });
-  });
+  audit::Report report = TRY(audit::audit_run(dirs));
+  TRY(records::write_text(dirs.front() / "report.json", to_json(report)));
+  TRY(records::write_text(dirs.front() / "report.html", to_html(report)));
+  return report;
 }
 
 }  // namespace leash::report

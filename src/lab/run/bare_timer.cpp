@@ -2,6 +2,7 @@
 
 #include <list>
 
+#include "base/try.h"
 #include "host/robot/priority.h"
 #include "lab/run/cast.h"
 #include "lab/run/processor_timer.h"
@@ -11,8 +12,7 @@
 namespace leash::lab {
 
 Result<> run_bare_timer(const Site& site) {
-  auto records = records::Writer::open(site.dir, "timer", records::Buffering::kNone);
-  if (!records) return tl::unexpected(records.error());
+  auto records = TRY(records::Writer::open(site.dir, "timer", records::Buffering::kNone));
   // The timers inherit this, and so keep watch from the first moment.
   if (!host::run_urgently(pthread_self())) {
     fmt::print(stderr,
@@ -25,10 +25,10 @@ Result<> run_bare_timer(const Site& site) {
   for (bool last_round = false; !last_round;) {
     last_round = wait_for_signal({SIGTERM}, 50ms) != 0;
     for (ProcessorTimer& timer : timers) {
-      timer.collect([&](const records::HoldUp& hold_up) { records->write(hold_up); });
+      timer.collect([&](const records::HoldUp& hold_up) { records.write(hold_up); });
     }
   }
-  return records->flush();
+  return records.flush();
 }
 
 }  // namespace leash::lab

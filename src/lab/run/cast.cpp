@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <map>
 
+#include "base/try.h"
 #include "host/relay/relay_host.h"
 #include "host/server/server_host.h"
 #include "lab/run/rig.h"
@@ -59,12 +60,11 @@ Result<records::Writer> open_records(const Station& station) {
 
 Result<> run_robot_over(Station& station, wire::Network& network,
                         const std::function<void(wire::Node&)>& drive) {
-  const auto disk = open_robot_disk(station);
-  if (!disk) return tl::unexpected(disk.error());
+  const auto disk = TRY(open_robot_disk(station));
   Rig rig(station);
   const host::RobotOptions options =
       robot_options(station.scenario, station.node, station.first_relays());
-  host::RobotHost robot(station.loop, network, **disk, rig, options, station.warner());
+  host::RobotHost robot(station.loop, network, *disk, rig, options, station.warner());
   drive(robot);
   rig.attach(robot);
   station.run([&] { robot.control()->shut_down(); });
@@ -77,13 +77,12 @@ Result<> run_robot(Station& station) {
 }
 
 Result<> run_relay(Station& station, const ops::Port* http) {
-  auto records = open_records(station);
-  if (!records) return tl::unexpected(records.error());
+  auto records = TRY(open_records(station));
   relay::Options options =
       relay_options(station.scenario, station.node,
                     io::to_string(station.site.address_of(station.node)), station.first_relays());
   options.on_plan = [&](const wire::Plan& plan) {
-    records->write(plan.robot(), record_of(plan, station.name(), station.site.clock.now()));
+    records.write(plan.robot(), record_of(plan, station.name(), station.site.clock.now()));
   };
   host::RelayHost relay(station.loop, station.socket, station.site.keyring, options,
                         station.warner());
@@ -95,29 +94,25 @@ Result<> run_relay(Station& station, const ops::Port* http) {
   });
   counting.set(station.clock.now());
   station.run([&] { relay.drain(); });
-  return records->flush();
+  return records.flush();
 }
 
 Result<> run_server(Station& station) {
-  auto records = open_records(station);
-  if (!records) return tl::unexpected(records.error());
-  const auto model = open_model(station);
-  if (!model) return tl::unexpected(model.error());
-  RecordedModel recorded(station.scenario, station.node, **model, *records);
+  auto records = TRY(open_records(station));
+  const auto model = TRY(open_model(station));
+  RecordedModel recorded(station.scenario, station.node, *model, records);
   const auto options = server_options(station.scenario, station.node, station.first_relays());
   host::ServerHost server(station.loop, station.socket, station.key(), options, recorded,
                           station.warner());
   station.run([&] { server.drain(); });
-  return records->flush();
+  return records.flush();
 }
 
 Result<Cast> cast_with_live_page(const Scenario& scenario, const ops::Port& page) {
   // They stay open for the whole run, so that a relay comes back where the watcher looks.
   std::map<NodeIndex, ops::Port> ports;
   for (NodeIndex relay = scenario.relays.nodes.first; relay < scenario.relays.nodes.end; ++relay) {
-    const Result<ops::Port> port = ops::Port::open("127.0.0.1:0");
-    if (!port) return tl::unexpected(port.error());
-    ports.emplace(relay, *port);
+    ports.emplace(relay, TRY(ops::Port::open("127.0.0.1:0")));
   }
   const auto watch = [ports, page](const Site& site) -> Result<> {
     ops::Relays relays{.follow = false};

@@ -5,6 +5,7 @@
 #include <utility>
 
 #include "base/time.h"
+#include "base/try.h"
 #include "host/signals_blocked.h"
 #include "lab/run/processors.h"
 #include "lab/run/run.h"
@@ -70,12 +71,12 @@ class Conductor {
       : site_(site), cast_(cast), supervisor_(site, cast, records) {}
 
   Result<RunOutcome> conduct() {
-    return start_equipment()
-        .and_then([&] { return supervisor_.open(); })
-        .and_then([&] { return follow_scenario(); })
-        .and_then([&] { return end_nodes(); })
-        .and_then([&] { return end_witnesses(); })
-        .map([&] { return RunOutcome{supervisor_.crashes()}; });
+    TRY(start_equipment());
+    TRY(supervisor_.open());
+    TRY(follow_scenario());
+    TRY(end_nodes());
+    TRY(end_witnesses());
+    return RunOutcome{supervisor_.crashes()};
   }
 
  private:
@@ -89,10 +90,9 @@ class Conductor {
     std::vector<Cast::Extra> all{{"physics", run_physics}, {"timer", run_bare_timer}};
     all.insert(all.end(), cast_.extras.begin(), cast_.extras.end());
     for (const Cast::Extra& extra : all) {
-      auto child =
-          Child::start("leash-" + extra.name, extra.name, [&] { return extra.main(site_); });
-      if (!child) return tl::unexpected(child.error());
-      equipment_.push_back({extra.name, std::move(*child)});
+      const auto main = [&] { return extra.main(site_); };
+      equipment_.push_back(
+          {extra.name, TRY(Child::start("leash-" + extra.name, extra.name, main))});
     }
     return {};
   }
@@ -101,10 +101,9 @@ class Conductor {
     ProgressLine progress(site_, supervisor_);
     const Duration end = site_.scenario.end();
     for (Duration now = site_.clock.now(); now < end; now = site_.clock.now()) {
-      if (Result<> followed = supervisor_.follow_scenario(now); !followed) return followed;
+      TRY(supervisor_.follow_scenario(now));
       progress.show(now);
-      if (Result<> waited = wait_until(std::min(supervisor_.next_event(), end)); !waited)
-        return waited;
+      TRY(wait_until(std::min(supervisor_.next_event(), end)));
     }
     return {};
   }
@@ -113,7 +112,7 @@ class Conductor {
     supervisor_.shut_down_robots();
     const Duration give_up = site_.clock.now() + kShutdownPatience;
     while (supervisor_.running(wire::Role::kRobot) > 0 && site_.clock.now() < give_up) {
-      if (Result<> waited = wait_until(give_up); !waited) return waited;
+      TRY(wait_until(give_up));
     }
     supervisor_.kill_all();
     // The record should show the bases of killed robots coming to rest.
@@ -165,12 +164,11 @@ class Conductor {
 }  // namespace
 
 Result<RunOutcome> conduct(const Site& site, const Cast& cast) {
-  auto records = records::Writer::open(site.dir, "run", records::Buffering::kNone);
-  if (!records) return tl::unexpected(records.error());
+  auto records = TRY(records::Writer::open(site.dir, "run", records::Buffering::kNone));
   const RealTimePriority priority;
   const host::SignalsBlocked blocked(signal_set({SIGCHLD, SIGINT, SIGTERM, SIGHUP}));
-  Result<RunOutcome> outcome = Conductor(site, cast, *records).conduct();
-  return records->flush().and_then([&] { return outcome; });
+  Result<RunOutcome> outcome = Conductor(site, cast, records).conduct();
+  return records.flush().and_then([&] { return outcome; });
 }
 
 }  // namespace leash::lab

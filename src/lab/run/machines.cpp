@@ -8,6 +8,7 @@
 #include <string_view>
 
 #include "base/random.h"
+#include "base/try.h"
 #include "io/secure_network.h"
 
 namespace leash::lab {
@@ -187,9 +188,7 @@ Result<Placement> place(const Scenario& scenario, const std::vector<std::string>
   placement.machine_of.resize(scenario.nodes.size());
   deal({0, static_cast<NodeIndex>(scenario.nodes.size())}, 0, machines.size() - 1, placement);
   for (const std::string& rule : rules) {
-    if (Result<> applied = apply(scenario, rule, placement); !applied) {
-      return tl::unexpected(applied.error());
-    }
+    TRY(apply(scenario, rule, placement));
     placement.digest = stable_hash(rule, placement.digest);
   }
   return check_ports(scenario, placement).map([&] { return std::move(placement); });
@@ -197,11 +196,10 @@ Result<Placement> place(const Scenario& scenario, const std::vector<std::string>
 
 Result<RunClock> agree_on_start(const Placement& placement, std::size_t me,
                                 const io::Keyring& keyring) {
-  const Result<int> udp = io::bind_udp(placement.machines[me]);
-  if (!udp) return tl::unexpected(udp.error());
+  const int udp = TRY(io::bind_udp(placement.machines[me]));
   fmt::print(stderr, "Machine {} waits until all {} are ready.\n", me, placement.machines.size());
   io::Loop loop;
-  const std::unique_ptr<io::Socket> socket = io::adopt_udp(loop, *udp);
+  const std::unique_ptr<io::Socket> socket = io::adopt_udp(loop, udp);
   io::SecureNetwork network(
       loop, *socket, credentials_for(me, keyring),
       [](const std::string& warning) { fmt::print(stderr, "{}\n", warning); });

@@ -1,5 +1,6 @@
 #include <csignal>
 
+#include "base/try.h"
 #include "lab/records/folder.h"
 #include "lab/run/cast.h"
 #include "lab/run/processors.h"
@@ -68,12 +69,12 @@ class Mover final : private Witness {
 
 // Makes the records whole, and notes where they and the bodies stand.
 Result<> save(const Site& site, std::vector<Mover>& movers, records::Writer& records) {
-  return records.flush().map([&] {
-    for (Mover& mover : movers) mover.save(site.checkpoint->saved.count() + 1);
-    Checkpoint::Saved saved{.bytes = std::filesystem::file_size(records.path())};
-    records.path().filename().string().copy(saved.file.data(), saved.file.size() - 1);
-    site.checkpoint->saved.add(saved);
-  });
+  TRY(records.flush());
+  for (Mover& mover : movers) mover.save(site.checkpoint->saved.count() + 1);
+  Checkpoint::Saved saved{.bytes = std::filesystem::file_size(records.path())};
+  records.path().filename().string().copy(saved.file.data(), saved.file.size() - 1);
+  site.checkpoint->saved.add(saved);
+  return {};
 }
 
 // What a killed physics process recorded after it last saved is played again from the bays.
@@ -89,15 +90,14 @@ void drop_unsaved(const Site& site) {
 Result<> run_physics(const Site& site) try {
   const RealTimePriority priority;
   drop_unsaved(site);
-  auto records = records::Writer::open(site.dir, "physics", records::Buffering::kByRobot);
-  if (!records) return tl::unexpected(records.error());
+  auto records = TRY(records::Writer::open(site.dir, "physics", records::Buffering::kByRobot));
   std::vector<Mover> movers;
-  for (const NodeIndex robot : site.robots()) movers.emplace_back(site, robot, *records);
+  for (const NodeIndex robot : site.robots()) movers.emplace_back(site, robot, records);
 
   Duration next_save{};
   for (bool last_round = false; !last_round;) {
     if (site.clock.now() >= next_save) {
-      if (Result<> saved = save(site, movers, *records); !saved) return saved;
+      TRY(save(site, movers, records));
       next_save = site.clock.now() + kSavePeriod;
     }
     last_round = wait_for_signal({SIGTERM}, kTickPeriod) != 0;
@@ -105,14 +105,14 @@ Result<> run_physics(const Site& site) try {
     int wanting = 0;
     int moving = 0;
     for (Mover& mover : movers) {
-      if (Result<> advanced = mover.advance(now); !advanced) return advanced;
+      TRY(mover.advance(now));
       wanting += mover.body().trip() != 0;
       moving += mover.body().trip() != 0 && !mover.body().at_rest();
     }
     site.floor->wanting = wanting;
     site.floor->moving = moving;
   }
-  return records->flush();
+  return records.flush();
 } catch (const std::filesystem::filesystem_error& error) {
   return fail("{}", error.what());
 }

@@ -8,6 +8,7 @@
 #include <optional>
 #include <thread>
 
+#include "base/try.h"
 #include "io/key_files.h"
 #include "lab/records/folder.h"
 #include "lab/run/machines.h"
@@ -31,16 +32,17 @@ class RunSetup {
   [[nodiscard]] const Site& site() const { return site_; }
 
   Result<> set_up() {
-    return (share_.machines.empty() ? take_all_nodes() : take_share())
-        .and_then([&] { return check_size(); })
-        .and_then([&] { return lock_folders(); })
-        .and_then([&] { return bind_relays(); })
-        .and_then([&] { return share_.rejoin ? rejoin() : begin(); })
-        .map([&] {
-          for (const RelaySet* struck = site_.struck; Fault & fault : scenario_.faults) {
-            fault.struck = {struck++, [](const RelaySet*) {}};
-          }
-        });
+    TRY(share_.machines.empty() ? take_all_nodes() : take_share());
+    TRY(check_size());
+    TRY(lock(site_.dir));
+    if (std::error_code missing; !fs::equivalent(site_.disks, site_.dir, missing))
+      TRY(lock(site_.disks));
+    TRY(bind_relays());
+    TRY(share_.rejoin ? rejoin() : begin());
+    for (const RelaySet* struck = site_.struck; Fault & fault : scenario_.faults) {
+      fault.struck = {struck++, [](const RelaySet*) {}};
+    }
+    return {};
   }
 
   Result<> clear_away() const try {
@@ -59,10 +61,9 @@ class RunSetup {
     site_.nodes.resize(site_.scenario.nodes.size());
     std::iota(site_.nodes.begin(), site_.nodes.end(), 0);
     site_.keyring = io::new_keyring();
-    return io::parse_address("127.0.0.1:0").map([&](const io::Address& any_port) {
-      site_.dial_from = any_port;
-      site_.relay_addresses.assign(site_.scenario.relays.nodes.size(), any_port);
-    });
+    site_.dial_from = TRY(io::parse_address("127.0.0.1:0"));
+    site_.relay_addresses.assign(scenario_.relays.nodes.size(), site_.dial_from);
+    return {};
   }
 
   Result<> take_share() {
@@ -70,18 +71,15 @@ class RunSetup {
       return fail("--me {}: the machines count from 0 to {}", share_.me,
                   share_.machines.size() - 1);
     }
-    return place(site_.scenario, share_.machines, share_.rules)
-        .and_then([&](Placement placement) {
-          site_.nodes = placement.nodes_on(share_.me);
-          site_.relay_addresses = placement.relay_addresses(site_.scenario);
-          site_.machines = placement.machines;
-          site_.me = share_.me;
-          site_.dial_from = {placement.machines[share_.me].ip, 0};
-          digest_ = placement.digest + share_.me;
-          placement_ = std::move(placement);
-          return io::read_keyring(share_.keyring);
-        })
-        .map([&](io::Keyring keyring) { site_.keyring = std::move(keyring); });
+    placement_ = TRY(place(scenario_, share_.machines, share_.rules));
+    site_.nodes = placement_->nodes_on(share_.me);
+    site_.relay_addresses = placement_->relay_addresses(scenario_);
+    site_.machines = placement_->machines;
+    site_.me = share_.me;
+    site_.dial_from = {site_.machines[share_.me].ip, 0};
+    digest_ = placement_->digest + share_.me;
+    site_.keyring = TRY(io::read_keyring(share_.keyring));
+    return {};
   }
 
   // The limit is far more than a machine can drive, but not so many as to bring it down.
@@ -118,21 +116,13 @@ class RunSetup {
     return fail("another run is using {}: wait for it, or choose another folder", folder.string());
   }
 
-  Result<> lock_folders() {
-    return lock(site_.dir).and_then([&] {
-      std::error_code missing;
-      return fs::equivalent(site_.disks, site_.dir, missing) ? Result<>() : lock(site_.disks);
-    });
-  }
-
   Result<> bind_relays() {
     const NodeRange relays = site_.scenario.relays.nodes;
     for (const NodeIndex node : site_.nodes) {
       if (!relays.contains(node)) continue;
-      const Result<int> socket = io::bind_udp(site_.address_of(node));
-      if (!socket) return tl::unexpected(socket.error());
-      site_.relay_sockets.emplace(node, *socket);
-      site_.relay_addresses[node - relays.first] = io::bound_address(*socket);
+      const int socket = TRY(io::bind_udp(site_.address_of(node)));
+      site_.relay_sockets.emplace(node, socket);
+      site_.relay_addresses[node - relays.first] = io::bound_address(socket);
     }
     return {};
   }
@@ -159,17 +149,14 @@ class RunSetup {
   }
 
   Result<> begin() {
-    return share_new_memory()
-        .and_then([&] { return records::create_folder(site_.disks, site_.scenario.text); })
-        .and_then([&] { return records::create_folder(site_.dir, site_.scenario.text); })
-        .and_then([&] {
-          return placement_ ? agree_on_start(*placement_, share_.me, site_.keyring)
-                            : RunClock{io::system_clock().now()};
-        })
-        .map([&](RunClock clock) {
-          site_.clock = site_.checkpoint->clock = clock;
-          site_.checkpoint->digest = digest_;
-        });
+    TRY(share_new_memory());
+    TRY(records::create_folder(site_.disks, scenario_.text));
+    TRY(records::create_folder(site_.dir, scenario_.text));
+    site_.clock = placement_ ? TRY(agree_on_start(*placement_, share_.me, site_.keyring))
+                             : RunClock{io::system_clock().now()};
+    site_.checkpoint->clock = site_.clock;
+    site_.checkpoint->digest = digest_;
+    return {};
   }
 
   Result<> rejoin() {
@@ -177,7 +164,7 @@ class RunSetup {
     if (::lseek(file.number(), 0, SEEK_END) != static_cast<off_t>(site_.memory_bytes())) {
       return fail("{} does not hold this machine's share of the run", share_.memory.string());
     }
-    if (Result<> shared = share_memory(file); !shared) return shared;
+    TRY(share_memory(file));
     site_.clock = site_.checkpoint->clock;
     if (site_.checkpoint->digest == digest_) return {};
     return fail("{} is from another run: rejoin with the flags that this machine started with",
@@ -197,11 +184,10 @@ class RunSetup {
 
 Result<RunOutcome> run_scenario(const Scenario& scenario, const RunOptions& options) {
   RunSetup setup(scenario, options);
-  return setup.set_up()
-      .and_then([&] { return conduct(setup.site(), options.cast); })
-      .and_then([&](const RunOutcome& outcome) {
-        return setup.clear_away().map([&] { return outcome; });
-      });
+  TRY(setup.set_up());
+  RunOutcome outcome = TRY(conduct(setup.site(), options.cast));
+  TRY(setup.clear_away());
+  return outcome;
 }
 
 }  // namespace leash::lab

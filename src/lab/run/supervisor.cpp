@@ -5,6 +5,7 @@
 #include <utility>
 
 #include "base/time.h"
+#include "base/try.h"
 
 namespace leash::lab {
 
@@ -55,9 +56,8 @@ Result<> Supervisor::follow_scenario(Duration time) {
     checkpoint_.followed = std::max(checkpoint_.followed, due);
     const bool fault_due = checkpoint_.faults_followed < scenario_.timeline.size() &&
                            scenario_.timeline[checkpoint_.faults_followed].at == due;
-    Result<> done = fault_due ? make(scenario_.timeline[checkpoint_.faults_followed++])
-                              : settle(to_settle_.extract(to_settle_.begin()).mapped());
-    if (!done) return done;
+    TRY(fault_due ? make(scenario_.timeline[checkpoint_.faults_followed++])
+                  : settle(to_settle_.extract(to_settle_.begin()).mapped()));
   }
   return {};
 }
@@ -81,9 +81,8 @@ Result<> Supervisor::make(const FaultEvent& event) {
     if (fault.kind == FaultKind::kPause) set_paused(node);
   }
   for (const NodeIndex node : targets) {
-    Result<> done = event.made ? strike(node, fault.kind) : Result<>();
-    if (done) done = settle(node);
-    if (!done) return done;
+    if (event.made) TRY(strike(node, fault.kind));
+    TRY(settle(node));
     if (!event.made) record(node);
   }
   return {};
@@ -109,7 +108,7 @@ Result<> Supervisor::strike(NodeIndex node, FaultKind kind) {
 Result<> Supervisor::settle(NodeIndex node) {
   Process& process = processes_[node];
   if (!process.child && !process.crashed && should_be_up(scenario_, node, checkpoint_.followed)) {
-    if (Result<> started = start(node); !started) return started;
+    TRY(start(node));
   }
   set_paused(node);
   return {};
@@ -136,14 +135,11 @@ Result<> Supervisor::start(NodeIndex node) {
   records_.write(records::Life{checkpoint_.last_alive, about.name, Event::kStarted});
   state.up = true;
   const std::string title = fmt::format("leash-{}", io::to_string(about.role));
-  Result<Child> child = Child::start(title, about.name, [&] {
-    return site_.socket_for(node).and_then([&](int udp) {
-      Station station(site_, node, udp);
-      return main(station);
-    });
-  });
-  if (!child) return tl::unexpected(child.error());
-  processes_[node] = {.child = std::move(*child)};
+  const auto live = [&]() -> Result<> {
+    Station station(site_, node, TRY(site_.socket_for(node)));
+    return main(station);
+  };
+  processes_[node] = {.child = TRY(Child::start(title, about.name, live))};
   return {};
 }
 

@@ -1,3 +1,4 @@
+#include "base/try.h"
 #include "config/limits.h"
 #include "lab/scenario/keys.h"
 #include "lab/scenario/scenario.h"
@@ -27,14 +28,11 @@ Result<Scenario> read(config::Document document, Runner runner) {
 }  // namespace
 
 Result<Scenario> load_scenario(const std::filesystem::path& file, Runner runner) {
-  return config::Document::load(file).and_then(
-      [&](config::Document document) { return read(std::move(document), runner); });
+  return read(TRY(config::Document::load(file)), runner);
 }
 
 Result<Scenario> parse_scenario(std::string text, const std::filesystem::path& file) {
-  return config::Document::parse(std::move(text), file).and_then([](config::Document document) {
-    return read(std::move(document), Runner::kSimulator);
-  });
+  return read(TRY(config::Document::parse(std::move(text), file)), Runner::kSimulator);
 }
 
 }  // namespace leash::lab

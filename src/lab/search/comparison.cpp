@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "base/time.h"
+#include "base/try.h"
 #include "lab/records/reader.h"
 #include "lab/search/verdict.h"
 
@@ -57,23 +58,19 @@ double speed_of(const audit::Report& report, std::string_view group) {
 
 // Of the useless servers' slot time, in the measured part of the run.
 Result<double> percent_busy(const std::string& text, const std::filesystem::path& dir) {
-  const Result<lab::Scenario> scenario = lab::parse_scenario(text);
-  const Result<records::Reader> reader = records::Reader::open({dir});
-  if (!scenario) return tl::unexpected(scenario.error());
-  if (!reader) return tl::unexpected(reader.error());
+  const lab::Scenario scenario = TRY(lab::parse_scenario(text));
+  const records::Reader reader = TRY(records::Reader::open({dir}));
   Duration busy{};
-  for (lab::NodeIndex robot = 0; robot < scenario->robot_count(); ++robot) {
-    const Result<records::RobotRecords> records = reader->read(scenario->nodes[robot].name);
-    if (!records) return tl::unexpected(records.error());
-    for (const records::Work& work : records->work) {
+  for (lab::NodeIndex robot = 0; robot < scenario.robot_count(); ++robot) {
+    const records::RobotRecords records = TRY(reader.read(scenario.nodes[robot].name));
+    for (const records::Work& work : records.work) {
       if (!work.server.starts_with(kUselessServers)) continue;
-      const Duration left =
-          scenario->end() - std::clamp(work.at, scenario->warmup, scenario->end());
+      const Duration left = scenario.end() - std::clamp(work.at, scenario.warmup, scenario.end());
       busy += work.ended ? -left : left;
     }
   }
-  const lab::ServerGroup& group = scenario->servers.back();
-  return percent(to_seconds(busy), to_seconds(scenario->duration) * group.slots *
+  const lab::ServerGroup& group = scenario.servers.back();
+  return percent(to_seconds(busy), to_seconds(scenario.duration) * group.slots *
                                        static_cast<double>(group.nodes.size()));
 }
 
@@ -83,25 +80,23 @@ class Comparison {
 
   Result<> add_seed(std::uint64_t seed, const std::filesystem::path& dir) {
     const std::string head = fmt::format("seed = {}\n", seed);
-    const Result<audit::Report> variant = verdict_.run(head + pair_.variant, dir);
-    if (!variant) return tl::unexpected(variant.error());
+    const audit::Report variant = TRY(verdict_.run(head + pair_.variant, dir));
     if (pair_.property == Property::kPinnedRobots) {
       add({"pinned robots lag", "{:.1f}% of the others' speed", kAtLeast, 80},
-          percent(speed_of(*variant, kPinnedRobots), speed_of(*variant, kUsualRobots)));
+          percent(speed_of(variant, kPinnedRobots), speed_of(variant, kUsualRobots)));
       return {};
     }
-    const Result<audit::Report> reference = verdict_.run(head + pair_.reference, dir / "reference");
-    if (!reference) return tl::unexpected(reference.error());
+    const audit::Report reference = TRY(verdict_.run(head + pair_.reference, dir / "reference"));
     add({"lost metres", "{:.1f}% of the metres", kAtLeast, least_share_of_metres(pair_.property)},
-        percent(healthy_metres(*variant), reference->metres));
+        percent(healthy_metres(variant), reference.metres));
     if (pair_.property == Property::kBadRelay) {
       add({"longer wait", "{:.1f} s more on the longest wait", kAtMost, 5},
-          variant->wait_max_s - reference->wait_max_s);
+          variant.wait_max_s - reference.wait_max_s);
     }
     if (pair_.property != Property::kUselessServers) return {};
-    return percent_busy(pair_.variant, dir).map([&](double busy) {
-      add({"useless work", "{:.1f}% of their time at work", kAtMost, 10}, busy);
-    });
+    const double busy = TRY(percent_busy(pair_.variant, dir));
+    add({"useless work", "{:.1f}% of their time at work", kAtMost, 10}, busy);
+    return {};
   }
 
   [[nodiscard]] bool in_doubt() const {
@@ -143,11 +138,11 @@ class Comparison {
 
 Result<Verdict> compare(const Pair& pair, std::uint64_t seed, const std::filesystem::path& dir) {
   Comparison comparison(pair);
-  Result<> ran = comparison.add_seed(seed, dir);
-  for (int more = 1; more < kSeeds && ran && comparison.in_doubt(); ++more) {
-    ran = comparison.add_seed(seed + more, dir / fmt::format("seed-{}", seed + more));
+  TRY(comparison.add_seed(seed, dir));
+  for (int more = 1; more < kSeeds && comparison.in_doubt(); ++more) {
+    TRY(comparison.add_seed(seed + more, dir / fmt::format("seed-{}", seed + more)));
   }
-  return ran.map([&] { return comparison.verdict(); });
+  return comparison.verdict();
 }
 
 }  // namespace leash::search

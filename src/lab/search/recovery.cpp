@@ -4,6 +4,7 @@
 #include <span>
 
 #include "base/time.h"
+#include "base/try.h"
 #include "lab/records/reader.h"
 #include "lab/search/verdict.h"
 
@@ -111,16 +112,16 @@ std::string shortfall(const lab::Scenario& scenario, const std::vector<Robot>& r
 }
 
 // Empty if there is none.
-Result<std::string> failure_in_records(const lab::Scenario& scenario,
-                                       const records::Reader& reader) {
+Result<std::string> failure_in_records(const Trial& trial, const std::filesystem::path& dir) {
+  const lab::Scenario scenario = TRY(lab::parse_scenario(trial.text()));
+  const records::Reader reader = TRY(records::Reader::open({dir}));
   const records::HostRecords& host = reader.hosts().front();
   const Duration calm_from = last_fault_ends(scenario, host);
   std::vector<Robot> robots;
   for (lab::NodeIndex robot = 0; robot < scenario.robot_count(); ++robot) {
-    const Result<records::RobotRecords> records = reader.read(scenario.nodes[robot].name);
-    if (!records) return tl::unexpected(records.error());
-    if (auto failure = misconduct(scenario, robot, *records, host)) return *failure;
-    robots.emplace_back(*records, calm_from);
+    const records::RobotRecords records = TRY(reader.read(scenario.nodes[robot].name));
+    if (auto failure = misconduct(scenario, robot, records, host)) return *failure;
+    robots.emplace_back(records, calm_from);
   }
   return shortfall(scenario, robots, calm_from);
 }
@@ -134,32 +135,24 @@ double final_fresh_share(const audit::Report& report) {
 Result<std::string> lasting_slowness(const Trial& trial, double fresh_share,
                                      const std::filesystem::path& dir) {
   if (fresh_share >= kLeastOfHealthyPace) return "";
-  return Verdict().run(trial.fleet, dir / "healthy").map([&](const audit::Report& report) {
-    const double healthy = final_fresh_share(report);
-    if (fresh_share >= kLeastOfHealthyPace * healthy) return std::string();
-    return fmt::format(
-        "lasting slowness: in the last {} s plans drove {:.0f}% of the ticks, and {:.0f}% with "
-        "no faults",
-        kFinalSeconds, 100 * fresh_share, 100 * healthy);
-  });
+  const double healthy = final_fresh_share(TRY(Verdict().run(trial.fleet, dir / "healthy")));
+  if (fresh_share >= kLeastOfHealthyPace * healthy) return "";
+  return fmt::format(
+      "lasting slowness: in the last {} s plans drove {:.0f}% of the ticks, and {:.0f}% with no "
+      "faults",
+      kFinalSeconds, 100 * fresh_share, 100 * healthy);
 }
 
 }  // namespace
 
 Result<Verdict> judge_recovery(const Trial& trial, const std::filesystem::path& dir) {
   Verdict verdict;
-  const Result<audit::Report> report = verdict.run(trial.text(), dir);
-  if (!report) return tl::unexpected(report.error());
+  const audit::Report report = TRY(verdict.run(trial.text(), dir));
   if (!verdict.failure.empty()) return verdict;
-  Result<std::string> failure =
-      records::Reader::open({dir}).and_then([&](const records::Reader& reader) {
-        return failure_in_records(lab::parse_scenario(trial.text()).value(), reader);
-      });
-  if (failure && failure->empty())
-    failure = lasting_slowness(trial, final_fresh_share(*report), dir);
-  return failure.map([&](const std::string& found) {
-    return Verdict{found, verdict.robot_hours, verdict.metres};
-  });
+  verdict.failure = TRY(failure_in_records(trial, dir));
+  if (!verdict.failure.empty()) return verdict;
+  verdict.failure = TRY(lasting_slowness(trial, final_fresh_share(report), dir));
+  return verdict;
 }
 
 }  // namespace leash::search

@@ -7,6 +7,7 @@
 #include <exception>
 #include <fstream>
 
+#include "base/try.h"
 #include "lab/records/folder.h"
 #include "lab/records/scratch.h"
 #include "lab/run/child.h"
@@ -47,10 +48,8 @@ Verdict take_verdict(const lab::ExitStatus& ending, const fs::path& dir) {
 }
 
 Result<std::string> kind_of_failure(const Trial& trial, const fs::path& dir) {
-  return start_judging(trial, dir).map([&](lab::Child child) {
-    const std::string failure = take_verdict(child.wait(), dir).failure;
-    return failure.substr(0, failure.find(':'));
-  });
+  const std::string failure = take_verdict(TRY(start_judging(trial, dir)).wait(), dir).failure;
+  return failure.substr(0, failure.find(':'));
 }
 
 struct Running {
@@ -112,9 +111,7 @@ Result<> run(const Search& search, const std::function<void(Case, const Verdict&
     for (const Case drawn : search.cases_of(seed)) {
       while (running == search.jobs) wait();
       const fs::path dir = scratch.path() / std::to_string(++started);
-      Result<lab::Child> child = start_judging(drawn, dir);
-      if (!child) return tl::unexpected(child.error());
-      trials.push_back({drawn, dir, std::move(*child)});
+      trials.push_back({drawn, dir, TRY(start_judging(drawn, dir))});
       ++running;
     }
   }
@@ -125,13 +122,12 @@ Result<> run(const Search& search, const std::function<void(Case, const Verdict&
 Result<Trial> shrink(Trial trial) {
   const records::Scratch scratch("leash-search");
   const fs::path dir = scratch.path() / "trial";
-  const Result<std::string> kind = kind_of_failure(trial, dir);
-  if (!kind) return tl::unexpected(kind.error());
-  for (bool shrank = !kind->empty(); std::exchange(shrank, false);) {
+  const std::string kind = TRY(kind_of_failure(trial, dir));
+  for (bool shrank = !kind.empty(); std::exchange(shrank, false);) {
     for (auto index = std::ssize(trial.faults); index-- > 0;) {
       Trial smaller = trial;
       smaller.faults.erase(smaller.faults.begin() + index);
-      if (kind_of_failure(smaller, dir).value_or("") != *kind) continue;
+      if (kind_of_failure(smaller, dir).value_or("") != kind) continue;
       trial = std::move(smaller);
       shrank = true;
     }

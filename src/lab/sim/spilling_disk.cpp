@@ -2,6 +2,7 @@
 
 #include <fstream>
 
+#include "base/try.h"
 #include "io/disk/descriptor.h"
 #include "lab/world/power_cut.h"
 
@@ -36,7 +37,7 @@ class SpillingDisk::OpenFile final : public io::File {
 };
 
 Result<std::unique_ptr<io::File>> SpillingDisk::create(const std::string& name) {
-  if (const Result<> spent = spend_call(); !spent) return tl::unexpected(spent.error());
+  TRY(spend_call());
   const auto [file, is_new] = files_.try_emplace(name);
   if (!is_new) return fail("cannot create {}: it exists", name);
   return std::make_unique<OpenFile>(*this, file->first, file->second);
