@@ -4,6 +4,7 @@
 
 #include <cstring>
 #include <filesystem>
+#include <future>
 #include <optional>
 #include <set>
 
@@ -90,8 +91,15 @@ Result<Exit> issue(const Arguments& arguments, io::Keyring keyring) {
   }
   // The keyring goes first: a key that it has not noted would outlive a revocation.
   TRY(io::write_keyring(arguments.keyring, keyring));
-  for (const auto& [file, key] : keys) {
-    TRY(io::write_key(file, key));
+  constexpr std::size_t kAtOnce = 64;  // A disk syncs many files almost as quickly as one.
+  std::vector<std::future<Result<>>> writes;
+  for (std::size_t done = 0; const auto& [file, key] : keys) {
+    while (writes.size() < std::min(keys.size(), done + kAtOnce)) {
+      const auto& next = keys[writes.size()];
+      writes.push_back(std::async(std::launch::async,
+                                  [&next] { return io::write_key(next.first, next.second); }));
+    }
+    TRY(writes[done++].get());
     const wire::Identity& node = key.claim.identity;
     fmt::print("Wrote {}: {} {}, weight {}, generation {}.\n", file.string(),
                io::to_string(node.role), node.name, node.weight, node.generation);

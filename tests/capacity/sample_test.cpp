@@ -73,6 +73,14 @@ TEST(Sample, KeepsAStandbyForAFaultOfTheSteeringRelay) {
   EXPECT_EQ(sample.relays.nodes.size(), 4);
 }
 
+TEST(Sample, NeedsFewerServersOnlyWhereTheyHaveTimeToBatch) {
+  const std::string fleet = "robots.count = 2000\nservers.batch = 16\nservers.batch_cost = 0.13\n";
+  EXPECT_EQ(
+      sample_of(lab::parse_scenario(fleet + "servers.median_ms = 72").value(), 100).slot_count(),
+      20);
+  EXPECT_EQ(sample_of(lab::parse_scenario(fleet).value(), 100).slot_count(), 80);
+}
+
 TEST(Sample, HasAServerHoweverFewThereAre) {
   const auto fleet = lab::parse_scenario("robots.count = 9000").value();
   EXPECT_EQ(sample_of(fleet, 1).slot_count(), 1);
