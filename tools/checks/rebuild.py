@@ -8,7 +8,7 @@ from functools import cache
 from pathlib import Path
 
 BUILD = Path("build").resolve()
-JOBS = int(os.environ.get("JOBS", os.cpu_count() or 1))
+JOBS = int(os.environ.get("JOBS", len(os.sched_getaffinity(0))))
 
 
 def scratch(name: str) -> Path:
