@@ -22,7 +22,7 @@ Result<Exit> run_relay(const host::RelayConfig& config) {
   const std::unique_ptr<io::Socket> socket = TRY(io::open_udp(loop, config.listen));
   host::RelayHost relay(loop, *socket, config.keyring, config.options, host::warn);
   const ops::Port http = TRY(open_http(config.http));
-  const ops::HttpServer endpoints(http, ops::endpoints_of(relay));
+  const std::jthread endpoints = ops::serve_http(http, ops::endpoints_of(relay));
   host::obey_signals(
       loop, [&] { relay.drain(); },
       host::keyring_reloader(config.keyring_file, config.keyring,
@@ -50,9 +50,9 @@ Result<Exit> run_server(const host::ServerConfig& config) {
   const std::unique_ptr<io::Socket> socket = TRY(io::open_udp(loop, host::kAnyPort));
   const auto model = models::connect(config.model, config.options.slots, loop);
   host::ServerHost server(loop, *socket, config.membership.key, config.options, *model, host::warn);
-  std::optional<ops::HttpServer> endpoints;
+  std::jthread endpoints;
   if (!config.http.empty())
-    endpoints.emplace(TRY(open_http(config.http)), ops::endpoints_of(server));
+    endpoints = ops::serve_http(TRY(open_http(config.http)), ops::endpoints_of(server));
   const auto set_key = [&](const io::NodeKey& key) { server.set_key(key); };
   host::obey_signals(
       loop, [&] { server.drain(); },

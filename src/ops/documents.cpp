@@ -185,7 +185,7 @@ Json status_json(const Overview& fleet, const std::vector<Finding>& findings) {
   for (std::size_t i = 0; i < kRobotStates.size(); ++i) {
     status["robots"][kRobotStates[i]] = fleet.robots_by_state[i];
   }
-  status["robots_in_trouble"] = {{"count", fleet.troubled.size()},
+  status["robots_in_trouble"] = {{"count", fleet.troubles.size()},
                                  {"first", troubles_json(fleet, kMostNamed)}};
   status["robots_paused"] = paused_json(fleet, kMostNamed);
   status["short_pool"] = fleet.short_pool ? pool_json(*fleet.short_pool) : Json();
@@ -199,9 +199,9 @@ Json status_json(const Overview& fleet, const std::vector<Finding>& findings) {
 
 Json troubles_json(const Overview& fleet, std::size_t most) {
   Json list = Json::array();
-  for (const auto& [robot, trouble] : fleet.troubled) {
+  for (const Trouble& trouble : fleet.troubles) {
     if (list.size() == most) break;
-    list.push_back({{"name", as_text(robot->name())},
+    list.push_back({{"name", as_text(trouble.robot->name())},
                     {"kind", Trouble::kNames[trouble.kind]},
                     {"trouble", trouble.words}});
   }

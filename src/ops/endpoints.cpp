@@ -19,7 +19,7 @@ constexpr Duration kLoopPatience = 500ms;
 constexpr Duration kSnapshotLife = 250ms;
 constexpr Duration kTimelineGap = 10ms;
 
-Reply stuck() { return {503, "The node's loop does not answer.\n"}; }
+HttpReply stuck() { return {503, "The node's loop does not answer.\n"}; }
 
 // The host's newest snapshot. A loop that is stuck is not asked again until it has answered.
 template <typename Host>
@@ -49,8 +49,8 @@ class Snapshots {
 };
 
 // `unready` is why the node should get no work, or empty.
-Reply common_reply(std::string_view path, std::string_view unready,
-                   const std::function<std::string()>& metrics) {
+HttpReply common_reply(std::string_view path, std::string_view unready,
+                       const std::function<std::string()>& metrics) {
   if (path == "/metrics") return {200, metrics(), kMetricsType};
   if (path == "/readyz" && !unready.empty()) return {503, std::string(unready)};
   if (path == "/readyz" || path == "/healthz") return {200, "ok\n"};
@@ -61,7 +61,7 @@ class RelayEndpoints {
  public:
   explicit RelayEndpoints(host::RelayHost& relay) : relay_(relay), snapshots_(relay) {}
 
-  Reply reply(std::string_view path, std::string_view query) {
+  HttpReply reply(std::string_view path, std::string_view query) {
     const std::scoped_lock lock(mutex_);
     refresh();
     if (!snapshots_.newest) return stuck();
@@ -91,7 +91,7 @@ class RelayEndpoints {
     sampler_.take(*snapshots_.newest);
   }
 
-  Reply timeline(const host::RelayHost::Snapshot& snapshot, std::string robot) {
+  HttpReply timeline(const host::RelayHost::Snapshot& snapshot, std::string robot) {
     std::this_thread::sleep_for(kTimelineGap);
     auto events = relay_.timeline(std::move(robot));
     if (events.wait_for(kLoopPatience) != std::future_status::ready) return stuck();
@@ -119,11 +119,11 @@ class RelayEndpoints {
 
 }  // namespace
 
-HttpServer::Handler endpoints_of(host::RelayHost& relay) {
+HttpHandler endpoints_of(host::RelayHost& relay) {
   return std::bind_front(&RelayEndpoints::reply, std::make_shared<RelayEndpoints>(relay));
 }
 
-HttpServer::Handler endpoints_of(host::ServerHost& server) {
+HttpHandler endpoints_of(host::ServerHost& server) {
   return [snapshots = std::make_shared<Snapshots<host::ServerHost>>(server)](
              std::string_view path, std::string_view /*query*/) {
     snapshots->refresh();

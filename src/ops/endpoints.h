@@ -10,7 +10,7 @@
 namespace leash::ops {
 
 // The host must outlive the handler.
-HttpServer::Handler endpoints_of(host::RelayHost& relay);
-HttpServer::Handler endpoints_of(host::ServerHost& server);
+HttpHandler endpoints_of(host::RelayHost& relay);
+HttpHandler endpoints_of(host::ServerHost& server);
 
 }  // namespace leash::ops

@@ -9,7 +9,6 @@
 #include <boost/beast/core/tcp_stream.hpp>
 #include <boost/beast/http.hpp>
 #include <list>
-#include <thread>
 
 #include "base/try.h"
 
@@ -76,36 +75,11 @@ struct Get {
   http::response_parser<http::string_body> parser;
 };
 
-}  // namespace
-
-Result<Port> Port::open(const std::string& address) try {
-  io::Address bound = TRY(io::resolve_address(address));
-  asio::io_context context;
-  tcp::acceptor acceptor(context);
-  io::listen(acceptor, bound);
-  bound.port = acceptor.local_endpoint().port();
-  return Port{bound, std::make_shared<io::Descriptor>(acceptor.release())};
-} catch (const boost::system::system_error& error) {
-  return fail("cannot serve HTTP on {}: {}", address, error.code().message());
-}
-
-class HttpServer::State {
+class HttpServer {
  public:
-  State(const Port& port, Handler handler)
-      : handler_(std::move(handler)),
-        endpoint_(io::endpoint_of(port.bound)),
-        acceptor_(context_, endpoint_.protocol(), ::dup(port.descriptor->number())) {
-    io::accept_each(acceptor_, [this](tcp::socket socket) {
-      serve(std::make_shared<Client>(std::move(socket)));
-    });
-    thread_ = std::jthread([this] {
-      ::setpriority(PRIO_PROCESS, ::gettid(), kWatchingNice);
-      context_.run();
-    });
-  }
-  ~State() { context_.stop(); }
+  HttpServer(bool on_loopback, HttpHandler handler)
+      : on_loopback_(on_loopback), handler_(std::move(handler)) {}
 
- private:
   void serve(const std::shared_ptr<Client>& client) {
     clients_.remove_if([](const auto& other) { return other.expired(); });
     if (clients_.size() == kMostClients) {
@@ -123,11 +97,12 @@ class HttpServer::State {
                      });
   }
 
-  Reply reply_to(const http::request<http::empty_body>& request) const {
+ private:
+  HttpReply reply_to(const http::request<http::empty_body>& request) const {
     if (request.method() != http::verb::get && request.method() != http::verb::head) {
       return {405, "Everything here is read-only.\n"};
     }
-    if (endpoint_.address().is_loopback() && !names_loopback(view_of(request[http::field::host]))) {
+    if (on_loopback_ && !names_loopback(view_of(request[http::field::host]))) {
       return {403, "This port is on loopback: ask for it as localhost or 127.0.0.1.\n"};
     }
     const std::string_view target = view_of(request.target());
@@ -136,7 +111,7 @@ class HttpServer::State {
   }
 
   http::response<http::string_body> respond(const http::request<http::empty_body>& request) const {
-    Reply reply = reply_to(request);
+    HttpReply reply = reply_to(request);
     http::response<http::string_body> response;
     response.result(reply.status);
     response.set(http::field::content_type, std::string(reply.type));
@@ -149,18 +124,39 @@ class HttpServer::State {
     return response;
   }
 
-  Handler handler_;
-  tcp::endpoint endpoint_;
-  asio::io_context context_;
-  tcp::acceptor acceptor_;
+  bool on_loopback_;
+  HttpHandler handler_;
   std::list<std::weak_ptr<Client>> clients_;  // Oldest first.
-  std::jthread thread_;
 };
 
-HttpServer::HttpServer(const Port& port, Handler handler)
-    : state_(std::make_unique<State>(port, std::move(handler))) {}
+}  // namespace
 
-HttpServer::~HttpServer() = default;
+Result<Port> Port::open(const std::string& address) try {
+  io::Address bound = TRY(io::resolve_address(address));
+  asio::io_context context;
+  tcp::acceptor acceptor(context);
+  io::listen(acceptor, bound);
+  bound.port = acceptor.local_endpoint().port();
+  return Port{bound, std::make_shared<io::Descriptor>(acceptor.release())};
+} catch (const boost::system::system_error& error) {
+  return fail("cannot serve HTTP on {}: {}", address, error.code().message());
+}
+
+std::jthread serve_http(Port port, HttpHandler handler) {
+  return std::jthread(
+      [port = std::move(port), handler = std::move(handler)](const std::stop_token& stop) {
+        ::setpriority(PRIO_PROCESS, ::gettid(), kWatchingNice);
+        const tcp::endpoint endpoint = io::endpoint_of(port.bound);
+        HttpServer server(endpoint.address().is_loopback(), handler);
+        asio::io_context context;
+        tcp::acceptor acceptor(context, endpoint.protocol(), ::dup(port.descriptor->number()));
+        io::accept_each(acceptor, [&](tcp::socket socket) {
+          server.serve(std::make_shared<Client>(std::move(socket)));
+        });
+        const std::stop_callback on_stop(stop, [&] { context.stop(); });
+        context.run();
+      });
+}
 
 std::vector<Result<std::string>> get_all(const std::vector<std::string>& addresses,
                                          const std::string& target, Duration patience) {

@@ -5,6 +5,7 @@
 #include <memory>
 #include <string>
 #include <string_view>
+#include <thread>
 #include <vector>
 
 #include "guard/units.h"
@@ -28,25 +29,17 @@ struct Port {
 inline constexpr int kWatchingNice = 10;
 inline constexpr std::string_view kProtobuf = "application/x-protobuf";
 
-struct Reply {
+struct HttpReply {
   unsigned status = 200;
   std::string body;
   std::string_view type = "text/plain; charset=utf-8";
 };
 
-// Serves on a thread of its own, from construction to destruction. A slow client holds up no other.
-class HttpServer {
- public:
-  // Takes a path and its query, undecoded.
-  using Handler = std::function<Reply(std::string_view path, std::string_view query)>;
+// Takes a path and its query, undecoded.
+using HttpHandler = std::function<HttpReply(std::string_view path, std::string_view query)>;
 
-  HttpServer(const Port& port, Handler handler);
-  ~HttpServer();
-
- private:
-  class State;
-  std::unique_ptr<State> state_;
-};
+// Serves until the thread is destroyed. A slow client holds up no other.
+[[nodiscard]] std::jthread serve_http(Port port, HttpHandler handler);
 
 // Asks each "host:port" for `target`, all at once. Any status but 200 is an Error.
 std::vector<Result<std::string>> get_all(const std::vector<std::string>& addresses,

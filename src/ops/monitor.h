@@ -2,7 +2,7 @@
 #pragma once
 
 #include <deque>
-#include <memory>
+#include <optional>
 #include <vector>
 
 #include "guard/units.h"
@@ -25,7 +25,14 @@ class Monitor {
   Monitor& operator=(const Monitor&) = delete;
 
   // `now` rises from call to call, and `unix_s` only labels the history.
-  void update(Instant now, double unix_s, Round round);
+  void update(Instant now, double unix_s, Round round) {
+    round_ = std::move(round);
+    registry_.update(now, round_.states, !unseen_relays(round_.states).empty());
+    fleet_.emplace(round_.states, registry_);
+    findings_ = judge(*fleet_);
+    history_.push_back({now, unix_s, fleet_->figures});
+    if (history_.size() > kSamples) history_.pop_front();
+  }
 
   // These hold until the next update.
   [[nodiscard]] const Round& round() const { return round_; }
@@ -33,12 +40,20 @@ class Monitor {
   [[nodiscard]] const std::vector<Finding>& findings() const { return findings_; }
   [[nodiscard]] const std::deque<Sample>& history() const { return history_; }
   // From which another Monitor comes to the same verdict.
-  [[nodiscard]] States states() const;
+  [[nodiscard]] States states() const {
+    States states = round_.states;
+    states.set_gathered(true);
+    states.clear_missing();
+    for (auto& [relay, missing] : registry_.missing()) *states.add_missing() = std::move(missing);
+    return states;
+  }
 
  private:
+  static constexpr std::size_t kSamples = 600;
+
   Round round_;
   Registry registry_;
-  std::unique_ptr<Overview> fleet_ = std::make_unique<Overview>(round_.states, registry_);
+  std::optional<Overview> fleet_{std::in_place, round_.states, registry_};
   std::vector<Finding> findings_ = judge(*fleet_);
   std::deque<Sample> history_;
 };

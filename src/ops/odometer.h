@@ -21,18 +21,15 @@ struct Totals {
 // A boot adds only what it counts after it is first seen: the rest was another relay's to count.
 class Odometer {
  public:
-  // Also sets the robot's `creep_plan_ms`.
-  void see(RobotState& robot);
-  // Forgets the robots that were not seen since the last call.
-  void end_round();
+  // Also sets each robot's `creep_plan_ms`. Forgets those that the relay no longer lists.
+  void see(RelayState& relay);
 
   [[nodiscard]] const Totals& total() const { return total_; }
 
  private:
-  struct Reading {
-    std::uint64_t boot = 0;
+  struct Boot {
+    std::uint64_t id = 0;
     Totals counts;
-    bool seen = false;
     struct {
       std::uint64_t plans = 0;
       std::uint64_t fresh_ticks = 0;
@@ -41,10 +38,10 @@ class Odometer {
     std::uint32_t creep_plan_ms = 0;
   };
 
-  static void measure_plans(const wire::Telemetry& now, Reading& reading);
+  static void measure_plans(const wire::Telemetry& now, Boot& boot);
 
   Totals total_;
-  std::unordered_map<std::string, Reading> readings_;
+  std::unordered_map<std::string, Boot> boots_;
 };
 
 }  // namespace leash::ops

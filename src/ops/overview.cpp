@@ -88,11 +88,9 @@ Overview::Overview(const States& round, const Registry& all)
     ++robots_by_state[state_of(robot.state)];
     if (is_heard(robot.state)) ++steered[robot.relay];
     if (is_heard(robot.state) && !robot.state.doubled()) ++settled;
-    if (auto trouble = trouble_of(robot.state, served)) {
-      troubled.push_back({&robot.state, std::move(*trouble)});
-    }
+    if (auto trouble = trouble_of(robot.state, served)) troubles.push_back(*std::move(trouble));
   }
-  std::ranges::stable_sort(troubled, {}, [](const Troubled& one) { return one.trouble.kind; });
+  std::ranges::stable_sort(troubles, {}, &Trouble::kind);
 
   robots = registry.robots().size() - robots_by_state[kSignedOff];
   if (!states.relays().empty()) figures = figures_of(registry, robots_by_state[kUnheard] > 0);

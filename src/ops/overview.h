@@ -38,10 +38,6 @@ struct Overview {
     std::size_t robots = 0;  // That it steers.
     bool isolated = false;   // It hears no robot, though chance cannot explain that.
   };
-  struct Troubled {
-    const RobotState* robot = nullptr;
-    Trouble trouble;
-  };
 
   Overview(const States& round, const Registry& all);
 
@@ -51,7 +47,7 @@ struct Overview {
   std::vector<Relay> relays;
   std::vector<const ServerState*> servers;  // Without those that have drained.
   std::optional<Versions> served;           // Absent if a relay that is unseen may have more.
-  std::vector<Troubled> troubled;           // Worst first.
+  std::vector<Trouble> troubles;            // Worst first.
   std::array<std::size_t, kRobotStates.size()> robots_by_state{};
   std::size_t robots = 0;  // Without those that have signed off.
   Figures figures;

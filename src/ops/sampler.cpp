@@ -75,13 +75,12 @@ void Sampler::take(const host::RelayHost::Snapshot& snapshot) {
   RelayState& state = *states_.add_relays() = state_in(snapshot);
   registry_.update(snapshot.at, states_, true);
   for (RobotState& robot : *state.mutable_robots()) {
-    odometer_.see(robot);
     const RobotState& known = registry_.robots().at(robot.name()).state;
     robot.set_doubled(known.doubled());
     robot.set_halted_ms(known.halted_ms());
     if (known.has_rates()) *robot.mutable_rates() = known.rates();
   }
-  odometer_.end_round();
+  odometer_.see(state);
   for (ServerState& server : *state.mutable_servers()) {
     server.set_unwell_ms(registry_.servers().at(server.name()).state.unwell_ms());
   }

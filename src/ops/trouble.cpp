@@ -77,43 +77,45 @@ std::optional<std::string> pause_of(const RobotState& robot) {
 
 std::optional<Trouble> trouble_of(const RobotState& robot, const std::optional<Versions>& served) {
   const wire::Telemetry& telemetry = robot.telemetry();
-  if (robot.doubled()) return Trouble{Trouble::kDoubled, "two running robots use this key"};
+  if (robot.doubled()) return Trouble{&robot, Trouble::kDoubled, "two running robots use this key"};
   if (state_of(robot) == kUnheard) {
-    return Trouble{Trouble::kUnheard, "unheard for " + rough_time(robot.silent_ms() / 1e3)};
+    return Trouble{&robot, Trouble::kUnheard, "unheard for " + rough_time(robot.silent_ms() / 1e3)};
   }
   // A base's fault stands until someone clears it, even if the robot has no task or has exited.
   if (state_of(robot) == wire::HALTED || telemetry.hindrance() == log::Hindrance::BASE_OVERRAN ||
       telemetry.hindrance() == log::Hindrance::BASE_ASTRAY) {
     const auto why = hindrance_of(robot);
-    return Trouble{Trouble::kHalted, why ? "halted: " + *why : "halted"};
+    return Trouble{&robot, Trouble::kHalted, why ? "halted: " + *why : "halted"};
   }
   if (robot.has_sign_off()) return std::nullopt;
   if (robot.motion() == wire::WAITING) {
-    if (auto why = why_no_plans(robot, served)) return Trouble{Trouble::kNoPlans, std::move(*why)};
+    if (auto why = why_no_plans(robot, served))
+      return Trouble{&robot, Trouble::kNoPlans, std::move(*why)};
   }
   // To stop a version's servers is one way to roll it back, and no trouble.
   if (robot.on_fallback() && served && served->contains(robot.model_version())) {
     const auto fault = fault_of(model_of(robot), robot.pin_cause(), robot.reason());
-    return Trouble{Trouble::kOnFallback,
+    return Trouble{&robot, Trouble::kOnFallback,
                    fault.value_or(model_of(robot) + " has no server that can plan for it"), !fault};
   }
   if (robot.creep_plan_ms() > 0) {
     return Trouble{
-        Trouble::kCreeping,
+        &robot, Trouble::kCreeping,
         fmt::format("its camera gives a frame every {} ms, and a plan drives for only {} "
                     "ms; it needs a faster camera or model, or a later expiry",
                     telemetry.frame_period_ms(), robot.creep_plan_ms())};
   }
   if (telemetry.has_log_hours_left() && telemetry.log_hours_left() < kLowDiskHours) {
     const double left_s = telemetry.log_hours_left() * 3600.0;
-    return Trouble{Trouble::kDiskLow, left_s < kFullDiskS
-                                          ? "its disk is full"
-                                          : "its disk is full in " + rough_time(left_s)};
+    if (left_s < kFullDiskS) return Trouble{&robot, Trouble::kDiskLow, "its disk is full"};
+    return Trouble{&robot, Trouble::kDiskLow, "its disk is full in " + rough_time(left_s)};
   }
-  if (!telemetry.note().empty()) return Trouble{Trouble::kRestrained, as_text(telemetry.note())};
+  if (!telemetry.note().empty())
+    return Trouble{&robot, Trouble::kRestrained, as_text(telemetry.note())};
   if (telemetry.missed_ticks() == 0) return std::nullopt;
-  return Trouble{Trouble::kMissedTicks, fmt::format("missed {} since its boot",
-                                                    counted(telemetry.missed_ticks(), "tick"))};
+  return Trouble{
+      &robot, Trouble::kMissedTicks,
+      fmt::format("missed {} since its boot", counted(telemetry.missed_ticks(), "tick"))};
 }
 
 }  // namespace leash::ops

@@ -31,6 +31,7 @@ struct Trouble {
       std::to_array<std::string_view>({"doubled", "halted", "unheard", "no_plans", "on_fallback",
                                        "creeping", "disk_low", "restrained", "missed_ticks"});
 
+  const RobotState* robot = nullptr;
   Kind kind = kHalted;
   std::string words;
   bool vague = false;  // Another robot may have seen the cause.

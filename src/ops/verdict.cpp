@@ -34,24 +34,22 @@ std::string some_of(const Names& names) {
   return shown == names.size() ? text : fmt::format("{} and {} more", text, names.size() - shown);
 }
 
-std::string names_of(const std::vector<const Overview::Troubled*>& robots) {
+std::string names_of(const std::vector<const Trouble*>& robots) {
   Names names;
-  for (const Overview::Troubled* one : robots) names.push_back(one->robot->name());
+  for (const Trouble* one : robots) names.push_back(one->robot->name());
   return ": " + some_of(names);
 }
 
 // One of them that has the commonest trouble, with that trouble.
-std::string typical_of(const std::vector<const Overview::Troubled*>& robots) {
+std::string typical_of(const std::vector<const Trouble*>& robots) {
   std::map<std::string_view, int> counts;
-  for (const Overview::Troubled* one : robots) ++counts[one->trouble.words];
-  const Overview::Troubled* typical =
-      std::ranges::max(robots, {}, [&](const Overview::Troubled* one) {
-        return one->trouble.vague ? 0 : counts[one->trouble.words];
-      });
+  for (const Trouble* one : robots) ++counts[one->words];
+  const Trouble* typical = std::ranges::max(
+      robots, {}, [&](const Trouble* one) { return one->vague ? 0 : counts[one->words]; });
   const RobotState& robot = *typical->robot;
-  const auto why = typical->trouble.kind == Trouble::kHalted ? hindrance_of(robot) : std::nullopt;
+  const auto why = typical->kind == Trouble::kHalted ? hindrance_of(robot) : std::nullopt;
   return fmt::format(", {} {}: {}", robots.size() > 1 ? "such as" : "namely", as_text(robot.name()),
-                     why.value_or(typical->trouble.words));
+                     why.value_or(typical->words));
 }
 
 // Such as "1 of 20 servers is".
@@ -65,9 +63,9 @@ bool reaches(std::size_t part, double share, std::size_t whole) {
 
 // Whether the robot would be driving but for its trouble. One that was parked may have been
 // switched off.
-bool is_kept_from_work(const Overview::Troubled* one) {
+bool is_kept_from_work(const Trouble* one) {
   const RobotState& robot = *one->robot;
-  const Trouble::Kind kind = one->trouble.kind;
+  const Trouble::Kind kind = one->kind;
   if (kind == Trouble::kDiskLow || kind == Trouble::kCreeping || kind == Trouble::kOnFallback ||
       robot.has_sign_off())
     return false;
@@ -184,8 +182,8 @@ class Judge {
   }
 
   void judge_robots() {
-    std::array<std::vector<const Overview::Troubled*>, Trouble::kNames.size()> by_kind;
-    for (const Overview::Troubled& one : fleet_.troubled) by_kind[one.trouble.kind].push_back(&one);
+    std::array<std::vector<const Trouble*>, Trouble::kNames.size()> by_kind;
+    for (const Trouble& one : fleet_.troubles) by_kind[one.kind].push_back(&one);
     if (const auto& doubled = by_kind[Trouble::kDoubled]; !doubled.empty()) {
       add(Level::kFault, "key_doubled", "Two running robots use one key{}. Give each its own.",
           names_of(doubled));

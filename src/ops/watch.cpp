@@ -57,7 +57,7 @@ class Watcher {
     return now;
   }
 
-  Reply reply(std::string_view path, std::string_view query) {
+  HttpReply reply(std::string_view path, std::string_view query) {
     if (const auto asset = web::find(path == "/" ? "live.html" : path.substr(!path.empty()))) {
       return {200, std::string(asset->text), asset->type};
     }
@@ -113,7 +113,7 @@ void watch_for_ever(const Port& port, Relays relays) {
   ::setpriority(PRIO_PROCESS, 0, kWatchingNice);  // Its threads inherit this.
   Watcher watcher(std::move(relays));
   Instant began = watcher.poll();  // Before that, the verdict would be that no relay answers.
-  const HttpServer server(port, std::bind_front(&Watcher::reply, &watcher));
+  const std::jthread server = serve_http(port, std::bind_front(&Watcher::reply, &watcher));
   while (true) {
     io::system_clock().sleep_until(began + kRoundPeriod);
     began = watcher.poll();

@@ -34,9 +34,9 @@ class Http : public testing::Test {
 
   Port port_ = free_port();
   std::string number_ = std::to_string(io::split_address(port_.address())->port);
-  HttpServer server_{port_, [](std::string_view path, std::string_view query) {
-                       return Reply{200, fmt::format("{} and {}", path, query)};
-                     }};
+  std::jthread server_ = serve_http(port_, [](std::string_view path, std::string_view query) {
+    return HttpReply{200, fmt::format("{} and {}", path, query)};
+  });
 };
 
 TEST_F(Http, OnlyReads) {
@@ -71,7 +71,7 @@ TEST(Endpoints, HealthFollowsTheLoopAndReadinessTheServers) {
                         {.name = "a", .address = io::to_string(socket->local_address())},
                         [](const std::string&) {});
   const Port port = free_port();
-  const HttpServer server(port, endpoints_of(relay));
+  const std::jthread server = serve_http(port, endpoints_of(relay));
   EXPECT_THAT(get(port, "/healthz").error().message, HasSubstr("503"));
 
   const std::jthread thread([&](const std::stop_token& stop) {
@@ -89,7 +89,7 @@ TEST(Endpoints, HealthFollowsTheLoopAndReadinessTheServers) {
 TEST(Poller, OneRelayLeadsToTheRestAndASilentOneIsNamed) {
   const std::map<std::string, Port> ports{
       {"a", free_port()}, {"b", free_port()}, {"c", free_port()}};
-  std::list<HttpServer> servers;
+  std::list<std::jthread> servers;
   for (const char* name : {"a", "b"}) {
     States states;
     states.add_relays()->set_name(name);
@@ -98,9 +98,9 @@ TEST(Poller, OneRelayLeadsToTheRestAndASilentOneIsNamed) {
       entry.set_name(other);
       entry.set_address(port.address());
     }
-    servers.emplace_back(ports.at(name), [states](auto, auto) {
-      return Reply{200, states.SerializeAsString()};
-    });
+    servers.push_back(serve_http(ports.at(name), [states](auto, auto) {
+      return HttpReply{200, states.SerializeAsString()};
+    }));
   }
   Poller poller({{ports.at("a").address()}});
   Round round;

@@ -86,8 +86,8 @@ Result<> run_relay(Station& station, const ops::Port* http) {
   };
   host::RelayHost relay(station.loop, station.socket, station.site.keyring, options,
                         station.warner());
-  std::optional<ops::HttpServer> endpoints;
-  if (http) endpoints.emplace(*http, ops::endpoints_of(relay));
+  std::jthread endpoints;
+  if (http) endpoints = ops::serve_http(*http, ops::endpoints_of(relay));
   io::Timer counting(station.loop, [&] {
     station.site.state(station.node).steered = relay.steered();
     counting.set(station.clock.now() + 100ms);
