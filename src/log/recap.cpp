@@ -6,11 +6,17 @@
 
 namespace leash::log {
 
+static bool replaces(const Record& record, const Record& old) {
+  if (record.has_schedule() || record.has_brake()) return false;
+  if (sets_course(record)) return sets_course(old) || old.has_brake();
+  return old.body_case() == record.body_case();
+}
+
 void RecapKeeper::add(Batch batch) {
   std::uint64_t number = batch.first_record();
   for (Record& record : *batch.mutable_records()) {
     if (record.has_started()) running_schedule_ = record.started().schedule();
-    forget_what_is_replaced_by(record);
+    std::erase_if(records_, [&](const auto& old) { return replaces(record, old.second); });
     records_[number++] = std::move(record);
   }
   std::erase_if(records_, [&](const auto& entry) {
@@ -18,15 +24,6 @@ void RecapKeeper::add(Batch batch) {
     const bool can_never_start = old.has_schedule() && old.schedule().id() != running_schedule_ &&
                                  old.schedule().first_tick() < batch.ticks_run();
     return can_never_start || old.has_refusals() || old.has_done();
-  });
-}
-
-void RecapKeeper::forget_what_is_replaced_by(const Record& record) {
-  if (record.has_schedule() || record.has_brake()) return;
-  std::erase_if(records_, [&](const auto& entry) {
-    const Record& old = entry.second;
-    return sets_course(record) ? sets_course(old) || old.has_brake()
-                               : old.body_case() == record.body_case();
   });
 }
 

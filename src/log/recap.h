@@ -19,8 +19,6 @@ class RecapKeeper {
   [[nodiscard]] Recap recap() const;
 
  private:
-  void forget_what_is_replaced_by(const Record& record);
-
   std::map<std::uint64_t, Record> records_;  // By their place in the boot.
   std::uint64_t running_schedule_ = 0;
 };

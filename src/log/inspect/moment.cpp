@@ -4,7 +4,6 @@
 #include <utility>
 
 #include "base/try.h"
-#include "log/inspect/words.h"
 
 namespace leash::log {
 namespace {
@@ -178,7 +177,7 @@ class MomentFinder final : public DatedVisitor {
 
   // Nothing that was known before a loss can be said to hold after it.
   void on_damage(const Damage& damage) override {
-    flaws_.damage.push_back(describe(damage));
+    flaws_.on_damage(damage);
     if (!damage.records_lost || settled_) return;
     unexplained_ = false;
     if (ticks_run_ <= moment_.tick) {
@@ -189,7 +188,7 @@ class MomentFinder final : public DatedVisitor {
   }
 
   void on_torn_tail(const std::string& segment, std::uint64_t bytes) override {
-    if (!settled_) flaws_.torn_tails.push_back(describe_torn_tail(segment, bytes));
+    if (!settled_) flaws_.on_torn_tail(segment, bytes);
   }
 
   void add_event(DatedText event) {
@@ -247,13 +246,7 @@ Result<std::vector<Moment>> find_moments(io::Disk& disk, std::span<const BootInd
 }
 
 Flaws find_flaws(io::Disk& disk, std::span<const BootIndex> boots, WallTime time) {
-  struct : Visitor {
-    void on_damage(const Damage& damage) override { flaws.damage.push_back(describe(damage)); }
-    void on_torn_tail(const std::string& segment, std::uint64_t bytes) override {
-      flaws.torn_tails.push_back(describe_torn_tail(segment, bytes));
-    }
-    Flaws flaws;
-  } found;
+  Flaws found;
   const auto ended = [&](const BootIndex& boot) { return boot.ends() && boot.ends() <= time; };
   const auto before = std::find_if(boots.rbegin(), boots.rend(), ended);
   for (auto boot = before == boots.rend() ? boots.begin() : std::prev(before.base());
@@ -263,7 +256,7 @@ Flaws find_flaws(io::Disk& disk, std::span<const BootIndex> boots, WallTime time
     if (!Reader(disk, found).read(is_later ? all.first(1) : all.last(1)) || is_later) break;
     if (boot->missing_after) found.on_damage(*boot->missing_after);
   }
-  return found.flaws;
+  return found;
 }
 
 }  // namespace leash::log

@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "log/inspect/dated.h"
+#include "log/inspect/words.h"
 
 namespace leash::log {
 
@@ -31,7 +32,12 @@ struct Candidate {
 };
 
 // What is wrong with the part of the log that an answer rests on, a sentence each.
-struct Flaws {
+struct Flaws : Visitor {
+  void on_damage(const Damage& found) override { damage.push_back(describe(found)); }
+  void on_torn_tail(const std::string& segment, std::uint64_t bytes) override {
+    torn_tails.push_back(describe_torn_tail(segment, bytes));
+  }
+
   std::vector<std::string> damage;
   std::vector<std::string> torn_tails;
 };
