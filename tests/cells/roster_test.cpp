@@ -44,5 +44,55 @@ TEST(Roster, TheNodesOfAVersionThatGathersAllChooseOneRelay) {
   EXPECT_EQ(first_choices("canary").size(), 1);
 }
 
+// Relays that answer every dial at once.
+struct Dials final : Network {
+  LinkId dial(const std::string& address) override {
+    names.push_back(address);
+    return LinkId{names.size()};
+  }
+  void close(LinkId /*link*/) override {}
+  void send(LinkId /*link*/, std::string_view /*bytes*/) override {}
+
+  std::vector<std::string> names;
+};
+
+// How many of 300 robots dial in each second from the moment at which `lost` of their two relays
+// fall silent.
+std::map<Duration::rep, int> redials(int cells, std::size_t lost) {
+  Directory directory;
+  for (int i = 0; i < cells; ++i) {
+    RelayAddress& relay = *directory.add_relays();
+    relay.set_name("relay-" + std::to_string(i));
+    relay.set_address(relay.name());
+  }
+  std::map<Duration::rep, int> counts;
+  for (int node = 0; node < 300; ++node) {
+    Dials network;
+    Roster roster("node-" + std::to_string(node), {}, 2, network);
+    roster.on_directory(directory);
+    const Instant start(100s);
+    roster.maintain(start);
+    for (const std::size_t i : {0, 1})
+      roster.on_link_up(start, LinkId{i + 1}, {network.names.at(i)});
+    Instant now = start;
+    for (; network.names.size() == 2 && now < start + 10s; roster.maintain(now += 250ms)) {
+      if (lost == 1) roster.on_echo(now, LinkId{1}, now, true);
+      if (now == start) roster.on_echo(now, LinkId{2}, now, true);
+    }
+    ++counts[(now - start) / 1s];
+  }
+  return counts;
+}
+
+TEST(Roster, OnALargeSiteThoseThatStillHaveARelayDoNotAllDialAtOnce) {
+  using testing::Each;
+  using testing::ElementsAre;
+  using testing::Lt;
+  using testing::Pair;
+  EXPECT_THAT(redials(8, 1), Each(Pair(Lt(5), Lt(130))));
+  EXPECT_THAT(redials(8, 2), ElementsAre(Pair(1, 300)));
+  EXPECT_THAT(redials(4, 1), ElementsAre(Pair(1, 300)));
+}
+
 }  // namespace
 }  // namespace leash::wire
