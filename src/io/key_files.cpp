@@ -6,8 +6,6 @@
 #include <boost/algorithm/hex.hpp>
 #include <boost/endian/conversion.hpp>
 
-#include "io/revocations.h"
-
 namespace leash::io {
 namespace {
 

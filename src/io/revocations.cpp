@@ -1,5 +1,3 @@
-#include "io/revocations.h"
-
 #include <fmt/format.h>
 
 #include <algorithm>
@@ -8,8 +6,7 @@
 #include <set>
 
 #include "base/try.h"
-#include "config/document.h"
-#include "io/replace_file.h"
+#include "io/key_files.h"
 
 namespace leash::io {
 namespace {

@@ -5,8 +5,10 @@
 
 #include <google/protobuf/io/coded_stream.h>
 #include <google/protobuf/wire_format_lite.h>
+#include <isa-l/crc.h>
 
 #include <array>
+#include <bit>
 #include <cstdint>
 #include <string>
 #include <string_view>
@@ -18,6 +20,27 @@
 #include "lab/records/records.h"
 
 namespace leash::records {
+
+// A record file is a run of blocks. A block is this header, a robot's name (empty for the host's
+// own records) and an Encoder's bytes. Because each block is about one robot, the audit can read a
+// run of any size one robot at a time.
+struct BlockHeader {
+  std::uint32_t name_bytes = 0;
+  std::uint32_t record_bytes = 0;
+  std::uint32_t body_checksum = 0;    // Of the name and the records.
+  std::uint32_t header_checksum = 0;  // Tells a damaged length from a write cut short by a kill.
+};
+static_assert(std::endian::native == std::endian::little);
+
+inline std::uint32_t checksum(std::string_view bytes) {
+  constexpr std::uint32_t kFormat = 1;
+  return crc32_gzip_refl(kFormat, reinterpret_cast<const unsigned char*>(bytes.data()),
+                         bytes.size());
+}
+
+inline std::uint32_t checksum(const BlockHeader& header) {
+  return checksum({reinterpret_cast<const char*>(&header), offsetof(BlockHeader, header_checksum)});
+}
 
 // A record's place in this list is its tag on disk.
 using Kinds = std::tuple<Motor, Trip, Frame, Work, Answer, Plan, Life, Fault, HoldUp, Usage>;

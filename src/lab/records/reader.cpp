@@ -9,7 +9,6 @@
 
 #include "base/try.h"
 #include "io/disk/descriptor.h"
-#include "lab/records/block.h"
 #include "lab/records/codec.h"
 #include "lab/records/folder.h"
 

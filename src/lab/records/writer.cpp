@@ -4,7 +4,6 @@
 
 #include <cstring>
 
-#include "lab/records/block.h"
 #include "lab/records/folder.h"
 
 namespace leash::records {

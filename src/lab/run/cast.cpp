@@ -6,6 +6,7 @@
 #include "base/try.h"
 #include "host/relay/relay_host.h"
 #include "host/server/server_host.h"
+#include "io/disk/posix_disk.h"
 #include "lab/run/rig.h"
 #include "lab/serving/adapted_model.h"
 #include "lab/world/dispatch.h"
@@ -60,7 +61,9 @@ Result<records::Writer> open_records(const Station& station) {
 
 Result<> run_robot_over(Station& station, wire::Network& network,
                         const std::function<void(wire::Node&)>& drive) {
-  const auto disk = TRY(open_robot_disk(station));
+  const Site& site = station.site;
+  const auto disk = make_faulty(TRY(io::make_disk(site.log_folder(station.node))), site.scenario,
+                                station.node, site.clock, site.state(station.node).unsynced);
   Rig rig(station);
   const host::RobotOptions options =
       robot_options(station.scenario, station.node, station.first_relays());
