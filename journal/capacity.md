@@ -92,6 +92,36 @@ stretches the wall times.
 A sample used to scale its relays down, and needed 30 slots for each. Once a site steered with as few relays as it
 needs, that saved nothing, and could leave a fault of the steering relay with no standby. A sample keeps them all.
 
-An answer of 10.6 m/s was reported for 22 robots, 2 servers and 3 relays that drove 7.3. Two such fleets, tried as real processes on the
-release that gave it, were within 1% of their simulations, so the simulator was not the cause. The scenario could
-not state `base_timeout_ms`, and 40 ms of it costs a tenth with a 100 ms model, and more with a slower one.
+An answer of 10.6 m/s was reported for 22 robots, 2 servers and 3 relays that drove 7.3. The report gave no model.
+Our first guesses were the sample and the simulator, but so small a fleet is simulated whole, and 803864e's simulator
+was near its real processes. These are runs of 40 s, on one busy core unless marked:
+
+| each server, on 803864e | simulated | real | over KServe | over openpi |
+| --- | --- | --- | --- | --- |
+| 72 ms, batches of 16 | 15.6 | 15.1 | 14.3 | 15.3 |
+| 72 ms, its own batcher of 8 | 12.3 | 10.9 | 10.4 | 9.9 |
+| 100 ms, batches of 4 | 8.0 | | 7.0 | |
+| 200 ms, expiry 1,500 | 9.6 | 9.4 | 9.5 | 9.6 |
+| 300 ms, 11 slots; three cores | 10.4 | 10.4 | | |
+| the same, with leases 40 ms shorter | 7.3 | 7.3 | | |
+
+The last two rows give the report's figures: `leash capacity` said 10.4, and had no key for a base's timeout, which
+ends each lease that much earlier. We chose that model to fit, so this shows that the timeout is enough to explain the
+gap, and not that it was the cause. With `base_timeout_ms = 40` the answer is now 7.5, and real processes drive 7.4.
+On three cores, today's answers for the first four rows are 1%, 6%, 9% and -1% over real runs, the second and third
+over KServe. The simulator gives an adapter no time of its own.
+
+## The sample under the counting scheduler
+
+Each answer is for the scenario's own pool and expiry, against `leash sim` of the whole fleet with the same seed.
+
+| fleets | metres | `fresh_share` |
+| --- | --- | --- |
+| 20 of `scenarios/`, 20 to 400 robots | -3.8% to 0% | -2.2% to +0.8% |
+| 18 drawn warehouses with over 110 servers | -4.9% to +1.6% | -3.7% to +1.1% |
+| 2,000 robots on five pools, two of which batch | -3.5% to +3.2% | -1.6% to +2.0% |
+| 22 robots, twice, simulated whole | 0% | 0% |
+
+A batching pool was the slow case: 80 slots of 16 rows carry 2,000 robots. Such a slot now counts as a quarter of the
+rows that fit in 250 ms, so the sample has 20. That cut one sample from 2,000 robots to 534, for an error of
+3%. Half of the rows would have been too few: 4, 8 and 16 such servers drove 15.1, 15.4 and 16.8 m a server-second.
