@@ -5,7 +5,7 @@
 namespace leash::cli {
 namespace {
 
-Result<Exit> run_robot(const ros::Config& config) {
+Result<Exit> run_robot(const ros::BridgeConfig& config) {
   io::Loop loop;
   ros::Bridge bridge(loop, config, {});
   host::obey_signals(
@@ -16,7 +16,7 @@ Result<Exit> run_robot(const ros::Config& config) {
   return Exit::kWell;
 }
 
-Result<Exit> show_robot(const ros::Config& config) {
+Result<Exit> show_robot(const ros::BridgeConfig& config) {
   fmt::print("{}{}", host::describe(config.robot), ros::describe(config.ros));
   return Exit::kWell;
 }

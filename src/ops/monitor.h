@@ -25,7 +25,7 @@ class Monitor {
   Monitor& operator=(const Monitor&) = delete;
 
   // `now` rises from call to call, and `unix_s` only labels the history.
-  void update(Instant now, double unix_s, Round round) {
+  void update(Instant now, double unix_s, Poll round) {
     round_ = std::move(round);
     registry_.update(now, round_.states, !unseen_relays(round_.states).empty());
     fleet_.emplace(round_.states, registry_);
@@ -35,7 +35,7 @@ class Monitor {
   }
 
   // These hold until the next update.
-  [[nodiscard]] const Round& round() const { return round_; }
+  [[nodiscard]] const Poll& round() const { return round_; }
   [[nodiscard]] const Overview& fleet() const { return *fleet_; }
   [[nodiscard]] const std::vector<Finding>& findings() const { return findings_; }
   [[nodiscard]] const std::deque<Sample>& history() const { return history_; }
@@ -51,7 +51,7 @@ class Monitor {
  private:
   static constexpr std::size_t kSamples = 600;
 
-  Round round_;
+  Poll round_;
   Registry registry_;
   std::optional<Overview> fleet_{std::in_place, round_.states, registry_};
   std::vector<Finding> findings_ = judge(*fleet_);

@@ -13,8 +13,8 @@ constexpr int kRoundsMissed = kRelayMissedFor / 1s;
 
 }  // namespace
 
-Round Poller::ask() {
-  Round round;
+Poll Poller::ask() {
+  Poll round;
   heard_.clear();
   std::set<std::string> asked;
   const auto not_yet_asked = [&] {
@@ -48,7 +48,7 @@ Round Poller::ask() {
   return round;
 }
 
-void Poller::ask_at(const std::vector<std::string>& addresses, Round& round) {
+void Poller::ask_at(const std::vector<std::string>& addresses, Poll& round) {
   const std::vector<Result<std::string>> replies = get_all(addresses, "/state", kPatience);
   for (std::size_t i = 0; i < addresses.size(); ++i) {
     const std::string& address = addresses[i];

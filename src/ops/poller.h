@@ -20,7 +20,7 @@ struct Relays {
   bool follow = true;
 };
 
-struct Round {
+struct Poll {
   States states;                      // In order of name, each relay once.
   std::vector<std::string> answered;  // Addresses.
 };
@@ -29,7 +29,7 @@ class Poller {
  public:
   explicit Poller(Relays relays) : given_(std::move(relays)) {}
 
-  Round ask();
+  Poll ask();
 
  private:
   struct Learnt {
@@ -37,7 +37,7 @@ class Poller {
     int rounds_unheard = 0;
   };
 
-  void ask_at(const std::vector<std::string>& addresses, Round& round);
+  void ask_at(const std::vector<std::string>& addresses, Poll& round);
   void learn_from(const RelayState& relay);
 
   Relays given_;

@@ -130,7 +130,7 @@ Result<Status> fleet_status(Relays relays, StatusForm form) {
     if (rounds > 0) std::this_thread::sleep_for(1s);
     const Instant now = io::system_clock().now();
     monitor.update(now, 0, poller.ask());
-    if (const Round& round = monitor.round(); round.answered.empty()) {
+    if (const Poll& round = monitor.round(); round.answered.empty()) {
       return fail("no relay answered ({}): give the address in a relay's `http` key",
                   round.states.silent().empty() ? "none was given" : round.states.silent(0).why());
     }

@@ -49,7 +49,7 @@ class Watcher {
   // Returns when it began.
   Instant poll() {
     const Instant now = io::system_clock().now();
-    Round round = poller_.ask();
+    Poll round = poller_.ask();
     const std::scoped_lock lock(mutex_);
     monitor_.update(now, to_seconds(io::system_clock().wall().time_since_epoch()),
                     std::move(round));

@@ -23,7 +23,7 @@ Request offer_of(const log::Segment& segment, const std::string& sha256) {
 
 }  // namespace
 
-Result<> Archiver::run(Link* archive) {
+Result<> Archiver::run(ArchiveLink* archive) {
   std::vector<log::Segment> segments = TRY(log::list_segments(disk_));
   // What is not sealed is the running boot's newest. Nothing after it was put there by this robot.
   const auto open = std::find_if(segments.rbegin(), segments.rend(),
@@ -79,7 +79,7 @@ Duration Archiver::span_of(const log::Segment& segment, const log::Segment& next
   return span->second = std::max<Tick>(*end - begin.value_or(*end), 0) * kTickPeriod;
 }
 
-Result<bool> Archiver::copy(Link& archive, const log::Segment& segment, bool must_confirm) {
+Result<bool> Archiver::copy(ArchiveLink& archive, const log::Segment& segment, bool must_confirm) {
   const auto skip = [&](const Error& why) {
     trouble_ = fail("cannot archive {}: {}", segment.name, why.message);
     return false;

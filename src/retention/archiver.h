@@ -22,7 +22,7 @@ class Archiver {
   // Copies what is sealed, oldest first, and deletes what is older than `keep`: with an archive,
   // only what it has just confirmed, and younger ones too while the disk has under kRoomWanted.
   // Blocks. A segment that cannot be read holds up no other.
-  Result<> run(Link* archive);
+  Result<> run(ArchiveLink* archive);
 
   // Of driving, until the disk is full. At the rate of the last sealed segment, or the usual.
   [[nodiscard]] double hours_left();
@@ -37,7 +37,7 @@ class Archiver {
   std::size_t count_expired(const std::vector<log::Segment>& segments);
   Duration span_of(const log::Segment& segment, const log::Segment& next);
   // False if the trouble is this segment's own. An error if it is the archive's.
-  Result<bool> copy(Link& archive, const log::Segment& segment, bool must_confirm);
+  Result<bool> copy(ArchiveLink& archive, const log::Segment& segment, bool must_confirm);
 
   io::Disk& disk_;
   BootId running_;

@@ -111,7 +111,7 @@ void Keeper::archive_segments(const std::stop_token& stop) {
   while (!stop.stop_requested()) {
     const io::NodeKey key = key_;
     lock.unlock();
-    std::unique_ptr<Link> link;
+    std::unique_ptr<ArchiveLink> link;
     if (!settings_.archive.empty()) {
       link = make_link(settings_.archive, key, settings_.bytes_per_s, stop);
     }

@@ -9,7 +9,7 @@
 namespace leash::retention {
 namespace {
 
-class TlsLink final : public Link {
+class TlsLink final : public ArchiveLink {
  public:
   TlsLink(std::string address, io::NodeKey key, double bytes_per_s, const std::stop_token& stop)
       : address_(std::move(address)),
@@ -81,8 +81,8 @@ class TlsLink final : public Link {
 
 }  // namespace
 
-std::unique_ptr<Link> make_link(std::string address, const io::NodeKey& key, double bytes_per_s,
-                                const std::stop_token& stop) {
+std::unique_ptr<ArchiveLink> make_link(std::string address, const io::NodeKey& key,
+                                       double bytes_per_s, const std::stop_token& stop) {
   return std::make_unique<TlsLink>(std::move(address), key, bytes_per_s, stop);
 }
 

@@ -10,16 +10,16 @@
 
 namespace leash::retention {
 
-class Link {
+class ArchiveLink {
  public:
-  virtual ~Link() = default;
+  virtual ~ArchiveLink() = default;
 
-  // Blocks. A refusal is an error too. After any error the Link must be used no more.
+  // Blocks. A refusal is an error too. After any error the ArchiveLink must be used no more.
   virtual Result<Reply::Kind> ask(const Request& request) = 0;
 };
 
 // Connects on the first ask(), and sends at most `bytes_per_s`. A stop ends any wait at once.
-std::unique_ptr<Link> make_link(std::string address, const io::NodeKey& key, double bytes_per_s,
-                                const std::stop_token& stop);
+std::unique_ptr<ArchiveLink> make_link(std::string address, const io::NodeKey& key,
+                                       double bytes_per_s, const std::stop_token& stop);
 
 }  // namespace leash::retention

@@ -7,7 +7,7 @@
 
 namespace leash::ros {
 
-Base::Base(const io::Clock& clock, const Config& config)
+Base::Base(const io::Clock& clock, const BridgeConfig& config)
     : clock_(clock),
       config_(config),
       driven_until_(clock.now() + config.robot.options.limits.base_timeout),

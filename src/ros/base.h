@@ -16,7 +16,7 @@ namespace leash::ros {
 class Base final : public host::MotorBase {
  public:
   // `config` must outlive it. It starts out stopped.
-  Base(const io::Clock& clock, const Config& config);
+  Base(const io::Clock& clock, const BridgeConfig& config);
 
   // Any thread may make these calls.
   // Commands leave only while there is a writer. Once this returns, the last is no longer used.
@@ -38,7 +38,7 @@ class Base final : public host::MotorBase {
   [[nodiscard]] bool moves_at(Speeds speeds) const;
 
   const io::Clock& clock_;
-  const Config& config_;
+  const BridgeConfig& config_;
   host::StopLatch stop_;
   std::atomic<Instant> allowed_until_ = kNever;
   std::atomic<log::Hindrance::Reason> stop_reason_ = log::Hindrance::LOCAL_STOP;

@@ -48,11 +48,11 @@ Bridge::Session::Session(const Settings& settings, std::optional<std::uint16_t> 
       commands(participant.open_writer(settings.command, settings.stamped ? kTwistStamped : kTwist,
                                        {.lifespan = guard::kCommandLife})),
       status(participant.open_writer(settings.task_status, kString,
-                                     {Delivery::kLatched, kStatusDepth})),
-      list(participant.open_writer(settings.task_list, kString, {Delivery::kLatched})),
+                                     {QosLevel::kLatched, kStatusDepth})),
+      list(participant.open_writer(settings.task_list, kString, {QosLevel::kLatched})),
       answers(participant.open_writer(settings.answer, kString, {.depth = 16})) {}
 
-Bridge::Bridge(io::Loop& loop, Config config, const host::Voice& voice)
+Bridge::Bridge(io::Loop& loop, BridgeConfig config, const host::Voice& voice)
     : loop_(loop),
       config_(std::move(config)),
       voice_(voice),
@@ -147,13 +147,13 @@ void Bridge::subscribe_to_sensors(Participant& dds) {
         on_image(camera, stamp, format, std::move(bytes));
       });
     };
-    dds.read(camera.health.topic, kCompressedImage, Delivery::kBestEffort, take_image);
+    dds.read(camera.health.topic, kCompressedImage, QosLevel::kBestEffort, take_image);
   }
   const auto take_odometry = [this](const Odometry& odometry, Origin) {
     loop_.post(
         std::bind_front(&Bridge::on_odometry, this, stamp_of(odometry.header), state_of(odometry)));
   };
-  dds.read(config_.ros.odometry, kOdometry, Delivery::kBestEffort, take_odometry);
+  dds.read(config_.ros.odometry, kOdometry, QosLevel::kBestEffort, take_odometry);
 }
 
 // Stops, holds and speed limits go straight to the tick thread, however busy the loop is.
@@ -181,12 +181,12 @@ void Bridge::subscribe_to_orders(Participant& dds) {
     loop_.post([this, text = std::string(instruction.data)] { dispatch_.on_instruction(text); });
   });
   // Its one reader is volatile, so it is never given a latched publisher's history.
-  dds.read(settings.release, kString, Delivery::kReliable,
+  dds.read(settings.release, kString, QosLevel::kReliable,
            [this](const String& what, Origin origin) {
              stops_.on_release(origin.publisher, what.data);
            });
   // One reader takes each task once and in order. A latched one would run old routes at a restart.
-  dds.read(settings.task, kString, Delivery::kReliable, [this](const String& task, Origin) {
+  dds.read(settings.task, kString, QosLevel::kReliable, [this](const String& task, Origin) {
     loop_.post([this, json = std::string(task.data)] { dispatch_.on_task(json); });
   });
 }

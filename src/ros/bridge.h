@@ -21,7 +21,7 @@ namespace leash::ros {
 class Bridge {
  public:
   // Throws std::runtime_error if DDS, the socket or the log's folder cannot be opened.
-  Bridge(io::Loop& loop, Config config, const host::Voice& voice);
+  Bridge(io::Loop& loop, BridgeConfig config, const host::Voice& voice);
   ~Bridge();
 
   [[nodiscard]] host::DeployedRobot& robot() { return *robot_; }
@@ -69,7 +69,7 @@ class Bridge {
   void review(Health& health) const;
 
   io::Loop& loop_;
-  const Config config_;
+  const BridgeConfig config_;
   const host::Voice voice_;
   io::Warnings warnings_{voice_.warn};
   std::deque<Camera> cameras_;

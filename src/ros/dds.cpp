@@ -66,15 +66,15 @@ dds_entity_t open_topic(dds_entity_t participant, const std::string& name, Messa
       name);
 }
 
-Qos make_qos(MessageType type, Delivery delivery, int depth) {
+Qos make_qos(MessageType type, QosLevel delivery, int depth) {
   Qos qos(dds_create_qos(), dds_delete_qos);
   const std::string hash = fmt::format("typehash=RIHS01_{};", type.sha256);
   dds_qset_userdata(qos.get(), hash.data(), hash.size());
   dds_qset_history(qos.get(), DDS_HISTORY_KEEP_LAST, depth);
-  const bool reliable = delivery != Delivery::kBestEffort;
+  const bool reliable = delivery != QosLevel::kBestEffort;
   dds_qset_reliability(qos.get(), reliable ? DDS_RELIABILITY_RELIABLE : DDS_RELIABILITY_BEST_EFFORT,
                        0);
-  if (delivery == Delivery::kLatched)
+  if (delivery == QosLevel::kLatched)
     dds_qset_durability(qos.get(), DDS_DURABILITY_TRANSIENT_LOCAL);
   return qos;
 }

@@ -17,7 +17,7 @@ namespace leash::ros {
 
 // Reliable at least, which suits both kinds of subscriber.
 struct WriterQos {
-  Delivery delivery = Delivery::kReliable;
+  QosLevel delivery = QosLevel::kReliable;
   int depth = 1;  // Only this many of the newest messages are ever sent again.
   // A message is not sent again after this, and Cyclone subscribers keep it no longer.
   std::optional<Duration> lifespan;
@@ -56,7 +56,7 @@ class Participant {
 
   // DDS's threads call both callbacks. A message is valid during the call.
   template <typename Message>
-  void read(const std::string& topic, Type<Message> type, Delivery delivery, auto on_message,
+  void read(const std::string& topic, Type<Message> type, QosLevel delivery, auto on_message,
             const OnPresence& on_presence = {}) {
     const auto typed = [on_message](const void* message, Origin origin) {
       on_message(*static_cast<const Message*>(message), origin);
@@ -69,9 +69,9 @@ class Participant {
   // first meets every publisher.
   void follow(const std::string& topic, auto type, auto on_message,
               const OnPresence& on_presence = {}) {
-    read(topic, type, Delivery::kBestEffort, on_message, on_presence);
-    read(topic, type, Delivery::kReliable, on_message);
-    read(topic, type, Delivery::kLatched, on_message);
+    read(topic, type, QosLevel::kBestEffort, on_message, on_presence);
+    read(topic, type, QosLevel::kReliable, on_message);
+    read(topic, type, QosLevel::kLatched, on_message);
   }
 
   // Cyclone's timers sleep on the wall clock, so after a step back it falls silent for as long as
@@ -80,7 +80,7 @@ class Participant {
 
  private:
   struct Callbacks {
-    Delivery delivery;
+    QosLevel delivery;
     std::function<void(const void* message, Origin)> on_message;
     OnPresence on_presence;
   };

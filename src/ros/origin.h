@@ -11,7 +11,7 @@
 namespace leash::ros {
 
 // A reader hears every writer that offers at least this much.
-enum class Delivery : std::uint8_t { kBestEffort, kReliable, kLatched };
+enum class QosLevel : std::uint8_t { kBestEffort, kReliable, kLatched };
 
 // The same in every reader of one participant.
 enum class PublisherId : std::uint64_t {};
@@ -22,7 +22,7 @@ inline constexpr Duration kShortLease = 1s;  // At most.
 
 struct Origin {
   PublisherId publisher{};
-  Delivery delivery = Delivery::kBestEffort;
+  QosLevel delivery = QosLevel::kBestEffort;
   std::int64_t written_ns = 0;  // By the publisher's clock, so it only tells messages apart.
 };
 

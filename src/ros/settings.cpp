@@ -109,8 +109,8 @@ std::string release_command(const Settings& settings, std::string_view what) {
   return publish_once(settings.release, "std_msgs/msg/String", fmt::format("data: {}", what));
 }
 
-Config read_config(config::Table root) {
-  Config config{host::read_robot_config(root)};
+BridgeConfig read_config(config::Table root) {
+  BridgeConfig config{host::read_robot_config(root)};
   config.ros = read_settings(root.table("ros"), config.robot.options.cameras);
   config.robot.how_to = {.lift_limit = publish_once(config.ros.speed_limit,
                                                     "nav2_msgs/msg/SpeedLimit", "speed_limit: 0"),

@@ -42,13 +42,13 @@ struct Settings {
   double rest_rad_s = 0.02;
 };
 
-struct Config {
+struct BridgeConfig {
   host::RobotConfig robot;
   Settings ros;
 };
 
 // The robot's keys, and the [ros] table. Also reads ROS_DOMAIN_ID.
-Config read_config(config::Table root);
+BridgeConfig read_config(config::Table root);
 
 // The shell command with which a person releases `what`.
 std::string release_command(const Settings& settings, std::string_view what);

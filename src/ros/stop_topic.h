@@ -41,7 +41,7 @@ class StopTopic {
     Instant since;
     Instant alive_at = since;  // Its last word, or the last time that its lease vouched for it.
     std::optional<bool> stop;
-    Delivery delivery = Delivery::kBestEffort;  // The best by which it has been heard.
+    QosLevel delivery = QosLevel::kBestEffort;  // The best by which it has been heard.
     Instant repeats_since;
     Instant expected_by = Instant::min();  // Its next word, if it repeats itself.
     bool leased = false;

@@ -15,16 +15,16 @@ using log::rig::Files;
 using log::rig::files_of;
 using log::rig::FlakyDisk;
 using log::rig::put;
+using retention::ArchiveLink;
 using retention::Archiver;
 using retention::kMaxSegmentBytes;
-using retention::Link;
 using testing::ElementsAre;
 using testing::HasSubstr;
 using testing::IsEmpty;
 
 constexpr BootId kRunning{5};
 
-class DirectLink final : public Link {
+class DirectLink final : public ArchiveLink {
  public:
   explicit DirectLink(io::Disk& disk)
       : intake_(disk, [this](const std::string& what) { warnings.push_back(what); }) {}

@@ -47,7 +47,7 @@ class Cluster : public testing::Test {
   }
 
   Json status_after(Duration time) {
-    Round round;
+    Poll round;
     for (; time > 0s; time -= Sampler::kPeriod) {
       board_.run_for(Sampler::kPeriod);
       const Instant now = board_.now();

@@ -103,7 +103,7 @@ TEST(Poller, OneRelayLeadsToTheRestAndASilentOneIsNamed) {
     }));
   }
   Poller poller({{ports.at("a").address()}});
-  Round round;
+  Poll round;
   const auto comes_to = [&](int heard, int silent) {
     return test::eventually([&] {
       round = poller.ask();

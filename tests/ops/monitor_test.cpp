@@ -23,7 +23,7 @@ class OneRobot : public testing::Test {
  protected:
   // A second passes.
   Json see(const std::vector<Sighting>& sightings) {
-    Round round;
+    Poll round;
     round.states.add_relays()->set_name("idle");
     if (partial_) round.states.mutable_relays(0)->add_directory()->set_name("unseen");
     for (const Sighting& sighting : sightings) {
@@ -106,7 +106,7 @@ TEST_F(OneRobot, ThatMayHaveMovedToAnUnseenRelayIsNotInTrouble) {
 }
 
 TEST(Monitor, AServerThatTwoRelaysKnowCountsOnce) {
-  Round round;
+  Poll round;
   for (const std::uint32_t lent : {0, 1}) {
     ServerState& server = *round.states.add_relays()->add_servers();
     server.set_name("s");

@@ -121,7 +121,7 @@ TEST_F(Verdict, AReserveIsIdleByDesignUnlessItDrains) {
   EXPECT_EQ(next()["relays"][2]["state"], "reserve");
 
   Monitor alone;
-  Round round;
+  Poll round;
   *round.states.add_relays() = reserve;
   alone.update(now_, 0, round);
   EXPECT_EQ(alone.findings().front().cause, "relays_unseen") << "the servers are elsewhere";

@@ -23,18 +23,19 @@ class SettingsTest : public testing::Test {
     EXPECT_TRUE(io::write_key(folder_ / "robot.key", key, io::Durability::kThrowaway));
   }
 
-  Result<Config> load(const std::string& text) {
+  Result<BridgeConfig> load(const std::string& text) {
     return host::load_config(folder_.write("robot.toml", text), read_config);
   }
 
-  Result<Config> read(const std::string& ros, const std::string& limits = "base_timeout_ms = 40") {
+  Result<BridgeConfig> read(const std::string& ros,
+                            const std::string& limits = "base_timeout_ms = 40") {
     return load(fmt::format(
         "key = 'robot.key'\nrelays = ['127.0.0.1:7300']\n[log]\nfolder = 'log'\nkeep_days = 1\n"
         "[limits]\n{}\n[ros]\n{}",
         limits, ros));
   }
 
-  static std::string refusal(const Result<Config>& config) {
+  static std::string refusal(const Result<BridgeConfig>& config) {
     return config ? "accepted" : config.error().message;
   }
 
@@ -47,9 +48,9 @@ TEST_F(SettingsTest, TheShippedConfigNeedsItsBasesTimeoutAndShowsTheDefaults) {
   shipped << std::ifstream(LEASH_SOURCE_DIR "/packaging/etc/robot.toml").rdbuf();
   EXPECT_THAT(refusal(load(shipped.str())), HasSubstr("base_timeout_ms: missing"));
 
-  const Config uncommented =
+  const BridgeConfig uncommented =
       load(std::regex_replace(shipped.str(), std::regex("\n#(\\w)"), "\n$1")).value();
-  const Config defaults = read("").value();
+  const BridgeConfig defaults = read("").value();
   EXPECT_EQ(describe(uncommented.ros), describe(defaults.ros));
   EXPECT_EQ(uncommented.robot.options.limits.expire_after, 500ms);
 }
@@ -69,7 +70,7 @@ TEST_F(SettingsTest, NoExampleStatesABasesTimeout) {
 TEST_F(SettingsTest, TheDiffDriveExampleAllowsItsControllersTimeoutAtTheDefaultSpeeds) {
   std::ostringstream shipped;
   shipped << std::ifstream(LEASH_SOURCE_DIR "/examples/diff_drive/robot.toml").rdbuf();
-  const Config config =
+  const BridgeConfig config =
       load(std::regex_replace(shipped.str(), std::regex("#base"), "base")).value();
   EXPECT_EQ(config.robot.options.limits.base_timeout, 50ms);
   EXPECT_EQ(config.ros.command, "/diff_drive_controller/cmd_vel");

@@ -29,7 +29,7 @@ class StopTopicTest : public testing::Test {
     return id;
   }
   void say(PublisherId id, bool stop) {
-    for (const Delivery by : {Delivery::kBestEffort, Delivery::kReliable, Delivery::kLatched}) {
+    for (const QosLevel by : {QosLevel::kBestEffort, QosLevel::kReliable, QosLevel::kLatched}) {
       topic.on_word(now, {id, by}, stop);
     }
   }
@@ -221,7 +221,7 @@ TEST_F(StopTopicTest, ANodeThatIsStartedAgainReplacesItsDeadSelf) {
 
 TEST_F(StopTopicTest, ALesserReadersLateCopyIsIgnored) {
   const PublisherId scanner = start_source(true);
-  topic.on_word(now, {scanner, Delivery::kBestEffort}, false);
+  topic.on_word(now, {scanner, QosLevel::kBestEffort}, false);
   EXPECT_EQ(after(0s), kPressed);
 }
 
