@@ -9,7 +9,6 @@
 #include <future>
 #include <thread>
 
-#include "host/or_throw.h"
 #include "io/key_files.h"
 #include "lab/run/child.h"
 #include "nodes.h"
@@ -57,7 +56,7 @@ cpu_set_t reserve_cpu() {
 
 Cluster start_relays(const Options& options, const fs::path& folder) {
   Cluster cluster;
-  host::or_throw(io::write_keyring(folder / "keyring.toml", cluster.keyring));
+  or_throw(io::write_keyring(folder / "keyring.toml", cluster.keyring));
   for (std::size_t i = 0; i < options.relays; ++i) {
     const int fd = io::bind_udp(io::parse_address("127.0.0.1:0").value()).value();
     cluster.addresses.push_back(to_string(io::bound_address(fd)));

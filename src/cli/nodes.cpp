@@ -49,7 +49,7 @@ Result<Exit> run_server(const host::ServerConfig& config) {
   io::Loop loop;
   const std::unique_ptr<io::Socket> socket = TRY(io::open_udp(loop, host::kAnyPort));
   const auto model = models::connect(config.model, config.options.slots, loop);
-  host::ServerHost server(loop, *socket, config.membership.key, config.options, *model, host::warn);
+  host::ServerHost server(loop, *socket, config.membership.key, config.options, *model);
   std::jthread endpoints;
   if (!config.http.empty())
     endpoints = ops::serve_http(TRY(open_http(config.http)), ops::endpoints_of(server));

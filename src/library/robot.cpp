@@ -5,7 +5,6 @@
 #include <thread>
 #include <utility>
 
-#include "host/or_throw.h"
 #include "host/robot/deployed_robot.h"
 #include "host/robot/stop_latch.h"
 #include "host/signals_blocked.h"
@@ -53,7 +52,7 @@ class Robot::Impl {
  public:
   Impl(const host::RobotConfig& config, MotorBase& users_base, const host::Voice& voice)
       : base(users_base),
-        robot(host::or_throw(host::DeployedRobot::open(loop, config, base, voice))),
+        robot(or_throw(host::DeployedRobot::open(loop, config, base, voice))),
         thread([this] {
           pthread_setname_np(pthread_self(), "leash-control");
           loop.run();
@@ -62,7 +61,7 @@ class Robot::Impl {
   static std::unique_ptr<Impl> start(Result<host::RobotConfig> config, MotorBase& base,
                                      const Notice& notice) {
     const host::SignalsBlocked blocked;
-    return std::make_unique<Impl>(host::or_throw(std::move(config)), base,
+    return std::make_unique<Impl>(or_throw(std::move(config)), base,
                                   notice ? host::voice_to(notice) : host::Voice{});
   }
 
@@ -166,6 +165,6 @@ Robot::State Robot::state() const noexcept {
   }
 }
 
-void Robot::reload_key() { host::or_throw(impl_->robot->reload_key()); }
+void Robot::reload_key() { or_throw(impl_->robot->reload_key()); }
 
 }  // namespace leash

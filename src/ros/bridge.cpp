@@ -4,7 +4,6 @@
 #include <cmath>
 #include <utility>
 
-#include "host/or_throw.h"
 #include "ros/image_format.h"
 
 namespace leash::ros {
@@ -64,7 +63,7 @@ Bridge::Bridge(io::Loop& loop, BridgeConfig config, const host::Voice& voice)
       review_timer_(loop, [this] { review(); }),
       address_timer_(loop, [this] { follow_addresses(); }),
       base_(loop.clock(), config_),
-      robot_(host::or_throw(host::DeployedRobot::open(loop, config_.robot, base_, voice))),
+      robot_(or_throw(host::DeployedRobot::open(loop, config_.robot, base_, voice))),
       stops_(loop.clock(), config_.ros, base_, *robot_, voice),
       dispatch_(
           *robot_, [this](const std::string& json) { tell_status(json); },

@@ -2,7 +2,7 @@
 
 #include <utility>
 
-#include "host/robot/priority.h"
+#include "host/robot/real_time.h"
 
 namespace leash::ros {
 

@@ -39,8 +39,10 @@ struct View {
 
 class Server final : public wire::Node, public ModelListener {
  public:
-  // Opens the model.
-  Server(Instant now, Options options, wire::Network& network, Model& model, std::uint64_t seed);
+  // Opens the model. Its events can move next_timer(), so `after_model_event` follows each.
+  Server(
+      Instant now, Options options, wire::Network& network, Model& model, std::uint64_t seed,
+      std::function<void()> after_model_event = [] {});
   ~Server() override;
 
   void on_link_up(Instant now, LinkId link, const wire::Identity& peer) override;
@@ -62,6 +64,7 @@ class Server final : public wire::Node, public ModelListener {
  private:
   class Logic;
   std::unique_ptr<Logic> logic_;
+  std::function<void()> after_model_event_;
 };
 
 }  // namespace leash::server

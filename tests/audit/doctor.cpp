@@ -1,6 +1,5 @@
 #include "audit/doctor.h"
 
-#include "host/or_throw.h"
 #include "io/disk/posix_disk.h"
 #include "lab/audit/audit.h"
 #include "lab/records/folder.h"
@@ -14,8 +13,6 @@
 namespace leash::audit {
 
 namespace fs = std::filesystem;
-using host::or_throw;
-
 Doctor::Doctor(const std::string& more)
     : scenario("warmup_s = 1\nduration_s = 7" + leash::rig::quick_pool() + R"(
 [[robots]]

@@ -1,13 +1,10 @@
 // What a report says that a fault cost, against the same seed without that fault.
 #include "audit/doctor.h"
-#include "host/or_throw.h"
 #include "lab/audit/audit.h"
 #include "lab/sim/simulate.h"
 
 namespace leash::audit {
 namespace {
-
-using host::or_throw;
 
 constexpr const char* kDwell = "dwell_s = [10, 60]";
 

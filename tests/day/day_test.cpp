@@ -5,7 +5,7 @@
 #include <future>
 #include <list>
 
-#include "host/robot/priority.h"
+#include "host/robot/real_time.h"
 #include "lab/audit/audit.h"
 #include "lab/run/processor_timer.h"
 #include "lab/run/processors.h"

@@ -7,15 +7,12 @@
 #include <algorithm>
 #include <string>
 
-#include "host/or_throw.h"
 #include "lab/report/conclude.h"
 #include "lab/run/run.h"
 #include "log/rig/files.h"
 #include "rig/quick_pool.h"
 
 namespace leash::lab {
-
-using host::or_throw;
 
 // It lasts eight seconds. `rest` may begin with more keys of the robots.
 inline Scenario small_fleet(const std::string& rest = "") {

@@ -56,24 +56,24 @@ TEST(LimitFile, AChangeFromASteadyLimitOutlastsAPowerCutAtOnce) {
   }
 }
 
-TEST(LimitFile, ALimitThatChangesAtFiftyHertzIsSeldomSyncedAndTakesBoundedRoom) {
+TEST(LimitFile, ALimitThatChangesAtFiftyHertzIsSeldomSynced) {
   const auto syncs_in = [](int seconds, const auto& limit_at) {
     log::rig::FlakyDisk disk;
     LimitFile file(disk);
     EXPECT_TRUE(file.load());
     int syncs = 0;
-    std::uint64_t bytes = 0;
+    std::string name;
     for (int tick = 0; tick < 50 * seconds; ++tick) {
       EXPECT_TRUE(file.save(Instant(1h + tick * kTickPeriod), limit_at(tick)));
       const std::vector<io::FileInfo> files = disk.list().value();
-      EXPECT_TRUE(files.size() == 1 && files[0].bytes < 500'000);
-      syncs += std::exchange(bytes, files[0].bytes) != files[0].bytes ? 1 : 0;
+      EXPECT_EQ(files.size(), 1);
+      syncs += std::exchange(name, files[0].name) != files[0].name ? 1 : 0;
     }
     return syncs;
   };
   EXPECT_LE(syncs_in(3600, [](int tick) { return 0.51 - tick % 2 * 0.01; }), 3);
   EXPECT_LE(syncs_in(2, [](int tick) { return 1 - tick * 0.007; }), 7);
-  EXPECT_LE(syncs_in(36'000, [](int tick) { return 0.6 + 0.4 * std::sin(tick * 0.1); }), 36'000);
+  EXPECT_LE(syncs_in(3600, [](int tick) { return 0.6 + 0.4 * std::sin(tick * 0.1); }), 3600);
 }
 
 // Its calls hang, or fail, while a test says so.
@@ -151,10 +151,17 @@ TEST_F(RestraintsTest, AreInForceWhileTheDiskHangsOrFailsAndAreSavedOnceItWorks)
 }
 
 TEST_F(RestraintsTest, ALimitThatCannotBeReadHoldsTheRobot) {
-  ASSERT_TRUE(disk.create("speed_limit.7").value()->append("junk\n0.3"));
+  ASSERT_TRUE(disk.create("speed_limit=0.3x"));
   restart();
   EXPECT_EQ(restraints->speed_limit_um_s(), 0);
-  EXPECT_THAT(restraints->inherited(), HasSubstr("speed_limit.7 is damaged; to lift it"));
+  EXPECT_THAT(restraints->inherited(),
+              HasSubstr("speed_limit=0.3x does not name the one limit; to lift it"));
+  restraints->set_speed_limit(0.5);
+  restart();
+  EXPECT_EQ(restraints->speed_limit_um_s(), 500'000);
+  ASSERT_TRUE(disk.create("speed_limit=0.2"));
+  restart();
+  EXPECT_EQ(restraints->speed_limit_um_s(), 0) << "neither of two can be believed";
 }
 
 TEST_F(RestraintsTest, ALimitThatMakesNoSenseHoldsTheRobotAndOnlyAHugeOneLiftsIt) {

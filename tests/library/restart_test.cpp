@@ -48,11 +48,8 @@ class RestartTest : public testing::Test, protected MotorBase {
   void kill_and_restart(const std::function<bool(const std::string&)>& saved) {
     const std::filesystem::path log = site.folder() / "log";
     ASSERT_TRUE(eventually([&] {
-      return std::ranges::any_of(std::filesystem::directory_iterator(log), [&](const auto& file) {
-        std::ostringstream text;
-        text << file.path().filename().string() << ' ' << std::ifstream(file.path()).rdbuf();
-        return saved(text.str());
-      });
+      return std::ranges::any_of(std::filesystem::directory_iterator(log),
+                                 [&](const auto& file) { return saved(file.path().filename()); });
     }));
     copy(log, site.folder() / "killed");
     camera = {};
@@ -85,7 +82,7 @@ TEST_F(RestartTest, ASpeedLimitOutlastsAKill) {
   start();
   ASSERT_TRUE(reaches(0.5));
   robot->set_speed_limit(0.125);
-  kill_and_restart([](const std::string& file) { return file.ends_with("0.125\n"); });
+  kill_and_restart([](const std::string& file) { return file == "speed_limit=0.125"; });
   EXPECT_TRUE(says("0.125 m/s stands from before the restart; to lift it: call set_speed_limit"));
   ASSERT_TRUE(reaches(0.125));
   std::this_thread::sleep_for(200ms);

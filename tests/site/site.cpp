@@ -7,7 +7,6 @@
 #include <thread>
 
 #include "host/entropy.h"
-#include "host/or_throw.h"
 #include "host/relay/relay_host.h"
 #include "host/server/server_host.h"
 #include "io/disk/posix_disk.h"
@@ -106,7 +105,7 @@ Logged read_log(const std::filesystem::path& folder) {
     void on_damage(const log::Damage& damage) override { ADD_FAILURE() << damage.what; }
     Logged logged;
   } collector;
-  host::or_throw(log::replay(*io::open_disk(folder).value(), collector));
+  or_throw(log::replay(*io::open_disk(folder).value(), collector));
   return collector.logged;
 }
 
@@ -126,8 +125,8 @@ struct Site::Relay : Node {
 struct Site::Server : Node {
   Server(const io::NodeKey& key, std::vector<std::string> relays, Shared<wire::Observation>& seen)
       : model(loop, seen),
-        host(loop, *socket, key, {.name = "server", .relays = std::move(relays), .slots = 4}, model,
-             ignore) {
+        host(loop, *socket, key, {.name = "server", .relays = std::move(relays), .slots = 4},
+             model) {
     thread = std::thread([this] { loop.run(); });
   }
   ~Server() { stop(); }
@@ -138,7 +137,7 @@ struct Site::Server : Node {
 
 Site::Site(int relays) : robot_key_(io::issue_key(keyring_, "picker", wire::Role::kRobot).value()) {
   const io::NodeKey server_key = io::issue_key(keyring_, "server", wire::Role::kServer).value();
-  host::or_throw(io::write_key(folder_ / "robot.key", robot_key_, io::Durability::kThrowaway));
+  or_throw(io::write_key(folder_ / "robot.key", robot_key_, io::Durability::kThrowaway));
   for (int i = 0; i < relays; ++i) {
     relays_.push_back(std::make_unique<Relay>(fmt::format("relay-{}", i), keyring_, addresses()));
   }

@@ -10,6 +10,9 @@
 
 namespace leash::host {
 
+// How often a relay is told how busy its thread has been.
+inline constexpr Duration kLoadPeriod = 250ms;
+
 struct RelayConfig {
   relay::Options options;
   std::string listen;

@@ -4,7 +4,7 @@
 
 #include "host/ask.h"
 #include "host/entropy.h"
-#include "host/relay/load_period.h"
+#include "host/relay/relay_config.h"
 
 namespace leash::host {
 

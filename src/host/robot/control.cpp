@@ -233,7 +233,6 @@ bool Control::plan_admitted(const wire::Plan& plan, Instant captured, bool done)
   if (task == recent_tasks_.end() || (!done && !options_.on_answer)) return true;
   Answer& answer = answer_.emplace(
       Answer{task->second,
-             FrameNumber{plan.frame().number()},
              captured,
              plan.model_version().name(),
              {},

@@ -6,14 +6,6 @@
 #include "log/hindrance.h"
 
 namespace leash::host {
-namespace {
-
-template <typename Function>
-std::shared_ptr<const Function> share(Function function) {
-  return function ? std::make_shared<Function>(std::move(function)) : nullptr;
-}
-
-}  // namespace
 
 Result<std::unique_ptr<DeployedRobot>> DeployedRobot::open(io::Loop& loop,
                                                            const RobotConfig& config,
@@ -123,23 +115,11 @@ void DeployedRobot::set_model(std::string version, std::string fallback) {
 }
 
 void DeployedRobot::on_answer(std::function<void(const Answer&)> listener) {
-  auto shared = share(std::move(listener));
-  const std::lock_guard lock(listeners_mutex_);
-  answer_listener_.swap(shared);
+  outlet_.insist([this, listener = std::move(listener)] { answer_listener_ = listener; });
 }
 
 void DeployedRobot::on_task_end(std::function<void(const TaskStatus&)> listener) {
-  auto shared = share(std::move(listener));
-  const std::lock_guard lock(listeners_mutex_);
-  end_listener_.swap(shared);
-}
-
-template <typename News>
-void DeployedRobot::tell(const Listener<News>& listener, News news, bool may_be_missed) {
-  const std::lock_guard lock(listeners_mutex_);
-  if (!listener) return;
-  Outlet::Call call = [listener, news = std::move(news)] { (*listener)(news); };
-  may_be_missed ? outlet_.offer(std::move(call)) : outlet_.insist(std::move(call));
+  outlet_.insist([this, listener = std::move(listener)] { end_listener_ = listener; });
 }
 
 void DeployedRobot::shut_down() {
@@ -162,9 +142,12 @@ RobotOptions DeployedRobot::with_hooks(RobotOptions options) {
   options.on_status = [this](const RobotStatus& status) { on_status(status); };
   options.keep_image = [this](log::Image image) { keeper_.keep_image(std::move(image)); };
   options.on_answer = [this](const Answer& answer) {
-    tell(answer_listener_, answer, !answer.done);
+    const auto tell = [this, answer] { answer_listener_ ? answer_listener_(answer) : void(); };
+    answer.done ? outlet_.insist(tell) : outlet_.offer(tell);
   };
-  options.on_task_end = [this](const TaskStatus& status) { tell(end_listener_, status, false); };
+  options.on_task_end = [this](const TaskStatus& status) {
+    outlet_.insist([this, status] { end_listener_ ? end_listener_(status) : void(); });
+  };
   return options;
 }
 

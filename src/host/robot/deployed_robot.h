@@ -82,9 +82,6 @@ class DeployedRobot {
     std::vector<float> state;
   };
 
-  template <typename News>
-  using Listener = std::shared_ptr<const std::function<void(const News&)>>;
-
   RobotOptions with_hooks(RobotOptions options);
   void on_status(const RobotStatus& status);
   void add_image(WaitingImage image);
@@ -92,8 +89,6 @@ class DeployedRobot {
   bool clean(const std::string& camera, std::string& jpeg);
   TaskId add(Task task, Result<> (Tasks::*how)(Task));
   void follow_tasks();
-  template <typename News>
-  void tell(const Listener<News>& listener, News news, bool may_be_missed);
 
   io::Loop& loop_;
   const Membership membership_;
@@ -116,9 +111,8 @@ class DeployedRobot {
   RobotHost host_;
   retention::Keeper keeper_;
   std::atomic<std::uint64_t> last_task_ = static_cast<std::uint64_t>(host_.boot()) >> 12;
-  std::mutex listeners_mutex_;
-  Listener<Answer> answer_listener_;
-  Listener<TaskStatus> end_listener_;
+  std::function<void(const Answer&)> answer_listener_;  // Only the outlet's thread touches these.
+  std::function<void(const TaskStatus&)> end_listener_;
   Outlet outlet_;  // Last, since a listener may call any of the above.
 };
 

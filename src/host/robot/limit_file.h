@@ -1,11 +1,11 @@
-// The speed limit on disk: `speed_limit.N`, with a line for each limit, in m/s or "inf". The last
-// whole line of the highest N counts.
+// The speed limit on disk, as the name of an empty file: `speed_limit=0.3`, in m/s, or "inf". A
+// change is one rename, which no crash can tear.
 #pragma once
 
 #include <cmath>
-#include <cstdint>
-#include <memory>
 #include <optional>
+#include <string>
+#include <vector>
 
 #include "guard/units.h"
 #include "io/disk/disk.h"
@@ -25,14 +25,12 @@ class LimitFile {
   [[nodiscard]] Instant exact_due() const { return saved_ == limit_ ? kNever : steady_at_; }
 
  private:
+  Result<> find();
   Result<> write(Instant now, double m_s);
-  Result<> start_anew(double m_s);
 
   io::Disk& disk_;
-  std::uint64_t number_ = 0;
-  std::unique_ptr<io::File> file_;  // Null if the next line needs a new one.
-  int lines_ = 0;
-  std::optional<double> saved_;  // Absent while that is in doubt.
+  std::vector<std::string> names_;
+  std::optional<double> saved_;  // Absent while that and `names_` are in doubt.
   double limit_ = HUGE_VAL;
   Instant steady_at_ = Instant::min();
   Instant written_at_ = Instant::min();

@@ -3,45 +3,20 @@
 #include <fmt/format.h>
 
 #include <cmath>
-#include <ctime>
 #include <utility>
 #include <vector>
 
 namespace leash::host {
-namespace {
-
-constexpr Duration kRetry = 1s;
-
-void wait_for(sem_t& semaphore, Duration span) {
-  timespec until{};
-  clock_gettime(CLOCK_MONOTONIC, &until);
-  const std::chrono::nanoseconds sum = span + until.tv_nsec * 1ns;
-  until = {until.tv_sec + sum / 1s, (sum % 1s).count()};
-  sem_clockwait(&semaphore, CLOCK_MONOTONIC, &until);
-  while (sem_trywait(&semaphore) == 0) {
-  }
-}
-
-}  // namespace
-
-Restraints::Flag::Flag(Restraints& owner, std::string file, std::string if_inherited, bool saved)
-    : owner_(owner),
-      file_(std::move(file)),
-      if_inherited_(std::move(if_inherited)),
-      on_(saved),
-      inherited_(saved),
-      saved_(saved) {}
 
 void Restraints::Flag::set(bool on) {
   if (on_.exchange(on) == on) return;
   inherited_ = false;
-  sem_post(&owner_.changed_);
+  changed_->ring();
 }
 
 Restraints::Restraints(const io::Clock& clock, io::Disk& disk, io::Warn warn,
                        const std::string& how_to_lift_limit)
-    : clock_(clock), disk_(disk), warn_(std::move(warn)) {
-  sem_init(&changed_, 0, 0);
+    : disk_(disk), warn_(std::move(warn)), loop_(clock) {
   const Result<double> m_s = limit_file_.load();
   set_speed_limit(m_s.value_or(0));
   if (limit_um_s_ != guard::kNoSpeedLimit) {
@@ -52,15 +27,14 @@ Restraints::Restraints(const io::Clock& clock, io::Disk& disk, io::Warn warn,
         "; to lift it: " + how_to_lift_limit;
     warn_(if_limit_inherited_);
   }
-  std::ignore = save_limit(clock.now());  // The thread tries again, and tells of a failure.
-  thread_ = std::jthread([this](const std::stop_token& stop) { run(stop); });
+  thread_ = std::jthread([this] { loop_.run(); });
+  pthread_setname_np(thread_.native_handle(), "leash-restraint");
 }
 
 Restraints::~Restraints() {
-  thread_.request_stop();
-  sem_post(&changed_);
+  loop_.stop();
   thread_.join();
-  sem_destroy(&changed_);
+  save(loop_.clock().now() + 1h);  // By then the limit is steady, and so is saved exactly.
 }
 
 Restraints::Flag& Restraints::add_flag(std::string file, std::string if_inherited) {
@@ -68,14 +42,19 @@ Restraints::Flag& Restraints::add_flag(std::string file, std::string if_inherite
   const bool saved = disk_.size_of(file).value_or(0).has_value();
   if (saved) warn_(if_inherited);
   const std::lock_guard lock(flags_mutex_);
-  return flags_.emplace_back(*this, std::move(file), std::move(if_inherited), saved);
+  Flag& flag = flags_.emplace_back();
+  flag.changed_ = &changed_;
+  flag.file_ = std::move(file);
+  flag.if_inherited_ = std::move(if_inherited);
+  flag.on_ = flag.inherited_ = flag.saved_ = saved;
+  return flag;
 }
 
 void Restraints::set_speed_limit(double m_s) {
   const auto um_s = static_cast<std::int32_t>(
       m_s > 0 ? std::min<double>(std::round(m_s * 1e6), guard::kNoSpeedLimit) : 0);
   limit_inherited_ = false;
-  if (limit_um_s_.exchange(um_s) != um_s) sem_post(&changed_);
+  if (limit_um_s_.exchange(um_s) != um_s) changed_.ring();
 }
 
 std::string Restraints::inherited() const {
@@ -88,25 +67,17 @@ std::string Restraints::inherited() const {
   return fmt::to_string(fmt::join(sentences, "; "));
 }
 
-void Restraints::run(const std::stop_token& stop) {
-  pthread_setname_np(pthread_self(), "leash-restraint");
-  io::Warnings warnings(warn_);
-  for (bool last_round = false; !last_round;) {
-    last_round = stop.stop_requested();
-    const Instant now = clock_.now();
-    // In the last round the limit counts as steady, and so is saved exactly.
-    const Result<> limit = save_limit(last_round ? now + 1h : now);
-    const Result<> flags = save_flags();
-    Instant wake_at = std::min(now + 1h, limit_file_.exact_due());
-    if (!limit || !flags) {
-      wake_at = now + kRetry;
-      warnings.say(now,
-                   "a restart now would forget the last speed limit, fault or stop, or its "
-                   "lifting: " +
-                       (limit ? flags : limit).error().message);
-    }
-    if (!stop.stop_requested()) wait_for(changed_, std::max(wake_at, now) - now);
-  }
+void Restraints::save(Instant now) {
+  constexpr Duration kRetry = 1s;
+  const std::int32_t um_s = limit_um_s_;
+  const Result<> limit =
+      limit_file_.save(now, um_s == guard::kNoSpeedLimit ? HUGE_VAL : um_s / 1e6);
+  const Result<> flags = save_flags();
+  if (limit && flags) return timer_.set(limit_file_.exact_due());
+  timer_.set(now + kRetry);
+  warnings_.say(now,
+                "a restart now would forget the last speed limit, fault or stop, or its lifting: " +
+                    (limit ? flags : limit).error().message);
 }
 
 Result<> Restraints::save_flags() {
@@ -126,11 +97,6 @@ Result<> Restraints::save_flags() {
     lock.lock();
   }
   return all;
-}
-
-Result<> Restraints::save_limit(Instant now) {
-  const std::int32_t um_s = limit_um_s_;
-  return limit_file_.save(now, um_s == guard::kNoSpeedLimit ? HUGE_VAL : um_s / 1e6);
 }
 
 }  // namespace leash::host

@@ -1,8 +1,6 @@
 // What holds a robot back until somebody lifts it, and so has to outlast the process.
 #pragma once
 
-#include <semaphore.h>
-
 #include <atomic>
 #include <cstdint>
 #include <deque>
@@ -11,8 +9,8 @@
 #include <thread>
 
 #include "guard/limits.h"
+#include "host/robot/doorbell.h"
 #include "host/robot/limit_file.h"
-#include "io/clock.h"
 #include "io/warnings.h"
 
 namespace leash::host {
@@ -24,18 +22,17 @@ class Restraints {
   // It is saved as an empty file.
   class Flag {
    public:
-    Flag(Restraints& owner, std::string file, std::string if_inherited, bool saved);
     void set(bool on);
     [[nodiscard]] bool is_set() const { return on_; }
 
    private:
     friend Restraints;
-    Restraints& owner_;
-    const std::string file_;
-    const std::string if_inherited_;
+    const Doorbell* changed_ = nullptr;
+    std::string file_;
+    std::string if_inherited_;
     std::atomic<bool> on_;
     std::atomic<bool> inherited_;
-    bool saved_;
+    bool saved_ = false;
   };
 
   // `warn` hears what is inherited, and what cannot be saved. `clock` and `disk` must outlive it.
@@ -55,20 +52,21 @@ class Restraints {
   [[nodiscard]] std::string inherited() const;
 
  private:
-  void run(const std::stop_token& stop);
+  void save(Instant now);
   Result<> save_flags();
-  Result<> save_limit(Instant now);
 
-  const io::Clock& clock_;
   io::Disk& disk_;
   const io::Warn warn_;
+  io::Warnings warnings_{warn_};
   std::atomic<std::int32_t> limit_um_s_ = guard::kNoSpeedLimit;
   std::atomic<bool> limit_inherited_ = false;
   std::string if_limit_inherited_;
   mutable std::mutex flags_mutex_;  // Never held across a call to the disk.
   std::deque<Flag> flags_;
-  sem_t changed_{};
   LimitFile limit_file_{disk_};
+  io::Loop loop_;
+  io::Timer timer_{loop_, [this] { save(loop_.clock().now()); }};
+  Doorbell changed_{loop_, [this] { save(loop_.clock().now()); }};
   std::jthread thread_;
 };
 

@@ -31,7 +31,6 @@ struct Task {
 // What a model said with a plan that the robot admitted.
 struct Answer {
   TaskId task{};
-  FrameNumber frame{};
   Instant captured;
   std::string model_version;
   std::map<std::string, double> values;

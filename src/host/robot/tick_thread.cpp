@@ -2,8 +2,7 @@
 
 #include <pthread.h>
 
-#include "host/robot/memory_lock.h"
-#include "host/robot/priority.h"
+#include "host/robot/real_time.h"
 
 namespace leash::host {
 

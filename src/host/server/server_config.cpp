@@ -1,5 +1,6 @@
 #include "host/server/server_config.h"
 
+#include "host/console.h"
 #include "models/models.h"
 
 namespace leash::host {
@@ -11,7 +12,8 @@ ServerConfig read_server_config(config::Table root) {
           .options = {.name = membership.key.claim.identity.name,
                       .relays = membership.relays,
                       .slots = static_cast<int>(root.integer("slots", 1, {1, 64})),
-                      .max_batch = static_cast<int>(model.max_batch)},
+                      .max_batch = static_cast<int>(model.max_batch),
+                      .warn = warn},
           .http = read_address(root, "http", ""),
           .model = model};
 }

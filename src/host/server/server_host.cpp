@@ -6,21 +6,13 @@
 #include "host/entropy.h"
 
 namespace leash::host {
-namespace {
-
-server::Options with(server::Options options, const io::Warn& warn) {
-  options.warn = warn;
-  return options;
-}
-
-}  // namespace
 
 ServerHost::ServerHost(io::Loop& loop, io::Socket& socket, io::NodeKey key, server::Options options,
-                       server::Model& model, const io::Warn& warn)
+                       server::Model& model)
     : loop_(loop),
-      network_(loop, socket, std::move(key), warn),
-      model_(model, [this] { network_.reschedule(); }),
-      server_(loop.clock().now(), with(std::move(options), warn), network_, model_, entropy()),
+      network_(loop, socket, std::move(key), options.warn),
+      server_(loop.clock().now(), std::move(options), network_, model, entropy(),
+              [this] { network_.reschedule(); }),
       drain_watch_(loop, [this] { return server_.drained(); }) {
   network_.drive(server_);
 }

@@ -4,7 +4,6 @@
 #include <future>
 
 #include "host/drain_watch.h"
-#include "host/server/watched_model.h"
 #include "io/keys.h"
 #include "io/loop.h"
 #include "io/secure_network.h"
@@ -23,7 +22,7 @@ class ServerHost {
   // `loop`, `socket` and `model` must outlive it, and the loop must not run again once it is gone.
   // The model calls its listener on the loop, and need do nothing more to have the server act.
   ServerHost(io::Loop& loop, io::Socket& socket, io::NodeKey key, server::Options options,
-             server::Model& model, const io::Warn& warn);
+             server::Model& model);
 
   // Takes no more work, and stops the loop once the running work has ended.
   void drain();
@@ -36,7 +35,6 @@ class ServerHost {
  private:
   io::Loop& loop_;
   io::SecureNetwork network_;
-  WatchedModel model_;
   server::Server server_;
   DrainWatch drain_watch_;
 };

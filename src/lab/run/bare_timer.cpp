@@ -3,7 +3,7 @@
 #include <list>
 
 #include "base/try.h"
-#include "host/robot/priority.h"
+#include "host/robot/real_time.h"
 #include "lab/run/cast.h"
 #include "lab/run/processor_timer.h"
 #include "lab/run/processors.h"

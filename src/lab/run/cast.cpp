@@ -104,9 +104,9 @@ Result<> run_server(Station& station) {
   auto records = TRY(open_records(station));
   const auto model = TRY(open_model(station));
   RecordedModel recorded(station.scenario, station.node, *model, records);
-  const auto options = server_options(station.scenario, station.node, station.first_relays());
-  host::ServerHost server(station.loop, station.socket, station.key(), options, recorded,
-                          station.warner());
+  auto options = server_options(station.scenario, station.node, station.first_relays());
+  options.warn = station.warner();
+  host::ServerHost server(station.loop, station.socket, station.key(), options, recorded);
   station.run([&] { server.drain(); });
   return records.flush();
 }

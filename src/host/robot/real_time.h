@@ -1,7 +1,9 @@
-// Scheduling for threads that have deadlines.
+// Keeps a thread that has deadlines from waiting for a core or a page.
 #pragma once
 
 #include <pthread.h>
+
+#include "base/result.h"
 
 namespace leash::host {
 
@@ -11,5 +13,10 @@ inline bool run_urgently(pthread_t thread) {
   constexpr sched_param kPriority{.sched_priority = 40};
   return pthread_setschedparam(thread, SCHED_FIFO, &kPriority) == 0;
 }
+
+// Locks each page of the process's present mappings from its first use, and reads in Leash's and
+// the program's code now: a brake may first be needed hours on. Call it once the tick thread has
+// its stack.
+Result<> lock_memory();
 
 }  // namespace leash::host

@@ -1,4 +1,4 @@
-#include "host/robot/memory_lock.h"
+#include "host/robot/real_time.h"
 
 #include <link.h>
 #include <sys/mman.h>
