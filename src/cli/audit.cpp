@@ -3,7 +3,6 @@
 
 #include "cli/command.h"
 #include "lab/audit/audit.h"
-#include "lab/audit/export.h"
 #include "lab/records/folder.h"
 #include "lab/report/conclude.h"
 

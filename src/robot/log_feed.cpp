@@ -20,21 +20,20 @@ constexpr Duration kCostlySync = 25ms;
 
 }  // namespace
 
-void LogFeed::add(log::Record record) {
-  records_.Add(std::move(record));
+log::Record& LogFeed::add(Tick tick) {
   const bool waiting_to_retry = failing_ && !sent_at_;
   if (!waiting_to_retry) due_ = std::min(due_, grid_.origin);
+  return new_record(grid_.start_of(tick));
 }
 
-void LogFeed::note(Instant now, log::Record record) {
-  if (closed_) return;
+log::Record& LogFeed::note(Instant now, log::Record::BodyCase kind) {
+  if (closed_) return ignored_ = {};
   if (crowded()) {
-    const auto older = std::find_if(records_.begin(), records_.end(),
-                                    [&](auto& r) { return r.body_case() == record.body_case(); });
+    const auto older = std::ranges::find(records_, kind, &log::Record::body_case);
     if (older != records_.end()) records_.erase(older);
   }
-  new_record(now).MergeFrom(record);
   due_ = std::min(due_, now + kNoteWithin);
+  return new_record(now);
 }
 
 void LogFeed::count(Instant now, guard::Refusal refusal) {
@@ -42,9 +41,9 @@ void LogFeed::count(Instant now, guard::Refusal refusal) {
   if (!closed_) due_ = std::min(due_, now + kNoteWithin);
 }
 
-void LogFeed::close(Instant now, log::Record end) {
+void LogFeed::close(Instant now, Tick tick, const log::End& end) {
   add_refusals(now);
-  add(std::move(end));
+  *add(tick).mutable_end() = end;
   closed_ = true;
 }
 

@@ -20,12 +20,12 @@ class LogFeed {
   LogFeed(guard::TickGrid grid, PilotPorts& ports) : grid_(grid), ports_(ports) {}
 
   // To be synced at once, and never dropped.
-  void add(log::Record record);
+  log::Record& add(Tick tick);
   // To be synced with the next batch. In a long outage only the newest of its kind is kept.
-  void note(Instant now, log::Record record);
+  log::Record& note(Instant now, log::Record::BodyCase kind);
   void count(Instant now, guard::Refusal refusal);
   // Adds the last record of all.
-  void close(Instant now, log::Record end);
+  void close(Instant now, Tick tick, const log::End& end);
   // Everything that happened before this tick has been added.
   void set_ticks_run(Tick ticks) { ticks_run_ = ticks; }
 
@@ -53,6 +53,7 @@ class LogFeed {
   PilotPorts& ports_;
   log::Batch batch_;                                         // In flight, or to be tried again.
   google::protobuf::RepeatedPtrField<log::Record> records_;  // For the next batch.
+  log::Record ignored_;                                      // Notes that come after the end.
   Tick ticks_run_ = 0;
   Instant due_ = kNever;
   std::optional<Instant> sent_at_;

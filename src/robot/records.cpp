@@ -9,7 +9,7 @@
 namespace leash::robot {
 namespace {
 
-void fill(log::AxisLimits& out, const guard::AxisLimits& axis) {
+void fill_axis(log::AxisLimits& out, const guard::AxisLimits& axis) {
   out.set_max_per_s(axis.max_per_s);
   out.set_accel_per_s2(axis.accel_per_s2);
   out.set_brake_per_s2(axis.brake_per_s2);
@@ -32,36 +32,10 @@ void copy_named(const wire::Plan& plan, auto& out) {
   }
 }
 
-log::Brake::Reason reason_for(guard::Cut cut) {
-  switch (cut) {
-    case guard::Cut::kLocalStop:
-      return log::Brake::LOCAL_STOP;
-    case guard::Cut::kNewInstruction:
-      return log::Brake::NEW_INSTRUCTION;
-    case guard::Cut::kShutdown:
-      return log::Brake::SHUTDOWN;
-    case guard::Cut::kSpeedLimit:
-      return log::Brake::SPEED_LIMIT;
-    case guard::Cut::kLate:
-      return log::Brake::LATE_TICK;
-    case guard::Cut::kNone:
-      break;
-  }
-  return log::Brake::UNSTATED;
-}
-
 }  // namespace
 
-log::Record record_at(Tick tick) {
-  log::Record record;
-  record.set_tick(tick);
-  return record;
-}
-
-log::Record boot_record(std::string_view robot, BootId boot, const guard::Limits& limits,
-                        guard::TickGrid grid) {
-  log::Record record;
-  log::Boot& out = *record.mutable_boot();
+void fill(log::Boot& out, std::string_view robot, BootId boot, const guard::Limits& limits,
+          guard::TickGrid grid) {
   out.set_robot(std::string(robot));
   out.set_id(static_cast<std::uint64_t>(boot));
   out.set_tick_origin_us(grid.origin.time_since_epoch().count());
@@ -69,15 +43,12 @@ log::Record boot_record(std::string_view robot, BootId boot, const guard::Limits
   out.set_expire_after_us(limits.expire_after.count());
   out.set_base_timeout_us(limits.base_timeout.count());
   out.set_stop_within_um(limits.stop_within_um);
-  fill(*out.mutable_linear(), limits.linear);
-  fill(*out.mutable_angular(), limits.angular);
-  return record;
+  fill_axis(*out.mutable_linear(), limits.linear);
+  fill_axis(*out.mutable_angular(), limits.angular);
 }
 
-log::Record schedule_record(Tick tick, const guard::Schedule& schedule, const wire::Plan& plan,
-                            std::string_view relay) {
-  log::Record record = record_at(tick);
-  log::Schedule& out = *record.mutable_schedule();
+void fill(log::Schedule& out, const guard::Schedule& schedule, const wire::Plan& plan,
+          std::string_view relay) {
   out.set_id(static_cast<std::uint64_t>(schedule.id));
   out.set_first_tick(schedule.first_tick);
   out.set_from_linear_um_s(schedule.from.linear_um_s);
@@ -102,31 +73,22 @@ log::Record schedule_record(Tick tick, const guard::Schedule& schedule, const wi
     out.set_speed_limit_um_s(schedule.speed_limit.um_s);
     out.set_slowed_from_us(schedule.speed_limit.since.time_since_epoch().count());
   }
-  return record;
 }
 
-log::Record done_record(const wire::Plan& plan) {
-  log::Record record;
-  log::Done& out = *record.mutable_done();
+void fill(log::Done& out, const wire::Plan& plan) {
   out.set_instruction(plan.frame().instruction());
   out.set_frame(plan.frame().number());
   out.set_model_version(plan.model_version().name());
   out.set_server(plan.server());
   copy_named(plan, out);
-  return record;
 }
 
-log::Record brake_record(const guard::Report& report) {
-  log::Record record = record_at(report.tick);
-  record.mutable_brake()->set_reason(report.only_held ? log::Brake::HOLD : reason_for(report.cut));
-  return record;
-}
-
-log::Record speed_limit_record(Tick tick, std::int32_t um_s) {
-  log::Record record = record_at(tick);
-  log::SpeedLimit& out = *record.mutable_speed_limit();
-  if (um_s != guard::kNoSpeedLimit) out.set_um_s(um_s);
-  return record;
+void fill(log::Brake& out, const guard::Report& report) {
+  using log::Brake;
+  constexpr std::array kForCut{Brake::UNSTATED, Brake::LOCAL_STOP,  Brake::NEW_INSTRUCTION,
+                               Brake::SHUTDOWN, Brake::SPEED_LIMIT, Brake::LATE_TICK};
+  static_assert(kForCut.size() == static_cast<std::size_t>(guard::Cut::kLate) + 1);
+  out.set_reason(report.only_held ? Brake::HOLD : kForCut[static_cast<std::size_t>(report.cut)]);
 }
 
 }  // namespace leash::robot

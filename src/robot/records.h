@@ -9,13 +9,11 @@
 
 namespace leash::robot {
 
-log::Record record_at(Tick tick);
-log::Record boot_record(std::string_view robot, BootId boot, const guard::Limits& limits,
-                        guard::TickGrid grid);
-log::Record schedule_record(Tick tick, const guard::Schedule& schedule, const wire::Plan& plan,
-                            std::string_view relay);
-log::Record done_record(const wire::Plan& plan);
-log::Record brake_record(const guard::Report& report);
-log::Record speed_limit_record(Tick tick, std::int32_t um_s);
+void fill(log::Boot& out, std::string_view robot, BootId boot, const guard::Limits& limits,
+          guard::TickGrid grid);
+void fill(log::Schedule& out, const guard::Schedule& schedule, const wire::Plan& plan,
+          std::string_view relay);
+void fill(log::Done& out, const wire::Plan& plan);
+void fill(log::Brake& out, const guard::Report& report);
 
 }  // namespace leash::robot

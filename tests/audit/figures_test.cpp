@@ -5,7 +5,6 @@
 #include "audit/doctor.h"
 #include "base/csv.h"
 #include "lab/audit/audit.h"
-#include "lab/audit/export.h"
 #include "lab/report/conclude.h"
 
 namespace leash::audit {

@@ -26,8 +26,7 @@ Control::Control(Board& board, wire::Network& network, RobotOptions options, Boo
       tasks_([this](const TaskStatus& status) {
         if (status.state == TaskState::kRefused) warn_(status.reason);
         if (options_.on_task_end) options_.on_task_end(status);
-      }),
-      first_pin_(options_.pin) {}
+      }) {}
 
 // Every event reaches the logic through here, after the reports of all ticks so far.
 template <typename Event>
@@ -83,8 +82,7 @@ void Control::take_frame(const Cameras::Frame& frame) {
     sent_images_.forget_before(now - options_.limits.accept_within);
     if (sent.value_or(false)) sent_images_.add(whole, robot.pilot());
   });
-  if (options_.past_frames.count > 0)
-    past_images_.add(frame.main_captured, std::string(frame.image));
+  past_images_.add(frame.main_captured, frame.image);
 }
 
 void Control::follow_tasks() {
@@ -97,11 +95,8 @@ void Control::set_pin(robot::Pin pin) {
                              wire::kMaxNameBytes));
   }
   if (pin.version.empty()) pin.fallback.clear();
-  if (!robot_) {
-    first_pin_ = std::move(pin);
-    return;
-  }
-  enter([&](Instant now, robot::Robot& robot) { robot.pilot().set_pin(now, std::move(pin)); });
+  options_.pin = std::move(pin);
+  if (robot_) enter([&](Instant now, auto& robot) { robot.pilot().set_pin(now, options_.pin); });
 }
 
 void Control::tell_pilot(Instant now) {
@@ -182,7 +177,7 @@ void Control::start() {
   robot::PilotPorts& ports = *this;
   const Instant now = board_.now();
   robot_.emplace(now, settings, options_.relays, ports, network_, seed_);
-  robot_->pilot().set_pin(now, std::move(first_pin_));
+  robot_->pilot().set_pin(now, options_.pin);
   tell_pilot(now);
 }
 

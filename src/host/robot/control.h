@@ -108,7 +108,7 @@ class Control final : public wire::Node, private robot::PilotPorts {
   std::uint64_t frames_ = 0;
   Tick silent_ticks_ = 0;
   wire::Network& network_;
-  const RobotOptions options_;
+  RobotOptions options_;
   const BootId boot_;
   const std::uint64_t seed_;
   Warn warn_;
@@ -121,8 +121,7 @@ class Control final : public wire::Node, private robot::PilotPorts {
   std::pair<TaskId, std::uint64_t> told_head_;  // The current task and the cuts, as last told.
   bool shutting_down_ = false;
   std::map<InstructionId, TaskId> recent_tasks_;  // Those for which a plan may still come.
-  robot::Pin first_pin_;
-  std::optional<Answer> answer_;  // From the event that is under way.
+  std::optional<Answer> answer_;                  // From the event that is under way.
   Instant quiet_until_ = Instant::min();
   std::optional<robot::Robot> robot_;
 };

@@ -2,6 +2,7 @@
 
 #include <utility>
 
+#include "base/try.h"
 #include "io/disk/posix_disk.h"
 #include "log/hindrance.h"
 
@@ -10,12 +11,10 @@ namespace leash::host {
 Result<std::unique_ptr<DeployedRobot>> DeployedRobot::open(io::Loop& loop,
                                                            const RobotConfig& config,
                                                            MotorBase& base, const Voice& voice) {
-  Result<std::unique_ptr<io::Disk>> disk = io::make_disk(config.log_folder);
-  if (!disk) return tl::unexpected(disk.error());
-  return io::open_udp(loop, kAnyPort).map([&](std::unique_ptr<io::Socket> socket) {
-    return std::make_unique<DeployedRobot>(loop, config, std::move(socket), *std::move(disk), base,
-                                           voice);
-  });
+  auto disk = TRY(io::make_disk(config.log_folder));
+  auto socket = TRY(io::open_udp(loop, kAnyPort));
+  return std::make_unique<DeployedRobot>(loop, config, std::move(socket), std::move(disk), base,
+                                         voice);
 }
 
 DeployedRobot::DeployedRobot(io::Loop& loop, const RobotConfig& config,

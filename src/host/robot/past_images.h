@@ -21,15 +21,13 @@ class PastImages {
 
   // Those that go with an image captured then, oldest first. Valid until the next add().
   [[nodiscard]] std::vector<std::string_view> before(Instant captured) const;
-  void add(Instant captured, std::string jpeg);
+  void add(Instant captured, std::string_view jpeg);
 
  private:
   struct Image {
     Instant captured;
     std::string jpeg;
   };
-
-  [[nodiscard]] std::vector<const Image*> pick(Instant captured) const;
 
   PastFrames wanted_;
   std::deque<Image> images_;  // Newest first.

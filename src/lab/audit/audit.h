@@ -16,4 +16,8 @@ Result<Report> audit_run(const std::vector<std::filesystem::path>& dirs);
 // Takes deployed robots' logs, found anywhere under `dirs`. The report says what they cannot show.
 Result<Report> audit_logs(const std::vector<std::filesystem::path>& dirs);
 
+// Writes one run's records as the tables of docs/audit.md, and makes `out` if it is missing.
+Result<> export_csv(const std::vector<std::filesystem::path>& dirs,
+                    const std::filesystem::path& out);
+
 }  // namespace leash::audit

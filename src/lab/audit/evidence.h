@@ -8,6 +8,7 @@
 
 #include "lab/audit/robot_log.h"
 #include "lab/audit/run.h"
+#include "lab/audit/verdict.h"
 
 namespace leash::audit {
 
@@ -56,5 +57,11 @@ class Evidence {
   std::map<BootId, Instant> origins_;
   std::map<FrameKey, FrameTrail> trails_;
 };
+
+// P4: the loop ran on every tick of every life of the robot.
+void check_ticks(const Evidence& evidence, Verdict& verdict);
+
+// P5: the log and the motors agree, and each command follows from the answer that the log credits.
+void check_credit(const Evidence& evidence, Verdict& verdict);
 
 }  // namespace leash::audit

@@ -1,5 +1,4 @@
-#include "lab/audit/export.h"
-
+// A run's records as tables that any tool can read.
 #include <fmt/compile.h>
 #include <fmt/format.h>
 
@@ -8,7 +7,9 @@
 #include <fstream>
 
 #include "base/csv.h"
+#include "base/try.h"
 #include "io/disk/descriptor.h"
+#include "lab/audit/audit.h"
 #include "lab/audit/robot_log.h"
 #include "lab/audit/run.h"
 
@@ -105,16 +106,6 @@ void add_logged(const std::string& robot, const RobotLog& log, Rows& rows) {
   }
 }
 
-Result<> add_robot(const Run& run, const std::string& robot, Rows& rows) {
-  return run.reader()
-      .read(robot)
-      .and_then([&](const records::RobotRecords& records) {
-        add_witnessed(csv_text(robot), records, rows);
-        return read_log(run.log_folders(robot));
-      })
-      .map([&](const RobotLog& log) { add_logged(csv_text(robot), log, rows); });
-}
-
 Rows headers_and_host_rows(const Run& run) {
   Rows rows;
   for (std::size_t table = 0; table < rows.size(); ++table) rows[table] = kTables[table].second;
@@ -135,8 +126,7 @@ Rows headers_and_host_rows(const Run& run) {
 
 Result<> export_csv(const std::vector<std::filesystem::path>& dirs,
                     const std::filesystem::path& out) {
-  const Result<Run> run = Run::open(dirs);
-  if (!run) return tl::unexpected(run.error());
+  const Run run = TRY(Run::open(dirs));
   std::error_code error;
   std::filesystem::create_directories(out, error);
   if (error) return io::cannot("make the folder", out, error);
@@ -146,24 +136,24 @@ Result<> export_csv(const std::vector<std::filesystem::path>& dirs,
     for (std::size_t table = 0; table < files.size(); ++table) {
       const std::filesystem::path path = out / kTables[table].first;
       if (!files[table].is_open()) files[table].open(path, std::ios::binary);
-      if (!(files[table] << rows[table] << std::flush)) {
-        return io::cannot("write", path);
-      }
+      if (!(files[table] << rows[table] << std::flush)) return io::cannot("write", path);
     }
     return {};
   };
-  Result<> result = write(headers_and_host_rows(*run));
-  const std::size_t robots = run->scenario().robot_count();
-  for (std::size_t first = 0; result && first < robots; first += kRobotsAtOnce) {
+  TRY(write(headers_and_host_rows(run)));
+  const std::size_t robots = run.scenario().robot_count();
+  for (std::size_t first = 0; first < robots; first += kRobotsAtOnce) {
     std::vector<Rows> batch(std::min(kRobotsAtOnce, robots - first));
-    result = in_parallel(batch.size(), [&](std::size_t i) {
-      return add_robot(*run, run->scenario().nodes[first + i].name, batch[i]);
-    });
-    for (const Rows& rows : batch) {
-      if (result) result = write(rows);
-    }
+    const auto add_robot = [&](std::size_t i) -> Result<> {
+      const std::string& robot = run.scenario().nodes[first + i].name;
+      add_witnessed(csv_text(robot), TRY(run.reader().read(robot)), batch[i]);
+      add_logged(csv_text(robot), TRY(read_log(run.log_folders(robot))), batch[i]);
+      return {};
+    };
+    TRY(in_parallel(batch.size(), add_robot));
+    for (const Rows& rows : batch) TRY(write(rows));
   }
-  return result;
+  return {};
 }
 
 }  // namespace leash::audit

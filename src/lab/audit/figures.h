@@ -25,40 +25,36 @@ struct Lapse {
   bool stopped = false;  // The robot was at rest in it.
 };
 
+// Counts over one second, or over several.
 struct Second {
   std::int64_t progress_um = 0;
   std::int64_t wanting_ticks = 0;
   std::int64_t fresh_ticks = 0;
+  std::int64_t trips = 0;
+  std::int64_t stops = 0;
+  std::int64_t jolts = 0;
+  // Sums of each row's speed, which are in proportion to the distance.
+  std::int64_t all_um_s = 0;
+  std::int64_t unleased_um_s = 0;
   // These leave out each trip's first second, which its first plan is allowed.
   std::int64_t under_way_ticks = 0;
   std::int64_t queued_ticks = 0;  // No plan had driven for over a second.
   std::int64_t wheels_um = 0;     // Turning at the top rate counts as driving at the top speed.
 
   Second& operator+=(const Second& more) {
-    progress_um += more.progress_um;
-    wanting_ticks += more.wanting_ticks;
-    fresh_ticks += more.fresh_ticks;
-    under_way_ticks += more.under_way_ticks;
-    queued_ticks += more.queued_ticks;
-    wheels_um += more.wheels_um;
+    for (const auto count :
+         {&Second::progress_um, &Second::wanting_ticks, &Second::fresh_ticks, &Second::trips,
+          &Second::stops, &Second::jolts, &Second::all_um_s, &Second::unleased_um_s,
+          &Second::under_way_ticks, &Second::queued_ticks, &Second::wheels_um}) {
+      this->*count += more.*count;
+    }
     return *this;
   }
-};
-
-// How the trips felt, and how much of them no plan drove.
-struct Ride {
-  std::int64_t jolts = 0;
-  // Sums of each row's speed, which are in proportion to the distance.
-  std::int64_t all_um_s = 0;
-  std::int64_t unleased_um_s = 0;
 };
 
 struct Progress {
   Second total;
   std::vector<Second> seconds;  // Of the whole run.
-  std::int64_t trips = 0;
-  std::int64_t stops = 0;
-  Ride ride;
   Duration longest_wait{};
   std::vector<Span> wanting;  // Each trip of the whole run.
   std::vector<Lapse> lapses;  // Likewise.
@@ -81,6 +77,10 @@ struct PoolUse {
 };
 
 PoolUse measure_pool_use(const Evidence& evidence, const std::vector<Span>& wanting);
+
+double ratio(auto part, auto whole) {
+  return whole <= 0 ? 0 : static_cast<double>(part) / static_cast<double>(whole);
+}
 
 // A last, partial second counts.
 inline std::size_t seconds_in(const lab::Scenario& scenario) {

@@ -39,9 +39,6 @@ class FleetSums {
   std::vector<Second> seconds_;
   std::vector<Duration> busy_by_second_;
   FaultCosts faults_;
-  std::int64_t trips_ = 0;
-  std::int64_t stops_ = 0;
-  Ride ride_;
   Duration busy_{};
   Duration wasted_{};
 };

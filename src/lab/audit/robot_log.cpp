@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "base/try.h"
 #include "io/disk/posix_disk.h"
 #include "log/replay.h"
 
@@ -78,9 +79,8 @@ Result<RobotLog> read_log(const std::vector<std::filesystem::path>& folders) {
   RobotLog log;
   Collector collector(log);
   for (const std::filesystem::path& folder : folders) {
-    const Result<> read =
-        io::open_disk(folder).and_then([&](auto disk) { return log::replay(*disk, collector); });
-    if (!read) return tl::unexpected(read.error());
+    const auto disk = TRY(io::open_disk(folder));
+    TRY(log::replay(*disk, collector));
   }
   return log;
 }

@@ -5,6 +5,7 @@
 #include <span>
 #include <thread>
 
+#include "base/try.h"
 #include "lab/records/folder.h"
 
 namespace leash::audit {
@@ -78,33 +79,30 @@ Result<Run> Run::open(const std::vector<fs::path>& dirs) {
     for (const fs::path& earlier : run.dirs_) {
       if (fs::equivalent(dir, earlier, unreadable)) return fail("{} is given twice", dir.string());
     }
-    auto scenario = lab::load_scenario(records::scenario_file(dir));
-    if (!scenario) return tl::unexpected(scenario.error());
-    if (!run.dirs_.empty() && scenario->text != run.scenario_.text) {
+    auto scenario = TRY(lab::load_scenario(records::scenario_file(dir)));
+    if (!run.dirs_.empty() && scenario.text != run.scenario_.text) {
       return fail("{} and {} ran different scenarios: give the folders of one run",
                   dirs.front().string(), dir.string());
     }
-    run.scenario_ = std::move(*scenario);
+    run.scenario_ = std::move(scenario);
     run.dirs_.push_back(dir);
   }
-  return records::Reader::open(dirs).and_then([&](records::Reader reader) -> Result<Run> {
-    run.reader_ = std::move(reader);
-    for (const records::HostRecords& host : run.reader_.hosts()) {
-      for (const records::Life& life : host.lives) {
-        if (const NodeHistory& known = run.history(life.node); !known.starts.empty()) {
-          return fail("{} ran in both {} and {}: give the folders of one run", life.node,
-                      dirs[known.host].string(), dirs[run.hold_ups_.size()].string());
-        }
+  run.reader_ = TRY(records::Reader::open(dirs));
+  for (const records::HostRecords& host : run.reader_.hosts()) {
+    for (const records::Life& life : host.lives) {
+      if (const NodeHistory& known = run.history(life.node); !known.starts.empty()) {
+        return fail("{} ran in both {} and {}: give the folders of one run", life.node,
+                    dirs[known.host].string(), dirs[run.hold_ups_.size()].string());
       }
-      run.add_host(host);
     }
-    for (const lab::Node& node : run.scenario_.nodes) {
-      if (run.histories_.contains(node.name) || node.start_at + 1s > run.scenario_.end()) continue;
-      return fail("nothing says that {} ever started: give the folder of every machine of the run",
-                  node.name);
-    }
-    return std::move(run);
-  });
+    run.add_host(host);
+  }
+  for (const lab::Node& node : run.scenario_.nodes) {
+    if (run.histories_.contains(node.name) || node.start_at + 1s > run.scenario_.end()) continue;
+    return fail("nothing says that {} ever started: give the folder of every machine of the run",
+                node.name);
+  }
+  return run;
 }
 
 void Run::add_host(const records::HostRecords& host) {
@@ -156,6 +154,10 @@ Duration Run::end_after(const std::string& node, Duration time) const {
     if (at > started) end = std::min(end, at);
   }
   return end;
+}
+
+bool Run::frozen(const std::string& node, Span span) const {
+  return std::ranges::any_of(history(node).frozen, [&](Span pause) { return pause.touches(span); });
 }
 
 bool Run::held_up(const std::string& node, Span span) const {

@@ -47,6 +47,8 @@ class Run {
   [[nodiscard]] const NodeHistory& history(const std::string& node) const;
   // When the process that `node` had at `time` ended, or else the run.
   [[nodiscard]] Duration end_after(const std::string& node, Duration time) const;
+  // Whether the scenario had paused the node in that span.
+  [[nodiscard]] bool frozen(const std::string& node, Span span) const;
   // Whether the bare timer of the node's host was held up in that span.
   [[nodiscard]] bool held_up(const std::string& node, Span span) const;
   // Whether it recorded any lateness there at all.

@@ -1,9 +1,9 @@
-#include "lab/audit/shortfall.h"
-
+// How much further robots would have driven in some seconds, at the pace that they had in others.
 #include <algorithm>
 #include <span>
 
 #include "base/time.h"
+#include "lab/audit/fault_costs.h"
 
 namespace leash::audit {
 namespace {
@@ -14,10 +14,6 @@ constexpr double kShortFrom = 0.05;
 constexpr std::size_t kTripSeconds = 20;
 
 using Measure = std::int64_t Second::*;
-
-double ratio(std::int64_t part, std::int64_t whole) {
-  return whole <= 0 ? 0 : static_cast<double>(part) / static_cast<double>(whole);
-}
 
 bool is_short(const Second& sum) {
   return ratio(sum.queued_ticks, sum.under_way_ticks) > kShortFrom;

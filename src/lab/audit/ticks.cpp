@@ -3,7 +3,7 @@
 #include <optional>
 
 #include "base/time.h"
-#include "lab/audit/checks.h"
+#include "lab/audit/evidence.h"
 
 namespace leash::audit {
 namespace {
@@ -79,8 +79,7 @@ class BootTicks {
   }
 
   [[nodiscard]] bool frozen(Tick tick) const {
-    return std::ranges::any_of(evidence_.run.history(evidence_.robot.name).frozen,
-                               [span = around(tick)](Span pause) { return pause.touches(span); });
+    return evidence_.run.frozen(evidence_.robot.name, around(tick));
   }
 
   [[nodiscard]] bool excused(Tick tick) const {
@@ -142,7 +141,7 @@ void check_lives(const Evidence& evidence, Verdict& verdict) {
                     std::ranges::lower_bound(motors, starting.to, {}, &Motor::at),
                     [](const Motor& row) { return row.source != records::Source::kWatchdog; });
     if (ticked || evidence.run.end_after(name, start) < starting.to) continue;
-    if (std::ranges::any_of(history.frozen, [&](Span s) { return s.touches(starting); })) continue;
+    if (evidence.run.frozen(name, starting)) continue;
     verdict.breach(
         kBounded, start,
         fmt::format("{} at {:.2f} s: it started, but its loop did not", name, to_seconds(start)));
