@@ -10,7 +10,7 @@ overrun came back too, and `Restart=always` made that automatic.
 | Write, sync and rename for each change | Three syncs for each change, on the disk that every plan waits for. |
 | Save only a lower bound, and raise it lazily | The robot would inherit a limit that nobody set, and a falling limit still syncs at every step. |
 | Append a line, and sync when it is steady | An append outlasts a kill, but a power cut lost a lowering of the last 0.5 to 5 s. |
-| Sync each change of a steady limit, and a lower bound of one that keeps changing (chosen) | No restart finds a higher limit, once one sync has ended. |
+| Save each change of a steady limit, and a lower bound of one that keeps changing (chosen) | No restart finds a higher limit, once one sync has ended. |
 
 The bound is a fifth below the limit, as plans are under a falling one, and gives way to the exact value after half a
 second of calm. Jitter at 50 Hz costs three syncs an hour, and a smooth fall from 1 to 0.3 m/s seven. The price is that a
@@ -20,8 +20,8 @@ spare a killed robot that, but a power cut may keep any one of them, and lose a 
 With a sync every 5 s and real processes at expiry 600, a ROS robot drove 39.7 to 39.8 m in 40 s under a loose limit that changed at 50 Hz,
 and 39.6 to 39.8 m with none (three runs each, on a fast disk). Slow disks were not measured.
 
-The first version renamed a draft into place and went on appending to it. The disk layer refuses a file that has
-moved, rightly, so the files are numbered instead.
+Saves are now so few that the limit is the name of an empty file. A change is one rename and one sync of the folder. That
+ended the numbered files, torn lines and compaction that appending needed.
 
 If saving fails the robot drives on under the limit. A disk that fails also fails the log, which halts it anyway.
 

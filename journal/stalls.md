@@ -77,6 +77,20 @@ period. The records do not say on which processor the thread waited. In virtual 
 at any of 200 phases, if the thread runs for 10 µs between them. So the audit now adds up one timer's successive
 stalls, and excuses a tick only if they pass the 12 ms that a tick must outlast.
 
+**A boot's first ticks.** 803864e was seen to skip them about once in 900 boots, while its control thread locked memory. The
+tick thread now locks memory and runs a tick before tick 0 is placed. We tried to measure the gain, with a small program on
+the library, real-time priority and alternating releases, and could not bring the fault back on Linux 7.3:
+
+| boots of each | on three cores, unless one | skipped ticks: 803864e, now | latest first command, ms |
+| --- | --- | --- | --- |
+| 1,000 | 16 at once, 12 busy loops | 0, 0 | 1.5, 1.2 |
+| 600 | 24 busy loops, the library dropped from the page cache | 0, 0 | 0.2, 0.4 |
+| 1,500 | 60 at once, 48 busy loops | 0, 0 | 0.9, 0.2 |
+| 400 | a heap of 100 MB | 0, 0 | 0.4, 0.5 |
+| 300 | one core, at nice 5 beside two busy loops | 0, 0 | 0.3, 0.2 |
+
+So real boots show no harm and no gain. Only a test that makes the base's first call take 124 ms tells the two apart.
+
 ## What remains
 
 - **Without real-time priority, an overloaded host does miss ticks.** By the kernel's own count, 80,775
