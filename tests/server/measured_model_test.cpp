@@ -184,11 +184,11 @@ TEST(MeasuredModel, AParallelModelThatSlowsKeepsItsSlots) {
 
 // Calls that take longer also crowd the model, so in a spell there are no others.
 TEST(SlotLimit, ASlowSpellIsNotTakenForAQueue) {
-  SlotLimit limit(8, 1);
+  SlotLimit limit(8);
   for (int call = 0; call < 20'000; ++call) {
     const bool is_slow = call % 210 >= 160;
     const int crowd = is_slow ? 7 + call % 2 : 8 - call % 8;
-    limit.add({Instant(call * 50ms), is_slow ? 300ms : 100ms, 1, crowd, crowd});
+    limit.add({Instant(call * 50ms), is_slow ? 300ms : 100ms, 1, crowd});
     if (call > 2000) {
       ASSERT_EQ(limit.slots(), 8) << call;
     }
@@ -196,11 +196,11 @@ TEST(SlotLimit, ASlowSpellIsNotTakenForAQueue) {
 }
 
 TEST(SlotLimit, AModelThatTurnsCallsAwayGetsFewerForAWhile) {
-  SlotLimit limit(8, 1);
-  for (int call = 0; call < 6; ++call) limit.on_busy({}, 3);
+  SlotLimit limit(8);
+  for (int call = 0; call < 6; ++call) limit.on_busy(3);
   EXPECT_EQ(limit.slots(), 2);
   for (int call = 0; call < 1000; ++call) {
-    limit.add({Instant(call * 50ms), 100ms, 1, limit.slots(), limit.slots()});
+    limit.add({Instant(call * 50ms), 100ms, 1, limit.slots()});
   }
   EXPECT_EQ(limit.slots(), 8);
 }
