@@ -1,15 +1,12 @@
 // How long a model takes over a call of so many rows, learnt from the calls that it runs.
 //
-// The time is a level times a shape. The level is the median of the calls since the model
-// last changed pace. The shape is learnt from consecutive calls of different sizes, whose ratio
-// does not depend on the level, so sizes that are seldom run stay right too.
+// The time's logarithm is a level, plus a growth for each doubling of the rows. One Kalman filter
+// learns them all. A change of pace moves only the level, so sizes that are seldom run stay right.
 #pragma once
 
 #include <array>
 #include <cstddef>
 #include <deque>
-#include <utility>
-#include <vector>
 
 #include "guard/units.h"
 
@@ -17,52 +14,42 @@ namespace leash::server {
 
 inline constexpr int kMaxBatch = 64;
 
-// No trial times the sizes that a model's own batcher forms, so relays must be tempted to.
-inline constexpr double kBatchersRowCost = 0.08;
-
 class Curve {
  public:
-  struct Sample {
-    Instant ended;
-    int rows = 1;
-    Duration took{};
-    bool cut_short = false;  // It would have taken longer.
-  };
-
   // The first guess is that each further row adds this share of one row's time.
   explicit Curve(double row_cost = 0.25);
 
-  void add(const Sample& sample);
-  // Starts the level afresh from this one, and keeps the shape.
-  void restart(const Sample& sample);
-  // Zero until there is a sample.
+  // A call that was `cut_short` would have taken longer.
+  void add(Instant now, int rows, Duration took, bool cut_short = false);
+  // The next call starts the level afresh.
+  void forget_pace();
+  // Zero until there is a call.
   [[nodiscard]] Duration median(int rows) const;
   // How many times as long so many rows take as one.
   [[nodiscard]] double shape(int rows) const;
   // The calls that the level rests on.
-  [[nodiscard]] int timed() const { return static_cast<int>(recent_.size()); }
+  [[nodiscard]] int timed() const { return timed_; }
 
  private:
-  static constexpr std::size_t kDoublings = 6;
-  static_assert(1 << kDoublings == kMaxBatch);
-  using Vector = std::array<double, kDoublings>;
-  using Level = std::pair<double, bool>;  // Seconds for one row, and whether it was cut short.
+  static constexpr std::size_t kTerms = 7;
+  static_assert(1 << (kTerms - 1) == kMaxBatch);
+  using Vector = std::array<double, kTerms>;
+  struct Call {
+    Instant ended;
+    Vector parts;
+    double log_s;
+  };
 
-  // How much of each doubling lies between one row and so many.
-  static Vector doublings_in(int rows);
-  // False if the pair says nothing of it.
-  bool learn_shape(const Sample& before, const Sample& after);
-  [[nodiscard]] Level level_of(const Sample& sample) const;
-  // Of the latest so many samples, in rising order.
-  [[nodiscard]] std::vector<Level> levels_of(std::size_t count) const;
-  [[nodiscard]] double median_of(const std::vector<Level>& levels) const;
-  void keep_latest(std::size_t count);
+  // How much of each term is in a call of so many rows.
+  static Vector parts_of(int rows);
+  void learn(const Call& call);
+  // By how much the latest calls were slower than the curve, in the median.
+  [[nodiscard]] double median_surprise() const;
 
-  std::deque<Sample> recent_;
-  std::vector<Level> levels_;  // Theirs, in rising order.
-  double level_s_ = 0;
-  Vector growth_{};  // Of the time's logarithm, with each doubling of the rows.
-  std::array<Vector, kDoublings> covariance_{};
+  Vector terms_{};
+  std::array<Vector, kTerms> covariance_{};
+  std::deque<Call> latest_;
+  int timed_ = 0;
 };
 
 }  // namespace leash::server

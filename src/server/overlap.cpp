@@ -9,16 +9,19 @@ namespace leash::server {
 
 void Overlap::add(Instant started, std::span<const Instant> ends) {
   const Instant idle_since = std::exchange(last_end_, ends.back());
-  Curve::Sample run{last_end_, static_cast<int>(ends.size()),
-                    last_end_ - std::max(started, idle_since)};
-  if (started >= idle_since && run.rows > 1) {
-    const bool first_went_ahead = ends[1] - ends[0] > run.took / 8;
+  auto rows = static_cast<int>(ends.size());
+  Duration took = last_end_ - std::max(started, idle_since);
+  if (started >= idle_since && rows > 1) {
+    const bool first_went_ahead = ends[1] - ends[0] > took / 8;
     votes_ = std::clamp(votes_ + (first_went_ahead ? 2 : -2), -5, 5);
-    if (first_went_ahead) run = {last_end_, run.rows - 1, last_end_ - ends[0]};
+    if (first_went_ahead) {
+      --rows;
+      took = last_end_ - ends[0];
+    }
   }
-  const bool was_quicker = to_seconds(run.took) < quickest_ * to_seconds(runs_.median(run.rows));
+  const bool was_quicker = to_seconds(took) < quickest_ * to_seconds(runs_.median(rows));
   quickest_ = std::clamp(quickest_ + (was_quicker ? -0.02 : 0.0004), 0.5, 0.95);
-  runs_.add(run);
+  runs_.add(last_end_, rows, took);
 }
 
 Instant Overlap::next_at(Instant started, int rows, std::span<const Instant> ends) const {

@@ -8,6 +8,9 @@
 
 namespace leash::server {
 
+// No trial times the sizes that a model's own batcher forms, so relays must be tempted to.
+inline constexpr double kBatchersRowCost = 0.08;
+
 class Overlap {
  public:
   // Takes a call whose rows went to the model together, and the times at which they ended.

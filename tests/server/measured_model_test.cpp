@@ -336,10 +336,10 @@ TEST(Curve, LearnsEverySizeAndFollowsAModelThatSlows) {
 
 TEST(Curve, ACallThatWasCutShortCountsAsAtLeastThatLong) {
   Curve curve;
-  for (const int ms : {300, 310, 320}) curve.add({{}, 1, std::chrono::milliseconds(ms)});
-  for (int i = 0; i < 10; ++i) curve.add({{}, 1, 35ms, true});
+  for (const int ms : {300, 310, 320}) curve.add({}, 1, std::chrono::milliseconds(ms));
+  for (int i = 0; i < 10; ++i) curve.add({}, 1, 35ms, true);
   EXPECT_NEAR(to_seconds(curve.median(1)), 0.31, 0.001);
-  for (int i = 0; i < 6; ++i) curve.add({{}, 1, 490ms, true});
+  for (int i = 0; i < 6; ++i) curve.add({}, 1, 490ms, true);
   EXPECT_EQ(curve.median(1), 490ms);
 }
 
