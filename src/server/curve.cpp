@@ -14,6 +14,7 @@ constexpr int kMostTimed = 128;
 constexpr std::size_t kMostLatest = 11;
 constexpr std::size_t kLeastLatest = 3;
 constexpr Duration kLately = 10s;
+constexpr double kExpiry = 0.01;         // With each call.
 constexpr double kChangeOfPace = 0.165;  // The logarithm of a ratio.
 
 // Variances of logarithms.
@@ -31,7 +32,7 @@ double dot(const auto& a, const auto& b) {
 Curve::Curve(double row_cost) {
   const auto guess = [&](std::size_t doublings) { return 1 + row_cost * ((1 << doublings) - 1); };
   for (std::size_t i = 1; i < kTerms; ++i) {
-    terms_[i] = std::log(guess(i) / guess(i - 1));
+    terms_[i] = guess_[i] = std::log(guess(i) / guess(i - 1));
     std::fill(covariance_[i].begin() + 1, covariance_[i].end(), kSharedDoubt);
     covariance_[i][i] += kOwnDoubt;
   }
@@ -83,6 +84,8 @@ void Curve::learn(const Call& call) {
   for (std::size_t i = 0; i < kTerms; ++i) {
     terms_[i] += gain[i] * surprise / variance;
     if (i > 0) terms_[i] = std::max(0.0, terms_[i]);
+    // Relays never try a size that is priced too high, so such a price must expire.
+    if (call.parts[i] == 0) terms_[i] -= kExpiry * std::max(0.0, terms_[i] - guess_[i]);
     for (std::size_t j = 0; j < kTerms; ++j) covariance_[i][j] -= gain[i] * gain[j] / variance;
     if (covariance_[i][i] < kOwnDoubt) covariance_[i][i] += kDrift;
   }

@@ -47,6 +47,7 @@ class Curve {
   [[nodiscard]] double median_surprise() const;
 
   Vector terms_{};
+  Vector guess_{};
   std::array<Vector, kTerms> covariance_{};
   std::deque<Call> latest_;
   int timed_ = 0;

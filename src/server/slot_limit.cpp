@@ -42,9 +42,7 @@ void SlotLimit::add(const Sample& sample) {
   // It takes a crowd to show a batcher.
   if (bunching_ >= kOneBunch) limit_ = most();
   if (bunching_ < kOneBunch && widths_[limit_ - 1].error > kRefuted) choose();
-  if (limit_ == most() || sample.crowd != limit_ || ++filled_ < kRoundsOfATry * limit_) return;
-  const double against_more = widths_[limit_].error - widths_[limit_ - 1].error;
-  if (filled_ > against_more * (kCallsPerError << failed_tries_)) try_more();
+  if (limit_ < most() && sample.crowd == limit_ && ++filled_ >= kRoundsOfATry * limit_) try_more();
 }
 
 void SlotLimit::doubt() {
@@ -78,12 +76,17 @@ void SlotLimit::watch_ends(const Sample& sample) {
 
 void SlotLimit::score(const Sample& sample) {
   const double time = std::log(to_seconds(std::max(sample.took, kHarmless)) / sample.cost);
+  // A call ahead of it that was given up may have cost it no wait.
+  const bool may_have_skipped = last_cut_short_ > sample.ended - sample.took;
+  if (sample.cut_short) last_cut_short_ = sample.ended;
   // Its budget may have been too short for any call.
   if (sample.cut_short && time < widths_[limit_ - 1].level) return;
   const auto off = [&](const Width& width) {
     const auto slots = static_cast<double>(&width - widths_.data() + 1);
-    const double slower = time - width.level - std::log(std::max(1.0, sample.crowd / slots));
-    return sample.cut_short ? std::max(0.0, slower + kCutShortBy) : slower;
+    const double wait = std::log(std::max(1.0, sample.crowd / slots));
+    const double slower = time - width.level;
+    if (sample.cut_short) return std::max(0.0, slower - wait + kCutShortBy);
+    return slower - (may_have_skipped ? std::clamp(slower, 0.0, wait) : wait);
   };
   samples_ = std::min(samples_ + 1, kLevelCalls);
   if (samples_ == 1) {
@@ -121,10 +124,12 @@ void SlotLimit::choose() {
 }
 
 void SlotLimit::try_more() {
+  // A batcher shows only in a crowd, and only a quick model gains from one.
+  const bool may_merge = largest_crowd_ < std::min(most(), kMostFollowers + 2) &&
+                         usual_time() < kLongestBudget / 2 && failed_tries_ < 2;
+  const double against_more = widths_[limit_].error - widths_[limit_ - 1].error;
+  if (!may_merge && filled_ < against_more * (kCallsPerError << failed_tries_)) return;
   if (step_ > 0) failed_tries_ = 0;
-  // Only a quick model gains from a batcher.
-  const bool may_merge = largest_crowd_ <= kMostFollowers && largest_crowd_ < most() &&
-                         usual_time() < kLongestBudget / 2;
   step_ = may_merge ? most() : std::max(1, 2 * step_);
   std::fill(widths_.begin() + limit_, widths_.end(), widths_[limit_ - 1]);
   limit_ = std::min(limit_ + step_, most());

@@ -56,6 +56,7 @@ class SlotLimit {
   int samples_ = 0;     // That the levels rest on.
   double noise_ = 0.2;  // Of the logarithm of a call's time.
   int surprises_ = 0;   // Calls in a row that were far slower, or if negative, far quicker.
+  Instant last_cut_short_ = Instant::min();
 
   Sample last_;
   int followers_ = 0;  // Calls in a row that ended with the one before.

@@ -195,6 +195,31 @@ TEST(SlotLimit, ASlowSpellIsNotTakenForAQueue) {
   }
 }
 
+TEST(SlotLimit, AFirstCallFromTheTailHidesNoQueue) {
+  SlotLimit limit(8);
+  for (int crowd = 1; crowd <= 8; ++crowd) {
+    const Duration took = 5s + (crowd - 1) * 350ms;
+    limit.add({Instant(took), took, 1, crowd});
+  }
+  EXPECT_EQ(limit.slots(), 1);
+}
+
+TEST(SlotLimit, AQueueThatShowedInASmallCrowdMayStillBeABatcher) {
+  SlotLimit limit(32);
+  Instant now;
+  const auto add = [&](int crowd) { limit.add({now += 72ms, crowd * 72ms, 1, crowd}); };
+  for (const int crowd : {1, 2, 3}) add(crowd);
+  ASSERT_EQ(limit.slots(), 1);
+  for (int call = 0; call < 8; ++call) add(1);
+  EXPECT_EQ(limit.slots(), 32);
+}
+
+TEST(SlotLimit, OneStallOfTheHostIsNoBatcher) {
+  SlotLimit limit(32);
+  for (int call = 0; call < 32; ++call) limit.add({Instant(1s), 900ms - call * 3ms, 1, 32});
+  EXPECT_FALSE(limit.merges());
+}
+
 TEST(SlotLimit, AModelThatTurnsCallsAwayGetsFewerForAWhile) {
   SlotLimit limit(8);
   for (int call = 0; call < 6; ++call) limit.on_busy(3);
@@ -332,6 +357,15 @@ TEST(Curve, LearnsEverySizeAndFollowsAModelThatSlows) {
     right += learnt && follows;
   }
   EXPECT_GE(right, 0.95 * kSeeds);
+}
+
+TEST(Curve, ThePriceOfASizeThatIsNeverRunExpires) {
+  Curve curve(0.13);
+  for (int call = 0; call < 3; ++call) curve.add({}, 1, 72ms);
+  curve.add({}, 8, 900ms);
+  ASSERT_GT(curve.median(8), 300ms);
+  for (int call = 0; call < 400; ++call) curve.add({}, 1, 72ms);
+  EXPECT_LT(curve.median(8), 150ms);
 }
 
 TEST(Curve, ACallThatWasCutShortCountsAsAtLeastThatLong) {

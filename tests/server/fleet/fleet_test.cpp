@@ -19,6 +19,22 @@ TEST(ServedFleet, LosesLittleToSlotsThatASerialModelDoesNotHave) {
   EXPECT_GT(fleet_on(serial + "8", 12).fresh_share, 0.9 * fleet_on(serial + "1", 12).fresh_share);
 }
 
+// Calls that are given up leave the queue, so those behind them wait less than their crowd says.
+TEST(ServedFleet, FindsTheWidthOfAModelThatDropsLateCalls) {
+  const auto metres = [](int slots) {
+    double sum = 0;
+    for (int seed = 1; seed <= 4; ++seed) {
+      sum += sim::Simulated(
+                 fmt::format("seed = {}\nduration_s = 30\nwarmup_s = 15\nrobots.count = 20\n"
+                             "servers = {{count = 3, runs_at_once = 4, slots = {}}}",
+                             seed, slots))
+                 .report.metres;
+    }
+    return sum;
+  };
+  EXPECT_GT(metres(16), 0.7 * metres(4));
+}
+
 TEST(ServedFleet, IsNotHeldUpByALightlyUsedModelWithAHeavyTail) {
   for (int seed = 1; seed <= 3; ++seed) {
     const sim::Simulated run(fmt::format(
@@ -45,6 +61,10 @@ TEST(ServedFleet, BatchesWithinHalfAMinuteThoughTheModelCompilesOrFailsAtFirst) 
   const double sound = metres_on("batch = 16", 30);
   EXPECT_GT(metres_on("batch = 16, compile_ms = 500", 30), 0.9 * sound);
   EXPECT_GT(metres_on("batch = 16, fails_over_rows = 1, failing_for_s = 5", 30), 0.9 * sound);
+}
+
+TEST(ServedFleet, TheWaitInABatcherWithNoDelayIsNotTakenForItsPace) {
+  EXPECT_GT(metres_on("slots = 32, dynamic_batch = 16", 20), 0.81 * metres_on("batch = 16", 20));
 }
 
 TEST(ServedFleet, SoonDrivesOnTheSizesThatAFailingModelStillTakes) {
