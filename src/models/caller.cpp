@@ -43,67 +43,61 @@ std::vector<Result<Tensors>> make_rows(const Config& config,
 
 }  // namespace
 
-Result<Caller::Exchange> Caller::send(std::span<const Tensors* const> rows, bool with_id,
-                                      Duration timeout, Duration budget) {
+Tensors Caller::join(std::span<const Tensors* const> rows, bool with_id) const {
   Tensors inputs = join_rows(config_, rows);
-  if (with_id) {
-    Tensors ids{{config_.echo.name, Type::kText, {1}, {}, {""}}};
-    ids = join_rows(config_, std::vector<const Tensors*>(rows.size(), &ids));
-    std::ranges::generate(ids.front().strings, unique_id);
-    inputs.push_back(std::move(ids.front()));
-  }
-  return client_.infer(inputs, timeout, budget).map([&](Reply reply) {
-    was_answered_ = was_answered_ || reply.outputs;
-    return Exchange{std::move(inputs), std::move(reply)};
-  });
+  if (!with_id) return inputs;
+  Tensors ids{{config_.echo.name, Type::kText, {1}, {}, {""}}};
+  ids = join_rows(config_, std::vector<const Tensors*>(rows.size(), &ids));
+  std::ranges::generate(ids.front().strings, unique_id);
+  inputs.push_back(std::move(ids.front()));
+  return inputs;
 }
 
 Result<Reply> Caller::ask(std::span<const Tensors* const> rows, Duration timeout, Duration budget) {
-  const bool with_id = std::ranges::count(echoes_, config_.echo.name) > 0;
-  return send(rows, with_id, timeout, budget).map([&](Exchange exchange) {
-    for (const std::string& name : echoes_) {
-      if (!exchange.reply.outputs || is_echo(exchange.inputs, *exchange.reply.outputs, name))
-        continue;
-      client_.hang_up();
-      return Reply{
-          fail("the reply's {} is not its request's, so it is another's answer", quote_name(name))};
-    }
-    return std::move(exchange.reply);
-  });
+  const Tensors inputs = join(rows, std::ranges::count(echoes_, config_.echo.name) > 0);
+  Result<Reply> reply = client_.infer(inputs, timeout, budget);
+  for (const std::string& name : echoes_) {
+    if (!reply || !reply->outputs || is_echo(inputs, *reply->outputs, name)) continue;
+    client_.hang_up();
+    return Reply{
+        fail("the reply's {} is not its request's, so it is another's answer", quote_name(name))};
+  }
+  return reply;
+}
+
+Result<Tensors> Caller::sample(bool with_id) const {
+  return make_inputs(config_, sample_observation(config_), config_.warm_up_timeout)
+      .map([&](const Tensors& row) { return join(std::array{&row}, with_id); });
 }
 
 Result<Caller::WarmUp> Caller::warm_up() {
-  const Result<Tensors> row =
-      make_inputs(config_, sample_observation(config_), config_.warm_up_timeout);
-  if (!row) return tl::unexpected(row.error());
-  const std::array rows{&*row};
   const EchoInput& echo = config_.echo;
   const bool offers_id = !echo.name.empty();
-  Result<Exchange> exchange = send(rows, offers_id, config_.warm_up_timeout, {});
+  Result<Tensors> inputs = sample(offers_id);
+  if (!inputs) return tl::unexpected(inputs.error());
+  Result<Reply> reply = client_.infer(*inputs, config_.warm_up_timeout, {});
   // A model may refuse an input that it does not know.
-  if (exchange && exchange->reply.blames_inputs() && offers_id && !echo.required) {
-    exchange = send(rows, false, config_.warm_up_timeout, {});
+  const bool is_refused = reply && reply->blames_inputs() && offers_id && !echo.required;
+  if (is_refused) {
+    inputs->pop_back();
+    reply = client_.infer(*inputs, config_.warm_up_timeout, {});
   }
-  if (!exchange) return tl::unexpected(exchange.error());
-  Result<wire::ModelOutput> output = read_output(config_, exchange->reply);
+  if (!reply) return tl::unexpected(reply.error());
+  was_answered_ = reply->outputs.has_value();
+  Result<wire::ModelOutput> output = read_output(config_, *reply);
   if (!output) return tl::unexpected(output.error());
 
-  Tensors& outputs = *exchange->reply.outputs;
-  echoes_.clear();
-  if (offers_id) {
-    const bool was_sent = find_tensor(exchange->inputs, echo.name).has_value();
-    if (is_echo(exchange->inputs, outputs, echo.name)) {
-      echoes_.push_back(echo.name);
-    } else if (echo.required || (was_sent && find_tensor(outputs, echo.name))) {
-      return fail(
-          R"(the reply's {} is not its request's: have the model send it back, or set model.echo.name = "")",
-          quote_name(echo.name));
-    }
-    if (is_echo(exchange->inputs, outputs, config_.state.name)) {
-      echoes_.push_back(config_.state.name);
-    }
+  Tensors& outputs = *reply->outputs;
+  if (offers_id && is_echo(*inputs, outputs, echo.name)) {
+    echoes_.push_back(echo.name);
+  } else if (offers_id && (echo.required || (!is_refused && find_tensor(outputs, echo.name)))) {
+    return fail(
+        R"(the reply's {} is not its request's: have the model send it back, or set model.echo.name = "")",
+        quote_name(echo.name));
   }
-  return WarmUp{std::move(exchange->inputs), std::move(outputs), std::move(*output)};
+  if (offers_id && is_echo(*inputs, outputs, config_.state.name))
+    echoes_.push_back(config_.state.name);
+  return WarmUp{std::move(outputs), std::move(*output)};
 }
 
 Result<server::ModelOutputs> Caller::answer(std::span<const wire::Observation> rows,

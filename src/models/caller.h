@@ -18,12 +18,13 @@ class Caller {
   Caller(const Config& config, Client& client) : config_(config), client_(client) {}
 
   struct WarmUp {
-    Tensors inputs;
     Tensors outputs;
     wire::ModelOutput output;
   };
   // Comes first. It makes one good call, and learns what the model echoes.
   Result<WarmUp> warm_up();
+  // What that call sends.
+  [[nodiscard]] Result<Tensors> sample(bool with_id) const;
   // The model has given tensors, of use or not.
   [[nodiscard]] bool was_answered() const { return was_answered_; }
   // The inputs that a reply is checked against.
@@ -35,14 +36,8 @@ class Caller {
                                       std::optional<Duration> budget);
 
  private:
-  struct Exchange {
-    Tensors inputs;
-    Reply reply;
-  };
-
-  Result<Exchange> send(std::span<const Tensors* const> rows, bool with_id, Duration timeout,
-                        Duration budget);
-  // As send(), but a reply that does not echo what it should is turned into a failure.
+  [[nodiscard]] Tensors join(std::span<const Tensors* const> rows, bool with_id) const;
+  // A reply that does not echo what it should is turned into a failure.
   Result<Reply> ask(std::span<const Tensors* const> rows, Duration timeout, Duration budget);
 
   const Config& config_;

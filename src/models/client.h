@@ -40,7 +40,7 @@ class Client {
   // The next call makes a new connection.
   virtual void hang_up() = 0;
   // Fails if the model declares inputs that differ from these.
-  virtual Result<> compare_with_declared(const Tensors& inputs) = 0;
+  virtual Result<> compare_with_declared(const Tensors& /*inputs*/) { return {}; }
 };
 
 // No other call, on any connection or server, has this id.
@@ -61,13 +61,12 @@ inline std::string excerpt(std::string_view text) {
                      text.substr(text.size() - kEndBytes));
 }
 
-// `config` must outlive the Client.
-Result<std::unique_ptr<Client>> open_openpi(const Config& config, const std::stop_token& stop);
-Result<std::unique_ptr<Client>> open_kserve(const Config& config, const std::stop_token& stop);
+// `config` must outlive the Client, which connects when it is first used.
+std::unique_ptr<Client> openpi_client(const Config& config, const std::stop_token& stop);
+std::unique_ptr<Client> kserve_client(const Config& config, const std::stop_token& stop);
 
-inline Result<std::unique_ptr<Client>> open_client(const Config& config,
-                                                   const std::stop_token& stop) {
-  return (config.url.protocol == Protocol::kOpenpi ? open_openpi : open_kserve)(config, stop);
+inline std::unique_ptr<Client> make_client(const Config& config, const std::stop_token& stop) {
+  return (config.url.protocol == Protocol::kOpenpi ? openpi_client : kserve_client)(config, stop);
 }
 
 }  // namespace leash::models

@@ -15,53 +15,46 @@ namespace {
 
 constexpr std::size_t kColours = 3;
 
-Shape image_shape(const ImageInput& image) {
-  const auto height = static_cast<std::size_t>(image.height);
-  const auto width = static_cast<std::size_t>(image.width);
-  switch (image.layout) {
-    case Layout::kHwc:
-      return {height, width, image.frames * kColours};
-    case Layout::kChw:
-      return {image.frames * kColours, height, width};
-    case Layout::kThwc:
-      return {image.frames, height, width, kColours};
-    case Layout::kTchw:
-      return {image.frames, kColours, height, width};
-  }
-  return {};
-}
-
-// How many elements apart neighbours lie in the tensor.
-struct Strides {
+// A tensor's shape, and how many elements apart neighbours lie in it.
+struct Arrangement {
+  Shape shape;
   std::size_t frame;
   std::size_t pixel;
   std::size_t colour;
 };
 
-Strides strides_of(const ImageInput& image, std::size_t pixels) {
-  if (image.layout == Layout::kHwc) return {kColours, image.frames * kColours, 1};
-  if (image.layout == Layout::kThwc) return {pixels * kColours, kColours, 1};
-  return {pixels * kColours, 1, pixels};
+Arrangement arrangement_of(const ImageInput& image) {
+  const auto height = static_cast<std::size_t>(image.height);
+  const auto width = static_cast<std::size_t>(image.width);
+  const std::size_t channels = image.frames * kColours;
+  const std::size_t frame = height * width * kColours;
+  if (image.layout == Layout::kHwc) return {{height, width, channels}, kColours, channels, 1};
+  if (image.layout == Layout::kChw) return {{channels, height, width}, frame, 1, height * width};
+  if (image.layout == Layout::kThwc)
+    return {{image.frames, height, width, kColours}, frame, kColours, 1};
+  return {{image.frames, kColours, height, width}, frame, 1, height * width};
 }
 
 // Lays decoded frames out as the model wants them, with convert(byte, colour) for each element.
-template <typename Element, typename Convert>
-std::string arrange(const ImageInput& image, const std::vector<std::string>& frames,
-                    Convert convert) {
+template <typename Element>
+Tensor arrange(const ImageInput& image, Type type, const std::vector<std::string>& frames,
+               auto convert) {
   const std::size_t pixels = frames.front().size() / kColours;
-  const Strides strides = strides_of(image, pixels);
+  const Arrangement strides = arrangement_of(image);
   std::string numbers(frames.size() * pixels * kColours * sizeof(Element), '\0');
-  for (std::size_t frame = 0; frame < frames.size(); ++frame) {
-    for (std::size_t colour = 0; colour < kColours; ++colour) {
+  for (std::size_t colour = 0; colour < kColours; ++colour) {
+    std::array<Element, 256> levels{};
+    for (std::size_t byte = 0; byte < levels.size(); ++byte) levels[byte] = convert(byte, colour);
+    for (std::size_t frame = 0; frame < frames.size(); ++frame) {
       const char* from = &frames[frame][colour];
       char* to = &numbers[(frame * strides.frame + colour * strides.colour) * sizeof(Element)];
       for (std::size_t pixel = 0; pixel < pixels; ++pixel) {
-        const Element value = convert(static_cast<std::uint8_t>(from[pixel * kColours]), colour);
+        const Element value = levels[static_cast<std::uint8_t>(from[pixel * kColours])];
         std::memcpy(to + pixel * strides.pixel * sizeof(Element), &value, sizeof(Element));
       }
     }
   }
-  return numbers;
+  return {image.name, type, strides.shape, std::move(numbers)};
 }
 
 Result<Tensor> image_tensor(const ImageInput& image, std::vector<std::string> frames) {
@@ -75,26 +68,15 @@ Result<Tensor> image_tensor(const ImageInput& image, std::vector<std::string> fr
   if (image.pixels == Pixels::kJpeg) {
     return Tensor{image.name, Type::kBlob, {image.frames}, {}, std::move(frames)};
   }
-  if (image.pixels == Pixels::kUint8 && image.frames == 1 && image.layout == Layout::kHwc) {
-    return Tensor{image.name, Type::kUint8, image_shape(image), std::move(frames.front())};
+  if (image.pixels == Pixels::kFloat32) {
+    return arrange<float>(image, Type::kFloat32, frames, [&](std::size_t byte, std::size_t colour) {
+      return (static_cast<float>(byte) / 255 - image.mean[colour]) / image.deviation[colour];
+    });
   }
-  if (image.pixels == Pixels::kUint8) {
-    const auto keep = [](std::uint8_t byte, std::size_t) { return byte; };
-    return Tensor{image.name, Type::kUint8, image_shape(image),
-                  arrange<std::uint8_t>(image, frames, keep)};
+  if (image.frames == 1 && image.layout == Layout::kHwc) {
+    return Tensor{image.name, Type::kUint8, arrangement_of(image).shape, std::move(frames.front())};
   }
-  std::array<std::array<float, 256>, kColours> levels{};
-  for (std::size_t colour = 0; colour < kColours; ++colour) {
-    for (std::size_t byte = 0; byte < 256; ++byte) {
-      levels[colour][byte] =
-          (static_cast<float>(byte) / 255 - image.mean[colour]) / image.deviation[colour];
-    }
-  }
-  const auto normalise = [&](std::uint8_t byte, std::size_t colour) {
-    return levels[colour][byte];
-  };
-  return Tensor{image.name, Type::kFloat32, image_shape(image),
-                arrange<float>(image, frames, normalise)};
+  return arrange<std::uint8_t>(image, Type::kUint8, frames, [](auto byte, auto) { return byte; });
 }
 
 Result<Tensor> camera_tensor(const ImageInput& image, const wire::Observation& observation) {
@@ -114,15 +96,12 @@ Result<Tensor> camera_tensor(const ImageInput& image, const wire::Observation& o
   return image_tensor(image, std::move(frames));
 }
 
-std::string plain_picture(const ImageInput& image, char shade) {
-  return encode_jpeg(std::string(kColours * image.width * image.height, shade), image.width,
-                     image.height);
-}
-
 Result<Tensor> goal_tensor(const GoalInput& goal, const wire::Observation& observation) {
   if (!observation.goal().empty()) return image_tensor(goal.image, {observation.goal()});
   if (goal.mask_name.empty()) return fail("the model takes a goal image, and the task has none");
-  return image_tensor(goal.image, {plain_picture(goal.image, 0)});
+  const ImageInput& image = goal.image;
+  const std::string black(kColours * image.width * image.height, '\0');
+  return image_tensor(image, {encode_jpeg(black, image.width, image.height)});
 }
 
 Result<Tensor> state_tensor(const StateInput& state, const wire::Observation& observation) {

@@ -3,7 +3,6 @@
 #include <fmt/ranges.h>
 
 #include <algorithm>
-#include <boost/endian/conversion.hpp>
 #include <charconv>
 #include <cmath>
 #include <nlohmann/json.hpp>
@@ -40,21 +39,10 @@ std::size_t count_in(const Json& number) {
   return number.get_ref<const Json::number_unsigned_t&>();
 }
 
-std::string join_strings(const std::vector<std::string>& strings) {
-  std::string bytes;
-  for (const std::string& string : strings) {
-    std::array<unsigned char, kLengthBytes> length{};
-    boost::endian::store_little_u32(length.data(), string.size());
-    bytes.append(length.begin(), length.end()).append(string);
-  }
-  return bytes;
-}
-
 Result<std::vector<std::string>> split_strings(std::string_view bytes) {
   std::vector<std::string> strings;
   while (bytes.size() >= kLengthBytes) {
-    const std::size_t length =
-        boost::endian::load_little_u32(reinterpret_cast<const unsigned char*>(bytes.data()));
+    const auto length = static_cast<std::size_t>(info(Type::kUint32).load(bytes.data()));
     if (length > bytes.size() - kLengthBytes) break;
     strings.emplace_back(bytes.substr(kLengthBytes, length));
     bytes.remove_prefix(kLengthBytes + length);
@@ -70,14 +58,13 @@ void fill_from_json(Tensor& tensor, const Json& data) {
   } else if (tensor.holds_strings()) {
     tensor.strings.push_back(data.get<std::string>());
   } else if (tensor.type == Type::kUint8) {
-    const auto byte = static_cast<std::uint8_t>(std::clamp(data.get<double>(), 0.0, 255.0));
-    tensor.numbers.push_back(static_cast<char>(byte));
+    info(tensor.type).append(tensor.numbers, std::clamp(data.get<double>(), 0.0, 255.0));
   } else {
     if (tensor.type != Type::kFloat32) tensor.type = Type::kFloat64;
     const double value = data.is_null()      ? NAN
                          : data.is_boolean() ? static_cast<double>(data.get<bool>())
                                              : data.get<double>();
-    tensor.numbers += number_tensor("", tensor.type, {&value, 1}).numbers;
+    info(tensor.type).append(tensor.numbers, value);
   }
 }
 
@@ -164,7 +151,11 @@ Body pack(Direction direction, const Message& message) {
   body.json_bytes = body.bytes.size();
   body.bytes.reserve(body.json_bytes + binary_bytes);
   for (const Tensor& tensor : message.tensors) {
-    body.bytes.append(tensor.numbers).append(join_strings(tensor.strings));
+    body.bytes += tensor.numbers;
+    for (const std::string& string : tensor.strings) {
+      info(Type::kUint32).append(body.bytes, static_cast<double>(string.size()));
+      body.bytes += string;
+    }
   }
   return body;
 }

@@ -60,31 +60,54 @@ Result<std::vector<float>> chosen_values(const Output& output, const Tensor& ten
   });
 }
 
-// A reply to one row may leave out the first dimension.
-Result<Tensor> own_part(const Tensor& tensor, std::size_t row, std::size_t rows) {
-  return rows == 1 ? tensor : row_of(tensor, row, rows);
+Result<double> single_number(const Tensor& tensor) {
+  const Result<std::vector<double>> numbers = numbers_of(tensor);
+  if (!numbers) return tl::unexpected(numbers.error());
+  if (numbers->size() != 1) return fail("{} must hold one number for each frame", describe(tensor));
+  return numbers->front();
 }
 
-Result<double> single_number(const Tensors& outputs, const std::string& name, std::size_t row,
-                             std::size_t rows) {
-  return find_tensor(outputs, name).and_then([&](const Tensor* tensor) {
-    return own_part(*tensor, row, rows)
-        .and_then(numbers_of)
-        .and_then([&](const std::vector<double>& numbers) -> Result<double> {
-          if (numbers.size() == 1) return numbers.front();
-          return fail("{} must hold one number for each frame", describe(*tensor));
-        });
-  });
-}
+}  // namespace
 
-Result<> add_named(const Output& wanted, const Tensors& outputs, std::size_t row, std::size_t rows,
-                   wire::ModelOutput& output) {
+Result<wire::ModelOutput> read_output(const Config& config, const Reply& reply, std::size_t row,
+                                      std::size_t rows) {
+  if (!reply.outputs) return tl::unexpected(reply.outputs.error());
+  const Output& wanted = config.output;
+  // A reply to one row may leave out the first dimension.
+  const auto own_part = [&](const Tensor* tensor) -> Result<Tensor> {
+    return rows == 1 ? *tensor : row_of(*tensor, row, rows);
+  };
+  const Result<const Tensor*> tensor = find_tensor(*reply.outputs, wanted.name);
+  if (!tensor) {
+    return fail(
+        "in the reply {}: mend model.output.name, or have the model return an array of floats (for "
+        "openpi, a numpy array in a dict)",
+        tensor.error().message);
+  }
+  const Result<std::vector<float>> values =
+      own_part(*tensor).and_then([&](const Tensor& own) { return chosen_values(wanted, own); });
+  if (!values) return tl::unexpected(values.error());
+  const Result<wire::ModelVersion> version = version_of(config, reply);
+  if (!version) return tl::unexpected(version.error());
+
+  wire::ModelOutput output;
+  output.set_kind(wanted.kind);
+  output.set_step_us(static_cast<std::uint32_t>(wanted.step.count()));
+  output.set_linear_scale(wanted.linear_scale);
+  output.set_angular_scale(wanted.angular_scale);
+  output.mutable_values()->Add(values->begin(), values->end());
+  *output.mutable_version() = *version;
+  // A model that gave up has nothing else to say.
+  if (values->empty()) return output;
   const auto add = [&](const std::string& name, const std::string& source) {
-    return single_number(outputs, source, row, rows).map([&](double value) {
-      wire::NamedValue& named = *output.add_named();
-      named.set_name(name);
-      named.set_value(value);
-    });
+    return find_tensor(*reply.outputs, source)
+        .and_then(own_part)
+        .and_then(single_number)
+        .map([&](double value) {
+          wire::NamedValue& named = *output.add_named();
+          named.set_name(name);
+          named.set_value(value);
+        });
   };
   const Result<> done = add("done", wanted.done.empty() ? "done" : wanted.done);
   if (!done && !wanted.done.empty()) {
@@ -95,41 +118,7 @@ Result<> add_named(const Output& wanted, const Tensors& outputs, std::size_t row
       return fail("in the reply {}: mend model.output.named", added.error().message);
     }
   }
-  return {};
-}
-
-}  // namespace
-
-Result<wire::ModelOutput> read_output(const Config& config, const Reply& reply, std::size_t row,
-                                      std::size_t rows) {
-  if (!reply.outputs) return tl::unexpected(reply.outputs.error());
-  const Result<const Tensor*> tensor = find_tensor(*reply.outputs, config.output.name);
-  if (!tensor) {
-    return fail(
-        "in the reply {}: mend model.output.name, or have the model return an array of floats (for "
-        "openpi, a numpy array in a dict)",
-        tensor.error().message);
-  }
-  const Result<std::vector<float>> values =
-      own_part(**tensor, row, rows).and_then([&](const Tensor& own) {
-        return chosen_values(config.output, own);
-      });
-  if (!values) return tl::unexpected(values.error());
-  const Result<wire::ModelVersion> version = version_of(config, reply);
-  if (!version) return tl::unexpected(version.error());
-
-  wire::ModelOutput output;
-  output.set_kind(config.output.kind);
-  output.set_step_us(static_cast<std::uint32_t>(config.output.step.count()));
-  output.set_linear_scale(config.output.linear_scale);
-  output.set_angular_scale(config.output.angular_scale);
-  output.mutable_values()->Add(values->begin(), values->end());
-  *output.mutable_version() = *version;
-  // A model that gave up has nothing else to say.
-  if (values->empty()) return output;
-  return add_named(config.output, *reply.outputs, row, rows, output).map([&] {
-    return std::move(output);
-  });
+  return output;
 }
 
 }  // namespace leash::models

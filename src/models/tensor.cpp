@@ -14,51 +14,49 @@ namespace {
 
 static_assert(std::endian::native == std::endian::little, "Tensors are copied as they lie");
 
-constexpr std::array kTypes{
-    TypeInfo{Type::kUint16, 2, "UINT16", "<u2"}, TypeInfo{Type::kUint32, 4, "UINT32", "<u4"},
-    TypeInfo{Type::kUint64, 8, "UINT64", "<u8"}, TypeInfo{Type::kInt8, 1, "INT8", "|i1"},
-    TypeInfo{Type::kInt16, 2, "INT16", "<i2"},   TypeInfo{Type::kBool, 1, "BOOL", "|b1"},
-    TypeInfo{Type::kInt32, 4, "INT32", "<i4"},   TypeInfo{Type::kInt64, 8, "INT64", "<i8"},
-    TypeInfo{Type::kUint8, 1, "UINT8", "|u1"},   TypeInfo{Type::kFloat16, 2, "FP16", "<f2"},
-    TypeInfo{Type::kFloat32, 4, "FP32", "<f4"},  TypeInfo{Type::kFloat64, 8, "FP64", "<f8"},
-    TypeInfo{Type::kBlob, 0, "BYTES", "bytes"},  TypeInfo{Type::kText, 0, "BYTES", "str"},
-};
+template <typename Element>
+double load(const char* bytes) {
+  Element element{};
+  std::memcpy(&element, bytes, sizeof element);
+  return static_cast<double>(element);
+}
 
-float from_half(std::uint16_t bits) {
+double load_half(const char* bytes) {
+  const auto bits = static_cast<int>(load<std::uint16_t>(bytes));
   const int exponent = (bits >> 10) & 0x1f;
-  const auto fraction = static_cast<float>(bits & 0x3ff);
-  float size = std::ldexp(exponent == 0 ? fraction : fraction + 1024, std::max(exponent, 1) - 25);
+  const int fraction = bits & 0x3ff;
+  double size = std::ldexp(exponent == 0 ? fraction : fraction + 1024, std::max(exponent, 1) - 25);
   if (exponent == 0x1f) size = fraction == 0 ? INFINITY : NAN;
   return (bits >> 15) != 0 ? -size : size;
 }
 
-// Calls use(Element{}) with the C++ type that a number is stored as.
-template <typename Use>
-auto with_element(Type type, Use use) {
-  switch (type) {
-    case Type::kUint32:
-      return use(std::uint32_t{});
-    case Type::kUint64:
-      return use(std::uint64_t{});
-    case Type::kInt8:
-      return use(std::int8_t{});
-    case Type::kInt16:
-      return use(std::int16_t{});
-    case Type::kInt32:
-      return use(std::int32_t{});
-    case Type::kInt64:
-      return use(std::int64_t{});
-    case Type::kUint16:
-    case Type::kFloat16:
-      return use(std::uint16_t{});
-    case Type::kFloat32:
-      return use(float{});
-    case Type::kFloat64:
-      return use(double{});
-    default:
-      return use(std::uint8_t{});
-  }
+template <typename Element>
+void append(std::string& bytes, double value) {
+  const auto element = static_cast<Element>(value);
+  bytes.append(reinterpret_cast<const char*>(&element), sizeof element);
 }
+
+template <typename Element>
+constexpr TypeInfo stored_as(Type type, std::string_view kserve, std::string_view numpy) {
+  return {type, sizeof(Element), kserve, numpy, load<Element>, append<Element>};
+}
+
+constexpr std::array kTypes{
+    stored_as<std::uint8_t>(Type::kBool, "BOOL", "|b1"),
+    stored_as<std::uint8_t>(Type::kUint8, "UINT8", "|u1"),
+    stored_as<std::uint16_t>(Type::kUint16, "UINT16", "<u2"),
+    stored_as<std::uint32_t>(Type::kUint32, "UINT32", "<u4"),
+    stored_as<std::uint64_t>(Type::kUint64, "UINT64", "<u8"),
+    stored_as<std::int8_t>(Type::kInt8, "INT8", "|i1"),
+    stored_as<std::int16_t>(Type::kInt16, "INT16", "<i2"),
+    stored_as<std::int32_t>(Type::kInt32, "INT32", "<i4"),
+    stored_as<std::int64_t>(Type::kInt64, "INT64", "<i8"),
+    TypeInfo{Type::kFloat16, 2, "FP16", "<f2", load_half},
+    stored_as<float>(Type::kFloat32, "FP32", "<f4"),
+    stored_as<double>(Type::kFloat64, "FP64", "<f8"),
+    TypeInfo{Type::kBlob, 0, "BYTES", "bytes"},
+    TypeInfo{Type::kText, 0, "BYTES", "str"},
+};
 
 Result<> fills_its_shape(const Tensor& tensor) {
   std::size_t wanted = tensor.holds_strings() ? 1 : info(tensor.type).bytes;
@@ -91,30 +89,19 @@ Tensor float_tensor(std::string name, Shape shape, std::span<const float> values
 
 Tensor number_tensor(std::string name, Type type, std::span<const double> values) {
   Tensor tensor{std::move(name), type, {values.size()}};
-  with_element(type, [&]<typename Element>(Element) {
-    for (const double value : values) {
-      const auto element = static_cast<Element>(value);
-      tensor.numbers.append(reinterpret_cast<const char*>(&element), sizeof element);
-    }
-  });
+  for (const double value : values) info(type).append(tensor.numbers, value);
   return tensor;
 }
 
 Result<std::vector<double>> numbers_of(const Tensor& tensor) {
   if (tensor.holds_strings()) return fail("{} must hold numbers", describe(tensor));
   return fills_its_shape(tensor).map([&] {
-    return with_element(tensor.type, [&]<typename Element>(Element element) {
-      std::vector<double> values(tensor.numbers.size() / sizeof element);
-      for (std::size_t i = 0; i < values.size(); ++i) {
-        std::memcpy(&element, &tensor.numbers[i * sizeof element], sizeof element);
-        if constexpr (std::is_same_v<Element, std::uint16_t>) {
-          values[i] = tensor.type == Type::kFloat16 ? double{from_half(element)} : element;
-        } else {
-          values[i] = static_cast<double>(element);
-        }
-      }
-      return values;
-    });
+    const TypeInfo& type = info(tensor.type);
+    std::vector<double> values(tensor.numbers.size() / type.bytes);
+    for (std::size_t i = 0; i < values.size(); ++i) {
+      values[i] = type.load(&tensor.numbers[i * type.bytes]);
+    }
+    return values;
   });
 }
 

@@ -48,12 +48,14 @@ struct Tensor {
 
 using Tensors = std::vector<Tensor>;
 
-// A type's name in each protocol.
+// A type's name in each protocol, and how a number of it is stored.
 struct TypeInfo {
   Type type;
   std::size_t bytes;
   std::string_view kserve;
   std::string_view numpy;
+  double (*load)(const char* bytes) = nullptr;
+  void (*append)(std::string& bytes, double value) = nullptr;
 };
 
 const TypeInfo& info(Type type);

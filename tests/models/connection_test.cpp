@@ -148,7 +148,7 @@ TEST(Connection, DoesNotWaitOutADelayedAcknowledgementBetweenHeaderAndBody) {
   const Config config =
       parse_config(fmt::format("url = 'http://127.0.0.1:{}/v2/models/m'", listener->port()))
           .value();
-  const auto client = open_client(config, {}).value();
+  const auto client = make_client(config, {});
   // Each would take 40 ms or more. A busy machine can slow a call, but never hurry one.
   int quick = 0;  // In a row.
   for (int call = 0; call < 500 && quick < 5; ++call) {

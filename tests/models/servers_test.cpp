@@ -261,7 +261,8 @@ TEST_F(Openpi, AModelThatTakesNoIdServesWithoutOne) {
 
 TEST_F(Openpi, ServesOverTheConnectionsThatTheModelAllows) {
   serve([open = std::make_shared<std::atomic<int>>(),
-         speak = lab::openpi_session(echo_.service("a"))](lab::Connection& connection) {
+         speak =
+             lab::session_for(Protocol::kOpenpi, echo_.service("a"))](lab::Connection& connection) {
     if (++*open <= 2) speak(connection);
     --*open;
   });

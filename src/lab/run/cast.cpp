@@ -48,11 +48,11 @@ class SleepingModel final : public server::Model {
 
 }  // namespace
 
-Result<std::unique_ptr<server::Model>> open_model(Station& station) {
+Result<std::shared_ptr<server::Model>> open_model(Station& station) {
   if (is_adapted(station.scenario.server_group(station.node))) {
     return open_adapted_model(station.scenario, station.node, station.seed, station.loop);
   }
-  return std::make_unique<SleepingModel>(station);
+  return std::make_shared<SleepingModel>(station);
 }
 
 Result<records::Writer> open_records(const Station& station) {

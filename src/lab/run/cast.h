@@ -30,7 +30,7 @@ Result<> run_bare_timer(const Site& site);
 Result<> run_robot_over(Station& station, wire::Network& network,
                         const std::function<void(wire::Node&)>& drive);
 // The scenario's model for this server, on its loop. Put a RecordedModel in front of it.
-Result<std::unique_ptr<server::Model>> open_model(Station& station);
+Result<std::shared_ptr<server::Model>> open_model(Station& station);
 // For what a relay or a server has to record before it sends.
 Result<records::Writer> open_records(const Station& station);
 

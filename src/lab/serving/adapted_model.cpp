@@ -4,33 +4,13 @@
 #include "models/models.h"
 
 namespace leash::lab {
-namespace {
 
-// Keeps the served fake alive for as long as its adapter.
-class AdaptedModel final : public server::Model {
- public:
-  AdaptedModel(std::unique_ptr<Listener> fake, std::unique_ptr<server::Model> adapter)
-      : fake_(std::move(fake)), adapter_(std::move(adapter)) {}
-
-  void open(Instant now, server::ModelListener& listener) override {
-    adapter_->open(now, listener);
-  }
-  void start(Instant now, const server::ModelCall& call) override { adapter_->start(now, call); }
-  void cancel(Instant now, server::CallId call) override { adapter_->cancel(now, call); }
-
- private:
-  std::unique_ptr<Listener> fake_;
-  std::unique_ptr<server::Model> adapter_;
-};
-
-}  // namespace
-
-Result<std::unique_ptr<server::Model>> open_adapted_model(const Scenario& scenario,
+Result<std::shared_ptr<server::Model>> open_adapted_model(const Scenario& scenario,
                                                           NodeIndex server, std::uint64_t seed,
                                                           io::Loop& loop) {
   const ServerGroup& group = scenario.server_group(server);
   std::string url = group.model_url;
-  std::unique_ptr<Listener> fake;
+  std::shared_ptr<Listener> fake;
   if (url.empty()) {
     const auto protocol =
         group.adapter == Adapter::kOpenpi ? models::Protocol::kOpenpi : models::Protocol::kKserve;
@@ -49,8 +29,9 @@ Result<std::unique_ptr<server::Model>> open_adapted_model(const Scenario& scenar
                         .version = group.model_version,
                         .max_batch = static_cast<std::size_t>(group.batch)};
   if (fake != nullptr && group.cancel_step > 0s) config.budget.name = kBudgetName;
-  return std::make_unique<AdaptedModel>(std::move(fake),
-                                        models::connect(config, group.slots, loop));
+  // The served fake lives as long as its adapter.
+  return std::shared_ptr<server::Model>(models::connect(config, group.slots, loop).release(),
+                                        [fake](server::Model* adapter) { delete adapter; });
 }
 
 }  // namespace leash::lab

@@ -16,7 +16,7 @@ inline bool is_adapted(const ServerGroup& group) {
 
 // Connects to the group's model_url, or else to a fake model of its own on a free port. The loop
 // keeps the server's Node::clock, and it and `scenario` must outlive the Model.
-Result<std::unique_ptr<server::Model>> open_adapted_model(const Scenario& scenario,
+Result<std::shared_ptr<server::Model>> open_adapted_model(const Scenario& scenario,
                                                           NodeIndex server, std::uint64_t seed,
                                                           io::Loop& loop);
 

@@ -52,10 +52,14 @@ Result<Frames> read_frames(const Tensors& inputs, int most_rows) {
 }
 
 // One tensor holds plans of one length, so in a batch a row of another is spoilt by NaNs instead.
-Tensors write_reply(std::span<const wire::ModelOutput> outputs, bool is_batch) {
-  const int length = outputs.size() == 1 ? outputs.front().values_size() : 2 * FakePolicy::kSteps;
+Tensors write_reply(std::span<const wire::ModelOutput> outputs, bool is_batch, bool gave_up) {
+  const int length = gave_up               ? 0
+                     : outputs.size() == 1 ? outputs.front().values_size()
+                                           : 2 * FakePolicy::kSteps;
   std::vector<float> values;
+  std::vector<float> done;
   for (const wire::ModelOutput& output : outputs) {
+    if (!output.named().empty()) done.push_back(static_cast<float>(output.named(0).value()));
     if (output.values_size() == length) {
       values.insert(values.end(), output.values().begin(), output.values().end());
     } else {
@@ -65,19 +69,9 @@ Tensors write_reply(std::span<const wire::ModelOutput> outputs, bool is_batch) {
   models::Shape shape{static_cast<std::size_t>(length / 2), 2};
   if (is_batch) shape.insert(shape.begin(), outputs.size());
   Tensors reply{models::float_tensor(models::Output().name, shape, values)};
-  std::vector<float> done;
-  for (const wire::ModelOutput& output : outputs) {
-    if (!output.named().empty()) done.push_back(static_cast<float>(output.named(0).value()));
-  }
   if (done.size() == outputs.size())
     reply.push_back(models::float_tensor("done", {done.size()}, done));
   return reply;
-}
-
-Tensors no_steps(const Frames& frames) {
-  return {models::float_tensor(
-      models::Output().name,
-      frames.is_batch ? models::Shape{frames.rows.size(), 0, 2} : models::Shape{0, 2}, {})};
 }
 
 std::optional<Duration> budget_in(const Tensors& inputs) {
@@ -119,7 +113,7 @@ class SharedModel {
     const std::optional<Duration> budget = budget_in(inputs);
     const bool finished = work(lock, outputs.size(), budget ? budget : timeout, stop);
     if (!finished && !budget) return Tensors();
-    Tensors reply = finished ? write_reply(outputs, frames->is_batch) : no_steps(*frames);
+    Tensors reply = write_reply(outputs, frames->is_batch, !finished);
     if (const auto id = models::find_tensor(inputs, models::Config().echo.name)) {
       reply.push_back(**id);
     }

@@ -26,13 +26,7 @@ struct Service {
       infer_within;
 };
 
-Session openpi_session(Service service);
-Session kserve_session(Service service);
-
-inline Session session_for(models::Protocol protocol, Service service) {
-  return (protocol == models::Protocol::kOpenpi ? openpi_session
-                                                : kserve_session)(std::move(service));
-}
+Session session_for(models::Protocol protocol, Service service);
 
 // KServe's name for the served model.
 inline constexpr std::string_view kServedName = "fake";

@@ -113,25 +113,19 @@ Result<std::string> check_batch(const Config& config, Caller& caller) {
           : "The echo shows their order");
 }
 
-bool takes_only_json(Config config) {
-  if (config.url.protocol != Protocol::kKserve || config.json_tensors) return false;
+bool takes_only_json(Config config, const Tensors& inputs) {
+  if (config.url.protocol != Protocol::kKserve || config.json_tensors || config.sends_jpegs())
+    return false;
   config.json_tensors = true;
-  const auto client = open_client(config, {});
-  const auto row = make_inputs(config, sample_observation(config), config.warm_up_timeout);
-  if (config.sends_jpegs() || !client || !row) return false;
-  const Result<Reply> reply =
-      (*client)->infer(join_rows(config, std::array{&*row}), config.warm_up_timeout, {});
+  const Result<Reply> reply = make_client(config, {})->infer(inputs, config.warm_up_timeout, {});
   return reply && reply->outputs;
 }
 
-Result<std::string> call(const Config& config, Client& client, const Tensors& inputs) {
-  if (Result<> fits = client.compare_with_declared(inputs); !fits)
-    return tl::unexpected(fits.error());
-  Caller caller(config, client);
+Result<std::string> call(const Config& config, Caller& caller, const Tensors& inputs) {
   const Instant start = io::system_clock().now();
   const Result<Caller::WarmUp> warm = caller.warm_up();
   const Duration took = io::system_clock().now() - start;
-  if (!warm && !caller.was_answered() && takes_only_json(config)) {
+  if (!warm && !caller.was_answered() && takes_only_json(config, inputs)) {
     return fail(R"({}
 It answers the same call in JSON: set model.tensors = "json")",
                 warm.error().message);
@@ -150,16 +144,16 @@ It answers the same call in JSON: set model.tensors = "json")",
 }  // namespace
 
 Result<std::string> check(const Config& config) {
-  Result<Tensors> row = make_inputs(config, sample_observation(config), config.warm_up_timeout);
-  if (!row) return tl::unexpected(row.error());
-  if (config.echo.required && !config.echo.name.empty()) {
-    row->push_back({config.echo.name, Type::kText, {1}, {}, {""}});
-  }
-  const Tensors inputs = join_rows(config, std::array<const Tensors*, 1>{&*row});
-  return open_client(config, {}).and_then([&](const auto& client) {
-    return call(config, *client, inputs).map_error([&](const Error& error) {
-      return Error{fmt::format("{}\n{}", error.message, list("input", inputs))};
-    });
+  const std::unique_ptr<Client> client = make_client(config, {});
+  Caller caller(config, *client);
+  const Result<Tensors> inputs = caller.sample(config.echo.required && !config.echo.name.empty());
+  if (!inputs) return tl::unexpected(inputs.error());
+  return client->probe().and_then([&] {
+    return client->compare_with_declared(*inputs)
+        .and_then([&] { return call(config, caller, *inputs); })
+        .map_error([&](const Error& error) {
+          return Error{error.message + "\n" + list("input", *inputs)};
+        });
   });
 }
 

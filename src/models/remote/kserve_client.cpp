@@ -113,22 +113,16 @@ class KserveClient final : public Client {
     Socket& socket = is_new ? socket_.emplace(stop_) : *socket_;
     socket.expire_after(timeout);
     Result<> done = is_new ? socket.connect(config_) : Result<>();
-    if (done) {
-      done = socket.run("sending a request", [&](auto handler) {
-        http::async_write(socket.stream(), request, handler);
-      });
-    }
+    const auto then = [&](std::string_view doing, auto start) {
+      if (done) done = socket.run(doing, start);
+    };
+    Stream& stream = socket.stream();
+    then("sending a request", [&](auto end) { http::async_write(stream, request, end); });
     // The header is read alone because Beast 1.74 otherwise overlooks the body's limit.
-    if (done) {
-      done = socket.run("waiting for the model's reply", [&](auto handler) {
-        http::async_read_header(socket.stream(), buffer, parser, handler);
-      });
-    }
-    if (done) {
-      done = socket.run("reading the model's reply", [&](auto handler) {
-        http::async_read(socket.stream(), buffer, parser, handler);
-      });
-    }
+    then("waiting for the model's reply",
+         [&](auto end) { http::async_read_header(stream, buffer, parser, end); });
+    then("reading the model's reply",
+         [&](auto end) { http::async_read(stream, buffer, parser, end); });
     // Proxies close a connection every so many requests. Each reply brings its own version.
     if (!done || !parser.keep_alive()) socket_.reset();
     return done.map([&] { return parser.release(); });
@@ -141,9 +135,8 @@ class KserveClient final : public Client {
 
 }  // namespace
 
-Result<std::unique_ptr<Client>> open_kserve(const Config& config, const std::stop_token& stop) {
-  auto client = std::make_unique<KserveClient>(config, stop);
-  return client->probe().map([&]() -> std::unique_ptr<Client> { return std::move(client); });
+std::unique_ptr<Client> kserve_client(const Config& config, const std::stop_token& stop) {
+  return std::make_unique<KserveClient>(config, stop);
 }
 
 }  // namespace leash::models

@@ -157,9 +157,6 @@ class OpenpiClient final : public Client {
 
   void hang_up() override { websocket_.reset(); }
 
-  // openpi declares nothing.
-  Result<> compare_with_declared(const Tensors&) override { return {}; }
-
  private:
   Result<> connect() {
     return websocket_.emplace(stop_).open(config_).and_then(
@@ -209,9 +206,8 @@ class OpenpiClient final : public Client {
 
 }  // namespace
 
-Result<std::unique_ptr<Client>> open_openpi(const Config& config, const std::stop_token& stop) {
-  auto client = std::make_unique<OpenpiClient>(config, stop);
-  return client->probe().map([&]() -> std::unique_ptr<Client> { return std::move(client); });
+std::unique_ptr<Client> openpi_client(const Config& config, const std::stop_token& stop) {
+  return std::make_unique<OpenpiClient>(config, stop);
 }
 
 }  // namespace leash::models

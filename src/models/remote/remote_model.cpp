@@ -18,7 +18,7 @@ void watch_for_refusal(const Config& config, const std::stop_token& stop,
   std::unique_lock lock(mutex);
   std::condition_variable_any never;
   while (!never.wait_for(lock, stop, 1s, [&] { return stop.stop_requested(); })) {
-    if (!open_client(config, stop)) on_refused();
+    if (!make_client(config, stop)->probe()) on_refused();
   }
 }
 

@@ -31,10 +31,9 @@ void Slot::reconnect() {
 
 void Slot::run(const std::stop_token& stop) {
   while (true) {
-    const Result<> ended = open_client(config_, stop).and_then([&](const auto& client) {
-      Caller caller(config_, *client);
-      return warm_up(caller).and_then([&] { return serve(*client, caller, stop); });
-    });
+    std::unique_ptr<Client> client = make_client(config_, stop);
+    const Result<> ended = client->probe().and_then([&] { return serve(*client, stop); });
+    client.reset();
     if (stop.stop_requested()) return;
     std::unique_lock lock(mutex_);
     const bool was_connected = std::exchange(connected_, false);
@@ -46,21 +45,18 @@ void Slot::run(const std::stop_token& stop) {
   }
 }
 
-// The warm-up also shows that a model which was given up on has finished: it waits behind that
-// work.
-Result<> Slot::warm_up(Caller& caller) {
-  return caller.warm_up().map([&](const Caller::WarmUp& warm) {
-    std::unique_lock lock(mutex_);
-    connected_ = true;
-    lock.unlock();
-    events_.ready(warm.output.version().name());
-  });
-}
-
-Result<> Slot::serve(Client& client, Caller& caller, const std::stop_token& stop) {
+Result<> Slot::serve(Client& client, const std::stop_token& stop) {
+  Caller caller(config_, client);
+  // This also shows that a model which was given up on has finished: it waits behind that work.
+  const Result<Caller::WarmUp> warm = caller.warm_up();
+  if (!warm) return tl::unexpected(warm.error());
+  std::unique_lock lock(mutex_);
+  connected_ = true;
+  lock.unlock();
+  events_.ready(warm->output.version().name());
   Result<> well;
   while (well && !stop.stop_requested()) {
-    std::unique_lock lock(mutex_);
+    lock.lock();
     called_.wait_for(lock, stop, kProbeAfter, [&] { return call_ || must_reconnect_; });
     const bool called = call_.has_value();
     if (std::exchange(must_reconnect_, false)) client.hang_up();

@@ -38,8 +38,7 @@ class Slot {
   };
 
   void run(const std::stop_token& stop);
-  Result<> warm_up(Caller& caller);
-  Result<> serve(Client& client, Caller& caller, const std::stop_token& stop);
+  Result<> serve(Client& client, const std::stop_token& stop);
   // Frees the slot for the next call, and ends the present one if there is one.
   void finish(const Result<server::ModelOutputs>& outputs);
 

@@ -1,16 +1,21 @@
 #include "lab/serving/connection.h"
 
+#include <boost/beast/core/buffers_to_string.hpp>
 #include <boost/beast/core/flat_buffer.hpp>
 #include <boost/beast/http.hpp>
+#include <boost/beast/websocket/stream.hpp>
 #include <nlohmann/json.hpp>
 
 #include "lab/serving/service.h"
 #include "models/kserve_format.h"
+#include "models/openpi_format.h"
 
 namespace leash::lab {
 namespace {
 
-namespace http = boost::beast::http;
+namespace beast = boost::beast;
+namespace http = beast::http;
+namespace websocket = beast::websocket;
 namespace kserve = models::kserve;
 using Request = http::request<http::string_body>;
 using Response = http::response<http::string_body>;
@@ -61,10 +66,10 @@ Response respond(const Service& service, const Request& request, const std::stop
   return json_response(http::status::not_found, {{"error", "the only model is at " + model}});
 }
 
-void talk(const Service& service, Connection& connection) try {
+void talk_kserve(const Service& service, Connection& connection) {
   constexpr std::size_t kMaxRequestBytes = 64 * 1024 * 1024;
   constexpr std::size_t kReadBytes = 64 * 1024;
-  boost::beast::flat_buffer buffer;
+  beast::flat_buffer buffer;
   buffer.reserve(kReadBytes);
   for (bool keep_alive = true; keep_alive;) {
     http::request_parser<http::string_body> parser;
@@ -77,14 +82,42 @@ void talk(const Service& service, Connection& connection) try {
     response.prepare_payload();
     http::write(connection.socket, response);
   }
-} catch (const boost::system::system_error&) {
-  // The client has gone.
+}
+
+void talk_openpi(const Service& service, Connection& connection) {
+  websocket::stream<boost::asio::ip::tcp::socket&, false> stream(connection.socket);
+  stream.accept();
+  stream.binary(true);
+  models::Tensors metadata;
+  if (!service.version.empty()) {
+    metadata.push_back({"model_version", models::Type::kText, {1}, {}, {service.version}});
+  }
+  stream.write(boost::asio::buffer(models::openpi::pack(metadata)));
+
+  for (beast::flat_buffer request;; request.clear()) {
+    stream.read(request);
+    const Served inputs = models::openpi::unpack(beast::buffers_to_string(request.data()));
+    const Served outputs = inputs ? service.infer(*inputs, connection.stop) : inputs;
+    if (!outputs) {
+      stream.text(true);
+      stream.write(boost::asio::buffer(outputs.error().message));
+      return stream.close(websocket::close_code::internal_error);
+    }
+    stream.write(boost::asio::buffer(models::openpi::pack(*outputs)));
+  }
 }
 
 }  // namespace
 
-Session kserve_session(Service service) {
-  return [service = std::move(service)](Connection& connection) { talk(service, connection); };
+Session session_for(models::Protocol protocol, Service service) {
+  const auto talk = protocol == models::Protocol::kOpenpi ? talk_openpi : talk_kserve;
+  return [talk, service = std::move(service)](Connection& connection) {
+    try {
+      talk(service, connection);
+    } catch (const boost::system::system_error&) {
+      // The client has gone.
+    }
+  };
 }
 
 }  // namespace leash::lab
