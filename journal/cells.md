@@ -51,9 +51,32 @@ Tried and dropped:
 - **Admitting nobody for 400 ms after a takeover, or evicting sooner.** No gain.
 - Not built: letting the standby call the failover when many robots probe at once. A stall of 40 ms on
   the relay's host would then move the fleet.
+- **Telling the next relay which calls are in flight.** At expiry 1,500 it then asks for fewer frames at once, but 27 of
+  400 robots stop where 25 did. With no fault, 11 stop in as long.
 
 Much of the stall's p99 is no stall at all. With no fault the same figure is 200 to 360 ms, from the
-model's tail. Now that a fault strikes 100 robots and not 25, it reads higher for the same harm.
+model's tail. Now that a fault strikes 100 robots and not 25, it reads higher for the same harm. Over
+twelve seeds it is 269 ms with no fault and 267 to 289 with a kill, and single seeds range from 220 to 420. The fault
+itself adds two spells of about 120 ms, in which the share of ticks with no lease rises from 15% to nearly half.
+
+## A large site loses a quarter of its relays
+
+On [real machines](real-machines.md#a-shift-arrives) the pace fell again in the second and third seconds. A quarter
+of that site does the same in `leash sim`, with `[network]` at 1 ms and relays at `cpu_factor = 2`. Two relays are killed,
+which is 28% of the robots with seven cells, and 20% with ten. Figures are % of the earlier pace in each second,
+as a mean of two seeds.
+
+| | 1 | 2 | 3 | 4 | 5 | 6 | 7 | 8 |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| cells of 300 | 86 | 90 | 81 | 98 | 99 | 96 | 93 | 93 |
+| and dials spread over 3 s | 87 | 93 | 103 | 99 | 100 | 100 | 97 | 95 |
+| and fill corrected while robots arrive | 88 | 96 | 103 | 101 | 102 | 101 | 99 | 97 |
+| and cells of 225 | 94 | 98 | 101 | 100 | 100 | 102 | 103 | 100 |
+
+Detection and lending were not the trouble: both are over in 300 ms. After 1.3 s every node that had lost a link
+dialled another, and the handshakes overloaded relays that had just gained a third more robots. Later, each new cell
+booked 95% of its slots where 75% was right, and could not learn that while robots trickled in. Smaller cells cost
+1.2% of the metres with no fault. None of this has yet run on real machines.
 
 ## Wrong guesses
 
