@@ -10,6 +10,10 @@ namespace {
 constexpr double kProofLastsS = 60;  // A model may be replaced without a word.
 constexpr Duration kFirstBackOff = 500ms;
 constexpr Duration kLongestBackOff = 16s;
+constexpr int kRowsToShowTheGain = 8;
+// Beyond those, while real calls are far from the limit, trials for more take one part in so many
+// of a slot.
+constexpr int kUnwantedShare = 100;
 
 }  // namespace
 
@@ -34,12 +38,14 @@ std::vector<ModelRow> BatchLimit::next_trial(Instant now, const Curve& curve) {
   const int proved = proof_.rows();
   if (now >= proof_expires_) doubt(proved);
   if (doubted_ > proved) doubted_ = 0;
-  const bool may_grow =
-      now >= next_growth_ && proved < most_ && curve.median(proved) < kLongestBudget * 9 / 10;
+  const bool is_wanted =
+      proved < kRowsToShowTheGain || 4 * largest_call_ >= 3 * rows() || now >= next_unwanted_;
+  const bool may_grow = is_wanted && now >= next_growth_ && proved < most_ &&
+                        curve.median(proved) < kLongestBudget * 9 / 10;
   if (now < next_trial_ || (doubted_ == 0 && !may_grow)) return {};
-  std::vector rows = proof_.next_trial(doubted_ > 0 ? doubted_ : proved + 1);
-  if (!rows.empty()) next_trial_ = kNever;
-  return rows;
+  std::vector trial = proof_.next_trial(doubted_ > 0 ? doubted_ : proved + 1);
+  if (!trial.empty()) next_trial_ = kNever;
+  return trial;
 }
 
 bool BatchLimit::end_trial(Instant now, Duration took, const ModelOutputs& outputs,
@@ -55,6 +61,7 @@ bool BatchLimit::end_trial(Instant now, Duration took, const ModelOutputs& outpu
   const Result<bool> proved = proof_.judge(outputs);
   if (proved == false) return true;
   doubted_ = 0;
+  if (rows > before) next_unwanted_ = now + kUnwantedShare * std::min(took, kLongestBudget);
   if (proved) {
     proof_expires_ = now + from_seconds(kProofLastsS * random_.uniform(0.5, 1));
     if (rows >= failed_at_) failed_at_ = 0;

@@ -75,7 +75,8 @@ class Measured final : private ModelListener {
     std::vector<int>& robots = running_[call];
     if (model.start_trial(now_, call)) return;
     std::vector<ModelRow> rows;
-    for (int left = 1 + static_cast<int>(random_() % this->rows()); left > 0; --left) {
+    for (int left = 1 + static_cast<int>(random_() % std::min(this->rows(), largest_call));
+         left > 0; --left) {
       const int robot = robots.emplace_back(next_robot_++ % kRobots);
       rows.push_back({.robot = names_[robot], .observation = frames[robot]});
     }
@@ -109,6 +110,7 @@ class Measured final : private ModelListener {
   MeasuredModel model;
   std::vector<wire::Observation> frames;
   std::vector<std::string> warnings;
+  int largest_call = kMaxBatch;
   int answered = 0;
   int wrong = 0;
 };
@@ -238,6 +240,18 @@ TEST(MeasuredModel, FindsHowManyRowsTheModelTakes) {
     EXPECT_EQ(measured.rows(), rows);
     EXPECT_EQ(measured.warnings.size(), rows < 64 ? 1 : 0);
   }
+}
+
+TEST(MeasuredModel, SizesThatNobodyAsksForAreTriedOnlyNowAndThen) {
+  Measured measured(quick("batch = 32"), 1);
+  measured.largest_call = 5;
+  measured.work_for(30s);
+  EXPECT_EQ(measured.rows(), 8);
+  measured.largest_call = 8;
+  measured.work_for(10s);
+  EXPECT_EQ(measured.rows(), 16);
+  measured.work_for(15min);
+  EXPECT_EQ(measured.rows(), 32);
 }
 
 TEST(MeasuredModel, BacksOffWhileBatchesFailAndThenComesBack) {
