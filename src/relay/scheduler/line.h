@@ -16,13 +16,14 @@ class Line {
     bool fresh = true;  // False if it only has its last turn's metre to finish. Those go first.
     Instant due;
     double turn_s = 0;
+    double cut = 0;  // The share by which its turn could be cut.
     RobotLink* robot = nullptr;
   };
 
   // How hard the line presses on one turn.
   struct Pressure {
     Instant first_due = kNever;
-    double late_s = 0;  // The most that any robot will be, even if turns are short. Or early.
+    double stretch = 1;  // Of a turn: less while the line runs late, and more while it is early.
   };
 
   void clear() { places_.clear(); }
