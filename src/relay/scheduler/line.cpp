@@ -15,7 +15,7 @@ constexpr Duration kLookAhead = 20s;
 constexpr double kShortTurn = 0.8;
 // Shares of its time by which a turn is cut while the line is late, or drawn out while it is early.
 constexpr double kCutEachSecondLate = 0.3;
-constexpr double kMostCut = 0.2;
+constexpr double kMostCut = 0.3;
 constexpr double kMostDrawnOut = 0.5;
 
 // Its turn has ended, and its last plans have not taken it to its metre.
