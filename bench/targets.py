@@ -73,7 +73,7 @@ def alone(scenario: str, **bounds: float | None) -> Row:
 def uneven(run: Report) -> list[Figure]:
     return [Figure("metres_per_server_s", run["metres_per_server_s"], least=0.26),
             against_peer(run, "uneven", "turns", 1.3),
-            Figure("wait_max_s", run["wait_max_s"], most=20)]
+            Figure("wait_max_s", run["wait_max_s"], most=20), in_vain(run)]
 
 
 def struck(run: Report) -> float:
@@ -205,6 +205,16 @@ def pair(what: str, scenario: str, reference: str, least: float) -> Row:
     return Row([scenario, reference], lambda run, other: [metres_against(what, run, other, least)])
 
 
+def in_vain(run: Report) -> Figure:
+    share = 1 - run["usage"]["servers"]["received_bytes"] / run["usage"]["robots"]["sent_bytes"]
+    return Figure("share of robots' bytes that reach no server", share, most=0.2)
+
+
+def batch(run: Report) -> list[Figure]:
+    return [Figure("metres_per_server_s", run["metres_per_server_s"], least=13.7),
+            Figure("wait_max_s", run["wait_max_s"], most=16), in_vain(run)]
+
+
 def batching_against_peers(cost: float, haproxy: float, run: Report) -> list[Figure]:
     return [against_peer(run, f"batching-{cost}", "haproxy", haproxy),
             against_peer(run, f"batching-{cost}", "turns", 0.9)]
@@ -214,10 +224,10 @@ def batches_allowed(name: str) -> Row:
     return pair("batch = 1", varied(name, servers={"batch": 16}), varied(name), 0.98)
 
 
-def half_batching(batch: int) -> str:
+def half_batching(rows: int) -> str:
     fast = dict(median_ms=72, tail_from_ms=93, cancel_step_ms=0, batch_cost=0.13)
     return varied("batching", servers=[dict(count=8, **fast),
-                                       dict(name="batching", count=7, batch=batch, **fast)])
+                                       dict(name="batching", count=7, batch=rows, **fast)])
 
 
 def serial_model(slots: int) -> str:
@@ -291,7 +301,7 @@ ROWS: dict[str, Row] = {
     **{name: pair("pool-180", varied(name), varied("pool-180"), 0.96)
        for name in ("slow-servers", "wrong-servers")},
 
-    "batch": alone(varied("batching"), metres_per_server_s=13.7, wait_max_s=16),
+    "batch": Row([varied("batching")], batch),
     **{f"batch-peers-{cost}": Row([varied("batching", servers={"batch_cost": cost})],
                                   partial(batching_against_peers, cost, haproxy))
        for cost, haproxy in ((0.13, 1.1), (0.26, 1.4), (0.47, 1.5))},

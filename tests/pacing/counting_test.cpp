@@ -9,6 +9,8 @@ struct Means {
   double metres = 0;
   double wait_s = 0;
   double jolts_per_m = 0;
+  double in_vain = 0;         // The share of what robots send that reaches no server.
+  double against_weight = 0;  // Of the first group by name.
 };
 
 Means means_of(int duration_s, std::string_view fleet) {
@@ -19,6 +21,11 @@ Means means_of(int duration_s, std::string_view fleet) {
     means.metres += run.report.metres / 3;
     means.wait_s += run.report.wait_max_s / 3;
     means.jolts_per_m += run.report.jolts_per_m / 3;
+    const auto& costs = run.report.costs;
+    means.in_vain += (1 - static_cast<double>(costs.at("servers").received_bytes) /
+                              static_cast<double>(costs.at("robots").sent_bytes)) /
+                     3;
+    means.against_weight += run.report.groups.begin()->second.against_weight / 3;
   }
   return means;
 }
@@ -84,6 +91,29 @@ TEST(Turns, EndEarlyOnceTheRobotHasLostItsSpeed) {
     robots = [{count = 40, frame_kb = 1}]
     servers = [{count = 20}, {name = "fast", count = 3, median_ms = 150}])");
   EXPECT_GT(means.metres, 193);
+}
+
+TEST(Turns, OfHeavyRobotsRunTheirCourse) {
+  const Means means = means_of(90, R"(
+    robots = [{name = "heavy", count = 15, weight = 3, frame_kb = 1}, {count = 45, frame_kb = 1}]
+    servers = [{count = 30}])");
+  EXPECT_GT(means.against_weight, 0.86);
+}
+
+TEST(Frames, ForASlowTierAreAskedForOnlyAsOftenAsItHasRoom) {
+  const Means means = means_of(20, R"(
+    robots = [{count = 60}]
+    servers = [{count = 30, median_ms = 250}, {name = "slow", count = 10}])");
+  EXPECT_LT(means.in_vain, 0.25);
+  EXPECT_GT(means.metres, 300);
+}
+
+TEST(Frames, AreSeldomSentInVainToABatchingPool) {
+  const Means means = means_of(30, R"(
+    robots = [{count = 160}]
+    servers = [{count = 6, median_ms = 72, tail_from_ms = 93, batch = 16, batch_cost = 0.13}])");
+  EXPECT_LT(means.in_vain, 0.25);
+  EXPECT_GT(means.metres, 2000);
 }
 
 TEST(Frames, ThatHaveWaitedLongGiveWayToTheNext) {
