@@ -105,15 +105,15 @@ TEST(Frames, ForASlowTierAreAskedForOnlyAsOftenAsItHasRoom) {
     robots = [{count = 60}]
     servers = [{count = 30, median_ms = 250}, {name = "slow", count = 10}])");
   EXPECT_LT(means.in_vain, 0.25);
-  EXPECT_GT(means.metres, 300);
+  EXPECT_GT(means.metres, 490);
 }
 
-TEST(Frames, AreSeldomSentInVainToABatchingPool) {
+TEST(Frames, AreSkippedWhileABatchingPoolIsFarBehind) {
   const Means means = means_of(30, R"(
     robots = [{count = 160}]
     servers = [{count = 6, median_ms = 72, tail_from_ms = 93, batch = 16, batch_cost = 0.13}])");
-  EXPECT_LT(means.in_vain, 0.25);
-  EXPECT_GT(means.metres, 2000);
+  EXPECT_LT(means.in_vain, 0.32);
+  EXPECT_GT(means.metres, 2800);
 }
 
 TEST(Frames, ThatHaveWaitedLongGiveWayToTheNext) {
