@@ -81,6 +81,13 @@ TEST(Sample, NeedsFewerServersOnlyWhereTheyHaveTimeToBatch) {
   EXPECT_EQ(sample_of(lab::parse_scenario(fleet).value(), 100).slot_count(), 80);
 }
 
+TEST(Sample, LeavesOutSpareRelaysUnlessAFaultNamesThem) {
+  const std::string fleet = "relays.count = 100\n";
+  EXPECT_EQ(sample_of(lab::parse_scenario(fleet).value(), 200).relays.nodes.size(), 16);
+  const std::string fault = "faults = [{at_s = 5, kind = 'kill', target = 'relays:99'}]";
+  EXPECT_EQ(sample_of(lab::parse_scenario(fleet + fault).value(), 200).relays.nodes.size(), 100);
+}
+
 TEST(Sample, HasAServerHoweverFewThereAre) {
   const auto fleet = lab::parse_scenario("robots.count = 9000").value();
   EXPECT_EQ(sample_of(fleet, 1).slot_count(), 1);

@@ -76,7 +76,7 @@ class Prober {
  private:
   Result<Outcome> probe(Duration expiry, std::int64_t servers, Purpose purpose) {
     const bool steady = is_steady(fleet_);
-    const Shape shape = sample_shape(fleet_, servers, purpose == Purpose::kMostShare);
+    const Shape shape = sample_shape(fleet_, servers, purpose == Purpose::kMostShare, expiry);
     const Duration settled =
         std::clamp(from_seconds(kLeastRobotSeconds / shape.scale / fleet_.robot_count()),
                    purpose == Purpose::kDistance ? kSteadyDistance : kSteadyShare, kLongestProbe);

@@ -14,7 +14,6 @@ using Counts = std::vector<std::int64_t>;
 
 // A small pool stands idle more than a large one: 20 slots drive 7% less each than 200, and 50 2%.
 constexpr double kLeastSlots = 80;
-constexpr double kLongestUsualCallMs = 250;  // Half of the shortest expiry that is asked about.
 constexpr double kLeastDrivers = 32;
 // How far the number of robots that want to move may swing about its mean, as a share of it.
 constexpr double kMostSwing = 0.1;
@@ -93,18 +92,19 @@ double faults_misplaced(const lab::Scenario& fleet, const Shape& shape) {
   return worst;
 }
 
-// How many plain slots one of these is worth to a sample. Batches leave little room for idling.
-int worth_of_slot(const lab::ServerGroup& group) {
+// How many plain slots one of these is worth to a sample. Batches and long leases both let one slot
+// keep more robots going, and so leave less to chance.
+std::int64_t worth_of_slot(const lab::ServerGroup& group, Duration expiry) {
   const std::vector<double>& measured = group.latencies_ms;
   const double one_ms = measured.empty() ? 1e3 * to_seconds(group.median)
                                          : std::reduce(measured.begin(), measured.end()) /
                                                static_cast<double>(measured.size());
   int rows = std::max(group.batch, group.dynamic_batch);
-  while (rows > 1 && one_ms * group.batch_factor(rows) > kLongestUsualCallMs) --rows;
-  return std::max(1, rows / 4);
+  while (rows > 1 && one_ms * group.batch_factor(rows) > 1e3 * to_seconds(expiry) / 2) --rows;
+  return std::max<std::int64_t>(1, rows * expiry / 2s);
 }
 
-double least_scale(const lab::Scenario& fleet, const Shape& whole, bool ample) {
+double least_scale(const lab::Scenario& fleet, const Shape& whole, bool ample, Duration expiry) {
   double drivers = 0;
   double variance = 0;
   for (const lab::RobotGroup& group : fleet.robots) {
@@ -116,8 +116,8 @@ double least_scale(const lab::Scenario& fleet, const Shape& whole, bool ample) {
   double slots = 0;
   for (std::size_t group = 0; group < whole.servers.size(); ++group) {
     const lab::ServerGroup& servers = fleet.servers[group];
-    slots +=
-        static_cast<double>(whole.servers[group] * servers.real_slots() * worth_of_slot(servers));
+    slots += static_cast<double>(whole.servers[group] * servers.real_slots() *
+                                 worth_of_slot(servers, expiry));
   }
   return std::max(
       {kLeastDrivers / drivers, variance / std::pow(kMostSwing * drivers, 2), kLeastSlots / slots});
@@ -129,12 +129,12 @@ Shape whole_shape(const lab::Scenario& fleet, std::int64_t servers) {
   return {share_out(fleet.robot_count(), fleet.robots), share_out(servers, fleet.servers)};
 }
 
-Shape sample_shape(const lab::Scenario& fleet, std::int64_t servers, bool ample) {
+Shape sample_shape(const lab::Scenario& fleet, std::int64_t servers, bool ample, Duration expiry) {
   const Shape whole = whole_shape(fleet, servers);
   const double robots = fleet.robot_count();
   const auto pool = static_cast<double>(servers);
   const double most = std::min(robots, std::max(kMostRobots, std::ceil(robots / pool)));
-  const double least = std::min(most, std::ceil(least_scale(fleet, whole, ample) * robots));
+  const double least = std::min(most, std::ceil(least_scale(fleet, whole, ample, expiry) * robots));
   Shape best;
   double best_off = std::numeric_limits<double>::infinity();
   // A fleet of very many small groups never rounds well, and is not worth a much larger sample.

@@ -11,6 +11,19 @@
 namespace leash::capacity {
 namespace {
 
+// Enough for any sample. More would only be in reserve, and each greets all the others.
+constexpr std::int64_t kSampleRelays = 16;
+
+bool can_spare_relays(const lab::Scenario& fleet) {
+  const lab::NodeRange relays = fleet.relays.nodes;
+  const auto names_relays = [&](const lab::Fault& fault) {
+    return relays.contains(fault.from.first) ||
+           (relays.contains(fault.target.first) && !fault.steering.value_or("").ends_with('%'));
+  };
+  return fleet.relays.founders.size() > kSampleRelays &&
+         std::ranges::none_of(fleet.faults, names_relays);
+}
+
 toml::table& table_in(toml::table& root, std::string_view key) {
   return *root.emplace<toml::table>(key).first->second.as_table();
 }
@@ -71,6 +84,7 @@ Result<lab::Scenario> varied(const lab::Scenario& fleet, const Variant& variant)
   root.insert_or_assign("warmup_s", to_seconds(variant.warmup));
   root.insert_or_assign("duration_s", to_seconds(variant.duration));
   table_in(root, "limits").insert_or_assign("expire_after_ms", audit::to_ms(variant.expiry));
+  if (shape.scale < 1 && can_spare_relays(fleet)) set_counts(root, "relays", {kSampleRelays});
   set_counts(root, "robots", shape.robots);
   set_counts(root, "servers", shape.servers);
   if (root.contains("faults")) {

@@ -9,7 +9,7 @@
 
 namespace leash::capacity {
 
-// How many nodes each group has. Every shape keeps all the relays: it has the rest in reserve.
+// How many nodes each group has.
 struct Shape {
   std::vector<std::int64_t> robots;   // For each group of the scenario.
   std::vector<std::int64_t> servers;  // Likewise.
@@ -21,7 +21,8 @@ Shape whole_shape(const lab::Scenario& fleet, std::int64_t servers);
 
 // The smallest fleet that is served as the whole one is. `ample` says that no robot waits for a
 // slot.
-Shape sample_shape(const lab::Scenario& fleet, std::int64_t servers, bool ample);
+Shape sample_shape(const lab::Scenario& fleet, std::int64_t servers, bool ample,
+                   Duration expiry = 500ms);
 
 // The same share of its group as `nodes` is in the scenario, written as a fault's target. Empty if
 // that comes to no node.
