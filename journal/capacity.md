@@ -90,7 +90,7 @@ stretches the wall times.
 ## Relays, and the base's timeout
 
 A sample used to scale its relays down, and needed 30 slots for each. Once a site steered with as few relays as it
-needs, that saved nothing, and could leave a fault of the steering relay with no standby. A sample keeps them all.
+needs, that saved nothing, and could leave a fault of the steering relay with no standby. A sample then kept them all.
 
 An answer of 10.6 m/s was reported for 22 robots, 2 servers and 3 relays that drove 7.3. The report gave no model.
 Our first guesses were the sample and the simulator, but so small a fleet is simulated whole, and 803864e's simulator
@@ -120,8 +120,14 @@ Each answer is for the scenario's own pool and expiry, against `leash sim` of th
 | 20 of `scenarios/`, 20 to 400 robots | -3.8% to 0% | -2.2% to +0.8% |
 | 18 drawn warehouses with over 110 servers | -4.9% to +1.6% | -3.7% to +1.1% |
 | 2,000 robots on five pools, two of which batch | -3.5% to +3.2% | -1.6% to +2.0% |
+| `scale-10000.toml`, from a sample of 160 | -2.5% | +0.1% |
+| 600 to 1,000 robots on three batching pools, expiry 1,500 | -0.9% to +0.7% | -5.0% to +0.8% |
 | 22 robots, twice, simulated whole | 0% | 0% |
 
-A batching pool was the slow case: 80 slots of 16 rows carry 2,000 robots. Such a slot now counts as a quarter of the
-rows that fit in 250 ms, so the sample has 20. That cut one sample from 2,000 robots to 534, for an error of
-3%. Half of the rows would have been too few: 4, 8 and 16 such servers drove 15.1, 15.4 and 16.8 m a server-second.
+A batching pool was the slow case: 80 slots of 16 rows carry 2,000 robots. At expiry 500 such a slot now counts as a
+quarter of the rows that fit in half the expiry, so the sample has 20. That cut one sample from 2,000 robots to 534, for
+an error of 3%. Half of the rows would have been too few: 4, 8 and 16 such servers drove 15.1, 15.4 and 16.8 m a
+server-second. At 1,500 they drove 28.6, 27.5 and 27.8, so the weight grows with the expiry.
+
+Keeping every relay was wrong for a site of 100: their greetings took a third of a sample's time. It now keeps 16,
+unless a fault names one. With the first weight alone, `scale-10000-batching.toml` took 1,084 s of CPU. It takes 202 s.

@@ -37,5 +37,30 @@ The worst was the CSV export, at 13 times the cost of reading the log. It format
 plan's origin again for each row. It now keeps them, and is 3.9 times as fast. The MCAP export and `leash export`
 gained a fifth and a sixth. All three write the same bytes as before.
 
-`keys issue` syncs each key's file and its folder. One sync for all would be quicker, but a power cut could then
-leave an empty file in place of a node's working key, so it was left.
+## A second pass
+
+The same machine was busier, and the logs were twice as large: 8 MB for an hour, and 596 MB for 72. These are seconds
+of CPU, from single runs.
+
+| command | small input | seconds | large input | seconds |
+| --- | --- | --- | --- | --- |
+| `sim` | 10 robots, 15 s | 0.11 | 400 robots, 130 s | 22 |
+| `audit` | the same | 0.02 | the same | 1.2 |
+| `audit`, logs alone | the same | 0.02 | the same | 0.5 |
+| `export` | the same | 0.03 | the same | 2.9 |
+| `log at` | an hour | 0.03 | 72 hours | 0.07 |
+| `log verify` | the same | 0.11 | the same | 6.8 |
+| `log show` | the same | 0.21 | the same | 12 |
+| `audit`, one log | the same | 0.14 | the same | 7.1 |
+| `log export --csv` | the same | 0.24 | the same | 11 |
+| `log export --mcap` | the same | 0.74 | the same | 30 |
+| `keys list`, `revoke`, `rotate` | 1 node | 0.01 | a keyring of 15,000 | 0.2 |
+| `keys issue`, by the wall clock | 1 key | 0.02 | 15,000 keys | **19**, now 5.4 |
+| `capacity` | 10 robots | 23 | 400 robots | 72 |
+| `capacity` | | | 10,000 robots on batching servers | **over 1,084**, now 202 |
+
+[capacity.md](capacity.md) has that command's mend. `keys issue` syncs each key's file and its folder. One sync for all
+could leave an empty file in place of a node's working key after a power cut. It now writes 64 keys at once, each as
+before, and the disk commits them together.
+
+The MCAP export was left. A quarter of its time is compression, and no function outside that has over 6%.

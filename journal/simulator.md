@@ -67,6 +67,32 @@ next, but did not show that.
 So most of the loss stands. Sharing one core, the everyday fleet took 9.7 s with 38bda4f, 14.4 s with 803864e and
 13.9 s with the counting scheduler. Seven drawn sites took 11.4, 16.0 and 15.1 s.
 
+### A second try, for 0.3.0
+
+We grouped both profiles by namespace. Of the 3.9 s that the everyday fleet had lost since 38bda4f, 1.7 s was in the
+relay and about 0.9 s in the server's curve of call times, whose cost was spread over a sort, `log` and itself. The
+rest was a little more of everything that handles a message. On one drawn site the relay took 63% of the time.
+
+| change | result |
+| --- | --- |
+| The curve keeps its times sorted, and takes one power for 128 logarithms; parity and schedules reserve their lists; a page of events is filled in order | 3% on runs of 40 s; kept |
+| A channel's state in place, messages parsed on the stack, records written by the batch | 1 to 4%; kept |
+| jemalloc with huge pages; mimalloc; tcmalloc | 7 to 9%; 5 to 7%; 1 to 12%. Dropped: `leash run` shares the program, and would measure nodes on another allocator than they ship with |
+| Profile-guided and link-time optimisation of a unity build, with g++ 12 | 10%, of which about half was a skipped audit: that build read no records from a sound folder. We did not find out why. Dropped |
+
+Each kept change left the logs and figures of a seed as they were. Sharing one busy core, in seconds of CPU:
+
+| | 38bda4f | 803864e | before | after |
+| --- | --- | --- | --- | --- |
+| the everyday fleet | 12.9 | 21.2 | 20.4 | 18.3 |
+| `batching.toml`, 30 s | | 11.2 | 11.9 | 10.4 |
+| site 7 | 2.0 | 3.6 | 3.3 | 2.9 |
+| site 12 | | 4.0 | 3.7 | 3.6 |
+| site 3 | | 5.9 | 5.5 | 5.8 |
+
+The last column also has other changes to the relay and the server. The simulator still takes 1.4 to 1.5 times as long
+as the first release's.
+
 ## The processor's costs
 
 They are fitted to the real relay of 38bda4f, with one server for two robots:
