@@ -169,6 +169,9 @@ Empty and strict-board drive exactly as far as before, since a simulated host ha
 2.3 ms, ten a second, on three kinds of board, the outside judge's findings fell from 209 to none. The metres moved by
 +0.8 to -2.1%, one run each.
 
+With that rule the forecast of a ramp's lateness is no longer needed for safety. Using only the last tick's lateness would
+save 28 lines, but cost 1.1% on strict-board, and missed 9 ticks against 4 under stalls of 16 ms. It stays.
+
 ## Ticks that follow a camera
 
 Ticks are placed at boot so that one lease in three ends just after a tick does. A camera on its own

@@ -138,17 +138,18 @@ void Robot::set_model(std::string version, std::string fallback) {
 
 void Robot::set_local_stop(bool stop) noexcept { impl_->base.stop.set(stop); }
 
-void Robot::set_hold(bool hold) noexcept { impl_->robot->set_hold(hold); }
+void Robot::set_hold(bool hold) noexcept { impl_->robot->base().set_hold(hold); }
 
 void Robot::set_speed_limit(double m_s) noexcept {
   impl_->robot->restraints().set_speed_limit(m_s);
 }
 
 void Robot::add_odometry(RobotClock::time_point measured, double linear_m_s, double angular_rad_s) {
-  impl_->robot->add_odometry(Instant(measured.time_since_epoch()), linear_m_s, angular_rad_s);
+  impl_->robot->base().add_odometry(Instant(measured.time_since_epoch()), linear_m_s,
+                                    angular_rad_s);
 }
 
-void Robot::clear_fault() noexcept { impl_->robot->clear_fault(); }
+void Robot::clear_fault() noexcept { impl_->robot->base().clear_fault(); }
 
 Robot::State Robot::state() const noexcept {
   switch (impl_->robot->motion()) {

@@ -172,7 +172,8 @@ void Bridge::subscribe_to_orders(Participant& dds) {
   follow("limit", settings.speed_limit, kSpeedLimit, [this](const SpeedLimit& limit) {
     robot_->restraints().set_speed_limit(m_s_of(limit, config_.robot.options.limits));
   });
-  follow("hold", settings.hold, kBool, [this](const Bool& hold) { robot_->set_hold(hold.data); });
+  follow("hold", settings.hold, kBool,
+         [this](const Bool& hold) { robot_->base().set_hold(hold.data); });
   follow("pin", settings.model, kString, [this](const String& pin) {
     loop_.post([this, json = std::string(pin.data)] { dispatch_.on_model(json); });
   });
@@ -227,7 +228,7 @@ void Bridge::on_odometry(WallTime stamp, const BaseState& state) {
   const bool finite = std::ranges::all_of(state, [](float value) { return std::isfinite(value); });
   seen_at_rest_ = stillness_.add(*measured, {state[3], state[4]}) && finite;
   base_.set_odometry(*measured, {state[3], state[4]}, seen_at_rest_);
-  robot_->add_odometry(*measured, state[3], state[4]);
+  robot_->base().add_odometry(*measured, state[3], state[4]);
   if (!finite) {
     odometry_health_.trouble = "its pose or twist is not a number";
     return;

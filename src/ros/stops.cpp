@@ -65,7 +65,7 @@ void Stops::on_release(PublisherId id, std::string_view what) {
 
 Result<> Stops::release(std::string_view what) {
   if (what == "fault") {
-    robot_.clear_fault();
+    robot_.base().clear_fault();
     return {};
   }
   if (what == "stop") {

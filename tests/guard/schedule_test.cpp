@@ -2,6 +2,8 @@
 
 #include <gtest/gtest.h>
 
+#include <fstream>
+#include <string>
 #include "guard/fixtures.h"
 
 namespace leash::guard {
@@ -145,6 +147,14 @@ TEST(EasedStop, ABaseThatOnlyKnowsATimeoutGetsFewerTicks) {
   EXPECT_EQ(tail_from({400'000, 0}, {.base_timeout = 50ms, .stop_within_um = 150'000}).size(), 11);
   EXPECT_EQ(tail_from(kFlatOut, {.base_timeout = 50ms, .stop_within_um = 150'000}),
             tail_from(kFlatOut, {}));
+}
+
+TEST(EasedStop, ThePromisesStateHowManyCommandsTheFullBrakeTakesAtATimeoutOf50Ms) {
+  const auto tail = tail_from(kFlatOut, {.base_timeout = 50ms, .stop_within_um = 150'000});
+  std::string page;
+  std::getline(std::ifstream(LEASH_SOURCE_DIR "/docs/promises.md"), page, '\0');
+  const std::string commands = std::to_string(tail.size() + 1);  // The last is zero.
+  EXPECT_NE(page.find("it takes " + commands + " commands"), std::string::npos);
 }
 
 Schedule limited(const Steps& steps, SpeedLimit limit, Velocity from = {}) {

@@ -37,34 +37,28 @@ DeployedRobot::DeployedRobot(io::Loop& loop, const RobotConfig& config,
 }
 
 void DeployedRobot::add_frame(Instant captured, std::string jpeg, std::vector<float> state) {
-  add_image({std::nullopt, captured, std::move(jpeg), std::move(state)});
+  post_image([this, captured, jpeg = std::move(jpeg), state = std::move(state)]() mutable {
+    if (clean("", jpeg)) host_.control()->add_frame(captured, jpeg, state);
+  });
 }
 
 void DeployedRobot::add_view(std::string camera, Instant captured, std::string jpeg) {
-  add_image({std::move(camera), captured, std::move(jpeg), {}});
+  post_image([this, camera = std::move(camera), captured, jpeg = std::move(jpeg)]() mutable {
+    if (clean(camera, jpeg)) host_.control()->add_view(camera, captured, jpeg);
+  });
 }
 
-void DeployedRobot::add_image(WaitingImage image) {
+void DeployedRobot::post_image(std::function<void()> take) {
   const std::lock_guard lock(images_mutex_);
-  if (images_.empty()) loop_.post([this] { take_images(); });
   if (images_.size() == kMaxWaitingImages) images_.pop_front();
-  images_.push_back(std::move(image));
-}
-
-void DeployedRobot::take_images() {
-  std::deque<WaitingImage> images;
-  {
-    const std::lock_guard lock(images_mutex_);
-    images.swap(images_);
-  }
-  for (auto& [view, captured, jpeg, state] : images) {
-    if (!clean(view.value_or(""), jpeg)) continue;
-    if (view) {
-      host_.control()->add_view(*view, captured, jpeg);
-    } else {
-      host_.control()->add_frame(captured, jpeg, state);
-    }
-  }
+  images_.push_back(std::move(take));
+  if (images_.size() > 1) return;
+  loop_.post([this] {
+    std::unique_lock taking(images_mutex_);
+    const auto images = std::exchange(images_, {});
+    taking.unlock();
+    for (const auto& image : images) image();
+  });
 }
 
 bool DeployedRobot::clean(const std::string& camera, std::string& jpeg) {

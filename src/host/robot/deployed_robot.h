@@ -59,13 +59,7 @@ class DeployedRobot {
   // On the same thread. It misses none.
   void on_task_end(std::function<void(const TaskStatus&)> listener);
 
-  // As in CheckedBase.
-  void add_odometry(Instant measured, double linear_m_s, double angular_rad_s) {
-    base_.add_odometry(measured, linear_m_s, angular_rad_s);
-  }
-  void clear_fault() { base_.clear_fault(); }
-  void set_hold(bool hold) { base_.set_hold(hold); }
-
+  [[nodiscard]] CheckedBase& base() { return base_; }
   [[nodiscard]] Restraints& restraints() { return restraints_; }
 
   // Reads the key's file again, for the handshakes from now on. On an error the old key stays.
@@ -75,17 +69,9 @@ class DeployedRobot {
   [[nodiscard]] log::Hindrance::Reason hindrance() const { return hindrance_; }
 
  private:
-  struct WaitingImage {
-    std::optional<std::string> view;  // Absent: it is the main camera's.
-    Instant captured;
-    std::string jpeg;
-    std::vector<float> state;
-  };
-
   RobotOptions with_hooks(RobotOptions options);
   void on_status(const RobotStatus& status);
-  void add_image(WaitingImage image);
-  void take_images();
+  void post_image(std::function<void()> take);
   bool clean(const std::string& camera, std::string& jpeg);
   TaskId add(Task task, Result<> (Tasks::*how)(Task));
   void follow_tasks();
@@ -98,7 +84,7 @@ class DeployedRobot {
   std::map<std::string, jpeg::FrameFilter> filters_;  // By camera.
   std::optional<Epoch> epoch_;                        // Absent until the first status.
   std::mutex images_mutex_;
-  std::deque<WaitingImage> images_;
+  std::deque<std::function<void()>> images_;  // Each hands one to the Control.
   bool ending_ = false;
   std::atomic<wire::Motion> motion_ = wire::PARKED;
   std::atomic<log::Hindrance::Reason> hindrance_ = log::Hindrance::NONE;

@@ -82,6 +82,17 @@ double ratio(auto part, auto whole) {
   return whole <= 0 ? 0 : static_cast<double>(part) / static_cast<double>(whole);
 }
 
+// All that the audit finds of one robot.
+struct Figures {
+  Verdict verdict;
+  Progress progress;
+  PoolUse use;
+};
+
+// Calls `figures_of` for each robot, on several threads. The result is the same in any order.
+Result<Report> sum_fleet(const Run& run,
+                         const std::function<Result<Figures>(lab::NodeIndex)>& figures_of);
+
 // A last, partial second counts.
 inline std::size_t seconds_in(const lab::Scenario& scenario) {
   return std::chrono::ceil<std::chrono::seconds>(scenario.end()).count();
