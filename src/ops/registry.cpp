@@ -45,11 +45,11 @@ std::uint32_t lasted_ms(Instant now, bool is_so, std::uint32_t said_ms,
   return (now - since.value_or(now)) / 1ms;
 }
 
-// Of the relays that hear a server, the one that borrows most from it knows it best.
+// Of the relays that hear a server, the one that has borrowed most from it knows it best.
 auto authority(const ServerState& server, Instant heard) {
   const bool unheard = health_of(server) == kServerUnheard;
-  return std::tuple(!unheard, unheard ? heard : Instant(), server.leaving(), server.lent(),
-                    server.health(), server.latency_ms());
+  return std::tuple(!unheard, unheard ? heard : Instant(), server.leaving(),
+                    server.loan_is_new() ? 0 : server.lent(), server.health(), server.latency_ms());
 }
 
 }  // namespace

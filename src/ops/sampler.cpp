@@ -8,6 +8,7 @@ namespace {
 
 constexpr Duration kOutcomesOver = 1min;
 constexpr Duration kDutyIsNewFor = 10s;
+constexpr Duration kLoanIsNewFor = 3s;
 
 RobotState state_in(Instant now, const relay::RobotView& view) {
   RobotState robot;
@@ -81,7 +82,11 @@ void Sampler::take(const host::RelayHost::Snapshot& snapshot) {
     if (known.has_rates()) *robot.mutable_rates() = known.rates();
   }
   odometer_.see(state);
+  std::erase_if(unlent_at_,
+                [&](auto& entry) { return snapshot.at - entry.second > kLoanIsNewFor; });
   for (ServerState& server : *state.mutable_servers()) {
+    if (server.lent() == 0) unlent_at_[server.name()] = snapshot.at;
+    server.set_loan_is_new(unlent_at_.contains(server.name()));
     server.set_unwell_ms(registry_.servers().at(server.name()).state.unwell_ms());
   }
   shortage_.see(snapshot.at, state);

@@ -40,6 +40,7 @@ class Sampler {
   ShortageMeter shortage_;
   relay::Duty duty_ = relay::Duty::kSteering;
   Instant duty_since_ = Instant::min();
+  std::map<std::string, Instant> unlent_at_;  // When each server last lent it nothing.
   std::map<std::string, Peer> peers_;
   std::deque<std::pair<Instant, std::map<std::string, relay::Outcomes>>> outcomes_;
 };

@@ -122,6 +122,21 @@ TEST(Monitor, AServerThatTwoRelaysKnowCountsOnce) {
             R"("outcomes":{"planned":0,"late":0,"invalid":0,"failed":0},"pinned_robots":0}])");
 }
 
+TEST(Monitor, ASlowServerIsNotWellJustBecauseItsSlotHasMoved) {
+  for (const bool is_new : {true, false}) {
+    Poll round;
+    for (const std::uint32_t lent : {0, 1}) {
+      ServerState& server = *round.states.add_relays()->add_servers();
+      server.set_lent(lent);
+      server.set_loan_is_new(is_new);
+      server.set_health(lent == 0 ? kSlow : 0);
+    }
+    Monitor monitor;
+    monitor.update({}, 0, round);
+    EXPECT_EQ(health_of(*monitor.fleet().servers.at(0)), is_new ? kSlow : 0);
+  }
+}
+
 TEST(Metrics, NameOnlyTheRobotsThatNeedAttention) {
   RelayState state;
   for (const char* name : {"well", "a\"b"}) {
