@@ -68,8 +68,8 @@ Figures are metres per server-second, on one seed:
 | 1,500, 10 | 1.26 | 0.44 | 1.90 |
 | 1,500, 20 | 0.40 | 0.14 | 0.99 |
 
-Real processes ran on four cores of a busy machine, at expiry 1,500. These are all the runs of these cases,
-and they vary more than the designs do. "After" includes near versions of the final rule.
+Real processes ran on four cores of a busy machine, at expiry 1,500. Runs vary more than the designs do.
+"After" is every run with all four mends, some in a near version.
 
 | | 0.2.0 | before | after |
 | --- | --- | --- | --- |
