@@ -286,11 +286,28 @@ Wrong guess: the failure of `models` first looked like turns on a short pool, an
 much. The model's own notes showed that it had been sent almost no batches. `bad-batches` had shown the same
 loss in simulation, but inside its bounds.
 
-The rules cover P1 to P5, but not these statements of `docs/promises.md`:
+## Promises that no rule covered
 
-- P4 between *any* two commands. Only neighbours are compared, so the 1 ms could add up.
-- A stall of 12 ms costs no tick. Any pause excuses a missed tick, and so does a stall of 8 ms.
-- Ticks go on while the control thread is held up, and the robot halts if odometry disagrees.
-- An eased stop ends sooner on a base that only knows a timeout.
+`docs/promises.md`, `docs/robots.md` and the changelog were read again, sentence by sentence, against the rules.
 
-`field` also skips the promises for a robot that drove too little, though that is itself a finding.
+| promise | what the check had | what it has |
+| --- | --- | --- |
+| P4 between *any* two commands | Only neighbours were compared, so the 1 ms could add up | A running sum of what each step lacked picks the few pairs that can be too close. Each is then judged in full |
+| A stall of 12 ms costs no tick | Any pause excused a missed tick, and so did a stall of 8 ms | They must also add up to over 12 ms. `brief-stalls.toml` makes some 6,000 freezes of 5 and 12 ms |
+| An eased stop ends sooner on a base that only knows a timeout | Nothing | A count of its commands |
+| A speed limit and a base's overrun outlast a restart; a hold stops the robot | Nothing | `orders` gives each to deployed robots, restarts them twice, and watches their bases |
+| Ticks go on, and images are bounded, while the control thread is held up | Nothing | The robot's program stops that thread in `epoll_wait`, adds 120 MB of frames, and reports its growth. A plan that still drives shows that the thread was not held |
+
+The rules of `field` had no doctored records at all, and it skipped them for a robot that drove too little.
+`doctored_bases.py` now spoils a made-up record, which needs no real time.
+
+`brief-stalls` lost no tick. On 63f51e4 it did show the open fault above: one tick came 0.8 ms past the expiry.
+
+## Sharing the cores
+
+The check had started one real fleet for every two cores, whatever its size, and each could use every core.
+So the largest started together, each with a bare timer on every core, and three deployed fleets shared the same
+last four. Each fleet now waits for cores of its own: one, and one more for every 60 nodes. No bound was changed.
+
+A port is now taken from below the kernel's ephemeral range, and claimed against other checks. Retrying
+until both twins were free would have left a gap, since any socket can be given the port while its node restarts.

@@ -13,7 +13,9 @@ BOOT_US = 100_000  # From waking to a first tick.
 DRAIN_US = SECOND_US  # A drained robot has only to brake and to close its log.
 SILENT_TICKS = 16  # After a freeze the robot waits for its base to come to rest.
 SEND_US = 2000  # The least that a plan's first tick leaves for its command to reach the base.
+BRIEF_US = 12_000  # No stall of this length costs a tick.
 UNSEEN_US = 1000  # The bare timer sleeps through this much of a stall.
+BRIEF_STALL = "P4: a stall of 12 ms or less cost a tick"
 
 
 @dataclass
@@ -37,6 +39,8 @@ def check_beat(robot: Robot) -> Missed:
                 missed.at_most += 1
                 if not excused(robot, row.run_us - late_us, row.run_us):
                     robot.broke("P4: late tick", row, f"{late_us} us")
+                elif _only_brief(robot, row.run_us - late_us, row.run_us):
+                    robot.broke(BRIEF_STALL, row, f"{late_us} us late")
         for last, row in pairwise(rows):
             if row.tick <= last.tick:
                 robot.broke("P4: a tick came twice", row)
@@ -52,20 +56,34 @@ def excused(robot: Robot, start: int, end: int) -> bool:
         robot.faults.during(robot.name, ("pause",), start, end))
 
 
-def stalled_at_age_limit(robot: Robot, near: Motor, tick: int) -> bool:
-    """The tick was to start a plan just inside its age limit, and a stall used up that time."""
+def _only_brief(robot: Robot, start: int, end: int) -> bool:
+    """All pauses and stalls near that time add up to no more than the robot must ride out."""
+    start, end = start - TICK_US, end + TICK_US
+    pauses = robot.faults.during(robot.name, ("pause",), start, end)
+    return sum(span.end - span.start for span in pauses) + robot.faults.delayed_us(
+        start - BRIEF_US, end + BRIEF_US) <= BRIEF_US
+
+
+def _spare_us(robot: Robot, near: Motor, tick: int) -> int:
+    """From the tick's start to the age limit of the plan that it failed to start. Otherwise -1."""
     logged, before = (robot.records.log.get((near.boot, each), []) for each in (tick, tick - 1))
     if len(logged) != 1 or logged[0].confirmed or logged[0].source != "plan":
-        return False
+        return -1
     credit = logged[0].credit
     if not credit or any(entry.credit and entry.credit.frame == credit.frame for entry in before):
+        return -1
+    limit: int = robot.records.captures.get((near.boot, credit.frame), 0) + robot.limits.accept_us
+    return limit - robot.tick_start(near._replace(tick=tick))
+
+
+def stalled_at_age_limit(robot: Robot, near: Motor, tick: int) -> bool:
+    """The tick was to start a plan just inside its age limit, and a stall used up that time."""
+    spare_us = _spare_us(robot, near, tick)
+    if not SEND_US - PROMPT_US <= spare_us < TICK_US:
         return False
-    start = robot.tick_start(near._replace(tick=tick))
-    limit = robot.records.captures.get((near.boot, credit.frame), 0) + robot.limits.accept_us
-    if not SEND_US - PROMPT_US <= limit - start < TICK_US:
-        return False
-    stalled_us = robot.faults.stalled_us(on_run_clock(start, near), on_run_clock(limit, near))
-    return stalled_us > 0 and limit - start <= SEND_US + UNSEEN_US + stalled_us
+    start = on_run_clock(robot.tick_start(near._replace(tick=tick)), near)
+    stalled_us = robot.faults.stalled_us(start, start + spare_us)
+    return stalled_us > 0 and spare_us <= SEND_US + UNSEEN_US + stalled_us
 
 
 def _check_gap(robot: Robot, last: Motor, ticks: int, missed: Missed) -> None:
@@ -75,6 +93,10 @@ def _check_gap(robot: Robot, last: Motor, ticks: int, missed: Missed) -> None:
     start = on_run_clock(robot.tick_start(last), last)
     # The base took that command or discarded it. Either way the robot falls silent.
     stalled = any(stalled_at_age_limit(robot, last, last.tick + tick) for tick in (0, 1))
+    if excused(robot, start + TICK_US, start + 2 * TICK_US) and _only_brief(
+            robot, start + TICK_US, start + 2 * TICK_US) and not any(
+            0 <= _spare_us(robot, last, last.tick + tick) < TICK_US for tick in (0, 1)):
+        robot.broke(BRIEF_STALL, last, f"{ticks} skipped after this one")
     unexcused = -1 if stalled else SILENT_TICKS
     for tick in range(1, ticks + 1):
         at = start + tick * TICK_US

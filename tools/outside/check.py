@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """Checks Leash from outside, by its commands and exported tables alone. Exits with 1 on a finding.
 
-In simulation, --jobs at once:
+In simulation:
   doctored  the judge catches wrong records
   commands  exit statuses, errors, repeatable simulations, and no process left behind
   released  the logs and keyrings of earlier releases
@@ -9,11 +9,12 @@ In simulation, --jobs at once:
   drawn     fleets with odd values, drawn from --seed on
   mixed     the same, with batches, tasks, pins and limits of each group's own
 
-As real processes, --fleets at once:
+As real processes, each fleet on cores of its own:
   run       each scenario in scenarios/
   deployed  keys, relays, a server and the example robot, set up as docs/deploy.md says
   upgrade   the same site of an --older release, upgraded node by node
   field     robots on the library, judged by what their bases receive, while nodes fail
+  orders    the same, under limits, holds, a runaway base, restarts and a held-up thread
   python    the same, on the Python module, with an interpreter that is often busy
   models    the same, on models that spoil their batches, reload, or keep history
   served    a failing fleet on a model that notes each call, over openpi and KServe
@@ -25,25 +26,26 @@ Example: tools/outside/check.py sim run --only relay-faults
 """
 
 import argparse
-import os
 import shutil
 import sys
+import time
 from collections.abc import Callable
-from concurrent.futures import ProcessPoolExecutor, as_completed
 from functools import partial
 from pathlib import Path
-from traceback import format_exception
 
 from commands import check_commands
+from cores import Job, Result, cores_for, run_jobs
 from deployed import check_deployed, check_upgrade
 from doctored import check_cases, check_doctored
+from doctored_bases import check_doctored_bases
 from doctored_tasks import TASK_CASES
 from draw import draw
-from field import check_field
+from field import FLEETS, check_field
 from findings import Findings
 from judge import judge
 from program import Leash
 from released import check_released
+from scenario import SECOND_US, Scenario
 from served import check_calls, served_fleet
 
 HERE = Path(__file__).resolve().parent
@@ -51,14 +53,11 @@ ROOT = HERE.parent.parent
 SMALL = HERE / "scenarios/small.toml"
 TASKS = HERE / "scenarios/tasks.toml"
 SIMULATED = ("doctored", "commands", "released", "sim", "drawn", "mixed")
-REAL = ("run", "deployed", "upgrade", "field", "python", "models", "served", "batched",
-        "drawn-run", "mixed-run")
+REAL = ("run", "deployed", "upgrade", "field", "orders", "python", "models", "served",
+        "batched", "drawn-run", "mixed-run")
 UPGRADE = ("gpu-1", "relay-a", "relay-b", "robot")
 SHOWN = ("metres", "fresh_share", "wait_max_s", "all_back_s", "all_moved_s",
          "promises.logged.commands")
-
-Result = tuple[str, Findings]
-Job = Callable[[], Result]
 
 
 def play(leash: Leash, command: str, scratch: Path, jobs: int, scenario: Path,
@@ -104,21 +103,24 @@ def jobs_of(part: str, options: argparse.Namespace) -> list[Job]:
     shutil.rmtree(scratch, ignore_errors=True)
     scratch.mkdir(parents=True)
     if part == "doctored":
-        return [partial(play_doctored, leash, scratch, path) for path in (SMALL, TASKS)]
+        return [*(Job(part, partial(play_doctored, leash, scratch, path), 1, 60)
+                  for path in (SMALL, TASKS)),
+                Job(part, partial(titled, "doctored bases", check_doctored_bases))]
     if part == "commands":
-        return [partial(titled, part, check_commands, leash, SMALL, scratch, not options.untimed)]
+        return [Job(part, partial(titled, part, check_commands, leash, SMALL, scratch,
+                                  not options.untimed), 2, 60)]
     if part == "released":
-        return [partial(titled, part, check_released, leash, ROOT / "tests", scratch)]
+        return [Job(part, partial(titled, part, check_released, leash, ROOT / "tests", scratch))]
     if part == "deployed":
-        return [partial(titled, part, check_deployed, release, scratch)]
+        return [Job(part, partial(titled, part, check_deployed, release, scratch), 2, 60)]
     if part == "upgrade":
-        return [partial(titled, f"upgrade from {order[0]} on", check_upgrade, options.older,
-                        release, scratch / order[0], order)
+        return [Job(part, partial(titled, f"upgrade from {order[0]} on", check_upgrade,
+                                  options.older, release, scratch / order[0], order), 2, 60)
                 for order in (UPGRADE, UPGRADE[::-1]) if options.older]
-    if part in ("field", "python", "models"):
-        return [partial(check_field, part, release, scratch, options.seed)]
+    if part in FLEETS:
+        return [Job(part, partial(check_field, part, release, scratch, options.seed), 4, 60)]
     if part in ("served", "batched"):
-        return [partial(play_served, leash, scratch, options.seed)]
+        return [Job(part, partial(play_served, leash, scratch, options.seed), 6, 60)]
 
     command = "run" if part in REAL else "sim"
     if part == command:
@@ -130,8 +132,13 @@ def jobs_of(part: str, options: argparse.Namespace) -> list[Job]:
         scenarios = [scratch / f"{part.partition('-')[0]}-{seed}.toml" for seed in seeds]
         for seed, path in zip(seeds, scenarios):
             path.write_text(draw(seed, part.startswith("mixed"), command == "sim"))
-    return [partial(play, leash, command, scratch, 2 if part == command else 1, path)
-            for path in scenarios]
+    jobs = []
+    for path in scenarios:
+        fleet = Scenario(path)
+        cores = cores_for(fleet, command == "run")
+        jobs.append(Job(part, partial(play, leash, command, scratch, cores, path), cores,
+                        fleet.end_us / SECOND_US))
+    return jobs
 
 
 def main() -> int:
@@ -144,9 +151,7 @@ def main() -> int:
     parser.add_argument("--only", nargs="+", metavar="SCENARIO", default=[])
     parser.add_argument("--seed", type=int, default=1)
     parser.add_argument("--draws", type=int, default=200)
-    cores = len(os.sched_getaffinity(0))
-    parser.add_argument("--jobs", type=int, default=cores, help="by default, one for each core")
-    parser.add_argument("--fleets", type=int, default=(cores + 1) // 2, help="by default, half")
+    parser.add_argument("--jobs", type=int, help="how many cores to use; by default, all")
     parser.add_argument("--older", type=Path, metavar="FOLDER",
                         help="an earlier release's build folder, or where it is installed")
     parser.add_argument("--untimed", action="store_true",
@@ -160,22 +165,17 @@ def main() -> int:
     if "upgrade" in options.parts and not options.older:
         parser.error("upgrade needs --older")
     passed = failed = 0
-    for parts, at_once in ((SIMULATED, options.jobs), (REAL, options.fleets)):
-        with ProcessPoolExecutor(at_once) as pool:
-            jobs = {pool.submit(job): part for part in parts if part in (options.parts or parts)
-                    for job in jobs_of(part, options)}
-            for job in as_completed(jobs):
-                if error := job.exception():
-                    title, findings = jobs[job], Findings()
-                    findings.add("the check broke down", "".join(format_exception(error)))
-                else:
-                    title, findings = job.result()
-                failed += bool(findings.counts)
-                passed += not findings.counts
-                if findings.counts or not jobs[job].startswith(("drawn", "mixed")):
-                    print("FAILED" if findings.counts else "ok    ", title)
-                print("".join(f"    {line}\n" for line in findings.lines()), end="", flush=True)
-    print(f"{passed} passed, {failed} failed")
+    began = time.monotonic()
+    for parts in (SIMULATED, REAL):
+        jobs = [job for part in parts if part in (options.parts or parts)
+                for job in jobs_of(part, options)]
+        for job, (title, findings) in run_jobs(jobs, options.jobs, pinned=parts is REAL):
+            failed += bool(findings.counts)
+            passed += not findings.counts
+            if findings.counts or not job.part.startswith(("drawn", "mixed")):
+                print("FAILED" if findings.counts else "ok    ", title)
+            print("".join(f"    {line}\n" for line in findings.lines()), end="", flush=True)
+    print(f"{passed} passed, {failed} failed, in {time.monotonic() - began:.0f} s")
     return 1 if failed else 0
 
 

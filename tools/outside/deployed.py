@@ -33,10 +33,24 @@ def build(source: Path, prefix: Path) -> None:
 
 
 def free_address() -> str:
-    with socket.socket() as stream, socket.socket(type=socket.SOCK_DGRAM) as datagram:
-        stream.bind(("127.0.0.1", 0))
-        datagram.bind(stream.getsockname())
-        return "%s:%d" % stream.getsockname()
+    """Free for TCP and UDP, and still so when its node restarts.
+
+    The kernel gives out no port below its ephemeral range, and other checks see the claim.
+    """
+    ephemeral = int(Path("/proc/sys/net/ipv4/ip_local_port_range").read_text().split()[0])
+    for port in range(ephemeral - 1, 1024, -1):
+        claim = socket.socket(socket.AF_UNIX)
+        with socket.socket() as stream, socket.socket(type=socket.SOCK_DGRAM) as datagram:
+            try:
+                claim.bind(f"\0leash-outside-{port}")
+                stream.bind(("127.0.0.1", port))
+                datagram.bind(("127.0.0.1", port))
+            except OSError:
+                claim.close()
+                continue
+        claim.detach()  # It lasts as long as this process.
+        return f"127.0.0.1:{port}"
+    raise RuntimeError(f"no port below {ephemeral} is free")
 
 
 class Processes:

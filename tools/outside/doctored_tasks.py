@@ -5,6 +5,7 @@ Each changes the tables of scenarios/tasks.toml, or the scenario that they are h
 
 import json
 
+from beat import BRIEF_STALL
 from doctored import Cases, Row, Run, add, age_frame, put, where
 
 
@@ -56,6 +57,24 @@ def full_brake(run: Run) -> Row:
 def stall(run: Run, row: Row, late_us: int, by_us: int) -> None:
     run.tables["timer"].append(dict(host="0", run_us=row["run_us"], late_us=str(late_us)))
     put_off(row, by_us)
+
+
+def creep(run: Run) -> None:
+    """Each of two steps is 0.6 ms short, so only the commands at their ends are too close."""
+    _, first, second, _ = ramp(run)
+    put_off(first, 1200 + int(second["t_us"]) - int(first["t_us"]) - 20_000)
+    put_off(second, 600)
+
+
+def skip_after_a_stall(run: Run, kind: str) -> None:
+    """Of a tick at rest. It is a pause of 12 ms, or the timer's stall of 11."""
+    row = run.rows[2]
+    run.drop(run.both(row))
+    if kind == "timer":
+        return stall(run, row, 11_000, 0)
+    invent_fault(run, row, 0, "pause", ", for_s = 0.012")
+    run.tables["faults"].append(
+        run.tables["faults"][-1] | dict(run_us=str(int(row["run_us"]) + 12_000), undone="1"))
 
 
 def shorten(run: Run, row: Row, share: float) -> None:
@@ -119,6 +138,11 @@ TASK_CASES: Cases = [
      lambda run: reword(run, "ms = 900", "ms = 900, base_timeout_ms = 40")),
     ("timing: a tick was put off for too long", lambda run: put_off(run.plan, 8000)),
     (SUDDEN, lambda run: put_off(ramp(run)[2], 1100)),
+    (SUDDEN, creep),
+    (BRIEF_STALL, lambda run: skip_after_a_stall(run, "pause")),
+    (BRIEF_STALL, lambda run: skip_after_a_stall(run, "timer")),
+    ("P3: an eased stop is too long for the base's timeout",
+     lambda run: reword(run, "m = 0.25", "m = 0.25, base_timeout_ms = 160")),
     (SUDDEN, lambda run: stall(run, ramp(run)[2], 1500, 3700)),
     (SUDDEN, lambda run: put_off(run.rows[run.rows.index(full_brake(run)) - 1], 1100)),
     ("P5: a lease does not follow from its answer", lambda run: shorten(run, ramp(run)[1], 0.6)),

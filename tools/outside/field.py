@@ -15,6 +15,7 @@ from pathlib import Path
 
 from deployed import Processes, build, free_address, install
 from findings import Findings
+from orders import ORDERS, judge_orders
 from program import Leash, comes_true
 from scenario import LIMITS, Limits, Table
 from tables import small_table
@@ -28,6 +29,7 @@ TURNS = dict(max_turn_accel=400, turn_brake=400)
 # Each server is named for its model, which field_model.py describes.
 SERVERS = {"good": (16, 1), "wild": (6, 1), "history": (2, 1), "first-row": (1, 8),
            "five-rows": (1, 8), "reloads": (1, 8)}  # Slots and max_batch.
+Step = tuple[float, Callable[[], object]]
 
 
 @dataclass(frozen=True)
@@ -38,11 +40,13 @@ class Kind:
     sync_ms: int = 0
     expire_ms: int = 500
     python: str = ""  # The kind of base, as field/robot.py names it.
+    orders: str = ""  # A script in orders.py. Such a robot suffers no other fault.
 
 
 FLEETS = {
     "field": [Kind(3), Kind(3, sync_ms=10), Kind(3, timeout_ms=40), Kind(2, expire_ms=900),
               Kind(3, timeout_ms=50, sync_ms=8)],
+    "orders": [Kind(1, timeout_ms=ms, orders=name) for name in ORDERS for ms in (0, 40)],
     "python": [Kind(3, python="descriptor"), Kind(3, python="descriptor", timeout_ms=40),
                Kind(3, python="callback")],
     "models": [Kind(2, "wild"), Kind(1, "history"), Kind(8, "first-row"), Kind(16, "five-rows"),
@@ -55,6 +59,7 @@ class Field(Processes):
         self.leash = Leash(scratch / "prefix/bin/leash")
         self.commands: dict[str, list[str | Path]] = {}
         self.robots: dict[str, Witnessed] = {}
+        self.orders: dict[str, str] = {}
         self.cores: dict[str, int] = {}
         cores = sorted(os.sched_getaffinity(0))[-4:]
         for core in cores:
@@ -87,7 +92,7 @@ class Field(Processes):
         self.commands[name] = [self.leash.path, role, config]
 
     def add_robot(self, index: int, kind: Kind, core: int) -> None:
-        name = f"{kind.python or kind.model}-{index}"
+        name = f"{kind.orders or kind.python or kind.model}-{index}"
         limits: Table = TURNS | dict(expire_after_ms=kind.expire_ms)
         fallback = dict(reloads="reloads-2").get(kind.model, "good")
         self.add(name, "robot", f"model_version = '{kind.model}'",
@@ -107,12 +112,14 @@ class Field(Processes):
         self.robots[name] = Witnessed(name, Limits(LIMITS | limits), kind.timeout_ms * 1000,
                                       kind.python == "callback")
         self.cores[name] = core
+        if kind.orders:
+            self.orders[name] = kind.orders
 
     def boot(self, name: str) -> None:
         self.start(name, *self.commands[name])
 
-    def kill(self, name: str) -> None:
-        self.end(name, signal.SIGKILL)
+    def kill(self, name: str, how: signal.Signals = signal.SIGKILL) -> None:
+        self.end(name, how)
         if name in self.robots:
             self.robots[name].deaths.append(now_us())
 
@@ -124,21 +131,35 @@ class Field(Processes):
         if name in self.robots:
             self.robots[name].freezes.append((began_us, now_us()))
 
-    def play(self, rng: random.Random) -> None:
+    def give(self, name: str, order: int | signal.Signals) -> None:
+        """A signal restarts the robot."""
+        if isinstance(order, signal.Signals):
+            self.kill(name, order)
+            self.boot(name)
+        else:
+            self.nodes[name].send_signal(signal.SIGRTMIN + order)
+
+    def faults(self, rng: random.Random) -> list[Step]:
         """The relay that steers fails three times. Every other robot is frozen, and killed."""
         victims = list(self.robots)[::2]
-        steps: list[tuple[float, Callable[[], object]]] = [
+        steps: list[Step] = [
             (8, partial(self.kill, "a")), (11, partial(self.boot, "a")),
             (20, partial(self.freeze, "b", 1.5)), (26, partial(self.kill, "good")),
             (26.5, partial(self.boot, "good")), (32, partial(self.kill, "b")),
             (33, partial(self.kill, "c")), (34, partial(self.kill, "a")),
             *((35, partial(self.boot, name)) for name in RELAYS)]
         steps += [(rng.uniform(3, DURATION_S - 1), partial(
-            self.freeze, rng.choice(victims), rng.choice([0.004, 0.012, 0.03, 0.06, 0.15])))
-            for _ in range(80)]
+            self.freeze, rng.choice(victims), rng.choice([0.004, 0.01, 0.012, 0.03, 0.06, 0.15])))
+            for _ in range(96)]
         for name in victims:
             at_s = rng.uniform(3, DURATION_S - 5)
             steps += [(at_s, partial(self.kill, name)), (at_s, partial(self.boot, name))]
+        return steps
+
+    def play(self, rng: random.Random) -> None:
+        steps: list[Step] = [
+            (at_s, partial(self.give, name, order)) for name, script in self.orders.items()
+            for at_s, order in ORDERS[script]] or self.faults(rng)
         for name in self.commands:
             self.boot(name)
         began = time.monotonic()
@@ -169,9 +190,14 @@ class Field(Processes):
             self.leash.must("log", "export", self.folder / name, "--csv", ticks)
             rows = small_table(ticks)
             planned = [row for row in rows if row["source"] == "plan"]
-            if len({row["relay"] for row in planned}) < 2 or len(planned) < 200 or not any(
+            relays = len({row["relay"] for row in planned})
+            if relays < (1 if self.orders else 2) or len(planned) < 200 or not any(
                     each.w for each in robot.commands()[-400:]):
                 findings.add("field: a robot did not drive on through the faults", name)
+            if self.orders:
+                seen += judge_orders(robot, ORDERS[self.orders[name]], findings)
+            # A speed limit slows the rate of turning too, which spoils the tags.
+            if not robot.commands() or self.orders.get(name) == "limit":
                 continue
             if any(row["model_version"] == "history" for row in planned):
                 findings.add("field: a model that keeps history drove", name)

@@ -1,6 +1,7 @@
 """P1 to P4, apart from the beat: what reached the motors, against the cameras and the limits."""
 
 import math
+from collections.abc import Iterator, Sequence
 from itertools import pairwise
 
 from beat import excused
@@ -131,6 +132,12 @@ def _check_easing(robot: Robot, planned: Motor, last: Motor, row: Motor, rolled_
         if speed and not (0 < speed / (before or -speed) < 1
                           and abs(speed) <= abs(start) * left + ROUNDING):
             robot.broke("P3: an eased stop slows too little", row, f"after {last.v} {last.w}")
+    if timeout_us := robot.limits.timeout_us:
+        most = EASED_TICKS - 1 - math.ceil((timeout_us - VALID_US) / TICK_US)
+        linear, angular = robot.limits.axes
+        full_brake = max(abs(planned.v) / linear.fall, abs(planned.w) / angular.fall)
+        if (row.v or row.w) and row.tick - planned.tick >= max(most, full_brake):
+            robot.broke("P3: an eased stop is too long for the base's timeout", row)
     if rolled_m > robot.limits.stop_within_m + ROUNDING:
         robot.broke("P3: an eased stop rolls too far", row, f"{rolled_m} m")
 
@@ -182,6 +189,26 @@ def time_needed_us(speed: float, following: float, axis: Axis, rounding: float =
     kept = min(abs(speed), abs(following)) if speed * following > 0 else 0
     return TICK_US * (max(0, abs(speed) - kept - rounding) / axis.fall
                       + max(0, abs(following) - kept - rounding) / axis.rise)
+
+
+def sudden_pairs(times_us: Sequence[int], speeds: Sequence[float],
+                 axis: Axis) -> Iterator[tuple[int, int, float]]:
+    """The places of two commands that are too close for their speeds, and by how much.
+
+    A pair is never more sudden than the steps between add up to, so few need to be looked at.
+    """
+    first, owed_us = 0, 0.0
+    for at in range(1, len(speeds)):
+        if speeds[at] != speeds[at - 1]:
+            owed_us += time_needed_us(speeds[at - 1], speeds[at], axis, 0)
+        owed_us -= times_us[at] - times_us[at - 1]
+        if owed_us <= 0:
+            first, owed_us = at, 0
+        for since in range(first, at) if owed_us > SLACK_US else ():
+            over_us = time_needed_us(speeds[since], speeds[at], axis) - (
+                times_us[at] - times_us[since])
+            if over_us > SLACK_US:
+                yield since, at, over_us
 
 
 def _reachable(speed: float, following: float, axis: Axis) -> bool:

@@ -9,12 +9,13 @@ from collections import Counter
 from dataclasses import dataclass, field
 from typing import NamedTuple
 
+from beat import BRIEF_STALL, BRIEF_US
 from findings import Findings
-from motion import SLACK_US, STOP_US, time_needed_us
+from motion import SLACK_US, STOP_US, sudden_pairs, time_needed_us
 from robot import PROMPT_US
 from scenario import TICK_US, Limits
 
-COMMAND, FRAME, STOPPED, RELEASING, REPLACED = range(5)
+COMMAND, FRAME, STOPPED, RELEASING, REPLACED = range(5)  # orders.py has further kinds.
 ROBOTS = 64
 TAG_UNIT = 2e-6
 HELD_UP_US = 8000
@@ -51,7 +52,9 @@ class Witnessed:
 
     def delayed_us(self, command: Message) -> int:
         """By how much the host or a freeze can have delayed the command."""
-        start, end = command.at_us - TICK_US, command.at_us
+        return self.stalled_us(command.at_us - TICK_US, command.at_us)
+
+    def stalled_us(self, start: int, end: int) -> int:
         return sum(min(end, woke) - max(start, due) + UNSEEN_US
                    for due, woke in self.stalls + self.freezes if due < end and woke > start)
 
@@ -59,9 +62,9 @@ class Witnessed:
         long = [(due, woke) for due, woke in self.stalls if woke - due >= HELD_UP_US]
         return any(due <= end and woke >= start for due, woke in long + self.freezes)
 
-    def excuses_gap(self, start: int, end: int) -> bool:
-        """A long stall does, or a short one that took a plan's first command past its age limit."""
-        return self.held_up(start - TICK_US, end) or end - start < SILENT_US and any(
+    def missed_age_limit(self, start: int, end: int) -> bool:
+        """A stall, however short, took a plan's first command past its age limit."""
+        return end - start < SILENT_US and any(
             each.kind == COMMAND and each.w and start <= each.at_us < end
             and 0 < each.at_us - each.accept_by_us <= self.delayed_us(each)
             for each in self.messages)
@@ -78,17 +81,20 @@ def judge_base(robot: Witnessed, findings: Findings) -> Counter[str]:
 
     limits, commands, seen = robot.limits, robot.commands(), Counter[str]()
     captures = {tag_of(each.w): each.time_us for each in robot.messages if each.kind == FRAME}
+    for since, at, over_us in sudden_pairs([each.at_us for each in commands],
+                                           [each.v for each in commands], limits.axes[0]):
+        first = commands[since]
+        if over_us > SLACK_US + robot.delayed_us(first):
+            broke("P4: too sudden in real time", commands[at],
+                  f"{commands[at].at_us - first.at_us} us after {first.v}")
+        else:
+            seen["sudden_excused"] += at == since + 1
     newest_us = lease_end_us = due_us = 0
     for last, command, following in zip([commands[0]] + commands, commands,
                                         commands[1:] + [commands[-1]._replace(at_us=1 << 62)]):
         gap_us, lapse_us = command.at_us - last.at_us, robot.lapse_us(command)
         seen.update(commands=1, planned=bool(command.w), changes=command.v != last.v)
 
-        over_us = time_needed_us(last.v, command.v, limits.axes[0]) - gap_us
-        if over_us > SLACK_US + robot.delayed_us(last):
-            broke("P4: too sudden in real time", command, f"{gap_us} us after {last.v}")
-        elif over_us > SLACK_US:
-            seen["sudden_excused"] += 1
         if abs(command.v) > limits.axes[0].top:
             broke("P4: too fast", command)
 
@@ -96,10 +102,14 @@ def judge_base(robot: Witnessed, findings: Findings) -> Counter[str]:
         if command.at_us - due_us > TICK_US - SLACK_US:
             due_us = command.at_us
             if not any(last.at_us - TICK_US <= at <= command.at_us for at in robot.deaths):
-                if robot.interpreted or robot.excuses_gap(last.at_us, command.at_us):
+                if robot.interpreted or robot.missed_age_limit(last.at_us, command.at_us):
                     seen["gaps_excused"] += 1
-                else:
+                elif not robot.held_up(last.at_us - TICK_US, command.at_us):
                     broke("P4: a tick was missed", command, f"{gap_us} us after the last")
+                elif robot.stalled_us(last.at_us - 2 * TICK_US, command.at_us) <= BRIEF_US:
+                    broke(BRIEF_STALL, command, f"{gap_us} us after the last")
+                else:
+                    seen["gaps_excused"] += 1
         if gap_us > 3 * TICK_US and not (robot.timeout_us and robot.delayed_us(command)) and (
                 robot.lapse_us(last) + time_needed_us(last.v, 0, limits.axes[0]) > command.at_us
                 or time_needed_us(0, command.v, limits.axes[0]) > TICK_US + SLACK_US):

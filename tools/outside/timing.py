@@ -1,8 +1,6 @@
 """When ticks ran. One may wait for a sync or follow the camera, within stated bounds."""
 
-from itertools import pairwise
-
-from motion import PUT_OFF_US, ROUNDING, SLACK_US, time_needed_us, toward
+from motion import PUT_OFF_US, ROUNDING, SLACK_US, sudden_pairs, toward
 from robot import PROMPT_US, Robot, on_run_clock
 from scenario import TICK_US
 from tables import NONE
@@ -40,20 +38,18 @@ def check_timing(robot: Robot) -> None:
 
 
 def check_envelope(robot: Robot) -> None:
-    """P4 in real time. A host that delays one command brings the next that much nearer."""
+    """P4 in real time. A host that delays one command brings all later ones that much nearer."""
     for rows in robot.boots.values():
-        for last, row in pairwise(rows):
-            if (last.v, last.w) == (row.v, row.w) or row.t_us - last.t_us >= TICK_US:
-                continue  # One tick's step is motion.py's.
-            linear, angular = robot.limits.axes
-            over_us = max(time_needed_us(last.v, row.v, linear),
-                          time_needed_us(last.w, row.w, angular)) - (row.t_us - last.t_us)
-            if over_us <= SLACK_US:
-                continue
-            start = on_run_clock(robot.tick_start(last), last)
-            if robot.faults.during(robot.name, ("pause",), start, last.run_us) or (
-                    over_us <= SLACK_US + robot.faults.delayed_us(start, last.run_us)):
-                robot.sudden_excused += 1
-            else:
-                robot.broke("P4: too sudden in real time", row,
-                            f"{row.t_us - last.t_us} us after {last.v} {last.w}")
+        times_us, excused = [row.t_us for row in rows], set()
+        for speeds, axis in zip(([row.v for row in rows], [row.w for row in rows]),
+                                robot.limits.axes):
+            for since, at, over_us in sudden_pairs(times_us, speeds, axis):
+                first, row = rows[since], rows[at]
+                start = on_run_clock(robot.tick_start(first), first)
+                if robot.faults.during(robot.name, ("pause",), start, first.run_us) or (
+                        over_us <= SLACK_US + robot.faults.delayed_us(start, first.run_us)):
+                    excused.add(since)
+                else:
+                    robot.broke("P4: too sudden in real time", row,
+                                f"{row.t_us - first.t_us} us after {first.v} {first.w}")
+        robot.sudden_excused += len(excused)
