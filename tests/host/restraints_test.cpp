@@ -27,18 +27,22 @@ TEST(LimitFile, NoRestartFindsAHigherLimitAndAllFindOneThatIsSteady) {
       Instant now{1h};
       double limit = 0;
       for (int step = 1; step <= steps; ++step) {
+        const double was_saved = saved_on(disk);
         limit = step % 7 == 0 ? HUGE_VAL : 1.0 / step;
         while (!file.save(now += 100ms, limit)) {
           EXPECT_GT(saved_on(disk), 0) << "a failure leaves an earlier limit";
         }
         ASSERT_LE(saved_on(disk), limit);
+        ASSERT_GE(saved_on(disk), limit == HUGE_VAL ? was_saved : 0.8 * limit);
       }
       const bool steady = good_calls % 2 == 0;
       while (steady && !file.save(now += 500ms, limit)) {
       }
       disk.lose_power(random);
       EXPECT_LE(saved_on(disk), limit);
-      EXPECT_GE(saved_on(disk), steady ? limit : 0.8 * (1.0 / steps));
+      // A rise may be saved late, but it leaves what the limit before it had.
+      const double before = 1.0 / (limit == HUGE_VAL ? steps - 1 : steps);
+      EXPECT_GE(saved_on(disk), steady ? limit : 0.8 * before);
     }
   }
 }
@@ -53,6 +57,33 @@ TEST(LimitFile, AChangeFromASteadyLimitOutlastsAPowerCutAtOnce) {
     ASSERT_TRUE(file.save(Instant(1h + 500ms), limit));
     disk.lose_power(random);
     EXPECT_EQ(saved_on(disk), limit);
+  }
+}
+
+// As Restraints does, it calls save() on each change and at next_due(), and at no other time.
+TEST(LimitFile, ARiseOfALimitThatKeepsChangingIsSavedWithinFiveSeconds) {
+  for (const Duration period : {20ms, 170ms, 330ms, 490ms}) {
+    for (int rise_at = 3; rise_at < 30; ++rise_at) {
+      log::rig::FlakyDisk disk;
+      LimitFile file(disk);
+      ASSERT_TRUE(file.load());
+      Instant now{1h};
+      const Instant deadline = now + rise_at * period + 5s;
+      for (int step = 0; now <= deadline; ++step) {
+        // The last fall comes just before the rise, which then has longest to wait.
+        const double level = step >= rise_at ? 1 : step == rise_at - 1 ? 0.1 : 0.5;
+        const double limit = level + step % 2 * 0.001;
+        ASSERT_TRUE(file.save(now, limit));
+        now += period;
+        while (file.next_due() < now && file.next_due() <= deadline) {
+          ASSERT_TRUE(file.save(file.next_due(), limit));
+        }
+        ASSERT_LE(saved_on(disk), limit);
+      }
+      Random random(1);
+      disk.lose_power(random);
+      EXPECT_GE(saved_on(disk), 0.8) << "changes every " << period / 1ms << " ms";
+    }
   }
 }
 

@@ -1,7 +1,10 @@
 #include "host/robot/limit_file.h"
 
+#include <algorithm>
 #include <charconv>
 #include <utility>
+
+#include "base/try.h"
 
 namespace leash::host {
 namespace {
@@ -14,7 +17,7 @@ constexpr double kFloor = 0.8;
 }  // namespace
 
 Result<double> LimitFile::load() {
-  if (const Result<> found = find(); !found) return tl::unexpected(found.error());
+  TRY(find());
   for (const std::string_view name : names_) {
     double m_s = 0;
     const auto [end, error] = std::from_chars(name.begin() + kPrefix.size(), name.end(), m_s);
@@ -30,8 +33,15 @@ Result<> LimitFile::save(Instant now, double m_s) {
   const bool was_steady = now >= steady_at_;
   if (std::exchange(limit_, m_s) != m_s) steady_at_ = now + kSteady;
   if (was_steady || !saved_) return write(now, m_s);
-  const bool raises = kFloor * m_s > *saved_ && now >= written_at_ + kRaisePeriod;
-  return m_s < *saved_ || raises ? write(now, kFloor * m_s) : Result<>();
+  return m_s < *saved_ || now >= raise_due() ? write(now, kFloor * m_s) : Result<>();
+}
+
+Instant LimitFile::next_due() const {
+  return saved_ == limit_ ? kNever : std::min(steady_at_, raise_due());
+}
+
+Instant LimitFile::raise_due() const {
+  return kFloor * limit_ > saved_ ? written_at_ + kRaisePeriod : kNever;
 }
 
 Result<> LimitFile::find() {

@@ -20,11 +20,12 @@ class LimitFile {
   // Call it first. Infinity if none was ever saved.
   Result<double> load();
   // On return, no restart finds a higher limit. The log's syncs share the disk, so one that keeps
-  // changing is saved a fifth too low, and seldom raised. Call it again at exact_due().
+  // changing is saved a fifth too low, and seldom raised. Call it again at next_due().
   Result<> save(Instant now, double m_s);
-  [[nodiscard]] Instant exact_due() const { return saved_ == limit_ ? kNever : steady_at_; }
+  [[nodiscard]] Instant next_due() const;
 
  private:
+  [[nodiscard]] Instant raise_due() const;
   Result<> find();
   Result<> write(Instant now, double m_s);
 

@@ -73,7 +73,7 @@ void Restraints::save(Instant now) {
   const Result<> limit =
       limit_file_.save(now, um_s == guard::kNoSpeedLimit ? HUGE_VAL : um_s / 1e6);
   const Result<> flags = save_flags();
-  if (limit && flags) return timer_.set(limit_file_.exact_due());
+  if (limit && flags) return timer_.set(limit_file_.next_due());
   timer_.set(now + kRetry);
   warnings_.say(now,
                 "a restart now would forget the last speed limit, fault or stop, or its lifting: " +
