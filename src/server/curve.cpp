@@ -29,7 +29,8 @@ double dot(const auto& a, const auto& b) {
 
 }  // namespace
 
-Curve::Curve(double row_cost) {
+Curve::Curve(bool hopeful) : hopeful_(hopeful) {
+  const double row_cost = hopeful ? 0.13 : 0.25;  // Of each further row, against the first.
   const auto guess = [&](std::size_t doublings) { return 1 + row_cost * ((1 << doublings) - 1); };
   for (std::size_t i = 1; i < kTerms; ++i) {
     terms_[i] = guess_[i] = std::log(guess(i) / guess(i - 1));
@@ -84,8 +85,7 @@ void Curve::learn(const Call& call) {
   for (std::size_t i = 0; i < kTerms; ++i) {
     terms_[i] += gain[i] * surprise / variance;
     if (i > 0) terms_[i] = std::max(0.0, terms_[i]);
-    // Relays never try a size that is priced too high, so such a price must expire.
-    if (call.parts[i] == 0) terms_[i] -= kExpiry * std::max(0.0, terms_[i] - guess_[i]);
+    if (hopeful_ && call.parts[i] == 0) terms_[i] -= kExpiry * std::max(0.0, terms_[i] - guess_[i]);
     for (std::size_t j = 0; j < kTerms; ++j) covariance_[i][j] -= gain[i] * gain[j] / variance;
     if (covariance_[i][i] < kOwnDoubt) covariance_[i][i] += kDrift;
   }

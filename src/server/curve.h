@@ -16,8 +16,9 @@ inline constexpr int kMaxBatch = 64;
 
 class Curve {
  public:
-  // The first guess is that each further row adds this share of one row's time.
-  explicit Curve(double row_cost = 0.25);
+  // No trial times the sizes that a model's own batcher forms, and relays never try one that is
+  // priced too high. So a `hopeful` curve starts low, and sizes that are not run sink back to that.
+  explicit Curve(bool hopeful = false);
 
   // A call that was `cut_short` would have taken longer.
   void add(Instant now, int rows, Duration took, bool cut_short = false);
@@ -46,6 +47,7 @@ class Curve {
   // By how much the latest calls were slower than the curve, in the median.
   [[nodiscard]] double median_surprise() const;
 
+  bool hopeful_;
   Vector terms_{};
   Vector guess_{};
   std::array<Vector, kTerms> covariance_{};

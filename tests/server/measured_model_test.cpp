@@ -374,7 +374,7 @@ TEST(Curve, LearnsEverySizeAndFollowsAModelThatSlows) {
 }
 
 TEST(Curve, ThePriceOfASizeThatIsNeverRunExpires) {
-  Curve curve(0.13);
+  Curve curve(/*hopeful=*/true);
   for (int call = 0; call < 3; ++call) curve.add({}, 1, 72ms);
   curve.add({}, 8, 900ms);
   ASSERT_GT(curve.median(8), 300ms);
