@@ -16,6 +16,11 @@ add_compile_options(-Wall -Wextra -Wshadow -Werror -Wno-missing-field-initialize
                     $<$<CXX_COMPILER_ID:GNU>:-Wno-restrict>)
 # Position-independent code would otherwise inline no call to a function that a header declares.
 add_compile_options(-fno-semantic-interposition)
+# With a profile, g++ 12's link-time optimiser can take a base class's empty virtual function for the
+# only one, and delete the calls to it.
+if(CMAKE_INTERPROCEDURAL_OPTIMIZATION OR CMAKE_CXX_FLAGS MATCHES "-flto|-fprofile")
+  add_compile_options($<$<CXX_COMPILER_ID:GNU>:-fno-devirtualize>)
+endif()
 # Binding every symbol at start-up lets the table of them be read-only.
 add_link_options(-Wl,--as-needed,-z,now)
 if(NOT CMAKE_CROSSCOMPILING)

@@ -78,7 +78,7 @@ rest was a little more of everything that handles a message. On one drawn site t
 | The curve keeps its times sorted, and takes one power for 128 logarithms; parity and schedules reserve their lists; a page of events is filled in order | 3% on runs of 40 s; kept |
 | A channel's state in place, messages parsed on the stack, records written by the batch | 1 to 4%; kept |
 | jemalloc with huge pages; mimalloc; tcmalloc | 7 to 9%; 5 to 7%; 1 to 12%. Dropped: `leash run` shares the program, and would measure nodes on another allocator than they ship with |
-| Profile-guided and link-time optimisation of a unity build, with g++ 12 | 10%, of which about half was a skipped audit: that build read no records from a sound folder. We did not find out why. Dropped |
+| Profile-guided and link-time optimisation of a unity build, with g++ 12 | 10%, of which about half came from a compiler bug that dropped the motors' records (below). Dropped |
 
 Each kept change left the logs and figures of a seed as they were. Sharing one busy core, in seconds of CPU:
 
@@ -92,6 +92,20 @@ Each kept change left the logs and figures of a seed as they were. Sharing one b
 
 The last column also has other changes to the relay and the server. The simulator still takes 1.4 to 1.5 times as long
 as the first release's.
+
+### The optimised build that recorded no motors
+
+The audit of that build said "the physics left no record", and we first blamed its reader, and aliasing. But it
+audited another build's folder well, and no build could audit its own. In its disassembly `Body::show` made no call to
+`Witness::see`, a virtual function whose base version is empty. One caller passes a plain `Witness`, and g++ 12.2 had
+taken that for the only one.
+
+Twenty lines with no undefined behaviour do the same under `-flto -fprofile-use`, and are clean under the sanitizers.
+`-fno-devirtualize` or `-fno-ipa-cp` mends it, and so does leaving out either flag; `-fno-strict-aliasing` does not. The
+log's visitors have empty virtual functions too, so the build adds `-fno-devirtualize` whenever it sees such flags.
+
+The audit had refused that run only because the trips were missing too. With trips and no commands, a run of under ten
+seconds would have passed, and so did logs with no records. The first now breaks P5, and the second is an error.
 
 ## The processor's costs
 

@@ -374,6 +374,28 @@ TEST(Logged, NoLog) {
   EXPECT_TRUE(breaks(run.audit(), kLogged, "does not hold this command"));
 }
 
+TEST(Evidence, ARobotWhoseCommandsWereNotRecordedNeverPasses) {
+  Doctor run;
+  run.robot().motors.clear();
+  EXPECT_TRUE(breaks(run.audit(), kLogged, "none was sent"));
+  run.robot().trips.clear();
+  run.save();
+  const Result<Report> report = audit_run({run.dir()});
+  ASSERT_FALSE(report);
+  EXPECT_THAT(report.error().message, HasSubstr("no record of pickers:0"));
+}
+
+TEST(Evidence, LogsWithNoRecordsCannotBeJudged) {
+  const Doctor run;
+  const std::filesystem::path logs = records::log_folder(run.dir(), Doctor::kRobot, 0);
+  for (const auto& segment : std::filesystem::directory_iterator(logs)) {
+    std::filesystem::resize_file(segment.path(), 0);
+  }
+  const Result<Report> report = audit_logs({logs});
+  ASSERT_FALSE(report);
+  EXPECT_THAT(report.error().message, HasSubstr("no records"));
+}
+
 TEST(Logged, ACommandThatOnlyTheLogHas) {
   Doctor run;
   run.robot().motors.erase(run.first(Source::kPlan, 2s));
