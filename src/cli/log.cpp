@@ -17,7 +17,7 @@ namespace {
 
 namespace fs = std::filesystem;
 
-struct Arguments {
+struct LogFlags {
   std::vector<fs::path> folders;  // For `verify`.
   fs::path folder;
   std::string time;
@@ -40,7 +40,7 @@ Result<std::unique_ptr<io::Disk>> open_log(const fs::path& folder) {
       folder.string());
 }
 
-Result<log::Window> read_window(io::Disk& disk, const Arguments& arguments) {
+Result<log::Window> read_window(io::Disk& disk, const LogFlags& arguments) {
   log::Window window;
   if (arguments.from.empty() && arguments.to.empty()) return window;
   const WallTime last_day = end_of(TRY(log::index_boots(disk)));
@@ -69,11 +69,11 @@ Result<> save(const fs::path& path, const std::string& bytes) {
   return flush(file << bytes, path);
 }
 
-Result<Exit> show(io::Disk& disk, const Arguments& arguments) {
+Result<Exit> show(io::Disk& disk, const LogFlags& arguments) {
   return log::show(disk, TRY(read_window(disk, arguments)), std::cout).map(exit_after);
 }
 
-Result<Exit> follow(io::Disk& disk, const Arguments& /*arguments*/) {
+Result<Exit> follow(io::Disk& disk, const LogFlags& /*arguments*/) {
   const auto wait = [] {
     std::this_thread::sleep_for(200ms);
     return true;
@@ -81,7 +81,7 @@ Result<Exit> follow(io::Disk& disk, const Arguments& /*arguments*/) {
   return log::follow(disk, wait, std::cout).map(exit_after);
 }
 
-Result<Exit> verify(const Arguments& arguments) {
+Result<Exit> verify(const LogFlags& arguments) {
   Exit worst = Exit::kWell;
   for (const fs::path& folder : arguments.folders) {
     const Result<log::Findings> findings =
@@ -116,7 +116,7 @@ Result<> save_image(io::Disk& disk, const std::vector<log::Moment>& moments, con
   return save_beside("goal", image->goal());
 }
 
-Result<Exit> at(io::Disk& disk, const Arguments& arguments) {
+Result<Exit> at(io::Disk& disk, const LogFlags& arguments) {
   const WallTime now = io::system_clock().wall();
   const std::vector<log::BootIndex> boots = TRY(log::index_boots(disk));
   const WallTime time = TRY(log::parse_time(arguments.time, end_of(boots)));
@@ -137,7 +137,7 @@ Result<Exit> at(io::Disk& disk, const Arguments& arguments) {
   return damaged ? Exit::kBrokenPromise : Exit::kWell;
 }
 
-Result<Exit> export_log(io::Disk& disk, const Arguments& arguments) {
+Result<Exit> export_log(io::Disk& disk, const LogFlags& arguments) {
   if (arguments.csv.empty() && arguments.mcap.empty())
     return fail("give --csv FILE or --mcap FILE");
   const log::Window window = TRY(read_window(disk, arguments));
@@ -156,7 +156,7 @@ Result<Exit> export_log(io::Disk& disk, const Arguments& arguments) {
 }  // namespace
 
 void add_log(CLI::App& app) {
-  const auto arguments = std::make_shared<Arguments>();
+  const auto arguments = std::make_shared<LogFlags>();
   CLI::App& family =
       *app.add_subcommand("log", "Read a robot's log, on the robot or in an archive");
   family.require_subcommand(1);

@@ -23,7 +23,7 @@ namespace {
 constexpr std::uint64_t kMaxSeed = std::uint64_t{1} << 62;
 constexpr std::uint64_t kTrialsPerLine = 1000;
 
-struct Flags {
+struct SimFlags {
   std::filesystem::path scenario;
   std::filesystem::path out;
   search::Search search{.seeds = 0,
@@ -51,7 +51,7 @@ void prefer_huge_pages() {
   madvise(start, static_cast<char*>(sbrk(0)) - start, MADV_HUGEPAGE);
 }
 
-Result<Exit> simulate(const Flags& flags) {
+Result<Exit> simulate(const SimFlags& flags) {
   prefer_huge_pages();
   const lab::Scenario scenario = TRY(lab::load_scenario(flags.scenario));
   TRY(sim::simulate(scenario, flags.out, flags.search.jobs));
@@ -83,7 +83,7 @@ Result<Exit> run_search(const search::Search& search) {
   return exit_for(failures);
 }
 
-Result<Exit> replay(std::uint64_t seed, const Flags& flags) {
+Result<Exit> replay(std::uint64_t seed, const SimFlags& flags) {
   const std::vector<search::Property>& properties = flags.search.properties;
   if (properties.size() > 1) return fail("--replay runs one trial; give one --property");
   const search::Case drawn{properties.empty() ? search::Property::kRecovery : properties[0], seed};
@@ -116,7 +116,7 @@ void add_property_option(CLI::App& command, std::vector<search::Property>& prope
       ->excludes("scenario");
 }
 
-Result<Exit> run(const Flags& flags) {
+Result<Exit> run(const SimFlags& flags) {
   if (flags.search.seeds > 0) return run_search(flags.search);
   if (flags.replay) return replay(*flags.replay, flags);
   if (!flags.scenario.empty()) return simulate(flags);
@@ -126,7 +126,7 @@ Result<Exit> run(const Flags& flags) {
 }  // namespace
 
 void add_sim(CLI::App& app) {
-  const auto flags = std::make_shared<Flags>();
+  const auto flags = std::make_shared<SimFlags>();
   CLI::App& command = add_command(
       app, "sim", "Run a scenario in seeded virtual time, or search for one that fails",
       "leash sim scenarios/failover.toml --out /tmp/failover\n  leash sim --search 1000",
