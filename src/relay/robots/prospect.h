@@ -24,9 +24,7 @@ struct Stride {
 // What one tier can do for a robot.
 struct Option {
   std::uint64_t tier = 0;
-  std::uint64_t like =
-      0;  // The tier that it was worked out for. Those of other versions may be alike.
-  bool denser_too = false;  // Denser strides have been looked for.
+  std::uint64_t like = 0;   // The tier that it was worked out for, which may be of another version.
   double metre_cost_s = 0;  // The slot time that its first metre takes.
   // The one that drives furthest for its slots, then ever denser and faster ones.
   boost::container::static_vector<Stride, Cruises::static_capacity> strides;
