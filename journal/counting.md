@@ -49,11 +49,56 @@ three rows, and it did not stay small: the mends below took back the whole savin
 | Any idle slot is worth a try. | Among many cells, four relays raced for each. [Real machines](real-machines.md#a-shift-arrives) lost 14%. | A relay with enough slots does not race. |
 | A robot's first turn can always come within the longest wait. | Robots that need minutes for a metre, and whose plans all fail, took turns and shares first: the rest lost 29%. | Such a robot keeps its long gap, and has no share until it has driven. |
 
+## The radio
+
+On mixed tiers a robot sent a frame for each tier that it might get, and half of its bytes reached no server. That
+was the suspected cause of a [loss on real machines](real-machines.md#a-shift-arrives).
+
+| `uneven` | m per server-second | bytes that reach no server |
+| --- | --- | --- |
+| a frame for every tier | 0.256 | 49% |
+| each early frame drawn at random, as often as its tier has calls | 0.246 | 16% |
+| the same, 1.5 times as often | 0.258 | 19% |
+| evenly spread draws (golden ratio), 1.5 times | 0.260 | 18% |
+| **and tiers that were not drawn get no frame at all** | **0.264** | **15%** |
+
+We expected to pay metres for the bytes, and gained 3%. Slow tiers now idle a little, and their poor leases no longer
+break a robot's run.
+
+On `batching` 29% reached no server. Parity and heartbeats are 12 of those points. Another 7 came in the first seconds,
+while servers spent half of their time proving batch sizes and every robot sent every frame.
+
+| tried on `batching` | result |
+| --- | --- |
+| Oldest frame first | 8% fewer metres, and more waste |
+| Larger batches when the queue is long | 8% fewer metres: the planned size is at the edge of joining leases |
+| **Oldest first among frames under 0.55 of a period old, and a lower fill** | the same metres, 22% waste |
+| Skip frames after each miss | 19%, but the sites lost 2%: small pools live on retries |
+| Skip frames whenever the queue is long | One site fell to 0.31. Skipped robots' stale frames kept the queue long, beside idle slots. |
+| **The same, only on a batching tier with no idle slot** | 19% |
+
+## What was taken out, and what came back
+
+Each rule was switched off on 84 sites, and then on the rows and tests.
+
+| rule | without it | |
+| --- | --- | --- |
+| Like robots take denser strides at different yields | no change | deleted |
+| A tier's last slot is not shared between ranks | no change | deleted |
+| A new prospect as soon as slots are left over | no change | deleted |
+| No wait for a batch while half of the slots idle | no change | deleted |
+| Counting on a retry after a failed call | no change on the sites, but 1.2 stops in 100 m at expiry 1,500, against 0.7 | kept |
+| Looking ahead along the line, to cut or draw out turns | 0.3% on the sites, but 1.2% on `empty` and 2.3% over its first minute | kept |
+| A frame may take a spare slot on a faster tier | 0.7% on the sites | kept |
+| A robot that fell short of its metre goes first | the worst waits rose from 1.19 to 1.37 | kept |
+
+Heavy robots got 0.86 of their share for two reasons. Any stumble ended a long turn, and only their turns could be
+cut, since the others' were a bare metre. Mending both gives 0.89. Never cutting gives 0.94, for waits 5% longer on the
+worst sites. Release 0.2.0 gave 0.97, with a wait of 31 s against 19.
+
 ## Still open
 
-- Mixed tiers are the weak spot. A robot sends frames for each tier that it may get, so an uneven
-  fleet's uplink is 40 to 65% above 0.1.0's, and `uneven` misses its 0.26.
 - Three or four pinned robots on a version of their own get 1.7 to 2 times the others' speed. Ten on six
   servers get 0.8.
-- On very large pools `fresh_share` is lower: 0.71 on 3,000 servers, where the price gave 0.83.
-- A robot of high weight gets 0.86 of its share, where the price gave 0.95.
+- The sparest stride is not always the one with the best yield. Two robots on four slots can then take turns where
+  both would fit.
