@@ -13,12 +13,23 @@ overrun came back too, and `Restart=always` made that automatic.
 | Save each change of a steady limit, and a lower bound of one that keeps changing (chosen) | No restart finds a higher limit, once one sync has ended. |
 
 The bound is a fifth below the limit, as plans are under a falling one, and gives way to the exact value after half a
-second of calm. Jitter at 50 Hz costs three syncs an hour, and a smooth fall from 1 to 0.3 m/s seven. The price is that a
+second of calm. Jitter between two values at 50 Hz costs three syncs an hour, and a smooth fall from 1 to 0.3 m/s seven. The price is that a
 robot which dies while its limit moves comes back slower than it was told. Appending the exact values between syncs would
 spare a killed robot that, but a power cut may keep any one of them, and lose a lower one after it.
 
-With a sync every 5 s and real processes at expiry 600, a ROS robot drove 39.7 to 39.8 m in 40 s under a loose limit that changed at 50 Hz,
-and 39.6 to 39.8 m with none (three runs each, on a fast disk). Slow disks were not measured.
+A library robot with a real relay, server and disk drove for 30 s at 0.5 m/s, at expiries of 400 and 600 (three runs each,
+on a shared machine with a fast disk). Slow disks were not measured.
+
+| limit, set at 50 Hz | metres | saves |
+| --- | --- | --- |
+| none | 14.98 to 15.00 | 0 |
+| 0.9 m/s, with 1% of jitter | 15.00 | 6 or 7 |
+| swinging from 0.8 to 1.6 m/s | 15.00 | 10 |
+| 0.4 m/s, steady | 12.00 | 1 |
+| 0.4 m/s, with 1% of jitter | 11.82 to 11.86 | 6 or 7 |
+
+At first a rise was saved only at a change, so up to 5.5 s late where the manual says 5. The first test for that passed
+anyway: its changes were evenly spaced, and the fault needs a rise that comes just after a saved fall.
 
 Saves are now so few that the limit is the name of an empty file. A change is one rename and one sync of the folder. That
 ended the numbered files, torn lines and compaction that appending needed.

@@ -68,13 +68,13 @@ TEST(LimitFile, ARiseOfALimitThatKeepsChangingIsSavedWithinFiveSeconds) {
       LimitFile file(disk);
       ASSERT_TRUE(file.load());
       Instant now{1h};
-      const Instant deadline = now + rise_at * period + 5s;
+      const Instant deadline = now + (rise_at - 1) * period + 1ms + 5s;
       for (int step = 0; now <= deadline; ++step) {
         // The last fall comes just before the rise, which then has longest to wait.
         const double level = step >= rise_at ? 1 : step == rise_at - 1 ? 0.1 : 0.5;
         const double limit = level + step % 2 * 0.001;
         ASSERT_TRUE(file.save(now, limit));
-        now += period;
+        now += step == rise_at - 1 ? 1ms : period;
         while (file.next_due() < now && file.next_due() <= deadline) {
           ASSERT_TRUE(file.save(file.next_due(), limit));
         }
