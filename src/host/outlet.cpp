@@ -11,17 +11,8 @@ namespace leash::host {
 Outlet::Outlet(std::function<void(std::uint64_t)> on_loss, const char* thread_name)
     : on_loss_(std::move(on_loss)) {
   const SignalsBlocked blocked;
-  thread_ = std::thread([this] { run(); });
+  thread_ = std::jthread([this](const std::stop_token& stop) { run(stop); });
   pthread_setname_np(thread_.native_handle(), thread_name);
-}
-
-Outlet::~Outlet() {
-  {
-    const std::lock_guard lock(mutex_);
-    closing_ = true;
-  }
-  changed_.notify_all();
-  thread_.join();
 }
 
 void Outlet::offer(Call call) {
@@ -45,11 +36,9 @@ void Outlet::drain(Duration limit) {
   changed_.wait_for(lock, limit, [this] { return waiting_.empty() && !calling_; });
 }
 
-void Outlet::run() {
+void Outlet::run(const std::stop_token& stop) {
   std::unique_lock lock(mutex_);
-  while (true) {
-    changed_.wait(lock, [this] { return closing_ || !waiting_.empty(); });
-    if (waiting_.empty()) return;
+  while (changed_.wait(lock, stop, [this] { return !waiting_.empty(); })) {
     const Entry entry = std::move(waiting_.front());
     waiting_.pop_front();
     calling_ = true;

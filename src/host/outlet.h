@@ -13,6 +13,7 @@
 namespace leash::host {
 
 // Any thread may use it. Calls are made in order, on a thread of its own that takes no signals.
+// The destructor waits for those that are left.
 class Outlet {
  public:
   using Call = std::function<void()>;
@@ -21,8 +22,6 @@ class Outlet {
   // `on_loss` is called in place of the calls that were dropped, with their number.
   explicit Outlet(std::function<void(std::uint64_t)> on_loss = {},
                   const char* thread_name = "leash-outlet");
-  // Waits for the calls that are left.
-  ~Outlet();
 
   // Dropped if kMaxWaiting calls are waiting.
   void offer(Call call);
@@ -37,15 +36,14 @@ class Outlet {
     std::uint64_t dropped_after = 0;
   };
 
-  void run();
+  void run(const std::stop_token& stop);
 
   std::function<void(std::uint64_t)> on_loss_;
   std::mutex mutex_;
-  std::condition_variable changed_;
+  std::condition_variable_any changed_;
   std::deque<Entry> waiting_;
   bool calling_ = false;
-  bool closing_ = false;
-  std::thread thread_;
+  std::jthread thread_;
 };
 
 }  // namespace leash::host

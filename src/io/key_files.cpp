@@ -6,6 +6,9 @@
 #include <boost/algorithm/hex.hpp>
 #include <boost/endian/conversion.hpp>
 
+#include "base/try.h"
+#include "io/replace_file.h"
+
 namespace leash::io {
 namespace {
 
@@ -108,21 +111,20 @@ Result<Keyring> parse_keyring(config::Document document) {
 Result<NodeKey> read_key(const fs::path& path) { return load_private(path).and_then(parse_key); }
 
 Result<Keyring> read_keyring(const fs::path& path, const Warn& warn, const Keyring& in_use) {
-  return load_private(path).and_then(parse_keyring).and_then([&](Keyring&& keyring) {
-    return check_revocations(path, keyring, in_use, warn).map([&] { return std::move(keyring); });
-  });
+  Keyring keyring = TRY(load_private(path).and_then(parse_keyring));
+  return check_revocations(path, keyring, in_use, warn).map([&] { return std::move(keyring); });
 }
 
-Result<> write_key(const fs::path& path, const NodeKey& key, Durability durability) {
+Result<> write_key(const fs::path& path, const NodeKey& key) {
   return replace_file(
       path,
       fmt::format(
           "# One Leash node's key. It stops working if any value is changed.\n{}\nkey = {}\n",
           to_toml(key.claim, "\n"), to_toml(key.key)),
-      Readers::kAsBefore, durability);
+      Readers::kAsBefore);
 }
 
-Result<> write_keyring(const fs::path& path, const Keyring& keyring, Durability durability) {
+Result<> write_keyring(const fs::path& path, const Keyring& keyring) {
   std::string text =
       "# A Leash keyring, for relays only. Change it with `leash keys`.\nnodes = [\n";
   for (const auto& [name, node] : keyring.nodes) {
@@ -137,7 +139,7 @@ Result<> write_keyring(const fs::path& path, const Keyring& keyring, Durability 
   if (text.size() > config::kMaxFileBytes) {
     return fail("{}: {} nodes are too many for one keyring", path.string(), keyring.nodes.size());
   }
-  return replace_file(path, text, Readers::kAsBefore, durability);
+  return replace_file(path, text, Readers::kAsBefore);
 }
 
 }  // namespace leash::io

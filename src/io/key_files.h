@@ -6,7 +6,6 @@
 #include "base/result.h"
 #include "config/document.h"
 #include "io/keys.h"
-#include "io/replace_file.h"
 #include "io/warnings.h"
 
 namespace leash::io {
@@ -34,9 +33,7 @@ Result<Keyring> parse_keyring(config::Document document);
 
 // Both replace the file in one step, so that a running node never reads half of it. A file
 // that is replaced keeps its owner, and its group's right to read.
-Result<> write_key(const std::filesystem::path& path, const NodeKey& key,
-                   Durability durability = Durability::kSynced);
-Result<> write_keyring(const std::filesystem::path& path, const Keyring& keyring,
-                       Durability durability = Durability::kSynced);
+Result<> write_key(const std::filesystem::path& path, const NodeKey& key);
+Result<> write_keyring(const std::filesystem::path& path, const Keyring& keyring);
 
 }  // namespace leash::io

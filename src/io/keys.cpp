@@ -6,24 +6,14 @@
 #include <algorithm>
 #include <boost/endian/conversion.hpp>
 #include <cassert>
-#include <charconv>
+#include <sstream>
+
+#include "base/try.h"
 
 namespace leash::io {
 namespace {
 
 constexpr std::array<std::string_view, 3> kRoleNames{"robot", "relay", "server"};
-
-std::string_view take_word(std::string_view& text) {
-  const std::string_view word = text.substr(0, text.find(' '));
-  text.remove_prefix(std::min(text.size(), word.size() + 1));
-  return word;
-}
-
-template <typename Number, typename... Base>
-void take_number(std::string_view& text, Number& number, Base... base) {
-  const std::string_view word = take_word(text);
-  std::from_chars(word.begin(), word.end(), number, base...);
-}
 
 }  // namespace
 
@@ -72,16 +62,15 @@ NodeKey derive_key(const Secret& secret, const wire::Identity& identity) {
 Result<NodeKey> issue_key(Keyring& keyring, const std::string& name, wire::Role role,
                           double weight) {
   wire::Identity identity{.name = name, .role = role, .weight = weight};
-  return check_identity(identity).and_then([&]() -> Result<NodeKey> {
-    Keyring::Node& node = keyring.nodes[name];
-    const std::uint32_t last = std::max(node.issued, node.revoked);
-    if (last == kMaxGeneration) {
-      return fail("{} has used every generation; give the node another name", name);
-    }
-    identity.generation = last + 1;
-    node = {role, weight, secret_id(keyring.secrets.back()), identity.generation, node.revoked};
-    return derive_key(keyring.secrets.back(), identity);
-  });
+  TRY(check_identity(identity));
+  Keyring::Node& node = keyring.nodes[name];
+  const std::uint32_t last = std::max(node.issued, node.revoked);
+  if (last == kMaxGeneration) {
+    return fail("{} has used every generation; give the node another name", name);
+  }
+  identity.generation = last + 1;
+  node = {role, weight, secret_id(keyring.secrets.back()), identity.generation, node.revoked};
+  return derive_key(keyring.secrets.back(), identity);
 }
 
 Result<Secret> admit(const Keyring& keyring, const Claim& claim) {
@@ -114,14 +103,12 @@ std::string to_string(const Claim& claim) {
 }
 
 Result<Claim> parse_claim(std::string_view text) {
-  std::string_view rest = text;
+  std::istringstream words{std::string(text)};
+  std::string role;
   Claim claim;
-  const Result<wire::Role> role = parse_role(take_word(rest));
-  claim.identity.role = role.value_or(wire::Role::kRobot);
-  take_number(rest, claim.identity.weight);
-  take_number(rest, claim.identity.generation);
-  take_number(rest, claim.secret_id, 16);
-  claim.identity.name = rest;
+  words >> role >> claim.identity.weight >> claim.identity.generation >> std::hex >>
+      claim.secret_id >> claim.identity.name;
+  claim.identity.role = parse_role(role).value_or(wire::Role::kRobot);
   // A field that could not be read does not print as it was written.
   if (!check_identity(claim.identity) || to_string(claim) != text) {
     return fail("it is not the identity of a Leash node");

@@ -22,8 +22,7 @@ bool keep_access(int fd, const fs::path& old_file, Readers readers) {
 
 }  // namespace
 
-Result<> replace_file(const fs::path& given, std::string_view text, Readers readers,
-                      Durability durability) {
+Result<> replace_file(const fs::path& given, std::string_view text, Readers readers) {
   const auto failure = [&](std::string_view why) {
     return fail("{}: cannot write it: {}", given.string(), why);
   };
@@ -34,10 +33,9 @@ Result<> replace_file(const fs::path& given, std::string_view text, Readers read
   std::string draft = path.string() + ".XXXXXX";
   const Descriptor file(mkostemp(draft.data(), O_CLOEXEC));
   if (!file.is_open()) return failure(std::strerror(errno));
-  const bool throwaway = durability == Durability::kThrowaway;
-  if (file.write(text) && keep_access(file.number(), path, readers) &&
-      (throwaway || fsync(file.number()) == 0) && rename(draft.c_str(), path.c_str()) == 0) {
-    return throwaway ? Result<>() : sync_folder(path.parent_path());
+  if (file.write(text) && keep_access(file.number(), path, readers) && fsync(file.number()) == 0 &&
+      rename(draft.c_str(), path.c_str()) == 0) {
+    return sync_folder(path.parent_path());
   }
   const int cause = errno;
   unlink(draft.c_str());

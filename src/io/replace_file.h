@@ -9,12 +9,9 @@
 
 namespace leash::io {
 
-enum class Durability : std::uint8_t { kSynced, kThrowaway };
-
 // kAsBefore: a new file is its owner's alone. An old one keeps its owner and its group's rights.
 enum class Readers : std::uint8_t { kAsBefore, kEveryone };
 
-Result<> replace_file(const std::filesystem::path& given, std::string_view text, Readers readers,
-                      Durability durability);
+Result<> replace_file(const std::filesystem::path& given, std::string_view text, Readers readers);
 
 }  // namespace leash::io

@@ -7,6 +7,7 @@
 
 #include "base/try.h"
 #include "io/key_files.h"
+#include "io/replace_file.h"
 
 namespace leash::io {
 namespace {
@@ -68,7 +69,7 @@ Result<> write_notes(const std::filesystem::path& file, const Revocations& revoc
     text += fmt::format("  {{name = {:?}, revoked = {}}},\n", name, generation);
   }
   text += fmt::format("]\nsecret_ids = [{:?}]\n", fmt::join(revocations.secret_ids, ", "));
-  return replace_file(file, text, Readers::kEveryone, Durability::kSynced);
+  return replace_file(file, text, Readers::kEveryone);
 }
 
 }  // namespace

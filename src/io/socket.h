@@ -1,7 +1,6 @@
 // Datagrams, beneath encryption. A node has one socket, so its peers know it by one address.
 #pragma once
 
-#include <cstddef>
 #include <functional>
 #include <memory>
 #include <string_view>

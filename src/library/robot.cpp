@@ -51,9 +51,7 @@ RobotClock::time_point RobotClock::now() noexcept {
 class Robot::Impl {
  public:
   Impl(const host::RobotConfig& config, MotorBase& users_base, const host::Voice& voice)
-      : base(users_base),
-        robot(or_throw(host::DeployedRobot::open(loop, config, base, voice))),
-        thread([this] {
+      : base(users_base), robot(loop, config, base, voice), thread([this] {
           pthread_setname_np(pthread_self(), "leash-control");
           loop.run();
         }) {}
@@ -65,11 +63,11 @@ class Robot::Impl {
                                   notice ? host::voice_to(notice) : host::Voice{});
   }
 
-  ~Impl() { robot->shut_down(); }
+  ~Impl() { robot.shut_down(); }
 
   io::Loop loop;
   UsersBase base;
-  std::unique_ptr<host::DeployedRobot> robot;
+  host::DeployedRobot robot;
   std::jthread thread;
 };
 
@@ -83,76 +81,73 @@ Robot::Robot(const std::filesystem::path& config, DeadlineMotorBase& base, const
 Robot::~Robot() = default;
 
 void Robot::add_frame(RobotClock::time_point captured, std::string jpeg, std::vector<float> state) {
-  impl_->robot->add_frame(Instant(captured.time_since_epoch()), std::move(jpeg), std::move(state));
+  impl_->robot.add_frame(Instant(captured.time_since_epoch()), std::move(jpeg), std::move(state));
 }
 
-void Robot::set_instruction(std::string text) { impl_->robot->set_instruction(std::move(text)); }
+void Robot::set_instruction(std::string text) { set_task({std::move(text)}); }
 
 void Robot::add_view(std::string camera, RobotClock::time_point captured, std::string jpeg) {
-  impl_->robot->add_view(std::move(camera), Instant(captured.time_since_epoch()), std::move(jpeg));
+  impl_->robot.add_view(std::move(camera), Instant(captured.time_since_epoch()), std::move(jpeg));
 }
 
-TaskId Robot::set_task(Task task) { return impl_->robot->set_task(inner(std::move(task))); }
+TaskId Robot::set_task(Task task) { return impl_->robot.set_task(inner(std::move(task))); }
 
-TaskId Robot::queue_task(Task task) { return impl_->robot->queue_task(inner(std::move(task))); }
+TaskId Robot::queue_task(Task task) { return impl_->robot.queue_task(inner(std::move(task))); }
 
-TaskId Robot::insert_task(Task task) { return impl_->robot->insert_task(inner(std::move(task))); }
+TaskId Robot::insert_task(Task task) { return impl_->robot.insert_task(inner(std::move(task))); }
 
-bool Robot::cancel_task(TaskId task) { return impl_->robot->cancel_task(task); }
+bool Robot::cancel_task(TaskId task) { return impl_->robot.cancel_task(task); }
 
-void Robot::finish_task(TaskId task) { impl_->robot->finish_task(task); }
+void Robot::finish_task(TaskId task) { impl_->robot.finish_task(task); }
 
 void Robot::set_priority(TaskId task, double priority) {
-  impl_->robot->set_priority(task, priority);
+  impl_->robot.set_priority(task, priority);
 }
 
-TaskStatus Robot::task_status(TaskId task) const { return impl_->robot->tasks().status(task); }
+TaskStatus Robot::task_status(TaskId task) const { return impl_->robot.tasks().status(task); }
 
 std::vector<OpenTask> Robot::tasks() const {
   std::vector<OpenTask> open;
-  for (const auto& task : impl_->robot->tasks().open()) {
+  for (const auto& task : impl_->robot.tasks().open()) {
     open.push_back({task->id, task->instruction, task->priority});
   }
   return open;
 }
 
 std::uint64_t Robot::boot() const noexcept {
-  return static_cast<std::uint64_t>(impl_->robot->boot());
+  return static_cast<std::uint64_t>(impl_->robot.boot());
 }
 
 void Robot::on_task_end(std::function<void(const TaskStatus&)> listener) {
-  impl_->robot->on_task_end(std::move(listener));
+  impl_->robot.on_task_end(std::move(listener));
 }
 
 void Robot::on_answer(std::function<void(const Answer&)> listener) {
-  if (!listener) return impl_->robot->on_answer({});
-  impl_->robot->on_answer([listener = std::move(listener)](const host::Answer& answer) {
+  if (!listener) return impl_->robot.on_answer({});
+  impl_->robot.on_answer([listener = std::move(listener)](const host::Answer& answer) {
     listener({answer.task, RobotClock::time_point(answer.captured.time_since_epoch()),
               answer.model_version, answer.values, answer.done});
   });
 }
 
 void Robot::set_model(std::string version, std::string fallback) {
-  impl_->robot->set_model(std::move(version), std::move(fallback));
+  impl_->robot.set_model(std::move(version), std::move(fallback));
 }
 
 void Robot::set_local_stop(bool stop) noexcept { impl_->base.stop.set(stop); }
 
-void Robot::set_hold(bool hold) noexcept { impl_->robot->base().set_hold(hold); }
+void Robot::set_hold(bool hold) noexcept { impl_->robot.base().set_hold(hold); }
 
-void Robot::set_speed_limit(double m_s) noexcept {
-  impl_->robot->restraints().set_speed_limit(m_s);
-}
+void Robot::set_speed_limit(double m_s) noexcept { impl_->robot.restraints().set_speed_limit(m_s); }
 
 void Robot::add_odometry(RobotClock::time_point measured, double linear_m_s, double angular_rad_s) {
-  impl_->robot->base().add_odometry(Instant(measured.time_since_epoch()), linear_m_s,
-                                    angular_rad_s);
+  impl_->robot.base().add_odometry(Instant(measured.time_since_epoch()), linear_m_s, angular_rad_s);
 }
 
-void Robot::clear_fault() noexcept { impl_->robot->base().clear_fault(); }
+void Robot::clear_fault() noexcept { impl_->robot.base().clear_fault(); }
 
 Robot::State Robot::state() const noexcept {
-  switch (impl_->robot->motion()) {
+  switch (impl_->robot.motion()) {
     case wire::WAITING:
       return State::kWaiting;
     case wire::DRIVING:
@@ -162,10 +157,10 @@ Robot::State Robot::state() const noexcept {
     case wire::HALTED:
       return State::kHalted;
     default:
-      return impl_->robot->hindrance() == log::Hindrance::HELD ? State::kHeld : State::kParked;
+      return impl_->robot.hindrance() == log::Hindrance::HELD ? State::kHeld : State::kParked;
   }
 }
 
-void Robot::reload_key() { or_throw(impl_->robot->reload_key()); }
+void Robot::reload_key() { or_throw(impl_->robot.reload_key()); }
 
 }  // namespace leash

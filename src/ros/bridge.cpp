@@ -63,10 +63,10 @@ Bridge::Bridge(io::Loop& loop, BridgeConfig config, const host::Voice& voice)
       review_timer_(loop, [this] { review(); }),
       address_timer_(loop, [this] { follow_addresses(); }),
       base_(loop.clock(), config_),
-      robot_(or_throw(host::DeployedRobot::open(loop, config_.robot, base_, voice))),
-      stops_(loop.clock(), config_.ros, base_, *robot_, voice),
+      robot_(loop, config_.robot, base_, voice),
+      stops_(loop.clock(), config_.ros, base_, robot_, voice),
       dispatch_(
-          *robot_, [this](const std::string& json) { tell_status(json); },
+          robot_, [this](const std::string& json) { tell_status(json); },
           [this](const std::string& json) {
             if (session_) session_->answers.say(json);
           },
@@ -75,12 +75,12 @@ Bridge::Bridge(io::Loop& loop, BridgeConfig config, const host::Voice& voice)
   for (const auto& [name, topic] : config_.ros.views) {
     cameras_.push_back({name, StampClock(loop.clock()), {topic}});
   }
-  robot_->on_answer([this, &loop](const host::Answer& answer) {
+  robot_.on_answer([this, &loop](const host::Answer& answer) {
     loop.post([this, answer] {
       dispatch_.on_answer(answer, loop_.clock().wall() - (loop_.clock().now() - answer.captured));
     });
   });
-  robot_->on_task_end([this, &loop](const TaskStatus& status) {
+  robot_.on_task_end([this, &loop](const TaskStatus& status) {
     loop.post([this, status] { dispatch_.on_task_end(status); });
   });
   if (config_.ros.discovery != Discovery::kSubnet) introducer_.emplace(loop, config_.ros);
@@ -170,10 +170,10 @@ void Bridge::subscribe_to_orders(Participant& dds) {
     });
   };
   follow("limit", settings.speed_limit, kSpeedLimit, [this](const SpeedLimit& limit) {
-    robot_->restraints().set_speed_limit(m_s_of(limit, config_.robot.options.limits));
+    robot_.restraints().set_speed_limit(m_s_of(limit, config_.robot.options.limits));
   });
   follow("hold", settings.hold, kBool,
-         [this](const Bool& hold) { robot_->base().set_hold(hold.data); });
+         [this](const Bool& hold) { robot_.base().set_hold(hold.data); });
   follow("pin", settings.model, kString, [this](const String& pin) {
     loop_.post([this, json = std::string(pin.data)] { dispatch_.on_model(json); });
   });
@@ -211,10 +211,10 @@ void Bridge::on_image(Camera& camera, WallTime stamp, const std::string& format,
   }
   camera.health.well = true;
   const Instant captured = *stamped - config_.ros.image_stamp_lag;
-  if (!camera.name.empty()) return robot_->add_view(camera.name, captured, std::move(image));
+  if (!camera.name.empty()) return robot_.add_view(camera.name, captured, std::move(image));
   const std::optional<BaseState> state = track_.at(captured);
   if (!state || !base_listens()) return;
-  robot_->add_frame(captured, std::move(image), {state->begin(), state->end()});
+  robot_.add_frame(captured, std::move(image), {state->begin(), state->end()});
 }
 
 void Bridge::on_odometry(WallTime stamp, const BaseState& state) {
@@ -228,7 +228,7 @@ void Bridge::on_odometry(WallTime stamp, const BaseState& state) {
   const bool finite = std::ranges::all_of(state, [](float value) { return std::isfinite(value); });
   seen_at_rest_ = stillness_.add(*measured, {state[3], state[4]}) && finite;
   base_.set_odometry(*measured, {state[3], state[4]}, seen_at_rest_);
-  robot_->base().add_odometry(*measured, state[3], state[4]);
+  robot_.base().add_odometry(*measured, state[3], state[4]);
   if (!finite) {
     odometry_health_.trouble = "its pose or twist is not a number";
     return;
@@ -260,7 +260,7 @@ void Bridge::review() {
   review(command_health_);
   stops_.report();
   if (odometry_health_.well && !seen_at_rest_ &&
-      robot_->hindrance() == log::Hindrance::BASE_NOT_AT_REST) {
+      robot_.hindrance() == log::Hindrance::BASE_NOT_AT_REST) {
     odometry_health_.well = false;
     odometry_health_.trouble = stillness_.describe();
   }

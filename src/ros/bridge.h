@@ -24,7 +24,7 @@ class Bridge {
   Bridge(io::Loop& loop, BridgeConfig config, const host::Voice& voice);
   ~Bridge();
 
-  [[nodiscard]] host::DeployedRobot& robot() { return *robot_; }
+  [[nodiscard]] host::DeployedRobot& robot() { return robot_; }
 
  private:
   // What an operator is told of a topic that the robot cannot drive without.
@@ -88,7 +88,7 @@ class Bridge {
   io::Timer address_timer_;
   std::optional<Introducer> introducer_;
   Base base_;
-  std::unique_ptr<host::DeployedRobot> robot_;
+  host::DeployedRobot robot_;
   Stops stops_;
   Dispatch dispatch_;
   std::vector<in_addr_t> addresses_;  // As the session found them.

@@ -7,7 +7,6 @@
 #include <future>
 #include <thread>
 
-#include "host/ask.h"
 #include "io/disk/posix_disk.h"
 #include "io/socket_address.h"
 #include "log/images.h"
@@ -117,7 +116,12 @@ TEST_F(Archive, CutsOffARobotThatIsRevokedInMidConversation) {
   request.mutable_offer()->set_name(written.begin()->first);
   EXPECT_EQ(link->ask(request), Reply::WANTED);
   config.keyring.nodes["pickers:7"].revoked = 1;
-  host::ask(loop, [&] { service->set_keyring(config.keyring); }).get();
+  const auto reloaded = std::make_shared<std::promise<void>>();
+  loop.post([&, reloaded] {
+    service->set_keyring(config.keyring);
+    reloaded->set_value();
+  });
+  reloaded->get_future().wait();
   EXPECT_THAT(link->ask(request).error().message, HasSubstr("is revoked"));
 }
 

@@ -17,14 +17,13 @@ using testing::HasSubstr;
 class ConfigTest : public testing::Test {
  protected:
   ConfigTest() {
-    EXPECT_TRUE(io::write_keyring(folder / "keyring.toml", keyring_, io::Durability::kThrowaway));
+    EXPECT_TRUE(io::write_keyring(folder / "keyring.toml", keyring_));
     issue("gpu-1", wire::Role::kServer);
     folder.write("model.key", "secret");
   }
 
   void issue(const std::string& name, wire::Role role) {
-    EXPECT_TRUE(io::write_key(folder / "server.key", io::issue_key(keyring_, name, role).value(),
-                              io::Durability::kThrowaway));
+    EXPECT_TRUE(io::write_key(folder / "server.key", io::issue_key(keyring_, name, role).value()));
   }
 
   // The packaged config, with one change.

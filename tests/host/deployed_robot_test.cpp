@@ -37,7 +37,7 @@ struct WatchedBase final : MotorBase {
 class HeldUpTest : public testing::Test {
  protected:
   void SetUp() override {
-    robot->set_instruction("go");
+    robot.set_task({.instruction = "go"});
     ASSERT_TRUE(drives_after(FrameNumber{}));
     loop_.post([this] {
       held_.count_down();
@@ -47,14 +47,14 @@ class HeldUpTest : public testing::Test {
   }
   void TearDown() override {
     release();
-    robot->shut_down();
+    robot.shut_down();
   }
 
   void release() {
     released = true;
     released.notify_all();
   }
-  void add_frame() { robot->add_frame(loop_.clock().now(), "a picture", {}); }
+  void add_frame() { robot.add_frame(loop_.clock().now(), "a picture", {}); }
   bool drives_after(FrameNumber frame) {
     return eventually([&] {
       add_frame();
@@ -71,17 +71,15 @@ class HeldUpTest : public testing::Test {
  protected:
   std::atomic<bool> released = false;
   WatchedBase base;
-  std::unique_ptr<DeployedRobot> robot =
-      DeployedRobot::open(loop_, load_config(site_.write_robot_config(), read_robot_config).value(),
-                          base, {})
-          .value();
+  DeployedRobot robot{
+      loop_, load_config(site_.write_robot_config(), read_robot_config).value(), base, {}};
 
  private:
   std::jthread thread_{[this] { loop_.run(); }};
 };
 
 TEST_F(HeldUpTest, NoTickThatBeginsAfterSetTaskHasReturnedDrivesTheOldTask) {
-  robot->set_instruction("elsewhere");
+  robot.set_task({.instruction = "elsewhere"});
   base.call_returned = true;
   ASSERT_TRUE(eventually([&] { return base.others_after_call > 0; }));
   EXPECT_EQ(base.planned_after_call, 0);
@@ -92,7 +90,7 @@ TEST_F(HeldUpTest, NoTickThatBeginsAfterSetTaskHasReturnedDrivesTheOldTask) {
 TEST_F(HeldUpTest, FramesDoNotPileUp) {
   constexpr std::uint64_t kFrames = 100'000;
   for (std::uint64_t frame = 0; frame < kFrames; ++frame) add_frame();
-  robot->set_instruction("elsewhere");
+  robot.set_task({.instruction = "elsewhere"});
   base.call_returned = true;
   ASSERT_TRUE(eventually([&] { return base.others_after_call > 0; }));
   release();

@@ -153,7 +153,7 @@ class RobotHostTest : public testing::Test {
  private:
   static std::string image_of(int frame) { return std::to_string(frame) + std::string(5000, '.'); }
 
-  RobotHost::Warn warn_ = [this](const std::string& sentence) { warnings.add(sentence); };
+  io::Warn warn_ = [this](const std::string& sentence) { warnings.add(sentence); };
   io::Loop loop_;
   std::unique_ptr<io::Socket> socket_ = io::open_udp(loop_, "127.0.0.1:0").value();
   io::SecureNetwork network_{loop_, *socket_, site.robot_key(), warn_};

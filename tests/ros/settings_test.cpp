@@ -20,7 +20,7 @@ class SettingsTest : public testing::Test {
   SettingsTest() {
     unsetenv("ROS_DOMAIN_ID");
     const io::NodeKey key = io::derive_key(io::random_secret(), {.name = "picker"});
-    EXPECT_TRUE(io::write_key(folder_ / "robot.key", key, io::Durability::kThrowaway));
+    EXPECT_TRUE(io::write_key(folder_ / "robot.key", key));
   }
 
   Result<BridgeConfig> load(const std::string& text) {

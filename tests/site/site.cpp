@@ -137,7 +137,7 @@ struct Site::Server : Node {
 
 Site::Site(int relays) : robot_key_(io::issue_key(keyring_, "picker", wire::Role::kRobot).value()) {
   const io::NodeKey server_key = io::issue_key(keyring_, "server", wire::Role::kServer).value();
-  or_throw(io::write_key(folder_ / "robot.key", robot_key_, io::Durability::kThrowaway));
+  or_throw(io::write_key(folder_ / "robot.key", robot_key_));
   for (int i = 0; i < relays; ++i) {
     relays_.push_back(std::make_unique<Relay>(fmt::format("relay-{}", i), keyring_, addresses()));
   }

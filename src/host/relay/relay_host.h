@@ -5,16 +5,12 @@
 #include <string>
 #include <vector>
 
-#include "host/drain_watch.h"
-#include "io/keys.h"
-#include "io/loop.h"
-#include "io/secure_network.h"
+#include "host/node_host.h"
 #include "relay/relay.h"
 
 namespace leash::host {
 
-// It works while its loop runs, and belongs to that loop's thread unless a call says otherwise.
-class RelayHost {
+class RelayHost : public NodeHost<relay::Relay> {
  public:
   struct Snapshot {
     Instant at;  // On the relay's clock, as the times in a timeline are.
@@ -26,32 +22,25 @@ class RelayHost {
     std::string keyring_digest;
   };
 
-  // `loop` and `socket` must outlive it, and the loop must not run again once it is gone.
-  RelayHost(io::Loop& loop, io::Socket& socket, io::Keyring keyring, const relay::Options& options,
-            io::Warn warn);
+  RelayHost(io::Loop& loop, io::Socket& socket, const io::Keyring& keyring,
+            const relay::Options& options, io::Warn warn);
 
-  // Hands its robots and slots over, and then stops the loop.
-  void drain();
   // Links whose keys this refuses end at once.
   void set_keyring(io::Keyring keyring);
-  [[nodiscard]] std::uint32_t steered() const { return relay_.steered(); }
+  [[nodiscard]] std::uint32_t steered() const { return node_.steered(); }
 
-  // Any thread may ask. Wait with a timeout: a loop that has stopped never answers.
+  // As in ask().
   std::future<Snapshot> snapshot();
   std::future<std::vector<relay::TimelineEvent>> timeline(std::string robot);
 
  private:
   void report_load();
 
-  io::Loop& loop_;
-  std::string name_;
-  Instant started_;
-  Duration max_wait_;
+  const std::string name_;
+  const Instant started_ = now();
+  const Duration max_wait_;
   std::string keyring_digest_;
-  io::SecureNetwork network_;
-  relay::Relay relay_;
-  io::Timer load_timer_;
-  DrainWatch drain_watch_;
+  io::Timer load_timer_{loop_, [this] { report_load(); }};
   double busy_share_ = 0;
 };
 

@@ -20,8 +20,6 @@ class Board {
   // Once. Starts a MotorLoop that suits a camera with that capture time, and returns its ticks.
   virtual guard::TickGrid start_ticks(const guard::Limits& limits, std::optional<Instant> a_capture,
                                       const MotorLoop::Cuts& cuts) = 0;
-  // The system granted that loop real-time priority.
-  [[nodiscard]] virtual bool real_time() const = 0;
   // For the next tick. False if there is no room.
   virtual bool order(const guard::Order& order) = 0;
   // The oldest that waits, if any. A notable one is also announced by Control::on_doorbell().

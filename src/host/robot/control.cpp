@@ -13,7 +13,7 @@ constexpr double kHeaviest = 1e9;  // Over any key's weight, and within a float.
 }  // namespace
 
 Control::Control(Board& board, wire::Network& network, RobotOptions options, BootId boot,
-                 std::uint64_t seed, Warn warn)
+                 std::uint64_t seed, io::Warn warn)
     : board_(board),
       next_timer_(board.now() + kFirstFrameWait),
       network_(network),
@@ -190,8 +190,7 @@ void Control::tell_status(Instant now) {
     if (!behind.empty()) note = note.empty() ? behind : behind + "; " + note;
   }
   robot_->set_note(shutting_down_ ? "" : note);
-  const RobotStatus status{pilot.epoch(), pilot.relay(),      pilot.motion(now),
-                           hindrance,     board_.real_time(), note};
+  const RobotStatus status{pilot.epoch(), pilot.relay(), pilot.motion(now), hindrance, note};
   const std::tuple news(status.epoch, status.motion, status.hindrance);
   if (std::exchange(told_, news) != news) options_.on_status(status);
 }

@@ -18,6 +18,7 @@
 #include "host/robot/past_images.h"
 #include "host/robot/sent_images.h"
 #include "host/robot/tasks.h"
+#include "io/warnings.h"
 #include "robot/robot.h"
 #include "wire/network.h"
 
@@ -28,8 +29,7 @@ struct RobotStatus {
   std::string_view relay;  // The one that holds that epoch.
   wire::Motion motion = wire::PARKED;
   log::Hindrance::Reason hindrance = log::Hindrance::NONE;  // The robot's own.
-  bool real_time = false;  // The tick thread has real-time priority.
-  std::string_view note;   // As in wire::Telemetry.
+  std::string_view note;                                    // As in wire::Telemetry.
 };
 
 struct RobotOptions {
@@ -53,10 +53,8 @@ struct RobotOptions {
 // and done() again after every call.
 class Control final : public wire::Node, private robot::PilotPorts {
  public:
-  using Warn = std::function<void(const std::string&)>;
-
   Control(Board& board, wire::Network& network, RobotOptions options, BootId boot,
-          std::uint64_t seed, Warn warn);
+          std::uint64_t seed, io::Warn warn);
 
   [[nodiscard]] BootId boot() const { return boot_; }
   // The number that the next frame will get.
@@ -111,7 +109,7 @@ class Control final : public wire::Node, private robot::PilotPorts {
   RobotOptions options_;
   const BootId boot_;
   const std::uint64_t seed_;
-  Warn warn_;
+  io::Warn warn_;
   std::optional<Instant> early_capture_;  // The last before the start, which places the ticks.
   PastImages past_images_;
   Cameras cameras_;

@@ -2,30 +2,19 @@
 
 #include <utility>
 
-#include "base/try.h"
 #include "io/disk/posix_disk.h"
 #include "log/hindrance.h"
 
 namespace leash::host {
 
-Result<std::unique_ptr<DeployedRobot>> DeployedRobot::open(io::Loop& loop,
-                                                           const RobotConfig& config,
-                                                           MotorBase& base, const Voice& voice) {
-  auto disk = TRY(io::make_disk(config.log_folder));
-  auto socket = TRY(io::open_udp(loop, kAnyPort));
-  return std::make_unique<DeployedRobot>(loop, config, std::move(socket), std::move(disk), base,
-                                         voice);
-}
-
-DeployedRobot::DeployedRobot(io::Loop& loop, const RobotConfig& config,
-                             std::unique_ptr<io::Socket> socket, std::unique_ptr<io::Disk> disk,
-                             MotorBase& base, const Voice& voice)
+DeployedRobot::DeployedRobot(io::Loop& loop, const RobotConfig& config, MotorBase& base,
+                             const Voice& voice)
     : loop_(loop),
       membership_(config.membership),
       voice_(voice),
       how_to_(config.how_to),
-      socket_(std::move(socket)),
-      disk_(std::move(disk)),
+      disk_(or_throw(io::make_disk(config.log_folder))),
+      socket_(or_throw(io::open_udp(loop, kAnyPort))),
       network_(loop, *socket_, membership_.key, voice.warn),
       restraints_(loop.clock(), *disk_, voice.warn, how_to_.lift_limit),
       base_(loop.clock(), base, config.odometry, restraints_, how_to_.clear_fault),
@@ -145,12 +134,13 @@ RobotOptions DeployedRobot::with_hooks(RobotOptions options) {
 }
 
 void DeployedRobot::on_status(const RobotStatus& status) {
-  if (!epoch_ && !status.real_time) {
+  if (!epoch_ && !host_.ticks().urgent()) {
     voice_.warn(
         "the motor loop has no real-time priority, so a busy computer can make it miss ticks; "
         "allow priority 40 with LimitRTPRIO or `ulimit -r`");
   }
-  if (!epoch_ && !host_.memory_lock()) voice_.warn(host_.memory_lock().error().message);
+  const Result<>& locked = host_.ticks().memory_lock();
+  if (!epoch_ && !locked) voice_.warn(locked.error().message);
   if (std::exchange(epoch_, status.epoch) != status.epoch && status.epoch != Epoch{}) {
     voice_.inform(fmt::format("attached to {} under epoch {}", status.relay,
                               static_cast<std::uint32_t>(status.epoch)));

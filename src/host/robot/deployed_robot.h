@@ -26,13 +26,9 @@ namespace leash::host {
 // One thread runs the loop. Any thread may make the other calls, which return at once.
 class DeployedRobot {
  public:
-  // `loop` and `base` must outlive it. Fails if the socket or the log's folder cannot be opened.
+  // `loop` and `base` must outlive it. Throws if the socket or the log's folder cannot be opened.
   // The loop stops once it has shut down.
-  static Result<std::unique_ptr<DeployedRobot>> open(io::Loop& loop, const RobotConfig& config,
-                                                     MotorBase& base, const Voice& voice);
-
-  DeployedRobot(io::Loop& loop, const RobotConfig& config, std::unique_ptr<io::Socket> socket,
-                std::unique_ptr<io::Disk> disk, MotorBase& base, const Voice& voice);
+  DeployedRobot(io::Loop& loop, const RobotConfig& config, MotorBase& base, const Voice& voice);
 
   // If the loop is held up, the oldest images give way.
   static constexpr std::size_t kMaxWaitingImages = 32;
@@ -47,7 +43,6 @@ class DeployedRobot {
   TaskId insert_task(Task task) { return add(std::move(task), &Tasks::insert); }
   bool cancel_task(TaskId id);
   [[nodiscard]] const Tasks& tasks() { return host_.tasks(); }
-  void set_instruction(std::string text) { set_task({.instruction = std::move(text)}); }
   void finish_task(TaskId id);
   void set_priority(TaskId id, double priority);
   void set_model(std::string version, std::string fallback);
@@ -89,8 +84,8 @@ class DeployedRobot {
   std::atomic<wire::Motion> motion_ = wire::PARKED;
   std::atomic<log::Hindrance::Reason> hindrance_ = log::Hindrance::NONE;
   log::Hindrance::Reason told_halt_ = log::Hindrance::NONE;
-  std::unique_ptr<io::Socket> socket_;
   std::unique_ptr<io::Disk> disk_;
+  std::unique_ptr<io::Socket> socket_;
   io::SecureNetwork network_;
   Restraints restraints_;
   CheckedBase base_;

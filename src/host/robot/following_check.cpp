@@ -1,7 +1,6 @@
 #include "host/robot/following_check.h"
 
 #include <algorithm>
-#include <cmath>
 #include <utility>
 
 #include "base/time.h"

@@ -7,7 +7,7 @@
 namespace leash::host {
 
 RobotHost::RobotHost(io::Loop& loop, wire::Network& network, io::Disk& disk, MotorBase& base,
-                     RobotOptions options, Warn warn)
+                     RobotOptions options, io::Warn warn)
     : loop_(loop),
       base_(base),
       timer_(loop, [this] { control()->on_timer(now()); }),

@@ -17,11 +17,9 @@ namespace leash::host {
 // destroyed before that, commands just cease, and the base's watchdog has to brake.
 class RobotHost final : public wire::Node, private Board {
  public:
-  using Warn = Control::Warn;
-
   // All four references must outlive it, and the loop must not run again once it is gone.
   RobotHost(io::Loop& loop, wire::Network& network, io::Disk& disk, MotorBase& base,
-            RobotOptions options, Warn warn);
+            RobotOptions options, io::Warn warn);
 
   // Points to the Control for one expression, and then does what has to follow each call.
   struct Visit {
@@ -37,8 +35,8 @@ class RobotHost final : public wire::Node, private Board {
   [[nodiscard]] BootId boot() const { return control_.boot(); }
   [[nodiscard]] Tasks& tasks() { return control_.tasks(); }
 
-  // Why the motor loop may have to wait for a page. Only once ticks have begun.
-  [[nodiscard]] const Result<>& memory_lock() const { return ticks_->memory_lock(); }
+  // Only once they have begun.
+  [[nodiscard]] const TickThread& ticks() const { return *ticks_; }
 
   void on_link_up(Instant now, LinkId link, const wire::Identity& peer) override {
     control()->on_link_up(now, link, peer);
@@ -57,7 +55,6 @@ class RobotHost final : public wire::Node, private Board {
   [[nodiscard]] WallTime wall_clock() const override { return loop_.clock().wall(); }
   guard::TickGrid start_ticks(const guard::Limits& limits, std::optional<Instant> a_capture,
                               const MotorLoop::Cuts& cuts) override;
-  [[nodiscard]] bool real_time() const override { return ticks_->urgent(); }
   bool order(const guard::Order& order) override { return ticks_->order(order); }
   bool take_report(guard::Report& report) override { return ticks_->take_report(report); }
   void append(log::Batch batch) override;

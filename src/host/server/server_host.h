@@ -1,42 +1,34 @@
 // Runs a server's logic on a real loop and socket, beside its model.
 #pragma once
 
-#include <future>
-
-#include "host/drain_watch.h"
-#include "io/keys.h"
-#include "io/loop.h"
-#include "io/secure_network.h"
+#include "host/entropy.h"
+#include "host/node_host.h"
 #include "server/server.h"
 
 namespace leash::host {
 
-// It works while its loop runs, and belongs to that loop's thread unless a call says otherwise.
-class ServerHost {
+class ServerHost : public NodeHost<server::Server> {
  public:
   struct Snapshot {
     server::View view;
     io::NetworkStats network;
   };
 
-  // `loop`, `socket` and `model` must outlive it, and the loop must not run again once it is gone.
-  // The model calls its listener on the loop, and need do nothing more to have the server act.
-  ServerHost(io::Loop& loop, io::Socket& socket, io::NodeKey key, server::Options options,
-             server::Model& model);
+  // `model` must outlive it. It calls its listener on the loop, and the server then acts.
+  ServerHost(io::Loop& loop, io::Socket& socket, io::NodeKey key, const server::Options& options,
+             server::Model& model)
+      : NodeHost(loop, socket, std::move(key), options.warn, [&](io::SecureNetwork& network) {
+          return server::Server(loop.clock().now(), options, network, model, entropy(),
+                                [&network] { network.reschedule(); });
+        }) {}
 
-  // Takes no more work, and stops the loop once the running work has ended.
-  void drain();
   // For the handshakes from now on.
-  void set_key(io::NodeKey key);
+  void set_key(io::NodeKey key) { network_.set_credentials(std::move(key)); }
 
-  // Any thread may ask. Wait with a timeout: a loop that has stopped never answers.
-  std::future<Snapshot> snapshot();
-
- private:
-  io::Loop& loop_;
-  io::SecureNetwork network_;
-  server::Server server_;
-  DrainWatch drain_watch_;
+  // As in ask().
+  std::future<Snapshot> snapshot() {
+    return ask([this] { return Snapshot{node_.view(), network_.stats()}; });
+  }
 };
 
 }  // namespace leash::host

@@ -58,7 +58,6 @@ class RobotMachine final : public Machine,
   [[nodiscard]] WallTime wall_clock() const override;
   guard::TickGrid start_ticks(const guard::Limits& limits, std::optional<Instant> a_capture,
                               const host::MotorLoop::Cuts& cuts) override;
-  [[nodiscard]] bool real_time() const override { return true; }
   bool order(const guard::Order& order) override;
   bool take_report(guard::Report& report) override;
   void append(log::Batch batch) override;
