@@ -118,12 +118,20 @@ void SlotLimit::choose() {
   const auto good = std::ranges::find_if(widths_, [](Width w) { return w.error < kAsGood; });
   const int before = std::exchange(limit_, static_cast<int>(good - widths_.begin()) + 1);
   filled_ = 0;
+  is_unchecked_ = limit_ < before;
   if (limit_ < before && std::exchange(step_, 0) > 0) {
     failed_tries_ = std::min(failed_tries_ + 1, kMostFailedTries);
   }
 }
 
 void SlotLimit::try_more() {
+  // Under steady load all widths below a limit foretell alike, so half of a new one is tried first.
+  if (std::exchange(is_unchecked_, false) && limit_ > 1 &&
+      widths_[limit_ / 2 - 1].error < kMostError / 3) {
+    limit_ /= 2;
+    widths_[limit_ - 1].error = filled_ = 0;
+    return;
+  }
   // A batcher shows only in a crowd, and only a quick model gains from one.
   const bool may_merge = largest_crowd_ < std::min(most(), kMostFollowers + 2) &&
                          usual_time() < kLongestBudget / 2 && failed_tries_ < 2;

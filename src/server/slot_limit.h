@@ -52,10 +52,11 @@ class SlotLimit {
   int limit_;
   int step_ = 0;  // By which the limit was last raised. 0: it has fallen since.
   int failed_tries_ = 0;
-  int filled_ = 0;      // Calls that have filled the limit since it changed.
-  int samples_ = 0;     // That the levels rest on.
-  double noise_ = 0.2;  // Of the logarithm of a call's time.
-  int surprises_ = 0;   // Calls in a row that were far slower, or if negative, far quicker.
+  bool is_unchecked_ = false;  // The limit has fallen, perhaps not far enough.
+  int filled_ = 0;             // Calls that have filled the limit since it changed.
+  int samples_ = 0;            // That the levels rest on.
+  double noise_ = 0.2;         // Of the logarithm of a call's time.
+  int surprises_ = 0;          // Calls in a row that were far slower, or if negative, far quicker.
   Instant last_cut_short_ = Instant::min();
 
   Sample last_;

@@ -206,6 +206,17 @@ TEST(SlotLimit, AFirstCallFromTheTailHidesNoQueue) {
   EXPECT_EQ(limit.slots(), 1);
 }
 
+TEST(SlotLimit, ALimitThatFellTooLittleFallsFurther) {
+  SlotLimit limit(8);
+  Instant now;
+  const auto add = [&](int crowd, int ms) { limit.add({now += 150ms, ms * 1ms, 1, crowd}); };
+  int crowd = 0;
+  for (const int ms : {503, 419, 584, 696, 853, 1024, 1140, 1306}) add(++crowd, ms);
+  ASSERT_EQ(limit.slots(), 2);
+  for (int call = 0; call < 40; ++call) add(limit.slots(), 150 * limit.slots());
+  EXPECT_EQ(limit.slots(), 1);
+}
+
 TEST(SlotLimit, AQueueThatShowedInASmallCrowdMayStillBeABatcher) {
   SlotLimit limit(32);
   Instant now;
