@@ -31,51 +31,90 @@ Three holes appeared only under simulation, each with a model that reverses its 
 `BatchProof.FreakAnswersHideNoFlaw` passes 20,000 seeds with 5% of freaks. A reload under the same version is still
 unseen for up to a minute.
 
+Trials first grew to `max_batch` at full pace. On two servers with `batch = 32`, whose relay never used over 5 rows, they held
+half of the pool for 20 s. Past 8 rows they now wait for real calls to come near the limit: 174 m against 118, on 12 seeds.
+Testing the largest size again only after a batch has driven would save 1% on pools that never batch. It was dropped, since a
+silent reload would then spoil one batch however long ago it happened.
+
 ## Counting slots
 
-Under steady load a serial model and a slow parallel one look alike. So calls in large crowds are compared with calls in
-small ones, and a suspicion is checked by offering fewer slots for a few calls. Starting from one slot was rejected,
-since every restart of a parallel model would pay for it. Each kind of model is right in at least 95% of 200 seeds.
+Under steady load a serial model and a slow parallel one look alike. Starting from one slot was rejected, since every
+restart of a parallel model would pay for it.
+
+| design | lines | serial, 350 ms: mean; worst | that, dropping late calls | 4 of 16 at once, dropping late calls |
+| --- | --- | --- | --- | --- |
+| Compare calls in large crowds with those in small ones, and check a suspicion with fewer slots: five states (63f51e4) | 330 | 0.90; 0.83 | 0.93; 0.85 | 0.47; 0.23 |
+| Score every width by how well it foretells each call. Chosen. | 216 | 0.97; 0.92 | 0.97; 0.87 | 0.86; 0.54 |
+
+Those are metres against the right `slots`, on 16 to 40 simulated seeds. Parallel models of 8 slots drive 0.987 (worst 0.86) as far
+as that many single ones, where they drove 0.998 (0.945). Relays changed too. The check needs no state of its own: a limit that is too low does not
+make calls quicker, and so gathers error. Each kind of model is right in at least 95% of 200 seeds.
 
 What failed:
 
-- Trying one more slot after 8 s, 40 s and so on made all servers stumble together: a serial model with `slots = 8` drove
-  85% as far as with one. The rest is now counted in calls and jittered, and one slow call can end a try.
-- Calls that were cut short all take the same time. As a yardstick they proved that a serial model ran eight at once.
-- A slow spell also crowds a model, so it looked like a queue. A crowd that has been shown harmless is now doubted only
-  if a lone call did well at the same moment.
+- Trying one more slot after 100 calls cost a serial fleet 5%. The rest now grows with the evidence against that slot.
+- A first call from the tail, of 5 s, gave every width a useless level, and the queue went unseen for 45 s.
+- A slow spell also crowds a model, so it looked like a queue. Three far calls in a row now move every level alike.
+- Little's law fails where late calls are dropped, since those behind them wait less. Such a fleet kept 4 to 7 slots of a
+  serial model. The unit tests never cancel, and passed.
+- A queue of three calls took a batcher down to one slot before it could show itself, for 40 s.
+- After a first call from the tail, the limit of a serial model fell to 2 and stayed, since under steady load 1 and 2 foretell
+  alike. Two real runs in ten drove 0.52 and 0.60, and load on the host was wrongly suspected. Half of a new limit is now tried first.
+
+## The curve
+
+A windowed Kaplan-Meier median for the level, and a Kalman filter on pairs of calls for the shape, became one filter over both.
+The 120 sites drove as before, and `scenarios/batching.toml` 14.3 m per server-second against 14.0.
+
+One call from the tail priced a batcher's larger sizes out for good, since no trial times them. Letting unused sizes sink back to the
+first guess mended that. Doing so for every curve cost site 78 7%, so only a batcher's does.
 
 ## Figures
 
-Simulated, seeds 4 to 6. Real processes ran on four shared cores, once over each protocol, so they are rough. The first
-three rows have 54 robots on two 72 ms servers.
+Simulated, seeds 1 to 30. Real processes ran over KServe on three shared cores, so they are rough. The first three rows have 54
+robots on two 72 ms servers, and are measured for 20 s.
 
-| model | measured against | simulated | KServe | openpi |
-| --- | --- | --- | --- | --- |
-| each size compiles for 0.5 s | a sound one, from 30 s | 95 to 110% | 103% | 103% |
-| batches fail for the first 5 s | the same | 78%, 100% and 92% | 90% | 97% |
-| calls of over two rows start to fail | a limit of two, from 5 s later | 97 to 101% | 96% | 98% |
-| six servers of 8 slots slow by half | `fresh_share` | 0.99 | 0.99 | 0.98 |
-| serial, with `slots = 8` | `slots = 1` | 92 to 96% at 350 ms | 103% at 150 ms | 104% |
+| model | measured against | simulated: mean; worst | real |
+| --- | --- | --- | --- |
+| each size compiles for 0.5 s | a sound one, from 30 s | 100%; 93% | 99 and 104% |
+| batches fail for the first 5 s | the same | 100%; 90.1% | 94, 97, 99 and 102% |
+| calls of over two rows start to fail | a limit of two, from 5 s later | 99%; 94% | 96 and 101% |
+| six servers of 8 slots slow by half | `fresh_share`, in the worst second | 0.97; 0.96 | 0.97 and 0.98 |
+| serial, with `slots = 8` | `slots = 1` | 97%; 92% at 350 ms | 85, 95 and 97% at 150 ms, for 15 s from 8 s |
 
-The 78% is the worst of nine seeds; the others gave 92% or more. There the relay kept to batches of 15 and 16, perhaps
-since the curve was too flat at first. A firmer first guess only moved the bad run to another seed.
+The second row once gave 78% on one seed, and a curve that was too flat was blamed. That was never shown, and has not
+returned: 120 seeds of 63f51e4 gave 91% or more. The spread is the measure's. A sound model against itself, with 1 ms added to each
+size's first run, gives 89.5 to 109% on 40 seeds. One call from the tail holds half of this pool for long enough to stop most
+robots, and a 20 s window holds few. With no tail the worst of 30 seeds is 97%, and over 60 s it is 95%.
 
-`scenarios/batching.toml` drove 14.0 to 14.2 m per server-second on seeds 11 to 13, and 803864e 12.8 to 13.7. Relays
-changed too.
-
-The hope of less code was wrong. Timing and slots take about 920 lines, where the survey took 850, though they now hold the
+The hope of much less code was wrong. Timing and slots take about 760 lines, where the survey took 850, though they now hold the
 halving of failed batches too. The proof and its timing take 400, where the test of three rows took 140.
 
 ## A batcher with no queue delay
 
-It drives 11.0 to 11.7 m, against 14.3 with a delay of 1 ms, and 9.2 to 9.6 at 803864e. The gain came from an optimistic
-first guess at the curve, since relays never try a size that is priced too high, and from offering a run's own time without its wait.
+The fleet of `scenarios/batching.toml` drives 11.6 m per server-second on it, against 14.1 on Leash's batches and 9.9 at 803864e.
+Rows must be sent before the running batch ends, at a moment that nobody knows, so they wait.
 
-Two things stand in the way of more. Rows must be sent before the running batch ends, at a moment that nobody knows, so
-they wait about 20 ms. And a quarter of all batches find the model idle, so that their first row runs alone for a whole call's
-time. Offering the slot 11 or 24 ms sooner gave 10.6 and 9.5 m. Sending the rows as one request would avoid both, but only
-`max_batch` can say that the model takes it.
+| option | 2 servers | 5 servers |
+| --- | --- | --- |
+| As it was | 10.4 | 9.4 |
+| The relay does not wait for a batch to fill | 10.6 | 8.7 |
+| An idle model gets one row, and the rest are refused and not timed | 11.1 | 10.2 |
+| The server adds 15 ms to the times that it offers | 11.2 | 9.8 |
+| Each answer tells its wait, which the relay leaves out of the server's pace. Chosen. | 12.0 | 10.7 |
+| That, with the slot offered 3 or 9 ms later | 12.3, 12.0 | 11.0, 10.6 |
+
+Those are means of six seeds, good to about 0.3. The relay had taken the wait for slowness, and booked too little. A fifth of all
+batches then found the model idle, so that their first row ran alone for a whole call's time. Now 6% do.
+
+What is left is the wait itself: 34 ms in the mean, which is twice the deviation of a run's time. Sending later trades it for
+more idle starts. Sending the rows as one request would avoid both, but only `max_batch` can say that the model takes it.
+
+## JSON tensors
+
+MLServer 1.7.0.dev0 (a325e523) ran from its source, with its telemetry, Kafka and Triton client left out. `--check` named the
+setting, and four robots reached their goals on batches of 4 with an echo, and through a model with MLServer's batcher on. TorchServe was
+only read: its port answers `NAME/ready` with 404, and its envelope flattens outputs and keeps one string of each input.
 
 ## The survey of 0.2.0
 
