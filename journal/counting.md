@@ -84,9 +84,9 @@ Each rule was switched off on 84 sites, and then on the rows and tests.
 | rule | without it | |
 | --- | --- | --- |
 | Like robots take denser strides at different yields | no change | deleted |
-| A tier's last slot is not shared between ranks | no change | deleted |
+| A tier's last slot is not shared between ranks | no change on the sites, but a unit test's fast tier went to the wrong robots | kept |
 | A new prospect as soon as slots are left over | no change | deleted |
-| No wait for a batch while half of the slots idle | no change | deleted |
+| No wait for a batch while half of the slots idle | no change on the sites, but a lone frame waits beside idle slots | kept |
 | Counting on a retry after a failed call | no change on the sites, but 1.2 stops in 100 m at expiry 1,500, against 0.7 | kept |
 | Looking ahead along the line, to cut or draw out turns | 0.3% on the sites, but 1.2% on `empty` and 2.3% over its first minute | kept |
 | A frame may take a spare slot on a faster tier | 0.7% on the sites | kept |
