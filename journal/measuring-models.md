@@ -59,7 +59,7 @@ What failed:
   serial model. The unit tests never cancel, and passed.
 - A queue of three calls took a batcher down to one slot before it could show itself, for 40 s.
 - After a first call from the tail, the limit of a serial model fell to 2 and stayed, since under steady load 1 and 2 foretell
-  alike. Two real runs in ten drove 0.52 and 0.60, and load on the host was wrongly suspected. Half of a new limit is now tried first.
+  alike. A real run drove 0.60 so. Another of ten drove 0.52, perhaps likewise, but its records were not kept. Half of a new limit is now tried first.
 
 ## The curve
 
