@@ -2,7 +2,8 @@
 
 A ratio against a badly tuned load balancer says nothing. `bench/peers` therefore runs the peers on
 Leash's own robot process, guard, log, physics, fake model and audit, and tunes them by search.
-`bench/results/sweep.csv` has the tuning runs and `bench/results/peers.csv` the comparison.
+`bench/results/sweep.csv` has the tuning runs and `bench/results/peers.csv` the comparison, which
+[was repeated for 0.3.0](#again-for-030). The rows of the earlier ones are in those files at 803864e.
 
 ## What the peers are given
 
@@ -82,7 +83,7 @@ a queue delay. HAProxy gives it one batch of requests at a time, or more with a 
 - The first search ran six fleets at once and overloaded the machine, so it served only to narrow the
   second. In the second, the host held up the first three runs of each HAProxy search.
 - In each search one run skipped ticks, which breaks P4, while the machine's load was over 100. Their
-  records were lost with the machine. The second is in `sweep.csv`.
+  records were lost with the machine. The second is in 803864e's `sweep.csv`.
 - Ten more HAProxy runs filled those gaps, and two of them were held up too. One of these settings,
   batches of 8, was therefore run in full. It beat the search's choice, and is the one to divide by.
 
@@ -97,3 +98,35 @@ wait). None broke a promise.
 | turns | 13.08 (11.5) | 7.40 (15.0) | 4.42 (30.4) |
 
 A first pair of peers at 0.26 was held up by the host, and drove 3.57 and 6.22.
+
+## Again, for 0.3.0
+
+The table had the first release's robots. The peers link the lab's robot, so they needed no change to get
+today's guard and ticks. A rota cannot follow demand, so a stronger rival was added, `asked`: HAProxy refuses a
+turn's first request while it is full, by its request rate or its free slots, and the robot backs off.
+
+Seed 1, two fleets at once on ten cores each of a 32-core virtual machine, alternately on 803864e and 726f3ca.
+Cells are metres per server-second on each, and then the wait on each.
+
+| | empty, 60 s | uneven | batching, 60 s |
+| --- | --- | --- | --- |
+| HAProxy | 0.053, 0.053 (60, 60) | 0.077, 0.077 (110, 110) | 9.66, 9.45 (13, 15) |
+| turns | 0.231, 0.232 (34, 33) | 0.219, 0.221 (51, 51) | 13.74, 13.69 (11, 12) |
+| asked | 0.237, 0.243 (60, 60) | 0.226, 0.226 (86, 85) | 12.86, 12.91 (29, 31) |
+| Leash | 0.218, 0.230 (18, 17) | 0.250, 0.250 (23, 16) | 13.44, 12.98 (11, 15) |
+
+- The new ticks moved no peer by more than 3%.
+- `asked` drives furthest on `empty`, but some robot never made a metre. With `max_wait_s = 30`, Leash at
+  ec09595 drove 0.259 (31 s), and 803864e 0.247 (33 s).
+- The guess that `asked` would catch Leash on `uneven` was wrong. It gained 2% on the rota.
+- **On `batching`, timers beat Leash, and so did 0.2.0.** At ec09595 Leash drove 12.59 and 11.10 on seeds 1 and 2,
+  side by side, and turns drove 13.24 on seed 2. The host held up 803864e's pair, which drove 10.32 and 10.06.
+  The cause of the 11.10 was not looked for.
+- One run of turns on 803864e had a tick over 20 ms late. Its records were lost with the machine.
+
+**The tuning is thinner than planned.** The grids in `tuning.py`, 72 settings, were run six fleets at once. The
+machine's cores then waited for their host, nearly every run collapsed, and most broke P4, on both commits. On
+726f3ca's forerunner, 9d258e4, many robots' loops did not start in time. Those runs were thrown out, and their
+records were lost. Each peer instead ran in full at its earlier best or at two or three settings near it, and is
+credited with its best. `asked` did best at the edge of its range on all three workloads, so it may have a few
+percent more. The peers at 1 Hz were not run again on `uneven`.

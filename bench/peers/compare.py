@@ -3,7 +3,7 @@
 
     ./dev build && cmake -B build -DLEASH_TESTS=ON && ninja -C build peer
     bench/peers/compare.py             # about 90 minutes; needs 16 cores
-    bench/peers/compare.py --only 'uneven (leash|turns)' --seed 2
+    bench/peers/compare.py --only 'uneven (leash|turns)' --seed 2 --jobs 2
     bench/peers/compare.py --sweep     # tunes the peers again; delete results/sweep.csv first
 """
 
@@ -13,7 +13,7 @@ from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 from trial import RESULTS, WORKLOADS, Machine, Row, Trial, append_rows, read_rows
-from tuning import SEARCHES, best_settings, changed, search
+from tuning import SEARCHES, best_settings, search
 
 COLUMNS = ["workload", "peer", "metres", "metres_per_server_s", "fresh_share", "stops_per_100m",
            "wait_max_s", "wasted_share", "relay_cpu_ms_per_m", "broken_promises"]
@@ -24,10 +24,7 @@ def contenders(workload: str, sweep: list[Row]) -> dict[str, str]:
     # A request older than this can no longer start a plan.
     plain = "rate-hz=1 give-up-ms=485"
     tuned = {peer: best_settings(sweep, workload, peer) for of, peer in SEARCHES if of == workload}
-    if workload == "batching-0.13":
-        # The search's runs of this setting were held up, and it drives farther than their best.
-        tuned["haproxy-batch-8"] = changed(tuned["haproxy"], "batch=8 rate-hz=3.75")
-    if workload.startswith("batching"):
+    if workload.startswith("batching") or workload == "empty-wait-30":
         return {"leash": "", **tuned}
     if workload == "oversized":
         return {"leash": "", **{f"haproxy-{hz}hz": f"rate-hz={hz} queue-ms=1 give-up-ms=485"

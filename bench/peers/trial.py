@@ -19,12 +19,13 @@ Row = dict[str, str]
 
 # A name in scenarios/, and keys that replace those of its tables.
 WORKLOADS: dict[str, tuple[str, dict[str, Any]]] = {
-    "empty": ("empty", {}),
+    "empty": ("empty", {"duration_s": 60}),
+    "empty-wait-30": ("empty", {"duration_s": 60, "relays": {"max_wait_s": 30}}),
     "empty-1500": ("empty", {"limits": {"expire_after_ms": 1500}}),
     "uneven": ("uneven", {}),
     "real-board": ("real-board", {}),
     "oversized": ("oversized", {}),
-    **{f"batching-{cost}": ("batching", {"servers": {"batch_cost": cost}})
+    **{f"batching-{cost}": ("batching", {"duration_s": 60, "servers": {"batch_cost": cost}})
        for cost in (0.13, 0.26, 0.47)},
 }
 FIGURES = {"metres": ".0f", "metres_per_server_s": ".4f", "fresh_share": ".4f",
