@@ -64,9 +64,12 @@ def main() -> int:
 
     machine = Machine(args.jobs)
     if args.sweep:
-        with ThreadPoolExecutor(args.jobs) as searches:
-            list(searches.map(lambda of: search(*of, machine, args.csv or RESULTS / "sweep.csv"),
-                              [of for of in SEARCHES if re.fullmatch(args.only, " ".join(of))]))
+        file = args.csv or RESULTS / "sweep.csv"
+        with ThreadPoolExecutor(args.jobs) as pool:
+            for done in [pool.submit(search, workload, peer, machine, file)
+                         for workload, peer in SEARCHES
+                         if re.fullmatch(args.only, f"{workload} {peer}")]:
+                done.result()
         return 0
 
     sweep = read_rows(RESULTS / "sweep.csv")
