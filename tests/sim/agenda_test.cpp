@@ -12,7 +12,7 @@ namespace {
 TEST(Agenda, KeepsToTimeAndThenToTheOrderOfAdding) {
   Agenda agenda;
   Random random(1);
-  std::deque<Reminder> reminders;
+  std::deque<Alarm> reminders;
   std::vector<std::pair<Duration, std::size_t>> expected;
   std::vector<std::pair<Duration, std::size_t>> rung;
   for (std::size_t i = 0; i < 20'000; ++i) {
@@ -29,7 +29,7 @@ TEST(Agenda, KeepsToTimeAndThenToTheOrderOfAdding) {
 TEST(Alarm, RingsOnlyAtTheLastTimeSet) {
   Agenda agenda;
   std::vector<Duration> rung;
-  Reminder alarm(agenda, [&] { rung.push_back(agenda.now()); });
+  Alarm alarm(agenda, [&] { rung.push_back(agenda.now()); });
   for (const Duration at : {5ms, 2ms, 9ms, 5ms}) alarm.set(at);
   agenda.run_until(10ms);
   alarm.set(12ms);

@@ -8,6 +8,8 @@
 
 namespace leash::audit {
 
+constexpr double to_ms(Duration duration) { return static_cast<double>(duration.count()) / 1e3; }
+
 // All integers, so the result does not depend on the order of adding or merging.
 class Distribution {
  public:

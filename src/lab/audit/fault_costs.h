@@ -26,6 +26,7 @@ class FaultCosts {
 
   // The result is the same in any order.
   void add(lab::NodeIndex robot, const Progress& progress, const PoolUse& use);
+  [[nodiscard]] const Seconds& fleet_seconds() const { return parts_.front().seconds; }
   // Sets the report's faults and failovers.
   void finish(Report& report) &&;
 

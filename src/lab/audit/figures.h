@@ -4,7 +4,6 @@
 
 #include <cstdint>
 #include <map>
-#include <optional>
 #include <string>
 #include <vector>
 
@@ -40,12 +39,13 @@ struct Second {
   std::int64_t under_way_ticks = 0;
   std::int64_t queued_ticks = 0;  // No plan had driven for over a second.
   std::int64_t wheels_um = 0;     // Turning at the top rate counts as driving at the top speed.
+  std::int64_t server_us = 0;     // Of slots' time.
 
   Second& operator+=(const Second& more) {
-    for (const auto count :
-         {&Second::progress_um, &Second::wanting_ticks, &Second::fresh_ticks, &Second::trips,
-          &Second::stops, &Second::jolts, &Second::all_um_s, &Second::unleased_um_s,
-          &Second::under_way_ticks, &Second::queued_ticks, &Second::wheels_um}) {
+    for (const auto count : {&Second::progress_um, &Second::wanting_ticks, &Second::fresh_ticks,
+                             &Second::trips, &Second::stops, &Second::jolts, &Second::all_um_s,
+                             &Second::unleased_um_s, &Second::under_way_ticks,
+                             &Second::queued_ticks, &Second::wheels_um, &Second::server_us}) {
       this->*count += more.*count;
     }
     return *this;
@@ -70,13 +70,13 @@ struct Stay {
 struct PoolUse {
   Service total;
   Duration wasted{};
-  std::vector<Duration> busy_by_second;
   std::vector<Stay> stays;  // Of the whole run.
   std::map<std::string, Service> by_relay;
   Budget budget;
 };
 
-PoolUse measure_pool_use(const Evidence& evidence, const std::vector<Span>& wanting);
+// Also adds the slots' time to each of the robot's seconds.
+PoolUse measure_pool_use(const Evidence& evidence, Progress& progress);
 
 double ratio(auto part, auto whole) {
   return whole <= 0 ? 0 : static_cast<double>(part) / static_cast<double>(whole);

@@ -58,10 +58,9 @@ std::map<FrameKey, Drive> drives_of(const Evidence& evidence) {
 
 }  // namespace
 
-PoolUse measure_pool_use(const Evidence& evidence, const std::vector<Span>& wanting) {
+PoolUse measure_pool_use(const Evidence& evidence, Progress& progress) {
   const Span measured = evidence.run.measured();
-  PoolUse use{.busy_by_second = std::vector<Duration>(seconds_in(evidence.run.scenario())),
-              .stays = stays_of(evidence)};
+  PoolUse use{.stays = stays_of(evidence)};
   const auto serve = [&](Span span, Duration Service::*part, double share) {
     span = span.within(measured);
     use.total.*part += share_of(span, share);
@@ -70,7 +69,7 @@ PoolUse measure_pool_use(const Evidence& evidence, const std::vector<Span>& want
         use.by_relay[stay.relay].*part += share_of(span.within(stay.span), share);
     }
   };
-  for (const Span trip : wanting) serve(trip, &Service::wanting, 1);
+  for (const Span trip : progress.wanting) serve(trip, &Service::wanting, 1);
 
   const std::map<FrameKey, Drive> drives = drives_of(evidence);
   for (const auto& [key, trail] : evidence.trails()) {
@@ -89,7 +88,8 @@ PoolUse measure_pool_use(const Evidence& evidence, const std::vector<Span>& want
       }
       span = span.within({0us, measured.to});
       for (Duration second = span.from / 1s * 1s; second < span.to; second += 1s) {
-        use.busy_by_second[second / 1s] += share_of(span.within({second, second + 1s}), share);
+        progress.seconds[second / 1s].server_us +=
+            share_of(span.within({second, second + 1s}), share).count();
       }
     }
   }

@@ -19,6 +19,11 @@ constexpr Duration kTimeToSend = 2ms;
 // The bare timer sleeps through this much of a stall.
 constexpr Duration kUnseenStall = 1ms;
 
+void breach(const Evidence& evidence, Duration at, std::string_view what, Verdict& verdict) {
+  verdict.breach(kBounded, at,
+                 fmt::format("{} at {:.2f} s: {}", evidence.robot.name, to_seconds(at), what));
+}
+
 // One boot's ticks. The physics shows which gave a command. Of the others, the log tells the
 // skipped from the silent, but it can explain only kSilentTicks after each freeze.
 class BootTicks {
@@ -30,10 +35,8 @@ class BootTicks {
 
   void see(const Motor& row) {
     if (row.tick < next_) {
-      verdict_.breach(kBounded, row.at,
-                      fmt::format("{} at {:.2f} s: tick {} came after tick {}",
-                                  evidence_.robot.name, to_seconds(row.at), row.tick, next_ - 1));
-      return;
+      return breach(evidence_, row.at,
+                    fmt::format("tick {} came after tick {}", row.tick, next_ - 1), verdict_);
     }
     pass_until(row.tick);
     const Duration late = row.sent - evidence_.tick_start(boot_, row.tick);
@@ -110,9 +113,7 @@ class BootTicks {
       ++verdict_.held_up_ticks;
     } else {
       const Duration at = around(tick).from + kTickPeriod;
-      verdict_.breach(kBounded, at,
-                      fmt::format("{} at {:.2f} s: tick {} {}", evidence_.robot.name,
-                                  to_seconds(at), tick, how));
+      breach(evidence_, at, fmt::format("tick {} {}", tick, how), verdict_);
     }
   }
 
@@ -130,9 +131,7 @@ class BootTicks {
 void check_lives(const Evidence& evidence, Verdict& verdict) {
   const std::string& name = evidence.robot.name;
   const NodeHistory& history = evidence.run.history(name);
-  for (const Duration at : history.crashes) {
-    verdict.breach(kBounded, at, fmt::format("{} at {:.2f} s: it crashed", name, to_seconds(at)));
-  }
+  for (const Duration at : history.crashes) breach(evidence, at, "it crashed", verdict);
   for (const Duration start : history.starts) {
     const Span starting{start, start + kStartWithin};
     const auto& motors = evidence.records.motors;
@@ -142,9 +141,7 @@ void check_lives(const Evidence& evidence, Verdict& verdict) {
                     [](const Motor& row) { return row.source != records::Source::kWatchdog; });
     if (ticked || evidence.run.end_after(name, start) < starting.to) continue;
     if (evidence.run.frozen(name, starting)) continue;
-    verdict.breach(
-        kBounded, start,
-        fmt::format("{} at {:.2f} s: it started, but its loop did not", name, to_seconds(start)));
+    breach(evidence, start, "it started, but its loop did not", verdict);
   }
 }
 

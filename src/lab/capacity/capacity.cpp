@@ -12,7 +12,6 @@
 #include "base/time.h"
 #include "base/try.h"
 #include "lab/audit/audit.h"
-#include "lab/audit/motion.h"
 #include "lab/capacity/latencies.h"
 #include "lab/capacity/sizing.h"
 #include "lab/capacity/variant.h"

@@ -38,18 +38,6 @@ std::array<double, 2> guesses(double share, const Outcome& lower, const Outcome&
   return {aim, std::sqrt(size_of(low) * size_of(high))};
 }
 
-std::vector<std::int64_t> sizes_between(const Outcome& low, const Outcome& high,
-                                        const std::array<double, 2>& guessed) {
-  std::vector<std::int64_t> sizes;
-  sizes.reserve(guessed.size());
-  for (const double size : guessed) {
-    sizes.push_back(
-        std::clamp<std::int64_t>(std::llround(size), low.servers + 1, high.servers - 1));
-  }
-  sizes.erase(std::unique(sizes.begin(), sizes.end()), sizes.end());
-  return sizes;
-}
-
 }  // namespace
 
 Result<Outcome> find_most(std::int64_t ample, const Measure& measure) {
@@ -78,8 +66,13 @@ Result<Outcome> find_fewest(double share, std::vector<Outcome> known, const Meas
       return Outcome{std::llround(servers), std::lerp(low.fresh_share, high.fresh_share, way),
                      std::lerp(low.metres_per_s, high.metres_per_s, way)};
     }
-    const std::vector<Outcome> seen =
-        TRY(measure(sizes_between(low, high, guesses(share, enough[-2], low, high))));
+    std::vector<std::int64_t> sizes;
+    for (const double guess : guesses(share, enough[-2], low, high)) {
+      const auto size =
+          std::clamp<std::int64_t>(std::llround(guess), low.servers + 1, high.servers - 1);
+      if (sizes.empty() || sizes.back() != size) sizes.push_back(size);
+    }
+    const std::vector<Outcome> seen = TRY(measure(sizes));
     known.insert(known.end(), seen.begin(), seen.end());
   }
 }

@@ -6,7 +6,7 @@
 #include <sstream>
 
 #include "base/time.h"
-#include "lab/audit/motion.h"
+#include "lab/audit/distribution.h"
 
 namespace leash::capacity {
 namespace {

@@ -4,7 +4,6 @@
 #include <numeric>
 
 #include "base/time.h"
-#include "lab/audit/motion.h"
 #include "lab/audit/report.h"
 #include "lab/capacity/capacity.h"
 #include "lab/capacity/variant.h"

@@ -9,13 +9,13 @@
 
 #include <array>
 #include <bit>
+#include <boost/mp11.hpp>
 #include <cstdint>
 #include <string>
 #include <string_view>
 #include <tuple>
 #include <type_traits>
 #include <utility>
-#include <vector>
 
 #include "lab/records/records.h"
 
@@ -113,18 +113,8 @@ struct Prediction {
   std::array<std::uint64_t, std::tuple_size_v<decltype(steady_fields(last))>> change{};
 };
 
-template <typename... Records>
-std::tuple<Prediction<Records>...> predictions_for(std::tuple<Records...>);
-using Predictions = decltype(predictions_for(Kinds{}));
-
-template <typename Record, std::size_t kTag = 0>
-constexpr std::size_t tag_of() {
-  if constexpr (std::is_same_v<Record, std::tuple_element_t<kTag, Kinds>>) {
-    return kTag;
-  } else {
-    return tag_of<Record, kTag + 1>();
-  }
-}
+namespace mp = boost::mp11;
+using Predictions = mp::mp_transform<Prediction, Kinds>;
 
 class Encoder {
  public:
@@ -133,7 +123,7 @@ class Encoder {
     auto& [last, change] = std::get<Prediction<Record>>(predictions_);
     std::uint64_t mask = 0;
     std::size_t place = 0;
-    bytes_.push_back(static_cast<char>(tag_of<Record>()));
+    bytes_.push_back(static_cast<char>(mp::mp_find<Kinds, Record>::value));
     const std::size_t mask_offset = bytes_.size();
     for_pairs(steady_fields(record), steady_fields(last),
               [&, &changes = change](const auto& field, auto& before) {
@@ -155,12 +145,10 @@ class Encoder {
   }
 
  private:
-  template <typename... A, typename... B>
-  static void for_pairs(std::tuple<A...> a, std::tuple<B...> b, auto visit) {
-    [&]<std::size_t... kPlace>(std::index_sequence<kPlace...>) {
-      (visit(std::get<kPlace>(a), std::get<kPlace>(b)), ...);
-    }
-    (std::index_sequence_for<A...>{});
+  template <typename Fields>
+  static void for_pairs(Fields a, auto b, auto visit) {
+    mp::mp_for_each<mp::mp_iota<mp::mp_size<Fields>>>(
+        [&](auto place) { visit(std::get<place>(a), std::get<place>(b)); });
   }
 
   void put_varint(std::uint64_t value, std::size_t offset) {
@@ -202,16 +190,12 @@ class Decoder {
   // Hands each record to `visit`. Returns false if the bytes are not an Encoder's.
   bool read_all(auto visit) {
     while (well_ && in_.BytesUntilLimit() > 0) {
-      std::uint64_t tag = get_varint();
-      const auto read_if_tagged = [&](auto& prediction) {
-        if (tag-- != 0) return false;
-        read(prediction);
-        if (well_) visit(std::as_const(prediction.last));
-        return true;
-      };
-      if (!std::apply([&](auto&... kind) { return (read_if_tagged(kind) || ...); }, predictions_)) {
-        return false;
-      }
+      const std::uint64_t tag = get_varint();
+      if (tag >= std::tuple_size_v<Kinds>) return false;
+      mp::mp_with_index<std::tuple_size_v<Kinds>>(tag, [&](auto kind) {
+        read(std::get<kind>(predictions_));
+        if (well_) visit(std::as_const(std::get<kind>(predictions_).last));
+      });
     }
     return well_;
   }
@@ -221,16 +205,13 @@ class Decoder {
   void read(Prediction<Record>& prediction) {
     const std::uint64_t mask = get_varint();
     std::size_t place = 0;
-    const auto steady = [&]<typename Field>(Field& field) {
+    mp::tuple_for_each(steady_fields(prediction.last), [&]<typename Field>(Field& field) {
       if ((mask >> place & 1) != 0) prediction.change[place] += get_difference();
       field = from_bits<Field>(to_bits(field) + prediction.change[place++]);
-    };
-    const auto other = [&](auto& field) {
+    });
+    mp::tuple_for_each(other_fields(prediction.last), [&](auto& field) {
       if ((mask >> place++ & 1) != 0) get(field);
-    };
-    std::apply([&](auto&... all) { (steady(all), ...); }, steady_fields(prediction.last));
-    std::apply([&](auto&... all) { (other(all), ...); }, other_fields(prediction.last));
-    static_cast<void>(steady);
+    });
   }
 
   std::uint64_t get_varint() {

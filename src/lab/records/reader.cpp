@@ -27,37 +27,30 @@ auto damaged(const fs::path& file, std::size_t offset) {
   return fail("{} is damaged at byte {}: copy the folder again", file.string(), offset);
 }
 
-// A visitor that appends each record to the list of its kind, if there is one.
+}  // namespace
+
 template <typename... Records>
-auto collect(std::vector<Records>&... lists) {
-  return [all = std::tie(lists...)]<typename Record>(const Record& record) {
+Result<> Reader::decode(std::string_view robot, std::vector<Records>&... lists) const {
+  const auto found = blocks_.find(robot);
+  if (found == blocks_.end()) return {};
+  const auto collect = [all = std::tie(lists...)]<typename Record>(const Record& record) {
     if constexpr ((std::is_same_v<Record, Records> || ...)) {
       std::get<std::vector<Record>&>(all).push_back(record);
     }
   };
-}
-
-template <typename... Records>
-void sort_by_time(std::vector<Records>&... lists) {
-  const auto sort = []<typename Record>(std::vector<Record>& list) {
-    if (!std::ranges::is_sorted(list, {}, &Record::at)) {
-      std::ranges::stable_sort(list, {}, &Record::at);
-    }
-  };
-  (sort(lists), ...);
-}
-
-}  // namespace
-
-Result<> Reader::decode(std::string_view robot, auto visit) const {
-  const auto found = blocks_.find(robot);
-  if (found == blocks_.end()) return {};
   for (const auto [file, offset] : found->second) {
     const char* start = files_[file].bytes.get() + offset;
     const BlockHeader header = header_at(start);
     Decoder decoder({start + sizeof header + robot.size(), header.record_bytes});
-    if (!decoder.read_all(visit)) return damaged(files_[file].path, offset);
+    if (!decoder.read_all(collect)) return damaged(files_[file].path, offset);
   }
+  const auto sort = []<typename Record>(std::vector<Record>& list) {
+    if constexpr (!std::is_same_v<Record, Usage>) {
+      if (std::ranges::is_sorted(list, {}, &Record::at)) return;
+      std::ranges::stable_sort(list, {}, &Record::at);
+    }
+  };
+  (sort(lists), ...);
   return {};
 }
 
@@ -66,8 +59,7 @@ Result<Reader> Reader::open(const std::vector<fs::path>& dirs) {
   for (const fs::path& dir : dirs) {
     for (const fs::path& file : TRY(sealed_files(dir))) TRY(reader.add_file(file));
     HostRecords& host = reader.hosts_.emplace_back();
-    TRY(reader.decode("", collect(host.lives, host.faults, host.hold_ups, host.usage)));
-    sort_by_time(host.lives, host.faults, host.hold_ups);
+    TRY(reader.decode("", host.lives, host.faults, host.hold_ups, host.usage));
     reader.blocks_.erase("");
   }
   return reader;
@@ -75,8 +67,7 @@ Result<Reader> Reader::open(const std::vector<fs::path>& dirs) {
 
 Result<RobotRecords> Reader::read(std::string_view robot) const {
   RobotRecords all;
-  TRY(decode(robot, collect(all.motors, all.trips, all.frames, all.work, all.answers, all.plans)));
-  sort_by_time(all.motors, all.trips, all.frames, all.work, all.answers, all.plans);
+  TRY(decode(robot, all.motors, all.trips, all.frames, all.work, all.answers, all.plans));
   return all;
 }
 
@@ -98,9 +89,7 @@ Result<> Reader::add_file(const fs::path& path) {
     if (checksum({robot.data(), robot.size() + header.record_bytes}) != header.body_checksum) {
       return damaged(path, offset);
     }
-    auto found = blocks_.find(robot);
-    if (found == blocks_.end()) found = blocks_.try_emplace(std::string(robot)).first;
-    found->second.push_back({files_.size() - 1, offset});
+    blocks_[std::string(robot)].push_back({files_.size() - 1, offset});
     offset = end;
   }
   return {};

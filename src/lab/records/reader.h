@@ -36,7 +36,9 @@ class Reader {
   };
 
   Result<> add_file(const std::filesystem::path& path);
-  Result<> decode(std::string_view robot, auto visit) const;
+  // Fills each list with the records of its kind, in order of time.
+  template <typename... Records>
+  Result<> decode(std::string_view robot, std::vector<Records>&... lists) const;
 
   std::vector<File> files_;
   std::map<std::string, std::vector<Block>, std::less<>> blocks_;  // By robot.

@@ -1,12 +1,9 @@
 #include "lab/report/conclude.h"
 
-#include <fmt/core.h>
-
 #include <cmath>
 #include <nlohmann/json.hpp>
 
 #include "base/time.h"
-#include "lab/audit/motion.h"
 
 namespace leash::report {
 namespace {

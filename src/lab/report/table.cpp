@@ -1,13 +1,12 @@
 #include "lab/report/table.h"
 
-#include <fmt/core.h>
+#include <fmt/format.h>
 
 #include <algorithm>
 #include <cmath>
 #include <sstream>
 
 #include "base/time.h"
-#include "lab/audit/motion.h"
 #include "lab/report/conclude.h"
 
 namespace leash::report {
@@ -20,10 +19,8 @@ constexpr std::size_t kMostRemarks = 8;  // Of each kind; report.json has them a
 
 // Such as "12,345".
 std::string whole(auto number) {
-  std::string digits = std::to_string(std::llround(number));
-  const std::size_t sign = digits.front() == '-' ? 1 : 0;
-  for (std::size_t end = digits.size(); end > sign + 3; end -= 3) digits.insert(end - 3, ",");
-  return digits;
+  const auto rounded = std::llround(number);
+  return fmt::format("{}{}", rounded < 0 ? "-" : "", fmt::group_digits(std::abs(rounded)));
 }
 
 // Rounded up, so that a worst case never looks better than it was.

@@ -2,7 +2,6 @@
 #include <unistd.h>
 
 #include <algorithm>
-#include <utility>
 
 #include "base/time.h"
 #include "base/try.h"

@@ -2,7 +2,6 @@
 
 #include <fmt/format.h>
 
-#include <charconv>
 #include <cstring>
 #include <set>
 #include <string_view>
@@ -14,29 +13,23 @@
 namespace leash::lab {
 namespace {
 
-void deal(NodeRange nodes, std::size_t first, std::size_t last, Placement& placement) {
+void deal(NodeRange nodes, NodeRange machines, Placement& placement) {
   for (NodeIndex node = nodes.first; node < nodes.end; ++node) {
-    placement.machine_of[node] = first + (node - nodes.first) % (last - first + 1);
+    placement.machine_of[node] = machines.first + (node - nodes.first) % machines.size();
   }
 }
 
-Result<> apply(const Scenario& scenario, std::string_view rule, Placement& placement) {
+Result<> apply(const Scenario& scenario, std::string_view rule, NodeRange all,
+               Placement& placement) {
   const std::size_t equals = rule.find('=');
-  const std::string_view machines = equals == rule.npos ? "" : rule.substr(equals + 1);
-  std::size_t first = 0;
-  auto read = std::from_chars(machines.begin(), machines.end(), first);
-  std::size_t last = first;
-  if (read.ec == std::errc() && read.ptr != machines.end() && *read.ptr == '-') {
-    read = std::from_chars(read.ptr + 1, machines.end(), last);
-  }
-  const std::size_t count = placement.machines.size();
-  if (read.ec != std::errc() || read.ptr != machines.end() || first > last || last >= count) {
+  const auto machines = select(all, equals == rule.npos ? "" : rule.substr(equals + 1));
+  if (!machines || rule.ends_with('%')) {
     return fail("--place {}: write it like relays=0 or pickers:25%=0-{}; machines count from 0",
-                rule, count - 1);
+                rule, all.end - 1);
   }
   const Result<NodeRange> nodes = scenario.resolve(rule.substr(0, equals));
   if (!nodes) return fail("--place {}: {}", rule, nodes.error().message);
-  deal(*nodes, first, last, placement);
+  deal(*nodes, *machines, placement);
   return {};
 }
 
@@ -186,9 +179,10 @@ Result<Placement> place(const Scenario& scenario, const std::vector<std::string>
     placement.digest = stable_hash(io::to_string(*address), placement.digest);
   }
   placement.machine_of.resize(scenario.nodes.size());
-  deal({0, static_cast<NodeIndex>(scenario.nodes.size())}, 0, machines.size() - 1, placement);
+  const NodeRange all{0, static_cast<NodeIndex>(machines.size())};
+  deal({0, static_cast<NodeIndex>(scenario.nodes.size())}, all, placement);
   for (const std::string& rule : rules) {
-    TRY(apply(scenario, rule, placement));
+    TRY(apply(scenario, rule, all, placement));
     placement.digest = stable_hash(rule, placement.digest);
   }
   return check_ports(scenario, placement).map([&] { return std::move(placement); });

@@ -2,7 +2,6 @@
 
 #include <utility>
 
-#include "base/time.h"
 #include "lab/world/conditions.h"
 
 namespace leash::lab {
@@ -30,7 +29,8 @@ void ShapedSocket::send(const io::Address& to, std::string_view burst) {
   if (relay == relays_.end()) return socket_->send(to, burst);
   const std::optional<LinkQuality> link = quality(node_, relay->second.node);
   if (!link) return;
-  if (link->loss == 0 && link->duplicate == 0) return carry(draw_delay(*link), true, to, burst);
+  if (link->loss == 0 && link->duplicate == 0)
+    return carry(link->draw_delay(random_), true, to, burst);
 
   // A burst is cut at fixed lengths, so a copy of its short last packet has to go by itself.
   std::string kept;
@@ -41,32 +41,27 @@ void ShapedSocket::send(const io::Address& to, std::string_view burst) {
     if (copies > 0) kept += packet;
     if (copies > 1) doubled += packet;
   }
-  if (!kept.empty()) carry(draw_delay(*link), true, to, kept);
-  if (!doubled.empty()) carry(draw_delay(*link), true, to, doubled);
+  if (!kept.empty()) carry(link->draw_delay(random_), true, to, kept);
+  if (!doubled.empty()) carry(link->draw_delay(random_), true, to, doubled);
 }
 
 void ShapedSocket::on_packet(const io::Address& from, std::string_view packet) {
-  if (scenario_.relays.nodes.contains(node_)) return deliver(false, from, packet);
-  const auto found = relays_.find(from);
+  const auto found = scenario_.relays.nodes.contains(node_) ? relays_.end() : relays_.find(from);
   if (found == relays_.end()) return deliver(false, from, packet);
   Relay& relay = found->second;
   const std::optional<LinkQuality> link = quality(relay.node, node_);
   if (!link) return;
   if (!std::exchange(relay.in_burst, packet.size() == io::kMaxPacketBytes)) {
-    relay.delay = draw_delay(*link);
+    relay.delay = link->draw_delay(random_);
   }
   const int copies = draw_copies(*link);
   if (copies > 0) carry(relay.delay, false, from, packet);
-  if (copies > 1) carry(draw_delay(*link), false, from, packet);
+  if (copies > 1) carry(link->draw_delay(random_), false, from, packet);
 }
 
 std::optional<LinkQuality> ShapedSocket::quality(NodeIndex sender, NodeIndex receiver) const {
   const Duration time = scenario_.nodes[node_].clock.reaches(loop_.clock().now());
   return link_quality(scenario_, sender, receiver, time);
-}
-
-Duration ShapedSocket::draw_delay(const LinkQuality& link) {
-  return link.delay + from_seconds(random_.uniform(0, to_seconds(link.jitter)));
 }
 
 int ShapedSocket::draw_copies(const LinkQuality& link) {

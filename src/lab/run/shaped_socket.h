@@ -48,7 +48,6 @@ class ShapedSocket final : public io::Socket {
 
   void on_packet(const io::Address& from, std::string_view packet);
   [[nodiscard]] std::optional<LinkQuality> quality(NodeIndex sender, NodeIndex receiver) const;
-  Duration draw_delay(const LinkQuality& link);
   int draw_copies(const LinkQuality& link);
   void carry(Duration delay, bool outward, const io::Address& peer, std::string_view bytes);
   void deliver(bool outward, const io::Address& peer, std::string_view bytes);

@@ -19,9 +19,7 @@ Station::Station(const Site& on, NodeIndex index, int udp)
              stable_hash("links", seed), site.state(node).traffic) {}
 
 io::NodeKey Station::key() const {
-  const wire::Role role = scenario.nodes[node].role;
-  const double weight = role == wire::Role::kRobot ? scenario.robot_group(node).weight : 1;
-  return io::derive_key(site.keyring.secrets.back(), {name(), role, weight});
+  return io::derive_key(site.keyring.secrets.back(), scenario.identity(node));
 }
 
 std::vector<std::string> Station::first_relays() const {

@@ -12,6 +12,7 @@
 #include <string_view>
 #include <vector>
 
+#include "base/random.h"
 #include "base/result.h"
 #include "config/document.h"
 #include "guard/limits.h"
@@ -27,6 +28,10 @@ struct LinkQuality {
   Duration jitter{};     // A uniform extra, drawn once for each burst.
   double loss = 0;       // For each datagram.
   double duplicate = 0;  // Likewise.
+
+  Duration draw_delay(Random& random) const {
+    return delay + Duration(random() % (jitter.count() + 1));
+  }
 };
 
 // What the machines and the wires between them add to every link. Only the simulator heeds it.
@@ -170,6 +175,10 @@ struct Scenario {
   [[nodiscard]] const ServerGroup& server_group(NodeIndex node) const {
     return servers[nodes[node].group];
   }
+  [[nodiscard]] wire::Identity identity(NodeIndex node) const {
+    return {nodes[node].name, nodes[node].role,
+            node < robot_count() ? robot_group(node).weight : 1};
+  }
   [[nodiscard]] std::optional<NodeIndex> find(std::string_view name) const;
   // GROUP, GROUP:3, GROUP:0-39 or GROUP:25%.
   [[nodiscard]] Result<NodeRange> resolve(std::string_view target) const;
@@ -180,6 +189,9 @@ struct Scenario {
   // Whose addresses `node` starts with: at most three founders, or all of them for a relay.
   [[nodiscard]] std::vector<NodeIndex> first_relays(NodeIndex node) const;
 };
+
+// `part` is "3", "0-39" or "25%". A share is rounded to whole nodes, and is at least one.
+std::optional<NodeRange> select(NodeRange group, std::string_view part);
 
 // Real processes refuse the faults that only the simulator can make.
 enum class Runner : std::uint8_t { kSimulator, kProcesses };

@@ -7,7 +7,7 @@
 
 #include "base/time.h"
 #include "base/try.h"
-#include "lab/records/reader.h"
+#include "lab/audit/run.h"
 #include "lab/search/verdict.h"
 
 namespace leash::search {
@@ -18,19 +18,15 @@ constexpr double kStandardErrors = 3;
 
 // One figure of a pair, over the seeds so far.
 struct Figure {
-  enum class Bound : std::uint8_t { kAtLeast, kAtMost };
-
   std::string_view kind;  // Of failure.
   std::string_view says;  // A format for its value.
-  Bound bound;
   double limit;
+  double worse;  // The sign of a change for the worse.
   std::vector<double> values;
 
   [[nodiscard]] double count() const { return static_cast<double>(values.size()); }
   [[nodiscard]] double mean() const { return std::reduce(values.begin(), values.end()) / count(); }
-  [[nodiscard]] double shortfall() const {
-    return bound == Bound::kAtLeast ? limit - mean() : mean() - limit;
-  }
+  [[nodiscard]] double shortfall() const { return worse * (mean() - limit); }
   [[nodiscard]] double standard_error() const {
     double squares = 0;
     for (const double value : values) squares += (value - mean()) * (value - mean());
@@ -57,12 +53,12 @@ double speed_of(const audit::Report& report, std::string_view group) {
 }
 
 // Of the useless servers' slot time, in the measured part of the run.
-Result<double> percent_busy(const std::string& text, const std::filesystem::path& dir) {
-  const lab::Scenario scenario = TRY(lab::parse_scenario(text));
-  const records::Reader reader = TRY(records::Reader::open({dir}));
+Result<double> percent_busy(const std::filesystem::path& dir) {
+  const audit::Run run = TRY(audit::Run::open({dir}));
+  const lab::Scenario& scenario = run.scenario();
   Duration busy{};
   for (lab::NodeIndex robot = 0; robot < scenario.robot_count(); ++robot) {
-    const records::RobotRecords records = TRY(reader.read(scenario.nodes[robot].name));
+    const records::RobotRecords records = TRY(run.reader().read(scenario.nodes[robot].name));
     for (const records::Work& work : records.work) {
       if (!work.server.starts_with(kUselessServers)) continue;
       const Duration left = scenario.end() - std::clamp(work.at, scenario.warmup, scenario.end());
@@ -74,75 +70,50 @@ Result<double> percent_busy(const std::string& text, const std::filesystem::path
                                        static_cast<double>(group.nodes.size()));
 }
 
-class Comparison {
- public:
-  explicit Comparison(const Pair& pair) : pair_(pair) {}
-
-  Result<> add_seed(std::uint64_t seed, const std::filesystem::path& dir) {
-    const std::string head = fmt::format("seed = {}\n", seed);
-    const audit::Report variant = TRY(verdict_.run(head + pair_.variant, dir));
-    if (pair_.property == Property::kPinnedRobots) {
-      add({"pinned robots lag", "{:.1f}% of the others' speed", kAtLeast, 80},
-          percent(speed_of(variant, kPinnedRobots), speed_of(variant, kUsualRobots)));
-      return {};
-    }
-    const audit::Report reference = TRY(verdict_.run(head + pair_.reference, dir / "reference"));
-    add({"lost metres", "{:.1f}% of the metres", kAtLeast, least_share_of_metres(pair_.property)},
-        percent(healthy_metres(variant), reference.metres));
-    if (pair_.property == Property::kBadRelay) {
-      add({"longer wait", "{:.1f} s more on the longest wait", kAtMost, 5},
-          variant.wait_max_s - reference.wait_max_s);
-    }
-    if (pair_.property != Property::kUselessServers) return {};
-    const double busy = TRY(percent_busy(pair_.variant, dir));
-    add({"useless work", "{:.1f}% of their time at work", kAtMost, 10}, busy);
-    return {};
+// One seed's figures, in the same order for every seed.
+Result<std::vector<Figure>> measure(const Pair& pair, std::uint64_t seed,
+                                    const std::filesystem::path& dir, Verdict& verdict) {
+  const std::string head = fmt::format("seed = {}\n", seed);
+  const audit::Report variant = TRY(verdict.run(head + pair.variant, dir));
+  if (pair.property == Property::kPinnedRobots) {
+    const double speed = percent(speed_of(variant, kPinnedRobots), speed_of(variant, kUsualRobots));
+    return std::vector<Figure>{
+        {"pinned robots lag", "{:.1f}% of the others' speed", 80, -1, {speed}}};
   }
-
-  [[nodiscard]] bool in_doubt() const {
-    return verdict_.failure.empty() &&
-           std::ranges::any_of(figures_, [](const Figure& f) { return f.shortfall() > 0; });
+  const audit::Report reference = TRY(verdict.run(head + pair.reference, dir / "reference"));
+  const double least = least_share_of_metres(pair.property);
+  const double metres = percent(healthy_metres(variant), reference.metres);
+  std::vector<Figure> figures{{"lost metres", "{:.1f}% of the metres", least, -1, {metres}}};
+  if (pair.property == Property::kBadRelay) {
+    const double more_s = variant.wait_max_s - reference.wait_max_s;
+    figures.push_back({"longer wait", "{:.1f} s more on the longest wait", 5, 1, {more_s}});
+  } else if (pair.property == Property::kUselessServers) {
+    const double busy = TRY(percent_busy(dir));
+    figures.push_back({"useless work", "{:.1f}% of their time at work", 10, 1, {busy}});
   }
-
-  [[nodiscard]] Verdict verdict() const {
-    Verdict verdict = verdict_;
-    if (!in_doubt()) return verdict;
-    for (const Figure& figure : figures_) {
-      if (figure.shortfall() <= kStandardErrors * figure.standard_error()) continue;
-      const auto words = [&](double value) {
-        return fmt::format(fmt::runtime(figure.says), value);
-      };
-      verdict.failure =
-          fmt::format("{}: {} gave {}, give or take {:.1f}; the limit is {:g}", figure.kind,
-                      pair_.change, words(figure.mean()), figure.standard_error(), figure.limit);
-      break;
-    }
-    return verdict;
-  }
-
- private:
-  using enum Figure::Bound;
-
-  void add(Figure figure, double value) {
-    auto known = std::ranges::find(figures_, figure.kind, &Figure::kind);
-    if (known == figures_.end()) known = figures_.insert(known, std::move(figure));
-    known->values.push_back(value);
-  }
-
-  const Pair& pair_;
-  Verdict verdict_;
-  std::vector<Figure> figures_;
-};
+  return figures;
+}
 
 }  // namespace
 
 Result<Verdict> compare(const Pair& pair, std::uint64_t seed, const std::filesystem::path& dir) {
-  Comparison comparison(pair);
-  TRY(comparison.add_seed(seed, dir));
-  for (int more = 1; more < kSeeds && comparison.in_doubt(); ++more) {
-    TRY(comparison.add_seed(seed + more, dir / fmt::format("seed-{}", seed + more)));
+  Verdict verdict;
+  std::vector<Figure> figures = TRY(measure(pair, seed, dir, verdict));
+  const auto falls_short = [](const Figure& figure) { return figure.shortfall() > 0; };
+  for (std::uint64_t next = seed + 1; next < seed + kSeeds && verdict.failure.empty(); ++next) {
+    if (std::ranges::none_of(figures, falls_short)) return verdict;
+    const auto more = TRY(measure(pair, next, dir / fmt::format("seed-{}", next), verdict));
+    for (std::size_t i = 0; i < more.size(); ++i) figures[i].values.push_back(more[i].values[0]);
   }
-  return comparison.verdict();
+  for (const Figure& figure : figures) {
+    if (!verdict.failure.empty()) break;
+    if (figure.shortfall() <= kStandardErrors * figure.standard_error()) continue;
+    verdict.failure =
+        fmt::format("{}: {} gave {}, give or take {:.1f}; the limit is {:g}", figure.kind,
+                    pair.change, fmt::format(fmt::runtime(figure.says), figure.mean()),
+                    figure.standard_error(), figure.limit);
+  }
+  return verdict;
 }
 
 }  // namespace leash::search

@@ -3,7 +3,6 @@
 
 #include <map>
 #include <utility>
-#include <vector>
 
 #include "base/time.h"
 #include "lab/audit/stop.h"

@@ -15,25 +15,18 @@ namespace leash::search {
 
 // The order in which a call's arguments are worked out varies by compiler, so each draw should be a
 // statement of its own.
-class Dice {
+class Dice : public Random {
  public:
-  Dice(std::string_view purpose, std::uint64_t seed) : random_(stable_hash(purpose, seed)) {}
+  Dice(std::string_view purpose, std::uint64_t seed) : Random(stable_hash(purpose, seed)) {}
 
-  bool chance(double share) { return random_.chance(share); }
-  double uniform(double low, double high) { return random_.uniform(low, high); }
   // Each order of magnitude is as likely.
-  double scattered(double low, double high) {
-    return low * std::pow(high / low, random_.uniform());
-  }
+  double scattered(double low, double high) { return low * std::pow(high / low, uniform()); }
   int scattered(int low, int high) { return static_cast<int>(scattered(1.0 * low, high + 1.0)); }
-  int below(std::size_t count) { return static_cast<int>(random_() % count); }
+  int below(std::size_t count) { return static_cast<int>((*this)() % count); }
   template <typename T>
   T one_of(std::initializer_list<T> options) {
     return options.begin()[below(options.size())];
   }
-
- private:
-  Random random_;
 };
 
 // A TOML table.

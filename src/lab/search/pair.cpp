@@ -162,6 +162,11 @@ class PairDraw : private Dice {
     return count;
   }
 
+  Servers& copy_pool(std::string_view name) {
+    variant_.servers.emplace_back(reference_.servers[0]).name = name;
+    return variant_.servers.back();
+  }
+
   std::string add_late_robots() {
     Robots& late = variant_.robots.emplace_back(draw_robots(kLateRobots, 0));
     late.count = 1 + static_cast<int>(uniform(0.1, 0.6) * robot_count());
@@ -188,11 +193,9 @@ class PairDraw : private Dice {
   }
 
   std::string add_useless_servers() {
-    Servers useless = reference_.servers[0];
-    useless.name = kUselessServers;
+    Servers& useless = copy_pool(kUselessServers);
     useless.count = 1 + static_cast<int>(uniform(0.2, 1.2) * useless.count);
     useless.median_ms = scattered(700.0, 2000.0);
-    variant_.servers.push_back(useless);
     return fmt::format("{} more servers of {:.0f} ms", useless.count, useless.median_ms);
   }
 
@@ -205,11 +208,9 @@ class PairDraw : private Dice {
   }
 
   std::string add_faster_servers() {
-    Servers faster = reference_.servers[0];
-    faster.name = "faster";
+    Servers& faster = copy_pool("faster");
     faster.count = 1 + faster.count / 10;
     faster.median_ms *= uniform(0.3, 0.8);
-    variant_.servers.push_back(faster);
     return fmt::format("{} more servers of {:.0f} ms", faster.count, faster.median_ms);
   }
 
@@ -238,13 +239,11 @@ class PairDraw : private Dice {
     Robots pinned = reference_.robots[0];
     pinned.name = kPinnedRobots;
     pinned.count = scattered(2, 10);
-    Servers next = reference_.servers[0];
-    next.name = "next";
+    Servers& next = copy_pool("next");
     // The other group may need few slots, and leave the whole pool to the first.
     next.count = std::max(3, 1 + next.count * pinned.count / reference_.robots[0].count);
     pinned.model_version = next.model_version = "fake-2";
     variant_.robots.push_back(pinned);
-    variant_.servers.push_back(next);
     return fmt::format("{} robots pinned to {} servers", pinned.count, next.count);
   }
 

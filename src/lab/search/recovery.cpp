@@ -5,7 +5,7 @@
 
 #include "base/time.h"
 #include "base/try.h"
-#include "lab/records/reader.h"
+#include "lab/audit/run.h"
 #include "lab/search/verdict.h"
 
 namespace leash::search {
@@ -112,14 +112,14 @@ std::string shortfall(const lab::Scenario& scenario, const std::vector<Robot>& r
 }
 
 // Empty if there is none.
-Result<std::string> failure_in_records(const Trial& trial, const std::filesystem::path& dir) {
-  const lab::Scenario scenario = TRY(lab::parse_scenario(trial.text()));
-  const records::Reader reader = TRY(records::Reader::open({dir}));
-  const records::HostRecords& host = reader.hosts().front();
+Result<std::string> failure_in_records(const std::filesystem::path& dir) {
+  const audit::Run run = TRY(audit::Run::open({dir}));
+  const lab::Scenario& scenario = run.scenario();
+  const records::HostRecords& host = run.reader().hosts().front();
   const Duration calm_from = last_fault_ends(scenario, host);
   std::vector<Robot> robots;
   for (lab::NodeIndex robot = 0; robot < scenario.robot_count(); ++robot) {
-    const records::RobotRecords records = TRY(reader.read(scenario.nodes[robot].name));
+    const records::RobotRecords records = TRY(run.reader().read(scenario.nodes[robot].name));
     if (auto failure = misconduct(scenario, robot, records, host)) return *failure;
     robots.emplace_back(records, calm_from);
   }
@@ -131,27 +131,22 @@ double final_fresh_share(const audit::Report& report) {
   return std::accumulate(last.begin(), last.end(), 0.0) / kFinalSeconds;
 }
 
-// Compares the end of the run with the same fleet's pace when it has had no faults.
-Result<std::string> lasting_slowness(const Trial& trial, double fresh_share,
-                                     const std::filesystem::path& dir) {
-  if (fresh_share >= kLeastOfHealthyPace) return "";
-  const double healthy = final_fresh_share(TRY(Verdict().run(trial.fleet, dir / "healthy")));
-  if (fresh_share >= kLeastOfHealthyPace * healthy) return "";
-  return fmt::format(
-      "lasting slowness: in the last {} s plans drove {:.0f}% of the ticks, and {:.0f}% with no "
-      "faults",
-      kFinalSeconds, 100 * fresh_share, 100 * healthy);
-}
-
 }  // namespace
 
 Result<Verdict> judge_recovery(const Trial& trial, const std::filesystem::path& dir) {
   Verdict verdict;
   const audit::Report report = TRY(verdict.run(trial.text(), dir));
   if (!verdict.failure.empty()) return verdict;
-  verdict.failure = TRY(failure_in_records(trial, dir));
-  if (!verdict.failure.empty()) return verdict;
-  verdict.failure = TRY(lasting_slowness(trial, final_fresh_share(report), dir));
+  verdict.failure = TRY(failure_in_records(dir));
+  const double fresh_share = final_fresh_share(report);
+  if (!verdict.failure.empty() || fresh_share >= kLeastOfHealthyPace) return verdict;
+  // Compares the end of the run with the same fleet's pace when it has had no faults.
+  const double healthy = final_fresh_share(TRY(Verdict().run(trial.fleet, dir / "healthy")));
+  if (fresh_share >= kLeastOfHealthyPace * healthy) return verdict;
+  verdict.failure = fmt::format(
+      "lasting slowness: in the last {} s plans drove {:.0f}% of the ticks, and {:.0f}% with no "
+      "faults",
+      kFinalSeconds, 100 * fresh_share, 100 * healthy);
   return verdict;
 }
 

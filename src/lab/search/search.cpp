@@ -59,20 +59,6 @@ struct Running {
   std::optional<Verdict> verdict;  // It waits for those before it.
 };
 
-// Returns how many have ended.
-unsigned wait_for_any(std::deque<Running>& trials) {
-  siginfo_t any;
-  ::waitid(P_ALL, 0, &any, WEXITED | WNOWAIT);
-  unsigned ended = 0;
-  for (Running& trial : trials) {
-    if (const auto ending = trial.verdict ? std::nullopt : trial.child.poll()) {
-      trial.verdict = take_verdict(*ending, trial.dir);
-      ++ended;
-    }
-  }
-  return ended;
-}
-
 }  // namespace
 
 Verdict judge(const Trial& trial, const fs::path& dir) {
@@ -85,12 +71,9 @@ Verdict judge(Case drawn, const fs::path& dir) {
 }
 
 std::vector<Case> Search::cases_of(std::uint64_t seed) const {
-  std::vector<Case> cases;
-  cases.reserve(properties.size());
-  for (const Property property : properties) cases.push_back({property, seed});
-  if (!cases.empty()) return cases;
-  cases.push_back({Property::kRecovery, seed});
-  if (seed % kSeedsPerComparison != 0) return cases;
+  std::vector<Case> cases(std::max<std::size_t>(properties.size(), 1), {Property::kRecovery, seed});
+  for (std::size_t i = 0; i < properties.size(); ++i) cases[i].property = properties[i];
+  if (!properties.empty() || seed % kSeedsPerComparison != 0) return cases;
   const std::uint64_t turn = seed / kSeedsPerComparison % (kPropertyNames.size() - 1);
   cases.push_back({static_cast<Property>(1 + turn), seed});
   return cases;
@@ -102,7 +85,14 @@ Result<> run(const Search& search, const std::function<void(Case, const Verdict&
   std::uint64_t started = 0;
   unsigned running = 0;
   const auto wait = [&] {
-    running -= wait_for_any(trials);
+    siginfo_t any;
+    ::waitid(P_ALL, 0, &any, WEXITED | WNOWAIT);
+    for (Running& trial : trials) {
+      const auto ending = trial.verdict ? std::nullopt : trial.child.poll();
+      if (!ending) continue;
+      trial.verdict = take_verdict(*ending, trial.dir);
+      --running;
+    }
     for (; !trials.empty() && trials.front().verdict; trials.pop_front()) {
       on_verdict(trials.front().drawn, *trials.front().verdict);
     }

@@ -70,28 +70,21 @@ class Agenda {
 // Rings once, at the time that it was last set to.
 class Alarm : protected Event {
  public:
-  explicit Alarm(Agenda& agenda) : agenda_(agenda) {}
+  Alarm(Agenda& agenda, std::function<void()> task) : task_(std::move(task)), agenda_(agenda) {}
 
   // kNoTime turns it off.
   void set(Duration at);
 
+ protected:
+  std::function<void()> task_;
+
  private:
-  virtual void ring() = 0;
+  virtual void ring() { task_(); }
   void happen() final;
 
   Agenda& agenda_;
   Duration due_ = kNoTime;
   Duration queued_ = kNoTime;  // Its earliest entry. Putting an alarm off costs nothing until then.
-};
-
-class Reminder final : public Alarm {
- public:
-  Reminder(Agenda& agenda, std::function<void()> task) : Alarm(agenda), task_(std::move(task)) {}
-
- private:
-  void ring() override { task_(); }
-
-  std::function<void()> task_;
 };
 
 }  // namespace leash::sim

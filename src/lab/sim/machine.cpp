@@ -22,7 +22,7 @@ constexpr int kMaxSpins = 100'000;
 }  // namespace
 
 Machine::Timer::Timer(Machine& machine, std::function<void()> task, Kind kind)
-    : Alarm(machine.agenda_), machine_(machine), kind_(kind), task_(std::move(task)) {
+    : Alarm(machine.agenda_, std::move(task)), machine_(machine), kind_(kind) {
   machine.timers_.push_back(this);
   if (kind != Kind::kPlain)
     machine.routine_.at(std::ranges::find(machine.routine_, nullptr) - machine.routine_.begin()) =

@@ -73,7 +73,6 @@ class Machine : private PortOwner {
     Instant reading_ = kNever;
     Kind kind_;
     bool overdue_ = false;
-    std::function<void()> task_;
   };
 
   // Does what a fault does at the instant at which it is made.
@@ -137,8 +136,8 @@ class Machine : private PortOwner {
   Timer socket_timer_;  // Reads what came during a freeze.
   Timer drain_timer_;
   Timer exit_timer_;
-  Reminder power_switch_;
-  Reminder improvised_ends_;
+  Alarm power_switch_;
+  Alarm improvised_ends_;
 };
 
 }  // namespace leash::sim

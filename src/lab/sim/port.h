@@ -90,7 +90,6 @@ class Port final : public wire::Network {
   void send_flight(Packet packet);
   void bring_up(wire::Node& logic, LinkId id);
   Duration cross_wires(Link& link, Duration leaves_in, std::size_t bytes);
-  Duration draw_delay(const lab::LinkQuality& quality);
   [[nodiscard]] Instant now() const { return clock_.read(agenda_.now()); }
 
   const lab::Scenario& scenario_;
@@ -113,7 +112,7 @@ class Port final : public wire::Network {
   std::deque<Packet> urgent_;
   std::size_t urgent_bytes_ = 0;
   std::deque<Waiting> backlog_;
-  Reminder processor_free_;
+  Alarm processor_free_;
   std::unordered_map<NodeIndex, LinkId> accepted_;  // The link that each dialler has up.
 };
 

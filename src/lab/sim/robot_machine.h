@@ -100,7 +100,7 @@ class RobotMachine final : public Machine,
   bool local_stop_ = false;
   std::int32_t speed_limit_um_s_ = guard::kNoSpeedLimit;
   const lab::Ambush* ambush_ = nullptr;
-  Reminder ambush_alarm_{shard_.agenda, [this] { spring_ambush(); }};
+  Alarm ambush_alarm_{shard_.agenda, [this] { spring_ambush(); }};
   std::unique_ptr<Process> process_;
   Timer shutter_timer_{*this, [this] { capture(); }, Timer::Kind::kHardware};
   Timer frame_timer_{*this, [this] { hand_over_frames(); }, Timer::Kind::kRoutine};
