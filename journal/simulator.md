@@ -103,6 +103,7 @@ taken that for the only one.
 Twenty lines with no undefined behaviour do the same under `-flto -fprofile-use`, and are clean under the sanitizers.
 `-fno-devirtualize` or `-fno-ipa-cp` mends it, and so does leaving out either flag; `-fno-strict-aliasing` does not. The
 log's visitors have empty virtual functions too, so the build adds `-fno-devirtualize` whenever it sees such flags.
+The optimised build then wrote the same folder as a plain one, byte for byte, for a fleet of four.
 
 The audit had refused that run only because the trips were missing too. With trips and no commands, a run of under ten
 seconds would have passed, and so did logs with no records. The first now breaks P5, and the second is an error.
