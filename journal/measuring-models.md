@@ -61,6 +61,26 @@ What failed:
 - After a first call from the tail, the limit of a serial model fell to 2 and stayed, since under steady load 1 and 2 foretell
   alike. A real run drove 0.60 so. Another of ten drove 0.52, perhaps likewise, but its records were not kept. Half of a new limit is now tried first.
 
+### One wide server
+
+The scoring rule was tried on 8 slots, and it collapsed on more: the fleet tests with one server of 30 or 40 slots failed.
+These are metres on one server against as many servers of one slot, in the mean of 8 to 16 seeds.
+
+| one server of | 0.2.0 | five states | scoring, at first | now |
+| --- | --- | --- | --- | --- |
+| 40 slots | | 0.98 | 0.21 | 0.99 |
+| 128 slots | 0.98 | 0.98 | 0.05 | 0.99 |
+| 64 slots, `sigma = 0.25` and 8% in the tail | 0.81 | 0.47 | | 0.99 |
+| 64 slots, 20% in the tail | 0.99 | 0.73 | | 0.98 |
+
+- On a wide server some call has always just been cut short, so a narrow width was allowed any wait from none to its
+  longest. It explained every call, and won. It now pays for that vagueness. At half of the price, or on a heavy tail at
+  the price that the odds alone give, it still won.
+- In 2 of 16 seeds the first burst of calls ended so close together that the model was taken for a batcher, for good.
+  Gaps had been judged by the crowd in which a call began, and not that in which it ended.
+- At 180 calls a second, a run of three slow ones or a slow median of eleven comes every few seconds. Each reset the
+  pace, and turns were booked for 11 to 31 robots by turns. Both tests now ask more of a wide server.
+
 ## The curve
 
 A windowed Kaplan-Meier median for the level, and a Kalman filter on pairs of calls for the shape, became one filter over both.
@@ -190,7 +210,27 @@ busy, so the server now takes the next batch at 80% of the running one's median.
 of about 25 ms, which is why `max_batch` remains the better way. As real processes over KServe, 54 robots
 on two servers drove 11.2 with `max_batch`, 10.2 fanned out with a 5 ms delay, and 7.3 overlapped.
 
-### The curve
+#### One wide server
+
+The scoring rule was tried on 8 slots, and it collapsed on more: the fleet tests with one server of 30 or 40 slots failed.
+These are metres on one server against as many servers of one slot, in the mean of 8 to 16 seeds.
+
+| one server of | 0.2.0 | five states | scoring, at first | now |
+| --- | --- | --- | --- | --- |
+| 40 slots | | 0.98 | 0.21 | 0.99 |
+| 128 slots | 0.98 | 0.98 | 0.05 | 0.99 |
+| 64 slots, `sigma = 0.25` and 8% in the tail | 0.81 | 0.47 | | 0.99 |
+| 64 slots, 20% in the tail | 0.99 | 0.73 | | 0.98 |
+
+- On a wide server some call has always just been cut short, so a narrow width was allowed any wait from none to its
+  longest. It explained every call, and won. It now pays for that vagueness. At half of the price, or on a heavy tail at
+  the price that the odds alone give, it still won.
+- In 2 of 16 seeds the first burst of calls ended so close together that the model was taken for a batcher, for good.
+  Gaps had been judged by the crowd in which a call began, and not that in which it ended.
+- At 180 calls a second, a run of three slow ones or a slow median of eleven comes every few seconds. Each reset the
+  pace, and turns were booked for 11 to 31 robots by turns. Both tests now ask more of a wide server.
+
+## The curve
 
 A median for each size would be jagged, and the relay would pick the lucky sizes. A straight line does
 not fit published times (72, 77, 92 and 137 ms for 1, 2, 4 and 8). So the time is a level times a shape.

@@ -10,8 +10,11 @@ namespace leash::server {
 namespace {
 
 constexpr int kMostTimed = 128;
-// The latest calls show a change of pace. If the model is seldom called, they are few.
-constexpr std::size_t kMostLatest = 11;
+// The latest calls show a change of pace. If the model is seldom called, they are few. If it
+// runs many at once, a few would often seem to show one by chance.
+constexpr std::size_t kMostLatest = 63;
+constexpr Duration kJustNow = 400ms;
+constexpr std::size_t kUsualLatest = 11;
 constexpr std::size_t kLeastLatest = 3;
 constexpr Duration kLately = 10s;
 constexpr double kExpiry = 0.01;         // With each call.
@@ -50,9 +53,10 @@ void Curve::add(Instant now, int rows, Duration took, bool cut_short) {
   if (took <= 0s || (cut_short && took <= median(rows))) return;
   learn(latest_.emplace_back(Call{now, parts_of(rows), std::log(to_seconds(took))}));
   timed_ = std::min(timed_ + 1, kMostTimed);
-  while (latest_.size() > (latest_.front().ended < now - kLately ? kLeastLatest : kMostLatest)) {
-    latest_.pop_front();
-  }
+  const auto most = [&](Duration age) {
+    return age > kLately ? kLeastLatest : age > kJustNow ? kUsualLatest : kMostLatest;
+  };
+  while (latest_.size() > most(now - latest_.front().ended)) latest_.pop_front();
   if (std::abs(median_surprise()) < kChangeOfPace) return;
   // Only the later half of them is surely from after the change.
   latest_.erase(latest_.begin(), latest_.begin() + (std::ssize(latest_) - 1) / 2);

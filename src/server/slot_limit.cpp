@@ -18,6 +18,8 @@ constexpr double kLeastNoise = 0.1;
 constexpr double kRefuted = 2.3;
 constexpr double kAsGood = 1.3;
 constexpr double kMostError = 30;
+// Twice what the odds alone give, since the same vague width also absorbs the heavy tail.
+constexpr double kVagueness = 2;
 // A failed try costs a few calls, so an error expires after so many calls for each unit of it.
 constexpr int kCallsPerError = 40;
 constexpr int kMostFailedTries = 3;  // Each doubles that.
@@ -63,9 +65,10 @@ void SlotLimit::watch_ends(const Sample& sample) {
   const Sample last = std::exchange(last_, sample);
   const Duration gap = sample.ended - last.ended;
   const Duration between_starts = std::chrono::abs(gap - sample.took + last.took);
+  // The first calls of a burst start in a small crowd, and end in a large one.
+  late_crowd_ = std::max(sample.crowd, late_crowd_ - 1);
   // By chance, an eighth of all gaps are so short. Once it merges, calls start together anyway.
-  const bool follows =
-      8 * sample.crowd * gap < sample.took && (merges_ || 4 * gap < between_starts);
+  const bool follows = 8 * late_crowd_ * gap < sample.took && (merges_ || 4 * gap < between_starts);
   followers_ = follows ? followers_ + 1 : 0;
   largest_crowd_ = std::max(largest_crowd_, sample.crowd);
   if (followers_ > kMostFollowers || (merges_ && sample.crowd < 3)) return;
@@ -81,9 +84,11 @@ void SlotLimit::score(const Sample& sample) {
   if (sample.cut_short) last_cut_short_ = sample.ended;
   // Its budget may have been too short for any call.
   if (sample.cut_short && time < widths_[limit_ - 1].level) return;
+  const auto wait_of = [&](const Width& width) {
+    return std::log(std::max(1.0, sample.crowd / static_cast<double>(&width - widths_.data() + 1)));
+  };
   const auto off = [&](const Width& width) {
-    const auto slots = static_cast<double>(&width - widths_.data() + 1);
-    const double wait = std::log(std::max(1.0, sample.crowd / slots));
+    const double wait = wait_of(width);
     const double slower = time - width.level;
     if (sample.cut_short) return std::max(0.0, slower - wait + kCutShortBy);
     return slower - (may_have_skipped ? std::clamp(slower, 0.0, wait) : wait);
@@ -104,6 +109,9 @@ void SlotLimit::score(const Sample& sample) {
   for (Width& width : widths_) {
     if (has_changed_pace) width.level += best_off;
     width.error += error_of(off(width) / spread);
+    // A width that allows a range of times is the less likely to give any one of them.
+    if (may_have_skipped && !sample.cut_short)
+      width.error += kVagueness * std::log1p(wait_of(width) / (2.5 * spread));
     width.level += std::min(off(width), 2 * spread) / samples_;
   }
   const double least = std::ranges::min(widths_, {}, &Width::error).error;

@@ -63,6 +63,7 @@ class SlotLimit {
   int followers_ = 0;  // Calls in a row that ended with the one before.
   int bunching_ = 0;
   int largest_crowd_ = 0;
+  int late_crowd_ = 0;
   bool merges_ = false;
 };
 

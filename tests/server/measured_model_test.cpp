@@ -227,6 +227,21 @@ TEST(SlotLimit, AQueueThatShowedInASmallCrowdMayStillBeABatcher) {
   EXPECT_EQ(limit.slots(), 32);
 }
 
+TEST(SlotLimit, ABurstOnAParallelModelIsNoBatcher) {
+  for (int seed = 0; seed < kSeeds; ++seed) {
+    Random random(seed);
+    std::vector<SlotLimit::Sample> burst;
+    for (int crowd = 1; crowd <= 64; ++crowd) {
+      const Duration took = from_seconds(random.uniform(0.29, 0.41));
+      burst.push_back({Instant(crowd * 1ms + took), took, 1, crowd});
+    }
+    std::ranges::sort(burst, {}, &SlotLimit::Sample::ended);
+    SlotLimit limit(64);
+    for (const SlotLimit::Sample& sample : burst) limit.add(sample);
+    EXPECT_FALSE(limit.merges()) << seed;
+  }
+}
+
 TEST(SlotLimit, OneStallOfTheHostIsNoBatcher) {
   SlotLimit limit(32);
   for (int call = 0; call < 32; ++call) limit.add({Instant(1s), 900ms - call * 3ms, 1, 32});

@@ -1,6 +1,7 @@
 #include "relay/servers/record.h"
 
 #include <algorithm>
+#include <bit>
 #include <cmath>
 #include <utility>
 
@@ -23,7 +24,7 @@ constexpr double kSurpriseForgiven = 1.5;
 
 }  // namespace
 
-bool Record::add_time(double time_s, bool given_up, double spread) {
+bool Record::add_time(double time_s, bool given_up, double spread, int slots) {
   const Pace before = pace(spread);
   double log_s = std::log(std::max(time_s, 1e-3));
   if (given_up) {
@@ -36,7 +37,8 @@ bool Record::add_time(double time_s, bool given_up, double spread) {
   if (side * run_ <= 0) run_log_s_ = run_ = 0;
   run_ += side;
   run_log_s_ += log_s;
-  if (run_ >= kSlowRun || run_ <= kFastRun) {
+  const int longer = std::bit_width(static_cast<unsigned>(slots)) / 3;
+  if (run_ >= kSlowRun + 2 * longer || run_ <= kFastRun - longer) {
     measured_ = {run_log_s_ / std::abs(run_), 1.0 * std::abs(run_)};
     run_ = 0;
     return true;

@@ -15,8 +15,9 @@ class Record {
   };
 
   // `spread` is the usual standard deviation of that logarithm. True if the server has plainly
-  // changed its pace, and its past has been dropped.
-  bool add_time(double time_s, bool given_up, double spread);
+  // changed its pace, and its past has been dropped. With many `slots`, chance runs come sooner, so
+  // it takes a longer one.
+  bool add_time(double time_s, bool given_up, double spread, int slots = 1);
   // The server has timed all relays' calls, but not their way here and back.
   void on_report(double time_s, double calls);
   // True if it had been too slow, and was of use before that.

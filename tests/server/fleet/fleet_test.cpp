@@ -35,6 +35,23 @@ TEST(ServedFleet, FindsTheWidthOfAModelThatDropsLateCalls) {
   EXPECT_GT(metres(16), 0.7 * metres(4));
 }
 
+TEST(ServedFleet, DrivesAsFarOnOneWideServerAsOnManyNarrowOnes) {
+  const auto metres = [](int seed, int expiry_ms, std::string_view servers) {
+    return sim::Simulated(fmt::format("seed = {}\nduration_s = 20\nlimits.expire_after_ms = {}\n"
+                                      "robots = {{count = 100, frame_kb = 1}}\n"
+                                      "servers = {{sigma = 0.25, tail_share = 0.08, {}}}",
+                                      seed, expiry_ms, servers))
+        .report.metres;
+  };
+  for (int seed = 1; seed <= 3; ++seed) {
+    for (const int expiry_ms : {500, 1500}) {
+      EXPECT_GT(metres(seed, expiry_ms, "count = 1, slots = 64"),
+                0.85 * metres(seed, expiry_ms, "count = 64"))
+          << seed << " " << expiry_ms;
+    }
+  }
+}
+
 TEST(ServedFleet, IsNotHeldUpByALightlyUsedModelWithAHeavyTail) {
   for (int seed = 1; seed <= 3; ++seed) {
     const sim::Simulated run(fmt::format(
