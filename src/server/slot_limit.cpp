@@ -67,8 +67,9 @@ void SlotLimit::watch_ends(const Sample& sample) {
   const Duration between_starts = std::chrono::abs(gap - sample.took + last.took);
   // The first calls of a burst start in a small crowd, and end in a large one.
   late_crowd_ = std::max(sample.crowd, late_crowd_ - 1);
-  // By chance, an eighth of all gaps are so short. Once it merges, calls start together anyway.
-  const bool follows = 8 * late_crowd_ * gap < sample.took && (merges_ || 4 * gap < between_starts);
+  // By chance, few gaps are so short, even in a burst. Once it merges, calls start together anyway.
+  const bool follows =
+      (merges_ ? 8 : 16) * late_crowd_ * gap < sample.took && (merges_ || 4 * gap < between_starts);
   followers_ = follows ? followers_ + 1 : 0;
   largest_crowd_ = std::max(largest_crowd_, sample.crowd);
   if (followers_ > kMostFollowers || (merges_ && sample.crowd < 3)) return;
