@@ -83,7 +83,7 @@ Each rule was switched off on 84 sites, and then on the rows and tests.
 
 | rule | without it | |
 | --- | --- | --- |
-| Like robots take denser strides at different yields | no change | deleted |
+| Like robots take denser strides at different yields | no change on the sites, but 19% on a fleet with a 10 fps camera, whose next stride needs twice the slots | kept |
 | A tier's last slot is not shared between ranks | no change on the sites, but a unit test's fast tier went to the wrong robots | kept |
 | A new prospect as soon as slots are left over | no change | deleted |
 | No wait for a batch while half of the slots idle | no change on the sites, but a lone frame waits beside idle slots | kept |
