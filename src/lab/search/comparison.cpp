@@ -101,7 +101,9 @@ Result<Verdict> compare(const Pair& pair, std::uint64_t seed, const std::filesys
   std::vector<Figure> figures = TRY(measure(pair, seed, dir, verdict));
   const auto falls_short = [](const Figure& figure) { return figure.shortfall() > 0; };
   for (std::uint64_t next = seed + 1; next < seed + kSeeds && verdict.failure.empty(); ++next) {
-    if (std::ranges::none_of(figures, falls_short)) return verdict;
+    // A few pinned robots' speed varies too much for one lucky seed to pass them.
+    const bool sure = pair.property != Property::kPinnedRobots;
+    if (sure && std::ranges::none_of(figures, falls_short)) return verdict;
     const auto more = TRY(measure(pair, next, dir / fmt::format("seed-{}", next), verdict));
     for (std::size_t i = 0; i < more.size(); ++i) figures[i].values.push_back(more[i].values[0]);
   }

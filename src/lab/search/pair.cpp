@@ -79,6 +79,14 @@ struct Servers {
   }
 };
 
+// On fewer, even a robot that has them all to itself only creeps, whatever the scheduler does.
+int servers_to_join_leases(const Robots& robot, const Servers& pool) {
+  const double frame_ms = 1e3 / robot.camera_fps;
+  const double lease_ms = robot.expire_after_ms - pool.median_ms - robot.delays_ms();
+  const double stride_ms = frame_ms * std::max(1.0, std::floor(lease_ms / frame_ms));
+  return static_cast<int>(std::ceil(pool.median_ms / stride_ms / pool.slots));
+}
+
 struct Fleet {
   std::vector<Robots> robots;
   std::vector<Servers> servers;
@@ -241,7 +249,8 @@ class PairDraw : private Dice {
     pinned.count = scattered(2, 10);
     Servers& next = copy_pool("next");
     // The other group may need few slots, and leave the whole pool to the first.
-    next.count = std::max(3, 1 + next.count * pinned.count / reference_.robots[0].count);
+    next.count = std::max({3, 1 + next.count * pinned.count / reference_.robots[0].count,
+                           servers_to_join_leases(pinned, next)});
     pinned.model_version = next.model_version = "fake-2";
     variant_.robots.push_back(pinned);
     return fmt::format("{} robots pinned to {} servers", pinned.count, next.count);
