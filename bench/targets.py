@@ -58,8 +58,8 @@ def peer_runs(workload: str) -> dict[str, dict[str, str]]:
 
 
 def against_peer(run: Report, workload: str, peer: str, least: float) -> Figure:
-    metres = float(peer_runs(workload).get(peer, {}).get("metres", math.nan))
-    return Figure(f"metres against {peer}", run["metres"] / metres, least)
+    theirs = float(peer_runs(workload)[peer]["metres_per_server_s"])
+    return Figure(f"metres against {peer}", run["metres_per_server_s"] / theirs, least)
 
 
 def alone(scenario: str, **bounds: float | None) -> Row:

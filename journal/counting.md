@@ -96,6 +96,21 @@ Heavy robots got 0.86 of their share for two reasons. Any stumble ended a long t
 cut, since the others' were a bare metre. Mending both gives 0.89. Never cutting gives 0.94, for waits 5% longer on the
 worst sites. Release 0.2.0 gave 0.97, with a wait of 31 s against 19.
 
+## Cliffs that the sites did not draw
+
+300 further fleets were drawn more wildly: 2 to 100 robots, cameras of 5 to 30 fps, servers of up to 48 slots, wide
+spreads and heavy tails. Against 0.2.0, 26 of them drove under 0.9 times as far. The sites had shown none of it.
+
+| cause | mend |
+| --- | --- |
+| One wide server's pace was reset by chance | [measuring-models.md](measuring-models.md#one-wide-server) |
+| At 30 fps on a real board, turns needed 5.9 slots where 7.2 were forecast, and a fifth of 300 slots idled (site 295: 0.84) | A large tier's fill may rise to 130%: 0.96 |
+| A slow board whose calls are mostly late missed eight in a row by chance, and got one trial in 15 s | Calls that were likely to be late do not count: the longest wait on `few-fast` fell by two fifths |
+| A relay remembered the slow frames of a robot that had left it during an overload, and called it too late for ever | It forgets them after 15 s |
+
+Site 295 was one of 120 that had not been looked at, so those are no longer unseen. The worst wild fleets still open
+have a 5 fps camera in step on four slots (0.7), or one server whose calls are so often late that it is taken for a queue (0.2).
+
 ## Still open
 
 - Three or four pinned robots on a version of their own get 1.7 to 2 times the others' speed. Ten on six
