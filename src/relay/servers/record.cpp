@@ -37,7 +37,7 @@ bool Record::add_time(double time_s, bool given_up, double spread, int slots) {
   if (side * run_ <= 0) run_log_s_ = run_ = 0;
   run_ += side;
   run_log_s_ += log_s;
-  const int longer = std::bit_width(static_cast<unsigned>(slots)) / 3;
+  const auto longer = static_cast<int>(std::bit_width(static_cast<unsigned>(slots)) / 3);
   if (run_ >= kSlowRun + 2 * longer || run_ <= kFastRun - longer) {
     measured_ = {run_log_s_ / std::abs(run_), 1.0 * std::abs(run_)};
     run_ = 0;
