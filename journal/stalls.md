@@ -100,3 +100,11 @@ So real boots show no harm and no gain. Only a test that makes the base's first 
   1,780 and 28,624 missed ticks, against 1 to 45,399 without it, and was dropped.
 - **600 processes on a quarter of a core can take over 10 s to start.** The audit cannot tell that from
   a robot that hangs as it starts, and counts it.
+
+## Jitter after the decision
+
+Braking early needs a tick's lateness before the tick is decided, so the measure moved from the command's leaving to its
+decision. That opened a gap. One of 222 million commands on real machines left 1.08 ms late, and the next followed on
+time, 0.03 ms sooner than P4 allows. No timer was late. No make-up was applied, so the delay must have come after the
+decision. Such lateness is made up for again, though only while the late command still holds. On a lease's last tick with
+nothing to spare, the expiry wins, and that pair of commands can still be too close.

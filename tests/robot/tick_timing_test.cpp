@@ -129,6 +129,27 @@ TEST_F(TickTimingTest, ABrakeMakesUpForTheJitterOfTheCommandBeforeIt) {
   EXPECT_EQ(lateness_of(25), 0ms);
 }
 
+TEST_F(TickTimingTest, JitterBetweenADecisionAndItsCommandIsMadeUpForToo) {
+  offer(plan_through(15, 300us));
+  run_to(17, -1ms);
+  robot.freeze_before_sending(1080us);
+  run_to(30);
+  ASSERT_EQ(lateness_of(17), 1080us);
+  EXPECT_EQ(source_of(17), Source::kBrake);
+  EXPECT_EQ(lateness_of(18), 180us);
+  EXPECT_EQ(lateness_of(25), 0ms);
+}
+
+TEST_F(TickTimingTest, SuchJitterNeverPutsTheBrakePastTheExpiry) {
+  offer(plan_through(15, 300us));
+  run_to(15, -1ms);
+  robot.freeze_before_sending(2ms);
+  run_to(30);
+  ASSERT_EQ(lateness_of(15), 2ms);
+  EXPECT_EQ(source_of(16), Source::kBrake);
+  EXPECT_EQ(lateness_of(16), 300us);
+}
+
 // On each tick of a short lease, and on the one at rest before it.
 TEST_F(TickTimingTest, JitterNeitherCrowdsTwoCommandsNorPutsTheBrakePastTheExpiry) {
   Tick first = 1;
