@@ -168,6 +168,25 @@ The aim was 1.03 times 0.1.0's metres. It is 0.96, with half the wait and no las
 - **One broken promise.** In seed 73 a robot skipped one tick. Its machine's timers were held up 44 times in
   those 50 ms, each for 7 ms or less. The audit excuses only a longer single stall, and was left so.
 
+### With fewer frames
+
+[Asking for fewer early frames](counting.md#the-radio) cut the robots' 88 GB to 67.5. An eighth of the site, on ten
+machines for 80 s, then drove 0.224 against 0.1.0's 0.203, in one run each. `leash sim` gave 0.225 for it, with the
+`[network]` of docs/scenarios.md. The whole site then ran on 74 machines, with 250 robots on each and 14 for the servers.
+
+| code | seed | m per server-second | longest wait, s | capture to model, mean ms | pace in the five seconds after the kill, % | last 30 s against the best |
+| --- | --- | --- | --- | --- | --- | --- |
+| 5557361 | 91 | 0.205 | 24 | 17.6 | 91 92 93 94 98 | 0.95 |
+| 0.1.0 | 91 | 0.202 | 57 | 15.4 | 84 86 87 88 92 | 0.88 |
+| 5557361 | 92 | 0.200 | 40 | 18.1 | 85 82 89 93 97 | 0.96 |
+| 0.1.0 | 92 | 0.211 | 54 | 13.9 | 88 93 95 98 101 | 0.93 |
+| 5557361 | 93 | 0.210 | 27 | 16.5 | 86 89 92 96 99 | 0.95 |
+
+That is 0.99 of 0.1.0's metres, so the gain on an eighth did not carry over. The bytes were only part of the cause.
+Frames still reach the model 3 ms later than under 0.1.0, and answers reach the relay 1 ms later, which on an eighth
+they did not. Relays use 15% more processor time. Why was not found. The simulator, with the same `[network]`, would
+be a tenth too high here. The host held machines up in seeds 92 and 93: 7,191 and 1,265 ticks were missed and excused.
+
 ## What failed
 
 **Overload fed itself.** On one machine 1,200 robots drove at 0.241 m per server-second, and 2,000 at
