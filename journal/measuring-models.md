@@ -80,6 +80,10 @@ These are metres on one server against as many servers of one slot, in the mean 
   Gaps had been judged by the crowd in which a call began, and not that in which it ended.
 - At 180 calls a second, a run of three slow ones or a slow median of eleven comes every few seconds. Each reset the
   pace, and turns were booked for 11 to 31 robots by turns. Both tests now ask more of a wide server.
+- The outside check then restarted a model under one robot, and the limit fell from 8 to 1 and stayed, in 6 of 10 tries. The
+  adapter holds a failed call until its connection is back, and those calls were scored as a queue. They no longer count,
+  and a model that returns starts with no levels.
+  A limit that falls wrongly for any other reason can still take 1,200 calls to rise.
 
 ## The curve
 
@@ -229,6 +233,10 @@ These are metres on one server against as many servers of one slot, in the mean 
   Gaps had been judged by the crowd in which a call began, and not that in which it ended.
 - At 180 calls a second, a run of three slow ones or a slow median of eleven comes every few seconds. Each reset the
   pace, and turns were booked for 11 to 31 robots by turns. Both tests now ask more of a wide server.
+- The outside check then restarted a model under one robot, and the limit fell from 8 to 1 and stayed, in 6 of 10 tries. The
+  adapter holds a failed call until its connection is back, and those calls were scored as a queue. They no longer count,
+  and a model that returns starts with no levels.
+  A limit that falls wrongly for any other reason can still take 1,200 calls to rise.
 
 ## The curve
 

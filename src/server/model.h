@@ -53,6 +53,7 @@ struct Failure : Error {
   Failure(Error error, Kind why = kFault) : Error(std::move(error)), kind(why) {}
 
   Kind kind;
+  bool held = false;  // It is told only now that its connection is back, so its time means nothing.
 };
 
 // One for each row of a call, in the rows' order.

@@ -48,8 +48,8 @@ void SlotLimit::add(const Sample& sample) {
 }
 
 void SlotLimit::doubt() {
-  for (Width& width : widths_) width.error = 0;
-  failed_tries_ = 0;
+  std::ranges::fill(widths_, Width{});
+  samples_ = surprises_ = failed_tries_ = 0;
 }
 
 void SlotLimit::on_busy(int crowd) {

@@ -258,6 +258,38 @@ TEST(SlotLimit, AModelThatTurnsCallsAwayGetsFewerForAWhile) {
   EXPECT_EQ(limit.slots(), 8);
 }
 
+// Its connections die one by one, and each holds its call until the model is back.
+TEST(MeasuredModel, CallsThatARestartHeldUpAreNoQueue) {
+  struct Ends final : Model, ModelListener {
+    void open(Instant /*now*/, ModelListener& /*listener*/) override {}
+    void start(Instant /*now*/, const ModelCall& call) override { started.push_back(call.id); }
+    void cancel(Instant /*now*/, CallId /*call*/) override {}
+    void on_model_ready(Instant /*now*/, const std::string& /*version*/) override {}
+    void on_model_lost(Instant /*now*/) override {}
+    void on_model_done(Instant /*now*/, CallId /*call*/, ModelOutputs /*outputs*/) override {}
+    std::vector<CallId> started;
+  };
+  const auto slots_after = [](bool held) {
+    Ends ends;
+    MeasuredModel model(ends, ends, {8, 1}, 1, {});
+    const wire::Observation frame;
+    const std::vector<ModelRow> rows{{.robot = "r", .observation = frame}};
+    Instant now;
+    for (std::uint64_t call = 1; call <= 20; ++call) {
+      model.start(now, {.id = CallId{call}, .rows = rows, .budget = 480ms});
+      if (call <= 12) model.on_model_done(now += 350ms, ends.started.back(), {wire::ModelOutput()});
+    }
+    Failure lost({"the connection ended"});
+    lost.held = held;
+    for (const CallId call : std::span(ends.started).last(8)) {
+      model.on_model_done(now += 500ms, call, {tl::unexpected(lost)});
+    }
+    return model.capacity().slots;
+  };
+  EXPECT_EQ(slots_after(true), 8);
+  EXPECT_LT(slots_after(false), 8);
+}
+
 TEST(MeasuredModel, FindsHowManyRowsTheModelTakes) {
   for (const int rows : {1, 2, 3, 5, 8, 16, 64}) {
     Measured measured(

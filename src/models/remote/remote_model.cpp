@@ -127,6 +127,9 @@ class RemoteModel final : public server::Model {
       }
     }
     if (!slot_is_down || !serving_) return finish(std::move(ended));
+    for (server::RowOutput& output : ended.outputs) {
+      if (!output) output.error().held = true;
+    }
     held_.push_back(std::move(ended));
   }
 
