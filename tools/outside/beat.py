@@ -3,7 +3,7 @@
 from dataclasses import dataclass
 from itertools import pairwise
 
-from faults import ENDINGS
+from faults import DEATHS, ENDINGS
 from robot import PROMPT_US, Robot, on_run_clock
 from scenario import SECOND_US, TICK_US, micros
 from tables import Motor
@@ -110,9 +110,12 @@ def _check_lifetimes(robot: Robot, missed: Missed) -> None:
     """Only a fault ends a boot, and a robot that should be up is."""
     faults, end_us = robot.faults, robot.scenario.end_us
     boots = list(robot.boots.values())
-    for rows, ended_us in zip(boots, [0] + [rows[-1].run_us for rows in boots]):
+    for rows, last_row_us in zip(boots, [0] + [rows[-1].run_us for rows in boots]):
         last, began_us = rows[-1], rows[0].run_us - TICK_US
         # A frozen robot acts on a drain when it wakes, which can be long after, or before any row.
+        # But if it is killed first, the drain is not for its next boot.
+        deaths = faults.during(robot.name, DEATHS, 0, began_us)
+        ended_us = max([last_row_us] + [span.start for span in deaths])
         frozen = faults.during(robot.name, ("pause",), began_us - BOOT_US, began_us)
         began_us = min([began_us] + [max(span.start, ended_us) for span in frozen])
         until = min([span.start for span in faults.spans.get(robot.name, [])
