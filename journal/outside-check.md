@@ -311,3 +311,29 @@ last four. Each fleet now waits for cores of its own: one, and one more for ever
 
 A port is now taken from below the kernel's ephemeral range, and claimed against other checks. Retrying
 until both twins were free would have left a gap, since any socket can be given the port while its node restarts.
+
+## The last repeats before 0.3.0
+
+A model that had written none of the code ran all of `check.py` twice, with 0.2.0 as `--older`. It had all 32
+cores but no real-time priority, and traced the first failures beside the runs. The judge found no breach of P1 to P5.
+
+| commit | seed | passed | failed | time |
+| --- | --- | --- | --- | --- |
+| 6ca45b6 | 19340000 | 504 | 2 | 292 s |
+| 9289c25 | 19450000 | 500 | 6 | 287 s |
+
+| finding | cause | on 9289c25 |
+| --- | --- | --- |
+| `deployed`: after a model swap, a lone robot crept for 75 s on a server that had fallen from 8 slots to 1 | Leash's. Calls on dead connections were timed, and doubled each width's level. The new model cleared the errors but not the levels. It struck 6 of 10 swaps, and 0 of 6 on 0.2.0 | Mended: 0 of 16 |
+| Drawn 19340078: back in 2.19 s, against 2 | Leash's. The only relay restarted in 30 ms, but nodes dial again only after 1.3 s of silence. 0.2.0 is as slow | Open |
+| Drawn 19450038: `leash audit` called P5 broken three times | The audit's. On a short step the guard rounds its brake down. Where a turn crosses zero, acceleration over brake (here 60) multiplies that to 24 µrad/s, and the audit allows 5 | Open |
+| Drawn 19450054: the only server got no call for 18 s. The fleet drove 0 m, against 20 on 0.2.0 | Leash's. Three calls put its pace at 521 ms. The robots still counted as servable, so no probe was sent, yet none of their frames was dispatched | Open |
+| Mixed 19450080: back in 8.2 s or more, against 3 | Leash's. One slow call each kept two servers out of use. The third was busy for 10 s with no real call, likely a trial of a batch | Open |
+| `server-faults`, real: two of 66 robots got no call for 15 s | Leash's, it seems. They stood from the first fault until 13 s after its end, while the 40 servers of `pool` got as few as 7 calls a second. Not traced further | Open |
+| Drawn and mixed 19450050: a drained robot ran on | The judge's. The robot was frozen, drained and killed, and the drain was held against its next boot | Mended in the judge |
+
+Wrong guess: the fall to one slot first looked like a model taken for a batcher. The server's metrics gave a
+time for only one frame a call, which ruled that out.
+
+`bench/upgrade.py` passed on 835351e with three seeds, and no robot stood. In `./dev run` there, the relay's kill
+cost 0 m at expiry 500 and 20 m of 11,461 at 1,500.
