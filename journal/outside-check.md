@@ -337,3 +337,7 @@ time for only one frame a call, which ruled that out.
 
 `bench/upgrade.py` passed on 835351e with three seeds, and no robot stood. In `./dev run` there, the relay's kill
 cost 0 m at expiry 500 and 20 m of 11,461 at 1,500.
+
+Two of those were then mended, and their fleets are in tests/pacing/found. A pool that has had no call for a second is now
+probed whether or not its robots seem servable. The audit allows for the brake's rounding where a short step passes through
+zero. The second repeat's other failures are open.

@@ -1,5 +1,6 @@
 #include <algorithm>
 #include <cmath>
+#include <utility>
 #include <vector>
 
 #include "lab/search/cases.h"
@@ -249,8 +250,11 @@ class PairDraw : private Dice {
     pinned.count = scattered(2, 10);
     Servers& next = copy_pool("next");
     // The other group may need few slots, and leave the whole pool to the first.
-    next.count = std::max({3, 1 + next.count * pinned.count / reference_.robots[0].count,
-                           servers_to_join_leases(pinned, next)});
+    next.count = std::max(3, 1 + next.count * pinned.count / reference_.robots[0].count);
+    // More servers come with more robots, so that each robot's share stays the same.
+    if (const int least = servers_to_join_leases(pinned, next); least > next.count) {
+      pinned.count = pinned.count * least / std::exchange(next.count, least);
+    }
     pinned.model_version = next.model_version = "fake-2";
     variant_.robots.push_back(pinned);
     return fmt::format("{} robots pinned to {} servers", pinned.count, next.count);
