@@ -270,3 +270,23 @@ for seeds 7301 to 7303.
 **These runs show no gain in metres,** since the host held up 0.2.0 more in every pair. They reach only 69 to 96% of
 the simulator's metres: at expiry 500 every delay costs, so a busy machine reads low. 1eac629 broke no promise.
 In its worst round, 0.2.0 broke promises 35 times. Those printed were all skipped ticks, and the records were lost.
+
+## 0.3.0 against 0.2.0 and the baseline
+
+Real processes, one fleet at a time, alternately, on seeds 951, 952 and 953. Cells are metres per server-second. No
+promise was broken. 5557361 missed three ticks, all while the host was held up, and the older commits none.
+
+| | 5557361 | 803864e | simulated (c2f6cdd) | bytes that reach no server: 5557361; 803864e |
+| --- | --- | --- | --- | --- |
+| `empty`, 35 s | 0.2273, 0.2250, 0.2245 | 0.2100, 0.2103, 0.2116 | 0.2289, 0.2251, 0.2290 | 8%; 21% |
+| `strict-board`, 35 s | 0.0879, 0.0889, 0.0876 | 0.0879, 0.0873, 0.0868 | 0.0889, 0.0896, 0.0897 | 15%; 13% |
+| `batching`, 35 s | 13.48, 14.18, 14.07 | 13.55, 12.84, 12.74 | 14.69, 14.12, 14.28 | 23%; 49% |
+| `uneven`, 60 s | 0.2773, 0.2780, 0.2754 | 0.2716, 0.2703, 0.2674 | 0.2787, 0.2778, 0.2792 | 15%; 27% |
+
+| | 5557361 | d2d54f3 |
+| --- | --- | --- |
+| `empty`, 25 s | 0.2196, 0.2180, 0.2188 | 0.0295, 0.0293, 0.0290 |
+| `strict-board`, 25 s | 0.0792, 0.0802, 0.0813 | 0.0076, 0.0073, 0.0070 |
+| `uneven`, 40 s | 0.2859, 0.2914, 0.2884 | 0.1052, 0.1056, 0.1014 |
+
+The machine as a whole used 21% more processor time than under 803864e. The runs of `uneven` end before its servers die.
