@@ -341,3 +341,6 @@ cost 0 m at expiry 500 and 20 m of 11,461 at 1,500.
 Two of those were then mended, and their fleets are in tests/pacing/found. A pool that has had no call for a second is now
 probed whether or not its robots seem servable. The audit allows for the brake's rounding where a short step passes through
 zero. The second repeat's other failures are open.
+
+A third repeat, on c2f6cdd with seed 20110000, passed 505 of 506 and broke no promise. `drawn-20110107` recovered in 2.07 s,
+against a bound of 2. Its cause was not looked for.

@@ -251,9 +251,10 @@ class PairDraw : private Dice {
     Servers& next = copy_pool("next");
     // The other group may need few slots, and leave the whole pool to the first.
     next.count = std::max(3, 1 + next.count * pinned.count / reference_.robots[0].count);
-    // More servers come with more robots, so that each robot's share stays the same.
+    // More servers come with more robots, so that no robot's share grows.
     if (const int least = servers_to_join_leases(pinned, next); least > next.count) {
-      pinned.count = pinned.count * least / std::exchange(next.count, least);
+      pinned.count = (pinned.count * least + next.count - 1) / next.count;
+      next.count = least;
     }
     pinned.model_version = next.model_version = "fake-2";
     variant_.robots.push_back(pinned);
