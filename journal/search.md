@@ -173,3 +173,14 @@ a unit test.
 | Its clock runs 200 times too fast | Every slot, since turns were charged by time. | Calls are metered. |
 
 The fuzzer had drawn only fields 1 to 20, and so had never sent a ticket or a hold.
+
+## Pinned robots on too few slots
+
+Draw 1 of `pinned-robots` has four robots on three slots of a 361 ms model, where one turn needs 5.5. It failed after a change to
+pacing, which we first took for the cause. But its mean over 30 seeds was 59% before that change and 62% after, and 36% on 0.2.0,
+against a limit of 80. It had passed on one lucky seed. By a rough calculation three slots give 0.12 m/s there at most, and the
+limit needs 0.133.
+
+A pinned pool now holds one robot's joined leases, and the property always runs six seeds. The first version grew the pool and not
+the group, so four draws scored 175 to 1,246%. The second rounded the group down. It is now rounded up. Smaller pools are left to
+the `canary-*` rows of bench/targets.py.
