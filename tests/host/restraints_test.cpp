@@ -119,11 +119,14 @@ class BalkyDisk final : public io::Disk {
     return real_->rename(from, to);
   }
   Result<> remove(const std::string& name) override { return real_->remove(name); }
+  Result<> settle(const std::string& name) override { return real_->settle(name); }
   Result<std::vector<io::FileInfo>> list() override { return real_->list(); }
   Result<std::string> read(const std::string& name, std::uint64_t at, std::size_t bytes) override {
     return real_->read(name, at, bytes);
   }
   Result<std::uint64_t> free_bytes() override { return real_->free_bytes(); }
+
+  [[nodiscard]] std::filesystem::path path() const { return folder_ / "log"; }
 
   std::atomic<bool> hangs = false;
   std::atomic<bool> fails = false;
@@ -179,6 +182,48 @@ TEST_F(RestraintsTest, AreInForceWhileTheDiskHangsOrFailsAndAreSavedOnceItWorks)
   disk.fails = false;
   EXPECT_TRUE(test::eventually(
       [&] { return LimitFile(disk).load() == 0.25 && disk.size_of("fault").value().has_value(); }));
+}
+
+TEST_F(RestraintsTest, AreSavedAgainWhenTheirFolderIsMovedOrEmptied) {
+  const auto both_saved = [&] {
+    return std::filesystem::exists(disk.path() / "speed_limit=0.2") &&
+           std::filesystem::exists(disk.path() / "fault");
+  };
+  restart().set(true);
+  restraints->set_speed_limit(0.2);
+  ASSERT_TRUE(test::eventually(both_saved));
+  std::filesystem::rename(disk.path(), disk.path().concat(".old"));
+  ASSERT_TRUE(test::eventually(both_saved));
+
+  restart();  // What is only inherited is looked after too.
+  for (const char* name : {"fault", "speed_limit=0.2"}) std::filesystem::remove(disk.path() / name);
+  ASSERT_TRUE(test::eventually(both_saved));
+
+  std::filesystem::rename(disk.path(), disk.path().concat(".older"));  // Just before an exit.
+  EXPECT_TRUE(restart().is_set());
+  EXPECT_EQ(restraints->speed_limit_um_s(), 200'000);
+}
+
+TEST_F(RestraintsTest, ThoseOfARestoredFolderAreNotLiftedWithoutAnOrder) {
+  restart();
+  ASSERT_TRUE(disk.create("fault"));
+  ASSERT_TRUE(disk.create("speed_limit=0.2"));
+  EXPECT_TRUE(restart().is_set());
+  EXPECT_EQ(restraints->speed_limit_um_s(), 200'000);
+}
+
+TEST(Restraints, ALiftingOutlastsAPowerCut) {
+  for (int seed = 0; seed < 10; ++seed) {
+    log::rig::FlakyDisk disk;
+    ASSERT_TRUE(disk.create("fault"));
+    Restraints(
+        io::system_clock(), disk, [](const std::string&) {}, "")
+        .add_flag("fault", "")
+        .set(false);
+    Random random(seed);
+    disk.lose_power(random);
+    EXPECT_EQ(disk.size_of("fault").value(), std::nullopt);
+  }
 }
 
 TEST_F(RestraintsTest, ALimitThatCannotBeReadHoldsTheRobot) {

@@ -30,6 +30,10 @@ Result<double> LimitFile::load() {
 }
 
 Result<> LimitFile::save(Instant now, double m_s) {
+  // Its folder may have been moved, emptied or replaced. With no file there is no limit.
+  if (saved_ && *saved_ != HUGE_VAL && !disk_.size_of(names_.front()).value_or(std::nullopt)) {
+    saved_.reset();
+  }
   const bool was_steady = now >= steady_at_;
   if (std::exchange(limit_, m_s) != m_s) steady_at_ = now + kSteady;
   if (was_steady || !saved_) return write(now, m_s);

@@ -20,7 +20,8 @@ class LimitFile {
   // Call it first. Infinity if none was ever saved.
   Result<double> load();
   // On return, no restart finds a higher limit. The log's syncs share the disk, so one that keeps
-  // changing is saved a fifth too low, and seldom raised. Call it again at next_due().
+  // changing is saved a fifth too low, and seldom raised. Call it again at next_due(). Each
+  // call also saves the limit anew if its file has gone.
   Result<> save(Instant now, double m_s);
   [[nodiscard]] Instant next_due() const;
 

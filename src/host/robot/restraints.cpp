@@ -2,15 +2,25 @@
 
 #include <fmt/format.h>
 
+#include <algorithm>
 #include <cmath>
 #include <utility>
 #include <vector>
 
+#include "base/try.h"
+
 namespace leash::host {
+namespace {
+
+// Only a kill this soon after its file was taken away can lose a restraint.
+constexpr Duration kLookPeriod = 200ms;
+
+}  // namespace
 
 void Restraints::Flag::set(bool on) {
   if (on_.exchange(on) == on) return;
   inherited_ = false;
+  unsaved_ = true;
   changed_->ring();
 }
 
@@ -27,6 +37,7 @@ Restraints::Restraints(const io::Clock& clock, io::Disk& disk, io::Warn warn,
         "; to lift it: " + how_to_lift_limit;
     warn_(if_limit_inherited_);
   }
+  timer_.set(clock.now() + kLookPeriod);
   thread_ = std::jthread([this] { loop_.run(); });
   pthread_setname_np(thread_.native_handle(), "leash-restraint");
 }
@@ -46,7 +57,7 @@ Restraints::Flag& Restraints::add_flag(std::string file, std::string if_inherite
   flag.changed_ = &changed_;
   flag.file_ = std::move(file);
   flag.if_inherited_ = std::move(if_inherited);
-  flag.on_ = flag.inherited_ = flag.saved_ = saved;
+  flag.on_ = flag.inherited_ = saved;
   return flag;
 }
 
@@ -73,7 +84,7 @@ void Restraints::save(Instant now) {
   const Result<> limit =
       limit_file_.save(now, um_s == guard::kNoSpeedLimit ? HUGE_VAL : um_s / 1e6);
   const Result<> flags = save_flags();
-  if (limit && flags) return timer_.set(limit_file_.next_due());
+  if (limit && flags) return timer_.set(std::min(limit_file_.next_due(), now + kLookPeriod));
   timer_.set(now + kRetry);
   warnings_.say(now,
                 "a restart now would forget the last speed limit, fault or stop, or its lifting: " +
@@ -86,17 +97,26 @@ Result<> Restraints::save_flags() {
   // NOLINTNEXTLINE(modernize-loop-convert): one may be added while the lock is let go.
   for (std::size_t i = 0; i < flags_.size(); ++i) {
     Flag& flag = flags_[i];
-    const bool on = flag.on_;
-    if (on == flag.saved_) continue;
     lock.unlock();
-    // A create() that failed may have left its file.
-    Result<> saved = disk_.remove(flag.file_);
-    if (saved && on) saved = disk_.create(flag.file_).map([](auto&&) {});
-    if (saved) flag.saved_ = on;
-    if (all) all = saved;
+    const bool changed = flag.unsaved_.exchange(false);
+    if (const Result<> saved = save_flag(flag, changed); !saved) {
+      if (changed || flag.on_) flag.unsaved_ = true;
+      all = saved;
+    }
     lock.lock();
   }
   return all;
+}
+
+Result<> Restraints::save_flag(const Flag& flag, bool changed) {
+  if (flag.on_) {
+    if (!TRY(disk_.size_of(flag.file_))) return disk_.create(flag.file_).map([](auto&&) {});
+  } else if (changed) {
+    // Only an order lifts it, so a file that came with a restored folder stays.
+    TRY(disk_.remove(flag.file_));
+  }
+  // A create() that failed may have left its file unsynced.
+  return changed ? disk_.settle(flag.file_) : Result<>();
 }
 
 }  // namespace leash::host

@@ -16,7 +16,8 @@
 namespace leash::host {
 
 // A change is in force at once. A thread of its own then saves it, and tries again each second
-// while that fails. Any thread or signal handler may read or change a value, and never waits.
+// while that fails. It also keeps looking at the disk, and saves again whatever has gone from
+// there. Any thread or signal handler may read or change a value, and never waits.
 class Restraints {
  public:
   // It is saved as an empty file.
@@ -32,7 +33,7 @@ class Restraints {
     std::string if_inherited_;
     std::atomic<bool> on_;
     std::atomic<bool> inherited_;
-    bool saved_ = false;
+    std::atomic<bool> unsaved_;  // Its last change may not be durable yet.
   };
 
   // `warn` hears what is inherited, and what cannot be saved. `clock` and `disk` must outlive it.
@@ -54,6 +55,7 @@ class Restraints {
  private:
   void save(Instant now);
   Result<> save_flags();
+  Result<> save_flag(const Flag& flag, bool changed);
 
   io::Disk& disk_;
   const io::Warn warn_;

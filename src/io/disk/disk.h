@@ -46,6 +46,9 @@ class Disk {
   virtual Result<> rename(const std::string& from, const std::string& to) = 0;
   // A power cut may bring the file back. Removing a file that is not there succeeds.
   virtual Result<> remove(const std::string& name) = 0;
+  // Makes durable what is now under this name, whoever put it there: a file's bytes, or that there
+  // is no such file. The next read of it comes from the disk, and not from a cache.
+  virtual Result<> settle(const std::string& name) { return fail("cannot sync {} here", name); }
 
   // In order of name.
   virtual Result<std::vector<FileInfo>> list() = 0;

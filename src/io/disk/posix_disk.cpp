@@ -127,6 +127,18 @@ class PosixDisk final : public Disk {
     return {};
   }
 
+  Result<> settle(const std::string& name) override {
+    TRY(hold_folder());
+    const fs::path path = folder_ / name;
+    if (const Descriptor file(path, O_RDONLY); file.is_open()) {
+      if (TEMP_FAILURE_RETRY(::fsync(file.number())) != 0) return cannot("sync", path);
+      ::posix_fadvise(file.number(), 0, 0, POSIX_FADV_DONTNEED);
+    } else if (errno != ENOENT) {
+      return cannot("open", path);
+    }
+    return sync_folder(folder_);
+  }
+
   Result<std::vector<FileInfo>> list() override {
     TRY(hold_folder());
     std::vector<FileInfo> files;

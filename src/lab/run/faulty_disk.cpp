@@ -91,6 +91,11 @@ class FaultyDisk final : public io::Disk {
     return disk_->remove(name);
   }
 
+  Result<> settle(const std::string& name) override {
+    afflictions_.wait_out_stall();
+    return disk_->settle(name);
+  }
+
   Result<std::vector<io::FileInfo>> list() override { return disk_->list(); }
 
   Result<std::string> read(const std::string& name, std::uint64_t offset,

@@ -35,6 +35,9 @@ class FlakyDisk : public io::Disk {
   Result<> remove(const std::string& name) override {
     return spend().and_then([&] { return memory.remove(name); });
   }
+  Result<> settle(const std::string& name) override {
+    return spend().and_then([&] { return memory.settle(name); });
+  }
   Result<std::vector<io::FileInfo>> list() override { return memory.list(); }
   Result<std::string> read(const std::string& name, std::uint64_t offset,
                            std::size_t bytes) override {

@@ -62,6 +62,15 @@ Result<> MemoryDisk::remove(const std::string& name) {
   return {};
 }
 
+Result<> MemoryDisk::settle(const std::string& name) {
+  const std::lock_guard lock(mutex_);
+  if (const auto file = files_.find(name); file != files_.end()) {
+    file->second->synced = file->second->bytes.size();
+  }
+  removed_.clear();
+  return {};
+}
+
 Result<std::vector<FileInfo>> MemoryDisk::list() {
   const std::lock_guard lock(mutex_);
   std::vector<FileInfo> files;

@@ -15,6 +15,7 @@ class MemoryDisk final : public Disk {
   Result<std::unique_ptr<File>> create(const std::string& name) override;
   Result<> rename(const std::string& from, const std::string& to) override;
   Result<> remove(const std::string& name) override;
+  Result<> settle(const std::string& name) override;
   Result<std::vector<FileInfo>> list() override;
   Result<std::string> read(const std::string& name, std::uint64_t offset,
                            std::size_t bytes) override;
