@@ -15,6 +15,14 @@ std::int32_t toward_zero(std::int32_t speed, std::int32_t step) {
   return speed - std::clamp(speed, -step, step);
 }
 
+Velocity slower(Velocity command, const Boot& boot) {
+  const auto step = [](const AxisLimits& axis) {
+    return std::max(axis.brake_per_s2() / kTicksPerSecond, 0);
+  };
+  return {toward_zero(command.linear_um_s, step(boot.linear())),
+          toward_zero(command.angular_urad_s, step(boot.angular()))};
+}
+
 }  // namespace
 
 const char* name(Source source) {
@@ -30,19 +38,23 @@ Course::Course(const Schedule& schedule)
 }
 
 std::optional<Course> Course::braking_from(Tick tick, const Boot& boot) const {
-  const std::int32_t linear_step = boot.linear().brake_per_s2() / kTicksPerSecond;
-  const std::int32_t angular_step = boot.angular().brake_per_s2() / kTicksPerSecond;
-  if (linear_step <= 0 || angular_step <= 0) return std::nullopt;
+  return braking_from(tick, tick - 1, boot);
+}
 
+std::optional<Course> Course::braking_from(Tick tick, Tick last, const Boot& boot) const {
+  return braking_with(slower(at(last).command, boot), tick, boot);
+}
+
+std::optional<Course> Course::braking_with(Velocity first, Tick tick, const Boot& boot) const {
+  if (std::min(boot.linear().brake_per_s2(), boot.angular().brake_per_s2()) < kTicksPerSecond) {
+    return std::nullopt;
+  }
   Course ramp;
   ramp.schedule_ = schedule_;
   ramp.first_tick_ = tick;
-  Velocity command = at(tick - 1).command;
-  while (command != Velocity{}) {
+  for (ramp.commands_ = {first}; ramp.commands_.back() != Velocity{};) {
     if (ramp.commands_.size() == kLongestRampTicks) return std::nullopt;
-    command = {toward_zero(command.linear_um_s, linear_step),
-               toward_zero(command.angular_urad_s, angular_step)};
-    ramp.commands_.push_back(command);
+    ramp.commands_.push_back(slower(ramp.commands_.back(), boot));
   }
   return ramp;
 }

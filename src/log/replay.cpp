@@ -17,7 +17,7 @@ namespace {
 // that, and keep a few bytes with a valid checksum from standing for years of rows.
 constexpr Tick kTicksPerBatch = 2min / kTickPeriod;
 constexpr Tick kLongestSilence = 24h / kTickPeriod;
-// Ticks times courses. A robot leaves about 100,000 at the most.
+// Ticks times courses. A robot leaves about 1,000,000 at the most.
 constexpr Tick kMostCandidates = 4'000'000;
 
 class Replay final : public Visitor {
@@ -35,7 +35,9 @@ class Replay final : public Visitor {
                record.has_missed() || record.has_end()) {
       if (record.missed().sent_late()) doubt(record.tick() - 1);
       confirm_until(record.tick());
-      course_ = course_after(record);
+      std::optional<Course> next = course_after(record);
+      interrupted_ = record.has_missed() ? std::move(course_) : std::nullopt;
+      course_ = std::move(next);
       in_doubt_ = record.missed().more_unlisted();
       if (record.has_end()) waiting_.clear();
     }
@@ -51,7 +53,7 @@ class Replay final : public Visitor {
   }
 
   void on_damage(const Damage& damage) override {
-    if (damage.records_lost) course_.reset();
+    if (damage.records_lost) course_ = interrupted_ = std::nullopt;
     visitor_.on_damage(damage);
   }
 
@@ -78,7 +80,7 @@ class Replay final : public Visitor {
       }
       for (const Row& row : candidates) visitor_.on_row(row);
     }
-    course_.reset();
+    course_ = interrupted_ = std::nullopt;
     waiting_.clear();
     next_tick_ = 0;
   }
@@ -86,10 +88,19 @@ class Replay final : public Visitor {
  private:
   std::optional<Course> course_after(const Record& record) {
     if (record.has_rest() || record.missed().more_unlisted()) return Course();
+    if (record.brake().has_resumed()) return resumed(record.brake().resumed(), record.tick());
     if (record.has_brake() && course_) return course_->braking_from(record.tick(), boot_);
     if (!record.has_started()) return std::nullopt;
     auto started = waiting_.extract(record.started().schedule());
     return started ? std::optional(std::move(started.mapped())) : std::nullopt;
+  }
+
+  // A recap has the schedule, but not the Started that the Missed replaced.
+  [[nodiscard]] std::optional<Course> resumed(const Brake::Resumed& ramp, Tick tick) const {
+    const auto recapped = waiting_.find(ramp.schedule());
+    const std::optional<Course> of = recapped != waiting_.end() ? recapped->second : interrupted_;
+    if (!of) return std::nullopt;
+    return of->braking_with({ramp.linear_um_s(), ramp.angular_urad_s()}, tick, boot_);
   }
 
   void confirm_until(Tick end) {
@@ -128,14 +139,19 @@ class Replay final : public Visitor {
     if (course_ && next_tick_ == tick) visitor_.on_row(course_->at(next_tick_++));
   }
 
-  // The running schedule and each that could still start, and a ramp from any tick of those.
+  // The running schedule and each that could still start, and a ramp from any tick of those. If a
+  // freeze ended a lease, that ramp began as much later as a base with a timeout held its command.
   [[nodiscard]] std::vector<Course> possible_courses() const {
+    const Tick held = std::min<Duration>(Duration(boot_.base_timeout_us()), 300ms) / kTickPeriod;
     std::vector<Course> courses;
     const auto add = [&](const Course& course) {
       courses.push_back(course);
       const Tick first = std::max(next_tick_, course.first_tick() + 1);
       for (Tick tick = first; tick < course.at_rest_by(); ++tick) {
-        if (const auto ramp = course.braking_from(tick, boot_)) courses.push_back(*ramp);
+        const Tick latest = std::max(tick, std::min(tick + held, course.lease_end()));
+        for (Tick begins = tick; begins <= latest; ++begins) {
+          if (auto ramp = course.braking_from(begins, tick - 1, boot_)) courses.push_back(*ramp);
+        }
       }
     };
     if (course_) add(*course_);
@@ -146,6 +162,7 @@ class Replay final : public Visitor {
   RowVisitor& visitor_;
   Boot boot_;
   std::optional<Course> course_;  // None: nothing is commanded, or the log no longer says what.
+  std::optional<Course> interrupted_;  // What that was, if the last record to set it was a Missed.
   std::map<std::uint64_t, Course> waiting_;  // Schedules that may yet start, by id.
   Tick next_tick_ = 0;
   Tick ticks_allowed_ = kLongestSilence;

@@ -14,7 +14,7 @@
 
 namespace leash::log {
 
-inline constexpr std::uint32_t kFormat = 1;
+inline constexpr std::uint32_t kFormat = 2;
 
 struct Segment {
   std::string name;

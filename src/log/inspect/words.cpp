@@ -73,7 +73,7 @@ std::string describe(const Record& record, const Boot& boot) {
       return fmt::format(
           "the robot's computer froze: {} ticks were missed{}{}", record.missed().ticks(),
           record.missed().sent_late() ? ", and a command left late" : "",
-          record.missed().more_unlisted() ? ". Its disk was out, so more freezes may be unlisted"
+          record.missed().more_unlisted() ? ". Its log was held up, so more freezes may be unlisted"
                                           : "");
     case Record::kAttached:
       return fmt::format("attached to {} under epoch {}", printable(record.attached().relay()),
@@ -135,7 +135,7 @@ std::string_view describe(Brake::Reason reason) {
       {Brake::NEW_INSTRUCTION, "the instruction changed"},
       {Brake::NEW_EPOCH, "the relay changed"},
       {Brake::SPEED_LIMIT, "the speed limit was lowered"},
-      {Brake::LATE_TICK, "the plan's last tick ran too late to end by its expiry"},
+      {Brake::LATE_TICK, "a tick ran too late to go on"},
       {Brake::SHUTDOWN, "the robot was shut down"},
   };
   return kWords.contains(reason) ? kWords.at(reason) : "a reason that this release does not know";
