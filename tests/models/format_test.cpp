@@ -25,6 +25,13 @@ const std::string kOpenpiReply = boost::algorithm::unhex(
     "803fc4056474797065a33c6634c4057368617065920202a16e01ad7365727665725f74696d696e6781a8696e6665"
     "725f6d73cb3fc848301a744000"s);
 
+TEST(OutputConfig, WaypointsRefuseAScaleThatTheyWouldIgnore) {
+  const std::string model = "url = 'ws://localhost:1'\noutput.angular_scale = -1\n";
+  EXPECT_EQ(error_of(parse_config(model)), "no error");
+  EXPECT_THAT(error_of(parse_config(model + "output.kind = 'waypoints'")),
+              HasSubstr("y must point left"));
+}
+
 TEST(OpenpiFormat, WritesWhatItsOwnClientWrites) {
   EXPECT_EQ(openpi::pack({{"image", Type::kUint8, {1, 1, 3}, "\7\7\7"}}), kOpenpiRequest);
 }

@@ -4,10 +4,11 @@
 #include <cmath>
 #include <cstdint>
 #include <limits>
-#include <numbers>
+#include <vector>
 
 #include "base/time.h"
 #include "guard/limits.h"
+#include "relay/plans/waypoints.h"
 #include "wire/network.h"
 
 namespace leash::relay {
@@ -15,8 +16,8 @@ namespace {
 
 // A model that asks for exactly the limit lands this close to it, in single precision.
 constexpr double kRounding = 1e-5;
-// A shorter move between waypoints has no direction worth steering by.
-constexpr double kLeastMoveM = 1e-3;
+// Waypoints that lie further apart in time are steered to in several steps.
+constexpr Duration kLongestSteer = 100ms;
 
 using Speeds = google::protobuf::RepeatedField<std::int32_t>;
 
@@ -43,31 +44,26 @@ bool from_velocities(const wire::ModelOutput& output, const wire::Profile& robot
   return true;
 }
 
-// Each step turns toward its leg of the path as fast as the robot may, and covers as much of that
-// leg as lies ahead. Waypoints say nothing of turn rates, so a sharp corner is no fault of theirs.
+// Waypoints say nothing of turn rates, so a sharp corner is no fault of theirs.
 bool from_waypoints(const wire::ModelOutput& output, const wire::Profile& robot, wire::Plan& plan) {
-  const double step_s = to_seconds(Duration(output.step_us()));
-  const double max_turn = robot.max_turn_rate_urad_s() / 1e6 * step_s;
-  const double max_leg_m = robot.max_speed_um_s() / 1e6 * step_s * (1 + kRounding);
-  double x = 0;
-  double y = 0;
-  double heading = 0;
+  const Duration apart(output.step_us());
+  const double max_leg_m = robot.max_speed_um_s() / 1e6 * to_seconds(apart) * (1 + kRounding);
+  std::vector<Place> waypoints;
+  Place last;
   for (int i = 0; i < output.values_size(); i += 2) {
-    const double dx = double{output.values(i)} * output.linear_scale() - x;
-    const double dy = double{output.values(i + 1)} * output.linear_scale() - y;
-    x += dx;
-    y += dy;
-    const double leg_m = std::hypot(dx, dy);
-    if (!(leg_m <= max_leg_m)) return false;
-    const double error = leg_m < kLeastMoveM
-                             ? 0
-                             : std::remainder(std::atan2(dy, dx) - heading, 2 * std::numbers::pi);
-    const double turn = std::clamp(error, -max_turn, max_turn);
-    heading += turn;
-    const double ahead_m = leg_m * std::max(0.0, std::cos(error - turn));
-    if (!add_step(ahead_m / step_s, turn / step_s, robot, plan)) return false;
+    const Place next =
+        Place(output.values(i), output.values(i + 1)) * double{output.linear_scale()};
+    if (!(std::abs(next - last) <= max_leg_m)) return false;
+    last = waypoints.emplace_back(next);
   }
-  return true;
+  const Duration step = std::min(apart, kLongestSteer);
+  const auto steps =
+      std::min<std::int64_t>(std::ssize(waypoints) * apart / step, guard::kMaxPlanSteps);
+  plan.set_step_us(static_cast<std::uint32_t>(step.count()));
+  return std::ranges::all_of(
+      pursue(waypoints, to_seconds(apart), static_cast<int>(steps), to_seconds(step),
+             robot.max_turn_rate_urad_s() / 1e6),
+      [&](Steering next) { return add_step(next.linear_m_s, next.angular_rad_s, robot, plan); });
 }
 
 }  // namespace

@@ -1,0 +1,58 @@
+#include "relay/plans/waypoints.h"
+
+#include <algorithm>
+#include <cmath>
+#include <cstddef>
+#include <numbers>
+
+namespace leash::relay {
+namespace {
+
+// So much of a plan may have passed before it drives, so a turn in it is not counted as made.
+constexpr double kMayPassS = 0.39;
+// Aiming this far ahead keeps such late steering steady. See journal/waypoints.md.
+constexpr double kAheadS = 1.2;
+// A path that gets no further than this in that time is a model's way to say "stay".
+constexpr double kStillM = 0.02;
+// Nor does a point that is nearer than this say much of a direction.
+constexpr double kLeastAimM = 0.1;
+
+// Past its end, the path goes on along its last leg.
+Place place_at(std::span<const Place> waypoints, double legs) {
+  const auto leg = std::min(static_cast<std::size_t>(legs), waypoints.size() - 1);
+  const Place from = leg == 0 ? Place{} : waypoints[leg - 1];
+  return from + (waypoints[leg] - from) * (legs - static_cast<double>(leg));
+}
+
+}  // namespace
+
+// Pure pursuit, by a robot that is played forward from the capture.
+std::vector<Steering> pursue(std::span<const Place> waypoints, double apart_s, int steps,
+                             double step_s, double max_turn_rad_s) {
+  const auto at = [&](double time_s) { return place_at(waypoints, time_s / apart_s); };
+  const double end_s = apart_s * static_cast<double>(waypoints.size());
+  std::vector<Steering> plan(steps);
+  Place robot;
+  double heading = 0;
+  for (int i = 0; i < steps; ++i) {
+    const double time_s = i * step_s;
+    const Place here = at(time_s);
+    if (std::abs(at(std::min(time_s + kAheadS, end_s)) - here) < kStillM) continue;
+    const Place to_own_axes = std::polar(1.0, -heading);
+    const Place pace = (at(time_s + step_s) - here) / step_s * to_own_axes;
+    const Place aim = (at(time_s + kAheadS) - robot) * to_own_axes;
+    const double side =
+        std::sin(std::clamp(std::arg(aim), -std::numbers::pi / 2, std::numbers::pi / 2));
+    const double reach_m = std::max({std::abs(aim), std::abs(pace) * kAheadS, kLeastAimM});
+    const double v = std::max(pace.real(), 0.0);
+    const double w =
+        std::clamp(2 * std::abs(pace) * side / reach_m, -max_turn_rad_s, max_turn_rad_s);
+    const double turn = time_s < kMayPassS ? 0 : w * step_s;
+    robot += std::polar(v * step_s, heading + turn / 2);
+    heading += turn;
+    plan[i] = {v, w};
+  }
+  return plan;
+}
+
+}  // namespace leash::relay

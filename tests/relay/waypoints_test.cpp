@@ -1,0 +1,189 @@
+// Waypoints in a closed loop: a camera, a slow model, the translation, the guard's rates and
+// wheels.
+#include <gtest/gtest.h>
+
+#include <algorithm>
+#include <cmath>
+#include <complex>
+#include <deque>
+#include <functional>
+#include <random>
+#include <vector>
+
+#include "base/time.h"
+#include "guard/limiter.h"
+#include "relay/plans/translate.h"
+
+namespace leash::relay {
+namespace {
+
+using Spot = std::complex<double>;
+// The place that lies so many metres along it.
+using Path = std::function<Spot(double)>;
+
+struct Loop {
+  Duration model;
+  Duration expiry;
+  Duration frames_apart;
+  Duration waypoints_apart;
+  Duration horizon;
+};
+
+std::ostream& operator<<(std::ostream& out, const Loop& loop) {
+  return out << "model " << loop.model / 1ms << ", expiry " << loop.expiry / 1ms
+             << ", a frame each " << loop.frames_apart / 1ms << ", a waypoint each "
+             << loop.waypoints_apart / 1ms << " for " << loop.horizon / 1ms;
+}
+
+// Robots that join their leases, and robots that stop between them.
+std::vector<Loop> loops() {
+  std::vector<Loop> all;
+  for (const Duration model : {20ms, 100ms, 200ms, 300ms, 350ms, 400ms}) {
+    for (const auto& [expiry, frames] : {std::pair{500ms, 60ms},
+                                         {500ms, 200ms},
+                                         {1500ms, 60ms},
+                                         {1500ms, 1000ms},
+                                         {2000ms, 1500ms}}) {
+      for (const auto& [apart, horizon] :
+           {std::pair{100ms, 2000ms}, {250ms, 2000ms}, {500ms, 4000ms}, {200ms, 800ms}}) {
+        all.push_back({model, expiry, frames, apart, horizon});
+      }
+    }
+  }
+  return all;
+}
+
+struct Drive {
+  double along_m = 0;
+  double most_off_m = 0;
+  double last_off_m = 0;
+  double turned_rad = 0;
+  int plans = 0;
+};
+
+class Rover {
+ public:
+  Rover(Loop loop, Path path, double speed_m_s, double noise_m)
+      : loop_(loop), path_(std::move(path)), speed_m_s_(speed_m_s), noise_(-noise_m, noise_m) {}
+
+  Drive drive(double metres, Duration longest) {
+    for (Duration now{}; now < longest && drive_.along_m < metres; now += kTickPeriod) {
+      if (now % loop_.frames_apart == 0ms) leases_.push_back({now, plan()});
+      while (leases_.size() > 1 && has_come(leases_[1], now)) leases_.pop_front();
+      velocity_ = guard::step_toward(limits_, velocity_, wanted(now));
+      const double turn = velocity_.angular_urad_s / 1e6 * to_seconds(kTickPeriod);
+      place_ +=
+          velocity_.linear_um_s / 1e6 * to_seconds(kTickPeriod) * std::polar(1.0, yaw_ + turn / 2);
+      yaw_ += turn;
+      while (off_at(drive_.along_m + 0.002) < off_at(drive_.along_m)) drive_.along_m += 0.002;
+      drive_.last_off_m = off_at(drive_.along_m);
+      drive_.most_off_m = std::max(drive_.most_off_m, drive_.last_off_m);
+      drive_.turned_rad += std::abs(turn);
+    }
+    return drive_;
+  }
+
+ private:
+  struct Lease {
+    Duration captured;
+    wire::Plan plan;
+  };
+
+  [[nodiscard]] double off_at(double along_m) const { return std::abs(path_(along_m) - place_); }
+
+  [[nodiscard]] bool has_come(const Lease& lease, Duration now) const {
+    return now >= lease.captured + loop_.model + kTickPeriod;
+  }
+
+  [[nodiscard]] Velocity wanted(Duration now) const {
+    const auto& [captured, plan] = leases_.front();
+    const auto step = static_cast<int>((now - captured) / Duration(plan.step_us()));
+    if (!has_come(leases_.front(), now) || now + kTickPeriod > captured + loop_.expiry ||
+        step >= plan.linear_um_s_size()) {
+      return {};
+    }
+    return {plan.linear_um_s(step), plan.angular_urad_s(step)};
+  }
+
+  // The model leads from the robot back to the path within a second, and along it.
+  wire::Plan plan() {
+    wire::ModelOutput output;
+    output.set_kind(wire::ModelOutput::WAYPOINTS);
+    output.set_linear_scale(1);
+    output.set_step_us(loop_.waypoints_apart.count());
+    for (Duration time = loop_.waypoints_apart; time <= loop_.horizon;
+         time += loop_.waypoints_apart) {
+      const Spot off = (place_ - path_(drive_.along_m)) * std::max(0.0, 1 - to_seconds(time));
+      const Spot seen = (path_(drive_.along_m + speed_m_s_ * to_seconds(time)) + off - place_) *
+                        std::polar(1.0, -yaw_);
+      output.add_values(static_cast<float>(seen.real() + noise_(random_)));
+      output.add_values(static_cast<float>(seen.imag() + noise_(random_)));
+    }
+    wire::Profile robot;
+    robot.set_max_speed_um_s(limits_.linear.max_per_s);
+    robot.set_max_turn_rate_urad_s(limits_.angular.max_per_s);
+    wire::Plan steps;
+    drive_.plans += translate(output, robot, steps) ? 1 : 0;
+    return steps;
+  }
+
+  Loop loop_;
+  Path path_;
+  double speed_m_s_;
+  std::uniform_real_distribution<double> noise_;
+  std::mt19937 random_{1};  // NOLINT(bugprone-random-generator-seed): each run must be the same.
+  guard::Limits limits_;
+  std::deque<Lease> leases_;
+  Spot place_;
+  double yaw_ = 0;
+  Velocity velocity_;
+  Drive drive_;
+};
+
+constexpr double kNoiseM = 0.0035;
+
+void expect_follows(const Path& path, double most_off_m, double last_off_m) {
+  for (const Loop& loop : loops()) {
+    const Drive drive = Rover(loop, path, 0.5, kNoiseM).drive(6, 600s);
+    EXPECT_GE(drive.along_m, 6) << loop;
+    EXPECT_LE(drive.most_off_m, most_off_m) << loop;
+    EXPECT_LE(drive.last_off_m, last_off_m) << loop;
+  }
+}
+
+TEST(Waypoints, TheRobotTurnsOntoALineAtAnAngle) {
+  expect_follows([](double along) { return std::polar(along, 0.35); }, 0.08, 0.04);
+}
+
+TEST(Waypoints, TheRobotFollowsACurve) {
+  static constexpr double kRadius = 1.5;
+  expect_follows(
+      [](double along) {
+        return Spot(0, kRadius) + std::polar(kRadius, along / kRadius - M_PI / 2);
+      },
+      0.19, 0.19);
+}
+
+TEST(Waypoints, TheRobotSidesteps) {
+  // Half a metre to the left, in a metre and a half.
+  expect_follows([](double along) { return Spot(along, std::clamp((along - 1.5) / 3, 0.0, 0.5)); },
+                 0.12, 0.03);
+}
+
+TEST(Waypoints, TheRobotTurnsRoundForAPathBehindIt) {
+  expect_follows([](double along) { return std::polar(along, 3.0); }, 0.4, 0.02);
+}
+
+TEST(Waypoints, NoiseDoesNotMoveARobotThatIsToldToStay) {
+  for (const Loop& loop : loops()) {
+    const Drive drive = Rover(
+                            loop, [](double along) { return along; }, 0, kNoiseM)
+                            .drive(1, 30s);
+    EXPECT_GE(drive.plans, 20) << loop;
+    EXPECT_EQ(drive.turned_rad, 0) << loop;
+    EXPECT_EQ(drive.along_m, 0) << loop;
+  }
+}
+
+}  // namespace
+}  // namespace leash::relay
