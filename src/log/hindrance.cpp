@@ -27,6 +27,9 @@ std::string_view describe(Hindrance::Reason reason) {
       {Hindrance::BASE_ASTRAY,
        "the wheels do not follow their commands: they are blocked or pushed, or a joystick "
        "or collision monitor overrides them"},
+      {Hindrance::BASE_UNWATCHED,
+       "the odometry has ceased or cannot be judged, so check that its speeds are numbers in SI "
+       "units, and that its stamps advance on the robot's clock"},
       {Hindrance::NO_PLANS, "the relay sends no plans, and gives no cause"},
       {Hindrance::HELD, "its own software holds it in traffic"},
   };

@@ -4,6 +4,7 @@
 
 #include <cmath>
 #include <deque>
+#include <functional>
 #include <numbers>
 #include <numeric>
 
@@ -29,6 +30,16 @@ struct Drive {
   double count = 0;        // Odometry moves in whole steps of this distance.
   int loops_a_packet = 1;  // The counts reach the driver only this often.
 };
+
+struct Odometry {
+  Instant stamp;
+  double linear_m_s = 0;
+  double angular_rad_s = 0;
+};
+// False if the reading is lost.
+using Spoil = std::function<bool(Odometry&)>;
+const Spoil kSound = [](Odometry&) { return true; };
+const Spoil kLost = [](Odometry&) { return false; };
 
 class Bench {
  public:
@@ -58,7 +69,8 @@ class Bench {
       const double mean =
           std::reduce(recent_.begin(), recent_.end()) / static_cast<double>(recent_.size());
       const double reading = mean + drive.bias + drive.noise * normal();
-      check.on_odometry(now_, on_axis(static_cast<std::int32_t>(reading * 1e6)));
+      Odometry given{now_, drive.turns ? 0 : reading, drive.turns ? reading : 0};
+      if (spoil(given)) check.on_odometry(given.stamp, given.linear_m_s, given.angular_rad_s);
       overran |= check.take_overrun();
       fastest = std::max(fastest, std::abs(wheels_));
     }
@@ -66,11 +78,13 @@ class Bench {
 
   [[nodiscard]] std::optional<Hindrance::Reason> fault() const {
     if (overran) return Hindrance::BASE_OVERRAN;
+    if (check.unwatched()) return Hindrance::BASE_UNWATCHED;
     return check.astray(now_) ? std::optional(Hindrance::BASE_ASTRAY) : std::nullopt;
   }
 
   Drive drive;
   FollowingCheck check{{}};
+  Spoil spoil = kSound;
   bool frozen = false;
   bool overran = false;
   double fastest = 0;
@@ -226,6 +240,59 @@ TEST(FollowingCheck, ABaseThatStopsItselfInAFreezeIsNotBlamed) {
   bench.run(1, 500ms);
   EXPECT_FALSE(bench.fault());
   EXPECT_GT(bench.fastest, 0.99);
+}
+
+Spoil changing(std::function<void(Odometry&)> change) {
+  return [change = std::move(change)](Odometry& reading) {
+    change(reading);
+    return true;
+  };
+}
+
+TEST(FollowingCheck, OdometryThatCannotBeJudgedHaltsTheRobotUntilItIsMended) {
+  const std::vector<Spoil> spoils{kLost,
+                                  changing([](Odometry& reading) { reading.stamp -= 2500ms; }),
+                                  changing([](Odometry& reading) { reading.stamp = Instant(1h); }),
+                                  changing([](Odometry& reading) { reading.stamp = {}; }),
+                                  changing([](Odometry& reading) { reading.angular_rad_s = NAN; }),
+                                  changing([](Odometry& reading) { reading.linear_m_s += 800; })};
+  for (std::size_t i = 0; i < spoils.size(); ++i) {
+    for (const bool from_the_start : {i > 0, false}) {
+      Bench bench({});
+      if (from_the_start) bench.spoil = spoils[i];
+      bench.run(0, 3s);
+      bench.spoil = spoils[i];
+      bench.run(0, 10s);
+      EXPECT_FALSE(bench.fault()) << "a robot that stands needs no watching, " << i;
+      bench.run(0.5, 1100ms);
+      EXPECT_EQ(bench.fault(), Hindrance::BASE_UNWATCHED) << i;
+      bench.spoil = kSound;
+      bench.run(0.9, 2s);
+      EXPECT_FALSE(bench.fault()) << i;
+      EXPECT_GT(bench.fastest, 0.89) << i;
+    }
+  }
+}
+
+TEST(FollowingCheck, ARobotThatNeverGivesOdometryIsNotChecked) {
+  Bench bench({});
+  bench.spoil = kLost;
+  bench.run(1, 10s);
+  EXPECT_FALSE(bench.fault());
+  EXPECT_GT(bench.fastest, 0.99);
+}
+
+TEST(FollowingCheck, OneImpossibleReadingIsNoFaultOfTheBase) {
+  for (const double spike : {double{INFINITY}, -double{INFINITY}, 3276.0, -33.0}) {
+    Bench bench({});
+    bench.run(1, 1s);
+    bench.spoil = changing([=](Odometry& reading) { reading.linear_m_s = spike; });
+    bench.run(1, 20ms);
+    bench.spoil = kSound;
+    bench.run(1, 1s);
+    EXPECT_FALSE(bench.fault()) << spike;
+    EXPECT_GT(bench.fastest, 0.99);
+  }
 }
 
 }  // namespace

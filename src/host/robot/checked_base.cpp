@@ -1,16 +1,8 @@
 #include "host/robot/checked_base.h"
 
 #include <algorithm>
-#include <cmath>
 
 namespace leash::host {
-namespace {
-
-std::int32_t to_micro(double speed) {
-  return static_cast<std::int32_t>(std::clamp(speed, -2000.0, 2000.0) * 1e6);
-}
-
-}  // namespace
 
 CheckedBase::CheckedBase(const io::Clock& clock, MotorBase& base, OdometryTolerance tolerance,
                          Restraints& restraints, const std::string& how_to_clear_fault)
@@ -23,15 +15,14 @@ CheckedBase::CheckedBase(const io::Clock& clock, MotorBase& base, OdometryTolera
       check_(tolerance) {}
 
 void CheckedBase::add_odometry(Instant measured, double linear_m_s, double angular_rad_s) {
-  if (std::isnan(linear_m_s) || std::isnan(angular_rad_s)) return;
   const std::lock_guard lock(adding_);
-  readings_.push(
-      {std::min(measured, clock_.now()), {to_micro(linear_m_s), to_micro(angular_rad_s)}});
+  readings_.push({std::min(measured, clock_.now()), linear_m_s, angular_rad_s});
 }
 
 guard::Senses CheckedBase::sense() {
-  readings_.consume_all(
-      [this](const Reading& reading) { check_.on_odometry(reading.measured, reading.velocity); });
+  readings_.consume_all([this](const Reading& reading) {
+    check_.on_odometry(reading.measured, reading.linear_m_s, reading.angular_rad_s);
+  });
   if (check_.take_overrun()) overran_.set(true);
   guard::Senses senses = base_.sense();
   senses.speed_limit_um_s = restraints_.speed_limit_um_s();
@@ -42,6 +33,9 @@ guard::Senses CheckedBase::sense() {
   } else if (overran || check_.astray(clock_.now())) {
     senses.local_stop = true;
     stop_reason_ = overran ? log::Hindrance::BASE_OVERRAN : log::Hindrance::BASE_ASTRAY;
+  } else if (check_.unwatched()) {
+    senses.local_stop = true;
+    stop_reason_ = log::Hindrance::BASE_UNWATCHED;
   }
   senses.only_held = hold_.take() && !senses.local_stop;
   senses.local_stop |= senses.only_held;

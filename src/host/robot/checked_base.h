@@ -19,7 +19,7 @@ class CheckedBase final : public MotorBase {
   CheckedBase(const io::Clock& clock, MotorBase& base, OdometryTolerance tolerance,
               Restraints& restraints, const std::string& how_to_clear_fault);
 
-  // Any thread but the tick thread may make these two calls. Without odometry nothing is checked.
+  // Any thread but the tick thread may make these two. Until it has odometry, nothing is checked.
   void add_odometry(Instant measured, double linear_m_s, double angular_rad_s);
   void clear_fault() { overran_.set(false); }
   // A local stop that is no fault. From any thread, or a signal handler.
@@ -33,7 +33,8 @@ class CheckedBase final : public MotorBase {
  private:
   struct Reading {
     Instant measured;
-    Velocity velocity;
+    double linear_m_s = 0;
+    double angular_rad_s = 0;
   };
 
   const io::Clock& clock_;

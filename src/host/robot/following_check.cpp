@@ -1,6 +1,7 @@
 #include "host/robot/following_check.h"
 
 #include <algorithm>
+#include <cmath>
 #include <utility>
 
 #include "base/time.h"
@@ -18,6 +19,10 @@ constexpr Duration kLongestStep = 200ms;
 // A robot that bounces off what blocked it says nothing of its brakes.
 constexpr Duration kBounce = 2s;
 constexpr Duration kHold = 3s;
+constexpr Duration kLongestUnwatched = 1s;
+// No base is this fast. A counter has wrapped, or the driver has divided by zero.
+constexpr double kImpossibleMS = 20;
+constexpr double kImpossibleRadS = 100;
 
 constexpr std::array kAxes{&Velocity::linear_um_s, &Velocity::angular_urad_s};
 
@@ -45,14 +50,24 @@ bool FollowingCheck::Shortfall::add(const Step& step) {
 void FollowingCheck::on_command(Instant sent, Velocity velocity) {
   sent_[next_] = {sent, velocity};
   next_ = (next_ + 1) % sent_.size();
-  if (velocity != Velocity{}) driven_at_ = sent;
+  if (velocity == Velocity{}) return;
+  driven_at_ = sent;
+  if (unwatched_commands_) ++*unwatched_commands_;
 }
 
-void FollowingCheck::on_odometry(Instant measured, Velocity velocity) {
+void FollowingCheck::on_odometry(Instant measured, double linear_m_s, double angular_rad_s) {
+  unwatched_commands_ = unwatched_commands_.value_or(0);
+  const bool possible =
+      std::abs(linear_m_s) < kImpossibleMS && std::abs(angular_rad_s) < kImpossibleRadS;
+  const std::optional<Span> span = commands_before(measured);
+  if (!possible || !span || measured <= measured_at_) return;
   const Duration passed = measured - measured_at_.value_or(measured);
-  if (passed < 0us) return;
   measured_at_ = measured;
-  const Span told = commands_before(measured);
+  unwatched_commands_ = std::ranges::count_if(sent_, [&](const Sent& command) {
+    return command.at > measured && command.velocity != Velocity{};
+  });
+  const Span& told = *span;
+  const std::array speeds{linear_m_s, angular_rad_s};
   bool still = true;
   bool behind = false;
   for (std::size_t way = 0; way < excess_.size(); ++way) {
@@ -62,7 +77,7 @@ void FollowingCheck::on_odometry(Instant measured, Velocity velocity) {
     const double other_end = told.high.*axis * unit;
     const Step step{.at = measured,
                     .seconds = to_seconds(std::min(passed, kLongestStep)),
-                    .speed = velocity.*axis * unit,
+                    .speed = speeds[way / 2] * (way % 2 == 0 ? 1 : -1),
                     .low = std::min(one_end, other_end),
                     .high = std::max(one_end, other_end),
                     .noise = tolerance_.noise.*axis * 1e-6};
@@ -80,6 +95,10 @@ void FollowingCheck::on_odometry(Instant measured, Velocity velocity) {
   if (still && behind) blocked_at_ = measured;
 }
 
+bool FollowingCheck::unwatched() const {
+  return unwatched_commands_.value_or(0) >= kLongestUnwatched / kTickPeriod;
+}
+
 bool FollowingCheck::take_overrun() { return std::exchange(overran_, false); }
 
 // A robot that is pushed while it stands says nothing of its brakes either.
@@ -89,7 +108,7 @@ bool FollowingCheck::blames_the_base(Instant since) const {
 }
 
 // After a gap in the commands, the base may keep to the last for up to kStopWithin.
-FollowingCheck::Span FollowingCheck::commands_before(Instant time) const {
+std::optional<FollowingCheck::Span> FollowingCheck::commands_before(Instant time) const {
   std::optional<Span> span;
   const auto include = [&](Velocity velocity) {
     if (!span) span = {velocity, velocity};
@@ -109,10 +128,10 @@ FollowingCheck::Span FollowingCheck::commands_before(Instant time) const {
     later = at;
   }
   // The reading is older than all that is remembered.
-  if (later > from) return {{INT32_MIN, INT32_MIN}, {INT32_MAX, INT32_MAX}, false};
+  if (later > from) return std::nullopt;
   if (!unbroken) include({});
   span->unbroken = unbroken;
-  return *span;
+  return span;
 }
 
 }  // namespace leash::host
