@@ -3,6 +3,7 @@
 
 #include <leash/robot.h>
 
+#include <algorithm>
 #include <atomic>
 #include <cmath>
 #include <string>
@@ -14,7 +15,7 @@ class Wheels final : public leash::DeadlineMotorBase {
  public:
   // A real base asks its encoders. This one's watchdog stops it within 260 ms of a deadline.
   bool at_rest() noexcept override {
-    return leash::RobotClock::now() > valid_until_ + std::chrono::milliseconds(260);
+    return leash::RobotClock::now() > valid_until_.load() + std::chrono::milliseconds(260);
   }
 
   // A real base passes the speeds and the time left to its motor controller.
@@ -30,12 +31,15 @@ class Wheels final : public leash::DeadlineMotorBase {
   }
 
   [[nodiscard]] std::vector<float> odometry() const {
+    // Once the last command has lapsed, its watchdog brakes.
+    const std::chrono::duration<double> lapsed = leash::RobotClock::now() - valid_until_.load();
+    const double left = std::clamp(1 - lapsed.count() / 0.25, 0.0, 1.0);
     return {static_cast<float>(x_), static_cast<float>(y_), static_cast<float>(yaw_),
-            static_cast<float>(v_), static_cast<float>(w_)};
+            static_cast<float>(v_ * left), static_cast<float>(w_ * left)};
   }
 
  private:
-  leash::RobotClock::time_point valid_until_;
+  std::atomic<leash::RobotClock::time_point> valid_until_{};
   std::atomic<double> x_ = 0, y_ = 0, yaw_ = 0, v_ = 0, w_ = 0;
 };
 
