@@ -1,18 +1,14 @@
 #include "python/base.h"
 
-#include <fcntl.h>
 #include <fmt/format.h>
-#include <poll.h>
-#include <sys/ioctl.h>
-#include <sys/stat.h>
-#include <unistd.h>
 
 #include <array>
 #include <cmath>
 #include <stdexcept>
+#include <thread>
 #include <utility>
 
-#include "host/signals_blocked.h"
+#include "host/robot/real_time.h"
 
 namespace leash::python {
 namespace {
@@ -21,7 +17,7 @@ using namespace std::chrono_literals;
 
 // Odometry comes ten times a second or more, and a little late.
 constexpr RobotClock::duration kRestLasts = 250ms;
-constexpr std::size_t kMaxCommandBytes = 256;
+constexpr RobotClock::duration kLookEvery = 500us;
 
 }  // namespace
 
@@ -56,8 +52,15 @@ std::optional<RobotClock::time_point> Base::left_at() noexcept {
 }
 
 DescriptorBase::DescriptorBase(int fd, std::string format, bool obeys_deadlines, RestSpeeds rest)
-    : Base(rest), format_(std::move(format)), obeys_deadlines_(obeys_deadlines) {
-  std::array<char, kMaxCommandBytes> text{};
+    : Base(rest),
+      format_(std::move(format)),
+      obeys_deadlines_(obeys_deadlines),
+      port_(fd),
+      watcher_("leash-watch", [this] {
+        while (!look() && RobotClock::now() < due_by_.load())
+          std::this_thread::sleep_for(kLookEvery);
+      }) {
+  std::array<char, Port::kMaxBytes> text{};
   std::size_t longest = 0;
   try {
     const RobotClock::time_point far = RobotClock::time_point::max();
@@ -71,22 +74,24 @@ DescriptorBase::DescriptorBase(int fd, std::string format, bool obeys_deadlines,
   if (longest == 0 || longest > text.size()) {
     throw std::invalid_argument(fmt::format("format must give 1 to {} bytes", text.size()));
   }
-  if (obeys_deadlines && (format_.find("{valid_until_us") == std::string::npos ||
-                          format_.find("{accept_by_us") == std::string::npos)) {
+  if (obeys_deadlines && !is_sent_deadlines()) {
     throw std::invalid_argument(
         "a controller that obeys deadlines needs valid_until_us and accept_by_us in the format");
   }
-  struct stat file {};
-  if (fstat(fd, &file) != 0 || S_ISREG(file.st_mode) || S_ISBLK(file.st_mode) ||
-      (fcntl(fd, F_GETFL) & O_ACCMODE) == O_RDONLY) {
-    throw std::invalid_argument("fd must be a device, a socket or a pipe that is open for writing");
+  if (!obeys_deadlines && !port_.shows_delivery()) {
+    throw std::invalid_argument(
+        "stale commands could pile up unseen behind this descriptor, as on any pty, UDP or TCP; "
+        "use "
+        "a serial port, a pipe or a Unix socket, or have the controller obey valid_until_us and "
+        "accept_by_us, and pass obeys_deadlines=True");
   }
-  is_pipe_ = S_ISFIFO(file.st_mode);
-  fd_ = fcntl(fd, F_DUPFD_CLOEXEC, 0);
-  if (fd_ < 0) throw std::system_error(errno, std::generic_category(), "cannot duplicate fd");
+  host::run_urgently(watcher_.handle());  // If that is refused, the motor loop says so.
 }
 
-DescriptorBase::~DescriptorBase() { close(fd_); }
+bool DescriptorBase::is_sent_deadlines() const {
+  return format_.find("{valid_until_us") != std::string::npos &&
+         format_.find("{accept_by_us") != std::string::npos;
+}
 
 std::size_t DescriptorBase::print(const MotorCommand& command, std::span<char> text) const {
   const auto valid_for_us = (command.valid_until - RobotClock::now()).count();
@@ -102,64 +107,47 @@ std::size_t DescriptorBase::print(const MotorCommand& command, std::span<char> t
 }
 
 // Commands that piled up behind a stalled reader would reach it stale, so only one is ever queued.
-// O_NONBLOCK would also change the program's own descriptor, and a drained one has room.
+// Where the queue cannot be seen, the controller discards them.
 // NOLINTNEXTLINE(bugprone-exception-escape): the constructor has tried the format.
 bool DescriptorBase::start_delivery(const MotorCommand& command) noexcept {
-  std::array<char, kMaxCommandBytes> text{};
+  std::array<char, Port::kMaxBytes> text{};
   const std::size_t size = print(command, text);
-  pollfd room{.fd = fd_, .events = POLLOUT};
-  if (size > text.size() || !drained() || poll(&room, 1, 0) != 1) return false;
-  if (RobotClock::now() > command.accept_by) return false;
-  const bool whole = std::cmp_equal(write(fd_, text.data(), size), size);
+  if (size > text.size() || (port_.shows_delivery() && !port_.drained())) return false;
+  if (RobotClock::now() > command.accept_by || !port_.write({text.data(), size})) return false;
+  due_by_ = command.accept_by;
   written_at_ = RobotClock::now();
-  return whole;
+  if (port_.shows_delivery() && !look()) watcher_.wake();
+  return true;
 }
 
 std::optional<RobotClock::time_point> DescriptorBase::delivered_at() noexcept {
-  return drained() ? std::optional(written_at_) : std::nullopt;
+  return !port_.shows_delivery() || look() ? std::optional(written_at_.load()) : std::nullopt;
 }
 
-// A device that has no queue leaves the count at zero.
-bool DescriptorBase::drained() const {
-  int queued = 0;
-  ioctl(fd_, is_pipe_ ? FIONREAD : TIOCOUTQ, &queued);
-  return queued == 0;
+// True once the last command has been seen to leave in time. Either thread may call it.
+bool DescriptorBase::look() noexcept {
+  const RobotClock::time_point written_at = written_at_;
+  RobotClock::time_point known = left_in_time_;
+  if (known < written_at && port_.drained() && RobotClock::now() <= due_by_.load()) {
+    left_in_time_.compare_exchange_strong(known, written_at);
+  }
+  return left_in_time_.load() == written_at;
 }
 
 CallbackBase::CallbackBase(std::function<bool(const MotorCommand&)> deliver, RestSpeeds rest)
-    : Base(rest), deliver_(std::move(deliver)) {
-  sem_init(&wake_, 0, 0);
-  const host::SignalsBlocked blocked;
-  thread_ = std::thread([this] { run(); });
-}
-
-CallbackBase::~CallbackBase() {
-  sem_post(&wake_);
-  thread_.join();
-  sem_destroy(&wake_);
-}
+    : Base(rest), sender_("leash-send", [this, deliver = std::move(deliver)] {
+        delivered_at_ = deliver(command_) ? std::optional(RobotClock::now()) : std::nullopt;
+      }) {}
 
 bool CallbackBase::start_delivery(const MotorCommand& command) noexcept {
-  if (busy_) return false;
+  if (sender_.busy()) return false;
   command_ = command;
-  busy_ = true;
-  sem_post(&wake_);
+  sender_.wake();
   return true;
 }
 
 std::optional<RobotClock::time_point> CallbackBase::delivered_at() noexcept {
-  return busy_ ? std::nullopt : delivered_at_;
-}
-
-// A wake-up with no command is the destructor's.
-void CallbackBase::run() {
-  pthread_setname_np(pthread_self(), "leash-send");
-  while (true) {
-    if (sem_wait(&wake_) != 0) continue;
-    if (!busy_) return;
-    delivered_at_ = deliver_(command_) ? std::optional(RobotClock::now()) : std::nullopt;
-    busy_ = false;
-  }
+  return sender_.busy() ? std::nullopt : delivered_at_;
 }
 
 }  // namespace leash::python

@@ -1,16 +1,15 @@
 // The bases that Python can make. The 50 Hz thread calls them, and never needs the interpreter.
 #pragma once
 
-#include <semaphore.h>
-
 #include <atomic>
 #include <functional>
 #include <optional>
 #include <span>
 #include <string>
-#include <thread>
 
 #include "leash/robot.h"
+#include "python/port.h"
+#include "python/worker.h"
 
 namespace leash::python {
 
@@ -26,6 +25,8 @@ class Base : public DeadlineMotorBase {
   explicit Base(RestSpeeds rest);
 
   [[nodiscard]] virtual bool obeys_deadlines() const = 0;
+  // Otherwise no config can rightly say that its controller obeys them.
+  [[nodiscard]] virtual bool is_sent_deadlines() const { return true; }
   void add_odometry(RobotClock::time_point measured, double linear_m_s, double angular_rad_s);
 
   bool at_rest() noexcept final;
@@ -48,46 +49,44 @@ class Base : public DeadlineMotorBase {
 // Writes each command to a serial port, a socket or a pipe, as text.
 class DescriptorBase final : public Base {
  public:
-  // Keeps a duplicate of `fd`. Throws std::invalid_argument for a bad one, or a bad format.
+  // Throws std::invalid_argument for a bad `fd` or format.
   DescriptorBase(int fd, std::string format, bool obeys_deadlines, RestSpeeds rest);
-  ~DescriptorBase() override;
 
   [[nodiscard]] bool obeys_deadlines() const override { return obeys_deadlines_; }
+  [[nodiscard]] bool is_sent_deadlines() const override;
 
  private:
   bool start_delivery(const MotorCommand& command) noexcept override;
   std::optional<RobotClock::time_point> delivered_at() noexcept override;
   [[nodiscard]] std::size_t print(const MotorCommand& command, std::span<char> text) const;
-  [[nodiscard]] bool drained() const;
+  bool look() noexcept;
 
   const std::string format_;
   const bool obeys_deadlines_;
-  int fd_ = -1;
-  bool is_pipe_ = false;
-  RobotClock::time_point written_at_;
+  Port port_;
+  // Of the last command that was written.
+  std::atomic<RobotClock::time_point> written_at_, due_by_;
+  // The `written_at_` of the last that was seen to have left in time.
+  std::atomic<RobotClock::time_point> left_in_time_ = RobotClock::time_point::min();
+  Worker watcher_;  // The next tick may come too late to see that.
 };
 
 // Hands each command to a thread of its own, which may wait. Its controller must obey deadlines.
 class CallbackBase final : public Base {
  public:
-  // `deliver` returns true once the command has left.
+  // `deliver` returns true once the command has left. The destructor waits for it.
   CallbackBase(std::function<bool(const MotorCommand&)> deliver, RestSpeeds rest);
-  // Waits for the call that is under way.
-  ~CallbackBase() override;
 
   [[nodiscard]] bool obeys_deadlines() const override { return true; }
 
  private:
   bool start_delivery(const MotorCommand& command) noexcept override;
   std::optional<RobotClock::time_point> delivered_at() noexcept override;
-  void run();
 
-  const std::function<bool(const MotorCommand&)> deliver_;
-  sem_t wake_{};
-  std::atomic<bool> busy_ = false;  // While it is set, the next two belong to `thread_`.
+  // While the sender is busy, these two belong to it.
   MotorCommand command_;
   std::optional<RobotClock::time_point> delivered_at_;
-  std::thread thread_;
+  Worker sender_;
 };
 
 }  // namespace leash::python

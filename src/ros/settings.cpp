@@ -110,17 +110,11 @@ std::string release_command(const Settings& settings, std::string_view what) {
 }
 
 BridgeConfig read_config(config::Table root) {
-  BridgeConfig config{host::read_robot_config(root)};
+  BridgeConfig config{host::read_timeout_robot_config(root)};
   config.ros = read_settings(root.table("ros"), config.robot.options.cameras);
   config.robot.how_to = {.lift_limit = publish_once(config.ros.speed_limit,
                                                     "nav2_msgs/msg/SpeedLimit", "speed_limit: 0"),
                          .clear_fault = release_command(config.ros, "fault")};
-  config::Table limits = root.table("limits");
-  if (limits.has("base_timeout_ms") && config.robot.options.limits.base_timeout == 0ms) {
-    limits.refuse("base_timeout_ms",
-                  "cannot be 0, since a ROS command carries no deadline; set the base's own "
-                  "timeout (often cmd_vel_timeout) to about 40 ms, and write that here");
-  }
   return config;
 }
 

@@ -107,7 +107,7 @@ def held_with_a_descriptor():
             seconds, us = struct.unpack("ll", stamp)
             controller.take(parse(seconds + us / 1e6 - wall_offset, line))
     in_background(read)
-    with driving(controller, leash.descriptor_base(inlet)) as robot:
+    with driving(controller, leash.descriptor_base(inlet, obeys_deadlines=True)) as robot:
         robot.set_task("go")
         for _ in range(3):
             controller.cruises()
@@ -232,6 +232,8 @@ def bad_input():
     refuses(ValueError, "rest_speed", leash.descriptor_base, inlet, rest_speed=-1)
     for fd in [outlet, 999, CONFIG.open("a")]:
         refuses(ValueError, "open for writing", leash.descriptor_base, fd)
+    refuses(RuntimeError, "carries no deadline", leash.Robot, CONFIG,
+            leash.descriptor_base(inlet, "{linear_m_s} {angular_rad_s}"))
     CONFIG.write_text(CONFIG.read_text().replace("base_timeout_ms = 0", ""))
     refuses(RuntimeError, "base_timeout_ms", leash.Robot, CONFIG, leash.descriptor_base(inlet))
 

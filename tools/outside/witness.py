@@ -1,7 +1,8 @@
 #!/usr/bin/env python3
 """The witnesses of a deployed fleet, each in a process of its own. Times are CLOCK_BOOTTIME.
 
-  base   prints its UDP port, and then each message with the time at which the kernel had it
+  base   prints its UDP port, and then each message with the time at which the kernel had it.
+         It also listens on the Unix socket @leash-base-PORT, for a base that only knows a timeout
   timer  prints each time that this core woke it late: when it was due, and when it woke
 
 Example: taskset -c 2 tools/outside/witness.py timer
@@ -10,6 +11,7 @@ Example: taskset -c 2 tools/outside/witness.py timer
 import contextlib
 import gc
 import os
+import select
 import socket
 import struct
 import sys
@@ -26,20 +28,25 @@ def now_us() -> int:
 
 def base() -> None:
     offset_us = max(now_us() - time.time_ns() // 1000 for _ in range(1000))
-    with socket.socket(type=socket.SOCK_DGRAM) as port:
+    udp, unix = (socket.socket(family, socket.SOCK_DGRAM)
+                 for family in (socket.AF_INET, socket.AF_UNIX))
+    for port in udp, unix:
         port.setsockopt(socket.SOL_SOCKET, SO_TIMESTAMPNS, 1)
         port.setsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF, 1 << 24)
-        port.bind(("127.0.0.1", 0))
-        print(port.getsockname()[1], flush=True)
-        while True:
-            message, [(_, _, stamp)], _, sender = port.recvmsg(200, 64)
-            if not message:
-                return
-            seconds, nanoseconds = struct.unpack("=qq", stamp)
-            line = f"{seconds * 1_000_000 + nanoseconds // 1000 + offset_us} {message.decode()}"
-            print(line)
-            if message.split()[1] == b"0":  # A command's echo stands in for the encoders.
-                port.sendto(line.encode(), sender)
+    udp.bind(("127.0.0.1", 0))
+    unix.bind(f"\0leash-base-{udp.getsockname()[1]}")
+    print(udp.getsockname()[1], flush=True)
+    while True:
+        port = select.select([udp, unix], [], [])[0][0]
+        message, [(_, _, stamp)], _, sender = port.recvmsg(200, 64)
+        if not message:
+            return
+        seconds, nanoseconds = struct.unpack("=qq", stamp)
+        line = f"{seconds * 1_000_000 + nanoseconds // 1000 + offset_us} {message.decode()}"
+        print(line)
+        if message.split()[1] == b"0":  # A command's echo stands in for the encoders.
+            with contextlib.suppress(OSError):  # The robot is frozen or dead.
+                port.sendto(line.encode(), socket.MSG_DONTWAIT, sender)
 
 
 def timer() -> None:

@@ -82,6 +82,18 @@ RobotConfig read_robot_config(config::Table root) {
   return config;
 }
 
+RobotConfig read_timeout_robot_config(config::Table root) {
+  RobotConfig config = read_robot_config(root);
+  config::Table limits = root.table("limits");
+  if (limits.has("base_timeout_ms") && config.options.limits.base_timeout == 0ms) {
+    limits.refuse(
+        "base_timeout_ms",
+        "cannot be 0, since a command to this base carries no deadline; set the base's own "
+        "timeout (on ROS, often cmd_vel_timeout) to about 40 ms, and write that here");
+  }
+  return config;
+}
+
 RobotConfig read_deadline_robot_config(config::Table root) {
   RobotConfig config{.membership = read_membership(root, wire::Role::kRobot)};
   RobotOptions& options = config.options;

@@ -87,7 +87,8 @@ def descriptor_base(fd: int | _HasFileno, format: str = ..., *, obeys_deadlines:
     """Native code writes each command to a serial port, a socket or a pipe.
 
     `format` has the fields linear_m_s, angular_rad_s, valid_for_us, valid_until_us and
-    accept_by_us. Unless the controller obeys the last two, the config must state base_timeout_ms.
+    accept_by_us. Unless the controller obeys the last two, the config must state base_timeout_ms,
+    and `fd` must be a serial port, a pipe or a Unix socket. A device must be non-blocking.
     """
 
 def deadline_base(send: Callable[[MotorCommand], object], *, rest_speed: float = ...,

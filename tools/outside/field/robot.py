@@ -28,7 +28,7 @@ def speed_now() -> float:
     with contextlib.suppress(BlockingIOError):
         while True:
             at_us, _, _, v, _, until_us, accept_by_us = map(
-                float, port.recv(200, socket.MSG_DONTWAIT).split())
+                float, wheels.recv(200, socket.MSG_DONTWAIT).split())
             if timeout_s or at_us <= accept_by_us:
                 held, lapses = v, at_us / 1e6 + timeout_s if timeout_s else until_us / 1e6
     return math.copysign(max(0, abs(held) - BRAKE * max(0, leash.now() - lapses)), held)
@@ -37,12 +37,17 @@ def speed_now() -> float:
 index, timeout_s = int(sys.argv[2]), int(sys.argv[4]) / 1000
 port, rng, held, lapses = socket.socket(type=socket.SOCK_DGRAM), random.Random(index), 0.0, 0.0
 port.connect(("127.0.0.1", int(sys.argv[3])))
+wheels = port
+if timeout_s:  # Leash must see such a base take each command, which UDP does not show.
+    wheels = socket.socket(socket.AF_UNIX, socket.SOCK_DGRAM)
+    wheels.bind("")
+    wheels.connect(f"\0leash-base-{sys.argv[3]}")
 signal.signal(signal.SIGTERM, lambda *_: sys.exit())
 if sys.argv[5] == "callback":
     base = leash.deadline_base(lambda command: tell(
         COMMAND, command.linear_m_s, command.angular_rad_s, command.valid_until, command.accept_by))
 else:
-    base = leash.descriptor_base(port, f"{index} {COMMAND} " + (
+    base = leash.descriptor_base(wheels, f"{index} {COMMAND} " + (
         "{linear_m_s:.6f} {angular_rad_s:.6f} {valid_until_us} {accept_by_us}"),
         obeys_deadlines=not timeout_s)
 

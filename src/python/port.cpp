@@ -1,0 +1,77 @@
+#include "python/port.h"
+
+#include <fcntl.h>
+#include <linux/major.h>
+#include <sys/ioctl.h>
+#include <sys/socket.h>
+#include <sys/stat.h>
+#include <sys/sysmacros.h>
+#include <unistd.h>
+
+#include <algorithm>
+#include <cerrno>
+#include <stdexcept>
+#include <system_error>
+
+namespace leash::python {
+namespace {
+
+bool is_unix_socket(int fd) {
+  int domain = 0;
+  socklen_t size = sizeof domain;
+  return getsockopt(fd, SOL_SOCKET, SO_DOMAIN, &domain, &size) == 0 && domain == AF_UNIX;
+}
+
+// /dev/ptmx, which every pty's master is, and /dev/tty have TTYAUX_MAJOR.
+bool is_serial_port(int fd, dev_t device) {
+  return isatty(fd) == 1 && major(device) != TTYAUX_MAJOR &&
+         major(device) != UNIX98_PTY_SLAVE_MAJOR;
+}
+
+}  // namespace
+
+Port::Port(int fd) {
+  struct stat file {};
+  const int flags = fcntl(fd, F_GETFL);
+  if (fstat(fd, &file) != 0 || S_ISREG(file.st_mode) || S_ISBLK(file.st_mode) ||
+      (flags & O_ACCMODE) == O_RDONLY) {
+    throw std::invalid_argument("fd must be a device, a socket or a pipe that is open for writing");
+  }
+  is_pipe_ = S_ISFIFO(file.st_mode);
+  is_socket_ = S_ISSOCK(file.st_mode);
+  // Setting the flag here would change the program's own reads. A drained pipe has room.
+  if (!is_pipe_ && !is_socket_ && (flags & O_NONBLOCK) == 0) {
+    throw std::invalid_argument(
+        "a write to this device could block the motor loop; open it with O_NONBLOCK, as pyserial "
+        "does, or call os.set_blocking(fd, False)");
+  }
+  shows_delivery_ = is_pipe_ || is_unix_socket(fd) || is_serial_port(fd, file.st_rdev);
+  fd_ = fcntl(fd, F_DUPFD_CLOEXEC, 0);
+  if (fd_ < 0) throw std::system_error(errno, std::generic_category(), "cannot duplicate fd");
+}
+
+Port::~Port() { close(fd_); }
+
+bool Port::drained() const noexcept {
+  int queued = 0;
+  return shows_delivery_ && ioctl(fd_, is_pipe_ ? FIONREAD : TIOCOUTQ, &queued) == 0 && queued == 0;
+}
+
+bool Port::write(std::string_view text) noexcept {
+  if (!unsent_.empty()) put_unsent();
+  if (!unsent_.empty() || text.size() > text_.size()) return false;
+  unsent_ = {text_.data(), std::ranges::copy(text, text_.data()).out};
+  put_unsent();
+  const bool whole = unsent_.empty();
+  if (unsent_.size() == text.size()) unsent_ = {};
+  return whole;
+}
+
+void Port::put_unsent() noexcept {
+  const ssize_t taken = is_socket_
+                            ? send(fd_, unsent_.data(), unsent_.size(), MSG_DONTWAIT | MSG_NOSIGNAL)
+                            : ::write(fd_, unsent_.data(), unsent_.size());
+  if (taken > 0) unsent_.remove_prefix(taken);
+}
+
+}  // namespace leash::python

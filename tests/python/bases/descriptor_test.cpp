@@ -1,0 +1,159 @@
+// The native side of descriptor_base, on real descriptors and with no interpreter.
+#include <arpa/inet.h>
+#include <fcntl.h>
+#include <gmock/gmock.h>
+#include <poll.h>
+#include <pty.h>
+#include <sys/socket.h>
+
+#include <array>
+#include <sstream>
+#include <string>
+#include <thread>
+
+#include "python/base.h"
+
+namespace leash::python {
+namespace {
+
+using namespace std::chrono_literals;
+using testing::HasSubstr;
+using testing::ThrowsMessage;
+
+constexpr const char* kFormat = "{linear_m_s:.1f} {valid_until_us} {accept_by_us}\n";
+
+class Descriptor : public testing::Test {
+ protected:
+  ~Descriptor() override { close_ends(); }
+
+  void close_ends() {
+    for (int& end : ends) close(std::exchange(end, -1));
+  }
+
+  void open_pty(int flags) {
+    ASSERT_EQ(openpty(ends.data(), &ends[1], nullptr, nullptr, nullptr), 0);
+    for (const int end : ends) fcntl(end, F_SETFL, flags);
+  }
+
+  void open_loopback(int type) {
+    sockaddr_in at{.sin_family = AF_INET, .sin_addr = {htonl(INADDR_LOOPBACK)}};
+    auto* address = reinterpret_cast<sockaddr*>(&at);
+    socklen_t size = sizeof at;
+    ends = {socket(AF_INET, type, 0), socket(AF_INET, type, 0)};
+    ASSERT_EQ(bind(ends[0], address, size), 0);
+    getsockname(ends[0], address, &size);
+    listen(ends[0], 1);
+    ASSERT_EQ(connect(ends[1], address, size), 0);
+    if (type == SOCK_STREAM) close(std::exchange(ends[0], accept(ends[0], nullptr, nullptr)));
+  }
+
+  // All that comes, until the controller's end has been silent for that long.
+  std::string take(std::chrono::milliseconds silence = 0ms) {
+    std::string text;
+    std::array<char, 4096> bytes{};
+    for (pollfd end{ends[0], POLLIN}; poll(&end, 1, static_cast<int>(silence.count())) == 1;) {
+      text.append(bytes.data(), read(ends[0], bytes.data(), bytes.size()));
+    }
+    return text;
+  }
+
+  static MotorCommand due_in(RobotClock::duration time) {
+    return {0.5, 0, RobotClock::now() + time, RobotClock::now() + time};
+  }
+
+  std::array<int, 2> ends{-1, -1};  // The controller's, and the robot's.
+};
+
+TEST_F(Descriptor, OneWhoseQueueCannotBeSeenNeedsAControllerThatObeysDeadlines) {
+  const auto check = [](int fd) {
+    EXPECT_THAT([&] { const DescriptorBase base(fd, kFormat, false, {}); },
+                ThrowsMessage<std::invalid_argument>(HasSubstr("obeys_deadlines=True")));
+    EXPECT_NO_THROW(const DescriptorBase base(fd, kFormat, true, {}));
+  };
+  open_pty(O_NONBLOCK);
+  check(ends[0]);
+  check(ends[1]);
+  for (const int type : {SOCK_DGRAM, SOCK_STREAM}) {
+    close_ends();
+    open_loopback(type);
+    check(ends[1]);
+  }
+}
+
+TEST_F(Descriptor, OnlyOneCommandWaitsForAStalledReader) {
+  for (const int type : {0, int{SOCK_DGRAM}, int{SOCK_STREAM}}) {
+    close_ends();
+    ASSERT_EQ(type == 0 ? pipe(ends.data()) : socketpair(AF_UNIX, type, 0, ends.data()), 0);
+    DescriptorBase base(ends[1], kFormat, false, {});
+    MotorCommand command = due_in(500ms);
+    for (int i = 0; i < 5; ++i) {
+      base.send(command = due_in(500ms));
+      EXPECT_GT(base.left_at(), command.accept_by) << type;
+    }
+    EXPECT_EQ(std::ranges::count(take(), '\n'), 1) << type;
+    base.send(command = due_in(1h));
+    take();
+    EXPECT_LE(base.left_at(), command.accept_by) << type;
+  }
+}
+
+TEST_F(Descriptor, ACommandThatLeavesAfterItsDeadlineIsLateThoughItHasGoneByTheNextTick) {
+  ASSERT_EQ(pipe(ends.data()), 0);
+  DescriptorBase base(ends[1], kFormat, true, {});
+  const MotorCommand command = due_in(200ms);
+  base.send(command);
+  std::this_thread::sleep_for(201ms);
+  take();
+  EXPECT_GT(base.left_at(), command.accept_by);
+}
+
+TEST_F(Descriptor, ACommandThatLeftInTimeIsNotLateThoughTheNextTickIs) {
+  ASSERT_EQ(pipe(ends.data()), 0);
+  DescriptorBase base(ends[1], kFormat, true, {});
+  const MotorCommand command = due_in(1s);
+  base.send(command);
+  EXPECT_NE(take(), "");
+  std::this_thread::sleep_for(1001ms);
+  EXPECT_LE(base.left_at(), command.accept_by);
+}
+
+TEST_F(Descriptor, TcpDoesNotWaitForAcknowledgements) {
+  open_loopback(SOCK_STREAM);
+  DescriptorBase base(ends[1], kFormat, true, {});
+  for (int i = 0; i < 100; ++i) {
+    const MotorCommand command = due_in(1h);
+    base.send(command);
+    ASSERT_LE(base.left_at(), command.accept_by) << i;
+    take();
+    ASSERT_EQ(write(ends[0], "odometry", 8), 8);  // A peer that answers puts them off.
+  }
+}
+
+TEST_F(Descriptor, ADeviceThatCouldBlockIsRefused) {
+  open_pty(0);
+  EXPECT_THAT([&] { const DescriptorBase base(ends[1], kFormat, true, {}); },
+              ThrowsMessage<std::invalid_argument>(HasSubstr("O_NONBLOCK")));
+}
+
+TEST_F(Descriptor, AFullQueueNeitherBlocksNorTearsACommand) {
+  for (const bool pty : {true, false}) {
+    close_ends();
+    pty ? open_pty(O_NONBLOCK) : open_loopback(SOCK_STREAM);
+    DescriptorBase base(ends[1], kFormat, true, {});
+    const MotorCommand command = due_in(1h);
+    std::string text;
+    for (int round = 0; round < 3; ++round) {
+      do base.send(command);
+      while (base.left_at() <= command.accept_by);
+      text += take(100ms);
+    }
+    std::istringstream lines(text.substr(0, text.rfind('\n')));
+    std::string first;
+    std::getline(lines, first);
+    EXPECT_THAT(first, testing::MatchesRegex("0.5 [0-9]+ [0-9]+\r?"));
+    for (std::string line; std::getline(lines, line);) ASSERT_EQ(line, first);
+  }
+}
+
+}  // namespace
+}  // namespace leash::python
