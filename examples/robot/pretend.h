@@ -39,7 +39,7 @@ class Wheels final : public leash::DeadlineMotorBase {
   }
 
  private:
-  std::atomic<leash::RobotClock::time_point> valid_until_{};
+  std::atomic<leash::RobotClock::time_point> valid_until_;
   std::atomic<double> x_ = 0, y_ = 0, yaw_ = 0, v_ = 0, w_ = 0;
 };
 
