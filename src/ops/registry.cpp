@@ -154,17 +154,19 @@ void Registry::forget(const States& states, bool partial) {
   for (const RelayState& relay : states.relays()) answered.insert(relay.name());
   const std::set<std::string_view> unseen = unseen_relays(states);
   const auto elsewhere = [&](const auto& node, bool was_silent) {
-    if (!partial || node.listed == now_) return false;
+    if (!partial) return false;
     if (answered.contains(node.relay)) return !was_silent && now_ - node.heard > kMoveTakes;
     return unseen.contains(node.relay) && now_ - node.heard > kRelayDropsOut;
   };
   std::erase_if(robots_, [&](const auto& entry) {
     const Robot& robot = entry.second;
+    if (robot.listed == now_) return false;
     return elsewhere(robot, state_of(robot.state) == kUnheard) || now_ - robot.heard > kMissedFor;
   });
   const bool needed = std::ranges::any_of(states.relays(), &RelayState::short_of_slots);
   std::erase_if(servers_, [&](const auto& entry) {
     const Server& server = entry.second;
+    if (server.listed == now_) return false;
     return elsewhere(server, health_of(server.state) == kServerUnheard) ||
            now_ - server.heard > (needed ? kNeededServerMissedFor : kMissedFor);
   });

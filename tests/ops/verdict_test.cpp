@@ -252,6 +252,18 @@ TEST(Sampler, TellsANewcomerOfTheDeadButNotOfThoseThatMoved) {
   EXPECT_EQ(sampler.states().relays(0).lost(0).relay().name(), "b");
 }
 
+TEST(Sampler, OutlivesAPauseThatIsLongerThanItsMemory) {
+  host::RelayHost::Snapshot snapshot{.at = Instant(1h), .view = {.name = "a", .open = true}};
+  snapshot.view.robots = {{.name = "picker", .heard = snapshot.at}};
+  snapshot.view.servers = {{.name = "gpu", .model_version = "v1", .heard = snapshot.at}};
+  Sampler sampler;
+  sampler.take(snapshot);
+  snapshot.at += 2h;  // The relay has yet to sweep them out.
+  sampler.take(snapshot);
+  EXPECT_EQ(sampler.states().relays(0).robots(0).silent_ms(), 2h / 1ms);
+  EXPECT_EQ(sampler.states().relays(0).servers(0).silent_ms(), 2h / 1ms);
+}
+
 TEST(Metrics, GiveHistogramsAndOutcomesForEachVersion) {
   host::RelayHost::Snapshot snapshot;
   snapshot.view.outcomes["v2"].late = 3;
