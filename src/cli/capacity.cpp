@@ -31,6 +31,7 @@ Result<capacity::Question> read_question(const Flags& flags) {
   if (!flags.latencies.path.empty()) {
     auto measured = TRY(capacity::read_latencies(flags.latencies));
     question.latencies_ms = std::move(measured.latencies_ms);
+    question.remarks = std::move(measured.remarks);
     // A file of single calls says nothing of batches.
     if (measured.curve_ms.size() > 1 || question.latencies_ms.empty()) {
       batching.curve_ms = std::move(measured.curve_ms);

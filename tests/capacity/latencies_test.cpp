@@ -68,6 +68,9 @@ TEST(Latencies, ReadAlikeHoweverTheyWereSaved) {
            {"Model latency in s\nlatency_ms\n1250\n310.5\n"},
            {"Calls\n1250\n310.5\n", "ms"},
            {"Calls\na,1250\nb,310.5\n", "ms", "2"},
+           {"call,ms\n#1,1250\n#2,310.5\n"},
+           {"id;ms\na;1250,000\nb;310,500\n"},
+           {"call,ms\n1,1250\nMean,1250\ncall,ms\n2,310.5\nMean,310.5\n"},
            {"a,1250\nb,310.5\n", "ms", "2"}}) {
     const Result<std::vector<double>> ms = read(saved);
     ASSERT_TRUE(ms) << saved.text << ms.error().message;
@@ -92,6 +95,16 @@ TEST(Latencies, AreNeverGuessedOrSkipped) {
            {{"ms\n350 fortnights\n"}, "is no time"},
            {{"ms\n1,250\n"}, "thousands or decimals"},
            {{"id;ms\na;1.250\nb;310,5\n"}, "calls.csv:3: beside decimal commas"},
+           {{"id;ms\na;134\nb;1.250\n"}, "calls.csv:3: the mark in \"1.250\""},
+           {{"id;ms\na;1,250\nb;1,300\n"}, "calls.csv:2: the mark in \"1,250\""},
+           {{"ms\n134\n12.500\n"}, "thousands or decimals"},
+           {{"timeout\n200\ntimeout\n", "ms"}, "calls.csv:1: \"timeout\" is no time"},
+           {{"dropped\n200\ndropped\n", "ms"}, "calls.csv:3: \"dropped\" is no time"},
+           {{"ms\n200\n\"\"\n"}, "calls.csv:3: \"\" is no time"},
+           {{"ms\n200\n#N/A\n"}, "calls.csv:3: \"#N/A\" is no time"},
+           {{"#DIV/0!\n200\n", "ms"}, "calls.csv:1: \"#DIV/0!\" is no time"},
+           {{"batch,ms\n1,70\n8,150\n128,1600\n"}, "calls.csv:4: a batch size must"},
+           {{"frames,ms\n1,70\n,150\n"}, "calls.csv:3: a batch size must"},
            {{"ms\n-1\n"}, "-1 ms is not from"},
            {{"1767225600\n", "s"}, "are the column and the unit right"},
            {{"queue_ms,infer_ms\n1,350\n"}, "--column with one of: queue_ms, infer_ms"},
@@ -111,6 +124,26 @@ TEST(Latencies, AreNeverGuessedOrSkipped) {
 TEST(Latencies, LeaveOutASumThatHasNoLabel) {
   EXPECT_THAT(read({"ms\n300\n310\n320\n330\n1260\n"}).value(), ElementsAre(300, 310, 320, 330));
   EXPECT_THAT(read({"ms\n300\n310\n320\n330\n1300\n"}).value(), testing::Contains(1300));
+}
+
+TEST(Latencies, KeepCallsWhoseLabelsReadLikeTotals) {
+  for (const std::string label : {"P100", "p99", "count the boxes", "max", "total recall"}) {
+    const std::string two = "T4,200\n" + label + ",900\n";
+    const Measured calls = measured({"on,ms\n" + two + two}).value();
+    EXPECT_THAT(calls.latencies_ms, ElementsAre(200, 200, 900, 900)) << label;
+    EXPECT_THAT(calls.remarks, testing::IsEmpty()) << label;
+  }
+}
+
+TEST(Latencies, SayWhatTheyLeftOut) {
+  const auto remarks = [](const Saved& saved) { return measured(saved).value().remarks; };
+  EXPECT_THAT(remarks({"on,ms\na,200\nb,300\nTotal,500\np99,300\n"}),
+              ElementsAre(HasSubstr("2 rows, from line 4")));
+  EXPECT_THAT(remarks({"ms\n300\n310\n320\n330\n1260\n"}),
+              ElementsAre(HasSubstr("1 row, from line 6")));
+  EXPECT_THAT(remarks({"dropped\n300\n", "ms"}), ElementsAre(HasSubstr("\"dropped\" on line 1")));
+  EXPECT_THAT(remarks({"batch,ms\n0,80\n1,90\n1,90\n"}),
+              ElementsAre(HasSubstr("number the batches")));
 }
 
 TEST(Latencies, OfBatchesGiveACurveAndTheSpreadOfOneFrame) {

@@ -21,6 +21,19 @@ TEST(Sample, OfASmallFleetIsThatFleet) {
   EXPECT_EQ(sample.limits.expire_after, 1500ms);
 }
 
+TEST(Sample, HasTheAskedExpiryInEveryGroup) {
+  const auto fleet = lab::parse_scenario("robots.limits.expire_after_ms = 900").value();
+  EXPECT_EQ(sample_of(fleet, 200).robots[0].limits.expire_after, 1500ms);
+}
+
+TEST(Sample, KeepsEnoughSlotsForEachPinnedVersion) {
+  const auto fleet = lab::parse_scenario(R"(
+    robots = [{name = "a", count = 500, model_version = "1"}, {name = "b", count = 500, model_version = "2"}]
+    servers = [{name = "x", count = 250, model_version = "1"}, {name = "y", count = 250, model_version = "2"}])")
+                         .value();
+  EXPECT_THAT(sample_shape(fleet, 500, false).servers, ElementsAre(80, 80));
+}
+
 TEST(Sample, TakesAMeasuredCurveInPlaceOfItsOwn) {
   const auto fleet = lab::parse_scenario("servers = {batch = 16, batch_cost = 1}").value();
   const auto curve = parse_call_times({"1=70", "3 = 105 ms"}).and_then(curve_through).value();

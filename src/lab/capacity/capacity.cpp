@@ -19,6 +19,7 @@
 #include "lab/records/scratch.h"
 #include "lab/scenario/scenario.h"
 #include "lab/sim/simulate.h"
+#include "relay/cluster/cells.h"
 
 namespace leash::capacity {
 namespace {
@@ -29,12 +30,15 @@ constexpr Duration kSteadyShare = 30s;
 // A handful of robots must run for longer to end enough trips.
 constexpr double kLeastRobotSeconds = 1000;
 
-// Whether one minute of the scenario is like another: no fault, late start or dwelling.
+// Whether one minute of the scenario is like another: no fault, late start, reload or dwelling.
 bool is_steady(const lab::Scenario& fleet) {
   const auto dwells = [](const lab::RobotGroup& group) { return group.dwell_s.high > 0; };
   const auto starts_late = [](const lab::Node& node) { return node.start_at > 0s; };
-  return fleet.timeline.empty() && fleet.ambushes.empty() &&
-         std::ranges::none_of(fleet.robots, dwells) &&
+  const auto changes = [](const lab::ServerGroup& group) {
+    return group.flaws.reload_at > 0s || group.flaws.failing_from > 0s;
+  };
+  return fleet.timeline.empty() && std::ranges::none_of(fleet.servers, changes) &&
+         fleet.ambushes.empty() && std::ranges::none_of(fleet.robots, dwells) &&
          std::ranges::none_of(fleet.nodes, starts_late);
 }
 
@@ -114,7 +118,7 @@ std::int64_t server_count(const lab::Scenario& fleet) {
 std::int64_t ample_pool(const lab::Scenario& fleet) {
   double slots = 0;
   for (const lab::RobotGroup& group : fleet.robots) {
-    slots += group.nodes.size() * group.camera_fps * to_seconds(fleet.limits.accept_within);
+    slots += group.nodes.size() * group.camera_fps * to_seconds(group.limits.accept_within);
   }
   const double slots_each =
       static_cast<double>(fleet.slot_count()) / static_cast<double>(server_count(fleet));
@@ -141,9 +145,28 @@ Result<AtExpiry> answer_at(Duration expiry, const Question& question, Prober& pr
   return at;
 }
 
+std::set<Duration> own_expiries(const lab::Scenario& fleet) {
+  std::set<Duration> expiries;
+  for (const lab::RobotGroup& group : fleet.robots) expiries.insert(group.limits.expire_after);
+  return expiries;
+}
+
 std::vector<std::string> remarks_on(const Answer& answer) {
   const Question& question = answer.question;
-  std::vector<std::string> remarks;
+  std::vector<std::string> remarks = question.remarks;
+  if (own_expiries(question.fleet).size() > 1) {
+    remarks.emplace_back(
+        "Each answer gives every group the same expiry; for their mix, use leash sim.");
+  }
+  const auto strikes_relays = [&](const lab::Fault& fault) {
+    return question.fleet.relays.nodes.contains(fault.target.first);
+  };
+  if (question.fleet.robot_count() > relay::kCellRobots &&
+      std::ranges::any_of(question.fleet.faults, strikes_relays)) {
+    remarks.emplace_back(
+        "Several relays steer this fleet, but fewer steer its sample, so the faults of relays may "
+        "cost less than this says; use leash sim.");
+  }
   if (question.fleet.duration > kLongestProbe && !is_steady(question.fleet)) {
     remarks.push_back(
         fmt::format("Only the first {} s of duration_s were simulated.", kLongestProbe / 1s));
@@ -192,8 +215,9 @@ Result<Answer> answer(Question question, int jobs) {
   Answer answer{std::move(question)};
   Prober prober(answer.question.fleet, jobs);
   std::vector<std::future<Result<AtExpiry>>> searches;
-  for (const Duration expiry :
-       std::set<Duration>{500ms, 1500ms, answer.question.fleet.limits.expire_after}) {
+  std::set<Duration> expiries = own_expiries(answer.question.fleet);
+  expiries.insert({500ms, 1500ms});
+  for (const Duration expiry : expiries) {
     searches.push_back(std::async(std::launch::async, answer_at, expiry, std::cref(answer.question),
                                   std::ref(prober)));
   }

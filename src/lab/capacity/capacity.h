@@ -19,6 +19,7 @@ struct Question {
   std::vector<std::int64_t> pools;   // In servers. Empty: the fleet's own.
   double fresh_share = 0.9;          // The wanted one.
   Batching batching;
+  std::vector<std::string> remarks;  // On how its input was read.
 };
 
 struct AtExpiry {

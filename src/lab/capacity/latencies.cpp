@@ -13,6 +13,7 @@
 #include <numeric>
 #include <optional>
 #include <regex>
+#include <set>
 #include <tuple>
 
 #include "base/try.h"
@@ -96,6 +97,9 @@ Result<Reading> read_cell(std::string cell, char separator) {
 
 // A cell like "1,234" is data, though it may be refused later.
 bool is_header(const Cells& row) {
+  static const std::regex kFailure(
+      R"((time[d _-]*out|error|fail(ed|ure)?|n/?a|null|none)\b.*|#[^ ]*|)", std::regex::icase);
+  if (row.size() == 1 && std::regex_match(row[0].substr(0, kLongestCell), kFailure)) return false;
   return std::ranges::none_of(
       row, [](const std::string& cell) { return read_cell(cell, ',').has_value(); });
 }
@@ -138,8 +142,9 @@ bool find_table(Sheet& sheet, const std::string& wanted) {
   return true;
 }
 
-// A total, a mean or the like, as spreadsheets add them: its only words are such a label.
-bool is_summary(const Cells& row) {
+// Of a total, a mean or the like, as spreadsheets add them: a row whose only words are such a
+// label.
+std::optional<std::string> summary_label(const Cells& row) {
   static const std::regex kLabel(
       R"((.* )?(sub-?)?tota+l[es]?( \D*)?|(sum|summe|somme|suma|gesamt\w*|ergebnis|average|avg|mean|)"
       R"(median|mittelwert|moyenne|m(in|ax)(imum)?|count|std ?(dev)?|p\d\d+(\.\d+)?)( \D*)?)",
@@ -148,17 +153,12 @@ bool is_summary(const Cells& row) {
     return !cell.empty() && std::isdigit(static_cast<unsigned char>(cell.front())) == 0;
   };
   const auto label = std::ranges::find_if(row, words);
-  if (label == row.end() || std::any_of(label + 1, row.end(), words)) return false;
-  return std::regex_match(label->substr(0, std::min(label->find(':'), kLongestCell)), kLabel);
+  if (label == row.end() || std::any_of(label + 1, row.end(), words)) return std::nullopt;
+  std::string text = label->substr(0, std::min(label->find(':'), kLongestCell));
+  return std::regex_match(text, kLabel) ? std::optional(std::move(text)) : std::nullopt;
 }
 
-// A sum under a column needs no label.
-void drop_sum(std::vector<double>& ms) {
-  constexpr std::size_t kFewestTerms = 3;
-  if (ms.size() <= kFewestTerms) return;
-  const double sum = std::reduce(ms.begin(), ms.end() - 1);
-  if (std::abs(ms.back() - sum) <= 1e-3 * sum) ms.pop_back();
-}
+bool is_sum(double ms, double sum) { return std::abs(ms - sum) <= 1e-3 * sum; }
 
 Result<std::size_t> choose_column(const Cells& headings, std::size_t width,
                                   const std::string& wanted) {
@@ -186,22 +186,19 @@ Result<std::size_t> choose_column(const Cells& headings, std::size_t width,
 }
 
 // `stated_ms` is the unit of the column or of the flag, or zero.
-Result<double> read_latency(const Sheet& sheet, std::size_t column, double stated_ms) {
-  const std::string cell = column < sheet.cells().size() ? sheet.cells()[column] : "";
-  const Reading reading = TRY(read_cell(cell, sheet.separator()));
+Result<double> read_ms(const std::string& cell, char separator, double stated_ms) {
+  const Reading reading = TRY(read_cell(cell, separator));
   if (!std::isfinite(reading.value)) return no_time(cell);
   const double unit_ms = reading.unit_ms > 0 ? reading.unit_ms : stated_ms;
   if (unit_ms == 0)
     return fail("nothing says what unit {} is in; give --unit ms, s, us or ns", cell);
-  const double ms = reading.value * unit_ms;
-  if (ms >= lab::kModelMs.low && ms <= lab::kModelMs.high) return ms;
-  return fail("{:g} ms is not from {} to {} ms; are the column and the unit right?", ms,
-              lab::kModelMs.low, lab::kModelMs.high);
+  return reading.value * unit_ms;
 }
 
 struct Calls {
   std::vector<double> ms;
   std::vector<int> frames;  // As many, or else the file does not give them.
+  std::vector<std::string> remarks;
 };
 
 bool names_a_batch_size(const std::string& heading) {
@@ -209,15 +206,9 @@ bool names_a_batch_size(const std::string& heading) {
   return std::regex_match(heading.substr(0, kLongestCell), kWords);
 }
 
-std::optional<int> batch_size_in(const Cells& cells, std::size_t column) {
-  if (column >= cells.size()) return std::nullopt;
-  const double size = read_cell(cells[column], ',').value_or(Reading{}).value;
-  if (!(size >= 1 && size <= lab::kMaxBatch) || size != std::floor(size)) return std::nullopt;
-  return static_cast<int>(size);
-}
-
 Result<Measured> scaled_to_one_frame(Calls calls) {
-  if (calls.frames.size() < calls.ms.size()) return Measured{std::move(calls.ms)};
+  if (calls.frames.size() < calls.ms.size())
+    return Measured{std::move(calls.ms), {}, std::move(calls.remarks)};
   std::map<int, std::vector<double>> by_size;
   for (std::size_t i = 0; i < calls.ms.size(); ++i) by_size[calls.frames[i]].push_back(calls.ms[i]);
   CallTimes medians;
@@ -231,51 +222,203 @@ Result<Measured> scaled_to_one_frame(Calls calls) {
   }
   // One time for each size tells nothing of the spread.
   if (calls.ms.size() == medians.size()) calls.ms.clear();
-  return Measured{std::move(calls.ms), std::move(curve)};
+  return Measured{std::move(calls.ms), std::move(curve), std::move(calls.remarks)};
 }
 
-// An Error is about the sheet's current row.
-Result<Calls> read_rows(Sheet& sheet, const LatencyFile& file) {
-  const Cells headings = is_header(sheet.cells()) ? sheet.cells() : Cells{};
-  const std::size_t width = sheet.cells().size();
-  const std::size_t column = TRY(choose_column(headings, width, file.column));
-  const double headed_ms = headings.empty() ? 0 : unit_in(headings[column]);
-  const double flagged_ms = unit_named(file.unit);
-  if (headed_ms > 0 && flagged_ms > 0 && headed_ms != flagged_ms) {
-    return fail("the heading \"{:.100}\" gives another unit than --unit {}; mend one of them",
-                headings[column], file.unit);
-  }
-  const auto sizes = static_cast<std::size_t>(std::ranges::find_if(headings, names_a_batch_size) -
-                                              headings.begin());
-  Calls calls;
-  bool has_decimal_comma = false;
-  bool has_point = false;
-  for (bool more = headings.empty() || sheet.next(); more; more = sheet.next()) {
-    const Cells& cells = sheet.cells();
-    if (sheet.unclosed()) return fail("a quote opens here and never closes");
-    if (cells == headings) continue;  // Files that were joined.
-    if (is_summary(cells)) continue;
-    if (cells.size() > width && !cells[width].empty()) {
-      return fail("this row has more cells than the first; put quotes round a cell that holds '{}'",
-                  sheet.separator());
+struct Row {
+  std::size_t line = 0;
+  std::string time;
+  std::string frames;
+  std::optional<std::string> label;  // If it reads like a summary.
+};
+
+// Tells a table's calls from its summaries. An Error is about line().
+class Table {
+ public:
+  // `sizes` is the heading of the batch sizes, or empty.
+  Table(char separator, double stated_ms, std::string sizes)
+      : separator_(separator), stated_ms_(stated_ms), sizes_(std::move(sizes)) {}
+
+  [[nodiscard]] std::size_t line() const { return line_; }
+
+  // A summary ends its table, or is the sum of the calls above it. Otherwise the label is a call's.
+  Result<> add(Row row) {
+    constexpr std::size_t kMostSummaries = 100;
+    if (row.label && !calls_labels_.contains(*row.label) && held_.size() < kMostSummaries) {
+      held_.push_back(std::move(row));
+      return {};
     }
-    calls.ms.push_back(TRY(read_latency(sheet, column, std::max(headed_ms, flagged_ms))));
-    if (sizes < headings.size()) {
-      const std::optional<int> frames = batch_size_in(cells, sizes);
-      if (frames) calls.frames.push_back(*frames);
-      // A bare "batch" may number the batches.
-      if (!frames && boost::icontains(headings[sizes], "size")) {
-        return fail("a batch size must be a whole number from 1 to {}", lab::kMaxBatch);
+    for (const Row& held : std::exchange(held_, {})) {
+      if (is_sum(read_ms(held.time, separator_, stated_ms_).value_or(-1), subtotal_)) {
+        leave_out(held.line);
+        subtotal_ = 0;
+      } else {
+        calls_labels_.insert(*held.label);
+        TRY(add_call(held));
       }
     }
-    const std::string& cell = cells[column];
-    if (cell.find('.') == cell.npos && cell.find(',') != cell.npos) has_decimal_comma = true;
-    if (cell.find('.') != cell.npos) has_point = true;
-    if (sheet.separator() == ';' && has_decimal_comma && has_point) {
-      return fail("beside decimal commas, a point may mark thousands; write numbers like 1234,5");
+    return add_call(row);
+  }
+
+  // Another may follow, if files were joined.
+  void end() {
+    for (const Row& held : std::exchange(held_, {})) leave_out(held.line);
+    subtotal_ = 0;
+  }
+
+  Result<Calls> finish() {
+    end();
+    // A sum under a column needs no label.
+    constexpr std::size_t kFewestTerms = 3;
+    std::vector<double>& ms = calls_.ms;
+    if (calls_.frames.size() < ms.size() && ms.size() > kFewestTerms &&
+        is_sum(ms.back(), std::reduce(ms.begin(), ms.end() - 1))) {
+      ms.pop_back();
+      leave_out(line_);
+    }
+    if (doubtful_ && !shows_decimals_ && (has_whole_ || has_implausible_)) {
+      line_ = doubtful_->line;
+      return fail("the mark in \"{}\" may be for thousands or decimals; write numbers like 1234.5",
+                  doubtful_->time);
+    }
+    if (bad_size_at_ && (!counts_up_ || boost::icontains(sizes_, "size"))) {
+      line_ = *bad_size_at_;
+      return fail("a batch size must be a whole number from 1 to {}", lab::kMaxBatch);
+    }
+    if (bad_size_at_) {
+      calls_.remarks.push_back(fmt::format(
+          "The column \"{}\" was taken to number the batches, and each time as one frame's.",
+          sizes_));
+    }
+    if (left_out_ > 0) {
+      calls_.remarks.push_back(
+          fmt::format("Left out as totals or the like: {} row{}, from line {}.", left_out_,
+                      left_out_ == 1 ? "" : "s", first_left_out_));
+    }
+    return std::move(calls_);
+  }
+
+ private:
+  Result<> add_call(const Row& row) {
+    line_ = row.line;
+    const double ms = TRY(read_ms(row.time, separator_, stated_ms_));
+    if (!(ms >= lab::kModelMs.low && ms <= lab::kModelMs.high)) {
+      return fail("{:g} ms is not from {} to {} ms; are the column and the unit right?", ms,
+                  lab::kModelMs.low, lab::kModelMs.high);
+    }
+    calls_.ms.push_back(ms);
+    subtotal_ += ms;
+    if (!sizes_.empty())
+      note_size(read_cell(row.frames, ',').value_or(Reading{.value = NAN}).value);
+    return separator_ == ',' ? Result<>() : note_marks(row, ms);
+  }
+
+  void note_size(double size) {
+    counts_up_ &= calls_.ms.size() == 1 || size == last_size_ || size == last_size_ + 1;
+    last_size_ = size;
+    if (size >= 1 && size <= lab::kMaxBatch && size == std::floor(size)) {
+      calls_.frames.push_back(static_cast<int>(size));
+    } else if (!bad_size_at_) {
+      bad_size_at_ = line_;
     }
   }
-  if (calls.frames.size() < calls.ms.size()) drop_sum(calls.ms);
+
+  // Where commas do not divide the cells, either mark may stand for thousands.
+  Result<> note_marks(const Row& row, double ms) {
+    static const std::regex kLikeThousands(R"([1-9]\d{0,2}[.,]\d{3}[^\d.,]*)");
+    constexpr double kImplausibleMs = 10;
+    const bool point = row.time.find('.') != row.time.npos;
+    const bool comma = row.time.find(',') != row.time.npos;
+    has_point_ |= point;
+    has_decimal_comma_ |= comma && !point;
+    if (separator_ == ';' && has_decimal_comma_ && has_point_) {
+      return fail("beside decimal commas, a point may mark thousands; write numbers like 1234,5");
+    }
+    if (!point && !comma) {
+      has_whole_ = true;
+    } else if (shows_decimals_ ||
+               !std::regex_match(row.time.substr(0, kLongestCell), kLikeThousands)) {
+      shows_decimals_ = true;
+    } else {
+      if (!doubtful_) doubtful_ = row;
+      has_implausible_ |= ms < kImplausibleMs;
+    }
+    return {};
+  }
+
+  void leave_out(std::size_t line) {
+    first_left_out_ = left_out_++ == 0 ? line : std::min(first_left_out_, line);
+  }
+
+  char separator_;
+  double stated_ms_;
+  std::string sizes_;
+  std::size_t line_ = 0;
+  Calls calls_;
+
+  std::vector<Row> held_;
+  std::set<std::string> calls_labels_;
+  double subtotal_ = 0;
+  std::size_t left_out_ = 0;
+  std::size_t first_left_out_ = 0;
+
+  std::optional<std::size_t> bad_size_at_;
+  double last_size_ = 0;
+  bool counts_up_ = true;
+
+  std::optional<Row> doubtful_;  // The first whose mark may be for thousands.
+  bool shows_decimals_ = false;
+  bool has_whole_ = false;
+  bool has_implausible_ = false;
+  bool has_point_ = false;
+  bool has_decimal_comma_ = false;
+};
+
+// An Error begins with its line.
+Result<Calls> read_rows(Sheet& sheet, const LatencyFile& file) {
+  const auto on = [](std::size_t line, const Error& error) {
+    return fail("{}: {}", line, error.message);
+  };
+  const Cells headings = is_header(sheet.cells()) ? sheet.cells() : Cells{};
+  const std::size_t first_line = sheet.line();
+  const std::size_t width = sheet.cells().size();
+  const Result<std::size_t> column = choose_column(headings, width, file.column);
+  if (!column) return on(first_line, column.error());
+  const double headed_ms = headings.empty() ? 0 : unit_in(headings[*column]);
+  const double flagged_ms = unit_named(file.unit);
+  if (headed_ms > 0 && flagged_ms > 0 && headed_ms != flagged_ms) {
+    return fail("{}: the heading \"{:.100}\" gives another unit than --unit {}; mend one of them",
+                first_line, headings[*column], file.unit);
+  }
+  // It might be a call that failed, in words that are not known.
+  const bool doubtful = headings.size() == 1 && headed_ms == 0 && !names_a_latency(headings[0]) &&
+                        !boost::iequals(headings[0], file.column);
+  const auto sizes = std::ranges::find_if(headings, names_a_batch_size);
+  Table table(sheet.separator(), std::max(headed_ms, flagged_ms),
+              sizes == headings.end() ? "" : *sizes);
+  for (bool more = headings.empty() || sheet.next(); more; more = sheet.next()) {
+    const Cells& cells = sheet.cells();
+    if (sheet.unclosed()) return fail("{}: a quote opens here and never closes", sheet.line());
+    if (cells == headings && !doubtful) {
+      table.end();
+      continue;
+    }
+    const auto cell = [&](std::size_t at) { return at < cells.size() ? cells[at] : ""; };
+    Row row{sheet.line(), cell(*column), cell(sizes - headings.begin()), summary_label(cells)};
+    if (!cell(width).empty()) {
+      return fail(
+          "{}: this row has more cells than the first; put quotes round a cell that holds '{}'",
+          sheet.line(), sheet.separator());
+    }
+    if (const Result<> added = table.add(std::move(row)); !added)
+      return on(table.line(), added.error());
+  }
+  Result<Calls> calls = table.finish();
+  if (!calls) return on(table.line(), calls.error());
+  if (doubtful) {
+    calls->remarks.push_back(
+        fmt::format("\"{:.40}\" on line {} was taken for a heading.", headings[0], first_line));
+  }
   return calls;
 }
 
@@ -285,7 +428,7 @@ Result<Measured> read_latencies(const LatencyFile& file) {
   const std::string name = file.path.string();
   Sheet sheet = TRY(Sheet::load(file.path));
   Result<Calls> calls = find_table(sheet, file.column) ? read_rows(sheet, file) : Calls();
-  if (!calls) return fail("{}:{}: {}", name, sheet.line(), calls.error().message);
+  if (!calls) return fail("{}:{}", name, calls.error().message);
   if (calls->ms.empty()) return fail("{}: it holds no latencies; write one a line", name);
   Result<Measured> measured = scaled_to_one_frame(std::move(*calls));
   if (!measured) return fail("{}: {}", name, measured.error().message);

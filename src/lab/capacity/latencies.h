@@ -36,6 +36,7 @@ struct LatencyFile {
 struct Measured {
   std::vector<double> latencies_ms;  // Sorted, and scaled to calls of one frame.
   std::vector<double> curve_ms;      // Empty, unless the file gives each call's number of frames.
+  std::vector<std::string> remarks;  // On what was left out.
 };
 
 // It guesses no unit and skips no call, for either would size a pool wrong.

@@ -3,6 +3,7 @@
 #include <cmath>
 #include <limits>
 #include <numeric>
+#include <set>
 
 #include "base/time.h"
 #include "lab/capacity/variant.h"
@@ -22,8 +23,9 @@ constexpr double kMostMisplaced = 0.03;
 constexpr double kMostRobots = 2000;
 
 // The share of its time for which a robot that is never kept waiting wants to move.
-double duty_of(const lab::RobotGroup& group, const guard::Limits& limits) {
-  const double trip_s = (group.trip_m.low + group.trip_m.high) * 1e6 / limits.linear.max_per_s;
+double duty_of(const lab::RobotGroup& group) {
+  const double trip_s =
+      (group.trip_m.low + group.trip_m.high) * 1e6 / group.limits.linear.max_per_s;
   return trip_s / (trip_s + group.dwell_s.low + group.dwell_s.high);
 }
 
@@ -104,11 +106,18 @@ std::int64_t worth_of_slot(const lab::ServerGroup& group, Duration expiry) {
   return std::max<std::int64_t>(1, rows * expiry / 2s);
 }
 
+// Each version that robots are pinned to is a pool by itself, and so is the rest.
+double pools_in(const lab::Scenario& fleet) {
+  std::set<std::string_view> pins;
+  for (const lab::RobotGroup& group : fleet.robots) pins.insert(group.model_version);
+  return static_cast<double>(pins.size());
+}
+
 double least_scale(const lab::Scenario& fleet, const Shape& whole, bool ample, Duration expiry) {
   double drivers = 0;
   double variance = 0;
   for (const lab::RobotGroup& group : fleet.robots) {
-    const double duty = duty_of(group, fleet.limits);
+    const double duty = duty_of(group);
     drivers += group.nodes.size() * duty;
     variance += group.nodes.size() * duty * (1 - duty);
   }
@@ -119,8 +128,8 @@ double least_scale(const lab::Scenario& fleet, const Shape& whole, bool ample, D
     slots += static_cast<double>(whole.servers[group] * servers.real_slots() *
                                  worth_of_slot(servers, expiry));
   }
-  return std::max(
-      {kLeastDrivers / drivers, variance / std::pow(kMostSwing * drivers, 2), kLeastSlots / slots});
+  return std::max({kLeastDrivers / drivers, variance / std::pow(kMostSwing * drivers, 2),
+                   kLeastSlots * pools_in(fleet) / slots});
 }
 
 }  // namespace
@@ -144,12 +153,12 @@ Shape sample_shape(const lab::Scenario& fleet, std::int64_t servers, bool ample,
     const double scale = static_cast<double>(count) / robots;
     Shape shape{share_out(count, fleet.robots),
                 share_out(std::max(1LL, std::llround(pool * scale)), fleet.servers), scale};
-    const double off = std::max(
-        {misplaced(whole.robots, shape.robots, scale,
-                   [&](std::size_t group) { return duty_of(fleet.robots[group], fleet.limits); }),
-         misplaced(whole.servers, shape.servers, scale,
-                   [&](std::size_t group) { return fleet.servers[group].real_slots(); }),
-         faults_misplaced(fleet, shape)});
+    const double off =
+        std::max({misplaced(whole.robots, shape.robots, scale,
+                            [&](std::size_t group) { return duty_of(fleet.robots[group]); }),
+                  misplaced(whole.servers, shape.servers, scale,
+                            [&](std::size_t group) { return fleet.servers[group].real_slots(); }),
+                  faults_misplaced(fleet, shape)});
     if (off >= best_off) continue;
     best_off = off;
     best = std::move(shape);

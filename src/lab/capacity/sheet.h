@@ -42,7 +42,7 @@ class Sheet {
     return Sheet(std::move(text));
   }
 
-  // Moves to the next row, past empty ones and those that start with '#'. False at the end.
+  // Moves to the next row, past empty ones and comments. False at the end.
   bool next() {
     while (at_ < text_.size()) {
       line_ = lines_read_ + 1;
@@ -57,7 +57,9 @@ class Sheet {
         separator_ = 0;
       }
       split_row();
-      if (!std::ranges::all_of(cells_, &std::string::empty)) return true;
+      // A lone "" is how a missing value is written, so that it is no empty line.
+      const bool missing = cells_.size() == 1 && text_[start] == '"';
+      if (missing || !std::ranges::all_of(cells_, &std::string::empty)) return true;
     }
     return false;
   }
@@ -112,7 +114,8 @@ class Sheet {
 
   void split_row() {
     cells_.assign(1, "");
-    const bool comment = text_[at_] == '#';
+    // With no space after it, a '#' may begin a cell, such as #N/A.
+    const bool comment = text_[at_] == '#' && std::strchr(" \t\r\n", text_[at_ + 1]) != nullptr;
     for (quoted_ = false; at_ < text_.size();) {
       const char letter = text_[at_++];
       const char following = text_[at_];

@@ -84,6 +84,9 @@ Result<lab::Scenario> varied(const lab::Scenario& fleet, const Variant& variant)
   root.insert_or_assign("warmup_s", to_seconds(variant.warmup));
   root.insert_or_assign("duration_s", to_seconds(variant.duration));
   table_in(root, "limits").insert_or_assign("expire_after_ms", audit::to_ms(variant.expiry));
+  for (toml::table* group : tables_in(root, "robots")) {
+    if (toml::table* own = (*group)["limits"].as_table()) own->erase("expire_after_ms");
+  }
   if (shape.scale < 1 && can_spare_relays(fleet)) set_counts(root, "relays", {kSampleRelays});
   set_counts(root, "robots", shape.robots);
   set_counts(root, "servers", shape.servers);

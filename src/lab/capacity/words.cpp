@@ -68,7 +68,7 @@ Json json_of(const lab::Scenario& fleet, const Outcome& outcome) {
 }  // namespace
 
 std::string to_text(const Answer& answer) {
-  const auto& [fleet, latencies, pools, wanted, batching] = answer.question;
+  const auto& [fleet, latencies, pools, wanted, batching, on_input] = answer.question;
   std::string text =
       fmt::format("Robots: {}. The fresh share is their time with a plan, when wanting to move.\n",
                   fleet.robot_count());

@@ -60,6 +60,16 @@ TEST_F(Capacity, GivesOneAnswerOnAnyNumberOfCores) {
             answer(fleet + " --servers 2,5 --jobs 8"));
 }
 
+TEST_F(Capacity, AnswersForEachGroupsExpiryAndSaysWhatItLeftOut) {
+  const std::string fleet = file("fleet.toml", R"(
+    duration_s = 10
+    robots = [{name = "a", count = 2}, {name = "b", count = 2, limits.expire_after_ms = 900}]
+    servers.count = 2)");
+  const json got = answer(fleet + " --latencies " + file("calls.csv", "on,ms\na,200\nMean,200\n"));
+  EXPECT_EQ(got["expiries"].size(), 3);
+  EXPECT_THAT(got["remarks"].dump(), AllOf(HasSubstr("the same expiry"), HasSubstr("from line 3")));
+}
+
 TEST_F(Capacity, CountsTheLeaseThatABasesTimeoutTakes) {
   const std::string fleet = "duration_s = 30\nrobots.count = 4\nservers.count = 4\n";
   const json deadlines = answer(file("a.toml", fleet));
