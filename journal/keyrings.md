@@ -24,5 +24,5 @@ older, whole keyring, so only memory can tell.
 | Merge remembered revocations into whatever is read | The relay would start, but `leash keys` would then write the damaged file back as a whole one. |
 | **Note revocations in a file, and refuse a keyring that lacks one** | It also catches a restored backup. |
 
-One hole is left: a relay that can write nowhere, with an old-layout keyring, across a restart. It warns.
-Refusing to start would have broken deployments that work.
+A relay that can write nowhere has no such memory across a restart. It warns, and with an old-layout keyring it
+admits only listed nodes. Refusing to start would have broken deployments that work.

@@ -2,6 +2,8 @@
 #include <sys/file.h>
 #include <unistd.h>
 
+#include <algorithm>
+#include <chrono>
 #include <cstring>
 #include <filesystem>
 #include <future>
@@ -9,7 +11,9 @@
 #include <set>
 
 #include "cli/command.h"
+#include "host/signals_blocked.h"
 #include "io/key_files.h"
+#include "io/replace_file.h"
 
 namespace leash::cli {
 namespace {
@@ -26,19 +30,40 @@ struct Arguments {
   bool force = false;
 };
 
-constexpr std::string_view kPassItOn = "Copy the keyring to every relay, and reload them.";
+constexpr std::string_view kPassItOn =
+    "Copy the keyring to every relay and to the archive, and reload them.";
+
+// Limited, so that a wrong clock cannot use up a node's generations.
+std::uint32_t date_s() {
+  const std::time_t now = std::chrono::system_clock::to_time_t(std::chrono::system_clock::now());
+  return std::clamp<std::int64_t>(now, 0, io::kMaxGeneration - 1'000'000);
+}
+
+Result<io::Keyring> read_and_note(const Arguments& arguments) {
+  return io::read_keyring(
+      arguments.keyring, [](const std::string& sentence) { fmt::print(stderr, "{}\n", sentence); });
+}
+
+Result<> store(const Arguments& arguments, const io::Keyring& keyring) {
+  const host::SignalsBlocked blocked;  // Or Ctrl-C would leave a draft that holds the secrets.
+  return io::write_keyring(arguments.keyring, keyring);
+}
 
 // Two commands at once would lose one's change, which may be a revocation. The keyring is replaced
 // on each write, so the lock is on its folder. It lasts until the process exits.
 Result<> lock(const fs::path& keyring) {
   const fs::path folder = fs::weakly_canonical(fs::absolute(keyring)).parent_path();
   const int fd = open(folder.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC);
-  if (fd >= 0 && flock(fd, LOCK_EX) == 0) return {};
-  return fail("{}: {}", folder.string(), std::strerror(errno));
+  if (fd < 0 || flock(fd, LOCK_EX) != 0) {
+    return fail("{}: {}", folder.string(), std::strerror(errno));
+  }
+  io::remove_drafts({keyring});
+  return {};
 }
 
 Result<Exit> save(const Arguments& arguments, const io::Keyring& keyring, std::string_view done) {
-  TRY(io::write_keyring(arguments.keyring, keyring));
+  TRY(store(arguments, keyring));
+  TRY(read_and_note(arguments));
   fmt::print("{}\n", done);
   return Exit::kWell;
 }
@@ -51,8 +76,9 @@ Result<Exit> init(const Arguments& arguments) {
         "`leash keys rotate`",
         arguments.keyring.string());
   }
-  return save(arguments, io::new_keyring(),
-              fmt::format("Wrote {}. Give it to relays only.", arguments.keyring.string()));
+  return save(
+      arguments, io::new_keyring(),
+      fmt::format("Wrote {}. Give it to relays and the archive only.", arguments.keyring.string()));
 }
 
 Result<fs::path> key_file(const Arguments& arguments, const std::string& name) {
@@ -80,30 +106,57 @@ Result<io::NodeKey> next_key(const Arguments& arguments, io::Keyring& keyring,
   }
   const io::Keyring::Node last = known != keyring.nodes.end() ? known->second : io::Keyring::Node{};
   return io::issue_key(keyring, name, arguments.role ? *io::parse_role(*arguments.role) : last.role,
-                       arguments.weight.value_or(last.weight));
+                       arguments.weight.value_or(last.weight), date_s());
 }
 
-Result<Exit> issue(const Arguments& arguments, io::Keyring keyring) {
-  std::vector<std::pair<fs::path, io::NodeKey>> keys;
-  for (const std::string& name : std::set(arguments.names.begin(), arguments.names.end())) {
-    const io::NodeKey key = TRY(next_key(arguments, keyring, name));
-    keys.emplace_back(TRY(key_file(arguments, name)), key);
-  }
-  // The keyring goes first: a key that it has not noted would outlive a revocation.
-  TRY(io::write_keyring(arguments.keyring, keyring));
+using KeyFile = std::pair<fs::path, io::NodeKey>;
+
+// One result for each that was tried. It stops soon after one has failed.
+std::vector<Result<>> write_keys(const std::vector<KeyFile>& keys) {
   constexpr std::size_t kAtOnce = 64;  // A disk syncs many files almost as quickly as one.
-  std::vector<std::future<Result<>>> writes;
-  for (std::size_t done = 0; const auto& [file, key] : keys) {
-    while (writes.size() < std::min(keys.size(), done + kAtOnce)) {
-      const auto& next = keys[writes.size()];
-      writes.push_back(std::async(std::launch::async,
-                                  [&next] { return io::write_key(next.first, next.second); }));
+  std::vector<Result<>> results;
+  for (bool failed = false; results.size() < keys.size() && !failed;) {
+    const host::SignalsBlocked blocked;
+    std::vector<std::future<Result<>>> writes;
+    for (std::size_t i = results.size(); i < keys.size() && writes.size() < kAtOnce; ++i) {
+      writes.push_back(std::async(std::launch::async, [&next = keys[i]] {
+        return io::write_key(next.first, next.second);
+      }));
     }
-    TRY(writes[done++].get());
-    const wire::Identity& node = key.claim.identity;
-    fmt::print("Wrote {}: {} {}, weight {}, generation {}.\n", file.string(),
-               io::to_string(node.role), node.name, node.weight, node.generation);
+    for (auto& write : writes) failed |= !results.emplace_back(write.get());
   }
+  return results;
+}
+
+// `retire` and `revoke --keep-newest` trust that a node's newest key exists, so the keyring learns
+// of it only once it does. But it learns of new names first, so that each key can be revoked.
+Result<Exit> issue(const Arguments& arguments, io::Keyring keyring) {
+  io::Keyring planned = keyring;
+  std::vector<KeyFile> keys;
+  std::vector<fs::path> files;
+  for (const std::string& name : std::set(arguments.names.begin(), arguments.names.end())) {
+    const io::NodeKey key = TRY(next_key(arguments, planned, name));
+    keys.emplace_back(files.emplace_back(TRY(key_file(arguments, name))), key);
+  }
+  io::remove_drafts(files);
+  io::Keyring with_names = keyring;
+  with_names.nodes.insert(planned.nodes.begin(), planned.nodes.end());
+  TRY(store(arguments, with_names));
+
+  const std::vector<Result<>> results = write_keys(keys);
+  std::string done;
+  for (std::size_t i = 0; i < results.size(); ++i) {
+    if (!results[i]) continue;
+    const wire::Identity& node = keys[i].second.claim.identity;
+    keyring.nodes[node.name] = planned.nodes.at(node.name);
+    done += fmt::format("Wrote {}: {} {}, weight {}, generation {}.\n", files[i].string(),
+                        io::to_string(node.role), node.name, node.weight, node.generation);
+  }
+  TRY(store(arguments, keyring).map_error([](const Error& error) {
+    return Error{error.message + ". The keyring does not list the new keys, so issue them again"};
+  }));
+  fmt::print("{}", done);
+  for (const Result<>& result : results) TRY(result);
   return Exit::kWell;
 }
 
@@ -112,14 +165,24 @@ Result<Exit> revoke(const Arguments& arguments, io::Keyring keyring) {
   for (const std::string& name : arguments.names) {
     const auto found = keyring.nodes.find(name);
     if (found == keyring.nodes.end()) {
-      return fail("{} has issued no key to {}; `leash keys list` shows the names",
-                  arguments.keyring.string(), name);
+      return fail(
+          "{} has issued no key to {}; `leash keys list` shows the names. If the keyring is a "
+          "backup from before that node, issue it a key, and then revoke all of its keys",
+          arguments.keyring.string(), name);
     }
     io::Keyring::Node& node = found->second;
-    node.revoked = std::max(node.revoked, node.issued - (arguments.keep_newest ? 1 : 0));
-    done += node.revoked == 0
-                ? fmt::format("{} has no older key.\n", name)
-                : fmt::format("Revoked {} up to generation {}.\n", name, node.revoked);
+    if (!arguments.keep_newest) {
+      io::revoke_all_keys(node, date_s());
+      done += fmt::format("Revoked every key of {}.\n", name);
+    } else if (node.revoked < node.issued - 1) {
+      node.revoked = node.issued - 1;
+      done += fmt::format("Revoked {} up to generation {}.\n", name, node.revoked);
+    } else {
+      done += fmt::format(
+          "Revoked nothing: the keyring knows of no older key of {} that works. If it is a "
+          "backup, issue another key, and revoke again.\n",
+          name);
+    }
   }
   return save(arguments, keyring, done.append(kPassItOn));
 }
@@ -146,7 +209,7 @@ Result<Exit> retire(const Arguments& arguments, io::Keyring keyring) {
         "revoke it, or add --force",
         name);
   }
-  keyring.secrets = {keyring.secrets.back()};
+  io::retire_secrets(keyring);
   return save(arguments, keyring, fmt::format("Only secret {:08x} is left. {}", newest, kPassItOn));
 }
 
@@ -155,6 +218,7 @@ Result<Exit> list(const Arguments& /*arguments*/, const io::Keyring& keyring) {
   fmt::print(kRow, "NAME", "ROLE", "WEIGHT", "GENERATION", "STATE");
   const std::uint32_t newest = io::secret_id(keyring.secrets.back());
   for (const auto& [name, node] : keyring.nodes) {
+    if (io::is_retired_secret(name)) continue;
     std::string state = node.secret_id == newest ? "valid" : "valid, from an old secret";
     if (node.revoked < node.issued - 1) state += "; older keys are not revoked";
     if (!io::admit(keyring, {{name, node.role, node.weight, node.issued}, node.secret_id})) {
@@ -187,11 +251,12 @@ void add_keys(CLI::App& app) {
   const auto on_keyring = [&](auto action) {
     return [arguments, action]() -> Result<Exit> {
       TRY(lock(arguments->keyring));
-      return action(*arguments, TRY(io::read_keyring(arguments->keyring)));
+      return action(*arguments, TRY(read_and_note(*arguments)));
     };
   };
 
-  add("init", "Make the keyring that relays hold", "", [arguments] { return init(*arguments); });
+  add("init", "Make the keyring that relays and the archive hold", "",
+      [arguments] { return init(*arguments); });
 
   CLI::App* command = add("issue", "Make a key for each of these robots or servers",
                           " picker-7 --role robot --out picker-7.key", on_keyring(issue));

@@ -23,10 +23,10 @@ Result<Exit> run_relay(const host::RelayConfig& config) {
   host::RelayHost relay(loop, *socket, config.keyring, config.options, host::warn);
   const ops::Port http = TRY(open_http(config.http));
   const std::jthread endpoints = ops::serve_http(http, ops::endpoints_of(relay));
-  host::obey_signals(
+  const host::Signals signals(
       loop, [&] { relay.drain(); },
-      host::keyring_reloader(config.keyring_file, config.keyring,
-                             [&](const io::Keyring& keyring) { relay.set_keyring(keyring); }));
+      host::keyring_reloader(loop, config.keyring_file, config.keyring,
+                             [&](io::Keyring keyring) { relay.set_keyring(std::move(keyring)); }));
   host::inform(fmt::format("relay {} listens on {}, and serves HTTP on {}", config.options.name,
                            config.listen, http.address()));
   loop.run();
@@ -41,7 +41,7 @@ Result<Exit> show_relay(const host::RelayConfig& config) {
       "has the digest {}\n",
       options.name, options.address, config.listen, config.http, fmt::join(options.relays, ", "),
       to_seconds(options.max_wait), options.uplink == relay::Uplink::kAll ? "all" : "paced",
-      config.keyring.nodes.size(), io::digest(config.keyring));
+      io::count_nodes(config.keyring), io::digest(config.keyring));
   return Exit::kWell;
 }
 
@@ -53,8 +53,10 @@ Result<Exit> run_server(const host::ServerConfig& config) {
   std::jthread endpoints;
   if (!config.http.empty())
     endpoints = ops::serve_http(TRY(open_http(config.http)), ops::endpoints_of(server));
-  const auto set_key = [&](const io::NodeKey& key) { server.set_key(key); };
-  host::obey_signals(
+  const auto set_key = [&](const io::NodeKey& key) {
+    loop.post([&server, key] { server.set_key(key); });
+  };
+  const host::Signals signals(
       loop, [&] { server.drain(); },
       [&] { return host::reread_key(config.membership).map(set_key); });
   host::inform(fmt::format("server {} started", config.options.name));
@@ -70,10 +72,11 @@ Result<Exit> check_model(const host::ServerConfig& config) {
 Result<Exit> run_archive(const archive::ServiceConfig& config) {
   io::Loop loop;
   archive::Service service(loop, config, host::warn);
-  host::obey_signals(
+  const host::Signals signals(
       loop, [&] { loop.stop(); },
-      host::keyring_reloader(config.keyring_file, config.keyring,
-                             [&](const io::Keyring& keyring) { service.set_keyring(keyring); }));
+      host::keyring_reloader(loop, config.keyring_file, config.keyring, [&](io::Keyring keyring) {
+        service.set_keyring(std::move(keyring));
+      }));
   const std::uint16_t port = TRY(service.start());
   host::inform(
       fmt::format("the archive in {} listens on TCP port {}", config.folder.string(), port));
@@ -86,7 +89,7 @@ Result<Exit> show_archive(const archive::ServiceConfig& config) {
       "archive in {}, listening on {}\n  takes at most {} GB a day from each robot\n"
       "  its keyring names {} nodes, and has the digest {}\n",
       config.folder.string(), config.listen, static_cast<double>(config.bytes_per_robot_day) / 1e9,
-      config.keyring.nodes.size(), io::digest(config.keyring));
+      io::count_nodes(config.keyring), io::digest(config.keyring));
   return Exit::kWell;
 }
 

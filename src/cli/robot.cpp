@@ -8,7 +8,7 @@ namespace {
 Result<Exit> run_robot(const ros::BridgeConfig& config) {
   io::Loop loop;
   ros::Bridge bridge(loop, config, {});
-  host::obey_signals(
+  const host::Signals signals(
       loop, [&] { bridge.robot().shut_down(); }, [&] { return bridge.robot().reload_key(); });
   host::inform(fmt::format("robot {} started, in ROS 2 domain {}", config.robot.options.name,
                            config.ros.domain));

@@ -3,6 +3,7 @@
 #include "host/console.h"
 #include "io/address.h"
 #include "io/key_files.h"
+#include "io/keyring_notes.h"
 
 namespace leash::host {
 namespace {
@@ -44,13 +45,21 @@ io::Keyring read_keyring(config::Table root) {
   return keyring.value_or(io::Keyring{});
 }
 
-std::function<Result<>()> keyring_reloader(std::filesystem::path file, io::Keyring in_use,
-                                           std::function<void(const io::Keyring&)> use) {
-  return [file = std::move(file), in_use = std::make_shared<io::Keyring>(std::move(in_use)),
+std::function<Result<>()> keyring_reloader(io::Loop& loop, std::filesystem::path file,
+                                           io::Keyring in_use,
+                                           std::function<void(io::Keyring)> use) {
+  return [&loop, file = std::move(file), in_use = std::make_shared<io::Keyring>(std::move(in_use)),
           use = std::move(use)] {
     return io::read_keyring(file, warn, *in_use).map([&](io::Keyring&& keyring) {
-      *in_use = std::move(keyring);
-      use(*in_use);
+      if (!io::same_cluster(keyring, *in_use)) {
+        warn(file.string() +
+             " has nothing in common with the keyring before it, so every node needs a new key. If "
+             "it is another cluster's, install the right one");
+      }
+      *in_use = keyring;
+      loop.post([use, given = std::make_shared<io::Keyring>(std::move(keyring))] {
+        use(std::move(*given));
+      });
     });
   };
 }

@@ -11,6 +11,7 @@
 #include "base/result.h"
 #include "config/document.h"
 #include "io/keys.h"
+#include "io/loop.h"
 
 namespace leash::host {
 
@@ -32,9 +33,10 @@ std::vector<std::string> read_addresses(config::Table table, std::string_view ke
 
 // From the file that `keyring` names.
 io::Keyring read_keyring(config::Table root);
-// Each call reads the file again, and gives it to `use` unless it would undo a revocation.
-std::function<Result<>()> keyring_reloader(std::filesystem::path file, io::Keyring in_use,
-                                           std::function<void(const io::Keyring&)> use);
+// Each call reads the file again. Unless that is an older copy, `use` then gets it on the loop.
+std::function<Result<>()> keyring_reloader(io::Loop& loop, std::filesystem::path file,
+                                           io::Keyring in_use,
+                                           std::function<void(io::Keyring)> use);
 
 // What a robot or a server needs to join a cluster.
 struct Membership {

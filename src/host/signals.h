@@ -3,24 +3,37 @@
 
 #include <csignal>
 #include <functional>
+#include <utility>
 
 #include "host/console.h"
+#include "host/outlet.h"
 #include "io/loop.h"
 
 namespace leash::host {
 
-// SIGTERM and SIGINT call `finish`. SIGHUP calls `reload_keys`.
-inline void obey_signals(io::Loop& loop, const std::function<void()>& finish,
-                         const std::function<Result<>()>& reload_keys) {
-  loop.on_signal(SIGTERM, finish);
-  loop.on_signal(SIGINT, finish);
-  loop.on_signal(SIGHUP, [reload_keys] {
-    if (const Result<> reloaded = reload_keys()) {
-      inform("reloaded the keys");
-    } else {
-      warn("kept the old keys: " + reloaded.error().message);
-    }
-  });
-}
+// SIGTERM and SIGINT call `finish`, on the loop. SIGHUP calls `reload_keys` on another thread,
+// since a large keyring or a slow disk would hold up the node's work. The loop must not run again
+// once this is gone.
+class Signals {
+ public:
+  Signals(io::Loop& loop, const std::function<void()>& finish,
+          std::function<Result<>()> reload_keys)
+      : loop_(loop), reload_keys_(std::move(reload_keys)) {
+    loop.on_signal(SIGTERM, finish);
+    loop.on_signal(SIGINT, finish);
+    loop.on_signal(SIGHUP, [this] { reader_.offer([this] { reload(); }); });
+  }
+
+ private:
+  void reload() {
+    const Result<> reloaded = reload_keys_();
+    if (!reloaded) return warn("kept the old keys: " + reloaded.error().message);
+    loop_.post([] { inform("reloaded the keys"); });  // Behind the call that puts them to use.
+  }
+
+  io::Loop& loop_;
+  const std::function<Result<>()> reload_keys_;
+  Outlet reader_{{}, "leash-keys"};
+};
 
 }  // namespace leash::host

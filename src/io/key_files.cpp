@@ -7,6 +7,7 @@
 #include <boost/endian/conversion.hpp>
 
 #include "base/try.h"
+#include "io/keyring_notes.h"
 #include "io/replace_file.h"
 
 namespace leash::io {
@@ -75,9 +76,10 @@ std::string to_toml(const Secret& secret) {
 Result<NodeKey> parse_key(config::Document document) {
   config::Table root = document.root();
   if (root.has("secrets")) {
-    root.refuse("secrets",
-                "this is a keyring, which only relays hold; make this node's key with "
-                "`leash keys issue`");
+    root.refuse(
+        "secrets",
+        "this is a keyring, which only relays and the archive hold; make this node's key with "
+        "`leash keys issue`");
   }
   NodeKey key{read_claim(root), from_hex<sizeof(Secret)>(root, "key", root.text("key"))};
   return document.finish().map([&] { return key; });
@@ -111,8 +113,26 @@ Result<Keyring> parse_keyring(config::Document document) {
 Result<NodeKey> read_key(const fs::path& path) { return load_private(path).and_then(parse_key); }
 
 Result<Keyring> read_keyring(const fs::path& path, const Warn& warn, const Keyring& in_use) {
-  Keyring keyring = TRY(load_private(path).and_then(parse_keyring));
-  return check_revocations(path, keyring, in_use, warn).map([&] { return std::move(keyring); });
+  const KeyringNotes notes = TRY(KeyringNotes::read(path));
+  const config::Document document = TRY(load_private(path));
+  Keyring keyring = TRY(parse_keyring(document));
+  TRY(notes.check(keyring, in_use));
+  const Result<> noted = notes.add(keyring);
+  if (noted) return keyring;
+  // Release 0.1.0 wrote the secrets first, so its keyrings can be cut short and still look whole.
+  const std::string& text = document.text();
+  keyring.may_be_cut = text.find("nodes = [") == std::string::npos;
+  if (keyring.may_be_cut && !text.ends_with('\n')) {
+    return fail("{}: its last line's end is {}", path.string(), kCutShort);
+  }
+  if (warn) {
+    warn(fmt::format(
+        "{}; so after a restart, an older copy of the keyring would go unnoticed{}. Set "
+        "STATE_DIRECTORY to a folder that this node may write",
+        noted.error().message,
+        keyring.may_be_cut ? ", and nodes that this one does not list are refused" : ""));
+  }
+  return keyring;
 }
 
 Result<> write_key(const fs::path& path, const NodeKey& key) {
@@ -126,7 +146,8 @@ Result<> write_key(const fs::path& path, const NodeKey& key) {
 
 Result<> write_keyring(const fs::path& path, const Keyring& keyring) {
   std::string text =
-      "# A Leash keyring, for relays only. Change it with `leash keys`.\nnodes = [\n";
+      "# A Leash keyring, for relays and the archive only. Change it with `leash keys`.\n"
+      "nodes = [\n";
   for (const auto& [name, node] : keyring.nodes) {
     const Claim newest{{name, node.role, node.weight, node.issued}, node.secret_id};
     text += fmt::format("  {{{}, revoked = {}}},\n", to_toml(newest, ", "), node.revoked);

@@ -12,20 +12,10 @@ namespace leash::io {
 
 // Both refuse a file that every user of the machine may read or write.
 Result<NodeKey> read_key(const std::filesystem::path& path);
-// Also refuses a keyring that lacks a revocation of one that was read from `path` before, or of
-// `in_use`.
+// Also refuses a keyring that is older than its notes (keyring_notes.h) or than `in_use`, and
+// brings the notes up to date. `warn`, which may be empty, is told if it cannot.
 Result<Keyring> read_keyring(const std::filesystem::path& path, const Warn& warn = {},
                              const Keyring& in_use = {});
-
-// A revocation is never undone, so a keyring that lacks one is an older copy, or was cut short.
-// Whatever reads a keyring notes its revocations in KEYRING.revoked, which holds no secret. That
-// file is beside the keyring, or in $STATE_DIRECTORY for a systemd service.
-//
-// Refuses `keyring`, read from `file`, unless it has every revocation that was noted for that file
-// or is in `in_use`. Those of another cluster, with no secret in common, do not count. `warn`,
-// which may be empty, is told if new ones cannot be noted.
-Result<> check_revocations(const std::filesystem::path& file, const Keyring& keyring,
-                           const Keyring& in_use, const Warn& warn);
 
 // From a document that has been loaded.
 Result<NodeKey> parse_key(config::Document document);

@@ -14,6 +14,9 @@ namespace leash::io {
 namespace {
 
 constexpr std::array<std::string_view, 3> kRoleNames{"robot", "relay", "server"};
+constexpr std::string_view kRetiredSecretPrefix = "retired-secret:";
+// Keys that are issued in quick succession, or on another machine, may be ahead of the date.
+constexpr std::uint64_t kGenerationsAhead = 60;
 
 }  // namespace
 
@@ -59,18 +62,42 @@ NodeKey derive_key(const Secret& secret, const wire::Identity& identity) {
   return {claim, keyed_hash(secret, "leash node key " + to_string(claim))};
 }
 
-Result<NodeKey> issue_key(Keyring& keyring, const std::string& name, wire::Role role,
-                          double weight) {
+Result<NodeKey> issue_key(Keyring& keyring, const std::string& name, wire::Role role, double weight,
+                          std::uint32_t date) {
   wire::Identity identity{.name = name, .role = role, .weight = weight};
   TRY(check_identity(identity));
+  if (is_retired_secret(name)) return fail("a name may not begin with {}", kRetiredSecretPrefix);
   Keyring::Node& node = keyring.nodes[name];
   const std::uint32_t last = std::max(node.issued, node.revoked);
   if (last == kMaxGeneration) {
     return fail("{} has used every generation; give the node another name", name);
   }
-  identity.generation = last + 1;
+  // A gap above `revoked` means that older keys still work, so none is left where none do.
+  identity.generation = node.issued > node.revoked ? std::max(last + 1, date) : last + 1;
   node = {role, weight, secret_id(keyring.secrets.back()), identity.generation, node.revoked};
   return derive_key(keyring.secrets.back(), identity);
+}
+
+void revoke_all_keys(Keyring::Node& node, std::uint32_t date) {
+  const std::uint64_t last = std::max({node.issued, node.revoked, date});
+  node.revoked = std::min<std::uint64_t>(last + kGenerationsAhead, kMaxGeneration);
+}
+
+void retire_secrets(Keyring& keyring) {
+  for (; keyring.secrets.size() > 1; keyring.secrets.erase(keyring.secrets.begin())) {
+    const std::uint32_t id = secret_id(keyring.secrets.front());
+    keyring.nodes[fmt::format("{}{:08x}", kRetiredSecretPrefix, id)] = {
+        .secret_id = id, .issued = 1, .revoked = 1};
+  }
+}
+
+bool is_retired_secret(std::string_view entry_name) {
+  return entry_name.starts_with(kRetiredSecretPrefix);
+}
+
+std::size_t count_nodes(const Keyring& keyring) {
+  return std::ranges::count_if(keyring.nodes,
+                               [](const auto& entry) { return !is_retired_secret(entry.first); });
 }
 
 Result<Secret> admit(const Keyring& keyring, const Claim& claim) {
@@ -79,9 +106,12 @@ Result<Secret> admit(const Keyring& keyring, const Claim& claim) {
     return fail("its key comes from secret {:08x}, which is retired or belongs to another keyring",
                 claim.secret_id);
   }
+  if (claim.identity.role == wire::Role::kRelay) return *secret;
   const auto node = keyring.nodes.find(claim.identity.name);
-  if (node != keyring.nodes.end() && claim.identity.role != wire::Role::kRelay &&
-      claim.identity.generation <= node->second.revoked) {
+  if (node == keyring.nodes.end() && keyring.may_be_cut) {
+    return fail("the keyring does not list it, and may have been cut short; install a newer one");
+  }
+  if (node != keyring.nodes.end() && claim.identity.generation <= node->second.revoked) {
     return fail("generation {} of its key is revoked", claim.identity.generation);
   }
   return *secret;

@@ -43,7 +43,11 @@ struct Keyring {
   };
 
   std::vector<Secret> secrets;  // Oldest first; never empty. Keys are issued from the last.
+  // Also an entry for each retired secret, as if it were a revoked node, which every release keeps.
+  // It ties the keyring to older ones with which it shares no secret.
   std::map<std::string, Node> nodes;
+  // Nothing shows that the list is whole, so a node that it lacks may have been revoked.
+  bool may_be_cut = false;
 };
 
 Secret random_secret();
@@ -59,9 +63,18 @@ Result<> check_identity(const wire::Identity& identity);
 // `identity` must pass check_identity().
 NodeKey derive_key(const Secret& secret, const wire::Identity& identity);
 
+// A keyring that was restored from a backup knows nothing of the keys issued since. So these two
+// take the date, in seconds since 1970, which outranks their generations too.
+//
 // Makes the next generation of a node's key, and notes it in the keyring.
 Result<NodeKey> issue_key(Keyring& keyring, const std::string& name, wire::Role role,
-                          double weight = 1);
+                          double weight = 1, std::uint32_t date = 0);
+void revoke_all_keys(Keyring::Node& node, std::uint32_t date);
+
+// Leaves only the newest.
+void retire_secrets(Keyring& keyring);
+bool is_retired_secret(std::string_view entry_name);
+std::size_t count_nodes(const Keyring& keyring);
 
 // The secret behind a claim, or why the keyring refuses it.
 Result<Secret> admit(const Keyring& keyring, const Claim& claim);

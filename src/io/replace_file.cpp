@@ -4,6 +4,8 @@
 #include <unistd.h>
 
 #include <cstring>
+#include <map>
+#include <set>
 
 #include "io/disk/descriptor.h"
 
@@ -11,6 +13,8 @@ namespace leash::io {
 namespace {
 
 namespace fs = std::filesystem;
+
+constexpr std::string_view kDraftEnding = ".draft-XXXXXX";
 
 // A service must still be able to read a file that root has just changed for it.
 bool keep_access(int fd, const fs::path& old_file, Readers readers) {
@@ -30,7 +34,7 @@ Result<> replace_file(const fs::path& given, std::string_view text, Readers read
   const fs::path path = fs::weakly_canonical(fs::absolute(given, error), error);
   if (error) return failure(error.message());
   if (fs::exists(path, error) && !fs::is_regular_file(path, error)) return failure("not a file");
-  std::string draft = path.string() + ".XXXXXX";
+  std::string draft = path.string().append(kDraftEnding);
   const Descriptor file(mkostemp(draft.data(), O_CLOEXEC));
   if (!file.is_open()) return failure(std::strerror(errno));
   if (file.write(text) && keep_access(file.number(), path, readers) && fsync(file.number()) == 0 &&
@@ -40,6 +44,23 @@ Result<> replace_file(const fs::path& given, std::string_view text, Readers read
   const int cause = errno;
   unlink(draft.c_str());
   return failure(std::strerror(cause));
+}
+
+void remove_drafts(const std::vector<fs::path>& files) {
+  std::error_code error;
+  std::map<fs::path, std::set<std::string>> beginnings;  // By folder.
+  for (const fs::path& given : files) {
+    const fs::path path = fs::weakly_canonical(fs::absolute(given, error), error);
+    beginnings[path.parent_path()].insert(
+        path.filename().string().append(kDraftEnding, 0, kDraftEnding.find('X')));
+  }
+  for (const auto& [folder, wanted] : beginnings) {
+    for (const fs::directory_entry& entry : fs::directory_iterator(folder, error)) {
+      const std::string name = entry.path().filename();
+      const std::size_t random = kDraftEnding.size() - kDraftEnding.find('X');
+      if (wanted.contains(name.substr(0, name.size() - random))) fs::remove(entry, error);
+    }
+  }
 }
 
 }  // namespace leash::io

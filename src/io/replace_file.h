@@ -4,6 +4,7 @@
 #include <cstdint>
 #include <filesystem>
 #include <string_view>
+#include <vector>
 
 #include "base/result.h"
 
@@ -13,5 +14,8 @@ namespace leash::io {
 enum class Readers : std::uint8_t { kAsBefore, kEveryone };
 
 Result<> replace_file(const std::filesystem::path& given, std::string_view text, Readers readers);
+
+// Deletes what replace_file() left of these files when it was killed. None may be being replaced.
+void remove_drafts(const std::vector<std::filesystem::path>& files);
 
 }  // namespace leash::io

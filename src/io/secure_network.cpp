@@ -10,6 +10,7 @@
 #include <utility>
 #include <vector>
 
+#include "base/random.h"
 #include "io/acceptor.h"
 #include "io/dialler.h"
 
@@ -19,7 +20,12 @@ namespace {
 // Sessions of one node that have yet to carry a datagram. It may dial one relay by several names.
 constexpr std::size_t kMaxUnusedSessions = 4;
 
-constexpr Duration kRenewalGap = 2s;
+// The time that links have for leaving an old key, in steps. A node begins within the first few,
+// so that a fleet whose keys change at once does not lose its links at once. It renews a link at
+// each step, and looks for other relays if that fails. The rest is for the worst case of all that.
+constexpr int kRenewalSteps = 15;
+constexpr int kStepsToBegin = 3;
+constexpr int kStepsOnceKeyIsTaken = 5;
 
 // What one link may send. Full packets are the pieces of frames: the largest, with parity, 30 times
 // a second. They have a budget of their own, so that heartbeats pass when it is spent.
@@ -54,6 +60,7 @@ class SecureNetwork::Links {
       : endpoint_{loop, socket, std::move(credentials), Warnings(std::move(warn))},
         timer_(loop, [this] { on_timer(); }),
         renewal_(loop, [this] { renew_a_link(); }),
+        old_key_end_(loop, [this] { end_old_key_links(); }),
         expiry_(loop, [this] { close_unused(); }) {
     if (endpoint_.relay_keys() != nullptr) acceptor_ = std::make_unique<Acceptor>(endpoint_);
   }
@@ -70,14 +77,23 @@ class SecureNetwork::Links {
     if (node_ != nullptr) timer_.set(node_->next_timer());
   }
 
-  void set_credentials(Credentials credentials) {
+  void set_credentials(Credentials credentials, Duration within) {
     assert(credentials.index() == endpoint_.credentials.index());
     endpoint_.credentials = std::move(credentials);
     const RelayKeys* relay = endpoint_.relay_keys();
-    if (relay == nullptr) return renew_a_link();
+    if (relay == nullptr) {
+      renewal_step_ = within / kRenewalSteps;
+      const std::string& name = std::get<NodeKey>(endpoint_.credentials).claim.identity.name;
+      const Duration wait(stable_hash(name) % (kStepsToBegin * renewal_step_).count());
+      for (auto& [id, link] : links_) {
+        if (may_live(link)) link.ends = kNever;
+      }
+      renewal_due_ = std::min(renewal_due_, endpoint_.now() + wait);
+      return renewal_.set(renewal_due_);
+    }
     std::vector<LinkId> refused;
     for (const auto& [id, link] : links_) {
-      if (!admit(relay->keyring, link.dialler)) refused.push_back(id);
+      if (!may_live(link)) refused.push_back(id);
     }
     for (const LinkId id : refused) end(id);
     reschedule();
@@ -127,11 +143,19 @@ class SecureNetwork::Links {
     endpoint_.send(to, sealed_);
   }
 
+  [[nodiscard]] bool is_doubted(LinkId id) const {
+    const auto found = links_.find(id);
+    return found != links_.end() &&
+           found->second.renewing_since < endpoint_.now() - renewal_step_ &&
+           !may_live(found->second);
+  }
+
  private:
   struct Link : Session {
     LinkId id{};
     bool up = false;  // The node has been told of it.
-    bool renewing = false;
+    Instant renewing_since = kNever;
+    Instant ends = kNever;  // For a link under an old key, once a relay has taken a newer one.
     TokenBucket full_packets;
     TokenBucket short_packets;
     QueuedPackets queued;
@@ -186,15 +210,50 @@ class SecureNetwork::Links {
     return link;
   }
 
+  // Whether its key is still one that this node goes by.
+  [[nodiscard]] bool may_live(const Session& session) const {
+    if (const RelayKeys* relay = endpoint_.relay_keys()) {
+      return admit(relay->keyring, session.dialler).has_value();
+    }
+    return to_string(session.dialler) == to_string(std::get<NodeKey>(endpoint_.credentials).claim);
+  }
+
   // Links leave an old key one by one, so that the node always has a relay.
   void renew_a_link() {
-    const Claim& claim = std::get<NodeKey>(endpoint_.credentials).claim;
+    renewal_due_ = kNever;
     for (auto& [id, link] : links_) {
-      if (link.renewing || to_string(link.dialler) == to_string(claim)) continue;
-      link.renewing = true;
+      if (link.renewing_since != kNever || may_live(link)) continue;
+      link.renewing_since = endpoint_.now();
       dialler_.try_again(id);
-      return renewal_.set(endpoint_.now() + kRenewalGap);
+      renewal_due_ = endpoint_.now() + renewal_step_;
+      return renewal_.set(renewal_due_);
     }
+  }
+
+  // A relay that will not take the key as others do lacks its secret, and may have been stolen.
+  void on_key_taken() {
+    const Instant ends = endpoint_.now() + kStepsOnceKeyIsTaken * renewal_step_;
+    Instant first = kNever;
+    for (auto& [id, link] : links_) {
+      if (!may_live(link)) link.ends = std::min(link.ends, ends);
+      first = std::min(first, link.ends);
+    }
+    old_key_end_.set(first);
+  }
+
+  void end_old_key_links() {
+    std::vector<LinkId> due;
+    Instant next = kNever;
+    for (const auto& [id, link] : links_) {
+      if (link.ends <= endpoint_.now()) {
+        due.push_back(id);
+      } else {
+        next = std::min(next, link.ends);
+      }
+    }
+    old_key_end_.set(next);
+    for (const LinkId id : due) end(id);
+    reschedule();
   }
 
   bool is_too_old(const Session& session) {
@@ -207,10 +266,11 @@ class SecureNetwork::Links {
 
   void on_dialled(LinkId id, Session session) {
     if (is_too_old(session)) return;
+    if (!may_live(session)) return dialler_.try_again(id);  // The keys changed on the way.
+    if (endpoint_.relay_keys() == nullptr) on_key_taken();
     // The relay takes the new key, so it is safe to end the link. The node then dials afresh.
     if (links_.contains(id)) return end(id);
     bring_up(add(id, std::move(session)));
-    if (endpoint_.relay_keys() == nullptr) renewal_.set(endpoint_.now() + kRenewalGap);
   }
 
   void on_accepted(Session session) {
@@ -329,6 +389,9 @@ class SecureNetwork::Links {
   Endpoint endpoint_;
   Timer timer_;
   Timer renewal_;
+  Timer old_key_end_;
+  Duration renewal_step_{};
+  Instant renewal_due_ = kNever;
   Timer expiry_;
   Dialler dialler_{endpoint_};
   std::unique_ptr<Acceptor> acceptor_;
@@ -354,12 +417,13 @@ SecureNetwork::~SecureNetwork() = default;
 
 void SecureNetwork::drive(wire::Node& node) { links_->drive(node); }
 void SecureNetwork::reschedule() { links_->reschedule(); }
-void SecureNetwork::set_credentials(Credentials credentials) {
-  links_->set_credentials(std::move(credentials));
+void SecureNetwork::set_credentials(Credentials credentials, Duration within) {
+  links_->set_credentials(std::move(credentials), within);
 }
 NetworkStats SecureNetwork::stats() const { return links_->stats(); }
 LinkId SecureNetwork::dial(const std::string& address) { return links_->dial(address); }
 void SecureNetwork::close(LinkId link) { links_->close(link); }
 void SecureNetwork::send(LinkId link, std::string_view bytes) { links_->send(link, bytes); }
+bool SecureNetwork::is_doubted(LinkId link) const { return links_->is_doubted(link); }
 
 }  // namespace leash::io

@@ -53,14 +53,16 @@ class SecureNetwork final : public wire::Network {
   void reschedule();
 
   // Links that a new keyring refuses end at once. Links under a node's old key end one by one, each
-  // only when its relay has shown that it takes the new key. Both come as on_link_down.
-  void set_credentials(Credentials credentials);
+  // when its relay has shown that it takes the new key. If any relay takes it, all have ended
+  // `within` that time. Both come as on_link_down.
+  void set_credentials(Credentials credentials, Duration within = 30s);
 
   [[nodiscard]] NetworkStats stats() const;
 
   LinkId dial(const std::string& address) override;
   void close(LinkId link) override;
   void send(LinkId link, std::string_view bytes) override;
+  [[nodiscard]] bool is_doubted(LinkId link) const override;
 
  private:
   class Links;

@@ -44,6 +44,9 @@ class Network {
   // Sends `bytes` as one burst of datagrams, cut every kMaxDatagramBytes. Each may be lost,
   // doubled or overtaken. Dropped if the link is not up.
   virtual void send(LinkId link, std::string_view bytes) = 0;
+  // The link runs under a key that has been replaced, and its relay has not taken the new one. That
+  // relay may be a stolen one, which only a link to another can show.
+  [[nodiscard]] virtual bool is_doubted(LinkId /*link*/) const { return false; }
 };
 
 // A node's logic: a state machine that reads no clock and does no I/O. One thread calls it, with

@@ -52,9 +52,24 @@ struct Dials final : Network {
   }
   void close(LinkId /*link*/) override {}
   void send(LinkId /*link*/, std::string_view /*bytes*/) override {}
+  [[nodiscard]] bool is_doubted(LinkId link) const override { return link == doubted; }
 
   std::vector<std::string> names;
+  LinkId doubted{};
 };
+
+TEST(Roster, LooksBeyondARelayThatHasNotTakenTheNewKey) {
+  Dials network;
+  Roster roster("node", {"a", "b"}, 1, network);
+  const Instant now(100s);
+  roster.maintain(now);
+  roster.on_link_up(now, LinkId{1}, {network.names.at(0)});
+  roster.maintain(now);
+  EXPECT_EQ(network.names.size(), 1U);
+  network.doubted = LinkId{1};
+  EXPECT_THAT(roster.maintain(now), testing::IsEmpty());
+  EXPECT_EQ(network.names.size(), 2U);
+}
 
 // How many of 300 robots dial in each second from the moment at which `lost` of their two relays
 // fall silent.

@@ -2,8 +2,10 @@
 #include <unistd.h>
 
 #include <fstream>
+#include <list>
 #include <span>
 
+#include "io/dtls.h"
 #include "io/key_files.h"
 #include "io/peer.h"
 
@@ -12,6 +14,8 @@ namespace {
 
 namespace fs = std::filesystem;
 using testing::HasSubstr;
+
+constexpr Duration kQuickly = 1500ms;
 
 class Keys : public WithRelay {
  protected:
@@ -79,7 +83,7 @@ TEST_F(Keys, ASecretIsReplacedWhileNodesStayLinked) {
   reload();
   EXPECT_TRUE(say(robot, old_link, relay, "under the old secret"));
 
-  robot.network.set_credentials(key_of("picker"));
+  robot.network.set_credentials(key_of("picker"), kQuickly);
   ASSERT_TRUE(run_until(loop, [&] { return robot.links.empty(); }));
   const LinkId new_link = join(robot, relay);
   keyring.secrets.erase(keyring.secrets.begin());
@@ -92,11 +96,56 @@ TEST_F(Keys, ANodeKeepsItsLinkUntilTheRelayTakesItsNewKey) {
   Peer robot(loop, key_of("picker"));
   const LinkId link = join(robot, relay);
   keyring.secrets.push_back(random_secret());
-  robot.network.set_credentials(key_of("picker"));
+  robot.network.set_credentials(key_of("picker"), kQuickly);
   ASSERT_TRUE(run_until(loop, [&] { return !relay.warnings.empty(); }));
   EXPECT_TRUE(say(robot, link, relay, "the relay lacks the new secret"));
   reload();
   EXPECT_TRUE(run_until(loop, [&] { return robot.links.empty(); }));
+}
+
+TEST_F(Keys, ALinkUnderAnOldKeyEndsOnceAnotherRelayTakesTheNewOne) {
+  Peer robot(loop, key_of("picker"));
+  const LinkId stolen = join(robot, relay);
+  keyring.secrets.push_back(random_secret());
+  Peer rightful(loop, RelayKeys{"relay-b", keyring});
+  robot.network.set_credentials(key_of("picker"), kQuickly);
+  const Instant late = loop.clock().now() + kQuickly;
+  ASSERT_TRUE(run_until(
+      loop, [&] { return loop.clock().now() > late && robot.network.is_doubted(stolen); }));
+  ASSERT_TRUE(say(robot, stolen, relay, "no other relay has been tried"));
+
+  const LinkId kept = join(robot, rightful);
+  EXPECT_TRUE(run_until(loop, [&] { return !robot.links.contains(stolen); }));
+  EXPECT_TRUE(say(robot, kept, rightful, "under the new key"));
+  EXPECT_FALSE(robot.network.is_doubted(kept));
+}
+
+TEST_F(Keys, NodesWhoseKeysChangeAtOnceDoNotRenewTheirLinksAtOnce) {
+  std::list<Peer> servers;
+  for (int i = 0; i < 12; ++i)
+    join(servers.emplace_back(loop, key_of(fmt::format("{}", i))), relay);
+  int at_once = 0;
+  for (int i = 0; Peer & server : servers) {
+    server.socket.tap = [&](std::string_view /*burst*/) { return ++at_once > 0; };
+    server.network.set_credentials(key_of(fmt::format("{}", i++)), kQuickly);
+  }
+  EXPECT_EQ(at_once, 0);
+  for (Peer& server : servers) EXPECT_TRUE(run_until(loop, [&] { return server.links.empty(); }));
+}
+
+TEST_F(Keys, AHandshakeUnderWayDoesNotOutliveItsSecret) {
+  keyring.secrets.push_back(random_secret());
+  Peer dialler(loop, RelayKeys{"relay-b", keyring});
+  relay.socket.tap = [&](std::string_view burst) {
+    if (kind_of(burst) != PacketKind::kWelcome) return true;
+    retire_secrets(keyring);
+    dialler.network.set_credentials(RelayKeys{"relay-b", keyring});
+    return true;
+  };
+  dialler.network.dial(relay.address());
+  ASSERT_TRUE(run_until(loop, [&] { return !dialler.warnings.empty() || !dialler.links.empty(); }));
+  EXPECT_EQ(keyring.secrets.size(), 1U);
+  EXPECT_TRUE(dialler.links.empty());
 }
 
 TEST_F(Keys, RelaysWithOneSecretInCommonLink) {
@@ -125,7 +174,10 @@ TEST(Claims, DeriveTheSameKeyInEveryRelease) {
 
 class KeyFiles : public testing::Test {
  protected:
-  ~KeyFiles() override { fs::remove(file); }
+  ~KeyFiles() override {
+    fs::remove(file);
+    fs::remove(file.string() + ".revoked");
+  }
 
   const fs::path file = fs::path(testing::TempDir()) / fmt::format("leash-key-{}", getpid());
   Keyring keyring = new_keyring();

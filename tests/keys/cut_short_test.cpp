@@ -82,6 +82,17 @@ TEST_F(OldKeyring, CutShortIsRefusedByARelayOnReloadAndRestartAndByTheCommands) 
   EXPECT_THAT(relay.output(), refusal);
 }
 
+TEST_F(OldKeyring, WithNowhereForNotesNeverAdmitsTheStolenKeyWhereverItIsCut) {
+  const fs::path nowhere = folder / "missing";
+  setenv("STATE_DIRECTORY", nowhere.c_str(), 1);  // NOLINT(concurrency-mt-unsafe)
+  for (std::size_t size = 0; size <= whole.size(); ++size) {
+    const Result<io::Keyring> cut = io::read_keyring(put("keyring.toml", whole.substr(0, size)));
+    EXPECT_FALSE(cut && io::admit(*cut, stolen.claim)) << size;
+  }
+  EXPECT_TRUE(io::admit(io::read_keyring(file).value(), key("picker-1").claim));
+  unsetenv("STATE_DIRECTORY");  // NOLINT(concurrency-mt-unsafe)
+}
+
 TEST_F(OldKeyring, GivesWayToAnotherClusters) {
   const io::Keyring in_use = io::read_keyring(file).value();
   ASSERT_TRUE(io::write_keyring(file, io::new_keyring()));

@@ -1,5 +1,6 @@
 // `leash keys`, and the drills of docs/security.md on real relay and server processes.
 #include <gmock/gmock.h>
+#include <sys/stat.h>
 
 #include <atomic>
 #include <list>
@@ -29,6 +30,14 @@ class KeysCommand : public testing::Test {
     return test::run(fmt::format("keys {} {} {}", command, path("keyring.toml"), rest));
   }
   std::string issue(const std::string& rest) { return keys("issue", rest + " --out " + path("")); }
+  [[nodiscard]] io::Claim claim(const std::string& name) const {
+    return io::read_key(path(name + ".key")).value().claim;
+  }
+  [[nodiscard]] bool admits(const io::Claim& claim) const {
+    return io::admit(io::read_keyring(path("keyring.toml")).value(), claim).has_value();
+  }
+  [[nodiscard]] std::string backup() const { return test::text_of(path("keyring.toml")); }
+  void restore(const std::string& text) const { std::ofstream(path("keyring.toml")) << text; }
 
   test::Folder folder;
 };
@@ -38,7 +47,8 @@ auto refused(const std::string& why) { return AllOf(HasSubstr(why), EndsWith("ex
 TEST_F(KeysCommand, ANewKeyKeepsTheRoleAndWeightOfTheLast) {
   EXPECT_THAT(issue("a"), refused("add --role"));
   issue("a --role robot --weight 2.5");
-  EXPECT_THAT(issue("a"), HasSubstr("robot a, weight 2.5, generation 2"));
+  EXPECT_THAT(issue("a"), HasSubstr("robot a, weight 2.5, generation"));
+  EXPECT_GT(claim("a").identity.generation, 1U);
   EXPECT_THAT(keys("list"), HasSubstr("older keys are not revoked"));
 }
 
@@ -55,6 +65,61 @@ TEST_F(KeysCommand, AMistakeLosesNothing) {
     EXPECT_THAT(keys("issue", "b --role robot --out " + path(other)), refused("not a key of b"));
   }
   EXPECT_EQ(test::text_of(path("keyring.toml")) + test::text_of(path("a.key")), before);
+}
+
+TEST_F(KeysCommand, ARestoredKeyringRevokesKeysThatItNeverKnew) {
+  issue("a b --role robot");
+  const std::string early = backup();
+  for (int i = 0; i < 3; ++i) issue("a");
+  restore(early);
+  EXPECT_THAT(keys("revoke", "a"), AllOf(HasSubstr("and to the archive"), EndsWith("exit 0")));
+  EXPECT_FALSE(admits(claim("a")));
+  issue("a");
+  EXPECT_TRUE(admits(claim("a")) && admits(claim("b")));
+  EXPECT_THAT(keys("list"), testing::Not(HasSubstr("older keys")));
+}
+
+TEST(Generations, AKeyThatReplacesAnotherOutranksThoseThatABackupLacks) {
+  io::Keyring keyring = io::new_keyring();
+  ASSERT_TRUE(io::issue_key(keyring, "a", wire::Role::kRobot, 1, 1000));
+  io::Keyring restored = keyring;
+  const auto generation = [](io::Keyring& from, std::uint32_t date) {
+    return io::issue_key(from, "a", wire::Role::kRobot, 1, date)->claim.identity.generation;
+  };
+  EXPECT_LT(generation(keyring, 2000), generation(restored, 3000));
+}
+
+TEST_F(KeysCommand, EachChangeIsNotedAtOnce) {
+  issue("a --role robot");
+  for (const std::string command : {"revoke", "rotate", "retire"}) {
+    const std::string before = backup();
+    EXPECT_THAT(keys(command, command == "revoke" ? "a" : ""), EndsWith("exit 0"));
+    const std::string after = backup();
+    restore(before);
+    EXPECT_THAT(keys("list"), refused("older copy")) << command;
+    restore(after);
+  }
+}
+
+TEST_F(KeysCommand, AKeyThatWasNotWrittenDoesNotCount) {
+  issue("a --role robot");
+  keys("rotate");
+  const std::string before = backup();
+  EXPECT_THAT(keys("issue", "a --out " + path("missing/a.key")), refused("cannot write it"));
+  EXPECT_THAT(keys("issue", "b --role robot --out " + path("missing/b")), refused("cannot write"));
+  EXPECT_EQ(backup(), before);
+  EXPECT_THAT(keys("retire"), refused("a has no key from the newest secret"));
+  keys("revoke", "a --keep-newest");
+  EXPECT_TRUE(admits(claim("a")));
+}
+
+TEST_F(KeysCommand, DeletesTheDraftsThatAKilledOneLeft) {
+  const auto ring = folder.write("keyring.toml.draft-a1B2c3", "secrets");
+  const auto key = folder.write("a.key.draft-a1B2c3", "key");
+  const auto users_own = folder.write("keyring.toml.backup", "secrets");
+  issue("a --role robot");
+  EXPECT_FALSE(exists(ring) || exists(key));
+  EXPECT_TRUE(exists(users_own));
 }
 
 TEST_F(KeysCommand, CommandsAtTheSameTimeAllTakeEffect) {
@@ -182,6 +247,15 @@ TEST_F(KeysInUse, ARevokedRobotStopsAndTheOtherDrivesOn) {
 
   issue("a");
   a.robot.reload_key();
+  EXPECT_TRUE(a.drives());
+}
+
+TEST_F(KeysInUse, ARobotDrivesWhileItsRelaysWaitForTheirKeyring) {
+  const Picker a(robot_config("a"));
+  ASSERT_TRUE(a.drives());
+  std::filesystem::remove(path("keyring.toml"));
+  ASSERT_EQ(mkfifo(path("keyring.toml").c_str(), 0600), 0);  // As on a disk that hangs.
+  for (const Leash& relay : relays) relay.signal(SIGHUP);
   EXPECT_TRUE(a.drives());
 }
 
