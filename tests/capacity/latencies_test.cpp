@@ -128,8 +128,8 @@ TEST(Latencies, LeaveOutASumThatHasNoLabel) {
 
 TEST(Latencies, KeepCallsWhoseLabelsReadLikeTotals) {
   for (const std::string label : {"P100", "p99", "count the boxes", "max", "total recall"}) {
-    const std::string two = "T4,200\n" + label + ",900\n";
-    const Measured calls = measured({"on,ms\n" + two + two}).value();
+    const Measured calls =
+        measured({fmt::format("on,ms\nT4,200\n{0},900\nT4,200\n{0},900\n", label)}).value();
     EXPECT_THAT(calls.latencies_ms, ElementsAre(200, 200, 900, 900)) << label;
     EXPECT_THAT(calls.remarks, testing::IsEmpty()) << label;
   }

@@ -217,6 +217,7 @@ Result<Answer> answer(Question question, int jobs) {
   std::vector<std::future<Result<AtExpiry>>> searches;
   std::set<Duration> expiries = own_expiries(answer.question.fleet);
   expiries.insert({500ms, 1500ms});
+  searches.reserve(expiries.size());
   for (const Duration expiry : expiries) {
     searches.push_back(std::async(std::launch::async, answer_at, expiry, std::cref(answer.question),
                                   std::ref(prober)));
