@@ -2,7 +2,9 @@
 #include "io/disk/posix_disk.h"
 
 #include <gmock/gmock.h>
+#include <sys/fsuid.h>
 #include <sys/resource.h>
+#include <sys/wait.h>
 
 #include <csignal>
 
@@ -123,6 +125,39 @@ TEST_F(RealDisk, HasOneWriterAndAnyNumberOfReaders) {
   EXPECT_TRUE(open_disk(folder));
   disk.reset();
   EXPECT_TRUE(make_disk(folder));
+}
+
+TEST_F(RealDisk, AForkedChildKeepsNoLock) {
+  std::array<int, 2> pipe_ends{};
+  ASSERT_EQ(pipe(pipe_ends.data()), 0);
+  disk.reset();
+  // The writer starts a worker, and is killed. The worker lives until the pipe is closed.
+  if (fork() == 0) {
+    const auto writer = make_disk(folder).value();
+    const auto file = writer->create("x").value();
+    std::array<int, 2> begun{};
+    char byte = 0;
+    if (pipe(begun.data()) != 0 || fork() == 0) {
+      for (const int end : {begun[1], pipe_ends[1]}) close(end);
+      _exit(static_cast<int>(read(pipe_ends[0], &byte, 1)));
+    }
+    close(begun[1]);
+    _exit(static_cast<int>(read(begun[0], &byte, 1)));
+  }
+  wait(nullptr);
+  EXPECT_FALSE(open_disk(folder).value()->being_written("x"));
+  EXPECT_EQ(error_of(make_disk(folder)), "no error");
+  for (const int end : pipe_ends) close(end);
+}
+
+TEST_F(RealDisk, IsNotMadeOfAFolderThatMayNotBeWritten) {
+  disk.reset();
+  fs::permissions(scratch.path(), fs::perms(0755));
+  fs::permissions(folder, fs::perms(0555));
+  const int before = setfsuid(65534);  // Root may write anywhere. Others stay who they are.
+  const std::string error = error_of(make_disk(folder));
+  setfsuid(before);
+  EXPECT_THAT(error, HasSubstr("chown"));
 }
 
 TEST_F(RealDisk, ListsOnlyFilesAndNeverOverwrites) {

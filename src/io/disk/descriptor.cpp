@@ -1,9 +1,39 @@
 #include "io/disk/descriptor.h"
 
+#include <pthread.h>
+#include <sys/file.h>
 #include <sys/mman.h>
 #include <unistd.h>
 
+#include <mutex>
+#include <set>
+
 namespace leash::io {
+namespace {
+
+struct KeptDescriptors {
+  std::mutex mutex;
+  std::set<int> numbers;
+};
+
+// Never destroyed, since a robot may outlive the statics.
+KeptDescriptors& kept_descriptors() {
+  static KeptDescriptors& kept = []() -> KeptDescriptors& {
+    // The numbers stay in use, so that a child that closes one closes nothing else.
+    const auto in_child = [] {
+      const int nothing = ::open("/", O_PATH | O_CLOEXEC);
+      for (const int number : kept_descriptors().numbers) ::dup3(nothing, number, O_CLOEXEC);
+      ::close(nothing);
+      kept_descriptors().mutex.unlock();
+    };
+    pthread_atfork([] { kept_descriptors().mutex.lock(); },
+                   [] { kept_descriptors().mutex.unlock(); }, in_child);
+    return *new KeptDescriptors;
+  }();
+  return kept;
+}
+
+}  // namespace
 
 tl::unexpected<Error> cannot(std::string_view action, const std::filesystem::path& path,
                              std::error_code why) {
@@ -17,11 +47,24 @@ tl::unexpected<Error> cannot(std::string_view action, const std::filesystem::pat
 
 Descriptor& Descriptor::operator=(Descriptor&& other) noexcept {
   std::swap(number_, other.number_);
+  std::swap(kept_, other.kept_);
   return *this;
 }
 
 Descriptor::~Descriptor() {
+  if (kept_) {
+    // A child that has yet to run still has its copy.
+    ::flock(number_, LOCK_UN);
+    const std::lock_guard lock(kept_descriptors().mutex);
+    kept_descriptors().numbers.erase(number_);
+  }
   if (is_open()) ::close(number_);
+}
+
+void Descriptor::keep_from_children() {
+  const std::lock_guard lock(kept_descriptors().mutex);
+  kept_descriptors().numbers.insert(number_);
+  kept_ = true;
 }
 
 bool Descriptor::write(std::string_view& bytes) const {

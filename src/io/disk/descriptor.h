@@ -24,12 +24,16 @@ class Descriptor {
   explicit Descriptor(int number = -1) : number_(number) {}
   Descriptor(const std::filesystem::path& path, int flags, mode_t mode = 0644)
       : number_(::open(path.c_str(), flags | O_CLOEXEC, mode)) {}
-  Descriptor(Descriptor&& other) noexcept : number_(std::exchange(other.number_, -1)) {}
+  Descriptor(Descriptor&& other) noexcept
+      : number_(std::exchange(other.number_, -1)), kept_(std::exchange(other.kept_, false)) {}
   Descriptor& operator=(Descriptor&& other) noexcept;
   ~Descriptor();
 
   [[nodiscard]] bool is_open() const { return number_ >= 0; }
   [[nodiscard]] int number() const { return number_; }
+
+  // For one that holds a lock, which a forked child's copy would keep after this process let go.
+  void keep_from_children();
 
   // Takes off `bytes` what it has written, which is all unless it fails.
   [[nodiscard]] bool write(std::string_view& bytes) const;
@@ -39,6 +43,7 @@ class Descriptor {
 
  private:
   int number_;
+  bool kept_ = false;
 };
 
 // Syncing a file does not sync its name, which belongs to the folder.

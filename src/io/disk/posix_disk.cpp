@@ -39,6 +39,7 @@ Result<Descriptor> take_folder(const fs::path& path) {
   TRY(make_folder(path));
   Descriptor open(path, O_RDONLY | O_DIRECTORY);
   if (!open.is_open()) return cannot("open the folder", path);
+  open.keep_from_children();
   if (::flock(open.number(), LOCK_EX | LOCK_NB) != 0) {
     if (errno != EWOULDBLOCK) return cannot("lock", path);
     return fail("{} already has a writer: stop that one, or use another folder", path.string());
@@ -50,6 +51,7 @@ Result<Descriptor> take_folder(const fs::path& path) {
 class PosixFile final : public File {
  public:
   PosixFile(fs::path path, Descriptor file) : path_(std::move(path)), file_(std::move(file)) {
+    file_.keep_from_children();
     struct flock sign {
       .l_type = F_WRLCK
     };  // Only for being_written() to see.
@@ -219,9 +221,13 @@ Result<std::unique_ptr<Disk>> make_disk(const fs::path& folder) {
   fs::path path = fs::absolute(folder, error);
   if (error) return cannot("find", folder, error);
   if (!path.has_filename()) path = path.parent_path();
-  return take_folder(path).map([&](Descriptor lock) -> std::unique_ptr<Disk> {
-    return std::make_unique<PosixDisk>(path, std::move(lock));
-  });
+  Descriptor lock = TRY(take_folder(path));
+  if (::faccessat(AT_FDCWD, path.c_str(), W_OK | X_OK, AT_EACCESS) != 0) {
+    const bool denied = errno == EACCES;
+    const Error why = cannot("write in", path).value();
+    return fail("{}{}", why.message, denied ? "; give it to this user with `chown -R`" : "");
+  }
+  return std::make_unique<PosixDisk>(path, std::move(lock));
 }
 
 }  // namespace leash::io
