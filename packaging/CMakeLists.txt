@@ -53,7 +53,14 @@ install(FILES "${CMAKE_CURRENT_BINARY_DIR}/leashConfigVersion.cmake" DESTINATION
 
 if(TARGET leash_python)
   add_dependencies(installable leash_python)
-  set(module lib/python3/dist-packages/leash)
+  # Debian's Python searches lib/python3 under /usr alone. The prefix is only known at the install.
+  get_target_property(python leash_python PYTHON_VERSION)
+  install(CODE "
+    set(leash_python python${python})
+    if(CMAKE_INSTALL_PREFIX MATCHES \"/usr/?$\")
+      set(leash_python python3)
+    endif()" COMPONENT python)
+  set(module "lib/\${leash_python}/dist-packages/leash")
   install(TARGETS leash_python DESTINATION ${module} COMPONENT python)
   install(FILES "${PROJECT_BINARY_DIR}/python/leash/__init__.pyi"
                 "${PROJECT_BINARY_DIR}/python/leash/py.typed" DESTINATION ${module} COMPONENT python)

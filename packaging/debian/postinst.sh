@@ -13,4 +13,8 @@ done
 [ -d /run/systemd/system ] || exit 0
 /lib/systemd/systemd-sysctl "60-@PACKAGE@.conf" || true
 systemctl daemon-reload
-for node in $nodes; do systemctl try-restart "leash-$node"; done
+# A unit that is masked, or cannot start, must not leave the package half installed.
+for node in $nodes; do
+  systemctl --quiet is-active "leash-$node" || continue
+  systemctl try-restart "leash-$node" || echo "leash-$node could not be restarted" >&2
+done

@@ -67,7 +67,10 @@ std::function<Result<>()> keyring_reloader(io::Loop& loop, std::filesystem::path
 Membership read_membership(config::Table root, wire::Role role) {
   root.require("relays", R"(["10.0.0.7:7300"])");
   root.require("key", fmt::format(R"("{}.key")", io::to_string(role)));
-  Membership membership{.key_file = root.path("key"), .relays = read_addresses(root, "relays")};
+  std::error_code no_such_key;
+  // The program may change its directory before it reloads the key.
+  Membership membership{.key_file = std::filesystem::absolute(root.path("key"), no_such_key),
+                        .relays = read_addresses(root, "relays")};
   if (root.has("relays") && membership.relays.empty()) {
     root.refuse("relays", R"(must name at least one relay, such as ["10.0.0.7:7300"])");
   }

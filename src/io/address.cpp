@@ -31,6 +31,16 @@ Result<std::vector<Address>> look_up(std::string_view text, int flags) {
   return all;
 }
 
+// The resolver also takes "10.7", and reads "010" as 8.
+bool is_name_or_plain_address(const std::string& host) {
+  in6_addr parsed{};
+  if (host.find(':') != std::string::npos) return inet_pton(AF_INET6, host.c_str(), &parsed) == 1;
+  in_addr old_form{};
+  const bool numeric = host.find_first_not_of("0123456789.") == std::string::npos ||
+                       inet_aton(host.c_str(), &old_form) != 0;
+  return !numeric || inet_pton(AF_INET, host.c_str(), &parsed) == 1;
+}
+
 Address prefer_ipv4(const std::vector<Address>& all) {
   const auto found = std::ranges::find_if(all, is_ipv4);
   return found != all.end() ? *found : all.front();
@@ -68,6 +78,12 @@ Result<HostAndPort> split_address(std::string_view text) {
   std::uint16_t port = 0;
   const auto [end, error] = std::from_chars(text.begin() + colon + 1, text.end(), port);
   if (error != std::errc() || end != text.end()) return malformed();
+  if (!is_name_or_plain_address(std::string(host))) {
+    return fail(
+        "\"{}\" is not an address; write it like [fd00::7]:7300, or like 10.0.0.7:7300, with four "
+        "numbers up to 255 and no leading zeros",
+        text);
+  }
   return HostAndPort{std::string(host), port};
 }
 

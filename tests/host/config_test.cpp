@@ -55,7 +55,9 @@ TEST_F(ConfigTest, ARelayListensAtThePortOfItsAddress) {
 }
 
 TEST_F(ConfigTest, ARelayRefusesAnAddressThatNobodyCouldReach) {
-  for (const char* address : {"0.0.0.0:7300", "[::]:7300", "relay-a", "relay-a:0"}) {
+  for (const char* address : {"0.0.0.0:7300", "[::]:7300", "relay-a", "relay-a:0", "[::0]:7300",
+                              "0:7300", "127.000.000.010:7300", "10.0.7:7300", "10.0.0.256:7300",
+                              "0x7f.0.0.1:7300", "[fd00:::7]:7300"}) {
     const auto file = shipped("relay.toml", "relay-a.example:7300", address);
     EXPECT_THAT(refusal(load_config(file, read_relay_config)), HasSubstr("relay.toml:8: address"));
   }
@@ -65,6 +67,14 @@ TEST_F(ConfigTest, AServerRefusesARobotsKey) {
   issue("picker", wire::Role::kRobot);
   EXPECT_THAT(refusal(load_config(shipped("server.toml"), read_server_config)),
               HasSubstr("is a robot's key"));
+}
+
+TEST_F(ConfigTest, ANodeFindsItsKeyAgainFromAnotherDirectory) {
+  const std::filesystem::path before = std::filesystem::current_path();
+  std::filesystem::current_path(shipped("server.toml").parent_path());
+  const Result<ServerConfig> config = load_config("server.toml", read_server_config);
+  std::filesystem::current_path(before);
+  EXPECT_TRUE(reread_key(config.value().membership));
 }
 
 TEST_F(ConfigTest, ARunningNodeTakesANewKeyButNotANewName) {

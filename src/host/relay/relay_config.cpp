@@ -17,8 +17,10 @@ RelayConfig read_relay_config(config::Table root) {
   }
   options.address = read_address(root, "address", "");
   const io::HostAndPort reached = io::split_address(options.address).value_or(io::HostAndPort{});
-  if (root.has("address") &&
-      (reached.host == "0.0.0.0" || reached.host == "::" || reached.port == 0)) {
+  const Result<io::Address> numeric = io::parse_address(options.address);
+  const auto is = [&](std::string_view any) { return numeric->ip == io::parse_address(any)->ip; };
+  const bool unspecified = numeric && (is("0.0.0.0:0") || is("[::]:0"));
+  if (root.has("address") && (unspecified || reached.port == 0)) {
     root.refuse("address",
                 R"(must be where other nodes reach this relay, such as "10.0.0.7:7300")");
   }
