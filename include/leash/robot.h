@@ -90,7 +90,7 @@ class Robot {
   };
 
   // Gets a sentence for the operator, on a thread of its own. While it waits, the robot drives on,
-  // and sentences beyond a thousand are dropped.
+  // and sentences beyond a thousand are dropped. It may call the robot.
   using Notice = std::function<void(const std::string& sentence)>;
 
   // Starts the robot, parked. `base` must outlive it. Notices go to standard error by default.
@@ -99,7 +99,9 @@ class Robot {
   Robot(const std::filesystem::path& config, DeadlineMotorBase& base, const Notice& notice = {});
   Robot(const Robot&) = delete;
   Robot& operator=(const Robot&) = delete;
-  // Drops the tasks, brakes to rest, ends the log cleanly and signs off with the relay.
+  // Drops the tasks, brakes to rest, ends the log cleanly and signs off with the relay. exit()
+  // does that too. Then it waits for the listeners and the Notice. A forked child has no robot, and
+  // may only destroy its copy, which does nothing.
   ~Robot();
 
   // `captured` is when the camera took the picture, not when the program got it. `state` goes to

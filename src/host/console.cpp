@@ -8,8 +8,7 @@
 #include <cerrno>
 #include <cstdlib>
 #include <mutex>
-
-#include "host/outlet.h"
+#include <utility>
 
 namespace leash::host {
 namespace {
@@ -51,8 +50,10 @@ class ConsoleSink final : public spdlog::sinks::base_sink<std::mutex> {
   void flush_() override {}
 };
 
+// Never destroyed, since a robot may outlive the statics.
 const std::shared_ptr<spdlog::logger>& console() {
-  static const auto logger = std::make_shared<spdlog::logger>("", std::make_shared<ConsoleSink>());
+  static const auto& logger =
+      *new std::shared_ptr(std::make_shared<spdlog::logger>("", std::make_shared<ConsoleSink>()));
   return logger;
 }
 
@@ -64,14 +65,24 @@ void warn(const std::string& sentence) { console()->warn("{}", sentence); }
 
 void route_spdlog_to_console() { spdlog::set_default_logger(console()); }
 
-Voice voice_to(const std::function<void(const std::string&)>& listener) {
-  const auto shared = std::make_shared<std::function<void(const std::string&)>>(listener);
-  const auto outlet =
-      std::make_shared<Outlet>([shared](std::uint64_t lines) { (*shared)(loss_notice(lines)); });
-  const auto say = [outlet, shared](const std::string& sentence) {
-    outlet->offer([shared, sentence] { (*shared)(sentence); });
+Notices::Notices(Listener listener)
+    : listener_(std::move(listener)),
+      outlet_([this](std::uint64_t lines) { listener_(loss_notice(lines)); }) {}
+
+Voice Notices::voice() {
+  const auto say = [this](const std::string& sentence) {
+    const std::lock_guard lock(mutex_);
+    closed_ ? warn(sentence) : outlet_.offer([this, sentence] { listener_(sentence); });
   };
   return {say, say};
+}
+
+bool Notices::close(Duration patience) {
+  {
+    const std::lock_guard lock(mutex_);
+    closed_ = true;
+  }
+  return outlet_.drain_while_moving(patience);
 }
 
 }  // namespace leash::host

@@ -2,7 +2,10 @@
 #pragma once
 
 #include <functional>
+#include <mutex>
 #include <string>
+
+#include "host/outlet.h"
 
 namespace leash::host {
 
@@ -20,8 +23,24 @@ struct Voice {
   std::function<void(const std::string&)> warn = host::warn;
 };
 
-// Calls `listener` from a thread of its own, as the console writes. The last copy of the Voice to
-// be destroyed waits for it.
-Voice voice_to(const std::function<void(const std::string&)>& listener);
+// Calls a listener from a thread of its own, as the console writes.
+class Notices {
+ public:
+  using Listener = std::function<void(const std::string&)>;
+
+  explicit Notices(Listener listener);
+
+  // Valid while this lives.
+  Voice voice();
+  // Later sentences go to the console. It waits for the listener to take those before, and returns
+  // false if one call lasts longer than `patience`. The destructor would still wait for that.
+  bool close(Duration patience = Duration::max());
+
+ private:
+  const Listener listener_;
+  std::mutex mutex_;
+  bool closed_ = false;
+  Outlet outlet_;
+};
 
 }  // namespace leash::host

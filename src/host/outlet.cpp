@@ -36,6 +36,19 @@ void Outlet::drain(Duration limit) {
   changed_.wait_for(lock, limit, [this] { return waiting_.empty() && !calling_; });
 }
 
+bool Outlet::drain_while_moving(Duration patience) {
+  std::unique_lock lock(mutex_);
+  while (!waiting_.empty() || calling_) {
+    const auto moved = [this, before = calls_ended_] { return calls_ended_ != before; };
+    if (patience == Duration::max()) {
+      changed_.wait(lock, moved);
+    } else if (!changed_.wait_for(lock, patience, moved)) {
+      return false;
+    }
+  }
+  return true;
+}
+
 void Outlet::run(const std::stop_token& stop) {
   std::unique_lock lock(mutex_);
   while (changed_.wait(lock, stop, [this] { return !waiting_.empty(); })) {
@@ -47,6 +60,7 @@ void Outlet::run(const std::stop_token& stop) {
     if (entry.dropped_after > 0 && on_loss_) on_loss_(entry.dropped_after);
     lock.lock();
     calling_ = false;
+    ++calls_ended_;
     changed_.notify_all();
   }
 }

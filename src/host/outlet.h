@@ -29,6 +29,8 @@ class Outlet {
   void insist(Call call);
   // Returns once no call is left, or after `limit`.
   void drain(Duration limit);
+  // True once no call is left. False if none has ended for `patience`.
+  bool drain_while_moving(Duration patience = Duration::max());
 
  private:
   struct Entry {
@@ -43,6 +45,7 @@ class Outlet {
   std::condition_variable_any changed_;
   std::deque<Entry> waiting_;
   bool calling_ = false;
+  std::uint64_t calls_ended_ = 0;
   std::jthread thread_;
 };
 

@@ -30,7 +30,7 @@ class SystemClock final : public Clock {
 }  // namespace
 
 const Clock& system_clock() {
-  static const SystemClock clock;
+  static const Clock& clock = *new SystemClock;  // A robot may outlive the statics.
   return clock;
 }
 

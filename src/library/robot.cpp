@@ -1,7 +1,12 @@
 #include "leash/robot.h"
 
+#include <openssl/crypto.h>
 #include <pthread.h>
 
+#include <cstdlib>
+#include <future>
+#include <mutex>
+#include <set>
 #include <thread>
 #include <utility>
 
@@ -11,6 +16,21 @@
 
 namespace leash {
 namespace {
+
+// A robot in a global still dials while exit handlers run, and one of those would be OpenSSL's.
+[[maybe_unused]] const int kOpenSslStays = OPENSSL_init_crypto(OPENSSL_INIT_NO_ATEXIT, nullptr);
+
+// Far longer than a brake and a sign-off take. It ends the wait of an exit that holds the robot up,
+// as one from the base's own calls does.
+constexpr Duration kBrakeAtExitWithin = 10s;
+
+template <typename News>
+std::function<void(const News&)> under_callers_mask(std::function<void(const News&)> listener) {
+  if (!listener) return {};
+  return [mask = host::SignalMask(), listener = std::move(listener)](const News& news) {
+    mask.run([&] { listener(news); });
+  };
+}
 
 class UsersBase final : public host::MotorBase {
  public:
@@ -48,27 +68,75 @@ RobotClock::time_point RobotClock::now() noexcept {
   return time_point(io::system_clock().now().time_since_epoch());
 }
 
+// There is one way down: brake and end the log, let the callbacks finish, and only then free what
+// they may call. An exit takes the first step, before any static that the robot may use is gone.
 class Robot::Impl {
  public:
-  Impl(const host::RobotConfig& config, MotorBase& users_base, const host::Voice& voice)
-      : base(users_base), robot(loop, config, base, voice), thread([this] {
+  Impl(const host::RobotConfig& config, MotorBase& users_base, Notice notice)
+      : notices(notice ? std::make_unique<host::Notices>(std::move(notice)) : nullptr),
+        base(users_base),
+        robot(loop, config, base, notices ? notices->voice() : host::Voice{}),
+        stopped(std::async(std::launch::async, [this]() noexcept {
           pthread_setname_np(pthread_self(), "leash-control");
           loop.run();
-        }) {}
+        })) {}
 
   static std::unique_ptr<Impl> start(Result<host::RobotConfig> config, MotorBase& base,
                                      const Notice& notice) {
+    Notice masked = under_callers_mask(notice);
     const host::SignalsBlocked blocked;
-    return std::make_unique<Impl>(or_throw(std::move(config)), base,
-                                  notice ? host::voice_to(notice) : host::Voice{});
+    auto impl = std::make_unique<Impl>(or_throw(std::move(config)), base, std::move(masked));
+    std::atexit(stop_all);  // Anew each time, to come before the destructor of this one's base.
+    const std::lock_guard lock(running().mutex);
+    running().robots.insert(impl.get());
+    return impl;
   }
 
-  ~Impl() { robot.shut_down(); }
+  // False in a forked child, which has none of its threads.
+  bool end() {
+    if (!is_running()) return false;
+    robot.shut_down();
+    stopped.wait();
+    {
+      const std::lock_guard lock(running().mutex);
+      running().robots.erase(this);
+    }
+    robot.await_listeners();
+    if (notices) notices->close();
+    return true;
+  }
 
+  const std::unique_ptr<host::Notices> notices;
   io::Loop loop;
   UsersBase base;
   host::DeployedRobot robot;
-  std::jthread thread;
+  const std::shared_future<void> stopped;
+
+ private:
+  struct Running {
+    std::mutex mutex;
+    std::set<Impl*> robots;
+  };
+
+  static Running& running() {
+    static Running* all = [] {
+      pthread_atfork(nullptr, nullptr, [] { std::construct_at(&running()); });
+      return new Running;
+    }();
+    return *all;
+  }
+
+  bool is_running() {
+    const std::lock_guard lock(running().mutex);
+    return running().robots.contains(this);
+  }
+
+  static void stop_all() {
+    const std::lock_guard lock(running().mutex);
+    const auto limit = std::chrono::steady_clock::now() + kBrakeAtExitWithin;
+    for (Impl* one : running().robots) one->robot.shut_down();
+    for (const Impl* one : running().robots) one->stopped.wait_until(limit);
+  }
 };
 
 Robot::Robot(const std::filesystem::path& config, MotorBase& base, const Notice& notice)
@@ -78,7 +146,9 @@ Robot::Robot(const std::filesystem::path& config, DeadlineMotorBase& base, const
     : impl_(
           Impl::start(host::load_config(config, host::read_deadline_robot_config), base, notice)) {}
 
-Robot::~Robot() = default;
+Robot::~Robot() {
+  if (!impl_->end()) std::ignore = impl_.release();
+}
 
 void Robot::add_frame(RobotClock::time_point captured, std::string jpeg, std::vector<float> state) {
   impl_->robot.add_frame(Instant(captured.time_since_epoch()), std::move(jpeg), std::move(state));
@@ -119,15 +189,16 @@ std::uint64_t Robot::boot() const noexcept {
 }
 
 void Robot::on_task_end(std::function<void(const TaskStatus&)> listener) {
-  impl_->robot.on_task_end(std::move(listener));
+  impl_->robot.on_task_end(under_callers_mask(std::move(listener)));
 }
 
 void Robot::on_answer(std::function<void(const Answer&)> listener) {
   if (!listener) return impl_->robot.on_answer({});
-  impl_->robot.on_answer([listener = std::move(listener)](const host::Answer& answer) {
-    listener({answer.task, RobotClock::time_point(answer.captured.time_since_epoch()),
-              answer.model_version, answer.values, answer.done});
-  });
+  impl_->robot.on_answer(
+      [listener = under_callers_mask(std::move(listener))](const host::Answer& answer) {
+        listener({answer.task, RobotClock::time_point(answer.captured.time_since_epoch()),
+                  answer.model_version, answer.values, answer.done});
+      });
 }
 
 void Robot::set_model(std::string version, std::string fallback) {

@@ -9,6 +9,8 @@
 #include <memory>
 #include <optional>
 
+#include "host/console.h"
+#include "host/signals_blocked.h"
 #include "python/base.h"
 
 namespace leash::python {
@@ -26,6 +28,7 @@ class Callback {
 
  private:
   std::shared_ptr<pybind11::function> function_;
+  host::SignalMask mask_;
 };
 
 // Makes the base anew for each robot, so that the base's thread ends with that robot.
@@ -39,11 +42,12 @@ class RunningRobot {
   // It runs until close(), even if Python drops it.
   static std::shared_ptr<RunningRobot> start(const std::filesystem::path& config,
                                              const BaseRecipe& recipe, const Robot::Notice& notice);
-  // For the interpreter's exit.
+  // For the interpreter's exit. No robot starts after it.
   static void close_all();
   // For a forked child, which has none of the robots' threads.
   static void forget_all();
 
+  // Every caller waits until the robot has ended.
   void close();
   // Throws std::runtime_error once it is closed, but not yet for the listeners that it waits for.
   [[nodiscard]] Robot& robot();
@@ -63,8 +67,12 @@ class RunningRobot {
   }
 
  private:
+  void end_notices();
+
   static inline thread_local const RunningRobot* listening_to = nullptr;
 
+  // The library waits for its Notice for as long as that takes. Python's can safely be left behind.
+  std::unique_ptr<host::Notices> notices_;
   std::shared_ptr<Base> base_;
   std::unique_ptr<Robot> owned_;  // Null once close() has begun.
   Robot* robot_ = nullptr;

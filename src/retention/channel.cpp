@@ -47,7 +47,8 @@ asio::ssl::context& TlsChannel::context() {
     if (!found) self.why_ = found.error().message;
     return found ? give_key(*found, out) : 0;
   };
-  static asio::ssl::context shared = [&] {
+  // Never destroyed, since a robot may outlive the statics.
+  static asio::ssl::context& shared = *new asio::ssl::context([&] {
     asio::ssl::context made(asio::ssl::context::tlsv12);
     SSL_CTX* const native = made.native_handle();
     const bool pinned = SSL_CTX_set_cipher_list(native, kSuite) == 1 &&
@@ -58,7 +59,7 @@ asio::ssl::context& TlsChannel::context() {
     SSL_CTX_set_psk_client_callback(native, robot_key);
     SSL_CTX_set_psk_server_callback(native, archive_key);
     return made;
-  }();
+  }());
   return shared;
 }
 

@@ -3,8 +3,10 @@
 import collections
 import contextlib
 import ctypes
+import multiprocessing
 import os
 import re
+import signal
 import socket
 import struct
 import subprocess
@@ -206,9 +208,8 @@ def tasks():
     assert controller.taken[-1].v == 0
 
 
-def never_closed():
-    controller = Controller()
-    robot = leash.Robot(CONFIG, leash.deadline_base(controller.send))
+def start_driving(controller, notice=None):
+    robot = leash.Robot(CONFIG, leash.deadline_base(controller.send), notice)
     robot.on_answer(lambda answer: None)
     robot.set_task("go")
     while controller.taken[-1].v < 0.5:
@@ -216,6 +217,67 @@ def never_closed():
         robot.add_frame(now, b"a picture")
         robot.add_odometry(now, *controller.speeds(now))
         time.sleep(1 / 15)
+    return robot
+
+
+def two_closers():
+    controller = Controller()
+    robot = start_driving(controller)
+    in_background(robot.close)
+    with contextlib.suppress(RuntimeError):
+        eventually(lambda: robot.state() is None)
+    robot.close()
+    assert controller.taken[-1].v == 0
+    leash.Robot(CONFIG, leash.deadline_base(controller.send)).close()
+
+
+def in_a_worker():
+    def work():
+        robot = start_driving(Controller())
+
+        def outlast():
+            time.sleep(0.2)
+            with contextlib.suppress(RuntimeError):
+                robot.state()
+                still_open.set()
+        threading.Thread(target=outlast).start()
+    forks = multiprocessing.get_context("fork")
+    still_open = forks.Event()
+    worker = forks.Process(target=work)
+    worker.start()
+    worker.join()
+    assert worker.exitcode == 0 and still_open.is_set()
+
+
+def blocked_notice():
+    signal.alarm(60)
+    masks = []
+
+    def notice(_):
+        masks.append(signal.pthread_sigmask(signal.SIG_BLOCK, []))
+        threading.Event().wait()
+    start_driving(Controller(), notice)
+    eventually(lambda: masks)
+    assert signal.SIGTERM not in masks[0]
+
+
+def exit_while_starting():
+    def retry():
+        while True:
+            with contextlib.suppress(RuntimeError):
+                leash.Robot(CONFIG, base)
+    base = leash.deadline_base(print)
+    if len(sys.argv) == 3:
+        with leash.Robot(CONFIG, leash.deadline_base(print)):  # It holds the folder.
+            for _ in range(10):
+                subprocess.run([sys.executable, *sys.argv, "child"], check=True)
+    else:
+        in_background(retry)
+        time.sleep(0.05)
+
+
+def never_closed():
+    robot = start_driving(Controller())
     if os.fork() == 0:
         expect.assertRaisesRegex(RuntimeError, "closed", robot.state)
         sys.exit()

@@ -57,6 +57,21 @@ TEST_F(Python, ARobotThatIsNeverClosedStillEndsCleanly) {
   EXPECT_EQ(logged().count(log::Record::kEnd), 1);
 }
 
+TEST_F(Python, EveryCloserWaitsForTheRobotToEnd) { run("two_closers"); }
+
+TEST_F(Python, ARobotInAWorkerEndsCleanlyAfterThatWorkersThreads) {
+  run("in_a_worker");
+  EXPECT_GT(ticks_driven(), 10);
+  EXPECT_EQ(logged().count(log::Record::kEnd), 1);
+}
+
+TEST_F(Python, ABlockedNoticeDoesNotHoldUpTheExit) {
+  run("blocked_notice");
+  EXPECT_EQ(logged().count(log::Record::kEnd), 1);
+}
+
+TEST_F(Python, TheExitSurvivesAThreadThatIsStartingARobot) { run("exit_while_starting"); }
+
 TEST_F(Python, BadInputRaisesAnErrorThatSaysWhatToMend) { run("bad_input"); }
 
 TEST_F(Python, TheModuleAndItsStubsHaveTheLibrarysWholeInterface) { run("interface"); }

@@ -1,0 +1,14 @@
+# A Robot in a multiprocessing worker did not brake at its exit
+
+**Found by** a model testing the robot library.
+
+**How it showed.** The last command was 0.8 m/s, and the log had no clean end.
+
+**Cause.** A forked worker skips `atexit`.
+
+**Fix.** A Robot that starts in a worker also registers with multiprocessing's finalizers. Those run before the
+worker's threads are joined, so ours joins them first.
+
+**Test.** `Python.ARobotInAWorkerEndsCleanlyAfterThatWorkersThreads`.
+
+**Cost.** None.

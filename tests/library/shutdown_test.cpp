@@ -1,0 +1,127 @@
+// The ways in which a program with a robot ends.
+#include <gmock/gmock.h>
+#include <openssl/ssl.h>
+#include <sys/wait.h>
+
+#include <atomic>
+#include <csignal>
+#include <thread>
+
+#include "leash/robot.h"
+#include "site/site.h"
+
+namespace leash {
+namespace {
+
+using test::eventually;
+
+struct LastCommand final : MotorBase {
+  bool at_rest() noexcept override { return true; }
+  void send(const MotorCommand& command) noexcept override { m_s = command.linear_m_s; }
+
+  std::atomic<double> m_s = 0;
+};
+
+class Shutdown : public testing::Test {
+ protected:
+  bool drives(Robot& robot) {
+    robot.set_instruction("go");
+    return eventually([&] {
+      robot.add_frame(RobotClock::now(), "a picture");
+      std::this_thread::sleep_for(50ms);
+      return base.m_s == 0.5;
+    });
+  }
+
+  test::Site site;
+  LastCommand base;
+};
+
+TEST_F(Shutdown, ANoticeMayCallTheRobotUntilTheDestructorReturns) {
+  std::atomic<Robot*> self = nullptr;
+  std::atomic<bool> heard_end = false;
+  std::atomic<TaskId> task{};
+  std::string reason;
+  {
+    Robot robot(site.write_robot_config(), base, [&](const std::string& sentence) {
+      if (sentence.find("priority") == std::string::npos || task == TaskId{}) return;
+      eventually([&] { return heard_end.load(); });
+      std::this_thread::sleep_for(700ms);  // Time for the robot to sign off, and be freed.
+      reason = self.load()->task_status(task).reason;
+    });
+    self = &robot;
+    ASSERT_TRUE(drives(robot));
+    robot.on_task_end([&](const TaskStatus& /*status*/) { heard_end = true; });
+    task = robot.queue_task({"and back"});
+    robot.set_priority(task, -1);
+  }
+  EXPECT_EQ(reason, "the robot shut down");
+}
+
+TEST_F(Shutdown, CallbacksRunUnderTheProgramsSignalMask) {
+  test::Shared<int> blocked;
+  const auto look = [&](const auto& /*news*/) {
+    sigset_t mask;
+    pthread_sigmask(SIG_BLOCK, nullptr, &mask);
+    blocked.add(sigismember(&mask, SIGTERM));
+  };
+  {
+    Robot robot(site.write_robot_config(), base, look);
+    robot.on_task_end(look);
+    robot.on_answer(look);
+    ASSERT_TRUE(drives(robot));
+  }
+  EXPECT_THAT(blocked.all(), testing::AllOf(testing::Contains(0), testing::Each(0)));
+}
+
+// Each runs in a new process, whose statics are made in the order that a user's would be.
+class ShutdownDeathTest : public testing::Test {
+ protected:
+  ShutdownDeathTest() { GTEST_FLAG_SET(death_test_style, "threadsafe"); }
+};
+
+struct Driver : Shutdown {
+  void TestBody() override {}
+  using Shutdown::base;
+  using Shutdown::drives;
+  using Shutdown::site;
+};
+
+// The verdict comes when a global that is older than the robot would be destroyed.
+[[noreturn]] void exit_while_driving() {
+  static std::unique_ptr<Driver> driver;
+  static std::unique_ptr<Robot> robot;
+  std::atexit([] {
+    const bool braked = driver->base.m_s == 0;
+    const bool can_dial = OPENSSL_init_ssl(0, nullptr) == 1;
+    robot.reset();
+    const int ends = test::read_log(driver->site.folder() / "log").count(log::Record::kEnd);
+    driver.reset();
+    _exit(braked && can_dial && ends == 1 ? 0 : 1);
+  });
+  driver = std::make_unique<Driver>();
+  robot = std::make_unique<Robot>(driver->site.write_robot_config(), driver->base);
+  if (!driver->drives(*robot)) _exit(2);
+  std::exit(3);  // NOLINT(concurrency-mt-unsafe)
+}
+
+TEST_F(ShutdownDeathTest, AnExitBrakesTheRobotBeforeAnyStaticIsGone) {
+  EXPECT_EXIT(exit_while_driving(), testing::ExitedWithCode(0), "");
+}
+
+TEST_F(Shutdown, AForkedChildDestroysItsCopyWithoutTouchingTheRobot) {
+  std::optional<Robot> robot(std::in_place, site.write_robot_config(), base);
+  ASSERT_TRUE(drives(*robot));
+  if (fork() == 0) {
+    alarm(30);
+    robot.reset();
+    _exit(0);
+  }
+  int status = -1;
+  wait(&status);
+  EXPECT_EQ(status, 0);
+  EXPECT_TRUE(drives(*robot));
+}
+
+}  // namespace
+}  // namespace leash
