@@ -226,6 +226,18 @@ TEST(Restraints, ALiftingOutlastsAPowerCut) {
   }
 }
 
+TEST_F(RestraintsTest, ANoteOutlastsARestartAndItsFilesRemoval) {
+  restart();
+  EXPECT_EQ(restraints->open_note("note"), "");
+  restraints->set_note("first");
+  ASSERT_TRUE(test::eventually([&] { return disk.size_of("note").value() == 5; }));
+  ASSERT_TRUE(disk.remove("note"));
+  ASSERT_TRUE(test::eventually([&] { return disk.size_of("note").value() == 5; }));
+  restraints->set_note("other");
+  restart();
+  EXPECT_EQ(restraints->open_note("note"), "other");
+}
+
 TEST_F(RestraintsTest, ALimitThatCannotBeReadHoldsTheRobot) {
   ASSERT_TRUE(disk.create("speed_limit=0.3x"));
   restart();

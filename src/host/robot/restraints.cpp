@@ -61,9 +61,29 @@ Restraints::Flag& Restraints::add_flag(std::string file, std::string if_inherite
   return flag;
 }
 
-void Restraints::set_speed_limit(double m_s) {
-  const auto um_s = static_cast<std::int32_t>(
+Result<std::string> Restraints::open_note(std::string file) {
+  constexpr std::size_t kMaxBytes = 16 << 20;
+  Result<std::string> text = disk_.size_of(file).and_then([&](std::optional<std::uint64_t> bytes) {
+    return bytes ? disk_.read(file, 0, std::min<std::uint64_t>(*bytes, kMaxBytes)) : std::string();
+  });
+  const std::lock_guard lock(flags_mutex_);
+  note_file_ = std::move(file);
+  return text;
+}
+
+void Restraints::set_note(std::string text) {
+  const std::lock_guard lock(flags_mutex_);
+  note_ = std::move(text);
+  changed_.ring();
+}
+
+std::int32_t Restraints::to_limit_um_s(double m_s) {
+  return static_cast<std::int32_t>(
       m_s > 0 ? std::min<double>(std::round(m_s * 1e6), guard::kNoSpeedLimit) : 0);
+}
+
+void Restraints::set_speed_limit(double m_s) {
+  const std::int32_t um_s = to_limit_um_s(m_s);
   limit_inherited_ = false;
   if (limit_um_s_.exchange(um_s) != um_s) changed_.ring();
 }
@@ -83,7 +103,7 @@ void Restraints::save(Instant now) {
   const std::int32_t um_s = limit_um_s_;
   const Result<> limit =
       limit_file_.save(now, um_s == guard::kNoSpeedLimit ? HUGE_VAL : um_s / 1e6);
-  const Result<> flags = save_flags();
+  const Result<> flags = save_flags().and_then([this] { return save_note(); });
   if (limit && flags) return timer_.set(std::min(limit_file_.next_due(), now + kLookPeriod));
   timer_.set(now + kRetry);
   warnings_.say(now,
@@ -117,6 +137,23 @@ Result<> Restraints::save_flag(const Flag& flag, bool changed) {
   }
   // A create() that failed may have left its file unsynced.
   return changed ? disk_.settle(flag.file_) : Result<>();
+}
+
+Result<> Restraints::save_note() {
+  std::unique_lock lock(flags_mutex_);
+  const std::string file = note_file_;
+  std::string text = note_;
+  lock.unlock();
+  if (text.empty() || (text == written_note_ && TRY(disk_.size_of(file)) == text.size())) return {};
+  written_note_.clear();
+  const std::string draft = file + ".new";
+  TRY(disk_.remove(draft));
+  const std::unique_ptr<io::File> writer = TRY(disk_.create(draft));
+  TRY(writer->append(text));
+  TRY(writer->sync());
+  TRY(disk_.rename(draft, file));
+  written_note_ = std::move(text);
+  return {};
 }
 
 }  // namespace leash::host

@@ -45,8 +45,15 @@ class Restraints {
   // For start-up, since it reads the disk. `if_inherited` is a sentence for the operator.
   Flag& add_flag(std::string file, std::string if_inherited);
 
+  // A note says who gave the restraints. It is saved after them, so it may be the older. There is
+  // one at most. The first call is for start-up, and gives what was saved, or an empty text. The
+  // second is not for a signal handler.
+  Result<std::string> open_note(std::string file);
+  void set_note(std::string text);
+
   // Infinity lifts it. What is not above zero, NaN included, holds the robot still.
   void set_speed_limit(double m_s);
+  [[nodiscard]] static std::int32_t to_limit_um_s(double m_s);
   [[nodiscard]] std::int32_t speed_limit_um_s() const { return limit_um_s_; }
 
   // What an earlier process set, and how to lift it. Empty if nothing is left of that.
@@ -56,6 +63,7 @@ class Restraints {
   void save(Instant now);
   Result<> save_flags();
   Result<> save_flag(const Flag& flag, bool changed);
+  Result<> save_note();
 
   io::Disk& disk_;
   const io::Warn warn_;
@@ -63,8 +71,11 @@ class Restraints {
   std::atomic<std::int32_t> limit_um_s_ = guard::kNoSpeedLimit;
   std::atomic<bool> limit_inherited_ = false;
   std::string if_limit_inherited_;
-  mutable std::mutex flags_mutex_;  // Never held across a call to the disk.
+  mutable std::mutex flags_mutex_;  // Guards the next three, but never across a call to the disk.
   std::deque<Flag> flags_;
+  std::string note_file_;
+  std::string note_;
+  std::string written_note_;
   LimitFile limit_file_{disk_};
   io::Loop loop_;
   io::Timer timer_{loop_, [this] { save(loop_.clock().now()); }};
