@@ -1,7 +1,6 @@
 #include "ros/stamp_clock.h"
 
 #include <algorithm>
-#include <utility>
 
 namespace leash::ros {
 namespace {
@@ -14,12 +13,14 @@ constexpr Duration kSlack = kMaxReadTime + kSmallestStep;
 constexpr std::size_t kMaxStretches = 1000;
 // Computers that share a time server are nearer than this.
 constexpr Duration kMaxLead = 50ms;
-// A lead that is not seen again fades by one part in this many, as fast as NTP slews a clock.
-constexpr int kLeadFade = 2000;
+// A lead is taken off until it has not been seen for this long, so one wrong stamp costs no more.
+constexpr Duration kLeadLife = 5s;
 
 }  // namespace
 
-StampClock::StampClock(const io::Clock& clock) : clock_(clock) { watch(); }
+StampClock::StampClock(const io::Clock& clock) : clock_(clock), last_(clock.now() - 2 * kSlack) {
+  watch();
+}
 
 void StampClock::watch() {
   Instant before;
@@ -32,10 +33,10 @@ void StampClock::watch() {
     offset = now.time_since_epoch() - wall.time_since_epoch();
   } while (now - before > kMaxReadTime);
 
-  if (stretches_.empty()) stretches_.push_back({now, now, offset});
-  const Instant last_seen = std::exchange(stretches_.back().until, now);
+  if (stretches_.empty()) stretches_.push_back({now, offset});
+  stretches_.back().until = now;
   if (std::chrono::abs(offset - stretches_.back().offset) > kSmallestStep) {
-    stretches_.push_back({last_seen, now, offset});
+    stretches_.push_back({now, offset});
   }
   while (stretches_.front().until < last_ || stretches_.size() > kMaxStretches) {
     stretches_.pop_front();
@@ -46,13 +47,13 @@ std::optional<Instant> StampClock::convert(WallTime stamp) {
   const Duration ahead = stamp - clock_.wall();
   watch();
   const Instant now = stretches_.back().until;
-  const Duration lead = std::max(lead_ - (now - lead_seen_at_) / kLeadFade, 0us);
-  std::optional<Instant> time = earliest_meaning(stamp - lead);
-  if (!time && ahead > lead && ahead <= kMaxLead) {
-    lead_ = ahead;
-    lead_seen_at_ = now;
-    time = earliest_meaning(stamp - lead_);
+  while (!leads_.empty() && leads_.front().seen_at < now - kLeadLife) leads_.pop_front();
+  if (ahead > 0us && ahead <= kMaxLead && !earliest_meaning(stamp)) {
+    while (!leads_.empty() && leads_.back().ahead <= ahead) leads_.pop_back();
+    leads_.push_back({now, ahead});
   }
+  const std::optional<Instant> time =
+      earliest_meaning(leads_.empty() ? stamp : stamp - leads_.front().ahead);
   last_ = time.value_or(last_);
   return time;
 }
@@ -62,7 +63,7 @@ std::optional<Instant> StampClock::earliest_meaning(WallTime stamp) const {
   for (const Stretch& stretch : stretches_) {
     const Instant time(stamp.time_since_epoch() + stretch.offset - kSlack);
     // A repeated stamp must keep its meaning, so `last_` itself is allowed.
-    if (time < last_ || time < stretch.from - 2 * kSlack || time > stretch.until) continue;
+    if (time < last_ || time > stretch.until) continue;
     earliest = std::min(time, earliest.value_or(time));
   }
   return earliest;

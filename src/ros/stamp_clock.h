@@ -21,20 +21,23 @@ class StampClock {
   std::optional<Instant> convert(WallTime stamp);
 
  private:
-  // A time in which the wall clock did not step. Neighbours overlap where the step may have been.
+  // A time in which the wall clock did not step. Its stamps may name moments before it began, since
+  // a driver may stamp "now, less the time since exposure".
   struct Stretch {
-    Instant from;
     Instant until;
     Duration offset;  // From the wall clock to the robot's.
+  };
+  struct Lead {
+    Instant seen_at;
+    Duration ahead;
   };
 
   [[nodiscard]] std::optional<Instant> earliest_meaning(WallTime stamp) const;
 
   const io::Clock& clock_;
   std::deque<Stretch> stretches_;  // Oldest first.
-  Instant last_ = Instant::min();
-  Duration lead_{};
-  Instant lead_seen_at_;
+  Instant last_;
+  std::deque<Lead> leads_;  // Each is later and smaller than the one before it.
 };
 
 }  // namespace leash::ros

@@ -44,6 +44,17 @@ TEST_F(StampClockTest, AnImageThatCrossesAStepKeepsItsAge) {
   }
 }
 
+TEST_F(StampClockTest, AnImageThatIsBackdatedAcrossAStepKeepsItsAge) {
+  for (const Duration delay : {250ms, 900ms}) {
+    for (int i = 0; i < 100; ++i) ASSERT_TRUE(error_of_image(66ms));
+    const Instant captured = clock.now();
+    clock.time += delay;
+    stamps.watch();
+    clock.step += 200ms;
+    EXPECT_EQ(stamps.convert(clock.wall() - delay), captured - 300us);
+  }
+}
+
 TEST_F(StampClockTest, IsExactAgainAtOnceAfterALongStepBack) {
   for (int i = 0; i < 1000; ++i) ASSERT_TRUE(error_of_image(66ms));
   ASSERT_TRUE(error_of_image(66ms, -30s));
@@ -58,12 +69,16 @@ TEST_F(StampClockTest, RefusesTheFutureTheUnsetAndTheOutOfOrder) {
   EXPECT_FALSE(stamps.convert(clock.wall() - 100ms));
 }
 
-TEST_F(StampClockTest, TakesAPublishersLeadOffItsStampsUntilItFades) {
+TEST_F(StampClockTest, TakesAPublishersLeadOffItsStampsUntilItIsNoLongerSeen) {
+  for (int i = 0; i < 20; ++i) {
+    clock.time += 1s;
+    EXPECT_EQ(stamps.convert(clock.wall() + 48ms), clock.now() - 300us);
+    clock.time += 100ms;
+    EXPECT_EQ(stamps.convert(clock.wall() + 48ms - 60ms), clock.now() - 60ms - 300us);
+  }
+  clock.time += 4s;
+  EXPECT_EQ(error_of_image(66ms), 48ms + 300us);
   clock.time += 1s;
-  EXPECT_EQ(stamps.convert(clock.wall() + 2ms), clock.now() - 300us);
-  clock.time += 10ms;
-  EXPECT_EQ(stamps.convert(clock.wall() + 2ms - 5ms), clock.now() - 5ms - 295us);
-  clock.time += 10s;
   EXPECT_EQ(error_of_image(66ms), 300us);
 }
 
