@@ -1,11 +1,24 @@
 #include "ros/base.h"
 
+#include <algorithm>
 #include <cmath>
 #include <utility>
 
 #include "ros/track.h"
 
 namespace leash::ros {
+
+// The driver may have died just after the reading, and left the wheels to time out and brake.
+bool surely_agree(Speeds told, Speeds read, Duration age, const host::RobotConfig& config) {
+  const guard::Limits& limits = config.options.limits;
+  const double braking_s = to_seconds(std::max(age + kTickPeriod - limits.base_timeout, 0us));
+  const auto agree = [&](double Speeds::*axis, const guard::AxisLimits& most, double noise) {
+    const double lost = std::min(std::abs(read.*axis), braking_s * most.brake_per_s2 / 1e6);
+    return std::abs(told.*axis - read.*axis) + lost <= noise / 1e6;
+  };
+  return agree(&Speeds::linear_m_s, limits.linear, config.odometry.noise.linear_um_s) &&
+         agree(&Speeds::angular_rad_s, limits.angular, config.odometry.noise.angular_urad_s);
+}
 
 Base::Base(const io::Clock& clock, const BridgeConfig& config)
     : clock_(clock),
@@ -63,7 +76,7 @@ bool Base::write(const guard::Command& command) {
   // would be a jump for it, the guard starts again from rest, as after any command that was late.
   const std::uint32_t met = writer_->subscribers().total_count;
   const bool joined = std::exchange(subscribers_met_, met) != met;
-  if (joined && command.velocity != Velocity{} && !moves_at(speeds)) return false;
+  if (joined && !moves_at(speeds)) return false;
 
   // The wall clock is read before the deadline is checked, so a command that is held up after the
   // check shows its age in its stamp.
@@ -80,10 +93,13 @@ bool Base::write(const guard::Command& command) {
 }
 
 bool Base::moves_at(Speeds speeds) const {
-  const Velocity noise = config_.robot.odometry.noise;
-  return seen_moving_.load() > clock_.now() - kOdometryReach &&
-         std::abs(speeds.linear_m_s - linear_m_s_) <= noise.linear_um_s / 1e6 &&
-         std::abs(speeds.angular_rad_s - angular_rad_s_) <= noise.angular_urad_s / 1e6;
+  const Instant now = clock_.now();
+  if (seen_at_rest_.load() > now - kOdometryReach) {
+    return speeds.linear_m_s == 0 && speeds.angular_rad_s == 0;
+  }
+  const Instant seen = seen_moving_;
+  return seen > now - kOdometryReach &&
+         surely_agree(speeds, {linear_m_s_, angular_rad_s_}, now - seen, config_.robot);
 }
 
 }  // namespace leash::ros

@@ -13,6 +13,9 @@
 
 namespace leash::ros {
 
+// Whether wheels whose odometry showed `read`, that long ago, must still be at the speed `told`.
+bool surely_agree(Speeds told, Speeds read, Duration age, const host::RobotConfig& config);
+
 class Base final : public host::MotorBase {
  public:
   // `config` must outlive it. It starts out stopped.

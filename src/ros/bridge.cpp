@@ -13,7 +13,10 @@ constexpr Duration kReviewPeriod = 3s;
 constexpr Duration kAddressPeriod = 1s;
 // A long route then costs one list, and not one for each task.
 constexpr Duration kListDelay = 50ms;
-constexpr Duration kLastStatusWait = 500ms;
+constexpr Duration kLastStatusWait = 5s;
+constexpr Duration kWatchPeriod = 50ms;
+constexpr Duration kLeastStepBack = 10ms;
+constexpr Duration kTimeToBrake = 500ms;
 
 WallTime stamp_of(const std_msgs_msg_dds__Header_& header) {
   return WallTime(std::chrono::seconds(header.stamp.sec) + Duration(header.stamp.nanosec / 1000));
@@ -42,14 +45,18 @@ double m_s_of(const SpeedLimit& limit, const guard::Limits& limits) {
 
 }  // namespace
 
-Bridge::Session::Session(const Settings& settings, std::optional<std::uint16_t> introducer)
-    : participant(settings, introducer),
-      commands(participant.open_writer(settings.command, settings.stamped ? kTwistStamped : kTwist,
-                                       {.lifespan = guard::kCommandLife})),
-      status(participant.open_writer(settings.task_status, kString,
-                                     {QosLevel::kLatched, kStatusDepth})),
-      list(participant.open_writer(settings.task_list, kString, {QosLevel::kLatched})),
-      answers(participant.open_writer(settings.answer, kString, {.depth = 16})) {}
+Bridge::Session::Session(Bridge& bridge)
+    : reliable(bridge.loop_.clock(), bridge.config_.ros, bridge.options_for(0)),
+      best_effort(bridge.loop_.clock(), bridge.config_.ros, bridge.options_for(1)),
+      commands(reliable.open_writer(bridge.config_.ros.command,
+                                    bridge.config_.ros.stamped ? kTwistStamped : kTwist,
+                                    {.lifespan = guard::kCommandLife})),
+      // All of a route may end at once.
+      status(reliable.open_writer(
+          bridge.config_.ros.task_status, kString,
+          {QosLevel::kLatched, host::Tasks::kEndsRemembered, Dispatch::kStatusesKept})),
+      list(reliable.open_writer(bridge.config_.ros.task_list, kString, {QosLevel::kLatched})),
+      answers(reliable.open_writer(bridge.config_.ros.answer, kString, {.depth = 16})) {}
 
 Bridge::Bridge(io::Loop& loop, BridgeConfig config, const host::Voice& voice)
     : loop_(loop),
@@ -62,11 +69,13 @@ Bridge::Bridge(io::Loop& loop, BridgeConfig config, const host::Voice& voice)
       list_timer_(loop, [this] { tell_list(); }),
       review_timer_(loop, [this] { review(); }),
       address_timer_(loop, [this] { follow_addresses(); }),
+      watch_timer_(loop, [this] { watch(); }),
+      restart_timer_(loop, [this] { restart(); }),
       base_(loop.clock(), config_),
       robot_(loop, config_.robot, base_, voice),
-      stops_(loop.clock(), config_.ros, base_, robot_, voice),
+      orders_(loop.clock(), config_.ros, base_, robot_, voice),
       dispatch_(
-          robot_, [this](const std::string& json) { tell_status(json); },
+          robot_, orders_, [this](const std::string& json) { tell_status(json); },
           [this](const std::string& json) {
             if (session_) session_->answers.say(json);
           },
@@ -83,8 +92,12 @@ Bridge::Bridge(io::Loop& loop, BridgeConfig config, const host::Voice& voice)
   robot_.on_task_end([this, &loop](const TaskStatus& status) {
     loop.post([this, status] { dispatch_.on_task_end(status); });
   });
-  if (config_.ros.discovery != Discovery::kSubnet) introducer_.emplace(loop, config_.ros);
+  if (config_.ros.discovery != Discovery::kSubnet) {
+    introducers_.emplace_back(loop, config_.ros);
+    introducers_.emplace_back(loop, config_.ros);
+  }
   open();
+  watch();
   review_timer_.set(loop.clock().now() + kReviewPeriod);
   if (config_.ros.discovery != Discovery::kLoopback) {
     address_timer_.set(loop.clock().now() + kAddressPeriod);
@@ -99,22 +112,44 @@ Bridge::~Bridge() {
   if (session_) session_->status.flush(kLastStatusWait);
 }
 
-void Bridge::open() {
-  addresses_ = network_addresses();
-  Session& session = session_.emplace(
-      config_.ros, introducer_ ? std::optional(introducer_->port()) : std::nullopt);
-  subscribe_to_sensors(session.participant);
-  subscribe_to_orders(session.participant);
-  for (const std::string& json : statuses_) session.status.say(json);
-  tell_list();
-  base_.set_writer(&session.commands);
+Participant::Options Bridge::options_for(std::uint32_t instance) {
+  const auto on_return = [this] {
+    orders_.go_deaf();
+    loop_.post([this] { start_again("a node is back after a long silence"); });
+  };
+  return {instance,
+          introducers_.empty() ? std::nullopt : std::optional(introducers_[instance].port()),
+          on_return};
 }
 
-// A robot that is moving is stopped by its base's timeout, as after a freeze.
+void Bridge::open() {
+  addresses_ = network_addresses();
+  Session& session = session_.emplace(*this);
+  subscribe_to_sensors(session.best_effort);
+  subscribe_to_orders(session);
+  for (const std::string& json : dispatch_.recap()) session.status.say(json);
+  tell_list();
+  base_.set_writer(&session.commands);
+  orders_.listen();
+}
+
 void Bridge::close() {
   base_.set_writer(nullptr);
   session_.reset();
-  stops_.forget_publishers();
+  orders_.forget_publishers();
+}
+
+void Bridge::watch() {
+  const io::Clock& clock = loop_.clock();
+  orders_.review();
+  const Duration lead = clock.wall().time_since_epoch() - clock.now().time_since_epoch();
+  wall_lead_ = std::max(wall_lead_, lead);
+  if (session_ && lead < wall_lead_ - kLeastStepBack) {
+    wall_lead_ = lead;
+    session_->reliable.nudge();
+    session_->best_effort.nudge();
+  }
+  watch_timer_.set(clock.now() + kWatchPeriod);
 }
 
 // Cyclone reads the addresses once. With one that has gone, or none, a node that starts later
@@ -123,18 +158,29 @@ void Bridge::follow_addresses() {
   const std::vector<in_addr_t> addresses = network_addresses();
   // Nodes on this computer reach it at any of its addresses, so one more changes nothing for them.
   const bool any_will_do = config_.ros.discovery == Discovery::kLocalhost && !addresses_.empty();
-  if (!session_ ||
-      (any_will_do ? !std::ranges::includes(addresses, addresses_) : addresses != addresses_)) {
-    if (session_) voice_.inform("the network's addresses have changed, so DDS starts again");
-    close();
-    try {
-      open();
-    } catch (const std::runtime_error& error) {
-      voice_.warn(error.what());
-      close();
-    }
+  if (any_will_do ? !std::ranges::includes(addresses, addresses_) : addresses != addresses_) {
+    start_again("the network's addresses have changed");
   }
   address_timer_.set(loop_.clock().now() + kAddressPeriod);
+}
+
+void Bridge::start_again(const std::string& why) {
+  if (std::exchange(restart_is_due_, true)) return;
+  voice_.inform(why + ", so DDS starts again");
+  orders_.go_deaf();
+  restart_timer_.set(loop_.clock().now() + kTimeToBrake);
+}
+
+void Bridge::restart() {
+  close();
+  try {
+    open();
+    restart_is_due_ = false;
+  } catch (const std::runtime_error& error) {
+    warnings_.say(loop_.clock().now(), error.what());
+    close();
+    restart_timer_.set(loop_.clock().now() + kAddressPeriod);
+  }
 }
 
 void Bridge::subscribe_to_sensors(Participant& dds) {
@@ -156,43 +202,48 @@ void Bridge::subscribe_to_sensors(Participant& dds) {
 }
 
 // Stops, holds and speed limits go straight to the tick thread, however busy the loop is.
-void Bridge::subscribe_to_orders(Participant& dds) {
+void Bridge::subscribe_to_orders(Session& session) {
   const Settings& settings = config_.ros;
-  for (std::size_t i = 0; i < settings.stops.size(); ++i) {
-    dds.follow(
-        settings.stops[i], kBool,
-        [this, i](const Bool& stop, Origin origin) { stops_.on_word(i, origin, stop.data); },
-        [this, i](PublisherId id, Presence presence) { stops_.on_presence(i, id, presence); });
-  }
-  const auto follow = [&](std::string_view order, const std::string& topic, auto type, auto act) {
-    dds.follow(topic, type, [&repeats = repeats_[order], act](const auto& message, Origin origin) {
-      repeats.if_news(origin, [&] { act(message); });
-    });
+  // No one reader both hears every kind of publisher and gets all that it offers, so there is one
+  // of each, and a message may come three times.
+  const auto follow = [&](const std::string& topic, auto type, auto on_message,
+                          const Participant::OnPresence& on_presence = {}) {
+    session.best_effort.read(topic, type, QosLevel::kBestEffort, on_message, on_presence);
+    session.reliable.read(topic, type, QosLevel::kReliable, on_message, on_presence);
+    session.reliable.read(topic, type, QosLevel::kLatched, on_message);
   };
-  follow("limit", settings.speed_limit, kSpeedLimit, [this](const SpeedLimit& limit) {
-    robot_.restraints().set_speed_limit(m_s_of(limit, config_.robot.options.limits));
+  for (std::size_t i = 0; i < settings.stops.size(); ++i) {
+    follow(
+        settings.stops[i], kBool,
+        [this, i](const Bool& stop, Origin origin) { orders_.on_stop(i, origin, stop.data); },
+        std::bind_front(&Orders::on_presence, &orders_, i));
+  }
+  follow(settings.speed_limit, kSpeedLimit, [this](const SpeedLimit& limit, Origin origin) {
+    orders_.on_limit(origin, m_s_of(limit, config_.robot.options.limits));
   });
-  follow("hold", settings.hold, kBool,
-         [this](const Bool& hold) { robot_.base().set_hold(hold.data); });
-  follow("pin", settings.model, kString, [this](const String& pin) {
-    loop_.post([this, json = std::string(pin.data)] { dispatch_.on_model(json); });
+  follow(settings.hold, kBool,
+         [this](const Bool& hold, Origin origin) { orders_.on_hold(origin, hold.data); });
+  follow(settings.model, kString, [this](const String& pin, Origin origin) {
+    loop_.post([this, origin, json = std::string(pin.data)] { dispatch_.on_model(origin, json); });
   });
-  follow("instruction", settings.instruction, kString, [this](const String& instruction) {
-    loop_.post([this, text = std::string(instruction.data)] { dispatch_.on_instruction(text); });
+  follow(settings.instruction, kString, [this](const String& instruction, Origin origin) {
+    loop_.post([this, origin, text = std::string(instruction.data)] {
+      dispatch_.on_instruction(origin, text);
+    });
   });
   // Its one reader is volatile, so it is never given a latched publisher's history.
-  dds.read(settings.release, kString, QosLevel::kReliable,
-           [this](const String& what, Origin origin) {
-             stops_.on_release(origin.publisher, what.data);
-           });
+  session.reliable.read(settings.release, kString, QosLevel::kReliable,
+                        [this](const String& what, Origin origin) {
+                          orders_.on_release(origin.publisher, what.data);
+                        });
   // One reader takes each task once and in order. A latched one would run old routes at a restart.
-  dds.read(settings.task, kString, QosLevel::kReliable, [this](const String& task, Origin) {
-    loop_.post([this, json = std::string(task.data)] { dispatch_.on_task(json); });
-  });
+  session.reliable.read(
+      settings.task, kString, QosLevel::kReliable, [this](const String& task, Origin) {
+        loop_.post([this, json = std::string(task.data)] { dispatch_.on_task(json); });
+      });
 }
 
 void Bridge::tell_status(const std::string& json) {
-  statuses_.push_back(json);
   if (session_) session_->status.say(json);
   if (!std::exchange(list_is_due_, true)) list_timer_.set(loop_.clock().now() + kListDelay);
 }
@@ -219,7 +270,6 @@ void Bridge::on_image(Camera& camera, WallTime stamp, const std::string& format,
 
 void Bridge::on_odometry(WallTime stamp, const BaseState& state) {
   for (Camera& camera : cameras_) camera.clock.watch();
-  stops_.review();
   const std::optional<Instant> measured = odometry_clock_.convert(stamp);
   if (!measured || *measured < loop_.clock().now() - kOdometryReach) {
     odometry_health_.trouble = bad_stamp(stamp);
@@ -249,7 +299,10 @@ std::string Bridge::bad_stamp(WallTime stamp) const {
 }
 
 void Bridge::review() {
-  if (session_) session_->participant.nudge();
+  for (std::size_t i = 0; session_ && i < config_.ros.stops.size(); ++i) {
+    // Cyclone takes note that a lapsed lease is renewed only when it gets a message.
+    if (orders_.awaits_lease(i)) session_->reliable.ask_again(config_.ros.stops[i]);
+  }
   command_health_.well = base_listens();
   command_health_.trouble =
       session_ && session_->commands.has_met_other_qos()
@@ -258,7 +311,7 @@ void Bridge::review() {
           : fmt::format("no base subscribes to it as a {}; check command_type and command_topic",
                         config_.ros.stamped ? "TwistStamped" : "Twist");
   review(command_health_);
-  stops_.report();
+  orders_.report();
   if (odometry_health_.well && !seen_at_rest_ &&
       robot_.hindrance() == log::Hindrance::BASE_NOT_AT_REST) {
     odometry_health_.well = false;

@@ -2,7 +2,6 @@
 #pragma once
 
 #include <deque>
-#include <map>
 #include <memory>
 #include <string>
 
@@ -10,9 +9,9 @@
 #include "ros/base.h"
 #include "ros/dispatch.h"
 #include "ros/introducer.h"
+#include "ros/orders.h"
 #include "ros/stamp_clock.h"
 #include "ros/stillness.h"
-#include "ros/stops.h"
 #include "ros/track.h"
 
 namespace leash::ros {
@@ -43,22 +42,24 @@ class Bridge {
     Health health;
   };
 
-  // It is tied to the computer's present addresses.
+  // It is tied to the computer's present addresses. What comes best-effort has an instance of DDS
+  // to itself: there no word waits for a lost one, and no image crowds out a reliable order.
   struct Session {
-    Session(const Settings& settings, std::optional<std::uint16_t> introducer);
+    explicit Session(Bridge& bridge);
 
-    Participant participant;
+    Participant reliable, best_effort;
     const TopicWriter commands, status, list, answers;
   };
 
-  // A latched subscriber that comes late is given this many statuses.
-  static constexpr int kStatusDepth = 256;
-
+  [[nodiscard]] Participant::Options options_for(std::uint32_t instance);
   void open();
   void close();
+  void watch();
   void follow_addresses();
+  void start_again(const std::string& why);
+  void restart();
   void subscribe_to_sensors(Participant& dds);
-  void subscribe_to_orders(Participant& dds);
+  void subscribe_to_orders(Session& session);
   void tell_status(const std::string& json);
   void tell_list();
   void on_image(Camera& camera, WallTime stamp, const std::string& format, std::string image);
@@ -79,17 +80,18 @@ class Bridge {
   Track track_;
   Health odometry_health_;
   Health command_health_;
-  std::map<std::string_view, RepeatFilter> repeats_;  // By kind of order.
-  // For the next session to say again.
-  boost::circular_buffer<std::string> statuses_{kStatusDepth};
   bool list_is_due_ = false;
   io::Timer list_timer_;
   io::Timer review_timer_;
   io::Timer address_timer_;
-  std::optional<Introducer> introducer_;
+  io::Timer watch_timer_;
+  io::Timer restart_timer_;
+  bool restart_is_due_ = false;
+  Duration wall_lead_ = Duration::min();  // Its greatest, since DDS was last woken.
+  std::deque<Introducer> introducers_;    // One for each instance of DDS, or none.
   Base base_;
   host::DeployedRobot robot_;
-  Stops stops_;
+  Orders orders_;
   Dispatch dispatch_;
   std::vector<in_addr_t> addresses_;  // As the session found them.
   std::optional<Session> session_;

@@ -1,63 +1,21 @@
 #include "ros/dds.h"
 
-#include <cstdlib>
-#include <memory>
-#include <mutex>
-#include <stdexcept>
+#include <algorithm>
+#include <bit>
+#include <utility>
 
-#include "host/console.h"
-#include "io/warnings.h"
-#include "ros/introducer.h"
+#include "ros/domain.h"
 
 namespace leash::ros {
 namespace {
 
 using Qos = std::unique_ptr<dds_qos_t, decltype(&dds_delete_qos)>;
 using Listener = std::unique_ptr<dds_listener_t, decltype(&dds_delete_listener)>;
+using Offer =
+    std::unique_ptr<dds_builtintopic_endpoint_t, decltype(&dds_builtintopic_free_endpoint)>;
 
 // Deep enough that a press and its release are both seen, and every task of a route.
 constexpr int kReaderDepth = 1024;
-
-// As in ROS, CYCLONEDDS_URI comes last.
-std::string domain_config(Discovery discovery, std::optional<std::uint16_t> introducer) {
-  // Nodes without multicast look for each other on the well-known ports, so it takes one.
-  std::string config =
-      "<Discovery><ParticipantIndex>auto</ParticipantIndex>"
-      "<MaxAutoParticipantIndex>119</MaxAutoParticipantIndex></Discovery>,";
-  if (introducer) {
-    // A node that takes no part in multicast is found when it is next called.
-    config += fmt::format(
-        R"(<General><Interfaces><NetworkInterface address="127.0.0.1" priority="20"/></Interfaces>)"
-        R"(<AllowMulticast>false</AllowMulticast></General>,)"
-        R"(<Discovery><Peers><Peer address="127.0.0.1"/><Peer address="127.0.0.1:{}"/></Peers>)"
-        R"(<SPDPInterval>3 s</SPDPInterval></Discovery>,)",
-        *introducer);
-  }
-  // Many nodes on this computer give only its network address, and answer no one who lacks one.
-  // With no network, Cyclone would pick loopback a second time, and refuse to start.
-  if (discovery == Discovery::kLocalhost && !network_addresses().empty()) {
-    config +=
-        R"(<General><Interfaces><NetworkInterface autodetermine="true"/></Interfaces></General>,)";
-  }
-  const char* users = std::getenv("CYCLONEDDS_URI");
-  return config + (users != nullptr ? users : "");
-}
-
-// Cyclone would write to standard error itself, for each packet that it cannot send, and wait
-// there.
-void pass_on(void* /*unused*/, const dds_log_data_t* line) {
-  static std::mutex mutex;
-  static io::Warnings warnings(host::warn);
-  std::string_view text(line->message, line->size);
-  if (text.ends_with('\n')) text.remove_suffix(1);
-  const std::lock_guard lock(mutex);
-  warnings.say(io::system_clock().now(), fmt::format("DDS: {}", text));
-}
-
-dds_entity_t checked(dds_entity_t handle, const std::string& what) {
-  if (handle >= 0) return handle;
-  throw std::runtime_error(fmt::format("DDS cannot open {}: {}", what, dds_strretcode(handle)));
-}
 
 // The participant owns it.
 dds_entity_t open_topic(dds_entity_t participant, const std::string& name, MessageType type) {
@@ -79,9 +37,11 @@ Qos make_qos(MessageType type, QosLevel delivery, int depth) {
   return qos;
 }
 
-bool has_short_lease(dds_entity_t reader, dds_instance_handle_t publisher) {
-  const std::unique_ptr<dds_builtintopic_endpoint_t, decltype(&dds_builtintopic_free_endpoint)>
-      offer(dds_get_matched_publication_data(reader, publisher), dds_builtintopic_free_endpoint);
+Offer offer_of(dds_entity_t reader, dds_instance_handle_t publisher) {
+  return {dds_get_matched_publication_data(reader, publisher), dds_builtintopic_free_endpoint};
+}
+
+bool has_short_lease(const Offer& offer) {
   dds_duration_t lease = 0;
   return offer && dds_qget_liveliness(offer->qos, nullptr, &lease) &&
          lease <= DDS_USECS(kShortLease.count());
@@ -89,58 +49,120 @@ bool has_short_lease(dds_entity_t reader, dds_instance_handle_t publisher) {
 
 }  // namespace
 
-Participant::Participant(const Settings& settings, std::optional<std::uint16_t> introducer) {
-  dds_set_log_sink(pass_on, nullptr);
-  const std::string config = domain_config(settings.discovery, introducer);
-  domain_ = checked(dds_create_domain(settings.domain, config.c_str()),
-                    fmt::format("domain {}", settings.domain));
-  handle_ = dds_create_participant(settings.domain, nullptr, nullptr);
-  if (handle_ < 0) dds_delete(domain_);
-  checked(handle_, "a participant");
+Participant::Participant(const io::Clock& clock, const Settings& settings, Options options)
+    : clock_(clock),
+      options_(std::move(options)),
+      domain_(std::make_unique<Domain>(settings, options_.instance, options_.introducer)),
+      handle_(domain_->participant()) {
+  const Listener listener(dds_create_listener(this), dds_delete_listener);
+  dds_lset_data_available(listener.get(), on_node);
+  const dds_entity_t nodes =
+      dds_create_reader(handle_, DDS_BUILTIN_TOPIC_DCPSPARTICIPANT, nullptr, listener.get());
+  if (nodes < 0) domain_.reset();
+  checked(nodes, "the list of nodes");
 }
+
+Participant::~Participant() { domain_.reset(); }
 
 TopicWriter Participant::open_writer(const std::string& topic, MessageType type,
                                      WriterQos offer) const {
   const Qos qos = make_qos(type, offer.delivery, offer.depth);
   if (offer.lifespan) dds_qset_lifespan(qos.get(), DDS_USECS(offer.lifespan->count()));
   // This is where Cyclone looks for how much a latched writer keeps.
-  dds_qset_durability_service(qos.get(), 0, DDS_HISTORY_KEEP_LAST, offer.depth,
+  dds_qset_durability_service(qos.get(), 0, DDS_HISTORY_KEEP_LAST, offer.latched,
                               DDS_LENGTH_UNLIMITED, DDS_LENGTH_UNLIMITED, DDS_LENGTH_UNLIMITED);
   dds_qset_writer_data_lifecycle(qos.get(), false);
   return {checked(dds_create_writer(handle_, open_topic(handle_, topic, type), qos.get(), nullptr),
                   topic)};
 }
 
-void Participant::open_reader(const std::string& topic, MessageType type, Callbacks& callbacks) {
-  const Listener listener(dds_create_listener(&callbacks), dds_delete_listener);
+void Participant::open(Reader& reader) const {
+  const Listener listener(dds_create_listener(&reader), dds_delete_listener);
   dds_lset_data_available(listener.get(), on_data);
-  if (callbacks.on_presence) dds_lset_liveliness_changed(listener.get(), on_liveliness);
-  const Qos qos = make_qos(type, callbacks.delivery, kReaderDepth);
-  checked(dds_create_reader(handle_, open_topic(handle_, topic, type), qos.get(), listener.get()),
-          topic);
+  dds_lset_liveliness_changed(listener.get(), on_liveliness);
+  const Qos qos = make_qos(reader.type, reader.delivery, kReaderDepth);
+  const dds_entity_t topic = open_topic(handle_, reader.topic, reader.type);
+  reader.handle =
+      checked(dds_create_reader(handle_, topic, qos.get(), listener.get()), reader.topic);
 }
 
-void Participant::on_data(dds_entity_t reader, void* callbacks) {
-  const auto& own = *static_cast<Callbacks*>(callbacks);
+void Participant::ask_again(const std::string& topic) {
+  for (Reader& reader : readers_) {
+    if (reader.topic != topic || reader.delivery != QosLevel::kLatched) continue;
+    const dds_entity_t its_topic = dds_get_topic(reader.handle);
+    dds_delete(reader.handle);
+    dds_delete(its_topic);
+    reader.matches.clear();
+    open(reader);
+  }
+}
+
+// The thread that checks leases also frees what is deleted.
+void Participant::nudge() const {
+  dds_assert_liveliness(handle_);
+  dds_delete(dds_create_reader(handle_, DDS_BUILTIN_TOPIC_DCPSPARTICIPANT, nullptr, nullptr));
+}
+
+// A publisher's GUID can be had only while it is there, and a last word may come after that.
+Participant::Reader::Match& Participant::Reader::find(dds_entity_t own,
+                                                      dds_instance_handle_t publisher) {
+  if (const auto known = matches.find(publisher); known != matches.end()) return known->second;
+  if (matches.size() > kReaderDepth) {
+    std::erase_if(matches, [](const auto& entry) { return entry.second.left; });
+  }
+  const Offer offer = offer_of(own, publisher);
+  return matches[publisher] = {offer ? std::bit_cast<PublisherId>(offer->key)
+                                     : PublisherId{0, publisher}};
+}
+
+void Participant::on_data(dds_entity_t handle, void* reader) {
+  auto& own = *static_cast<Reader*>(reader);
   dds_sample_info_t info;
-  for (void* loan = nullptr; dds_take(reader, &loan, &info, 1, 1) > 0; loan = nullptr) {
-    const Origin origin{PublisherId{info.publication_handle}, own.delivery, info.source_timestamp};
-    if (info.valid_data) own.on_message(loan, origin);
-    dds_return_loan(reader, &loan, 1);
+  for (void* loan = nullptr; dds_take(handle, &loan, &info, 1, 1) > 0; loan = nullptr) {
+    if (info.valid_data) {
+      Reader::Match& match = own.find(handle, info.publication_handle);
+      const WallTime written{Duration(info.source_timestamp / 1000)};
+      own.on_message(loan, {.publisher = match.publisher,
+                            .delivery = own.delivery,
+                            .written_ns = info.source_timestamp,
+                            .first = !std::exchange(match.heard, true),
+                            .age = age_of(own.delivery, own.clock.wall() - written)});
+    }
+    dds_return_loan(handle, &loan, 1);
   }
 }
 
 // Cyclone calls once for each change of one publisher.
-void Participant::on_liveliness(dds_entity_t reader, dds_liveliness_changed_status_t status,
-                                void* callbacks) {
+void Participant::on_liveliness(dds_entity_t handle, dds_liveliness_changed_status_t status,
+                                void* reader) {
+  auto& own = *static_cast<Reader*>(reader);
   Presence presence = status.not_alive_count_change > 0 ? Presence::kUnresponsive : Presence::kLeft;
   if (status.alive_count_change > 0) {
-    presence = has_short_lease(reader, status.last_publication_handle)
+    presence = has_short_lease(offer_of(handle, status.last_publication_handle))
                    ? Presence::kAliveOnShortLease
                    : Presence::kAlive;
   }
-  static_cast<Callbacks*>(callbacks)->on_presence(PublisherId{status.last_publication_handle},
-                                                  presence);
+  Reader::Match& match = own.find(handle, status.last_publication_handle);
+  match.left = presence == Presence::kLeft;
+  match.heard &= !match.left;
+  if (own.on_presence) own.on_presence(match.publisher, own.delivery, presence);
+}
+
+void Participant::on_node(dds_entity_t handle, void* participant) {
+  auto& own = *static_cast<Participant*>(participant);
+  dds_sample_info_t info;
+  for (void* loan = nullptr; dds_take(handle, &loan, &info, 1, 1) > 0; loan = nullptr) {
+    const dds_guid_t guid = static_cast<dds_builtintopic_participant_t*>(loan)->key;
+    const auto id = std::bit_cast<PublisherId>(guid);
+    // A GUID starts with its maker's number. Cyclone's nodes do list their topics again.
+    const bool on_cyclone = guid.v[0] == 0x01 && guid.v[1] == 0x10;
+    if (info.instance_state != DDS_IST_ALIVE && !on_cyclone) {
+      own.lost_nodes_.push_back(id);
+    } else if (std::ranges::count(own.lost_nodes_, id) > 0) {
+      own.options_.on_return();
+    }
+    dds_return_loan(handle, &loan, 1);
+  }
 }
 
 void TopicWriter::say(const std::string& text) const {

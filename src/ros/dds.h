@@ -3,12 +3,16 @@
 
 #include <dds/dds.h>
 
+#include <boost/circular_buffer.hpp>
 #include <cstdint>
 #include <deque>
 #include <functional>
+#include <map>
+#include <memory>
 #include <optional>
 #include <string>
 
+#include "io/clock.h"
 #include "ros/origin.h"
 #include "ros/settings.h"
 #include "ros/types.h"
@@ -18,7 +22,8 @@ namespace leash::ros {
 // Reliable at least, which suits both kinds of subscriber.
 struct WriterQos {
   QosLevel delivery = QosLevel::kReliable;
-  int depth = 1;  // Only this many of the newest messages are ever sent again.
+  int depth = 1;    // Only this many of the newest messages are ever sent again.
+  int latched = 1;  // This many of them go to a subscriber that comes late.
   // A message is not sent again after this, and Cyclone subscribers keep it no longer.
   std::optional<Duration> lifespan;
 };
@@ -38,61 +43,79 @@ struct TopicWriter {
   dds_entity_t handle;
 };
 
-// One to a process and domain. It keeps to the network addresses that the computer had when it was
-// made.
+class Domain;
+
+// An instance of DDS, with sockets and threads of its own. It keeps to the network addresses that
+// the computer had when it was made.
 class Participant {
  public:
-  using OnPresence = std::function<void(PublisherId, Presence)>;
+  using OnPresence = std::function<void(PublisherId, QosLevel reader, Presence)>;
+  struct Options {
+    std::uint32_t instance = 0;               // Tells apart those of one process and domain.
+    std::optional<std::uint16_t> introducer;  // With its port, Cyclone itself uses no multicast.
+    // A node that was given up for lost is back. Fast DDS will not list its topics a second time.
+    std::function<void()> on_return;
+  };
 
-  // With an Introducer's port, Cyclone itself uses no multicast.
-  Participant(const Settings& settings, std::optional<std::uint16_t> introducer);
+  // DDS's threads make every callback.
+  Participant(const io::Clock& clock, const Settings& settings, Options options);
   Participant(const Participant&) = delete;
   Participant& operator=(const Participant&) = delete;
   // Deletes its readers and writers, once their callbacks have returned.
-  ~Participant() { dds_delete(domain_); }
+  ~Participant();
 
   [[nodiscard]] TopicWriter open_writer(const std::string& topic, MessageType type,
                                         WriterQos offer) const;
 
-  // DDS's threads call both callbacks. A message is valid during the call.
+  // A message is valid during the call.
   template <typename Message>
   void read(const std::string& topic, Type<Message> type, QosLevel delivery, auto on_message,
             const OnPresence& on_presence = {}) {
-    const auto typed = [on_message](const void* message, Origin origin) {
+    const auto typed = [on_message](const void* message, const Origin& origin) {
       on_message(*static_cast<const Message*>(message), origin);
     };
-    open_reader(topic, type, readers_.emplace_back(Callbacks{delivery, typed, on_presence}));
+    open(readers_.emplace_back(Reader{clock_, topic, type, delivery, typed, on_presence}));
   }
+  // Has the topic's latched publishers send their history again.
+  void ask_again(const std::string& topic);
 
-  // For a topic whose last message is what counts. No one reader both hears every kind of publisher
-  // and gets all that it offers, so there is one of each, and a message may come three times. The
-  // first meets every publisher.
-  void follow(const std::string& topic, auto type, auto on_message,
-              const OnPresence& on_presence = {}) {
-    read(topic, type, QosLevel::kBestEffort, on_message, on_presence);
-    read(topic, type, QosLevel::kReliable, on_message);
-    read(topic, type, QosLevel::kLatched, on_message);
-  }
-
-  // Cyclone's timers sleep on the wall clock, so after a step back it falls silent for as long as
-  // the step, and its peers forget it. This wakes them.
-  void nudge() const { dds_assert_liveliness(handle_); }
+  // Cyclone's timers, and its check of leases, sleep on the wall clock. After a step back they
+  // sleep on for as long as the step, unless this wakes them.
+  void nudge() const;
 
  private:
-  struct Callbacks {
+  struct Reader {
+    struct Match {
+      PublisherId publisher{};
+      bool heard = false;
+      bool left = false;
+    };
+
+    const io::Clock& clock;
+    std::string topic;
+    MessageType type;
     QosLevel delivery;
-    std::function<void(const void* message, Origin)> on_message;
+    std::function<void(const void* message, const Origin&)> on_message;
     OnPresence on_presence;
+    dds_entity_t handle = 0;
+    // Cyclone makes one call at a time for a reader.
+    std::map<dds_instance_handle_t, Match> matches;
+
+    Match& find(dds_entity_t own, dds_instance_handle_t publisher);
   };
 
-  static void on_data(dds_entity_t reader, void* callbacks);
-  static void on_liveliness(dds_entity_t reader, dds_liveliness_changed_status_t status,
-                            void* callbacks);
-  void open_reader(const std::string& topic, MessageType type, Callbacks& callbacks);
+  static void on_data(dds_entity_t handle, void* reader);
+  static void on_liveliness(dds_entity_t handle, dds_liveliness_changed_status_t status,
+                            void* reader);
+  static void on_node(dds_entity_t handle, void* participant);
+  void open(Reader& reader) const;
 
-  dds_entity_t domain_;
+  const io::Clock& clock_;
+  const Options options_;
+  std::unique_ptr<Domain> domain_;
   dds_entity_t handle_;
-  std::deque<Callbacks> readers_;
+  std::deque<Reader> readers_;
+  boost::circular_buffer<PublisherId> lost_nodes_{4096};
 };
 
 }  // namespace leash::ros

@@ -5,10 +5,13 @@
 
 #include <algorithm>
 #include <nlohmann/json.hpp>
+#include <ranges>
 #include <set>
 #include <span>
+#include <stdexcept>
 #include <utility>
 
+#include "base/random.h"
 #include "base/try.h"
 #include "wire/network.h"
 
@@ -50,6 +53,46 @@ Result<> check_keys(const Json& message, std::span<const Key> keys) {
   return {};
 }
 
+Result<robot::Pin> parse_pin(std::string_view text) {
+  const Json message = TRY(parse_object(text));
+  TRY(check_keys(message, kPinKeys));
+  return robot::Pin{message.value("version", ""), message.value("fallback", "")};
+}
+
+// Of a message that is too large, only the keys that say which task it is, and of what kind.
+Json skim(std::string_view text) {
+  const auto keep = [](int depth, Json::parse_event_t event, const Json& name) {
+    if (depth > 1) throw std::invalid_argument("no key takes a list or an object");
+    return event != Json::parse_event_t::key || name == "id" || name == "after" || name == "first";
+  };
+  try {
+    Json message = Json::parse(text.substr(0, 16 * kMaxMessageBytes), keep, false);
+    if (message.is_object()) message["instruction"] = nullptr;
+    return message;
+  } catch (const std::invalid_argument&) {
+    return {};
+  }
+}
+
+std::uint64_t hash_of(const Json& message, std::initializer_list<const char*> keys) {
+  std::uint64_t hash = 0;
+  for (const char* key : keys) {
+    const auto value = message.find(key);
+    // Only a flat value is safe to write out.
+    const bool flat = value != message.end() && value->is_primitive();
+    hash = stable_hash(flat ? value->dump() : "", hash);
+  }
+  return hash;
+}
+
+std::uint64_t goal_of(const Json& message) {
+  return hash_of(message, {"instruction", "goal_image"});
+}
+
+std::uint64_t whole_of(const Json& message) {
+  return hash_of(message, {"instruction", "goal_image", "after", "first", "priority"});
+}
+
 Result<std::string> from_base64(const std::string& text) {
   std::string bytes(text.size(), '\0');
   const int size = EVP_DecodeBlock(reinterpret_cast<unsigned char*>(bytes.data()),
@@ -75,35 +118,57 @@ std::string_view word_for(TaskState state) {
 
 }  // namespace
 
-Dispatch::Dispatch(host::DeployedRobot& robot, Publish status, Publish answers, io::Warn warn)
+Dispatch::Dispatch(host::DeployedRobot& robot, Orders& orders, Publish status, Publish answers,
+                   io::Warn warn)
     : robot_(robot),
+      orders_(orders),
       boot_(fmt::format("{:016x}", static_cast<std::uint64_t>(robot.boot()))),
       status_(std::move(status)),
       answers_(std::move(answers)),
       warn_(std::move(warn)) {}
 
-// ROS nodes often repeat themselves, and each new instruction ends the lease.
-void Dispatch::on_instruction(std::string text) {
-  if (text == instruction_) return;
+void Dispatch::on_instruction(const Origin& origin, const std::string& text) {
+  if (!orders_.on_instruction(origin, text)) return;
   std::ignore = add({.instruction = text}, &host::DeployedRobot::set_task);  // The robot warns.
-  instruction_ = std::move(text);
 }
 
 void Dispatch::on_task(std::string_view json) {
+  const Result<Json> parsed = parse_object(json);
+  const Json outline = json.size() > kMaxMessageBytes ? skim(json) : Json();
+  const Json& message = parsed ? *parsed : outline;
   std::string id;
-  const Result<> obeyed = obey(json, id);
-  if (obeyed) return;
-  warn_(fmt::format("task {:?} was refused: {}", id, obeyed.error().message));
-  Json status{{"id", id}, {"state", "refused"}, {"why", obeyed.error().message}, {"boot", boot_}};
-  if (known_.contains(id)) status["task_state"] = word_for(known_[id].state);
-  status_(dump(status));
-}
-
-Result<> Dispatch::obey(std::string_view json, std::string& id) {
-  const Json message = TRY(parse_object(json));
   if (const auto field = message.find("id"); field != message.end() && field->is_string()) {
     id = field->get<std::string>().substr(0, wire::kMaxNameBytes + 1);
   }
+  const bool replaces = may_replace_all(id, message);
+  const Result<> obeyed = parsed.and_then([&](const Json&) { return obey(id, message); });
+  if (replaces) orders_.on_replacement();
+  if (obeyed) return;
+  // Its sender wanted the present task ended, whatever else was wrong.
+  if (replaces) {
+    robot_.set_task({});
+    last_id_.reset();
+  }
+  warn_(fmt::format("task {:?} was refused{}: {}", id, replaces ? ", and the robot parks" : "",
+                    obeyed.error().message));
+  Json status{{"id", id}, {"state", "refused"}, {"why", obeyed.error().message}, {"boot", boot_}};
+  if (known_.contains(id)) status["task_state"] = word_for(known_[id].state);
+  publish(status);
+}
+
+// Where a message is too wrong to tell, it may.
+bool Dispatch::may_replace_all(const std::string& id, const Json& message) const {
+  if (!message.is_object()) return true;
+  if (message.contains("after") || (message.contains("first") && message["first"] == true)) {
+    return false;
+  }
+  if (const auto known = known_.find(id); known != known_.end()) {
+    return message.contains("instruction") && goal_of(message) != known->second.goal;
+  }
+  return message.contains("instruction") || !check_keys(message, kTaskKeys);
+}
+
+Result<> Dispatch::obey(const std::string& id, const Json& message) {
   if (id.empty() || id.size() > wire::kMaxNameBytes) {
     return fail("id must be a string of 1 to {} bytes", wire::kMaxNameBytes);
   }
@@ -133,19 +198,27 @@ Result<> Dispatch::create(const std::string& id, const Json& message) {
     how = &host::DeployedRobot::queue_task;
   }
   std::string goal = TRY(from_base64(message.value("goal_image", "")));
-  return add({.instruction = message.value("instruction", ""),
-              .goal_image = std::move(goal),
-              .priority = message.value("priority", 0.0),
-              .name = id},
-             how);
+  TRY(add({.instruction = message.value("instruction", ""),
+           .goal_image = std::move(goal),
+           .priority = message.value("priority", 0.0),
+           .name = id},
+          how));
+  known_[id].goal = goal_of(message);
+  known_[id].message = whole_of(message);
+  return {};
 }
 
 Result<> Dispatch::change(const std::string& id, const Known& task, const Json& message) {
   const bool finish = message.value("finish", false);
   const bool cancel = message.value("cancel", false);
-  // With its instruction, it is only the first message again.
-  if (task.state == TaskState::kQueued && !message.contains("instruction")) {
-    if (message.value("first", false) || message.contains("after")) {
+  const bool repeats = message.contains("instruction");
+  if ((repeats || message.contains("goal_image")) && whole_of(message) != task.message) {
+    return fail(
+        "it differs from the first message with that id; give a new task a new id, and change a "
+        "priority with only id and priority");
+  }
+  if (task.state == TaskState::kQueued) {
+    if (!repeats && (message.value("first", false) || message.contains("after"))) {
       return fail("a task cannot be moved; cancel it, and give it again with a new id");
     }
     if (finish && cancel) return fail("finish cannot go with cancel");
@@ -155,7 +228,9 @@ Result<> Dispatch::change(const std::string& id, const Known& task, const Json& 
     if (finish) robot_.finish_task(task.in_robot);
     if (cancel) robot_.cancel_task(task.in_robot);
     if (finish || cancel) return {};  // Its end is the answer.
-    if (message.contains("priority")) robot_.set_priority(task.in_robot, message["priority"]);
+    if (!repeats && message.contains("priority")) {
+      robot_.set_priority(task.in_robot, message["priority"]);
+    }
   }
   tell(id, task);
   return {};
@@ -166,7 +241,6 @@ Result<> Dispatch::add(host::Task task, Add how) {
   const bool parks = task.instruction.empty();
   const TaskStatus status = robot_.tasks().status((robot_.*how)(std::move(task)));
   const bool urgent = how == &host::DeployedRobot::insert_task;
-  if (!urgent) instruction_.reset();
   if (how == &host::DeployedRobot::set_task) last_id_.reset();
   if (status.state == TaskState::kRefused) return fail("{}", status.reason);
   if (!urgent || !last_id_) last_id_ = id;
@@ -179,10 +253,12 @@ Result<> Dispatch::add(host::Task task, Add how) {
 void Dispatch::on_task_end(const TaskStatus& status) {
   const auto id = ids_.find(status.id);
   if (id == ids_.end()) return;
-  const Known ended{status.id, status.state, status.reason};
-  tell(id->second, ended);
+  tell(id->second, {status.id, status.state, status.reason});
   // Every instruction has the same id, and nobody can ask after it.
-  if (!id->second.empty()) known_[id->second] = ended;
+  if (const auto known = known_.find(id->second); known != known_.end()) {
+    known->second.state = status.state;
+    known->second.why = status.reason;
+  }
   ended_.push_back(status.id);
   if (ended_.size() <= host::Tasks::kEndsRemembered) return;
   known_.erase(ids_.extract(ended_.front()).mapped());
@@ -208,12 +284,27 @@ std::string Dispatch::list() const {
   return dump({{"boot", boot_}, {"tasks", tasks}, {"last", last_id_ ? Json(*last_id_) : Json()}});
 }
 
-void Dispatch::on_model(std::string_view json) {
-  const Result<> pinned = parse_object(json).and_then([&](const Json& message) {
-    const auto pin = [&] {
-      robot_.set_model(message.value("version", ""), message.value("fallback", ""));
-    };
-    return check_keys(message, kPinKeys).map(pin);
+std::vector<std::string> Dispatch::recap() const {
+  std::vector<std::string> statuses;
+  std::set<std::string> ids;
+  for (const std::string& text : told_ | std::views::reverse) {
+    Json status = Json::parse(text);
+    const bool only_a_refusal = status.contains("task_state");
+    if (only_a_refusal || !ids.insert(status["id"].get<std::string>()).second) continue;
+    status["again"] = true;
+    statuses.push_back(dump(status));
+  }
+  std::ranges::reverse(statuses);
+  return statuses;
+}
+
+void Dispatch::on_model(const Origin& origin, const std::string& json) {
+  const Result<> pinned = parse_pin(json).and_then([&](const robot::Pin&) -> Result<> {
+    const std::optional<std::string> chosen = orders_.on_pin(origin, json);
+    if (!chosen) return {};
+    const auto [version, fallback] = TRY(parse_pin(*chosen));
+    robot_.set_model(version, fallback);
+    return {};
   });
   if (!pinned) warn_("a model pin was refused, so the last one stays: " + pinned.error().message);
 }
@@ -231,7 +322,12 @@ void Dispatch::on_answer(const host::Answer& answer, WallTime captured) {
 void Dispatch::tell(const std::string& id, const Known& task) {
   Json status{{"id", id}, {"state", word_for(task.state)}, {"boot", boot_}};
   if (!task.why.empty()) status["why"] = task.why;
-  status_(dump(status));
+  publish(status);
+}
+
+void Dispatch::publish(const Json& status) {
+  told_.push_back(dump(status));
+  status_(told_.back());
 }
 
 }  // namespace leash::ros

@@ -2,6 +2,7 @@
 // docs/ros.md gives the formats.
 #pragma once
 
+#include <boost/circular_buffer.hpp>
 #include <deque>
 #include <functional>
 #include <map>
@@ -9,8 +10,10 @@
 #include <optional>
 #include <string>
 #include <string_view>
+#include <vector>
 
 #include "host/robot/deployed_robot.h"
+#include "ros/orders.h"
 
 namespace leash::ros {
 
@@ -19,12 +22,16 @@ class Dispatch {
  public:
   using Publish = std::function<void(const std::string& json)>;
 
-  Dispatch(host::DeployedRobot& robot, Publish status, Publish answers, io::Warn warn);
+  // A latched subscriber that comes late is given this many statuses.
+  static constexpr int kStatusesKept = 256;
 
-  // A task with an empty id, unless it repeats the last thing that the robot was given.
-  void on_instruction(std::string text);
+  Dispatch(host::DeployedRobot& robot, Orders& orders, Publish status, Publish answers,
+           io::Warn warn);
+
+  // A task with an empty id, if it is an order.
+  void on_instruction(const Origin& origin, const std::string& text);
   void on_task(std::string_view json);
-  void on_model(std::string_view json);
+  void on_model(const Origin& origin, const std::string& json);
   void on_answer(const host::Answer& answer, WallTime captured);
   void on_task_end(const TaskStatus& status);
   // Tells the ends that on_task_end() has not been given yet.
@@ -32,29 +39,36 @@ class Dispatch {
 
   // The current task and the queue.
   [[nodiscard]] std::string list() const;
+  // The last status of each task that was lately told of, for a new writer to say again.
+  [[nodiscard]] std::vector<std::string> recap() const;
 
  private:
   struct Known {
     TaskId in_robot{};
     TaskState state = TaskState::kQueued;  // Until it ends, even while it is current.
     std::string why;
+    // Hashes of its first message: of what it is to do, and of the whole.
+    std::uint64_t goal = 0;
+    std::uint64_t message = 0;
   };
   using Add = TaskId (host::DeployedRobot::*)(host::Task);
 
-  // Sets `id` as soon as it is known.
-  Result<> obey(std::string_view json, std::string& id);
+  [[nodiscard]] bool may_replace_all(const std::string& id, const nlohmann::json& message) const;
+  Result<> obey(const std::string& id, const nlohmann::json& message);
   Result<> create(const std::string& id, const nlohmann::json& message);
   Result<> change(const std::string& id, const Known& task, const nlohmann::json& message);
   Result<> add(host::Task task, Add how);
   void tell(const std::string& id, const Known& task);
+  void publish(const nlohmann::json& status);
 
   host::DeployedRobot& robot_;
+  Orders& orders_;
   const std::string boot_;
   Publish status_;
   Publish answers_;
   io::Warn warn_;
   std::optional<std::string> last_id_;  // Of the route.
-  std::optional<std::string> instruction_;
+  boost::circular_buffer<std::string> told_{kStatusesKept};
   // Every task that is open, and the last that have ended, for a dispatcher that asks again.
   std::map<std::string, Known> known_;
   std::map<TaskId, std::string> ids_;

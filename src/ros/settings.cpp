@@ -43,6 +43,10 @@ class TopicNames {
     return full;
   }
 
+  [[nodiscard]] bool is_in_own_space(const std::string& full) const {
+    return prefix_ != "/" && full.starts_with(prefix_);
+  }
+
  private:
   config::Table table_;
   std::string prefix_ = "/";
@@ -87,6 +91,14 @@ Settings read_settings(config::Table table, const std::vector<std::string>& came
   settings.model = names.read("model_topic", "leash/model");
   settings.speed_limit = names.read("speed_limit_topic", "speed_limit");
   settings.command = names.read("command_topic", "cmd_vel");
+  const bool apart =
+      table.has("domain_id") || settings.domain != 0 || names.is_in_own_space(settings.command);
+  if (settings.discovery == Discovery::kSubnet && !apart) {
+    table.refuse("discovery",
+                 "is \"subnet\", on which robots that share a domain and topics drive each other's "
+                 "motors; give this one its own domain_id or namespace, or write domain_id = 0 if "
+                 "no other robot can be on its network");
+  }
   settings.stops = table.has("stop_topics") ? table.texts("stop_topics")
                                             : std::vector<std::string>{"leash/stop"};
   for (std::string& stop : settings.stops) stop = names.resolve("stop_topics", stop);
@@ -109,11 +121,18 @@ std::string release_command(const Settings& settings, std::string_view what) {
   return publish_once(settings.release, "std_msgs/msg/String", fmt::format("data: {}", what));
 }
 
+std::string lift_limit_command(const Settings& settings) {
+  return publish_once(settings.speed_limit, "nav2_msgs/msg/SpeedLimit", "speed_limit: 0");
+}
+
+std::string lift_hold_command(const Settings& settings) {
+  return publish_once(settings.hold, "std_msgs/msg/Bool", "data: false");
+}
+
 BridgeConfig read_config(config::Table root) {
   BridgeConfig config{host::read_timeout_robot_config(root)};
   config.ros = read_settings(root.table("ros"), config.robot.options.cameras);
-  config.robot.how_to = {.lift_limit = publish_once(config.ros.speed_limit,
-                                                    "nav2_msgs/msg/SpeedLimit", "speed_limit: 0"),
+  config.robot.how_to = {.lift_limit = lift_limit_command(config.ros),
                          .clear_fault = release_command(config.ros, "fault")};
   return config;
 }

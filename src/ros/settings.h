@@ -52,6 +52,8 @@ BridgeConfig read_config(config::Table root);
 
 // The shell command with which a person releases `what`.
 std::string release_command(const Settings& settings, std::string_view what);
+std::string lift_limit_command(const Settings& settings);
+std::string lift_hold_command(const Settings& settings);
 
 // For an operator to check, a line for each topic.
 std::string describe(const Settings& settings);

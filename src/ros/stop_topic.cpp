@@ -1,7 +1,9 @@
 #include "ros/stop_topic.h"
 
 #include <algorithm>
-#include <utility>
+#include <nlohmann/json.hpp>
+#include <ranges>
+#include <tuple>
 
 namespace leash::ros {
 namespace {
@@ -12,104 +14,207 @@ constexpr Duration kRepeatsFor = 200ms;
 constexpr Duration kLongestGap = 600ms;
 constexpr Duration kLeastPatience = 500ms;
 constexpr Duration kMostPatience = 900ms;
+// One that has a lease may speak only at each change, and a switch may bounce.
+constexpr int kSameWordsOfARepeater = 3;
+// DDS starts a lease afresh on finding a publisher, or on getting its history, even if it has hung.
+constexpr Duration kLeaseTrial = 2 * kShortLease;
 // A newcomer holds the robot too, but is not blamed for this long.
 constexpr Duration kGrace = 1s;
 
 }  // namespace
 
-void StopTopic::on_word(Instant now, Origin origin, bool stop) {
-  // A last word may be handed over after the news that its publisher has left.
-  if (std::ranges::count(left_, origin.publisher) > 0) {
-    latched_ |= stop;
+bool StopTopic::Publisher::leased(Instant now) const {
+  return !is.repeater && now >= visit->leased_from;
+}
+
+bool StopTopic::Publisher::watched(Instant now) const {
+  return visit && visit->stop && (leased(now) || now <= visit->expected_by);
+}
+
+bool StopTopic::Publisher::says_true() const {
+  return visit && (visit->stop == true || sequence.at_worst(1) == 0);
+}
+
+StopTopic::Publisher& StopTopic::find(PublisherId id) {
+  return find_or_add(publishers_, id, [](const Publisher& publisher) {
+    return std::tuple(publisher.visit.has_value(), publisher.is.by_hand, publisher.alive_at);
+  });
+}
+
+void StopTopic::inherit(bool stopped) {
+  if (stopped == stopped_by_hand()) return;
+  for (Publisher& publisher : publishers_ | std::views::values) publisher.is.by_hand = false;
+  if (stopped) find({}).is.by_hand = true;
+}
+
+void StopTopic::on_word(Instant now, const Origin& origin, bool stop) {
+  Publisher& speaker = find(origin.publisher);
+  const Sequence::Place place = speaker.sequence.take(now, origin, stop ? 0 : 1);
+  // A copy may be handed over after its publisher has left, and after a release.
+  if (place == Sequence::Place::kStray || (place == Sequence::Place::kCopy && !speaker.visit)) {
     return;
   }
-  Publisher& speaker = publishers_.try_emplace(origin.publisher, now).first->second;
-  // Each reader that matches brings a copy, and a lesser reader's may be out of date.
-  if (origin.delivery < speaker.delivery) return;
-  speaker.delivery = origin.delivery;
-  const Duration gap = now - std::exchange(speaker.alive_at, now);
-  if (!std::exchange(speaker.stop, stop) || gap > kLongestGap) speaker.repeats_since = now;
-  if (now - speaker.repeats_since >= kRepeatsFor) {
-    speaker.expected_by =
-        std::max(speaker.expected_by, now + std::clamp(3 * gap, kLeastPatience, kMostPatience));
-  }
-  speaker.source |= !stop && speaker.watched(now);
-  speaker.excused = false;
-}
+  speaker.is.by_hand = stop && !speaker.is.source;
+  speaker.counted |= !stop || speaker.is.source;
+  speaker.since = std::min(speaker.since, now);
+  if (!speaker.visit) return;
+  Visit& visit = *speaker.visit;
+  const std::optional<bool> last = std::exchange(visit.stop, stop);
+  if (place == Sequence::Place::kCopy) return;
 
-void StopTopic::on_presence(Instant now, PublisherId id, Presence presence) {
-  if (presence == Presence::kLeft && !publishers_.contains(id)) return;
-  Publisher& publisher = publishers_.try_emplace(id, now).first->second;
-  if (std::exchange(publisher.leased, presence == Presence::kAliveOnShortLease)) {
-    publisher.alive_at = std::max(publisher.alive_at, now - kShortLease);
+  const Duration gap = now - std::max(speaker.alive_at, now - 1h);
+  speaker.alive_at = now;
+  speaker.waived = false;
+  if (speaker.is.source && speaker.missed) speaker.since = now;
+  const bool unbroken = visit.same_words > 0 && gap <= kLongestGap;
+  if (!unbroken) visit.repeats_since = now;
+  visit.same_words = unbroken && last == stop ? std::min(visit.same_words + 1, 100) : 1;
+  if (now - visit.repeats_since >= kRepeatsFor) {
+    visit.expected_by =
+        std::max(visit.expected_by, now + std::clamp(3 * gap, kLeastPatience, kMostPatience));
+    speaker.is.repeater |= visit.same_words >= kSameWordsOfARepeater;
   }
-  publisher.source |= publisher.stop == false && publisher.watched(now);
-  publisher.excused &= !publisher.leased;
-  if (presence != Presence::kLeft) return;
-  if (publisher.source) {
-    if (!publisher.excused) lose(publisher.alive_at);
-  } else if (publisher.stop == false) {
-    // One that was found at about the same time is no successor.
-    lose(std::min(now, publisher.alive_at + kGrace));
-  } else {
-    latched_ = true;  // A word that never arrived may have been a stop.
-  }
-  publishers_.erase(id);
-  left_.push_back(id);
-}
-
-void StopTopic::forget_publishers(Instant now) {
-  latched_ = must_be_saved(now);
-  for (const auto& [id, publisher] : std::exchange(publishers_, {})) {
-    if (!publisher.excused) lose(now);
+  if (visit.leased_from != kNever && origin.age && *origin.age < kRepeatsFor) {
+    visit.leased_from = std::min(visit.leased_from, now);
   }
 }
 
-void StopTopic::lose(Instant alive_at) {
-  vacancy_ = State::kSourceLost;
-  vacant_since_ = std::max(vacant_since_, alive_at);
+void StopTopic::on_presence(Instant now, PublisherId id, QosLevel reader, Presence presence) {
+  Publisher& publisher = find(id);
+  if (presence == Presence::kLeft) {
+    if (!publisher.visit) return;
+    if (!publisher.is.source) {
+      // A word that never arrived may have been a stop.
+      publisher.is.by_hand = publisher.visit->stop != false || publisher.says_true();
+    }
+    publisher.visit.reset();
+    return;
+  }
+  if (!publisher.visit) {
+    publisher.visit = Visit{.since = now};
+    publisher.sequence.forget_strays();
+  }
+  publisher.since = std::min(publisher.since, now);
+  Visit& visit = *publisher.visit;
+  if (reader < visit.vouched_by) return;
+  visit.vouched_by = reader;
+  visit.lapsed = presence == Presence::kUnresponsive;
+  if (visit.lapsed) visit.expected_by = Instant::min();
+  visit.leased_from = presence == Presence::kAliveOnShortLease
+                          ? std::min(visit.leased_from, now + kLeaseTrial)
+                          : kNever;
+}
+
+void StopTopic::forget_publishers() {
+  for (Publisher& publisher : publishers_ | std::views::values) publisher.visit.reset();
+}
+
+void StopTopic::unlatch() {
+  for (Publisher& publisher : publishers_ | std::views::values) {
+    publisher.is.by_hand &= publisher.visit.has_value();
+  }
 }
 
 void StopTopic::do_without_lost_sources(Instant now) {
-  vacancy_ = State::kClear;
-  for (auto& [id, publisher] : publishers_) {
-    publisher.excused |= publisher.source && !publisher.watched(now) && publisher.stop == false;
+  needed_ = 0;
+  for (Publisher& publisher : publishers_ | std::views::values) {
+    const bool stays = publisher.watched(now) || publisher.says_true();
+    needed_ += publisher.is.source && stays ? 1 : 0;
+    publisher.waived = publisher.counted && !stays && (publisher.is.source || !publisher.visit);
   }
+  changed_ = true;
+}
+
+void StopTopic::count_sources(Instant now) {
+  auto all = publishers_ | std::views::values;
+  for (Publisher& publisher : all) {
+    const bool watched = publisher.watched(now);
+    if (std::exchange(publisher.missed, !watched) && watched && publisher.is.source) {
+      publisher.since = now;
+    }
+    if (!watched) continue;
+    publisher.is.source |= publisher.visit->stop == false;
+    publisher.counted |= publisher.is.source;
+    publisher.waived = false;
+    if (publisher.leased(now)) publisher.alive_at = std::max(publisher.alive_at, now - kShortLease);
+  }
+  const auto counts = [](const Publisher& one) { return one.counted && !one.waived; };
+  for (const Publisher& one : all | std::views::filter(counts)) {
+    const auto beside = static_cast<std::size_t>(std::ranges::count_if(all, [&](const auto& other) {
+      return &other == &one ||
+             (counts(other) && other.since <= one.since && one.since <= other.alive_at);
+    }));
+    changed_ |= beside > most_seen_;
+    most_seen_ = std::max(most_seen_, beside);
+    needed_ = std::max(needed_, beside);
+  }
+}
+
+StopTopic::State StopTopic::state_of(const Publisher& publisher, Instant now) const {
+  if (!publisher.visit) return publisher.is.by_hand ? State::kLatched : State::kClear;
+  if (publisher.is.source && publisher.missed) {
+    // Its true stands until a successor speaks for it.
+    const auto succeeds = [&](const Publisher& other) {
+      return other.is.source && !other.missed && other.since > publisher.alive_at;
+    };
+    const bool stands =
+        publisher.says_true() && std::ranges::none_of(publishers_ | std::views::values, succeeds);
+    return stands ? State::kSourceLost : State::kClear;
+  }
+  if (publisher.is.by_hand || publisher.says_true()) return State::kPressed;
+  if (!publisher.missed) return State::kClear;
+  const bool on_trial = publisher.visit->stop && publisher.visit->leased_from != kNever;
+  return on_trial || now < publisher.visit->since + kGrace ? State::kUnheard : State::kUnwatched;
 }
 
 StopTopic::State StopTopic::review(Instant now) {
-  std::optional<Instant> newest;
-  for (const auto& [id, publisher] : publishers_) {
-    if (publisher.watched(now)) newest = std::max(newest, std::optional(publisher.since));
-  }
-  if (newest >= vacant_since_) vacancy_ = State::kClear;
-  State state = latched_ ? State::kLatched : vacancy_;
-  for (auto& [id, publisher] : publishers_) {
-    if (publisher.source && !publisher.watched(now)) {
-      publisher.excused |= newest > publisher.alive_at;
-      if (!publisher.excused) state = std::max(state, State::kSourceLost);
-    } else if (publisher.stop == true) {
-      state = std::max(state, State::kPressed);
-    } else if (!publisher.watched(now)) {
-      state = std::max(state, now < publisher.since + kGrace ? State::kUnheard : State::kUnwatched);
+  count_sources(now);
+  State state = State::kClear;
+  bool lost = false;
+  std::size_t sources = 0;
+  clear_until_ = kNever;
+  for (Publisher& publisher : publishers_ | std::views::values) {
+    changed_ |= std::exchange(publisher.saved, publisher.is) != publisher.is;
+    state = std::max(state, state_of(publisher, now));
+    if (publisher.counted && (publisher.is.source || !publisher.visit)) {
+      lost |= publisher.missed;
     }
+    if (publisher.missed) continue;
+    sources += publisher.is.source ? 1 : 0;
+    if (!publisher.leased(now)) clear_until_ = std::min(clear_until_, publisher.visit->expected_by);
   }
-  return state;
+  if (sources >= needed_) return state;
+  const bool awaited = !lost && (sources == 0 || state == State::kUnheard);
+  return std::max(state, awaited ? State::kUnheard : State::kSourceLost);
 }
 
-Instant StopTopic::clear_until() const {
-  Instant until = kNever;
+bool StopTopic::stopped_by_hand() const {
+  return std::ranges::any_of(publishers_ | std::views::values,
+                             [](const Publisher& publisher) { return publisher.is.by_hand; });
+}
+
+bool StopTopic::awaits_lease() const {
+  return std::ranges::any_of(publishers_ | std::views::values, [](const Publisher& publisher) {
+    return publisher.visit && publisher.visit->lapsed && !publisher.is.repeater;
+  });
+}
+
+nlohmann::json StopTopic::save() const {
+  nlohmann::json known = nlohmann::json::array();
   for (const auto& [id, publisher] : publishers_) {
-    if (!publisher.leased && !publisher.excused) until = std::min(until, publisher.expected_by);
+    const auto [source, repeater, by_hand] = publisher.is;
+    if (publisher.is == Traits{}) continue;
+    known.push_back({{"id", id}, {"source", source}, {"repeater", repeater}, {"by_hand", by_hand}});
   }
-  return until;
+  return {{"sources", std::max(needed_, most_seen_)}, {"publishers", known}};
 }
 
-bool StopTopic::must_be_saved(Instant now) const {
-  return latched_ || std::ranges::any_of(publishers_, [&](const auto& entry) {
-           const Publisher& publisher = entry.second;
-           return publisher.stop == true && !publisher.source && !publisher.watched(now);
-         });
+void StopTopic::load(const nlohmann::json& saved) {
+  needed_ = std::max<std::size_t>(saved.at("sources").get<std::size_t>(), 1);
+  for (const nlohmann::json& entry : saved.at("publishers")) {
+    publishers_[entry.at("id")].is = {entry.at("source"), entry.at("repeater"),
+                                      entry.at("by_hand")};
+  }
 }
 
 }  // namespace leash::ros

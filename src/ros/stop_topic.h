@@ -1,64 +1,96 @@
 // What the publishers of one stop topic add up to. docs/ros.md gives the rules.
 #pragma once
 
-#include <boost/circular_buffer.hpp>
+#include <cstddef>
 #include <cstdint>
-#include <map>
+#include <nlohmann/json_fwd.hpp>
 #include <optional>
+#include <utility>
 
-#include "guard/units.h"
-#include "ros/origin.h"
+#include "ros/publishers.h"
+#include "ros/sequence.h"
 
 namespace leash::ros {
 
-// A publisher is *watched* while its death would be seen within a second. The robot drives only
-// while every publisher is watched and says false. `now` never falls.
+// A publisher is *watched* while its death would be seen within a second, and is a *source* once it
+// has said false while watched. The robot needs as many watched sources as have ever run side by
+// side, so one that is lost is made up for only by itself or by a new one. `now` never falls.
 class StopTopic {
  public:
   // Every state but the first holds the robot.
   enum class State : std::uint8_t { kClear, kUnheard, kSourceLost, kUnwatched, kPressed, kLatched };
 
-  // The topic starts out held: a stop may have been pressed before now.
-  explicit StopTopic(bool latched) : latched_(latched) {}
+  // Whether a stop by hand stood before a restart. It overrules what load() says.
+  void inherit(bool stopped);
 
-  void on_word(Instant now, Origin origin, bool stop);
-  void on_presence(Instant now, PublisherId id, Presence presence);
-  // The readers are gone, so each source has to speak again.
-  void forget_publishers(Instant now);
+  void on_word(Instant now, const Origin& origin, bool stop);
+  void on_presence(Instant now, PublisherId id, QosLevel reader, Presence presence);
+  // The readers are gone, so each publisher has to be found, and to speak, again.
+  void forget_publishers();
 
   // A person's acts. Neither overrides a publisher that is there and says true, or is not watched.
-  void unlatch() { latched_ = false; }
+  void unlatch();
   void do_without_lost_sources(Instant now);
 
   State review(Instant now);
-  // With no further word, a clear topic holds the robot after this.
-  [[nodiscard]] Instant clear_until() const;
-  // There is a stop that nobody would repeat to a bridge that has restarted.
-  [[nodiscard]] bool must_be_saved(Instant now) const;
+  // With no further word, a topic that was clear at the last review holds the robot after this.
+  [[nodiscard]] Instant clear_until() const { return clear_until_; }
+  // A publisher that is no source has said true, and nobody has released that.
+  [[nodiscard]] bool stopped_by_hand() const;
+  // One that does not repeat itself has let its lease lapse.
+  [[nodiscard]] bool awaits_lease() const;
+
+  // As in OrderTopic.
+  [[nodiscard]] nlohmann::json save() const;
+  void load(const nlohmann::json& saved);
+  bool take_change() { return std::exchange(changed_, false); }
 
  private:
-  struct Publisher {
+  // All that a restart keeps of a publisher.
+  struct Traits {
+    bool source = false;
+    bool repeater = false;  // Its repeats are timed, whatever lease it offers.
+    bool by_hand = false;
+    bool operator==(const Traits&) const = default;
+  };
+  // What holds only until the publisher leaves.
+  struct Visit {
     Instant since;
-    Instant alive_at = since;  // Its last word, or the last time that its lease vouched for it.
     std::optional<bool> stop;
-    QosLevel delivery = QosLevel::kBestEffort;  // The best by which it has been heard.
     Instant repeats_since;
-    Instant expected_by = Instant::min();  // Its next word, if it repeats itself.
-    bool leased = false;
-    bool source = false;   // It has said false while watched, so its true is no one-off.
-    bool excused = false;  // A silent source that has a successor, or that a person does without.
+    int same_words = 0;
+    Instant expected_by = Instant::min();         // Its next word, if it repeats itself.
+    QosLevel vouched_by = QosLevel::kBestEffort;  // The best reader that has found it.
+    Instant leased_from = kNever;
+    bool lapsed = false;
+  };
+  struct Publisher {
+    Traits is;
+    Traits saved;
+    Sequence sequence;
+    std::optional<Visit> visit;
+    // It is known to have run for all of this time. A source that comes back starts afresh, since
+    // it did not run beside those that stood in for it.
+    Instant since = kNever;
+    Instant alive_at = Instant::min();
+    bool counted = false;  // It has said false since the restart.
+    bool waived = false;   // A person does without it.
+    bool missed = true;    // It was not watched at the last review.
 
-    [[nodiscard]] bool watched(Instant now) const { return stop && (leased || now <= expected_by); }
+    [[nodiscard]] bool leased(Instant now) const;
+    [[nodiscard]] bool watched(Instant now) const;
+    [[nodiscard]] bool says_true() const;
   };
 
-  void lose(Instant alive_at);
+  Publisher& find(PublisherId id);
+  void count_sources(Instant now);
+  [[nodiscard]] State state_of(const Publisher& publisher, Instant now) const;
 
-  std::map<PublisherId, Publisher> publishers_;
-  boost::circular_buffer<PublisherId> left_{64};
-  // Until a watched publisher comes that is newer than `vacant_since_`.
-  State vacancy_ = State::kUnheard;
-  Instant vacant_since_ = Instant::min();
-  bool latched_;
+  Publishers<Publisher> publishers_;
+  std::size_t needed_ = 1;
+  std::size_t most_seen_ = 0;  // Since the restart. The next one needs them all again.
+  Instant clear_until_ = kNever;
+  bool changed_ = false;
 };
 
 }  // namespace leash::ros

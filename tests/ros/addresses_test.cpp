@@ -3,12 +3,14 @@
 
 #include <cstdlib>
 
+#include "io/disk/descriptor.h"
 #include "ros/bridge_fixture.h"
 
 namespace leash::ros {
 namespace {
 
-bool ip(const std::string& words) { return std::system(("ip " + words).c_str()) == 0; }
+bool run(const std::string& command) { return std::system(command.c_str()) == 0; }
+bool ip(const std::string& words) { return run("ip " + words); }
 
 // While it lives, this thread and those that it starts have a network of their own.
 class OwnNetwork {
@@ -57,6 +59,160 @@ TEST_F(AddressBridgeTest, FindsItsTopicsWhenTheNetworkComesUpAndWhenItsAddressCh
                    [&](const test::Twist& twist) { driven = driven || twist.v > 0; });
     ASSERT_TRUE(eventually([&] { return driven.load(); })) << address;
   }
+}
+
+// A second computer, at the far end of the robot's radio.
+class RemoteBridgeTest : public AddressBridgeTest {
+ protected:
+  void SetUp() override {
+    AddressBridgeTest::SetUp();
+    if (IsSkipped()) return;
+    std::thread([this] {
+      ASSERT_EQ(unshare(CLONE_NEWNET), 0);
+      other_ = io::Descriptor("/proc/thread-self/ns/net", O_RDONLY);
+    }).join();
+    ASSERT_TRUE(ip(fmt::format("link set air netns /proc/{}/fd/{}", getpid(), other_.number())));
+    there([] {
+      ASSERT_TRUE(ip("link set lo up") && ip("addr add 192.0.2.9/24 dev air") &&
+                  ip("link set air up") && ip("route add default dev air"));
+    });
+    move_to("192.0.2.2");
+    ASSERT_TRUE(eventually([] { return ip("link show wifi | grep -q 'state UP'"); }));
+    there([] { ASSERT_TRUE(eventually([] { return ip("link show air | grep -q 'state UP'"); })); });
+  }
+
+  void there(const std::function<void()>& work) {
+    std::thread([&] {
+      ASSERT_EQ(setns(other_.number(), CLONE_NEWNET), 0);
+      work();
+    }).join();
+  }
+
+  // What it sends is lost.
+  static void mute(const std::string& device, bool muted) {
+    ASSERT_TRUE(run(muted ? "tc qdisc add dev " + device + " root pfifo limit 0"
+                          : "tc qdisc del dev " + device + " root"));
+  }
+  void mute_other(bool muted) {
+    there([&] { mute("air", muted); });
+  }
+
+  // It counts commands, and calls the robot's well-known ports itself.
+  std::unique_ptr<Participant> listener_there(std::atomic<int>& commands) {
+    std::unique_ptr<Participant> listener;
+    there([&] {
+      setenv("CYCLONEDDS_URI",
+             R"(<Discovery><Peers><Peer address="192.0.2.2"/></Peers></Discovery>)", 1);
+      const Settings settings{.domain = domain(), .discovery = Discovery::kSubnet};
+      listener = std::make_unique<Participant>(clock, settings, Participant::Options{2, {}, [] {}});
+      unsetenv("CYCLONEDDS_URI");
+    });
+    listener->read(topic("cmd_vel"), Type<TwistStamped>{kTwistStamped}, QosLevel::kBestEffort,
+                   [&](const TwistStamped&, const Origin&) { ++commands; });
+    return listener;
+  }
+
+  // Only for a bridge on the subnet, which does not find the fixture's peer.
+  void start_on_subnet(const std::string& more) {
+    discovery = "subnet";
+    there([&] { remote.emplace(domain(), "192.0.2.9", 3s); });
+    start(more);
+  }
+  bool is_held(bool held) {
+    return eventually([&] { return exists(site.folder() / "log" / "held") == held; });
+  }
+  // Until it is in force.
+  bool repeats_hold(bool hold) {
+    return eventually([&] {
+      remote->flag(topic("leash/hold"), hold, Offer::kReliable);
+      return exists(site.folder() / "log" / "held") == hold;
+    });
+  }
+
+  std::optional<test::Peer> remote;
+
+ private:
+  io::Descriptor other_;
+};
+
+TEST_F(RemoteBridgeTest, ABaseOnAnotherComputerIsNotDrivenThoughItCalls) {
+  std::atomic<int> commands = 0;
+  start_all();
+  const std::unique_ptr<Participant> base = listener_there(commands);
+  ASSERT_TRUE(reaches(0.5));
+  EXPECT_EQ(commands, 0);
+}
+
+TEST_F(RemoteBridgeTest, AStalledRadioHoldsUpNoCommand) {
+  std::atomic<int> remote_commands = 0;
+  std::atomic<int> commands = 0;
+  const std::unique_ptr<Participant> listener = listener_there(remote_commands);
+  const Settings settings{.domain = domain(), .discovery = Discovery::kSubnet};
+  const Participant bridge(clock, settings, {0, {}, [] {}});
+  Participant base(clock, settings, {1, {}, [] {}});
+  base.read(topic("cmd_vel"), Type<TwistStamped>{kTwistStamped}, QosLevel::kBestEffort,
+            [&](const TwistStamped&, const Origin&) { ++commands; });
+  const TopicWriter writer = bridge.open_writer(topic("cmd_vel"), kTwistStamped, {});
+  const std::jthread ticks([&](const std::stop_token& stop) {
+    std::string frame(1000, 'x');
+    for (TwistStamped command{{{}, frame.data()}}; !stop.stop_requested();) {
+      std::ignore = writer.write(&command);
+      std::this_thread::sleep_for(1ms);
+    }
+  });
+  ASSERT_TRUE(eventually([&] { return remote_commands > 0 && commands > 0; }));
+  ASSERT_TRUE(run("tc qdisc add dev wifi root tbf rate 8kbit burst 2000 limit 50000000"));
+  commands = 0;
+  EXPECT_TRUE(eventually([&] { return commands > 3000; }));
+  mute("wifi", false);
+}
+
+TEST_F(RemoteBridgeTest, AnOrderDoesNotWaitBehindOneThatWasLost) {
+  start_on_subnet("");
+  ASSERT_TRUE(repeats_hold(true) && repeats_hold(false));
+  ASSERT_TRUE(eventually([&] { return remote->delivered(topic("leash/hold"), 2); }));
+  mute_other(true);
+  remote->flag(topic("leash/hold"), false, Offer::kReliable);
+  mute("wifi", true);  // So it is never asked for again.
+  mute_other(false);
+  remote->flag(topic("leash/hold"), true, Offer::kReliable);
+  EXPECT_TRUE(is_held(true));
+}
+
+TEST_F(RemoteBridgeTest, ANodeThatWasGivenUpForLostIsHeardAgain) {
+  start_on_subnet("");
+  const std::jthread scanner([&](const std::stop_token& stop) {
+    for (; !stop.stop_requested(); std::this_thread::sleep_for(100ms)) {
+      remote->flag(topic("leash/stop"), true, Offer::kReliable);
+    }
+  });
+  ASSERT_TRUE(repeats_hold(true) && repeats_hold(false));
+  ASSERT_TRUE(eventually([&] { return exists(saved_stop()); }));
+  mute_other(true);
+  ASSERT_TRUE(says("it was stopped by hand"));
+  mute_other(false);
+  EXPECT_TRUE(says("a node is back after a long silence"));
+  EXPECT_TRUE(repeats_hold(true));
+}
+
+TEST_F(RemoteBridgeTest, ALeaseThatLapsedCountsAgainOnceItIsRenewed) {
+  discovery = "subnet";
+  there([&] { remote.emplace(domain(), "192.0.2.9"); });
+  remote->promise_liveliness(topic("leash/stop"), 1s, true);
+  remote->flag(topic("leash/stop"), false, Offer::kLatched);
+  start();
+  const auto shows = [&](bool lost) {
+    return eventually([&] {
+      const log::Hindrance::Reason reason = hindrance();
+      return has_caught_up() && reason != log::Hindrance::LOCAL_STOP &&
+             (reason == log::Hindrance::STOP_SOURCE_LOST) == lost;
+    });
+  };
+  ASSERT_TRUE(shows(false));
+  mute_other(true);
+  ASSERT_TRUE(shows(true));
+  mute_other(false);
+  EXPECT_TRUE(shows(false));
 }
 
 }  // namespace

@@ -37,15 +37,14 @@ class BridgeTest : public testing::Test {
   BridgeTest() { unsetenv("CYCLONEDDS_URI"); }
 
   void start(const std::string& more = "") {
-    // A busy machine delays the base's threads, which must not pass for a slow base.
-    const std::string table = fmt::format(
-        "[odometry]\nlag_ms = {}\n[ros]\ndiscovery = \"{}\"\ndomain_id = {}\nnamespace = "
-        "\"{}\"\n{}",
-        lag_ms, discovery, domain_, space_, more);
+    const std::string table =
+        fmt::format("[ros]\ndiscovery = \"{}\"\ndomain_id = {}\nnamespace = \"{}\"\n{}", discovery,
+                    domain_, space_, more);
     const auto tell = [this](const std::string& sentence) { notices_.add(sentence); };
     std::ostringstream rest;
     rest << std::ifstream(site.write_robot_config(100, table)).rdbuf();
     const std::filesystem::path file = site.folder().write("robot.toml", root_keys + rest.str());
+    tell("started");
     loop_.emplace(clock);
     bridge_.emplace(*loop_, host::load_config(file, read_config).value(), host::Voice{tell, tell});
     thread_ = std::thread([this] { loop_->run(); });
@@ -56,7 +55,9 @@ class BridgeTest : public testing::Test {
       twists.add(twist);
       v = twist.v;
       w_ = twist.w;
-      told_at_ = clock.now();
+      // As diff_drive_controller does, it times a command from its stamp. So on a busy machine it
+      // stops, and does not run on old commands.
+      told_at_ = clock.now() - std::chrono::abs(clock.wall() - twist.stamp.value_or(clock.wall()));
     });
   }
 
@@ -74,15 +75,28 @@ class BridgeTest : public testing::Test {
     }
   }
 
-  // Until the bridge has taken or refused it.
+  // Until the bridge has taken it, or refused it for what it says.
   void release(const std::string& what) {
-    test::Peer hand(domain_);
-    const auto answers = [&] { return count("released: ") + count("release was refused"); };
+    const auto answers = [&] { return count("released: ") + count(R"(is not "stop")"); };
     const std::size_t earlier = answers();
     ASSERT_TRUE(eventually([&] {
-      hand.text(topic("leash/release"), what, Offer::kLatched);
+      if (!has_caught_up()) return false;
+      test::Peer hand(domain_);
+      eventually([&] {
+        hand.text(topic("leash/release"), what, Offer::kLatched);
+        return answers() > earlier || !has_caught_up();
+      });
       return answers() > earlier;
     }));
+  }
+
+  bool has_caught_up() {
+    bool caught_up = false;
+    for (const std::string& text : notices_.all()) {
+      if (text.starts_with("every node has had time")) caught_up = true;
+      if (text.starts_with("an order may have been missed") || text == "started") caught_up = false;
+    }
+    return caught_up;
   }
 
   [[nodiscard]] std::filesystem::path saved_stop() const {
@@ -152,7 +166,6 @@ class BridgeTest : public testing::Test {
 
  protected:
   std::string root_keys;
-  int lag_ms = 1000;
   std::string discovery = "loopback";
   test::Site site;
   SteppedClock clock;
@@ -175,10 +188,10 @@ class BridgeTest : public testing::Test {
  private:
   void sense(const std::stop_token& stop) {
     for (int turn = 0; !stop.stop_requested(); ++turn, std::this_thread::sleep_for(22ms)) {
+      const WallTime stamp = clock.wall() + clock_lead.load();
       const bool told = clock.now() < told_at_.load() + 100ms;
       wheel_speed = std::max(told ? v.load() : 0, wheel_speed - braking * 0.022);
       const double speed = wheel_speed + rolling + (turn % 2 == 0 ? 1 : -1) * flicker;
-      const WallTime stamp = clock.wall() + clock_lead.load();
       peer.odometry(
           topic("odom"), stamp,
           {.x = 1, .y = -2, .yaw = 2.5, .v = speed, .w = turning + (told ? w_.load() : 0)});

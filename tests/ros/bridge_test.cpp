@@ -184,6 +184,15 @@ TEST_F(BridgeTest, RefusesImagesWhoseFormatSaysThatThePixelsAreWrong) {
   EXPECT_TRUE(reaches(0.5));
 }
 
+TEST(Base, TrustsOdometryOnlyUntilTheWheelsCouldHaveTimedOut) {
+  host::RobotConfig config;
+  config.options.limits.base_timeout = 50ms;
+  EXPECT_TRUE(surely_agree({0.5, 0}, {0.48, 0}, 30ms, config));
+  EXPECT_FALSE(surely_agree({0.5, 0}, {0.5, 0}, 60ms, config));
+  EXPECT_FALSE(surely_agree({0, 1}, {0, 1}, 150ms, config));
+  EXPECT_FALSE(surely_agree({0, 0}, {0.5, 0}, 0ms, config));
+}
+
 TEST_F(BridgeTest, ABaseThatJoinsAfterARecorderRampsFromRest) {
   test::Shared<test::Twist> recorded;
   test::Peer recorder(domain());

@@ -88,7 +88,8 @@ TEST_F(DispatchBridgeTest, DrivesARouteAndTellsWhenEachTaskIsDone) {
   begin();
   give(R"({"id": "a", "instruction": "to aisle 1"})");
   give(R"({"id": "b", "after": "a", "instruction": "arrive at aisle 2"})");
-  give(R"({"id": "c", "after": "b", "instruction": "to aisle 3", "goal_image": "/9hnb2Fscw=="})");
+  give(
+      R"({"id": "c", "after": "b", "instruction": "to aisle 3", "goal_image": "/9j/wAALCAAIAAgBAREA/9oACAEBAAA/ACv/2Q=="})");
   ASSERT_TRUE(becomes("c", "accepted"));
   ASSERT_TRUE(reaches(0.5));
   EXPECT_THAT(refusal_of(R"({"id": "c", "finish": true})"), HasSubstr("only the current"));
@@ -101,7 +102,7 @@ TEST_F(DispatchBridgeTest, DrivesARouteAndTellsWhenEachTaskIsDone) {
     });
   }));
   ASSERT_TRUE(model_sees("to aisle 3"));
-  EXPECT_EQ(site.seen().all().back().goal(), "\xff\xd8goals");
+  EXPECT_EQ(site.seen().all().back().goal().size(), 28U);
 
   peer.text(topic("leash/instruction"), "", Offer::kLatched);
   EXPECT_TRUE(becomes("c", "dropped"));
@@ -188,11 +189,10 @@ TEST_F(DispatchBridgeTest, RefusesABadTaskWithTheReasonAndDrivesOn) {
   begin();
   give(R"({"id": "a", "instruction": "to aisle 1"})");
   const std::vector<std::pair<std::string, std::string>> bad{
-      {"to aisle 2", "not a JSON object"},
-      {std::string(10'000, '['), "not a JSON object"},
-      {R"({"instruction": "x"})", "id must be"},
-      {R"({"id": "b", "instuction": "x"})", R"("instuction" is not one of its keys)"},
-      {R"({"id": "b", "instruction": 7})", "instruction must be a string"},
+      {R"({"id": "a", "priorty": 2})", R"("priorty" is not one of its keys)"},
+      {R"({"id": "a", "instruction": "to aisle 1", "priority": 2})", "differs from the first"},
+      {R"({"id": "b", "first": true, "instruction": ")" + std::string(1 << 20, 'x') + "\"}",
+       "over"},
       {R"({"id": "b", "priority": 2})", "no task has that id"},
       {R"({"id": "a", "priority": -2})", "0 or more"},
       {R"({"id": "c", "after": "b", "instruction": "x"})", R"(last task that was accepted, "a")"},
@@ -201,11 +201,62 @@ TEST_F(DispatchBridgeTest, RefusesABadTaskWithTheReasonAndDrivesOn) {
       {R"({"id": "a", "cancel": true, "finish": true})", "cannot go with"},
       {R"({"id": "b", "first": true, "after": "a", "instruction": "x"})", "cannot go with"},
       {R"({"id": "b", "first": true, "instruction": ""})", "empty instruction"},
-      {R"({"id": "b", "instruction": "x", "goal_image": "goal.jpg"})", "JPEG in base64"},
       {R"({"id": "b", "after": "a", "instruction": ")" + std::string(5000, 'x') + "\"}", "4096"}};
   for (const auto& [json, why] : bad) EXPECT_THAT(refusal_of(json), HasSubstr(why));
   EXPECT_TRUE(reaches(0.5));
   EXPECT_EQ(site.seen().all().back().instruction(), "to aisle 1");
+}
+
+TEST_F(DispatchBridgeTest, EveryRefusedReplacementParks) {
+  begin();
+  const std::vector<std::tuple<std::string, std::string, std::string>> bad{
+      {"to aisle 2", "", "not a JSON object"},
+      {std::string(10'000, '['), "", "not a JSON object"},
+      {R"({"instruction": "x"})", "", "id must be"},
+      {R"({"id": "b", "instuction": "x"})", "b", R"("instuction" is not one of its keys)"},
+      {R"({"id": "b", "instruction": 7})", "b", "instruction must be a string"},
+      {R"({"id": "b", "instruction": "x", "priority": -1})", "b", "0 or more"},
+      {R"({"id": "b", "instruction": "x", "goal_image": "goal.jpg"})", "b", "JPEG in base64"},
+      {R"({"id": "park", "instruction": "x"})", "park", "differs from the first"},
+      {R"({"instruction": ")" + std::string(1 << 20, 'x') + R"(", "id": "b"})", "b", "is over"}};
+  int tasks = 0;
+  for (const auto& [json, id, why] : bad) {
+    const std::string old = std::to_string(++tasks);
+    give(R"({"instruction": "to aisle 1", "id": ")" + old + "\"}");
+    ASSERT_TRUE(reaches(0.5));
+    EXPECT_THAT(refusal_of(json), HasSubstr(why));
+    ASSERT_TRUE(becomes(old, "dropped") && reaches(0)) << why;
+    EXPECT_TRUE(becomes(id, "refused")) << why;
+  }
+}
+
+TEST_F(DispatchBridgeTest, ACancelCountsThoughItRepeatsTheInstruction) {
+  begin();
+  give(R"({"id": "a", "instruction": "to aisle 1"})");
+  ASSERT_TRUE(reaches(0.5));
+  give(R"({"id": "a", "instruction": "to aisle 1", "cancel": true})");
+  EXPECT_TRUE(becomes("a", "cancelled") && reaches(0));
+}
+
+TEST_F(DispatchBridgeTest, ASlowSubscriberHearsEveryEndOfALongRoute) {
+  constexpr int kTasks = 3000;
+  std::atomic<int> accepted = 0;
+  std::atomic<int> dropped = 0;
+  test::Peer slow(domain());
+  slow.subscribe_to_text(topic("leash/task_status"), Offer::kLatched, [&](const std::string& json) {
+    accepted += json.find("accepted") != json.npos ? 1 : 0;
+    if (json.find("dropped") != json.npos && ++dropped == 1) std::this_thread::sleep_for(300ms);
+  });
+  begin();
+  for (int i = 0; i < kTasks; ++i) {
+    nlohmann::json task{{"id", std::to_string(i)}, {"instruction", "to aisle 1"}};
+    if (i > 0) task["after"] = std::to_string(i - 1);
+    give(task.dump());
+    ASSERT_TRUE(i % 10 != 9 || eventually([&] { return accepted > i; }));
+  }
+  ASSERT_TRUE(reaches(0.5));
+  give(R"({"id": "end", "instruction": ""})");
+  EXPECT_TRUE(eventually([&] { return dropped == kTasks; })) << dropped;
 }
 
 TEST_F(DispatchBridgeTest, ChangesATasksPriorityAndTheModelPinWhileItRuns) {

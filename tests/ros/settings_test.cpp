@@ -7,6 +7,7 @@
 #include <sstream>
 
 #include "io/key_files.h"
+#include "ros/domain.h"
 #include "site/site.h"
 
 namespace leash::ros {
@@ -96,6 +97,26 @@ TEST_F(SettingsTest, ResolvesNamesAsRosDoes) {
     EXPECT_THAT(refusal(read("command_topic = '" + name + "'")), HasSubstr("not a ROS name"))
         << name;
   }
+}
+
+TEST_F(SettingsTest, TheSubnetNeedsADomainOrANamespace) {
+  const std::string subnet = "discovery = 'subnet'\n";
+  for (const char* shared : {"", "namespace = '/'", "namespace = 'p7'\ncommand_topic = '/cmd_vel'",
+                             "command_topic = 'diff_drive_controller/cmd_vel'"}) {
+    EXPECT_THAT(refusal(read(subnet + shared)), HasSubstr("its own domain_id or namespace"));
+  }
+  EXPECT_TRUE(read(subnet + "namespace = 'p7'"));
+  EXPECT_TRUE(read(subnet + "domain_id = 0"));
+  setenv("ROS_DOMAIN_ID", "17", 1);
+  EXPECT_TRUE(read(subnet));
+}
+
+TEST(CycloneConfig, WhatNamesTheDomainHoldsForEachInstance) {
+  const test::Folder folder;
+  const std::string file = folder.write("dds.xml", "<Domain id='7'>a</Domain><Domain id='70'/>");
+  EXPECT_THAT(config_for_instance("file://" + file + R"(,<Domain Id="7">b,c</Domain>)", 7, 1007),
+              testing::StartsWith("<Domain id='1007'>a</Domain><Domain id='70'/>,"
+                                  R"(<Domain Id="1007">b,c</Domain>,)"));
 }
 
 TEST_F(SettingsTest, TakesItsDomainFromTheConfigOrElseTheEnvironment) {

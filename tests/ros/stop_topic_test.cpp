@@ -3,6 +3,7 @@
 #include <gtest/gtest.h>
 
 #include <map>
+#include <nlohmann/json.hpp>
 
 namespace leash::ros {
 namespace {
@@ -12,8 +13,8 @@ using enum StopTopic::State;
 class StopTopicTest : public testing::Test {
  protected:
   PublisherId join(Presence presence = Presence::kAlive) {
-    const PublisherId id{++publishers_};
-    topic.on_presence(now, id, presence);
+    const PublisherId id{1, ++publishers_};
+    tell(id, presence);
     return id;
   }
   PublisherId join(bool stop, Presence presence = Presence::kAlive) {
@@ -28,14 +29,19 @@ class StopTopicTest : public testing::Test {
     after(300ms);
     return id;
   }
+  void tell(PublisherId id, Presence presence) {
+    topic.on_presence(now, id, QosLevel::kReliable, presence);
+  }
   void say(PublisherId id, bool stop) {
+    ++stamp;
     for (const QosLevel by : {QosLevel::kBestEffort, QosLevel::kReliable, QosLevel::kLatched}) {
-      topic.on_word(now, {id, by}, stop);
+      topic.on_word(now, {.publisher = id, .delivery = by, .written_ns = stamp, .age = 0s}, stop);
+      topic.review(now);
     }
   }
   void leave(PublisherId id) {
     repeating.erase(id);
-    topic.on_presence(now, id, Presence::kLeft);
+    tell(id, Presence::kLeft);
   }
   // Says it that often, and exits.
   StopTopic::State pass_by(bool stop, int times = 1, Duration gap = 100ms) {
@@ -55,6 +61,11 @@ class StopTopicTest : public testing::Test {
     }
     return topic.review(now);
   }
+  void restart() {
+    const StopTopic old = std::exchange(topic, StopTopic());
+    topic.load(old.save());
+    topic.inherit(old.stopped_by_hand());
+  }
   StopTopic::State release_all() {
     topic.unlatch();
     topic.do_without_lost_sources(now);
@@ -62,7 +73,8 @@ class StopTopicTest : public testing::Test {
   }
 
   Instant now{1h};
-  StopTopic topic{false};
+  StopTopic topic;
+  std::int64_t stamp = 0;
   std::map<PublisherId, bool> repeating;
 
  private:
@@ -72,9 +84,10 @@ class StopTopicTest : public testing::Test {
 TEST_F(StopTopicTest, NoTimingOfFalsePassesForARelease) {
   for (const int times : {1, 2, 5, 50}) {
     for (const Duration gap : {0ms, 10ms, 100ms, 1000ms, 4000ms}) {
-      topic = StopTopic(false);
+      topic = StopTopic();
       EXPECT_EQ(pass_by(false, times, gap), kSourceLost);
-      topic = StopTopic(true);
+      topic = StopTopic();
+      topic.inherit(true);
       EXPECT_EQ(pass_by(false, times, gap), kLatched);
     }
   }
@@ -102,7 +115,7 @@ TEST_F(StopTopicTest, ATrueByHandLatchesHoweverItIsSaid) {
     for (const Duration gap : {100ms, 1000ms}) {
       ASSERT_EQ(after(1s), kClear);
       EXPECT_EQ(pass_by(true, times, gap), kLatched);
-      EXPECT_TRUE(topic.must_be_saved(now));
+      EXPECT_TRUE(topic.stopped_by_hand());
       topic.unlatch();
     }
   }
@@ -111,7 +124,7 @@ TEST_F(StopTopicTest, ATrueByHandLatchesHoweverItIsSaid) {
 TEST_F(StopTopicTest, NoSourceUndoesAStopByHand) {
   const PublisherId scanner = start_source(false);
   const PublisherId hand = join(true);
-  EXPECT_TRUE(topic.must_be_saved(now)) << "the bridge may die before the command exits";
+  EXPECT_TRUE(topic.stopped_by_hand()) << "the bridge may die before the command exits";
   EXPECT_EQ(after(1s), kPressed);
   leave(hand);
   say(scanner, true);
@@ -122,10 +135,11 @@ TEST_F(StopTopicTest, NoSourceUndoesAStopByHand) {
 
 TEST_F(StopTopicTest, NoReleaseUndoesALiveTrue) {
   const PublisherId scanner = start_source(true);
-  EXPECT_FALSE(topic.must_be_saved(now)) << "it would tell a new bridge itself";
+  EXPECT_TRUE(topic.stopped_by_hand()) << "nothing tells it from a person's command yet";
   EXPECT_EQ(release_all(), kPressed);
   repeating[scanner] = false;
   EXPECT_EQ(after(100ms), kClear);
+  EXPECT_FALSE(topic.stopped_by_hand());
 
   const PublisherId hand = join(true);
   EXPECT_EQ(release_all(), kPressed);
@@ -152,7 +166,7 @@ TEST_F(StopTopicTest, AHandWhoseWordIsLostOrLateCountsAsAStop) {
 
 TEST_F(StopTopicTest, ASourceThatLeavesHoldsTheRobotThoughAnotherGoesOn) {
   for (const bool leased : {false, true}) {
-    topic = StopTopic(false);
+    topic = StopTopic();
     repeating.clear();
     const PublisherId scanner =
         leased ? join(false, Presence::kAliveOnShortLease) : start_source(false);
@@ -166,7 +180,7 @@ TEST_F(StopTopicTest, ASourceThatLeavesHoldsTheRobotThoughAnotherGoesOn) {
 
 TEST_F(StopTopicTest, ARobotIsNeverClearForOverASecondWithoutAWord) {
   for (Duration gap = 10ms; gap < 3s; gap += 10ms) {
-    topic = StopTopic(false);
+    topic = StopTopic();
     const PublisherId scanner = join(false);
     for (int i = 0; i < 30; ++i) {
       after(gap);
@@ -186,7 +200,7 @@ TEST_F(StopTopicTest, ARobotIsNeverClearForOverASecondWithoutAWord) {
 
 TEST_F(StopTopicTest, APublisherThatIsQuietHoldsTheRobotBesideAGoodOne) {
   for (const int words : {0, 1, 10}) {
-    topic = StopTopic(false);
+    topic = StopTopic();
     repeating.clear();
     const PublisherId quiet = join();
     for (int i = 0; i < words; ++i) say(quiet, false);
@@ -203,9 +217,15 @@ TEST_F(StopTopicTest, AShortLeaseStandsInForRepeats) {
   const PublisherId button = join(false, Presence::kAliveOnShortLease);
   EXPECT_EQ(after(1min), kClear);
   EXPECT_EQ(topic.clear_until(), kNever);
-  topic.on_presence(now, button, Presence::kUnresponsive);
+  tell(button, Presence::kUnresponsive);
   EXPECT_EQ(after(0s), kSourceLost);
-  topic.on_presence(now, button, Presence::kAliveOnShortLease);
+  EXPECT_TRUE(topic.awaits_lease());
+  tell(button, Presence::kAliveOnShortLease);
+  EXPECT_EQ(after(1s), kSourceLost) << "its history alone renews the lease, even if it has hung";
+  EXPECT_EQ(after(1s), kClear);
+  tell(button, Presence::kUnresponsive);
+  tell(button, Presence::kAliveOnShortLease);
+  say(button, false);
   EXPECT_EQ(after(0s), kClear);
 }
 
@@ -219,25 +239,115 @@ TEST_F(StopTopicTest, ANodeThatIsStartedAgainReplacesItsDeadSelf) {
   EXPECT_EQ(after(1s), kClear);
 }
 
+TEST_F(StopTopicTest, ANodeThatCrashesAfterOneWordIsReplacedByItsRespawn) {
+  const PublisherId crashed = join(false);
+  after(100ms);
+  start_source(false);
+  EXPECT_EQ(after(10s), kUnwatched);
+  leave(crashed);
+  EXPECT_EQ(after(0s), kClear);
+}
+
 TEST_F(StopTopicTest, ALesserReadersLateCopyIsIgnored) {
   const PublisherId scanner = start_source(true);
-  topic.on_word(now, {scanner, QosLevel::kBestEffort}, false);
+  topic.on_word(now, {scanner, QosLevel::kBestEffort, stamp - 1, true}, false);
   EXPECT_EQ(after(0s), kPressed);
 }
 
 TEST_F(StopTopicTest, WithNewReadersEachSourceMustSpeakAgainAndNoHand) {
   release_all();
-  topic.forget_publishers(now);
+  topic.forget_publishers();
   EXPECT_EQ(after(1s), kClear);
-  start_source(true);
+  say(start_source(false), true);
   repeating.clear();
-  topic.forget_publishers(now);
+  topic.forget_publishers();
   EXPECT_EQ(after(1s), kSourceLost);
   start_source(false);
   EXPECT_EQ(after(1s), kClear);
   join(true);
-  topic.forget_publishers(now);
+  topic.forget_publishers();
   EXPECT_EQ(after(0s), kLatched);
+}
+
+TEST_F(StopTopicTest, ALeaseDoesNotExcuseARepeaterThatHangs) {
+  const PublisherId scanner = join(false, Presence::kAliveOnShortLease);
+  repeating[scanner] = false;
+  ASSERT_EQ(after(1s), kClear);
+  repeating.clear();
+  EXPECT_EQ(topic.clear_until(), now + 500ms);
+  EXPECT_EQ(after(600ms), kSourceLost);
+  restart();
+  tell(scanner, Presence::kAliveOnShortLease);
+  say(scanner, false);
+  EXPECT_EQ(after(1min), kSourceLost);
+}
+
+TEST_F(StopTopicTest, ASwitchThatBouncesUnderALeaseIsNoRepeater) {
+  const PublisherId button = join(Presence::kAliveOnShortLease);
+  for (int i = 0; i <= 10; ++i) {
+    say(button, i % 2 == 1);
+    after(100ms);
+  }
+  EXPECT_EQ(after(1min), kClear);
+}
+
+TEST_F(StopTopicTest, AHandIsNoSuccessor) {
+  leave(start_source(false));
+  pass_by(true, 20);
+  topic.unlatch();
+  EXPECT_EQ(after(1s), kSourceLost);
+}
+
+TEST_F(StopTopicTest, EachLostSourceNeedsASuccessorOfItsOwnWhateverRestarts) {
+  const PublisherId survivor = start_source(false);
+  const std::array dead{start_source(false), start_source(false)};
+  ASSERT_EQ(after(1s), kClear);
+  for (const PublisherId id : dead) leave(id);
+  topic.forget_publishers();
+  tell(survivor, Presence::kAlive);
+  EXPECT_EQ(after(5s), kSourceLost);
+  restart();
+  tell(survivor, Presence::kAlive);
+  EXPECT_EQ(after(5s), kSourceLost);
+  start_source(false);
+  EXPECT_EQ(after(5s), kSourceLost);
+  start_source(false);
+  EXPECT_EQ(after(0s), kClear);
+}
+
+TEST_F(StopTopicTest, AWaiverLastsUntilARestartAndASecondOneForGood) {
+  const PublisherId survivor = start_source(false);
+  const PublisherId dead = start_source(false);
+  leave(dead);
+  for (const StopTopic::State after_restart : {kSourceLost, kClear}) {
+    EXPECT_EQ(release_all(), kClear);
+    restart();
+    tell(survivor, Presence::kAlive);
+    EXPECT_EQ(after(5s), after_restart);
+  }
+}
+
+TEST_F(StopTopicTest, ASourceThatWasReplacedOrWaivedCanStillStopTheRobot) {
+  for (const bool replaced : {false, true}) {
+    topic = StopTopic();
+    const PublisherId hung = start_source(false);
+    repeating.clear();
+    after(1s);
+    if (replaced) start_source(false);
+    ASSERT_EQ(replaced ? after(1s) : release_all(), kClear);
+    say(hung, true);
+    EXPECT_NE(after(0s), kClear);
+    EXPECT_NE(after(1min), kClear);
+  }
+}
+
+TEST_F(StopTopicTest, ATrueIsObeyedAheadOfAWordThatWasLost) {
+  const PublisherId scanner = start_source(false);
+  repeating.clear();
+  topic.on_word(now, {scanner, QosLevel::kBestEffort, stamp + 2}, true);
+  EXPECT_EQ(after(0s), kPressed);
+  topic.on_word(now, {scanner, QosLevel::kLatched, stamp + 1}, false);
+  EXPECT_EQ(after(0s), kPressed);
 }
 
 }  // namespace

@@ -1,4 +1,25 @@
+#include <dlfcn.h>
+#include <pthread.h>
+
 #include "ros/bridge_fixture.h"
+
+namespace {
+std::atomic<int> steps_back = 0;
+}
+
+// To Cyclone's thread that checks leases, a step back makes the wait that it is in an hour longer.
+extern "C" int pthread_cond_timedwait(pthread_cond_t* cond, pthread_mutex_t* mutex,
+                                      const timespec* abstime) {
+  static auto* const wait = reinterpret_cast<decltype(&pthread_cond_timedwait)>(
+      dlsym(RTLD_NEXT, "pthread_cond_timedwait"));
+  const int before = steps_back;
+  const int result = wait(cond, mutex, abstime);
+  if (result != ETIMEDOUT || steps_back == before) return result;
+  std::array<char, 16> name{};
+  pthread_getname_np(pthread_self(), name.data(), name.size());
+  const timespec later{abstime->tv_sec + 3600, 0};
+  return std::string_view(name.data()) == "gc" ? wait(cond, mutex, &later) : result;
+}
 
 namespace leash::ros {
 namespace {
@@ -139,6 +160,46 @@ TEST_F(BridgeTest, AReleaseThatIsLeftRepeatingUndoesNoLaterStop) {
   say_and_exit(true);
   ASSERT_TRUE(says("it was stopped by hand"));
   EXPECT_TRUE(stays_at_rest());
+  finish();
+  start();
+  ASSERT_TRUE(eventually([&] { return has_caught_up(); }));
+  EXPECT_TRUE(stays_at_rest());
+  EXPECT_TRUE(exists(saved_stop()));
+}
+
+TEST_F(BridgeTest, AHoldOutlastsARestartThoughAnotherNodeLatchedFalseBefore) {
+  start_all();
+  peer.flag(topic("leash/hold"), false, Offer::kLatched);
+  ASSERT_TRUE(reaches(0.5));
+  const auto say = [&](bool hold) {
+    test::Peer hand(domain());
+    hand.flag(topic("leash/hold"), hold, Offer::kLatched);
+    return eventually([&] { return exists(site.folder() / "log" / "held") == hold; });
+  };
+  ASSERT_TRUE(say(true));
+  finish();
+  start();
+  EXPECT_TRUE(says("a hold stands from before the restart; to lift it: ros2 topic pub"));
+  ASSERT_TRUE(eventually([&] { return hindrance() == Hindrance::HELD; }));
+  EXPECT_TRUE(stays_at_rest());
+  EXPECT_TRUE(say(false));
+  EXPECT_TRUE(reaches(0.5));
+}
+
+TEST_F(BridgeTest, ALeaseStillLapsesAfterTheWallClockStepsBack) {
+  peer.promise_liveliness(topic("leash/stop"), 1s);
+  listen();
+  instruct();
+  start();
+  ASSERT_TRUE(eventually([&, next = clock.now()]() mutable {
+    if (clock.now() < next) return false;
+    peer.flag(topic("leash/stop"), false, Offer::kLatched);
+    next = clock.now() + 700ms;
+    return v == 0.5;
+  }));
+  ++steps_back;
+  clock.step = -1h;
+  EXPECT_TRUE(eventually([&] { return hindrance() == Hindrance::STOP_SOURCE_LOST; }));
 }
 
 TEST_F(BridgeTest, AReleaseNeverOverridesALiveTrue) {
@@ -158,7 +219,6 @@ TEST_F(BridgeTest, AReleaseNeverOverridesALiveTrue) {
 }
 
 TEST_F(BridgeTest, ABaseWithItsOwnLimiterHaltsTheRobotUntilItsFaultIsReleased) {
-  lag_ms = 200;
   start_all();
   ASSERT_TRUE(reaches(0.5));
   ASSERT_EQ(count("ran faster"), 0U);

@@ -109,12 +109,16 @@ Qos qos_of(Offer offer) {
   return qos;
 }
 
-dds::DomainParticipantQos on_address(const std::string& address, Presence presence) {
+dds::DomainParticipantQos on_address(const std::string& address, Presence presence,
+                                     Duration lease) {
   const auto transport = std::make_shared<eprosima::fastdds::rtps::UDPv4TransportDescriptor>();
   transport->interfaceWhiteList = {address};
   rtps::Locator_t own;
   rtps::IPLocator::setIPv4(own, address);
   dds::DomainParticipantQos qos;
+  qos.wire_protocol().builtin.discovery_config.leaseDuration = to_seconds(lease);
+  qos.wire_protocol().builtin.discovery_config.leaseDuration_announcementperiod =
+      to_seconds(std::min<Duration>(lease / 4, 3s));
   qos.transport().use_builtin_transports = false;
   qos.transport().user_transports.push_back(transport);
   if (presence == Presence::kOnlyMulticast) {
@@ -135,8 +139,8 @@ dds::DomainParticipantQos on_address(const std::string& address, Presence presen
 
 class Peer::Node {
  public:
-  Node(std::uint32_t domain, const std::string& address, Presence presence)
-      : participant_(factory().create_participant(domain, on_address(address, presence))),
+  Node(std::uint32_t domain, const std::string& address, Presence presence, Duration lease)
+      : participant_(factory().create_participant(domain, on_address(address, presence, lease))),
         publisher_(participant_->create_publisher(dds::PUBLISHER_QOS_DEFAULT)),
         subscriber_(participant_->create_subscriber(dds::SUBSCRIBER_QOS_DEFAULT)) {}
 
@@ -157,8 +161,7 @@ class Peer::Node {
     if (writer == nullptr) {
       auto qos = qos_of<dds::DataWriterQos>(offer);
       if (const auto lease = leases_.find(topic); lease != leases_.end()) {
-        qos.liveliness().kind = dds::MANUAL_BY_TOPIC_LIVELINESS_QOS;
-        qos.liveliness().lease_duration = to_seconds(lease->second);
+        qos.liveliness() = lease->second;
       }
       writer = publisher_->create_datawriter(open(topic, type), qos);
     }
@@ -174,9 +177,12 @@ class Peer::Node {
            writer.wait_for_acknowledgments({0, 0}) == ReturnCode_t::RETCODE_OK;
   }
 
-  void promise_liveliness(const std::string& topic, Duration lease) {
+  void promise_liveliness(const std::string& topic, Duration lease, bool automatic) {
     const std::lock_guard lock(mutex_);
-    leases_[topic] = lease;
+    dds::LivelinessQosPolicy& policy = leases_[topic];
+    policy.kind = automatic ? dds::AUTOMATIC_LIVELINESS_QOS : dds::MANUAL_BY_TOPIC_LIVELINESS_QOS;
+    policy.lease_duration = to_seconds(lease);
+    if (automatic) policy.announcement_period = to_seconds(lease / 4);
   }
 
   void subscribe(const std::string& topic, const std::string& type, Offer offer,
@@ -204,14 +210,14 @@ class Peer::Node {
   dds::Publisher* publisher_;
   dds::Subscriber* subscriber_;
   std::map<std::string, dds::DataWriter*> writers_;
-  std::map<std::string, Duration> leases_;
+  std::map<std::string, dds::LivelinessQosPolicy> leases_;
   std::list<Listener> listeners_;
 };
 
 Peer::Peer(std::uint32_t domain, Presence presence)
-    : node_(std::make_unique<Node>(domain, "127.0.0.1", presence)) {}
-Peer::Peer(std::uint32_t domain, const std::string& address)
-    : node_(std::make_unique<Node>(domain, address, Presence::kOnlyMulticast)) {}
+    : node_(std::make_unique<Node>(domain, "127.0.0.1", presence, 20s)) {}
+Peer::Peer(std::uint32_t domain, const std::string& address, Duration lease)
+    : node_(std::make_unique<Node>(domain, address, Presence::kOnlyMulticast, lease)) {}
 Peer::~Peer() = default;
 
 void Peer::image(const std::string& topic, WallTime stamp, const std::string& bytes,
@@ -252,8 +258,8 @@ bool Peer::delivered(const std::string& topic, int readers) {
   return node_->delivered(topic, readers);
 }
 
-void Peer::promise_liveliness(const std::string& topic, Duration lease) {
-  node_->promise_liveliness(topic, lease);
+void Peer::promise_liveliness(const std::string& topic, Duration lease, bool automatic) {
+  node_->promise_liveliness(topic, lease, automatic);
 }
 
 void Peer::subscribe(const std::string& topic, bool stamped, Offer offer,

@@ -35,8 +35,9 @@ struct Twist {
 class Peer {
  public:
   explicit Peer(std::uint32_t domain, Presence presence = Presence::kWellKnownPort);
-  // On that address of this computer, in place of loopback. Only for a network namespace.
-  Peer(std::uint32_t domain, const std::string& address);
+  // On that address of this computer, in place of loopback. Only for a network namespace. Others
+  // give it up for lost after `lease`.
+  Peer(std::uint32_t domain, const std::string& address, Duration lease = 20s);
   ~Peer();
 
   void image(const std::string& topic, WallTime stamp, const std::string& bytes,
@@ -47,8 +48,9 @@ class Peer {
   void speed_limit(const std::string& topic, bool percentage, double limit);
   // The topic has reached that many readers, which have acknowledged all its messages.
   bool delivered(const std::string& topic, int readers);
-  // Before a topic's first message: its publisher lapses unless it writes this often.
-  void promise_liveliness(const std::string& topic, Duration lease);
+  // Before a topic's first message: its publisher lapses unless it writes this often, or, if
+  // it is `automatic`, unless its DDS runs.
+  void promise_liveliness(const std::string& topic, Duration lease, bool automatic = false);
   void subscribe(const std::string& topic, bool stamped, Offer offer,
                  const std::function<void(const Twist&)>& on_twist);
   void subscribe_to_text(const std::string& topic, Offer offer,

@@ -1,0 +1,14 @@
+# After the wall clock stepped back, a leased stop node's death went unseen
+
+**Found by** a model testing the ROS bridge.
+
+**How it showed.** After a step of 30 s, the robot drove on for the 12 s watched.
+
+**Cause.** Cyclone checks leases on a thread that sleeps on the wall clock, and nothing woke that one.
+
+**Fix.** The bridge compares its two clocks every 50 ms. After a step back it deletes a throwaway reader, which
+wakes that thread. Only a sleep that began before the step is too long, so once is enough, and DDS need not restart.
+
+**Test.** `BridgeTest.ALeaseStillLapsesAfterTheWallClockStepsBack`.
+
+**Cost.** None.

@@ -1,0 +1,84 @@
+// Which of the messages on a topic of orders count. docs/ros.md gives the rules.
+#pragma once
+
+#include <nlohmann/json_fwd.hpp>
+#include <utility>
+
+#include "ros/attention.h"
+#include "ros/publishers.h"
+#include "ros/sequence.h"
+
+namespace leash::ros {
+
+// Each publisher's last word stands until another's order is known to have come after it. A word
+// is an order only when it is the publisher's first, or differs from its last.
+class OrderTopic {
+ public:
+  [[nodiscard]] nlohmann::json save() const;
+  // Throws nlohmann::json::exception.
+  void load(const nlohmann::json& saved);
+  // True once after each change that a restart should not forget.
+  bool take_change() { return std::exchange(changed_, false); }
+
+ protected:
+  struct Publisher {
+    Sequence sequence;
+    Word word = 0;
+    bool standing = false;
+    bool inherited = false;  // It has not been heard since the restart.
+    bool waiting = false;    // Its word is yet to be obeyed.
+    Instant heard_at = Instant::min();
+    Instant stands_since = Instant::min();
+    // When it first gave that word: at the earliest, and by its own clock.
+    Instant given_at = Instant::min();
+    std::int64_t given_ns = 0;
+  };
+  struct Hearing {
+    Publisher& speaker;
+    Sequence::Place place;
+    bool is_order = false;
+    bool inherited = false;
+    Duration silence{};              // Before this message.
+    Instant after = Instant::min();  // The word was given after this, and so was this message.
+  };
+
+  Hearing hear(const Attention& attention, const Origin& origin, Word word);
+  Publisher& find(PublisherId id);
+  void set_standing(Publisher& publisher, bool standing);
+
+  Publishers<Publisher> publishers_;
+
+ private:
+  bool changed_ = false;
+};
+
+// A hold or a speed limit. The strictest word that stands is in force.
+class LimitTopic : public OrderTopic {
+ public:
+  explicit LimitTopic(Word free) : free_(free) {}
+
+  // What was in force before a restart. It overrules what load() says, which may be older. Unless
+  // that is `complete`, a publisher that it does not list may have spoken earlier.
+  void inherit(Instant now, Word word, bool complete);
+  // False if the word was the publisher's latest, and no mere repeat, but a stricter one stands.
+  bool on_word(const Attention& attention, const Origin& origin, Word word);
+  [[nodiscard]] Word in_force() const;
+
+ private:
+  Word free_;
+};
+
+// Instructions or model pins, of which only the last one counts. Zero parks.
+class ChoiceTopic : public OrderTopic {
+ public:
+  enum class Verdict : std::uint8_t { kObey, kRepeat, kOlder };
+
+  Verdict on_word(const Attention& attention, const Origin& origin, Word word);
+  // An order by some other way has taken the place of this topic's last.
+  void overrule(Instant now);
+
+ private:
+  void choose(Publisher& chosen, Instant now);
+};
+
+}  // namespace leash::ros

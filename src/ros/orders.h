@@ -1,0 +1,71 @@
+// Applies the Rules to the robot, between DDS's threads, the tick thread and the disk.
+#pragma once
+
+#include <cstddef>
+#include <mutex>
+#include <optional>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "host/robot/deployed_robot.h"
+#include "ros/base.h"
+#include "ros/rules.h"
+
+namespace leash::ros {
+
+// Any thread may call it, and each call reaches the base at once, however busy the loop is. The
+// calls are as in Rules.
+class Orders {
+ public:
+  // All four references must outlive it.
+  Orders(const io::Clock& clock, const Settings& settings, Base& base, host::DeployedRobot& robot,
+         host::Voice voice);
+  ~Orders();
+
+  void go_deaf();
+  void forget_publishers();
+  void listen();
+
+  void on_stop(std::size_t index, const Origin& origin, bool stop);
+  void on_presence(std::size_t index, PublisherId id, QosLevel reader, Presence presence);
+  void on_release(PublisherId id, std::string_view what);
+  void on_hold(const Origin& origin, bool hold);
+  void on_limit(const Origin& origin, double m_s);
+  // True if it is to be obeyed.
+  bool on_instruction(const Origin& origin, std::string_view text);
+  void on_replacement();
+  std::optional<std::string> on_pin(const Origin& origin, const std::string& json);
+
+  void review();
+  [[nodiscard]] bool awaits_lease(std::size_t index);
+  // Says why each stop topic holds the robot, where that is news.
+  void report();
+
+ private:
+  struct Topic {
+    std::string name;
+    host::Restraints::Flag& saved_stop;
+    StopTopic::State reported = StopTopic::State::kClear;
+  };
+
+  // Gives `event` the time, and then puts in force what the rules say.
+  auto obey(auto event);
+  void apply(Instant now);
+  void warn_of_stricter(Instant now, const std::string& topic, const std::string& how_to_lift);
+  [[nodiscard]] std::string advice(const std::string& topic, StopTopic::State state) const;
+
+  const io::Clock& clock_;
+  const Settings& settings_;
+  Base& base_;
+  host::DeployedRobot& robot_;
+  const host::Voice voice_;
+  std::mutex mutex_;
+  io::Warnings warnings_{voice_.warn};
+  std::vector<Topic> topics_;
+  host::Restraints::Flag& saved_hold_;
+  Rules rules_;
+  Rules::Verdict verdict_;
+};
+
+}  // namespace leash::ros

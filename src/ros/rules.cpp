@@ -1,0 +1,190 @@
+#include "ros/rules.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <nlohmann/json.hpp>
+#include <utility>
+
+#include "base/random.h"
+
+namespace leash::ros {
+namespace {
+
+Word word_for_text(std::string_view text) { return text.empty() ? 0 : stable_hash(text) | 1; }
+
+}  // namespace
+
+Rules::Rules(Instant now, std::vector<std::string> stop_topics)
+    : names_(std::move(stop_topics)), attention_(now) {}
+
+Result<> Rules::inherit(const Restraints& restraints, const Result<std::string>& note) {
+  const Result<> loaded = note.and_then([this](const std::string& text) -> Result<> {
+    try {
+      if (!text.empty()) load(text);
+      return {};
+    } catch (const nlohmann::json::exception&) {
+      *this = Rules(attention_.now(), names_);
+      return fail("it is damaged");
+    }
+  });
+  for (std::size_t i = 0; i < stops_.size(); ++i) {
+    stops_[i].inherit(restraints.stopped_by_hand.at(i) || !loaded);
+  }
+  hold_.inherit(attention_.now(), restraints.held ? 0 : 1, noted_all_);
+  limit_.inherit(attention_.now(), restraints.limit_um_s, noted_all_);
+  return loaded;
+}
+
+void Rules::load(const std::string& note) {
+  const nlohmann::json saved = nlohmann::json::parse(note);
+  const nlohmann::json& stops = saved.at("stops");
+  for (std::size_t i = 0; i < stops_.size(); ++i) {
+    if (stops.contains(names_[i])) stops_[i].load(stops[names_[i]]);
+  }
+  releases_.load(saved.at("releases"));
+  hold_.load(saved.at("hold"));
+  limit_.load(saved.at("speed_limit"));
+  instructions_.load(saved.at("instruction"));
+  pins_.load(saved.at("model"));
+  pin_ = saved.at("pin");
+  noted_all_ = saved.at("complete");
+}
+
+std::string Rules::note() const {
+  nlohmann::json stops = nlohmann::json::object();
+  for (std::size_t i = 0; i < stops_.size(); ++i) stops[names_[i]] = stops_[i].save();
+  const nlohmann::json all{{"stops", stops},
+                           {"releases", releases_.save()},
+                           {"hold", hold_.save()},
+                           {"speed_limit", limit_.save()},
+                           {"instruction", instructions_.save()},
+                           {"model", pins_.save()},
+                           {"pin", pin_},
+                           {"complete", noted_all_}};
+  return all.dump(-1, ' ', false, nlohmann::json::error_handler_t::replace);
+}
+
+std::optional<std::string> Rules::take_note(Instant now) {
+  // A limit may change many times a second, and the log's syncs share the disk.
+  constexpr io::Rate kLimitNotes{.interval = 5s, .burst = 4};
+  bool due = !limit_notes_.empty(now, kLimitNotes) && limit_.take_change();
+  if (due) limit_notes_.take(now, kLimitNotes);
+  for (StopTopic& topic : stops_) due |= topic.take_change();
+  due |= std::exchange(noted_all_, attention_.sure()) != attention_.sure();
+  due |= releases_.take_change();
+  due |= hold_.take_change();
+  due |= instructions_.take_change();
+  due |= pins_.take_change();
+  return due ? std::optional(note()) : std::nullopt;
+}
+
+const Attention& Rules::look(Instant now) {
+  attention_.look(now);
+  return attention_;
+}
+
+void Rules::go_deaf(Instant now) {
+  look(now);
+  attention_.go_deaf();
+}
+
+void Rules::forget_publishers() {
+  for (StopTopic& topic : stops_) topic.forget_publishers();
+}
+
+void Rules::listen(Instant now) {
+  look(now);
+  attention_.listen();
+}
+
+void Rules::on_stop(Instant now, std::size_t index, const Origin& origin, bool stop) {
+  look(now);
+  stops_[index].on_word(now, origin, stop);
+}
+
+void Rules::on_presence(Instant now, std::size_t index, PublisherId id, QosLevel reader,
+                        Presence presence) {
+  look(now);
+  stops_[index].on_presence(now, id, reader, presence);
+}
+
+Result<Rules::Release> Rules::on_release(Instant now, PublisherId id, std::string_view what) {
+  look(now);
+  if (what.empty()) {
+    releases_.rearm(id);
+    return Release::kNothing;
+  }
+  const auto waived = std::ranges::find_if(
+      names_, [&](const std::string& name) { return what == "without " + name; });
+  if (what != "stop" && what != "fault" && waived == names_.end()) {
+    return fail(R"({:?} is not "stop", "fault", or "without" and one of [{}])", what.substr(0, 300),
+                fmt::join(names_, ", "));
+  }
+  switch (releases_.on_word(attention_, id, std::string(what))) {
+    case Releases::Verdict::kRepeat:
+      return Release::kNothing;
+    case Releases::Verdict::kLateRepeat:
+      return fail(
+          "its publisher has given {:?} before, and may have been left running; run the command "
+          "anew, or have that publisher send an empty message first",
+          what);
+    case Releases::Verdict::kTooSoon:
+      if (what == "stop" && std::ranges::none_of(stops_, &StopTopic::stopped_by_hand)) break;
+      return fail(
+          "{:?} came within {} s of a start or a pause, and may have been left running; run the "
+          "command anew",
+          what, Attention::kCatchUp / 1s);
+    case Releases::Verdict::kObey:
+      break;
+  }
+  if (what == "fault") return Release::kClearFault;
+  if (what == "stop") {
+    for (StopTopic& topic : stops_) topic.unlatch();
+  } else {
+    stops_[waived - names_.begin()].do_without_lost_sources(now);
+  }
+  return Release::kDone;
+}
+
+bool Rules::on_hold(Instant now, const Origin& origin, bool hold) {
+  return hold_.on_word(look(now), origin, hold ? 0 : 1);
+}
+
+bool Rules::on_limit(Instant now, const Origin& origin, std::int32_t um_s) {
+  return limit_.on_word(look(now), origin, um_s);
+}
+
+ChoiceTopic::Verdict Rules::on_instruction(Instant now, const Origin& origin,
+                                           std::string_view text) {
+  return instructions_.on_word(look(now), origin, word_for_text(text));
+}
+
+void Rules::on_replacement(Instant now) { instructions_.overrule(look(now).now()); }
+
+std::optional<std::string> Rules::on_pin(Instant now, const Origin& origin,
+                                         const std::string& json) {
+  if (pins_.on_word(look(now), origin, word_for_text(json)) == ChoiceTopic::Verdict::kObey) {
+    pin_ = json;
+  } else if (pinned_ || pin_.empty()) {
+    return std::nullopt;
+  }
+  // A pin that is still latched must not come back over a later one, nor leave the robot unpinned.
+  pinned_ = true;
+  return pin_;
+}
+
+Rules::Verdict Rules::review(Instant now) {
+  Verdict verdict{.restraints = {.held = hold_.in_force() == 0,
+                                 .limit_um_s = static_cast<std::int32_t>(limit_.in_force())},
+                  .catching_up = !look(now).sure(),
+                  .until = now + Attention::kPause};
+  for (StopTopic& topic : stops_) {
+    verdict.stops.push_back(topic.review(now));
+    verdict.restraints.stopped_by_hand.push_back(topic.stopped_by_hand());
+    verdict.until = std::min(verdict.until, topic.clear_until());
+  }
+  return verdict;
+}
+
+}  // namespace leash::ros

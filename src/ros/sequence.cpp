@@ -1,0 +1,37 @@
+#include "ros/sequence.h"
+
+#include <algorithm>
+
+namespace leash::ros {
+
+Sequence::Place Sequence::take(Instant now, const Origin& origin, Word word) {
+  // A best-effort reader is given no history, and is never this far behind the others.
+  constexpr Duration kMostLag = 1s;
+  Reader& reader = readers_.at(static_cast<std::size_t>(origin.delivery));
+  const bool in_step =
+      origin.first ? origin.delivery == QosLevel::kBestEffort && now - kMostLag > advanced_at_
+                   : reader.at == stamps_.last;
+  reader = {.at = origin.written_ns};
+  if (in_step || origin.written_ns > stamps_.highest) {
+    stamps_ = {origin.written_ns, std::max(origin.written_ns, stamps_.highest)};
+    advanced_at_ = now;
+    for (Reader& other : readers_) {
+      if (other.at == origin.written_ns) other.stray.reset();
+    }
+    return Place::kNext;
+  }
+  if (origin.written_ns == stamps_.last) return Place::kCopy;
+  reader.stray = word;
+  return Place::kStray;
+}
+
+Word Sequence::at_worst(Word word) const {
+  for (const Reader& reader : readers_) word = std::min(word, reader.stray.value_or(word));
+  return word;
+}
+
+void Sequence::forget_strays() {
+  for (Reader& reader : readers_) reader.stray.reset();
+}
+
+}  // namespace leash::ros
