@@ -22,7 +22,13 @@ inline tcp::endpoint endpoint_of(const Address& address) {
 
 // Throws boost::system::system_error.
 inline void listen(tcp::acceptor& acceptor, const Address& address) {
-  acceptor.open(endpoint_of(address).protocol());
+  boost::system::error_code error;
+  acceptor.open(endpoint_of(address).protocol(), error);
+  // As for UDP, "[::]" stands for every address, also on a kernel that has only IPv4.
+  if (error == boost::asio::error::address_family_not_supported && address.ip == Ip{}) {
+    return listen(acceptor, from_socket_address({.v4 = {AF_INET, htons(address.port)}}));
+  }
+  if (error) throw boost::system::system_error(error);
   acceptor.set_option(tcp::acceptor::reuse_address(true));
   if (!is_ipv4(address)) acceptor.set_option(boost::asio::ip::v6_only(false));
   acceptor.bind(endpoint_of(address));

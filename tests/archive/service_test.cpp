@@ -2,6 +2,10 @@
 #include "archive/service.h"
 
 #include <gmock/gmock.h>
+#include <linux/filter.h>
+#include <linux/seccomp.h>
+#include <sys/prctl.h>
+#include <sys/syscall.h>
 #include <unistd.h>
 
 #include <future>
@@ -82,6 +86,28 @@ class Archive : public testing::Test {
   std::optional<Service> service;
   std::jthread thread;
 };
+
+TEST_F(Archive, ListensOnAKernelThatHasNoIpv6) {
+  config.listen = "[::]:0";
+  bool filtered = false;
+  // The filter lasts as long as this thread and those that it starts.
+  std::thread([&] {
+    std::array<sock_filter, 6> steps{{
+        BPF_STMT(BPF_LD | BPF_W | BPF_ABS, offsetof(seccomp_data, nr)),
+        BPF_JUMP(BPF_JMP | BPF_JEQ | BPF_K, SYS_socket, 0, 3),
+        BPF_STMT(BPF_LD | BPF_W | BPF_ABS, offsetof(seccomp_data, args[0])),
+        BPF_JUMP(BPF_JMP | BPF_JEQ | BPF_K, AF_INET6, 0, 1),
+        BPF_STMT(BPF_RET | BPF_K, SECCOMP_RET_ERRNO | EAFNOSUPPORT),
+        BPF_STMT(BPF_RET | BPF_K, SECCOMP_RET_ALLOW),
+    }};
+    const sock_fprog filter{steps.size(), steps.data()};
+    prctl(PR_SET_NO_NEW_PRIVS, 1, 0, 0, 0);
+    filtered = prctl(PR_SET_SECCOMP, SECCOMP_MODE_FILTER, &filter) == 0;
+    if (filtered) start();
+  }).join();
+  if (!filtered) GTEST_SKIP() << "this kernel has no seccomp";
+  EXPECT_EQ(run(key), "done");
+}
 
 TEST_F(Archive, FilesSegmentsUnderTheNameThatTheKeyProves) {
   const io::NodeKey other = issue("../pickers:7");
