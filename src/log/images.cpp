@@ -35,11 +35,22 @@ bool parse(const std::optional<Block>& block, Image& image) {
 
 }  // namespace
 
-Result<> ImageRing::add(const Image& image) {
-  const std::string block = encode_block(image.SerializeAsString());
+Result<> ImageRing::add(Image image) {
+  // Files are deleted one by one, so each has the goal images of its own frames.
+  std::string goal = std::move(*image.mutable_goal());
+  image.clear_goal();
+  std::string block = encode_block(image.SerializeAsString());
   if (block.size() > bytes_ / kFiles) return fail("an image is too large for the ring");
+  const bool has_goal = file_ && block.size() <= room_in_file_ && goal_ == image.goal_digest();
+  if (!goal.empty() && !has_goal) {
+    image.set_goal(std::move(goal));
+    std::string with_goal = encode_block(image.SerializeAsString());
+    if (with_goal.size() <= bytes_ / kFiles) block = std::move(with_goal);
+  }
+  TRY(leave_room(block.size()));
   Result<> written;
   if (!file_ || block.size() > room_in_file_) written = open_file();
+  if (!image.goal().empty()) goal_ = image.goal_digest();
   if (written) written = file_->append(block);
   if (written) {
     room_in_file_ -= block.size();
@@ -56,10 +67,28 @@ Result<> ImageRing::sync() {
   return synced;
 }
 
+// On a disk that is nearly full, new images take the place of old ones.
+Result<> ImageRing::leave_room(std::uint64_t bytes) {
+  const std::uint64_t wanted = 2 * (bytes_ / kFiles) + bytes;
+  std::uint64_t free = TRY(disk_.free_bytes());
+  if (free < wanted && std::exchange(may_shrink_, false)) {
+    const std::vector<io::FileInfo> files = TRY(list_ring(disk_));
+    std::size_t gone = 0;
+    for (; free < wanted && gone + 1 < files.size(); ++gone) {
+      TRY(disk_.remove(files[gone].name));
+      free += files[gone].bytes;
+    }
+    may_shrink_ = gone + 1 < files.size();
+  }
+  if (free < wanted) return fail("the disk is nearly full");
+  return {};
+}
+
 Result<> ImageRing::open_file() {
   TRY(sync());
   room_in_file_ = bytes_ / kFiles;
-  if (disk_.free_bytes().value_or(0) < 2 * room_in_file_) return fail("the disk is nearly full");
+  goal_ = 0;
+  may_shrink_ = true;
   const std::vector<io::FileInfo> files = TRY(list_ring(disk_));
 
   const auto cost = [](const io::FileInfo& file) {

@@ -23,17 +23,21 @@ class ImageRing {
   // The ring's files never hold more than `bytes` together.
   ImageRing(io::Disk& disk, std::uint64_t bytes) : disk_(disk), bytes_(bytes) {}
 
-  // Refuses when the disk is nearly full, since the log needs the room more.
-  Result<> add(const Image& image);
+  // Give each image its goal: a file keeps that once. When the disk is nearly full, the ring
+  // shrinks and then refuses, since the log needs the room more.
+  Result<> add(Image image);
   Result<> sync();
 
  private:
+  Result<> leave_room(std::uint64_t bytes);
   Result<> open_file();
 
   io::Disk& disk_;
   std::uint64_t bytes_;
   std::unique_ptr<io::File> file_;
   std::uint64_t room_in_file_ = 0;
+  std::uint64_t goal_ = 0;  // The digest of the last one in the file.
+  bool may_shrink_ = true;  // Otherwise only its newest file is left.
   bool unsynced_ = false;
 };
 

@@ -58,6 +58,46 @@ TEST(ImageRing, KeepsWhatWasSyncedThroughFailuresAndPowerLoss) {
   }
 }
 
+TEST(ImageRing, HasTheGoalOfEachFrameThatItHasAndStoresItOnceInAFile) {
+  io::MemoryDisk disk;
+  ImageRing ring(disk, kMinRingBytes);
+  const std::string goal(100'000, 'g');
+  for (std::uint64_t frame = 1; frame <= 200; ++frame) {
+    Image image = image_of(1, frame);
+    image.set_goal(goal);
+    image.set_goal_digest(7);
+    ASSERT_TRUE(ring.add(image));
+  }
+  const ImageIndex index = ImageIndex::make(disk).value();
+  EXPECT_FALSE(index.find(BootId{1}, FrameNumber{1}));
+  for (std::uint64_t frame = 150; frame <= 200; ++frame) {
+    EXPECT_TRUE(index.find(BootId{1}, FrameNumber{frame}).value_or(Image()).goal() == goal);
+  }
+}
+
+TEST(ImageRing, GivesWayWhenOtherFilesFillTheDisk) {
+  struct : rig::FlakyDisk {
+    Result<std::uint64_t> free_bytes() override {
+      std::uint64_t free = size;
+      const std::vector<io::FileInfo> files = list().value();
+      for (const io::FileInfo& file : files) free -= file.bytes;
+      return free;
+    }
+    std::uint64_t size = 0;
+  } disk;
+  for (const std::uint64_t frames_before : {1, 60}) {
+    disk.size = 1'000'000'000;
+    ImageRing ring(disk, kMinRingBytes);
+    for (std::uint64_t frame = 1; frame <= frames_before; ++frame)
+      ASSERT_TRUE(ring.add(image_of(1, frame)));
+    disk.size -= disk.free_bytes().value() - 500'000;
+    for (std::uint64_t frame = 1; frame <= 40; ++frame) {
+      EXPECT_EQ(ring.add(image_of(2, frame)).has_value(), frames_before > 1);
+      ASSERT_GE(disk.free_bytes().value(), frames_before > 1 ? 2'000'000 : 500'000);
+    }
+  }
+}
+
 TEST(ImageRing, LeavesANearlyFullDiskToTheLog) {
   io::MemoryDisk disk;
   ImageRing ring(disk, 5 * disk.free_bytes().value());

@@ -3,7 +3,9 @@
 
 #include <algorithm>
 #include <deque>
+#include <map>
 #include <optional>
+#include <string>
 #include <utility>
 
 #include "log/record.pb.h"
@@ -24,27 +26,31 @@ class SentImages {
       view.set_jpeg(jpeg.data(), jpeg.size());
     }
     image.set_goal_digest(pilot.goal_digest());
-    if (pilot.goal_digest() != kept_goal_) image.set_goal(pilot.goal_image());
+    goals_.try_emplace(pilot.goal_digest(), pilot.goal_image());
   }
 
   void forget_before(Instant captured) {
     while (!sent_.empty() && sent_.front().first < captured) sent_.pop_front();
+    if (goals_.size() < 2) return;
+    std::erase_if(goals_, [this](const auto& goal) {
+      return std::ranges::none_of(
+          sent_, [&](auto& one) { return one.second.goal_digest() == goal.first; });
+    });
   }
 
-  // Only the first that is taken for a goal image holds that.
   std::optional<log::Image> take(std::uint64_t frame) {
     const auto found =
         std::ranges::find(sent_, frame, [](auto& one) { return one.second.frame(); });
     if (found == sent_.end()) return std::nullopt;
     log::Image image = std::move(found->second);
     sent_.erase(sent_.begin(), std::next(found));
-    if (std::exchange(kept_goal_, image.goal_digest()) == image.goal_digest()) image.clear_goal();
+    image.set_goal(goals_.at(image.goal_digest()));
     return image;
   }
 
  private:
   std::deque<std::pair<Instant, log::Image>> sent_;  // Oldest first.
-  std::uint64_t kept_goal_ = 0;
+  std::map<std::uint64_t, std::string> goals_;       // Theirs, by digest.
 };
 
 }  // namespace leash::host
