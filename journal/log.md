@@ -68,8 +68,8 @@ then meet a later block, which looks like damage. The reader now reads such a st
 
 ## What it cannot tell
 
-Damage to the last blocks of a boot looks like a power cut. Telling them apart needs a second copy of
-the log's length, which is a second sync for each plan.
+Damage to the last blocks of a boot looks like a power cut, until the next boot or an archive has noted its
+length: see [bugs/last-segment-damage-hidden.md](bugs/last-segment-damage-hidden.md).
 
 ## Sizes and times in 0.2.0
 

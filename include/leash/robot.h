@@ -147,7 +147,8 @@ class Robot {
   void set_hold(bool hold) noexcept;
   // Holds the forward and backward speed to this, in m/s. A robot that is faster brakes from the
   // next tick, and then follows fresh plans along their paths, only slower. Infinity lifts it.
-  // Zero or less, or NaN, holds the robot still. It outlasts a restart. Safe in a signal handler.
+  // Zero or less, or NaN, holds the robot still. Safe in a signal handler. It outlasts a restart
+  // once it is on the disk, one sync later. One that keeps changing may be saved lower.
   void set_speed_limit(double m_s) noexcept;
 
   // Give it the wheels' measured speeds, ten times a second or more, and the robot halts when they

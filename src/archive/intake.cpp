@@ -4,13 +4,13 @@
 
 #include "base/try.h"
 #include "log/history.h"
-#include "log/manifest.h"
 #include "log/reader.h"
 
 namespace leash::archive {
 namespace {
 
-constexpr const char* kIncoming = "incoming.part";
+constexpr const char* kIncoming = log::kIncomingName;
+constexpr const char* kUnreadableManifest = "manifest.unreadable";
 
 }  // namespace
 
@@ -34,17 +34,22 @@ Result<Reply::Kind> Intake::take_offer(const Offer& offer) {
   if (const Result<> valid = retention::check_segment({offer.name(), offer.bytes()}); !valid) {
     return fail("cannot take a file: {}", valid.error().message);
   }
-  const std::optional<std::uint64_t> stored = TRY(disk_.size_of(offer.name()));
-  if (offer.sha256().empty()) return stored == offer.bytes() ? Reply::LISTED : Reply::WANTED;
-
   offer_ = offer;
-  segment_ = log::parse_segment({offer.name()}).value();
-  bool held = TRY(holds_offer(segment_.name));
+  segment_ = log::parse_segment({offer.name(), offer.bytes()}).value();
+  // A name that cannot be looked up may be taken.
+  const std::optional<std::uint64_t> stored = disk_.size_of(offer.name()).value_or(UINT64_MAX);
+  if (offer.sha256().empty()) {
+    // A file that is not in the manifest was never confirmed: it was put here, or a crash came.
+    const bool listed = stored == offer.bytes() && TRY(manifest())->lists(segment_);
+    return listed ? Reply::LISTED : Reply::WANTED;
+  }
+
+  bool held = holds_offer(segment_.name);
   if (stored && !held) {
     // A power cut on the robot can change the unsynced end of a segment that was already sent.
     segment_.name = log::segment_name(segment_.number, segment_.boot,
                                       boost::algorithm::hex_lower(offer.sha256().substr(0, 16)));
-    held = TRY(holds_offer(segment_.name));
+    held = holds_offer(segment_.name);
   }
   if (held) return confirm();
 
@@ -63,28 +68,48 @@ Result<Reply::Kind> Intake::take_piece(std::string_view piece) {
   if (bytes_to_come_ > 0) return Reply::WANTED;
 
   TRY(incoming_->sync());
-  incoming_.reset();  // This drops it from the cache, so that it is read back from the disk.
-  const bool intact = TRY(holds_offer(kIncoming));
-  if (!intact) return fail("{} does not read back with its checksum", offer_.name());
+  incoming_.reset();
+  if (!holds_offer(kIncoming))
+    return fail("{} does not read back with its checksum", offer_.name());
   TRY(disk_.rename(kIncoming, segment_.name));
   look_for_damage();
   return confirm();
 }
 
+Result<log::Manifest*> Intake::manifest() {
+  if (manifest_) return &*manifest_;
+  Result<log::Manifest> read = log::Manifest::read(disk_);
+  if (!read) {
+    // Otherwise nothing would ever be confirmed again, and the robot's disk would fill.
+    TRY(disk_.rename(log::kManifestName, kUnreadableManifest));
+    warn_(fmt::format("began a new manifest, and kept the old as {}: {}", kUnreadableManifest,
+                      read.error().message));
+  }
+  return &manifest_.emplace(std::move(read).value_or(log::Manifest()));
+}
+
 Result<Reply::Kind> Intake::confirm() {
-  log::Manifest manifest = TRY(log::Manifest::read(disk_));
-  std::vector taken{segment_};
-  // A folder's first manifest takes in all that is there.
-  if (manifest.entries().empty()) taken = TRY(log::list_history(disk_));
+  log::Manifest& listed = *TRY(manifest());
   bool news = false;
-  for (const log::Segment& segment : taken) news |= manifest.add(segment);
-  if (news) TRY(manifest.write(disk_));
+  // A folder's first manifest takes in all that is there.
+  if (listed.entries().empty()) {
+    for (const log::Segment& segment : TRY(log::list_history(disk_))) {
+      if (disk_.settle(segment.name)) news |= listed.add(log::read_extent(disk_, segment));
+    }
+  }
+  news |= listed.add(log::read_extent(disk_, segment_));
+  if (news) TRY(listed.write(disk_));
   return Reply::CONFIRMED;
 }
 
-Result<bool> Intake::holds_offer(const std::string& name) {
-  if (TRY(disk_.size_of(name)) != offer_.bytes()) return false;
-  return TRY(retention::sha256_of(disk_, name)) == offer_.sha256();
+// A file that was copied here by hand may be only in the cache. One that cannot be synced or read
+// counts as a different one, so that the robot sends its own.
+bool Intake::holds_offer(const std::string& name) {
+  if (disk_.size_of(name).value_or(std::nullopt) != offer_.bytes()) return false;
+  const Result<std::string> sha256 =
+      disk_.settle(name).and_then([&] { return retention::sha256_of(disk_, name); });
+  if (!sha256) warn_(sha256.error().message);
+  return sha256 && *sha256 == offer_.sha256();
 }
 
 void Intake::look_for_damage() {

@@ -2,12 +2,13 @@
 #pragma once
 
 #include <memory>
+#include <optional>
 #include <string>
 #include <string_view>
 #include <utility>
 
 #include "io/warnings.h"
-#include "log/segment.h"
+#include "log/manifest.h"
 #include "retention/transfer.h"
 
 namespace leash::archive {
@@ -32,13 +33,15 @@ class Intake {
   Result<Reply::Kind> take_offer(const Offer& offer);
   Result<Reply::Kind> take_piece(std::string_view piece);
   Result<Reply::Kind> confirm();
-  Result<bool> holds_offer(const std::string& name);
+  Result<log::Manifest*> manifest();
+  bool holds_offer(const std::string& name);
   void look_for_damage();
 
   io::Disk& disk_;
   io::Warn warn_;
   Offer offer_;
-  log::Segment segment_;  // The offer's, under the name that it gets here.
+  log::Segment segment_;                   // The offer's, under the name that it gets here.
+  std::optional<log::Manifest> manifest_;  // Nothing else writes it during a conversation.
   std::unique_ptr<io::File> incoming_;
   std::uint64_t bytes_to_come_ = 0;
 };

@@ -1,3 +1,4 @@
+#include <algorithm>
 #include <cstring>
 #include <filesystem>
 #include <fstream>
@@ -11,6 +12,7 @@
 #include "log/inspect/inspect.h"
 #include "log/inspect/moment.h"
 #include "log/inspect/wall_time.h"
+#include "log/manifest.h"
 
 namespace leash::cli {
 namespace {
@@ -81,9 +83,30 @@ Result<Exit> follow(io::Disk& disk, const LogFlags& /*arguments*/) {
   return log::follow(disk, wait, std::cout).map(exit_after);
 }
 
+// What else `ARCHIVE/*` names: the notes on its keyring, and the file system's own folder.
+bool is_beside_logs(const fs::path& path) {
+  std::error_code unknown;
+  return (path / "").parent_path().filename() == "lost+found" ||
+         (fs::is_regular_file(path, unknown) && !log::parse_segment({path.filename()}));
+}
+
+bool awaits_first_segment(const fs::path& folder) {
+  const auto files = io::open_disk(folder).and_then([](const auto& disk) { return disk->list(); });
+  return files && files->size() == 1 && files->front().name == log::kIncomingName;
+}
+
 Result<Exit> verify(const LogFlags& arguments) {
   Exit worst = Exit::kWell;
+  const bool names_logs = !std::ranges::all_of(arguments.folders, is_beside_logs);
   for (const fs::path& folder : arguments.folders) {
+    if (names_logs && is_beside_logs(folder)) {
+      std::cout << folder.string() << " is no log, and was passed over\n";
+      continue;
+    }
+    if (awaits_first_segment(folder)) {
+      std::cout << folder.string() << " has yet to get its first segment\n";
+      continue;
+    }
     const Result<log::Findings> findings =
         open_log(folder).and_then([](const auto& disk) { return log::verify(*disk, std::cout); });
     if (findings) {
@@ -113,6 +136,9 @@ Result<> save_image(io::Disk& disk, const std::vector<log::Moment>& moments, con
     return save(other, jpeg).map([&] { std::cout << "Also wrote " << other.string() << '\n'; });
   };
   for (const auto& view : image->views()) TRY(save_beside("view-" + view.camera(), view.jpeg()));
+  if (image->goal_digest() != 0 && image->goal().empty()) {
+    std::cout << "Its goal image is not in the ring\n";
+  }
   return save_beside("goal", image->goal());
 }
 
@@ -120,21 +146,28 @@ Result<Exit> at(io::Disk& disk, const LogFlags& arguments) {
   const WallTime now = io::system_clock().wall();
   const std::vector<log::BootIndex> boots = TRY(log::index_boots(disk));
   const WallTime time = TRY(log::parse_time(arguments.time, end_of(boots)));
-  const std::vector<log::Moment> moments = TRY(log::find_moments(disk, boots, time, now));
+  std::vector<log::Moment> moments = TRY(log::find_moments(disk, boots, time, now));
 
-  bool damaged = false;
-  if (moments.empty()) {
-    const log::Flaws flaws = log::find_flaws(disk, boots, time);
-    std::cout << log::explain_absence(boots, time) << log::explain(flaws);
-    damaged = !flaws.damage.empty();
+  // A boot's last ticks may never have run, so they show nothing about the clock.
+  const auto logged = std::ranges::count(moments, log::When(), &log::Moment::last_record);
+  const bool confirmed = std::ranges::any_of(moments, &log::Moment::confirmed);
+  log::Flaws flaws = confirmed ? log::Flaws() : log::find_flaws(disk, boots, time);
+  if (moments.empty()) std::cout << log::explain_absence(boots, time) << log::explain(flaws);
+  if (moments.size() > 1) {
+    std::cout << (logged > 1
+                      ? "The robot's clock showed that time more than once.\n"
+                      : "More than one boot may have run when the clock showed that time.\n");
   }
-  if (moments.size() > 1) std::cout << "The robot's clock showed that time more than once.\n";
-  for (const log::Moment& moment : moments) {
+  for (log::Moment& moment : moments) {
+    if (!moment.confirmed) moment.flaws.add(std::exchange(flaws, {}));
     std::cout << log::explain(moment);
-    damaged |= !moment.flaws.damage.empty();
   }
+  const auto spoilt = [](const log::Moment& moment) { return moment.flaws.spoil_the_answer(); };
+  const bool known = !flaws.spoil_the_answer() && std::ranges::none_of(moments, spoilt);
+  if (logged == 1)
+    std::erase_if(moments, [](const auto& one) { return one.last_record.has_value(); });
   if (!arguments.image.empty()) TRY(save_image(disk, moments, arguments.image));
-  return damaged ? Exit::kBrokenPromise : Exit::kWell;
+  return known ? Exit::kWell : Exit::kBrokenPromise;
 }
 
 Result<Exit> export_log(io::Disk& disk, const LogFlags& arguments) {

@@ -2,6 +2,7 @@
 
 #include <cerrno>
 #include <ctime>
+#include <fstream>
 
 namespace leash::io {
 namespace {
@@ -32,6 +33,12 @@ class SystemClock final : public Clock {
 const Clock& system_clock() {
   static const Clock& clock = *new SystemClock;  // A robot may outlive the statics.
   return clock;
+}
+
+std::string kernel_boot() {
+  std::string id;
+  std::ifstream("/proc/sys/kernel/random/boot_id") >> id;
+  return id;
 }
 
 }  // namespace leash::io

@@ -1,6 +1,8 @@
 // A node's two clocks.
 #pragma once
 
+#include <string>
+
 #include "base/time.h"
 
 namespace leash::io {
@@ -20,5 +22,7 @@ class Clock {
 
 // CLOCK_BOOTTIME and CLOCK_REALTIME.
 const Clock& system_clock();
+// The same for as long as system_clock().now() runs on. Empty if the kernel does not tell.
+std::string kernel_boot();
 
 }  // namespace leash::io

@@ -3,177 +3,194 @@
 #include <algorithm>
 #include <iterator>
 #include <map>
+#include <set>
+#include <tuple>
 
 #include "base/try.h"
+#include "log/lineage.h"
 #include "log/manifest.h"
-#include "log/recap.h"
 
 namespace leash::log {
 namespace {
 
-// A clock that shows less has not been set since the power came on.
-constexpr WallTime kEarliestTime{std::chrono::years(50)};
+constexpr int kMostListings = 5;
 
-// Segments that are known to have been written in this order.
-struct Chain {
-  std::vector<Segment> segments;
-  std::optional<WallTime> latest;
-  std::optional<BootId> previous_boot;
+std::string segments_missing(std::uint64_t after, std::uint64_t before) {
+  if (before <= after + 1) return {};
+  return fmt::format("segments {} to {} are missing", after + 1, before - 1);
+}
 
-  [[nodiscard]] std::uint64_t first() const { return segments.front().number; }
-  [[nodiscard]] std::uint64_t last() const { return segments.back().number; }
+// Says of each segment what should follow it, and how far it should reach.
+class Survey {
+ public:
+  Survey(std::vector<Life> lives, const Manifest& manifest, bool is_archive)
+      : lives_(std::move(lives)), manifest_(manifest), is_archive_(is_archive) {
+    for (Life& life : lives_) {
+      by_id_[life.id()] = &life;
+      for (const Segment& segment : life.segments) numbers_.insert(segment.number);
+    }
+  }
+
+  std::vector<Segment> history() && {
+    check_manifest();
+    for (std::size_t i = 0; i < lives_.size(); ++i) {
+      std::vector<Segment>& segments = lives_[i].segments;
+      for (std::size_t n = 1; n < segments.size(); ++n) {
+        segments[n - 1].sequel = Sequel::kNext;
+        segments[n - 1].missing_after =
+            segments_missing(segments[n - 1].number, segments[n].number);
+      }
+      if (i > 0) check_start(lives_[i - 1], lives_[i]);
+    }
+    for (Life& life : lives_) life.segments.back().sequel = sequel_of(life);
+    std::vector<Segment> all;
+    for (Life& life : lives_) std::ranges::move(life.segments, std::back_inserter(all));
+    return all;
+  }
+
+ private:
+  [[nodiscard]] Life* find(std::optional<BootId> id) const {
+    return id && by_id_.contains(*id) ? by_id_.at(*id) : nullptr;
+  }
+
+  // False if it was known to reach further.
+  bool expect(BootId boot, std::uint64_t number, std::uint64_t records, Tick ticks_run) {
+    Life* life = find(boot);
+    if (life == nullptr) return true;
+    const auto segment = std::ranges::find(life->segments, number, &Segment::number);
+    if (segment == life->segments.end()) return true;
+    auto least = std::tie(segment->least_records, segment->least_ticks_run);
+    if (least > std::tie(records, ticks_run)) return false;
+    least = std::tie(records, ticks_run);
+    return true;
+  }
+
+  void find_deleted() {
+    const std::vector<Manifest::Entry>& entries = manifest_.entries();
+    const auto is_held = [&](const Manifest::Entry& entry) { return find(entry.boot) != nullptr; };
+    for (auto entry = entries.begin(); entry != entries.end() && !is_held(*entry); ++entry) {
+      deleted_.insert(entry->boot);
+    }
+    // Boots that a robot sent again, after a loss in the archive, can be listed after later ones.
+    const Manifest::Entry* older =
+        lives_.empty() ? nullptr : manifest_.find(lives_.front().parent.value_or(BootId{}));
+    while (older != nullptr && !is_held(*older) && deleted_.insert(older->boot).second) {
+      const auto before = std::ranges::find(entries, older->first - 1, &Manifest::Entry::last);
+      older = before != entries.end() ? &*before : nullptr;
+    }
+  }
+
+  // Nothing in a log shows that its last segments are gone, but an archive lists what it took.
+  void check_manifest() {
+    find_deleted();
+    Segment* before = nullptr;
+    for (const Manifest::Entry& entry : manifest_.entries()) {
+      expect(entry.boot, entry.last, entry.records, entry.ticks_run);
+      Life* held = find(entry.boot);
+      if (held != nullptr) before = &held->segments.back();
+      if (before == nullptr || !before->missing_after.empty() || deleted_.contains(entry.boot))
+        continue;
+      const std::uint64_t first = held != nullptr ? before->number + 1 : entry.first;
+      if (first > entry.last) continue;
+      before->missing_after =
+          fmt::format("segments {} to {} of boot {:016x} were archived, and are missing", first,
+                      entry.last, static_cast<std::uint64_t>(entry.boot));
+    }
+  }
+
+  void check_start(Life& before, const Life& life) {
+    if (std::string missing = missing_before(before, life); !missing.empty()) {
+      before.segments.back().missing_after = std::move(missing);
+    }
+    const Extent seen = life.recap.value_or(Recap()).previous_extent();
+    // One that began on a restored copy of a running boot saw only a part of it.
+    const bool saw_all =
+        expect(BootId{seen.boot()}, seen.segment(), seen.records(), seen.ticks_run());
+    const Life* parent = life.parent ? find(life.parent) : &before;
+    if (parent != nullptr && life.first() == parent->last() + 1 && saw_all) {
+      closed_.insert(parent->id());
+    }
+  }
+
+  [[nodiscard]] std::string missing_before(const Life& before, const Life& life) const {
+    if (const Life* parent = find(life.parent)) {
+      return segments_missing(parent->last(), life.first());
+    }
+    if (life.parent && (life.parent == lives_.front().parent || deleted_.contains(*life.parent))) {
+      return {};
+    }
+    // A boot that left nothing may have followed any that ends just before it.
+    if (!life.recap && numbers_.contains(life.first() - 1)) return {};
+    if (life.first() > before.last() + 1) return segments_missing(before.last(), life.first());
+    if (life.first() > 1 && life.first() <= before.last()) {
+      return fmt::format("segments 1 to {} of the robot's next disk are missing", life.first() - 1);
+    }
+    if (!life.parent) return {};
+    return fmt::format("boot {:016x} is missing", static_cast<std::uint64_t>(*life.parent));
+  }
+
+  [[nodiscard]] Sequel sequel_of(const Life& life) const {
+    const Segment& last = life.segments.back();
+    if (closed_.contains(life.id())) return Sequel::kNone;
+    if (!last.missing_after.empty()) return Sequel::kMissing;
+    if (!is_archive_) return Sequel::kNone;
+    // A robot sends only a segment that it has written another after.
+    const bool passed_over = &life != &lives_.back() && manifest_.lists(last);
+    return passed_over ? Sequel::kNeverCame : Sequel::kElsewhere;
+  }
+
+  std::vector<Life> lives_;
+  const Manifest& manifest_;
+  bool is_archive_;
+  std::map<BootId, Life*> by_id_;
+  std::set<std::uint64_t> numbers_;
+  std::set<BootId> deleted_;  // Archived, and older than the oldest that is left.
+  std::set<BootId> closed_;   // The next boot is here, and began where this one's segments end.
 };
 
-std::vector<Chain> boots_of(io::Disk& disk, std::vector<Segment> segments) {
-  std::vector<Chain> boots;
-  for (Segment& segment : segments) {
-    if (boots.empty() || boots.back().segments.back().boot != segment.boot) boots.emplace_back();
-    boots.back().segments.push_back(std::move(segment));
+Result<std::vector<Segment>> list_once(io::Disk& disk) {
+  // An archive lists a segment only once it has it, so the manifest is read first.
+  const bool is_archive = disk.size_of(kManifestName).value_or(0).has_value();
+  const Result<Manifest> manifest = Manifest::read(disk);
+  const Manifest none;
+  std::vector<Life> lives = trace_lives(disk, TRY(list_segments(disk)));
+  std::vector<Segment> history =
+      Survey(std::move(lives), manifest ? *manifest : none, is_archive).history();
+  if (!manifest && !history.empty()) {
+    history.back().missing_after = "later segments may be missing: " + manifest.error().message;
   }
-  for (Chain& boot : boots) {
-    for (auto last = boot.segments.rbegin(); last != boot.segments.rend(); ++last) {
-      const Opening opening = read_opening(disk, *last);
-      if (!opening.tick || !opening.tick_zero) continue;
-      const WallTime time = *opening.tick_zero + *opening.tick * kTickPeriod;
-      if (time >= kEarliestTime) boot.latest = time;
-      boot.previous_boot = opening.previous_boot;
-      break;
-    }
-  }
-  return boots;
+  return history;
 }
 
-// A boot follows the one that it names. If it names none, it follows the one whose numbers it
-// continues, unless a number that two boots share shows that the disk was replaced.
-std::vector<Chain> join(std::vector<Chain> boots) {
-  std::map<std::uint64_t, BootId> owners;
-  bool one_disk = true;
-  for (const Chain& boot : boots) {
-    for (const Segment& segment : boot.segments) {
-      one_disk &= owners.try_emplace(segment.number, segment.boot).first->second == segment.boot;
-    }
+std::vector<std::string> gaps_of(std::span<const Segment> history) {
+  std::vector<std::string> gaps;
+  for (const Segment& segment : history) {
+    if (!segment.missing_after.empty()) gaps.push_back(segment.missing_after);
   }
-  std::vector<Chain> chains;
-  std::map<BootId, std::size_t> ending_with;
-  for (Chain& boot : boots) {
-    std::optional<BootId> previous = boot.previous_boot;
-    if (!previous && one_disk && owners.contains(boot.first() - 1)) {
-      previous = owners.at(boot.first() - 1);
-    }
-    const auto end = ending_with.extract(previous.value_or(boot.segments.front().boot));
-    const std::size_t place = end ? end.mapped() : chains.size();
-    ending_with[boot.segments.front().boot] = place;
-    if (place == chains.size()) chains.push_back({.previous_boot = boot.previous_boot});
-    chains[place].latest = std::max(chains[place].latest, boot.latest);
-    std::ranges::move(boot.segments, std::back_inserter(chains[place].segments));
-  }
-  return chains;
-}
-
-// How much has to be explained if `next` came straight after `chain`.
-int oddness(const Chain& chain, const Chain& next) {
-  if (next.first() == chain.last() + 1) return 0;
-  if (next.first() == 1) return 2;
-  return next.first() > chain.last() ? 1 : 3;
-}
-
-// Those with no time go where their numbers fit best.
-std::vector<Chain> in_order(std::vector<Chain> chains) {
-  const auto undated = std::ranges::stable_partition(
-      chains, [](const Chain& one) { return one.latest.has_value(); });
-  std::vector<Chain> ordered(std::make_move_iterator(chains.begin()),
-                             std::make_move_iterator(undated.begin()));
-  std::ranges::stable_sort(ordered, {}, &Chain::latest);
-  for (Chain& chain : undated) {
-    auto best = ordered.begin();
-    int least = ordered.empty() ? 0 : oddness(chain, ordered.front());
-    for (auto before = ordered.begin(); before != ordered.end(); ++before) {
-      const auto after = std::next(before);
-      int added = oddness(*before, chain);
-      if (after != ordered.end()) added += oddness(chain, *after) - oddness(*before, *after);
-      if (added > least) continue;
-      least = added;
-      best = after;
-    }
-    ordered.insert(best, std::move(chain));
-  }
-  return ordered;
-}
-
-std::string missing_between(const Segment& segment, const Segment& next) {
-  if (next.number > segment.number + 1) {
-    return fmt::format("segments {} to {} are missing", segment.number + 1, next.number - 1);
-  }
-  if (next.boot == segment.boot || next.number > segment.number || next.number <= 1) return {};
-  return fmt::format("segments 1 to {} of the robot's next disk are missing", next.number - 1);
-}
-
-// Nothing in a log shows that its last segments are gone, but an archive lists what it took.
-void check_manifest(const Manifest& manifest, std::vector<Segment>& history) {
-  std::map<BootId, Segment*> last_of;
-  for (Segment& segment : history) last_of[segment.boot] = &segment;
-  Segment* before = nullptr;
-  for (const Manifest::Entry& entry : manifest.entries()) {
-    const auto held = last_of.find(entry.boot);
-    if (held != last_of.end()) before = held->second;
-    const std::uint64_t first = held != last_of.end() ? before->number + 1 : entry.first;
-    if (before == nullptr || first > entry.last || !before->missing_after.empty()) continue;
-    before->missing_after =
-        fmt::format("segments {} to {} of boot {:016x} were archived, and are missing", first,
-                    entry.last, static_cast<std::uint64_t>(entry.boot));
-  }
+  return gaps;
 }
 
 }  // namespace
 
-Opening read_opening(io::Disk& disk, const Segment& segment) {
-  Opening opening;
-  // A boot's first recap has no anchor yet, but the batch after it does.
-  for (const Batch& batch : first_batches(disk, segment, 2)) {
-    if (batch.has_recap()) opening.tick = batch.ticks_run();
-    if (batch.recap().has_previous_boot())
-      opening.previous_boot = BootId{batch.recap().previous_boot()};
-    for (const Record& record : batch.has_recap() ? batch.recap().records() : batch.records()) {
-      if (record.has_anchor() && !opening.tick_zero) opening.tick_zero = tick_zero_of(record);
-      if (record.has_boot()) opening.tick_origin = Duration(record.boot().tick_origin_us());
-      if (batch.has_recap() && sets_course(record)) opening.course_set = record.tick();
-    }
-  }
-  return opening;
-}
-
-Ending read_ending(io::Disk& disk, const Segment& segment) {
-  struct : Visitor {
-    void on_record(const Record& record) override {
-      if (record.has_anchor()) ending.tick_zero = tick_zero_of(record);
-      ending.clean |= record.has_end();
-      if (sets_course(record)) ending.at_rest = record.has_rest();
-    }
-    void on_torn_tail(const std::string& /*segment*/, std::uint64_t /*bytes*/) override {
-      ending.torn = true;
-    }
-    void on_ticks_run(Tick ticks_run) override { ending.tick = ticks_run; }
-    Ending ending;
-  } last;
-  return Reader(disk, last).read({&segment, 1}) ? last.ending : Ending{};
-}
-
+// A listing takes time, and may miss a file that comes or goes meanwhile. A true gap stays.
 Result<std::vector<Segment>> list_history(io::Disk& disk) {
-  std::vector<Segment> history;
-  std::vector<Chain> boots = boots_of(disk, TRY(list_segments(disk)));
-  for (Chain& chain : in_order(join(std::move(boots)))) {
-    if (!history.empty() && chain.previous_boot && chain.previous_boot != history.back().boot) {
-      history.back().missing_after =
-          fmt::format("boot {:016x} is missing", static_cast<std::uint64_t>(*chain.previous_boot));
-    }
-    std::ranges::move(chain.segments, std::back_inserter(history));
+  std::vector<std::string> last_gaps;
+  for (int listings = 1;; ++listings) {
+    std::vector<Segment> history = TRY(list_once(disk));
+    std::vector<std::string> gaps = gaps_of(history);
+    if (gaps.empty() || gaps == last_gaps || listings == kMostListings) return history;
+    last_gaps = std::move(gaps);
   }
-  for (std::size_t i = 1; i < history.size(); ++i) {
-    std::string missing = missing_between(history[i - 1], history[i]);
-    if (!missing.empty()) history[i - 1].missing_after = std::move(missing);
+}
+
+std::vector<BootId> unfollowed_boots(std::span<const Segment> history) {
+  std::set<BootId> met;
+  for (const Segment& segment : history) met.insert(segment.follows.begin(), segment.follows.end());
+  std::vector<BootId> boots;
+  for (const Segment& segment : history) {
+    if (met.insert(segment.boot).second) boots.push_back(segment.boot);
   }
-  check_manifest(TRY(Manifest::read(disk)), history);
-  return history;
+  return boots;
 }
 
 }  // namespace leash::log

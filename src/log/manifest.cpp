@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <sstream>
+#include <tuple>
 
 #include "base/try.h"
 
@@ -20,18 +21,22 @@ Result<Manifest> Manifest::read(io::Disk& disk) {
   if (*bytes > kMaxManifestBytes) return fail("{} is over 64 MiB", kManifestName);
   std::istringstream lines(TRY(disk.read(kManifestName, 0, *bytes)));
   for (std::string line; std::getline(lines, line);) {
-    std::uint64_t boot = 0, first = 0, last = 0;
-    if (std::istringstream(line) >> std::hex >> boot >> std::dec >> first >> last) {
-      manifest.entries_.push_back({BootId{boot}, first, last});
-    }
+    std::istringstream words(line);
+    std::uint64_t boot = 0;
+    Entry entry;
+    if (!(words >> std::hex >> boot >> std::dec >> entry.first >> entry.last)) continue;
+    entry.boot = BootId{boot};
+    words >> entry.records >> entry.ticks_run;
+    manifest.entries_.push_back(entry);
   }
   return manifest;
 }
 
 Result<> Manifest::write(io::Disk& disk) const {
   std::string text;
-  for (const auto& [boot, first, last] : entries_) {
-    text += fmt::format("{:016x} {} {}\n", static_cast<std::uint64_t>(boot), first, last);
+  for (const auto& [boot, first, last, records, ticks_run] : entries_) {
+    text += fmt::format("{:016x} {} {} {} {}\n", static_cast<std::uint64_t>(boot), first, last,
+                        records, ticks_run);
   }
   TRY(disk.remove(kNextManifest));
   const std::unique_ptr<io::File> file = TRY(disk.create(kNextManifest));
@@ -39,17 +44,31 @@ Result<> Manifest::write(io::Disk& disk) const {
   return disk.rename(kNextManifest, kManifestName);
 }
 
-bool Manifest::add(const Segment& segment) {
-  const auto entry =
-      std::ranges::find(entries_.rbegin(), entries_.rend(), segment.boot, &Entry::boot);
-  if (entry == entries_.rend()) {
-    entries_.push_back({segment.boot, segment.number, segment.number});
+bool Manifest::add(const Extent& extent) {
+  const Entry added{BootId{extent.boot()}, extent.segment(), extent.segment(), extent.records(),
+                    extent.ticks_run()};
+  const auto entry = std::ranges::find(entries_, added.boot, &Entry::boot);
+  if (entry == entries_.end()) {
+    entries_.push_back(added);
     return true;
   }
-  if (segment.number >= entry->first && segment.number <= entry->last) return false;
-  entry->first = std::min(entry->first, segment.number);
-  entry->last = std::max(entry->last, segment.number);
-  return true;
+  const std::uint64_t first = std::min(entry->first, added.first);
+  const bool goes_further = std::tie(added.last, added.records, added.ticks_run) >
+                            std::tie(entry->last, entry->records, entry->ticks_run);
+  const bool changed = goes_further || first != entry->first;
+  if (goes_further) *entry = added;
+  entry->first = first;
+  return changed;
+}
+
+const Manifest::Entry* Manifest::find(BootId boot) const {
+  const auto entry = std::ranges::find(entries_, boot, &Entry::boot);
+  return entry == entries_.end() ? nullptr : &*entry;
+}
+
+bool Manifest::lists(const Segment& segment) const {
+  const Entry* entry = find(segment.boot);
+  return entry != nullptr && segment.number >= entry->first && segment.number <= entry->last;
 }
 
 }  // namespace leash::log

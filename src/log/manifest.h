@@ -4,12 +4,16 @@
 #include <cstdint>
 #include <vector>
 
+#include "log/record.pb.h"
 #include "log/segment.h"
 
 namespace leash::log {
 
-// It has a line for each boot, oldest first: the boot's id, and its first and last segment.
+// It has a line for each boot, as they came: the boot's id, its first and last segment, and the
+// records and ticks that it had reached by the end of that one.
 inline constexpr const char* kManifestName = "manifest.txt";
+// Beside it, the segment that is on its way.
+inline constexpr const char* kIncomingName = "incoming.part";
 
 class Manifest {
  public:
@@ -17,6 +21,8 @@ class Manifest {
     BootId boot{};
     std::uint64_t first = 0;
     std::uint64_t last = 0;
+    std::uint64_t records = 0;  // Both are 0 if they were not noted.
+    Tick ticks_run = 0;
   };
 
   // Empty if the folder has none. A line that makes no sense is left out.
@@ -24,8 +30,10 @@ class Manifest {
   // Atomic, and durable on return.
   Result<> write(io::Disk& disk) const;
 
-  // False if it was listed already.
-  bool add(const Segment& segment);
+  // False if that changes nothing.
+  bool add(const Extent& extent);
+  [[nodiscard]] const Entry* find(BootId boot) const;
+  [[nodiscard]] bool lists(const Segment& segment) const;
   [[nodiscard]] const std::vector<Entry>& entries() const { return entries_; }
 
  private:

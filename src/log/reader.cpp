@@ -1,155 +1,206 @@
 #include "log/reader.h"
 
 #include <algorithm>
+#include <tuple>
 #include <utility>
-#include <vector>
 
 #include "base/try.h"
-#include "log/block.h"
 #include "log/history.h"
 
 namespace leash::log {
 namespace {
 
-// Times beyond these are no robot's, and sums of them could overflow.
-bool is_tick(Tick tick) { return tick >= 0 && tick < Tick{1} << 36; }
-bool is_time(std::int64_t us) {
-  return us > -(std::int64_t{1} << 53) && us < std::int64_t{1} << 53;
+// Never falls within a file.
+auto place_of(const Batch& batch) {
+  return std::tuple(batch.first_record(), batch.ticks_run(), !batch.has_recap(),
+                    batch.records_size());
 }
 
-bool is_sane(const Record& record) {
-  return is_tick(record.tick()) && is_tick(record.schedule().first_tick()) &&
-         is_tick(record.missed().ticks()) && is_time(record.boot().tick_origin_us()) &&
-         is_time(record.schedule().captured_us()) && is_time(record.anchor().unix_us());
+// Of those with the earliest batch, one that met no damage on its way there.
+const BatchScanner* earliest_of(const std::deque<BatchScanner>& copies) {
+  const auto rank = [](const BatchScanner& copy) {
+    return std::tuple(!copy.has_batch(), place_of(copy.batch()), !copy.damage().empty());
+  };
+  const BatchScanner& first = *std::ranges::min_element(copies, {}, rank);
+  return first.has_batch() ? &first : nullptr;
 }
 
-bool parse(const Block& block, Batch& batch) {
-  if (!block.payload) return false;
-  if (!batch.ParseFromArray(block.payload->data(), static_cast<int>(block.payload->size()))) {
-    return false;
-  }
-  const Recap& recap = batch.recap();
-  return is_tick(batch.ticks_run()) && recap.numbers_size() == recap.records_size() &&
-         std::ranges::all_of(batch.records(), is_sane) &&
-         std::ranges::all_of(recap.records(), is_sane);
+bool is_gone(io::Disk& disk, const std::string& name) {
+  const Result<std::optional<std::uint64_t>> bytes = disk.size_of(name);
+  return bytes && !*bytes;
 }
 
 }  // namespace
 
-std::vector<Batch> first_batches(io::Disk& disk, const Segment& segment, std::size_t count) {
-  std::vector<Batch> batches;
-  BlockScanner scanner(disk, segment.name, 0);
-  while (batches.size() < count) {
-    const std::optional<Block> block = scanner.next().value_or(std::nullopt);
-    Batch batch;
-    if (!block || !parse(*block, batch)) break;
-    batches.push_back(std::move(batch));
-  }
-  return batches;
-}
+Result<> Reader::read_on() { return read_on(TRY(list_history(disk_))); }
 
-Result<> Reader::read_on() {
-  const std::vector<Segment> segments = TRY(list_history(disk_));
-  auto from = std::ranges::find(segments, segment_.name, &Segment::name);
-  if (from == segments.end()) {  // It has been deleted meanwhile.
-    from =
-        std::ranges::find_if(segments, [&](const auto& one) { return one.name > segment_.name; });
+Result<> Reader::read_on(std::span<const Segment> history, std::size_t skipped) {
+  auto from = std::ranges::find_if(history, [&](const Segment& one) { return one.is(segment_); });
+  if (from == history.end()) {  // The folder may even have begun again from 1.
+    from = std::ranges::find_if(history.subspan(skipped),
+                                [&](const Segment& one) { return !listed_.contains(one.name); });
   }
-  return read({from, segments.end()});
+  listed_.clear();
+  for (const Segment& segment : history) listed_.insert(segment.name);
+  return read({from, history.end()});
 }
 
 Result<> Reader::read(std::span<const Segment> segments) {
-  for (const Segment& segment : segments) {
-    // After a failed sync, the writer may start the newest segment afresh.
-    if (segment.name != segment_.name || segment.bytes < offset_) offset_ = 0;
-    const bool told = segment.name == segment_.name && !segment_.missing_after.empty();
-    segment_ = segment;
-    TRY(read_segment());
-    if (!told && !segment.missing_after.empty()) report(segment.missing_after, true);
+  for (auto segment = segments.begin(); segment != segments.end(); ++segment) {
+    const bool told = segment->is(segment_) && !segment_.missing_after.empty();
+    begin(*segment);
+    if (!TRY(read_copies())) {
+      segment_.name.clear();
+      continue;
+    }
+    check_end();
+    const auto next = std::next(segment);
+    const bool last_of_boot = next == segments.end() || next->boot != segment->boot;
+    const bool cut_short = last_of_boot && boot_ == segment->boot && !ended_;
+    if (cut_short && segment->sequel != Sequel::kNone) visitor_.on_cut_short();
+    if (!told && !segment->missing_after.empty()) {
+      report(segment->missing_after, true);
+    } else if (cut_short && segment->sequel == Sequel::kNeverCame) {
+      report("the robot wrote on after it, but that never reached this archive");
+    }
   }
   return {};
 }
 
-Result<> Reader::read_segment() {
-  std::optional<BlockScanner> scanner(std::in_place, disk_, segment_.name, offset_);
-  bool looked_twice = false;
-  std::uint64_t unreadable_bytes = 0;
-  Batch batch;
-  while (true) {
-    const Result<std::optional<Block>> next = scanner->next();
-    if (!next) {
-      report(next.error().message, true);
-      return {};
+void Reader::begin(const Segment& segment) {
+  if (!segment.is(segment_)) {
+    offsets_.clear();
+    if (!segment_.name.empty()) {
+      previous_file_ = segment_.name;
+      may_begin_late_ = false;
     }
-    const std::optional<Block>& block = *next;
-    if (!block) break;
-    if (!parse(*block, batch)) {
-      unreadable_bytes += block->bytes;
-      continue;
-    }
+  }
+  segment_ = segment;
+}
+
+Result<bool> Reader::read_copies() {
+  Copies copies;
+  for (const io::FileInfo& file : segment_.files()) {
+    std::uint64_t& offset = offsets_[file.name];
+    // After a failed sync, the writer may start the newest segment afresh.
+    if (file.bytes < offset) offset = 0;
+    copies.emplace_back(disk_, file.name, offset).next();
+  }
+  std::vector<bool> had_last(copies.size(), true);
+  while (const BatchScanner* first = earliest_of(copies)) {
+    const Batch& batch = first->batch();
     if (batch.recap().format() > kFormat) {
       return fail("{} has log format {}, and this release reads up to {}: install a later one",
-                  segment_.name, batch.recap().format(), kFormat);
+                  first->name(), batch.recap().format(), kFormat);
     }
-    // Two zeros lie between blocks. More are a block that was wiped.
-    if (std::exchange(unreadable_bytes, 0) > 0 || block->offset > offset_ + 2) {
-      // Or they were reserved space, which a running writer filled just after it had been read.
-      if (!std::exchange(looked_twice, true)) {
-        scanner.emplace(disk_, segment_.name, offset_);
-        continue;
-      }
-      report(fmt::format("bytes {} to {} are damaged", offset_, block->offset - 1));
-    }
-    looked_twice = false;
-    offset_ = block->offset + block->bytes;
+    if (!first->damage().empty()) visitor_.on_damage({first->name(), first->damage()});
     take(batch);
+    const auto place = place_of(batch);
+    for (std::size_t i = 0; i < copies.size(); ++i) {
+      had_last[i] = copies[i].has_batch() && place_of(copies[i].batch()) == place;
+      if (had_last[i]) copies[i].next();
+    }
   }
-  // Each block is synced before the next is written, so a power cut tears only one.
-  if (unreadable_bytes > kMaxBlockBytes) {
-    report(fmt::format("{} bytes from byte {} on are unreadable", unreadable_bytes, offset_), true);
-  } else if (unreadable_bytes > 0) {
-    visitor_.on_torn_tail(segment_.name, unreadable_bytes);
+  for (const BatchScanner& copy : copies) offsets_[copy.name()] = copy.offset();
+  const auto failed = [](const BatchScanner& copy) { return copy.error().has_value(); };
+  if (std::ranges::all_of(copies, failed) && was_deleted()) return false;
+  check_tails(copies, had_last);
+  return true;
+}
+
+void Reader::check_tails(const Copies& copies, const std::vector<bool>& had_last) {
+  const std::vector<io::FileInfo> files = segment_.files();
+  std::uint64_t longest_read = 0;
+  for (std::size_t i = 0; i < copies.size(); ++i) {
+    if (!copies[i].error()) longest_read = std::max(longest_read, files[i].bytes + 1);
   }
-  return {};
+  bool told_torn = false;
+  for (std::size_t i = 0; i < copies.size(); ++i) {
+    const BatchScanner& copy = copies[i];
+    const std::uint64_t unreadable = had_last[i] ? copy.unreadable_bytes() : 0;
+    if (const std::optional<Error>& error = copy.error()) {
+      if (files[i].bytes < longest_read) continue;
+      // Otherwise the next segment tells what was lost.
+      const bool is_last = segment_.sequel != Sequel::kNext;
+      if (is_last) enter_boot({});
+      report(error->message, boot_ == segment_.boot);
+      if (is_last) visitor_.on_cut_short();
+    } else if (unreadable > kMaxBlockBytes) {
+      // Each block is synced before the next is written, so a power cut tears only one.
+      report(fmt::format("{} bytes from byte {} on are unreadable", unreadable, copy.offset()),
+             true);
+    } else if (unreadable > 0 && !std::exchange(told_torn, true)) {
+      visitor_.on_torn_tail(copy.name(), unreadable);
+    }
+  }
+}
+
+bool Reader::was_deleted() {
+  if (!is_gone(disk_, segment_.name)) return false;
+  if (previous_file_.empty() || is_gone(disk_, previous_file_)) {
+    may_begin_late_ = true;
+    if (boot_ == segment_.boot) visitor_.on_cut_short();
+    visitor_.on_deleted(segment_.name);
+    return true;
+  }
+  // The writer takes back a new segment in which nothing became durable.
+  return segment_.sequel == Sequel::kNone && segment_.least_records == 0;
+}
+
+void Reader::check_end() {
+  const bool began = boot_ == segment_.boot;
+  if (segment_.least_records <= (began ? next_record_ : 0) &&
+      segment_.least_ticks_run <= (began ? ticks_run_ : 0)) {
+    return;
+  }
+  enter_boot({});
+  report_loss(segment_.least_records, segment_.least_ticks_run);
+  visitor_.on_cut_short();
+}
+
+void Reader::enter_boot(const Batch& batch) {
+  if (std::exchange(boot_, segment_.boot) == segment_.boot) return;
+  ticks_run_ = 0;
+  next_record_ = 1;
+  ended_ = false;
+  const auto& records = batch.has_recap() ? batch.recap().records() : batch.records();
+  Record bare;
+  bare.mutable_boot()->set_id(static_cast<std::uint64_t>(segment_.boot));
+  visitor_.on_record(!records.empty() && records[0].has_boot() ? records[0] : bare);
 }
 
 void Reader::take(const Batch& batch) {
-  if (boot_ != segment_.boot) {
-    // Old segments are deleted on purpose, so the first boot may begin anywhere.
-    const bool may_begin_late = !boot_ && batch.has_recap();
-    boot_ = segment_.boot;
-    ticks_run_ = 0;
-    next_record_ = 1;
-    const auto& records = batch.has_recap() ? batch.recap().records() : batch.records();
-    Record bare;
-    bare.mutable_boot()->set_id(static_cast<std::uint64_t>(segment_.boot));
-    visitor_.on_record(!records.empty() && records[0].has_boot() ? records[0] : bare);
-    if (may_begin_late) take_recap(batch);
-  }
+  const auto give = [&](const Record& record) {
+    ended_ |= record.has_end();
+    visitor_.on_record(record);
+  };
+  enter_boot(batch);
+  const bool excused = std::exchange(may_begin_late_, false) && batch.has_recap();
   if (batch.first_record() > next_record_) {
-    report(fmt::format("records {} to {} of boot {:016x} are missing, between ticks {} and {}",
-                       next_record_, batch.first_record() - 1,
-                       static_cast<std::uint64_t>(segment_.boot), ticks_run_, batch.ticks_run()),
-           true);
-    take_recap(batch);
+    if (!excused) report_loss(batch.first_record(), batch.ticks_run());
+    const Recap& recap = batch.recap();
+    for (int i = 0; i < recap.records_size(); ++i) {
+      if (recap.numbers(i) >= next_record_) give(recap.records(i));
+    }
   }
 
   // A batch that was retried after a failed sync can be in the log twice.
   std::uint64_t number = batch.first_record();
   for (const Record& record : batch.records()) {
-    if (number++ >= next_record_) visitor_.on_record(record);
+    if (number++ >= next_record_) give(record);
   }
   next_record_ = std::max(next_record_, number);
   ticks_run_ = std::max(ticks_run_, batch.ticks_run());
   visitor_.on_ticks_run(ticks_run_);
 }
 
-void Reader::take_recap(const Batch& batch) {
-  const Recap& recap = batch.recap();
-  for (int i = 0; i < recap.records_size(); ++i) {
-    if (recap.numbers(i) >= next_record_) visitor_.on_record(recap.records(i));
-  }
-  next_record_ = std::max(next_record_, batch.first_record());
+void Reader::report_loss(std::uint64_t until_record, Tick until_tick) {
+  const std::string what = until_record > next_record_
+                               ? fmt::format("records {} to {}", next_record_, until_record - 1)
+                               : "the last batches";
+  report(fmt::format("{} of boot {:016x} are missing, between ticks {} and {}", what,
+                     static_cast<std::uint64_t>(segment_.boot), ticks_run_, until_tick),
+         true);
 }
 
 void Reader::report(std::string what, bool records_lost) {

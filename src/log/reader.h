@@ -1,8 +1,12 @@
-// Reads a robot's log, boot after boot, holding one batch at a time.
+// Reads a robot's log, boot after boot, holding one batch at a time. Where a segment has several
+// files, each batch comes from one that has it intact.
 #pragma once
 
 #include <cstdint>
+#include <deque>
+#include <map>
 #include <optional>
+#include <set>
 #include <span>
 #include <string>
 #include <vector>
@@ -10,6 +14,7 @@
 #include "base/result.h"
 #include "guard/units.h"
 #include "io/disk/disk.h"
+#include "log/batches.h"
 #include "log/record.pb.h"
 #include "log/segment.h"
 
@@ -34,6 +39,10 @@ class Visitor {
   virtual void on_damage(const Damage& /*damage*/) {}
   // A segment ends in an unreadable block, as it may after a power cut or a failed write.
   virtual void on_torn_tail(const std::string& /*segment*/, std::uint64_t /*bytes*/) {}
+  // The boot goes on, or may, in records that are not given.
+  virtual void on_cut_short() {}
+  // It was deleted as the folder's oldest after the listing, which is no damage.
+  virtual void on_deleted(const std::string& /*segment*/) {}
 };
 
 class Reader {
@@ -43,25 +52,36 @@ class Reader {
   // Reads all that has been written since the last call. Fails only if the folder cannot be
   // listed, or was written by a later release.
   Result<> read_on();
+  // The same, given what list_history() says now. A first call leaves out the `skipped` oldest.
+  Result<> read_on(std::span<const Segment> history, std::size_t skipped = 0);
   // Reads only these, which are neighbours in list_history().
   Result<> read(std::span<const Segment> segments);
 
  private:
-  Result<> read_segment();
+  using Copies = std::deque<BatchScanner>;
+
+  void begin(const Segment& segment);
+  // False if it has been deleted on purpose.
+  Result<bool> read_copies();
+  void check_tails(const Copies& copies, const std::vector<bool>& had_last);
+  bool was_deleted();
+  void check_end();
+  void enter_boot(const Batch& batch);
   void take(const Batch& batch);
-  void take_recap(const Batch& batch);
+  void report_loss(std::uint64_t until_record, Tick until_tick);
   void report(std::string what, bool records_lost = false);
 
   io::Disk& disk_;
   Visitor& visitor_;
   Segment segment_;
-  std::uint64_t offset_ = 0;  // The end of the segment's last intact block.
+  std::map<std::string, std::uint64_t> offsets_;  // The end of each copy's last intact block.
+  std::string previous_file_;                     // Of the last segment that was there.
+  std::set<std::string> listed_;                  // By the last read_on().
+  bool may_begin_late_ = true;                    // Old segments are deleted on purpose.
   std::optional<BootId> boot_;
   std::uint64_t next_record_ = 0;
   Tick ticks_run_ = 0;
+  bool ended_ = false;
 };
-
-// The batches that open a segment. Fewer, if the segment ends or is unreadable before then.
-std::vector<Batch> first_batches(io::Disk& disk, const Segment& segment, std::size_t count);
 
 }  // namespace leash::log

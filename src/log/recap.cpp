@@ -12,6 +12,17 @@ static bool replaces(const Record& record, const Record& old) {
   return old.body_case() == record.body_case();
 }
 
+void add_to(Summary& summary, const Record& record) {
+  if (record.has_missed())
+    summary.set_missed_ticks(summary.missed_ticks() + record.missed().ticks());
+  if (!record.has_anchor()) return;
+  const Duration zero = tick_zero_of(record).time_since_epoch();
+  const auto& zeros = summary.tick_zeros_us();
+  if (zeros.empty() || std::chrono::abs(Duration(*zeros.rbegin()) - zero) >= kSameClock) {
+    summary.add_tick_zeros_us(zero.count());
+  }
+}
+
 void RecapKeeper::add(Batch batch) {
   std::uint64_t number = batch.first_record();
   for (Record& record : *batch.mutable_records()) {

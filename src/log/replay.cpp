@@ -61,6 +61,15 @@ class Replay final : public Visitor {
     visitor_.on_torn_tail(segment, bytes);
   }
 
+  // Later schedules may be in what is not here, so no list of candidates would be complete.
+  void on_cut_short() override {
+    course_ = interrupted_ = std::nullopt;
+    waiting_.clear();
+    visitor_.on_cut_short();
+  }
+
+  void on_deleted(const std::string& segment) override { visitor_.on_deleted(segment); }
+
   // Lists every command that the robot can have given after its last record.
   void end_boot() {
     const std::vector<Course> courses = possible_courses();

@@ -21,6 +21,12 @@ std::optional<std::uint64_t> parse_digits(std::string_view digits, int base) {
 
 }  // namespace
 
+std::vector<io::FileInfo> Segment::files() const {
+  std::vector<io::FileInfo> all{{name, bytes}};
+  all.insert(all.end(), copies.begin(), copies.end());
+  return all;
+}
+
 std::string segment_name(std::uint64_t number, BootId boot, std::string_view variant) {
   return fmt::format("{:0{}}-{:0{}x}{}{}{}", number, kNumberDigits,
                      static_cast<std::uint64_t>(boot), kBootDigits, variant.empty() ? "" : "~",

@@ -2,13 +2,22 @@
 
 #include <algorithm>
 #include <cassert>
+#include <ranges>
 #include <utility>
 
 #include "base/try.h"
 #include "log/block.h"
-#include "log/segment.h"
+#include "log/history.h"
 
 namespace leash::log {
+namespace {
+
+// These bound a recap's size, and the reading at a start.
+constexpr int kMostClocks = 32;
+constexpr int kMostOtherBoots = 256;
+constexpr int kMostEmpty = 32;
+
+}  // namespace
 
 Result<> Writer::append(Batch batch) {
   if (records_ == 0) {
@@ -29,7 +38,11 @@ Result<> Writer::append(Batch batch) {
     return written;
   }
 
-  if (!std::exchange(unproven_segment_, {}).empty()) ++next_number_;
+  if (!std::exchange(unproven_segment_, {}).empty()) {
+    ++next_number_;
+    summary_.Clear();
+  }
+  for (const Record& record : batch.records()) add_to(summary_, record);
   records_ += batch.records_size();
   ticks_run_ = batch.ticks_run();
   in_force_.add(std::move(batch));
@@ -43,15 +56,41 @@ bool Writer::should_seal_before(const Batch& batch) const {
          ticks_run_ - segment_opened_ >= patience * kSegmentTicks;
 }
 
+// Goes on from the folder's newest segment, and notes what came before this boot.
+Result<> Writer::find_place() {
+  std::vector<Segment> segments = TRY(list_segments(disk_));
+  const auto leaps = [](const Segment& one, const Segment& next) {
+    return next.number != one.number + 1;
+  };
+  // Ordering reads from every boot, so it is left out where the numbers tell.
+  if (std::ranges::adjacent_find(segments, leaps) != segments.end()) {
+    segments = TRY(list_history(disk_));
+    std::vector<BootId> loose = unfollowed_boots(segments);
+    if (!segments.empty()) std::erase(loose, segments.back().boot);
+    for (const BootId boot : loose | std::views::take(kMostOtherBoots)) {
+      of_boot_.add_other_boots(static_cast<std::uint64_t>(boot));
+    }
+  }
+  next_number_ = segments.empty() ? 1 : segments.back().number + 1;
+  if (segments.empty()) return {};
+  of_boot_.set_previous_boot(static_cast<std::uint64_t>(segments.back().boot));
+  for (const Segment& segment : segments | std::views::reverse | std::views::take(kMostEmpty)) {
+    // A killed robot's last write may be only in the cache, and must not be lost once it is noted.
+    // Trouble with an old file must not keep the robot from driving.
+    if (!disk_.settle(segment.name)) break;
+    const Extent extent = read_extent(disk_, segment);
+    if (extent.records() == 0) continue;
+    *of_boot_.mutable_previous_extent() = extent;
+    break;
+  }
+  return {};
+}
+
 Result<> Writer::open_segment() {
   segment_.reset();  // Closing trims it, and it must not change once the next one exists.
   // Otherwise a full disk would gain a file with each retry.
   if (!unproven_segment_.empty()) TRY(disk_.remove(unproven_segment_));
-  if (next_number_ == 0) {
-    const std::vector<Segment> segments = TRY(list_segments(disk_));
-    next_number_ = segments.empty() ? 1 : segments.back().number + 1;
-    if (!segments.empty()) previous_boot_ = segments.back().boot;
-  }
+  if (next_number_ == 0) TRY(find_place());
   unproven_segment_ = segment_name(next_number_, boot_);
   segment_ = TRY(disk_.create(unproven_segment_));
   segment_bytes_ = reserved_bytes_ = 0;
@@ -61,8 +100,10 @@ Result<> Writer::open_segment() {
   opening.set_ticks_run(ticks_run_);
   opening.set_first_record(records_);
   *opening.mutable_recap() = in_force_.recap();
-  if (previous_boot_)
-    opening.mutable_recap()->set_previous_boot(static_cast<std::uint64_t>(*previous_boot_));
+  opening.mutable_recap()->MergeFrom(of_boot_);
+  if (records_ > 0 && summary_.tick_zeros_us_size() <= kMostClocks) {
+    *opening.mutable_recap()->mutable_previous_segment() = summary_;
+  }
   return write(opening);
 }
 

@@ -3,7 +3,6 @@
 
 #include <cstdint>
 #include <memory>
-#include <optional>
 #include <string>
 
 #include "base/result.h"
@@ -21,8 +20,10 @@ inline constexpr Tick kSegmentTicks = 10min / kTickPeriod;
 // One thread at a time uses a Writer. It reads no clock: a segment's age is counted in ticks.
 class Writer {
  public:
-  // Touches nothing until the first append.
-  explicit Writer(io::Disk& disk) : disk_(disk) {}
+  // Touches nothing until the first append. See Recap.kernel_boot.
+  explicit Writer(io::Disk& disk, const std::string& kernel_boot = {}) : disk_(disk) {
+    of_boot_.set_kernel_boot(kernel_boot);
+  }
 
   // Blocks until `batch` is durable. The first batch begins with the Boot record. After a failure,
   // the next batch must begin with the same records, and may add more.
@@ -32,12 +33,13 @@ class Writer {
 
  private:
   [[nodiscard]] bool should_seal_before(const Batch& batch) const;
+  Result<> find_place();
   Result<> open_segment();
   Result<> write(const Batch& batch);
 
   io::Disk& disk_;
   BootId boot_{};
-  std::optional<BootId> previous_boot_;
+  Recap of_boot_;  // What each of its recaps says.
   std::uint64_t records_ = 0;
   Tick ticks_run_ = 0;
   RecapKeeper in_force_;
@@ -48,6 +50,7 @@ class Writer {
   std::uint64_t segment_bytes_ = 0;
   std::uint64_t reserved_bytes_ = 0;
   Tick segment_opened_ = 0;
+  Summary summary_;               // Of the last segment in which a batch became durable.
   std::string unproven_segment_;  // The newest, until a batch has become durable in it.
 };
 

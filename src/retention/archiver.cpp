@@ -12,8 +12,10 @@ namespace {
 
 // The writer numbers on from the newest, which it may remove again if it never took a batch.
 constexpr std::size_t kAlwaysKept = 2;
+// That goes round a month of segments in a week.
+constexpr std::size_t kChecksPerCall = 4;
 
-Request offer_of(const log::Segment& segment, const std::string& sha256) {
+Request offer_of(const io::FileInfo& segment, const std::string& sha256) {
   Request request;
   request.mutable_offer()->set_name(segment.name);
   request.mutable_offer()->set_bytes(segment.bytes);
@@ -24,32 +26,37 @@ Request offer_of(const log::Segment& segment, const std::string& sha256) {
 }  // namespace
 
 Result<> Archiver::run(ArchiveLink* archive) {
-  std::vector<log::Segment> segments = TRY(log::list_segments(disk_));
+  std::vector<log::Segment> segments = TRY(log::list_history(disk_));
   // What is not sealed is the running boot's newest. Nothing after it was put there by this robot.
   const auto open = std::find_if(segments.rbegin(), segments.rend(),
                                  [&](const log::Segment& one) { return one.boot == running_; });
   const bool has_open = open != segments.rend();
   if (has_open) segments.erase(open.base(), segments.end());
-  const std::size_t expired = count_expired(segments);
+  const std::size_t expired = ages_.count_older_than(keep_, segments);
   if (segments.size() >= 2) {
     last_bytes_ = segments.end()[-2].bytes;
-    last_span_ = span_of(segments.end()[-2], segments.back());
+    last_span_ = ages_.span_of(segments.end()[-2], segments.back());
   }
 
   trouble_ = {};
-  for (std::size_t i = 0; i + (has_open ? 1 : 0) < segments.size(); ++i) {
-    const log::Segment& segment = segments[i];
-    const bool goes = i < expired || (archive != nullptr && i + kAlwaysKept < segments.size() &&
-                                      hours_left() < kRoomWanted.count());
-    if (archive != nullptr && (goes || !copied_.contains(segment.name))) {
-      if (!TRY(copy(*archive, segment, goes))) continue;
-      copied_.insert(segment.name);
+  const std::span sealed = std::span(segments).first(segments.size() - (has_open ? 1 : 0));
+  const auto is_new = [&](const log::Segment& one) { return !copied_.contains(one.name); };
+  // Only when it has to call anyway, which is after each seal.
+  if (archive != nullptr && std::ranges::any_of(sealed, is_new)) TRY(check_some(*archive, sealed));
+  for (std::size_t i = 0; i < sealed.size(); ++i) {
+    const log::Segment& segment = sealed[i];
+    const bool goes = i + kAlwaysKept < segments.size() &&
+                      (i < expired || (archive != nullptr && hours_left() < kRoomWanted.count()));
+    for (const io::FileInfo& file : segment.files()) {
+      if (archive != nullptr && (goes || !copied_.contains(file.name))) {
+        if (TRY(copy(*archive, file, goes || !trusts_sizes_)) == Copy::kSkipped) continue;
+        copied_.insert(file.name);
+      }
+      if (!goes) continue;
+      if (i >= expired) ++deleted_early_;
+      if (Result<> removed = disk_.remove(file.name); !removed) trouble_ = removed;
+      copied_.erase(file.name);
     }
-    if (!goes) continue;
-    if (i >= expired) ++deleted_early_;
-    if (Result<> removed = disk_.remove(segment.name); !removed) trouble_ = removed;
-    copied_.erase(segment.name);
-    spans_.erase(segment.name);
   }
   return trouble_;
 }
@@ -59,47 +66,65 @@ double Archiver::hours_left() {
   return free ? log::hours_left(*free, last_bytes_, last_span_) : HUGE_VAL;
 }
 
-std::size_t Archiver::count_expired(const std::vector<log::Segment>& segments) {
-  if (segments.size() <= kAlwaysKept) return 0;
-  // The first `count` segments are followed by `age` of running.
-  std::size_t count = segments.size() - 1;
-  for (Duration age{}; count > 0 && age < keep_; --count) {
-    age += span_of(segments[count - 1], segments[count]);
+// The newest is the first to go if the archive's disk is replaced or restored. The others take
+// turns, from a place that differs with each boot.
+Result<> Archiver::check_some(ArchiveLink& archive, std::span<const log::Segment> sealed) {
+  std::vector<io::FileInfo> due;
+  for (const log::Segment& segment : sealed) {
+    if (copied_.contains(segment.name)) due.push_back({segment.name, segment.bytes});
   }
-  return std::min(count, segments.size() - kAlwaysKept);
+  if (due.empty()) return {};
+  const io::FileInfo newest = due.back();
+  const auto last = std::ranges::find(due, last_checked_, &io::FileInfo::name);
+  const auto anywhere =
+      static_cast<std::ptrdiff_t>(static_cast<std::uint64_t>(running_) % due.size());
+  std::ranges::rotate(
+      due, last != due.end() ? last + 1 : due.begin() + (last_checked_.empty() ? anywhere : 0));
+  due.resize(std::min(due.size(), kChecksPerCall));
+  const std::string reached = due.back().name;
+  due.push_back(newest);
+  for (const io::FileInfo& file : due) {
+    if (TRY(copy(archive, file, true)) != Copy::kSent) continue;
+    copied_.clear();
+    trusts_sizes_ = false;
+    ++losses_;
+    break;
+  }
+  last_checked_ = reached;
+  return {};
 }
 
-Duration Archiver::span_of(const log::Segment& segment, const log::Segment& next) {
-  const auto [span, is_new] = spans_.try_emplace(segment.name);
-  if (!is_new) return span->second;
-  const std::optional<Tick> begin = log::read_opening(disk_, segment).tick;
-  std::optional<Tick> end;
-  if (next.boot == segment.boot) end = log::read_opening(disk_, next).tick;
-  if (!end) end = log::read_ending(disk_, segment).tick;
-  return span->second = std::max<Tick>(*end - begin.value_or(*end), 0) * kTickPeriod;
-}
-
-Result<bool> Archiver::copy(ArchiveLink& archive, const log::Segment& segment, bool must_confirm) {
+Result<Archiver::Copy> Archiver::copy(ArchiveLink& archive, const io::FileInfo& segment,
+                                      bool must_confirm) {
   const auto skip = [&](const Error& why) {
     trouble_ = fail("cannot archive {}: {}", segment.name, why.message);
-    return false;
+    return Copy::kSkipped;
   };
-  if (const Result<> valid = check_segment({segment.name, segment.bytes}); !valid) {
+  if (const Result<> valid = check_segment(segment); !valid) {
     return skip(valid.error());
   }
   // After a start, this spares reading every segment that is being kept.
-  if (!must_confirm && TRY(archive.ask(offer_of(segment, ""))) == Reply::LISTED) return true;
+  if (!must_confirm && TRY(archive.ask(offer_of(segment, ""))) == Reply::LISTED) return Copy::kHeld;
+  // The archive files it under the name in this robot's key.
+  const std::string owner = log::read_opening(disk_, {segment.name}).robot;
+  if (!robot_.empty() && !owner.empty() && owner != robot_) {
+    return skip({fmt::format(
+        "it is of the robot {:?}, so move it to that one's folder in the archive", owner)});
+  }
   const Result<std::string> sha256 = sha256_of(disk_, segment.name);
   if (!sha256) return skip(sha256.error());
   Reply::Kind reply = TRY(archive.ask(offer_of(segment, *sha256)));
+  const bool was_held = reply == Reply::CONFIRMED;
   for (std::uint64_t sent = 0; reply == Reply::WANTED && sent < segment.bytes;
        sent += kPieceBytes) {
+    Result<std::string> piece = disk_.read(segment.name, sent, kPieceBytes);
+    if (!piece) return skip(piece.error());
     Request request;
-    *request.mutable_piece() = TRY(disk_.read(segment.name, sent, kPieceBytes));
+    *request.mutable_piece() = *std::move(piece);
     reply = TRY(archive.ask(request));
   }
   if (reply != Reply::CONFIRMED) return fail("the archive did not confirm {}", segment.name);
-  return true;
+  return was_held ? Copy::kHeld : Copy::kSent;
 }
 
 }  // namespace leash::retention

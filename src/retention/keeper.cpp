@@ -5,12 +5,16 @@
 #include <unistd.h>
 
 #include <cmath>
+#include <ranges>
 #include <utility>
 
 #include "base/random.h"
+#include "base/try.h"
 #include "io/address.h"
 #include "io/clock.h"
+#include "io/disk/posix_disk.h"
 #include "log/images.h"
+#include "log/outline.h"
 #include "retention/archiver.h"
 
 namespace leash::retention {
@@ -55,6 +59,25 @@ std::string describe(const KeeperSettings& settings) {
                      settings.image_bytes / 1'000'000);
 }
 
+Result<std::unique_ptr<io::Disk>> take_log_folder(const std::filesystem::path& folder,
+                                                  const io::NodeKey& key,
+                                                  const KeeperSettings& settings) {
+  std::unique_ptr<io::Disk> disk = TRY(io::make_disk(folder));
+  if (settings.archive.empty()) return disk;
+  const std::vector<log::Segment> segments =
+      log::list_segments(*disk).value_or(std::vector<log::Segment>());
+  for (const log::Segment& segment : segments | std::views::reverse) {
+    const std::string owner = log::read_opening(*disk, segment).robot;
+    if (owner == key.claim.identity.name) break;
+    if (owner.empty()) continue;
+    return fail(
+        "{} holds the log of the robot {:?}, and the key is that of {:?}; move its .leashlog files "
+        "to the first one's folder in the archive",
+        folder.string(), owner, key.claim.identity.name);
+  }
+  return disk;
+}
+
 Keeper::Keeper(io::Disk& disk, BootId boot, KeeperSettings settings, io::NodeKey key, io::Warn warn)
     : disk_(disk),
       boot_(boot),
@@ -88,9 +111,9 @@ void Keeper::write_images(const std::stop_token& stop) {
     std::unique_lock lock(images_mutex_);
     images_came_.wait_until(lock, stop, sync_at, [&] { return !images_.empty(); });
     stopping = stop.stop_requested();
-    const std::vector<log::Image> images = std::exchange(images_, {});
+    std::vector<log::Image> images = std::exchange(images_, {});
     lock.unlock();
-    for (const log::Image& image : images) check(ring.add(image));
+    for (log::Image& image : images) check(ring.add(std::move(image)));
     if (stopping || std::chrono::steady_clock::now() >= sync_at) {
       check(ring.sync());
       sync_at = std::chrono::steady_clock::now() + kImageSyncPeriod;
@@ -102,12 +125,13 @@ void Keeper::archive_segments(const std::stop_token& stop) {
   pthread_setname_np(pthread_self(), "leash-archive");
   // On Linux this holds for one thread. Disk schedulers that know priorities follow it too.
   setpriority(PRIO_PROCESS, gettid(), 19);
-  Archiver archiver(disk_, boot_, settings_.keep);
   Random random(static_cast<std::uint64_t>(boot_));
   bool told_early = false;
+  std::uint64_t told_losses = 0;
   double told_hours = -1;
   std::condition_variable_any never;
   std::unique_lock lock(mutex_);
+  Archiver archiver(disk_, boot_, settings_.keep, key_.claim.identity.name);
   while (!stop.stop_requested()) {
     const io::NodeKey key = key_;
     lock.unlock();
@@ -121,6 +145,9 @@ void Keeper::archive_segments(const std::stop_token& stop) {
       warn("old logs are piling up: " + tended.error().message);
     if (archiver.deleted_early() > 0 && !std::exchange(told_early, true)) {
       warn("the log's disk is too small for keep_days, so archived records are deleted sooner");
+    }
+    if (std::exchange(told_losses, archiver.losses()) != archiver.losses()) {
+      warn("the archive had lost records, so check its disk; this robot sends again what it has");
     }
     const double hours = std::ceil(archiver.hours_left());
     if (hours <= kWarnAtHours && std::exchange(told_hours, hours) != hours) {

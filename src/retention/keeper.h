@@ -3,6 +3,7 @@
 
 #include <condition_variable>
 #include <cstdint>
+#include <filesystem>
 #include <mutex>
 #include <string>
 #include <thread>
@@ -27,6 +28,12 @@ struct KeeperSettings {
 // From the config's [log] table, which must name an archive, the days to keep, or both.
 KeeperSettings read_keeper_settings(config::Table log);
 std::string describe(const KeeperSettings& settings);
+
+// As io::make_disk(). With an archive it refuses another robot's log, whose last drive would
+// otherwise never reach its own folder there.
+Result<std::unique_ptr<io::Disk>> take_log_folder(const std::filesystem::path& folder,
+                                                  const io::NodeKey& key,
+                                                  const KeeperSettings& settings);
 
 // It works on threads of its own, which also call `warn`. No call waits for a disk or the network.
 class Keeper {

@@ -18,6 +18,10 @@ constexpr Duration kSlowSync = 100ms;
 // From this on it would only crawl, and gets few turns. Such syncs are timed now and then.
 constexpr Duration kCostlySync = 25ms;
 
+bool is_step(Duration one, Duration other) {
+  return std::chrono::abs(one - other) >= kWallClockStep;
+}
+
 }  // namespace
 
 log::Record& LogFeed::add(Tick tick) {
@@ -28,12 +32,19 @@ log::Record& LogFeed::add(Tick tick) {
 
 log::Record& LogFeed::note(Instant now, log::Record::BodyCase kind) {
   if (closed_) return ignored_ = {};
-  if (crowded()) {
-    const auto older = std::ranges::find(records_, kind, &log::Record::body_case);
-    if (older != records_.end()) records_.erase(older);
-  }
   due_ = std::min(due_, now + kNoteWithin);
-  return new_record(now);
+  // The first of a kind may be what explains a stop, and the last is what is in force.
+  const bool is_spare =
+      crowded() && std::ranges::find(records_, kind, &log::Record::body_case) != records_.end();
+  log::Record& record = new_record(now);
+  if (!is_spare) return record;
+  if (const log::Record* older = std::exchange(spares_[kind], &record)) {
+    record.set_unlisted_since(older->has_unlisted_since() ? older->unlisted_since()
+                                                          : older->tick());
+    const auto place = std::find(records_.pointer_begin(), records_.pointer_end(), older);
+    records_.DeleteSubrange(static_cast<int>(place - records_.pointer_begin()), 1);
+  }
+  return record;
 }
 
 void LogFeed::count(Instant now, guard::Refusal refusal) {
@@ -55,9 +66,12 @@ void LogFeed::flush(Instant now) {
   if (!failing_) {
     if (!closed_) {
       add_refusals(now);
-      add_anchor(now);
+      const Duration offset = wall_offset(now);
+      if (now >= anchor_due_ || is_step(offset, logged_offset_))
+        set_anchor(new_record(now), now, offset);
     }
     batch_.mutable_records()->Swap(&records_);
+    spares_.clear();
     batch_.set_ticks_run(ticks_run_);
   }
   sent_at_ = now;
@@ -102,13 +116,24 @@ void LogFeed::add_refusals(Instant now) {
   logged_refusals_ = refusals_;
 }
 
-void LogFeed::add_anchor(Instant now) {
-  const Duration offset = ports_.wall_clock().time_since_epoch() - now.time_since_epoch();
-  if (now < anchor_due_ && std::chrono::abs(offset - wall_offset_) < kWallClockStep) return;
-  log::Record& record = new_record(now);
+// A thread that is held up between reading the two clocks sees a step too, but only once.
+void LogFeed::watch_clock(Instant now) {
+  const Duration offset = wall_offset(now);
+  if (is_step(offset, std::exchange(seen_offset_, offset)) || !is_step(offset, logged_offset_))
+    return;
+  if (closed_ || anchor_due_ == Instant::min()) return;
+  set_anchor(note(now, log::Record::kAnchor), now, offset);
+  if (!failing_) due_ = now;
+}
+
+Duration LogFeed::wall_offset(Instant now) {
+  return ports_.wall_clock().time_since_epoch() - now.time_since_epoch();
+}
+
+void LogFeed::set_anchor(log::Record& record, Instant now, Duration offset) {
   record.mutable_anchor()->set_unix_us(
       (grid_.start_of(record.tick()) + offset).time_since_epoch().count());
-  wall_offset_ = offset;
+  logged_offset_ = offset;
   anchor_due_ = now + kAnchorPeriod;
 }
 

@@ -3,6 +3,7 @@
 
 #include <array>
 #include <cstdint>
+#include <map>
 #include <optional>
 
 #include "guard/refusal.h"
@@ -21,9 +22,12 @@ class LogFeed {
 
   // To be synced at once, and never dropped.
   log::Record& add(Tick tick);
-  // To be synced with the next batch. In a long outage only the newest of its kind is kept.
+  // To be synced with the next batch. In a long outage it may replace the last of its kind, and
+  // then says so.
   log::Record& note(Instant now, log::Record::BodyCase kind);
   void count(Instant now, guard::Refusal refusal);
+  // Call it on each tick. It logs a step of the wall clock.
+  void watch_clock(Instant now);
   // Adds the last record of all.
   void close(Instant now, Tick tick, const log::End& end);
   // Everything that happened before this tick has been added.
@@ -47,13 +51,15 @@ class LogFeed {
  private:
   log::Record& new_record(Instant now);
   void add_refusals(Instant now);
-  void add_anchor(Instant now);
+  Duration wall_offset(Instant now);
+  void set_anchor(log::Record& record, Instant now, Duration offset);
 
   guard::TickGrid grid_;
   PilotPorts& ports_;
-  log::Batch batch_;                                         // In flight, or to be tried again.
-  google::protobuf::RepeatedPtrField<log::Record> records_;  // For the next batch.
-  log::Record ignored_;                                      // Notes that come after the end.
+  log::Batch batch_;                                            // In flight, or to be tried again.
+  google::protobuf::RepeatedPtrField<log::Record> records_;     // For the next batch.
+  log::Record ignored_;                                         // Notes that come after the end.
+  std::map<log::Record::BodyCase, const log::Record*> spares_;  // Notes that the next may replace.
   Tick ticks_run_ = 0;
   Instant due_ = kNever;
   std::optional<Instant> sent_at_;
@@ -62,7 +68,8 @@ class LogFeed {
   RefusalCounts refusals_{};
   RefusalCounts logged_refusals_{};
   Instant anchor_due_ = Instant::min();
-  Duration wall_offset_{};
+  Duration logged_offset_{};
+  Duration seen_offset_{};
   SyncTimes sync_times_;
 };
 

@@ -3,6 +3,8 @@
 
 #include <gmock/gmock.h>
 
+#include <set>
+
 #include "archive/intake.h"
 #include "log/rig/drive.h"
 #include "log/rig/files.h"
@@ -192,6 +194,103 @@ TEST(Archiving, WithDaysToKeepCopiesOnceAndAsksAgainBeforeDeleting) {
   site.expect_finished();
 }
 
+TEST(Archiving, SyncsAFileThatWasCopiedByHandBeforeItConfirmsIt) {
+  for (int seed = 0; seed < 8; ++seed) {
+    Site site;
+    for (std::uint64_t number = 1; number <= 4; ++number) {
+      ASSERT_TRUE(
+          site.archive.create(name_of(number)).value()->append(five_boots().at(name_of(number))));
+      // Others are listed already, so that the first manifest does not take these in.
+      put(site.archive, log::kManifestName, "00000000000000ff 1 1\n");
+    }
+    ASSERT_TRUE(site.run(seed % 2 == 0 ? 0s : 24h));
+    EXPECT_EQ(site.link->pieces, 0);
+    Random random(seed);
+    site.archive.lose_power(random);
+    EXPECT_EQ(segments_of(site.archive).size(), 4);
+    site.expect_nothing_lost();
+  }
+}
+
+TEST(Archiving, NeitherSendsNorDeletesAnotherRobotsSegments) {
+  Site site;
+  DirectLink link(site.archive);
+  EXPECT_THAT(Archiver(site.robot, kRunning, 0s, "pickers:8").run(&link).error().message,
+              HasSubstr(R"(of the robot "pickers:7")"));
+  EXPECT_TRUE(files_of(site.robot) == five_boots());
+  EXPECT_THAT(segments_of(site.archive), IsEmpty());
+}
+
+TEST(Archiving, ListsEachSegmentWhereverACrashComes) {
+  for (int calls = 0; calls < 72; ++calls) {
+    Site site;
+    Random random(calls);
+    site.archive.fail(calls);
+    std::ignore = site.run(24h);
+    site.archive.lose_power(random);
+    ASSERT_TRUE(site.run(24h));
+    EXPECT_EQ(log::Manifest::read(site.archive).value().entries().size(), 4) << calls;
+  }
+}
+
+TEST(Archiving, GoesOnPastAStoredFileOrAManifestThatCannotBeRead) {
+  for (const std::string& bad : {name_of(1), std::string(log::kManifestName)}) {
+    Site site;
+    ASSERT_TRUE(site.run(24h));
+    site.archive.unreadable = bad;
+    ASSERT_TRUE(site.run());
+    EXPECT_EQ(files_of(site.robot).size(), 2);
+    EXPECT_THAT(site.link->warnings, testing::Contains(HasSubstr("bad sector")));
+    site.archive.unreadable.clear();
+    EXPECT_EQ(segments_of(site.archive).size(), bad == name_of(1) ? 5 : 4);
+  }
+}
+
+// The robot runs on, and seals a segment before each round.
+class RunningRobot : public testing::Test {
+ protected:
+  RunningRobot() {
+    drive.witnessed = false;
+    drive.plan_every = 0;
+    drive.run(1min);
+    for (int i = 0; i < 12; ++i) round();
+  }
+
+  void round() {
+    drive.run(11min);
+    DirectLink link(archive);
+    ASSERT_TRUE(archiver.run(&link));
+  }
+
+  [[nodiscard]] bool all_is_archived() {
+    std::set<std::string> stored;
+    for (const auto& [name, bytes] : files_of(archive)) stored.insert(bytes);
+    const Files own = files_of(robot);
+    return std::all_of(own.begin(), std::prev(own.end()),
+                       [&](const auto& file) { return stored.contains(file.second); });
+  }
+
+  io::MemoryDisk robot;
+  io::MemoryDisk archive;
+  log::rig::Drive drive{robot, {.boot = 5}};
+  Archiver archiver{robot, kRunning, 24h};
+};
+
+TEST_F(RunningRobot, SendsAllAgainToAnArchiveThatHasLostItsDisk) {
+  EXPECT_EQ(archiver.losses(), 0);
+  for (const auto& [name, bytes] : files_of(archive)) ASSERT_TRUE(archive.remove(name));
+  round();
+  EXPECT_TRUE(all_is_archived());
+  EXPECT_EQ(archiver.losses(), 1);
+}
+
+TEST_F(RunningRobot, FindsACopyThatWasZeroedLongBeforeItsOwnIsDue) {
+  const std::string name = log::segment_name(3, kRunning);
+  put(archive, name, std::string(files_of(archive).at(name).size(), '\0'));
+  for (int i = 0; i < 8; ++i) round();
+  EXPECT_TRUE(all_is_archived());
+}
+
 TEST(AFullDisk, LosesItsArchivedSegmentsEarlyAndNeverAnOnlyCopy) {
   Site site;
   site.robot.memory.set_full(true);
@@ -220,6 +319,70 @@ TEST(KeepingDays, CountsRunningTimeAndIgnoresTheWallClock) {
   EXPECT_EQ(oldest_after(1min), 1);   // 25 minutes are sealed after it.
   EXPECT_EQ(oldest_after(11min), 2);  // 35 after the first, and 25 after this one.
   EXPECT_EQ(oldest_after(10min), 3);
+}
+
+void live(io::Disk& disk, std::uint64_t boot, Duration from, Duration running) {
+  log::rig::Drive drive(disk, {.boot = boot, .starts = log::rig::kAfternoon + from});
+  drive.plan_every = 0;
+  drive.run(running);
+  drive.shut_down();
+}
+
+bool holds(io::Disk& disk, std::uint64_t boot) {
+  return std::ranges::count(log::list_segments(disk).value(), BootId{boot}, &log::Segment::boot) >
+         0;
+}
+
+TEST(KeepingDays, DoesNotCountASuspend) {
+  io::MemoryDisk disk;
+  live(disk, 1, 0h, 1min);
+  log::rig::Drive drive(disk, {.boot = 2});
+  for (int i = 0; i < 8; ++i) {
+    drive.run(10s);
+    drive.freeze(i % 2 == 0 ? 60h : 9min);
+  }
+  drive.run(10s);
+  live(disk, 5, 1000h, 1min);
+  EXPECT_TRUE(Archiver(disk, kRunning, 5min).run(nullptr));
+  EXPECT_TRUE(holds(disk, 1));
+  EXPECT_TRUE(Archiver(disk, kRunning, 1min).run(nullptr));
+  EXPECT_FALSE(holds(disk, 1));
+}
+
+// Whatever the new disk's clock says, the restored running did not come after its records.
+TEST(KeepingDays, CountsNoRestoredRunningAsLaterAndInTimeDeletesBoth) {
+  for (const Duration new_disk_starts : {100h, -100h}) {
+    io::MemoryDisk backup;
+    for (const std::uint64_t boot : {11, 12, 13}) live(backup, boot, boot * 1h, 35min);
+    io::MemoryDisk disk;
+    live(disk, 1, new_disk_starts, 1min);
+    for (const auto& [name, bytes] : files_of(backup)) put(disk, name, bytes);
+    log::rig::Drive drive(disk, {.boot = 5, .starts = log::rig::kAfternoon + 101h});
+    drive.plan_every = 0;
+    drive.run(1min);
+    EXPECT_TRUE(Archiver(disk, kRunning, 30min).run(nullptr));
+    EXPECT_TRUE(holds(disk, 1));
+    drive.run(45min);
+    EXPECT_TRUE(Archiver(disk, kRunning, 30min).run(nullptr));
+    EXPECT_EQ(log::list_segments(disk).value().front().boot, kRunning);
+    EXPECT_FALSE(holds(disk, 1) || holds(disk, 13));
+  }
+}
+
+TEST(KeepingDays, InTimeDeletesWhatWasRestoredUnderARunningRobot) {
+  io::MemoryDisk backup;
+  live(backup, 11, -5h, 25min);
+  io::MemoryDisk disk;
+  log::rig::Drive drive(disk, {.boot = 5});
+  drive.plan_every = 0;
+  drive.run(1min);
+  for (const auto& [name, bytes] : files_of(backup)) put(disk, name, bytes);
+  Archiver archiver(disk, kRunning, 30min);
+  for (int minutes = 0; minutes < 60; minutes += 5, drive.run(5min)) {
+    EXPECT_TRUE(archiver.run(nullptr));
+    EXPECT_TRUE(holds(disk, 11) || minutes >= 30);
+  }
+  EXPECT_FALSE(holds(disk, 11));
 }
 
 TEST(Intake, RefusesWhatNoRobotWouldSend) {

@@ -22,7 +22,10 @@ std::string without_previous_boot(io::Disk& disk, const std::string& name) {
   while (const std::optional<log::Block> block = scanner.next().value()) {
     log::Batch batch;
     EXPECT_TRUE(batch.ParseFromString(std::string(block->payload.value_or("?"))));
-    if (batch.has_recap()) batch.mutable_recap()->clear_previous_boot();
+    if (batch.has_recap()) {
+      batch.mutable_recap()->clear_previous_boot();
+      batch.mutable_recap()->clear_previous_extent();
+    }
     bytes += log::encode_block(batch.SerializeAsString());
   }
   return bytes;
@@ -135,7 +138,9 @@ TEST_P(ReplacedDisk, ABootThatLeftNoTimeGoesWhereItsNumberFits) {
   live({1, 1, 1});
   written[4].second.clear();
   copy_by_hand();
-  EXPECT_EQ(damage_without({}), "");
+  // No gap is made up. Only the next boot can know that this one once had records.
+  EXPECT_THAT(damage_without({}),
+              testing::MatchesRegex(GetParam() ? "" : "records 1 to [0-9]+ of boot 0+5f [^;]*;"));
 }
 
 }  // namespace

@@ -127,6 +127,103 @@ TEST_F(Damaged, ByATailTooLongForAPowerCut) {
   EXPECT_THAT(log.damage, ElementsAre(HasSubstr("are unreadable")));
 }
 
+TEST_F(Damaged, AnywhereInTheLastSegmentOfABootThatHasASuccessor) {
+  drive.run_wildly(20s);
+  rig::Drive(disk, {.boot = 2}).run(1s);
+  std::tie(first_name, first_bytes) = *rig::files_of(disk).begin();
+  const Replayed whole(disk);
+  ASSERT_GT(driven_ticks(drive), 100);
+  ASSERT_THAT(whole.damage, IsEmpty());
+  for (std::size_t at = 0; at + 1 < first_bytes.size() && !HasFailure(); at += 97) {
+    const std::string kept = first_bytes.substr(0, at);
+    for (const std::string& bytes : {kept, kept + std::string(first_bytes.size() - at, '\0'),
+                                     kept + std::string(first_bytes.size() - at, '?')}) {
+      rig::put(disk, first_name, bytes);
+      Replayed log(disk);
+      EXPECT_THAT(log.damage, Contains(HasSubstr("of boot 000000000000b001 are missing"))) << at;
+      EXPECT_THAT(log.boots[0xb001].candidates, IsEmpty()) << "they would be incomplete";
+    }
+  }
+}
+
+TEST_F(Damaged, ByAnOldestSegmentThatIsEmptied) {
+  record(11min);
+  rig::put(disk, first_name, "");
+  EXPECT_THAT(Replayed(disk).damage, ElementsAre(HasSubstr("records 1 to")));
+}
+
+TEST_F(Damaged, NotWhileAnyCopyHasEachBatch) {
+  record(30s);
+  Random random(1);
+  const std::string second = segment_name(1, BootId{0xb001}, "copy");
+  for (int round = 0; round < 100; ++round) {
+    // One is spoilt before some block, and the other after it.
+    const std::size_t middle = blocks[1 + random() % (blocks.size() - 2)].begin;
+    std::string early = first_bytes;
+    const std::size_t from = random() % middle;
+    early.replace(from, middle - from, middle - from, round % 3 == 0 ? '\0' : '?');
+    std::string late = first_bytes.substr(0, middle + 2000 + random() % first_bytes.size());
+    if (round % 2 == 0) std::swap(early, late);
+    rig::put(disk, first_name, early);
+    rig::put(disk, second, late);
+    Replayed log(disk);
+    ASSERT_EQ(log.records, serialized(drive.durable));
+    EXPECT_THAT(log.damage, IsEmpty());
+    EXPECT_EQ(log.torn, 0);
+  }
+  rig::FlakyDisk failing;
+  rig::put(failing, failing.unreadable = first_name, first_bytes);
+  EXPECT_THAT(Replayed(failing).damage, ElementsAre(HasSubstr("bad sector")));
+  rig::put(failing, second, first_bytes);
+  EXPECT_EQ(Replayed(failing).records, serialized(drive.durable));
+  EXPECT_THAT(Replayed(failing).damage, IsEmpty());
+}
+
+TEST_F(Damaged, NotByOldSegmentsThatAreDeletedWhileItIsRead) {
+  drive.run(20s);
+  drive.plan_every = 0;
+  drive.run(45min);
+  files = rig::files_of(disk);
+  // The three oldest go at once, at each call to the disk in turn.
+  struct Racing : rig::FlakyDisk {
+    Result<std::string> read(const std::string& name, std::uint64_t at,
+                             std::size_t bytes) override {
+      if (reads_left-- == 0) {
+        for (int i = 0; i < 3; ++i) EXPECT_TRUE(memory.remove(memory.list().value().front().name));
+      }
+      return memory.read(name, at, bytes);
+    }
+    int reads_left = 0;
+  };
+  for (int reads = 0; reads < 10; ++reads) {
+    Racing racing;
+    racing.reads_left = reads;
+    for (const auto& [name, bytes] : files) rig::put(racing, name, bytes);
+    Replayed log(racing);
+    EXPECT_THAT(log.damage, IsEmpty()) << reads;
+    expect_no_false_row(log.boots[0xb001], drive);
+  }
+}
+
+TEST_F(Damaged, NotByAListingThatMissesASegmentOnItsWay) {
+  drive.plan_every = 0;
+  drive.run(25min);
+  struct : rig::FlakyDisk {
+    Result<std::optional<std::uint64_t>> size_of(const std::string& name) override {
+      return memory.size_of(name);
+    }
+    Result<std::vector<io::FileInfo>> list() override {
+      std::vector<io::FileInfo> files = memory.list().value();
+      if (lists++ == 0) files.erase(files.begin() + 1);
+      return files;
+    }
+    int lists = 0;
+  } racing;
+  files = rig::files_of(disk);
+  for (const auto& [name, bytes] : files) rig::put(racing, name, bytes);
+  EXPECT_THAT(Replayed(racing).damage, IsEmpty());
+}
+
 TEST_F(Damaged, NotByOtherFilesOrASecondCopy) {
   record(10s);
   rig::put(disk, "notes.txt", "hello");

@@ -31,6 +31,10 @@ def check_released(leash: Leash, tests: Path, scratch: Path) -> Findings:
         export = tests / f"release-0.2.0/{Path(stored).name}.csv.gz"
         with gzip.open(export, "rt") as before, ticks.open() as now:
             old, new = list(csv.DictReader(before)), list(csv.DictReader(now))
+        # These logs do not prove that the next boot cut the last one's candidates short.
+        last = {row["boot"]: int(row["tick"]) for row in old}
+        new = [row for row in new
+               if row["confirmed"] == "1" or int(row["tick"]) <= last[row["boot"]]]
         if len(old) != len(new) or any(not a.items() <= b.items() for a, b in zip(old, new)):
             findings.add("released", f"{ticks} differs from {export}")
 

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <cstdint>
+#include <string>
 #include <utility>
 
 #include "io/disk/disk.h"
@@ -17,7 +18,10 @@ class LogLoop {
     std::uint64_t bytes_free = 0;
   };
 
-  explicit LogLoop(io::Disk& disk) : disk_(disk), writer_(disk) { measure_space(); }
+  explicit LogLoop(io::Disk& disk, const std::string& kernel_boot = {})
+      : disk_(disk), writer_(disk, kernel_boot) {
+    measure_space();
+  }
 
   // Waits for the disk. `answer` is called with the Outcome as soon as that is known.
   template <typename Answer>

@@ -13,7 +13,7 @@ RobotHost::RobotHost(io::Loop& loop, wire::Network& network, io::Disk& disk, Mot
       timer_(loop, [this] { control()->on_timer(now()); }),
       doorbell_(loop, [this] { control()->on_doorbell(); }),
       control_(*this, network, std::move(options), BootId{entropy()}, entropy(), std::move(warn)) {
-  log_thread_.insist([this, &disk] { log_.emplace(disk); });
+  log_thread_.insist([this, &disk] { log_.emplace(disk, io::kernel_boot()); });
   leave();
 }
 

@@ -20,13 +20,10 @@ Result<Findings> DatedVisitor::replay_window(Window window) {
     return replay_all_of(TRY(list_history(disk_))).map([&] { return findings_; });
   const std::vector<BootIndex> boots = TRY(index_boots(disk_));
   note_restarts(boots);
-  for (auto boot = boots.begin(); boot != boots.end(); ++boot) {
-    TRY(replay_all_of(boot->covering(window)));
-    const When resumes = boot + 1 != boots.end() ? boot[1].begins() : std::nullopt;
-    if (boot->missing_after && boot->ends() <= window.to && (!resumes || resumes >= window.from)) {
-      on_damage(*boot->missing_after);
-    }
-  }
+  for (const BootIndex& boot : boots) TRY(replay_all_of(boot.covering(disk_, window)));
+  const Gaps gaps = gaps_in(boots, window);
+  for (const Damage& damage : gaps.missing) on_damage(damage);
+  for (const std::string& what : gaps.unknown) tell(findings_.emplace_back("unknown: " + what));
   return findings_;
 }
 
@@ -53,6 +50,12 @@ void DatedVisitor::on_damage(const Damage& damage) {
   tell(findings_.emplace_back(describe(damage)));
 }
 
+// Before the first record of a whole log, it leaves no hole in what is given.
+void DatedVisitor::on_deleted(const std::string& segment) {
+  if (window_.is_all() && boot_.id() == 0) return;
+  tell(findings_.emplace_back(describe_deletion(segment)));
+}
+
 When DatedVisitor::time_of(Tick tick) const {
   if (tick_zeros_.empty()) return std::nullopt;
   const auto later = tick_zeros_.upper_bound(tick);
@@ -65,8 +68,10 @@ void DatedVisitor::begin(const Boot& boot) {
   tick_zeros_.clear();
   const auto find = [&] { return std::ranges::find(segments_, BootId{boot.id()}, &Segment::boot); };
   if (find() == segments_.end()) segments_ = list_history(disk_).value_or(segments_);
-  if (find() == segments_.end()) return;
-  if (const When zero = read_opening(disk_, *find()).tick_zero) tick_zeros_[0] = *zero;
+  for (auto segment = find(); segment != segments_.end() && tick_zeros_.empty(); ++segment) {
+    if (segment->boot != BootId{boot.id()}) break;
+    if (const When zero = read_opening(disk_, *segment).tick_zero) tick_zeros_[0] = *zero;
+  }
 }
 
 void DatedVisitor::note_restarts(std::span<const BootIndex> boots) {

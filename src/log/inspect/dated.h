@@ -12,9 +12,6 @@
 
 namespace leash::log {
 
-// Absent if all of a boot's anchors so far are lost.
-using When = std::optional<WallTime>;
-
 class DatedVisitor : public RowVisitor {
  public:
   explicit DatedVisitor(io::Disk& disk) : disk_(disk) {}
@@ -26,6 +23,7 @@ class DatedVisitor : public RowVisitor {
   void on_record(const Record& record) final;
   void on_row(const Row& row) final;
   void on_damage(const Damage& damage) override;
+  void on_deleted(const std::string& segment) override;
 
   [[nodiscard]] const Findings& findings() const { return findings_; }
 

@@ -32,9 +32,8 @@ std::string explain_quiet(const Moment& moment) {
 std::string explain_command(const Moment& moment) {
   if (moment.candidates.empty()) {
     if (!moment.last_record) return line("no command", moment.why_none);
-    const bool sound =
-        moment.running || (moment.flaws.damage.empty() && moment.flaws.torn_tails.empty());
-    return sound ? explain_quiet(moment) : line("unknown", "what can be read ends before this");
+    const bool sound = moment.running || !moment.flaws.spoil_the_answer();
+    return sound ? explain_quiet(moment) : line("doing", "unknown");
   }
   if (moment.confirmed) return line("doing", doing(moment.candidates.front()));
   std::string text = line(
@@ -87,7 +86,10 @@ std::string explain_state(const Moment& moment) {
 std::string explain_stop(const Stop& stop, WallTime asked) {
   std::string text;
   if (stop.began)
-    text += line(stop.began > asked ? "next stop" : "stopped", local_text(stop.began));
+    text += line(stop.began > asked ? "next stop"
+                 : stop.brief       ? "braked"
+                                    : "stopped",
+                 local_text(stop.began));
   text += line(stop.began ? "because" : "its stop", stop.why);
   if (stop.at_rest) text += line("at rest", local_text(stop.at_rest));
   for (const DatedText& event : stop.events) {
@@ -113,6 +115,7 @@ std::string explain(const Moment& moment) {
 std::string explain(const Flaws& flaws) {
   std::string text;
   for (const std::string& damage : flaws.damage) text += line("DAMAGED", damage);
+  for (const std::string& what : flaws.unknown) text += line("UNKNOWN", what);
   for (const std::string& tail : flaws.torn_tails) text += line("torn", tail);
   return text;
 }
@@ -126,8 +129,8 @@ std::string explain_absence(std::span<const BootIndex> boots, WallTime time) {
       before = boot.ends();
       how = boot.ending.clean ? ", a clean exit"
             : boot.running    ? ". It is still running, and that time has not come yet"
-            : boot.missing_after
-                ? ", and what came next is missing"
+            : boot.ending.cut_short
+                ? ", and what came next is not here"
                 : ", with no clean exit: it was killed or lost power, unless this is a copy";
     }
     if (boot.begins() > time && (!after || boot.begins() < after)) after = boot.begins();

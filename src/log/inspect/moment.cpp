@@ -1,9 +1,11 @@
 #include "log/inspect/moment.h"
 
 #include <algorithm>
+#include <map>
 #include <utility>
 
 #include "base/try.h"
+#include "log/inspect/lease.h"
 
 namespace leash::log {
 namespace {
@@ -40,7 +42,9 @@ class TickFinder final : public Visitor {
     if (!tick_zero_ || time_ < *tick_zero_) return;
     const Tick tick = (time_ - *tick_zero_) / kTickPeriod;
     if (tick < std::max(anchored_at_, first_tick_.value_or(0)) || tick >= end) return;
-    if (found_.empty() || tick > found_.back() + 2 * kAnchorSlack) found_.push_back(tick);
+    // The later anchor is the one that dates it.
+    if (!found_.empty() && tick <= found_.back() + 2 * kAnchorSlack) found_.pop_back();
+    found_.push_back(tick);
   }
 
   WallTime time_;
@@ -60,7 +64,6 @@ class MomentFinder final : public DatedVisitor {
     moment_.tick = tick;
     moment_.time = time;
     moment_.why_none = "it had just started, and was waiting for its base to be at rest";
-    moment_.stop = Stop{.why = "it had not driven since it started"};
   }
 
   Moment finish(const BootIndex& whole, bool to_the_end) {
@@ -68,52 +71,45 @@ class MomentFinder final : public DatedVisitor {
     moment_.running = whole.running;
     if (moment_.tick >= ticks_run_) moment_.last_record = time_of(ticks_run_);
     if (to_the_end && !settled_ && !whole.ending.clean && whole.missing_after) {
-      on_damage({whole.missing_after->segment, whole.missing_after->what});
+      flaws_.on_damage(*whole.missing_after);
     }
-    if (!moment_.stop && to_the_end) {
+    if (!settled_ && (is_the_stop() || (to_the_end && lease_ && lease_->was_cut()))) settle({});
+    if (!settled_ && to_the_end) {
       moment_.stop = Stop{.why = whole.running ? "it is still running, and has logged no stop yet"
-                                 : whole.missing_after
-                                     ? "the log ends in mid-plan, and what came next is missing"
+                                 : whole.ending.cut_short
+                                     ? "the log ends in mid-plan, and what came next is not here"
                                      : "the log ends in mid-plan: the robot was killed or lost "
-                                       "power, unless this is a copy"};
+                                       "power, unless this is a copy",
+                          .events = std::move(stop_.events),
+                          .more_events = stop_.more_events};
+    }
+    if (moment_.last_record && moment_.candidates.empty() && !whole.running &&
+        !(flaws_.damage.empty() && flaws_.torn_tails.empty())) {
+      flaws_.unknown.emplace_back("what can be read ends before this");
     }
     moment_.flaws = std::move(flaws_);
-    if (moment_.stop && !settled_) hand_over_events();
     return std::move(moment_);
   }
 
  private:
   void on_dated_record(When time, const Record& record) override {
-    if (record.tick() <= moment_.tick) {
-      if (record.has_instruction()) moment_.instruction = record;
-      if (record.has_priority()) moment_.priority = record;
-      if (record.has_pin()) moment_.pin = record;
-      if (record.has_attached()) moment_.attached = record;
-      if (record.has_hindrance()) moment_.hindrance = record;
-      if (record.has_speed_limit()) moment_.speed_limit = record;
-      if (record.has_missed())
-        moment_.why_none = "its computer froze, and the base braked by itself";
-    }
+    note_state(record);
     if (settled_) return;
-    if (record.has_started()) return on_started(time, record.tick());
+    if (record.has_schedule()) on_schedule(record.schedule());
+    if (record.has_started()) return on_started(time, record);
     if (record.has_done()) done_ = true;
     if (record.has_instruction() && record.instruction().id() != 0) done_ = false;
-    if (record.has_brake()) {
-      const bool by_done = done_ && record.brake().reason() == Brake::NEW_INSTRUCTION;
-      cut_by_ = by_done ? "its last task was done" : describe(record.brake().reason());
-    }
-    if (record.has_missed() && !moment_.stop) {
-      moment_.stop =
-          Stop{.began = time, .why = "its computer froze, so the base's watchdog braked"};
-    }
-    if (record.has_rest()) on_rest(time);
     if (record.has_hindrance()) {
       hindered_.reset();
       if (record.hindrance().reason() != Hindrance::NONE)
         hindered_ = {time, describe(record, boot())};
-      if (hindered_) blame(hindered_->what);
     }
-    if (record.has_refusals()) refused_ = describe(record, boot());
+    if (lease_) {
+      lease_->add(record, boot(), done_);
+      if (sets_course(record) && !std::exchange(stopped_, true))
+        stop_.began = time_of(lease_->end());
+      if (record.has_rest() && !stop_.at_rest) stop_.at_rest = time;
+    }
     if (record.has_hindrance() || record.has_attached() || record.has_instruction() ||
         record.has_refusals() || record.has_missed() || record.has_end() || record.has_done() ||
         record.has_pin() || record.has_speed_limit()) {
@@ -121,43 +117,68 @@ class MomentFinder final : public DatedVisitor {
     }
   }
 
-  void on_started(When time, Tick tick) {
-    if (moment_.stop && tick > moment_.tick) {
-      moment_.stop->drove_on = time;
-      return hand_over_events();
+  void note_state(const Record& record) {
+    const auto keep = [&](std::optional<Record>& state, std::string_view name) {
+      if (record.tick() <= moment_.tick) {
+        state = record;
+      } else if (record.has_unlisted_since() && record.unlisted_since() <= moment_.tick) {
+        state.reset();
+        flaws_.unknown.push_back(
+            fmt::format("its disk was out, so changes of its {} were left out", name));
+      }
+    };
+    if (record.has_instruction()) keep(moment_.instruction, "instruction");
+    if (record.has_priority()) keep(moment_.priority, "priority");
+    if (record.has_pin()) keep(moment_.pin, "pin");
+    if (record.has_attached()) keep(moment_.attached, "relay");
+    if (record.has_hindrance()) keep(moment_.hindrance, "hindrance");
+    if (record.has_speed_limit()) keep(moment_.speed_limit, "speed limit");
+    if (record.has_missed() && record.tick() <= moment_.tick) {
+      moment_.why_none = "its computer froze, and the base braked by itself";
     }
-    moment_.stop.reset();
-    cut_by_ = {};
-    unexplained_ = false;
-    refused_.clear();
-    events_.clear();
-    more_events_ = 0;
+  }
+
+  void on_schedule(const Schedule& schedule) {
+    std::erase_if(schedules_,
+                  [&](const auto& old) { return old.second.first_tick() < ticks_run_; });
+    schedules_[schedule.id()] = schedule;
+  }
+
+  // Whether the last lease's end is the stop to tell of.
+  [[nodiscard]] bool is_the_stop() const {
+    return !lease_ || stopped_ || (lease_->end() <= moment_.tick && lease_->end() < ticks_run_);
+  }
+
+  void on_started(When time, const Record& record) {
+    ticks_run_ = std::max(ticks_run_, record.tick());
+    if (record.tick() > moment_.tick && is_the_stop()) return settle(lost_ ? When() : time);
+    forget_lease();
+    const auto schedule = schedules_.find(record.started().schedule());
+    lost_ = schedule == schedules_.end();
+    if (!lost_) lease_.emplace(schedule->second, hindered_ ? hindered_->what : "");
     // A turn ends while its last plans are still on their way.
     if (hindered_) add_event(*hindered_);
   }
 
-  void on_rest(When time) {
-    if (!moment_.stop) {
-      moment_.stop = Stop{.began = time_of(last_leased_tick_ + 1), .why = std::string(cut_by_)};
-      if (cut_by_.empty()) {
-        moment_.stop->why =
-            fmt::format("the lease of frame {} ran out before another plan came", last_frame_);
-        unexplained_ = true;
-        if (hindered_) blame(hindered_->what);
-      }
-    }
-    if (moment_.stop->began && !moment_.stop->at_rest) moment_.stop->at_rest = time;
+  void forget_lease() {
+    lease_.reset();
+    stopped_ = false;
+    stop_ = {.why = "the records of that are lost"};
   }
 
-  // A relay may need some failures to know the cause, so it can come after the stop.
-  void blame(const std::string& cause) {
-    if (std::exchange(unexplained_, false) && moment_.stop) moment_.stop->why += ": " + cause;
+  void settle(When drove_on) {
+    settled_ = true;
+    stop_.drove_on = drove_on;
+    if (lease_) {
+      stop_.why = lease_->why_it_ended(drove_on.has_value());
+      stop_.brief = !stopped_ && drove_on;
+      if (!stopped_) stop_.began = time_of(lease_->end());
+    }
+    moment_.stop = std::move(stop_);
   }
 
   void on_dated_row(When /*time*/, const Row& row) override {
     if (row.confirmed && row.source == Source::kPlan) {
-      last_leased_tick_ = row.tick;
-      last_frame_ = row.schedule->frame();
       const bool is_new = !moment_.plan || moment_.plan->id() != row.schedule->id();
       if (row.tick <= moment_.tick && is_new) moment_.plan = *row.schedule;
     }
@@ -168,9 +189,11 @@ class MomentFinder final : public DatedVisitor {
   }
 
   void on_ticks_run(Tick ticks_run) override {
-    const bool begins_late = !std::exchange(saw_batch_, true) && ticks_run > 0;
-    if (begins_late && moment_.stop && !moment_.stop->began) {
-      moment_.stop->why = "the records of that have been deleted from this log";
+    // The first recap holds the last plan that started, if any has.
+    const auto started = [&](const auto& one) { return one.second.first_tick() < ticks_run; };
+    if (!std::exchange(saw_batch_, true) && !lease_ && !lost_ &&
+        std::ranges::any_of(schedules_, started)) {
+      stop_.why = "the records of that have been deleted from this log";
     }
     ticks_run_ = ticks_run;
   }
@@ -179,58 +202,63 @@ class MomentFinder final : public DatedVisitor {
   void on_damage(const Damage& damage) override {
     flaws_.on_damage(damage);
     if (!damage.records_lost || settled_) return;
-    unexplained_ = false;
-    if (ticks_run_ <= moment_.tick) {
+    const bool before_the_moment = ticks_run_ <= moment_.tick;
+    const bool stop_is_known = !before_the_moment && is_the_stop();
+    if (before_the_moment) {
       moment_ = {.tick = moment_.tick, .time = moment_.time, .why_none = "its records are lost"};
+      hindered_.reset();
     }
-    if (!moment_.stop) moment_.stop = Stop{.why = "the records of that are lost"};
+    if (!stop_is_known) forget_lease();
+    lost_ = true;
     add_event({time_of(ticks_run_), describe(damage)});
+    if (!before_the_moment) settle({});
   }
 
   void on_torn_tail(const std::string& segment, std::uint64_t bytes) override {
     if (!settled_) flaws_.on_torn_tail(segment, bytes);
   }
 
+  void on_deleted(const std::string& segment) override { flaws_.on_deleted(segment); }
+
   void add_event(DatedText event) {
-    if (events_.size() < kMaxEvents) {
-      events_.push_back(std::move(event));
+    if (stop_.events.size() < kMaxEvents) {
+      stop_.events.push_back(std::move(event));
     } else {
-      ++more_events_;
+      ++stop_.more_events;
     }
   }
 
-  void hand_over_events() {
-    settled_ = true;
-    if (!moment_.stop) return;
-    if (!refused_.empty()) blame("the robot " + refused_);
-    if (moment_.stop->drove_on) blame("the next answer was late or lost");
-    moment_.stop->events = std::move(events_);
-    moment_.stop->more_events = more_events_;
-  }
-
-  Moment moment_;  // Until settled, its stop is the latest one, and absent while the robot drives.
+  Moment moment_;
   Flaws flaws_;
-  bool settled_ = false;
+  bool settled_ = false;  // The moment has its stop.
   bool saw_batch_ = false;
   bool done_ = false;  // By the model's word, with no instruction since.
   Tick ticks_run_ = 0;
-  Tick last_leased_tick_ = 0;
-  std::uint64_t last_frame_ = 0;
-  std::string_view cut_by_;
   std::optional<DatedText> hindered_;
-  std::string refused_;       // The last such record since a plan started.
-  bool unexplained_ = false;  // A lease ran out, and no cause is known yet.
-  std::vector<DatedText> events_;
-  std::size_t more_events_ = 0;
+  std::map<std::uint64_t, Schedule> schedules_;  // That may yet start, by id.
+
+  // These four are about the time since the last plan started.
+  std::optional<Lease> lease_;
+  Stop stop_{.why = "it had not driven since it started"};
+  bool stopped_ = false;  // It has come to rest, or frozen.
+  bool lost_ = false;     // Some records are.
 };
 
 }  // namespace
+
+void Flaws::add(const Flaws& more) {
+  for (const auto list : {&Flaws::damage, &Flaws::unknown, &Flaws::torn_tails}) {
+    for (const std::string& one : more.*list) {
+      if (std::ranges::count(this->*list, one) == 0) (this->*list).push_back(one);
+    }
+  }
+}
 
 Result<std::vector<Moment>> find_moments(io::Disk& disk, std::span<const BootIndex> boots,
                                          WallTime time, WallTime now) {
   std::vector<Moment> moments;
   for (const BootIndex& boot : boots) {
-    const std::span<const Segment> segments = boot.covering({time, time + kLookAhead});
+    const std::span<const Segment> segments = boot.covering(disk, {time, time + kLookAhead});
     if (segments.empty() || (boot.running && time > std::max(now, boot.ends().value_or(now))))
       continue;
     const bool to_the_end = &segments.back() == &boot.segments.back();
@@ -247,15 +275,21 @@ Result<std::vector<Moment>> find_moments(io::Disk& disk, std::span<const BootInd
 
 Flaws find_flaws(io::Disk& disk, std::span<const BootIndex> boots, WallTime time) {
   Flaws found;
-  const auto ended = [&](const BootIndex& boot) { return boot.ends() && boot.ends() <= time; };
-  const auto before = std::find_if(boots.rbegin(), boots.rend(), ended);
-  for (auto boot = before == boots.rend() ? boots.begin() : std::prev(before.base());
-       boot != boots.end(); ++boot) {
-    const std::span<const Segment> all = boot->segments;
-    const bool is_later = boot->ends() > time;
-    if (!Reader(disk, found).read(is_later ? all.first(1) : all.last(1)) || is_later) break;
-    if (boot->missing_after) found.on_damage(*boot->missing_after);
+  for (const BootIndex& boot : boots) {
+    // Between two boots, one may have lost its end and the other its beginning.
+    std::span<const Segment> segments = boot.covering(disk, {time, time});
+    if (segments.empty() && boot.ends() <= time && time <= boot.between.to) {
+      segments = std::span(boot.segments).last(1);
+    } else if (segments.empty() && boot.between.from <= time && time <= boot.begins()) {
+      segments = std::span(boot.segments).first(1);
+    }
+    if (const Result<> read = Reader(disk, found).read(segments); !read) {
+      found.unknown.push_back(read.error().message);
+    }
   }
+  const Gaps gaps = gaps_in(boots, {time, time});
+  for (const Damage& damage : gaps.missing) found.on_damage(damage);
+  found.unknown.insert(found.unknown.end(), gaps.unknown.begin(), gaps.unknown.end());
   return found;
 }
 

@@ -15,11 +15,12 @@ struct DatedText {
   std::string what;
 };
 
-// The standstill that the robot was in or braking for, or else its next one.
+// The standstill or the brake that the robot was in, or else its next standstill.
 struct Stop {
   When began;  // The first tick with no lease. Absent if the log does not have it.
   When at_rest;
   When drove_on;
+  bool brief = false;  // It drove on before it was at rest.
   std::string why;
   std::vector<DatedText> events;  // The first few since its last plan started.
   std::size_t more_events = 0;
@@ -37,8 +38,16 @@ struct Flaws : Visitor {
   void on_torn_tail(const std::string& segment, std::uint64_t bytes) override {
     torn_tails.push_back(describe_torn_tail(segment, bytes));
   }
+  void on_deleted(const std::string& segment) override {
+    unknown.push_back(describe_deletion(segment));
+  }
+  // Those that it does not have yet.
+  void add(const Flaws& more);
+  // A torn tail alone holds nothing that was used.
+  [[nodiscard]] bool spoil_the_answer() const { return !damage.empty() || !unknown.empty(); }
 
   std::vector<std::string> damage;
+  std::vector<std::string> unknown;
   std::vector<std::string> torn_tails;
 };
 
@@ -66,7 +75,7 @@ struct Moment {
 // Several if the clock was set back over it.
 Result<std::vector<Moment>> find_moments(io::Disk& disk, std::span<const BootIndex> boots,
                                          WallTime time, WallTime now = WallTime::max());
-// For a time with no moment: between the records on either side of it.
+// For a time with no confirmed moment: of all that should hold it.
 Flaws find_flaws(io::Disk& disk, std::span<const BootIndex> boots, WallTime time);
 
 std::string explain(const Moment& moment);

@@ -16,6 +16,11 @@ class Printer final : public DatedVisitor {
  private:
   void on_dated_record(When time, const Record& record) override {
     in_doubt_ = false;
+    if (record.has_unlisted_since()) {
+      print(time, record.tick(),
+            fmt::format("records like the next were left out from tick {}, as the disk was out",
+                        record.unlisted_since()));
+    }
     if (!record.has_anchor()) print(time, record.tick(), describe(record, boot()));
   }
 
@@ -44,15 +49,25 @@ Result<Findings> show(io::Disk& disk, Window window, std::ostream& out) {
 Result<Findings> follow(io::Disk& disk, const std::function<bool()>& wait, std::ostream& out) {
   Printer printer(disk, out);
   Reader reader(disk, printer);
-  if (const std::vector<Segment> segments = TRY(list_history(disk)); !segments.empty()) {
-    const Ending ending = read_ending(disk, segments.back());
-    if (const When zero = ending.tick_zero) {
-      printer.set_window({.from = *zero + ending.tick * kTickPeriod - kFollowFromBefore});
+  const std::vector<Segment> history = TRY(list_history(disk));
+  std::size_t skipped = history.size();
+  // Just after a seal, the last seconds are in more than one segment.
+  for (std::optional<Tick> from; skipped > 0 && history[skipped - 1].boot == history.back().boot;) {
+    const Segment& segment = history[--skipped];
+    if (const Ending ending = from ? Ending() : read_ending(disk, segment); ending.tick_zero) {
+      from = ending.tick - kFollowFromBefore / kTickPeriod;
+      printer.set_window({.from = *ending.tick_zero + *from * kTickPeriod});
     }
-    TRY(reader.read({&segments.back(), 1}));
+    if (from && read_opening(disk, segment).tick <= from) break;
   }
+  TRY(reader.read_on(history, skipped));
   printer.set_window({});
-  while (out.flush() && wait()) TRY(reader.read_on());
+  for (bool listed = true; out.flush() && wait();) {
+    // A robot makes its folder again if that is taken away.
+    const Result<std::vector<Segment>> now = list_history(disk);
+    if (std::exchange(listed, now.has_value()) && !now) out << now.error().message << "; waiting\n";
+    if (now) TRY(reader.read_on(*now));
+  }
   return printer.findings();
 }
 

@@ -16,7 +16,9 @@ class Verifier final : public DatedVisitor {
         "{}\n  from {} to {}\n  {} records; {} plans drove {} of {} confirmed ticks\n", sums_.title,
         local_text(sums_.from), local_text(sums_.to), sums_.records, sums_.plans, sums_.driven,
         sums_.confirmed);
-    if (!sums_.ended) {
+    if (sums_.cut_short) {
+      out_ << "  how it went on is not in this folder\n";
+    } else if (!sums_.ended) {
       out_ << fmt::format(
           "  no clean exit: it is running, or was killed or lost power. Plans could "
           "have moved it for {} more ticks\n",
@@ -37,6 +39,7 @@ class Verifier final : public DatedVisitor {
     Tick unconfirmed = 0;
     Tick last_tick = -1;
     bool ended = false;
+    bool cut_short = false;
   };
 
   void on_dated_record(When /*time*/, const Record& record) override {
@@ -50,6 +53,7 @@ class Verifier final : public DatedVisitor {
   }
 
   void on_ticks_run(Tick ticks_run) override {
+    sums_.cut_short = false;
     sums_.to = time_of(ticks_run);
     if (!sums_.from) sums_.from = sums_.to;
   }
@@ -64,6 +68,10 @@ class Verifier final : public DatedVisitor {
   void on_torn_tail(const std::string& segment, std::uint64_t bytes) override {
     out_ << describe_torn_tail(segment, bytes) << '\n';
   }
+
+  void on_cut_short() override { sums_.cut_short = true; }
+
+  void on_deleted(const std::string& segment) override { tell(describe_deletion(segment)); }
 
   void tell(const std::string& finding) override { out_ << finding << '\n'; }
 

@@ -128,6 +128,10 @@ std::string describe_torn_tail(const std::string& segment, std::uint64_t bytes) 
                      printable(segment), bytes);
 }
 
+std::string describe_deletion(const std::string& segment) {
+  return fmt::format("{} was deleted, as the oldest, before it could be read", printable(segment));
+}
+
 std::string_view describe(Brake::Reason reason) {
   static const std::map<Brake::Reason, std::string_view> kWords{
       {Brake::LOCAL_STOP, "a local stop"},

@@ -19,6 +19,7 @@ using NamedValues = google::protobuf::RepeatedPtrField<NamedValue>;
 std::string describe(const NamedValues& values);
 std::string describe(const Damage& damage);
 std::string describe_torn_tail(const std::string& segment, std::uint64_t bytes);
+std::string describe_deletion(const std::string& segment);
 std::string_view describe(Brake::Reason reason);
 // Its version and its server.
 std::string describe_model(const Schedule& schedule);

@@ -48,6 +48,49 @@ TEST_F(Afternoon, FollowShowsTheRecentPastAndThenANewBoot) {
               testing::Contains(AllOf(HasSubstr("13:03:00.000"), HasSubstr("0002 of"))).Times(1));
 }
 
+TEST_F(Afternoon, FollowGoesOnWhenTheFolderStartsAgainAndLooksBackOverASeal) {
+  while (rig::files_of(disk).size() < 2) drive.run(2s);
+  drive.shut_down();
+  int waits = 0;
+  const auto wait = [&] {
+    if (++waits > 1) return false;
+    for (const auto& [name, bytes] : rig::files_of(disk)) EXPECT_TRUE(disk.remove(name));
+    rig::Drive(disk, {.boot = 2, .starts = kAfternoon + 1h}).run(3s);
+    return true;
+  };
+  EXPECT_THAT(follow(disk, wait, out).value(), IsEmpty());
+  EXPECT_THAT(lines_of(out).front(), testing::StartsWith("2026-03-09 14:12:5"));
+  EXPECT_THAT(lines_of(out).back(), testing::StartsWith("2026-03-09 15:03:02"));
+}
+
+TEST_F(Afternoon, AWindowNamesTheLossOfASegmentsEnd) {
+  drive.run(35min);
+  const auto [name, bytes] = *std::next(rig::files_of(disk).begin());
+  for (const std::size_t kept : {bytes.size() / 10, std::size_t{0}}) {
+    rig::put(disk, name, bytes.substr(0, kept));
+    EXPECT_THAT(show(disk, {kAfternoon + 15min, kAfternoon + 16min}, out).value(),
+                testing::ElementsAre(HasSubstr("are missing")));
+    EXPECT_THAT(show(disk, {kAfternoon + 33min, kAfternoon + 34min}, out).value(), IsEmpty());
+  }
+}
+
+TEST_F(Afternoon, OnlyAClockThatRanOnRulesCandidatesOut) {
+  const auto rows_with = [](const std::string& kernel_boot) {
+    io::MemoryDisk own;
+    rig::Drive(own, {.boot = 1}).run(10s);
+    rig::Drive(own, {.boot = 2,
+                     .starts = kAfternoon + 10s,
+                     .origin = Instant(1010s),
+                     .kernel_boot = kernel_boot})
+        .run(1s);
+    std::ostringstream rows;
+    EXPECT_THAT(export_csv(own, {}, rows).value(), IsEmpty());
+    return rows.str();
+  };
+  EXPECT_THAT(rows_with("up since noon"), Not(HasSubstr("0001,510,")));
+  EXPECT_THAT(rows_with("after a power cut"), HasSubstr("0001,510,"));
+}
+
 TEST_F(Afternoon, VerifySumsUpEachBootAndNamesDamage) {
   drive.run(20s);
   drive.shut_down();

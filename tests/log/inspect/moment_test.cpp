@@ -1,6 +1,7 @@
 #include "log/inspect/moment.h"
 
 #include "afternoon.h"
+#include "log/inspect/lease.h"
 #include "log/inspect/wall_time.h"
 
 namespace leash::log {
@@ -159,6 +160,125 @@ TEST_F(At, FollowsAClockThatIsSetEitherWay) {
   EXPECT_THAT(answer(1000h + 12min + 45s),
               AllOf(HasSubstr("tick 38250)"), HasSubstr("tick 39750)")));
   EXPECT_THAT(answer(1000h + 31min), HasSubstr("tick 94500)"));
+}
+
+TEST_F(At, FindsTheTimesBetweenTwoStepsInOneSegment) {
+  drive.run(1min);
+  drive.wall_step = 5h;
+  drive.run(1min);
+  drive.wall_step = 0h;
+  drive.run(1min);
+  EXPECT_THAT(answer(5h + 90s), HasSubstr("tick 4500)"));
+  drive.run(25min);
+  EXPECT_THAT(answer(5h + 90s), HasSubstr("tick 4500)"));
+}
+
+TEST_F(At, FindsTheStopBehindAFreezeAtRest) {
+  drive.run(5s);
+  drive.local_stop = true;
+  drive.plan_every = 0;
+  drive.run(25min);
+  drive.freeze(60ms);
+  drive.run(25min);
+  EXPECT_THAT(answer(45min),
+              AllOf(HasSubstr("because      a local stop"), HasSubstr("last frame")));
+}
+
+TEST_F(At, BlamesNothingThatBeganAfterTheLeaseHadEnded) {
+  drive.run(4s);
+  drive.plan_every = 0;
+  while (drive.motors.back().source == guard::Source::kPlan) drive.run(20ms);
+  drive.run(20ms);
+  drive.local_stop = true;
+  drive.run(10s);
+  EXPECT_THAT(answer(8s), HasSubstr("ran out before another plan came\n"));
+}
+
+TEST_F(At, DoesNotBlameTheNextOrdersWait) {
+  drive.run(4s);
+  drive.plan_every = 0;
+  while (drive.motors.back().source == guard::Source::kPlan) drive.run(20ms);
+  drive.instruct("");
+  drive.run(2s);
+  drive.instruct("go on");
+  drive.pilot().set_relay_hindrance(Hindrance::NO_TURN);
+  drive.run(10s);
+  EXPECT_THAT(answer(6s), HasSubstr("plan came, and then the instruction changed\n"));
+}
+
+TEST(Lease, ThatRunsOutJustBeforeTheLastTaskIsDoneEndsForThat) {
+  Schedule schedule;
+  schedule.set_leased_ticks(10);
+  Record parked;
+  parked.mutable_instruction();
+  for (const Tick tick : {9, 10, 20}) {
+    Lease lease(schedule, "it is not this robot's turn");
+    parked.set_tick(tick);
+    lease.add(parked, {}, true);
+    EXPECT_THAT(lease.why_it_ended(true), testing::StartsWith("its last task was done"));
+  }
+}
+
+TEST_F(At, KeepsTheCauseOfALongOutageAndSaysWhatWasLeftOut) {
+  drive.run(4s);
+  disk.set_full(true);
+  for (int i = 0; i < 500; ++i) {
+    drive.pilot().set_priority(Instant(1000s) + drive.tick() * kTickPeriod, 1.0F + float(i % 2));
+    drive.local_stop = i > 400 && i % 2 == 0;
+    drive.run(40ms);
+  }
+  disk.set_full(false);
+  drive.run(6s);
+  EXPECT_THAT(answer(7s),
+              AllOf(HasSubstr("came: the log's disk fails"), Not(HasSubstr("UNKNOWN"))));
+  EXPECT_THAT(answer(19s), AllOf(HasSubstr("changes of its priority were left out"),
+                                 Not(HasSubstr("\n  priority"))));
+}
+
+// The test does one thing at a time, and the motors alone tell which of them ended each lease.
+TEST_F(At, AgreesWithTheMotorsOnWhyEachLeaseEnded) {
+  Random random(7);
+  std::map<Tick, std::string> done_at;
+  for (int i = 0; i < 400; ++i) {
+    drive.plan_every = random.chance(0.3) ? 0 : static_cast<Tick>(3 + random() % 20);
+    drive.run(from_seconds(random.uniform(0.02, 2)));
+    const Duration length = from_seconds(random.chance(0.5) ? 0.02 : random.uniform(0.02, 0.5));
+    if (const std::uint64_t what = random() % 3; what == 0) {
+      done_at[drive.tick()] = "a local stop";
+      drive.local_stop = true;
+      drive.run(length);
+      drive.local_stop = false;
+    } else if (what == 1) {
+      done_at[drive.tick()] = "the instruction changed";
+      drive.instruct(fmt::format("go to bay {}", i));
+    } else {
+      done_at[drive.tick()] = "its computer froze";
+      drive.freeze(length);
+    }
+    drive.run(40ms);
+  }
+  drive.shut_down();
+  const std::vector<BootIndex> boots = index_boots(disk).value();
+  std::map<std::string, int> seen;
+  for (std::size_t i = 1; i < drive.motors.size() && !HasFailure(); ++i) {
+    const guard::Command& last = drive.motors[i - 1];
+    const Tick end = last.tick + 1;
+    const bool renewed =
+        drive.motors[i].tick == end && drive.motors[i].source == guard::Source::kPlan;
+    if (last.source != guard::Source::kPlan || renewed) continue;
+    // A frame's number is its tick. Near the expiry, either may have come first.
+    const bool could_have_run_out = end + 3 >= static_cast<Tick>(last.frame) + 1500ms / kTickPeriod;
+    if (done_at.contains(end) == could_have_run_out) continue;
+    const std::string why = could_have_run_out ? "the lease of frame" : done_at.at(end);
+    const Moment moment = find_moments(disk, boots, kAfternoon + end * kTickPeriod).value().at(0);
+    const Stop stop = moment.stop.value_or(Stop());
+    EXPECT_THAT(stop.why, testing::StartsWith(why)) << explain(moment);
+    EXPECT_EQ(stop.began, kAfternoon + end * kTickPeriod) << explain(moment);
+    ++seen[why];
+    seen["brief"] += stop.brief ? 1 : 0;
+  }
+  EXPECT_THAT(seen,
+              AllOf(testing::SizeIs(5), testing::Each(testing::Pair(testing::_, testing::Ge(3)))));
 }
 
 TEST(Times, AreReadAsPeopleWriteThem) {

@@ -80,6 +80,85 @@ TEST_F(LogAt, AQuickRestartIsNotBlamedOnTheClock) {
   EXPECT_TRUE(std::is_sorted(times.begin() + 1, times.end()));
 }
 
+TEST_F(LogAt, APrintedTimeNamesItsOwnTick) {
+  start += 700us;
+  boot(0s).run(5s);
+  robot->shut_down();
+  EXPECT_THAT(at(2s), HasSubstr("tick 100)"));
+}
+
+TEST_F(LogAt, ABootThatLeftNothingDoublesNoTime) {
+  boot(0s).plan_every = 0;
+  robot->run(2s);
+  rig::put(*disk, segment_name(2, BootId{++boots}), "");
+  boot(10s).run(10s);
+  robot->shut_down();
+  EXPECT_THAT(at(15s),
+              AllOf(HasSubstr("driving at"), Not(HasSubstr("0001, tick")), HasSubstr("exit 0")));
+}
+
+TEST_F(LogAt, ABootThatWasWipedIsNotTakenForRest) {
+  boot(0s).plan_every = 0;
+  robot->run(2s);
+  boot(10s).run(10s);
+  boot(5min).run(1s);
+  robot.reset();
+  std::filesystem::resize_file(segment(2, 2), 0);
+  for (const Duration asked : {15s, 100s}) {
+    EXPECT_THAT(at(asked), AllOf(HasSubstr("0002 are missing"), HasSubstr("exit 1")));
+  }
+}
+
+TEST_F(LogAt, AnArchiveKnowsNothingAfterItsEnd) {
+  boot(0s).run(10s);
+  robot.reset();
+  rig::put(*disk, "manifest.txt", "0000000000000001 1 1\n");
+  EXPECT_THAT(at(9s), AllOf(HasSubstr("driving at"), HasSubstr("exit 0")));
+  for (const Duration asked : {10'100ms, 12'000ms, 600'000ms}) {
+    EXPECT_THAT(at(asked),
+                AllOf(HasSubstr("has not reached this archive"), Not(HasSubstr("one of")),
+                      Not(HasSubstr("standing")), Not(HasSubstr("killed")), HasSubstr("exit 1")));
+  }
+  const std::string folder = scratch.path();
+  EXPECT_THAT(test::run("log verify " + folder), HasSubstr("is intact\nexit 0"));
+  EXPECT_THAT(test::run("log show " + folder),
+              AllOf(Not(HasSubstr("unconfirmed")), HasSubstr("exit 0")));
+  EXPECT_THAT(test::run(fmt::format("log show {} --to {}", folder, utc_text(start + 1min))),
+              HasSubstr("exit 1"));
+}
+
+TEST_F(LogAt, AShorterCopyHidesNothing) {
+  boot(0s).run(2s);
+  const std::string shorter = rig::files_of(*disk).begin()->second;
+  robot->run(20s);
+  robot->shut_down();
+  rig::put(*disk, segment_name(1, BootId{1}, "copy"), shorter);
+  EXPECT_THAT(at(15s), AllOf(HasSubstr("driving at"), HasSubstr("exit 0")));
+}
+
+TEST_F(LogAt, AWholeArchiveIsCheckedBesideWhatIsNoLog) {
+  boot(0s).run(5s);
+  robot->shut_down();
+  const rig::ScratchFolder archive;
+  std::filesystem::create_directory_symlink(scratch.path(), archive.path() / "picker-1");
+  for (const char* folder : {"lost+found", "picker-2"})
+    std::filesystem::create_directory(archive.path() / folder);
+  for (const char* file : {"keyring.toml.revoked", "picker-2/incoming.part"})
+    std::ofstream(archive.path() / file) << "?";
+  const std::string all = archive.path();
+  EXPECT_THAT(test::run("log verify " + all + "/*"),
+              AllOf(HasSubstr("picker-1 is intact"), HasSubstr("exit 0")));
+  EXPECT_THAT(test::run("log verify " + all + "/*.revoked"), HasSubstr("exit 2"));
+
+  // The audit follows the link, and takes a second folder with the same segment for the same log.
+  const std::string alone = test::run("audit --json " + scratch.path().string());
+  EXPECT_EQ(test::run("audit --json " + all), alone);
+  std::filesystem::copy(scratch.path(), archive.path() / "copy");
+  EXPECT_EQ(test::run("audit --json " + all), alone);
+  std::filesystem::create_directory_symlink(all + "/gone", archive.path() / "picker-3");
+  EXPECT_THAT(test::run("audit " + all), AllOf(HasSubstr("picker-3"), HasSubstr("exit 2")));
+}
+
 TEST_F(LogAt, DamageIsNamedWhereverItFalls) {
   for (const Duration after : {0min, 10min, 20min, 30min, 40min, 50min}) {
     boot(after).run(20s);

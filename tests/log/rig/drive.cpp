@@ -11,7 +11,7 @@ Drive::Drive(io::Disk& disk, DriveOptions options)
                 .boot = BootId{options_.boot},
                 .limits = {.expire_after = options_.expire_after},
                 .grid = {options_.origin}},
-      writer_(disk),
+      writer_(disk, options_.kernel_boot),
       guard_(settings_.limits, settings_.grid),
       pilot_(settings_, *this),
       now_(settings_.grid.origin) {

@@ -21,6 +21,7 @@ struct DriveOptions {
   WallTime starts = kAfternoon;
   Instant origin{1000s};  // Of its ticks, on the robot's own clock.
   std::string model_version = "policy-7";
+  std::string kernel_boot = "up since noon";
 };
 
 class Drive final : private robot::PilotPorts {

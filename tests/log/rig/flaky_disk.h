@@ -41,11 +41,13 @@ class FlakyDisk : public io::Disk {
   Result<std::vector<io::FileInfo>> list() override { return memory.list(); }
   Result<std::string> read(const std::string& name, std::uint64_t offset,
                            std::size_t bytes) override {
+    if (name == unreadable) return leash::fail("cannot read {}: a bad sector", name);
     return memory.read(name, offset, bytes);
   }
   Result<std::uint64_t> free_bytes() override { return memory.free_bytes(); }
 
   io::MemoryDisk memory;
+  std::string unreadable;  // A file's name.
 
  private:
   class FlakyFile final : public io::File {

@@ -1,0 +1,19 @@
+# A running robot did not resend what its archive had lost
+
+**Found by** a model testing the logs.
+
+**How it showed.** After the archive's disk was replaced, a robot with `keep_days` sent its new segments and none of
+its old ones. A zeroed copy of the right size stood too, until the robot's own was due to go.
+
+**Cause.** The robot remembered what it had copied, and never doubted that.
+
+**Fix.** Whenever it calls anyway, it has the archive confirm by SHA-256 the newest that it copied and four others in
+turn. One loss makes it warn and offer everything again, oldest first. Readers also accept a manifest in which an
+older robot's late copies follow newer boots.
+
+**Test.** `RunningRobot.SendsAllAgainToAnArchiveThatHasLostItsDisk`,
+`RunningRobot.FindsACopyThatWasZeroedLongBeforeItsOwnIsDue` and
+`Lifetime.BootsThatWereSentLateMayStillBeDeletedFirst`.
+
+**Cost.** Each side reads five more segments every ten minutes, about 1 MB for an everyday robot. A lost disk shows at
+the next seal, and one bad file within a week, in a month of segments.

@@ -1,0 +1,3 @@
+# A brake that did not reach rest had no cause
+
+It is one bug with [eased-stop-wrong-cause](eased-stop-wrong-cause.md), which tells of all three.

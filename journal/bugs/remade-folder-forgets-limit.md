@@ -1,0 +1,3 @@
+# A remade log folder forgot the speed limit
+
+It is one bug with [restraints-lost-with-log-folder](restraints-lost-with-log-folder.md).

@@ -1,0 +1,3 @@
+# A finished route's stop was blamed on the next order
+
+It is one bug with [eased-stop-wrong-cause](eased-stop-wrong-cause.md), which tells of all three.

@@ -1,0 +1,93 @@
+#include "log/inspect/lease.h"
+
+#include <algorithm>
+#include <array>
+#include <utility>
+
+#include "log/inspect/words.h"
+
+namespace leash::log {
+namespace {
+
+constexpr Tick kFoundOutWithin = 10s / kTickPeriod;
+// An answer that comes by then was on its way.
+constexpr Tick kJustAfter = 500ms / kTickPeriod;
+
+// These show only after a silence or some failures. The others are logged as they begin.
+bool is_found_out_late(Hindrance::Reason reason) {
+  constexpr std::array kLate{
+      Hindrance::CAMERA_SILENT,    Hindrance::LOG_FAILED,    Hindrance::LOG_STALLED,
+      Hindrance::NO_RELAY,         Hindrance::NO_SERVERS,    Hindrance::NO_TURN,
+      Hindrance::BASE_NOT_AT_REST, Hindrance::COMMANDS_LATE, Hindrance::TOO_LATE,
+      Hindrance::OVER_LIMITS,      Hindrance::MODEL_FAILS,   Hindrance::NO_PLANS};
+  return std::ranges::count(kLate, reason) > 0;
+}
+
+std::string words_for(Brake::Reason reason, bool done) {
+  return std::string(done && reason == Brake::NEW_INSTRUCTION ? "its last task was done"
+                                                              : describe(reason));
+}
+
+}  // namespace
+
+Lease::Lease(const Schedule& schedule, std::string hindrance)
+    : first_(schedule.first_tick()),
+      end_(first_ + schedule.leased_ticks()),
+      frame_(schedule.frame()),
+      hindrance_(std::move(hindrance)) {}
+
+void Lease::add(const Record& record, const Boot& boot, bool done) {
+  if (record.has_brake() || record.has_missed()) {
+    const Tick struck = record.tick() - (record.missed().sent_late() ? 1 : 0);
+    if (std::exchange(left_course_, true) || struck >= end_) return;
+    end_ = record.tick();
+    cut_by_ = record.has_missed() ? "its computer froze, so the base's watchdog braked"
+                                  : words_for(record.brake().reason(), done);
+  }
+  if (record.has_hindrance()) add_hindrance(record);
+  if (record.has_instruction() && record.instruction().chained() == 0)
+    add_instruction(record, done);
+  // Those that are written with its start were refused before it.
+  if (record.has_refusals() && record.tick() > first_ + 1 && !afterwards_) {
+    refused_ = "the robot " + describe(record, boot);
+  }
+}
+
+void Lease::add_hindrance(const Record& record) {
+  const Hindrance::Reason reason = record.hindrance().reason();
+  if (record.tick() <= end_) {
+    hindrance_ = reason == Hindrance::NONE ? "" : describe(reason);
+  } else if (reason != Hindrance::NONE && !afterwards_) {
+    if (!is_found_out_late(reason) || record.tick() > end_ + kFoundOutWithin) {
+      afterwards_.emplace();
+    } else if (hindrance_.empty()) {
+      hindrance_ = describe(reason);
+    }
+  }
+}
+
+void Lease::add_instruction(const Record& record, bool done) {
+  const std::string what = words_for(Brake::NEW_INSTRUCTION, done);
+  if (record.tick() < end_) {
+    if (recalled_by_.empty()) recalled_by_ = what;
+  } else if (!afterwards_) {
+    afterwards_ = ", and then " + what;
+    done_just_after_ = done && record.tick() <= end_ + kJustAfter;
+  }
+}
+
+std::string Lease::why_it_ended(bool drove_on) const {
+  if (was_cut()) return cut_by_;
+  if (!recalled_by_.empty()) return recalled_by_;
+  if (done_just_after_) {
+    return fmt::format("its last task was done, by the answer that followed the lease of frame {}",
+                       frame_);
+  }
+  const std::string ran_out =
+      fmt::format("the lease of frame {} ran out before another plan came", frame_);
+  if (!hindrance_.empty()) return ran_out + ": " + hindrance_;
+  if (!refused_.empty()) return ran_out + ": " + refused_;
+  return ran_out + afterwards_.value_or(drove_on ? ": the next answer was late or lost" : "");
+}
+
+}  // namespace leash::log

@@ -1,0 +1,47 @@
+// What can be learnt of one segment without a replay.
+#pragma once
+
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "base/time.h"
+#include "log/recap.h"
+#include "log/segment.h"
+
+namespace leash::log {
+
+struct Opening {
+  std::optional<Tick> tick;  // Absent if the first block is unreadable.
+  // When the last plan before it started, and when the course that is in force was set.
+  std::optional<Tick> last_start;
+  Tick course_set = 0;
+  std::optional<WallTime> tick_zero;  // By the first Anchor that is left.
+  Duration tick_origin{};             // On the robot's clock.
+  std::string robot;                  // Empty if it is unreadable.
+  Recap recap;                        // Without its records.
+};
+
+// Reads the first blocks only, unless they are damaged.
+Opening read_opening(io::Disk& disk, const Segment& segment);
+
+struct Ending {
+  Tick tick = 0;  // The last `ticks_run`.
+  std::optional<WallTime> tick_zero;
+  bool clean = false;  // It holds an End.
+  bool at_rest = false;
+  bool torn = false;
+  bool cut_short = false;  // Its end is known to be lost.
+  Summary summary;
+};
+
+// Reads the whole segment.
+Ending read_ending(io::Disk& disk, Segment segment);
+
+// From `next`, the opening of the next segment, or else by reading the whole of this one.
+Summary read_summary(io::Disk& disk, const Segment& segment, const Opening& next);
+
+// As far as its last intact block. Reads only the end of the first file.
+Extent read_extent(io::Disk& disk, const Segment& segment);
+
+}  // namespace leash::log
