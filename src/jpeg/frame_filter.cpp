@@ -4,51 +4,58 @@
 #include <bitset>
 #include <cstdint>
 
-#include "jpeg/picture.h"
-
 namespace leash::jpeg {
 namespace {
 
 // Drivers fill a few buffers in turn.
 constexpr std::size_t kFramesKept = 8;
-constexpr std::size_t kEndBytes = 256;
+constexpr std::size_t kRunBytes = 256;
 
 // Flat parts of two pictures are coded alike, in a few bytes over and over. Detail is not.
 bool has_detail(std::string_view data) {
   std::bitset<256> seen;
   for (const char byte : data) seen.set(static_cast<std::uint8_t>(byte));
-  return seen.count() > kEndBytes / 4;
+  return seen.count() > kRunBytes / 4;
 }
 
 }  // namespace
 
-bool FrameFilter::ends_in(const Earlier& earlier, std::size_t offset, std::string_view data) {
+bool FrameFilter::holds_part_of(const Earlier& earlier, std::size_t offset, std::string_view data) {
   const std::size_t begin = std::max(offset, earlier.offset);
-  const std::size_t end = offset + data.size();
-  if (end < begin + kEndBytes || end > earlier.offset + earlier.data.size()) return false;
-  const std::string_view mine = data.substr(begin - offset);
-  const auto theirs = std::string_view(earlier.data).substr(begin - earlier.offset, mine.size());
-  const std::string_view ending = mine.substr(mine.size() - kEndBytes);
-  if (!theirs.ends_with(ending) || !has_detail(ending) || mine == theirs) return false;
-  // A rendered scene may change in one spot, and leave every later byte in its place.
-  std::size_t changed = 0;
-  for (std::size_t i = 0; i < mine.size(); ++i) changed += mine[i] != theirs[i] ? 1 : 0;
-  return changed > kEndBytes;
+  const std::size_t end = std::min(offset + data.size(), earlier.offset + earlier.data.size());
+  if (end <= begin) return false;
+  std::string_view mine = data.substr(begin - offset, end - begin);
+  const auto theirs = std::string_view(earlier.data).substr(begin - earlier.offset);
+  for (; mine.size() >= kRunBytes; mine.remove_suffix(kRunBytes / 2)) {
+    const std::size_t at = mine.size() - kRunBytes;
+    const std::string_view run = mine.substr(at);
+    if (run != theirs.substr(at, kRunBytes) || !has_detail(run)) continue;
+    // A rendered scene may stand still, or change in one spot and leave later bytes in their place.
+    std::size_t changed = 0;
+    for (std::size_t i = 0; i < at; ++i) changed += mine[i] != theirs[i] ? 1 : 0;
+    return changed > kRunBytes;
+  }
+  return false;
 }
 
 Result<> FrameFilter::clean(std::string& frame) {
-  const Result<std::optional<Picture>> found = examine(frame, Effort::kCountIfPadded);
+  const Result<std::optional<Picture>> found = examine(frame, effort_);
   if (!found) return tl::unexpected(found.error());
   if (!*found) return {};
   const Picture& picture = **found;
   const auto offset = static_cast<std::size_t>(picture.data.data() - frame.data());
-  for (const Earlier& earlier : earlier_) {
-    if (ends_in(earlier, offset, picture.data)) {
-      return fail("the image is no whole JPEG: it ends in the bytes of an earlier frame");
-    }
-  }
+  const auto is_the_same = [&](const Earlier& one) {
+    return one.was_taken && one.data == picture.data;
+  };
+  const auto is_spliced = [&](const Earlier& one) {
+    return holds_part_of(one, offset, picture.data);
+  };
+  const bool is_taken =
+      std::ranges::any_of(earlier_, is_the_same) || std::ranges::none_of(earlier_, is_spliced);
+  // A refused frame counts too, so that a chance likeness to an old one ends.
   if (earlier_.size() == kFramesKept) earlier_.pop_front();
-  earlier_.push_back({offset, std::string(picture.data)});
+  earlier_.push_back({offset, std::string(picture.data), is_taken});
+  if (!is_taken) return fail("the image is no whole JPEG: it holds the bytes of an earlier frame");
   frame = picture.file();
   return {};
 }

@@ -7,12 +7,17 @@
 #include <string_view>
 
 #include "base/result.h"
+#include "jpeg/picture.h"
 
 namespace leash::jpeg {
 
 class FrameFilter {
  public:
-  // Cuts the padding off `frame`. Fails for one that is plainly damaged, or that ends in an earlier
+  FrameFilter() = default;
+  // Where frames are kept for later, a hole must not be left for the server to find.
+  explicit FrameFilter(Effort effort) : effort_(effort) {}
+
+  // Cuts the padding off `frame`. Fails for one that is plainly damaged, or that holds an earlier
   // frame's bytes, which only the robot can know. Bytes that are no JPEG are left as they are.
   Result<> clean(std::string& frame);
 
@@ -21,11 +26,13 @@ class FrameFilter {
   struct Earlier {
     std::size_t offset;
     std::string data;
+    bool was_taken;
   };
 
-  [[nodiscard]] static bool ends_in(const Earlier& earlier, std::size_t offset,
-                                    std::string_view data);
+  [[nodiscard]] static bool holds_part_of(const Earlier& earlier, std::size_t offset,
+                                          std::string_view data);
 
+  Effort effort_ = Effort::kCountIfPadded;
   std::deque<Earlier> earlier_;
 };
 

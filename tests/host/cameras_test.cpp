@@ -11,20 +11,23 @@ struct Lens {
   std::string name;
   Duration first;
   Duration period;
+  Duration lag{};  // Until an image is delivered.
 };
 
 // For each frame after the first second: how old its oldest image is when it is complete.
 std::vector<Duration> ages_with(const std::vector<Lens>& lenses) {
-  std::multimap<Duration, std::string> shots;
+  std::multimap<Duration, std::pair<std::string, Duration>> shots;
   std::vector<std::string> others;
-  for (const auto& [name, first, period] : lenses) {
+  for (const auto& [name, first, period, lag] : lenses) {
     if (!name.empty()) others.push_back(name);
-    for (Duration at = first; at < 3s; at += period) shots.emplace(at, name);
+    for (Duration at = first; at < 3s; at += period) shots.emplace(at + lag, std::pair(name, at));
   }
   Cameras cameras(others);
   std::vector<Duration> ages;
-  for (const auto& [at, name] : shots) {
-    const auto frame = cameras.add(name, Instant(at), std::to_string(at.count()), {});
+  for (const auto& [at, shot] : shots) {
+    const auto& [name, captured] = shot;
+    const auto frame =
+        cameras.add(Instant(at), name, Instant(captured), std::to_string(captured.count()), {});
     if (!frame || at < 1s) continue;
     std::int64_t oldest = std::stoll(std::string(frame->image));
     for (const robot::View& view : frame->views) {
@@ -51,6 +54,23 @@ TEST(Cameras, ThoseThatFireTogetherArePairedSoWhicheverStartedFirst) {
 
 TEST(Cameras, ThoseThatAlternateGiveOneFrameAPeriod) {
   EXPECT_THAT(ages_with({{"", 0ms, 50ms}, {"wrist", 25ms, 50ms}}), AllOf(SizeIs(40), Each(25ms)));
+}
+
+TEST(Cameras, NoFrameWaitsInVainForOneThatDeliversLate) {
+  EXPECT_THAT(ages_with({{"", 0ms, 50ms, 5ms}, {"wrist", 0ms, 50ms, 60ms}}),
+              AllOf(SizeIs(testing::Ge(40)), Each(60ms)));
+}
+
+TEST(Cameras, AnImageThatComesAgainMakesNoFrame) {
+  Cameras one({});
+  EXPECT_TRUE(one.add(Instant(1s), "", Instant(1s), "a", {}));
+  EXPECT_FALSE(one.add(Instant(2s), "", Instant(1s), "a", {}));
+  EXPECT_TRUE(one.add(Instant(2s), "", Instant(2s), "b", {}));
+  Cameras two({"wrist"});
+  EXPECT_FALSE(two.add(Instant(1s), "", Instant(1s), "a", {}));
+  EXPECT_TRUE(two.add(Instant(1s), "wrist", Instant(1s), "a", {}));
+  EXPECT_FALSE(two.add(Instant(2s), "", Instant(1s), "a", {}));
+  EXPECT_FALSE(two.add(Instant(2s), "wrist", Instant(2s), "b", {}));
 }
 
 TEST(Cameras, TheSlowestSetsTheRateAndTheFastestTheAge) {

@@ -41,6 +41,23 @@ TEST(Tasks, ARouteEndsBeforeAWaypointThatWasRefused) {
   }
 }
 
+// A grey JPEG whose data is one block, of a picture with sides of so many pixels.
+std::string one_block_of(char side) {
+  using namespace std::string_literals;
+  return "\xff\xd8\xff\xc0\0\x0b\x08\0"s + side + '\0' + side +
+         "\x01\x01\x11\0\xff\xda\0\x08\x01\x01\0\0\x3f\0\x2b\xff\xd9"s;
+}
+
+TEST(Tasks, OnlyAWholeGoalImageIsTaken) {
+  Tasks tasks;
+  EXPECT_TRUE(tasks.replace({TaskId{1}, "a", one_block_of(8)}));
+  EXPECT_FALSE(tasks.replace({TaskId{2}, "a", one_block_of(64)}));
+  EXPECT_THAT(tasks.status(TaskId{2}).reason, HasSubstr("no whole JPEG"));
+  for (const std::string& other : {std::string("\x89PNG"), one_block_of(8).substr(0, 9)}) {
+    EXPECT_THAT(tasks.replace({TaskId{3}, "a", other}).error().message, HasSubstr("is no JPEG"));
+  }
+}
+
 TEST(Tasks, EachEndsOnceAndOnlyWhatDisplacesTheCurrentOneCutsItsPlan) {
   std::vector<std::pair<int, TaskState>> ends;
   Tasks tasks([&](const TaskStatus& status) {

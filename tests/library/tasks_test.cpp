@@ -5,6 +5,7 @@
 #include <thread>
 
 #include "leash/robot.h"
+#include "models/images/photographs.h"
 #include "site/program.h"
 
 namespace leash {
@@ -200,14 +201,14 @@ TEST_F(TaskTest, AHoldIsNoFaultDrawsNoServerAndHidesNoFault) {
 TEST_F(TaskTest, TheModelSeesEachCameraAndTheGoalAndASilentCameraHalts) {
   wrist_works = true;
   start("cameras = ['wrist']\n");
-  robot->set_task({"to this shelf", "a shelf"});
+  robot->set_task({"to this shelf", models::photograph()});
   ASSERT_TRUE(drives());
   const wire::Observation seen = site.seen().all().back();
   EXPECT_THAT(seen.images(), ElementsAre("a picture"));
   ASSERT_EQ(seen.views_size(), 1);
   EXPECT_EQ(seen.views(0).camera(), "wrist");
   EXPECT_EQ(seen.views(0).image(), "a gripper");
-  EXPECT_EQ(seen.goal(), "a shelf");
+  EXPECT_TRUE(seen.goal() == models::photograph());
 
   ASSERT_TRUE(answered(robot->set_task({"anywhere"})));
   EXPECT_EQ(site.seen().all().back().goal(), "");
@@ -237,6 +238,14 @@ TEST_F(TaskTest, BadOrdersAreNamedAndChangeNothingElse) {
     EXPECT_TRUE(warned(words)) << words;
   }
   EXPECT_TRUE(drives());
+}
+
+TEST_F(TaskTest, ATinyPriorityIsNotTakenForNone) {
+  start();
+  robot->set_task({"go", "", 1e-50});
+  ASSERT_TRUE(drives());
+  EXPECT_THAT(end().last(log::Record::kPriority).priority().weight(),
+              AllOf(testing::Gt(0), testing::Lt(1e-6)));
 }
 
 TEST_F(TaskTest, BadKeysAreRefused) {

@@ -19,17 +19,19 @@ bool Cameras::has(std::string_view camera) const {
   return std::ranges::count(cameras_, camera, &Camera::name) > 0;
 }
 
-std::optional<Cameras::Frame> Cameras::add(std::string_view camera, Instant captured,
+std::optional<Cameras::Frame> Cameras::add(Instant now, std::string_view camera, Instant captured,
                                            std::string_view jpeg, std::span<const float> state) {
-  if (cameras_.size() == 1) return Frame{captured, captured, jpeg, state};
   Camera& source = *std::ranges::find(cameras_, camera, &Camera::name);
+  if (source.seen && captured <= source.captured) return std::nullopt;
   if (std::exchange(source.seen, true)) source.period = captured - source.captured;
   source.captured = captured;
+  if (cameras_.size() == 1) return Frame{captured, captured, jpeg, state};
+  source.arrived = now;
   source.jpeg = jpeg;
   source.is_new = true;
   if (camera.empty()) state_.assign(state.begin(), state.end());
   if (!std::ranges::all_of(cameras_, &Camera::is_new)) return std::nullopt;
-  if (worth_waiting() && ++waits_ < cameras_.size()) return std::nullopt;
+  if (worth_waiting(now) && ++waits_ < cameras_.size()) return std::nullopt;
 
   waits_ = 0;
   const Camera& main = cameras_.front();
@@ -53,17 +55,19 @@ std::string Cameras::name_those_behind(Instant time) const {
 }
 
 // Cameras that fire together would otherwise stay paired a whole period apart, if they once were.
-bool Cameras::worth_waiting() const {
-  std::vector<std::pair<Instant, Duration>> times;
-  times.reserve(cameras_.size());
-  for (const Camera& one : cameras_) times.emplace_back(one.captured, one.period);
-  std::ranges::sort(times);
-  const Instant newest = times.back().first;
-  // The spread, if each of the oldest cameras in turn gave its next image.
-  Instant latest = newest;
-  for (std::size_t i = 0; i + 1 < times.size() && times[i].second > 0ms; ++i) {
-    latest = std::max(latest, times[i].first + times[i].second);
-    if (latest - times[i + 1].first + kLeastGain < newest - times.front().first) return true;
+bool Cameras::worth_waiting(Instant now) const {
+  std::vector<const Camera*> by_age;
+  by_age.reserve(cameras_.size());
+  for (const Camera& one : cameras_) by_age.push_back(&one);
+  std::ranges::stable_sort(by_age, {}, &Camera::captured);
+  // The frame's age as it leaves, if each of the oldest cameras in turn gave its next image.
+  Instant leaves = now;
+  Instant oldest_next = kNever;
+  for (std::size_t i = 0; i + 1 < by_age.size() && by_age[i]->period > 0ms; ++i) {
+    leaves = std::max(leaves, by_age[i]->arrived + by_age[i]->period);
+    oldest_next = std::min(oldest_next, by_age[i]->captured + by_age[i]->period);
+    const Duration age = leaves - std::min(oldest_next, by_age[i + 1]->captured);
+    if (age + kLeastGain < now - by_age.front()->captured) return true;
   }
   return false;
 }

@@ -30,9 +30,10 @@ class Cameras {
 
   [[nodiscard]] bool has(std::string_view camera) const;
   // A frame, once each camera has given a new image, unless one more would bring them closer in
-  // time. `state` goes with the main camera's.
-  std::optional<Frame> add(std::string_view camera, Instant captured, std::string_view jpeg,
-                           std::span<const float> state);
+  // time. `state` goes with the main camera's. An image that is no newer than its camera's last is
+  // dropped.
+  std::optional<Frame> add(Instant now, std::string_view camera, Instant captured,
+                           std::string_view jpeg, std::span<const float> state);
   // Names those with no image since `time`, for the operator. Empty if there is only one camera.
   [[nodiscard]] std::string name_those_behind(Instant time) const;
 
@@ -41,12 +42,13 @@ class Cameras {
     std::string name;
     std::string jpeg;
     Instant captured;
+    Instant arrived;
     Duration period{};
     bool seen = false;
     bool is_new = false;
   };
 
-  [[nodiscard]] bool worth_waiting() const;
+  [[nodiscard]] bool worth_waiting(Instant now) const;
 
   std::vector<Camera> cameras_;  // The main one first.
   std::vector<float> state_;

@@ -8,7 +8,8 @@ namespace {
 
 constexpr Duration kFirstFrameWait = 200ms;
 constexpr Duration kSilenceWorthAWord = 2s;
-constexpr double kHeaviest = 1e9;  // Over any key's weight, and within a float.
+constexpr double kLightest = 1e-9;  // Within a float, where 0 would ask for the key's whole weight.
+constexpr double kHeaviest = 1e9;   // Over any key's weight, and within a float.
 
 }  // namespace
 
@@ -50,7 +51,7 @@ void Control::enter(const Event& event) {
 
 FrameNumber Control::add_frame(Instant captured, std::string_view jpeg,
                                std::span<const float> state) {
-  if (const auto frame = cameras_.add({}, captured, jpeg, state)) take_frame(*frame);
+  add_image({}, captured, jpeg, state);
   return FrameNumber{frames_};
 }
 
@@ -59,9 +60,15 @@ void Control::add_view(std::string_view camera, Instant captured, std::string_vi
     return warn(fmt::format("dropped an image from {:?}, which is not among the config's `cameras`",
                             camera));
   }
-  // One from the future would pass, since a frame has the time of its oldest image.
-  if (captured > board_.now()) return check_age(board_.now() - captured);
-  if (const auto frame = cameras_.add(camera, captured, jpeg, {})) take_frame(*frame);
+  add_image(camera, captured, jpeg, {});
+}
+
+// An image from the future, or one that comes again, gets no number and leaves no trace.
+void Control::add_image(std::string_view camera, Instant captured, std::string_view jpeg,
+                        std::span<const float> state) {
+  const Instant now = board_.now();
+  if (captured > now) return check_age(now - captured);
+  if (const auto frame = cameras_.add(now, camera, captured, jpeg, state)) take_frame(*frame);
 }
 
 void Control::take_frame(const Cameras::Frame& frame) {
@@ -70,19 +77,23 @@ void Control::take_frame(const Cameras::Frame& frame) {
     early_capture_ = frame.captured;
     if (frames_ < robot::starting_frame(boot_)) return;
   }
+  bool is_history = false;
   enter([&](Instant now, robot::Robot& robot) {
-    if (frame.main_captured > now) return check_age(now - frame.main_captured);
     const std::vector<std::string_view> past = past_images_.before(frame.main_captured);
     const robot::CameraFrame whole{number,      frame.captured, frame.image,
                                    frame.state, past,           frame.views};
     const Result<bool> sent = robot.on_frame(now, whole);
     if (!sent) warn(sent.error().message);
     check_age(now - frame.captured);
+    // An image that is too large must not take later frames over the limit with it.
+    std::size_t past_bytes = 0;
+    for (const std::string_view image : past) past_bytes += image.size();
+    is_history = sent.has_value() || frame.image.size() <= 2 * past_bytes;
     if (!options_.keep_image) return;
     sent_images_.forget_before(now - options_.limits.accept_within);
     if (sent.value_or(false)) sent_images_.add(whole, robot.pilot());
   });
-  past_images_.add(frame.main_captured, frame.image);
+  if (is_history) past_images_.add(frame.main_captured, frame.image);
 }
 
 void Control::follow_tasks() {
@@ -115,8 +126,9 @@ void Control::tell_pilot(Instant now) {
     if (recent_tasks_.size() > Tasks::kMaxQueued) recent_tasks_.erase(recent_tasks_.begin());
     recent_tasks_[pilot.instruction()] = task.id;
   }
-  const double weight = std::min(task.priority > 0 ? task.priority : options_.priority, kHeaviest);
-  pilot.set_priority(now, static_cast<float>(weight));
+  const double weight = task.priority > 0 ? task.priority : options_.priority;
+  pilot.set_priority(now,
+                     weight > 0 ? static_cast<float>(std::clamp(weight, kLightest, kHeaviest)) : 0);
 }
 
 void Control::pass_on_answer(Instant now) {

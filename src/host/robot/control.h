@@ -89,6 +89,8 @@ class Control final : public wire::Node, private robot::PilotPorts {
   template <typename Event>
   void enter(const Event& event);
   void start();
+  void add_image(std::string_view camera, Instant captured, std::string_view jpeg,
+                 std::span<const float> state);
   void take_frame(const Cameras::Frame& frame);
   void tell_pilot(Instant now);
   void pass_on_answer(Instant now);

@@ -20,7 +20,8 @@ DeployedRobot::DeployedRobot(io::Loop& loop, const RobotConfig& config, MotorBas
       base_(loop.clock(), base, config.odometry, restraints_, how_to_.clear_fault),
       host_(loop, network_, *disk_, base_, with_hooks(config.options), voice.warn),
       keeper_(*disk_, host_.boot(), config.keeper, membership_.key, voice.warn) {
-  filters_.try_emplace("");
+  const bool keeps_frames = config.options.past_frames.count > 0;
+  filters_.try_emplace("", keeps_frames ? jpeg::Effort::kCount : jpeg::Effort::kCountIfPadded);
   for (const std::string& camera : config.options.cameras) filters_.try_emplace(camera);
   network_.drive(host_);
 }

@@ -24,13 +24,17 @@ class PastImages {
   void add(Instant captured, std::string_view jpeg);
 
  private:
+  // The camera has paused or started over, so the images so far are no history of this one.
+  [[nodiscard]] bool breaks_off(Instant captured) const;
+
   struct Image {
     Instant captured;
     std::string jpeg;
   };
 
   PastFrames wanted_;
-  std::deque<Image> images_;  // Newest first.
+  std::deque<Image> images_;   // Newest first.
+  std::deque<Duration> gaps_;  // Between the latest images.
 };
 
 }  // namespace leash::host

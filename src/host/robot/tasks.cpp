@@ -3,7 +3,7 @@
 #include <algorithm>
 #include <utility>
 
-#include "jpeg/frame_filter.h"
+#include "jpeg/picture.h"
 #include "wire/network.h"
 
 namespace leash::host {
@@ -21,8 +21,14 @@ Result<> check(Task& task) {
     return fail("an instruction of {} bytes is over the limit of {}", task.instruction.size(),
                 wire::kMaxInstructionBytes);
   }
-  if (const Result<> whole = jpeg::FrameFilter().clean(task.goal_image); !whole) {
-    return fail("the goal image is refused: {}", whole.error().message);
+  if (!task.goal_image.empty()) {
+    // A bad frame is soon replaced, but a bad goal would stay.
+    const auto picture = jpeg::examine(task.goal_image, jpeg::Effort::kCount);
+    if (!picture) return fail("the goal image is refused: {}", picture.error().message);
+    if (!*picture && task.goal_image.size() <= Tasks::kMaxGoalBytes) {
+      return fail("the goal image is refused: it is no JPEG");
+    }
+    if (*picture) task.goal_image = (*picture)->file();
   }
   if (task.goal_image.size() > Tasks::kMaxGoalBytes) {
     return fail("a goal image of {} bytes is over the limit of {}", task.goal_image.size(),

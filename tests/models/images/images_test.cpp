@@ -98,6 +98,46 @@ TEST(Images, NoJpegThatEndsInAnEarlierFramesBytesReachesAModel) {
   }
 }
 
+TEST(Images, AnEarlierFramesBytesAreFoundAboveAPlainBottomAndInTheMiddle) {
+  const std::string old = photograph({.restart_rows = 1});
+  const std::string fresh = photograph({.seed = 2, .restart_rows = 1});
+  std::string patched = fresh;
+  patched.replace(old.size() / 2, 512, old, old.size() / 2, 512);
+  const Shot dark{.width = 640, .height = 240, .flat_rows = 120};
+  const std::string dark_old = photograph(dark);
+  const std::string dark_fresh =
+      photograph({.width = 640, .height = 240, .seed = 2, .flat_rows = 120});
+  const std::size_t cut = dark_old.size() / 2;
+  for (auto [before, spliced, whole] :
+       {std::tuple{old, patched, photograph({.seed = 3, .restart_rows = 1})},
+        {dark_old, dark_fresh.substr(0, cut) + dark_old.substr(cut), dark_old}}) {
+    jpeg::FrameFilter filter;
+    ASSERT_TRUE(filter.clean(before));
+    const Result<> cleaned = filter.clean(spliced);
+    ASSERT_FALSE(cleaned);
+    EXPECT_THAT(cleaned.error().message, testing::HasSubstr("bytes of an earlier frame"));
+    EXPECT_TRUE(filter.clean(whole));
+  }
+}
+
+TEST(Images, AChanceLikenessToAnEarlierFrameEndsButATailThatStaysStaleDoesNot) {
+  const std::string old = photograph();
+  const auto ending_in_old = [&](std::uint64_t seed) {
+    return photograph({.seed = seed}).substr(0, old.size() / 2) + old.substr(old.size() / 2);
+  };
+  for (const bool stands_still : {true, false}) {
+    jpeg::FrameFilter filter;
+    std::string frame = old;
+    ASSERT_TRUE(filter.clean(frame));
+    int taken = 0;
+    for (std::uint64_t seed = 2; seed < 22; ++seed) {
+      frame = ending_in_old(stands_still ? 2 : seed);
+      taken += filter.clean(frame) ? 1 : 0;
+    }
+    EXPECT_EQ(taken, stands_still ? 12 : 0);
+  }
+}
+
 TEST(Images, TheServerAloneSeesTooManyBlocksOrTooFew) {
   const std::string jpeg = photograph();
   const std::string other = photograph({.seed = 2, .pan = 1});

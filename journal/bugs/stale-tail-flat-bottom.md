@@ -1,0 +1,14 @@
+# JPEGs with an old frame's bytes drove
+
+**Found by** a model testing servers and models. If the picture's bottom was plain, a frame that ended in the last one's
+bytes hid an obstacle from up to 27 of 140 plans. Old bytes in the middle were a known issue.
+
+**Cause.** Only the last 256 bytes were compared.
+
+**Fix.** Every 256 bytes with detail are compared with the same place in the last eight frames. A match refuses the
+frame if over 256 bytes before it differ. Still unseen: under 384 old bytes in the middle, and an old start, which a
+still scene has too. The server's count of blocks catches most of those.
+
+**Test.** `Images.AnEarlierFramesBytesAreFoundAboveAPlainBottomAndInTheMiddle`.
+
+**Cost.** A rendered scene with no noise loses a few more frames to chance.
