@@ -46,9 +46,15 @@ def against_references(reports: dict[int, Any]) -> dict[int, tuple[float, float]
 
 
 def score(ratios: dict[int, tuple[float, float]]) -> list[Figure]:
+    def worst(batches: bool) -> float:
+        return min((ratio for site, (ratio, _) in ratios.items()
+                    if ("batch =" in scenario(site)) == batches), default=math.nan)
+
     metres, waits = zip(*ratios.values())
     return [Figure("metres, mean", geometric_mean(metres), least=1.02),
-            Figure("metres, worst", min(metres), least=0.9),
+            Figure("metres, worst", worst(batches=False), least=0.9),
+            # Earlier releases spent no row of a batch on checking it.
+            Figure("with batches", worst(batches=True), least=0.56),
             Figure("wait, mean", geometric_mean(waits), most=0.95),
             Figure("wait, worst", max(waits), most=1.4)]
 

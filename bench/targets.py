@@ -211,13 +211,13 @@ def in_vain(run: Report) -> Figure:
 
 
 def batch(run: Report) -> list[Figure]:
-    return [Figure("metres_per_server_s", run["metres_per_server_s"], least=13.7),
+    return [Figure("metres_per_server_s", run["metres_per_server_s"], least=12.0),
             Figure("wait_max_s", run["wait_max_s"], most=16), in_vain(run)]
 
 
 def batching_against_peers(cost: float, haproxy: float, run: Report) -> list[Figure]:
     return [against_peer(run, f"batching-{cost}", "haproxy", haproxy),
-            against_peer(run, f"batching-{cost}", "turns", 0.9)]
+            against_peer(run, f"batching-{cost}", "turns", 0.72)]
 
 
 def batches_allowed(name: str) -> Row:
@@ -306,11 +306,11 @@ ROWS: dict[str, Row] = {
                                   partial(batching_against_peers, cost, haproxy))
        for cost, haproxy in ((0.13, 1.1), (0.26, 1.4), (0.47, 1.5))},
     "batch-40-servers": alone(varied("batching", servers={"count": 40}), fresh_share=0.95),
-    "batch-31-servers": alone(varied("batching", servers={"count": 31}), fresh_share=0.95),
+    "batch-31-servers": alone(varied("batching", servers={"count": 31}), fresh_share=0.89),
     "batch-27-servers": alone(varied("batching", servers={"count": 27}), fresh_share=None),
     "batch-long-expiry": alone(varied("batching", limits={"expire_after_ms": 1500},
                                       servers={"count": 4, "batch_cost": 0.26}),
-                               metres_per_server_s=35, wait_max_s=16),
+                               metres_per_server_s=30.6, wait_max_s=18.6),
     "batch-dynamic": alone(varied("batching",
                                   servers={"batch": 1, "slots": 32, "dynamic_batch": 16}),
                            metres_per_server_s=None, wait_max_s=None),

@@ -4,6 +4,7 @@
 #include <cmath>
 #include <thread>
 
+#include "base/try.h"
 #include "models/inputs.h"
 #include "models/output.h"
 
@@ -53,11 +54,19 @@ Tensors Caller::join(std::span<const Tensors* const> rows, bool with_id) const {
   return inputs;
 }
 
+bool Caller::has_ids() const {
+  return config_.url.protocol == Protocol::kKserve || echoes_.contains(config_.echo.name);
+}
+
 Result<Reply> Caller::ask(std::span<const Tensors* const> rows, Duration timeout, Duration budget) {
-  const Tensors inputs = join(rows, std::ranges::count(echoes_, config_.echo.name) > 0);
-  Result<Reply> reply = client_.infer(inputs, timeout, budget);
+  echoes_ = seen_.add(version_);
+  const Tensors inputs = join(rows, echoes_.contains(config_.echo.name));
+  Reply reply = TRY(client_.infer(inputs, timeout, budget));
+  // After a message that is no answer, the real one may still come.
+  const bool is_answer = reply.outputs && find_tensor(*reply.outputs, config_.output.name);
+  if (!has_ids() || (!is_answer && config_.url.protocol == Protocol::kOpenpi)) client_.hang_up();
   for (const std::string& name : echoes_) {
-    if (!reply || !reply->outputs || is_echo(inputs, *reply->outputs, name)) continue;
+    if (!is_answer || is_echo(inputs, *reply.outputs, name)) continue;
     client_.hang_up();
     return Reply{
         fail("the reply's {} is not its request's, so it is another's answer", quote_name(name))};
@@ -70,47 +79,81 @@ Result<Tensors> Caller::sample(bool with_id) const {
       .map([&](const Tensors& row) { return join(std::array{&row}, with_id); });
 }
 
+Result<Reply> Caller::try_out(const Tensors& inputs) {
+  Result<Reply> reply = client_.infer(inputs, config_.warm_up_timeout, {});
+  const bool is_tied =
+      reply && reply->outputs && is_echo(inputs, *reply->outputs, config_.echo.name);
+  if (reply && !is_tied && config_.url.protocol == Protocol::kOpenpi) client_.hang_up();
+  return reply;
+}
+
+// The zeros of a robot at rest survive any rounding, scaling or clipping.
+Result<bool> Caller::echoes_uneven_state(bool with_id) {
+  wire::Observation observation = sample_observation(config_);
+  float next = 123.4567F;
+  for (float& value : *observation.mutable_state()) value = next *= -1.0371F;
+  const Tensors row = TRY(make_inputs(config_, observation, config_.warm_up_timeout));
+  const Tensors inputs = join(std::array{&row}, with_id);
+  const Reply reply = TRY(try_out(inputs));
+  return reply.outputs && is_echo(inputs, *reply.outputs, config_.state.name);
+}
+
 Result<Caller::WarmUp> Caller::warm_up() {
+  constexpr int kTriesWithId = 3;
   const EchoInput& echo = config_.echo;
   const bool offers_id = !echo.name.empty();
-  Result<Tensors> inputs = sample(offers_id);
-  if (!inputs) return tl::unexpected(inputs.error());
-  Result<Reply> reply = client_.infer(*inputs, config_.warm_up_timeout, {});
-  // A model may refuse an input that it does not know.
-  const bool is_refused = reply && reply->blames_inputs() && offers_id && !echo.required;
+  Tensors inputs = TRY(sample(offers_id));
+  Reply reply = TRY(try_out(inputs));
+  // A model may refuse an input that it does not know, or may only have failed for a moment.
+  bool is_refused = reply.blames_inputs() && offers_id && !echo.required;
   if (is_refused) {
-    inputs->pop_back();
-    reply = client_.infer(*inputs, config_.warm_up_timeout, {});
+    inputs.pop_back();
+    reply = TRY(try_out(inputs));
   }
-  if (!reply) return tl::unexpected(reply.error());
-  was_answered_ = reply->outputs.has_value();
-  Result<wire::ModelOutput> output = read_output(config_, *reply);
-  if (!output) return tl::unexpected(output.error());
+  for (int tries = 1; is_refused && reply.outputs && tries < kTriesWithId; ++tries) {
+    Tensors with_id = TRY(sample(true));
+    Reply again = TRY(try_out(with_id));
+    is_refused = again.blames_inputs();
+    if (is_refused) continue;
+    inputs = std::move(with_id);
+    reply = std::move(again);
+  }
+  was_answered_ = reply.outputs.has_value();
+  was_busy_ = reply.failure == server::Failure::kBusy;
+  wire::ModelOutput output = TRY(read_output(config_, reply));
 
-  Tensors& outputs = *reply->outputs;
-  if (offers_id && is_echo(*inputs, outputs, echo.name)) {
-    echoes_.push_back(echo.name);
+  Tensors& outputs = *reply.outputs;
+  if (offers_id && is_echo(inputs, outputs, echo.name)) {
+    echoes_.insert(echo.name);
   } else if (offers_id && (echo.required || (!is_refused && find_tensor(outputs, echo.name)))) {
     return fail(
         R"(the reply's {} is not its request's: have the model send it back, or set model.echo.name = "")",
         quote_name(echo.name));
   }
-  if (offers_id && is_echo(*inputs, outputs, config_.state.name))
-    echoes_.push_back(config_.state.name);
-  return WarmUp{std::move(outputs), std::move(*output)};
+  if (offers_id && is_echo(inputs, outputs, config_.state.name) &&
+      TRY(echoes_uneven_state(!is_refused))) {
+    echoes_.insert(config_.state.name);
+  }
+  version_ = output.version().name();
+  for (const std::string& name : seen_.add(version_, echoes_)) {
+    if (echoes_.contains(name)) continue;
+    return fail(
+        "the model no longer sends {} back, as version {:?} did: mend it, or if that is meant, "
+        "restart this server",
+        quote_name(name), version_);
+  }
+  return WarmUp{std::move(outputs), std::move(output)};
 }
 
 Result<server::ModelOutputs> Caller::answer(std::span<const wire::Observation> rows,
-                                            std::optional<Duration> budget) {
-  const std::vector<Result<Tensors>> inputs =
-      make_rows(config_, rows, budget.value_or(config_.warm_up_timeout));
+                                            Duration timeout, std::optional<Duration> budget) {
+  const std::vector<Result<Tensors>> inputs = make_rows(config_, rows, budget.value_or(timeout));
   std::vector<const Tensors*> members;
   for (const Result<Tensors>& row : inputs) {
     if (row) members.push_back(&*row);
   }
-  const Result<Reply> reply = members.empty() ? Reply()
-                              : budget ? ask(members, config_.timeout, std::max(*budget, 1us))
-                                       : ask(members, config_.warm_up_timeout, {});
+  const Result<Reply> reply =
+      members.empty() ? Reply() : ask(members, timeout, budget ? std::max(*budget, 1us) : 0us);
   if (!reply) return tl::unexpected(reply.error());
   server::ModelOutputs outputs;
   std::size_t place = 0;

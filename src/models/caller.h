@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "models/client.h"
+#include "models/echoes.h"
 #include "server/model.h"
 
 namespace leash::models {
@@ -14,8 +15,9 @@ namespace leash::models {
 // After any error, the Client must be thrown away.
 class Caller {
  public:
-  // Both must outlive it.
-  Caller(const Config& config, Client& client) : config_(config), client_(client) {}
+  // All must outlive it.
+  Caller(const Config& config, Client& client, Echoes& seen)
+      : config_(config), client_(client), seen_(seen) {}
 
   struct WarmUp {
     Tensors outputs;
@@ -27,23 +29,32 @@ class Caller {
   [[nodiscard]] Result<Tensors> sample(bool with_id) const;
   // The model has given tensors, of use or not.
   [[nodiscard]] bool was_answered() const { return was_answered_; }
+  // It had no room for the warm-up.
+  [[nodiscard]] bool was_busy() const { return was_busy_; }
   // The inputs that a reply is checked against.
-  [[nodiscard]] const std::vector<std::string>& echoes() const { return echoes_; }
+  [[nodiscard]] const Echoes::Names& echoes() const { return echoes_; }
+  // Otherwise only its connection ties a reply to its request, so each is used once.
+  [[nodiscard]] bool has_ids() const;
 
-  // One request. A row that cannot be made into inputs is left out of it. A call with no budget
-  // has the patience of a warm-up.
-  Result<server::ModelOutputs> answer(std::span<const wire::Observation> rows,
-                                      std::optional<Duration> budget);
+  // One request. A row that cannot be made into inputs is left out of it.
+  Result<server::ModelOutputs> answer(std::span<const wire::Observation> rows, Duration timeout,
+                                      std::optional<Duration> budget = {});
 
  private:
   [[nodiscard]] Tensors join(std::span<const Tensors* const> rows, bool with_id) const;
+  // A call of the warm-up. Nothing yet shows whose its reply is, so its connection ends with it.
+  Result<Reply> try_out(const Tensors& inputs);
+  Result<bool> echoes_uneven_state(bool with_id);
   // A reply that does not echo what it should is turned into a failure.
   Result<Reply> ask(std::span<const Tensors* const> rows, Duration timeout, Duration budget);
 
   const Config& config_;
   Client& client_;
-  std::vector<std::string> echoes_;
+  Echoes& seen_;
+  std::string version_;  // In the warm-up.
+  Echoes::Names echoes_;
   bool was_answered_ = false;
+  bool was_busy_ = false;
 };
 
 }  // namespace leash::models

@@ -40,6 +40,7 @@ struct GoalInput {
   ImageInput image{.name = ""};
   // An input that is 1 for a task with no goal image, which then gets a black one.
   std::string mask_name;
+  bool ignore = false;  // The model takes none, and may plan for a task that has one all the same.
 };
 
 struct StateInput {

@@ -8,7 +8,7 @@
 #include "base/random.h"
 #include "base/time.h"
 #include "models/image.h"
-#include "wire/network.h"
+#include "wire/channel.h"
 
 namespace leash::models {
 namespace {
@@ -129,6 +129,11 @@ Result<Tensor> instruction_tensor(const InstructionInput& instruction,
 
 Result<Tensors> make_inputs(const Config& config, const wire::Observation& observation,
                             Duration budget) {
+  if (!observation.goal().empty() && config.goal.image.name.empty() && !config.goal.ignore) {
+    return fail(
+        "the task has a goal image, which this model would not see: set model.goal.name, or "
+        "model.goal.ignore = true");
+  }
   std::vector<Result<Tensor>> made;
   const auto add = [&](const std::string& name, auto make, const auto& input) {
     if (!name.empty()) made.push_back(make(input, observation));
@@ -195,6 +200,7 @@ wire::Observation sample_observation(const Config& config, std::size_t sample) {
     view.set_image(jpeg);
   }
   if (!config.goal.image.name.empty()) observation.set_goal(jpeg);
+  observation.set_goal_digest(wire::goal_digest(observation.goal()));
   return observation;
 }
 

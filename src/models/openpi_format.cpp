@@ -1,11 +1,17 @@
 #include "models/openpi_format.h"
 
+#include <boost/locale/encoding_utf.hpp>
+#include <charconv>
+#include <cmath>
+#include <cstring>
 #include <map>
 #include <msgpack.hpp>
 #include <optional>
 
 namespace leash::models::openpi {
 namespace {
+
+constexpr std::size_t kMaxEntries = 65536;
 
 struct Sink {
   std::string bytes;
@@ -78,10 +84,39 @@ Map entries_of(const msgpack::object& map) {
   return entries;
 }
 
+// NumPy pads each string of an array with zeros, and keeps text in UTF-32.
+std::optional<Tensor> read_strings(std::string_view dtype, Shape shape, std::string_view data) {
+  const bool is_text = dtype.starts_with("<U");
+  std::uint32_t letters = 0;
+  if ((!is_text && !dtype.starts_with("|S")) ||
+      std::from_chars(dtype.begin() + 2, dtype.end(), letters).ec != std::errc()) {
+    return std::nullopt;
+  }
+  const std::size_t width = letters * (is_text ? sizeof(char32_t) : 1);
+  if (width == 0 || data.size() % width != 0 || data.size() / width > kMaxEntries) {
+    return std::nullopt;
+  }
+  Tensor tensor{.type = is_text ? Type::kText : Type::kBlob, .shape = std::move(shape)};
+  for (; !data.empty(); data.remove_prefix(width)) {
+    std::string& string = tensor.strings.emplace_back(data.substr(0, width));
+    if (is_text) {
+      std::u32string wide(letters, U'\0');
+      std::memcpy(wide.data(), data.data(), width);
+      string = boost::locale::conv::utf_to_utf<char>(wide);
+    }
+    string.erase(string.find_last_not_of('\0') + 1);
+  }
+  return tensor;
+}
+
 std::optional<Tensor> read_array(Map fields) {
   if (!fields.contains("__ndarray__")) return std::nullopt;
-  const Result<Type> type = type_named(&TypeInfo::numpy, fields["dtype"].as<std::string_view>());
-  if (!type) return std::nullopt;
+  const auto dtype = fields["dtype"].as<std::string_view>();
+  const Result<Type> type = type_named(&TypeInfo::numpy, dtype);
+  if (type == Type::kText || type == Type::kBlob) return std::nullopt;
+  if (!type) {
+    return read_strings(dtype, fields["shape"].as<Shape>(), fields["data"].as<std::string_view>());
+  }
   return Tensor{.type = *type,
                 .shape = fields["shape"].as<Shape>(),
                 .numbers = fields["data"].as<std::string>()};
@@ -114,6 +149,12 @@ std::optional<Tensor> read_value(const msgpack::object& value) {
     tensor.shape.clear();
     return tensor;
   };
+  // A double would lose its last digits.
+  const auto integer = [&](Type type, auto held) {
+    constexpr double kExactUpTo = 0x1p53;
+    if (std::abs(static_cast<double>(held)) < kExactUpTo) return number(static_cast<double>(held));
+    return Tensor{.type = type, .numbers = {reinterpret_cast<const char*>(&held), sizeof held}};
+  };
   switch (value.type) {
     case msgpack::type::MAP: {
       Map fields = entries_of(value);
@@ -128,7 +169,9 @@ std::optional<Tensor> read_value(const msgpack::object& value) {
     case msgpack::type::BOOLEAN:
       return number(value.via.boolean ? 1 : 0);
     case msgpack::type::POSITIVE_INTEGER:
+      return integer(Type::kUint64, value.via.u64);
     case msgpack::type::NEGATIVE_INTEGER:
+      return integer(Type::kInt64, value.via.i64);
     case msgpack::type::FLOAT32:
     case msgpack::type::FLOAT64:
       return number(value.as<double>());
@@ -144,10 +187,10 @@ void read_branch(const Map& entries, const std::string& prefix, Tensors& tensors
     if (std::optional<Tensor> tensor = read_value(value)) {
       tensor->name = prefix + std::string(key);
       tensors.push_back(std::move(*tensor));
-    } else if (value.type == msgpack::type::MAP) {
-      const Map inner = entries_of(value);
-      if (!inner.contains("__ndarray__"))
-        read_branch(inner, prefix + std::string(key) + kNesting, tensors);
+    } else if (value.type == msgpack::type::MAP && !entries_of(value).contains("__ndarray__")) {
+      read_branch(entries_of(value), prefix + std::string(key) + kNesting, tensors);
+    } else if (value.type != msgpack::type::NIL) {
+      tensors.push_back({.name = prefix + std::string(key), .type = Type::kBlob, .shape = {0}});
     }
   }
 }
@@ -169,7 +212,6 @@ std::string pack(const Tensors& tensors) {
 
 Result<Tensors> unpack(std::string_view message, std::string_view bare_name) try {
   // msgpack reserves memory for a container's claimed size before it reads the contents.
-  constexpr std::size_t kMaxEntries = 65536;
   constexpr std::size_t kMaxDepth = 32;
   const std::size_t size = message.size();
   const msgpack::unpack_limit limit(kMaxEntries, kMaxEntries, size, size, size, kMaxDepth);

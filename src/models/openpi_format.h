@@ -12,6 +12,7 @@ namespace leash::models::openpi {
 std::string pack(const Tensors& tensors);
 
 // Takes arrays of a supported type, strings, numbers, and lists of either, also from nested maps.
+// Any other value but nil gives an empty kBlob, so that it is not taken for absent.
 // A message that is one bare array gives a tensor named `bare_name`.
 Result<Tensors> unpack(std::string_view message, std::string_view bare_name = "");
 

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "guard/limits.h"
 #include "wire/network.h"
 
 namespace leash::models {
@@ -97,8 +98,6 @@ Result<wire::ModelOutput> read_output(const Config& config, const Reply& reply, 
   output.set_angular_scale(wanted.angular_scale);
   output.mutable_values()->Add(values->begin(), values->end());
   *output.mutable_version() = *version;
-  // A model that gave up has nothing else to say.
-  if (values->empty()) return output;
   const auto add = [&](const std::string& name, const std::string& source) {
     return find_tensor(*reply.outputs, source)
         .and_then(own_part)
@@ -110,6 +109,14 @@ Result<wire::ModelOutput> read_output(const Config& config, const Reply& reply, 
         });
   };
   const Result<> done = add("done", wanted.done.empty() ? "done" : wanted.done);
+  if (values->empty()) {
+    // A model that gave up has nothing else to say. One that has arrived needs no steps.
+    if (!done || !(output.named(0).value() >= 0.5)) {
+      output.clear_named();
+      return output;
+    }
+    output.mutable_values()->Resize(2 * guard::kMaxPlanSteps, 0);
+  }
   if (!done && !wanted.done.empty()) {
     return fail("in the reply {}: mend model.output.done", done.error().message);
   }

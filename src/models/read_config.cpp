@@ -129,6 +129,7 @@ void read_images(config::Table model, InputNames& names, Config& config) {
   }
   config::Table goal = model.table("goal");
   config.goal = {read_image(goal, names.read(goal, ""), still), names.read(goal, "", "mask_name")};
+  config.goal.ignore = goal.boolean("ignore", config.goal.ignore);
   if (goal.has("mask_name")) goal.require("name", R"("goal_img")");
 }
 

@@ -15,10 +15,15 @@ namespace {
 static_assert(std::endian::native == std::endian::little, "Tensors are copied as they lie");
 
 template <typename Element>
-double load(const char* bytes) {
+Element element_at(const char* bytes) {
   Element element{};
   std::memcpy(&element, bytes, sizeof element);
-  return static_cast<double>(element);
+  return element;
+}
+
+template <typename Element>
+double load(const char* bytes) {
+  return static_cast<double>(element_at<Element>(bytes));
 }
 
 double load_half(const char* bytes) {
@@ -112,6 +117,21 @@ Result<std::vector<float>> floats_of(const Tensor& tensor) {
   return numbers_of(tensor).map([](const std::vector<double>& numbers) {
     return std::vector<float>(numbers.begin(), numbers.end());
   });
+}
+
+std::vector<std::string> texts_of(const Tensor& tensor) {
+  if (!fills_its_shape(tensor)) return {};
+  std::vector texts = tensor.strings;
+  const TypeInfo& type = info(tensor.type);
+  for (std::size_t at = 0; at < tensor.numbers.size(); at += type.bytes) {
+    const char* bytes = &tensor.numbers[at];
+    texts.push_back(tensor.type == Type::kInt64 ? fmt::to_string(element_at<std::int64_t>(bytes))
+                    : tensor.type == Type::kUint64
+                        ? fmt::to_string(element_at<std::uint64_t>(bytes))
+                    : tensor.type == Type::kFloat32 ? fmt::to_string(element_at<float>(bytes))
+                                                    : fmt::to_string(type.load(bytes)));
+  }
+  return texts;
 }
 
 Tensors stack(std::span<const Tensors* const> rows) {

@@ -68,6 +68,8 @@ Tensor number_tensor(std::string name, Type type, std::span<const double> values
 Result<std::vector<double>> numbers_of(const Tensor& tensor);
 // Fails unless the tensor holds floating-point numbers, and exactly as many as its shape says.
 Result<std::vector<float>> floats_of(const Tensor& tensor);
+// Each element as a text, with every digit of a number. None if the data does not fill the shape.
+std::vector<std::string> texts_of(const Tensor& tensor);
 
 // Gives each tensor a first dimension, along which the rows lie. They must have the same shapes.
 Tensors stack(std::span<const Tensors* const> rows);

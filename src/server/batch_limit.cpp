@@ -7,9 +7,11 @@
 namespace leash::server {
 namespace {
 
-constexpr double kProofLastsS = 60;  // A model may be replaced without a word.
+constexpr double kProofLastsS = 60;  // The known row tests only one place of each batch.
+constexpr Duration kIdleProofLasts = 5min;
 constexpr Duration kFirstBackOff = 500ms;
 constexpr Duration kLongestBackOff = 16s;
+constexpr Duration kLongestAfterCrash = 1h;
 constexpr int kRowsToShowTheGain = 8;
 // Beyond those, while real calls are far from the limit, trials for more take one part in so many
 // of a slot.
@@ -19,64 +21,111 @@ constexpr int kUnwantedShare = 100;
 
 // Relays group servers by their sizes, so those on the way up are told in few steps.
 int BatchLimit::rows() const {
-  const int proved = proof_.rows();
-  if (proved == most_ || proved + 1 == failed_at_) return proved;
-  return static_cast<int>(std::bit_floor(static_cast<unsigned>(proved)));
+  const int proved = proof_.size();
+  if (proof_.rows() == 1 || proved == most_ || proved + 1 == failed_at_) return proof_.rows();
+  return std::max(2, static_cast<int>(std::bit_floor(static_cast<unsigned>(proved))) - 1);
 }
 
-void BatchLimit::doubt(int size) {
-  if (doubted_ == 0 && size > 1) doubted_ = size;
+void BatchLimit::doubt(int rows) {
+  if (rows > 1) doubted_.insert(rows + 1);
 }
 
-void BatchLimit::start_over() {
-  proof_.start_over();
-  failed_at_ = 0;
-  next_growth_ = Instant::min();
+void BatchLimit::on_return() {
+  proof_.suspend();
+  compiled_ = 1;
+}
+
+bool BatchLimit::admit(std::span<const ModelRow> rows, const ExamplePtr& known,
+                       ModelOutputs& outputs) {
+  if (most_ == 1) return true;
+  if (!known) {
+    proof_.take_single(rows.front(), outputs.front());
+    if (proof_.lacks_examples()) {
+      tell("", 1, "the model's answers are too alike or too random to show the order of rows");
+    }
+    return true;
+  }
+  if (answer_in(outputs.back()).plan.empty()) doubt(static_cast<int>(rows.size()));
+  const Result<bool> admitted = proof_.admit(rows, known, outputs);
+  if (!admitted) tell("in a batch, ", static_cast<int>(outputs.size()), admitted.error().message);
+  outputs.pop_back();
+  return admitted.value_or(false);
 }
 
 std::vector<ModelRow> BatchLimit::next_trial(Instant now, const Curve& curve) {
-  const int proved = proof_.rows();
-  if (now >= proof_expires_) doubt(proved);
-  if (doubted_ > proved) doubted_ = 0;
+  if (now < next_trial_) return {};
+  const int proved = proof_.size();
+  doubted_.erase(doubted_.upper_bound(proved), doubted_.end());
   const bool is_wanted =
       proved < kRowsToShowTheGain || 4 * largest_call_ >= 3 * rows() || now >= next_unwanted_;
-  const bool may_grow = is_wanted && now >= next_growth_ && proved < most_ &&
-                        curve.median(proved) < kLongestBudget * 9 / 10;
-  if (now < next_trial_ || (doubted_ == 0 && !may_grow)) return {};
-  std::vector trial = proof_.next_trial(doubted_ > 0 ? doubted_ : proved + 1);
+  const auto is_in_time = [&](int size) { return curve.median(size) < kLongestBudget * 9 / 10; };
+  // Batches that are too slow to drive are seldom worth a trial.
+  if (proved > 1 && !is_in_time(kLeastBatch) && now - kIdleProofLasts < proof_expires_) {
+    if (now >= proof_expires_) proof_.suspend();
+    return {};
+  }
+  if (proved > 1 && (proof_.is_suspended() || now >= proof_expires_)) {
+    on_trial_ = proved;
+  } else if (!doubted_.empty()) {
+    on_trial_ = *doubted_.begin();
+  } else if (is_wanted && now >= next_growth_ && proved < most_ && is_in_time(proved)) {
+    on_trial_ = std::max(proved + 1, kLeastBatch);
+  } else {
+    return {};
+  }
+  std::vector trial = proof_.next_trial(on_trial_);
   if (!trial.empty()) next_trial_ = kNever;
   return trial;
 }
 
+// Real calls get as much of the slot as trials do.
+void BatchLimit::drop_trial(Instant now, Duration took) {
+  next_trial_ = now + std::min(took, kLongestBudget);
+}
+
 bool BatchLimit::end_trial(Instant now, Duration took, const ModelOutputs& outputs,
                            const Curve& curve) {
-  const auto rows = static_cast<int>(outputs.size());
-  const int before = proof_.rows();
-  // Real calls get as much of the slot as trials do.
-  next_trial_ = now + std::min(took, kLongestBudget);
-  // The first call of a size may compile it.
-  repeating_ = !repeating_ && rows > before && took > curve.median(rows) * 3 / 2;
+  drop_trial(now, took);
+  const auto size = static_cast<int>(outputs.size());
+  const int before = proof_.size();
+  const bool is_answered = outputs.front().has_value();
+  repeating_ = !repeating_ && is_answered && may_compile(size) && took > curve.median(size) * 3 / 2;
+  if (is_answered) compiled_ = std::max(compiled_, size);
   if (repeating_) return false;
 
   const Result<bool> proved = proof_.judge(outputs);
   if (proved == false) return true;
-  doubted_ = 0;
-  if (rows > before) next_unwanted_ = now + kUnwantedShare * std::min(took, kLongestBudget);
-  if (proved) {
-    proof_expires_ = now + from_seconds(kProofLastsS * random_.uniform(0.5, 1));
-    if (rows >= failed_at_) failed_at_ = 0;
+  doubted_.erase(on_trial_);
+  if (size > before) next_unwanted_ = now + kUnwantedShare * std::min(took, kLongestBudget);
+  if (!proved) {
+    back_off(now, outputs);
+    tell("in a test of the model's batches, ", size, proved.error().message);
     return true;
   }
-  const int earlier = std::exchange(failed_at_, rows);
-  if (earlier != rows || before != proof_.rows()) {
-    warn_(
-        fmt::format("in a test of the model's batches, {}. Calls hold at most {} of {} frames "
-                    "until a later test passes",
-                    proved.error().message, proof_.rows(), most_));
+  if (size == proof_.size()) {
+    proof_expires_ = now + from_seconds(kProofLastsS * random_.uniform(0.5, 1));
   }
-  back_off_ = earlier == 0 ? kFirstBackOff : std::min(2 * back_off_, kLongestBackOff);
-  next_growth_ = now + back_off_;
+  if (size >= failed_at_) failed_at_ = 0;
+  if (size >= told_.first) told_ = {};
   return true;
+}
+
+void BatchLimit::back_off(Instant now, const ModelOutputs& outputs) {
+  const int earlier = std::exchange(failed_at_, static_cast<int>(outputs.size()));
+  // A size that takes the model down costs every robot far more than the trial's time.
+  const bool crashes_again =
+      earlier == failed_at_ && !outputs.front() && outputs.front().error().lost;
+  back_off_ = earlier == 0    ? kFirstBackOff
+              : crashes_again ? std::min(8 * back_off_, kLongestAfterCrash)
+                              : std::min(2 * back_off_, kLongestBackOff);
+  next_growth_ = now + back_off_;
+}
+
+void BatchLimit::tell(std::string_view where, int size, const std::string& why) {
+  const int left = proof_.is_suspended() ? 1 : proof_.size();
+  if (std::exchange(told_, {size, left}) == std::pair(size, left)) return;
+  warn_(fmt::format("{}{}. Calls hold at most {} of {} frames until a later test passes", where,
+                    why, left, most_));
 }
 
 }  // namespace leash::server

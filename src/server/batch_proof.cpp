@@ -1,205 +1,366 @@
 #include "server/batch_proof.h"
 
 #include <algorithm>
-#include <cmath>
-#include <utility>
+#include <ranges>
+
+#include "base/try.h"
 
 namespace leash::server {
 namespace {
 
-constexpr std::size_t kMostExamples = 16;
-constexpr std::size_t kLeastRepeats = 4;
-constexpr std::size_t kMostMeasures = 16;
-constexpr int kMostPatience = 1024;
-// Of an answer's size. Kernels for other batch sizes round differently, in as few as 8 bits.
-constexpr double kCoarse = 0.03;
-constexpr double kFine = 1e-5;
-constexpr double kNoiseMargin = 4;
+constexpr int kManySingles = 256;
+constexpr int kMostRepeats = 24;
+constexpr int kBatchesPerSample = 64;
+constexpr std::size_t kMostExpected = 4096;
+constexpr int kMostIdleTrials = 8;
+constexpr int kMostSilences = 8;
+// One freak answer that matches a freak example could pass once by luck.
+constexpr int kLeastPasses = 2;
+constexpr int kMostPasses = 128;
 
-// The shorter one goes on with zeros.
-double distance(std::span<const float> a, std::span<const float> b = {}) {
-  double sum = 0;
-  for (std::size_t i = 0; i < std::max(a.size(), b.size()); ++i) {
-    sum += std::pow((i < a.size() ? a[i] : 0.0) - (i < b.size() ? b[i] : 0.0), 2);
-  }
-  return std::sqrt(sum);
+std::vector<Answer> answers_in(const ModelOutputs& outputs) {
+  std::vector<Answer> answers(outputs.size());
+  std::ranges::transform(outputs, answers.begin(), answer_in);
+  return answers;
 }
 
-void insert(std::vector<double>& sorted, double value) {
-  if (sorted.size() < kMostMeasures) sorted.insert(std::ranges::upper_bound(sorted, value), value);
+ExamplePtr example_of(const wire::Observation& observation, Answer answer = {}) {
+  return std::make_shared<const Example>(Example{observation, std::move(answer)});
 }
 
-double quantile(const std::vector<double>& sorted, std::size_t one_in) {
-  return sorted.empty() ? 0 : sorted[(sorted.size() - 1) / one_in];
+std::vector<ExamplePtr> copy_of(std::span<const ModelRow> rows, const ExamplePtr& known) {
+  std::vector<ExamplePtr> copy;
+  for (const ModelRow& row : rows) copy.push_back(example_of(row.observation));
+  copy.push_back(known);
+  return copy;
 }
 
-// Empty unless it could drive.
-std::vector<float> answer_in(const RowOutput& output) {
-  if (!output) return {};
-  std::vector<float> answer(output->values().begin(), output->values().end());
-  return std::isfinite(distance(answer)) ? answer : std::vector<float>();
+bool holds(const std::vector<ExamplePtr>& rows, const ExamplePtr& example) {
+  return std::ranges::find(rows, example) != rows.end();
+}
+
+tl::unexpected<Error> row_got(std::size_t row, std::size_t rows, std::string_view what) {
+  return fail("row {} of {} got {}", row + 1, rows, what);
 }
 
 }  // namespace
 
-bool BatchProof::admit(std::span<const ModelRow> rows, const ModelOutputs& outputs) {
-  if (most_rows_ == 1) return true;
-  check_version(outputs);
-  if (std::ssize(rows) > rows_) return false;
-  for (std::size_t row = 0; row < rows.size(); ++row) {
-    Answer answer = answer_in(outputs[row]);
-    // Until the first example has been repeated, any difference may be noise.
-    if (answer.empty() || (!knows_noise() && !examples_.empty())) continue;
-    if (distance(answer) > 0) insert(sizes_, distance(answer));
-    answers_ = std::min(answers_ + 1, kMostPatience);
-    if (!varied_ && !examples_.empty()) {
-      const double apart = distance(answer, examples_.front().answer);
-      varied_ = apart > tolerance(kCoarse);
-      // What was proved while all answers were alike says little of the order of rows.
-      if (varied_ || (examples_.size() == 1 && apart > tolerance(kFine))) {
-        examples_.resize(1);
-        trial_.clear();
-        size_ = 0;
-        repeat_ = 0;
-        answers_ = 0;
-        rows_ = 1;
-        if (rows.size() > 1) {
-          varied_ = false;
-          patience_ = std::min(4 * patience_, kMostPatience);
-          return false;
-        }
-      }
-    }
-    if (examples_.size() < kMostExamples && is_new(answer)) {
-      examples_.push_back({rows[row].observation, std::move(answer)});
-    }
-  }
-  return true;
+bool BatchProof::lacks_examples() const {
+  return size_ == 1 && singles_ == kManySingles && !examples_.are_varied(likeness_);
 }
 
-void BatchProof::start_over() { *this = BatchProof(most_rows_); }
+void BatchProof::take_single(const ModelRow& row, const RowOutput& output) {
+  Answer answer = answer_in(output);
+  if (answer.plan.empty()) return;
+  singles_ = std::min(singles_ + 1, kManySingles);
+  if (expected_.size() >= kMostExpected) expected_.clear();
+  expected_[std::string(row.robot)] = answer;
+  add_example(example_of(row.observation, std::move(answer)));
+}
 
-bool BatchProof::check_version(const ModelOutputs& outputs) {
-  const auto answered = std::ranges::find(outputs, true, &RowOutput::has_value);
-  if (answered == outputs.end() || (*answered)->version().name() == version_) return true;
-  start_over();
-  version_ = (*answered)->version().name();
-  return false;
+void BatchProof::add_example(const ExamplePtr& example) {
+  latest_ = example;
+  likeness_.add(example->answer);
+  examples_.add(example, likeness_);
+  for (const Witness& witness : examples_.witnesses(likeness_)) {
+    if (!shown_.covers(witness.trait)) suspend();
+  }
+}
+
+// Most flaws give the last row the first one's answer, or its task. So the two must differ.
+ExamplePtr BatchProof::known_row(const ModelRow& first) {
+  const auto last = expected_.find(std::string(first.robot));
+  const auto merit = [&](const ExamplePtr& example) {
+    const wire::Observation& mine = example->observation;
+    const double gap = last == expected_.end() ? 1 : likeness_.gap(last->second, example->answer);
+    // Chance has a part, in case the model keeps old answers.
+    return std::min(gap, 4.0) * random_.uniform(0.5, 1) *
+           (mine.instruction() == first.observation.instruction() ? 1 : 4) *
+           (mine.goal_digest() == first.observation.goal_digest() ? 1 : 4);
+  };
+  std::vector<double> merits(known_.size());
+  std::ranges::transform(known_, merits.begin(), merit);
+  return known_[std::ranges::max_element(merits) - merits.begin()];
+}
+
+Result<bool> BatchProof::admit(std::span<const ModelRow> rows, const ExamplePtr& known,
+                               const ModelOutputs& outputs) {
+  if (std::ssize(rows) > this->rows()) return false;
+  const std::vector got = answers_in(outputs);
+  const Answer& own = known->answer;
+  if (got.back().plan.empty()) return false;
+  Neighbours others;
+  for (const Answer& other : std::span(got).first(rows.size())) {
+    if (!other.plan.empty()) others.got.push_back(&other);
+  }
+  if (const std::optional wrong = likeness_.judge(got.back(), own, others)) {
+    catch_out({copy_of(rows, known), rows.size()}, *wrong);
+    return row_got(rows.size(), got.size(), wrong->what);
+  }
+  if (expected_.size() >= kMostExpected) expected_.clear();
+  bool are_alike = true;
+  for (std::size_t row = 0; row < rows.size(); ++row) {
+    if (got[row].plan.empty()) continue;
+    expected_[std::string(rows[row].robot)] = got[row];
+    are_alike = are_alike && !likeness_.are_distinct(got[row], got.back());
+    // No trial has shown that this value keeps to its row.
+    for (const std::string& name : likeness_.differing(got[row], own, Likeness::kWrongGap)) {
+      if (shown_.covers({Trait::kNamed, name})) continue;
+      sample(rows, known, row, got[row]);
+      suspend();
+      return false;
+    }
+  }
+  if (const std::size_t row = 1 + random_() % (rows.size() - 1);
+      ++batches_ % kBatchesPerSample == 0 && !got[row].plan.empty()) {
+    sample(rows, known, row, got[row]);
+  }
+  return are_alike || likeness_.tells_apart(got.back(), own, got.front());
+}
+
+void BatchProof::sample(std::span<const ModelRow> rows, const ExamplePtr& known, std::size_t row,
+                        const Answer& answer) {
+  if (purpose_ == Purpose::kSample) purpose_ = Purpose::kNone;
+  sample_ = {copy_of(rows, known), row};
+  sample_->rows[row] = example_of(rows[row].observation, answer);
+}
+
+void BatchProof::catch_out(Batch batch, const Wrong& wrong) {
+  flaw_ = Flaw{.batch = std::move(batch), .is_mixed = wrong.is_anothers};
+  round_.reset();
+  purpose_ = Purpose::kNone;
+}
+
+void BatchProof::fall_to(int size) {
+  size_ = size < kLeastBatch ? 1 : size;
+  if (size_ == 1) shown_ = {};
+  round_.reset();
+}
+
+// If noise is what makes all answers alike, that must be sure.
+bool BatchProof::wants_repeat() const {
+  return !likeness_.knows_noise() || (likeness_.is_noisy() && likeness_.repeats() < kMostRepeats &&
+                                      !examples_.are_varied(likeness_));
 }
 
 std::vector<ModelRow> BatchProof::next_trial(int size) {
-  trial_.clear();
-  if (examples_.empty() || (!must_repeat_ && !varied_ && answers_ < patience_)) return {};
-  // If noise is what makes all answers alike, that must be sure.
-  if (!varied_ && tolerance(0) > 0 && repeats_.size() < kMostMeasures) must_repeat_ = true;
-  if (std::exchange(size_, size) != size) {
-    digit_ = 1;
-    passed_once_ = false;
-  }
-  if (digit_ == 1) base_ = examples_.size();
-  // No row has the example that it had in the last trial, in case the model keeps old answers.
-  ++trials_;
-  for (std::size_t row = 0; std::cmp_less(row, must_repeat_ ? 1 : size); ++row) {
-    trial_.push_back(must_repeat_ ? repeat_ : (row / digit_ + trials_) % base_);
-  }
+  std::tie(purpose_, trial_) = choose_trial(size);
   std::vector<ModelRow> rows;
   rows.reserve(trial_.size());
-  for (const std::size_t example : trial_) {
-    rows.push_back({.observation = examples_[example].observation});
+  for (const ExamplePtr& example : trial_) rows.push_back({.observation = example->observation});
+  return rows;
+}
+
+std::pair<BatchProof::Purpose, BatchProof::Rows> BatchProof::choose_trial(int size) {
+  if (flaw_ && flaw_->checks > 0) return {Purpose::kWronged, {flaw_->batch.rows[flaw_->batch.row]}};
+  if (flaw_ && (flaw_->is_mixed || !flaw_->is_confirmed)) {
+    return {Purpose::kReplay, flaw_->batch.rows};
+  }
+  if (sample_) return {Purpose::kSample, {sample_->rows[sample_->row]}};
+  if (repeat_ || (latest_ && wants_repeat())) {
+    return {Purpose::kRepeat, {repeat_ ? repeat_ : latest_}};
+  }
+  if (wants_repeat() || examples_.all().empty()) return {};
+  if (needs_order_ && !examples_.are_varied(likeness_)) return {};
+  return {Purpose::kRound, next_of_round(size)};
+}
+
+BatchProof::Rows BatchProof::next_of_round(int size) {
+  const auto places = static_cast<std::size_t>(size);
+  if (!round_ || round_->size != size) {
+    round_ = Round{.size = size, .untested = examples_.witnesses(likeness_)};
+    for (std::size_t second = 1; needs_order_ && second < places; ++second) {
+      for (std::size_t first = 0; first < second; ++first) round_->untold.emplace(first, second);
+    }
+  }
+  // Each round starts with as much of the batch that failed as it has room for.
+  if (flaw_ && round_->trials == 0 && places <= flaw_->batch.rows.size()) {
+    Rows rows(flaw_->batch.rows.begin(), flaw_->batch.rows.begin() + size);
+    if (flaw_->batch.row >= places) rows.back() = flaw_->batch.rows[flaw_->batch.row];
+    return rows;
+  }
+  Rows rows;
+  const auto take = [&](const ExamplePtr& example) {
+    if (rows.size() < places && !holds(rows, example)) rows.push_back(example);
+  };
+  for (const Witness& witness : round_->untested) {
+    take(witness.first);
+    take(witness.second);
+  }
+  Rows others = examples_.all();
+  std::ranges::shuffle(others, random_);
+  std::ranges::for_each(others, take);
+  while (rows.size() < places) rows.push_back(others[rows.size() % others.size()]);
+  std::ranges::shuffle(rows, random_);
+  // With fewer examples than places, those that are yet to be told apart should get different ones.
+  for (std::size_t place = 1; place < places; ++place) {
+    std::map<ExamplePtr, int> clashes;
+    for (std::size_t earlier = 0; earlier < place; ++earlier) {
+      if (round_->untold.contains({earlier, place})) ++clashes[rows[earlier]];
+    }
+    const auto fewest = [&](const ExamplePtr& example) { return clashes[example]; };
+    std::swap(rows[place], *std::ranges::min_element(std::span(rows).subspan(place), {}, fewest));
+    if (rows.size() > others.size() && fewest(rows[place]) > 0) {
+      rows[place] = std::ranges::min(others, {}, fewest);
+    }
   }
   return rows;
 }
 
 Result<bool> BatchProof::judge(const ModelOutputs& outputs) {
-  if (!check_version(outputs) || trial_.empty()) return false;
-  const std::size_t digit = std::exchange(digit_, 1);
-  const bool passed_before = std::exchange(passed_once_, false);
-  const bool was_proved = size_ <= rows_;
-  for (std::size_t row = 0; row < trial_.size(); ++row) {
-    Answer answer = answer_in(outputs[row]);
-    if (answer.empty()) {
-      if (was_proved) rows_ = std::max(1, size_ / 2);
-      // It may no longer take one of the frames, so each goes alone in turn.
-      repeat_ = (repeat_ + 1) % examples_.size();
-      if (std::exchange(must_repeat_, true)) start_over();
-      return fail(
-          "row {} of {} got {}", row + 1, outputs.size(),
-          outputs[row] ? "an empty plan, or NaN" : "no answer: " + outputs[row].error().message);
-    }
-    if (must_repeat_) {
-      take_repeat(std::move(answer));
-      return false;
-    }
-    if (const Result<> own = compare(answer, trial_[row]); !own) {
-      // The example may have been a freak, or the model more random than it seemed.
-      must_repeat_ = true;
-      repeat_ = trial_[row];
-      if (was_proved) start_over();
-      return fail("row {} of {} got {}", row + 1, outputs.size(), own.error().message);
-    }
-  }
-  if (base_ > 1 && std::cmp_less(digit * base_, size_)) {
-    digit_ = digit * base_;
+  const Purpose purpose = std::exchange(purpose_, Purpose::kNone);
+  is_stalled_ = false;
+  if (purpose == Purpose::kNone) return false;
+  const std::vector got = answers_in(outputs);
+  if (trial_.size() == 1) {
+    // A passing error must not excuse a flaw.
+    const bool asks_again = purpose == Purpose::kWronged && got.front().plan.empty() &&
+                            ++flaw_->silences < kMostSilences;
+    if (!asks_again) judge_alone(purpose, got.front());
     return false;
   }
-  // With two rows, one freak answer that matches a freak example could pass by luck.
-  passed_once_ = size_ == 2 && !passed_before;
-  if (passed_once_) return false;
-  rows_ = std::max(rows_, size_);
-  return true;
+  TRY(judge_rows(purpose, outputs, got));
+  if (purpose == Purpose::kRound) return advance_round(got);
+  if (++flaw_->passes < (flaw_->is_mixed ? passes_to_clear_ : kLeastPasses)) return false;
+  // A flaw that comes and goes has ever more to show.
+  if (flaw_->is_mixed) passes_to_clear_ = std::min(8 * passes_to_clear_, kMostPasses);
+  flaw_.reset();
+  return false;
 }
 
-void BatchProof::take_repeat(Answer answer) {
-  Example example = std::move(examples_[repeat_]);
-  examples_.erase(examples_.begin() + static_cast<std::ptrdiff_t>(repeat_));
-  // An answer that came under suspicion is no fair sample of the noise, but the next one is.
-  const double apart = distance(answer, example.answer);
-  const bool had_strayed = strayed_;
-  strayed_ = !had_strayed && apart > tolerance(kCoarse);
-  if (!strayed_) insert(repeats_, apart);
-  // It may have stood out only by a freak answer, or have no one answer at all.
-  if (examples_.empty() || (!had_strayed && is_new(answer))) {
-    examples_.push_back({std::move(example.observation), std::move(answer)});
-  } else {
-    strayed_ = false;
+void BatchProof::judge_alone(Purpose purpose, const Answer& answer) {
+  const ExamplePtr before = trial_.front();
+  const bool is_answered = !answer.plan.empty();
+  const std::optional wrong = is_answered ? likeness_.judge(answer, before->answer) : std::nullopt;
+  if (purpose == Purpose::kWronged && is_answered && !wrong) {
+    --flaw_->checks;
+    return;
   }
-  varied_ = varied_ && examples_.size() > 1;
-  repeat_ = examples_.size() - 1;
-  must_repeat_ = strayed_ || !knows_noise();
-}
-
-bool BatchProof::knows_noise() const {
-  return !repeats_.empty() && (repeats_.front() == 0 || repeats_.size() >= kLeastRepeats);
-}
-
-// Freak answers must not make all others seem alike, so neither part rests on the largest.
-double BatchProof::tolerance(double rounding) const {
-  return rounding * quantile(sizes_, 2) + kNoiseMargin * quantile(repeats_, 4);
-}
-
-bool BatchProof::is_new(const Answer& answer) const {
-  return std::ranges::all_of(
-      examples_, [&, alike = tolerance(varied_ ? kCoarse : kFine)](const Example& example) {
-        return distance(answer, example.answer) > alike;
-      });
-}
-
-Result<> BatchProof::compare(const Answer& answer, std::size_t own) const {
-  const Answer& expected = examples_[own].answer;
-  const double off = distance(answer, expected);
-  const double alike = tolerance(kCoarse);
-  if (off > 0 && distance(answer) == 0) return fail("zeros in place of its answer");
-  for (const Example& other : examples_) {
-    // Rounding could carry it some way toward an answer that is much like its own.
-    const double apart = distance(other.answer, expected);
-    if ((apart > alike ? 2 : 16) * distance(answer, other.answer) < off) {
-      return fail("another row's answer");
+  const ExamplePtr renewed = is_answered ? example_of(before->observation, answer) : nullptr;
+  examples_.remove(before);
+  if (latest_ == before) latest_.reset();
+  round_.reset();
+  if (purpose == Purpose::kWronged) {
+    // The example was a freak, or has no one answer. Or if most were wrong, the model is another.
+    suspend();
+    if (std::exchange(flaw_, std::nullopt)->is_widespread) {
+      examples_ = {};
+      likeness_ = {};
+      fall_to(1);
     }
+    // The model may be more random than it seemed.
+    repeat_ = latest_;
+    return;
   }
-  if (off > 2 * std::max(alike, kCoarse * distance(expected))) {
-    return fail("an answer that is not the one that its frame got before");
+  if (purpose == Purpose::kRepeat) {
+    repeat_.reset();
+    if (is_answered) likeness_.add_repeat(before->answer, answer);
+  } else if (Batch batch = *std::exchange(sample_, std::nullopt); wrong) {
+    batch.rows[batch.row] = renewed;
+    catch_out(std::move(batch), *wrong);
+  }
+  if (is_answered) add_example(renewed);
+}
+
+Result<> BatchProof::judge_rows(Purpose purpose, const ModelOutputs& outputs,
+                                std::span<const Answer> got) {
+  const auto size = static_cast<int>(got.size());
+  const auto judge_row = [&](std::size_t row) -> std::optional<Wrong> {
+    if (trial_[row]->answer.plan.empty() || got[row].plan.empty()) return std::nullopt;
+    Neighbours others;
+    for (std::size_t other = 0; other < got.size(); ++other) {
+      if (!trial_[other]->answer.plan.empty()) {
+        others.own.push_back(&trial_[other]->answer);
+      } else if (!got[other].plan.empty()) {
+        others.got.push_back(&got[other]);
+      }
+    }
+    return likeness_.judge(got[row], trial_[row]->answer, others);
+  };
+  for (std::size_t row = 0; row < got.size(); ++row) {
+    const Answer& own = trial_[row]->answer;
+    if (own.plan.empty()) continue;
+    if (got[row].plan.empty()) {
+      // A replay that gets no answer clears nothing.
+      if (purpose == Purpose::kReplay) flaw_->is_confirmed = true;
+      if (purpose == Purpose::kReplay || size <= size_) {
+        fall_to(purpose == Purpose::kReplay ? 1 : size / 2);
+      }
+      round_.reset();
+      // It may no longer take one of the frames, so they go alone by turns.
+      const bool are_all_empty = std::ranges::all_of(got, [](auto& a) { return a.plan.empty(); });
+      const ExamplePtr& suspect = trial_[are_all_empty ? random_() % got.size() : row];
+      if (!suspect->answer.plan.empty()) repeat_ = suspect;
+      return row_got(
+          row, got.size(),
+          outputs[row] ? "an empty plan, or NaN" : "no answer: " + outputs[row].error().message);
+    }
+    const std::optional wrong = judge_row(row);
+    if (!wrong) continue;
+    const bool is_again = flaw_ && trial_ == flaw_->batch.rows;
+    if (is_again && !flaw_->is_confirmed) fall_to(1);
+    const bool was_mixed = is_again && flaw_->is_mixed;
+    catch_out({trial_, row}, *wrong);
+    flaw_->is_confirmed = is_again;
+    if (is_again) flaw_->checks = 1;
+    flaw_->is_widespread =
+        2 * std::ranges::count_if(std::views::iota(row, got.size()),
+                                  [&](auto at) { return judge_row(at).has_value(); }) >
+        size;
+    flaw_->is_mixed = flaw_->is_mixed || was_mixed;
+    if (is_again && flaw_->is_mixed) fall_to(1);
+    return row_got(row, got.size(), wrong->what);
   }
   return {};
+}
+
+Result<bool> BatchProof::advance_round(std::span<const Answer> got) {
+  Round& round = *round_;
+  const auto tells = [&](std::size_t row, std::size_t other) {
+    const Answer& own = trial_[row]->answer;
+    return !own.plan.empty() && likeness_.tells_apart(got[row], own, trial_[other]->answer);
+  };
+  const std::size_t shown =
+      std::erase_if(
+          round.untold,
+          [&](auto at) { return tells(at.first, at.second) && tells(at.second, at.first); }) +
+      std::erase_if(round.untested, [&](const Witness& witness) {
+        const bool is_tested = holds(trial_, witness.first) && holds(trial_, witness.second);
+        if (is_tested) round.tested.push_back(witness.trait);
+        return is_tested;
+      });
+  for (const ExamplePtr& example : trial_) {
+    if (!example->answer.plan.empty() && !holds(round.passed, example)) {
+      round.passed.push_back(example);
+    }
+  }
+  ++round.trials;
+  round.idle_trials = shown > 0 ? 0 : round.idle_trials + 1;
+  is_stalled_ = round.idle_trials == kMostIdleTrials;
+  if (is_stalled_) {
+    if (round.size <= size_) fall_to(1);
+    round_.reset();
+    return fail("the answers are too alike or too random to show the order of {} rows", got.size());
+  }
+  const bool retries = flaw_ && got.size() <= flaw_->batch.rows.size();
+  const int least_trials = size_ == 1 || retries ? kLeastPasses : 1;
+  if (!round.untold.empty() || !round.untested.empty() || round.trials < least_trials) return false;
+
+  if (flaw_ && got.size() >= flaw_->batch.rows.size()) flaw_.reset();
+  if (round.size == size_ && !is_stale_) {
+    passes_to_clear_ = std::max(kLeastPasses, passes_to_clear_ / 2);
+    examples_.allow_renewal();
+  }
+  if (round.size >= size_) {
+    size_ = round.size;
+    known_ = std::move(round.passed);
+    for (const Trait& trait : round.tested) shown_.add(trait);
+    is_stale_ = std::ranges::any_of(examples_.witnesses(likeness_), [&](const Witness& witness) {
+      return !shown_.covers(witness.trait);
+    });
+  }
+  round_.reset();
+  return true;
 }
 
 }  // namespace leash::server

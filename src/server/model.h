@@ -23,7 +23,7 @@ using Warn = std::function<void(const std::string&)>;
 
 enum class CallId : std::uint64_t {};
 
-// One robot's frame.
+// One robot's frame, or with no robot, an old one whose answer is known.
 struct ModelRow {
   std::string_view robot;
   BootId boot;
@@ -36,9 +36,10 @@ struct ModelCall {
   CallId id;
   std::span<const ModelRow> rows;  // At least one, and at most the server's `max_batch`.
   Duration budget{};  // An answer that takes longer is of no use, and the call will be cancelled.
-  // The rows are old frames, with which the server tests a size of batch. It has no budget, since
-  // the model may have to compile first, and its answers drive nobody.
+  // The rows are old frames, with which the server tests a size of batch. It has no budget, and its
+  // answers drive nobody.
   bool trial = false;
+  bool may_compile = false;  // It is the first trial of its size, so it may take very long.
 };
 
 // Why a row has no answer.
@@ -53,6 +54,7 @@ struct Failure : Error {
   Failure(Error error, Kind why = kFault) : Error(std::move(error)), kind(why) {}
 
   Kind kind;
+  bool lost = false;  // The call took its connection down.
   bool held = false;  // It is told only now that its connection is back, so its time means nothing.
 };
 
@@ -84,6 +86,9 @@ class Model {
   virtual void start(Instant now, const ModelCall& call) = 0;
   // A wish, which most real models cannot grant. The call may have just ended.
   virtual void cancel(Instant now, CallId call) = 0;
+  // Offers an idle slot to a model that has not answered of late, so that it can see whether it
+  // still does. If it is taken, `call` ends as any other, and its outputs mean nothing.
+  virtual bool start_check(Instant /*now*/, CallId /*call*/) { return false; }
 };
 
 }  // namespace leash::server

@@ -82,6 +82,11 @@ class AdapterRig : private server::ModelListener {
     model_->start({}, {.id = server::CallId(call), .rows = {&row, 1}, .budget = budget});
   }
 
+  // Offers the model a slot for a check, as a server does, until it takes it.
+  void offer_checks(int call) {
+    while (!model_->start_check({}, server::CallId(call))) ASSERT_EQ(next(20ms), "nothing");
+  }
+
   // The next thing that the server would hear.
   std::string next(Duration patience = 60s) {
     io::Timer timer(loop_, [&] { hear("nothing"); });

@@ -54,6 +54,104 @@ TEST_P(Adapter, AModelThatHangsIsLostThoughItsOtherConnectionsLookWell) {
   EXPECT_EQ(next(), "ready a");
 }
 
+TEST_P(Adapter, AFrozenModelStaysOutThoughNoNewConnectionGetsThrough) {
+  config_.timeout = 1s;
+  const auto is_frozen = std::make_shared<std::atomic<bool>>();
+  serve([is_frozen, speak = lab::session_for(
+                        GetParam(), {"a", [this](auto& inputs, auto& stop) {
+                                       lab::Served reply = echo_.service("").infer(inputs, stop);
+                                       if (const auto id = find_tensor(inputs, "request_id"))
+                                         reply->push_back(**id);
+                                       return reply;
+                                     }})](lab::Connection& connection) {
+    if (!*is_frozen) speak(connection);
+  });
+  open(3);
+  ASSERT_EQ(next(), "ready a");
+  echo_.hold(true);
+  *is_frozen = true;
+  start(10);
+  EXPECT_THAT((std::vector{next(), next()}),
+              testing::UnorderedElementsAre("lost", StartsWith("10 failed")));
+  EXPECT_EQ(next(1500ms), "nothing");
+  *is_frozen = false;
+  echo_.hold(false);
+  EXPECT_EQ(next(), "ready a");
+}
+
+TEST_P(Adapter, AModelThatHangsInATrialLeavesAndOnlyAFirstTrialIsWaitedFor) {
+  config_.timeout = 1s;
+  serve_version("a");
+  open();
+  const wire::Observation frame = observation_marked(7);
+  const server::ModelRow row{.observation = frame};
+  for (const bool may_compile : {false, true}) {
+    ASSERT_EQ(next(), "ready a");
+    echo_.hold(true);
+    model_->start({}, {.rows = {&row, 1}, .trial = true, .may_compile = may_compile});
+    EXPECT_EQ(next(), "lost");
+    EXPECT_THAT(next(may_compile ? 300ms : 60s),
+                StartsWith(may_compile ? "nothing" : "0 failed: gave up"));
+    echo_.hold(false);
+  }
+  EXPECT_EQ(next(), "ready a");
+  EXPECT_EQ(next(), "0 got 7 from reported a");
+}
+
+TEST_P(Adapter, AModelThatFailsEvenTheWarmUpsFrameLeavesUntilItAnswers) {
+  const auto is_broken = std::make_shared<std::atomic<bool>>();
+  serve_with([is_broken](const Tensors& inputs) -> lab::Served {
+    if (!*is_broken && states_in(inputs)[0] != 13) return Tensors{actions({1, 2}, {1, 0})};
+    return tl::unexpected(server::Failure({"CUDA error"}, server::Failure::kError));
+  });
+  open(2);
+  ASSERT_EQ(next(), "ready a");
+  start(13);
+  EXPECT_THAT(next(), StartsWith("13 failed"));
+  offer_checks(20);
+  EXPECT_THAT(next(), StartsWith("20 got")) << "one frame's failure is no fault of the model's";
+  *is_broken = true;
+  start(1);
+  EXPECT_THAT(next(), StartsWith("1 failed"));
+  offer_checks(21);
+  EXPECT_EQ(next(), "lost");
+  EXPECT_THAT(next(), StartsWith("21 failed"));
+  EXPECT_EQ(next(400ms), "nothing");
+  *is_broken = false;
+  EXPECT_EQ(next(), "ready a");
+}
+
+TEST_P(Adapter, AVersionThatIsRolledBackIsNoticedWithNoRobotsCall) {
+  const auto is_new = std::make_shared<std::atomic<bool>>();
+  serve_with([is_new](const Tensors&) {
+    return Tensors{actions({1, 2}, {1, 0}),
+                   {"model_version", Type::kText, {1}, {}, {*is_new ? "b" : "a"}}};
+  });
+  open();
+  ASSERT_EQ(next(), "ready a");
+  *is_new = true;
+  start(1);
+  EXPECT_EQ(next(), "ready b");
+  EXPECT_EQ(next(), "1 got 1 from reported b");
+  *is_new = false;
+  offer_checks(2);
+  EXPECT_EQ(next(), "ready a");
+}
+
+TEST_P(Adapter, DoneNeedsNoSteps) {
+  serve_with([](const Tensors& inputs) {
+    const std::array done{states_in(inputs)[0]};
+    return Tensors{actions({0, 2}, {}), float_tensor("done", {1}, done)};
+  });
+  config_.budget.name = "left";
+  open();
+  ASSERT_EQ(next(), "ready a");
+  start(0);
+  EXPECT_EQ(next(), "0 failed: the model gave up");
+  start(1);
+  EXPECT_EQ(next(), "1 got 0 from reported a");
+}
+
 TEST_P(Adapter, ACancelledCallKeepsItsSlotUntilTheModelAnswers) {
   serve_version("a");
   open();

@@ -16,6 +16,7 @@
 #include "models/client.h"
 #include "models/helpers.h"
 #include "models/openpi_format.h"
+#include "models/remote/socket.h"
 
 namespace leash::models {
 namespace {
@@ -130,6 +131,31 @@ TEST_F(SecureModel, IsNotTrustedWithoutItsAuthorityOrUnderAnotherName) {
 TEST_F(SecureModel, AReplyWithAnotherRequestsIdIsRefused) {
   EXPECT_THAT(error_of(check(config_for("https://127.0.0.1", "muddled"))),
               HasSubstr(R"(the reply has the id "99")"));
+}
+
+TEST_F(SecureModel, ReadsItsAuthoritiesOnceForManyConnections) {
+  const Config config = config_for("wss://127.0.0.1");
+  const auto client = make_client(config, {});
+  ASSERT_TRUE(client->probe());
+  std::filesystem::remove(config.ca_file);
+  client->hang_up();
+  EXPECT_EQ(error_of(client->probe()), "no error");
+}
+
+TEST(Connection, ASilentAddressDoesNotHideTheNext) {
+  using asio::ip::tcp;
+  asio::io_context events;
+  const tcp::endpoint loopback(asio::ip::address_v4::loopback(), 0);
+  const tcp::acceptor open(events, loopback);
+  // A listener whose queue is full drops each further SYN.
+  tcp::acceptor full(events, loopback);
+  full.listen(0);
+  tcp::socket filler(events);
+  filler.connect(full.local_endpoint());
+  Socket socket({});
+  socket.expire_after(60s);
+  EXPECT_EQ(socket.dial_any({full.local_endpoint(), open.local_endpoint()}, "connecting").value(),
+            open.local_endpoint());
 }
 
 TEST(Connection, DoesNotWaitOutADelayedAcknowledgementBetweenHeaderAndBody) {

@@ -130,6 +130,13 @@ TEST(Inputs, EachCameraAndEachPartOfTheStateGoesToItsOwnPlace) {
   EXPECT_EQ(inputs[6], (Tensor{"modality", Type::kInt64, {1}, "\6\0\0\0\0\0\0\0"s}));
 }
 
+TEST(Inputs, AGoalImageIsNotThrownAwayUnlessTheConfigSaysSo) {
+  wire::Observation observation = observation_marked(0);
+  observation.set_goal(plain_jpeg(8, 8, kBlue));
+  EXPECT_THAT(error_of(request_for("", observation)), HasSubstr("set model.goal.name"));
+  EXPECT_EQ(request_for("goal.ignore = true", observation).value().size(), 3U);
+}
+
 TEST(Inputs, ATaskWithNoGoalImageIsRefusedUnlessTheModelTakesAMask) {
   const std::string keys = "image = { width = 1, height = 1 }\ngoal.name = 'goal'\n";
   const auto goal_and_mask = [&](const wire::Observation& observation) {

@@ -26,6 +26,12 @@ namespace http = beast::http;
 
 Tensors plan_for(const Tensors& inputs) { return {actions({1, 2}, {states_in(inputs)[0], 0})}; }
 
+Tensors with_id(const Tensors& inputs) {
+  Tensors reply = plan_for(inputs);
+  if (const auto id = find_tensor(inputs, "request_id")) reply.push_back(**id);
+  return reply;
+}
+
 // The frames marked 1 and 2 each get the reply that was made for the other.
 template <typename Reply>
 class Crossing {
@@ -57,6 +63,7 @@ class Triton : public testing::Test, protected AdapterRig {
 
   std::atomic<bool> stopping_ = false;
   std::atomic<bool> loaded_ = true;
+  std::atomic<bool> limited_ = false;  // By a gateway, on every path.
   std::atomic<int> connections_ = 0;
   std::atomic<Duration> timeout_;
   std::atomic<bool> saw_parameter_ = false;
@@ -64,6 +71,7 @@ class Triton : public testing::Test, protected AdapterRig {
  private:
   // A frame whose mark is an HTTP status is answered with that.
   http::response<http::string_body> respond(const http::request<http::string_body>& request) {
+    if (limited_) return {http::status::too_many_requests, 11};
     if (!loaded_) return {http::status::service_unavailable, 11};
     if (request.method() == http::verb::get) return {http::status::ok, 11};
     const kserve::Message call = kserve::unpack(kserve::Direction::kRequest, request.body(),
@@ -121,6 +129,18 @@ TEST_F(Triton, ABusyAnswerCostsOneCallAndNoSlot) {
   loaded_ = false;
   start(4);
   EXPECT_EQ(next(), "lost");
+}
+
+TEST_F(Triton, ARateLimitIsNoLostModel) {
+  open(1);
+  ASSERT_EQ(next(), "ready a");
+  limited_ = true;
+  start(3);
+  EXPECT_THAT(next(), StartsWith("3 failed: the model answered with status 429"));
+  EXPECT_EQ(next(1200ms), "nothing");
+  limited_ = false;
+  start(3);
+  EXPECT_EQ(next(), "3 got 3 from reported a");
 }
 
 TEST_F(Triton, ASlotThatAProxyGaveUpOnStaysTakenWhileTheOthersServe) {
@@ -261,8 +281,9 @@ TEST_F(Openpi, AModelThatTakesNoIdServesWithoutOne) {
 
 TEST_F(Openpi, ServesOverTheConnectionsThatTheModelAllows) {
   serve([open = std::make_shared<std::atomic<int>>(),
-         speak =
-             lab::session_for(Protocol::kOpenpi, echo_.service("a"))](lab::Connection& connection) {
+         speak = lab::session_for(Protocol::kOpenpi, {"a", [](const Tensors& inputs, auto&&) {
+                                                        return lab::Served(with_id(inputs));
+                                                      }})](lab::Connection& connection) {
     if (++*open <= 2) speak(connection);
     --*open;
   });
@@ -322,6 +343,130 @@ TEST_F(Openpi, VllmOmniAndSglangServeThroughErrorsAndIdleCloses) {
     }
   }
   EXPECT_EQ(next(1300ms), "nothing");
+}
+
+// Sends each message that `reply` gives for a request. None: it closes as after an exception.
+lab::Session talk_with(const std::function<std::vector<std::string>(const Tensors&)>& reply) {
+  return [reply](lab::Connection& client) {
+    try {
+      beast::websocket::stream<boost::asio::ip::tcp::socket&, false> stream(client.socket);
+      stream.accept();
+      stream.binary(true);
+      stream.write(boost::asio::buffer("\x80", 1));
+      std::vector<std::string> unsent;
+      for (beast::flat_buffer request; stream.read(request) > 0; request.clear()) {
+        const auto next = reply(openpi::unpack(beast::buffers_to_string(request.data())).value());
+        if (next.empty()) return stream.close(beast::websocket::close_code::internal_error);
+        // A second message leaves only with the next request, so no look ahead can find it.
+        unsent.insert(unsent.end(), next.begin(), next.end());
+        stream.write(boost::asio::buffer(unsent.front()));
+        unsent.erase(unsent.begin());
+      }
+    } catch (const boost::system::system_error&) {
+      // The client has gone.
+    }
+  };
+}
+
+TEST_F(Openpi, NoMessageTooManyMeetsALaterRequestThoughTheModelEchoesNothing) {
+  config_.version = "a";
+  serve(talk_with([](const Tensors& inputs) {
+    const std::string plan = openpi::pack(plan_for(inputs));
+    const std::string stray = openpi::pack({{"status", Type::kText, {1}, {}, {"busy"}}});
+    return states_in(inputs)[0] == 3 ? std::vector{stray, plan} : std::vector{plan, plan};
+  }));
+  open();
+  ASSERT_EQ(next(), "ready a");
+  for (int mark = 1; mark <= 5; ++mark) {
+    start(mark);
+    EXPECT_THAT(next(), StartsWith(mark == 3 ? "3 failed" : fmt::format("{0} got {0} ", mark)));
+  }
+}
+
+TEST_F(Openpi, AnExceptionWithNoWordCostsOnlyItsOwnCall) {
+  config_.version = "a";
+  serve(talk_with([](const Tensors& inputs) {
+    if (states_in(inputs)[0] == 13) return std::vector<std::string>();
+    return std::vector{openpi::pack(with_id(inputs))};
+  }));
+  open();
+  ASSERT_EQ(next(), "ready a");
+  start(13);
+  EXPECT_THAT(next(), StartsWith("13 failed: the model failed"));
+  start(2);
+  EXPECT_EQ(next(), "2 got 2 from configured a");
+}
+
+TEST_F(Openpi, APassingErrorInTheWarmUpLeavesTheEchoOn) {
+  const auto calls = std::make_shared<std::atomic<int>>();
+  serve_with([calls](const Tensors& inputs) -> Result<Tensors> {
+    if (++*calls == 1) return fail("the weights are still loading");
+    Tensors reply = with_id(inputs);
+    if (states_in(inputs)[0] == 1 && reply.size() > 1) reply.back().strings = {"another"};
+    return reply;
+  });
+  open();
+  ASSERT_EQ(next(), "ready a");
+  start(1);
+  EXPECT_THAT(next(), HasSubstr("another's answer"));
+  start(2);
+  EXPECT_EQ(next(), "2 got 2 from reported a");
+}
+
+TEST_F(Openpi, AVersionThatOnceEchoedMustGoOnDoingSo) {
+  serve_with(with_id, "a");
+  open();
+  ASSERT_EQ(next(), "ready a");
+  serve_with(plan_for, "a");
+  EXPECT_EQ(next(), "lost");
+  EXPECT_EQ(next(600ms), "nothing");
+  serve_with(plan_for, "b");
+  EXPECT_EQ(next(), "ready b");
+}
+
+TEST_F(Openpi, ARoundedStateIsNotTakenForAnEcho) {
+  serve_with([](const Tensors& inputs) {
+    std::vector state = states_in(inputs);
+    for (float& value : state) value = std::round(value * 16) / 16;
+    Tensors reply = with_id(inputs);
+    reply.push_back(float_tensor("observation/state", {state.size()}, state));
+    return reply;
+  });
+  open();
+  ASSERT_EQ(next(), "ready a");
+  start(1, observation_marked(12.3456F));
+  EXPECT_EQ(next(), "1 got 12.3456 from reported a");
+}
+
+TEST_F(Openpi, AVersionIsReadWholeOrTheReplyFails) {
+  config_.version = "configured";
+  const auto array = [](const std::string& dtype, const std::string& data) {
+    return "\x84\xab__ndarray__\xc3\xa5shape\x91\x01\xa5"
+           "dtype\xa3" +
+           dtype +
+           "\xa4"
+           "data\xc4" +
+           static_cast<char>(data.size()) + data;
+  };
+  for (const auto& [version, logged] : std::vector<std::pair<std::string, std::string>>{
+           {array("<U3", "n\0\0\0\xe4\0\0\0\0\0\0\0"s), "n\u00e4"},
+           {array("|S4", "nav\0"s), "nav"},
+           {array("<i8", "\x01\0\0\0\0\0\0\x40"s), "4611686018427387905"},
+           {"\xcf\x40\0\0\0\0\0\0\x01"s, "4611686018427387905"},
+           {"\x92\xa1x\xa1x", "x"},
+           {"\xc0", "configured"},
+           {"\x92\xa1x\xa1y", ""},
+           {"\x81\xa1x\xa1y", ""},
+           {array("<c8", "12345678"), ""}}) {
+    serve(talk_with([reported = version](const Tensors& inputs) {
+      return std::vector{"\x82\xadmodel_version" + reported +
+                         openpi::pack(plan_for(inputs)).substr(1)};
+    }));
+    const Result<std::string> checked = check(config_);
+    EXPECT_THAT(checked.value_or(error_of(checked)),
+                HasSubstr(logged.empty() ? "is not one text or number"
+                                         : fmt::format("version  \"{}\"", logged)));
+  }
 }
 
 }  // namespace

@@ -44,8 +44,10 @@ class Blame : public testing::Test {
       options.slots = slots;
       options.max_batch = rows;
       rig::TestServer& host = servers_.emplace_back(board_, options);
-      host.output = [this, &host, version](std::uint64_t) {
+      host.output = [this, &host, version, rows](std::uint64_t frame) {
         if (host.last_seen.instruction() == "nonsense") return rejection();
+        // Only plans that differ can show the order of a batch.
+        if (rows > 1) return plan_of(version, 1 - static_cast<float>(frame % 16) / 64);
         return version == "v2" ? v2_ : plan_of(version);
       };
       host.warm_up(version);

@@ -46,9 +46,11 @@ class TestServer final : private server::Model {
     for (const server::ModelRow& row : call.rows) {
       const auto frame = static_cast<std::uint64_t>(row.frame);
       last_seen = row.observation;
-      if (!call.trial) frames.push_back(frame);
-      outputs.push_back(call.trial ? answers_.at(row.observation.images(0)) : output(frame));
-      answers_.insert_or_assign(row.observation.images(0), outputs.back());
+      const std::string key = row.observation.images(0) + row.observation.instruction();
+      const bool is_old = row.robot.empty();
+      if (!is_old) frames.push_back(frame);
+      outputs.push_back(is_old ? answers_.at(key) : output(frame));
+      answers_.insert_or_assign(key, outputs.back());
     }
     running[call.id] = outputs.size();
     end_after(latency + row_time * (std::ssize(outputs) - 1), call.id, outputs);
@@ -66,7 +68,7 @@ class TestServer final : private server::Model {
   }
 
   Switchboard& board_;
-  std::map<std::string, server::RowOutput> answers_;  // To each image, for trials.
+  std::map<std::string, server::RowOutput> answers_;  // To each frame, for trials and known rows.
 };
 
 }  // namespace leash::rig

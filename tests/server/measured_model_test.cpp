@@ -168,8 +168,8 @@ std::vector<Kind> kinds() {
           {batcher, {1, 8, true, true}, 2s},
           {batcher + ", queue_delay_ms = 5, batch_cost = 0.13", {1, 16, true}, 2s},
           // These serve while they prove each size.
-          {batcher + ", batch = 16", {1, 16}, 10s},
-          {quick("slots = 4, batch = 8"), {4, 8}, 3s}};
+          {batcher + ", batch = 16", {1, 15}, 10s},
+          {quick("slots = 4, batch = 8"), {4, 7}, 3s}};
 }
 
 INSTANTIATE_TEST_SUITE_P(Each, KindOfModel, testing::ValuesIn(kinds()));
@@ -295,7 +295,7 @@ TEST(MeasuredModel, FindsHowManyRowsTheModelTakes) {
     Measured measured(
         fmt::format("batch = 64, median_ms = 20, tail_share = 0, fails_over_rows = {}", rows), 1);
     measured.work_for(1min);
-    EXPECT_EQ(measured.rows(), rows);
+    EXPECT_EQ(measured.rows(), std::max(1, rows - 1));
     EXPECT_EQ(measured.warnings.size(), rows < 64 ? 1 : 0);
   }
 }
@@ -304,12 +304,12 @@ TEST(MeasuredModel, SizesThatNobodyAsksForAreTriedOnlyNowAndThen) {
   Measured measured(quick("batch = 32"), 1);
   measured.largest_call = 5;
   measured.work_for(30s);
-  EXPECT_EQ(measured.rows(), 8);
+  EXPECT_EQ(measured.rows(), 7);
   measured.largest_call = 8;
   measured.work_for(10s);
-  EXPECT_EQ(measured.rows(), 16);
+  EXPECT_EQ(measured.rows(), 15);
   measured.work_for(15min);
-  EXPECT_EQ(measured.rows(), 32);
+  EXPECT_EQ(measured.rows(), 31);
 }
 
 TEST(MeasuredModel, BacksOffWhileBatchesFailAndThenComesBack) {
@@ -318,19 +318,19 @@ TEST(MeasuredModel, BacksOffWhileBatchesFailAndThenComesBack) {
                             "15, failing_for_s = 5"),
                       seed);
     measured.work_for(15s);
-    EXPECT_EQ(measured.rows(), 16) << seed;
+    EXPECT_EQ(measured.rows(), 15) << seed;
     measured.work_for(3s);
     EXPECT_EQ(measured.rows(), 1) << seed;
     measured.work_for(22s);
-    EXPECT_EQ(measured.rows(), 16) << seed;
+    EXPECT_EQ(measured.rows(), 15) << seed;
   }
 }
 
 TEST(MeasuredModel, TheTimeToCompileASizeIsNotTakenForItsCost) {
   Measured measured(quick("batch = 16, compile_ms = 500"), 1);
   measured.work_for(30s);
-  ASSERT_EQ(measured.rows(), 16);
-  EXPECT_NEAR(measured.ms(16) / (72 * 2.95), 1, 0.1);
+  ASSERT_EQ(measured.rows(), 15);
+  EXPECT_NEAR(measured.ms(15) / (72 * 2.95), 1, 0.1);
 }
 
 TEST(MeasuredModel, UsesOnlySizesInWhichEachRowGetsItsOwnAnswer) {
@@ -340,7 +340,7 @@ TEST(MeasuredModel, UsesOnlySizesInWhichEachRowGetsItsOwnAnswer) {
       for (int seed = 0; seed < 20; ++seed) {
         Measured measured(quick(fmt::format("slots = 2, batch = 16, {}{}", flaw, when)), seed);
         measured.work_for(40s);
-        EXPECT_EQ(measured.rows(), rows) << flaw << when;
+        EXPECT_EQ(measured.rows(), std::max(1, rows - 1)) << flaw << when;
         EXPECT_EQ(measured.wrong, 0) << flaw << when;
         EXPECT_GT(measured.answered, 500) << flaw << when;
         EXPECT_THAT(measured.warnings, Contains(HasSubstr(fmt::format("at most {} of 16", rows))));
@@ -352,12 +352,14 @@ TEST(MeasuredModel, UsesOnlySizesInWhichEachRowGetsItsOwnAnswer) {
 TEST(BatchProof, FreakAnswersHideNoFlaw) {
   for (int seed = 0; seed < 1000; ++seed) {
     Random random(seed);
-    BatchProof proof(4);
+    BatchProof proof(seed);
     // The model reverses its rows. Most frames get the same plan.
     const auto answer = [&](std::span<const ModelRow> rows) {
       ModelOutputs outputs;
       for (const ModelRow& row : rows | std::views::reverse) {
         wire::ModelOutput& output = *outputs.emplace_back();
+        output.set_linear_scale(1);
+        output.set_angular_scale(1);
         output.add_values(random.chance(0.05) ? std::exp(static_cast<float>(random.uniform(1, 20)))
                                               : 1);
         output.add_values(row.observation.state(0));
@@ -370,12 +372,17 @@ TEST(BatchProof, FreakAnswersHideNoFlaw) {
       for (wire::Observation& frame : frames) frame.add_state(random.chance(0.1) ? 1 : 0);
       const std::array both{ModelRow{.observation = frames[0]}, ModelRow{.observation = frames[1]}};
       const auto rows = std::span(both).first(proof.rows() > 1 ? 2 : 1);
-      if (const ModelOutputs outputs = answer(rows); proof.admit(rows, outputs)) {
+      std::vector<ModelRow> all(rows.begin(), rows.end());
+      const ExamplePtr known = rows.size() > 1 ? proof.known_row(rows[0]) : nullptr;
+      if (known) all.push_back({.observation = known->observation});
+      const ModelOutputs outputs = answer(all);
+      if (!known) proof.take_single(rows[0], outputs[0]);
+      if (!known || proof.admit(rows, known, outputs) == true) {
         ++answered;
         ASSERT_EQ(outputs[0]->values(1), frames[0].state(0)) << seed;
       }
-      if (proof.rows() == 4) continue;
-      const std::vector trial = proof.next_trial(proof.rows() + 1);
+      if (proof.size() == 4) continue;
+      const std::vector trial = proof.next_trial(proof.size() + 1);
       if (!trial.empty()) std::ignore = proof.judge(answer(trial));
     }
     EXPECT_GT(answered, 190);
@@ -387,7 +394,7 @@ TEST(MeasuredModel, AnswersThatWereAllAlikeProveNoOrder) {
   const std::vector<wire::Observation> varied = measured.frames;
   std::ranges::fill(measured.frames, varied.front());
   measured.work_for(15s);
-  EXPECT_EQ(measured.rows(), 8);
+  EXPECT_EQ(measured.rows(), 1);
   std::ranges::copy(varied, measured.frames.begin());
   measured.work_for(400ms);
   measured.wrong = 0;
@@ -396,22 +403,23 @@ TEST(MeasuredModel, AnswersThatWereAllAlikeProveNoOrder) {
   EXPECT_EQ(measured.wrong, 0);
 }
 
-TEST(MeasuredModel, AModelThatChangesWithoutAWordIsFoundOutWithinAMinute) {
+TEST(MeasuredModel, AModelThatChangesWithoutAWordDrivesNobodyWrong) {
   Measured measured(
       quick("batch = 8, reverses_rows = true, model_version = 'a', reloaded_version = 'a', "
             "reload_at_s = 15"),
       1);
   measured.work_for(15s);
-  EXPECT_EQ(measured.rows(), 8);
+  EXPECT_EQ(measured.rows(), 7);
   measured.work_for(1min);
   EXPECT_EQ(measured.rows(), 1);
+  EXPECT_EQ(measured.wrong, 0);
 }
 
 TEST(MeasuredModel, AnOrderThatTheModelRejectsCostsNoSize) {
   Measured measured(quick("batch = 16"), 1);
   measured.frames[7].set_instruction("dance");
   measured.work_for(15s);
-  EXPECT_EQ(measured.share_at({1, 16}, 60s), 1);
+  EXPECT_EQ(measured.share_at({1, 15}, 60s), 1);
 }
 
 TEST(Curve, LearnsEverySizeAndFollowsAModelThatSlows) {
@@ -420,12 +428,13 @@ TEST(Curve, LearnsEverySizeAndFollowsAModelThatSlows) {
     Measured measured(quick("batch = 16"), seed,
                       "{at_s = 31, kind = 'slow', factor = 3, target = 'pool'}");
     const auto near = [&](int rows, double factor, double tolerance) {
-      return std::abs(measured.ms(rows) / (factor * 72 * (1 + 0.13 * (rows - 1))) - 1) <= tolerance;
+      const int size = rows > 1 ? rows + 1 : 1;  // With the known row.
+      return std::abs(measured.ms(rows) / (factor * 72 * (1 + 0.13 * (size - 1))) - 1) <= tolerance;
     };
     measured.work_for(30s);
-    const bool learnt = near(1, 1, 0.1) && near(3, 1, 0.1) && near(8, 1, 0.1) && near(16, 1, 0.1);
+    const bool learnt = near(1, 1, 0.1) && near(3, 1, 0.1) && near(8, 1, 0.1) && near(15, 1, 0.1);
     measured.work_for(10s);
-    const bool follows = near(1, 3, 0.1) && near(16, 3, 0.15);
+    const bool follows = near(1, 3, 0.1) && near(15, 3, 0.15);
     right += learnt && follows;
   }
   EXPECT_GE(right, 0.95 * kSeeds);

@@ -261,7 +261,7 @@ class BatchTest : public testing::Test {
     board_.run_for(1s);
     // Its first frames become the examples with which it proves each size.
     for (int frame = 1; frame <= 4; ++frame, board_.run_for(700ms)) relay_.ask(frame);
-    board_.run_for(1s);
+    board_.run_for(2s);
     relay_.answers.clear();
     host_.frames.clear();
   }
@@ -284,17 +284,20 @@ class BatchTest : public testing::Test {
 
   rig::Switchboard board_;
   PuppetRelay relay_{board_, "relay", 1};
-  rig::TestServer host_{board_, {.name = "server", .relays = {"relay"}, .max_batch = 4}};
+  rig::TestServer host_{board_, {.name = "server", .relays = {"relay"}, .max_batch = 5}};
 };
 
 TEST_F(BatchTest, KnowsItsCurveBeforeAnyBatch) {
   ASSERT_EQ(relay_.offer.call_us_size(), 4);
-  for (int i = 0; i < 4; ++i) EXPECT_NEAR(relay_.offer.call_us(i), 100'000 + 20'000 * i, 4'000);
+  // A batch holds a known row too.
+  for (const auto& [i, us] : {std::pair{0, 100'000}, {1, 140'000}, {2, 160'000}, {3, 180'000}}) {
+    EXPECT_NEAR(relay_.offer.call_us(i), us, 4'000);
+  }
 }
 
 TEST_F(BatchTest, RowsShareOneCallInAnyOrderAndEachGetsItsOwnAnswer) {
   for (const int frame : {12, 10, 13, 10, 11}) ask(frame, 4);
-  board_.run_for(150ms);
+  board_.run_for(170ms);
   EXPECT_EQ(host_.running.size(), 1);
   EXPECT_THAT(relay_.offer.running(), ElementsAre(12, 10, 13, 11));
   board_.run_for(15ms);
@@ -317,7 +320,7 @@ TEST_F(BatchTest, StartsWithoutALostRowAndRefusesItIfItComesLate) {
   board_.run_for(6ms);
   EXPECT_THAT(host_.frames, ElementsAre(11, 12));
   ask(10, 3);
-  board_.run_for(130ms);
+  board_.run_for(150ms);
   EXPECT_THAT(relay_.outcomes(), ElementsAre(Answer::REFUSED, Answer::ANSWERED, Answer::ANSWERED));
 }
 
@@ -333,7 +336,7 @@ TEST_F(BatchTest, RunsWhileAnyRowIsWanted) {
   ask(11, 3);
   ask(12, 3);
   cancel(11);
-  board_.run_for(150ms);
+  board_.run_for(170ms);
   EXPECT_THAT(relay_.outcomes(),
               ElementsAre(Answer::CANCELLED, Answer::CANCELLED, Answer::ANSWERED));
 }

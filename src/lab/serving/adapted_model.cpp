@@ -28,6 +28,7 @@ Result<std::shared_ptr<server::Model>> open_adapted_model(const Scenario& scenar
   models::Config config{.url = *parsed,
                         .version = group.model_version,
                         .max_batch = static_cast<std::size_t>(group.batch)};
+  config.goal.ignore = true;  // The instruction names the goal.
   if (fake != nullptr && group.cancel_step > 0s) config.budget.name = kBudgetName;
   // The served fake lives as long as its adapter.
   return std::shared_ptr<server::Model>(models::connect(config, group.slots, loop).release(),

@@ -4,6 +4,7 @@
 #include <cmath>
 
 #include "base/time.h"
+#include "base/try.h"
 #include "guard/limits.h"
 #include "models/caller.h"
 #include "models/inputs.h"
@@ -59,6 +60,13 @@ std::string note_if_brief(const wire::ModelOutput& output) {
       to_seconds(length) * 1000);
 }
 
+std::string note_if_done_is_unread(const Caller::WarmUp& warm) {
+  const auto& named = warm.output.named();
+  const bool is_read = std::ranges::count(named, "done", &wire::NamedValue::name) > 0;
+  if (is_read || !find_tensor(warm.outputs, "done")) return "";
+  return "note     \"done\" is not one number for each frame, so it ends no task\n";
+}
+
 std::string list_named(const wire::ModelOutput& output) {
   std::string lines;
   for (const wire::NamedValue& named : output.named()) {
@@ -71,8 +79,10 @@ std::string tell_echoes(const Config& config, const Caller& caller) {
   std::vector<std::string> names;
   if (config.url.protocol == Protocol::kKserve) names.emplace_back("the request's id");
   for (const std::string& name : caller.echoes()) names.push_back(quote_name(name));
-  if (names.empty()) return "echo     none, so only its connection ties a reply to its request\n";
-  return fmt::format("echo     {}\n", fmt::join(names, ", "));
+  if (names.empty()) names.emplace_back("none");
+  return fmt::format(
+      "echo     {}{}\n", fmt::join(names, ", "),
+      caller.has_ids() ? "" : "; with no id, each call gets a connection of its own");
 }
 
 // As a server proves each size, but with made-up frames.
@@ -80,37 +90,45 @@ Result<std::string> check_batch(const Config& config, Caller& caller) {
   constexpr std::size_t kSamples = 20;
   const auto most = static_cast<int>(config.max_batch);
   if (most == 1) return "";
-  server::BatchProof proof(most);
+  server::BatchProof proof(1);
+  for (std::size_t sample = 1; sample <= kSamples; ++sample) {
+    const wire::Observation frame = sample_observation(config, sample);
+    proof.take_single({.observation = frame},
+                      TRY(caller.answer({&frame, 1}, config.warm_up_timeout)).front());
+  }
+  bool shows_order = true;
   // A random model may need a few tries to show how random it is.
-  for (std::size_t sample = 0, tries = 4; proof.rows() < most;) {
+  for (int tries = 4; proof.size() < most;) {
     std::vector<wire::Observation> frames;
-    for (const server::ModelRow& row : proof.next_trial(proof.rows() + 1)) {
+    for (const server::ModelRow& row : proof.next_trial(proof.size() + 1)) {
       frames.push_back(row.observation);
     }
-    if (frames.size() != 1 && sample < kSamples) {
-      const wire::Observation frame = sample_observation(config, ++sample);
-      const Result<server::ModelOutputs> alone = caller.answer({&frame, 1}, std::nullopt);
-      if (!alone) return tl::unexpected(alone.error());
-      std::ignore = proof.admit(std::array{server::ModelRow{.observation = frame}}, *alone);
-      continue;
+    if (frames.empty() && !shows_order) {
+      return "batch    untested, since the model fails made-up frames\n";
     }
-    if (frames.empty()) return "batch    untested, since the model fails made-up frames\n";
-    const Result<server::ModelOutputs> together = caller.answer(frames, std::nullopt);
-    if (!together) return tl::unexpected(together.error());
-    if (const Result<bool> proved = proof.judge(*together); !proved && --tries == 0) {
+    const Result<bool> proved =
+        frames.empty() ? false : proof.judge(TRY(caller.answer(frames, config.warm_up_timeout)));
+    if (frames.empty() || (!proved && proof.is_stalled())) {
+      shows_order = false;
+      proof.waive_order();
+    } else if (!proved && --tries == 0) {
       return fail("in a batch, {}: mend the model, or set model.max_batch = {}",
-                  proved.error().message, proof.rows());
+                  proved.error().message, proof.is_suspended() ? 1 : proof.size());
     }
   }
-  if (proof.shows_order()) {
-    return fmt::format("batch    each row got its own answer, in calls of 2 to {}\n", most);
+  const std::string_view unused =
+      most == 2 ? "note     calls stay single, since each batch needs room for a row whose answer "
+                  "is known; for batches, set model.max_batch to 3 or more\n"
+                : "";
+  if (shows_order) {
+    return fmt::format("batch    each row got its own answer, in calls of 2 to {}\n{}", most,
+                       unused);
   }
   return fmt::format(
-      "batch    each row got an answer, in calls of 2 to {}. {}\n", most,
-      caller.echoes().empty()
-          ? "The answers are too alike or too random to show their order, which a server tests "
-            "again with real frames; an echo would prove it"
-          : "The echo shows their order");
+      "batch    each row got an answer, in calls of 2 to {}. The answers are too alike or too "
+      "random "
+      "to show their order, so a server makes single calls until real frames show it\n{}",
+      most, unused);
 }
 
 bool takes_only_json(Config config, const Tensors& inputs) {
@@ -137,7 +155,8 @@ It answers the same call in JSON: set model.tensors = "json")",
         return fmt::format("{}{}{}{}{}{}time     {:.0f} ms\n{}", list("input", inputs),
                            list("output", warm->outputs), summarise(warm->output),
                            list_named(warm->output), tell_echoes(config, caller), batch,
-                           to_seconds(took) * 1000, note_if_brief(warm->output));
+                           to_seconds(took) * 1000,
+                           note_if_brief(warm->output) + note_if_done_is_unread(*warm));
       });
 }
 
@@ -145,7 +164,8 @@ It answers the same call in JSON: set model.tensors = "json")",
 
 Result<std::string> check(const Config& config) {
   const std::unique_ptr<Client> client = make_client(config, {});
-  Caller caller(config, *client);
+  Echoes echoes;
+  Caller caller(config, *client, echoes);
   const Result<Tensors> inputs = caller.sample(config.echo.required && !config.echo.name.empty());
   if (!inputs) return tl::unexpected(inputs.error());
   return client->probe().and_then([&] {

@@ -59,14 +59,19 @@ class KserveClient final : public Client {
     const Result<Response> response = exchange(request, timeout);
     if (!response) return tl::unexpected(response.error());
     if (const auto failure = failure_in(response->result())) {
-      const Result<> ready = *failure == server::Failure::kBusy ? probe() : Result<>();
+      const bool may_be_gone = response->result() == http::status::service_unavailable;
+      const Result<> ready = may_be_gone ? probe() : Result<>();
       return ready.map([&] { return Reply{.outputs = refusal(*response), .failure = *failure}; });
     }
     if (response->result() != http::status::ok) return refusal(*response);
     Result<kserve::Message> reply =
         kserve::unpack(kserve::Direction::kReply, response->body(),
                        std::string((*response)[kserve::kJsonBytesHeader]));
-    if (!reply) return tl::unexpected(reply.error());
+    // The model has finished, and may have choked on one row, as when it writes a bare NaN.
+    if (!reply) {
+      hang_up();
+      return Reply{.outputs = tl::unexpected(reply.error()), .failure = server::Failure::kError};
+    }
     if (reply->id != id) {
       hang_up();
       return Reply{
@@ -78,7 +83,8 @@ class KserveClient final : public Client {
   }
 
   Result<> probe() override {
-    return get("/ready").map([](const std::string&) {});
+    // A gateway's rate limit says nothing of the model.
+    return get("/ready", http::status::too_many_requests).map([](const std::string&) {});
   }
 
   void hang_up() override { socket_.reset(); }
@@ -89,11 +95,11 @@ class KserveClient final : public Client {
   }
 
  private:
-  Result<std::string> get(const std::string& path) {
+  Result<std::string> get(const std::string& path, http::status also_well = http::status::ok) {
     Request request(http::verb::get, config_.url.path + path, 11);
     Result<Response> response = exchange(request, config_.timeout);
     if (!response) return tl::unexpected(response.error());
-    if (response->result() != http::status::ok) {
+    if (response->result() != http::status::ok && response->result() != also_well) {
       return fail("GET {}{}: {}", config_.url.path, path, refusal(*response).value().message);
     }
     return std::move(response->body());
@@ -112,7 +118,7 @@ class KserveClient final : public Client {
     const bool is_new = !socket_;
     Socket& socket = is_new ? socket_.emplace(stop_) : *socket_;
     socket.expire_after(timeout);
-    Result<> done = is_new ? socket.connect(config_) : Result<>();
+    Result<> done = is_new ? socket.connect(config_, route_) : Result<>();
     const auto then = [&](std::string_view doing, auto start) {
       if (done) done = socket.run(doing, start);
     };
@@ -130,6 +136,7 @@ class KserveClient final : public Client {
 
   const Config& config_;
   std::stop_token stop_;
+  Route route_;
   std::optional<Socket> socket_;
 };
 

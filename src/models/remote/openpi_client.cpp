@@ -1,10 +1,11 @@
 // openpi has no request ids. A reply belongs to a request only because one is sent at a time, and
-// because a connection is never used again after a wait was given up.
+// because a connection is never used again after a wait was given up. The Caller does the rest.
 #include "models/remote/socket.h"
 
 #include <boost/beast/core/flat_buffer.hpp>
 #include <boost/beast/websocket/stream.hpp>
 
+#include "base/try.h"
 #include "models/client.h"
 #include "models/openpi_format.h"
 
@@ -14,13 +15,27 @@ namespace {
 namespace beast = boost::beast;
 namespace websocket = beast::websocket;
 
-// Empty if there is none. Versions are often numbers.
+// Empty if there is none.
 std::string text_in(const Tensors& message, std::string_view name) {
   const auto tensor = std::ranges::find(message, name, &Tensor::name);
-  if (tensor == message.end()) return "";
-  if (!tensor->strings.empty()) return tensor->strings.front();
-  const std::vector<double> numbers = numbers_of(*tensor).value_or(std::vector<double>());
-  return numbers.size() == 1 ? fmt::format("{}", numbers.front()) : "";
+  const std::vector texts =
+      tensor == message.end() ? std::vector<std::string>() : texts_of(*tensor);
+  return texts.empty() ? "" : texts.front();
+}
+
+// Empty if the model reports none. It may give one for each row.
+Result<std::string> version_in(const Tensors& message) {
+  std::string version;
+  for (const Tensor& tensor : message) {
+    if (tensor.name.substr(0, tensor.name.find(kNesting)) != "model_version") continue;
+    const std::vector texts = texts_of(tensor);
+    if (texts.empty() || tensor.name != "model_version" ||
+        std::ranges::count(texts, texts.front()) != std::ssize(texts)) {
+      return fail(R"(the model's "model_version" is not one text or number: have it send one)");
+    }
+    version = texts.front();
+  }
+  return version;
 }
 
 // As vLLM-Omni and SGLang report a failure.
@@ -53,9 +68,9 @@ class Websocket {
   explicit Websocket(const std::stop_token& stop) : socket_(stop) {}
 
   // Gives the model's metadata.
-  Result<Message> open(const Config& config) {
+  Result<Message> open(const Config& config, Route& route) {
     socket_.expire_after(config.timeout);
-    return socket_.connect(config).and_then([&] { return upgrade(config); }).and_then([&] {
+    return socket_.connect(config, route).and_then([&] { return upgrade(config); }).and_then([&] {
       listen();
       return receive("waiting for the model's metadata");
     });
@@ -79,9 +94,23 @@ class Websocket {
     return fail("the model sent a message that answers no request");
   }
 
+  // A model that sees no goodbye may log an error, or still count the connection.
+  void close() {
+    constexpr Duration kPatience = 20ms;
+    socket_.expire_after(kPatience);
+    if (!stream_.is_open()) return;
+    std::ignore = socket_.run(
+        "closing", [&](auto done) { stream_.async_close(websocket::close_code::normal, done); });
+  }
+
   // As a model does that finds a connection idle. One that shuts down gives another code.
   [[nodiscard]] bool was_closed_normally() const {
     return stream_.reason().code == websocket::close_code::normal;
+  }
+  // As a model does that raised an exception, and so has finished with the call.
+  [[nodiscard]] bool was_closed_on_error() const {
+    return stream_.reason().code == websocket::close_code::internal_error ||
+           stream_.reason().code == websocket::close_code::too_big;
   }
 
  private:
@@ -137,30 +166,38 @@ class OpenpiClient final : public Client {
 
   Result<Reply> infer(const Tensors& inputs, Duration timeout, Duration /*budget*/) override {
     const std::string request = openpi::pack(inputs);
-    const auto exchange = [&] {
-      return probe().and_then([&] { return websocket_->exchange(request, timeout); });
-    };
-    Result<Websocket::Message> answer = exchange();
+    TRY(probe());
+    Result<Websocket::Message> answer = websocket_->exchange(request, timeout);
     // The request crossed the model's closing of an idle connection.
-    if (!answer && websocket_ && websocket_->was_closed_normally()) {
+    if (!answer && websocket_->was_closed_normally()) {
+      TRY(connect());
+      answer = websocket_->exchange(request, timeout);
+    }
+    if (!answer && websocket_->was_closed_on_error()) {
       hang_up();
-      answer = exchange();
+      return Reply{.outputs = fail("the model failed, and closed the connection without a word"),
+                   .failure = server::Failure::kError};
     }
     return answer.map([&](const Websocket::Message& message) { return read_reply(message); });
   }
 
   Result<> probe() override {
-    if (!websocket_) return connect();
+    if (is_spent_) return connect();
     Result<> well = websocket_->probe();
     return websocket_->was_closed_normally() ? connect() : well;
   }
 
-  void hang_up() override { websocket_.reset(); }
+  void hang_up() override { is_spent_ = true; }
+
+  Result<> prepare() override { return is_spent_ ? connect() : Result<>(); }
 
  private:
   Result<> connect() {
-    return websocket_.emplace(stop_).open(config_).and_then(
-        [&](const Websocket::Message& message) -> Result<> {
+    if (websocket_) websocket_->close();
+    is_spent_ = false;
+    return websocket_.emplace(stop_)
+        .open(config_, route_)
+        .and_then([&](const Websocket::Message& message) -> Result<> {
           if (message.is_text) return fail("the model failed:{}", last_lines(message.bytes));
           const Result<Tensors> metadata = openpi::unpack(message.bytes);
           if (!metadata) {
@@ -173,7 +210,7 @@ class OpenpiClient final : public Client {
                 "A server takes frames from all robots, so they would share one history. Serve a "
                 "model that keeps none, and give it past frames with model.image.frames");
           }
-          const std::string version = text_in(*metadata, "model_version");
+          const std::string version = TRY(version_in(*metadata));
           if (version_.value_or(version) != version) return fail("the model has been replaced");
           version_ = version;
           return {};
@@ -193,14 +230,17 @@ class OpenpiClient final : public Client {
       return {.outputs = fail("the model failed:{}", last_lines(complaint)),
               .failure = server::Failure::kError};
     }
-    reply.version = text_in(*reply.outputs, "model_version");
-    if (reply.version.empty()) reply.version = *version_;
+    const Result<std::string> version = version_in(*reply.outputs);
+    if (!version) return {tl::unexpected(version.error())};
+    reply.version = version->empty() ? *version_ : *version;
     return reply;
   }
 
   const Config& config_;
   std::stop_token stop_;
+  Route route_;
   std::optional<Websocket> websocket_;
+  bool is_spent_ = true;                // No call may use it.
   std::optional<std::string> version_;  // In the metadata.
 };
 

@@ -10,6 +10,13 @@
 namespace leash::models {
 namespace {
 
+// A model that has not answered for so long gets the warm-up's frame again.
+constexpr Duration kCheckIfIdle = 10s;
+constexpr Duration kCheckIfInDoubt = 1s;
+// A version that has just changed may well be rolled back.
+constexpr Duration kNewVersionSettles = 1min;
+constexpr server::CallId kOwnCheck{std::uint64_t{1} << 63};
+
 // Triton, told to stop, refuses new connections, serves on over the old ones, and waits for them to
 // close. So only a new connection shows it.
 void watch_for_refusal(const Config& config, const std::stop_token& stop,
@@ -17,13 +24,20 @@ void watch_for_refusal(const Config& config, const std::stop_token& stop,
   std::mutex mutex;
   std::unique_lock lock(mutex);
   std::condition_variable_any never;
+  std::unique_ptr<Client> client = make_client(config, stop);
   while (!never.wait_for(lock, stop, 1s, [&] { return stop.stop_requested(); })) {
-    if (!make_client(config, stop)->probe()) on_refused();
+    if (client->probe()) {
+      client->hang_up();
+    } else {
+      client = make_client(config, stop);
+      on_refused();
+    }
   }
 }
 
-// Brings the slots' events to the loop's thread. The model is in service while any slot is. Each
-// slot that is not keeps one call unfinished, so that the server does not lend it.
+// Brings the slots' events to the loop's thread. The model is in service while it answers, and any
+// slot is connected. Each slot that is not keeps one call unfinished, so that the server does not
+// lend it.
 class RemoteModel final : public server::Model {
  public:
   RemoteModel(Config config, int slots, io::Loop& loop)
@@ -39,7 +53,7 @@ class RemoteModel final : public server::Model {
       const auto done = [this, slot](server::CallId call, const server::ModelOutputs& outputs) {
         post([=, this] { on_done({call, outputs}, states_[slot] != State::kReady); });
       };
-      slots_.emplace_back(config_, Slot::Events{ready, lost, done});
+      slots_.emplace_back(config_, echoes_, Slot::Events{ready, lost, done});
     }
     if (config_.url.protocol != Protocol::kKserve) return;
     watcher_ = std::jthread([this](const std::stop_token& stop) {
@@ -48,6 +62,7 @@ class RemoteModel final : public server::Model {
   }
 
   void start(Instant, const server::ModelCall& call) override {
+    await_reply();
     for (Slot& slot : slots_) {
       if (slot.try_start(call)) return;
     }
@@ -58,6 +73,12 @@ class RemoteModel final : public server::Model {
 
   // Neither protocol can cancel, and closing the connection would not stop the work.
   void cancel(Instant, server::CallId) override {}
+
+  bool start_check(Instant, server::CallId call) override {
+    const Instant now = loop_.clock().now();
+    const bool is_in_doubt = has_failed_ || now < version_settles_;
+    return now - last_answer_ >= (is_in_doubt ? kCheckIfInDoubt : kCheckIfIdle) && check(call);
+  }
 
  private:
   // The model joins once no slot is awaited, so that no call finds its connection cold.
@@ -76,20 +97,50 @@ class RemoteModel final : public server::Model {
 
   [[nodiscard]] std::size_t count(State state) const { return std::ranges::count(states_, state); }
 
+  bool check(server::CallId call) {
+    if (check_ || !std::ranges::any_of(slots_, [&](Slot& slot) { return slot.try_check(call); })) {
+      return false;
+    }
+    check_ = call;
+    await_reply();
+    return true;
+  }
+
+  void await_reply() {
+    if (calls_++ == 0) silence_.set(loop_.clock().now() + config_.timeout);
+  }
+
+  void on_answer() {
+    last_answer_ = loop_.clock().now();
+    has_failed_ = false;
+    answers_ = true;
+    recheck_.cancel();
+    silence_.set(calls_ > 0 ? last_answer_ + config_.timeout : kNever);
+  }
+
+  // Idle connections to such a model look well, so only an answer brings it back.
+  void on_no_answer(std::string_view why) {
+    answers_ = false;
+    if (serving_) spdlog::warn("the model is out of service: {}", why);
+    leave();
+    recheck_.set(loop_.clock().now() + kCheckIfInDoubt);
+  }
+
+  void recheck() {
+    recheck_.set(loop_.clock().now() + kCheckIfInDoubt);
+    if (calls_ == 0) check(kOwnCheck);
+  }
+
   void on_ready(std::size_t slot, const std::string& version) {
     if (count(State::kReady) == 0) std::ranges::fill(states_, State::kAwaited);
     states_[slot] = State::kReady;
-    last_answer_ = loop_.clock().now();
+    on_answer();
     review(version);
     release_held(1);
   }
 
   void on_lost(std::size_t slot, const Error& why) {
-    // Idle connections to a model that hangs look well. This slot's warm-up will tell.
-    const bool may_hang = states_[slot] == State::kReady && count(State::kReady) > 1 &&
-                          loop_.clock().now() - last_answer_ >= config_.timeout;
-    states_[slot] = may_hang ? State::kAwaited : State::kDown;
-    if (may_hang) leave();
+    states_[slot] = State::kDown;
     complain((!serving_ || count(State::kReady) == 0
                   ? "the model is out of service: "
                   : "a connection to the model is out of service: ") +
@@ -99,8 +150,11 @@ class RemoteModel final : public server::Model {
 
   void review(const std::string& version) {
     const bool is_news = !serving_ || version != version_;
+    if (version != version_ && !version_.empty()) {
+      version_settles_ = loop_.clock().now() + kNewVersionSettles;
+    }
     version_ = version;
-    if (count(State::kReady) == 0) return leave();
+    if (count(State::kReady) == 0 || !answers_) return leave();
     if (!is_news || (!serving_ && count(State::kAwaited) > 0)) return;
     serving_ = true;
     spdlog::info("the model is ready, at version {:?}", version_);
@@ -115,13 +169,21 @@ class RemoteModel final : public server::Model {
   }
 
   void on_done(Ended ended, bool slot_is_down) {
+    if (--calls_ == 0 && !slot_is_down) silence_.cancel();
+    if (check_ == ended.call) {
+      check_.reset();
+      if (const server::RowOutput& output = ended.outputs.front(); !output) {
+        on_no_answer(output.error().message);
+      }
+    }
     for (server::RowOutput& output : ended.outputs) {
       if (!output) {
+        has_failed_ = true;
         complain("a call failed: " + output.error().message);
         continue;
       }
-      last_answer_ = loop_.clock().now();
-      if (output->version().name() != version_) review(output->version().name());
+      on_answer();
+      review(output->version().name());
       if (output->values().empty() && !config_.budget.name.empty()) {
         output = server::RowOutput(fail("the model gave up"));
       }
@@ -142,6 +204,7 @@ class RemoteModel final : public server::Model {
   }
 
   void finish(Ended ended) {
+    if (ended.call == kOwnCheck) return;
     listener_->on_model_done(loop_.clock().now(), ended.call, std::move(ended.outputs));
   }
 
@@ -159,7 +222,16 @@ class RemoteModel final : public server::Model {
   std::vector<State> states_;
   bool serving_ = false;
   std::string version_;
+  Instant version_settles_ = Instant::min();
+  bool answers_ = false;     // Its last word was neither a long silence nor a failed check.
+  bool has_failed_ = false;  // A call, since the last answer.
   Instant last_answer_;
+  int calls_ = 0;  // Under way.
+  std::optional<server::CallId> check_;
+  io::Timer silence_{loop_,
+                     [this] { on_no_answer("it has answered nothing for model.timeout_s"); }};
+  io::Timer recheck_{loop_, [this] { recheck(); }};
+  Echoes echoes_;
   std::deque<Ended> held_;
   std::string last_complaint_;
   Instant quiet_until_;

@@ -1,24 +1,40 @@
 #include "models/remote/slot.h"
 
+#include "base/try.h"
+#include "models/inputs.h"
+
 namespace leash::models {
 namespace {
 
 constexpr Duration kRetryAfter = 250ms;
+constexpr int kMostBusyWaits = 8;
 // Shorter than the time for which HTTP servers keep an idle connection.
 constexpr Duration kProbeAfter = 1s;
 
 }  // namespace
 
-Slot::Slot(const Config& config, Events events)
+Slot::Slot(const Config& config, Echoes& echoes, Events events)
     : config_(config),
+      echoes_(echoes),
       events_(std::move(events)),
       thread_([this](const std::stop_token& stop) { run(stop); }) {}
 
 bool Slot::try_start(const server::ModelCall& call) {
   const std::scoped_lock lock(mutex_);
   if (!connected_ || call_) return false;
-  call_ = Call{.id = call.id, .budget = call.trial ? std::nullopt : std::optional(call.budget)};
+  call_ = Call{.id = call.id,
+               .timeout = call.may_compile ? config_.warm_up_timeout : config_.timeout,
+               .budget = call.trial ? std::nullopt : std::optional(call.budget)};
   for (const server::ModelRow& row : call.rows) call_->rows.push_back(row.observation);
+  called_.notify_one();
+  return true;
+}
+
+bool Slot::try_check(server::CallId call) {
+  const std::scoped_lock lock(mutex_);
+  if (!connected_ || call_) return false;
+  call_ =
+      Call{.id = call, .rows = {wire::Observation()}, .timeout = config_.timeout, .is_check = true};
   called_.notify_one();
   return true;
 }
@@ -30,9 +46,14 @@ void Slot::reconnect() {
 }
 
 void Slot::run(const std::stop_token& stop) {
-  while (true) {
+  // Under a rate limit, a probe or a quick retry would take the turn of a call that is of use.
+  for (int busy = 0;;) {
     std::unique_ptr<Client> client = make_client(config_, stop);
-    const Result<> ended = client->probe().and_then([&] { return serve(*client, stop); });
+    Caller caller(config_, *client, echoes_);
+    const Result<> ended = (busy > 0 ? Result<>() : client->probe()).and_then([&] {
+      return serve(*client, caller, stop);
+    });
+    busy = caller.was_busy() ? std::min(busy + 1, kMostBusyWaits) : 0;
     client.reset();
     if (stop.stop_requested()) return;
     std::unique_lock lock(mutex_);
@@ -41,15 +62,16 @@ void Slot::run(const std::stop_token& stop) {
     events_.lost(ended.error());
     finish(tl::unexpected(ended.error()));
     lock.lock();
-    if (!was_connected) called_.wait_for(lock, stop, kRetryAfter, [] { return false; });
+    if (!was_connected)
+      called_.wait_for(lock, stop, kRetryAfter * std::max(1, busy), [] { return false; });
   }
 }
 
-Result<> Slot::serve(Client& client, const std::stop_token& stop) {
-  Caller caller(config_, client);
+Result<> Slot::serve(Client& client, Caller& caller, const std::stop_token& stop) {
   // This also shows that a model which was given up on has finished: it waits behind that work.
   const Result<Caller::WarmUp> warm = caller.warm_up();
   if (!warm) return tl::unexpected(warm.error());
+  TRY(client.prepare());
   std::unique_lock lock(mutex_);
   connected_ = true;
   lock.unlock();
@@ -61,12 +83,18 @@ Result<> Slot::serve(Client& client, const std::stop_token& stop) {
     const bool called = call_.has_value();
     if (std::exchange(must_reconnect_, false)) client.hang_up();
     lock.unlock();
-    well = called ? caller.answer(call_->rows, call_->budget).map([&](const auto& outputs) {
-      finish(outputs);
-    })
-                  : client.probe();
+    well = called ? make_call(caller).and_then([&] { return client.prepare(); }) : client.probe();
   }
   return well;
+}
+
+Result<> Slot::make_call(Caller& caller) {
+  if (call_->is_check) call_->rows = {sample_observation(config_)};
+  const server::ModelOutputs outputs =
+      TRY(caller.answer(call_->rows, call_->timeout, call_->budget));
+  if (call_->is_check && !outputs.front()) return tl::unexpected<Error>(outputs.front().error());
+  finish(outputs);
+  return {};
 }
 
 void Slot::finish(const Result<server::ModelOutputs>& outputs) {
@@ -74,9 +102,10 @@ void Slot::finish(const Result<server::ModelOutputs>& outputs) {
   const std::optional<Call> call = std::exchange(call_, std::nullopt);
   lock.unlock();
   if (!call) return;
-  events_.done(call->id,
-               outputs ? *outputs
-                       : server::ModelOutputs(call->rows.size(), tl::unexpected(outputs.error())));
+  if (outputs) return events_.done(call->id, *outputs);
+  server::Failure failure(outputs.error());
+  failure.lost = true;
+  events_.done(call->id, {call->rows.size(), tl::unexpected(failure)});
 }
 
 }  // namespace leash::models

@@ -22,11 +22,13 @@ class Slot {
     std::function<void(server::CallId, server::ModelOutputs)> done;
   };
 
-  // `config` must outlive the Slot.
-  Slot(const Config& config, Events events);
+  // `config` and `echoes` must outlive the Slot.
+  Slot(const Config& config, Echoes& echoes, Events events);
 
   // False if the slot is not connected, or has a call already.
   bool try_start(const server::ModelCall& call);
+  // Likewise, with the warm-up's frame. If that gets no answer, the slot starts over.
+  bool try_check(server::CallId call);
   // Gives up the connection once its call is over, and goes on only if a new one can be made.
   void reconnect();
 
@@ -34,15 +36,19 @@ class Slot {
   struct Call {
     server::CallId id;
     std::vector<wire::Observation> rows;
+    Duration timeout{};
     std::optional<Duration> budget;
+    bool is_check = false;  // The slot's thread fills its one row in.
   };
 
   void run(const std::stop_token& stop);
-  Result<> serve(Client& client, const std::stop_token& stop);
+  Result<> serve(Client& client, Caller& caller, const std::stop_token& stop);
+  Result<> make_call(Caller& caller);
   // Frees the slot for the next call, and ends the present one if there is one.
   void finish(const Result<server::ModelOutputs>& outputs);
 
   const Config& config_;
+  Echoes& echoes_;
   Events events_;
   std::mutex mutex_;
   std::condition_variable_any called_;

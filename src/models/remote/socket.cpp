@@ -1,48 +1,92 @@
 #include "models/remote/socket.h"
 
-#include <boost/asio/connect.hpp>
-
 #include "base/time.h"
+#include "base/try.h"
 
 namespace leash::models {
 
 namespace asio = boost::asio;
 using asio::ip::tcp;
 
-Socket::Socket(const std::stop_token& stop) : on_stop_(stop, [this] { events_.stop(); }) {}
+namespace {
 
-Result<> Socket::connect(const Config& config) {
-  const Url& url = config.url;
-  const std::string doing = "connecting to " + url.authority;
-  tcp::resolver resolver(events_);
-  tcp::resolver::results_type addresses;
-  Outcome resolved;
-  resolver.async_resolve(url.host, url.port, [&](ErrorCode error, auto found) {
-    resolved = error;
-    addresses = std::move(found);
-  });
-  Result<> connected = wait(resolved, doing).and_then([&] {
-    return run(doing, [&](auto done) { asio::async_connect(stream_.tcp, addresses, done); });
-  });
-  if (!connected) return connected;
-  ErrorCode ignored;  // If the connection is already gone, the first write will say so.
-  stream_.tcp.set_option(tcp::no_delay(true), ignored);
-  return url.tls ? start_tls(config) : Result<>();
-}
+constexpr Duration kFirstPatience = 250ms;
 
-Result<> Socket::start_tls(const Config& config) {
+Result<asio::ssl::context> tls_context(const Config& config) {
   asio::ssl::context context(asio::ssl::context::tls_client);
   SSL_CTX_set_min_proto_version(context.native_handle(), TLS1_2_VERSION);
   context.set_verify_mode(asio::ssl::verify_peer);
-  ErrorCode error;
+  Socket::ErrorCode error;
   if (config.ca_file.empty()) {
     context.set_default_verify_paths(error);
   } else {
     context.load_verify_file(config.ca_file, error);
   }
   if (error) return fail("cannot load the certificates in model.ca_file: {}", error.message());
+  return context;
+}
 
-  SSL* session = stream_.tls.emplace(stream_.tcp, context).native_handle();
+}  // namespace
+
+Socket::Socket(const std::stop_token& stop) : on_stop_(stop, [this] { events_.stop(); }) {}
+
+Result<> Socket::connect(const Config& config, Route& route) {
+  const std::string doing = "connecting to " + config.url.authority;
+  if (!route.address || TRY(dial(*route.address, kFirstPatience, doing))) {
+    std::vector addresses = TRY(resolve(config.url, doing));
+    route.address = TRY(dial_any(std::move(addresses), doing));
+  }
+  ErrorCode ignored;  // If the connection is already gone, the first write will say so.
+  stream_.tcp.set_option(tcp::no_delay(true), ignored);
+  return config.url.tls ? start_tls(config, route) : Result<>();
+}
+
+Result<std::vector<Socket::Address>> Socket::resolve(const Url& url, std::string_view doing) {
+  tcp::resolver resolver(events_);
+  std::vector<Address> addresses;
+  Outcome resolved;
+  resolver.async_resolve(url.host, url.port, [&](ErrorCode error, const auto& found) {
+    resolved = error;
+    addresses.assign(found.begin(), found.end());
+  });
+  TRY(wait(resolved, doing));
+  return addresses;
+}
+
+Result<Socket::ErrorCode> Socket::dial(const Address& address, Duration patience,
+                                       std::string_view doing) {
+  ErrorCode ignored;
+  stream_.tcp.close(ignored);
+  Outcome outcome;
+  stream_.tcp.async_connect(address, into(outcome));
+  const auto until = std::min(deadline_, std::chrono::steady_clock::now() + patience);
+  while (!outcome && events_.run_one_until(until) > 0) continue;
+  if (outcome) return *outcome;
+  stream_.tcp.close(ignored);
+  const Result<> ended = wait(outcome, doing);
+  if (!outcome) return tl::unexpected(ended.error());
+  return ErrorCode(asio::error::timed_out);
+}
+
+// A silent address must not use up the time of the others, so each gets ever longer tries in turn.
+Result<Socket::Address> Socket::dial_any(std::vector<Address> addresses, std::string_view doing) {
+  ErrorCode error = asio::error::host_not_found;
+  for (Duration patience = kFirstPatience; !addresses.empty(); patience *= 2) {
+    std::vector<Address> silent;
+    for (const Address& address : addresses) {
+      error = TRY(dial(address, patience, doing));
+      if (!error) return address;
+      if (error == asio::error::timed_out) silent.push_back(address);
+    }
+    addresses = std::move(silent);
+  }
+  return fail("failed {}: {}", doing, error.message());
+}
+
+Result<> Socket::start_tls(const Config& config, Route& route) {
+  // Reading the system's authorities takes longer than many a call.
+  if (!route.tls) route.tls = TRY(tls_context(config));
+  SSL* session = stream_.tls.emplace(stream_.tcp, *route.tls).native_handle();
   std::string host = config.url.host;
   SSL_set1_host(session, host.c_str());
   SSL_ctrl(session, SSL_CTRL_SET_TLSEXT_HOSTNAME, TLSEXT_NAMETYPE_host_name, host.data());

@@ -1,0 +1,14 @@
+# A reload under the same version mixed rows unseen
+
+**Found by** a model testing servers and models, from the known issues. A model that began to reverse its rows drove
+6,435 ticks wrongly in 28 s.
+
+**Cause.** A proof was trusted for up to a minute.
+
+**Fix.** Every real batch ends in a row whose answer is known. Still open: a new flaw that leaves the last row right
+waits for the next trial.
+
+**Test.** `Batches.DriveNobodyWrongAfterAReloadUnderTheSameVersion`.
+
+**Cost.** An eighth of the metres of `scenarios/batching.toml`, and up to 37% on a drawn site. See [the known
+row](../known-row.md).
