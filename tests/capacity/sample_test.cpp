@@ -34,6 +34,20 @@ TEST(Sample, KeepsEnoughSlotsForEachPinnedVersion) {
   EXPECT_THAT(sample_shape(fleet, 500, false).servers, ElementsAre(80, 80));
 }
 
+TEST(Sample, KeepsAFewServersOrRobotsThatCountForMuch) {
+  const auto fast = lab::parse_scenario(R"(servers = [{name = "old", count = 199, median_ms = 400},
+    {name = "new", count = 1, median_ms = 40, tail_from_ms = 55, batch = 32, batch_cost = 0.05}])")
+                        .value();
+  const Shape pool = sample_shape(fast, 200, false);
+  EXPECT_NEAR(static_cast<double>(pool.servers[1]) / pool.scale, 1, 0.1);
+
+  const auto heavy = lab::parse_scenario(R"(robots = [{name = "light", count = 398},
+    {name = "heavy", count = 2, weight = 100}])")
+                         .value();
+  const Shape fleet = sample_shape(heavy, 200, false);
+  EXPECT_NEAR(static_cast<double>(fleet.robots[1]) / fleet.scale, 2, 0.2);
+}
+
 TEST(Sample, TakesAMeasuredCurveInPlaceOfItsOwn) {
   const auto fleet = lab::parse_scenario("servers = {batch = 16, batch_cost = 1}").value();
   const auto curve = parse_call_times({"1=70", "3 = 105 ms"}).and_then(curve_through).value();

@@ -94,16 +94,32 @@ double faults_misplaced(const lab::Scenario& fleet, const Shape& shape) {
   return worst;
 }
 
+struct Call {
+  int rows = 1;
+  double seconds = 0;
+};
+
+// The largest that leaves half of the expiry to drive in, or else a single frame's.
+Call usual_call(const lab::ServerGroup& group, Duration expiry) {
+  const std::vector<double>& measured = group.latencies_ms;
+  const double one_s = measured.empty() ? to_seconds(group.median)
+                                        : std::reduce(measured.begin(), measured.end()) / 1e3 /
+                                              static_cast<double>(measured.size());
+  int rows = std::max(group.batch, group.dynamic_batch);
+  while (rows > 1 && one_s * group.batch_factor(rows) > to_seconds(expiry) / 2) --rows;
+  return {rows, one_s * group.batch_factor(rows)};
+}
+
 // How many plain slots one of these is worth to a sample. Batches and long leases both let one slot
 // keep more robots going, and so leave less to chance.
 std::int64_t worth_of_slot(const lab::ServerGroup& group, Duration expiry) {
-  const std::vector<double>& measured = group.latencies_ms;
-  const double one_ms = measured.empty() ? 1e3 * to_seconds(group.median)
-                                         : std::reduce(measured.begin(), measured.end()) /
-                                               static_cast<double>(measured.size());
-  int rows = std::max(group.batch, group.dynamic_batch);
-  while (rows > 1 && one_ms * group.batch_factor(rows) > 1e3 * to_seconds(expiry) / 2) --rows;
-  return std::max<std::int64_t>(1, rows * expiry / 2s);
+  return std::max<std::int64_t>(1, usual_call(group, expiry).rows * expiry / 2s);
+}
+
+// About how many robots one of these servers can keep driving.
+double robots_carried(const lab::ServerGroup& group, Duration expiry) {
+  const auto [rows, seconds] = usual_call(group, expiry);
+  return group.real_slots() * rows * std::max(to_seconds(expiry) / seconds - 1, 0.01);
 }
 
 // Each version that robots are pinned to is a pool by itself, and so is the rest.
@@ -153,12 +169,18 @@ Shape sample_shape(const lab::Scenario& fleet, std::int64_t servers, bool ample,
     const double scale = static_cast<double>(count) / robots;
     Shape shape{share_out(count, fleet.robots),
                 share_out(std::max(1LL, std::llround(pool * scale)), fleet.servers), scale};
-    const double off =
-        std::max({misplaced(whole.robots, shape.robots, scale,
-                            [&](std::size_t group) { return duty_of(fleet.robots[group]); }),
-                  misplaced(whole.servers, shape.servers, scale,
-                            [&](std::size_t group) { return fleet.servers[group].real_slots(); }),
-                  faults_misplaced(fleet, shape)});
+    const double off = std::max(
+        {misplaced(whole.robots, shape.robots, scale,
+                   [&](std::size_t group) { return duty_of(fleet.robots[group]); }),
+         misplaced(whole.servers, shape.servers, scale,
+                   [&](std::size_t group) { return fleet.servers[group].real_slots(); }),
+         misplaced(whole.robots, shape.robots, scale,
+                   [&](std::size_t group) {
+                     return duty_of(fleet.robots[group]) * fleet.robots[group].weight;
+                   }),
+         misplaced(whole.servers, shape.servers, scale,
+                   [&](std::size_t group) { return robots_carried(fleet.servers[group], expiry); }),
+         faults_misplaced(fleet, shape)});
     if (off >= best_off) continue;
     best_off = off;
     best = std::move(shape);
