@@ -12,7 +12,7 @@ constexpr Duration kMostPatience = 1s;
 constexpr int kSilencesToReport = 8;
 constexpr int kRefusalsToReport = 5;
 constexpr std::size_t kMaxRememberedTargets = 1024;
-constexpr std::size_t kMaxDeadAddresses = 64;
+constexpr Duration kAddressesLast = 5s;
 
 }  // namespace
 
@@ -28,24 +28,25 @@ void Dialler::forget(LinkId link) {
   dials_.erase(dial);
 }
 
+bool Dialler::is_answering(LinkId link) const {
+  const auto found = dials_.find(link);
+  if (found == dials_.end()) return false;
+  const Dial& dial = found->second;
+  return dial.dtls && dial.awaited != PacketKind::kCookie &&
+         endpoint_.now() < dial.sent + 2 * dial.slowest_reply;
+}
+
 void Dialler::try_again(LinkId link) {
   Dial& dial = dials_.at(link);
   if (dial.dtls) note_failure(dial);
   release_address(dial);
-  if (const Result<Address> numeric = parse_address(dial.target))
-    return begin(link, std::vector{*numeric});
-  dial.lookup.emplace(endpoint_.loop, dial.target,
-                      [this, link](const auto& found) { begin(link, found); });
-}
-
-void Dialler::begin(LinkId link, const Result<std::vector<Address>>& addresses) {
-  Dial& dial = dials_.at(link);
-  if (dial.attempts++ % (addresses ? addresses->size() : 1) == 0) {
-    dial.patience = std::clamp(dial.patience * 2, kLeastPatience, kMostPatience);
-  }
+  std::vector<Address> addresses = endpoint_.look_up(dial.target, kAddressesLast);
+  if (addresses.empty()) return dial.retry.set(endpoint_.now() + kLeastPatience);
+  std::sort(addresses.begin(), addresses.end());  // A name server may give a new order each time.
+  const std::size_t turn = dial.attempts++ % addresses.size();
+  if (turn == 0) dial.patience = std::clamp(dial.patience * 2, kLeastPatience, kMostPatience);
   dial.retry.set(endpoint_.now() + dial.patience);
-  if (!addresses) return endpoint_.warnings.say(endpoint_.now(), addresses.error().message);
-  const Address address = pick(dial.target, *addresses);
+  const Address& address = addresses[turn];
   if (!by_address_.emplace(address, link).second) return;
   const NodeKey key = next_key(dial.target);
   std::string hello;
@@ -53,19 +54,8 @@ void Dialler::begin(LinkId link, const Result<std::vector<Address>>& addresses) 
   dial.claim = key.claim;
   dial.dtls = Dtls::dial(key, hello);
   dial.awaited = PacketKind::kCookie;
+  dial.sent = endpoint_.now();
   endpoint_.send(address, hello);
-}
-
-// By address and not by place, since a name server may give them in a new order each time.
-Address Dialler::pick(const std::string& target, const std::vector<Address>& addresses) {
-  const auto failures = failures_.find(target);
-  if (failures == failures_.end()) return addresses.front();
-  std::vector<Address>& dead = failures->second.dead;
-  for (const Address& address : addresses) {
-    if (std::ranges::find(dead, address) == dead.end()) return address;
-  }
-  dead.clear();
-  return addresses.front();
 }
 
 std::optional<std::pair<LinkId, Session>> Dialler::on_reply(const Address& from, PacketKind kind,
@@ -84,11 +74,16 @@ std::optional<std::pair<LinkId, Session>> Dialler::on_reply(const Address& from,
     wire::Identity relay{.name = dial.dtls->relay_name(), .role = wire::Role::kRelay};
     // Not `from`: this machine's own address may change, so the kernel picks it for each packet.
     const Address address{.ip = from.ip, .port = from.port};
-    return {{link->second, Session{std::move(dial.dtls), address, std::move(relay), dial.claim}}};
+    std::pair done{link->second,
+                   Session{std::move(dial.dtls), address, std::move(relay), dial.claim}};
+    release_address(dial);
+    return done;
   }
   if (answer.empty() || kind == PacketKind::kWelcome) return {};
   dial.awaited = kind == PacketKind::kCookie ? PacketKind::kGreeting : PacketKind::kWelcome;
   dial.retry.set(endpoint_.now() + dial.patience);
+  dial.slowest_reply = std::max(dial.slowest_reply, endpoint_.now() - dial.sent);
+  dial.sent = endpoint_.now();
   endpoint_.send(from, answer);
   return {};
 }
@@ -97,10 +92,6 @@ std::optional<std::pair<LinkId, Session>> Dialler::on_reply(const Address& from,
 void Dialler::note_failure(const Dial& dial) {
   if (failures_.size() == kMaxRememberedTargets) failures_.clear();
   Failures& failures = failures_[dial.target];
-  if (dial.awaited == PacketKind::kCookie && dial.address) {
-    if (failures.dead.size() == kMaxDeadAddresses) failures.dead.clear();
-    failures.dead.push_back(*dial.address);
-  }
   if (dial.awaited != PacketKind::kWelcome) {
     if (++failures.silent < kSilencesToReport) return;
     return endpoint_.warnings.say(

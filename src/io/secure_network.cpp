@@ -105,11 +105,21 @@ class SecureNetwork::Links {
     return stats;
   }
 
+  std::vector<std::string> look_up(const std::string& host, Duration max_age) {
+    std::vector<std::string> spelt;
+    for (const Address& address : endpoint_.look_up(host, max_age)) {
+      spelt.push_back(to_string(address));
+    }
+    return spelt;
+  }
+
   LinkId dial(const std::string& address) {
     const LinkId id = new_id();
     dialler_.dial(id, address);
     return id;
   }
+
+  [[nodiscard]] bool is_answering(LinkId id) const { return dialler_.is_answering(id); }
 
   void close(LinkId id) {
     dialler_.forget(id);
@@ -421,7 +431,12 @@ void SecureNetwork::set_credentials(Credentials credentials, Duration within) {
   links_->set_credentials(std::move(credentials), within);
 }
 NetworkStats SecureNetwork::stats() const { return links_->stats(); }
+bool SecureNetwork::is_name(const std::string& host) const { return !parse_address(host); }
+std::vector<std::string> SecureNetwork::look_up(const std::string& host, Duration max_age) {
+  return links_->look_up(host, max_age);
+}
 LinkId SecureNetwork::dial(const std::string& address) { return links_->dial(address); }
+bool SecureNetwork::is_answering(LinkId link) const { return links_->is_answering(link); }
 void SecureNetwork::close(LinkId link) { links_->close(link); }
 void SecureNetwork::send(LinkId link, std::string_view bytes) { links_->send(link, bytes); }
 bool SecureNetwork::is_doubted(LinkId link) const { return links_->is_doubted(link); }

@@ -5,6 +5,7 @@
 #include <memory>
 #include <string>
 #include <variant>
+#include <vector>
 
 #include "io/keys.h"
 #include "io/loop.h"
@@ -59,7 +60,10 @@ class SecureNetwork final : public wire::Network {
 
   [[nodiscard]] NetworkStats stats() const;
 
+  [[nodiscard]] bool is_name(const std::string& host) const override;
+  std::vector<std::string> look_up(const std::string& host, Duration max_age) override;
   LinkId dial(const std::string& address) override;
+  [[nodiscard]] bool is_answering(LinkId link) const override;
   void close(LinkId link) override;
   void send(LinkId link, std::string_view bytes) override;
   [[nodiscard]] bool is_doubted(LinkId link) const override;

@@ -4,6 +4,7 @@
 #include <memory>
 
 #include "io/dtls.h"
+#include "io/names.h"
 #include "io/secure_network.h"
 
 namespace leash::io {
@@ -15,10 +16,17 @@ struct Endpoint {
   Credentials credentials;
   Warnings warnings;
   NetworkStats stats;
+  Names names{loop.clock()};
 
   [[nodiscard]] Instant now() const { return loop.clock().now(); }
   // Null on a robot or a server.
   [[nodiscard]] const RelayKeys* relay_keys() const { return std::get_if<RelayKeys>(&credentials); }
+
+  std::vector<Address> look_up(const std::string& target, Duration max_age) {
+    Names::Found found = names.find(target, max_age);
+    if (!found.trouble.empty()) warnings.say(now(), found.trouble);
+    return std::move(found.addresses);
+  }
 
   void send(const Address& to, std::string_view burst) {
     if (burst.empty()) return;

@@ -11,6 +11,7 @@
 #include <list>
 
 #include "base/try.h"
+#include "io/names.h"
 
 namespace leash::ops {
 namespace {
@@ -21,6 +22,7 @@ using boost::system::error_code;
 using io::tcp;
 
 constexpr Duration kClientPatience = 10s;
+constexpr Duration kAddressesLast = 1s;
 constexpr std::size_t kMostClients = 64;
 constexpr std::size_t kMostReplyBytes = 64 << 20;
 constexpr const char* kContentPolicy = "default-src 'self'; img-src data:; frame-ancestors 'none'";
@@ -45,13 +47,26 @@ struct Client {
   http::response<http::string_body> response;
 };
 
-// It leaves `result` alone until it has a reply or an error.
+// One for each address of a host. They leave `result` alone until one has a reply, or all have
+// failed.
 struct Get {
+  Get(Result<std::string>& shared, std::list<Get>& all, asio::io_context& context)
+      : result(shared), rivals(all), socket(context) {}
+
   auto then(auto next) {
     return [this, next](error_code error, auto...) {
       if (!error) return next();
-      result = fail("{}", error.message());
+      end(fail("{}", error.message()));
     };
+  }
+
+  void end(Result<std::string> outcome) {
+    if (result) return;
+    ended = true;
+    if (!outcome && !std::ranges::all_of(rivals, &Get::ended)) return;
+    result = std::move(outcome);
+    error_code ignored;
+    for (Get& rival : rivals) rival.socket.close(ignored);
   }
 
   void start(const io::Address& address, const std::string& target) {
@@ -60,8 +75,8 @@ struct Get {
     parser.body_limit(kMostReplyBytes);
     const auto finish = then([this] {
       const unsigned status = parser.get().result_int();
-      result = std::move(parser.get().body());
-      if (status != 200) result = fail("it answered with status {}", status);
+      if (status != 200) return end(fail("it answered with status {}", status));
+      end(std::move(parser.get().body()));
     });
     const auto read = then([this, finish] { http::async_read(socket, buffer, parser, finish); });
     const auto write = then([this, read] { http::async_write(socket, request, read); });
@@ -69,7 +84,9 @@ struct Get {
   }
 
   Result<std::string>& result;
+  std::list<Get>& rivals;  // And itself.
   tcp::socket socket;
+  bool ended = false;
   boost::beast::flat_buffer buffer;
   http::request<http::empty_body> request;
   http::response_parser<http::string_body> parser;
@@ -159,16 +176,23 @@ std::jthread serve_http(Port port, HttpHandler handler) {
 }
 
 std::vector<Result<std::string>> get_all(const std::vector<std::string>& addresses,
-                                         const std::string& target, Duration patience) {
+                                         const std::string& target, Duration patience,
+                                         Duration lookup_patience) {
+  static io::Names& names = *new io::Names(io::system_clock());
+  for (const std::string& address : addresses) names.find(address, kAddressesLast);
+  names.await_first_answers(lookup_patience);
   std::vector<Result<std::string>> results(addresses.size(),
                                            fail("no answer within {} ms", patience / 1ms));
   asio::io_context context;
-  std::vector<std::unique_ptr<Get>> gets;
+  std::vector<std::list<Get>> gets(addresses.size());
   for (std::size_t i = 0; i < addresses.size(); ++i) {
-    if (const Result<io::Address> address = io::resolve_address(addresses[i])) {
-      gets.emplace_back(new Get{results[i], tcp::socket(context)})->start(*address, target);
-    } else {
-      results[i] = tl::unexpected(address.error());
+    const io::Names::Found found = names.find(addresses[i], kAddressesLast);
+    if (found.addresses.empty()) {
+      results[i] =
+          fail("{}", found.trouble.empty() ? "its name is being looked up" : found.trouble);
+    }
+    for (const io::Address& address : found.addresses) {
+      gets[i].emplace_back(results[i], gets[i], context).start(address, target);
     }
   }
   context.run_for(patience);

@@ -8,6 +8,9 @@ namespace leash::ops {
 namespace {
 
 constexpr Duration kPatience = 700ms;
+// The first round may be the only one. Later ones must not wait for a name server.
+constexpr Duration kFirstLookupPatience = 15s;
+constexpr Duration kLookupPatience = 100ms;
 constexpr std::size_t kMostRelays = 1000;
 constexpr int kRoundsMissed = kRelayMissedFor / 1s;
 
@@ -45,11 +48,13 @@ Poll Poller::ask() {
   std::sort(relays.pointer_begin(), relays.pointer_end(),
             [](const RelayState* a, const RelayState* b) { return a->name() < b->name(); });
   round.states.set_gathered(true);
+  has_asked_ = true;
   return round;
 }
 
 void Poller::ask_at(const std::vector<std::string>& addresses, Poll& round) {
-  const std::vector<Result<std::string>> replies = get_all(addresses, "/state", kPatience);
+  const std::vector<Result<std::string>> replies =
+      get_all(addresses, "/state", kPatience, has_asked_ ? kLookupPatience : kFirstLookupPatience);
   for (std::size_t i = 0; i < addresses.size(); ++i) {
     const std::string& address = addresses[i];
     States states;

@@ -41,6 +41,7 @@ class Poller {
   void learn_from(const RelayState& relay);
 
   Relays given_;
+  bool has_asked_ = false;
   std::map<std::string, std::string> names_;  // By address.
   std::map<std::string, Learnt> learnt_;      // By name.
   std::set<std::string> heard_;               // In this round.

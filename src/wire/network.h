@@ -5,6 +5,7 @@
 #include <cstdint>
 #include <string>
 #include <string_view>
+#include <vector>
 
 #include "guard/units.h"
 
@@ -37,8 +38,17 @@ class Network {
  public:
   virtual ~Network() = default;
 
+  // Whether "host:port" has a name for its host.
+  [[nodiscard]] virtual bool is_name(const std::string& /*host*/) const { return false; }
+  // The addresses that it was last found to have: none at first. Never waits, but looks again if
+  // that answer is older than `max_age`.
+  virtual std::vector<std::string> look_up(const std::string& host, Duration /*max_age*/) {
+    return {host};
+  }
   // Shakes hands with the relay at "host:port", again and again until it succeeds or is closed.
   virtual LinkId dial(const std::string& address) = 0;
+  // Its handshake is getting replies, however slowly.
+  [[nodiscard]] virtual bool is_answering(LinkId /*link*/) const { return false; }
   // Forgets a link, with no word to the far end and no on_link_down.
   virtual void close(LinkId link) = 0;
   // Sends `bytes` as one burst of datagrams, cut every kMaxDatagramBytes. Each may be lost,

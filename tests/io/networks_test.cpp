@@ -11,6 +11,7 @@
 #include <sys/syscall.h>
 
 #include <atomic>
+#include <list>
 #include <optional>
 #include <thread>
 
@@ -24,6 +25,9 @@ namespace {
 using Networks = WithRelay;
 
 constexpr std::string_view kSeveralAddresses = "several.test";
+// Its name server answers only when a test lets it, and knows only the first time.
+constexpr std::string_view kSlowName = "slow.test";
+std::atomic<int> slow_answers_allowed = 0;
 
 wire::Envelope frame_of(std::size_t bytes) {
   wire::Envelope message;
@@ -205,6 +209,47 @@ TEST_F(Networks, EachAddressOfANameIsTried) {
   EXPECT_TRUE(say(robot, link, relay, "found"));
 }
 
+TEST_F(Networks, ALookUpOutlastsItsDialAndItsAnswerOutlastsTheNameServer) {
+  Peer robot(loop, key_of("picker"));
+  const std::string host = fmt::format("{}:{}", kSlowName, relay.socket.local_address().port);
+  const auto warned = [&](const std::string& words) {
+    return run_until(loop, [&] {
+      robot.network.look_up(host, 0s);
+      return robot.warnings.find(words) != std::string::npos;
+    });
+  };
+  robot.network.close(robot.network.dial(host));
+  EXPECT_TRUE(warned("is slow"));
+  slow_answers_allowed = 1;
+  EXPECT_TRUE(say(robot, robot.network.dial(host), relay, "by the first look-up"));
+  slow_answers_allowed = INT_MAX;
+  EXPECT_TRUE(warned("cannot find the host"));
+  EXPECT_THAT(robot.network.look_up(host, 0s), testing::ElementsAre(relay.address()));
+}
+
+TEST_F(Networks, AHandshakeOnALongPathIsKnownToBeAnswered) {
+  Peer robot(loop, key_of("picker"));
+  std::list<Timer> on_the_way;
+  relay.socket.tap = [&](std::string_view packet) {
+    const auto arrive = [&, held = std::string(packet)] {
+      relay.socket.real().send(robot.socket.local_address(), held);
+    };
+    on_the_way.emplace_back(loop, arrive).set(loop.clock().now() + 350ms);
+    return false;
+  };
+  const LinkId link = robot.network.dial(relay.address());
+  EXPECT_FALSE(robot.network.is_answering(link));
+  EXPECT_TRUE(run_until(loop, [&] { return robot.network.is_answering(link); }));
+  EXPECT_TRUE(run_until(loop, [&] { return robot.links.contains(link); }));
+}
+
+TEST_F(Networks, ARelayMayBeDialledBesideALinkToIt) {
+  Peer robot(loop, key_of("picker"));
+  join(robot, relay);
+  join(robot, relay);
+  EXPECT_EQ(relay.links.size(), 1U);
+}
+
 // As release 0.1.0 shook hands: with no name for its protocol.
 TEST(OldNode, IsToldFromANewOne) {
   const std::unique_ptr<SSL_CTX, decltype(&SSL_CTX_free)> context(SSL_CTX_new(DTLS_method()),
@@ -245,6 +290,12 @@ TEST(OldNode, IsToldFromANewOne) {
 extern "C" int getaddrinfo(const char* name, const char* service, const addrinfo* req,
                            addrinfo** pai) {
   const auto real = reinterpret_cast<decltype(&getaddrinfo)>(dlsym(RTLD_NEXT, "getaddrinfo"));
+  if (name == leash::io::kSlowName && (req->ai_flags & AI_NUMERICHOST) == 0) {
+    static std::atomic<int> asked = 0;
+    const int turn = ++asked;
+    while (leash::io::slow_answers_allowed < turn) usleep(1000);
+    return turn == 1 ? real("127.0.0.1", service, req, pai) : EAI_AGAIN;
+  }
   if (name != leash::io::kSeveralAddresses || (req->ai_flags & AI_NUMERICHOST) != 0) {
     return real(name, service, req, pai);
   }

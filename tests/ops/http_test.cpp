@@ -1,6 +1,8 @@
 #include "ops/http.h"
 
+#include <dlfcn.h>
 #include <gmock/gmock.h>
+#include <netdb.h>
 
 #include <boost/asio/ip/tcp.hpp>
 #include <list>
@@ -17,6 +19,11 @@ namespace {
 using boost::asio::ip::tcp;
 using testing::HasSubstr;
 using testing::StartsWith;
+
+// Nothing listens at its first address.
+constexpr std::string_view kFallsSilent = "falls-silent.test";
+std::atomic<int> lookups = 0;
+std::atomic<bool> gave_up = false;
 
 Port free_port() { return Port::open("127.0.0.1:0").value(); }
 
@@ -58,6 +65,14 @@ TEST_F(Http, IdleAndGarbledClientsHoldUpNobody) {
   EXPECT_EQ(send("\x01\x02 nonsense\r\n\r\n"), "");
   EXPECT_EQ(send("GET /" + std::string(20'000, 'a') + " HTTP/1.1\r\n\r\n"), "");
   EXPECT_TRUE(get(port_, "/"));
+}
+
+TEST_F(Http, ANamesLiveAddressIsAskedWhileItsNameServerIsSilent) {
+  const std::string host = fmt::format("{}:{}", kFallsSilent, number_);
+  ASSERT_TRUE(get_all({host}, "/", 60s, 60s).at(0));
+  while (lookups < 2) ASSERT_TRUE(get_all({host}, "/", 60s).at(0));
+  EXPECT_TRUE(get_all({host}, "/", 60s).at(0));
+  EXPECT_FALSE(gave_up);
 }
 
 TEST_F(Http, ATakenPortIsAnError) {
@@ -121,3 +136,22 @@ TEST(Poller, OneRelayLeadsToTheRestAndASilentOneIsNamed) {
 
 }  // namespace
 }  // namespace leash::ops
+
+// Stands in for the C library's.
+extern "C" int getaddrinfo(const char* name, const char* service, const addrinfo* req,
+                           addrinfo** pai) {
+  const auto real = reinterpret_cast<decltype(&getaddrinfo)>(dlsym(RTLD_NEXT, "getaddrinfo"));
+  if (name == nullptr || name != leash::ops::kFallsSilent ||
+      (req->ai_flags & AI_NUMERICHOST) != 0) {
+    return real(name, service, req, pai);
+  }
+  if (++leash::ops::lookups > 1) {
+    std::this_thread::sleep_for(std::chrono::seconds(60));
+    leash::ops::gave_up = true;
+    return EAI_AGAIN;
+  }
+  for (const char* host : {"127.0.0.3", "127.0.0.1"}) {
+    if (real(host, service, req, pai) == 0) pai = &(*pai)->ai_next;
+  }
+  return 0;
+}
