@@ -12,4 +12,6 @@ the restart.
 
 **Test.** `RosterWorld.ALoneRelaysRestartCostsLessThanASecond`, `AGapOfASecondCostsNoLink`.
 
-**Cost.** After a gap of 0.6 to 1.3 s the handshake may win, and the robot then attaches anew.
+**Cost.** After a gap of 0.6 to 1.3 s the handshake may win, and the robot then attaches anew. In the
+simulator, 100 robots with a fault every 7.1 s drove 16% further when it was a restart. With gaps or pauses of 0.7 to
+1.25 s, ten runs lay between 4% less and 6% more. Sites with over four steering relays do not dial beside a link.
