@@ -15,7 +15,8 @@ Nine bugs came of that. Now `Rules` holds one table for each topic, by GUID, and
 Cyclone gives no sequence numbers. `Sequence` believes a reader that brought the publisher's last message, whatever
 the next stamp says, and any stamp that is higher than all before. The rest are strays, which can only tighten. A first
 version forgot strays at the next message from any reader. The random histories found the hole at seed 13: after a step
-back and one lost packet, a lagging reader's false cleared a newer true.
+back and one lost packet, a lagging reader's false cleared a newer true. At seed 6985 they found that new readers
+after a step back could all stay out of step, so a best-effort reader now takes over after a second of strays.
 
 A node that is started again has a new GUID, and its first word is an order. Nothing tells it from a person's command.
 
@@ -37,5 +38,8 @@ number is all that is kept. A node whose new self starts before its old one ends
 ## Waiting to be sure
 
 No message says that all nodes have been found. Both middlewares announce themselves, and offer lost messages again,
-within 3 s, so the robot stands for 4 s after a start or a pause. Saved orders do not depend on that wait. An order that
-was given while the bridge was down, by a node that stays out of reach for longer, is obeyed when it is found.
+within 3 s. A wait of 4 s was too short: over 42 restarts, a Fast DDS node's latched hold came after 0 to 4.0 s, since
+that node may take another second to list its topics. So the robot stands for 5 s after a start or a pause.
+
+Saved orders do not depend on that wait. An order that was given while the bridge was down, by a node that stays out of
+reach for longer, is obeyed when it is found.

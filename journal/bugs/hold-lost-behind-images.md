@@ -7,10 +7,10 @@
 **Cause.** Images filled the one socket, the kernel dropped the hold, and the robot set off without knowing that it
 was up to date.
 
-**Fix.** Images come through another instance of DDS. After a pause of over a second, the robot also waits for 4 s,
+**Fix.** Images come through another instance of DDS. After a pause of over a second, the robot also waits for 5 s,
 in which a reliable writer offers again what was lost. The tick thread has a deadline of its own, so it cannot start
 before the pause is noticed. Restarting DDS instead would have lost for good whatever was not latched.
 
 **Test.** `RulesTest.TheRobotWaitsForOrdersAfterAStartAPauseOrNewReaders`.
 
-**Cost.** The robot stands for 4 s after each start, restart of DDS or pause of over a second.
+**Cost.** The robot stands for 5 s after each start, restart of DDS or pause of over a second.

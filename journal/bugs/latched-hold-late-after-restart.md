@@ -12,4 +12,4 @@ period of discovery.
 **Test.** `BridgeTest.AHoldOutlastsARestartThoughAnotherNodeLatchedFalseBefore`,
 `RulesTest.TheRobotWaitsForOrdersAfterAStartAPauseOrNewReaders`.
 
-**Cost.** The robot stands for 4 s after each start, restart of DDS or pause of over a second.
+**Cost.** The robot stands for 5 s after each start, restart of DDS or pause of over a second.

@@ -9,7 +9,7 @@ node.
 
 **Fix.** While a lease has lapsed, the latched reader is opened anew every 3 s, which brings data. That also renews
 the manual lease of a node that has hung, so a lease that no fresh message backs must hold for 2 s before it counts.
-The robot drives 4.5 s after the pause.
+The robot drives 5.5 s after the pause.
 
 **Test.** `RemoteBridgeTest.ALeaseThatLapsedCountsAgainOnceItIsRenewed`,
 `StopTopicTest.AShortLeaseStandsInForRepeats`.

@@ -9,7 +9,11 @@
 **Fix.** The bridge watches the list of participants. When one that is not on Cyclone comes back, it brakes and
 restarts DDS. A lease must run out between two returns, which spaces the restarts.
 
-**Test.** `RemoteBridgeTest.ANodeThatWasGivenUpForLostIsHeardAgain`.
+The first version closed the old readers at once. Other nodes' orders that were not latched were then lost until those
+nodes were found again. The old readers now go on for 5 s beside the new.
 
-**Cost.** The robot stands for about 5 s, even if that node has no orders for it, since the bridge cannot learn its
+**Test.** `RemoteBridgeTest.ANodeThatWasGivenUpForLostIsHeardAgain`,
+`AnOrderThatIsNotLatchedIsHeardWhileDdsRestarts`.
+
+**Cost.** The robot stands for about 6 s, even if that node has no orders for it, since the bridge cannot learn its
 topics.

@@ -8,7 +8,7 @@
 **Cause.** A repeat was known only by an arrival from the same handle in the last 3 s, in memory.
 
 **Fix.** A publisher, by GUID, gives each release once, until it sends an empty message. That is saved. A release
-that is first heard in the 4 s after a start or a pause is refused, since it may be older than what it would lift.
+that is first heard in the 5 s after a start or a pause is refused, since it may be older than what it would lift.
 
 **Test.** `RulesTest.APublisherGivesEachReleaseOnceUntilItSendsAnEmptyOne`,
 `BridgeTest.AReleaseThatIsLeftRepeatingUndoesNoLaterStop`.

@@ -9,8 +9,9 @@ class Attention {
  public:
   // With no look for this long, the process has been paused.
   static constexpr Duration kPause = 1s;
-  // Nodes announce themselves, and offer again what was lost, every 3 s.
-  static constexpr Duration kCatchUp = 4s;
+  // Nodes announce themselves, and offer again what was lost, every 3 s. Fast DDS may then take a
+  // second to list its topics.
+  static constexpr Duration kCatchUp = 5s;
 
   // It starts out deaf.
   explicit Attention(Instant now) : now_(now), deaf_since_(now) {}

@@ -56,9 +56,12 @@ guard::Senses Base::sense() {
   const bool stopped = stop_.take();
   const bool lapsed = !stopped && now > allowed_until_.load();
   if (lapsed) stop_reason_ = log::Hindrance::STOP_SOURCE_LOST;
+  // Commands wait for a base that is paused, and nothing in a Twist shows it how old they are.
+  const bool silent = !config_.ros.stamped && odometry_.overdue(now);
+  if (silent && !stopped && !lapsed) stop_reason_ = log::Hindrance::BASE_UNWATCHED;
   const Instant seen = seen_at_rest_;
   return {.base_at_rest = seen > driven_until_ && seen > now - kOdometryReach,
-          .local_stop = stopped || lapsed};
+          .local_stop = stopped || lapsed || silent};
 }
 
 void Base::send(const guard::Command& command) {

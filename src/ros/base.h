@@ -9,6 +9,7 @@
 #include "host/robot/stop_latch.h"
 #include "ros/dds.h"
 #include "ros/publisher.h"
+#include "ros/pulse.h"
 #include "ros/stillness.h"
 
 namespace leash::ros {
@@ -28,6 +29,8 @@ class Base final : public host::MotorBase {
   // Ends the stop. After `until` it takes a source of stops for lost.
   void allow_until(Instant until);
   void set_odometry(Instant measured, Speeds speeds, bool at_rest);
+  // As each message arrives, whatever it says. One thread at a time.
+  void hear_odometry() { odometry_.beat(clock_.now()); }
   // Writes the commands that are waiting, and no more after them.
   void finish() { publisher_.finish(); }
 
@@ -50,6 +53,7 @@ class Base final : public host::MotorBase {
   std::atomic<Instant> seen_moving_ = Instant::min();
   std::atomic<double> linear_m_s_ = 0;
   std::atomic<double> angular_rad_s_ = 0;
+  Pulse odometry_;
   Instant driven_until_;  // Odometry from before this cannot show that the base has stopped.
   std::mutex writing_;    // Guards the next two.
   const TopicWriter* writer_ = nullptr;

@@ -10,13 +10,9 @@ namespace leash::ros {
 namespace {
 
 constexpr Duration kReviewPeriod = 3s;
-constexpr Duration kAddressPeriod = 1s;
 // A long route then costs one list, and not one for each task.
 constexpr Duration kListDelay = 50ms;
 constexpr Duration kLastStatusWait = 5s;
-constexpr Duration kWatchPeriod = 50ms;
-constexpr Duration kLeastStepBack = 10ms;
-constexpr Duration kTimeToBrake = 500ms;
 
 WallTime stamp_of(const std_msgs_msg_dds__Header_& header) {
   return WallTime(std::chrono::seconds(header.stamp.sec) + Duration(header.stamp.nanosec / 1000));
@@ -45,19 +41,6 @@ double m_s_of(const SpeedLimit& limit, const guard::Limits& limits) {
 
 }  // namespace
 
-Bridge::Session::Session(Bridge& bridge)
-    : reliable(bridge.loop_.clock(), bridge.config_.ros, bridge.options_for(0)),
-      best_effort(bridge.loop_.clock(), bridge.config_.ros, bridge.options_for(1)),
-      commands(reliable.open_writer(bridge.config_.ros.command,
-                                    bridge.config_.ros.stamped ? kTwistStamped : kTwist,
-                                    {.lifespan = guard::kCommandLife})),
-      // All of a route may end at once.
-      status(reliable.open_writer(
-          bridge.config_.ros.task_status, kString,
-          {QosLevel::kLatched, host::Tasks::kEndsRemembered, Dispatch::kStatusesKept})),
-      list(reliable.open_writer(bridge.config_.ros.task_list, kString, {QosLevel::kLatched})),
-      answers(reliable.open_writer(bridge.config_.ros.answer, kString, {.depth = 16})) {}
-
 Bridge::Bridge(io::Loop& loop, BridgeConfig config, const host::Voice& voice)
     : loop_(loop),
       config_(std::move(config)),
@@ -68,18 +51,18 @@ Bridge::Bridge(io::Loop& loop, BridgeConfig config, const host::Voice& voice)
       command_health_{config_.ros.command},
       list_timer_(loop, [this] { tell_list(); }),
       review_timer_(loop, [this] { review(); }),
-      address_timer_(loop, [this] { follow_addresses(); }),
-      watch_timer_(loop, [this] { watch(); }),
-      restart_timer_(loop, [this] { restart(); }),
       base_(loop.clock(), config_),
       robot_(loop, config_.robot, base_, voice),
       orders_(loop.clock(), config_.ros, base_, robot_, voice),
       dispatch_(
           robot_, orders_, [this](const std::string& json) { tell_status(json); },
           [this](const std::string& json) {
-            if (session_) session_->answers.say(json);
+            if (session()) session()->answers.say(json);
           },
-          [this](const std::string& sentence) { warnings_.say(loop_.clock().now(), sentence); }) {
+          [this](const std::string& sentence) { warnings_.say(loop_.clock().now(), sentence); }),
+      connection_(
+          loop, config_.ros, orders_, voice,
+          {std::bind_front(&Bridge::on_open, this), [this] { base_.set_writer(nullptr); }}) {
   cameras_.push_back({"", StampClock(loop.clock()), {config_.ros.image}});
   for (const auto& [name, topic] : config_.ros.views) {
     cameras_.push_back({name, StampClock(loop.clock()), {topic}});
@@ -92,16 +75,13 @@ Bridge::Bridge(io::Loop& loop, BridgeConfig config, const host::Voice& voice)
   robot_.on_task_end([this, &loop](const TaskStatus& status) {
     loop.post([this, status] { dispatch_.on_task_end(status); });
   });
-  if (config_.ros.discovery != Discovery::kSubnet) {
-    introducers_.emplace_back(loop, config_.ros);
-    introducers_.emplace_back(loop, config_.ros);
+  if (!config_.ros.stamped) {
+    voice_.warn(
+        "a Twist has no stamp, so a base that is paused cannot tell that the commands it then gets "
+        "are old; use command_type = \"TwistStamped\" if the base takes it");
   }
-  open();
-  watch();
+  connection_.start();
   review_timer_.set(loop.clock().now() + kReviewPeriod);
-  if (config_.ros.discovery != Discovery::kLoopback) {
-    address_timer_.set(loop.clock().now() + kAddressPeriod);
-  }
 }
 
 // The last command, which is zero, may still be waiting to leave, and so may the tasks' ends.
@@ -109,78 +89,15 @@ Bridge::~Bridge() {
   base_.finish();
   dispatch_.catch_up();
   tell_list();
-  if (session_) session_->status.flush(kLastStatusWait);
+  if (session()) session()->status.flush(kLastStatusWait);
 }
 
-Participant::Options Bridge::options_for(std::uint32_t instance) {
-  const auto on_return = [this] {
-    orders_.go_deaf();
-    loop_.post([this] { start_again("a node is back after a long silence"); });
-  };
-  return {instance,
-          introducers_.empty() ? std::nullopt : std::optional(introducers_[instance].port()),
-          on_return};
-}
-
-void Bridge::open() {
-  addresses_ = network_addresses();
-  Session& session = session_.emplace(*this);
+void Bridge::on_open(Session& session) {
   subscribe_to_sensors(session.best_effort);
   subscribe_to_orders(session);
   for (const std::string& json : dispatch_.recap()) session.status.say(json);
   tell_list();
   base_.set_writer(&session.commands);
-  orders_.listen();
-}
-
-void Bridge::close() {
-  base_.set_writer(nullptr);
-  session_.reset();
-  orders_.forget_publishers();
-}
-
-void Bridge::watch() {
-  const io::Clock& clock = loop_.clock();
-  orders_.review();
-  const Duration lead = clock.wall().time_since_epoch() - clock.now().time_since_epoch();
-  wall_lead_ = std::max(wall_lead_, lead);
-  if (session_ && lead < wall_lead_ - kLeastStepBack) {
-    wall_lead_ = lead;
-    session_->reliable.nudge();
-    session_->best_effort.nudge();
-  }
-  watch_timer_.set(clock.now() + kWatchPeriod);
-}
-
-// Cyclone reads the addresses once. With one that has gone, or none, a node that starts later
-// cannot reach the bridge, and that node may bring a stop.
-void Bridge::follow_addresses() {
-  const std::vector<in_addr_t> addresses = network_addresses();
-  // Nodes on this computer reach it at any of its addresses, so one more changes nothing for them.
-  const bool any_will_do = config_.ros.discovery == Discovery::kLocalhost && !addresses_.empty();
-  if (any_will_do ? !std::ranges::includes(addresses, addresses_) : addresses != addresses_) {
-    start_again("the network's addresses have changed");
-  }
-  address_timer_.set(loop_.clock().now() + kAddressPeriod);
-}
-
-void Bridge::start_again(const std::string& why) {
-  if (std::exchange(restart_is_due_, true)) return;
-  voice_.inform(why + ", so DDS starts again");
-  orders_.go_deaf();
-  restart_timer_.set(loop_.clock().now() + kTimeToBrake);
-}
-
-void Bridge::restart() {
-  close();
-  try {
-    open();
-    restart_is_due_ = false;
-  } catch (const std::runtime_error& error) {
-    warnings_.say(loop_.clock().now(), error.what());
-    close();
-    restart_timer_.set(loop_.clock().now() + kAddressPeriod);
-  }
 }
 
 void Bridge::subscribe_to_sensors(Participant& dds) {
@@ -195,6 +112,7 @@ void Bridge::subscribe_to_sensors(Participant& dds) {
     dds.read(camera.health.topic, kCompressedImage, QosLevel::kBestEffort, take_image);
   }
   const auto take_odometry = [this](const Odometry& odometry, Origin) {
+    base_.hear_odometry();
     loop_.post(
         std::bind_front(&Bridge::on_odometry, this, stamp_of(odometry.header), state_of(odometry)));
   };
@@ -244,13 +162,13 @@ void Bridge::subscribe_to_orders(Session& session) {
 }
 
 void Bridge::tell_status(const std::string& json) {
-  if (session_) session_->status.say(json);
+  if (session()) session()->status.say(json);
   if (!std::exchange(list_is_due_, true)) list_timer_.set(loop_.clock().now() + kListDelay);
 }
 
 void Bridge::tell_list() {
   list_is_due_ = false;
-  if (session_) session_->list.say(dispatch_.list());
+  if (session()) session()->list.say(dispatch_.list());
 }
 
 void Bridge::on_image(Camera& camera, WallTime stamp, const std::string& format,
@@ -288,7 +206,7 @@ void Bridge::on_odometry(WallTime stamp, const BaseState& state) {
 }
 
 bool Bridge::base_listens() const {
-  return session_ && session_->commands.subscribers().current_count > 0;
+  return session() && session()->commands.subscribers().current_count > 0;
 }
 
 std::string Bridge::bad_stamp(WallTime stamp) const {
@@ -299,13 +217,9 @@ std::string Bridge::bad_stamp(WallTime stamp) const {
 }
 
 void Bridge::review() {
-  for (std::size_t i = 0; session_ && i < config_.ros.stops.size(); ++i) {
-    // Cyclone takes note that a lapsed lease is renewed only when it gets a message.
-    if (orders_.awaits_lease(i)) session_->reliable.ask_again(config_.ros.stops[i]);
-  }
   command_health_.well = base_listens();
   command_health_.trouble =
-      session_ && session_->commands.has_met_other_qos()
+      session() && session()->commands.has_met_other_qos()
           ? "a subscriber asks for other QoS; make it volatile, with no deadline and the default "
             "liveliness"
           : fmt::format("no base subscribes to it as a {}; check command_type and command_topic",

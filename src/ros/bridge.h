@@ -7,8 +7,8 @@
 
 #include "host/robot/deployed_robot.h"
 #include "ros/base.h"
+#include "ros/connection.h"
 #include "ros/dispatch.h"
-#include "ros/introducer.h"
 #include "ros/orders.h"
 #include "ros/stamp_clock.h"
 #include "ros/stillness.h"
@@ -42,22 +42,8 @@ class Bridge {
     Health health;
   };
 
-  // It is tied to the computer's present addresses. What comes best-effort has an instance of DDS
-  // to itself: there no word waits for a lost one, and no image crowds out a reliable order.
-  struct Session {
-    explicit Session(Bridge& bridge);
-
-    Participant reliable, best_effort;
-    const TopicWriter commands, status, list, answers;
-  };
-
-  [[nodiscard]] Participant::Options options_for(std::uint32_t instance);
-  void open();
-  void close();
-  void watch();
-  void follow_addresses();
-  void start_again(const std::string& why);
-  void restart();
+  [[nodiscard]] const Session* session() const { return connection_.session(); }
+  void on_open(Session& session);
   void subscribe_to_sensors(Participant& dds);
   void subscribe_to_orders(Session& session);
   void tell_status(const std::string& json);
@@ -83,18 +69,11 @@ class Bridge {
   bool list_is_due_ = false;
   io::Timer list_timer_;
   io::Timer review_timer_;
-  io::Timer address_timer_;
-  io::Timer watch_timer_;
-  io::Timer restart_timer_;
-  bool restart_is_due_ = false;
-  Duration wall_lead_ = Duration::min();  // Its greatest, since DDS was last woken.
-  std::deque<Introducer> introducers_;    // One for each instance of DDS, or none.
   Base base_;
   host::DeployedRobot robot_;
   Orders orders_;
   Dispatch dispatch_;
-  std::vector<in_addr_t> addresses_;  // As the session found them.
-  std::optional<Session> session_;
+  Connection connection_;
 };
 
 }  // namespace leash::ros

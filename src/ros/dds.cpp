@@ -56,24 +56,22 @@ Participant::Participant(const io::Clock& clock, const Settings& settings, Optio
       handle_(domain_->participant()) {
   const Listener listener(dds_create_listener(this), dds_delete_listener);
   dds_lset_data_available(listener.get(), on_node);
-  const dds_entity_t nodes =
-      dds_create_reader(handle_, DDS_BUILTIN_TOPIC_DCPSPARTICIPANT, nullptr, listener.get());
-  if (nodes < 0) domain_.reset();
-  checked(nodes, "the list of nodes");
+  nodes_ = dds_create_reader(handle_, DDS_BUILTIN_TOPIC_DCPSPARTICIPANT, nullptr, listener.get());
+  if (nodes_ < 0) domain_.reset();
+  checked(nodes_, "the list of nodes");
 }
 
 Participant::~Participant() { domain_.reset(); }
 
-TopicWriter Participant::open_writer(const std::string& topic, MessageType type,
-                                     WriterQos offer) const {
+TopicWriter Participant::open_writer(const std::string& topic, MessageType type, WriterQos offer) {
   const Qos qos = make_qos(type, offer.delivery, offer.depth);
   if (offer.lifespan) dds_qset_lifespan(qos.get(), DDS_USECS(offer.lifespan->count()));
   // This is where Cyclone looks for how much a latched writer keeps.
   dds_qset_durability_service(qos.get(), 0, DDS_HISTORY_KEEP_LAST, offer.latched,
                               DDS_LENGTH_UNLIMITED, DDS_LENGTH_UNLIMITED, DDS_LENGTH_UNLIMITED);
   dds_qset_writer_data_lifecycle(qos.get(), false);
-  return {checked(dds_create_writer(handle_, open_topic(handle_, topic, type), qos.get(), nullptr),
-                  topic)};
+  return {writers_.emplace_back(checked(
+      dds_create_writer(handle_, open_topic(handle_, topic, type), qos.get(), nullptr), topic))};
 }
 
 void Participant::open(Reader& reader) const {
@@ -95,6 +93,14 @@ void Participant::ask_again(const std::string& topic) {
     reader.matches.clear();
     open(reader);
   }
+}
+
+void Participant::only_read(const std::set<std::string>& topics) {
+  dds_delete(nodes_);
+  for (const Reader& reader : readers_) {
+    if (!topics.contains(reader.topic)) dds_delete(reader.handle);
+  }
+  for (const dds_entity_t writer : std::exchange(writers_, {})) dds_delete(writer);
 }
 
 // The thread that checks leases also frees what is deleted.
@@ -126,7 +132,8 @@ void Participant::on_data(dds_entity_t handle, void* reader) {
                             .delivery = own.delivery,
                             .written_ns = info.source_timestamp,
                             .first = !std::exchange(match.heard, true),
-                            .age = age_of(own.delivery, own.clock.wall() - written)});
+                            .age = age_of(own.delivery, own.owner.clock_.wall() - written),
+                            .turn = own.owner.options_.turn});
     }
     dds_return_loan(handle, &loan, 1);
   }

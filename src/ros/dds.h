@@ -10,7 +10,9 @@
 #include <map>
 #include <memory>
 #include <optional>
+#include <set>
 #include <string>
+#include <vector>
 
 #include "io/clock.h"
 #include "ros/origin.h"
@@ -52,6 +54,7 @@ class Participant {
   using OnPresence = std::function<void(PublisherId, QosLevel reader, Presence)>;
   struct Options {
     std::uint32_t instance = 0;               // Tells apart those of one process and domain.
+    std::uint32_t turn = 0;                   // As in Origin.
     std::optional<std::uint16_t> introducer;  // With its port, Cyclone itself uses no multicast.
     // A node that was given up for lost is back. Fast DDS will not list its topics a second time.
     std::function<void()> on_return;
@@ -65,7 +68,7 @@ class Participant {
   ~Participant();
 
   [[nodiscard]] TopicWriter open_writer(const std::string& topic, MessageType type,
-                                        WriterQos offer) const;
+                                        WriterQos offer);
 
   // A message is valid during the call.
   template <typename Message>
@@ -74,10 +77,12 @@ class Participant {
     const auto typed = [on_message](const void* message, const Origin& origin) {
       on_message(*static_cast<const Message*>(message), origin);
     };
-    open(readers_.emplace_back(Reader{clock_, topic, type, delivery, typed, on_presence}));
+    open(readers_.emplace_back(Reader{*this, topic, type, delivery, typed, on_presence}));
   }
   // Has the topic's latched publishers send their history again.
   void ask_again(const std::string& topic);
+  // Deletes its writers and its other readers, and makes no other callback.
+  void only_read(const std::set<std::string>& topics);
 
   // Cyclone's timers, and its check of leases, sleep on the wall clock. After a step back they
   // sleep on for as long as the step, unless this wakes them.
@@ -91,7 +96,7 @@ class Participant {
       bool left = false;
     };
 
-    const io::Clock& clock;
+    const Participant& owner;
     std::string topic;
     MessageType type;
     QosLevel delivery;
@@ -114,6 +119,8 @@ class Participant {
   const Options options_;
   std::unique_ptr<Domain> domain_;
   dds_entity_t handle_;
+  dds_entity_t nodes_;  // Reads who comes and goes.
+  std::vector<dds_entity_t> writers_;
   std::deque<Reader> readers_;
   boost::circular_buffer<PublisherId> lost_nodes_{4096};
 };

@@ -32,7 +32,8 @@ void OrderTopic::load(const nlohmann::json& saved) {
         .sequence = Sequence({entry.at("last_ns"), entry.at("highest_ns")}),
         .word = entry.at("word"),
         .standing = entry.at("standing"),
-        .inherited = true};
+        .inherited = true,
+        .given_ns = entry.at("last_ns")};
   }
 }
 
@@ -113,8 +114,10 @@ ChoiceTopic::Verdict ChoiceTopic::on_word(const Attention& attention, const Orig
   speaker.waiting |= asks;
   if (!speaker.waiting) return Verdict::kRepeat;
   // Where the bridge cannot tell which came later, a park wins, and then the later stamp.
+  // A publisher that was not saved is newer than those that were, unless it has been forgotten.
+  const bool forgets = publishers_.size() >= kMaxPublishers;
   const auto may_be_later = [&](const Publisher& other) {
-    return &other != &speaker && other.standing && !other.inherited &&
+    return &other != &speaker && other.standing && (!other.inherited || forgets) &&
            other.stands_since >= hearing.after &&
            (other.word == 0 || other.given_ns >= speaker.given_ns);
   };

@@ -169,7 +169,9 @@ std::string Orders::advice(const std::string& topic, StopTopic::State state) con
       return "the robot is held until a node repeats false on it at 10 Hz; start that node" +
              without;
     case kSourceLost:
-      return "a node that published it has gone or fallen silent; start that node again" + without;
+      return "a node that published it, now or before a restart, has gone or fallen silent; start "
+             "that node again" +
+             without;
     case kUnwatched:
       return "the death of one of its publishers would not be seen within a second; have each "
              "repeat its word at 10 Hz, or offer a liveliness lease of 1 s or less";

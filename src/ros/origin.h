@@ -29,6 +29,7 @@ struct Origin {
   std::int64_t written_ns = 0;  // By the publisher's clock, so it only orders that one's messages.
   bool first = false;           // Since this reader found the publisher, or found it again.
   std::optional<Duration> age;  // Absent if it may be old history.
+  std::uint32_t turn = 0;       // 0 or 1. While DDS restarts, there are two of each reader.
 };
 
 // A best-effort reader is given no history. The others' messages show their age by a clock that may

@@ -66,14 +66,16 @@ std::string Rules::note() const {
 }
 
 std::optional<std::string> Rules::take_note(Instant now) {
-  // A limit may change many times a second, and the log's syncs share the disk.
-  constexpr io::Rate kLimitNotes{.interval = 5s, .burst = 4};
-  bool due = !limit_notes_.empty(now, kLimitNotes) && limit_.take_change();
-  if (due) limit_notes_.take(now, kLimitNotes);
+  // These two may change many times a second, and the log's syncs share the disk.
+  constexpr io::Rate kRate{.interval = 5s, .burst = 8};
+  const auto is_due = [&](LimitTopic& topic, io::TokenBucket& notes) {
+    return !notes.empty(now, kRate) && topic.take_change() && notes.try_take(now, kRate);
+  };
+  bool due = is_due(limit_, limit_notes_);
+  due |= is_due(hold_, hold_notes_);
   for (StopTopic& topic : stops_) due |= topic.take_change();
   due |= std::exchange(noted_all_, attention_.sure()) != attention_.sure();
   due |= releases_.take_change();
-  due |= hold_.take_change();
   due |= instructions_.take_change();
   due |= pins_.take_change();
   return due ? std::optional(note()) : std::nullopt;

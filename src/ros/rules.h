@@ -82,6 +82,7 @@ class Rules {
   std::string pin_;
   bool pinned_ = false;     // Since the restart.
   bool noted_all_ = false;  // The last note was taken when every publisher had been heard.
+  io::TokenBucket hold_notes_;
   io::TokenBucket limit_notes_;
 };
 

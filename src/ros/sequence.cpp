@@ -7,12 +7,17 @@ namespace leash::ros {
 Sequence::Place Sequence::take(Instant now, const Origin& origin, Word word) {
   // A best-effort reader is given no history, and is never this far behind the others.
   constexpr Duration kMostLag = 1s;
-  Reader& reader = readers_.at(static_cast<std::size_t>(origin.delivery));
-  const bool in_step =
-      origin.first ? origin.delivery == QosLevel::kBestEffort && now - kMostLag > advanced_at_
-                   : reader.at == stamps_.last;
+  Reader& reader =
+      readers_.at(std::size_t{3} * origin.turn + static_cast<std::size_t>(origin.delivery));
+  // With new readers after a step back, none is in step until this one is believed.
+  const bool takes_over = origin.delivery == QosLevel::kBestEffort &&
+                          (origin.first || reader.stray) && now - kMostLag > advanced_at_;
+  const bool in_step = takes_over || (!origin.first && reader.at == stamps_.last);
   reader = {.at = origin.written_ns};
-  if (in_step || origin.written_ns > stamps_.highest) {
+  // A reader that lags may bring a high stamp from just before a step back. Its age is then odd.
+  const bool newest =
+      origin.written_ns > stamps_.highest && (origin.age || now - kMostLag > advanced_at_);
+  if (in_step || newest) {
     stamps_ = {origin.written_ns, std::max(origin.written_ns, stamps_.highest)};
     advanced_at_ = now;
     for (Reader& other : readers_) {

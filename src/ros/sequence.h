@@ -42,7 +42,7 @@ class Sequence {
 
   Stamps stamps_;
   Instant advanced_at_ = Instant::min();
-  std::array<Reader, 3> readers_;  // By QosLevel.
+  std::array<Reader, 6> readers_;  // By turn and QosLevel.
 };
 
 }  // namespace leash::ros

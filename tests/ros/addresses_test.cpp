@@ -104,7 +104,8 @@ class RemoteBridgeTest : public AddressBridgeTest {
       setenv("CYCLONEDDS_URI",
              R"(<Discovery><Peers><Peer address="192.0.2.2"/></Peers></Discovery>)", 1);
       const Settings settings{.domain = domain(), .discovery = Discovery::kSubnet};
-      listener = std::make_unique<Participant>(clock, settings, Participant::Options{2, {}, [] {}});
+      listener =
+          std::make_unique<Participant>(clock, settings, Participant::Options{2, 0, {}, [] {}});
       unsetenv("CYCLONEDDS_URI");
     });
     listener->read(topic("cmd_vel"), Type<TwistStamped>{kTwistStamped}, QosLevel::kBestEffort,
@@ -148,8 +149,8 @@ TEST_F(RemoteBridgeTest, AStalledRadioHoldsUpNoCommand) {
   std::atomic<int> commands = 0;
   const std::unique_ptr<Participant> listener = listener_there(remote_commands);
   const Settings settings{.domain = domain(), .discovery = Discovery::kSubnet};
-  const Participant bridge(clock, settings, {0, {}, [] {}});
-  Participant base(clock, settings, {1, {}, [] {}});
+  Participant bridge(clock, settings, {0, 0, {}, [] {}});
+  Participant base(clock, settings, {1, 0, {}, [] {}});
   base.read(topic("cmd_vel"), Type<TwistStamped>{kTwistStamped}, QosLevel::kBestEffort,
             [&](const TwistStamped&, const Origin&) { ++commands; });
   const TopicWriter writer = bridge.open_writer(topic("cmd_vel"), kTwistStamped, {});
@@ -193,6 +194,18 @@ TEST_F(RemoteBridgeTest, ANodeThatWasGivenUpForLostIsHeardAgain) {
   mute_other(false);
   EXPECT_TRUE(says("a node is back after a long silence"));
   EXPECT_TRUE(repeats_hold(true));
+}
+
+TEST_F(RemoteBridgeTest, AnOrderThatIsNotLatchedIsHeardWhileDdsRestarts) {
+  discovery = "subnet";
+  there([&] { remote.emplace(domain(), "192.0.2.9"); });
+  start();
+  ASSERT_TRUE(repeats_hold(true) && repeats_hold(false));
+  mute("wifi", true);  // So the node never learns of the new readers.
+  ASSERT_TRUE(ip("addr add 192.0.2.3/24 dev wifi") && says("DDS starts again"));
+  std::this_thread::sleep_for(1500ms);
+  remote->flag(topic("leash/hold"), true, Offer::kReliable);
+  EXPECT_TRUE(is_held(true));
 }
 
 TEST_F(RemoteBridgeTest, ALeaseThatLapsedCountsAgainOnceItIsRenewed) {

@@ -34,7 +34,34 @@ TEST_F(BridgeTest, SendsAPlainTwistToABestEffortBase) {
   listen(false, Offer::kBestEffort);
   instruct();
   start("command_type = \"Twist\"\nstop_topics = []");
+  EXPECT_TRUE(says("a Twist has no stamp"));
   EXPECT_TRUE(reaches(0.5));
+}
+
+TEST(Base, BrakesATwistBaseWhoseOdometryIsThreeGapsLate) {
+  struct HandClock final : io::Clock {
+    [[nodiscard]] Instant now() const override { return time; }
+    [[nodiscard]] WallTime wall() const override { return {}; }
+    void sleep_until(Instant /*time*/) const override {}
+    Instant time{1h};
+  } clock;
+  for (const auto& [gap, patience] : {std::pair(20ms, 100ms), {50ms, 150ms}, {100ms, 200ms}}) {
+    const BridgeConfig config{.ros = {.stamped = false}};
+    Base base(clock, config);
+    base.allow_until(kNever);
+    base.sense();
+    for (int i = 0; i < 1000; ++i) {
+      clock.time += gap;
+      EXPECT_FALSE(base.sense().local_stop);
+      base.hear_odometry();
+    }
+    base.hear_odometry();  // They may come in pairs.
+    clock.time += patience - 5ms;
+    EXPECT_FALSE(base.sense().local_stop);
+    clock.time += 6ms;
+    EXPECT_TRUE(base.sense().local_stop);
+    EXPECT_EQ(base.stop_reason(), log::Hindrance::BASE_UNWATCHED);
+  }
 }
 
 TEST_F(BridgeTest, CarriesAnImageThatDdsMustCutUp) {

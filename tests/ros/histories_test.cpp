@@ -60,6 +60,7 @@ class World {
     node.exits_at = now + life;
     // A command waits for a subscriber.
     for (Link& link : node.links) link.found_at = period > 0s ? discovery() : now;
+    node.links[2] = node.links[1];  // They are of one instance.
     if (rules && now >= wakes_at_) {
       for (std::size_t i = 0; i < 3; ++i) deliver(node, i);
     }
@@ -68,7 +69,9 @@ class World {
   }
 
   void say(Node& node, Word word) {
-    if (std::exchange(node.word, word) != word || node.sent.empty()) node.ordered_at = now;
+    // A node that speaks only when asked may say again what was lost, and that is an order too.
+    const bool lost = node.period == 0s && (!node.heard || node.heard->word != word);
+    if (std::exchange(node.word, word) != word || node.sent.empty() || lost) node.ordered_at = now;
     const Message message{word, now, (now + node.skew).time_since_epoch() / 1ns + ++ticks_};
     node.sent.push_back(message);
     for (std::size_t i = 0; i < 3; ++i) {
@@ -140,6 +143,7 @@ class World {
     rules->listen(now);
     for (Node& node : nodes) {
       for (Link& link : node.links) link = {discovery()};
+      node.links[2] = node.links[1];
     }
   }
 

@@ -55,16 +55,16 @@ class RulesTest : public testing::Test {
 };
 
 TEST_F(RulesTest, TheRobotWaitsForOrdersAfterAStartAPauseOrNewReaders) {
-  EXPECT_TRUE(after(3900ms).catching_up);
+  EXPECT_TRUE(after(4900ms).catching_up);
   EXPECT_FALSE(after(100ms).catching_up);
   EXPECT_EQ(after(0s).until, now + 1s);
   now += 1100ms;
-  EXPECT_TRUE(after(3900ms).catching_up);
+  EXPECT_TRUE(after(4900ms).catching_up);
   EXPECT_FALSE(after(100ms).catching_up);
   rules.go_deaf(now);
   EXPECT_TRUE(after(1min).catching_up);
   rules.listen(now);
-  EXPECT_FALSE(after(4s).catching_up);
+  EXPECT_FALSE(after(5s).catching_up);
 }
 
 TEST_F(RulesTest, AReplayedHistoryEndsInItsLastWordAndLiftsNothingOnTheWay) {
@@ -182,6 +182,18 @@ TEST_F(RulesTest, ALatchedInstructionResumesAfterARestartUnlessAnotherFollowedIt
   EXPECT_EQ(rules.on_instruction(now, replayed(latched), "go"), kRepeat);
 }
 
+TEST_F(RulesTest, ALatchedInstructionStaysOldAfterItsPublisherIsForgotten) {
+  after(5s);
+  const Origin latched = live(kNode);
+  rules.on_instruction(now, latched, "go");
+  for (std::uint64_t i = 0; i < 300; ++i) {
+    ASSERT_EQ(rules.on_instruction(now, live({2, i}), "go on"), kObey);
+  }
+  restart();
+  EXPECT_EQ(rules.on_instruction(now, replayed(latched), "go"), kOlder);
+  EXPECT_EQ(rules.on_instruction(now, replayed(live(kOther)), "go back"), kObey);
+}
+
 TEST_F(RulesTest, APinThatWasRolledBackStaysSo) {
   after(5s);
   const Origin latched = live(kNode);
@@ -218,7 +230,7 @@ TEST_F(RulesTest, ALimitThatKeepsChangingIsSeldomNoted) {
     notes += rules.take_note(now) ? 1 : 0;
   }
   EXPECT_GT(notes, 10);
-  EXPECT_LT(notes, 20);
+  EXPECT_LT(notes, 25);
 }
 
 }  // namespace

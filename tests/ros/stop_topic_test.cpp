@@ -341,6 +341,27 @@ TEST_F(StopTopicTest, ASourceThatWasReplacedOrWaivedCanStillStopTheRobot) {
   }
 }
 
+TEST_F(StopTopicTest, ASourceWhoseClockHasSteppedBackIsHeardByNewReaders) {
+  stamp = 1'000'000;
+  const PublisherId scanner = start_source(false);
+  stamp = 0;
+  ASSERT_EQ(after(5s), kClear);
+  topic.forget_publishers();
+  tell(scanner, Presence::kAlive);
+  ++stamp;
+  for (const QosLevel by : {QosLevel::kBestEffort, QosLevel::kReliable, QosLevel::kLatched}) {
+    topic.on_word(now, {scanner, by, stamp, true}, false);
+  }
+  EXPECT_EQ(after(2s), kClear);
+}
+
+TEST_F(StopTopicTest, ALateFalseFromBeforeAStepBackUndoesNoTrue) {
+  const PublisherId scanner = start_source(false);
+  topic.on_word(now, {scanner, QosLevel::kBestEffort, stamp - 1000}, true);
+  topic.on_word(now, {scanner, QosLevel::kReliable, stamp + 1}, false);
+  EXPECT_EQ(after(0s), kPressed);
+}
+
 TEST_F(StopTopicTest, ATrueIsObeyedAheadOfAWordThatWasLost) {
   const PublisherId scanner = start_source(false);
   repeating.clear();

@@ -1,0 +1,72 @@
+// Keeps DDS going through new addresses, nodes that come back and steps of the wall clock.
+#pragma once
+
+#include <deque>
+#include <functional>
+#include <memory>
+#include <string>
+
+#include "ros/dds.h"
+#include "ros/introducer.h"
+#include "ros/orders.h"
+
+namespace leash::ros {
+
+// It is tied to the computer's present addresses. What comes best-effort has an instance of DDS to
+// itself: there no word waits for a lost one, and no image crowds out a reliable order.
+struct Session {
+  Session(const io::Clock& clock, const Settings& settings, Participant::Options for_reliable,
+          Participant::Options for_best_effort);
+
+  Participant reliable, best_effort;
+  const TopicWriter commands, status, list, answers;
+};
+
+// It works while its loop runs, and the loop must not run again once it is gone.
+class Connection {
+ public:
+  struct Hooks {
+    std::function<void(Session&)> on_open;  // It subscribes.
+    std::function<void()> on_close;         // The writers are about to go.
+  };
+
+  // All three references must outlive it.
+  Connection(io::Loop& loop, const Settings& settings, Orders& orders, host::Voice voice,
+             Hooks hooks);
+
+  // Throws std::runtime_error if DDS cannot be opened.
+  void start();
+  // Null while DDS cannot start again.
+  [[nodiscard]] const Session* session() const { return session_.get(); }
+
+ private:
+  [[nodiscard]] Participant::Options options_for(std::uint32_t instance);
+  void open();
+  void watch();
+  void check();
+  void start_again(const std::string& why);
+  void restart();
+
+  io::Loop& loop_;
+  const Settings& settings_;
+  Orders& orders_;
+  const host::Voice voice_;
+  const Hooks hooks_;
+  io::Warnings warnings_{voice_.warn};
+  io::Timer watch_timer_{loop_, [this] { watch(); }};
+  io::Timer check_timer_{loop_, [this] { check(); }};
+  io::Timer restart_timer_{loop_, [this] { restart(); }};
+  io::Timer retire_timer_{loop_, [this] { retiring_.reset(); }};
+  bool restart_is_due_ = false;
+  Instant ask_again_at_ = Instant::min();
+  Duration wall_lead_ = Duration::min();  // Its greatest, since DDS was last woken.
+  std::vector<in_addr_t> addresses_;      // As the session found them.
+  std::deque<Introducer> introducers_;    // One for each instance of DDS, or none.
+  std::uint32_t turn_ = 0;                // As in Origin.
+  // The last session goes on hearing orders until the new one has found their publishers. One that
+  // is not latched would otherwise be lost.
+  std::unique_ptr<Session> retiring_;
+  std::unique_ptr<Session> session_;
+};
+
+}  // namespace leash::ros
