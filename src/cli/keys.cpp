@@ -12,6 +12,7 @@
 
 #include "cli/command.h"
 #include "host/signals_blocked.h"
+#include "io/issued_names.h"
 #include "io/key_files.h"
 #include "io/replace_file.h"
 
@@ -44,6 +45,15 @@ Result<io::Keyring> read_and_note(const Arguments& arguments) {
       arguments.keyring, [](const std::string& sentence) { fmt::print(stderr, "{}\n", sentence); });
 }
 
+// A failure only warns, so that nothing stands in the way of a revocation.
+void note_names(const Arguments& arguments, const io::Keyring& keyring) {
+  const Result<> noted =
+      io::read_issued_names(arguments.keyring, keyring).and_then([&](const io::IssuedNames& all) {
+        return io::write_issued_names(arguments.keyring, all);
+      });
+  if (!noted) fmt::print(stderr, "{}\n", noted.error().message);
+}
+
 Result<> store(const Arguments& arguments, const io::Keyring& keyring) {
   const host::SignalsBlocked blocked;  // Or Ctrl-C would leave a draft that holds the secrets.
   return io::write_keyring(arguments.keyring, keyring);
@@ -64,6 +74,7 @@ Result<> lock(const fs::path& keyring) {
 Result<Exit> save(const Arguments& arguments, const io::Keyring& keyring, std::string_view done) {
   TRY(store(arguments, keyring));
   TRY(read_and_note(arguments));
+  note_names(arguments, keyring);
   fmt::print("{}\n", done);
   return Exit::kWell;
 }
@@ -76,6 +87,7 @@ Result<Exit> init(const Arguments& arguments) {
         "`leash keys rotate`",
         arguments.keyring.string());
   }
+  TRY(io::write_issued_names(arguments.keyring, {}));
   return save(
       arguments, io::new_keyring(),
       fmt::format("Wrote {}. Give it to relays and the archive only.", arguments.keyring.string()));
@@ -141,6 +153,7 @@ Result<Exit> issue(const Arguments& arguments, io::Keyring keyring) {
   io::remove_drafts(files);
   io::Keyring with_names = keyring;
   with_names.nodes.insert(planned.nodes.begin(), planned.nodes.end());
+  note_names(arguments, keyring);
   TRY(store(arguments, with_names));
 
   const std::vector<Result<>> results = write_keys(keys);
@@ -155,6 +168,7 @@ Result<Exit> issue(const Arguments& arguments, io::Keyring keyring) {
   TRY(store(arguments, keyring).map_error([](const Error& error) {
     return Error{error.message + ". The keyring does not list the new keys, so issue them again"};
   }));
+  note_names(arguments, keyring);
   fmt::print("{}", done);
   for (const Result<>& result : results) TRY(result);
   return Exit::kWell;
@@ -198,6 +212,22 @@ Result<Exit> rotate(const Arguments& arguments, io::Keyring keyring) {
                           io::secret_id(keyring.secrets.back()), kPassItOn));
 }
 
+Result<> check_lists_every_node(const Arguments& arguments, const io::Keyring& keyring) {
+  const io::IssuedNames issued = TRY(io::read_issued_names(arguments.keyring, keyring));
+  for (const std::string& name : issued.names) {
+    if (keyring.nodes.contains(name) || io::is_retired_secret(name)) continue;
+    return fail(
+        "{} was issued a key that this older copy of the keyring lacks, and would be locked out; "
+        "issue it one, or add --force",
+        name);
+  }
+  if (issued.whole) return {};
+  return fail(
+      "this keyring came here as a copy or a backup, so it may lack nodes, which would be locked "
+      "out. Each that it lists has a new key. If `leash keys list` names every robot and server, "
+      "add --force");
+}
+
 Result<Exit> retire(const Arguments& arguments, io::Keyring keyring) {
   if (keyring.secrets.size() == 1)
     return fail("there is no old secret; `leash keys rotate` adds a new one");
@@ -209,8 +239,13 @@ Result<Exit> retire(const Arguments& arguments, io::Keyring keyring) {
         "revoke it, or add --force",
         name);
   }
+  if (!arguments.force) TRY(check_lists_every_node(arguments, keyring));
   io::retire_secrets(keyring);
-  return save(arguments, keyring, fmt::format("Only secret {:08x} is left. {}", newest, kPassItOn));
+  TRY(save(arguments, keyring, fmt::format("Only secret {:08x} is left. {}", newest, kPassItOn)));
+  // Nodes that the keyring lacked are locked out now, so the list starts afresh.
+  TRY(io::write_issued_names(arguments.keyring, {}));
+  note_names(arguments, keyring);
+  return Exit::kWell;
 }
 
 Result<Exit> list(const Arguments& /*arguments*/, const io::Keyring& keyring) {

@@ -89,6 +89,37 @@ TEST(Generations, AKeyThatReplacesAnotherOutranksThoseThatABackupLacks) {
   EXPECT_LT(generation(keyring, 2000), generation(restored, 3000));
 }
 
+TEST_F(KeysCommand, RetiringOnARestoredKeyringOverlooksNoNode) {
+  issue("a --role robot");
+  const std::string early = backup();
+  issue("late --role robot");
+  restore(early);
+  keys("rotate");
+  issue("a");
+  EXPECT_THAT(keys("retire"), refused("late was issued a key"));
+  issue("late --role robot");
+  EXPECT_THAT(keys("retire"), EndsWith("exit 0"));
+  EXPECT_TRUE(admits(claim("late")));
+}
+
+TEST_F(KeysCommand, RetiringOnACopyNeedsTheOperatorsWordOnce) {
+  std::filesystem::remove(path("keyring.toml.issued"));  // As on a new machine.
+  keys("rotate");
+  issue("a --role robot");
+  EXPECT_THAT(keys("retire"), refused("may lack nodes"));
+  EXPECT_THAT(keys("retire", "--force"), EndsWith("exit 0"));
+  keys("rotate");
+  issue("a");
+  EXPECT_THAT(keys("retire"), EndsWith("exit 0"));
+}
+
+TEST_F(KeysCommand, AnOlderReleasesMasterIsRetiredAsBefore) {
+  std::filesystem::remove(path("keyring.toml.issued"));
+  restore(test::text_of(LEASH_SOURCE_DIR "/tests/release-0.2.0/keyring.toml"));
+  issue("gpu-1");
+  EXPECT_THAT(keys("retire"), EndsWith("exit 0"));
+}
+
 TEST_F(KeysCommand, EachChangeIsNotedAtOnce) {
   issue("a --role robot");
   for (const std::string command : {"revoke", "rotate", "retire"}) {

@@ -1,0 +1,45 @@
+#include "io/issued_names.h"
+
+#include <fmt/format.h>
+
+#include "base/try.h"
+#include "config/document.h"
+#include "io/replace_file.h"
+
+namespace leash::io {
+namespace {
+
+std::filesystem::path issued_file(const std::filesystem::path& keyring_file) {
+  std::error_code as_given;
+  const std::filesystem::path real = std::filesystem::canonical(keyring_file, as_given);
+  return (as_given ? keyring_file : real).string() + ".issued";
+}
+
+}  // namespace
+
+Result<IssuedNames> read_issued_names(const std::filesystem::path& keyring_file,
+                                      const Keyring& keyring) {
+  IssuedNames issued;
+  for (const auto& [name, node] : keyring.nodes) issued.names.insert(name);
+  const std::filesystem::path file = issued_file(keyring_file);
+  if (std::error_code error; !std::filesystem::exists(file, error) && !error) {
+    // Releases up to 0.3.0 kept no such file, so its absence says nothing of their keyrings.
+    issued.whole = !keyring.expects_issued_names;
+    return issued;
+  }
+  config::Document document = TRY(config::Document::load(file));
+  config::Table root = document.root();
+  for (const std::string& name : root.texts("names")) issued.names.insert(name);
+  issued.whole = root.boolean("whole", false);
+  return document.finish().map([&] { return std::move(issued); });
+}
+
+Result<> write_issued_names(const std::filesystem::path& keyring_file, const IssuedNames& issued) {
+  std::string text =
+      "# `leash keys retire` refuses a keyring that lacks one of these.\nnames = [\n";
+  for (const std::string& name : issued.names) text += fmt::format("  {:?},\n", name);
+  text += fmt::format("]\nwhole = {}\n", issued.whole);
+  return replace_file(issued_file(keyring_file), text, Readers::kEveryone);
+}
+
+}  // namespace leash::io
