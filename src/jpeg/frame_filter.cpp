@@ -9,13 +9,13 @@ namespace {
 
 // Drivers fill a few buffers in turn.
 constexpr std::size_t kFramesKept = 8;
-constexpr std::size_t kRunBytes = 256;
+constexpr std::size_t kAlikeBytes = 256;
 
 // Flat parts of two pictures are coded alike, in a few bytes over and over. Detail is not.
 bool has_detail(std::string_view data) {
   std::bitset<256> seen;
   for (const char byte : data) seen.set(static_cast<std::uint8_t>(byte));
-  return seen.count() > kRunBytes / 4;
+  return seen.count() > kAlikeBytes / 4;
 }
 
 }  // namespace
@@ -26,14 +26,14 @@ bool FrameFilter::holds_part_of(const Earlier& earlier, std::size_t offset, std:
   if (end <= begin) return false;
   std::string_view mine = data.substr(begin - offset, end - begin);
   const auto theirs = std::string_view(earlier.data).substr(begin - earlier.offset);
-  for (; mine.size() >= kRunBytes; mine.remove_suffix(kRunBytes / 2)) {
-    const std::size_t at = mine.size() - kRunBytes;
+  for (; mine.size() >= kAlikeBytes; mine.remove_suffix(kAlikeBytes / 2)) {
+    const std::size_t at = mine.size() - kAlikeBytes;
     const std::string_view run = mine.substr(at);
-    if (run != theirs.substr(at, kRunBytes) || !has_detail(run)) continue;
+    if (run != theirs.substr(at, kAlikeBytes) || !has_detail(run)) continue;
     // A rendered scene may stand still, or change in one spot and leave later bytes in their place.
     std::size_t changed = 0;
     for (std::size_t i = 0; i < at; ++i) changed += mine[i] != theirs[i] ? 1 : 0;
-    return changed > kRunBytes;
+    return changed > kAlikeBytes;
   }
   return false;
 }
