@@ -12,4 +12,4 @@ behind, and to reverse toward that would be to drive blind.
 
 **Test.** `Waypoints.NoiseDoesNotMoveARobotThatIsToldToStay`.
 
-**Cost.** A path slower than 1.7 cm/s does not drive.
+**Cost.** A path that moves under 2 cm in 1.2 s, or in all, does not drive.

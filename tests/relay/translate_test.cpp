@@ -47,6 +47,18 @@ TEST(Translate, WaypointsBecomeTheVelocitiesThatReachThem) {
   EXPECT_THAT(plan.angular_urad_s(), ElementsAre(0, 0, 0));
 }
 
+TEST(Translate, AShortSlowPathDrivesToItsEndAndNoiseAfterAStopDoesNot) {
+  const auto slow =
+      output_of(ModelOutput::WAYPOINTS, {.009F, 0, .018F, 0, .027F, 0, .036F, 0, .045F, 0});
+  EXPECT_THAT(translated(slow).value().linear_um_s(), testing::Each(90'000));
+  const wire::Plan stops =
+      translated(output_of(ModelOutput::WAYPOINTS,
+                           {.06F, 0, .12F, 0, .123F, .003F, .118F, -.002F, .122F, .003F}))
+          .value();
+  EXPECT_THAT(stops.linear_um_s(), ElementsAre(600'000, 600'000, 0, 0, 0));
+  EXPECT_THAT(stops.angular_urad_s(), ElementsAre(testing::_, testing::_, 0, 0, 0));
+}
+
 TEST(Translate, AWaypointBehindTheRobotTurnsItOnTheSpot) {
   const wire::Plan plan = translated(output_of(ModelOutput::WAYPOINTS, {-0.05F, -0.01F})).value();
   EXPECT_THAT(plan.linear_um_s(), ElementsAre(0));

@@ -31,13 +31,22 @@ std::vector<Steering> pursue(std::span<const Place> waypoints, double apart_s, i
                              double step_s, double max_turn_rad_s) {
   const auto at = [&](double time_s) { return place_at(waypoints, time_s / apart_s); };
   const double end_s = apart_s * static_cast<double>(waypoints.size());
+  // Near its end, too little of a path is left to go by. There it stays if it has also slowed.
+  const auto stays = [&](double time_s) {
+    const double to_s = std::min(time_s + kAheadS, end_s);
+    const double from_s = std::max(to_s - kAheadS, 0.0);
+    const double moves_m = std::abs(at(to_s) - at(from_s));
+    const double at_that_pace_m = moves_m * (to_s - time_s) / (to_s - from_s);
+    return moves_m < kStillM ||
+           std::abs(at(to_s) - at(time_s)) < std::min(kStillM, at_that_pace_m / 2);
+  };
   std::vector<Steering> plan(steps);
   Place robot;
   double heading = 0;
   for (int i = 0; i < steps; ++i) {
     const double time_s = i * step_s;
     const Place here = at(time_s);
-    if (std::abs(at(std::min(time_s + kAheadS, end_s)) - here) < kStillM) continue;
+    if (stays(time_s)) continue;
     const Place to_own_axes = std::polar(1.0, -heading);
     const Place pace = (at(time_s + step_s) - here) / step_s * to_own_axes;
     const Place aim = (at(time_s + kAheadS) - robot) * to_own_axes;
