@@ -14,6 +14,14 @@
 
 namespace leash::relay {
 
+// The parts of a plan's time that are not the model's, and what it may take in all.
+struct Delays {
+  Duration camera{};
+  Duration link{};  // Up and down.
+  Duration sync{};
+  Duration allowed{};
+};
+
 struct RobotView {
   std::string name;
   double weight = 1;
@@ -32,6 +40,9 @@ struct RobotView {
   std::string reason;                      // For either cause, in the model's own words.
   bool doubled = false;          // Two running robots have lately used this name's key here.
   std::optional<Duration> held;  // For how long its own software has held it in traffic.
+  Delays delays;
+  // The share of its top speed that calls for all of its frames would give. Zero: unknown.
+  double best_pace = 0;
 };
 
 // A robot that exited cleanly at rest.
@@ -52,6 +63,7 @@ struct ServerView {
   std::string build;
   Instant heard;         // Its last offer.
   bool leaving = false;  // It is draining.
+  bool doubled = false;  // Two running servers have lately used this name's key here.
 };
 
 // What came of the frames that servers of one model version were given.
@@ -60,6 +72,7 @@ struct Outcomes {
   std::uint64_t late = 0;
   std::uint64_t invalid = 0;  // Malformed, or outside the robot's limits.
   std::uint64_t failed = 0;
+  std::uint64_t recalled = 0;  // No longer wanted, and over before it would have been late.
 };
 
 // A site steers with as few relays as its size needs. The next is a standby, which robots keep
@@ -68,6 +81,8 @@ enum class Duty : std::uint8_t { kSteering, kStandby, kReserve };
 
 struct View {
   std::string name;
+  BootId boot{};
+  Instant woke = Instant::min();  // From the last pause that was long enough to lose its links.
   Duty duty = Duty::kSteering;
   int cells = 0;      // The relays that steer, as far as this one knows.
   bool open = false;  // It has servers and is not draining.
@@ -78,6 +93,7 @@ struct View {
   std::vector<SignedOff> signed_off;
   std::vector<ServerView> servers;
   std::map<std::string, std::string> relays;    // Addresses by name, this relay's too.
+  std::vector<std::string> doubled_relays;      // Names that two running relays use.
   std::map<std::string, std::uint64_t> counts;  // Events since the start, by name.
   std::map<std::string, Outcomes> outcomes;     // By model version.
   Histogram model_latency;                      // From a request to its answer.

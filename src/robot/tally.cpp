@@ -5,9 +5,51 @@
 #include <utility>
 
 namespace leash::robot {
+namespace {
+
+using log::Hindrance;
+
+constexpr std::uint64_t kMetre = 1'000'000;
+// A dispatcher may end one task just before it gives the next.
+constexpr Duration kParkedAfter = 1s;
+// Under a lower speed limit the wait runs slower, since the robot is not free to go faster.
+constexpr std::int32_t kSlowLimitUmS = 250'000;
+
+}  // namespace
+
+void Tally::begin_instruction() {
+  advanced_um = 0;
+  since_metre_m_ = {};
+  waited = stood_;
+}
+
+void Tally::on_hindrance(Reason own, Reason relays) {
+  const Reason halt = own == Hindrance::HELD ? Hindrance::NONE : own;
+  const bool ordered = halt == Hindrance::LOCAL_STOP || halt == Hindrance::ZERO_SPEED_LIMIT;
+  if (std::exchange(halt_, halt) != halt && halt != Hindrance::NONE && !ordered) {
+    if (std::exchange(last_fault_, halt) == halt) recurring_halt = halt;
+    if (halt == Hindrance::BASE_ASTRAY) {
+      since_metre_m_ = {};
+      unproven_um_ = 0;
+    }
+  }
+  switch (relays) {
+    case Hindrance::TOO_LATE:
+    case Hindrance::OVER_LIMITS:
+    case Hindrance::MODEL_FAILS:
+    case Hindrance::NO_PLANS:
+      last_failure = relays;
+      break;
+    case Hindrance::NO_TURN:
+      // A relay that knows of a failure says so, and not this.
+      if (last_failure != Hindrance::NO_PLANS) last_failure = Hindrance::NONE;
+      break;
+    default:
+      break;
+  }
+}
 
 void Tally::add(Instant tick_start, const guard::Report& report, bool wanting) {
-  constexpr std::uint64_t kMetre = 1'000'000;
   missed_ticks += static_cast<std::uint64_t>(report.skipped);
   ticks += 1 + static_cast<std::uint64_t>(report.skipped);
   if (!report.only_held) {
@@ -15,25 +57,53 @@ void Tally::add(Instant tick_start, const guard::Report& report, bool wanting) {
     if (wanting) ++wanting_ticks;
   } else {
     held_since = held_since.value_or(tick_start);
-    if (waiting_since + kTickPeriod <= tick_start) waiting_since += kTickPeriod;
   }
+  pass((1 + report.skipped) * kTickPeriod, report, wanting);
   if (!report.command) return;
   if (wanting && report.command->source == guard::Source::kPlan) {
     ++fresh_ticks;
     if (std::exchange(last_plan, report.command->frame) != report.command->frame) ++plans;
+    unplanned = {};
+    last_failure = Hindrance::NONE;
   }
+  if (report.command->velocity != Velocity{}) advance(report.command->velocity);
+}
 
-  const Velocity velocity = report.command->velocity;
-  if (velocity == Velocity{}) return;
-  driven_um += static_cast<std::uint64_t>(std::abs(velocity.linear_um_s) / kTicksPerSecond);
-  since_metre_m *= std::polar(1.0, -velocity.angular_urad_s / 1e6 / kTicksPerSecond);
-  since_metre_m += velocity.linear_um_s / 1e6 / kTicksPerSecond;
+void Tally::pass(Duration time, const guard::Report& report, bool wanting) {
+  parked_ = wanting ? 0s : parked_ + time;
+  halted = wanting && halt_ != Hindrance::NONE ? halted + time : 0s;
+  if (parked_ >= kParkedAfter) {
+    unproven_um_ = 0;
+    last_failure = Hindrance::NONE;
+    end_wait();
+  }
+  if (!wanting || report.only_held || halt_ != Hindrance::NONE) {
+    unplanned = {};
+    return;
+  }
+  unplanned += time;
+  const Duration wait = time * std::min(report.speed_limit_um_s, kSlowLimitUmS) / kSlowLimitUmS;
+  waited += wait;
+  stood_ += wait;
+}
+
+void Tally::advance(Velocity velocity) {
+  stood_ = {};
+  (last_fault_ == Hindrance::BASE_ASTRAY ? unproven_um_ : driven_um) +=
+      static_cast<std::uint64_t>(std::abs(velocity.linear_um_s) / kTicksPerSecond);
+  since_metre_m_ *= std::polar(1.0, -velocity.angular_urad_s / 1e6 / kTicksPerSecond);
+  since_metre_m_ += velocity.linear_um_s / 1e6 / kTicksPerSecond;
   const auto made_good_um =
-      static_cast<std::uint64_t>(std::llround(std::abs(since_metre_m.real()) * 1e6));
+      static_cast<std::uint64_t>(std::llround(std::abs(since_metre_m_.real()) * 1e6));
   advanced_um = advanced_um / kMetre * kMetre + std::min(made_good_um, kMetre);
-  if (made_good_um < kMetre) return;
-  waiting_since = tick_start;
-  since_metre_m = {};
+  if (made_good_um >= kMetre) end_wait();
+}
+
+void Tally::end_wait() {
+  driven_um += std::exchange(unproven_um_, 0);
+  since_metre_m_ = {};
+  waited = stood_ = {};
+  recurring_halt = last_fault_ = Hindrance::NONE;
 }
 
 }  // namespace leash::robot

@@ -1,4 +1,4 @@
-// What the motors have been told, summed for heartbeats.
+// What the motors have been told, and what kept them still, summed for heartbeats.
 #pragma once
 
 #include <complex>
@@ -6,19 +6,29 @@
 #include <optional>
 
 #include "guard/guard.h"
+#include "log/record.pb.h"
 
 namespace leash::robot {
 
-// Distances are commanded ones, forward or back. Counts run from the boot.
+// Distances are commanded ones, forward or back, less those that the wheels are known not to
+// follow. Counts run from the boot.
 //
 // The robot does not know where its instruction leads, so it takes its present heading for the way
 // there. Its advance is the distance made good along that heading, taken a metre at a time.
 struct Tally {
+  using Reason = log::Hindrance::Reason;
+
   std::uint64_t driven_um = 0;
-  std::uint64_t advanced_um = 0;      // Under this instruction.
-  Instant waiting_since;              // The instruction's start, or the last whole metre under it.
-  std::optional<Instant> held_since;  // While it is held, its wait does not grow.
-  std::complex<double> since_metre_m{};  // Ahead and to the left, as the robot now faces.
+  std::uint64_t advanced_um = 0;  // Under this instruction.
+  // For its next metre. Only time in which it has a task and is free to move counts. Parking ends
+  // the wait, and a new instruction ends the part of it before the robot last moved.
+  Duration waited{};
+  Duration unplanned{};  // Since a plan last drove it, or it was last not free to move.
+  Duration halted{};
+  // Troubles that come and go. Each stands until there is progress, or the robot parks.
+  Reason recurring_halt = log::Hindrance::NONE;  // It has come twice, with no metre between.
+  Reason last_failure = log::Hindrance::NONE;    // Why its last try brought no plan.
+  std::optional<Instant> held_since;
   std::uint64_t ticks = 0;
   std::uint64_t wanting_ticks = 0;
   std::uint64_t fresh_ticks = 0;
@@ -26,13 +36,22 @@ struct Tally {
   std::uint64_t plans = 0;
   FrameNumber last_plan{};
 
-  void begin_instruction(Instant now) {
-    advanced_um = 0;
-    waiting_since = now;
-    since_metre_m = {};
-  }
-
+  void begin_instruction();
+  // What keeps plans away from now on: a reason of its own, or else its relay's.
+  void on_hindrance(Reason own, Reason relays);
   void add(Instant tick_start, const guard::Report& report, bool wanting);
+
+ private:
+  void pass(Duration time, const guard::Report& report, bool wanting);
+  void advance(Velocity velocity);
+  void end_wait();
+
+  std::complex<double> since_metre_m_;  // Ahead and to the left, as the robot now faces.
+  std::uint64_t unproven_um_ = 0;       // Commanded since the wheels last failed to follow.
+  Duration stood_{};                    // The part of the wait since it last moved.
+  Duration parked_{};
+  Reason halt_ = log::Hindrance::NONE;
+  Reason last_fault_ = log::Hindrance::NONE;  // Since its last metre.
 };
 
 }  // namespace leash::robot

@@ -55,7 +55,8 @@ class Server final : public wire::Node, public ModelListener {
   void on_model_lost(Instant now) override;
   void on_model_done(Instant now, CallId call, ModelOutputs outputs) override;
 
-  // Takes no more work. drained() turns true once running work has ended, or is past helping.
+  // Takes no more work. drained() turns true once running work has ended and the relays know, or
+  // after half a second.
   void drain(Instant now);
   [[nodiscard]] bool drained() const;
 

@@ -55,8 +55,21 @@ TEST_F(AccountTest, TurningRoundIsNotProgress) {
   EXPECT_TRUE(account_.under_way());
 }
 
-TEST_F(AccountTest, ANewTripBeginsANewWaitAndOwesNothing) {
+TEST_F(AccountTest, ANewInstructionKeepsTheWaitAndTheRestOfTheMetre) {
   account_.owe_a_metre();
+  advance(1s, 500);
+  const double to_go_m = account_.to_go_m();
+  beat_.set_instruction(2);
+  advance(10s, 0);
+  EXPECT_EQ(waited(), 11s);
+  EXPECT_EQ(account_.to_go_m(), to_go_m);
+  EXPECT_TRUE(account_.under_way());
+}
+
+TEST_F(AccountTest, ATripAfterAParkBeginsANewWaitAndOwesNothing) {
+  account_.owe_a_metre();
+  beat_.set_instruction(0);
+  advance(1s, 0);
   beat_.set_instruction(2);
   advance(10s, 0);
   EXPECT_EQ(waited(), 0s);
@@ -75,6 +88,8 @@ TEST_F(AccountTest, ARobotSaysHowLongItHasWaitedButNotFromBeforeItsLastTurn) {
   advance(60s, 30'000);
   EXPECT_EQ(waited(), 4s);
   account_.settle(now_, 0, 1);
+  beat_.set_instruction(0);
+  advance(0s, 0);
   beat_.set_instruction(2);
   advance(1s, 0);
   EXPECT_EQ(waited(), 1s);

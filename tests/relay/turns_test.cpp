@@ -165,7 +165,7 @@ TEST_F(TurnsTest, VersionsStayApartHoweverManyTiersHaveComeAndGone) {
     turns_.plan(now_, 1, [](RobotLink&) {});
     EXPECT_TRUE(robot.turn) << tiers;
     fleet_.forget(now_, robot.channel.link());
-    pool_.forget(server);
+    pool_.forget(now_, server);
     pool_.sweep(now_);
   }
 }

@@ -47,6 +47,8 @@ class PuppetRelay final : public rig::Puppet {
 
   float robots;
   bool closed = false;
+  int offers_lost = 0;
+  std::uint64_t boot = 0;
   wire::Offer offer;
   std::vector<Answer> answers;
 
@@ -54,8 +56,10 @@ class PuppetRelay final : public rig::Puppet {
   void hear(const std::string& peer, const wire::Envelope& message) override {
     if (message.has_answer()) answers.push_back(message.answer());
     if (message.answer().has_offer()) offer = message.answer().offer();
-    if (!message.has_offer()) return;
+    if (!message.has_offer() || std::exchange(offers_lost, std::max(offers_lost - 1, 0)) > 0)
+      return;
     offer = message.offer();
+    boot = std::max(boot, offer.boot());
     wire::Envelope reply;
     wire::Need& need = *reply.mutable_need();
     const auto slots = static_cast<float>(offer.lent());
@@ -238,6 +242,15 @@ TEST_F(ServerTest, DrainingFinishesRunningWorkAndTakesNoMore) {
   board_.run_for(5ms);
   EXPECT_THAT(relay_.outcomes(), ElementsAre(Answer::ANSWERED, Answer::REFUSED));
 }
+
+TEST_F(ServerTest, ADrainIsRepeatedUntilTheRelayKnows) {
+  relay_.offers_lost = 3;
+  host_.server.drain(board_.now());
+  EXPECT_TRUE(board_.run_until([&] { return host_.server.drained(); }, 400ms));
+  EXPECT_TRUE(relay_.offer.leaving());
+}
+
+TEST_F(ServerTest, NamesItsBootOnANewLink) { EXPECT_NE(relay_.boot, 0); }
 
 TEST_F(ServerTest, AHungModelCannotHoldUpADrain) {
   host_.can_cancel = false;

@@ -33,6 +33,7 @@ class Delivery {
  private:
   void judge(Instant now, ServerLink& server, RobotLink& robot, const Job& job, Outcome outcome,
              std::string_view reason);
+  void count(Instant now, const ServerLink& server, const Job& job, Outcome outcome);
   void forgive(const std::string& version);
   bool write_plan(const RobotLink& robot, const std::string& server, const wire::Answer& answer);
   void send_plan(Instant now, RobotLink& robot, const std::optional<Window>& window);

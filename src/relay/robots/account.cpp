@@ -30,9 +30,15 @@ void Account::on_heartbeat(Instant now, const wire::Heartbeat& beat) {
   const bool same_boot = std::exchange(boot_, beat.boot()) == beat.boot();
   if (!same_boot) restarted_ = instruction_ != 0;
   restarted_ &= beat.instruction() <= 1 && advanced_m_ < 1;
-  if (std::exchange(instruction_, beat.instruction()) != beat.instruction() || !same_boot ||
-      waiting_since_ == kNever) {
+  const std::uint32_t before = std::exchange(instruction_, beat.instruction());
+  if (same_boot && before != 0 && instruction_ != 0 && before != instruction_ &&
+      waiting_since_ != kNever) {
+    // It goes on wanting plans, so it keeps its place and the rest of its metre, and gains nothing.
+    owed_m_ = std::max(0.0, owed_m_ - before_m);
+    was_under_way_ |= before_m > kUnderWayM;
+  } else if (before != instruction_ || !same_boot || waiting_since_ == kNever) {
     owed_m_ = 0;
+    was_under_way_ = false;
     // Otherwise a robot that restarts often would never be due for a turn.
     if (restarted_) return;
     waiting_since_ = std::max(ended_, now - std::chrono::milliseconds(beat.waited_ms()));
@@ -56,7 +62,9 @@ void Account::describe(Instant now, wire::Ticket& ticket) const {
   ticket.set_waiting_ms(std::min<Duration>(now - std::min(now, waiting_since_), 24h) / 1ms);
 }
 
-void Account::owe_a_metre() { owed_m_ = std::max(kTurningM, advanced_m_) + kMetre; }
+void Account::owe_a_metre() {
+  owed_m_ = std::max(under_way() ? 0 : kTurningM, advanced_m_) + kMetre;
+}
 
 void Account::settle(Instant now, double over, double most_credit) {
   const Duration since = now - std::max(std::exchange(ended_, now), now - 1h);
@@ -66,6 +74,6 @@ void Account::settle(Instant now, double over, double most_credit) {
   if (forfeit_ > 0) waiting_since_ = now;
 }
 
-bool Account::under_way() const { return advanced_m_ > kUnderWayM; }
+bool Account::under_way() const { return was_under_way_ || advanced_m_ > kUnderWayM; }
 
 }  // namespace leash::relay

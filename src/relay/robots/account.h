@@ -40,7 +40,8 @@ class Account {
  private:
   std::uint64_t boot_ = 0;
   std::uint32_t instruction_ = 0;
-  bool restarted_ = false;  // In mid-trip, and it has had no second task since.
+  bool restarted_ = false;      // In mid-trip, and it has had no second task since.
+  bool was_under_way_ = false;  // Under an earlier instruction, and it has not parked since.
   Instant heard_;
   Instant waiting_since_ = kNever;
   Instant ended_ = Instant::min();
