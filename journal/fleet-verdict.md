@@ -64,7 +64,8 @@ between frames, has neither fault. Simulated, with a 350 ms model at expiry 500:
 | a slow board, on either pool | 0.98 | 0.67 |
 
 The first threshold, 0.65, missed a robot at 4 frames a second behind a 300 ms model, which drove at 0.15 m/s. It is
-0.78. A camera that is fast but 70 ms late gives 0.84 and 0.16 m/s, and is still missed.
+0.78. A camera that is fast but 70 ms late gives 0.84 and 0.16 m/s, so the relay's forecast
+is used too: see bugs/late-camera-crawl.md.
 
 **Local stops.** A quarter of the fleet under a local stop was a fault at once, which woke people for robots
 that let each other pass. Ignoring local stops would hide a stuck button. They are a warning, and a fault

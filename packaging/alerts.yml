@@ -54,7 +54,7 @@ groups:
 
       - alert: LeashModelCallsWasted
         expr: >
-          sum by (model_version) (rate(leash_relay_outcomes_total{outcome!="planned"}[5m]))
+          sum by (model_version) (rate(leash_relay_outcomes_total{outcome!~"planned|recalled"}[5m]))
           > 0.5 * sum by (model_version) (rate(leash_relay_outcomes_total[5m]))
         for: 5m
         labels: {severity: warning}
@@ -69,12 +69,14 @@ groups:
         annotations:
           summary: Two running robots use the key of {{ $labels.robot }}.
 
-      # A robot has this series only once it has missed a tick, and takes it from relay to relay.
+      # A boot has this series only once it has missed a tick, and takes it from relay to relay.
+      # Both sides are ranges, so that a gap in the series is no news.
       - alert: LeashRobotMissedTicks
         expr: >
-          max by (robot) (leash_robot_missed_ticks)
-          unless max by (robot) (leash_robot_missed_ticks)
-          == max by (robot) (leash_robot_missed_ticks offset 15m)
+          max by (robot) (
+            max by (robot, boot) (max_over_time(leash_robot_missed_ticks[15m]))
+            unless max by (robot, boot) (max_over_time(leash_robot_missed_ticks[15m]))
+            <= max by (robot, boot) (max_over_time(leash_robot_missed_ticks[1d] offset 15m)))
         labels: {severity: critical}
         annotations:
           summary: The motor loop of {{ $labels.robot }} has missed ticks.

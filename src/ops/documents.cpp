@@ -1,6 +1,6 @@
 #include "ops/documents.h"
 
-#include <fmt/core.h>
+#include <fmt/format.h>
 
 #include <algorithm>
 #include <cmath>
@@ -61,7 +61,7 @@ Json relays_json(const Overview& fleet) {
 
 struct ModelSums {
   std::vector<const ServerState*> servers;
-  std::array<std::uint64_t, 4> outcomes{};
+  std::array<std::uint64_t, 5> outcomes{};
   std::size_t pinned_robots = 0;
 };
 
@@ -85,9 +85,12 @@ Json json_of(std::string_view version, ModelSums& model) {
   json["first_unwell"] = std::move(unwell);
   std::ranges::sort(latencies);
   json["latency_ms"] = latencies.empty() ? Json() : Json(latencies[latencies.size() / 2]);
-  const auto [planned, late, invalid, failed] = model.outcomes;
-  json["outcomes"] = {
-      {"planned", planned}, {"late", late}, {"invalid", invalid}, {"failed", failed}};
+  const auto [planned, late, invalid, failed, recalled] = model.outcomes;
+  json["outcomes"] = {{"planned", planned},
+                      {"late", late},
+                      {"invalid", invalid},
+                      {"failed", failed},
+                      {"recalled", recalled}};
   json["pinned_robots"] = model.pinned_robots;
   return json;
 }
@@ -99,7 +102,8 @@ Json models_json(const Overview& fleet) {
   }
   for (const RelayState& relay : fleet.states.relays()) {
     for (const Outcomes& calls : relay.outcomes()) {
-      const std::array counts{calls.planned(), calls.late(), calls.invalid(), calls.failed()};
+      const std::array counts{calls.planned(), calls.late(), calls.invalid(), calls.failed(),
+                              calls.recalled()};
       if (counts == decltype(counts){}) continue;
       auto& sums = models[calls.model_version()].outcomes;
       std::ranges::transform(sums, counts, sums.begin(), std::plus());
@@ -143,6 +147,10 @@ Json pool_json(const ShortPool& pool) {
   if (pool.expire_after_ms > 0)
     words += fmt::format(", with plans that expire after {} ms", pool.expire_after_ms);
   words += '.';
+  if (!pool.waiting_pins.empty()) {
+    words += fmt::format(" Robots that wait are pinned to {:?}, and need servers of their version.",
+                         fmt::join(pool.waiting_pins, ", "));
+  }
   if (pool.servers_wanted > 0)
     words +=
         fmt::format(" About {} would carry the fleet{}.", pool.servers_wanted,
@@ -253,7 +261,7 @@ Json robot_json(const Overview& fleet, const Registry::Robot& entry) {
   json["weight"] = rounded(robot.weight(), 1000);
   json["pinned_version"] = text_or_null(robot.model_version());
   json["build"] = text_or_null(telemetry.build());
-  json["boot"] = fmt::format("{:016x}", robot.boot());
+  json["boot"] = boot_of(robot);
   json["driven_m"] = static_cast<double>(telemetry.driven_mm()) / 1e3;
   json["missed_ticks"] = telemetry.missed_ticks();
   json["log_hours_left"] =

@@ -7,6 +7,7 @@
 #include <mutex>
 #include <optional>
 #include <thread>
+#include <utility>
 
 #include "io/clock.h"
 #include "ops/metrics.h"
@@ -80,7 +81,12 @@ class RelayEndpoints {
     ::setpriority(PRIO_PROCESS, ::gettid(), kWatchingNice);
     std::condition_variable_any never;
     for (std::unique_lock lock(mutex_); !stop.stop_requested();) {
-      if (io::system_clock().now() - taken_at_ > Sampler::kPeriod / 4) refresh();
+      try {
+        if (io::system_clock().now() - taken_at_ > Sampler::kPeriod / 4) refresh();
+      } catch (const std::exception&) {
+        // The relay goes on without this sample. A request that meets the same fault is told it.
+        taken_at_ = io::system_clock().now();
+      }
       never.wait_for(lock, stop, Sampler::kPeriod, [] { return false; });
     }
   }
@@ -88,7 +94,10 @@ class RelayEndpoints {
   void refresh() {
     if (!snapshots_.refresh() || !snapshots_.newest) return;
     taken_at_ = io::system_clock().now();
-    sampler_.take(*snapshots_.newest);
+    // Half a sample is never served.
+    auto snapshot = *std::exchange(snapshots_.newest, std::nullopt);
+    sampler_.take(snapshot);
+    snapshots_.newest = std::move(snapshot);
   }
 
   HttpReply timeline(const host::RelayHost::Snapshot& snapshot, std::string robot) {

@@ -115,7 +115,8 @@ class HttpServer {
   }
 
  private:
-  HttpReply reply_to(const http::request<http::empty_body>& request) const {
+  // The node that this serves must outlive any fault in describing it.
+  HttpReply reply_to(const http::request<http::empty_body>& request) const try {
     if (request.method() != http::verb::get && request.method() != http::verb::head) {
       return {405, "Everything here is read-only.\n"};
     }
@@ -125,6 +126,8 @@ class HttpServer {
     const std::string_view target = view_of(request.target());
     const std::size_t mark = target.find('?');
     return handler_(target.substr(0, mark), mark == target.npos ? "" : target.substr(mark + 1));
+  } catch (const std::exception& error) {
+    return {500, fmt::format("This page could not be made: {}\n", error.what())};
   }
 
   http::response<http::string_body> respond(const http::request<http::empty_body>& request) const {

@@ -101,7 +101,7 @@ void add_robots(Exposition& metrics, const RelayState& state) {
     const wire::Telemetry& telemetry = robot.telemetry();
     if (telemetry.missed_ticks() > 0) {
       metrics.add("robot_missed_ticks", "Ticks missed since the robot's boot, if any.",
-                  telemetry.missed_ticks(), {{"robot", robot.name()}});
+                  telemetry.missed_ticks(), {{"robot", robot.name()}, {"boot", boot_of(robot)}});
     }
     if (!telemetry.has_log_hours_left()) continue;
     const double disk_s = telemetry.log_hours_left() * 3600.0;
@@ -148,7 +148,8 @@ void add_models(Exposition& metrics, const relay::View& view) {
     for (const auto& [outcome, count] : {std::pair{"planned", outcomes.planned},
                                          {"late", outcomes.late},
                                          {"invalid", outcomes.invalid},
-                                         {"failed", outcomes.failed}}) {
+                                         {"failed", outcomes.failed},
+                                         {"recalled", outcomes.recalled}}) {
       metrics.add("relay_outcomes_total", "What came of the frames that each model was given.",
                   count, {{"model_version", as_text(version)}, {"outcome", outcome}});
     }

@@ -30,6 +30,12 @@ bool wants_to_move(const RobotState& robot) {
   return state == wire::WAITING || state == wire::DRIVING || state == wire::BRAKING;
 }
 
+bool has_task(const RobotState& robot) {
+  return !robot.has_sign_off() && (robot.motion() != wire::PARKED || robot.has_held_ms());
+}
+
+std::string boot_of(const RobotState& robot) { return fmt::format("{:016x}", robot.boot()); }
+
 bool in_reserve(const RelayState& relay) {
   return relay.duty() == static_cast<std::uint32_t>(relay::Duty::kReserve) && !relay.draining();
 }

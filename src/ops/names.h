@@ -40,6 +40,9 @@ std::string word_for(const std::array<std::string_view, kCount>& words, std::siz
 std::size_t state_of(const RobotState& robot);
 bool is_heard(const RobotState& robot);
 bool wants_to_move(const RobotState& robot);
+// It may be held or halted.
+bool has_task(const RobotState& robot);
+std::string boot_of(const RobotState& robot);
 // It is idle by design, and may have no servers.
 bool in_reserve(const RelayState& relay);
 // An index into kServerHealths.

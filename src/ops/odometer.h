@@ -18,7 +18,8 @@ struct Totals {
   std::array<std::uint64_t, guard::kRefusalCount> refusals{};
 };
 
-// A boot adds only what it counts after it is first seen: the rest was another relay's to count.
+// A robot adds only what it counts after it is first seen under an epoch: the rest was another
+// relay's to count.
 class Odometer {
  public:
   // Also sets each robot's `creep_plan_ms`. Forgets those that the relay no longer lists.
@@ -29,16 +30,19 @@ class Odometer {
  private:
   struct Boot {
     std::uint64_t id = 0;
+    std::uint32_t epoch = 0;
     Totals counts;
     struct {
       std::uint64_t plans = 0;
       std::uint64_t fresh_ticks = 0;
+      std::uint64_t wanting_ticks = 0;
       std::uint32_t least_period_ms = 0;  // Since. A camera's hiccup is no slow camera.
+      float best_pace = 0;                // Since.
     } then;                               // When its plans were last measured.
     std::uint32_t creep_plan_ms = 0;
   };
 
-  static void measure_plans(const wire::Telemetry& now, Boot& boot);
+  static void measure_plans(const RobotState& robot, Boot& boot);
 
   Totals total_;
   std::unordered_map<std::string, Boot> boots_;

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <cmath>
 #include <map>
+#include <utility>
 
 namespace leash::ops {
 namespace {
@@ -60,16 +61,23 @@ ShortPool short_pool_of(const Overview& fleet) {
     pool.s_per_metre = std::max<double>(pool.s_per_metre, relay.shortage().s_per_metre());
   }
   pool.servers = std::ranges::count(fleet.servers, 0U, [](auto* one) { return health_of(*one); });
-  if (lent > 0 && wanted > lent && pool.servers > 0 && fleet.unseen.empty()) {
-    pool.servers_wanted = roughly(static_cast<double>(pool.servers) * wanted / lent);
-  }
+  const bool mixed = fleet.served && fleet.served->size() > 1;
   std::map<std::uint32_t, int> expiries;
   auto& waits = pool.longest_waits;
   for (const auto& [name, robot] : fleet.registry.robots()) {
     if (!wants_to_move(robot.state) || robot.state.cause() > wire::NO_TURN) continue;
     waits.push_back(&robot.state);
+    const std::string& pin = robot.state.model_version();
+    if (mixed && !pin.empty() && robot.state.cause() == wire::NO_TURN &&
+        !robot.state.on_fallback()) {
+      pool.waiting_pins.insert(pin);
+    }
     const std::uint32_t expiry = robot.state.telemetry().expire_after_ms();
     if (++expiries[expiry] > expiries[pool.expire_after_ms]) pool.expire_after_ms = expiry;
+  }
+  // The estimate takes every server to be as good as any other for every robot.
+  if (lent > 0 && wanted > lent && fleet.unseen.empty() && pool.waiting_pins.empty()) {
+    pool.servers_wanted = roughly(static_cast<double>(pool.servers) * wanted / lent);
   }
   std::ranges::stable_sort(waits, std::greater(), &RobotState::waited_ms);
   waits.resize(std::min(waits.size(), kLongestWaits));
@@ -88,7 +96,10 @@ Overview::Overview(const States& round, const Registry& all)
     ++robots_by_state[state_of(robot.state)];
     if (is_heard(robot.state)) ++steered[robot.relay];
     if (is_heard(robot.state) && !robot.state.doubled()) ++settled;
-    if (auto trouble = trouble_of(robot.state, served)) troubles.push_back(*std::move(trouble));
+    if (has_task(robot.state)) ++robots_with_tasks;
+    for (bool worst = true; Trouble & trouble : troubles_of(robot.state, served)) {
+      (std::exchange(worst, false) ? troubles : lesser_troubles).push_back(std::move(trouble));
+    }
   }
   std::ranges::stable_sort(troubles, {}, &Trouble::kind);
 
@@ -101,7 +112,7 @@ Overview::Overview(const States& round, const Registry& all)
       1 - kRelaysOfARobot / std::max(static_cast<double>(in_use), kRelaysOfARobot);
   for (const RelayState& relay : states.relays()) {
     const std::size_t its = steered[relay.name()];
-    const bool found = relay.up_ms() > kRelayFoundMs && !relay.duty_is_new();
+    const bool found = relay.up_ms() > kRelayFoundMs && !relay.duty_is_new() && !relay.just_woke();
     relays.push_back({&relay, its,
                       its + relay.standbys() == 0 && relay.open() && !in_reserve(relay) && found &&
                           std::pow(passed_over, settled) < kLeastChance});
@@ -113,7 +124,9 @@ Overview::Overview(const States& round, const Registry& all)
     const bool unheard = health_of(server.state) == kServerUnheard;
     if (!server.state.leaving() && !(unheard && may_be_elsewhere)) servers.push_back(&server.state);
   }
-  if (std::ranges::any_of(states.relays(), &RelayState::short_of_slots)) {
+  const auto is_well = [](const ServerState* server) { return health_of(*server) == 0; };
+  if (std::ranges::any_of(states.relays(), &RelayState::short_of_slots) &&
+      std::ranges::any_of(servers, is_well)) {
     short_pool = short_pool_of(*this);
   }
 }

@@ -29,6 +29,8 @@ struct ShortPool {
   std::size_t servers_wanted = 0;
   std::uint32_t expire_after_ms = 0;  // The commonest among the robots that want to move.
   std::vector<const RobotState*> longest_waits;
+  // If the pool has several versions. Servers of another would not help those robots.
+  Versions waiting_pins;
 };
 
 // It points into what it is made from.
@@ -47,9 +49,11 @@ struct Overview {
   std::vector<Relay> relays;
   std::vector<const ServerState*> servers;  // Without those that have drained.
   std::optional<Versions> served;           // Absent if a relay that is unseen may have more.
-  std::vector<Trouble> troubles;            // Worst first.
+  std::vector<Trouble> troubles;            // Each robot's worst, worst first.
+  std::vector<Trouble> lesser_troubles;
   std::array<std::size_t, kRobotStates.size()> robots_by_state{};
   std::size_t robots = 0;  // Without those that have signed off.
+  std::size_t robots_with_tasks = 0;
   Figures figures;
   std::optional<ShortPool> short_pool;
 };

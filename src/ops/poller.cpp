@@ -14,35 +14,48 @@ constexpr Duration kLookupPatience = 100ms;
 constexpr std::size_t kMostRelays = 1000;
 constexpr int kRoundsMissed = kRelayMissedFor / 1s;
 
+std::string_view address_of(const RelayState& relay) {
+  const auto own = std::ranges::find(relay.directory(), relay.name(), &wire::RelayAddress::name);
+  return own == relay.directory().end() ? "" : std::string_view(own->address());
+}
+
+// One relay may answer at two addresses, and two may have one name. Release 0.3.0 gives no boot.
+bool same_process(const RelayState& a, const RelayState& b) {
+  return a.name() == b.name() && a.boot() == b.boot() && address_of(a) == address_of(b);
+}
+
 }  // namespace
 
 Poll Poller::ask() {
   Poll round;
   heard_.clear();
   std::set<std::string> asked;
-  const auto not_yet_asked = [&] {
+  const auto not_yet_asked = [&](bool first) {
     std::vector<std::string> addresses;
     for (const std::string& address : given_.addresses) {
       if (asked.insert(address).second) addresses.push_back(address);
     }
     for (const auto& [name, relay] : learnt_) {
-      const bool given = std::ranges::any_of(given_.addresses, [&, &name = name](auto& address) {
-        return names_.contains(address) && names_.at(address) == name;
-      });
+      // One that is silent where it was given may have moved.
+      const bool given =
+          first && std::ranges::any_of(given_.addresses, [&, &name = name](auto& address) {
+            return names_.contains(address) && names_.at(address) == name;
+          });
       if (given || heard_.contains(name) || !asked.insert(relay.address).second) continue;
       addresses.push_back(relay.address);
       names_.try_emplace(relay.address, name);
     }
     return addresses;
   };
-  ask_at(not_yet_asked(), round);
-  ask_at(not_yet_asked(), round);  // Those that the first have just named.
+  ask_at(not_yet_asked(true), round);
+  ask_at(not_yet_asked(false), round);  // Those that the first have just named.
 
   for (auto& [name, relay] : learnt_) ++relay.rounds_unheard;
   std::erase_if(learnt_, [](auto& entry) { return entry.second.rounds_unheard > kRoundsMissed; });
   auto& silent = *round.states.mutable_silent();
+  std::set<std::string> told = heard_;
   silent.erase(std::remove_if(silent.begin(), silent.end(),
-                              [&](auto& relay) { return heard_.contains(relay.name()); }),
+                              [&](auto& relay) { return !told.insert(relay.name()).second; }),
                silent.end());
   auto& relays = *round.states.mutable_relays();
   std::sort(relays.pointer_begin(), relays.pointer_end(),
@@ -74,7 +87,11 @@ void Poller::ask_at(const std::vector<std::string>& addresses, Poll& round) {
       if (given_.follow) learn_from(states.relays(0));
     }
     for (RelayState& relay : *states.mutable_relays()) {
-      if (heard_.insert(relay.name()).second) *round.states.add_relays() = std::move(relay);
+      heard_.insert(relay.name());
+      const auto is_same = [&](const RelayState& other) { return same_process(relay, other); };
+      if (std::ranges::none_of(round.states.relays(), is_same)) {
+        *round.states.add_relays() = std::move(relay);
+      }
     }
   }
 }

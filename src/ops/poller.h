@@ -21,7 +21,7 @@ struct Relays {
 };
 
 struct Poll {
-  States states;                      // In order of name, each relay once.
+  States states;                      // In order of name, each relay process once.
   std::vector<std::string> answered;  // Addresses.
 };
 

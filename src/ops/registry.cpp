@@ -1,7 +1,9 @@
 #include "ops/registry.h"
 
 #include <algorithm>
+#include <functional>
 #include <tuple>
+#include <utility>
 
 #include "base/time.h"
 #include "ops/names.h"
@@ -20,6 +22,8 @@ constexpr Duration kRatesLast = 3s;
 constexpr Duration kDoubledFor = 30s;
 // How far two relays' accounts of one moment can differ: a round's patience, and a snapshot's life.
 constexpr Duration kAccountsDiffer = 1s;
+constexpr Duration kClearlyLater = 500ms;
+constexpr std::size_t kRunsRemembered = 4;
 
 // None unless `now` is the later report. No figure can exceed what the robot can do, because
 // distance and time come from the same ticks.
@@ -48,7 +52,7 @@ std::uint32_t lasted_ms(Instant now, bool is_so, std::uint32_t said_ms,
 // Of the relays that hear a server, the one that has borrowed most from it knows it best.
 auto authority(const ServerState& server, Instant heard) {
   const bool unheard = health_of(server) == kServerUnheard;
-  return std::tuple(!unheard, unheard ? heard : Instant(), server.leaving(),
+  return std::tuple(server.doubled(), !unheard, unheard ? heard : Instant(), server.leaving(),
                     server.loan_is_new() ? 0 : server.lent(), server.health(), server.latency_ms());
 }
 
@@ -80,8 +84,10 @@ void Registry::update(Instant now, const States& states, bool partial) {
   for (auto& [name, robot] : robots_) {
     robot.state.set_silent_ms((now - robot.heard) / 1ms);
     robot.state.set_doubled(now < robot.doubled_until);
-    robot.state.set_halted_ms(lasted_ms(now, robot.state.motion() == wire::HALTED,
-                                        robot.state.halted_ms(), robot.halted_since));
+    const std::uint32_t said_ms =
+        std::max(robot.state.halted_ms(), robot.state.telemetry().halted_ms());
+    robot.state.set_halted_ms(
+        lasted_ms(now, robot.state.motion() == wire::HALTED, said_ms, robot.halted_since));
   }
   for (auto& [name, server] : servers_) {
     server.state.set_silent_ms((now - server.heard) / 1ms);
@@ -96,30 +102,20 @@ void Registry::take(const std::string& relay, const RobotState& state, bool list
   const auto [found, added] = robots_.try_emplace(state.name());
   Robot& robot = found->second;
   if (!added && !listed && heard < robot.heard + kAccountsDiffer) return;
+  if (listed && shows_doubling(robot, relay, state)) robot.doubled_until = now_ + kDoubledFor;
   const bool same_boot = !added && robot.state.boot() == state.boot();
   const auto rank = [](const RobotState& one) {
     return std::pair(one.has_sign_off(), one.epoch());
   };
   if (same_boot && rank(state) < rank(robot.state)) return;
-  if (!added && !same_boot) {
-    // A boot that a restart ended is never heard again.
-    if (state.boot() == robot.earlier_boot && heard > robot.boot_heard + kAccountsDiffer) {
-      robot.doubled_until = now_ + kDoubledFor;
-    }
-    if (heard < robot.heard) {
-      robot.earlier_boot = state.boot();
-      return;
-    }
-    if (state.boot() != robot.earlier_boot) robot.boot_heard = heard;
-    robot.earlier_boot = robot.state.boot();
-  }
-  if (added) robot.boot_heard = heard;
+  if (!added && !same_boot && heard < robot.heard) return;
   if (state.doubled()) robot.doubled_until = std::max(robot.doubled_until, now_ + kRatesLast);
 
   RobotState last = state;
   last.Swap(&robot.state);
   robot.relay = relay;
   robot.heard = heard;
+  robot.out_of_sight = kNever;
   if (listed) robot.listed = now_;
   if (!same_boot) robot.reported = now_;
   if (!same_boot || !last.has_telemetry()) return;
@@ -138,6 +134,39 @@ void Registry::take(const std::string& relay, const RobotState& state, bool list
   }
 }
 
+// A relay that was held up takes a dead boot's last heartbeats for new ones. So one report proves
+// nothing: each boot must have gone on running after the other began, or they must have taken turns
+// on one relay.
+bool Registry::shows_doubling(Robot& robot, const std::string& relay,
+                              const RobotState& state) const {
+  const Instant heard = now_ - state.silent_ms() * 1ms;
+  const std::uint64_t ticks = state.telemetry().ticks();
+  auto run = std::ranges::find(robot.runs, state.boot(), &Run::boot);
+  if (run == robot.runs.end()) {
+    if (robot.runs.size() == kRunsRemembered) robot.runs.erase(robot.runs.begin());
+    run = robot.runs.insert(robot.runs.end(),
+                            {.boot = state.boot(), .first_heard = heard, .ticks = ticks});
+  }
+  const bool advances = ticks > run->ticks && heard > run->heard + kClearlyLater;
+  if (advances) {
+    run->ran_at = std::exchange(run->heard, heard);
+    run->ticks = ticks;
+  }
+  const bool doubled = std::ranges::any_of(robot.runs, [&](const Run& other) {
+    if (other.boot == run->boot) return false;
+    if (run->relay == relay && other.relay == relay && run->listed < other.listed &&
+        other.listed < now_) {
+      return true;
+    }
+    return advances && now_ - other.heard < kRatesLast &&
+           std::min(run->ran_at, other.ran_at) >
+               std::max(run->first_heard, other.first_heard) + kClearlyLater;
+  });
+  run->relay = relay;
+  run->listed = now_;
+  return doubled;
+}
+
 void Registry::take(const std::string& relay, const ServerState& state, bool listed) {
   const Instant heard = now_ - state.silent_ms() * 1ms;
   const auto [found, added] = servers_.try_emplace(state.name());
@@ -153,23 +182,29 @@ void Registry::forget(const States& states, bool partial) {
   std::set<std::string_view> answered;
   for (const RelayState& relay : states.relays()) answered.insert(relay.name());
   const std::set<std::string_view> unseen = unseen_relays(states);
-  const auto elsewhere = [&](const auto& node, bool was_silent) {
-    if (!partial) return false;
-    if (answered.contains(node.relay)) return !was_silent && now_ - node.heard > kMoveTakes;
-    return unseen.contains(node.relay) && now_ - node.heard > kRelayDropsOut;
+  // A node that was known to be gone is not explained away by any relay's coming or going.
+  const auto elsewhere = [&](auto& node, bool was_gone) {
+    if (!partial || !unseen.contains(node.relay)) {
+      node.out_of_sight = kNever;
+      return partial && answered.contains(node.relay) && !was_gone &&
+             now_ - node.heard > kMoveTakes;
+    }
+    if (!was_gone) node.out_of_sight = std::min(node.out_of_sight, now_);
+    return node.out_of_sight < now_ - kRelayDropsOut;
   };
-  std::erase_if(robots_, [&](const auto& entry) {
-    const Robot& robot = entry.second;
-    if (robot.listed == now_) return false;
-    return elsewhere(robot, state_of(robot.state) == kUnheard) || now_ - robot.heard > kMissedFor;
-  });
+  const auto drop = [&](auto& nodes, const auto& was_gone, Duration missed_for) {
+    for (auto next = nodes.begin(); next != nodes.end();) {
+      auto& node = next->second;
+      const bool over = node.listed != now_ &&
+                        (elsewhere(node, was_gone(node.state)) || now_ - node.heard > missed_for);
+      next = over ? nodes.erase(next) : std::next(next);
+    }
+  };
+  drop(robots_, std::not_fn(is_heard), kMissedFor);
   const bool needed = std::ranges::any_of(states.relays(), &RelayState::short_of_slots);
-  std::erase_if(servers_, [&](const auto& entry) {
-    const Server& server = entry.second;
-    if (server.listed == now_) return false;
-    return elsewhere(server, health_of(server.state) == kServerUnheard) ||
-           now_ - server.heard > (needed ? kNeededServerMissedFor : kMissedFor);
-  });
+  drop(
+      servers_, [](const ServerState& server) { return health_of(server) == kServerUnheard; },
+      needed ? kNeededServerMissedFor : kMissedFor);
 }
 
 std::map<std::string, Missing> Registry::missing() const {

@@ -8,6 +8,7 @@
 #include <set>
 #include <string>
 #include <string_view>
+#include <vector>
 
 #include "guard/units.h"
 #include "ops/state.pb.h"
@@ -25,11 +26,22 @@ class Registry {
     std::string relay;
     Instant heard;
     Instant listed = Instant::min();
+    Instant out_of_sight = kNever;  // Since when its relay is unseen, if it was heard until then.
+  };
+  // What relays have said of one boot of a robot.
+  struct Run {
+    std::uint64_t boot = 0;
+    Instant first_heard;
+    // The last report that had later ticks, and came clearly later, than the one before it.
+    Instant heard = first_heard;
+    std::uint64_t ticks = 0;
+    Instant ran_at = Instant::min();  // When that earlier one was heard.
+    std::string relay;
+    Instant listed = Instant::min();
   };
   struct Robot : Entry<RobotState> {
-    Instant reported;    // When its telemetry last changed.
-    Instant boot_heard;  // When this boot was first known to run.
-    std::optional<std::uint64_t> earlier_boot;
+    Instant reported;       // When its telemetry last changed.
+    std::vector<Run> runs;  // Its last few, oldest first.
     Instant doubled_until = Instant::min();
     std::optional<Instant> halted_since;
   };
@@ -49,6 +61,7 @@ class Registry {
  private:
   void take(const std::string& relay, const RobotState& state, bool listed);
   void take(const std::string& relay, const ServerState& state, bool listed);
+  bool shows_doubling(Robot& robot, const std::string& relay, const RobotState& state) const;
   void forget(const States& states, bool partial);
 
   Instant now_;

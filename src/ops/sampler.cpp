@@ -9,6 +9,7 @@ namespace {
 constexpr Duration kOutcomesOver = 1min;
 constexpr Duration kDutyIsNewFor = 10s;
 constexpr Duration kLoanIsNewFor = 3s;
+constexpr Duration kFoundAfterPause = 4s;
 
 RobotState state_in(Instant now, const relay::RobotView& view) {
   RobotState robot;
@@ -25,6 +26,12 @@ RobotState state_in(Instant now, const relay::RobotView& view) {
   robot.set_waited_ms(view.waited / 1ms);
   robot.set_silent_ms((now - view.heard) / 1ms);
   robot.set_weight(static_cast<float>(view.weight));
+  robot.set_best_pace(static_cast<float>(view.best_pace));
+  Delays& delays = *robot.mutable_delays();
+  delays.set_camera_ms(view.delays.camera / 1ms);
+  delays.set_link_ms(view.delays.link / 1ms);
+  delays.set_sync_ms(view.delays.sync / 1ms);
+  delays.set_allowed_ms(view.delays.allowed / 1ms);
   if (view.held) robot.set_held_ms(*view.held / 1ms);
   if (view.telemetry) *robot.mutable_telemetry() = *view.telemetry;
   return robot;
@@ -33,6 +40,9 @@ RobotState state_in(Instant now, const relay::RobotView& view) {
 RelayState state_in(const host::RelayHost::Snapshot& snapshot) {
   RelayState state;
   state.set_name(snapshot.view.name);
+  state.set_boot(static_cast<std::uint64_t>(snapshot.view.boot));
+  state.set_just_woke(snapshot.at - kFoundAfterPause < snapshot.view.woke);
+  for (const std::string& name : snapshot.view.doubled_relays) state.add_doubled_relays(name);
   state.set_open(snapshot.view.open);
   state.set_draining(snapshot.view.draining);
   state.set_duty(static_cast<std::uint32_t>(snapshot.view.duty));
@@ -60,6 +70,7 @@ RelayState state_in(const host::RelayHost::Snapshot& snapshot) {
     server.set_silent_ms((snapshot.at - view.heard) / 1ms);
     server.set_leaving(view.leaving);
     server.set_build(view.build);
+    server.set_doubled(view.doubled);
   }
   for (const auto& [name, address] : snapshot.view.relays) {
     wire::RelayAddress& relay = *state.add_directory();
@@ -126,6 +137,7 @@ void Sampler::add_outcomes(Instant now, const relay::View& view, RelayState& sta
     recent.set_late(since(&relay::Outcomes::late));
     recent.set_invalid(since(&relay::Outcomes::invalid));
     recent.set_failed(since(&relay::Outcomes::failed));
+    recent.set_recalled(since(&relay::Outcomes::recalled));
   }
 }
 

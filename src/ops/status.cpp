@@ -95,11 +95,12 @@ std::string models_text(const Json& models) {
       text += fmt::format("  {} is {}\n", text_of(server["name"]), text_of(server["health"]));
     }
   }
-  text += '\n' + row("In the last minute", {"planned", "late", "invalid", "failed", "pinned"});
+  text += '\n' +
+          row("In the last minute", {"planned", "late", "invalid", "failed", "recalled", "pinned"});
   for (const Json& model : models) {
     const Json& calls = model["outcomes"];
     text += row(model["version"], {calls["planned"], calls["late"], calls["invalid"],
-                                   calls["failed"], model["pinned_robots"]});
+                                   calls["failed"], calls["recalled"], model["pinned_robots"]});
   }
   return text;
 }
@@ -130,7 +131,7 @@ Result<Status> fleet_status(Relays relays, StatusForm form) {
     if (rounds > 0) std::this_thread::sleep_for(1s);
     const Instant now = io::system_clock().now();
     monitor.update(now, 0, poller.ask());
-    if (const Poll& round = monitor.round(); round.answered.empty()) {
+    if (const Poll& round = monitor.round(); round.states.relays().empty()) {
       return fail("no relay answered ({}): give the address in a relay's `http` key",
                   round.states.silent().empty() ? "none was given" : round.states.silent(0).why());
     }

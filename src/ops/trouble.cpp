@@ -13,15 +13,43 @@ namespace {
 constexpr double kLowDiskHours = 48;
 constexpr double kFullDiskS = 60;
 
-std::optional<std::string> fault_of(const std::string& model, wire::Cause cause,
-                                    const std::string& reason) {
+// Longer than any lease.
+constexpr std::uint32_t kPlanlessAfterMs = 3000;
+// Of the time that a plan may take. A usual model needs the rest.
+constexpr double kOwnShare = 0.25;
+constexpr std::uint32_t kDelayWorthNamingMs = 50;
+
+// Such as "its camera takes 70 ms, its link 300 ms". Empty if all are short.
+std::string long_delays(const Delays& delays) {
+  std::string words;
+  for (const auto& [what, ms] : {std::pair{"camera", delays.camera_ms()},
+                                 {"link", delays.link_ms()},
+                                 {"log's disk", delays.sync_ms()}}) {
+    if (ms < kDelayWorthNamingMs) continue;
+    words += fmt::format("{}its {} takes {} ms", words.empty() ? "" : ", ", what, ms);
+  }
+  return words;
+}
+
+// If the robot's own delays leave a model too little time.
+std::optional<std::string> own_lateness(const RobotState& robot) {
+  const Delays& delays = robot.delays();
+  const double own_ms = 1.0 * delays.camera_ms() + delays.link_ms() + delays.sync_ms();
+  const std::string words = long_delays(delays);
+  if (words.empty() || own_ms <= kOwnShare * delays.allowed_ms()) return std::nullopt;
+  return fmt::format("{}, of the {} ms within which a plan must start", words, delays.allowed_ms());
+}
+
+std::optional<std::string> fault_of(const RobotState& robot, const std::string& model,
+                                    wire::Cause cause) {
   switch (cause) {
     case wire::MODEL_FAILS:
-      if (reason.empty()) return model + " fails on its frames; the server's log says why";
-      return fmt::format("{} fails on its frames ({})", model, as_text(reason));
+      if (robot.reason().empty()) return model + " fails on its frames; the server's log says why";
+      return fmt::format("{} fails on its frames ({})", model, as_text(robot.reason()));
     case wire::OVER_LIMITS:
       return model + " gives it plans that are malformed, or over its max_speed or max_turn_rate";
     case wire::TOO_LATE:
+      if (const auto own = own_lateness(robot)) return "its plans would come too late: " + *own;
       return model + " gives it plans that come too late to start";
     default:
       return std::nullopt;
@@ -33,14 +61,90 @@ std::string model_of(const RobotState& robot) {
   return pin.empty() ? "the model" : fmt::format("the model version {:?}", pin);
 }
 
-std::optional<std::string> why_no_plans(const RobotState& robot,
-                                        const std::optional<Versions>& served) {
+// A relay gives no cause while it tries again, so the robot remembers the last.
+wire::Cause cause_of(const RobotState& robot) {
+  if (robot.cause() != wire::NO_CAUSE) return robot.cause();
+  switch (robot.telemetry().last_failure()) {
+    case log::Hindrance::TOO_LATE:
+      return wire::TOO_LATE;
+    case log::Hindrance::OVER_LIMITS:
+      return wire::OVER_LIMITS;
+    case log::Hindrance::MODEL_FAILS:
+      return wire::MODEL_FAILS;
+    default:
+      return wire::NO_CAUSE;
+  }
+}
+
+std::optional<Trouble> lack_of_plans(const RobotState& robot,
+                                     const std::optional<Versions>& served) {
+  if (robot.motion() != wire::WAITING) return std::nullopt;
+  const auto because = [&](std::string words, bool vague = false) {
+    return Trouble{&robot, Trouble::kNoPlans, std::move(words), vague};
+  };
   const std::string& pin = robot.model_version();
-  if (robot.cause() != wire::NO_SERVERS)
-    return fault_of(robot.on_fallback() ? "its fallback" : model_of(robot), robot.cause(),
-                    robot.reason());
-  if (pin.empty() || !served || served->contains(pin)) return "its relay has no server for it";
-  return fmt::format("it is pinned to {}, which no server has", model_of(robot));
+  if (robot.cause() == wire::NO_SERVERS) {
+    if (pin.empty() || !served || served->contains(pin)) {
+      return because("its relay has no server for it");
+    }
+    return because(fmt::format("it is pinned to {}, which no server has", model_of(robot)));
+  }
+  const bool lasts = robot.telemetry().unplanned_ms() >= kPlanlessAfterMs;
+  const std::string model = robot.on_fallback() ? "its fallback" : model_of(robot);
+  if (auto why = fault_of(robot, model, lasts ? cause_of(robot) : robot.cause())) {
+    return because(*std::move(why));
+  }
+  if (!lasts || robot.telemetry().last_failure() != log::Hindrance::NO_PLANS) return std::nullopt;
+  if (const auto own = own_lateness(robot)) return because("its turns bring no plan: " + *own);
+  return because(
+      "its turns bring no plan, and the cause is not known; check that its link carries large "
+      "packets",
+      true);
+}
+
+std::string words_for(int hindrance, const wire::Telemetry& telemetry) {
+  return fmt::format("{}{}{}", log::describe(static_cast<log::Hindrance::Reason>(hindrance)),
+                     telemetry.note().empty() ? "" : "; ", as_text(telemetry.note()));
+}
+
+std::optional<Trouble> halt_of(const RobotState& robot) {
+  const wire::Telemetry& telemetry = robot.telemetry();
+  // An overrun stands until someone clears it, even if the robot has no task or has exited.
+  if (state_of(robot) == wire::HALTED || telemetry.hindrance() == log::Hindrance::BASE_OVERRAN ||
+      (telemetry.hindrance() == log::Hindrance::BASE_ASTRAY && !robot.has_sign_off())) {
+    const auto why = hindrance_of(robot);
+    return Trouble{&robot, Trouble::kHalted, why ? "halted: " + *why : "halted"};
+  }
+  if (!has_task(robot) || telemetry.recurring_halt() == log::Hindrance::NONE) return std::nullopt;
+  return Trouble{&robot, Trouble::kHalted,
+                 "halted again and again: " + words_for(telemetry.recurring_halt(), telemetry)};
+}
+
+std::optional<Trouble> fallback_of(const RobotState& robot, const std::optional<Versions>& served) {
+  // To stop a version's servers is one way to roll it back, and no trouble.
+  if (!robot.on_fallback() || !served || !served->contains(robot.model_version())) return {};
+  const auto fault = fault_of(robot, model_of(robot), robot.pin_cause());
+  return Trouble{&robot, Trouble::kOnFallback,
+                 fault.value_or(model_of(robot) + " has no server that can plan for it"), !fault};
+}
+
+std::optional<Trouble> creep_of(const RobotState& robot) {
+  if (robot.creep_plan_ms() == 0 || !wants_to_move(robot)) return std::nullopt;
+  const std::string delays = long_delays(robot.delays());
+  return Trouble{&robot, Trouble::kCreeping,
+                 fmt::format("its camera gives a frame every {} ms, and a plan drives for only {} "
+                             "ms; {}",
+                             robot.telemetry().frame_period_ms(), robot.creep_plan_ms(),
+                             delays.empty() ? "it needs a faster camera or model, or a later expiry"
+                                            : delays + "; cut that, or the model's time")};
+}
+
+std::optional<Trouble> lack_of_disk(const RobotState& robot) {
+  const wire::Telemetry& telemetry = robot.telemetry();
+  if (!telemetry.has_log_hours_left() || !(telemetry.log_hours_left() < kLowDiskHours)) return {};
+  const double left_s = telemetry.log_hours_left() * 3600.0;
+  if (left_s < kFullDiskS) return Trouble{&robot, Trouble::kDiskLow, "its disk is full"};
+  return Trouble{&robot, Trouble::kDiskLow, "its disk is full in " + rough_time(left_s)};
 }
 
 }  // namespace
@@ -56,10 +160,8 @@ Versions versions_in(const States& states) {
 }
 
 std::optional<std::string> hindrance_of(const RobotState& robot) {
-  const auto reason = static_cast<log::Hindrance::Reason>(robot.telemetry().hindrance());
-  if (reason == log::Hindrance::NONE) return std::nullopt;
-  const std::string& note = robot.telemetry().note();
-  return fmt::format("{}{}{}", log::describe(reason), note.empty() ? "" : "; ", as_text(note));
+  if (robot.telemetry().hindrance() == log::Hindrance::NONE) return std::nullopt;
+  return words_for(robot.telemetry().hindrance(), robot.telemetry());
 }
 
 std::optional<std::string> pause_of(const RobotState& robot) {
@@ -75,47 +177,39 @@ std::optional<std::string> pause_of(const RobotState& robot) {
   return std::cmp_less(sign_off.tasks_size(), sign_off.unfinished()) ? words + ", ..." : words;
 }
 
-std::optional<Trouble> trouble_of(const RobotState& robot, const std::optional<Versions>& served) {
-  const wire::Telemetry& telemetry = robot.telemetry();
-  if (robot.doubled()) return Trouble{&robot, Trouble::kDoubled, "two running robots use this key"};
+std::vector<Trouble> troubles_of(const RobotState& robot, const std::optional<Versions>& served) {
+  if (robot.doubled()) return {{&robot, Trouble::kDoubled, "two running robots use this key"}};
   if (state_of(robot) == kUnheard) {
-    return Trouble{&robot, Trouble::kUnheard, "unheard for " + rough_time(robot.silent_ms() / 1e3)};
+    return {{&robot, Trouble::kUnheard, "unheard for " + rough_time(robot.silent_ms() / 1e3)}};
   }
-  // A base's fault stands until someone clears it, even if the robot has no task or has exited.
-  if (state_of(robot) == wire::HALTED || telemetry.hindrance() == log::Hindrance::BASE_OVERRAN ||
-      telemetry.hindrance() == log::Hindrance::BASE_ASTRAY) {
-    const auto why = hindrance_of(robot);
-    return Trouble{&robot, Trouble::kHalted, why ? "halted: " + *why : "halted"};
+  std::vector<Trouble> troubles;
+  const auto add = [&](std::optional<Trouble> trouble) {
+    if (!trouble) return false;
+    troubles.push_back(*std::move(trouble));
+    return true;
+  };
+  const bool halted = add(halt_of(robot));
+  if (robot.has_sign_off()) return troubles;
+  if (!halted && !add(lack_of_plans(robot, served))) {
+    add(fallback_of(robot, served));
+    add(creep_of(robot));
   }
-  if (robot.has_sign_off()) return std::nullopt;
-  if (robot.motion() == wire::WAITING) {
-    if (auto why = why_no_plans(robot, served))
-      return Trouble{&robot, Trouble::kNoPlans, std::move(*why)};
+  add(lack_of_disk(robot));
+  const wire::Telemetry& telemetry = robot.telemetry();
+  if (!telemetry.note().empty()) {
+    troubles.push_back({&robot, Trouble::kRestrained, as_text(telemetry.note())});
   }
-  // To stop a version's servers is one way to roll it back, and no trouble.
-  if (robot.on_fallback() && served && served->contains(robot.model_version())) {
-    const auto fault = fault_of(model_of(robot), robot.pin_cause(), robot.reason());
-    return Trouble{&robot, Trouble::kOnFallback,
-                   fault.value_or(model_of(robot) + " has no server that can plan for it"), !fault};
+  if (telemetry.missed_ticks() > 0) {
+    troubles.push_back(
+        {&robot, Trouble::kMissedTicks,
+         fmt::format("missed {} since its boot", counted(telemetry.missed_ticks(), "tick"))});
   }
-  if (robot.creep_plan_ms() > 0) {
-    return Trouble{
-        &robot, Trouble::kCreeping,
-        fmt::format("its camera gives a frame every {} ms, and a plan drives for only {} "
-                    "ms; it needs a faster camera or model, or a later expiry",
-                    telemetry.frame_period_ms(), robot.creep_plan_ms())};
-  }
-  if (telemetry.has_log_hours_left() && telemetry.log_hours_left() < kLowDiskHours) {
-    const double left_s = telemetry.log_hours_left() * 3600.0;
-    if (left_s < kFullDiskS) return Trouble{&robot, Trouble::kDiskLow, "its disk is full"};
-    return Trouble{&robot, Trouble::kDiskLow, "its disk is full in " + rough_time(left_s)};
-  }
-  if (!telemetry.note().empty())
-    return Trouble{&robot, Trouble::kRestrained, as_text(telemetry.note())};
-  if (telemetry.missed_ticks() == 0) return std::nullopt;
-  return Trouble{
-      &robot, Trouble::kMissedTicks,
-      fmt::format("missed {} since its boot", counted(telemetry.missed_ticks(), "tick"))};
+  return troubles;
+}
+
+std::optional<Trouble> trouble_of(const RobotState& robot, const std::optional<Versions>& served) {
+  std::vector<Trouble> troubles = troubles_of(robot, served);
+  return troubles.empty() ? std::nullopt : std::optional(std::move(troubles.front()));
 }
 
 }  // namespace leash::ops

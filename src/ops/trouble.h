@@ -7,6 +7,7 @@
 #include <set>
 #include <string>
 #include <string_view>
+#include <vector>
 
 #include "ops/state.pb.h"
 
@@ -44,7 +45,9 @@ Versions versions_in(const States& states);
 std::optional<std::string> hindrance_of(const RobotState& robot);
 // Of a hold or a sign-off, which are no trouble: its age, and any tasks that were left unfinished.
 std::optional<std::string> pause_of(const RobotState& robot);
-// The worst thing, if any. `served` is absent where the fleet's versions are not all known.
+// Worst first. `served` is absent where the fleet's versions are not all known.
+std::vector<Trouble> troubles_of(const RobotState& robot, const std::optional<Versions>& served);
+// The worst, if any.
 std::optional<Trouble> trouble_of(const RobotState& robot, const std::optional<Versions>& served);
 
 }  // namespace leash::ops

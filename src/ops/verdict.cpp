@@ -4,6 +4,8 @@
 
 #include <algorithm>
 #include <map>
+#include <ranges>
+#include <set>
 #include <span>
 
 #include "log/record.pb.h"
@@ -20,7 +22,7 @@ constexpr double kBenchedFaultShare = 0.5;
 constexpr double kOverloaded = 0.9;
 // A relay that has started needs this long to find its servers and peers.
 constexpr std::uint64_t kSettlingMs = 5000;
-constexpr double kStalledAfterS = 3;
+constexpr std::uint32_t kStalledAfterMs = 3000;
 // A robot may stand under its local stop to let another pass, but not for this long.
 constexpr std::uint32_t kBriefStopMs = 60'000;
 constexpr std::size_t kNamesInASentence = 3;
@@ -47,7 +49,8 @@ std::string typical_of(const std::vector<const Trouble*>& robots) {
   const Trouble* typical = std::ranges::max(
       robots, {}, [&](const Trouble* one) { return one->vague ? 0 : counts[one->words]; });
   const RobotState& robot = *typical->robot;
-  const auto why = typical->kind == Trouble::kHalted ? hindrance_of(robot) : std::nullopt;
+  const bool halted_now = typical->kind == Trouble::kHalted && state_of(robot) != kHeld;
+  const auto why = halted_now ? hindrance_of(robot) : std::nullopt;
   return fmt::format(", {} {}: {}", robots.size() > 1 ? "such as" : "namely", as_text(robot.name()),
                      why.value_or(typical->words));
 }
@@ -67,12 +70,17 @@ bool is_kept_from_work(const Trouble* one) {
   const RobotState& robot = *one->robot;
   const Trouble::Kind kind = one->kind;
   if (kind == Trouble::kDiskLow || kind == Trouble::kCreeping || kind == Trouble::kOnFallback ||
-      robot.has_sign_off())
+      !has_task(robot))
     return false;
-  if (kind == Trouble::kHalted && robot.telemetry().hindrance() == log::Hindrance::LOCAL_STOP) {
-    return robot.halted_ms() > kBriefStopMs;
-  }
-  return robot.motion() != wire::PARKED || robot.has_held_ms();
+  return kind != Trouble::kHalted || robot.telemetry().hindrance() != log::Hindrance::LOCAL_STOP ||
+         robot.halted_ms() > kBriefStopMs;
+}
+
+// A robot of 0.3.0 gives only its wait.
+bool is_stalled(const RobotState& robot) {
+  const wire::Telemetry& telemetry = robot.telemetry();
+  return wants_to_move(robot) && robot.waited_ms() > kStalledAfterMs &&
+         (!telemetry.has_unplanned_ms() || telemetry.unplanned_ms() > kStalledAfterMs);
 }
 
 Level fault_if(bool grave) { return grave ? Level::kFault : Level::kWarning; }
@@ -83,7 +91,8 @@ class Judge {
 
   std::vector<Finding> findings() && {
     if (fleet_.relays.empty()) return {{Level::kFault, "no_relay", "No relay answers."}};
-    judge_servers();
+    judge_names();
+    all_just_woke() ? add_pause() : judge_servers();
     judge_relays();
     judge_keyrings();
     judge_robots();
@@ -99,6 +108,44 @@ class Judge {
   void add(Level level, std::string_view cause, fmt::format_string<Values...> words,
            Values&&... values) {
     findings_.push_back({level, cause, fmt::format(words, std::forward<Values>(values)...)});
+  }
+
+  void judge_names() {
+    std::set<std::string_view> settled, relays;
+    Names servers;
+    for (const RelayState& relay : fleet_.states.relays()) {
+      // A restart between two requests of a round also gives two states.
+      if (relay.up_ms() > kSettlingMs && !settled.insert(relay.name()).second) {
+        relays.insert(relay.name());
+      }
+      relays.insert(relay.doubled_relays().begin(), relay.doubled_relays().end());
+    }
+    for (const ServerState* server : fleet_.servers) {
+      if (server->doubled() && health_of(*server) != kServerUnheard)
+        servers.push_back(server->name());
+    }
+    if (!relays.empty()) {
+      add(Level::kFault, "relay_name_doubled",
+          "Two running relays have one name: {}. Give each its own `name`. Until then, robots may "
+          "be left out here.",
+          some_of({relays.begin(), relays.end()}));
+    }
+    if (servers.empty()) return;
+    add(Level::kFault, "key_doubled", "Two running servers use one key: {}. Give each its own.",
+        some_of(servers));
+  }
+
+  void add_pause() {
+    Names names;
+    for (const RelayState& relay : fleet_.states.relays()) names.push_back(relay.name());
+    add(Level::kFault, "relays_paused",
+        "Every relay that answers has just woken from a pause, and nodes must find it again: {}.",
+        some_of(names));
+  }
+
+  // The silence of the other nodes then says nothing of them.
+  [[nodiscard]] bool all_just_woke() const {
+    return std::ranges::all_of(fleet_.states.relays(), &RelayState::just_woke);
   }
 
   void judge_servers() {
@@ -140,7 +187,7 @@ class Judge {
     for (const Overview::Relay& relay : fleet_.relays) {
       const RelayState& state = *relay.state;
       if (relay.isolated) isolated.push_back(state.name());
-      if (!settled(relay)) continue;
+      if (!settled(relay) || state.just_woke()) continue;
       if (!state.open() && !in_reserve(state) && serving) closed.push_back(state.name());
       if (state.directory_size() < peers) apart.push_back(state.name());
       if (state.busy_share() > kOverloaded) overloaded.push_back(state.name());
@@ -154,8 +201,8 @@ class Judge {
     tell(down, "relay_down", "down");
     if (!fleet_.unseen.empty()) {
       add(Level::kWarning, "relays_unseen",
-          "{} up, but cannot be seen from here: {}. Any robots there are left out; see the relay's "
-          "`http` key.",
+          "{} out of sight, though other relays heard it in the last 3 s: {}. Any robots there are "
+          "left out. If this lasts, see the relay's `http` key.",
           part_of(fleet_.unseen.size(), all, "relay"),
           some_of({fleet_.unseen.begin(), fleet_.unseen.end()}));
     }
@@ -184,6 +231,7 @@ class Judge {
   void judge_robots() {
     std::array<std::vector<const Trouble*>, Trouble::kNames.size()> by_kind;
     for (const Trouble& one : fleet_.troubles) by_kind[one.kind].push_back(&one);
+    for (const Trouble& one : fleet_.lesser_troubles) by_kind[one.kind].push_back(&one);
     if (const auto& doubled = by_kind[Trouble::kDoubled]; !doubled.empty()) {
       add(Level::kFault, "key_doubled", "Two running robots use one key{}. Give each its own.",
           names_of(doubled));
@@ -194,11 +242,13 @@ class Judge {
       const auto& robots = by_kind[kind];
       if (robots.empty()) return;
       const std::size_t stopped = std::ranges::count_if(robots, is_kept_from_work);
-      add(fault_if(stopped > 0 && reaches(stopped, kFaultShare, all)), cause, "{} {}{}.",
-          part_of(robots.size(), std::max(all, robots.size()), "robot"), words, detail(robots));
+      const std::size_t gone =
+          std::ranges::count_if(robots, [](auto* one) { return one->robot->has_sign_off(); });
+      add(fault_if(stopped > 0 && reaches(stopped, kFaultShare, fleet_.robots_with_tasks)), cause,
+          "{} {}{}.", part_of(robots.size(), all + gone, "robot"), words, detail(robots));
     };
     tell(Trouble::kHalted, "robots_halted", "halted", typical_of);
-    tell(Trouble::kUnheard, "robots_unheard", "unheard", names_of);
+    if (!all_just_woke()) tell(Trouble::kUnheard, "robots_unheard", "unheard", names_of);
     tell(Trouble::kNoPlans, "robots_without_plans", "without plans", typical_of);
     tell(Trouble::kOnFallback, "robots_on_fallback", "on the fallback", typical_of);
     tell(Trouble::kCreeping, "robots_creeping", "creeping", typical_of);
@@ -219,8 +269,10 @@ class Judge {
   }
 
   void judge_driving() {
+    const auto robots = fleet_.registry.robots() | std::views::values |
+                        std::views::transform(&Registry::Robot::state);
     // The share is unknown while robots go from relay to relay in search of plans.
-    if (fleet_.figures.fresh_share.value_or(0) == 0 && fleet_.figures.wait_max_s > kStalledAfterS &&
+    if (fleet_.figures.fresh_share.value_or(0) == 0 && std::ranges::any_of(robots, is_stalled) &&
         fleet_.robots_by_state[wire::DRIVING] == 0 && fleet_.robots_by_state[wire::WAITING] > 0) {
       return add(Level::kFault, "stalled", "Robots want to move, and no plan drives any of them.");
     }
@@ -230,17 +282,17 @@ class Judge {
                                : 0;
     const double limit_s = kStarvedAfterAims * std::max(aim_s(), usual_s);
     Names starved;
-    for (const auto& [name, robot] : fleet_.registry.robots()) {
-      if (limit_s > 0 && state_of(robot.state) == wire::WAITING &&
-          robot.state.waited_ms() / 1e3 > limit_s) {
-        starved.push_back(name);
-      }
+    bool planned = false;
+    for (const RobotState& robot : robots) {
+      if (limit_s == 0 || !wants_to_move(robot) || robot.waited_ms() / 1e3 <= limit_s) continue;
+      starved.push_back(robot.name());
+      planned |= robot.rates().fresh_share() > 0 && robot.rates().metres_per_s() == 0;
     }
     if (starved.empty()) return;
-    const std::size_t all = fleet_.robots;
-    add(fault_if(reaches(starved.size(), kFaultShare, all)), "long_waits",
-        "{} still waiting for a metre after {}: {}.", part_of(starved.size(), all, "robot"),
-        rough_time(limit_s), some_of(starved));
+    add(fault_if(reaches(starved.size(), kFaultShare, fleet_.robots_with_tasks)), "long_waits",
+        "{} still waiting for a metre after {}: {}.{}",
+        part_of(starved.size(), fleet_.robots, "robot"), rough_time(limit_s), some_of(starved),
+        planned ? " The model's plans tell some to stay where they are." : "");
   }
 
   void add_well() {

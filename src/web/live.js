@@ -83,7 +83,7 @@ function showModels(models) {
       `${names.join(', ')}${rest > 0 ? ` and ${number(rest)} more` : ''}: ${health}. `;
   }));
   byId('cancelled').hidden = !models.some((model) => model.latency_ms > CANCELLED_AFTER_MS);
-  const outcomes = ['planned', 'late', 'invalid', 'failed'];
+  const outcomes = ['planned', 'late', 'invalid', 'failed', 'recalled'];
   showTable('outcomes', ['Model', ...outcomes, 'pinned'], models.map((model) =>
     [nameOf(model), ...outcomes.map((outcome) => number(model.outcomes[outcome])),
       number(model.pinned_robots)]));

@@ -28,8 +28,22 @@ tests:
       - {series: 'leash_relay_keyring_info{instance="b",digest="1"}', values: 1x60}
       - {series: 'leash_relay_outcomes_total{outcome="planned"}', values: 0+70x60}
       - {series: 'leash_relay_outcomes_total{outcome="late"}', values: 0+30x60}
+      - {series: 'leash_relay_outcomes_total{outcome="recalled"}', values: 0+70x60}
     promql_expr_test:
       - {expr: ALERTS, eval_time: 30m, exp_samples: []}
+
+  - name: a gap in old missed ticks is no news, and as many in a new boot are
+    interval: 30s
+    input_series:
+      - {series: 'leash_robot_missed_ticks{robot="gap",boot="1"}', values: 4x59 stale 4x60}
+      - {series: 'leash_robot_missed_ticks{robot="new",boot="1"}', values: 4x79 stale}
+      - {series: 'leash_robot_missed_ticks{robot="new",boot="2"}', values: _x85 4x30}
+    alert_rule_test:
+      - alertname: LeashRobotMissedTicks
+        eval_time: 45m
+        exp_alerts:
+          - exp_labels: {severity: critical, robot: new}
+            exp_annotations: {summary: The motor loop of new has missed ticks.}
 
   - name: everything wrong at once
     interval: 30s

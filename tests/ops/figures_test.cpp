@@ -91,7 +91,7 @@ TEST_F(Figure, EachVersionHasItsOutcomesAndEachBuildItsNodes) {
   const Json status = next();
   EXPECT_EQ(status["models"][0]["outcomes"]["planned"], 0);
   EXPECT_EQ(status["models"][1]["outcomes"].dump(),
-            R"({"planned":10,"late":0,"invalid":1,"failed":0})");
+            R"({"planned":10,"late":0,"invalid":1,"failed":0,"recalled":0})");
   EXPECT_EQ(status["models"][1]["pinned_robots"], 1);
   EXPECT_EQ(status["builds"][1].dump(), R"({"build":"new","relays":0,"servers":2,"robots":0})");
 }

@@ -11,6 +11,7 @@
 #include "io/address.h"
 #include "ops/endpoints.h"
 #include "ops/poller.h"
+#include "ops/status.h"
 #include "site/site.h"
 
 namespace leash::ops {
@@ -42,6 +43,7 @@ class Http : public testing::Test {
   Port port_ = free_port();
   std::string number_ = std::to_string(io::split_address(port_.address())->port);
   std::jthread server_ = serve_http(port_, [](std::string_view path, std::string_view query) {
+    if (path == "/broken") throw std::out_of_range("a bug");
     return HttpReply{200, fmt::format("{} and {}", path, query)};
   });
 };
@@ -73,6 +75,11 @@ TEST_F(Http, ANamesLiveAddressIsAskedWhileItsNameServerIsSilent) {
   while (lookups < 2) ASSERT_TRUE(get_all({host}, "/", 60s).at(0));
   EXPECT_TRUE(get_all({host}, "/", 60s).at(0));
   EXPECT_FALSE(gave_up);
+}
+
+TEST_F(Http, AHandlersExceptionEndsOnlyItsRequest) {
+  EXPECT_THAT(get(port_, "/broken").error().message, HasSubstr("500"));
+  EXPECT_TRUE(get(port_, "/"));
 }
 
 TEST_F(Http, ATakenPortIsAnError) {
@@ -132,6 +139,57 @@ TEST(Poller, OneRelayLeadsToTheRestAndASilentOneIsNamed) {
   ASSERT_TRUE(comes_to(1, 2));
   EXPECT_EQ(round.states.relays(0).name(), "b");
   EXPECT_EQ(round.states.silent(0).name(), "a");
+}
+
+// Its directory names relay "a" at that address.
+std::jthread serve_relay(const Port& port, const std::string& name, const Port& a) {
+  States states;
+  states.add_relays()->set_name(name);
+  wire::RelayAddress& entry = *states.mutable_relays(0)->add_directory();
+  entry.set_name("a");
+  entry.set_address(a.address());
+  return serve_http(port, [states](auto, auto) {
+    return HttpReply{200, states.SerializeAsString()};
+  });
+}
+
+TEST(Poller, FollowsAGivenRelayToItsNewAddress) {
+  const Port old = free_port(), moved = free_port(), other = free_port();
+  std::jthread a = serve_relay(old, "a", old), b = serve_relay(other, "b", old);
+  Poller poller({{old.address(), other.address()}});
+  ASSERT_TRUE(test::eventually([&] { return poller.ask().states.relays_size() == 2; }));
+  a = {};
+  b = {};
+  a = serve_relay(moved, "a", moved);
+  b = serve_relay(other, "b", moved);
+  EXPECT_TRUE(test::eventually([&] {
+    const Poll round = poller.ask();
+    return round.states.relays_size() == 2 && round.states.silent().empty();
+  }));
+}
+
+TEST(Poller, TellsOneRelayAtTwoAddressesFromTwoWithOneName) {
+  const Port first = free_port(), again = free_port(), twin = free_port();
+  const std::array servers{serve_relay(first, "a", first), serve_relay(again, "a", first),
+                           serve_relay(twin, "a", twin)};
+  Poller poller({{first.address(), again.address(), twin.address()}});
+  Poll round;
+  ASSERT_TRUE(test::eventually([&] { return (round = poller.ask()).answered.size() == 3; }));
+  EXPECT_EQ(round.states.relays_size(), 2);
+}
+
+TEST(Status, FailsIfAWatcherAnswersAndNoRelayDoes) {
+  States states;
+  states.set_gathered(true);
+  states.add_silent()->set_why("refused");
+  const Port port = free_port();
+  const std::jthread watcher = serve_http(port, [&](auto, auto) {
+    return HttpReply{200, states.SerializeAsString()};
+  });
+  EXPECT_TRUE(test::eventually([&] {
+    const Result<Status> status = fleet_status({{port.address()}}, {});
+    return !status && status.error().message.starts_with("no relay answered (refused)");
+  }));
 }
 
 }  // namespace

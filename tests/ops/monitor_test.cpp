@@ -119,7 +119,8 @@ TEST(Monitor, AServerThatTwoRelaysKnowCountsOnce) {
   EXPECT_EQ(status_json(monitor.fleet(), monitor.findings())["models"].dump(),
             R"([{"version":"v�","well":0,"cold":0,"slow":1,"wrong":0,"unheard":0,)"
             R"("first_unwell":[{"name":"s","health":"slow"}],"latency_ms":null,)"
-            R"("outcomes":{"planned":0,"late":0,"invalid":0,"failed":0},"pinned_robots":0}])");
+            R"("outcomes":{"planned":0,"late":0,"invalid":0,"failed":0,"recalled":0},)"
+            R"("pinned_robots":0}])");
 }
 
 TEST(Monitor, ASlowServerIsNotWellJustBecauseItsSlotHasMoved) {
@@ -148,7 +149,8 @@ TEST(Metrics, NameOnlyTheRobotsThatNeedAttention) {
   telemetry.set_log_hours_left(2);
   telemetry.set_missed_ticks(3);
   const std::string text = relay_metrics({}, state, {});
-  EXPECT_THAT(text, testing::HasSubstr(R"(leash_robot_missed_ticks{robot="a\"b"} 3)"));
+  EXPECT_THAT(text, testing::HasSubstr(
+                        R"(leash_robot_missed_ticks{robot="a\"b",boot="0000000000000000"} 3)"));
   EXPECT_THAT(text, testing::HasSubstr(R"(leash_robot_log_left_seconds{robot="a\"b"} 7200)"));
   EXPECT_THAT(text, testing::HasSubstr("leash_relay_least_log_left_seconds 7200"));
   EXPECT_THAT(text, testing::HasSubstr(R"(leash_relay_robots{state="parked"} 2)"));

@@ -95,7 +95,8 @@ TEST_F(Verdict, ARelayIsDownOnlyIfNoOtherHearsIt) {
   relay(1).clear_robots();
   kill_last_relay();
   EXPECT_EQ(next_verdict(), "warning relays_unseen") << "a robot there may be halted";
-  EXPECT_THAT(words_, HasSubstr("1 of 2 relays is up, but cannot be seen from here: b."));
+  EXPECT_THAT(words_, HasSubstr("1 of 2 relays is out of sight, though other relays heard it "
+                                "in the last 3 s: b."));
   relay(0).mutable_directory()->RemoveLast();
   EXPECT_EQ(next_verdict(), "warning relay_down");
   kill_last_relay();
@@ -223,6 +224,108 @@ TEST_F(Verdict, TwoRobotsWithOneKeyThatTakeTurnsOnOneRelay) {
     next();
   }
   EXPECT_EQ(next_verdict(), "fault key_doubled");
+}
+
+TEST_F(Verdict, AThawedRelaysOldHeartbeatsAreNoSecondRobot) {
+  const RelayState frozen = relay(1);
+  kill_last_relay();
+  for (RobotState restarted : frozen.robots()) {
+    restarted.set_boot(2);
+    *relay(0).add_robots() = restarted;
+  }
+  for (int round = 0; round < 4; ++round) next();
+  states_.clear_silent();
+  states_.add_relays();
+  for (std::uint32_t silent_ms = 0; silent_ms < 5000; silent_ms += 1000) {
+    relay(1) = frozen;
+    for (RobotState& dead : *relay(1).mutable_robots()) dead.set_silent_ms(silent_ms);
+    EXPECT_THAT(next()["findings"].dump(), testing::Not(HasSubstr("key_doubled")));
+  }
+}
+
+TEST_F(Verdict, ParkedRobotsDoNotThinAFault) {
+  each_robot([](RobotState& robot) { robot.set_motion(wire::PARKED); });
+  robot(0).set_motion(wire::HALTED);
+  EXPECT_EQ(next_verdict(), "fault robots_halted");
+  robot(0).set_motion(wire::DRIVING);
+  robot(0).set_waited_ms(61'000);
+  EXPECT_EQ(next_verdict(), "fault long_waits");
+}
+
+TEST_F(Verdict, OnlyAnOverrunOutlastsASignOff) {
+  robot(0).mutable_sign_off();
+  robot(0).mutable_telemetry()->set_hindrance(log::Hindrance::BASE_ASTRAY);
+  EXPECT_EQ(next_verdict(), "well none");
+  robot(0).mutable_telemetry()->set_hindrance(log::Hindrance::BASE_OVERRAN);
+  EXPECT_EQ(next_verdict(), "warning robots_halted");
+  EXPECT_THAT(words_, HasSubstr("1 of 40 robots"));
+}
+
+TEST_F(Verdict, OneTroubleOfARobotHidesNoOther) {
+  robot(0).set_model_version("v1");
+  robot(0).set_on_fallback(true);
+  robot(0).mutable_telemetry()->set_log_hours_left(1);
+  const Json status = next();
+  EXPECT_THAT(status["findings"].dump(), testing::ContainsRegex("robots_on_fallback.*disk_low"));
+  EXPECT_EQ(status["robots_in_trouble"]["count"], 1);
+}
+
+TEST_F(Verdict, TheDeadAndTheSignedOffOutlastTheirRelaysRestart) {
+  now_ += 20s;
+  relay(1).mutable_robots(0)->set_silent_ms(20'000);
+  relay(1).mutable_robots(1)->set_silent_ms(20'000);
+  relay(1).mutable_robots(1)->mutable_sign_off()->set_unfinished(1);
+  relay(0).mutable_servers()->RemoveLast();
+  relay(1).mutable_servers(19)->set_silent_ms(20'000);
+  next();
+  RelayState restarted = relay(1);
+  restarted.mutable_robots()->DeleteSubrange(0, 2);
+  restarted.mutable_servers()->RemoveLast();
+  kill_last_relay();
+  for (int round = 0; round < 3; ++round) next();
+  states_.clear_silent();
+  *states_.add_relays() = restarted;
+  const Json status = next();
+  EXPECT_THAT(status["findings"].dump(), testing::ContainsRegex("cut off: s29.*unheard: b10"));
+  EXPECT_EQ(status["robots_paused"]["count"], 1);
+}
+
+TEST_F(Verdict, RobotsOfARelayThatStaysOutOfSightAreLeftOut) {
+  kill_last_relay();
+  for (int round = 0; round < 12; ++round) next();
+  EXPECT_EQ(next()["robots"]["unheard"], 0);
+}
+
+TEST_F(Verdict, DoubledRelayNamesAndServerKeysAreFaults) {
+  relay(1).mutable_servers(3)->set_doubled(true);
+  EXPECT_EQ(next_verdict(), "fault key_doubled");
+  EXPECT_THAT(words_, HasSubstr("servers use one key: s13"));
+  relay(1).set_name("a");
+  EXPECT_EQ(next_verdict(), "fault relay_name_doubled");
+}
+
+TEST_F(Verdict, ARelaysOwnPauseIsNotBlamedOnOtherNodes) {
+  now_ += 3s;
+  first_servers(20, [](ServerState& server) { server.set_silent_ms(3000); });
+  each_robot([](RobotState& robot) { robot.set_silent_ms(3000); });
+  for (const int place : {0, 1}) relay(place).set_just_woke(true);
+  EXPECT_EQ(next_verdict(), "fault relays_paused");
+  EXPECT_EQ(next()["findings"].size(), 1);
+}
+
+TEST_F(Verdict, AShortVersionIsNamedAndGetsNoCountOfAllServers) {
+  relay(0).set_short_of_slots(true);
+  relay(0).mutable_shortage()->set_slots_wanted(60);
+  first_servers(20, [](ServerState& server) { server.set_lent(1); });
+  wait_for_turn(robot(0));
+  robot(0).set_model_version("v1");
+  EXPECT_EQ(next()["short_pool"]["servers_wanted"], 40);
+  first_servers(10, [](ServerState& server) { server.set_model_version("v2"); });
+  const Json pool = next()["short_pool"];
+  EXPECT_TRUE(pool["servers_wanted"].is_null());
+  EXPECT_THAT(pool["words"].get<std::string>(), HasSubstr(R"(pinned to "v1")"));
+  first_servers(20, [](ServerState& server) { server.set_health(kSlow); });
+  EXPECT_TRUE(next()["short_pool"].is_null()) << "nobody takes turns on no server";
 }
 
 TEST(Sampler, TellsANewcomerOfTheDeadButNotOfThoseThatMoved) {

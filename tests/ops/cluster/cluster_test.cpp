@@ -2,6 +2,7 @@
 #include <gmock/gmock.h>
 
 #include <deque>
+#include <functional>
 
 #include "ops/documents.h"
 #include "ops/sampler.h"
@@ -14,10 +15,10 @@ namespace {
 class Cluster : public testing::Test {
  protected:
   struct Relay {
-    Relay(rig::Switchboard& board, const std::string& name)
+    Relay(rig::Switchboard& board, const std::string& name, const std::string& address)
         : port(board.add(name, wire::Role::kRelay)),
-          logic(board.now(), {.name = name, .address = name, .relays = {"a"}}, port,
-                stable_hash(name)) {
+          logic(board.now(), {.name = name, .address = address, .relays = {"a"}}, port,
+                stable_hash(address)) {
       port.plug(logic);
     }
 
@@ -28,7 +29,7 @@ class Cluster : public testing::Test {
 
   // The model takes 300 ms.
   void start(int robots, int servers, Duration expiry) {
-    for (const char* name : {"a", "b", "c"}) relays_.emplace_back(board_, name);
+    for (const char* name : {"a", "b", "c"}) relays_.emplace_back(board_, name, name);
     for (int i = 0; i < servers; ++i) add_server();
     for (int i = 0; i < robots; ++i) {
       rig::TestRobot& robot =
@@ -46,15 +47,24 @@ class Cluster : public testing::Test {
     servers_.emplace_back(board_, server::Options{name, {"a"}}).warm_up();
   }
 
+  Relay& steering() {
+    return *std::ranges::max_element(relays_, {}, [](Relay& one) { return one.logic.steered(); });
+  }
+
+  void sample() {
+    const Instant now = board_.now();
+    for (Relay& relay : relays_) {
+      relay.sampler.take(
+          {.at = now, .view = relay.logic.view(now), .up = now - started_, .max_wait = 15s});
+    }
+  }
+
   Json status_after(Duration time) {
     Poll round;
+    if (time == 0s) sample();
     for (; time > 0s; time -= Sampler::kPeriod) {
       board_.run_for(Sampler::kPeriod);
-      const Instant now = board_.now();
-      for (Relay& relay : relays_) {
-        relay.sampler.take(
-            {.at = now, .view = relay.logic.view(now), .up = now - started_, .max_wait = 15s});
-      }
+      sample();
     }
     for (const Relay& relay : relays_) round.states.MergeFrom(relay.sampler.states());
     Monitor monitor;
@@ -157,6 +167,214 @@ TEST_F(Cluster, ASlowCameraIsNamedForAsLongAsItsRobotCreeps) {
   }
   robots_[1].frame_period = 66'667us;
   EXPECT_EQ(status_after(8s)["verdict"]["level"], "well");
+}
+
+TEST_F(Cluster, ACameraThatFallsToTwoFramesASecondIsNamedSoon) {
+  start(3, 20, 500ms);
+  robots_[1].frame_period = 500ms;
+  EXPECT_EQ(status_after(26s)["verdict"]["cause"], "robots_creeping");
+  robots_[1].pilot().set_instruction(board_.now(), "");
+  EXPECT_EQ(status_after(2s)["verdict"]["level"], "well") << "a parked robot does not creep";
+}
+
+TEST_F(Cluster, ALateCameraIsNamedThoughItIsFast) {
+  start(3, 20, 500ms);
+  robots_[1].frame_period = 0s;
+  std::function<void()> film = [&] {
+    robots_[1].show_frame(125ms);
+    board_.after(66'667us, film);
+  };
+  film();
+  const Json status = status_after(26s);
+  EXPECT_EQ(status["verdict"]["cause"], "robots_creeping") << status;
+  EXPECT_THAT(status["verdict"].dump(), testing::ContainsRegex("r1: .* its camera takes 12. ms"));
+}
+
+TEST_F(Cluster, AFleetThatIsPlannedToStandIsAFault) {
+  start(3, 12, 1500ms);
+  for (rig::TestServer& server : servers_) {
+    server.output = [](std::uint64_t) { return rig::straight_ahead(0); };
+  }
+  EXPECT_EQ(status_after(56s)["verdict"]["level"], "well");
+  for (rig::TestRobot& robot : robots_) robot.pilot().set_instruction(board_.now(), "go on");
+  const Json verdict = status_after(10s)["verdict"];
+  EXPECT_EQ(verdict["level"], "fault");
+  EXPECT_THAT(verdict.dump(), testing::ContainsRegex("long_waits.*3 of 3 .* stay where they are"));
+}
+
+TEST_F(Cluster, StopsLimitsAndParksAreNoWaitForPlans) {
+  start(3, 12, 1500ms);
+  robots_[0].speed_limit_um_s = 10'000;
+  robots_[1].local_stop = true;
+  robots_[2].pilot().set_instruction(board_.now(), "");
+  EXPECT_EQ(status_after(80s)["findings"].size(), 1) << "the stop";
+  robots_[0].local_stop = true;
+  status_after(6s);
+  robots_[0].local_stop = robots_[1].local_stop = false;
+  robots_[2].pilot().set_instruction(board_.now(), "go");
+  board_.run_for(250ms);
+  EXPECT_EQ(status_after(0s)["verdict"]["cause"], "none");
+  EXPECT_GT(status_after(6s)["metres_per_s"], 1.9);
+}
+
+TEST_F(Cluster, ALocalStopKeepsItsAgeThroughAFailover) {
+  start(3, 12, 1500ms);
+  for (rig::TestRobot& robot : robots_) robot.local_stop = true;
+  EXPECT_EQ(status_after(56s)["verdict"]["level"], "warning");
+  steering().port.hold_until(board_.now() + 6s);
+  const Json verdict = status_after(16s)["verdict"];
+  EXPECT_EQ(verdict["level"], "fault");
+  EXPECT_EQ(verdict["cause"], "robots_halted");
+}
+
+TEST_F(Cluster, JammedWheelsAreASteadyWarningAndDriveNoMetres) {
+  start(5, 20, 1500ms);
+  rig::TestRobot& robot = robots_[0];
+  robot.pilot().set_stop_reason(log::Hindrance::BASE_ASTRAY);
+  std::uint64_t driven_um = 0;
+  for (int tries = 0; tries < 10; ++tries) {
+    robot.local_stop = true;
+    status_after(2s);
+    if (tries == 0) driven_um = robot.pilot().tally().driven_um;
+    robot.local_stop = false;
+    board_.run_for(900ms);
+    if (tries == 0) continue;
+    EXPECT_THAT(status_after(0s)["verdict"].dump(),
+                testing::ContainsRegex("robots_halted.*r0: .*wheels do not follow"));
+  }
+  EXPECT_EQ(robot.pilot().tally().driven_um, driven_um);
+  EXPECT_EQ(status_after(4s)["verdict"]["level"], "well") << "it has driven a metre";
+  EXPECT_GT(robot.pilot().tally().driven_um, driven_um + 3'000'000);
+}
+
+TEST_F(Cluster, ARobotWhoseTurnsBringNothingIsWithoutPlans) {
+  start(2, 12, 500ms);
+  robots_[0].frame_period = 0s;
+  bool lost = true;
+  std::function<void()> film = [&] {
+    // The camera is alive, and no frame of it reaches the relay.
+    const Instant now = board_.now();
+    lost ? robots_[0].pilot().note_frame(now, robots_[0].capture(now), now)
+         : robots_[0].show_frame();
+    board_.after(66'667us, film);
+  };
+  film();
+  status_after(6s);
+  for (int look = 0; look < 20; ++look) {
+    const Json verdict = status_after(2s)["verdict"];
+    ASSERT_EQ(verdict["level"], "fault");
+    ASSERT_THAT(verdict.dump(), testing::ContainsRegex("robots_without_plans.*r0: .*not known"));
+  }
+  lost = false;
+  EXPECT_EQ(status_after(4s)["verdict"]["level"], "well");
+}
+
+TEST_F(Cluster, ASlowDiskIsNotBlamedOnTheModel) {
+  start(2, 12, 500ms);
+  robots_[0].sync_time = [] { return 400ms; };
+  status_after(20s);
+  for (int look = 0; look < 10; ++look) {
+    ASSERT_THAT(status_after(2s)["verdict"].dump(),
+                testing::ContainsRegex("robots_without_plans.*r0: .*disk takes 4.. ms"));
+  }
+}
+
+TEST_F(Cluster, ARobotWhoseInstructionOftenChangesKeepsItsPlaceInLine) {
+  start(8, 4, 500ms);
+  const auto metres = [&](int robot) {
+    return static_cast<double>(robots_[robot].pilot().tally().driven_um) / 1e6;
+  };
+  for (int step = 0; step < 100; ++step) {
+    robots_[0].pilot().chain_instruction(board_.now(), fmt::format("waypoint {}", step));
+    board_.run_for(4s);
+  }
+  double others = 0;
+  for (int robot = 1; robot < 8; ++robot) others += metres(robot) / 7;
+  EXPECT_GT(others, 20);
+  EXPECT_NEAR(metres(0) / others, 1, 0.1);
+}
+
+TEST_F(Cluster, SlowCallsThatAreOvertakenAreCountedOnce) {
+  start(4, 24, 500ms);
+  std::uint64_t asked = 0, slow = 0;
+  for (rig::TestServer& server : servers_) {
+    server.can_cancel = false;
+    server.output = [&](std::uint64_t) {
+      server.latency = ++asked % 10 == 0 ? (++slow, 900ms) : 300ms;
+      return rig::straight_ahead();
+    };
+  }
+  board_.run_for(30s);
+  for (rig::TestRobot& robot : robots_) robot.pilot().set_instruction(board_.now(), "");
+  board_.run_for(2s);
+  std::uint64_t late = 0, counted = 0, calls = 0;
+  for (const Relay& relay : relays_) {
+    const relay::Outcomes its = relay.logic.view(board_.now()).outcomes["v1"];
+    late += its.late;
+    counted += its.planned + its.late + its.invalid + its.failed + its.recalled;
+  }
+  for (const rig::TestServer& server : servers_) calls += server.frames.size();
+  EXPECT_GT(slow, 50);
+  EXPECT_GE(late, slow);
+  EXPECT_LT(late, slow + 10);
+  EXPECT_EQ(counted, calls);
+}
+
+TEST_F(Cluster, ARobotThatReturnsToARelayHasEachMetreCountedOnce) {
+  start(3, 12, 1500ms);
+  const auto uncounted_m = [&] {
+    double metres = 0;
+    for (rig::TestRobot& robot : robots_) {
+      metres += static_cast<double>(robot.pilot().tally().driven_um) / 1e6;
+    }
+    for (const Relay& relay : relays_) {
+      metres -= static_cast<double>(relay.sampler.counts().driven_mm) / 1e3;
+    }
+    return metres;
+  };
+  const double before = uncounted_m();
+  for (int pause = 0; pause < 4; ++pause) {
+    steering().port.hold_until(board_.now() + 500ms);
+    for (int look = 0; look < 1000; ++look) {
+      board_.run_for(20ms);
+      if (look % 100 == 0) sample();
+      for (const relay::RobotView& robot : steering().logic.view(board_.now()).robots) {
+        if (robot.telemetry == nullptr) continue;
+        const auto& its = *std::ranges::find(
+            robots_, robot.name, [](rig::TestRobot& one) { return one.pilot().settings().robot; });
+        ASSERT_LT(its.grid.tick_at(board_.now()) - static_cast<Tick>(robot.telemetry->ticks()),
+                  2s / kTickPeriod);
+      }
+    }
+  }
+  EXPECT_GT(uncounted_m() - before, -3);
+}
+
+TEST_F(Cluster, ABusyRobotsTimelineHoldsHalfAMinute) {
+  start(1, 12, 500ms);
+  board_.run_for(40s);
+  const auto events = steering().logic.timeline("r0");
+  EXPECT_GT(events.size(), 400);
+  EXPECT_GE(board_.now() - events.front().at, 30s);
+  EXPECT_LT(board_.now() - events.front().at, 35s);
+}
+
+TEST_F(Cluster, TwoRelaysWithOneNameAreAFaultThatEitherKnows) {
+  start(2, 6, 1500ms);
+  relays_.emplace_back(board_, "a", "a2");
+  for (const Duration wait : {6s, 60s}) {
+    status_after(wait);
+    for (const int asked : {0, 3}) {
+      Monitor monitor;
+      monitor.update(Instant(9h), 0, {relays_[asked].sampler.states()});
+      EXPECT_EQ(monitor.findings().front().cause, "relay_name_doubled");
+    }
+  }
+  relays_.back().port.unplug();
+  board_.run_for(40s);
+  for (const int place : {0, 1, 2}) {
+    EXPECT_THAT(relays_[place].logic.view(board_.now()).doubled_relays, testing::IsEmpty());
+  }
 }
 
 TEST_F(Cluster, AShiftEndsWithoutAnAlarm) {
