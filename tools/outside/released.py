@@ -8,9 +8,10 @@ from pathlib import Path
 from findings import Findings
 from program import Leash
 
-# Each release's stored log, the ticks that it missed, and its keyring's digest.
+# Each release's stored log, the ticks that it missed, and its keyring's digest if it has one.
 RELEASES = {"release-0.1.0": ("log/format-1", 5, "2a1cb1c7"),
-            "release-0.2.0": ("release-0.2.0/log", 0, "90a9d32c")}
+            "release-0.2.0": ("release-0.2.0/log", 0, "90a9d32c"),
+            "release-0.3.0": ("release-0.3.0/log", 0, "")}
 # From the records that 0.2.0 added.
 TOLD = ("0.3 m/s", "next", "done = 1", "goal image", "weight of 2", "0.15 m")
 
@@ -28,7 +29,7 @@ def check_released(leash: Leash, tests: Path, scratch: Path) -> Findings:
         expect(0, "log", "verify", log)
         expect(bool(missed), "audit", log, saying=(f"BROKEN: {missed} in all",) * bool(missed))
         expect(0, "log", "export", log, "--csv", ticks)
-        export = tests / f"release-0.2.0/{Path(stored).name}.csv.gz"
+        export = tests / max(release, "release-0.2.0") / f"{Path(stored).name}.csv.gz"
         with gzip.open(export, "rt") as before, ticks.open() as now:
             old, new = list(csv.DictReader(before)), list(csv.DictReader(now))
         # These logs do not prove that the next boot cut the last one's candidates short.
@@ -38,6 +39,8 @@ def check_released(leash: Leash, tests: Path, scratch: Path) -> Findings:
         if len(old) != len(new) or any(not a.items() <= b.items() for a, b in zip(old, new)):
             findings.add("released", f"{ticks} differs from {export}")
 
+        if not digest:
+            continue
         keyring = Path(shutil.copy(tests / release / "keyring.toml", log))
         keyring.chmod(0o600)
         expect(0, "keys", "list", keyring, saying=(digest, "revoked"))
