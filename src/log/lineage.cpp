@@ -44,8 +44,8 @@ void read_facts(io::Disk& disk, Life& life) {
   }
 }
 
-// A boot that names none follows the one whose numbers it continues, unless a number that two boots
-// share shows that the disk was replaced.
+// The first release named no boots. Such a one follows the one whose numbers it continues, unless a
+// number that two boots share shows that the disk was replaced.
 void find_parents(std::vector<Life>& lives) {
   std::map<std::uint64_t, BootId> owners;
   bool one_disk = true;
@@ -58,11 +58,12 @@ void find_parents(std::vector<Life>& lives) {
     const Recap recap = life.recap.value_or(Recap());
     if (recap.has_previous_boot()) {
       life.parent = BootId{recap.previous_boot()};
-    } else if (one_disk && owners.contains(life.first() - 1)) {
+    } else if (recap.format() < 2 && one_disk && owners.contains(life.first() - 1)) {
       life.parent = owners.at(life.first() - 1);
     }
     std::vector<BootId>& follows = life.segments.front().follows;
-    if (life.parent) follows.push_back(*life.parent);
+    // A boot that began in an empty folder names none either, and its numbers may fit by chance.
+    if (life.parent && (recap.has_previous_boot() || !life.recap)) follows.push_back(*life.parent);
     if (recap.has_previous_extent()) follows.push_back(BootId{recap.previous_extent().boot()});
     for (const std::uint64_t other : recap.other_boots()) follows.push_back(BootId{other});
   }

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <cassert>
 #include <ranges>
+#include <set>
 #include <utility>
 
 #include "base/try.h"
@@ -16,6 +17,7 @@ namespace {
 constexpr int kMostClocks = 32;
 constexpr int kMostOtherBoots = 256;
 constexpr int kMostEmpty = 32;
+constexpr std::size_t kMostBootsRead = 500;
 
 }  // namespace
 
@@ -62,8 +64,11 @@ Result<> Writer::find_place() {
   const auto leaps = [](const Segment& one, const Segment& next) {
     return next.number != one.number + 1;
   };
-  // Ordering reads from every boot, so it is left out where the numbers tell.
-  if (std::ranges::adjacent_find(segments, leaps) != segments.end()) {
+  std::set<BootId> boots;
+  for (const Segment& segment : segments) boots.insert(segment.boot);
+  // Ordering reads from every boot, which after days of crashing would hold up the start.
+  if (boots.size() <= kMostBootsRead ||
+      std::ranges::adjacent_find(segments, leaps) != segments.end()) {
     segments = TRY(list_history(disk_));
     std::vector<BootId> loose = unfollowed_boots(segments);
     if (!segments.empty()) std::erase(loose, segments.back().boot);

@@ -37,6 +37,9 @@ log::Record& LogFeed::note(Instant now, log::Record::BodyCase kind) {
   const bool is_spare =
       crowded() && std::ranges::find(records_, kind, &log::Record::body_case) != records_.end();
   log::Record& record = new_record(now);
+  if (kind == log::Record::kHindrance && sync_times_.median() > kCostlySync) {
+    record.mutable_hindrance()->set_sync_ms(sync_times_.median() / 1ms);
+  }
   if (!is_spare) return record;
   if (const log::Record* older = std::exchange(spares_[kind], &record)) {
     record.set_unlisted_since(older->has_unlisted_since() ? older->unlisted_since()

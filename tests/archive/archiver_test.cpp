@@ -369,6 +369,24 @@ TEST(KeepingDays, CountsNoRestoredRunningAsLaterAndInTimeDeletesBoth) {
   }
 }
 
+TEST(KeepingDays, TakesNumbersThatFitByChanceForNoProof) {
+  for (const bool names_a_boot : {false, true}) {
+    io::MemoryDisk backup;
+    if (names_a_boot) live(backup, 10, -9h, 1s);
+    live(backup, 11, -5h, 65min);
+    ASSERT_TRUE(backup.remove(log::list_segments(backup).value().front().name));
+    io::MemoryDisk disk;
+    live(disk, 1, 0h, 1min);
+    for (const auto& [name, bytes] : files_of(backup)) put(disk, name, bytes);
+    live(disk, 2, 1h, 1min);
+    EXPECT_TRUE(Archiver(disk, BootId{2}, 30min).run(nullptr));
+    EXPECT_TRUE(holds(disk, 1));
+    live(disk, 3, 2h, 45min);
+    EXPECT_TRUE(Archiver(disk, BootId{3}, 30min).run(nullptr));
+    EXPECT_FALSE(holds(disk, 1) || holds(disk, 11));
+  }
+}
+
 TEST(KeepingDays, InTimeDeletesWhatWasRestoredUnderARunningRobot) {
   io::MemoryDisk backup;
   live(backup, 11, -5h, 25min);

@@ -23,6 +23,7 @@ std::string without_previous_boot(io::Disk& disk, const std::string& name) {
     log::Batch batch;
     EXPECT_TRUE(batch.ParseFromString(std::string(block->payload.value_or("?"))));
     if (batch.has_recap()) {
+      batch.mutable_recap()->set_format(1);
       batch.mutable_recap()->clear_previous_boot();
       batch.mutable_recap()->clear_previous_extent();
     }

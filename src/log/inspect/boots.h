@@ -39,6 +39,8 @@ struct BootIndex {
   // What covering() has had to read.
   mutable std::map<std::size_t, Summary> summaries;
 
+  // The wall clock at tick 0, by the first anchor that is left from that segment on.
+  [[nodiscard]] When first_clock(std::size_t segment) const;
   [[nodiscard]] When begins() const;
   [[nodiscard]] When ends() const;
   // This is an archive, and lacks what the robot wrote next.

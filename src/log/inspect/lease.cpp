@@ -42,9 +42,11 @@ void Lease::add(const Record& record, const Boot& boot, bool done) {
     if (std::exchange(left_course_, true) || struck >= end_) return;
     end_ = record.tick();
     cut_by_ = record.has_missed() ? "its computer froze, so the base's watchdog braked"
-                                  : words_for(record.brake().reason(), done);
+              : record.brake().reason() == Brake::LOCAL_STOP && !halted_by_.empty()
+                  ? halted_by_
+                  : words_for(record.brake().reason(), done);
   }
-  if (record.has_hindrance()) add_hindrance(record);
+  if (record.has_hindrance()) add_hindrance(record, describe(record, boot));
   if (record.has_instruction() && record.instruction().chained() == 0)
     add_instruction(record, done);
   // Those that are written with its start were refused before it.
@@ -53,15 +55,18 @@ void Lease::add(const Record& record, const Boot& boot, bool done) {
   }
 }
 
-void Lease::add_hindrance(const Record& record) {
+void Lease::add_hindrance(const Record& record, const std::string& words) {
   const Hindrance::Reason reason = record.hindrance().reason();
+  const bool is_fault =
+      reason != Hindrance::NONE && reason != Hindrance::LOCAL_STOP && !is_found_out_late(reason);
+  halted_by_ = is_fault ? words : "";
   if (record.tick() <= end_) {
-    hindrance_ = reason == Hindrance::NONE ? "" : describe(reason);
+    hindrance_ = reason == Hindrance::NONE ? "" : words;
   } else if (reason != Hindrance::NONE && !afterwards_) {
     if (!is_found_out_late(reason) || record.tick() > end_ + kFoundOutWithin) {
       afterwards_.emplace();
     } else if (hindrance_.empty()) {
-      hindrance_ = describe(reason);
+      hindrance_ = words;
     }
   }
 }

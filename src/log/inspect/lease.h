@@ -25,7 +25,7 @@ class Lease {
   [[nodiscard]] std::string why_it_ended(bool drove_on) const;
 
  private:
-  void add_hindrance(const Record& record);
+  void add_hindrance(const Record& record, const std::string& words);
   void add_instruction(const Record& record, bool done);
 
   Tick first_;
@@ -33,6 +33,7 @@ class Lease {
   std::uint64_t frame_;
   bool left_course_ = false;  // By a Brake or a Missed, in the lease or in its tail.
   std::string cut_by_;
+  std::string halted_by_;    // A fault brakes as the local stop does, and is logged just before.
   std::string recalled_by_;  // An instruction that came too near its end to need a Brake.
   std::string hindrance_;    // In force at its end, or found out soon after.
   std::string refused_;

@@ -32,7 +32,9 @@ class TickFinder final : public Visitor {
     ticks_run_ = ticks_run;
   }
 
-  std::vector<Tick> finish(Tick horizon) {
+  // `tick_zero` serves if it has met no anchor, as those were lost.
+  std::vector<Tick> finish(Tick horizon, When tick_zero) {
+    if (!tick_zero_) tick_zero_ = tick_zero;
     look_until(std::max(ticks_run_, horizon));
     return found_;
   }
@@ -264,7 +266,8 @@ Result<std::vector<Moment>> find_moments(io::Disk& disk, std::span<const BootInd
     const bool to_the_end = &segments.back() == &boot.segments.back();
     TickFinder finder(time);
     TRY(Reader(disk, finder).read(segments));
-    for (const Tick tick : finder.finish(to_the_end ? boot.horizon : 0)) {
+    const When tick_zero = boot.first_clock(segments.data() - boot.segments.data());
+    for (const Tick tick : finder.finish(to_the_end ? boot.horizon : 0, tick_zero)) {
       MomentFinder watcher(disk, boot, tick, time);
       TRY(watcher.replay_all_of(segments));
       moments.push_back(watcher.finish(boot, to_the_end));

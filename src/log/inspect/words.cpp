@@ -50,6 +50,14 @@ std::string describe_refusals(const Refusals& refusals) {
   return text;
 }
 
+// A plan waits for a sync too, which the relay counts with the model's time.
+std::string describe_hindrance(const Hindrance& hindrance) {
+  const std::string words(describe(hindrance.reason()));
+  if (hindrance.reason() != Hindrance::TOO_LATE || hindrance.sync_ms() == 0) return words;
+  return fmt::format("{}, given that its own disk takes {} ms to log each plan", words,
+                     hindrance.sync_ms());
+}
+
 }  // namespace
 
 std::string printable(std::string_view text) {
@@ -91,7 +99,7 @@ std::string describe(const Record& record, const Boot& boot) {
     case Record::kEnd:
       return describe_end(record.end());
     case Record::kHindrance:
-      return std::string(describe(record.hindrance().reason()));
+      return describe_hindrance(record.hindrance());
     case Record::kSpeedLimit:
       if (!record.speed_limit().has_um_s()) return "the speed limit is lifted";
       return fmt::format("the speed is limited to {:g} m/s", record.speed_limit().um_s() / 1e6);

@@ -219,6 +219,34 @@ TEST(Lease, ThatRunsOutJustBeforeTheLastTaskIsDoneEndsForThat) {
   }
 }
 
+TEST_F(At, NamesTheFaultThatBrakedAsALocalStopDoes) {
+  drive.run(4s);
+  drive.pilot().set_stop_reason(Hindrance::BASE_OVERRAN);
+  drive.local_stop = true;
+  drive.run(2s);
+  EXPECT_THAT(answer(4100ms), HasSubstr("because      the base ran faster"));
+}
+
+TEST_F(At, NamesASlowDiskThatMakesAnswersTooLate) {
+  for (int i = 0; i < 100; ++i) {
+    drive.disk_stalled = i % 2 == 0;
+    drive.run(drive.disk_stalled ? 400ms : 20ms);
+    if (i == 90) drive.pilot().set_relay_hindrance(Hindrance::TOO_LATE);
+  }
+  drive.run(6s);
+  EXPECT_THAT(answer(22s), HasSubstr("in time, given that its own disk takes"));
+}
+
+TEST_F(At, FindsWhatIsLeftOfASegmentThatHasLostItsAnchor) {
+  drive.run(10s);
+  disk.set_full(true);
+  drive.run(1s);
+  disk.set_full(false);
+  drive.run(10s);
+  damage(0, 0);
+  EXPECT_THAT(answer(9s), HasSubstr("driving at"));
+}
+
 TEST_F(At, KeepsTheCauseOfALongOutageAndSaysWhatWasLeftOut) {
   drive.run(4s);
   disk.set_full(true);
