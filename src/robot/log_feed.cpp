@@ -25,17 +25,20 @@ bool is_step(Duration one, Duration other) {
 }  // namespace
 
 log::Record& LogFeed::add(Tick tick) {
-  const bool waiting_to_retry = failing_ && !sent_at_;
-  if (!waiting_to_retry) due_ = std::min(due_, grid_.origin);
+  hurry();
   return new_record(grid_.start_of(tick));
 }
 
 log::Record& LogFeed::note(Instant now, log::Record::BodyCase kind) {
   if (closed_) return ignored_ = {};
   due_ = std::min(due_, now + kNoteWithin);
+  // The robot's software hears of a `done` at once, and acts on it.
+  if (kind == log::Record::kDone || records_.size() >= kCrowd / 2) hurry();
+  const bool disk_is_out = failing_ || in_flight_for(now) > kSlowSync;
   // The first of a kind may be what explains a stop, and the last is what is in force.
   const bool is_spare =
-      crowded() && std::ranges::find(records_, kind, &log::Record::body_case) != records_.end();
+      disk_is_out && crowded() &&
+      std::ranges::find(records_, kind, &log::Record::body_case) != records_.end();
   log::Record& record = new_record(now);
   if (kind == log::Record::kHindrance && sync_times_.median() > kCostlySync) {
     record.mutable_hindrance()->set_sync_ms(sync_times_.median() / 1ms);
@@ -101,6 +104,11 @@ void LogFeed::on_done(Instant now, bool ok) {
   due_ = std::min(due_, now + (usual > kSlowSync || mending ? kSlowSync : kNoteWithin));
 }
 
+void LogFeed::hurry() {
+  const bool waiting_to_retry = failing_ && !sent_at_;
+  if (!waiting_to_retry) due_ = std::min(due_, grid_.origin);
+}
+
 log::Record& LogFeed::new_record(Instant now) {
   log::Record& record = *records_.Add();
   record.set_tick(std::max<Tick>(grid_.tick_at(now), 0));
@@ -126,7 +134,7 @@ void LogFeed::watch_clock(Instant now) {
     return;
   if (closed_ || anchor_due_ == Instant::min()) return;
   set_anchor(note(now, log::Record::kAnchor), now, offset);
-  if (!failing_) due_ = now;
+  hurry();
 }
 
 Duration LogFeed::wall_offset(Instant now) {

@@ -49,6 +49,7 @@ class LogFeed {
   [[nodiscard]] const RefusalCounts& refusals() const { return refusals_; }
 
  private:
+  void hurry();
   log::Record& new_record(Instant now);
   void add_refusals(Instant now);
   Duration wall_offset(Instant now);

@@ -126,6 +126,32 @@ TEST(FullDisk, StopsPlansButNoTickAndLeavesNoLitter) {
   EXPECT_EQ(Replayed(disk).boots[0xb001].confirmed, motors_of(drive));
 }
 
+TEST(Notes, AreAllKeptOnASoundDiskHoweverManyCome) {
+  io::MemoryDisk disk;
+  rig::Drive drive(disk);
+  drive.plan_every = 0;
+  for (int i = 0; i < 1000; ++i) {
+    drive.instruct(fmt::format("go to bay {}", i));
+    if (i < 600) drive.run(i % 4 == 0 ? 20ms : 0ms);
+  }
+  drive.shut_down();
+  EXPECT_EQ(std::ranges::count_if(drive.durable, &Record::has_instruction), 1001);
+}
+
+TEST(Notes, ADoneIsWrittenAtOnce) {
+  struct : robot::PilotPorts {
+    bool order(const guard::Order& /*order*/) override { return true; }
+    void append(Batch /*batch*/) override {}
+    WallTime wall_clock() override { return {}; }
+  } ports;
+  const Instant now(10s);
+  robot::LogFeed feed({Instant(1s)}, ports);
+  feed.note(now, Record::kPin).mutable_pin();
+  EXPECT_GT(feed.next_flush(), now);
+  feed.note(now, Record::kDone).mutable_done();
+  EXPECT_LE(feed.next_flush(), now);
+}
+
 TEST(Segments, AreSealedByAgeAndEachCanBeReadAlone) {
   io::MemoryDisk disk;
   rig::Drive drive(disk);

@@ -2,7 +2,6 @@
 
 #include <utility>
 
-#include "io/disk/posix_disk.h"
 #include "log/hindrance.h"
 
 namespace leash::host {
@@ -13,7 +12,8 @@ DeployedRobot::DeployedRobot(io::Loop& loop, const RobotConfig& config, MotorBas
       membership_(config.membership),
       voice_(voice),
       how_to_(config.how_to),
-      disk_(or_throw(io::make_disk(config.log_folder))),
+      disk_(
+          or_throw(retention::take_log_folder(config.log_folder, membership_.key, config.keeper))),
       socket_(or_throw(io::open_udp(loop, kAnyPort))),
       network_(loop, *socket_, membership_.key, voice.warn),
       restraints_(loop.clock(), *disk_, voice.warn, how_to_.lift_limit),

@@ -33,7 +33,9 @@ std::string explain_command(const Moment& moment) {
   if (moment.candidates.empty()) {
     if (!moment.last_record) return line("no command", moment.why_none);
     const bool sound = moment.running || !moment.flaws.spoil_the_answer();
-    return sound ? explain_quiet(moment) : line("doing", "unknown");
+    const std::string caveat =
+        line("", "What follows is as of that record: a change can wait 5 s to be written");
+    return sound ? explain_quiet(moment) + caveat : line("doing", "unknown");
   }
   if (moment.confirmed) return line("doing", doing(moment.candidates.front()));
   std::string text = line(

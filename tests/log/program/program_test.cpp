@@ -128,6 +128,13 @@ listen = "127.0.0.1:0")")
   drive_once(fmt::format("archive = '127.0.0.1:{}'", port));
 }
 
+TEST_F(Program, ARobotWithAnArchiveRefusesAnothersLog) {
+  fs::copy(LEASH_SOURCE_DIR "/tests/log/format-1", log);
+  EXPECT_THAT(
+      [&] { const Robot robot(site.write_robot_config(0, "archive = '127.0.0.1:1'"), *this); },
+      testing::ThrowsMessage<std::exception>(HasSubstr("holds the log of the robot")));
+}
+
 TEST_F(Program, TellsBadInputFromDamage) {
   const std::string stored = LEASH_SOURCE_DIR "/tests/log/format-1";
   const auto refusal = [](const std::string& why) {

@@ -1,0 +1,16 @@
+# A crash 3 s after a task's `done` left no trace of it
+
+**Found by** a model checking a fleet's record against the promises.
+
+**How it showed.** The listener heard that the model had ended the task, and after a kill the log had neither the task
+nor its end.
+
+**Cause.** A `done` waited up to 5 s for a batch, and a last task's final plan is never scheduled, so none came.
+
+**Fix.** It starts a batch at once. Other records that move nothing still wait, since a sync under way delays the next
+plan. The manual and `log at` now say so.
+
+**Test.** `Notes.ADoneIsWrittenAtOnce`.
+
+**Cost.** One sync for each last task that is done. The listener does not wait for it, so a crash within that sync
+still loses the record.
