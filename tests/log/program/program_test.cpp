@@ -10,6 +10,7 @@
 
 #include "io/key_files.h"
 #include "leash/robot.h"
+#include "models/images/photographs.h"
 #include "site/program.h"
 
 namespace leash {
@@ -76,7 +77,7 @@ TEST_F(Program, GivesEachViewAndTheGoalOfALaterFrame) {
     const std::string config = "cameras = ['wrist']\n" + text_of(site.write_robot_config());
     Robot robot(site.folder().write("robot.toml", config), *this);
     robot.on_answer([&answers](const Answer&) { ++answers; });
-    robot.set_task({"to this shelf", "a shelf"});
+    robot.set_task({"to this shelf", models::photograph()});
     ASSERT_TRUE(eventually([&] {
       std::this_thread::sleep_for(66ms);
       robot.add_view("wrist", RobotClock::now(), "a gripper");
@@ -91,7 +92,7 @@ TEST_F(Program, GivesEachViewAndTheGoalOfALaterFrame) {
   const std::string image = site.folder() / "frame.jpg";
   EXPECT_THAT(run(fmt::format("log at {} '{}' --image {}", log, time, image)), HasSubstr("exit 0"));
   EXPECT_EQ(text_of(site.folder() / "frame-view-wrist.jpg"), "a gripper");
-  EXPECT_EQ(text_of(site.folder() / "frame-goal.jpg"), "a shelf");
+  EXPECT_EQ(text_of(site.folder() / "frame-goal.jpg"), models::photograph());
 }
 
 TEST_F(Program, FollowsARobotThatDrives) {
