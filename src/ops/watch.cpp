@@ -64,6 +64,9 @@ class Watcher {
     if (path == "/healthz") return {200, "ok\n"};
     std::unique_lock lock(mutex_);
     const Overview& fleet = monitor_.fleet();
+    if (path == "/readyz") {
+      return fleet.relays.empty() ? HttpReply{503, "No relay answers.\n"} : HttpReply{200, "ok\n"};
+    }
     if (path == "/state") return {200, monitor_.states().SerializeAsString(), kProtobuf};
     if (path == "/metrics") return {200, fleet_metrics(fleet, monitor_.findings()), kMetricsType};
     if (path == "/robot.json" || path == "/timeline.json") {

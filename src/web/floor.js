@@ -86,11 +86,13 @@ class Floor {
     this.redraw();
   }
 
-  // Centres a zoomed floor on the robot. Returns its place down the canvas, if it has one.
-  reveal(name) {
+  // Returns the robot's place down the canvas, if it has one. It may centre a zoomed floor on it.
+  reveal(name, centres) {
     const i = this.robots.name.indexOf(name);
     if (i < 0) return null;
-    if (!this.fits) this.view = { ...this.view, x: this.robots.x[i], y: this.robots.y[i] };
+    if (centres && !this.fits) {
+      this.view = { ...this.view, x: this.robots.x[i], y: this.robots.y[i] };
+    }
     this.redraw();
     return this.pixels().y[i];
   }

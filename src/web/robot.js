@@ -3,12 +3,13 @@
 
 const MOST_MATCHES = 8;
 const CLEARANCE = 30;  // Pixels.
-const floor = new Floor(byId('floor'), pick);
+const floor = new Floor(byId('floor'), (name) => pickInView(name, false));
 let timeline = null;
 let chosen = 0;  // The place of the match that Enter picks.
 
 async function ask(url) {
-  const reply = await fetch(url, { signal: AbortSignal.timeout(4000) });
+  const reply = await fetch(url, { signal: AbortSignal.timeout(4000) })
+    .catch(() => { throw new Error('The watcher does not answer.'); });
   if (!reply.ok) throw new Error(await reply.text());
   return reply.json();
 }
@@ -57,7 +58,7 @@ async function showRobot() {
       `${number(robot.missed_ticks)} missed ticks, `,
       `plans refused: ${spaced(refused.join(', ')) || 'none'}. `,
       robot.waited_s === null ? '' : `${number(robot.waited_s, 1)} s since its last metre.`));
-  if (!(events instanceof Error)) timeline.show(events);
+  if (!(events instanceof Error)) timeline.show(events, robot.silent_s);
 }
 
 // Names that hold each word typed, in any case. The shortest fit best.
@@ -70,12 +71,12 @@ function matches() {
     .sort((a, b) => (b === typed) - (a === typed) || a.length - b.length);
 }
 
-function showMatches(place = 0) {
+function showMatches(place = 0, open = true) {
   const names = matches();
   const shown = names.slice(0, MOST_MATCHES);
   const rest = names.length - shown.length;
   chosen = (place + shown.length) % shown.length || 0;
-  byId('matches').hidden = byId('find').value.trim() === '';
+  byId('matches').hidden = !open || byId('find').value.trim() === '';
   build(byId('find'),
     { 'aria-expanded': !byId('matches').hidden, 'aria-activedescendant': `match-${chosen}` }, []);
   patch(byId('matches'),
@@ -85,12 +86,16 @@ function showMatches(place = 0) {
       [html('span', { class: 'soft' }, rest > 0 ? `${number(rest)} more` : 'No such robot')] : []);
 }
 
-// Also scrolls the robot to the middle of what the header and its panel leave free, if need be.
-async function pickFound(name) {
+function pickFound(name) {
   byId('find').value = '';
   showMatches();
+  return pickInView(name, true);
+}
+
+// Also scrolls the robot to the middle of what the header and its panel leave free, if need be.
+async function pickInView(name, centres) {
   await pick(name);
-  const down = name === floor.picked ? floor.reveal(name) : null;
+  const down = name === floor.picked ? floor.reveal(name, centres) : null;
   if (down === null) return;
   const y = floor.canvas.getBoundingClientRect().top + down;
   const [top, bottom] = [byId('top').offsetHeight, innerHeight - byId('picked').offsetHeight];
@@ -109,6 +114,7 @@ byId('find').onkeydown = (event) => {
 };
 addEventListener('click', ({ target }) => {
   if (target.dataset?.robot) pickFound(target.dataset.robot);
+  else showMatches(chosen, target === byId('find'));
 });
 addEventListener('keydown', ({ key }) => { if (key === 'Escape') pickFound(null); });
 addEventListener('hashchange', pickFromAddress);

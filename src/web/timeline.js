@@ -10,7 +10,7 @@ class Timeline {
     this.events = new Map();
   }
 
-  show(events) {
+  show(events, silentS) {
     const now = performance.now() / 1000;
     for (const [key, event] of this.events) {
       if (event.at < now - 2 * TIMELINE_S) this.events.delete(key);
@@ -45,7 +45,7 @@ class Timeline {
       if (!firsts.has(label)) firsts.set(label, event.at);
     }
     [...firsts].forEach(([label, from], i, epochs) => {
-      const to = i + 1 < epochs.length ? epochs[i + 1][1] - 0.1 : now;
+      const to = i + 1 < epochs.length ? epochs[i + 1][1] - 0.1 : now - silentS;
       bar('epoch', lanes.epochs, from, to, `Epoch ${label}`);
       if (x(to - now) - x(from - now) < 7 * label.length) return;
       plot.append(svg('text', { x: x(from - now) + 4, y: lanes.epochs + 12 }, label));

@@ -332,6 +332,32 @@ class Pages(unittest.TestCase):
             self.expect_in_view(big_relay.robot_name(26))
             self.expect_sound('found-phone.png', url)
 
+    def test_a_robot_that_is_tapped_low_on_the_floor_is_not_covered(self) -> None:
+        self.become_phone()
+        with self.watching(40):
+            self.browser.find_element('id', 'find').send_keys('b>39')
+            name, x, y = self.js('''
+                const { x, y } = floor.pixels();
+                const i = y.indexOf(Math.max(...y));
+                scrollBy(0, floor.canvas.getBoundingClientRect().top + y[i] - innerHeight + 40);
+                const box = floor.canvas.getBoundingClientRect();
+                return [floor.robots.name[i], box.left + x[i], box.top + y[i]];''')
+            self.assertGreater(y, 600)
+            self.touch([(x, y)])
+            self.expect_in_view(name)
+            self.assertTrue(self.js('return byId("matches").hidden'))
+
+    def test_a_silent_robots_epoch_ends_where_it_was_last_heard(self) -> None:
+        with self.watching(4):
+            self.js('pick(floor.robots.name[0])')
+            self.wait_for('robot', 'Epoch')
+            heard, silent = self.js('''return [0, 5].map((silentS) => {
+                const event = { kind: 'attached', ago_s: 10, epoch: 1, relay: 'a', frame: 0 };
+                new Timeline('timeline').show([event], silentS);
+                return byId('timeline').querySelector('.epoch').width.baseVal.value;
+            })''')
+            self.assertAlmostEqual(silent / heard, 0.5, 2)
+
     def test_plots_have_a_gap_where_the_watcher_was_frozen(self) -> None:
         strokes = 'byId("metres").querySelector(".series").getAttribute("d").split("M")'
         with self.watching(40):
@@ -340,6 +366,8 @@ class Pages(unittest.TestCase):
             self.watcher.send_signal(signal.SIGSTOP)
             try:
                 self.wait_for('verdict', 'Not known')
+                self.js('pick(floor.robots.name[0])')
+                self.wait_for('robot', 'The watcher does not answer.')
             finally:
                 self.watcher.send_signal(signal.SIGCONT)
             self.until(f'{strokes}.length > {before} && {strokes}.at(-1).includes("L")')
