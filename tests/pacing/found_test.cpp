@@ -1,5 +1,7 @@
-// Fleets that the outside check drew, and on which it found a fault.
+// Fleets that the outside check or the search drew, and on which it found a fault.
+#include <algorithm>
 #include <fstream>
+#include <ranges>
 #include <sstream>
 
 #include "sim/simulated.h"
@@ -16,6 +18,11 @@ Simulated found(std::string_view name) {
 
 TEST(Found, APoolThatSeemsJustTooSlowIsStillProbed) {
   EXPECT_GT(found("stale-pace").report.metres, 10);
+}
+
+TEST(Found, ASmallerBatchDoesNotMakeRobotsCallsSeemTooFrequent) {
+  const Simulated run = found("swinging-batch");
+  EXPECT_GT(std::ranges::min(run.report.fresh_share_by_second | std::views::drop(1)), 0.5);
 }
 
 TEST(Found, AShortStepThatTurnsThroughZeroIsNotMisattributed) {

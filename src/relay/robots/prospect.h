@@ -18,6 +18,7 @@ struct Stride {
   double lead_s = 0;        // See ripest().
   double need = 0;          // The slots that it takes.
   double speed = 0;         // At which the robot then cruises.
+  double period_s = 0;      // Between its calls.
   double yield = INFINITY;  // The speed that it adds to the last stride's, for each slot more.
 };
 
