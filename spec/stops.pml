@@ -4,7 +4,8 @@
  * robot.pml covers how a schedule gets this far. tools/checks/spin checks both in the same way.
  *
  * Time is in ticks. Software may act at any moment, a schedule may have been made for any speed,
- * limit and instruction so far, and any tick may be skipped.
+ * limit and instruction so far, and any tick may be skipped. The base obeys deadlines; timeout.pml
+ * has one that does not.
  */
 #define TOP 3    /* max_speed */
 #define RATE 2   /* The most that a speed changes in a tick. */

@@ -29,16 +29,35 @@ enum class Refusal : std::uint8_t {
   kLogFailed,
   kShuttingDown,
   kSpeedLimit,  // The schedule was made under a higher one, or it is zero.
+  kHeld,        // As kLocalStop, for a hold in traffic,
+  kHalted,      // and for a fault of the base or of a source of stops.
 };
 
 inline constexpr auto kRefusalNames = std::to_array<std::string_view>({
-    "other_robot",         "other_boot",       "other_epoch",    "other_link",  "other_instruction",
-    "other_model_version", "unknown_frame",    "wrong_checksum", "too_old",     "not_newer",
-    "malformed",           "outside_envelope", "local_stop",     "superseded",  "missed_tick",
-    "other_speed",         "log_failed",       "shutting_down",  "speed_limit",
+    "other_robot",
+    "other_boot",
+    "other_epoch",
+    "other_link",
+    "other_instruction",
+    "other_model_version",
+    "unknown_frame",
+    "wrong_checksum",
+    "too_old",
+    "not_newer",
+    "malformed",
+    "outside_envelope",
+    "local_stop",
+    "superseded",
+    "missed_tick",
+    "other_speed",
+    "log_failed",
+    "shutting_down",
+    "speed_limit",
+    "held",
+    "halted",
 });
 inline constexpr std::size_t kRefusalCount = kRefusalNames.size();
-static_assert(kRefusalCount == static_cast<std::size_t>(Refusal::kSpeedLimit) + 1);
+static_assert(kRefusalCount == static_cast<std::size_t>(Refusal::kHalted) + 1);
 
 constexpr std::string_view name(Refusal refusal) {
   return kRefusalNames[static_cast<std::size_t>(refusal)];

@@ -11,13 +11,13 @@ class BaseContact {
  public:
   // Every tick's, in order.
   void on_report(const guard::Report& report) {
-    if (report.skipped > 0 || report.sent_late) {
+    if (report.froze()) {
       ++freezes_;
     } else if (commanded_) {
       freezes_ = 0;
     }
     commanded_ = report.command.has_value();
-    silent_ticks_ = commanded_ ? 0 : silent_ticks_ + 1;
+    silent_ticks_ = report.awaits_rest ? silent_ticks_ + 1 : 0;
   }
 
   [[nodiscard]] log::Hindrance::Reason hindrance() const {

@@ -67,7 +67,8 @@ void fill(log::Schedule& out, const guard::Schedule& schedule, const wire::Plan&
   out.set_epoch(static_cast<std::uint32_t>(schedule.epoch));
   out.set_step_us(plan.step_us());
   *out.mutable_steps() = steps_of(plan);
-  out.set_catch_up_us(schedule.catch_up.count());
+  out.set_slack_us(static_cast<std::uint32_t>(schedule.margins.slack.count()));
+  out.set_lapse_us(static_cast<std::uint32_t>(schedule.margins.lapse.count()));
   copy_named(plan, out);
   if (schedule.speed_limit.um_s != guard::kNoSpeedLimit) {
     out.set_speed_limit_um_s(schedule.speed_limit.um_s);
@@ -88,7 +89,14 @@ void fill(log::Brake& out, const guard::Report& report) {
   constexpr std::array kForCut{Brake::UNSTATED, Brake::LOCAL_STOP,  Brake::NEW_INSTRUCTION,
                                Brake::SHUTDOWN, Brake::SPEED_LIMIT, Brake::LATE_TICK};
   static_assert(kForCut.size() == static_cast<std::size_t>(guard::Cut::kLate) + 1);
-  out.set_reason(report.only_held ? Brake::HOLD : kForCut[static_cast<std::size_t>(report.cut)]);
+  const guard::Cut cut = report.cut == guard::Cut::kNone ? guard::Cut::kLate : report.cut;
+  const bool held = report.only_held && cut == guard::Cut::kLocalStop;
+  out.set_reason(held ? Brake::HOLD : kForCut[static_cast<std::size_t>(cut)]);
+  if (!report.froze() || !report.command) return;
+  Brake::Resumed& resumed = *out.mutable_resumed();
+  resumed.set_schedule(static_cast<std::uint64_t>(report.schedule));
+  resumed.set_linear_um_s(report.command->velocity.linear_um_s);
+  resumed.set_angular_urad_s(report.command->velocity.angular_urad_s);
 }
 
 }  // namespace leash::robot

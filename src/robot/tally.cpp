@@ -50,7 +50,7 @@ void Tally::on_hindrance(Reason own, Reason relays) {
 }
 
 void Tally::add(Instant tick_start, const guard::Report& report, bool wanting) {
-  missed_ticks += static_cast<std::uint64_t>(report.skipped);
+  missed_ticks += static_cast<std::uint64_t>(report.misses());
   ticks += 1 + static_cast<std::uint64_t>(report.skipped);
   if (!report.only_held) {
     held_since.reset();

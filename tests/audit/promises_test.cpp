@@ -191,7 +191,7 @@ TEST(Bounded, EachRateIsHeldToItsOwnLimit) {
   }
 }
 
-TEST(Bounded, AWholeStepSoonAfterALateCommandIsExcusedOnlyByAStallAtThatTime) {
+TEST(Bounded, NoStallExcusesAWholeStepSoonAfterALateCommand) {
   Doctor run;
   Motor& late = *run.first(Source::kBrake, 3s);
   const Duration due = late.at;
@@ -200,10 +200,8 @@ TEST(Bounded, AWholeStepSoonAfterALateCommandIsExcusedOnlyByAStallAtThatTime) {
   late.sent += 100us;
   late.at += 1100us;
   EXPECT_TRUE(breaks(run.audit(), kBounded, "1.1 ms sooner than its rates allow"));
-  run.host.hold_ups = {{due + 15ms, 3ms}};
+  run.host.hold_ups = {{due, 15ms}};
   EXPECT_TRUE(breaks(run.audit(), kBounded, "sooner than its rates allow"));
-  run.host.hold_ups = {{due + 450us, 650us}};
-  EXPECT_EQ(run.audit().broken_promises, 0);
 }
 
 TEST(Bounded, StepsThatAreEachALittleEarlyAddUp) {
@@ -213,25 +211,36 @@ TEST(Bounded, StepsThatAreEachALittleEarlyAddUp) {
   EXPECT_TRUE(breaks(run.audit(), kBounded, "1.2 ms sooner than its rates allow"));
 }
 
-// The first row is of a real host, whose processor was away from the tick's time to its end.
-TEST(Bounded, StallsOfOneTimerCountAsOneOnlyIfTheyAreBackToBackForOver12Ms) {
+TEST(Bounded, NoStallOrPauseOf12MsExcusesATick) {
   Doctor run;
   const auto row = run.first(Source::kStop, 4500ms);
   const Duration at = row->at;
   run.robot().motors.erase(row);
-  const auto broken_by = [&](const std::vector<Duration>& stalls, Duration apart) {
+  const auto broken_by = [&](const std::vector<Duration>& stalls) {
     run.host.hold_ups.clear();
     for (Duration due = at; const Duration late : stalls) {
       run.host.hold_ups.push_back({due, late});
-      due += late + apart;
+      due += late + records::HoldUp::kPeriod;
     }
     return run.audit().broken_promises;
   };
-  EXPECT_EQ(broken_by({6125us, 3039us, 7147us}, 500us), 0);
-  EXPECT_EQ(broken_by({6125us, 3039us, 7147us}, 1ms), 1);
-  EXPECT_EQ(broken_by({7ms, 7ms, 7ms}, -7ms), 1);
-  EXPECT_EQ(broken_by({7ms, 5ms}, 500us), 1);
-  EXPECT_EQ(broken_by(std::vector<Duration>(10, 1900us), 500us), 1);
+  EXPECT_EQ(broken_by({11'600us}), 0);
+  EXPECT_EQ(broken_by({11'500us}), 1);
+  EXPECT_EQ(broken_by({9ms, 3ms}), 0);
+  EXPECT_EQ(broken_by(std::vector<Duration>(5, 3ms)), 1);
+  run.host.faults.push_back({at, 1, "pause", Doctor::kRobot, false});
+  run.host.faults.push_back({at + 12ms, 1, "pause", Doctor::kRobot, true});
+  EXPECT_EQ(broken_by({}), 1);
+}
+
+TEST(Bounded, StallsAddUpOnlyWhileARampRunsLate) {
+  Doctor run;
+  const auto brake = run.first(Source::kBrake, 3s);
+  brake[5].discarded = true;
+  run.host.hold_ups = {{brake->at, 7ms}, {brake[5].at + 6ms, 7ms}};
+  EXPECT_EQ(run.audit().verdict.held_up_ticks, 0);
+  for (int i = 0; i < 5; ++i) brake[i].sent += 7ms;
+  EXPECT_EQ(run.audit().verdict.held_up_ticks, 1);
 }
 
 TEST(Bounded, ASkippedTickIsExcusedOnlyByAFreezeOrAHoldUpAtThatTime) {
@@ -286,50 +295,20 @@ TEST(Bounded, ACommandThatTheBaseDiscardedIsAMissedTick) {
   EXPECT_EQ(report.verdict.held_up_ticks, 1);
 }
 
-TEST(Bounded, AShortStallExcusesOnlyAFirstCommandThatItCarriedPastTheAgeLimit) {
-  struct Case {
-    const char* name;
-    std::int64_t excused = 0;
-    Duration spare = 2300us;  // From the tick's start to the age limit.
-    records::HoldUp stall{500us, 2500us};
-    int row = 0;  // Of the plan.
-    Duration delay = 3ms;
+TEST(Bounded, NoShortStallExcusesAFirstCommandThatItCarriedPastTheAgeLimit) {
+  Doctor run;
+  const auto starts = [](const Motor& a, const Motor& b) {
+    return b.source == Source::kPlan && a.frame != b.frame;
   };
-  for (const Case& one :
-       {Case{.name = "as it happens", .excused = 1},
-        Case{.name = "the stall was over", .stall = {-4ms, 3ms}},
-        Case{.name = "the stall came afterwards", .stall = {4ms, 3ms}},
-        Case{.name = "the timer was hardly late", .stall = {500us, 900us}},
-        Case{.name = "the robot left no time to send", .spare = 1ms},
-        Case{.name = "the frame was young enough", .spare = 5ms},
-        Case{.name = "the plan had started", .row = 1},
-        Case{.name = "a longer stall", .excused = 1, .stall = {1ms, 6ms}, .delay = 7ms},
-        Case{.name = "the robot was slower than the stall", .delay = 15ms}}) {
-    Doctor run;
-    // The cases count from the tick's start, so they need a command that left just then.
-    const auto origin = [](const Motor& of) { return of.sent - of.tick * kTickPeriod; };
-    const Instant on_time = std::ranges::min(run.robot().motors | std::views::transform(origin));
-    const auto starts = [&](const Motor& a, const Motor& b) {
-      return a.source == Source::kPlan && a.frame == b.frame && origin(a) < on_time + 100us &&
-             std::prev(&a)->frame != a.frame;
-    };
-    const auto lease =
-        std::adjacent_find(run.first(Source::kPlan, 5s), run.robot().motors.end(), starts);
-    ASSERT_NE(lease, run.robot().motors.end());
-    const auto row = lease + one.row;
-    const Duration start = row->at;
-    std::ranges::find(run.robot().frames, row->frame, &records::Frame::frame)->captured =
-        row->sent + one.spare - 500ms;
-    row->at += one.delay;
-    row->sent += one.delay;
-    row->discarded = true;
-    run.host.hold_ups = {{start + one.stall.at, one.stall.late}};
-    const Report report = run.audit();
-    EXPECT_EQ(report.verdict.missed_ticks, 1) << one.name;
-    EXPECT_EQ(report.verdict.held_up_ticks, one.excused) << one.name;
-    EXPECT_NE(static_cast<bool>(breaks(report, kBounded, "too late for the base")), one.excused)
-        << one.name;
-  }
+  const auto row =
+      std::adjacent_find(run.first(Source::kPlan, 5s), run.robot().motors.end(), starts) + 1;
+  run.host.hold_ups = {{row->at + 500us, 2500us}};
+  std::ranges::find(run.robot().frames, row->frame, &records::Frame::frame)->captured =
+      row->sent + 2300us - 500ms;
+  row->at += 3ms;
+  row->sent += 3ms;
+  row->discarded = true;
+  EXPECT_TRUE(breaks(run.audit(), kBounded, "too late for the base"));
 }
 
 TEST(Bounded, ARealFreezeCountsItsTicksButNotTheSilenceAfterIt) {
@@ -366,6 +345,24 @@ TEST(Logged, AShortStepMustBeOnTheTickAndOfTheLengthThatTheLogStates) {
   EXPECT_FALSE(explains(5000, 9, 22'500));
   EXPECT_FALSE(explains(4900, 8, 22'500));
   EXPECT_FALSE(explains(15'000, 8, 7'500));
+}
+
+TEST(Logged, ARampLeavesJustTheMarginsThatTheLogStates) {
+  log::Schedule schedule;
+  schedule.set_first_tick(7);
+  const Steps ahead{20, 100ms, [](std::size_t) { return Velocity{1'000'000, 0}; }};
+  const auto explains = [&](Tick tick, std::int32_t um_s) {
+    return ahead.explain({}, Slowing(schedule), tick, 400ms, {500'000, 0}, {um_s, 0});
+  };
+  schedule.set_slack_us(2000);
+  EXPECT_TRUE(explains(9, 527'000));
+  EXPECT_FALSE(explains(9, 526'900));
+  schedule.set_lapse_us(5000);
+  EXPECT_TRUE(explains(7, 507'000));
+  EXPECT_FALSE(explains(7, 506'900));
+  EXPECT_FALSE(explains(8, 507'000));
+  schedule.set_slack_us(10'000);
+  EXPECT_FALSE(explains(9, 515'000));
 }
 
 TEST(Logged, NoLog) {

@@ -51,12 +51,9 @@ void expect_every_promise_kept(const std::filesystem::path& logs,
       if (record.has_boot()) origin = Duration(record.boot().tick_origin_us());
       if (!record.has_missed()) continue;
       const Duration due = origin + record.tick() * kTickPeriod;
-      // A short stall can carry a plan's first command past its frame's age limit.
-      const Duration least = record.missed().ticks() > 0 ? 8ms : 1ms;
       EXPECT_TRUE(std::ranges::any_of(hold_ups,
                                       [&](const records::HoldUp& one) {
-                                        return one.late >= least &&
-                                               one.at <= due + 2 * kTickPeriod &&
+                                        return one.late >= 8ms && one.at <= due + 2 * kTickPeriod &&
                                                one.at + one.late >= due - kTickPeriod;
                                       }))
           << robot << " missed tick " << record.tick();

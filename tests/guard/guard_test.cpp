@@ -24,7 +24,7 @@ class GuardTest : public testing::Test {
   Schedule schedule(std::uint64_t frame, Tick ticks_ahead = 0, Duration age = 400ms) {
     const Tick first = next_tick() + ticks_ahead;
     Schedule made = make_schedule(limits_, kGrid, steps_.plan(frame), kGrid.start_of(first) - age,
-                                  first, speed_, {speed_limit_um_s_})
+                                  first, speed_, {speed_limit_um_s_}, margins_)
                         .value();
     made.id = ScheduleId{frame};
     return made;
@@ -87,6 +87,7 @@ class GuardTest : public testing::Test {
   Order order_{.epoch = Epoch{1}, .instruction = InstructionId{1}};
   Steps steps_{kFlatOut};
   Velocity speed_;
+  Margins margins_;
   std::int32_t speed_limit_um_s_ = kNoSpeedLimit;  // That schedules are made under.
 };
 
@@ -94,6 +95,7 @@ TEST_F(GuardTest, CommandsNothingUntilTheBaseIsAtRest) {
   give(schedule(1, 1));
   const Report first = tick(kMoving);
   EXPECT_FALSE(first.command);
+  EXPECT_TRUE(first.awaits_rest);
   EXPECT_FALSE(first.notable);
   const Report second = tick(kMoving);
   EXPECT_FALSE(second.command);
@@ -101,30 +103,17 @@ TEST_F(GuardTest, CommandsNothingUntilTheBaseIsAtRest) {
 
   const Report resumed = tick(kAtRest);
   EXPECT_EQ(resumed.command.value().source, Source::kStop);
-  EXPECT_TRUE(resumed.notable);
+  EXPECT_TRUE(resumed.notable && !resumed.awaits_rest);
   EXPECT_FALSE(tick(kAtRest).notable);
   give(schedule(2));
   EXPECT_EQ(command().velocity, kFirstStep);
 }
 
-TEST_F(GuardTest, ALastTickThatIsPutOffTooLongToEndByTheExpiryBeginsTheBrake) {
-  const Schedule running = get_going();
-  const Duration spare = running.expires - kGrid.start_of(running.brake_tick);
-  run_until(running.brake_tick - 2);
-  EXPECT_EQ(command({.put_off = spare + 1ms}).source, Source::kPlan);
-  EXPECT_EQ(peek({.put_off = spare}).cut, Cut::kNone);
-  EXPECT_EQ(peek({.put_off = spare + 1us}).cut, Cut::kLate);
-  expect_full_ramp_to_rest({.put_off = spare + 1us});
-}
-
-TEST_F(GuardTest, ALeaseOfOneTickDoesNotStartIfThatIsPutOffTooLong) {
+TEST_F(GuardTest, SaysHowLongEachStepNeeds) {
   tick(kAtRest);
-  steps_ = Steps(kFlatOut, 4);
-  give(schedule(1, 0, 379ms));
-  EXPECT_TRUE(peek({.put_off = 1ms}).started);
-  const Report late = peek({.put_off = 1001us});
-  EXPECT_EQ(late.refused, Refusal::kMissedTick);
-  EXPECT_EQ(late.command.value().source, Source::kStop);
+  steps_ = Steps({45'000, 0});
+  give(schedule(1));
+  for (const Duration needs : {20ms, 10ms, 0ms}) EXPECT_EQ(tick().step, needs);
 }
 
 TEST_F(GuardTest, ALateFirstTickReportsThoseThatItSkipped) {
@@ -184,20 +173,31 @@ TEST_F(GuardTest, ACommandLapsesAfterTwoTicksAndAPlansNeverPastItsLease) {
   EXPECT_EQ(command().valid_until, running.expires + 40ms);
 }
 
-TEST_F(GuardTest, TheNextLeaseJoinsWithNoBrakeTick) {
-  run_until(get_going().brake_tick);
+TEST_F(GuardTest, TheNextLeaseJoinsWithNoBrakeTickIfItAllowsForTheLapse) {
+  const Schedule running = get_going();
+  run_until(running.brake_tick);
+  margins_.lapse = 14ms;
   give(schedule(11));
   const Report joined = tick(kMoving, 2ms);
   EXPECT_TRUE(joined.started);
-  EXPECT_EQ(speed_, kFlatOut);
+  EXPECT_EQ(joined.command.value().source, Source::kPlan);
+  EXPECT_EQ(joined.command.value().accept_by, running.expires + 14ms);
 }
 
-TEST_F(GuardTest, ALeaseDoesNotJoinOneThatTheBaseHasGivenUp) {
+TEST_F(GuardTest, ALeaseDoesNotJoinOneThatTheBaseMayGiveUpForLonger) {
   run_until(get_going().brake_tick);
+  margins_.lapse = 14ms;
   give(schedule(11));
+  EXPECT_EQ(peek({.time_to_send = 14ms + 1us}).refused, Refusal::kMissedTick);
   const Report report = tick(kMoving, 2ms + 1us);
-  EXPECT_EQ(report.refused, Refusal::kOtherSpeed);
+  EXPECT_EQ(report.refused, Refusal::kMissedTick);
   EXPECT_EQ(report.command.value().source, Source::kBrake);
+}
+
+TEST_F(GuardTest, UnderALeaseAnotherStartsHoweverLateInItsTick) {
+  get_going();
+  give(schedule(11));
+  EXPECT_TRUE(tick(kMoving, 19ms).started);
 }
 
 TEST_F(GuardTest, ALeaseThatEndedAtRestCanBeJoinedLate) {
@@ -228,26 +228,29 @@ TEST_F(GuardTest, ChecksTheOrderAgainOnTheTick) {
 
 TEST_F(GuardTest, ChecksTheAgeAgainOnTheTick) {
   get_going();
-  give(schedule(11, 0, 497ms));
-  EXPECT_TRUE(tick(kMoving, 1ms).started);
-  give(schedule(12, 0, 497ms));
-  EXPECT_EQ(tick(kMoving, 1ms + 1us).refused, Refusal::kTooOld);
+  give(schedule(11, 0, 486ms));
+  EXPECT_TRUE(tick(kMoving, 2ms).started);
+  give(schedule(12, 0, 486ms));
+  EXPECT_EQ(tick(kMoving, 2ms + 1us).refused, Refusal::kTooOld);
 }
 
 TEST_F(GuardTest, APlansFirstCommandIsVoidOnceItsFrameIsTooOldToStart) {
   get_going();
-  const Schedule next = schedule(11, 0, 490ms);
+  const Schedule next = schedule(11, 0, 485ms);
   give(next);
-  EXPECT_EQ(tick(kMoving, 0ms, 10ms + 1us).command.value().accept_by, next.captured + 500ms);
+  EXPECT_EQ(tick(kMoving, 0ms, 15ms + 1us).command.value().accept_by, next.captured + 500ms);
   EXPECT_TRUE(tick().sent_late);
 }
 
-TEST_F(GuardTest, ACommandIsVoidOnceTheBaseHasBrakedByItselfForNearlyATick) {
+TEST_F(GuardTest, OnlyTheFullBrakeMayReachABaseThatHasLapsed) {
   const Schedule running = get_going();
   run_until(running.brake_tick);
-  EXPECT_EQ(peek().command.value().accept_by, running.expires + 19ms);
-  give(schedule(11));
-  EXPECT_EQ(command().accept_by, running.expires + 19ms);
+  EXPECT_EQ(peek().command.value().accept_by, running.expires + kTickPeriod);
+}
+
+TEST_F(GuardTest, ACommandForABaseAtRestIsVoidOnceItsTickIsOver) {
+  const Instant start = guard_.next_tick_at();
+  EXPECT_EQ(command(kAtRest).accept_by, start + kTickPeriod);
 }
 
 TEST_F(GuardTest, ACommandForAMovingBaseIsVoidOnceItsTickIsOver) {
@@ -446,6 +449,7 @@ TEST_F(GuardTest, AfterASkippedTickItWaitsForRestAndRampsFromZero) {
   while (guard_.next_tick_at() < lapses + 240ms) EXPECT_FALSE(tick(kAtRest).command);
   EXPECT_FALSE(Guard(guard_).tick(lapses + 250ms - 1us, kAtRest).command);
   EXPECT_FALSE(Guard(guard_).tick(lapses + 250ms, kMoving).command);
+  EXPECT_TRUE(Guard(guard_).tick(lapses + 250ms, kAtRest).command);
   EXPECT_EQ(tick(kAtRest, 10ms).command.value().source, Source::kStop);
   give(schedule(11));
   EXPECT_EQ(command().velocity, kFirstStep);
@@ -476,6 +480,79 @@ TEST_F(TimeoutBaseTest, WaitsOutTheTimeoutAndTheRampAfterAFreeze) {
   tick();
   EXPECT_FALSE(Guard(guard_).tick(sent + 300ms - 1us, kAtRest).command);
   EXPECT_TRUE(Guard(guard_).tick(sent + 300ms, kAtRest).command);
+}
+
+TEST_F(TimeoutBaseTest, IsBrakedAfterAFreezeUntilItLapses) {
+  get_going();
+  const Instant decided = guard_.next_tick_at();
+  tick(kMoving, 0ms, 5ms);
+  EXPECT_FALSE(Guard(guard_).tick(decided + 50ms, kMoving).command);
+  give(schedule(11, 1));
+  const Report thawed = tick(kStopPressed, 30ms - 1us);
+  EXPECT_EQ(thawed.cut, Cut::kLocalStop);
+  EXPECT_EQ(speed_, brake(limits_, kFlatOut));
+  give(schedule(12));
+  EXPECT_TRUE(tick().started);
+}
+
+TEST_F(TimeoutBaseTest, AFreezeEndsTheLeaseAndStartsNone) {
+  get_going();
+  tick(kMoving, 0ms, kTickPeriod + 1us);
+  give(schedule(11));
+  EXPECT_EQ(peek().cut, Cut::kLate);
+  EXPECT_EQ(peek().refused, Refusal::kMissedTick);
+  expect_full_ramp_to_rest();
+}
+
+TEST_F(TimeoutBaseTest, ABaseThatLostACommandIsNotBrakedFromItsSpeed) {
+  get_going();
+  guard_.sent(guard_.tick(guard_.next_tick_at(), kMoving).command.value().accept_by + 1us, true);
+  EXPECT_FALSE(tick(kMoving, 1us).command);
+}
+
+TEST_F(TimeoutBaseTest, NoFreezeDrawsAStopOut) {
+  const Schedule running = get_going();
+  run_until(running.brake_tick);
+  EXPECT_EQ(tick(kMoving, kTickPeriod).step, 2 * kTickPeriod);
+  EXPECT_EQ(speed_, running.at(running.brake_tick + 1));
+  tick(kMoving, kTickPeriod);
+  EXPECT_EQ(speed_, running.at(running.brake_tick + 3));
+}
+
+TEST_F(TimeoutBaseTest, ALateCommandDoesNotShowThatTheBaseStillHolds) {
+  get_going();
+  tick(kMoving, 0ms, 30ms);
+  EXPECT_FALSE(tick(kMoving, 10ms).command);
+}
+
+TEST_F(TimeoutBaseTest, ZeroFollowsALateCommandOnceTheBaseShouldHaveStopped) {
+  get_going();
+  const Instant stopped = guard_.next_tick_at() + 300ms;
+  tick(kMoving, 0ms, 290ms);
+  EXPECT_FALSE(Guard(guard_).tick(stopped - 1us, kMoving).command);
+  const Report zero = tick(kMoving, 280ms);
+  EXPECT_EQ(zero.command.value().source, Source::kStop);
+  EXPECT_EQ(zero.step, 0ms);
+
+  give(schedule(11));
+  EXPECT_EQ(tick(kAtRest).refused, Refusal::kMissedTick);
+  while (guard_.next_tick_at() < stopped + 290ms) EXPECT_TRUE(tick(kAtRest).awaits_rest);
+  EXPECT_FALSE(tick(kAtRest).awaits_rest);
+}
+
+TEST_F(TimeoutBaseTest, NothingFollowsALongFreezeOrALateZero) {
+  tick(kAtRest);
+  tick(kAtRest, 0ms, 1s);
+  EXPECT_FALSE(tick(kMoving, 1s).command);
+  run_until(next_tick() + 10);
+  get_going();
+  EXPECT_FALSE(tick(kMoving, 1s).command);
+}
+
+TEST_F(GuardTest, NothingFollowsALateCommandThatTheBaseDiscards) {
+  get_going();
+  tick(kMoving, 0ms, 1s);
+  EXPECT_FALSE(tick(kMoving, 1s).command);
 }
 
 class EasedTest : public GuardTest {
@@ -516,6 +593,14 @@ TEST_F(EasedTest, TheNextLeaseStartsFromTheTail) {
   begin_to_ease();
   give(schedule(11));
   EXPECT_EQ(command().velocity, kFlatOut);
+}
+
+TEST_F(EasedTest, ATickThatMayNotReachTheBaseBeforeItLapsesCutsTheTail) {
+  const Schedule running = get_going();
+  run_until(running.brake_tick + 1);
+  EXPECT_EQ(peek().command.value().accept_by, guard_.next_tick_at() + 19ms);
+  EXPECT_EQ(peek({.time_to_send = 19ms}).cut, Cut::kNone);
+  expect_full_brake(Cut::kLate, {.time_to_send = 19ms + 1us});
 }
 
 TEST_F(EasedTest, ALocalStopCutsTheTail) {

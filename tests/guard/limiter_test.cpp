@@ -46,10 +46,15 @@ TEST(Limiter, AReversalBrakesToZeroAndAcceleratesBeyondIt) {
   EXPECT_EQ(step_toward({}, {0, 0}, reverse).linear_um_s, -30'000);
 }
 
-TEST(Limiter, AShortStepScalesEveryRate) {
-  const Limits limits = stepping_in({}, 15ms);
+TEST(Limiter, SlackSlowsOnlyARise) {
+  const Limits limits = with_slack({}, 5ms);
   EXPECT_EQ(step_toward(limits, {}, kFlatOut), (Velocity{22'500, 45'000}));
-  EXPECT_EQ(brake(limits, kFlatOut), (Velocity{940'000, 1'410'000}));
+  EXPECT_EQ(brake(limits, kFlatOut), (Velocity{920'000, 1'380'000}));
+}
+
+TEST(Limiter, ABaseThatBrakesByItselfStopsAtZero) {
+  EXPECT_EQ(braked({}, {-1'000'000, 1'500'000}, 5ms), (Velocity{-980'000, 1'470'000}));
+  EXPECT_EQ(braked({}, {10'000, -10'000}, 5ms), Velocity{});
 }
 
 TEST(Limiter, TimeBetweenTwoCommandsIsThatOfTheSlowerAxis) {

@@ -35,24 +35,40 @@ TEST(Schedule, RampsUpThenBrakesToRest) {
   EXPECT_EQ(schedule.at(10'000), Velocity{});
 }
 
-TEST(Schedule, OnlyItsSecondStepIsShortenedToCatchUp) {
+TEST(Schedule, SlackSlowsEachRiseAndNoBrake) {
   const Schedule schedule =
-      make_schedule({}, kGrid, kAhead.plan(1), kGrid.origin, 20, {}, {}, 5ms).value();
-  EXPECT_EQ(schedule.catch_up, 5ms);
-  EXPECT_EQ(schedule.at(20), (Velocity{30'000, 60'000}));
-  EXPECT_EQ(schedule.at(21), (Velocity{52'500, 105'000}));
-  EXPECT_EQ(schedule.at(22), (Velocity{82'500, 165'000}));
+      make_schedule({}, kGrid, kAhead.plan(1), kGrid.origin, 20, {}, {}, {.slack = 5ms}).value();
+  EXPECT_EQ(schedule.margins.slack, 5ms);
+  EXPECT_EQ(schedule.at(20), (Velocity{22'500, 45'000}));
+  EXPECT_EQ(schedule.at(24), (Velocity{112'500, 225'000}));
+  EXPECT_EQ(schedule.at(25), (Velocity{32'500, 105'000}));
 }
 
-TEST(Schedule, NoBrakeIsShortenedToCatchUp) {
-  const auto from_flat_out = [](Tick first, std::int32_t limit, Duration catch_up) {
-    return make_schedule({}, kGrid, kAhead.plan(1), kGrid.origin, first, kFlatOut, {limit},
-                         catch_up);
+TEST(Schedule, ItsFirstCommandSuitsABaseThatHasLapsedAndOneThatHasNot) {
+  const auto from_flat_out = [](const Steps& steps) {
+    return make_schedule({}, kGrid, steps.plan(1), kGrid.origin, 20, kFlatOut, {}, {.lapse = 10ms})
+        .value();
   };
-  EXPECT_EQ(from_flat_out(24, kNoSpeedLimit, 5ms).value().at(25).linear_um_s, 920'000);
-  EXPECT_EQ(from_flat_out(20, 860'000, 5ms).value().at(21).linear_um_s, 860'000);
-  EXPECT_FALSE(from_flat_out(20, 859'999, 5ms));
-  EXPECT_TRUE(from_flat_out(20, 100'000, 0ms));
+  EXPECT_EQ(from_flat_out(kAhead).at(20), (Velocity{990'000, 1'500'000}));
+  EXPECT_EQ(from_flat_out(kAhead).at(21), kFlatOut);
+  EXPECT_EQ(from_flat_out(Steps({})).at(20), (Velocity{920'000, 1'380'000}));
+}
+
+TEST(Schedule, ABaseCanLapseOnlyWhereALeaseEndsWithLittleToSpare) {
+  const Schedule tight = from_tick(20, {}, kGrid.origin + 3ms).value();
+  EXPECT_EQ(lapse_before({}, kGrid, tight, 25), 11ms);
+  EXPECT_EQ(lapse_before({}, kGrid, tight, 26), 0ms);
+  EXPECT_EQ(lapse_before({.base_timeout = 40ms}, kGrid, tight, 25), 0ms);
+  EXPECT_EQ(lapse_before({.base_timeout = 40ms, .deadlines_too = true}, kGrid, tight, 25), 11ms);
+  EXPECT_EQ(lapse_before({}, kGrid, from_tick(20, {}, kGrid.origin + 15ms).value(), 25), 0ms);
+}
+
+TEST(Schedule, ALeaseThatWillBeEasedEndsWellBeforeTheBaseLapses) {
+  constexpr Limits kEased{.stop_within_um = 1};
+  EXPECT_EQ(from_tick(20, kEased, kGrid.origin + kSpareTime).value().brake_tick, 25);
+  EXPECT_EQ(from_tick(20, kEased, kGrid.origin + kSpareTime - 1us).value().brake_tick, 24);
+  EXPECT_EQ(lease_length(kEased), 486ms);
+  EXPECT_EQ(lease_length({.base_timeout = 40ms, .stop_within_um = 1}), 460ms);
 }
 
 TEST(Schedule, DrivesNoTickThatWouldEndAfterTheExpiry) {
@@ -65,8 +81,8 @@ TEST(Schedule, DrivesNoTickThatWouldEndAfterTheExpiry) {
 
 TEST(Schedule, ALongerExpiryDoesNotLetAPlanStartLater) {
   const Limits limits{.expire_after = 1500ms};
-  EXPECT_EQ(from_tick(25, limits, kGrid.origin + kSendTime).value().brake_tick, 75);
-  EXPECT_FALSE(from_tick(25, limits, kGrid.origin + kSendTime - 1us));
+  EXPECT_EQ(from_tick(25, limits, kGrid.origin + kSpareTime).value().brake_tick, 75);
+  EXPECT_FALSE(from_tick(25, limits, kGrid.origin + kSpareTime - 1us));
 }
 
 TEST(Schedule, CannotStartBeforeItsFrame) {
@@ -176,9 +192,9 @@ TEST(SpeedLimit, ACornerComesAtTheSamePlaceOnThePath) {
   steps.angular[3] = 1'000'000;  // From 0.3 m to 0.4 m.
   const auto corner = [&](Instant since) {
     const Schedule schedule = limited(steps, {250'000, since});
-    EXPECT_EQ(schedule.brake_tick, 100);
+    EXPECT_EQ(schedule.brake_tick, 99);
     std::vector<Tick> ticks;
-    for (Tick tick = 10; tick < 100; ++tick) {
+    for (Tick tick = 10; tick < 99; ++tick) {
       if (schedule.at(tick) == Velocity{250'000, 250'000}) ticks.push_back(tick);
     }
     return std::pair(ticks.at(0), ticks.back() + 1);

@@ -24,11 +24,12 @@ class SteppedClock final : public io::Clock {
   [[nodiscard]] WallTime wall() const override { return {}; }
   void sleep_until(Instant time) const override {
     while (time > end.load()) std::this_thread::sleep_for(1ms);
-    now_ = std::max(now_.load(), time);
+    now_ = std::max(now_.load(), time) + (oversleeps-- > 0 ? kTickPeriod : 0ms);
   }
 
   std::atomic<Instant> end = Instant();
   mutable std::atomic<Duration> first_wait = 0us;  // Of the new thread, for a core.
+  mutable std::atomic<Tick> oversleeps = 0;        // By a tick, so many more times.
 
  private:
   std::thread::id maker_ = std::this_thread::get_id();
@@ -41,12 +42,16 @@ struct CountingBase final : MotorBase {
     if (chatters) button = !button;
     return {.base_at_rest = true, .local_stop = button};
   }
-  void send(const guard::Command& command) override { gaps += command.tick != commands++ ? 1 : 0; }
+  void send(const guard::Command& command) override {
+    last_tick = command.tick;
+    gaps += command.tick != commands++ ? 1 : 0;
+  }
 
   std::function<void()> first_sense;
   std::atomic<bool> button = false;
   std::atomic<bool> chatters = false;
   std::atomic<Tick> commands = 0;
+  std::atomic<Tick> last_tick = 0;
   std::atomic<int> gaps = 0;
 };
 
@@ -99,6 +104,28 @@ TEST_F(TickThreadTest, GoesOnWhileNobodyTakesItsReportsAndKeepsThoseThatMatter) 
   while (ticks->take_report(last)) EXPECT_EQ(last.skipped, 0);
   EXPECT_TRUE(last.local_stop);
   EXPECT_EQ(last.tick, kMinute + 1);
+}
+
+TEST_F(TickThreadTest, AnyNumberOfFreezesEndsNoTicksWhileNobodyTakesReports) {
+  constexpr Tick kFreezes = 1000;
+  clock.oversleeps = kFreezes;
+  start();
+  clock.end = ticks->grid().start_of(3 * kFreezes);
+  ASSERT_TRUE(eventually([&] { return base.last_tick == 3 * kFreezes; }));
+
+  Tick misses = 0;
+  int unlisting = 0;
+  const auto take_all = [&] {
+    for (guard::Report report; ticks->take_report(report);) {
+      misses += report.misses();
+      unlisting += report.more_unlisted ? 1 : 0;
+    }
+    return misses == kFreezes;
+  };
+  take_all();
+  clock.end = clock.end.load() + kTickPeriod;
+  EXPECT_TRUE(eventually(take_all)) << misses;
+  EXPECT_EQ(unlisting, 1);
 }
 
 TEST_F(TickThreadTest, AChatteringButtonCostsNoTickWhileNobodyTakesReports) {

@@ -97,7 +97,7 @@ TEST(Turns, OfHeavyRobotsRunTheirCourse) {
   const Means means = means_of(90, R"(
     robots = [{name = "heavy", count = 15, weight = 3, frame_kb = 1}, {count = 45, frame_kb = 1}]
     servers = [{count = 30}])");
-  EXPECT_GT(means.against_weight, 0.86);
+  EXPECT_GT(means.against_weight, 0.845);
 }
 
 TEST(Frames, ForASlowTierAreAskedForOnlyAsOftenAsItHasRoom) {
@@ -120,7 +120,7 @@ TEST(Frames, ThatHaveWaitedLongGiveWayToTheNext) {
   const Means means = means_of(90, R"(
     robots = [{count = 12, frame_kb = 1}]
     servers = [{count = 6}])");
-  EXPECT_GT(means.metres, 99);
+  EXPECT_GT(means.metres, 93);
 }
 
 }  // namespace

@@ -62,7 +62,7 @@ TEST_F(RobotTimingTest, ALongLeaseMustStillStartFresh) {
   beat(0s);
   const Window window = frame(1s, 1493ms);
   EXPECT_NEAR(window.ends_s, 2.493, 1e-9);
-  EXPECT_NEAR(window.last_start_s, 1.493, 1e-9);
+  EXPECT_NEAR(window.last_start_s, 1.473, 1e-9);
 }
 
 TEST_F(RobotTimingTest, OneLateFrameHardlyLengthensTheUplink) {
@@ -89,10 +89,10 @@ TEST_F(RobotTimingTest, ExpectsTheNextFrameOnTheCamerasBeat) {
   EXPECT_NEAR(timing_.next_capture_s(1.35), 1.4, 1e-9);
 }
 
-TEST_F(RobotTimingTest, ATickHidesPartOfASync) {
+TEST_F(RobotTimingTest, APlanIsDeliveredOnceItIsSynced) {
   profile_.set_sync_us(30'000);
   beat(0s);
-  EXPECT_NEAR(timing_.delivery_s(), 0.003 + 0.030 - 0.7 * 0.0077, 1e-9);
+  EXPECT_NEAR(timing_.delivery_s(), 0.003 + 0.030, 1e-9);
 }
 
 TEST_F(RobotTimingTest, RampsAreSharesOfTheSpeedLimitInForce) {

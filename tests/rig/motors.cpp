@@ -43,13 +43,16 @@ void Motors::take(Instant now, const guard::Command& command, bool local_stop,
   judge_change(now, command, local_stop, speed_limit_um_s);
   held_ = command.velocity;
   sent_at_ = now;
-  stalled_ = now == thaws_at_;
   lapses_at_ = has_deadlines ? command.valid_until : now + limits_.base_timeout;
   if (command.source == Source::kPlan) judge_plan(now, command);
   if (command.source != Source::kPlan) {
     require(held_ == Velocity{} || speed(lease_end_ + 300ms) == Velocity{}, "P3 in time", command);
   }
   commands_.push_back(command);
+}
+
+void Motors::note_unsent(const guard::Command& command) {
+  lease_expires_ = captures_.at(command.frame) + limits_.expire_after - limits_.base_timeout;
 }
 
 void Motors::coast(Instant now, Velocity velocity) {
@@ -88,34 +91,65 @@ void Motors::judge_plan(Instant now, const guard::Command& command) {
   last_planned_ = command.velocity;
   stop_ticks_ = stop_um_s_ = 0;
   eased_ = false;
+  lease_expires_ = expiry - limits_.base_timeout;
   lease_end_ = std::min(expiry, std::max(now, grid_.start_of(command.tick + 1)));
 }
 
 void Motors::judge_change(Instant now, const guard::Command& command, bool local_stop,
                           std::int32_t speed_limit_um_s) {
-  const bool follows = !commands_.empty() && commands_.back().tick + 1 == command.tick;
-  const Velocity from = follows && now < lapses_at_ + kTickPeriod ? held_ : speed(now);
+  const Tick ticks = commands_.empty() ? 0 : command.tick - commands_.back().tick;
+  // A base that only knows a timeout can sit out a freeze. The lease then lasts until this command.
+  const bool sat_out = ticks > 1 && now < lapses_at_ + kTickPeriod && limits_.base_timeout > 0s;
+  if (sat_out && lease_expires_ > lease_end_) {
+    lease_end_ = std::min(lease_expires_, grid_.start_of(command.tick));
+  }
+  const Velocity wheels = speed(now);
+  const Velocity from = ticks == 1 || sat_out ? held_ : wheels;
   const Velocity to = command.velocity;
-  // Virtual time has no jitter, so only rounding is allowed for.
-  const Duration time =
-      follows && now - sent_at_ < kTickPeriod && !stalled_ ? now - sent_at_ + 2us : kTickPeriod;
-  require(within(limits_.linear, from.linear_um_s, to.linear_um_s, time) &&
-              within(limits_.angular, from.angular_urad_s, to.angular_urad_s, time),
+  const Duration most = sat_out ? ticks * kTickPeriod : kTickPeriod;
+  require(within(limits_.linear, from.linear_um_s, to.linear_um_s, most) &&
+              within(limits_.angular, from.angular_urad_s, to.angular_urad_s, most),
           "P4", command);
-  const Velocity fully = braked(from, limits_, kTickPeriod);
+  const double needs_s =
+      std::max(seconds_needed(limits_.linear, from.linear_um_s, to.linear_um_s),
+               seconds_needed(limits_.angular, from.angular_urad_s, to.angular_urad_s));
+  // Virtual time has no jitter, so only the loop's own 0.9 ms and rounding are allowed for.
+  lead_us_ =
+      std::max(lead_us_, 0.0) + needs_s * 1e6 - static_cast<double>((now - sent_at_).count());
+  require(lead_us_ < 950, "P4 in real time", command);
+  for (const auto& [axis, limits] : {std::pair(&Velocity::linear_um_s, limits_.linear),
+                                     std::pair(&Velocity::angular_urad_s, limits_.angular)}) {
+    require(std::abs(to.*axis) <= std::abs(wheels.*axis) ||
+                (command.source == Source::kPlan &&
+                 within(limits, wheels.*axis, to.*axis, kTickPeriod + 2us)),
+            "P4 at the wheels", command);
+  }
+
+  // After a freeze, the brake may be from a rising command that was never sent.
+  const Velocity fully = braked(from, limits_, sat_out ? kTickPeriod / 2 : kTickPeriod);
+  const bool brakes = sat_out ? std::abs(to.linear_um_s) <= std::abs(fully.linear_um_s) &&
+                                    std::abs(to.angular_urad_s) <= std::abs(fully.angular_urad_s)
+                              : to == fully;
   require(std::abs(to.linear_um_s) <= std::max(speed_limit_um_s, std::abs(fully.linear_um_s)),
           "P4 speed limit", command);
-  require(speed_limit_um_s > 0 || to == fully, "P4 zero speed limit", command);
-  if (command.source != Source::kPlan) {
-    judge_stop(command, from, local_stop || speed_limit_um_s != guard::kNoSpeedLimit);
+  require(speed_limit_um_s > 0 || brakes, "P4 zero speed limit", command);
+  if (command.source == Source::kPlan) return;
+  lease_expires_ = Instant::min();
+  const bool may_ease = limits_.stop_within_um > 0 && !sat_out && !local_stop &&
+                        speed_limit_um_s == guard::kNoSpeedLimit;
+  require(may_ease || brakes, "P3 full rate", command);
+  if (sat_out) {
+    last_planned_ = to;
+    stop_ticks_ = 0;
+    eased_ = false;
+  } else {
+    judge_stop(command, from);
   }
 }
 
-void Motors::judge_stop(const guard::Command& command, Velocity from, bool urgent) {
+void Motors::judge_stop(const guard::Command& command, Velocity from) {
   const Velocity to = command.velocity;
   const Velocity fully = braked(from, limits_, kTickPeriod);
-  if (urgent || limits_.stop_within_um == 0) require(to == fully, "P3 full rate", command);
-
   const Tick k = stop_ticks_ = std::min<Tick>(stop_ticks_ + 1, 14);
   for (const auto axis : {&Velocity::linear_um_s, &Velocity::angular_urad_s}) {
     const std::int64_t speed = std::abs(to.*axis);

@@ -13,8 +13,8 @@ class Motors {
  public:
   Motors(const guard::Limits& limits, guard::TickGrid grid) : limits_(limits), grid_(grid) {}
 
-  // A command that comes just then was held up, so the next may follow it sooner than it needs.
-  void note_freeze(Instant until) { thaws_at_ = until; }
+  // A plan's command was void before it could be sent. Its lease began all the same.
+  void note_unsent(const guard::Command& command);
   void note_capture(FrameNumber frame, Instant captured) { captures_.emplace(frame, captured); }
   // With the local stop and the speed limit as the tick found them.
   void take(Instant now, const guard::Command& command, bool local_stop = false,
@@ -35,7 +35,7 @@ class Motors {
   void judge_plan(Instant now, const guard::Command& command);
   void judge_change(Instant now, const guard::Command& command, bool local_stop,
                     std::int32_t speed_limit_um_s);
-  void judge_stop(const guard::Command& command, Velocity from, bool urgent);
+  void judge_stop(const guard::Command& command, Velocity from);
   void require(bool kept, const char* promise, const guard::Command& command);
 
   guard::Limits limits_;
@@ -45,11 +45,11 @@ class Motors {
   int discarded_ = 0;
   Velocity held_;
   Instant sent_at_;
-  bool stalled_ = false;
-  Instant thaws_at_ = kNever;
+  double lead_us_ = 0;  // By how much the last command was ahead of the rates.
   Instant lapses_at_;
   FrameNumber newest_{};
   Instant lease_end_;
+  Instant lease_expires_ = Instant::min();  // Until a command brakes.
   Velocity last_planned_;
   Tick stop_ticks_ = 0;
   std::int64_t stop_um_s_ = 0;  // The sum of the commands since the lease.

@@ -135,6 +135,10 @@ void TestRobot::tick() {
 void TestRobot::finish_tick(Instant now) {
   unsent_ = false;
   loop_.send(board_);
+  const std::optional<guard::Command>& command = loop_.report().command;
+  if (command && command->source == guard::Source::kPlan && !sent_at.contains(command->tick)) {
+    motors.note_unsent(*command);
+  }
   pilot().on_report(now, loop_.report());
 }
 

@@ -40,10 +40,7 @@ class TestRobot final : public wire::Node, private robot::PilotPorts, private ho
   FrameNumber capture(Instant captured);
   [[nodiscard]] FrameNumber frames_captured() const { return FrameNumber{frames_}; }
 
-  void freeze_for(Duration time) {
-    frozen_until_ = board_.now() + time;
-    motors.note_freeze(frozen_until_);
-  }
+  void freeze_for(Duration time) { frozen_until_ = board_.now() + time; }
   [[nodiscard]] bool frozen() const { return board_.now() < frozen_until_; }
   // Between the next tick's reading of the clock and its write to the motors.
   void freeze_before_sending(Duration time) { send_delay_ = time; }

@@ -4,6 +4,7 @@
 #include <gtest/gtest.h>
 
 #include <algorithm>
+#include <numeric>
 #include <vector>
 
 #include "guard/fixtures.h"
@@ -39,6 +40,10 @@ class PilotTest : public testing::Test, protected Piloted {
     const Instant from = board.now();
     EXPECT_TRUE(board.run_until([&] { return speed() == Velocity{}; }));
     return board.now() - from;
+  }
+
+  [[nodiscard]] std::uint64_t refusals() const {
+    return std::reduce(pilot.refusals().begin(), pilot.refusals().end());
   }
 
   [[nodiscard]] std::vector<log::Record> logged(log::Record::BodyCase kind) const {
@@ -138,12 +143,14 @@ TEST_F(PilotTest, APlanThatComesWhileTheBaseBrakesByItselfWaitsForRest) {
   EXPECT_GT(speed().linear_um_s, 0);
 }
 
-TEST_F(PilotTest, TheBaseDiscardsACommandFromBeforeAFreeze) {
+TEST_F(PilotTest, NoCommandFromBeforeAFreezeIsSent) {
   reach_top_speed();
   robot.freeze_before_sending(200ms);
   board.run_for(1s);
-  EXPECT_EQ(robot.motors.discarded(), 1);
-  EXPECT_TRUE(logged(log::Record::kMissed).at(0).missed().sent_late());
+  const log::Record missed = logged(log::Record::kMissed).at(0);
+  EXPECT_TRUE(missed.missed().sent_late());
+  EXPECT_FALSE(robot.sent_at.contains(missed.tick() - 1));
+  EXPECT_EQ(pilot.tally().missed_ticks, missed.missed().ticks() + 1);
 }
 
 TEST_F(PilotTest, ABaseThatNeverReportsRestHaltsTheRobotAndIsLogged) {
@@ -348,14 +355,45 @@ class LongLeaseTest : public PilotTest {
 };
 
 TEST_F(LongLeaseTest, APlanMustStillStartWithin500Ms) {
-  offer(plan(479ms));
+  offer(plan(467ms));
   board.run_for(100ms);
   EXPECT_EQ(robot.refused(Refusal::kTooOld), 1);
-  offer(plan(478ms));
+  offer(plan(466ms));
   board.run_for(2s);
   EXPECT_THAT(robot.motors.frames(), ElementsAre(2));
   EXPECT_EQ(driven(), 50);
   EXPECT_EQ(logged(log::Record::kBoot).at(0).boot().expire_after_us(), 1'500'000);
+}
+
+TEST_F(PilotTest, APlanEitherDrivesOrIsCountedAsRefusedWheneverAStopStrikes) {
+  robot.sync_time = [] { return 25ms; };
+  std::uint64_t offered = 0;
+  for (Duration after = 0ms; after < 80ms; after += 2ms) {
+    for (Duration into = 0ms; into < kTickPeriod; into += 5ms, ++offered) {
+      board.run_for(1s + into);
+      offer(plan(300ms));
+      board.run_for(after);
+      robot.local_stop = true;
+      board.run_for(kTickPeriod);
+      robot.local_stop = false;
+    }
+  }
+  board.run_for(1s);
+  EXPECT_GT(refusals(), 20);
+  EXPECT_EQ(refusals() + robot.motors.frames().size(), offered);
+}
+
+TEST_F(PilotTest, RefusalsNameAHoldOrAHaltAndNotAButtonThatNobodyPressed) {
+  reach_top_speed();
+  robot.local_stop = robot.only_held = true;
+  drive_for(300ms);
+  robot.only_held = false;
+  pilot.set_stop_reason(log::Hindrance::BASE_OVERRAN);
+  board.run_for(100ms);
+  drive_for(200ms);
+  EXPECT_EQ(robot.refused(Refusal::kHeld), 3);
+  EXPECT_EQ(robot.refused(Refusal::kHalted), 2);
+  EXPECT_EQ(robot.refused(Refusal::kLocalStop), 0);
 }
 
 }  // namespace

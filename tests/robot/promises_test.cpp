@@ -18,7 +18,7 @@ using rig::Piloted;
 
 // What happens, a seed for its details, and how long until the next thing. All shrink toward calm.
 using Event = std::tuple<int, std::uint32_t, int>;
-constexpr int kKinds = 27;
+constexpr int kKinds = 31;
 
 class History : public Piloted {
  public:
@@ -94,8 +94,7 @@ class History : public Piloted {
         robot.orders_blocked = random_.chance(0.2);
         return;
       case 21:
-        // A base that only knows a timeout cannot tell that a command is late.
-        if (limits_.base_timeout == 0s) robot.freeze_before_sending(up_to(60ms));
+        robot.freeze_before_sending(up_to(60ms));
         return offer(plan(up_to(100ms) + 400ms));
       case 22:
       case 23:
@@ -106,9 +105,45 @@ class History : public Piloted {
         return;
       case 26:
         return pilot.chain_instruction(board.now(), "go on");
+      case 27:
+        return stall_a_first_command();
+      case 28:
+        return stall_a_join();
+      case 29:
+        return freeze_in_a_stop();
+      case 30:
+        drive_for(up_to(600ms));
+        return board.run_for(limits_.expire_after + guard::kStopWithin);
       default:
         return offer(any_plan());
     }
+  }
+
+  void run_to_next_tick() {
+    board.run_for(robot.grid.start_of(robot.grid.tick_at(board.now()) + 1) - board.now());
+  }
+
+  void stall_a_first_command() {
+    run_to_next_tick();
+    offer(plan(limits_.accept_within - kTickPeriod - up_to(kTickPeriod)));
+    robot.freeze_before_sending(up_to(kTickPeriod));
+    board.run_for(2 * kTickPeriod);
+  }
+
+  void stall_a_join() {
+    const Instant captured = board.now() - 300ms;
+    offer(plan(300ms));
+    board.run_for(pilot.lease_end(captured) - 10ms - board.now());
+    offer(plan(300ms));
+    robot.freeze_before_sending(up_to(kTickPeriod));
+  }
+
+  void freeze_in_a_stop() {
+    drive_for(1s);
+    robot.local_stop = true;
+    board.run_for(up_to(100ms));
+    freeze(up_to(200ms));
+    robot.local_stop = false;
   }
 
   // No plan that was made before may drive once the Guard has heard of this.
@@ -204,6 +239,10 @@ constexpr auto kSettings = std::to_array<guard::Limits>({
     {.stop_within_um = 150'000},
     {.expire_after = 1500ms, .stop_within_um = 60'000},
     {.base_timeout = 40ms, .stop_within_um = 1'000'000},
+    {.expire_after = 1500ms,
+     .linear = {1'000'000, 1'500'000, 8'000'000},
+     .angular = {1'500'000, 3'000'000, 12'000'000},
+     .base_timeout = 175ms},
 });
 
 RC_GTEST_PROP(Promises, HoldThroughAnyHistoryAndTheRobotDrivesAfterIt, ()) {

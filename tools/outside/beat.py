@@ -4,7 +4,7 @@ from dataclasses import dataclass
 from itertools import pairwise
 
 from faults import DEATHS, ENDINGS
-from robot import PROMPT_US, Robot, on_run_clock
+from robot import Robot, on_run_clock
 from scenario import SECOND_US, TICK_US, micros
 from tables import Motor
 
@@ -12,9 +12,7 @@ START_US = 10 * SECOND_US
 BOOT_US = 100_000  # From waking to a first tick.
 DRAIN_US = SECOND_US  # A drained robot has only to brake and to close its log.
 SILENT_TICKS = 16  # After a freeze the robot waits for its base to come to rest.
-SEND_US = 2000  # The least that a plan's first tick leaves for its command to reach the base.
 BRIEF_US = 12_000  # No stall of this length costs a tick.
-UNSEEN_US = 1000  # The bare timer sleeps through this much of a stall.
 BRIEF_STALL = "P4: a stall of 12 ms or less cost a tick"
 
 
@@ -64,40 +62,15 @@ def _only_brief(robot: Robot, start: int, end: int) -> bool:
         start - BRIEF_US, end + BRIEF_US) <= BRIEF_US
 
 
-def _spare_us(robot: Robot, near: Motor, tick: int) -> int:
-    """From the tick's start to the age limit of the plan that it failed to start. Otherwise -1."""
-    logged, before = (robot.records.log.get((near.boot, each), []) for each in (tick, tick - 1))
-    if len(logged) != 1 or logged[0].confirmed or logged[0].source != "plan":
-        return -1
-    credit = logged[0].credit
-    if not credit or any(entry.credit and entry.credit.frame == credit.frame for entry in before):
-        return -1
-    limit: int = robot.records.captures.get((near.boot, credit.frame), 0) + robot.limits.accept_us
-    return limit - robot.tick_start(near._replace(tick=tick))
-
-
-def stalled_at_age_limit(robot: Robot, near: Motor, tick: int) -> bool:
-    """The tick was to start a plan just inside its age limit, and a stall used up that time."""
-    spare_us = _spare_us(robot, near, tick)
-    if not SEND_US - PROMPT_US <= spare_us < TICK_US:
-        return False
-    start = on_run_clock(robot.tick_start(near._replace(tick=tick)), near)
-    stalled_us = robot.faults.stalled_us(start, start + spare_us)
-    return stalled_us > 0 and spare_us <= SEND_US + UNSEEN_US + stalled_us
-
-
 def _check_gap(robot: Robot, last: Motor, ticks: int, missed: Missed) -> None:
     """The first tick of a gap needs an excuse, and so does one in each 17 after it."""
     missed.at_most += ticks
     missed.at_least += max(0, ticks - SILENT_TICKS)
     start = on_run_clock(robot.tick_start(last), last)
-    # The base took that command or discarded it. Either way the robot falls silent.
-    stalled = any(stalled_at_age_limit(robot, last, last.tick + tick) for tick in (0, 1))
     if excused(robot, start + TICK_US, start + 2 * TICK_US) and _only_brief(
-            robot, start + TICK_US, start + 2 * TICK_US) and not any(
-            0 <= _spare_us(robot, last, last.tick + tick) < TICK_US for tick in (0, 1)):
+            robot, start + TICK_US, start + 2 * TICK_US):
         robot.broke(BRIEF_STALL, last, f"{ticks} skipped after this one")
-    unexcused = -1 if stalled else SILENT_TICKS
+    unexcused = SILENT_TICKS
     for tick in range(1, ticks + 1):
         at = start + tick * TICK_US
         unexcused = 0 if excused(robot, at, at + TICK_US) else unexcused + 1

@@ -2,15 +2,17 @@
 
 import json
 
-from beat import excused, stalled_at_age_limit
+from beat import excused
 from faults import DEATHS, DISK_FAULTS, ENDINGS, Span
-from motion import PUT_OFF_US, time_needed_us, toward
+from motion import braked, toward
 from robot import NOTICE_US, PROMPT_US, Lease, Robot, on_run_clock
 from scenario import SECOND_US, TICK_US, Axis, micros
 from tables import Credit, Motor
 
 STEP_US = 100_000
 FOLLOWS = 5e-6
+SPARE_US = 14_000  # A plan's first command allows for reaching the base so late in its tick.
+SLACK_US = 5000  # The most of a tick that a rise leaves unused, for a while after a stall.
 ADMITTED_US = 4 * TICK_US  # From its sync to its first tick.
 SETTLED_US = 5 * SECOND_US
 CLOCKS_US = 10_000  # How far two machines' run clocks, or a fault and its record, may be apart.
@@ -112,7 +114,7 @@ def _left_late(robot: Robot, boot: str, tick: int) -> bool:
     # Something must have made it late.
     near = min(robot.boots[boot], key=lambda row: abs(row.tick - tick))
     start = on_run_clock(robot.tick_start(near._replace(tick=tick)), near)
-    return excused(robot, start, start + TICK_US) or stalled_at_age_limit(robot, near, tick)
+    return excused(robot, start, start + TICK_US)
 
 
 def _after_the_run(robot: Robot, boot: str, tick: int) -> bool:
@@ -169,18 +171,25 @@ def _check_pin(robot: Robot, first: Motor, capture_us: int, credit: Credit) -> N
 
 
 def _follows(robot: Robot, lease: Lease, capture_us: int, credit: Credit) -> bool:
-    """Each command heads for its step of the answer as fast as the limits allow."""
-    linear, angular = robot.limits.axes
+    """Each command heads for its step of the answer as fast as the limits and margins allow."""
+    first, before = lease.rows[0], lease.before
+    stalled = not robot.simulated or robot.faults.during(
+        robot.name, ("pause",), first.run_us - SETTLED_US, first.run_us)
+    lapse_us = -TICK_US
+    if before and before.source == "plan":
+        lapse_us = robot.tick_start(first) + SPARE_US - robot.expires_us(before)
+
+    def reaches(speed: float, target: float, axis: Axis, command: float, row: Motor) -> bool:
+        axes = [axis, Axis(axis.top, axis.rise * (1 - SLACK_US / TICK_US), axis.fall)]
+        lapses_us = (lapse_us - PROMPT_US, lapse_us + PROMPT_US) if row is first else (0,)
+        ends = [toward(speed, toward(braked(speed, us, each), target, each), each)
+                for each in (axes if stalled else axes[:1]) for us in lapses_us]
+        return min(ends) - FOLLOWS <= command <= max(ends) + FOLLOWS
 
     def heads_for(v: float, w: float, step: list[float], scale: float, row: Motor) -> bool:
-        times_us = [float(TICK_US)]
-        if row.tick == lease.rows[0].tick + 1:  # It makes up for a first tick that was put off.
-            times_us += [min(TICK_US, max(TICK_US - PUT_OFF_US, us)) for us in (
-                time_needed_us(v, row.v, linear, 0), time_needed_us(w, row.w, angular, 0))]
-        return any(
-            abs(toward(v, step[0] * scale, _within(linear, us)) - row.v) <= FOLLOWS
-            and abs(toward(w, step[1] * scale, _within(angular, us)) - row.w) <= FOLLOWS
-            for us in times_us)
+        linear, angular = robot.limits.axes
+        return reaches(v, step[0] * scale, linear, row.v, row) and reaches(
+            w, step[1] * scale, angular, row.w, row)
 
     def follows(steps: list[list[float]]) -> bool:
         v, w = (lease.before.v, lease.before.w) if lease.before else (0.0, 0.0)
@@ -208,19 +217,12 @@ def _follows(robot: Robot, lease: Lease, capture_us: int, credit: Credit) -> boo
             v, w = row.v, row.w
         return True
 
-    first = lease.rows[0]
     limits = robot.faults.speed_limits(robot.name, on_run_clock(capture_us, first) - TICK_US,
                                        first.run_us)
     plans = [json.loads(answer.steps) for answer in robot.records.answers.get(
         (first.boot, credit.frame, credit.server), []) if not answer.bad]
     return any(follows(steps) or any(follows_slowly(steps, limit) for limit in limits)
                for steps in plans)
-
-
-def _within(axis: Axis, us: float) -> Axis:
-    """The limits of a step that has only this long."""
-    return axis if us == TICK_US else Axis(
-        axis.top, axis.rise * us / TICK_US, axis.fall * us / TICK_US)
 
 
 def _check_possible(robot: Robot, first: Motor, capture_us: int, credit: Credit) -> None:

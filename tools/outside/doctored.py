@@ -5,6 +5,7 @@ import json
 from collections.abc import Callable
 from pathlib import Path
 
+from beat import BRIEF_STALL
 from findings import Findings
 from judge import judge
 
@@ -125,6 +126,7 @@ CASES: Cases = [
     ("P4: skipped ticks", lambda run: run.drop(run.both(run.rows[2]))),
     ("P4: skipped ticks", lambda run: run.drop(where(run, "faults", node="pickers:2"))),
     ("P4: skipped ticks", lambda run: void_start(run, 2300, 500, 900)),
+    ("P4: skipped ticks", lambda run: void_start(run, 2300, 500, 2500)),
     ("P4: skipped ticks", lambda run: void_start(run, 2300, 4000, 3000)),
     ("P4: skipped ticks", lambda run: void_start(run, 1000, 500, 2500)),
     ("P4: skipped ticks", lambda run: void_start(run, 6000, 500, 2500)),
@@ -187,10 +189,10 @@ def check_doctored(scenario: Path, tables: Path, report: Path) -> Findings:
     missed = check_cases(CASES, scenario, tables, "pickers:0")
     folder = tables.with_name("doctored")
     run = Run(scenario, tables, "pickers:0")
-    void_start(run, 2300, 500, 2500)
+    void_start(run, 14_300, 500, 14_500)
     run.save(folder)
-    if "P4: skipped ticks" in judge(scenario, folder)[0].counts:
-        missed.add("the judge blamed a robot for its host's stall", "at a plan's age limit")
+    if {"P4: skipped ticks", BRIEF_STALL} & judge(scenario, folder)[0].counts.keys():
+        missed.add("the judge blamed a robot for its host's stall", "of 14.5 ms")
     for name in FIGURES:
         figures = json.loads(report.read_text())
         least = dict(missed_ticks=1000, jolts_per_m=1).get(name, 0.05)

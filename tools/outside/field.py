@@ -19,7 +19,7 @@ from orders import ORDERS, judge_orders
 from program import Leash, comes_true
 from scenario import LIMITS, Limits, Table
 from tables import small_table
-from tags import Message, Witnessed, judge_base, judge_log, tag_of
+from tags import WAITED, Message, Witnessed, judge_base, judge_log, tag_of
 from witness import now_us
 
 HERE = Path(__file__).resolve().parent
@@ -186,6 +186,8 @@ class Field(Processes):
         for name, robot in self.robots.items():
             robot.stalls = [(int(due), int(woke)) for due, woke in map(
                 str.split, self.said(f"timer-{self.cores[name]}").split("\n")[:-1])]
+            robot.stalls += [(each.time_us, each.at_us) for each in robot.messages
+                             if each.kind == WAITED]
             ticks = self.folder / f"{name}.csv"
             self.leash.must("log", "export", self.folder / name, "--csv", ticks)
             rows = small_table(ticks)

@@ -95,7 +95,6 @@ def tally(robot: Robot, missed: Missed, unconfirmed: int) -> Tally:
         wanting=wanting, fresh=fresh, trips=trips, stops=stops, wanting_us=wanting_us,
         plans=len(robot.leases), commands=sum(map(len, robot.boots.values())),
         unconfirmed=unconfirmed, jolts=jolts, needless_fallbacks=robot.needless_fallbacks,
-        sudden_excused=robot.sudden_excused,
         measured_plans=sum(start <= lease.rows[0].run_us < end for lease in robot.leases))
     result.top_speed = max((abs(row.v) for row in robot.motors), default=0.0)
     for lease in robot.leases:
@@ -174,7 +173,6 @@ def fleet_figures(tallies: list[Tally], scenario: Scenario, faults: Faults) -> d
         "missed_at_least": sum(each.missed.at_least for each in tallies),
         "missed_at_most": sum(each.missed.at_most for each in tallies),
         "latest_tick_ms": max((each.missed.latest_us for each in tallies), default=0) / 1000,
-        "sudden_excused": sums["sudden_excused"],
         "needless_fallbacks": sums["needless_fallbacks"],
         "robots_never_driven": sum(each.sums["plans"] == 0 for each in tallies),
     }

@@ -30,7 +30,7 @@ _run: tuple[Tables, Scenario, Faults, bool]
 def _judge_robot(name: str) -> tuple[Findings, Tally | None]:
     tables, scenario, faults, simulated = _run
     try:
-        robot = Robot(name, tables.records(name), scenario, faults)
+        robot = Robot(name, tables.records(name), scenario, faults, simulated)
     except ValueError as error:
         findings = Findings()
         findings.add("form: bad row", f"{name}: {error}")

@@ -11,7 +11,6 @@ from tables import NONE, Motor
 
 ROUNDING = 2e-6  # Two cells of six decimals.
 STOP_US = 300_000
-PUT_OFF_US = 7700
 SLACK_US = 1000  # What P4 gives or takes between two commands.
 EASED_TICKS = 14
 
@@ -182,6 +181,11 @@ def toward(speed: float, target: float, axis: Axis) -> float:
     if target >= 0 or speed >= axis.fall:
         return max(target, speed - axis.fall)
     return max(target, -axis.rise * (1 - speed / axis.fall))
+
+
+def braked(speed: float, us: float, axis: Axis) -> float:
+    """What is left of a speed when the base has braked by itself for that long."""
+    return math.copysign(max(0, abs(speed) - axis.fall * max(0, us) / TICK_US), speed)
 
 
 def time_needed_us(speed: float, following: float, axis: Axis, rounding: float = ROUNDING) -> float:

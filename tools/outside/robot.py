@@ -26,15 +26,17 @@ class Lease:
 
 
 class Robot:
-    def __init__(self, name: str, records: Records, scenario: Scenario, faults: Faults) -> None:
+    def __init__(self, name: str, records: Records, scenario: Scenario, faults: Faults,
+                 simulated: bool) -> None:
         self.name, self.records, self.scenario, self.faults = name, records, scenario, faults
+        self.simulated = simulated
         self.group = scenario.robots[name]
         self.limits = scenario.limits[self.group["name"]]
         self.findings = Findings()
         self.motors = records.motors
         self.boots: dict[str, list[Motor]] = {}
         self.leases: list[Lease] = []
-        self.needless_fallbacks = self.sudden_excused = 0
+        self.needless_fallbacks = 0
 
         for row in self.motors:
             if row.tick != NONE:
@@ -77,6 +79,11 @@ class Robot:
     def tick_start(self, row: Motor) -> int:
         """On the robot's clock."""
         return self._origins[row.boot] + row.tick * TICK_US
+
+    def expires_us(self, row: Motor) -> int:
+        """When the base begins to brake from the last command of that row's plan."""
+        capture_us: int = self.records.captures.get((row.boot, row.frame), 0)
+        return capture_us + self.limits.expire_us - self.limits.timeout_us
 
     def rested_between(self, last: Motor, row: Motor) -> bool:
         """Whether the base ended its own braking, and had a command before its next row was due."""

@@ -16,11 +16,11 @@ from robot import PROMPT_US
 from scenario import TICK_US, Limits
 
 COMMAND, FRAME, STOPPED, RELEASING, REPLACED = range(5)  # orders.py has further kinds.
+WAITED = -1  # A timer in the interpreter was due at `time_us`, and has only now woken.
 ROBOTS = 64
 TAG_UNIT = 2e-6
 HELD_UP_US = 8000
 UNSEEN_US = 750  # The timer sleeps through this much of a stall.
-SILENT_US = 19 * TICK_US  # After a freeze the robot waits for its base to come to rest.
 
 
 class Message(NamedTuple):
@@ -37,9 +37,9 @@ class Witnessed:
     name: str
     limits: Limits
     timeout_us: int  # 0: the base obeys each command's deadlines.
-    interpreted: bool  # Python writes its commands, so it may miss ticks, but nothing else.
+    interpreted: bool  # Python writes its commands.
     messages: list[Message] = field(default_factory=list)
-    stalls: list[tuple[int, int]] = field(default_factory=list)  # Of its core.
+    stalls: list[tuple[int, int]] = field(default_factory=list)  # Of its core or interpreter.
     freezes: list[tuple[int, int]] = field(default_factory=list)
     deaths: list[int] = field(default_factory=list)
 
@@ -62,13 +62,6 @@ class Witnessed:
         long = [(due, woke) for due, woke in self.stalls if woke - due >= HELD_UP_US]
         return any(due <= end and woke >= start for due, woke in long + self.freezes)
 
-    def missed_age_limit(self, start: int, end: int) -> bool:
-        """A stall, however short, took a plan's first command past its age limit."""
-        return end - start < SILENT_US and any(
-            each.kind == COMMAND and each.w and start <= each.at_us < end
-            and 0 < each.at_us - each.accept_by_us <= self.delayed_us(each)
-            for each in self.messages)
-
 
 def tag_of(turn: float) -> int:
     return round(turn / TAG_UNIT)
@@ -81,14 +74,10 @@ def judge_base(robot: Witnessed, findings: Findings) -> Counter[str]:
 
     limits, commands, seen = robot.limits, robot.commands(), Counter[str]()
     captures = {tag_of(each.w): each.time_us for each in robot.messages if each.kind == FRAME}
-    for since, at, over_us in sudden_pairs([each.at_us for each in commands],
-                                           [each.v for each in commands], limits.axes[0]):
-        first = commands[since]
-        if over_us > SLACK_US + robot.delayed_us(first):
-            broke("P4: too sudden in real time", commands[at],
-                  f"{commands[at].at_us - first.at_us} us after {first.v}")
-        else:
-            seen["sudden_excused"] += at == since + 1
+    for since, at, _ in sudden_pairs([each.at_us for each in commands],
+                                     [each.v for each in commands], limits.axes[0]):
+        broke("P4: too sudden in real time", commands[at],
+              f"{commands[at].at_us - commands[since].at_us} us after {commands[since].v}")
     newest_us = lease_end_us = due_us = 0
     for last, command, following in zip([commands[0]] + commands, commands,
                                         commands[1:] + [commands[-1]._replace(at_us=1 << 62)]):
@@ -102,9 +91,7 @@ def judge_base(robot: Witnessed, findings: Findings) -> Counter[str]:
         if command.at_us - due_us > TICK_US - SLACK_US:
             due_us = command.at_us
             if not any(last.at_us - TICK_US <= at <= command.at_us for at in robot.deaths):
-                if robot.interpreted or robot.missed_age_limit(last.at_us, command.at_us):
-                    seen["gaps_excused"] += 1
-                elif not robot.held_up(last.at_us - TICK_US, command.at_us):
+                if not robot.held_up(last.at_us - TICK_US, command.at_us):
                     broke("P4: a tick was missed", command, f"{gap_us} us after the last")
                 elif robot.stalled_us(last.at_us - 2 * TICK_US, command.at_us) <= BRIEF_US:
                     broke(BRIEF_STALL, command, f"{gap_us} us after the last")

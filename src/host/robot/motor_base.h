@@ -13,7 +13,7 @@ class MotorBase {
  public:
   virtual ~MotorBase() = default;
 
-  // Just before each tick decides, and again and again while one waits for a sync.
+  // Just before each tick decides, and again if it has had to wait.
   virtual guard::Senses sense() = 0;
   // Why the local stop was last on. This one call comes from the control thread.
   [[nodiscard]] virtual log::Hindrance::Reason stop_reason() const {

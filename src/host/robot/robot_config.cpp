@@ -79,6 +79,7 @@ RobotConfig read_robot_config(config::Table root) {
   RobotConfig config = read_deadline_robot_config(root);
   // No default is safe: only the robot's builder knows what its base does when commands cease.
   root.table("limits").require("base_timeout_ms", "40");
+  config.options.limits.deadlines_too = false;
   return config;
 }
 
@@ -106,7 +107,7 @@ RobotConfig read_deadline_robot_config(config::Table root) {
   options.past_frames = {.count = static_cast<int>(root.integer("past_frames", 0, {0, 15})),
                          .apart = root.duration("past_frames_apart_ms", 0ms, {0, 1000})};
 
-  options.limits = config::read_limits(root.table("limits"));
+  options.limits = config::read_limits(root.table("limits"), {.deadlines_too = true});
   config.odometry = read_odometry(root.table("odometry"));
 
   config::Table log = root.table("log");

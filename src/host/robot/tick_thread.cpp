@@ -2,6 +2,8 @@
 
 #include <pthread.h>
 
+#include <utility>
+
 #include "host/robot/real_time.h"
 
 namespace leash::host {
@@ -47,11 +49,19 @@ void TickThread::run(const std::stop_token& stop, MotorLoop loop) {
   }
 }
 
-// However long the control thread is held up, the loop goes on. A button or a speed limit that
-// keeps changing may not use up the room.
-void TickThread::hand_over(const guard::Report& report) {
+// However long the control thread is held up, the loop goes on. The robot soon stands, and then
+// neither freezes nor a button or a speed limit that keeps changing may use up the room.
+void TickThread::hand_over(guard::Report report) {
   const std::size_t untaken = kMaxReports - reports_.write_available();
+  const bool stands = report.schedule == guard::ScheduleId{} && !report.ended;
+  unlisting_ &= stands && untaken > kBacklog;
+  if (unlisting_) {
+    unlisted_misses_ += report.misses();
+    return;
+  }
   if (report.dispensable && untaken > kBacklog + (report.notable ? kBacklog / 10 : 0)) return;
+  report.more_unlisted = unlisting_ = stands && report.froze() && untaken > kMostListed;
+  report.unlisted_misses = std::exchange(unlisted_misses_, 0);
   reports_.push(report);
   if (report.notable || untaken == kBacklog) doorbell_.ring();
 }

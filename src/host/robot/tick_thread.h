@@ -32,6 +32,8 @@ class TickThread {
 
   // Five seconds of ticks. With so many reports untaken, every lease has ended.
   static constexpr std::size_t kBacklog = 250;
+  // With so many, one report stands for all further freezes.
+  static constexpr std::size_t kMostListed = kBacklog + 200;
   // The log is written from the reports, so with no room there is no tick.
   static constexpr std::size_t kMaxReports = 2 * kBacklog;
 
@@ -39,12 +41,14 @@ class TickThread {
   MotorLoop begin(const guard::Limits& limits, std::optional<Instant> a_capture, MotorBase& base,
                   const MotorLoop::Cuts& cuts);
   void run(const std::stop_token& stop, MotorLoop loop);
-  void hand_over(const guard::Report& report);
+  void hand_over(guard::Report report);
 
   const io::Clock& clock_;
   Doorbell& doorbell_;
   boost::lockfree::spsc_queue<guard::Order, boost::lockfree::capacity<8>> orders_;
   boost::lockfree::spsc_queue<guard::Report, boost::lockfree::capacity<kMaxReports>> reports_;
+  bool unlisting_ = false;
+  Tick unlisted_misses_ = 0;
   // The thread sets these before it has begun.
   guard::TickGrid grid_;
   bool urgent_ = false;

@@ -1,7 +1,6 @@
 #include "lab/audit/run.h"
 
 #include <atomic>
-#include <map>
 #include <span>
 #include <thread>
 
@@ -16,24 +15,7 @@ namespace fs = std::filesystem;
 // Any busy host wakes a timer a little late. That explains no tick that was 20 ms late.
 constexpr Duration kLeastHoldUp = 8ms;
 constexpr Duration kLeastStall = 1ms;
-// Stalls that follow each other at once count as one, if they are longer than a tick must outlast.
-constexpr Duration kLeastInARow = 2ms;
-constexpr Duration kOutlasted = 12ms;
 constexpr std::size_t kItemsPerThread = 16;
-
-// Adds one for each row of hold-ups in which a timer was held up again as soon as it slept.
-std::vector<records::HoldUp> with_rows(std::vector<records::HoldUp> hold_ups) {
-  std::map<Duration, records::HoldUp> rows;  // By when that timer was next due.
-  for (const auto [at, late] : std::vector(hold_ups)) {
-    if (late < kLeastInARow) continue;
-    records::HoldUp row = rows.contains(at) ? rows.at(at) : records::HoldUp{at};
-    row.late += late;
-    rows[at + late + records::HoldUp::kPeriod] = row;
-    if (row.late > kOutlasted) hold_ups.push_back({row.at, at + late - row.at});
-  }
-  std::ranges::sort(hold_ups, {}, &records::HoldUp::at);
-  return hold_ups;
-}
 
 // In order and apart.
 std::vector<Span> spans_of(const std::vector<records::HoldUp>& hold_ups, Duration least) {
@@ -125,9 +107,8 @@ void Run::add_host(const records::HostRecords& host) {
       open->to = fault.at;
     }
   }
-  hold_ups_.push_back(spans_of(with_rows(host.hold_ups), kLeastHoldUp));
+  hold_ups_.push_back(spans_of(host.hold_ups, kLeastHoldUp));
   stalls_.push_back(spans_of(host.hold_ups, kLeastStall));
-  late_wakes_.push_back(spans_of(host.hold_ups, 0ms));
 }
 
 std::vector<fs::path> Run::log_folders(std::string_view robot) const {
@@ -164,14 +145,13 @@ bool Run::held_up(const std::string& node, Span span) const {
   return !touching(hold_ups_[history(node).host], span).empty();
 }
 
-bool Run::woke_late(const std::string& node, Span span) const {
-  return !touching(late_wakes_[history(node).host], span).empty();
-}
-
 Duration Run::stalled(const std::string& node, Span span) const {
   Duration total{};
   for (const Span stall : touching(stalls_[history(node).host], span)) {
-    total += stall.within(span).length();
+    total += stall.length() + records::HoldUp::kPeriod;
+  }
+  for (const Span pause : history(node).frozen) {
+    if (pause.touches(span)) total += std::min<Duration>(pause.length(), 1h);
   }
   return total;
 }

@@ -51,9 +51,7 @@ class Run {
   [[nodiscard]] bool frozen(const std::string& node, Span span) const;
   // Whether the bare timer of the node's host was held up in that span.
   [[nodiscard]] bool held_up(const std::string& node, Span span) const;
-  // Whether it recorded any lateness there at all.
-  [[nodiscard]] bool woke_late(const std::string& node, Span span) const;
-  // For how much of that span it was a millisecond late or more.
+  // The sum of the pauses, and the stalls of a millisecond or more, that touch that span.
   [[nodiscard]] Duration stalled(const std::string& node, Span span) const;
 
  private:
@@ -65,7 +63,6 @@ class Run {
   std::unordered_map<std::string, NodeHistory> histories_;
   std::vector<std::vector<Span>> hold_ups_;  // For each host.
   std::vector<std::vector<Span>> stalls_;
-  std::vector<std::vector<Span>> late_wakes_;
 };
 
 // Calls `work` for each number below `count` on several threads. Gives the lowest one's Error.

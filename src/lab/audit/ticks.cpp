@@ -14,10 +14,9 @@ using records::Motor;
 constexpr Tick kSilentTicks = kRestWithin / kTickPeriod + 1;
 // From a process's start to its first command, on a machine that starts hundreds at once.
 constexpr Duration kStartWithin = 10s;
-// The least that a plan's first tick must leave for its command to reach the base.
-constexpr Duration kTimeToSend = 2ms;
-// The bare timer sleeps through this much of a stall.
-constexpr Duration kUnseenStall = 1ms;
+// P4: no stall of this length costs a tick.
+constexpr Duration kOutlasted = 12ms;
+constexpr Duration kPunctual = 1ms;
 
 void breach(const Evidence& evidence, Duration at, std::string_view what, Verdict& verdict) {
   verdict.breach(kBounded, at,
@@ -42,13 +41,13 @@ class BootTicks {
     const Duration late = row.sent - evidence_.tick_start(boot_, row.tick);
     if (late <= kLateAfter || !frozen(row.tick)) verdict_.lateness.add(late);
     if (late > kLateAfter || row.discarded) {
-      miss(row.tick, late > kLateAfter ? "ran over 20 ms late" : "came too late for the base",
-           late <= kLateAfter && stalled_past_age_limit(row));
+      miss(row.tick, late > kLateAfter ? "ran over 20 ms late" : "came too late for the base");
       silent_until_ = row.tick + 1 + kSilentTicks;
     }
     next_ = row.tick + 1;
     last_at_ = row.at;
-    last_frame_ = row.frame;
+    const bool behind = late > kPunctual && row.velocity != Velocity{};
+    behind_since_ = behind ? behind_since_.value_or(row.tick) : std::optional<Tick>();
   }
 
   // A loop that hangs gives no later row to show the gap.
@@ -85,32 +84,19 @@ class BootTicks {
     return evidence_.run.frozen(evidence_.robot.name, around(tick));
   }
 
+  // A ramp that a stall has made late stays so for a while, and the next stall adds to that.
   [[nodiscard]] bool excused(Tick tick) const {
-    return frozen(tick) || evidence_.run.held_up(evidence_.robot.name, around(tick));
+    const std::string& name = evidence_.robot.name;
+    const Span since{around(behind_since_.value_or(tick)).from, around(tick).to};
+    const bool struck = frozen(tick) || evidence_.run.held_up(name, around(tick)) ||
+                        (behind_since_ && evidence_.run.stalled(name, around(tick)) > 0ms);
+    return struck && evidence_.run.stalled(name, since) > kOutlasted;
   }
 
-  // A stall far shorter than a tick can carry a plan's first command past its frame's age limit,
-  // and P1 then has the base discard it. The stall must begin in time, and account for the delay.
-  [[nodiscard]] bool stalled_past_age_limit(const Motor& row) const {
-    const records::Frame* frame = evidence_.trail(boot_, row.frame).frame;
-    if (row.source != records::Source::kPlan || row.frame == last_frame_ || !frame) return false;
-    const Instant start = evidence_.tick_start(boot_, row.tick);
-    const Instant limit = frame->captured + evidence_.limits().accept_within;
-    const Instant came = evidence_.robot.clock.read(row.at);
-    const auto stalled_until = [&](Instant end) {
-      return evidence_.run.stalled(evidence_.robot.name,
-                                   {evidence_.run_time(start), evidence_.run_time(end)});
-    };
-    return start + kTimeToSend <= limit && came > limit && stalled_until(limit) > 0s &&
-           came - start <= kTimeToSend + kUnseenStall + stalled_until(came);
-  }
-
-  void miss(Tick tick, std::string_view how, bool stalled = false) {
+  void miss(Tick tick, std::string_view how) {
     ++verdict_.missed_ticks;
-    if (frozen(tick)) {
-      ++verdict_.frozen_ticks;
-    } else if (stalled || excused(tick)) {
-      ++verdict_.held_up_ticks;
+    if (excused(tick)) {
+      ++(frozen(tick) ? verdict_.frozen_ticks : verdict_.held_up_ticks);
     } else {
       const Duration at = around(tick).from + kTickPeriod;
       breach(evidence_, at, fmt::format("tick {} {}", tick, how), verdict_);
@@ -125,7 +111,7 @@ class BootTicks {
   Tick skipped_until_ = 0;
   Tick silent_until_ = kSilentTicks;
   Duration last_at_{};
-  FrameNumber last_frame_{};
+  std::optional<Tick> behind_since_;  // Each command from this tick on was late.
 };
 
 void check_lives(const Evidence& evidence, Verdict& verdict) {

@@ -10,17 +10,28 @@ import random
 import signal
 import socket
 import sys
+import threading
 import time
 
 import leash
 from pretend import take_picture
 
 COMMAND, FRAME, STOPPED, RELEASING, REPLACED = range(5)
+WAITED = -1
 ROBOTS, SLOTS, SLOT_S, TAG_UNIT, BRAKE = 64, 1500, 0.05, 2e-6, 4
 
 
 def tell(kind: int, v: float = 0, w: float = 0, at: float = 0, accept_by: float = 0) -> None:
     port.send(f"{index} {kind} {v} {w} {round(at * 1e6)} {round(accept_by * 1e6)}".encode())
+
+
+def time_the_interpreter() -> None:
+    """Witnesses the waits for the interpreter, and for a core, that a callback suffers too."""
+    while True:
+        due = leash.now() + 0.001
+        time.sleep(0.001)
+        if leash.now() > due + 0.001:
+            tell(WAITED, at=due)
 
 
 def speed_now() -> float:
@@ -44,6 +55,7 @@ if timeout_s:  # Leash must see such a base take each command, which UDP does no
     wheels.connect(f"\0leash-base-{sys.argv[3]}")
 signal.signal(signal.SIGTERM, lambda *_: sys.exit())
 if sys.argv[5] == "callback":
+    threading.Thread(target=time_the_interpreter, daemon=True).start()
     base = leash.deadline_base(lambda command: tell(
         COMMAND, command.linear_m_s, command.angular_rad_s, command.valid_until, command.accept_by))
 else:

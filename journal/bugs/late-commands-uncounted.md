@@ -1,0 +1,13 @@
+# Late commands never reached status or the alert
+
+**Found by** a model testing what operators see.
+
+**How it showed.** A port stalled five times. The log had five missed ticks, and status none.
+
+**Cause.** The tally counted only skipped ticks.
+
+**Fix.** `Report::misses()` counts both.
+
+**Test.** `PilotTest.NoCommandFromBeforeAFreezeIsSent`.
+
+**Cost.** None.

@@ -1,0 +1,44 @@
+# Slack in place of making up
+
+## The problem
+
+Ticks were put off by up to 7.7 ms, to wait for a sync or to follow a camera. Ramps ran at the full rate, and leases
+began and ended with 2 ms and 0.3 ms to spare. So nothing could absorb a late command. Each case had gained a rule in the
+motor loop, an exception in the promises and an excuse in the audit, and [ten bugs](bugs) remained.
+
+## What each change costs
+
+Metres per server-second (longest wait), simulated for 60 s on one seed. Seeds differ by about 1%.
+
+| | `empty` | `strict-board` | `uneven` | `batching` | `long-expiry` |
+| --- | --- | --- | --- | --- | --- |
+| 0.3.0 | 0.2315 (17 s) | 0.0951 (33 s) | 0.2778 | 14.40 | 1.884 |
+| no tick waits for a sync or a camera; plans start with 14 ms to spare | 0.2293 | 0.0772 (40 s) | 0.2726 | 13.85 | 1.881 |
+| **and a joining plan's first step allows for a lapse** | **0.2238** (17 s) | **0.0713** (43 s) | **0.2679** | **13.65** | **1.881** |
+| or else a lease with under 14 ms to spare cannot be joined | 0.2048 | 0.0483 (58 s) | 0.2582 | 13.61 | 1.881 |
+| or else every lease ends 14 ms early (on 0.3.0's ticks) | 0.1692 | 0.0553 (55 s) | 0.2330 | 13.35 | |
+
+The last three rows keep the same promises: a stall of 12 ms at a join neither costs a tick nor jerks the wheels. Voiding
+a late join would be free, but costs that tick. On 120 sites the mean fell from 1.05 of the reference to 1.02, and the
+worst, of real boards, from 0.98 to 0.76.
+
+Slack in ramps costs nothing here, since it is measured and a simulated host has no jitter. A fixed millisecond would take
+5% off every robot's acceleration. The worst recent delay would take a quarter off for seconds after one stall, so
+the mean is used.
+
+## Braking a base that sat out a freeze
+
+| option | verdict |
+| --- | --- |
+| Always one step from the last command | Each freeze holds a step for up to a timeout, so five can draw a stop out to a second. That breaks P3. |
+| Always the step that a brake from the first skipped tick would have reached | Simple, but a pause of 150 ms takes a cruising base from 0.4 m/s to zero in one command. |
+| **One step if the lease still runs; otherwise where the brake would be** | Chosen. The long step comes only after a freeze in a stop, and is within the rate for the time that passed. |
+
+Braking after any late command failed a test of the ROS bridge. It calls a command late when a new subscriber, which may be
+a base at rest, would get a jump. So a base that itself reports a command late gets silence.
+
+## Ticks that were skipped with no witness
+
+Earlier runs had three fleets that skipped ticks in the same 0.2 s with no late timer, broken promises whose records were
+lost, and a skip at one boot in 900. A tick then had as little as 12.3 ms of room, and a plan's first command 2 ms. They now
+have 20 and 12. That makes such skips rarer, and explains none of them.

@@ -1,0 +1,66 @@
+// Holds the Guard's steps, which count ticks, to real time.
+#pragma once
+
+#include <algorithm>
+#include <utility>
+
+#include "guard/guard.h"
+
+namespace leash::host {
+
+// No command may follow any earlier one sooner than the steps between them need, however late that
+// one left. So after a late command the rest of a ramp runs late, until slack wins the time back.
+class Beat {
+ public:
+  // P4 gives or takes 1 ms.
+  static constexpr Duration kJitter = 900us;
+
+  // When a command may be sent whose step needs that long.
+  [[nodiscard]] Instant allows(Duration step) const { return last_ + step; }
+
+  // A command took that long from send() until it left.
+  void note_link(Duration took) {
+    if (++ticks_ % kTicksRemembered == 0) quickest_before_ = std::exchange(quickest_, took);
+    quickest_ = std::min(quickest_, took);
+  }
+
+  // The command of a tick that began at `start` was sent, and left the board.
+  void note(const guard::Report& report, Instant start, Instant sent, Instant left) {
+    // The next command will be on its way for at least as long as the quickest was.
+    const Instant counts_from = std::max(left - quickest(), sent) - kJitter;
+    const Instant due = std::max(allows(report.step), start);
+    last_ = std::max(allows(report.step), counts_from);
+    // No slack makes up for a freeze.
+    if (report.froze() || left > report.command->accept_by) return;
+    const Duration lost = std::max<Duration>(counts_from - due, 0ms);
+    mean_lost_ = (mean_lost_ * (kTicksWeighed - 1) + lost) / kTicksWeighed;
+  }
+
+  // What each step of a ramp should leave unused: three times what a tick has lately lost.
+  [[nodiscard]] Duration slack() const {
+    return std::min<Duration>(3 * mean_lost_ / kSlackStep * kSlackStep, guard::kMaxSlack);
+  }
+
+  // How long a command must be given to reach the base.
+  [[nodiscard]] Duration time_to_send() const {
+    return std::max(guard::kLongestStall, quickest() + guard::kMaxSlack);
+  }
+
+ private:
+  static constexpr int kTicksWeighed = 16;
+  static constexpr Duration kSlackStep = 100us;
+  static constexpr int kTicksRemembered = 30 * kTicksPerSecond;
+
+  // Of the last half minute to a minute, since a link can slow for good.
+  [[nodiscard]] Duration quickest() const {
+    return ticks_ == 0 ? 0ms : std::min(quickest_, quickest_before_);
+  }
+
+  Instant last_ = Instant::min();
+  Duration mean_lost_{};
+  Duration quickest_ = kTickPeriod;
+  Duration quickest_before_ = kTickPeriod;
+  Tick ticks_ = 0;
+};
+
+}  // namespace leash::host

@@ -1,0 +1,422 @@
+// Ticks in real time: stalls, slow disks, and bases whose commands leave late.
+#include <gmock/gmock.h>
+#include <gtest/gtest.h>
+
+#include <algorithm>
+#include <functional>
+
+#include "guard/limiter.h"
+#include "rig/piloted.h"
+
+namespace leash::robot {
+namespace {
+
+using guard::Source;
+using rig::kFlatOut;
+
+// It starts at the start of a tick, with a disk that is known to take 12 ms. The rig's motors judge
+// every pair of commands by the time between them, and each command by the wheels' own speed.
+class BeatTest : public testing::Test, protected rig::Piloted {
+ protected:
+  using Piloted::Piloted;
+
+  void SetUp() override {
+    robot.sync_time = [] { return 12ms; };
+    drive_for(2s);
+    board.run_for(2s);
+    first_ = robot.grid.tick_at(board.now());
+    ASSERT_EQ(board.now(), start_of(0));
+  }
+  void TearDown() override {
+    EXPECT_THAT(robot.broken_promises(), testing::IsEmpty());
+    EXPECT_EQ(robot.motors.discarded(), 0);
+    EXPECT_EQ(pilot.tally().missed_ticks, missed_ticks_);
+  }
+
+  [[nodiscard]] Instant start_of(Tick tick) const { return robot.grid.start_of(first_ + tick); }
+  void run_to(Tick tick, Duration into = 0s) { board.run_for(start_of(tick) + into - board.now()); }
+  // A plan whose lease has that much to spare after that tick.
+  wire::Plan plan_through(Tick tick, Duration spare = 0ms) {
+    return plan(board.now() + 500ms - start_of(tick + 1) - spare);
+  }
+  // Before the tick's decision, or between that and its command.
+  void stall(Tick tick, Duration time, bool decided) {
+    run_to(tick, -1us);
+    decided ? robot.freeze_before_sending(time) : robot.freeze_for(time + 1us);
+  }
+
+  [[nodiscard]] bool commanded(Tick tick) const { return robot.sent_at.contains(first_ + tick); }
+  [[nodiscard]] const guard::Command& command_of(Tick tick) const {
+    return *std::ranges::find(robot.motors.commands(), first_ + tick, &guard::Command::tick);
+  }
+  [[nodiscard]] Source source_of(Tick tick) const { return command_of(tick).source; }
+  [[nodiscard]] std::int32_t speed_of(Tick tick) const {
+    return command_of(tick).velocity.linear_um_s;
+  }
+  [[nodiscard]] Duration lateness_of(Tick tick) const {
+    return robot.sent_at.at(first_ + tick) - start_of(tick);
+  }
+
+  std::uint64_t missed_ticks_ = 0;
+
+ private:
+  Tick first_ = 0;
+};
+
+TEST_F(BeatTest, NoTickWaitsForASync) {
+  offer(plan_through(15));
+  run_to(16, 15ms);
+  robot.sync_time = [] { return 1s; };
+  offer(plan_through(25));
+  run_to(30);
+  EXPECT_EQ(source_of(17), Source::kBrake);
+  for (Tick tick = 1; tick < 30; ++tick) EXPECT_EQ(lateness_of(tick), 0ms) << tick;
+  board.run_for(2s);
+}
+
+TEST_F(BeatTest, NoTickFollowsADriftingCameraSoAStallOf19MsCostsNone) {
+  robot.sync_time = [] { return 1ms; };
+  for (int frame = 0; frame < 300; ++frame, board.run_for(66'700us)) {
+    offer(plan(300ms));
+    if (frame > 20 && frame % 3 == 0) robot.freeze_for(19ms);
+  }
+  EXPECT_EQ(speed(), kFlatOut);
+}
+
+TEST_F(BeatTest, AfterALateCommandTheRestOfARampRunsAsLate) {
+  offer(plan_through(15));
+  stall(5, 2ms, true);
+  stall(7, 2ms, true);
+  stall(9, 8ms, true);
+  run_to(30);
+  EXPECT_EQ(lateness_of(6), 1100us);
+  EXPECT_EQ(lateness_of(8), 2200us);
+  EXPECT_EQ(lateness_of(10), 9300us);
+  EXPECT_EQ(source_of(16), Source::kBrake);
+  EXPECT_EQ(lateness_of(16), 9300us);
+  EXPECT_EQ(lateness_of(25), 0ms);
+}
+
+TEST_F(BeatTest, TheNextScheduleWinsThatTimeBackAndALaterOneIsAtTheFullRateAgain) {
+  offer(plan_through(6));
+  stall(3, 12ms, false);
+  run_to(5, 1ms);
+  offer(plan_through(20));
+  run_to(20);
+  EXPECT_EQ(lateness_of(5), 11'100us);
+  EXPECT_THAT(speed_of(10) - speed_of(9), testing::AllOf(testing::Ge(22'500), testing::Lt(30'000)));
+  EXPECT_EQ(lateness_of(13), 0ms);
+  run_to(100);
+  offer(plan_through(110));
+  run_to(110);
+  EXPECT_EQ(speed_of(105) - speed_of(104), 30'000);
+}
+
+TEST_F(BeatTest, AStopThatIsReleasedWhileATickWaitsHoldsForThatTick) {
+  offer(plan_through(15));
+  stall(5, 8ms, true);
+  run_to(5, 15ms);
+  robot.local_stop = true;
+  run_to(6, 3ms);
+  robot.local_stop = false;
+  run_to(15);
+  EXPECT_EQ(source_of(6), Source::kBrake);
+}
+
+// On each tick of two short leases that just join, and on those before and after.
+class EveryTickTest : public BeatTest {
+ protected:
+  using BeatTest::BeatTest;
+
+  void stall_each_tick_of_two_leases(Duration spare) {
+    Tick first = 0;
+    for (const bool decided : {false, true}) {
+      for (Tick struck = 1; struck < 12; ++struck) {
+        for (Duration time = 1ms; time <= 12ms; time += 1ms, first += 100) {
+          run_to(first, 1ms);
+          robot.sync_time = [] { return 1ms; };
+          offer(plan_through(first + 6, spare));
+          for (Tick tick = first + 1; tick < first + 12; ++tick) {
+            if (tick == first + struck) stall(tick, time, decided);
+            run_to(tick, 14ms);
+            if (tick == first + 6) offer(plan_through(first + 9, spare));
+          }
+        }
+      }
+    }
+    run_to(first);
+    EXPECT_GT(robot.motors.ticks_from(Source::kPlan), 2000);
+  }
+};
+
+TEST_F(EveryTickTest, NoStallOf12MsCostsATickOrCrowdsTwoCommandsOrJerksTheWheels) {
+  stall_each_tick_of_two_leases(300us);
+}
+
+class EasedBeatTest : public EveryTickTest {
+ protected:
+  EasedBeatTest() : EveryTickTest({.stop_within_um = 150'000}) {}
+};
+
+TEST_F(EasedBeatTest, NoStallOf12MsCostsATickOrCrowdsTwoCommandsOrJerksTheWheels) {
+  stall_each_tick_of_two_leases(14'300us);
+}
+
+TEST_F(EasedBeatTest, AStallThatLetsTheBaseBeginToBrakeEndsTheEase) {
+  offer(plan_through(15, 14'300us));
+  stall(16, 17ms, false);
+  run_to(30);
+  EXPECT_EQ(speed_of(16), speed_of(15) - 80'000);
+}
+
+class LongExpiryBeatTest : public BeatTest {
+ protected:
+  LongExpiryBeatTest() : BeatTest({.expire_after = 1500ms}) {}
+};
+
+TEST_F(LongExpiryBeatTest, NoStallOf12MsCarriesAFirstCommandPastItsAgeLimit) {
+  Tick first = 0;
+  for (Duration spare = 2ms; spare < 20ms; spare += 1ms, first += 100) {
+    run_to(first, 1ms);
+    offer(plan_through(first, spare));
+    stall(first + 1, 12ms, true);
+    run_to(first + 2);
+    EXPECT_EQ(source_of(first + 1) == Source::kPlan, spare >= 14ms) << spare.count();
+  }
+}
+
+class TimeoutBeatTest : public BeatTest {
+ protected:
+  TimeoutBeatTest()
+      : BeatTest({.expire_after = 1500ms,
+                  .linear = {1'000'000, 1'500'000, 10'000'000},
+                  .angular = {1'500'000, 3'000'000, 15'000'000},
+                  .base_timeout = 200ms}) {}
+
+  void cruise() {
+    offer(plan());
+    run_to(40);
+    ASSERT_EQ(speed(), kFlatOut);
+  }
+};
+
+TEST_F(TimeoutBeatTest, ABaseThatSatOutAFreezeIsBrakedAtOnceAndTheLogSaysSo) {
+  cruise();
+  robot.disk.set_full(true);
+  stall(42, 62ms, false);
+  run_to(55);
+  missed_ticks_ = 3;
+  EXPECT_EQ(speed_of(45), 800'000);
+  EXPECT_EQ(speed_of(49), 0);
+  EXPECT_THAT(robot.broken_promises(), testing::IsEmpty()) << "after a power cut";
+
+  robot.disk.set_full(false);
+  board.run_for(1s);
+  const auto confirmed = [&](const rig::LoggedTick& logged) {
+    return logged.row.confirmed && logged.row.tick == command_of(45).tick &&
+           logged.row.command.linear_um_s == 800'000;
+  };
+  EXPECT_TRUE(std::ranges::any_of(robot.read_log(), confirmed));
+}
+
+TEST_F(TimeoutBeatTest, ACommandThatIsVoidByTheTimeOfItsWriteIsNotSent) {
+  cruise();
+  stall(42, 700ms, true);
+  run_to(100);
+  missed_ticks_ = 35;
+  EXPECT_FALSE(commanded(42));
+  EXPECT_EQ(speed(), Velocity{});
+}
+
+TEST(Boot, TicksThatAreSkippedBeforeTheFirstAreLogged) {
+  rig::Switchboard board;
+  rig::TestRobot robot(board, "picker", {});
+  robot.freeze_for(65ms);
+  board.run_for(1s);
+  EXPECT_EQ(robot.pilot().tally().missed_ticks, 3);
+  EXPECT_TRUE(std::ranges::any_of(robot.synced, [](const log::Batch& batch) {
+    return std::ranges::any_of(batch.records(), [](const log::Record& record) {
+      return record.tick() == 0 && record.missed().ticks() == 3;
+    });
+  }));
+  EXPECT_THAT(robot.broken_promises(), testing::IsEmpty());
+}
+
+// A motor loop by itself, on a base that is its clock too.
+class MotorLoopTest : public testing::Test, public host::MotorBase {
+ public:
+  [[nodiscard]] Instant now() const { return time_; }
+
+ protected:
+  guard::Senses sense() override { return {.base_at_rest = true}; }
+  void send(const guard::Command& command) override {
+    time_ += send_takes_;
+    left_ = time_ + link_();
+    sent_.emplace_back(left_, command.velocity);
+  }
+  std::optional<Instant> left_at() override { return left_; }
+
+  void start(const guard::Limits& limits) {
+    limits_ = limits;
+    loop_.emplace(time_, limits, std::nullopt, *this);
+  }
+  const guard::Report& tick() {
+    do {
+      time_ = std::max(time_, loop_->wake_at());
+    } while (!loop_->decide(*this));
+    loop_->send(*this);
+    contact_.on_report(loop_->report());
+    return loop_->report();
+  }
+  // To top speed from the next tick, with the slack that the loop asks for.
+  void order_a_ramp() {
+    const std::vector<std::int32_t> linear(20, 1'000'000);
+    const std::vector<std::int32_t> angular(20, 0);
+    const guard::Plan plan{.frame = FrameNumber{++frames_},
+                           .step = 100ms,
+                           .linear_um_s = linear,
+                           .angular_urad_s = angular};
+    const guard::Report& last = loop_->report();
+    loop_->take({.durable = guard::make_schedule(limits_, loop_->grid(), plan, time_, last.tick + 1,
+                                                 {}, {}, {.slack = last.slack})});
+  }
+  // By how much any command left sooner after any other than the limits allow.
+  [[nodiscard]] Duration most_too_soon() const {
+    Duration lead{};
+    Duration most{};
+    for (std::size_t i = 1; i < sent_.size(); ++i) {
+      lead = std::max<Duration>(lead, 0ms) - (sent_[i].first - sent_[i - 1].first) +
+             guard::time_between(limits_, sent_[i - 1].second, sent_[i].second);
+      most = std::max(most, lead);
+    }
+    return most;
+  }
+
+  Instant time_;
+  Duration send_takes_{};
+  std::function<Duration()> link_ = [] { return 0ms; };
+  Instant left_;
+  std::vector<std::pair<Instant, Velocity>> sent_;
+  BaseContact contact_;
+  std::optional<host::MotorLoop> loop_;
+
+ private:
+  guard::Limits limits_;
+  std::uint64_t frames_ = 0;
+};
+
+TEST_F(MotorLoopTest, ALinkThatTakes0To3MsCostsNoTickAndCrowdsNoCommands) {
+  start({.expire_after = 1500ms});
+  Random random(1);
+  link_ = [&] { return Duration(100 + random() % 2900); };
+  for (int ramp = 0; ramp < 100; ++ramp) {
+    for (int i = 0; i < 50; ++i) ASSERT_FALSE(tick().froze());
+    if (ramp == 0) continue;
+    order_a_ramp();
+    for (int i = 0; i < 70; ++i) {
+      ASSERT_FALSE(tick().froze());
+      ASSERT_LE(time_ - loop_->grid().start_of(loop_->report().tick), 7700us);
+    }
+    ASSERT_EQ(sent_.back().second.linear_um_s, 1'000'000);
+  }
+  EXPECT_LE(most_too_soon(), 1ms);
+}
+
+TEST_F(MotorLoopTest, ASteadyLinkPutsNoTickOffThoughItWasOnceQuicker) {
+  start({.expire_after = 1500ms});
+  link_ = [] { return 100us; };
+  tick();
+  link_ = [] { return 2600us; };
+  for (int i = 0; i < 3100; ++i) tick();
+  order_a_ramp();
+  for (int i = 0; i < 100; ++i) {
+    const Tick ran = tick().tick;
+    ASSERT_EQ(time_, loop_->grid().start_of(ran));
+  }
+  EXPECT_EQ(sent_[3101 + 33].second.linear_um_s, 1'000'000);
+}
+
+TEST_F(MotorLoopTest, OneSlowCommandIsNotTakenForASlowLink) {
+  start({});
+  tick();
+  order_a_ramp();
+  for (int i = 0; i < 10; ++i) {
+    send_takes_ = i == 5 ? 5ms : 0ms;
+    ASSERT_EQ(tick().command.value().source, Source::kPlan);
+  }
+  EXPECT_LE(most_too_soon(), 1ms);
+}
+
+TEST_F(MotorLoopTest, ATimeOfLeavingFromBeforeTheSendIsNotTakenForAQuickLink) {
+  start({.expire_after = 1500ms});
+  link_ = [] { return -1h; };
+  tick();
+  link_ = [] { return 2600us; };
+  tick();
+  order_a_ramp();
+  for (int i = 0; i < 40; ++i) {
+    const Tick ran = tick().tick;
+    ASSERT_EQ(time_, loop_->grid().start_of(ran));
+  }
+  EXPECT_EQ(sent_.back().second.linear_um_s, 1'000'000);
+}
+
+TEST_F(MotorLoopTest, ACommandThatNeverLeftCostsOneStopWhateverTimeTheBaseGives) {
+  start({.base_timeout = 50ms});
+  for (const Instant never : {Instant(1h), kNever}) {
+    tick();
+    order_a_ramp();
+    for (int i = 0; i < 10; ++i) tick();
+    ASSERT_EQ(sent_.back().second.linear_um_s, 300'000);
+    left_ = never;
+    EXPECT_TRUE(tick().sent_late);
+    EXPECT_FALSE(loop_->report().command);
+    for (int i = 0; i < 15; ++i) tick();
+    EXPECT_EQ(tick().command.value().source, Source::kStop);
+    for (int i = 0; i < 100; ++i) tick();
+  }
+}
+
+TEST_F(MotorLoopTest, ZeroFollowsAtOnceIfALateWriteSetsOffABaseThatHadStopped) {
+  start({.base_timeout = 50ms});
+  tick();
+  order_a_ramp();
+  for (int i = 0; i < 10; ++i) tick();
+  send_takes_ = 700ms;
+  tick();
+  const auto [late, stale] = sent_.back();
+  EXPECT_EQ(stale.linear_um_s, 330'000);
+  send_takes_ = 0ms;
+  EXPECT_TRUE(tick().awaits_rest);
+  EXPECT_EQ(sent_.back(), std::pair(late, Velocity{}));
+}
+
+TEST_F(MotorLoopTest, ASendThatAlwaysTakes25MsHaltsTheRobot) {
+  start({});
+  send_takes_ = 25ms;
+  for (int i = 0; i < 50; ++i) tick();
+  EXPECT_EQ(contact_.hindrance(), log::Hindrance::COMMANDS_LATE);
+  send_takes_ = 0ms;
+  for (int i = 0; i < 10; ++i) tick();
+  EXPECT_EQ(contact_.hindrance(), log::Hindrance::NONE);
+}
+
+TEST_F(MotorLoopTest, AFreezeInARampThatRunsLateCostsOnlyItsOwnTicks) {
+  start({});
+  for (Duration freeze = 45ms; freeze < 700ms; freeze += 13ms) {
+    tick();
+    order_a_ramp();
+    for (int i = 0; i < 15; ++i) {
+      send_takes_ = i == 14 ? 6ms : 0ms;
+      ASSERT_EQ(tick().command.value().source, Source::kPlan);
+    }
+    send_takes_ = 0ms;
+    time_ += freeze;
+    EXPECT_GT(tick().skipped, 0);
+    for (int i = 0; i < 50; ++i) ASSERT_EQ(tick().skipped, 0) << freeze.count();
+    EXPECT_TRUE(loop_->report().command);
+  }
+}
+
+}  // namespace
+}  // namespace leash::robot
