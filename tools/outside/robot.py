@@ -82,8 +82,8 @@ class Robot:
 
     def expires_us(self, row: Motor) -> int:
         """When the base begins to brake from the last command of that row's plan."""
-        capture_us: int = self.records.captures.get((row.boot, row.frame), 0)
-        return capture_us + self.limits.expire_us - self.limits.timeout_us
+        capture_us = self.records.captures.get((row.boot, row.frame), 0)
+        return int(capture_us + self.limits.expire_us - self.limits.timeout_us)
 
     def rested_between(self, last: Motor, row: Motor) -> bool:
         """Whether the base ended its own braking, and had a command before its next row was due."""
