@@ -6,9 +6,13 @@
 
 **Cause.** Cyclone checks leases on a thread that sleeps on the wall clock, and nothing woke that one.
 
-**Fix.** The bridge compares its two clocks every 50 ms. After a step back it deletes a throwaway reader, which
+**Fix.** The bridge compares its two clocks every 50 ms. After a step back it makes and deletes a participant, which
 wakes that thread. Only a sleep that began before the step is too long, so once is enough, and DDS need not restart.
 
-**Test.** `BridgeTest.ALeaseStillLapsesAfterTheWallClockStepsBack`.
+A first version deleted a reader, which woke only the bridge. A base on Cyclone slept on, was given up for lost, and
+got no commands for the 20 s watched, in 2 runs of 3. A new participant wakes every node, since each must answer it.
+
+**Test.** `BridgeTest.ALeaseStillLapsesAfterTheWallClockStepsBack`,
+`ABaseOnCycloneIsStillDrivenAfterTheWallClockStepsBack`.
 
 **Cost.** None.

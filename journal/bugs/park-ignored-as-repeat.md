@@ -12,4 +12,4 @@ again, since that errs toward rest.
 
 **Test.** `RulesTest.AnInstructionIsARepeatOnlyOfItsOwnPublishersLast`.
 
-**Cost.** To give its last instruction again after a task has replaced it, a node sends an empty one first.
+**Cost.** A node that has repeated its instruction, and wants it again after a task, sends an empty one first.

@@ -149,11 +149,13 @@ void Bridge::subscribe_to_orders(Session& session) {
       dispatch_.on_instruction(origin, text);
     });
   });
-  // Its one reader is volatile, so it is never given a latched publisher's history.
-  session.reliable.read(settings.release, kString, QosLevel::kReliable,
-                        [this](const String& what, Origin origin) {
-                          orders_.on_release(origin.publisher, what.data);
-                        });
+  // Neither reader is given a latched publisher's history. The second shows that a release is
+  // fresh, whatever its sender's clock says.
+  const auto take_release = [this](const String& what, Origin origin) {
+    orders_.on_release(origin, what.data);
+  };
+  session.reliable.read(settings.release, kString, QosLevel::kReliable, take_release);
+  session.best_effort.read(settings.release, kString, QosLevel::kBestEffort, take_release);
   // One reader takes each task once and in order. A latched one would run old routes at a restart.
   session.reliable.read(
       settings.task, kString, QosLevel::kReliable, [this](const String& task, Origin) {

@@ -103,10 +103,12 @@ void Participant::only_read(const std::set<std::string>& topics) {
   for (const dds_entity_t writer : std::exchange(writers_, {})) dds_delete(writer);
 }
 
-// The thread that checks leases also frees what is deleted.
+// Announcing a participant wakes the timers, and deleting one the thread that checks leases. Every
+// node on Cyclone wakes to answer it too, and so is not taken for dead.
 void Participant::nudge() const {
-  dds_assert_liveliness(handle_);
-  dds_delete(dds_create_reader(handle_, DDS_BUILTIN_TOPIC_DCPSPARTICIPANT, nullptr, nullptr));
+  dds_domainid_t domain = 0;
+  dds_get_domainid(handle_, &domain);
+  dds_delete(dds_create_participant(domain, nullptr, nullptr));
 }
 
 // A publisher's GUID can be had only while it is there, and a last word may come after that.

@@ -142,7 +142,7 @@ void Dispatch::on_task(std::string_view json) {
   }
   const bool replaces = may_replace_all(id, message);
   const Result<> obeyed = parsed.and_then([&](const Json&) { return obey(id, message); });
-  if (replaces) orders_.on_replacement();
+  if (replaces) orders_.on_replacement(!obeyed || message.value("instruction", "").empty());
   if (obeyed) return;
   // Its sender wanted the present task ended, whatever else was wrong.
   if (replaces) {

@@ -84,9 +84,9 @@ void Orders::on_presence(std::size_t index, PublisherId id, QosLevel reader, Pre
   obey([&](Instant now) { rules_.on_presence(now, index, id, reader, presence); });
 }
 
-void Orders::on_release(PublisherId id, std::string_view what) {
+void Orders::on_release(const Origin& origin, std::string_view what) {
   obey([&](Instant now) {
-    const Result<Rules::Release> release = rules_.on_release(now, id, what);
+    const Result<Rules::Release> release = rules_.on_release(now, origin, what);
     if (!release) return warnings_.say(now, "a release was refused: " + release.error().message);
     if (*release == Rules::Release::kNothing) return;
     if (*release == Rules::Release::kClearFault) robot_.base().clear_fault();
@@ -116,15 +116,17 @@ void Orders::on_limit(const Origin& origin, double m_s) {
 bool Orders::on_instruction(const Origin& origin, std::string_view text) {
   return obey([&](Instant now) {
     const ChoiceTopic::Verdict verdict = rules_.on_instruction(now, origin, text);
-    if (verdict == ChoiceTopic::Verdict::kOlder) {
-      warnings_.say(now, "an instruction was passed over, since it may be older than the last");
+    if (verdict == ChoiceTopic::Verdict::kPassedOver) {
+      warnings_.say(now,
+                    "an instruction was passed over, since it repeats its publisher's last or may "
+                    "be older than the robot's; to give it anew, send an empty one first");
     }
     return verdict == ChoiceTopic::Verdict::kObey;
   });
 }
 
-void Orders::on_replacement() {
-  obey([&](Instant now) { rules_.on_replacement(now); });
+void Orders::on_replacement(bool parks) {
+  obey([&](Instant now) { rules_.on_replacement(now, parks); });
 }
 
 std::optional<std::string> Orders::on_pin(const Origin& origin, const std::string& json) {
@@ -148,6 +150,11 @@ void Orders::warn_of_stricter(Instant now, const std::string& topic,
 
 void Orders::report() {
   const std::lock_guard lock(mutex_);
+  if (verdict_.in_doubt) {
+    warnings_.say(clock_.now(),
+                  "a latched order is stamped before its publisher's last, as after a step of that "
+                  "clock, so the stricter of the two stands; publish it again");
+  }
   for (std::size_t i = 0; i < topics_.size(); ++i) {
     Topic& topic = topics_[i];
     // A press is a topic that works.
@@ -170,7 +177,8 @@ std::string Orders::advice(const std::string& topic, StopTopic::State state) con
              without;
     case kSourceLost:
       return "a node that published it, now or before a restart, has gone or fallen silent; start "
-             "that node again" +
+             "that node again, or, if it relies on a lease, have it speak again and latch its "
+             "word" +
              without;
     case kUnwatched:
       return "the death of one of its publishers would not be seen within a second; have each "
@@ -182,10 +190,12 @@ std::string Orders::advice(const std::string& topic, StopTopic::State state) con
 }
 
 void Orders::apply(Instant now) {
+  const bool faulted = robot_.hindrance() == log::Hindrance::BASE_OVERRAN;
+  if (!std::exchange(faulted_, faulted) && faulted) rules_.on_fault(now);
   const bool was_catching_up = std::exchange(verdict_, rules_.review(now)).catching_up;
   const auto& [by_hand, held, limit_um_s] = verdict_.restraints;
   // These two come first, so that the robot is never let go without them.
-  robot_.base().set_hold(held);
+  robot_.base().set_hold(held || verdict_.may_be_parked);
   if (robot_.restraints().speed_limit_um_s() != limit_um_s) {
     robot_.restraints().set_speed_limit(limit_um_s / 1e6);
   }

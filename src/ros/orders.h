@@ -29,12 +29,12 @@ class Orders {
 
   void on_stop(std::size_t index, const Origin& origin, bool stop);
   void on_presence(std::size_t index, PublisherId id, QosLevel reader, Presence presence);
-  void on_release(PublisherId id, std::string_view what);
+  void on_release(const Origin& origin, std::string_view what);
   void on_hold(const Origin& origin, bool hold);
   void on_limit(const Origin& origin, double m_s);
   // True if it is to be obeyed.
   bool on_instruction(const Origin& origin, std::string_view text);
-  void on_replacement();
+  void on_replacement(bool parks);
   std::optional<std::string> on_pin(const Origin& origin, const std::string& json);
 
   void review();
@@ -66,6 +66,7 @@ class Orders {
   host::Restraints::Flag& saved_hold_;
   Rules rules_;
   Rules::Verdict verdict_;
+  bool faulted_ = false;
 };
 
 }  // namespace leash::ros

@@ -32,12 +32,12 @@ struct Origin {
   std::uint32_t turn = 0;       // 0 or 1. While DDS restarts, there are two of each reader.
 };
 
-// A best-effort reader is given no history. The others' messages show their age by a clock that may
-// not be this computer's, so an age that is out of the ordinary is unknown.
+// A message shows its age by a clock that may not be this computer's, so an age that is out of the
+// ordinary is unknown. But a best-effort reader is given no history, and nothing that is sent
+// again.
 inline std::optional<Duration> age_of(QosLevel delivery, Duration by_its_stamp) {
-  if (delivery == QosLevel::kBestEffort) return 0us;
-  if (by_its_stamp > 5s || by_its_stamp < -500ms) return std::nullopt;
-  return std::max(by_its_stamp, 0us);
+  if (by_its_stamp <= 5s && by_its_stamp >= -500ms) return std::max(by_its_stamp, 0us);
+  return delivery == QosLevel::kBestEffort ? std::optional(0us) : std::nullopt;
 }
 
 }  // namespace leash::ros

@@ -4,14 +4,28 @@
 
 namespace leash::ros {
 
-Releases::Verdict Releases::on_word(const Attention& attention, PublisherId id,
-                                    const std::string& what) {
-  Publisher& speaker =
-      find_or_add(publishers_, id, [](const Publisher& publisher) { return publisher.heard_at; });
-  const bool late = std::exchange(speaker.heard_at, attention.now()) < attention.now() - 3s;
-  if (!speaker.given.insert(what).second) return late ? Verdict::kLateRepeat : Verdict::kRepeat;
-  changed_ = true;
-  return attention.sure() ? Verdict::kObey : Verdict::kTooSoon;
+Releases::Verdict Releases::on_word(const Attention& attention, const Origin& origin,
+                                    const std::string& what, Instant since) {
+  const Instant now = attention.now();
+  Publisher& speaker = find_or_add(publishers_, origin.publisher,
+                                   [](const Publisher& publisher) { return publisher.heard_at; });
+  const Sequence::Place place = speaker.sequence.take(now, origin, 0);
+  if (place == Sequence::Place::kStray) return Verdict::kRepeat;
+  const bool undated = std::exchange(speaker.undated, false);
+  if (place == Sequence::Place::kNext) {
+    const bool late = std::exchange(speaker.heard_at, now) < now - 3s;
+    if (what.empty()) {
+      changed_ |= !std::exchange(speaker.given, {}).empty();
+      return Verdict::kRepeat;
+    }
+    if (!speaker.given.insert(what).second) return late ? Verdict::kLateRepeat : Verdict::kRepeat;
+    changed_ = true;
+  } else if (!undated) {
+    return Verdict::kRepeat;
+  }
+  if (!attention.sure()) return Verdict::kTooSoon;
+  speaker.undated = !origin.age;
+  return origin.age && now - *origin.age >= since ? Verdict::kObey : Verdict::kDelayed;
 }
 
 nlohmann::json Releases::save() const {

@@ -8,6 +8,7 @@
 
 #include "ros/attention.h"
 #include "ros/publishers.h"
+#include "ros/sequence.h"
 
 namespace leash::ros {
 
@@ -17,23 +18,26 @@ class Releases {
   enum class Verdict : std::uint8_t {
     kObey,
     kTooSoon,     // It may have been running since before the bridge could hear it.
+    kDelayed,     // It may have been sent before what it would lift.
     kRepeat,      // On the heels of the last.
     kLateRepeat,  // Its sender may not know that it counts only once.
   };
 
-  // `what` is one of the few releases that there are.
-  Verdict on_word(const Attention& attention, PublisherId id, const std::string& what);
-  // That publisher may give each release once more.
-  void rearm(PublisherId id) { changed_ |= publishers_.erase(id) > 0; }
+  // `what` is one of the few releases that there are, and what it would lift began at `since`. An
+  // empty one lets its publisher give each release once more.
+  Verdict on_word(const Attention& attention, const Origin& origin, const std::string& what,
+                  Instant since);
 
-  // As in OrderTopic.
+  // As in ChoiceTopic.
   [[nodiscard]] nlohmann::json save() const;
   void load(const nlohmann::json& saved);
   bool take_change() { return std::exchange(changed_, false); }
 
  private:
   struct Publisher {
+    Sequence sequence;
     std::set<std::string> given;
+    bool undated = false;  // Its last may yet count, if another reader shows it to be fresh.
     Instant heard_at = Instant::min();
   };
 

@@ -66,13 +66,8 @@ std::string Rules::note() const {
 }
 
 std::optional<std::string> Rules::take_note(Instant now) {
-  // These two may change many times a second, and the log's syncs share the disk.
-  constexpr io::Rate kRate{.interval = 5s, .burst = 8};
-  const auto is_due = [&](LimitTopic& topic, io::TokenBucket& notes) {
-    return !notes.empty(now, kRate) && topic.take_change() && notes.try_take(now, kRate);
-  };
-  bool due = is_due(limit_, limit_notes_);
-  due |= is_due(hold_, hold_notes_);
+  bool due = limit_.is_to_be_saved(now);
+  due |= hold_.is_to_be_saved(now);
   for (StopTopic& topic : stops_) due |= topic.take_change();
   due |= std::exchange(noted_all_, attention_.sure()) != attention_.sure();
   due |= releases_.take_change();
@@ -111,19 +106,22 @@ void Rules::on_presence(Instant now, std::size_t index, PublisherId id, QosLevel
   stops_[index].on_presence(now, id, reader, presence);
 }
 
-Result<Rules::Release> Rules::on_release(Instant now, PublisherId id, std::string_view what) {
+Result<Rules::Release> Rules::on_release(Instant now, const Origin& origin, std::string_view what) {
   look(now);
-  if (what.empty()) {
-    releases_.rearm(id);
-    return Release::kNothing;
-  }
   const auto waived = std::ranges::find_if(
       names_, [&](const std::string& name) { return what == "without " + name; });
-  if (what != "stop" && what != "fault" && waived == names_.end()) {
+  if (!what.empty() && what != "stop" && what != "fault" && waived == names_.end()) {
     return fail(R"({:?} is not "stop", "fault", or "without" and one of [{}])", what.substr(0, 300),
                 fmt::join(names_, ", "));
   }
-  switch (releases_.on_word(attention_, id, std::string(what))) {
+  Instant since = what == "fault" ? fault_at_ : Instant::min();
+  for (std::size_t i = 0; i < stops_.size(); ++i) {
+    if (what == "stop") since = std::max(since, stops_[i].stopped_at());
+    if (names_.begin() + static_cast<std::ptrdiff_t>(i) == waived) since = stops_[i].lost_at();
+  }
+  switch (releases_.on_word(attention_, origin, std::string(what), since)) {
+    case Releases::Verdict::kDelayed:
+      return fail("{:?} may have been sent before what it would lift; run the command anew", what);
     case Releases::Verdict::kRepeat:
       return Release::kNothing;
     case Releases::Verdict::kLateRepeat:
@@ -162,7 +160,9 @@ ChoiceTopic::Verdict Rules::on_instruction(Instant now, const Origin& origin,
   return instructions_.on_word(look(now), origin, word_for_text(text));
 }
 
-void Rules::on_replacement(Instant now) { instructions_.overrule(look(now).now()); }
+void Rules::on_replacement(Instant now, bool parks) {
+  instructions_.overrule(look(now).now(), parks);
+}
 
 std::optional<std::string> Rules::on_pin(Instant now, const Origin& origin,
                                          const std::string& json) {
@@ -177,9 +177,15 @@ std::optional<std::string> Rules::on_pin(Instant now, const Origin& origin,
 }
 
 Rules::Verdict Rules::review(Instant now) {
+  bool in_doubt = false;
+  for (OrderTopic* topic : std::array<OrderTopic*, 4>{&hold_, &limit_, &instructions_, &pins_}) {
+    in_doubt |= topic->review(now);
+  }
   Verdict verdict{.restraints = {.held = hold_.in_force() == 0,
                                  .limit_um_s = static_cast<std::int32_t>(limit_.in_force())},
                   .catching_up = !look(now).sure(),
+                  .may_be_parked = instructions_.may_be_parked(),
+                  .in_doubt = in_doubt,
                   .until = now + Attention::kPause};
   for (StopTopic& topic : stops_) {
     verdict.stops.push_back(topic.review(now));

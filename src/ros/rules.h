@@ -10,7 +10,6 @@
 
 #include "base/result.h"
 #include "guard/limits.h"
-#include "io/token_bucket.h"
 #include "ros/order_topic.h"
 #include "ros/releases.h"
 #include "ros/stop_topic.h"
@@ -30,8 +29,10 @@ class Rules {
   struct Verdict {
     Restraints restraints;
     std::vector<StopTopic::State> stops;
-    bool catching_up = true;  // This holds the robot too.
-    Instant until;            // With no further call, the robot must stop after this.
+    bool catching_up = true;     // This holds the robot too.
+    bool may_be_parked = false;  // So does this, as a hold that is not saved.
+    bool in_doubt = false;       // As in OrderTopic::review().
+    Instant until;               // With no further call, the robot must stop after this.
   };
   // What a release asks of the caller.
   enum class Release : std::uint8_t { kNothing, kDone, kClearFault };
@@ -50,13 +51,15 @@ class Rules {
   void on_stop(Instant now, std::size_t index, const Origin& origin, bool stop);
   void on_presence(Instant now, std::size_t index, PublisherId id, QosLevel reader,
                    Presence presence);
-  Result<Release> on_release(Instant now, PublisherId id, std::string_view what);
+  Result<Release> on_release(Instant now, const Origin& origin, std::string_view what);
+  // The base's fault, which the caller keeps, has just begun.
+  void on_fault(Instant now) { fault_at_ = now; }
   // As in LimitTopic.
   bool on_hold(Instant now, const Origin& origin, bool hold);
   bool on_limit(Instant now, const Origin& origin, std::int32_t um_s);
   ChoiceTopic::Verdict on_instruction(Instant now, const Origin& origin, std::string_view text);
   // A task has replaced all others.
-  void on_replacement(Instant now);
+  void on_replacement(Instant now, bool parks);
   // The pin to obey, if any. That may be the one that stood before a restart.
   std::optional<std::string> on_pin(Instant now, const Origin& origin, const std::string& json);
 
@@ -82,8 +85,7 @@ class Rules {
   std::string pin_;
   bool pinned_ = false;     // Since the restart.
   bool noted_all_ = false;  // The last note was taken when every publisher had been heard.
-  io::TokenBucket hold_notes_;
-  io::TokenBucket limit_notes_;
+  Instant fault_at_ = Instant::min();
 };
 
 }  // namespace leash::ros

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "ros/attention.h"
+
 namespace leash::ros {
 
 Sequence::Place Sequence::take(Instant now, const Origin& origin, Word word) {
@@ -13,7 +15,9 @@ Sequence::Place Sequence::take(Instant now, const Origin& origin, Word word) {
   const bool takes_over = origin.delivery == QosLevel::kBestEffort &&
                           (origin.first || reader.stray) && now - kMostLag > advanced_at_;
   const bool in_step = takes_over || (!origin.first && reader.at == stamps_.last);
-  reader = {.at = origin.written_ns};
+  reader = {.at = origin.written_ns,
+            .spoke_at = now,
+            .reliable = origin.delivery != QosLevel::kBestEffort};
   // A reader that lags may bring a high stamp from just before a step back. Its age is then odd.
   const bool newest =
       origin.written_ns > stamps_.highest && (origin.age || now - kMostLag > advanced_at_);
@@ -33,6 +37,19 @@ Sequence::Place Sequence::take(Instant now, const Origin& origin, Word word) {
 Word Sequence::at_worst(Word word) const {
   for (const Reader& reader : readers_) word = std::min(word, reader.stray.value_or(word));
   return word;
+}
+
+bool Sequence::review(Instant now) {
+  const auto leads = [&](const Reader& reader) {
+    return reader.reliable && reader.at == stamps_.last;
+  };
+  bool lasting = false;
+  for (Reader& reader : readers_) {
+    if (!reader.stray || reader.spoke_at > now - Attention::kCatchUp) continue;
+    if (!reader.reliable && std::ranges::any_of(readers_, leads)) reader.stray.reset();
+    lasting |= reader.stray.has_value();
+  }
+  return lasting;
 }
 
 void Sequence::forget_strays() {

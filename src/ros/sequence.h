@@ -32,12 +32,17 @@ class Sequence {
   // The strictest of `word` and of the strays that their readers have not gone past.
   [[nodiscard]] Word at_worst(Word word) const;
   void forget_strays();
+  // Forgets those that a reliable reader would have brought by now, had they been new. True
+  // if one is left that is as old: either a history was cut short, or the clock has stepped back.
+  bool review(Instant now);
   [[nodiscard]] Stamps stamps() const { return stamps_; }
 
  private:
   struct Reader {
     std::optional<std::int64_t> at;  // The stamp that it brought last.
     std::optional<Word> stray;
+    Instant spoke_at = Instant::min();
+    bool reliable = false;
   };
 
   Stamps stamps_;

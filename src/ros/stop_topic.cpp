@@ -18,6 +18,9 @@ constexpr Duration kMostPatience = 900ms;
 constexpr int kSameWordsOfARepeater = 3;
 // DDS starts a lease afresh on finding a publisher, or on getting its history, even if it has hung.
 constexpr Duration kLeaseTrial = 2 * kShortLease;
+// Two publishers have run side by side once the first has outlived the second's coming by this
+// much. A dead node's last words may be read just after its successor is found.
+constexpr Duration kLeastOverlap = 100ms;
 // A newcomer holds the robot too, but is not blamed for this long.
 constexpr Duration kGrace = 1s;
 
@@ -49,6 +52,8 @@ void StopTopic::inherit(bool stopped) {
 
 void StopTopic::on_word(Instant now, const Origin& origin, bool stop) {
   Publisher& speaker = find(origin.publisher);
+  const auto written_at = [&] { return Duration(speaker.sequence.stamps().last / 1000); };
+  const Duration last_written_at = written_at();
   const Sequence::Place place = speaker.sequence.take(now, origin, stop ? 0 : 1);
   // A copy may be handed over after its publisher has left, and after a release.
   if (place == Sequence::Place::kStray || (place == Sequence::Place::kCopy && !speaker.visit)) {
@@ -62,13 +67,12 @@ void StopTopic::on_word(Instant now, const Origin& origin, bool stop) {
   const std::optional<bool> last = std::exchange(visit.stop, stop);
   if (place == Sequence::Place::kCopy) return;
 
-  const Duration gap = now - std::max(speaker.alive_at, now - 1h);
-  speaker.alive_at = now;
-  speaker.waived = false;
-  if (speaker.is.source && speaker.missed) speaker.since = now;
+  const Duration gap = now - std::max(std::exchange(speaker.heard_at, now), now - 1h);
   const bool unbroken = visit.same_words > 0 && gap <= kLongestGap;
   if (!unbroken) visit.repeats_since = now;
-  visit.same_words = unbroken && last == stop ? std::min(visit.same_words + 1, 100) : 1;
+  // A history or a backlog comes at once, however slowly it was written.
+  const bool brisk = unbroken && written_at() - last_written_at <= kLongestGap;
+  visit.same_words = brisk && last == stop ? std::min(visit.same_words + 1, 100) : 1;
   if (now - visit.repeats_since >= kRepeatsFor) {
     visit.expected_by =
         std::max(visit.expected_by, now + std::clamp(3 * gap, kLeastPatience, kMostPatience));
@@ -77,6 +81,11 @@ void StopTopic::on_word(Instant now, const Origin& origin, bool stop) {
   if (visit.leased_from != kNever && origin.age && *origin.age < kRepeatsFor) {
     visit.leased_from = std::min(visit.leased_from, now);
   }
+  // A source that was missed shows by a false alone no more than that it had a backlog.
+  if (speaker.is.source && !stop && !speaker.watched(now)) return;
+  if (speaker.is.source && speaker.missed) speaker.since = now;
+  speaker.alive_at = now;
+  speaker.waived = false;
 }
 
 void StopTopic::on_presence(Instant now, PublisherId id, QosLevel reader, Presence presence) {
@@ -117,6 +126,7 @@ void StopTopic::unlatch() {
 
 void StopTopic::do_without_lost_sources(Instant now) {
   needed_ = 0;
+  waived_ = true;
   for (Publisher& publisher : publishers_ | std::views::values) {
     const bool stays = publisher.watched(now) || publisher.says_true();
     needed_ += publisher.is.source && stays ? 1 : 0;
@@ -128,7 +138,9 @@ void StopTopic::do_without_lost_sources(Instant now) {
 void StopTopic::count_sources(Instant now) {
   auto all = publishers_ | std::views::values;
   for (Publisher& publisher : all) {
+    publisher.sequence.review(now);
     const bool watched = publisher.watched(now);
+    if (!watched && !publisher.missed && publisher.is.source) lost_at_ = now;
     if (std::exchange(publisher.missed, !watched) && watched && publisher.is.source) {
       publisher.since = now;
     }
@@ -138,16 +150,25 @@ void StopTopic::count_sources(Instant now) {
     publisher.waived = false;
     if (publisher.leased(now)) publisher.alive_at = std::max(publisher.alive_at, now - kShortLease);
   }
-  const auto counts = [](const Publisher& one) { return one.counted && !one.waived; };
-  for (const Publisher& one : all | std::views::filter(counts)) {
-    const auto beside = static_cast<std::size_t>(std::ranges::count_if(all, [&](const auto& other) {
-      return &other == &one ||
-             (counts(other) && other.since <= one.since && one.since <= other.alive_at);
-    }));
-    changed_ |= beside > most_seen_;
-    most_seen_ = std::max(most_seen_, beside);
-    needed_ = std::max(needed_, beside);
+  const std::size_t most =
+      most_side_by_side([](const Publisher& one) { return one.counted && !one.waived; });
+  changed_ |= most > most_seen_;
+  most_seen_ = std::max(most_seen_, most);
+  needed_ = std::max(needed_, most);
+}
+
+std::size_t StopTopic::most_side_by_side(bool (*counts)(const Publisher&)) const {
+  const auto all = publishers_ | std::views::values;
+  std::size_t most = 0;
+  for (const Publisher& one : all) {
+    if (!counts(one)) continue;
+    most = std::max<std::size_t>(most, std::ranges::count_if(all, [&](const Publisher& other) {
+                                   return &other == &one ||
+                                          (counts(other) && other.since <= one.since &&
+                                           one.since + kLeastOverlap <= other.alive_at);
+                                 }));
   }
+  return most;
 }
 
 StopTopic::State StopTopic::state_of(const Publisher& publisher, Instant now) const {
@@ -155,7 +176,8 @@ StopTopic::State StopTopic::state_of(const Publisher& publisher, Instant now) co
   if (publisher.is.source && publisher.missed) {
     // Its true stands until a successor speaks for it.
     const auto succeeds = [&](const Publisher& other) {
-      return other.is.source && !other.missed && other.since > publisher.alive_at;
+      return other.is.source && !other.missed && other.since > publisher.heard_at &&
+             other.since + kLeastOverlap > publisher.alive_at;
     };
     const bool stands =
         publisher.says_true() && std::ranges::none_of(publishers_ | std::views::values, succeeds);
@@ -171,16 +193,18 @@ StopTopic::State StopTopic::review(Instant now) {
   count_sources(now);
   State state = State::kClear;
   bool lost = false;
-  std::size_t sources = 0;
+  // A dead node may not be missed yet, and its successor must not count as a second source.
+  const std::size_t sources =
+      most_side_by_side([](const Publisher& one) { return one.is.source && !one.missed; });
   clear_until_ = kNever;
   for (Publisher& publisher : publishers_ | std::views::values) {
+    if (publisher.is.by_hand && !publisher.saved.by_hand) stopped_at_ = now;
     changed_ |= std::exchange(publisher.saved, publisher.is) != publisher.is;
     state = std::max(state, state_of(publisher, now));
     if (publisher.counted && (publisher.is.source || !publisher.visit)) {
       lost |= publisher.missed;
     }
     if (publisher.missed) continue;
-    sources += publisher.is.source ? 1 : 0;
     if (!publisher.leased(now)) clear_until_ = std::min(clear_until_, publisher.visit->expected_by);
   }
   if (sources >= needed_) return state;
@@ -206,11 +230,16 @@ nlohmann::json StopTopic::save() const {
     if (publisher.is == Traits{}) continue;
     known.push_back({{"id", id}, {"source", source}, {"repeater", repeater}, {"by_hand", by_hand}});
   }
-  return {{"sources", std::max(needed_, most_seen_)}, {"publishers", known}};
+  // A waiver ends at a restart, unless it is the second for a source that has not been seen since.
+  const bool still_missing = waived_before_ && most_seen_ < inherited_;
+  const std::size_t sources =
+      std::max({needed_, most_seen_, waived_ && still_missing ? 0 : inherited_});
+  return {{"sources", sources}, {"waived", waived_ != still_missing}, {"publishers", known}};
 }
 
 void StopTopic::load(const nlohmann::json& saved) {
-  needed_ = std::max<std::size_t>(saved.at("sources").get<std::size_t>(), 1);
+  needed_ = inherited_ = std::max<std::size_t>(saved.at("sources").get<std::size_t>(), 1);
+  waived_before_ = saved.at("waived");
   for (const nlohmann::json& entry : saved.at("publishers")) {
     publishers_[entry.at("id")].is = {entry.at("source"), entry.at("repeater"),
                                       entry.at("by_hand")};

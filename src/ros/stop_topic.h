@@ -37,10 +37,13 @@ class StopTopic {
   [[nodiscard]] Instant clear_until() const { return clear_until_; }
   // A publisher that is no source has said true, and nobody has released that.
   [[nodiscard]] bool stopped_by_hand() const;
+  // When the last stop by hand began, and when a source was last lost.
+  [[nodiscard]] Instant stopped_at() const { return stopped_at_; }
+  [[nodiscard]] Instant lost_at() const { return lost_at_; }
   // One that does not repeat itself has let its lease lapse.
   [[nodiscard]] bool awaits_lease() const;
 
-  // As in OrderTopic.
+  // As in ChoiceTopic.
   [[nodiscard]] nlohmann::json save() const;
   void load(const nlohmann::json& saved);
   bool take_change() { return std::exchange(changed_, false); }
@@ -73,6 +76,7 @@ class StopTopic {
     // it did not run beside those that stood in for it.
     Instant since = kNever;
     Instant alive_at = Instant::min();
+    Instant heard_at = Instant::min();
     bool counted = false;  // It has said false since the restart.
     bool waived = false;   // A person does without it.
     bool missed = true;    // It was not watched at the last review.
@@ -84,11 +88,17 @@ class StopTopic {
 
   Publisher& find(PublisherId id);
   void count_sources(Instant now);
+  [[nodiscard]] std::size_t most_side_by_side(bool (*counts)(const Publisher&)) const;
   [[nodiscard]] State state_of(const Publisher& publisher, Instant now) const;
 
   Publishers<Publisher> publishers_;
   std::size_t needed_ = 1;
   std::size_t most_seen_ = 0;  // Since the restart. The next one needs them all again.
+  std::size_t inherited_ = 1;
+  bool waived_before_ = false;  // The restart.
+  bool waived_ = false;
+  Instant stopped_at_ = Instant::min();
+  Instant lost_at_ = Instant::min();
   Instant clear_until_ = kNever;
   bool changed_ = false;
 };

@@ -102,7 +102,9 @@ TEST_F(DispatchBridgeTest, DrivesARouteAndTellsWhenEachTaskIsDone) {
     });
   }));
   ASSERT_TRUE(model_sees("to aisle 3"));
-  EXPECT_EQ(site.seen().all().back().goal().size(), 28U);
+  EXPECT_EQ(
+      site.seen().all().back().goal(),
+      "\xff\xd8\xff\xc0\0\x0b\x08\0\x08\0\x08\x01\x01\x11\0\xff\xda\0\x08\x01\x01\0\0\x3f\0\x2b\xff\xd9"s);
 
   peer.text(topic("leash/instruction"), "", Offer::kLatched);
   EXPECT_TRUE(becomes("c", "dropped"));

@@ -156,7 +156,7 @@ class World {
   void deliver(Node& node, std::size_t reader) {
     Link& link = node.links[reader];
     const auto level = static_cast<QosLevel>(reader);
-    if (level > node.offer || (node.topic == Topic::kRelease && reader != 1)) return;
+    if (level > node.offer) return;
     const auto tell = [&](Presence presence) {
       link.found = presence != Presence::kLeft;
       if (node.topic != Topic::kStop || level == QosLevel::kLatched) return;
@@ -187,7 +187,7 @@ class World {
     } else if (node.topic == Topic::kStop) {
       rules->on_stop(now, 0, origin, message.word == 0);
     } else {
-      std::ignore = rules->on_release(now, node.id, "stop");
+      std::ignore = rules->on_release(now, origin, "stop");
     }
     review();
   }

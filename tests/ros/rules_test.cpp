@@ -44,7 +44,8 @@ class RulesTest : public testing::Test {
   std::int32_t limit() { return after(0s).restraints.limit_um_s; }
   bool held() { return after(0s).restraints.held; }
   bool releases(PublisherId id, std::string_view what) {
-    return rules.on_release(now, id, what).value_or(Release::kNothing) != Release::kNothing;
+    const Origin origin = live(id);
+    return rules.on_release(now, origin, what).value_or(Release::kNothing) != Release::kNothing;
   }
 
   Instant now{1h};
@@ -163,11 +164,114 @@ TEST_F(RulesTest, AnInstructionIsARepeatOnlyOfItsOwnPublishersLast) {
   EXPECT_EQ(rules.on_instruction(now, live(kPerson), ""), kObey);
   EXPECT_EQ(rules.on_instruction(now, live(kOther), ""), kObey);
   EXPECT_EQ(rules.on_instruction(now, live(kNode), "go"), kObey);
-  rules.on_replacement(now);
-  EXPECT_EQ(rules.on_instruction(now, live(kOther), ""), kRepeat);
-  after(1min);
   EXPECT_EQ(rules.on_instruction(now, live(kNode), "go"), kRepeat);
-  EXPECT_EQ(rules.on_instruction(now, live(kPerson), ""), kObey) << "a park may be meant anew";
+  rules.on_replacement(now, false);
+  EXPECT_EQ(rules.on_instruction(now, live(kNode), "go"), kRepeat);
+  after(1min);
+  EXPECT_EQ(rules.on_instruction(now, live(kNode), "go"), kPassedOver);
+}
+
+TEST_F(RulesTest, AParkThatIsSaidAgainParksAgain) {
+  after(5s);
+  EXPECT_EQ(rules.on_instruction(now, live(kPerson), ""), kObey);
+  EXPECT_EQ(rules.on_instruction(now, live(kPerson), ""), kRepeat);
+  rules.on_replacement(now, false);
+  EXPECT_EQ(rules.on_instruction(now, live(kPerson), ""), kObey);
+  restart();
+  after(6s);
+  EXPECT_EQ(rules.on_instruction(now, live(kPerson), ""), kObey);
+}
+
+TEST_F(RulesTest, ANodeThatNeverRepeatsMayGiveItsInstructionAnewButEndsNoParkSo) {
+  after(5s);
+  EXPECT_EQ(rules.on_instruction(now, live(kNode), "go"), kObey);
+  for (const bool parks : {false, false, true}) {
+    rules.on_replacement(now, parks);
+    after(5s);
+    EXPECT_EQ(rules.on_instruction(now, live(kNode), "go"), parks ? kPassedOver : kObey);
+  }
+}
+
+TEST_F(RulesTest, AWordThatChangedWhileItsRepeatsWereLostLiftsNoLaterOrder) {
+  after(5s);
+  for (int i = 0; i < 20; ++i) {
+    rules.on_limit(now, live(kNode), 300);
+    rules.on_instruction(now, live(kNode), "go");
+  }
+  after(2s);
+  rules.on_limit(now, live(kPerson), 100);
+  rules.on_instruction(now, live(kPerson), "");
+  for (int i = 0; i < 20; ++i) {
+    rules.on_limit(now, live(kNode), kNone);
+    EXPECT_NE(rules.on_instruction(now, live(kNode), "go on"), kObey);
+  }
+  EXPECT_EQ(limit(), 100);
+  rules.on_limit(now, live(kNode), 400);
+  EXPECT_EQ(limit(), 400);
+  EXPECT_EQ(rules.on_instruction(now, live(kNode), "go back"), kObey);
+}
+
+TEST_F(RulesTest, AReleaseLiftsNothingThatBeganAfterItWasSent) {
+  after(5s);
+  const auto arrives = [&](PublisherId id, const char* what, std::optional<Duration> age) {
+    Origin origin = live(id);
+    origin.age = age;
+    return rules.on_release(now, origin, what).has_value();
+  };
+  rules.on_stop(now, 0, live(kPerson), true);
+  rules.on_fault(now);
+  after(1s);
+  for (const char* what : {"stop", "fault"}) {
+    EXPECT_FALSE(arrives(kNode, what, 2s));
+    EXPECT_FALSE(arrives(kOther, what, std::nullopt));
+  }
+  EXPECT_EQ(after(0s).stops[0], StopTopic::State::kLatched);
+  // Its clock is wrong, but the best-effort copy shows that it is fresh.
+  Origin origin = live({2, 1});
+  origin.age.reset();
+  EXPECT_FALSE(rules.on_release(now, origin, "stop"));
+  origin.delivery = QosLevel::kBestEffort;
+  origin.age = 0s;
+  EXPECT_EQ(rules.on_release(now, origin, "stop"), Release::kDone);
+}
+
+TEST_F(RulesTest, ALimitsOwnPublisherLiftsItAfterACrashThatLostItsLastWords) {
+  after(5s);
+  std::string note;
+  for (int i = 0; i < 20; ++i) {
+    const Origin origin{kNode, QosLevel::kReliable, i, false, 0s};
+    rules.on_limit(now, origin, i == 19 ? 100 : i % 2 == 0 ? 300 : kNone);
+    note = rules.take_note(now).value_or(note);
+  }
+  start(rules.review(now).restraints, note);
+  ASSERT_EQ(after(6s).restraints.limit_um_s, 100);
+  rules.on_limit(now, {kNode, QosLevel::kReliable, 20, true, 0s}, kNone);
+  EXPECT_EQ(limit(), kNone);
+}
+
+TEST_F(RulesTest, AParkInAnOldHistoryClearsNoWayForTheRest) {
+  const std::array history{live(kNode), live(kNode)};
+  EXPECT_EQ(rules.on_instruction(now, live(kPerson), ""), kObey);
+  rules.on_instruction(now, replayed(history[0]), "");
+  EXPECT_EQ(rules.on_instruction(now, replayed(history[1], false), "go"), kPassedOver);
+}
+
+TEST_F(RulesTest, AParkThatMayBeOldHistoryHoldsTheRobotUntilThatIsKnown) {
+  rules.on_instruction(now, {kNode, QosLevel::kLatched, 100}, "go");
+  restart();
+  rules.on_instruction(now, {kNode, QosLevel::kLatched, 70, true}, "");
+  EXPECT_TRUE(after(6s).may_be_parked);
+  EXPECT_TRUE(after(0s).in_doubt);
+  rules.on_instruction(now, {kNode, QosLevel::kLatched, 100}, "go");
+  EXPECT_FALSE(after(0s).may_be_parked || after(0s).in_doubt);
+}
+
+TEST_F(RulesTest, ALateTrueWhoseFalseWasLostOnTheSameWayDoesNotHoldForGood) {
+  after(5s);
+  rules.on_hold(now, {kNode, QosLevel::kLatched, 2}, false);
+  rules.on_hold(now, {kNode, QosLevel::kBestEffort, 1}, true);
+  EXPECT_TRUE(held());
+  EXPECT_FALSE(after(5s).restraints.held);
 }
 
 TEST_F(RulesTest, ALatchedInstructionResumesAfterARestartUnlessAnotherFollowedIt) {
@@ -177,7 +281,7 @@ TEST_F(RulesTest, ALatchedInstructionResumesAfterARestartUnlessAnotherFollowedIt
   restart();
   EXPECT_EQ(rules.on_instruction(now, replayed(latched), "go"), kObey);
   EXPECT_EQ(rules.on_instruction(now, live(kPerson), ""), kObey);
-  EXPECT_EQ(rules.on_instruction(now, replayed(live(kOther)), "go on"), kOlder);
+  EXPECT_EQ(rules.on_instruction(now, replayed(live(kOther)), "go on"), kPassedOver);
   restart();
   EXPECT_EQ(rules.on_instruction(now, replayed(latched), "go"), kRepeat);
 }
@@ -190,7 +294,7 @@ TEST_F(RulesTest, ALatchedInstructionStaysOldAfterItsPublisherIsForgotten) {
     ASSERT_EQ(rules.on_instruction(now, live({2, i}), "go on"), kObey);
   }
   restart();
-  EXPECT_EQ(rules.on_instruction(now, replayed(latched), "go"), kOlder);
+  EXPECT_EQ(rules.on_instruction(now, replayed(latched), "go"), kPassedOver);
   EXPECT_EQ(rules.on_instruction(now, replayed(live(kOther)), "go back"), kObey);
 }
 

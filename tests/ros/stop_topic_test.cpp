@@ -264,6 +264,14 @@ TEST_F(StopTopicTest, WithNewReadersEachSourceMustSpeakAgainAndNoHand) {
   EXPECT_EQ(after(1s), kSourceLost);
   start_source(false);
   EXPECT_EQ(after(1s), kClear);
+  const PublisherId pressed_from_its_start = start_source(true);
+  repeating.erase(pressed_from_its_start);
+  topic.forget_publishers();
+  EXPECT_EQ(after(1s), kLatched);
+  for (const auto& [id, stop] : repeating) tell(id, Presence::kAlive);
+  tell(pressed_from_its_start, Presence::kAlive);
+  repeating[pressed_from_its_start] = false;
+  EXPECT_EQ(after(1s), kClear);
   join(true);
   topic.forget_publishers();
   EXPECT_EQ(after(0s), kLatched);
@@ -360,6 +368,48 @@ TEST_F(StopTopicTest, ALateFalseFromBeforeAStepBackUndoesNoTrue) {
   topic.on_word(now, {scanner, QosLevel::kBestEffort, stamp - 1000}, true);
   topic.on_word(now, {scanner, QosLevel::kReliable, stamp + 1}, false);
   EXPECT_EQ(after(0s), kPressed);
+}
+
+TEST_F(StopTopicTest, ARespawnIsNoSecondSourceThoughItsDeadSelfIsNotYetMissed) {
+  const PublisherId scanner = start_source(false);
+  join(false, Presence::kAliveOnShortLease);
+  ASSERT_EQ(after(5s), kClear);
+  leave(scanner);
+  after(1s);
+  join(false, Presence::kAliveOnShortLease);
+  EXPECT_EQ(after(900ms), kSourceLost);
+}
+
+TEST_F(StopTopicTest, ADeadNodesBacklogDoesNotPutItBesideItsSuccessor) {
+  const PublisherId killed = start_source(false);
+  repeating.clear();
+  after(2s);
+  repeating[join(false)] = false;
+  now += 10ms;
+  for (int i = 0; i < 5; ++i) say(killed, false);
+  EXPECT_EQ(after(1s), kClear);
+}
+
+TEST_F(StopTopicTest, ASlowNodesHistoryDoesNotMakeItARepeater) {
+  const PublisherId slow = join(Presence::kAliveOnShortLease);
+  for (int i = 0; i < 11; ++i) {
+    if (i == 10) after(400ms);
+    stamp += 1'000'000'000;
+    say(slow, false);
+  }
+  EXPECT_EQ(after(1min), kClear);
+}
+
+TEST_F(StopTopicTest, AFirstWaiverEndsAtARestartThoughItsSourceWasLostBeforeTheLast) {
+  const PublisherId survivor = start_source(false);
+  const PublisherId dead = start_source(false);
+  leave(dead);
+  for (int restarts = 0; restarts < 2; ++restarts) {
+    restart();
+    tell(survivor, Presence::kAlive);
+    EXPECT_EQ(after(5s), kSourceLost);
+    EXPECT_EQ(release_all(), kClear);
+  }
 }
 
 TEST_F(StopTopicTest, ATrueIsObeyedAheadOfAWordThatWasLost) {

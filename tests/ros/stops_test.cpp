@@ -7,7 +7,7 @@ namespace {
 std::atomic<int> steps_back = 0;
 }
 
-// To Cyclone's thread that checks leases, a step back makes the wait that it is in an hour longer.
+// To Cyclone's threads for leases and timers, a step back makes their present waits an hour longer.
 extern "C" int pthread_cond_timedwait(pthread_cond_t* cond, pthread_mutex_t* mutex,
                                       const timespec* abstime) {
   static auto* const wait = reinterpret_cast<decltype(&pthread_cond_timedwait)>(
@@ -18,7 +18,8 @@ extern "C" int pthread_cond_timedwait(pthread_cond_t* cond, pthread_mutex_t* mut
   std::array<char, 16> name{};
   pthread_getname_np(pthread_self(), name.data(), name.size());
   const timespec later{abstime->tv_sec + 3600, 0};
-  return std::string_view(name.data()) == "gc" ? wait(cond, mutex, &later) : result;
+  const std::string_view thread = name.data();
+  return thread == "gc" || thread == "tev" ? wait(cond, mutex, &later) : result;
 }
 
 namespace leash::ros {
@@ -134,7 +135,7 @@ TEST_F(BridgeTest, AStopByHandOutlastsOtherPublishersARestartAndALatchedRelease)
   start_all();
   ASSERT_TRUE(reaches(0.5));
   peer.text(topic("leash/release"), "stop", Offer::kLatched);
-  ASSERT_TRUE(eventually([&] { return peer.delivered(topic("leash/release"), 1); }));
+  ASSERT_TRUE(eventually([&] { return peer.delivered(topic("leash/release"), 2); }));
   say_and_exit(true);
   ASSERT_TRUE(says("it was stopped by hand"));
   EXPECT_TRUE(stays_at_rest());
@@ -200,6 +201,21 @@ TEST_F(BridgeTest, ALeaseStillLapsesAfterTheWallClockStepsBack) {
   ++steps_back;
   clock.step = -1h;
   EXPECT_TRUE(eventually([&] { return hindrance() == Hindrance::STOP_SOURCE_LOST; }));
+}
+
+TEST_F(BridgeTest, ABaseOnCycloneIsStillDrivenAfterTheWallClockStepsBack) {
+  std::atomic<int> commands = 0;
+  const auto own_port = static_cast<std::uint16_t>(7410 + 250 * domain());
+  Participant base(clock, {.domain = domain(), .discovery = Discovery::kLoopback},
+                   {.instance = 9, .introducer = own_port, .on_return = [] {}});
+  base.read(topic("cmd_vel"), Type<TwistStamped>{kTwistStamped}, QosLevel::kBestEffort,
+            [&](const TwistStamped&, const Origin&) { ++commands; });
+  start_all();
+  ASSERT_TRUE(reaches(0.5));
+  ++steps_back;
+  clock.step = -1h;
+  commands = 0;
+  EXPECT_TRUE(eventually([&] { return commands > 11 * kTicksPerSecond; })) << "its lease is 10 s";
 }
 
 TEST_F(BridgeTest, AReleaseNeverOverridesALiveTrue) {
