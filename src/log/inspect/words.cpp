@@ -52,7 +52,7 @@ std::string describe_refusals(const Refusals& refusals) {
 
 // A plan waits for a sync too, which the relay counts with the model's time.
 std::string describe_hindrance(const Hindrance& hindrance) {
-  const std::string words(describe(hindrance.reason()));
+  std::string words(describe(hindrance.reason()));
   if (hindrance.reason() != Hindrance::TOO_LATE || hindrance.sync_ms() == 0) return words;
   return fmt::format("{}, given that its own disk takes {} ms to log each plan", words,
                      hindrance.sync_ms());
