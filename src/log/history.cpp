@@ -23,8 +23,8 @@ std::string segments_missing(std::uint64_t after, std::uint64_t before) {
 // Says of each segment what should follow it, and how far it should reach.
 class Survey {
  public:
-  Survey(std::vector<Life> lives, const Manifest& manifest, bool is_archive)
-      : lives_(std::move(lives)), manifest_(manifest), is_archive_(is_archive) {
+  Survey(std::vector<Life> lives, const Manifest& manifest)
+      : lives_(std::move(lives)), manifest_(manifest) {
     for (Life& life : lives_) {
       by_id_[life.id()] = &life;
       for (const Segment& segment : life.segments) numbers_.insert(segment.number);
@@ -133,15 +133,14 @@ class Survey {
     const Segment& last = life.segments.back();
     if (closed_.contains(life.id())) return Sequel::kNone;
     if (!last.missing_after.empty()) return Sequel::kMissing;
-    if (!is_archive_) return Sequel::kNone;
-    // A robot sends only a segment that it has written another after.
-    const bool passed_over = &life != &lives_.back() && manifest_.lists(last);
-    return passed_over ? Sequel::kNeverCame : Sequel::kElsewhere;
+    // A robot sends only a segment that it has written another after. One that was copied by hand,
+    // or written here after a restore, is not listed.
+    if (!manifest_.lists(last)) return Sequel::kNone;
+    return &life != &lives_.back() ? Sequel::kNeverCame : Sequel::kElsewhere;
   }
 
   std::vector<Life> lives_;
   const Manifest& manifest_;
-  bool is_archive_;
   std::map<BootId, Life*> by_id_;
   std::set<std::uint64_t> numbers_;
   std::set<BootId> deleted_;  // Archived, and older than the oldest that is left.
@@ -150,14 +149,13 @@ class Survey {
 
 Result<std::vector<Segment>> list_once(io::Disk& disk) {
   // An archive lists a segment only once it has it, so the manifest is read first.
-  const bool is_archive = disk.size_of(kManifestName).value_or(0).has_value();
   const Result<Manifest> manifest = Manifest::read(disk);
   const Manifest none;
   std::vector<Life> lives = trace_lives(disk, TRY(list_segments(disk)));
-  std::vector<Segment> history =
-      Survey(std::move(lives), manifest ? *manifest : none, is_archive).history();
+  std::vector<Segment> history = Survey(std::move(lives), manifest ? *manifest : none).history();
   if (!manifest && !history.empty()) {
     history.back().missing_after = "later segments may be missing: " + manifest.error().message;
+    history.back().sequel = Sequel::kMissing;
   }
   return history;
 }

@@ -12,6 +12,8 @@ namespace {
 
 constexpr std::uint64_t kFiles = 8;
 constexpr std::uint64_t kSmallestFileBytes = 4096;
+// With less than this the robot is about to halt, so the newest file goes too.
+constexpr std::uint64_t kLastRoomBytes = 400'000;
 constexpr std::string_view kImageExtension = ".leashimg";
 
 Result<std::vector<io::FileInfo>> list_ring(io::Disk& disk) {
@@ -71,14 +73,17 @@ Result<> ImageRing::sync() {
 Result<> ImageRing::leave_room(std::uint64_t bytes) {
   const std::uint64_t wanted = 2 * (bytes_ / kFiles) + bytes;
   std::uint64_t free = TRY(disk_.free_bytes());
-  if (free < wanted && std::exchange(may_shrink_, false)) {
+  const std::size_t kept = free < kLastRoomBytes ? 0 : 1;
+  if (free < wanted && files_left_ > kept) {
     const std::vector<io::FileInfo> files = TRY(list_ring(disk_));
-    std::size_t gone = 0;
-    for (; free < wanted && gone + 1 < files.size(); ++gone) {
-      TRY(disk_.remove(files[gone].name));
-      free += files[gone].bytes;
+    files_left_ = files.size();
+    for (const io::FileInfo& oldest : files) {
+      if (free >= wanted || (files_left_ == 1 && free >= kLastRoomBytes)) break;
+      if (files_left_ == 1) file_.reset();
+      TRY(disk_.remove(oldest.name));
+      --files_left_;
+      free += oldest.bytes;
     }
-    may_shrink_ = gone + 1 < files.size();
   }
   if (free < wanted) return fail("the disk is nearly full");
   return {};
@@ -88,7 +93,7 @@ Result<> ImageRing::open_file() {
   TRY(sync());
   room_in_file_ = bytes_ / kFiles;
   goal_ = 0;
-  may_shrink_ = true;
+  files_left_ = SIZE_MAX;
   const std::vector<io::FileInfo> files = TRY(list_ring(disk_));
 
   const auto cost = [](const io::FileInfo& file) {

@@ -27,17 +27,18 @@ class ImageRing {
   // shrinks and then refuses, since the log needs the room more.
   Result<> add(Image image);
   Result<> sync();
+  // Shrinks it if the disk is nearly full. Fails if `bytes` more still would not fit.
+  Result<> leave_room(std::uint64_t bytes);
 
  private:
-  Result<> leave_room(std::uint64_t bytes);
   Result<> open_file();
 
   io::Disk& disk_;
   std::uint64_t bytes_;
   std::unique_ptr<io::File> file_;
   std::uint64_t room_in_file_ = 0;
-  std::uint64_t goal_ = 0;  // The digest of the last one in the file.
-  bool may_shrink_ = true;  // Otherwise only its newest file is left.
+  std::uint64_t goal_ = 0;             // The digest of the last one in the file.
+  std::size_t files_left_ = SIZE_MAX;  // At most. It spares listing the folder.
   bool unsynced_ = false;
 };
 

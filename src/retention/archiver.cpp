@@ -43,13 +43,18 @@ Result<> Archiver::run(ArchiveLink* archive) {
   const auto is_new = [&](const log::Segment& one) { return !copied_.contains(one.name); };
   // Only when it has to call anyway, which is after each seal.
   if (archive != nullptr && std::ranges::any_of(sealed, is_new)) TRY(check_some(*archive, sealed));
+  // Deleting past one that has to stay leaves a gap, so that is done only for room.
+  std::size_t in_turn = expired;
   for (std::size_t i = 0; i < sealed.size(); ++i) {
     const log::Segment& segment = sealed[i];
     const bool goes = i + kAlwaysKept < segments.size() &&
-                      (i < expired || (archive != nullptr && hours_left() < kRoomWanted.count()));
+                      (i < in_turn || (archive != nullptr && hours_left() < kRoomWanted.count()));
     for (const io::FileInfo& file : segment.files()) {
       if (archive != nullptr && (goes || !copied_.contains(file.name))) {
-        if (TRY(copy(*archive, file, goes || !trusts_sizes_)) == Copy::kSkipped) continue;
+        if (TRY(copy(*archive, file, goes || !trusts_sizes_)) == Copy::kSkipped) {
+          in_turn = 0;
+          continue;
+        }
         copied_.insert(file.name);
       }
       if (!goes) continue;

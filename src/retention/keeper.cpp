@@ -6,6 +6,7 @@
 
 #include <cmath>
 #include <ranges>
+#include <tuple>
 #include <utility>
 
 #include "base/random.h"
@@ -116,6 +117,7 @@ void Keeper::write_images(const std::stop_token& stop) {
     for (log::Image& image : images) check(ring.add(std::move(image)));
     if (stopping || std::chrono::steady_clock::now() >= sync_at) {
       check(ring.sync());
+      std::ignore = ring.leave_room(0);  // On a full disk no plan is admitted, so no image comes.
       sync_at = std::chrono::steady_clock::now() + kImageSyncPeriod;
     }
   }

@@ -180,6 +180,10 @@ TEST(Archiving, GoesOnPastAFileThatItCannotSend) {
   EXPECT_THAT(site.run().error().message, HasSubstr("cannot archive " + odd));
   EXPECT_EQ(segments_of(site.archive).size(), 4);
   EXPECT_TRUE(files_of(site.robot).contains(odd));
+  EXPECT_TRUE(files_of(site.robot).contains(name_of(2))) << "or its log would have a gap";
+  site.robot.memory.set_full(true);
+  EXPECT_FALSE(site.run());
+  EXPECT_FALSE(files_of(site.robot).contains(name_of(2)));
 }
 
 TEST(Archiving, WithDaysToKeepCopiesOnceAndAsksAgainBeforeDeleting) {

@@ -87,6 +87,15 @@ class Archive : public testing::Test {
   std::jthread thread;
 };
 
+TEST_F(Archive, AKeeperGivesTheRingsRoomToTheLogThoughNoImageComes) {
+  log::rig::put(disk, "0000000001.leashimg", "old images");
+  disk.set_full(true);
+  const Keeper keeper(disk, BootId{4}, {.keep = std::chrono::days(30)}, key,
+                      [](const std::string&) {});
+  for (int i = 0; i < 3000 && files_of(disk) != written; ++i) std::this_thread::sleep_for(10ms);
+  EXPECT_TRUE(files_of(disk) == written);
+}
+
 TEST_F(Archive, ListensOnAKernelThatHasNoIpv6) {
   config.listen = "[::]:0";
   bool filtered = false;

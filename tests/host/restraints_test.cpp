@@ -60,6 +60,17 @@ TEST(LimitFile, AChangeFromASteadyLimitOutlastsAPowerCutAtOnce) {
   }
 }
 
+TEST(LimitFile, ALimitIsSavedAtOnceThoughTheFileOfALiftedOneHasGone) {
+  log::rig::FlakyDisk disk;
+  LimitFile file(disk);
+  ASSERT_TRUE(file.load());
+  ASSERT_TRUE(file.save(Instant(1h), 0.5));
+  ASSERT_TRUE(file.save(Instant(2h), HUGE_VAL));
+  ASSERT_TRUE(disk.remove("speed_limit=inf"));
+  ASSERT_TRUE(file.save(Instant(3h), 0.2));
+  EXPECT_EQ(saved_on(disk), 0.2);
+}
+
 // As Restraints does, it calls save() on each change and at next_due(), and at no other time.
 TEST(LimitFile, ARiseOfALimitThatKeepsChangingIsSavedWithinFiveSeconds) {
   for (const Duration period : {20ms, 170ms, 330ms, 490ms}) {
@@ -249,7 +260,10 @@ TEST_F(RestraintsTest, ALimitThatCannotBeReadHoldsTheRobot) {
   EXPECT_EQ(restraints->speed_limit_um_s(), 500'000);
   ASSERT_TRUE(disk.create("speed_limit=0.2"));
   restart();
-  EXPECT_EQ(restraints->speed_limit_um_s(), 0) << "neither of two can be believed";
+  EXPECT_EQ(restraints->speed_limit_um_s(), 200'000) << "the lower of two";
+  ASSERT_TRUE(disk.create("speed_limit=inf"));
+  restart();
+  EXPECT_EQ(restraints->speed_limit_um_s(), 200'000);
 }
 
 TEST_F(RestraintsTest, ALimitThatMakesNoSenseHoldsTheRobotAndOnlyAHugeOneLiftsIt) {

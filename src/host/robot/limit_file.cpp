@@ -21,17 +21,20 @@ Result<double> LimitFile::load() {
   for (const std::string_view name : names_) {
     double m_s = 0;
     const auto [end, error] = std::from_chars(name.begin() + kPrefix.size(), name.end(), m_s);
-    if (error != std::errc() || end != name.end() || names_.size() > 1) {
+    if (error != std::errc() || end != name.end() || std::isnan(m_s)) {
       return fail("the file {} does not name the one limit", name);
     }
-    limit_ = m_s;
+    // A backup that is copied in brings a second, and nothing shows which is the later.
+    limit_ = std::min(limit_, m_s);
   }
-  return saved_.emplace(limit_);
+  if (names_.size() <= 1) saved_ = limit_;
+  return limit_;
 }
 
 Result<> LimitFile::save(Instant now, double m_s) {
   // Its folder may have been moved, emptied or replaced. With no file there is no limit.
-  if (saved_ && *saved_ != HUGE_VAL && !disk_.size_of(names_.front()).value_or(std::nullopt)) {
+  const bool matters = saved_ && std::min(*saved_, m_s) != HUGE_VAL;
+  if (matters && (names_.empty() || !disk_.size_of(names_.front()).value_or(std::nullopt))) {
     saved_.reset();
   }
   const bool was_steady = now >= steady_at_;

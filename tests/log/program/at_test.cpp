@@ -127,6 +127,37 @@ TEST_F(LogAt, AnArchiveKnowsNothingAfterItsEnd) {
               HasSubstr("exit 1"));
 }
 
+TEST_F(LogAt, ABootThatWasCopiedIntoAnArchiveByHandHasItsCandidates) {
+  boot(0s).run(2s);
+  robot->shut_down();
+  boot(1min).run(10s);
+  robot.reset();
+  rig::put(*disk, "manifest.txt", "0000000000000001 1 1\n");
+  EXPECT_THAT(at(70'100ms),
+              AllOf(HasSubstr("one of"), HasSubstr("driving at"), HasSubstr("exit 0")));
+}
+
+TEST_F(LogAt, ALostBootIsNamedThoughEachStartsIn1970) {
+  for (const Duration after : {0min, 10min, 20min}) {
+    robot.emplace(*disk, rig::DriveOptions{.boot = ++boots, .starts = WallTime(20s)}).run(1s);
+    robot->wall_step = start + after - WallTime(20s);
+    robot->run(10s);
+    robot->shut_down();
+  }
+  robot.reset();
+  EXPECT_THAT(at(10min + 5s), AllOf(HasSubstr("driving at"), HasSubstr("exit 0")));
+  std::filesystem::resize_file(segment(2, 2), 0);
+  EXPECT_THAT(at(10min + 5s), AllOf(HasSubstr("are missing"), HasSubstr("exit 1")));
+  std::filesystem::remove(segment(2, 2));
+  EXPECT_THAT(at(10min + 5s), AllOf(HasSubstr("are missing"), HasSubstr("exit 1")));
+  std::filesystem::remove(segment(1, 1));
+  EXPECT_THAT(at(5s), AllOf(HasSubstr("have been deleted"), HasSubstr("exit 1")));
+  EXPECT_THAT(at(20min + 5s), HasSubstr("exit 0"));
+  EXPECT_THAT(
+      test::run(fmt::format("log show {} --to {}", scratch.path().string(), utc_text(start + 5s))),
+      AllOf(HasSubstr("have been deleted"), HasSubstr("exit 1")));
+}
+
 TEST_F(LogAt, AShorterCopyHidesNothing) {
   boot(0s).run(2s);
   const std::string shorter = rig::files_of(*disk).begin()->second;
