@@ -91,13 +91,18 @@ Result<log::Manifest*> Intake::manifest() {
 Result<Reply::Kind> Intake::confirm() {
   log::Manifest& listed = *TRY(manifest());
   bool news = false;
+  const auto list = [&](const log::Segment& segment) {
+    news |= listed.add(log::read_extent(disk_, segment), log::read_ending(disk_, segment).time());
+  };
   // A folder's first manifest takes in all that is there.
   if (listed.entries().empty()) {
     for (const log::Segment& segment : TRY(log::list_history(disk_))) {
-      if (disk_.settle(segment.name)) news |= listed.add(log::read_extent(disk_, segment));
+      if (disk_.settle(segment.name)) list(segment);
     }
   }
-  news |= listed.add(log::read_extent(disk_, segment_));
+  const log::Manifest::Entry* entry = listed.find(segment_.boot);
+  // One from the middle of a listed boot changes nothing.
+  if (!listed.lists(segment_) || segment_.number == entry->last) list(segment_);
   if (news) TRY(listed.write(disk_));
   return Reply::CONFIRMED;
 }

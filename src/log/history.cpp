@@ -71,6 +71,16 @@ class Survey {
     for (auto entry = entries.begin(); entry != entries.end() && !is_held(*entry); ++entry) {
       deleted_.insert(entry->boot);
     }
+    // A board that was away sends its last boot only when it is back.
+    const std::optional<WallTime> oldest = lives_.empty() ? std::nullopt : lives_.front().latest;
+    const std::int64_t oldest_ms = oldest.value_or(WallTime()).time_since_epoch() / 1ms;
+    std::set<std::uint64_t> deleted_ends{0};
+    for (const Manifest::Entry& entry : entries) {
+      const bool is_older = entry.unix_ms > 0 && entry.unix_ms <= oldest_ms &&
+                            deleted_ends.contains(entry.first - 1) && !is_held(entry);
+      if (is_older) deleted_.insert(entry.boot);
+      if (deleted_.contains(entry.boot)) deleted_ends.insert(entry.last);
+    }
     // Boots that a robot sent again, after a loss in the archive, can be listed after later ones.
     const Manifest::Entry* older =
         lives_.empty() ? nullptr : manifest_.find(lives_.front().parent.value_or(BootId{}));

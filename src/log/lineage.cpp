@@ -3,12 +3,10 @@
 #include <algorithm>
 #include <iterator>
 #include <map>
+#include <ranges>
 
 namespace leash::log {
 namespace {
-
-// A clock that shows less has not been set since the power came on.
-constexpr WallTime kEarliestTime{std::chrono::years(50)};
 
 // Boots of which each is the only one to follow the one before.
 struct Chain {
@@ -38,8 +36,7 @@ void read_facts(io::Disk& disk, Life& life) {
     const Opening opening = read_opening(disk, *last);
     if (opening.tick) life.recap = opening.recap;
     if (!opening.tick_zero) continue;
-    const WallTime time = *opening.tick_zero + opening.tick.value_or(0) * kTickPeriod;
-    if (time >= kEarliestTime && !life.latest) life.latest = time;
+    if (!life.latest) life.latest = set_time(opening.tick.value_or(0), opening.tick_zero);
     if (opening.tick) break;
   }
 }
@@ -165,6 +162,12 @@ std::vector<Life> trace_lives(io::Disk& disk, std::vector<Segment> files) {
   std::vector<Life> lives = lives_of(std::move(files));
   for (Life& life : lives) read_facts(disk, life);
   find_parents(lives);
+  // A boot's first time may be from before its clock was set. In one chain, only the oldest counts.
+  const std::size_t dated = join(lives).size() > 1 ? lives.size() : 1;
+  for (Life& life : lives | std::views::take(dated)) {
+    if (life.last() != life.first()) continue;
+    life.latest = std::max(life.latest, read_ending(disk, life.segments.back()).time());
+  }
   std::vector<Life*> order;
   for (const Chain& chain : in_order(split_dated(join(lives)))) {
     order.insert(order.end(), chain.lives.begin(), chain.lives.end());

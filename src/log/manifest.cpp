@@ -26,7 +26,7 @@ Result<Manifest> Manifest::read(io::Disk& disk) {
     Entry entry;
     if (!(words >> std::hex >> boot >> std::dec >> entry.first >> entry.last)) continue;
     entry.boot = BootId{boot};
-    words >> entry.records >> entry.ticks_run;
+    words >> entry.records >> entry.ticks_run >> entry.unix_ms;
     manifest.entries_.push_back(entry);
   }
   return manifest;
@@ -34,9 +34,9 @@ Result<Manifest> Manifest::read(io::Disk& disk) {
 
 Result<> Manifest::write(io::Disk& disk) const {
   std::string text;
-  for (const auto& [boot, first, last, records, ticks_run] : entries_) {
-    text += fmt::format("{:016x} {} {} {} {}\n", static_cast<std::uint64_t>(boot), first, last,
-                        records, ticks_run);
+  for (const auto& [boot, first, last, records, ticks_run, unix_ms] : entries_) {
+    text += fmt::format("{:016x} {} {} {} {} {}\n", static_cast<std::uint64_t>(boot), first, last,
+                        records, ticks_run, unix_ms);
   }
   TRY(disk.remove(kNextManifest));
   const std::unique_ptr<io::File> file = TRY(disk.create(kNextManifest));
@@ -44,9 +44,10 @@ Result<> Manifest::write(io::Disk& disk) const {
   return disk.rename(kNextManifest, kManifestName);
 }
 
-bool Manifest::add(const Extent& extent) {
-  const Entry added{BootId{extent.boot()}, extent.segment(), extent.segment(), extent.records(),
-                    extent.ticks_run()};
+bool Manifest::add(const Extent& extent, std::optional<WallTime> time) {
+  const Entry added{BootId{extent.boot()}, extent.segment(),
+                    extent.segment(),      extent.records(),
+                    extent.ticks_run(),    time.value_or(WallTime()).time_since_epoch() / 1ms};
   const auto entry = std::ranges::find(entries_, added.boot, &Entry::boot);
   if (entry == entries_.end()) {
     entries_.push_back(added);

@@ -2,15 +2,17 @@
 #pragma once
 
 #include <cstdint>
+#include <optional>
 #include <vector>
 
+#include "base/time.h"
 #include "log/record.pb.h"
 #include "log/segment.h"
 
 namespace leash::log {
 
 // It has a line for each boot, as they came: the boot's id, its first and last segment, and the
-// records and ticks that it had reached by the end of that one.
+// records, ticks and time that it had reached by the end of that one.
 inline constexpr const char* kManifestName = "manifest.txt";
 // Beside it, the segment that is on its way.
 inline constexpr const char* kIncomingName = "incoming.part";
@@ -23,6 +25,7 @@ class Manifest {
     std::uint64_t last = 0;
     std::uint64_t records = 0;  // Both are 0 if they were not noted.
     Tick ticks_run = 0;
+    std::int64_t unix_ms = 0;  // Likewise, or if its clock was not set.
   };
 
   // Empty if the folder has none. A line that makes no sense is left out.
@@ -31,7 +34,7 @@ class Manifest {
   Result<> write(io::Disk& disk) const;
 
   // False if that changes nothing.
-  bool add(const Extent& extent);
+  bool add(const Extent& extent, std::optional<WallTime> time);
   [[nodiscard]] const Entry* find(BootId boot) const;
   [[nodiscard]] bool lists(const Segment& segment) const;
   [[nodiscard]] const std::vector<Entry>& entries() const { return entries_; }

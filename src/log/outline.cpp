@@ -26,6 +26,12 @@ void take_recap(const Batch& batch, Opening& opening) {
 
 }  // namespace
 
+std::optional<WallTime> set_time(Tick tick, std::optional<WallTime> tick_zero) {
+  constexpr WallTime kEarliestTime{std::chrono::years(50)};
+  const WallTime time = tick_zero.value_or(WallTime()) + tick * kTickPeriod;
+  return tick_zero && time >= kEarliestTime ? std::optional(time) : std::nullopt;
+}
+
 Opening read_opening(io::Disk& disk, const Segment& segment) {
   Opening opening;
   for (const io::FileInfo& file : segment.files()) {

@@ -11,6 +11,9 @@
 
 namespace leash::log {
 
+// Nothing if that shows a clock which has not been set since the power came on.
+std::optional<WallTime> set_time(Tick tick, std::optional<WallTime> tick_zero);
+
 struct Opening {
   std::optional<Tick> tick;  // Absent if the first block is unreadable.
   // When the last plan before it started, and when the course that is in force was set.
@@ -33,6 +36,9 @@ struct Ending {
   bool torn = false;
   bool cut_short = false;  // Its end is known to be lost.
   Summary summary;
+
+  // Absent if the wall clock had not been set.
+  [[nodiscard]] std::optional<WallTime> time() const { return set_time(tick, tick_zero); }
 };
 
 // Reads the whole segment.

@@ -21,10 +21,13 @@ class Lifetime : public testing::Test, private retention::ArchiveLink {
  protected:
   // Boots' ids fall, so names give no order. It may be backed up while it runs.
   void boot(int segments, bool exits = true, log::rig::Files* backup = nullptr) {
-    log::rig::Drive drive(*disk, {.boot = --last_boot, .starts = clock += 1h});
+    log::rig::Drive drive(
+        *disk, {.boot = --last_boot, .starts = starts_in_1970 ? WallTime() : clock + 1h});
+    clock += 1h;
     drive.plan_every = 0;
     drive.witnessed = false;
     drive.run(1s);
+    if (starts_in_1970) drive.wall_step = clock.time_since_epoch();
     if (backup != nullptr) *backup = log::rig::files_of(*disk);
     drive.run((segments - 1) * 11min + 1s);
     if (exits) drive.shut_down();
@@ -66,6 +69,7 @@ class Lifetime : public testing::Test, private retention::ArchiveLink {
   io::MemoryDisk* archive = &disks[1];
   std::uint64_t last_boot = 1000;
   WallTime clock = log::rig::kAfternoon;
+  bool starts_in_1970 = false;
   std::vector<BootId> lived;
 
  private:
@@ -101,6 +105,27 @@ TEST_P(RandomLifetime, ReadsInOrderAndMissesAnySegmentButTheOldest) {
   for (const log::Segment& oldest : history) {
     remove(oldest);
     EXPECT_THAT(read().damage, IsEmpty()) << "up to " << oldest.name;
+  }
+}
+
+TEST_P(RandomLifetime, OnBoardsThatAreSwappedReadsInOrderAndCanBePruned) {
+  Random random(GetParam());
+  starts_in_1970 = GetParam() % 2 == 0;
+  const std::array boards{disk, &disks.emplace_back(), &disks.emplace_back()};
+  for (int boots = 0; boots < 10; ++boots) {
+    if (random.chance(0.4)) disk = boards.at(random() % boards.size());
+    boot(1 + static_cast<int>(random() % 2));
+    send(false);
+  }
+  for (io::MemoryDisk* board : boards) {
+    disk = board;
+    send(true);
+  }
+  EXPECT_EQ(read().boots, lived);
+  const std::vector<log::Segment> history = log::list_history(*archive).value();
+  for (const log::Segment& oldest : history) {
+    EXPECT_THAT(read().damage, IsEmpty()) << "from " << oldest.name;
+    remove(oldest);
   }
 }
 

@@ -173,6 +173,17 @@ TEST_F(At, FindsTheTimesBetweenTwoStepsInOneSegment) {
   EXPECT_THAT(answer(5h + 90s), HasSubstr("tick 4500)"));
 }
 
+TEST_F(At, DatesWhatAParkedRobotDoesByTheClockThatItThenHad) {
+  drive.plan_every = 0;
+  drive.run(7s);
+  drive.wall_step = 24h;
+  drive.run(10s);
+  drive.local_stop = true;
+  drive.run(2s);
+  drive.shut_down();
+  EXPECT_THAT(answer(24h + 18s), HasSubstr("2026-03-10 14:03:17.000 +0000  the local stop is on"));
+}
+
 TEST_F(At, FindsTheStopBehindAFreezeAtRest) {
   drive.run(5s);
   drive.local_stop = true;
