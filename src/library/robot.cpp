@@ -13,6 +13,7 @@
 #include "host/robot/deployed_robot.h"
 #include "host/robot/stop_latch.h"
 #include "host/signals_blocked.h"
+#include "host/unforked.h"
 
 namespace leash {
 namespace {
@@ -70,7 +71,7 @@ RobotClock::time_point RobotClock::now() noexcept {
 
 // There is one way down: brake and end the log, let the callbacks finish, and only then free what
 // they may call. An exit takes the first step, before any static that the robot may use is gone.
-class Robot::Impl {
+class Robot::Impl : public host::Unforked {
  public:
   Impl(const host::RobotConfig& config, MotorBase& users_base, Notice notice)
       : notices(notice ? std::make_unique<host::Notices>(std::move(notice)) : nullptr),

@@ -7,6 +7,7 @@
 #include <span>
 #include <string>
 
+#include "host/unforked.h"
 #include "leash/robot.h"
 #include "python/port.h"
 #include "python/worker.h"
@@ -47,7 +48,7 @@ class Base : public DeadlineMotorBase {
 };
 
 // Writes each command to a serial port, a socket or a pipe, as text.
-class DescriptorBase final : public Base {
+class DescriptorBase final : public Base, public host::Unforked {
  public:
   // Throws std::invalid_argument for a bad `fd` or format.
   DescriptorBase(int fd, std::string format, bool obeys_deadlines, RestSpeeds rest);
@@ -68,7 +69,7 @@ class DescriptorBase final : public Base {
   std::atomic<RobotClock::time_point> written_at_, due_by_;
   // The `written_at_` of the last that was seen to have left in time.
   std::atomic<RobotClock::time_point> left_in_time_ = RobotClock::time_point::min();
-  Worker watcher_;  // The next tick may come too late to see that.
+  Worker<host::UnforkedThread> watcher_;  // The next tick may come too late to see that.
 };
 
 // Hands each command to a thread of its own, which may wait. Its controller must obey deadlines.
@@ -86,7 +87,7 @@ class CallbackBase final : public Base {
   // While the sender is busy, these two belong to it.
   MotorCommand command_;
   std::optional<RobotClock::time_point> delivered_at_;
-  Worker sender_;
+  Worker<std::jthread> sender_;
 };
 
 }  // namespace leash::python

@@ -2,6 +2,9 @@
 #include <pybind11/stl.h>
 #include <pybind11/stl/filesystem.h>
 
+#include <mutex>
+
+#include "io/disk/descriptor.h"
 #include "python/casters.h"
 #include "python/running_robot.h"
 
@@ -83,11 +86,24 @@ BaseRecipe descriptor_base(const py::object& file, const std::string& format, bo
                            double rest_speed, double rest_turn_rate) {
   const int fd = PyObject_AsFileDescriptor(file.ptr());
   if (fd < 0) throw py::error_already_set();
-  // Made now, so that the descriptor is checked and duplicated before Python can close it.
-  auto base = std::make_shared<DescriptorBase>(fd, format, obeys_deadlines,
-                                               RestSpeeds{rest_speed, rest_turn_rate});
-  return {[base] {
-    if (base.use_count() > 1) throw std::invalid_argument("another robot is driving this base");
+  const auto make = [=](int from) {
+    return std::make_unique<DescriptorBase>(from, format, obeys_deadlines,
+                                            RestSpeeds{rest_speed, rest_turn_rate});
+  };
+  make(fd);  // Bad input raises here. The robot gets a new one, as it may start in a forked child.
+  struct Shared {
+    io::Descriptor own;  // Python may close its own.
+    std::mutex mutex;
+    std::weak_ptr<Base> in_use;
+  };
+  const auto shared = std::make_shared<Shared>();
+  shared->own = io::Descriptor(fcntl(fd, F_DUPFD_CLOEXEC, 0));
+  return {[make, shared] {
+    const std::lock_guard lock(shared->mutex);
+    if (!shared->in_use.expired())
+      throw std::invalid_argument("another robot is driving this base");
+    std::shared_ptr<Base> base = make(shared->own.number());
+    shared->in_use = base;
     return base;
   }};
 }

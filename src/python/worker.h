@@ -6,6 +6,7 @@
 
 #include <atomic>
 #include <functional>
+#include <optional>
 #include <thread>
 #include <utility>
 
@@ -13,13 +14,15 @@
 
 namespace leash::python {
 
+// `Thread` is std::jthread, or host::UnforkedThread for a job that never runs Python.
+template <typename Thread>
 class Worker {
  public:
   // `job` runs once for each wake().
   Worker(const char* name, std::function<void()> job) {
     sem_init(&woken_, 0, 0);
     const host::SignalsBlocked blocked;
-    thread_ = std::thread([this, name, job = std::move(job)] {
+    thread_.emplace([this, name, job = std::move(job)](const std::stop_token& /*unused*/) {
       pthread_setname_np(pthread_self(), name);
       while (true) {
         if (sem_wait(&woken_) != 0) continue;
@@ -34,7 +37,7 @@ class Worker {
   // Waits for the jobs that are under way.
   ~Worker() {
     sem_post(&woken_);
-    thread_.join();
+    thread_.reset();
     sem_destroy(&woken_);
   }
 
@@ -43,12 +46,12 @@ class Worker {
     sem_post(&woken_);
   }
   [[nodiscard]] bool busy() const noexcept { return jobs_ > 0; }
-  [[nodiscard]] pthread_t handle() { return thread_.native_handle(); }
+  [[nodiscard]] pthread_t handle() { return thread_->native_handle(); }
 
  private:
   sem_t woken_{};
   std::atomic<int> jobs_ = 0;
-  std::thread thread_;
+  std::optional<Thread> thread_;
 };
 
 }  // namespace leash::python

@@ -249,6 +249,39 @@ def in_a_worker():
     assert worker.exitcode == 0 and still_open.is_set()
 
 
+def beside_forks():
+    outlet, inlet = os.pipe()
+    base = leash.descriptor_base(inlet, obeys_deadlines=True)
+
+    def faults():
+        threads = [path.read_text() for path in Path("/proc/self/task").glob("*/stat")]
+        return [int(stat.split()[9]) for stat in threads if re.search("leash-(tick|watch)", stat)]
+
+    def work():
+        controller = Controller()
+
+        def read():
+            for line in os.fdopen(outlet):
+                controller.take(parse(leash.now(), line))
+        in_background(read)
+        with driving(controller, base) as robot:
+            robot.set_task("go")
+            counts = []
+            for _ in range(10):
+                controller.cruises()
+                counts.append(faults())
+                if os.fork() == 0:
+                    os._exit(0)
+                assert os.wait()[1] == 0
+        assert len(counts[0]) == 2, counts
+        # A thread that takes no page fault cannot be made to wait. Its first use of a page is one.
+        assert any(before == after for before, after in zip(counts, counts[1:])), counts
+    worker = multiprocessing.get_context("fork").Process(target=work)
+    worker.start()
+    worker.join()
+    assert worker.exitcode == 0
+
+
 def blocked_notice():
     signal.alarm(60)
     masks = []

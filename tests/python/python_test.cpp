@@ -65,6 +65,8 @@ TEST_F(Python, ARobotInAWorkerEndsCleanlyAfterThatWorkersThreads) {
   EXPECT_EQ(logged().count(log::Record::kEnd), 1);
 }
 
+TEST_F(Python, AForkCostsTheMotorLoopNoPageFault) { run("beside_forks"); }
+
 TEST_F(Python, ABlockedNoticeDoesNotHoldUpTheExit) {
   run("blocked_notice");
   EXPECT_EQ(logged().count(log::Record::kEnd), 1);

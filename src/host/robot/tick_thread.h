@@ -9,6 +9,7 @@
 #include "base/result.h"
 #include "host/robot/doorbell.h"
 #include "host/robot/motor_loop.h"
+#include "host/unforked.h"
 #include "io/clock.h"
 
 namespace leash::host {
@@ -54,7 +55,7 @@ class TickThread {
   bool urgent_ = false;
   Result<> memory_lock_;
   std::latch begun_{1};
-  std::jthread thread_;
+  UnforkedThread thread_;
 };
 
 }  // namespace leash::host

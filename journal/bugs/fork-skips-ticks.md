@@ -1,0 +1,17 @@
+# Starting a multiprocessing worker made a Python robot skip ticks
+
+**Found by** a model testing the robot library.
+
+**How it showed.** With 1 GB of heap, 9 of 10 forks cost a 260 ms gap in the commands.
+
+**Cause.** A fork took 60 to 70 ms, and the motor loop's thread took 4 to 7 page faults for each. Fork write-protects
+private pages, and a fault waits for the fork to end.
+
+**Fix.** All that the loop writes is now in pages marked `MADV_WIPEONFORK`, which a fork leaves alone: the robot, a
+descriptor's base, and the stacks of the loop and of that base's watcher. The stacks are Leash's own, since a thread's
+descriptor lives there. Now there is no fault and no gap. A C++ base's own members are ordinary memory, and
+`deadline_base` needs the interpreter, which a fork holds, so those can still miss ticks.
+
+**Test.** `Python.AForkCostsTheMotorLoopNoPageFault`.
+
+**Cost.** None.
