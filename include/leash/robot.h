@@ -78,6 +78,8 @@ struct Answer {
 };
 
 // Any thread may call it. Only the constructor, the destructor and reload_key() wait for a disk.
+// Its threads block signals, so that none is taken from the program. A process that a listener or
+// the Notice starts inherits that mask, unless it is given another.
 class Robot {
  public:
   enum class State {
@@ -99,9 +101,9 @@ class Robot {
   Robot(const std::filesystem::path& config, DeadlineMotorBase& base, const Notice& notice = {});
   Robot(const Robot&) = delete;
   Robot& operator=(const Robot&) = delete;
-  // Drops the tasks, brakes to rest, ends the log cleanly and signs off with the relay. exit()
-  // does that too. Then it waits for the listeners and the Notice. A forked child has no robot, and
-  // may only destroy its copy, which does nothing.
+  // Drops the tasks, brakes to rest, ends the log cleanly, signs off with the relay, and waits for
+  // the listeners and the Notice. exit() does that too, but gives up on a call that lasts 3 s. A
+  // forked child has no robot, and may only destroy its copy, which does nothing.
   ~Robot();
 
   // `captured` is when the camera took the picture, not when the program got it. `state` goes to

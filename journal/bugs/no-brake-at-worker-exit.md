@@ -12,3 +12,6 @@ worker's threads are joined, so ours joins them first.
 **Test.** `Python.ARobotInAWorkerEndsCleanlyAfterThatWorkersThreads`.
 
 **Cost.** None.
+
+A reviewing model found that a thread could start its Robot after the finalizers had run. Such a Robot gets a thread
+that outlasts the others, and then closes it: `Python.ARobotThatStartsAfterItsWorkersTargetHasReturnedEndsCleanly`.

@@ -146,7 +146,10 @@ Result<Exit> issue(const Arguments& arguments, io::Keyring keyring) {
   io::Keyring planned = keyring;
   std::vector<KeyFile> keys;
   std::vector<fs::path> files;
+  const io::IssuedNames issued = TRY(io::read_issued_names(arguments.keyring, keyring));
   for (const std::string& name : std::set(arguments.names.begin(), arguments.names.end())) {
+    // A node that a restored keyring lacks still has a key, which the new one must outrank.
+    if (arguments.role && issued.names.contains(name)) planned.nodes.insert({name, {.issued = 1}});
     const io::NodeKey key = TRY(next_key(arguments, planned, name));
     keys.emplace_back(files.emplace_back(TRY(key_file(arguments, name))), key);
   }

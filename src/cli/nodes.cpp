@@ -58,7 +58,7 @@ Result<Exit> run_server(const host::ServerConfig& config) {
   };
   const host::Signals signals(
       loop, [&] { server.drain(); },
-      [&] { return host::reread_key(config.membership).map(set_key); });
+      [&] { return host::reread_key(config.membership, server.proven_generation()).map(set_key); });
   host::inform(fmt::format("server {} started", config.options.name));
   loop.run();
   return Exit::kWell;

@@ -84,12 +84,18 @@ Membership read_membership(config::Table root, wire::Role role) {
   return membership;
 }
 
-Result<io::NodeKey> reread_key(const Membership& membership) {
+Result<io::NodeKey> reread_key(const Membership& membership, std::uint32_t proven_generation) {
   const wire::Identity& running = membership.key.claim.identity;
   Result<io::NodeKey> key = read_key_of(running.role, membership.key_file);
   if (key && key->claim.identity.name != running.name) {
     return fail("{} is now the key of {}, but this node is {}; restart it to change its name",
                 membership.key_file.string(), key->claim.identity.name, running.name);
+  }
+  if (key && key->claim.identity.generation < proven_generation) {
+    return fail(
+        "{} is an older copy: its generation is {}, and the key in use has {}. Install the newest "
+        "key. If this one is from a new keyring, restart",
+        membership.key_file.string(), key->claim.identity.generation, proven_generation);
   }
   return key;
 }

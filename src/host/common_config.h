@@ -48,7 +48,8 @@ struct Membership {
 // Reads `key` and `relays`, and the key's file.
 Membership read_membership(config::Table root, wire::Role role);
 
-// Reads the key's file again. A running node cannot change its name or its role.
-Result<io::NodeKey> reread_key(const Membership& membership);
+// Reads the key's file again. A running node cannot change its name or its role, or go back to
+// a key from before `proven_generation`, which only a stolen relay might still take.
+Result<io::NodeKey> reread_key(const Membership& membership, std::uint32_t proven_generation);
 
 }  // namespace leash::host

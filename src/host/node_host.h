@@ -21,6 +21,9 @@ class NodeHost {
     stop_once_drained();
   }
 
+  // Any thread may ask.
+  [[nodiscard]] std::uint32_t proven_generation() const { return network_.proven_generation(); }
+
  protected:
   // `make` is given the network, and returns the node.
   NodeHost(io::Loop& loop, io::Socket& socket, io::Credentials credentials, io::Warn warn,

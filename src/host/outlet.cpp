@@ -37,6 +37,7 @@ void Outlet::drain(Duration limit) {
 }
 
 bool Outlet::drain_while_moving(Duration patience) {
+  if (std::this_thread::get_id() == thread_.get_id()) return false;
   std::unique_lock lock(mutex_);
   while (!waiting_.empty() || calling_) {
     const auto moved = [this, before = calls_ended_] { return calls_ended_ != before; };

@@ -29,7 +29,8 @@ class Outlet {
   void insist(Call call);
   // Returns once no call is left, or after `limit`.
   void drain(Duration limit);
-  // True once no call is left. False if none has ended for `patience`.
+  // True once no call is left. False if none has ended for `patience`, or if one of the calls
+  // is asking, as by an exit there.
   bool drain_while_moving(Duration patience = Duration::max());
 
  private:

@@ -27,20 +27,4 @@ class SignalsBlocked {
   sigset_t before_{};
 };
 
-// A thread's mask, for running the program's own code on one of Leash's threads. The programs that
-// it starts there would otherwise inherit a mask that lets no signal end them.
-class SignalMask {
- public:
-  SignalMask() { pthread_sigmask(SIG_BLOCK, nullptr, &mask_); }
-
-  void run(const auto& call) const {
-    const SignalsBlocked restores;
-    pthread_sigmask(SIG_SETMASK, &mask_, nullptr);
-    call();
-  }
-
- private:
-  sigset_t mask_{};
-};
-
 }  // namespace leash::host

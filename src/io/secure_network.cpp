@@ -1,6 +1,7 @@
 #include "io/secure_network.h"
 
 #include <algorithm>
+#include <atomic>
 #include <boost/container/small_vector.hpp>
 #include <cassert>
 #include <deque>
@@ -98,6 +99,8 @@ class SecureNetwork::Links {
     for (const LinkId id : refused) end(id);
     reschedule();
   }
+
+  [[nodiscard]] std::uint32_t proven_generation() const { return proven_generation_; }
 
   [[nodiscard]] NetworkStats stats() const {
     NetworkStats stats = endpoint_.stats;
@@ -241,7 +244,8 @@ class SecureNetwork::Links {
   }
 
   // A relay that will not take the key as others do lacks its secret, and may have been stolen.
-  void on_key_taken() {
+  void on_key_taken(const Claim& claim) {
+    proven_generation_ = std::max(proven_generation_.load(), claim.identity.generation);
     const Instant ends = endpoint_.now() + kStepsOnceKeyIsTaken * renewal_step_;
     Instant first = kNever;
     for (auto& [id, link] : links_) {
@@ -277,7 +281,7 @@ class SecureNetwork::Links {
   void on_dialled(LinkId id, Session session) {
     if (is_too_old(session)) return;
     if (!may_live(session)) return dialler_.try_again(id);  // The keys changed on the way.
-    if (endpoint_.relay_keys() == nullptr) on_key_taken();
+    if (endpoint_.relay_keys() == nullptr) on_key_taken(session.dialler);
     // The relay takes the new key, so it is safe to end the link. The node then dials afresh.
     if (links_.contains(id)) return end(id);
     bring_up(add(id, std::move(session)));
@@ -400,6 +404,7 @@ class SecureNetwork::Links {
   Timer timer_;
   Timer renewal_;
   Timer old_key_end_;
+  std::atomic<std::uint32_t> proven_generation_ = 0;
   Duration renewal_step_{};
   Instant renewal_due_ = kNever;
   Timer expiry_;
@@ -430,6 +435,7 @@ void SecureNetwork::reschedule() { links_->reschedule(); }
 void SecureNetwork::set_credentials(Credentials credentials, Duration within) {
   links_->set_credentials(std::move(credentials), within);
 }
+std::uint32_t SecureNetwork::proven_generation() const { return links_->proven_generation(); }
 NetworkStats SecureNetwork::stats() const { return links_->stats(); }
 bool SecureNetwork::is_name(const std::string& host) const { return !parse_address(host); }
 std::vector<std::string> SecureNetwork::look_up(const std::string& host, Duration max_age) {

@@ -58,6 +58,9 @@ class SecureNetwork final : public wire::Network {
   // `within` that time. Both come as on_link_down.
   void set_credentials(Credentials credentials, Duration within = 30s);
 
+  // Of the newest key of this node that a relay has taken. Any thread may ask.
+  [[nodiscard]] std::uint32_t proven_generation() const;
+
   [[nodiscard]] NetworkStats stats() const;
 
   [[nodiscard]] bool is_name(const std::string& host) const override;

@@ -24,14 +24,7 @@ namespace {
 // Far longer than a brake and a sign-off take. It ends the wait of an exit that holds the robot up,
 // as one from the base's own calls does.
 constexpr Duration kBrakeAtExitWithin = 10s;
-
-template <typename News>
-std::function<void(const News&)> under_callers_mask(std::function<void(const News&)> listener) {
-  if (!listener) return {};
-  return [mask = host::SignalMask(), listener = std::move(listener)](const News& news) {
-    mask.run([&] { listener(news); });
-  };
-}
+constexpr Duration kCallbackAtExitWithin = 3s;
 
 class UsersBase final : public host::MotorBase {
  public:
@@ -70,7 +63,8 @@ RobotClock::time_point RobotClock::now() noexcept {
 }
 
 // There is one way down: brake and end the log, let the callbacks finish, and only then free what
-// they may call. An exit takes the first step, before any static that the robot may use is gone.
+// they may call. An exit takes the first two steps, before any static that the robot may use is
+// gone.
 class Robot::Impl : public host::Unforked {
  public:
   Impl(const host::RobotConfig& config, MotorBase& users_base, Notice notice)
@@ -84,16 +78,16 @@ class Robot::Impl : public host::Unforked {
 
   static std::unique_ptr<Impl> start(Result<host::RobotConfig> config, MotorBase& base,
                                      const Notice& notice) {
-    Notice masked = under_callers_mask(notice);
     const host::SignalsBlocked blocked;
-    auto impl = std::make_unique<Impl>(or_throw(std::move(config)), base, std::move(masked));
+    auto impl = std::make_unique<Impl>(or_throw(std::move(config)), base, notice);
     std::atexit(stop_all);  // Anew each time, to come before the destructor of this one's base.
     const std::lock_guard lock(running().mutex);
     running().robots.insert(impl.get());
     return impl;
   }
 
-  // False in a forked child, which has none of its threads.
+  // False if it must not be freed: in a forked child, which has none of its threads, or under one
+  // of its own callbacks.
   bool end() {
     if (!is_running()) return false;
     robot.shut_down();
@@ -102,9 +96,7 @@ class Robot::Impl : public host::Unforked {
       const std::lock_guard lock(running().mutex);
       running().robots.erase(this);
     }
-    robot.await_listeners();
-    if (notices) notices->close();
-    return true;
+    return await_callbacks(Duration::max());
   }
 
   const std::unique_ptr<host::Notices> notices;
@@ -127,6 +119,11 @@ class Robot::Impl : public host::Unforked {
     return *all;
   }
 
+  bool await_callbacks(Duration patience) {
+    const bool heard = robot.await_listeners(patience);
+    return (!notices || notices->close(patience)) && heard;
+  }
+
   bool is_running() {
     const std::lock_guard lock(running().mutex);
     return running().robots.contains(this);
@@ -137,6 +134,7 @@ class Robot::Impl : public host::Unforked {
     const auto limit = std::chrono::steady_clock::now() + kBrakeAtExitWithin;
     for (Impl* one : running().robots) one->robot.shut_down();
     for (const Impl* one : running().robots) one->stopped.wait_until(limit);
+    for (Impl* one : running().robots) one->await_callbacks(kCallbackAtExitWithin);
   }
 };
 
@@ -190,16 +188,15 @@ std::uint64_t Robot::boot() const noexcept {
 }
 
 void Robot::on_task_end(std::function<void(const TaskStatus&)> listener) {
-  impl_->robot.on_task_end(under_callers_mask(std::move(listener)));
+  impl_->robot.on_task_end(std::move(listener));
 }
 
 void Robot::on_answer(std::function<void(const Answer&)> listener) {
   if (!listener) return impl_->robot.on_answer({});
-  impl_->robot.on_answer(
-      [listener = under_callers_mask(std::move(listener))](const host::Answer& answer) {
-        listener({answer.task, RobotClock::time_point(answer.captured.time_since_epoch()),
-                  answer.model_version, answer.values, answer.done});
-      });
+  impl_->robot.on_answer([listener = std::move(listener)](const host::Answer& answer) {
+    listener({answer.task, RobotClock::time_point(answer.captured.time_since_epoch()),
+              answer.model_version, answer.values, answer.done});
+  });
 }
 
 void Robot::set_model(std::string version, std::string fallback) {

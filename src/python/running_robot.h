@@ -10,7 +10,6 @@
 #include <optional>
 
 #include "host/console.h"
-#include "host/signals_blocked.h"
 #include "python/base.h"
 
 namespace leash::python {
@@ -28,7 +27,6 @@ class Callback {
 
  private:
   std::shared_ptr<pybind11::function> function_;
-  host::SignalMask mask_;
 };
 
 // Makes the base anew for each robot, so that the base's thread ends with that robot.

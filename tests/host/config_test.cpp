@@ -74,15 +74,15 @@ TEST_F(ConfigTest, ANodeFindsItsKeyAgainFromAnotherDirectory) {
   std::filesystem::current_path(shipped("server.toml").parent_path());
   const Result<ServerConfig> config = load_config("server.toml", read_server_config);
   std::filesystem::current_path(before);
-  EXPECT_TRUE(reread_key(config.value().membership));
+  EXPECT_TRUE(reread_key(config.value().membership, 1));
 }
 
 TEST_F(ConfigTest, ARunningNodeTakesANewKeyButNotANewName) {
   const Membership running = load_config(shipped("server.toml"), read_server_config)->membership;
   issue("gpu-1", wire::Role::kServer);
-  EXPECT_EQ(reread_key(running)->claim.identity.generation, 2U);
+  EXPECT_EQ(reread_key(running, 1)->claim.identity.generation, 2U);
   issue("gpu-2", wire::Role::kServer);
-  EXPECT_THAT(refusal(reread_key(running)), HasSubstr("restart it"));
+  EXPECT_THAT(refusal(reread_key(running, 1)), HasSubstr("restart it"));
 }
 
 }  // namespace

@@ -100,6 +100,7 @@ TEST_F(KeysCommand, RetiringOnARestoredKeyringOverlooksNoNode) {
   issue("late --role robot");
   EXPECT_THAT(keys("retire"), EndsWith("exit 0"));
   EXPECT_TRUE(admits(claim("late")));
+  EXPECT_GT(claim("late").identity.generation, 1U) << "it replaces a key that works";
 }
 
 TEST_F(KeysCommand, RetiringOnACopyNeedsTheOperatorsWordOnce) {
@@ -306,6 +307,9 @@ TEST_F(KeysInUse, TheSecretAndEveryKeyAreReplacedUnderADrivingRobot) {
 
   const Picker thief(robot_config("old"));
   EXPECT_TRUE(thief.told("does not accept the key of a"));
+  std::filesystem::rename(path("old.key"), path("a.key"));
+  EXPECT_THAT([&] { a.robot.reload_key(); },
+              testing::ThrowsMessage<std::runtime_error>(HasSubstr("older copy")));
   EXPECT_TRUE(a.drives());
   RecordProperty("standing_ticks", a.standing_ticks);
 }

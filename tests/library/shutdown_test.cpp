@@ -58,7 +58,7 @@ TEST_F(Shutdown, ANoticeMayCallTheRobotUntilTheDestructorReturns) {
   EXPECT_EQ(reason, "the robot shut down");
 }
 
-TEST_F(Shutdown, CallbacksRunUnderTheProgramsSignalMask) {
+TEST_F(Shutdown, CallbacksTakeNoSignalFromTheProgram) {
   test::Shared<int> blocked;
   const auto look = [&](const auto& /*news*/) {
     sigset_t mask;
@@ -71,7 +71,7 @@ TEST_F(Shutdown, CallbacksRunUnderTheProgramsSignalMask) {
     robot.on_answer(look);
     ASSERT_TRUE(drives(robot));
   }
-  EXPECT_THAT(blocked.all(), testing::AllOf(testing::Contains(0), testing::Each(0)));
+  EXPECT_THAT(blocked.all(), testing::AllOf(testing::Contains(1), testing::Each(1)));
 }
 
 // Each runs in a new process, whose statics are made in the order that a user's would be.
@@ -88,25 +88,39 @@ struct Driver : Shutdown {
 };
 
 // The verdict comes when a global that is older than the robot would be destroyed.
-[[noreturn]] void exit_while_driving() {
+[[noreturn]] void exit_while_driving(bool from_listener) {
+  static std::atomic<int> ends_heard = 0;
   static std::unique_ptr<Driver> driver;
   static std::unique_ptr<Robot> robot;
   std::atexit([] {
     const bool braked = driver->base.m_s == 0;
+    const bool heard = ends_heard == 1;
     const bool can_dial = OPENSSL_init_ssl(0, nullptr) == 1;
     robot.reset();
     const int ends = test::read_log(driver->site.folder() / "log").count(log::Record::kEnd);
     driver.reset();
-    _exit(braked && can_dial && ends == 1 ? 0 : 1);
+    _exit(braked && heard && can_dial && ends == 1 ? 0 : 1);
   });
   driver = std::make_unique<Driver>();
   robot = std::make_unique<Robot>(driver->site.write_robot_config(), driver->base);
   if (!driver->drives(*robot)) _exit(2);
-  std::exit(3);  // NOLINT(concurrency-mt-unsafe)
+  alarm(60);
+  robot->on_task_end([from_listener](const TaskStatus& /*status*/) {
+    std::this_thread::sleep_for(700ms);  // Longer than the robot takes to stop.
+    ++ends_heard;
+    if (from_listener) std::exit(3);  // NOLINT(concurrency-mt-unsafe)
+  });
+  if (!from_listener) std::exit(3);  // NOLINT(concurrency-mt-unsafe)
+  robot->finish_task(robot->tasks().front().id);
+  while (true) pause();
 }
 
 TEST_F(ShutdownDeathTest, AnExitBrakesTheRobotBeforeAnyStaticIsGone) {
-  EXPECT_EXIT(exit_while_driving(), testing::ExitedWithCode(0), "");
+  EXPECT_EXIT(exit_while_driving(false), testing::ExitedWithCode(0), "");
+}
+
+TEST_F(ShutdownDeathTest, AListenerMayExit) {
+  EXPECT_EXIT(exit_while_driving(true), testing::ExitedWithCode(0), "");
 }
 
 TEST_F(Shutdown, AForkedChildDestroysItsCopyWithoutTouchingTheRobot) {

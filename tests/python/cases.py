@@ -249,6 +249,16 @@ def in_a_worker():
     assert worker.exitcode == 0 and still_open.is_set()
 
 
+def in_a_workers_last_thread():
+    def late():
+        threading.main_thread().join()
+        start_driving(Controller())
+    worker = multiprocessing.get_context("fork").Process(target=lambda: threading.Thread(
+        target=late).start())
+    worker.start()
+    worker.join()
+
+
 def beside_forks():
     outlet, inlet = os.pipe()
     base = leash.descriptor_base(inlet, obeys_deadlines=True)
@@ -291,7 +301,7 @@ def blocked_notice():
         threading.Event().wait()
     start_driving(Controller(), notice)
     eventually(lambda: masks)
-    assert signal.SIGTERM not in masks[0]
+    assert signal.SIGTERM in masks[0]
 
 
 def exit_while_starting():

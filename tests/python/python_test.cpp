@@ -65,6 +65,12 @@ TEST_F(Python, ARobotInAWorkerEndsCleanlyAfterThatWorkersThreads) {
   EXPECT_EQ(logged().count(log::Record::kEnd), 1);
 }
 
+TEST_F(Python, ARobotThatStartsAfterItsWorkersTargetHasReturnedEndsCleanly) {
+  run("in_a_workers_last_thread");
+  EXPECT_GT(ticks_driven(), 10);
+  EXPECT_EQ(logged().count(log::Record::kEnd), 1);
+}
+
 TEST_F(Python, AForkCostsTheMotorLoopNoPageFault) { run("beside_forks"); }
 
 TEST_F(Python, ABlockedNoticeDoesNotHoldUpTheExit) {

@@ -113,7 +113,7 @@ void DeployedRobot::shut_down() {
 }
 
 Result<> DeployedRobot::reload_key() {
-  return reread_key(membership_).map([this](const io::NodeKey& key) {
+  return reread_key(membership_, network_.proven_generation()).map([this](const io::NodeKey& key) {
     keeper_.set_key(key);
     loop_.post([this, key] { network_.set_credentials(key); });
   });

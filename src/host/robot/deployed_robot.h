@@ -53,8 +53,8 @@ class DeployedRobot {
   void on_answer(std::function<void(const Answer&)> listener);
   // On the same thread. It misses none.
   void on_task_end(std::function<void(const TaskStatus&)> listener);
-  // Returns once both have heard all that there is.
-  void await_listeners() { outlet_.drain_while_moving(); }
+  // True once both have heard all that there is. As Outlet::drain_while_moving().
+  bool await_listeners(Duration patience) { return outlet_.drain_while_moving(patience); }
 
   [[nodiscard]] CheckedBase& base() { return base_; }
   [[nodiscard]] Restraints& restraints() { return restraints_; }

@@ -96,7 +96,11 @@ def deadline_base(send: Callable[[MotorCommand], object], *, rest_speed: float =
     """Calls `send` on a thread of its own. Only for a controller that obeys both deadlines."""
 
 class Robot:
-    """Any thread may call it. It runs until close(), the end of `with` or the program's exit."""
+    """Any thread may call it. It runs until close(), the end of `with` or the program's exit.
+
+    Callbacks run with signals blocked, and processes that they start inherit that. Start those
+    from a thread of your own.
+    """
     def __init__(self, config: str | os.PathLike[str], base: Base,
                  notice: Callable[[str], object] | None = None) -> None:
         """Starts it, parked. Raises RuntimeError for a bad config, key or log folder."""

@@ -1,0 +1,15 @@
+# A restored key file handed a robot to the stolen relay
+
+**Found by** a model reviewing these fixes.
+
+**How it showed.** After `retire`, a robot reloaded its old key from a backup. The stolen relay took it, the rightful
+link was ended, and 690 of 1,189 commands were the thief's.
+
+**Cause.** The deadline for old-key links took whichever key was loaded last for the newer.
+
+**Fix.** A node refuses to reload a key below the generation that a relay has taken from it. It may still go back from
+a key that none took. A restart on the old file cannot be told from a first start, and is as before.
+
+**Test.** `KeysInUse.TheSecretAndEveryKeyAreReplacedUnderADrivingRobot`.
+
+**Cost.** Moving a node to a new keyring can need a restart.
