@@ -15,3 +15,5 @@ worker's threads are joined, so ours joins them first.
 
 A reviewing model found that a thread could start its Robot after the finalizers had run. Such a Robot gets a thread
 that outlasts the others, and then closes it: `Python.ARobotThatStartsAfterItsWorkersTargetHasReturnedEndsCleanly`.
+It also found that Ctrl-C, while the finalizer waited for threads, skipped the close:
+`Python.ARobotInAnInterruptedWorkerEndsCleanly`.

@@ -17,3 +17,6 @@ refuses.
 `AnOlderReleasesMasterIsRetiredAsBefore`.
 
 **Cost.** One more file beside the master.
+
+A reviewing model showed the same for a node that was revoked in the backup and had come back since. So the file also
+holds each name's newest generation: `KeysCommand.ARestoredKeyringLearnsThatARevokedNodeCameBack`.

@@ -45,6 +45,14 @@ Result<io::Keyring> read_and_note(const Arguments& arguments) {
       arguments.keyring, [](const std::string& sentence) { fmt::print(stderr, "{}\n", sentence); });
 }
 
+// A restored keyring may list a node, but not its newest key.
+io::Keyring with_newest_keys(const Arguments& arguments, io::Keyring keyring) {
+  if (const Result<io::IssuedNames> issued = io::read_issued_names(arguments.keyring, keyring)) {
+    for (auto& [name, node] : keyring.nodes) node.issued = issued->generations.at(name);
+  }
+  return keyring;
+}
+
 // A failure only warns, so that nothing stands in the way of a revocation.
 void note_names(const Arguments& arguments, const io::Keyring& keyring) {
   const Result<> noted =
@@ -149,7 +157,10 @@ Result<Exit> issue(const Arguments& arguments, io::Keyring keyring) {
   const io::IssuedNames issued = TRY(io::read_issued_names(arguments.keyring, keyring));
   for (const std::string& name : std::set(arguments.names.begin(), arguments.names.end())) {
     // A node that a restored keyring lacks still has a key, which the new one must outrank.
-    if (arguments.role && issued.names.contains(name)) planned.nodes.insert({name, {.issued = 1}});
+    if (const auto lost = issued.generations.find(name);
+        arguments.role && lost != issued.generations.end()) {
+      planned.nodes.insert({name, {.issued = lost->second}});
+    }
     const io::NodeKey key = TRY(next_key(arguments, planned, name));
     keys.emplace_back(files.emplace_back(TRY(key_file(arguments, name))), key);
   }
@@ -217,7 +228,7 @@ Result<Exit> rotate(const Arguments& arguments, io::Keyring keyring) {
 
 Result<> check_lists_every_node(const Arguments& arguments, const io::Keyring& keyring) {
   const io::IssuedNames issued = TRY(io::read_issued_names(arguments.keyring, keyring));
-  for (const std::string& name : issued.names) {
+  for (const auto& [name, generation] : issued.generations) {
     if (keyring.nodes.contains(name) || io::is_retired_secret(name)) continue;
     return fail(
         "{} was issued a key that this older copy of the keyring lacks, and would be locked out; "
@@ -227,8 +238,8 @@ Result<> check_lists_every_node(const Arguments& arguments, const io::Keyring& k
   if (issued.whole) return {};
   return fail(
       "this keyring came here as a copy or a backup, so it may lack nodes, which would be locked "
-      "out. Each that it lists has a new key. If `leash keys list` names every robot and server, "
-      "add --force");
+      "out. Each that it lists has a new key. If `leash keys list` calls every robot and server "
+      "valid, add --force");
 }
 
 Result<Exit> retire(const Arguments& arguments, io::Keyring keyring) {
@@ -289,7 +300,7 @@ void add_keys(CLI::App& app) {
   const auto on_keyring = [&](auto action) {
     return [arguments, action]() -> Result<Exit> {
       TRY(lock(arguments->keyring));
-      return action(*arguments, TRY(read_and_note(*arguments)));
+      return action(*arguments, with_newest_keys(*arguments, TRY(read_and_note(*arguments))));
     };
   };
 

@@ -1,10 +1,12 @@
 #include "host/console.h"
 
 #include <poll.h>
+#include <pthread.h>
 #include <spdlog/sinks/base_sink.h>
 #include <spdlog/spdlog.h>
 #include <unistd.h>
 
+#include <atomic>
 #include <cerrno>
 #include <cstdlib>
 #include <mutex>
@@ -32,38 +34,46 @@ std::string loss_notice(std::uint64_t lines) {
   return fmt::format("{} lines were dropped here, as they were not being read", lines);
 }
 
-// Never destroyed, since its thread may be stuck in a write.
-Outlet& standard_error() {
-  static Outlet& outlet = []() -> Outlet& {
-    std::atexit([] { standard_error().drain(kExitPatience); });
-    return *new Outlet([](std::uint64_t lines) { write_out(loss_notice(lines) + "\n"); });
-  }();
-  return outlet;
-}
-
 class ConsoleSink final : public spdlog::sinks::base_sink<std::mutex> {
-  void sink_it_(const spdlog::details::log_msg& message) override {
-    spdlog::memory_buf_t line;
-    formatter_->format(message, line);
-    standard_error().offer([text = fmt::to_string(line)] { write_out(text); });
-  }
+  void sink_it_(const spdlog::details::log_msg& message) override;
   void flush_() override {}
 };
 
-// Never destroyed, since a robot may outlive the statics.
-const std::shared_ptr<spdlog::logger>& console() {
-  static const auto& logger =
-      *new std::shared_ptr(std::make_shared<spdlog::logger>("", std::make_shared<ConsoleSink>()));
-  return logger;
+struct Console {
+  Outlet outlet{[](std::uint64_t lines) { write_out(loss_notice(lines) + "\n"); }};
+  std::shared_ptr<spdlog::logger> logger =
+      std::make_shared<spdlog::logger>("", std::make_shared<ConsoleSink>());
+};
+
+// Never destroyed, since its thread may be stuck in a write, and a robot may outlive the statics. A
+// forked child lacks that thread, so it makes another.
+Console& console() {
+  static std::atomic<Console*> present = [] {
+    pthread_atfork(nullptr, nullptr, [] { present = nullptr; });
+    std::atexit([] {
+      if (Console* last = present) last->outlet.drain(kExitPatience);
+    });
+    return nullptr;
+  }();
+  if (Console* made = present) return *made;
+  auto fresh = std::make_unique<Console>();
+  Console* first = nullptr;
+  return present.compare_exchange_strong(first, fresh.get()) ? *fresh.release() : *first;
+}
+
+void ConsoleSink::sink_it_(const spdlog::details::log_msg& message) {
+  spdlog::memory_buf_t line;
+  formatter_->format(message, line);
+  console().outlet.offer([text = fmt::to_string(line)] { write_out(text); });
 }
 
 }  // namespace
 
-void inform(const std::string& sentence) { console()->info("{}", sentence); }
+void inform(const std::string& sentence) { console().logger->info("{}", sentence); }
 
-void warn(const std::string& sentence) { console()->warn("{}", sentence); }
+void warn(const std::string& sentence) { console().logger->warn("{}", sentence); }
 
-void route_spdlog_to_console() { spdlog::set_default_logger(console()); }
+void route_spdlog_to_console() { spdlog::set_default_logger(console().logger); }
 
 Notices::Notices(Listener listener)
     : listener_(std::move(listener)),

@@ -2,6 +2,8 @@
 
 #include <fmt/format.h>
 
+#include <algorithm>
+
 #include "base/try.h"
 #include "config/document.h"
 #include "io/replace_file.h"
@@ -20,7 +22,7 @@ std::filesystem::path issued_file(const std::filesystem::path& keyring_file) {
 Result<IssuedNames> read_issued_names(const std::filesystem::path& keyring_file,
                                       const Keyring& keyring) {
   IssuedNames issued;
-  for (const auto& [name, node] : keyring.nodes) issued.names.insert(name);
+  for (const auto& [name, node] : keyring.nodes) issued.generations[name] = node.issued;
   const std::filesystem::path file = issued_file(keyring_file);
   if (std::error_code error; !std::filesystem::exists(file, error) && !error) {
     // Releases up to 0.3.0 kept no such file, so its absence says nothing of their keyrings.
@@ -29,15 +31,20 @@ Result<IssuedNames> read_issued_names(const std::filesystem::path& keyring_file,
   }
   config::Document document = TRY(config::Document::load(file));
   config::Table root = document.root();
-  for (const std::string& name : root.texts("names")) issued.names.insert(name);
+  for (config::Table node : root.tables("nodes")) {
+    std::uint32_t& newest = issued.generations[node.text("name")];
+    newest = std::max<std::int64_t>(newest, node.integer("generation", 1, {1, kMaxGeneration}));
+  }
   issued.whole = root.boolean("whole", false);
   return document.finish().map([&] { return std::move(issued); });
 }
 
 Result<> write_issued_names(const std::filesystem::path& keyring_file, const IssuedNames& issued) {
   std::string text =
-      "# `leash keys retire` refuses a keyring that lacks one of these.\nnames = [\n";
-  for (const std::string& name : issued.names) text += fmt::format("  {:?},\n", name);
+      "# `leash keys retire` refuses a keyring that lacks one of these.\nnodes = [\n";
+  for (const auto& [name, generation] : issued.generations) {
+    text += fmt::format("  {{name = {:?}, generation = {}}},\n", name, generation);
+  }
   text += fmt::format("]\nwhole = {}\n", issued.whole);
   return replace_file(issued_file(keyring_file), text, Readers::kEveryone);
 }

@@ -1,11 +1,12 @@
-// The names that a master keyring has ever listed, in KEYRING.issued beside it.
+// The newest generation that a master keyring has issued to each name, in KEYRING.issued beside it.
 //
-// A backup lacks the nodes that came after it, and retiring their secret would lock them out. No
+// A backup lacks the keys that came after it, and retiring their secret would lock them out. No
 // relay can prevent that, since it cannot tell them from names that the secret's thief made up.
 #pragma once
 
+#include <cstdint>
 #include <filesystem>
-#include <set>
+#include <map>
 #include <string>
 
 #include "base/result.h"
@@ -14,7 +15,7 @@
 namespace leash::io {
 
 struct IssuedNames {
-  std::set<std::string> names;
+  std::map<std::string, std::uint32_t> generations;
   bool whole = true;  // False if the keyring came here as a copy, without this file.
 };
 

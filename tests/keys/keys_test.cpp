@@ -72,6 +72,7 @@ TEST_F(KeysCommand, ARestoredKeyringRevokesKeysThatItNeverKnew) {
   const std::string early = backup();
   for (int i = 0; i < 3; ++i) issue("a");
   restore(early);
+  std::filesystem::remove(path("keyring.toml.issued"));
   EXPECT_THAT(keys("revoke", "a"), AllOf(HasSubstr("and to the archive"), EndsWith("exit 0")));
   EXPECT_FALSE(admits(claim("a")));
   issue("a");
@@ -101,6 +102,17 @@ TEST_F(KeysCommand, RetiringOnARestoredKeyringOverlooksNoNode) {
   EXPECT_THAT(keys("retire"), EndsWith("exit 0"));
   EXPECT_TRUE(admits(claim("late")));
   EXPECT_GT(claim("late").identity.generation, 1U) << "it replaces a key that works";
+}
+
+TEST_F(KeysCommand, ARestoredKeyringLearnsThatARevokedNodeCameBack) {
+  issue("a --role robot");
+  keys("revoke", "a");
+  const std::string early = backup();
+  issue("a");
+  restore(early);
+  keys("rotate");
+  EXPECT_THAT(keys("list"), HasSubstr("valid"));
+  EXPECT_THAT(keys("retire"), refused("a has no key from the newest secret"));
 }
 
 TEST_F(KeysCommand, RetiringOnACopyNeedsTheOperatorsWordOnce) {

@@ -259,6 +259,36 @@ def in_a_workers_last_thread():
     worker.join()
 
 
+def in_an_interrupted_worker():
+    def interrupt():
+        threading.main_thread().join()
+        time.sleep(0.2)
+        os.kill(os.getpid(), signal.SIGINT)
+        time.sleep(60)
+
+    def work():
+        signal.signal(signal.SIGINT, signal.default_int_handler)
+        start_driving(Controller())
+        threading.Thread(target=interrupt).start()
+    worker = multiprocessing.get_context("fork").Process(target=work)
+    worker.start()
+    worker.join()
+
+
+def in_a_worker_after_another():
+    start_driving(Controller()).close()
+    said = CONFIG.with_name("said")
+
+    def work():
+        os.dup2(os.open(said, os.O_WRONLY | os.O_CREAT), 2)
+        start_driving(Controller())
+        eventually(lambda: "attached" in said.read_text())
+    worker = multiprocessing.get_context("fork").Process(target=work)
+    worker.start()
+    worker.join()
+    assert worker.exitcode == 0
+
+
 def beside_forks():
     outlet, inlet = os.pipe()
     base = leash.descriptor_base(inlet, obeys_deadlines=True)

@@ -71,6 +71,14 @@ TEST_F(Python, ARobotThatStartsAfterItsWorkersTargetHasReturnedEndsCleanly) {
   EXPECT_EQ(logged().count(log::Record::kEnd), 1);
 }
 
+TEST_F(Python, ARobotInAnInterruptedWorkerEndsCleanly) {
+  run("in_an_interrupted_worker");
+  EXPECT_GT(ticks_driven(), 10);
+  EXPECT_EQ(logged().count(log::Record::kEnd), 1);
+}
+
+TEST_F(Python, AWorkersRobotHasAConsoleThoughItsParentHadOne) { run("in_a_worker_after_another"); }
+
 TEST_F(Python, AForkCostsTheMotorLoopNoPageFault) { run("beside_forks"); }
 
 TEST_F(Python, ABlockedNoticeDoesNotHoldUpTheExit) {
