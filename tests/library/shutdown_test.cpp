@@ -120,6 +120,11 @@ TEST_F(ShutdownDeathTest, AnExitBrakesTheRobotBeforeAnyStaticIsGone) {
 }
 
 TEST_F(ShutdownDeathTest, AListenerMayExit) {
+  // The robot is then not freed, by design, so its ended threads are never joined.
+  const char* options = std::getenv("TSAN_OPTIONS");  // NOLINT(concurrency-mt-unsafe)
+  const std::string more =
+      std::string(options != nullptr ? options : "") + " report_thread_leaks=0";
+  setenv("TSAN_OPTIONS", more.c_str(), 1);  // NOLINT(concurrency-mt-unsafe)
   EXPECT_EXIT(exit_while_driving(true), testing::ExitedWithCode(0), "");
 }
 

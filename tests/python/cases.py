@@ -21,6 +21,10 @@ import leash
 CONFIG = Path(sys.argv[2])
 CONFIG.write_text(CONFIG.read_text().replace("expire_after_ms = 1500", "expire_after_ms = 700"))
 SO_TIMESTAMP = 29
+ONE_CODE = b"\1" + bytes(16)
+SHELF = (b"\xff\xd8\xff\xdb\0\x43\0" + b"\1" * 64  # A grey JPEG, of 8 by 8 pixels.
+         + b"\xff\xc0\0\x0b\x08\0\x08\0\x08\1\1\x11\0\xff\xc4\0\x26\0" + ONE_CODE + b"\x10"
+         + ONE_CODE + b"\xff\xda\0\x08\1\1\0\0\x3f\0\x3f\xff\xd9")
 expect = unittest.TestCase()
 Command = collections.namedtuple("Command", "arrived v w valid_until accept_by")
 
@@ -183,10 +187,11 @@ def stalled_reader():
 def tasks():
     controller = Controller()
     ends, answers, notices = [], [], []
+    CONFIG.with_name("goal").write_bytes(SHELF)
     with driving(controller, leash.deadline_base(controller.send), notices.append) as robot:
         robot.on_task_end(lambda end: ends.append((end.id, robot.task_status(end.id).state.name)))
         robot.on_answer(answers.append)
-        first = robot.queue_task("to the shelf", bytearray(b"a shelf"), priority=2)
+        first = robot.queue_task("to the shelf", bytearray(SHELF), priority=2)
         second = robot.queue_task("to the dock")
         controller.cruises()
         robot.set_hold(True)

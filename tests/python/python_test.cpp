@@ -48,7 +48,7 @@ TEST_F(Python, CommandsDoNotPileUpBehindAReaderThatHasStalled) {
 TEST_F(Python, TasksHoldsAndTheSignOff) {
   run("tasks");
   EXPECT_EQ(logged().last(log::Record::kEnd).end().unfinished(), 1);
-  EXPECT_THAT(site.seen().all().front().goal(), "a shelf");
+  EXPECT_EQ(site.seen().all().at(0).goal(), test::text_of(site.folder() / "goal"));
 }
 
 TEST_F(Python, ARobotThatIsNeverClosedStillEndsCleanly) {
