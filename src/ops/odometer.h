@@ -36,9 +36,12 @@ class Odometer {
       std::uint64_t plans = 0;
       std::uint64_t fresh_ticks = 0;
       std::uint64_t wanting_ticks = 0;
+      std::uint64_t driven_mm = 0;
       std::uint32_t least_period_ms = 0;  // Since. A camera's hiccup is no slow camera.
       float best_pace = 0;                // Since.
     } then;                               // When its plans were last measured.
+    bool took_turns = false;              // Since.
+    bool was_slow = false;                // In the measurement before.
     std::uint32_t creep_plan_ms = 0;
   };
 

@@ -27,6 +27,7 @@ RobotState state_in(Instant now, const relay::RobotView& view) {
   robot.set_silent_ms((now - view.heard) / 1ms);
   robot.set_weight(static_cast<float>(view.weight));
   robot.set_best_pace(static_cast<float>(view.best_pace));
+  robot.set_top_speed_m_s(static_cast<float>(view.top_speed_m_s));
   Delays& delays = *robot.mutable_delays();
   delays.set_camera_ms(view.delays.camera / 1ms);
   delays.set_link_ms(view.delays.link / 1ms);

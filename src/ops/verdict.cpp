@@ -180,14 +180,14 @@ class Judge {
       if (!fleet_.unseen.contains(relay.name())) down.push_back(relay.name());
     }
     const auto settled = [](const Overview::Relay& relay) {
-      return relay.state->up_ms() > kSettlingMs;
+      return relay.state->up_ms() > kSettlingMs && !relay.state->just_woke();
     };
     const auto peers = std::ranges::count_if(fleet_.relays, settled);
     const bool serving = std::ranges::any_of(fleet_.states.relays(), &RelayState::open);
     for (const Overview::Relay& relay : fleet_.relays) {
       const RelayState& state = *relay.state;
       if (relay.isolated) isolated.push_back(state.name());
-      if (!settled(relay) || state.just_woke()) continue;
+      if (!settled(relay)) continue;
       if (!state.open() && !in_reserve(state) && serving) closed.push_back(state.name());
       if (state.directory_size() < peers) apart.push_back(state.name());
       if (state.busy_share() > kOverloaded) overloaded.push_back(state.name());

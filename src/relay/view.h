@@ -43,6 +43,7 @@ struct RobotView {
   Delays delays;
   // The share of its top speed that calls for all of its frames would give. Zero: unknown.
   double best_pace = 0;
+  double top_speed_m_s = 0;
 };
 
 // A robot that exited cleanly at rest.

@@ -313,6 +313,14 @@ TEST_F(Verdict, ARelaysOwnPauseIsNotBlamedOnOtherNodes) {
   EXPECT_EQ(next()["findings"].size(), 1);
 }
 
+TEST_F(Verdict, ARelayThatHasYetToHearAWokenOneIsNotApart) {
+  relay(1).set_just_woke(true);
+  relay(0).mutable_directory()->RemoveLast();
+  EXPECT_EQ(next_verdict(), "well none");
+  relay(1).set_just_woke(false);
+  EXPECT_EQ(next_verdict(), "warning relays_apart");
+}
+
 TEST_F(Verdict, AShortVersionIsNamedAndGetsNoCountOfAllServers) {
   relay(0).set_short_of_slots(true);
   relay(0).mutable_shortage()->set_slots_wanted(60);
@@ -365,6 +373,30 @@ TEST(Sampler, OutlivesAPauseThatIsLongerThanItsMemory) {
   sampler.take(snapshot);
   EXPECT_EQ(sampler.states().relays(0).robots(0).silent_ms(), 2h / 1ms);
   EXPECT_EQ(sampler.states().relays(0).servers(0).silent_ms(), 2h / 1ms);
+}
+
+TEST(Odometer, ALowForecastIsCreepingOnlyIfTheRobotIsSlowAndTakesNoTurns) {
+  const auto creeps = [](std::uint64_t mm_per_s, bool short_of_slots) {
+    Odometer odometer;
+    RelayState relay;
+    relay.set_short_of_slots(short_of_slots);
+    RobotState& robot = *relay.add_robots();
+    robot.set_best_pace(0.3F);
+    robot.set_top_speed_m_s(1);
+    wire::Telemetry& counts = *robot.mutable_telemetry();
+    counts.set_frame_period_ms(66);
+    for (std::uint64_t second = 0; second < 30; ++second) {
+      counts.set_wanting_ticks(50 * second);
+      counts.set_fresh_ticks(36 * second);
+      counts.set_plans(11 * second);
+      counts.set_driven_mm(mm_per_s * second);
+      odometer.see(relay);
+    }
+    return robot.creep_plan_ms() > 0;
+  };
+  EXPECT_TRUE(creeps(300, false));
+  EXPECT_FALSE(creeps(590, false));
+  EXPECT_FALSE(creeps(300, true));
 }
 
 TEST(Metrics, GiveHistogramsAndOutcomesForEachVersion) {
