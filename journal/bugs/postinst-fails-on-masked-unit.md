@@ -7,7 +7,7 @@ It was shown only with a stand-in for systemctl.
 
 **Cause.** The script ran under `set -e`.
 
-**Fix.** Only running units are restarted, and a failure is reported but does not fail the install.
+**Fix.** Restarts go through Debian's `deb-systemd-invoke`, and a failure is reported but does not fail the install.
 
 **Test.** `tools/checks/install`.
 

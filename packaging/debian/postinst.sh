@@ -15,6 +15,5 @@ done
 systemctl daemon-reload
 # A unit that is masked, or cannot start, must not leave the package half installed.
 for node in $nodes; do
-  systemctl --quiet is-active "leash-$node" || continue
-  systemctl try-restart "leash-$node" || echo "leash-$node could not be restarted" >&2
+  deb-systemd-invoke try-restart "leash-$node.service" || echo "leash-$node was not restarted" >&2
 done
