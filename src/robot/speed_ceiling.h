@@ -27,7 +27,8 @@ class SpeedCeiling {
 
   guard::SpeedLimit limit_;
   std::int64_t fastest_um_s_ = 0;  // Of the commands since `limit_.since`.
-  std::deque<Fall> falls_;         // Of the last second.
+  std::deque<Fall> falls_;         // Of the last second, or ten if they are near the limit.
+  Instant now_;
 };
 
 }  // namespace leash::robot

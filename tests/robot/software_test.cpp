@@ -160,6 +160,22 @@ TEST_P(MovingLimitTest, OneThatBindsAndJittersCostsLittleMoreThanItsJitter) {
   EXPECT_GT(share_driven(1'000'000, [&](int) { return 0.5 * random.uniform(0.99, 1.01); }), 0.96);
 }
 
+TEST_P(MovingLimitTest, OneThatJittersOnlyAFewTimesASecondCostsLittleToo) {
+  Random random(1);
+  double limit = 0;
+  const auto jitter = [&](int tick) {
+    if (tick % 12 == 0) limit = 0.5 * random.uniform(0.995, 1.005);
+    return limit;
+  };
+  share_driven(1'000'000, jitter);
+  EXPECT_GT(share_driven(1'000'000, jitter), 0.97);
+}
+
+TEST_P(MovingLimitTest, OneThatHasStoppedFallingIsSoonFollowedClosely) {
+  const auto limit = [](int tick) { return 0.5 - 0.005 * std::min(tick, 3); };
+  EXPECT_GT(share_driven(1'000'000, limit), 0.98);
+}
+
 TEST_P(MovingLimitTest, OneThatJittersIsLiftedAtOnce) {
   const auto limit = [](int tick) { return tick < 20 ? 0.3 + 0.001 * (tick % 2) : 2; };
   EXPECT_GT(share_driven(500'000, limit), 0.999);
