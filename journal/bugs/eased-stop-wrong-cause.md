@@ -9,7 +9,7 @@ the next order's wait, 240 times in 385. A brake that did not reach rest got no 
 came to rest.
 
 **Fix.** `Lease` judges one plan by its own last leased tick. Only a brake or freeze before that ended it. If it ran
-out, a later hindrance explains that only if it is of a kind that is found out late, within 10 s, and before any new
+out, a later hindrance explains that only if it is of a kind that is found out late, and before any new
 instruction. A moment in a brake is told of that brake.
 
 **Test.** `At.AgreesWithTheMotorsOnWhyEachLeaseEnded`, over a random history;

@@ -14,6 +14,7 @@ RELEASES = {"release-0.1.0": ("log/format-1", 5, "2a1cb1c7"),
             "release-0.3.0": ("release-0.3.0/log", 0, "")}
 # From the records that 0.2.0 added.
 TOLD = ("0.3 m/s", "next", "done = 1", "goal image", "weight of 2", "0.15 m")
+LONGEST_SCHEDULE_TICKS = 115
 
 
 def check_released(leash: Leash, tests: Path, scratch: Path) -> Findings:
@@ -34,8 +35,14 @@ def check_released(leash: Leash, tests: Path, scratch: Path) -> Findings:
             old, new = list(csv.DictReader(before)), list(csv.DictReader(now))
         # These logs do not prove that the next boot cut the last one's candidates short.
         last = {row["boot"]: int(row["tick"]) for row in old}
-        new = [row for row in new
-               if row["confirmed"] == "1" or int(row["tick"]) <= last[row["boot"]]]
+        more = [row for row in new if int(row["tick"]) > last[row["boot"]]]
+        new = [row for row in new if int(row["tick"]) <= last[row["boot"]]]
+        plans = {(row["boot"], row["frame"]) for row in old}
+        top_speed = max(abs(float(row["v"])) for row in old)
+        if any(row["confirmed"] != "0" or (row["boot"], row["frame"]) not in plans
+               or int(row["tick"]) > last[row["boot"]] + LONGEST_SCHEDULE_TICKS
+               or abs(float(row["v"])) > top_speed for row in more):
+            findings.add("released", f"{ticks} has more than the candidates of its last plans")
         if len(old) != len(new) or any(not a.items() <= b.items() for a, b in zip(old, new)):
             findings.add("released", f"{ticks} differs from {export}")
 

@@ -1,7 +1,5 @@
 #include "log/inspect/lease.h"
 
-#include <algorithm>
-#include <array>
 #include <utility>
 
 #include "log/inspect/words.h"
@@ -9,18 +7,31 @@
 namespace leash::log {
 namespace {
 
-constexpr Tick kFoundOutWithin = 10s / kTickPeriod;
 // An answer that comes by then was on its way.
 constexpr Tick kJustAfter = 500ms / kTickPeriod;
 
-// These show only after a silence or some failures. The others are logged as they begin.
-bool is_found_out_late(Hindrance::Reason reason) {
-  constexpr std::array kLate{
-      Hindrance::CAMERA_SILENT,    Hindrance::LOG_FAILED,    Hindrance::LOG_STALLED,
-      Hindrance::NO_RELAY,         Hindrance::NO_SERVERS,    Hindrance::NO_TURN,
-      Hindrance::BASE_NOT_AT_REST, Hindrance::COMMANDS_LATE, Hindrance::TOO_LATE,
-      Hindrance::OVER_LIMITS,      Hindrance::MODEL_FAILS,   Hindrance::NO_PLANS};
-  return std::ranges::count(kLate, reason) > 0;
+// How long after it began a hindrance can be logged. Some show only after a silence, or after a
+// relay has seen some calls fail.
+Duration lag_of(Hindrance::Reason reason) {
+  switch (reason) {
+    case Hindrance::NO_RELAY:
+    case Hindrance::LOG_FAILED:
+    case Hindrance::LOG_STALLED:
+      return 600ms;
+    case Hindrance::CAMERA_SILENT:
+    case Hindrance::BASE_NOT_AT_REST:
+    case Hindrance::COMMANDS_LATE:
+    case Hindrance::NO_TURN:
+      return 1100ms;
+    case Hindrance::NO_SERVERS:
+    case Hindrance::TOO_LATE:
+    case Hindrance::OVER_LIMITS:
+    case Hindrance::MODEL_FAILS:
+    case Hindrance::NO_PLANS:
+      return 5s;
+    default:
+      return 0s;
+  }
 }
 
 std::string words_for(Brake::Reason reason, bool done) {
@@ -58,12 +69,12 @@ void Lease::add(const Record& record, const Boot& boot, bool done) {
 void Lease::add_hindrance(const Record& record, const std::string& words) {
   const Hindrance::Reason reason = record.hindrance().reason();
   const bool is_fault =
-      reason != Hindrance::NONE && reason != Hindrance::LOCAL_STOP && !is_found_out_late(reason);
+      reason != Hindrance::NONE && reason != Hindrance::LOCAL_STOP && lag_of(reason) == 0s;
   halted_by_ = is_fault ? words : "";
   if (record.tick() <= end_) {
     hindrance_ = reason == Hindrance::NONE ? "" : words;
   } else if (reason != Hindrance::NONE && !afterwards_) {
-    if (!is_found_out_late(reason) || record.tick() > end_ + kFoundOutWithin) {
+    if (record.tick() > end_ + lag_of(reason) / kTickPeriod) {
       afterwards_.emplace();
     } else if (hindrance_.empty()) {
       hindrance_ = words;

@@ -205,6 +205,23 @@ TEST_F(At, BlamesNothingThatBeganAfterTheLeaseHadEnded) {
   EXPECT_THAT(answer(8s), HasSubstr("ran out before another plan came\n"));
 }
 
+TEST(Lease, IsNotEndedByARelayOrCameraThatFailedOnlyAfterIt) {
+  Schedule schedule;
+  schedule.set_leased_ticks(10);
+  const auto why = [&](Hindrance::Reason reason, Duration after) {
+    Lease lease(schedule, "");
+    Record record;
+    record.mutable_hindrance()->set_reason(reason);
+    record.set_tick(10 + after / kTickPeriod);
+    lease.add(record, {}, false);
+    return lease.why_it_ended(true);
+  };
+  EXPECT_THAT(why(Hindrance::NO_RELAY, 360ms), testing::EndsWith("came: no relay answers"));
+  EXPECT_THAT(why(Hindrance::NO_RELAY, 860ms), testing::EndsWith("came"));
+  EXPECT_THAT(why(Hindrance::CAMERA_SILENT, 1s), HasSubstr("came: the camera"));
+  EXPECT_THAT(why(Hindrance::CAMERA_SILENT, 2s), testing::EndsWith("came"));
+}
+
 TEST_F(At, DoesNotBlameTheNextOrdersWait) {
   drive.run(4s);
   drive.plan_every = 0;
