@@ -10,6 +10,9 @@ heard `accepted` after a task's end.
 **Fix.** It keeps 20,000 for its subscribers, and 256 for late ones. A new writer says only each task's last status,
 marked `again`: leaving out those that some subscriber had acknowledged would lose them for one that was cut off.
 
+The subscriber needs room too. On two overloaded cores, a Fast DDS queue of 256 lost ends in 18 runs of 24, and one of
+20,000 in none of 144.
+
 **Test.** `DispatchBridgeTest.ASlowSubscriberHearsEveryEndOfALongRoute`.
 
 **Cost.** An exit waits up to 5 s, not 0.5, for a subscriber that does not answer.

@@ -246,13 +246,22 @@ TEST_F(DispatchBridgeTest, ASlowSubscriberHearsEveryEndOfALongRoute) {
   std::atomic<int> dropped = 0;
   test::Peer slow(domain());
   slow.subscribe_to_text(topic("leash/task_status"), Offer::kLatched, [&](const std::string& json) {
-    accepted += json.find("accepted") != json.npos ? 1 : 0;
+    if (json.find("accepted") != json.npos) {
+      accepted = 1 + std::stoi(nlohmann::json::parse(json)["id"].get<std::string>());
+    }
     if (json.find("dropped") != json.npos && ++dropped == 1) std::this_thread::sleep_for(300ms);
   });
-  begin();
-  for (int i = 0; i < kTasks; ++i) {
-    nlohmann::json task{{"id", std::to_string(i)}, {"instruction", "to aisle 1"}};
-    if (i > 0) task["after"] = std::to_string(i - 1);
+  // It leaves out the list, which here is large, and would be replaced in mid-flight.
+  listen();
+  set_stop(false);
+  start();
+  ASSERT_TRUE(eventually([&] {
+    give(R"({"id": "0", "instruction": "to aisle 1"})");
+    return accepted > 0;
+  }));
+  for (int i = 1; i < kTasks; ++i) {
+    const nlohmann::json task{
+        {"id", std::to_string(i)}, {"after", std::to_string(i - 1)}, {"instruction", "to aisle 1"}};
     give(task.dump());
     ASSERT_TRUE(i % 10 != 9 || eventually([&] { return accepted > i; }));
   }

@@ -189,7 +189,10 @@ class Peer::Node {
                  const std::function<void(Cdr&)>& decode) {
     const std::lock_guard lock(mutex_);
     auto qos = qos_of<dds::DataReaderQos>(offer);
-    qos.history().depth = 256;
+    // What comes after a lost message waits here, so a whole route's statuses must fit.
+    qos.history().depth = 20'000;
+    qos.resource_limits().max_samples = qos.resource_limits().max_samples_per_instance = 20'000;
+    qos.resource_limits().max_instances = 1;
     subscriber_->create_datareader(open(topic, type), qos, &listeners_.emplace_back(decode));
   }
 
