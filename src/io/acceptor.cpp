@@ -32,7 +32,7 @@ void Acceptor::on_hello(const Address& from, std::string_view hello) {
   // A hello in fragments gets no greeting, and OpenSSL would keep room for the rest of it.
   if (kind_of(reply) == PacketKind::kGreeting) {
     const bool overlaps = take(from).has_value();
-    if (handshakes_.size() == kMaxHandshakes) take(handshakes_.front().address);
+    if (handshakes_.size() == kMaxHandshakes) drop_oldest();
     by_address_[from] = handshakes_.insert(
         handshakes_.end(), {from, std::string(hello_nonce(hello)), now, overlaps, std::move(dtls)});
     expire();
@@ -92,10 +92,15 @@ std::optional<Acceptor::Handshake> Acceptor::take(const Address& address) {
   return handshake;
 }
 
+void Acceptor::drop_oldest() {
+  ++endpoint_.stats.unfinished_handshakes;
+  take(handshakes_.front().address);
+}
+
 void Acceptor::expire() {
   const Instant now = endpoint_.now();
   while (!handshakes_.empty() && now >= handshakes_.front().began + kHandshakeLife) {
-    take(handshakes_.front().address);
+    drop_oldest();
   }
   if (!handshakes_.empty()) expiry_.set(handshakes_.front().began + kHandshakeLife);
 }

@@ -33,6 +33,7 @@ class Acceptor {
   [[nodiscard]] std::string cookie_for(const Address& address, Instant now) const;
   TokenBucket& budget_of_host(const Address& address);
   std::optional<Handshake> take(const Address& address);
+  void drop_oldest();
   void expire();
 
   Endpoint& endpoint_;

@@ -57,9 +57,9 @@ void Backlog::pop() {
 void Backlog::shed() {
   for (; !empty(); pop()) {
     const Arrival& oldest = waiting_.front().arrival;
-    if (is_piece(oldest)) {
+    if (is_piece(oldest) || is_hello(oldest)) {
       shed_packets_ += oldest.packets();
-    } else if (!is_hello(oldest)) {
+    } else {
       deliver_(oldest);
     }
   }

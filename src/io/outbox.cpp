@@ -10,6 +10,10 @@ namespace {
 constexpr std::size_t kMaxSegments = 46;
 constexpr Duration kRetryAfter = 1ms;
 
+std::size_t packets_in(std::string_view burst) {
+  return (burst.size() + kMaxPacketBytes - 1) / kMaxPacketBytes;
+}
+
 }  // namespace
 
 Outbox::Outbox(Loop& loop, Transmit transmit)
@@ -23,7 +27,10 @@ void Outbox::send(const Address& to, std::string_view burst) {
     if (burst.empty()) return;
     retry_.set(clock_.now() + kRetryAfter);
   }
-  if (unsent_bytes_ >= kMaxBytes) return;
+  if (unsent_bytes_ >= kMaxBytes) {
+    lost_packets_ += packets_in(burst);
+    return;
+  }
   unsent_bytes_ += burst.size();
   unsent_.push_back({to, std::string(burst)});
 }
@@ -40,6 +47,7 @@ std::size_t Outbox::push(const Address& to, std::string_view burst) {
       step = kMaxPacketBytes;
     } else {
       done += part.size();
+      if (error != 0) ++lost_packets_;
     }
   }
   return burst.size();

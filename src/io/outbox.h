@@ -2,6 +2,7 @@
 // buffer is smaller than the largest frame.
 #pragma once
 
+#include <cstdint>
 #include <deque>
 #include <functional>
 #include <string>
@@ -24,6 +25,9 @@ class Outbox {
 
   void send(const Address& to, std::string_view burst);
 
+  // For want of room here, or because the kernel refused them.
+  [[nodiscard]] std::uint64_t lost_packets() const { return lost_packets_; }
+
  private:
   struct Unsent {
     Address to;
@@ -38,6 +42,7 @@ class Outbox {
   Transmit transmit_;
   std::deque<Unsent> unsent_;
   std::size_t unsent_bytes_ = 0;
+  std::uint64_t lost_packets_ = 0;
   Timer retry_;
 };
 

@@ -105,8 +105,11 @@ class SecureNetwork::Links {
   [[nodiscard]] NetworkStats stats() const {
     NetworkStats stats = endpoint_.stats;
     stats.shed_packets = endpoint_.socket.shed_packets();
+    stats.unsent_packets = endpoint_.socket.unsent_packets();
     return stats;
   }
+
+  void count_incomplete() { ++endpoint_.stats.incomplete_messages; }
 
   std::vector<std::string> look_up(const std::string& host, Duration max_age) {
     std::vector<std::string> spelt;
@@ -443,6 +446,7 @@ std::vector<std::string> SecureNetwork::look_up(const std::string& host, Duratio
 }
 LinkId SecureNetwork::dial(const std::string& address) { return links_->dial(address); }
 bool SecureNetwork::is_answering(LinkId link) const { return links_->is_answering(link); }
+void SecureNetwork::count_incomplete() { links_->count_incomplete(); }
 void SecureNetwork::close(LinkId link) { links_->close(link); }
 void SecureNetwork::send(LinkId link, std::string_view bytes) { links_->send(link, bytes); }
 bool SecureNetwork::is_doubted(LinkId link) const { return links_->is_doubted(link); }

@@ -33,7 +33,10 @@ struct NetworkStats {
   std::uint64_t refused_handshakes = 0;  // A wrong, retired or revoked key.
   std::uint64_t refused_packets = 0;     // From strangers, damaged, replayed or oversized.
   std::uint64_t over_rate_packets = 0;   // Beyond what one link may send.
-  std::uint64_t shed_packets = 0;        // Pieces of frames for which there was no time.
+  std::uint64_t shed_packets = 0;        // Hellos and pieces of frames that found no time.
+  std::uint64_t unsent_packets = 0;      // They found no room or route.
+  std::uint64_t incomplete_messages = 0;
+  std::uint64_t unfinished_handshakes = 0;
 };
 
 // Used on its loop's thread only. An accepted link comes up with its dialler's first datagram, and
@@ -67,6 +70,7 @@ class SecureNetwork final : public wire::Network {
   std::vector<std::string> look_up(const std::string& host, Duration max_age) override;
   LinkId dial(const std::string& address) override;
   [[nodiscard]] bool is_answering(LinkId link) const override;
+  void count_incomplete() override;
   void close(LinkId link) override;
   void send(LinkId link, std::string_view bytes) override;
   [[nodiscard]] bool is_doubted(LinkId link) const override;

@@ -67,6 +67,7 @@ class UdpSocket final : public Socket {
   void set_receiver(Receiver receiver) override { receiver_ = std::move(receiver); }
   [[nodiscard]] Address local_address() const override { return bound_address(fd_.number()); }
   [[nodiscard]] std::uint64_t shed_packets() const override { return backlog_.shed_packets(); }
+  [[nodiscard]] std::uint64_t unsent_packets() const override { return outbox_.lost_packets(); }
 
   void send(const Address& to, std::string_view burst) override { outbox_.send(to, burst); }
 

@@ -24,8 +24,9 @@ class Socket {
   // Sends `burst` cut every kMaxPacketBytes. Never blocks: what cannot be sent is lost.
   virtual void send(const Address& to, std::string_view burst) = 0;
   [[nodiscard]] virtual Address local_address() const = 0;
-  // Pieces of frames that were dropped because the thread could not keep up.
+  // Hellos and pieces of frames that were dropped because the thread could not keep up.
   [[nodiscard]] virtual std::uint64_t shed_packets() const { return 0; }
+  [[nodiscard]] virtual std::uint64_t unsent_packets() const { return 0; }
 };
 
 // Binds a UDP socket and returns its descriptor, which is closed on exec. Port 0 picks a free

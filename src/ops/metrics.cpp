@@ -78,8 +78,15 @@ void add_network(Exposition& metrics, const io::NetworkStats& network) {
               network.refused_packets);
   metrics.add("network_over_rate_packets_total", "Datagrams beyond what one link may send.",
               network.over_rate_packets);
-  metrics.add("network_shed_packets_total", "Pieces of frames for which there was no time.",
+  metrics.add("network_shed_packets_total", "Hellos and pieces of frames that found no time.",
               network.shed_packets);
+  metrics.add("network_unsent_packets_total", "Datagrams that found no room or route.",
+              network.unsent_packets);
+  metrics.add("network_incomplete_messages_total", "Messages of which only a part came.",
+              network.incomplete_messages);
+  metrics.add("network_unfinished_handshakes_total",
+              "Handshakes that timed out, or gave way to newer ones.",
+              network.unfinished_handshakes);
 }
 
 void add_robots(Exposition& metrics, const RelayState& state) {

@@ -34,6 +34,7 @@ class Channel {
   [[nodiscard]] LinkId link() const { return link_; }
 
  private:
+  void give_up_oldest();
   Arrivals::Order note(const Header& header);
   Received receive_piece(const Header& header, std::string_view bytes, Envelope& message);
 

@@ -49,6 +49,8 @@ class Network {
   virtual LinkId dial(const std::string& address) = 0;
   // Its handshake is getting replies, however slowly.
   [[nodiscard]] virtual bool is_answering(LinkId /*link*/) const { return false; }
+  // For its statistics: a message that had partly come was given up.
+  virtual void count_incomplete() {}
   // Forgets a link, with no word to the far end and no on_link_down.
   virtual void close(LinkId link) = 0;
   // Sends `bytes` as one burst of datagrams, cut every kMaxDatagramBytes. Each may be lost,

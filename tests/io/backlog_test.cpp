@@ -74,6 +74,7 @@ TEST_F(Backlogs, HellosWaitForSpareTimeAndAreShedOnceStale) {
   backlog.serve(1s);
   EXPECT_EQ(delivered, "");
   EXPECT_TRUE(backlog.empty());
+  EXPECT_EQ(backlog.shed_packets(), 1U);
 }
 
 TEST_F(Backlogs, HoldBoundedBytes) {

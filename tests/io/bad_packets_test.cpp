@@ -154,6 +154,7 @@ TEST_F(BadPackets, HandshakesLeftHalfDoneTakeBoundedMemory) {
   const std::size_t before = mallinfo2().uordblks;
   abandon(3 * Acceptor::kMaxHandshakes);
   EXPECT_LE(mallinfo2().uordblks, before + Acceptor::kMaxHandshakes * 100'000);
+  EXPECT_GE(relay.network.stats().unfinished_handshakes, Acceptor::kMaxHandshakes);
   expect_unharmed();
   Peer newcomer(loop, key_of("newcomer"));
   join(newcomer, relay);

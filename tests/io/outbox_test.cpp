@@ -48,6 +48,7 @@ TEST_F(Outboxes, AStalledLinkKeepsBoundedBytes) {
   room = 1 << 30;
   ASSERT_TRUE(run_until(loop, [&] { return !sent.empty(); }));
   EXPECT_EQ(sent.size(), frame.size());
+  EXPECT_EQ(outbox.lost_packets(), 99 * 443);
 }
 
 }  // namespace

@@ -56,11 +56,13 @@ class Channels : public testing::Test, Network {
   }
 
   Random random{1};
+  int incomplete = 0;
   Channel robot{*this, LinkId{1}};
   Channel relay{*this, LinkId{2}};
 
  private:
   LinkId dial(const std::string& /*address*/) override { return {}; }
+  void count_incomplete() override { ++incomplete; }
   void close(LinkId /*link*/) override {}
   void send(LinkId /*link*/, std::string_view bytes) override {
     for (std::size_t at = 0; at < bytes.size(); at += kMaxDatagramBytes) {
@@ -99,6 +101,14 @@ TEST_F(Channels, ShuffledAndDoubledPiecesGiveEachMessageOnce) {
     std::ranges::shuffle(datagrams, random);
     ASSERT_TRUE(std::ranges::is_permutation(feed(relay, datagrams), messages));
   }
+}
+
+TEST_F(Channels, EachMessageThatIsGivenUpIsCounted) {
+  feed(relay, cut(robot, frame(5000)));
+  for (int i = 0; i < 5; ++i) feed(relay, {cut(robot, frame(5000)).front()});
+  EXPECT_EQ(incomplete, 2);
+  chat(2000, 0);
+  EXPECT_EQ(incomplete, 5);
 }
 
 TEST_F(Channels, ACleanLinkCarriesNoParity) {
