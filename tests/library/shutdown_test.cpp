@@ -1,6 +1,7 @@
 // The ways in which a program with a robot ends.
 #include <gmock/gmock.h>
 #include <openssl/ssl.h>
+#include <sys/syscall.h>
 #include <sys/wait.h>
 
 #include <atomic>
@@ -74,12 +75,6 @@ TEST_F(Shutdown, CallbacksTakeNoSignalFromTheProgram) {
   EXPECT_THAT(blocked.all(), testing::AllOf(testing::Contains(1), testing::Each(1)));
 }
 
-// Each runs in a new process, whose statics are made in the order that a user's would be.
-class ShutdownDeathTest : public testing::Test {
- protected:
-  ShutdownDeathTest() { GTEST_FLAG_SET(death_test_style, "threadsafe"); }
-};
-
 struct Driver : Shutdown {
   void TestBody() override {}
   using Shutdown::base;
@@ -87,11 +82,13 @@ struct Driver : Shutdown {
   using Shutdown::site;
 };
 
+// It runs in a fork, made before any thread: an emulator cannot start this program anew.
 // The verdict comes when a global that is older than the robot would be destroyed.
 [[noreturn]] void exit_while_driving(bool from_listener) {
   static std::atomic<int> ends_heard = 0;
   static std::unique_ptr<Driver> driver;
   static std::unique_ptr<Robot> robot;
+  static const bool stays_unfreed = from_listener;
   std::atexit([] {
     const bool braked = driver->base.m_s == 0;
     const bool heard = ends_heard == 1;
@@ -99,7 +96,10 @@ struct Driver : Shutdown {
     robot.reset();
     const int ends = test::read_log(driver->site.folder() / "log").count(log::Record::kEnd);
     driver.reset();
-    _exit(braked && heard && can_dial && ends == 1 ? 0 : 1);
+    const int status = braked && heard && can_dial && ends == 1 ? 0 : 1;
+    // Its ended threads are then never joined, by design, which a sanitizer's _exit() would report.
+    if (stays_unfreed) syscall(SYS_exit_group, status);
+    _exit(status);
   });
   driver = std::make_unique<Driver>();
   robot = std::make_unique<Robot>(driver->site.write_robot_config(), driver->base);
@@ -115,16 +115,11 @@ struct Driver : Shutdown {
   while (true) pause();
 }
 
-TEST_F(ShutdownDeathTest, AnExitBrakesTheRobotBeforeAnyStaticIsGone) {
+TEST(ShutdownDeathTest, AnExitBrakesTheRobotBeforeAnyStaticIsGone) {
   EXPECT_EXIT(exit_while_driving(false), testing::ExitedWithCode(0), "");
 }
 
-TEST_F(ShutdownDeathTest, AListenerMayExit) {
-  // The robot is then not freed, by design, so its ended threads are never joined.
-  const char* options = std::getenv("TSAN_OPTIONS");  // NOLINT(concurrency-mt-unsafe)
-  const std::string more =
-      std::string(options != nullptr ? options : "") + " report_thread_leaks=0";
-  setenv("TSAN_OPTIONS", more.c_str(), 1);  // NOLINT(concurrency-mt-unsafe)
+TEST(ShutdownDeathTest, AListenerMayExit) {
   EXPECT_EXIT(exit_while_driving(true), testing::ExitedWithCode(0), "");
 }
 
