@@ -1,0 +1,3 @@
+# `--to` alone passed a deleted time as sound
+
+[unset-clock-hides-loss](unset-clock-hides-loss.md) tells of this too.
