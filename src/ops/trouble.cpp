@@ -78,7 +78,9 @@ wire::Cause cause_of(const RobotState& robot) {
 
 std::optional<Trouble> lack_of_plans(const RobotState& robot,
                                      const std::optional<Versions>& served) {
-  if (robot.motion() != wire::WAITING) return std::nullopt;
+  // In a longer hold, nothing shows whether the failure has passed.
+  const bool briefly_held = state_of(robot) == kHeld && robot.held_ms() < kPlanlessAfterMs;
+  if (robot.motion() != wire::WAITING && !briefly_held) return std::nullopt;
   const auto because = [&](std::string words, bool vague = false) {
     return Trouble{&robot, Trouble::kNoPlans, std::move(words), vague};
   };

@@ -78,7 +78,8 @@ void Tally::pass(Duration time, const guard::Report& report, bool wanting) {
     end_wait();
   }
   if (!wanting || report.only_held || halt_ != Hindrance::NONE) {
-    unplanned = {};
+    // A hold or a halt mends no failure. With none known, the robot starts afresh.
+    if (last_failure == Hindrance::NONE) unplanned = {};
     return;
   }
   unplanned += time;

@@ -23,7 +23,7 @@ struct Tally {
   // For its next metre. Only time in which it has a task and is free to move counts. Parking ends
   // the wait, and a new instruction ends the part of it before the robot last moved.
   Duration waited{};
-  Duration unplanned{};  // Since a plan last drove it, or it was last not free to move.
+  Duration unplanned{};  // For which it has been free to move, and no plan has driven it.
   Duration halted{};
   // Troubles that come and go. Each stands until there is progress, or the robot parks.
   Reason recurring_halt = log::Hindrance::NONE;  // It has come twice, with no metre between.

@@ -136,6 +136,15 @@ TEST_F(RobotTest, TellsItsRelayThatPlansAreOfNoUseAndWhyInOneHeartbeat) {
   EXPECT_EQ(primary_->first_halted.telemetry().hindrance(), log::Hindrance::BASE_NOT_AT_REST);
 }
 
+TEST_F(RobotTest, IsHaltedWhileFramesComeAndNoTickEnds) {
+  drive_for(*primary_, 1s);
+  EXPECT_EQ(robot_.pilot().motion(board_.now()), wire::DRIVING);
+  const Instant later = board_.now() + 1100ms;
+  robot_.pilot().note_frame(later, robot_.capture(later), later);
+  EXPECT_EQ(robot_.pilot().motion(later), wire::HALTED);
+  EXPECT_EQ(robot_.pilot().own_hindrance(later), log::Hindrance::COMMANDS_LATE);
+}
+
 TEST_F(RobotTest, AHoldBrakesFromTheNextTickAndItsWaitStandsStill) {
   drive_for(*primary_, 1s);
   robot_.local_stop = robot_.only_held = true;

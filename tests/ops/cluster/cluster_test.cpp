@@ -266,6 +266,11 @@ TEST_F(Cluster, ARobotWhoseTurnsBringNothingIsWithoutPlans) {
     ASSERT_EQ(verdict["level"], "fault");
     ASSERT_THAT(verdict.dump(), testing::ContainsRegex("robots_without_plans.*r0: .*not known"));
   }
+  for (int hold = 0; hold < 10; ++hold) {
+    robots_[0].local_stop = robots_[0].only_held = hold % 2 == 0;
+    board_.run_for(hold % 2 == 0 ? 300ms : 2s);
+    EXPECT_EQ(status_after(0s)["verdict"]["cause"], "robots_without_plans") << "holds mend nothing";
+  }
   lost = false;
   EXPECT_EQ(status_after(4s)["verdict"]["level"], "well");
 }
