@@ -47,11 +47,10 @@ struct Client {
   http::response<http::string_body> response;
 };
 
-// One for each address of a host. They leave `result` alone until one has a reply, or all have
-// failed.
+// One for each address of a host. They share `result`, in which any reply outweighs any error.
 struct Get {
-  Get(Result<std::string>& shared, std::list<Get>& all, asio::io_context& context)
-      : result(shared), rivals(all), socket(context) {}
+  Get(Result<std::vector<std::string>>& shared, asio::io_context& context)
+      : result(shared), socket(context) {}
 
   auto then(auto next) {
     return [this, next](error_code error, auto...) {
@@ -61,12 +60,12 @@ struct Get {
   }
 
   void end(Result<std::string> outcome) {
-    if (result) return;
-    ended = true;
-    if (!outcome && !std::ranges::all_of(rivals, &Get::ended)) return;
-    result = std::move(outcome);
-    error_code ignored;
-    for (Get& rival : rivals) rival.socket.close(ignored);
+    if (outcome) {
+      if (!result) result = std::vector<std::string>();
+      result->push_back(*std::move(outcome));
+    } else if (!result) {
+      result = tl::unexpected(outcome.error());
+    }
   }
 
   void start(const io::Address& address, const std::string& target) {
@@ -83,10 +82,8 @@ struct Get {
     socket.async_connect(io::endpoint_of(address), write);
   }
 
-  Result<std::string>& result;
-  std::list<Get>& rivals;  // And itself.
+  Result<std::vector<std::string>>& result;
   tcp::socket socket;
-  bool ended = false;
   boost::beast::flat_buffer buffer;
   http::request<http::empty_body> request;
   http::response_parser<http::string_body> parser;
@@ -178,16 +175,17 @@ std::jthread serve_http(Port port, HttpHandler handler) {
       });
 }
 
-std::vector<Result<std::string>> get_all(const std::vector<std::string>& addresses,
-                                         const std::string& target, Duration patience,
-                                         Duration lookup_patience) {
+std::vector<Result<std::vector<std::string>>> get_every(const std::vector<std::string>& addresses,
+                                                        const std::string& target,
+                                                        Duration patience,
+                                                        Duration lookup_patience) {
   static io::Names& names = *new io::Names(io::system_clock());
   for (const std::string& address : addresses) names.find(address, kAddressesLast);
   names.await_first_answers(lookup_patience);
-  std::vector<Result<std::string>> results(addresses.size(),
-                                           fail("no answer within {} ms", patience / 1ms));
+  std::vector<Result<std::vector<std::string>>> results(
+      addresses.size(), fail("no answer within {} ms", patience / 1ms));
   asio::io_context context;
-  std::vector<std::list<Get>> gets(addresses.size());
+  std::list<Get> gets;
   for (std::size_t i = 0; i < addresses.size(); ++i) {
     const io::Names::Found found = names.find(addresses[i], kAddressesLast);
     if (found.addresses.empty()) {
@@ -195,11 +193,21 @@ std::vector<Result<std::string>> get_all(const std::vector<std::string>& address
           fail("{}", found.trouble.empty() ? "its name is being looked up" : found.trouble);
     }
     for (const io::Address& address : found.addresses) {
-      gets[i].emplace_back(results[i], gets[i], context).start(address, target);
+      gets.emplace_back(results[i], context).start(address, target);
     }
   }
   context.run_for(patience);
   return results;
+}
+
+std::vector<Result<std::string>> get_all(const std::vector<std::string>& addresses,
+                                         const std::string& target, Duration patience,
+                                         Duration lookup_patience) {
+  std::vector<Result<std::string>> firsts;
+  for (auto& replies : get_every(addresses, target, patience, lookup_patience)) {
+    firsts.push_back(replies.map([](auto& all) { return std::move(all.front()); }));
+  }
+  return firsts;
 }
 
 }  // namespace leash::ops

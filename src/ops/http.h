@@ -41,9 +41,14 @@ using HttpHandler = std::function<HttpReply(std::string_view path, std::string_v
 // Serves until the thread is destroyed. A slow client holds up no other.
 [[nodiscard]] std::jthread serve_http(Port port, HttpHandler handler);
 
-// Asks each "host:port" for `target`, all at once. Any status but 200 is an Error. Of a name's
-// addresses, the first to answer counts. Names are looked up in the background, and only a new one
+// Asks each "host:port" for `target`, all at once, and gives the replies from all of its addresses.
+// It is an Error if none gave status 200. Names are looked up in the background, and only a new one
 // is waited for, for `lookup_patience` at most.
+std::vector<Result<std::vector<std::string>>> get_every(const std::vector<std::string>& addresses,
+                                                        const std::string& target,
+                                                        Duration patience,
+                                                        Duration lookup_patience);
+// The first reply of each.
 std::vector<Result<std::string>> get_all(const std::vector<std::string>& addresses,
                                          const std::string& target, Duration patience,
                                          Duration lookup_patience = {});

@@ -66,34 +66,45 @@ Poll Poller::ask() {
 }
 
 void Poller::ask_at(const std::vector<std::string>& addresses, Poll& round) {
-  const std::vector<Result<std::string>> replies =
-      get_all(addresses, "/state", kPatience, has_asked_ ? kLookupPatience : kFirstLookupPatience);
+  const auto replies = get_every(addresses, "/state", kPatience,
+                                 has_asked_ ? kLookupPatience : kFirstLookupPatience);
   for (std::size_t i = 0; i < addresses.size(); ++i) {
     const std::string& address = addresses[i];
-    States states;
-    if (!replies[i] || !states.ParseFromString(*replies[i]) ||
-        (!states.gathered() && states.relays_size() != 1)) {
-      const std::string why = replies[i] ? "it is not a relay" : replies[i].error().message;
-      SilentRelay& silent = *round.states.add_silent();
-      silent.set_name(names_.contains(address) ? names_[address] : address);
-      silent.set_why(fmt::format("{}: {}", address, why));
+    bool answered = false;
+    // A name may stand for several relays.
+    for (std::size_t n = 0; replies[i] && n < replies[i]->size(); ++n) {
+      answered |= take(address, replies[i]->at(n), round);
+    }
+    if (answered) {
+      round.answered.push_back(address);
       continue;
     }
-    round.answered.push_back(address);
-    round.states.mutable_silent()->MergeFrom(states.silent());
-    round.states.mutable_missing()->MergeFrom(states.missing());
-    if (!states.gathered()) {
-      names_[address] = states.relays(0).name();
-      if (given_.follow) learn_from(states.relays(0));
-    }
-    for (RelayState& relay : *states.mutable_relays()) {
-      heard_.insert(relay.name());
-      const auto is_same = [&](const RelayState& other) { return same_process(relay, other); };
-      if (std::ranges::none_of(round.states.relays(), is_same)) {
-        *round.states.add_relays() = std::move(relay);
-      }
+    const std::string why = replies[i] ? "it is not a relay" : replies[i].error().message;
+    SilentRelay& silent = *round.states.add_silent();
+    silent.set_name(names_.contains(address) ? names_[address] : address);
+    silent.set_why(fmt::format("{}: {}", address, why));
+  }
+}
+
+bool Poller::take(const std::string& address, const std::string& reply, Poll& round) {
+  States states;
+  if (!states.ParseFromString(reply) || (!states.gathered() && states.relays_size() != 1)) {
+    return false;
+  }
+  round.states.mutable_silent()->MergeFrom(states.silent());
+  round.states.mutable_missing()->MergeFrom(states.missing());
+  if (!states.gathered()) {
+    names_[address] = states.relays(0).name();
+    if (given_.follow) learn_from(states.relays(0));
+  }
+  for (RelayState& relay : *states.mutable_relays()) {
+    heard_.insert(relay.name());
+    const auto is_same = [&](const RelayState& other) { return same_process(relay, other); };
+    if (std::ranges::none_of(round.states.relays(), is_same)) {
+      *round.states.add_relays() = std::move(relay);
     }
   }
+  return true;
 }
 
 void Poller::learn_from(const RelayState& relay) {

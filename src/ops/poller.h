@@ -38,6 +38,8 @@ class Poller {
   };
 
   void ask_at(const std::vector<std::string>& addresses, Poll& round);
+  // False if the reply is no relay's or watcher's.
+  bool take(const std::string& address, const std::string& reply, Poll& round);
   void learn_from(const RelayState& relay);
 
   Relays given_;

@@ -23,6 +23,7 @@ using testing::StartsWith;
 
 // Nothing listens at its first address.
 constexpr std::string_view kFallsSilent = "falls-silent.test";
+constexpr std::string_view kTwoRelays = "two-relays.test";
 std::atomic<int> lookups = 0;
 std::atomic<bool> gave_up = false;
 
@@ -80,6 +81,15 @@ TEST_F(Http, ANamesLiveAddressIsAskedWhileItsNameServerIsSilent) {
 TEST_F(Http, AHandlersExceptionEndsOnlyItsRequest) {
   EXPECT_THAT(get(port_, "/broken").error().message, HasSubstr("500"));
   EXPECT_TRUE(get(port_, "/"));
+}
+
+TEST_F(Http, EveryAddressOfANameIsHeard) {
+  const std::jthread other = serve_http(Port::open("127.0.0.3:" + number_).value(),
+                                        [](std::string_view /*path*/, std::string_view /*query*/) {
+                                          return HttpReply{200, "other"};
+                                        });
+  const auto replies = get_every({fmt::format("{}:{}", kTwoRelays, number_)}, "/", 60s, 60s);
+  EXPECT_THAT(replies.at(0).value(), testing::UnorderedElementsAre("other", "/ and "));
 }
 
 TEST_F(Http, ATakenPortIsAnError) {
@@ -199,11 +209,10 @@ TEST(Status, FailsIfAWatcherAnswersAndNoRelayDoes) {
 extern "C" int getaddrinfo(const char* name, const char* service, const addrinfo* req,
                            addrinfo** pai) {
   const auto real = reinterpret_cast<decltype(&getaddrinfo)>(dlsym(RTLD_NEXT, "getaddrinfo"));
-  if (name == nullptr || name != leash::ops::kFallsSilent ||
-      (req->ai_flags & AI_NUMERICHOST) != 0) {
-    return real(name, service, req, pai);
-  }
-  if (++leash::ops::lookups > 1) {
+  const std::string_view asked = name != nullptr ? name : "";
+  const bool ours = asked == leash::ops::kFallsSilent || asked == leash::ops::kTwoRelays;
+  if (!ours || (req->ai_flags & AI_NUMERICHOST) != 0) return real(name, service, req, pai);
+  if (asked == leash::ops::kFallsSilent && ++leash::ops::lookups > 1) {
     std::this_thread::sleep_for(std::chrono::seconds(60));
     leash::ops::gave_up = true;
     return EAI_AGAIN;
