@@ -11,8 +11,9 @@ keep its mixed rows from robots. Only the batch itself can show that it is in or
 | A known row at a random place | In the middle it survives a reversal, and at the front it misses rows that were never computed. |
 | A known row at the end of each batch | Chosen. Reversing, shifting, copying the first row and stopping short all change the last row. |
 
-Its answer must differ from the first row's, or a swap of the two would show nothing. So it is chosen far from that robot's
-last answer, and with another task. If the two come out alike all the same, the batch is withheld, unless every row is alike.
+Its answer must differ from every other row's, or its moving would show nothing. So it is chosen far from those robots'
+last answers, and with another task than the first. If two come out alike all the same, the batch is withheld, unless every row is
+alike. Where that is common, [a second known row](bugs/shifted-rows-pass-known-row.md) goes first.
 
 ## What it costs
 

@@ -44,18 +44,14 @@ Result<> FrameFilter::clean(std::string& frame) {
   if (!*found) return {};
   const Picture& picture = **found;
   const auto offset = static_cast<std::size_t>(picture.data.data() - frame.data());
-  const auto is_the_same = [&](const Earlier& one) {
-    return one.was_taken && one.data == picture.data;
-  };
-  const auto is_spliced = [&](const Earlier& one) {
-    return holds_part_of(one, offset, picture.data);
-  };
-  const bool is_taken =
-      std::ranges::any_of(earlier_, is_the_same) || std::ranges::none_of(earlier_, is_spliced);
-  // A refused frame counts too, so that a chance likeness to an old one ends.
+  // Refused frames are not kept, or copies of a torn one would push out the frame that shows it.
+  for (const Earlier& earlier : earlier_) {
+    if (holds_part_of(earlier, offset, picture.data)) {
+      return fail("the image is no whole JPEG: it holds the bytes of an earlier frame");
+    }
+  }
   if (earlier_.size() == kFramesKept) earlier_.pop_front();
-  earlier_.push_back({offset, std::string(picture.data), is_taken});
-  if (!is_taken) return fail("the image is no whole JPEG: it holds the bytes of an earlier frame");
+  earlier_.push_back({offset, std::string(picture.data)});
   frame = picture.file();
   return {};
 }

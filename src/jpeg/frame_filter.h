@@ -26,7 +26,6 @@ class FrameFilter {
   struct Earlier {
     std::size_t offset;
     std::string data;
-    bool was_taken;
   };
 
   [[nodiscard]] static bool holds_part_of(const Earlier& earlier, std::size_t offset,

@@ -61,6 +61,7 @@ bool Caller::has_ids() const {
 Result<Reply> Caller::ask(std::span<const Tensors* const> rows, Duration timeout, Duration budget) {
   echoes_ = seen_.add(version_);
   const Tensors inputs = join(rows, echoes_.contains(config_.echo.name));
+  if (!has_ids()) client_.open_ahead();
   Reply reply = TRY(client_.infer(inputs, timeout, budget));
   // After a message that is no answer, the real one may still come.
   const bool is_answer = reply.outputs && find_tensor(*reply.outputs, config_.output.name);

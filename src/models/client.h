@@ -39,6 +39,8 @@ class Client {
   virtual Result<> probe() = 0;
   // The next call makes a new connection.
   virtual void hang_up() = 0;
+  // The next call will be this connection's last, so its successor can be made meanwhile.
+  virtual void open_ahead() {}
   // Makes that connection now, if that saves the call any time.
   virtual Result<> prepare() { return {}; }
   // Fails if the model declares inputs that differ from these.

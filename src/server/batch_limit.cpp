@@ -23,11 +23,12 @@ constexpr int kUnwantedShare = 100;
 int BatchLimit::rows() const {
   const int proved = proof_.size();
   if (proof_.rows() == 1 || proved == most_ || proved + 1 == failed_at_) return proof_.rows();
-  return std::max(2, static_cast<int>(std::bit_floor(static_cast<unsigned>(proved))) - 1);
+  return std::max(
+      2, static_cast<int>(std::bit_floor(static_cast<unsigned>(proved))) - proof_.known_rows());
 }
 
 void BatchLimit::doubt(int rows) {
-  if (rows > 1) doubted_.insert(rows + 1);
+  if (rows > 1) doubted_.insert(rows + proof_.known_rows());
 }
 
 void BatchLimit::on_return() {
@@ -35,10 +36,9 @@ void BatchLimit::on_return() {
   compiled_ = 1;
 }
 
-bool BatchLimit::admit(std::span<const ModelRow> rows, const ExamplePtr& known,
-                       ModelOutputs& outputs) {
+bool BatchLimit::admit(std::span<const ModelRow> rows, const Known& known, ModelOutputs& outputs) {
   if (most_ == 1) return true;
-  if (!known) {
+  if (!known.last) {
     proof_.take_single(rows.front(), outputs.front());
     if (proof_.lacks_examples()) {
       tell("", 1, "the model's answers are too alike or too random to show the order of rows");
@@ -49,6 +49,7 @@ bool BatchLimit::admit(std::span<const ModelRow> rows, const ExamplePtr& known,
   const Result<bool> admitted = proof_.admit(rows, known, outputs);
   if (!admitted) tell("in a batch, ", static_cast<int>(outputs.size()), admitted.error().message);
   outputs.pop_back();
+  if (known.first) outputs.erase(outputs.begin());
   return admitted.value_or(false);
 }
 

@@ -19,6 +19,7 @@ class BatchLimit {
       : most_(most), random_(seed), warn_(std::move(warn)), proof_(random_()) {}
 
   [[nodiscard]] BatchProof& proof() { return proof_; }
+  [[nodiscard]] const BatchProof& proof() const { return proof_; }
   // The most real rows to offer relays.
   [[nodiscard]] int rows() const;
   void on_real_call(int rows) { largest_call_ = std::max(largest_call_, rows); }
@@ -28,9 +29,9 @@ class BatchLimit {
   // The model was lost, and may be another now.
   void on_return();
 
-  // Takes the outcome of a real call, and the output of its `known` row from it, if it has one.
+  // Takes the outcome of a real call, and the outputs of its `known` rows from it.
   // False if its answers must not drive.
-  bool admit(std::span<const ModelRow> rows, const ExamplePtr& known, ModelOutputs& outputs);
+  bool admit(std::span<const ModelRow> rows, const Known& known, ModelOutputs& outputs);
 
   // As BatchProof's, but none unless one is due.
   std::vector<ModelRow> next_trial(Instant now, const Curve& curve);

@@ -1,6 +1,8 @@
 #include "server/batch_proof.h"
 
 #include <algorithm>
+#include <array>
+#include <bit>
 #include <ranges>
 
 #include "base/try.h"
@@ -28,10 +30,11 @@ ExamplePtr example_of(const wire::Observation& observation, Answer answer = {}) 
   return std::make_shared<const Example>(Example{observation, std::move(answer)});
 }
 
-std::vector<ExamplePtr> copy_of(std::span<const ModelRow> rows, const ExamplePtr& known) {
+std::vector<ExamplePtr> copy_of(std::span<const ModelRow> rows, const Known& known) {
   std::vector<ExamplePtr> copy;
+  if (known.first) copy.push_back(known.first);
   for (const ModelRow& row : rows) copy.push_back(example_of(row.observation));
-  copy.push_back(known);
+  copy.push_back(known.last);
   return copy;
 }
 
@@ -52,6 +55,7 @@ bool BatchProof::lacks_examples() const {
 void BatchProof::take_single(const ModelRow& row, const RowOutput& output) {
   Answer answer = answer_in(output);
   if (answer.plan.empty()) return;
+  if (size_ == kLeastBatch) two_known_for_ = std::max(0, two_known_for_ - 1);
   singles_ = std::min(singles_ + 1, kManySingles);
   if (expected_.size() >= kMostExpected) expected_.clear();
   expected_[std::string(row.robot)] = answer;
@@ -67,42 +71,66 @@ void BatchProof::add_example(const ExamplePtr& example) {
   }
 }
 
-// Most flaws give the last row the first one's answer, or its task. So the two must differ.
-ExamplePtr BatchProof::known_row(const ModelRow& first) {
-  const auto last = expected_.find(std::string(first.robot));
+// The example that is furthest from these answers, and if it can be, of another task than `first`.
+ExamplePtr BatchProof::unlike(std::span<const Answer* const> answers,
+                              const wire::Observation& first) {
   const auto merit = [&](const ExamplePtr& example) {
     const wire::Observation& mine = example->observation;
-    const double gap = last == expected_.end() ? 1 : likeness_.gap(last->second, example->answer);
+    double gap = 4;
+    for (const Answer* answer : answers)
+      gap = std::min(gap, likeness_.gap(*answer, example->answer));
     // Chance has a part, in case the model keeps old answers.
-    return std::min(gap, 4.0) * random_.uniform(0.5, 1) *
-           (mine.instruction() == first.observation.instruction() ? 1 : 4) *
-           (mine.goal_digest() == first.observation.goal_digest() ? 1 : 4);
+    return (gap + 1e-9) * random_.uniform(0.5, 1) *
+           (mine.instruction() == first.instruction() ? 1 : 4) *
+           (mine.goal_digest() == first.goal_digest() ? 1 : 4);
   };
   std::vector<double> merits(known_.size());
   std::ranges::transform(known_, merits.begin(), merit);
   return known_[std::ranges::max_element(merits) - merits.begin()];
 }
 
-Result<bool> BatchProof::admit(std::span<const ModelRow> rows, const ExamplePtr& known,
+// A row that has moved shows only if its answer is the only one of its kind, or by trading places
+// with another known row.
+Known BatchProof::known_for(std::span<const ModelRow> rows) {
+  if (known_rows() == 2) {
+    const ExamplePtr first = known_[random_() % known_.size()];
+    return {first, unlike(std::array{&first->answer}, first->observation)};
+  }
+  std::vector<const Answer*> answers;
+  for (const ModelRow& row : rows) {
+    const auto last = expected_.find(std::string(row.robot));
+    if (last != expected_.end()) answers.push_back(&last->second);
+  }
+  return {.last = unlike(answers, rows.front().observation)};
+}
+
+Result<bool> BatchProof::admit(std::span<const ModelRow> rows, const Known& known,
                                const ModelOutputs& outputs) {
-  if (std::ssize(rows) > this->rows()) return false;
-  const std::vector got = answers_in(outputs);
-  const Answer& own = known->answer;
-  if (got.back().plan.empty()) return false;
+  if (is_suspended() || std::ssize(outputs) > size_) return false;
+  const std::vector all = answers_in(outputs);
+  const std::span got = std::span(all).subspan(known.first ? 1 : 0, rows.size());
+  const Answer& own = known.last->answer;
   Neighbours others;
-  for (const Answer& other : std::span(got).first(rows.size())) {
+  if (known.first) others.own = {&known.first->answer, &own};
+  for (const Answer& other : got) {
     if (!other.plan.empty()) others.got.push_back(&other);
   }
-  if (const std::optional wrong = likeness_.judge(got.back(), own, others)) {
-    catch_out({copy_of(rows, known), rows.size()}, *wrong);
-    return row_got(rows.size(), got.size(), wrong->what);
+  for (const auto& [row, example] : {std::pair{all.size() - 1, known.last}, {0, known.first}}) {
+    if (!example) continue;
+    if (all[row].plan.empty()) return false;
+    if (const std::optional wrong = likeness_.judge(all[row], example->answer, others)) {
+      catch_out({copy_of(rows, known), row}, *wrong);
+      return row_got(row, all.size(), wrong->what);
+    }
   }
   if (expected_.size() >= kMostExpected) expected_.clear();
   bool are_alike = true;
+  bool stands_out = true;
   for (std::size_t row = 0; row < rows.size(); ++row) {
     if (got[row].plan.empty()) continue;
     expected_[std::string(rows[row].robot)] = got[row];
-    are_alike = are_alike && !likeness_.are_distinct(got[row], got.back());
+    are_alike = are_alike && !likeness_.are_distinct(got[row], all.back());
+    stands_out = stands_out && likeness_.tells_apart(all.back(), own, got[row]);
     // No trial has shown that this value keeps to its row.
     for (const std::string& name : likeness_.differing(got[row], own, Likeness::kWrongGap)) {
       if (shown_.covers({Trait::kNamed, name})) continue;
@@ -115,14 +143,21 @@ Result<bool> BatchProof::admit(std::span<const ModelRow> rows, const ExamplePtr&
       ++batches_ % kBatchesPerSample == 0 && !got[row].plan.empty()) {
     sample(rows, known, row, got[row]);
   }
-  return are_alike || likeness_.tells_apart(got.back(), own, got.front());
+  // One such likeness may be chance, but the next is likely to come soon.
+  two_known_for_ = std::max(0, two_known_for_ - 1);
+  calls_since_alike_ = std::min(calls_since_alike_ + 1, kTwoKnownCalls);
+  if (!stands_out && std::exchange(calls_since_alike_, 0) < kTwoKnownCalls) {
+    two_known_for_ = kTwoKnownCalls;
+  }
+  if (known.first) return likeness_.tells_apart(all.back(), own, known.first->answer);
+  return are_alike || stands_out;
 }
 
-void BatchProof::sample(std::span<const ModelRow> rows, const ExamplePtr& known, std::size_t row,
+void BatchProof::sample(std::span<const ModelRow> rows, const Known& known, std::size_t row,
                         const Answer& answer) {
   if (purpose_ == Purpose::kSample) purpose_ = Purpose::kNone;
-  sample_ = {copy_of(rows, known), row};
-  sample_->rows[row] = example_of(rows[row].observation, answer);
+  sample_ = {copy_of(rows, known), row + (known.first ? 1 : 0)};
+  sample_->rows[sample_->row] = example_of(rows[row].observation, answer);
 }
 
 void BatchProof::catch_out(Batch batch, const Wrong& wrong) {
@@ -172,6 +207,23 @@ BatchProof::Rows BatchProof::next_of_round(int size) {
     for (std::size_t second = 1; needs_order_ && second < places; ++second) {
       for (std::size_t first = 0; first < second; ++first) round_->untold.emplace(first, second);
     }
+  }
+  if (round_->trials == 0) {
+    round_->untold_by_name.clear();
+    for (const Witness& witness : round_->untested) {
+      if (witness.trait.kind != Trait::kNamed) continue;
+      round_->untold_by_name.emplace_back(witness, round_->untold);
+    }
+  }
+  // A value that is mostly alike, as `done` is, shows two places apart only if it is put to them.
+  for (const auto& [witness, untold] : round_->untold_by_name) {
+    if (untold.empty() || !round_->untold.empty() || round_->trials == 0) continue;
+    const std::size_t bit = std::bit_floor(untold.begin()->first ^ untold.begin()->second);
+    Rows rows;
+    for (std::size_t place = 0; place < places; ++place) {
+      rows.push_back((place & bit) != 0 ? witness.first : witness.second);
+    }
+    return rows;
   }
   // Each round starts with as much of the batch that failed as it has room for.
   if (flaw_ && round_->trials == 0 && places <= flaw_->batch.rows.size()) {
@@ -320,7 +372,7 @@ Result<bool> BatchProof::advance_round(std::span<const Answer> got) {
     const Answer& own = trial_[row]->answer;
     return !own.plan.empty() && likeness_.tells_apart(got[row], own, trial_[other]->answer);
   };
-  const std::size_t shown =
+  std::size_t shown =
       std::erase_if(
           round.untold,
           [&](auto at) { return tells(at.first, at.second) && tells(at.second, at.first); }) +
@@ -329,6 +381,16 @@ Result<bool> BatchProof::advance_round(std::span<const Answer> got) {
         if (is_tested) round.tested.push_back(witness.trait);
         return is_tested;
       });
+  bool are_named_told = true;
+  for (auto& named : round.untold_by_name) {
+    shown += std::erase_if(named.second, [&](auto at) {
+      const Answer& one = trial_[at.first]->answer;
+      const Answer& other = trial_[at.second]->answer;
+      return !one.plan.empty() && !other.plan.empty() &&
+             likeness_.gap(named.first.trait.name, one, other) > Likeness::kWrongGap;
+    });
+    are_named_told = are_named_told && named.second.empty();
+  }
   for (const ExamplePtr& example : trial_) {
     if (!example->answer.plan.empty() && !holds(round.passed, example)) {
       round.passed.push_back(example);
@@ -344,7 +406,9 @@ Result<bool> BatchProof::advance_round(std::span<const Answer> got) {
   }
   const bool retries = flaw_ && got.size() <= flaw_->batch.rows.size();
   const int least_trials = size_ == 1 || retries ? kLeastPasses : 1;
-  if (!round.untold.empty() || !round.untested.empty() || round.trials < least_trials) return false;
+  if (!round.untold.empty() || !are_named_told || !round.untested.empty() ||
+      round.trials < least_trials)
+    return false;
 
   if (flaw_ && got.size() >= flaw_->batch.rows.size()) flaw_.reset();
   if (round.size == size_ && !is_stale_) {

@@ -22,11 +22,13 @@ constexpr double kMostError = 30;
 constexpr double kVagueness = 2;
 // A failed try costs a few calls, so an error expires after so many calls for each unit of it.
 constexpr int kCallsPerError = 40;
-constexpr int kMostFailedTries = 3;  // Each doubles that.
+constexpr double kMostAgainstMore = 5;  // So that a limit which fell wrongly is soon tried.
+constexpr int kMostFailedTries = 3;     // Each doubles that.
 constexpr int kRoundsOfATry = 8;
 // Of one bunch only so many calls count, since a stall of the host makes one too.
 constexpr int kMostFollowers = 4;
 constexpr int kOneBunch = 2 * kMostFollowers;
+constexpr Duration kLongestVerdict = 1h;
 
 // Student's t, in which slow calls are far more common than quick ones.
 double error_of(double deviations) {
@@ -38,6 +40,15 @@ double error_of(double deviations) {
 
 void SlotLimit::add(const Sample& sample) {
   if (most() == 1) return;
+  if (merges_ && sample.ended >= merges_until_) {
+    // Calls that start together end together on any model, so only single ones can test the
+    // verdict.
+    const Duration lasted = merges_for_;
+    *this = SlotLimit(most());
+    merges_for_ = std::min(4 * lasted, kLongestVerdict);
+    held_until_ = sample.ended;
+  }
+  if (was_held(sample)) return;
   if (!sample.cut_short) watch_ends(sample);
   if (merges_) return;
   score(sample);
@@ -61,6 +72,18 @@ void SlotLimit::on_busy(int crowd) {
 
 Duration SlotLimit::usual_time() const { return from_seconds(std::exp(widths_[limit_ - 1].level)); }
 
+// A model that was paused ends its calls late and at once, and then those that had queued. They
+// would pass for a batcher's, or for a queue.
+bool SlotLimit::was_held(const Sample& sample) {
+  const Instant began = sample.ended - sample.took;
+  const Instant last = std::exchange(last_end_, sample.ended);
+  if (!merges_ && samples_ == kLevelCalls && began < last &&
+      sample.ended - last > std::max(kLongestBudget, 2 * usual_time())) {
+    held_until_ = sample.ended;
+  }
+  return began < held_until_;
+}
+
 void SlotLimit::watch_ends(const Sample& sample) {
   const Sample last = std::exchange(last_, sample);
   const Duration gap = sample.ended - last.ended;
@@ -75,7 +98,9 @@ void SlotLimit::watch_ends(const Sample& sample) {
   if (followers_ > kMostFollowers || (merges_ && sample.crowd < 3)) return;
   bunching_ = std::clamp(bunching_ + (follows ? 2 : -1), 0, 2 * kOneBunch);
   if (merges_ && bunching_ == 0) *this = SlotLimit(most());
-  merges_ = merges_ || bunching_ == 2 * kOneBunch;
+  if (merges_ || bunching_ < 2 * kOneBunch) return;
+  merges_ = true;
+  merges_until_ = sample.ended + merges_for_;
 }
 
 void SlotLimit::score(const Sample& sample) {
@@ -144,7 +169,8 @@ void SlotLimit::try_more() {
   // A batcher shows only in a crowd, and only a quick model gains from one.
   const bool may_merge = largest_crowd_ < std::min(most(), kMostFollowers + 2) &&
                          usual_time() < kLongestBudget / 2 && failed_tries_ < 2;
-  const double against_more = widths_[limit_].error - widths_[limit_ - 1].error;
+  const double against_more =
+      std::min(widths_[limit_].error - widths_[limit_ - 1].error, kMostAgainstMore);
   if (!may_merge && filled_ < against_more * (kCallsPerError << failed_tries_)) return;
   if (step_ > 0) failed_tries_ = 0;
   step_ = may_merge ? most() : std::max(1, 2 * step_);

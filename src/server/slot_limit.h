@@ -43,6 +43,7 @@ class SlotLimit {
     double level = 0;  // The logarithm of a lone call's seconds.
   };
 
+  bool was_held(const Sample& sample);
   void watch_ends(const Sample& sample);
   void score(const Sample& sample);
   void choose();
@@ -65,6 +66,10 @@ class SlotLimit {
   int largest_crowd_ = 0;
   int late_crowd_ = 0;
   bool merges_ = false;
+  Instant merges_until_;
+  Duration merges_for_ = 1min;
+  Instant last_end_;
+  Instant held_until_ = Instant::min();  // Calls that began before then show nothing.
 };
 
 }  // namespace leash::server

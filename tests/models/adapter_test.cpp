@@ -130,6 +130,8 @@ TEST_P(Adapter, AVersionThatIsRolledBackIsNoticedWithNoRobotsCall) {
   open();
   ASSERT_EQ(next(), "ready a");
   *is_new = true;
+  start(0);
+  EXPECT_EQ(next(), "0 got 1 from reported b") << "one reply may be a canary's";
   start(1);
   EXPECT_EQ(next(), "ready b");
   EXPECT_EQ(next(), "1 got 1 from reported b");
@@ -232,8 +234,9 @@ TEST_P(Adapter, TheConfiguredVersionStandsInOnlyForAMissingOne) {
   ASSERT_EQ(next(), "ready mine");
   start(1);
   EXPECT_EQ(next(), "1 got 1 from configured mine");
-  serve_version("b");
+  listener_.reset();
   EXPECT_EQ(next(), "lost");
+  serve_version("b");
   EXPECT_EQ(next(), "ready b");
 }
 

@@ -279,6 +279,33 @@ TEST_F(Openpi, AModelThatTakesNoIdServesWithoutOne) {
   EXPECT_THAT(error_of(check(config_)), HasSubstr("unexpected keyword"));
 }
 
+TEST_F(Openpi, AModelWithNoEchoServesThoughItAllowsNoConnectionAhead) {
+  // It takes each connection only once the last has ended.
+  serve([open = std::make_shared<std::atomic<int>>(),
+         speak =
+             lab::session_for(Protocol::kOpenpi, echo_.service("a"))](lab::Connection& connection) {
+    if (++*open == 1) speak(connection);
+    --*open;
+  });
+  open();
+  // A goodbye may still be on its way as the next connection comes, which costs a retry.
+  for (int answers = 0, mark = 1; answers < 3; ++mark) {
+    ASSERT_LT(mark, 50);
+    start(mark);
+    std::string event = next();
+    while (!event.starts_with(std::to_string(mark))) {
+      ASSERT_NE(event, "nothing");
+      event = next();
+    }
+    if (event.find("failed") == std::string::npos) {
+      EXPECT_EQ(event, fmt::format("{0} got {0} from reported a", mark));
+      ++answers;
+    } else {
+      next(300ms);
+    }
+  }
+}
+
 TEST_F(Openpi, ServesOverTheConnectionsThatTheModelAllows) {
   serve([open = std::make_shared<std::atomic<int>>(),
          speak = lab::session_for(Protocol::kOpenpi, {"a", [](const Tensors& inputs, auto&&) {
@@ -381,6 +408,39 @@ TEST_F(Openpi, NoMessageTooManyMeetsALaterRequestThoughTheModelEchoesNothing) {
     start(mark);
     EXPECT_THAT(next(), StartsWith(mark == 3 ? "3 failed" : fmt::format("{0} got {0} ", mark)));
   }
+}
+
+TEST_F(Openpi, EachAnswerHasItsConnectionsVersionBehindABalancer) {
+  serve([turns = std::make_shared<std::atomic<int>>()](lab::Connection& client) {
+    const int turn = ++*turns % 2;
+    const auto infer = [turn](auto&&...) {
+      return lab::Served(Tensors{actions({1, 2}, {static_cast<float>(turn), 0})});
+    };
+    lab::session_for(Protocol::kOpenpi, {turn == 1 ? "a" : "b", infer})(client);
+  });
+  open();
+  ASSERT_EQ(next(), "ready a");
+  for (const char* answer : {"1 got 0 from reported b", "1 got 1 from reported a"}) {
+    start(1);
+    EXPECT_EQ(next(), answer);
+  }
+}
+
+TEST_F(Openpi, TheNextConnectionIsMadeWhileTheModelWorks) {
+  const auto made = std::make_shared<std::atomic<int>>();
+  serve([made, speak = lab::session_for(Protocol::kOpenpi, echo_.service("a"))](
+            lab::Connection& connection) {
+    ++*made;
+    speak(connection);
+  });
+  open();
+  ASSERT_EQ(next(), "ready a");
+  const int before = *made;
+  echo_.hold(true);
+  start(1);
+  while (*made == before) ASSERT_EQ(next(10ms), "nothing");
+  echo_.hold(false);
+  EXPECT_EQ(next(), "1 got 1 from reported a");
 }
 
 TEST_F(Openpi, AnExceptionWithNoWordCostsOnlyItsOwnCall) {

@@ -264,6 +264,44 @@ TEST(Batches, DriveNobodyWrongAfterAReloadUnderTheSameVersion) {
   }
 }
 
+TEST(Batches, OfAModelWithTwoPlansAreNeitherLostNorShiftedUnseen) {
+  for (int seed = 0; seed < kTries; ++seed) {
+    Yard yard(8, seed);
+    yard.policy = [](const wire::Observation& frame) {
+      return rig::steady_output(0.5, frame.state(1) < 3 ? 0.3F : -0.3F);
+    };
+    yard.work_for(20s);
+    yard.answered = 0;
+    yard.work_for(14s);
+    EXPECT_GT(yard.answered, 550) << "200 calls, of 3.5 rows each; " << seed;
+    yard.flaw = [](const ModelCall& /*call*/, ModelOutputs& outputs) {
+      std::ranges::rotate(outputs, outputs.begin() + 1);
+    };
+    yard.work_for(10s);
+    EXPECT_EQ(yard.wrong, 0) << seed;
+  }
+}
+
+TEST(Batches, ShowTheOrderOfDoneBetweenEveryTwoPlaces) {
+  for (int seed = 0; seed < kTries; ++seed) {
+    Yard yard(8, seed);
+    yard.policy = [&](const wire::Observation& frame) {
+      wire::ModelOutput output = Yard::steer(frame, "");
+      Yard::name(output, "done", frame.instruction() == "left, there" ? 1 : 0);
+      return output;
+    };
+    yard.flaw = [](const ModelCall& /*call*/, ModelOutputs& outputs) {
+      if (outputs.size() > 2) outputs[1]->mutable_named()->Swap(outputs[2]->mutable_named());
+    };
+    yard.work_for(20s);
+    // A new instruction goes alone, so the first `done` comes in a single call.
+    yard.instructions[3] = "left, there";
+    yard.work_for(20s);
+    EXPECT_EQ(yard.wrong, 0) << seed;
+    EXPECT_GT(yard.answered, 500) << seed;
+  }
+}
+
 TEST(Batches, ComeBackWhenAReloadOnlyChangesThePlans) {
   for (int seed = 0; seed < kTries; ++seed) {
     Yard yard(8, seed);

@@ -248,6 +248,65 @@ TEST(SlotLimit, OneStallOfTheHostIsNoBatcher) {
   EXPECT_FALSE(limit.merges());
 }
 
+// Feeds it a 300 ms model that runs calls side by side, and gets one every 17 ms while it has room.
+void run_parallel_model(SlotLimit& limit, Random& random, Instant from, Instant until,
+                        Duration pause = {}) {
+  const Instant paused = from + 10s;
+  std::multimap<Instant, SlotLimit::Sample> running;
+  for (Instant now = from; now < until; now += 17ms) {
+    while (!running.empty() && running.begin()->first <= now) {
+      limit.add(running.extract(running.begin()).mapped());
+    }
+    if (std::ssize(running) >= limit.slots()) continue;
+    Instant ends = now + from_seconds(random.uniform(0.3, 0.301));
+    if (ends > paused && now < paused + pause) {
+      const Duration after = now < paused ? 0ms : 300ms;
+      ends = paused + pause + after + from_seconds(random.uniform(0, 0.03));
+    }
+    running.emplace(ends,
+                    SlotLimit::Sample{ends, ends - now, 1, 1 + static_cast<int>(running.size())});
+  }
+}
+
+TEST(SlotLimit, APauseOfAParallelModelCostsItNoSlots) {
+  for (const Duration pause : {700ms, 1500ms}) {
+    for (int seed = 0; seed < 20; ++seed) {
+      Random random(seed);
+      SlotLimit limit(32);
+      run_parallel_model(limit, random, Instant(0s), Instant(15s), pause);
+      EXPECT_GE(limit.slots(), 18) << seed;
+    }
+  }
+}
+
+TEST(SlotLimit, AModelThatWasTakenForABatcherIsTestedAgain) {
+  SlotLimit limit(32);
+  Instant now;
+  for (int run = 0; run < 4; ++run) {
+    now += 400ms;
+    for (int call = 0; call < 8; ++call) limit.add({now, 300ms - call * 10ms, 1, 8});
+  }
+  ASSERT_TRUE(limit.merges());
+  for (; now < Instant(62s) && limit.merges(); now += 300ms) {
+    for (int call = 0; call < 4 && limit.merges(); ++call) limit.add({now, 300ms, 1, call + 1});
+  }
+  Random random(1);
+  run_parallel_model(limit, random, now, now + 5s);
+  EXPECT_EQ(limit.slots(), 32);
+}
+
+TEST(SlotLimit, ALimitThatFellWronglyIsSoonTriedAgain) {
+  SlotLimit limit(8);
+  Instant now;
+  for (int call = 0; call < 64; ++call) {
+    const int crowd = 1 + call % 8;
+    limit.add({now += 100ms, crowd * 100ms, 1, crowd});
+  }
+  ASSERT_EQ(limit.slots(), 1);
+  for (int call = 0; call < 400; ++call) limit.add({now += 100ms, 100ms, 1, limit.slots()});
+  EXPECT_EQ(limit.slots(), 8);
+}
+
 TEST(SlotLimit, AModelThatTurnsCallsAwayGetsFewerForAWhile) {
   SlotLimit limit(8);
   for (int call = 0; call < 6; ++call) limit.on_busy(3);
@@ -295,7 +354,8 @@ TEST(MeasuredModel, FindsHowManyRowsTheModelTakes) {
     Measured measured(
         fmt::format("batch = 64, median_ms = 20, tail_share = 0, fails_over_rows = {}", rows), 1);
     measured.work_for(1min);
-    EXPECT_EQ(measured.rows(), std::max(1, rows - 1));
+    // A batch that holds every robot's frame holds the known one too, and so needs a second.
+    EXPECT_EQ(measured.rows(), std::max(1, rows - (rows > kRobots ? 2 : 1)));
     EXPECT_EQ(measured.warnings.size(), rows < 64 ? 1 : 0);
   }
 }
@@ -373,11 +433,11 @@ TEST(BatchProof, FreakAnswersHideNoFlaw) {
       const std::array both{ModelRow{.observation = frames[0]}, ModelRow{.observation = frames[1]}};
       const auto rows = std::span(both).first(proof.rows() > 1 ? 2 : 1);
       std::vector<ModelRow> all(rows.begin(), rows.end());
-      const ExamplePtr known = rows.size() > 1 ? proof.known_row(rows[0]) : nullptr;
-      if (known) all.push_back({.observation = known->observation});
+      const Known known = rows.size() > 1 ? proof.known_for(rows) : Known();
+      if (known.last) all.push_back({.observation = known.last->observation});
       const ModelOutputs outputs = answer(all);
-      if (!known) proof.take_single(rows[0], outputs[0]);
-      if (!known || proof.admit(rows, known, outputs) == true) {
+      if (!known.last) proof.take_single(rows[0], outputs[0]);
+      if (!known.last || proof.admit(rows, known, outputs) == true) {
         ++answered;
         ASSERT_EQ(outputs[0]->values(1), frames[0].state(0)) << seed;
       }

@@ -4,6 +4,7 @@
 
 #include <boost/beast/core/flat_buffer.hpp>
 #include <boost/beast/websocket/stream.hpp>
+#include <future>
 
 #include "base/try.h"
 #include "models/client.h"
@@ -167,6 +168,9 @@ class OpenpiClient final : public Client {
   Result<Reply> infer(const Tensors& inputs, Duration timeout, Duration /*budget*/) override {
     const std::string request = openpi::pack(inputs);
     TRY(probe());
+    if (std::exchange(opens_ahead_, false) && !ahead_.valid()) {
+      ahead_ = std::async(std::launch::async, [this] { return open(); });
+    }
     Result<Websocket::Message> answer = websocket_->exchange(request, timeout);
     // The request crossed the model's closing of an idle connection.
     if (!answer && websocket_->was_closed_normally()) {
@@ -189,32 +193,50 @@ class OpenpiClient final : public Client {
 
   void hang_up() override { is_spent_ = true; }
 
+  void open_ahead() override { opens_ahead_ = true; }
+
   Result<> prepare() override { return is_spent_ ? connect() : Result<>(); }
 
  private:
+  struct Opened {
+    std::unique_ptr<Websocket> websocket;
+    std::string version;
+  };
+
+  Result<Opened> open() {
+    auto websocket = std::make_unique<Websocket>(stop_);
+    const Websocket::Message message = TRY(websocket->open(config_, route_));
+    if (message.is_text) return fail("the model failed:{}", last_lines(message.bytes));
+    const Result<Tensors> metadata = openpi::unpack(message.bytes);
+    if (!metadata) return fail("cannot read the model's metadata: {}", metadata.error().message);
+    if (const std::string needs = text_in(*metadata, "needs_session_id");
+        !needs.empty() && needs != "0") {
+      return fail(
+          "the model keeps a history for each session (its metadata has needs_session_id). "
+          "A server takes frames from all robots, so they would share one history. Serve a "
+          "model that keeps none, and give it past frames with model.image.frames");
+    }
+    std::string version = TRY(version_in(*metadata));
+    return Opened{std::move(websocket), std::move(version)};
+  }
+
   Result<> connect() {
-    if (websocket_) websocket_->close();
+    Result<Opened> next = ahead_.valid() ? ahead_.get() : fail("none was opened ahead");
+    if (websocket_) {
+      closing_ = std::async(std::launch::async, [old = std::move(websocket_)]() mutable {
+        std::exchange(old, nullptr)->close();
+      });
+    }
+    if (!next) {
+      // The model may allow no second connection.
+      if (closing_.valid()) closing_.wait();
+      next = open();
+    }
+    if (!next) return tl::unexpected(next.error());
+    websocket_ = std::move(next->websocket);
+    version_ = std::move(next->version);
     is_spent_ = false;
-    return websocket_.emplace(stop_)
-        .open(config_, route_)
-        .and_then([&](const Websocket::Message& message) -> Result<> {
-          if (message.is_text) return fail("the model failed:{}", last_lines(message.bytes));
-          const Result<Tensors> metadata = openpi::unpack(message.bytes);
-          if (!metadata) {
-            return fail("cannot read the model's metadata: {}", metadata.error().message);
-          }
-          if (const std::string needs = text_in(*metadata, "needs_session_id");
-              !needs.empty() && needs != "0") {
-            return fail(
-                "the model keeps a history for each session (its metadata has needs_session_id). "
-                "A server takes frames from all robots, so they would share one history. Serve a "
-                "model that keeps none, and give it past frames with model.image.frames");
-          }
-          const std::string version = TRY(version_in(*metadata));
-          if (version_.value_or(version) != version) return fail("the model has been replaced");
-          version_ = version;
-          return {};
-        });
+    return {};
   }
 
   Reply read_reply(const Websocket::Message& message) {
@@ -232,16 +254,20 @@ class OpenpiClient final : public Client {
     }
     const Result<std::string> version = version_in(*reply.outputs);
     if (!version) return {tl::unexpected(version.error())};
-    reply.version = version->empty() ? *version_ : *version;
+    reply.version = version->empty() ? version_ : *version;
     return reply;
   }
 
   const Config& config_;
   std::stop_token stop_;
   Route route_;
-  std::optional<Websocket> websocket_;
-  bool is_spent_ = true;                // No call may use it.
-  std::optional<std::string> version_;  // In the metadata.
+  std::unique_ptr<Websocket> websocket_;
+  bool opens_ahead_ = false;
+  bool is_spent_ = true;  // No call may use it.
+  std::string version_;   // In its metadata. Behind a balancer, the next may have another.
+  // Last, so that their threads end first. While `ahead_` is valid, `route_` is its thread's.
+  std::future<void> closing_;
+  std::future<Result<Opened>> ahead_;
 };
 
 }  // namespace

@@ -128,7 +128,7 @@ class RemoteModel final : public server::Model {
 
   void recheck() {
     recheck_.set(loop_.clock().now() + kCheckIfInDoubt);
-    if (calls_ == 0) check(kOwnCheck);
+    check(kOwnCheck);
   }
 
   void on_ready(std::size_t slot, const std::string& version) {
@@ -170,7 +170,9 @@ class RemoteModel final : public server::Model {
 
   void on_done(Ended ended, bool slot_is_down) {
     if (--calls_ == 0 && !slot_is_down) silence_.cancel();
-    if (check_ == ended.call) {
+    const bool is_check = check_ == ended.call;
+    const std::string last_version = last_version_;
+    if (is_check) {
       check_.reset();
       if (const server::RowOutput& output = ended.outputs.front(); !output) {
         on_no_answer(output.error().message);
@@ -183,7 +185,11 @@ class RemoteModel final : public server::Model {
         continue;
       }
       on_answer();
-      review(output->version().name());
+      // Relays start anew with each version, and one robot's reply may be a canary's.
+      const std::string& version = output->version().name();
+      if (version != version_) version_settles_ = last_answer_ + kNewVersionSettles;
+      review(is_check || version == last_version || !serving_ ? version : version_);
+      last_version_ = version;
       if (output->values().empty() && !config_.budget.name.empty()) {
         output = server::RowOutput(fail("the model gave up"));
       }
@@ -222,6 +228,7 @@ class RemoteModel final : public server::Model {
   std::vector<State> states_;
   bool serving_ = false;
   std::string version_;
+  std::string last_version_;  // That answered.
   Instant version_settles_ = Instant::min();
   bool answers_ = false;     // Its last word was neither a long silence nor a failed check.
   bool has_failed_ = false;  // A call, since the last answer.

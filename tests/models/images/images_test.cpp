@@ -120,7 +120,7 @@ TEST(Images, AnEarlierFramesBytesAreFoundAboveAPlainBottomAndInTheMiddle) {
   }
 }
 
-TEST(Images, AChanceLikenessToAnEarlierFrameEndsButATailThatStaysStaleDoesNot) {
+TEST(Images, ATornFrameIsRefusedHoweverOftenItComes) {
   const std::string old = photograph();
   const auto ending_in_old = [&](std::uint64_t seed) {
     return photograph({.seed = seed}).substr(0, old.size() / 2) + old.substr(old.size() / 2);
@@ -134,7 +134,7 @@ TEST(Images, AChanceLikenessToAnEarlierFrameEndsButATailThatStaysStaleDoesNot) {
       frame = ending_in_old(stands_still ? 2 : seed);
       taken += filter.clean(frame) ? 1 : 0;
     }
-    EXPECT_EQ(taken, stands_still ? 12 : 0);
+    EXPECT_EQ(taken, 0);
   }
 }
 
