@@ -24,6 +24,7 @@ constexpr Duration kDoubledFor = 30s;
 constexpr Duration kAccountsDiffer = 1s;
 constexpr Duration kClearlyLater = 500ms;
 constexpr std::size_t kRunsRemembered = 4;
+constexpr Duration kRestartsWithin = 30s;  // Those between all the runs that are remembered.
 
 // None unless `now` is the later report. No figure can exceed what the robot can do, because
 // distance and time come from the same ticks.
@@ -84,6 +85,10 @@ void Registry::update(Instant now, const States& states, bool partial) {
   for (auto& [name, robot] : robots_) {
     robot.state.set_silent_ms((now - robot.heard) / 1ms);
     robot.state.set_doubled(now < robot.doubled_until);
+    if (robot.runs.size() == kRunsRemembered && now - robot.runs[1].first_heard < kRestartsWithin &&
+        robot.state.telemetry().driven_mm() < 1000) {
+      robot.state.set_restarts(true);
+    }
     const std::uint32_t said_ms =
         std::max(robot.state.halted_ms(), robot.state.telemetry().halted_ms());
     robot.state.set_halted_ms(

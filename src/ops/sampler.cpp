@@ -90,6 +90,7 @@ void Sampler::take(const host::RelayHost::Snapshot& snapshot) {
   for (RobotState& robot : *state.mutable_robots()) {
     const RobotState& known = registry_.robots().at(robot.name()).state;
     robot.set_doubled(known.doubled());
+    robot.set_restarts(known.restarts());
     robot.set_halted_ms(known.halted_ms());
     if (known.has_rates()) *robot.mutable_rates() = known.rates();
   }

@@ -117,6 +117,9 @@ std::optional<Trouble> halt_of(const RobotState& robot) {
     const auto why = hindrance_of(robot);
     return Trouble{&robot, Trouble::kHalted, why ? "halted: " + *why : "halted"};
   }
+  if (has_task(robot) && robot.restarts()) {
+    return Trouble{&robot, Trouble::kHalted, "its program restarts again and again"};
+  }
   if (!has_task(robot) || telemetry.recurring_halt() == log::Hindrance::NONE) return std::nullopt;
   return Trouble{&robot, Trouble::kHalted,
                  "halted again and again: " + words_for(telemetry.recurring_halt(), telemetry)};

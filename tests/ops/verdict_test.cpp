@@ -243,6 +243,18 @@ TEST_F(Verdict, AThawedRelaysOldHeartbeatsAreNoSecondRobot) {
   }
 }
 
+TEST_F(Verdict, ARobotThatKeepsRestartingIsHaltedUntilItDrives) {
+  robot(0).set_motion(wire::WAITING);
+  for (std::uint64_t boot = 2; boot < 50; ++boot) {
+    robot(0).set_boot(boot);
+    robot(0).clear_telemetry();
+    EXPECT_EQ(next_verdict(), boot < 4 ? "well none" : "warning robots_halted") << boot;
+  }
+  EXPECT_THAT(words_, HasSubstr("a10: its program restarts"));
+  robot(0).set_motion(wire::DRIVING);
+  EXPECT_EQ(next_verdict(), "well none");
+}
+
 TEST_F(Verdict, ParkedRobotsDoNotThinAFault) {
   each_robot([](RobotState& robot) { robot.set_motion(wire::PARKED); });
   robot(0).set_motion(wire::HALTED);
