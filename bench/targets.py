@@ -253,10 +253,10 @@ EASED = {"stop_within_m": 0.15}
 EXPIRIES_MS = [500, 550, 600, 650, 700, 750, 800, 900, 1000, 1200, 1500]
 
 ROWS: dict[str, Row] = {
-    "empty": alone(varied("empty"), metres_per_server_s=0.228, wait_max_s=17.5, jolts_per_m=None),
+    "empty": alone(varied("empty"), metres_per_server_s=0.22, wait_max_s=17.5, jolts_per_m=None),
     "strict-board": alone(varied("strict-board"),
-                          metres_per_server_s=0.097, wait_max_s=38, jolts_per_m=None),
-    "eased-empty": alone(varied("empty", limits=EASED), metres_per_server_s=0.285, wait_max_s=16,
+                          metres_per_server_s=0.075, wait_max_s=38, jolts_per_m=None),
+    "eased-empty": alone(varied("empty", limits=EASED), metres_per_server_s=0.23, wait_max_s=16,
                          jolts_per_m=1.5, unleased_share=0.333),
     "eased-strict-board": alone(varied("strict-board", limits=EASED), metres_per_server_s=0.12,
                                 wait_max_s=28, jolts_per_m=1.8, unleased_share=0.333),

@@ -22,6 +22,14 @@ The last three rows keep the same promises: a stall of 12 ms at a join neither c
 a late join would be free, but costs that tick. On 120 sites the mean fell from 1.05 of the reference to 1.02, and the
 worst, of real boards, from 0.98 to 0.76.
 
+Over 120 s and three seeds, `empty` fell from 0.237 to 0.228 and its longest wait rose from 17 to 19 s, and `strict-board` fell
+from 0.101 to 0.078. Twelve robots on six servers lost 6.4% over twelve seeds. Eased stops lose most, as their leases end 14 ms
+early: 0.298 to 0.241 on `empty`, and 0.138 to 0.124 on `strict-board`, whose wait rose from 27 to 47 s. Those runs had other
+fixes too. Under a long expiry, a model that needs over about 475 ms no longer drives.
+
+Making up for every stall costs ticks: two pauses of 11 ms in one stop lost a tick in 2 of 6 tries. Before, they lost none, and
+sent a step 11 ms too soon.
+
 Slack in ramps costs nothing here, since it is measured and a simulated host has no jitter. A fixed millisecond would take
 5% off every robot's acceleration. The worst recent delay would take a quarter off for seconds after one stall, so
 the mean is used.

@@ -17,8 +17,8 @@ namespace {
 // that, and keep a few bytes with a valid checksum from standing for years of rows.
 constexpr Tick kTicksPerBatch = 2min / kTickPeriod;
 constexpr Tick kLongestSilence = 24h / kTickPeriod;
-// Ticks times courses. A robot leaves about 1,000,000 at the most.
-constexpr Tick kMostCandidates = 4'000'000;
+// Ticks times courses. A robot leaves about 3,000,000 at the most.
+constexpr Tick kMostCandidates = 10'000'000;
 
 class Replay final : public Visitor {
  public:
@@ -148,17 +148,18 @@ class Replay final : public Visitor {
     if (course_ && next_tick_ == tick) visitor_.on_row(course_->at(next_tick_++));
   }
 
-  // The running schedule and each that could still start, and a ramp from any tick of those. If a
-  // freeze ended a lease, that ramp began as much later as a base with a timeout held its command.
+  // The running schedule and each that could still start, and a ramp from any tick of those. A base
+  // with a timeout can delay that ramp twice: by a freeze that ends the lease, and by one late
+  // write.
   [[nodiscard]] std::vector<Course> possible_courses() const {
     const Tick held = std::min<Duration>(Duration(boot_.base_timeout_us()), 300ms) / kTickPeriod;
+    const Tick delay = boot_.resumes_brakes() ? 2 * (held + 1) : 0;
     std::vector<Course> courses;
     const auto add = [&](const Course& course) {
       courses.push_back(course);
       const Tick first = std::max(next_tick_, course.first_tick() + 1);
       for (Tick tick = first; tick < course.at_rest_by(); ++tick) {
-        const Tick latest = std::max(tick, std::min(tick + held, course.lease_end()));
-        for (Tick begins = tick; begins <= latest; ++begins) {
+        for (Tick begins = tick; begins <= tick + delay; ++begins) {
           if (auto ramp = course.braking_from(begins, tick - 1, boot_)) courses.push_back(*ramp);
         }
       }

@@ -42,6 +42,7 @@ void fill(log::Boot& out, std::string_view robot, BootId boot, const guard::Limi
   out.set_accept_within_us(limits.accept_within.count());
   out.set_expire_after_us(limits.expire_after.count());
   out.set_base_timeout_us(limits.base_timeout.count());
+  out.set_resumes_brakes(limits.only_times_out());
   out.set_stop_within_um(limits.stop_within_um);
   fill_axis(*out.mutable_linear(), limits.linear);
   fill_axis(*out.mutable_angular(), limits.angular);

@@ -519,6 +519,37 @@ TEST_F(TimeoutBaseTest, NoFreezeDrawsAStopOut) {
   EXPECT_EQ(speed_, running.at(running.brake_tick + 3));
 }
 
+class LongTimeoutTest : public GuardTest {
+ protected:
+  LongTimeoutTest() : GuardTest({.expire_after = 1700ms, .base_timeout = 200ms}) {}
+
+  // Its write ends two ticks late, and the next tick runs then.
+  Report tick_after_a_late_write() {
+    tick(kStopPressed, 0ms, 45ms);
+    return tick(kMoving, 25ms);
+  }
+};
+
+TEST_F(LongTimeoutTest, OneLateWriteDelaysAStopAndASecondBringsSilence) {
+  get_going();
+  EXPECT_EQ(tick_after_a_late_write().step, kTickPeriod);
+  give(schedule(11));
+  EXPECT_TRUE(tick().started);
+  tick(kStopPressed, 0ms, 45ms);
+  EXPECT_EQ(tick(kMoving, 65ms).step, 2 * kTickPeriod);
+  EXPECT_FALSE(tick_after_a_late_write().command);
+}
+
+TEST_F(LongTimeoutTest, ACommandThatWasNeverSentDelaysNoStop) {
+  get_going();
+  tick(kStopPressed);
+  guard_.tick(guard_.next_tick_at(), kMoving);
+  guard_.unsent();
+  const Report thawed = tick(kMoving, 25ms);
+  EXPECT_TRUE(thawed.sent_late);
+  EXPECT_EQ(thawed.step, 2 * kTickPeriod);
+}
+
 TEST_F(TimeoutBaseTest, ALateCommandDoesNotShowThatTheBaseStillHolds) {
   get_going();
   tick(kMoving, 0ms, 30ms);

@@ -6,6 +6,7 @@
 #include <functional>
 
 #include "guard/limiter.h"
+#include "log/replay.h"
 #include "rig/piloted.h"
 
 namespace leash::robot {
@@ -110,6 +111,32 @@ TEST_F(BeatTest, TheNextScheduleWinsThatTimeBackAndALaterOneIsAtTheFullRateAgain
   offer(plan_through(110));
   run_to(110);
   EXPECT_EQ(speed_of(105) - speed_of(104), 30'000);
+}
+
+TEST_F(BeatTest, NoBurstOfShortStallsCostsATickThatGetsAMomentBetweenThem) {
+  Tick tick = 0;
+  for (Duration into = 0ms; into < kTickPeriod; into += 100us, tick += 8) {
+    run_to(tick, 15'600us);
+    offer(plan_through(tick + 6));
+    run_to(tick + 1, into);
+    for (const Duration stall : {6125us, 3039us, 7147us}) {
+      robot.freeze_for(stall);
+      board.run_for(stall + 10us);
+    }
+  }
+  run_to(tick);
+  EXPECT_GE(robot.motors.ticks_from(Source::kPlan), 1000);
+}
+
+TEST_F(BeatTest, AfterJitterOf2400UsInARampAStallOf18MsCostsNoTick) {
+  offer(plan_through(20));
+  stall(3, 1900us, false);
+  stall(7, 2400us, false);
+  run_to(13, 1499us);
+  robot.freeze_for(18ms);
+  run_to(20);
+  EXPECT_EQ(lateness_of(12), 1500us);
+  EXPECT_EQ(source_of(19), Source::kPlan);
 }
 
 TEST_F(BeatTest, AStopThatIsReleasedWhileATickWaitsHoldsForThatTick) {
@@ -219,6 +246,27 @@ TEST_F(TimeoutBeatTest, ABaseThatSatOutAFreezeIsBrakedAtOnceAndTheLogSaysSo) {
   EXPECT_TRUE(std::ranges::any_of(robot.read_log(), confirmed));
 }
 
+TEST_F(TimeoutBeatTest, OnlyABootThatResumesBrakesHasDelayedOnesAsCandidates) {
+  cruise();
+  const auto rows_if = [&](bool resumes_brakes) {
+    io::MemoryDisk disk;
+    log::Writer writer(disk);
+    for (log::Batch batch : robot.synced) {
+      for (log::Record& record : *batch.mutable_records()) {
+        if (record.has_boot()) record.mutable_boot()->set_resumes_brakes(resumes_brakes);
+      }
+      EXPECT_TRUE(writer.append(batch));
+    }
+    struct : log::RowVisitor {
+      void on_row(const log::Row& /*row*/) override { ++rows; }
+      int rows = 0;
+    } counter;
+    EXPECT_TRUE(log::replay(disk, counter));
+    return counter.rows;
+  };
+  EXPECT_LT(rows_if(false), rows_if(true));
+}
+
 TEST_F(TimeoutBeatTest, ACommandThatIsVoidByTheTimeOfItsWriteIsNotSent) {
   cruise();
   stall(42, 700ms, true);
@@ -254,7 +302,9 @@ class MotorLoopTest : public testing::Test, public host::MotorBase {
     left_ = time_ + link_();
     sent_.emplace_back(left_, command.velocity);
   }
-  std::optional<Instant> left_at() override { return left_; }
+  std::optional<Instant> left_at() override {
+    return says_when_ ? std::optional(left_) : std::nullopt;
+  }
 
   void start(const guard::Limits& limits) {
     limits_ = limits;
@@ -296,6 +346,7 @@ class MotorLoopTest : public testing::Test, public host::MotorBase {
   Duration send_takes_{};
   std::function<Duration()> link_ = [] { return 0ms; };
   Instant left_;
+  bool says_when_ = true;
   std::vector<std::pair<Instant, Velocity>> sent_;
   BaseContact contact_;
   std::optional<host::MotorLoop> loop_;
@@ -389,6 +440,24 @@ TEST_F(MotorLoopTest, ZeroFollowsAtOnceIfALateWriteSetsOffABaseThatHadStopped) {
   send_takes_ = 0ms;
   EXPECT_TRUE(tick().awaits_rest);
   EXPECT_EQ(sent_.back(), std::pair(late, Velocity{}));
+}
+
+TEST_F(MotorLoopTest, AfterAFreezeInAWriteOfTheBrakeItsNextStepComesWithinAPeriod) {
+  start({.expire_after = 1500ms, .base_timeout = 200ms});
+  says_when_ = false;
+  for (const Duration freeze : {25ms, 60ms, 135ms}) {
+    tick();
+    order_a_ramp();
+    while (tick().command.value().source != Source::kBrake) continue;
+    send_takes_ = freeze;
+    tick();
+    const auto [thaw, late] = sent_.back();
+    send_takes_ = 0ms;
+    EXPECT_EQ(tick().command.value().velocity.linear_um_s, late.linear_um_s - 80'000);
+    EXPECT_LE(time_ - thaw, kTickPeriod);
+    for (int i = 0; i < 100; ++i) ASSERT_FALSE(tick().froze());
+  }
+  EXPECT_LE(most_too_soon(), 1ms);
 }
 
 TEST_F(MotorLoopTest, ASendThatAlwaysTakes25MsHaltsTheRobot) {

@@ -36,6 +36,9 @@ class Beat {
     mean_lost_ = (mean_lost_ * (kTicksWeighed - 1) + lost) / kTicksWeighed;
   }
 
+  // The next step is measured from that command, so it needs this one's time too.
+  void note_unsent(Duration step) { last_ += step; }
+
   // What each step of a ramp should leave unused: three times what a tick has lately lost.
   [[nodiscard]] Duration slack() const {
     return std::min<Duration>(3 * mean_lost_ / kSlackStep * kSlackStep, guard::kMaxSlack);
