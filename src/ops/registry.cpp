@@ -96,6 +96,10 @@ void Registry::update(Instant now, const States& states, bool partial) {
   }
   for (auto& [name, server] : servers_) {
     server.state.set_silent_ms((now - server.heard) / 1ms);
+    // A drain is never undone, whichever relay missed it.
+    const std::uint64_t boot = server.state.boot();
+    std::erase_if(server.drained_boots, [&](std::uint64_t one) { return one == 0 || one != boot; });
+    if (!server.drained_boots.empty()) server.state.set_leaving(true);
     server.state.set_unwell_ms(
         lasted_ms(now, server.state.health() != 0, server.state.unwell_ms(), server.unwell_since));
   }
@@ -176,11 +180,12 @@ void Registry::take(const std::string& relay, const ServerState& state, bool lis
   const Instant heard = now_ - state.silent_ms() * 1ms;
   const auto [found, added] = servers_.try_emplace(state.name());
   Server& server = found->second;
+  if (state.leaving()) server.drained_boots.insert(state.boot());
   if (server.listed == now_ ? authority(state, heard) <= authority(server.state, server.heard)
                             : !added && heard + (listed ? kAccountsDiffer : 0s) < server.heard) {
     return;
   }
-  server = {{state, relay, heard, listed ? now_ : server.listed}, server.unwell_since};
+  static_cast<Entry<ServerState>&>(server) = {state, relay, heard, listed ? now_ : server.listed};
 }
 
 void Registry::forget(const States& states, bool partial) {

@@ -47,6 +47,7 @@ class Registry {
   };
   struct Server : Entry<ServerState> {
     std::optional<Instant> unwell_since;
+    std::set<std::uint64_t> drained_boots;
   };
 
   // `partial`: a node that has left these relays may be on another. `now` rises from call to call.

@@ -72,6 +72,7 @@ RelayState state_in(const host::RelayHost::Snapshot& snapshot) {
     server.set_leaving(view.leaving);
     server.set_build(view.build);
     server.set_doubled(view.doubled);
+    server.set_boot(static_cast<std::uint64_t>(view.boot));
   }
   for (const auto& [name, address] : snapshot.view.relays) {
     wire::RelayAddress& relay = *state.add_directory();

@@ -23,6 +23,7 @@ class Doubling {
     boot_ = boot;
   }
 
+  [[nodiscard]] BootId boot() const { return BootId{boot_}; }  // The last heard.
   [[nodiscard]] bool doubled(Instant now) const { return doubled_ > now - kLasts; }
 
  private:

@@ -65,6 +65,7 @@ struct ServerView {
   Instant heard;         // Its last offer.
   bool leaving = false;  // It is draining.
   bool doubled = false;  // Two running servers have lately used this name's key here.
+  BootId boot{};         // Zero: it does not say.
 };
 
 // What came of the frames that servers of one model version were given.

@@ -53,6 +53,20 @@ TEST_F(Verdict, AServerThatDrainedOrThatOneRelayHearsIsNotMissed) {
   EXPECT_EQ(next()["models"][0]["well"], 10);
 }
 
+TEST_F(Verdict, ADrainThatOneRelayMissedHoldsForThatBoot) {
+  now_ += 5s;
+  first_servers(1, [](ServerState& server) {
+    server.set_boot(7);
+    server.set_silent_ms(3000);
+  });
+  ServerState& told = *relay(1).mutable_servers(0);
+  told.set_leaving(true);
+  told.set_silent_ms(4500);
+  EXPECT_EQ(next_verdict(), "well none");
+  relay(0).mutable_servers(0)->set_boot(8);
+  EXPECT_EQ(next_verdict(), "warning servers_unheard");
+}
+
 TEST_F(Verdict, AFewSlowServersAreUsualAndManyAreNot) {
   for (const auto& [slow, verdict] :
        {std::pair{1, "well none"}, {2, "warning servers_slow"}, {10, "fault servers_slow"}}) {
