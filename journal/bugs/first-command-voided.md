@@ -13,3 +13,6 @@ on a slow link. The running lease then goes on. Both audits lost their excuse.
 
 **Cost.** Nothing at the default limits. Under a longer expiry a plan has 486 ms and not 498, so a model of 483 ms no
 longer drives. `long-expiry` loses 0.2%.
+
+The case that first showed it, with that model of 483 ms, now shows nothing: every plan is refused, and the robot stands. The
+case of the slow link passes as it was written.
