@@ -13,3 +13,6 @@ above it. A remark counts the rows that were left out, and names a heading that 
 **Test.** `Latencies.AreNeverGuessedOrSkipped`, `KeepCallsWhoseLabelsReadLikeTotals` and `SayWhatTheyLeftOut`.
 
 **Cost.** A comment inside the table needs a space after its `#`.
+
+**Found again** by a model testing that fix: a run of `P100` rows that ended the file was still left out, with a remark. A
+label that comes three times in such a run is now a call's.

@@ -132,6 +132,8 @@ TEST(Latencies, KeepCallsWhoseLabelsReadLikeTotals) {
         measured({fmt::format("on,ms\nT4,200\n{0},900\nT4,200\n{0},900\n", label)}).value();
     EXPECT_THAT(calls.latencies_ms, ElementsAre(200, 200, 900, 900)) << label;
     EXPECT_THAT(calls.remarks, testing::IsEmpty()) << label;
+    const std::string last = fmt::format("on,ms\nT4,200\n{0},900\n{0},900\n{0},900\n", label);
+    EXPECT_THAT(read({last}).value(), ElementsAre(200, 900, 900, 900)) << label;
   }
 }
 

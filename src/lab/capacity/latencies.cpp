@@ -244,6 +244,9 @@ class Table {
   // A summary ends its table, or is the sum of the calls above it. Otherwise the label is a call's.
   Result<> add(Row row) {
     constexpr std::size_t kMostSummaries = 100;
+    // A table may end on a subtotal and a total of one name, but not on three.
+    if (row.label && std::ranges::count(held_, row.label, &Row::label) == 2)
+      calls_labels_.insert(*row.label);
     if (row.label && !calls_labels_.contains(*row.label) && held_.size() < kMostSummaries) {
       held_.push_back(std::move(row));
       return {};
