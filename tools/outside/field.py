@@ -176,7 +176,8 @@ class Field(Processes):
 
     def judge(self, findings: Findings) -> Counter[str]:
         robots, seen = list(self.robots.values()), Counter[str]()
-        for line in self.said("base").splitlines()[1:]:
+        # Its two sockets are not read in order of time.
+        for line in sorted(self.said("base").splitlines()[1:], key=lambda at: int(at.split()[0])):
             at, index, kind, v, w, time_us, accept_by = line.split()
             robots[int(index)].messages.append(
                 Message(int(at), int(kind), float(v), float(w), int(time_us), int(accept_by)))
