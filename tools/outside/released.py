@@ -8,10 +8,10 @@ from pathlib import Path
 from findings import Findings
 from program import Leash
 
-# Each release's stored log, the ticks that it missed, and its keyring's digest if it has one.
+# Each release's stored log, the ticks that it missed, and its keyring's digest.
 RELEASES = {"release-0.1.0": ("log/format-1", 5, "2a1cb1c7"),
             "release-0.2.0": ("release-0.2.0/log", 0, "90a9d32c"),
-            "release-0.3.0": ("release-0.3.0/log", 0, "")}
+            "release-0.3.0": ("release-0.3.0/log", 0, "e4646786")}
 # From the records that 0.2.0 added.
 TOLD = ("0.3 m/s", "next", "done = 1", "goal image", "weight of 2", "0.15 m")
 LONGEST_SCHEDULE_TICKS = 115
@@ -46,8 +46,6 @@ def check_released(leash: Leash, tests: Path, scratch: Path) -> Findings:
         if len(old) != len(new) or any(not a.items() <= b.items() for a, b in zip(old, new)):
             findings.add("released", f"{ticks} differs from {export}")
 
-        if not digest:
-            continue
         keyring = Path(shutil.copy(tests / release / "keyring.toml", log))
         keyring.chmod(0o600)
         expect(0, "keys", "list", keyring, saying=(digest, "revoked"))
