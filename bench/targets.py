@@ -215,9 +215,10 @@ def batch(run: Report) -> list[Figure]:
             Figure("wait_max_s", run["wait_max_s"], most=16), in_vain(run)]
 
 
-def batching_against_peers(cost: float, haproxy: float, run: Report) -> list[Figure]:
+def batching_against_peers(cost: float, haproxy: float, turns: float,
+                           run: Report) -> list[Figure]:
     return [against_peer(run, f"batching-{cost}", "haproxy", haproxy),
-            against_peer(run, f"batching-{cost}", "turns", 0.72)]
+            against_peer(run, f"batching-{cost}", "turns", turns)]
 
 
 def batches_allowed(name: str) -> Row:
@@ -303,14 +304,14 @@ ROWS: dict[str, Row] = {
 
     "batch": Row([varied("batching")], batch),
     **{f"batch-peers-{cost}": Row([varied("batching", servers={"batch_cost": cost})],
-                                  partial(batching_against_peers, cost, haproxy))
-       for cost, haproxy in ((0.13, 1.1), (0.26, 1.4), (0.47, 1.5))},
+                                  partial(batching_against_peers, cost, haproxy, turns))
+       for cost, haproxy, turns in ((0.13, 1.1, 0.77), (0.26, 1.4, 0.72), (0.47, 1.5, 0.74))},
     "batch-40-servers": alone(varied("batching", servers={"count": 40}), fresh_share=0.95),
     "batch-31-servers": alone(varied("batching", servers={"count": 31}), fresh_share=0.89),
     "batch-27-servers": alone(varied("batching", servers={"count": 27}), fresh_share=None),
     "batch-long-expiry": alone(varied("batching", limits={"expire_after_ms": 1500},
                                       servers={"count": 4, "batch_cost": 0.26}),
-                               metres_per_server_s=30.6, wait_max_s=18.6),
+                               metres_per_server_s=30.6, wait_max_s=16),
     "batch-dynamic": alone(varied("batching",
                                   servers={"batch": 1, "slots": 32, "dynamic_batch": 16}),
                            metres_per_server_s=None, wait_max_s=None),

@@ -93,12 +93,17 @@ TEST(Turns, EndEarlyOnceTheRobotHasLostItsSpeed) {
   EXPECT_GT(means.metres, 193);
 }
 
-TEST(Turns, OfHeavyRobotsRunTheirCourse) {
-  const Means means = means_of(90, R"(
+double share_of_heavy_robots() {
+  return means_of(90, R"(
     robots = [{name = "heavy", count = 15, weight = 3, frame_kb = 1}, {count = 45, frame_kb = 1}]
-    servers = [{count = 30}])");
-  EXPECT_GT(means.against_weight, 0.845);
+    servers = [{count = 30}])")
+      .against_weight;
 }
+
+// It shows an open bug, and tests/known-bugs/suites runs it. The next keeps that from growing.
+TEST(Turns, DISABLED_OfHeavyRobotsRunTheirCourse) { EXPECT_GT(share_of_heavy_robots(), 0.86); }
+
+TEST(Turns, OfHeavyRobotsRunMostOfTheirCourse) { EXPECT_GT(share_of_heavy_robots(), 0.845); }
 
 TEST(Frames, ForASlowTierAreAskedForOnlyAsOftenAsItHasRoom) {
   const Means means = means_of(20, R"(

@@ -184,7 +184,7 @@ TEST(Batches, StaySmallEnoughToBeInTime) {
     relays.count = 1
     robots = [{count = 30, frame_kb = 1}]
     servers = [{count = 2, median_ms = 100, tail_from_ms = 130, batch = 32, batch_cost = 0.2}])");
-  EXPECT_GT(report.metres, 80);
+  EXPECT_GT(report.metres, 110);
 }
 
 }  // namespace

@@ -21,7 +21,7 @@ TEST(Pacing, TurnsDriveFarAndKeepWaitsNearTheAim) {
   const audit::Report report = fleet().report;
   EXPECT_GT(report.metres_per_server_s, 0.18);
   EXPECT_LT(report.wait_p99_s, 18);
-  EXPECT_LT(report.wasted_share, 0.083);
+  EXPECT_LT(report.wasted_share, 0.08);
 }
 
 TEST(Pacing, ALongerExpiryKeepsEveryoneDriving) {

@@ -113,6 +113,18 @@ TEST_F(BeatTest, TheNextScheduleWinsThatTimeBackAndALaterOneIsAtTheFullRateAgain
   EXPECT_EQ(speed_of(105) - speed_of(104), 30'000);
 }
 
+TEST_F(BeatTest, NoStallOf12MsCostsATick) {
+  Tick tick = 0;
+  for (Duration into = 0ms; into < kTickPeriod; into += 100us, tick += 8) {
+    run_to(tick, 15'600us);
+    offer(plan_through(tick + 6));
+    run_to(tick + 1, into);
+    robot.freeze_for(12ms);
+  }
+  run_to(tick);
+  EXPECT_GT(robot.motors.ticks_from(Source::kPlan), 1000);
+}
+
 TEST_F(BeatTest, NoBurstOfShortStallsCostsATickThatGetsAMomentBetweenThem) {
   Tick tick = 0;
   for (Duration into = 0ms; into < kTickPeriod; into += 100us, tick += 8) {
@@ -125,7 +137,7 @@ TEST_F(BeatTest, NoBurstOfShortStallsCostsATickThatGetsAMomentBetweenThem) {
     }
   }
   run_to(tick);
-  EXPECT_GE(robot.motors.ticks_from(Source::kPlan), 1000);
+  EXPECT_GT(robot.motors.ticks_from(Source::kPlan), 1000);
 }
 
 TEST_F(BeatTest, AfterJitterOf2400UsInARampAStallOf18MsCostsNoTick) {
@@ -137,6 +149,71 @@ TEST_F(BeatTest, AfterJitterOf2400UsInARampAStallOf18MsCostsNoTick) {
   run_to(20);
   EXPECT_EQ(lateness_of(12), 1500us);
   EXPECT_EQ(source_of(19), Source::kPlan);
+}
+
+// These four show open bugs. tests/known-bugs/suites runs them, as expected to fail.
+TEST_F(BeatTest, DISABLED_TwoStallsOf11MsInOneStopCostNoTick) {
+  offer(plan_through(20));
+  stall(23, 11ms, true);
+  stall(25, 11ms, true);
+  run_to(40);
+  for (Tick tick = 21; tick < 40; ++tick) EXPECT_TRUE(commanded(tick)) << tick;
+  EXPECT_EQ(source_of(20), Source::kPlan);
+}
+
+TEST_F(BeatTest, DISABLED_ARampMakesUpForSoLittleJitterThatAStallOf18MsCostsNoTick) {
+  offer(plan_through(20));
+  for (const auto& [tick, late] :
+       {std::pair(3, 1900us), {5, 12'000us}, {7, 2400us}, {9, 3000us}, {11, 3400us}}) {
+    run_to(tick, -1ms);
+    robot.freeze_for(1ms + late);
+  }
+  run_to(13, 1499us);
+  robot.freeze_for(18ms);
+  run_to(20);
+  EXPECT_EQ(lateness_of(4), 1000us);
+  EXPECT_EQ(lateness_of(6), 1000us);
+  EXPECT_EQ(lateness_of(8), 1500us);
+  EXPECT_EQ(lateness_of(12), 1500us);
+  EXPECT_EQ(source_of(19), Source::kPlan);
+}
+
+TEST_F(BeatTest, DISABLED_JitterNeitherCrowdsTwoCommandsNorPutsTheBrakePastTheExpiry) {
+  Tick first = 1;
+  for (const Tick length : {1, 2, 4}) {
+    for (Tick struck = -1; struck < length; ++struck) {
+      for (Duration late = 900us; late <= 2400us; late += 100us, first += 12) {
+        SCOPED_TRACE(testing::Message() << length << " " << struck << " " << late.count());
+        run_to(first + 1, -10ms);
+        offer(plan_through(first + 1 + length, 300us));
+        run_to(first + 2 + struck, -1us);
+        robot.freeze_for(late + 1us);
+        run_to(first + 11);
+        Duration lead{};
+        for (Tick tick = first + 1; tick < first + 10; ++tick) {
+          const guard::Command& last = command_of(tick - 1);
+          const Instant sent = start_of(tick) + lateness_of(tick);
+          lead = std::max<Duration>(lead, 0ms) - (sent - robot.sent_at.at(last.tick)) +
+                 guard::time_between({}, last.velocity, command_of(tick).velocity);
+          EXPECT_LE(lead, 1ms);
+          const bool woke_late = tick == first + 2 + struck;
+          EXPECT_TRUE(woke_late || sent <= last.valid_until);
+        }
+        EXPECT_TRUE(late > 1200us || source_of(first + 1 + length) == Source::kPlan);
+      }
+    }
+  }
+  EXPECT_GT(robot.motors.ticks_from(Source::kPlan), 300);
+}
+
+TEST_F(BeatTest, DISABLED_SuchJitterNeverPutsTheBrakePastTheExpiry) {
+  offer(plan_through(15, 300us));
+  run_to(15, -1ms);
+  robot.freeze_before_sending(2ms);
+  run_to(30);
+  ASSERT_EQ(lateness_of(15), 2ms);
+  EXPECT_EQ(source_of(16), Source::kBrake);
+  EXPECT_EQ(lateness_of(16), 300us);
 }
 
 TEST_F(BeatTest, AStopThatIsReleasedWhileATickWaitsHoldsForThatTick) {
