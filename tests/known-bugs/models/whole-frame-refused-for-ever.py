@@ -1,6 +1,6 @@
 #!/usr/bin/python3
-"""A rendered camera (no noise) gives two whole, successive frames, 722 and 723 of
-rendered-frames.c, and the scene then stands still.
+"""A rendered camera (no noise) gives two whole, successive frames, 722 and 723,
+and the scene then stands still.
 
 --control: it stands still on frame 724.
 """
