@@ -1,6 +1,9 @@
 cmake_minimum_required(VERSION 3.25)
 project(leash VERSION 0.3.0 LANGUAGES C CXX)
 
+# The tests and the sanitizers find faults, and add nothing to the product. They are off by default
+# because they need more packages and a much longer build, and sanitizers slow the program. `./dev
+# test` turns them on, as should anyone who changes the code (journal/test-cost.md).
 option(LEASH_TESTS "Build the tests and benchmarks" OFF)
 set(LEASH_SANITIZE "" CACHE STRING "Sanitizers to build with, such as address,undefined or thread")
 

@@ -40,7 +40,11 @@ struct GoalInput {
   ImageInput image{.name = ""};
   // An input that is 1 for a task with no goal image, which then gets a black one.
   std::string mask_name;
-  bool ignore = false;  // The model takes none, and may plan for a task that has one all the same.
+  // The model takes none, and may plan for a task that has one all the same. Such tasks then drive,
+  // where they would get no plan; there is no figure to measure. It is off by default because those
+  // plans know nothing of the goal. Turn it on if the instruction alone says enough
+  // (journal/bugs/goal-ignored-by-server.md).
+  bool ignore = false;
 };
 
 struct StateInput {
@@ -54,12 +58,17 @@ struct InstructionInput {
 };
 
 // The milliseconds in which an answer is still of use. Neither protocol can cancel a call, but a
-// model that is told this can give up by itself.
+// model that is told this can give up by itself, which gained 4 to 6% with openpi. It is off by
+// default because a stock model does not know the input. Name it once the model keeps to it
+// (journal/model-adapters.md).
 struct BudgetInput {
   std::string name;
 };
 
-// A text that no other row ever has. A model that sends it back proves whose answer it gave.
+// A text that no other row ever has. A model that sends it back proves whose answer it gave: with
+// ids that were not unique, swapped replies drove 6,173 ticks, and with unique ones none. Requiring
+// it is off by default because stock models send nothing back. Name it whenever the model can
+// (journal/model-calls.md).
 struct EchoInput {
   std::string name;
   bool required = false;  // Otherwise it is offered in the warm-up, and dropped if not echoed.
@@ -83,8 +92,18 @@ struct Config {
   std::string version;  // Names a model that reports no version, or only a small number.
   Duration timeout = 10s;
   Duration warm_up_timeout = 120s;
-  bool json_tensors = false;  // For a KServe server that lacks the binary extension.
-  bool batch = false;         // Inputs have a first dimension even if max_batch is 1.
+  // Reaches a KServe server that lacks the binary extension. It is off by default because it cannot
+  // hold JPEGs and is slower, by an amount that was not measured. Turn it on when `--check` says so
+  // (journal/measuring-models.md).
+  bool json_tensors = false;
+  // Inputs have a first dimension even if max_batch is 1. It gains no speed, and is off by default
+  // because a stock openpi policy takes none. Turn it on for a model that needs that shape
+  // (journal/model-adapters.md).
+  bool batch = false;
+  // The most rows in one call. Batches gained half in metres on one simulated site and 85% on
+  // another, but four lost 3 to 8%, since each batch carries a known row. They are off by default
+  // because the model must take rows. Raise it if it does, and a row adds little to a call's time
+  // (journal/known-row.md).
   std::size_t max_batch = 1;
   ImageInput image;
   std::vector<ImageInput> views;

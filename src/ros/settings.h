@@ -17,7 +17,10 @@ enum class Discovery : std::uint8_t { kLoopback, kLocalhost, kSubnet };
 // Topics have their full ROS names, such as "/picker7/odom".
 struct Settings {
   std::uint32_t domain = 0;
-  // Robots that share a network and a domain would otherwise drive each other's motors.
+  // kSubnet also finds nodes on other computers, and Cyclone's on their defaults: five of six kinds
+  // of node that were tried, one of them found in no other way. It is off by default because robots
+  // that share a network and a domain would drive each other's motors. Turn it on when a node is
+  // not found, with a domain or namespace for each robot (journal/ros-bridge.md).
   Discovery discovery = Discovery::kLocalhost;
   std::string image;
   std::map<std::string, std::string> views;  // The other cameras' images, by camera.
@@ -35,7 +38,10 @@ struct Settings {
   std::string release;
   std::string hold;
   std::string command;
-  bool stamped = true;  // TwistStamped, not Twist.
+  // TwistStamped, not Twist. Twist reaches bases that take nothing else, and gains nothing that
+  // could be measured. It is off by default because it hides a command's age from the base. Turn it
+  // on only for such a base (journal/ros-bridge.md).
+  bool stamped = true;
   std::string frame_id = "base_link";
   // Odometry up to these speeds counts as rest.
   double rest_m_s = 0.01;

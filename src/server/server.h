@@ -14,8 +14,12 @@ namespace leash::server {
 struct Options {
   std::string name;
   std::vector<std::string> relays;  // Addresses to start from.
-  int slots = 1;                    // The most calls that the model is given at once.
-  int max_batch = 1;                // The most rows in one call.
+  // The most calls that the model is given at once. More than one lets a model that runs calls side
+  // by side serve more robots; that gain depends on the model, and was not measured by itself. It
+  // is off by default because a model that queues its calls loses 3 to 15% of its metres. Raise it
+  // to what the model really runs at once (journal/measuring-models.md).
+  int slots = 1;
+  int max_batch = 1;  // The most rows in one call: see models::Config.
   Warn warn = [](const std::string&) {};
 };
 

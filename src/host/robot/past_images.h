@@ -11,7 +11,10 @@
 namespace leash::host {
 
 struct PastFrames {
-  int count = 0;     // How many earlier images go with the newest.
+  // How many earlier images go with the newest. They let a model see motion, and that gain was not
+  // measured. They are off by default because each adds an image's bytes to every frame. Set it for
+  // a model that takes several frames (journal/bugs/past-frames-never-age.md).
+  int count = 0;
   Duration apart{};  // The least time from each to the next.
 };
 

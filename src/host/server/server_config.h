@@ -11,7 +11,10 @@ namespace leash::host {
 struct ServerConfig {
   Membership membership;
   server::Options options;
-  std::string http;  // Empty: none.
+  // Where it serves health and metrics, which add nothing to the fleet's metres. It is off by
+  // default, so that a server opens no port. Set it for a health check or a scrape of each server
+  // (journal/watching.md).
+  std::string http;
   models::Config model;
 };
 
