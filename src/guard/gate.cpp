@@ -14,23 +14,19 @@ bool within(std::span<const std::int32_t> speeds, const AxisLimits& axis) {
 
 }  // namespace
 
-Gate::Frame& Gate::slot_of(FrameNumber number) {
-  return frames_[static_cast<std::uint64_t>(number) % kFrames];
-}
-
 bool Gate::note_frame(Instant now, FrameNumber number, Instant captured) {
   if (captured > now) return false;
-  if (number <= newest_noted_ || captured <= slot_of(newest_noted_).captured) return false;
-  slot_of(number) = Frame{.number = number, .captured = captured};
-  newest_noted_ = number;
+  if (number <= newest_.number || captured <= newest_.captured) return false;
+  newest_ = Frame{.number = number, .captured = captured};
   return true;
 }
 
 void Gate::note_sent(FrameNumber number, std::uint32_t checksum) {
-  Frame& frame = slot_of(number);
-  if (frame.number != number) return;
-  frame.sent_under = instruction_;
-  frame.checksum = checksum;
+  if (newest_.number != number) return;
+  newest_.sent_under = instruction_;
+  newest_.checksum = checksum;
+  std::shift_right(sent_.begin(), sent_.end(), 1);
+  sent_.front() = newest_;
 }
 
 Epoch Gate::grant_epoch(LinkId link) {
@@ -42,8 +38,9 @@ Epoch Gate::grant_epoch(LinkId link) {
 std::variant<Instant, Refusal> Gate::admit(Instant now, LinkId link, const Plan& plan) {
   if (const auto refusal = check_labels(link, plan)) return *refusal;
 
-  const Frame& frame = slot_of(plan.frame);
-  if (frame.number != plan.frame) return Refusal::kUnknownFrame;
+  const auto* const found = std::ranges::find(sent_, plan.frame, &Frame::number);
+  if (found == sent_.end()) return Refusal::kUnknownFrame;
+  const Frame& frame = *found;
   if (frame.sent_under == InstructionId{}) return Refusal::kUnknownFrame;
   if (frame.sent_under != plan.instruction) return Refusal::kOtherInstruction;
   if (frame.checksum != plan.checksum) return Refusal::kWrongChecksum;

@@ -18,6 +18,9 @@ namespace leash::guard {
 // Lives on the control thread.
 class Gate {
  public:
+  // It remembers so many of the frames that were sent.
+  static constexpr std::size_t kFrames = 128;
+
   // An empty `model_version` admits any. Both strings must outlive the gate.
   Gate(const Limits& limits, std::string_view robot, BootId boot, std::string_view model_version)
       : limits_(limits), robot_(robot), boot_(boot), model_version_(model_version) {}
@@ -25,7 +28,7 @@ class Gate {
   // False, and no plan will ever be admitted for it, if the frame claims to come from the future,
   // or if its number or its capture time is not above the last frame's.
   bool note_frame(Instant now, FrameNumber number, Instant captured);
-  // The frame left for a relay, with the current instruction, as bytes that have this checksum.
+  // The newest frame left, with the current instruction, as bytes that have this checksum.
   void note_sent(FrameNumber number, std::uint32_t checksum);
 
   // From now on only plans under the returned epoch, over this link, are admitted.
@@ -59,10 +62,6 @@ class Gate {
     std::uint32_t checksum = 0;
   };
 
-  // Covers kMaxAcceptWithin at 250 frames a second.
-  static constexpr std::size_t kFrames = 128;
-
-  Frame& slot_of(FrameNumber number);
   [[nodiscard]] std::optional<Refusal> check_labels(LinkId link, const Plan& plan) const;
   [[nodiscard]] std::optional<Refusal> check_steps(const Plan& plan) const;
 
@@ -75,9 +74,9 @@ class Gate {
   LinkId link_{};
   InstructionId instruction_{};
   std::uint32_t chained_ = 0;
-  FrameNumber newest_noted_{};
+  Frame newest_;
   FrameNumber newest_admitted_{};
-  std::array<Frame, kFrames> frames_{};
+  std::array<Frame, kFrames> sent_{};  // Newest first.
 };
 
 }  // namespace leash::guard

@@ -97,10 +97,19 @@ TEST_F(GateTest, RefusesAFrameThatItNeverSent) {
 }
 
 TEST_F(GateTest, AFrameCannotBorrowTheAgeOfOneThatTookItsPlace) {
-  send(10 + 128);
+  for (std::uint64_t frame = 13; frame <= 10 + 128; ++frame) send(frame);
   gate_.note_sent(FrameNumber{10}, steps_.plan(10).checksum);
   EXPECT_EQ(verdict_with(&Plan::checksum, steps_.plan(10 + 128).checksum), "unknown_frame");
+  EXPECT_EQ(verdict(steps_.plan(11)), "admitted");
   EXPECT_EQ(verdict(steps_.plan(10 + 128)), "admitted");
+}
+
+TEST_F(GateTest, FramesThatAreNotSentPushNoneOut) {
+  for (std::uint64_t frame = 13; frame < 400; ++frame) {
+    now_ += 1ms;
+    ASSERT_TRUE(gate_.note_frame(now_, FrameNumber{frame}, now_));
+  }
+  EXPECT_EQ(verdict(steps_.plan(10)), "admitted");
 }
 
 TEST_F(GateTest, AnOldFrameCannotBeRelabelledWithTheNewInstruction) {

@@ -424,6 +424,28 @@ TEST_F(RobotTest, LogsEachCauseThatItsRelayGives) {
   }
 }
 
+TEST_F(RobotTest, DrivesOnOldFramesHoweverFastItsCamera) {
+  robot_.frame_period = 1ms;
+  board_.run_for(1s);
+  const wire::Frame frame = primary_->frames.back();
+  board_.run_for(450ms);
+  primary_->send_plan(frame, primary_->epoch);
+  board_.run_for(100ms);
+  EXPECT_THAT(robot_.motors.frames(), ElementsAre(frame.id().number()));
+}
+
+TEST_F(RobotTest, SendsOneFrameOfEachPairAndGivesThePairsPeriod) {
+  robot_.frame_period = 0s;
+  for (int pair = 0; pair < 30; ++pair) {
+    board_.run_for(123ms);
+    EXPECT_TRUE(robot_.show_frame());
+    board_.run_for(10ms);
+    EXPECT_FALSE(robot_.show_frame());
+  }
+  EXPECT_NEAR(primary_->last.profile().frame_period_us(), 133'000, 3000);
+  drive_for(*primary_, 100ms);
+}
+
 TEST_F(RobotTest, SendsNoFrameThatIsAlreadyTooOld) {
   drive_for(*primary_, 100ms);
   robot_.frame_period = 0s;
