@@ -49,8 +49,8 @@ class MotorBase {
   // unless left_at() says when it did.
   virtual void send(const MotorCommand& command) noexcept = 0;
   // For a base whose send() can fail, or only hands the command on: when the last one left, or a
-  // time past its `accept_by` if it has not. The robot then logs a missed tick, and starts again
-  // from rest.
+  // time past its `accept_by` if it has not. The robot then logs a missed tick and ends the
+  // plan. It brakes a base that still drives under its timeout, unless that is at_rest().
   virtual std::optional<RobotClock::time_point> left_at() noexcept { return std::nullopt; }
 };
 
@@ -139,6 +139,7 @@ class Robot {
   // falls a thousand behind it misses some, but none that is `done`. The destructor waits for it.
   void on_answer(std::function<void(const Answer&)> listener);
   // From now on only `version` may plan, or `fallback` while no server has that. Empty: any.
+  // A plan that is driving runs on, but no other version's starts once this has returned.
   void set_model(std::string version, std::string fallback = {});
 
   // Brakes from the next tick until it is released. Even the shortest press ends the plan that is

@@ -1,18 +1,17 @@
-# Two freezes of 25 ms in writes make a local stop take over 300 ms
+# Two freezes of 25 ms in writes made a local stop take over 300 ms
 
 **Found by** a model testing the latest fixes.
 
-**Showed.** `base_timeout_ms = 200` at 0.4 m/s, as in docs/robots.md. A local stop. The process is paused for 25 ms
-inside `send()` of each of the first two brake commands, after the write, so the base got neither late. The pauses are
-aimed; by chance this needs a `send()` that takes a while. The running loop goes silent at 0.24 m/s, and the base keeps
-that for its timeout. Rest comes after about 320 ms: 8 of 8 stops. With `--before`, about 345 ms; with `--ms 80`, 375
-ms, although the board ran again at 195 ms (8 of 8 each). Rest is worked out from the commands that the base received
-and its timeout.
+**How it showed.** With `base_timeout_ms = 200` at 0.4 m/s, the process was paused for 25 ms inside `send()` of each of
+a stop's first two commands. The loop went silent at 0.24 m/s, and rest came after about 320 ms in 8 of 8 stops.
 
-**Cause.** `Guard::sent` sets `lost_` at the second late write (d6cfd46), so that a stop is not drawn out "for longer
-than the base's own". But the base's own timeout starts afresh from that last write, so silence is the slowest choice
-left.
+**Cause.** The guard fell silent at the second late write, so that a stop would last no longer than the base's own. But
+the base's timeout starts afresh from that write, so silence was the slowest choice left.
 
-**Fix.** None yet.
+**Fix.** The rule is gone. The brake goes on while the base surely holds a command, and a late write that ended before
+the timeout renews that.
 
-**Test.** `tests/known-bugs/ticks/two-short-freezes-draw-stop-out.py`, which is expected to fail.
+**Test.** `MotorLoopTest.AStopEndsInTimeThoughEachOfItsWritesIsFrozen`,
+`LongTimeoutTest.TheBrakeGoesOnFromTheEndOfEachLateWrite`.
+
+**Cost.** After a power cut, such a robot's log lists candidates for longer: a timeout for each command of the ramp.

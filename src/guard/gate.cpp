@@ -35,6 +35,10 @@ Epoch Gate::grant_epoch(LinkId link) {
   return epoch_;
 }
 
+bool Gate::allows(std::string_view model_version) const {
+  return model_version_.empty() || model_version == model_version_ || model_version == fallback_;
+}
+
 std::variant<Instant, Refusal> Gate::admit(Instant now, LinkId link, const Plan& plan) {
   if (const auto refusal = check_labels(link, plan)) return *refusal;
 
@@ -58,10 +62,7 @@ std::optional<Refusal> Gate::check_labels(LinkId link, const Plan& plan) const {
   if (plan.epoch != epoch_) return Refusal::kOtherEpoch;
   if (link != link_) return Refusal::kOtherLink;
   if (!still_counts(plan.instruction, instruction_, chained_)) return Refusal::kOtherInstruction;
-  if (!model_version_.empty() && plan.model_version != model_version_ &&
-      plan.model_version != fallback_) {
-    return Refusal::kOtherModelVersion;
-  }
+  if (!allows(plan.model_version)) return Refusal::kOtherModelVersion;
   return std::nullopt;
 }
 

@@ -47,6 +47,8 @@ class Gate {
     fallback_ = fallback.empty() ? model_version : fallback;
   }
 
+  [[nodiscard]] bool allows(std::string_view model_version) const;
+
   // The frame's capture time, or why not. No frame is admitted twice, or after a newer one.
   std::variant<Instant, Refusal> admit(Instant now, LinkId link, const Plan& plan);
 

@@ -38,11 +38,7 @@ Course::Course(const Schedule& schedule)
 }
 
 std::optional<Course> Course::braking_from(Tick tick, const Boot& boot) const {
-  return braking_from(tick, tick - 1, boot);
-}
-
-std::optional<Course> Course::braking_from(Tick tick, Tick last, const Boot& boot) const {
-  return braking_with(slower(at(last).command, boot), tick, boot);
+  return braking_with(slower(at(tick - 1).command, boot), tick, boot);
 }
 
 std::optional<Course> Course::braking_with(Velocity first, Tick tick, const Boot& boot) const {

@@ -40,8 +40,6 @@ class Course {
 
   // This course, left for a braking ramp at `tick`. Nothing if `boot` has lost its limits.
   [[nodiscard]] std::optional<Course> braking_from(Tick tick, const Boot& boot) const;
-  // The same, if the ticks after `last` and before `tick` were skipped.
-  [[nodiscard]] std::optional<Course> braking_from(Tick tick, Tick last, const Boot& boot) const;
   // A ramp that begins with that command.
   [[nodiscard]] std::optional<Course> braking_with(Velocity first, Tick tick,
                                                    const Boot& boot) const;

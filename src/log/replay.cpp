@@ -3,7 +3,9 @@
 #include <algorithm>
 #include <map>
 #include <optional>
+#include <set>
 #include <string>
+#include <tuple>
 #include <utility>
 #include <vector>
 
@@ -19,6 +21,7 @@ constexpr Tick kTicksPerBatch = 2min / kTickPeriod;
 constexpr Tick kLongestSilence = 24h / kTickPeriod;
 // Ticks times courses. A robot leaves about 3,000,000 at the most.
 constexpr Tick kMostCandidates = 10'000'000;
+constexpr Tick kLongestRamp = 14;
 
 class Replay final : public Visitor {
  public:
@@ -72,29 +75,42 @@ class Replay final : public Visitor {
 
   // Lists every command that the robot can have given after its last record.
   void end_boot() {
-    const std::vector<Course> courses = possible_courses();
+    const std::vector<Possible> courses = possible_courses();
     Tick end = next_tick_;
-    for (const Course& course : courses) end = std::max(end, course.at_rest_by());
+    for (const auto& [course, delay] : courses) end = std::max(end, course.at_rest_by() + delay);
     if (end - next_tick_ > kMostCandidates / std::max<Tick>(std::ssize(courses), 1)) {
       refuse(fmt::format("its last schedules reach from tick {} to {}, which no robot's do",
                          next_tick_, end - 1));
       end = next_tick_;
     }
-    std::vector<Row> candidates;
-    for (Tick tick = next_tick_; tick < end; ++tick) {
-      candidates = {Row{tick}};  // After missed ticks the base may be at rest at any time.
-      for (const Course& course : courses) {
-        const Row row = course.at(tick);
-        if (std::count(candidates.begin(), candidates.end(), row) == 0) candidates.push_back(row);
-      }
-      for (const Row& row : candidates) visitor_.on_row(row);
-    }
+    for (Tick tick = next_tick_; tick < end; ++tick) list_candidates(tick, courses);
     course_ = interrupted_ = std::nullopt;
     waiting_.clear();
     next_tick_ = 0;
   }
 
  private:
+  struct Possible {
+    Course course;
+    Tick delay = 0;  // It may run up to this many ticks late.
+  };
+
+  void list_candidates(Tick tick, const std::vector<Possible>& courses) {
+    std::set<std::tuple<std::int32_t, std::int32_t, Source, const Schedule*>> listed;
+    const auto list = [&](Row row) {
+      row.tick = tick;
+      const auto [linear, angular] = row.command;
+      if (listed.emplace(linear, angular, row.source, row.schedule).second) visitor_.on_row(row);
+    };
+    list({});  // After missed ticks the base may be at rest at any time.
+    for (const auto& [course, delay] : courses) {
+      const Tick first = std::max(tick - delay, course.first_tick());
+      for (Tick own = std::min(tick, course.at_rest_by() - 1); own >= first; --own) {
+        list(course.at(own));
+      }
+    }
+  }
+
   std::optional<Course> course_after(const Record& record) {
     if (record.has_rest() || record.missed().more_unlisted()) return Course();
     if (record.brake().has_resumed()) return resumed(record.brake().resumed(), record.tick());
@@ -149,19 +165,19 @@ class Replay final : public Visitor {
   }
 
   // The running schedule and each that could still start, and a ramp from any tick of those. A base
-  // with a timeout can delay that ramp twice: by a freeze that ends the lease, and by one late
-  // write.
-  [[nodiscard]] std::vector<Course> possible_courses() const {
+  // with a timeout can sit out a freeze before each command of that ramp.
+  [[nodiscard]] std::vector<Possible> possible_courses() const {
     const Tick held = std::min<Duration>(Duration(boot_.base_timeout_us()), 300ms) / kTickPeriod;
-    const Tick delay = boot_.resumes_brakes() ? 2 * (held + 1) : 0;
-    std::vector<Course> courses;
+    const Tick pause = boot_.resumes_brakes() ? held + 1 : 0;
+    std::vector<Possible> courses;
     const auto add = [&](const Course& course) {
-      courses.push_back(course);
+      courses.push_back({course});
       const Tick first = std::max(next_tick_, course.first_tick() + 1);
       for (Tick tick = first; tick < course.at_rest_by(); ++tick) {
-        for (Tick begins = tick; begins <= tick + delay; ++begins) {
-          if (auto ramp = course.braking_from(begins, tick - 1, boot_)) courses.push_back(*ramp);
-        }
+        const std::optional<Course> ramp = course.braking_from(tick, boot_);
+        if (!ramp) continue;
+        const Tick moving = std::min(ramp->at_rest_by() - 1 - tick, kLongestRamp);
+        courses.push_back({*ramp, pause * moving});
       }
     };
     if (course_) add(*course_);

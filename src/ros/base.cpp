@@ -76,10 +76,10 @@ bool Base::write(const guard::Command& command) {
   if (writer_ == nullptr) return false;
   const Speeds speeds{command.velocity.linear_um_s / 1e6, command.velocity.angular_urad_s / 1e6};
   // A new subscriber may be the base itself, where only a recorder was listening. If the command
-  // would be a jump for it, the guard starts again from rest, as after any command that was late.
+  // would be a jump for it, it counts as late, and so does each of the brake that follows.
   const std::uint32_t met = writer_->subscribers().total_count;
-  const bool joined = std::exchange(subscribers_met_, met) != met;
-  if (joined && !moves_at(speeds)) return false;
+  if (met != subscribers_met_ && command.velocity != Velocity{} && !moves_at(speeds)) return false;
+  subscribers_met_ = met;
 
   // The wall clock is read before the deadline is checked, so a command that is held up after the
   // check shows its age in its stamp.

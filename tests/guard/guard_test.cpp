@@ -469,6 +469,17 @@ TEST_F(GuardTest, ASendPastItsDeadlineCountsAsAFreeze) {
   EXPECT_FALSE(tick().sent_late);
 }
 
+TEST_F(GuardTest, NoScheduleStartsOnceThePinThatItPassedHasChanged) {
+  get_going();
+  Schedule next = schedule(11);
+  give(next);
+  EXPECT_EQ(peek({.pins = 1}).refused, Refusal::kOtherModelVersion);
+  EXPECT_EQ(peek({.pins = 1}).command.value().source, Source::kPlan);
+  next.pins = 1;
+  give(next);
+  EXPECT_TRUE(peek({.pins = 1}).started);
+}
+
 class TimeoutBaseTest : public GuardTest {
  protected:
   TimeoutBaseTest() : GuardTest({.expire_after = 1500ms, .base_timeout = 50ms}) {}
@@ -504,10 +515,29 @@ TEST_F(TimeoutBaseTest, AFreezeEndsTheLeaseAndStartsNone) {
   expect_full_ramp_to_rest();
 }
 
-TEST_F(TimeoutBaseTest, ABaseThatLostACommandIsNotBrakedFromItsSpeed) {
+TEST_F(TimeoutBaseTest, ABaseThatLostACommandIsBrakedUntilItLapsesUnlessItIsAtRest) {
   get_going();
-  guard_.sent(guard_.tick(guard_.next_tick_at(), kMoving).command.value().accept_by + 1us, true);
-  EXPECT_FALSE(tick(kMoving, 1us).command);
+  const Instant decided = guard_.next_tick_at();
+  guard_.sent(guard_.tick(decided, kMoving).command.value().accept_by + 1us, true);
+  EXPECT_FALSE(Guard(guard_).tick(decided + 21ms, kAtRest).command);
+  EXPECT_FALSE(Guard(guard_).tick(decided + 30ms, kMoving).command);
+  tick(kMoving, 1ms);
+  EXPECT_EQ(speed_, brake(limits_, kFlatOut));
+  EXPECT_TRUE(tick(kAtRest, kTickPeriod).command);
+}
+
+TEST_F(TimeoutBaseTest, ALateWriteThatCameBeforeTheBaseLapsedRenewsItsTimeout) {
+  get_going();
+  tick(kMoving, 0ms, 30ms - 1us);
+  EXPECT_TRUE(tick(kMoving, 30ms - 1us).command);
+}
+
+TEST_F(TimeoutBaseTest, IsBrakedAfterAFreezeInItsFirstCommandsThoughItStillSaysThatItRests) {
+  tick(kAtRest);
+  run_until(next_tick() + 1);
+  give(schedule(10));
+  run_until(next_tick() + 4);
+  EXPECT_EQ(tick(kAtRest, kTickPeriod).command.value().source, Source::kBrake);
 }
 
 TEST_F(TimeoutBaseTest, NoFreezeDrawsAStopOut) {
@@ -530,14 +560,14 @@ class LongTimeoutTest : public GuardTest {
   }
 };
 
-TEST_F(LongTimeoutTest, OneLateWriteDelaysAStopAndASecondBringsSilence) {
+TEST_F(LongTimeoutTest, TheBrakeGoesOnFromTheEndOfEachLateWrite) {
   get_going();
-  EXPECT_EQ(tick_after_a_late_write().step, kTickPeriod);
+  for (int writes = 0; writes < 6; ++writes) EXPECT_EQ(tick_after_a_late_write().step, kTickPeriod);
   give(schedule(11));
   EXPECT_TRUE(tick().started);
+  run_until(next_tick() + 10);
   tick(kStopPressed, 0ms, 45ms);
   EXPECT_EQ(tick(kMoving, 65ms).step, 2 * kTickPeriod);
-  EXPECT_FALSE(tick_after_a_late_write().command);
 }
 
 TEST_F(LongTimeoutTest, ACommandThatWasNeverSentDelaysNoStop) {

@@ -122,7 +122,8 @@ guard::Senses TestRobot::sense() {
   return {.base_at_rest = reports_rest && motors.speed(now) == Velocity{},
           .local_stop = local_stop,
           .speed_limit_um_s = speed_limit_um_s,
-          .only_held = only_held};
+          .only_held = only_held,
+          .pins = pins};
 }
 
 void TestRobot::tick() {

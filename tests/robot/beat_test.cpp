@@ -227,6 +227,27 @@ TEST_F(BeatTest, AStopThatIsReleasedWhileATickWaitsHoldsForThatTick) {
   EXPECT_EQ(source_of(6), Source::kBrake);
 }
 
+TEST_F(BeatTest, NoPlanStartsOnceItsVersionIsWithdrawnThoughOneThatIsStillAllowedDoes) {
+  Tick first = 0;
+  // It is being synced, or the Guard has it. The Pilot hears of the pin at once, or much later.
+  for (const auto& [after, heard] : {std::pair(5ms, 0ms), {15ms, 0ms}, {5ms, 50ms}, {15ms, 50ms}}) {
+    for (const bool allowed : {false, true}) {
+      run_to(first += 50);
+      pilot.set_pin(board.now(), {}, ++robot.pins);
+      const wire::Plan canary = plan();
+      offer(canary);
+      board.run_for(after);
+      ++robot.pins;
+      board.run_for(heard);
+      pilot.set_pin(board.now(), {"good", allowed ? canary.model_version().name() : ""},
+                    robot.pins);
+      run_to(first + 10);
+      EXPECT_EQ(speed() != Velocity{}, allowed) << after.count() << " " << heard.count();
+    }
+  }
+  EXPECT_EQ(robot.refused(guard::Refusal::kOtherModelVersion), 4);
+}
+
 // On each tick of two short leases that just join, and on those before and after.
 class EveryTickTest : public BeatTest {
  protected:
@@ -323,6 +344,19 @@ TEST_F(TimeoutBeatTest, ABaseThatSatOutAFreezeIsBrakedAtOnceAndTheLogSaysSo) {
   EXPECT_TRUE(std::ranges::any_of(robot.read_log(), confirmed));
 }
 
+TEST_F(TimeoutBeatTest, AfterAPowerCutTheLogListsABrakeThatRanLate) {
+  cruise();
+  robot.disk.set_full(true);
+  const Tick ramp = command_of(39).tick + 2;
+  run_to(41);
+  Tick listed_until = 0;
+  for (const rig::LoggedTick& logged : robot.read_log()) {
+    if (logged.row.command.linear_um_s == 200'000) listed_until = logged.row.tick;
+  }
+  // The lease ends by tick 65, and each of the ramp's four commands can be held for ten.
+  EXPECT_GE(listed_until - ramp, 24 + 4 * 10);
+}
+
 TEST_F(TimeoutBeatTest, OnlyABootThatResumesBrakesHasDelayedOnesAsCandidates) {
   cruise();
   const auto rows_if = [&](bool resumes_brakes) {
@@ -373,7 +407,7 @@ class MotorLoopTest : public testing::Test, public host::MotorBase {
   [[nodiscard]] Instant now() const { return time_; }
 
  protected:
-  guard::Senses sense() override { return {.base_at_rest = true}; }
+  guard::Senses sense() override { return {.base_at_rest = at_rest_, .local_stop = stop_}; }
   void send(const guard::Command& command) override {
     time_ += send_takes_;
     left_ = time_ + link_();
@@ -424,6 +458,8 @@ class MotorLoopTest : public testing::Test, public host::MotorBase {
   std::function<Duration()> link_ = [] { return 0ms; };
   Instant left_;
   bool says_when_ = true;
+  bool at_rest_ = true;
+  bool stop_ = false;
   std::vector<std::pair<Instant, Velocity>> sent_;
   BaseContact contact_;
   std::optional<host::MotorLoop> loop_;
@@ -503,6 +539,39 @@ TEST_F(MotorLoopTest, ACommandThatNeverLeftCostsOneStopWhateverTimeTheBaseGives)
     EXPECT_EQ(tick().command.value().source, Source::kStop);
     for (int i = 0; i < 100; ++i) tick();
   }
+}
+
+TEST_F(MotorLoopTest, AStopReachesATimeoutBaseThatSaidACommandWasLate) {
+  start({.expire_after = 1500ms, .base_timeout = 200ms});
+  tick();
+  order_a_ramp();
+  for (int i = 0; i < 10; ++i) tick();
+  at_rest_ = false;
+  // The freeze caught it in the driver's thread, which writes it as the next tick begins.
+  left_ = loop_->report().command.value().accept_by + 1us;
+  sent_.back().first = time_ = left_ + 5ms;
+  const auto [thaw, late] = sent_.back();
+  stop_ = true;
+  EXPECT_LT(tick().command.value().velocity.linear_um_s, late.linear_um_s);
+  EXPECT_LE(time_ - thaw, kTickPeriod);
+  for (int i = 0; i < 4; ++i) tick();
+  EXPECT_EQ(sent_.back().second, Velocity{});
+  EXPECT_LE(most_too_soon(), 1ms);
+}
+
+TEST_F(MotorLoopTest, AStopEndsInTimeThoughEachOfItsWritesIsFrozen) {
+  start({.expire_after = 1500ms, .base_timeout = 200ms});
+  says_when_ = false;
+  tick();
+  order_a_ramp();
+  for (int i = 0; i < 13; ++i) tick();
+  ASSERT_EQ(sent_.back().second.linear_um_s, 390'000);
+  stop_ = true;
+  send_takes_ = 25ms;
+  const Instant stopped = time_;
+  while (tick().command.value().source != Source::kStop) continue;
+  EXPECT_LE(time_ - stopped, guard::kStopWithin);
+  EXPECT_LE(most_too_soon(), 1ms);
 }
 
 TEST_F(MotorLoopTest, ZeroFollowsAtOnceIfALateWriteSetsOffABaseThatHadStopped) {

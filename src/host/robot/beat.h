@@ -27,11 +27,12 @@ class Beat {
   // The command of a tick that began at `start` was sent, and left the board.
   void note(const guard::Report& report, Instant start, Instant sent, Instant left) {
     // The next command will be on its way for at least as long as the quickest was.
-    const Instant counts_from = std::max(left - quickest(), sent) - kJitter;
+    const bool late = left > report.command->accept_by;
+    const Instant counts_from = std::max(late ? left : left - quickest(), sent) - kJitter;
     const Instant due = std::max(allows(report.step), start);
     last_ = std::max(allows(report.step), counts_from);
     // No slack makes up for a freeze.
-    if (report.froze() || left > report.command->accept_by) return;
+    if (report.froze() || late) return;
     const Duration lost = std::max<Duration>(counts_from - due, 0ms);
     mean_lost_ = (mean_lost_ * (kTicksWeighed - 1) + lost) / kTicksWeighed;
   }

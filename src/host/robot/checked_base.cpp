@@ -26,6 +26,7 @@ guard::Senses CheckedBase::sense() {
   if (check_.take_overrun()) overran_.set(true);
   guard::Senses senses = base_.sense();
   senses.speed_limit_um_s = restraints_.speed_limit_um_s();
+  senses.pins = pins_;
   const bool overran = overran_.is_set();
   // A stopped robot is often pushed, and the stop is then the better explanation.
   if (senses.local_stop && !overran) {

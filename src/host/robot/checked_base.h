@@ -24,6 +24,8 @@ class CheckedBase final : public MotorBase {
   void clear_fault() { overran_.set(false); }
   // A local stop that is no fault. From any thread, or a signal handler.
   void set_hold(bool hold) { hold_.set(hold); }
+  // Counts a change of the models that may plan. From any thread.
+  std::uint32_t add_pin() { return ++pins_; }
 
   guard::Senses sense() override;
   log::Hindrance::Reason stop_reason() const override { return stop_reason_; }
@@ -43,6 +45,7 @@ class CheckedBase final : public MotorBase {
   Restraints::Flag& overran_;
   FollowingCheck check_;
   StopLatch hold_;
+  std::atomic<std::uint32_t> pins_ = 0;
   std::mutex adding_;
   boost::lockfree::spsc_queue<Reading, boost::lockfree::capacity<64>> readings_;
   std::atomic<log::Hindrance::Reason> stop_reason_ = log::Hindrance::LOCAL_STOP;

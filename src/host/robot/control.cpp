@@ -100,14 +100,17 @@ void Control::follow_tasks() {
   if (robot_) enter([this](Instant now, robot::Robot&) { tell_pilot(now); });
 }
 
-void Control::set_pin(robot::Pin pin) {
-  if (std::max(pin.version.size(), pin.fallback.size()) > wire::kMaxNameBytes) {
-    return warn_(fmt::format("a model version is over the limit of {} bytes, so the pin stays",
-                             wire::kMaxNameBytes));
-  }
+void Control::set_pin(robot::Pin pin, std::uint32_t pins) {
   if (pin.version.empty()) pin.fallback.clear();
-  options_.pin = std::move(pin);
-  if (robot_) enter([&](Instant now, auto& robot) { robot.pilot().set_pin(now, options_.pin); });
+  if (std::max(pin.version.size(), pin.fallback.size()) > wire::kMaxNameBytes) {
+    warn_(fmt::format("a model version is over the limit of {} bytes, so the pin stays",
+                      wire::kMaxNameBytes));
+  } else {
+    options_.pin = std::move(pin);
+  }
+  pins_ = pins;
+  if (!robot_) return;
+  enter([this](Instant now, auto& robot) { robot.pilot().set_pin(now, options_.pin, pins_); });
 }
 
 void Control::tell_pilot(Instant now) {
@@ -189,7 +192,7 @@ void Control::start() {
   robot::PilotPorts& ports = *this;
   const Instant now = board_.now();
   robot_.emplace(now, settings, options_.relays, ports, network_, seed_);
-  robot_->pilot().set_pin(now, options_.pin);
+  robot_->pilot().set_pin(now, options_.pin, pins_);
   tell_pilot(now);
 }
 

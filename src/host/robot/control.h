@@ -71,7 +71,7 @@ class Control final : public wire::Node, private robot::PilotPorts {
   // Any thread may change these, and the control thread then calls follow_tasks().
   [[nodiscard]] Tasks& tasks() { return tasks_; }
   void follow_tasks();
-  void set_pin(robot::Pin pin);
+  void set_pin(robot::Pin pin, std::uint32_t pins = 0);  // As in Pilot.
   // Drops the tasks, brakes to rest, logs a clean end and signs off.
   void shut_down();
   // The motor loop has a report that should not wait.
@@ -106,6 +106,7 @@ class Control final : public wire::Node, private robot::PilotPorts {
   Board& board_;
   Instant next_timer_;
   std::uint64_t frames_ = 0;
+  std::uint32_t pins_ = 0;
   Tick silent_ticks_ = 0;
   wire::Network& network_;
   RobotOptions options_;

@@ -91,10 +91,12 @@ void DeployedRobot::follow_tasks() {
   loop_.post([this] { host_.control()->follow_tasks(); });
 }
 
+// The tick thread hears of it at once, so no plan starts while the loop has yet to.
 void DeployedRobot::set_model(std::string version, std::string fallback) {
-  loop_.post([this, pin = robot::Pin{std::move(version), std::move(fallback)}] {
-    host_.control()->set_pin(pin);
-  });
+  const robot::Pin pin{std::move(version), std::move(fallback)};
+  const std::lock_guard lock(pin_mutex_);
+  if (std::exchange(pin_, pin) == pin) return;
+  loop_.post([this, pin, pins = base_.add_pin()] { host_.control()->set_pin(pin, pins); });
 }
 
 void DeployedRobot::on_answer(std::function<void(const Answer&)> listener) {

@@ -82,6 +82,8 @@ class DeployedRobot {
   std::optional<Epoch> epoch_;                        // Absent until the first status.
   std::mutex images_mutex_;
   std::deque<std::function<void()>> images_;  // Each hands one to the Control.
+  std::mutex pin_mutex_;
+  std::optional<robot::Pin> pin_;  // The last that was asked for.
   bool ending_ = false;
   std::atomic<wire::Motion> motion_ = wire::PARKED;
   std::atomic<log::Hindrance::Reason> hindrance_ = log::Hindrance::NONE;
