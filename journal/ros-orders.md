@@ -12,11 +12,36 @@ Nine bugs came of that. Now `Rules` holds one table for each topic, by GUID, and
 | Order everything by source time | Trusts wall clocks. After a step back, it drops a newer hold. |
 | A publisher's first or changed word is an order, and overrules only what stood before it can have been given (chosen) | Clocks can only take that power away: a message with an odd age tightens, and lifts nothing of another's. |
 
-Cyclone gives no sequence numbers. `Sequence` believes a reader that brought the publisher's last message, whatever
-the next stamp says, and any stamp that is higher than all before. The rest are strays, which can only tighten. A first
-version forgot strays at the next message from any reader. The random histories found the hole at seed 13: after a step
-back and one lost packet, a lagging reader's false cleared a newer true. At seed 6985 they found that new readers
-after a step back could all stay out of step, so a best-effort reader now takes over after a second of strays.
+## Dating an order
+
+Arrival says nothing of when a word was given: a radio queues packets, or drops the first of many repeats. Five more bugs
+came of that. An order now needs proof that it is later than what it undoes.
+
+| how to tell that messages were lost, and their order | verdict |
+| --- | --- |
+| Stamps, and which reader brought what | The first version. It kept doubtful "strays" for six readers, could not tell a step back from a history, and saw a loss only in a steady repeater that it had heard since its start. |
+| Read the packets as they come in | Needs a table from stamps to numbers, which can miss. |
+| DDS's own numbers, from the header that Cyclone hands to a type's decoder (chosen) | Exact. It takes one more function that the program defines in Cyclone's place, and two of Cyclone 0.10's inner headers. The strays are gone. |
+
+After a loss, a word is as old as the last other word, or as its publisher, whose announcement has a stamp too. So a
+node that is started again lifts its old self's hold, and a release that was started in an outage lifts nothing later.
+
+| how to date one message | verdict |
+| --- | --- |
+| What comes best-effort is fresh | True only on one computer. A queue delays it too. |
+| Learn each clock's offset, either way | A first message that waited looks just like a clock that is behind. |
+| The stamp, less any lead that has been seen, but no earlier than the node's discovery (chosen) | A clock that is behind costs only a wait. Discovery takes a round trip, so it needs no clock. |
+
+What is saved carries its time by the wall clock, and no later than the next start.
+
+The random histories now have radios that drop or queue, clocks that are behind, instructions and tasks, and allow
+0.7 s of doubt where they allowed 3.7. They found five holes in the first draft: a task that was sent again across a
+restart, a second old park that unseated a later one, a park that was forgotten when its publisher's next word was passed
+over, a release from before a stop's command had exited, and a limit that a crash credited to the wrong publisher.
+The one failure of the older rules in 40,000 histories (seed 30624) was real: an order that followed a step back was taken
+for a stray, so its repeat 26 s later passed for a new one.
+
+## Nodes that start again
 
 A node that is started again has a new GUID, and its first word is an order. Nothing tells it from a person's command.
 

@@ -7,9 +7,9 @@ the robot drove 3.6 m.
 
 **Cause.** A release's age was ignored.
 
-**Fix.** It is refused unless it was sent after the stop, the fault or the loss began. A best-effort reader, which
-gets nothing twice, shows that a release is fresh where its sender's clock is far out.
+**Fix.** It is refused unless it was sent after the stop, the fault or the loss began.
+[The design](../ros-orders.md#dating-an-order) says how it is dated.
 
 **Test.** `RulesTest.AReleaseLiftsNothingThatBeganAfterItWasSent`.
 
-**Cost.** A console whose clock is up to 5 s behind must wait that long after the stop.
+**Cost.** A console whose clock is behind must wait that long after the stop.

@@ -1,14 +1,15 @@
-# A task that the radio delayed ends a later park
+# A task that the radio delayed ended a later park
 
-**Found by** a model testing the latest fixes.
+**Found by** a model testing the new rules of the ROS bridge.
 
-**Showed.** A console's radio is out for about 4 s. It sends one task. Two seconds later a person parks the robot on
-`leash/instruction`. The radio returns. It drove 2.6 to 3.2 m in 8 s on the older task: 3 of 3 runs (Cyclone 2, Fast DDS
-1).
+**How it showed.** The task was sent 2 s before a person parked the robot, which then drove 3 m on it.
 
-**Cause.** src/ros/bridge.cpp drops a task's `Origin`, and `ChoiceTopic::overrule` counts each replacement as the
-latest.
+**Cause.** Tasks were not dated at all.
 
-**Fix.** None yet.
+**Fix.** A task is dated as an instruction is, and refused if another publisher's order may be later. Its id stays
+refused, since dispatchers send again. One that names the last task in `after` needs no date.
 
-**Test.** `tests/known-bugs/ros/delayed-task-ends-later-park.py`, which is expected to fail.
+**Test.** `DispatchBridgeTest.ATaskThatWasDelayedEndsNoLaterPark`,
+`RulesTest.ATaskReplacesNothingThatCameAfterItWasSent`.
+
+**Cost.** A dispatcher may get a refusal, and must then give the task a new id.

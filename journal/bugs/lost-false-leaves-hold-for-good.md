@@ -4,10 +4,9 @@
 
 **How it showed.** The best-effort reader got the true late, and lost the false.
 
-**Cause.** A stray stood until its own reader went past it.
+**Cause.** A message that might have been the newest stood until its own reader went past it.
 
-**Fix.** A best-effort stray is forgotten after 5 s if a reliable reader is in step, since that one would have
-brought it.
+**Fix.** DDS's message numbers show that it is older, and it is dropped.
 
 **Test.** `RulesTest.ALateTrueWhoseFalseWasLostOnTheSameWayDoesNotHoldForGood`.
 

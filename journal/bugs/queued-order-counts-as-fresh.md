@@ -1,16 +1,15 @@
-# An order that was queued for over 5 s counts as brand new, and lifts a later hold or stop
+# An order that waited in a queue for over 5 s lifted a later hold or stop
 
-**Found by** a model testing the latest fixes.
+**Found by** a model testing the new rules of the ROS bridge.
 
-**Showed.** A console's radio stalls for 6.5 s and keeps its queue (tbf), with all clocks right. At the start it says
-false once on `leash/hold` (`--release`: releases `stop`). A second later the robot is held (stopped by hand) locally.
-It drove 3.8 m in 8 s. Hold: 4 of 4 runs (Cyclone 3, Fast DDS 1). Release: Cyclone 1 of 3, Fast DDS 1 of 1; the saved
-stop was deleted.
+**How it showed.** A radio stalled for 6.5 s with a false or a release in its queue. The robot was held meanwhile, and
+then drove 3.8 m.
 
-**Cause.** `age_of` (src/ros/origin.h) gives age 0 to a best-effort delivery whose stamp is over 5 s old, taking it for
-a wrong clock. A queue delays best-effort packets too. e72b5b9 added that reader for releases. A mend could learn each
-sender's clock offset beforehand, or leave such an order undated.
+**Cause.** A best-effort message with an old stamp was taken for a fresh one from a wrong clock.
 
-**Fix.** None yet.
+**Fix.** On a subnet, a message is as old as its stamp, but no older than the discovery of its node. See [the
+design](../ros-orders.md#dating-an-order).
 
-**Test.** `tests/known-bugs/ros/queued-order-counts-as-fresh.py`, which is expected to fail.
+**Test.** `DatingTest.AMessageIsAsOldAsItsStampHoweverItCame`, and the random histories.
+
+**Cost.** A long-lived node whose clock is behind must wait that long before it can undo another's order.

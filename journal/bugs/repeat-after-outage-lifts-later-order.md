@@ -7,10 +7,9 @@ one, or parked. When the link returned, the node's word won.
 
 **Cause.** A changed word was dated by the first repeat that arrived.
 
-**Fix.** If a publisher had repeated itself for a second, its changed word is dated by the last message that was
-heard from it. That holds for 20 s of silence, or if it has been found anew.
+**Fix.** Where DDS's message numbers show a loss, a changed word is dated by the last message that was heard from
+its publisher.
 
 **Test.** `RulesTest.AWordThatChangedWhileItsRepeatsWereLostLiftsNoLaterOrder`.
 
-**Cost.** A node that sends each order for a second or more, and gives the next within 20 s, does not overrule what
-another said in between. The bridge warns.
+**Cost.** Such a word does not overrule what another said in between. The bridge warns.

@@ -1,16 +1,15 @@
-# A release that was left running during an outage lifts a later stop
+# A release that began to repeat during an outage lifted a later stop
 
-**Found by** a model testing the latest fixes.
+**Found by** a model testing the new rules of the ROS bridge.
 
-**Showed.** A console's radio is out (packets dropped, for about 4 s). Its matched, reliable publisher starts to repeat
-`stop` at 10 Hz. Two seconds later a person stops the robot by hand. The radio returns. "released: stop", the saved stop
-was deleted, and it drove 3.7 m in 8 s: 3 of 3 runs (Cyclone 2, Fast DDS 1). At 1 Hz (`--slow`) it stood in the one run,
-presumably since the first message was sent again before the next repeat.
+**How it showed.** The radio came back after a person had stopped the robot, and it drove 3.7 m.
 
-**Cause.** `Releases::on_word` dates a release by the first copy that arrives. That is a fresh repeat: the new
-best-effort reader does not wait for lost ones, and a depth of 10 keeps only the last second. Nothing notices that this
-publisher's earlier messages were lost.
+**Cause.** The first repeat that arrived was taken for the first that was sent.
 
-**Fix.** None yet.
+**Fix.** DDS's message numbers show the loss. The release is then as old as its publisher's last other word, or as that
+publisher.
 
-**Test.** `tests/known-bugs/ros/running-release-lifts-stop-after-outage.py`, which is expected to fail.
+**Test.** `RulesTest.ARepeatWhoseStartWasLostLiftsOnlyWhatIsOlderThanItsPublisher`.
+
+**Cost.** If a node spoke while the bridge could not hear it, its next word may not undo another's order. The bridge
+says so.

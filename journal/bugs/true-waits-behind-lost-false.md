@@ -7,8 +7,8 @@
 **Cause.** Once one reader of a writer is reliable, Cyclone keeps later messages from all its readers until the lost
 one is resent.
 
-**Fix.** The best-effort readers have an instance of DDS to themselves. `Sequence` merges the three readers' copies,
-and a message whose place is in doubt may stop the robot but not free it. 24 presses then braked within 0.02 s. With
+**Fix.** The best-effort readers have an instance of DDS to themselves. Their numbers put the three
+readers' copies in order. 24 presses then braked within 0.02 s. With
 two instances on a subnet, a Fast DDS writer turned to multicast and its words no longer arrived, so data is now
 unicast.
 

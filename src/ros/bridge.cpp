@@ -149,8 +149,7 @@ void Bridge::subscribe_to_orders(Session& session) {
       dispatch_.on_instruction(origin, text);
     });
   });
-  // Neither reader is given a latched publisher's history. The second shows that a release is
-  // fresh, whatever its sender's clock says.
+  // Neither reader is given a latched publisher's history.
   const auto take_release = [this](const String& what, Origin origin) {
     orders_.on_release(origin, what.data);
   };
@@ -158,8 +157,9 @@ void Bridge::subscribe_to_orders(Session& session) {
   session.best_effort.read(settings.release, kString, QosLevel::kBestEffort, take_release);
   // One reader takes each task once and in order. A latched one would run old routes at a restart.
   session.reliable.read(
-      settings.task, kString, QosLevel::kReliable, [this](const String& task, Origin) {
-        loop_.post([this, json = std::string(task.data)] { dispatch_.on_task(json); });
+      settings.task, kString, QosLevel::kReliable, [this](const String& task, Origin origin) {
+        loop_.post(
+            [this, origin, json = std::string(task.data)] { dispatch_.on_task(origin, json); });
       });
 }
 

@@ -52,7 +52,7 @@ Participant::Options Connection::options_for(std::uint32_t instance) {
     orders_.go_deaf();
     loop_.post([this] { start_again("a node is back after a long silence"); });
   };
-  return {instance, turn_,
+  return {instance,
           introducers_.empty() ? std::nullopt : std::optional(introducers_[instance].port()),
           on_return};
 }

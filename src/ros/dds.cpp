@@ -5,6 +5,7 @@
 #include <utility>
 
 #include "ros/domain.h"
+#include "ros/numbers.h"
 
 namespace leash::ros {
 namespace {
@@ -52,13 +53,20 @@ bool has_short_lease(const Offer& offer) {
 Participant::Participant(const io::Clock& clock, const Settings& settings, Options options)
     : clock_(clock),
       options_(std::move(options)),
+      dating_(settings.discovery != Discovery::kSubnet),
       domain_(std::make_unique<Domain>(settings, options_.instance, options_.introducer)),
       handle_(domain_->participant()) {
+  nodes_ = watch(DDS_BUILTIN_TOPIC_DCPSPARTICIPANT, on_node);
+  watch(DDS_BUILTIN_TOPIC_DCPSPUBLICATION, on_publisher);
+}
+
+dds_entity_t Participant::watch(dds_entity_t list, dds_on_data_available_fn on_change) {
   const Listener listener(dds_create_listener(this), dds_delete_listener);
-  dds_lset_data_available(listener.get(), on_node);
-  nodes_ = dds_create_reader(handle_, DDS_BUILTIN_TOPIC_DCPSPARTICIPANT, nullptr, listener.get());
-  if (nodes_ < 0) domain_.reset();
-  checked(nodes_, "the list of nodes");
+  dds_lset_data_available(listener.get(), on_change);
+  const dds_entity_t reader = dds_create_reader(handle_, list, nullptr, listener.get());
+  if (reader < 0) domain_.reset();
+  checked(reader, "the lists of nodes and publishers");
+  return reader;
 }
 
 Participant::~Participant() { domain_.reset(); }
@@ -74,12 +82,17 @@ TopicWriter Participant::open_writer(const std::string& topic, MessageType type,
       dds_create_writer(handle_, open_topic(handle_, topic, type), qos.get(), nullptr), topic))};
 }
 
-void Participant::open(Reader& reader) const {
+void Participant::open(Reader& reader) {
+  if (reader.delivery == QosLevel::kLatched) {
+    const std::lock_guard lock(mutex_);
+    latched_topics_.insert(reader.topic);
+  }
   const Listener listener(dds_create_listener(&reader), dds_delete_listener);
   dds_lset_data_available(listener.get(), on_data);
   dds_lset_liveliness_changed(listener.get(), on_liveliness);
   const Qos qos = make_qos(reader.type, reader.delivery, kReaderDepth);
   const dds_entity_t topic = open_topic(handle_, reader.topic, reader.type);
+  if (!messages_are_numbered()) checked(DDS_RETCODE_UNSUPPORTED, reader.topic);
   reader.handle =
       checked(dds_create_reader(handle_, topic, qos.get(), listener.get()), reader.topic);
 }
@@ -119,8 +132,23 @@ Participant::Reader::Match& Participant::Reader::find(dds_entity_t own,
     std::erase_if(matches, [](const auto& entry) { return entry.second.left; });
   }
   const Offer offer = offer_of(own, publisher);
-  return matches[publisher] = {offer ? std::bit_cast<PublisherId>(offer->key)
-                                     : PublisherId{0, publisher}};
+  if (!offer) return matches[publisher] = {{0, publisher}};
+  const auto id = std::bit_cast<PublisherId>(offer->key);
+  const std::lock_guard lock(owner.mutex_);
+  const auto birth = owner.births_.find(id);
+  return matches[publisher] = {id, birth == owner.births_.end() ? Dating::Birth{} : birth->second};
+}
+
+Origin Participant::date(const Reader& reader, const Reader::Match& match,
+                         std::int64_t written_ns) {
+  const Origin origin{.publisher = match.publisher,
+                      .delivery = reader.delivery,
+                      .number = number_of_last_taken(),
+                      .written_ns = written_ns};
+  const std::lock_guard lock(mutex_);
+  // A history that is sent for one reader may reach the topic's others too.
+  const bool live = !latched_topics_.contains(reader.topic);
+  return dating_.date({clock_.now(), clock_.wall()}, origin, live, match.birth);
 }
 
 void Participant::on_data(dds_entity_t handle, void* reader) {
@@ -128,14 +156,8 @@ void Participant::on_data(dds_entity_t handle, void* reader) {
   dds_sample_info_t info;
   for (void* loan = nullptr; dds_take(handle, &loan, &info, 1, 1) > 0; loan = nullptr) {
     if (info.valid_data) {
-      Reader::Match& match = own.find(handle, info.publication_handle);
-      const WallTime written{Duration(info.source_timestamp / 1000)};
-      own.on_message(loan, {.publisher = match.publisher,
-                            .delivery = own.delivery,
-                            .written_ns = info.source_timestamp,
-                            .first = !std::exchange(match.heard, true),
-                            .age = age_of(own.delivery, own.owner.clock_.wall() - written),
-                            .turn = own.owner.options_.turn});
+      const Reader::Match& match = own.find(handle, info.publication_handle);
+      own.on_message(loan, own.owner.date(own, match, info.source_timestamp));
     }
     dds_return_loan(handle, &loan, 1);
   }
@@ -153,7 +175,6 @@ void Participant::on_liveliness(dds_entity_t handle, dds_liveliness_changed_stat
   }
   Reader::Match& match = own.find(handle, status.last_publication_handle);
   match.left = presence == Presence::kLeft;
-  match.heard &= !match.left;
   if (own.on_presence) own.on_presence(match.publisher, own.delivery, presence);
 }
 
@@ -163,6 +184,10 @@ void Participant::on_node(dds_entity_t handle, void* participant) {
   for (void* loan = nullptr; dds_take(handle, &loan, &info, 1, 1) > 0; loan = nullptr) {
     const dds_guid_t guid = static_cast<dds_builtintopic_participant_t*>(loan)->key;
     const auto id = std::bit_cast<PublisherId>(guid);
+    if (info.instance_state == DDS_IST_ALIVE) {
+      const std::lock_guard lock(own.mutex_);
+      own.dating_.on_node({own.clock_.now(), own.clock_.wall()}, id, info.source_timestamp);
+    }
     // A GUID starts with its maker's number. Cyclone's nodes do list their topics again.
     const bool on_cyclone = guid.v[0] == 0x01 && guid.v[1] == 0x10;
     if (info.instance_state != DDS_IST_ALIVE && !on_cyclone) {
@@ -171,6 +196,22 @@ void Participant::on_node(dds_entity_t handle, void* participant) {
       own.options_.on_return();
     }
     dds_return_loan(handle, &loan, 1);
+  }
+}
+
+void Participant::on_publisher(dds_entity_t handle, void* participant) {
+  auto& own = *static_cast<Participant*>(participant);
+  dds_sample_info_t info;
+  for (void* loan = nullptr; dds_take(handle, &loan, &info, 1, 1) > 0; loan = nullptr) {
+    const auto id =
+        std::bit_cast<PublisherId>(static_cast<dds_builtintopic_endpoint_t*>(loan)->key);
+    dds_return_loan(handle, &loan, 1);
+    const std::lock_guard lock(own.mutex_);
+    if (info.instance_state == DDS_IST_ALIVE) {
+      own.births_.emplace(id, Dating::Birth{info.source_timestamp, own.clock_.now()});
+    } else {
+      own.births_.erase(id);
+    }
   }
 }
 

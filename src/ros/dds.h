@@ -9,12 +9,14 @@
 #include <functional>
 #include <map>
 #include <memory>
+#include <mutex>
 #include <optional>
 #include <set>
 #include <string>
 #include <vector>
 
 #include "io/clock.h"
+#include "ros/dating.h"
 #include "ros/origin.h"
 #include "ros/settings.h"
 #include "ros/types.h"
@@ -54,7 +56,6 @@ class Participant {
   using OnPresence = std::function<void(PublisherId, QosLevel reader, Presence)>;
   struct Options {
     std::uint32_t instance = 0;               // Tells apart those of one process and domain.
-    std::uint32_t turn = 0;                   // As in Origin.
     std::optional<std::uint16_t> introducer;  // With its port, Cyclone itself uses no multicast.
     // A node that was given up for lost is back. Fast DDS will not list its topics a second time.
     std::function<void()> on_return;
@@ -92,11 +93,11 @@ class Participant {
   struct Reader {
     struct Match {
       PublisherId publisher{};
-      bool heard = false;
+      Dating::Birth birth;
       bool left = false;
     };
 
-    const Participant& owner;
+    Participant& owner;
     std::string topic;
     MessageType type;
     QosLevel delivery;
@@ -113,13 +114,20 @@ class Participant {
   static void on_liveliness(dds_entity_t handle, dds_liveliness_changed_status_t status,
                             void* reader);
   static void on_node(dds_entity_t handle, void* participant);
-  void open(Reader& reader) const;
+  static void on_publisher(dds_entity_t handle, void* participant);
+  dds_entity_t watch(dds_entity_t list, dds_on_data_available_fn on_change);
+  void open(Reader& reader);
+  Origin date(const Reader& reader, const Reader::Match& match, std::int64_t written_ns);
 
   const io::Clock& clock_;
   const Options options_;
+  std::mutex mutex_;  // For the next three.
+  Dating dating_;
+  std::map<PublisherId, Dating::Birth> births_;  // Of every publisher that is there.
+  std::set<std::string> latched_topics_;
   std::unique_ptr<Domain> domain_;
   dds_entity_t handle_;
-  dds_entity_t nodes_;  // Reads who comes and goes.
+  dds_entity_t nodes_ = 0;  // Reads who comes and goes.
   std::vector<dds_entity_t> writers_;
   std::deque<Reader> readers_;
   boost::circular_buffer<PublisherId> lost_nodes_{4096};

@@ -74,6 +74,10 @@ Json skim(std::string_view text) {
   }
 }
 
+bool is_blank(const Json& value) {
+  return value.is_string() && value.get_ref<const std::string&>().empty();
+}
+
 std::uint64_t hash_of(const Json& message, std::initializer_list<const char*> keys) {
   std::uint64_t hash = 0;
   for (const char* key : keys) {
@@ -132,7 +136,7 @@ void Dispatch::on_instruction(const Origin& origin, const std::string& text) {
   std::ignore = add({.instruction = text}, &host::DeployedRobot::set_task);  // The robot warns.
 }
 
-void Dispatch::on_task(std::string_view json) {
+void Dispatch::on_task(const Origin& origin, std::string_view json) {
   const Result<Json> parsed = parse_object(json);
   const Json outline = json.size() > kMaxMessageBytes ? skim(json) : Json();
   const Json& message = parsed ? *parsed : outline;
@@ -140,9 +144,20 @@ void Dispatch::on_task(std::string_view json) {
   if (const auto field = message.find("id"); field != message.end() && field->is_string()) {
     id = field->get<std::string>().substr(0, wire::kMaxNameBytes + 1);
   }
-  const bool replaces = may_replace_all(id, message);
-  const Result<> obeyed = parsed.and_then([&](const Json&) { return obey(id, message); });
-  if (replaces) orders_.on_replacement(!obeyed || message.value("instruction", "").empty());
+  const bool fresh = orders_.on_task(origin, json.substr(0, kMaxMessageBytes));
+  const bool was_overtaken = std::ranges::count(overtaken_, id) > 0;
+  const bool overtaken = starts_anew(id, message) && (!fresh || was_overtaken);
+  if (overtaken && !was_overtaken) overtaken_.push_back(id);
+  const bool replaces = !overtaken && may_replace_all(id, message);
+  const Result<> obeyed = parsed.and_then([&](const Json&) -> Result<> {
+    if (!overtaken) return obey(id, message);
+    return fail(
+        "it may have been sent before another publisher's park, instruction or task; if it is "
+        "still wanted, give it again in a few seconds with a new id");
+  });
+  if (replaces) {
+    orders_.on_replacement(origin, !obeyed || message.value("instruction", "").empty());
+  }
   if (obeyed) return;
   // Its sender wanted the present task ended, whatever else was wrong.
   if (replaces) {
@@ -154,6 +169,13 @@ void Dispatch::on_task(std::string_view json) {
   Json status{{"id", id}, {"state", "refused"}, {"why", obeyed.error().message}, {"boot", boot_}};
   if (known_.contains(id)) status["task_state"] = word_for(known_[id].state);
   publish(status);
+}
+
+// It would start a task without naming the last one, which would show that it came after that.
+bool Dispatch::starts_anew(const std::string& id, const Json& message) const {
+  if (!message.is_object() || id.empty() || known_.contains(id)) return false;
+  if (!message.contains("instruction") || is_blank(message["instruction"])) return false;
+  return !message.contains("after") || is_blank(message["after"]);
 }
 
 // Where a message is too wrong to tell, it may.

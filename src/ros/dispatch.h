@@ -30,7 +30,7 @@ class Dispatch {
 
   // A task with an empty id, if it is an order.
   void on_instruction(const Origin& origin, const std::string& text);
-  void on_task(std::string_view json);
+  void on_task(const Origin& origin, std::string_view json);
   void on_model(const Origin& origin, const std::string& json);
   void on_answer(const host::Answer& answer, WallTime captured);
   void on_task_end(const TaskStatus& status);
@@ -54,6 +54,7 @@ class Dispatch {
   using Add = TaskId (host::DeployedRobot::*)(host::Task);
 
   [[nodiscard]] bool may_replace_all(const std::string& id, const nlohmann::json& message) const;
+  [[nodiscard]] bool starts_anew(const std::string& id, const nlohmann::json& message) const;
   Result<> obey(const std::string& id, const nlohmann::json& message);
   Result<> create(const std::string& id, const nlohmann::json& message);
   Result<> change(const std::string& id, const Known& task, const nlohmann::json& message);
@@ -73,6 +74,8 @@ class Dispatch {
   std::map<std::string, Known> known_;
   std::map<TaskId, std::string> ids_;
   std::deque<TaskId> ended_;  // Oldest first.
+  // The ids of tasks that came too late, which their dispatchers may still be sending.
+  boost::circular_buffer<std::string> overtaken_{kStatusesKept};
 };
 
 }  // namespace leash::ros

@@ -1,7 +1,6 @@
 #include "ros/order_topic.h"
 
 #include <algorithm>
-#include <limits>
 #include <nlohmann/json.hpp>
 #include <ranges>
 #include <tuple>
@@ -11,37 +10,31 @@ namespace {
 
 // A word that comes again after this much silence may be meant anew. Nothing is lifted on that.
 constexpr Duration kMeantAgainAfter = 3s;
-// One that has repeated a word for this long is expected to go on.
-constexpr Duration kSteadyAfter = 1s;
-// A node that is cut off for longer is given up for lost, and then found anew.
-constexpr Duration kLongestUnseenCut = 20s;
-
 }  // namespace
 
-nlohmann::json OrderTopic::save_publishers() const {
+nlohmann::json OrderTopic::save_publishers(const SavedTimes& times) const {
   nlohmann::json saved = nlohmann::json::array();
   for (const auto& [id, publisher] : publishers_) {
-    const auto [last, highest] = publisher.sequence.stamps();
     saved.push_back({{"id", id},
                      {"word", publisher.word},
                      {"standing", publisher.standing},
+                     {"since", times.save(publisher.stands_since)},
                      {"repeats", publisher.repeats},
-                     {"last_ns", last},
-                     {"highest_ns", highest}});
+                     {"messages", publisher.sequence.save(times)}});
   }
   return saved;
 }
 
-void OrderTopic::load_publishers(const nlohmann::json& saved) {
+void OrderTopic::load_publishers(const nlohmann::json& saved, const SavedTimes& times) {
   for (const nlohmann::json& entry : saved) {
-    publishers_[entry.at("id")] = {
-        .sequence = Sequence({entry.at("last_ns"), entry.at("highest_ns")}),
-        .word = entry.at("word"),
-        .standing = entry.at("standing"),
-        .inherited = true,
-        .repeats = entry.at("repeats"),
-        .given_ns = entry.at("id") == PublisherId{} ? std::numeric_limits<std::int64_t>::max()
-                                                    : entry.at("last_ns").get<std::int64_t>()};
+    Publisher& publisher = publishers_[entry.at("id")];
+    publisher = {.word = entry.at("word"),
+                 .standing = entry.at("standing"),
+                 .inherited = true,
+                 .repeats = entry.at("repeats"),
+                 .stands_since = times.load(entry.at("since"))};
+    publisher.sequence.load(entry.at("messages"), times);
+    publisher.ordered_in = publisher.sequence.last().number;
   }
 }
 
@@ -53,45 +46,24 @@ OrderTopic::Publisher& OrderTopic::find(PublisherId id) {
 
 OrderTopic::Hearing OrderTopic::hear(const Attention& attention, const Origin& origin, Word word) {
   const Instant now = attention.now();
-  const bool known = publishers_.contains(origin.publisher);
   Publisher& speaker = find(origin.publisher);
-  const std::int64_t last_ns = speaker.sequence.stamps().last;
-  Hearing hearing{speaker, speaker.sequence.take(now, origin, word)};
-  if (hearing.place == Sequence::Place::kStray) return hearing;
+  Hearing hearing{speaker, speaker.sequence.take(origin, word)};
+  if (hearing.place == Sequence::Place::kOlder) return hearing;
   hearing.inherited = std::exchange(speaker.inherited, false);
-  hearing.is_order = std::exchange(speaker.word, word) != word || !known;
-  const Instant last_heard = speaker.heard_at;
-  hearing.silence = now - std::max(last_heard, now - 1h);
-  if (hearing.is_order || hearing.inherited) speaker.given_ns = origin.written_ns;
+  hearing.is_order = std::exchange(speaker.word, word) != word ||
+                     speaker.sequence.changed_after() >= speaker.ordered_in;
+  hearing.silence = now - std::max(speaker.heard_at, now - 1h);
+  if (hearing.place == Sequence::Place::kNext) speaker.heard_at = now;
   if (hearing.is_order) {
-    // What was saved of it may be out of date, so it may have changed its word before the restart.
-    speaker.given_at =
-        hearing.inherited && !attention.sure() ? Instant::min() : attention.heard_until();
-    // If its repeats were lost for a while, it may have changed its word just after the last.
-    if (speaker.steady_since != kNever && last_heard >= speaker.steady_since + kSteadyAfter &&
-        (hearing.silence <= kLongestUnseenCut || origin.first)) {
-      speaker.given_at = std::min(speaker.given_at, last_heard);
-      speaker.given_ns = last_ns;
-    }
+    speaker.ordered_in = origin.number;
+    speaker.ordered_after = attention.heard_until();
     changed_ = true;
   }
-  if (hearing.place == Sequence::Place::kNext) {
-    speaker.heard_at = now;
-    if (hearing.is_order || hearing.silence >= kMeantAgainAfter) speaker.steady_since = now;
-  }
-  if (origin.age) hearing.after = std::min(speaker.given_at, now - *origin.age);
+  // A clock may have stepped since such a message was stamped.
+  const bool history =
+      origin.delivery == QosLevel::kLatched && origin.sent < now - Attention::kCatchUp;
+  if (!history) hearing.after = std::min(speaker.ordered_after, speaker.sequence.given().sent);
   return hearing;
-}
-
-bool OrderTopic::review(Instant now) {
-  bool in_doubt = false;
-  for (Publisher& one : publishers_ | std::views::values) in_doubt |= one.sequence.review(now);
-  return in_doubt;
-}
-
-// A stray has no time of its own, so only an order that is surely new ends it.
-void OrderTopic::forget_strays() {
-  for (Publisher& one : publishers_ | std::views::values) one.sequence.forget_strays();
 }
 
 void OrderTopic::set_standing(Publisher& publisher, bool standing) {
@@ -108,12 +80,12 @@ bool LimitTopic::is_to_be_saved(Instant now) {
   return true;
 }
 
-nlohmann::json LimitTopic::save() const {
-  return {{"publishers", save_publishers()}, {"author", author_}, {"rationed", rationed_}};
+nlohmann::json LimitTopic::save(const SavedTimes& times) const {
+  return {{"publishers", save_publishers(times)}, {"author", author_}, {"rationed", rationed_}};
 }
 
-void LimitTopic::load(const nlohmann::json& saved) {
-  load_publishers(saved.at("publishers"));
+void LimitTopic::load(const nlohmann::json& saved, const SavedTimes& times) {
+  load_publishers(saved.at("publishers"), times);
   author_ = saved.at("author");
   rationed_ = saved.at("rationed");
 }
@@ -133,13 +105,15 @@ void LimitTopic::inherit(Instant now, Word word, bool complete) {
 
 bool LimitTopic::on_word(const Attention& attention, const Origin& origin, Word word) {
   const Hearing hearing = hear(attention, origin, word);
-  if (hearing.place == Sequence::Place::kStray) return true;
-  if (hearing.is_order) new_author_ |= std::exchange(author_, origin.publisher) != origin.publisher;
+  if (hearing.place == Sequence::Place::kOlder) return true;
+  const bool binds_again = hearing.place == Sequence::Place::kNext && word < in_force();
+  if (hearing.is_order || binds_again) {
+    new_author_ |= std::exchange(author_, origin.publisher) != origin.publisher;
+  }
   for (Publisher& other : publishers_ | std::views::values) {
     if (&other == &hearing.speaker || other.stands_since >= hearing.after) continue;
     set_standing(other, false);
   }
-  if (hearing.is_order && origin.age && attention.sure()) forget_strays();
   if (hearing.place == Sequence::Place::kCopy && !hearing.is_order) return true;
   set_standing(hearing.speaker, true);
   hearing.speaker.stands_since = attention.now();
@@ -149,18 +123,18 @@ bool LimitTopic::on_word(const Attention& attention, const Origin& origin, Word 
 Word LimitTopic::in_force() const {
   Word word = free_;
   for (const Publisher& publisher : publishers_ | std::views::values) {
-    word = publisher.sequence.at_worst(publisher.standing ? std::min(word, publisher.word) : word);
+    if (publisher.standing) word = std::min(word, publisher.word);
   }
   return word;
 }
 
-nlohmann::json ChoiceTopic::save() const { return save_publishers(); }
+nlohmann::json ChoiceTopic::save(const SavedTimes& times) const { return save_publishers(times); }
 
 ChoiceTopic::Verdict ChoiceTopic::on_word(const Attention& attention, const Origin& origin,
                                           Word word) {
+  const Publisher was = find(origin.publisher);
   const Hearing hearing = hear(attention, origin, word);
-  if (hearing.place == Sequence::Place::kStray) return Verdict::kRepeat;
-  if (hearing.is_order && origin.age && attention.sure()) forget_strays();
+  if (hearing.place == Sequence::Place::kOlder) return Verdict::kRepeat;
   Publisher& speaker = hearing.speaker;
   // A restart loses what was obeyed, so the order that stood then is obeyed once more.
   const bool resumes = hearing.inherited && speaker.standing && word != 0;
@@ -170,10 +144,11 @@ ChoiceTopic::Verdict ChoiceTopic::on_word(const Attention& attention, const Orig
   if (again && (!late || speaker.standing)) changed_ |= !std::exchange(speaker.repeats, true);
   // A publisher that has never merely repeated itself may give its last word anew, but no repeat
   // ends a park.
-  const bool anew = again && !speaker.repeats && !speaker.waiting && origin.age &&
-                    attention.sure() && !is_parked();
+  const bool anew = again && !speaker.repeats && !speaker.waiting && attention.sure() &&
+                    !is_parked() && origin.number == was.sequence.last().number + 1 &&
+                    !is_overtaken(origin.publisher, speaker.sequence.last(), origin.sent);
   if (anew || parks_again) {
-    choose(speaker, attention.now());
+    choose(speaker, attention.now(), speaker.sequence.given().sent);
     return Verdict::kObey;
   }
   const bool asks = hearing.is_order || resumes;
@@ -181,40 +156,71 @@ ChoiceTopic::Verdict ChoiceTopic::on_word(const Attention& attention, const Orig
       asks || (again && late && !speaker.standing) ? Verdict::kPassedOver : Verdict::kRepeat;
   speaker.waiting |= asks;
   if (!speaker.waiting) return if_not;
-  // Where the bridge cannot tell which came later, a park wins, and then the later stamp.
-  // A publisher that was not saved is newer than those that were, unless it has been forgotten.
-  const bool forgets = publishers_.size() >= kMaxPublishers;
-  const auto may_be_later = [&](const Publisher& other) {
-    return &other != &speaker && other.standing && (!other.inherited || forgets) &&
-           other.stands_since >= hearing.after &&
-           (other.word == 0 || other.given_ns >= speaker.given_ns);
-  };
-  auto all = publishers_ | std::views::values;
-  const auto later = std::ranges::find_if(all, may_be_later);
-  if (word != 0 && later != all.end()) {
+  if (word != 0 && is_overtaken(origin.publisher, speaker.sequence.given(), hearing.after)) {
     set_standing(speaker, false);
+    // Its own park has not ended, though that is no longer its word.
+    if (was.standing && was.word == 0) {
+      find({}) = {.standing = true, .stands_since = attention.now()};
+    }
     return if_not;
   }
-  choose(speaker, attention.now());
-  // It must still stand against what follows the park in an old history.
-  if (later != all.end()) set_standing(*later, true);
+  choose(speaker, attention.now(), speaker.sequence.given().sent);
   return Verdict::kObey;
 }
 
-// Its stamp is unknown, so it counts as the latest.
-void ChoiceTopic::overrule(Instant now, bool parks) {
-  Publisher& nobody = find({});
-  changed_ |= std::exchange(nobody.word, parks ? 0 : 1) != (parks ? 0 : 1);
-  nobody.inherited = false;
-  nobody.given_ns = std::numeric_limits<std::int64_t>::max();
-  choose(nobody, now);
-  forget_strays();
+// Where the bridge cannot tell which came later, a park wins, and then the later stamp.
+bool ChoiceTopic::is_overtaken(PublisherId id, const Sequence::Mark& given, Instant after) const {
+  for (const auto& [other_id, other] : publishers_) {
+    if (other_id == id || !other.standing || other.stands_since < after) continue;
+    const bool parks = other.word == 0;
+    // A restart has ended any other task, so an unheard one replaces nothing. But a publisher that
+    // was heard before it may have been forgotten.
+    if (other.inherited && !parks && publishers_.size() < kMaxPublishers) continue;
+    const Sequence::Mark& its = parks ? other.sequence.last() : other.sequence.first();
+    // One node's stamps order its messages, however soon one follows another.
+    const bool same_node = node_of(other_id) == node_of(id);
+    if (same_node && its.written_ns < given.written_ns) continue;
+    if (parks) {
+      if (!other.inherited || other.stands_since >= given.sent) return true;
+      continue;
+    }
+    // Of two that were found together, neither has had its earlier messages heard.
+    const Publisher& speaker = publishers_.at(id);
+    const bool together = speaker.waiting && other.stands_since >= speaker.ordered_after;
+    const Instant sent = together ? speaker.sequence.first().sent : given.sent;
+    if ((its.sent == kLongAgo ? other.stands_since : its.sent) >= sent) return true;
+  }
+  return false;
 }
 
-bool ChoiceTopic::may_be_parked() const {
-  return std::ranges::any_of(publishers_ | std::views::values, [](const Publisher& publisher) {
-    return publisher.sequence.at_worst(1) == 0;
-  });
+// A dispatcher sends its tasks until they are answered, so after a loss, any of those that follow
+// may be a repeat.
+bool ChoiceTopic::on_task(Instant now, const Origin& origin, Word word) {
+  Publisher& speaker = find(origin.publisher);
+  const Sequence::Mark last = speaker.sequence.last();
+  speaker.sequence.take(origin, word);
+  speaker.heard_at = now;
+  if (origin.number != last.number + 1) {
+    if (origin.sent > speaker.resends_until) {
+      speaker.lost_from = last.number == 0 ? speaker.sequence.given() : last;
+    }
+    speaker.resends_until = now + kMeantAgainAfter;
+  }
+  const Sequence::Mark given = task_given(speaker);
+  return !is_overtaken(origin.publisher, given, given.sent);
+}
+
+Sequence::Mark ChoiceTopic::task_given(const Publisher& speaker) {
+  const Sequence::Mark& given = speaker.sequence.given();
+  const bool resent = speaker.sequence.first().sent <= speaker.resends_until;
+  return resent && speaker.lost_from.sent < given.sent ? speaker.lost_from : given;
+}
+
+void ChoiceTopic::on_replacement(Instant now, const Origin& origin, bool parks) {
+  Publisher& speaker = find(origin.publisher);
+  changed_ |= std::exchange(speaker.word, parks ? 0 : 1) != (parks ? 0 : 1) || parks;
+  speaker.inherited = false;
+  choose(speaker, now, task_given(speaker).sent);
 }
 
 bool ChoiceTopic::is_parked() const {
@@ -223,9 +229,12 @@ bool ChoiceTopic::is_parked() const {
   });
 }
 
-void ChoiceTopic::choose(Publisher& chosen, Instant now) {
-  for (Publisher& publisher : publishers_ | std::views::values) {
-    set_standing(publisher, &publisher == &chosen);
+// A park is obeyed however old it is. What may be later must still stand against the rest of its
+// publisher's old messages.
+void ChoiceTopic::choose(Publisher& chosen, Instant now, Instant given) {
+  for (Publisher& other : publishers_ | std::views::values) {
+    const bool stays = chosen.word == 0 && (other.word == 0 || other.stands_since >= given);
+    set_standing(other, &other == &chosen || (other.standing && stays));
   }
   chosen.waiting = false;
   chosen.stands_since = now;

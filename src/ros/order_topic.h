@@ -11,13 +11,9 @@
 
 namespace leash::ros {
 
-// Each publisher's last word stands until another's order is known to have come after it. A word
-// is an order only when it is the publisher's first, or differs from its last.
+// Each publisher's last word stands until another's order is known to have been given after it. A
+// word is an order only when it is the publisher's first, or differs from its last.
 class OrderTopic {
- public:
-  // True while some publisher's last word is in doubt, as in Sequence.
-  bool review(Instant now);
-
  protected:
   struct Publisher {
     Sequence sequence;
@@ -26,27 +22,29 @@ class OrderTopic {
     bool inherited = false;  // It has not been heard since the restart.
     bool waiting = false;    // Its word is yet to be obeyed.
     bool repeats = false;    // It has said a word again to no purpose.
-    Instant heard_at = Instant::min();
-    Instant steady_since = kNever;  // It has kept on saying its word.
-    Instant stands_since = Instant::min();
-    // When it first gave that word: at the earliest, and by its own clock.
-    Instant given_at = Instant::min();
-    std::int64_t given_ns = 0;
+    Instant heard_at = kLongAgo;
+    Instant stands_since = kLongAgo;
+    // The number of the message that brought its last order, and until when the bridge had then
+    // heard all that others said.
+    std::uint64_t ordered_in = 0;
+    Instant ordered_after = kLongAgo;
+    // Only for tasks: what it sends until then may have been sent before, from `lost_from` on.
+    Instant resends_until = kLongAgo;
+    Sequence::Mark lost_from;
   };
   struct Hearing {
     Publisher& speaker;
     Sequence::Place place;
     bool is_order = false;
     bool inherited = false;
-    Duration silence{};              // Before this message.
-    Instant after = Instant::min();  // The word was given after this, and so was this message.
+    Duration silence{};        // Before this message.
+    Instant after = kLongAgo;  // The word is surely later than whatever stood before this.
   };
 
-  [[nodiscard]] nlohmann::json save_publishers() const;
-  void load_publishers(const nlohmann::json& saved);
+  [[nodiscard]] nlohmann::json save_publishers(const SavedTimes& times) const;
+  void load_publishers(const nlohmann::json& saved, const SavedTimes& times);
   Hearing hear(const Attention& attention, const Origin& origin, Word word);
   Publisher& find(PublisherId id);
-  void forget_strays();
   void set_standing(Publisher& publisher, bool standing);
 
   Publishers<Publisher> publishers_;
@@ -61,9 +59,9 @@ class LimitTopic : public OrderTopic {
   // A limit may change many times a second, and the log's syncs share the disk. So while one
   // publisher keeps changing its word, this is seldom true, and save() names that publisher.
   bool is_to_be_saved(Instant now);
-  [[nodiscard]] nlohmann::json save() const;
+  [[nodiscard]] nlohmann::json save(const SavedTimes& times) const;
   // Throws nlohmann::json::exception.
-  void load(const nlohmann::json& saved);
+  void load(const nlohmann::json& saved, const SavedTimes& times);
   // What was in force before a restart. It overrules what load() says, which may be older. Unless
   // that is `complete`, a publisher that it does not list may have spoken earlier.
   void inherit(Instant now, Word word, bool complete);
@@ -73,7 +71,7 @@ class LimitTopic : public OrderTopic {
 
  private:
   Word free_;
-  PublisherId author_{};  // Of the last order.
+  PublisherId author_{};  // Of the last word that took effect.
   bool new_author_ = false;
   bool rationed_ = false;
   io::TokenBucket saves_;
@@ -86,17 +84,20 @@ class ChoiceTopic : public OrderTopic {
 
   // True once after each change that a restart should not forget.
   bool take_change() { return std::exchange(changed_, false); }
-  [[nodiscard]] nlohmann::json save() const;
-  void load(const nlohmann::json& saved) { load_publishers(saved); }
+  [[nodiscard]] nlohmann::json save(const SavedTimes& times) const;
+  void load(const nlohmann::json& saved, const SavedTimes& times) { load_publishers(saved, times); }
 
   Verdict on_word(const Attention& attention, const Origin& origin, Word word);
-  // An order by some other way has taken the place of this topic's last.
-  void overrule(Instant now, bool parks);
-  // A park has come that may be its publisher's last word.
-  [[nodiscard]] bool may_be_parked() const;
+  // For each message on the topic of tasks. False if an order that stands may be later.
+  bool on_task(Instant now, const Origin& origin, Word word);
+  // That message has taken the place of this topic's last order.
+  void on_replacement(Instant now, const Origin& origin, bool parks);
 
  private:
-  void choose(Publisher& chosen, Instant now);
+  // Another's order stands that may be later than what that publisher gave then.
+  [[nodiscard]] bool is_overtaken(PublisherId id, const Sequence::Mark& given, Instant after) const;
+  static Sequence::Mark task_given(const Publisher& speaker);
+  void choose(Publisher& chosen, Instant now, Instant given);
   [[nodiscard]] bool is_parked() const;
 };
 

@@ -40,6 +40,7 @@ Orders::Orders(const io::Clock& clock, const Settings& settings, Base& base,
     topics_.push_back({name, robot.restraints().add_flag(file_for(name), if_inherited)});
     saved.stopped_by_hand.push_back(topics_.back().saved_stop.is_set());
   }
+  read_clocks();
   const Result<> read = rules_.inherit(saved, robot.restraints().open_note(kNoteFile));
   if (!read) {
     voice_.warn(fmt::format("{} cannot be read, which counts as a stop by hand: {}", kNoteFile,
@@ -51,9 +52,20 @@ Orders::Orders(const io::Clock& clock, const Settings& settings, Base& base,
 
 Orders::~Orders() { robot_.restraints().set_note(rules_.note()); }
 
+Instant Orders::read_clocks() {
+  for (;;) {
+    const Instant now = clock_.now();
+    const WallTime wall = clock_.wall();
+    // A pause between the readings would look like a step.
+    if (clock_.now() - now > 1ms) continue;
+    rules_.set_wall_lead(wall.time_since_epoch() - now.time_since_epoch());
+    return now;
+  }
+}
+
 auto Orders::obey(auto event) {
   const std::lock_guard lock(mutex_);
-  const Instant now = clock_.now();
+  const Instant now = read_clocks();
   if constexpr (std::is_void_v<decltype(event(now))>) {
     event(now);
     apply(now);
@@ -125,8 +137,12 @@ bool Orders::on_instruction(const Origin& origin, std::string_view text) {
   });
 }
 
-void Orders::on_replacement(bool parks) {
-  obey([&](Instant now) { rules_.on_replacement(now, parks); });
+bool Orders::on_task(const Origin& origin, std::string_view json) {
+  return obey([&](Instant now) { return rules_.on_task(now, origin, json); });
+}
+
+void Orders::on_replacement(const Origin& origin, bool parks) {
+  obey([&](Instant now) { rules_.on_replacement(now, origin, parks); });
 }
 
 std::optional<std::string> Orders::on_pin(const Origin& origin, const std::string& json) {
@@ -150,11 +166,6 @@ void Orders::warn_of_stricter(Instant now, const std::string& topic,
 
 void Orders::report() {
   const std::lock_guard lock(mutex_);
-  if (verdict_.in_doubt) {
-    warnings_.say(clock_.now(),
-                  "a latched order is stamped before its publisher's last, as after a step of that "
-                  "clock, so the stricter of the two stands; publish it again");
-  }
   for (std::size_t i = 0; i < topics_.size(); ++i) {
     Topic& topic = topics_[i];
     // A press is a topic that works.
@@ -195,7 +206,7 @@ void Orders::apply(Instant now) {
   const bool was_catching_up = std::exchange(verdict_, rules_.review(now)).catching_up;
   const auto& [by_hand, held, limit_um_s] = verdict_.restraints;
   // These two come first, so that the robot is never let go without them.
-  robot_.base().set_hold(held || verdict_.may_be_parked);
+  robot_.base().set_hold(held);
   if (robot_.restraints().speed_limit_um_s() != limit_um_s) {
     robot_.restraints().set_speed_limit(limit_um_s / 1e6);
   }

@@ -34,7 +34,8 @@ class Orders {
   void on_limit(const Origin& origin, double m_s);
   // True if it is to be obeyed.
   bool on_instruction(const Origin& origin, std::string_view text);
-  void on_replacement(bool parks);
+  bool on_task(const Origin& origin, std::string_view json);
+  void on_replacement(const Origin& origin, bool parks);
   std::optional<std::string> on_pin(const Origin& origin, const std::string& json);
 
   void review();
@@ -51,6 +52,8 @@ class Orders {
 
   // Gives `event` the time, and then puts in force what the rules say.
   auto obey(auto event);
+  // Gives the time, and tells the rules what the wall clock says.
+  Instant read_clocks();
   void apply(Instant now);
   void warn_of_stricter(Instant now, const std::string& topic, const std::string& how_to_lift);
   [[nodiscard]] std::string advice(const std::string& topic, StopTopic::State state) const;

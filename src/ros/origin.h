@@ -1,10 +1,9 @@
-// Who sent a message, and how it came.
+// Who sent a message, when, and how it came.
 #pragma once
 
-#include <algorithm>
 #include <array>
+#include <bit>
 #include <cstdint>
-#include <optional>
 
 #include "guard/units.h"
 
@@ -16,6 +15,12 @@ enum class QosLevel : std::uint8_t { kBestEffort, kReliable, kLatched };
 // Its GUID, which it keeps for life, whatever becomes of the bridge. No publisher has the zero.
 using PublisherId = std::array<std::uint64_t, 2>;
 
+// The part of a GUID that all of one node's publishers share.
+inline PublisherId node_of(PublisherId id) {
+  const auto bytes = std::bit_cast<std::array<std::uint32_t, 4>>(id);
+  return std::bit_cast<PublisherId>(std::array{bytes[0], bytes[1], bytes[2], 0U});
+}
+
 // A publisher is unresponsive once the liveliness lease that it offered has lapsed.
 enum class Presence : std::uint8_t { kAlive, kAliveOnShortLease, kUnresponsive, kLeft };
 inline constexpr Duration kShortLease = 1s;  // At most.
@@ -23,21 +28,16 @@ inline constexpr Duration kShortLease = 1s;  // At most.
 // What a message says, as a number. The lower is the stricter, and zero keeps the robot still.
 using Word = std::uint64_t;
 
+// Stands for a time that is unknown, and so may be any time before.
+inline constexpr Instant kLongAgo = Instant::min();
+
 struct Origin {
   PublisherId publisher{};
   QosLevel delivery = QosLevel::kBestEffort;
-  std::int64_t written_ns = 0;  // By the publisher's clock, so it only orders that one's messages.
-  bool first = false;           // Since this reader found the publisher, or found it again.
-  std::optional<Duration> age;  // Absent if it may be old history.
-  std::uint32_t turn = 0;       // 0 or 1. While DDS restarts, there are two of each reader.
+  std::uint64_t number = 0;     // A publisher counts its messages from 1.
+  Instant sent = kLongAgo;      // At the earliest.
+  Instant born = kLongAgo;      // Its publisher, likewise.
+  std::int64_t written_ns = 0;  // By its node's clock.
 };
-
-// A message shows its age by a clock that may not be this computer's, so an age that is out of the
-// ordinary is unknown. But a best-effort reader is given no history, and nothing that is sent
-// again.
-inline std::optional<Duration> age_of(QosLevel delivery, Duration by_its_stamp) {
-  if (by_its_stamp <= 5s && by_its_stamp >= -500ms) return std::max(by_its_stamp, 0us);
-  return delivery == QosLevel::kBestEffort ? std::optional(0us) : std::nullopt;
-}
 
 }  // namespace leash::ros

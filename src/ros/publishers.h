@@ -17,8 +17,9 @@ inline constexpr std::size_t kMaxPublishers = 256;
 
 // Room for a new one is made by forgetting the one with the least `worth`.
 template <typename Publisher>
-Publisher& find_or_add(Publishers<Publisher>& all, PublisherId id, auto worth) {
-  if (all.size() >= kMaxPublishers && !all.contains(id)) {
+Publisher& find_or_add(Publishers<Publisher>& all, PublisherId id, auto worth,
+                       std::size_t most = kMaxPublishers) {
+  if (all.size() >= most && !all.contains(id)) {
     all.erase(std::ranges::min_element(all, {}, [&](auto& entry) { return worth(entry.second); }));
   }
   return all[id];

@@ -2,6 +2,8 @@
 
 #include <nlohmann/json.hpp>
 
+#include "base/random.h"
+
 namespace leash::ros {
 
 Releases::Verdict Releases::on_word(const Attention& attention, const Origin& origin,
@@ -9,36 +11,43 @@ Releases::Verdict Releases::on_word(const Attention& attention, const Origin& or
   const Instant now = attention.now();
   Publisher& speaker = find_or_add(publishers_, origin.publisher,
                                    [](const Publisher& publisher) { return publisher.heard_at; });
-  const Sequence::Place place = speaker.sequence.take(now, origin, 0);
-  if (place == Sequence::Place::kStray) return Verdict::kRepeat;
-  const bool undated = std::exchange(speaker.undated, false);
-  if (place == Sequence::Place::kNext) {
-    const bool late = std::exchange(speaker.heard_at, now) < now - 3s;
-    if (what.empty()) {
-      changed_ |= !std::exchange(speaker.given, {}).empty();
-      return Verdict::kRepeat;
-    }
-    if (!speaker.given.insert(what).second) return late ? Verdict::kLateRepeat : Verdict::kRepeat;
-    changed_ = true;
-  } else if (!undated) {
+  const Sequence::Place place = speaker.sequence.take(origin, stable_hash(what));
+  const bool late =
+      place == Sequence::Place::kNext && std::exchange(speaker.heard_at, now) < now - 3s;
+  if (what.empty()) {
+    const auto earlier = [&](const auto& release) { return release.second < origin.number; };
+    changed_ |= std::erase_if(speaker.given, earlier) > 0;
     return Verdict::kRepeat;
   }
+  if (place == Sequence::Place::kOlder) return Verdict::kRepeat;
+  const auto [entry, is_new] = speaker.given.emplace(what, origin.number);
+  changed_ |= is_new;
+  const bool fresh = speaker.sequence.given().sent >= since;
+  if (!is_new) {
+    const bool same_run = entry->second > speaker.sequence.changed_after();
+    if (!speaker.delayed || !same_run || !fresh || !attention.sure()) {
+      return late ? Verdict::kLateRepeat : Verdict::kRepeat;
+    }
+  }
+  speaker.delayed = attention.sure() && !fresh;
   if (!attention.sure()) return Verdict::kTooSoon;
-  speaker.undated = !origin.age;
-  return origin.age && now - *origin.age >= since ? Verdict::kObey : Verdict::kDelayed;
+  return fresh ? Verdict::kObey : Verdict::kDelayed;
 }
 
-nlohmann::json Releases::save() const {
+nlohmann::json Releases::save(const SavedTimes& times) const {
   nlohmann::json saved = nlohmann::json::array();
   for (const auto& [id, publisher] : publishers_) {
-    saved.push_back({{"id", id}, {"given", publisher.given}});
+    saved.push_back(
+        {{"id", id}, {"given", publisher.given}, {"messages", publisher.sequence.save(times)}});
   }
   return saved;
 }
 
-void Releases::load(const nlohmann::json& saved) {
+void Releases::load(const nlohmann::json& saved, const SavedTimes& times) {
   for (const nlohmann::json& entry : saved) {
-    entry.at("given").get_to(publishers_[entry.at("id")].given);
+    Publisher& publisher = publishers_[entry.at("id")];
+    entry.at("given").get_to(publisher.given);
+    publisher.sequence.load(entry.at("messages"), times);
   }
 }
 

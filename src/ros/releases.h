@@ -1,8 +1,8 @@
 // Tells a person's release from the repeats of one that was left running.
 #pragma once
 
+#include <map>
 #include <nlohmann/json_fwd.hpp>
-#include <set>
 #include <string>
 #include <utility>
 
@@ -29,16 +29,16 @@ class Releases {
                   Instant since);
 
   // As in ChoiceTopic.
-  [[nodiscard]] nlohmann::json save() const;
-  void load(const nlohmann::json& saved);
+  [[nodiscard]] nlohmann::json save(const SavedTimes& times) const;
+  void load(const nlohmann::json& saved, const SavedTimes& times);
   bool take_change() { return std::exchange(changed_, false); }
 
  private:
   struct Publisher {
     Sequence sequence;
-    std::set<std::string> given;
-    bool undated = false;  // Its last may yet count, if another reader shows it to be fresh.
-    Instant heard_at = Instant::min();
+    std::map<std::string, std::uint64_t> given;  // Each with the number of its first message.
+    bool delayed = false;  // Its last may yet count, if another reader shows it to be fresh.
+    Instant heard_at = kLongAgo;
   };
 
   Publishers<Publisher> publishers_;

@@ -16,7 +16,14 @@ Word word_for_text(std::string_view text) { return text.empty() ? 0 : stable_has
 }  // namespace
 
 Rules::Rules(Instant now, std::vector<std::string> stop_topics)
-    : names_(std::move(stop_topics)), attention_(now) {}
+    : names_(std::move(stop_topics)), attention_(now), times_{now} {}
+
+void Rules::set_wall_lead(Duration lead) {
+  // The two clocks are never read at quite the same moment.
+  if (std::chrono::abs(lead - times_.wall_lead) < 10ms) return;
+  times_.wall_lead = lead;
+  wall_stepped_ = true;
+}
 
 Result<> Rules::inherit(const Restraints& restraints, const Result<std::string>& note) {
   const Result<> loaded = note.and_then([this](const std::string& text) -> Result<> {
@@ -24,7 +31,9 @@ Result<> Rules::inherit(const Restraints& restraints, const Result<std::string>&
       if (!text.empty()) load(text);
       return {};
     } catch (const nlohmann::json::exception&) {
+      const Duration lead = times_.wall_lead;
       *this = Rules(attention_.now(), names_);
+      set_wall_lead(lead);
       return fail("it is damaged");
     }
   });
@@ -42,11 +51,11 @@ void Rules::load(const std::string& note) {
   for (std::size_t i = 0; i < stops_.size(); ++i) {
     if (stops.contains(names_[i])) stops_[i].load(stops[names_[i]]);
   }
-  releases_.load(saved.at("releases"));
-  hold_.load(saved.at("hold"));
-  limit_.load(saved.at("speed_limit"));
-  instructions_.load(saved.at("instruction"));
-  pins_.load(saved.at("model"));
+  releases_.load(saved.at("releases"), times_);
+  hold_.load(saved.at("hold"), times_);
+  limit_.load(saved.at("speed_limit"), times_);
+  instructions_.load(saved.at("instruction"), times_);
+  pins_.load(saved.at("model"), times_);
   pin_ = saved.at("pin");
   noted_all_ = saved.at("complete");
 }
@@ -55,11 +64,11 @@ std::string Rules::note() const {
   nlohmann::json stops = nlohmann::json::object();
   for (std::size_t i = 0; i < stops_.size(); ++i) stops[names_[i]] = stops_[i].save();
   const nlohmann::json all{{"stops", stops},
-                           {"releases", releases_.save()},
-                           {"hold", hold_.save()},
-                           {"speed_limit", limit_.save()},
-                           {"instruction", instructions_.save()},
-                           {"model", pins_.save()},
+                           {"releases", releases_.save(times_)},
+                           {"hold", hold_.save(times_)},
+                           {"speed_limit", limit_.save(times_)},
+                           {"instruction", instructions_.save(times_)},
+                           {"model", pins_.save(times_)},
                            {"pin", pin_},
                            {"complete", noted_all_}};
   return all.dump(-1, ' ', false, nlohmann::json::error_handler_t::replace);
@@ -73,6 +82,7 @@ std::optional<std::string> Rules::take_note(Instant now) {
   due |= releases_.take_change();
   due |= instructions_.take_change();
   due |= pins_.take_change();
+  due |= std::exchange(wall_stepped_, false);
   return due ? std::optional(note()) : std::nullopt;
 }
 
@@ -160,8 +170,12 @@ ChoiceTopic::Verdict Rules::on_instruction(Instant now, const Origin& origin,
   return instructions_.on_word(look(now), origin, word_for_text(text));
 }
 
-void Rules::on_replacement(Instant now, bool parks) {
-  instructions_.overrule(look(now).now(), parks);
+bool Rules::on_task(Instant now, const Origin& origin, std::string_view json) {
+  return instructions_.on_task(look(now).now(), origin, stable_hash(json));
+}
+
+void Rules::on_replacement(Instant now, const Origin& origin, bool parks) {
+  instructions_.on_replacement(look(now).now(), origin, parks);
 }
 
 std::optional<std::string> Rules::on_pin(Instant now, const Origin& origin,
@@ -177,15 +191,9 @@ std::optional<std::string> Rules::on_pin(Instant now, const Origin& origin,
 }
 
 Rules::Verdict Rules::review(Instant now) {
-  bool in_doubt = false;
-  for (OrderTopic* topic : std::array<OrderTopic*, 4>{&hold_, &limit_, &instructions_, &pins_}) {
-    in_doubt |= topic->review(now);
-  }
   Verdict verdict{.restraints = {.held = hold_.in_force() == 0,
                                  .limit_um_s = static_cast<std::int32_t>(limit_.in_force())},
                   .catching_up = !look(now).sure(),
-                  .may_be_parked = instructions_.may_be_parked(),
-                  .in_doubt = in_doubt,
                   .until = now + Attention::kPause};
   for (StopTopic& topic : stops_) {
     verdict.stops.push_back(topic.review(now));

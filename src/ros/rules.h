@@ -29,10 +29,8 @@ class Rules {
   struct Verdict {
     Restraints restraints;
     std::vector<StopTopic::State> stops;
-    bool catching_up = true;     // This holds the robot too.
-    bool may_be_parked = false;  // So does this, as a hold that is not saved.
-    bool in_doubt = false;       // As in OrderTopic::review().
-    Instant until;               // With no further call, the robot must stop after this.
+    bool catching_up = true;  // This holds the robot too.
+    Instant until;            // With no further call, the robot must stop after this.
   };
   // What a release asks of the caller.
   enum class Release : std::uint8_t { kNothing, kDone, kClearFault };
@@ -42,6 +40,9 @@ class Rules {
   // The note may be empty, or older than the rest. If it cannot be read, nothing is known of the
   // sources of stops, and so the robot starts out stopped by hand.
   Result<> inherit(const Restraints& restraints, const Result<std::string>& note);
+
+  // How far the wall clock is ahead of `now`. Give it before inherit(), and whenever it changes.
+  void set_wall_lead(Duration lead);
 
   // Around the time for which there are no readers.
   void go_deaf(Instant now);
@@ -58,8 +59,9 @@ class Rules {
   bool on_hold(Instant now, const Origin& origin, bool hold);
   bool on_limit(Instant now, const Origin& origin, std::int32_t um_s);
   ChoiceTopic::Verdict on_instruction(Instant now, const Origin& origin, std::string_view text);
-  // A task has replaced all others.
-  void on_replacement(Instant now, bool parks);
+  // As in ChoiceTopic.
+  bool on_task(Instant now, const Origin& origin, std::string_view json);
+  void on_replacement(Instant now, const Origin& origin, bool parks);
   // The pin to obey, if any. That may be the one that stood before a restart.
   std::optional<std::string> on_pin(Instant now, const Origin& origin, const std::string& json);
 
@@ -76,6 +78,8 @@ class Rules {
 
   std::vector<std::string> names_;
   Attention attention_;
+  SavedTimes times_;
+  bool wall_stepped_ = false;  // Since the last note.
   std::vector<StopTopic> stops_{names_.size()};
   Releases releases_;
   LimitTopic hold_{1};

@@ -1,59 +1,53 @@
 #include "ros/sequence.h"
 
 #include <algorithm>
-
-#include "ros/attention.h"
+#include <nlohmann/json.hpp>
 
 namespace leash::ros {
 
-Sequence::Place Sequence::take(Instant now, const Origin& origin, Word word) {
-  // A best-effort reader is given no history, and is never this far behind the others.
-  constexpr Duration kMostLag = 1s;
-  Reader& reader =
-      readers_.at(std::size_t{3} * origin.turn + static_cast<std::size_t>(origin.delivery));
-  // With new readers after a step back, none is in step until this one is believed.
-  const bool takes_over = origin.delivery == QosLevel::kBestEffort &&
-                          (origin.first || reader.stray) && now - kMostLag > advanced_at_;
-  const bool in_step = takes_over || (!origin.first && reader.at == stamps_.last);
-  reader = {.at = origin.written_ns,
-            .spoke_at = now,
-            .reliable = origin.delivery != QosLevel::kBestEffort};
-  // A reader that lags may bring a high stamp from just before a step back. Its age is then odd.
-  const bool newest =
-      origin.written_ns > stamps_.highest && (origin.age || now - kMostLag > advanced_at_);
-  if (in_step || newest) {
-    stamps_ = {origin.written_ns, std::max(origin.written_ns, stamps_.highest)};
-    advanced_at_ = now;
-    for (Reader& other : readers_) {
-      if (other.at == origin.written_ns) other.stray.reset();
+Sequence::Place Sequence::take(const Origin& origin, Word word) {
+  const Mark mark{origin.number, origin.sent, origin.written_ns};
+  if (mark.number > last_.number) {
+    if (last_.number == 0 || word != word_) {
+      before_ = last_.number == 0 ? Mark{.sent = origin.born} : last_;
+      first_ = mark;
+      word_ = word;
     }
+    last_ = mark;
     return Place::kNext;
   }
-  if (origin.written_ns == stamps_.last) return Place::kCopy;
-  reader.stray = word;
-  return Place::kStray;
-}
-
-Word Sequence::at_worst(Word word) const {
-  for (const Reader& reader : readers_) word = std::min(word, reader.stray.value_or(word));
-  return word;
-}
-
-bool Sequence::review(Instant now) {
-  const auto leads = [&](const Reader& reader) {
-    return reader.reliable && reader.at == stamps_.last;
-  };
-  bool lasting = false;
-  for (Reader& reader : readers_) {
-    if (!reader.stray || reader.spoke_at > now - Attention::kCatchUp) continue;
-    if (!reader.reliable && std::ranges::any_of(readers_, leads)) reader.stray.reset();
-    lasting |= reader.stray.has_value();
+  // What comes late fills a gap.
+  if (mark.number > before_.number && word != word_) {
+    before_ = mark;
+    if (first_.number <= mark.number) first_ = last_;
+  } else if (mark.number > before_.number && mark.number < first_.number) {
+    first_ = mark;
   }
-  return lasting;
+  // That reader is given no history, so its copy may be better dated.
+  if (origin.delivery == QosLevel::kBestEffort) {
+    for (Mark* same : {&before_, &first_, &last_}) {
+      if (same->number == mark.number) same->sent = std::max(same->sent, mark.sent);
+    }
+    if (before_.number == 0) before_.sent = std::max(before_.sent, origin.born);
+  }
+  return mark.number == last_.number ? Place::kCopy : Place::kOlder;
 }
 
-void Sequence::forget_strays() {
-  for (Reader& reader : readers_) reader.stray.reset();
+nlohmann::json Sequence::save(const SavedTimes& times) const {
+  const auto save = [&](const Mark& mark) {
+    return nlohmann::json{mark.number, times.save(mark.sent), mark.written_ns};
+  };
+  return {word_, save(before_), save(first_), save(last_)};
+}
+
+void Sequence::load(const nlohmann::json& saved, const SavedTimes& times) {
+  const auto load = [&](const nlohmann::json& mark) {
+    return Mark{mark.at(0), times.load(mark.at(1)), mark.at(2)};
+  };
+  word_ = saved.at(0);
+  before_ = load(saved.at(1));
+  first_ = load(saved.at(2));
+  last_ = load(saved.at(3));
 }
 
 }  // namespace leash::ros

@@ -1,53 +1,46 @@
-// Puts in order what three readers bring of one publisher's messages.
+// Puts in order what three readers bring of one publisher's messages, and dates its last word.
 #pragma once
 
-#include <array>
 #include <cstdint>
 #include <limits>
-#include <optional>
+#include <nlohmann/json_fwd.hpp>
 
 #include "ros/origin.h"
+#include "ros/saved_times.h"
 
 namespace leash::ros {
 
-// Each reader brings messages in order, but may skip some, fall behind, or start again from a
-// latched publisher's history. The publisher's clock may step back, so stamps alone will not do.
+// A reader may skip messages, fall behind, or start again from a latched publisher's history.
 class Sequence {
  public:
-  enum class Place : std::uint8_t {
-    kNext,   // It is now the publisher's last.
-    kCopy,   // Of the last.
-    kStray,  // Most likely older, but that is not certain.
-  };
-  struct Stamps {
-    std::int64_t last = std::numeric_limits<std::int64_t>::min();
-    std::int64_t highest = last;
+  enum class Place : std::uint8_t { kNext, kCopy, kOlder };
+  struct Mark {
+    std::uint64_t number = 0;
+    Instant sent = kLongAgo;
+    std::int64_t written_ns = std::numeric_limits<std::int64_t>::min();
   };
 
-  Sequence() = default;
-  // From before a restart.
-  explicit Sequence(Stamps stamps) : stamps_(stamps) {}
+  // A copy is of the last.
+  Place take(const Origin& origin, Word word);
+  [[nodiscard]] const Mark& last() const { return last_; }
+  // The first that was heard to say the last word, since the publisher said another.
+  [[nodiscard]] const Mark& first() const { return first_; }
+  // That word was given no earlier than this. A message that was lost may have said it too, so
+  // after a loss it is as old as the last that said another, or as its publisher.
+  [[nodiscard]] const Mark& given() const { return is_whole() ? first_ : before_; }
+  [[nodiscard]] bool is_whole() const { return first_.number == before_.number + 1; }
+  // The last that said another word, or 0.
+  [[nodiscard]] std::uint64_t changed_after() const { return before_.number; }
 
-  Place take(Instant now, const Origin& origin, Word word);
-  // The strictest of `word` and of the strays that their readers have not gone past.
-  [[nodiscard]] Word at_worst(Word word) const;
-  void forget_strays();
-  // Forgets those that a reliable reader would have brought by now, had they been new. True
-  // if one is left that is as old: either a history was cut short, or the clock has stepped back.
-  bool review(Instant now);
-  [[nodiscard]] Stamps stamps() const { return stamps_; }
+  [[nodiscard]] nlohmann::json save(const SavedTimes& times) const;
+  // Throws nlohmann::json::exception.
+  void load(const nlohmann::json& saved, const SavedTimes& times);
 
  private:
-  struct Reader {
-    std::optional<std::int64_t> at;  // The stamp that it brought last.
-    std::optional<Word> stray;
-    Instant spoke_at = Instant::min();
-    bool reliable = false;
-  };
-
-  Stamps stamps_;
-  Instant advanced_at_ = Instant::min();
-  std::array<Reader, 6> readers_;  // By turn and QosLevel.
+  Word word_ = 0;
+  Mark before_;
+  Mark first_;
+  Mark last_;
 };
 
 }  // namespace leash::ros

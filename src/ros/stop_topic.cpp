@@ -34,9 +34,7 @@ bool StopTopic::Publisher::watched(Instant now) const {
   return visit && visit->stop && (leased(now) || now <= visit->expected_by);
 }
 
-bool StopTopic::Publisher::says_true() const {
-  return visit && (visit->stop == true || sequence.at_worst(1) == 0);
-}
+bool StopTopic::Publisher::says_true() const { return visit && visit->stop == true; }
 
 StopTopic::Publisher& StopTopic::find(PublisherId id) {
   return find_or_add(publishers_, id, [](const Publisher& publisher) {
@@ -52,33 +50,32 @@ void StopTopic::inherit(bool stopped) {
 
 void StopTopic::on_word(Instant now, const Origin& origin, bool stop) {
   Publisher& speaker = find(origin.publisher);
-  const auto written_at = [&] { return Duration(speaker.sequence.stamps().last / 1000); };
-  const Duration last_written_at = written_at();
-  const Sequence::Place place = speaker.sequence.take(now, origin, stop ? 0 : 1);
+  const bool copy = origin.number == speaker.number;
   // A copy may be handed over after its publisher has left, and after a release.
-  if (place == Sequence::Place::kStray || (place == Sequence::Place::kCopy && !speaker.visit)) {
-    return;
-  }
+  if (origin.number < speaker.number || (copy && !speaker.visit)) return;
+  speaker.number = origin.number;
+  const Duration written_gap(origin.written_ns / 1000 -
+                             std::exchange(speaker.written_ns, origin.written_ns) / 1000);
   speaker.is.by_hand = stop && !speaker.is.source;
   speaker.counted |= !stop || speaker.is.source;
   speaker.since = std::min(speaker.since, now);
   if (!speaker.visit) return;
   Visit& visit = *speaker.visit;
   const std::optional<bool> last = std::exchange(visit.stop, stop);
-  if (place == Sequence::Place::kCopy) return;
+  if (copy) return;
 
   const Duration gap = now - std::max(std::exchange(speaker.heard_at, now), now - 1h);
   const bool unbroken = visit.same_words > 0 && gap <= kLongestGap;
   if (!unbroken) visit.repeats_since = now;
   // A history or a backlog comes at once, however slowly it was written.
-  const bool brisk = unbroken && written_at() - last_written_at <= kLongestGap;
+  const bool brisk = unbroken && written_gap <= kLongestGap;
   visit.same_words = brisk && last == stop ? std::min(visit.same_words + 1, 100) : 1;
   if (now - visit.repeats_since >= kRepeatsFor) {
     visit.expected_by =
         std::max(visit.expected_by, now + std::clamp(3 * gap, kLeastPatience, kMostPatience));
     speaker.is.repeater |= visit.same_words >= kSameWordsOfARepeater;
   }
-  if (visit.leased_from != kNever && origin.age && *origin.age < kRepeatsFor) {
+  if (visit.leased_from != kNever && origin.sent > now - kRepeatsFor) {
     visit.leased_from = std::min(visit.leased_from, now);
   }
   // A source that was missed shows by a false alone no more than that it had a backlog.
@@ -94,15 +91,13 @@ void StopTopic::on_presence(Instant now, PublisherId id, QosLevel reader, Presen
     if (!publisher.visit) return;
     if (!publisher.is.source) {
       // A word that never arrived may have been a stop.
-      publisher.is.by_hand = publisher.visit->stop != false || publisher.says_true();
+      publisher.is.by_hand = publisher.visit->stop != false;
+      if (publisher.is.by_hand) stopped_at_ = now;
     }
     publisher.visit.reset();
     return;
   }
-  if (!publisher.visit) {
-    publisher.visit = Visit{.since = now};
-    publisher.sequence.forget_strays();
-  }
+  if (!publisher.visit) publisher.visit = Visit{.since = now};
   publisher.since = std::min(publisher.since, now);
   Visit& visit = *publisher.visit;
   if (reader < visit.vouched_by) return;
@@ -138,7 +133,6 @@ void StopTopic::do_without_lost_sources(Instant now) {
 void StopTopic::count_sources(Instant now) {
   auto all = publishers_ | std::views::values;
   for (Publisher& publisher : all) {
-    publisher.sequence.review(now);
     const bool watched = publisher.watched(now);
     if (!watched && !publisher.missed && publisher.is.source) lost_at_ = now;
     if (std::exchange(publisher.missed, !watched) && watched && publisher.is.source) {
@@ -228,7 +222,11 @@ nlohmann::json StopTopic::save() const {
   for (const auto& [id, publisher] : publishers_) {
     const auto [source, repeater, by_hand] = publisher.is;
     if (publisher.is == Traits{}) continue;
-    known.push_back({{"id", id}, {"source", source}, {"repeater", repeater}, {"by_hand", by_hand}});
+    known.push_back({{"id", id},
+                     {"source", source},
+                     {"repeater", repeater},
+                     {"by_hand", by_hand},
+                     {"number", publisher.number}});
   }
   // A waiver ends at a restart, unless it is the second for a source that has not been seen since.
   const bool still_missing = waived_before_ && most_seen_ < inherited_;
@@ -241,8 +239,9 @@ void StopTopic::load(const nlohmann::json& saved) {
   needed_ = inherited_ = std::max<std::size_t>(saved.at("sources").get<std::size_t>(), 1);
   waived_before_ = saved.at("waived");
   for (const nlohmann::json& entry : saved.at("publishers")) {
-    publishers_[entry.at("id")].is = {entry.at("source"), entry.at("repeater"),
-                                      entry.at("by_hand")};
+    Publisher& publisher = publishers_[entry.at("id")];
+    publisher.is = {entry.at("source"), entry.at("repeater"), entry.at("by_hand")};
+    publisher.number = entry.at("number");
   }
 }
 

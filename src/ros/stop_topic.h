@@ -8,7 +8,6 @@
 #include <utility>
 
 #include "ros/publishers.h"
-#include "ros/sequence.h"
 
 namespace leash::ros {
 
@@ -37,7 +36,7 @@ class StopTopic {
   [[nodiscard]] Instant clear_until() const { return clear_until_; }
   // A publisher that is no source has said true, and nobody has released that.
   [[nodiscard]] bool stopped_by_hand() const;
-  // When the last stop by hand began, and when a source was last lost.
+  // When the last stop by hand began, or its command exited, and when a source was last lost.
   [[nodiscard]] Instant stopped_at() const { return stopped_at_; }
   [[nodiscard]] Instant lost_at() const { return lost_at_; }
   // One that does not repeat itself has let its lease lapse.
@@ -70,7 +69,8 @@ class StopTopic {
   struct Publisher {
     Traits is;
     Traits saved;
-    Sequence sequence;
+    std::uint64_t number = 0;  // Of its last message.
+    std::int64_t written_ns = 0;
     std::optional<Visit> visit;
     // It is known to have run for all of this time. A source that comes back starts afresh, since
     // it did not run beside those that stood in for it.

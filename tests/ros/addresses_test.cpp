@@ -104,8 +104,7 @@ class RemoteBridgeTest : public AddressBridgeTest {
       setenv("CYCLONEDDS_URI",
              R"(<Discovery><Peers><Peer address="192.0.2.2"/></Peers></Discovery>)", 1);
       const Settings settings{.domain = domain(), .discovery = Discovery::kSubnet};
-      listener =
-          std::make_unique<Participant>(clock, settings, Participant::Options{2, 0, {}, [] {}});
+      listener = std::make_unique<Participant>(clock, settings, Participant::Options{2, {}, [] {}});
       unsetenv("CYCLONEDDS_URI");
     });
     listener->read(topic("cmd_vel"), Type<TwistStamped>{kTwistStamped}, QosLevel::kBestEffort,
@@ -149,8 +148,8 @@ TEST_F(RemoteBridgeTest, AStalledRadioHoldsUpNoCommand) {
   std::atomic<int> commands = 0;
   const std::unique_ptr<Participant> listener = listener_there(remote_commands);
   const Settings settings{.domain = domain(), .discovery = Discovery::kSubnet};
-  Participant bridge(clock, settings, {0, 0, {}, [] {}});
-  Participant base(clock, settings, {1, 0, {}, [] {}});
+  Participant bridge(clock, settings, {0, {}, [] {}});
+  Participant base(clock, settings, {1, {}, [] {}});
   base.read(topic("cmd_vel"), Type<TwistStamped>{kTwistStamped}, QosLevel::kBestEffort,
             [&](const TwistStamped&, const Origin&) { ++commands; });
   const TopicWriter writer = bridge.open_writer(topic("cmd_vel"), kTwistStamped, {});

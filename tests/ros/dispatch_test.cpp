@@ -75,13 +75,14 @@ class DispatchBridgeTest : public BridgeTest {
     peer.unsubscribe();
   }
 
- private:
-  static nlohmann::json parse(const std::string& json) { return nlohmann::json::parse(json); }
   bool has(const std::string& id, const std::string& state) {
     return statuses.any([&](const nlohmann::json& status) {
       return status["id"] == id && status["state"] == state;
     });
   }
+
+ private:
+  static nlohmann::json parse(const std::string& json) { return nlohmann::json::parse(json); }
 };
 
 TEST_F(DispatchBridgeTest, DrivesARouteAndTellsWhenEachTaskIsDone) {
@@ -135,6 +136,52 @@ TEST_F(DispatchBridgeTest, PutsAnUrgentTaskFirstCancelsOneAndEndsEachOnce) {
   EXPECT_THAT(ends_of("a"), ElementsAre("cancelled: the robot's software cancelled it"));
   EXPECT_THAT(ends_of("b"), ElementsAre("dropped: the robot shut down"));
   EXPECT_THAT(ends_of("c"), ElementsAre("dropped: the robot shut down"));
+}
+
+TEST_F(DispatchBridgeTest, ATaskThatWasDelayedEndsNoLaterPark) {
+  begin();
+  give(R"({"id": "a", "instruction": "to aisle 1"})");
+  ASSERT_TRUE(becomes("a", "accepted"));
+  test::Peer person(domain());
+  person.text(topic("leash/instruction"), "", Offer::kLatched);
+  ASSERT_TRUE(becomes("a", "dropped"));
+  clock.step = 1h;  // So the next seems to have taken that long.
+  const std::string late = R"({"id": "b", "instruction": "to aisle 2"})";
+  EXPECT_THAT(refusal_of(late), HasSubstr("sent before another publisher's park"));
+  clock.step = 0s;
+  EXPECT_THAT(refusal_of(late), HasSubstr("with a new id"));
+  int id = 0;
+  EXPECT_TRUE(eventually([&] {
+    const std::string name = std::to_string(++id);
+    give(fmt::format(R"({{"id": "{}", "instruction": "to aisle 3"}})", name));
+    eventually([&] { return has(name, "accepted") || has(name, "refused"); });
+    return has(name, "accepted");
+  }));
+  EXPECT_TRUE(reaches(0.5));
+  EXPECT_FALSE(
+      site.seen().any([](const auto& seen) { return seen.instruction() == "to aisle 2"; }));
+}
+
+TEST_F(BridgeTest, KnowsEachMessagesNumberAndWhenItsPublisherBegan) {
+  const Instant before = clock.now() - 1ms;
+  for (const char* text : {"one", "two", "three"}) peer.text(topic("words"), text, Offer::kLatched);
+  const Instant after = clock.now() + 1ms;
+  test::Shared<std::pair<std::string, Origin>> heard;
+  Participant reader(
+      clock, {.domain = domain(), .discovery = Discovery::kLoopback},
+      {.introducer = static_cast<std::uint16_t>(7410 + 250 * domain()), .on_return = [] {}});
+  reader.read(topic("words"), Type<String>{kString}, QosLevel::kLatched,
+              [&](const String& text, const Origin& origin) {
+                heard.add({text.data, origin});
+              });
+  ASSERT_TRUE(
+      eventually([&] { return heard.any([](const auto& one) { return one.first == "three"; }); }));
+  const Origin last = heard.all().back().second;
+  EXPECT_EQ(last.number, 3U);
+  // A pause between the readings of two clocks makes a message seem older, and never younger.
+  EXPECT_GT(last.born, before - 10s);
+  EXPECT_LE(last.born, last.sent);
+  EXPECT_LT(last.sent, after);
 }
 
 TEST_F(DispatchBridgeTest, ADispatcherSeesThatARestartLostItsOrders) {

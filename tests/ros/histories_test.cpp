@@ -1,10 +1,15 @@
-// Random histories of publishers, restarts and pauses, against a small model of the promises.
+// Random histories of publishers, restarts, pauses and outages, against a small model of the
+// promises.
 #include <gtest/gtest.h>
 
 #include <deque>
 #include <list>
+#include <map>
+#include <set>
+#include <tuple>
 
 #include "base/random.h"
+#include "ros/dating.h"
 #include "ros/rules.h"
 
 namespace leash::ros {
@@ -12,23 +17,25 @@ namespace {
 
 constexpr Duration kStep = 50ms;
 constexpr Duration kMostDiscovery = 3s;
-// Two orders that are given this near to each other may be heard in either order.
-constexpr Duration kMostTransit = kMostDiscovery + 700ms;
+// Two orders that are given this near to each other may be taken in either order.
+constexpr Duration kMostDoubt = 700ms;
 constexpr Word kFree = guard::kNoSpeedLimit;
 
-enum class Topic : std::uint8_t { kLimit, kStop, kRelease };
+enum class Topic : std::uint8_t { kLimit, kStop, kRelease, kInstruction, kTask };
 
 struct Message {
   Word word = 0;
   Instant sent;
   std::int64_t stamp = 0;
+  std::uint64_t number = 0;
+  Instant ordered_at;  // When its publisher first gave that word.
 };
 
 // From one publisher to one reader.
 struct Link {
   Instant found_at;
   bool found = false;
-  bool heard = false;
+  Instant met_at;
   std::deque<std::pair<Instant, Message>> on_the_way;
 };
 
@@ -40,24 +47,36 @@ struct Node {
   Duration period{};  // Zero if it speaks only at a change.
   Instant exits_at = kNever;
   bool hung = false;
+  bool remote = false;  // It has a radio, and a clock that does not step with the bridge's.
   Duration skew{};
+  std::int64_t born_stamp = 0;
+  Instant cut_until = kLongAgo;
+  bool queues = false;  // While it is cut off. If not, it loses packets.
   std::vector<Message> sent;
   std::array<Link, 3> links;
   // What the model knows.
   Instant ordered_at;            // When it first gave its present word.
   std::optional<Message> heard;  // The latest that has reached a bridge.
+  int heard_in_boot = 0;
 };
 
 // The nodes, the network between them and the bridge, and the bridge's disk.
 class World {
  public:
-  explicit World(std::uint64_t seed) : random(seed) { start_bridge(); }
+  // With an odd seed there are radios. With an even one all share a clock, and that steps.
+  explicit World(std::uint64_t seed) : random(seed), has_radios_(seed % 2 == 1) { start_bridge(); }
 
-  Node& add(Topic topic, Word word, Duration period, Duration life = 1000h) {
+  Node& add(Topic topic, Word word, Duration period, Duration life = 1000h,
+            bool may_be_remote = true) {
     const auto offer = static_cast<QosLevel>(period > 0s ? random() % 3 : 1 + random() % 2);
-    Node& node = nodes.emplace_back(Node{
-        {1, ++ids_}, topic, topic == Topic::kRelease ? QosLevel::kReliable : offer, word, period});
+    const bool only_reliable = topic == Topic::kRelease || topic == Topic::kTask;
+    Node& node = nodes.emplace_back(
+        Node{{1, ++ids_}, topic, only_reliable ? QosLevel::kReliable : offer, word, period});
     node.exits_at = now + life;
+    node.remote = has_radios_ && may_be_remote && topic != Topic::kStop && random.chance(0.7);
+    if (node.remote && random.chance(0.3)) node.skew = -up_to(10s);
+    node.born_stamp = stamp_of(node);
+    if (node.remote && period > 0s && random.chance(0.3)) node.cut_until = now + up_to(15s);
     // A command waits for a subscriber.
     for (Link& link : node.links) link.found_at = period > 0s ? discovery() : now;
     node.links[2] = node.links[1];  // They are of one instance.
@@ -69,18 +88,32 @@ class World {
   }
 
   void say(Node& node, Word word) {
-    // A node that speaks only when asked may say again what was lost, and that is an order too.
-    const bool lost = node.period == 0s && (!node.heard || node.heard->word != word);
-    if (std::exchange(node.word, word) != word || node.sent.empty() || lost) node.ordered_at = now;
-    const Message message{word, now, (now + node.skew).time_since_epoch() / 1ns + ++ticks_};
+    // A node that speaks only when asked may say again what was lost, and that is an order too. So
+    // is each task that is not sent until it is answered.
+    const bool again = node.topic == Topic::kTask || node.topic == Topic::kInstruction ||
+                       !node.heard || node.heard->word != word;
+    if (std::exchange(node.word, word) != word || node.sent.empty() ||
+        (node.period == 0s && again)) {
+      node.ordered_at = now;
+    }
+    const Message message{word, now, stamp_of(node), node.sent.size() + 1, node.ordered_at};
     node.sent.push_back(message);
     for (std::size_t i = 0; i < 3; ++i) {
       if (!node.links[i].found || (i == 0 && random.chance(0.02))) continue;
-      node.links[i].on_the_way.emplace_back(i == 0 ? now : now + up_to(600ms), message);
+      auto& on_the_way = node.links[i].on_the_way;
+      on_the_way.emplace_back(i == 0 ? now : now + up_to(600ms), message);
+      if (now >= node.cut_until || node.queues) continue;
+      // Only so many are sent again.
+      while (on_the_way.size() > (i == 0 ? 0 : depth_of(node))) on_the_way.pop_front();
     }
   }
 
   void disturb() {
+    for (Node& node : nodes) {
+      if (!node.remote || now < node.cut_until || !random.chance(0.003)) continue;
+      node.cut_until = now + up_to(15s);
+      node.queues = random.chance(0.5);
+    }
     if (!rules || now < wakes_at_) return;
     const double draw = random.uniform();
     if (draw < 0.002) {
@@ -94,8 +127,8 @@ class World {
       listen();
     } else if (draw < 0.005) {
       wakes_at_ = now + up_to(8s);
-    } else if (draw < 0.006) {
-      for (Node& node : nodes) node.skew += random.chance(0.5) ? -up_to(30s) : up_to(30s);
+    } else if (draw < 0.006 && !has_radios_) {
+      wall_lead_ += random.chance(0.5) ? -up_to(30s) : up_to(30s);
     }
   }
 
@@ -108,6 +141,7 @@ class World {
     }
     if (now < wakes_at_) return false;
     if (!rules) start_bridge();
+    rules->set_wall_lead(wall_lead_);
     for (Node& node : nodes) {
       const std::size_t first = random() % 3;
       for (std::size_t i = 0; i < 3; ++i) deliver(node, (first + i) % 3);
@@ -129,18 +163,32 @@ class World {
   Rules::Verdict verdict{.restraints = {{false}}};
   // Sees each verdict that lets the robot drive.
   std::function<void()> on_driving = [] {};
+  // Sees each instruction or task that is obeyed.
+  std::function<void(const Node&, const Message&)> on_obeying;
+  int boots = 0;
 
  private:
   Instant discovery() { return now + (random.chance(0.5) ? 0s : up_to(kMostDiscovery)); }
 
+  static std::size_t depth_of(const Node& node) { return 1 + node.id[1] % 10; }
+  [[nodiscard]] Dating::Now clocks() const {
+    return {now, WallTime(now.time_since_epoch() + wall_lead_)};
+  }
+  std::int64_t stamp_of(const Node& node) {
+    return (clocks().wall + node.skew).time_since_epoch() / 1ns + ++ticks_ % 1000;
+  }
+
   void start_bridge() {
+    ++boots;
     rules.emplace(now, std::vector<std::string>{"/stop"});
+    rules->set_wall_lead(wall_lead_);
     EXPECT_TRUE(rules->inherit(verdict.restraints, note_));
     listen();
   }
 
   void listen() {
     rules->listen(now);
+    datings_ = {Dating(!has_radios_), Dating(!has_radios_)};
     for (Node& node : nodes) {
       for (Link& link : node.links) link = {discovery()};
       node.links[2] = node.links[1];
@@ -156,7 +204,8 @@ class World {
   void deliver(Node& node, std::size_t reader) {
     Link& link = node.links[reader];
     const auto level = static_cast<QosLevel>(reader);
-    if (level > node.offer) return;
+    if (level > node.offer || now < node.cut_until) return;
+    if (node.topic == Topic::kTask && level != QosLevel::kReliable) return;
     const auto tell = [&](Presence presence) {
       link.found = presence != Presence::kLeft;
       if (node.topic != Topic::kStop || level == QosLevel::kLatched) return;
@@ -164,7 +213,9 @@ class World {
     };
     if (!link.found && now >= link.found_at && now < node.exits_at) {
       tell(Presence::kAlive);
-      const std::size_t depth = level == QosLevel::kLatched ? 1 + node.id[1] % 10 : 0;
+      link.met_at = now;
+      datings_[reader == 0 ? 0 : 1].on_node(clocks(), node.id, node.born_stamp);
+      const std::size_t depth = level == QosLevel::kLatched ? depth_of(node) : 0;
       for (std::size_t i = node.sent.size() - std::min(depth, node.sent.size());
            i < node.sent.size(); ++i) {
         link.on_the_way.emplace_back(now, node.sent[i]);
@@ -172,26 +223,54 @@ class World {
     }
     for (; !link.on_the_way.empty() && link.on_the_way[0].first <= now;
          link.on_the_way.pop_front()) {
-      hand_over(node, level, link.on_the_way[0].second, !std::exchange(link.heard, true));
+      hand_over(node, level, link.on_the_way[0].second, link.met_at);
     }
     if (link.found && now >= node.exits_at) tell(Presence::kLeft);
   }
 
-  void hand_over(Node& node, QosLevel level, const Message& message, bool first) {
-    // The bridge's clock steps with the node's.
-    const Duration age = (now + node.skew).time_since_epoch() - Duration(message.stamp / 1000);
-    const Origin origin{node.id, level, message.stamp, first, age_of(level, age)};
-    if (!node.heard || message.sent >= node.heard->sent) node.heard = message;
+  void hand_over(Node& node, QosLevel level, const Message& message, Instant met_at) {
+    const bool best_effort = level == QosLevel::kBestEffort;
+    const Origin origin = datings_[best_effort ? 0 : 1].date(
+        clocks(),
+        {.publisher = node.id,
+         .delivery = level,
+         .number = message.number,
+         .written_ns = message.stamp},
+        best_effort || node.topic == Topic::kRelease || node.topic == Topic::kTask,
+        {node.born_stamp, met_at});
+    if (!node.heard || message.number > node.heard->number) {
+      node.heard = message;
+      node.heard_in_boot = boots;
+    }
     if (node.topic == Topic::kLimit) {
       rules->on_limit(now, origin, static_cast<std::int32_t>(message.word));
     } else if (node.topic == Topic::kStop) {
       rules->on_stop(now, 0, origin, message.word == 0);
-    } else {
+    } else if (node.topic == Topic::kRelease) {
       std::ignore = rules->on_release(now, origin, "stop");
+    } else if (node.topic == Topic::kInstruction) {
+      const std::string text = message.word == 0 ? "" : std::to_string(message.word);
+      if (rules->on_instruction(now, origin, text) == ChoiceTopic::Verdict::kObey) {
+        on_obeying(node, message);
+      }
+    } else {
+      // As Dispatch does, it answers each id only once.
+      const bool fresh = rules->on_task(
+          now, origin,
+          fmt::format("{} {}", message.word, message.ordered_at.time_since_epoch().count()));
+      if (answered_.emplace(boots, node.id, message.ordered_at).second &&
+          (fresh || message.word == 0)) {
+        rules->on_replacement(now, origin, message.word == 0);
+        on_obeying(node, message);
+      }
     }
     review();
   }
 
+  const bool has_radios_;
+  Duration wall_lead_ = 1000h;
+  std::array<Dating, 2> datings_{Dating(false), Dating(false)};
+  std::set<std::tuple<int, PublisherId, Instant>> answered_;
   std::uint64_t ids_ = 0;
   std::int64_t ticks_ = 0;
   Instant wakes_at_ = Instant::min();
@@ -203,9 +282,12 @@ Word most_allowed(const World& world) {
   Word most = kFree;
   for (const Node& node : world.nodes) {
     if (node.topic != Topic::kLimit || !node.heard || node.ordered_at > node.heard->sent) continue;
+    // A repeat binds anew, but is not saved.
+    const Instant since =
+        node.heard_in_boot == world.boots ? node.heard->sent : node.heard->ordered_at;
     const bool overruled = std::ranges::any_of(world.nodes, [&](const Node& other) {
       return other.topic == Topic::kLimit && &other != &node &&
-             other.ordered_at > node.heard->sent - kMostTransit;
+             other.ordered_at > since - kMostDoubt;
     });
     if (!overruled) most = std::min(most, node.heard->word);
   }
@@ -239,11 +321,56 @@ TEST(RandomHistories, OnlyAFreshOrderLiftsALimit) {
     // Whatever went before, a person can still lift it.
     for (Node& node : world.nodes) node.hung = node.topic == Topic::kLimit;
     world.run(20s);
-    world.add(Topic::kLimit, kFree, 0s, 4s);
+    world.add(Topic::kLimit, kFree, 0s, 4s, false);
     world.run(1s);
     EXPECT_EQ(world.verdict.restraints.limit_um_s, kFree) << "seed " << seed;
   }
   EXPECT_GT(limited, 10'000);
+}
+
+TEST(RandomHistories, OnlyALaterOrderEndsAPark) {
+  int parks_ended = 0;
+  for (std::uint64_t seed = 0; seed < 150 && !HasFailure(); ++seed) {
+    World world(seed);
+    Random& random = world.random;
+    const auto any_word = [&] { return random() % 3; };
+    // Of each publisher's park that stands, when it was given.
+    std::map<PublisherId, Instant> parks;
+    bool obeyed = false;
+    world.on_obeying = [&](const Node& node, const Message& message) {
+      obeyed = true;
+      if (message.word == 0) {
+        parks[node.id] = message.ordered_at;
+        return;
+      }
+      for (const auto& [id, given_at] : parks) {
+        if (id == node.id || HasFailure()) continue;
+        EXPECT_GT(message.ordered_at, given_at - kMostDoubt) << "seed " << seed;
+        ++parks_ended;
+      }
+      parks.clear();
+    };
+    for (int turn = 0; turn < 3000; ++turn) {
+      const Topic topic = random.chance(0.5) ? Topic::kTask : Topic::kInstruction;
+      if (random.chance(0.002)) world.add(topic, any_word(), 0s, 4s);
+      if (random.chance(0.002)) world.add(topic, any_word(), kStep * (random() % 2) * 8);
+      for (Node& node : world.nodes) {
+        if (world.now >= node.exits_at) continue;
+        if (random.chance(0.002)) world.say(node, any_word());
+        if (random.chance(0.001)) node.exits_at = world.now;
+      }
+      world.disturb();
+      world.step();
+    }
+    // Whatever went before, a person can still give an instruction.
+    for (Node& node : world.nodes) node.hung = true;
+    world.run(30s);
+    obeyed = false;
+    world.add(Topic::kInstruction, 1, 0s, 4s, false);
+    world.run(1s);
+    EXPECT_TRUE(obeyed) << "seed " << seed;
+  }
+  EXPECT_GT(parks_ended, 100);
 }
 
 // A hand that was heard binds until a later release.
@@ -251,8 +378,7 @@ bool stopped_by_hand(const World& world, const std::vector<const Node*>& hands) 
   return std::ranges::any_of(hands, [&](const Node* hand) {
     return hand->heard && std::ranges::none_of(world.nodes, [&](const Node& node) {
              return node.topic == Topic::kRelease &&
-                    node.ordered_at >
-                        std::max(hand->ordered_at, hand->exits_at - 1s) - kMostTransit;
+                    node.ordered_at > std::max(hand->ordered_at, hand->exits_at - 1s) - kMostDoubt;
            });
   });
 }
@@ -262,7 +388,7 @@ TEST(RandomHistories, TheRobotDrivesOnlyWithEverySourceAndNoStopByHand) {
   for (std::uint64_t seed = 0; seed < 150 && !HasFailure(); ++seed) {
     World world(seed);
     Random& random = world.random;
-    std::vector<Node*> scanners(1 + seed % 2);
+    std::vector<Node*> scanners(1 + seed / 2 % 2);
     for (Node*& scanner : scanners) scanner = &world.add(Topic::kStop, 1, 100ms);
     std::vector<const Node*> hands;
     world.run(8s);

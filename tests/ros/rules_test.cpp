@@ -2,6 +2,8 @@
 
 #include <gtest/gtest.h>
 
+#include <map>
+
 namespace leash::ros {
 namespace {
 
@@ -11,6 +13,7 @@ using Release = Rules::Release;
 constexpr PublisherId kNode{1, 1};
 constexpr PublisherId kPerson{1, 2};
 constexpr PublisherId kOther{1, 3};
+constexpr PublisherId kDispatcher{1, 4};
 constexpr std::int32_t kNone = guard::kNoSpeedLimit;
 
 class RulesTest : public testing::Test {
@@ -24,6 +27,7 @@ class RulesTest : public testing::Test {
   }
   void restart() {
     const Rules::Restraints saved = after(0s).restraints;
+    now += 100ms;
     start(saved, rules.note());
   }
   Rules::Verdict after(Duration span) {
@@ -36,10 +40,28 @@ class RulesTest : public testing::Test {
   // A message that has just been sent.
   Origin live(PublisherId id) {
     after(100ms);
-    return {.publisher = id, .delivery = QosLevel::kReliable, .written_ns = ++stamp_, .age = 0s};
+    Origin& last =
+        last_.try_emplace(id, Origin{id, QosLevel::kReliable, 0, now, now}).first->second;
+    ++last.number;
+    last.sent = now;
+    last.written_ns = now.time_since_epoch() / 1ns;
+    return last;
   }
-  static Origin replayed(const Origin& message, bool first = true) {
-    return {message.publisher, QosLevel::kLatched, message.written_ns, first};
+  static Origin by(QosLevel reader, Origin message) {
+    message.delivery = reader;
+    return message;
+  }
+  static Origin replayed(const Origin& message) { return by(QosLevel::kLatched, message); }
+  // Nothing shows when it was sent.
+  static Origin undated(Origin message) {
+    message.sent = message.born = kLongAgo;
+    return replayed(message);
+  }
+  // True if it is obeyed.
+  bool replaces(const Origin& task, bool parks = false) {
+    if (!rules.on_task(now, task, std::to_string(task.number)) && !parks) return false;
+    rules.on_replacement(now, task, parks);
+    return true;
   }
   std::int32_t limit() { return after(0s).restraints.limit_um_s; }
   bool held() { return after(0s).restraints.held; }
@@ -52,7 +74,7 @@ class RulesTest : public testing::Test {
   Rules rules{now, {}};
 
  private:
-  std::int64_t stamp_ = 0;
+  std::map<PublisherId, Origin> last_;
 };
 
 TEST_F(RulesTest, TheRobotWaitsForOrdersAfterAStartAPauseOrNewReaders) {
@@ -77,7 +99,7 @@ TEST_F(RulesTest, AReplayedHistoryEndsInItsLastWordAndLiftsNothingOnTheWay) {
     if (restarted) restart();
     rules.on_hold(now, replayed(history[0]), false);
     EXPECT_TRUE(held());
-    rules.on_hold(now, replayed(history[1], false), true);
+    rules.on_hold(now, replayed(history[1]), true);
     EXPECT_TRUE(held());
   }
   restart();
@@ -94,7 +116,7 @@ TEST_F(RulesTest, NoRepeatOrOldMessageLiftsAnothersLimit) {
   rules.on_limit(now, replayed(old), kNone);
   after(5s);
   EXPECT_FALSE(rules.on_limit(now, live(kNode), kNone));
-  EXPECT_FALSE(rules.on_limit(now, replayed(live(kOther)), kNone));
+  EXPECT_FALSE(rules.on_limit(now, undated(live(kOther)), kNone));
   EXPECT_EQ(limit(), 100);
   EXPECT_TRUE(rules.on_limit(now, live(kNode), 300));
   EXPECT_EQ(limit(), 300);
@@ -106,7 +128,7 @@ TEST_F(RulesTest, OfOrdersThatAreFoundTogetherTheStrictestStands) {
     rules.on_hold(now, live(kNode), first);
     rules.on_hold(now, live(kOther), !first);
     EXPECT_TRUE(after(5s).restraints.held);
-    rules.on_hold(now, live(kPerson), false);
+    rules.on_hold(now, live({2, first ? 1U : 2U}), false);
     EXPECT_FALSE(held());
   }
 }
@@ -165,7 +187,7 @@ TEST_F(RulesTest, AnInstructionIsARepeatOnlyOfItsOwnPublishersLast) {
   EXPECT_EQ(rules.on_instruction(now, live(kOther), ""), kObey);
   EXPECT_EQ(rules.on_instruction(now, live(kNode), "go"), kObey);
   EXPECT_EQ(rules.on_instruction(now, live(kNode), "go"), kRepeat);
-  rules.on_replacement(now, false);
+  ASSERT_TRUE(replaces(live(kDispatcher)));
   EXPECT_EQ(rules.on_instruction(now, live(kNode), "go"), kRepeat);
   after(1min);
   EXPECT_EQ(rules.on_instruction(now, live(kNode), "go"), kPassedOver);
@@ -175,7 +197,7 @@ TEST_F(RulesTest, AParkThatIsSaidAgainParksAgain) {
   after(5s);
   EXPECT_EQ(rules.on_instruction(now, live(kPerson), ""), kObey);
   EXPECT_EQ(rules.on_instruction(now, live(kPerson), ""), kRepeat);
-  rules.on_replacement(now, false);
+  ASSERT_TRUE(replaces(live(kDispatcher)));
   EXPECT_EQ(rules.on_instruction(now, live(kPerson), ""), kObey);
   restart();
   after(6s);
@@ -186,7 +208,7 @@ TEST_F(RulesTest, ANodeThatNeverRepeatsMayGiveItsInstructionAnewButEndsNoParkSo)
   after(5s);
   EXPECT_EQ(rules.on_instruction(now, live(kNode), "go"), kObey);
   for (const bool parks : {false, false, true}) {
-    rules.on_replacement(now, parks);
+    ASSERT_TRUE(replaces(live(kDispatcher), parks));
     after(5s);
     EXPECT_EQ(rules.on_instruction(now, live(kNode), "go"), parks ? kPassedOver : kObey);
   }
@@ -196,26 +218,26 @@ TEST_F(RulesTest, AWordThatChangedWhileItsRepeatsWereLostLiftsNoLaterOrder) {
   after(5s);
   for (int i = 0; i < 20; ++i) {
     rules.on_limit(now, live(kNode), 300);
-    rules.on_instruction(now, live(kNode), "go");
+    rules.on_instruction(now, live(kOther), "go");
   }
-  after(2s);
+  for (int lost = 0; lost < 20; ++lost) live(lost % 2 == 0 ? kNode : kOther);
   rules.on_limit(now, live(kPerson), 100);
   rules.on_instruction(now, live(kPerson), "");
   for (int i = 0; i < 20; ++i) {
     rules.on_limit(now, live(kNode), kNone);
-    EXPECT_NE(rules.on_instruction(now, live(kNode), "go on"), kObey);
+    EXPECT_NE(rules.on_instruction(now, live(kOther), "go on"), kObey);
   }
   EXPECT_EQ(limit(), 100);
   rules.on_limit(now, live(kNode), 400);
   EXPECT_EQ(limit(), 400);
-  EXPECT_EQ(rules.on_instruction(now, live(kNode), "go back"), kObey);
+  EXPECT_EQ(rules.on_instruction(now, live(kOther), "go back"), kObey);
 }
 
 TEST_F(RulesTest, AReleaseLiftsNothingThatBeganAfterItWasSent) {
   after(5s);
   const auto arrives = [&](PublisherId id, const char* what, std::optional<Duration> age) {
     Origin origin = live(id);
-    origin.age = age;
+    origin.sent = age ? now - *age : kLongAgo;
     return rules.on_release(now, origin, what).has_value();
   };
   rules.on_stop(now, 0, live(kPerson), true);
@@ -228,10 +250,10 @@ TEST_F(RulesTest, AReleaseLiftsNothingThatBeganAfterItWasSent) {
   EXPECT_EQ(after(0s).stops[0], StopTopic::State::kLatched);
   // Its clock is wrong, but the best-effort copy shows that it is fresh.
   Origin origin = live({2, 1});
-  origin.age.reset();
+  origin.sent = kLongAgo;
   EXPECT_FALSE(rules.on_release(now, origin, "stop"));
   origin.delivery = QosLevel::kBestEffort;
-  origin.age = 0s;
+  origin.sent = now;
   EXPECT_EQ(rules.on_release(now, origin, "stop"), Release::kDone);
 }
 
@@ -239,13 +261,13 @@ TEST_F(RulesTest, ALimitsOwnPublisherLiftsItAfterACrashThatLostItsLastWords) {
   after(5s);
   std::string note;
   for (int i = 0; i < 20; ++i) {
-    const Origin origin{kNode, QosLevel::kReliable, i, false, 0s};
+    const Origin origin{kNode, QosLevel::kReliable, i + 1U, now};
     rules.on_limit(now, origin, i == 19 ? 100 : i % 2 == 0 ? 300 : kNone);
     note = rules.take_note(now).value_or(note);
   }
   start(rules.review(now).restraints, note);
   ASSERT_EQ(after(6s).restraints.limit_um_s, 100);
-  rules.on_limit(now, {kNode, QosLevel::kReliable, 20, true, 0s}, kNone);
+  rules.on_limit(now, {kNode, QosLevel::kReliable, 21, now}, kNone);
   EXPECT_EQ(limit(), kNone);
 }
 
@@ -253,25 +275,158 @@ TEST_F(RulesTest, AParkInAnOldHistoryClearsNoWayForTheRest) {
   const std::array history{live(kNode), live(kNode)};
   EXPECT_EQ(rules.on_instruction(now, live(kPerson), ""), kObey);
   rules.on_instruction(now, replayed(history[0]), "");
-  EXPECT_EQ(rules.on_instruction(now, replayed(history[1], false), "go"), kPassedOver);
+  EXPECT_EQ(rules.on_instruction(now, replayed(history[1]), "go"), kPassedOver);
 }
 
-TEST_F(RulesTest, AParkThatMayBeOldHistoryHoldsTheRobotUntilThatIsKnown) {
-  rules.on_instruction(now, {kNode, QosLevel::kLatched, 100}, "go");
+TEST_F(RulesTest, AnOrderThatWasLatchedAfterAStepBackIsObeyedAfterARestart) {
+  const Origin before{.publisher = kNode, .number = 1, .written_ns = 100};
+  const Origin since{.publisher = kNode, .number = 2, .written_ns = 70};
+  rules.on_instruction(now, replayed(before), "go");
+  rules.on_hold(now, replayed(before), true);
   restart();
-  rules.on_instruction(now, {kNode, QosLevel::kLatched, 70, true}, "");
-  EXPECT_TRUE(after(6s).may_be_parked);
-  EXPECT_TRUE(after(0s).in_doubt);
-  rules.on_instruction(now, {kNode, QosLevel::kLatched, 100}, "go");
-  EXPECT_FALSE(after(0s).may_be_parked || after(0s).in_doubt);
+  EXPECT_EQ(rules.on_instruction(now, replayed(since), ""), kObey);
+  EXPECT_EQ(rules.on_instruction(now, replayed(before), "go"), kRepeat);
+  rules.on_hold(now, replayed(since), false);
+  EXPECT_FALSE(held());
 }
 
 TEST_F(RulesTest, ALateTrueWhoseFalseWasLostOnTheSameWayDoesNotHoldForGood) {
   after(5s);
   rules.on_hold(now, {kNode, QosLevel::kLatched, 2}, false);
   rules.on_hold(now, {kNode, QosLevel::kBestEffort, 1}, true);
-  EXPECT_TRUE(held());
   EXPECT_FALSE(after(5s).restraints.held);
+}
+
+TEST_F(RulesTest, AnOrderCountsOnceTheMessageBeforeItHasCome) {
+  after(5s);
+  rules.on_hold(now, live(kNode), false);
+  rules.on_hold(now, live(kPerson), true);
+  ASSERT_TRUE(releases(kOther, "stop"));
+  rules.on_stop(now, 0, live(kPerson), true);
+  const std::array holds{live(kNode), live(kNode)};
+  const std::array button{live(kOther), live(kOther)};
+  rules.on_hold(now, by(QosLevel::kBestEffort, holds[1]), false);
+  EXPECT_TRUE(held());
+  rules.on_hold(now, holds[0], true);
+  rules.on_hold(now, holds[1], false);
+  EXPECT_FALSE(held());
+  EXPECT_EQ(rules.on_release(now, by(QosLevel::kBestEffort, button[1]), "stop"), Release::kNothing);
+  EXPECT_EQ(rules.on_release(now, button[0], ""), Release::kNothing);
+  EXPECT_EQ(rules.on_release(now, button[1], "stop"), Release::kDone);
+}
+
+TEST_F(RulesTest, ARepeatWhoseStartWasLostLiftsOnlyWhatIsOlderThanItsPublisher) {
+  for (const bool restarts : {false, true}) {
+    const PublisherId early{3, restarts ? 1U : 2U};
+    const PublisherId late{4, early[1]};
+    after(5s);
+    live(early);
+    rules.on_stop(now, 0, live({5, early[1]}), true);
+    rules.on_hold(now, live({5, early[1]}), true);
+    if (restarts) restart();
+    after(7s);
+    for (int i = 0; i < 3; ++i) {
+      EXPECT_FALSE(releases(early, "stop"));
+      rules.on_hold(now, live(early), false);
+    }
+    EXPECT_TRUE(held());
+    live(late);
+    EXPECT_TRUE(releases(late, "stop"));
+    rules.on_hold(now, live(late), false);
+    EXPECT_FALSE(held());
+  }
+}
+
+TEST_F(RulesTest, WhatWasSaidInAnOutageUndoesNothingLaterThatARestartHasKept) {
+  after(5s);
+  for (int i = 0; i < 20; ++i) rules.on_hold(now, live(kNode), true);
+  live(kNode);
+  const Origin instruction = live(kOther);
+  const Origin task = live(kDispatcher);
+  rules.on_hold(now, live(kPerson), true);
+  rules.on_instruction(now, live(kPerson), "");
+  restart();
+  after(7s);
+  rules.on_hold(now, live(kNode), false);
+  EXPECT_TRUE(held());
+  EXPECT_EQ(rules.on_instruction(now, replayed(instruction), "go"), kPassedOver);
+  EXPECT_FALSE(replaces(task));
+  const Origin later = live(kOther);
+  after(1min);
+  restart();
+  EXPECT_EQ(rules.on_instruction(now, replayed(later), "go on"), kObey);
+}
+
+TEST_F(RulesTest, ATaskReplacesNothingThatCameAfterItWasSent) {
+  after(5s);
+  for (const char* text : {"", "go"}) {
+    const std::array delayed{live(kDispatcher), live(kDispatcher), live(kDispatcher)};
+    ASSERT_EQ(rules.on_instruction(now, live(kPerson), text), kObey);
+    EXPECT_FALSE(replaces(delayed[0]));
+    EXPECT_TRUE(replaces(delayed[1], true));
+    EXPECT_FALSE(replaces(delayed[2]));
+    EXPECT_TRUE(replaces(live(kDispatcher)));
+  }
+}
+
+TEST_F(RulesTest, TheTasksThatFollowALossMayAllBeRepeats) {
+  after(5s);
+  ASSERT_TRUE(replaces(live(kDispatcher)));
+  live(kDispatcher);
+  rules.on_instruction(now, live(kPerson), "");
+  for (int i = 0; i < 10; ++i) EXPECT_FALSE(replaces(live(kDispatcher)));
+  after(3s);
+  EXPECT_TRUE(replaces(live(kDispatcher)));
+}
+
+TEST_F(RulesTest, ATaskMayFollowItsOwnNodesParkAtOnce) {
+  after(5s);
+  const PublisherId beside{kNode[0], kNode[1] | std::uint64_t{1} << 32};
+  ASSERT_EQ(node_of(beside), node_of(kNode));
+  const Origin park = live(kNode);
+  const Origin task = live(beside);
+  after(100ms);
+  rules.on_instruction(now, park, "");
+  EXPECT_TRUE(replaces(task));
+}
+
+TEST_F(RulesTest, AnInstructionThatIsGivenAnewReplacesNothingLater) {
+  after(5s);
+  rules.on_instruction(now, live(kNode), "go");
+  after(5s);
+  const Origin delayed = live(kNode);
+  ASSERT_TRUE(replaces(live(kDispatcher)));
+  EXPECT_EQ(rules.on_instruction(now, delayed, "go"), kPassedOver);
+}
+
+TEST_F(RulesTest, OfInstructionsThatAreFoundTogetherTheLaterStands) {
+  live(kNode);
+  const Origin earlier = live(kOther);
+  const Origin later = live(kNode);
+  after(1min);
+  start({{false}}, "");
+  EXPECT_EQ(rules.on_instruction(now, replayed(earlier), "go"), kObey);
+  EXPECT_EQ(rules.on_instruction(now, replayed(later), "go on"), kObey);
+  start({{false}}, "");
+  EXPECT_EQ(rules.on_instruction(now, replayed(later), "go on"), kObey);
+  EXPECT_EQ(rules.on_instruction(now, replayed(earlier), "go"), kPassedOver);
+}
+
+TEST_F(RulesTest, WhatWasSavedIsDatedByTheWallClockAfterAReboot) {
+  after(5s);
+  rules.on_hold(now, live(kPerson), true);
+  rules.set_wall_lead(1000h);
+  const std::string note = rules.take_note(now).value();
+  // The new boot's clock reads 10 s, a minute after the hold.
+  const Duration lead = 1000h + now.time_since_epoch() + 1min - 10s;
+  now = Instant(10s);
+  rules = Rules(now, {"/stop"});
+  rules.set_wall_lead(lead);
+  ASSERT_TRUE(rules.inherit({.stopped_by_hand = {false}, .held = true}, note));
+  rules.on_hold(now, {kNode, QosLevel::kReliable, 1, now - 61s}, false);
+  EXPECT_TRUE(held());
+  rules.on_hold(now, {kOther, QosLevel::kReliable, 1, now - 59s}, false);
+  EXPECT_FALSE(held());
 }
 
 TEST_F(RulesTest, ALatchedInstructionResumesAfterARestartUnlessAnotherFollowedIt) {
@@ -281,7 +436,7 @@ TEST_F(RulesTest, ALatchedInstructionResumesAfterARestartUnlessAnotherFollowedIt
   restart();
   EXPECT_EQ(rules.on_instruction(now, replayed(latched), "go"), kObey);
   EXPECT_EQ(rules.on_instruction(now, live(kPerson), ""), kObey);
-  EXPECT_EQ(rules.on_instruction(now, replayed(live(kOther)), "go on"), kPassedOver);
+  EXPECT_EQ(rules.on_instruction(now, undated(live(kOther)), "go on"), kPassedOver);
   restart();
   EXPECT_EQ(rules.on_instruction(now, replayed(latched), "go"), kRepeat);
 }
@@ -310,10 +465,12 @@ TEST_F(RulesTest, APinThatWasRolledBackStaysSo) {
 
 TEST_F(RulesTest, APublisherWhoseClockStepsBackIsStillHeard) {
   after(5s);
-  const auto say = [&](std::int64_t stamp, bool hold, bool first = false) {
+  const auto say = [&](std::int64_t stamp, bool hold) {
     after(2s);
-    for (const QosLevel by : {QosLevel::kLatched, QosLevel::kBestEffort}) {
-      rules.on_hold(now, {kNode, by, stamp, first}, hold);
+    Origin origin = live(kNode);
+    origin.written_ns = stamp;
+    for (const QosLevel reader : {QosLevel::kLatched, QosLevel::kBestEffort}) {
+      rules.on_hold(now, by(reader, origin), hold);
     }
     return held();
   };
@@ -321,7 +478,7 @@ TEST_F(RulesTest, APublisherWhoseClockStepsBackIsStillHeard) {
   EXPECT_TRUE(say(70, true));
   EXPECT_FALSE(say(71, false));
   restart();
-  EXPECT_TRUE(say(50, true, true));
+  EXPECT_TRUE(say(50, true));
   EXPECT_FALSE(say(51, false));
 }
 
@@ -330,7 +487,7 @@ TEST_F(RulesTest, ALimitThatKeepsChangingIsSeldomNoted) {
   int notes = 0;
   for (int i = 0; i < 600; ++i) {
     now += 100ms;
-    rules.on_limit(now, {kNode, QosLevel::kBestEffort, i}, 100 + i);
+    rules.on_limit(now, {kNode, QosLevel::kBestEffort, i + 1U}, 100 + i);
     notes += rules.take_note(now) ? 1 : 0;
   }
   EXPECT_GT(notes, 10);

@@ -33,9 +33,9 @@ class StopTopicTest : public testing::Test {
     topic.on_presence(now, id, QosLevel::kReliable, presence);
   }
   void say(PublisherId id, bool stop) {
-    ++stamp;
+    ++number;
     for (const QosLevel by : {QosLevel::kBestEffort, QosLevel::kReliable, QosLevel::kLatched}) {
-      topic.on_word(now, {.publisher = id, .delivery = by, .written_ns = stamp, .age = 0s}, stop);
+      topic.on_word(now, {id, by, number, now, kLongAgo, ++stamp}, stop);
       topic.review(now);
     }
   }
@@ -74,6 +74,7 @@ class StopTopicTest : public testing::Test {
 
   Instant now{1h};
   StopTopic topic;
+  std::uint64_t number = 0;
   std::int64_t stamp = 0;
   std::map<PublisherId, bool> repeating;
 
@@ -250,7 +251,7 @@ TEST_F(StopTopicTest, ANodeThatCrashesAfterOneWordIsReplacedByItsRespawn) {
 
 TEST_F(StopTopicTest, ALesserReadersLateCopyIsIgnored) {
   const PublisherId scanner = start_source(true);
-  topic.on_word(now, {scanner, QosLevel::kBestEffort, stamp - 1, true}, false);
+  topic.on_word(now, {scanner, QosLevel::kBestEffort, number - 1}, false);
   EXPECT_EQ(after(0s), kPressed);
 }
 
@@ -356,17 +357,18 @@ TEST_F(StopTopicTest, ASourceWhoseClockHasSteppedBackIsHeardByNewReaders) {
   ASSERT_EQ(after(5s), kClear);
   topic.forget_publishers();
   tell(scanner, Presence::kAlive);
-  ++stamp;
+  ++number;
   for (const QosLevel by : {QosLevel::kBestEffort, QosLevel::kReliable, QosLevel::kLatched}) {
-    topic.on_word(now, {scanner, by, stamp, true}, false);
+    topic.on_word(now, {scanner, by, number, now, kLongAgo, stamp}, false);
   }
   EXPECT_EQ(after(2s), kClear);
 }
 
 TEST_F(StopTopicTest, ALateFalseFromBeforeAStepBackUndoesNoTrue) {
   const PublisherId scanner = start_source(false);
-  topic.on_word(now, {scanner, QosLevel::kBestEffort, stamp - 1000}, true);
-  topic.on_word(now, {scanner, QosLevel::kReliable, stamp + 1}, false);
+  topic.on_word(now, {scanner, QosLevel::kBestEffort, number + 2, now, kLongAgo, stamp - 1000},
+                true);
+  topic.on_word(now, {scanner, QosLevel::kReliable, number + 1, now, kLongAgo, stamp + 1}, false);
   EXPECT_EQ(after(0s), kPressed);
 }
 
@@ -412,12 +414,22 @@ TEST_F(StopTopicTest, AFirstWaiverEndsAtARestartThoughItsSourceWasLostBeforeTheL
   }
 }
 
+TEST_F(StopTopicTest, AHandsOlderFalseLiftsNothingAfterARestart) {
+  const PublisherId hand = join(false);
+  say(hand, true);
+  restart();
+  tell(hand, Presence::kAlive);
+  topic.on_word(now, {hand, QosLevel::kLatched, number - 1}, false);
+  leave(hand);
+  EXPECT_EQ(after(0s), kLatched);
+}
+
 TEST_F(StopTopicTest, ATrueIsObeyedAheadOfAWordThatWasLost) {
   const PublisherId scanner = start_source(false);
   repeating.clear();
-  topic.on_word(now, {scanner, QosLevel::kBestEffort, stamp + 2}, true);
+  topic.on_word(now, {scanner, QosLevel::kBestEffort, number + 2}, true);
   EXPECT_EQ(after(0s), kPressed);
-  topic.on_word(now, {scanner, QosLevel::kLatched, stamp + 1}, false);
+  topic.on_word(now, {scanner, QosLevel::kLatched, number + 1}, false);
   EXPECT_EQ(after(0s), kPressed);
 }
 
