@@ -66,6 +66,12 @@ class Rover {
   Rover(Loop loop, Path path, double speed_m_s, double noise_m)
       : loop_(loop), path_(std::move(path)), speed_m_s_(speed_m_s), noise_(-noise_m, noise_m) {}
 
+  // Each plan stands for this long before it goes on.
+  Rover& waiting(Duration wait) {
+    wait_ = wait;
+    return *this;
+  }
+
   Drive drive(double metres, Duration longest) {
     for (Duration now{}; now < longest && drive_.along_m < metres; now += kTickPeriod) {
       if (now % loop_.frames_apart == 0ms) leases_.push_back({now, plan()});
@@ -114,8 +120,10 @@ class Rover {
     for (Duration time = loop_.waypoints_apart; time <= loop_.horizon;
          time += loop_.waypoints_apart) {
       const Spot off = (place_ - path_(drive_.along_m)) * std::max(0.0, 1 - to_seconds(time));
-      const Spot seen = (path_(drive_.along_m + speed_m_s_ * to_seconds(time)) + off - place_) *
-                        std::polar(1.0, -yaw_);
+      const Spot seen =
+          (path_(drive_.along_m + speed_m_s_ * to_seconds(std::max(time, wait_) - wait_)) + off -
+           place_) *
+          std::polar(1.0, -yaw_);
       output.add_values(static_cast<float>(seen.real() + noise_(random_)));
       output.add_values(static_cast<float>(seen.imag() + noise_(random_)));
     }
@@ -132,6 +140,7 @@ class Rover {
   double speed_m_s_;
   std::uniform_real_distribution<double> noise_;
   std::mt19937 random_{1};  // NOLINT(bugprone-random-generator-seed): each run must be the same.
+  Duration wait_{};
   guard::Limits limits_;
   std::deque<Lease> leases_;
   Spot place_;
@@ -182,6 +191,26 @@ TEST(Waypoints, NoiseDoesNotMoveARobotThatIsToldToStay) {
     EXPECT_GE(drive.plans, 20) << loop;
     EXPECT_EQ(drive.turned_rad, 0) << loop;
     EXPECT_EQ(drive.along_m, 0) << loop;
+  }
+}
+
+TEST(Waypoints, NorOneThatIsToldToWaitBeforeItGoes) {
+  for (const Loop& loop : loops()) {
+    if (loop.expiry > 500ms) continue;
+    for (const double bearing : {0.0, M_PI / 2}) {
+      const Path path = [&](double along) { return std::polar(along, bearing); };
+      const Drive drive = Rover(loop, path, 0.5, kNoiseM).waiting(800ms).drive(1, 30s);
+      EXPECT_GE(drive.plans, 20) << loop;
+      EXPECT_LT(drive.turned_rad, 0.01) << loop;
+      EXPECT_EQ(drive.along_m, 0) << loop;
+    }
+  }
+}
+
+TEST(Waypoints, ASlowPathIsNotTakenForAWait) {
+  for (const Loop& loop : loops()) {
+    const Path line = [](double along) { return along; };
+    EXPECT_GE(Rover(loop, line, 0.05, kNoiseM).drive(0.5, 600s).along_m, 0.5) << loop;
   }
 }
 

@@ -16,6 +16,21 @@ constexpr double kAheadS = 1.2;
 constexpr double kStillM = 0.02;
 // Nor does a point that is nearer than this say much of a direction.
 constexpr double kLeastAimM = 0.1;
+// Noise leaves a waypoint at most so many times the path's roughness from its place.
+constexpr double kNoiseInRoughness = 4;
+
+// How far the path, as a rule, departs from a steady acceleration. Zero if it is too short to say.
+double roughness_m(std::span<const Place> waypoints) {
+  std::vector<double> jerks;
+  for (std::size_t i = 2; i < waypoints.size(); ++i) {
+    const Place first = i == 2 ? Place{} : waypoints[i - 3];
+    jerks.push_back(std::abs(waypoints[i] - 3.0 * (waypoints[i - 1] - waypoints[i - 2]) - first));
+  }
+  if (jerks.empty()) return 0;
+  const auto middle = jerks.begin() + std::ssize(jerks) / 2;
+  std::ranges::nth_element(jerks, middle);
+  return *middle;
+}
 
 // Past its end, the path goes on along its last leg.
 Place place_at(std::span<const Place> waypoints, double legs) {
@@ -40,13 +55,19 @@ std::vector<Steering> pursue(std::span<const Place> waypoints, double apart_s, i
     return moves_m < kStillM ||
            std::abs(at(to_s) - at(time_s)) < std::min(kStillM, at_that_pace_m / 2);
   };
+  // It has gone no further than its noise, though it would have at the pace that follows.
+  const double noise_m = std::min(kStillM, kNoiseInRoughness * roughness_m(waypoints));
+  const auto waits = [&](double time_s) {
+    const double to_s = std::min(time_s + kAheadS, end_s);
+    return std::abs(at(time_s)) < std::min(noise_m, std::abs(at(to_s)) * time_s / to_s / 2);
+  };
   std::vector<Steering> plan(steps);
   Place robot;
   double heading = 0;
   for (int i = 0; i < steps; ++i) {
     const double time_s = i * step_s;
     const Place here = at(time_s);
-    if (stays(time_s)) continue;
+    if (stays(time_s) || waits(time_s + step_s)) continue;
     const Place to_own_axes = std::polar(1.0, -heading);
     const Place pace = (at(time_s + step_s) - here) / step_s * to_own_axes;
     const Place aim = (at(time_s + kAheadS) - robot) * to_own_axes;
