@@ -1,5 +1,6 @@
 // How much this relay wants a server's slots. Servers lend to the relay with the lowest level,
-// which is its slots for each unit of its robots' weight.
+// which is its slots for each unit of its robots' weight. Weight counts only toward slots that
+// those robots can use.
 #pragma once
 
 #include <map>
@@ -16,9 +17,19 @@ class Demand {
   void describe(const Pool& pool, const ServerLink& server, wire::Need& need) const;
 
  private:
-  double all_ = 0;
+  struct Claim {
+    double weight = 0;
+    double robots = 0;
+    double slots = 0;  // That keep all of them driving.
+
+    void add(const RobotLink& robot);
+    // With `held` slots, when the slot that it would gain or lose is its `nth`.
+    [[nodiscard]] double level(int held, int nth, double least_weight) const;
+  };
+
+  Claim all_;
   double standing_by_ = 0;
-  std::map<std::string, double> pinned_;
+  std::map<std::string, Claim> pinned_;
 };
 
 }  // namespace leash::relay
