@@ -8,8 +8,9 @@ link was ended, and 690 of 1,189 commands were the thief's.
 **Cause.** The deadline for old-key links took whichever key was loaded last for the newer.
 
 **Fix.** A node refuses to reload a key below the generation that a relay has taken from it. It may still go back from
-a key that none took. A restart on the old file cannot be told from a first start, and is as before.
+a key that none took. It notes that generation in `KEY.taken`, so a restart on the old file is refused too. A node whose
+whole disk is restored has nothing left to tell it by.
 
-**Test.** `KeysInUse.TheSecretAndEveryKeyAreReplacedUnderADrivingRobot`.
+**Test.** `KeysInUse.TheSecretAndEveryKeyAreReplacedUnderADrivingRobot`, and `ANodeDoesNotRestartOnAKeyThatItHasReplaced`.
 
-**Cost.** Moving a node to a new keyring can need a restart.
+**Cost.** Moving a node to a new keyring can need a restart, and that note deleted.

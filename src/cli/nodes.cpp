@@ -6,6 +6,7 @@
 #include "host/relay/relay_config.h"
 #include "host/server/server_config.h"
 #include "host/signals.h"
+#include "io/key_note.h"
 #include "models/models.h"
 #include "ops/endpoints.h"
 
@@ -50,6 +51,7 @@ Result<Exit> run_server(const host::ServerConfig& config) {
   const std::unique_ptr<io::Socket> socket = TRY(io::open_udp(loop, host::kAnyPort));
   const auto model = models::connect(config.model, config.options.slots, loop);
   host::ServerHost server(loop, *socket, config.membership.key, config.options, *model);
+  server.on_proven(io::KeyNoter(config.membership.key_file, host::warn));
   std::jthread endpoints;
   if (!config.http.empty())
     endpoints = ops::serve_http(TRY(open_http(config.http)), ops::endpoints_of(server));

@@ -1,8 +1,10 @@
 #include "host/common_config.h"
 
+#include "base/try.h"
 #include "host/console.h"
 #include "io/address.h"
 #include "io/key_files.h"
+#include "io/key_note.h"
 #include "io/keyring_notes.h"
 
 namespace leash::host {
@@ -20,6 +22,7 @@ Result<io::NodeKey> read_key_of(wire::Role role, const std::filesystem::path& fi
     return fail("{} is a {}'s key; issue one for a {} with `leash keys`", file.string(),
                 io::to_string(key->claim.identity.role), io::to_string(role));
   }
+  if (key) TRY(io::check_not_superseded(file, key->claim.identity));
   return key;
 }
 

@@ -105,14 +105,17 @@ Result<> write_trust(const std::filesystem::path& file, const Trust& trust) {
 
 }  // namespace
 
+std::filesystem::path notes_on(const std::filesystem::path& file, std::string_view suffix) {
+  const char* state = std::getenv("STATE_DIRECTORY");  // NOLINT(concurrency-mt-unsafe)
+  return (state != nullptr ? state / file.filename() : file).string().append(suffix);
+}
+
 bool same_cluster(const Keyring& a, const Keyring& b) { return overlap(trust_in(a), trust_in(b)); }
 
 Result<KeyringNotes> KeyringNotes::read(const std::filesystem::path& keyring_file) {
-  const char* state = std::getenv("STATE_DIRECTORY");  // NOLINT(concurrency-mt-unsafe)
   KeyringNotes notes;
   notes.keyring_file_ = keyring_file;
-  notes.file_ =
-      (state != nullptr ? state / keyring_file.filename() : keyring_file).string() + ".revoked";
+  notes.file_ = notes_on(keyring_file, ".revoked");
   std::error_code error;
   if (std::filesystem::exists(notes.file_, error) || error) {
     notes.clusters_[notes.file_] = TRY(read_trust(notes.file_));

@@ -28,6 +28,9 @@ struct Trust {
   bool operator==(const Trust&) const = default;
 };
 
+// Where a node keeps its notes on that file: beside it, or in $STATE_DIRECTORY.
+std::filesystem::path notes_on(const std::filesystem::path& file, std::string_view suffix);
+
 // False too if nothing in them shows it.
 bool same_cluster(const Keyring& a, const Keyring& b);
 

@@ -101,6 +101,7 @@ class SecureNetwork::Links {
   }
 
   [[nodiscard]] std::uint32_t proven_generation() const { return proven_generation_; }
+  void on_proven(OnProven listener) { on_proven_ = std::move(listener); }
 
   [[nodiscard]] NetworkStats stats() const {
     NetworkStats stats = endpoint_.stats;
@@ -248,7 +249,10 @@ class SecureNetwork::Links {
 
   // A relay that will not take the key as others do lacks its secret, and may have been stolen.
   void on_key_taken(const Claim& claim) {
-    proven_generation_ = std::max(proven_generation_.load(), claim.identity.generation);
+    if (claim.identity.generation > proven_generation_) {
+      proven_generation_ = claim.identity.generation;
+      if (on_proven_) on_proven_(claim.identity);
+    }
     const Instant ends = endpoint_.now() + kStepsOnceKeyIsTaken * renewal_step_;
     Instant first = kNever;
     for (auto& [id, link] : links_) {
@@ -408,6 +412,7 @@ class SecureNetwork::Links {
   Timer renewal_;
   Timer old_key_end_;
   std::atomic<std::uint32_t> proven_generation_ = 0;
+  OnProven on_proven_;
   Duration renewal_step_{};
   Instant renewal_due_ = kNever;
   Timer expiry_;
@@ -439,6 +444,7 @@ void SecureNetwork::set_credentials(Credentials credentials, Duration within) {
   links_->set_credentials(std::move(credentials), within);
 }
 std::uint32_t SecureNetwork::proven_generation() const { return links_->proven_generation(); }
+void SecureNetwork::on_proven(OnProven listener) { links_->on_proven(std::move(listener)); }
 NetworkStats SecureNetwork::stats() const { return links_->stats(); }
 bool SecureNetwork::is_name(const std::string& host) const { return !parse_address(host); }
 std::vector<std::string> SecureNetwork::look_up(const std::string& host, Duration max_age) {

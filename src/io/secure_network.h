@@ -63,6 +63,9 @@ class SecureNetwork final : public wire::Network {
 
   // Of the newest key of this node that a relay has taken. Any thread may ask.
   [[nodiscard]] std::uint32_t proven_generation() const;
+  // It is told whenever that rises.
+  using OnProven = std::function<void(const wire::Identity&)>;
+  void on_proven(OnProven listener);
 
   [[nodiscard]] NetworkStats stats() const;
 

@@ -326,5 +326,22 @@ TEST_F(KeysInUse, TheSecretAndEveryKeyAreReplacedUnderADrivingRobot) {
   RecordProperty("standing_ticks", a.standing_ticks);
 }
 
+TEST_F(KeysInUse, ANodeDoesNotRestartOnAKeyThatItHasReplaced) {
+  for (const std::string name : {"a", "pool"}) {
+    std::filesystem::copy_file(path(name + ".key"), path(name + ".old"));
+  }
+  issue("a pool");
+  reload(servers);
+  ASSERT_TRUE(Picker(robot_config("a")).drives());
+  for (const std::string name : {"a", "pool"}) {
+    ASSERT_TRUE(eventually([&] { return std::filesystem::exists(path(name + ".key.taken")); }));
+  }
+  std::filesystem::rename(path("a.old"), path("a.key"));
+  EXPECT_THAT([&] { Picker(robot_config("a")); },
+              testing::ThrowsMessage<std::runtime_error>(HasSubstr("older copy")));
+  std::filesystem::remove(path("a.key.taken"));
+  EXPECT_TRUE(Picker(robot_config("a")).drives());
+}
+
 }  // namespace
 }  // namespace leash

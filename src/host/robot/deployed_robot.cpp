@@ -2,6 +2,7 @@
 
 #include <utility>
 
+#include "io/key_note.h"
 #include "log/hindrance.h"
 
 namespace leash::host {
@@ -23,6 +24,7 @@ DeployedRobot::DeployedRobot(io::Loop& loop, const RobotConfig& config, MotorBas
   const bool keeps_frames = config.options.past_frames.count > 0;
   filters_.try_emplace("", keeps_frames ? jpeg::Effort::kCount : jpeg::Effort::kCountIfPadded);
   for (const std::string& camera : config.options.cameras) filters_.try_emplace(camera);
+  network_.on_proven(io::KeyNoter(membership_.key_file, voice.warn));
   network_.drive(host_);
 }
 

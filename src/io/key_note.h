@@ -1,0 +1,32 @@
+// What a robot or server remembers of its key, so that an older copy is known for one after a
+// restart. Only a stolen relay might still take that.
+//
+// The note is KEY.taken, beside the key or in $STATE_DIRECTORY, and holds no secret.
+#pragma once
+
+#include <filesystem>
+#include <future>
+
+#include "base/result.h"
+#include "io/warnings.h"
+#include "wire/network.h"
+
+namespace leash::io {
+
+// Refuses a key that is older than one of the same name that a relay has taken.
+Result<> check_not_superseded(const std::filesystem::path& key_file, const wire::Identity& key);
+
+class KeyNoter {
+ public:
+  KeyNoter(const std::filesystem::path& key_file, Warn warn);
+
+  // A relay has taken this key. The note is written on another thread, which also warns.
+  void operator()(const wire::Identity& key);
+
+ private:
+  std::filesystem::path file_;
+  Warn warn_;
+  std::shared_future<void> writing_;
+};
+
+}  // namespace leash::io
