@@ -33,6 +33,8 @@ install(DIRECTORY ../examples DESTINATION "${data}" COMPONENT main
 install(FILES alerts.yml DESTINATION "${data}" COMPONENT main)
 install(FILES ../README.md ../CHANGELOG.md TYPE DOC COMPONENT main)
 install(DIRECTORY ../docs TYPE DOC COMPONENT main)
+install(CODE "set(MANUAL \"\$ENV{DESTDIR}\${CMAKE_INSTALL_PREFIX}/${CMAKE_INSTALL_DOCDIR}\")"
+        SCRIPT Manual.cmake COMPONENT main)
 
 install_program(leash leash-lab lab)
 install(DIRECTORY ../scenarios DESTINATION "${data}" COMPONENT lab)

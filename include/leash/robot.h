@@ -138,7 +138,7 @@ class Robot {
   // `listener` gets each answer, in order, on a thread of its own, and may call the robot. If it
   // falls a thousand behind it misses some, but none that is `done`. The destructor waits for it.
   void on_answer(std::function<void(const Answer&)> listener);
-  // From now on only `version` may plan, or `fallback` while no server has that. Empty: any.
+  // From now on only `version` may plan, or `fallback` while that is absent or fails. Empty: any.
   // A plan that is driving runs on, but no other version's starts once this has returned.
   void set_model(std::string version, std::string fallback = {});
 

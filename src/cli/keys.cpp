@@ -1,4 +1,5 @@
 #include <fcntl.h>
+#include <fmt/format.h>
 #include <sys/file.h>
 #include <unistd.h>
 
@@ -246,12 +247,15 @@ Result<Exit> retire(const Arguments& arguments, io::Keyring keyring) {
   if (keyring.secrets.size() == 1)
     return fail("there is no old secret; `leash keys rotate` adds a new one");
   const std::uint32_t newest = io::secret_id(keyring.secrets.back());
+  std::vector<std::string_view> behind;
   for (const auto& [name, node] : keyring.nodes) {
-    if (arguments.force || node.revoked >= node.issued || node.secret_id == newest) continue;
+    if (node.revoked < node.issued && node.secret_id != newest) behind.push_back(name);
+  }
+  if (!arguments.force && !behind.empty()) {
     return fail(
-        "{} has no key from the newest secret, and would be locked out; issue it one, "
+        "{} {} no key from the newest secret, and would be locked out; issue each one, "
         "revoke it, or add --force",
-        name);
+        fmt::join(behind, ", "), behind.size() == 1 ? "has" : "have");
   }
   if (!arguments.force) TRY(check_lists_every_node(arguments, keyring));
   io::retire_secrets(keyring);

@@ -52,6 +52,13 @@ TEST_F(KeysCommand, ANewKeyKeepsTheRoleAndWeightOfTheLast) {
   EXPECT_THAT(keys("list"), HasSubstr("older keys are not revoked"));
 }
 
+TEST_F(KeysCommand, RetiringNamesEveryNodeThatLacksANewKey) {
+  issue("a b c --role robot");
+  keys("rotate");
+  issue("b");
+  EXPECT_THAT(keys("retire"), refused("a, c have no key from the newest secret"));
+}
+
 TEST_F(KeysCommand, AMistakeLosesNothing) {
   issue("a --role robot");
   keys("rotate");

@@ -14,7 +14,7 @@ namespace leash::host {
 
 // What a message tells the operator to do.
 struct HowTo {
-  std::string lift_limit = "call set_speed_limit(INFINITY)";
+  std::string lift_limit = "call set_speed_limit() with infinity";
   std::string clear_fault = "call clear_fault()";
 };
 

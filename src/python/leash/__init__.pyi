@@ -140,7 +140,7 @@ class Robot:
     def on_answer(self, listener: Callable[[Answer], object] | None) -> None:
         """On the same thread. If it falls a thousand behind, it misses some that are not done."""
     def set_model(self, version: str, fallback: str = "") -> None:
-        """Only `version` may plan, or `fallback` while no server has that. Empty: any."""
+        """Only `version` may plan, or `fallback` while that is absent or fails. Empty: any."""
     def set_local_stop(self, stop: bool) -> None:
         """Brakes from the next tick until it is released."""
     def set_hold(self, hold: bool) -> None:
