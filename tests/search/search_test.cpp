@@ -116,7 +116,7 @@ TEST(Search, GivesInOrderTheVerdictsThatReplaysGive) {
 
 TEST(Search, TriesEveryPropertyUnlessToldWhich) {
   std::set<Property> tried;
-  for (std::uint64_t seed = 1; seed <= 28; ++seed) {
+  for (std::uint64_t seed = 1; seed <= 32; ++seed) {
     for (const Case drawn : Search().cases_of(seed)) tried.insert(drawn.property);
   }
   EXPECT_EQ(tried.size(), kPropertyNames.size());

@@ -49,13 +49,18 @@ enum class FaultKind : std::uint8_t {
   kFailover,
   kMisbehave,
   kSlowCpu,
+  kRejects,  // From here on, only a server can have them.
+  kWrongPlans,
+  kShortPlans,
+  kLosesRequests,
 };
 
 // As scenarios spell them, indexed by FaultKind.
-inline constexpr std::array<std::string_view, 19> kFaultNames = {
-    "kill",       "pause",        "power_loss", "wipe",      "drain",       "cut",      "link",
-    "disk_stall", "disk_full",    "clock_step", "slow",      "speed_limit", "priority", "pin",
-    "local_stop", "camera_stall", "failover",   "misbehave", "slow_cpu"};
+inline constexpr std::array<std::string_view, 23> kFaultNames = {
+    "kill",     "pause",      "power_loss",  "wipe",         "drain",         "cut",
+    "link",     "disk_stall", "disk_full",   "clock_step",   "slow",          "speed_limit",
+    "priority", "pin",        "local_stop",  "camera_stall", "failover",      "misbehave",
+    "slow_cpu", "rejects",    "wrong_plans", "short_plans",  "loses_requests"};
 
 constexpr std::string_view name_of(FaultKind kind) {
   return kFaultNames[static_cast<std::size_t>(kind)];
@@ -107,6 +112,7 @@ struct Fault {
   std::optional<double> loss;
   std::optional<double> duplicate;
   Duration step{};            // clock_step
+  int steps = 1;              // short_plans
   double factor = 1;          // slow
   std::int32_t to_um_s = 0;   // speed_limit
   double priority = 0;        // priority

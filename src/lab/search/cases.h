@@ -18,12 +18,13 @@ enum class Property : std::uint8_t {
   kLaterExpiry,
   kBadRelay,
   kPinnedRobots,
-  kBatching
+  kBatching,
+  kBadServer
 };
 
-inline constexpr std::array<std::string_view, 8> kPropertyNames = {
-    "recovery",     "late-robots", "useless-servers", "one-more-server",
-    "later-expiry", "bad-relay",   "pinned-robots",   "batching"};
+inline constexpr std::array<std::string_view, 9> kPropertyNames = {
+    "recovery",  "late-robots",   "useless-servers", "one-more-server", "later-expiry",
+    "bad-relay", "pinned-robots", "batching",        "bad-server"};
 
 constexpr std::string_view name_of(Property property) {
   return kPropertyNames[static_cast<std::size_t>(property)];

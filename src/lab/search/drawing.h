@@ -61,4 +61,13 @@ inline Table fault_of(std::string_view kind, std::string_view target) {
   return table;
 }
 
+// A way for servers to be of no use while they still answer their relays.
+inline Table server_fault_of(Dice& dice, std::string_view target, double median_ms) {
+  const std::string_view kind =
+      dice.one_of({"rejects", "wrong_plans", "short_plans", "loses_requests", "slow"});
+  Table table = fault_of(kind, target);
+  if (kind == "slow") table.set("factor", dice.scattered(700.0, 2000.0) / median_ms);
+  return table;
+}
+
 }  // namespace leash::search

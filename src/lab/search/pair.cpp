@@ -11,7 +11,7 @@ namespace {
 
 constexpr int kWarmupS = 12;
 constexpr int kDurationS = 30;
-constexpr int kRelayFailsAtS = 7;
+constexpr int kFailsAtS = 7;
 constexpr int kAcceptWithinMs = 500;
 constexpr double kSigma = 0.12;
 
@@ -29,6 +29,7 @@ struct Robots {
   int jitter_ms = 1;
   double loss = 0;
   std::string_view model_version;
+  std::string_view fallback_version;
 
   [[nodiscard]] int delays_ms() const { return camera_ms + sync_ms + 2 * (delay_ms + jitter_ms); }
 
@@ -44,6 +45,7 @@ struct Robots {
     table.set("jitter_ms", jitter_ms);
     table.set("loss", loss);
     if (!model_version.empty()) table.set("model_version", model_version);
+    if (!fallback_version.empty()) table.set("fallback_version", fallback_version);
     Table limits("[robots.limits]");
     limits.set("expire_after_ms", expire_after_ms);
     limits.set("max_speed", max_speed);
@@ -105,7 +107,7 @@ struct Fleet {
 
 Table relay_fault(std::string_view kind) {
   Table table = fault_of(kind, "relays:steering");
-  table.set("at_s", kRelayFailsAtS);
+  table.set("at_s", kFailsAtS);
   return table;
 }
 
@@ -125,7 +127,7 @@ class PairDraw : private Dice {
     constexpr std::array kChanges{&PairDraw::add_late_robots, &PairDraw::add_useless_servers,
                                   &PairDraw::add_server,      &PairDraw::extend_expiry,
                                   &PairDraw::spoil_relay,     &PairDraw::add_pinned_robots,
-                                  &PairDraw::allow_batches};
+                                  &PairDraw::allow_batches,   &PairDraw::spoil_servers};
     std::string change = (this->*kChanges.at(static_cast<std::size_t>(property_) - 1))();
     return {property_, property_ == Property::kPinnedRobots ? "" : reference_.text(),
             variant_.text(), std::move(change)};
@@ -241,6 +243,27 @@ class PairDraw : private Dice {
     return fmt::format("a relay that is {}, and not dead", way == 0   ? "cut from most servers"
                                                            : way == 1 ? "lossy"
                                                                       : "slow");
+  }
+
+  std::string spoil_servers() {
+    Servers& bad = copy_pool("bad");
+    bad.count = 1 + static_cast<int>(uniform(0, 0.5) * bad.count);
+    // A plan of one step would still be of some use from a quicker one.
+    bad.median_ms = std::max(120.0, bad.median_ms * one_of({1.0, 1.0, 0.5}));
+    const bool canary = chance(0.4);
+    if (canary || chance(0.3)) bad.model_version = "fake-2";
+    if (canary) {
+      variant_.robots.back().model_version = bad.model_version;
+      variant_.robots.back().fallback_version = variant_.servers[0].model_version;
+    }
+    reference_ = variant_;
+    Table dead = fault_of("kill", bad.name);
+    Table fault = server_fault_of(*this, bad.name, bad.median_ms);
+    fault.set("at_s", dead.set("at_s", one_of({0, kFailsAtS})));
+    reference_.fault = dead.text();
+    variant_.fault = fault.text();
+    return fmt::format("{} {} that fail, and are not dead", bad.count,
+                       canary ? "canaries" : "servers");
   }
 
   // Their version has as many servers for each robot as the rest have, or more.

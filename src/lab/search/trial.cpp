@@ -22,7 +22,11 @@ struct Group {
 class Draw : private Dice {
  public:
   explicit Draw(std::uint64_t seed)
-      : Dice("trial", seed), extras_("extras", seed), tasks_("tasks", seed), flaws_("flaws", seed) {
+      : Dice("trial", seed),
+        extras_("extras", seed),
+        tasks_("tasks", seed),
+        flaws_("flaws", seed),
+        spells_("spells", seed) {
     trial_.fleet = fmt::format("seed = {}\nwarmup_s = 0\nduration_s = {}\n", seed, kRunEndsS);
     // A lossy radio or a late answer can hold up a handful of robots by sheer bad luck. Small
     // fleets get those only as faults, which end.
@@ -36,6 +40,7 @@ class Draw : private Dice {
     while (extras_.chance(0.25)) draw_speed_limit();
     while (tasks_.chance(0.3)) draw_order();
     while (extras_.chance(0.2)) draw_overload();
+    while (spells_.chance(0.4)) draw_bad_spell();
   }
 
   [[nodiscard]] const Trial& trial() const { return trial_; }
@@ -134,7 +139,7 @@ class Draw : private Dice {
     // The healthy fleet can drive: an answer is in time unless it is far out on the curve.
     const double sigma = table.set("sigma", rough_ ? 0.12 : 0.04);
     const double longest_ms = (budget_ms_ - delays_ms_ - 25) / std::exp((rough_ ? 2 : 5) * sigma);
-    table.set("median_ms", longest_ms * one_of({1.0, 1.0, 0.8, 0.5, 0.2}));
+    medians_ms_.push_back(table.set("median_ms", longest_ms * one_of({1.0, 1.0, 0.8, 0.5, 0.2})));
     table.set("tail_share", rough_ ? one_of({0.02, 0.05}) : 0.0);
     table.set("cancel_step_ms", one_of({35, 35, 0}));
     if (extras_.chance(0.3)) {
@@ -262,6 +267,20 @@ class Draw : private Dice {
     add_at_any_time(table, extras_, 0.5, 12.0);
   }
 
+  // The spare servers may be a canary meanwhile, and for a while after.
+  void draw_bad_spell() {
+    const int group = spells_.below(servers_.size());
+    const std::string_view name = servers_[group].name;
+    const std::string target = fmt::format("{}:{}%", name, spells_.one_of({1, 50, 100, 100}));
+    Table fault = server_fault_of(spells_, target, medians_ms_[group]);
+    add_at_any_time(fault, spells_, 0.5, 20.0);
+    if (group == 0 || spells_.chance(0.3)) return;
+    Table pin = fault_of("pin", robots_.front().name);
+    pin.set("model_version", "spare-1");
+    pin.set("fallback_version", "pool-1");
+    add_at_any_time(pin, spells_, 8.0, 21.0);
+  }
+
   void draw_speed_limit() {
     Table table = fault_of("speed_limit", robots_[extras_.below(robots_.size())].name);
     table.set("to", extras_.one_of({0.0, 0.1, 0.5, 0.9}));
@@ -334,6 +353,7 @@ class Draw : private Dice {
   Dice extras_;
   Dice tasks_;
   Dice flaws_;
+  Dice spells_;
   bool says_done_ = tasks_.chance(0.4);
   Trial trial_;
   int expire_ms_ = 0;
@@ -343,6 +363,7 @@ class Draw : private Dice {
   std::vector<Group> robots_;
   std::vector<Group> relays_;
   std::vector<Group> servers_;
+  std::vector<double> medians_ms_;    // Of those.
   std::vector<double> moments_s_{0};  // At first, nodes know nothing of each other.
 };
 

@@ -7,7 +7,9 @@
 namespace leash::lab {
 
 FakeModel::FakeModel(const Scenario& scenario, NodeIndex server, std::uint64_t seed)
-    : group_(scenario.server_group(server)),
+    : scenario_(scenario),
+      server_(server),
+      group_(scenario.server_group(server)),
       clock_(scenario.nodes[server].clock),
       policy_(group_, scenario.limits, stable_hash("model", seed)),
       trial_policy_(group_, scenario.limits, stable_hash("trial", seed)),
@@ -26,12 +28,31 @@ void FakeModel::start(Instant now, const server::ModelCall& call) {
   in_trial_ = call.trial;
   const auto id = static_cast<std::uint64_t>(call.id);
   const Duration time = clock_.reaches(now);
-  if (policy_.runs_out_of_memory(call.rows.size(), time)) {
+  if (policy_.runs_out_of_memory(call.rows.size(), time) ||
+      suffers(scenario_, server_, FaultKind::kRejects, time)) {
     accelerator_.skip(now, id);
   } else {
     accelerator_.submit(now, id, static_cast<int>(call.rows.size()));
   }
-  outputs_[call.id] = policy_.answer_call(call.rows, time, !call.trial);
+  suffer_faults(time, outputs_[call.id] = policy_.answer_call(call.rows, time, !call.trial));
+}
+
+void FakeModel::suffer_faults(Duration time, server::ModelOutputs& outputs) const {
+  using server::Failure;
+  for (const Fault& fault : scenario_.faults) {
+    if (fault.kind < FaultKind::kRejects || !fault.afflicts(server_, time)) continue;
+    for (server::RowOutput& output : outputs) {
+      if (fault.kind == FaultKind::kRejects) {
+        output = tl::unexpected(Failure({"bad request"}, Failure::kRejected));
+      }
+      if (!output || output->values().empty()) continue;
+      if (fault.kind == FaultKind::kWrongPlans) {
+        output->set_values(0, static_cast<float>(3 * scenario_.limits.linear.max_per_s / 1e6));
+      } else if (fault.kind == FaultKind::kShortPlans) {
+        output->mutable_values()->Truncate(std::min(output->values_size(), 2 * fault.steps));
+      }
+    }
+  }
 }
 
 void FakeModel::cancel(Instant now, server::CallId call) {

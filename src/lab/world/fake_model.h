@@ -27,6 +27,10 @@ class FakeModel final : public server::Model {
   void on_timer(Instant now);
 
  private:
+  void suffer_faults(Duration time, server::ModelOutputs& outputs) const;
+
+  const Scenario& scenario_;
+  NodeIndex server_;
   const ServerGroup& group_;
   const SkewedClock& clock_;
   FakePolicy policy_;
