@@ -57,3 +57,25 @@ condemn a version before its good calls return.
 | "has ever answered", beside "has been of use" | nothing: merged |
 
 The slow spell now gives 1.02 of the metres and 1.31 of the wait, over six seeds. The target for the wait is 1.25.
+
+## A verdict must not cut off the evidence against it
+
+A dozen bugs had one cause: the relay guessed whether the robot or the server had failed, and then made only calls that
+agreed with the guess. docs/pacing.md has the rules that replaced that.
+
+| choice | why |
+| --- | --- |
+| A doubtful failure is a *charge*, pressed once another server answers that robot | to blame at once lets one bad order bench the pool; never to blame lets one bad server stop the fleet |
+| A charge lapses if its server has since answered, or the other has since failed | or the end of a spell that all servers had would bench those that were tried last |
+| Trust is kept for each version, not each tier | tiers come and go as their servers are benched |
+| A probe's plan from the fallback is still dropped while the pin works | failures now count against the pin, so the robot moves there by itself |
+| The length of plans is kept for each robot and version | it depends on the instruction, and a pin's short plans say nothing of the fallback's |
+| Trials of a robot that was only late stay on its best tier | the others are later still |
+
+The search gained servers that reject, plan wrongly or too little, or lose requests, and a comparison of such servers with
+dead ones. It found one sibling: after the whole pool had lost its requests for 16 s, each server waited for its own
+probe (seed 33). The end of a wrong spell now makes all unused servers due, as that of a slow one did.
+
+One test of stops at expiry 1,500 had a mean of 0.97 over 16 seeds, against a limit of 1, so any change could tip it. A robot's
+frames were planned every 200 ms, so the retry of a call that ran long came up to that late. They are now planned every 30 ms
+while its newest call is a tenth over the typical time, which gives 0.54.

@@ -1,16 +1,14 @@
-# With plans shorter than the expiry, a robot stops after every plan, beside idle slots
+# With plans shorter than the expiry, a robot stopped after every plan
 
 **Found by** a model checking a fleet's record against the promises.
 
-**Showed.** No fault. One robot, 16 idle slots, `expire_after_ms = 1500`, a 350 ms model whose plans have 8 steps of 100
-ms. 0.26 m/s and 13 full stops in 10 s (3 of 3), with status WELL. In a fleet of nine on 64 slots: 10 steps gave 0.59
-m/s at expiry 1,500 and 0.28 at 2,000; 6 steps gave 0.06. Each had 1.00 when its expiry equalled its plan's length.
+**Showed.** With 0.8 s plans at expiry 1,500, a robot made 0.26 m/s beside 16 idle slots. At expiry 800 it made 1.00.
 
-**Cause.** The robot ends a lease at `min(expiry, steps_end)` (`guard/schedule.cpp`, `make_schedule`). The relay knows
-only the expiry: `RobotTiming::window`, `RobotLink::send_plan` and `read_lease` (the heartbeat gives only
-`leased_capture_us`, and `Pilot::leased_capture` goes on giving it after the steps have ended). So it asks for the next
-frame as if the plan drove until the expiry. The lab's fake model always plans 2 s.
+**Cause.** A lease ends with its steps, but the relay took each to last until the expiry.
 
-**Fix.** None yet. To try: Cap each tier's and each held lease's window by the length of its plans.
+**Fix.** The relay ends each lease with its plan's steps, and forecasts by the longer of that version's last two plans
+for the robot. A length that would leave the robot no server is ignored, since only a call can correct it.
 
-**Test.** `tests/known-bugs/fleet/plan-shorter-than-expiry.py`, which is expected to fail.
+**Test.** `Leases.JoinThoughPlansAreShorterThanTheExpiry`.
+
+**Cost.** Such plans take more calls.

@@ -3,7 +3,9 @@
 #include <gtest/gtest.h>
 
 #include <deque>
+#include <ranges>
 #include <string>
+#include <utility>
 
 #include "relay/relay.h"
 #include "rig/test_robot.h"
@@ -202,6 +204,85 @@ TEST_F(Blame, ARobotIsInLineOnceItsPinIsRolledBack) {
   ASSERT_EQ(logged_hindrance(0, board_.now()), log::Hindrance::OVER_LIMITS);
   robots_[0].pilot().set_pin(board_.now(), {"v1", ""});
   expect_in_line_within_a_second();
+}
+
+TEST_F(Blame, ARobotThatWasRejectedIsSoonTriedOnTheTierThatHasRoom) {
+  add_servers(1, "v1", 1);
+  servers_[0].latency = 150ms;
+  add_servers(4, "v1", 8);
+  add_robots(12);
+  board_.run_for(8s);
+  add_robots(1);
+  robots_.back().pilot().set_instruction(board_.now(), "nonsense");
+  board_.run_for(8s);
+  ASSERT_EQ(view_of("r12").cause, wire::MODEL_FAILS);
+  for (rig::TestServer& host : servers_) host.output = [](std::uint64_t) { return plan_of("v1"); };
+  board_.run_for(2500ms);
+  EXPECT_GT(fresh_share(2s, 12), 0.9);
+}
+
+TEST_F(Blame, ARobotWhoseCallsHoldTheirSlotsIsTriedRarely) {
+  add_servers(2, "v1", 1);
+  for (rig::TestServer& host : servers_) {
+    host.can_cancel = false;
+    host.output = [&host](std::uint64_t) {
+      host.latency = host.last_seen.instruction() == "ponder" ? 2s : 100ms;
+      return plan_of("v1");
+    };
+  }
+  add_robots(12);
+  board_.run_for(8s);
+  robots_[0].pilot().set_instruction(board_.now(), "ponder");
+  board_.run_for(4s);
+  EXPECT_GT(fresh_share(40s, 1), 0.85);
+}
+
+TEST_F(Blame, ARobotLeavesAPinThatHangsOnItsFramesAlone) {
+  add_servers(1, "v1", 4);
+  add_servers(2, "v2", 8);
+  for (rig::TestServer& host : servers_ | std::views::drop(1)) {
+    host.output = [&host](std::uint64_t) {
+      host.latency = host.last_seen.instruction() == "ponder" ? 900ms : 100ms;
+      return plan_of("v2");
+    };
+  }
+  add_robots(2, {"v2", "v1"});
+  board_.run_for(5s);
+  robots_[1].pilot().set_instruction(board_.now(), "ponder");
+  board_.run_for(6s);
+  EXPECT_GT(fresh_share(30s), 0.95);
+  EXPECT_FALSE(view_of("r0").on_fallback);
+  EXPECT_TRUE(view_of("r1").on_fallback);
+  EXPECT_EQ(view_of("r1").pin_cause, wire::TOO_LATE);
+}
+
+TEST_F(Blame, AServerThatRejectsWhatOthersAnswerIsCalledWrong) {
+  add_servers(4, "v1", 2);
+  add_robots(8);
+  board_.run_for(5s);
+  for (rig::TestServer& bad : servers_) {
+    const auto sound = std::exchange(bad.output, [](std::uint64_t) { return rejection(); });
+    board_.run_for(40s);
+    for (const ServerView& server : view().servers) {
+      EXPECT_EQ(server.health == ServerHealth::kWrong, server.name == bad.server.view().name);
+    }
+    EXPECT_GT(fresh_share(2s), 0.97);
+    bad.output = sound;
+  }
+}
+
+TEST_F(Blame, CallsThatDieWithTheirServerAreCountedAsFailed) {
+  add_servers(1, "v1", 8);
+  add_robots(12);
+  board_.run_for(5s);
+  ASSERT_EQ(view().outcomes.at("v1").failed, 0);
+  ASSERT_TRUE(board_.run_until([&] { return servers_[0].running.size() > 1; }));
+  const std::size_t running = servers_[0].running.size();
+  servers_[0].port.unplug();
+  servers_[0].running.clear();
+  board_.run_for(6s);
+  EXPECT_GE(view().outcomes.at("v1").failed, running);
+  EXPECT_LE(view().outcomes.at("v1").failed, 8);
 }
 
 }  // namespace

@@ -84,6 +84,16 @@ TEST_F(PoolTest, AServerThatCutsItsSlotsIsNotBlamedForTheCallsThatQueued) {
   EXPECT_NE(server(1).tier, server(2).tier);
 }
 
+TEST_F(PoolTest, ARecallExcusesOnlyACallThatEndedInTime) {
+  for (int call = 0; call < 8; ++call) {
+    pool_.judge(now_, server(1), {.sent = now_ - 50ms, .useless = now_ + 150ms}, Outcome::kRecalled,
+                true);
+  }
+  EXPECT_FALSE(server(1).record.failing());
+  end_calls(3, Outcome::kRecalled);
+  EXPECT_TRUE(server(1).record.failing());
+}
+
 TEST_F(PoolTest, CuttingItsSlotsExcusesNoWrongAnswers) {
   offer_slots(8);
   end_calls(1, Outcome::kInvalid);

@@ -1,4 +1,4 @@
-// The way back: from a server's answer to a plan on a robot's link, and a verdict on both.
+// The way back: from a server's answer to a plan on a robot's link.
 #pragma once
 
 #include <functional>
@@ -7,6 +7,7 @@
 #include <string>
 
 #include "relay/counts.h"
+#include "relay/plans/judge.h"
 #include "relay/robots/fleet.h"
 #include "relay/servers/pool.h"
 
@@ -20,6 +21,10 @@ class Delivery {
 
   // The answer to one of this relay's jobs. Returns its robot, if that is still attached.
   RobotLink* on_answer(Instant now, ServerLink& from, const Job& job, const wire::Answer& answer);
+  // The server is heard, but has not answered the job while that could be of use.
+  void on_overdue(Instant now, ServerLink& server, const Job& job) {
+    judge_.on_overdue(now, server, job);
+  }
   // A copy of an answer to another relay's request. Its `server` has been set from a link.
   void on_copy(Instant now, wire::Answer& copy);
   // Hands a robot that has just attached the copy that was kept for it, under its new epoch.
@@ -27,20 +32,21 @@ class Delivery {
   // Cancels the work on the robot's frames before this one.
   void recall_before(RobotLink& robot, std::uint64_t frame);
 
+  // Counts the jobs that will never have an answer as failed.
+  void count_unanswered();
   // Adds the outcomes and the histograms.
   void describe(View& view) const;
 
  private:
-  void judge(Instant now, ServerLink& server, RobotLink& robot, const Job& job, Outcome outcome,
-             std::string_view reason);
   void count(Instant now, const ServerLink& server, const Job& job, Outcome outcome);
-  void forgive(const std::string& version);
+  Outcomes& outcomes_of(const std::string& version);
   bool write_plan(const RobotLink& robot, const std::string& server, const wire::Answer& answer);
   void send_plan(Instant now, RobotLink& robot, const std::optional<Window>& window);
   void deliver_copy(Instant now, RobotLink& robot, const wire::Answer& copy);
 
   Fleet& fleet_;
   Pool& pool_;
+  Judge judge_{fleet_, pool_};
   Counts& counts_;
   OnPlan on_plan_;
   wire::Envelope outbox_;

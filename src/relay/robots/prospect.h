@@ -13,6 +13,8 @@
 
 namespace leash::relay {
 
+inline constexpr double kUsefulSpeed = 0.15;  // Of a robot's top speed.
+
 // One density of calls.
 struct Stride {
   double lead_s = 0;        // See ripest().
@@ -25,8 +27,9 @@ struct Stride {
 // What one tier can do for a robot.
 struct Option {
   std::uint64_t tier = 0;
-  std::uint64_t like = 0;   // The tier that it was worked out for, which may be of another version.
-  double metre_cost_s = 0;  // The slot time that its first metre takes.
+  std::uint64_t like = 0;  // The tier that it was worked out for, which may be of another version.
+  double plan_s = INFINITY;  // How long its plans are taken to be.
+  double metre_cost_s = 0;   // The slot time that its first metre takes.
   // The one that drives furthest for its slots, then ever denser and faster ones.
   boost::container::static_vector<Stride, Cruises::static_capacity> strides;
 
@@ -47,6 +50,8 @@ struct Prospect {
   boost::container::small_vector<Option, 1> options;
   std::uint64_t tiers = 0;  // A bit for each of those.
   std::uint64_t peers = 0;  // The same, if it is pinned or they are under half of the pool. Else 0.
+  std::uint64_t shunned =
+      0;  // A bit for each tier that it would rather use, if that served it well.
   // The fewer of the pool's slots suit it, the higher. Robots of a higher rank book first.
   int rank = 0;
   double speed = 0;    // On its best tier.
@@ -56,6 +61,7 @@ struct Prospect {
   std::uint64_t generation = 0;  // The pool's. Zero: it must be worked out again.
   Instant made = Instant::min();
 
+  [[nodiscard]] bool crawls() const { return speed < kUsefulSpeed; }
   [[nodiscard]] const Option* on(std::uint64_t tier) const {
     const auto found = std::ranges::find(options, tier, &Option::tier);
     return found == options.end() ? nullptr : &*found;

@@ -11,7 +11,8 @@ namespace leash::relay {
 // Finds the ripest frame, from the one captured at `first_s` on, for each tier that is booked for
 // robots of its rank.
 void plan_frames(Instant now, RobotLink& robot, const Pool& pool, double first_s);
-// Does so for the frames to come, if a call has begun or ended since, or the plan is old.
+// Does so for the frames to come, if a call has begun or ended since, or the plan is old and
+// its frame is not on the way.
 void replan_frames(Instant now, RobotLink& robot, const Pool& pool);
 
 // How strong a claim a waiting frame has on a slot.

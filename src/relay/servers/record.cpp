@@ -60,12 +60,12 @@ void Record::on_report(double time_s, double calls) {
 }
 
 bool Record::add_success() {
-  const bool was_slow = promising_ && misses_ == kSpellRun && !wrong_;
+  const bool recovered = misses_ == kSpellRun && (wrong_ ? suspect() : promising_);
   promising_ |= std::exchange(in_time_, true);
   surprise_ = std::max(0.0, surprise_ - kSurpriseForgiven);
   wrong_ = false;
   misses_ = 0;
-  return was_slow;
+  return recovered;
 }
 
 void Record::add_failure(double chance, bool wrong, bool needed) {

@@ -20,7 +20,7 @@ class Record {
   bool add_time(double time_s, bool given_up, double spread, int slots = 1);
   // The server has timed all relays' calls, but not their way here and back.
   void on_report(double time_s, double calls);
-  // True if it had been too slow, and was of use before that.
+  // True if a spell has ended: it had been wrong, or too slow and of use before that.
   bool add_success();
   // `chance` is that of such a failure on a well server. A `needed` one must fail more often.
   void add_failure(double chance, bool wrong, bool needed);

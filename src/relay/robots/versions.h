@@ -1,0 +1,65 @@
+// What each model version has done for one robot. A version may fail some robots and suit others.
+#pragma once
+
+#include <algorithm>
+#include <cmath>
+#include <string>
+#include <utility>
+#include <vector>
+
+#include "relay/robots/trust.h"
+
+namespace leash::relay {
+
+class Versions {
+ public:
+  struct Version {
+    std::string name;
+    Trust trust;
+    // How long its last call kept a slot, if that was long past its budget.
+    Duration overran{};
+    // The longer of its last two plans that could start. One short plan may only end a task.
+    double plan_s = INFINITY;
+    double last_plan_s = 0;
+
+    void add_plan(double lasts_s) {
+      plan_s = std::max(lasts_s, std::exchange(last_plan_s, lasts_s));
+    }
+  };
+
+  [[nodiscard]] const Version& of(const std::string& name) const {
+    static const Version* const kUntried = new Version;
+    const auto found = std::ranges::find(known_, name, &Version::name);
+    return found != known_.end() ? *found : *kUntried;
+  }
+
+  Version& operator[](const std::string& name) {
+    const auto found = std::ranges::find(known_, name, &Version::name);
+    if (found != known_.end()) return *found;
+    if (known_.size() == kRemembered) {
+      known_.erase(std::ranges::min_element(
+          known_, {}, [](const Version& version) { return version.trust.failing(); }));
+    }
+    return known_.emplace_back(Version{.name = name});
+  }
+
+  [[nodiscard]] bool fails(const std::string& name) const { return of(name).trust.failing(); }
+
+  [[nodiscard]] Duration overran() const {
+    return known_.empty() ? 0s : std::ranges::max_element(known_, {}, &Version::overran)->overran;
+  }
+
+  void forgive() {
+    for (Version& version : known_) {
+      version.trust.forgive();
+      version.overran = {};
+    }
+  }
+
+ private:
+  static constexpr std::size_t kRemembered = 8;
+
+  std::vector<Version> known_;
+};
+
+}  // namespace leash::relay

@@ -1,0 +1,132 @@
+// No verdict on a server, a version or a robot may end the calls that would overturn it.
+#include <string>
+
+#include "sim/simulated.h"
+
+namespace leash::sim {
+namespace {
+
+audit::Report report_of(std::string_view fleet, int seed = 1) {
+  return Simulated(fmt::format("seed = {}\nrelays.count = 1\n{}", seed, fleet)).report;
+}
+
+double speed_of(const audit::Report& report, const std::string& group) {
+  return report.groups.at(group).metres / report.groups.at(group).wanting_s;
+}
+
+class BadServer : public testing::TestWithParam<std::string> {};
+
+TEST_P(BadServer, CostsNoMoreThanItsDeath) {
+  for (const int slots : {2, 8}) {
+    const auto metres = [&](std::string_view kind) {
+      return report_of(fmt::format(R"(
+        warmup_s = 8
+        duration_s = 20
+        limits.expire_after_ms = 1000
+        robots = [{{count = 16, frame_kb = 1}}]
+        servers = [{{count = 3, slots = {0}}}, {{name = "bad", count = 1, slots = {0}, median_ms = 200}}]
+        faults = [{{at_s = 5, kind = "{1}", target = "bad"}}])",
+                                   slots, kind))
+          .metres;
+    };
+    EXPECT_GT(metres(GetParam()), 0.93 * metres("kill")) << slots << " slots";
+  }
+}
+
+TEST_P(BadServer, ThatIsACanaryLeavesALoneRobotToItsFallbackUntilItIsMended) {
+  const Simulated run(fmt::format(R"(
+    warmup_s = 0
+    duration_s = 30
+    relays.count = 1
+    robots = [{{count = 1, trip_m = [90], model_version = "new", fallback_version = "fake-1"}}]
+    servers = [{{count = 1, slots = 4, median_ms = 120, tail_share = 0}},
+               {{name = "new", count = 1, slots = 4, median_ms = 120, tail_share = 0, model_version = "new"}}]
+    faults = [{{at_s = 5, for_s = 12, kind = "{}", target = "new"}}])",
+                                  GetParam()));
+  for (int second = 8; second < 30; ++second) EXPECT_GT(run.fresh_share_in(second), 0.9) << second;
+  int late_answers = 0;
+  const records::RobotRecords robot = run.records().read("pickers:0").value();
+  for (const records::Answer& answer : robot.answers) {
+    if (answer.at < 23s) continue;
+    ++late_answers;
+    EXPECT_EQ(answer.server, "new:0");
+  }
+  EXPECT_GT(late_answers, 15);
+}
+
+TEST_P(BadServer, ThatIsTheWholePoolIsUsedAgainSoonAfterItsSpell) {
+  const Simulated run(fmt::format(R"(
+    warmup_s = 0
+    duration_s = 26
+    relays.count = 1
+    limits.expire_after_ms = 1000
+    robots = [{{count = 20, frame_kb = 1, trip_m = [90]}}]
+    servers = [{{count = 24}}]
+    faults = [{{at_s = 0.8, for_s = 19.2, kind = "{}", target = "pool"}}])",
+                                  GetParam()));
+  EXPECT_GT(run.fresh_share_in(22), 0.5);
+  EXPECT_GT(run.fresh_share_in(24), 0.9);
+}
+
+INSTANTIATE_TEST_SUITE_P(Faults, BadServer,
+                         testing::Values("rejects", "wrong_plans", "short_plans", "loses_requests"),
+                         [](const auto& test) { return test.param; });
+
+TEST(BadCanary, OnWhichRobotsWouldCrawlIsLeft) {
+  const audit::Report report = report_of(R"(
+    duration_s = 15
+    robots = [{count = 2, trip_m = [90], model_version = "new", fallback_version = "fake-1"}]
+    servers = [{count = 1, slots = 4, median_ms = 100, tail_share = 0},
+               {name = "new", count = 2, slots = 8, median_ms = 450, sigma = 0.02, tail_share = 0, model_version = "new"}])");
+  EXPECT_GT(speed_of(report, "pickers"), 0.9);
+}
+
+TEST(BadCanary, ThatIsQuickAndWrongDoesNotTakeAllOfANewRobotsTrials) {
+  const audit::Report report = report_of(R"(
+    duration_s = 15
+    robots = [{count = 1, trip_m = [90], model_version = "fake-1"},
+              {name = "new", count = 1, trip_m = [90], start_at_s = 6}]
+    servers = [{count = 1, slots = 8, median_ms = 200, tail_share = 0},
+               {name = "next", count = 6, slots = 2, median_ms = 100, model_version = "next"}]
+    faults = [{at_s = 0, kind = "wrong_plans", target = "next"}])");
+  EXPECT_GT(speed_of(report, "new"), 0.9);
+}
+
+TEST(Probes, ReachTheOneGoodServerAmongManyThatStaySlow) {
+  for (const int good : {0, 4, 8}) {
+    const audit::Report report = report_of(fmt::format(R"(
+      warmup_s = 17
+      duration_s = 4
+      robots = [{{count = 1, trip_m = [90]}}]
+      servers = [{{count = 9, slots = 4, median_ms = 100, tail_share = 0}}]
+      faults = [{{at_s = 5, kind = "slow", target = "pool", factor = 9}},
+                {{at_s = 11, kind = "slow", target = "pool:{}", factor = 0.111}}])",
+                                                       good));
+    EXPECT_GT(report.fresh_share, 0.9) << good;
+  }
+}
+
+TEST(Probes, ReachAQuickServerThatWasFiledWithSlowerOnes) {
+  const audit::Report report = report_of(R"(
+    warmup_s = 22
+    duration_s = 5
+    robots = [{count = 1, trip_m = [90]}, {name = "needy", count = 1, trip_m = [90], camera_ms = 260}]
+    servers = [{count = 1, slots = 8, median_ms = 300, sigma = 0.02, tail_share = 0},
+               {name = "quick", count = 1, slots = 8, median_ms = 100, sigma = 0.02, tail_share = 0},
+               {name = "third", count = 1, slots = 8, median_ms = 300, sigma = 0.02, tail_share = 0, start_at_s = 12}]
+    faults = [{at_s = 6, for_s = 9, kind = "slow", target = "quick", factor = 3}])");
+  EXPECT_GT(speed_of(report, "needy"), 0.5);
+}
+
+TEST(Probes, ComeFromARobotWithNoServerIfTheRestArePinned) {
+  const audit::Report report = report_of(R"(
+    duration_s = 5
+    robots = [{count = 1, trip_m = [90], model_version = "fake-1"},
+              {name = "needy", count = 1, trip_m = [90], camera_ms = 250}]
+    servers = [{count = 1, slots = 8},
+               {name = "next", count = 1, slots = 4, median_ms = 50, model_version = "next", start_at_s = 5}])");
+  EXPECT_GT(speed_of(report, "needy"), 0.8);
+}
+
+}  // namespace
+}  // namespace leash::sim
