@@ -33,4 +33,5 @@ at which plans it took. Translating on the robot would know the pose, but puts g
 
 ## Choice
 
-1.2 s ahead, with no credit. It keeps no state, so a standby relay makes the same plan of the same answer.
+1.2 s ahead, with no credit for [what has passed](bugs/waypoints-weave-on-a-line.md). It keeps no state, so a standby relay
+can make a plan of the same answer.

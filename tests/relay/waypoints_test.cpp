@@ -39,11 +39,15 @@ std::ostream& operator<<(std::ostream& out, const Loop& loop) {
 std::vector<Loop> loops() {
   std::vector<Loop> all;
   for (const Duration model : {20ms, 100ms, 200ms, 300ms, 350ms, 400ms}) {
-    for (const auto& [expiry, frames] : {std::pair{500ms, 60ms},
+    const Duration ticks = model + model % kTickPeriod;
+    for (const auto& [expiry, frames] : {std::pair<Duration, Duration>{500ms, 60ms},
                                          {500ms, 200ms},
                                          {1500ms, 60ms},
                                          {1500ms, 1000ms},
-                                         {2000ms, 1500ms}}) {
+                                         {2000ms, 1500ms},
+                                         // As far apart as leases can be and still join.
+                                         {1500ms, 1440ms - ticks},
+                                         {2000ms, 1940ms - ticks}}) {
       for (const auto& [apart, horizon] :
            {std::pair{100ms, 2000ms}, {250ms, 2000ms}, {500ms, 4000ms}, {200ms, 800ms}}) {
         all.push_back({model, expiry, frames, apart, horizon});
@@ -131,7 +135,7 @@ class Rover {
     robot.set_max_speed_um_s(limits_.linear.max_per_s);
     robot.set_max_turn_rate_urad_s(limits_.angular.max_per_s);
     wire::Plan steps;
-    drive_.plans += translate(output, robot, steps) ? 1 : 0;
+    drive_.plans += translate(output, robot, steps, to_seconds(loop_.model + kTickPeriod)) ? 1 : 0;
     return steps;
   }
 
@@ -187,7 +191,7 @@ TEST(Waypoints, NoiseDoesNotMoveARobotThatIsToldToStay) {
   for (const Loop& loop : loops()) {
     const Drive drive = Rover(
                             loop, [](double along) { return along; }, 0, kNoiseM)
-                            .drive(1, 30s);
+                            .drive(1, 40s);
     EXPECT_GE(drive.plans, 20) << loop;
     EXPECT_EQ(drive.turned_rad, 0) << loop;
     EXPECT_EQ(drive.along_m, 0) << loop;
@@ -199,7 +203,7 @@ TEST(Waypoints, NorOneThatIsToldToWaitBeforeItGoes) {
     if (loop.expiry > 500ms) continue;
     for (const double bearing : {0.0, M_PI / 2}) {
       const Path path = [&](double along) { return std::polar(along, bearing); };
-      const Drive drive = Rover(loop, path, 0.5, kNoiseM).waiting(800ms).drive(1, 30s);
+      const Drive drive = Rover(loop, path, 0.5, kNoiseM).waiting(800ms).drive(1, 40s);
       EXPECT_GE(drive.plans, 20) << loop;
       EXPECT_LT(drive.turned_rad, 0.01) << loop;
       EXPECT_EQ(drive.along_m, 0) << loop;

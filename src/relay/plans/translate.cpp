@@ -45,7 +45,8 @@ bool from_velocities(const wire::ModelOutput& output, const wire::Profile& robot
 }
 
 // Waypoints say nothing of turn rates, so a sharp corner is no fault of theirs.
-bool from_waypoints(const wire::ModelOutput& output, const wire::Profile& robot, wire::Plan& plan) {
+bool from_waypoints(const wire::ModelOutput& output, const wire::Profile& robot, wire::Plan& plan,
+                    double age_s) {
   const Duration apart(output.step_us());
   const double max_leg_m = robot.max_speed_um_s() / 1e6 * to_seconds(apart) * (1 + kRounding);
   std::vector<Place> waypoints;
@@ -62,13 +63,14 @@ bool from_waypoints(const wire::ModelOutput& output, const wire::Profile& robot,
   plan.set_step_us(static_cast<std::uint32_t>(step.count()));
   return std::ranges::all_of(
       pursue(waypoints, to_seconds(apart), static_cast<int>(steps), to_seconds(step),
-             robot.max_turn_rate_urad_s() / 1e6),
+             robot.max_turn_rate_urad_s() / 1e6, age_s),
       [&](Steering next) { return add_step(next.linear_m_s, next.angular_rad_s, robot, plan); });
 }
 
 }  // namespace
 
-bool translate(const wire::ModelOutput& output, const wire::Profile& robot, wire::Plan& plan) {
+bool translate(const wire::ModelOutput& output, const wire::Profile& robot, wire::Plan& plan,
+               double age_s) {
   const int steps = output.values_size() / 2;
   if (steps == 0 || steps > guard::kMaxPlanSteps || output.values_size() % 2 != 0) return false;
   if (output.step_us() == 0) return false;
@@ -87,7 +89,7 @@ bool translate(const wire::ModelOutput& output, const wire::Profile& robot, wire
     case wire::ModelOutput::VELOCITIES:
       return from_velocities(output, robot, plan);
     case wire::ModelOutput::WAYPOINTS:
-      return from_waypoints(output, robot, plan);
+      return from_waypoints(output, robot, plan, age_s);
     default:
       return false;
   }

@@ -8,8 +8,10 @@
 namespace leash::relay {
 namespace {
 
-// So much of a plan may have passed before it drives, so a turn in it is not counted as made.
-constexpr double kMayPassS = 0.39;
+// A turn is not counted as made in the part of a plan that has passed before it drives, and until
+// the wheels have followed. At most so much is left out.
+constexpr double kSettleS = 0.1;
+constexpr double kMayPassS = 0.38;
 // Aiming this far ahead keeps such late steering steady. See journal/waypoints.md.
 constexpr double kAheadS = 1.2;
 // A path that gets no further than this in that time is a model's way to say "stay".
@@ -43,7 +45,7 @@ Place place_at(std::span<const Place> waypoints, double legs) {
 
 // Pure pursuit, by a robot that is played forward from the capture.
 std::vector<Steering> pursue(std::span<const Place> waypoints, double apart_s, int steps,
-                             double step_s, double max_turn_rad_s) {
+                             double step_s, double max_turn_rad_s, double age_s) {
   const auto at = [&](double time_s) { return place_at(waypoints, time_s / apart_s); };
   const double end_s = apart_s * static_cast<double>(waypoints.size());
   // Near its end, too little of a path is left to go by. There it stays if it has also slowed.
@@ -61,6 +63,7 @@ std::vector<Steering> pursue(std::span<const Place> waypoints, double apart_s, i
     const double to_s = std::min(time_s + kAheadS, end_s);
     return std::abs(at(time_s)) < std::min(noise_m, std::abs(at(to_s)) * time_s / to_s / 2);
   };
+  const double passed_s = std::min(age_s + kSettleS, kMayPassS);
   std::vector<Steering> plan(steps);
   Place robot;
   double heading = 0;
@@ -77,7 +80,7 @@ std::vector<Steering> pursue(std::span<const Place> waypoints, double apart_s, i
     const double v = std::max(pace.real(), 0.0);
     const double w =
         std::clamp(2 * std::abs(pace) * side / reach_m, -max_turn_rad_s, max_turn_rad_s);
-    const double turn = time_s < kMayPassS ? 0 : w * step_s;
+    const double turn = w * std::clamp(time_s + step_s - passed_s, 0.0, step_s);
     robot += std::polar(v * step_s, heading + turn / 2);
     heading += turn;
     plan[i] = {v, w};

@@ -16,8 +16,9 @@ struct Steering {
 };
 
 // The robot is meant to be at `waypoints[i]` after (i + 1) * `apart_s`. Gives `steps` velocities,
-// each for `step_s`. None is backward, or faster than the path at that time.
+// each for `step_s`. None is backward, or faster than the path at that time. Those before `age_s`
+// will not drive.
 std::vector<Steering> pursue(std::span<const Place> waypoints, double apart_s, int steps,
-                             double step_s, double max_turn_rad_s);
+                             double step_s, double max_turn_rad_s, double age_s);
 
 }  // namespace leash::relay
