@@ -46,11 +46,13 @@ function(leash_library name)
   target_link_libraries(leash_${name} PUBLIC ${ARGN})
 endfunction()
 
-# leash_test(NAME [LABEL label] [ALONE] DEPS...) makes NAME_test from this folder's .cpp files. Tests
+# leash_test(NAME [LABEL label] [ALONE] [DRIVES] DEPS...) makes NAME_test from this folder's .cpp files. Tests
 # labelled `threaded` also run under ThreadSanitizer. Those labelled `fleet` start whole fleets of
-# processes, and take eight of ctest's jobs. Those that use every core run ALONE.
+# processes, and take eight of ctest's jobs. Those that use every core run ALONE. A robot
+# stands while its disk is slow, so fleets, and other tests in which one DRIVES in real time, keep
+# their files in memory. They make the slow syncs and power cuts that they want.
 function(leash_test name)
-  cmake_parse_arguments(PARSE_ARGV 1 arg ALONE LABEL "")
+  cmake_parse_arguments(PARSE_ARGV 1 arg "ALONE;DRIVES" LABEL "")
   if(NOT arg_LABEL)
     set(arg_LABEL unit)
   endif()
@@ -65,6 +67,9 @@ function(leash_test name)
   if(arg_LABEL STREQUAL fleet)
     add_dependencies(${name}_test leash)
     list(APPEND properties PROCESSORS 8)
+  endif()
+  if(arg_LABEL STREQUAL fleet OR arg_DRIVES)
+    list(APPEND properties ENVIRONMENT TEST_TMPDIR=/dev/shm/)
   endif()
   if(NOT TARGET ${arg_LABEL}_tests)
     add_custom_target(${arg_LABEL}_tests)

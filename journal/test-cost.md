@@ -40,3 +40,11 @@ Linting a folder as one file was not tried, since some rules look only at the ma
 | one file a folder, alone | The fuzzer's build rose to 570 s, and `src/models` took 231 s of one core under ASan. The gain came once Beast was split from the models' formats. |
 | `-O0`, or outlined ASan checks | Neither compiles faster than `-Og`. |
 | fleet tests beside builds | Four failed, with robots that stood, on a machine that was linking and heavily loaded. The likely cause is syncs that waited behind the linkers' writes. Builds now end, and are synced, before the suites start. |
+
+## A slow disk failed the tests
+
+One full run failed 15 tests, and its log was cut before their names. Three runs of the same commit, one of them from a
+cold build, did not repeat that. With 150 ms added to each sync, three fleet tests fail, and with 600 ms at least nineteen
+fleet and ROS tests, since a robot rightly stands while its log is slow. That is the likeliest cause, but it is not proved.
+Those suites now keep their files on a tmpfs, and a run ends by repeating what failed. The suites of the disk, the log and the
+archive, and the outside check, still use the real disk.

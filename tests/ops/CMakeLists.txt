@@ -1,1 +1,1 @@
-leash_test(ops LABEL threaded leash_ops leash_test_site leash_rig)
+leash_test(ops LABEL threaded DRIVES leash_ops leash_test_site leash_rig)
