@@ -8,7 +8,8 @@ row at all.
 **Cause.** Readers ruled candidates out when the wall clock and the robot's clock agreed that the computer had stayed
 up. With no battery both start again together, and so always agree.
 
-**Fix.** Each recap holds the kernel's boot id, and candidates are ruled out only if the next boot has the same.
+**Fix.** Each recap holds the kernel's boot id, and candidates are ruled out only if the next boot has the same. A time
+namespace can set the robot's clock back under one id, so the clock's lead over the monotonic one must be the same too.
 
 **Test.** `Afternoon.OnlyAClockThatRanOnRulesCandidatesOut`.
 

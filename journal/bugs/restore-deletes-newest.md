@@ -16,3 +16,7 @@ folder that none follows, so that both lines age from then on. Only an unbroken 
 
 **Cost.** The last `keep_days` of a restored backup stay for up to `keep_days` more. Each round reads the first block
 of each boot.
+
+The case that first showed it aged the old disk by a suspend of 25 hours, and checks that this made a segment old enough
+to go. [A suspend no longer counts](suspend-counts-as-running.md), so no build can pass both. It was rerun with a day of
+written running in place of the suspend.

@@ -85,24 +85,41 @@ Result<log::Manifest*> Intake::manifest() {
     warn_(fmt::format("began a new manifest, and kept the old as {}: {}", kUnreadableManifest,
                       read.error().message));
   }
-  return &manifest_.emplace(std::move(read).value_or(log::Manifest()));
+  manifest_ = std::move(read).value_or(log::Manifest());
+  if (complete_old_lines(*manifest_)) TRY(manifest_->write(disk_));
+  return &*manifest_;
+}
+
+bool Intake::list(log::Manifest& manifest, const log::Segment& segment) {
+  return manifest.add(log::read_extent(disk_, segment), log::read_ending(disk_, segment).time());
+}
+
+// Lines of 0.3.0 have no time, without which a reader cannot tell a swapped board's oldest segments
+// from lost ones. Each costs the reading of a segment, and the robot is waiting.
+bool Intake::complete_old_lines(log::Manifest& manifest) {
+  constexpr int kMostAtOnce = 32;
+  int completed = 0;
+  for (const log::Manifest::Entry& entry : std::vector(manifest.entries())) {
+    if (entry.records > 0 || completed == kMostAtOnce) continue;
+    const std::string name = log::segment_name(entry.last, entry.boot);
+    const std::uint64_t bytes = disk_.size_of(name).value_or(std::nullopt).value_or(0);
+    if (bytes > 0 && list(manifest, {name, entry.last, entry.boot, bytes})) ++completed;
+  }
+  return completed > 0;
 }
 
 Result<Reply::Kind> Intake::confirm() {
   log::Manifest& listed = *TRY(manifest());
   bool news = false;
-  const auto list = [&](const log::Segment& segment) {
-    news |= listed.add(log::read_extent(disk_, segment), log::read_ending(disk_, segment).time());
-  };
   // A folder's first manifest takes in all that is there.
   if (listed.entries().empty()) {
     for (const log::Segment& segment : TRY(log::list_history(disk_))) {
-      if (disk_.settle(segment.name)) list(segment);
+      if (disk_.settle(segment.name)) news |= list(listed, segment);
     }
   }
   const log::Manifest::Entry* entry = listed.find(segment_.boot);
   // One from the middle of a listed boot changes nothing.
-  if (!listed.lists(segment_) || segment_.number == entry->last) list(segment_);
+  if (!listed.lists(segment_) || segment_.number == entry->last) news |= list(listed, segment_);
   if (news) TRY(listed.write(disk_));
   return Reply::CONFIRMED;
 }

@@ -34,6 +34,9 @@ class Intake {
   Result<Reply::Kind> take_piece(std::string_view piece);
   Result<Reply::Kind> confirm();
   Result<log::Manifest*> manifest();
+  // These two are false if they change nothing.
+  bool list(log::Manifest& manifest, const log::Segment& segment);
+  bool complete_old_lines(log::Manifest& manifest);
   bool holds_offer(const std::string& name);
   void look_for_damage();
 

@@ -71,8 +71,20 @@ Result<> save(const fs::path& path, const std::string& bytes) {
   return flush(file << bytes, path);
 }
 
+// A window with no end asks for all that there is, and an archive never has the last of it.
+Result<> tell_where_it_ends(io::Disk& disk, log::Window window, std::ostream& out) {
+  if (window.to != WallTime::max() || !TRY(disk.size_of(log::kManifestName))) return {};
+  const std::vector<log::BootIndex> boots = TRY(log::index_boots(disk));
+  if (!boots.empty() && boots.back().goes_on_elsewhere() && window.from <= boots.back().ends()) {
+    out << "This is not the log's end: " << log::describe_unsent(boots.back()) << '\n';
+  }
+  return {};
+}
+
 Result<Exit> show(io::Disk& disk, const LogFlags& arguments) {
-  return log::show(disk, TRY(read_window(disk, arguments)), std::cout).map(exit_after);
+  const log::Window window = TRY(read_window(disk, arguments));
+  const log::Findings findings = TRY(log::show(disk, window, std::cout));
+  return tell_where_it_ends(disk, window, std::cout).map([&] { return exit_after(findings); });
 }
 
 Result<Exit> follow(io::Disk& disk, const LogFlags& /*arguments*/) {
@@ -84,9 +96,11 @@ Result<Exit> follow(io::Disk& disk, const LogFlags& /*arguments*/) {
 }
 
 // What else `ARCHIVE/*` names: the notes on its keyring, and the file system's own folder.
+// Robots' own logs may have their restraints beside them.
 bool is_beside_logs(const fs::path& path) {
   std::error_code unknown;
-  return (path / "").parent_path().filename() == "lost+found" ||
+  const fs::path name = (path / "").parent_path().filename();
+  return name == "lost+found" || name.extension() == ".restraints" ||
          (fs::is_regular_file(path, unknown) && !log::parse_segment({path.filename()}));
 }
 
@@ -183,6 +197,7 @@ Result<Exit> export_log(io::Disk& disk, const LogFlags& arguments) {
     TRY(flush(file, path));
   }
   for (const std::string& finding : findings) std::cerr << finding << '\n';
+  TRY(tell_where_it_ends(disk, window, std::cerr));
   return exit_after(findings);
 }
 

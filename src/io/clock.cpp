@@ -38,7 +38,12 @@ const Clock& system_clock() {
 std::string kernel_boot() {
   std::string id;
   std::ifstream("/proc/sys/kernel/random/boot_id") >> id;
-  return id;
+  // A time namespace can set the clock back under one id. That shows against the monotonic one.
+  const auto ahead =
+      system_clock().now().time_since_epoch() - std::chrono::steady_clock::now().time_since_epoch();
+  return id.empty()
+             ? id
+             : id + " " + std::to_string(std::chrono::round<std::chrono::seconds>(ahead).count());
 }
 
 }  // namespace leash::io

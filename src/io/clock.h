@@ -22,7 +22,7 @@ class Clock {
 
 // CLOCK_BOOTTIME and CLOCK_REALTIME.
 const Clock& system_clock();
-// The same for as long as system_clock().now() runs on. Empty if the kernel does not tell.
+// Two that are equal show that system_clock().now() ran on. Empty if the kernel does not tell.
 std::string kernel_boot();
 
 }  // namespace leash::io

@@ -2,6 +2,11 @@
 
 namespace leash::log {
 
+bool is_an_order(Hindrance::Reason reason) {
+  return reason == Hindrance::LOCAL_STOP || reason == Hindrance::ZERO_SPEED_LIMIT ||
+         reason >= Hindrance::STOP_SOURCE_LOST;
+}
+
 std::string_view describe(Hindrance::Reason reason) {
   static constexpr std::pair<Hindrance::Reason, std::string_view> kWords[] = {
       {Hindrance::NONE, "nothing keeps plans away"},

@@ -9,4 +9,7 @@ namespace leash::log {
 
 std::string_view describe(Hindrance::Reason reason);
 
+// A stop, a hold or a base's fault: the robot is told to stand, and knows it at once.
+bool is_an_order(Hindrance::Reason reason);
+
 }  // namespace leash::log

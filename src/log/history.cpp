@@ -9,6 +9,7 @@
 #include "base/try.h"
 #include "log/lineage.h"
 #include "log/manifest.h"
+#include "log/mark.h"
 
 namespace leash::log {
 namespace {
@@ -23,8 +24,8 @@ std::string segments_missing(std::uint64_t after, std::uint64_t before) {
 // Says of each segment what should follow it, and how far it should reach.
 class Survey {
  public:
-  Survey(std::vector<Life> lives, const Manifest& manifest)
-      : lives_(std::move(lives)), manifest_(manifest) {
+  Survey(std::vector<Life> lives, const Manifest& manifest, std::optional<Extent> mark)
+      : lives_(std::move(lives)), manifest_(manifest), mark_(std::move(mark)) {
     for (Life& life : lives_) {
       by_id_[life.id()] = &life;
       for (const Segment& segment : life.segments) numbers_.insert(segment.number);
@@ -42,6 +43,7 @@ class Survey {
       }
       if (i > 0) check_start(lives_[i - 1], lives_[i]);
     }
+    if (mark_ && !lives_.empty()) check_mark(*mark_);
     for (Life& life : lives_) life.segments.back().sequel = sequel_of(life);
     std::vector<Segment> all;
     for (Life& life : lives_) std::ranges::move(life.segments, std::back_inserter(all));
@@ -74,12 +76,11 @@ class Survey {
     // A board that was away sends its last boot only when it is back.
     const std::optional<WallTime> oldest = lives_.empty() ? std::nullopt : lives_.front().latest;
     const std::int64_t oldest_ms = oldest.value_or(WallTime()).time_since_epoch() / 1ms;
-    std::set<std::uint64_t> deleted_ends{0};
     for (const Manifest::Entry& entry : entries) {
       const bool is_older = entry.unix_ms > 0 && entry.unix_ms <= oldest_ms &&
-                            deleted_ends.contains(entry.first - 1) && !is_held(entry);
+                            deleted_ends_.contains(entry.first - 1) && !is_held(entry);
       if (is_older) deleted_.insert(entry.boot);
-      if (deleted_.contains(entry.boot)) deleted_ends.insert(entry.last);
+      if (deleted_.contains(entry.boot)) deleted_ends_.insert(entry.last);
     }
     // Boots that a robot sent again, after a loss in the archive, can be listed after later ones.
     const Manifest::Entry* older =
@@ -105,6 +106,20 @@ class Survey {
       before->missing_after =
           fmt::format("segments {} to {} of boot {:016x} were archived, and are missing", first,
                       entry.last, static_cast<std::uint64_t>(entry.boot));
+      if (held == nullptr && entry.records == 0 && deleted_ends_.contains(entry.first - 1)) {
+        before->missing_after += ", unless they were the oldest: the manifest has no time for them";
+      }
+    }
+  }
+
+  void check_mark(const Extent& mark) {
+    Life* held = find(BootId{mark.boot()});
+    // One that was copied into an archive outlasts its boot there.
+    if (held == nullptr && !manifest_.entries().empty()) return;
+    expect(BootId{mark.boot()}, mark.segment(), mark.records(), mark.ticks_run());
+    Segment& last = (held != nullptr ? *held : lives_.back()).segments.back();
+    if (last.missing_after.empty()) {
+      last.missing_after = segments_missing(last.number, mark.segment() + 1);
     }
   }
 
@@ -116,6 +131,10 @@ class Survey {
     // One that began on a restored copy of a running boot saw only a part of it.
     const bool saw_all =
         expect(BootId{seen.boot()}, seen.segment(), seen.records(), seen.ticks_run());
+    if (life.recap && life.recap->previous_was_copied()) {
+      restored_.emplace(BootId{seen.boot()}, seen.segment());
+      if (life.parent == BootId{seen.boot()}) return;
+    }
     const Life* parent = life.parent ? find(life.parent) : &before;
     if (parent != nullptr && life.first() == parent->last() + 1 && saw_all) {
       closed_.insert(parent->id());
@@ -143,6 +162,7 @@ class Survey {
     const Segment& last = life.segments.back();
     if (closed_.contains(life.id())) return Sequel::kNone;
     if (!last.missing_after.empty()) return Sequel::kMissing;
+    if (restored_.contains({last.boot, last.number})) return Sequel::kRestored;
     // A robot sends only a segment that it has written another after. One that was copied by hand,
     // or written here after a restore, is not listed.
     if (!manifest_.lists(last)) return Sequel::kNone;
@@ -151,18 +171,23 @@ class Survey {
 
   std::vector<Life> lives_;
   const Manifest& manifest_;
+  std::optional<Extent> mark_;
   std::map<BootId, Life*> by_id_;
+  std::set<std::pair<BootId, std::uint64_t>> restored_;  // Copies on which a later boot began.
   std::set<std::uint64_t> numbers_;
-  std::set<BootId> deleted_;  // Archived, and older than the oldest that is left.
-  std::set<BootId> closed_;   // The next boot is here, and began where this one's segments end.
+  std::set<BootId> deleted_;                 // Archived, and older than the oldest that is left.
+  std::set<std::uint64_t> deleted_ends_{0};  // Their last segments' numbers.
+  std::set<BootId> closed_;  // The next boot is here, and began where this one's segments end.
 };
 
 Result<std::vector<Segment>> list_once(io::Disk& disk) {
-  // An archive lists a segment only once it has it, so the manifest is read first.
+  // An archive lists a segment only once it has it, so the manifest is read first. So is the mark.
+  const std::optional<Extent> mark = read_mark(disk);
   const Result<Manifest> manifest = Manifest::read(disk);
   const Manifest none;
   std::vector<Life> lives = trace_lives(disk, TRY(list_segments(disk)));
-  std::vector<Segment> history = Survey(std::move(lives), manifest ? *manifest : none).history();
+  std::vector<Segment> history =
+      Survey(std::move(lives), manifest ? *manifest : none, mark).history();
   if (!manifest && !history.empty()) {
     history.back().missing_after = "later segments may be missing: " + manifest.error().message;
     history.back().sequel = Sequel::kMissing;

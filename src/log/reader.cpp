@@ -62,6 +62,8 @@ Result<> Reader::read(std::span<const Segment> segments) {
       report(segment->missing_after, true);
     } else if (cut_short && segment->sequel == Sequel::kNeverCame) {
       report("the robot wrote on after it, but that never reached this archive");
+    } else if (cut_short && segment->sequel == Sequel::kRestored) {
+      report("it was restored from a copy, so whatever the robot wrote after that is not here");
     }
   }
   return {};
@@ -153,6 +155,8 @@ void Reader::check_end() {
       segment_.least_ticks_run <= (began ? ticks_run_ : 0)) {
     return;
   }
+  // Whoever follows a log comes by here again and again.
+  if (std::exchange(told_end_of_, segment_.name) == segment_.name) return;
   enter_boot({});
   report_loss(segment_.least_records, segment_.least_ticks_run);
   visitor_.on_cut_short();

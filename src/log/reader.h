@@ -76,6 +76,7 @@ class Reader {
   Segment segment_;
   std::map<std::string, std::uint64_t> offsets_;  // The end of each copy's last intact block.
   std::string previous_file_;                     // Of the last segment that was there.
+  std::string told_end_of_;                       // The last whose end was found to be lost.
   std::set<std::string> listed_;                  // By the last read_on().
   bool may_begin_late_ = true;                    // Old segments are deleted on purpose.
   std::optional<BootId> boot_;

@@ -23,6 +23,7 @@ enum class Sequel : std::uint8_t {
   kMissing,    // There may be one, in the gap that follows.
   kElsewhere,  // This is an archive, and the robot may have one.
   kNeverCame,  // The robot wrote on, but what it sent next came from another disk.
+  kRestored,   // The next boot began on a copy of it, and the original may have gone on.
 };
 
 // One file, or from list_history() all the files of one boot and number.
@@ -36,7 +37,7 @@ struct Segment {
   std::vector<io::FileInfo> copies;  // The other files.
   std::string missing_after;         // A sentence, if there is a gap.
   Sequel sequel = Sequel::kNone;
-  // It is known to have reached this far, from the next boot or an archive's manifest.
+  // It is known to have reached this far, from the next boot, the mark or an archive's manifest.
   std::uint64_t least_records = 0;
   Tick least_ticks_run = 0;
   std::vector<BootId> follows;  // On a boot's first: those that are known to have come before it.

@@ -4,11 +4,13 @@
 #include <cassert>
 #include <ranges>
 #include <set>
+#include <tuple>
 #include <utility>
 
 #include "base/try.h"
 #include "log/block.h"
 #include "log/history.h"
+#include "log/mark.h"
 
 namespace leash::log {
 namespace {
@@ -48,6 +50,12 @@ Result<> Writer::append(Batch batch) {
   records_ += batch.records_size();
   ticks_run_ = batch.ticks_run();
   in_force_.add(std::move(batch));
+  Extent reached;
+  reached.set_boot(static_cast<std::uint64_t>(boot_));
+  reached.set_segment(next_number_ - 1);
+  reached.set_records(records_);
+  reached.set_ticks_run(ticks_run_);
+  write_mark(disk_, reached);
   return {};
 }
 
@@ -77,8 +85,15 @@ Result<> Writer::find_place() {
     }
   }
   next_number_ = segments.empty() ? 1 : segments.back().number + 1;
-  if (segments.empty()) return {};
+  // A folder that was emptied on purpose begins again.
+  if (segments.empty()) return read_mark(disk_) ? disk_.remove(kMarkName) : Result<>();
   of_boot_.set_previous_boot(static_cast<std::uint64_t>(segments.back().boot));
+  note_extent(segments);
+  heed_mark(segments);
+  return {};
+}
+
+void Writer::note_extent(std::span<const Segment> segments) {
   for (const Segment& segment : segments | std::views::reverse | std::views::take(kMostEmpty)) {
     // A killed robot's last write may be only in the cache, and must not be lost once it is noted.
     // Trouble with an old file must not keep the robot from driving.
@@ -86,9 +101,29 @@ Result<> Writer::find_place() {
     const Extent extent = read_extent(disk_, segment);
     if (extent.records() == 0) continue;
     *of_boot_.mutable_previous_extent() = extent;
+    const std::int64_t born = read_opening(disk_, segment).recap.file_born();
+    of_boot_.set_previous_was_copied(born != 0 && born != disk_.birth_of(segment.name));
     break;
   }
-  return {};
+}
+
+// This boot will write over the mark, so its recaps have to keep what the mark shows to be lost.
+void Writer::heed_mark(std::span<const Segment> segments) {
+  const std::optional<Extent> mark = read_mark(disk_);
+  const auto reach = [](const Extent& one) {
+    return std::tuple(one.segment(), one.records(), one.ticks_run());
+  };
+  if (!mark || reach(*mark) <= reach(of_boot_.previous_extent())) return;
+  const bool is_last =
+      mark->boot() == of_boot_.previous_boot() || mark->boot() == of_boot_.previous_extent().boot();
+  const bool is_gone = mark->segment() >= next_number_ &&
+                       std::ranges::count(segments, BootId{mark->boot()}, &Segment::boot) == 0;
+  if (!is_last && !is_gone) return;  // It came with another disk's backup.
+  *of_boot_.mutable_previous_extent() = *mark;
+  next_number_ = std::max(next_number_, mark->segment() + 1);
+  if (!is_gone) return;
+  of_boot_.add_other_boots(of_boot_.previous_boot());
+  of_boot_.set_previous_boot(mark->boot());
 }
 
 Result<> Writer::open_segment() {
@@ -106,6 +141,7 @@ Result<> Writer::open_segment() {
   opening.set_first_record(records_);
   *opening.mutable_recap() = in_force_.recap();
   opening.mutable_recap()->MergeFrom(of_boot_);
+  opening.mutable_recap()->set_file_born(disk_.birth_of(unproven_segment_));
   if (records_ > 0 && summary_.tick_zeros_us_size() <= kMostClocks) {
     *opening.mutable_recap()->mutable_previous_segment() = summary_;
   }

@@ -3,6 +3,7 @@
 
 #include <cstdint>
 #include <memory>
+#include <span>
 #include <string>
 
 #include "base/result.h"
@@ -10,6 +11,7 @@
 #include "io/disk/disk.h"
 #include "log/recap.h"
 #include "log/record.pb.h"
+#include "log/segment.h"
 
 namespace leash::log {
 
@@ -34,6 +36,8 @@ class Writer {
  private:
   [[nodiscard]] bool should_seal_before(const Batch& batch) const;
   Result<> find_place();
+  void note_extent(std::span<const Segment> segments);
+  void heed_mark(std::span<const Segment> segments);
   Result<> open_segment();
   Result<> write(const Batch& batch);
 

@@ -4,11 +4,15 @@
 #include <string>
 #include <utility>
 
+#include "log/hindrance.h"
+
 namespace leash::robot {
 namespace {
 
 constexpr int kCrowd = 256;
 constexpr Duration kNoteWithin = 5s;
+constexpr Duration kPromptPeriod = 100ms;
+constexpr Duration kSteady = 1s;
 constexpr Duration kRetryAfter = 200ms;
 constexpr Duration kAnchorPeriod = 60s;
 constexpr Duration kWallClockStep = 50ms;
@@ -34,15 +38,18 @@ log::Record& LogFeed::note(Instant now, log::Record::BodyCase kind) {
   due_ = std::min(due_, now + kNoteWithin);
   // The robot's software hears of a `done` at once, and acts on it.
   if (kind == log::Record::kDone || records_.size() >= kCrowd / 2) hurry();
+  if (kind == log::Record::kInstruction || kind == log::Record::kPin) prompt(now);
+  // Software may set these on every tick.
+  if ((kind == log::Record::kSpeedLimit || kind == log::Record::kPriority) &&
+      now >= std::exchange(steady_at_.try_emplace(kind, now).first->second, now + kSteady)) {
+    prompt(now);
+  }
   const bool disk_is_out = failing_ || in_flight_for(now) > kSlowSync;
   // The first of a kind may be what explains a stop, and the last is what is in force.
   const bool is_spare =
       disk_is_out && crowded() &&
       std::ranges::find(records_, kind, &log::Record::body_case) != records_.end();
   log::Record& record = new_record(now);
-  if (kind == log::Record::kHindrance && sync_times_.median() > kCostlySync) {
-    record.mutable_hindrance()->set_sync_ms(sync_times_.median() / 1ms);
-  }
   if (!is_spare) return record;
   if (const log::Record* older = std::exchange(spares_[kind], &record)) {
     record.set_unlisted_since(older->has_unlisted_since() ? older->unlisted_since()
@@ -51,6 +58,19 @@ log::Record& LogFeed::note(Instant now, log::Record::BodyCase kind) {
     records_.DeleteSubrange(static_cast<int>(place - records_.pointer_begin()), 1);
   }
   return record;
+}
+
+void LogFeed::note_hindrance(Instant now, log::Hindrance::Reason reason, Instant last_frame) {
+  log::Hindrance& record = *note(now, log::Record::kHindrance).mutable_hindrance();
+  record.set_reason(reason);
+  if (sync_times_.median() > kCostlySync) record.set_sync_ms(sync_times_.median() / 1ms);
+  if (reason == log::Hindrance::CAMERA_SILENT) {
+    record.set_awaited_since(grid_.tick_at(std::max(last_frame, grid_.origin)));
+  } else if (reason == log::Hindrance::LOG_FAILED || reason == log::Hindrance::LOG_STALLED) {
+    record.set_awaited_since(grid_.tick_at(std::max(first_sent_at_, grid_.origin)));
+  }
+  const bool was_ordered = std::exchange(ordered_to_stand_, log::is_an_order(reason));
+  if ((was_ordered || ordered_to_stand_) && !closed_) prompt(now);
 }
 
 void LogFeed::count(Instant now, guard::Refusal refusal) {
@@ -79,7 +99,9 @@ void LogFeed::flush(Instant now) {
     batch_.mutable_records()->Swap(&records_);
     spares_.clear();
     batch_.set_ticks_run(ticks_run_);
+    first_sent_at_ = now;
   }
+  if (std::exchange(prompted_, false)) next_prompt_ = now + kPromptPeriod;
   sent_at_ = now;
   due_ = kNever;
   ports_.append(batch_);
@@ -107,6 +129,13 @@ void LogFeed::on_done(Instant now, bool ok) {
 void LogFeed::hurry() {
   const bool waiting_to_retry = failing_ && !sent_at_;
   if (!waiting_to_retry) due_ = std::min(due_, grid_.origin);
+}
+
+// Plans wait for the same disk, so a stream of orders shares its syncs.
+void LogFeed::prompt(Instant now) {
+  if (failing_) return;
+  due_ = std::min(due_, std::max(now, next_prompt_));
+  prompted_ = true;
 }
 
 log::Record& LogFeed::new_record(Instant now) {

@@ -22,9 +22,10 @@ class LogFeed {
 
   // To be synced at once, and never dropped.
   log::Record& add(Tick tick);
-  // To be synced with the next batch. In a long outage it may replace the last of its kind, and
-  // then says so.
+  // To be synced with the next batch, which an order from the robot's own software starts. In a
+  // long outage it may replace the last of its kind, and then says so.
   log::Record& note(Instant now, log::Record::BodyCase kind);
+  void note_hindrance(Instant now, log::Hindrance::Reason reason, Instant last_frame);
   void count(Instant now, guard::Refusal refusal);
   // Call it on each tick. It logs a step of the wall clock.
   void watch_clock(Instant now);
@@ -50,6 +51,7 @@ class LogFeed {
 
  private:
   void hurry();
+  void prompt(Instant now);
   log::Record& new_record(Instant now);
   void add_refusals(Instant now);
   Duration wall_offset(Instant now);
@@ -64,6 +66,11 @@ class LogFeed {
   Tick ticks_run_ = 0;
   Instant due_ = kNever;
   std::optional<Instant> sent_at_;
+  Instant first_sent_at_;  // Of `batch_`.
+  Instant next_prompt_ = Instant::min();
+  std::map<log::Record::BodyCase, Instant> steady_at_;
+  bool prompted_ = false;
+  bool ordered_to_stand_ = false;
   bool failing_ = false;
   bool closed_ = false;
   RefusalCounts refusals_{};

@@ -144,5 +144,22 @@ TEST_P(ReplacedDisk, ABootThatLeftNoTimeGoesWhereItsNumberFits) {
               testing::MatchesRegex(GetParam() ? "" : "records 1 to [0-9]+ of boot 0+5f [^;]*;"));
 }
 
+TEST_P(ReplacedDisk, ASwappedBoardsOldestArePrunedThoughAnOlderArchiveListedThem) {
+  live({1, 1});
+  live({1, 1});
+  copy_by_hand();
+  std::string lines;  // The first board's last boot came only when that board was back.
+  for (const std::size_t i : {0, 2, 3, 1}) {
+    const log::Segment one = log::parse_segment({written[i].first}).value();
+    lines += fmt::format("{0:016x} {1} {1}\n", static_cast<std::uint64_t>(one.boot), one.number);
+  }
+  log::rig::put(folder, log::kManifestName, lines);
+  EXPECT_THAT(damage_without({0, 1}), testing::HasSubstr("unless they were the oldest"));
+  EXPECT_EQ(damage_without({}), "");
+  offer(written[3].first, written[3].second);
+  EXPECT_EQ(damage_without({0, 1}), "");
+  EXPECT_THAT(damage_without({0, 1, 3}), testing::EndsWith("are missing;"));
+}
+
 }  // namespace
 }  // namespace leash::archive

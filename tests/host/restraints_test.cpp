@@ -3,6 +3,7 @@
 #include <gmock/gmock.h>
 
 #include <cmath>
+#include <fstream>
 
 #include "io/disk/posix_disk.h"
 #include "log/rig/flaky_disk.h"
@@ -151,11 +152,13 @@ class RestraintsTest : public testing::Test {
  protected:
   Restraints::Flag& restart() {
     restraints.emplace(
-        io::system_clock(), disk, [this](const std::string& text) { warnings.add(text); }, "lift");
+        io::system_clock(), disk, [this](const std::string& text) { warnings.add(text); }, "lift",
+        spare);
     return restraints->add_flag("fault", "a fault stands");
   }
 
   BalkyDisk disk;
+  std::filesystem::path spare = spare_folder_for(disk.path() / "");
   test::Shared<std::string> warnings;
   std::optional<Restraints> restraints;
 };
@@ -213,6 +216,38 @@ TEST_F(RestraintsTest, AreSavedAgainWhenTheirFolderIsMovedOrEmptied) {
   std::filesystem::rename(disk.path(), disk.path().concat(".older"));  // Just before an exit.
   EXPECT_TRUE(restart().is_set());
   EXPECT_EQ(restraints->speed_limit_um_s(), 200'000);
+}
+
+TEST_F(RestraintsTest, OutlastTheMovingOfAStoppedRobotsFolderAndSoDoesTheirLifting) {
+  const auto move_folder = [&] {
+    restraints.reset();
+    std::filesystem::remove_all(disk.path());
+  };
+  restart();
+  move_folder();
+  EXPECT_FALSE(std::filesystem::exists(spare)) << "there was nothing to keep";
+  restart().set(true);
+  restraints->set_speed_limit(0.2);
+  ASSERT_TRUE(restraints->open_note("note"));
+  restraints->set_note("who");
+  move_folder();
+  Restraints::Flag& fault = restart();
+  EXPECT_TRUE(fault.is_set());
+  EXPECT_EQ(restraints->speed_limit_um_s(), 200'000);
+  EXPECT_EQ(restraints->open_note("note"), "who");
+  fault.set(false);
+  restraints->set_speed_limit(INFINITY);
+  move_folder();
+  EXPECT_FALSE(restart().is_set());
+  EXPECT_EQ(restraints->speed_limit_um_s(), guard::kNoSpeedLimit);
+}
+
+TEST_F(RestraintsTest, ASecondCopyThatCannotBeMadeIsToldOfOnceAndStopsNothing) {
+  std::ofstream(spare) << "in the way";
+  restart().set(true);
+  restraints.reset();
+  EXPECT_THAT(warnings.all(), testing::ElementsAre(HasSubstr("have no second copy")));
+  EXPECT_TRUE(restart().is_set());
 }
 
 TEST_F(RestraintsTest, ThoseOfARestoredFolderAreNotLiftedWithoutAnOrder) {

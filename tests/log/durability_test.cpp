@@ -146,7 +146,7 @@ TEST(Notes, ADoneIsWrittenAtOnce) {
   } ports;
   const Instant now(10s);
   robot::LogFeed feed({Instant(1s)}, ports);
-  feed.note(now, Record::kPin).mutable_pin();
+  feed.note(now, Record::kAttached).mutable_attached();
   EXPECT_GT(feed.next_flush(), now);
   feed.note(now, Record::kDone).mutable_done();
   EXPECT_LE(feed.next_flush(), now);

@@ -17,7 +17,8 @@ DeployedRobot::DeployedRobot(io::Loop& loop, const RobotConfig& config, MotorBas
           or_throw(retention::take_log_folder(config.log_folder, membership_.key, config.keeper))),
       socket_(or_throw(io::open_udp(loop, kAnyPort))),
       network_(loop, *socket_, membership_.key, voice.warn),
-      restraints_(loop.clock(), *disk_, voice.warn, how_to_.lift_limit),
+      restraints_(loop.clock(), *disk_, voice.warn, how_to_.lift_limit,
+                  spare_folder_for(config.log_folder)),
       base_(loop.clock(), base, config.odometry, restraints_, how_to_.clear_fault),
       host_(loop, network_, *disk_, base_, with_hooks(config.options), voice.warn),
       keeper_(*disk_, host_.boot(), config.keeper, membership_.key, voice.warn) {

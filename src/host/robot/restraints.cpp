@@ -4,10 +4,12 @@
 
 #include <algorithm>
 #include <cmath>
+#include <tuple>
 #include <utility>
 #include <vector>
 
 #include "base/try.h"
+#include "io/disk/posix_disk.h"
 
 namespace leash::host {
 namespace {
@@ -15,19 +17,46 @@ namespace {
 // Only a kill this soon after its file was taken away can lose a restraint.
 constexpr Duration kLookPeriod = 200ms;
 
+// A disk that cannot tell may be hiding the file.
+bool may_have(io::Disk* disk, const std::string& file) {
+  return disk != nullptr && disk->size_of(file).value_or(0).has_value();
+}
+
+Result<> save_flag(io::Disk& disk, const std::string& file, bool on, bool changed) {
+  if (on) {
+    if (!TRY(disk.size_of(file))) return disk.create(file).map([](auto&&) {});
+  } else if (changed) {
+    // Only an order lifts it, so a file that came with a restored folder stays.
+    TRY(disk.remove(file));
+  }
+  // A create() that failed may have left its file unsynced.
+  return changed ? disk.settle(file) : Result<>();
+}
+
 }  // namespace
+
+std::filesystem::path spare_folder_for(const std::filesystem::path& log_folder) {
+  return (std::filesystem::absolute(log_folder) / "")
+      .lexically_normal()
+      .parent_path()
+      .concat(".restraints");
+}
 
 void Restraints::Flag::set(bool on) {
   if (on_.exchange(on) == on) return;
   inherited_ = false;
-  unsaved_ = true;
+  for (std::atomic<bool>& unsaved : unsaved_) unsaved = true;
   changed_->ring();
 }
 
 Restraints::Restraints(const io::Clock& clock, io::Disk& disk, io::Warn warn,
-                       const std::string& how_to_lift_limit)
-    : disk_(disk), warn_(std::move(warn)), loop_(clock) {
-  const Result<double> m_s = limit_file_.load();
+                       const std::string& how_to_lift_limit, std::filesystem::path spare)
+    : first_{0, disk},
+      spare_folder_(std::move(spare)),
+      spare_at_start_(io::open_disk(spare_folder_).value_or(nullptr)),
+      warn_(std::move(warn)),
+      loop_(clock) {
+  const Result<double> m_s = load_limit();
   set_speed_limit(m_s.value_or(0));
   if (limit_um_s_ != guard::kNoSpeedLimit) {
     limit_inherited_ = true;
@@ -48,9 +77,13 @@ Restraints::~Restraints() {
   save(loop_.clock().now() + 1h);  // By then the limit is steady, and so is saved exactly.
 }
 
+Result<double> Restraints::load_limit() {
+  const double m_s = TRY(first_.limit.load());
+  return spare_at_start_ ? std::min(m_s, TRY(LimitFile(*spare_at_start_).load())) : m_s;
+}
+
 Restraints::Flag& Restraints::add_flag(std::string file, std::string if_inherited) {
-  // A disk that cannot tell may be hiding the file.
-  const bool saved = disk_.size_of(file).value_or(0).has_value();
+  const bool saved = may_have(&first_.disk, file) || may_have(spare_at_start_.get(), file);
   if (saved) warn_(if_inherited);
   const std::lock_guard lock(flags_mutex_);
   Flag& flag = flags_.emplace_back();
@@ -63,8 +96,10 @@ Restraints::Flag& Restraints::add_flag(std::string file, std::string if_inherite
 
 Result<std::string> Restraints::open_note(std::string file) {
   constexpr std::size_t kMaxBytes = 16 << 20;
-  Result<std::string> text = disk_.size_of(file).and_then([&](std::optional<std::uint64_t> bytes) {
-    return bytes ? disk_.read(file, 0, std::min<std::uint64_t>(*bytes, kMaxBytes)) : std::string();
+  const bool only_spare = !may_have(&first_.disk, file) && spare_at_start_;
+  io::Disk& disk = only_spare ? *spare_at_start_ : first_.disk;
+  Result<std::string> text = disk.size_of(file).and_then([&](std::optional<std::uint64_t> bytes) {
+    return bytes ? disk.read(file, 0, std::min<std::uint64_t>(*bytes, kMaxBytes)) : std::string();
   });
   const std::lock_guard lock(flags_mutex_);
   note_file_ = std::move(file);
@@ -100,27 +135,56 @@ std::string Restraints::inherited() const {
 
 void Restraints::save(Instant now) {
   constexpr Duration kRetry = 1s;
-  const std::int32_t um_s = limit_um_s_;
-  const Result<> limit =
-      limit_file_.save(now, um_s == guard::kNoSpeedLimit ? HUGE_VAL : um_s / 1e6);
-  const Result<> flags = save_flags().and_then([this] { return save_note(); });
-  if (limit && flags) return timer_.set(std::min(limit_file_.next_due(), now + kLookPeriod));
-  timer_.set(now + kRetry);
-  warnings_.say(now,
-                "a restart now would forget the last speed limit, fault or stop, or its lifting: " +
-                    (limit ? flags : limit).error().message);
+  const Result<> saved = save_on(first_, now);
+  const Result<> spared = save_spare(now);
+  if (!saved) {
+    timer_.set(now + kRetry);
+    return warnings_.say(
+        now, "a restart now would forget the last speed limit, fault or stop, or its lifting: " +
+                 saved.error().message);
+  }
+  timer_.set(std::min(first_.limit.next_due(), now + kLookPeriod));
+  if (!spared && !std::exchange(told_of_spare_, true)) {
+    warn_(fmt::format(
+        "limits, faults and stops have no second copy, so moving the log's folder would lift "
+        "them: {}; make {} and give it to this user",
+        spared.error().message, spare_folder_.string()));
+  }
 }
 
-Result<> Restraints::save_flags() {
+Result<> Restraints::save_spare(Instant now) {
+  if (!spare_) {
+    std::unique_lock lock(flags_mutex_);
+    const bool restrained =
+        limit_um_s_ != guard::kNoSpeedLimit || std::ranges::any_of(flags_, &Flag::is_set);
+    lock.unlock();
+    if (spare_folder_.empty() || !(restrained || spare_at_start_)) return {};
+    spare_disk_ = TRY(io::make_disk(spare_folder_));
+    // A limit that cannot be read is written over.
+    std::ignore = spare_.emplace(Shelf{1, *spare_disk_}).limit.load();
+  }
+  return save_on(*spare_, now);
+}
+
+Result<> Restraints::save_on(Shelf& shelf, Instant now) {
+  const std::int32_t um_s = limit_um_s_;
+  const Result<> limit =
+      shelf.limit.save(now, um_s == guard::kNoSpeedLimit ? HUGE_VAL : um_s / 1e6);
+  const Result<> flags = save_flags(shelf).and_then([&] { return save_note(shelf); });
+  return limit ? flags : limit;
+}
+
+Result<> Restraints::save_flags(Shelf& shelf) {
   Result<> all;
   std::unique_lock lock(flags_mutex_);
   // NOLINTNEXTLINE(modernize-loop-convert): one may be added while the lock is let go.
   for (std::size_t i = 0; i < flags_.size(); ++i) {
     Flag& flag = flags_[i];
     lock.unlock();
-    const bool changed = flag.unsaved_.exchange(false);
-    if (const Result<> saved = save_flag(flag, changed); !saved) {
-      if (changed || flag.on_) flag.unsaved_ = true;
+    std::atomic<bool>& unsaved = flag.unsaved_.at(shelf.number);
+    const bool changed = unsaved.exchange(false);
+    if (const Result<> saved = save_flag(shelf.disk, flag.file_, flag.on_, changed); !saved) {
+      if (changed || flag.on_) unsaved = true;
       all = saved;
     }
     lock.lock();
@@ -128,31 +192,23 @@ Result<> Restraints::save_flags() {
   return all;
 }
 
-Result<> Restraints::save_flag(const Flag& flag, bool changed) {
-  if (flag.on_) {
-    if (!TRY(disk_.size_of(flag.file_))) return disk_.create(flag.file_).map([](auto&&) {});
-  } else if (changed) {
-    // Only an order lifts it, so a file that came with a restored folder stays.
-    TRY(disk_.remove(flag.file_));
-  }
-  // A create() that failed may have left its file unsynced.
-  return changed ? disk_.settle(flag.file_) : Result<>();
-}
-
-Result<> Restraints::save_note() {
+Result<> Restraints::save_note(Shelf& shelf) {
   std::unique_lock lock(flags_mutex_);
   const std::string file = note_file_;
   std::string text = note_;
   lock.unlock();
-  if (text.empty() || (text == written_note_ && TRY(disk_.size_of(file)) == text.size())) return {};
-  written_note_.clear();
+  io::Disk& disk = shelf.disk;
+  if (text.empty() || (text == shelf.written_note && TRY(disk.size_of(file)) == text.size())) {
+    return {};
+  }
+  shelf.written_note.clear();
   const std::string draft = file + ".new";
-  TRY(disk_.remove(draft));
-  const std::unique_ptr<io::File> writer = TRY(disk_.create(draft));
+  TRY(disk.remove(draft));
+  const std::unique_ptr<io::File> writer = TRY(disk.create(draft));
   TRY(writer->append(text));
   TRY(writer->sync());
-  TRY(disk_.rename(draft, file));
-  written_note_ = std::move(text);
+  TRY(disk.rename(draft, file));
+  shelf.written_note = std::move(text);
   return {};
 }
 

@@ -1,10 +1,14 @@
 // What holds a robot back until somebody lifts it, and so has to outlast the process.
 #pragma once
 
+#include <array>
 #include <atomic>
 #include <cstdint>
 #include <deque>
+#include <filesystem>
+#include <memory>
 #include <mutex>
+#include <optional>
 #include <string>
 #include <thread>
 
@@ -33,12 +37,14 @@ class Restraints {
     std::string if_inherited_;
     std::atomic<bool> on_;
     std::atomic<bool> inherited_;
-    std::atomic<bool> unsaved_;  // Its last change may not be durable yet.
+    std::array<std::atomic<bool>, 2> unsaved_;  // Its last change may not be durable on that Shelf.
   };
 
   // `warn` hears what is inherited, and what cannot be saved. `clock` and `disk` must outlive it.
+  // `disk` is the log's folder, which people move and empty, so `spare` is a folder for a second
+  // copy. It is made once there is a restraint, and whatever either of them holds is inherited.
   Restraints(const io::Clock& clock, io::Disk& disk, io::Warn warn,
-             const std::string& how_to_lift_limit);
+             const std::string& how_to_lift_limit, std::filesystem::path spare = {});
   // Saves what is left.
   ~Restraints();
 
@@ -60,12 +66,26 @@ class Restraints {
   [[nodiscard]] std::string inherited() const;
 
  private:
-  void save(Instant now);
-  Result<> save_flags();
-  Result<> save_flag(const Flag& flag, bool changed);
-  Result<> save_note();
+  struct Shelf {
+    std::size_t number;
+    io::Disk& disk;
+    LimitFile limit{disk};
+    std::string written_note;
+  };
 
-  io::Disk& disk_;
+  Result<double> load_limit();
+  void save(Instant now);
+  Result<> save_spare(Instant now);
+  Result<> save_on(Shelf& shelf, Instant now);
+  Result<> save_flags(Shelf& shelf);
+  Result<> save_note(Shelf& shelf);
+
+  Shelf first_;
+  const std::filesystem::path spare_folder_;
+  const std::unique_ptr<io::Disk> spare_at_start_;  // For reading. Null if there was none.
+  std::unique_ptr<io::Disk> spare_disk_;
+  std::optional<Shelf> spare_;
+  bool told_of_spare_ = false;
   const io::Warn warn_;
   io::Warnings warnings_{warn_};
   std::atomic<std::int32_t> limit_um_s_ = guard::kNoSpeedLimit;
@@ -75,12 +95,13 @@ class Restraints {
   std::deque<Flag> flags_;
   std::string note_file_;
   std::string note_;
-  std::string written_note_;
-  LimitFile limit_file_{disk_};
   io::Loop loop_;
   io::Timer timer_{loop_, [this] { save(loop_.clock().now()); }};
   Doorbell changed_{loop_, [this] { save(loop_.clock().now()); }};
   std::jthread thread_;
 };
+
+// Beside `log_folder`, with ".restraints" after its name.
+std::filesystem::path spare_folder_for(const std::filesystem::path& log_folder);
 
 }  // namespace leash::host

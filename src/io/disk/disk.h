@@ -1,4 +1,4 @@
-// One flat folder of append-only files. Real disks, the simulator and injected faults all stand
+// One flat folder of files that grow. Real disks, the simulator and injected faults all stand
 // behind it. Every call blocks.
 #pragma once
 
@@ -65,6 +65,11 @@ class Disk {
   virtual Result<std::uint64_t> free_bytes() = 0;
   // Whether a File is known to be open on it, in any process.
   virtual bool being_written(const std::string& /*name*/) { return false; }
+  // Writes over the start of a file, which it makes if need be, and syncs nothing. It outlasts a
+  // kill. It may fail with no word, and a power cut may undo or tear it.
+  virtual void jot(const std::string& /*name*/, std::string_view /*bytes*/) {}
+  // When the file system made the file, in nanoseconds, which no copy keeps. 0: it does not tell.
+  virtual std::int64_t birth_of(const std::string& /*name*/) { return 0; }
 };
 
 }  // namespace leash::io

@@ -7,6 +7,7 @@
 #include <algorithm>
 #include <mutex>
 #include <optional>
+#include <tuple>
 
 #include "base/try.h"
 #include "io/disk/descriptor.h"
@@ -194,6 +195,17 @@ class PosixDisk final : public Disk {
       .l_type = F_RDLCK
     };
     return ::fcntl(file.number(), F_OFD_GETLK, &sign) == 0 && sign.l_type != F_UNLCK;
+  }
+
+  void jot(const std::string& name, std::string_view bytes) override {
+    std::ignore = Descriptor(folder_ / name, O_WRONLY | O_CREAT).write(bytes);
+  }
+
+  std::int64_t birth_of(const std::string& name) override {
+    struct statx status {};
+    ::statx(AT_FDCWD, (folder_ / name).c_str(), 0, STATX_BTIME, &status);
+    if ((status.stx_mask & STATX_BTIME) == 0) return 0;
+    return status.stx_btime.tv_sec * 1'000'000'000 + status.stx_btime.tv_nsec;
   }
 
  private:

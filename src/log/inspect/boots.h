@@ -52,6 +52,9 @@ struct BootIndex {
 
 Result<std::vector<BootIndex>> index_boots(io::Disk& disk);
 
+// For one that goes_on_elsewhere().
+std::string describe_unsent(const BootIndex& boot);
+
 // What lies in `window`, outside the boots' segments.
 struct Gaps {
   std::vector<Damage> missing;

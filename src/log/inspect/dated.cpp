@@ -62,6 +62,12 @@ When DatedVisitor::time_of(Tick tick) const {
   return (later == tick_zeros_.begin() ? later : std::prev(later))->second + tick * kTickPeriod;
 }
 
+bool DatedVisitor::end_was_noted() const {
+  return std::ranges::any_of(segments_, [&](const Segment& one) {
+    return one.boot == BootId{boot_.id()} && one.sequel != Sequel::kNext && one.least_records > 0;
+  });
+}
+
 // The first anchor comes after the first records, so this looks ahead for it.
 void DatedVisitor::begin(const Boot& boot) {
   boot_ = boot;

@@ -33,8 +33,7 @@ std::string explain_command(const Moment& moment) {
   if (moment.candidates.empty()) {
     if (!moment.last_record) return line("no command", moment.why_none);
     const bool sound = moment.running || !moment.flaws.spoil_the_answer();
-    const std::string caveat =
-        line("", "What follows is as of that record: a change can wait 5 s to be written");
+    const std::string caveat = line("", "What follows is as of that record");
     return sound ? explain_quiet(moment) + caveat : line("doing", "unknown");
   }
   if (moment.confirmed) return line("doing", doing(moment.candidates.front()));
@@ -108,7 +107,8 @@ std::string explain_stop(const Stop& stop, WallTime asked) {
 std::string explain(const Moment& moment) {
   return fmt::format("{} at {} (boot {:016x}, tick {})\n", printable(moment.boot.robot()),
                      local_text(moment.time), moment.boot.id(), moment.tick) +
-         explain_command(moment) + explain_state(moment) +
+         explain_command(moment) + (moment.end_may_be_lost ? line("", kUnnotedEnd) : "") +
+         explain_state(moment) +
          (moment.stop ? explain_stop(*moment.stop, moment.time)
                       : line("next stop", "none for at least a minute")) +
          explain(moment.flaws);

@@ -2,6 +2,7 @@
 
 #include <utility>
 
+#include "base/time.h"
 #include "log/inspect/words.h"
 
 namespace leash::log {
@@ -9,6 +10,9 @@ namespace {
 
 // An answer that comes by then was on its way.
 constexpr Tick kJustAfter = 500ms / kTickPeriod;
+
+// A camera that is sound can be silent for this long.
+constexpr Tick kFrameGap = 200ms / kTickPeriod;
 
 // How long after it began a hindrance can be logged. Some show only after a silence, or after a
 // relay has seen some calls fail.
@@ -74,10 +78,20 @@ void Lease::add_hindrance(const Record& record, const std::string& words) {
   if (record.tick() <= end_) {
     hindrance_ = reason == Hindrance::NONE ? "" : words;
   } else if (reason != Hindrance::NONE && !afterwards_) {
-    if (record.tick() > end_ + lag_of(reason) / kTickPeriod) {
+    const bool dated = record.hindrance().has_awaited_since();
+    const Tick since = record.hindrance().awaited_since();
+    // A turn is no fault: it ends when the relay asks for no frame to follow the lease.
+    const bool began_before =
+        reason == Hindrance::NO_TURN ||
+        (dated && end_ - since > (reason == Hindrance::CAMERA_SILENT ? kFrameGap : 0));
+    if (record.tick() > end_ + lag_of(reason) / kTickPeriod || (dated && since >= end_)) {
       afterwards_.emplace();
-    } else if (hindrance_.empty()) {
-      hindrance_ = words;
+    } else if (began_before) {
+      if (hindrance_.empty()) hindrance_ = words;
+    } else if (found_later_.empty()) {
+      found_later_ =
+          fmt::format("; the log cannot tell whether this, seen {:.2f} s later, began before: {}",
+                      to_seconds((record.tick() - end_) * kTickPeriod), words);
     }
   }
 }
@@ -102,7 +116,8 @@ std::string Lease::why_it_ended(bool drove_on) const {
   const std::string ran_out =
       fmt::format("the lease of frame {} ran out before another plan came", frame_);
   if (!hindrance_.empty()) return ran_out + ": " + hindrance_;
-  if (!refused_.empty()) return ran_out + ": " + refused_;
+  if (!refused_.empty()) return ran_out + ": " + refused_ + found_later_;
+  if (!found_later_.empty()) return ran_out + found_later_;
   return ran_out + afterwards_.value_or(drove_on ? ": the next answer was late or lost" : "");
 }
 

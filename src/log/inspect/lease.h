@@ -35,7 +35,8 @@ class Lease {
   std::string cut_by_;
   std::string halted_by_;    // A fault brakes as the local stop does, and is logged just before.
   std::string recalled_by_;  // An instruction that came too near its end to need a Brake.
-  std::string hindrance_;    // In force at its end, or found out soon after.
+  std::string hindrance_;    // In force at its end, or later found to have been.
+  std::string found_later_;  // One that may have begun on either side of its end.
   std::string refused_;
   // Once set, something new has come up, and nothing later explains why it was not renewed.
   std::optional<std::string> afterwards_;

@@ -72,6 +72,7 @@ class MomentFinder final : public DatedVisitor {
     moment_.boot = boot();
     moment_.running = whole.running;
     if (moment_.tick >= ticks_run_) moment_.last_record = time_of(ticks_run_);
+    moment_.end_may_be_lost = moment_.last_record && !whole.running && !end_was_noted();
     if (to_the_end && !settled_ && !whole.ending.clean && whole.missing_after) {
       flaws_.on_damage(*whole.missing_after);
     }

@@ -68,6 +68,7 @@ struct Moment {
   std::optional<Stop> stop;  // Absent if it drove on for at least a minute.
   When last_record;          // Only if the boot's log ends before this.
   bool running = false;
+  bool end_may_be_lost = false;  // Only with `last_record`.
   Flaws flaws;
 };
 

@@ -23,6 +23,7 @@ class Verifier final : public DatedVisitor {
           "  no clean exit: it is running, or was killed or lost power. Plans could "
           "have moved it for {} more ticks\n",
           sums_.unconfirmed);
+      if (!sums_.end_was_noted) out_ << "  " << kUnnotedEnd << '\n';
     }
     sums_ = {};
   }
@@ -40,12 +41,14 @@ class Verifier final : public DatedVisitor {
     Tick last_tick = -1;
     bool ended = false;
     bool cut_short = false;
+    bool end_was_noted = false;
   };
 
   void on_dated_record(When /*time*/, const Record& record) override {
     if (record.has_boot()) {
       sum_up_boot();
       sums_.title = describe(record, boot());
+      sums_.end_was_noted = end_was_noted();
     }
     ++sums_.records;
     sums_.plans += record.has_started() ? 1 : 0;

@@ -9,6 +9,9 @@
 
 namespace leash::log {
 
+inline constexpr std::string_view kUnnotedEnd =
+    "nothing notes how far this boot got, so a loss of its last records would look the same";
+
 // Text from a log, with escapes for whatever a terminal would obey or could not show.
 std::string printable(std::string_view text);
 

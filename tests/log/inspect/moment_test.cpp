@@ -97,7 +97,7 @@ TEST_F(At, NamesACauseThatTheRelayLearnsAfterTheStop) {
   drive.pilot().set_relay_hindrance(Hindrance::OVER_LIMITS);
   drive.run(65s);
   for (const Duration asked : {3s, 7s, 60s}) {
-    EXPECT_THAT(answer(asked), HasSubstr("plan came: the model's answers are outside"));
+    EXPECT_THAT(answer(asked), HasSubstr("s later, began before: the model's answers are outside"));
   }
 }
 
@@ -207,19 +207,38 @@ TEST_F(At, BlamesNothingThatBeganAfterTheLeaseHadEnded) {
 
 TEST(Lease, IsNotEndedByARelayOrCameraThatFailedOnlyAfterIt) {
   Schedule schedule;
-  schedule.set_leased_ticks(10);
-  const auto why = [&](Hindrance::Reason reason, Duration after) {
+  schedule.set_leased_ticks(50);
+  const auto why = [&](Hindrance::Reason reason, Duration after, std::optional<Tick> since = {}) {
     Lease lease(schedule, "");
     Record record;
     record.mutable_hindrance()->set_reason(reason);
-    record.set_tick(10 + after / kTickPeriod);
+    if (since) record.mutable_hindrance()->set_awaited_since(*since);
+    record.set_tick(50 + after / kTickPeriod);
     lease.add(record, {}, false);
     return lease.why_it_ended(true);
   };
-  EXPECT_THAT(why(Hindrance::NO_RELAY, 360ms), testing::EndsWith("came: no relay answers"));
+  EXPECT_THAT(why(Hindrance::NO_RELAY, 360ms),
+              testing::EndsWith("came; the log cannot tell whether this, seen 0.36 s later, began "
+                                "before: no relay answers"));
   EXPECT_THAT(why(Hindrance::NO_RELAY, 860ms), testing::EndsWith("came"));
-  EXPECT_THAT(why(Hindrance::CAMERA_SILENT, 1s), HasSubstr("came: the camera"));
+  EXPECT_THAT(why(Hindrance::CAMERA_SILENT, 500ms, 25), HasSubstr("came: the camera"));
+  EXPECT_THAT(why(Hindrance::CAMERA_SILENT, 960ms, 48), HasSubstr("cannot tell"));
+  EXPECT_THAT(why(Hindrance::CAMERA_SILENT, 1040ms, 52), testing::EndsWith("came"));
+  EXPECT_THAT(why(Hindrance::LOG_STALLED, 480ms, 49), HasSubstr("came: the log's disk"));
+  EXPECT_THAT(why(Hindrance::LOG_STALLED, 540ms, 52), testing::EndsWith("came"));
   EXPECT_THAT(why(Hindrance::CAMERA_SILENT, 2s), testing::EndsWith("came"));
+}
+
+TEST_F(At, DoesNotBlameADiskThatFilledJustAfterTheLease) {
+  drive.run(4s);
+  drive.plan_every = 0;
+  while (drive.motors.back().source == guard::Source::kPlan) drive.run(20ms);
+  drive.run(40ms);
+  disk.set_full(true);
+  drive.run(2s);
+  disk.set_full(false);
+  drive.run(10s);
+  EXPECT_THAT(answer(8s), AllOf(HasSubstr("another plan came\n"), HasSubstr("disk fails")));
 }
 
 TEST_F(At, DoesNotBlameTheNextOrdersWait) {

@@ -6,6 +6,7 @@
 #include "io/clock.h"
 #include "io/disk/posix_disk.h"
 #include "log/inspect/wall_time.h"
+#include "log/mark.h"
 #include "log/rig/drive.h"
 #include "log/rig/files.h"
 #include "log/segment.h"
@@ -109,6 +110,81 @@ TEST_F(LogAt, ABootThatWasWipedIsNotTakenForRest) {
   }
 }
 
+TEST_F(LogAt, AnyLossAtTheEndOfTheNewestBootShowsAlsoAfterTheNextStart) {
+  using Harm = std::function<void(const std::filesystem::path&)>;
+  const auto cut = [](double share) -> Harm {
+    return [=](const std::filesystem::path& file) {
+      const auto size = static_cast<double>(std::filesystem::file_size(file));
+      std::filesystem::resize_file(file, static_cast<std::uintmax_t>(share * size));
+    };
+  };
+  const Harm noise = [](const std::filesystem::path& file) { spoil(file, 0.7, 1); };
+  const Harm removal = [](const std::filesystem::path& file) { std::filesystem::remove(file); };
+  const std::string verify = "log verify " + scratch.path().string();
+  for (const Harm& harm : {cut(0.999), cut(0.5), cut(0), noise, removal}) {
+    // The mark of the last round stays, as when somebody moves the segments away.
+    for (const Segment& old : list_segments(*disk).value_or(std::vector<Segment>())) {
+      ASSERT_TRUE(disk->remove(old.name));
+    }
+    boot(0s).run(1s);
+    boot(10s).run(10s);
+    robot.reset();
+    ASSERT_THAT(test::run(verify), AllOf(HasSubstr("exit 0"), Not(HasSubstr("nothing notes"))));
+    harm(segment(2, boots));
+    for (int starts = 0; starts < 2; ++starts) {
+      EXPECT_THAT(test::run(verify), AllOf(HasSubstr("missing"), HasSubstr("exit 1")));
+      EXPECT_THAT(at(20'100ms), AllOf(Not(HasSubstr("was one of")), HasSubstr("exit 1")));
+      boot(1min + starts * 1min).run(1s);
+      robot.reset();
+    }
+  }
+}
+
+TEST_F(LogAt, AnEndThatNothingNotesIsSaidToBeSo) {
+  boot(0s).run(10s);
+  robot.reset();
+  EXPECT_THAT(at(10'100ms), AllOf(HasSubstr("one of"), Not(HasSubstr("nothing notes"))));
+  ASSERT_TRUE(disk->remove(kMarkName));
+  EXPECT_THAT(at(10'100ms), AllOf(HasSubstr("one of"), HasSubstr("nothing notes")));
+  EXPECT_THAT(test::run("log verify " + scratch.path().string()), HasSubstr("nothing notes"));
+}
+
+TEST_F(LogAt, ABootThatARestoreCutShortIsNotTakenForAPowerCut) {
+  boot(0s).run(10s);
+  const std::int64_t born = disk->birth_of(segment(1, 1).filename());
+  if (born == 0) GTEST_SKIP() << "this file system does not tell when a file was made";
+  const rig::Files backup = rig::files_of(*disk);
+  robot->run(10s);
+  robot.reset();
+  // The kernel's clock for files is coarse.
+  while (disk->birth_of(segment(1, 1).filename()) == born) {
+    for (const auto& [name, bytes] : backup) rig::put(*disk, name, bytes);
+  }
+  boot(1min).run(2s);
+  robot->shut_down();
+  EXPECT_THAT(at(9s), HasSubstr("driving at"));
+  for (const Duration asked : {10'100ms, 15'000ms}) {
+    EXPECT_THAT(at(asked), AllOf(HasSubstr("restored from a copy"), Not(HasSubstr("one of")),
+                                 Not(HasSubstr("killed")), HasSubstr("exit 1")));
+  }
+  EXPECT_THAT(at(61s), HasSubstr("exit 0"));
+  EXPECT_THAT(test::run("log verify " + scratch.path().string()), HasSubstr("exit 1"));
+}
+
+TEST_F(LogAt, AStandingRobotsOrdersOutlastACrash) {
+  for (const bool by_stop : {false, true}) {
+    const Duration began = by_stop ? 10min : 0min;
+    boot(began).run(3s);
+    robot->plan_every = 0;
+    robot->run(10s);
+    robot->local_stop = by_stop;
+    if (!by_stop) robot->instruct("to bay 9");
+    robot->run(200ms);
+    robot.reset();
+    EXPECT_THAT(at(began + 13'150ms), HasSubstr(by_stop ? "local stop is on" : "to bay 9"));
+  }
+}
+
 TEST_F(LogAt, AnArchiveKnowsNothingAfterItsEnd) {
   boot(0s).run(10s);
   robot.reset();
@@ -123,6 +199,8 @@ TEST_F(LogAt, AnArchiveKnowsNothingAfterItsEnd) {
   EXPECT_THAT(test::run("log verify " + folder), HasSubstr("is intact\nexit 0"));
   EXPECT_THAT(test::run("log show " + folder),
               AllOf(Not(HasSubstr("unconfirmed")), HasSubstr("exit 0")));
+  EXPECT_THAT(test::run(fmt::format("log export {0} --csv {0}/all.csv", folder)),
+              AllOf(HasSubstr("has not reached this archive"), HasSubstr("exit 0")));
   EXPECT_THAT(test::run(fmt::format("log show {} --to {}", folder, utc_text(start + 1min))),
               HasSubstr("exit 1"));
 }
