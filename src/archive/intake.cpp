@@ -90,8 +90,9 @@ Result<log::Manifest*> Intake::manifest() {
   return &*manifest_;
 }
 
-bool Intake::list(log::Manifest& manifest, const log::Segment& segment) {
-  return manifest.add(log::read_extent(disk_, segment), log::read_ending(disk_, segment).time());
+bool Intake::list(log::Manifest& manifest, const log::Segment& segment, bool found) {
+  return manifest.add(log::read_extent(disk_, segment), log::read_ending(disk_, segment).time(),
+                      found);
 }
 
 // Lines of 0.3.0 have no time, without which a reader cannot tell a swapped board's oldest segments
@@ -103,7 +104,8 @@ bool Intake::complete_old_lines(log::Manifest& manifest) {
     if (entry.records > 0 || completed == kMostAtOnce) continue;
     const std::string name = log::segment_name(entry.last, entry.boot);
     const std::uint64_t bytes = disk_.size_of(name).value_or(std::nullopt).value_or(0);
-    if (bytes > 0 && list(manifest, {name, entry.last, entry.boot, bytes})) ++completed;
+    if (bytes > 0 && list(manifest, {name, entry.last, entry.boot, bytes}, entry.found))
+      ++completed;
   }
   return completed > 0;
 }
@@ -114,12 +116,13 @@ Result<Reply::Kind> Intake::confirm() {
   // A folder's first manifest takes in all that is there.
   if (listed.entries().empty()) {
     for (const log::Segment& segment : TRY(log::list_history(disk_))) {
-      if (disk_.settle(segment.name)) news |= list(listed, segment);
+      if (disk_.settle(segment.name)) news |= list(listed, segment, true);
     }
   }
   const log::Manifest::Entry* entry = listed.find(segment_.boot);
   // One from the middle of a listed boot changes nothing.
-  if (!listed.lists(segment_) || segment_.number == entry->last) news |= list(listed, segment_);
+  if (!listed.lists(segment_) || segment_.number == entry->last)
+    news |= list(listed, segment_, false);
   if (news) TRY(listed.write(disk_));
   return Reply::CONFIRMED;
 }

@@ -35,7 +35,7 @@ class Intake {
   Result<Reply::Kind> confirm();
   Result<log::Manifest*> manifest();
   // These two are false if they change nothing.
-  bool list(log::Manifest& manifest, const log::Segment& segment);
+  bool list(log::Manifest& manifest, const log::Segment& segment, bool found);
   bool complete_old_lines(log::Manifest& manifest);
   bool holds_offer(const std::string& name);
   void look_for_damage();

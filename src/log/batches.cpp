@@ -28,7 +28,7 @@ bool parse(const Block& block, Batch& batch) {
   }
   const Recap& recap = batch.recap();
   return is_tick(batch.ticks_run()) && recap.numbers_size() == recap.records_size() &&
-         is_tick(recap.previous_extent().ticks_run()) &&
+         is_tick(recap.previous_extent().ticks_run()) && is_time(recap.previous_end_us()) &&
          is_tick(recap.previous_segment().missed_ticks()) &&
          std::ranges::all_of(recap.previous_segment().tick_zeros_us(), is_time) &&
          std::ranges::all_of(batch.records(), is_sane) &&

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <iterator>
 #include <map>
+#include <ranges>
 #include <set>
 #include <tuple>
 
@@ -67,6 +68,18 @@ class Survey {
     return true;
   }
 
+  // Whether its numbers go on, through boots that came before it, from one that is still here.
+  [[nodiscard]] bool continues_held(const Manifest::Entry& entry) const {
+    std::uint64_t first = entry.first;
+    for (const Manifest::Entry& earlier :
+         std::span(manifest_.entries().data(), &entry) | std::views::reverse) {
+      if (earlier.last + 1 != first) continue;
+      if (find(earlier.boot) != nullptr) return true;
+      first = earlier.first;
+    }
+    return false;
+  }
+
   void find_deleted() {
     const std::vector<Manifest::Entry>& entries = manifest_.entries();
     const auto is_held = [&](const Manifest::Entry& entry) { return find(entry.boot) != nullptr; };
@@ -85,6 +98,7 @@ class Survey {
     // Boots that a robot sent again, after a loss in the archive, can be listed after later ones.
     const Manifest::Entry* older =
         lives_.empty() ? nullptr : manifest_.find(lives_.front().parent.value_or(BootId{}));
+    if (older != nullptr && continues_held(*older)) return;
     while (older != nullptr && !is_held(*older) && deleted_.insert(older->boot).second) {
       const auto before = std::ranges::find(entries, older->first - 1, &Manifest::Entry::last);
       older = before != entries.end() ? &*before : nullptr;
@@ -164,8 +178,8 @@ class Survey {
     if (!last.missing_after.empty()) return Sequel::kMissing;
     if (restored_.contains({last.boot, last.number})) return Sequel::kRestored;
     // A robot sends only a segment that it has written another after. One that was copied by hand,
-    // or written here after a restore, is not listed.
-    if (!manifest_.lists(last)) return Sequel::kNone;
+    // or written here after a restore, is not listed as sent.
+    if (!manifest_.lists(last) || manifest_.find(last.boot)->found) return Sequel::kNone;
     return &life != &lives_.back() ? Sequel::kNeverCame : Sequel::kElsewhere;
   }
 

@@ -39,6 +39,7 @@ void read_facts(io::Disk& disk, Life& life) {
     if (!life.latest) life.latest = set_time(opening.tick.value_or(0), opening.tick_zero);
     if (opening.tick) break;
   }
+  if (life.latest && life.recap) life.latest = std::max(life.latest, previous_end(*life.recap));
 }
 
 // The first release named no boots. Such a one follows the one whose numbers it continues, unless a

@@ -26,7 +26,7 @@ Result<Manifest> Manifest::read(io::Disk& disk) {
     Entry entry;
     if (!(words >> std::hex >> boot >> std::dec >> entry.first >> entry.last)) continue;
     entry.boot = BootId{boot};
-    words >> entry.records >> entry.ticks_run >> entry.unix_ms;
+    words >> entry.records >> entry.ticks_run >> entry.unix_ms >> entry.found;
     manifest.entries_.push_back(entry);
   }
   return manifest;
@@ -34,9 +34,9 @@ Result<Manifest> Manifest::read(io::Disk& disk) {
 
 Result<> Manifest::write(io::Disk& disk) const {
   std::string text;
-  for (const auto& [boot, first, last, records, ticks_run, unix_ms] : entries_) {
-    text += fmt::format("{:016x} {} {} {} {} {}\n", static_cast<std::uint64_t>(boot), first, last,
-                        records, ticks_run, unix_ms);
+  for (const auto& [boot, first, last, records, ticks_run, unix_ms, found] : entries_) {
+    text += fmt::format("{:016x} {} {} {} {} {} {:d}\n", static_cast<std::uint64_t>(boot), first,
+                        last, records, ticks_run, unix_ms, found);
   }
   TRY(disk.remove(kNextManifest));
   const std::unique_ptr<io::File> file = TRY(disk.create(kNextManifest));
@@ -44,10 +44,14 @@ Result<> Manifest::write(io::Disk& disk) const {
   return disk.rename(kNextManifest, kManifestName);
 }
 
-bool Manifest::add(const Extent& extent, std::optional<WallTime> time) {
-  const Entry added{BootId{extent.boot()}, extent.segment(),
-                    extent.segment(),      extent.records(),
-                    extent.ticks_run(),    time.value_or(WallTime()).time_since_epoch() / 1ms};
+bool Manifest::add(const Extent& extent, std::optional<WallTime> time, bool found) {
+  const Entry added{BootId{extent.boot()},
+                    extent.segment(),
+                    extent.segment(),
+                    extent.records(),
+                    extent.ticks_run(),
+                    time.value_or(WallTime()).time_since_epoch() / 1ms,
+                    found};
   const auto entry = std::ranges::find(entries_, added.boot, &Entry::boot);
   if (entry == entries_.end()) {
     entries_.push_back(added);
@@ -56,7 +60,9 @@ bool Manifest::add(const Extent& extent, std::optional<WallTime> time) {
   const std::uint64_t first = std::min(entry->first, added.first);
   const bool goes_further = std::tie(added.last, added.records, added.ticks_run) >
                             std::tie(entry->last, entry->records, entry->ticks_run);
-  const bool changed = goes_further || first != entry->first;
+  const bool now_sent = added.last == entry->last && entry->found && !found;
+  const bool changed = goes_further || now_sent || first != entry->first;
+  if (now_sent) entry->found = false;
   if (goes_further) *entry = added;
   entry->first = first;
   return changed;

@@ -12,7 +12,7 @@
 namespace leash::log {
 
 // It has a line for each boot, as they came: the boot's id, its first and last segment, and the
-// records, ticks and time that it had reached by the end of that one.
+// records, ticks and time that it had reached by the end of that one, and Entry::found.
 inline constexpr const char* kManifestName = "manifest.txt";
 // Beside it, the segment that is on its way.
 inline constexpr const char* kIncomingName = "incoming.part";
@@ -26,6 +26,7 @@ class Manifest {
     std::uint64_t records = 0;  // Both are 0 if they were not noted.
     Tick ticks_run = 0;
     std::int64_t unix_ms = 0;  // Likewise, or if its clock was not set.
+    bool found = false;        // Its last segment was already there, and the robot has not sent it.
   };
 
   // Empty if the folder has none. A line that makes no sense is left out.
@@ -34,7 +35,7 @@ class Manifest {
   Result<> write(io::Disk& disk) const;
 
   // False if that changes nothing.
-  bool add(const Extent& extent, std::optional<WallTime> time);
+  bool add(const Extent& extent, std::optional<WallTime> time, bool found);
   [[nodiscard]] const Entry* find(BootId boot) const;
   [[nodiscard]] bool lists(const Segment& segment) const;
   [[nodiscard]] const std::vector<Entry>& entries() const { return entries_; }

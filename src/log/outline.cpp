@@ -32,6 +32,10 @@ std::optional<WallTime> set_time(Tick tick, std::optional<WallTime> tick_zero) {
   return tick_zero && time >= kEarliestTime ? std::optional(time) : std::nullopt;
 }
 
+std::optional<WallTime> previous_end(const Recap& recap) {
+  return set_time(0, WallTime(Duration(recap.previous_end_us())));
+}
+
 Opening read_opening(io::Disk& disk, const Segment& segment) {
   Opening opening;
   for (const io::FileInfo& file : segment.files()) {

@@ -14,6 +14,9 @@ namespace leash::log {
 // Nothing if that shows a clock which has not been set since the power came on.
 std::optional<WallTime> set_time(Tick tick, std::optional<WallTime> tick_zero);
 
+// When the boot before ended, which a clock that has since fallen behind cannot change.
+std::optional<WallTime> previous_end(const Recap& recap);
+
 struct Opening {
   std::optional<Tick> tick;  // Absent if the first block is unreadable.
   // When the last plan before it started, and when the course that is in force was set.

@@ -101,7 +101,10 @@ void Writer::note_extent(std::span<const Segment> segments) {
     const Extent extent = read_extent(disk_, segment);
     if (extent.records() == 0) continue;
     *of_boot_.mutable_previous_extent() = extent;
-    const std::int64_t born = read_opening(disk_, segment).recap.file_born();
+    const Opening opening = read_opening(disk_, segment);
+    const WallTime end = set_time(extent.ticks_run(), opening.tick_zero).value_or(WallTime());
+    of_boot_.set_previous_end_us(end.time_since_epoch().count());
+    const std::int64_t born = opening.recap.file_born();
     of_boot_.set_previous_was_copied(born != 0 && born != disk_.birth_of(segment.name));
     break;
   }

@@ -144,6 +144,34 @@ TEST_P(ReplacedDisk, ABootThatLeftNoTimeGoesWhereItsNumberFits) {
               testing::MatchesRegex(GetParam() ? "" : "records 1 to [0-9]+ of boot 0+5f [^;]*;"));
 }
 
+TEST_P(ReplacedDisk, AKilledBootThatWasCopiedInBeforeAnyManifestLacksNothing) {
+  io::MemoryDisk disk;
+  log::rig::Drive(disk, {.boot = 7, .starts = clock - 1h}).run(5s);
+  for (const auto& file : log::rig::files_of(disk)) written.emplace_back(file);
+  copy_by_hand();
+  live({1});
+  offer(written[1].first, written[1].second);
+  EXPECT_EQ(damage_without({}), "");
+  offer(written[0].first, written[0].second);
+  EXPECT_THAT(damage_without({}), testing::HasSubstr("never reached")) << "it was sealed, then";
+}
+
+TEST_P(ReplacedDisk, ALostBootShowsThoughTheNextOnesClockIsBehind) {
+  io::MemoryDisk disk;
+  for (const WallTime starts : {clock, clock + 1h, clock - 24h, clock + 3h}) {
+    log::rig::Drive drive(disk, {.boot = next_boot--, .starts = starts});
+    drive.run(1s);
+    drive.shut_down();
+  }
+  for (const auto& file : log::rig::files_of(disk)) written.emplace_back(file);
+  // With no manifest, as on the robot, and then with one.
+  if (GetParam())
+    for (const auto& [name, bytes] : written) offer(name, bytes);
+  EXPECT_EQ(damage_without({}), "");
+  EXPECT_THAT(damage_without({1}), testing::HasSubstr("segments 2 to 2"));
+  EXPECT_EQ(damage_without({0, 1}), "");
+}
+
 TEST_P(ReplacedDisk, ASwappedBoardsOldestArePrunedThoughAnOlderArchiveListedThem) {
   live({1, 1});
   live({1, 1});

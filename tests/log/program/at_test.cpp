@@ -140,6 +140,22 @@ TEST_F(LogAt, AnyLossAtTheEndOfTheNewestBootShowsAlsoAfterTheNextStart) {
   }
 }
 
+TEST_F(LogAt, ADeletedDriveIsUnknownWhateverTheOldestBootsClock) {
+  const WallTime right = start;
+  for (const WallTime clock : {WallTime(), right - 24h}) {
+    boot(0s).run(5s);
+    start = clock;
+    boot(1min).run(1s);
+    start = right;
+    boot(5min).run(1s);
+    robot.reset();
+    const std::vector<Segment> segments = list_segments(*disk).value();
+    ASSERT_TRUE(disk->remove(segments.front().name));
+    EXPECT_THAT(at(3s), AllOf(HasSubstr("have been deleted"), HasSubstr("exit 1")));
+    for (const Segment& old : segments) ASSERT_TRUE(disk->remove(old.name));
+  }
+}
+
 TEST_F(LogAt, AnEndThatNothingNotesIsSaidToBeSo) {
   boot(0s).run(10s);
   robot.reset();
