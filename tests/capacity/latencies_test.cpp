@@ -71,6 +71,9 @@ TEST(Latencies, ReadAlikeHoweverTheyWereSaved) {
            {"call,ms\n#1,1250\n#2,310.5\n"},
            {"id;ms\na;1250,000\nb;310,500\n"},
            {"call,ms\n1,1250\nMean,1250\ncall,ms\n2,310.5\nMean,310.5\n"},
+           {"call,ms\n1,1250\n2,310.5\nSum,1560.5\nAverage,780.25\nCount,2\nStDev,664\n"},
+           {"startTimeMs,tookMs\n20,1250\n30,310.5\n"},
+           {"id,rttMs\n20,1250\n30,310.5\n"},
            {"a,1250\nb,310.5\n", "ms", "2"}}) {
     const Result<std::vector<double>> ms = read(saved);
     ASSERT_TRUE(ms) << saved.text << ms.error().message;
@@ -119,6 +122,14 @@ TEST(Latencies, AreNeverGuessedOrSkipped) {
     EXPECT_THAT(ms.error().message, HasSubstr(words));
   }
   EXPECT_THAT(read_latencies({"absent.csv"}).error().message, HasSubstr("cannot read"));
+}
+
+TEST(Latencies, QuotedCommasThatMayBeDecimalAreNotTakenForThousands) {
+  for (const char* text : {"id,ms\n1,\"2,627\"\n2,\"199,3\"\n", "id,ms\n1,\"200,627\"\n"}) {
+    const Result<std::vector<double>> ms = read({text});
+    ASSERT_FALSE(ms) << text;
+    EXPECT_THAT(ms.error().message, HasSubstr(":2: the mark in"));
+  }
 }
 
 TEST(Latencies, LeaveOutASumThatHasNoLabel) {

@@ -100,6 +100,16 @@ TEST(Sample, KeepsAStandbyForAFaultOfTheSteeringRelay) {
   EXPECT_EQ(sample.relays.nodes.size(), 4);
 }
 
+TEST(Sample, IsTheWholeFleetIfAFaultStrikesOnlySomeOfTheRelaysThatSteer) {
+  const auto robots = [](const std::string& target) {
+    const auto fleet = lab::parse_scenario(
+        "robots.count = 1500\nfaults = [{at_s = 5, kind = 'kill', target = '" + target + "'}]");
+    return sample_of(fleet.value(), 1200).robot_count();
+  };
+  for (const char* some : {"relays:0", "relays:steering:0"}) EXPECT_EQ(robots(some), 1500);
+  for (const char* all : {"relays", "relays:steering", "pool:50%"}) EXPECT_LT(robots(all), 300);
+}
+
 TEST(Sample, NeedsFewerServersOnlyWhereTheyHaveTimeToBatch) {
   const std::string fleet = "robots.count = 2000\nservers.batch = 16\nservers.batch_cost = 0.13\n";
   EXPECT_EQ(

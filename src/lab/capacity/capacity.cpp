@@ -19,23 +19,22 @@
 #include "lab/records/scratch.h"
 #include "lab/scenario/scenario.h"
 #include "lab/sim/simulate.h"
-#include "relay/cluster/cells.h"
 
 namespace leash::capacity {
 namespace {
 
-constexpr Duration kSteadyWarmup = 10s;
 constexpr Duration kSteadyDistance = 120s;
 constexpr Duration kSteadyShare = 30s;
 // A handful of robots must run for longer to end enough trips.
 constexpr double kLeastRobotSeconds = 1000;
 
-// Whether one minute of the scenario is like another: no fault, late start, reload or dwelling.
+// Whether one minute of the scenario is like another: no fault, late start, compiling, reload or
+// dwelling.
 bool is_steady(const lab::Scenario& fleet) {
   const auto dwells = [](const lab::RobotGroup& group) { return group.dwell_s.high > 0; };
   const auto starts_late = [](const lab::Node& node) { return node.start_at > 0s; };
   const auto changes = [](const lab::ServerGroup& group) {
-    return group.flaws.reload_at > 0s || group.flaws.failing_from > 0s;
+    return group.flaws.reload_at > 0s || group.flaws.failing_from > 0s || group.flaws.compile > 0s;
   };
   return fleet.timeline.empty() && std::ranges::none_of(fleet.servers, changes) &&
          fleet.ambushes.empty() && std::ranges::none_of(fleet.robots, dwells) &&
@@ -83,8 +82,7 @@ class Prober {
     const Duration settled =
         std::clamp(from_seconds(kLeastRobotSeconds / shape.scale / fleet_.robot_count()),
                    purpose == Purpose::kDistance ? kSteadyDistance : kSteadyShare, kLongestProbe);
-    const Variant variant{expiry, shape,
-                          std::min(fleet_.warmup, steady ? kSteadyWarmup : kLongestProbe),
+    const Variant variant{expiry, shape, std::min(fleet_.warmup, kLongestProbe),
                           std::min(fleet_.duration, steady ? settled : kLongestProbe)};
     const std::filesystem::path dir = scratch_.path() / std::to_string(++runs_);
     const Result<audit::Report> report =
@@ -158,18 +156,12 @@ std::vector<std::string> remarks_on(const Answer& answer) {
     remarks.emplace_back(
         "Each answer gives every group the same expiry; for their mix, use leash sim.");
   }
-  const auto strikes_relays = [&](const lab::Fault& fault) {
-    return question.fleet.relays.nodes.contains(fault.target.first);
-  };
-  if (question.fleet.robot_count() > relay::kCellRobots &&
-      std::ranges::any_of(question.fleet.faults, strikes_relays)) {
-    remarks.emplace_back(
-        "Several relays steer this fleet, but fewer steer its sample, so the faults of relays may "
-        "cost less than this says; use leash sim.");
-  }
   if (question.fleet.duration > kLongestProbe && !is_steady(question.fleet)) {
     remarks.push_back(
         fmt::format("Only the first {} s of duration_s were simulated.", kLongestProbe / 1s));
+  }
+  if (question.fleet.warmup > kLongestProbe) {
+    remarks.push_back(fmt::format("Only {} s of warmup_s were simulated.", kLongestProbe / 1s));
   }
   for (const lab::ServerGroup& group : question.fleet.servers) {
     if (group.model_url.empty() || !group.latencies_ms.empty()) continue;
@@ -201,6 +193,13 @@ Result<Answer> answer(Question question, int jobs) {
   if (question.fleet.robot_count() == 0) return fail("the fleet has no robots; give them a count");
   if (server_count(question.fleet) == 0) {
     return fail("the fleet has no servers; give each group a count, which sets the pool's mix");
+  }
+  if (question.fleet.robot_count() > kMostRobots && has_no_sample(question.fleet)) {
+    return fail(
+        "a fault strikes some of the relays of {} robots, which no sample can stand for; size the "
+        "pool "
+        "without it, and then try the fault in leash sim",
+        question.fleet.robot_count());
   }
   const auto sizes = std::ssize(question.batching.curve_ms);
   if (sizes > 0 && question.batching.batch > sizes) {

@@ -3,22 +3,19 @@
 #include <fmt/format.h>
 
 #include <algorithm>
-#include <array>
 #include <boost/algorithm/string.hpp>
 #include <cctype>
-#include <charconv>
 #include <cmath>
 #include <functional>
 #include <map>
-#include <numeric>
 #include <optional>
 #include <regex>
-#include <set>
 #include <tuple>
 
 #include "base/try.h"
+#include "lab/capacity/cell.h"
 #include "lab/capacity/sheet.h"
-#include "lab/scenario/scenario.h"
+#include "lab/capacity/table.h"
 
 namespace leash::capacity {
 namespace {
@@ -26,73 +23,30 @@ namespace {
 using Cells = std::vector<std::string>;
 
 constexpr std::int64_t kSlices = 1000;
-// No number or heading is longer, and std::regex takes stack for each letter.
-constexpr std::size_t kLongestCell = 200;
-
-struct Unit {
-  std::string_view name;
-  double ms;
-};
-
-constexpr auto kUnits = std::to_array<Unit>({
-    {"ms", 1},    {"msec", 1},    {"msecs", 1},    {"millis", 1},         {"milliseconds", 1},
-    {"s", 1e3},   {"sec", 1e3},   {"secs", 1e3},   {"seconds", 1e3},      {"us", 1e-3},
-    {"µs", 1e-3}, {"μs", 1e-3},   {"usec", 1e-3},  {"micros", 1e-3},      {"microseconds", 1e-3},
-    {"ns", 1e-6}, {"nsec", 1e-6}, {"nanos", 1e-6}, {"nanoseconds", 1e-6},
-});
-
-// In milliseconds, or zero if the word is no unit.
-double unit_named(std::string_view word) {
-  const auto unit =
-      std::ranges::find_if(kUnits, [&](const Unit& known) { return word == known.name; });
-  return unit == kUnits.end() ? 0 : unit->ms;
-}
-
-// As in "latency_ms", "Latency (ms)" and "latencyMs".
-double unit_in(const std::string& heading) {
+// In lower case, as of "latency_ms", "Latency (ms)" and "latencyMs".
+Cells words_of(const std::string& heading) {
   static const std::regex kHump("([a-z])([A-Z])");
   const std::string spaced = std::regex_replace(heading.substr(0, kLongestCell), kHump, "$1 $2");
   Cells words;
   boost::split(words, boost::to_lower_copy(spaced), boost::is_any_of(" _-./,:()[]"));
   std::erase(words, "");
+  return words;
+}
+
+bool has_word(const std::string& heading, std::initializer_list<std::string_view> wanted) {
+  const Cells words = words_of(heading);
+  return std::ranges::find_first_of(words, wanted) != words.end();
+}
+
+double unit_in(const std::string& heading) {
+  const Cells words = words_of(heading);
   return words.empty() ? 0 : unit_named(words.back());
 }
 
 bool names_a_latency(const std::string& heading) {
-  static const std::regex kWords("latenc|duration|elapsed|inference.?time|response.?time|rtt",
+  static const std::regex kWords("latenc|duration|elapsed|inference.?time|response.?time",
                                  std::regex::icase);
-  return std::regex_search(heading.substr(0, kLongestCell), kWords);
-}
-
-struct Reading {
-  double value = 0;
-  double unit_ms = 0;  // Zero if the cell has none.
-};
-
-tl::unexpected<Error> no_time(std::string_view cell) {
-  return fail("\"{:.40}\" is no time; for a call that failed, write how long it took", cell);
-}
-
-Result<Reading> read_cell(std::string cell, char separator) {
-  static const std::regex kThousands(R"([1-9]\d{0,2}(,\d{3})+(\.\d*)?[^\d,.]*)");
-  const std::string written = cell.substr(0, kLongestCell);
-  if (written.find(',') != written.npos) {
-    if (separator == ';' || !std::regex_match(written, kThousands)) {
-      std::ranges::replace(cell, ',', '.');
-    } else if (separator == ',' || cell.find('.') != cell.npos) {
-      std::erase(cell, ',');
-    } else {
-      return fail("the comma in \"{}\" may mark thousands or decimals; write numbers like 1234.5",
-                  written);
-    }
-  }
-  Reading reading;
-  const auto [end, error] = std::from_chars(cell.data(), cell.data() + cell.size(), reading.value);
-  const std::string rest =
-      *end == 0 ? "" : boost::to_lower_copy(boost::trim_copy(std::string(end)));
-  reading.unit_ms = unit_named(rest);
-  if (error != std::errc() || (!rest.empty() && reading.unit_ms == 0)) return no_time(written);
-  return reading;
+  return std::regex_search(heading.substr(0, kLongestCell), kWords) || has_word(heading, {"rtt"});
 }
 
 // A cell like "1,234" is data, though it may be refused later.
@@ -147,7 +101,7 @@ bool find_table(Sheet& sheet, const std::string& wanted) {
 std::optional<std::string> summary_label(const Cells& row) {
   static const std::regex kLabel(
       R"((.* )?(sub-?)?tota+l[es]?( \D*)?|(sum|summe|somme|suma|gesamt\w*|ergebnis|average|avg|mean|)"
-      R"(median|mittelwert|moyenne|m(in|ax)(imum)?|count|std ?(dev)?|p\d\d+(\.\d+)?)( \D*)?)",
+      R"(median|mittelwert|moyenne|m(in|ax)(imum)?|count|std|std? ?dev\w*(\.[ps])?|stabw\w*|variance|p\d\d+(\.\d+)?)( \D*)?)",
       std::regex::icase);
   const auto words = [](const std::string& cell) {
     return !cell.empty() && std::isdigit(static_cast<unsigned char>(cell.front())) == 0;
@@ -157,8 +111,6 @@ std::optional<std::string> summary_label(const Cells& row) {
   std::string text = label->substr(0, std::min(label->find(':'), kLongestCell));
   return std::regex_match(text, kLabel) ? std::optional(std::move(text)) : std::nullopt;
 }
-
-bool is_sum(double ms, double sum) { return std::abs(ms - sum) <= 1e-3 * sum; }
 
 Result<std::size_t> choose_column(const Cells& headings, std::size_t width,
                                   const std::string& wanted) {
@@ -170,10 +122,12 @@ Result<std::size_t> choose_column(const Cells& headings, std::size_t width,
   const std::vector<Test> asked{
       headed([&](const std::string& heading) { return boost::iequals(heading, wanted); }),
       [&](std::size_t at) { return std::to_string(at + 1) == wanted; }};
-  const std::vector<Test> evident{[](std::size_t) { return true; }, headed(names_a_latency),
-                                  headed([&](const std::string& heading) {
-                                    return timed(heading) && !boost::icontains(heading, "stamp");
-                                  })};
+  const std::vector<Test> evident{
+      [](std::size_t) { return true; }, headed(names_a_latency),
+      headed([&](const std::string& heading) {
+        return timed(heading) && !boost::icontains(heading, "stamp") &&
+               !has_word(heading, {"start", "started", "begin", "began", "end", "ended", "at"});
+      })};
   for (const Test& test : wanted.empty() ? evident : asked) {
     std::vector<std::size_t> found;
     for (std::size_t at = 0; at < width; ++at) {
@@ -184,22 +138,6 @@ Result<std::size_t> choose_column(const Cells& headings, std::size_t width,
   if (headings.empty()) return fail("give --column with a number from 1 to {}", width);
   return fail("give --column with one of: {:.400}", fmt::to_string(fmt::join(headings, ", ")));
 }
-
-// `stated_ms` is the unit of the column or of the flag, or zero.
-Result<double> read_ms(const std::string& cell, char separator, double stated_ms) {
-  const Reading reading = TRY(read_cell(cell, separator));
-  if (!std::isfinite(reading.value)) return no_time(cell);
-  const double unit_ms = reading.unit_ms > 0 ? reading.unit_ms : stated_ms;
-  if (unit_ms == 0)
-    return fail("nothing says what unit {} is in; give --unit ms, s, us or ns", cell);
-  return reading.value * unit_ms;
-}
-
-struct Calls {
-  std::vector<double> ms;
-  std::vector<int> frames;  // As many, or else the file does not give them.
-  std::vector<std::string> remarks;
-};
 
 bool names_a_batch_size(const std::string& heading) {
   static const std::regex kWords("batch([ _-]?size)?|frames", std::regex::icase);
@@ -224,158 +162,6 @@ Result<Measured> scaled_to_one_frame(Calls calls) {
   if (calls.ms.size() == medians.size()) calls.ms.clear();
   return Measured{std::move(calls.ms), std::move(curve), std::move(calls.remarks)};
 }
-
-struct Row {
-  std::size_t line = 0;
-  std::string time;
-  std::string frames;
-  std::optional<std::string> label;  // If it reads like a summary.
-};
-
-// Tells a table's calls from its summaries. An Error is about line().
-class Table {
- public:
-  // `sizes` is the heading of the batch sizes, or empty.
-  Table(char separator, double stated_ms, std::string sizes)
-      : separator_(separator), stated_ms_(stated_ms), sizes_(std::move(sizes)) {}
-
-  [[nodiscard]] std::size_t line() const { return line_; }
-
-  // A summary ends its table, or is the sum of the calls above it. Otherwise the label is a call's.
-  Result<> add(Row row) {
-    constexpr std::size_t kMostSummaries = 100;
-    // A table may end on a subtotal and a total of one name, but not on three.
-    if (row.label && std::ranges::count(held_, row.label, &Row::label) == 2)
-      calls_labels_.insert(*row.label);
-    if (row.label && !calls_labels_.contains(*row.label) && held_.size() < kMostSummaries) {
-      held_.push_back(std::move(row));
-      return {};
-    }
-    for (const Row& held : std::exchange(held_, {})) {
-      if (is_sum(read_ms(held.time, separator_, stated_ms_).value_or(-1), subtotal_)) {
-        leave_out(held.line);
-        subtotal_ = 0;
-      } else {
-        calls_labels_.insert(*held.label);
-        TRY(add_call(held));
-      }
-    }
-    return add_call(row);
-  }
-
-  // Another may follow, if files were joined.
-  void end() {
-    for (const Row& held : std::exchange(held_, {})) leave_out(held.line);
-    subtotal_ = 0;
-  }
-
-  Result<Calls> finish() {
-    end();
-    // A sum under a column needs no label.
-    constexpr std::size_t kFewestTerms = 3;
-    std::vector<double>& ms = calls_.ms;
-    if (calls_.frames.size() < ms.size() && ms.size() > kFewestTerms &&
-        is_sum(ms.back(), std::reduce(ms.begin(), ms.end() - 1))) {
-      ms.pop_back();
-      leave_out(line_);
-    }
-    if (doubtful_ && !shows_decimals_ && (has_whole_ || has_implausible_)) {
-      line_ = doubtful_->line;
-      return fail("the mark in \"{}\" may be for thousands or decimals; write numbers like 1234.5",
-                  doubtful_->time);
-    }
-    if (bad_size_at_ && (!counts_up_ || boost::icontains(sizes_, "size"))) {
-      line_ = *bad_size_at_;
-      return fail("a batch size must be a whole number from 1 to {}", lab::kMaxBatch);
-    }
-    if (bad_size_at_) {
-      calls_.remarks.push_back(fmt::format(
-          "The column \"{}\" was taken to number the batches, and each time as one frame's.",
-          sizes_));
-    }
-    if (left_out_ > 0) {
-      calls_.remarks.push_back(
-          fmt::format("Left out as totals or the like: {} row{}, from line {}.", left_out_,
-                      left_out_ == 1 ? "" : "s", first_left_out_));
-    }
-    return std::move(calls_);
-  }
-
- private:
-  Result<> add_call(const Row& row) {
-    line_ = row.line;
-    const double ms = TRY(read_ms(row.time, separator_, stated_ms_));
-    if (!(ms >= lab::kModelMs.low && ms <= lab::kModelMs.high)) {
-      return fail("{:g} ms is not from {} to {} ms; are the column and the unit right?", ms,
-                  lab::kModelMs.low, lab::kModelMs.high);
-    }
-    calls_.ms.push_back(ms);
-    subtotal_ += ms;
-    if (!sizes_.empty())
-      note_size(read_cell(row.frames, ',').value_or(Reading{.value = NAN}).value);
-    return separator_ == ',' ? Result<>() : note_marks(row, ms);
-  }
-
-  void note_size(double size) {
-    counts_up_ &= calls_.ms.size() == 1 || size == last_size_ || size == last_size_ + 1;
-    last_size_ = size;
-    if (size >= 1 && size <= lab::kMaxBatch && size == std::floor(size)) {
-      calls_.frames.push_back(static_cast<int>(size));
-    } else if (!bad_size_at_) {
-      bad_size_at_ = line_;
-    }
-  }
-
-  // Where commas do not divide the cells, either mark may stand for thousands.
-  Result<> note_marks(const Row& row, double ms) {
-    static const std::regex kLikeThousands(R"([1-9]\d{0,2}[.,]\d{3}[^\d.,]*)");
-    constexpr double kImplausibleMs = 10;
-    const bool point = row.time.find('.') != row.time.npos;
-    const bool comma = row.time.find(',') != row.time.npos;
-    has_point_ |= point;
-    has_decimal_comma_ |= comma && !point;
-    if (separator_ == ';' && has_decimal_comma_ && has_point_) {
-      return fail("beside decimal commas, a point may mark thousands; write numbers like 1234,5");
-    }
-    if (!point && !comma) {
-      has_whole_ = true;
-    } else if (shows_decimals_ ||
-               !std::regex_match(row.time.substr(0, kLongestCell), kLikeThousands)) {
-      shows_decimals_ = true;
-    } else {
-      if (!doubtful_) doubtful_ = row;
-      has_implausible_ |= ms < kImplausibleMs;
-    }
-    return {};
-  }
-
-  void leave_out(std::size_t line) {
-    first_left_out_ = left_out_++ == 0 ? line : std::min(first_left_out_, line);
-  }
-
-  char separator_;
-  double stated_ms_;
-  std::string sizes_;
-  std::size_t line_ = 0;
-  Calls calls_;
-
-  std::vector<Row> held_;
-  std::set<std::string> calls_labels_;
-  double subtotal_ = 0;
-  std::size_t left_out_ = 0;
-  std::size_t first_left_out_ = 0;
-
-  std::optional<std::size_t> bad_size_at_;
-  double last_size_ = 0;
-  bool counts_up_ = true;
-
-  std::optional<Row> doubtful_;  // The first whose mark may be for thousands.
-  bool shows_decimals_ = false;
-  bool has_whole_ = false;
-  bool has_implausible_ = false;
-  bool has_point_ = false;
-  bool has_decimal_comma_ = false;
-};
 
 // An Error begins with its line.
 Result<Calls> read_rows(Sheet& sheet, const LatencyFile& file) {

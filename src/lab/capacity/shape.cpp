@@ -7,6 +7,7 @@
 
 #include "base/time.h"
 #include "lab/capacity/variant.h"
+#include "relay/cluster/cells.h"
 
 namespace leash::capacity {
 namespace {
@@ -20,7 +21,6 @@ constexpr double kLeastDrivers = 32;
 constexpr double kMostSwing = 0.1;
 // The share of demand, of slots or of a fault's group that rounding to whole nodes may misplace.
 constexpr double kMostMisplaced = 0.03;
-constexpr double kMostRobots = 2000;
 
 // The share of its time for which a robot that is never kept waiting wants to move.
 double duty_of(const lab::RobotGroup& group) {
@@ -154,7 +154,20 @@ Shape whole_shape(const lab::Scenario& fleet, std::int64_t servers) {
   return {share_out(fleet.robot_count(), fleet.robots), share_out(servers, fleet.servers)};
 }
 
+bool has_no_sample(const lab::Scenario& fleet) {
+  const lab::NodeRange relays = fleet.relays.nodes;
+  const auto is_part = [&](lab::NodeRange nodes) {
+    return relays.contains(nodes.first) && nodes.size() < relays.size();
+  };
+  return fleet.robot_count() > relay::kCellRobots &&
+         std::ranges::any_of(fleet.faults, [&](const lab::Fault& fault) {
+           return is_part(fault.target) || is_part(fault.from) ||
+                  fault.steering.value_or("100%") != "100%";
+         });
+}
+
 Shape sample_shape(const lab::Scenario& fleet, std::int64_t servers, bool ample, Duration expiry) {
+  if (has_no_sample(fleet)) return whole_shape(fleet, servers);
   const Shape whole = whole_shape(fleet, servers);
   const double robots = fleet.robot_count();
   const auto pool = static_cast<double>(servers);

@@ -19,6 +19,11 @@ struct Shape {
 // The whole fleet with so many servers, mixed as the scenario's are.
 Shape whole_shape(const lab::Scenario& fleet, std::int64_t servers);
 
+inline constexpr double kMostRobots = 2000;  // In one simulation.
+
+// Several relays steer it, and a fault strikes only some. One relay would steer a sample.
+bool has_no_sample(const lab::Scenario& fleet);
+
 // The smallest fleet that is served as the whole one is. `ample` says that no robot waits for a
 // slot.
 Shape sample_shape(const lab::Scenario& fleet, std::int64_t servers, bool ample,

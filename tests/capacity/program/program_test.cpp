@@ -54,6 +54,20 @@ TEST_F(Capacity, AgreesWithTheWholeFleetOnEachPoolThatItNames) {
   }
 }
 
+TEST_F(Capacity, KeepsTheScenariosWarmUp) {
+  const std::string fleet = file("fleet.toml", R"(
+    warmup_s = 25
+    duration_s = 3
+    relays.count = 1
+    robots = {count = 3, frame_kb = 1}
+    servers = {count = 2, median_ms = 100})");
+  ASSERT_THAT(run(fmt::format("sim {} --out {}", fleet, (folder / "out").string())),
+              EndsWith("exit 0"));
+  const double metres = json::parse(text_of(folder / "out/report.json"))["metres"];
+  EXPECT_GT(metres, 1);
+  EXPECT_NEAR(answer(fleet)["expiries"][0]["pools"][0]["metres"], metres, 1e-3);
+}
+
 TEST_F(Capacity, GivesOneAnswerOnAnyNumberOfCores) {
   const std::string fleet = file("fleet.toml", "duration_s = 10\nrobots.count = 4");
   EXPECT_EQ(answer("--servers 2,5 " + fleet + " --jobs 1"),
