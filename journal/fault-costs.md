@@ -36,3 +36,16 @@ A stand was charged to every fault in force, so a relay that was killed while a 
 disk's 30 s. Giving it to the latest fault fails when a harmless one comes just after. Giving it to the
 narrowest fails when a harmless one lasts through an outage. A stand starts and ends with its cause, so
 it goes to the fault whose own start and end are nearest.
+
+## Where no estimate holds
+
+Every kind of fault was later run against its twin: 25 faults, five fleets of 40 robots, two seeds.
+
+| fleet and fault | said | true | now |
+| --- | --- | --- | --- |
+| ample pool, half the robots down for 15 s | 17 m | 302 m | 306 m: a robot with no rows is under way |
+| resting fleet, relays down for 15 s | 149 m | 41 m | none |
+| short pool, half the robots cut off for 10 s, eight seeds | 24 to 58 m | 28 to 51 m | none |
+
+The last has the right mean, 44 m against 38, but single runs were up to 30 m out. That is the twin's own luck, which no
+record of one run can show. Running the twin would settle it in the simulator, at a run for each fault.

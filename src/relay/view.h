@@ -91,6 +91,7 @@ struct View {
   bool draining = false;
   std::vector<RobotView> robots;  // Attached here; standbys are left out.
   int standbys = 0;               // Running robots that would move here if their relay failed.
+  std::vector<std::string> standby_names;
   // In the last hour, unless they have come back here since. They are not in `robots`.
   std::vector<SignedOff> signed_off;
   std::vector<ServerView> servers;

@@ -5,7 +5,7 @@ const { headline, lines, remarks, report } = JSON.parse(byId('data').textContent
 const { scenario } = report;
 
 byId('headline').textContent = headline;
-byId('headline').className = report.broken_promises > 0 ? 'bad' : 'good';
+byId('headline').className = report.broken_promises > 0 || report.crashes.length > 0 ? 'bad' : 'good';
 byId('fleet').textContent = `${number(scenario.robots)} robots, ${scenario.relays} relays and ` +
   `${number(scenario.slots)} server slots`;
 byId('summary').append(...lines.map(({ label, value, heading, bad }) =>

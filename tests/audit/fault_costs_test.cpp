@@ -36,32 +36,61 @@ void expect_cost(const Report& with, std::size_t place, const Report& without,
       << mark.kind << " " << mark.target;
 }
 
-TEST(FaultCosts, RobotsThatRestBetweenTripsAreNeitherALossNorHideOne) {
-  const Report well = run(22, kDwell);
-  for (const std::string& one : {fault("kill", "relays:steering", "at_s = 20"),
-                                 fault("kill", "relays", "at_s = 60, for_s = 10"),
-                                 fault("disk_full", "pickers:25%", "at_s = 15, for_s = 15"),
-                                 fault("disk_full", "pickers:10%", "at_s = 70")}) {
-    expect_cost(run(22, kDwell, one), 0, well);
+// A resting fleet makes up some of a delay, and nothing in one run shows how much.
+TEST(FaultCosts, RobotsThatRestBetweenTripsAreNoLossAndHideItsSize) {
+  expect_cost(run(22, kDwell, fault("kill", "relays:steering", "at_s = 20")), 0, run(22, kDwell));
+  for (const std::string& one : {fault("kill", "relays", "at_s = 60, for_s = 10"),
+                                 fault("disk_full", "pickers:25%", "at_s = 15, for_s = 15")}) {
+    EXPECT_EQ(run(22, kDwell, one).faults.at(0).metres_lost, std::nullopt) << one;
   }
 }
 
 // On a short pool, luck alone is worth up to 2% of one run. It cancels in a sum over seeds.
-TEST(FaultCosts, OnAShortPoolOthersDriveWhatAHaltedRobotDoesNot) {
-  std::vector<Report> well;
-  for (const int seed : {1, 2, 3, 4}) well.push_back(run(5, "", "", seed));
-  for (const std::string& one : {fault("disk_full", "pickers:25%", "at_s = 50, for_s = 40"),
-                                 fault("kill", "pool:0-1", "at_s = 40")}) {
-    double stated = 0, lost = 0, metres = 0;
-    for (const Report& without : well) {
-      const Report with = run(5, "", one, static_cast<int>(without.seed));
-      expect_cost(with, 0, without, 2 * kLuck);
-      stated += with.faults.at(0).metres_lost.value_or(0);
-      lost += without.metres - with.metres;
-      metres += with.metres;
-    }
-    EXPECT_NEAR(stated, lost, 0.25 * std::abs(lost) + kLuck * metres) << one;
+TEST(FaultCosts, OnAShortPoolLostServersHaveACostAndHaltedRobotsNoneThatShows) {
+  const std::string servers = fault("kill", "pool:0-1", "at_s = 40");
+  double stated = 0, lost = 0, metres = 0;
+  for (const int seed : {1, 2, 3, 4}) {
+    const Report without = run(5, "", "", seed);
+    const Report with = run(5, "", servers, seed);
+    expect_cost(with, 0, without, 2 * kLuck);
+    stated += with.faults.at(0).metres_lost.value_or(0);
+    lost += without.metres - with.metres;
+    metres += with.metres;
   }
+  EXPECT_NEAR(stated, lost, 0.25 * std::abs(lost) + kLuck * metres);
+  const Report halted = run(5, "", fault("disk_full", "pickers:25%", "at_s = 50, for_s = 40"));
+  EXPECT_EQ(halted.faults.at(0).metres_lost, std::nullopt);
+}
+
+// Two robots on one long trip each, for 24 s.
+Report run_small(std::string_view faults) {
+  const log::rig::ScratchFolder folder;
+  const std::string text = fmt::format(
+      "warmup_s = 4\nduration_s = 20\nfaults = [{}]\nlimits.expire_after_ms = 1500\n"
+      "relays.count = 1\nrobots = {{count = 2, frame_kb = 1, trip_m = [40, 40]}}\nservers.count = "
+      "4",
+      faults);
+  or_throw(sim::simulate(or_throw(lab::parse_scenario(text)), folder.path()));
+  return or_throw(audit_run({folder.path()}));
+}
+
+TEST(SmallFaultCosts, RobotsThatAreDownCostWhatTheyDidNotDrive) {
+  const Report well = run_small("");
+  ASSERT_GT(well.metres, 30);
+  for (const char* kind : {"kill", "pause", "drain"}) {
+    expect_cost(run_small(fault(kind, "pickers:0", "at_s = 10, for_s = 8")), 0, well);
+  }
+  expect_cost(run_small(fault("kill", "pickers", "at_s = 10")), 0, well);
+  EXPECT_EQ(run_small(fault("kill", "pickers:0", "at_s = 10, for_s = 3, at_step = 'synced'"))
+                .faults.size(),
+            1);
+}
+
+TEST(SmallFaultCosts, NoneIsGivenWithTooLittleBeforeItOrForTwoThatCoincide) {
+  EXPECT_EQ(run_small(fault("kill", "pool", "at_s = 5")).faults.at(0).metres_lost, std::nullopt);
+  const Report both = run_small(fault("kill", "pool", "at_s = 10, for_s = 8") +
+                                fault("kill", "relays", "at_s = 11, for_s = 8"));
+  for (const int place : {0, 1}) EXPECT_EQ(both.faults.at(place).metres_lost, std::nullopt);
 }
 
 TEST(FaultCosts, AHarmlessFaultIsChargedNeitherTheStandNorTheMetresOfAnother) {

@@ -235,6 +235,20 @@ TEST(Folders, DamageIsAnErrorAndNeverAVerdict) {
   EXPECT_THAT(audit_logs({run.dir() / "records"}).error().message, HasSubstr("neither"));
 }
 
+TEST(Folders, ALogOrScenarioThatChangedAfterTheRunIsNoBrokenPromise) {
+  Doctor run;
+  ASSERT_TRUE(audit_run({run.dir()}));
+  std::ofstream(run.dir() / "records/scenario.toml", std::ios::app) << "\n";
+  const auto trouble = [&] {
+    const Result<Report> report = audit_run({run.dir()});
+    return report ? "" : report.error().message;
+  };
+  EXPECT_THAT(trouble(), HasSubstr("scenario.toml has changed"));
+  run.save();
+  fs::remove_all(run.dir() / "logs");
+  EXPECT_THAT(trouble(), HasSubstr(".leashlog is missing"));
+}
+
 TEST(Files, ReportJsonHasTheAgreedKeys) {
   const Doctor run;
   ASSERT_TRUE(report::conclude({run.dir()}));

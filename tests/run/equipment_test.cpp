@@ -6,6 +6,7 @@
 #include "fleet/small_fleet.h"
 #include "io/disk/posix_disk.h"
 #include "lab/run/bay.h"
+#include "lab/run/child.h"
 #include "lab/run/demo.h"
 #include "lab/run/machines.h"
 #include "lab/world/camera.h"
@@ -103,6 +104,14 @@ TEST(Placement, RefusesWhatCannotWork) {
   EXPECT_THAT(error("127.0.0.1:7402", "relays=0"), HasSubstr("127.0.0.1:7402 is not free"));
   EXPECT_THAT(error("127.0.0.2:65535", "relays=1"), HasSubstr("is not free"));
   EXPECT_THAT(error("127.0.0.2", "relays=0"), HasSubstr("--machines"));
+}
+
+TEST(Child, OneThatIsStoppedIsNotWaitedFor) {
+  Child child = or_throw(Child::start("leash-test", "test", []() -> Result<> {
+    ::raise(SIGSTOP);
+    return {};
+  }));
+  EXPECT_EQ(child.wait_unless_stopped().describe(), "was stopped");
 }
 
 TEST(Demo, ShrinksWithTheMachine) {

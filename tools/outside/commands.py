@@ -172,7 +172,8 @@ def check_endings(leash: Leash, scratch: Path, findings: Findings) -> None:
                 findings.add("run: a process was left", f"after {ending.name}")
                 with contextlib.suppress(ProcessLookupError):
                     os.kill(pid, signal.SIGKILL)
-            if run.poll() in (None, 0, 1) or leash("audit", out)[0] != 2:
+            status = -signal.SIGKILL if ending == signal.SIGKILL else 2
+            if run.poll() != status or leash("audit", out)[0] != 2:
                 findings.add("run: an interrupted run was judged", f"{ending.name}: {run.poll()}")
 
 

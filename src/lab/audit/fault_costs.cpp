@@ -1,6 +1,7 @@
 #include "lab/audit/fault_costs.h"
 
 #include <algorithm>
+#include <map>
 
 #include "base/time.h"
 
@@ -10,6 +11,11 @@ namespace {
 // What begins later than this after a fault is not laid at its door.
 constexpr Duration kAftermath = 5s;
 constexpr std::size_t kUsualSeconds = 40;
+// A pace is not trusted for more than so many times as long as it was seen.
+constexpr int kFurthestReach = 10;
+// Two runs differ by this share of their metres through luck alone.
+constexpr double kLuck = 0.015;
+constexpr double kMostGuessed = 0.2;  // Of a shortfall.
 
 // `lapses` are in order and apart.
 Lapse worst_lapse(const std::vector<Lapse>& lapses, Span window) {
@@ -27,6 +33,8 @@ bool is_within(lab::NodeRange part, lab::NodeRange whole) {
   return whole.first <= part.first && part.end <= whole.end;
 }
 
+bool meet(lab::NodeRange a, lab::NodeRange b) { return a.first < b.end && b.first < a.end; }
+
 // A lapse begins and ends with the fault that made it. Among equals, the later fault fits better.
 std::pair<Duration, Duration> misfit(const FaultMark& fault, Span lapse) {
   const auto gap = [](Duration a, Duration b) { return std::min(abs(a - b), kAftermath); };
@@ -37,9 +45,15 @@ std::pair<Duration, Duration> misfit(const FaultMark& fault, Span lapse) {
 
 FaultCosts::FaultCosts(const lab::Scenario& scenario)
     : scenario_(scenario), parts_{{{0, scenario.robot_count()}, Seconds(seconds_in(scenario))}} {
+  std::multimap<Duration, const lab::Fault*> made;
   for (const lab::FaultEvent& event : scenario.timeline) {
-    if (event.made) open_charge(scenario.faults[event.fault], event.at);
+    if (event.made) made.emplace(event.at, &scenario.faults[event.fault]);
   }
+  for (const auto& [fault, step, hold] : scenario.ambushes) {
+    const Duration period = fault.every > 0s ? fault.every : scenario.end();
+    for (Duration at = fault.at; at < scenario.end(); at += period) made.emplace(at, &fault);
+  }
+  for (const auto& [at, fault] : made) open_charge(*fault, at);
   // A fault that is still in force belongs to the usual state. One that was undone does not.
   std::vector<Duration> first_undone(seconds_in(scenario), Duration::max());
   for (auto charge = charges_.begin(); charge != charges_.end(); ++charge) {
@@ -55,11 +69,18 @@ FaultCosts::FaultCosts(const lab::Scenario& scenario)
     }
     for (auto later = charge + 1; later != charges_.end() && later->mark.at < span.to; ++later) {
       charge->mark.overlaps = later->mark.overlaps = true;
-      if (later->mark.at >= charge->mark.until) continue;
+      const bool during = later->mark.at < charge->mark.until;
       const bool well_after = later->mark.at >= charge->mark.at + kAftermath;
       const bool narrower = later->part != charge->part && lies_in(later->part, charge->part);
-      if (well_after || narrower) charge->inner.push_back(later - charges_.begin());
-      if (well_after) later->usual_from = span.from + 1s;
+      if (during && (well_after || narrower)) {
+        charge->inner.push_back(later - charges_.begin());
+        if (well_after) later->usual_from = span.from + 1s;
+      } else if (meet(parts_[charge->part].robots, parts_[later->part].robots)) {
+        if (lies_in(later->part, charge->part) || !lies_in(charge->part, later->part)) {
+          charge->rivals.push_back(later - charges_.begin());
+        }
+        if (during) later->rivals.push_back(charge - charges_.begin());
+      }
     }
   }
 }
@@ -159,8 +180,8 @@ void FaultCosts::add_failover(Charge& charge, const Progress& progress,
 
 double FaultCosts::metres_lost(const Charge& charge, std::size_t part) const {
   if (charge.comparison.usual.empty() || !lies_in(part, charge.part)) return 0;
-  double lost = shortfall_m(charge.comparison, parts_[part].seconds, parts_.front().seconds,
-                            scenario_.robot_count());
+  double lost = shortfall_m(charge.comparison, parts_[part].seconds, parts_.front().seconds) *
+                lasting_share(charge.comparison, fleet_seconds(), scenario_.robot_count());
   for (const std::size_t inner : charge.inner) {
     const Charge& other = charges_[inner];
     const Span its = other.comparison.struck;
@@ -171,15 +192,41 @@ double FaultCosts::metres_lost(const Charge& charge, std::size_t part) const {
   return std::max(lost, 0.0);
 }
 
+bool FaultCosts::has_basis(const Charge& charge) const {
+  const auto seen = std::ranges::count_if(charge.comparison.usual, [&](std::size_t second) {
+    return fleet_seconds()[second].under_way_ticks > 0;
+  });
+  return seen > 0 && charge.comparison.struck.length() <= kFurthestReach * seen * 1s;
+}
+
+bool FaultCosts::is_sure(const Charge& charge, double luck_m) const {
+  if (!has_basis(charge)) return false;
+  const double shortfall =
+      shortfall_m(charge.comparison, parts_[charge.part].seconds, fleet_seconds());
+  const double guessed =
+      1 - lasting_share(charge.comparison, fleet_seconds(), scenario_.robot_count());
+  // What some robots lose on a short pool the others gain, and luck can be most of the difference.
+  if (charge.part != 0 && pool_was_short(charge.comparison, fleet_seconds()) &&
+      charge.lost_m[charge.part] < luck_m / kMostGuessed) {
+    return false;
+  }
+  if (guessed > kMostGuessed && shortfall > luck_m) return false;
+  return charge.lost_m[charge.part] <= luck_m ||
+         std::ranges::none_of(charge.rivals, [&](std::size_t rival) {
+           return charges_[rival].lost_m[charges_[rival].part] > luck_m;
+         });
+}
+
 void FaultCosts::finish(Report& report) && {
   for (std::size_t i = charges_.size(); i-- > 0;) {
     Charge& charge = charges_[i];
     for (std::size_t part = 0; part < parts_.size(); ++part) {
       charge.lost_m.push_back(metres_lost(charge, part));
     }
-    if (!charge.comparison.usual.empty()) charge.mark.metres_lost = charge.lost_m[charge.part];
   }
   for (Charge& charge : charges_) {
+    if (is_sure(charge, kLuck * report.metres))
+      charge.mark.metres_lost = charge.lost_m[charge.part];
     report.faults.push_back(charge.mark);
     if (!charge.relays) continue;
     charge.failover.fault = charge.mark;

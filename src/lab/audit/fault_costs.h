@@ -16,9 +16,12 @@ struct Comparison {
   Span struck;  // Whole seconds.
 };
 
-// In metres of the whole fleet's route, by the run's end. `part` is of the robots that were struck.
-double shortfall_m(const Comparison& comparison, const Seconds& part, const Seconds& fleet,
-                   std::int64_t fleet_robots);
+// In metres of the whole fleet's route. `part` is of the robots that were struck.
+double shortfall_m(const Comparison& comparison, const Seconds& part, const Seconds& fleet);
+// Whether robots took turns in the usual seconds.
+bool pool_was_short(const Comparison& comparison, const Seconds& fleet);
+// The share of that which is still lost at the run's end. It is a rough guess if robots rest.
+double lasting_share(const Comparison& comparison, const Seconds& fleet, std::int64_t robots);
 
 class FaultCosts {
  public:
@@ -44,6 +47,7 @@ class FaultCosts {
     Failover failover;
     // Later faults that began while it was in force, and bear their own cost.
     std::vector<std::size_t> inner;
+    std::vector<std::size_t> rivals;  // Others whose cost its own takes in.
     Duration usual_from{};
     Comparison comparison;
     std::vector<double> lost_m;  // For each part that lies within its own.
@@ -56,6 +60,8 @@ class FaultCosts {
                     const PoolUse& use) const;
   // Those of its inner faults must be known.
   [[nodiscard]] double metres_lost(const Charge& charge, std::size_t part) const;
+  [[nodiscard]] bool has_basis(const Charge& charge) const;
+  [[nodiscard]] bool is_sure(const Charge& charge, double luck_m) const;
   [[nodiscard]] bool lies_in(std::size_t part, std::size_t whole) const;
 
   const lab::Scenario& scenario_;

@@ -41,7 +41,7 @@ struct FaultMark {
 
   // What it cost the robots that it can touch.
   std::int64_t robots = 0;
-  std::optional<double> metres_lost;  // None if no time before it can be compared.
+  std::optional<double> metres_lost;  // None if no estimate can be trusted.
   Duration longest_lapse{};
   bool overlaps = false;  // With another fault, so that it is less sure which cost what.
 };

@@ -54,27 +54,31 @@ double net_shortfall_um(const Comparison& comparison, const Seconds& part, const
   return std::max(lost - (is_short(all) ? std::max(gained, 0.0) : 0), 0.0);
 }
 
+}  // namespace
+
+bool pool_was_short(const Comparison& comparison, const Seconds& fleet) {
+  return is_short(usual_sum(comparison, fleet));
+}
+
 // A robot that was held up does everything later, so at the end it has missed driving and resting
 // alike. A short pool never makes up any of its time.
 double lasting_share(const Comparison& comparison, const Seconds& fleet, std::int64_t robots) {
   const auto last = std::span(fleet).last(std::min(kTripSeconds, fleet.size()));
   Second end;
   for (const Second& second : last) end += second;
-  if (is_short(end) && is_short(usual_sum(comparison, fleet))) return 1;
-  const double resting = 1 - ratio(end.wanting_ticks, robots * std::ssize(last) * kTicksPerSecond);
+  if (is_short(end) && pool_was_short(comparison, fleet)) return 1;
+  const double resting =
+      1 - ratio(end.wanting_ticks + end.down_ticks, robots * std::ssize(last) * kTicksPerSecond);
   const double left_s = static_cast<double>(fleet.size()) -
                         to_seconds(comparison.struck.from + comparison.struck.to) / 2;
   return 1 - resting * std::min(left_s / kTripSeconds, 1.0);
 }
 
-}  // namespace
-
-double shortfall_m(const Comparison& comparison, const Seconds& part, const Seconds& fleet,
-                   std::int64_t fleet_robots) {
+double shortfall_m(const Comparison& comparison, const Seconds& part, const Seconds& fleet) {
   // More turning than usual lowers the first, and less of it the second. A real loss is in both.
   const double um = std::min(net_shortfall_um(comparison, part, fleet, &Second::progress_um),
                              net_shortfall_um(comparison, part, fleet, &Second::wheels_um));
-  return um / 1e6 * lasting_share(comparison, fleet, fleet_robots);
+  return um / 1e6;
 }
 
 }  // namespace leash::audit

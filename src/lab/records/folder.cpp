@@ -1,10 +1,16 @@
 #include "lab/records/folder.h"
 
+#include <isa-l/crc.h>
+
+#include <array>
 #include <fstream>
 #include <iomanip>
 #include <map>
+#include <optional>
+#include <set>
 #include <sstream>
 
+#include "base/try.h"
 #include "io/disk/descriptor.h"
 
 namespace leash::records {
@@ -20,6 +26,47 @@ std::map<std::string, std::uintmax_t> file_sizes(const fs::path& dir) {
     if (entry.path().extension() == ".rec") sizes[entry.path().filename()] = entry.file_size();
   }
   return sizes;
+}
+
+// A file of its own, since earlier releases take each line of the seal for a record file.
+fs::path sums_file(const fs::path& dir) { return records_folder(dir) / "sums"; }
+
+std::optional<std::uint32_t> sum_of(const fs::path& file) {
+  std::ifstream bytes(file, std::ios::binary);
+  std::array<char, 16 << 10> part{};
+  std::uint32_t sum = 0;
+  while (bytes.read(part.data(), part.size()).gcount() > 0) {
+    sum = crc32_gzip_refl(sum, reinterpret_cast<const unsigned char*>(part.data()), bytes.gcount());
+  }
+  return bytes.eof() ? std::optional(sum) : std::nullopt;
+}
+
+// What became of the scenario or a log after the run is no fault of the robots.
+Result<> write_sums(const fs::path& dir) {
+  std::set<fs::path> files{scenario_file(dir)};
+  std::error_code none;
+  for (const auto& entry : fs::recursive_directory_iterator(dir / "logs", none)) {
+    if (entry.path().extension() == ".leashlog") files.insert(entry.path());
+  }
+  std::ostringstream sums;
+  for (const fs::path& file : files) {
+    const std::optional<std::uint32_t> sum = sum_of(file);
+    if (!sum) return io::cannot("read", file);
+    sums << *sum << ' ' << file.lexically_relative(dir) << '\n';
+  }
+  return write_text(sums_file(dir), sums.str());
+}
+
+Result<> check_sums(const fs::path& dir) {
+  std::ifstream sums(sums_file(dir));
+  std::uint32_t sum = 0;
+  for (fs::path name; sums >> sum >> name;) {
+    const std::optional<std::uint32_t> now = sum_of(dir / name);
+    if (now == sum) continue;
+    return fail("{} {}: copy the folder again", (dir / name).string(),
+                now ? "has changed since the run ended" : "is missing or cannot be read");
+  }
+  return {};
 }
 
 }  // namespace
@@ -40,6 +87,7 @@ Result<> create_folder(const fs::path& dir, std::string_view scenario_toml) try 
 }
 
 Result<> seal_folder(const fs::path& dir) try {
+  TRY(write_sums(dir));
   std::ostringstream seal;
   for (const auto& [name, size] : file_sizes(dir)) seal << size << ' ' << std::quoted(name) << '\n';
   return write_text(seal_file(dir), seal.str());
@@ -69,7 +117,7 @@ Result<std::vector<fs::path>> sealed_files(const fs::path& dir) try {
     return fail("{} does not list {}: the seal is damaged, or the file is from another run",
                 seal_file(dir).string(), sizes.begin()->first);
   }
-  return files;
+  return check_sums(dir).map([&] { return files; });
 } catch (const fs::filesystem_error& error) {
   return io::cannot("read", dir, error.code());
 }

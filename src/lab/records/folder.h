@@ -3,6 +3,7 @@
 //   records/scenario.toml   the scenario as it was run
 //   records/NAME.N.rec      one for each Writer
 //   records/seal            each of those files with its size, once the run is over
+//   records/sums            likewise the scenario and each log's segments, with their checksums
 //   logs/ROBOT/N/           a robot's own log; N counts the times that its disk was wiped
 //   report.json, report.html
 #pragma once
@@ -21,7 +22,8 @@ Result<> create_folder(const std::filesystem::path& dir, std::string_view scenar
 // Lists the record files, so that a later loss shows. Every writer must be closed or dead.
 Result<> seal_folder(const std::filesystem::path& dir);
 
-// The record files of a sealed folder. It is an error if any is missing or has changed in size.
+// The record files of a sealed folder. It is an error if any is missing or has changed in size,
+// or if the scenario or a log has.
 Result<std::vector<std::filesystem::path>> sealed_files(const std::filesystem::path& dir);
 
 std::filesystem::path records_folder(const std::filesystem::path& dir);

@@ -137,6 +137,7 @@ std::string headline_of(const audit::Report& report) {
     return fmt::format("PROMISES WERE BROKEN: {} in all.", whole(report.broken_promises));
   }
   if (!report.witnessed) return "These logs show no broken promise.";
+  if (!report.crashes.empty()) return "No promise was broken, but a node crashed.";
   return report.verdict.plans == 0 ? "No promise was broken, but no robot moved."
                                    : "All five promises were kept.";
 }

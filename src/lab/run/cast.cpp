@@ -93,7 +93,12 @@ Result<> run_relay(Station& station, const ops::Port* http) {
   if (http) endpoints = ops::serve_http(*http, ops::endpoints_of(relay));
   io::Timer counting(station.loop, [&] {
     station.site.state(station.node).steered = relay.steered();
-    counting.set(station.clock.now() + 100ms);
+    // Robots move within milliseconds, so a fault that is aimed by the count needs a fresh one.
+    const Duration now = station.site.clock.now();
+    const bool aiming = std::ranges::any_of(station.scenario.faults, [&](const Fault& fault) {
+      return fault.steering && fault.at > now && fault.at < now + 200ms;
+    });
+    counting.set(station.clock.now() + (aiming ? 2ms : 100ms));
   });
   counting.set(station.clock.now());
   station.run([&] { relay.drain(); });

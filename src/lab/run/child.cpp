@@ -39,6 +39,7 @@ Duration to_duration(const timeval& time) {
 
 std::string ExitStatus::describe() const {
   if (signal == 0) return fmt::format("exited with status {}", exit_code);
+  if (signal == SIGSTOP) return "was stopped";
   return fmt::format("was killed by signal {} ({})", signal, strsignal(signal));
 }
 
@@ -79,6 +80,14 @@ void Child::signal(int number) const {
 std::optional<ExitStatus> Child::poll() { return reap(WNOHANG); }
 
 ExitStatus Child::wait() { return reap(0).value_or(ExitStatus{.signal = SIGKILL}); }
+
+ExitStatus Child::wait_unless_stopped() {
+  siginfo_t change{};
+  TEMP_FAILURE_RETRY(waitid(P_PID, pid_, &change, WEXITED | WSTOPPED | WNOWAIT));
+  if (change.si_code != CLD_STOPPED) return wait();
+  kill();
+  return {.signal = SIGSTOP};
+}
 
 ExitStatus Child::kill() {
   signal(SIGKILL);

@@ -43,6 +43,8 @@ class Child {
   // Child.
   std::optional<ExitStatus> poll();
   ExitStatus wait();
+  // One that is stopped would never end, so it is killed, and its status has the stop's signal.
+  ExitStatus wait_unless_stopped();
   ExitStatus kill();
 
  private:

@@ -122,7 +122,7 @@ class Conductor {
   Result<> end_witnesses() {
     for (Equipment& witness : std::span(equipment_).first(kWitnesses)) {
       witness.child.signal(SIGTERM);
-      if (const ExitStatus ending = witness.child.wait(); !ending.clean())
+      if (const ExitStatus ending = witness.child.wait_unless_stopped(); !ending.clean())
         return lost(witness, ending);
     }
     return {};
@@ -135,7 +135,6 @@ class Conductor {
     if (signal == 0 || (signal == SIGHUP && is_ignored(SIGHUP))) return {};  // As under nohup.
     if (signal != SIGCHLD) {
       supervisor_.kill_all();
-      std::raise(signal);  // It waits until the rest has been cleared away.
       return fail("the run was interrupted");
     }
     supervisor_.reap();
