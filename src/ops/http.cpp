@@ -27,6 +27,11 @@ constexpr std::size_t kMostClients = 64;
 constexpr std::size_t kMostReplyBytes = 64 << 20;
 constexpr const char* kContentPolicy = "default-src 'self'; img-src data:; frame-ancestors 'none'";
 
+io::Names& shared_names() {
+  static io::Names& names = *new io::Names(io::system_clock());
+  return names;
+}
+
 std::string_view view_of(boost::beast::string_view text) { return {text.data(), text.size()}; }
 
 // A web site can point its own name at 127.0.0.1, and then read what is served there.
@@ -179,7 +184,7 @@ std::vector<Result<std::vector<std::string>>> get_every(const std::vector<std::s
                                                         const std::string& target,
                                                         Duration patience,
                                                         Duration lookup_patience) {
-  static io::Names& names = *new io::Names(io::system_clock());
+  io::Names& names = shared_names();
   for (const std::string& address : addresses) names.find(address, kAddressesLast);
   names.await_first_answers(lookup_patience);
   std::vector<Result<std::vector<std::string>>> results(
@@ -198,6 +203,14 @@ std::vector<Result<std::vector<std::string>>> get_every(const std::vector<std::s
   }
   context.run_for(patience);
   return results;
+}
+
+std::vector<std::string> known_addresses(const std::string& address) {
+  const io::Names::Found found = shared_names().find(address, kAddressesLast);
+  std::vector<std::string> texts;
+  texts.reserve(found.addresses.size());
+  for (const io::Address& one : found.addresses) texts.push_back(io::to_string(one));
+  return texts;
 }
 
 std::vector<Result<std::string>> get_all(const std::vector<std::string>& addresses,

@@ -48,6 +48,8 @@ std::vector<Result<std::vector<std::string>>> get_every(const std::vector<std::s
                                                         const std::string& target,
                                                         Duration patience,
                                                         Duration lookup_patience);
+// What get_every() last found for it, each as "ip:port". It never waits.
+std::vector<std::string> known_addresses(const std::string& address);
 // The first reply of each.
 std::vector<Result<std::string>> get_all(const std::vector<std::string>& addresses,
                                          const std::string& target, Duration patience,

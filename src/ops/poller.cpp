@@ -53,6 +53,10 @@ Poll Poller::ask() {
   for (auto& [name, relay] : learnt_) ++relay.rounds_unheard;
   std::erase_if(learnt_, [](auto& entry) { return entry.second.rounds_unheard > kRoundsMissed; });
   auto& silent = *round.states.mutable_silent();
+  for (SilentRelay& relay : silent) {
+    if (std::ranges::count(given_.addresses, relay.name()) > 0)
+      relay.set_name(name_at(relay.name()));
+  }
   std::set<std::string> told = heard_;
   silent.erase(std::remove_if(silent.begin(), silent.end(),
                               [&](auto& relay) { return !told.insert(relay.name()).second; }),
@@ -105,6 +109,16 @@ bool Poller::take(const std::string& address, const std::string& reply, Poll& ro
     }
   }
   return true;
+}
+
+std::string Poller::name_at(const std::string& address) const {
+  const std::vector<std::string> its = known_addresses(address);
+  for (const auto& [name, relay] : learnt_) {
+    const std::vector<std::string> others = known_addresses(relay.address);
+    if (relay.address == address || std::ranges::find_first_of(its, others) != its.end())
+      return name;
+  }
+  return address;
 }
 
 void Poller::learn_from(const RelayState& relay) {

@@ -40,6 +40,8 @@ class Poller {
   void ask_at(const std::vector<std::string>& addresses, Poll& round);
   // False if the reply is no relay's or watcher's.
   bool take(const std::string& address, const std::string& reply, Poll& round);
+  // Of the relay that the others know at a given address, which has never answered.
+  [[nodiscard]] std::string name_at(const std::string& address) const;
   void learn_from(const RelayState& relay);
 
   Relays given_;

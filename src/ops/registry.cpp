@@ -118,7 +118,9 @@ void Registry::take(const std::string& relay, const RobotState& state, bool list
   };
   if (same_boot && rank(state) < rank(robot.state)) return;
   if (!added && !same_boot && heard < robot.heard) return;
-  if (state.doubled()) robot.doubled_until = std::max(robot.doubled_until, now_ + kRatesLast);
+  // A relay keeps what it last knew of a robot that has signed off or gone.
+  if (state.doubled() && !state.has_sign_off() && is_heard(state))
+    robot.doubled_until = std::max(robot.doubled_until, now_ + kRatesLast);
 
   RobotState last = state;
   last.Swap(&robot.state);

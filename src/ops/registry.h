@@ -53,6 +53,9 @@ class Registry {
   // `partial`: a node that has left these relays may be on another. `now` rises from call to call.
   void update(Instant now, const States& states, bool partial);
 
+  // It is known to be running on a relay that is not in sight.
+  void leave_out(const std::string& robot) { robots_.erase(robot); }
+
   [[nodiscard]] const std::map<std::string, Robot>& robots() const { return robots_; }
   // Those that left by draining are here too, marked so.
   [[nodiscard]] const std::map<std::string, Server>& servers() const { return servers_; }

@@ -1,6 +1,10 @@
 #include "ops/sampler.h"
 
+#include <algorithm>
+#include <vector>
+
 #include "base/build.h"
+#include "ops/names.h"
 #include "ops/poller.h"
 
 namespace leash::ops {
@@ -38,6 +42,22 @@ RobotState state_in(Instant now, const relay::RobotView& view) {
   return robot;
 }
 
+// The median server's latency, by version, and under "" of all.
+std::map<std::string_view, Duration> usual_latencies(const relay::View& view) {
+  std::map<std::string_view, std::vector<Duration>> all;
+  for (const relay::ServerView& server : view.servers) {
+    if (server.latency == 0s) continue;
+    all[server.model_version].push_back(server.latency);
+    all[""].push_back(server.latency);
+  }
+  std::map<std::string_view, Duration> usual;
+  for (auto& [version, latencies] : all) {
+    std::ranges::sort(latencies);
+    usual[version] = latencies[latencies.size() / 2];
+  }
+  return usual;
+}
+
 RelayState state_in(const host::RelayHost::Snapshot& snapshot) {
   RelayState state;
   state.set_name(snapshot.view.name);
@@ -54,8 +74,10 @@ RelayState state_in(const host::RelayHost::Snapshot& snapshot) {
   state.set_max_wait_ms(snapshot.max_wait / 1ms);
   state.set_build(std::string(build()));
   state.set_keyring_digest(snapshot.keyring_digest);
+  auto latencies = usual_latencies(snapshot.view);
   for (const relay::RobotView& view : snapshot.view.robots) {
-    *state.add_robots() = state_in(snapshot.at, view);
+    RobotState& robot = *state.add_robots() = state_in(snapshot.at, view);
+    robot.mutable_delays()->set_model_ms(latencies[view.model_version] / 1ms);
   }
   for (const auto& [view, sign_off] : snapshot.view.signed_off) {
     *(*state.add_signed_off() = state_in(snapshot.at, view)).mutable_sign_off() = sign_off;
@@ -87,6 +109,12 @@ RelayState state_in(const host::RelayHost::Snapshot& snapshot) {
 void Sampler::take(const host::RelayHost::Snapshot& snapshot) {
   states_.Clear();
   RelayState& state = *states_.add_relays() = state_in(snapshot);
+  // Otherwise one that fell silent here, and then failed over, would be missed for an hour.
+  for (const std::string& name : snapshot.view.standby_names) {
+    const auto known = registry_.robots().find(name);
+    if (known != registry_.robots().end() && !is_heard(known->second.state))
+      registry_.leave_out(name);
+  }
   registry_.update(snapshot.at, states_, true);
   for (RobotState& robot : *state.mutable_robots()) {
     const RobotState& known = registry_.robots().at(robot.name()).state;

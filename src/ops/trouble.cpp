@@ -17,6 +17,8 @@ constexpr double kFullDiskS = 60;
 constexpr std::uint32_t kPlanlessAfterMs = 3000;
 // Of the time that a plan may take. A usual model needs the rest.
 constexpr double kOwnShare = 0.25;
+// A call that is cancelled for being late has taken nearly all of it.
+constexpr double kModelsShare = 0.9;
 constexpr std::uint32_t kDelayWorthNamingMs = 50;
 
 // Such as "its camera takes 70 ms, its link 300 ms". Empty if all are short.
@@ -37,7 +39,12 @@ std::optional<std::string> own_lateness(const RobotState& robot) {
   const double own_ms = 1.0 * delays.camera_ms() + delays.link_ms() + delays.sync_ms();
   const std::string words = long_delays(delays);
   if (words.empty() || own_ms <= kOwnShare * delays.allowed_ms()) return std::nullopt;
-  return fmt::format("{}, of the {} ms within which a plan must start", words, delays.allowed_ms());
+  if (delays.model_ms() > kModelsShare * delays.allowed_ms())
+    return std::nullopt;  // No robot could be in time.
+  return fmt::format(
+      "{}, of the {} ms within which a plan must start{}", words, delays.allowed_ms(),
+      delays.model_ms() == 0 ? ""
+                             : fmt::format(", and the model at least {} ms", delays.model_ms()));
 }
 
 std::optional<std::string> fault_of(const RobotState& robot, const std::string& model,
@@ -136,6 +143,12 @@ std::optional<Trouble> fallback_of(const RobotState& robot, const std::optional<
 std::optional<Trouble> creep_of(const RobotState& robot) {
   if (robot.creep_plan_ms() == 0 || !wants_to_move(robot)) return std::nullopt;
   const std::string delays = long_delays(robot.delays());
+  if (delays.empty() && robot.creep_plan_ms() > 2 * robot.telemetry().frame_period_ms()) {
+    return Trouble{&robot, Trouble::kCreeping,
+                   fmt::format("a plan drives for {} ms, and the next comes long after; check that "
+                               "plans last until the expiry, and that its link loses no frames",
+                               robot.creep_plan_ms())};
+  }
   return Trouble{&robot, Trouble::kCreeping,
                  fmt::format("its camera gives a frame every {} ms, and a plan drives for only {} "
                              "ms; {}",
@@ -163,6 +176,8 @@ Versions versions_in(const States& states) {
   }
   return versions;
 }
+
+bool has_long_delay(const Delays& delays) { return !long_delays(delays).empty(); }
 
 std::optional<std::string> hindrance_of(const RobotState& robot) {
   if (robot.telemetry().hindrance() == log::Hindrance::NONE) return std::nullopt;

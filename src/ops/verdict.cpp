@@ -154,9 +154,12 @@ class Judge {
         fleet_.unseen.empty() || !std::ranges::all_of(fleet_.states.relays(), in_reserve);
     if (all == 0 && in_view) return add(Level::kFault, "no_servers", "No server is connected.");
     std::array<Names, kServerHealths.size()> by_health;
+    const bool any_well = std::ranges::any_of(
+        fleet_.servers, [](const ServerState* server) { return health_of(*server) == 0; });
     for (const ServerState* server : fleet_.servers) {
       const std::size_t health = health_of(*server);
-      const bool benched = health == kSlow || health == kWrong;
+      // A server is cold for a moment whenever it starts, or connects to its model again.
+      const bool benched = health == kSlow || health == kWrong || (health == kCold && any_well);
       if (!benched || server->unwell_ms() >= kBenchedAfterMs)
         by_health[health].push_back(server->name());
     }

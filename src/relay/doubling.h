@@ -13,6 +13,7 @@ class Doubling {
  public:
   // Zero: the message does not say.
   void on_heard(Instant now, std::uint64_t boot) {
+    stated_ |= boot != 0;
     if (boot == 0 || boot == boot_) return;
     const auto back = std::ranges::find(ended_, boot, &Ended::boot);
     if (back != ended_.end() && now - back->at > kLongestTravel) doubled_ = now;
@@ -23,7 +24,10 @@ class Doubling {
     boot_ = boot;
   }
 
-  [[nodiscard]] BootId boot() const { return BootId{boot_}; }  // The last heard.
+  // The process on a new link may be of a release that never says.
+  void on_new_link() { stated_ = false; }
+
+  [[nodiscard]] BootId boot() const { return BootId{stated_ ? boot_ : 0}; }  // The last heard.
   [[nodiscard]] bool doubled(Instant now) const { return doubled_ > now - kLasts; }
 
  private:
@@ -38,6 +42,7 @@ class Doubling {
   static constexpr std::size_t kRemembered = 256;
 
   std::uint64_t boot_ = 0;
+  bool stated_ = false;
   std::vector<Ended> ended_;
   Instant doubled_ = Instant::min();
 };

@@ -163,6 +163,19 @@ std::jthread serve_relay(const Port& port, const std::string& name, const Port& 
   });
 }
 
+TEST(Poller, AGivenRelayThatNeverAnsweredIsCountedOnceUnderItsName) {
+  const Port a = free_port();
+  const Port b = free_port();
+  const std::jthread server = serve_relay(b, "b", a);
+  for (const std::string& given : {a.address(), fmt::format("localhost:{}", a.bound.port)}) {
+    Poller poller({{given, b.address()}});
+    Poll round;
+    ASSERT_TRUE(test::eventually([&] { return (round = poller.ask()).states.relays_size() == 1; }));
+    ASSERT_EQ(round.states.silent_size(), 1) << given;
+    EXPECT_EQ(round.states.silent(0).name(), "a");
+  }
+}
+
 TEST(Poller, FollowsAGivenRelayToItsNewAddress) {
   const Port old = free_port(), moved = free_port(), other = free_port();
   std::jthread a = serve_relay(old, "a", old), b = serve_relay(other, "b", old);

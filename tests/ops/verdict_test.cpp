@@ -77,6 +77,13 @@ TEST_F(Verdict, AFewSlowServersAreUsualAndManyAreNot) {
   }
 }
 
+TEST_F(Verdict, ServersThatAreColdForAMomentAreNoFaultWhileOthersServe) {
+  first_servers(10, [](ServerState& server) { server.set_health(kCold); });
+  EXPECT_EQ(next_verdict(), "well none");
+  next();
+  EXPECT_EQ(next_verdict(), "fault servers_cold");
+}
+
 TEST_F(Verdict, AFleetThatStandsIsAFaultWhateverTheRelaysThink) {
   relay(0).set_short_of_slots(true);
   each_robot(wait_for_turn);
@@ -229,6 +236,15 @@ TEST_F(Verdict, TwoRobotsWithOneKeyOnTwoRelays) {
   relay(1).mutable_robots()->RemoveLast();
   next();
   now_ += 1min;
+  EXPECT_EQ(next_verdict(), "well none");
+}
+
+TEST_F(Verdict, AKeyIsNotDoubledOnceItsRobotsHaveSignedOff) {
+  robot(0).set_doubled(true);
+  EXPECT_EQ(next_verdict(), "fault key_doubled");
+  relay(0).mutable_signed_off()->Swap(relay(0).mutable_robots());
+  for (RobotState& one : *relay(0).mutable_signed_off()) one.mutable_sign_off();
+  now_ += 5s;
   EXPECT_EQ(next_verdict(), "well none");
 }
 
@@ -389,6 +405,21 @@ TEST(Sampler, TellsANewcomerOfTheDeadButNotOfThoseThatMoved) {
   EXPECT_EQ(sampler.states().relays(0).lost(0).relay().name(), "b");
 }
 
+TEST(Sampler, MissesNoRobotThatItHearsAgainAsAStandby) {
+  host::RelayHost::Snapshot snapshot{.at = Instant(1h), .view = {.name = "a", .open = true}};
+  snapshot.view.robots = {{.name = "back", .heard = snapshot.at - 3s},
+                          {.name = "dead", .heard = snapshot.at - 3s}};
+  Sampler sampler;
+  sampler.take(snapshot);
+  snapshot.view.robots.clear();
+  snapshot.view.standby_names = {"back"};
+  snapshot.at += Sampler::kPeriod;
+  sampler.take(snapshot);
+  const Missing& missing = sampler.states().relays(0).missing();
+  ASSERT_EQ(missing.robots_size(), 1);
+  EXPECT_EQ(missing.robots(0).name(), "dead");
+}
+
 TEST(Sampler, OutlivesAPauseThatIsLongerThanItsMemory) {
   host::RelayHost::Snapshot snapshot{.at = Instant(1h), .view = {.name = "a", .open = true}};
   snapshot.view.robots = {{.name = "picker", .heard = snapshot.at}};
@@ -401,12 +432,13 @@ TEST(Sampler, OutlivesAPauseThatIsLongerThanItsMemory) {
   EXPECT_EQ(sampler.states().relays(0).servers(0).silent_ms(), 2h / 1ms);
 }
 
-TEST(Odometer, ALowForecastIsCreepingOnlyIfTheRobotIsSlowAndTakesNoTurns) {
-  const auto creeps = [](std::uint64_t mm_per_s, bool short_of_slots) {
+TEST(Odometer, ALowForecastIsCreepingOnlyIfTheRobotIsSlowWhenItHasItsTurn) {
+  const auto creeps = [](std::uint64_t mm_per_s, bool short_of_slots, std::uint32_t camera_ms = 0) {
     Odometer odometer;
     RelayState relay;
     relay.set_short_of_slots(short_of_slots);
     RobotState& robot = *relay.add_robots();
+    robot.mutable_delays()->set_camera_ms(camera_ms);
     robot.set_best_pace(0.3F);
     robot.set_top_speed_m_s(1);
     wire::Telemetry& counts = *robot.mutable_telemetry();
@@ -423,6 +455,44 @@ TEST(Odometer, ALowForecastIsCreepingOnlyIfTheRobotIsSlowAndTakesNoTurns) {
   EXPECT_TRUE(creeps(300, false));
   EXPECT_FALSE(creeps(590, false));
   EXPECT_FALSE(creeps(300, true));
+  EXPECT_TRUE(creeps(300, true, 70)) << "it is slow within its turns, and its camera is late";
+  EXPECT_FALSE(creeps(590, true, 70));
+}
+
+TEST(Odometer, ARobotThatIsMostlyWithoutAPlanCreepsUnlessThatHasAnotherName) {
+  const auto creeps = [](bool short_of_slots, wire::Motion motion) {
+    Odometer odometer;
+    RelayState relay;
+    relay.set_short_of_slots(short_of_slots);
+    RobotState& robot = *relay.add_robots();
+    robot.set_motion(motion);
+    robot.set_best_pace(1);
+    robot.set_top_speed_m_s(1);
+    wire::Telemetry& counts = *robot.mutable_telemetry();
+    counts.set_frame_period_ms(66);
+    int looks = 0;
+    for (std::uint64_t second = 0; second < 50; ++second) {
+      counts.set_wanting_ticks(50 * second);
+      counts.set_fresh_ticks(20 * second);
+      counts.set_plans(second);
+      counts.set_driven_mm(200 * second);
+      odometer.see(relay);
+      looks += robot.creep_plan_ms() > 0 ? 1 : 0;
+    }
+    return looks;
+  };
+  EXPECT_EQ(creeps(false, wire::WAITING), 20) << "steadily, from the third measurement";
+  EXPECT_EQ(creeps(true, wire::WAITING), 0);
+  EXPECT_EQ(creeps(false, wire::HALTED), 0);
+}
+
+TEST(Metrics, LabelACallsTimeWithTheRowsThatTheModelGot) {
+  host::ServerHost::Snapshot snapshot;
+  snapshot.view.call_times = {60ms, 84ms};
+  snapshot.view.known_rows = 1;
+  EXPECT_THAT(server_metrics(snapshot),
+              testing::AllOf(HasSubstr(R"(call_seconds{frames="1"} 0.06)"),
+                             HasSubstr(R"(call_seconds{frames="3"} 0.084)")));
 }
 
 TEST(Metrics, GiveHistogramsAndOutcomesForEachVersion) {

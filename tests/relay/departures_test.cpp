@@ -71,6 +71,13 @@ TEST_F(Departures, ServersThatPushEachOtherOffAreDoubledAndRestartsAreNot) {
   EXPECT_TRUE(view_after(0s).servers.at(0).doubled);
 }
 
+TEST_F(Departures, AServerThatGivesNoBootIsNotTakenForTheOneBefore) {
+  relay_.on_link_down(now_, come_as_server(7));
+  EXPECT_EQ(view_after(1s).servers.at(0).boot, BootId{7});
+  come_as_server(0);
+  EXPECT_EQ(view_after(1s).servers.at(0).boot, BootId{});
+}
+
 TEST_F(Departures, ARelayKnowsOfItsOwnPause) {
   EXPECT_EQ(view_after(2s).woke, Instant::min());
   const Instant woke = now_ += 3s;

@@ -125,10 +125,15 @@ std::string describe(const RobotConfig& config) {
   };
   return fmt::format(
       "robot {}, joining at {}\n  plans start within {} ms of their frame, and expire after {} ms\n"
-      "  drives {}\n  turns {}\n  the base times out after {} ms\n{}  {}\n",
+      "  drives {}\n  turns {}\n  the base times out after {} ms\n  a lease that runs out {}\n{}  "
+      "{}\n",
       config.options.name, fmt::join(config.options.relays, ", "), limits.accept_within / 1ms,
       limits.expire_after / 1ms, axis(limits.linear, "m"), axis(limits.angular, "rad"),
-      limits.base_timeout / 1ms, describe_tasks(config), describe(config.keeper));
+      limits.base_timeout / 1ms,
+      limits.stop_within_um > 0
+          ? fmt::format("may ease to a stop within {} m", limits.stop_within_um / 1e6)
+          : "ends in the full brake",
+      describe_tasks(config), describe(config.keeper));
 }
 
 }  // namespace leash::host

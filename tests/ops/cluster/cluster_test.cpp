@@ -191,6 +191,38 @@ TEST_F(Cluster, ALateCameraIsNamedThoughItIsFast) {
   EXPECT_THAT(status["verdict"].dump(), testing::ContainsRegex("r1: .* its camera takes 13. ms"));
 }
 
+TEST_F(Cluster, AModelThatIsTooSlowForAnyRobotIsNotBlamedOnACamera) {
+  start(2, 12, 1500ms);
+  robots_[1].frame_period = 0s;
+  std::function<void()> film = [&] {
+    robots_[1].show_frame(135ms);
+    board_.after(66'667us, film);
+  };
+  film();
+  for (rig::TestServer& server : servers_) {
+    server.latency = 700ms;
+    server.can_cancel = false;
+  }
+  const Json status = status_after(16s);
+  EXPECT_THAT(status["robots_in_trouble"].dump(),
+              testing::ContainsRegex("r1[^}]*the model gives it"));
+  EXPECT_THAT(status.dump(), testing::Not(testing::HasSubstr("its camera")));
+}
+
+TEST_F(Cluster, ARelayCountsItsRobotsAsSoonAsTheyHaveMoved) {
+  start(3, 12, 1500ms);
+  Relay& first = steering();
+  first.logic.drain(board_.now());
+  for (int step = 0; step < 100; ++step) {
+    board_.run_for(5ms);
+    for (const Relay& relay : relays_) {
+      if (&relay == &first) continue;
+      ASSERT_EQ(relay.logic.steered(), relay.logic.view(board_.now()).robots.size()) << step;
+    }
+  }
+  EXPECT_NE(&steering(), &first);
+}
+
 TEST_F(Cluster, AFleetThatIsPlannedToStandIsAFault) {
   start(3, 12, 1500ms);
   for (rig::TestServer& server : servers_) {
