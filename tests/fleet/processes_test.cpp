@@ -38,7 +38,9 @@ TEST_P(Interrupted, LeavesNoProcess) {
   Child run = start_run(scenario, {dir.path()});
   wait_for_robot(dir.path(), "pickers:3");
   run.signal(GetParam());
-  EXPECT_EQ(run.wait().signal, GetParam());
+  const ExitStatus ending = run.wait();
+  EXPECT_EQ(ending.signal, GetParam() == SIGKILL ? SIGKILL : 0);
+  EXPECT_FALSE(ending.clean());
   int orphans = 0;
   while (wait(nullptr) > 0) ++orphans;
   EXPECT_EQ(orphans, GetParam() == SIGKILL ? scenario.nodes.size() + 2 : 0);
