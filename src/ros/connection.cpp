@@ -54,7 +54,8 @@ Participant::Options Connection::options_for(std::uint32_t instance) {
   };
   return {instance,
           introducers_.empty() ? std::nullopt : std::optional(introducers_[instance].port()),
-          on_return};
+          on_return, std::bind_front(&Orders::on_stranger, &orders_),
+          std::bind_front(&Orders::on_known, &orders_)};
 }
 
 void Connection::open() {

@@ -6,6 +6,7 @@
 
 #include "ros/domain.h"
 #include "ros/numbers.h"
+#include "ros/packet.h"
 
 namespace leash::ros {
 namespace {
@@ -54,7 +55,8 @@ Participant::Participant(const io::Clock& clock, const Settings& settings, Optio
     : clock_(clock),
       options_(std::move(options)),
       dating_(settings.discovery != Discovery::kSubnet),
-      domain_(std::make_unique<Domain>(settings, options_.instance, options_.introducer)),
+      domain_(
+          std::make_unique<Domain>(settings, options_.instance, options_.introducer, on_packet_)),
       handle_(domain_->participant()) {
   nodes_ = watch(DDS_BUILTIN_TOPIC_DCPSPARTICIPANT, on_node);
   watch(DDS_BUILTIN_TOPIC_DCPSPUBLICATION, on_publisher);
@@ -206,12 +208,22 @@ void Participant::on_publisher(dds_entity_t handle, void* participant) {
     const auto id =
         std::bit_cast<PublisherId>(static_cast<dds_builtintopic_endpoint_t*>(loan)->key);
     dds_return_loan(handle, &loan, 1);
+    if (info.instance_state == DDS_IST_ALIVE) own.options_.on_known(id);
     const std::lock_guard lock(own.mutex_);
     if (info.instance_state == DDS_IST_ALIVE) {
       own.births_.emplace(id, Dating::Birth{info.source_timestamp, own.clock_.now()});
     } else {
       own.births_.erase(id);
     }
+  }
+}
+
+void Participant::on_packet(std::string_view packet) {
+  for (const PublisherId id : trues_in(packet)) {
+    std::unique_lock lock(mutex_);
+    if (births_.contains(id)) continue;
+    lock.unlock();
+    options_.on_stranger(id);
   }
 }
 

@@ -19,6 +19,7 @@
 #include "ros/dating.h"
 #include "ros/origin.h"
 #include "ros/settings.h"
+#include "ros/sockets.h"
 #include "ros/types.h"
 
 namespace leash::ros {
@@ -59,6 +60,9 @@ class Participant {
     std::optional<std::uint16_t> introducer;  // With its port, Cyclone itself uses no multicast.
     // A node that was given up for lost is back. Fast DDS will not list its topics a second time.
     std::function<void()> on_return;
+    // A publisher that DDS does not know has sent a true. DDS has come to know a publisher.
+    std::function<void(PublisherId)> on_stranger = [](PublisherId) {};
+    std::function<void(PublisherId)> on_known = [](PublisherId) {};
   };
 
   // DDS's threads make every callback.
@@ -115,6 +119,7 @@ class Participant {
                             void* reader);
   static void on_node(dds_entity_t handle, void* participant);
   static void on_publisher(dds_entity_t handle, void* participant);
+  void on_packet(std::string_view packet);
   dds_entity_t watch(dds_entity_t list, dds_on_data_available_fn on_change);
   void open(Reader& reader);
   Origin date(const Reader& reader, const Reader::Match& match, std::int64_t written_ns);
@@ -125,6 +130,7 @@ class Participant {
   Dating dating_;
   std::map<PublisherId, Dating::Birth> births_;  // Of every publisher that is there.
   std::set<std::string> latched_topics_;
+  const OnPacket on_packet_ = std::bind_front(&Participant::on_packet, this);
   std::unique_ptr<Domain> domain_;
   dds_entity_t handle_;
   dds_entity_t nodes_ = 0;  // Reads who comes and goes.

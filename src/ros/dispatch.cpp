@@ -148,16 +148,16 @@ void Dispatch::on_task(const Origin& origin, std::string_view json) {
   const bool was_overtaken = std::ranges::count(overtaken_, id) > 0;
   const bool overtaken = starts_anew(id, message) && (!fresh || was_overtaken);
   if (overtaken && !was_overtaken) overtaken_.push_back(id);
-  const bool replaces = !overtaken && may_replace_all(id, message);
+  bool replaces = !overtaken && may_replace_all(id, message);
   const Result<> obeyed = parsed.and_then([&](const Json&) -> Result<> {
     if (!overtaken) return obey(id, message);
     return fail(
         "it may have been sent before another publisher's park, instruction or task; if it is "
         "still wanted, give it again in a few seconds with a new id");
   });
-  if (replaces) {
-    orders_.on_replacement(origin, !obeyed || message.value("instruction", "").empty());
-  }
+  const bool parks = message.contains("instruction") && is_blank(message["instruction"]);
+  replaces |= parks && !obeyed;
+  if (replaces) orders_.on_replacement(origin, !obeyed || parks);
   if (obeyed) return;
   // Its sender wanted the present task ended, whatever else was wrong.
   if (replaces) {
@@ -181,9 +181,8 @@ bool Dispatch::starts_anew(const std::string& id, const Json& message) const {
 // Where a message is too wrong to tell, it may.
 bool Dispatch::may_replace_all(const std::string& id, const Json& message) const {
   if (!message.is_object()) return true;
-  if (message.contains("after") || (message.contains("first") && message["first"] == true)) {
-    return false;
-  }
+  const bool queues = message.contains("after") && message["after"].is_string();
+  if (queues || (message.contains("first") && message["first"] == true)) return false;
   if (const auto known = known_.find(id); known != known_.end()) {
     return message.contains("instruction") && goal_of(message) != known->second.goal;
   }

@@ -8,6 +8,7 @@
 #include <string>
 
 #include "ros/settings.h"
+#include "ros/sockets.h"
 
 namespace leash::ros {
 
@@ -20,7 +21,8 @@ std::string config_for_instance(const std::string& uri, std::uint32_t domain, dd
 // With one participant. The arguments are as in Participant::Options.
 class Domain {
  public:
-  Domain(const Settings& settings, std::uint32_t instance, std::optional<std::uint16_t> introducer);
+  Domain(const Settings& settings, std::uint32_t instance, std::optional<std::uint16_t> introducer,
+         const OnPacket& on_packet);
   Domain(const Domain&) = delete;
   Domain& operator=(const Domain&) = delete;
   ~Domain();

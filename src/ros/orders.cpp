@@ -96,6 +96,14 @@ void Orders::on_presence(std::size_t index, PublisherId id, QosLevel reader, Pre
   obey([&](Instant now) { rules_.on_presence(now, index, id, reader, presence); });
 }
 
+void Orders::on_stranger(PublisherId id) {
+  obey([&](Instant now) { rules_.on_stranger(now, id); });
+}
+
+void Orders::on_known(PublisherId id) {
+  obey([&](Instant now) { rules_.on_known(now, id); });
+}
+
 void Orders::on_release(const Origin& origin, std::string_view what) {
   obey([&](Instant now) {
     const Result<Rules::Release> release = rules_.on_release(now, origin, what);

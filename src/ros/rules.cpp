@@ -126,7 +126,7 @@ Result<Rules::Release> Rules::on_release(Instant now, const Origin& origin, std:
   }
   Instant since = what == "fault" ? fault_at_ : Instant::min();
   for (std::size_t i = 0; i < stops_.size(); ++i) {
-    if (what == "stop") since = std::max(since, stops_[i].stopped_at());
+    if (what == "stop") since = std::max({since, stops_[i].stopped_at(), strangers_.latest()});
     if (names_.begin() + static_cast<std::ptrdiff_t>(i) == waived) since = stops_[i].lost_at();
   }
   switch (releases_.on_word(attention_, origin, std::string(what), since)) {
@@ -140,7 +140,9 @@ Result<Rules::Release> Rules::on_release(Instant now, const Origin& origin, std:
           "anew, or have that publisher send an empty message first",
           what);
     case Releases::Verdict::kTooSoon:
-      if (what == "stop" && std::ranges::none_of(stops_, &StopTopic::stopped_by_hand)) break;
+      if (what == "stop" && !strangers_.said_true() &&
+          std::ranges::none_of(stops_, &StopTopic::stopped_by_hand))
+        break;
       return fail(
           "{:?} came within {} s of a start or a pause, and may have been left running; run the "
           "command anew",
@@ -151,6 +153,7 @@ Result<Rules::Release> Rules::on_release(Instant now, const Origin& origin, std:
   if (what == "fault") return Release::kClearFault;
   if (what == "stop") {
     for (StopTopic& topic : stops_) topic.unlatch();
+    strangers_.release();
   } else {
     stops_[waived - names_.begin()].do_without_lost_sources(now);
   }
@@ -199,6 +202,14 @@ Rules::Verdict Rules::review(Instant now) {
     verdict.stops.push_back(topic.review(now));
     verdict.restraints.stopped_by_hand.push_back(topic.stopped_by_hand());
     verdict.until = std::min(verdict.until, topic.clear_until());
+  }
+  if (stops_.empty()) return verdict;
+  if (strangers_.is_awaited(now)) {
+    verdict.stops[0] = std::max(verdict.stops[0], StopTopic::State::kUnheard);
+  }
+  if (strangers_.said_true()) {
+    verdict.stops[0] = StopTopic::State::kLatched;
+    verdict.restraints.stopped_by_hand[0] = true;
   }
   return verdict;
 }

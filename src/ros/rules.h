@@ -13,6 +13,7 @@
 #include "ros/order_topic.h"
 #include "ros/releases.h"
 #include "ros/stop_topic.h"
+#include "ros/strangers.h"
 
 namespace leash::ros {
 
@@ -52,6 +53,9 @@ class Rules {
   void on_stop(Instant now, std::size_t index, const Origin& origin, bool stop);
   void on_presence(Instant now, std::size_t index, PublisherId id, QosLevel reader,
                    Presence presence);
+  // As in Strangers. Their stops count as the first topic's.
+  void on_stranger(Instant now, PublisherId id) { strangers_.on_true(now, id); }
+  void on_known(Instant now, PublisherId id) { strangers_.on_known(now, id); }
   Result<Release> on_release(Instant now, const Origin& origin, std::string_view what);
   // The base's fault, which the caller keeps, has just begun.
   void on_fault(Instant now) { fault_at_ = now; }
@@ -81,6 +85,7 @@ class Rules {
   SavedTimes times_;
   bool wall_stepped_ = false;  // Since the last note.
   std::vector<StopTopic> stops_{names_.size()};
+  Strangers strangers_;
   Releases releases_;
   LimitTopic hold_{1};
   LimitTopic limit_{guard::kNoSpeedLimit};

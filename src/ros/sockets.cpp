@@ -6,6 +6,7 @@
 #include <linux/if_packet.h>
 #include <net/if_arp.h>
 
+#include <algorithm>
 #include <iterator>
 #include <map>
 #include <mutex>
@@ -16,6 +17,18 @@ namespace leash::ros {
 namespace {
 
 thread_local OnlyThisComputer* confinement = nullptr;
+thread_local const OnPacket* tap = nullptr;
+
+// By socket. Each that is opened takes the place of the last with its number.
+struct Taps {
+  std::mutex mutex;
+  std::map<int, const OnPacket*> all;
+};
+
+Taps& taps() {
+  static auto& taps = *new Taps;  // DDS's threads may outlive static objects.
+  return taps;
+}
 
 // What this computer sends to itself comes by the loopback device, whichever address it names, or
 // is a multicast that the kernel has looped back.
@@ -62,14 +75,38 @@ Function* cyclones_own(const char* name) {
 OnlyThisComputer::OnlyThisComputer() { confinement = this; }
 OnlyThisComputer::~OnlyThisComputer() { confinement = nullptr; }
 
+Tap::Tap(const OnPacket& on_packet) { tap = &on_packet; }
+Tap::~Tap() { tap = nullptr; }
+
 extern "C" dds_return_t ddsrt_socket(ddsrt_socket_t* sockptr, int domain, int type, int protocol) {
   static auto* const open = cyclones_own<decltype(ddsrt_socket)>("ddsrt_socket");
   const dds_return_t result = open(sockptr, domain, type, protocol);
-  if (result != DDS_RETCODE_OK || confinement == nullptr) return result;
+  if (result != DDS_RETCODE_OK) return result;
+  {
+    const std::lock_guard lock(taps().mutex);
+    taps().all[*sockptr] = tap;
+  }
+  if (confinement == nullptr) return result;
   ++confinement->sockets;
   if (drop_other_computers(*sockptr)) return result;
   ddsrt_close(*sockptr);
   return DDS_RETCODE_ERROR;
+}
+
+extern "C" dds_return_t ddsrt_recvmsg(ddsrt_socket_t sock, ddsrt_msghdr_t* msg, int flags,
+                                      ssize_t* rcvd) {
+  static auto* const receive = cyclones_own<decltype(ddsrt_recvmsg)>("ddsrt_recvmsg");
+  const dds_return_t result = receive(sock, msg, flags, rcvd);
+  if (result != DDS_RETCODE_OK) return result;
+  std::unique_lock lock(taps().mutex);
+  const OnPacket* const on_packet = taps().all[sock];
+  lock.unlock();
+  const iovec& buffer = *msg->msg_iov;
+  if (on_packet != nullptr) {
+    (*on_packet)({static_cast<const char*>(buffer.iov_base),
+                  std::min(buffer.iov_len, static_cast<std::size_t>(*rcvd))});
+  }
+  return result;
 }
 
 extern "C" dds_return_t ddsrt_sendmsg(ddsrt_socket_t sock, const ddsrt_msghdr_t* msg, int flags,

@@ -249,7 +249,6 @@ TEST_F(DispatchBridgeTest, RefusesABadTaskWithTheReasonAndDrivesOn) {
       {R"({"id": "a", "first": true})", "cannot be moved"},
       {R"({"id": "a", "cancel": true, "finish": true})", "cannot go with"},
       {R"({"id": "b", "first": true, "after": "a", "instruction": "x"})", "cannot go with"},
-      {R"({"id": "b", "first": true, "instruction": ""})", "empty instruction"},
       {R"({"id": "b", "after": "a", "instruction": ")" + std::string(5000, 'x') + "\"}", "4096"}};
   for (const auto& [json, why] : bad) EXPECT_THAT(refusal_of(json), HasSubstr(why));
   EXPECT_TRUE(reaches(0.5));
@@ -266,6 +265,8 @@ TEST_F(DispatchBridgeTest, EveryRefusedReplacementParks) {
       {R"({"id": "b", "instruction": 7})", "b", "instruction must be a string"},
       {R"({"id": "b", "instruction": "x", "priority": -1})", "b", "0 or more"},
       {R"({"id": "b", "instruction": "x", "goal_image": "goal.jpg"})", "b", "JPEG in base64"},
+      {R"({"id": "b", "instruction": "x", "after": null})", "b", "after must be"},
+      {R"({"id": "b", "first": true, "instruction": ""})", "b", "empty instruction"},
       {R"({"id": "park", "instruction": "x"})", "park", "differs from the first"},
       {R"({"instruction": ")" + std::string(1 << 20, 'x') + R"(", "id": "b"})", "b", "is over"}};
   int tasks = 0;

@@ -181,6 +181,28 @@ TEST_F(RulesTest, APublisherGivesEachReleaseOnceUntilItSendsAnEmptyOne) {
   EXPECT_TRUE(releases(kNode, "stop"));
 }
 
+TEST_F(RulesTest, ATrueFromAnUnknownPublisherIsAStopByHandUntilItsTopicIsKnown) {
+  after(5s);
+  ASSERT_TRUE(releases(kPerson, "without /stop"));
+  rules.on_stranger(now, kNode);
+  EXPECT_EQ(after(0s).stops[0], StopTopic::State::kLatched);
+  rules.on_known(now, kNode);
+  EXPECT_FALSE(after(0s).restraints.stopped_by_hand[0]);
+  EXPECT_NE(after(400ms).stops[0], StopTopic::State::kClear);
+  rules.on_stranger(now, kNode);
+  EXPECT_EQ(after(100ms).stops[0], StopTopic::State::kClear);
+
+  const Origin delayed = live(kOther);
+  after(1s);
+  rules.on_stranger(now, kDispatcher);
+  EXPECT_FALSE(rules.on_release(now, delayed, "stop"));
+  EXPECT_TRUE(releases(kPerson, "stop"));
+  EXPECT_EQ(after(0s).stops[0], StopTopic::State::kClear);
+  rules.on_stranger(now, kDispatcher);
+  restart();
+  EXPECT_EQ(after(1min).stops[0], StopTopic::State::kLatched);
+}
+
 TEST_F(RulesTest, AnInstructionIsARepeatOnlyOfItsOwnPublishersLast) {
   after(5s);
   EXPECT_EQ(rules.on_instruction(now, live(kPerson), ""), kObey);

@@ -1,0 +1,64 @@
+#include "ros/packet.h"
+
+#include <sys/socket.h>
+
+#include <netinet/in.h>
+
+#include <bit>
+
+#include "io/disk/descriptor.h"
+#include "ros/bridge_fixture.h"
+
+namespace leash::ros {
+namespace {
+
+// One message, after a time stamp, from the publisher "a command's \0\0\1\3".
+std::string packet_of(const std::string& payload, const std::string& qos = "") {
+  const std::string data = "\0\0\x10\0\0\0\0\0\0\0\x01\x03\0\0\0\0\x01\0\0\0"s + qos + payload;
+  return "RTPS\x02\x03\x01\x0f"
+         "a command's "
+         "\x09\x01\x08\0\0\0\0\0\0\0\0\0\x15"s +
+         (qos.empty() ? '\x05' : '\x07') + static_cast<char>(data.size()) + '\0' + data;
+}
+
+std::string true_payload() { return "\0\x01\0\0\x01\0\0\0"s; }
+
+TEST(Packet, HoldsATrueOnlyIfItsMessageCanBeNothingElse) {
+  std::array<char, 16> guid{};
+  ("a command's \0\0\x01\x03"s).copy(guid.data(), guid.size());
+  const std::vector publisher{std::bit_cast<PublisherId>(guid)};
+  EXPECT_EQ(trues_in(packet_of(true_payload())), publisher);
+  EXPECT_EQ(trues_in(packet_of(true_payload().substr(0, 5))), publisher);
+  EXPECT_EQ(trues_in(packet_of(true_payload(), "\x70\0\x04\0four\x01\0\0\0"s)), publisher);
+  EXPECT_TRUE(trues_in(packet_of("\0\x01\0\0\0\0\0\0"s)).empty());
+  EXPECT_TRUE(trues_in(packet_of(true_payload() + '\0')).empty()) << "an empty string";
+  const std::string whole = packet_of(true_payload(), "\x70\0\xff\xff"s);
+  for (std::size_t size = 0; size <= whole.size(); ++size) {
+    EXPECT_TRUE(trues_in(std::string_view(whole).substr(0, size)).empty()) << size;
+  }
+}
+
+TEST_F(BridgeTest, AStopIsObeyedThoughItsCommandExitsBeforeItIsKnown) {
+  start_all();
+  ASSERT_TRUE(reaches(0.5));
+  // To this process's own ports for data, since other tests may share the domain.
+  const std::string packet = packet_of(true_payload());
+  const io::Descriptor command(socket(AF_INET, SOCK_DGRAM | SOCK_CLOEXEC, 0));
+  for (int number = 0; number < 1024; ++number) {
+    sockaddr_in address{};
+    auto* const any = reinterpret_cast<sockaddr*>(&address);
+    socklen_t size = sizeof address;
+    if (getsockname(number, any, &size) != 0 || address.sin_family != AF_INET) continue;
+    const std::uint32_t place = ntohs(address.sin_port) - (7410 + 250 * domain());
+    if (place >= 240 || place % 2 == 0) continue;
+    address.sin_addr.s_addr = htonl(INADDR_LOOPBACK);
+    sendto(command.number(), packet.data(), packet.size(), 0, any, size);
+  }
+  ASSERT_TRUE(eventually([&] { return exists(saved_stop()); }));
+  ASSERT_TRUE(reaches(0));
+  release("stop");
+  EXPECT_TRUE(reaches(0.5));
+}
+
+}  // namespace
+}  // namespace leash::ros
