@@ -55,6 +55,7 @@ async def talk(policy: Policy, version: str, socket: Any) -> None:
             observation = msgpack.unpackb(request, object_hook=unpack_array)
             # The id lets Leash prove that each reply answers its own request.
             reply = {"actions": policy(observation), "request_id": observation.get("request_id")}
+            reply["model_version"] = version
             await socket.send(msgpack.packb(reply, default=pack_array))
 
 

@@ -1,15 +1,13 @@
-# Behind a proxy that queues a second connection, a model with no echo drives nobody (new since 0.3.0)
+# Behind a proxy that queued a second connection, a model with no echo drove nobody
 
-**Found by** a model testing the latest fixes.
+**Found by** a model testing the mends for models.
 
-**Showed.** No fault. A 100 ms openpi model with no echo, `slots = 1`, behind a TCP proxy that passes one connection at
-a time and queues the next (a mock of HAProxy's `maxconn 1`). 0 m and 0 plans in 20 s, in 2 of 2 runs. The server cycles
-through "out of service" and "ready"; status calls it too slow.
+**How it showed.** Each call waited out a timeout: 0 m in 20 s, where 0.3.0 drove 10.
 
-**Cause.** `OpenpiClient::connect` waits in `ahead_.get()` before it closes the spent connection, and the proxy holds
-the new one until the old is closed. Each call waits out the handshake's timeout. Only a refusal is handled. Close the
-old one first.
+**Cause.** The server waited for its next connection before it closed the last.
 
-**Fix.** None yet.
+**Fix.** It closes first.
 
-**Test.** `tests/known-bugs/models/queued-connection-stalls-server.py`, which is expected to fail.
+**Test.** `Openpi.AModelWithNoEchoServesThoughItsSecondConnectionIsQueued`.
+
+**Cost.** None.

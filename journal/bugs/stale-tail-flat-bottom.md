@@ -6,8 +6,7 @@ bytes hid an obstacle from up to 27 of 140 plans. Old bytes in the middle were a
 **Cause.** Only the last 256 bytes were compared.
 
 **Fix.** Every 256 bytes with detail are compared with the same place in the last eight frames. A match refuses the
-frame if over 256 bytes before it differ. Still unseen: under 384 old bytes in the middle, and an old start, which a
-still scene has too. The server's count of blocks catches most of those.
+frame if over 256 bytes before it differ. Smaller patches and old starts have [a rule of their own](small-old-patch-passes.md).
 
 **Test.** `Images.AnEarlierFramesBytesAreFoundAboveAPlainBottomAndInTheMiddle`.
 

@@ -1,14 +1,19 @@
-# A whole frame that looks torn is refused while the scene stands still
+# A whole frame that looked torn was refused while the scene stood still
 
-**Found by** a model testing the clients and connectors. A rendered camera's frame shared its end with an earlier one by
-chance. The robot halted, so the picture never changed. **This is still open.**
+**Found by** a model testing the clients and connectors.
+
+**How it showed.** A rendered camera's frame shared its end with an earlier one by chance. The robot halted, so the
+picture never changed.
 
 **Cause.** The frames that one is held against are the last eight that were taken.
 
-**Fix.** None. Letting refused frames push the old ones out mended it, but then a torn frame that a camera handed over
-nine times drove at a hidden obstacle, so that was undone. Byte for byte, the two cases look alike. Left to try: seek
-the shared end, at any bit offset, in other earlier frames, which would show it to be part of the scene.
+**Fix.** After 30 copies it is taken, if the camera is shown to have no noise, and the shared end makes the same pixels
+as it did. Noise is ruled out by that end being in a third frame, at any bit, or by the last frame having come 16
+times. Two simpler mends failed. Letting refused frames push the old ones out let a stuck torn frame drive. So did
+comparing the levels alone, for about one in 40 of the torn frames that pass the count.
 
-**Test.** `Images.ATornFrameIsRefusedHoweverOftenItComes` holds the safe side.
+**Test.** `Images.ARenderedFrameThatSharesItsEndByChanceIsTakenOnceTheSceneStandsStill`,
+`Images.ATornFrameThatTheCountPassesIsRefusedThoughItsCameraSticks`.
 
-**Cost.** A camera with no noise can halt a robot until the scene changes.
+**Cost.** The robot still halts for those 30 frames. With restart markers the pixels prove nothing, so it stands until
+the scene changes.

@@ -5,6 +5,7 @@
 #include <deque>
 #include <string>
 #include <string_view>
+#include <utility>
 
 #include "base/result.h"
 #include "jpeg/picture.h"
@@ -22,17 +23,29 @@ class FrameFilter {
   Result<> clean(std::string& frame);
 
  private:
-  // A picture's data, and where in the camera's buffer it lay.
-  struct Earlier {
-    std::size_t offset;
-    std::string data;
+  // A picture, and where in the camera's buffer its data lay.
+  struct Frame {
+    std::string file;
+    std::size_t offset = 0;
+    std::size_t size = 0;
+
+    // Its data between those places of the buffer.
+    [[nodiscard]] std::string_view data(std::size_t begin, std::size_t end) const;
+    bool operator==(const Frame&) const = default;
   };
 
-  [[nodiscard]] static bool holds_part_of(const Earlier& earlier, std::size_t offset,
-                                          std::string_view data);
+  [[nodiscard]] static std::pair<std::string_view, std::string_view> overlap(const Frame& one,
+                                                                             const Frame& other);
+  bool is_torn(const Frame& frame);
+  bool has_a_trace(const Frame& frame);
 
   Effort effort_ = Effort::kCountIfPadded;
-  std::deque<Earlier> earlier_;
+  std::deque<Frame> earlier_;
+  int copies_of_last_ = 0;
+  Frame torn_;  // The last frame, if it seemed so.
+  int copies_of_torn_ = 0;
+  int credit_ = 0;  // It rises with each frame that has no trace of another.
+  bool last_had_trace_ = false;
 };
 
 }  // namespace leash::jpeg

@@ -42,6 +42,12 @@ constexpr int kSixteenZeros = 0xf0;
 // A block has at most 64 codes of 31 bits, and each is read through a window of 8 bytes.
 constexpr std::size_t kRoomBytes = kCoefficients * 4 + 8;
 
+std::uint64_t window_at(const char* data, std::size_t bit) {
+  std::uint64_t window = 0;
+  std::memcpy(&window, data + bit / 8, sizeof window);
+  return be64toh(window) << (bit % 8);
+}
+
 HuffmanTable::Code code_for(int length, char symbol) {
   const auto value = static_cast<std::uint8_t>(symbol);
   return {static_cast<std::uint8_t>(length + (value & 15)), value};
@@ -129,11 +135,7 @@ CodedData::CodedData(std::string_view stuffed) {
 CodedData::Step CodedData::skip(Unit unit) {
   const char* const data = padded_.data();
   std::size_t bit = bit_;
-  const auto load = [&] {
-    std::uint64_t window = 0;
-    std::memcpy(&window, data + bit / 8, sizeof window);
-    return be64toh(window) << (bit % 8);
-  };
+  const auto load = [&] { return window_at(data, bit); };
   const auto skip_block = [&](const BlockTables& tables) {
     int bits = tables.dc->at(load()).bits;
     if (bits == 0) return false;
@@ -166,6 +168,15 @@ CodedData::Step CodedData::skip(Unit unit) {
   }
   bit_ = bit;
   return Step::kRead;
+}
+
+int CodedData::step_of_level(const HuffmanTable& dc) const {
+  const std::uint64_t window = window_at(padded_.data(), bit_);
+  const HuffmanTable::Code code = dc.at(window);
+  const int size = code.symbol & 15;
+  if (size == 0) return 0;
+  const int value = static_cast<int>(window >> (64 - code.bits)) & ((1 << size) - 1);
+  return value >> (size - 1) != 0 ? value : value - (1 << size) + 1;
 }
 
 bool CodedData::at_fill_bits() const {

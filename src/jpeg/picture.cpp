@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <array>
+#include <iterator>
 #include <vector>
 
 #include "jpeg/huffman.h"
@@ -132,15 +133,23 @@ class Examiner {
 
     std::string_view data = delimit_scan(rest_);
     std::string_view after = rest_.substr(data.size());
-    const bool ends_well = take_stretch(after).marker == kEndOfImage && !ends_in_a_run(data);
-    if (!picture_.progressive && (effort_ == Effort::kCount || !ends_well)) {
+    const bool is_closed = take_stretch(after).marker == kEndOfImage;
+    const bool ends_well = is_closed && !ends_in_a_run(data);
+    if (!picture_.progressive && (effort_ != Effort::kCountIfPadded || !ends_well)) {
       const Result<std::string_view> counted = count(members);
       if (!counted) return tl::unexpected(counted.error());
       data = *counted;
     } else if (is_finished() && ends_in_a_run(data)) {
       // If this run stood in for lost data, the decoder will now miss it.
       constexpr std::size_t kOwnBytes = 4;
-      data = data.substr(0, data.find_last_not_of(data.back()) + 1 + kOwnBytes);
+      // A plain picture's own run ends at the marker, and is never as long as a buffer's padding.
+      constexpr std::size_t kLongestOwnRun = 64 * 1024;
+      const std::size_t sure = data.find_last_not_of(data.back()) + 1 + kOwnBytes;
+      if (is_closed && data.size() - sure <= kLongestOwnRun) {
+        picture_.doubtful_bytes = data.size() - sure;
+      } else {
+        data = data.substr(0, sure);
+      }
     }
     rest_.remove_prefix(data.size());
     picture_.bytes = {picture_.bytes.data(), rest_.data()};
@@ -161,7 +170,7 @@ class Examiner {
     return HuffmanTable::read(kind, defined.empty() ? HuffmanTable::standard(kind, id) : defined);
   }
 
-  [[nodiscard]] Result<std::string_view> count(const std::vector<Member>& members) const {
+  [[nodiscard]] Result<std::string_view> count(const std::vector<Member>& members) {
     std::array<std::optional<HuffmanTable>, 2 * kMaxComponents> tables;
     std::vector<BlockTables> unit;
     const bool interleaved = members.size() > 1;
@@ -177,10 +186,14 @@ class Examiner {
       const int own = interleaved ? 1 : members.front().component->*blocks;
       return divide_up(static_cast<std::size_t>(pixels) * own, 8 * static_cast<std::size_t>(most));
     };
-    return count_scan(rest_, unit,
-                      units_along(picture_.width, &Component::across) *
-                          units_along(picture_.height, &Component::down),
-                      restart_interval_);
+    const std::size_t units = units_along(picture_.width, &Component::across) *
+                              units_along(picture_.height, &Component::down);
+    Result<std::string_view> counted = count_scan(rest_, unit, units, restart_interval_);
+    if (counted && effort_ == Effort::kLevels && restart_interval_ == 0) {
+      std::ranges::copy(last_levels(*counted, unit, units),
+                        std::back_inserter(picture_.last_levels));
+    }
+    return counted;
   }
 
   std::string_view rest_;

@@ -55,9 +55,9 @@ bool run_decoder(Decoder& decoder, std::string_view file, Size size, int halving
   return true;
 }
 
-}  // namespace
-
-Result<> decompress(const jpeg::Picture& picture, int halvings, Canvas canvas) {
+Result<> decode_without(std::size_t last_bytes, jpeg::Picture picture, int halvings,
+                        Canvas canvas) {
+  picture.bytes.remove_suffix(last_bytes);
   Decoder decoder{.counted = !picture.progressive};
   decoder.state.err = jpeg_std_error(&decoder.errors);
   decoder.state.client_data = &decoder;
@@ -72,6 +72,17 @@ Result<> decompress(const jpeg::Picture& picture, int halvings, Canvas canvas) {
   jpeg_destroy_decompress(&decoder.state);
   if (!whole) return fail("the image is no whole JPEG: {}", why.data());
   return {};
+}
+
+}  // namespace
+
+// A run at the end is padding if the picture needs none of it, and its own if it needs just all.
+Result<> decompress(const jpeg::Picture& picture, int halvings, Canvas canvas) {
+  Result<> without_run = decode_without(picture.doubtful_bytes, picture, halvings, canvas);
+  if (without_run || picture.doubtful_bytes == 0 || decode_without(1, picture, halvings, canvas)) {
+    return without_run;
+  }
+  return decode_without(0, picture, halvings, canvas);
 }
 
 std::string encode_jpeg(std::string_view rgb, int width, int height, int quality) {

@@ -34,6 +34,18 @@ std::string text_at(const Json& object, const char* key) {
   return value->is_string() ? value->get<std::string>() : value->dump();
 }
 
+// Empty if the model reports none. It may give one for each row.
+Result<std::string> version_at(const Json& object) {
+  const auto all = object.find("model_version");
+  if (all == object.end() || all->is_null()) return "";
+  const Json& first = all->is_array() && !all->empty() ? all->front() : *all;
+  const auto is_alike = [&](const Json& other) { return other == first; };
+  if (!(first.is_string() || first.is_number()) || !std::ranges::all_of(*all, is_alike)) {
+    return fail(R"(the model's "model_version" is not one text or number: have it send one)");
+  }
+  return first.is_string() ? first.get<std::string>() : first.dump();
+}
+
 // Throws for a negative number or a fraction, which get() would cast.
 std::size_t count_in(const Json& number) {
   return number.get_ref<const Json::number_unsigned_t&>();
@@ -185,10 +197,11 @@ Result<Message> unpack(Direction direction, std::string_view body,
   }
   const Result<Json> json = parse_object(body.substr(0, split));
   if (!json) return tl::unexpected(json.error());
+  const Result<std::string> version = version_at(*json);
+  if (!version) return tl::unexpected(version.error());
   return read_tensors(json->at(tensors_key(direction)), body.substr(split)).map([&](auto tensors) {
     return Message{
-        text_at(*json, "id"), text_at(*json, "model_name"), text_at(*json, "model_version"),
-        std::move(tensors),
+        text_at(*json, "id"), text_at(*json, "model_name"), *version, std::move(tensors),
         Duration(count_in(json->value(Json::json_pointer("/parameters/timeout"), Json(0U))))};
   });
 } catch (const Json::exception& error) {

@@ -300,7 +300,9 @@ TEST_P(Adapter, EachSlotGetsItsOwnAnswer) {
 }
 
 TEST_P(Adapter, CheckTellsWhatWentInAndOutOrWhatIsWrong) {
-  serve_version("a");
+  lab::Service service = echo_.service("a");
+  service.version_only_in_metadata = true;
+  serve(lab::session_for(GetParam(), service));
   EXPECT_THAT(check(config_).value(),
               AllOf(HasSubstr("UINT8 [224, 224, 3]"), HasSubstr("1 steps of 100 ms"),
                     HasSubstr(R"("a", reported)")));

@@ -158,6 +158,25 @@ TEST(Connection, ASilentAddressDoesNotHideTheNext) {
             open.local_endpoint());
 }
 
+TEST(Connection, ProbesEachSecondForAComputerThatHasStartedAgain) {
+  asio::io_context events;
+  const asio::ip::tcp::acceptor model(events, {asio::ip::address_v4::loopback(), 0});
+  const Config config =
+      parse_config(fmt::format("url = 'ws://127.0.0.1:{}'", model.local_endpoint().port())).value();
+  Socket socket({});
+  Route route;
+  socket.expire_after(60s);
+  ASSERT_TRUE(socket.connect(config, route));
+  for (const auto& [level, option] : {std::pair<int, int>{SOL_SOCKET, SO_KEEPALIVE},
+                                      {IPPROTO_TCP, TCP_KEEPIDLE},
+                                      {IPPROTO_TCP, TCP_KEEPINTVL}}) {
+    int value = 0;
+    socklen_t size = sizeof value;
+    getsockopt(socket.stream().tcp.native_handle(), level, option, &value, &size);
+    EXPECT_EQ(value, 1) << option;
+  }
+}
+
 TEST(Connection, DoesNotWaitOutADelayedAcknowledgementBetweenHeaderAndBody) {
   const auto talk = [](lab::Connection& client) {
     boost::system::error_code gone;

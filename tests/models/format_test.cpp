@@ -91,6 +91,20 @@ TEST(KserveFormat, BinaryTensorsSurviveARoundTripButNoTruncation) {
   }
 }
 
+TEST(KserveFormat, AVersionIsOneTextOrNumberOrTheReplyFails) {
+  const auto version_in = [](const std::string& json) {
+    return kserve::unpack(Direction::kReply, R"({"outputs": [], "model_version": )" + json + "}",
+                          "")
+        .map([](const kserve::Message& message) { return message.model_version; });
+  };
+  EXPECT_EQ(version_in(R"(["nav-2", "nav-2"])"), "nav-2");
+  EXPECT_EQ(version_in("12"), "12");
+  EXPECT_EQ(version_in("null"), "");
+  for (const char* json : {R"(["nav-1", "nav-2"])", R"({"a": 1})", "true", "[]", "[[1]]"}) {
+    EXPECT_FALSE(version_in(json)) << json;
+  }
+}
+
 TEST(KserveFormat, ReadsFlatAndNestedJsonTensors) {
   for (const std::string data : {"[1, 2.5, null, 4]", "[[1, 2.5], [null, 4]]"}) {
     const std::string body =

@@ -416,7 +416,7 @@ TEST_F(Openpi, EachAnswerHasItsConnectionsVersionBehindABalancer) {
     const auto infer = [turn](auto&&...) {
       return lab::Served(Tensors{actions({1, 2}, {static_cast<float>(turn), 0})});
     };
-    lab::session_for(Protocol::kOpenpi, {turn == 1 ? "a" : "b", infer})(client);
+    lab::session_for(Protocol::kOpenpi, {turn == 1 ? "a" : "b", infer, {}, true})(client);
   });
   open();
   ASSERT_EQ(next(), "ready a");
@@ -441,6 +441,45 @@ TEST_F(Openpi, TheNextConnectionIsMadeWhileTheModelWorks) {
   while (*made == before) ASSERT_EQ(next(10ms), "nothing");
   echo_.hold(false);
   EXPECT_EQ(next(), "1 got 1 from reported a");
+}
+
+TEST_F(Openpi, AModelWithNoEchoServesThoughItsSecondConnectionIsQueued) {
+  config_.version = "a";
+  config_.timeout = 1h;
+  serve([turn = std::make_shared<std::mutex>(),
+         speak = lab::session_for(Protocol::kOpenpi, echo_.service(""))](lab::Connection& client) {
+    const std::scoped_lock lock(*turn);
+    speak(client);
+  });
+  open();
+  ASSERT_EQ(next(), "ready a");
+  for (int mark = 1; mark <= 3; ++mark) {
+    start(mark);
+    ASSERT_EQ(next(), fmt::format("{0} got {0} from configured a", mark));
+  }
+}
+
+TEST_F(Openpi, NewWeightsAreNeverNamedByAnOldConnectionsMetadata) {
+  for (const bool echoes : {true, false}) {
+    const auto weights = std::make_shared<std::atomic<float>>(1);
+    serve([weights, echoes](lab::Connection& client) {
+      const auto infer = [&](const Tensors& inputs, auto&&) {
+        Tensors reply = echoes ? with_id(inputs) : plan_for(inputs);
+        reply.front() = actions({1, 2}, {*weights, 0});
+        return lab::Served(reply);
+      };
+      lab::session_for(Protocol::kOpenpi,
+                       {fmt::format("nav-{}", weights->load()), infer, {}, true})(client);
+    });
+    open();
+    ASSERT_EQ(next(), "ready nav-1");
+    for (const float loaded : {1.F, 2.F, 1.F}) {
+      *weights = loaded;
+      start(7);
+      EXPECT_EQ(next(), fmt::format("7 got {0} from reported nav-{0}", loaded));
+    }
+    model_.reset();
+  }
 }
 
 TEST_F(Openpi, AnExceptionWithNoWordCostsOnlyItsOwnCall) {

@@ -78,7 +78,7 @@ class Model:
             values = [value for _, steps in rows for value in steps]
             echo: dict[str, Any] = dict(request_id=[ids[row] for row, _ in rows]) if ids else {}
             with contextlib.suppress(ConnectionClosed):
-                await socket.send(msgpack.packb({**echo, "actions": {
+                await socket.send(msgpack.packb({**echo, "model_version": server, "actions": {
                     b"__ndarray__": True, b"dtype": "<f4", b"shape": self.shape(len(rows)),
                     b"data": struct.pack(f"<{len(values)}f", *values)}}))
 

@@ -97,11 +97,14 @@ void talk_openpi(const Service& service, Connection& connection) {
   for (beast::flat_buffer request;; request.clear()) {
     stream.read(request);
     const Served inputs = models::openpi::unpack(beast::buffers_to_string(request.data()));
-    const Served outputs = inputs ? service.infer(*inputs, connection.stop) : inputs;
+    Served outputs = inputs ? service.infer(*inputs, connection.stop) : inputs;
     if (!outputs) {
       stream.text(true);
       stream.write(boost::asio::buffer(outputs.error().message));
       return stream.close(websocket::close_code::internal_error);
+    }
+    if (!service.version_only_in_metadata && !models::find_tensor(*outputs, "model_version")) {
+      outputs->insert(outputs->end(), metadata.begin(), metadata.end());
     }
     stream.write(boost::asio::buffer(models::openpi::pack(*outputs)));
   }

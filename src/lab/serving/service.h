@@ -24,6 +24,7 @@ struct Service {
   // If it is set, it takes the KServe requests that have a `timeout`. No outputs: that ran out.
   std::function<Served(const models::Tensors&, Duration timeout, const std::stop_token& stop)>
       infer_within;
+  bool version_only_in_metadata = false;  // For openpi.
 };
 
 Session session_for(models::Protocol protocol, Service service);

@@ -2,9 +2,12 @@
 // because a connection is never used again after a wait was given up. The Caller does the rest.
 #include "models/remote/socket.h"
 
+#include <bitset>
 #include <boost/beast/core/flat_buffer.hpp>
 #include <boost/beast/websocket/stream.hpp>
+#include <chrono>
 #include <future>
+#include <thread>
 
 #include "base/try.h"
 #include "models/client.h"
@@ -165,24 +168,20 @@ class OpenpiClient final : public Client {
   OpenpiClient(const Config& config, std::stop_token stop)
       : config_(config), stop_(std::move(stop)) {}
 
+  // A model can load new weights while a connection lasts, so the version in its metadata holds
+  // only if the next connection's is the same. If it is not, the call is made again.
   Result<Reply> infer(const Tensors& inputs, Duration timeout, Duration /*budget*/) override {
     const std::string request = openpi::pack(inputs);
-    TRY(probe());
-    if (std::exchange(opens_ahead_, false) && !ahead_.valid()) {
-      ahead_ = std::async(std::launch::async, [this] { return open(); });
-    }
-    Result<Websocket::Message> answer = websocket_->exchange(request, timeout);
-    // The request crossed the model's closing of an idle connection.
-    if (!answer && websocket_->was_closed_normally()) {
+    for (;;) {
+      Reply reply = TRY(call(request, timeout));
+      if (!reply.outputs) return reply;
+      needs_metadata_ = reply.version.empty() && !version_.empty();
+      if (!needs_metadata_) return reply;
+      reply.version = version_;
       TRY(connect());
-      answer = websocket_->exchange(request, timeout);
+      changes_ = changes_ << 1 | decltype(changes_)(version_ != reply.version ? 1 : 0);
+      if (version_ == reply.version || changes_.count() >= kChangesOfABalancer) return reply;
     }
-    if (!answer && websocket_->was_closed_on_error()) {
-      hang_up();
-      return Reply{.outputs = fail("the model failed, and closed the connection without a word"),
-                   .failure = server::Failure::kError};
-    }
-    return answer.map([&](const Websocket::Message& message) { return read_reply(message); });
   }
 
   Result<> probe() override {
@@ -191,19 +190,48 @@ class OpenpiClient final : public Client {
     return websocket_->was_closed_normally() ? connect() : well;
   }
 
-  void hang_up() override { is_spent_ = true; }
+  void hang_up() override { is_spent_ |= is_used_; }
 
   void open_ahead() override { opens_ahead_ = true; }
 
   Result<> prepare() override { return is_spent_ ? connect() : Result<>(); }
 
  private:
+  // A reload and its rollback make two.
+  static constexpr std::size_t kChangesOfABalancer = 3;
+  // A longer one is made during the call, since the answer would age too much after it.
+  static constexpr Duration kQuickHandshake = 5ms;
+  static constexpr Duration kTimeToForget = 20ms;
+
   struct Opened {
     std::unique_ptr<Websocket> websocket;
     std::string version;
+    bool was_quick = false;
   };
 
+  Result<Reply> call(const std::string& request, Duration timeout) {
+    TRY(probe());
+    const bool is_last = std::exchange(opens_ahead_, false);
+    if ((needs_metadata_ ? !opens_quickly_ : is_last) && !ahead_.valid()) {
+      ahead_ = std::async(std::launch::async, [this] { return open(); });
+    }
+    Result<Websocket::Message> answer = websocket_->exchange(request, timeout);
+    // The request crossed the model's closing of an idle connection.
+    if (!answer && websocket_->was_closed_normally()) {
+      TRY(connect());
+      answer = websocket_->exchange(request, timeout);
+    }
+    is_used_ = true;
+    if (!answer && websocket_->was_closed_on_error()) {
+      hang_up();
+      return Reply{.outputs = fail("the model failed, and closed the connection without a word"),
+                   .failure = server::Failure::kError};
+    }
+    return answer.map([&](const Websocket::Message& message) { return read_reply(message); });
+  }
+
   Result<Opened> open() {
+    const auto began = std::chrono::steady_clock::now();
     auto websocket = std::make_unique<Websocket>(stop_);
     const Websocket::Message message = TRY(websocket->open(config_, route_));
     if (message.is_text) return fail("the model failed:{}", last_lines(message.bytes));
@@ -217,25 +245,32 @@ class OpenpiClient final : public Client {
           "model that keeps none, and give it past frames with model.image.frames");
     }
     std::string version = TRY(version_in(*metadata));
-    return Opened{std::move(websocket), std::move(version)};
+    return Opened{std::move(websocket), std::move(version),
+                  std::chrono::steady_clock::now() - began < kQuickHandshake};
   }
 
   Result<> connect() {
-    Result<Opened> next = ahead_.valid() ? ahead_.get() : fail("none was opened ahead");
+    // First, since the model or a proxy may queue or refuse a second connection.
     if (websocket_) {
       closing_ = std::async(std::launch::async, [old = std::move(websocket_)]() mutable {
         std::exchange(old, nullptr)->close();
       });
     }
+    Result<Opened> next = ahead_.valid() ? ahead_.get() : fail("none was opened ahead");
     if (!next) {
-      // The model may allow no second connection.
       if (closing_.valid()) closing_.wait();
+      next = open();
+    }
+    // An answer waits for this, and the model may take a moment to stop counting the last.
+    if (!next && needs_metadata_ && is_used_) {
+      std::this_thread::sleep_for(kTimeToForget);
       next = open();
     }
     if (!next) return tl::unexpected(next.error());
     websocket_ = std::move(next->websocket);
     version_ = std::move(next->version);
-    is_spent_ = false;
+    opens_quickly_ = next->was_quick;
+    is_spent_ = is_used_ = false;
     return {};
   }
 
@@ -254,7 +289,7 @@ class OpenpiClient final : public Client {
     }
     const Result<std::string> version = version_in(*reply.outputs);
     if (!version) return {tl::unexpected(version.error())};
-    reply.version = version->empty() ? version_ : *version;
+    reply.version = *version;
     return reply;
   }
 
@@ -265,6 +300,10 @@ class OpenpiClient final : public Client {
   bool opens_ahead_ = false;
   bool is_spent_ = true;  // No call may use it.
   std::string version_;   // In its metadata. Behind a balancer, the next may have another.
+  bool is_used_ = false;
+  bool needs_metadata_ = false;  // The last reply named no version of its own.
+  bool opens_quickly_ = true;
+  std::bitset<32> changes_;  // Of that version, in the last calls.
   // Last, so that their threads end first. While `ahead_` is valid, `route_` is its thread's.
   std::future<void> closing_;
   std::future<Result<Opened>> ahead_;

@@ -1,5 +1,7 @@
 #include "models/remote/socket.h"
 
+#include <netinet/tcp.h>
+
 #include "base/time.h"
 #include "base/try.h"
 
@@ -38,6 +40,13 @@ Result<> Socket::connect(const Config& config, Route& route) {
   }
   ErrorCode ignored;  // If the connection is already gone, the first write will say so.
   stream_.tcp.set_option(tcp::no_delay(true), ignored);
+  // While a call is awaited nothing is sent, so only a probe shows that the model's computer has
+  // started again. A busy model's kernel still answers.
+  stream_.tcp.set_option(tcp::socket::keep_alive(true), ignored);
+  for (const int option : {TCP_KEEPIDLE, TCP_KEEPINTVL}) {
+    constexpr int kSeconds = 1;
+    setsockopt(stream_.tcp.native_handle(), IPPROTO_TCP, option, &kSeconds, sizeof kSeconds);
+  }
   return config.url.tls ? start_tls(config, route) : Result<>();
 }
 

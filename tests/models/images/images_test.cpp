@@ -138,6 +138,89 @@ TEST(Images, ATornFrameIsRefusedHoweverOftenItComes) {
   }
 }
 
+// With no noise, and a deck that stays at the bottom of the picture.
+std::string rendered(int step) {
+  std::string rgb;
+  Random deck(1);
+  for (int y = 0; y < 64; ++y) {
+    for (int x = 0; x < 3 * 96; ++x) {
+      const double scene = 128 + 90 * std::sin(x * 0.1 + step * 0.37) * std::cos(y * 0.4);
+      rgb += static_cast<char>(std::lround(y < 32 ? scene : deck.uniform(0, 255)));
+    }
+  }
+  return compress(rgb, {.width = 96, .height = 64});
+}
+
+int taken_of(int copies, const std::string& frame, jpeg::FrameFilter& filter) {
+  int taken = 0;
+  for (; copies > 0; --copies) {
+    std::string copy = frame;
+    taken += filter.clean(copy) ? 1 : 0;
+  }
+  return taken;
+}
+
+TEST(Images, ARenderedFrameThatSharesItsEndByChanceIsTakenOnceTheSceneStandsStill) {
+  for (const bool was_moving : {true, false}) {
+    jpeg::FrameFilter filter;
+    if (was_moving) taken_of(1, rendered(-1), filter);
+    ASSERT_GT(taken_of(was_moving ? 1 : 20, rendered(0), filter), 0);
+    int step = 1;
+    while (step < 5000 && as_sent(rendered(step), filter)) ++step;
+    ASSERT_LT(step, 5000);
+    EXPECT_EQ(taken_of(30, rendered(step), filter), 0);
+    EXPECT_EQ(taken_of(20, rendered(step), filter), 20);
+  }
+}
+
+TEST(Images, ATornFrameThatTheCountPassesIsRefusedThoughItsCameraSticks) {
+  for (const Shot& shot : {Shot{}, Shot{.down = 2}, Shot{.restart_rows = 1}}) {
+    const std::string old = photograph(shot);
+    Shot next = shot;
+    next.seed = 2;
+    const std::string fresh = photograph(next);
+    int passed_the_count = 0;
+    for (std::size_t cut = old.size() / 3; cut < old.size() * 4 / 5; cut += 17) {
+      const std::string frame = fresh.substr(0, cut) + old.substr(cut);
+      if (!reaches_a_model(frame)) continue;
+      ++passed_the_count;
+      jpeg::FrameFilter filter;
+      ASSERT_EQ(taken_of(1, photograph({.seed = 3}), filter) + taken_of(1, old, filter), 2);
+      EXPECT_EQ(taken_of(100, frame, filter), 0) << cut;
+    }
+    EXPECT_GT(passed_the_count, 5);
+  }
+}
+
+TEST(Images, AnOldStartOrASmallOldPatchIsFoundOnceTheSensorHasShownItsNoise) {
+  jpeg::FrameFilter filter;
+  Shot shot;
+  for (shot.seed = 1; shot.seed <= 40; ++shot.seed)
+    ASSERT_EQ(taken_of(1, photograph(shot), filter), 1);
+  const std::string old = photograph({.seed = 39});
+  const std::string fresh = photograph(shot);
+  const auto with_old = [&](std::size_t at, std::size_t size) {
+    return std::string(fresh).replace(at, size, old, at, size);
+  };
+  for (const std::string& frame : {with_old(0, 2000), with_old(2001, 127), with_old(3030, 127)}) {
+    EXPECT_FALSE(as_sent(frame, filter));
+  }
+  // The top of a rendered scene has come to rest.
+  EXPECT_EQ(taken_of(5, with_old(0, 2000), filter), 4);
+}
+
+TEST(Images, AProgressiveJpegThatEndsInARunOfItsOwnIsWhole) {
+  int runs = 0;
+  for (int slope = 1; slope <= 60; ++slope) {
+    std::string rgb;
+    for (int i = 0; i < 3 * 160 * 120; ++i) rgb += static_cast<char>(i / 480 % 8 * slope / 2);
+    const std::string jpeg = compress(rgb, {.progressive = true});
+    runs += jpeg.find_last_not_of(jpeg.end()[-3], jpeg.size() - 3) + 12 < jpeg.size() ? 1 : 0;
+    EXPECT_EQ(as_sent(jpeg).and_then(checked_jpeg), jpeg) << slope;
+  }
+  EXPECT_GT(runs, 0);
+}
+
 TEST(Images, TheServerAloneSeesTooManyBlocksOrTooFew) {
   const std::string jpeg = photograph();
   const std::string other = photograph({.seed = 2, .pan = 1});
