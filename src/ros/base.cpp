@@ -51,6 +51,11 @@ void Base::set_odometry(Instant measured, Speeds speeds, bool at_rest) {
   seen_moving_ = at_rest ? Instant::min() : measured;
 }
 
+// One that takes its dead self's port gets commands before it is known to subscribe.
+void Base::on_node() {
+  if (odometry_.has_skipped(clock_.now())) ++newcomers_;
+}
+
 guard::Senses Base::sense() {
   const Instant now = clock_.now();
   const bool stopped = stop_.take();
@@ -77,7 +82,7 @@ bool Base::write(const guard::Command& command) {
   const Speeds speeds{command.velocity.linear_um_s / 1e6, command.velocity.angular_urad_s / 1e6};
   // A new subscriber may be the base itself, where only a recorder was listening. If the command
   // would be a jump for it, it counts as late, and so does each of the brake that follows.
-  const std::uint32_t met = writer_->subscribers().total_count;
+  const std::uint32_t met = writer_->subscribers().total_count + newcomers_;
   if (met != subscribers_met_ && command.velocity != Velocity{} && !moves_at(speeds)) return false;
   subscribers_met_ = met;
 

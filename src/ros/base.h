@@ -31,6 +31,8 @@ class Base final : public host::MotorBase {
   void set_odometry(Instant measured, Speeds speeds, bool at_rest);
   // As each message arrives, whatever it says. One thread at a time.
   void hear_odometry() { odometry_.beat(clock_.now()); }
+  // DDS has found a node.
+  void on_node();
   // Writes the commands that are waiting, and no more after them.
   void finish() { publisher_.finish(); }
 
@@ -54,6 +56,7 @@ class Base final : public host::MotorBase {
   std::atomic<double> linear_m_s_ = 0;
   std::atomic<double> angular_rad_s_ = 0;
   Pulse odometry_;
+  std::atomic<std::uint32_t> newcomers_ = 0;  // Nodes that may be the base, started again.
   Instant driven_until_;  // Odometry from before this cannot show that the base has stopped.
   std::mutex writing_;    // Guards the next two.
   const TopicWriter* writer_ = nullptr;

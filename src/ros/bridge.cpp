@@ -60,9 +60,9 @@ Bridge::Bridge(io::Loop& loop, BridgeConfig config, const host::Voice& voice)
             if (session()) session()->answers.say(json);
           },
           [this](const std::string& sentence) { warnings_.say(loop_.clock().now(), sentence); }),
-      connection_(
-          loop, config_.ros, orders_, voice,
-          {std::bind_front(&Bridge::on_open, this), [this] { base_.set_writer(nullptr); }}) {
+      connection_(loop, config_.ros, orders_, voice,
+                  {std::bind_front(&Bridge::on_open, this), [this] { base_.set_writer(nullptr); },
+                   [this] { base_.on_node(); }}) {
   cameras_.push_back({"", StampClock(loop.clock()), {config_.ros.image}});
   for (const auto& [name, topic] : config_.ros.views) {
     cameras_.push_back({name, StampClock(loop.clock()), {topic}});

@@ -54,8 +54,10 @@ Participant::Options Connection::options_for(std::uint32_t instance) {
   };
   return {instance,
           introducers_.empty() ? std::nullopt : std::optional(introducers_[instance].port()),
-          on_return, std::bind_front(&Orders::on_stranger, &orders_),
-          std::bind_front(&Orders::on_known, &orders_)};
+          on_return,
+          std::bind_front(&Orders::on_stranger, &orders_),
+          std::bind_front(&Orders::on_known, &orders_),
+          hooks_.on_node};
 }
 
 void Connection::open() {

@@ -28,6 +28,7 @@ class Connection {
   struct Hooks {
     std::function<void(Session&)> on_open;  // It subscribes.
     std::function<void()> on_close;         // The writers are about to go.
+    std::function<void()> on_node;          // As in Participant, and on its threads.
   };
 
   // All three references must outlive it.
@@ -62,7 +63,7 @@ class Connection {
   Duration wall_lead_ = Duration::min();  // Its greatest, since DDS was last woken.
   std::vector<in_addr_t> addresses_;      // As the session found them.
   std::deque<Introducer> introducers_;    // One for each instance of DDS, or none.
-  std::uint32_t turn_ = 0;                // As in Origin.
+  std::uint32_t turn_ = 0;                // Which of two sessions' instances are in use.
   // The last session goes on hearing orders until the new one has found their publishers. One that
   // is not latched would otherwise be lost.
   std::unique_ptr<Session> retiring_;

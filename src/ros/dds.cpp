@@ -187,6 +187,7 @@ void Participant::on_node(dds_entity_t handle, void* participant) {
     const dds_guid_t guid = static_cast<dds_builtintopic_participant_t*>(loan)->key;
     const auto id = std::bit_cast<PublisherId>(guid);
     if (info.instance_state == DDS_IST_ALIVE) {
+      own.options_.on_node();
       const std::lock_guard lock(own.mutex_);
       own.dating_.on_node({own.clock_.now(), own.clock_.wall()}, id, info.source_timestamp);
     }

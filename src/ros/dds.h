@@ -63,6 +63,7 @@ class Participant {
     // A publisher that DDS does not know has sent a true. DDS has come to know a publisher.
     std::function<void(PublisherId)> on_stranger = [](PublisherId) {};
     std::function<void(PublisherId)> on_known = [](PublisherId) {};
+    std::function<void()> on_node = [] {};  // It has found one.
   };
 
   // DDS's threads make every callback.

@@ -220,6 +220,36 @@ TEST(Base, TrustsOdometryOnlyUntilTheWheelsCouldHaveTimedOut) {
   EXPECT_FALSE(surely_agree({0, 0}, {0.5, 0}, 0ms, config));
 }
 
+TEST_F(BridgeTest, ANodeThatStartsWhileOdometryIsLateGetsNoMovingCommand) {
+  struct StillClock final : io::Clock {
+    [[nodiscard]] Instant now() const override { return time; }
+    [[nodiscard]] WallTime wall() const override { return {}; }
+    void sleep_until(Instant /*time*/) const override {}
+    std::atomic<Instant> time = Instant(1s);
+  } still;
+  const BridgeConfig config{.ros = {.domain = domain(), .discovery = Discovery::kLoopback}};
+  Participant dds(
+      clock, config.ros,
+      {.introducer = static_cast<std::uint16_t>(7410 + 250 * domain()), .on_return = [] {}});
+  const TopicWriter writer = dds.open_writer(topic("cmd_vel"), kTwistStamped, {});
+  const auto leaves = [&](Duration silence, bool node_starts) {
+    Base base(still, config);
+    base.set_writer(&writer);
+    for (int beat = 0; beat < 100; ++beat) {
+      still.time = still.now() + 20ms;
+      base.hear_odometry();
+    }
+    still.time = still.now() + silence;
+    if (node_starts) base.on_node();
+    base.send({.velocity = {900'000, 0}, .valid_until = still.now() + 40ms});
+    base.finish();
+    return base.left_at() == still.now();
+  };
+  EXPECT_TRUE(leaves(20ms, true));
+  EXPECT_TRUE(leaves(100ms, false));
+  EXPECT_FALSE(leaves(100ms, true));
+}
+
 TEST_F(BridgeTest, ABaseThatJoinsAfterARecorderRampsFromRest) {
   test::Shared<test::Twist> recorded;
   test::Peer recorder(domain());
