@@ -4,6 +4,7 @@
 
 **Cause.** While a robot kept away from a relay, no offer of that relay counted.
 
-**Fix.** A better welcome counts even then.
+**Fix.** It counts if the robot's own relay has no server for it. So do twice the slots, once that relay has lost no
+round for 3 s.
 
 **Test.** `Placement.ARelayThatWasLeftAfterAPauseIsBetterThanOneWithFewServers`.

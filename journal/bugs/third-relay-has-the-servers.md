@@ -5,7 +5,7 @@
 **Cause.** Robots compare only the two relays that they link to, and relays were placed without regard to the servers
 that they hear.
 
-**Fix.** Each census gives the slots heard. A relay that has heard under half of another's for 1.5 s is poorly served.
-It is placed last, and tells its robots that it is scant.
+**Fix.** Each census gives the slots heard. A relay that has heard under half of another's for 1.5 s is poorly served,
+and is placed last.
 
 **Test.** `Placement.RobotsFindTheThirdRelayIfOnlyThatHearsThePool`.

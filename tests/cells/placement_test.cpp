@@ -38,6 +38,33 @@ TEST(Placement, RobotsLeaveARelayWhosePathToTheServersIsSlowOrLossy) {
   }
 }
 
+TEST(Placement, ButNotForOneThatTheyReachBadly) {
+  for (const char* flaw : {"delay_ms = 150", "loss = 0.4"}) {
+    // The second relay hears three times the slots, and only its path to the robots is bad.
+    const std::string faults = fmt::format(
+        "{{at_s = 6, kind = 'link', target = 'relays:1', {}}},"
+        "{{at_s = 6, kind = 'link', target = 'pool', delay_ms = 0, loss = 0}},"
+        "{{at_s = 8, kind = 'cut', target = 'relays:0', from = 'pool:0-3'}}",
+        flaw);
+    constexpr std::string_view kGroups = R"(
+      robots = [{count = 3, frame_kb = 1, trip_m = [150, 200]}]
+      servers = [{count = 6, slots = 16}])";
+    EXPECT_GT(kept(kGroups, faults), 0.9) << flaw;
+  }
+}
+
+TEST(Placement, AStandbyThatReturnsIsNotTakenForNearerToDistantServers) {
+  const Simulated run(R"(
+    warmup_s = 12
+    duration_s = 25
+    relays.count = 2
+    robots = [{count = 4, frame_kb = 1, trip_m = [150, 200]}]
+    servers = [{count = 2, slots = 8, median_ms = 150}]
+    faults = [{at_s = 0, kind = 'link', target = 'pool', delay_ms = 40},
+              {at_s = 12, every_s = 8, for_s = 1, kind = 'kill', target = 'relays:1'}])");
+  EXPECT_THAT(run.report.relays, ElementsAre(Key("relays:0")));
+}
+
 TEST(Placement, ARelayThatWasLeftAfterAPauseIsBetterThanOneWithFewServers) {
   for (const char* pause : {"0.3", "0.5", "0.8"}) {
     const std::string faults = fmt::format(

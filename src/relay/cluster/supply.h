@@ -1,5 +1,5 @@
 // Whether the servers serve this relay clearly worse than another. Robots cannot see that from
-// their own links, so such a relay tells them, and gives up its place.
+// their own links, so such a relay gives up its place. They follow, unless their own path forbids.
 #pragma once
 
 #include <algorithm>
