@@ -6,8 +6,11 @@
 **Cause.** Only a path that stays for 1.2 s counted as still. Otherwise one leg's noise was taken for its pace, and only
 the forward half of that drives.
 
-**Fix.** A step waits if the path has by then gone no further than its own noise, and under half as far as the pace that
-follows would take it. The noise is measured as the median third difference, so a clean start from rest is not taken for
-a wait.
+**Fix.** A step waits if by its end, or by 0.5 s, the path has gone no further than its own noise, and under a quarter
+as far as a steady acceleration toward what follows. The noise is measured as the median third difference.
 
-**Test.** `Waypoints.NorOneThatIsToldToWaitBeforeItGoes`, and `ASlowPathIsNotTakenForAWait`.
+**What failed.** The first fix compared with a steady pace. A reviewing model showed that a start at 0.12 m/s² with 2 mm
+of noise then never began. A smaller allowance for noise let waits creep again.
+
+**Test.** `Waypoints.NorOneThatIsToldToWaitBeforeItGoes`, `AGentleStartIsNotTakenForAWait` and
+`ASlowPathIsNotTakenForAWait`.

@@ -13,6 +13,7 @@
 #include "base/time.h"
 #include "guard/limiter.h"
 #include "relay/plans/translate.h"
+#include "relay/plans/waypoints.h"
 
 namespace leash::relay {
 namespace {
@@ -209,6 +210,24 @@ TEST(Waypoints, NorOneThatIsToldToWaitBeforeItGoes) {
       EXPECT_EQ(drive.along_m, 0) << loop;
     }
   }
+}
+
+TEST(Waypoints, AGentleStartIsNotTakenForAWait) {
+  std::mt19937 random(1);  // NOLINT(bugprone-random-generator-seed): each run must be the same.
+  std::uniform_real_distribution<double> noise(-0.002, 0.002);
+  constexpr double kAccel = 0.12;
+  constexpr int kPlans = 200;
+  double mean_m_s = 0;
+  for (int plan = 0; plan < kPlans; ++plan) {
+    std::vector<Place> path;
+    for (int i = 1; i <= 20; ++i) {
+      const double aside = noise(random);
+      path.emplace_back(kAccel * i * i / 200 + noise(random), aside);
+    }
+    const std::vector<Steering> steps = pursue(path, 0.1, 20, 0.1, 1.5, 0.12);
+    mean_m_s += (steps[2].linear_m_s + steps[3].linear_m_s + steps[4].linear_m_s) / 3 / kPlans;
+  }
+  EXPECT_GT(mean_m_s, 0.9 * kAccel * 0.35);
 }
 
 TEST(Waypoints, ASlowPathIsNotTakenForAWait) {

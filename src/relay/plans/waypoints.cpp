@@ -20,6 +20,8 @@ constexpr double kStillM = 0.02;
 constexpr double kLeastAimM = 0.1;
 // Noise leaves a waypoint at most so many times the path's roughness from its place.
 constexpr double kNoiseInRoughness = 4;
+// Sooner than this, a wait cannot be told from a gentle start.
+constexpr double kShortestWaitS = 0.5;
 
 // How far the path, as a rule, departs from a steady acceleration. Zero if it is too short to say.
 double roughness_m(std::span<const Place> waypoints) {
@@ -57,11 +59,13 @@ std::vector<Steering> pursue(std::span<const Place> waypoints, double apart_s, i
     return moves_m < kStillM ||
            std::abs(at(to_s) - at(time_s)) < std::min(kStillM, at_that_pace_m / 2);
   };
-  // It has gone no further than its noise, though it would have at the pace that follows.
+  // It has gone no further than its noise, and far less than a steady start toward what follows.
   const double noise_m = std::min(kStillM, kNoiseInRoughness * roughness_m(waypoints));
-  const auto waits = [&](double time_s) {
+  const auto waits = [&](double step_ends_s) {
+    const double time_s = std::min(std::max(step_ends_s, kShortestWaitS), end_s);
     const double to_s = std::min(time_s + kAheadS, end_s);
-    return std::abs(at(time_s)) < std::min(noise_m, std::abs(at(to_s)) * time_s / to_s / 2);
+    const double steady_m = std::abs(at(to_s)) * std::pow(time_s / to_s, 2);
+    return std::abs(at(time_s)) < std::min(noise_m, steady_m / 4);
   };
   const double passed_s = std::min(age_s + kSettleS, kMayPassS);
   std::vector<Steering> plan(steps);
