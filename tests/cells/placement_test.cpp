@@ -85,6 +85,12 @@ TEST(Placement, ARobotThatReachesOnlyAFifthRelayDrives) {
             60.7 / 61);
 }
 
+TEST(Placement, SoDoesAWholeFleet) {
+  EXPECT_GT(
+      kept(kSixRobots, "{at_s = 4, kind = 'cut', target = 'pickers', from = 'relays:0-3'}", 5),
+      0.9);
+}
+
 constexpr std::string_view kSplit =
     "{at_s = 3, kind = 'cut', target = 'relays', from = 'relays'},"
     "{at_s = 3, kind = 'cut', target = 'few', from = 'relays:1'},"
