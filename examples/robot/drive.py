@@ -1,6 +1,7 @@
 """python3 drive.py robot.toml 3 2 drives to x = 3 m, y = 2 m. Swap pretend.py for your hardware."""
 
 import math
+import signal
 import sys
 import time
 
@@ -8,6 +9,7 @@ import leash
 from pretend import Wheels, take_picture
 
 config, goal = sys.argv[1], (float(sys.argv[2]), float(sys.argv[3]))
+signal.signal(signal.SIGTERM, lambda *_: sys.exit(1))  # By default it would end with no brake.
 wheels = Wheels()
 # Native code writes each command to the port, so a busy interpreter cannot make one late.
 base = leash.descriptor_base(wheels.port, obeys_deadlines=True)

@@ -168,6 +168,10 @@ class Robot {
 
  private:
   class Impl;
+  friend struct EmbeddedRobot;
+
+  explicit Robot(std::unique_ptr<Impl> impl);
+
   std::unique_ptr<Impl> impl_;
 };
 

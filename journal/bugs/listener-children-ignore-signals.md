@@ -11,6 +11,10 @@ showed the price: a program that blocks SIGTERM later, for a signalfd, had it de
 4 of 8 robots died at 0.8 m/s. That was undone. A fork handler cannot help, since `posix_spawn`, `popen` and Python's
 `subprocess` run none. The header and the stubs now state the mask.
 
+A child takes the mask of the thread that starts it, so any mend must open that thread to SIGTERM for a while. Copying the
+main thread's present mask before each call was considered, and not built: it has the same flaw if the program blocks a signal
+during a call, or waits in `sigwait`, which shows as unblocked. A robot that dies unbraked is worse than this bug.
+
 **Test.** `Shutdown.CallbacksTakeNoSignalFromTheProgram` guards against the failed mend.
 
 **Cost.** None.

@@ -3,6 +3,7 @@
 #include <openssl/crypto.h>
 #include <pthread.h>
 
+#include <atomic>
 #include <cstdlib>
 #include <future>
 #include <mutex>
@@ -14,6 +15,7 @@
 #include "host/robot/stop_latch.h"
 #include "host/signals_blocked.h"
 #include "host/unforked.h"
+#include "library/embedded.h"
 
 namespace leash {
 namespace {
@@ -90,13 +92,18 @@ class Robot::Impl : public host::Unforked {
   // of its own callbacks.
   bool end() {
     if (!is_running()) return false;
-    robot.shut_down();
-    stopped.wait();
+    stop();
     {
       const std::lock_guard lock(running().mutex);
       running().robots.erase(this);
     }
     return await_callbacks(Duration::max());
+  }
+
+  void stop() {
+    if (stopped.wait_for(0s) == std::future_status::ready) return;
+    robot.shut_down();
+    stopped.wait();
   }
 
   const std::unique_ptr<host::Notices> notices;
@@ -109,6 +116,7 @@ class Robot::Impl : public host::Unforked {
   struct Running {
     std::mutex mutex;
     std::set<Impl*> robots;
+    std::atomic<bool> braking = false;  // For an exit.
   };
 
   static Running& running() {
@@ -129,11 +137,22 @@ class Robot::Impl : public host::Unforked {
     return running().robots.contains(this);
   }
 
+  // Each handler runs once, so a second exit would pass the first by. A listener that exits when
+  // its task is dropped makes one.
+  static void await_brakes() {
+    if (!running().braking) return;
+    std::atexit(await_brakes);
+    while (running().braking) std::this_thread::sleep_for(1ms);
+  }
+
   static void stop_all() {
     const std::lock_guard lock(running().mutex);
     const auto limit = std::chrono::steady_clock::now() + kBrakeAtExitWithin;
+    running().braking = true;
+    std::atexit(await_brakes);
     for (Impl* one : running().robots) one->robot.shut_down();
     for (const Impl* one : running().robots) one->stopped.wait_until(limit);
+    running().braking = false;
     for (Impl* one : running().robots) one->await_callbacks(kCallbackAtExitWithin);
   }
 };
@@ -144,6 +163,18 @@ Robot::Robot(const std::filesystem::path& config, MotorBase& base, const Notice&
 Robot::Robot(const std::filesystem::path& config, DeadlineMotorBase& base, const Notice& notice)
     : impl_(
           Impl::start(host::load_config(config, host::read_deadline_robot_config), base, notice)) {}
+
+Robot::Robot(std::unique_ptr<Impl> impl) : impl_(std::move(impl)) {}
+
+std::unique_ptr<Robot> EmbeddedRobot::start(const host::RobotConfig& config, MotorBase& base,
+                                            const Robot::Notice& notice) {
+  return std::unique_ptr<Robot>(new Robot(Robot::Impl::start(config, base, notice)));
+}
+
+bool EmbeddedRobot::wind_down(Robot& robot, Duration patience) {
+  robot.impl_->stop();
+  return robot.impl_->robot.await_listeners(patience);
+}
 
 Robot::~Robot() {
   if (!impl_->end()) std::ignore = impl_.release();

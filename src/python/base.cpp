@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include <algorithm>
 #include <array>
 #include <cmath>
 #include <stdexcept>
@@ -30,10 +31,9 @@ Base::Base(RestSpeeds rest) : rest_(rest) {
 }
 
 void Base::add_odometry(RobotClock::time_point measured, double linear_m_s, double angular_rad_s) {
-  const bool still = std::abs(linear_m_s) <= rest_.linear_m_s &&
-                     std::abs(angular_rad_s) <= rest_.angular_rad_s &&
-                     measured <= RobotClock::now();
-  seen_at_rest_ = still ? measured : RobotClock::time_point::min();
+  const bool still =
+      std::abs(linear_m_s) <= rest_.linear_m_s && std::abs(angular_rad_s) <= rest_.angular_rad_s;
+  seen_at_rest_ = still ? std::min(measured, RobotClock::now()) : RobotClock::time_point::min();
 }
 
 bool Base::at_rest() noexcept {
@@ -81,9 +81,8 @@ DescriptorBase::DescriptorBase(int fd, std::string format, bool obeys_deadlines,
   if (!obeys_deadlines && !port_.shows_delivery()) {
     throw std::invalid_argument(
         "stale commands could pile up unseen behind this descriptor, as on any pty, UDP or TCP; "
-        "use "
-        "a serial port, a pipe or a Unix socket, or have the controller obey valid_until_us and "
-        "accept_by_us, and pass obeys_deadlines=True");
+        "use a serial port, a pipe or a Unix socket, or have the controller obey valid_until_us "
+        "and accept_by_us, and pass obeys_deadlines=True");
   }
   host::run_urgently(watcher_.handle());  // If that is refused, the motor loop says so.
 }
@@ -121,17 +120,21 @@ bool DescriptorBase::start_delivery(const MotorCommand& command) noexcept {
 }
 
 std::optional<RobotClock::time_point> DescriptorBase::delivered_at() noexcept {
-  return !port_.shows_delivery() || look() ? std::optional(written_at_.load()) : std::nullopt;
+  if (!port_.shows_delivery()) return written_at_;
+  return look() ? std::optional(seen_empty_.load()) : std::nullopt;
 }
 
-// True once the last command has been seen to leave in time. Either thread may call it.
+// True once the last command has been seen to leave in time. Either thread may call it. The next
+// is written only after `due_by`, so it is never taken for this one.
 bool DescriptorBase::look() noexcept {
+  const RobotClock::time_point due_by = due_by_;
   const RobotClock::time_point written_at = written_at_;
-  RobotClock::time_point known = left_in_time_;
-  if (known < written_at && port_.drained() && RobotClock::now() <= due_by_.load()) {
-    left_in_time_.compare_exchange_strong(known, written_at);
+  RobotClock::time_point known = seen_empty_;
+  if (known < written_at && port_.drained()) {
+    const RobotClock::time_point now = RobotClock::now();
+    if (now <= due_by) seen_empty_.compare_exchange_strong(known, now);
   }
-  return left_in_time_.load() == written_at;
+  return seen_empty_.load() >= written_at;
 }
 
 CallbackBase::CallbackBase(std::function<bool(const MotorCommand&)> deliver, RestSpeeds rest)

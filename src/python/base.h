@@ -28,6 +28,8 @@ class Base : public DeadlineMotorBase {
   [[nodiscard]] virtual bool obeys_deadlines() const = 0;
   // Otherwise no config can rightly say that its controller obeys them.
   [[nodiscard]] virtual bool is_sent_deadlines() const { return true; }
+  // A function of the program's still has a command to send.
+  [[nodiscard]] virtual bool is_calling_back() const { return false; }
   void add_odometry(RobotClock::time_point measured, double linear_m_s, double angular_rad_s);
 
   bool at_rest() noexcept final;
@@ -67,8 +69,8 @@ class DescriptorBase final : public Base, public host::Unforked {
   Port port_;
   // Of the last command that was written.
   std::atomic<RobotClock::time_point> written_at_, due_by_;
-  // The `written_at_` of the last that was seen to have left in time.
-  std::atomic<RobotClock::time_point> left_in_time_ = RobotClock::time_point::min();
+  // When a command was last seen to have left in time.
+  std::atomic<RobotClock::time_point> seen_empty_ = RobotClock::time_point::min();
   Worker<host::UnforkedThread> watcher_;  // The next tick may come too late to see that.
 };
 
@@ -79,6 +81,7 @@ class CallbackBase final : public Base {
   CallbackBase(std::function<bool(const MotorCommand&)> deliver, RestSpeeds rest);
 
   [[nodiscard]] bool obeys_deadlines() const override { return true; }
+  [[nodiscard]] bool is_calling_back() const override { return sender_.busy(); }
 
  private:
   bool start_delivery(const MotorCommand& command) noexcept override;

@@ -214,6 +214,8 @@ PYBIND11_MODULE(leash, module) {
   bind_values(module);
   bind_bases(module);
   bind_robot(module);
+  // Its exit handler ends daemon processes, such as a motor driver, and must come after the brake.
+  py::module_::import("multiprocessing.util");
   py::module_::import("atexit").attr("register")(py::cpp_function(&RunningRobot::close_all));
   py::module_::import("os").attr("register_at_fork")(
       "after_in_child"_a = py::cpp_function(&RunningRobot::forget_all));

@@ -45,9 +45,10 @@ class RunningRobot {
   // For a forked child, which has none of the robots' threads.
   static void forget_all();
 
-  // Every caller waits until the robot has ended.
+  // Every caller waits until the robot has ended, and its callbacks. A signal's exception ends the
+  // second wait, and the exit gives up on a call that lasts 3 s.
   void close();
-  // Throws std::runtime_error once it is closed, but not yet for the listeners that it waits for.
+  // Throws std::runtime_error once it is closed, but not yet for callbacks while it brakes.
   [[nodiscard]] Robot& robot();
   // A sensor's thread often outlives the robot by a moment, so these three then do nothing.
   void add_frame(RobotClock::time_point captured, const pybind11::buffer& jpeg,
@@ -56,10 +57,9 @@ class RunningRobot {
   void add_odometry(RobotClock::time_point measured, double linear_m_s, double angular_rad_s);
 
   template <typename News>
-  std::function<void(const News&)> listener(std::optional<pybind11::function> function) {
+  static std::function<void(const News&)> listener(std::optional<pybind11::function> function) {
     if (!function) return {};
-    return [this, callback = Callback(*std::move(function))](const News& news) {
-      listening_to = this;
+    return [callback = Callback(*std::move(function))](const News& news) {
       callback.run([&](const pybind11::function& call) { call(News(news)); });
     };
   }
@@ -67,13 +67,12 @@ class RunningRobot {
  private:
   void end_notices();
 
-  static inline thread_local const RunningRobot* listening_to = nullptr;
-
   // The library waits for its Notice for as long as that takes. Python's can safely be left behind.
   std::unique_ptr<host::Notices> notices_;
   std::shared_ptr<Base> base_;
   std::unique_ptr<Robot> owned_;  // Null once close() has begun.
   Robot* robot_ = nullptr;
+  bool closing_ = false;
 };
 
 }  // namespace leash::python

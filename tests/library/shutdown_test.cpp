@@ -123,6 +123,31 @@ TEST(ShutdownDeathTest, AListenerMayExit) {
   EXPECT_EXIT(exit_while_driving(true), testing::ExitedWithCode(0), "");
 }
 
+[[noreturn]] void exit_twice_while_driving() {
+  static std::unique_ptr<Driver> driver;
+  std::atexit([] {
+    while (true) pause();  // For whichever exit comes second.
+  });
+  std::atexit([] {
+    const bool braked = driver->base.m_s == 0;
+    const int ends = test::read_log(driver->site.folder() / "log").count(log::Record::kEnd);
+    driver.reset();
+    syscall(SYS_exit_group, braked && ends == 1 ? 0 : 1);
+  });
+  driver = std::make_unique<Driver>();
+  static Robot& robot = *new Robot(driver->site.write_robot_config(), driver->base);
+  if (!driver->drives(robot)) _exit(2);
+  alarm(60);
+  robot.on_task_end([](const TaskStatus& /*status*/) {
+    std::exit(3);  // NOLINT(concurrency-mt-unsafe)
+  });
+  std::exit(3);  // NOLINT(concurrency-mt-unsafe)
+}
+
+TEST(ShutdownDeathTest, AListenersExitDoesNotCutShortTheBrakeOfTheExitThatEndedItsTask) {
+  EXPECT_EXIT(exit_twice_while_driving(), testing::ExitedWithCode(0), "");
+}
+
 TEST_F(Shutdown, AForkedChildDestroysItsCopyWithoutTouchingTheRobot) {
   std::optional<Robot> robot(std::in_place, site.write_robot_config(), base);
   ASSERT_TRUE(drives(*robot));

@@ -236,6 +236,46 @@ def two_closers():
     leash.Robot(CONFIG, leash.deadline_base(controller.send)).close()
 
 
+def send_asks_the_robot():
+    class Lamp(Controller):
+        robot = None
+
+        def send(self, command):
+            try:
+                self.robot and self.robot.state()
+            except RuntimeError as error:
+                errors.append(error)
+            super().send(command)
+
+    def brakes():  # After a late command it is silent instead.
+        controller = Lamp()
+        controller.robot = start_driving(controller)
+        controller.robot.close()
+        assert not errors
+        return controller.offered[-1].v == 0
+    errors = []
+    eventually(brakes)
+
+
+def driver_in_a_daemon():
+    def work():
+        forks = multiprocessing.get_context("fork")
+        driver = forks.Process(target=time.sleep, args=[60], daemon=True)
+        driver.start()
+        robot = start_driving(Controller())
+        robot.on_task_end(lambda _: print(driver.is_alive(), file=said.open("w"), flush=True))
+    said = CONFIG.with_name("said")
+    if len(sys.argv) == 3:
+        for where in "main", "worker":
+            subprocess.run([sys.executable, *sys.argv, where], check=True)
+            assert said.read_text() == "True\n", where
+            said.unlink()
+    elif sys.argv[3] == "main":
+        work()
+    else:
+        multiprocessing.get_context("fork").Process(target=work).start()
+
+
 def in_a_worker():
     def work():
         robot = start_driving(Controller())
@@ -337,6 +377,37 @@ def blocked_notice():
     start_driving(Controller(), notice)
     eventually(lambda: masks)
     assert signal.SIGTERM in masks[0]
+
+
+def block_a_listener(robot):
+    signal.alarm(60)
+    heard = threading.Event()
+    robot.on_task_end(lambda _: (heard.set(), threading.Event().wait()))
+    robot.set_task("again")
+    heard.wait()
+
+
+def blocked_listener_at_exit():
+    block_a_listener(start_driving(Controller()))
+
+
+def blocked_listener_at_close():
+    def interrupt(*_):
+        robot.close()
+        raise KeyboardInterrupt
+
+    def once_closing():
+        with contextlib.suppress(RuntimeError):
+            while True:
+                robot.state()
+                time.sleep(0.01)
+        os.kill(os.getpid(), signal.SIGINT)
+    robot = start_driving(Controller())
+    block_a_listener(robot)
+    signal.signal(signal.SIGINT, interrupt)
+    in_background(once_closing)
+    expect.assertRaises(KeyboardInterrupt, robot.close)
+    robot.close()
 
 
 def exit_while_starting():

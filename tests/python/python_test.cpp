@@ -86,6 +86,20 @@ TEST_F(Python, ABlockedNoticeDoesNotHoldUpTheExit) {
   EXPECT_EQ(logged().count(log::Record::kEnd), 1);
 }
 
+TEST_F(Python, ABlockedListenerDoesNotHoldUpTheExit) {
+  run("blocked_listener_at_exit");
+  EXPECT_EQ(logged().count(log::Record::kEnd), 1);
+}
+
+TEST_F(Python, CtrlCEndsTheWaitForABlockedListener) {
+  run("blocked_listener_at_close");
+  EXPECT_EQ(logged().count(log::Record::kEnd), 1);
+}
+
+TEST_F(Python, ASendMayCallTheRobotWhileItBrakesToClose) { run("send_asks_the_robot"); }
+
+TEST_F(Python, TheExitBrakesBeforeItEndsADriverInADaemonProcess) { run("driver_in_a_daemon"); }
+
 TEST_F(Python, TheExitSurvivesAThreadThatIsStartingARobot) { run("exit_while_starting"); }
 
 TEST_F(Python, BadInputRaisesAnErrorThatSaysWhatToMend) { run("bad_input"); }

@@ -107,6 +107,7 @@ class Robot:
     def close(self) -> None:
         """Drops the tasks, brakes to rest and signs off. No callback may call it.
 
+        It waits for callbacks until Ctrl-C. The exit gives up on a call that lasts 3 s.
         Later images and odometry are ignored, and other calls raise RuntimeError.
         """
     def __enter__(self) -> Robot: ...

@@ -117,6 +117,32 @@ TEST_F(Descriptor, ACommandThatLeftInTimeIsNotLateThoughTheNextTickIs) {
   EXPECT_LE(base.left_at(), command.accept_by);
 }
 
+TEST_F(Descriptor, ACommandHasLeftOnlyWhenItsWaitInTheQueueEnds) {
+  ASSERT_EQ(pipe(ends.data()), 0);
+  DescriptorBase base(ends[1], kFormat, true, {});
+  base.send(due_in(1h));
+  std::this_thread::sleep_for(12ms);
+  const RobotClock::time_point read_from = RobotClock::now();
+  take();
+  const auto left = base.left_at();
+  EXPECT_GE(left, read_from);
+  EXPECT_LE(left, RobotClock::now());
+}
+
+TEST_F(Descriptor, OdometryThatIsStampedAheadShowsRestAsOfNow) {
+  ASSERT_EQ(pipe(ends.data()), 0);
+  DescriptorBase base(ends[1], kFormat, true, {});
+  bool rests = false;
+  for (int tries = 0; tries < 20 && !rests; ++tries) {  // A reading lasts only 250 ms.
+    base.add_odometry(RobotClock::now() + 1h, 0, 0);
+    rests = base.at_rest();
+  }
+  EXPECT_TRUE(rests);
+  base.send(due_in(1h));
+  EXPECT_FALSE(base.at_rest());
+  take();
+}
+
 TEST_F(Descriptor, TcpDoesNotWaitForAcknowledgements) {
   open_loopback(SOCK_STREAM);
   DescriptorBase base(ends[1], kFormat, true, {});
