@@ -249,6 +249,22 @@ Spoil changing(std::function<void(Odometry&)> change) {
   };
 }
 
+TEST(FollowingCheck, AMeanThatWasPausedMayShowItsOldSpeedsButARunawayIsStillFound) {
+  for (const bool runs_away : {false, true}) {
+    FollowingCheck check({});
+    Instant now{1h};
+    for (int loop = 0; loop < 200; ++loop, now += 10ms) {
+      if (loop % 2 == 0) check.on_command(now, {800'000, 0});
+      check.on_odometry(now, 0.8, 0);
+    }
+    now += 1s;
+    for (int loop = 1; loop <= 35; ++loop, now += 10ms) {
+      check.on_odometry(now, runs_away ? 0.8 : 0.08 * std::max(10 - loop, 0), 0);
+    }
+    EXPECT_EQ(check.take_overrun(), runs_away);
+  }
+}
+
 TEST(FollowingCheck, OdometryThatCannotBeJudgedHaltsTheRobotUntilItIsMended) {
   const std::vector<Spoil> spoils{kLost,
                                   changing([](Odometry& reading) { reading.stamp -= 2500ms; }),

@@ -28,6 +28,13 @@ constexpr std::array kAxes{&Velocity::linear_um_s, &Velocity::angular_urad_s};
 
 }  // namespace
 
+void FollowingCheck::Span::include(Velocity velocity) {
+  for (const auto axis : kAxes) {
+    low.*axis = std::min(low.*axis, velocity.*axis);
+    high.*axis = std::max(high.*axis, velocity.*axis);
+  }
+}
+
 bool FollowingCheck::Excess::add(const Step& step, Duration lag) {
   const double most = std::max(1.1 * step.high, 0.0);
   const double over = step.speed - most - step.noise;
@@ -66,7 +73,16 @@ void FollowingCheck::on_odometry(Instant measured, double linear_m_s, double ang
   unwatched_commands_ = std::ranges::count_if(sent_, [&](const Sent& command) {
     return command.at > measured && command.velocity != Velocity{};
   });
-  const Span& told = *span;
+  // A filter that was paused still holds the speeds from before, so its lag counts from its waking.
+  if (passed > kLongestStep) {
+    before_gap_ = last_told_;
+    gap_shows_until_ = measured + tolerance_.lag;
+  }
+  Span told = last_told_ = *span;
+  if (measured < gap_shows_until_) {
+    told.include(before_gap_.low);
+    told.include(before_gap_.high);
+  }
   const std::array speeds{linear_m_s, angular_rad_s};
   bool still = true;
   bool behind = false;
@@ -112,10 +128,7 @@ std::optional<FollowingCheck::Span> FollowingCheck::commands_before(Instant time
   std::optional<Span> span;
   const auto include = [&](Velocity velocity) {
     if (!span) span = {velocity, velocity};
-    for (const auto axis : kAxes) {
-      span->low.*axis = std::min(span->low.*axis, velocity.*axis);
-      span->high.*axis = std::max(span->high.*axis, velocity.*axis);
-    }
+    span->include(velocity);
   };
   const Instant from = time - tolerance_.lag;
   bool unbroken = true;
