@@ -27,8 +27,8 @@ from 0.101 to 0.078. Twelve robots on six servers lost 6.4% over twelve seeds. E
 early: 0.298 to 0.241 on `empty`, and 0.138 to 0.124 on `strict-board`, whose wait rose from 27 to 47 s. Those runs had other
 fixes too. Under a long expiry, a model that needs over about 475 ms no longer drives.
 
-Making up for every stall costs ticks: two pauses of 11 ms in one stop lost a tick in 2 of 6 tries. Before, they lost none, and
-sent a step 11 ms too soon.
+Making up for every stall cost ticks: two pauses of 11 ms in one stop lost a tick in 2 of 6 tries. Before, they lost none, and
+sent a step 11 ms too soon. [Shorter steps](short-steps.md) mend that.
 
 Slack in ramps costs nothing here, since it is measured and a simulated host has no jitter. A fixed millisecond would take
 5% off every robot's acceleration. The worst recent delay would take a quarter off for seconds after one stall, so
@@ -43,7 +43,7 @@ the mean is used.
 | **One step if the lease still runs; otherwise where the brake would be** | Chosen. The long step comes only after a freeze in a stop, and is within the rate for the time that passed. |
 
 Braking after any late command failed a test of the ROS bridge. It calls a command late when a new subscriber, which may be
-a base at rest, would get a jump. So a base that itself reports a command late gets silence.
+a base at rest, would get a jump. The bridge now [refuses that whole brake](bugs/stop-ignored-after-late-hand-on.md) itself.
 
 ## Ticks that were skipped with no witness
 

@@ -10,11 +10,7 @@ ten runs, of which eight never reached top speed.
 **Fix.** The loop measures what its commands lose, and schedules leave three times that unused in each step of a rise.
 The same runs now have no gap.
 
-One part stays. The full brake has no slack, so its ticks still slide, by up to 13 ms where the old documents promised
-7.7. No sender can do better. To keep P4 whatever the next delay is, it must pass on all but 1 ms of each delay over
-the least. For this link that is 0.62 ms a step, or 7.5 ± 2.2 ms over the twelve steps from 1 m/s. Smaller steps would
-stop the robot no sooner, and are not the full brake of P3 or of the log. A link that varies by 5 ms can lose a tick
-late in such a brake, which the base then ends by itself.
+The full brake has no slack, so its ticks still slid by up to 13 ms. [Shorter steps](../short-steps.md) now hold that to 7.7.
 
 **Test.** `MotorLoopTest.ALinkThatTakes0To3MsCostsNoTickAndCrowdsNoCommands`.
 

@@ -1,12 +1,16 @@
-# Jitter can put a brake's first command past the expiry
+# Jitter put a brake's first command past the expiry
 
-**Found by** a model checking the tests that the new ticks changed.
+**Found by** a model testing the latest fixes.
 
-**Showed.** With 2 ms of jitter on a lease's last tick, the brake's first command comes 0.8 ms after the expiry. A base
-that obeys deadlines has begun to brake by itself.
+**How it showed.** A lease's last command left 2 ms late, and the brake came 0.8 ms after the expiry. The outside judge
+had lost its rule against that.
 
-**Cause.** That step now waits until it is allowed, and a lease may end with nothing to spare.
+**Cause.** The tick waited until a whole step was allowed, however long that took.
 
-**Fix.** None yet. To try: end every lease with time to spare, as eased ones do.
+**Fix.** It waits until the expiry at most, and takes a [shorter step](../short-steps.md). A last tick that leaves no
+time for a stall and such a step brakes at once. The judge has its rule again.
 
-**Test.** `tests/known-bugs/suites/jitter-delays-first-brake.py`, which is expected to fail.
+**Test.** `BeatTest.SuchJitterNeverPutsTheBrakePastTheExpiry` and
+`JitterNeitherCrowdsTwoCommandsNorPutsTheBrakePastTheExpiry`, both unchanged, and `ExpiryTest.*`.
+
+**Cost.** That stop is up to 5 ms longer than the jitter alone would make it.

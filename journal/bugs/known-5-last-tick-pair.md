@@ -8,8 +8,8 @@ later.
 **Cause.** Lateness was made up for only until the lease's expiry.
 
 **Fix.** It always is. The base brakes by itself from the expiry, and the full brake that then comes is never faster
-than its wheels.
+than its wheels. Later, a [shorter step](../short-steps.md) let the brake begin by the expiry again.
 
-**Test.** `BeatTest.AfterALateCommandTheRestOfARampRunsAsLate`, `EveryTickTest.*`.
+**Test.** `BeatTest.AfterALateCommandTheRestOfARampRunsAsLateUntilAShorterStepWinsThatBack`, `EveryTickTest.*`.
 
 **Cost.** None.

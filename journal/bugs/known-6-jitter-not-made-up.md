@@ -9,8 +9,8 @@ had an excuse.
 
 **Fix.** `Beat` passes on all of it but P4's tolerance, and the next schedule's slack wins it back.
 
-**Test.** `BeatTest.AfterALateCommandTheRestOfARampRunsAsLate`, `EveryTickTest.*`. The rig now judges every pair of
+**Test.** `BeatTest.AfterALateCommandTheRestOfARampRunsAsLateUntilAShorterStepWinsThatBack`, `EveryTickTest.*`. The rig now judges every pair of
 commands, stalled or not.
 
 **Cost.** A ramp that runs late has less room for the next stall, so stalls in one ramp count together against the 12
-ms. Only a shorter step could avoid that, and none is durable in time.
+ms. A [shorter step](../short-steps.md) of the brake now avoids that.

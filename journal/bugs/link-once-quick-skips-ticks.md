@@ -1,12 +1,15 @@
-# A link whose delay varies by over 2.5 ms loses a tick in a full stop (open)
+# A link that was now and then quick lost a tick in each full stop
 
-**Found by** a model checking a fleet's record against the promises.
+**Found by** a model testing the latest fixes.
 
-**How it showed.** A link took 2.7 ms, and now and then 0.1. Each step of a brake from 1 m/s ran 1.7 ms later than the last, and
-the twelfth missed its tick. The first quick command in a minute also came 2.6 ms too soon.
+**How it showed.** The link took 2.7 ms, and 0.1 for one command in fifty. Each step of a brake then waited 1.7 ms
+longer than a tick, until one was late.
 
-**Cause.** Any next command may be the quick one, so the loop must allow for that in every step, and the full brake has no slack
-to win it back. Before the first quick one, it cannot know of it.
+**Cause.** The next command may be a quick one, so the loop rightly waits, but the brake had no way to win that time
+back.
 
-**Tried.** [The same limit](handed-on-commands-skip-ticks.md) was worked out for an even spread. The mend left to try is
-slack in the brake, which changes P3 and the log's definition of a brake. The promises state what they assume of a link.
+**Fix.** [Shorter steps](../short-steps.md) win back 20 ms in a stop, unless a timeout leaves it nothing to spare.
+
+**Test.** `MotorLoopTest.ALinkThatWasOnceQuickCostsNoTickInAStopFromTopSpeed`.
+
+**Cost.** None beyond those steps.

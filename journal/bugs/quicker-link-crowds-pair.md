@@ -1,12 +1,16 @@
-# A link that is quicker than in the last minute crowds a pair (minor)
+# A link that was quicker than ever brought a step too soon (narrowed, and still open)
 
-**Found by** a model testing the motor loop's fixes.
+**Found by** a model testing the latest fixes.
 
-**Showed.** A base with left_at(), whose link takes 2.7 ms, takes 0.1 ms for one command of a rise.
+**How it showed.** A link of 2.7 ms took 0.1 for one command of a rise, which came 2.6 ms too soon.
 
-**Cause.** Beat::note assumes that the next command is on its way at least as long as the quickest of the last 30-60 s.
-Leash cannot know better, so this may be one for the words: promises.md does not list that assumption.
+**Cause.** The loop takes each command to be on its way for at least as long as the quickest was.
 
-**Fix.** None yet.
+**Fix.** A step that speeds up now allows for the link being up to 4 ms quicker, and schedules leave that slack. A step
+that slows does not. The same margin would lengthen each stop on a steady link by 20 ms, use up the room for stalls, and
+lose a tick in each full stop where a timeout leaves nothing to spare.
 
-**Test.** `tests/known-bugs/ticks/quicker-link-crowds-pair.py`, which is expected to fail.
+**Test.** `MotorLoopTest.ALinkThatIsQuickerThanEverCrowdsNoCommandsOfARise`.
+`tests/known-bugs/record/quicker-link-crowds-brake.py` shows what is left.
+
+**Cost.** On a link of 2.7 ms a robot accelerates 9% more gently, and on one of 4 ms or more, 16%.

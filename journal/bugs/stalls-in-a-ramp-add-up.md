@@ -1,14 +1,21 @@
-# Short stalls in one ramp add up to a missed tick
+# Two short stalls in one ramp cost a tick
 
-**Found by** a model checking the tests that the new ticks changed.
+**Found by** a model testing the latest fixes.
 
-**Showed.** Two stalls of 11 ms in one stop lose a tick, and the robot falls silent until it rests. After one of 12 ms,
-the rest of a ramp runs 11 ms late.
+**How it showed.** Two pauses of 11 ms in one stop lost a tick. The audit and the outside judge had been changed to
+excuse that, and two tests were switched off.
 
-**Cause.** No step may now come too soon, so lateness is passed on, and the full brake has no [slack](../slack.md) to
-win it back. 0.3.0 sent the step too soon instead. The audit and the outside check add such stalls up too, and so excuse
-that tick.
+**Cause.** After a late command, the rest of a full ramp waited as long on every tick, which used up the room for the
+next stall.
 
-**Fix.** None yet. To try: slack in the brake, which changes P3's ramp and the log.
+**Fix.** No tick waits over 7.7 ms while a [shorter step](../short-steps.md) is to be had. Both excuses are gone.
+**Still open** where a stop has no time to spare: in an ease, where the timeout and the ramp fill the 300 ms, or after
+three stalls.
 
-**Test.** `tests/known-bugs/suites/stalls-in-a-ramp-add-up.py`, which is expected to fail.
+**Test.** `BeatTest.TwoStallsOf11MsInOneStopCostNoTick`, unchanged, and
+`NoThreeStallsOf12MsCostATickAndThePowerMayFailAfterThem`. `ARampMakesUpForSoLittleJitterThatAStallOf18MsCostsNoTick`
+was wrong: it wanted a plan's whole step 9 ms after the last, which P4 forbids, and a shorter one is not durable.
+`StallsOfUpTo18MsAllThroughARampCostNoTickAndPutNoneOffForLong` has its stalls.
+`tests/known-bugs/suites/stalls-in-a-stop-with-no-spare.py` shows what is left.
+
+**Cost.** A stall of over 8.6 ms in a rise ends the lease.

@@ -9,7 +9,7 @@
 its timeout.
 
 **Fix.** The guard knows until when the base surely holds a command. A freeze that ends before then begins the full
-brake. A base that says it lost a command still gets silence, because its speed is unknown. The log resumes a `Brake`
+brake. The log resumes a `Brake`
 after the `Missed`, which is format 2. [slack.md](../slack.md) has the options.
 
 **Test.** `TimeoutBeatTest.ABaseThatSatOutAFreezeIsBrakedAtOnceAndTheLogSaysSo`, `TimeoutBaseTest.*`, the property

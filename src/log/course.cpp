@@ -15,9 +15,10 @@ std::int32_t toward_zero(std::int32_t speed, std::int32_t step) {
   return speed - std::clamp(speed, -step, step);
 }
 
-Velocity slower(Velocity command, const Boot& boot) {
-  const auto step = [](const AxisLimits& axis) {
-    return std::max(axis.brake_per_s2() / kTicksPerSecond, 0);
+Velocity slower(Velocity command, const Boot& boot, int steps = 1, int quarters = 0) {
+  const auto step = [&](const AxisLimits& axis) {
+    const std::int32_t whole = std::max(axis.brake_per_s2() / kTicksPerSecond, 0);
+    return steps * whole - quarters * (whole / 4);
   };
   return {toward_zero(command.linear_um_s, step(boot.linear())),
           toward_zero(command.angular_urad_s, step(boot.angular()))};
@@ -37,8 +38,9 @@ Course::Course(const Schedule& schedule)
   leased_ticks_ = std::min<Tick>(schedule.leased_ticks(), std::ssize(commands_));
 }
 
-std::optional<Course> Course::braking_from(Tick tick, const Boot& boot) const {
-  return braking_with(slower(at(tick - 1).command, boot), tick, boot);
+std::optional<Course> Course::braking_from(Tick tick, const Boot& boot, int quarters) const {
+  const int more = quarters / 4;
+  return braking_with(slower(at(tick - 1).command, boot, 1 + more, quarters), tick + more, boot);
 }
 
 std::optional<Course> Course::braking_with(Velocity first, Tick tick, const Boot& boot) const {

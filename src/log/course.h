@@ -39,7 +39,10 @@ class Course {
   explicit Course(const Schedule& schedule);
 
   // This course, left for a braking ramp at `tick`. Nothing if `boot` has lost its limits.
-  [[nodiscard]] std::optional<Course> braking_from(Tick tick, const Boot& boot) const;
+  // Its first step leaves out that many quarters. Four take two steps, and it begins with the
+  // second.
+  [[nodiscard]] std::optional<Course> braking_from(Tick tick, const Boot& boot,
+                                                   int quarters = 0) const;
   // A ramp that begins with that command.
   [[nodiscard]] std::optional<Course> braking_with(Velocity first, Tick tick,
                                                    const Boot& boot) const;

@@ -19,7 +19,7 @@ namespace {
 // that, and keep a few bytes with a valid checksum from standing for years of rows.
 constexpr Tick kTicksPerBatch = 2min / kTickPeriod;
 constexpr Tick kLongestSilence = 24h / kTickPeriod;
-// Ticks times courses. A robot leaves about 3,000,000 at the most.
+// Ticks times courses. A robot leaves about 1,000,000 at the most.
 constexpr Tick kMostCandidates = 10'000'000;
 constexpr Tick kLongestRamp = 14;
 
@@ -123,7 +123,9 @@ class Replay final : public Visitor {
   // A recap has the schedule, but not the Started that the Missed replaced.
   [[nodiscard]] std::optional<Course> resumed(const Brake::Resumed& ramp, Tick tick) const {
     const auto recapped = waiting_.find(ramp.schedule());
-    const std::optional<Course> of = recapped != waiting_.end() ? recapped->second : interrupted_;
+    const std::optional<Course> of = recapped != waiting_.end() ? recapped->second
+                                     : course_                  ? course_
+                                                                : interrupted_;
     if (!of) return std::nullopt;
     return of->braking_with({ramp.linear_um_s(), ramp.angular_urad_s()}, tick, boot_);
   }
@@ -165,19 +167,23 @@ class Replay final : public Visitor {
   }
 
   // The running schedule and each that could still start, and a ramp from any tick of those. A base
-  // with a timeout can sit out a freeze before each command of that ramp.
+  // with a timeout can sit out a freeze before each command of that ramp, and its steps may
+  // leave out four quarters in all.
   [[nodiscard]] std::vector<Possible> possible_courses() const {
     const Tick held = std::min<Duration>(Duration(boot_.base_timeout_us()), 300ms) / kTickPeriod;
-    const Tick pause = boot_.resumes_brakes() ? held + 1 : 0;
+    const Tick pause = boot_.resumes_brakes() && held > 0 ? held + 1 : 0;
+    const int most_quarters = boot_.resumes_brakes() ? 4 : 0;
     std::vector<Possible> courses;
     const auto add = [&](const Course& course) {
       courses.push_back({course});
       const Tick first = std::max(next_tick_, course.first_tick() + 1);
       for (Tick tick = first; tick < course.at_rest_by(); ++tick) {
-        const std::optional<Course> ramp = course.braking_from(tick, boot_);
-        if (!ramp) continue;
-        const Tick moving = std::min(ramp->at_rest_by() - 1 - tick, kLongestRamp);
-        courses.push_back({*ramp, pause * moving});
+        for (int quarters = 0; quarters <= most_quarters; ++quarters) {
+          const std::optional<Course> ramp = course.braking_from(tick, boot_, quarters);
+          if (!ramp) continue;
+          const Tick moving = std::min(ramp->at_rest_by() - 1 - tick, kLongestRamp);
+          courses.push_back({*ramp, pause * moving});
+        }
       }
     };
     if (course_) add(*course_);

@@ -34,6 +34,10 @@ class LogFeed {
   // Everything that happened before this tick has been added.
   void set_ticks_run(Tick ticks) { ticks_run_ = ticks; }
 
+  // Has a batch start by then, though it be empty, to time the disk.
+  void sync_by(Instant time) {
+    if (ready() && !closed_) due_ = std::min(due_, time);
+  }
   // Starts a batch if one is due and none is in flight.
   void flush(Instant now);
   void on_done(Instant now, bool ok);

@@ -42,7 +42,7 @@ void fill(log::Boot& out, std::string_view robot, BootId boot, const guard::Limi
   out.set_accept_within_us(limits.accept_within.count());
   out.set_expire_after_us(limits.expire_after.count());
   out.set_base_timeout_us(limits.base_timeout.count());
-  out.set_resumes_brakes(limits.only_times_out());
+  out.set_resumes_brakes(true);
   out.set_stop_within_um(limits.stop_within_um);
   fill_axis(*out.mutable_linear(), limits.linear);
   fill_axis(*out.mutable_angular(), limits.angular);
@@ -93,7 +93,7 @@ void fill(log::Brake& out, const guard::Report& report) {
   const guard::Cut cut = report.cut == guard::Cut::kNone ? guard::Cut::kLate : report.cut;
   const bool held = report.only_held && cut == guard::Cut::kLocalStop;
   out.set_reason(held ? Brake::HOLD : kForCut[static_cast<std::size_t>(cut)]);
-  if (!report.froze() || !report.command) return;
+  if (!(report.froze() || report.shortened) || !report.command) return;
   Brake::Resumed& resumed = *out.mutable_resumed();
   resumed.set_schedule(static_cast<std::uint64_t>(report.schedule));
   resumed.set_linear_um_s(report.command->velocity.linear_um_s);

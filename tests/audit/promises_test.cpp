@@ -5,6 +5,7 @@
 
 #include "audit/doctor.h"
 #include "lab/audit/audit.h"
+#include "lab/audit/motion.h"
 #include "lab/audit/steps.h"
 #include "lab/audit/stop.h"
 #include "lab/records/folder.h"
@@ -233,14 +234,36 @@ TEST(Bounded, NoStallOrPauseOf12MsExcusesATick) {
   EXPECT_EQ(broken_by({}), 1);
 }
 
-TEST(Bounded, StallsAddUpOnlyWhileARampRunsLate) {
+TEST(Bounded, StallsInOneRampDoNotAddUpToAnExcuse) {
   Doctor run;
   const auto brake = run.first(Source::kBrake, 3s);
   brake[5].discarded = true;
-  run.host.hold_ups = {{brake->at, 7ms}, {brake[5].at + 6ms, 7ms}};
-  EXPECT_EQ(run.audit().verdict.held_up_ticks, 0);
+  run.host.hold_ups = {{brake->at, 11ms}, {brake[5].at + 6ms, 11ms}};
   for (int i = 0; i < 5; ++i) brake[i].sent += 7ms;
-  EXPECT_EQ(run.audit().verdict.held_up_ticks, 1);
+  const Report report = run.audit();
+  EXPECT_EQ(report.verdict.missed_ticks, 1);
+  EXPECT_EQ(report.verdict.held_up_ticks, 0);
+}
+
+TEST(Stops, AStepIsShortOnlyAfterALateCommandAndOneStopOnlyByAWholeStep) {
+  const auto breaches = [](Duration late, const std::vector<std::int32_t>& steps) {
+    Verdict verdict;
+    MotionJudge judge("picker", {}, verdict);
+    Motor row{.velocity = {600'000, 0}, .base_before = {600'000, 0}, .source = Source::kPlan};
+    for (std::size_t i = 0; i <= steps.size(); ++i, ++row.tick) {
+      const Instant start = Instant(1s) + row.tick * kTickPeriod;
+      row.sent = row.valid_until = start + late;
+      judge.see(row, start, Instant(1s), guard::kNoSpeedLimit);
+      row.source = Source::kBrake;
+      if (i < steps.size()) row.velocity.linear_um_s -= steps[i];
+    }
+    return verdict.broken[kStops].count;
+  };
+  EXPECT_EQ(breaches(0ms, {80'000, 80'000}), 0);
+  EXPECT_EQ(breaches(9ms, {20'000, 80'000, 60'000}), 0);
+  EXPECT_EQ(breaches(0ms, {60'000}), 1);
+  EXPECT_EQ(breaches(9ms, {70'000}), 1);
+  EXPECT_EQ(breaches(9ms, {20'000, 80'000, 40'000}), 1);
 }
 
 TEST(Bounded, ASkippedTickIsExcusedOnlyByAFreezeOrAHoldUpAtThatTime) {

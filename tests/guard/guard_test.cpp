@@ -480,6 +480,102 @@ TEST_F(GuardTest, NoScheduleStartsOnceThePinThatItPassedHasChanged) {
   EXPECT_TRUE(peek({.pins = 1}).started);
 }
 
+// The time for the next tick's step counts from so long before its start.
+Senses with_time(const Guard& guard, Duration time, bool stop = false) {
+  return {.local_stop = stop, .steps_from = guard.next_tick_at() - time};
+}
+
+TEST_F(GuardTest, AStepOfTheBrakeLeavesOutAsFewQuartersAsLetItGoWithin7700Us) {
+  get_going();
+  tick(kStopPressed);
+  for (const auto& [time, step] : {std::pair(12'300us, 20ms),
+                                   {12'299us, 15ms},
+                                   {7300us, 15ms},
+                                   {7299us, 10ms},
+                                   {2299us, 5ms},
+                                   {-5000us, 5ms}}) {
+    const Report report = peek(with_time(guard_, time));
+    EXPECT_EQ(report.step, step);
+    EXPECT_EQ(report.command.value().velocity, braked(limits_, speed_, step));
+    EXPECT_EQ(report.not_before, guard_.next_tick_at() - time + step);
+    EXPECT_EQ(report.shortened, step < 20ms);
+    EXPECT_EQ(report.notable, !report.shortened ? peek().notable : true);
+  }
+  tick();
+  EXPECT_TRUE(peek(with_time(guard_, 10ms)).notable);
+  EXPECT_FALSE(tick(with_time(guard_, 10ms), 10ms).shortened);
+}
+
+TEST_F(GuardTest, OneStopLeavesOutAWholeStepAtMost) {
+  get_going();
+  EXPECT_EQ(tick(with_time(guard_, 0ms)).command.value().source, Source::kPlan);
+  EXPECT_EQ(tick(with_time(guard_, 0ms, true)).step, 5ms);
+  EXPECT_EQ(tick(with_time(guard_, 0ms)).step, 15ms);
+  EXPECT_EQ(tick(with_time(guard_, 0ms)).step, 20ms);
+  give(schedule(11));
+  EXPECT_TRUE(tick(with_time(guard_, 0ms)).started);
+  EXPECT_EQ(tick(with_time(guard_, 0ms, true)).step, 5ms);
+}
+
+TEST_F(GuardTest, APlansStepThatWouldWaitLongerEndsItsLeaseOrDoesNotStartIt) {
+  tick(kAtRest);
+  give(schedule(10));
+  EXPECT_EQ(peek(with_time(guard_, 12'299us)).refused, Refusal::kMissedTick);
+  EXPECT_TRUE(tick(with_time(guard_, 12'300us)).started);
+  EXPECT_EQ(peek(with_time(guard_, 12'300us)).step, 20ms);
+  EXPECT_EQ(peek(with_time(guard_, 12'300us)).cut, Cut::kNone);
+  Senses quicker = with_time(guard_, 12'300us);
+  quicker.rise_margin = 1us;
+  EXPECT_EQ(peek(quicker).cut, Cut::kLate);
+}
+
+TEST_F(GuardTest, ZeroIsNoShortenedStep) {
+  steps_ = Steps({10'000, 0});
+  tick(kAtRest);
+  give(schedule(10));
+  tick();
+  const Report rest = peek(with_time(guard_, -6ms, true));
+  EXPECT_EQ(rest.command.value().source, Source::kStop);
+  EXPECT_FALSE(rest.shortened);
+}
+
+class ExpiryTest : public GuardTest {
+ protected:
+  // To the last tick of a lease that expires so long after it.
+  void run_out(Duration spare) {
+    get_going();
+    const Schedule running = schedule(11, 0, 400ms - spare);
+    give(running);
+    run_until(running.brake_tick - 1);
+  }
+};
+
+TEST_F(ExpiryTest, AStepThatCouldNotWaitUntilThenIsShortenedAndMustComeBeforeTheBaseIsSlower) {
+  run_out(1ms);
+  tick();
+  const Instant expiry = guard_.next_tick_at() + 1ms;
+  EXPECT_EQ(peek(with_time(guard_, 19ms)).step, 20ms);
+  EXPECT_EQ(peek(with_time(guard_, 20ms)).not_before, guard_.next_tick_at());
+  const Report report = peek(with_time(guard_, 19ms - 1us));
+  EXPECT_EQ(report.step, 15ms);
+  EXPECT_EQ(report.not_before, expiry);
+  EXPECT_EQ(report.command.value().accept_by, expiry + 15ms);
+  EXPECT_EQ(Guard(guard_).tick(expiry + 5ms - 1us, with_time(guard_, 0ms)).step, 5ms);
+  EXPECT_EQ(Guard(guard_).tick(expiry + 5ms, with_time(guard_, 0ms)).step, 10ms);
+}
+
+TEST_F(ExpiryTest, AStepThatIsShortenedForItsOwnSakeDoesNotWaitUntilThen) {
+  run_out(7700us);
+  tick();
+  EXPECT_EQ(peek(with_time(guard_, 10ms)).not_before, guard_.next_tick_at() + 5ms);
+}
+
+TEST_F(ExpiryTest, ALastTickThatLeavesNoTimeForAStallAndAStepIsNotLeased) {
+  run_out(1ms);
+  EXPECT_EQ(Guard(guard_).tick(guard_.next_tick_at() + 4ms, kMoving).cut, Cut::kNone);
+  EXPECT_EQ(tick(kMoving, 4001us).cut, Cut::kLate);
+}
+
 class TimeoutBaseTest : public GuardTest {
  protected:
   TimeoutBaseTest() : GuardTest({.expire_after = 1500ms, .base_timeout = 50ms}) {}
@@ -538,6 +634,36 @@ TEST_F(TimeoutBaseTest, IsBrakedAfterAFreezeInItsFirstCommandsThoughItStillSaysT
   give(schedule(10));
   run_until(next_tick() + 4);
   EXPECT_EQ(tick(kAtRest, kTickPeriod).command.value().source, Source::kBrake);
+}
+
+TEST_F(TimeoutBaseTest, AStopLeavesOutOnlyWhatItsTimeoutAndRampHaveToSpare) {
+  tick(kAtRest);
+  run_until(next_tick() + 1);
+  give(schedule(10));
+  while (speed_.angular_urad_s < 1'440'000) tick();
+  EXPECT_EQ(peek(with_time(guard_, 0ms, true)).step, 10ms);
+  tick();
+  EXPECT_EQ(peek(with_time(guard_, 0ms, true)).step, 20ms);
+  EXPECT_EQ(peek(with_time(guard_, 0ms)).cut, Cut::kNone);
+}
+
+TEST_F(TimeoutBaseTest, ALeaseRunsToItsEndHoweverLateItsLastTick) {
+  run_until(get_going().brake_tick - 1);
+  EXPECT_EQ(tick(kMoving, 19ms).cut, Cut::kNone);
+}
+
+TEST_F(TimeoutBaseTest, TheBrakeIsShortenedAfterALostCommandAndNotAfterALateWrite) {
+  tick(kAtRest);
+  give(schedule(10));
+  run_until(next_tick() + 10);
+  for (const bool lost : {false, true}) {
+    Guard guard = guard_;
+    guard.sent(guard.tick(guard.next_tick_at(), kMoving).command.value().accept_by + 1us, lost);
+    EXPECT_EQ(guard.tick(guard.next_tick_at() + 1us, with_time(guard, 0ms)).step,
+              lost ? 5ms : 20ms);
+    guard.sent(guard.next_tick_at() - 15ms);
+    EXPECT_EQ(guard.tick(guard.next_tick_at(), with_time(guard, 0ms)).step, 20ms);
+  }
 }
 
 TEST_F(TimeoutBaseTest, NoFreezeDrawsAStopOut) {
@@ -662,6 +788,24 @@ TEST_F(EasedTest, ATickThatMayNotReachTheBaseBeforeItLapsesCutsTheTail) {
   EXPECT_EQ(peek().command.value().accept_by, guard_.next_tick_at() + 19ms);
   EXPECT_EQ(peek({.time_to_send = 19ms}).cut, Cut::kNone);
   expect_full_brake(Cut::kLate, {.time_to_send = 19ms + 1us});
+}
+
+TEST_F(EasedTest, NoStepIsShortenedOnceTheEaseHasBegun) {
+  run_until(get_going().brake_tick);
+  EXPECT_EQ(peek(with_time(guard_, 0ms, true)).step, 5ms);
+  const Report eased = tick(with_time(guard_, 0ms));
+  EXPECT_FALSE(eased.shortened);
+  EXPECT_EQ(eased.cut, Cut::kNone);
+  EXPECT_EQ(peek(with_time(guard_, 0ms, true)).step, 20ms);
+}
+
+TEST_F(EasedTest, TheEaseBeginsWith14MsToSpare) {
+  get_going();
+  const Schedule running = schedule(11, 0, 386ms);
+  give(running);
+  run_until(running.brake_tick);
+  ASSERT_EQ(running.expires, guard_.next_tick_at() + 14ms);
+  EXPECT_EQ(tick().cut, Cut::kNone);
 }
 
 TEST_F(EasedTest, ALocalStopCutsTheTail) {

@@ -126,7 +126,8 @@ void Motors::judge_change(Instant now, const guard::Command& command, bool local
   }
 
   // After a freeze, the brake may be from a rising command that was never sent.
-  const Velocity fully = braked(from, limits_, sat_out ? kTickPeriod / 2 : kTickPeriod);
+  const Velocity fully =
+      sat_out ? braked(from, limits_, kTickPeriod / 2) : least_brake(command, from);
   const bool brakes = sat_out ? std::abs(to.linear_um_s) <= std::abs(fully.linear_um_s) &&
                                     std::abs(to.angular_urad_s) <= std::abs(fully.angular_urad_s)
                               : to == fully;
@@ -143,13 +144,26 @@ void Motors::judge_change(Instant now, const guard::Command& command, bool local
     stop_ticks_ = 0;
     eased_ = false;
   } else {
-    judge_stop(command, from);
+    judge_stop(command, from, fully);
   }
 }
 
-void Motors::judge_stop(const guard::Command& command, Velocity from) {
-  const Velocity to = command.velocity;
+// A step may leave out the quarters by which the last command was late, and a stop four in all.
+Velocity Motors::least_brake(const guard::Command& command, Velocity from) {
+  if (command.source != Source::kBrake) quarters_short_ = 0;
+  const Duration late = sent_at_ - grid_.start_of(command.tick - 1);
   const Velocity fully = braked(from, limits_, kTickPeriod);
+  if (command.source != Source::kBrake || command.velocity == fully) return fully;
+  for (int left_out = 1; left_out < 4 && (left_out - 1) * 5ms < late; ++left_out) {
+    if (command.velocity != braked(from, limits_, kTickPeriod - left_out * 5ms)) continue;
+    quarters_short_ += left_out;
+    return quarters_short_ <= 4 ? command.velocity : fully;
+  }
+  return fully;
+}
+
+void Motors::judge_stop(const guard::Command& command, Velocity from, Velocity fully) {
+  const Velocity to = command.velocity;
   const Tick k = stop_ticks_ = std::min<Tick>(stop_ticks_ + 1, 14);
   for (const auto axis : {&Velocity::linear_um_s, &Velocity::angular_urad_s}) {
     const std::int64_t speed = std::abs(to.*axis);

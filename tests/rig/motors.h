@@ -35,7 +35,8 @@ class Motors {
   void judge_plan(Instant now, const guard::Command& command);
   void judge_change(Instant now, const guard::Command& command, bool local_stop,
                     std::int32_t speed_limit_um_s);
-  void judge_stop(const guard::Command& command, Velocity from);
+  void judge_stop(const guard::Command& command, Velocity from, Velocity fully);
+  Velocity least_brake(const guard::Command& command, Velocity from);
   void require(bool kept, const char* promise, const guard::Command& command);
 
   guard::Limits limits_;
@@ -53,6 +54,7 @@ class Motors {
   Velocity last_planned_;
   Tick stop_ticks_ = 0;
   std::int64_t stop_um_s_ = 0;  // The sum of the commands since the lease.
+  int quarters_short_ = 0;
   bool eased_ = false;
   std::vector<std::string> broken_;
 };

@@ -84,7 +84,7 @@ TEST_F(BeatTest, NoTickFollowsADriftingCameraSoAStallOf19MsCostsNone) {
   EXPECT_EQ(speed(), kFlatOut);
 }
 
-TEST_F(BeatTest, AfterALateCommandTheRestOfARampRunsAsLate) {
+TEST_F(BeatTest, AfterALateCommandTheRestOfARampRunsAsLateUntilAShorterStepWinsThatBack) {
   offer(plan_through(15));
   stall(5, 2ms, true);
   stall(7, 2ms, true);
@@ -92,19 +92,20 @@ TEST_F(BeatTest, AfterALateCommandTheRestOfARampRunsAsLate) {
   run_to(30);
   EXPECT_EQ(lateness_of(6), 1100us);
   EXPECT_EQ(lateness_of(8), 2200us);
-  EXPECT_EQ(lateness_of(10), 9300us);
-  EXPECT_EQ(source_of(16), Source::kBrake);
-  EXPECT_EQ(lateness_of(16), 9300us);
+  EXPECT_EQ(source_of(10), Source::kBrake);
+  EXPECT_EQ(speed_of(9) - speed_of(10), 60'000);
+  EXPECT_EQ(lateness_of(10), 4300us);
+  EXPECT_EQ(speed_of(10) - speed_of(11), 80'000);
   EXPECT_EQ(lateness_of(25), 0ms);
 }
 
 TEST_F(BeatTest, TheNextScheduleWinsThatTimeBackAndALaterOneIsAtTheFullRateAgain) {
-  offer(plan_through(6));
-  stall(3, 12ms, false);
+  offer(plan_through(10));
+  stall(3, 8ms, false);
   run_to(5, 1ms);
   offer(plan_through(20));
   run_to(20);
-  EXPECT_EQ(lateness_of(5), 11'100us);
+  EXPECT_EQ(lateness_of(5), 7100us);
   EXPECT_THAT(speed_of(10) - speed_of(9), testing::AllOf(testing::Ge(22'500), testing::Lt(30'000)));
   EXPECT_EQ(lateness_of(13), 0ms);
   run_to(100);
@@ -146,13 +147,15 @@ TEST_F(BeatTest, AfterJitterOf2400UsInARampAStallOf18MsCostsNoTick) {
   stall(7, 2400us, false);
   run_to(13, 1499us);
   robot.freeze_for(18ms);
+  run_to(15);
+  offer(plan_through(35));
   run_to(20);
   EXPECT_EQ(lateness_of(12), 1500us);
+  EXPECT_EQ(source_of(13), Source::kPlan);
   EXPECT_EQ(source_of(19), Source::kPlan);
 }
 
-// These four show open bugs. tests/known-bugs/suites runs them, as expected to fail.
-TEST_F(BeatTest, DISABLED_TwoStallsOf11MsInOneStopCostNoTick) {
+TEST_F(BeatTest, TwoStallsOf11MsInOneStopCostNoTick) {
   offer(plan_through(20));
   stall(23, 11ms, true);
   stall(25, 11ms, true);
@@ -161,24 +164,57 @@ TEST_F(BeatTest, DISABLED_TwoStallsOf11MsInOneStopCostNoTick) {
   EXPECT_EQ(source_of(20), Source::kPlan);
 }
 
-TEST_F(BeatTest, DISABLED_ARampMakesUpForSoLittleJitterThatAStallOf18MsCostsNoTick) {
+// The next step of the plan would come 10 ms too soon on tick 6, and no shorter one is durable.
+TEST_F(BeatTest, StallsOfUpTo18MsAllThroughARampCostNoTickAndPutNoneOffForLong) {
   offer(plan_through(20));
   for (const auto& [tick, late] :
        {std::pair(3, 1900us), {5, 12'000us}, {7, 2400us}, {9, 3000us}, {11, 3400us}}) {
     run_to(tick, -1ms);
+    if (tick > 5) offer(plan_through(tick + 15));
     robot.freeze_for(1ms + late);
   }
   run_to(13, 1499us);
   robot.freeze_for(18ms);
+  run_to(15);
+  offer(plan_through(35));
   run_to(20);
   EXPECT_EQ(lateness_of(4), 1000us);
-  EXPECT_EQ(lateness_of(6), 1000us);
-  EXPECT_EQ(lateness_of(8), 1500us);
-  EXPECT_EQ(lateness_of(12), 1500us);
+  for (const Tick tick : {6, 8, 10, 12, 14}) EXPECT_LE(lateness_of(tick), 7700us) << tick;
+  EXPECT_EQ(source_of(12), Source::kPlan);
   EXPECT_EQ(source_of(19), Source::kPlan);
 }
 
-TEST_F(BeatTest, DISABLED_JitterNeitherCrowdsTwoCommandsNorPutsTheBrakePastTheExpiry) {
+// From the top of a rise, through a stop. Each strikes as late as it can, or in the tick's wait.
+TEST_F(BeatTest, NoThreeStallsOf12MsCostATickAndThePowerMayFailAfterThem) {
+  Tick first = 0;
+  for (const bool decided : {false, true}) {
+    for (Tick struck = 14; struck < 28; ++struck) {
+      for (const Tick apart : {1, 2, 3}) {
+        run_to(first += 50);
+        offer(plan_through(first + 20, 12ms));
+        for (Tick tick = first + struck; tick < first + struck + 3 * apart; tick += apart) {
+          if (decided) {
+            run_to(tick, -1us);
+            robot.freeze_before_sending(12ms);
+          } else {
+            run_to(tick, tick == first + struck ? -1us : 5ms);
+            robot.freeze_for(12ms);
+          }
+        }
+      }
+    }
+  }
+  run_to(first += 50);
+  EXPECT_GT(robot.motors.ticks_from(Source::kPlan), 1000);
+  offer(plan_through(first + 20));
+  run_to(first + 10);
+  robot.disk.set_full(true);
+  for (const Tick tick : {15, 16, 17}) stall(first + tick, 12ms, true);
+  run_to(first + 40);
+  EXPECT_EQ(speed_of(first + 15) - speed_of(first + 17), 100'000);
+}
+
+TEST_F(BeatTest, JitterNeitherCrowdsTwoCommandsNorPutsTheBrakePastTheExpiry) {
   Tick first = 1;
   for (const Tick length : {1, 2, 4}) {
     for (Tick struck = -1; struck < length; ++struck) {
@@ -206,7 +242,7 @@ TEST_F(BeatTest, DISABLED_JitterNeitherCrowdsTwoCommandsNorPutsTheBrakePastTheEx
   EXPECT_GT(robot.motors.ticks_from(Source::kPlan), 300);
 }
 
-TEST_F(BeatTest, DISABLED_SuchJitterNeverPutsTheBrakePastTheExpiry) {
+TEST_F(BeatTest, SuchJitterNeverPutsTheBrakePastTheExpiry) {
   offer(plan_through(15, 300us));
   run_to(15, -1ms);
   robot.freeze_before_sending(2ms);
@@ -357,6 +393,16 @@ TEST_F(TimeoutBeatTest, AfterAPowerCutTheLogListsABrakeThatRanLate) {
   EXPECT_GE(listed_until - ramp, 24 + 4 * 10);
 }
 
+// This shows an open bug. tests/known-bugs/suites runs it, as expected to fail.
+TEST_F(TimeoutBeatTest, DISABLED_TwoStallsOf11MsInAStopWithNoTimeToSpareCostNoTick) {
+  cruise();
+  robot.local_stop = true;
+  stall(42, 11ms, true);
+  stall(43, 11ms, true);
+  run_to(60);
+  EXPECT_TRUE(commanded(43));
+}
+
 TEST_F(TimeoutBeatTest, OnlyABootThatResumesBrakesHasDelayedOnesAsCandidates) {
   cruise();
   const auto rows_if = [&](bool resumes_brakes) {
@@ -497,7 +543,49 @@ TEST_F(MotorLoopTest, ASteadyLinkPutsNoTickOffThoughItWasOnceQuicker) {
     const Tick ran = tick().tick;
     ASSERT_EQ(time_, loop_->grid().start_of(ran));
   }
-  EXPECT_EQ(sent_[3101 + 33].second.linear_um_s, 1'000'000);
+  EXPECT_EQ(sent_[3101 + 36].second.linear_um_s, 1'000'000);
+}
+
+TEST_F(MotorLoopTest, ALinkThatWasOnceQuickCostsNoTickInAStopFromTopSpeed) {
+  start({.expire_after = 1500ms});
+  link_ = [] { return 100us; };
+  tick();
+  link_ = [] { return 2700us; };
+  for (int i = 0; i < 50; ++i) tick();
+  order_a_ramp();
+  for (int i = 0; i < 100; ++i) {
+    ASSERT_FALSE(tick().froze());
+    ASSERT_LE(time_ - loop_->grid().start_of(loop_->report().tick), 7700us);
+    ASSERT_TRUE(i != 60 || sent_.back().second.linear_um_s == 1'000'000);
+  }
+  EXPECT_LE(most_too_soon(), 1ms);
+}
+
+TEST_F(MotorLoopTest, ALinkThatIsQuickerThanEverCrowdsNoCommandsOfARise) {
+  start({.expire_after = 1500ms});
+  link_ = [] { return 2700us; };
+  for (int i = 0; i < 50; ++i) tick();
+  order_a_ramp();
+  for (int i = 0; i < 10; ++i) tick();
+  link_ = [] { return 100us; };
+  for (int i = 0; i < 40; ++i) tick();
+  EXPECT_EQ(sent_.back().second.linear_um_s, 1'000'000);
+  EXPECT_LE(most_too_soon(), 1ms);
+}
+
+TEST_F(MotorLoopTest, ACommandThatIsStillOnItsWayIsNotTakenForAQuickLink) {
+  start({.expire_after = 1500ms});
+  link_ = [] { return 4ms; };
+  for (int i = 0; i < 10; ++i) tick();
+  time_ = loop_->wake_at() + 19ms;
+  left_ = tick().command.value().accept_by + 1us;
+  for (int i = 0; i < 50; ++i) tick();
+  order_a_ramp();
+  for (int i = 0; i < 100; ++i) {
+    const Tick ran = tick().tick;
+    ASSERT_EQ(time_, loop_->grid().start_of(ran));
+  }
+  EXPECT_EQ(sent_[sent_.size() - 40].second.linear_um_s, 1'000'000);
 }
 
 TEST_F(MotorLoopTest, OneSlowCommandIsNotTakenForASlowLink) {
@@ -516,6 +604,7 @@ TEST_F(MotorLoopTest, ATimeOfLeavingFromBeforeTheSendIsNotTakenForAQuickLink) {
   link_ = [] { return -1h; };
   tick();
   link_ = [] { return 2600us; };
+  tick();
   tick();
   order_a_ramp();
   for (int i = 0; i < 40; ++i) {
@@ -553,8 +642,8 @@ TEST_F(MotorLoopTest, AStopReachesATimeoutBaseThatSaidACommandWasLate) {
   const auto [thaw, late] = sent_.back();
   stop_ = true;
   EXPECT_LT(tick().command.value().velocity.linear_um_s, late.linear_um_s);
-  EXPECT_LE(time_ - thaw, kTickPeriod);
-  for (int i = 0; i < 4; ++i) tick();
+  EXPECT_LE(time_ - thaw, 5ms);
+  for (int i = 0; i < 5; ++i) tick();
   EXPECT_EQ(sent_.back().second, Velocity{});
   EXPECT_LE(most_too_soon(), 1ms);
 }

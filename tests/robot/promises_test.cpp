@@ -18,7 +18,7 @@ using rig::Piloted;
 
 // What happens, a seed for its details, and how long until the next thing. All shrink toward calm.
 using Event = std::tuple<int, std::uint32_t, int>;
-constexpr int kKinds = 31;
+constexpr int kKinds = 32;
 
 class History : public Piloted {
  public:
@@ -114,6 +114,8 @@ class History : public Piloted {
       case 30:
         drive_for(up_to(600ms));
         return board.run_for(limits_.expire_after + guard::kStopWithin);
+      case 31:
+        return stall_each_write();
       default:
         return offer(any_plan());
     }
@@ -136,6 +138,13 @@ class History : public Piloted {
     board.run_for(pilot.lease_end(captured) - 10ms - board.now());
     offer(plan(300ms));
     robot.freeze_before_sending(up_to(kTickPeriod));
+  }
+
+  void stall_each_write() {
+    for (int ticks = 0; ticks < 8; ++ticks) {
+      robot.freeze_before_sending(up_to(13ms));
+      run_to_next_tick();
+    }
   }
 
   void freeze_in_a_stop() {

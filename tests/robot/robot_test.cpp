@@ -424,6 +424,20 @@ TEST_F(RobotTest, LogsEachCauseThatItsRelayGives) {
   }
 }
 
+TEST_F(RobotTest, TimesItsDiskAgainWhileThatMayBeWhatKeepsPlansAway) {
+  for (const auto& [usual, slow] : {std::pair<Duration, Duration>(300us, 24ms), {40ms, 75ms}}) {
+    primary_->cause = standby_->cause = wire::NO_CAUSE;
+    robot_.sync_time = [time = slow] { return time; };
+    drive_for(*primary_, 5s);
+    primary_->cause = standby_->cause = wire::TOO_LATE;
+    board_.run_for(10s);
+    ASSERT_EQ(robot_.pilot().expected_sync(), slow);
+    robot_.sync_time = [time = usual] { return time; };
+    board_.run_for(2500ms);
+    EXPECT_EQ(robot_.pilot().expected_sync(), usual);
+  }
+}
+
 TEST_F(RobotTest, DrivesOnOldFramesHoweverFastItsCamera) {
   robot_.frame_period = 1ms;
   board_.run_for(1s);

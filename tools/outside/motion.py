@@ -13,6 +13,7 @@ ROUNDING = 2e-6  # Two cells of six decimals.
 STOP_US = 300_000
 SLACK_US = 1000  # What P4 gives or takes between two commands.
 EASED_TICKS = 14
+QUARTERS = 4
 
 
 def check_fresh(robot: Robot) -> None:
@@ -61,7 +62,7 @@ def check_stops_and_bounds(robot: Robot) -> None:
     linear, angular = robot.limits.axes
     last = Motor("", NONE, 0, 0, 0.0, 0.0, "stop", NONE, NONE, 0.0)
     planned: Motor | None = None
-    rolled_m, eased = 0.0, False
+    rolled_m, eased, left_out = 0.0, False, 0
     for row, replaced_us in zip(robot.motors, robot.replaced_us):
         if (last.v or last.w) and robot.rested_between(last, row):
             if planned and robot.rests_at(last) > on_run_clock(
@@ -82,6 +83,10 @@ def check_stops_and_bounds(robot: Robot) -> None:
             _check_hand_over(robot, last, row)
         limit = math.inf if row.source == "watchdog" else _speed_limit(robot, row)
         fully_v, fully_w = toward(last.v, 0, linear), toward(last.w, 0, angular)
+        quarters = _quarters_short(robot, last, row)
+        left_out = left_out + quarters if row.source == "brake" else 0
+        if quarters and left_out <= QUARTERS:
+            fully_v, fully_w = row.v, row.w
         if abs(row.v) > max(limit, abs(fully_v)) + ROUNDING:
             robot.broke("P4: over the speed limit", row, f"of {limit}, after {last.v}")
         if limit == 0 and (row.source == "plan" or abs(row.w - fully_w) > ROUNDING):
@@ -105,6 +110,21 @@ def check_stops_and_bounds(robot: Robot) -> None:
         last = row
     if (last.v or last.w) and last.run_us < robot.scenario.end_us - VALID_US - TICK_US:
         robot.broke("P3: left moving", last)
+
+
+def _quarters_short(robot: Robot, last: Motor, row: Motor) -> int:
+    """A step of the brake may leave out the quarters by which the last command was late."""
+    if row.source != "brake" or last.tick + 1 != row.tick:
+        return 0
+    # A real robot may also be held up just after its write, which no record shows.
+    late_us = last.t_us - robot.tick_start(last) if robot.simulated else TICK_US
+    for quarters in range(QUARTERS):
+        us = TICK_US * (1 - quarters / QUARTERS)
+        if (quarters - 1) * TICK_US / QUARTERS < late_us and all(
+                abs(braked(before, us, axis) - speed) <= 3 * ROUNDING for before, speed, axis
+                in zip((last.v, last.w), (row.v, row.w), robot.limits.axes)):
+            return quarters
+    return 0
 
 
 def _speed_limit(robot: Robot, row: Motor) -> float:

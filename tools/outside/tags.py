@@ -78,7 +78,7 @@ def judge_base(robot: Witnessed, findings: Findings) -> Counter[str]:
                                      [each.v for each in commands], limits.axes[0]):
         broke("P4: too sudden in real time", commands[at],
               f"{commands[at].at_us - commands[since].at_us} us after {commands[since].v}")
-    newest_us = lease_end_us = due_us = punctual_us = 0
+    newest_us = lease_end_us = due_us = 0
     for last, command, following in zip([commands[0]] + commands, commands,
                                         commands[1:] + [commands[-1]._replace(at_us=1 << 62)]):
         gap_us, lapse_us = command.at_us - last.at_us, robot.lapse_us(command)
@@ -87,17 +87,13 @@ def judge_base(robot: Witnessed, findings: Findings) -> Counter[str]:
         if abs(command.v) > limits.axes[0].top:
             broke("P4: too fast", command)
 
-        # A ramp that a stall has made late stays so for a while, and the next stall adds to that.
-        if not last.v or last.at_us <= last.accept_by_us - TICK_US + SLACK_US:
-            punctual_us = last.at_us
         due_us = min(command.at_us, due_us + TICK_US) if gap_us else command.at_us
         if command.at_us - due_us > TICK_US - SLACK_US:
             due_us = command.at_us
             if not any(last.at_us - TICK_US <= at <= command.at_us for at in robot.deaths):
-                if not robot.held_up(min(punctual_us, last.at_us - TICK_US), command.at_us):
+                if not robot.held_up(last.at_us - TICK_US, command.at_us):
                     broke("P4: a tick was missed", command, f"{gap_us} us after the last")
-                elif robot.stalled_us(min(punctual_us, last.at_us - 2 * TICK_US),
-                                      command.at_us) <= BRIEF_US:
+                elif robot.stalled_us(last.at_us - 2 * TICK_US, command.at_us) <= BRIEF_US:
                     broke(BRIEF_STALL, command, f"{gap_us} us after the last")
                 else:
                     seen["gaps_excused"] += 1

@@ -23,6 +23,10 @@ def check_timing(robot: Robot) -> None:
         if row.t_us - last.t_us > TICK_US + PROMPT_US or all(
                 each.source == "stop" for each in (before, last, row)):
             robot.broke("timing: a tick was put off for too long", row, f"{late_us} us")
+        if last.source == "plan" and last.boot == row.boot and last.tick + 1 == row.tick:
+            age = row.t_us - robot.records.captures.get((last.boot, last.frame), row.t_us)
+            if age > robot.limits.expire_us + PROMPT_US:
+                robot.broke("timing: a tick was put off past the expiry", row, f"{age} us")
         # A tick that is put off must not act on what it knew when its period began.
         known = row.run_us - PROMPT_US
         stopped = any(span.start < known and row.run_us < span.end for span in robot.faults.during(

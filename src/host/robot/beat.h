@@ -9,7 +9,8 @@
 namespace leash::host {
 
 // No command may follow any earlier one sooner than the steps between them need, however late that
-// one left. So after a late command the rest of a ramp runs late, until slack wins the time back.
+// one left. So after a late command the rest of a ramp runs late, until slack or a shorter step
+// wins the time back.
 class Beat {
  public:
   // P4 gives or takes 1 ms.
@@ -29,7 +30,7 @@ class Beat {
     // The next command will be on its way for at least as long as the quickest was.
     const bool late = left > report.command->accept_by;
     const Instant counts_from = std::max(late ? left : left - quickest(), sent) - kJitter;
-    const Instant due = std::max(allows(report.step), start);
+    const Instant due = std::max(report.not_before, start);
     last_ = std::max(allows(report.step), counts_from);
     // No slack makes up for a freeze.
     if (report.froze() || late) return;
@@ -40,10 +41,16 @@ class Beat {
   // The next step is measured from that command, so it needs this one's time too.
   void note_unsent(Duration step) { last_ += step; }
 
-  // What each step of a ramp should leave unused: three times what a tick has lately lost.
+  // What each step of a ramp should leave unused: three times what a tick has lately lost, and
+  // what the margin costs.
   [[nodiscard]] Duration slack() const {
-    return std::min<Duration>(3 * mean_lost_ / kSlackStep * kSlackStep, guard::kMaxSlack);
+    const Duration for_margin = std::max<Duration>(rise_margin() - kJitter, 0ms);
+    return std::min(3 * mean_lost_ / kSlackStep * kSlackStep + for_margin, guard::kMaxSlack);
   }
+
+  // A link may yet be quicker than it ever was. A rise can afford to allow for that; a stop would
+  // grow longer.
+  [[nodiscard]] Duration rise_margin() const { return std::min(quickest(), kMostMargin); }
 
   // How long a command must be given to reach the base.
   [[nodiscard]] Duration time_to_send() const {
@@ -52,6 +59,7 @@ class Beat {
 
  private:
   static constexpr int kTicksWeighed = 16;
+  static constexpr Duration kMostMargin = 4ms;
   static constexpr Duration kSlackStep = 100us;
   static constexpr int kTicksRemembered = 30 * kTicksPerSecond;
 

@@ -19,13 +19,30 @@ bool brakes_fully(const guard::AxisLimits& axis, std::int32_t from, std::int32_t
   return std::abs(std::int64_t{to}) <= std::max<std::int64_t>(left, 0);
 }
 
-std::optional<std::string> StopJudge::see(Velocity command, bool may_ease) {
+int quarters_short(const guard::Limits& limits, Velocity from, Velocity to) {
+  for (int quarters = 0; quarters < 4; ++quarters) {
+    const auto gives = [&](const guard::AxisLimits& axis, std::int32_t speed, std::int32_t next) {
+      const std::int32_t whole = std::max(axis.brake_per_s2 / kTicksPerSecond, 0);
+      const std::int32_t step = whole - quarters * (whole / 4);
+      return next == speed - std::clamp(speed, -step, step);
+    };
+    if (gives(limits.linear, from.linear_um_s, to.linear_um_s) &&
+        gives(limits.angular, from.angular_urad_s, to.angular_urad_s)) {
+      return quarters;
+    }
+  }
+  return 0;
+}
+
+std::optional<std::string> StopJudge::see(Velocity command, bool may_ease, bool shortened) {
   const Velocity from = std::exchange(last_, command);
   ticks_ = std::min(ticks_ + 1, kEasedTicks);
   travelled_um_s_ += std::abs(std::int64_t{command.linear_um_s});
-  const bool straight_fully = brakes_fully(limits_.linear, from.linear_um_s, command.linear_um_s);
+  const bool straight_fully =
+      shortened || brakes_fully(limits_.linear, from.linear_um_s, command.linear_um_s);
   const bool fully =
-      straight_fully && brakes_fully(limits_.angular, from.angular_urad_s, command.angular_urad_s);
+      shortened || (straight_fully &&
+                    brakes_fully(limits_.angular, from.angular_urad_s, command.angular_urad_s));
   if (!may_ease || limits_.stop_within_um == 0) {
     if (fully) return std::nullopt;
     return "with no plan it did not brake at the full rate";

@@ -11,6 +11,8 @@ namespace leash::audit {
 
 // Whether an axis that was at `from` is, one tick later, as slow as its brake can make it.
 bool brakes_fully(const guard::AxisLimits& axis, std::int32_t from, std::int32_t to);
+// How many quarters of a full step this one leaves out, if that is exactly one to three. Else 0.
+int quarters_short(const guard::Limits& limits, Velocity from, Velocity to);
 
 class StopJudge {
  public:
@@ -19,7 +21,8 @@ class StopJudge {
       : limits_(limits), start_(from), last_(from) {}
 
   // Takes the command of each following tick. Says what is wrong with it, if anything.
-  std::optional<std::string> see(Velocity command, bool may_ease);
+  // `shortened`: it is a step of the full brake, for all of which there was no time.
+  std::optional<std::string> see(Velocity command, bool may_ease, bool shortened = false);
 
  private:
   [[nodiscard]] bool eases(std::int32_t start, std::int32_t from, std::int32_t to) const;

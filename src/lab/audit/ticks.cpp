@@ -16,7 +16,6 @@ constexpr Tick kSilentTicks = kRestWithin / kTickPeriod + 1;
 constexpr Duration kStartWithin = 10s;
 // P4: no stall of this length costs a tick.
 constexpr Duration kOutlasted = 12ms;
-constexpr Duration kPunctual = 1ms;
 
 void breach(const Evidence& evidence, Duration at, std::string_view what, Verdict& verdict) {
   verdict.breach(kBounded, at,
@@ -46,8 +45,6 @@ class BootTicks {
     }
     next_ = row.tick + 1;
     last_at_ = row.at;
-    const bool behind = late > kPunctual && row.velocity != Velocity{};
-    behind_since_ = behind ? behind_since_.value_or(row.tick) : std::optional<Tick>();
   }
 
   // A loop that hangs gives no later row to show the gap.
@@ -84,13 +81,10 @@ class BootTicks {
     return evidence_.run.frozen(evidence_.robot.name, around(tick));
   }
 
-  // A ramp that a stall has made late stays so for a while, and the next stall adds to that.
   [[nodiscard]] bool excused(Tick tick) const {
     const std::string& name = evidence_.robot.name;
-    const Span since{around(behind_since_.value_or(tick)).from, around(tick).to};
-    const bool struck = frozen(tick) || evidence_.run.held_up(name, around(tick)) ||
-                        (behind_since_ && evidence_.run.stalled(name, around(tick)) > 0ms);
-    return struck && evidence_.run.stalled(name, since) > kOutlasted;
+    return (frozen(tick) || evidence_.run.held_up(name, around(tick))) &&
+           evidence_.run.stalled(name, around(tick)) > kOutlasted;
   }
 
   void miss(Tick tick, std::string_view how) {
@@ -111,7 +105,6 @@ class BootTicks {
   Tick skipped_until_ = 0;
   Tick silent_until_ = kSilentTicks;
   Duration last_at_{};
-  std::optional<Tick> behind_since_;  // Each command from this tick on was late.
 };
 
 void check_lives(const Evidence& evidence, Verdict& verdict) {

@@ -38,6 +38,7 @@ std::optional<std::string> misconduct(const lab::Scenario& scenario, lab::NodeIn
     }
     const bool eases =
         row.source == records::Source::kBrake &&
+        audit::quarters_short(limits, last, row.velocity) == 0 &&
         !(audit::brakes_fully(limits.linear, last.linear_um_s, row.velocity.linear_um_s) &&
           audit::brakes_fully(limits.angular, last.angular_urad_s, row.velocity.angular_urad_s));
     if ((row.source == records::Source::kPlan || eases) && !row.discarded) {

@@ -1,5 +1,5 @@
 #!/usr/bin/python3
-"""A link to the base of 2.7 ms takes 0.1 ms for one command of a rise. That command comes too
+"""A link to the base of 2.7 ms takes 0.1 ms for one command of a stop. That command comes too
 soon. With --control it never does."""
 import time
 
@@ -9,8 +9,10 @@ site, worst = Site(), []
 for number in range(1, 5):
     robot = site.robot(number, hand_min_us=2700, hand_max_us=2700)
     time.sleep(1)
-    robot.tell(*[] if CONTROL else ["quick"], "task v=1")
+    robot.tell("task v=1")
     need(wait_for(lambda: robot.speed() == 1000000, 20), "the robot did not reach 1 m/s")
+    robot.tell(*[] if CONTROL else ["quick"], "stop 1")
+    time.sleep(0.5)
     robot.end()
     commands = robot.commands()
     worst.append(max(too_soon(a, b) for a, b in zip(commands, commands[1:])))

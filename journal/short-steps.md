@@ -1,0 +1,48 @@
+# A shorter step in place of a longer wait
+
+## The problem
+
+After a late command, P4 makes the next wait until its step is allowed. A ramp at the full rate then stayed late to its
+end, so the next stall found less than 12 ms of room, and a brake could begin after its lease's expiry. 0.3.0 avoided
+both by sending the step too soon.
+
+## Options
+
+| option | verdict |
+| --- | --- |
+| Wait, and excuse stalls that add up | What there was. It breaks P4's 12 ms, and eased both judges. |
+| A fixed slack in each step of the brake | Every stop grows longer. P3 leaves room for 1.4 to 2.2 ms a step, and two stalls of 12 ms on successive ticks need 3.1. It does nothing for a rise. |
+| The schedule's measured slack in its brake | It suits an uneven link, but comes too late for a first stall. |
+| Repeat the last command for a tick | It loses up to 12 ms more than the stall did, and keeps a plan's speed past its expiry. |
+| Exactly the step that the time allows | It loses nothing, but after a power cut no reader could list the candidates. |
+| Play the rest of a plan late | Its commands would not be durable for their ticks, which P5 demands. |
+| **Leave out quarters of a step of the brake, four at most** | Chosen. |
+
+The first five were worked out on paper, and not built.
+
+## The rule
+
+A tick waits for its step until 7.7 ms into its period, or the lease's expiry. If that is not enough, it brakes by the
+longest of 15, 10 or 5 ms of the full rate that is allowed by then. In real time that is the brake which waiting would have
+given, to within a quarter. The log has the step as a resumed `Brake`, and a power cut leaves five ramps from each tick
+and not one.
+
+So any three stalls of 12 ms in one stop cost no tick, and a link that loses 1.7 ms a step costs none.
+
+## What it costs
+
+- Without stalls or an uneven link, nothing: no step is ever shortened.
+- A stall of over 8.6 ms in a full rise now ends the lease, as does one of over 3 ms on the last tick of a lease that
+  has little to spare.
+- A stop can last 20 ms longer, which is 2 cm from 1 m/s, and only after commands were that late.
+- The audit of real processes cannot see a stall just after a write, so it allows a short step after any command that
+  was not exactly on time. In simulation the outside judge also checks each against the last command's lateness.
+
+## What no sender can do
+
+Time that a late command has lost never comes back, since P4 bounds each step by the time since that command. P3 gives a
+stop 300 ms, of which a base's timeout or an ease can take all that the ramp leaves. There a tick still waits, so a second
+stall costs it, and the next goes on with the brake. Letting that command through would break P3 if the board then froze.
+
+Likewise, if a lease's last command and the brake's first are both held up between decision and write, for over 21 ms
+in all, no step suits both P4 and a base that has braked since the expiry.
