@@ -101,7 +101,7 @@ class Client {
 
   void on_datagram(std::string_view datagram) {
     wire::Envelope message;
-    if (channel_.receive(datagram, message) != wire::Channel::Received::kMessage) return;
+    if (channel_.receive(now(), datagram, message) != wire::Channel::Received::kMessage) return;
     if (message.has_heartbeat()) echo(message.heartbeat());
     if (!message.has_frame() || message.frame().id().instruction() == 0) return;
     wire::Frame& frame = *message.mutable_frame();

@@ -153,10 +153,10 @@ class SecureNetwork::Links {
     // A robot marks all of its links alike, or its standby would seem the quicker.
     QueuedPackets& queued = acceptor_ ? link->queued : queued_;
     const Instant now = endpoint_.now();
-    if (bytes.size() > wire::kMaxDatagramBytes)
-      queued.add(now, bytes.size() / wire::kMaxDatagramBytes + 1);
+    const bool small = bytes.size() < wire::kMaxDatagramBytes;
+    if (!small) queued.add(now, (bytes.size() - 1) / wire::kMaxDatagramBytes + 1);
     Address to = link->address;
-    to.expedited = bytes.size() <= wire::kMaxDatagramBytes && queued.may_be_overtaken(now);
+    to.expedited = small && queued.may_be_overtaken(now);
     endpoint_.send(to, sealed_);
   }
 

@@ -36,6 +36,7 @@ std::string_view describe(Hindrance::Reason reason) {
        "the odometry has ceased or cannot be judged, so check that its speeds are numbers in SI "
        "units, and that its stamps advance on the robot's clock"},
       {Hindrance::NO_PLANS, "the relay sends no plans, and gives no cause"},
+      {Hindrance::FRAMES_LOST, "the path to the relay loses this robot's frames"},
       {Hindrance::HELD, "its own software holds it in traffic"},
   };
   for (const auto& [known, words] : kWords) {

@@ -22,7 +22,7 @@ inline constexpr std::size_t kCold = 1, kSlow = 2, kWrong = 3, kServerUnheard = 
 inline constexpr auto kDuties = std::to_array<std::string_view>({"steering", "standby", "reserve"});
 // Those of wire::Cause.
 inline constexpr auto kCauses = std::to_array<std::string_view>(
-    {"none", "no_turn", "no_servers", "too_late", "over_limits", "model_fails"});
+    {"none", "no_turn", "no_servers", "too_late", "over_limits", "model_fails", "frames_lost"});
 // Those of relay::TimelineEvent::Kind.
 inline constexpr auto kEventKinds =
     std::to_array<std::string_view>({"attached", "dispatched", "other", "plan", "no_plan"});

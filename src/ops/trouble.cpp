@@ -53,6 +53,9 @@ std::optional<std::string> fault_of(const RobotState& robot, const std::string& 
     case wire::MODEL_FAILS:
       if (robot.reason().empty()) return model + " fails on its frames; the server's log says why";
       return fmt::format("{} fails on its frames ({})", model, as_text(robot.reason()));
+    case wire::FRAMES_LOST:
+      return "the path to its relay passes heartbeats and loses its frames; check that it carries "
+             "packets of 1,280 bytes, and has room for them";
     case wire::OVER_LIMITS:
       return model + " gives it plans that are malformed, or over its max_speed or max_turn_rate";
     case wire::TOO_LATE:

@@ -39,6 +39,10 @@ bool Arrivals::none_of(Sequence first, Sequence count) const {
   return true;
 }
 
+bool Arrivals::has(Sequence sequence) const {
+  return !ahead(sequence) && !forgotten(sequence) && seen_[sequence % kWindow];
+}
+
 bool Arrivals::ahead(Sequence sequence) const { return !before(sequence, end_); }
 
 bool Arrivals::forgotten(Sequence sequence) const {

@@ -20,6 +20,7 @@ class Arrivals {
   // Whether none of `count` datagrams from `first` has come, as far as can still be told.
   [[nodiscard]] bool none_of(Sequence first, Sequence count) const;
   [[nodiscard]] bool forgotten(Sequence sequence) const;
+  [[nodiscard]] bool has(Sequence sequence) const;
 
   // Over about the last thousand datagrams. Long gaps are left out: they are outages, against
   // which parity is of no use.

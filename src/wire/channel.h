@@ -1,8 +1,11 @@
 // Messages over one link. One that is larger than a datagram travels in pieces, with optional
-// Reed-Solomon parity, and is dropped if too many pieces are lost.
+// Reed-Solomon parity, and is dropped if too many pieces are lost. A Courier may send it in parts
+// instead, which this end acknowledges.
 #pragma once
 
 #include <cstdint>
+#include <memory>
+#include <span>
 #include <string_view>
 #include <vector>
 
@@ -11,6 +14,15 @@
 #include "wire/pieces.h"
 
 namespace leash::wire {
+
+// The datagrams that one Receipt tells of.
+inline constexpr Sequence kReceiptCovers = 64;
+
+struct Part {
+  Sequence number = 0;
+  std::string_view message;  // All of it, serialized.
+  std::size_t index = 0;
+};
 
 class Channel {
  public:
@@ -22,9 +34,16 @@ class Channel {
   // A message in pieces gets as much parity as outbound_loss() calls for. One over
   // kMaxMessageBytes is lost: its size may come from a peer, so it must not stop the node.
   void send(const Envelope& message);
+  // They take the next sequence numbers. The last asks for a Receipt, and so does one in so many.
+  void send(std::span<const Part> parts, std::size_t parts_for_a_receipt);
+  [[nodiscard]] Sequence next_sequence() const { return next_sequence_; }
 
   // Takes one datagram. On kMessage, `message` has been overwritten with a whole message.
-  Received receive(std::string_view datagram, Envelope& message);
+  Received receive(Instant now, std::string_view datagram, Envelope& message);
+  // Tells the far end's Courier how its bursts fare, and frees those that will never be whole.
+  void describe(Instant now, Intake& intake);
+  // From the first piece of the last whole burst until its last. Zero if parts have come since.
+  [[nodiscard]] Duration spread() const { return spread_; }
 
   // The share of the datagrams recently sent to this end that never came, outages aside.
   [[nodiscard]] double inbound_loss() const { return arrivals_.loss(); }
@@ -35,14 +54,21 @@ class Channel {
 
  private:
   void give_up_oldest();
+  void judge(Assembly& assembly);
+  void make_room(const Layout& layout);
+  void send_receipt(Sequence newest);
   Arrivals::Order note(const Header& header);
-  Received receive_piece(const Header& header, std::string_view bytes, Envelope& message);
+  Received receive_piece(Instant now, const Header& header, std::string_view bytes,
+                         Envelope& message);
 
   LinkId link_;
   Network* network_;
   Sequence next_sequence_ = 0;
   double outbound_loss_ = 0;
   std::vector<Assembly> assemblies_;
+  std::uint32_t cut_short_ = 0;
+  Duration spread_{};
+  std::unique_ptr<Arrivals> begun_;  // The numbers of messages in parts. Most links see none.
   Arrivals arrivals_;
 };
 

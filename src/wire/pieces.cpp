@@ -56,13 +56,22 @@ Burst::Burst(const Envelope& message, const Layout& layout, Header first)
   }
 }
 
-Assembly::Assembly(Sequence first, const Layout& layout)
+Assembly::Assembly(Instant now, Sequence first, const Layout& layout)
     : first_(first),
       layout_(layout),
+      began_(now),
+      grew_(now),
       bytes_(std::make_unique_for_overwrite<char[]>(layout.pieces() * kPieceBytes)) {}
 
-bool Assembly::add(std::size_t index, std::string_view bytes) {
-  std::memcpy(bytes_.get() + index * kPieceBytes, bytes.data(), bytes.size());
+bool Assembly::seems_cut_short() const {
+  const std::size_t pieces = layout_.pieces();
+  if (pieces - present_.count() < kOverflowingRun) return false;
+  return (present_ >> (pieces - kOverflowingRun)).none() || 2 * present_.count() <= pieces;
+}
+
+bool Assembly::add(Instant now, std::size_t index, std::string_view bytes) {
+  grew_ = now;
+  std::memcpy(bytes_.get() + index * layout_.piece_bytes(), bytes.data(), bytes.size());
   present_[index] = true;
   const std::size_t group = layout_.group_of(index);
   if (++present_in_group_[group] != layout_.data_pieces_in(group)) return false;

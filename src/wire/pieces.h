@@ -15,6 +15,9 @@ inline constexpr std::size_t kMaxGroups = kMaxMessageBytes / kPieceBytes / kMaxD
 inline constexpr std::size_t kMaxPieces = kMaxGroups * (kMaxDataBlocks + kMaxParityBlocks);
 static_assert(kMaxPieces < Arrivals::kWindow);
 
+// Random loss seldom takes so many datagrams in a row. A full queue does.
+inline constexpr std::size_t kOverflowingRun = 3;
+
 // Bytes that are not cleared first: an honest peer overwrites them all, and the pages that a
 // dishonest one only claims are never touched.
 using Buffer = std::unique_ptr<char[]>;
@@ -35,19 +38,29 @@ class Burst {
 
 class Assembly {
  public:
-  Assembly(Sequence first, const Layout& layout);
+  // `first` is the sequence number of a burst's first piece, or the number of a message in parts.
+  Assembly(Instant now, Sequence first, const Layout& layout);
 
   // Takes each piece at most once. Returns true when message() is whole.
-  bool add(std::size_t index, std::string_view bytes);
+  bool add(Instant now, std::size_t index, std::string_view bytes);
 
   [[nodiscard]] bool has(std::size_t index) const { return present_[index]; }
   [[nodiscard]] std::string_view message() const { return {bytes_.get(), layout_.message_bytes}; }
   [[nodiscard]] Sequence first() const { return first_; }
   [[nodiscard]] const Layout& layout() const { return layout_; }
+  [[nodiscard]] Instant began() const { return began_; }
+  // When its newest piece came.
+  [[nodiscard]] Instant grew() const { return grew_; }
+  // It lacks its end or half of its pieces, which random loss seldom explains.
+  [[nodiscard]] bool seems_cut_short() const;
+
+  bool judged = false;  // Whether it was cut short.
 
  private:
   Sequence first_;
   Layout layout_;
+  Instant began_;
+  Instant grew_;
   Buffer bytes_;
   std::bitset<kMaxPieces> present_;
   std::array<std::uint8_t, kMaxGroups> present_in_group_{};

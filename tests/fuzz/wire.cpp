@@ -4,7 +4,7 @@
 #include "io/address.h"
 #include "io/dtls.h"
 #include "target.h"
-#include "wire/channel.h"
+#include "wire/courier.h"
 #include "wire/datagram.h"
 
 namespace leash::fuzz {
@@ -27,10 +27,10 @@ const Target kDatagrams("datagrams", 20'000, no_seeds, [](std::string_view input
   wire::Channel channel(outbox, {});
   wire::Envelope message;
   for (Bytes bytes(input); !bytes.spent();) {
-    std::string datagram(bytes.take(wire::kPieceHeaderBytes));
+    std::string datagram(bytes.take(wire::kPartHeaderBytes));
     const std::size_t size = bytes.number(2);
     datagram.resize(std::min(size % 2048, wire::kMaxDatagramBytes + size % 2));
-    channel.receive(datagram, message);
+    channel.receive({}, datagram, message);
     assert(channel.inbound_loss() >= 0 && channel.inbound_loss() <= 1);
   }
 });
@@ -44,7 +44,7 @@ const Target kPieces("pieces", 10'000, no_seeds, [](std::string_view input) {
   wire::Envelope message;
   std::string report(wire::kWholeHeaderBytes, '\0');
   wire::write_header({.loss = static_cast<double>(bytes.number()) / 1000}, report.data());
-  sender.receive(report, message);
+  sender.receive({}, report, message);
 
   std::string observation(wire::kMaxDatagramBytes + bytes.number(2) / 4, '\0');
   for (std::size_t at = 0; at < observation.size(); at += 7)
@@ -54,11 +54,50 @@ const Target kPieces("pieces", 10'000, no_seeds, [](std::string_view input) {
   int delivered = 0;
   while (!bytes.spent()) {
     const auto received =
-        receiver.receive(outbox.sent[bytes.number() % outbox.sent.size()], message);
+        receiver.receive({}, outbox.sent[bytes.number() % outbox.sent.size()], message);
     assert(received != wire::Channel::Received::kMalformed);
     if (received != wire::Channel::Received::kMessage) continue;
     ++delivered;
     assert(delivered == 1 && message.frame().observation() == observation);
+  }
+});
+
+// Whatever befalls parts and receipts, and whatever receipts claim, no message comes out changed or
+// twice, and the courier's timer moves on.
+const Target kParts("parts", 10'000, no_seeds, [](std::string_view input) {
+  Bytes bytes(input);
+  Outbox forth;
+  Outbox back;
+  wire::Channel sender(forth, {});
+  wire::Channel receiver(back, {});
+  wire::Courier courier(0);
+  Instant now;
+  courier.on_intake(now, {});
+  wire::Envelope message;
+  std::string observation(wire::kMaxDatagramBytes + bytes.number(2), '\0');
+  for (std::size_t at = 0; at < observation.size(); at += 7)
+    observation[at] = static_cast<char>(at % 251);
+  message.mutable_frame()->set_observation(observation);
+  courier.send(now, sender, message);
+  int delivered = 0;
+  while (!bytes.spent()) {
+    const std::uint64_t what = bytes.number();
+    now += 1ms * (what / 4);
+    if (what % 4 == 0) {
+      wire::Receipt receipt;
+      receipt.set_newest(bytes.number());
+      receipt.set_arrived(bytes.number(8));
+      courier.on_receipt(now, sender, receipt);
+    } else if (what % 4 == 1 && !back.sent.empty()) {
+      sender.receive(now, back.sent[bytes.number() % back.sent.size()], message);
+      courier.on_receipt(now, sender, message.receipt());
+    } else if (receiver.receive(now, forth.sent[bytes.number() % forth.sent.size()], message) ==
+               wire::Channel::Received::kMessage) {
+      ++delivered;
+      assert(delivered == 1 && message.frame().observation() == observation);
+    }
+    courier.on_timer(now, sender);
+    assert(courier.next_timer() > now);
   }
 });
 

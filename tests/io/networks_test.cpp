@@ -45,7 +45,7 @@ TEST_F(Networks, AFrameGetsThroughATunnelThatDropsDatagramsOver1252Bytes) {
   wire::Envelope message;
   std::size_t taken = 0;
   ASSERT_TRUE(run_until(loop, [&] {
-    while (taken < heard.size()) receiver.receive(heard[taken++], message);
+    while (taken < heard.size()) receiver.receive({}, heard[taken++], message);
     return message.has_frame();
   }));
   const std::size_t seal_bytes = kMaxPacketBytes - wire::kMaxDatagramBytes;

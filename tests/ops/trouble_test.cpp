@@ -37,6 +37,7 @@ TEST(Trouble, SaysWhyAWaitingRobotsCallsComeToNothing) {
     return words_for(robot, Versions{});
   };
   EXPECT_EQ(trouble(wire::NO_TURN), std::nullopt);
+  EXPECT_THAT(trouble(wire::FRAMES_LOST), Optional(HasSubstr("loses its frames")));
   EXPECT_THAT(trouble(wire::MODEL_FAILS), Optional(HasSubstr("fails on its frames")));
   EXPECT_THAT(trouble(wire::OVER_LIMITS), Optional(HasSubstr("max_speed")));
   EXPECT_THAT(trouble(wire::TOO_LATE), Optional(HasSubstr("too late")));

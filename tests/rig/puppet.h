@@ -27,9 +27,10 @@ class Puppet : public wire::Node {
     links_[peer.name] = link;
   }
   void on_link_down(Instant /*now*/, LinkId /*link*/) override {}
-  void on_datagram(Instant /*now*/, LinkId link, std::string_view datagram) override {
+  void on_datagram(Instant now, LinkId link, std::string_view datagram) override {
     wire::Envelope message;
-    if (channels_.at(link).receive(datagram, message) != wire::Channel::Received::kMessage) return;
+    if (channels_.at(link).receive(now, datagram, message) != wire::Channel::Received::kMessage)
+      return;
     hear(names_.at(link), message);
   }
   void on_timer(Instant /*now*/) override {}

@@ -1,6 +1,9 @@
 #include "rig/switchboard.h"
 
 #include <algorithm>
+#include <utility>
+
+#include "rig/shaped_link.h"
 
 namespace leash::rig {
 
@@ -31,14 +34,29 @@ void Port::send(LinkId link, std::string_view bytes) {
   const auto found = links_.find(link);
   if (found == links_.end() || found->second == nullptr) return;
   Port& far = *found->second;
+  auto shaped = shaped_.find(far.identity_.name);
+  if (shaped == shaped_.end()) shaped = shaped_.find({});
   for (std::size_t at = 0; at < bytes.size(); at += wire::kMaxDatagramBytes) {
-    board_.after(std::max(kHop, far.held_until_ - board_.now()),
-                 [&far, link, datagram = std::string(bytes.substr(at, wire::kMaxDatagramBytes))] {
-                   if (far.node_ == nullptr || !far.links_.contains(link)) return;
-                   ++far.received_;
-                   far.node_->on_datagram(far.board_.now(), link, datagram);
-                 });
+    std::string datagram(bytes.substr(at, wire::kMaxDatagramBytes));
+    if (shaped == shaped_.end()) {
+      far.arrive(link, std::move(datagram));
+      continue;
+    }
+    Numbers& numbers = numbers_[link];
+    shaped->second->carry(link, datagram.size(), [&, link, datagram, number = ++numbers.sent] {
+      numbers.newest = std::max(numbers.newest, number);
+      if (number + 64 > numbers.newest) far.arrive(link, datagram);
+    });
   }
+}
+
+void Port::arrive(LinkId link, std::string datagram) {
+  board_.after(std::max(kHop, held_until_ - board_.now()),
+               [this, link, datagram = std::move(datagram)] {
+                 if (node_ == nullptr || !links_.contains(link)) return;
+                 ++received_;
+                 node_->on_datagram(board_.now(), link, datagram);
+               });
 }
 
 bool Switchboard::run_until(const std::function<bool()>& done, Duration limit) {

@@ -13,6 +13,7 @@ namespace leash::rig {
 
 inline constexpr Duration kHop = 1ms;
 
+class ShapedLink;
 class Switchboard;
 
 // One node's place on the network. Its name is also its address.
@@ -26,6 +27,8 @@ class Port final : public wire::Network {
   void unplug() { node_ = nullptr; }
   // Datagrams for this node wait until then, and come all at once.
   void hold_until(Instant time) { held_until_ = time; }
+  // What it sends to that peer, or to any, first crosses this link.
+  void send_over(ShapedLink& link, const std::string& peer = {}) { shaped_[peer] = &link; }
 
   [[nodiscard]] std::uint64_t received() const { return received_; }
 
@@ -36,12 +39,20 @@ class Port final : public wire::Network {
  private:
   friend class Switchboard;
 
+  void arrive(LinkId link, std::string datagram);
   void shake_hands(LinkId link, const std::string& address);
 
   Switchboard& board_;
   wire::Identity identity_;
   wire::Node* node_ = nullptr;
   std::map<LinkId, Port*> links_;  // The far end is null until the handshake is done.
+  std::map<std::string, ShapedLink*> shaped_;
+  // DTLS drops a packet that 64 later ones have overtaken.
+  struct Numbers {
+    std::uint64_t sent = 0;
+    std::uint64_t newest = 0;
+  };
+  std::map<LinkId, Numbers> numbers_;
   Instant held_until_;
   std::uint64_t received_ = 0;
 };

@@ -40,7 +40,9 @@ FrameNumber TestRobot::capture(Instant captured) {
 bool TestRobot::show_frame(Duration age) {
   const Instant captured = board_.now() - age;
   const FrameNumber number = capture(captured);
-  return robot_.on_frame(board_.now(), {number, captured, std::to_string(frames_)}).value();
+  std::string image = std::to_string(frames_);
+  image.resize(std::max(image.size(), frame_bytes));
+  return robot_.on_frame(board_.now(), {number, captured, image}).value();
 }
 
 std::vector<LoggedTick> TestRobot::read_log() {

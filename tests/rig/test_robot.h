@@ -63,7 +63,8 @@ class TestRobot final : public wire::Node, private robot::PilotPorts, private ho
   std::vector<log::Batch> synced;
   std::map<Tick, Instant> sent_at;
   std::function<Duration()> sync_time = [] { return 1ms; };
-  Duration frame_period = 0s;  // Zero: the camera takes no frames by itself.
+  Duration frame_period = 0s;   // Zero: the camera takes no frames by itself.
+  std::size_t frame_bytes = 0;  // At least.
   Duration wall_offset = 0s;
   bool local_stop = false;
   bool only_held = false;

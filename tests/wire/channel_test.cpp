@@ -35,7 +35,7 @@ class Channels : public testing::Test, Network {
     std::vector<std::string> messages;
     Envelope message;
     for (const std::string& datagram : datagrams) {
-      const Channel::Received received = to.receive(datagram, message);
+      const Channel::Received received = to.receive({}, datagram, message);
       EXPECT_NE(received, Channel::Received::kMalformed);
       if (received == Channel::Received::kMessage) messages.push_back(message.SerializeAsString());
     }
@@ -106,9 +106,34 @@ TEST_F(Channels, ShuffledAndDoubledPiecesGiveEachMessageOnce) {
 TEST_F(Channels, EachMessageThatIsGivenUpIsCounted) {
   feed(relay, cut(robot, frame(5000)));
   for (int i = 0; i < 5; ++i) feed(relay, {cut(robot, frame(5000)).front()});
-  EXPECT_EQ(incomplete, 2);
+  EXPECT_EQ(incomplete, 0);
   chat(2000, 0);
   EXPECT_EQ(incomplete, 5);
+  feed(relay, {cut(robot, frame(5000)).front()});
+  Intake intake;
+  relay.describe(Instant(4s), intake);
+  EXPECT_EQ(incomplete, 6);
+  EXPECT_EQ(intake.cut_short(), 6);
+}
+
+TEST_F(Channels, UnfinishedMessagesHoldNoMoreThanAFewOfTheLargest) {
+  const std::string message(kMaxMessageBytes, 'x');
+  for (Sequence number = 0; number < 20; ++number) {
+    const Part part{.number = number, .message = message};
+    robot.send({&part, 1}, 1);
+    feed(relay, {cut(robot, {}).front()});
+    cut(relay, {});
+  }
+  EXPECT_EQ(incomplete, 16);
+}
+
+TEST_F(Channels, EveryRowOfABatchArrivesThoughTheirEndsComeFirst) {
+  Datagrams datagrams;
+  for (int row = 0; row < 16; ++row) {
+    for (const std::string& datagram : cut(robot, frame(5000))) datagrams.push_back(datagram);
+  }
+  std::ranges::stable_sort(datagrams, {}, &std::string::size);
+  EXPECT_EQ(feed(relay, datagrams).size(), 16U);
 }
 
 TEST_F(Channels, ACleanLinkCarriesNoParity) {
@@ -192,7 +217,7 @@ TEST_F(Channels, APieceThatContradictsItsHeaderIsMalformed) {
            with([](Piece& p) { p.layout.message_bytes = 0; }),
            with([](Piece& p) { p.layout.parity_per_group = kMaxParityBlocks + 1; }),
        }) {
-    EXPECT_EQ(relay.receive(datagram, message), Channel::Received::kMalformed);
+    EXPECT_EQ(relay.receive({}, datagram, message), Channel::Received::kMalformed);
   }
 }
 

@@ -32,6 +32,7 @@ Duration lag_of(Hindrance::Reason reason) {
     case Hindrance::OVER_LIMITS:
     case Hindrance::MODEL_FAILS:
     case Hindrance::NO_PLANS:
+    case Hindrance::FRAMES_LOST:
       return 5s;
     default:
       return 0s;

@@ -1,0 +1,210 @@
+#include "wire/courier.h"
+
+#include <algorithm>
+#include <utility>
+
+namespace leash::wire {
+namespace {
+
+constexpr double kLeastWindow = 4;
+constexpr double kMostWindow = Arrivals::kWindow;
+constexpr std::size_t kReceiptsInAWindow = 8;
+constexpr std::size_t kMostPartsForAReceipt = 16;
+// The window grows while parts queue for less than this, and shrinks if they queue for twice that.
+constexpr Duration kShortQueue = 25ms;
+// After an overflow, the window grows slowly and bursts stay small for this long.
+constexpr Duration kWaryFor = 10s;
+constexpr Duration kLeastReordering = 2ms;
+constexpr Duration kFirstRoundTrip = 50ms;
+constexpr Duration kProbeSlack = 5ms;
+constexpr int kMostProbeDoublings = 4;
+constexpr Duration kLongestProbeGap = 200ms;
+
+}  // namespace
+
+void Courier::send(Instant now, Channel& channel, const Envelope& message, Instant useless) {
+  const std::size_t size = message.ByteSizeLong();
+  if (size <= kMaxWholeBytes || !takes_parts_) return channel.send(message);
+  const std::size_t burst = (now == burst_at_ ? burst_ : 0) + Layout{size}.data_pieces();
+  if (busy() || burst > trusted_) return enqueue(now, channel, message, useless);
+  burst_ = burst;
+  burst_at_ = now;
+  channel.send(message);
+}
+
+void Courier::send_surely(Instant now, Channel& channel, const Envelope& message) {
+  if (message.ByteSizeLong() <= kMaxWholeBytes || !takes_parts_) return channel.send(message);
+  enqueue(now, channel, message, kNever);
+}
+
+void Courier::drop_all() {
+  parcels_.clear();
+  flights_.clear();
+}
+
+void Courier::on_intake(Instant now, const Intake& intake) {
+  takes_parts_ = true;
+  if (std::exchange(cut_short_, std::max(cut_short_, intake.cut_short())) < intake.cut_short()) {
+    distrust(now);
+  }
+  // The path has slowed, and heartbeats wait behind each burst.
+  if (Duration(intake.spread_us()) > 2 * kShortQueue && trusted_ > kRadioBurst) {
+    trusted_ = kRadioBurst;
+    window_ = std::min<double>(window_, kRadioBurst);
+  }
+}
+
+void Courier::distrust(Instant now) {
+  if (burst_at_ > narrowed_) narrow(now, burst_);
+}
+
+bool Courier::on_receipt(Instant now, Channel& channel, const Receipt& receipt) {
+  const auto age = [&](const Flight& flight) -> Sequence {
+    return receipt.newest() - flight.sequence;
+  };
+  const auto newest = std::ranges::find(flights_, receipt.newest(), &Flight::sequence);
+  if (newest == flights_.end()) return false;
+  const Duration sample = now - newest->sent;
+  note_round_trip(sample);
+  const Duration patience = sample + std::max(kLeastReordering, 2 * deviation_);
+  const auto has_arrived = [&](const Flight& flight) {
+    return age(flight) < kReceiptCovers && (receipt.arrived() >> age(flight) & 1) != 0;
+  };
+  for (auto flight = flights_.begin(); flight <= newest; ++flight) {
+    flight->lost_at = std::min(flight->lost_at, flight->sent + patience);
+    if (has_arrived(*flight)) note_arrival(*flight);
+  }
+  const auto arrived = static_cast<double>(std::erase_if(flights_, has_arrived));
+  progressed_ = now;
+  probes_ = 0;
+
+  const Duration queued = sample - least_round_trip_;
+  if (queued < kShortQueue && window_filled_) {
+    window_ += narrowed_ < now - kWaryFor ? arrived : arrived / window_;
+    window_ = std::min(window_, kMostWindow);
+  } else if (queued > 2 * kShortQueue && window_ > kRadioBurst) {
+    // No further, since the queue may be others' doing.
+    window_ = std::max<double>(kRadioBurst, window_ - arrived / 2);
+  }
+  std::erase_if(parcels_, [](const auto& parcel) { return parcel.second.missing == 0; });
+  if (!busy()) review_trust(now);
+  on_timer(now, channel);
+  return true;
+}
+
+void Courier::on_timer(Instant now, Channel& channel) {
+  std::erase_if(parcels_, [&](const auto& parcel) { return now >= parcel.second.useless; });
+  std::erase_if(flights_, [&](const Flight& flight) { return !parcels_.contains(flight.parcel); });
+  note_losses(now);
+  if (now >= probe_at()) {
+    // The last parts or their receipts are lost, or only slow. The receipt for one more tells
+    // which.
+    if (++probes_ == kMostProbeDoublings) narrow(now, flights_.size());
+    const Flight last = flights_.back();
+    const Part part = launch(now, channel.next_sequence(), last.parcel, last.index);
+    channel.send({&part, 1}, 1);
+  }
+  fill_window(now, channel);
+}
+
+Instant Courier::next_timer() const {
+  // Those that have been overtaken come first.
+  return flights_.empty() ? kNever : std::min(flights_.front().lost_at, probe_at());
+}
+
+bool Courier::backed_up() const {
+  return std::ranges::any_of(parcels_, [](auto& parcel) { return !parcel.second.unsent.empty(); });
+}
+
+void Courier::enqueue(Instant now, Channel& channel, const Envelope& message, Instant useless) {
+  if (message.ByteSizeLong() > kMaxMessageBytes) return;
+  if (!busy()) {
+    began_ = progressed_ = now;
+    parts_ = now == burst_at_ ? burst_ : 0;
+    window_filled_ = false;
+    probes_ = 0;
+  }
+  Parcel& parcel = parcels_[next_parcel_++];
+  parcel.bytes = message.SerializeAsString();
+  parcel.useless = useless;
+  parcel.missing = Layout{.message_bytes = parcel.bytes.size(), .in_parts = true}.pieces();
+  parcel.arrived.resize(parcel.missing);
+  for (std::size_t index = 0; index < parcel.missing; ++index) parcel.unsent.insert(index);
+  parts_ += parcel.missing;
+  fill_window(now, channel);
+}
+
+void Courier::fill_window(Instant now, Channel& channel) {
+  const auto window = static_cast<std::size_t>(window_);
+  std::vector<Part> parts;
+  for (auto& [number, parcel] : parcels_) {
+    while (!parcel.unsent.empty() && flights_.size() < window) {
+      const auto sequence = static_cast<Sequence>(channel.next_sequence() + parts.size());
+      const std::size_t index = parcel.unsent.extract(parcel.unsent.begin()).value();
+      parts.push_back(launch(now, sequence, number, index));
+    }
+  }
+  window_filled_ |= backed_up();
+  channel.send(parts,
+               std::clamp<std::size_t>(window / kReceiptsInAWindow, 1, kMostPartsForAReceipt));
+}
+
+Part Courier::launch(Instant now, Sequence sequence, Sequence parcel, std::size_t index) {
+  flights_.push_back({.sequence = sequence, .parcel = parcel, .index = index, .sent = now});
+  return {.number = parcel, .message = parcels_.at(parcel).bytes, .index = index};
+}
+
+void Courier::note_arrival(const Flight& flight) {
+  Parcel& parcel = parcels_.at(flight.parcel);
+  if (parcel.arrived[flight.index]) return;
+  parcel.arrived[flight.index] = true;
+  parcel.unsent.erase(flight.index);
+  --parcel.missing;
+}
+
+// TCP's estimator (RFC 6298).
+void Courier::note_round_trip(Duration sample) {
+  if (least_round_trip_ == Duration::max()) round_trip_ = sample;
+  deviation_ += (std::chrono::abs(sample - round_trip_) - deviation_) / 4;
+  round_trip_ += (sample - round_trip_) / 8;
+  // It creeps up, in case the path has grown longer.
+  least_round_trip_ = std::min(least_round_trip_, sample);
+  if (progressed_ == began_) least_round_trip_ += (sample - least_round_trip_) / 16;
+}
+
+void Courier::note_losses(Instant now) {
+  std::size_t run = 0;
+  auto flight = flights_.begin();
+  for (; flight != flights_.end() && now >= flight->lost_at; ++flight) {
+    run = run > 0 && flight->sequence == std::prev(flight)->sequence + 1 ? run + 1 : 1;
+    if (run == kOverflowingRun && flight->sent > narrowed_) narrow(now, parts_);
+    Parcel& parcel = parcels_.at(flight->parcel);
+    if (!parcel.arrived[flight->index]) parcel.unsent.insert(flight->index);
+  }
+  flights_.erase(flights_.begin(), flight);
+}
+
+void Courier::narrow(Instant now, std::size_t too_many) {
+  window_ = std::max(kLeastWindow, std::min(window_, static_cast<double>(too_many)) / 2);
+  trusted_ = 0;
+  narrowed_ = now;
+}
+
+// Parts that all left at once, and came soon, would have made a good burst.
+void Courier::review_trust(Instant now) {
+  const bool quick = parts_ <= kRadioBurst || now - began_ < least_round_trip_ + 2 * kShortQueue;
+  if (window_filled_ || !quick || narrowed_ >= now - kWaryFor) return;
+  // Frames vary a little in size.
+  trusted_ = std::max(trusted_, parts_ + parts_ / 8);
+}
+
+Instant Courier::probe_at() const {
+  if (flights_.empty()) return kNever;
+  const bool timed = least_round_trip_ != Duration::max();
+  const Duration gap = (timed ? round_trip_ : kFirstRoundTrip) + 4 * deviation_ + kProbeSlack;
+  const Duration doubled = gap * (1 << std::min(probes_, kMostProbeDoublings));
+  return std::max(progressed_, flights_.back().sent) +
+         std::min(doubled, std::max(gap, kLongestProbeGap));
+}
+
+}  // namespace leash::wire

@@ -1,0 +1,103 @@
+// Sends a link's large messages, such as frames, at the pace that its path can bear.
+//
+// A message leaves as one burst with parity, which is quickest, if the path has borne bursts of
+// that size. Otherwise it goes in parts, of which only a window's worth is unacknowledged. So
+// queues stay short, small messages pass between the parts, and only what was lost goes again.
+#pragma once
+
+#include <cstdint>
+#include <limits>
+#include <map>
+#include <set>
+#include <string>
+#include <vector>
+
+#include "wire/channel.h"
+
+namespace leash::wire {
+
+// Every call takes the same link's channel.
+class Courier {
+ public:
+  // A radio is trusted with so many datagrams at once, until it shows that it bears more.
+  static constexpr std::size_t kRadioBurst = 32;
+  static constexpr std::size_t kAnyBurst = std::numeric_limits<std::size_t>::max();
+
+  explicit Courier(std::size_t first_burst) : trusted_(first_burst) {}
+
+  // What is left of it at `useless` is dropped.
+  void send(Instant now, Channel& channel, const Envelope& message, Instant useless = kNever);
+  // For a message that is worth a wait: it goes in parts, however small a burst it would be.
+  void send_surely(Instant now, Channel& channel, const Envelope& message);
+  // Gives up the messages that have yet to arrive.
+  void drop_all();
+
+  // Until the far end has sent one of these, it may be of release 0.3.0, and gets only bursts.
+  void on_intake(Instant now, const Intake& intake);
+  // True if it acknowledges a part that was under way.
+  bool on_receipt(Instant now, Channel& channel, const Receipt& receipt);
+  // The last burst did not arrive.
+  void distrust(Instant now);
+
+  void on_timer(Instant now, Channel& channel);
+  [[nodiscard]] Instant next_timer() const;
+
+  // A message in parts has yet to arrive.
+  [[nodiscard]] bool busy() const { return !parcels_.empty(); }
+  // Some of its parts have yet to leave.
+  [[nodiscard]] bool backed_up() const;
+  // While it is busy: when a part last arrived, or it began.
+  [[nodiscard]] Instant progressed() const { return progressed_; }
+
+ private:
+  struct Parcel {
+    std::string bytes;
+    Instant useless;
+    std::vector<bool> arrived;
+    std::size_t missing = 0;
+    std::set<std::size_t> unsent;  // Or lost.
+  };
+  // One sending of one part.
+  struct Flight {
+    Sequence sequence = 0;
+    Sequence parcel = 0;
+    std::size_t index = 0;
+    Instant sent;
+    Instant lost_at = kNever;  // Once a later one has arrived.
+  };
+
+  void enqueue(Instant now, Channel& channel, const Envelope& message, Instant useless);
+  void fill_window(Instant now, Channel& channel);
+  Part launch(Instant now, Sequence sequence, Sequence parcel, std::size_t index);
+  void note_arrival(const Flight& flight);
+  void note_round_trip(Duration sample);
+  void note_losses(Instant now);
+  void narrow(Instant now, std::size_t too_many);
+  void review_trust(Instant now);
+  [[nodiscard]] Instant probe_at() const;
+
+  bool takes_parts_ = false;
+  std::size_t trusted_;    // The datagrams that may leave at once as bursts.
+  std::size_t burst_ = 0;  // Those that did, at `burst_at_`.
+  Instant burst_at_ = Instant::min();
+  std::uint32_t cut_short_ = 0;
+
+  std::map<Sequence, Parcel> parcels_;
+  Sequence next_parcel_ = 0;
+  std::vector<Flight> flights_;  // Oldest first.
+  double window_ = kRadioBurst;
+  Instant narrowed_ = Instant::min();
+
+  // Since it was last idle.
+  Instant began_;
+  Instant progressed_;
+  std::size_t parts_ = 0;
+  bool window_filled_ = false;
+
+  Duration round_trip_{};  // Zero until a part has arrived.
+  Duration deviation_{};
+  Duration least_round_trip_ = Duration::max();
+  int probes_ = 0;  // Since a part last arrived.
+};
+
+}  // namespace leash::wire

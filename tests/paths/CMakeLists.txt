@@ -1,0 +1,1 @@
+leash_test(paths leash_rig leash_relay)

@@ -1,0 +1,277 @@
+// Shipped robots, relays and servers, over links that have a rate, a queue and loss.
+#include <gmock/gmock.h>
+#include <gtest/gtest.h>
+
+#include <algorithm>
+#include <deque>
+#include <string>
+#include <vector>
+
+#include "base/time.h"
+#include "relay/relay.h"
+#include "rig/shaped_link.h"
+#include "rig/test_robot.h"
+#include "rig/test_server.h"
+
+namespace leash {
+namespace {
+
+using rig::Shape;
+using enum Shape::Order;
+
+struct PluggedRelay {
+  PluggedRelay(rig::Switchboard& board, const std::string& own_name)
+      : name(own_name),
+        port(board.add(name, wire::Role::kRelay)),
+        relay(board.now(), {.name = name, .address = name, .relays = {"a"}}, port,
+              stable_hash(name)) {
+    port.plug(relay);
+  }
+
+  std::string name;
+  rig::Port& port;
+  relay::Relay relay;
+};
+
+struct Site {
+  int robots = 1;
+  std::size_t frame_bytes = 24'000;
+  Duration model = 150ms;
+  Duration expiry = 500ms;
+  int slots = 8;
+  int max_batch = 1;
+};
+
+class Paths : public testing::Test {
+ protected:
+  void TearDown() override {
+    for (rig::TestRobot& robot : robots_) {
+      EXPECT_THAT(robot.broken_promises(), testing::IsEmpty());
+      EXPECT_GT(robot.pilot().tally().driven_um, 0);
+    }
+  }
+
+  // All robots share `radio_`.
+  void start(const Site& site) {
+    for (const char* name : {"a", "b"}) {
+      relays_.emplace_back(board_, name).port.send_over(to_server_, "server");
+    }
+    server_.emplace(
+        board_,
+        server::Options{
+            .name = "server", .relays = {"a"}, .slots = site.slots, .max_batch = site.max_batch});
+    server_->latency = site.model;
+    // Batches are proved only by answers that differ.
+    server_->output = [](std::uint64_t frame) {
+      return rig::steady_output(1, static_cast<float>(frame % 97) / 1000);
+    };
+    server_->warm_up();
+    for (int i = 0; i < site.robots; ++i) {
+      rig::TestRobot& robot = robots_.emplace_back(board_, fmt::format("robot-{}", i),
+                                                   guard::Limits{.expire_after = site.expiry},
+                                                   std::vector<std::string>{"a", "b"});
+      robot.port.send_over(radio_);
+      robot.frame_period = 66'667us;
+      robot.frame_bytes = site.frame_bytes;
+      robot.pilot().set_instruction(board_.now(), "go");
+      board_.run_for(17ms);
+    }
+    board_.run_for(8s);
+  }
+
+  // Runs for that long, and gives the robots' mean speed in m/s, of at most 1.
+  double speed_for(Duration time) {
+    const auto driven_m = [&] {
+      double sum = 0;
+      for (rig::TestRobot& robot : robots_)
+        sum += static_cast<double>(robot.pilot().tally().driven_um);
+      return sum / 1e6 / static_cast<double>(robots_.size());
+    };
+    const double before_m = driven_m();
+    board_.run_for(time);
+    return (driven_m() - before_m) / to_seconds(time);
+  }
+
+  // Likewise, what they offered the radio in full packets.
+  double mbit_s_for(Duration time) {
+    const std::uint64_t before = radio_.offered_bytes;
+    board_.run_for(time);
+    return 8e-6 * static_cast<double>(radio_.offered_bytes - before) / to_seconds(time);
+  }
+
+  [[nodiscard]] Epoch epoch() { return robots_[0].pilot().epoch(); }
+
+  PluggedRelay& steering() {
+    return *std::ranges::find_if(relays_, [&](const PluggedRelay& each) {
+      return !each.relay.view(board_.now()).robots.empty();
+    });
+  }
+  wire::Cause cause() { return steering().relay.view(board_.now()).robots[0].cause; }
+
+  rig::Switchboard board_;
+  rig::ShapedLink radio_{board_};
+  rig::ShapedLink to_server_{board_};
+  std::deque<PluggedRelay> relays_;
+  std::optional<rig::TestServer> server_;
+  std::deque<rig::TestRobot> robots_;
+};
+
+struct Case {
+  std::string name;
+  Shape shape;
+  std::size_t bytes = 0;
+};
+
+std::string name_of(const testing::TestParamInfo<Case>& info) { return info.param.name; }
+// NOLINTNEXTLINE(readability-identifier-naming): GoogleTest's name.
+void PrintTo(const Case& each, std::ostream* out) { *out << each.name; }
+
+class Goals : public Paths, public testing::WithParamInterface<Case> {};
+
+TEST_P(Goals, ArriveAtThePathsRateWithNoMoveAndLittleRepeated) {
+  const Shape& shape = radio_.shape = GetParam().shape;
+  start({.frame_bytes = 500});
+  const Epoch before = epoch();
+  const std::string goal(GetParam().bytes, 'g');
+  const double bytes = 1.0 * static_cast<double>(goal.size()) / (1 - shape.loss);
+  robots_[0].pilot().set_instruction(board_.now(), "go on", goal);
+  EXPECT_TRUE(board_.run_until([&] { return server_->last_seen.goal() == goal; },
+                               400ms + from_seconds(1.3 * 8e-6 * bytes / shape.mbit_s)));
+  board_.run_for(2s);
+  EXPECT_GT(speed_for(3s), 0.95);
+  EXPECT_EQ(epoch(), before);
+  EXPECT_LT(radio_.offered_bytes, 1.5 * bytes);
+}
+
+INSTANTIATE_TEST_SUITE_P(
+    Over, Goals,
+    testing::Values(Case{"AShortQueue", {.mbit_s = 50, .queue = 128}, 256 << 10},
+                    Case{"ATinyQueue", {.mbit_s = 20, .queue = 8}, 256 << 10},
+                    Case{"Wmm", {.mbit_s = 5, .order = kSmallFirst}, 240'000},
+                    Case{"ASlowLink", {.mbit_s = 1}, 256 << 10},
+                    Case{"FairQueues", {.mbit_s = 5, .order = kByTurns}, 150'000},
+                    Case{"SlowFairQueues", {.mbit_s = 1, .order = kByTurns}, 256 << 10},
+                    Case{"ALossyLink", {.mbit_s = 10, .loss = 0.05}, 256 << 10},
+                    Case{"AReorderingLink", {.mbit_s = 10, .jitter = 5ms}, 256 << 10},
+                    Case{"ALongPath", {.mbit_s = 10, .delay = 40ms}, 256 << 10}),
+    name_of);
+
+class Frames : public Paths, public testing::WithParamInterface<Case> {};
+
+TEST_P(Frames, KeepTheRobotDrivingWithItsRelay) {
+  radio_.shape = GetParam().shape;
+  start({.frame_bytes = GetParam().bytes});
+  const Epoch before = epoch();
+  EXPECT_GT(speed_for(25s), 0.85);
+  EXPECT_EQ(epoch(), before);
+}
+
+INSTANTIATE_TEST_SUITE_P(
+    Over, Frames,
+    testing::Values(Case{"AShortQueue", {.mbit_s = 100, .queue = 100}, 200'000},
+                    Case{"AShortQueueAtTheLimit", {.mbit_s = 100, .queue = 50}, 512 << 10},
+                    Case{"AQueueJustTooShort", {.mbit_s = 20, .queue = 18}, 24'000},
+                    Case{"ATinyQueue", {.mbit_s = 20, .queue = 6}, 24'000},
+                    Case{"ALinkSlowerThanTheCamera", {.mbit_s = 5}, 80'000},
+                    Case{"ASlowLink", {.mbit_s = 2}, 24'000},
+                    Case{"Wmm", {.mbit_s = 10, .order = kSmallFirst}, 120'000},
+                    Case{"FairQueues", {.mbit_s = 10, .order = kByTurns}, 120'000},
+                    Case{"SlowFairQueues", {.mbit_s = 2, .order = kByTurns}, 24'000},
+                    Case{"ALossyLink", {.mbit_s = 50, .loss = 0.03}, 100'000}),
+    name_of);
+
+class Dips : public Paths, public testing::WithParamInterface<Case> {};
+
+TEST_P(Dips, LeaveTheFleetDrivingWithinTwoSecondsOfTheirEnd) {
+  start({.robots = 4, .model = 350ms, .expiry = 1500ms, .slots = 16});
+  radio_.shape = GetParam().shape;
+  board_.run_for(2s);
+  for (int dip = 0; dip < 4; ++dip) {
+    radio_.shape.mbit_s = 0.2;
+    board_.run_for(1s);
+    radio_.shape = GetParam().shape;
+    board_.run_for(2s);
+    EXPECT_GT(speed_for(2s), 0.85) << dip;
+    EXPECT_LT(mbit_s_for(3s), 2.5) << dip;
+  }
+}
+
+INSTANTIATE_TEST_SUITE_P(Over, Dips,
+                         testing::Values(Case{"AShortQueue", {.mbit_s = 5, .queue = 80}},
+                                         Case{"ADeepQueue", {.mbit_s = 5}},
+                                         Case{"Wmm", {.mbit_s = 5, .order = kSmallFirst}}),
+                         name_of);
+
+TEST_F(Paths, ARadioThatLosesEveryFrameIsSentLessAndIsNamed) {
+  start({});
+  const double usual_mbit_s = mbit_s_for(5s);
+  radio_.shape.loses_full_packets = true;
+  board_.run_for(4s);
+  EXPECT_EQ(cause(), wire::FRAMES_LOST);
+  EXPECT_LT(mbit_s_for(10s), usual_mbit_s / 2);
+  radio_.shape.loses_full_packets = false;
+  board_.run_for(2s);
+  // Its relay takes some seconds to forget the frame that the fault held up.
+  EXPECT_GT(speed_for(5s), 0.8);
+  EXPECT_NE(cause(), wire::FRAMES_LOST);
+  EXPECT_GT(speed_for(5s), 0.95);
+}
+
+TEST_F(Paths, ARadioThatLosesAGoalImageIsSentLittleAndIsNamed) {
+  start({.frame_bytes = 500});
+  radio_.shape.loses_full_packets = true;
+  robots_[0].pilot().set_instruction(board_.now(), "go on", std::string(100'000, 'g'));
+  board_.run_for(4s);
+  EXPECT_EQ(cause(), wire::FRAMES_LOST);
+  EXPECT_LT(mbit_s_for(10s), 0.2);
+  radio_.shape.loses_full_packets = false;
+  board_.run_for(2s);
+  EXPECT_GT(speed_for(2s), 0.95);
+}
+
+TEST_F(Paths, ARobotLeavesARelayWhosePathLosesItsFrames) {
+  start({});
+  rig::ShapedLink bad(board_, {.loses_full_packets = true});
+  const Epoch before = epoch();
+  robots_[0].port.send_over(bad, steering().name);
+  EXPECT_TRUE(board_.run_until([&] { return epoch() != before; }, 2s));
+  board_.run_for(2s);
+  EXPECT_GT(speed_for(25s), 0.95);
+}
+
+TEST_F(Paths, AnOutageIsNotTakenForAPathThatLosesFrames) {
+  start({});
+  const Epoch before = epoch();
+  for (int outage = 0; outage < 10; ++outage) {
+    radio_.shape.loss = 1;
+    board_.run_for(500ms);
+    radio_.shape.loss = 0;
+    board_.run_for(1500ms);
+    EXPECT_GT(speed_for(1s), 0.95);
+  }
+  EXPECT_EQ(epoch(), before);
+}
+
+TEST_F(Paths, RequestsReachAServerBehindAShortQueue) {
+  to_server_.shape = {.mbit_s = 100, .queue = 100};
+  start({.frame_bytes = 200'000});
+  EXPECT_GT(speed_for(25s), 0.9);
+}
+
+class Batches : public Paths, public testing::WithParamInterface<Case> {};
+
+TEST_P(Batches, FormOnTheWayToTheServer) {
+  to_server_.shape = GetParam().shape;
+  start({.robots = 8, .frame_bytes = GetParam().bytes, .model = 120ms, .slots = 1, .max_batch = 8});
+  board_.run_for(8s);
+  EXPECT_GT(speed_for(8s), 0.85);
+}
+
+INSTANTIATE_TEST_SUITE_P(Over, Batches,
+                         testing::Values(Case{"ASlowLink", {.mbit_s = 100}, 50'000},
+                                         Case{"AShortQueue", {.mbit_s = 100, .queue = 60}, 24'000},
+                                         Case{"AReorderingLink", {.jitter = 1ms}, 5000}),
+                         name_of);
+
+}  // namespace
+}  // namespace leash

@@ -1,0 +1,43 @@
+#include "rig/shaped_link.h"
+
+#include <utility>
+
+#include "base/time.h"
+
+namespace leash::rig {
+namespace {
+
+constexpr std::size_t kPacketOverheadBytes = 65;
+
+}  // namespace
+
+void ShapedLink::carry(LinkId flow, std::size_t bytes, std::function<void()> arrive) {
+  const bool full = bytes == wire::kMaxDatagramBytes;
+  if (full) offered_bytes += bytes;
+  if (full && shape.loses_full_packets) return;
+  if (shape.order == Shape::Order::kArrival) flow = {};
+  if (shape.order == Shape::Order::kSmallFirst) flow = LinkId{full ? 1U : 0U};
+  std::deque<Packet>& queue = queues_[flow];
+  if (queue.size() < shape.queue) queue.push_back({bytes, std::move(arrive)});
+  if (!sending_) send_next();
+}
+
+void ShapedLink::send_next() {
+  sending_ = !queues_.empty();
+  if (!sending_) return;
+  auto next = queues_.upper_bound(served_);
+  if (next == queues_.end() || shape.order != Shape::Order::kByTurns) next = queues_.begin();
+  served_ = next->first;
+  Packet packet = std::move(next->second.front());
+  next->second.pop_front();
+  if (next->second.empty()) queues_.erase(next);
+
+  const auto bits = static_cast<double>(8 * (packet.bytes + kPacketOverheadBytes));
+  const Duration takes = from_seconds(bits / (shape.mbit_s * 1e6));
+  board_.after(takes, [this] { send_next(); });
+  if (random_.chance(shape.loss)) return;
+  const Duration jitter(random_() % (shape.jitter.count() + 1));
+  board_.after(takes + shape.delay + jitter, std::move(packet.arrive));
+}
+
+}  // namespace leash::rig
