@@ -104,6 +104,27 @@ TEST_F(RosterWorld, EachAddressOfANameIsARelay) {
   EXPECT_TRUE(hears("3"));
 }
 
+TEST_F(RosterWorld, RelaysThatGiveOneNameAsTheirAddressFindEachOther) {
+  names["all"] = {"1", "2"};
+  relays = {{"1", {"self"}}, {"2", {"other"}}};
+  start({"all"}, Role::kRelay);
+  list({{"self", "all"}});
+  run_for(1s);
+  EXPECT_TRUE(hears("2"));
+}
+
+TEST_F(RosterWorld, ANameThatASecondRelayComesToShareLeadsToBoth) {
+  names["all"] = {"1", "2"};
+  relays = {{"1", {"first"}}};
+  start({"1"});
+  list({{"first", "all"}});
+  run_for(5s);
+  relays["2"] = {"second"};
+  list({{"first", "all"}, {"second", "all"}});
+  run_for(3s);
+  EXPECT_TRUE(hears("2"));
+}
+
 TEST_F(RosterWorld, ARelayThatReachesItselfTriesTheNamesOtherAddresses) {
   names["all"] = {"1"};
   relays = {{"1", {"self"}}, {"2", {"other"}}};
