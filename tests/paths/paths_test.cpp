@@ -258,6 +258,20 @@ TEST_F(Paths, RequestsReachAServerBehindAShortQueue) {
   EXPECT_GT(speed_for(25s), 0.9);
 }
 
+TEST_F(Paths, RequestsThatWereHeldPastTheirUseStartNoCall) {
+  start({.frame_bytes = 500});
+  const std::uint64_t cancelled = server_->server.view().cancelled;
+  for (int spell = 0; spell < 10; ++spell) {
+    to_server_.shape.delay = 600ms;
+    board_.run_for(140ms);
+    to_server_.shape.delay = 0ms;
+    board_.run_for(1500ms);
+  }
+  EXPECT_GT(server_->server.view().cancelled, cancelled);
+  EXPECT_TRUE(std::ranges::is_sorted(server_->frames));
+  EXPECT_GT(speed_for(2s), 0.9);
+}
+
 class Batches : public Paths, public testing::WithParamInterface<Case> {};
 
 TEST_P(Batches, FormOnTheWayToTheServer) {
