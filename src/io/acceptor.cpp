@@ -19,7 +19,9 @@ Acceptor::Acceptor(Endpoint& endpoint)
 void Acceptor::on_hello(const Address& from, std::string_view hello) {
   const Instant now = endpoint_.now();
   const auto known = by_address_.find(from);
-  const bool repeated = known != by_address_.end() && known->second->nonce == hello_nonce(hello);
+  const std::string nonce(hello_nonce(hello));
+  const bool repeated = (known != by_address_.end() && known->second->nonce == nonce) ||
+                        finished_.contains(nonce + to_string(from));
   if (repeated || !budget_of_host(from).try_take(now, kHellosFromOneHost)) {
     ++endpoint_.stats.refused_packets;
     return;
@@ -33,8 +35,8 @@ void Acceptor::on_hello(const Address& from, std::string_view hello) {
   if (kind_of(reply) == PacketKind::kGreeting) {
     const bool overlaps = take(from).has_value();
     if (handshakes_.size() == kMaxHandshakes) drop_oldest();
-    by_address_[from] = handshakes_.insert(
-        handshakes_.end(), {from, std::string(hello_nonce(hello)), now, overlaps, std::move(dtls)});
+    by_address_[from] =
+        handshakes_.insert(handshakes_.end(), {from, nonce, now, overlaps, std::move(dtls)});
     expire();
   }
   if (reply.empty()) ++endpoint_.stats.refused_packets;
@@ -60,6 +62,7 @@ std::optional<Session> Acceptor::on_proof(const Address& from, std::string_view 
   std::string reply;
   if (handshake->dtls->take_proof(proof, key_for, reply)) {
     endpoint_.send(from, reply);
+    note_finished(handshake->nonce + to_string(from));
     return Session{std::move(handshake->dtls), from, claim->identity, *claim};
   }
   if (handshake->overlaps) return {};
@@ -90,6 +93,13 @@ std::optional<Acceptor::Handshake> Acceptor::take(const Address& address) {
   Handshake handshake = std::move(*entry.mapped());
   handshakes_.erase(entry.mapped());
   return handshake;
+}
+
+void Acceptor::note_finished(std::string handshake) {
+  finished_.insert(finished_in_order_.emplace_back(std::move(handshake)));
+  if (finished_in_order_.size() <= kMaxHandshakes) return;
+  finished_.erase(finished_in_order_.front());
+  finished_in_order_.pop_front();
 }
 
 void Acceptor::drop_oldest() {

@@ -2,9 +2,11 @@
 #pragma once
 
 #include <array>
+#include <deque>
 #include <list>
 #include <optional>
 #include <unordered_map>
+#include <unordered_set>
 
 #include "io/session.h"
 
@@ -33,6 +35,7 @@ class Acceptor {
   [[nodiscard]] std::string cookie_for(const Address& address, Instant now) const;
   TokenBucket& budget_of_host(const Address& address);
   std::optional<Handshake> take(const Address& address);
+  void note_finished(std::string handshake);
   void drop_oldest();
   void expire();
 
@@ -41,6 +44,9 @@ class Acceptor {
   std::unique_ptr<Dtls> listener_;
   std::list<Handshake> handshakes_;  // Oldest first.
   std::unordered_map<Address, std::list<Handshake>::iterator> by_address_;
+  // The last that succeeded, by nonce and address. A late copy of a hello must start no other.
+  std::unordered_set<std::string> finished_;
+  std::deque<std::string> finished_in_order_;
   std::array<TokenBucket, 1024> hosts_;
   Timer expiry_;
 };

@@ -131,6 +131,25 @@ TEST_F(Links, AHandshakeSurvivesEveryPacketComingTwice) {
   EXPECT_EQ(relay.links.size(), 1U);
 }
 
+TEST_F(Links, AWholeHandshakeThatComesAgainIsNotTakenForAWrongKey) {
+  Peer robot(loop, key_of("picker"));
+  std::vector<std::string> flights;
+  robot.socket.tap = [&](std::string_view packet) {
+    if (kind_of(packet) != PacketKind::kData) flights.emplace_back(packet);
+    return true;
+  };
+  join(robot, relay);
+  const std::uint64_t heard = relay.network.stats().packets_in;
+  // One by one, since a proof would overtake a hello. The last two are the attempt that succeeded.
+  ASSERT_GE(flights.size(), 2U);
+  for (std::size_t i = 0; i < 2; ++i) {
+    robot.socket.real().send(relay.socket.local_address(), flights[flights.size() - 2 + i]);
+    ASSERT_TRUE(run_until(loop, [&] { return relay.network.stats().packets_in > heard + i; }));
+  }
+  EXPECT_EQ(relay.network.stats().refused_handshakes, 0U);
+  EXPECT_EQ(relay.warnings, "");
+}
+
 TEST_F(Links, AGreetingThatComesLateIsNotTakenForAWrongKey) {
   Peer robot(loop, key_of("picker"));
   std::vector<std::string> greetings;
