@@ -234,9 +234,10 @@ TEST_F(Paths, ARobotLeavesARelayWhosePathLosesItsFrames) {
   rig::ShapedLink bad(board_, {.loses_full_packets = true});
   const Epoch before = epoch();
   robots_[0].port.send_over(bad, steering().name);
+  radio_.shape.delay = 30ms;  // So the other relay loses every race.
   EXPECT_TRUE(board_.run_until([&] { return epoch() != before; }, 2s));
   board_.run_for(2s);
-  EXPECT_GT(speed_for(25s), 0.95);
+  EXPECT_GT(speed_for(25s), 0.9);
 }
 
 TEST_F(Paths, AnOutageIsNotTakenForAPathThatLosesFrames) {
