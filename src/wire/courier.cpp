@@ -14,7 +14,7 @@ constexpr std::size_t kMostPartsForAReceipt = 16;
 constexpr Duration kShortQueue = 25ms;
 // After an overflow, the window grows slowly and bursts stay small for this long.
 constexpr Duration kWaryFor = 10s;
-constexpr Duration kLeastReordering = 2ms;
+constexpr Duration kMostReordering = 64ms;
 constexpr Duration kFirstRoundTrip = 50ms;
 constexpr Duration kProbeSlack = 5ms;
 constexpr int kMostProbeDoublings = 4;
@@ -54,22 +54,34 @@ void Courier::on_intake(Instant now, const Intake& intake) {
   }
 }
 
+void Courier::learn_from(const Courier& other) {
+  if (narrowed_ != Instant::min()) return;
+  trusted_ = std::max(trusted_, other.trusted_);
+  window_ = std::max(window_, other.window_);
+}
+
 void Courier::distrust(Instant now) {
   if (burst_at_ > narrowed_) narrow(now, burst_);
 }
 
 bool Courier::on_receipt(Instant now, Channel& channel, const Receipt& receipt) {
-  const auto age = [&](const Flight& flight) -> Sequence {
-    return receipt.newest() - flight.sequence;
+  const auto names = [&](Sequence sequence) {
+    const Sequence age = receipt.newest() - sequence;
+    return age < kReceiptCovers && (receipt.arrived() >> age & 1) != 0;
   };
+  if (undo_ && names(undo_->lost)) {
+    trusted_ = undo_->trusted;
+    window_ = undo_->window;
+    narrowed_ = undo_->narrowed;
+    undo_.reset();
+    reordering_ = std::min(2 * std::max(reordering_, 2 * deviation_), kMostReordering);
+  }
   const auto newest = std::ranges::find(flights_, receipt.newest(), &Flight::sequence);
   if (newest == flights_.end()) return false;
   const Duration sample = now - newest->sent;
   note_round_trip(sample);
-  const Duration patience = sample + std::max(kLeastReordering, 2 * deviation_);
-  const auto has_arrived = [&](const Flight& flight) {
-    return age(flight) < kReceiptCovers && (receipt.arrived() >> age(flight) & 1) != 0;
-  };
+  const Duration patience = sample + std::max(reordering_, 2 * deviation_);
+  const auto has_arrived = [&](const Flight& flight) { return names(flight.sequence); };
   for (auto flight = flights_.begin(); flight <= newest; ++flight) {
     flight->lost_at = std::min(flight->lost_at, flight->sent + patience);
     if (has_arrived(*flight)) note_arrival(*flight);
@@ -164,7 +176,10 @@ void Courier::note_arrival(const Flight& flight) {
 
 // TCP's estimator (RFC 6298).
 void Courier::note_round_trip(Duration sample) {
-  if (least_round_trip_ == Duration::max()) round_trip_ = sample;
+  if (least_round_trip_ == Duration::max()) {
+    round_trip_ = sample;
+    deviation_ = sample / 2;
+  }
   deviation_ += (std::chrono::abs(sample - round_trip_) - deviation_) / 4;
   round_trip_ += (sample - round_trip_) / 8;
   // It creeps up, in case the path has grown longer.
@@ -177,7 +192,11 @@ void Courier::note_losses(Instant now) {
   auto flight = flights_.begin();
   for (; flight != flights_.end() && now >= flight->lost_at; ++flight) {
     run = run > 0 && flight->sequence == std::prev(flight)->sequence + 1 ? run + 1 : 1;
-    if (run == kOverflowingRun && flight->sent > narrowed_) narrow(now, parts_);
+    if (run == kOverflowingRun && flight->sent > narrowed_) {
+      const Undo undo{flight->sequence, trusted_, window_, narrowed_};
+      narrow(now, parts_);
+      undo_ = undo;
+    }
     Parcel& parcel = parcels_.at(flight->parcel);
     if (!parcel.arrived[flight->index]) parcel.unsent.insert(flight->index);
   }
@@ -188,6 +207,7 @@ void Courier::narrow(Instant now, std::size_t too_many) {
   window_ = std::max(kLeastWindow, std::min(window_, static_cast<double>(too_many)) / 2);
   trusted_ = 0;
   narrowed_ = now;
+  undo_.reset();
 }
 
 // Parts that all left at once, and came soon, would have made a good burst.

@@ -8,6 +8,7 @@
 #include <cstdint>
 #include <limits>
 #include <map>
+#include <optional>
 #include <set>
 #include <string>
 #include <vector>
@@ -36,6 +37,8 @@ class Courier {
   void on_intake(Instant now, const Intake& intake);
   // True if it acknowledges a part that was under way.
   bool on_receipt(Instant now, Channel& channel, const Receipt& receipt);
+  // Another link over the same radio has borne that much, so this one likely will.
+  void learn_from(const Courier& other);
   // The last burst did not arrive.
   void distrust(Instant now);
 
@@ -66,6 +69,14 @@ class Courier {
     Instant lost_at = kNever;  // Once a later one has arrived.
   };
 
+  // How things stood before a run of parts seemed lost. They may only have been overtaken.
+  struct Undo {
+    Sequence lost = 0;
+    std::size_t trusted = 0;
+    double window = 0;
+    Instant narrowed;
+  };
+
   void enqueue(Instant now, Channel& channel, const Envelope& message, Instant useless);
   void fill_window(Instant now, Channel& channel);
   Part launch(Instant now, Sequence sequence, Sequence parcel, std::size_t index);
@@ -87,6 +98,8 @@ class Courier {
   std::vector<Flight> flights_;  // Oldest first.
   double window_ = kRadioBurst;
   Instant narrowed_ = Instant::min();
+  std::optional<Undo> undo_;
+  Duration reordering_ = 2ms;  // By which a part may be overtaken, and still come.
 
   // Since it was last idle.
   Instant began_;

@@ -177,6 +177,7 @@ INSTANTIATE_TEST_SUITE_P(
                     Case{"Wmm", {.mbit_s = 10, .order = kSmallFirst}, 120'000},
                     Case{"FairQueues", {.mbit_s = 10, .order = kByTurns}, 120'000},
                     Case{"SlowFairQueues", {.mbit_s = 2, .order = kByTurns}, 24'000},
+                    Case{"AReorderingLink", {.mbit_s = 20, .delay = 5ms, .jitter = 15ms}, 100'000},
                     Case{"ALossyLink", {.mbit_s = 50, .loss = 0.03}, 100'000}),
     name_of);
 
