@@ -1,0 +1,39 @@
+# Large messages in parts
+
+Every message left as one burst. That is the quickest way over a good link, and at expiry 500 each millisecond costs
+1 to 2% of the metres. But a burst that is longer than a queue loses its end every time, one that is slow holds up
+heartbeats, and DTLS drops one that 64 marked heartbeats have overtaken.
+
+| option | verdict |
+| --- | --- |
+| Pace by a timer, at a stated rate | No rate suits both 1 and 1,000 Mbit/s, and it would be a setting. |
+| Cut only goals into parts | Frames and requests have the same faults. |
+| Acknowledge every piece, always | It adds a packet for every few to a relay's load, and a round trip to each loss that parity now covers. |
+| A gap that doubles after each lost frame | It bounds the load, but a frame that is too long for a queue still never arrives. |
+| **Bursts while the path bears them, otherwise parts** | A good link sends the same packets as before. |
+
+These were weighed and not built, but for the last. A node says that it takes parts by adding `Intake` to its echoes or
+offers, so nodes of 0.3.0 are sent none.
+
+## The rules
+
+- **Trust.** A robot may burst 32 datagrams at first, which no heartbeat can overtake by 64. Parts that all left at
+  once and came within 50 ms raise that to their number. A burst that lost its last three pieces or half of them, or
+  three lost frames in a row, end all bursts for 10 s. A robot's next relay starts with the trust of its last.
+- **The window** starts at 32 parts, and doubles each round trip while parts queue for under 25 ms. Three parts lost in
+  a row halve it, down to 4. Single losses do not, so a lossy radio keeps its rate. Delay shrinks it only to 32, or
+  another sender's queue would starve it. If such a run turns out only to have been overtaken, the halving is undone.
+  Without that, 10 ms of jitter kept 100 kB frames in small windows for good.
+- **Loss.** A part is lost once a later one has arrived and its own time has passed. If no receipt comes, one part goes
+  again, at gaps that double up to 200 ms. So a dead path is sent almost nothing.
+- **Frames.** The robot holds a frame back while its last is unanswered and either has not had twice its usual time to
+  pass, or a heartbeat behind it is 40 ms late at every relay. A silent primary alone holds nothing back, since the next
+  relay needs that frame.
+
+## Costs
+
+In the simulator, whose links have no rate, `empty`, `failover` and `half-cut-relay` drove the same metres. `lossy`,
+`bad-wifi`, `lossy-relay`, `slow-relay`, `relay-outage` and `real-board` stayed within 0.5%.
+
+A robot's first two frames of over 37 kB, and each goal image, take up to four round trips more. Parts carry no parity,
+so each loss costs a round trip.
