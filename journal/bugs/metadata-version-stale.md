@@ -10,8 +10,8 @@ robot that was pinned to the old version, all logged as that.
 **Fix.** Where a reply names no version, the metadata's counts only if the next connection's is the same. Otherwise the
 call is made again. Reading it once a second would have left a second of wrong plans. Two gaps remain, and a version in
 each reply closes both. A handshake of over 5 ms is made during the call, and misses a reload later in that call. And
-once the version has changed three times in 32 calls, the address is taken for a balancer's, and each connection is
-believed.
+if three tries of one call each meet another version, the address is taken for a balancer's, and each connection is
+believed. At first any three changes in 32 calls did that, so a third reload was logged under the old name.
 
 **Test.** `Openpi.NewWeightsAreNeverNamedByAnOldConnectionsMetadata`.
 

@@ -10,6 +10,8 @@ commands before that.
 **Fix.** It cannot read any before the bridge has found its node. So a node that is found while a reading of odometry
 is missing counts as a new subscriber. Braking whenever odometry is late would still hand it a moving command, and stop
 robots for each hiccup.
+One of 210 new bases then missed the first three commands of a ramp, presumably since it found the bridge later than the
+bridge found it. So a robot that stands when a subscriber comes now stands for half a second more.
 
 **Test.** `BridgeTest.ANodeThatStartsWhileOdometryIsLateGetsNoMovingCommand`.
 

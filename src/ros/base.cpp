@@ -65,7 +65,8 @@ guard::Senses Base::sense() {
   const bool silent = !config_.ros.stamped && odometry_.overdue(now);
   if (silent && !stopped && !lapsed) stop_reason_ = log::Hindrance::BASE_UNWATCHED;
   const Instant seen = seen_at_rest_;
-  return {.base_at_rest = seen > driven_until_ && seen > now - kOdometryReach,
+  return {.base_at_rest =
+              seen > driven_until_ && seen > now - kOdometryReach && now >= matched_by_.load(),
           .local_stop = stopped || lapsed || silent};
 }
 
@@ -83,8 +84,13 @@ bool Base::write(const guard::Command& command) {
   // A new subscriber may be the base itself, where only a recorder was listening. If the command
   // would be a jump for it, it counts as late, and so does each of the brake that follows.
   const std::uint32_t met = writer_->subscribers().total_count + newcomers_;
-  if (met != subscribers_met_ && command.velocity != Velocity{} && !moves_at(speeds)) return false;
-  subscribers_met_ = met;
+  const bool moves = command.velocity != Velocity{};
+  if (moves &&
+      (clock_.now() < matched_by_.load() || (met != subscribers_met_ && !moves_at(speeds))))
+    return false;
+  constexpr Duration kTimeToMatch = 500ms;
+  if (std::exchange(subscribers_met_, met) != met && !moves)
+    matched_by_ = clock_.now() + kTimeToMatch;
 
   // The wall clock is read before the deadline is checked, so a command that is held up after the
   // check shows its age in its stamp.

@@ -58,7 +58,9 @@ class Base final : public host::MotorBase {
   Pulse odometry_;
   std::atomic<std::uint32_t> newcomers_ = 0;  // Nodes that may be the base, started again.
   Instant driven_until_;  // Odometry from before this cannot show that the base has stopped.
-  std::mutex writing_;    // Guards the next two.
+  // A subscriber may learn of the writer later than the writer of it, and miss the start of a ramp.
+  std::atomic<Instant> matched_by_ = Instant::min();
+  std::mutex writing_;  // Guards the next two.
   const TopicWriter* writer_ = nullptr;
   std::uint32_t subscribers_met_ = 0;
   CommandPublisher publisher_;

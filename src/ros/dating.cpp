@@ -52,18 +52,24 @@ void Dating::learn(Now now, Node& node, Duration stamp, bool live) {
   node.lead = std::max(node.lead.value_or(shown), shown);
 }
 
-Origin Dating::date(Now now, Origin origin, bool live, Birth birth) {
+Origin Dating::date(Now now, Origin origin, Birth birth) {
   Node& node = find(now.own, origin.publisher);
   const Duration stamp(origin.written_ns / 1000);
-  learn(now, node, stamp, live);
+  learn(now, node, stamp, origin.live);
+  origin.arrived = now.own;
   const Instant by_stamp(stamp - std::max(*node.lead, wall_lead(now)));
   origin.sent = now.own >= node.trusted_from ? by_stamp : kLongAgo;
   // This needs no clock: a node cannot write to a reader before they have found each other.
-  if (live) origin.sent = std::max(origin.sent, node.found_at);
-  // Nor does this. Such a message waits only while the bridge is paused, and Attention sees that.
-  if (one_computer_ && origin.delivery == QosLevel::kBestEffort) {
+  if (origin.live) origin.sent = std::max(origin.sent, node.found_at);
+  // Here all share the clock, and its steps. What comes best-effort waits only while the bridge is
+  // paused, which Attention sees.
+  if (one_computer_ && origin.live) {
     const Duration age = now.wall.time_since_epoch() - stamp;
-    origin.sent = age >= 0s && age <= kDrainTime ? now.own - age : now.own;
+    if (origin.delivery == QosLevel::kBestEffort && (age < 0s || age > kDrainTime)) {
+      origin.sent = now.own;
+    } else if (age >= 0s) {
+      origin.sent = std::max(origin.sent, now.own - age);
+    }
   }
   const Duration lived = stamp - Duration(birth.stamp_ns / 1000);
   const bool datable = origin.sent != kLongAgo && lived >= 0s;

@@ -29,8 +29,8 @@ class Dating {
 
   // A node has announced itself, for the first time or again.
   void on_node(Now now, PublisherId id, std::int64_t stamp_ns);
-  // Fills in its times. It is `live` if its reader is given nothing from before they met.
-  [[nodiscard]] Origin date(Now now, Origin origin, bool live, Birth birth);
+  // Fills in its times.
+  [[nodiscard]] Origin date(Now now, Origin origin, Birth birth);
 
  private:
   struct Node {

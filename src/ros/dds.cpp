@@ -143,14 +143,14 @@ Participant::Reader::Match& Participant::Reader::find(dds_entity_t own,
 
 Origin Participant::date(const Reader& reader, const Reader::Match& match,
                          std::int64_t written_ns) {
-  const Origin origin{.publisher = match.publisher,
-                      .delivery = reader.delivery,
-                      .number = number_of_last_taken(),
-                      .written_ns = written_ns};
+  Origin origin{.publisher = match.publisher,
+                .delivery = reader.delivery,
+                .number = number_of_last_taken(),
+                .written_ns = written_ns};
   const std::lock_guard lock(mutex_);
   // A history that is sent for one reader may reach the topic's others too.
-  const bool live = !latched_topics_.contains(reader.topic);
-  return dating_.date({clock_.now(), clock_.wall()}, origin, live, match.birth);
+  origin.live = !latched_topics_.contains(reader.topic);
+  return dating_.date({clock_.now(), clock_.wall()}, origin, match.birth);
 }
 
 void Participant::on_data(dds_entity_t handle, void* reader) {

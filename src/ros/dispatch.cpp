@@ -97,6 +97,13 @@ std::uint64_t whole_of(const Json& message) {
   return hash_of(message, {"instruction", "goal_image", "after", "first", "priority"});
 }
 
+// What stands for a task that does not name the last one, which would show that it came after that.
+std::optional<Word> start_in(const std::string& id, const Json& message) {
+  const bool starts = message.contains("instruction") && !is_blank(message["instruction"]) &&
+                      (!message.contains("after") || is_blank(message["after"]));
+  return starts ? std::optional(stable_hash(id, goal_of(message))) : std::nullopt;
+}
+
 Result<std::string> from_base64(const std::string& text) {
   std::string bytes(text.size(), '\0');
   const int size = EVP_DecodeBlock(reinterpret_cast<unsigned char*>(bytes.data()),
@@ -144,10 +151,9 @@ void Dispatch::on_task(const Origin& origin, std::string_view json) {
   if (const auto field = message.find("id"); field != message.end() && field->is_string()) {
     id = field->get<std::string>().substr(0, wire::kMaxNameBytes + 1);
   }
-  const bool fresh = orders_.on_task(origin, json.substr(0, kMaxMessageBytes));
-  const bool was_overtaken = std::ranges::count(overtaken_, id) > 0;
-  const bool overtaken = starts_anew(id, message) && (!fresh || was_overtaken);
-  if (overtaken && !was_overtaken) overtaken_.push_back(id);
+  const bool is_new = !known_.contains(id);
+  const bool overtaken =
+      !orders_.on_task(origin, is_new && !id.empty() ? start_in(id, message) : std::nullopt);
   bool replaces = !overtaken && may_replace_all(id, message);
   const Result<> obeyed = parsed.and_then([&](const Json&) -> Result<> {
     if (!overtaken) return obey(id, message);
@@ -157,7 +163,12 @@ void Dispatch::on_task(const Origin& origin, std::string_view json) {
   });
   const bool parks = message.contains("instruction") && is_blank(message["instruction"]);
   replaces |= parks && !obeyed;
-  if (replaces) orders_.on_replacement(origin, !obeyed || parks);
+  using enum ChoiceTopic::Effect;
+  if (replaces) {
+    orders_.on_effect(origin, !obeyed || parks ? kParks : kReplaces);
+  } else if (obeyed && is_new) {
+    orders_.on_effect(origin, message.contains("after") ? kFollows : kInterrupts);
+  }
   if (obeyed) return;
   // Its sender wanted the present task ended, whatever else was wrong.
   if (replaces) {
@@ -169,13 +180,6 @@ void Dispatch::on_task(const Origin& origin, std::string_view json) {
   Json status{{"id", id}, {"state", "refused"}, {"why", obeyed.error().message}, {"boot", boot_}};
   if (known_.contains(id)) status["task_state"] = word_for(known_[id].state);
   publish(status);
-}
-
-// It would start a task without naming the last one, which would show that it came after that.
-bool Dispatch::starts_anew(const std::string& id, const Json& message) const {
-  if (!message.is_object() || id.empty() || known_.contains(id)) return false;
-  if (!message.contains("instruction") || is_blank(message["instruction"])) return false;
-  return !message.contains("after") || is_blank(message["after"]);
 }
 
 // Where a message is too wrong to tell, it may.

@@ -54,7 +54,6 @@ class Dispatch {
   using Add = TaskId (host::DeployedRobot::*)(host::Task);
 
   [[nodiscard]] bool may_replace_all(const std::string& id, const nlohmann::json& message) const;
-  [[nodiscard]] bool starts_anew(const std::string& id, const nlohmann::json& message) const;
   Result<> obey(const std::string& id, const nlohmann::json& message);
   Result<> create(const std::string& id, const nlohmann::json& message);
   Result<> change(const std::string& id, const Known& task, const nlohmann::json& message);
@@ -74,8 +73,6 @@ class Dispatch {
   std::map<std::string, Known> known_;
   std::map<TaskId, std::string> ids_;
   std::deque<TaskId> ended_;  // Oldest first.
-  // The ids of tasks that came too late, which their dispatchers may still be sending.
-  boost::circular_buffer<std::string> overtaken_{kStatusesKept};
 };
 
 }  // namespace leash::ros

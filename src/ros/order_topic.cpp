@@ -10,6 +10,7 @@ namespace {
 
 // A word that comes again after this much silence may be meant anew. Nothing is lifted on that.
 constexpr Duration kMeantAgainAfter = 3s;
+constexpr std::size_t kStartsKept = 32;
 }  // namespace
 
 nlohmann::json OrderTopic::save_publishers(const SavedTimes& times) const {
@@ -21,6 +22,9 @@ nlohmann::json OrderTopic::save_publishers(const SavedTimes& times) const {
                      {"since", times.save(publisher.stands_since)},
                      {"repeats", publisher.repeats},
                      {"messages", publisher.sequence.save(times)}});
+    for (const auto& [word, given, overtaken] : publisher.starts) {
+      saved.back()["starts"].push_back({word, given.save(times), overtaken});
+    }
   }
   return saved;
 }
@@ -34,6 +38,10 @@ void OrderTopic::load_publishers(const nlohmann::json& saved, const SavedTimes& 
                  .repeats = entry.at("repeats"),
                  .stands_since = times.load(entry.at("since"))};
     publisher.sequence.load(entry.at("messages"), times);
+    for (const nlohmann::json& start : entry.value("starts", nlohmann::json::array())) {
+      publisher.starts.push_back(
+          {start.at(0), Sequence::Mark::load(start.at(1), times), start.at(2)});
+    }
     publisher.ordered_in = publisher.sequence.last().number;
   }
 }
@@ -178,8 +186,9 @@ bool ChoiceTopic::is_overtaken(PublisherId id, const Sequence::Mark& given, Inst
     if (other.inherited && !parks && publishers_.size() < kMaxPublishers) continue;
     const Sequence::Mark& its = parks ? other.sequence.last() : other.sequence.first();
     // One node's stamps order its messages, however soon one follows another.
-    const bool same_node = node_of(other_id) == node_of(id);
-    if (same_node && its.written_ns < given.written_ns) continue;
+    // After a step of its clock, they disagree with the dates.
+    const bool is_earlier = its.written_ns < given.written_ns && its.sent < given.sent + 10ms;
+    if (node_of(other_id) == node_of(id) && is_earlier) continue;
     if (parks) {
       if (!other.inherited || other.stands_since >= given.sent) return true;
       continue;
@@ -187,18 +196,20 @@ bool ChoiceTopic::is_overtaken(PublisherId id, const Sequence::Mark& given, Inst
     // Of two that were found together, neither has had its earlier messages heard.
     const Publisher& speaker = publishers_.at(id);
     const bool together = speaker.waiting && other.stands_since >= speaker.ordered_after;
-    const Instant sent = together ? speaker.sequence.first().sent : given.sent;
-    if ((its.sent == kLongAgo ? other.stands_since : its.sent) >= sent) return true;
+    const bool by_stamps = together && its.sent != kLongAgo;
+    if (by_stamps ? its.sent >= speaker.sequence.first().sent : other.stands_since >= given.sent) {
+      return true;
+    }
   }
   return false;
 }
 
 // A dispatcher sends its tasks until they are answered, so after a loss, any of those that follow
 // may be a repeat.
-bool ChoiceTopic::on_task(Instant now, const Origin& origin, Word word) {
+bool ChoiceTopic::on_task(Instant now, const Origin& origin, std::optional<Word> start) {
   Publisher& speaker = find(origin.publisher);
   const Sequence::Mark last = speaker.sequence.last();
-  speaker.sequence.take(origin, word);
+  speaker.sequence.take(origin, origin.number);
   speaker.heard_at = now;
   if (origin.number != last.number + 1) {
     if (origin.sent > speaker.resends_until) {
@@ -206,8 +217,16 @@ bool ChoiceTopic::on_task(Instant now, const Origin& origin, Word word) {
     }
     speaker.resends_until = now + kMeantAgainAfter;
   }
-  const Sequence::Mark given = task_given(speaker);
-  return !is_overtaken(origin.publisher, given, given.sent);
+  if (!start) return true;
+  auto known = std::ranges::find(speaker.starts, *start, &Start::word);
+  if (known == speaker.starts.end()) {
+    if (speaker.starts.size() == kStartsKept) speaker.starts.erase(speaker.starts.begin());
+    known = speaker.starts.insert(speaker.starts.end(), {*start, task_given(speaker)});
+  }
+  if (known->overtaken) return false;
+  known->overtaken = is_overtaken(origin.publisher, known->given, known->given.sent);
+  changed_ |= known->overtaken;
+  return !known->overtaken;
 }
 
 Sequence::Mark ChoiceTopic::task_given(const Publisher& speaker) {
@@ -216,11 +235,13 @@ Sequence::Mark ChoiceTopic::task_given(const Publisher& speaker) {
   return resent && speaker.lost_from.sent < given.sent ? speaker.lost_from : given;
 }
 
-void ChoiceTopic::on_replacement(Instant now, const Origin& origin, bool parks) {
+void ChoiceTopic::on_effect(Instant now, const Origin& origin, Effect effect) {
+  if (effect == Effect::kFollows && !is_parked()) return;
+  const bool parks = effect == Effect::kParks;
   Publisher& speaker = find(origin.publisher);
   changed_ |= std::exchange(speaker.word, parks ? 0 : 1) != (parks ? 0 : 1) || parks;
   speaker.inherited = false;
-  choose(speaker, now, task_given(speaker).sent);
+  choose(speaker, now, task_given(speaker).sent, effect == Effect::kReplaces);
 }
 
 bool ChoiceTopic::is_parked() const {
@@ -231,9 +252,10 @@ bool ChoiceTopic::is_parked() const {
 
 // A park is obeyed however old it is. What may be later must still stand against the rest of its
 // publisher's old messages.
-void ChoiceTopic::choose(Publisher& chosen, Instant now, Instant given) {
+void ChoiceTopic::choose(Publisher& chosen, Instant now, Instant given, bool replaces) {
   for (Publisher& other : publishers_ | std::views::values) {
-    const bool stays = chosen.word == 0 && (other.word == 0 || other.stands_since >= given);
+    const bool stays = chosen.word == 0 ? other.word == 0 || other.stands_since >= given
+                                        : !replaces && other.word != 0;
     set_standing(other, &other == &chosen || (other.standing && stays));
   }
   chosen.waiting = false;

@@ -2,7 +2,9 @@
 #pragma once
 
 #include <nlohmann/json_fwd.hpp>
+#include <optional>
 #include <utility>
+#include <vector>
 
 #include "io/token_bucket.h"
 #include "ros/attention.h"
@@ -14,7 +16,16 @@ namespace leash::ros {
 // Each publisher's last word stands until another's order is known to have been given after it. A
 // word is an order only when it is the publisher's first, or differs from its last.
 class OrderTopic {
+ public:
+  [[nodiscard]] bool knows(PublisherId id) const { return publishers_.contains(id); }
+
  protected:
+  // A task that names no earlier one, and when its publisher first gave it.
+  struct Start {
+    Word word = 0;
+    Sequence::Mark given;
+    bool overtaken = false;
+  };
   struct Publisher {
     Sequence sequence;
     Word word = 0;
@@ -31,6 +42,7 @@ class OrderTopic {
     // Only for tasks: what it sends until then may have been sent before, from `lost_from` on.
     Instant resends_until = kLongAgo;
     Sequence::Mark lost_from;
+    std::vector<Start> starts;  // The latest is last.
   };
   struct Hearing {
     Publisher& speaker;
@@ -88,16 +100,18 @@ class ChoiceTopic : public OrderTopic {
   void load(const nlohmann::json& saved, const SavedTimes& times) { load_publishers(saved, times); }
 
   Verdict on_word(const Attention& attention, const Origin& origin, Word word);
-  // For each message on the topic of tasks. False if an order that stands may be later.
-  bool on_task(Instant now, const Origin& origin, Word word);
-  // That message has taken the place of this topic's last order.
-  void on_replacement(Instant now, const Origin& origin, bool parks);
+  enum class Effect : std::uint8_t { kParks, kReplaces, kInterrupts, kFollows };
+  // For each message on the topic of tasks. If it would `start` one, that stands for the task, and
+  // the answer is false if an order that stands may be later.
+  bool on_task(Instant now, const Origin& origin, std::optional<Word> start);
+  // That message has had this effect.
+  void on_effect(Instant now, const Origin& origin, Effect effect);
 
  private:
   // Another's order stands that may be later than what that publisher gave then.
   [[nodiscard]] bool is_overtaken(PublisherId id, const Sequence::Mark& given, Instant after) const;
   static Sequence::Mark task_given(const Publisher& speaker);
-  void choose(Publisher& chosen, Instant now, Instant given);
+  void choose(Publisher& chosen, Instant now, Instant given, bool replaces = true);
   [[nodiscard]] bool is_parked() const;
 };
 

@@ -145,12 +145,12 @@ bool Orders::on_instruction(const Origin& origin, std::string_view text) {
   });
 }
 
-bool Orders::on_task(const Origin& origin, std::string_view json) {
-  return obey([&](Instant now) { return rules_.on_task(now, origin, json); });
+bool Orders::on_task(const Origin& origin, std::optional<Word> start) {
+  return obey([&](Instant now) { return rules_.on_task(now, origin, start); });
 }
 
-void Orders::on_replacement(const Origin& origin, bool parks) {
-  obey([&](Instant now) { rules_.on_replacement(now, origin, parks); });
+void Orders::on_effect(const Origin& origin, ChoiceTopic::Effect effect) {
+  obey([&](Instant now) { rules_.on_effect(now, origin, effect); });
 }
 
 std::optional<std::string> Orders::on_pin(const Origin& origin, const std::string& json) {

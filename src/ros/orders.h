@@ -36,8 +36,8 @@ class Orders {
   void on_limit(const Origin& origin, double m_s);
   // True if it is to be obeyed.
   bool on_instruction(const Origin& origin, std::string_view text);
-  bool on_task(const Origin& origin, std::string_view json);
-  void on_replacement(const Origin& origin, bool parks);
+  bool on_task(const Origin& origin, std::optional<Word> start);
+  void on_effect(const Origin& origin, ChoiceTopic::Effect effect);
   std::optional<std::string> on_pin(const Origin& origin, const std::string& json);
 
   void review();

@@ -38,6 +38,8 @@ struct Origin {
   Instant sent = kLongAgo;      // At the earliest.
   Instant born = kLongAgo;      // Its publisher, likewise.
   std::int64_t written_ns = 0;  // By its node's clock.
+  bool live = false;            // It was sent after its reader began, whatever any clock says.
+  Instant arrived = kLongAgo;
 };
 
 }  // namespace leash::ros

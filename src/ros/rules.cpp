@@ -116,6 +116,12 @@ void Rules::on_presence(Instant now, std::size_t index, PublisherId id, QosLevel
   stops_[index].on_presence(now, id, reader, presence);
 }
 
+// After a crash, nodes go on sending to the same ports before they are found again.
+void Rules::on_stranger(Instant now, PublisherId id) {
+  const auto is_source = [&](const StopTopic& topic) { return topic.is_source(id); };
+  if (!hold_.knows(id) && std::ranges::none_of(stops_, is_source)) strangers_.on_true(now, id);
+}
+
 Result<Rules::Release> Rules::on_release(Instant now, const Origin& origin, std::string_view what) {
   look(now);
   const auto waived = std::ranges::find_if(
@@ -173,12 +179,12 @@ ChoiceTopic::Verdict Rules::on_instruction(Instant now, const Origin& origin,
   return instructions_.on_word(look(now), origin, word_for_text(text));
 }
 
-bool Rules::on_task(Instant now, const Origin& origin, std::string_view json) {
-  return instructions_.on_task(look(now).now(), origin, stable_hash(json));
+bool Rules::on_task(Instant now, const Origin& origin, std::optional<Word> start) {
+  return instructions_.on_task(look(now).now(), origin, start);
 }
 
-void Rules::on_replacement(Instant now, const Origin& origin, bool parks) {
-  instructions_.on_replacement(look(now).now(), origin, parks);
+void Rules::on_effect(Instant now, const Origin& origin, ChoiceTopic::Effect effect) {
+  instructions_.on_effect(look(now).now(), origin, effect);
 }
 
 std::optional<std::string> Rules::on_pin(Instant now, const Origin& origin,

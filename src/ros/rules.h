@@ -54,7 +54,7 @@ class Rules {
   void on_presence(Instant now, std::size_t index, PublisherId id, QosLevel reader,
                    Presence presence);
   // As in Strangers. Their stops count as the first topic's.
-  void on_stranger(Instant now, PublisherId id) { strangers_.on_true(now, id); }
+  void on_stranger(Instant now, PublisherId id);
   void on_known(Instant now, PublisherId id) { strangers_.on_known(now, id); }
   Result<Release> on_release(Instant now, const Origin& origin, std::string_view what);
   // The base's fault, which the caller keeps, has just begun.
@@ -64,8 +64,8 @@ class Rules {
   bool on_limit(Instant now, const Origin& origin, std::int32_t um_s);
   ChoiceTopic::Verdict on_instruction(Instant now, const Origin& origin, std::string_view text);
   // As in ChoiceTopic.
-  bool on_task(Instant now, const Origin& origin, std::string_view json);
-  void on_replacement(Instant now, const Origin& origin, bool parks);
+  bool on_task(Instant now, const Origin& origin, std::optional<Word> start);
+  void on_effect(Instant now, const Origin& origin, ChoiceTopic::Effect effect);
   // The pin to obey, if any. That may be the one that stood before a restart.
   std::optional<std::string> on_pin(Instant now, const Origin& origin, const std::string& json);
 

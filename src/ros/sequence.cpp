@@ -4,9 +4,33 @@
 #include <nlohmann/json.hpp>
 
 namespace leash::ros {
+namespace {
+
+Duration between(std::int64_t earlier_ns, std::int64_t later_ns) {
+  return Duration(later_ns / 1000 - earlier_ns / 1000);
+}
+
+}  // namespace
+
+// A history, or a clock's first word, may be badly dated. What follows shows when it was.
+void Sequence::date_anew(const Origin& origin) {
+  constexpr Duration kJitter = 200ms;
+  if (!origin.live || origin.sent == kLongAgo) return;
+  for (Mark* mark : {&before_, &first_, &last_}) {
+    if (mark->arrived == kLongAgo || mark->number > origin.number) continue;
+    const Duration since = between(mark->written_ns, origin.written_ns);
+    const bool may_have_stepped = since < origin.arrived - mark->arrived - kJitter;
+    if (may_have_stepped && mark->number != origin.number) continue;
+    mark->sent = std::max(mark->sent, origin.sent - since);
+    if (mark == &first_ && before_.number == 0) before_.sent = std::max(before_.sent, origin.born);
+  }
+}
 
 Sequence::Place Sequence::take(const Origin& origin, Word word) {
-  const Mark mark{origin.number, origin.sent, origin.written_ns};
+  Mark mark{origin.number, origin.sent, origin.written_ns, origin.arrived};
+  if (!origin.live && saved_.sent != kLongAgo) {
+    mark.sent = std::min(mark.sent, saved_.sent + between(saved_.written_ns, mark.written_ns));
+  }
   if (mark.number > last_.number) {
     if (last_.number == 0 || word != word_) {
       before_ = last_.number == 0 ? Mark{.sent = origin.born} : last_;
@@ -14,6 +38,7 @@ Sequence::Place Sequence::take(const Origin& origin, Word word) {
       word_ = word;
     }
     last_ = mark;
+    date_anew(origin);
     return Place::kNext;
   }
   // What comes late fills a gap.
@@ -23,31 +48,27 @@ Sequence::Place Sequence::take(const Origin& origin, Word word) {
   } else if (mark.number > before_.number && mark.number < first_.number) {
     first_ = mark;
   }
-  // That reader is given no history, so its copy may be better dated.
-  if (origin.delivery == QosLevel::kBestEffort) {
-    for (Mark* same : {&before_, &first_, &last_}) {
-      if (same->number == mark.number) same->sent = std::max(same->sent, mark.sent);
-    }
-    if (before_.number == 0) before_.sent = std::max(before_.sent, origin.born);
-  }
+  date_anew(origin);
   return mark.number == last_.number ? Place::kCopy : Place::kOlder;
 }
 
+nlohmann::json Sequence::Mark::save(const SavedTimes& times) const {
+  return {number, times.save(sent), written_ns};
+}
+
+Sequence::Mark Sequence::Mark::load(const nlohmann::json& saved, const SavedTimes& times) {
+  return {saved.at(0), times.load(saved.at(1)), saved.at(2)};
+}
+
 nlohmann::json Sequence::save(const SavedTimes& times) const {
-  const auto save = [&](const Mark& mark) {
-    return nlohmann::json{mark.number, times.save(mark.sent), mark.written_ns};
-  };
-  return {word_, save(before_), save(first_), save(last_)};
+  return {word_, before_.save(times), first_.save(times), last_.save(times)};
 }
 
 void Sequence::load(const nlohmann::json& saved, const SavedTimes& times) {
-  const auto load = [&](const nlohmann::json& mark) {
-    return Mark{mark.at(0), times.load(mark.at(1)), mark.at(2)};
-  };
   word_ = saved.at(0);
-  before_ = load(saved.at(1));
-  first_ = load(saved.at(2));
-  last_ = load(saved.at(3));
+  before_ = Mark::load(saved.at(1), times);
+  first_ = Mark::load(saved.at(2), times);
+  saved_ = last_ = Mark::load(saved.at(3), times);
 }
 
 }  // namespace leash::ros

@@ -18,6 +18,10 @@ class Sequence {
     std::uint64_t number = 0;
     Instant sent = kLongAgo;
     std::int64_t written_ns = std::numeric_limits<std::int64_t>::min();
+    Instant arrived = kLongAgo;  // Since the restart.
+
+    [[nodiscard]] nlohmann::json save(const SavedTimes& times) const;
+    static Mark load(const nlohmann::json& saved, const SavedTimes& times);
   };
 
   // A copy is of the last.
@@ -37,7 +41,11 @@ class Sequence {
   void load(const nlohmann::json& saved, const SavedTimes& times);
 
  private:
+  void date_anew(const Origin& origin);
+
   Word word_ = 0;
+  // The last from before a restart. It ties its node's clock to the times that were saved.
+  Mark saved_;
   Mark before_;
   Mark first_;
   Mark last_;

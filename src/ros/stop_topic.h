@@ -39,6 +39,9 @@ class StopTopic {
   // When the last stop by hand began, or its command exited, and when a source was last lost.
   [[nodiscard]] Instant stopped_at() const { return stopped_at_; }
   [[nodiscard]] Instant lost_at() const { return lost_at_; }
+  [[nodiscard]] bool is_source(PublisherId id) const {
+    return publishers_.contains(id) && publishers_.at(id).is.source;
+  }
   // One that does not repeat itself has let its lease lapse.
   [[nodiscard]] bool awaits_lease() const;
 

@@ -473,7 +473,7 @@ TEST_F(Openpi, NewWeightsAreNeverNamedByAnOldConnectionsMetadata) {
     });
     open();
     ASSERT_EQ(next(), "ready nav-1");
-    for (const float loaded : {1.F, 2.F, 1.F}) {
+    for (const float loaded : {1.F, 2.F, 1.F, 2.F, 3.F}) {
       *weights = loaded;
       start(7);
       EXPECT_EQ(next(), fmt::format("7 got {0} from reported nav-{0}", loaded));

@@ -248,6 +248,20 @@ TEST_F(BridgeTest, ANodeThatStartsWhileOdometryIsLateGetsNoMovingCommand) {
   EXPECT_TRUE(leaves(20ms, true));
   EXPECT_TRUE(leaves(100ms, false));
   EXPECT_FALSE(leaves(100ms, true));
+
+  // Nor does a ramp begin until it has had time to match.
+  for (const Duration wait : {400ms, 500ms}) {
+    Base base(still, config);
+    base.set_writer(&writer);
+    base.hear_odometry();
+    still.time = still.now() + 1s;
+    base.on_node();
+    base.send({.valid_until = still.now() + 40ms});
+    ASSERT_TRUE(eventually([&] { return base.left_at() == still.now(); }));
+    still.time = still.now() + wait;
+    base.set_odometry(still.now(), {}, true);
+    EXPECT_EQ(base.sense().base_at_rest, wait == 500ms);
+  }
 }
 
 TEST_F(BridgeTest, ABaseThatJoinsAfterARecorderRampsFromRest) {

@@ -22,8 +22,11 @@ class DatingTest : public testing::Test {
   }
   Origin arrive(Duration delay, QosLevel reader = QosLevel::kBestEffort) {
     return dating.date(clocks(),
-                       {.publisher = kConsole, .delivery = reader, .written_ns = stamp(delay)},
-                       reader != QosLevel::kLatched, birth);
+                       {.publisher = kConsole,
+                        .delivery = reader,
+                        .written_ns = stamp(delay),
+                        .live = reader != QosLevel::kLatched},
+                       birth);
   }
 
   Instant now{1h};
@@ -101,6 +104,15 @@ TEST_F(DatingTest, OnOneComputerWhatComesBestEffortNeedsNoClock) {
   skew = -10s;
   EXPECT_EQ(arrive(0s).sent, now);
   EXPECT_EQ(arrive(0s, QosLevel::kReliable).sent, now - 10s);
+}
+
+TEST_F(DatingTest, OnOneComputerAStepBackAgesNoTask) {
+  dating = Dating(true);
+  find(0s);
+  now += 1h;
+  lead -= 10min;
+  skew -= 10min;
+  EXPECT_EQ(arrive(0s, QosLevel::kReliable).sent, now);
 }
 
 }  // namespace

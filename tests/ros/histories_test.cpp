@@ -235,8 +235,8 @@ class World {
         {.publisher = node.id,
          .delivery = level,
          .number = message.number,
-         .written_ns = message.stamp},
-        best_effort || node.topic == Topic::kRelease || node.topic == Topic::kTask,
+         .written_ns = message.stamp,
+         .live = best_effort || node.topic == Topic::kRelease || node.topic == Topic::kTask},
         {node.born_stamp, met_at});
     if (!node.heard || message.number > node.heard->number) {
       node.heard = message;
@@ -254,13 +254,14 @@ class World {
         on_obeying(node, message);
       }
     } else {
-      // As Dispatch does, it answers each id only once.
-      const bool fresh = rules->on_task(
-          now, origin,
-          fmt::format("{} {}", message.word, message.ordered_at.time_since_epoch().count()));
-      if (answered_.emplace(boots, node.id, message.ordered_at).second &&
-          (fresh || message.word == 0)) {
-        rules->on_replacement(now, origin, message.word == 0);
+      // As Dispatch does, it takes each id only once.
+      const Word id = 3 * message.ordered_at.time_since_epoch().count() + message.word;
+      const bool is_new = !taken_.contains({boots, node.id, id});
+      const bool starts = is_new && message.word != 0;
+      if (rules->on_task(now, origin, starts ? std::optional(id) : std::nullopt) && is_new) {
+        taken_.emplace(boots, node.id, id);
+        rules->on_effect(now, origin,
+                         starts ? ChoiceTopic::Effect::kReplaces : ChoiceTopic::Effect::kParks);
         on_obeying(node, message);
       }
     }
@@ -270,7 +271,7 @@ class World {
   const bool has_radios_;
   Duration wall_lead_ = 1000h;
   std::array<Dating, 2> datings_{Dating(false), Dating(false)};
-  std::set<std::tuple<int, PublisherId, Instant>> answered_;
+  std::set<std::tuple<int, PublisherId, Word>> taken_;
   std::uint64_t ids_ = 0;
   std::int64_t ticks_ = 0;
   Instant wakes_at_ = Instant::min();

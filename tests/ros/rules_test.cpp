@@ -43,12 +43,13 @@ class RulesTest : public testing::Test {
     Origin& last =
         last_.try_emplace(id, Origin{id, QosLevel::kReliable, 0, now, now}).first->second;
     ++last.number;
-    last.sent = now;
+    last.sent = last.arrived = now;
     last.written_ns = now.time_since_epoch() / 1ns;
     return last;
   }
   static Origin by(QosLevel reader, Origin message) {
     message.delivery = reader;
+    message.live = reader == QosLevel::kBestEffort;
     return message;
   }
   static Origin replayed(const Origin& message) { return by(QosLevel::kLatched, message); }
@@ -59,8 +60,9 @@ class RulesTest : public testing::Test {
   }
   // True if it is obeyed.
   bool replaces(const Origin& task, bool parks = false) {
-    if (!rules.on_task(now, task, std::to_string(task.number)) && !parks) return false;
-    rules.on_replacement(now, task, parks);
+    if (!rules.on_task(now, task, parks ? std::nullopt : std::optional(task.number))) return false;
+    rules.on_effect(now, task,
+                    parks ? ChoiceTopic::Effect::kParks : ChoiceTopic::Effect::kReplaces);
     return true;
   }
   std::int32_t limit() { return after(0s).restraints.limit_um_s; }
@@ -203,6 +205,13 @@ TEST_F(RulesTest, ATrueFromAnUnknownPublisherIsAStopByHandUntilItsTopicIsKnown) 
   EXPECT_EQ(after(1min).stops[0], StopTopic::State::kLatched);
 }
 
+TEST_F(RulesTest, AHoldsPublisherIsNoStrangerAfterARestart) {
+  rules.on_hold(now, live(kNode), true);
+  restart();
+  rules.on_stranger(now, kNode);
+  EXPECT_FALSE(after(1min).restraints.stopped_by_hand[0]);
+}
+
 TEST_F(RulesTest, AnInstructionIsARepeatOnlyOfItsOwnPublishersLast) {
   after(5s);
   EXPECT_EQ(rules.on_instruction(now, live(kPerson), ""), kObey);
@@ -274,7 +283,7 @@ TEST_F(RulesTest, AReleaseLiftsNothingThatBeganAfterItWasSent) {
   Origin origin = live({2, 1});
   origin.sent = kLongAgo;
   EXPECT_FALSE(rules.on_release(now, origin, "stop"));
-  origin.delivery = QosLevel::kBestEffort;
+  origin = by(QosLevel::kBestEffort, origin);
   origin.sent = now;
   EXPECT_EQ(rules.on_release(now, origin, "stop"), Release::kDone);
 }
@@ -401,6 +410,75 @@ TEST_F(RulesTest, TheTasksThatFollowALossMayAllBeRepeats) {
   EXPECT_TRUE(replaces(live(kDispatcher)));
 }
 
+TEST_F(RulesTest, ARouteThatIsRepeatedEndsNoParkAfterARestart) {
+  after(5s);
+  const auto repeats = [&] {
+    const bool fresh = rules.on_task(now, live(kDispatcher), 17);
+    rules.on_task(now, live(kDispatcher), std::nullopt);
+    return fresh;
+  };
+  ASSERT_TRUE(repeats());
+  rules.on_instruction(now, live(kPerson), "");
+  rules.on_task(now, live(kDispatcher), std::nullopt);
+  restart();
+  for (int i = 0; i < 50; ++i) EXPECT_FALSE(repeats());
+  EXPECT_TRUE(replaces(live(kDispatcher)));
+  EXPECT_FALSE(repeats());
+}
+
+TEST_F(RulesTest, AnUrgentTaskIsAnOrderButReplacesNoInstruction) {
+  after(5s);
+  const auto interrupts = [&] {
+    const Origin task = live(kOther);
+    ASSERT_TRUE(rules.on_task(now, task, task.number));
+    rules.on_effect(now, task, ChoiceTopic::Effect::kInterrupts);
+  };
+  const Origin latched = live(kNode);
+  rules.on_instruction(now, latched, "go");
+  const Origin delayed = live(kDispatcher);
+  interrupts();
+  EXPECT_FALSE(replaces(delayed));
+  restart();
+  EXPECT_EQ(rules.on_instruction(now, replayed(latched), "go"), kObey);
+  rules.on_instruction(now, live(kPerson), "");
+  interrupts();
+  EXPECT_EQ(rules.on_instruction(now, live(kPerson), ""), kObey);
+}
+
+TEST_F(RulesTest, ADelayedTaskReplacesNoneThatOnlySeemsOlder) {
+  after(5s);
+  const Origin delayed = live(kDispatcher);
+  Origin from_a_slow_clock = live(kOther);
+  from_a_slow_clock.sent -= 1min;
+  ASSERT_TRUE(replaces(from_a_slow_clock));
+  EXPECT_FALSE(replaces(delayed));
+}
+
+TEST_F(RulesTest, ARestartForgetsNoClocksLead) {
+  after(5s);
+  rules.on_instruction(now, live(kNode), "go");
+  Origin delayed = live(kNode);
+  rules.on_instruction(now, live(kPerson), "");
+  restart();
+  after(6s);
+  delayed.sent += 5s;
+  EXPECT_EQ(rules.on_instruction(now, replayed(delayed), "go on"), kPassedOver);
+  EXPECT_EQ(rules.on_instruction(now, live(kNode), "go back"), kObey);
+}
+
+TEST_F(RulesTest, AnOrderThatCouldNotBeDatedCountsOnceARepeatDatesIt) {
+  after(5s);
+  const Origin early = undated(live(kOther));
+  rules.on_hold(now, live(kPerson), true);
+  rules.on_hold(now, early, false);
+  rules.on_hold(now, undated(live(kNode)), false);
+  after(5s);
+  rules.on_hold(now, by(QosLevel::kBestEffort, live(kOther)), false);
+  EXPECT_TRUE(held());
+  rules.on_hold(now, by(QosLevel::kBestEffort, live(kNode)), false);
+  EXPECT_FALSE(held());
+}
+
 TEST_F(RulesTest, ATaskMayFollowItsOwnNodesParkAtOnce) {
   after(5s);
   const PublisherId beside{kNode[0], kNode[1] | std::uint64_t{1} << 32};
@@ -410,6 +488,12 @@ TEST_F(RulesTest, ATaskMayFollowItsOwnNodesParkAtOnce) {
   after(100ms);
   rules.on_instruction(now, park, "");
   EXPECT_TRUE(replaces(task));
+
+  const Origin delayed = live(beside);
+  Origin after_a_step_back = live(kNode);
+  after_a_step_back.written_ns = 0;
+  rules.on_instruction(now, after_a_step_back, "");
+  EXPECT_FALSE(replaces(delayed));
 }
 
 TEST_F(RulesTest, AnInstructionThatIsGivenAnewReplacesNothingLater) {

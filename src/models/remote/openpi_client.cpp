@@ -2,7 +2,6 @@
 // because a connection is never used again after a wait was given up. The Caller does the rest.
 #include "models/remote/socket.h"
 
-#include <bitset>
 #include <boost/beast/core/flat_buffer.hpp>
 #include <boost/beast/websocket/stream.hpp>
 #include <chrono>
@@ -172,15 +171,21 @@ class OpenpiClient final : public Client {
   // only if the next connection's is the same. If it is not, the call is made again.
   Result<Reply> infer(const Tensors& inputs, Duration timeout, Duration /*budget*/) override {
     const std::string request = openpi::pack(inputs);
-    for (;;) {
+    for (int tries = 1;; ++tries) {
       Reply reply = TRY(call(request, timeout));
       if (!reply.outputs) return reply;
       needs_metadata_ = reply.version.empty() && !version_.empty();
       if (!needs_metadata_) return reply;
       reply.version = version_;
       TRY(connect());
-      changes_ = changes_ << 1 | decltype(changes_)(version_ != reply.version ? 1 : 0);
-      if (version_ == reply.version || changes_.count() >= kChangesOfABalancer) return reply;
+      if (version_ == reply.version) {
+        balanced_for_ = std::max(0, balanced_for_ - 1);
+        return reply;
+      }
+      if (balanced_for_ > 0 || tries == kChangesOfABalancer) {
+        balanced_for_ = kCallsOfABalancer;
+        return reply;
+      }
     }
   }
 
@@ -197,8 +202,10 @@ class OpenpiClient final : public Client {
   Result<> prepare() override { return is_spent_ ? connect() : Result<>(); }
 
  private:
-  // A reload and its rollback make two.
-  static constexpr std::size_t kChangesOfABalancer = 3;
+  // No model is reloaded in so many calls running, so then several stand behind one address. That
+  // is believed until the version has stayed the same for a while.
+  static constexpr int kChangesOfABalancer = 3;
+  static constexpr int kCallsOfABalancer = 32;
   // A longer one is made during the call, since the answer would age too much after it.
   static constexpr Duration kQuickHandshake = 5ms;
   static constexpr Duration kTimeToForget = 20ms;
@@ -303,7 +310,7 @@ class OpenpiClient final : public Client {
   bool is_used_ = false;
   bool needs_metadata_ = false;  // The last reply named no version of its own.
   bool opens_quickly_ = true;
-  std::bitset<32> changes_;  // Of that version, in the last calls.
+  int balanced_for_ = 0;
   // Last, so that their threads end first. While `ahead_` is valid, `route_` is its thread's.
   std::future<void> closing_;
   std::future<Result<Opened>> ahead_;
