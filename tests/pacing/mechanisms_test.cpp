@@ -10,7 +10,7 @@ namespace {
 
 using audit::Report;
 
-Report report_of(const std::string& scenario) { return Simulated(scenario).report; }
+Report audited(const std::string& scenario) { return Simulated(scenario).report; }
 
 // The most by which the robots of one relay got more or less than their weight earns.
 double unfairness(const Report& report) {
@@ -23,13 +23,13 @@ double unfairness(const Report& report) {
 
 // One relay and one server, whose slots hold about ten turns.
 Report short_pool(int robots, std::string_view more = "") {
-  return report_of(fmt::format(R"(
+  return audited(fmt::format(R"(
     duration_s = 30
     relays.count = 1
     {}
     robots = [{{count = {}, frame_kb = 1}}]
     servers = [{{count = 1, slots = 30}}])",
-                               more, robots));
+                             more, robots));
 }
 
 TEST(Frames, GoOnlyOnceRipeAndInTimeToSpareAJolt) {
@@ -43,7 +43,7 @@ TEST(Frames, KeepTheMomentumOfARobotThatIsSlowToGatherSpeed) {
 }
 
 TEST(Frames, LeaveMostOfAnOversizedPoolIdle) {
-  const Report report = report_of(R"(
+  const Report report = audited(R"(
     duration_s = 15
     relays.count = 1
     robots = [{count = 6, camera_fps = 30, frame_kb = 1}]
@@ -53,7 +53,7 @@ TEST(Frames, LeaveMostOfAnOversizedPoolIdle) {
 }
 
 TEST(Frames, CountOnARetryInPlaceOfASpareCall) {
-  const Report report = report_of(R"(
+  const Report report = audited(R"(
     duration_s = 30
     relays.count = 1
     limits.expire_after_ms = 700
@@ -64,7 +64,7 @@ TEST(Frames, CountOnARetryInPlaceOfASpareCall) {
 }
 
 TEST(Tiers, AFewFastServersAddMetres) {
-  const Report report = report_of(R"(
+  const Report report = audited(R"(
     duration_s = 30
     relays.count = 1
     robots = [{count = 40, frame_kb = 1}]
@@ -73,7 +73,7 @@ TEST(Tiers, AFewFastServersAddMetres) {
 }
 
 TEST(Tiers, SlowServersIdleWhileFastOnesAreEnough) {
-  const Report report = report_of(R"(
+  const Report report = audited(R"(
     duration_s = 15
     relays.count = 1
     robots = [{count = 8, frame_kb = 1}]
@@ -84,7 +84,7 @@ TEST(Tiers, SlowServersIdleWhileFastOnesAreEnough) {
 }
 
 TEST(Tiers, UselessServersIdle) {
-  const Report report = report_of(R"(
+  const Report report = audited(R"(
     duration_s = 30
     relays.count = 1
     robots = [{count = 20, frame_kb = 1}]
@@ -107,7 +107,7 @@ TEST(Line, HoldsRobotsUntilTheyAreDueSoTurnsAreLong) {
 }
 
 TEST(Line, RelaysAddUpTheirLoadsOnAFewSlots) {
-  const Report report = report_of(R"(
+  const Report report = audited(R"(
     duration_s = 90
     robots = [{count = 12, frame_kb = 1}]
     servers = [{count = 6}])");
@@ -115,7 +115,7 @@ TEST(Line, RelaysAddUpTheirLoadsOnAFewSlots) {
 }
 
 TEST(Line, YieldsToARelayThatIsMoreOverdue) {
-  const Report report = report_of(R"(
+  const Report report = audited(R"(
     duration_s = 100
     robots = [{count = 50, frame_kb = 1}]
     servers = [{count = 16}])");
@@ -123,7 +123,7 @@ TEST(Line, YieldsToARelayThatIsMoreOverdue) {
 }
 
 TEST(Fairness, ServerTimeFollowsWeightOnEveryRelay) {
-  const Report report = report_of(R"(
+  const Report report = audited(R"(
     duration_s = 90
     robots = [{count = 24, frame_kb = 1}, {name = "heavy", count = 6, weight = 4, frame_kb = 1}]
     servers = [{count = 30}])");
@@ -132,7 +132,7 @@ TEST(Fairness, ServerTimeFollowsWeightOnEveryRelay) {
 }
 
 TEST(Fairness, SlowBoardsGetTheirShareThoughTheyDriveLessFarOnIt) {
-  const Report report = report_of(R"(
+  const Report report = audited(R"(
     duration_s = 90
     relays.count = 1
     servers = [{count = 1, slots = 18}]
@@ -147,12 +147,12 @@ TEST(Fairness, SlowBoardsGetTheirShareThoughTheyDriveLessFarOnIt) {
 // Twenty robots are joined by `count` that have these keys. Gives the newcomers' part of the server
 // time.
 double part_taken_by(int count, std::string_view keys) {
-  const Report report = report_of(fmt::format(R"(
+  const Report report = audited(fmt::format(R"(
     duration_s = 40
     relays.count = 1
     robots = [{{count = 20, frame_kb = 1}}, {{name = "odd", count = {}, frame_kb = 1, {}}}]
     servers = [{{count = 1, slots = 15}}])",
-                                              count, keys));
+                                            count, keys));
   EXPECT_GT(report.groups.at("pickers").metres, 60);
   return report.groups.at("odd").server_s / (15 * 40);
 }
@@ -170,7 +170,7 @@ TEST(Fairness, RobotsThatNoPlanSuitsCostLittle) {
 }
 
 TEST(Batches, GrowAndWaitToFillWhileSlotsAreShort) {
-  const Report report = report_of(R"(
+  const Report report = audited(R"(
     duration_s = 15
     relays.count = 1
     robots = [{count = 50, frame_kb = 1}]
@@ -179,7 +179,7 @@ TEST(Batches, GrowAndWaitToFillWhileSlotsAreShort) {
 }
 
 TEST(Batches, StaySmallEnoughToBeInTime) {
-  const Report report = report_of(R"(
+  const Report report = audited(R"(
     duration_s = 15
     relays.count = 1
     robots = [{count = 30, frame_kb = 1}]
