@@ -109,6 +109,13 @@ bool awaits_first_segment(const fs::path& folder) {
   return files && files->size() == 1 && files->front().name == log::kIncomingName;
 }
 
+// An archive's folder that lists segments, and has none.
+bool has_lost_all(const fs::path& folder) {
+  const auto disk = io::open_disk(folder);
+  return disk && (*disk)->size_of(log::kManifestName).value_or(std::nullopt) &&
+         log::list_segments(**disk).map(&std::vector<log::Segment>::empty).value_or(false);
+}
+
 Result<Exit> verify(const LogFlags& arguments) {
   Exit worst = Exit::kWell;
   const bool names_logs = !std::ranges::all_of(arguments.folders, is_beside_logs);
@@ -119,6 +126,12 @@ Result<Exit> verify(const LogFlags& arguments) {
     }
     if (awaits_first_segment(folder)) {
       std::cout << folder.string() << " has yet to get its first segment\n";
+      continue;
+    }
+    if (has_lost_all(folder)) {
+      std::cout << folder.string()
+                << " has none of its segments left; if that was meant, delete the folder\n";
+      worst = std::max(worst, Exit::kBrokenPromise);
       continue;
     }
     const Result<log::Findings> findings =

@@ -25,6 +25,7 @@ constexpr std::uint64_t kSettlingMs = 5000;
 constexpr std::uint32_t kStalledAfterMs = 3000;
 // A robot may stand under its local stop to let another pass, but not for this long.
 constexpr std::uint32_t kBriefStopMs = 60'000;
+constexpr std::uint32_t kReasonComesMs = 1900;
 constexpr std::size_t kNamesInASentence = 3;
 
 using Names = std::vector<std::string_view>;
@@ -72,14 +73,19 @@ bool is_kept_from_work(const Trouble* one) {
   if (kind == Trouble::kDiskLow || kind == Trouble::kCreeping || kind == Trouble::kOnFallback ||
       !has_task(robot))
     return false;
+  // Its reason comes with its telemetry, which may be lost, and may be a local stop.
+  if (robot.motion() == wire::HALTED && kind == Trouble::kHalted &&
+      robot.telemetry().hindrance() == log::Hindrance::NONE) {
+    return robot.halted_ms() >= kReasonComesMs;
+  }
   return kind != Trouble::kHalted || robot.telemetry().hindrance() != log::Hindrance::LOCAL_STOP ||
          robot.halted_ms() > kBriefStopMs;
 }
 
-// A robot of 0.3.0 gives only its wait.
+// A robot of 0.3.0 gives only its wait. One that has just attached has yet to say.
 bool is_stalled(const RobotState& robot) {
   const wire::Telemetry& telemetry = robot.telemetry();
-  return wants_to_move(robot) && robot.waited_ms() > kStalledAfterMs &&
+  return wants_to_move(robot) && robot.has_telemetry() && robot.waited_ms() > kStalledAfterMs &&
          (!telemetry.has_unplanned_ms() || telemetry.unplanned_ms() > kStalledAfterMs);
 }
 

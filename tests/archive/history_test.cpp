@@ -189,5 +189,52 @@ TEST_P(ReplacedDisk, ASwappedBoardsOldestArePrunedThoughAnOlderArchiveListedThem
   EXPECT_THAT(damage_without({0, 1, 3}), testing::EndsWith("are missing;"));
 }
 
+// Each boot's segment goes to the archive at the next start on that disk, or by hand at the end.
+TEST_P(ReplacedDisk, NoRunOfRestoresAndSwapsMakesPruningReadAsDamage) {
+  for (int seed = 0; seed < 200 && !HasFailure(); ++seed) {
+    Random random(2 * seed + (GetParam() ? 1 : 0));
+    for (const auto& file : log::rig::files_of(folder)) ASSERT_TRUE(folder.remove(file.first));
+    written.clear();
+    log::rig::Files board, spare, backup;
+    std::string story;
+    for (int boot = 0; boot < 8; ++boot) {
+      const std::uint64_t step = random() % 6;
+      story += "wbr..."[step];
+      if (step == 0) std::swap(board, spare);
+      if (step == 1) backup = board;
+      if (step == 2) board = backup;
+      io::MemoryDisk disk;
+      for (const auto& [name, bytes] : board) {
+        log::rig::put(disk, name, bytes);
+        offer(name, bytes);
+      }
+      log::rig::Drive drive(disk, {.boot = next_boot += 7, .starts = clock += 1h});
+      for (int seals = static_cast<int>(random() % 3); seals >= 0; --seals) {
+        drive.run(100ms);
+        disk.set_full(seals > 0);
+        drive.instruct(fmt::format("to bay {}", seals));
+        drive.run(200ms);
+        disk.set_full(false);
+        drive.run(300ms);
+      }
+      drive.shut_down();
+      for (const auto& file : log::rig::files_of(disk)) {
+        if (board.insert(file).second) written.emplace_back(file);
+      }
+      for (const auto& [name, bytes] : board) {
+        if (name != written.back().first) offer(name, bytes);
+      }
+      const std::size_t pruned = random.chance(0.3) ? random() % written.size() : 0;
+      for (std::size_t i = 0; i < pruned; ++i) ASSERT_TRUE(folder.remove(written[i].first));
+    }
+    for (const auto& [name, bytes] : written) offer(name, bytes);
+    std::set<std::size_t> gone;
+    for (; gone.size() < written.size(); gone.insert(gone.size())) {
+      ASSERT_EQ(damage_without(gone), "") << story << ", less " << gone.size() << "\n"
+                                          << log::rig::files_of(folder).at(log::kManifestName);
+    }
+  }
+}
+
 }  // namespace
 }  // namespace leash::archive

@@ -31,10 +31,11 @@ def robot_name(index: int) -> str:
 
 
 def state(robots: int, seconds: float, *, halted: int = 0, missing_ticks: int = 0,
-          dead_servers: int = 0, short: bool = False, held: int = 0) -> bytes:
+          dead_servers: int = 0, short: bool = False, held: int = 0, pinned: bool = False,
+          just_woke: bool = False) -> bytes:
     """The last robots by name are halted, and the first have missed ticks or are held."""
     draw = random.Random(1)
-    parts = [field(1, '<i>relay'), field(2, 1), field(11, int(short))]
+    parts = [field(1, '<i>relay'), field(2, 1), field(11, int(short)), field(23, int(just_woke))]
     if short:
         parts.append(field(19, field(3, robots * 1.75)))
     for place, name in enumerate(sorted(map(robot_name, range(robots)))):
@@ -47,9 +48,10 @@ def state(robots: int, seconds: float, *, halted: int = 0, missing_ticks: int = 
         rates = field(1, 0.5) + field(2, 1.0) + field(3, 0.5)
         motion = field(14, 90_000) if place < held else field(4, 4 if stands else place % 4)
         parts.append(field(4, field(1, name) + field(3, 1) + motion + field(5, place % 50 * 1000)
-                           + field(8, telemetry) + field(13, rates)))
-    parts += [field(5, field(1, f's{i}') + field(2, MODEL) + field(4, 1)
-                    + field(7, 3000 * (i < dead_servers)))
+                           + field(8, telemetry) + field(13, rates)
+                           + (field(9, 'v1') + field(11, 1) if pinned else b'')))
+    parts += [field(5, field(1, f's{i}') + field(2, 'v1' if pinned and i < 2 else MODEL)
+                    + field(4, 1) + field(7, 3000 * (i < dead_servers)))
               for i in range(robots // 2)]
     return field(1, b''.join(parts))
 

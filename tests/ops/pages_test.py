@@ -315,6 +315,14 @@ class Pages(unittest.TestCase):
             self.expect_in_view(longest.text)
             self.expect_sound('short.png', url)
 
+    def test_the_page_names_a_short_version_and_a_relays_own_pause(self) -> None:
+        with self.watching(40, short=True, pinned=True):
+            self.wait_for('pool-words', 'v1')
+            self.assertNotIn('would carry', self.text('pool-words'))
+            self.state = big_relay.state(40, 0, dead_servers=20, just_woke=True)
+            self.wait_for('cause', 'has just woken from a pause')
+            self.assertNotIn('dead or cut off', self.js('return document.body.innerText'))
+
     def test_search_takes_arrow_keys_and_stays_above_a_phones_panel(self) -> None:
         self.become_phone()
         with self.watching(40, short=True) as url:

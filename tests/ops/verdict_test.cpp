@@ -95,6 +95,19 @@ TEST_F(Verdict, AFleetThatStandsIsAFaultWhateverTheRelaysThink) {
   EXPECT_THAT(words_, HasSubstr("too late"));
 }
 
+TEST_F(Verdict, RobotsWhoseTelemetryHasYetToComeAreNoFault) {
+  each_robot(wait_for_turn);
+  each_robot([](RobotState& robot) {
+    robot.set_boot(2);
+    robot.clear_telemetry();
+  });
+  EXPECT_EQ(next_verdict(), "well none");
+  each_robot([](RobotState& robot) { robot.set_motion(wire::HALTED); });
+  EXPECT_EQ(next_verdict(), "warning robots_halted");
+  next();
+  EXPECT_EQ(next_verdict(), "fault robots_halted");
+}
+
 TEST_F(Verdict, OneHaltedRobotIsAWarningThatSaysWhy) {
   robot(0).set_motion(wire::HALTED);
   robot(0).mutable_telemetry()->set_hindrance(log::Hindrance::CAMERA_SILENT);

@@ -74,6 +74,51 @@ TEST_F(Afternoon, AWindowNamesTheLossOfASegmentsEnd) {
   }
 }
 
+TEST(Window, NamesAnyLossInItThoughNeighbouringSegmentsAreBothDamaged) {
+  io::MemoryDisk whole;
+  for (const int boot : {0, 1}) {
+    rig::Drive drive(whole, {.boot = 1U + boot, .starts = kAfternoon + boot * 5min});
+    for (int segment = 0; segment < 4; ++segment) {
+      drive.run(15s);
+      whole.set_full(segment < 3);
+      drive.run(1s);
+      whole.set_full(false);
+    }
+    drive.shut_down();
+  }
+  const auto rows_of = [](io::Disk& disk, Window window) {
+    std::ostringstream rows;
+    const bool sure = export_csv(disk, window, rows).value().empty();
+    return sure ? std::optional(rows.str()) : std::nullopt;
+  };
+  const rig::Files files = rig::files_of(whole);
+  ASSERT_EQ(files.size(), 8);
+  Random random(1);
+  for (int trial = 0; trial < 600; ++trial) {
+    io::MemoryDisk disk;
+    const std::uint64_t first = random() % 6;
+    std::string story;
+    for (std::uint64_t place = 0; auto [name, bytes] : files) {
+      const std::uint64_t harm = place == first || place == first + 1 ? random() % 5 : 5;
+      const std::size_t at = random() % bytes.size();
+      ++place;
+      story += fmt::format("{}@{} ", harm, harm < 5 ? 100 * at / bytes.size() : 0);
+      if (harm == 0) continue;
+      if (harm == 1) bytes.clear();
+      if (harm == 2) bytes.resize(at);
+      if (harm == 3) bytes.replace(0, at, at, '?');
+      if (harm == 4) bytes.replace(at, 500, 500, '\0');
+      rig::put(disk, name, bytes);
+    }
+    for (int look = 0; look < 8; ++look) {
+      const WallTime from = kAfternoon + random() % 2 * 5min + from_seconds(random.uniform(0, 63));
+      const std::optional<std::string> rows = rows_of(disk, {from, from + 1s});
+      EXPECT_TRUE(!rows || rows == rows_of(whole, {from, from + 1s}))
+          << story << "at " << to_seconds(from - kAfternoon);
+    }
+  }
+}
+
 TEST_F(Afternoon, OnlyAClockThatRanOnRulesCandidatesOut) {
   const auto rows_with = [](const std::string& kernel_boot) {
     io::MemoryDisk own;

@@ -284,6 +284,12 @@ TEST_F(LogAt, AWholeArchiveIsCheckedBesideWhatIsNoLog) {
   EXPECT_THAT(test::run("audit " + all), AllOf(HasSubstr("picker-3"), HasSubstr("exit 2")));
 }
 
+TEST_F(LogAt, AnArchivesFolderWithNoSegmentLeftIsNoBadInput) {
+  rig::put(*disk, "manifest.txt", "0000000000000001 1 1\n");
+  EXPECT_THAT(test::run("log verify " + scratch.path().string()),
+              AllOf(HasSubstr("none of its segments"), HasSubstr("exit 1")));
+}
+
 TEST_F(LogAt, DamageIsNamedWhereverItFalls) {
   for (const Duration after : {0min, 10min, 20min, 30min, 40min, 50min}) {
     boot(after).run(20s);
