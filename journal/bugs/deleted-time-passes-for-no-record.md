@@ -11,7 +11,8 @@
 boot whose clock was set. A listed boot is not taken as pruned while the one that it continues is there. A boot of 0.3.0
 whose clock was set but behind can still hide deleted time.
 
-**Test.** `LogAt.ADeletedDriveIsUnknownWhateverTheOldestBootsClock` and
+**Test.** `LogAt.ADeletedBootEndedByItsLastClock`,
+`LogAt.ADeletedDriveIsUnknownWhateverTheOldestBootsClock` and
 `ReplacedDisk.ALostBootShowsThoughTheNextOnesClockIsBehind`.
 
 **Cost.** Nine bytes in each recap.

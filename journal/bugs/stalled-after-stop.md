@@ -13,3 +13,8 @@ plan drove it, so a wait from before a hold or stop does not count either.
 **Test:** `Cluster.StopsLimitsAndParksAreNoWaitForPlans`.
 
 **Cost:** A stall shows up to 0.9 s later, with the next telemetry.
+
+**Later:** The case still failed now and then on a busy machine. In 14 runs beside busy loops, the one failure was a true
+fault: a robot's disk had stalled. Two false ones could be read from the code. A robot that had just attached had no
+telemetry, and was judged by its wait alone. A halt whose reason had been lost on the way counted as more than a local stop.
+Both now wait for the telemetry: `Verdict.RobotsWhoseTelemetryHasYetToComeAreNoFault`.

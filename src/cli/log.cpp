@@ -71,10 +71,14 @@ Result<> save(const fs::path& path, const std::string& bytes) {
   return flush(file << bytes, path);
 }
 
-// A window with no end asks for all that there is, and an archive never has the last of it.
-Result<> tell_where_it_ends(io::Disk& disk, log::Window window, std::ostream& out) {
-  if (window.to != WallTime::max() || !TRY(disk.size_of(log::kManifestName))) return {};
+// A window with no end asks only for what there is, so these change no exit status.
+Result<> tell_what_lacks(io::Disk& disk, log::Window window, std::ostream& out) {
+  if (window.to != WallTime::max()) return {};
   const std::vector<log::BootIndex> boots = TRY(log::index_boots(disk));
+  for (const log::BootIndex& boot : boots) {
+    if (window.is_all() && boot.was_restored())
+      out << "Note: " << log::describe_restore(boot.ends()) << '\n';
+  }
   if (!boots.empty() && boots.back().goes_on_elsewhere() && window.from <= boots.back().ends()) {
     out << "This is not the log's end: " << log::describe_unsent(boots.back()) << '\n';
   }
@@ -84,7 +88,7 @@ Result<> tell_where_it_ends(io::Disk& disk, log::Window window, std::ostream& ou
 Result<Exit> show(io::Disk& disk, const LogFlags& arguments) {
   const log::Window window = TRY(read_window(disk, arguments));
   const log::Findings findings = TRY(log::show(disk, window, std::cout));
-  return tell_where_it_ends(disk, window, std::cout).map([&] { return exit_after(findings); });
+  return tell_what_lacks(disk, window, std::cout).map([&] { return exit_after(findings); });
 }
 
 Result<Exit> follow(io::Disk& disk, const LogFlags& /*arguments*/) {
@@ -210,7 +214,7 @@ Result<Exit> export_log(io::Disk& disk, const LogFlags& arguments) {
     TRY(flush(file, path));
   }
   for (const std::string& finding : findings) std::cerr << finding << '\n';
-  TRY(tell_where_it_ends(disk, window, std::cerr));
+  TRY(tell_what_lacks(disk, window, std::cerr));
   return exit_after(findings);
 }
 

@@ -107,7 +107,10 @@ Result<> write_trust(const std::filesystem::path& file, const Trust& trust) {
 
 std::filesystem::path notes_on(const std::filesystem::path& file, std::string_view suffix) {
   const char* state = std::getenv("STATE_DIRECTORY");  // NOLINT(concurrency-mt-unsafe)
-  return (state != nullptr ? state / file.filename() : file).string().append(suffix);
+  if (state == nullptr) return file.string().append(suffix);
+  // systemd joins several with colons. A robot's last is the one that does not hold its log.
+  const std::string_view all = state;
+  return (all.substr(all.rfind(':') + 1) / file.filename()).string().append(suffix);
 }
 
 bool same_cluster(const Keyring& a, const Keyring& b) { return overlap(trust_in(a), trust_in(b)); }

@@ -91,9 +91,9 @@ class Survey {
     const std::int64_t oldest_ms = oldest.value_or(WallTime()).time_since_epoch() / 1ms;
     for (const Manifest::Entry& entry : entries) {
       const bool is_older = entry.unix_ms > 0 && entry.unix_ms <= oldest_ms &&
-                            deleted_ends_.contains(entry.first - 1) && !is_held(entry);
+                            entry.first - 1 <= deleted_up_to_ && !is_held(entry);
       if (is_older) deleted_.insert(entry.boot);
-      if (deleted_.contains(entry.boot)) deleted_ends_.insert(entry.last);
+      if (deleted_.contains(entry.boot)) deleted_up_to_ = std::max(deleted_up_to_, entry.last);
     }
     // Boots that a robot sent again, after a loss in the archive, can be listed after later ones.
     const Manifest::Entry* older =
@@ -120,7 +120,7 @@ class Survey {
       before->missing_after =
           fmt::format("segments {} to {} of boot {:016x} were archived, and are missing", first,
                       entry.last, static_cast<std::uint64_t>(entry.boot));
-      if (held == nullptr && entry.records == 0 && deleted_ends_.contains(entry.first - 1)) {
+      if (held == nullptr && entry.records == 0 && entry.first - 1 <= deleted_up_to_) {
         before->missing_after += ", unless they were the oldest: the manifest has no time for them";
       }
     }
@@ -189,8 +189,8 @@ class Survey {
   std::map<BootId, Life*> by_id_;
   std::set<std::pair<BootId, std::uint64_t>> restored_;  // Copies on which a later boot began.
   std::set<std::uint64_t> numbers_;
-  std::set<BootId> deleted_;                 // Archived, and older than the oldest that is left.
-  std::set<std::uint64_t> deleted_ends_{0};  // Their last segments' numbers.
+  std::set<BootId> deleted_;         // Archived, and older than the oldest that is left.
+  std::uint64_t deleted_up_to_ = 0;  // After a restore, a boot goes on from any of their segments.
   std::set<BootId> closed_;  // The next boot is here, and began where this one's segments end.
 };
 
@@ -202,6 +202,13 @@ Result<std::vector<Segment>> list_once(io::Disk& disk) {
   std::vector<Life> lives = trace_lives(disk, TRY(list_segments(disk)));
   std::vector<Segment> history =
       Survey(std::move(lives), manifest ? *manifest : none, mark).history();
+  if (mark && !history.empty()) {
+    Segment& newest = history.back();
+    newest.copied_while_marked =
+        newest.is({.number = mark->segment(), .boot = BootId{mark->boot()}}) &&
+        newest.least_ticks_run == mark->ticks_run() &&
+        is_copy(disk, newest, read_opening(disk, newest).recap);
+  }
   if (!manifest && !history.empty()) {
     history.back().missing_after = "later segments may be missing: " + manifest.error().message;
     history.back().sequel = Sequel::kMissing;

@@ -85,6 +85,21 @@ Summary read_summary(io::Disk& disk, const Segment& segment, const Opening& next
   return told ? next.recap.previous_segment() : read_ending(disk, segment).summary;
 }
 
+bool is_copy(io::Disk& disk, const Segment& segment, const Recap& recap) {
+  return recap.file_born() != 0 && recap.file_born() != disk.birth_of(segment.name);
+}
+
+std::optional<WallTime> read_last_tick_zero(io::Disk& disk, const Segment& segment) {
+  std::optional<WallTime> tick_zero;
+  const std::uint64_t from = segment.bytes - std::min(segment.bytes, 2 * kTailBytes);
+  for (BatchScanner scanner(disk, segment.name, from); scanner.next();) {
+    for (const Record& record : scanner.batch().records()) {
+      if (record.has_anchor()) tick_zero = tick_zero_of(record);
+    }
+  }
+  return tick_zero;
+}
+
 Extent read_extent(io::Disk& disk, const Segment& segment) {
   Extent extent;
   extent.set_boot(static_cast<std::uint64_t>(segment.boot));

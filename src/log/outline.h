@@ -50,6 +50,11 @@ Ending read_ending(io::Disk& disk, Segment segment);
 // From `next`, the opening of the next segment, or else by reading the whole of this one.
 Summary read_summary(io::Disk& disk, const Segment& segment, const Opening& next);
 
+// Whether its file is known not to be the one that the robot wrote. `recap` is its own.
+bool is_copy(io::Disk& disk, const Segment& segment, const Recap& recap);
+// By its last Anchor. Reads only the end of the first file.
+std::optional<WallTime> read_last_tick_zero(io::Disk& disk, const Segment& segment);
+
 // As far as its last intact block. Reads only the end of the first file.
 Extent read_extent(io::Disk& disk, const Segment& segment);
 

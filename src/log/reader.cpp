@@ -6,6 +6,7 @@
 
 #include "base/try.h"
 #include "log/history.h"
+#include "log/mark.h"
 
 namespace leash::log {
 namespace {
@@ -57,13 +58,11 @@ Result<> Reader::read(std::span<const Segment> segments) {
     const auto next = std::next(segment);
     const bool last_of_boot = next == segments.end() || next->boot != segment->boot;
     const bool cut_short = last_of_boot && boot_ == segment->boot && !ended_;
-    if (cut_short && segment->sequel != Sequel::kNone) visitor_.on_cut_short();
+    if (cut_short && segment->may_go_on()) visitor_.on_cut_short();
     if (!told && !segment->missing_after.empty()) {
       report(segment->missing_after, true);
     } else if (cut_short && segment->sequel == Sequel::kNeverCame) {
       report("the robot wrote on after it, but that never reached this archive");
-    } else if (cut_short && segment->sequel == Sequel::kRestored) {
-      report("it was restored from a copy, so whatever the robot wrote after that is not here");
     }
   }
   return {};
@@ -158,7 +157,12 @@ void Reader::check_end() {
   // Whoever follows a log comes by here again and again.
   if (std::exchange(told_end_of_, segment_.name) == segment_.name) return;
   enter_boot({});
-  report_loss(segment_.least_records, segment_.least_ticks_run);
+  if (segment_.copied_while_marked) {
+    report(fmt::format("this copy lacks ticks {} to {}; if the robot was running, copy {} first",
+                       ticks_run_, segment_.least_ticks_run, kMarkName));
+  } else {
+    report_loss(segment_.least_records, segment_.least_ticks_run);
+  }
   visitor_.on_cut_short();
 }
 

@@ -23,7 +23,7 @@ enum class Sequel : std::uint8_t {
   kMissing,    // There may be one, in the gap that follows.
   kElsewhere,  // This is an archive, and the robot may have one.
   kNeverCame,  // The robot wrote on, but what it sent next came from another disk.
-  kRestored,   // The next boot began on a copy of it, and the original may have gone on.
+  kRestored,   // The next boot began on a copy of it, and the robot may have run on the original.
 };
 
 // One file, or from list_history() all the files of one boot and number.
@@ -40,9 +40,15 @@ struct Segment {
   // It is known to have reached this far, from the next boot, the mark or an archive's manifest.
   std::uint64_t least_records = 0;
   Tick least_ticks_run = 0;
+  // Only the mark says so, and this is a copy, which may have been taken before the mark.
+  bool copied_while_marked = false;
   std::vector<BootId> follows;  // On a boot's first: those that are known to have come before it.
 
   [[nodiscard]] std::vector<io::FileInfo> files() const;
+  // As the last of its boot. A copy may be whole, so it keeps its candidates.
+  [[nodiscard]] bool may_go_on() const {
+    return sequel != Sequel::kNone && sequel != Sequel::kRestored;
+  }
   [[nodiscard]] bool is(const Segment& other) const {
     return boot == other.boot && number == other.number;
   }

@@ -102,10 +102,10 @@ void Writer::note_extent(std::span<const Segment> segments) {
     if (extent.records() == 0) continue;
     *of_boot_.mutable_previous_extent() = extent;
     const Opening opening = read_opening(disk_, segment);
-    const WallTime end = set_time(extent.ticks_run(), opening.tick_zero).value_or(WallTime());
-    of_boot_.set_previous_end_us(end.time_since_epoch().count());
-    const std::int64_t born = opening.recap.file_born();
-    of_boot_.set_previous_was_copied(born != 0 && born != disk_.birth_of(segment.name));
+    const std::optional<WallTime> last_clock = read_last_tick_zero(disk_, segment);
+    const auto end = set_time(extent.ticks_run(), last_clock ? last_clock : opening.tick_zero);
+    of_boot_.set_previous_end_us(end.value_or(WallTime()).time_since_epoch().count());
+    of_boot_.set_previous_was_copied(is_copy(disk_, segment, opening.recap));
     break;
   }
 }

@@ -202,6 +202,8 @@ TEST_P(ReplacedDisk, NoRunOfRestoresAndSwapsMakesPruningReadAsDamage) {
       story += "wbr..."[step];
       if (step == 0) std::swap(board, spare);
       if (step == 1) backup = board;
+      // It may have been taken before the last boot's last segment.
+      if (step == 1 && !backup.empty() && random.chance(0.5)) backup.erase(std::prev(backup.end()));
       if (step == 2) board = backup;
       io::MemoryDisk disk;
       for (const auto& [name, bytes] : board) {

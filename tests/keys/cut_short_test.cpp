@@ -2,6 +2,7 @@
 #include <gmock/gmock.h>
 
 #include "io/key_files.h"
+#include "io/keyring_notes.h"
 #include "site/program.h"
 
 namespace leash {
@@ -90,6 +91,12 @@ TEST_F(OldKeyring, WithNowhereForNotesNeverAdmitsTheStolenKeyWhereverItIsCut) {
     EXPECT_FALSE(cut && io::admit(*cut, stolen.claim)) << size;
   }
   EXPECT_TRUE(io::admit(io::read_keyring(file).value(), key("picker-1").claim));
+  unsetenv("STATE_DIRECTORY");  // NOLINT(concurrency-mt-unsafe)
+}
+
+TEST(Notes, GoInTheLastOfSeveralStateDirectories) {
+  setenv("STATE_DIRECTORY", "/a:/b", 1);  // NOLINT(concurrency-mt-unsafe)
+  EXPECT_EQ(io::notes_on("/etc/robot.key", ".taken"), "/b/robot.key.taken");
   unsetenv("STATE_DIRECTORY");  // NOLINT(concurrency-mt-unsafe)
 }
 

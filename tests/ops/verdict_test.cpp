@@ -101,7 +101,8 @@ TEST_F(Verdict, RobotsWhoseTelemetryHasYetToComeAreNoFault) {
     robot.set_boot(2);
     robot.clear_telemetry();
   });
-  EXPECT_EQ(next_verdict(), "well none");
+  monitor_.update(now_ += 1s, 0, {states_});
+  EXPECT_EQ(monitor_.findings().front().cause, "none");
   each_robot([](RobotState& robot) { robot.set_motion(wire::HALTED); });
   EXPECT_EQ(next_verdict(), "warning robots_halted");
   next();
@@ -301,7 +302,9 @@ TEST_F(Verdict, ARobotThatKeepsRestartingIsHaltedUntilItDrives) {
 TEST_F(Verdict, ParkedRobotsDoNotThinAFault) {
   each_robot([](RobotState& robot) { robot.set_motion(wire::PARKED); });
   robot(0).set_motion(wire::HALTED);
+  robot(0).mutable_telemetry()->set_hindrance(log::Hindrance::CAMERA_SILENT);
   EXPECT_EQ(next_verdict(), "fault robots_halted");
+  robot(0).mutable_telemetry()->clear_hindrance();
   robot(0).set_motion(wire::DRIVING);
   robot(0).set_waited_ms(61'000);
   EXPECT_EQ(next_verdict(), "fault long_waits");

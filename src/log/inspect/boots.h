@@ -45,6 +45,7 @@ struct BootIndex {
   [[nodiscard]] When ends() const;
   // This is an archive, and lacks what the robot wrote next.
   [[nodiscard]] bool goes_on_elsewhere() const;
+  [[nodiscard]] bool was_restored() const { return segments.back().sequel == Sequel::kRestored; }
   // Those that may hold some of `window`, from the one with the robot's last plan before it, to the
   // one whose opening shows whether they are whole.
   [[nodiscard]] std::span<const Segment> covering(io::Disk& disk, Window window) const;
@@ -54,6 +55,9 @@ Result<std::vector<BootIndex>> index_boots(io::Disk& disk);
 
 // For one that goes_on_elsewhere().
 std::string describe_unsent(const BootIndex& boot);
+
+// For one that was_restored().
+std::string describe_restore(When ends);
 
 // What lies in `window`, outside the boots' segments.
 struct Gaps {

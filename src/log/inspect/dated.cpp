@@ -68,6 +68,12 @@ bool DatedVisitor::end_was_noted() const {
   });
 }
 
+bool DatedVisitor::was_restored() const {
+  return std::ranges::any_of(segments_, [&](const Segment& one) {
+    return one.boot == BootId{boot_.id()} && one.sequel == Sequel::kRestored;
+  });
+}
+
 // The first anchor comes after the first records, so this looks ahead for it.
 void DatedVisitor::begin(const Boot& boot) {
   boot_ = boot;

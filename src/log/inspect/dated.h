@@ -38,6 +38,7 @@ class DatedVisitor : public RowVisitor {
   [[nodiscard]] When time_of(Tick tick) const;
   // Whether the next boot, the mark or an archive has noted how far it got.
   [[nodiscard]] bool end_was_noted() const;
+  [[nodiscard]] bool was_restored() const;
   void set_window(Window window) { window_ = window; }
   // Spares an index of its own.
   void note_restarts(std::span<const BootIndex> boots);

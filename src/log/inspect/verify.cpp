@@ -25,6 +25,7 @@ class Verifier final : public DatedVisitor {
           sums_.unconfirmed);
       if (!sums_.end_was_noted) out_ << "  " << kUnnotedEnd << '\n';
     }
+    if (sums_.restored) out_ << "  " << describe_restore(sums_.to) << '\n';
     sums_ = {};
   }
 
@@ -42,6 +43,7 @@ class Verifier final : public DatedVisitor {
     bool ended = false;
     bool cut_short = false;
     bool end_was_noted = false;
+    bool restored = false;
   };
 
   void on_dated_record(When /*time*/, const Record& record) override {
@@ -49,6 +51,7 @@ class Verifier final : public DatedVisitor {
       sum_up_boot();
       sums_.title = describe(record, boot());
       sums_.end_was_noted = end_was_noted();
+      sums_.restored = was_restored();
     }
     ++sums_.records;
     sums_.plans += record.has_started() ? 1 : 0;

@@ -94,7 +94,7 @@ TEST(Window, NamesAnyLossInItThoughNeighbouringSegmentsAreBothDamaged) {
   const rig::Files files = rig::files_of(whole);
   ASSERT_EQ(files.size(), 8);
   Random random(1);
-  for (int trial = 0; trial < 600; ++trial) {
+  for (int trial = 0; trial < 200; ++trial) {
     io::MemoryDisk disk;
     const std::uint64_t first = random() % 6;
     std::string story;

@@ -165,26 +165,77 @@ TEST_F(LogAt, AnEndThatNothingNotesIsSaidToBeSo) {
   EXPECT_THAT(test::run("log verify " + scratch.path().string()), HasSubstr("nothing notes"));
 }
 
-TEST_F(LogAt, ABootThatARestoreCutShortIsNotTakenForAPowerCut) {
-  boot(0s).run(10s);
-  const std::int64_t born = disk->birth_of(segment(1, 1).filename());
-  if (born == 0) GTEST_SKIP() << "this file system does not tell when a file was made";
+class CopiedLog : public LogAt {
+ protected:
+  void SetUp() override {
+    boot(0s).run(10s);
+    if (born() == 0) GTEST_SKIP() << "this file system does not tell when a file was made";
+  }
+
+  std::int64_t born() { return disk->birth_of(segment(1, 1).filename()); }
+
+  // The kernel's clock for files is coarse.
+  void put_back(const rig::Files& files) {
+    for (const std::int64_t original = born(); born() == original;) {
+      for (const auto& [name, bytes] : files) rig::put(*disk, name, bytes);
+    }
+  }
+
+  std::string run(const std::string& verb) {
+    return test::run(verb + " " + scratch.path().string());
+  }
+};
+
+TEST_F(CopiedLog, ABootThatARestoreCutShortIsNotTakenForAPowerCutOrForDamage) {
   const rig::Files backup = rig::files_of(*disk);
   robot->run(10s);
   robot.reset();
-  // The kernel's clock for files is coarse.
-  while (disk->birth_of(segment(1, 1).filename()) == born) {
-    for (const auto& [name, bytes] : backup) rig::put(*disk, name, bytes);
-  }
+  put_back(backup);
   boot(1min).run(2s);
   robot->shut_down();
-  EXPECT_THAT(at(9s), HasSubstr("driving at"));
+  EXPECT_THAT(at(9s), AllOf(HasSubstr("driving at"), HasSubstr("exit 0")));
   for (const Duration asked : {10'100ms, 15'000ms}) {
-    EXPECT_THAT(at(asked), AllOf(HasSubstr("restored from a copy"), Not(HasSubstr("one of")),
-                                 Not(HasSubstr("killed")), HasSubstr("exit 1")));
+    EXPECT_THAT(at(asked), AllOf(HasSubstr("UNKNOWN      the next boot began on a copy"),
+                                 HasSubstr("exit 1")));
   }
+  EXPECT_THAT(at(10'100ms), HasSubstr("was one of")) << "the folder may only have been moved";
   EXPECT_THAT(at(61s), HasSubstr("exit 0"));
-  EXPECT_THAT(test::run("log verify " + scratch.path().string()), HasSubstr("exit 1"));
+  for (const char* verb : {"log verify", "log show", "audit"}) {
+    EXPECT_THAT(run(verb), AllOf(HasSubstr("restored"), HasSubstr("exit 0")));
+  }
+}
+
+TEST_F(CopiedLog, BootsThatCameAfterTheBackupOfAStoppedRobotAreUnknown) {
+  robot->shut_down();
+  robot.reset();
+  put_back(rig::files_of(*disk));
+  boot(1min).run(2s);
+  robot->shut_down();
+  EXPECT_THAT(at(30s), AllOf(HasSubstr("began on a copy"), HasSubstr("exit 1")));
+}
+
+TEST_F(CopiedLog, OneThatTookTheMarkLastBreaksNoPromise) {
+  rig::Files copy = rig::files_of(*disk);
+  robot->run(3s);
+  robot.reset();
+  copy[kMarkName] = rig::files_of(*disk).at(kMarkName);
+  put_back(copy);
+  EXPECT_THAT(run("log verify"), AllOf(HasSubstr("this copy lacks"), HasSubstr("exit 1")));
+  EXPECT_THAT(run("audit"), AllOf(HasSubstr("may lack"), HasSubstr("exit 0")));
+}
+
+TEST_F(LogAt, ADeletedBootEndedByItsLastClock) {
+  start += 2h;
+  boot(0s).run(1s);
+  robot->wall_step = -2h;
+  robot->run(2s);
+  start -= 2h;
+  boot(1min).run(5s);
+  robot->shut_down();
+  std::filesystem::remove(segment(1, 1));
+  EXPECT_THAT(test::run(fmt::format("log show {} --from {}", scratch.path().string(),
+                                    utc_text(start + 62s))),
+              HasSubstr("exit 0"));
 }
 
 TEST_F(LogAt, AStandingRobotsOrdersOutlastACrash) {
