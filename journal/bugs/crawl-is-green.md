@@ -10,6 +10,8 @@ on a short pool, or while the relay's forecast was good.
 **Fix.** A slow robot also creeps if it has no plan for half of its time and nothing else explains that, or if its plans
 are barely a frame long. On a short pool, its speed within its turns is judged.
 
+A robot whose own new tasks cut its plans is left out: the first fix blamed its plans or link.
+
 **Test.** The two `Odometer` tests.
 
 **Cost.** It takes two measurements, 15 to 30 s.

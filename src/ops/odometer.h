@@ -42,8 +42,9 @@ class Odometer {
     } then;                               // When its plans were last measured.
     bool took_turns = false;              // Since.
     bool hindered = false;                // Since, by something that has a name of its own.
-    bool has_gaps = false;                // It creeps, though the forecast is good.
-    bool was_slow = false;                // In the measurement before.
+    std::string instruction;
+    bool has_gaps = false;  // It creeps, though the forecast is good.
+    bool was_slow = false;  // In the measurement before.
     std::uint32_t creep_plan_ms = 0;
   };
 

@@ -149,7 +149,8 @@ std::optional<Trouble> creep_of(const RobotState& robot) {
   if (delays.empty() && robot.creep_plan_ms() > 2 * robot.telemetry().frame_period_ms()) {
     return Trouble{&robot, Trouble::kCreeping,
                    fmt::format("a plan drives for {} ms, and the next comes long after; check that "
-                               "plans last until the expiry, and that its link loses no frames",
+                               "plans last until the expiry, that no new tasks cut them, and that "
+                               "its link loses no frames",
                                robot.creep_plan_ms())};
   }
   return Trouble{&robot, Trouble::kCreeping,

@@ -40,7 +40,8 @@ void expect_cost(const Report& with, std::size_t place, const Report& without,
 TEST(FaultCosts, RobotsThatRestBetweenTripsAreNoLossAndHideItsSize) {
   expect_cost(run(22, kDwell, fault("kill", "relays:steering", "at_s = 20")), 0, run(22, kDwell));
   for (const std::string& one : {fault("kill", "relays", "at_s = 60, for_s = 10"),
-                                 fault("disk_full", "pickers:25%", "at_s = 15, for_s = 15")}) {
+                                 fault("disk_full", "pickers:25%", "at_s = 15, for_s = 15"),
+                                 fault("disk_full", "pickers:10%", "at_s = 70")}) {
     EXPECT_EQ(run(22, kDwell, one).faults.at(0).metres_lost, std::nullopt) << one;
   }
 }

@@ -242,6 +242,22 @@ TEST_F(RestraintsTest, OutlastTheMovingOfAStoppedRobotsFolderAndSoDoesTheirLifti
   EXPECT_EQ(restraints->speed_limit_um_s(), guard::kNoSpeedLimit);
 }
 
+TEST_F(RestraintsTest, ARestoredNoteGivesWayToTheLaterOne) {
+  const auto note_after_restart = [&] {
+    restart();
+    return restraints->open_note("note");
+  };
+  ASSERT_EQ(note_after_restart(), "");
+  restraints->set_note("parked");
+  restraints.reset();
+  std::ofstream(disk.path() / "note") << "from the backup";
+  EXPECT_EQ(note_after_restart(), "parked");
+
+  std::filesystem::create_directories(spare / "note.new" / "in the way");
+  restraints->set_note("not in the spare");
+  EXPECT_FALSE(note_after_restart()) << "nothing shows which is the later";
+}
+
 TEST_F(RestraintsTest, ASecondCopyThatCannotBeMadeIsToldOfOnceAndStopsNothing) {
   std::ofstream(spare) << "in the way";
   restart().set(true);

@@ -476,7 +476,7 @@ TEST(Odometer, ALowForecastIsCreepingOnlyIfTheRobotIsSlowWhenItHasItsTurn) {
 }
 
 TEST(Odometer, ARobotThatIsMostlyWithoutAPlanCreepsUnlessThatHasAnotherName) {
-  const auto creeps = [](bool short_of_slots, wire::Motion motion) {
+  const auto creeps = [](bool short_of_slots, wire::Motion motion, bool new_tasks = false) {
     Odometer odometer;
     RelayState relay;
     relay.set_short_of_slots(short_of_slots);
@@ -491,6 +491,7 @@ TEST(Odometer, ARobotThatIsMostlyWithoutAPlanCreepsUnlessThatHasAnotherName) {
       counts.set_wanting_ticks(50 * second);
       counts.set_fresh_ticks(20 * second);
       counts.set_plans(second);
+      if (new_tasks) counts.set_instruction(std::to_string(second));
       counts.set_driven_mm(200 * second);
       odometer.see(relay);
       looks += robot.creep_plan_ms() > 0 ? 1 : 0;
@@ -500,6 +501,7 @@ TEST(Odometer, ARobotThatIsMostlyWithoutAPlanCreepsUnlessThatHasAnotherName) {
   EXPECT_EQ(creeps(false, wire::WAITING), 20) << "steadily, from the third measurement";
   EXPECT_EQ(creeps(true, wire::WAITING), 0);
   EXPECT_EQ(creeps(false, wire::HALTED), 0);
+  EXPECT_EQ(creeps(false, wire::WAITING, true), 0);
 }
 
 TEST(Metrics, LabelACallsTimeWithTheRowsThatTheModelGot) {

@@ -16,10 +16,17 @@ namespace {
 
 // Only a kill this soon after its file was taken away can lose a restraint.
 constexpr Duration kLookPeriod = 200ms;
+constexpr const char* kSpareIsBehind = "spare_is_behind";
 
 // A disk that cannot tell may be hiding the file.
 bool may_have(io::Disk* disk, const std::string& file) {
   return disk != nullptr && disk->size_of(file).value_or(0).has_value();
+}
+
+Result<std::string> read_note(io::Disk& disk, const std::string& file) {
+  constexpr std::size_t kMaxBytes = 16 << 20;
+  const std::optional<std::uint64_t> bytes = TRY(disk.size_of(file));
+  return bytes ? disk.read(file, 0, std::min<std::uint64_t>(*bytes, kMaxBytes)) : std::string();
 }
 
 Result<> save_flag(io::Disk& disk, const std::string& file, bool on, bool changed) {
@@ -95,12 +102,14 @@ Restraints::Flag& Restraints::add_flag(std::string file, std::string if_inherite
 }
 
 Result<std::string> Restraints::open_note(std::string file) {
-  constexpr std::size_t kMaxBytes = 16 << 20;
-  const bool only_spare = !may_have(&first_.disk, file) && spare_at_start_;
-  io::Disk& disk = only_spare ? *spare_at_start_ : first_.disk;
-  Result<std::string> text = disk.size_of(file).and_then([&](std::optional<std::uint64_t> bytes) {
-    return bytes ? disk.read(file, 0, std::min<std::uint64_t>(*bytes, kMaxBytes)) : std::string();
-  });
+  Result<std::string> text = read_note(first_.disk, file);
+  // The spare is written first, so it is the later, unless it could not be written.
+  if (may_have(spare_at_start_.get(), file)) {
+    Result<std::string> spare = read_note(*spare_at_start_, file);
+    const bool in_doubt =
+        (!spare || !text || *spare != *text) && may_have(&first_.disk, kSpareIsBehind);
+    text = in_doubt ? fail("its two copies differ") : std::move(spare);
+  }
   const std::lock_guard lock(flags_mutex_);
   note_file_ = std::move(file);
   return text;
@@ -135,8 +144,12 @@ std::string Restraints::inherited() const {
 
 void Restraints::save(Instant now) {
   constexpr Duration kRetry = 1s;
-  const Result<> saved = save_on(first_, now);
   const Result<> spared = save_spare(now);
+  const bool is_behind = !spared && (spare_ || spare_at_start_);
+  if (is_behind != may_have(&first_.disk, kSpareIsBehind)) {
+    std::ignore = save_flag(first_.disk, kSpareIsBehind, is_behind, true);
+  }
+  const Result<> saved = save_on(first_, now);
   if (!saved) {
     timer_.set(now + kRetry);
     return warnings_.say(
@@ -155,8 +168,8 @@ void Restraints::save(Instant now) {
 Result<> Restraints::save_spare(Instant now) {
   if (!spare_) {
     std::unique_lock lock(flags_mutex_);
-    const bool restrained =
-        limit_um_s_ != guard::kNoSpeedLimit || std::ranges::any_of(flags_, &Flag::is_set);
+    const bool restrained = limit_um_s_ != guard::kNoSpeedLimit || !note_.empty() ||
+                            std::ranges::any_of(flags_, &Flag::is_set);
     lock.unlock();
     if (spare_folder_.empty() || !(restrained || spare_at_start_)) return {};
     spare_disk_ = TRY(io::make_disk(spare_folder_));

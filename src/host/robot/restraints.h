@@ -42,7 +42,8 @@ class Restraints {
 
   // `warn` hears what is inherited, and what cannot be saved. `clock` and `disk` must outlive it.
   // `disk` is the log's folder, which people move and empty, so `spare` is a folder for a second
-  // copy. It is made once there is a restraint, and whatever either of them holds is inherited.
+  // copy. It is made once there is a restraint or a note, and whatever either of them holds is
+  // inherited.
   Restraints(const io::Clock& clock, io::Disk& disk, io::Warn warn,
              const std::string& how_to_lift_limit, std::filesystem::path spare = {});
   // Saves what is left.
