@@ -652,18 +652,55 @@ TEST_F(TimeoutBaseTest, ALeaseRunsToItsEndHoweverLateItsLastTick) {
   EXPECT_EQ(tick(kMoving, 19ms).cut, Cut::kNone);
 }
 
-TEST_F(TimeoutBaseTest, TheBrakeIsShortenedAfterALostCommandAndNotAfterALateWrite) {
+// The step that follows the next command, with no time for it, if that is late or lost.
+Duration step_after_late(Guard guard, bool lost, Senses senses = kMoving) {
+  guard.sent(guard.tick(guard.next_tick_at(), senses).command.value().accept_by + 1us, lost);
+  return guard.tick(guard.next_tick_at() + 1us, with_time(guard, 0ms)).step;
+}
+
+TEST_F(TimeoutBaseTest, TheBrakeIsShortenedAfterALostCommandAndNotAfterALateOrVoidWrite) {
+  steps_ = Steps({300'000, 0});
   tick(kAtRest);
   give(schedule(10));
-  run_until(next_tick() + 10);
-  for (const bool lost : {false, true}) {
-    Guard guard = guard_;
-    guard.sent(guard.tick(guard.next_tick_at(), kMoving).command.value().accept_by + 1us, lost);
-    EXPECT_EQ(guard.tick(guard.next_tick_at() + 1us, with_time(guard, 0ms)).step,
-              lost ? 5ms : 20ms);
-    guard.sent(guard.next_tick_at() - 15ms);
-    EXPECT_EQ(guard.tick(guard.next_tick_at(), with_time(guard, 0ms)).step, 20ms);
+  run_until(next_tick() + 12);
+  EXPECT_EQ(step_after_late(guard_, true), 5ms);
+  EXPECT_EQ(step_after_late(guard_, true, kStopPressed), 5ms);
+  EXPECT_EQ(step_after_late(guard_, false), 20ms);
+  guard_.tick(guard_.next_tick_at(), kMoving);
+  guard_.unsent();
+  EXPECT_EQ(peek(with_time(guard_, 0ms)).step, 20ms);
+}
+
+TEST_F(TimeoutBaseTest, AStepAfterALostCommandAtLeastUndoesIt) {
+  steps_ = Steps({300'000, 600'000});
+  tick(kAtRest);
+  give(schedule(10));
+  run_until(next_tick() + 12);
+  for (const auto& [wanted, step] : {std::pair(Velocity{320'000, 630'000}, 5ms),
+                                     {{320'001, 600'000}, 10ms},
+                                     {{300'000, 630'001}, 10ms}}) {
+    steps_ = Steps(wanted);
+    give(schedule(11));
+    EXPECT_EQ(step_after_late(guard_, true), step);
   }
+  steps_ = Steps(kFlatOut);
+  give(schedule(11));
+  tick();
+  EXPECT_EQ(step_after_late(guard_, true), 10ms);
+  EXPECT_EQ(step_after_late(guard_, true, kStopPressed), 5ms);
+}
+
+class QuickTimeoutBaseTest : public GuardTest {
+ protected:
+  QuickTimeoutBaseTest()
+      : GuardTest({.linear = {1'000'000, 9'000'000, 4'000'000}, .base_timeout = 50ms}) {}
+};
+
+TEST_F(QuickTimeoutBaseTest, AWholeStepFollowsALostCommandThatAddedMore) {
+  tick(kAtRest);
+  give(schedule(10, 0, 100ms));
+  tick();
+  EXPECT_EQ(step_after_late(guard_, true), 20ms);
 }
 
 TEST_F(TimeoutBaseTest, NoFreezeDrawsAStopOut) {

@@ -642,7 +642,7 @@ TEST_F(MotorLoopTest, AStopReachesATimeoutBaseThatSaidACommandWasLate) {
   const auto [thaw, late] = sent_.back();
   stop_ = true;
   EXPECT_LT(tick().command.value().velocity.linear_um_s, late.linear_um_s);
-  EXPECT_LE(time_ - thaw, 5ms);
+  EXPECT_LE(time_ - thaw, 10ms);
   for (int i = 0; i < 5; ++i) tick();
   EXPECT_EQ(sent_.back().second, Velocity{});
   EXPECT_LE(most_too_soon(), 1ms);
