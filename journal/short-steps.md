@@ -27,8 +27,8 @@ longest of 15, 10 or 5 ms of the full rate that is allowed by then. In real time
 given, to within a quarter. The log has the step as a resumed `Brake`, and a power cut leaves five ramps from each tick
 and not one.
 
-A command that the base reports late may be leaving just now, or never. So the next may be short, but must at least undo
-what that one added: the property test found a shorter one that sped the wheels up.
+A plan's command that the base reports late may be leaving just now, or never. So the next may be short, but must
+[at least undo](bugs/lost-commands-draw-stop-out.md) what that one added.
 
 So any three stalls of 12 ms in one stop cost no tick, and a link that loses 1.7 ms a step costs none.
 

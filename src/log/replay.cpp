@@ -177,10 +177,13 @@ class Replay final : public Visitor {
     const auto add = [&](const Course& course) {
       courses.push_back({course});
       const Tick first = std::max(next_tick_, course.first_tick() + 1);
-      for (Tick tick = first; tick < course.at_rest_by(); ++tick) {
-        for (int quarters = 0; quarters <= most_quarters; ++quarters) {
+      for (Tick tick = first; tick <= course.at_rest_by(); ++tick) {
+        // Only a shortened step can differ from the zero that ends the course.
+        for (int quarters = tick < course.at_rest_by() ? 0 : 1; quarters <= most_quarters;
+             ++quarters) {
           const std::optional<Course> ramp = course.braking_from(tick, boot_, quarters);
-          if (!ramp) continue;
+          if (!ramp || (quarters > 0 && ramp->at(ramp->first_tick()).source == Source::kStop))
+            continue;
           const Tick moving = std::min(ramp->at_rest_by() - 1 - tick, kLongestRamp);
           courses.push_back({*ramp, pause * moving});
         }

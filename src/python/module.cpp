@@ -214,7 +214,7 @@ PYBIND11_MODULE(leash, module) {
   bind_values(module);
   bind_bases(module);
   bind_robot(module);
-  // Its exit handler ends daemon processes, such as a motor driver, and must come after the brake.
+  // Its exit handler closes the robots too, so it must run after those that the program registers.
   py::module_::import("multiprocessing.util");
   py::module_::import("atexit").attr("register")(py::cpp_function(&RunningRobot::close_all));
   py::module_::import("os").attr("register_at_fork")(

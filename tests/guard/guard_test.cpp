@@ -658,13 +658,13 @@ Duration step_after_late(Guard guard, bool lost, Senses senses = kMoving) {
   return guard.tick(guard.next_tick_at() + 1us, with_time(guard, 0ms)).step;
 }
 
-TEST_F(TimeoutBaseTest, TheBrakeIsShortenedAfterALostCommandAndNotAfterALateOrVoidWrite) {
+TEST_F(TimeoutBaseTest, TheBrakeIsShortenedAfterAPlansLostCommandAndNotAfterALateOrVoidWrite) {
   steps_ = Steps({300'000, 0});
   tick(kAtRest);
   give(schedule(10));
   run_until(next_tick() + 12);
   EXPECT_EQ(step_after_late(guard_, true), 5ms);
-  EXPECT_EQ(step_after_late(guard_, true, kStopPressed), 5ms);
+  EXPECT_EQ(step_after_late(guard_, true, kStopPressed), 20ms);
   EXPECT_EQ(step_after_late(guard_, false), 20ms);
   guard_.tick(guard_.next_tick_at(), kMoving);
   guard_.unsent();
@@ -687,7 +687,6 @@ TEST_F(TimeoutBaseTest, AStepAfterALostCommandAtLeastUndoesIt) {
   give(schedule(11));
   tick();
   EXPECT_EQ(step_after_late(guard_, true), 10ms);
-  EXPECT_EQ(step_after_late(guard_, true, kStopPressed), 5ms);
 }
 
 class QuickTimeoutBaseTest : public GuardTest {

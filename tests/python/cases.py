@@ -6,6 +6,7 @@ import ctypes
 import multiprocessing
 import os
 import re
+import select
 import signal
 import socket
 import struct
@@ -271,9 +272,23 @@ def driver_in_a_daemon():
             assert said.read_text() == "True\n", where
             said.unlink()
     elif sys.argv[3] == "main":
+        multiprocessing.get_logger()  # That moves its exit handler ahead of Leash's.
         work()
     else:
         multiprocessing.get_context("fork").Process(target=work).start()
+
+
+def a_workers_thread_waits_for_its_daemon():
+    def work():
+        camera = forks.Process(target=time.sleep, args=[100], daemon=True)
+        camera.start()
+        start_driving(Controller())
+        threading.Thread(target=select.select, args=([camera.sentinel], [], [])).start()
+    forks = multiprocessing.get_context("fork")
+    worker = forks.Process(target=work)
+    worker.start()
+    worker.join(60)
+    assert worker.exitcode == 0
 
 
 def in_a_worker():

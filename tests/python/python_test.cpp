@@ -100,6 +100,11 @@ TEST_F(Python, ASendMayCallTheRobotWhileItBrakesToClose) { run("send_asks_the_ro
 
 TEST_F(Python, TheExitBrakesBeforeItEndsADriverInADaemonProcess) { run("driver_in_a_daemon"); }
 
+TEST_F(Python, AWorkerEndsThoughItsThreadWaitsForItsDaemonProcess) {
+  run("a_workers_thread_waits_for_its_daemon");
+  EXPECT_EQ(logged().count(log::Record::kEnd), 1);
+}
+
 TEST_F(Python, TheExitSurvivesAThreadThatIsStartingARobot) { run("exit_while_starting"); }
 
 TEST_F(Python, BadInputRaisesAnErrorThatSaysWhatToMend) { run("bad_input"); }

@@ -214,6 +214,16 @@ TEST_F(BeatTest, NoThreeStallsOf12MsCostATickAndThePowerMayFailAfterThem) {
   EXPECT_EQ(speed_of(first + 15) - speed_of(first + 17), 100'000);
 }
 
+TEST_F(BeatTest, ThePowerMayFailAfterAStepThatWasShortenedInPlaceOfZero) {
+  offer(plan(board.now() + 488ms - start_of(6), {1'000'000, 0}));
+  run_to(3);
+  robot.disk.set_full(true);
+  stall(6, 12ms, true);
+  run_to(20);
+  EXPECT_EQ(speed_of(6), 70'000);
+  EXPECT_EQ(speed_of(7), 10'000);
+}
+
 TEST_F(BeatTest, JitterNeitherCrowdsTwoCommandsNorPutsTheBrakePastTheExpiry) {
   Tick first = 1;
   for (const Tick length : {1, 2, 4}) {
@@ -646,6 +656,30 @@ TEST_F(MotorLoopTest, AStopReachesATimeoutBaseThatSaidACommandWasLate) {
   for (int i = 0; i < 5; ++i) tick();
   EXPECT_EQ(sent_.back().second, Velocity{});
   EXPECT_LE(most_too_soon(), 1ms);
+}
+
+TEST_F(MotorLoopTest, AStopEndsInTimeThoughEverySecondCommandIsLost) {
+  for (const int first_lost : {0, 1}) {
+    at_rest_ = true;
+    stop_ = false;
+    start({.expire_after = 1500ms, .base_timeout = 50ms});
+    tick();
+    order_a_ramp();
+    for (int i = 0; i < 40; ++i) tick();
+    at_rest_ = false;
+    stop_ = true;
+    const Instant lease_end = loop_->next_tick_at();
+    auto [told_at, told] = sent_.back();
+    for (int i = 0; told != Velocity{} && tick().command; ++i) {
+      if (i % 2 == first_lost) {
+        left_ = kNever;
+      } else {
+        std::tie(told_at, told) = sent_.back();
+      }
+    }
+    const Duration alone = told == Velocity{} ? 0ms : 50ms + guard::time_to_stop({}, told);
+    EXPECT_LE(told_at + alone - lease_end, guard::kStopWithin) << first_lost;
+  }
 }
 
 TEST_F(MotorLoopTest, AStopEndsInTimeThoughEachOfItsWritesIsFrozen) {
