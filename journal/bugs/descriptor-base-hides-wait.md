@@ -6,8 +6,10 @@
 
 **Cause.** `descriptor_base` saw when the queue emptied, but told the loop when it had written.
 
-**Fix.** It tells when the queue was seen empty.
+**Fix.** It counts what a wait exceeds the second longest of the last 32 by. Counting all of it came first, and a
+reviewing model showed that a controller which polls at 60 Hz then crawled, 0.2 m in 12 s: no ramp has the slack for
+that. So such a controller still gets its steps as unevenly as it polls.
 
-**Test.** `Descriptor.ACommandHasLeftOnlyWhenItsWaitInTheQueueEnds`.
+**Test.** `Descriptor.ACommandHasLeftOnlyWhenItsWaitInTheQueueEnds`, `AWaitThatIsUsualIsTheControllersOwn`.
 
-**Cost.** A slow or uneven reader now counts as such a link, with its gentler ramps.
+**Cost.** A reader's unusual delay now counts as a stall does.

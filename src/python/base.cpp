@@ -121,7 +121,15 @@ bool DescriptorBase::start_delivery(const MotorCommand& command) noexcept {
 
 std::optional<RobotClock::time_point> DescriptorBase::delivered_at() noexcept {
   if (!port_.shows_delivery()) return written_at_;
-  return look() ? std::optional(seen_empty_.load()) : std::nullopt;
+  if (!look()) return std::nullopt;
+  // A controller that polls always takes a while, and no ramp could make up for that. So only what
+  // exceeds the second longest of the last waits counts.
+  auto longest = waits_;
+  std::ranges::nth_element(longest, longest.begin() + 1, std::greater());
+  const RobotClock::time_point written_at = written_at_;
+  const RobotClock::duration wait = seen_empty_.load() - written_at;
+  waits_[deliveries_++ % waits_.size()] = wait;
+  return written_at + std::max(wait - longest[1], RobotClock::duration::zero());
 }
 
 // True once the last command has been seen to leave in time. Either thread may call it. The next

@@ -1,6 +1,7 @@
 // The bases that Python can make. The 50 Hz thread calls them, and never needs the interpreter.
 #pragma once
 
+#include <array>
 #include <atomic>
 #include <functional>
 #include <optional>
@@ -71,6 +72,8 @@ class DescriptorBase final : public Base, public host::Unforked {
   std::atomic<RobotClock::time_point> written_at_, due_by_;
   // When a command was last seen to have left in time.
   std::atomic<RobotClock::time_point> seen_empty_ = RobotClock::time_point::min();
+  std::array<RobotClock::duration, 32> waits_{};  // Of the last commands, in the queue. A ring.
+  std::size_t deliveries_ = 0;
   Worker<host::UnforkedThread> watcher_;  // The next tick may come too late to see that.
 };
 

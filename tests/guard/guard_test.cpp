@@ -666,6 +666,10 @@ TEST_F(TimeoutBaseTest, TheBrakeIsShortenedAfterAPlansLostCommandAndNotAfterALat
   EXPECT_EQ(step_after_late(guard_, true), 5ms);
   EXPECT_EQ(step_after_late(guard_, true, kStopPressed), 20ms);
   EXPECT_EQ(step_after_late(guard_, false), 20ms);
+  Guard lost = guard_;
+  lost.sent(lost.tick(lost.next_tick_at(), kMoving).command.value().accept_by + 1us, true);
+  lost.sent(lost.tick(lost.next_tick_at() + 1us, with_time(lost, 0ms)).not_before);
+  EXPECT_EQ(lost.tick(lost.next_tick_at(), with_time(lost, 0ms)).step, 20ms);
   guard_.tick(guard_.next_tick_at(), kMoving);
   guard_.unsent();
   EXPECT_EQ(peek(with_time(guard_, 0ms)).step, 20ms);

@@ -129,6 +129,20 @@ TEST_F(Descriptor, ACommandHasLeftOnlyWhenItsWaitInTheQueueEnds) {
   EXPECT_LE(left, RobotClock::now());
 }
 
+TEST_F(Descriptor, AWaitThatIsUsualIsTheControllersOwn) {
+  ASSERT_EQ(pipe(ends.data()), 0);
+  DescriptorBase base(ends[1], kFormat, true, {});
+  for (int polls = 0; polls < 3; ++polls) {
+    base.send(due_in(1h));
+    const RobotClock::time_point written_by = RobotClock::now();
+    std::this_thread::sleep_for(15ms);
+    take();
+    const auto left = base.left_at();
+    EXPECT_TRUE(polls < 2 ? left >= written_by + 15ms
+                          : left <= std::max(written_by, RobotClock::now() - 15ms));
+  }
+}
+
 TEST_F(Descriptor, OdometryThatIsStampedAheadShowsRestAsOfNow) {
   ASSERT_EQ(pipe(ends.data()), 0);
   DescriptorBase base(ends[1], kFormat, true, {});
