@@ -18,10 +18,10 @@ offers, so nodes of 0.3.0 are sent none.
 ## The rules
 
 - **Trust.** A robot may burst 32 datagrams at first, which no heartbeat can overtake by 64. Parts that all left at
-  once and came within 50 ms raise that to their number. A burst that lost its last three pieces or half of them, or
+  once and queued for under 50 ms raise that to their number. A burst that lost its last three pieces or half of them, or
   three lost frames in a row, end all bursts for 10 s. A robot's next relay starts with the trust of its last.
 - **The window** starts at 32 parts, and doubles each round trip while parts queue for under 25 ms. Three parts lost in
-  a row halve it, down to 4. Single losses do not, so a lossy radio keeps its rate. Delay shrinks it only to 32, or
+  a row, or up to eight on a lossy radio, halve it, down to 4. Single losses do not, so a lossy radio keeps its rate. Delay shrinks it only to 32, or
   another sender's queue would starve it. If such a run turns out only to have been overtaken, the halving is undone.
   Without that, 10 ms of jitter kept 100 kB frames in small windows for good.
 - **Loss.** A part is lost once a later one has arrived and its own time has passed. If no receipt comes, one part goes

@@ -10,5 +10,7 @@ nothing large has arrived through 1.2 s of echoes, the robot moves, and names th
 **Test.** `Paths.ARobotLeavesARelayWhosePathLosesItsFrames`, `Paths.ARadioThatLoses*`,
 `Paths.AnOutageIsNotTakenForAPathThatLosesFrames`.
 
-**Cost.** A standby sees no frames, so the robot learns that its old relay is still bad only by going back, after 32 s.
-That stands it for about 2 s.
+**Cost.** A standby sees no frames, so the robot learns that its old relay is still bad only by going back, which
+stands it for about 2 s. It does so after 32 s, or if its new relay is worse, after 1, 4 and 16 s. At first it always
+waited 32 s. A model testing this fix found that a brief fault then left robots standing at a relay that was too far
+away: `Paths.ARobotReturnsFromAFarRelayOnceFramesPassAgain`.

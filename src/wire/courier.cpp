@@ -1,6 +1,7 @@
 #include "wire/courier.h"
 
 #include <algorithm>
+#include <cmath>
 #include <utility>
 
 namespace leash::wire {
@@ -10,6 +11,9 @@ constexpr double kLeastWindow = 4;
 constexpr double kMostWindow = Arrivals::kWindow;
 constexpr std::size_t kReceiptsInAWindow = 8;
 constexpr std::size_t kMostPartsForAReceipt = 16;
+// On a lossy radio, it takes a longer run of lost parts to show an overflow.
+constexpr double kRunByChance = 1e-6;
+constexpr std::size_t kLongestRun = 8;
 // The window grows while parts queue for less than this, and shrinks if they queue for twice that.
 constexpr Duration kShortQueue = 25ms;
 // After an overflow, the window grows slowly and bursts stay small for this long.
@@ -91,6 +95,7 @@ bool Courier::on_receipt(Instant now, Channel& channel, const Receipt& receipt) 
   probes_ = 0;
 
   const Duration queued = sample - least_round_trip_;
+  longest_queued_ = std::max(longest_queued_, queued);
   if (queued < kShortQueue && window_filled_) {
     window_ += narrowed_ < now - kWaryFor ? arrived : arrived / window_;
     window_ = std::min(window_, kMostWindow);
@@ -107,7 +112,7 @@ bool Courier::on_receipt(Instant now, Channel& channel, const Receipt& receipt) 
 void Courier::on_timer(Instant now, Channel& channel) {
   std::erase_if(parcels_, [&](const auto& parcel) { return now >= parcel.second.useless; });
   std::erase_if(flights_, [&](const Flight& flight) { return !parcels_.contains(flight.parcel); });
-  note_losses(now);
+  note_losses(now, channel.outbound_loss());
   if (now >= probe_at()) {
     // The last parts or their receipts are lost, or only slow. The receipt for one more tells
     // which.
@@ -131,7 +136,9 @@ bool Courier::backed_up() const {
 void Courier::enqueue(Instant now, Channel& channel, const Envelope& message, Instant useless) {
   if (message.ByteSizeLong() > kMaxMessageBytes) return;
   if (!busy()) {
-    began_ = progressed_ = now;
+    progressed_ = now;
+    longest_queued_ = 0s;
+    first_receipt_ = true;
     parts_ = now == burst_at_ ? burst_ : 0;
     window_filled_ = false;
     probes_ = 0;
@@ -184,15 +191,18 @@ void Courier::note_round_trip(Duration sample) {
   round_trip_ += (sample - round_trip_) / 8;
   // It creeps up, in case the path has grown longer.
   least_round_trip_ = std::min(least_round_trip_, sample);
-  if (progressed_ == began_) least_round_trip_ += (sample - least_round_trip_) / 16;
+  if (std::exchange(first_receipt_, false)) least_round_trip_ += (sample - least_round_trip_) / 16;
 }
 
-void Courier::note_losses(Instant now) {
+void Courier::note_losses(Instant now, double usual_loss) {
+  std::size_t telling_run = kOverflowingRun;
+  while (telling_run < kLongestRun && std::pow(usual_loss, telling_run) > kRunByChance)
+    ++telling_run;
   std::size_t run = 0;
   auto flight = flights_.begin();
   for (; flight != flights_.end() && now >= flight->lost_at; ++flight) {
     run = run > 0 && flight->sequence == std::prev(flight)->sequence + 1 ? run + 1 : 1;
-    if (run == kOverflowingRun && flight->sent > narrowed_) {
+    if (run == telling_run && flight->sent > narrowed_) {
       const Undo undo{flight->sequence, trusted_, window_, narrowed_};
       narrow(now, parts_);
       undo_ = undo;
@@ -210,9 +220,9 @@ void Courier::narrow(Instant now, std::size_t too_many) {
   undo_.reset();
 }
 
-// Parts that all left at once, and came soon, would have made a good burst.
+// Parts that all left at once, and queued little, would have made a good burst.
 void Courier::review_trust(Instant now) {
-  const bool quick = parts_ <= kRadioBurst || now - began_ < least_round_trip_ + 2 * kShortQueue;
+  const bool quick = parts_ <= kRadioBurst || longest_queued_ < 2 * kShortQueue;
   if (window_filled_ || !quick || narrowed_ >= now - kWaryFor) return;
   // Frames vary a little in size.
   trusted_ = std::max(trusted_, parts_ + parts_ / 8);

@@ -82,7 +82,7 @@ class Courier {
   Part launch(Instant now, Sequence sequence, Sequence parcel, std::size_t index);
   void note_arrival(const Flight& flight);
   void note_round_trip(Duration sample);
-  void note_losses(Instant now);
+  void note_losses(Instant now, double usual_loss);
   void narrow(Instant now, std::size_t too_many);
   void review_trust(Instant now);
   [[nodiscard]] Instant probe_at() const;
@@ -102,7 +102,8 @@ class Courier {
   Duration reordering_ = 2ms;  // By which a part may be overtaken, and still come.
 
   // Since it was last idle.
-  Instant began_;
+  Duration longest_queued_{};
+  bool first_receipt_ = false;
   Instant progressed_;
   std::size_t parts_ = 0;
   bool window_filled_ = false;

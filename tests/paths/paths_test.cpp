@@ -237,8 +237,26 @@ TEST_F(Paths, ARobotLeavesARelayWhosePathLosesItsFrames) {
   robots_[0].port.send_over(bad, steering().name);
   radio_.shape.delay = 30ms;  // So the other relay loses every race.
   EXPECT_TRUE(board_.run_until([&] { return epoch() != before; }, 2s));
-  board_.run_for(2s);
-  EXPECT_GT(speed_for(25s), 0.9);
+  EXPECT_GT(speed_for(30s), 0.6);
+  EXPECT_GT(speed_for(20s), 0.9);
+}
+
+TEST_F(Paths, ARobotReturnsFromAFarRelayOnceFramesPassAgain) {
+  start({.model = 350ms, .expiry = 1500ms});
+  rig::ShapedLink far(board_, {.delay = 200ms});
+  robots_[0].port.send_over(far, steering().name == "a" ? "b" : "a");
+  board_.run_for(5s);
+  radio_.shape.loses_full_packets = true;
+  board_.run_for(3s);
+  radio_.shape.loses_full_packets = false;
+  board_.run_for(3s);
+  EXPECT_GT(speed_for(3s), 0.9);
+}
+
+TEST_F(Paths, LargeFramesEarnTheirParityOnALongAndLossyPath) {
+  radio_.shape = {.mbit_s = 100, .loss = 0.05, .delay = 60ms};
+  start({.frame_bytes = 250'000, .expiry = 1000ms});
+  EXPECT_GT(speed_for(20s), 0.9);
 }
 
 TEST_F(Paths, AnOutageIsNotTakenForAPathThatLosesFrames) {
