@@ -18,14 +18,16 @@ offers, so nodes of 0.3.0 are sent none.
 ## The rules
 
 - **Trust.** A robot may burst 32 datagrams at first, which no heartbeat can overtake by 64. Parts that all left at
-  once and queued for under 50 ms raise that to their number. A burst that lost its last three pieces or half of them, or
-  three lost frames in a row, end all bursts for 10 s. A robot's next relay starts with the trust of its last.
+  once and queued for under 50 ms raise that to their number. A burst that lost its last three pieces or half of them ends
+  all bursts for 0.25 s, and four times as long at each repeat, up to 10 s. Three lost frames in a row end them until
+  parts pass. A robot's next relay starts with the trust of its last.
 - **The window** starts at 32 parts, and doubles each round trip while parts queue for under 25 ms. Three parts lost in
   a row, or up to eight on a lossy radio, halve it, down to 4. Single losses do not, so a lossy radio keeps its rate. Delay shrinks it only to 32, or
   another sender's queue would starve it. If such a run turns out only to have been overtaken, the halving is undone.
   Without that, 10 ms of jitter kept 100 kB frames in small windows for good.
 - **Loss.** A part is lost once a later one has arrived and its own time has passed. If no receipt comes, one part goes
-  again, at gaps that double up to 200 ms. So a dead path is sent almost nothing.
+  again, at gaps that double up to 200 ms. A path that stays silent is sent four parts a message, and gets its window
+  back when it answers.
 - **Frames.** The robot holds a frame back while its last is unanswered and either has not had twice its usual time to
   pass, or a heartbeat behind it is 40 ms late at every relay. A silent primary alone holds nothing back, since the next
   relay needs that frame.

@@ -16,8 +16,11 @@ constexpr double kRunByChance = 1e-6;
 constexpr std::size_t kLongestRun = 8;
 // The window grows while parts queue for less than this, and shrinks if they queue for twice that.
 constexpr Duration kShortQueue = 25ms;
-// After an overflow, the window grows slowly and bursts stay small for this long.
-constexpr Duration kWaryFor = 10s;
+// One overflow may be a passing fault. Each that follows makes the sender wary for longer.
+constexpr Duration kShortestWariness = 250ms;
+constexpr Duration kLongestWariness = 10s;
+constexpr int kWarinessGrows = 4;
+constexpr Duration kSilentAfter = 250ms;
 constexpr Duration kMostReordering = 64ms;
 constexpr Duration kFirstRoundTrip = 50ms;
 constexpr Duration kProbeSlack = 5ms;
@@ -49,7 +52,7 @@ void Courier::drop_all() {
 void Courier::on_intake(Instant now, const Intake& intake) {
   takes_parts_ = true;
   if (std::exchange(cut_short_, std::max(cut_short_, intake.cut_short())) < intake.cut_short()) {
-    distrust(now);
+    if (burst_at_ > narrowed_) narrow(now, burst_);
   }
   // The path has slowed, and heartbeats wait behind each burst.
   if (Duration(intake.spread_us()) > 2 * kShortQueue && trusted_ > kRadioBurst) {
@@ -64,10 +67,6 @@ void Courier::learn_from(const Courier& other) {
   window_ = std::max(window_, other.window_);
 }
 
-void Courier::distrust(Instant now) {
-  if (burst_at_ > narrowed_) narrow(now, burst_);
-}
-
 bool Courier::on_receipt(Instant now, Channel& channel, const Receipt& receipt) {
   const auto names = [&](Sequence sequence) {
     const Sequence age = receipt.newest() - sequence;
@@ -77,12 +76,15 @@ bool Courier::on_receipt(Instant now, Channel& channel, const Receipt& receipt) 
     trusted_ = undo_->trusted;
     window_ = undo_->window;
     narrowed_ = undo_->narrowed;
+    wary_for_ = undo_->wary_for;
     undo_.reset();
     reordering_ = std::min(2 * std::max(reordering_, 2 * deviation_), kMostReordering);
   }
   const auto newest = std::ranges::find(flights_, receipt.newest(), &Flight::sequence);
   if (newest == flights_.end()) return false;
   const Duration sample = now - newest->sent;
+  if (is_silent(now)) revived_ = now;
+  unanswered_since_ = kNever;
   note_round_trip(sample);
   const Duration patience = sample + std::max(reordering_, 2 * deviation_);
   const auto has_arrived = [&](const Flight& flight) { return names(flight.sequence); };
@@ -97,7 +99,7 @@ bool Courier::on_receipt(Instant now, Channel& channel, const Receipt& receipt) 
   const Duration queued = sample - least_round_trip_;
   longest_queued_ = std::max(longest_queued_, queued);
   if (queued < kShortQueue && window_filled_) {
-    window_ += narrowed_ < now - kWaryFor ? arrived : arrived / window_;
+    window_ += is_wary(now) ? arrived / window_ : arrived;
     window_ = std::min(window_, kMostWindow);
   } else if (queued > 2 * kShortQueue && window_ > kRadioBurst) {
     // No further, since the queue may be others' doing.
@@ -116,7 +118,8 @@ void Courier::on_timer(Instant now, Channel& channel) {
   if (now >= probe_at()) {
     // The last parts or their receipts are lost, or only slow. The receipt for one more tells
     // which.
-    if (++probes_ == kMostProbeDoublings) narrow(now, flights_.size());
+    ++probes_;
+    probed_ = true;
     const Flight last = flights_.back();
     const Part part = launch(now, channel.next_sequence(), last.parcel, last.index);
     channel.send({&part, 1}, 1);
@@ -140,7 +143,7 @@ void Courier::enqueue(Instant now, Channel& channel, const Envelope& message, In
     longest_queued_ = 0s;
     first_receipt_ = true;
     parts_ = now == burst_at_ ? burst_ : 0;
-    window_filled_ = false;
+    window_filled_ = probed_ = false;
     probes_ = 0;
   }
   Parcel& parcel = parcels_[next_parcel_++];
@@ -154,7 +157,7 @@ void Courier::enqueue(Instant now, Channel& channel, const Envelope& message, In
 }
 
 void Courier::fill_window(Instant now, Channel& channel) {
-  const auto window = static_cast<std::size_t>(window_);
+  const auto window = static_cast<std::size_t>(is_silent(now) ? kLeastWindow : window_);
   std::vector<Part> parts;
   for (auto& [number, parcel] : parcels_) {
     while (!parcel.unsent.empty() && flights_.size() < window) {
@@ -169,6 +172,7 @@ void Courier::fill_window(Instant now, Channel& channel) {
 }
 
 Part Courier::launch(Instant now, Sequence sequence, Sequence parcel, std::size_t index) {
+  unanswered_since_ = std::min(unanswered_since_, now);
   flights_.push_back({.sequence = sequence, .parcel = parcel, .index = index, .sent = now});
   return {.number = parcel, .message = parcels_.at(parcel).bytes, .index = index};
 }
@@ -202,8 +206,8 @@ void Courier::note_losses(Instant now, double usual_loss) {
   auto flight = flights_.begin();
   for (; flight != flights_.end() && now >= flight->lost_at; ++flight) {
     run = run > 0 && flight->sequence == std::prev(flight)->sequence + 1 ? run + 1 : 1;
-    if (run == telling_run && flight->sent > narrowed_) {
-      const Undo undo{flight->sequence, trusted_, window_, narrowed_};
+    if (run == telling_run && flight->sent > std::max(narrowed_, revived_)) {
+      const Undo undo{flight->sequence, trusted_, window_, narrowed_, wary_for_};
       narrow(now, parts_);
       undo_ = undo;
     }
@@ -216,16 +220,23 @@ void Courier::note_losses(Instant now, double usual_loss) {
 void Courier::narrow(Instant now, std::size_t too_many) {
   window_ = std::max(kLeastWindow, std::min(window_, static_cast<double>(too_many)) / 2);
   trusted_ = 0;
+  const bool again = narrowed_ > now - wary_for_ - kLongestWariness;
+  wary_for_ = again ? std::min(kWarinessGrows * wary_for_, kLongestWariness) : kShortestWariness;
   narrowed_ = now;
   undo_.reset();
 }
 
-// Parts that all left at once, and queued little, would have made a good burst.
+// Parts that all left at once, queued little and kept their end would have made a good burst.
 void Courier::review_trust(Instant now) {
   const bool quick = parts_ <= kRadioBurst || longest_queued_ < 2 * kShortQueue;
-  if (window_filled_ || !quick || narrowed_ >= now - kWaryFor) return;
+  if (window_filled_ || probed_ || !quick || is_wary(now)) return;
   // Frames vary a little in size.
   trusted_ = std::max(trusted_, parts_ + parts_ / 8);
+}
+
+// A path that passes no parts is sent few. That says nothing of its queue, so it narrows nothing.
+bool Courier::is_silent(Instant now) const {
+  return unanswered_since_ < now - kSilentAfter - 2 * round_trip_;
 }
 
 Instant Courier::probe_at() const {

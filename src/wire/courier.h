@@ -39,8 +39,9 @@ class Courier {
   bool on_receipt(Instant now, Channel& channel, const Receipt& receipt);
   // Another link over the same radio has borne that much, so this one likely will.
   void learn_from(const Courier& other);
-  // The last burst did not arrive.
-  void distrust(Instant now);
+  // Bursts do not arrive, for whatever cause. It sends no more until parts have shown the path
+  // sound.
+  void distrust() { trusted_ = 0; }
 
   void on_timer(Instant now, Channel& channel);
   [[nodiscard]] Instant next_timer() const;
@@ -75,6 +76,7 @@ class Courier {
     std::size_t trusted = 0;
     double window = 0;
     Instant narrowed;
+    Duration wary_for;
   };
 
   void enqueue(Instant now, Channel& channel, const Envelope& message, Instant useless);
@@ -85,6 +87,8 @@ class Courier {
   void note_losses(Instant now, double usual_loss);
   void narrow(Instant now, std::size_t too_many);
   void review_trust(Instant now);
+  [[nodiscard]] bool is_wary(Instant now) const { return narrowed_ >= now - wary_for_; }
+  [[nodiscard]] bool is_silent(Instant now) const;
   [[nodiscard]] Instant probe_at() const;
 
   bool takes_parts_ = false;
@@ -98,6 +102,9 @@ class Courier {
   std::vector<Flight> flights_;  // Oldest first.
   double window_ = kRadioBurst;
   Instant narrowed_ = Instant::min();
+  Duration wary_for_{};  // After that, the window grows slowly and no burst is trusted.
+  Instant unanswered_since_ = kNever;
+  Instant revived_ = Instant::min();  // When a part last arrived after a silence.
   std::optional<Undo> undo_;
   Duration reordering_ = 2ms;  // By which a part may be overtaken, and still come.
 
@@ -107,6 +114,7 @@ class Courier {
   Instant progressed_;
   std::size_t parts_ = 0;
   bool window_filled_ = false;
+  bool probed_ = false;
 
   Duration round_trip_{};  // Zero until a part has arrived.
   Duration deviation_{};

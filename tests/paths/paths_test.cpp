@@ -238,7 +238,7 @@ TEST_F(Paths, ARobotLeavesARelayWhosePathLosesItsFrames) {
   radio_.shape.delay = 30ms;  // So the other relay loses every race.
   EXPECT_TRUE(board_.run_until([&] { return epoch() != before; }, 2s));
   EXPECT_GT(speed_for(30s), 0.6);
-  EXPECT_GT(speed_for(20s), 0.9);
+  EXPECT_GT(speed_for(20s), 0.95);
 }
 
 TEST_F(Paths, ARobotReturnsFromAFarRelayOnceFramesPassAgain) {
@@ -257,6 +257,23 @@ TEST_F(Paths, LargeFramesEarnTheirParityOnALongAndLossyPath) {
   radio_.shape = {.mbit_s = 100, .loss = 0.05, .delay = 60ms};
   start({.frame_bytes = 250'000, .expiry = 1000ms});
   EXPECT_GT(speed_for(20s), 0.9);
+}
+
+TEST_F(Paths, NoRobotIsLeftInPartsByHeavyRandomLoss) {
+  radio_.shape = {.loss = 0.18, .delay = 50ms};
+  start({.robots = 8, .frame_bytes = 30'000, .model = 300ms, .expiry = 1500ms, .slots = 24});
+  board_.run_for(7s);
+  EXPECT_GT(speed_for(20s), 0.95);
+}
+
+TEST_F(Paths, AFarServerIsUsedWithinTwoSecondsOfItsPathPassingRequestsAgain) {
+  to_server_.shape.delay = 40ms;
+  start({.robots = 6, .frame_bytes = 30'000, .model = 300ms, .expiry = 1500ms, .slots = 16});
+  to_server_.shape.loses_full_packets = true;
+  board_.run_for(2s);
+  to_server_.shape.loses_full_packets = false;
+  board_.run_for(2s);
+  EXPECT_GT(speed_for(2s), 0.7);
 }
 
 TEST_F(Paths, AnOutageIsNotTakenForAPathThatLosesFrames) {
