@@ -39,3 +39,10 @@ In the simulator, whose links have no rate, `empty`, `failover` and `half-cut-re
 
 A robot's first two frames of over 37 kB, and each goal image, take up to four round trips more. Parts carry no parity,
 so each loss costs a round trip.
+
+## What is left
+
+A window leaves at once, so only a queue's worth of parts crosses in each round trip. Behind a queue of 20 packets on a
+50 ms path, a 250 kB frame arrives too late to use. Spreading a window over its round trip should mend that, and was not
+tried. Of 300 drawn links, with frames of up to 500 kB, about 45 were slow or slow to recover. Most had such a path,
+and the rest long delay with loss, or eight robots on one slow radio.

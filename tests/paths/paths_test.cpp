@@ -276,6 +276,13 @@ TEST_F(Paths, AFarServerIsUsedWithinTwoSecondsOfItsPathPassingRequestsAgain) {
   EXPECT_GT(speed_for(2s), 0.7);
 }
 
+// A window leaves at once, so no more than a queue's worth crosses in each round trip.
+TEST_F(Paths, DISABLED_LargeFramesCrossALongPathWithAShortQueueInTime) {
+  radio_.shape = {.mbit_s = 100, .queue = 20, .delay = 50ms};
+  start({.frame_bytes = 250'000, .expiry = 1000ms});
+  EXPECT_GT(speed_for(20s), 0.8);
+}
+
 TEST_F(Paths, AnOutageIsNotTakenForAPathThatLosesFrames) {
   start({});
   const Epoch before = epoch();
