@@ -36,8 +36,10 @@ So any three stalls of 12 ms in one stop cost no tick, and a link that loses 1.7
 
 - Without stalls or an uneven link, nothing: no step is ever shortened.
 - A stall of over 8.6 ms in a full rise now ends the lease, as does one of over 3 ms on the last tick of a lease that
-  has little to spare.
-- A stop can last 20 ms longer, which is 2 cm from 1 m/s, and only after commands were that late.
+  has little to spare. In `tools/outside/scenarios`, `brief-stalls` went from 806 m and a lost tick to 802 m and none, and
+  `short-freezes` from 697 m to 701.
+- A stop can last 20 ms longer, which is 2 cm from 1 m/s, and only after commands were that late. The search found
+  that a freeze could then bring rest at 300.003 ms, so such a stop's commands lapse 1 ms sooner, as an eased one's do.
 - The audit of real processes cannot see a stall just after a write, so it allows a short step after any command that
   was not exactly on time. In simulation the outside judge also checks each against the last command's lateness.
 

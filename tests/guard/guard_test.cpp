@@ -506,6 +506,16 @@ TEST_F(GuardTest, AStepOfTheBrakeLeavesOutAsFewQuartersAsLetItGoWithin7700Us) {
   EXPECT_FALSE(tick(with_time(guard_, 10ms), 10ms).shortened);
 }
 
+TEST_F(GuardTest, FromAShortenedStepOnEachCommandLapsesAMillisecondSooner) {
+  get_going();
+  const Command first = command(kStopPressed);
+  EXPECT_EQ(first.valid_until, kGrid.start_of(first.tick) + 40ms);
+  const Command shortened = command(with_time(guard_, 10ms));
+  EXPECT_EQ(shortened.valid_until, kGrid.start_of(shortened.tick) + 39ms);
+  const Command whole = command();
+  EXPECT_EQ(whole.valid_until, kGrid.start_of(whole.tick) + 39ms);
+}
+
 TEST_F(GuardTest, OneStopLeavesOutAWholeStepAtMost) {
   get_going();
   EXPECT_EQ(tick(with_time(guard_, 0ms)).command.value().source, Source::kPlan);
