@@ -254,15 +254,17 @@ TEST_F(Paths, ARobotReturnsFromAFarRelayOnceFramesPassAgain) {
 }
 
 TEST_F(Paths, LargeFramesEarnTheirParityOnALongAndLossyPath) {
-  radio_.shape = {.mbit_s = 100, .loss = 0.05, .delay = 60ms};
-  start({.frame_bytes = 250'000, .expiry = 1000ms});
+  radio_.shape = {.mbit_s = 200, .loss = 0.05, .delay = 80ms};
+  start({.frame_bytes = 400'000, .expiry = 1000ms});
   EXPECT_GT(speed_for(20s), 0.9);
 }
 
 TEST_F(Paths, NoRobotIsLeftInPartsByHeavyRandomLoss) {
-  radio_.shape = {.loss = 0.18, .delay = 50ms};
+  radio_.shape.delay = 60ms;
   start({.robots = 8, .frame_bytes = 30'000, .model = 300ms, .expiry = 1500ms, .slots = 24});
-  board_.run_for(7s);
+  // It begins with no parity, so bursts are lost.
+  radio_.shape.loss = 0.2;
+  board_.run_for(15s);
   EXPECT_GT(speed_for(20s), 0.95);
 }
 
