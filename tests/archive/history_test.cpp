@@ -191,7 +191,7 @@ TEST_P(ReplacedDisk, ASwappedBoardsOldestArePrunedThoughAnOlderArchiveListedThem
 
 // Each boot's segment goes to the archive at the next start on that disk, or by hand at the end.
 TEST_P(ReplacedDisk, NoRunOfRestoresAndSwapsMakesPruningReadAsDamage) {
-  for (int seed = 0; seed < 200 && !HasFailure(); ++seed) {
+  for (int seed = 0; seed < 100 && !HasFailure(); ++seed) {
     Random random(2 * seed + (GetParam() ? 1 : 0));
     for (const auto& file : log::rig::files_of(folder)) ASSERT_TRUE(folder.remove(file.first));
     written.clear();

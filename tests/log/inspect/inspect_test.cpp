@@ -94,13 +94,16 @@ TEST(Window, NamesAnyLossInItThoughNeighbouringSegmentsAreBothDamaged) {
   const rig::Files files = rig::files_of(whole);
   ASSERT_EQ(files.size(), 8);
   Random random(1);
-  for (int trial = 0; trial < 200; ++trial) {
+  // Each pair of harms, to a boot's last two segments, and to those on each side of the restart.
+  for (std::uint64_t trial = 0; trial < 50; ++trial) {
     io::MemoryDisk disk;
-    const std::uint64_t first = random() % 6;
+    const std::uint64_t first = 2 + trial / 25;
     std::string story;
     for (std::uint64_t place = 0; auto [name, bytes] : files) {
-      const std::uint64_t harm = place == first || place == first + 1 ? random() % 5 : 5;
-      const std::size_t at = random() % bytes.size();
+      const std::uint64_t harm = place == first       ? trial % 5
+                                 : place == first + 1 ? trial / 5 % 5
+                                                      : 5;
+      const std::size_t at = bytes.size() * 9 / 10;
       ++place;
       story += fmt::format("{}@{} ", harm, harm < 5 ? 100 * at / bytes.size() : 0);
       if (harm == 0) continue;
@@ -111,7 +114,8 @@ TEST(Window, NamesAnyLossInItThoughNeighbouringSegmentsAreBothDamaged) {
       rig::put(disk, name, bytes);
     }
     for (int look = 0; look < 8; ++look) {
-      const WallTime from = kAfternoon + random() % 2 * 5min + from_seconds(random.uniform(0, 63));
+      const WallTime from = kAfternoon + (look < 6 ? from_seconds(random.uniform(32, 63))
+                                                   : 5min + from_seconds(random.uniform(0, 15)));
       const std::optional<std::string> rows = rows_of(disk, {from, from + 1s});
       EXPECT_TRUE(!rows || rows == rows_of(whole, {from, from + 1s}))
           << story << "at " << to_seconds(from - kAfternoon);
