@@ -5,8 +5,8 @@
 
 **Cause.** A proof was trusted for up to a minute.
 
-**Fix.** Every real batch ends in a row whose answer is known. Still open: a new flaw that leaves the last row right
-waits for the next trial.
+**Fix.** Every real batch ends in a row whose answer is known. A flaw that leaves the last row right has
+[a test of its own](middle-rows-traded.md).
 
 **Test.** `Batches.DriveNobodyWrongAfterAReloadUnderTheSameVersion`.
 

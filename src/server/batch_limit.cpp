@@ -65,7 +65,7 @@ std::vector<ModelRow> BatchLimit::next_trial(Instant now, const Curve& curve) {
     if (now >= proof_expires_) proof_.suspend();
     return {};
   }
-  if (proved > 1 && (proof_.is_suspended() || now >= proof_expires_)) {
+  if (proved > 1 && (proof_.is_suspended() || proof_.has_suspects() || now >= proof_expires_)) {
     on_trial_ = proved;
   } else if (!doubted_.empty()) {
     on_trial_ = *doubted_.begin();
@@ -90,7 +90,12 @@ bool BatchLimit::end_trial(Instant now, Duration took, const ModelOutputs& outpu
   const auto size = static_cast<int>(outputs.size());
   const int before = proof_.size();
   const bool is_answered = outputs.front().has_value();
-  repeating_ = !repeating_ && is_answered && may_compile(size) && took > curve.median(size) * 3 / 2;
+  // One late call may be chance.
+  const bool gave_up = took > kTrialBudget * 9 / 10 && !may_compile(size) &&
+                       answer_in(outputs.front()).plan.empty() &&
+                       (is_answered || !outputs.front().error().lost);
+  const bool compiled = is_answered && may_compile(size) && took > curve.median(size) * 3 / 2;
+  repeating_ = !repeating_ && (gave_up || compiled);
   if (is_answered) compiled_ = std::max(compiled_, size);
   if (repeating_) return false;
 

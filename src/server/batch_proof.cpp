@@ -4,6 +4,7 @@
 #include <array>
 #include <bit>
 #include <ranges>
+#include <tuple>
 
 #include "base/try.h"
 
@@ -71,20 +72,24 @@ void BatchProof::add_example(const ExamplePtr& example) {
   }
 }
 
-// The example that is furthest from these answers, and if it can be, of another task than `first`.
+// An example that differs from these answers, is of another task than `first`, and is far from
+// them, in that order. Only one of another task shows a model that gives all rows the first's.
 ExamplePtr BatchProof::unlike(std::span<const Answer* const> answers,
                               const wire::Observation& first) {
   const auto merit = [&](const ExamplePtr& example) {
     const wire::Observation& mine = example->observation;
     double gap = 4;
-    for (const Answer* answer : answers)
+    bool is_distinct = true;
+    for (const Answer* answer : answers) {
       gap = std::min(gap, likeness_.gap(*answer, example->answer));
+      is_distinct = is_distinct && likeness_.are_distinct(*answer, example->answer);
+    }
+    const int other_traits = (mine.instruction() == first.instruction() ? 0 : 1) +
+                             (mine.goal_digest() == first.goal_digest() ? 0 : 1);
     // Chance has a part, in case the model keeps old answers.
-    return (gap + 1e-9) * random_.uniform(0.5, 1) *
-           (mine.instruction() == first.instruction() ? 1 : 4) *
-           (mine.goal_digest() == first.goal_digest() ? 1 : 4);
+    return std::tuple(is_distinct, other_traits, (gap + 1e-9) * random_.uniform(0.5, 1));
   };
-  std::vector<double> merits(known_.size());
+  std::vector<std::tuple<bool, int, double>> merits(known_.size());
   std::ranges::transform(known_, merits.begin(), merit);
   return known_[std::ranges::max_element(merits) - merits.begin()];
 }
@@ -123,6 +128,16 @@ Result<bool> BatchProof::admit(std::span<const ModelRow> rows, const Known& know
       return row_got(row, all.size(), wrong->what);
     }
   }
+  doubt_credit_ = std::min(doubt_credit_ + 1, kMostDoubts * kBatchesPerDoubt);
+  if (has_suspects() || doubt_credit_ >= kBatchesPerDoubt) {
+    if (const std::vector moved = traded(rows, got); !moved.empty()) {
+      if (has_suspects()) return false;
+      doubt_credit_ -= kBatchesPerDoubt;
+      sample(rows, known, moved.front(), got[moved.front()]);
+      for (const std::size_t row : moved) suspects_.emplace_back(rows[row].robot);
+      return false;
+    }
+  }
   if (expected_.size() >= kMostExpected) expected_.clear();
   bool are_alike = true;
   bool stands_out = true;
@@ -140,7 +155,7 @@ Result<bool> BatchProof::admit(std::span<const ModelRow> rows, const Known& know
     }
   }
   if (const std::size_t row = 1 + random_() % (rows.size() - 1);
-      ++batches_ % kBatchesPerSample == 0 && !got[row].plan.empty()) {
+      ++batches_ % kBatchesPerSample == 0 && !got[row].plan.empty() && !has_suspects()) {
     sample(rows, known, row, got[row]);
   }
   // One such likeness may be chance, but the next is likely to come soon.
@@ -151,6 +166,32 @@ Result<bool> BatchProof::admit(std::span<const ModelRow> rows, const Known& know
   }
   if (known.first) return likeness_.tells_apart(all.back(), own, known.first->answer);
   return are_alike || stands_out;
+}
+
+// No known row sees two others trade places. But a robot's plan is seldom far more like a
+// neighbour's last than its own, and still more seldom is that neighbour's too.
+std::vector<std::size_t> BatchProof::traded(std::span<const ModelRow> rows,
+                                            std::span<const Answer> got) const {
+  constexpr double kMargin = 3;
+  std::map<std::size_t, const Answer*> lasts;
+  for (std::size_t row = 0; row < rows.size(); ++row) {
+    const auto last = expected_.find(std::string(rows[row].robot));
+    if (last != expected_.end() && !got[row].plan.empty()) lasts[row] = &last->second;
+  }
+  std::map<std::size_t, std::set<std::size_t>> sources;
+  for (const auto& [row, own] : lasts) {
+    const double change = likeness_.gap(got[row], *own);
+    if (change <= Likeness::kWrongGap) continue;
+    for (const auto& [other, theirs] : lasts) {
+      if (kMargin * likeness_.gap(got[row], *theirs) < change) sources[row].insert(other);
+    }
+  }
+  std::vector<std::size_t> moved;
+  for (const auto& [row, others] : sources) {
+    const auto has_moved = [&](std::size_t other) { return sources.contains(other); };
+    if (std::ranges::any_of(others, has_moved)) moved.push_back(row);
+  }
+  return moved.size() > 1 ? moved : std::vector<std::size_t>();
 }
 
 void BatchProof::sample(std::span<const ModelRow> rows, const Known& known, std::size_t row,
@@ -303,6 +344,9 @@ void BatchProof::judge_alone(Purpose purpose, const Answer& answer) {
     // The model may be more random than it seemed.
     repeat_ = latest_;
     return;
+  }
+  if (purpose == Purpose::kSample) {
+    for (const std::string& robot : std::exchange(suspects_, {})) expected_.erase(robot);
   }
   if (purpose == Purpose::kRepeat) {
     repeat_.reset();

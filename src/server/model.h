@@ -31,15 +31,18 @@ struct ModelRow {
   const wire::Observation& observation;
 };
 
+// No size is worth a trial that takes so long, and the slot is wanted for real calls.
+inline constexpr Duration kTrialBudget = 2s;
+
 // Valid only during Model::start.
 struct ModelCall {
   CallId id;
   std::span<const ModelRow> rows;  // At least one, and at most the server's `max_batch`.
   Duration budget{};  // An answer that takes longer is of no use, and the call will be cancelled.
-  // The rows are old frames, with which the server tests a size of batch. It has no budget, and its
-  // answers drive nobody.
+  // The rows are old frames, with which the server tests a size of batch. Its answers drive
+  // nobody.
   bool trial = false;
-  bool may_compile = false;  // It is the first trial of its size, so it may take very long.
+  bool may_compile = false;  // It is the first trial of its size, so it has no budget.
 };
 
 // Why a row has no answer.

@@ -264,6 +264,26 @@ TEST(Batches, DriveNobodyWrongAfterAReloadUnderTheSameVersion) {
   }
 }
 
+TEST(Batches, DriveNobodyOnAPlanThatTwoMiddleRowsTradedAfterAReload) {
+  for (int seed = 0; seed < kTries; ++seed) {
+    Yard yard(8, seed);
+    // Each robot keeps to a course of its own.
+    yard.policy = [](const wire::Observation& frame) {
+      return rig::steady_output(0.5F + 0.01F * std::sin(frame.state(1)), frame.state(0) / 5 - 1);
+    };
+    yard.work_for(20s);
+    ASSERT_EQ(yard.rows(), 7);
+    yard.flaw = [](const ModelCall& /*call*/, ModelOutputs& outputs) {
+      if (outputs.size() > 3) std::swap(outputs[1], outputs[2]);
+    };
+    yard.work_for(2s);
+    EXPECT_EQ(yard.rows(), 1) << seed;
+    yard.work_for(2min);
+    EXPECT_EQ(yard.wrong, 0) << seed;
+    EXPECT_GT(yard.answered, 1500) << seed;
+  }
+}
+
 TEST(Batches, OfAModelWithTwoPlansAreNeitherLostNorShiftedUnseen) {
   for (int seed = 0; seed < kTries; ++seed) {
     Yard yard(8, seed);

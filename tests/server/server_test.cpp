@@ -300,6 +300,23 @@ class BatchTest : public testing::Test {
   rig::TestServer host_{board_, {.name = "server", .relays = {"relay"}, .max_batch = 5}};
 };
 
+TEST_F(BatchTest, ARetestThatTakesTooLongGivesItsSlotBack) {
+  host_.latency = 1h;
+  for (int step = 0; step < 700 && host_.running.empty(); ++step) board_.run_for(100ms);
+  ASSERT_EQ(host_.running.size(), 1U);
+  const CallId trial = host_.running.begin()->first;
+  host_.latency = 100ms;
+  board_.run_for(1800ms);
+  EXPECT_TRUE(host_.running.contains(trial));
+  board_.run_for(300ms);
+  EXPECT_FALSE(host_.running.contains(trial));
+  board_.run_for(2s);
+  for (const std::uint64_t frame : {10, 11, 12, 14}) ask(frame, 4);
+  board_.run_for(500ms);
+  EXPECT_THAT(relay_.outcomes(),
+              testing::AllOf(testing::SizeIs(4), testing::Each(Answer::ANSWERED)));
+}
+
 TEST_F(BatchTest, KnowsItsCurveBeforeAnyBatch) {
   ASSERT_EQ(relay_.offer.call_us_size(), 4);
   // A batch holds a known row too.

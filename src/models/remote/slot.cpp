@@ -24,7 +24,7 @@ bool Slot::try_start(const server::ModelCall& call) {
   if (!connected_ || call_) return false;
   call_ = Call{.id = call.id,
                .timeout = call.may_compile ? config_.warm_up_timeout : config_.timeout,
-               .budget = call.trial ? std::nullopt : std::optional(call.budget)};
+               .budget = call.may_compile ? std::nullopt : std::optional(call.budget)};
   for (const server::ModelRow& row : call.rows) call_->rows.push_back(row.observation);
   called_.notify_one();
   return true;

@@ -1,0 +1,23 @@
+# After a reload under the same version, two middle rows could trade plans for a minute
+
+**Found by** a model testing servers and models.
+
+**How it showed.** A flaw that left the known row right waited for the next trial.
+
+**Cause.** The known row tests only its own place.
+
+**Fix.** A batch is withheld if two robots each get a plan that is three times nearer another's last plan than their
+own last. One of those frames then goes alone at once, which shows the flaw or clears them. Plans also trade by chance,
+so this is done for one batch in 128 at most, after the first four. **The rest is still open, and no test of a reply
+can mend it.** If two new frames trade answers, the reply is one that a sound model might have given. Only putting each
+frame twice, at places that vary, could show that, and then only by chance, for half of each batch. So a model whose
+plans jump about, or are nearly alike, is still caught by a trial, within a minute.
+
+The change of random draws also exposed an older hole. The known row was sometimes of the first row's task, so a model
+that gave all rows the first's instruction passed one batch. Another task now comes before distance.
+
+**Test.** `Batches.DriveNobodyOnAPlanThatTwoMiddleRowsTradedAfterAReload`,
+`Batches.DriveNobodyWrongAfterAReloadUnderTheSameVersion`. `tests/known-bugs/models/middle-rows-traded.py` shows the
+rest.
+
+**Cost.** At most one batch and one single call in 128 batches.
