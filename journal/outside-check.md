@@ -344,3 +344,10 @@ zero. The second repeat's other failures are open.
 
 A third repeat, on c2f6cdd with seed 20110000, passed 505 of 506 and broke no promise. `drawn-20110107` recovered in 2.07 s,
 against a bound of 2. Its cause was not looked for.
+
+## The bound for recovery is 2 s again
+
+Of 4,000 new drawn fleets, 266 would have had a bound of over 2 s. Three of those missed 2 s. In each, the only slot was busy
+throughout: twice with calls of 2 to 5 s or more that could not be cancelled, and once with what seems a batch's trial, which
+has no deadline. None had an idle pool, which is what the longer bound had hidden, so it is gone. Drawn 19340078 and 20110107 now
+recover in 1.0 s, and mixed 19450080 loses no lease.

@@ -1,9 +1,7 @@
 """Draws scenarios with odd but legal values, for the simulator."""
 
 import json
-import math
 import random
-from statistics import NormalDist
 
 from scenario import Table
 
@@ -76,49 +74,12 @@ def draw(seed: int, mixed: bool, simulated: bool) -> str:
             faults.append(dict(at_s=round(rng.uniform(4, 12), 3), for_s=pick([0.01, 0.25, 4]),
                                kind=kind, target=target(robots), **extra.get(kind, {})))
     return "\n".join([
-        f"# expect: first_back_s <= {_recovers_within_s(robots, servers, accept)}",
+        "# expect: first_back_s <= 2",
         "# expect: promises.ordered.plans >= 1",
         f"seed = {seed}", f"warmup_s = {pick([0, 1.5])}", "duration_s = 22",
         *toml_tables("[limits]", [limits]), *toml_tables("[relays]", [relays]),
         *toml_tables("[[robots]]", robots), *toml_tables("[[servers]]", servers),
         *toml_tables("[[faults]]", faults), ""])
-
-
-def _recovers_within_s(robots: list[Table], servers: list[Table], accept_ms: int) -> int:
-    """2 s, unless the model's luck alone would then fail one run in 1,000 under any scheduler.
-
-    That takes a pool of one or two, or a lone robot with few frames. A call that cannot be
-    cancelled may hold its slot for 5 s.
-    """
-    budget_ms = accept_ms - min(
-        group["camera_ms"] + group["sync_ms"] + 2 * group["delay_ms"] + group["jitter_ms"] + 20
-        + group.get("limits", {}).get("base_timeout_ms", 0)
-        for group in robots)
-    frames_a_s = sum(group["count"] * group["camera_fps"] for group in robots)
-    if all("fallback_version" in group for group in robots):
-        servers = servers[:1]
-    for seconds in range(2, 7):
-        trying_ms, stuck, wasted = 1000 * seconds - 500, 1.0, 1.0
-        for group in servers:
-            times_ms = [
-                group["median_ms"] * math.exp(group["sigma"] * NormalDist().inv_cdf(at / 200))
-                for at in range(1, 200)], [min(5000, 450 * (at / 200) ** (-1 / 1.6))
-                                           for at in range(1, 200)]
-            calls = [(ms, share / 199) for each, share in zip(
-                times_ms, (1 - group["tail_share"], group["tail_share"])) for ms in each]
-            late = sum(p for ms, p in calls if ms > budget_ms)
-            bad = late + (1 - late) * group["bad_share"]
-            merges = "dynamic_batch" in group
-            if group["cancel_step_ms"] and not merges:
-                calls = [(min(ms, budget_ms + group["cancel_step_ms"]), p) for ms, p in calls]
-            mean_ms = sum(ms * p for ms, p in calls)
-            blocked = sum(max(0, ms + budget_ms - trying_ms) * p for ms, p in calls) / mean_ms
-            stuck *= (blocked + bad ** (trying_ms / mean_ms)) ** (
-                group["count"] * (1 if merges else group["slots"]))
-            wasted = min(wasted, bad)
-        if stuck + wasted ** (frames_a_s * trying_ms / 1000) < 0.001:
-            break
-    return seconds
 
 
 def _mix(rng: random.Random, robots: list[Table], servers: list[Table], accept_ms: int) -> None:
