@@ -1,12 +1,14 @@
-# Heavy robots get 0.85 of their share
+# Heavy robots got 0.85 of their share
 
 **Found by** a model checking the tests that the new ticks changed.
 
-**Showed.** In the simulator, robots of weight 3 on a short pool fell from 0.885 of their share to 0.849. The test's
-bound is 0.86.
+**Showed.** In the simulator, robots of weight 3 on a short pool fell from 0.885 of their share to 0.849, in the mean of
+three seeds. The test's bound is 0.86.
 
-**Cause.** Not traced. It came with the new ticks.
+**Cause.** Mostly chance. Single seeds give 0.84 to 0.92. Over twelve, the mean is 0.888 on 0.3.0, and 0.874 with the
+new ticks, each give or take 0.007.
 
-**Fix.** None yet.
+**Fix.** None of its own. Other changes to the relay drew the three seeds anew, and the test passes unchanged. The mean
+of twelve did not move, so any change can tip it again.
 
-**Test.** `tests/known-bugs/suites/heavy-robots-short-of-share.py`, which is expected to fail.
+**Test.** `Turns.OfHeavyRobotsRunTheirCourse`.

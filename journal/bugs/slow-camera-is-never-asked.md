@@ -10,6 +10,6 @@ quarter of the period was always too early.
 **Fix.** Once the moment that it asked for has passed, the request stands until a frame comes. The longest of 300 starts
 took 0.3 s.
 
-**Test.** `Leases.BeginAtOnceWhateverTheSlowCamerasPhase`.
+**Test.** `FramesTest.ARequestStandsUntilAFrameComes`.
 
 **Cost.** None.

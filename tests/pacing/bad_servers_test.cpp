@@ -92,6 +92,24 @@ TEST(BadCanary, ThatIsQuickAndWrongDoesNotTakeAllOfANewRobotsTrials) {
   EXPECT_GT(speed_of(report, "new"), 0.9);
 }
 
+TEST(UselessServers, TeachTheTierThatTheyFirstJoinNothing) {
+  const auto metres = [](int useless) {
+    double sum = 0;
+    for (const int seed : {1, 2, 3}) {
+      sum += report_of(fmt::format(R"(
+        duration_s = 20
+        limits = {{max_speed = 1.5, brake = 6}}
+        robots = [{{count = 8, frame_kb = 1, camera_fps = 30, camera_ms = 10, sync_ms = 10, delay_ms = 5, jitter_ms = 10}}]
+        servers = [{{count = 13, median_ms = 342}}, {{name = "useless", count = {}, median_ms = 940}}])",
+                                   useless),
+                       seed)
+                 .metres;
+    }
+    return sum;
+  };
+  EXPECT_GT(metres(24), 0.9 * metres(1));
+}
+
 TEST(Probes, ReachTheOneGoodServerAmongManyThatStaySlow) {
   for (const int good : {0, 4, 8}) {
     const audit::Report report = report_of(fmt::format(R"(

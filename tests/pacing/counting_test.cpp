@@ -93,17 +93,12 @@ TEST(Turns, EndEarlyOnceTheRobotHasLostItsSpeed) {
   EXPECT_GT(means.metres, 193);
 }
 
-double share_of_heavy_robots() {
-  return means_of(90, R"(
+TEST(Turns, OfHeavyRobotsRunTheirCourse) {
+  const Means means = means_of(90, R"(
     robots = [{name = "heavy", count = 15, weight = 3, frame_kb = 1}, {count = 45, frame_kb = 1}]
-    servers = [{count = 30}])")
-      .against_weight;
+    servers = [{count = 30}])");
+  EXPECT_GT(means.against_weight, 0.86);
 }
-
-// It shows an open bug, and tests/known-bugs/suites runs it. The next keeps that from growing.
-TEST(Turns, DISABLED_OfHeavyRobotsRunTheirCourse) { EXPECT_GT(share_of_heavy_robots(), 0.86); }
-
-TEST(Turns, OfHeavyRobotsRunMostOfTheirCourse) { EXPECT_GT(share_of_heavy_robots(), 0.845); }
 
 TEST(Frames, ForASlowTierAreAskedForOnlyAsOftenAsItHasRoom) {
   const Means means = means_of(20, R"(
@@ -111,6 +106,18 @@ TEST(Frames, ForASlowTierAreAskedForOnlyAsOftenAsItHasRoom) {
     servers = [{count = 30, median_ms = 250}, {name = "slow", count = 10}])");
   EXPECT_LT(means.in_vain, 0.25);
   EXPECT_GT(means.metres, 490);
+}
+
+TEST(Frames, AreNotAllKeptForOneFastServer) {
+  const auto metres = [](std::string_view more) {
+    return means_of(20, fmt::format(R"(
+      robots = [{{count = 50, frame_kb = 1}}]
+      servers = [{{count = 5, slots = 10, median_ms = 400}}{}])",
+                                    more))
+        .metres;
+  };
+  EXPECT_GT(metres(", {name = 'fast', count = 1, median_ms = 100, tail_from_ms = 130}"),
+            metres(""));
 }
 
 TEST(Frames, AreSkippedWhileABatchingPoolIsFarBehind) {

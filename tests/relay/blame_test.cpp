@@ -285,5 +285,60 @@ TEST_F(Blame, CallsThatDieWithTheirServerAreCountedAsFailed) {
   EXPECT_LE(view().outcomes.at("v1").failed, 8);
 }
 
+TEST_F(Blame, RobotsWhoseOrdersKeepChangingLeaveTheRestTheirShare) {
+  add_servers(1, "v1", 1);
+  add_robots(12);
+  board_.run_for(20s);
+  const double usual = fresh_share(120s, 4);
+  EXPECT_GT(usual, 0.2);
+  for (const auto change : {&robot::Pilot::set_instruction, &robot::Pilot::chain_instruction}) {
+    double share = 0;
+    for (int step = 0; step < 1000; ++step) {
+      (robots_[step % 4].pilot().*change)(board_.now(), fmt::format("follow {}", step), "");
+      share += fresh_share(120ms, 4) / 1000;
+    }
+    EXPECT_NEAR(share / usual, 1, 0.1);
+  }
+}
+
+TEST_F(Blame, ARobotThatOftenParksKeepsItsPlaceInLine) {
+  add_servers(1, "v1", 1);
+  add_robots(24);
+  const auto metres = [&](int robot) {
+    return static_cast<double>(robots_[robot].pilot().tally().driven_um) / 1e6;
+  };
+  for (int round = 0; round < 30; ++round) {
+    board_.run_for(4500ms);
+    robots_[0].pilot().set_instruction(board_.now(), "");
+    board_.run_for(1500ms);
+    robots_[0].pilot().set_instruction(board_.now(), "go");
+  }
+  EXPECT_GT(metres(1), 10);
+  EXPECT_GT(metres(0), 0.5 * metres(1));
+  EXPECT_LT(metres(0), 1.1 * metres(1));
+}
+
+TEST_F(Blame, AQuickServerThatFailsHalfOfItsCallsIsLeftUntilItIsMended) {
+  add_servers(4, "v1", 3);
+  rig::TestServer& quick = servers_[0];
+  quick.latency = 100ms;
+  add_robots(8);
+  board_.run_for(8s);
+  Random random(1);
+  quick.output = [&](std::uint64_t) { return random.chance(0.5) ? rejection() : plan_of("v1"); };
+  const auto is_wrong = [&] {
+    return std::ranges::count(view().servers, ServerHealth::kWrong, &ServerView::health) == 1;
+  };
+  board_.run_for(8s);
+  int wrong = 0;
+  for (int look = 0; look < 100; ++look) {
+    EXPECT_GT(fresh_share(500ms), 0.9);
+    wrong += is_wrong() ? 1 : 0;
+  }
+  EXPECT_GT(wrong, 85);
+  quick.output = [](std::uint64_t) { return plan_of("v1"); };
+  EXPECT_TRUE(board_.run_until([&] { return !is_wrong(); }, 10s));
+}
+
 }  // namespace
 }  // namespace leash::relay

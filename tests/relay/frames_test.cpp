@@ -36,6 +36,23 @@ TEST_F(FramesTest, AFrameGetsNoSlotUntilItIsRipe) {
   EXPECT_EQ(claim(tier, 3), Claim::kBooked);
 }
 
+// The camera's phase is only a guess, so each of its frames could come just before the one asked
+// for.
+TEST_F(FramesTest, ARequestStandsUntilAFrameComes) {
+  add_tier(100ms, 40);
+  wire::Profile slow_camera = usual_profile();
+  slow_camera.set_frame_period_us(200'000);
+  RobotLink& robot = add_robot(slow_camera);
+  Turns(fleet_, pool_, 15s).plan(now_, 1, [](RobotLink&) {});
+  replan_frames(now_, robot, pool_);
+  const double from_s = robot.turn.value().due_s();
+  ASSERT_GT(from_s, 0);
+  for (int step = 0; step < 10; ++step) {
+    replan_frames(now_ += 200ms, robot, pool_);
+    EXPECT_EQ(robot.turn.value().due_s(), from_s);
+  }
+}
+
 TEST_F(FramesTest, AFrameThatCouldNoLongerBeInTimeGetsNone) {
   const Tier& tier = add_tier(350ms, 40);
   drive();

@@ -60,7 +60,6 @@ TEST_F(RecordTest, TheServersReportHoldsUnlessThePathIsPlainlySlower) {
   EXPECT_NEAR(pace_s(), 0.29, 1e-9);
   for (int call = 0; call < 3; ++call) answer(0.6);
   EXPECT_NEAR(pace_s(), 0.6, 1e-9);
-  answer(0.29);
   EXPECT_TRUE(answer(0.29)) << "the path has cleared";
   EXPECT_NEAR(pace_s(), 0.29, 1e-9);
 }

@@ -21,6 +21,11 @@ bool vouches(const RobotLink& robot, const std::string& version, bool wrong) {
   return wrong ? trust.vouches() && own.proven() : !trust.lost();
 }
 
+// It vouches, and the model has answered its order.
+bool is_sound(const RobotLink& robot, const ServerLink& server) {
+  return vouches(robot, server.model_version(), true) && !robot.has_untried_order();
+}
+
 void add_failure(RobotLink& robot, const ServerLink& server, const Job& job, wire::Cause cause,
                  std::string_view reason = {}, int times = 1) {
   const bool aside = !robot.takes(server.model_version());
@@ -51,6 +56,9 @@ void Judge::on_answer(Instant now, ServerLink& server, RobotLink& robot, const J
   // A rejection, or a short plan, may always be the right answer to what the robot asked.
   const bool answerable = vouches(robot, server.model_version(), wrong) &&
                           outcome != Outcome::kRejected && !result.spent;
+  if (job.request == job.call && !job.overdue &&
+      (outcome == Outcome::kInTime || (wrong && is_sound(robot, server))))
+    server.record.add_lately(wrong);
   if (wrong && server.tier != nullptr) standing.wrong_tiers |= server.tier->bit();
   // It has been mended for one robot, and so most likely for all.
   const bool was_bad = standing.versions.fails(server.model_version()) || server.record.suspect();
@@ -75,6 +83,8 @@ void Judge::on_overdue(Instant now, ServerLink& server, const Job& job) {
   RobotLink* robot = fleet_.find(job.robot);
   const std::string& version = server.model_version();
   if (robot != nullptr && !job.lost) robot->standing.versions[version].overran = now - job.sent;
+  if (robot != nullptr && job.request == job.call && is_sound(*robot, server))
+    server.record.add_lately(true);
   if (robot != nullptr && !job.recalled) {
     const int times = job.lost ? 1 : robot->has_untried_order() ? kUntriedOverrun : kOverrun;
     add_failure(*robot, server, job, wire::TOO_LATE, {}, times);

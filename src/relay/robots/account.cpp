@@ -37,11 +37,17 @@ void Account::on_heartbeat(Instant now, const wire::Heartbeat& beat) {
     owed_m_ = std::max(0.0, owed_m_ - before_m);
     was_under_way_ |= before_m > kUnderWayM;
   } else if (before != instruction_ || !same_boot || waiting_since_ == kNever) {
+    // To park keeps its place, as a hold does. Or one that often parks would never be due.
+    const Duration kept = std::exchange(parked_after_, {});
+    if (same_boot && instruction_ == 0 && owed_m_ <= before_m) {
+      parked_after_ = now - std::min(now, waiting_since_);
+    }
     owed_m_ = 0;
     was_under_way_ = false;
     // Otherwise a robot that restarts often would never be due for a turn.
     if (restarted_) return;
-    waiting_since_ = std::max(ended_, now - std::chrono::milliseconds(beat.waited_ms()));
+    waiting_since_ = std::max(
+        ended_, now - std::max<Duration>(kept, std::chrono::milliseconds(beat.waited_ms())));
   } else if (beat.has_held_ms()) {
     waiting_since_ = std::min(now, std::min(now, waiting_since_) + (now - heard));
   } else if (advanced_m_ > before_m && to_go_m() <= 0) {

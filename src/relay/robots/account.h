@@ -20,6 +20,11 @@ class Account {
 
   // A turn begins, and is to take the robot a metre further.
   void owe_a_metre();
+  // It loses the rest of that metre, and any head start for turning round.
+  void waive_metre() {
+    owed_m_ = 0;
+    was_under_way_ = true;
+  }
   // Its turn has ended, having run over by so many usual turns, or under if that is negative.
   // Credit that a longer turn cannot repay brings the next one forward.
   void settle(Instant now, double over, double most_credit);
@@ -45,6 +50,7 @@ class Account {
   Instant heard_;
   Instant waiting_since_ = kNever;
   Instant ended_ = Instant::min();
+  Duration parked_after_{};  // Of waiting in line.
   double advanced_m_ = 0;
   double owed_m_ = 0;
   double debt_ = 0;

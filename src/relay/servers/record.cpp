@@ -9,10 +9,12 @@ namespace leash::relay {
 namespace {
 
 constexpr double kPaceCalls = 12;
+constexpr double kLatelyCalls = 16;
 constexpr double kReportedCalls = 64;
 // A slower report may rest on calls that were all given up.
 constexpr double kUsefulCallS = 0.4;
-constexpr double kFar = 2.3;  // Standard deviations.
+constexpr double kFar = 2.3;       // Standard deviations.
+constexpr double kSlowPath = 0.4;  // It adds half to the time of a call.
 // Tails make slow calls common, so more of them are needed.
 constexpr int kSlowRun = 3;
 constexpr int kSpellRun = 5;  // No tail explains so many.
@@ -30,6 +32,13 @@ bool Record::add_time(double time_s, bool given_up, double spread, int slots) {
   if (given_up) {
     if (before.calls > 0 && log_s < before.log_s) return false;
     log_s += spread;
+  }
+  // Only the path was slow, and it has cleared. The spread is no guide: the spell has widened it.
+  if (!given_up && reported_.calls > 0 && before.log_s > reported_.log_s + kSlowPath &&
+      log_s < reported_.log_s + kSlowPath / 2) {
+    measured_ = {};
+    run_ = 0;
+    return true;
   }
   const double far = kFar * spread;
   const double off = before.calls > 0 ? log_s - before.log_s : 0;
@@ -74,6 +83,13 @@ void Record::add_failure(double chance, bool wrong, bool needed) {
   in_time_ = false;
   wrong_ = wrong;
   misses_ = std::min(misses_ + 1, kSpellRun);
+}
+
+// A spell of nothing but failures is left to `surprise_`, which one good answer ends.
+void Record::add_lately(bool miss) {
+  if (miss && misses_ >= kSlowRun) return;
+  lately_.calls += (1 - lately_.calls) / kLatelyCalls;
+  lately_.misses += ((miss ? 1 : 0) - lately_.misses) / kLatelyCalls;
 }
 
 void Record::forget_slowness() {
