@@ -141,6 +141,15 @@ TEST_F(At, NeverGuessesAfterAPowerCut) {
   EXPECT_THAT(answer(90s), HasSubstr(", a clean exit"));
 }
 
+TEST(AfterAPowerCut, ATimeoutBaseMayStillHaveBrakedLongAfterItsLease) {
+  io::MemoryDisk disk;
+  rig::Drive drive(disk, {.expire_after = 2000ms, .base_timeout = 140ms});
+  drive.run(10s);
+  const auto found = find_moments(disk, index_boots(disk).value(), kAfternoon + 12'400ms).value();
+  ASSERT_EQ(found.size(), 1);
+  EXPECT_THAT(explain(found[0]), HasSubstr("braking at"));
+}
+
 TEST_F(At, NeverGuessesInADamagedStretch) {
   drive.run(20s);
   drive.shut_down();

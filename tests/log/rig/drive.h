@@ -18,6 +18,7 @@ inline constexpr WallTime kAfternoon{1'773'064'980s};
 struct DriveOptions {
   std::uint64_t boot = 0xb001;  // Also the seed.
   Duration expire_after = 1500ms;
+  Duration base_timeout{};  // Above zero, the brake is strong enough to leave room for 140 ms.
   WallTime starts = kAfternoon;
   Instant origin{1000s};  // Of its ticks, on the robot's own clock.
   std::string model_version = "policy-7";
