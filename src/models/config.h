@@ -98,7 +98,7 @@ struct Config {
   bool json_tensors = false;
   // Inputs have a first dimension even if max_batch is 1. It gains no speed, and is off by default
   // because a stock openpi policy takes none. Turn it on for a model that needs that shape
-  // (journal/model-adapters.md).
+  // (journal/model-adapters.md has the adapters' design, and no figure for this).
   bool batch = false;
   // The most rows in one call. Batches gained half in metres on one simulated site and 85% on
   // another, but four lost 3 to 8%, since each batch carries a known row. They are off by default

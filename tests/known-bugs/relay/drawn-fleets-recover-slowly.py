@@ -1,0 +1,14 @@
+#!/usr/bin/python3
+"""In the simulator, three drawn fleets must recover within the bounds once their faults have ended.
+
+--control: other fleets.
+"""
+import subprocess
+import sys
+
+seeds = [1, 2, 3] if "--control" in sys.argv else [830083, 830644, 880096]
+slow = [seed for seed in seeds
+        if subprocess.run(["build/leash", "sim", "--search", "1", "--seed", str(seed),
+                           "--property", "recovery"]).returncode != 0]
+print(f"these recover too slowly: {slow}")
+sys.exit(int(bool(slow)))
