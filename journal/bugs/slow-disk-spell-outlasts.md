@@ -13,3 +13,6 @@ and ten times a second once a sync was quicker than the median.
 **Test.** `RobotTest.TimesItsDiskAgainWhileThatMayBeWhatKeepsPlansAway`.
 
 **Cost.** Such a robot syncs an empty batch about once a second, unless its syncs take under 1 ms.
+
+**Still open.** In two of five runs since, some robots stood for 8 and 18 s. The cause is not known, so
+`tests/known-bugs/record/slow-disk-spell-outlasts.py` stays.
