@@ -8,8 +8,9 @@ holds the robot and exits. Seconds later the console says false, once.
 from rig import CONTROL, HOLD, Node, Site, WallClock, finish, instruct, need, once, run, sleep
 from rig import stop_node
 
+# The rig has given this script a network of its own.
 run("ip", "link", "add", "wifi", "type", "veth", "peer", "name", "air")
-run("ip", "address", "add", "10.77.0.1/24", "dev", "wifi")
+run("ip", "address", "add", "192.0.2.1/24", "dev", "wifi")
 for link in "wifi", "air":
     run("ip", "link", "set", link, "up")
 sleep(1.5)  # Until the link counts as running.
