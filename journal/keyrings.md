@@ -26,3 +26,24 @@ older, whole keyring, so only memory can tell.
 
 A relay that can write nowhere has no such memory across a restart. It warns, and with an old-layout keyring it
 admits only listed nodes. Refusing to start would have broken deployments that work.
+
+## A relay that has forgotten
+
+Notes do not help a relay that is restored along with them. Only other nodes can.
+
+| option | verdict |
+| --- | --- |
+| Stop when a peer's keyring is newer | Every install would stop the relays that it has yet to reach. |
+| Nodes report the newest digest that they have seen | A stolen key could stop any relay by making one up. |
+| Send the whole keyring | A stolen relay would be handed the new secret. |
+| **Send only what is withdrawn, sealed with the secrets** | Nothing stops. Lists add up in any order, and a node can carry one but not change it. |
+
+A seal counts only against keys of its own secret and older ones. So a stolen relay can have nodes refused until they get
+their new keys, as it could already by taking their places, and no longer. A list that lacks an older secret retires it.
+Each seal covers the ids of all, so that a carrier cannot retire a secret by leaving its seal out.
+
+Servers carry the list, since a site may restore all of its relays together, and a relay without servers moves no robot.
+Robots do not: 10,000 replaced keys make a list of about 200 kB. A server keeps one list, the one of highest rank. The
+rank is not sealed, so a stolen relay can block that until the server has a key of a new secret.
+
+Older releases would count the datagrams as malformed, so the handshake tells who takes them.

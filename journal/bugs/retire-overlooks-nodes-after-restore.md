@@ -9,7 +9,7 @@ though it had no new key.
 
 **Fix.** The master keeps every name in `KEYRING.issued`. `retire` refuses while the keyring lacks one. A keyring of
 this release with no such file is a copy, so `retire` asks once for `--force`. Two cases cannot be seen: a backup of
-an older release on a new machine, and a restore of both files together. A relay cannot make up for that, since an
+an older release on a new machine, and a restored disk image. A relay cannot make up for that, since an
 unlisted node under the old secret looks just like a name that the secret's thief made up. It names each node that it
 refuses.
 

@@ -22,7 +22,6 @@ Result<io::NodeKey> read_key_of(wire::Role role, const std::filesystem::path& fi
     return fail("{} is a {}'s key; issue one for a {} with `leash keys`", file.string(),
                 io::to_string(key->claim.identity.role), io::to_string(role));
   }
-  if (key) TRY(io::check_not_superseded(file, key->claim.identity));
   return key;
 }
 
@@ -78,11 +77,12 @@ Membership read_membership(config::Table root, wire::Role role) {
     root.refuse("relays", R"(must name at least one relay, such as ["10.0.0.7:7300"])");
   }
   if (root.has("key")) {
-    if (const Result<io::NodeKey> key = read_key_of(role, membership.key_file)) {
-      membership.key = *key;
-    } else {
-      root.refuse("key", key.error().message);
-    }
+    const Result<> usable =
+        read_key_of(role, membership.key_file).and_then([&](const io::NodeKey& key) {
+          membership.key = key;
+          return io::check_not_superseded(membership.key_file, key.claim.identity, 0);
+        });
+    if (!usable) root.refuse("key", usable.error().message);
   }
   return membership;
 }
@@ -94,12 +94,8 @@ Result<io::NodeKey> reread_key(const Membership& membership, std::uint32_t prove
     return fail("{} is now the key of {}, but this node is {}; restart it to change its name",
                 membership.key_file.string(), key->claim.identity.name, running.name);
   }
-  if (key && key->claim.identity.generation < proven_generation) {
-    return fail(
-        "{} is an older copy: its generation is {}, and the key in use has {}. Install the newest "
-        "key. If this one is from a new keyring, restart",
-        membership.key_file.string(), key->claim.identity.generation, proven_generation);
-  }
+  if (key)
+    TRY(io::check_not_superseded(membership.key_file, key->claim.identity, proven_generation));
   return key;
 }
 

@@ -52,9 +52,8 @@ std::optional<Session> Acceptor::on_proof(const Address& from, std::string_view 
   std::optional<Claim> claim;
   std::string refusal = "its key does not match its name, role, weight and generation";
   const auto key_for = [&](std::string_view text) -> std::optional<Secret> {
-    const Result<Secret> secret = parse_claim(text).and_then([&](const Claim& parsed) {
-      return admit(endpoint_.relay_keys()->keyring, claim.emplace(parsed));
-    });
+    const Result<Secret> secret = parse_claim(text).and_then(
+        [&](const Claim& parsed) { return endpoint_.admit(claim.emplace(parsed)); });
     if (secret) return derive_key(*secret, claim->identity).key;
     refusal = secret.error().message;
     return {};

@@ -6,6 +6,7 @@
 
 #include "base/try.h"
 #include "config/document.h"
+#include "io/disk/descriptor.h"
 #include "io/replace_file.h"
 
 namespace leash::io {
@@ -35,7 +36,9 @@ Result<IssuedNames> read_issued_names(const std::filesystem::path& keyring_file,
     std::uint32_t& newest = issued.generations[node.text("name")];
     newest = std::max<std::int64_t>(newest, node.integer("generation", 1, {1, kMaxGeneration}));
   }
-  issued.whole = root.boolean("whole", false);
+  // Each write makes a new file, so this also shows a backup that was written over it in place.
+  const bool is_copy = root.text("born", "") != std::to_string(birth_of(file));
+  issued.whole = root.boolean("whole", false) && !is_copy;
   return document.finish().map([&] { return std::move(issued); });
 }
 
@@ -45,8 +48,10 @@ Result<> write_issued_names(const std::filesystem::path& keyring_file, const Iss
   for (const auto& [name, generation] : issued.generations) {
     text += fmt::format("  {{name = {:?}, generation = {}}},\n", name, generation);
   }
-  text += fmt::format("]\nwhole = {}\n", issued.whole);
-  return replace_file(issued_file(keyring_file), text, Readers::kEveryone);
+  const auto whole_text = [&](const std::filesystem::path& draft) {
+    return fmt::format("{}]\nwhole = {}\nborn = \"{}\"\n", text, issued.whole, birth_of(draft));
+  };
+  return replace_file(issued_file(keyring_file), whole_text, Readers::kEveryone);
 }
 
 }  // namespace leash::io

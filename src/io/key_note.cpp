@@ -2,6 +2,8 @@
 
 #include <fmt/format.h>
 
+#include <algorithm>
+
 #include "base/try.h"
 #include "config/document.h"
 #include "io/keyring_notes.h"
@@ -23,13 +25,14 @@ Result<std::uint32_t> noted(const std::filesystem::path& file, const std::string
 
 }  // namespace
 
-Result<> check_not_superseded(const std::filesystem::path& key_file, const wire::Identity& key) {
+Result<> check_not_superseded(const std::filesystem::path& key_file, const wire::Identity& key,
+                              std::uint32_t proven_generation) {
   const std::filesystem::path file = notes_on(key_file, ".taken");
-  const std::uint32_t newest = TRY(noted(file, key.name));
+  const std::uint32_t newest = std::max(proven_generation, TRY(noted(file, key.name)));
   if (key.generation >= newest) return {};
   return fail(
       "{} is an older copy: its generation is {}, and a relay has taken {}. Install the newest "
-      "key. If this one is from a new keyring, delete {}",
+      "key. If this one is from a new keyring, delete {} and restart",
       key_file.string(), key.generation, newest, file.string());
 }
 

@@ -14,6 +14,7 @@
 #include "base/random.h"
 #include "io/acceptor.h"
 #include "io/dialler.h"
+#include "io/list_transfer.h"
 
 namespace leash::io {
 namespace {
@@ -63,7 +64,10 @@ class SecureNetwork::Links {
         renewal_(loop, [this] { renew_a_link(); }),
         old_key_end_(loop, [this] { end_old_key_links(); }),
         expiry_(loop, [this] { close_unused(); }) {
-    if (endpoint_.relay_keys() != nullptr) acceptor_ = std::make_unique<Acceptor>(endpoint_);
+    if (const RelayKeys* relay = endpoint_.relay_keys()) {
+      acceptor_ = std::make_unique<Acceptor>(endpoint_);
+      list_ = seal_withdrawals(relay->keyring);
+    }
   }
   ~Links() { endpoint_.socket.set_receiver({}); }
 
@@ -80,23 +84,24 @@ class SecureNetwork::Links {
 
   void set_credentials(Credentials credentials, Duration within) {
     assert(credentials.index() == endpoint_.credentials.index());
-    endpoint_.credentials = std::move(credentials);
+    std::swap(endpoint_.credentials, credentials);
     const RelayKeys* relay = endpoint_.relay_keys();
     if (relay == nullptr) {
+      const Claim& claim = std::get<NodeKey>(endpoint_.credentials).claim;
+      // The thief of the old secret may have given it a list that outranks every true one.
+      if (claim.secret_id != std::get<NodeKey>(credentials).claim.secret_id) list_.rank = 0;
       renewal_step_ = within / kRenewalSteps;
-      const std::string& name = std::get<NodeKey>(endpoint_.credentials).claim.identity.name;
-      const Duration wait(stable_hash(name) % (kStepsToBegin * renewal_step_).count());
+      const Duration wait(stable_hash(claim.identity.name) %
+                          (kStepsToBegin * renewal_step_).count());
       for (auto& [id, link] : links_) {
         if (may_live(link)) link.ends = kNever;
       }
       renewal_due_ = std::min(renewal_due_, endpoint_.now() + wait);
       return renewal_.set(renewal_due_);
     }
-    std::vector<LinkId> refused;
-    for (const auto& [id, link] : links_) {
-      if (!may_live(link)) refused.push_back(id);
-    }
-    for (const LinkId id : refused) end(id);
+    list_ = seal_withdrawals(relay->keyring);
+    endpoint_.heard.on_new_keyring();
+    end_refused_links();
     reschedule();
   }
 
@@ -146,6 +151,11 @@ class SecureNetwork::Links {
   void send(LinkId id, std::string_view bytes) {
     Link* const link = find(id);
     if (link == nullptr) return;
+    // Only on links that the node uses, since a link's first datagram replaces its forerunner.
+    if (link->transfer) {
+      const std::string offer = link->transfer->offer(endpoint_.now(), list_);
+      if (!offer.empty()) send(id, offer);
+    }
     sealed_.clear();
     for (std::size_t at = 0; at < bytes.size(); at += wire::kMaxDatagramBytes) {
       link->dtls->seal(bytes.substr(at, wire::kMaxDatagramBytes), sealed_);
@@ -176,7 +186,8 @@ class SecureNetwork::Links {
     TokenBucket full_packets;
     TokenBucket short_packets;
     QueuedPackets queued;
-    RecordId newest;  // Of the packets that it has opened.
+    RecordId newest;                         // Of the packets that it has opened.
+    std::unique_ptr<ListTransfer> transfer;  // Robots take no part.
   };
   using NodeName = std::pair<wire::Role, std::string>;
 
@@ -224,15 +235,43 @@ class SecureNetwork::Links {
   Link& add(LinkId id, Session session) {
     Link& link = links_.emplace(id, Link{std::move(session), id}).first->second;
     by_address_[link.address].push_back(&link);
+    if (link.dialler.identity.role != wire::Role::kRobot && link.dtls->carries_lists()) {
+      link.transfer = std::make_unique<ListTransfer>();
+    }
     return link;
   }
 
   // Whether its key is still one that this node goes by.
   [[nodiscard]] bool may_live(const Session& session) const {
-    if (const RelayKeys* relay = endpoint_.relay_keys()) {
-      return admit(relay->keyring, session.dialler).has_value();
-    }
+    if (endpoint_.relay_keys() != nullptr) return endpoint_.admit(session.dialler).has_value();
     return to_string(session.dialler) == to_string(std::get<NodeKey>(endpoint_.credentials).claim);
+  }
+
+  void end_refused_links() {
+    std::vector<LinkId> refused;
+    for (const auto& [id, link] : links_) {
+      if (!may_live(link)) refused.push_back(id);
+    }
+    for (const LinkId id : refused) end(id);
+  }
+
+  void take_list_piece(Instant now, Link& link, std::string_view datagram) {
+    const RelayKeys* relay = endpoint_.relay_keys();
+    ListTransfer::Outcome outcome =
+        link.transfer->take(datagram, list_, [&](std::uint64_t id, std::uint64_t rank) {
+          return relay != nullptr ? id != list_.id && !endpoint_.heard.has_taken(id)
+                                  : rank > list_.rank && may_live(link);
+        });
+    if (!outcome.reply.empty()) send(link.id, outcome.reply);
+    if (!outcome.whole) return;
+    if (relay == nullptr) {
+      list_ = std::move(*outcome.whole);
+    } else if (endpoint_.heard.take(relay->keyring, outcome.whole->sealed)) {
+      endpoint_.warnings.say(now,
+                             "a newer keyring withdraws keys that this relay's admits, so it now "
+                             "refuses those too. Install the newest keyring here");
+      end_refused_links();
+    }
   }
 
   // Links leave an old key one by one, so that the node always has a relay.
@@ -404,10 +443,13 @@ class SecureNetwork::Links {
       now = endpoint_.now();
     }
     last_heard_ = &link;
+    if (link.transfer && ListTransfer::is_its(datagram))
+      return take_list_piece(now, link, datagram);
     node_->on_datagram(now, id, datagram);
   }
 
   Endpoint endpoint_;
+  WithdrawalList list_;  // A relay's own, or the latest that a server has been given.
   Timer timer_;
   Timer renewal_;
   Timer old_key_end_;

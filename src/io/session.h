@@ -6,6 +6,7 @@
 #include "io/dtls.h"
 #include "io/names.h"
 #include "io/secure_network.h"
+#include "io/withdrawals.h"
 
 namespace leash::io {
 
@@ -17,10 +18,17 @@ struct Endpoint {
   Warnings warnings;
   NetworkStats stats;
   Names names{loop.clock()};
+  HeardWithdrawals heard;
 
   [[nodiscard]] Instant now() const { return loop.clock().now(); }
   // Null on a robot or a server.
   [[nodiscard]] const RelayKeys* relay_keys() const { return std::get_if<RelayKeys>(&credentials); }
+  // For a relay. The secret behind a claim, or why it is refused.
+  [[nodiscard]] Result<Secret> admit(const Claim& claim) const {
+    return io::admit(relay_keys()->keyring, claim).and_then([&](const Secret& secret) {
+      return heard.check(claim).map([&] { return secret; });
+    });
+  }
 
   std::vector<Address> look_up(const std::string& target, Duration max_age) {
     Names::Found found = names.find(target, max_age);

@@ -81,6 +81,7 @@ TEST_F(ConfigTest, ARunningNodeTakesANewKeyButNotANewName) {
   const Membership running = load_config(shipped("server.toml"), read_server_config)->membership;
   issue("gpu-1", wire::Role::kServer);
   EXPECT_EQ(reread_key(running, 1)->claim.identity.generation, 2U);
+  EXPECT_THAT(refusal(reread_key(running, 3)), HasSubstr("a relay has taken 3"));
   issue("gpu-2", wire::Role::kServer);
   EXPECT_THAT(refusal(reread_key(running, 1)), HasSubstr("restart it"));
 }

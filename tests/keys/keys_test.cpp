@@ -6,6 +6,7 @@
 #include <list>
 #include <thread>
 
+#include "io/disk/descriptor.h"
 #include "io/key_files.h"
 #include "io/socket.h"
 #include "lab/world/camera.h"
@@ -131,6 +132,27 @@ TEST_F(KeysCommand, RetiringOnACopyNeedsTheOperatorsWordOnce) {
   keys("rotate");
   issue("a");
   EXPECT_THAT(keys("retire"), EndsWith("exit 0"));
+}
+
+TEST_F(KeysCommand, RetiringOnAWholeRestoredFolderNeedsTheOperatorsWord) {
+  issue("a --role robot");
+  if (io::birth_of(path("a.key")) == 0) GTEST_SKIP() << "no file tells when it was made";
+  for (const bool in_place : {true, false}) {
+    const std::string early = backup();
+    const std::string names = test::text_of(path("keyring.toml.issued"));
+    // The kernel's clock for files is coarse.
+    for (const auto born = io::birth_of(path("keyring.toml.issued"));
+         io::birth_of(path("keyring.toml.issued")) == born;) {
+      ASSERT_THAT(issue("late --role robot"), EndsWith("exit 0"));
+    }
+    restore(early);
+    if (!in_place) std::filesystem::remove(path("keyring.toml.issued"));
+    std::ofstream(path("keyring.toml.issued")) << names;
+    keys("rotate");
+    issue("a");
+    EXPECT_THAT(keys("retire"), refused("may lack nodes"));
+    EXPECT_THAT(keys("retire", "--force"), EndsWith("exit 0"));
+  }
 }
 
 TEST_F(KeysCommand, AnOlderReleasesMasterIsRetiredAsBefore) {
@@ -299,6 +321,25 @@ TEST_F(KeysInUse, ARevokedRobotStopsAndTheOtherDrivesOn) {
   issue("a");
   a.robot.reload_key();
   EXPECT_TRUE(a.drives());
+}
+
+TEST_F(KeysInUse, RelaysThatAreAllRestoredStillRefuseARevokedRobot) {
+  Picker a(robot_config("a"));
+  const Picker b(robot_config("b"));
+  ASSERT_TRUE(a.drives() && b.drives());
+  const std::string early = backup();
+  keys("revoke", "a");
+  reload(relays);
+  ASSERT_TRUE(b.drives());
+  relays.clear();
+  restore(early);
+  std::filesystem::remove(path("keyring.toml.revoked"));
+  const Leash& relay = relays.emplace_back("relay " + path("relay-a.toml"));
+  EXPECT_TRUE(eventually(
+      [&] { return relay.output().find("another relay's keyring revokes") != std::string::npos; }));
+  EXPECT_THAT(relay.output(), HasSubstr("Install the newest keyring"));
+  EXPECT_TRUE(b.drives());
+  EXPECT_EQ(a.robot.state(), Robot::State::kWaiting);
 }
 
 TEST_F(KeysInUse, ARobotDrivesWhileItsRelaysWaitForTheirKeyring) {

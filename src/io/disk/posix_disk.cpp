@@ -201,12 +201,7 @@ class PosixDisk final : public Disk {
     std::ignore = Descriptor(folder_ / name, O_WRONLY | O_CREAT).write(bytes);
   }
 
-  std::int64_t birth_of(const std::string& name) override {
-    struct statx status {};
-    ::statx(AT_FDCWD, (folder_ / name).c_str(), 0, STATX_BTIME, &status);
-    if ((status.stx_mask & STATX_BTIME) == 0) return 0;
-    return status.stx_btime.tv_sec * 1'000'000'000 + status.stx_btime.tv_nsec;
-  }
+  std::int64_t birth_of(const std::string& name) override { return io::birth_of(folder_ / name); }
 
  private:
   Result<> hold_folder() {

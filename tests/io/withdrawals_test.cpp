@@ -1,0 +1,130 @@
+// A relay with an old keyring learns what a newer one has withdrawn, and from nobody who lacks it.
+#include "io/withdrawals.h"
+
+#include <gmock/gmock.h>
+
+#include "io/peer.h"
+#include "io/withdrawals.pb.h"
+
+namespace leash::io {
+namespace {
+
+class Withdrawals : public WithRelay {
+ protected:
+  // Nodes talk all the time.
+  bool chat_until(Peer& node, LinkId link, Peer& to, const std::function<bool()>& done) {
+    return run_until(loop, [&] {
+      node.network.send(link, "offer");
+      for (const auto& [id, peer] : to.links) to.network.send(id, "need");
+      return done();
+    });
+  }
+
+  static bool has_link(const Peer& relay, const std::string& name) {
+    return std::ranges::any_of(relay.links,
+                               [&](const auto& one) { return one.second.name == name; });
+  }
+
+  [[nodiscard]] Keyring without(const std::string& name) const {
+    Keyring newer = keyring;
+    revoke_all_keys(newer.nodes.at(name), 1000);
+    return newer;
+  }
+
+  NodeKey stolen = key_of("stolen");
+  NodeKey rightful = key_of("rightful");
+  HeardWithdrawals heard;
+};
+
+TEST_F(Withdrawals, ARelayLearnsALongListFromAnotherOverALossyLink) {
+  Keyring newer = without("stolen");
+  for (int i = 0; i < 1000; ++i) newer.nodes[fmt::format("picker-{}", i)].revoked = 1;
+  Peer thief(loop, stolen);
+  Peer robot(loop, rightful);
+  join(thief, relay);
+  join(robot, relay);
+  Peer other(loop, RelayKeys{"relay-b", newer});
+  int pieces = 0;
+  other.socket.tap = [&](std::string_view packet) { return packet.size() < 1000 || ++pieces != 5; };
+  const LinkId link = join(other, relay);
+  ASSERT_TRUE(chat_until(other, link, relay, [&] { return !has_link(relay, "stolen"); }));
+  EXPECT_GT(pieces, 10);
+  EXPECT_TRUE(has_link(relay, "rightful"));
+  EXPECT_THAT(relay.warnings, testing::HasSubstr("Install the newest keyring"));
+
+  relay.network.set_credentials(RelayKeys{"relay-a", keyring});
+  thief.network.dial(relay.address());
+  EXPECT_TRUE(run_until(loop, [&] { return relay.network.stats().refused_handshakes > 0; }));
+}
+
+TEST_F(Withdrawals, AServerCarriesTheLatestListToARestoredRelay) {
+  key_of("earlier");
+  keyring = without("earlier");
+  Peer server(loop, issue_key(keyring, "gpu", wire::Role::kServer).value());
+  for (const Keyring& held : {without("stolen"), keyring}) {
+    Peer gone(loop, RelayKeys{"relay-b", held});
+    const LinkId link = join(server, gone);
+    ASSERT_TRUE(say(gone, gone.last_link, server, fmt::format("need {}", joins)));
+    server.network.close(link);
+  }
+  Peer thief(loop, stolen);
+  join(thief, relay);
+  const LinkId link = join(server, relay);
+  EXPECT_TRUE(chat_until(server, link, relay, [&] { return !has_link(relay, "stolen"); }));
+  EXPECT_TRUE(has_link(relay, "gpu"));
+  EXPECT_THAT(server.heard["relay-b"], testing::Each(testing::StartsWith("need")));
+}
+
+TEST_F(Withdrawals, ANodesKeyCanNeitherMakeNorChangeAList) {
+  const std::string genuine = seal_withdrawals(without("stolen")).sealed;
+  Keyring by_thief = without("rightful");
+  by_thief.secrets = {stolen.key};
+  SealedList forged;
+  ASSERT_TRUE(forged.ParseFromString(seal_withdrawals(by_thief).sealed));
+  forged.mutable_seals(0)->set_secret_id(stolen.claim.secret_id);
+  EXPECT_FALSE(heard.take(keyring, forged.SerializeAsString()));
+  SealedList spliced;
+  ASSERT_TRUE(spliced.ParseFromString(genuine));
+  spliced.set_revocations(forged.revocations());
+  EXPECT_FALSE(heard.take(keyring, spliced.SerializeAsString()));
+  for (std::size_t i = 0; i < genuine.size(); ++i) {
+    std::string changed = genuine;
+    changed[i] ^= 1;
+    EXPECT_FALSE(heard.take(keyring, changed) || heard.take(keyring, genuine.substr(0, i))) << i;
+  }
+  EXPECT_TRUE(heard.take(keyring, genuine));
+  EXPECT_TRUE(heard.check(rightful.claim));
+  EXPECT_FALSE(heard.check(stolen.claim));
+}
+
+TEST_F(Withdrawals, LeavingASealOutRetiresNoSecret) {
+  keyring.secrets.push_back(random_secret());
+  SealedList list;
+  ASSERT_TRUE(list.ParseFromString(seal_withdrawals(without("stolen")).sealed));
+  list.mutable_seals()->DeleteSubrange(0, 1);
+  EXPECT_FALSE(heard.take(keyring, list.SerializeAsString()));
+  EXPECT_TRUE(heard.check(rightful.claim));
+}
+
+TEST_F(Withdrawals, AStolenSecretHasNoSayOverTheKeysThatReplaceIt) {
+  Keyring by_thief = keyring;
+  by_thief.nodes.at("rightful").revoked = kMaxGeneration;
+  keyring.secrets.push_back(random_secret());
+  EXPECT_TRUE(heard.take(keyring, seal_withdrawals(by_thief).sealed));
+  EXPECT_TRUE(heard.check(key_of("rightful").claim));
+}
+
+TEST_F(Withdrawals, ARetirementIsLearntAndAReissuedKeyWorks) {
+  keyring.secrets.push_back(random_secret());
+  Keyring newer = without("rightful");
+  const NodeKey again = issue_key(newer, "rightful", wire::Role::kRobot).value();
+  retire_secrets(newer);
+  EXPECT_FALSE(heard.take(newer, seal_withdrawals(without("rightful")).sealed)) << "it is older";
+  EXPECT_TRUE(heard.take(keyring, seal_withdrawals(newer).sealed));
+  EXPECT_FALSE(heard.check(stolen.claim));
+  EXPECT_TRUE(heard.check(again.claim));
+  EXPECT_GT(seal_withdrawals(newer).rank, seal_withdrawals(without("rightful")).rank);
+}
+
+}  // namespace
+}  // namespace leash::io
