@@ -1,15 +1,17 @@
-# A slow copy of a driving robot's folder broke P5
+# `verify` called a sound copy of a driving robot's log damaged
 
-**Found by** a model attacking the mark.
+**Found by** a model attacking the fix for a boot's lost end.
 
-**How it showed.** The mark was copied a second after the segment, and so was ahead of it.
+**How it showed.** `scp -r` took `0.leashmark` after the open segment, and `verify` of the copy exited with 1.
 
-**Cause.** Any shortfall against the mark was a loss of records.
+**Cause.** The mark was held against a file that had been copied before it.
 
-**Fix.** If the segment is a copy, the reader says that the copy lacks those ticks, and to take the mark first. The
-audit lists that as not checked. `verify` still exits with 1: the copy of a log that has lost its end has the same
-bytes.
+**Fix.** A copy that still ends in its reserved zeros, and is no newer than the mark, ends as an archive does: `verify`
+passes, and a question about a later time gets "unknown". Excusing every copy would have hidden one that was cut or
+zeroed afterwards. A second copy that keeps no times and takes the mark first looks like such a one, and still says what
+it lacks, with exit status 1.
 
-**Test.** `CopiedLog.OneThatTookTheMarkLastBreaksNoPromise`.
+**Test.** `CopiedLog.OneThatTookTheMarkLastIsSoundAndKnowsNothingAfterItsEnd`.
 
-**Cost.** The audit of such a damaged log's copy exits with 0, and says what it could not check.
+**Cost.** If a killed robot's last blocks were zeroed before its folder was copied, only the original shows it as
+damage.

@@ -6,9 +6,10 @@
 
 **Cause.** Records that move nothing waited for the next batch, and a standing robot has few.
 
-**Fix.** An order from the robot's own software starts a batch, at most ten times a second. A speed limit or priority
-does so if it had been steady for a second, as software may set those on every tick.
+**Fix.** An order from the robot's own software starts a batch, at most ten times a second. The first fix left out a speed
+limit or priority that had changed in the last second, so a crash still lost 5 s of those.
 
-**Test.** `LogAt.AStandingRobotsOrdersOutlastACrash`.
+**Test.** `LogAt.AStandingRobotsOrdersOutlastACrash` and `LogAt.ALimitThatKeepsChangingOutlastsACrash`.
 
-**Cost.** A sync for each order. A plan that comes during it waits for it.
+**Cost.** A sync for each order. A plan that comes during it waits for it. Software that changes its limit on every tick
+causes ten syncs a second, also while the robot stands.

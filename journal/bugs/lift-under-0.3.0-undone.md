@@ -1,11 +1,15 @@
-# A limit that was lifted under 0.3.0 comes back at the next upgrade
+# A restraint that was lifted under 0.3.0 came back at the next upgrade
 
 **Found by** a model attacking the second copy of restraints.
 
-**How it showed.** After going back, lifting a limit of zero and upgrading again, the robot stood, and said which limit
-it had inherited and how to lift it.
+**How it showed.** A robot went back to 0.3.0, had its limit of zero lifted, and drove. Upgraded again, it stood.
 
-**Cause.** 0.3.0 changes only the log's folder, and the stricter copy holds.
+**Cause.** 0.3.0 lifts a restraint only in the log's folder, and the robot inherits whatever either folder holds.
 
-**Fix.** None is possible that is safe: that folder is then just as a restored backup would leave it, and a restore must
-lift nothing. Delete `FOLDER.restraints` when going back.
+**Fix.** The second copy is passed over if the log's newest boot is of an older release, and both folders hold the same
+`restraints.id`. Each boot writes a new id, so a restored backup of such a boot lifts nothing. Trusting the log's folder
+whenever it looked untouched would have let a clean-up of old files lift a stop.
+
+**Test.** `RestraintsTest.WhatAnOlderReleaseLiftsStaysLiftedButItsBackupLiftsNothing`.
+
+**Cost.** A small file in each folder, written once a boot by a robot that has had a restraint.

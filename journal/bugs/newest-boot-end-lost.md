@@ -20,5 +20,4 @@ that nothing notes. `tests/known-bugs/watch/unnoted-end-lost.py` shows both.
 **Test.** `LogAt.AnyLossAtTheEndOfTheNewestBootShowsAlsoAfterTheNextStart` and
 `LogAt.AnEndThatNothingNotesIsSaidToBeSo`.
 
-**Cost.** An open, a 64-byte write to the cache and a close for each batch. A copy of a running robot's folder that
-takes the mark after the segment reports the records between as missing.
+**Cost.** An open, a 64-byte write to the cache and a close for each batch.

@@ -1,6 +1,7 @@
 #include "archive/intake.h"
 
 #include <boost/algorithm/hex.hpp>
+#include <tuple>
 
 #include "base/try.h"
 #include "log/history.h"
@@ -71,6 +72,7 @@ Result<Reply::Kind> Intake::take_piece(std::string_view piece) {
   incoming_.reset();
   if (!holds_offer(kIncoming))
     return fail("{} does not read back with its checksum", offer_.name());
+  if (!TRY(disk_.size_of(log::sent_name(segment_)))) TRY(disk_.create(log::sent_name(segment_)));
   TRY(disk_.rename(kIncoming, segment_.name));
   look_for_damage();
   return confirm();
@@ -124,6 +126,7 @@ Result<Reply::Kind> Intake::confirm() {
   if (!listed.lists(segment_) || segment_.number == entry->last)
     news |= list(listed, segment_, false);
   if (news) TRY(listed.write(disk_));
+  std::ignore = disk_.remove(log::sent_name(segment_));  // One that stays says nothing false.
   return Reply::CONFIRMED;
 }
 

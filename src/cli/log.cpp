@@ -110,7 +110,9 @@ bool is_beside_logs(const fs::path& path) {
 
 bool awaits_first_segment(const fs::path& folder) {
   const auto files = io::open_disk(folder).and_then([](const auto& disk) { return disk->list(); });
-  return files && files->size() == 1 && files->front().name == log::kIncomingName;
+  return files && !files->empty() && std::ranges::all_of(*files, [](const io::FileInfo& file) {
+           return file.name == log::kIncomingName || file.name.ends_with(log::kSentExtension);
+         });
 }
 
 // An archive's folder that lists segments, and has none.

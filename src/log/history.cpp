@@ -25,8 +25,12 @@ std::string segments_missing(std::uint64_t after, std::uint64_t before) {
 // Says of each segment what should follow it, and how far it should reach.
 class Survey {
  public:
-  Survey(std::vector<Life> lives, const Manifest& manifest, std::optional<Extent> mark)
-      : lives_(std::move(lives)), manifest_(manifest), mark_(std::move(mark)) {
+  Survey(std::vector<Life> lives, const Manifest& manifest, std::optional<Extent> mark,
+         std::set<BootId> sent)
+      : lives_(std::move(lives)),
+        manifest_(manifest),
+        mark_(std::move(mark)),
+        sent_(std::move(sent)) {
     for (Life& life : lives_) {
       by_id_[life.id()] = &life;
       for (const Segment& segment : life.segments) numbers_.insert(segment.number);
@@ -48,6 +52,7 @@ class Survey {
     for (Life& life : lives_) life.segments.back().sequel = sequel_of(life);
     std::vector<Segment> all;
     for (Life& life : lives_) std::ranges::move(life.segments, std::back_inserter(all));
+    if (!all.empty()) all.front().follows_deleted = all.front().number > 1 || !deleted_.empty();
     return all;
   }
 
@@ -177,15 +182,15 @@ class Survey {
     if (closed_.contains(life.id())) return Sequel::kNone;
     if (!last.missing_after.empty()) return Sequel::kMissing;
     if (restored_.contains({last.boot, last.number})) return Sequel::kRestored;
-    // A robot sends only a segment that it has written another after. One that was copied by hand,
-    // or written here after a restore, is not listed as sent.
-    if (!manifest_.lists(last) || manifest_.find(last.boot)->found) return Sequel::kNone;
+    // A robot sends only a segment that it has written another after.
+    if (!sent_.contains(last.boot)) return Sequel::kNone;
     return &life != &lives_.back() ? Sequel::kNeverCame : Sequel::kElsewhere;
   }
 
   std::vector<Life> lives_;
   const Manifest& manifest_;
   std::optional<Extent> mark_;
+  std::set<BootId> sent_;
   std::map<BootId, Life*> by_id_;
   std::set<std::pair<BootId, std::uint64_t>> restored_;  // Copies on which a later boot began.
   std::set<std::uint64_t> numbers_;
@@ -194,14 +199,54 @@ class Survey {
   std::set<BootId> closed_;  // The next boot is here, and began where this one's segments end.
 };
 
+// Those whose last segment here came from the robot: it was not copied by hand, or written here
+// after a restore. This looks in the reverse of the order in which an archive writes.
+std::set<BootId> sent_boots(io::Disk& disk, std::span<const Life> lives) {
+  std::set<BootId> sent;
+  for (const Life& life : lives) {
+    if (disk.size_of(sent_name(life.segments.back())).value_or(std::nullopt))
+      sent.insert(life.id());
+  }
+  const Manifest manifest = Manifest::read(disk).value_or(Manifest());
+  for (const Life& life : lives) {
+    if (manifest.lists(life.segments.back()) && !manifest.find(life.id())->found) {
+      sent.insert(life.id());
+    }
+  }
+  return sent;
+}
+
+// Whether the newest segment was copied while it was open, and the mark after it. An open segment
+// ends in the zeros that are reserved for it. One that has changed since the mark was harmed.
+bool was_copied_before(io::Disk& disk, const Segment& newest, const Extent& mark) {
+  if (newest.boot != BootId{mark.boot()} || newest.number > mark.segment()) return false;
+  const Recap recap = read_opening(disk, newest).recap;
+  return std::ranges::all_of(newest.files(), [&](const io::FileInfo& file) {
+    const Segment copy{file.name, newest.number, newest.boot, file.bytes};
+    if (!is_copy(disk, copy, recap) || file.bytes < 2 ||
+        disk.read(file.name, file.bytes - 2, 2) != std::string(2, '\0') ||
+        disk.last_write_of(file.name) > disk.last_write_of(kMarkName)) {
+      return false;
+    }
+    const Extent held = read_extent(disk, copy);
+    return std::tuple(held.segment(), held.records(), held.ticks_run()) <
+           std::tuple(mark.segment(), mark.records(), mark.ticks_run());
+  });
+}
+
 Result<std::vector<Segment>> list_once(io::Disk& disk) {
   // An archive lists a segment only once it has it, so the manifest is read first. So is the mark.
-  const std::optional<Extent> mark = read_mark(disk);
+  std::optional<Extent> mark = read_mark(disk);
   const Result<Manifest> manifest = Manifest::read(disk);
   const Manifest none;
   std::vector<Life> lives = trace_lives(disk, TRY(list_segments(disk)));
+  const bool uncopied =
+      mark && !lives.empty() && was_copied_before(disk, lives.back().segments.back(), *mark);
+  if (uncopied) mark.reset();
+  std::set<BootId> sent = sent_boots(disk, lives);
   std::vector<Segment> history =
-      Survey(std::move(lives), manifest ? *manifest : none, mark).history();
+      Survey(std::move(lives), manifest ? *manifest : none, mark, std::move(sent)).history();
+  if (uncopied && history.back().sequel == Sequel::kNone) history.back().sequel = Sequel::kUncopied;
   if (mark && !history.empty()) {
     Segment& newest = history.back();
     newest.copied_while_marked =

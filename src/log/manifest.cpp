@@ -14,6 +14,10 @@ constexpr std::uint64_t kMaxManifestBytes = 64 << 20;  // Over a million boots.
 
 }  // namespace
 
+std::string sent_name(const Segment& segment) {
+  return segment_name(segment.number, segment.boot).append(kSentExtension);
+}
+
 Result<Manifest> Manifest::read(io::Disk& disk) {
   Manifest manifest;
   const std::optional<std::uint64_t> bytes = TRY(disk.size_of(kManifestName));

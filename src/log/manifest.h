@@ -16,6 +16,10 @@ namespace leash::log {
 inline constexpr const char* kManifestName = "manifest.txt";
 // Beside it, the segment that is on its way.
 inline constexpr const char* kIncomingName = "incoming.part";
+// An empty file says that the robot has sent a segment, from before that has its name until the
+// manifest lists it. Otherwise it would pass for a boot's end that was copied in by hand.
+inline constexpr std::string_view kSentExtension = ".sent";
+std::string sent_name(const Segment& segment);
 
 class Manifest {
  public:

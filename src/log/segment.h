@@ -23,6 +23,7 @@ enum class Sequel : std::uint8_t {
   kMissing,    // There may be one, in the gap that follows.
   kElsewhere,  // This is an archive, and the robot may have one.
   kNeverCame,  // The robot wrote on, but what it sent next came from another disk.
+  kUncopied,   // This is a copy of the open segment, and the robot wrote on while it was taken.
   kRestored,   // The next boot began on a copy of it, and the robot may have run on the original.
 };
 
@@ -42,7 +43,8 @@ struct Segment {
   Tick least_ticks_run = 0;
   // Only the mark says so, and this is a copy, which may have been taken before the mark.
   bool copied_while_marked = false;
-  std::vector<BootId> follows;  // On a boot's first: those that are known to have come before it.
+  bool follows_deleted = false;  // On the oldest: older ones were deleted on purpose.
+  std::vector<BootId> follows;   // On a boot's first: those that are known to have come before it.
 
   [[nodiscard]] std::vector<io::FileInfo> files() const;
   // As the last of its boot. A copy may be whole, so it keeps its candidates.

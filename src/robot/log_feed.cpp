@@ -12,7 +12,6 @@ namespace {
 constexpr int kCrowd = 256;
 constexpr Duration kNoteWithin = 5s;
 constexpr Duration kPromptPeriod = 100ms;
-constexpr Duration kSteady = 1s;
 constexpr Duration kRetryAfter = 200ms;
 constexpr Duration kAnchorPeriod = 60s;
 constexpr Duration kWallClockStep = 50ms;
@@ -38,10 +37,8 @@ log::Record& LogFeed::note(Instant now, log::Record::BodyCase kind) {
   due_ = std::min(due_, now + kNoteWithin);
   // The robot's software hears of a `done` at once, and acts on it.
   if (kind == log::Record::kDone || records_.size() >= kCrowd / 2) hurry();
-  if (kind == log::Record::kInstruction || kind == log::Record::kPin) prompt(now);
-  // Software may set these on every tick.
-  if ((kind == log::Record::kSpeedLimit || kind == log::Record::kPriority) &&
-      now >= std::exchange(steady_at_.try_emplace(kind, now).first->second, now + kSteady)) {
+  if (kind == log::Record::kInstruction || kind == log::Record::kPin ||
+      kind == log::Record::kSpeedLimit || kind == log::Record::kPriority) {
     prompt(now);
   }
   const bool disk_is_out = failing_ || in_flight_for(now) > kSlowSync;

@@ -72,7 +72,6 @@ class LogFeed {
   std::optional<Instant> sent_at_;
   Instant first_sent_at_;  // Of `batch_`.
   Instant next_prompt_ = Instant::min();
-  std::map<log::Record::BodyCase, Instant> steady_at_;
   bool prompted_ = false;
   bool ordered_to_stand_ = false;
   bool failing_ = false;

@@ -6,6 +6,7 @@
 #include <set>
 
 #include "archive/intake.h"
+#include "log/history.h"
 #include "log/rig/drive.h"
 #include "log/rig/files.h"
 #include "log/rig/flaky_disk.h"
@@ -235,6 +236,22 @@ TEST(Archiving, ListsEachSegmentWhereverACrashComes) {
     ASSERT_TRUE(site.run(24h));
     EXPECT_EQ(log::Manifest::read(site.archive).value().entries().size(), 4) << calls;
   }
+}
+
+TEST(Archiving, ACrashNeverMakesASegmentThatCamePassForTheLogsEnd) {
+  int unlisted = 0;
+  for (int calls = 0; calls < 40; ++calls) {
+    Site site;
+    Random random(calls);
+    site.archive.fail(calls);
+    std::ignore = site.run(24h);
+    site.archive.lose_power(random);
+    const std::vector<log::Segment> history = log::list_history(site.archive).value();
+    if (history.empty()) continue;
+    unlisted += !log::Manifest::read(site.archive).value().lists(history.back());
+    EXPECT_EQ(history.back().sequel, log::Sequel::kElsewhere) << calls;
+  }
+  EXPECT_GT(unlisted, 1);
 }
 
 TEST(Archiving, GoesOnPastAStoredFileOrAManifestThatCannotBeRead) {

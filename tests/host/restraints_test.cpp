@@ -6,7 +6,9 @@
 #include <fstream>
 
 #include "io/disk/posix_disk.h"
+#include "log/block.h"
 #include "log/rig/flaky_disk.h"
+#include "log/segment.h"
 #include "site/site.h"
 
 namespace leash::host {
@@ -240,6 +242,45 @@ TEST_F(RestraintsTest, OutlastTheMovingOfAStoppedRobotsFolderAndSoDoesTheirLifti
   move_folder();
   EXPECT_FALSE(restart().is_set());
   EXPECT_EQ(restraints->speed_limit_um_s(), guard::kNoSpeedLimit);
+}
+
+TEST_F(RestraintsTest, WhatAnOlderReleaseLiftsStaysLiftedButItsBackupLiftsNothing) {
+  std::uint64_t number = 0;
+  const auto boot_of_format = [&](std::uint32_t format) {
+    log::Batch batch;
+    batch.mutable_recap()->set_format(format);
+    std::ofstream(disk.path() / log::segment_name(++number, BootId{1}))
+        << log::encode_block(batch.SerializeAsString());
+  };
+  const auto restrain_and_lift_in_the_log_alone = [&] {
+    restart().set(true);
+    restraints->set_speed_limit(0);
+    restraints.reset();
+    std::filesystem::remove(disk.path() / "fault");
+    std::filesystem::rename(disk.path() / "speed_limit=0", disk.path() / "speed_limit=inf");
+  };
+  const auto starts_restrained = [&] {
+    const bool fault = restart().is_set();
+    EXPECT_EQ(restraints->speed_limit_um_s(), fault ? 0 : guard::kNoSpeedLimit);
+    restraints.reset();
+    return fault;
+  };
+  boot_of_format(log::kFormat);
+  restrain_and_lift_in_the_log_alone();
+  EXPECT_TRUE(starts_restrained());
+
+  restrain_and_lift_in_the_log_alone();
+  boot_of_format(1);
+  const std::filesystem::path backup = disk.path().concat(".backup");
+  std::filesystem::copy(disk.path(), backup);
+  EXPECT_FALSE(starts_restrained());
+  boot_of_format(log::kFormat);
+  EXPECT_FALSE(starts_restrained());
+
+  restrain_and_lift_in_the_log_alone();
+  std::filesystem::remove_all(disk.path());
+  std::filesystem::copy(backup, disk.path());
+  EXPECT_TRUE(starts_restrained());
 }
 
 TEST_F(RestraintsTest, ARestoredNoteGivesWayToTheLaterOne) {

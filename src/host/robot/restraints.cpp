@@ -9,7 +9,9 @@
 #include <vector>
 
 #include "base/try.h"
+#include "host/entropy.h"
 #include "io/disk/posix_disk.h"
+#include "log/outline.h"
 
 namespace leash::host {
 namespace {
@@ -17,6 +19,7 @@ namespace {
 // Only a kill this soon after its file was taken away can lose a restraint.
 constexpr Duration kLookPeriod = 200ms;
 constexpr const char* kSpareIsBehind = "spare_is_behind";
+constexpr const char* kPairId = "restraints.id";
 
 // A disk that cannot tell may be hiding the file.
 bool may_have(io::Disk* disk, const std::string& file) {
@@ -27,6 +30,17 @@ Result<std::string> read_note(io::Disk& disk, const std::string& file) {
   constexpr std::size_t kMaxBytes = 16 << 20;
   const std::optional<std::uint64_t> bytes = TRY(disk.size_of(file));
   return bytes ? disk.read(file, 0, std::min<std::uint64_t>(*bytes, kMaxBytes)) : std::string();
+}
+
+// The log's folder is still the one beside which the spare was written, and its newest boot is of
+// 0.3.0 or before, which lifts restraints there alone. A backup of such a boot has another id.
+bool older_release_ran_since(io::Disk& spare, io::Disk& disk) {
+  const std::string id = read_note(spare, kPairId).value_or("");
+  if (id.empty() || read_note(disk, kPairId) != id) return false;
+  const auto segments = log::list_segments(disk).value_or(std::vector<log::Segment>());
+  if (segments.empty()) return false;
+  const log::Opening newest = log::read_opening(disk, segments.back());
+  return newest.tick && newest.recap.format() < 2;
 }
 
 Result<> save_flag(io::Disk& disk, const std::string& file, bool on, bool changed) {
@@ -61,6 +75,8 @@ Restraints::Restraints(const io::Clock& clock, io::Disk& disk, io::Warn warn,
     : first_{0, disk},
       spare_folder_(std::move(spare)),
       spare_at_start_(io::open_disk(spare_folder_).value_or(nullptr)),
+      spare_is_outdated_(spare_at_start_ && older_release_ran_since(*spare_at_start_, disk)),
+      pair_id_(fmt::format("{:016x}\n", entropy())),
       warn_(std::move(warn)),
       loop_(clock) {
   const Result<double> m_s = load_limit();
@@ -86,11 +102,13 @@ Restraints::~Restraints() {
 
 Result<double> Restraints::load_limit() {
   const double m_s = TRY(first_.limit.load());
-  return spare_at_start_ ? std::min(m_s, TRY(LimitFile(*spare_at_start_).load())) : m_s;
+  if (!spare_at_start_ || spare_is_outdated_) return m_s;
+  return std::min(m_s, TRY(LimitFile(*spare_at_start_).load()));
 }
 
 Restraints::Flag& Restraints::add_flag(std::string file, std::string if_inherited) {
-  const bool saved = may_have(&first_.disk, file) || may_have(spare_at_start_.get(), file);
+  const bool saved = may_have(&first_.disk, file) ||
+                     (!spare_is_outdated_ && may_have(spare_at_start_.get(), file));
   if (saved) warn_(if_inherited);
   const std::lock_guard lock(flags_mutex_);
   Flag& flag = flags_.emplace_back();
@@ -98,13 +116,14 @@ Restraints::Flag& Restraints::add_flag(std::string file, std::string if_inherite
   flag.file_ = std::move(file);
   flag.if_inherited_ = std::move(if_inherited);
   flag.on_ = flag.inherited_ = saved;
+  flag.unsaved_.at(1) = spare_is_outdated_;
   return flag;
 }
 
 Result<std::string> Restraints::open_note(std::string file) {
   Result<std::string> text = read_note(first_.disk, file);
   // The spare is written first, so it is the later, unless it could not be written.
-  if (may_have(spare_at_start_.get(), file)) {
+  if (!spare_is_outdated_ && may_have(spare_at_start_.get(), file)) {
     Result<std::string> spare = read_note(*spare_at_start_, file);
     const bool in_doubt =
         (!spare || !text || *spare != *text) && may_have(&first_.disk, kSpareIsBehind);
@@ -184,7 +203,8 @@ Result<> Restraints::save_on(Shelf& shelf, Instant now) {
   const Result<> limit =
       shelf.limit.save(now, um_s == guard::kNoSpeedLimit ? HUGE_VAL : um_s / 1e6);
   const Result<> flags = save_flags(shelf).and_then([&] { return save_note(shelf); });
-  return limit ? flags : limit;
+  if (!limit || !flags) return limit ? flags : limit;
+  return spare_ ? save_text(shelf, kPairId, pair_id_) : Result<>();
 }
 
 Result<> Restraints::save_flags(Shelf& shelf) {
@@ -210,18 +230,23 @@ Result<> Restraints::save_note(Shelf& shelf) {
   const std::string file = note_file_;
   std::string text = note_;
   lock.unlock();
+  return save_text(shelf, file, std::move(text));
+}
+
+Result<> Restraints::save_text(Shelf& shelf, const std::string& file, std::string text) {
   io::Disk& disk = shelf.disk;
-  if (text.empty() || (text == shelf.written_note && TRY(disk.size_of(file)) == text.size())) {
+  std::string& written = shelf.written[file];
+  if (text.empty() || (text == written && TRY(disk.size_of(file)) == text.size())) {
     return {};
   }
-  shelf.written_note.clear();
+  written.clear();
   const std::string draft = file + ".new";
   TRY(disk.remove(draft));
   const std::unique_ptr<io::File> writer = TRY(disk.create(draft));
   TRY(writer->append(text));
   TRY(writer->sync());
   TRY(disk.rename(draft, file));
-  shelf.written_note = std::move(text);
+  written = std::move(text);
   return {};
 }
 

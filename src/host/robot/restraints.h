@@ -6,6 +6,7 @@
 #include <cstdint>
 #include <deque>
 #include <filesystem>
+#include <map>
 #include <memory>
 #include <mutex>
 #include <optional>
@@ -43,7 +44,7 @@ class Restraints {
   // `warn` hears what is inherited, and what cannot be saved. `clock` and `disk` must outlive it.
   // `disk` is the log's folder, which people move and empty, so `spare` is a folder for a second
   // copy. It is made once there is a restraint or a note, and whatever either of them holds is
-  // inherited.
+  // inherited. But if a release that knows of no spare has run on `disk` since, that alone counts.
   Restraints(const io::Clock& clock, io::Disk& disk, io::Warn warn,
              const std::string& how_to_lift_limit, std::filesystem::path spare = {});
   // Saves what is left.
@@ -71,7 +72,7 @@ class Restraints {
     std::size_t number;
     io::Disk& disk;
     LimitFile limit{disk};
-    std::string written_note;
+    std::map<std::string, std::string> written;  // Texts, by their files.
   };
 
   Result<double> load_limit();
@@ -80,10 +81,13 @@ class Restraints {
   Result<> save_on(Shelf& shelf, Instant now);
   Result<> save_flags(Shelf& shelf);
   Result<> save_note(Shelf& shelf);
+  static Result<> save_text(Shelf& shelf, const std::string& file, std::string text);
 
   Shelf first_;
   const std::filesystem::path spare_folder_;
   const std::unique_ptr<io::Disk> spare_at_start_;  // For reading. Null if there was none.
+  const bool spare_is_outdated_;
+  const std::string pair_id_;  // Both shelves hold it, and no earlier backup does.
   std::unique_ptr<io::Disk> spare_disk_;
   std::optional<Shelf> spare_;
   bool told_of_spare_ = false;

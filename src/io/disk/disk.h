@@ -70,6 +70,8 @@ class Disk {
   virtual void jot(const std::string& /*name*/, std::string_view /*bytes*/) {}
   // When the file system made the file, in nanoseconds, which no copy keeps. 0: it does not tell.
   virtual std::int64_t birth_of(const std::string& /*name*/) { return 0; }
+  // When it was last written. A copy has the original's time, or its own. 0: it does not tell.
+  virtual std::int64_t last_write_of(const std::string& /*name*/) { return 0; }
 };
 
 }  // namespace leash::io

@@ -203,6 +203,12 @@ class PosixDisk final : public Disk {
 
   std::int64_t birth_of(const std::string& name) override { return io::birth_of(folder_ / name); }
 
+  std::int64_t last_write_of(const std::string& name) override {
+    struct stat status {};
+    ::stat((folder_ / name).c_str(), &status);
+    return status.st_mtim.tv_sec * 1'000'000'000 + status.st_mtim.tv_nsec;
+  }
+
  private:
   Result<> hold_folder() {
     const std::lock_guard guard(mutex_);

@@ -43,7 +43,7 @@ struct BootIndex {
   [[nodiscard]] When first_clock(std::size_t segment) const;
   [[nodiscard]] When begins() const;
   [[nodiscard]] When ends() const;
-  // This is an archive, and lacks what the robot wrote next.
+  // This is an archive or a copy, and lacks what the robot wrote next.
   [[nodiscard]] bool goes_on_elsewhere() const;
   [[nodiscard]] bool was_restored() const { return segments.back().sequel == Sequel::kRestored; }
   // Those that may hold some of `window`, from the one with the robot's last plan before it, to the

@@ -214,14 +214,42 @@ TEST_F(CopiedLog, BootsThatCameAfterTheBackupOfAStoppedRobotAreUnknown) {
   EXPECT_THAT(at(30s), AllOf(HasSubstr("began on a copy"), HasSubstr("exit 1")));
 }
 
-TEST_F(CopiedLog, OneThatTookTheMarkLastBreaksNoPromise) {
+TEST_F(CopiedLog, OneThatTookTheMarkLastIsSoundAndKnowsNothingAfterItsEnd) {
   rig::Files copy = rig::files_of(*disk);
+  if (!copy.at(segment(1, 1).filename()).ends_with(std::string(2, '\0'))) {
+    GTEST_SKIP() << "this file system reserves no room";
+  }
   robot->run(3s);
   robot.reset();
   copy[kMarkName] = rig::files_of(*disk).at(kMarkName);
   put_back(copy);
-  EXPECT_THAT(run("log verify"), AllOf(HasSubstr("this copy lacks"), HasSubstr("exit 1")));
+  const auto write_segment = [&](Duration after_mark) {
+    last_write_time(segment(1, 1), last_write_time(scratch.path() / kMarkName) + after_mark);
+  };
+  write_segment(-3s);
+  EXPECT_THAT(run("log verify"), AllOf(HasSubstr("not in this folder"), HasSubstr("exit 0")));
   EXPECT_THAT(run("audit"), AllOf(HasSubstr("may lack"), HasSubstr("exit 0")));
+  EXPECT_THAT(at(9s), AllOf(HasSubstr("driving at"), HasSubstr("exit 0")));
+  for (const Duration asked : {10'100ms, 12'000ms, 600'000ms}) {
+    EXPECT_THAT(at(asked), AllOf(HasSubstr("is not in this copy"), Not(HasSubstr("killed")),
+                                 HasSubstr("exit 1")));
+  }
+
+  const auto lacks = AllOf(HasSubstr("this copy lacks"), HasSubstr("exit 1"));
+  write_segment(1s);
+  EXPECT_THAT(run("log verify"), lacks) << "it was zeroed since, or copied last";
+  EXPECT_THAT(run("audit"), AllOf(HasSubstr("may lack"), HasSubstr("exit 0")));
+  resize_file(segment(1, 1), copy.at(segment(1, 1).filename()).find_last_not_of('\0') + 2);
+  write_segment(-3s);
+  EXPECT_THAT(run("log verify"), lacks) << "it was cut";
+}
+
+TEST_F(LogAt, DrivesThatWerePrunedBeforeANewDisksFirstAreUnknown) {
+  boot(1min).run(2s);
+  robot->shut_down();
+  rig::put(*disk, "manifest.txt", "00000000000000aa 1 1\n0000000000000001 1 1\n");
+  EXPECT_THAT(at(30s), AllOf(HasSubstr("have been deleted"), HasSubstr("exit 1")));
+  EXPECT_THAT(at(61s), HasSubstr("exit 0"));
 }
 
 TEST_F(LogAt, ADeletedBootEndedByItsLastClock) {
@@ -250,6 +278,18 @@ TEST_F(LogAt, AStandingRobotsOrdersOutlastACrash) {
     robot.reset();
     EXPECT_THAT(at(began + 13'150ms), HasSubstr(by_stop ? "local stop is on" : "to bay 9"));
   }
+}
+
+TEST_F(LogAt, ALimitThatKeepsChangingOutlastsACrash) {
+  boot(0s).run(3s);
+  robot->plan_every = 0;
+  robot->run(10s);
+  for (int tenths = 9; tenths >= 2; --tenths) {
+    robot->speed_limit_um_s = tenths * 100'000;
+    robot->run(200ms);
+  }
+  robot.reset();
+  EXPECT_THAT(at(14'550ms), HasSubstr("0.2 m/s"));
 }
 
 TEST_F(LogAt, AnArchiveKnowsNothingAfterItsEnd) {

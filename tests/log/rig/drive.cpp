@@ -50,8 +50,9 @@ void Drive::shut_down() {
 void Drive::step() {
   now_ = settings_.grid.start_of(tick_);
   if (!ended_) {
-    const guard::Report report =
-        guard_.tick(now_, {.base_at_rest = true, .local_stop = local_stop});
+    const guard::Report report = guard_.tick(
+        now_,
+        {.base_at_rest = true, .local_stop = local_stop, .speed_limit_um_s = speed_limit_um_s});
     if (report.command) guard_.sent(now_);
     if (report.command && witnessed) motors.push_back(*report.command);
     ended_ = report.ended;

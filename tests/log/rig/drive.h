@@ -45,6 +45,7 @@ class Drive final : private robot::PilotPorts {
   Tick plan_takes = 17;  // From the capture.
   bool camera_works = true;
   bool local_stop = false;
+  std::int32_t speed_limit_um_s = guard::kNoSpeedLimit;
   bool disk_stalled = false;
   Duration wall_step{};
 
