@@ -79,8 +79,11 @@ Result<> tell_what_lacks(io::Disk& disk, log::Window window, std::ostream& out) 
     if (window.is_all() && boot.was_restored())
       out << "Note: " << log::describe_restore(boot.ends()) << '\n';
   }
-  if (!boots.empty() && boots.back().goes_on_elsewhere() && window.from <= boots.back().ends()) {
+  if (boots.empty() || !(window.from <= boots.back().ends())) return {};
+  if (boots.back().goes_on_elsewhere()) {
     out << "This is not the log's end: " << log::describe_unsent(boots.back()) << '\n';
+  } else if (boots.back().ends_archive) {
+    out << "Note: " << log::describe_unsent(boots.back()) << '\n';
   }
   return {};
 }

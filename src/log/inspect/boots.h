@@ -36,6 +36,7 @@ struct BootIndex {
   std::optional<Damage> missing_after;  // Between it and the next boot.
   Window between;        // From the end of the last boot that has a time to the start of the next.
   bool vouched = false;  // A later boot noted where the records before it ended.
+  bool ends_archive = false;  // It is the last of an archive, however it came there.
   // What covering() has had to read.
   mutable std::map<std::size_t, Summary> summaries;
 
@@ -53,7 +54,7 @@ struct BootIndex {
 
 Result<std::vector<BootIndex>> index_boots(io::Disk& disk);
 
-// For one that goes_on_elsewhere().
+// For one that goes_on_elsewhere() or ends_archive.
 std::string describe_unsent(const BootIndex& boot);
 
 // For one that was_restored().

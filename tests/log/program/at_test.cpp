@@ -322,6 +322,25 @@ TEST_F(LogAt, ABootThatWasCopiedIntoAnArchiveByHandHasItsCandidates) {
               AllOf(HasSubstr("one of"), HasSubstr("driving at"), HasSubstr("exit 0")));
 }
 
+TEST_F(LogAt, AnArchiveKnowsNothingAfterABootThatWasCopiedInByHand) {
+  boot(0s).run(2s);
+  robot->shut_down();
+  rig::put(*disk, "manifest.txt", "0000000000000001 1 1\n");
+  const auto unknown = AllOf(HasSubstr("has not reached this archive"), HasSubstr("exit 1"));
+  boot(1min).plan_every = 0;
+  robot->run(2s);
+  EXPECT_THAT(at(70s), HasSubstr("exit 0")) << "it runs on a folder that an archive gave back";
+  robot.reset();
+  EXPECT_THAT(at(70s), unknown);
+  boot(2min).run(2s);
+  robot->shut_down();
+  robot.reset();
+  EXPECT_THAT(at(121s), HasSubstr("exit 0"));
+  EXPECT_THAT(at(124s), unknown);
+  EXPECT_THAT(test::run("log show " + scratch.path().string()),
+              AllOf(HasSubstr("has not reached this archive"), HasSubstr("exit 0")));
+}
+
 TEST_F(LogAt, ALostBootIsNamedThoughEachStartsIn1970) {
   for (const Duration after : {0min, 10min, 20min}) {
     robot.emplace(*disk, rig::DriveOptions{.boot = ++boots, .starts = WallTime(20s)}).run(1s);
