@@ -19,30 +19,47 @@ offers, so nodes of 0.3.0 are sent none.
 
 - **Trust.** A robot may burst 32 datagrams at first, which no heartbeat can overtake by 64. Parts that all left at
   once and queued for under 50 ms raise that to their number. A burst that lost its last three pieces or half of them ends
-  all bursts for 0.25 s, and four times as long at each repeat, up to 10 s. Three lost frames in a row end them until
+  all bursts for 0.25 s, or for 10 s if another did lately. Three lost frames in a row end them until
   parts pass. A robot's next relay starts with the trust of its last.
-- **The window** starts at 32 parts, and doubles each round trip while parts queue for under 25 ms. Three parts lost in
-  a row, or up to eight on a lossy radio, halve it, down to 4. Single losses do not, so a lossy radio keeps its rate. Delay shrinks it only to 32, or
-  another sender's queue would starve it. If such a run turns out only to have been overtaken, the halving is undone.
-  Without that, 10 ms of jitter kept 100 kB frames in small windows for good.
+- **The window** starts at 32 parts, and doubles each round trip while parts queue for under 25 ms. Delay shrinks it only
+  to 32, or another sender's queue would starve it.
+- **Pace.** Three parts lost in a row, or up to eight on a lossy radio, count as an overflow too. While that stands, a window is
+  spread over its round trip. Each part that is lost narrows it by one, down to 4, and eight that arrive widen it by one.
+  What was done for parts that turn out only to have been overtaken is undone.
 - **Loss.** A part is lost once a later one has arrived and its own time has passed. If no receipt comes, one part goes
   again, at gaps that double up to 200 ms. A path that stays silent is sent four parts a message, and gets its window
   back when it answers.
 - **Frames.** The robot holds a frame back while its last is unanswered and either has not had twice its usual time to
   pass, or a heartbeat behind it is 40 ms late at every relay. A silent primary alone holds nothing back, since the next
-  relay needs that frame.
+  relay needs that frame. If none has arrived at any relay for 0.25 s, their gaps double, up to 0.4 s.
 
 ## Costs
 
 In the simulator, whose links have no rate, `empty`, `failover` and `half-cut-relay` drove the same metres. `lossy`,
 `bad-wifi`, `lossy-relay`, `slow-relay`, `relay-outage` and `real-board` stayed within 0.5%.
 
-A robot's first two frames of over 37 kB, and each goal image, take up to four round trips more. Parts carry no parity,
-so each loss costs a round trip.
+A robot's first two frames of over 37 kB, and each goal image, take up to four round trips more. A goal's parts carry no
+parity, so each loss costs it a round trip. A short queue that paced parts fill loses up to one in nine of them.
+
+## Pacing
+
+A window that left at once got only a queue's worth across in each round trip. The options were tried on drawn links of 2
+to 100 Mbit/s, with queues from 10 packets, up to 5% loss, up to 50 ms of round trip, and one to eight robots. A link is bad if
+robots make under 0.8 m/s on it, are slow to recover from a dip, or change relays over twice. Of 49 hard links:
+
+| step | bad | mean m/s |
+| --- | --- | --- |
+| before | 42 | 0.40 |
+| pacing, and parity in parts | 24 | 0.83 |
+| and a part is not lost before the usual round trip has passed | 15 | 0.89 |
+| and the second overflow means 10 s, not the fourth; trust moves with the robot; overtaken parts are forgiven | 10 | 0.91 |
+
+Of 600 links, half of them new, 87 were bad before and about 33 are. Tried and dropped:
+
+- **No growth once parts queue for 5 ms.** Random loss then wore the window down: 22 bad against 15.
+- **Doubling the window after a calm spell.** It overshoots each time: 22 against 14 after 0.5 s, and 15 after 2 s.
+- **Keeping a stuck frame until the path answers.** It ended no jam, and robots came back later from dips.
 
 ## What is left
 
-A window leaves at once, so only a queue's worth of parts crosses in each round trip. Behind a queue of 20 packets on a
-50 ms path, a 250 kB frame arrives too late to use. Spreading a window over its round trip should mend that, and was not
-tried. Of 300 drawn links, with frames of up to 500 kB, about 45 were slow or slow to recover. Most had such a path,
-and the rest long delay with loss, or eight robots on one slow radio.
+Nearly all links that are still bad are [shared radios that are over half full](bugs/crowded-radio-slows-robots.md).

@@ -10,7 +10,10 @@ nothing large has arrived through 1.2 s of echoes, the robot moves, and names th
 **Test.** `Paths.ARobotLeavesARelayWhosePathLosesItsFrames`, `Paths.ARadioThatLoses*`,
 `Paths.AnOutageIsNotTakenForAPathThatLosesFrames`.
 
-**Cost.** A standby sees no frames, so the robot learns that its old relay is still bad only by going back, which
-stands it for about 2 s. It does so after 32 s, or if its new relay is worse, after 1, 4 and 16 s. At first it always
-waited 32 s. A model testing this fix found that a brief fault then left robots standing at a relay that was too far
-away: `Paths.ARobotReturnsFromAFarRelayOnceFramesPassAgain`.
+**Coming back.** A standby sees no frames. At first the robot learnt that its old relay was still bad only by going back,
+which stood it for about 2 s each time, and its test's bound was lowered to 0.6. Models testing that found robots standing for
+32 s after a brief fault, at a relay that was far from them, or from the servers. Now the robot sends the old relay a
+full packet with each heartbeat, and shuns it exactly until one arrives. The bound is 0.95 again:
+`Paths.ARobotReturnsFromAFarRelayOnceFramesPassAgain`, `Paths.AndFromOneThatIsFarFromTheServers`.
+
+**Cost.** 20 kbit/s while a relay is shunned, and one refused frame in its counts.

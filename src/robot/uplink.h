@@ -43,6 +43,9 @@ class Uplink {
   std::vector<Sent> unanswered_;  // Oldest first.
   std::uint64_t arrived_ = 0;     // The newest frame that the relay has had.
   int losses_ = 0;                // Echoes that have shown one since.
+  // Since a frame last arrived at any relay, or it rested: when the first and the last left.
+  Instant first_sent_ = kNever;
+  Instant last_sent_ = Instant::min();
   Duration spread_{};
   Duration fruitless_{};  // For which it has tried, and nothing has arrived.
   Instant tried_ = Instant::min();

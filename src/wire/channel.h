@@ -19,9 +19,8 @@ namespace leash::wire {
 inline constexpr Sequence kReceiptCovers = 64;
 
 struct Part {
-  Sequence number = 0;
-  std::string_view message;  // All of it, serialized.
-  std::size_t index = 0;
+  Piece piece;
+  std::string_view bytes;
 };
 
 class Channel {
@@ -34,8 +33,8 @@ class Channel {
   // A message in pieces gets as much parity as outbound_loss() calls for. One over
   // kMaxMessageBytes is lost: its size may come from a peer, so it must not stop the node.
   void send(const Envelope& message);
-  // They take the next sequence numbers. The last asks for a Receipt, and so does one in so many.
-  void send(std::span<const Part> parts, std::size_t parts_for_a_receipt);
+  // They take the next sequence numbers.
+  void send(std::span<const Part> parts);
   [[nodiscard]] Sequence next_sequence() const { return next_sequence_; }
 
   // Takes one datagram. On kMessage, `message` has been overwritten with a whole message.

@@ -16,10 +16,15 @@ constexpr double kRunByChance = 1e-6;
 constexpr std::size_t kLongestRun = 8;
 // The window grows while parts queue for less than this, and shrinks if they queue for twice that.
 constexpr Duration kShortQueue = 25ms;
-// One overflow may be a passing fault. Each that follows makes the sender wary for longer.
+// One overflow may be a passing fault. A second shows a short queue, which is then seldom tried
+// again.
 constexpr Duration kShortestWariness = 250ms;
 constexpr Duration kLongestWariness = 10s;
-constexpr int kWarinessGrows = 4;
+// So many paced parts leave together, which any queue holds.
+constexpr int kPartsAtOnce = 4;
+// While parts are paced, each that is lost narrows the window by one, and so many that arrive widen
+// it by one. So it settles where a queue loses one in nine, and lighter random loss costs no pace.
+constexpr double kArrivalsForALoss = 8;
 constexpr Duration kSilentAfter = 250ms;
 constexpr Duration kMostReordering = 64ms;
 constexpr Duration kFirstRoundTrip = 50ms;
@@ -27,13 +32,18 @@ constexpr Duration kProbeSlack = 5ms;
 constexpr int kMostProbeDoublings = 4;
 constexpr Duration kLongestProbeGap = 200ms;
 
+bool names(const Receipt& receipt, Sequence sequence) {
+  const Sequence age = receipt.newest() - sequence;
+  return age < kReceiptCovers && (receipt.arrived() >> age & 1) != 0;
+}
+
 }  // namespace
 
 void Courier::send(Instant now, Channel& channel, const Envelope& message, Instant useless) {
   const std::size_t size = message.ByteSizeLong();
   if (size <= kMaxWholeBytes || !takes_parts_) return channel.send(message);
   const std::size_t burst = (now == burst_at_ ? burst_ : 0) + Layout{size}.data_pieces();
-  if (busy() || burst > trusted_) return enqueue(now, channel, message, useless);
+  if (busy() || burst > trusted_) return enqueue(now, channel, message, useless, true);
   burst_ = burst;
   burst_at_ = now;
   channel.send(message);
@@ -41,12 +51,13 @@ void Courier::send(Instant now, Channel& channel, const Envelope& message, Insta
 
 void Courier::send_surely(Instant now, Channel& channel, const Envelope& message) {
   if (message.ByteSizeLong() <= kMaxWholeBytes || !takes_parts_) return channel.send(message);
-  enqueue(now, channel, message, kNever);
+  enqueue(now, channel, message, kNever, false);
 }
 
 void Courier::drop_all() {
   parcels_.clear();
   flights_.clear();
+  resume_at_ = kNever;
 }
 
 void Courier::on_intake(Instant now, const Intake& intake) {
@@ -62,50 +73,32 @@ void Courier::on_intake(Instant now, const Intake& intake) {
 }
 
 void Courier::learn_from(const Courier& other) {
-  if (narrowed_ != Instant::min()) return;
-  trusted_ = std::max(trusted_, other.trusted_);
-  window_ = std::max(window_, other.window_);
+  trusted_ = other.trusted_;
+  window_ = other.window_;
+  narrowed_ = other.narrowed_;
+  wary_for_ = other.wary_for_;
+  if (least_round_trip_ == Duration::max()) round_trip_ = other.round_trip_;
 }
 
 bool Courier::on_receipt(Instant now, Channel& channel, const Receipt& receipt) {
-  const auto names = [&](Sequence sequence) {
-    const Sequence age = receipt.newest() - sequence;
-    return age < kReceiptCovers && (receipt.arrived() >> age & 1) != 0;
-  };
-  if (undo_ && names(undo_->lost)) {
-    trusted_ = undo_->trusted;
-    window_ = undo_->window;
-    narrowed_ = undo_->narrowed;
-    wary_for_ = undo_->wary_for;
-    undo_.reset();
-    reordering_ = std::min(2 * std::max(reordering_, 2 * deviation_), kMostReordering);
-  }
+  forgive_overtaken(receipt);
   const auto newest = std::ranges::find(flights_, receipt.newest(), &Flight::sequence);
   if (newest == flights_.end()) return false;
   const Duration sample = now - newest->sent;
   if (is_silent(now)) revived_ = now;
   unanswered_since_ = kNever;
   note_round_trip(sample);
-  const Duration patience = sample + std::max(reordering_, 2 * deviation_);
-  const auto has_arrived = [&](const Flight& flight) { return names(flight.sequence); };
+  const Duration patience = std::max(sample, round_trip_) + std::max(reordering_, 2 * deviation_);
+  const auto has_arrived = [&](const Flight& flight) { return names(receipt, flight.sequence); };
   for (auto flight = flights_.begin(); flight <= newest; ++flight) {
     flight->lost_at = std::min(flight->lost_at, flight->sent + patience);
     if (has_arrived(*flight)) note_arrival(*flight);
   }
-  const auto arrived = static_cast<double>(std::erase_if(flights_, has_arrived));
-  progressed_ = now;
+  adjust_window(now, std::erase_if(flights_, has_arrived), sample - least_round_trip_);
   probes_ = 0;
 
-  const Duration queued = sample - least_round_trip_;
-  longest_queued_ = std::max(longest_queued_, queued);
-  if (queued < kShortQueue && window_filled_) {
-    window_ += is_wary(now) ? arrived / window_ : arrived;
-    window_ = std::min(window_, kMostWindow);
-  } else if (queued > 2 * kShortQueue && window_ > kRadioBurst) {
-    // No further, since the queue may be others' doing.
-    window_ = std::max<double>(kRadioBurst, window_ - arrived / 2);
-  }
-  std::erase_if(parcels_, [](const auto& parcel) { return parcel.second.missing == 0; });
+  progressed_ = now;
+  std::erase_if(parcels_, [](const auto& parcel) { return parcel.second.arrived.is_enough(); });
   if (!busy()) review_trust(now);
   on_timer(now, channel);
   return true;
@@ -121,23 +114,29 @@ void Courier::on_timer(Instant now, Channel& channel) {
     ++probes_;
     probed_ = true;
     const Flight last = flights_.back();
-    const Part part = launch(now, channel.next_sequence(), last.parcel, last.index);
-    channel.send({&part, 1}, 1);
+    Part part = launch(now, channel.next_sequence(), last.parcel, last.index);
+    part.piece.wants_receipt = true;
+    channel.send({&part, 1});
   }
   fill_window(now, channel);
 }
 
 Instant Courier::next_timer() const {
   // Those that have been overtaken come first.
-  return flights_.empty() ? kNever : std::min(flights_.front().lost_at, probe_at());
+  return std::min({flights_.empty() ? kNever : flights_.front().lost_at, probe_at(), resume_at_});
 }
 
 bool Courier::backed_up() const {
   return std::ranges::any_of(parcels_, [](auto& parcel) { return !parcel.second.unsent.empty(); });
 }
 
-void Courier::enqueue(Instant now, Channel& channel, const Envelope& message, Instant useless) {
-  if (message.ByteSizeLong() > kMaxMessageBytes) return;
+void Courier::enqueue(Instant now, Channel& channel, const Envelope& message, Instant useless,
+                      bool urgent) {
+  Layout layout{.message_bytes = message.ByteSizeLong(), .in_parts = true};
+  if (layout.message_bytes > kMaxMessageBytes) return;
+  // Parity saves the round trips that losses would cost.
+  if (urgent)
+    layout.parity_per_group = parity_needed(layout.data_pieces_in(0), channel.outbound_loss());
   if (!busy()) {
     progressed_ = now;
     longest_queued_ = 0s;
@@ -146,43 +145,53 @@ void Courier::enqueue(Instant now, Channel& channel, const Envelope& message, In
     window_filled_ = probed_ = false;
     probes_ = 0;
   }
-  Parcel& parcel = parcels_[next_parcel_++];
-  parcel.bytes = message.SerializeAsString();
-  parcel.useless = useless;
-  parcel.missing = Layout{.message_bytes = parcel.bytes.size(), .in_parts = true}.pieces();
-  parcel.arrived.resize(parcel.missing);
-  for (std::size_t index = 0; index < parcel.missing; ++index) parcel.unsent.insert(index);
-  parts_ += parcel.missing;
+  Parcel parcel{cut_into_parts(message, layout), useless, Attendance(layout)};
+  for (std::size_t index = 0; index < layout.pieces(); ++index) parcel.unsent.insert(index);
+  parcels_.emplace(next_parcel_++, std::move(parcel));
+  parts_ += layout.pieces();
   fill_window(now, channel);
 }
 
 void Courier::fill_window(Instant now, Channel& channel) {
   const auto window = static_cast<std::size_t>(is_silent(now) ? kLeastWindow : window_);
+  const std::size_t for_a_receipt =
+      std::clamp<std::size_t>(window / kReceiptsInAWindow, 1, kMostPartsForAReceipt);
+  const Duration gap = part_gap(now);
+  const Duration slack = (kPartsAtOnce - 1) * gap;
+  next_part_at_ = gap == 0s ? now : std::max(next_part_at_, now - slack);
   std::vector<Part> parts;
   for (auto& [number, parcel] : parcels_) {
-    while (!parcel.unsent.empty() && flights_.size() < window) {
+    while (!parcel.unsent.empty() && flights_.size() < window && next_part_at_ <= now) {
       const auto sequence = static_cast<Sequence>(channel.next_sequence() + parts.size());
       const std::size_t index = parcel.unsent.extract(parcel.unsent.begin()).value();
       parts.push_back(launch(now, sequence, number, index));
+      next_part_at_ += gap;
+      const bool asks =
+          ++unasked_ >= for_a_receipt || parcel.unsent.empty() || flights_.size() == window;
+      parts.back().piece.wants_receipt = asks;
+      if (asks) unasked_ = 0;
     }
   }
   window_filled_ |= backed_up();
-  channel.send(parts,
-               std::clamp<std::size_t>(window / kReceiptsInAWindow, 1, kMostPartsForAReceipt));
+  resume_at_ = backed_up() && flights_.size() < window ? next_part_at_ + slack : kNever;
+  channel.send(parts);
 }
 
 Part Courier::launch(Instant now, Sequence sequence, Sequence parcel, std::size_t index) {
   unanswered_since_ = std::min(unanswered_since_, now);
-  flights_.push_back({.sequence = sequence, .parcel = parcel, .index = index, .sent = now});
-  return {.number = parcel, .message = parcels_.at(parcel).bytes, .index = index};
+  flights_.push_back(
+      {.sequence = sequence, .parcel = parcel, .index = index, .sent = now, .paced = is_wary(now)});
+  const Parcel& whole = parcels_.at(parcel);
+  const Layout& layout = whole.arrived.layout();
+  return {{.layout = layout, .index = index, .number = parcel},
+          std::string_view(whole.parts).substr(index * layout.piece_bytes(), layout.piece_bytes())};
 }
 
 void Courier::note_arrival(const Flight& flight) {
   Parcel& parcel = parcels_.at(flight.parcel);
-  if (parcel.arrived[flight.index]) return;
-  parcel.arrived[flight.index] = true;
+  if (parcel.arrived.present()[flight.index]) return;
+  parcel.arrived.add(flight.index);
   parcel.unsent.erase(flight.index);
-  --parcel.missing;
 }
 
 // TCP's estimator (RFC 6298).
@@ -198,6 +207,45 @@ void Courier::note_round_trip(Duration sample) {
   if (std::exchange(first_receipt_, false)) least_round_trip_ += (sample - least_round_trip_) / 16;
 }
 
+// Parts that were taken for lost have come after all.
+void Courier::forgive_overtaken(const Receipt& receipt) {
+  std::size_t overtaken =
+      std::erase_if(charged_, [&](Sequence one) { return names(receipt, one); });
+  std::erase_if(charged_, [&](Sequence one) {
+    return std::cmp_greater(static_cast<std::int32_t>(receipt.newest() - one), kReceiptCovers);
+  });
+  window_ += static_cast<double>(overtaken);
+  if (undo_ && names(receipt, undo_->lost)) {
+    ++overtaken;
+    trusted_ = undo_->trusted;
+    window_ = undo_->window;
+    narrowed_ = undo_->narrowed;
+    wary_for_ = undo_->wary_for;
+    undo_.reset();
+  }
+  if (overtaken == 0) return;
+  reordering_ = std::min(2 * std::max(reordering_, 2 * deviation_), kMostReordering);
+}
+
+void Courier::adjust_window(Instant now, std::size_t arrived, Duration queued) {
+  const auto parts = static_cast<double>(arrived);
+  longest_queued_ = std::max(longest_queued_, queued);
+  if (queued < kShortQueue && window_filled_) {
+    // A pace at which they all leave within a short while is quick enough.
+    const double enough =
+        static_cast<double>(parts_) * std::max(1.0, 1.0 * round_trip_ / kShortQueue);
+    if (!is_wary(now)) {
+      window_ += parts;
+    } else if (window_ < enough) {
+      window_ += parts / kArrivalsForALoss;
+    }
+  } else if (queued > 2 * kShortQueue && window_ > kRadioBurst) {
+    // No further, since the queue may be others' doing.
+    window_ = std::max<double>(kRadioBurst, window_ - parts / 2);
+  }
+  window_ = std::min(window_, kMostWindow);
+}
+
 void Courier::note_losses(Instant now, double usual_loss) {
   std::size_t telling_run = kOverflowingRun;
   while (telling_run < kLongestRun && std::pow(usual_loss, telling_run) > kRunByChance)
@@ -211,17 +259,21 @@ void Courier::note_losses(Instant now, double usual_loss) {
       narrow(now, parts_);
       undo_ = undo;
     }
+    if (flight->paced && flight->sent > revived_) {
+      window_ = std::max(kLeastWindow, window_ - 1);
+      charged_.push_back(flight->sequence);
+    }
     Parcel& parcel = parcels_.at(flight->parcel);
-    if (!parcel.arrived[flight->index]) parcel.unsent.insert(flight->index);
+    if (!parcel.arrived.present()[flight->index]) parcel.unsent.insert(flight->index);
   }
   flights_.erase(flights_.begin(), flight);
 }
 
 void Courier::narrow(Instant now, std::size_t too_many) {
-  window_ = std::max(kLeastWindow, std::min(window_, static_cast<double>(too_many)) / 2);
   trusted_ = 0;
   const bool again = narrowed_ > now - wary_for_ - kLongestWariness;
-  wary_for_ = again ? std::min(kWarinessGrows * wary_for_, kLongestWariness) : kShortestWariness;
+  window_ = std::clamp(static_cast<double>(too_many), kLeastWindow, window_);
+  wary_for_ = again ? kLongestWariness : kShortestWariness;
   narrowed_ = now;
   undo_.reset();
 }
@@ -237,6 +289,10 @@ void Courier::review_trust(Instant now) {
 // A path that passes no parts is sent few. That says nothing of its queue, so it narrows nothing.
 bool Courier::is_silent(Instant now) const {
   return unanswered_since_ < now - kSilentAfter - 2 * round_trip_;
+}
+
+Duration Courier::part_gap(Instant now) const {
+  return is_wary(now) ? round_trip_ / static_cast<int>(window_) : 0s;
 }
 
 Instant Courier::probe_at() const {

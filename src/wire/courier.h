@@ -3,6 +3,7 @@
 // A message leaves as one burst with parity, which is quickest, if the path has borne bursts of
 // that size. Otherwise it goes in parts, of which only a window's worth is unacknowledged. So
 // queues stay short, small messages pass between the parts, and only what was lost goes again.
+// Where a queue has overflowed, each window is also spread over its round trip.
 #pragma once
 
 #include <cstdint>
@@ -37,7 +38,7 @@ class Courier {
   void on_intake(Instant now, const Intake& intake);
   // True if it acknowledges a part that was under way.
   bool on_receipt(Instant now, Channel& channel, const Receipt& receipt);
-  // Another link over the same radio has borne that much, so this one likely will.
+  // Another link over the same radio has fared so, and this one likely will.
   void learn_from(const Courier& other);
   // Bursts do not arrive, for whatever cause. It sends no more until parts have shown the path
   // sound.
@@ -55,10 +56,9 @@ class Courier {
 
  private:
   struct Parcel {
-    std::string bytes;
+    std::string parts;
     Instant useless;
-    std::vector<bool> arrived;
-    std::size_t missing = 0;
+    Attendance arrived;
     std::set<std::size_t> unsent;  // Or lost.
   };
   // One sending of one part.
@@ -67,6 +67,7 @@ class Courier {
     Sequence parcel = 0;
     std::size_t index = 0;
     Instant sent;
+    bool paced = false;
     Instant lost_at = kNever;  // Once a later one has arrived.
   };
 
@@ -79,17 +80,21 @@ class Courier {
     Duration wary_for;
   };
 
-  void enqueue(Instant now, Channel& channel, const Envelope& message, Instant useless);
+  void enqueue(Instant now, Channel& channel, const Envelope& message, Instant useless,
+               bool urgent);
   void fill_window(Instant now, Channel& channel);
   Part launch(Instant now, Sequence sequence, Sequence parcel, std::size_t index);
   void note_arrival(const Flight& flight);
   void note_round_trip(Duration sample);
+  void forgive_overtaken(const Receipt& receipt);
+  void adjust_window(Instant now, std::size_t arrived, Duration queued);
   void note_losses(Instant now, double usual_loss);
   void narrow(Instant now, std::size_t too_many);
   void review_trust(Instant now);
   [[nodiscard]] bool is_wary(Instant now) const { return narrowed_ >= now - wary_for_; }
   [[nodiscard]] bool is_silent(Instant now) const;
   [[nodiscard]] Instant probe_at() const;
+  [[nodiscard]] Duration part_gap(Instant now) const;
 
   bool takes_parts_ = false;
   std::size_t trusted_;    // The datagrams that may leave at once as bursts.
@@ -102,10 +107,15 @@ class Courier {
   std::vector<Flight> flights_;  // Oldest first.
   double window_ = kRadioBurst;
   Instant narrowed_ = Instant::min();
-  Duration wary_for_{};  // After that, the window grows slowly and no burst is trusted.
+  Duration wary_for_{};                    // After that, parts are paced and no burst is trusted.
+  Instant next_part_at_ = Instant::min();  // By their pace.
+  Instant resume_at_ = kNever;             // While only the pace holds parts back.
+  std::size_t unasked_ = 0;                // Parts since one asked for a receipt.
   Instant unanswered_since_ = kNever;
   Instant revived_ = Instant::min();  // When a part last arrived after a silence.
   std::optional<Undo> undo_;
+  std::vector<Sequence>
+      charged_;                // Parts that narrowed the window, and that a receipt may yet name.
   Duration reordering_ = 2ms;  // By which a part may be overtaken, and still come.
 
   // Since it was last idle.

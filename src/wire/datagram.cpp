@@ -40,8 +40,7 @@ std::optional<Header> read_header(std::string_view datagram) {
                       .in_parts = bytes[5] != kPiece};
   const std::size_t index = endian::load_little_u16(bytes + 6);
   if (layout.message_bytes <= kMaxWholeBytes || layout.message_bytes > kMaxMessageBytes ||
-      layout.parity_per_group > (layout.in_parts ? 0 : kMaxParityBlocks) ||
-      index >= layout.pieces() ||
+      layout.parity_per_group > kMaxParityBlocks || index >= layout.pieces() ||
       datagram.size() != layout.header_bytes() + layout.bytes_in(index)) {
     return {};
   }

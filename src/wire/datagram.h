@@ -9,7 +9,7 @@
 //  12  the piece's bytes
 //
 // Kinds 2 and 3 are parts, which are acknowledged and sent again: see courier.h. Kind 3 asks for a
-// Receipt. A part goes on as a piece does, with no parity, and then:
+// Receipt. A part goes on as a piece does, and then:
 //
 //  12  number        4   rises by one with each message that goes in parts
 //  16  the part's bytes, padded so that nothing takes it for a small and urgent message

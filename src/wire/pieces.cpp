@@ -25,6 +25,14 @@ Group blocks_of(const Layout& layout, std::size_t group, char* first, std::size_
   return {deal(0, layout.data_pieces()), deal(layout.data_pieces(), layout.pieces())};
 }
 
+void add_parity(const Layout& layout, char* first, std::size_t stride) {
+  if (layout.parity_per_group == 0) return;
+  for (std::size_t group = 0; group < layout.groups(); ++group) {
+    const Group blocks = blocks_of(layout, group, first, stride, {});
+    make_parity(blocks.data, blocks.parity, layout.piece_bytes());
+  }
+}
+
 }  // namespace
 
 Burst::Burst(const Envelope& message, const Layout& layout, Header first)
@@ -49,37 +57,49 @@ Burst::Burst(const Envelope& message, const Layout& layout, Header first)
                   .piece = Piece{layout, index}},
                  datagram);
   }
-  if (layout.parity_per_group == 0) return;
-  for (std::size_t group = 0; group < layout.groups(); ++group) {
-    const Group blocks = blocks_of(layout, group, bytes + kPieceHeaderBytes, kMaxDatagramBytes, {});
-    make_parity(blocks.data, blocks.parity, kPieceBytes);
-  }
+  add_parity(layout, bytes + kPieceHeaderBytes, kMaxDatagramBytes);
+}
+
+std::string cut_into_parts(const Envelope& message, const Layout& layout) {
+  std::string parts(layout.pieces() * layout.piece_bytes(), '\0');
+  message.SerializeWithCachedSizesToArray(reinterpret_cast<std::uint8_t*>(parts.data()));
+  add_parity(layout, parts.data(), layout.piece_bytes());
+  return parts;
+}
+
+bool Attendance::add(std::size_t index) {
+  present_[index] = true;
+  const std::size_t group = layout_.group_of(index);
+  if (++present_in_group_[group] != layout_.data_pieces_in(group)) return false;
+  ++whole_groups_;
+  return true;
 }
 
 Assembly::Assembly(Instant now, Sequence first, const Layout& layout)
     : first_(first),
-      layout_(layout),
+      pieces_(layout),
       began_(now),
       grew_(now),
       bytes_(std::make_unique_for_overwrite<char[]>(layout.pieces() * kPieceBytes)) {}
 
 bool Assembly::seems_cut_short() const {
-  const std::size_t pieces = layout_.pieces();
-  if (pieces - present_.count() < kOverflowingRun) return false;
-  return (present_ >> (pieces - kOverflowingRun)).none() || 2 * present_.count() <= pieces;
+  const std::size_t pieces = layout().pieces();
+  const std::bitset<kMaxPieces>& present = pieces_.present();
+  if (pieces - present.count() < kOverflowingRun) return false;
+  return (present >> (pieces - kOverflowingRun)).none() || 2 * present.count() <= pieces;
 }
 
 bool Assembly::add(Instant now, std::size_t index, std::string_view bytes) {
   grew_ = now;
-  std::memcpy(bytes_.get() + index * layout_.piece_bytes(), bytes.data(), bytes.size());
-  present_[index] = true;
-  const std::size_t group = layout_.group_of(index);
-  if (++present_in_group_[group] != layout_.data_pieces_in(group)) return false;
-  if (layout_.parity_per_group > 0) {
-    const Group blocks = blocks_of(layout_, group, bytes_.get(), kPieceBytes, present_);
-    repair(blocks.data, blocks.parity, kPieceBytes);
+  const std::size_t each = layout().piece_bytes();
+  std::memcpy(bytes_.get() + index * each, bytes.data(), bytes.size());
+  if (!pieces_.add(index)) return false;
+  if (layout().parity_per_group > 0) {
+    const Group blocks =
+        blocks_of(layout(), layout().group_of(index), bytes_.get(), each, pieces_.present());
+    repair(blocks.data, blocks.parity, each);
   }
-  return ++whole_groups_ == layout_.groups();
+  return pieces_.is_enough();
 }
 
 }  // namespace leash::wire

@@ -4,6 +4,7 @@
 #include <array>
 #include <bitset>
 #include <memory>
+#include <string>
 #include <string_view>
 
 #include "wire/datagram.h"
@@ -36,6 +37,29 @@ class Burst {
   Buffer bytes_;
 };
 
+// The parts of one message, parity included, end to end and with no headers. Its size must have
+// just been computed, and be the layout's.
+std::string cut_into_parts(const Envelope& message, const Layout& layout);
+
+// Which pieces of a message have come.
+class Attendance {
+ public:
+  explicit Attendance(const Layout& layout) : layout_(layout) {}
+
+  // Takes each piece at most once. True if its group has just enough now.
+  bool add(std::size_t index);
+
+  [[nodiscard]] const Layout& layout() const { return layout_; }
+  [[nodiscard]] const std::bitset<kMaxPieces>& present() const { return present_; }
+  [[nodiscard]] bool is_enough() const { return whole_groups_ == layout_.groups(); }
+
+ private:
+  Layout layout_;
+  std::bitset<kMaxPieces> present_;
+  std::array<std::uint8_t, kMaxGroups> present_in_group_{};
+  std::size_t whole_groups_ = 0;
+};
+
 class Assembly {
  public:
   // `first` is the sequence number of a burst's first piece, or the number of a message in parts.
@@ -44,10 +68,10 @@ class Assembly {
   // Takes each piece at most once. Returns true when message() is whole.
   bool add(Instant now, std::size_t index, std::string_view bytes);
 
-  [[nodiscard]] bool has(std::size_t index) const { return present_[index]; }
-  [[nodiscard]] std::string_view message() const { return {bytes_.get(), layout_.message_bytes}; }
+  [[nodiscard]] bool has(std::size_t index) const { return pieces_.present()[index]; }
+  [[nodiscard]] std::string_view message() const { return {bytes_.get(), layout().message_bytes}; }
   [[nodiscard]] Sequence first() const { return first_; }
-  [[nodiscard]] const Layout& layout() const { return layout_; }
+  [[nodiscard]] const Layout& layout() const { return pieces_.layout(); }
   [[nodiscard]] Instant began() const { return began_; }
   // When its newest piece came.
   [[nodiscard]] Instant grew() const { return grew_; }
@@ -58,13 +82,10 @@ class Assembly {
 
  private:
   Sequence first_;
-  Layout layout_;
+  Attendance pieces_;
   Instant began_;
   Instant grew_;
   Buffer bytes_;
-  std::bitset<kMaxPieces> present_;
-  std::array<std::uint8_t, kMaxGroups> present_in_group_{};
-  std::size_t whole_groups_ = 0;
 };
 
 }  // namespace leash::wire

@@ -212,10 +212,9 @@ TEST_F(Paths, ARadioThatLosesEveryFrameIsSentLessAndIsNamed) {
   EXPECT_LT(mbit_s_for(10s), usual_mbit_s / 2);
   radio_.shape.loses_full_packets = false;
   board_.run_for(2s);
-  // Its relay takes some seconds to forget the frame that the fault held up.
-  EXPECT_GT(speed_for(5s), 0.8);
+  EXPECT_GT(speed_for(2s), 0.95);
   EXPECT_NE(cause(), wire::FRAMES_LOST);
-  EXPECT_GT(speed_for(5s), 0.95);
+  EXPECT_GT(speed_for(8s), 0.95);
 }
 
 TEST_F(Paths, ARadioThatLosesAGoalImageIsSentLittleAndIsNamed) {
@@ -237,8 +236,9 @@ TEST_F(Paths, ARobotLeavesARelayWhosePathLosesItsFrames) {
   robots_[0].port.send_over(bad, steering().name);
   radio_.shape.delay = 30ms;  // So the other relay loses every race.
   EXPECT_TRUE(board_.run_until([&] { return epoch() != before; }, 2s));
-  EXPECT_GT(speed_for(30s), 0.6);
-  EXPECT_GT(speed_for(20s), 0.95);
+  board_.run_for(2s);
+  EXPECT_GT(speed_for(25s), 0.95);
+  EXPECT_GT(speed_for(25s), 0.95);
 }
 
 TEST_F(Paths, ARobotReturnsFromAFarRelayOnceFramesPassAgain) {
@@ -248,6 +248,22 @@ TEST_F(Paths, ARobotReturnsFromAFarRelayOnceFramesPassAgain) {
   board_.run_for(5s);
   radio_.shape.loses_full_packets = true;
   board_.run_for(3s);
+  radio_.shape.loses_full_packets = false;
+  board_.run_for(3s);
+  EXPECT_GT(speed_for(3s), 0.9);
+}
+
+TEST_F(Paths, AndFromOneThatIsFarFromTheServers) {
+  start({.model = 300ms});
+  rig::ShapedLink far(board_, {.delay = 100ms});
+  PluggedRelay& standby = relays_[steering().name == "a" ? 1 : 0];
+  standby.port.send_over(far, "server");
+  server_->port.send_over(far, standby.name);
+  board_.run_for(5s);
+  radio_.shape.loses_full_packets = true;
+  const Epoch before = epoch();
+  board_.run_for(2500ms);
+  EXPECT_NE(epoch(), before);
   radio_.shape.loses_full_packets = false;
   board_.run_for(3s);
   EXPECT_GT(speed_for(3s), 0.9);
@@ -268,6 +284,15 @@ TEST_F(Paths, NoRobotIsLeftInPartsByHeavyRandomLoss) {
   EXPECT_GT(speed_for(20s), 0.95);
 }
 
+TEST_F(Paths, NorIsABusyServerThrottledByLossThatComesInRuns) {
+  to_server_.shape.delay = 20ms;
+  start({.robots = 8, .frame_bytes = 30'000, .model = 250ms, .slots = 32});
+  to_server_.shape.loss = 0.01;
+  to_server_.shape.lost_in_a_row = 5;
+  board_.run_for(10s);
+  EXPECT_GT(speed_for(20s), 0.9);
+}
+
 TEST_F(Paths, AFarServerIsUsedWithinTwoSecondsOfItsPathPassingRequestsAgain) {
   to_server_.shape.delay = 40ms;
   start({.robots = 6, .frame_bytes = 30'000, .model = 300ms, .expiry = 1500ms, .slots = 16});
@@ -278,11 +303,45 @@ TEST_F(Paths, AFarServerIsUsedWithinTwoSecondsOfItsPathPassingRequestsAgain) {
   EXPECT_GT(speed_for(2s), 0.7);
 }
 
-// A window leaves at once, so no more than a queue's worth crosses in each round trip.
-TEST_F(Paths, DISABLED_LargeFramesCrossALongPathWithAShortQueueInTime) {
+TEST_F(Paths, LargeFramesCrossALongPathWithAShortQueueInTime) {
   radio_.shape = {.mbit_s = 100, .queue = 20, .delay = 50ms};
   start({.frame_bytes = 250'000, .expiry = 1000ms});
   EXPECT_GT(speed_for(20s), 0.8);
+}
+
+TEST_F(Paths, SoDoLargeRequests) {
+  to_server_.shape = {.mbit_s = 100, .queue = 20, .delay = 50ms};
+  start({.frame_bytes = 250'000, .expiry = 1000ms});
+  EXPECT_GT(speed_for(20s), 0.8);
+}
+
+TEST_F(Paths, PartsThatAreOnlyOvertakenDoNotSlowThePace) {
+  radio_.shape = {.mbit_s = 50, .queue = 10, .loss = 0.05, .jitter = 10ms};
+  start({.frame_bytes = 400'000, .expiry = 1000ms});
+  EXPECT_GT(speed_for(20s), 0.9);
+}
+
+TEST_F(Paths, LostPartsCostNoRoundTripsOnALongPath) {
+  radio_.shape = {.mbit_s = 50, .loss = 0.05, .delay = 60ms};
+  start({.frame_bytes = 500'000, .expiry = 1000ms});
+  EXPECT_GT(speed_for(20s), 0.9);
+}
+
+// Heartbeats to the standby pass, in a queue of their own.
+TEST_F(Paths, RobotsDoNotFloodACrowdedRadioWithFairQueues) {
+  radio_.shape = {.mbit_s = 2, .queue = 64, .order = kByTurns, .loss = 0.05, .delay = 25ms};
+  start({.robots = 4, .frame_bytes = 20'800, .expiry = 1000ms, .slots = 16});
+  rig::ShapedLink down(board_, {.loss = 0.05, .delay = 25ms});
+  for (PluggedRelay& each : relays_) each.port.send_over(down);
+  board_.run_for(5s);
+  EXPECT_LT(mbit_s_for(20s), 2);
+}
+
+// Their frames collide, and the relay asks for more in place of those that come late.
+TEST_F(Paths, DISABLED_RobotsKeepTheirPaceOnARadioThatTheyMostlyFill) {
+  radio_.shape = {.mbit_s = 2, .loss = 0.05, .delay = 50ms};
+  start({.robots = 8, .frame_bytes = 6000, .expiry = 1000ms, .slots = 16});
+  EXPECT_GT(speed_for(30s), 0.8);
 }
 
 TEST_F(Paths, AnOutageIsNotTakenForAPathThatLosesFrames) {

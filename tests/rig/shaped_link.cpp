@@ -35,7 +35,9 @@ void ShapedLink::send_next() {
   const auto bits = static_cast<double>(8 * (packet.bytes + kPacketOverheadBytes));
   const Duration takes = from_seconds(bits / (shape.mbit_s * 1e6));
   board_.after(takes, [this] { send_next(); });
-  if (random_.chance(shape.loss)) return;
+  if (to_lose_ == 0 && random_.chance(shape.loss / shape.lost_in_a_row))
+    to_lose_ = shape.lost_in_a_row;
+  if (std::exchange(to_lose_, std::max(0, to_lose_ - 1)) > 0) return;
   const Duration jitter(random_() % (shape.jitter.count() + 1));
   board_.after(takes + shape.delay + jitter, std::move(packet.arrive));
 }

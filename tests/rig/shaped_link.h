@@ -23,6 +23,7 @@ struct Shape {
   std::size_t queue = 100'000;  // Packets. One that finds it full is lost.
   Order order = Order::kArrival;
   double loss = 0;
+  int lost_in_a_row = 1;
   Duration delay{};
   Duration jitter{};  // Drawn for each packet.
   bool loses_full_packets = false;
@@ -50,6 +51,7 @@ class ShapedLink {
   std::map<LinkId, std::deque<Packet>> queues_;  // None is empty.
   LinkId served_{};
   bool sending_ = false;
+  int to_lose_ = 0;
 };
 
 }  // namespace leash::rig

@@ -117,10 +117,10 @@ TEST_F(Channels, EachMessageThatIsGivenUpIsCounted) {
 }
 
 TEST_F(Channels, UnfinishedMessagesHoldNoMoreThanAFewOfTheLargest) {
-  const std::string message(kMaxMessageBytes, 'x');
+  const Layout layout{.message_bytes = kMaxMessageBytes, .in_parts = true};
   for (Sequence number = 0; number < 20; ++number) {
-    const Part part{.number = number, .message = message};
-    robot.send({&part, 1}, 1);
+    const Part part{{.layout = layout, .number = number, .wants_receipt = true}, "x"};
+    robot.send({&part, 1});
     feed(relay, {cut(robot, {}).front()});
     cut(relay, {});
   }
