@@ -1,11 +1,16 @@
-# Without real-time priority, a busy host misses ticks (open)
+# Without real-time priority, a busy host missed ticks
 
 **Found by** a model checking a fleet's record against the promises. It was known.
 
-**Cause.** An ordinary thread waits its turn. The robot warns at its start, logs each miss and stops safely.
+**Showed.** Ten robots with no priority shared a core with 60 busy loops for 25 s, and left 17 gaps of up to 160 ms in
+their ticks. A timer with priority saw no stall.
 
-**Fix.** None yet. It should refuse to start unless its config allows that. This would stop every config of 0.3.0 that
-lacks the privilege, so it must first be shown that the examples, the tests and the deploy guide work without it. That
-has not been done.
+**Cause.** An ordinary thread waits its turn. The robot only warned at its start.
 
-**Test.** `tests/known-bugs/record/known-9-no-priority.py`, which is expected to fail.
+**Fix.** The robot does not start without the priority, unless its config has `require_real_time = false`. It asks on a
+thread of its own before it takes its log folder, so a refusal leaves no boot and sends no command. The examples with
+pretend hardware set that key. The lab's robots have no config and only warn.
+
+**Test.** `RealTimeTest.*` in `tests/library`.
+
+**Cost.** A config of 0.3.0 that runs without the priority needs the key or the priority. The changelog says so.

@@ -166,7 +166,7 @@ TEST_F(LibraryTest, KeepsItsKeyIfTheNewOneIsBad) {
 TEST_F(LibraryTest, ABadConfigThrowsWithTheMend) {
   const std::filesystem::path config = site.write_robot_config(500);
   EXPECT_THAT([&] { Robot(config, wheels); },
-              ThrowsMessage<std::runtime_error>(HasSubstr("robot.toml:8: limits.base_timeout_ms")));
+              ThrowsMessage<std::runtime_error>(HasSubstr("robot.toml:9: limits.base_timeout_ms")));
 }
 
 }  // namespace

@@ -1,11 +1,31 @@
 #include "host/robot/deployed_robot.h"
 
+#include <stdexcept>
 #include <utility>
 
+#include "host/robot/real_time.h"
 #include "io/key_note.h"
 #include "log/hindrance.h"
 
 namespace leash::host {
+namespace {
+
+constexpr std::string_view kNoRealTime =
+    "the motor loop has no real-time priority, so a busy computer can make it miss ticks; allow "
+    "priority 40 with LimitRTPRIO or `ulimit -r`";
+
+// A robot that may not start leaves no boot in its log, and sends its base nothing.
+std::unique_ptr<io::Disk> take_log_folder(const RobotConfig& config) {
+  if (config.require_real_time && !may_run_urgently()) {
+    throw std::runtime_error(fmt::format(
+        "{}. If missed ticks can do no harm, write require_real_time = false at the config's top",
+        kNoRealTime));
+  }
+  return or_throw(
+      retention::take_log_folder(config.log_folder, config.membership.key, config.keeper));
+}
+
+}  // namespace
 
 DeployedRobot::DeployedRobot(io::Loop& loop, const RobotConfig& config, MotorBase& base,
                              const Voice& voice)
@@ -13,8 +33,7 @@ DeployedRobot::DeployedRobot(io::Loop& loop, const RobotConfig& config, MotorBas
       membership_(config.membership),
       voice_(voice),
       how_to_(config.how_to),
-      disk_(
-          or_throw(retention::take_log_folder(config.log_folder, membership_.key, config.keeper))),
+      disk_(take_log_folder(config)),
       socket_(or_throw(io::open_udp(loop, kAnyPort))),
       network_(loop, *socket_, membership_.key, voice.warn),
       restraints_(loop.clock(), *disk_, voice.warn, how_to_.lift_limit,
@@ -140,11 +159,7 @@ RobotOptions DeployedRobot::with_hooks(RobotOptions options) {
 }
 
 void DeployedRobot::on_status(const RobotStatus& status) {
-  if (!epoch_ && !host_.ticks().urgent()) {
-    voice_.warn(
-        "the motor loop has no real-time priority, so a busy computer can make it miss ticks; "
-        "allow priority 40 with LimitRTPRIO or `ulimit -r`");
-  }
+  if (!epoch_ && !host_.ticks().urgent()) voice_.warn(std::string(kNoRealTime));
   const Result<>& locked = host_.ticks().memory_lock();
   if (!epoch_ && !locked) voice_.warn(locked.error().message);
   if (std::exchange(epoch_, status.epoch) != status.epoch && status.epoch != Epoch{}) {

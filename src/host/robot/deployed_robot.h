@@ -26,8 +26,9 @@ namespace leash::host {
 // One thread runs the loop. Any thread may make the other calls, which return at once.
 class DeployedRobot {
  public:
-  // `loop` and `base` must outlive it. Throws if the socket or the log's folder cannot be opened.
-  // The loop stops once it has shut down.
+  // `loop` and `base` must outlive it. Throws if the socket or the log's folder cannot be opened,
+  // or the real-time priority that `config` requires is refused. The loop stops once it has shut
+  // down.
   DeployedRobot(io::Loop& loop, const RobotConfig& config, MotorBase& base, const Voice& voice);
 
   // If the loop is held up, the oldest images give way.

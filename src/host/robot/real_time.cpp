@@ -6,6 +6,7 @@
 
 #include <cerrno>
 #include <cstdint>
+#include <future>
 #include <span>
 #include <system_error>
 #include <utility>
@@ -45,6 +46,10 @@ int lock_code(dl_phdr_info* file, std::size_t /*size*/, void* data) {
 }
 
 }  // namespace
+
+bool may_run_urgently() {
+  return std::async(std::launch::async, [] { return run_urgently(pthread_self()); }).get();
+}
 
 Result<> lock_memory() {
   Locking locking;

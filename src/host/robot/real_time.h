@@ -14,6 +14,9 @@ inline bool run_urgently(pthread_t thread) {
   return pthread_setschedparam(thread, SCHED_FIFO, &kPriority) == 0;
 }
 
+// Whether a thread that this one starts would be allowed that.
+bool may_run_urgently();
+
 // Locks each page of the process's present mappings from its first use, and reads in Leash's and
 // the program's code now: a brake may first be needed hours on. Call it once the tick thread has
 // its stack.

@@ -61,6 +61,7 @@ std::string describe_tasks(const RobotConfig& config) {
   std::string text =
       fmt::format("  asks for a weight of {:g}, and its key allows {:g}\n",
                   options.priority > 0 ? std::min(options.priority, most) : most, most);
+  if (!config.require_real_time) text += "  runs even with no real-time priority\n";
   if (!options.pin.version.empty()) {
     text += fmt::format("  takes plans from model {}{}{}\n", options.pin.version,
                         options.pin.fallback.empty() ? " alone" : ", or else from ",
@@ -101,6 +102,7 @@ RobotConfig read_deadline_robot_config(config::Table root) {
   options.name = config.membership.key.claim.identity.name;
   options.relays = config.membership.relays;
 
+  config.require_real_time = root.boolean("require_real_time", true);
   options.pin = read_pin(root);
   options.priority = root.number("priority", 0, {0.01, 1'000});
   options.cameras = read_cameras(root);

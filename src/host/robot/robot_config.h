@@ -25,6 +25,10 @@ struct RobotConfig {
   std::filesystem::path log_folder;
   retention::KeeperSettings keeper;
   HowTo how_to;
+  // With false the robot starts even if it is refused real-time priority, so it needs no privilege.
+  // That is not the default because a busy computer then makes it miss ticks. Set it for pretend
+  // hardware and tests (journal/bugs/known-9-no-priority.md).
+  bool require_real_time = true;
 };
 
 // Also reads the key.
