@@ -61,12 +61,21 @@ def moving(robots: int, **troubles: int) -> Callable[[], bytes]:
     return lambda: states[abs(int(time.time()) % 10 - 5)]
 
 
+def timeline() -> bytes:
+    """A plan that drives for 50 ms, ten times a second for 32 s. Its frame tells how long ago."""
+    # Signed numbers are doubled on the wire.
+    return field(1, '<i>relay') + b''.join(
+        field(2, field(1, 3) + field(2, 2 * ago_ms) + field(3, 1) + field(4, ago_ms)
+              + field(5, 2 * 50))
+        for ago_ms in range(32_000, 0, -100))
+
+
 def serve(state_now: Callable[[], bytes]) -> str:
     """Returns its address. It serves until the program ends."""
 
     class Handler(http.server.BaseHTTPRequestHandler):
         def do_GET(self) -> None:
-            body = state_now() if self.path == '/state' else b''
+            body = state_now() if self.path == '/state' else timeline()
             self.send_response(200)
             self.send_header('Content-Length', str(len(body)))
             self.end_headers()

@@ -355,6 +355,21 @@ class Pages(unittest.TestCase):
             self.expect_in_view(name)
             self.assertTrue(self.js('return byId("matches").hidden'))
 
+    def test_a_robot_that_is_picked_shows_its_last_half_minute_at_once(self) -> None:
+        with self.watching(4) as url:
+            self.js('pick(floor.robots.name[0])')
+            self.wait_for('timeline', 'Lease from frame')
+            marks, plans = self.js('''
+                const all = (selector) => [...byId('timeline').querySelectorAll(selector)];
+                return [all('text').map((text) => [text.textContent, text.getAttribute('x')]),
+                        all('.plan').map((bar) => [bar.textContent, bar.x.baseVal.value])];''')
+            start, now = (float(dict(marks)[label]) for label in ('-30 s', '0 s'))
+            shown = {int(re.findall(r'\d+', title)[0]): x for title, x in plans}
+            self.assertLessEqual(set(range(100, 30_000, 100)), set(shown))
+            for ago_ms, x in shown.items():
+                self.assertAlmostEqual(x, now - (now - start) * ago_ms / 30_000, delta=1)
+            self.expect_sound('timeline.png', url)
+
     def test_a_silent_robots_epoch_ends_where_it_was_last_heard(self) -> None:
         with self.watching(4):
             self.js('pick(floor.robots.name[0])')
