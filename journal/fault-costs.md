@@ -37,15 +37,28 @@ disk's 30 s. Giving it to the latest fault fails when a harmless one comes just 
 narrowest fails when a harmless one lasts through an outage. A stand starts and ends with its cause, so
 it goes to the fault whose own start and end are nearest.
 
+## Robots that rest
+
+The share of a delay that lasts was first taken from how much the fleet rested in the run's last 20 s. But a fault that
+reaches into those keeps robots from their rest: relays that were down for the last minute were charged 1,949 m of a true
+1,041. Giving no figure for resting fleets hid most such cases, and not that one.
+
+Now each robot's delay is run on past the end, from what is left of its trip or rest, over 64 futures that are drawn as the
+scenario says. On 252 pairs (three kinds of rest, four faults, seven times, three seeds), those that were out by over a
+quarter plus 1.5% of the metres fell from 62 to 1, which said 129 m of 78.
+
 ## Where no estimate holds
 
-Every kind of fault was later run against its twin: 25 faults, five fleets of 40 robots, two seeds.
+Every kind of fault was run against its twin: 27 faults, two times, five fleets of 40 robots, three seeds. On an ample
+pool all were within that bound. On a short one, these were not:
 
-| fleet and fault | said | true | now |
-| --- | --- | --- | --- |
-| ample pool, half the robots down for 15 s | 17 m | 302 m | 306 m: a robot with no rows is under way |
-| resting fleet, relays down for 15 s | 149 m | 41 m | none |
-| short pool, half the robots cut off for 10 s, eight seeds | 24 to 58 m | 28 to 51 m | none |
+| fault | said | true |
+| --- | --- | --- |
+| half the robots cut off for 10 s, 24 seeds | 27 to 60 m | 22 to 63 m, with a correlation of 0.2 |
+| a quarter killed for the last 100 s | 37 and 35 m | 10 and 0 m |
+| half slowed from 15 s, before a round of turns | 32 m | 79 m |
+| relays down for 10 s, where robots rest and the pool is short at times | 34 m | 122 m |
 
-The last has the right mean, 44 m against 38, but single runs were up to 30 m out. That is the twin's own luck, which no
-record of one run can show. Running the twin would settle it in the simulator, at a run for each fault.
+The first has about the right mean, 44 m against 39. But even the true mean would be 24 m out on one seed, since the twin's
+metres depend on who had a turn. So these get no figure. Smaller and larger costs on a short pool do. Running the twin
+would settle it in the simulator, at a run for each fault, but an audit has only the records.

@@ -8,15 +8,19 @@ namespace {
 
 constexpr const char* kDwell = "dwell_s = [10, 60]";
 
+Report run_text(const std::string& scenario) {
+  const log::rig::ScratchFolder folder;
+  or_throw(sim::simulate(or_throw(lab::parse_scenario(scenario)), folder.path()));
+  return or_throw(audit_run({folder.path()}));
+}
+
 // 40 robots at expiry 1,500, for 130 s. 22 servers are enough for them all.
 Report run(int servers, std::string_view robot_keys, std::string_view faults = "", int seed = 1) {
-  const log::rig::ScratchFolder folder;
   const std::string text = fmt::format(
       "seed = {}\nfaults = [{}]\n[limits]\nexpire_after_ms = 1500\n[relays]\ncount = 2\n"
       "[[robots]]\ncount = 40\n{}\n[[servers]]\ncount = {}\n",
       seed, faults, robot_keys, servers);
-  or_throw(sim::simulate(or_throw(lab::parse_scenario(text)), folder.path()));
-  Report report = or_throw(audit_run({folder.path()}));
+  Report report = run_text(text);
   EXPECT_GT(report.metres, 500);
   return report;
 }
@@ -36,43 +40,93 @@ void expect_cost(const Report& with, std::size_t place, const Report& without,
       << mark.kind << " " << mark.target;
 }
 
-// A resting fleet makes up some of a delay, and nothing in one run shows how much.
-TEST(FaultCosts, RobotsThatRestBetweenTripsAreNoLossAndHideItsSize) {
-  expect_cost(run(22, kDwell, fault("kill", "relays:steering", "at_s = 20")), 0, run(22, kDwell));
-  for (const std::string& one : {fault("kill", "relays", "at_s = 60, for_s = 10"),
+TEST(FaultCosts, RobotsThatRestBetweenTripsAreNeitherALossNorHideOne) {
+  const Report well = run(22, kDwell);
+  for (const std::string& one : {fault("kill", "relays:steering", "at_s = 20"),
+                                 fault("kill", "relays", "at_s = 60, for_s = 10"),
                                  fault("disk_full", "pickers:25%", "at_s = 15, for_s = 15"),
                                  fault("disk_full", "pickers:10%", "at_s = 70")}) {
-    EXPECT_EQ(run(22, kDwell, one).faults.at(0).metres_lost, std::nullopt) << one;
+    expect_cost(run(22, kDwell, one), 0, well);
   }
 }
 
 // On a short pool, luck alone is worth up to 2% of one run. It cancels in a sum over seeds.
-TEST(FaultCosts, OnAShortPoolLostServersHaveACostAndHaltedRobotsNoneThatShows) {
-  const std::string servers = fault("kill", "pool:0-1", "at_s = 40");
-  double stated = 0, lost = 0, metres = 0;
-  for (const int seed : {1, 2, 3, 4}) {
-    const Report without = run(5, "", "", seed);
-    const Report with = run(5, "", servers, seed);
-    expect_cost(with, 0, without, 2 * kLuck);
-    stated += with.faults.at(0).metres_lost.value_or(0);
-    lost += without.metres - with.metres;
-    metres += with.metres;
+TEST(FaultCosts, OnAShortPoolOthersDriveWhatAHaltedRobotDoesNot) {
+  std::vector<Report> well;
+  for (const int seed : {1, 2, 3, 4}) well.push_back(run(5, "", "", seed));
+  for (const std::string& one : {fault("disk_full", "pickers:25%", "at_s = 50, for_s = 40"),
+                                 fault("kill", "pool:0-1", "at_s = 40")}) {
+    double stated = 0, lost = 0, metres = 0;
+    for (const Report& without : well) {
+      const Report with = run(5, "", one, static_cast<int>(without.seed));
+      expect_cost(with, 0, without, 2 * kLuck);
+      stated += with.faults.at(0).metres_lost.value_or(0);
+      lost += without.metres - with.metres;
+      metres += with.metres;
+    }
+    EXPECT_NEAR(stated, lost, 0.25 * std::abs(lost) + kLuck * metres) << one;
   }
-  EXPECT_NEAR(stated, lost, 0.25 * std::abs(lost) + kLuck * metres);
-  const Report halted = run(5, "", fault("disk_full", "pickers:25%", "at_s = 50, for_s = 40"));
-  EXPECT_EQ(halted.faults.at(0).metres_lost, std::nullopt);
+}
+
+TEST(FaultCosts, RobotsThatAnOutageKeepsFromTheirRestWouldHaveTakenIt) {
+  const Report well = run(22, kDwell);
+  for (const char* times : {"at_s = 70", "at_s = 100, for_s = 15"}) {
+    expect_cost(run(22, kDwell, fault("kill", "relays", times)), 0, well);
+  }
+}
+
+// Twin runs show that these can be out by half: see journal/fault-costs.md.
+TEST(FaultCosts, OnAShortPoolNoneIsGivenNearLuckOrBeforeARoundOfTurns) {
+  for (const std::string& one :
+       {fault("cut", "pickers:75%", "at_s = 50, for_s = 10"),
+        fault("speed_limit", "pickers:50%", "at_s = 15, for_s = 15, to = 0.3")}) {
+    EXPECT_EQ(run(5, "", one).faults.at(0).metres_lost, std::nullopt) << one;
+  }
+}
+
+// Six robots with a server each, for a minute.
+Report run_six(std::string_view faults) {
+  return run_text(
+      fmt::format("warmup_s = 5\nduration_s = 55\nfaults = [{}]\nlimits.expire_after_ms = 1500\n"
+                  "relays.count = 1\nrobots = {{count = 6, frame_kb = 1, trip_m = [90, "
+                  "90]}}\nservers.count = 6",
+                  faults));
+}
+
+TEST(FaultCosts, EachKindCostsWhatItsTwinDroveFurther) {
+  const std::map<std::string_view, std::pair<const char*, const char*>> unlike_the_rest = {
+      {"link", {"pickers:50%", ", delay_ms = 300"}},
+      {"clock_step", {"pickers", ", by_ms = 5000"}},
+      {"speed_limit", {"pickers:50%", ", to = 0.3"}},
+      {"priority", {"pickers:50%", ", to = 0.1"}},
+      {"pin", {"pickers:50%", ", model_version = 'none'"}},
+      {"slow", {"pool", ", factor = 2.5"}},
+      {"slow_cpu", {"relays", ", factor = 1000"}},
+      {"misbehave", {"relays", ""}},
+      {"rejects", {"pool", ""}},
+      {"wrong_plans", {"pool", ""}},
+      {"short_plans", {"pool", ""}},
+      {"loses_requests", {"pool", ""}}};
+  const Report well = run_six("");
+  int costly = 0;
+  for (const std::string_view kind : lab::kFaultNames) {
+    const auto [target, keys] =
+        unlike_the_rest.contains(kind) ? unlike_the_rest.at(kind) : std::pair("pickers:50%", "");
+    const Report with = run_six(fault(kind, target, fmt::format("at_s = 30, for_s = 15{}", keys)));
+    expect_cost(with, 0, well);
+    costly += with.metres < 0.95 * well.metres ? 1 : 0;
+  }
+  EXPECT_GE(costly, 18);
 }
 
 // Two robots on one long trip each, for 24 s.
 Report run_small(std::string_view faults) {
-  const log::rig::ScratchFolder folder;
   const std::string text = fmt::format(
       "warmup_s = 4\nduration_s = 20\nfaults = [{}]\nlimits.expire_after_ms = 1500\n"
       "relays.count = 1\nrobots = {{count = 2, frame_kb = 1, trip_m = [40, 40]}}\nservers.count = "
       "4",
       faults);
-  or_throw(sim::simulate(or_throw(lab::parse_scenario(text)), folder.path()));
-  return or_throw(audit_run({folder.path()}));
+  return run_text(text);
 }
 
 TEST(SmallFaultCosts, RobotsThatAreDownCostWhatTheyDidNotDrive) {

@@ -150,7 +150,7 @@ TEST(Figures, EachFaultHasACostAndTheWorstIsNamedFirst) {
   const auto costly = std::ranges::find(report.faults, 2s, &FaultMark::at);
   ASSERT_NE(costly, report.faults.end());
   EXPECT_EQ(costly->robots, 1);
-  EXPECT_NEAR(costly->metres_lost.value_or(0), 2.97, 0.01)
+  EXPECT_NEAR(costly->metres_lost.value_or(0), 3, 0.01)
       << "it stood for 3 s, and its rest after the trip is no loss";
   EXPECT_EQ(costly->longest_lapse, 3s);
   EXPECT_TRUE(costly->overlaps);

@@ -15,6 +15,11 @@ constexpr std::size_t kUsualSeconds = 40;
 constexpr int kFurthestReach = 10;
 // Two runs differ by this share of their metres through luck alone.
 constexpr double kLuck = 0.015;
+// Who has a turn when some robots are struck moves their cost by about as much again. Between luck
+// and this many times as much, that can be most of it.
+constexpr double kClearOfLuck = 2.5;
+// About one round of turns, before which only the pace of a whole fleet that never rests shows.
+constexpr std::size_t kUsualSecondsOfShortPool = 20;
 constexpr double kMostGuessed = 0.2;  // Of a shortfall.
 
 // `lapses` are in order and apart.
@@ -121,8 +126,12 @@ void FaultCosts::add(lab::NodeIndex robot, const Progress& progress, const PoolU
   }
   const std::vector<Lapse> lapses = charge_lapses(robot, progress.lapses);
   for (Charge& charge : charges_) {
-    if (!charge.relays || !parts_[charge.part].robots.contains(robot)) continue;
-    add_failover(charge, progress, lapses, use);
+    if (!parts_[charge.part].robots.contains(robot)) continue;
+    const Delay delay =
+        delay_of(charge.comparison, progress, scenario_.robot_group(robot), scenario_.end());
+    charge.delay.whole += delay.whole;
+    charge.delay.driving += delay.driving;
+    if (charge.relays) add_failover(charge, progress, lapses, use);
   }
 }
 
@@ -181,7 +190,7 @@ void FaultCosts::add_failover(Charge& charge, const Progress& progress,
 double FaultCosts::metres_lost(const Charge& charge, std::size_t part) const {
   if (charge.comparison.usual.empty() || !lies_in(part, charge.part)) return 0;
   double lost = shortfall_m(charge.comparison, parts_[part].seconds, parts_.front().seconds) *
-                lasting_share(charge.comparison, fleet_seconds(), scenario_.robot_count());
+                lasting_share(charge);
   for (const std::size_t inner : charge.inner) {
     const Charge& other = charges_[inner];
     const Span its = other.comparison.struck;
@@ -190,6 +199,15 @@ double FaultCosts::metres_lost(const Charge& charge, std::size_t part) const {
             to_seconds(std::max<Duration>(its.length(), 1s));
   }
   return std::max(lost, 0.0);
+}
+
+double FaultCosts::lasting_share(const Charge& charge) const {
+  // A short pool never makes up any of its time.
+  if (charge.delay.whole == 0s ||
+      (pool_was_short(charge.comparison, fleet_seconds()) && pool_ended_short(fleet_seconds()))) {
+    return 1;
+  }
+  return to_seconds(charge.delay.driving) / to_seconds(charge.delay.whole);
 }
 
 bool FaultCosts::has_basis(const Charge& charge) const {
@@ -201,18 +219,18 @@ bool FaultCosts::has_basis(const Charge& charge) const {
 
 bool FaultCosts::is_sure(const Charge& charge, double luck_m) const {
   if (!has_basis(charge)) return false;
-  const double shortfall =
-      shortfall_m(charge.comparison, parts_[charge.part].seconds, fleet_seconds());
-  const double guessed =
-      1 - lasting_share(charge.comparison, fleet_seconds(), scenario_.robot_count());
-  // What some robots lose on a short pool the others gain, and luck can be most of the difference.
-  if (charge.part != 0 && pool_was_short(charge.comparison, fleet_seconds()) &&
-      charge.lost_m[charge.part] < luck_m / kMostGuessed) {
-    return false;
+  const double lost_m = charge.lost_m[charge.part];
+  if (pool_was_short(charge.comparison, fleet_seconds())) {
+    const bool is_even = charge.part == 0 && charge.delay.driving == charge.delay.whole;
+    if (!is_even && charge.comparison.usual.size() < kUsualSecondsOfShortPool) return false;
+    if (charge.part != 0 && lost_m > luck_m && lost_m < kClearOfLuck * luck_m) return false;
+    // Whether a pool that is short at times makes up a delay depends on when robots rest.
+    if (lasting_share(charge) < 1 - kMostGuessed &&
+        shortfall_m(charge.comparison, parts_[charge.part].seconds, fleet_seconds()) > luck_m) {
+      return false;
+    }
   }
-  if (guessed > kMostGuessed && shortfall > luck_m) return false;
-  return charge.lost_m[charge.part] <= luck_m ||
-         std::ranges::none_of(charge.rivals, [&](std::size_t rival) {
+  return lost_m <= luck_m || std::ranges::none_of(charge.rivals, [&](std::size_t rival) {
            return charges_[rival].lost_m[charges_[rival].part] > luck_m;
          });
 }

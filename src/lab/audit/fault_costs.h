@@ -18,10 +18,18 @@ struct Comparison {
 
 // In metres of the whole fleet's route. `part` is of the robots that were struck.
 double shortfall_m(const Comparison& comparison, const Seconds& part, const Seconds& fleet);
-// Whether robots took turns in the usual seconds.
+// Whether robots took turns in the usual seconds, and in the run's last.
 bool pool_was_short(const Comparison& comparison, const Seconds& fleet);
-// The share of that which is still lost at the run's end. It is a rough guess if robots rest.
-double lasting_share(const Comparison& comparison, const Seconds& fleet, std::int64_t robots);
+bool pool_ended_short(const Seconds& fleet);
+
+// A robot that was held up does everything later, so it has lost only what it would drive in as
+// much time after the run's end.
+struct Delay {
+  Duration whole{};
+  Duration driving{};  // The part in which it would not rest.
+};
+Delay delay_of(const Comparison& comparison, const Progress& progress, const lab::RobotGroup& group,
+               Duration end);
 
 class FaultCosts {
  public:
@@ -50,6 +58,7 @@ class FaultCosts {
     std::vector<std::size_t> rivals;  // Others whose cost its own takes in.
     Duration usual_from{};
     Comparison comparison;
+    Delay delay;                 // Summed over its robots.
     std::vector<double> lost_m;  // For each part that lies within its own.
   };
 
@@ -60,6 +69,8 @@ class FaultCosts {
                     const PoolUse& use) const;
   // Those of its inner faults must be known.
   [[nodiscard]] double metres_lost(const Charge& charge, std::size_t part) const;
+  // Of its shortfall, what is still lost at the run's end.
+  [[nodiscard]] double lasting_share(const Charge& charge) const;
   [[nodiscard]] bool has_basis(const Charge& charge) const;
   [[nodiscard]] bool is_sure(const Charge& charge, double luck_m) const;
   [[nodiscard]] bool lies_in(std::size_t part, std::size_t whole) const;

@@ -58,8 +58,9 @@ struct Progress {
   Second total;
   std::vector<Second> seconds;  // Of the whole run.
   Duration longest_wait{};
-  std::vector<Span> wanting;  // Each trip of the whole run.
-  std::vector<Lapse> lapses;  // Likewise.
+  std::vector<Span> wanting;    // Each trip of the whole run.
+  std::vector<Lapse> lapses;    // Likewise.
+  std::int64_t to_goal_um = 0;  // At the run's end. 0: it rests.
 };
 
 Progress measure_progress(const Evidence& evidence);

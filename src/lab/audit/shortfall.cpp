@@ -2,6 +2,7 @@
 #include <algorithm>
 #include <span>
 
+#include "base/random.h"
 #include "base/time.h"
 #include "lab/audit/fault_costs.h"
 
@@ -10,8 +11,11 @@ namespace {
 
 // The pool is short if robots spend more of their time under way in its queue.
 constexpr double kShortFrom = 0.05;
-// About one trip: the time in which robots that were held up reach their rest.
 constexpr std::size_t kTripSeconds = 20;
+// A robot's own pace shows after so long under way.
+constexpr std::int64_t kPaceTicks = 10 * kTicksPerSecond;
+// Each trip waits for its first plan.
+constexpr double kStartS = 1;
 
 using Measure = std::int64_t Second::*;
 
@@ -60,18 +64,45 @@ bool pool_was_short(const Comparison& comparison, const Seconds& fleet) {
   return is_short(usual_sum(comparison, fleet));
 }
 
-// A robot that was held up does everything later, so at the end it has missed driving and resting
-// alike. A short pool never makes up any of its time.
-double lasting_share(const Comparison& comparison, const Seconds& fleet, std::int64_t robots) {
-  const auto last = std::span(fleet).last(std::min(kTripSeconds, fleet.size()));
+bool pool_ended_short(const Seconds& fleet) {
   Second end;
-  for (const Second& second : last) end += second;
-  if (is_short(end) && pool_was_short(comparison, fleet)) return 1;
-  const double resting =
-      1 - ratio(end.wanting_ticks + end.down_ticks, robots * std::ssize(last) * kTicksPerSecond);
-  const double left_s = static_cast<double>(fleet.size()) -
-                        to_seconds(comparison.struck.from + comparison.struck.to) / 2;
-  return 1 - resting * std::min(left_s / kTripSeconds, 1.0);
+  for (const Second& second : std::span(fleet).last(std::min(kTripSeconds, fleet.size()))) {
+    end += second;
+  }
+  return is_short(end);
+}
+
+Delay delay_of(const Comparison& comparison, const Progress& progress, const lab::RobotGroup& group,
+               Duration end) {
+  constexpr int kFutures = 64;
+  const Second usual = usual_sum(comparison, progress.seconds);
+  const double m_s = usual.under_way_ticks >= kPaceTicks && usual.progress_um > 0
+                         ? ratio(usual.progress_um * kTicksPerSecond, usual.under_way_ticks) / 1e6
+                         : group.limits.linear.max_per_s / 1e6;
+  double whole_s = 0;
+  for (auto at = comparison.struck.from / 1s; at < comparison.struck.to / 1s; ++at) {
+    const Second& second = progress.seconds[at];
+    whole_s +=
+        ratio(second.under_way_ticks, kTicksPerSecond) - ratio(second.progress_um, m_s * 1e6);
+  }
+  if (whole_s <= 0) return {};
+  const auto& [least_rest_s, most_rest_s] = group.dwell_s;
+  if (most_rest_s == 0) return {from_seconds(whole_s), from_seconds(whole_s)};
+  const double rested_s = to_seconds(end - progress.wanting.back().to);
+  Random random(progress.total.progress_um);
+  double driving_s = 0;
+  for (int future = 0; future < kFutures; ++future) {
+    double trip_s = ratio(progress.to_goal_um, m_s * 1e6);
+    double left_s = whole_s;
+    for (double rested = rested_s; left_s > 0; rested = 0) {
+      driving_s += std::min(trip_s, left_s);
+      const double rest_s =
+          random.uniform(std::max(least_rest_s, rested), std::max(most_rest_s, rested));
+      left_s -= trip_s + rest_s - rested + kStartS;
+      trip_s = random.uniform(group.trip_m.low, group.trip_m.high) / m_s;
+    }
+  }
+  return {from_seconds(whole_s), from_seconds(driving_s / kFutures)};
 }
 
 double shortfall_m(const Comparison& comparison, const Seconds& part, const Seconds& fleet) {
