@@ -212,7 +212,9 @@ TEST_F(Archive, AKeeperWarnsOfAWrongKeyAndCatchesUpWithANewOne) {
           .entries()
           .size();
     };
-    while (listed() < 3) std::this_thread::sleep_for(5ms);
+    const auto last_sent =
+        config.folder / "pickers:7" / log::sent_name({.number = 3, .boot = BootId{3}});
+    while (listed() < 3 || exists(last_sent)) std::this_thread::sleep_for(5ms);
     log::Image image;
     image.set_boot(4);
     image.set_frame(9);
