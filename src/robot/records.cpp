@@ -98,6 +98,9 @@ void fill(log::Brake& out, const guard::Report& report) {
   resumed.set_schedule(static_cast<std::uint64_t>(report.schedule));
   resumed.set_linear_um_s(report.command->velocity.linear_um_s);
   resumed.set_angular_urad_s(report.command->velocity.angular_urad_s);
+  if (report.shortened) {
+    resumed.set_time_for_step_us(static_cast<std::int32_t>(report.time_for_step.count()));
+  }
 }
 
 }  // namespace leash::robot

@@ -4,6 +4,7 @@
 #include <ranges>
 
 #include "audit/doctor.h"
+#include "guard/limiter.h"
 #include "lab/audit/audit.h"
 #include "lab/audit/motion.h"
 #include "lab/audit/steps.h"
@@ -245,25 +246,68 @@ TEST(Bounded, StallsInOneRampDoNotAddUpToAnExcuse) {
   EXPECT_EQ(report.verdict.held_up_ticks, 0);
 }
 
-TEST(Stops, AStepIsShortOnlyAfterALateCommandAndOneStopOnlyByAWholeStep) {
-  const auto breaches = [](Duration late, const std::vector<std::int32_t>& steps) {
+TEST(Stops, OneStopIsShortByWholeQuartersAndByOneStepAtMost) {
+  const auto breaches = [](Duration time, const std::vector<std::int32_t>& steps) {
     Verdict verdict;
     MotionJudge judge("picker", {}, verdict);
     Motor row{.velocity = {600'000, 0}, .base_before = {600'000, 0}, .source = Source::kPlan};
     for (std::size_t i = 0; i <= steps.size(); ++i, ++row.tick) {
-      const Instant start = Instant(1s) + row.tick * kTickPeriod;
-      row.sent = row.valid_until = start + late;
-      judge.see(row, start, Instant(1s), guard::kNoSpeedLimit);
+      row.sent = row.valid_until = Instant(1s) + row.tick * kTickPeriod;
+      judge.see(row, row.sent, Instant(1s), guard::kNoSpeedLimit, time);
       row.source = Source::kBrake;
       if (i < steps.size()) row.velocity.linear_um_s -= steps[i];
     }
     return verdict.broken[kStops].count;
   };
-  EXPECT_EQ(breaches(0ms, {80'000, 80'000}), 0);
+  EXPECT_EQ(breaches(20ms, {80'000, 80'000}), 0);
   EXPECT_EQ(breaches(9ms, {20'000, 80'000, 60'000}), 0);
-  EXPECT_EQ(breaches(0ms, {60'000}), 1);
+  EXPECT_EQ(breaches(20ms, {60'000}), 1);
+  EXPECT_EQ(breaches(10ms, {20'000}), 1);
   EXPECT_EQ(breaches(9ms, {70'000}), 1);
   EXPECT_EQ(breaches(9ms, {20'000, 80'000, 40'000}), 1);
+}
+
+TEST(Stops, AStepIsShortOnlyByWhatTheRecordShowsThatItHadNoTimeFor) {
+  const auto accepts = [](int quarters, Duration last_late, Duration late, bool stalled = false) {
+    Doctor run;
+    const auto last = run.first(Source::kBrake, 3s);
+    const auto row = last + 1;
+    const auto place = place_of(Doctor::kRobot, *row);
+    last->sent += last_late;
+    row->sent += late;
+    row->velocity = guard::brake({}, last->velocity, 1, quarters);
+    if (stalled) run.host.hold_ups = {{row->at, 8ms}};
+    return !breaks(run.audit(), kStops, place + ": with no plan it did not brake at the full rate");
+  };
+  EXPECT_TRUE(accepts(1, 12ms, 6100us));
+  EXPECT_TRUE(accepts(2, 14ms, 3100us));
+  EXPECT_FALSE(accepts(1, 0ms, 0ms));
+  EXPECT_FALSE(accepts(1, 7ms, 1100us)) << "it could have waited";
+  EXPECT_FALSE(accepts(2, 12ms, 1100us)) << "one quarter would have done";
+  EXPECT_FALSE(accepts(1, 12ms, 14ms)) << "it had the time by then";
+  EXPECT_TRUE(accepts(1, 12ms, 14ms, true));
+  EXPECT_FALSE(accepts(1, 7ms, 14ms, true));
+}
+
+TEST(LogsAlone, AShortStepMustSayThatItHadNoTimeForMore) {
+  const auto accepted = [](const std::function<void(log::Brake::Resumed&)>& doctor) {
+    const Doctor run(
+        "[[faults]]\nat_s = 1\nfor_s = 0.012\nevery_s = 0.0473\nkind = 'pause'\ntarget = "
+        "'pickers:0'");
+    int short_steps = 0;
+    run.change_log([&](log::Record& record) {
+      if (!record.brake().resumed().has_time_for_step_us()) return;
+      doctor(*record.mutable_brake()->mutable_resumed());
+      ++short_steps;
+    });
+    EXPECT_GT(short_steps, 0);
+    const Report report = audit_logs({records::log_folder(run.dir(), Doctor::kRobot, 0)}).value();
+    return report.verdict.broken[kStops].count == 0;
+  };
+  EXPECT_TRUE(accepted([](auto&) {}));
+  EXPECT_FALSE(accepted([](auto& step) { step.clear_time_for_step_us(); }));
+  EXPECT_FALSE(
+      accepted([](auto& step) { step.set_time_for_step_us(step.time_for_step_us() + 5000); }));
 }
 
 TEST(Bounded, ASkippedTickIsExcusedOnlyByAFreezeOrAHoldUpAtThatTime) {

@@ -499,6 +499,7 @@ TEST_F(GuardTest, AStepOfTheBrakeLeavesOutAsFewQuartersAsLetItGoWithin7700Us) {
     EXPECT_EQ(report.command.value().velocity, braked(limits_, speed_, step));
     EXPECT_EQ(report.not_before, guard_.next_tick_at() - time + step);
     EXPECT_EQ(report.shortened, step < 20ms);
+    EXPECT_EQ(report.time_for_step, report.shortened ? time + 7700us : 0ms);
     EXPECT_EQ(report.notable, !report.shortened ? peek().notable : true);
   }
   tick();

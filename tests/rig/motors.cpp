@@ -34,7 +34,8 @@ bool within(const guard::AxisLimits& axis, std::int64_t from, std::int64_t to, D
 }  // namespace
 
 void Motors::take(Instant now, const guard::Command& command, bool local_stop,
-                  std::int32_t speed_limit_um_s) {
+                  std::int32_t speed_limit_um_s, Duration frozen) {
+  decided_at_ = now - frozen;
   const bool has_deadlines = limits_.base_timeout == 0s;
   if (has_deadlines && now > command.accept_by) {
     ++discarded_;
@@ -148,13 +149,14 @@ void Motors::judge_change(Instant now, const guard::Command& command, bool local
   }
 }
 
-// A step may leave out the quarters by which the last command was late, and a stop four in all.
+// A step may leave out the quarters that it had no time for, and a stop four in all.
 Velocity Motors::least_brake(const guard::Command& command, Velocity from) {
   if (command.source != Source::kBrake) quarters_short_ = 0;
-  const Duration late = sent_at_ - grid_.start_of(command.tick - 1);
+  const Instant due = std::min(grid_.start_of(command.tick) + 7700us, lapses_at_);
+  const Duration time = std::max(due, decided_at_) - sent_at_;
   const Velocity fully = braked(from, limits_, kTickPeriod);
   if (command.source != Source::kBrake || command.velocity == fully) return fully;
-  for (int left_out = 1; left_out < 4 && (left_out - 1) * 5ms < late; ++left_out) {
+  for (int left_out = 1; left_out < 4 && time < kTickPeriod - (left_out - 1) * 5ms; ++left_out) {
     if (command.velocity != braked(from, limits_, kTickPeriod - left_out * 5ms)) continue;
     quarters_short_ += left_out;
     return quarters_short_ <= 4 ? command.velocity : fully;

@@ -16,9 +16,9 @@ class Motors {
   // A plan's command was void before it could be sent. Its lease began all the same.
   void note_unsent(const guard::Command& command);
   void note_capture(FrameNumber frame, Instant captured) { captures_.emplace(frame, captured); }
-  // With the local stop and the speed limit as the tick found them.
+  // With the local stop and the speed limit as the tick found them, `frozen` before it sent.
   void take(Instant now, const guard::Command& command, bool local_stop = false,
-            std::int32_t speed_limit_um_s = guard::kNoSpeedLimit);
+            std::int32_t speed_limit_um_s = guard::kNoSpeedLimit, Duration frozen = 0s);
   // As if an earlier boot had left the base like this.
   void coast(Instant now, Velocity velocity);
 
@@ -46,6 +46,7 @@ class Motors {
   int discarded_ = 0;
   Velocity held_;
   Instant sent_at_;
+  Instant decided_at_;  // Of the command that is being judged.
   double lead_us_ = 0;  // By how much the last command was ahead of the rates.
   Instant lapses_at_;
   FrameNumber newest_{};

@@ -131,6 +131,7 @@ guard::Senses TestRobot::sense() {
 void TestRobot::tick() {
   unsent_ = loop_.decide(board_);
   if (!unsent_) return;
+  decided_at_ = board_.now();
   if (send_delay_ == 0s) return finish_tick(board_.now());
   freeze_for(std::exchange(send_delay_, 0s));
 }
@@ -154,7 +155,8 @@ void TestRobot::send(const guard::Command& command) {
     broken_.push_back(fmt::format("tick {} drove through a local stop", report.tick));
   }
   sent_at.emplace(report.tick, board_.now());
-  motors.take(board_.now(), command, report.local_stop, report.speed_limit_um_s);
+  motors.take(board_.now(), command, report.local_stop, report.speed_limit_um_s,
+              board_.now() - decided_at_);
 }
 
 void TestRobot::finish_sync(Instant now) {

@@ -91,6 +91,7 @@ class TestRobot final : public wire::Node, private robot::PilotPorts, private ho
   robot::Robot robot_;
   std::optional<log::Batch> syncing_;
   Instant synced_at_ = kNever;
+  Instant decided_at_;
   bool unsent_ = false;
   Duration send_delay_{};
   Instant frozen_until_;

@@ -8,8 +8,11 @@ from pathlib import Path
 from beat import BRIEF_STALL
 from findings import Findings
 from judge import judge
+from motion import braked
+from scenario import LIMITS, TICK_US, Limits
 
 Row = dict[str, str]
+NOT_FULLY = "P3: not braking at the full rate"
 NAMES = ("motors", "log", "frames", "answers", "plans", "faults", "timer")
 
 
@@ -104,6 +107,26 @@ def void_start(run: Run, spare_us: int, stall_at_us: int, late_us: int) -> None:
     put(run.tables["timer"][-1:], run_us=int(first["run_us"]) + stall_at_us, late_us=late_us)
 
 
+def shorten(run: Run, quarters: int, last_late_us: int, late_us: int) -> None:
+    """A step in the middle of a stop is short, and the rest of that stop follows from it."""
+    rows = where(run, "motors", robot=run.brake["robot"])
+    place = rows.index(run.brake) + 1
+    add([run.brake], "t_us", last_late_us)
+    add([rows[place]], "t_us", late_us)
+    share = 1 - quarters / 4
+    for last, row in zip(rows[place - 1:], rows[place:]):
+        if row["source"] != "brake":
+            break
+        put(run.both(row), **{key: f"{braked(float(last[key]), share * TICK_US, axis):.6f}"
+                              for key, axis in zip("vw", Limits(LIMITS).axes)})
+        share = 1
+
+
+# Quarters left out, how late the last command and this one left, and whether that leaves no time.
+SHORT_STEPS = [(1, 12_000, 6100, True), (2, 14_000, 3100, True), (1, 0, 0, False),
+               (1, 7000, 1100, False), (2, 12_000, 1100, False), (3, 14_000, 0, False),
+               (1, 12_000, 14_000, False)]
+
 CASES: Cases = [
     ("P1: too old at the start", lambda run: age_frame(run, run.lease[0], 500_001)),
     ("P1: a tick ends after the expiry", lambda run: age_frame(
@@ -112,7 +135,7 @@ CASES: Cases = [
     ("P2: frame not newer",
      lambda run: put(run.of_plan("motors", "log", "answers", "plans"), frame=1)),
     ("P2: an earlier epoch drove", lambda run: put(run.of_plan("log", "plans"), epoch=0)),
-    ("P3: not braking at the full rate", lambda run: add(run.both(run.brake), "v", 0.001)),
+    (NOT_FULLY, lambda run: add(run.both(run.brake), "v", 0.001)),
     ("P3: a stop that moves", lambda run: put(run.both(run.rows[1]), w=0.001)),
     ("P3: not at rest within 300 ms", lambda run: add([run.brake], "t_us", 320_000)),
     ("P3: the base braked late",
@@ -193,6 +216,14 @@ def check_doctored(scenario: Path, tables: Path, report: Path) -> Findings:
     run.save(folder)
     if {"P4: skipped ticks", BRIEF_STALL} & judge(scenario, folder)[0].counts.keys():
         missed.add("the judge blamed a robot for its host's stall", "of 14.5 ms")
+    for *step, right in SHORT_STEPS:
+        shorten(run := Run(scenario, tables, "pickers:0"), *step)
+        run.save(folder)
+        for simulated in (False, True):
+            found = judge(scenario, folder, simulated=simulated)[0]
+            named = f"boot {run.brake['boot']} tick {int(run.brake['tick']) + 1} "
+            if right == any(named in each for each in found.examples.get(NOT_FULLY, [])):
+                missed.add("the judge is wrong about a short step", str(step))
     for name in FIGURES:
         figures = json.loads(report.read_text())
         least = dict(missed_ticks=1000, jolts_per_m=1).get(name, 0.05)

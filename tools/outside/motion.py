@@ -14,6 +14,7 @@ STOP_US = 300_000
 SLACK_US = 1000  # What P4 gives or takes between two commands.
 EASED_TICKS = 14
 QUARTERS = 4
+LONGEST_WAIT_US = 7700
 
 
 def check_fresh(robot: Robot) -> None:
@@ -113,18 +114,31 @@ def check_stops_and_bounds(robot: Robot) -> None:
 
 
 def _quarters_short(robot: Robot, last: Motor, row: Motor) -> int:
-    """A step of the brake may leave out the quarters by which the last command was late."""
+    """A step of the brake may leave out the quarters that it had no time for."""
     if row.source != "brake" or last.tick + 1 != row.tick:
         return 0
-    # A real robot may also be held up just after its write, which no record shows.
-    late_us = last.t_us - robot.tick_start(last) if robot.simulated else TICK_US
+    axes = list(zip((last.v, last.w), (row.v, row.w), robot.limits.axes))
+    needed_us = 0.0  # By the step that is a quarter longer.
     for quarters in range(QUARTERS):
         us = TICK_US * (1 - quarters / QUARTERS)
-        if (quarters - 1) * TICK_US / QUARTERS < late_us and all(
-                abs(braked(before, us, axis) - speed) <= 3 * ROUNDING for before, speed, axis
-                in zip((last.v, last.w), (row.v, row.w), robot.limits.axes)):
-            return quarters
+        if all(abs(braked(before, us, axis) - speed) <= 3 * ROUNDING
+               for before, speed, axis in axes):
+            return quarters if quarters and _time_for_step_us(robot, last, row) < needed_us else 0
+        needed_us = max(time_needed_us(before, braked(before, us, axis), axis, 0)
+                        for before, _, axis in axes)
     return 0
+
+
+def _time_for_step_us(robot: Robot, last: Motor, row: Motor) -> int:
+    """Until the tick had to go, or went. A stall may have come after it chose its step."""
+    due_us = robot.tick_start(row) + LONGEST_WAIT_US
+    if last.source == "plan":
+        due_us = min(due_us, robot.expires_us(last))
+    start = on_run_clock(robot.tick_start(row), row)
+    if not (robot.faults.stalled_us(start, row.run_us)
+            or robot.faults.during(robot.name, ("pause",), start, row.run_us)):
+        due_us = max(due_us, row.t_us - SLACK_US)
+    return due_us - PROMPT_US - last.t_us
 
 
 def _speed_limit(robot: Robot, row: Motor) -> float:

@@ -19,17 +19,22 @@ bool brakes_fully(const guard::AxisLimits& axis, std::int32_t from, std::int32_t
   return std::abs(std::int64_t{to}) <= std::max<std::int64_t>(left, 0);
 }
 
-int quarters_short(const guard::Limits& limits, Velocity from, Velocity to) {
+int quarters_short(const guard::Limits& limits, Velocity from, Velocity to, Duration time) {
+  bool longer_fits = true;
   for (int quarters = 0; quarters < 4; ++quarters) {
-    const auto gives = [&](const guard::AxisLimits& axis, std::int32_t speed, std::int32_t next) {
+    bool fits = true;
+    const auto slower = [&](const guard::AxisLimits& axis, std::int32_t speed) {
       const std::int32_t whole = std::max(axis.brake_per_s2 / kTicksPerSecond, 0);
-      const std::int32_t step = whole - quarters * (whole / 4);
-      return next == speed - std::clamp(speed, -step, step);
+      const std::int32_t most = whole - quarters * (whole / 4);
+      const std::int32_t step = std::clamp(speed, -most, most);
+      fits &= std::abs(step) * 1e6 <= static_cast<double>(time.count()) * axis.brake_per_s2;
+      return speed - step;
     };
-    if (gives(limits.linear, from.linear_um_s, to.linear_um_s) &&
-        gives(limits.angular, from.angular_urad_s, to.angular_urad_s)) {
-      return quarters;
+    if (to == Velocity{slower(limits.linear, from.linear_um_s),
+                       slower(limits.angular, from.angular_urad_s)}) {
+      return longer_fits ? 0 : quarters;
     }
+    longer_fits = fits;
   }
   return 0;
 }

@@ -11,8 +11,9 @@ namespace leash::audit {
 
 // Whether an axis that was at `from` is, one tick later, as slow as its brake can make it.
 bool brakes_fully(const guard::AxisLimits& axis, std::int32_t from, std::int32_t to);
-// How many quarters of a full step this one leaves out, if that is exactly one to three. Else 0.
-int quarters_short(const guard::Limits& limits, Velocity from, Velocity to);
+// How many quarters of a full step this one leaves out, if that is exactly one to three, and `time`
+// was too short for a quarter more. Else 0.
+int quarters_short(const guard::Limits& limits, Velocity from, Velocity to, Duration time);
 
 class StopJudge {
  public:

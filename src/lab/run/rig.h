@@ -45,7 +45,12 @@ class Rig final : public host::MotorBase {
     const Duration now = station_.site.clock.now();
     bay_.commands.add({now, boot_, skew_.read(now), command});
     look();  // This command may have ended the trip.
+    const bool taken = skew_.read(station_.site.clock.now()) <= command.accept_by;
+    left_at_ = taken ? std::optional(skew_.read(now)) : std::nullopt;
   }
+
+  // A command counts from its stamp, so the record shows all the time that the next step had.
+  std::optional<Instant> left_at() override { return left_at_; }
 
  private:
   Body look() {
@@ -86,6 +91,7 @@ class Rig final : public host::MotorBase {
   const RobotGroup& group_;
   host::RobotHost* robot_ = nullptr;
   BootId boot_{};
+  std::optional<Instant> left_at_;
 
   std::atomic<std::uint32_t> told_trip_ = 0;
   host::Doorbell new_trip_;

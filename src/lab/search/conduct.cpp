@@ -5,6 +5,7 @@
 #include <utility>
 
 #include "base/time.h"
+#include "lab/audit/motion.h"
 #include "lab/audit/stop.h"
 #include "lab/search/verdict.h"
 
@@ -27,8 +28,8 @@ std::optional<std::string> misconduct(const lab::Scenario& scenario, lab::NodeIn
   Duration trip_began_at{};
   Duration trip_ended_at{};
   Duration replaced_at{};  // The end of the last instruction, as of the last command.
-  Velocity last;
-  Duration last_command_at{};
+  records::Motor last;
+  Instant origin = kNever;  // Of the boot's ticks.
   for (const records::Motor& row : records.motors) {
     if (row.source == records::Source::kWatchdog) continue;
     for (; fault != host.faults.end() && fault->at <= row.at; ++fault) {
@@ -36,14 +37,17 @@ std::optional<std::string> misconduct(const lab::Scenario& scenario, lab::NodeIn
       if (presses == 0) pressed_at = fault->at;
       presses += fault->undone ? -1 : 1;
     }
+    origin = std::min(row.boot == last.boot ? origin : kNever, row.sent - row.tick * kTickPeriod);
+    const Duration time = audit::time_for_step(last, row, origin + row.tick * kTickPeriod, true);
     const bool eases =
         row.source == records::Source::kBrake &&
-        audit::quarters_short(limits, last, row.velocity) == 0 &&
-        !(audit::brakes_fully(limits.linear, last.linear_um_s, row.velocity.linear_um_s) &&
-          audit::brakes_fully(limits.angular, last.angular_urad_s, row.velocity.angular_urad_s));
+        audit::quarters_short(limits, last.velocity, row.velocity, time) == 0 &&
+        !(audit::brakes_fully(limits.linear, last.velocity.linear_um_s, row.velocity.linear_um_s) &&
+          audit::brakes_fully(limits.angular, last.velocity.angular_urad_s,
+                              row.velocity.angular_urad_s));
     if ((row.source == records::Source::kPlan || eases) && !row.discarded) {
       // A tick reads the button some time before it sends, but never before the last one has sent.
-      const bool stopped = presses > 0 && pressed_at < last_command_at;
+      const bool stopped = presses > 0 && pressed_at < last.at;
       const auto work = reached_model.find({row.boot, row.frame});
       if (stopped || (work != reached_model.end() && work->second < replaced_at)) {
         return fmt::format("{}: a plan {} {} at {:.3f} s",
@@ -59,8 +63,7 @@ std::optional<std::string> misconduct(const lab::Scenario& scenario, lab::NodeIn
     } else if (!chains) {
       replaced_at = trip_began_at;
     }
-    last = row.velocity;
-    last_command_at = row.at;
+    last = row;
   }
   return std::nullopt;
 }
