@@ -1,8 +1,19 @@
 #include "guard/limits.h"
 
+#include <algorithm>
+
 #include "guard/limiter.h"
 
 namespace leash::guard {
+
+Limits without_deadlines(Limits limits) {
+  limits.deadlines_too = false;
+  if (!limits.only_times_out()) return limits;
+  for (AxisLimits* axis : {&limits.linear, &limits.angular}) {
+    axis->accel_per_s2 = std::min(axis->accel_per_s2, axis->brake_per_s2);
+  }
+  return limits;
+}
 
 std::optional<BadLimit> find_bad_limit(const Limits& limits) {
   if (limits.accept_within <= 0ms || limits.accept_within > kMaxAcceptWithin) {

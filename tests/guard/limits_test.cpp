@@ -59,5 +59,13 @@ TEST(Limits, ABasesTimeoutCountsAgainstTheStopAndTheLease) {
   EXPECT_EQ(blamed({.expire_after = 70ms - 1us, .base_timeout = 50ms}), "base_timeout_ms");
 }
 
+TEST(Limits, OnlyABaseThatOnlyKnowsATimeoutRisesNoFasterThanItFalls) {
+  Limits limits{.linear = {1, 900, 400}, .angular = {1, 300, 600}, .deadlines_too = true};
+  EXPECT_EQ(without_deadlines(limits).linear.accel_per_s2, 900);
+  limits.base_timeout = 50ms;
+  EXPECT_EQ(without_deadlines(limits).linear.accel_per_s2, 400);
+  EXPECT_EQ(without_deadlines(limits).angular.accel_per_s2, 300);
+}
+
 }  // namespace
 }  // namespace leash::guard

@@ -5,6 +5,7 @@
 #include <sstream>
 
 #include "host/relay/relay_config.h"
+#include "host/robot/robot_config.h"
 #include "host/server/server_config.h"
 #include "io/key_files.h"
 #include "site/site.h"
@@ -61,6 +62,19 @@ TEST_F(ConfigTest, ARelayRefusesAnAddressThatNobodyCouldReach) {
     const auto file = shipped("relay.toml", "relay-a.example:7300", address);
     EXPECT_THAT(refusal(load_config(file, read_relay_config)), HasSubstr("relay.toml:8: address"));
   }
+}
+
+TEST_F(ConfigTest, ABaseThatOnlyKnowsATimeoutSpeedsUpNoFasterThanItBrakes) {
+  issue("picker", wire::Role::kRobot);
+  const auto file = folder.write("robot.toml", R"(key = "server.key"
+    relays = ["127.0.0.1:7300"]
+    limits = { base_timeout_ms = 50, max_turn_accel = 9 }
+    log = { folder = "log", keep_days = 1 })");
+  const auto rise = [&](auto read) {
+    return load_config(file, read).value().options.limits.angular.accel_per_s2;
+  };
+  EXPECT_EQ(rise(read_robot_config), 6'000'000);
+  EXPECT_EQ(rise(read_deadline_robot_config), 9'000'000);
 }
 
 TEST_F(ConfigTest, AServerRefusesARobotsKey) {

@@ -658,6 +658,19 @@ TEST_F(MotorLoopTest, AStopReachesATimeoutBaseThatSaidACommandWasLate) {
   EXPECT_LE(most_too_soon(), 1ms);
 }
 
+TEST_F(MotorLoopTest, TheBrakeAfterALostRiseIsNoFasterThanWhatATimeoutBaseHolds) {
+  start(guard::without_deadlines(
+      {.linear = {1'000'000, 15'000'000, 10'000'000}, .base_timeout = 200ms}));
+  tick();
+  order_a_ramp();
+  at_rest_ = false;
+  tick();
+  const std::int32_t held = sent_.back().second.linear_um_s;
+  ASSERT_GT(tick().command.value().velocity.linear_um_s, held);
+  left_ = kNever;
+  EXPECT_LE(tick().command.value().velocity.linear_um_s, held);
+}
+
 TEST_F(MotorLoopTest, AStopEndsInTimeThoughEverySecondCommandIsLost) {
   for (const int first_lost : {0, 1}) {
     at_rest_ = true;

@@ -240,11 +240,12 @@ class History : public Piloted {
   std::vector<std::pair<std::ptrdiff_t, FrameNumber>> replaced_;  // Commands and frames by then.
 };
 
-constexpr auto kSettings = std::to_array<guard::Limits>({
+const auto kSettings = std::to_array<guard::Limits>({
     {},
     {.expire_after = 1500ms},
     {.expire_after = 2000ms, .linear = {1'040'000, 9'000'000, 4'000'000}},
     {.base_timeout = 50ms},
+    guard::without_deadlines({.linear = {1'000'000, 9'000'000, 4'000'000}, .base_timeout = 50ms}),
     {.stop_within_um = 150'000},
     {.expire_after = 1500ms, .stop_within_um = 60'000},
     {.base_timeout = 40ms, .stop_within_um = 1'000'000},

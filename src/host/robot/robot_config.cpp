@@ -80,7 +80,7 @@ RobotConfig read_robot_config(config::Table root) {
   RobotConfig config = read_deadline_robot_config(root);
   // No default is safe: only the robot's builder knows what its base does when commands cease.
   root.table("limits").require("base_timeout_ms", "40");
-  config.options.limits.deadlines_too = false;
+  config.options.limits = guard::without_deadlines(config.options.limits);
   return config;
 }
 
