@@ -78,11 +78,18 @@ class Picker:
             with self.lock:
                 say(end.state.name.lower(), self.names.pop(end.id))
 
+    def follow_wheels(self) -> None:
+        """Also while the robot closes, which may have to see them stop before it signs off."""
+        while True:
+            with self.lock:
+                self.robot.add_odometry(leash.now(), *self.wheels.odometry()[3:])
+            time.sleep(1 / 15)
+
     def look(self) -> None:
         captured = leash.now()
-        x, _, _, v, w = state = self.wheels.odometry()
+        with self.lock:
+            x, _, _, v, _ = state = self.wheels.odometry()
         self.robot.add_frame(captured, take_picture(), state)
-        self.robot.add_odometry(captured, v, w)
         with self.lock:
             self.speed = abs(v)
             if self.zone:
@@ -109,6 +116,7 @@ def main(config: str) -> None:
                 picker.obey(line)
         orders = threading.Thread(target=take_orders, daemon=True)
         orders.start()
+        threading.Thread(target=picker.follow_wheels, daemon=True).start()
         shutter = time.monotonic()
         while orders.is_alive():
             picker.look()

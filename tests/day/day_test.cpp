@@ -77,16 +77,9 @@ TEST(Day, IsWorkedByARealClusterAndItsLogsTellOfIt) {
   EXPECT_EQ(status == 0, text.find("show no broken promise") != std::string::npos) << text;
   expect_every_promise_kept(day + "/logs", hold_ups);
 
-  const std::string shown = test::text_of(day + "/status.txt");
-  EXPECT_THAT(shown, HasSubstr("picker-4: held in traffic for"));
-  // If the machine held it up in its last stop, it cannot vouch for being at rest.
-  const test::Logged diverted = test::read_log(day + "/logs/picker-3");
-  if (diverted.count(log::Record::kMissed) > 0 &&
-      diverted.last(log::Record::kMissed).tick() > diverted.last(log::Record::kRest).tick()) {
-    EXPECT_THAT(shown, HasSubstr("picker-3: unheard"));
-  } else {
-    EXPECT_THAT(shown, AllOf(HasSubstr("picker-3: signed off"), HasSubstr("drive to x=90 y=0")));
-  }
+  EXPECT_THAT(test::text_of(day + "/status.txt"),
+              AllOf(HasSubstr("picker-4: held in traffic for"), HasSubstr("picker-3: signed off"),
+                    HasSubstr("drive to x=90 y=0")));
 
   const auto log_of = [&](int picker) {
     return test::run(fmt::format("log show {}/logs/picker-{}", day, picker));

@@ -424,17 +424,35 @@ TEST_F(GuardTest, ShuttingDownBrakesToRestFirst) {
   const Report first = tick();
   EXPECT_EQ(first.cut, Cut::kShutdown);
   EXPECT_EQ(first.refused, Refusal::kShuttingDown);
-  while (!tick().ended) ASSERT_NE(speed_, Velocity{});
-  EXPECT_EQ(speed_, Velocity{});
+  while (speed_ != Velocity{}) ASSERT_FALSE(tick().ended);
+  const Report last = tick();
+  EXPECT_TRUE(last.ended && last.notable && !last.command);
 }
 
-TEST_F(GuardTest, ShuttingDownDoesNotWaitForABaseThatBrakesByItself) {
+TEST_F(GuardTest, ShuttingDownWaitsForABaseThatBrakesByItselfAndEndsOnAZero) {
   get_going();
-  tick(kMoving, 20ms);
   order_.shut_down = true;
   guard_.take(order_);
-  const Report report = tick();
-  EXPECT_TRUE(report.ended && report.notable);
+  EXPECT_FALSE(tick(kMoving, 20ms).command);
+  for (int i = 0; i < 20; ++i) ASSERT_FALSE(tick().ended);
+  EXPECT_EQ(command(kAtRest).source, Source::kStop);
+  EXPECT_TRUE(tick().ended);
+}
+
+TEST_F(GuardTest, ShuttingDownGivesUpOnABase600MsAfterItShouldHaveStopped) {
+  get_going();
+  const Instant rests = command().valid_until + 250ms;
+  order_.shut_down = true;
+  guard_.take(order_);
+  tick(kMoving, 20ms);
+  EXPECT_FALSE(Guard(guard_).tick(rests + 600ms - 1us, kMoving).ended);
+  EXPECT_TRUE(guard_.tick(rests + 600ms, kMoving).ended);
+}
+
+TEST_F(GuardTest, ShuttingDownDoesNotWaitForABaseThatItNeverCommanded) {
+  order_.shut_down = true;
+  guard_.take(order_);
+  EXPECT_TRUE(tick(kMoving).ended);
 }
 
 TEST_F(GuardTest, AfterASkippedTickItWaitsForRestAndRampsFromZero) {
@@ -715,6 +733,26 @@ TEST_F(QuickTimeoutBaseTest, AWholeStepFollowsALostCommandThatAddedMore) {
   give(schedule(10, 0, 100ms));
   tick();
   EXPECT_EQ(step_after_late(guard_, true), 20ms);
+}
+
+TEST_F(TimeoutBaseTest, ShuttingDownRepeatsALastZeroThatWasLost) {
+  get_going();
+  order_.shut_down = true;
+  guard_.take(order_);
+  while (peek().command.value().source != Source::kStop) tick();
+  const Instant now = guard_.next_tick_at();
+  guard_.sent(guard_.tick(now, kMoving).command.value().accept_by + 1us, true);
+  EXPECT_EQ(command().source, Source::kStop);
+  EXPECT_TRUE(tick().ended);
+}
+
+TEST_F(TimeoutBaseTest, ShuttingDownGivesUpOnZerosThatAreAllLate) {
+  tick(kAtRest);
+  order_.shut_down = true;
+  guard_.take(order_);
+  const Tick first = tick(kAtRest, 20ms, 21ms).tick;
+  while (!tick(kAtRest, 0ms, 21ms).ended) ASSERT_LE(next_tick(), first + 30);
+  EXPECT_EQ(next_tick(), first + 31);
 }
 
 TEST_F(TimeoutBaseTest, NoFreezeDrawsAStopOut) {

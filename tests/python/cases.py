@@ -258,6 +258,31 @@ def send_asks_the_robot():
     eventually(brakes)
 
 
+def loses_a_command_while_closing():
+    class Loose(Controller):
+        closing = False
+
+        def send(self, command):
+            if self.closing and command.linear_m_s < 0.5:
+                self.closing = False
+                raise OSError("the cable is out")
+            super().send(command)
+
+    def ends_on_a_zero():  # A long stall of the host may leave no time for one.
+        controller, closed = Loose(), threading.Event()
+        robot = start_driving(controller)
+
+        def follow_wheels():
+            while not closed.wait(0.02):
+                robot.add_odometry(leash.now(), *controller.speeds(leash.now()))
+        in_background(follow_wheels)
+        controller.closing = True
+        robot.close()
+        closed.set()
+        return controller.offered[-1].v == 0
+    eventually(ends_on_a_zero)
+
+
 def driver_in_a_daemon():
     def work():
         forks = multiprocessing.get_context("fork")
@@ -265,9 +290,11 @@ def driver_in_a_daemon():
         driver.start()
         robot = start_driving(Controller())
         robot.on_task_end(lambda _: print(driver.is_alive(), file=said.open("w"), flush=True))
+        if sys.argv[3] == "beside a thread":
+            threading.Thread(target=select.select, args=([driver.sentinel], [], [])).start()
     said = CONFIG.with_name("said")
     if len(sys.argv) == 3:
-        for where in "main", "worker":
+        for where in "main", "worker", "beside a thread":
             subprocess.run([sys.executable, *sys.argv, where], check=True)
             assert said.read_text() == "True\n", where
             said.unlink()

@@ -98,6 +98,10 @@ TEST_F(Python, CtrlCEndsTheWaitForABlockedListener) {
 
 TEST_F(Python, ASendMayCallTheRobotWhileItBrakesToClose) { run("send_asks_the_robot"); }
 
+TEST_F(Python, ARobotThatLosesACommandWhileItClosesStillEndsOnAZero) {
+  run("loses_a_command_while_closing");
+}
+
 TEST_F(Python, TheExitBrakesBeforeItEndsADriverInADaemonProcess) { run("driver_in_a_daemon"); }
 
 TEST_F(Python, AWorkerEndsThoughItsThreadWaitsForItsDaemonProcess) {

@@ -98,6 +98,9 @@ def deadline_base(send: Callable[[MotorCommand], object], *, rest_speed: float =
 class Robot:
     """Any thread may call it. It runs until close(), the end of `with` or the program's exit.
 
+    A multiprocessing worker ends its daemon processes as its target returns, so if it has any,
+    its robots close just before that. Otherwise they outlast its threads.
+
     Callbacks run with signals blocked, and processes that they start inherit that. Start those
     from a thread of your own.
     """
@@ -108,7 +111,8 @@ class Robot:
         """Drops the tasks, brakes to rest and signs off. No callback may call it.
 
         It waits for callbacks until Ctrl-C. The exit gives up on a call that lasts 3 s.
-        Later images and odometry are ignored, and other calls raise RuntimeError.
+        Odometry counts until it returns: after a missed tick, only a robot that sees its wheels
+        stop signs off. Later images are ignored, and other calls raise RuntimeError.
         """
     def __enter__(self) -> Robot: ...
     def __exit__(self, *exception: object) -> None: ...

@@ -1,0 +1,20 @@
+# A clean exit did not repeat a last zero that was lost
+
+**Found by** a model reading the motor loop, and by the day's test on a machine that stalled.
+
+**How it showed.** The log confirmed a last zero that may never have left, so a timeout base kept the command before it.
+After a missed tick in its last stop, a robot left at once and did not sign off. The day's test had been changed to
+accept that.
+
+**Cause.** The guard ended on the tick that gave the zero, or as soon as it was silent. Only the next tick asks the base
+whether a command left.
+
+**Fix.** The last tick commands nothing. It comes once a zero has left in time, or else 0.6 s after the shutdown began
+or a silent base should have stopped. Python takes odometry while it closes, and the day's robots give it. The day's
+test demands the sign-off again.
+
+**Test.** `TimeoutBaseTest.ShuttingDownRepeatsALastZeroThatWasLost`,
+`GuardTest.ShuttingDownWaitsForABaseThatBrakesByItselfAndEndsOnAZero`, which replaces a test of the old rule, and
+`Python.ARobotThatLosesACommandWhileItClosesStillEndsOnAZero`.
+
+**Cost.** An exit takes a tick longer, and up to 0.9 s longer if the base takes no command or reports no rest.
