@@ -9,7 +9,7 @@ excuse that, and two tests were switched off.
 next stall.
 
 **Fix.** No tick waits over 7.7 ms while a [shorter step](../short-steps.md) is to be had. Both excuses are gone.
-**Still open** where a stop has no time to spare: in an ease, where the timeout and the ramp fill the 300 ms, or after
+**Still open** where a stop has no time to spare: late in an ease that needs the full rate, where the timeout and the ramp fill the 300 ms, or after
 three stalls.
 
 **Test.** `BeatTest.TwoStallsOf11MsInOneStopCostNoTick`, unchanged, and

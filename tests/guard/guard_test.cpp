@@ -785,6 +785,19 @@ TEST_F(LongTimeoutTest, TheBrakeGoesOnFromTheEndOfEachLateWrite) {
   EXPECT_EQ(tick(kMoving, 65ms).step, 2 * kTickPeriod);
 }
 
+TEST_F(LongTimeoutTest, ShuttingDownGivesUpNoBrakeThoughFrozenWritesDrawItOut) {
+  get_going();
+  order_.shut_down = true;
+  guard_.take(order_);
+  const Instant began = guard_.next_tick_at();
+  Instant now = began;
+  for (Report report; !(report = guard_.tick(now, kMoving)).ended; guard_.sent(now += 80ms)) {
+    speed_ = report.command.value().velocity;
+  }
+  EXPECT_EQ(speed_, Velocity{});
+  EXPECT_GT(now - began, 760ms);
+}
+
 TEST_F(LongTimeoutTest, ACommandThatWasNeverSentDelaysNoStop) {
   get_going();
   tick(kStopPressed);
@@ -814,6 +827,29 @@ TEST_F(TimeoutBaseTest, ZeroFollowsALateCommandOnceTheBaseShouldHaveStopped) {
   EXPECT_EQ(tick(kAtRest).refused, Refusal::kMissedTick);
   while (guard_.next_tick_at() < stopped + 290ms) EXPECT_TRUE(tick(kAtRest).awaits_rest);
   EXPECT_FALSE(tick(kAtRest).awaits_rest);
+}
+
+TEST_F(TimeoutBaseTest, NoZeroFollowsACommandThatWasNeverSent) {
+  get_going();
+  const auto follows = [&](bool sent) {
+    Guard frozen = guard_;
+    const Instant thaw = frozen.next_tick_at() + 1s;
+    frozen.tick(frozen.next_tick_at(), kMoving);
+    sent ? frozen.sent(thaw) : frozen.unsent();
+    return frozen.tick(thaw, kMoving).command.has_value();
+  };
+  EXPECT_FALSE(follows(false));
+  guard_.tick(guard_.next_tick_at(), kMoving);
+  guard_.unsent();
+  EXPECT_TRUE(follows(true));
+}
+
+TEST_F(TimeoutBaseTest, TheBrakeAfterACommandThatItMayLackMustComeBeforeItLapses) {
+  get_going();
+  const Instant lapses = guard_.next_tick_at() + 30ms;
+  guard_.tick(guard_.next_tick_at(), kMoving);
+  guard_.unsent();
+  EXPECT_EQ(command().accept_by, lapses);
 }
 
 TEST_F(TimeoutBaseTest, NothingFollowsALongFreezeOrALateZero) {
@@ -879,13 +915,21 @@ TEST_F(EasedTest, ATickThatMayNotReachTheBaseBeforeItLapsesCutsTheTail) {
   expect_full_brake(Cut::kLate, {.time_to_send = 19ms + 1us});
 }
 
-TEST_F(EasedTest, NoStepIsShortenedOnceTheEaseHasBegun) {
-  run_until(get_going().brake_tick);
-  EXPECT_EQ(peek(with_time(guard_, 0ms, true)).step, 5ms);
-  const Report eased = tick(with_time(guard_, 0ms));
-  EXPECT_FALSE(eased.shortened);
-  EXPECT_EQ(eased.cut, Cut::kNone);
-  EXPECT_EQ(peek(with_time(guard_, 0ms, true)).step, 20ms);
+TEST_F(EasedTest, OnceTheEaseHasBegunNoShortenedStepFallsBehindIt) {
+  const Schedule running = get_going();
+  run_until(running.brake_tick);
+  EXPECT_EQ(peek(with_time(guard_, -5ms, true)).step, 5ms);
+  int shortened = 0;
+  for (; next_tick() < running.rest_tick - 1; tick()) {
+    const Report report = peek(with_time(guard_, -5ms, true));
+    const Velocity tail = running.at(report.tick);
+    if (report.tick == running.brake_tick) continue;
+    EXPECT_LE(report.command.value().velocity.linear_um_s, tail.linear_um_s);
+    EXPECT_LE(report.command.value().velocity.angular_urad_s, tail.angular_urad_s);
+    EXPECT_LT(report.step, time_between(limits_, speed_, tail) + kQuarter);
+    shortened += report.shortened ? 1 : 0;
+  }
+  EXPECT_GT(shortened, 0);
 }
 
 TEST_F(EasedTest, TheEaseBeginsWith14MsToSpare) {

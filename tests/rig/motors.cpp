@@ -127,8 +127,13 @@ void Motors::judge_change(Instant now, const guard::Command& command, bool local
   }
 
   // After a freeze, the brake may be from a rising command that was never sent.
+  const auto undoing = [](const guard::AxisLimits& axis) {
+    return kTickPeriod * axis.accel_per_s2 / axis.brake_per_s2;
+  };
+  const Duration undoes =
+      std::max({kTickPeriod / 2, undoing(limits_.linear), undoing(limits_.angular)});
   const Velocity fully =
-      sat_out ? braked(from, limits_, kTickPeriod / 2) : least_brake(command, from);
+      sat_out ? braked(from, limits_, kTickPeriod - undoes) : least_brake(command, from);
   const bool brakes = sat_out ? std::abs(to.linear_um_s) <= std::abs(fully.linear_um_s) &&
                                     std::abs(to.angular_urad_s) <= std::abs(fully.angular_urad_s)
                               : to == fully;

@@ -333,6 +333,21 @@ TEST_F(EasedBeatTest, NoStallOf12MsCostsATickOrCrowdsTwoCommandsOrJerksTheWheels
   stall_each_tick_of_two_leases(14'300us);
 }
 
+TEST_F(EasedBeatTest, NoTwoStallsOf12MsInAnEaseFromHalfSpeedCostATick) {
+  Tick first = 0;
+  for (const bool decided : {false, true}) {
+    for (Tick struck = 21; struck < 34; ++struck) {
+      run_to(first += 50);
+      offer(plan(board.now() + 485'700us - start_of(first + 21), {500'000, 0}));
+      stall(first + struck, 12ms, decided);
+      run_to(first + struck + 1, -1us);
+      robot.freeze_before_sending(12ms);
+    }
+  }
+  run_to(first + 50);
+  EXPECT_GT(robot.motors.ticks_from(Source::kPlan), 500);
+}
+
 TEST_F(EasedBeatTest, AStallThatLetsTheBaseBeginToBrakeEndsTheEase) {
   offer(plan_through(15, 14'300us));
   stall(16, 17ms, false);
