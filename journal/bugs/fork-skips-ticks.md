@@ -12,6 +12,12 @@ descriptor's base, and the stacks of the loop and of that base's watcher. The st
 descriptor lives there. Now there is no fault and no gap. A C++ base's own members are ordinary memory, and
 `deadline_base` needs the interpreter, which a fork holds, so those can still miss ticks.
 
-**Test.** `Python.AForkCostsTheMotorLoopNoPageFault`.
+The loop still took a dozen faults in its first ten seconds, as it first used each page of its queue of reports, and those can
+wait for a fork too. Such pages are now mapped in at the start, and it takes none.
+
+The finder's script still failed now and then, with gaps of 41 to 60 ms. It times a command when its own Python reader, which has
+no priority, gets to it. In those runs every tick's command had arrived, and the log had no late one.
+
+**Test.** `Python.AForkCostsTheMotorLoopNoPageFault`, `Unforked.HasAllItsPagesFromTheStartSoThatNoFirstUseWaitsForAFork`.
 
 **Cost.** None.

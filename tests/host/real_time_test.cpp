@@ -4,7 +4,10 @@
 #include <sys/mman.h>
 #include <unistd.h>
 
+#include <array>
 #include <cstdint>
+
+#include "host/unforked.h"
 
 namespace leash::host {
 namespace {
@@ -27,6 +30,16 @@ TEST(MemoryLock, LocksTheStackAndTheCodeOrSaysWhyNot) {
   } else {
     EXPECT_THAT(locked.error().message, testing::HasSubstr("LimitMEMLOCK"));
   }
+}
+
+TEST(Unforked, HasAllItsPagesFromTheStartSoThatNoFirstUseWaitsForAFork) {
+  constexpr std::size_t kPages = 20;
+  const std::size_t bytes = kPages * getpagesize();
+  void* const start = Unforked::operator new(bytes);
+  std::array<unsigned char, kPages> present{};
+  EXPECT_EQ(mincore(start, bytes, present.data()), 0);
+  for (const unsigned char page : present) EXPECT_EQ(page & 1, 1);
+  Unforked::operator delete(start, bytes);
 }
 
 }  // namespace
