@@ -923,6 +923,8 @@ TEST_F(EasedTest, OnceTheEaseHasBegunNoShortenedStepFallsBehindIt) {
   for (; next_tick() < running.rest_tick - 1; tick()) {
     const Report report = peek(with_time(guard_, -5ms, true));
     const Velocity tail = running.at(report.tick);
+    const Report easing = peek(with_time(guard_, 10ms));
+    EXPECT_FALSE(easing.cut == Cut::kNone && easing.shortened);
     if (report.tick == running.brake_tick) continue;
     EXPECT_LE(report.command.value().velocity.linear_um_s, tail.linear_um_s);
     EXPECT_LE(report.command.value().velocity.angular_urad_s, tail.angular_urad_s);
