@@ -30,9 +30,34 @@ node that is started again lifts its old self's hold, and a release that was sta
 | --- | --- |
 | What comes best-effort is fresh | True only on one computer. A queue delays it too. |
 | Learn each clock's offset, either way | A first message that waited looks just like a clock that is behind. |
-| The stamp, less any lead that has been seen, but no earlier than the node's discovery (chosen) | A clock that is behind costs only a wait. Discovery takes a round trip, so it needs no clock. |
+| The stamp, less any lead that has been seen, but no earlier than the node's discovery | The second version. A lead shows only in a message that came quickly, so a silent node's lead hid as much delay. A new lead was distrusted for 5 s, which lost a lone order, and an old one was kept for a minute after a step back. |
+| Wait for two stamps that agree | A dispatcher with a true clock would have its first task after a park refused. |
+| The stamp, as far as a round trip bears it out (chosen) | See below. No lead is learned, distrusted or forgotten. |
 
-What is saved carries its time by the wall clock, and no later than the next start.
+One-way stamps give only a least lead, and safety needs a greatest. That takes a round trip, and neither middleware
+stamps its replies. So the bridge bounds the wait, and not the clock: what a node sends behind its answer to a ping, it
+sent after that ping.
+
+| how to ping | verdict |
+| --- | --- |
+| Assert the participant's liveliness, or create a reader | Every node of the domain answers, so a fleet that shares one pays the square of its size. |
+| Ask a publisher for its count | Nothing ties the answer to the question. |
+| Tell one node that the first N entries of an empty list of publishers are gone (chosen) | It must acknowledge N, and N is the time. Cyclone 0.10 and Fast DDS 2.9 both do. The best-effort instance has such a list. |
+
+A message that is sent again is older than its packet. But it is sent again only when asked for, so a packet that names
+a number for the first time is a first sending, unless it is a history. The rest are dated by the last count or first
+sending before them. That costs an order that was lost on the way its power over another publisher's, even with true
+clocks. Keeping a measured lead for those would have let a step forward hide an outage again.
+
+The stamp still counts where it is the earlier, since something might hold back messages but not pings. So a clock that
+is behind still costs a wait. A node on the robot's own computer, known by its packets' address, is dated by stamp alone.
+
+A first draft lost 2 of 8 lifts by commands that wrote as soon as they had a subscriber, and 7 of 8 by new publishers of a
+running Cyclone node. Now a node's acknowledgement of the bridge's own publishers counts as a first answer, idle nodes are
+pinged too, and a best-effort copy dates its message even where Cyclone drops it. None of 40 was then passed over.
+
+What is saved carries its time by the wall clock, and no later than the next start. A restraint also keeps its time by
+the boot's own clock, or else counts as heard at the new boot's start.
 
 The random histories now have radios that drop or queue, clocks that are behind, instructions and tasks, and allow
 0.7 s of doubt where they allowed 3.7. They found five holes in the first draft: a task that was sent again across a

@@ -7,12 +7,12 @@ not lift a hold. 0.3.0 obeyed both.
 
 **Cause.** The first message could not be dated, and its repeats kept that date.
 
-**Fix.** A repeat that can be dated also dates the messages before it. **One case is still open:** a node whose clock
-is over 0.5 s ahead says its first order only once. A stamp from the future shows no delay, and a silent node sends
-nothing else with a stamp, so that order looks just like one that waited through an outage. It undoes nobody else's,
-and the bridge says so.
+**Fix.** A repeat that can be dated also dates the messages before it. That left a lone first order from a clock that is
+ahead, which looks just like one that waited through an outage. [Pings](../ros-orders.md#dating-an-order) now tell them
+apart.
 
-**Test.** `RulesTest.AnOrderThatCouldNotBeDatedCountsOnceARepeatDatesIt`.
-`tests/known-bugs/ros/clock-ahead-lone-order-ignored.py` shows the rest.
+**Test.** `RulesTest.AnOrderThatCouldNotBeDatedCountsOnceARepeatDatesIt`,
+`DatingTest.AFirstMessageIsFreshHoweverFarItsClockIsAhead`,
+`RemoteBridgeTest.ARoundTripDatesTheOrdersOfANodeWhoseClockIsAhead`.
 
-**Cost.** Such an order counts after 5 s.
+**Cost.** The pings.

@@ -8,6 +8,6 @@
 
 **Fix.** A publisher that is saved as one of holds, or as a source of stops, is no stranger.
 
-**Test.** `RulesTest.AHoldsPublisherIsNoStrangerAfterARestart`.
+**Test.** `RulesTest.APublisherThatWasHeardIsNoStrangerAfterARestart`.
 
 **Cost.** None.

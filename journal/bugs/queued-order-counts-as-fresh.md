@@ -10,6 +10,6 @@ then drove 3.8 m.
 **Fix.** On a subnet, a message is as old as its stamp, but no older than the discovery of its node. See [the
 design](../ros-orders.md#dating-an-order).
 
-**Test.** `DatingTest.AMessageIsAsOldAsItsStampHoweverItCame`, and the random histories.
+**Test.** `DatingTest.NoClockHidesTheWaitInAQueue`, and the random histories.
 
 **Cost.** A long-lived node whose clock is behind must wait that long before it can undo another's order.

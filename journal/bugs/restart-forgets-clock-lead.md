@@ -10,6 +10,7 @@ instruction from before the park.
 **Fix.** A publisher's last saved message ties its clock to the saved times, and no history counts as later than that
 shows. A publisher that was never heard has no such tie, so its stamp is still believed.
 
-**Test.** `RulesTest.ARestartForgetsNoClocksLead`.
+**Test.** `DatingTest.AHistoryThatComesUnaskedIsNotFresh`. [Round trips](clock-ahead-hides-outage.md) have since
+taken the place of leads, and of this fix.
 
 **Cost.** None.

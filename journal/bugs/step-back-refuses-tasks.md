@@ -8,6 +8,6 @@
 
 **Fix.** Where all nodes are on one computer, a live message is dated by its present clock.
 
-**Test.** `DatingTest.OnOneComputerAStepBackAgesNoTask`.
+**Test.** `DatingTest.AStepBackAgesNothingThatFollowsIt`.
 
 **Cost.** On a subnet the minute remains, since a step of one clock and a delay look alike.

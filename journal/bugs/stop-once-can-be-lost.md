@@ -9,13 +9,14 @@ in 5 s.
 **Cause.** The command wrote and exited before the bridge knew of its publisher, and Cyclone drops such a message
 unseen.
 
-**Fix.** The bridge looks at each packet before Cyclone does. A true from an unknown publisher can only be a stop or a
-hold, so it is a stop by hand until that publisher's topic is known. Stopping for every node that comes and goes was no
-option, since each `ros2` command does that. A park or a limit that is sent in this way can still be lost, and so can
-any message whose every packet is.
+**Fix.** The bridge looks at each packet before Cyclone does. From an unknown publisher, a true can only be a stop or a
+hold. An empty string may be a park, and a speed limit has a shape of its own. Each is a stop by hand until that
+publisher's topic is known. Stopping for every node that comes and goes was no option, since each `ros2` command does
+that. A message whose every packet is lost is still lost.
 
-**Test.** `BridgeTest.AStopIsObeyedThoughItsCommandExitsBeforeItIsKnown`,
+**Test.** `Packet.RestrainsOnlyWithATrueAnEmptyStringOrASpeedLimit`,
+`BridgeTest.AStopIsObeyedThoughItsCommandExitsBeforeItIsKnown`,
 `RulesTest.ATrueFromAnUnknownPublisherIsAStopByHandUntilItsTopicIsKnown`.
 
-**Cost.** A hold whose command exits that early needs a release. If its publisher becomes known, the robot stands for
+**Cost.** A hold, park or limit whose command exits that early needs a release. If its publisher becomes known, the robot stands for
 half a second.

@@ -47,7 +47,8 @@ void Connection::start() {
   check();
 }
 
-Participant::Options Connection::options_for(std::uint32_t instance) {
+Participant::Options Connection::options_for(bool best_effort, std::shared_ptr<Contacts> contacts) {
+  const std::uint32_t instance = 2 * turn_ + (best_effort ? 1 : 0);
   const auto on_return = [this] {
     orders_.go_deaf();
     loop_.post([this] { start_again("a node is back after a long silence"); });
@@ -57,13 +58,16 @@ Participant::Options Connection::options_for(std::uint32_t instance) {
           on_return,
           std::bind_front(&Orders::on_stranger, &orders_),
           std::bind_front(&Orders::on_known, &orders_),
-          hooks_.on_node};
+          hooks_.on_node,
+          std::move(contacts),
+          best_effort};
 }
 
 void Connection::open() {
   addresses_ = network_addresses();
-  session_ = std::make_unique<Session>(loop_.clock(), settings_, options_for(2 * turn_),
-                                       options_for(2 * turn_ + 1));
+  const auto contacts = std::make_shared<Contacts>(loop_.clock(), settings_.discovery);
+  session_ = std::make_unique<Session>(loop_.clock(), settings_, options_for(false, contacts),
+                                       options_for(true, contacts));
   hooks_.on_open(*session_);
   orders_.listen();
 }
@@ -78,17 +82,21 @@ void Connection::watch() {
     session_->reliable.nudge();
     session_->best_effort.nudge();
   }
+  for (const Session* session : {session_.get(), retiring_.get()}) {
+    if (session != nullptr) session->best_effort.ping();
+  }
   watch_timer_.set(clock.now() + kWatchPeriod);
 }
 
 void Connection::check() {
   const Instant now = loop_.clock().now();
   check_timer_.set(now + kCheckPeriod);
-  // Cyclone takes note that a lapsed lease is renewed only when it gets a message.
   if (session_ && now >= ask_again_at_) {
     ask_again_at_ = now + kAskAgainPeriod;
     for (std::size_t i = 0; i < settings_.stops.size(); ++i) {
-      if (orders_.awaits_lease(i)) session_->reliable.ask_again(settings_.stops[i]);
+      if (!orders_.awaits_lease(i)) continue;
+      session_->reliable.ask_again(settings_.stops[i]);
+      session_->best_effort.ask_again(settings_.stops[i]);
     }
   }
   if (settings_.discovery == Discovery::kLoopback) return;

@@ -41,7 +41,8 @@ class Connection {
   [[nodiscard]] const Session* session() const { return session_.get(); }
 
  private:
-  [[nodiscard]] Participant::Options options_for(std::uint32_t instance);
+  [[nodiscard]] Participant::Options options_for(bool best_effort,
+                                                 std::shared_ptr<Contacts> contacts);
   void open();
   void watch();
   void check();

@@ -1,79 +1,153 @@
 #include "ros/dating.h"
 
 #include <algorithm>
-
-#include "ros/publishers.h"
+#include <iterator>
+#include <utility>
 
 namespace leash::ros {
 namespace {
 
-constexpr std::size_t kMaxNodes = 4096;
-// Clocks that differ by no more than this agree.
-constexpr Duration kClockSlack = 500ms;
-// A clock's lead may be greater than a message shows that waited in a queue. That has drained by
-// this time, and a quicker one has shown more.
-constexpr Duration kDrainTime = 5s;
-// No radio holds every message back for this long, so the node's clock has been set back.
-constexpr Duration kLongestDelay = 60s;
+constexpr std::size_t kMostKept = 4096;
+constexpr std::size_t kBoundsKept = 64;
+// Answers and messages come by different sockets, so one can overtake the other by a little.
+constexpr Duration kOvertaking = 100ms;
+// A node gives the bridge up after 10 s. When they meet again it may send its history unasked.
+constexpr Duration kLongSilence = 8s;
+constexpr Duration kOutage = 700ms;
+// Cyclone offers a lost message ever less often, down to once in 8 s.
+constexpr Duration kLongestResend = 9s;
+constexpr Duration kLeastStep = 10ms;
+constexpr Duration kLongestLocalDelay = 5s;
 
-Duration wall_lead(Dating::Now now) {
-  return now.wall.time_since_epoch() - now.own.time_since_epoch();
+template <typename Entry>
+Entry& find_heard(Publishers<Entry>& all, Instant now, PublisherId id) {
+  Entry& entry = find_or_add(
+      all, id, [](const Entry& one) { return one.heard_at; }, kMostKept);
+  entry.heard_at = now;
+  return entry;
 }
 
 }  // namespace
 
-Dating::Node& Dating::find(Instant now, PublisherId id) {
-  Node& node = find_or_add(
-      nodes_, node_of(id), [](const Node& one) { return one.heard_at; }, kMaxNodes);
-  node.heard_at = now;
-  return node;
+Instant Dating::Node::in_touch_at(Instant now) const {
+  return std::max(echoed_at <= now - kOvertaking ? pinged : pinged_before,
+                  met ? found_at : kLongAgo);
 }
 
-void Dating::on_node(Now now, PublisherId id, std::int64_t stamp_ns) {
+void Dating::Wall::see(Now now) {
+  const Duration last =
+      std::exchange(lead, now.wall.time_since_epoch() - now.own.time_since_epoch());
+  if (lead + kLeastStep < last) stepped_back_at = now.own;
+  most_lead = std::max(most_lead, lead);
+}
+
+Instant Dating::Wall::earliest(std::int64_t stamp_ns) const {
+  const Duration stamp(stamp_ns / 1000);
+  return Instant(stamp - (Instant(stamp - most_lead) <= stepped_back_at ? most_lead : lead));
+}
+
+Instant Dating::Wall::date(Instant now, const Origin& origin) const {
+  Instant sent(Duration(origin.written_ns / 1000) - lead);
+  // What comes best-effort waits only while the bridge is paused, which Attention sees.
+  const bool odd = sent > now || sent < now - kLongestLocalDelay;
+  if (odd && origin.live && origin.delivery == QosLevel::kBestEffort) return now;
+  if (!origin.live || sent > now) sent = earliest(origin.written_ns);
+  return sent <= now ? sent : kLongAgo;
+}
+
+void Dating::Bounds::add(std::uint64_t number, Instant after) {
+  if (after <= written_after(number)) return;
+  from[number] = after;
+  if (from.size() > kBoundsKept) from.erase(from.begin());
+}
+
+Instant Dating::Bounds::written_after(std::uint64_t number) const {
+  const auto next = from.upper_bound(number);
+  return next == from.begin() ? kLongAgo : std::prev(next)->second;
+}
+
+void Dating::on_node(Now now, PublisherId id) {
+  Node& node = find_heard(nodes_, now.own, node_of(id));
+  wall_.see(now);
   // One that comes back may never have lost the bridge, and may have been writing all along.
-  const bool known = nodes_.contains(node_of(id));
-  Node& node = find(now.own, id);
-  if (!known) node.found_at = now.own;
-  learn(now, node, Duration(stamp_ns / 1000), false);
+  if (node.found_at == kLongAgo) {
+    node.found_at = now.own;
+    if (wall_.stepped_back_at > now.own - kLongestLocalDelay) node.wall = wall_;
+  }
+  node.wall.see(now);
 }
 
-void Dating::learn(Now now, Node& node, Duration stamp, bool live) {
-  const Duration shown = stamp - now.own.time_since_epoch();
-  const bool slower = node.lead && shown < *node.lead - kClockSlack;
-  if (slower && !live) return;
-  node.slower_since = slower ? std::min(node.slower_since, now.own) : kNever;
-  if (slower && now.own - node.slower_since > kLongestDelay) {
-    node.lead.reset();
-    node.slower_since = kNever;
-  }
-  if (shown > std::max(node.lead.value_or(Duration::min()), wall_lead(now)) + kClockSlack) {
-    node.trusted_from = now.own + kDrainTime;
-  }
-  node.lead = std::max(node.lead.value_or(shown), shown);
+void Dating::on_local(Instant now, PublisherId id) {
+  find_heard(nodes_, now, node_of(id)).local = true;
+}
+
+void Dating::on_echo(Instant now, PublisherId id, Instant pinged) {
+  Node& node = find_heard(nodes_, now, node_of(id));
+  if (pinged <= node.pinged) return;
+  const Instant last = std::max(node.pinged, node.found_at);
+  if (last < pinged - kLongSilence) node.may_have_lost_bridge_at = last + kLongSilence;
+  if (last < pinged - kOutage) node.back_in_touch_at = now;
+  node.pinged_before = node.in_touch_at(now);
+  node.pinged = pinged;
+  node.echoed_at = now;
+}
+
+void Dating::on_met(Instant now, PublisherId id) {
+  find_heard(nodes_, now, node_of(id)).met = true;
+}
+
+void Dating::on_count(Instant now, PublisherId id, std::uint64_t written) {
+  const Instant after = find_heard(nodes_, now, node_of(id)).in_touch_at(now);
+  Publisher& publisher = find_heard(publishers_, now, id);
+  if (written < publisher.highest) return;
+  publisher.highest = written;
+  publisher.counted_at = now;
+  publisher.any.add(written + 1, after);
+}
+
+void Dating::on_message(Instant now, PublisherId id, std::uint64_t number, bool best_effort) {
+  const Node& node = find_heard(nodes_, now, node_of(id));
+  Publisher& publisher = find_heard(publishers_, now, id);
+  // A message is sent again only when it is asked for, so not if nothing had told of it.
+  if (!best_effort && number <= publisher.highest) return;
+  publisher.highest = std::max(publisher.highest, number);
+  // But a history may come before its publisher's count does.
+  const bool no_history = best_effort || publisher.counted_at > node.may_have_lost_bridge_at;
+  (no_history ? publisher.any : publisher.live).add(number, node.in_touch_at(now));
+}
+
+bool Dating::is_local(PublisherId id) const {
+  const auto node = nodes_.find(node_of(id));
+  return node != nodes_.end() && node->second.local;
+}
+
+bool Dating::is_steady(Instant now, PublisherId id) const {
+  const auto node = nodes_.find(node_of(id));
+  if (node == nodes_.end()) return false;
+  return node->second.local || (node->second.pinged > now - kOutage &&
+                                node->second.back_in_touch_at < now - kLongestResend);
 }
 
 Origin Dating::date(Now now, Origin origin, Birth birth) {
-  Node& node = find(now.own, origin.publisher);
+  Node& node = find_heard(nodes_, now.own, node_of(origin.publisher));
+  wall_.see(now);
+  node.wall.see(now);
   const Duration stamp(origin.written_ns / 1000);
-  learn(now, node, stamp, origin.live);
+  const Publisher& publisher = find_heard(publishers_, now.own, origin.publisher);
+  const Instant after =
+      std::max(publisher.any.written_after(origin.number),
+               origin.live ? publisher.live.written_after(origin.number) : kLongAgo);
   origin.arrived = now.own;
-  const Instant by_stamp(stamp - std::max(*node.lead, wall_lead(now)));
-  origin.sent = now.own >= node.trusted_from ? by_stamp : kLongAgo;
+  origin.sent = after == kLongAgo
+                    ? kLongAgo
+                    : std::min({Instant(stamp - wall_.lead), after + kMostDoubt, now.own});
+  if (node.local) origin.sent = node.wall.date(now.own, origin);
   // This needs no clock: a node cannot write to a reader before they have found each other.
   if (origin.live) origin.sent = std::max(origin.sent, node.found_at);
-  // Here all share the clock, and its steps. What comes best-effort waits only while the bridge is
-  // paused, which Attention sees.
-  if (one_computer_ && origin.live) {
-    const Duration age = now.wall.time_since_epoch() - stamp;
-    if (origin.delivery == QosLevel::kBestEffort && (age < 0s || age > kDrainTime)) {
-      origin.sent = now.own;
-    } else if (age >= 0s) {
-      origin.sent = std::max(origin.sent, now.own - age);
-    }
-  }
   const Duration lived = stamp - Duration(birth.stamp_ns / 1000);
   const bool datable = origin.sent != kLongAgo && lived >= 0s;
   origin.born = datable ? std::min(origin.sent - lived, birth.known_at) : kLongAgo;
+  if (node.local) origin.born = std::min(origin.born, node.wall.earliest(birth.stamp_ns));
   return origin;
 }
 

@@ -43,6 +43,12 @@ Offer offer_of(dds_entity_t reader, dds_instance_handle_t publisher) {
   return {dds_get_matched_publication_data(reader, publisher), dds_builtintopic_free_endpoint};
 }
 
+// A GUID starts with its maker's number.
+bool is_on_cyclone(PublisherId id) {
+  const auto bytes = std::bit_cast<std::array<std::uint8_t, sizeof id>>(id);
+  return bytes[0] == 0x01 && bytes[1] == 0x10;
+}
+
 bool has_short_lease(const Offer& offer) {
   dds_duration_t lease = 0;
   return offer && dds_qget_liveliness(offer->qos, nullptr, &lease) &&
@@ -54,10 +60,17 @@ bool has_short_lease(const Offer& offer) {
 Participant::Participant(const io::Clock& clock, const Settings& settings, Options options)
     : clock_(clock),
       options_(std::move(options)),
-      dating_(settings.discovery != Discovery::kSubnet),
+      contacts_(options_.contacts ? options_.contacts
+                                  : std::make_shared<Contacts>(clock, settings.discovery)),
       domain_(
-          std::make_unique<Domain>(settings, options_.instance, options_.introducer, on_packet_)),
+          std::make_unique<Domain>(settings, options_.instance, options_.introducer, on_packets_)),
       handle_(domain_->participant()) {
+  dds_guid_t guid;
+  dds_get_guid(handle_, &guid);
+  {
+    const std::lock_guard lock(mutex_);
+    own_ = node_of(std::bit_cast<PublisherId>(guid));
+  }
   nodes_ = watch(DDS_BUILTIN_TOPIC_DCPSPARTICIPANT, on_node);
   watch(DDS_BUILTIN_TOPIC_DCPSPUBLICATION, on_publisher);
 }
@@ -100,6 +113,11 @@ void Participant::open(Reader& reader) {
 }
 
 void Participant::ask_again(const std::string& topic) {
+  {
+    const std::lock_guard lock(mutex_);
+    to_renew_ = lapsed_;
+    std::erase_if(to_renew_, [&](PublisherId id) { return !contacts_->is_steady(id); });
+  }
   for (Reader& reader : readers_) {
     if (reader.topic != topic || reader.delivery != QosLevel::kLatched) continue;
     const dds_entity_t its_topic = dds_get_topic(reader.handle);
@@ -136,6 +154,7 @@ Participant::Reader::Match& Participant::Reader::find(dds_entity_t own,
   const Offer offer = offer_of(own, publisher);
   if (!offer) return matches[publisher] = {{0, publisher}};
   const auto id = std::bit_cast<PublisherId>(offer->key);
+  owner.contacts_->on_publisher(id);
   const std::lock_guard lock(owner.mutex_);
   const auto birth = owner.births_.find(id);
   return matches[publisher] = {id, birth == owner.births_.end() ? Dating::Birth{} : birth->second};
@@ -150,7 +169,7 @@ Origin Participant::date(const Reader& reader, const Reader::Match& match,
   const std::lock_guard lock(mutex_);
   // A history that is sent for one reader may reach the topic's others too.
   origin.live = !latched_topics_.contains(reader.topic);
-  return dating_.date({clock_.now(), clock_.wall()}, origin, match.birth);
+  return contacts_->date(origin, match.birth);
 }
 
 void Participant::on_data(dds_entity_t handle, void* reader) {
@@ -169,15 +188,25 @@ void Participant::on_data(dds_entity_t handle, void* reader) {
 void Participant::on_liveliness(dds_entity_t handle, dds_liveliness_changed_status_t status,
                                 void* reader) {
   auto& own = *static_cast<Reader*>(reader);
-  Presence presence = status.not_alive_count_change > 0 ? Presence::kUnresponsive : Presence::kLeft;
+  Reader::Match& match = own.find(handle, status.last_publication_handle);
+  match.left = status.not_alive_count_change <= 0 && status.alive_count_change <= 0;
+  if (!own.on_presence) return;
+  Participant& owner = own.owner;
+  Presence presence = match.left ? Presence::kLeft : Presence::kUnresponsive;
   if (status.alive_count_change > 0) {
-    presence = has_short_lease(offer_of(handle, status.last_publication_handle))
+    // A lease does not show that a radio has lost a word. Fast DDS offers that again after 3 s.
+    const bool counts = owner.contacts_->is_local(match.publisher) ||
+                        (own.delivery != QosLevel::kBestEffort && is_on_cyclone(match.publisher));
+    presence = counts && has_short_lease(offer_of(handle, status.last_publication_handle))
                    ? Presence::kAliveOnShortLease
                    : Presence::kAlive;
   }
-  Reader::Match& match = own.find(handle, status.last_publication_handle);
-  match.left = presence == Presence::kLeft;
-  if (own.on_presence) own.on_presence(match.publisher, own.delivery, presence);
+  {
+    const std::lock_guard lock(owner.mutex_);
+    owner.lapsed_.erase(match.publisher);
+    if (presence == Presence::kUnresponsive) owner.lapsed_.insert(match.publisher);
+  }
+  own.on_presence(match.publisher, own.delivery, presence);
 }
 
 void Participant::on_node(dds_entity_t handle, void* participant) {
@@ -186,14 +215,11 @@ void Participant::on_node(dds_entity_t handle, void* participant) {
   for (void* loan = nullptr; dds_take(handle, &loan, &info, 1, 1) > 0; loan = nullptr) {
     const dds_guid_t guid = static_cast<dds_builtintopic_participant_t*>(loan)->key;
     const auto id = std::bit_cast<PublisherId>(guid);
-    if (info.instance_state == DDS_IST_ALIVE) {
-      own.options_.on_node();
-      const std::lock_guard lock(own.mutex_);
-      own.dating_.on_node({own.clock_.now(), own.clock_.wall()}, id, info.source_timestamp);
-    }
-    // A GUID starts with its maker's number. Cyclone's nodes do list their topics again.
-    const bool on_cyclone = guid.v[0] == 0x01 && guid.v[1] == 0x10;
-    if (info.instance_state != DDS_IST_ALIVE && !on_cyclone) {
+    const bool there = info.instance_state == DDS_IST_ALIVE;
+    if (there) own.options_.on_node();
+    own.contacts_->on_node(id, there, own.options_.best_effort);
+    // Cyclone's nodes do list their topics again.
+    if (!there && !is_on_cyclone(id)) {
       own.lost_nodes_.push_back(id);
     } else if (std::ranges::count(own.lost_nodes_, id) > 0) {
       own.options_.on_return();
@@ -219,13 +245,30 @@ void Participant::on_publisher(dds_entity_t handle, void* participant) {
   }
 }
 
-void Participant::on_packet(std::string_view packet) {
-  for (const PublisherId id : trues_in(packet)) {
-    std::unique_lock lock(mutex_);
-    if (births_.contains(id)) continue;
-    lock.unlock();
-    options_.on_stranger(id);
+OnPackets Participant::tap() {
+  OnPackets tap{std::bind_front(&Participant::on_received, this)};
+  if (options_.best_effort) {
+    tap.sent = [this](std::string_view packet, const sockaddr_in& to) {
+      contacts_->on_sent(parts_of(packet), to);
+    };
   }
+  return tap;
+}
+
+std::string Participant::on_received(std::string_view packet, const sockaddr_in& from) {
+  const std::vector<Part> parts = parts_of(packet);
+  std::unique_lock lock(mutex_);
+  contacts_->on_received(parts, from.sin_addr.s_addr, own_, options_.best_effort);
+  for (const Part& part : parts) {
+    if (!part.restrains || births_.contains(part.from)) continue;
+    lock.unlock();
+    options_.on_stranger(part.from);
+    lock.lock();
+  }
+  // Only behind its node's own upkeep: a message's size may be left open.
+  if (parts.empty() || parts.back().kind == Part::Kind::kMessage) return "";
+  const auto lapsed = std::ranges::find(to_renew_, node_of(parts.back().from), node_of);
+  return lapsed == to_renew_.end() ? "" : stale_message(to_renew_.extract(lapsed).value());
 }
 
 void TopicWriter::say(const std::string& text) const {

@@ -16,7 +16,7 @@
 #include <vector>
 
 #include "io/clock.h"
-#include "ros/dating.h"
+#include "ros/contacts.h"
 #include "ros/origin.h"
 #include "ros/settings.h"
 #include "ros/sockets.h"
@@ -60,10 +60,12 @@ class Participant {
     std::optional<std::uint16_t> introducer;  // With its port, Cyclone itself uses no multicast.
     // A node that was given up for lost is back. Fast DDS will not list its topics a second time.
     std::function<void()> on_return;
-    // A publisher that DDS does not know has sent a true. DDS has come to know a publisher.
+    // A publisher that DDS does not know has sent a restraint. DDS has come to know a publisher.
     std::function<void(PublisherId)> on_stranger = [](PublisherId) {};
     std::function<void(PublisherId)> on_known = [](PublisherId) {};
     std::function<void()> on_node = [] {};  // It has found one.
+    std::shared_ptr<Contacts> contacts;     // If it shares them with another instance.
+    bool best_effort = false;               // It opens no writer and no reliable reader.
   };
 
   // DDS's threads make every callback.
@@ -85,7 +87,8 @@ class Participant {
     };
     open(readers_.emplace_back(Reader{*this, topic, type, delivery, typed, on_presence}));
   }
-  // Has the topic's latched publishers send their history again.
+  // Cyclone takes note that a lapsed lease is renewed only when it gets a message. So this has the
+  // topic's latched publishers send their history again, and makes up a stale message for others.
   void ask_again(const std::string& topic);
   // Deletes its writers and its other readers, and makes no other callback.
   void only_read(const std::set<std::string>& topics);
@@ -93,6 +96,8 @@ class Participant {
   // Cyclone's timers, and its check of leases, sleep on the wall clock. After a step back they
   // sleep on for as long as the step, unless this wakes them.
   void nudge() const;
+  // As in Contacts.
+  void ping() const { contacts_->ping(own_); }
 
  private:
   struct Reader {
@@ -120,18 +125,22 @@ class Participant {
                             void* reader);
   static void on_node(dds_entity_t handle, void* participant);
   static void on_publisher(dds_entity_t handle, void* participant);
-  void on_packet(std::string_view packet);
+  std::string on_received(std::string_view packet, const sockaddr_in& from);
+  [[nodiscard]] OnPackets tap();
   dds_entity_t watch(dds_entity_t list, dds_on_data_available_fn on_change);
   void open(Reader& reader);
   Origin date(const Reader& reader, const Reader::Match& match, std::int64_t written_ns);
 
   const io::Clock& clock_;
   const Options options_;
-  std::mutex mutex_;  // For the next three.
-  Dating dating_;
+  const std::shared_ptr<Contacts> contacts_;
+  std::mutex mutex_;                             // For the next five.
+  PublisherId own_{};                            // As a node.
   std::map<PublisherId, Dating::Birth> births_;  // Of every publisher that is there.
   std::set<std::string> latched_topics_;
-  const OnPacket on_packet_ = std::bind_front(&Participant::on_packet, this);
+  std::set<PublisherId> lapsed_;
+  std::set<PublisherId> to_renew_;
+  const OnPackets on_packets_ = tap();
   std::unique_ptr<Domain> domain_;
   dds_entity_t handle_;
   dds_entity_t nodes_ = 0;  // Reads who comes and goes.

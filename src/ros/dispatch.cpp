@@ -99,8 +99,8 @@ std::uint64_t whole_of(const Json& message) {
 
 // What stands for a task that does not name the last one, which would show that it came after that.
 std::optional<Word> start_in(const std::string& id, const Json& message) {
-  const bool starts = message.contains("instruction") && !is_blank(message["instruction"]) &&
-                      (!message.contains("after") || is_blank(message["after"]));
+  const bool starts =
+      message.contains("instruction") && (!message.contains("after") || is_blank(message["after"]));
   return starts ? std::optional(stable_hash(id, goal_of(message))) : std::nullopt;
 }
 
@@ -152,22 +152,25 @@ void Dispatch::on_task(const Origin& origin, std::string_view json) {
     id = field->get<std::string>().substr(0, wire::kMaxNameBytes + 1);
   }
   const bool is_new = !known_.contains(id);
-  const bool overtaken =
+  const bool parks = message.contains("instruction") && is_blank(message["instruction"]);
+  const bool is_old =
       !orders_.on_task(origin, is_new && !id.empty() ? start_in(id, message) : std::nullopt);
+  const bool overtaken = is_old && !parks;
   bool replaces = !overtaken && may_replace_all(id, message);
   const Result<> obeyed = parsed.and_then([&](const Json&) -> Result<> {
     if (!overtaken) return obey(id, message);
     return fail(
-        "it may have been sent before another publisher's park, instruction or task; if it is "
+        "it may have been sent before a park, or before another instruction or task; if it is "
         "still wanted, give it again in a few seconds with a new id");
   });
-  const bool parks = message.contains("instruction") && is_blank(message["instruction"]);
+  // A park is obeyed however old it is, but then no task may follow it.
+  if (is_old && parks) last_id_.reset();
   replaces |= parks && !obeyed;
   using enum ChoiceTopic::Effect;
   if (replaces) {
     orders_.on_effect(origin, !obeyed || parks ? kParks : kReplaces);
   } else if (obeyed && is_new) {
-    orders_.on_effect(origin, message.contains("after") ? kFollows : kInterrupts);
+    orders_.on_effect(origin, kAdds);
   }
   if (obeyed) return;
   // Its sender wanted the present task ended, whatever else was wrong.
@@ -324,14 +327,14 @@ std::vector<std::string> Dispatch::recap() const {
 }
 
 void Dispatch::on_model(const Origin& origin, const std::string& json) {
-  const Result<> pinned = parse_pin(json).and_then([&](const robot::Pin&) -> Result<> {
-    const std::optional<std::string> chosen = orders_.on_pin(origin, json);
-    if (!chosen) return {};
-    const auto [version, fallback] = TRY(parse_pin(*chosen));
-    robot_.set_model(version, fallback);
-    return {};
-  });
-  if (!pinned) warn_("a model pin was refused, so the last one stays: " + pinned.error().message);
+  if (const Result<robot::Pin> pin = parse_pin(json); !pin) {
+    orders_.on_refused_pin(origin, json);
+    return warn_("a model pin was refused, so the last one stays: " + pin.error().message);
+  }
+  const std::optional<std::string> chosen = orders_.on_pin(origin, json);
+  if (const Result<robot::Pin> pin = parse_pin(chosen.value_or(""))) {
+    robot_.set_model(pin->version, pin->fallback);
+  }
 }
 
 void Dispatch::on_answer(const host::Answer& answer, WallTime captured) {

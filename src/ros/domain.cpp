@@ -80,7 +80,7 @@ std::string config_for_instance(const std::string& uri, std::uint32_t domain, dd
 }
 
 Domain::Domain(const Settings& settings, std::uint32_t instance,
-               std::optional<std::uint16_t> introducer, const OnPacket& on_packet) {
+               std::optional<std::uint16_t> introducer, const OnPackets& on_packets) {
   dds_set_log_sink(pass_on, nullptr);
   const dds_domainid_t id = settings.domain + 1000 * instance;
   const char* variable = std::getenv("CYCLONEDDS_URI");
@@ -91,7 +91,7 @@ Domain::Domain(const Settings& settings, std::uint32_t instance,
   // Its ports are open on every address, and it would drive any base that calls there.
   std::optional<OnlyThisComputer> confined;
   if (settings.discovery != Discovery::kSubnet) confined.emplace();
-  const Tap tap(on_packet);
+  const Tap tap(on_packets);
   handle_ =
       checked(dds_create_domain(id, config.c_str()), fmt::format("domain {}", settings.domain));
   participant_ = confined && confined->sockets == 0 ? DDS_RETCODE_UNSUPPORTED

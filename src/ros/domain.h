@@ -22,7 +22,7 @@ std::string config_for_instance(const std::string& uri, std::uint32_t domain, dd
 class Domain {
  public:
   Domain(const Settings& settings, std::uint32_t instance, std::optional<std::uint16_t> introducer,
-         const OnPacket& on_packet);
+         const OnPackets& on_packets);
   Domain(const Domain&) = delete;
   Domain& operator=(const Domain&) = delete;
   ~Domain();

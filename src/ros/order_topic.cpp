@@ -22,8 +22,8 @@ nlohmann::json OrderTopic::save_publishers(const SavedTimes& times) const {
                      {"since", times.save(publisher.stands_since)},
                      {"repeats", publisher.repeats},
                      {"messages", publisher.sequence.save(times)}});
-    for (const auto& [word, given, overtaken] : publisher.starts) {
-      saved.back()["starts"].push_back({word, given.save(times), overtaken});
+    for (const Start& start : publisher.starts) {
+      saved.back()["starts"].push_back({start.word, start.given.save(times), start.overtaken});
     }
   }
   return saved;
@@ -36,7 +36,7 @@ void OrderTopic::load_publishers(const nlohmann::json& saved, const SavedTimes& 
                  .standing = entry.at("standing"),
                  .inherited = true,
                  .repeats = entry.at("repeats"),
-                 .stands_since = times.load(entry.at("since"))};
+                 .stands_since = times.load_latest(entry.at("since"))};
     publisher.sequence.load(entry.at("messages"), times);
     for (const nlohmann::json& start : entry.value("starts", nlohmann::json::array())) {
       publisher.starts.push_back(
@@ -176,6 +176,12 @@ ChoiceTopic::Verdict ChoiceTopic::on_word(const Attention& attention, const Orig
   return Verdict::kObey;
 }
 
+void ChoiceTopic::on_refused(Instant now, const Origin& origin, Word word) {
+  Publisher& speaker = find(origin.publisher);
+  speaker.sequence.take(origin, word);
+  speaker.heard_at = now;
+}
+
 // Where the bridge cannot tell which came later, a park wins, and then the later stamp.
 bool ChoiceTopic::is_overtaken(PublisherId id, const Sequence::Mark& given, Instant after) const {
   for (const auto& [other_id, other] : publishers_) {
@@ -196,10 +202,10 @@ bool ChoiceTopic::is_overtaken(PublisherId id, const Sequence::Mark& given, Inst
     // Of two that were found together, neither has had its earlier messages heard.
     const Publisher& speaker = publishers_.at(id);
     const bool together = speaker.waiting && other.stands_since >= speaker.ordered_after;
-    const bool by_stamps = together && its.sent != kLongAgo;
-    if (by_stamps ? its.sent >= speaker.sequence.first().sent : other.stands_since >= given.sent) {
-      return true;
-    }
+    const Sequence::Mark& own = speaker.sequence.first();
+    const bool dated = its.sent != kLongAgo && own.sent != kLongAgo;
+    const bool is_later = dated ? its.sent >= own.sent : its.written_ns >= own.written_ns;
+    if (together ? is_later : other.stands_since >= given.sent) return true;
   }
   return false;
 }
@@ -217,16 +223,24 @@ bool ChoiceTopic::on_task(Instant now, const Origin& origin, std::optional<Word>
     }
     speaker.resends_until = now + kMeantAgainAfter;
   }
+  speaker.starting = start;
   if (!start) return true;
-  auto known = std::ranges::find(speaker.starts, *start, &Start::word);
+  auto known = find_start(speaker);
   if (known == speaker.starts.end()) {
     if (speaker.starts.size() == kStartsKept) speaker.starts.erase(speaker.starts.begin());
-    known = speaker.starts.insert(speaker.starts.end(), {*start, task_given(speaker)});
+    known = speaker.starts.insert(speaker.starts.end(),
+                                  {*start, task_given(speaker), false, origin.number});
   }
   if (known->overtaken) return false;
-  known->overtaken = is_overtaken(origin.publisher, known->given, known->given.sent);
+  // After a loss, its own park may be later too.
+  known->overtaken = (known->heard_in != 0 && known->given.number < speaker.parked_in) ||
+                     is_overtaken(origin.publisher, known->given, known->given.sent);
   changed_ |= known->overtaken;
   return !known->overtaken;
+}
+
+std::vector<OrderTopic::Start>::iterator ChoiceTopic::find_start(Publisher& speaker) {
+  return std::ranges::find(speaker.starts, speaker.starting, &Start::word);
 }
 
 Sequence::Mark ChoiceTopic::task_given(const Publisher& speaker) {
@@ -236,11 +250,15 @@ Sequence::Mark ChoiceTopic::task_given(const Publisher& speaker) {
 }
 
 void ChoiceTopic::on_effect(Instant now, const Origin& origin, Effect effect) {
-  if (effect == Effect::kFollows && !is_parked()) return;
   const bool parks = effect == Effect::kParks;
   Publisher& speaker = find(origin.publisher);
   changed_ |= std::exchange(speaker.word, parks ? 0 : 1) != (parks ? 0 : 1) || parks;
   speaker.inherited = false;
+  if (parks) {
+    const auto start = find_start(speaker);
+    speaker.parked_in = std::max(speaker.parked_in,
+                                 start == speaker.starts.end() ? origin.number : start->heard_in);
+  }
   choose(speaker, now, task_given(speaker).sent, effect == Effect::kReplaces);
 }
 
@@ -257,6 +275,11 @@ void ChoiceTopic::choose(Publisher& chosen, Instant now, Instant given, bool rep
     const bool stays = chosen.word == 0 ? other.word == 0 || other.stands_since >= given
                                         : !replaces && other.word != 0;
     set_standing(other, &other == &chosen || (other.standing && stays));
+    if (!replaces && chosen.word != 0) continue;
+    const auto end = &other == &chosen ? find_start(other) : other.starts.end();
+    for (Start& dropped : std::ranges::subrange(other.starts.begin(), end)) {
+      changed_ |= !std::exchange(dropped.overtaken, true);
+    }
   }
   chosen.waiting = false;
   chosen.stands_since = now;

@@ -24,7 +24,8 @@ class OrderTopic {
   struct Start {
     Word word = 0;
     Sequence::Mark given;
-    bool overtaken = false;
+    bool overtaken = false;      // A repeat never starts it again.
+    std::uint64_t heard_in = 0;  // The number of that message, unless before the restart.
   };
   struct Publisher {
     Sequence sequence;
@@ -42,7 +43,9 @@ class OrderTopic {
     // Only for tasks: what it sends until then may have been sent before, from `lost_from` on.
     Instant resends_until = kLongAgo;
     Sequence::Mark lost_from;
-    std::vector<Start> starts;  // The latest is last.
+    std::vector<Start> starts;     // The latest is last.
+    std::optional<Word> starting;  // In its last message.
+    std::uint64_t parked_in = 0;   // As `heard_in`, of its last park.
   };
   struct Hearing {
     Publisher& speaker;
@@ -100,9 +103,11 @@ class ChoiceTopic : public OrderTopic {
   void load(const nlohmann::json& saved, const SavedTimes& times) { load_publishers(saved, times); }
 
   Verdict on_word(const Attention& attention, const Origin& origin, Word word);
-  enum class Effect : std::uint8_t { kParks, kReplaces, kInterrupts, kFollows };
-  // For each message on the topic of tasks. If it would `start` one, that stands for the task, and
-  // the answer is false if an order that stands may be later.
+  // It is no order, but nor was it lost.
+  void on_refused(Instant now, const Origin& origin, Word word);
+  enum class Effect : std::uint8_t { kParks, kReplaces, kAdds };
+  // For each message on the topic of tasks. If it would `start` one, or park, that stands for the
+  // task, and the answer is false if another order may be later.
   bool on_task(Instant now, const Origin& origin, std::optional<Word> start);
   // That message has had this effect.
   void on_effect(Instant now, const Origin& origin, Effect effect);
@@ -110,6 +115,7 @@ class ChoiceTopic : public OrderTopic {
  private:
   // Another's order stands that may be later than what that publisher gave then.
   [[nodiscard]] bool is_overtaken(PublisherId id, const Sequence::Mark& given, Instant after) const;
+  static std::vector<Start>::iterator find_start(Publisher& speaker);
   static Sequence::Mark task_given(const Publisher& speaker);
   void choose(Publisher& chosen, Instant now, Instant given, bool replaces = true);
   [[nodiscard]] bool is_parked() const;

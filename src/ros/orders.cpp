@@ -30,7 +30,7 @@ Orders::Orders(const io::Clock& clock, const Settings& settings, Base& base,
       saved_hold_(robot.restraints().add_flag(
           "held",
           "a hold stands from before the restart; to lift it: " + lift_hold_command(settings))),
-      rules_(clock.now(), settings.stops) {
+      rules_(clock.now(), settings.stops, io::kernel_boot()) {
   Rules::Restraints saved{.held = saved_hold_.is_set(),
                           .limit_um_s = robot.restraints().speed_limit_um_s()};
   for (const std::string& name : settings.stops) {
@@ -154,7 +154,19 @@ void Orders::on_effect(const Origin& origin, ChoiceTopic::Effect effect) {
 }
 
 std::optional<std::string> Orders::on_pin(const Origin& origin, const std::string& json) {
-  return obey([&](Instant now) { return rules_.on_pin(now, origin, json); });
+  return obey([&](Instant now) {
+    Rules::Pinning pinning = rules_.on_pin(now, origin, json);
+    if (pinning.passed_over) {
+      warnings_.say(now,
+                    "a model pin was passed over, since it repeats its publisher's last or may be "
+                    "older than the robot's; to give it anew, send {} first");
+    }
+    return std::move(pinning.pin);
+  });
+}
+
+void Orders::on_refused_pin(const Origin& origin, const std::string& json) {
+  obey([&](Instant now) { rules_.on_refused_pin(now, origin, json); });
 }
 
 void Orders::review() {
@@ -196,12 +208,12 @@ std::string Orders::advice(const std::string& topic, StopTopic::State state) con
              without;
     case kSourceLost:
       return "a node that published it, now or before a restart, has gone or fallen silent; start "
-             "that node again, or, if it relies on a lease, have it speak again and latch its "
-             "word" +
+             "that node again" +
              without;
     case kUnwatched:
       return "the death of one of its publishers would not be seen within a second; have each "
-             "repeat its word at 10 Hz, or offer a liveliness lease of 1 s or less";
+             "repeat its word at 10 Hz, or offer a liveliness lease of 1 s or less, which from "
+             "another computer counts only if it is reliable and on Cyclone DDS";
     default:
       return "it was stopped by hand, or a command's word was lost; to release it: " +
              release_command(settings_, "stop");

@@ -39,6 +39,7 @@ class Orders {
   bool on_task(const Origin& origin, std::optional<Word> start);
   void on_effect(const Origin& origin, ChoiceTopic::Effect effect);
   std::optional<std::string> on_pin(const Origin& origin, const std::string& json);
+  void on_refused_pin(const Origin& origin, const std::string& json);
 
   void review();
   [[nodiscard]] bool awaits_lease(std::size_t index);

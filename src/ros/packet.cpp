@@ -6,58 +6,138 @@
 namespace leash::ros {
 namespace {
 
+using namespace std::string_view_literals;
+
 // The layout is that of DDSI-RTPS 2.3, section 9.4.
 constexpr std::size_t kHeaderBytes = 20;
 constexpr std::size_t kPrefixBytes = 12;
+constexpr char kAckNack = 0x06;
+constexpr char kHeartbeat = 0x07;
 constexpr char kInfoSource = 0x0c;
+constexpr char kInfoDestination = 0x0e;
 constexpr char kData = 0x15;
+constexpr char kDataFragment = 0x16;
 constexpr int kLittleEndian = 1;
 constexpr int kHasQos = 2;
 constexpr int kHasData = 4;
 constexpr char kWriterWithNoKey = 0x03;
 constexpr std::size_t kLastParameter = 1;
+constexpr std::string_view kListReader = "\0\0\x03\xc7"sv;
+constexpr std::string_view kListWriter = "\0\0\x03\xc2"sv;
 
-std::size_t short_at(std::string_view bytes, std::size_t at, int flags) {
-  const std::size_t first = static_cast<std::uint8_t>(bytes[at]);
-  const std::size_t second = static_cast<std::uint8_t>(bytes[at + 1]);
-  return (flags & kLittleEndian) != 0 ? second << 8 | first : first << 8 | second;
+std::uint64_t unsigned_in(std::string_view bytes, int flags) {
+  std::uint64_t value = 0;
+  for (std::size_t i = 0; i < bytes.size(); ++i) {
+    const std::size_t at = (flags & kLittleEndian) != 0 ? bytes.size() - 1 - i : i;
+    value = value << 8 | static_cast<std::uint8_t>(bytes[at]);
+  }
+  return value;
+}
+
+std::uint64_t number_at(std::string_view body, std::size_t at, int flags) {
+  return unsigned_in(body.substr(at, 4), flags) << 32 | unsigned_in(body.substr(at + 4, 4), flags);
 }
 
 std::string_view after(std::string_view bytes, std::size_t count) {
   return bytes.substr(std::min(count, bytes.size()));
 }
 
-bool is_true(std::string_view data, int flags) {
-  if (data.size() < 20 || (flags & kHasData) == 0 || data[11] != kWriterWithNoKey) return false;
-  std::string_view rest = after(data, 4 + short_at(data, 2, flags));
+PublisherId id_of(std::string_view prefix, std::string_view entity = {}) {
+  std::array<char, sizeof(PublisherId)> guid{};
+  prefix.copy(guid.data(), kPrefixBytes);
+  entity.copy(&guid[kPrefixBytes], guid.size() - kPrefixBytes);
+  return std::bit_cast<PublisherId>(guid);
+}
+
+std::string bytes_of_id(PublisherId id) {
+  return {std::bit_cast<std::array<char, sizeof id>>(id).data(), sizeof id};
+}
+
+// Big-endian, as a part with no flags is.
+std::string four_bytes(std::uint32_t value) {
+  std::string bytes;
+  for (int shift = 24; shift >= 0; shift -= 8) bytes += static_cast<char>(value >> shift);
+  return bytes;
+}
+
+std::string address_to(PublisherId node) {
+  return four_bytes(kInfoDestination << 24 | kPrefixBytes) +
+         bytes_of_id(node).substr(0, kPrefixBytes);
+}
+
+std::string_view payload_of(std::string_view data, int flags) {
+  if ((flags & kHasData) == 0) return {};
+  std::string_view rest = after(data, 4 + unsigned_in(data.substr(2, 2), flags));
   for (bool more = (flags & kHasQos) != 0; more && rest.size() >= 4;) {
-    more = short_at(rest, 0, flags) != kLastParameter;
-    rest = after(rest, 4 + (more ? short_at(rest, 2, flags) : 0));
+    more = unsigned_in(rest.substr(0, 2), flags) != kLastParameter;
+    rest = after(rest, 4 + (more ? unsigned_in(rest.substr(2, 2), flags) : 0));
   }
-  // Four bytes name the encoding, and up to three are padding. Even an empty string is longer.
-  return rest.size() >= 5 && rest.size() <= 8 && rest[4] == 1;
+  return rest;
+}
+
+// Four bytes name the encoding, and up to three at the end are padding. No two of the bridge's
+// types can have the same shape.
+bool restrains(std::string_view payload) {
+  if (payload.size() < 5) return false;
+  const int order = static_cast<std::uint8_t>(payload[1]);
+  const std::string_view fields = payload.substr(4);
+  if (fields.size() <= 4) return fields[0] == 1;
+  if (unsigned_in(fields.substr(0, 4), order) + 7 >= fields.size() &&
+      unsigned_in(fields.substr(0, 4), order) + 4 <= fields.size()) {
+    return fields[4] == 0;
+  }
+  if (fields.size() < 24) return false;
+  // A stamp, a frame's name, a flag and a double, which is zero for no limit.
+  const std::size_t value_at = (12 + unsigned_in(fields.substr(8, 4), order) + 1 + 7) / 8 * 8;
+  return value_at + 8 == fields.size() && unsigned_in(fields.substr(value_at), order) != 0;
 }
 
 }  // namespace
 
-std::vector<PublisherId> trues_in(std::string_view packet) {
-  std::vector<PublisherId> publishers;
-  if (packet.size() < kHeaderBytes || !packet.starts_with("RTPS")) return publishers;
-  std::array<char, sizeof(PublisherId)> guid{};
-  packet.copy(guid.data(), kPrefixBytes, kHeaderBytes - kPrefixBytes);
+std::vector<Part> parts_of(std::string_view packet) {
+  std::vector<Part> parts;
+  if (packet.size() < kHeaderBytes || !packet.starts_with("RTPS")) return parts;
+  std::string_view source = packet.substr(kHeaderBytes - kPrefixBytes);
+  PublisherId to{};
   for (std::string_view rest = after(packet, kHeaderBytes); rest.size() >= 4;) {
     const char kind = rest[0];
     const int flags = static_cast<std::uint8_t>(rest[1]);
-    const std::size_t size = short_at(rest, 2, flags);
+    const std::size_t size = unsigned_in(rest.substr(2, 2), flags);
+    const bool is_data = kind == kData || kind == kDataFragment;
     // The last may leave its size out.
-    const std::string_view body = rest.substr(4, size == 0 && kind == kData ? rest.size() : size);
+    const std::string_view body = rest.substr(4, size == 0 && is_data ? rest.size() : size);
     rest = after(rest, 4 + body.size());
-    if (kind == kInfoSource) after(body, 8).copy(guid.data(), kPrefixBytes);
-    if (kind != kData || !is_true(body, flags)) continue;
-    body.copy(&guid[kPrefixBytes], guid.size() - kPrefixBytes, 8);
-    publishers.push_back(std::bit_cast<PublisherId>(guid));
+    if (kind == kInfoSource) source = after(body, 8);
+    if (kind == kInfoDestination) to = id_of(body);
+    if (is_data && body.size() >= 20 && body[11] == kWriterWithNoKey) {
+      parts.push_back({Part::Kind::kMessage, id_of(source, body.substr(8)), to,
+                       number_at(body, 12, flags),
+                       kind == kData && restrains(payload_of(body, flags))});
+    } else if (kind == kHeartbeat && body.size() >= 24 && body[7] == kWriterWithNoKey) {
+      parts.push_back(
+          {Part::Kind::kCount, id_of(source, body.substr(4)), to, number_at(body, 16, flags)});
+    } else if (kind == kAckNack && body.size() >= 16 && body.substr(4, 4) == kListWriter) {
+      const std::uint64_t next = std::max<std::uint64_t>(number_at(body, 8, flags), 1);
+      parts.push_back({Part::Kind::kEcho, id_of(source), to, next - 1});
+    } else if (kind == kAckNack || kind == kHeartbeat || is_data) {
+      parts.push_back({Part::Kind::kOther, id_of(source), to});
+    }
   }
-  return publishers;
+  return parts;
+}
+
+std::string ping(PublisherId from, PublisherId to, std::uint32_t number) {
+  // A heartbeat counts only if its count is above the last, and Cyclone's own start at 1.
+  constexpr std::uint32_t kFirstCount = 1 << 20;
+  return "RTPS\x02\x01\x01\x10" + bytes_of_id(from).substr(0, kPrefixBytes) + address_to(to) +
+         four_bytes(kHeartbeat << 24 | 28) + std::string(kListReader) + std::string(kListWriter) +
+         four_bytes(0) + four_bytes(number + 1) + four_bytes(0) + four_bytes(number) +
+         four_bytes(kFirstCount + number);
+}
+
+std::string stale_message(PublisherId publisher) {
+  return address_to({}) + four_bytes(kData << 24 | 20) + four_bytes(16) + four_bytes(0) +
+         bytes_of_id(publisher).substr(kPrefixBytes) + four_bytes(0) + four_bytes(1);
 }
 
 }  // namespace leash::ros

@@ -28,6 +28,8 @@ class Releases {
   Verdict on_word(const Attention& attention, const Origin& origin, const std::string& what,
                   Instant since);
 
+  [[nodiscard]] bool knows(PublisherId id) const { return publishers_.contains(id); }
+
   // As in ChoiceTopic.
   [[nodiscard]] nlohmann::json save(const SavedTimes& times) const;
   void load(const nlohmann::json& saved, const SavedTimes& times);
@@ -36,6 +38,9 @@ class Releases {
  private:
   struct Publisher {
     Sequence sequence;
+    // Each message from its last empty one to this has been heard. One that was lost after it may
+    // have given any release.
+    Sequence::Mark unbroken;
     std::map<std::string, std::uint64_t> given;  // Each with the number of its first message.
     bool delayed = false;  // Its last may yet count, if another reader shows it to be fresh.
     Instant heard_at = kLongAgo;

@@ -15,8 +15,8 @@ Word word_for_text(std::string_view text) { return text.empty() ? 0 : stable_has
 
 }  // namespace
 
-Rules::Rules(Instant now, std::vector<std::string> stop_topics)
-    : names_(std::move(stop_topics)), attention_(now), times_{now} {}
+Rules::Rules(Instant now, std::vector<std::string> stop_topics, std::string boot)
+    : names_(std::move(stop_topics)), boot_(std::move(boot)), attention_(now), times_{now} {}
 
 void Rules::set_wall_lead(Duration lead) {
   // The two clocks are never read at quite the same moment.
@@ -32,7 +32,7 @@ Result<> Rules::inherit(const Restraints& restraints, const Result<std::string>&
       return {};
     } catch (const nlohmann::json::exception&) {
       const Duration lead = times_.wall_lead;
-      *this = Rules(attention_.now(), names_);
+      *this = Rules(attention_.now(), names_, boot_);
       set_wall_lead(lead);
       return fail("it is damaged");
     }
@@ -47,6 +47,8 @@ Result<> Rules::inherit(const Restraints& restraints, const Result<std::string>&
 
 void Rules::load(const std::string& note) {
   const nlohmann::json saved = nlohmann::json::parse(note);
+  if (saved.at("boot") == boot_)
+    times_.saved_lead = Duration(saved.at("wall_lead_us").get<std::int64_t>());
   const nlohmann::json& stops = saved.at("stops");
   for (std::size_t i = 0; i < stops_.size(); ++i) {
     if (stops.contains(names_[i])) stops_[i].load(stops[names_[i]]);
@@ -63,7 +65,9 @@ void Rules::load(const std::string& note) {
 std::string Rules::note() const {
   nlohmann::json stops = nlohmann::json::object();
   for (std::size_t i = 0; i < stops_.size(); ++i) stops[names_[i]] = stops_[i].save();
-  const nlohmann::json all{{"stops", stops},
+  const nlohmann::json all{{"boot", boot_},
+                           {"wall_lead_us", times_.wall_lead.count()},
+                           {"stops", stops},
                            {"releases", releases_.save(times_)},
                            {"hold", hold_.save(times_)},
                            {"speed_limit", limit_.save(times_)},
@@ -97,7 +101,7 @@ void Rules::go_deaf(Instant now) {
 }
 
 void Rules::forget_publishers() {
-  for (StopTopic& topic : stops_) topic.forget_publishers();
+  for (StopTopic& topic : stops_) topic.forget_publishers(attention_.now());
 }
 
 void Rules::listen(Instant now) {
@@ -119,7 +123,9 @@ void Rules::on_presence(Instant now, std::size_t index, PublisherId id, QosLevel
 // After a crash, nodes go on sending to the same ports before they are found again.
 void Rules::on_stranger(Instant now, PublisherId id) {
   const auto is_source = [&](const StopTopic& topic) { return topic.is_source(id); };
-  if (!hold_.knows(id) && std::ranges::none_of(stops_, is_source)) strangers_.on_true(now, id);
+  const bool known = hold_.knows(id) || limit_.knows(id) || instructions_.knows(id) ||
+                     releases_.knows(id) || std::ranges::any_of(stops_, is_source);
+  if (!known) strangers_.on_restraint(now, id);
 }
 
 Result<Rules::Release> Rules::on_release(Instant now, const Origin& origin, std::string_view what) {
@@ -127,6 +133,8 @@ Result<Rules::Release> Rules::on_release(Instant now, const Origin& origin, std:
   const auto waived = std::ranges::find_if(
       names_, [&](const std::string& name) { return what == "without " + name; });
   if (!what.empty() && what != "stop" && what != "fault" && waived == names_.end()) {
+    // So that it does not seem to have been lost.
+    releases_.on_word(attention_, origin, "unknown", kNever);
     return fail(R"({:?} is not "stop", "fault", or "without" and one of [{}])", what.substr(0, 300),
                 fmt::join(names_, ", "));
   }
@@ -146,7 +154,7 @@ Result<Rules::Release> Rules::on_release(Instant now, const Origin& origin, std:
           "anew, or have that publisher send an empty message first",
           what);
     case Releases::Verdict::kTooSoon:
-      if (what == "stop" && !strangers_.said_true() &&
+      if (what == "stop" && !strangers_.restrain() &&
           std::ranges::none_of(stops_, &StopTopic::stopped_by_hand))
         break;
       return fail(
@@ -187,16 +195,21 @@ void Rules::on_effect(Instant now, const Origin& origin, ChoiceTopic::Effect eff
   instructions_.on_effect(look(now).now(), origin, effect);
 }
 
-std::optional<std::string> Rules::on_pin(Instant now, const Origin& origin,
-                                         const std::string& json) {
-  if (pins_.on_word(look(now), origin, word_for_text(json)) == ChoiceTopic::Verdict::kObey) {
+Rules::Pinning Rules::on_pin(Instant now, const Origin& origin, const std::string& json) {
+  const ChoiceTopic::Verdict verdict = pins_.on_word(look(now), origin, word_for_text(json));
+  const bool passed_over = verdict == ChoiceTopic::Verdict::kPassedOver;
+  if (verdict == ChoiceTopic::Verdict::kObey) {
     pin_ = json;
   } else if (pinned_ || pin_.empty()) {
-    return std::nullopt;
+    return {std::nullopt, passed_over};
   }
   // A pin that is still latched must not come back over a later one, nor leave the robot unpinned.
   pinned_ = true;
-  return pin_;
+  return {pin_, passed_over};
+}
+
+void Rules::on_refused_pin(Instant now, const Origin& origin, const std::string& json) {
+  pins_.on_refused(look(now).now(), origin, word_for_text(json));
 }
 
 Rules::Verdict Rules::review(Instant now) {
@@ -213,7 +226,7 @@ Rules::Verdict Rules::review(Instant now) {
   if (strangers_.is_awaited(now)) {
     verdict.stops[0] = std::max(verdict.stops[0], StopTopic::State::kUnheard);
   }
-  if (strangers_.said_true()) {
+  if (strangers_.restrain()) {
     verdict.stops[0] = StopTopic::State::kLatched;
     verdict.restraints.stopped_by_hand[0] = true;
   }

@@ -33,11 +33,15 @@ class Rules {
     bool catching_up = true;  // This holds the robot too.
     Instant until;            // With no further call, the robot must stop after this.
   };
+  struct Pinning {
+    std::optional<std::string> pin;  // To obey. It may be the one that stood before a restart.
+    bool passed_over = false;
+  };
   // What a release asks of the caller.
   enum class Release : std::uint8_t { kNothing, kDone, kClearFault };
 
-  // It starts out deaf.
-  Rules(Instant now, std::vector<std::string> stop_topics);
+  // It starts out deaf. `now` starts from zero with each `boot` of the computer.
+  Rules(Instant now, std::vector<std::string> stop_topics, std::string boot = "");
   // The note may be empty, or older than the rest. If it cannot be read, nothing is known of the
   // sources of stops, and so the robot starts out stopped by hand.
   Result<> inherit(const Restraints& restraints, const Result<std::string>& note);
@@ -66,8 +70,8 @@ class Rules {
   // As in ChoiceTopic.
   bool on_task(Instant now, const Origin& origin, std::optional<Word> start);
   void on_effect(Instant now, const Origin& origin, ChoiceTopic::Effect effect);
-  // The pin to obey, if any. That may be the one that stood before a restart.
-  std::optional<std::string> on_pin(Instant now, const Origin& origin, const std::string& json);
+  Pinning on_pin(Instant now, const Origin& origin, const std::string& json);
+  void on_refused_pin(Instant now, const Origin& origin, const std::string& json);
 
   // Call it several times a second, and after each of the above.
   Verdict review(Instant now);
@@ -81,6 +85,7 @@ class Rules {
   void load(const std::string& note);
 
   std::vector<std::string> names_;
+  std::string boot_;
   Attention attention_;
   SavedTimes times_;
   bool wall_stepped_ = false;  // Since the last note.

@@ -27,10 +27,7 @@ void Sequence::date_anew(const Origin& origin) {
 }
 
 Sequence::Place Sequence::take(const Origin& origin, Word word) {
-  Mark mark{origin.number, origin.sent, origin.written_ns, origin.arrived};
-  if (!origin.live && saved_.sent != kLongAgo) {
-    mark.sent = std::min(mark.sent, saved_.sent + between(saved_.written_ns, mark.written_ns));
-  }
+  const Mark mark{origin.number, origin.sent, origin.written_ns, origin.arrived};
   if (mark.number > last_.number) {
     if (last_.number == 0 || word != word_) {
       before_ = last_.number == 0 ? Mark{.sent = origin.born} : last_;
@@ -68,7 +65,7 @@ void Sequence::load(const nlohmann::json& saved, const SavedTimes& times) {
   word_ = saved.at(0);
   before_ = Mark::load(saved.at(1), times);
   first_ = Mark::load(saved.at(2), times);
-  saved_ = last_ = Mark::load(saved.at(3), times);
+  last_ = Mark::load(saved.at(3), times);
 }
 
 }  // namespace leash::ros

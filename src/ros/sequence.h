@@ -44,8 +44,6 @@ class Sequence {
   void date_anew(const Origin& origin);
 
   Word word_ = 0;
-  // The last from before a restart. It ties its node's clock to the times that were saved.
-  Mark saved_;
   Mark before_;
   Mark first_;
   Mark last_;

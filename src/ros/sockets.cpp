@@ -10,6 +10,8 @@
 #include <iterator>
 #include <map>
 #include <mutex>
+#include <span>
+#include <string>
 
 #include "io/disk/descriptor.h"
 
@@ -17,17 +19,36 @@ namespace leash::ros {
 namespace {
 
 thread_local OnlyThisComputer* confinement = nullptr;
-thread_local const OnPacket* tap = nullptr;
+thread_local const OnPackets* tap = nullptr;
 
 // By socket. Each that is opened takes the place of the last with its number.
 struct Taps {
   std::mutex mutex;
-  std::map<int, const OnPacket*> all;
+  std::map<int, const OnPackets*> all;
 };
 
 Taps& taps() {
   static auto& taps = *new Taps;  // DDS's threads may outlive static objects.
   return taps;
+}
+
+const OnPackets* tap_of(int socket) {
+  const std::lock_guard lock(taps().mutex);
+  return taps().all[socket];
+}
+
+// All zeros unless it is of IPv4.
+sockaddr_in address_of(const msghdr& message) {
+  const auto* address = static_cast<const sockaddr_in*>(message.msg_name);
+  return address != nullptr && address->sin_family == AF_INET ? *address : sockaddr_in{};
+}
+
+std::string bytes_of(const msghdr& message) {
+  std::string bytes;
+  for (const iovec& piece : std::span(message.msg_iov, message.msg_iovlen)) {
+    bytes.append(static_cast<const char*>(piece.iov_base), piece.iov_len);
+  }
+  return bytes;
 }
 
 // What this computer sends to itself comes by the loopback device, whichever address it names, or
@@ -50,21 +71,6 @@ bool takes_datagrams(int socket) {
   return getsockopt(socket, SOL_SOCKET, SO_TYPE, &type, &size) == 0 && type == SOCK_DGRAM;
 }
 
-// With a socket for each address, a peer that cannot be reached fills only its own.
-void send_apart(const msghdr& message, int flags) {
-  constexpr std::size_t kMaxSockets = 64;
-  static std::mutex mutex;
-  // DDS's threads may outlive static objects.
-  static auto& sockets = *new std::map<in_addr_t, io::Descriptor>;
-  const auto& to = *static_cast<const sockaddr_in*>(message.msg_name);
-  if (to.sin_family != AF_INET || IN_MULTICAST(ntohl(to.sin_addr.s_addr))) return;
-  const std::lock_guard lock(mutex);
-  if (sockets.size() > kMaxSockets) sockets.clear();
-  io::Descriptor& own = sockets[to.sin_addr.s_addr];
-  if (!own.is_open()) own = io::Descriptor(socket(AF_INET, SOCK_DGRAM | SOCK_CLOEXEC, 0));
-  sendmsg(own.number(), &message, flags);
-}
-
 template <typename Function>
 Function* cyclones_own(const char* name) {
   return reinterpret_cast<Function*>(dlsym(RTLD_NEXT, name));
@@ -72,10 +78,25 @@ Function* cyclones_own(const char* name) {
 
 }  // namespace
 
+// With a socket for each address, a peer that cannot be reached fills only its own.
+void send_apart(std::string_view packet, const sockaddr_in& to) {
+  constexpr std::size_t kMaxSockets = 64;
+  static std::mutex mutex;
+  // DDS's threads may outlive static objects.
+  static auto& sockets = *new std::map<in_addr_t, io::Descriptor>;
+  if (to.sin_family != AF_INET || IN_MULTICAST(ntohl(to.sin_addr.s_addr))) return;
+  const std::lock_guard lock(mutex);
+  if (sockets.size() > kMaxSockets) sockets.clear();
+  io::Descriptor& own = sockets[to.sin_addr.s_addr];
+  if (!own.is_open()) own = io::Descriptor(socket(AF_INET, SOCK_DGRAM | SOCK_CLOEXEC, 0));
+  sendto(own.number(), packet.data(), packet.size(), MSG_DONTWAIT,
+         reinterpret_cast<const sockaddr*>(&to), sizeof to);
+}
+
 OnlyThisComputer::OnlyThisComputer() { confinement = this; }
 OnlyThisComputer::~OnlyThisComputer() { confinement = nullptr; }
 
-Tap::Tap(const OnPacket& on_packet) { tap = &on_packet; }
+Tap::Tap(const OnPackets& on_packets) { tap = &on_packets; }
 Tap::~Tap() { tap = nullptr; }
 
 extern "C" dds_return_t ddsrt_socket(ddsrt_socket_t* sockptr, int domain, int type, int protocol) {
@@ -98,13 +119,13 @@ extern "C" dds_return_t ddsrt_recvmsg(ddsrt_socket_t sock, ddsrt_msghdr_t* msg, 
   static auto* const receive = cyclones_own<decltype(ddsrt_recvmsg)>("ddsrt_recvmsg");
   const dds_return_t result = receive(sock, msg, flags, rcvd);
   if (result != DDS_RETCODE_OK) return result;
-  std::unique_lock lock(taps().mutex);
-  const OnPacket* const on_packet = taps().all[sock];
-  lock.unlock();
-  const iovec& buffer = *msg->msg_iov;
-  if (on_packet != nullptr) {
-    (*on_packet)({static_cast<const char*>(buffer.iov_base),
-                  std::min(buffer.iov_len, static_cast<std::size_t>(*rcvd))});
+  const OnPackets* const on_packets = tap_of(sock);
+  if (on_packets == nullptr) return result;
+  const std::span buffer(static_cast<char*>(msg->msg_iov->iov_base), msg->msg_iov->iov_len);
+  const std::size_t size = std::min(buffer.size(), static_cast<std::size_t>(*rcvd));
+  const std::string more = on_packets->received({buffer.data(), size}, address_of(*msg));
+  if (more.size() <= buffer.size() - size) {
+    *rcvd += static_cast<ssize_t>(more.copy(buffer.data() + size, more.size()));
   }
   return result;
 }
@@ -113,13 +134,12 @@ extern "C" dds_return_t ddsrt_sendmsg(ddsrt_socket_t sock, const ddsrt_msghdr_t*
                                       ssize_t* sent) {
   static auto* const send = cyclones_own<decltype(ddsrt_sendmsg)>("ddsrt_sendmsg");
   const dds_return_t result = send(sock, msg, flags | MSG_DONTWAIT, sent);
+  const OnPackets* const on_packets = tap_of(sock);
+  if (on_packets != nullptr && on_packets->sent) on_packets->sent(bytes_of(*msg), address_of(*msg));
   if (result != DDS_RETCODE_TRY_AGAIN || !takes_datagrams(sock)) return result;
-  // If that fails too, the packet is lost, as any may be.
-  send_apart(*msg, flags | MSG_DONTWAIT);
-  *sent = 0;
-  for (std::size_t i = 0; i < msg->msg_iovlen; ++i) {
-    *sent += static_cast<ssize_t>(msg->msg_iov[i].iov_len);
-  }
+  const std::string bytes = bytes_of(*msg);
+  send_apart(bytes, address_of(*msg));
+  *sent = static_cast<ssize_t>(bytes.size());
   return DDS_RETCODE_OK;
 }
 

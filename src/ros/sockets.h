@@ -4,7 +4,10 @@
 // No send waits: one socket serves all peers, so a stalled radio would hold up the base's commands.
 #pragma once
 
+#include <netinet/in.h>
+
 #include <functional>
+#include <string>
 #include <string_view>
 
 namespace leash::ros {
@@ -20,13 +23,21 @@ class OnlyThisComputer {
   int sockets = 0;  // So far.
 };
 
-using OnPacket = std::function<void(std::string_view)>;
+// Each is given the address of the other end.
+struct OnPackets {
+  // Cyclone then reads the packet, with what this returns added to its end.
+  std::function<std::string(std::string_view, const sockaddr_in&)> received;
+  std::function<void(std::string_view, const sockaddr_in&)> sent;
+};
 
-// The sockets that Cyclone opens on this thread, while it lives, show each packet to `on_packet`
-// before Cyclone reads it. That must outlive those sockets.
+// By a socket for that address alone. It may be lost, as any packet may.
+void send_apart(std::string_view packet, const sockaddr_in& to);
+
+// The sockets that Cyclone opens on this thread, while it lives, show each packet to `on_packets`.
+// That must outlive those sockets.
 class Tap {
  public:
-  explicit Tap(const OnPacket& on_packet);
+  explicit Tap(const OnPackets& on_packets);
   Tap(const Tap&) = delete;
   Tap& operator=(const Tap&) = delete;
   ~Tap();

@@ -109,8 +109,11 @@ void StopTopic::on_presence(Instant now, PublisherId id, QosLevel reader, Presen
                           : kNever;
 }
 
-void StopTopic::forget_publishers() {
-  for (Publisher& publisher : publishers_ | std::views::values) publisher.visit.reset();
+void StopTopic::forget_publishers(Instant now) {
+  for (Publisher& publisher : publishers_ | std::views::values) {
+    if (publisher.visit && publisher.is.by_hand) stopped_at_ = now;
+    publisher.visit.reset();
+  }
 }
 
 void StopTopic::unlatch() {

@@ -25,7 +25,7 @@ class StopTopic {
   void on_word(Instant now, const Origin& origin, bool stop);
   void on_presence(Instant now, PublisherId id, QosLevel reader, Presence presence);
   // The readers are gone, so each publisher has to be found, and to speak, again.
-  void forget_publishers();
+  void forget_publishers(Instant now);
 
   // A person's acts. Neither overrides a publisher that is there and says true, or is not watched.
   void unlatch();

@@ -1,5 +1,5 @@
 // A command may write and exit before the bridge has learned which topic its publisher has. Its
-// packet still comes, and only stops and holds take a true.
+// packet still comes, and its shape shows whether it may stop, hold, park or slow the robot.
 #pragma once
 
 #include <algorithm>
@@ -12,7 +12,7 @@ namespace leash::ros {
 
 class Strangers {
  public:
-  void on_true(Instant now, PublisherId id) {
+  void on_restraint(Instant now, PublisherId id) {
     if (std::ranges::count(known_, id) > 0 || unknown_.contains(id)) return;
     find_or_add(unknown_, id, [](Instant since) { return since; }) = latest_ = now;
   }
@@ -23,7 +23,7 @@ class Strangers {
   void release() { unknown_.clear(); }
 
   // That counts as a stop by hand.
-  [[nodiscard]] bool said_true() const { return !unknown_.empty(); }
+  [[nodiscard]] bool restrain() const { return !unknown_.empty(); }
   [[nodiscard]] Instant latest() const { return latest_; }
   // One has become known, and its word is yet to come again on its topic.
   [[nodiscard]] bool is_awaited(Instant now) const { return now < awaited_until_; }

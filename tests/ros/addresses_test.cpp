@@ -207,25 +207,63 @@ TEST_F(RemoteBridgeTest, AnOrderThatIsNotLatchedIsHeardWhileDdsRestarts) {
   EXPECT_TRUE(is_held(true));
 }
 
-TEST_F(RemoteBridgeTest, ALeaseThatLapsedCountsAgainOnceItIsRenewed) {
+TEST_F(RemoteBridgeTest, ARoundTripDatesTheOrdersOfANodeWhoseClockIsAhead) {
+  clock.step = -1h;
+  start_on_subnet("");
+  ASSERT_TRUE(repeats_hold(true) && repeats_hold(false));
+  ASSERT_TRUE(eventually([&] { return has_caught_up(); }));
+  std::optional<test::Peer> person;
+  there([&] { person.emplace(domain(), "192.0.2.9"); });
+  const std::filesystem::path held = site.folder() / "log" / "held";
+  ASSERT_TRUE(eventually([&] {
+    person->flag(topic("leash/hold"), true, Offer::kReliable);
+    return exists(held);
+  }));
+  EXPECT_TRUE(eventually([&] {
+    for (const bool hold : {true, false}) remote->flag(topic("leash/hold"), hold, Offer::kReliable);
+    std::this_thread::sleep_for(200ms);
+    return !exists(held);
+  }));
+}
+
+TEST_F(RemoteBridgeTest, ALeaseDoesNotCountWhereALostWordWouldBeSlowToComeAgain) {
   discovery = "subnet";
   there([&] { remote.emplace(domain(), "192.0.2.9"); });
   remote->promise_liveliness(topic("leash/stop"), 1s, true);
   remote->flag(topic("leash/stop"), false, Offer::kLatched);
   start();
-  const auto shows = [&](bool lost) {
-    return eventually([&] {
-      const log::Hindrance::Reason reason = hindrance();
-      return has_caught_up() && reason != log::Hindrance::LOCAL_STOP &&
-             (reason == log::Hindrance::STOP_SOURCE_LOST) == lost;
-    });
-  };
-  ASSERT_TRUE(shows(false));
-  mute_other(true);
-  ASSERT_TRUE(shows(true));
-  mute_other(false);
-  EXPECT_TRUE(shows(false));
+  EXPECT_TRUE(eventually([&] { return hindrance() == log::Hindrance::STOP_SOURCE_UNWATCHED; }));
 }
+
+class LeaseBridgeTest : public AddressBridgeTest {
+ protected:
+  void lapse_and_renew(Offer offer) {
+    peer.promise_liveliness(topic("leash/stop"), 1s, true);
+    start();
+    // Too seldom to count as repeating.
+    ASSERT_TRUE(eventually([&] {
+      std::this_thread::sleep_for(700ms);
+      peer.flag(topic("leash/stop"), false, offer);
+      return shows(false);
+    }));
+    ASSERT_TRUE(run("tc qdisc add dev lo root pfifo limit 0"));
+    ASSERT_TRUE(eventually([&] { return shows(true); }));
+    ASSERT_TRUE(run("tc qdisc del dev lo root"));
+    EXPECT_TRUE(eventually([&] { return shows(false); }));
+  }
+
+ private:
+  bool shows(bool lost) {
+    const log::Hindrance::Reason reason = hindrance();
+    return has_caught_up() && reason != log::Hindrance::LOCAL_STOP &&
+           (reason == log::Hindrance::STOP_SOURCE_LOST) == lost;
+  }
+};
+
+TEST_F(LeaseBridgeTest, OneThatLapsedCountsAgainOnceItIsRenewed) {
+  lapse_and_renew(Offer::kLatched);
+}
+TEST_F(LeaseBridgeTest, SoDoesOneWhoseWordIsNotLatched) { lapse_and_renew(Offer::kReliable); }
 
 }  // namespace
 }  // namespace leash::ros

@@ -2,6 +2,8 @@
 
 #include <gtest/gtest.h>
 
+#include <array>
+
 namespace leash::ros {
 namespace {
 
@@ -12,107 +14,197 @@ class DatingTest : public testing::Test {
   [[nodiscard]] Dating::Now clocks() const {
     return {now, WallTime(now.time_since_epoch() + lead)};
   }
-  // What the console's clock read that long ago.
-  [[nodiscard]] std::int64_t stamp(Duration ago) const {
-    return (now - ago + 1000h + skew).time_since_epoch() / 1ns;
+  [[nodiscard]] std::int64_t stamp() const { return (now + 1000h + skew).time_since_epoch() / 1ns; }
+  void find() {
+    dating = {};
+    birth = {stamp(), now};
+    dating.on_node(clocks(), kConsole);
+    dating.on_met(now, kConsole);
+    dating.on_count(now, kConsole, written);
   }
-  void find(Duration age) {
-    birth = {stamp(age), now};
-    dating.on_node(clocks(), kConsole, birth.stamp_ns);
+  void stay_in_touch(Duration span) {
+    for (const Instant end = now + span; now < end;) {
+      now += Dating::kPingPeriod;
+      dating.on_echo(now, kConsole, now);
+    }
   }
-  Origin arrive(Duration delay, QosLevel reader = QosLevel::kBestEffort) {
-    return dating.date(clocks(),
-                       {.publisher = kConsole,
-                        .delivery = reader,
-                        .written_ns = stamp(delay),
-                        .live = reader != QosLevel::kLatched},
-                       birth);
+  Origin write() { return {.publisher = kConsole, .number = ++written, .written_ns = stamp()}; }
+  Origin arrive(Origin message, QosLevel reader = QosLevel::kBestEffort) {
+    message.delivery = reader;
+    message.live = reader != QosLevel::kLatched;
+    dating.on_message(now, kConsole, message.number, reader == QosLevel::kBestEffort);
+    return dating.date(clocks(), message, birth);
   }
 
   Instant now{1h};
   Duration lead = 1000h;
   Duration skew{};
+  std::uint64_t written = 0;
   Dating::Birth birth;
-  Dating dating{false};
+  Dating dating;
 };
 
-TEST_F(DatingTest, AMessageIsAsOldAsItsStampHoweverItCame) {
-  find(1min);
-  const Instant born = now - 1min;
-  now += 1h;
-  for (const Duration delay : {6500ms, 0ms, 90'000ms, 6500ms}) {
-    const Origin origin = arrive(delay);
-    EXPECT_EQ(origin.sent, now - delay);
-    EXPECT_EQ(origin.born, born);
-    now += 2min;
+constexpr std::array kReaders{QosLevel::kBestEffort, QosLevel::kReliable, QosLevel::kLatched};
+
+TEST_F(DatingTest, AFirstMessageIsFreshHoweverFarItsClockIsAhead) {
+  for (const QosLevel reader : kReaders) {
+    for (const Duration ahead : {0s, 2s, 3600s}) {
+      skew = ahead;
+      find();
+      const Instant born = now;
+      stay_in_touch(1min);
+      const Origin origin = arrive(write(), reader);
+      EXPECT_EQ(origin.sent, now);
+      EXPECT_EQ(origin.born, born);
+    }
+  }
+}
+
+TEST_F(DatingTest, NoClockHidesTheWaitInAQueue) {
+  for (const QosLevel reader : kReaders) {
+    for (const Duration ahead : {0s, 6s, 3600s}) {
+      skew = ahead;
+      find();
+      stay_in_touch(1min);
+      const Instant sent = now;
+      const Origin message = write();
+      now += 6s;
+      dating.on_echo(now, kConsole, now);  // From behind it in the queue, by a quicker thread.
+      const Instant dated = arrive(message, reader).sent;
+      EXPECT_GE(dated, sent);
+      EXPECT_LE(dated, sent + (ahead == 0s ? 0s : Dating::kMostDoubt));
+    }
+  }
+}
+
+TEST_F(DatingTest, NoClockHidesThatAMessageWasLostAndSentAgain) {
+  skew = 3s;
+  find();
+  stay_in_touch(1min);
+  const Instant sent = now;
+  const Origin message = write();
+  stay_in_touch(3s);
+  dating.on_count(now, kConsole, written);
+  EXPECT_LE(arrive(message, QosLevel::kReliable).sent, sent);
+  EXPECT_EQ(arrive(write(), QosLevel::kReliable).sent, now);
+}
+
+TEST_F(DatingTest, AStampStillCountsWhereOnlyMessagesAreHeldBack) {
+  find();
+  stay_in_touch(1min);
+  const Instant sent = now;
+  const Origin message = write();
+  stay_in_touch(3s);
+  EXPECT_EQ(arrive(message).sent, sent);
+}
+
+TEST_F(DatingTest, AHistoryThatComesUnaskedIsNotFresh) {
+  skew = 1min;
+  find();
+  stay_in_touch(1s);
+  const Instant sent = now;
+  const Origin after_a_silence = write();
+  now += 1min;
+  stay_in_touch(1s);
+  EXPECT_LE(arrive(after_a_silence, QosLevel::kLatched).sent, sent);
+
+  dating = {};
+  dating.on_node(clocks(), kConsole);
+  stay_in_touch(1s);
+  EXPECT_EQ(arrive(after_a_silence, QosLevel::kLatched).sent, kLongAgo);
+}
+
+TEST_F(DatingTest, ANewPublisherMayWriteBeforeItTellsItsCount) {
+  for (const bool has_best_effort_copy : {false, true}) {
+    dating = {};
+    dating.on_node(clocks(), kConsole);
+    stay_in_touch(1min);
+    const Origin message = write();
+    dating.on_message(now, kConsole, written, false);
+    dating.on_count(now, kConsole, written);
+    if (has_best_effort_copy) dating.on_message(now, kConsole, written, true);
+    EXPECT_EQ(arrive(message, has_best_effort_copy ? QosLevel::kLatched : QosLevel::kReliable).sent,
+              now);
   }
 }
 
 TEST_F(DatingTest, ACommandIsNoOlderThanItsMeetingWithTheBridgeWhateverItsClockSays) {
   for (const Duration wrong : {-1h, 1h}) {
-    dating = Dating(false);
     skew = wrong;
-    find(100ms);
+    find();
     now += 300ms;
-    EXPECT_EQ(arrive(0s).sent, now - 300ms);
-    EXPECT_LT(arrive(0s, QosLevel::kLatched).sent, now - 1min);
+    EXPECT_GE(arrive(write()).sent, now - 300ms);
   }
+  skew = 0s;
+  find();
+  now += 50ms;
+  EXPECT_EQ(arrive(write(), QosLevel::kLatched).sent, now) << "before any ping";
 }
 
 TEST_F(DatingTest, ANodeThatIsFoundAgainMayHaveBeenWritingAllAlong) {
-  find(0s);
+  find();
+  const Instant sent = now;
+  const Origin message = write();
   now += 1min;
-  dating.on_node(clocks(), kConsole, birth.stamp_ns);
-  EXPECT_EQ(arrive(30s).sent, now - 30s);
+  dating.on_node(clocks(), kConsole);
+  EXPECT_EQ(arrive(message).sent, sent);
 }
 
-TEST_F(DatingTest, AClockThatIsAheadHidesNoDelay) {
-  skew = 3s;
-  find(0s);
-  now += 1min;
-  EXPECT_EQ(arrive(3s).sent, now - 3s);
-  EXPECT_EQ(arrive(0s).sent, now);
+TEST_F(DatingTest, AStepBackAgesNothingThatFollowsIt) {
+  for (const bool local : {false, true}) {
+    find();
+    if (local) dating.on_local(now, kConsole);
+    stay_in_touch(1h);
+    lead -= 10min;
+    skew -= 10min;
+    EXPECT_EQ(arrive(write(), QosLevel::kReliable).sent, now);
+  }
 }
 
-TEST_F(DatingTest, AQueueThatIsDrainingShowsNoClocksLead) {
-  skew = 1h;
-  find(10h);
-  const Instant found = now;
-  now += 1min;
-  EXPECT_EQ(arrive(8s).sent, found);
-  EXPECT_EQ(arrive(7900ms).sent, found);
-  EXPECT_EQ(arrive(0s).sent, found);
-  now += 5s;
-  EXPECT_EQ(arrive(1s).sent, now - 1s);
-}
-
-TEST_F(DatingTest, NoStepOfEitherClockMakesAMessageYounger) {
-  find(0s);
-  now += 1h;
+TEST_F(DatingTest, OnThisComputerAStepBackMakesNoHistoryYounger) {
+  find();
+  dating.on_local(now, kConsole);
+  const Instant sent = now;
+  const Origin before = write();
+  now += 4s;
   lead -= 4s;
-  EXPECT_EQ(arrive(4s).sent, now - 4s);
   skew -= 4s;
-  EXPECT_EQ(arrive(0s).sent, now - 4s);
-  now += 61s;
-  EXPECT_EQ(arrive(0s).sent, now) << "the two agree again";
+  EXPECT_EQ(arrive(before, QosLevel::kLatched).sent, sent);
+  now += 5s;
+  EXPECT_EQ(arrive(write(), QosLevel::kLatched).sent, now);
 }
 
-TEST_F(DatingTest, OnOneComputerWhatComesBestEffortNeedsNoClock) {
-  dating = Dating(true);
-  find(0s);
+TEST_F(DatingTest, OnThisComputerAStepBackMakesNoPublisherYounger) {
+  dating.on_node(clocks(), {2, 2});
+  const Instant born = now;
+  birth = {stamp(), now + 3s};
+  now += 3s;
+  lead -= 2s;
+  skew -= 2s;
+  dating.on_node(clocks(), kConsole);
+  dating.on_local(now, kConsole);
+  EXPECT_EQ(arrive(write()).born, born);
+}
+
+TEST_F(DatingTest, OnThisComputerWhatComesBestEffortNeedsNoClock) {
+  find();
+  dating.on_local(now, kConsole);
   now += 1h;
   skew = -10s;
-  EXPECT_EQ(arrive(0s).sent, now);
-  EXPECT_EQ(arrive(0s, QosLevel::kReliable).sent, now - 10s);
+  EXPECT_EQ(arrive(write()).sent, now);
+  EXPECT_EQ(arrive(write(), QosLevel::kReliable).sent, now - 10s);
 }
 
-TEST_F(DatingTest, OnOneComputerAStepBackAgesNoTask) {
-  dating = Dating(true);
-  find(0s);
-  now += 1h;
-  lead -= 10min;
-  skew -= 10min;
-  EXPECT_EQ(arrive(0s, QosLevel::kReliable).sent, now);
+TEST_F(DatingTest, ANodeIsSteadyOnceWhatAnOutageLostHasHadTimeToComeAgain) {
+  find();
+  stay_in_touch(1s);
+  EXPECT_TRUE(dating.is_steady(now, kConsole));
+  now += 2s;
+  EXPECT_FALSE(dating.is_steady(now, kConsole));
+  stay_in_touch(8s);
+  EXPECT_FALSE(dating.is_steady(now, kConsole));
+  stay_in_touch(2s);
+  EXPECT_TRUE(dating.is_steady(now, kConsole));
 }
 
 }  // namespace

@@ -25,6 +25,8 @@ class DispatchBridgeTest : public BridgeTest {
       give(R"({"id": "park", "instruction": ""})");
       return has("park", "done");
     }));
+    // Some of those were lost, so for 3 s any task might be older than the park.
+    std::this_thread::sleep_for(3100ms);
   }
 
   void give(const std::string& json) { peer.text(topic("leash/task"), json, Offer::kReliable); }
@@ -84,6 +86,26 @@ class DispatchBridgeTest : public BridgeTest {
  private:
   static nlohmann::json parse(const std::string& json) { return nlohmann::json::parse(json); }
 };
+
+TEST_F(DispatchBridgeTest, NoTaskFollowsAParkThatMayBeOlderThanAPersons) {
+  const std::string route[] = {R"({"id": "p", "instruction": ""})",
+                               R"({"id": "b", "after": "p", "instruction": "to dock 2"})"};
+  begin();
+  for (const std::string& message : route) give(message);
+  ASSERT_TRUE(reaches(0.5));
+  peer.text(topic("leash/instruction"), "", Offer::kLatched);
+  ASSERT_TRUE(becomes("b", "dropped"));
+  finish();
+  start();
+  EXPECT_TRUE(eventually([&] {
+    for (const std::string& message : route) give(message);
+    return statuses.any([](const nlohmann::json& status) {
+      return status["id"] == "b" && status.value("why", "").starts_with("after must name") &&
+             status.value("why", "").ends_with("none");
+    });
+  }));
+  EXPECT_TRUE(lists_in_order({}));
+}
 
 TEST_F(DispatchBridgeTest, DrivesARouteAndTellsWhenEachTaskIsDone) {
   begin();
@@ -147,7 +169,7 @@ TEST_F(DispatchBridgeTest, ATaskThatWasDelayedEndsNoLaterPark) {
   ASSERT_TRUE(becomes("a", "dropped"));
   clock.step = 1h;  // So the next seems to have taken that long.
   const std::string late = R"({"id": "b", "instruction": "to aisle 2"})";
-  EXPECT_THAT(refusal_of(late), HasSubstr("sent before another publisher's park"));
+  EXPECT_THAT(refusal_of(late), HasSubstr("sent before a park"));
   clock.step = 0s;
   EXPECT_THAT(refusal_of(late), HasSubstr("with a new id"));
   int id = 0;

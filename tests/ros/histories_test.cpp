@@ -37,6 +37,7 @@ struct Link {
   bool found = false;
   Instant met_at;
   std::deque<std::pair<Instant, Message>> on_the_way;
+  std::vector<std::uint64_t> in_the_air;  // The numbers of those that were not lost.
 };
 
 struct Node {
@@ -63,7 +64,7 @@ struct Node {
 // The nodes, the network between them and the bridge, and the bridge's disk.
 class World {
  public:
-  // With an odd seed there are radios. With an even one all share a clock, and that steps.
+  // With an odd seed there are radios, and clocks of all kinds. With an even one all share a clock.
   explicit World(std::uint64_t seed) : random(seed), has_radios_(seed % 2 == 1) { start_bridge(); }
 
   Node& add(Topic topic, Word word, Duration period, Duration life = 1000h,
@@ -74,7 +75,7 @@ class World {
         Node{{1, ++ids_}, topic, only_reliable ? QosLevel::kReliable : offer, word, period});
     node.exits_at = now + life;
     node.remote = has_radios_ && may_be_remote && topic != Topic::kStop && random.chance(0.7);
-    if (node.remote && random.chance(0.3)) node.skew = -up_to(10s);
+    if (node.remote && random.chance(0.3)) node.skew = up_to(20s) - 10s;
     node.born_stamp = stamp_of(node);
     if (node.remote && period > 0s && random.chance(0.3)) node.cut_until = now + up_to(15s);
     // A command waits for a subscriber.
@@ -102,7 +103,10 @@ class World {
       if (!node.links[i].found || (i == 0 && random.chance(0.02))) continue;
       auto& on_the_way = node.links[i].on_the_way;
       on_the_way.emplace_back(i == 0 ? now : now + up_to(600ms), message);
-      if (now >= node.cut_until || node.queues) continue;
+      if (now >= node.cut_until || node.queues) {
+        node.links[i].in_the_air.push_back(message.number);
+        continue;
+      }
       // Only so many are sent again.
       while (on_the_way.size() > (i == 0 ? 0 : depth_of(node))) on_the_way.pop_front();
     }
@@ -113,6 +117,7 @@ class World {
       if (!node.remote || now < node.cut_until || !random.chance(0.003)) continue;
       node.cut_until = now + up_to(15s);
       node.queues = random.chance(0.5);
+      if (random.chance(0.1)) node.skew += up_to(10s);
     }
     if (!rules || now < wakes_at_) return;
     const double draw = random.uniform();
@@ -121,6 +126,7 @@ class World {
       if (random.chance(0.5)) note_ = rules->note();
       rules.reset();
       wakes_at_ = now + up_to(10s);
+      if (random.chance(0.3)) wall_lead_ += up_to(30s);
     } else if (draw < 0.003) {
       rules->go_deaf(now);
       rules->forget_publishers();
@@ -175,7 +181,10 @@ class World {
     return {now, WallTime(now.time_since_epoch() + wall_lead_)};
   }
   std::int64_t stamp_of(const Node& node) {
-    return (clocks().wall + node.skew).time_since_epoch() / 1ns + ++ticks_ % 1000;
+    return (node.remote ? now.time_since_epoch() + 1000h + node.skew
+                        : clocks().wall.time_since_epoch()) /
+               1ns +
+           ++ticks_ % 1000;
   }
 
   void start_bridge() {
@@ -188,7 +197,7 @@ class World {
 
   void listen() {
     rules->listen(now);
-    datings_ = {Dating(!has_radios_), Dating(!has_radios_)};
+    dating_ = {};
     for (Node& node : nodes) {
       for (Link& link : node.links) link = {discovery()};
       node.links[2] = node.links[1];
@@ -214,12 +223,21 @@ class World {
     if (!link.found && now >= link.found_at && now < node.exits_at) {
       tell(Presence::kAlive);
       link.met_at = now;
-      datings_[reader == 0 ? 0 : 1].on_node(clocks(), node.id, node.born_stamp);
+      dating_.on_node(clocks(), node.id);
+      dating_.on_met(now, node.id);
+      if (!node.remote) dating_.on_local(now, node.id);
+      if (reader > 0) dating_.on_count(now, node.id, node.sent.size());
       const std::size_t depth = level == QosLevel::kLatched ? depth_of(node) : 0;
       for (std::size_t i = node.sent.size() - std::min(depth, node.sent.size());
            i < node.sent.size(); ++i) {
         link.on_the_way.emplace_back(now, node.sent[i]);
       }
+    }
+    for (const std::uint64_t number : std::exchange(link.in_the_air, {})) {
+      dating_.on_message(now, node.id, number, reader == 0);
+    }
+    if (link.found && now.time_since_epoch() % Dating::kPingPeriod == 0s) {
+      dating_.on_echo(now, node.id, now);
     }
     for (; !link.on_the_way.empty() && link.on_the_way[0].first <= now;
          link.on_the_way.pop_front()) {
@@ -230,7 +248,11 @@ class World {
 
   void hand_over(Node& node, QosLevel level, const Message& message, Instant met_at) {
     const bool best_effort = level == QosLevel::kBestEffort;
-    const Origin origin = datings_[best_effort ? 0 : 1].date(
+    if (!best_effort) {
+      dating_.on_count(now, node.id, node.sent.size());
+      dating_.on_message(now, node.id, message.number, false);
+    }
+    const Origin origin = dating_.date(
         clocks(),
         {.publisher = node.id,
          .delivery = level,
@@ -258,7 +280,8 @@ class World {
       const Word id = 3 * message.ordered_at.time_since_epoch().count() + message.word;
       const bool is_new = !taken_.contains({boots, node.id, id});
       const bool starts = is_new && message.word != 0;
-      if (rules->on_task(now, origin, starts ? std::optional(id) : std::nullopt) && is_new) {
+      const bool is_fresh = rules->on_task(now, origin, is_new ? std::optional(id) : std::nullopt);
+      if (is_new && (is_fresh || !starts)) {
         taken_.emplace(boots, node.id, id);
         rules->on_effect(now, origin,
                          starts ? ChoiceTopic::Effect::kReplaces : ChoiceTopic::Effect::kParks);
@@ -270,7 +293,7 @@ class World {
 
   const bool has_radios_;
   Duration wall_lead_ = 1000h;
-  std::array<Dating, 2> datings_{Dating(false), Dating(false)};
+  Dating dating_;
   std::set<std::tuple<int, PublisherId, Word>> taken_;
   std::uint64_t ids_ = 0;
   std::int64_t ticks_ = 0;

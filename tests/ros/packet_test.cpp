@@ -23,18 +23,32 @@ std::string packet_of(const std::string& payload, const std::string& qos = "") {
 
 std::string true_payload() { return "\0\x01\0\0\x01\0\0\0"s; }
 
-TEST(Packet, HoldsATrueOnlyIfItsMessageCanBeNothingElse) {
+std::vector<PublisherId> restrainers_in(std::string_view packet) {
+  std::vector<PublisherId> publishers;
+  for (const Part& part : parts_of(packet)) {
+    if (part.restrains) publishers.push_back(part.from);
+  }
+  return publishers;
+}
+
+TEST(Packet, RestrainsOnlyWithATrueAnEmptyStringOrASpeedLimit) {
   std::array<char, 16> guid{};
   ("a command's \0\0\x01\x03"s).copy(guid.data(), guid.size());
   const std::vector publisher{std::bit_cast<PublisherId>(guid)};
-  EXPECT_EQ(trues_in(packet_of(true_payload())), publisher);
-  EXPECT_EQ(trues_in(packet_of(true_payload().substr(0, 5))), publisher);
-  EXPECT_EQ(trues_in(packet_of(true_payload(), "\x70\0\x04\0four\x01\0\0\0"s)), publisher);
-  EXPECT_TRUE(trues_in(packet_of("\0\x01\0\0\0\0\0\0"s)).empty());
-  EXPECT_TRUE(trues_in(packet_of(true_payload() + '\0')).empty()) << "an empty string";
+  const std::string limit_start = "\0\x01\0\0a stamp.\x05\0\0\0base\0\0\0\0\0\0\0\0"s;
+  for (const std::string& payload :
+       {true_payload(), true_payload().substr(0, 5), true_payload() + '\0',
+        true_payload() + "\0\0\0\0"s, limit_start + "\0\0\0\0\0\0\xe0\x3f"s}) {
+    EXPECT_EQ(restrainers_in(packet_of(payload)), publisher) << payload.size();
+  }
+  EXPECT_EQ(restrainers_in(packet_of(true_payload(), "\x70\0\x04\0four\x01\0\0\0"s)), publisher);
+  for (const std::string& payload :
+       {"\0\x01\0\0\0\0\0\0"s, "\0\x01\0\0\x03\0\0\0go\0\0"s, limit_start + std::string(8, '\0')}) {
+    EXPECT_TRUE(restrainers_in(packet_of(payload)).empty()) << payload.size();
+  }
   const std::string whole = packet_of(true_payload(), "\x70\0\xff\xff"s);
   for (std::size_t size = 0; size <= whole.size(); ++size) {
-    EXPECT_TRUE(trues_in(std::string_view(whole).substr(0, size)).empty()) << size;
+    EXPECT_TRUE(restrainers_in(std::string_view(whole).substr(0, size)).empty()) << size;
   }
 }
 

@@ -59,8 +59,9 @@ class RulesTest : public testing::Test {
     return replayed(message);
   }
   // True if it is obeyed.
-  bool replaces(const Origin& task, bool parks = false) {
-    if (!rules.on_task(now, task, parks ? std::nullopt : std::optional(task.number))) return false;
+  bool replaces(const Origin& task, bool parks = false) { return starts(task, task.number, parks); }
+  bool starts(const Origin& task, Word id, bool parks = false) {
+    if (!rules.on_task(now, task, id) && !parks) return false;
     rules.on_effect(now, task,
                     parks ? ChoiceTopic::Effect::kParks : ChoiceTopic::Effect::kReplaces);
     return true;
@@ -205,10 +206,13 @@ TEST_F(RulesTest, ATrueFromAnUnknownPublisherIsAStopByHandUntilItsTopicIsKnown) 
   EXPECT_EQ(after(1min).stops[0], StopTopic::State::kLatched);
 }
 
-TEST_F(RulesTest, AHoldsPublisherIsNoStrangerAfterARestart) {
+TEST_F(RulesTest, APublisherThatWasHeardIsNoStrangerAfterARestart) {
   rules.on_hold(now, live(kNode), true);
+  rules.on_limit(now, live(kPerson), 100);
+  rules.on_instruction(now, live(kOther), "");
+  releases(kDispatcher, "");
   restart();
-  rules.on_stranger(now, kNode);
+  for (const PublisherId id : {kNode, kPerson, kOther, kDispatcher}) rules.on_stranger(now, id);
   EXPECT_FALSE(after(1min).restraints.stopped_by_hand[0]);
 }
 
@@ -431,7 +435,7 @@ TEST_F(RulesTest, AnUrgentTaskIsAnOrderButReplacesNoInstruction) {
   const auto interrupts = [&] {
     const Origin task = live(kOther);
     ASSERT_TRUE(rules.on_task(now, task, task.number));
-    rules.on_effect(now, task, ChoiceTopic::Effect::kInterrupts);
+    rules.on_effect(now, task, ChoiceTopic::Effect::kAdds);
   };
   const Origin latched = live(kNode);
   rules.on_instruction(now, latched, "go");
@@ -452,18 +456,6 @@ TEST_F(RulesTest, ADelayedTaskReplacesNoneThatOnlySeemsOlder) {
   from_a_slow_clock.sent -= 1min;
   ASSERT_TRUE(replaces(from_a_slow_clock));
   EXPECT_FALSE(replaces(delayed));
-}
-
-TEST_F(RulesTest, ARestartForgetsNoClocksLead) {
-  after(5s);
-  rules.on_instruction(now, live(kNode), "go");
-  Origin delayed = live(kNode);
-  rules.on_instruction(now, live(kPerson), "");
-  restart();
-  after(6s);
-  delayed.sent += 5s;
-  EXPECT_EQ(rules.on_instruction(now, replayed(delayed), "go on"), kPassedOver);
-  EXPECT_EQ(rules.on_instruction(now, live(kNode), "go back"), kObey);
 }
 
 TEST_F(RulesTest, AnOrderThatCouldNotBeDatedCountsOnceARepeatDatesIt) {
@@ -516,23 +508,104 @@ TEST_F(RulesTest, OfInstructionsThatAreFoundTogetherTheLaterStands) {
   start({{false}}, "");
   EXPECT_EQ(rules.on_instruction(now, replayed(later), "go on"), kObey);
   EXPECT_EQ(rules.on_instruction(now, replayed(earlier), "go"), kPassedOver);
+  start({{false}}, "");
+  EXPECT_EQ(rules.on_instruction(now, undated(earlier), "go"), kObey);
+  EXPECT_EQ(rules.on_instruction(now, undated(later), "go on"), kObey);
 }
 
-TEST_F(RulesTest, WhatWasSavedIsDatedByTheWallClockAfterAReboot) {
+TEST_F(RulesTest, NoSettingOfTheWallClockMakesWhatWasSavedSeemOlder) {
   after(5s);
   rules.on_hold(now, live(kPerson), true);
+  const Instant held_at = now;
   rules.set_wall_lead(1000h);
   const std::string note = rules.take_note(now).value();
-  // The new boot's clock reads 10 s, a minute after the hold.
-  const Duration lead = 1000h + now.time_since_epoch() + 1min - 10s;
-  now = Instant(10s);
-  rules = Rules(now, {"/stop"});
-  rules.set_wall_lead(lead);
-  ASSERT_TRUE(rules.inherit({.stopped_by_hand = {false}, .held = true}, note));
-  rules.on_hold(now, {kNode, QosLevel::kReliable, 1, now - 61s}, false);
-  EXPECT_TRUE(held());
-  rules.on_hold(now, {kOther, QosLevel::kReliable, 1, now - 59s}, false);
-  EXPECT_FALSE(held());
+  const auto stands_until = [&](Instant start, const char* boot, Duration lead, Instant expected) {
+    rules = Rules(now = start, {"/stop"}, boot);
+    rules.set_wall_lead(lead);
+    ASSERT_TRUE(rules.inherit({.stopped_by_hand = {false}, .held = true}, note));
+    rules.on_hold(now, {kNode, QosLevel::kReliable, 1, expected - 1s}, false);
+    EXPECT_TRUE(held());
+    rules.on_hold(now, {kOther, QosLevel::kReliable, 1, expected + 1s}, false);
+    EXPECT_FALSE(held());
+  };
+  stands_until(held_at + 1min, "", 1000h, held_at);
+  stands_until(held_at + 1min, "", 1001h, held_at);
+  stands_until(held_at + 1min, "", 1000h - 10s, held_at + 10s);
+  stands_until(Instant(10s), "another", 2000h, Instant(0s));
+}
+
+TEST_F(RulesTest, NeitherOfTwoAlternatingReleasesOutdatesWhatFollowedALostOne) {
+  after(5s);
+  live(kNode);
+  live(kNode);
+  rules.on_stop(now, 0, live(kPerson), true);
+  releases(kNode, "fault");
+  EXPECT_FALSE(releases(kNode, "stop"));
+  EXPECT_FALSE(releases(kNode, ""));
+  EXPECT_TRUE(releases(kNode, "stop"));
+}
+
+TEST_F(RulesTest, AReleaseFromBeforeNewReadersLiftsNoStopWhoseCommandStillRan) {
+  after(5s);
+  rules.on_presence(now, 0, kPerson, QosLevel::kReliable, Presence::kAlive);
+  rules.on_stop(now, 0, live(kPerson), true);
+  const Origin delayed = live(kNode);
+  after(2s);
+  rules.go_deaf(now);
+  rules.forget_publishers();
+  rules.listen(now);
+  after(6s);
+  EXPECT_FALSE(rules.on_release(now, delayed, "stop"));
+  EXPECT_TRUE(releases(kOther, "stop"));
+}
+
+TEST_F(RulesTest, AMessageThatIsRefusedIsNotTakenForLost) {
+  after(5s);
+  const std::array typos{live(kNode), live(kOther)};
+  rules.on_pin(now, live(kPerson), "v1");
+  rules.on_stop(now, 0, live(kPerson), true);
+  rules.on_refused_pin(now, typos[0], "typo");
+  EXPECT_FALSE(rules.on_release(now, typos[1], "typo"));
+  EXPECT_EQ(rules.on_pin(now, live(kNode), "v0").pin, "v0");
+  EXPECT_TRUE(releases(kOther, "stop"));
+  EXPECT_TRUE(rules.on_pin(now, undated(live(kDispatcher)), "v2").passed_over);
+}
+
+TEST_F(RulesTest, ATaskThatMayBeSentAgainEndsNoParkOfItsOwnPublisher) {
+  after(5s);
+  live(kDispatcher);
+  ASSERT_TRUE(replaces(live(kDispatcher), true));
+  EXPECT_FALSE(replaces(live(kDispatcher)));
+  after(3s);
+  EXPECT_TRUE(replaces(live(kDispatcher)));
+}
+
+TEST_F(RulesTest, ATaskThatWasDroppedDoesNotStartAgainAfterARestart) {
+  after(5s);
+  ASSERT_TRUE(starts(live(kDispatcher), 17));
+  const Origin latched = live(kNode);
+  ASSERT_EQ(rules.on_instruction(now, latched, "go"), kObey);
+  restart();
+  EXPECT_FALSE(starts(live(kDispatcher), 17));
+  EXPECT_EQ(rules.on_instruction(now, replayed(latched), "go"), kObey);
+
+  after(5s);
+  ASSERT_TRUE(starts(live(kDispatcher), 18, true));
+  ASSERT_TRUE(starts(live(kDispatcher), 19));
+  ASSERT_TRUE(starts(live(kDispatcher), 20));
+  restart();
+  EXPECT_TRUE(starts(live(kDispatcher), 18, true));
+  EXPECT_FALSE(starts(live(kDispatcher), 19));
+  EXPECT_TRUE(starts(live(kDispatcher), 20));
+}
+
+TEST_F(RulesTest, ATaskThatIsQueuedIsAnOrder) {
+  after(5s);
+  const Origin delayed = live(kDispatcher);
+  const Origin queued = live(kOther);
+  rules.on_task(now, queued, std::nullopt);
+  rules.on_effect(now, queued, ChoiceTopic::Effect::kAdds);
+  EXPECT_FALSE(replaces(delayed));
 }
 
 TEST_F(RulesTest, ALatchedInstructionResumesAfterARestartUnlessAnotherFollowedIt) {
@@ -562,11 +635,11 @@ TEST_F(RulesTest, ALatchedInstructionStaysOldAfterItsPublisherIsForgotten) {
 TEST_F(RulesTest, APinThatWasRolledBackStaysSo) {
   after(5s);
   const Origin latched = live(kNode);
-  EXPECT_EQ(rules.on_pin(now, latched, "v2"), "v2");
-  EXPECT_EQ(rules.on_pin(now, live(kPerson), "v1"), "v1");
-  EXPECT_EQ(rules.on_pin(now, replayed(latched), "v2"), std::nullopt);
+  EXPECT_EQ(rules.on_pin(now, latched, "v2").pin, "v2");
+  EXPECT_EQ(rules.on_pin(now, live(kPerson), "v1").pin, "v1");
+  EXPECT_EQ(rules.on_pin(now, replayed(latched), "v2").pin, std::nullopt);
   restart();
-  EXPECT_EQ(rules.on_pin(now, replayed(latched), "v2"), "v1");
+  EXPECT_EQ(rules.on_pin(now, replayed(latched), "v2").pin, "v1");
 }
 
 TEST_F(RulesTest, APublisherWhoseClockStepsBackIsStillHeard) {

@@ -257,24 +257,24 @@ TEST_F(StopTopicTest, ALesserReadersLateCopyIsIgnored) {
 
 TEST_F(StopTopicTest, WithNewReadersEachSourceMustSpeakAgainAndNoHand) {
   release_all();
-  topic.forget_publishers();
+  topic.forget_publishers(now);
   EXPECT_EQ(after(1s), kClear);
   say(start_source(false), true);
   repeating.clear();
-  topic.forget_publishers();
+  topic.forget_publishers(now);
   EXPECT_EQ(after(1s), kSourceLost);
   start_source(false);
   EXPECT_EQ(after(1s), kClear);
   const PublisherId pressed_from_its_start = start_source(true);
   repeating.erase(pressed_from_its_start);
-  topic.forget_publishers();
+  topic.forget_publishers(now);
   EXPECT_EQ(after(1s), kLatched);
   for (const auto& [id, stop] : repeating) tell(id, Presence::kAlive);
   tell(pressed_from_its_start, Presence::kAlive);
   repeating[pressed_from_its_start] = false;
   EXPECT_EQ(after(1s), kClear);
   join(true);
-  topic.forget_publishers();
+  topic.forget_publishers(now);
   EXPECT_EQ(after(0s), kLatched);
 }
 
@@ -312,7 +312,7 @@ TEST_F(StopTopicTest, EachLostSourceNeedsASuccessorOfItsOwnWhateverRestarts) {
   const std::array dead{start_source(false), start_source(false)};
   ASSERT_EQ(after(1s), kClear);
   for (const PublisherId id : dead) leave(id);
-  topic.forget_publishers();
+  topic.forget_publishers(now);
   tell(survivor, Presence::kAlive);
   EXPECT_EQ(after(5s), kSourceLost);
   restart();
@@ -355,7 +355,7 @@ TEST_F(StopTopicTest, ASourceWhoseClockHasSteppedBackIsHeardByNewReaders) {
   const PublisherId scanner = start_source(false);
   stamp = 0;
   ASSERT_EQ(after(5s), kClear);
-  topic.forget_publishers();
+  topic.forget_publishers(now);
   tell(scanner, Presence::kAlive);
   ++number;
   for (const QosLevel by : {QosLevel::kBestEffort, QosLevel::kReliable, QosLevel::kLatched}) {

@@ -1,0 +1,16 @@
+# One lost packet let the robot drive for 3 s through a pressed stop
+
+**Found by** a model checking the ROS bridge against its promises.
+
+**How it showed.** A stop node on another computer, on Fast DDS, had a lease and spoke only at changes. Its true was
+lost, and the robot kept its speed for up to 3.1 s.
+
+**Cause.** A lease says that a node lives, and not that it has been heard. Fast DDS offers a lost message again after 3
+s, and a best-effort publisher never does.
+
+**Fix.** From another computer, a lease counts only for a reliable publisher on Cyclone, which took 0.2 s. Others must
+repeat their word.
+
+**Test.** `RemoteBridgeTest.ALeaseDoesNotCountWhereALostWordWouldBeSlowToComeAgain`.
+
+**Cost.** Such a node holds the robot until it repeats its word. The bridge says so.
