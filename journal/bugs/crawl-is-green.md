@@ -10,7 +10,8 @@ on a short pool, or while the relay's forecast was good.
 **Fix.** A slow robot also creeps if it has no plan for half of its time and nothing else explains that, or if its plans
 are barely a frame long. On a short pool, its speed within its turns is judged.
 
-A robot whose own new tasks cut its plans is left out: the first fix blamed its plans or link.
+Each new task excuses a second with no plan. The first fix blamed the plans or link of a robot whose own tasks cut them,
+and the second excused a whole measurement, so a model testing status hid a crawl with a new task every 10 s.
 
 **Test.** The two `Odometer` tests.
 

@@ -42,9 +42,9 @@ void read_facts(io::Disk& disk, Life& life) {
   if (life.latest && life.recap) life.latest = std::max(life.latest, previous_end(*life.recap));
 }
 
-// The first release named no boots. Such a one follows the one whose numbers it continues, unless a
-// number that two boots share shows that the disk was replaced.
-void find_parents(std::vector<Life>& lives) {
+// The first release named no boots. Such a one follows the one whose numbers it continues, unless
+// its own start is gone, or a number that two boots share shows that the disk was replaced.
+void find_parents(io::Disk& disk, std::vector<Life>& lives) {
   std::map<std::uint64_t, BootId> owners;
   bool one_disk = true;
   for (const Life& life : lives) {
@@ -56,7 +56,8 @@ void find_parents(std::vector<Life>& lives) {
     const Recap recap = life.recap.value_or(Recap());
     if (recap.has_previous_boot()) {
       life.parent = BootId{recap.previous_boot()};
-    } else if (recap.format() < 2 && one_disk && owners.contains(life.first() - 1)) {
+    } else if (recap.format() < 2 && one_disk && owners.contains(life.first() - 1) &&
+               read_opening(disk, life.segments.front()).tick.value_or(0) == 0) {
       life.parent = owners.at(life.first() - 1);
     }
     std::vector<BootId>& follows = life.segments.front().follows;
@@ -162,7 +163,7 @@ std::vector<Life> after_their_forebears(const std::vector<Life*>& order) {
 std::vector<Life> trace_lives(io::Disk& disk, std::vector<Segment> files) {
   std::vector<Life> lives = lives_of(std::move(files));
   for (Life& life : lives) read_facts(disk, life);
-  find_parents(lives);
+  find_parents(disk, lives);
   // A boot's first time may be from before its clock was set. In one chain, only the oldest counts.
   const std::size_t dated = join(lives).size() > 1 ? lives.size() : 1;
   for (Life& life : lives | std::views::take(dated)) {

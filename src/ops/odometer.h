@@ -22,7 +22,8 @@ struct Totals {
 // relay's to count.
 class Odometer {
  public:
-  // Also sets each robot's `creep_plan_ms`. Forgets those that the relay no longer lists.
+  // Also sets each robot's `creep_plan_ms` and `creep_cause`. Forgets those that the relay no
+  // longer lists.
   void see(RelayState& relay);
 
   [[nodiscard]] const Totals& total() const { return total_; }
@@ -41,11 +42,14 @@ class Odometer {
       float best_pace = 0;                // Since.
     } then;                               // When its plans were last measured.
     bool took_turns = false;              // Since.
-    bool hindered = false;                // Since, by something that has a name of its own.
+    bool hindered = false;                // Since, by a halt or a wait for its turn.
+    wire::Cause cause = wire::NO_CAUSE;   // The last that its relay gave since.
+    std::uint64_t new_tasks = 0;          // Since.
     std::string instruction;
     bool has_gaps = false;  // It creeps, though the forecast is good.
-    bool was_slow = false;  // In the measurement before.
+    int times_slow = 0;     // Measurements in a row.
     std::uint32_t creep_plan_ms = 0;
+    wire::Cause creep_cause = wire::NO_CAUSE;
   };
 
   static void measure_plans(const RobotState& robot, Boot& boot);

@@ -145,6 +145,11 @@ std::optional<Trouble> fallback_of(const RobotState& robot, const std::optional<
 
 std::optional<Trouble> creep_of(const RobotState& robot) {
   if (robot.creep_plan_ms() == 0 || !wants_to_move(robot)) return std::nullopt;
+  if (robot.creep_cause() != wire::NO_CAUSE) {
+    const auto why = fault_of(robot, model_of(robot), robot.creep_cause());
+    return Trouble{&robot, Trouble::kCreeping,
+                   "at times " + why.value_or("its relay has no server for it")};
+  }
   const std::string delays = long_delays(robot.delays());
   if (delays.empty() && robot.creep_plan_ms() > 2 * robot.telemetry().frame_period_ms()) {
     return Trouble{&robot, Trouble::kCreeping,

@@ -127,6 +127,18 @@ TEST_P(ReplacedDisk, AnArchiveMissesAnySegmentButItsOldest) {
   }
 }
 
+TEST_P(ReplacedDisk, APrunedFirstBootDoesNotFollowTheNextDisksWhoseNumbersFit) {
+  live({2});
+  written.back().second = [&] {
+    io::MemoryDisk disk;
+    log::rig::put(disk, "old", written.back().second);
+    return without_previous_boot(disk, "old");
+  }();
+  live({1});
+  copy_by_hand();
+  EXPECT_EQ(damage_without({0}), "");
+}
+
 TEST_P(ReplacedDisk, AClockThatIsWrongDoesNotReorderOneDisk) {
   clock_gain = -24h;
   live({1, 2, 1});

@@ -11,6 +11,7 @@
 #include "lab/audit/stop.h"
 #include "lab/records/folder.h"
 #include "lab/report/conclude.h"
+#include "lab/report/table.h"
 
 namespace leash::audit {
 namespace {
@@ -391,6 +392,13 @@ TEST(Bounded, ARobotThatCrashed) {
   Doctor run;
   run.host.lives.push_back({7900ms, Doctor::kRobot, records::Life::Event::kCrashed});
   EXPECT_TRUE(breaks(run.audit(), kBounded, "crashed"));
+}
+
+TEST(Headline, NamesACrashThatBrokeNoPromise) {
+  Doctor run;
+  EXPECT_EQ(report::headline_of(run.audit()), "All five promises were kept.");
+  run.host.lives.push_back({7900ms, "relays:0", records::Life::Event::kCrashed});
+  EXPECT_EQ(report::headline_of(run.audit()), "No promise was broken, but a node crashed.");
 }
 
 TEST(Logged, ACommandThatDiffersByAMicrometre) {

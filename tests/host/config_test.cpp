@@ -77,6 +77,13 @@ TEST_F(ConfigTest, ABaseThatOnlyKnowsATimeoutSpeedsUpNoFasterThanItBrakes) {
   EXPECT_EQ(rise(read_deadline_robot_config), 9'000'000);
 }
 
+TEST(RobotsCheck, SaysHowALeaseEnds) {
+  RobotConfig config;
+  EXPECT_THAT(describe(config), HasSubstr("a lease that runs out ends in the full brake"));
+  config.options.limits.stop_within_um = 250'000;
+  EXPECT_THAT(describe(config), HasSubstr("may ease to a stop within 0.25 m"));
+}
+
 TEST_F(ConfigTest, AServerRefusesARobotsKey) {
   issue("picker", wire::Role::kRobot);
   EXPECT_THAT(refusal(load_config(shipped("server.toml"), read_server_config)),

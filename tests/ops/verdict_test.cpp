@@ -476,7 +476,7 @@ TEST(Odometer, ALowForecastIsCreepingOnlyIfTheRobotIsSlowWhenItHasItsTurn) {
 }
 
 TEST(Odometer, ARobotThatIsMostlyWithoutAPlanCreepsUnlessThatHasAnotherName) {
-  const auto creeps = [](bool short_of_slots, wire::Motion motion, bool new_tasks = false) {
+  const auto creeps = [](bool short_of_slots, wire::Motion motion, std::uint64_t task_s = 99) {
     Odometer odometer;
     RelayState relay;
     relay.set_short_of_slots(short_of_slots);
@@ -491,7 +491,7 @@ TEST(Odometer, ARobotThatIsMostlyWithoutAPlanCreepsUnlessThatHasAnotherName) {
       counts.set_wanting_ticks(50 * second);
       counts.set_fresh_ticks(20 * second);
       counts.set_plans(second);
-      if (new_tasks) counts.set_instruction(std::to_string(second));
+      counts.set_instruction(std::to_string(second / task_s));
       counts.set_driven_mm(200 * second);
       odometer.see(relay);
       looks += robot.creep_plan_ms() > 0 ? 1 : 0;
@@ -501,7 +501,30 @@ TEST(Odometer, ARobotThatIsMostlyWithoutAPlanCreepsUnlessThatHasAnotherName) {
   EXPECT_EQ(creeps(false, wire::WAITING), 20) << "steadily, from the third measurement";
   EXPECT_EQ(creeps(true, wire::WAITING), 0);
   EXPECT_EQ(creeps(false, wire::HALTED), 0);
-  EXPECT_EQ(creeps(false, wire::WAITING, true), 0);
+  EXPECT_EQ(creeps(false, wire::WAITING, 1), 0);
+  EXPECT_EQ(creeps(false, wire::WAITING, 10), 20) << "a new task now and then explains little";
+}
+
+TEST(Odometer, ARobotWhosePlansAreOftenLateCreepsBetweenTheTimesThatItsRelaySaysSo) {
+  Odometer odometer;
+  RelayState relay;
+  RobotState& robot = *relay.add_robots();
+  robot.set_motion(wire::DRIVING);
+  robot.set_best_pace(1);
+  robot.set_top_speed_m_s(1);
+  wire::Telemetry& counts = *robot.mutable_telemetry();
+  counts.set_frame_period_ms(66);
+  for (std::uint64_t second = 0; second < 60; ++second) {
+    robot.set_cause(second % 4 == 0 ? wire::TOO_LATE : wire::NO_CAUSE);
+    counts.set_wanting_ticks(50 * second);
+    counts.set_fresh_ticks(3 * second);
+    counts.set_plans(second / 2);
+    counts.set_driven_mm(30 * second);
+    odometer.see(relay);
+    if (second < 30) continue;
+    EXPECT_EQ(trouble_of(robot, {}).value_or(Trouble()).words,
+              "at times the model gives it plans that come too late to start");
+  }
 }
 
 TEST(Metrics, LabelACallsTimeWithTheRowsThatTheModelGot) {
