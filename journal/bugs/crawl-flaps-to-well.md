@@ -8,7 +8,7 @@
 **Cause.** Each lucky plan cleared the relay's cause, yet a cause that had been seen once ruled creeping out.
 
 **Fix.** Such a robot creeps, and the words give the relay's cause. That takes three measurements and not two, since a
-single outage can spoil two.
+single outage can spoil two. A lucky spell takes only one of them back.
 
 **Test.** `Odometer.ARobotWhosePlansAreOftenLateCreepsBetweenTheTimesThatItsRelaySaysSo` and
 `Cluster.NoOutageLeavesARobotCreepingOnceItIsOver`.

@@ -47,7 +47,7 @@ class Odometer {
     std::uint64_t new_tasks = 0;          // Since.
     std::string instruction;
     bool has_gaps = false;  // It creeps, though the forecast is good.
-    int times_slow = 0;     // Measurements in a row.
+    int times_slow = 0;     // Of the last measurements.
     std::uint32_t creep_plan_ms = 0;
     wire::Cause creep_cause = wire::NO_CAUSE;
   };
