@@ -40,9 +40,10 @@ class Odometer {
       std::uint64_t driven_mm = 0;
       std::uint32_t least_period_ms = 0;  // Since. A camera's hiccup is no slow camera.
       float best_pace = 0;                // Since.
+      int looks = 0;                      // Since.
+      int short_looks = 0;                // Those at which robots took turns.
     } then;                               // When its plans were last measured.
-    bool took_turns = false;              // Since.
-    bool hindered = false;                // Since, by a halt or a wait for its turn.
+    bool hindered = false;                // Since, by a halt.
     wire::Cause cause = wire::NO_CAUSE;   // The last that its relay gave since.
     std::uint64_t new_tasks = 0;          // Since.
     std::string instruction;

@@ -516,13 +516,14 @@ TEST(Odometer, ARobotWhosePlansAreOftenLateCreepsBetweenTheTimesThatItsRelaySays
   counts.set_frame_period_ms(66);
   for (std::uint64_t second = 0; second < 90; ++second) {
     const std::uint64_t lucky_s = std::clamp<std::uint64_t>(second, 49, 56) - 49;
+    relay.set_short_of_slots(second % 20 == 0);
     robot.set_cause(second % 4 == 0 ? wire::TOO_LATE : wire::NO_CAUSE);
     counts.set_wanting_ticks(50 * second);
-    counts.set_fresh_ticks(3 * second + 40 * lucky_s);
+    counts.set_fresh_ticks(3 * second + 28 * lucky_s);
     counts.set_plans(second / 2);
-    counts.set_driven_mm(30 * second + 700 * lucky_s);
+    counts.set_driven_mm(30 * second + 550 * lucky_s);
     odometer.see(relay);
-    if (second < 30 || (second >= 56 && second < 63)) continue;
+    if (second < 30) continue;
     EXPECT_EQ(trouble_of(robot, {}).value_or(Trouble()).words,
               "at times the model gives it plans that come too late to start");
   }
