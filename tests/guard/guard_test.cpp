@@ -750,9 +750,27 @@ TEST_F(TimeoutBaseTest, ShuttingDownGivesUpOnZerosThatAreAllLate) {
   tick(kAtRest);
   order_.shut_down = true;
   guard_.take(order_);
-  const Tick first = tick(kAtRest, 20ms, 21ms).tick;
-  while (!tick(kAtRest, 0ms, 21ms).ended) ASSERT_LE(next_tick(), first + 30);
-  EXPECT_EQ(next_tick(), first + 31);
+  int zeros = 0;
+  for (Report report = tick(kAtRest, 20ms, 21ms); !report.ended;
+       report = tick(kAtRest, 0ms, 21ms)) {
+    zeros += report.command ? 1 : 0;
+    ASSERT_LT(report.tick, 50);
+  }
+  EXPECT_EQ(zeros, 5);
+}
+
+TEST_F(TimeoutBaseTest, ShuttingDownEndsOnAZeroHoweverLongItWasFrozenInItsBrake) {
+  get_going();
+  order_.shut_down = true;
+  guard_.take(order_);
+  tick();
+  for (const bool in_the_write : {false, true}) {
+    Guard frozen = guard_;
+    const Instant now = frozen.next_tick_at();
+    frozen.tick(now, kMoving);
+    frozen.sent(in_the_write ? now + 5s : now);
+    EXPECT_EQ(frozen.tick(now + 5s, kAtRest).command.value().source, Source::kStop);
+  }
 }
 
 TEST_F(TimeoutBaseTest, NoFreezeDrawsAStopOut) {

@@ -686,6 +686,27 @@ TEST_F(MotorLoopTest, TheBrakeAfterALostRiseIsNoFasterThanWhatATimeoutBaseHolds)
   EXPECT_LE(tick().command.value().velocity.linear_um_s, held);
 }
 
+TEST_F(MotorLoopTest, OneLostCommandOfABrakeMakesNoOtherLateOnAnyLink) {
+  for (const Duration link : {300us, 1500us, 3000us, 7000us}) {
+    at_rest_ = true;
+    stop_ = false;
+    link_ = [&] { return link; };
+    start({.expire_after = 1500ms, .base_timeout = 120ms});
+    for (int i = 0; i < 5; ++i) tick();
+    order_a_ramp();
+    while (tick().command.value().velocity.linear_um_s < 690'000) continue;
+    at_rest_ = false;
+    stop_ = true;
+    const Instant lease_end = loop_->next_tick_at();
+    tick();
+    tick();
+    left_ = kNever;
+    EXPECT_TRUE(tick().sent_late);
+    while (sent_.back().second != Velocity{}) ASSERT_FALSE(tick().froze()) << link.count();
+    EXPECT_LE(sent_.back().first - lease_end, 180ms + link);
+  }
+}
+
 TEST_F(MotorLoopTest, AStopEndsInTimeThoughEverySecondCommandIsLost) {
   for (const int first_lost : {0, 1}) {
     at_rest_ = true;

@@ -52,6 +52,9 @@ class Beat {
   // grow longer.
   [[nodiscard]] Duration rise_margin() const { return std::min(quickest(), kMostMargin); }
 
+  // How long a command is on its way, with room for a little jitter.
+  [[nodiscard]] Duration time_on_link() const { return quickest() + 2ms; }
+
   // How long a command must be given to reach the base.
   [[nodiscard]] Duration time_to_send() const {
     return std::max(guard::kLongestStall, quickest() + guard::kMaxSlack);
