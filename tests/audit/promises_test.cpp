@@ -290,6 +290,39 @@ TEST(Stops, AStepIsShortOnlyByWhatTheRecordShowsThatItHadNoTimeFor) {
   EXPECT_FALSE(accepts(1, 7ms, 14ms, true));
 }
 
+TEST(Stops, NoStepPassesForAnEaseOnceTheLogSaysThatTheFullBrakeBegan) {
+  Doctor run(
+      "expire_after_ms = 1500\nstop_within_m = 0.15\n[[faults]]\nat_s = 2\nfor_s = 1\nkind = "
+      "'local_stop'\ntarget = 'pickers:0'");
+  const std::filesystem::path log = records::log_folder(run.dir(), Doctor::kRobot, 0);
+  EXPECT_EQ(run.audit().broken_promises, 0);
+  const auto row = run.first(Source::kBrake, 2s);
+  row->velocity = guard::brake({}, row[-1].velocity, 1, 1);
+  run.change_log([&](log::Record& record) {
+    if (!record.has_brake() || record.tick() != row->tick) return;
+    log::Brake::Resumed& resumed = *record.mutable_brake()->mutable_resumed();
+    resumed.set_linear_um_s(row->velocity.linear_um_s);
+    resumed.set_angular_urad_s(row->velocity.angular_urad_s);
+  });
+  EXPECT_TRUE(breaks(run.audit(), kStops, "did not brake at the full rate"));
+  EXPECT_TRUE(breaks(audit_logs({log}).value(), kStops, "did not brake at the full rate"));
+}
+
+TEST(Stops, ABrakeThatResumesAfterAFreezeIsHeldToTheFullRate) {
+  for (const std::int32_t step : {80'000, 60'000}) {
+    Verdict verdict;
+    MotionJudge judge("picker", {}, verdict);
+    Motor row{.tick = 9, .velocity = {600'000, 0}, .source = Source::kBrake};
+    judge.note_cut();
+    judge.lose_sight(row.base_before = row.velocity);
+    for (int i = 0; i < 2; ++i, ++row.tick, row.velocity.linear_um_s -= step) {
+      row.sent = row.valid_until = Instant(1s) + row.tick * kTickPeriod;
+      judge.see(row, row.sent, std::nullopt, guard::kNoSpeedLimit);
+    }
+    EXPECT_EQ(verdict.broken[kStops].count, step == 80'000 ? 0 : 1);
+  }
+}
+
 TEST(LogsAlone, AShortStepMustSayThatItHadNoTimeForMore) {
   const auto accepted = [](const std::function<void(log::Brake::Resumed&)>& doctor) {
     const Doctor run(

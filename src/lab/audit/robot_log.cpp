@@ -22,6 +22,8 @@ class Collector final : public log::RowVisitor {
       }
     } else if (record.has_missed()) {
       boot().skipped[record.tick()] = record.tick() + record.missed().ticks();
+    } else if (record.has_brake()) {
+      boot().cuts.insert(record.tick());
     } else if (record.has_attached()) {
       boot().relays.emplace_back(record.tick(), record.attached().relay());
     } else if (record.has_end()) {

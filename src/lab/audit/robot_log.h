@@ -4,6 +4,7 @@
 #include <filesystem>
 #include <map>
 #include <optional>
+#include <set>
 #include <span>
 #include <string>
 #include <vector>
@@ -41,6 +42,7 @@ struct LoggedBoot {
   std::vector<LoggedRow> rows;
   std::map<std::uint64_t, Credit> credits;  // By schedule.
   std::map<Tick, Tick> skipped;             // From the first tick to the end of each freeze.
+  std::set<Tick> cuts;                      // On which a full brake began.
   std::vector<std::pair<Tick, std::string>> relays;  // Each attachment.
   Tick ticks_run = 0;
   std::optional<Tick> ended;
