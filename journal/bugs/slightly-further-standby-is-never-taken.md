@@ -1,11 +1,15 @@
-# Robots stay with a poorly served relay if the standby is a little further from them
+# Robots stayed with a poorly served relay if the standby was a little further from them
 
 **Found by** a model reviewing the fix for poorly served relays. With the standby 15 ms further from the robots, and 60
 ms nearer the servers, they crawled at 0.01 m/s, as under 0.3.0.
 
-**Cause.** The race judges only the robot's own leg, and nothing adds the two up.
+**Cause.** The race judged only the robot's own leg, and nothing added the two up. And with no relay to spare, a poorly
+served one had nobody to give its place to.
 
-**Not fixed.** Letting the poor relay overrule the race [stood a fleet for good](poor-relay-traps-robots.md). Untried:
-each echo gives the relay's round trip to its servers, and the race adds it.
+**Fix.** Letting the poor relay overrule the race [stood a fleet for good](poor-relay-traps-robots.md). Now a server tells such a
+relay what its path adds to a call: the longer round trip, and 250 ms for each call that it would lose. The relay passes that on in
+its echoes, and the race adds it.
 
-**Test.** `tests/known-bugs/fleet/slightly-further-standby-is-never-taken.py`.
+**Test.** `Detours.*`, `Placement.EvenIfNoRelayIsSpare`.
+
+**Cost.** None while no relay is poorly served. Robots of 0.3.0 still go by places alone.

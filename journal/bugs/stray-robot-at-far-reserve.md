@@ -8,5 +8,8 @@
 
 **Test.** `Placement.ARobotThatReachesOnlyAFifthRelayDrives`.
 
-**Still open.** Where three or more relays steer, the four places may be taken. Such a robot then stands until it
-reaches one of them, or strays are 2% of a cell.
+**On a larger site** the four places are taken by relays that steer. There the directory marks a reserve that has robots, and
+a server ranks it as a cell, but links to it besides its four: `Cells.ARobotThatReachesOnlyAReserveBesideFourCellsDrives`. If all servers linked to
+it, it would hear far more slots than any cell, and those would seem poorly served.
+
+**Cost.** One more link on some servers for each such reserve, up to eight. Servers of 0.3.0 ignore the mark.

@@ -105,6 +105,12 @@ void Registry::update(Instant now, const States& states, bool partial) {
   }
 }
 
+void Registry::note_drains(const std::set<std::uint64_t>& boots) {
+  for (auto& [name, server] : servers_) {
+    if (boots.contains(server.state.boot())) server.drained_boots.insert(server.state.boot());
+  }
+}
+
 // After a failover two relays list the robot for a while, and the new one lacks its telemetry.
 void Registry::take(const std::string& relay, const RobotState& state, bool listed) {
   const Instant heard = now_ - state.silent_ms() * 1ms;

@@ -55,6 +55,8 @@ class Registry {
 
   // It is known to be running on a relay that is not in sight.
   void leave_out(const std::string& robot) { robots_.erase(robot); }
+  // Such a relay heard these boots of servers drain.
+  void note_drains(const std::set<std::uint64_t>& boots);
 
   [[nodiscard]] const std::map<std::string, Robot>& robots() const { return robots_; }
   // Those that left by draining are here too, marked so.

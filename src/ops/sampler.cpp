@@ -115,6 +115,7 @@ void Sampler::take(const host::RelayHost::Snapshot& snapshot) {
     if (known != registry_.robots().end() && !is_heard(known->second.state))
       registry_.leave_out(name);
   }
+  registry_.note_drains(snapshot.view.drained_elsewhere);
   registry_.update(snapshot.at, states_, true);
   for (RobotState& robot : *state.mutable_robots()) {
     const RobotState& known = registry_.robots().at(robot.name()).state;

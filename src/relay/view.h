@@ -5,6 +5,7 @@
 #include <map>
 #include <memory>
 #include <optional>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -95,6 +96,7 @@ struct View {
   // In the last hour, unless they have come back here since. They are not in `robots`.
   std::vector<SignedOff> signed_off;
   std::vector<ServerView> servers;
+  std::set<std::uint64_t> drained_elsewhere;    // Boots of servers that other relays heard drain.
   std::map<std::string, std::string> relays;    // Addresses by name, this relay's too.
   std::vector<std::string> doubled_relays;      // Names that two running relays use.
   std::map<std::string, std::uint64_t> counts;  // Events since the start, by name.

@@ -63,13 +63,17 @@ void Courier::drop_all() {
 void Courier::on_intake(Instant now, const Intake& intake) {
   takes_parts_ = true;
   if (std::exchange(cut_short_, std::max(cut_short_, intake.cut_short())) < intake.cut_short()) {
-    if (burst_at_ > narrowed_) narrow(now, burst_);
+    on_overflow(now);
   }
   // The path has slowed, and heartbeats wait behind each burst.
   if (Duration(intake.spread_us()) > 2 * kShortQueue && trusted_ > kRadioBurst) {
     trusted_ = kRadioBurst;
     window_ = std::min<double>(window_, kRadioBurst);
   }
+}
+
+void Courier::on_overflow(Instant now) {
+  if (takes_parts_ && burst_at_ > narrowed_) narrow(now, burst_);
 }
 
 void Courier::learn_from(const Courier& other) {
@@ -128,6 +132,12 @@ Instant Courier::next_timer() const {
 
 bool Courier::backed_up() const {
   return std::ranges::any_of(parcels_, [](auto& parcel) { return !parcel.second.unsent.empty(); });
+}
+
+bool Courier::is_full() const {
+  int unsent = 0;
+  for (const auto& [number, parcel] : parcels_) unsent += static_cast<int>(parcel.unsent.size());
+  return round_trip_ * unsent / window_ > 2 * kShortQueue;
 }
 
 void Courier::enqueue(Instant now, Channel& channel, const Envelope& message, Instant useless,

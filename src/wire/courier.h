@@ -43,6 +43,8 @@ class Courier {
   // Bursts do not arrive, for whatever cause. It sends no more until parts have shown the path
   // sound.
   void distrust() { trusted_ = 0; }
+  // Bursts were too much for a queue.
+  void on_overflow(Instant now);
 
   void on_timer(Instant now, Channel& channel);
   [[nodiscard]] Instant next_timer() const;
@@ -51,6 +53,8 @@ class Courier {
   [[nodiscard]] bool busy() const { return !parcels_.empty(); }
   // Some of its parts have yet to leave.
   [[nodiscard]] bool backed_up() const;
+  // So many have that another message would wait long behind them.
+  [[nodiscard]] bool is_full() const;
   // While it is busy: when a part last arrived, or it began.
   [[nodiscard]] Instant progressed() const { return progressed_; }
 

@@ -38,6 +38,19 @@ TEST(Placement, RobotsLeaveARelayWhosePathToTheServersIsSlowOrLossy) {
   }
 }
 
+TEST(Placement, EvenIfNoRelayIsSpare) {
+  const Simulated run(R"(
+    warmup_s = 17
+    duration_s = 1
+    limits.expire_after_ms = 1500
+    relays.count = 2
+    robots = [{count = 620, frame_kb = 1, trip_m = [150, 200]}]
+    servers = [{count = 3, slots = 8}]
+    faults = [{at_s = 11, kind = 'link', target = 'relays:0', delay_ms = 60},
+              {at_s = 11, kind = 'link', target = 'pickers', delay_ms = 0}])");
+  EXPECT_THAT(run.report.relays, ElementsAre(Key("relays:1")));
+}
+
 TEST(Placement, ButNotForOneThatTheyReachBadly) {
   for (const char* flaw : {"delay_ms = 150", "loss = 0.4"}) {
     // The second relay hears three times the slots, and only its path to the robots is bad.

@@ -50,6 +50,31 @@ TEST(Cells, EachTakeoverLeavesAnotherStandbyReady) {
 }
 
 // One robot needs most of them to join its leases.
+// A robot waits for two echoes that are each as late as the jitter could make them.
+TEST(Cells, DISABLED_ATakeoverOnAJitteryRadioLeavesNoRobotWithoutALeaseForLong) {
+  const Simulated run(R"(
+    duration_s = 15
+    relays.count = 2
+    robots = [{count = 60, jitter_ms = 80, trip_m = [150, 200]}]
+    servers = [{count = 45, slots = 8, median_ms = 250}]
+    faults = [{at_s = 18, kind = "kill", target = "relays:steering"}])");
+  EXPECT_LT(run.report.failovers.at(0).without_lease.max(), 600ms);
+}
+
+TEST(Cells, DISABLED_ARobotThatKeepsRestartingWaitsNoLongerThanTheRest) {
+  for (int seed = 1; seed <= 8; ++seed) {
+    const Simulated run(fmt::format(R"(
+      seed = {}
+      duration_s = 150
+      robots = [{{count = 60}}, {{name = "r", count = 1}}]
+      servers = [{{count = 30}}]
+      faults = [{{at_s = 11, every_s = 11, for_s = 1, kind = "kill", target = "r"}}])",
+                                    seed));
+    const auto& groups = run.report.groups;
+    EXPECT_LT(groups.at("r").wait_max_s, groups.at("pickers").wait_max_s + 5) << seed;
+  }
+}
+
 TEST(Cells, ThreeSlotsAreNeverSplit) {
   const Simulated run = site_with("", 3);
   EXPECT_THAT(run.report.relays, ElementsAre(Key("relays:0")));
@@ -71,6 +96,22 @@ TEST(Cells, RelaysThatAreShortOfProcessorTimeShareTheFleetAndSurviveALoss) {
   const Simulated run = starved("warmup_s = 12\nduration_s = 8",
                                 "for_s = 99}, {at_s = 14, kind = 'kill', target = 'relays:0'");
   EXPECT_EQ(run.report.relays.size(), 4);
+  EXPECT_GT(run.report.fresh_share, 0.9);
+}
+
+TEST(Cells, ARobotThatReachesOnlyAReserveBesideFourCellsDrives) {
+  const Simulated run(R"(
+    warmup_s = 16
+    duration_s = 4
+    limits.expire_after_ms = 1500
+    relays.count = 5
+    robots = [{count = 160, frame_kb = 1, trip_m = [150, 200]},
+              {name = "stray", count = 1, frame_kb = 1, trip_m = [150, 200]}]
+    servers = [{count = 80}]
+    faults = [{at_s = 3, kind = "slow_cpu", target = "relays", factor = 20},
+              {at_s = 10, kind = "cut", target = "stray", from = "relays:0-3"}])");
+  EXPECT_EQ(run.report.relays.size(), 5);
+  EXPECT_GT(run.report.groups.at("stray").metres, 3.5);
   EXPECT_GT(run.report.fresh_share, 0.9);
 }
 

@@ -269,6 +269,45 @@ TEST_F(Paths, AndFromOneThatIsFarFromTheServers) {
   EXPECT_GT(speed_for(3s), 0.9);
 }
 
+class Detours : public Paths, public testing::WithParamInterface<Case> {};
+
+TEST_P(Detours, ToTheServersOutweighAStandbyThatIsALittleFurther) {
+  start({.model = 330ms});
+  rig::ShapedLink further(board_, {.delay = 30ms});
+  robots_[0].port.send_over(further, steering().name == "a" ? "b" : "a");
+  board_.run_for(5s);
+  rig::ShapedLink poor(board_, GetParam().shape);
+  server_->port.send_over(poor, steering().name);
+  board_.run_for(10s);
+  EXPECT_GT(speed_for(20s), 0.9);
+}
+
+INSTANTIATE_TEST_SUITE_P(Over, Detours,
+                         testing::Values(Case{"ASlowPath", {.delay = 120ms}},
+                                         Case{"ALossyPath", {.loss = 0.5}}),
+                         name_of);
+
+TEST_F(Paths, ARobotReturnsFromARelayWhoseServersAreLateOnceItsOwnPathIsQuickAgain) {
+  start({.model = 300ms});
+  const std::string first = steering().name;
+  // The standby hears only a slow server, and its relay only the quick one.
+  rig::TestServer slow(board_, {.name = "slow", .relays = {"a", "b"}, .slots = 8});
+  slow.latency = 600ms;
+  slow.warm_up();
+  rig::ShapedLink cut(board_, {.loss = 1});
+  slow.port.send_over(cut, first);
+  server_->port.send_over(cut, first == "a" ? "b" : "a");
+  board_.run_for(10s);
+  rig::ShapedLink spell(board_, {.delay = 120ms});
+  robots_[0].port.send_over(spell, first);
+  const Epoch before = epoch();
+  board_.run_for(2s);
+  EXPECT_NE(epoch(), before);
+  spell.shape.delay = 0ms;
+  board_.run_for(3s);
+  EXPECT_GT(speed_for(3s), 0.9);
+}
+
 TEST_F(Paths, LargeFramesEarnTheirParityOnALongAndLossyPath) {
   radio_.shape = {.mbit_s = 200, .loss = 0.05, .delay = 80ms};
   start({.frame_bytes = 400'000, .expiry = 1000ms});
@@ -344,6 +383,21 @@ TEST_F(Paths, DISABLED_RobotsKeepTheirPaceOnARadioThatTheyMostlyFill) {
   EXPECT_GT(speed_for(30s), 0.8);
 }
 
+// Three echoes in a row go missing by chance, before the robot knows how lossy its radio is.
+TEST_F(Paths, DISABLED_RandomLossOnTheRadioMovesNobody) {
+  radio_.shape.loss = 0.1;
+  start({.robots = 16, .frame_bytes = 500, .slots = 32});
+  const auto epochs = [&] {
+    int sum = 0;
+    for (rig::TestRobot& robot : robots_) sum += static_cast<int>(robot.pilot().epoch());
+    return sum;
+  };
+  board_.run_for(20s);
+  const int before = epochs();
+  board_.run_for(300s);
+  EXPECT_EQ(epochs(), before);
+}
+
 TEST_F(Paths, AnOutageIsNotTakenForAPathThatLosesFrames) {
   start({});
   const Epoch before = epoch();
@@ -361,6 +415,29 @@ TEST_F(Paths, RequestsReachAServerBehindAShortQueue) {
   to_server_.shape = {.mbit_s = 100, .queue = 100};
   start({.frame_bytes = 200'000});
   EXPECT_GT(speed_for(25s), 0.9);
+}
+
+class FullLinks : public Paths, public testing::WithParamInterface<Case> {};
+
+TEST_P(FullLinks, ToAServerAreSentNoMoreThanTheyCarry) {
+  to_server_.shape = GetParam().shape;
+  start({.robots = 16, .frame_bytes = GetParam().bytes, .expiry = 1000ms, .slots = 32});
+  board_.run_for(5s);
+  EXPECT_GT(speed_for(10s), 0.6);
+}
+
+INSTANTIATE_TEST_SUITE_P(
+    Over, FullLinks,
+    testing::Values(Case{"AShortQueue", {.mbit_s = 5, .queue = 30, .delay = 10ms}, 18'000},
+                    Case{"Wmm", {.mbit_s = 10, .queue = 1000, .order = kSmallFirst}, 40'000}),
+    name_of);
+
+TEST_F(Paths, AFleetThatFillsEachRelaysPathToTheServerDoesNotMoveBackAndForth) {
+  to_server_.shape = {.mbit_s = 2, .queue = 1000, .order = kByTurns};
+  start({.robots = 16, .frame_bytes = 20'000, .expiry = 1000ms, .slots = 32});
+  const int before = static_cast<int>(epoch());
+  board_.run_for(40s);
+  EXPECT_LE(static_cast<int>(epoch()), before + 1);
 }
 
 TEST_F(Paths, RequestsThatWereHeldPastTheirUseStartNoCall) {

@@ -1,47 +1,44 @@
 // Whether the servers serve this relay clearly worse than another. Robots cannot see that from
-// their own links, so such a relay gives up its place. They follow, unless their own path forbids.
+// their own links, so such a relay gives up its place, and tells them what its path adds to a call.
 #pragma once
 
-#include <algorithm>
 #include <cstdint>
 
 #include "guard/units.h"
+#include "wire/messages.pb.h"
 
 namespace leash::relay {
 
 class Supply {
  public:
-  // `poor_path`: its server reaches another relay clearly better.
-  void on_offer(bool poor_path) {
-    ++offers_;
-    poor_offers_ += poor_path ? 1 : 0;
-  }
+  // `detour`: by how much its server reaches another relay better, if that is clearly so.
+  void on_offer(Duration detour);
 
-  // It hears `slots`, and some relay hears `most_slots`. One that is `busy` answers late by its own
-  // doing, which has other cures.
-  void review(Instant now, std::uint32_t slots, std::uint32_t most_slots, bool busy) {
-    few_since_ = 2 * slots < most_slots ? std::min(few_since_, now) : kNever;
-    if (now >= counted_at_ + kProof) {
-      poor_path_ = !busy && poor_offers_ > kMostOffers * offers_;
-      offers_ = poor_offers_ = 0;
-      counted_at_ = now;
-    }
-    poor_ = poor_path_ || now - kProof >= few_since_;
-  }
+  // Some relay hears `most_slots`. One that is `busy` answers late by its own doing, which has
+  // other cures.
+  void review(Instant now, const wire::Census& own, std::uint32_t most_slots, bool busy);
 
-  [[nodiscard]] bool poor() const { return poor_; }
+  [[nodiscard]] bool poor() const { return few_slots_ || detour_ > 0s; }
+  [[nodiscard]] Duration detour() const { return detour_; }
 
  private:
-  // Longer than relays differ in hearing of a server that comes or goes.
-  static constexpr Duration kProof = 1500ms;
-  static constexpr double kMostOffers = 0.75;
+  void judge_path(Instant now, Duration detour, std::uint32_t robots);
 
   Instant counted_at_ = Instant::min();
   Instant few_since_ = kNever;
+  bool few_slots_ = false;
   int offers_ = 0;
   int poor_offers_ = 0;
-  bool poor_path_ = false;
-  bool poor_ = false;
+  Duration detours_{};
+  Duration detour_{};
+
+  // The last spell in which its path was poor.
+  struct Spell {
+    std::uint32_t most_robots = 0;
+    Duration worst{};
+    Instant loaded = Instant::min();  // When it last had most of those robots.
+    Instant poor = Instant::min();
+  } spell_;
 };
 
 }  // namespace leash::relay

@@ -6,6 +6,7 @@
 
 #include "ops/documents.h"
 #include "ops/sampler.h"
+#include "rig/shaped_link.h"
 #include "rig/test_robot.h"
 #include "rig/test_server.h"
 
@@ -130,6 +131,20 @@ TEST_F(Cluster, AShortPoolIsToldFromDeadServersAndFromDrainedOnes) {
   for (const int dead : {1, 2, 3}) servers_[dead].port.unplug();
   EXPECT_EQ(status_after(20s)["verdict"]["words"],
             "3 of 7 servers are dead or cut off: s1, s2, s3.");
+}
+
+TEST_F(Cluster, ARelayThatWasCutOffWhileAServerDrainedHearsOfItFromTheOthers) {
+  start(12, 8, 500ms);
+  Relay& relay = steering();
+  rig::ShapedLink cut(board_, {.loss = 1});
+  servers_[0].port.send_over(cut, relay.logic.view(board_.now()).name);
+  servers_[0].server.drain(board_.now());
+  board_.run_until([&] { return servers_[0].server.drained(); });
+  servers_[0].port.unplug();
+  status_after(20s);
+  const Missing& missing = relay.sampler.states().relays(0).missing();
+  ASSERT_EQ(missing.servers_size(), 1);
+  EXPECT_TRUE(missing.servers(0).leaving());
 }
 
 TEST_F(Cluster, APoolThatIsFarTooShortIsOneSteadyWarningThatSaysWhatWouldHelp) {
