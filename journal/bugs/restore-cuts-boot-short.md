@@ -12,6 +12,8 @@ began on a copy. A question about the time between then gets "unknown" and exit 
 `verify`, the audit and a whole export note it. The first fix called it damage and dropped the candidates, which was
 false for a folder that had only been moved, and it overlooked backups of a stopped robot.
 
+A backup of 0.3.0 notes no birth, so there the file counts as a copy if it was born after its own last record.
+
 **What is left.** A disk image, a file written over in place together with the mark, and a file system with no times of
 birth restore the very state that a power cut leaves. Nothing on the robot can tell them apart. An archive that has the
 boot's later segments can.

@@ -11,7 +11,7 @@ namespace leash::archive {
 namespace {
 
 constexpr const char* kIncoming = log::kIncomingName;
-constexpr const char* kUnreadableManifest = "manifest.unreadable";
+constexpr const char* kUnreadableManifest = log::kUnreadableManifestName;
 
 }  // namespace
 
@@ -81,6 +81,12 @@ Result<Reply::Kind> Intake::take_piece(std::string_view piece) {
 Result<log::Manifest*> Intake::manifest() {
   if (manifest_) return &*manifest_;
   Result<log::Manifest> read = log::Manifest::read(disk_);
+  if (read && disk_.size_of(kUnreadableManifest).value_or(std::nullopt)) {
+    TRY(read->write(disk_));
+    TRY(disk_.remove(kUnreadableManifest));
+  }
+  // Only the one that was put aside may be at fault, or the failure may have passed.
+  if (!read) read = log::Manifest::read_file(disk_, log::kManifestName);
   if (!read) {
     // Otherwise nothing would ever be confirmed again, and the robot's disk would fill.
     TRY(disk_.rename(log::kManifestName, kUnreadableManifest));

@@ -207,9 +207,9 @@ std::set<BootId> sent_boots(io::Disk& disk, std::span<const Life> lives) {
     if (disk.size_of(sent_name(life.segments.back())).value_or(std::nullopt))
       sent.insert(life.id());
   }
-  const Manifest manifest = Manifest::read(disk).value_or(Manifest());
+  const Result<Manifest> manifest = Manifest::read(disk);
   for (const Life& life : lives) {
-    if (manifest.lists(life.segments.back()) && !manifest.find(life.id())->found) {
+    if (!manifest || (manifest->lists(life.segments.back()) && !manifest->find(life.id())->found)) {
       sent.insert(life.id());
     }
   }

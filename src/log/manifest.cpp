@@ -19,11 +19,20 @@ std::string sent_name(const Segment& segment) {
 }
 
 Result<Manifest> Manifest::read(io::Disk& disk) {
+  Result<Manifest> older = read_file(disk, kUnreadableManifestName);
+  if (!older) return fail("{}; if it stays so, delete it", older.error().message);
+  Result<Manifest> newer = read_file(disk, kManifestName);
+  if (!newer || older->entries_.empty()) return newer;
+  for (const Entry& entry : newer->entries_) older->add(entry);
+  return older;
+}
+
+Result<Manifest> Manifest::read_file(io::Disk& disk, const std::string& name) {
   Manifest manifest;
-  const std::optional<std::uint64_t> bytes = TRY(disk.size_of(kManifestName));
+  const std::optional<std::uint64_t> bytes = TRY(disk.size_of(name));
   if (!bytes) return manifest;
-  if (*bytes > kMaxManifestBytes) return fail("{} is over 64 MiB", kManifestName);
-  std::istringstream lines(TRY(disk.read(kManifestName, 0, *bytes)));
+  if (*bytes > kMaxManifestBytes) return fail("{} is over 64 MiB", name);
+  std::istringstream lines(TRY(disk.read(name, 0, *bytes)));
   for (std::string line; std::getline(lines, line);) {
     std::istringstream words(line);
     std::uint64_t boot = 0;
@@ -49,13 +58,11 @@ Result<> Manifest::write(io::Disk& disk) const {
 }
 
 bool Manifest::add(const Extent& extent, std::optional<WallTime> time, bool found) {
-  const Entry added{BootId{extent.boot()},
-                    extent.segment(),
-                    extent.segment(),
-                    extent.records(),
-                    extent.ticks_run(),
-                    time.value_or(WallTime()).time_since_epoch() / 1ms,
-                    found};
+  return add(Entry{BootId{extent.boot()}, extent.segment(), extent.segment(), extent.records(),
+                   extent.ticks_run(), time.value_or(WallTime()).time_since_epoch() / 1ms, found});
+}
+
+bool Manifest::add(const Entry& added) {
   const auto entry = std::ranges::find(entries_, added.boot, &Entry::boot);
   if (entry == entries_.end()) {
     entries_.push_back(added);
@@ -64,7 +71,7 @@ bool Manifest::add(const Extent& extent, std::optional<WallTime> time, bool foun
   const std::uint64_t first = std::min(entry->first, added.first);
   const bool goes_further = std::tie(added.last, added.records, added.ticks_run) >
                             std::tie(entry->last, entry->records, entry->ticks_run);
-  const bool now_sent = added.last == entry->last && entry->found && !found;
+  const bool now_sent = added.last == entry->last && entry->found && !added.found;
   const bool changed = goes_further || now_sent || first != entry->first;
   if (now_sent) entry->found = false;
   if (goes_further) *entry = added;

@@ -14,6 +14,8 @@ namespace leash::log {
 // It has a line for each boot, as they came: the boot's id, its first and last segment, and the
 // records, ticks and time that it had reached by the end of that one, and Entry::found.
 inline constexpr const char* kManifestName = "manifest.txt";
+// One that the archive could not read. It counts for as long as it is there.
+inline constexpr const char* kUnreadableManifestName = "manifest.unreadable";
 // Beside it, the segment that is on its way.
 inline constexpr const char* kIncomingName = "incoming.part";
 // An empty file says that the robot has sent a segment, from before that has its name until the
@@ -35,6 +37,8 @@ class Manifest {
 
   // Empty if the folder has none. A line that makes no sense is left out.
   static Result<Manifest> read(io::Disk& disk);
+  // The same, of just one of its two files.
+  static Result<Manifest> read_file(io::Disk& disk, const std::string& name);
   // Atomic, and durable on return.
   Result<> write(io::Disk& disk) const;
 
@@ -45,6 +49,8 @@ class Manifest {
   [[nodiscard]] const std::vector<Entry>& entries() const { return entries_; }
 
  private:
+  bool add(const Entry& added);
+
   std::vector<Entry> entries_;
 };
 

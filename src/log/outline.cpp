@@ -68,6 +68,7 @@ Ending read_ending(io::Disk& disk, Segment segment) {
     void on_torn_tail(const std::string& /*segment*/, std::uint64_t /*bytes*/) override {
       ending.torn = true;
     }
+    void on_damage(const Damage& damage) override { ending.lost_records |= damage.records_lost; }
     void on_cut_short() override { ending.cut_short = true; }
     void on_ticks_run(Tick ticks_run) override {
       ending.tick = ticks_run;

@@ -38,6 +38,7 @@ struct Ending {
   bool at_rest = false;
   bool torn = false;
   bool cut_short = false;  // Its end is known to be lost.
+  bool lost_records = false;
   Summary summary;
 
   // Absent if the wall clock had not been set.

@@ -105,7 +105,10 @@ void Writer::note_extent(std::span<const Segment> segments) {
     const std::optional<WallTime> last_clock = read_last_tick_zero(disk_, segment);
     const auto end = set_time(extent.ticks_run(), last_clock ? last_clock : opening.tick_zero);
     of_boot_.set_previous_end_us(end.value_or(WallTime()).time_since_epoch().count());
-    of_boot_.set_previous_was_copied(is_copy(disk_, segment, opening.recap));
+    // Format 1 notes no birth, but the robot made its own file before it wrote the last record.
+    const bool born_late = opening.recap.format() < 2 && end &&
+                           disk_.birth_of(segment.name) * 1ns > end->time_since_epoch() + 2s;
+    of_boot_.set_previous_was_copied(born_late || is_copy(disk_, segment, opening.recap));
     break;
   }
 }

@@ -254,6 +254,26 @@ TEST(Archiving, ACrashNeverMakesASegmentThatCamePassForTheLogsEnd) {
   EXPECT_GT(unlisted, 1);
 }
 
+TEST(Archiving, AManifestThatCouldNotBeReadForAWhileLosesNothing) {
+  Site site;
+  ASSERT_TRUE(site.run());
+  ASSERT_TRUE(site.archive.remove(name_of(2)));
+  ASSERT_TRUE(site.archive.remove(name_of(3)));
+  const auto lines = [&] { return log::Manifest::read(site.archive).value().entries().size(); };
+  site.archive.unreadable = log::kManifestName;
+  ASSERT_TRUE(site.run(24h));
+  site.archive.unreadable = log::kUnreadableManifestName;
+  EXPECT_THAT(log::list_history(site.archive).value().back().missing_after,
+              HasSubstr("bad sector"));
+  ASSERT_TRUE(site.run(24h));
+  site.archive.unreadable.clear();
+  EXPECT_EQ(lines(), 4);
+  ASSERT_TRUE(site.run(24h));
+  EXPECT_EQ(lines(), 4);
+  EXPECT_FALSE(files_of(site.archive).contains(log::kUnreadableManifestName));
+  EXPECT_FALSE(log::Manifest::read(site.archive).value().entries().front().found);
+}
+
 TEST(Archiving, GoesOnPastAStoredFileOrAManifestThatCannotBeRead) {
   for (const std::string& bad : {name_of(1), std::string(log::kManifestName)}) {
     Site site;

@@ -66,7 +66,7 @@ struct Gaps {
   std::vector<std::string> unknown;  // No damage, and yet not in this folder. A sentence each.
 };
 // An open end of the window asks only for as much as there is.
-Gaps gaps_in(std::span<const BootIndex> boots, Window window);
+Gaps gaps_in(io::Disk& disk, std::span<const BootIndex> boots, Window window);
 
 // The time of the latest record, or 1970 if none has one.
 WallTime end_of(std::span<const BootIndex> boots);

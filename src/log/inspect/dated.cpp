@@ -21,7 +21,7 @@ Result<Findings> DatedVisitor::replay_window(Window window) {
   const std::vector<BootIndex> boots = TRY(index_boots(disk_));
   note_restarts(boots);
   for (const BootIndex& boot : boots) TRY(replay_all_of(boot.covering(disk_, window)));
-  const Gaps gaps = gaps_in(boots, window);
+  const Gaps gaps = gaps_in(disk_, boots, window);
   for (const Damage& damage : gaps.missing) on_damage(damage);
   for (const std::string& what : gaps.unknown) tell(findings_.emplace_back("unknown: " + what));
   return findings_;

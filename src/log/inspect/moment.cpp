@@ -291,7 +291,7 @@ Flaws find_flaws(io::Disk& disk, std::span<const BootIndex> boots, WallTime time
       found.unknown.push_back(read.error().message);
     }
   }
-  const Gaps gaps = gaps_in(boots, {time, time});
+  const Gaps gaps = gaps_in(disk, boots, {time, time});
   for (const Damage& damage : gaps.missing) found.on_damage(damage);
   found.unknown.insert(found.unknown.end(), gaps.unknown.begin(), gaps.unknown.end());
   return found;

@@ -5,6 +5,7 @@
 
 #include "io/clock.h"
 #include "io/disk/posix_disk.h"
+#include "log/block.h"
 #include "log/inspect/wall_time.h"
 #include "log/mark.h"
 #include "log/rig/drive.h"
@@ -242,6 +243,41 @@ TEST_F(CopiedLog, OneThatTookTheMarkLastIsSoundAndKnowsNothingAfterItsEnd) {
   resize_file(segment(1, 1), copy.at(segment(1, 1).filename()).find_last_not_of('\0') + 2);
   write_segment(-3s);
   EXPECT_THAT(run("log verify"), lacks) << "it was cut";
+}
+
+TEST_F(CopiedLog, OneOfAnOlderReleaseIsKnownByItsLateBirth) {
+  robot.reset();
+  for (const bool restored : {false, true}) {
+    for (const auto& file : rig::files_of(*disk)) ASSERT_TRUE(disk->remove(file.first));
+    const WallTime ended = io::system_clock().wall() + (restored ? -1h : 1h);
+    Batch batch;
+    batch.mutable_recap()->set_format(1);
+    batch.add_records()->mutable_anchor()->set_unix_us(ended.time_since_epoch().count());
+    std::string bytes = encode_block(batch.SerializeAsString());
+    batch.clear_recap();
+    rig::put(*disk, segment_name(1, BootId{99}), bytes + encode_block(batch.SerializeAsString()));
+    boot(3h).run(1s);
+    robot.reset();
+    EXPECT_EQ(run("log verify").find("began on a copy") != std::string::npos, restored);
+  }
+}
+
+TEST_F(LogAt, ATimeThatOnlyLostRecordsCouldHoldIsUnknown) {
+  boot(0s).run(10s);
+  robot->wall_step = -5h;
+  robot->run(2s);
+  robot->wall_step = 0h;
+  robot->run(10s);
+  robot->shut_down();
+  boot(1min).run(2s);
+  robot->shut_down();
+  robot.reset();
+  EXPECT_THAT(at(11s - 5h), AllOf(HasSubstr("driving at"), HasSubstr("exit 0")));
+  EXPECT_THAT(at(-3h), AllOf(HasSubstr("no record"), HasSubstr("exit 0")));
+  spoil(segment(1, 1), 0.3, 0.7);
+  EXPECT_THAT(at(61s), HasSubstr("exit 0"));
+  EXPECT_THAT(at(11s - 5h), HasSubstr("exit 1"));
+  EXPECT_THAT(at(5h), HasSubstr("whose clock may have shown that time"));
 }
 
 TEST_F(LogAt, DrivesThatWerePrunedBeforeANewDisksFirstAreUnknown) {
