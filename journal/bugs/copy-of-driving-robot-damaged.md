@@ -9,7 +9,8 @@
 **Fix.** A copy that still ends in its reserved zeros, and is no newer than the mark, ends as an archive does: `verify`
 passes, and a question about a later time gets "unknown". Excusing every copy would have hidden one that was cut or
 zeroed afterwards. A second copy that keeps no times and takes the mark first looks like such a one, and still says what
-it lacks, with exit status 1.
+it lacks, with exit status 1:
+`tests/known-bugs/watch/copy-of-copy-reads-damaged.py`.
 
 **Test.** `CopiedLog.OneThatTookTheMarkLastIsSoundAndKnowsNothingAfterItsEnd`.
 

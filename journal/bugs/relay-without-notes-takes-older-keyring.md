@@ -1,22 +1,24 @@
 # A relay that was restored whole took a revoked key
 
-**Found by** a model testing the operator's tools.
+**Found by** a model testing the operator's tools. Another, attacking the fix, found that a relay did not pass on what
+it had heard, that a long list took 9 s to come, and that a retirement by 0.3.0 was not told.
 
 **How it showed.** A relay whose folder was restored with its notes, or that could write none, started on an older
 keyring and steered a revoked robot.
 
 **Cause.** Only the relay's own disk remembered what had been withdrawn.
 
-**Fix.** Relays seal the list of withdrawn keys with their secrets, and offer it to relays and servers. Servers carry it
-on. [The options](../keyrings.md#a-relay-that-has-forgotten) say why a stolen key gains nothing by it.
+**Fix.** Relays seal the list of withdrawn keys with their secrets, and offer it, or a later one that they have heard,
+to relays and servers. Servers carry it on, and send a long one 32 pieces at a time. [The
+options](../keyrings.md#a-relay-that-has-forgotten) say why a stolen key gains nothing by it.
 
 **What is left.** If every relay is restored and every server has restarted too, nothing that is left knows of the
 revocation. `tests/known-bugs/keys/relay-without-notes-takes-older-keyring.py` shows that. A restored relay also admits
-a key until its first link to a relay or server, a second more for each packet that is lost. A revoked robot gets no
-plan meanwhile unless one is, since a server tells before it lends. A restored archive hears nothing, and lets a revoked
-robot add to its own folder.
+a key until the list has come, which with a long list on a slow or lossy link can be time for a plan. Holding a server's
+offers back until then could leave a relay with no servers for good, as they give up on a silent link. A restored
+archive hears nothing, and lets a revoked robot add to its own folder.
 
 **Test.** `Withdrawals.*` and `KeysInUse.RelaysThatAreAllRestoredStillRefuseARevokedRobot`.
 
-**Cost.** Once anything is revoked, a packet a second each way on links between relays and servers. A revocation can no
-longer be undone one relay at a time.
+**Cost.** A small packet a second each way on links between relays and servers. A revocation can no longer be undone one
+relay at a time.

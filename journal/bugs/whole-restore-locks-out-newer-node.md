@@ -10,7 +10,7 @@ was issued since had no new key.
 **Fix.** The list holds its own file's time of birth. Each write makes a new file, so a backup differs even if it is
 written over the file in place. `retire` then asks once for `--force`.
 
-**What is left.** A disk image restores the very state of that day. So does a keyring of 0.3.0, which has no list.
+**What is left.** A disk image or a hard link restores the very state of that day. So does a keyring of 0.3.0, which has no list.
 Refusing all of those would break every upgraded site's `retire`.
 `tests/known-bugs/keys/old-master-restored-locks-out-newer-node.py` shows the second.
 

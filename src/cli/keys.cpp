@@ -239,8 +239,8 @@ Result<> check_lists_every_node(const Arguments& arguments, const io::Keyring& k
   if (issued.whole) return {};
   return fail(
       "this keyring came here as a copy or a backup, so it may lack nodes, which would be locked "
-      "out. Each that it lists has a new key. If `leash keys list` has every robot and server "
-      "of `leash status`, add --force");
+      "out. If `leash keys list` calls every robot and server of `leash status` valid, add "
+      "--force");
 }
 
 Result<Exit> retire(const Arguments& arguments, io::Keyring keyring) {

@@ -82,7 +82,7 @@ Result<> tell_what_lacks(io::Disk& disk, log::Window window, std::ostream& out) 
   if (boots.empty() || !(window.from <= boots.back().ends())) return {};
   if (boots.back().goes_on_elsewhere()) {
     out << "This is not the log's end: " << log::describe_unsent(boots.back()) << '\n';
-  } else if (boots.back().ends_archive) {
+  } else if (boots.back().ends_archive || boots.back().ends_copy) {
     out << "Note: " << log::describe_unsent(boots.back()) << '\n';
   }
   return {};

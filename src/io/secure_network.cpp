@@ -29,6 +29,10 @@ constexpr int kRenewalSteps = 15;
 constexpr int kStepsToBegin = 3;
 constexpr int kStepsOnceKeyIsTaken = 5;
 
+// Of a list of withdrawals, for each request. A restored relay steers until it has the whole.
+// Relays send one, since hundreds of servers may ask at once.
+constexpr std::size_t kPiecesOfAServer = 32;
+
 // What one link may send. Full packets are the pieces of frames: the largest, with parity, 30 times
 // a second. They have a budget of their own, so that heartbeats pass when it is spent.
 constexpr Rate kFullPackets{.interval = 52us, .burst = 2500};
@@ -66,7 +70,7 @@ class SecureNetwork::Links {
         expiry_(loop, [this] { close_unused(); }) {
     if (const RelayKeys* relay = endpoint_.relay_keys()) {
       acceptor_ = std::make_unique<Acceptor>(endpoint_);
-      list_ = seal_withdrawals(relay->keyring);
+      endpoint_.heard.set_keyring(relay->keyring);
     }
   }
   ~Links() { endpoint_.socket.set_receiver({}); }
@@ -89,7 +93,7 @@ class SecureNetwork::Links {
     if (relay == nullptr) {
       const Claim& claim = std::get<NodeKey>(endpoint_.credentials).claim;
       // The thief of the old secret may have given it a list that outranks every true one.
-      if (claim.secret_id != std::get<NodeKey>(credentials).claim.secret_id) list_.rank = 0;
+      if (claim.secret_id != std::get<NodeKey>(credentials).claim.secret_id) carried_.rank = 0;
       renewal_step_ = within / kRenewalSteps;
       const Duration wait(stable_hash(claim.identity.name) %
                           (kStepsToBegin * renewal_step_).count());
@@ -99,8 +103,7 @@ class SecureNetwork::Links {
       renewal_due_ = std::min(renewal_due_, endpoint_.now() + wait);
       return renewal_.set(renewal_due_);
     }
-    list_ = seal_withdrawals(relay->keyring);
-    endpoint_.heard.on_new_keyring();
+    endpoint_.heard.set_keyring(relay->keyring);
     end_refused_links();
     reschedule();
   }
@@ -153,7 +156,7 @@ class SecureNetwork::Links {
     if (link == nullptr) return;
     // Only on links that the node uses, since a link's first datagram replaces its forerunner.
     if (link->transfer) {
-      const std::string offer = link->transfer->offer(endpoint_.now(), list_);
+      const std::string offer = link->transfer->offer(endpoint_.now(), own_list());
       if (!offer.empty()) send(id, offer);
     }
     sealed_.clear();
@@ -255,17 +258,22 @@ class SecureNetwork::Links {
     for (const LinkId id : refused) end(id);
   }
 
+  [[nodiscard]] const WithdrawalList& own_list() const {
+    return acceptor_ ? endpoint_.heard.latest() : carried_;
+  }
+
   void take_list_piece(Instant now, Link& link, std::string_view datagram) {
     const RelayKeys* relay = endpoint_.relay_keys();
     ListTransfer::Outcome outcome =
-        link.transfer->take(datagram, list_, [&](std::uint64_t id, std::uint64_t rank) {
-          return relay != nullptr ? id != list_.id && !endpoint_.heard.has_taken(id)
-                                  : rank > list_.rank && may_live(link);
-        });
-    if (!outcome.reply.empty()) send(link.id, outcome.reply);
+        link.transfer->take(datagram, own_list(), relay != nullptr ? 1 : kPiecesOfAServer,
+                            [&](std::uint64_t id, std::uint64_t rank) {
+                              return relay != nullptr ? !endpoint_.heard.has_taken(id)
+                                                      : rank > carried_.rank && may_live(link);
+                            });
+    for (const std::string& reply : outcome.replies) send(link.id, reply);
     if (!outcome.whole) return;
     if (relay == nullptr) {
-      list_ = std::move(*outcome.whole);
+      carried_ = std::move(*outcome.whole);
     } else if (endpoint_.heard.take(relay->keyring, outcome.whole->sealed)) {
       endpoint_.warnings.say(now,
                              "a newer keyring withdraws keys that this relay's admits, so it now "
@@ -449,7 +457,7 @@ class SecureNetwork::Links {
   }
 
   Endpoint endpoint_;
-  WithdrawalList list_;  // A relay's own, or the latest that a server has been given.
+  WithdrawalList carried_;  // The latest that a server has been given.
   Timer timer_;
   Timer renewal_;
   Timer old_key_end_;

@@ -5,6 +5,7 @@
 
 #include <algorithm>
 #include <boost/endian/conversion.hpp>
+#include <utility>
 #include <vector>
 
 #include "io/withdrawals.pb.h"
@@ -30,19 +31,34 @@ const SealedList::Seal* seal_by(const SealedList& list, const Secret& secret) {
   return seal == list.seals().end() ? nullptr : &*seal;
 }
 
+// A new secret lowers it, and that loses nothing: a server forgets ranks when its key gets one.
+std::uint64_t rank_of(const SealedList& list, const Revocations& revocations) {
+  std::uint64_t generations = 0;
+  for (const Revocations::Node& node : revocations.nodes()) generations += node.generation();
+  return (generations + 1) * kMaxSecrets - list.seals_size();
+}
+
+bool covers(const Revocations& revocations, const Keyring& keyring) {
+  const auto is_revoked = [](const auto& entry) { return entry.second.revoked > 0; };
+  const auto covers_one = [&](const Revocations::Node& node) {
+    const auto own = keyring.nodes.find(node.name());
+    return own != keyring.nodes.end() && is_revoked(*own) &&
+           node.generation() >= own->second.revoked;
+  };
+  return std::ranges::count_if(revocations.nodes(), covers_one) ==
+         std::ranges::count_if(keyring.nodes, is_revoked);
+}
+
 }  // namespace
 
 WithdrawalList seal_withdrawals(const Keyring& keyring) {
   Revocations revocations;
-  std::uint64_t rank = keyring.secrets.size();
   for (const auto& [name, node] : keyring.nodes) {
     if (node.revoked == 0) continue;
-    rank += std::uint64_t{node.revoked} + (is_retired_secret(name) ? 1 : 0);
     Revocations::Node& entry = *revocations.add_nodes();
     entry.set_name(name);
     entry.set_generation(node.revoked);
   }
-  if (revocations.nodes().empty()) return {};
   SealedList list;
   list.set_revocations(revocations.SerializeAsString());
   for (const Secret& secret : keyring.secrets) list.add_seals()->set_secret_id(secret_id(secret));
@@ -50,7 +66,14 @@ WithdrawalList seal_withdrawals(const Keyring& keyring) {
   for (int i = 0; i < list.seals_size(); ++i) {
     list.mutable_seals(i)->set_mac(mac_of(keyring.secrets[i], hash));
   }
-  return {boost::endian::load_big_u64(hash.data()), rank, list.SerializeAsString()};
+  return {boost::endian::load_big_u64(hash.data()), rank_of(list, revocations),
+          list.SerializeAsString()};
+}
+
+void HeardWithdrawals::set_keyring(const Keyring& keyring) {
+  const WithdrawalList last = std::exchange(latest_, seal_withdrawals(keyring));
+  taken_ = {latest_.id};
+  if (last.rank > latest_.rank) take(keyring, last.sealed);
 }
 
 bool HeardWithdrawals::take(const Keyring& keyring, const std::string& sealed) {
@@ -68,6 +91,11 @@ bool HeardWithdrawals::take(const Keyring& keyring, const std::string& sealed) {
       !taken_.insert(boost::endian::load_big_u64(hash.data())).second ||
       !revocations.ParseFromString(list.revocations())) {
     return false;
+  }
+  const std::uint64_t rank = rank_of(list, revocations);
+  if (rank > latest_.rank && secrets.size() == keyring.secrets.size() &&
+      covers(revocations, keyring)) {
+    latest_ = {boost::endian::load_big_u64(hash.data()), rank, sealed};
   }
   bool news = false;
   for (const Secret& secret : secrets) {

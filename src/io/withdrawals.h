@@ -1,7 +1,8 @@
 // How a relay with an old keyring learns of the keys that a newer one has withdrawn.
 //
-// Each relay seals a list of them with its secrets, and offers it to relays and servers. A server
-// can neither check nor change a list. It keeps the latest, and offers that to its relays.
+// Each relay seals a list of them with its secrets, and offers it to relays and servers, or else a
+// later one that it has heard. A server can neither check nor change a list. It keeps the latest,
+// and offers that to its relays.
 #pragma once
 
 #include <cstdint>
@@ -17,8 +18,8 @@ namespace leash::io {
 
 struct WithdrawalList {
   std::uint64_t id = 0;
-  std::uint64_t rank = 0;  // It rises with each revocation, new secret and retirement.
-  std::string sealed;      // Empty if nothing has been withdrawn.
+  std::uint64_t rank = 0;  // It rises with each revocation and retirement.
+  std::string sealed;      // Empty on a server that has been given none.
 };
 
 WithdrawalList seal_withdrawals(const Keyring& keyring);
@@ -30,12 +31,15 @@ class HeardWithdrawals {
   // True if that withdraws a key which was good until now. A forged list changes nothing.
   bool take(const Keyring& keyring, const std::string& sealed);
   [[nodiscard]] bool has_taken(std::uint64_t id) const { return taken_.contains(id); }
-  // A list may say more to a keyring with other secrets.
-  void on_new_keyring() { taken_.clear(); }
+  // Call it first. A list may say more to a keyring with other secrets, so each is taken again.
+  void set_keyring(const Keyring& keyring);
+  // The keyring's own, or the latest that withdraws all that it does.
+  [[nodiscard]] const WithdrawalList& latest() const { return latest_; }
 
   [[nodiscard]] Result<> check(const Claim& claim) const;
 
  private:
+  WithdrawalList latest_;
   std::set<std::uint64_t> taken_;
   std::set<std::uint32_t> retired_;
   std::map<std::uint32_t, std::map<std::string, std::uint32_t>> revoked_;  // By secret, then name.

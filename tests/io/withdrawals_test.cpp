@@ -3,6 +3,7 @@
 
 #include <gmock/gmock.h>
 
+#include "io/list_transfer.h"
 #include "io/peer.h"
 #include "io/withdrawals.pb.h"
 
@@ -73,6 +74,48 @@ TEST_F(Withdrawals, AServerCarriesTheLatestListToARestoredRelay) {
   EXPECT_TRUE(chat_until(server, link, relay, [&] { return !has_link(relay, "stolen"); }));
   EXPECT_TRUE(has_link(relay, "gpu"));
   EXPECT_THAT(server.heard["relay-b"], testing::Each(testing::StartsWith("need")));
+}
+
+TEST_F(Withdrawals, ARelayPassesOnWhatItHeardUnlessThatLacksWhatItKnows) {
+  const WithdrawalList later = seal_withdrawals(without("stolen"));
+  heard.set_keyring(keyring);
+  EXPECT_TRUE(heard.take(keyring, later.sealed));
+  EXPECT_EQ(heard.latest().id, later.id);
+  heard.set_keyring(keyring);
+  EXPECT_EQ(heard.latest().id, later.id);
+  keyring.nodes.at("rightful").revoked = 1;
+  heard.set_keyring(keyring);
+  EXPECT_EQ(heard.latest().id, seal_withdrawals(keyring).id);
+}
+
+TEST_F(Withdrawals, ARetirementThatLeftNoEntryIsToldAndOutranksTheListBefore) {
+  keyring.secrets.push_back(random_secret());
+  Keyring by_older_release = keyring;
+  by_older_release.secrets.erase(by_older_release.secrets.begin());
+  EXPECT_TRUE(heard.take(keyring, seal_withdrawals(by_older_release).sealed));
+  EXPECT_FALSE(heard.check(stolen.claim));
+  EXPECT_GT(seal_withdrawals(by_older_release).rank, seal_withdrawals(keyring).rank);
+}
+
+TEST_F(Withdrawals, ALongListTakesFewRoundTripsThoughPiecesAreLost) {
+  for (int i = 0; i < 10'000; ++i) keyring.nodes[fmt::format("picker-{}", i)].revoked = 1;
+  const WithdrawalList list = seal_withdrawals(keyring);
+  const auto wanted = [](std::uint64_t /*id*/, std::uint64_t /*rank*/) { return true; };
+  ListTransfer holder;
+  ListTransfer taker;
+  std::vector<std::string> pieces{holder.offer(Instant(), list)};
+  std::string whole;
+  for (int round = 0; round < 10 && whole.empty(); ++round) {
+    if (round == 2) pieces.erase(pieces.begin() + 5);
+    for (const std::string& piece : std::exchange(pieces, {})) {
+      const ListTransfer::Outcome outcome = taker.take(piece, {}, 1, wanted);
+      if (outcome.whole) whole = outcome.whole->sealed;
+      for (const std::string& ask : outcome.replies)
+        pieces = holder.take(ask, list, 32, wanted).replies;
+    }
+  }
+  EXPECT_GT(whole.size(), 150'000);
+  EXPECT_TRUE(whole == list.sealed);
 }
 
 TEST_F(Withdrawals, ANodesKeyCanNeitherMakeNorChangeAList) {

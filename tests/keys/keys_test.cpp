@@ -150,7 +150,7 @@ TEST_F(KeysCommand, RetiringOnAWholeRestoredFolderNeedsTheOperatorsWord) {
     std::ofstream(path("keyring.toml.issued")) << names;
     keys("rotate");
     issue("a");
-    EXPECT_THAT(keys("retire"), refused("may lack nodes"));
+    EXPECT_THAT(keys("retire"), refused("of `leash status` valid, add --force"));
     EXPECT_THAT(keys("retire", "--force"), EndsWith("exit 0"));
   }
 }

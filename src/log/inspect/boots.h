@@ -37,6 +37,7 @@ struct BootIndex {
   Window between;        // From the end of the last boot that has a time to the start of the next.
   bool vouched = false;  // A later boot noted where the records before it ended.
   bool ends_archive = false;  // It is the last of an archive, however it came there.
+  bool ends_copy = false;     // It is the last of a copy, and had not exited.
   // What covering() has had to read.
   mutable std::map<std::size_t, Summary> summaries;
 
@@ -54,7 +55,7 @@ struct BootIndex {
 
 Result<std::vector<BootIndex>> index_boots(io::Disk& disk);
 
-// For one that goes_on_elsewhere() or ends_archive.
+// For one that goes_on_elsewhere(), ends_archive or ends_copy.
 std::string describe_unsent(const BootIndex& boot);
 
 // For one that was_restored().

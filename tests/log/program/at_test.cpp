@@ -245,6 +245,15 @@ TEST_F(CopiedLog, OneThatTookTheMarkLastIsSoundAndKnowsNothingAfterItsEnd) {
   EXPECT_THAT(run("log verify"), lacks) << "it was cut";
 }
 
+TEST_F(CopiedLog, OneThatTookTheMarkFirstKeepsItsCandidatesAndKnowsNothingLater) {
+  const rig::Files copy = rig::files_of(*disk);
+  robot.reset();
+  put_back(copy);
+  EXPECT_THAT(at(10'100ms), AllOf(HasSubstr("one of"), HasSubstr("exit 0")));
+  EXPECT_THAT(at(20s), AllOf(HasSubstr("is not in this copy"), HasSubstr("exit 1")));
+  EXPECT_THAT(run("log verify"), HasSubstr("exit 0"));
+}
+
 TEST_F(CopiedLog, OneOfAnOlderReleaseIsKnownByItsLateBirth) {
   robot.reset();
   for (const bool restored : {false, true}) {
