@@ -10,6 +10,9 @@
 that slows does not. The same margin would lengthen each stop on a steady link by 20 ms, use up the room for stalls, and
 lose a tick in each full stop where a timeout leaves nothing to spare.
 
+That was then tried. The closest pair came 0.7 ms too soon and not 2.6, which P4 allows. But on a steady link of 3 ms, with no
+fault at all, each step of a stop from 0.72 m/s ran 2.2 ms later than the last, and the eighth was late in 8 of 8 stops. It was undone.
+
 **Test.** `MotorLoopTest.ALinkThatIsQuickerThanEverCrowdsNoCommandsOfARise`.
 `tests/known-bugs/record/quicker-link-crowds-brake.py` shows what is left.
 

@@ -15,7 +15,8 @@ three stalls.
 **Test.** `BeatTest.TwoStallsOf11MsInOneStopCostNoTick`, unchanged, and
 `NoThreeStallsOf12MsCostATickAndThePowerMayFailAfterThem`. `ARampMakesUpForSoLittleJitterThatAStallOf18MsCostsNoTick`
 was wrong: it wanted a plan's whole step 9 ms after the last, which P4 forbids, and a shorter one is not durable.
-`StallsOfUpTo18MsAllThroughARampCostNoTickAndPutNoneOffForLong` has its stalls.
+`StallsOfUpTo18MsAllThroughARampCostNoTickAndPutNoneOffForLong` has its stalls, and pins each tick's time as it did.
+`JitterThatAddsUpInOneRampLeavesRoomForAStallOf18Ms` has the rest of them in one lease.
 `tests/known-bugs/suites/stalls-in-a-stop-with-no-spare.py` shows what is left.
 
 **Cost.** A stall of over 8.6 ms in a rise ends the lease.

@@ -179,9 +179,31 @@ TEST_F(BeatTest, StallsOfUpTo18MsAllThroughARampCostNoTickAndPutNoneOffForLong) 
   offer(plan_through(35));
   run_to(20);
   EXPECT_EQ(lateness_of(4), 1000us);
-  for (const Tick tick : {6, 8, 10, 12, 14}) EXPECT_LE(lateness_of(tick), 7700us) << tick;
+  EXPECT_EQ(speed_of(5) - speed_of(6), 60'000);
+  EXPECT_EQ(lateness_of(6), 6100us);
+  EXPECT_EQ(lateness_of(8), 4100us);
+  EXPECT_EQ(lateness_of(10), 300us);
+  EXPECT_EQ(lateness_of(12), 1000us);
+  EXPECT_EQ(lateness_of(14), 0ms);
   EXPECT_EQ(source_of(12), Source::kPlan);
   EXPECT_EQ(source_of(19), Source::kPlan);
+}
+
+// With no new plan to win time back, the longest stall strikes while its tick waits.
+TEST_F(BeatTest, JitterThatAddsUpInOneRampLeavesRoomForAStallOf18Ms) {
+  offer(plan_through(20));
+  for (const auto& [tick, late] : {std::pair(3, 1900us), {7, 2400us}, {9, 3000us}, {11, 3400us}}) {
+    stall(tick, late, false);
+  }
+  run_to(13, 1499us);
+  robot.freeze_for(18ms);
+  run_to(30);
+  EXPECT_EQ(lateness_of(4), 1000us);
+  EXPECT_EQ(lateness_of(8), 1500us);
+  EXPECT_EQ(lateness_of(12), 2500us);
+  EXPECT_EQ(source_of(13), Source::kPlan);
+  EXPECT_EQ(lateness_of(13), 19'499us);
+  EXPECT_LE(lateness_of(14), 7700us);
 }
 
 // From the top of a rise, through a stop. Each strikes as late as it can, or in the tick's wait.
