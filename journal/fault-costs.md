@@ -58,6 +58,7 @@ pool all were within that bound. On a short one, these were not:
 | a quarter killed for the last 100 s | 37 and 35 m | 10 and 0 m |
 | half slowed from 15 s, before a round of turns | 32 m | 79 m |
 | relays down for 10 s, where robots rest and the pool is short at times | 34 m | 122 m |
+| three of five servers down for 15 s, where robots all rest at once | 0 m | 108 m |
 
 The first has about the right mean, 44 m against 39. But even the true mean would be 24 m out on one seed, since the twin's
 metres depend on who had a turn. So these get no figure. Smaller and larger costs on a short pool do. Running the twin

@@ -15,13 +15,14 @@ Report run_text(const std::string& scenario) {
 }
 
 // 40 robots at expiry 1,500, for 130 s. 22 servers are enough for them all.
-Report run(int servers, std::string_view robot_keys, std::string_view faults = "", int seed = 1) {
+Report run(int servers, std::string_view robot_keys, std::string_view faults = "", int seed = 1,
+           double least_m = 500) {
   const std::string text = fmt::format(
       "seed = {}\nfaults = [{}]\n[limits]\nexpire_after_ms = 1500\n[relays]\ncount = 2\n"
       "[[robots]]\ncount = 40\n{}\n[[servers]]\ncount = {}\n",
       seed, faults, robot_keys, servers);
   Report report = run_text(text);
-  EXPECT_GT(report.metres, 500);
+  EXPECT_GT(report.metres, least_m);
   return report;
 }
 
@@ -81,6 +82,15 @@ TEST(FaultCosts, OnAShortPoolNoneIsGivenNearLuckOrBeforeARoundOfTurns) {
        {fault("cut", "pickers:75%", "at_s = 50, for_s = 10"),
         fault("speed_limit", "pickers:50%", "at_s = 15, for_s = 15, to = 0.3")}) {
     EXPECT_EQ(run(5, "", one).faults.at(0).metres_lost, std::nullopt) << one;
+  }
+}
+
+// They all rest at about the same time, so the pool is short and idle by turns.
+TEST(FaultCosts, NoneIsGivenWhereRobotsComeToAShortPoolInWaves) {
+  const std::string waves = "dwell_s = [30]\ntrip_m = [10]";
+  for (const std::string& one :
+       {fault("kill", "relays", "at_s = 30"), fault("kill", "pool:60%", "at_s = 60, for_s = 15")}) {
+    EXPECT_EQ(run(5, waves, one, 1, 100).faults.at(0).metres_lost, std::nullopt) << one;
   }
 }
 

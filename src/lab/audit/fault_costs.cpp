@@ -18,9 +18,10 @@ constexpr double kLuck = 0.015;
 // Who has a turn when some robots are struck moves their cost by about as much again. Between luck
 // and this many times as much, that can be most of it.
 constexpr double kClearOfLuck = 2.5;
+// Of the robots' delay. With less, the pool might have gone idle by the end.
+constexpr double kLeastDrivingOnShortPool = 0.5;
 // About one round of turns, before which only the pace of a whole fleet that never rests shows.
 constexpr std::size_t kUsualSecondsOfShortPool = 20;
-constexpr double kMostGuessed = 0.2;  // Of a shortfall.
 
 // `lapses` are in order and apart.
 Lapse worst_lapse(const std::vector<Lapse>& lapses, Span window) {
@@ -203,8 +204,7 @@ double FaultCosts::metres_lost(const Charge& charge, std::size_t part) const {
 
 double FaultCosts::lasting_share(const Charge& charge) const {
   // A short pool never makes up any of its time.
-  if (charge.delay.whole == 0s ||
-      (pool_was_short(charge.comparison, fleet_seconds()) && pool_ended_short(fleet_seconds()))) {
+  if (charge.delay.whole == 0s || pool_was_short(charge.comparison, fleet_seconds())) {
     return 1;
   }
   return to_seconds(charge.delay.driving) / to_seconds(charge.delay.whole);
@@ -221,14 +221,15 @@ bool FaultCosts::is_sure(const Charge& charge, double luck_m) const {
   if (!has_basis(charge)) return false;
   const double lost_m = charge.lost_m[charge.part];
   if (pool_was_short(charge.comparison, fleet_seconds())) {
-    const bool is_even = charge.part == 0 && charge.delay.driving == charge.delay.whole;
+    const auto rests = [](const lab::RobotGroup& group) { return group.dwell_s.high > 0; };
+    const bool some_rest = std::ranges::any_of(scenario_.robots, rests);
+    // What a pool that is short only at times would have served depends on when robots rest.
+    const bool soon_rest = charge.delay.driving < kLeastDrivingOnShortPool * charge.delay.whole;
+    if (soon_rest || (some_rest && !pool_stayed_short(charge.comparison, fleet_seconds())))
+      return false;
+    const bool is_even = charge.part == 0 && !some_rest;
     if (!is_even && charge.comparison.usual.size() < kUsualSecondsOfShortPool) return false;
     if (charge.part != 0 && lost_m > luck_m && lost_m < kClearOfLuck * luck_m) return false;
-    // Whether a pool that is short at times makes up a delay depends on when robots rest.
-    if (lasting_share(charge) < 1 - kMostGuessed &&
-        shortfall_m(charge.comparison, parts_[charge.part].seconds, fleet_seconds()) > luck_m) {
-      return false;
-    }
   }
   return lost_m <= luck_m || std::ranges::none_of(charge.rivals, [&](std::size_t rival) {
            return charges_[rival].lost_m[charges_[rival].part] > luck_m;

@@ -18,9 +18,10 @@ struct Comparison {
 
 // In metres of the whole fleet's route. `part` is of the robots that were struck.
 double shortfall_m(const Comparison& comparison, const Seconds& part, const Seconds& fleet);
-// Whether robots took turns in the usual seconds, and in the run's last.
+// Whether robots took turns in the usual seconds.
 bool pool_was_short(const Comparison& comparison, const Seconds& fleet);
-bool pool_ended_short(const Seconds& fleet);
+// Whether they did so in nearly each of those and of the seconds after the fault, which are many.
+bool pool_stayed_short(const Comparison& comparison, const Seconds& fleet);
 
 // A robot that was held up does everything later, so it has lost only what it would drive in as
 // much time after the run's end.

@@ -11,7 +11,6 @@ namespace {
 
 // The pool is short if robots spend more of their time under way in its queue.
 constexpr double kShortFrom = 0.05;
-constexpr std::size_t kTripSeconds = 20;
 // A robot's own pace shows after so long under way.
 constexpr std::int64_t kPaceTicks = 10 * kTicksPerSecond;
 // Each trip waits for its first plan.
@@ -64,12 +63,15 @@ bool pool_was_short(const Comparison& comparison, const Seconds& fleet) {
   return is_short(usual_sum(comparison, fleet));
 }
 
-bool pool_ended_short(const Seconds& fleet) {
-  Second end;
-  for (const Second& second : std::span(fleet).last(std::min(kTripSeconds, fleet.size()))) {
-    end += second;
-  }
-  return is_short(end);
+bool pool_stayed_short(const Comparison& comparison, const Seconds& fleet) {
+  constexpr double kNearlyAll = 0.9;
+  constexpr std::size_t kManySeconds = 40;
+  const auto later = std::span(fleet).subspan(comparison.struck.to / 1s);
+  const auto was_short = [&](std::size_t second) { return is_short(fleet[second]); };
+  const std::size_t seconds = comparison.usual.size() + later.size();
+  const auto short_seconds =
+      std::ranges::count_if(comparison.usual, was_short) + std::ranges::count_if(later, is_short);
+  return seconds >= kManySeconds && ratio(short_seconds, seconds) >= kNearlyAll;
 }
 
 Delay delay_of(const Comparison& comparison, const Progress& progress, const lab::RobotGroup& group,
