@@ -8,12 +8,17 @@ robot that was pinned to the old version, all logged as that.
 **Cause.** Metadata comes once for each connection, and was believed for as long as that lasted.
 
 **Fix.** Where a reply names no version, the metadata's counts only if the next connection's is the same. Otherwise the
-call is made again. Reading it once a second would have left a second of wrong plans. Two gaps remain, and a version in
-each reply closes both. A handshake of over 5 ms is made during the call, and misses a reload later in that call. And
-if three tries of one call each meet another version, the address is taken for a balancer's, and each connection is
-believed. At first any three changes in 32 calls did that, so a third reload was logged under the old name.
+call is made again. Reading it once a second would have left a second of wrong plans. That connection was
+at first made during the call if a handshake took over 5 ms, which missed a reload later in the call. Now it always
+follows the reply. If three tries of one call each meet another version, the address is taken for a balancer's, and each
+connection is believed. At first any three changes in 32 calls did that, so a third reload was logged under the old name.
 
-**Test.** `Openpi.NewWeightsAreNeverNamedByAnOldConnectionsMetadata`.
+**Behind a balancer a gap remains, and no client can close it.** The next connection may reach another replica. Take a
+pool that is all on the old version, and one in which the replica that answered has just reloaded: every byte that the
+server gets can be the same, but for the plan. Refusing mixed versions would stop every rolling upgrade, and still miss that.
 
-**Cost.** For a model that names its version only in its metadata: a connection for each call, and up to 5 ms before
+**Test.** `Openpi.NewWeightsAreNeverNamedByAnOldConnectionsMetadata`, `Openpi.NoSlowHandshakeHidesAReloadDuringACall`.
+`tests/known-bugs/models/balancer-hides-reload.py` shows the rest.
+
+**Cost.** For a model that names its version only in its metadata: a connection for each call, and its handshake before
 each answer leaves.

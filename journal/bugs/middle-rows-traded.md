@@ -13,6 +13,11 @@ can mend it.** If two new frames trade answers, the reply is one that a sound mo
 frame twice, at places that vary, could show that, and then only by chance, for half of each batch. So a model whose
 plans jump about, or are nearly alike, is still caught by a trial, within a minute.
 
+Three more mends were weighed, and none is one. A known row at a random place catches a given swap in about two batches
+of seven, so wrong plans still drive, and it no longer catches every shift. More frequent trials only shorten the time.
+Each frame twice does catch any one swap. But at a cost of 0.26 a row, three robots then take 2.56 single calls, where
+seven take 2.82 now. That is 1.17 times the work of no batches, which `max_batch = 1` already offers with no doubt at all.
+
 The change of random draws also exposed an older hole. The known row was sometimes of the first row's task, so a model
 that gave all rows the first's instruction passed one batch. Another task now comes before distance.
 

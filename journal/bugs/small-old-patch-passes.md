@@ -10,7 +10,8 @@ count of blocks, which passes some.
 **Fix.** A camera whose last 16 frames shared nothing has noise. A frame of it that shares 64 aligned bytes of detail
 with one of the last eight is dropped. **Part of this is still open, and cannot be mended.** A JPEG has no checksum,
 and an old start on a new end is, byte for byte, what a rendered scene gives when its top comes to rest. So the second
-such frame in a row is taken, as is any from a camera that has not shown its noise.
+such frame in a row is taken, as is any from a camera that has not shown its noise. Refusing it for
+longer is no mend: a rendered scene that moved everywhere and then rests at its top gives the same bytes for ever.
 
 **Test.** `Images.AnOldStartOrASmallOldPatchIsFoundOnceTheSensorHasShownItsNoise`.
 `tests/known-bugs/models/old-start-passes.py` shows the rest.

@@ -16,4 +16,6 @@ comparing the levels alone, for about one in 40 of the torn frames that pass the
 `Images.ATornFrameThatTheCountPassesIsRefusedThoughItsCameraSticks`.
 
 **Cost.** The robot still halts for those 30 frames. With restart markers the pixels prove nothing, so it stands until
-the scene changes.
+the scene changes. That cannot be mended: each part then decodes by itself, so the whole frame and a torn one from a
+camera that stuck can be the same bytes, and standing is the safe choice.
+`tests/known-bugs/models/still-rendered-frame-refused.py` shows it.

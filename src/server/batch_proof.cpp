@@ -43,6 +43,11 @@ bool holds(const std::vector<ExamplePtr>& rows, const ExamplePtr& example) {
   return std::ranges::find(rows, example) != rows.end();
 }
 
+int traits_apart(const wire::Observation& one, const wire::Observation& other) {
+  return (one.instruction() == other.instruction() ? 0 : 1) +
+         (one.goal_digest() == other.goal_digest() ? 0 : 1);
+}
+
 tl::unexpected<Error> row_got(std::size_t row, std::size_t rows, std::string_view what) {
   return fail("row {} of {} got {}", row + 1, rows, what);
 }
@@ -72,10 +77,12 @@ void BatchProof::add_example(const ExamplePtr& example) {
   }
 }
 
-// An example that differs from these answers, is of another task than `first`, and is far from
-// them, in that order. Only one of another task shows a model that gives all rows the first's.
+// An example that differs from these answers, and from the last in its place, is of another task
+// than `first`, and is far from those answers, in that order. Only one that differs from the last
+// shows a row that was left unwritten, and only one of another task shows a model that gives all
+// rows the first's.
 ExamplePtr BatchProof::unlike(std::span<const Answer* const> answers,
-                              const wire::Observation& first) {
+                              const wire::Observation& first, std::size_t place) {
   const auto merit = [&](const ExamplePtr& example) {
     const wire::Observation& mine = example->observation;
     double gap = 4;
@@ -84,14 +91,27 @@ ExamplePtr BatchProof::unlike(std::span<const Answer* const> answers,
       gap = std::min(gap, likeness_.gap(*answer, example->answer));
       is_distinct = is_distinct && likeness_.are_distinct(*answer, example->answer);
     }
-    const int other_traits = (mine.instruction() == first.instruction() ? 0 : 1) +
-                             (mine.goal_digest() == first.goal_digest() ? 0 : 1);
-    // Chance has a part, in case the model keeps old answers.
-    return std::tuple(is_distinct, other_traits, (gap + 1e-9) * random_.uniform(0.5, 1));
+    const auto differs = [&](const ExamplePtr& last) {
+      return !last || likeness_.are_distinct(last->answer, example->answer);
+    };
+    // Chance has a part, in case the model keeps older answers.
+    return std::tuple(is_distinct, differs(last_in_[place]) && differs(last_ending_in_[place]),
+                      traits_apart(mine, first), (gap + 1e-9) * random_.uniform(0.5, 1));
   };
-  std::vector<std::tuple<bool, int, double>> merits(known_.size());
+  std::vector<std::tuple<bool, bool, int, double>> merits(known_.size());
   std::ranges::transform(known_, merits.begin(), merit);
-  return known_[std::ranges::max_element(merits) - merits.begin()];
+  last_in_[place] = known_[std::ranges::max_element(merits) - merits.begin()];
+  return last_ending_in_[place] = last_in_[place];
+}
+
+std::size_t BatchProof::first_of(std::span<const ModelRow> rows) const {
+  const auto choice = [&](const ModelRow& row) {
+    int apart = 0;
+    for (const ExamplePtr& example : known_)
+      apart += traits_apart(example->observation, row.observation);
+    return apart;
+  };
+  return std::ranges::max_element(rows, {}, choice) - rows.begin();
 }
 
 // A row that has moved shows only if its answer is the only one of its kind, or by trading places
@@ -99,14 +119,14 @@ ExamplePtr BatchProof::unlike(std::span<const Answer* const> answers,
 Known BatchProof::known_for(std::span<const ModelRow> rows) {
   if (known_rows() == 2) {
     const ExamplePtr first = known_[random_() % known_.size()];
-    return {first, unlike(std::array{&first->answer}, first->observation)};
+    return {first, unlike(std::array{&first->answer}, first->observation, rows.size() + 1)};
   }
   std::vector<const Answer*> answers;
   for (const ModelRow& row : rows) {
     const auto last = expected_.find(std::string(row.robot));
     if (last != expected_.end()) answers.push_back(&last->second);
   }
-  return {.last = unlike(answers, rows.front().observation)};
+  return {.last = unlike(answers, rows.front().observation, rows.size())};
 }
 
 Result<bool> BatchProof::admit(std::span<const ModelRow> rows, const Known& known,
@@ -223,7 +243,11 @@ std::vector<ModelRow> BatchProof::next_trial(int size) {
   std::tie(purpose_, trial_) = choose_trial(size);
   std::vector<ModelRow> rows;
   rows.reserve(trial_.size());
-  for (const ExamplePtr& example : trial_) rows.push_back({.observation = example->observation});
+  for (const ExamplePtr& example : trial_) {
+    last_in_[rows.size()] = example;
+    rows.push_back({.observation = example->observation});
+  }
+  if (!rows.empty()) last_ending_in_[rows.size() - 1] = trial_.back();
   return rows;
 }
 

@@ -482,6 +482,26 @@ TEST_F(Openpi, NewWeightsAreNeverNamedByAnOldConnectionsMetadata) {
   }
 }
 
+TEST_F(Openpi, NoSlowHandshakeHidesAReloadDuringACall) {
+  const auto weights = std::make_shared<std::atomic<float>>(1);
+  serve([weights](lab::Connection& client) {
+    const auto infer = [&](const Tensors& inputs, auto&&) {
+      if (states_in(inputs)[0] == 7) {
+        std::this_thread::sleep_for(100ms);
+        *weights = 2;
+      }
+      return lab::Served(Tensors{actions({1, 2}, {*weights, 0})});
+    };
+    std::this_thread::sleep_for(10ms);
+    lab::session_for(Protocol::kOpenpi,
+                     {fmt::format("nav-{}", weights->load()), infer, {}, true})(client);
+  });
+  open();
+  ASSERT_EQ(next(), "ready nav-1");
+  start(7);
+  EXPECT_EQ(next(), "7 got 2 from reported nav-2");
+}
+
 TEST_F(Openpi, AnExceptionWithNoWordCostsOnlyItsOwnCall) {
   config_.version = "a";
   serve(talk_with([](const Tensors& inputs) {

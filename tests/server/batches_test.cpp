@@ -264,6 +264,30 @@ TEST(Batches, DriveNobodyWrongAfterAReloadUnderTheSameVersion) {
   }
 }
 
+TEST(Batches, DriveNobodyOnRowsThatAnEarlierCallLeftInTheBuffer) {
+  for (int seed = 0; seed < kTries; ++seed) {
+    Yard yard(6, seed);
+    bool writes_all = true;
+    std::map<std::size_t, ModelOutputs> buffers;
+    yard.flaw = [&](const ModelCall& /*call*/, ModelOutputs& outputs) {
+      ModelOutputs& buffer = buffers[outputs.size()];
+      for (std::size_t row = 2; !writes_all && row < buffer.size(); ++row)
+        outputs[row] = buffer[row];
+      buffer = outputs;
+    };
+    // One example is of another task.
+    yard.instructions[0] = "right";
+    yard.work_for(kCallTime);
+    yard.instructions[0] = "left";
+    yard.work_for(20s);
+    ASSERT_EQ(yard.rows(), 5);
+    writes_all = false;
+    yard.work_for(1min);
+    EXPECT_EQ(yard.wrong, 0) << seed;
+    EXPECT_GT(yard.answered, 700) << seed;
+  }
+}
+
 TEST(Batches, DriveNobodyOnAPlanThatTwoMiddleRowsTradedAfterAReload) {
   for (int seed = 0; seed < kTries; ++seed) {
     Yard yard(8, seed);

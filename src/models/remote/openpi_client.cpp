@@ -4,7 +4,6 @@
 
 #include <boost/beast/core/flat_buffer.hpp>
 #include <boost/beast/websocket/stream.hpp>
-#include <chrono>
 #include <future>
 #include <thread>
 
@@ -168,7 +167,8 @@ class OpenpiClient final : public Client {
       : config_(config), stop_(std::move(stop)) {}
 
   // A model can load new weights while a connection lasts, so the version in its metadata holds
-  // only if the next connection's is the same. If it is not, the call is made again.
+  // only if a connection that is opened after the reply has the same. If not, the call is made
+  // again.
   Result<Reply> infer(const Tensors& inputs, Duration timeout, Duration /*budget*/) override {
     const std::string request = openpi::pack(inputs);
     for (int tries = 1;; ++tries) {
@@ -177,6 +177,7 @@ class OpenpiClient final : public Client {
       needs_metadata_ = reply.version.empty() && !version_.empty();
       if (!needs_metadata_) return reply;
       reply.version = version_;
+      if (ahead_.valid()) TRY(connect());  // That one was opened too early to tell.
       TRY(connect());
       if (version_ == reply.version) {
         balanced_for_ = std::max(0, balanced_for_ - 1);
@@ -206,20 +207,17 @@ class OpenpiClient final : public Client {
   // is believed until the version has stayed the same for a while.
   static constexpr int kChangesOfABalancer = 3;
   static constexpr int kCallsOfABalancer = 32;
-  // A longer one is made during the call, since the answer would age too much after it.
-  static constexpr Duration kQuickHandshake = 5ms;
   static constexpr Duration kTimeToForget = 20ms;
 
   struct Opened {
     std::unique_ptr<Websocket> websocket;
     std::string version;
-    bool was_quick = false;
   };
 
   Result<Reply> call(const std::string& request, Duration timeout) {
     TRY(probe());
     const bool is_last = std::exchange(opens_ahead_, false);
-    if ((needs_metadata_ ? !opens_quickly_ : is_last) && !ahead_.valid()) {
+    if (is_last && !needs_metadata_ && !ahead_.valid()) {
       ahead_ = std::async(std::launch::async, [this] { return open(); });
     }
     Result<Websocket::Message> answer = websocket_->exchange(request, timeout);
@@ -238,7 +236,6 @@ class OpenpiClient final : public Client {
   }
 
   Result<Opened> open() {
-    const auto began = std::chrono::steady_clock::now();
     auto websocket = std::make_unique<Websocket>(stop_);
     const Websocket::Message message = TRY(websocket->open(config_, route_));
     if (message.is_text) return fail("the model failed:{}", last_lines(message.bytes));
@@ -252,8 +249,7 @@ class OpenpiClient final : public Client {
           "model that keeps none, and give it past frames with model.image.frames");
     }
     std::string version = TRY(version_in(*metadata));
-    return Opened{std::move(websocket), std::move(version),
-                  std::chrono::steady_clock::now() - began < kQuickHandshake};
+    return Opened{std::move(websocket), std::move(version)};
   }
 
   Result<> connect() {
@@ -276,7 +272,6 @@ class OpenpiClient final : public Client {
     if (!next) return tl::unexpected(next.error());
     websocket_ = std::move(next->websocket);
     version_ = std::move(next->version);
-    opens_quickly_ = next->was_quick;
     is_spent_ = is_used_ = false;
     return {};
   }
@@ -309,7 +304,6 @@ class OpenpiClient final : public Client {
   std::string version_;   // In its metadata. Behind a balancer, the next may have another.
   bool is_used_ = false;
   bool needs_metadata_ = false;  // The last reply named no version of its own.
-  bool opens_quickly_ = true;
   int balanced_for_ = 0;
   // Last, so that their threads end first. While `ahead_` is valid, `route_` is its thread's.
   std::future<void> closing_;
