@@ -49,6 +49,8 @@ a number for the first time is a first sending, unless it is a history. The rest
 sending before them. That costs an order that was lost on the way its power over another publisher's, even with true
 clocks. Keeping a measured lead for those would have let a step forward hide an outage again.
 
+[What a node latches at its start](bugs/remote-order-latched-at-start-ignored.md) comes before any round trip, and keeps its stamp.
+
 The stamp still counts where it is the earlier, since something might hold back messages but not pings. So a clock that
 is behind still costs a wait. A node on the robot's own computer, known by its packets' address, is dated by stamp alone.
 
@@ -93,3 +95,8 @@ that node may take another second to list its topics. So the robot stands for 5 
 
 Saved orders do not depend on that wait. An order that was given while the bridge was down, by a node that stays out of
 reach for longer, is obeyed when it is found.
+
+## Planted faults
+
+Of 65 faults that were planted in these rules, one at a time, the tests missed 15. New tests catch 14 of them. The
+last only lets a park end an earlier one, which does no harm.

@@ -8,9 +8,9 @@ lost, and the robot kept its speed for up to 3.1 s.
 **Cause.** A lease says that a node lives, and not that it has been heard. Fast DDS offers a lost message again after 3
 s, and a best-effort publisher never does.
 
-**Fix.** From another computer, a lease counts only for a reliable publisher on Cyclone, which took 0.2 s. Others must
-repeat their word.
+**Fix.** A lease counts only on the robot's computer. Other nodes must repeat their word. Cyclone, which took 0.2 s, was
+at first excepted. But while the robot's own packets were lost it could not ask again, and drove on for 6.6 s.
 
-**Test.** `RemoteBridgeTest.ALeaseDoesNotCountWhereALostWordWouldBeSlowToComeAgain`.
+**Test.** `RemoteBridgeTest.ALeaseFromAnotherComputerDoesNotCount`.
 
 **Cost.** Such a node holds the robot until it repeats its word. The bridge says so.

@@ -11,7 +11,7 @@ node.
 the manual lease of a node that has hung, so a lease that no fresh message backs must hold for 2 s before it counts.
 The robot drives 5.5 s after the pause.
 
-**Test.** `LeaseBridgeTest.OneThatLapsedCountsAgainOnceItIsRenewed`,
+**Test.** `AddressBridgeTest.ALeaseThatLapsedCountsAgainOnceItIsRenewed`,
 `StopTopicTest.AShortLeaseStandsInForRepeats`.
 
 **Cost.** A publisher that is not latched must still speak again.

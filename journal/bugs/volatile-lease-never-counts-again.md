@@ -1,17 +1,16 @@
-# A leased stop node that did not latch stayed missed after a pause
+# A leased stop node that does not latch stays missed after a pause
 
 **Found by** a model testing the new rules of the ROS bridge.
 
-**How it showed.** After a 2 s pause, the robot stood until the node spoke again, as in 0.3.0.
+**How it showed.** After a 2 s pause, the robot stands until the node speaks again, as in 0.3.0.
 
 **Cause.** Cyclone takes a lapsed writer for alive only when data comes, and a volatile one has none to send again.
 
-**Fix.** The bridge adds an empty copy of the publisher's first message to a packet from its node. Cyclone drops the
-copy, and starts the lease afresh. As with a latched history, the lease must then last for 2 s. After a radio outage it
-first waits 9 s, in which a true that was lost comes again. Reopening readers brings nothing, and after a restart of DDS
-nobody would know the last word.
+**Fix.** None: it is open, and safe. Reopening readers brings nothing. Making up an empty copy of the publisher's first
+message did renew the lease, on both middlewares, and was undone. After a pause of 13 s the node has given the bridge
+up, and keeps no true that it says meanwhile, so the robot drove through a pressed stop. The copy also swallowed a first
+word that was yet to come. A lease that has lapsed says nothing of the word: only the node can say that again.
 
-**Test.** `LeaseBridgeTest.SoDoesOneWhoseWordIsNotLatched`,
-`DatingTest.ANodeIsSteadyOnceWhatAnOutageLostHasHadTimeToComeAgain`.
+**Test.** `tests/known-bugs/ros/volatile-lease-never-counts-again.py` shows it.
 
 **Cost.** None.

@@ -23,6 +23,7 @@ bool surely_agree(Speeds told, Speeds read, Duration age, const host::RobotConfi
 Base::Base(const io::Clock& clock, const BridgeConfig& config)
     : clock_(clock),
       config_(config),
+      told_(config.robot.odometry.lag / kTickPeriod + 1, Velocity{}),
       driven_until_(clock.now() + config.robot.options.limits.base_timeout),
       publisher_(clock, [this](const guard::Command& command) { return write(command); }) {
   stop_.set(true);
@@ -51,9 +52,19 @@ void Base::set_odometry(Instant measured, Speeds speeds, bool at_rest) {
   seen_moving_ = at_rest ? Instant::min() : measured;
 }
 
-// One that takes its dead self's port gets commands before it is known to subscribe.
+// One that takes its dead self's port gets commands before it is known to subscribe. That death
+// shows in odometry, which falls silent, or if another node gives it, falls behind.
 void Base::on_node() {
-  if (odometry_.has_skipped(clock_.now())) ++newcomers_;
+  const auto lags = [](double read_per_s, std::int32_t told, std::int32_t noise) {
+    return std::abs(read_per_s) * 1e6 < 0.9 * told - noise;
+  };
+  const Velocity told = slowest_told_;
+  const Velocity noise = config_.robot.odometry.noise;
+  if (odometry_.has_skipped(clock_.now()) ||
+      lags(linear_m_s_, told.linear_um_s, noise.linear_um_s) ||
+      lags(angular_rad_s_, told.angular_urad_s, noise.angular_urad_s)) {
+    ++newcomers_;
+  }
 }
 
 guard::Senses Base::sense() {
@@ -75,6 +86,13 @@ void Base::send(const guard::Command& command) {
     driven_until_ = command.valid_until + config_.robot.options.limits.base_timeout;
   }
   publisher_.send(command);
+  told_.push_back(command.velocity);
+  Velocity slowest{INT32_MAX, INT32_MAX};
+  for (const auto [linear, angular] : told_) {
+    slowest = {std::min(slowest.linear_um_s, std::abs(linear)),
+               std::min(slowest.angular_urad_s, std::abs(angular))};
+  }
+  slowest_told_ = slowest;
 }
 
 bool Base::write(const guard::Command& command) {

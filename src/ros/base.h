@@ -2,6 +2,7 @@
 #pragma once
 
 #include <atomic>
+#include <boost/circular_buffer.hpp>
 #include <cstdint>
 #include <mutex>
 
@@ -55,6 +56,9 @@ class Base final : public host::MotorBase {
   std::atomic<Instant> seen_moving_ = Instant::min();
   std::atomic<double> linear_m_s_ = 0;
   std::atomic<double> angular_rad_s_ = 0;
+  // The commands that odometry may not show yet, and the slowest of them on each axis.
+  boost::circular_buffer<Velocity> told_;
+  std::atomic<Velocity> slowest_told_;
   Pulse odometry_;
   std::atomic<std::uint32_t> newcomers_ = 0;  // Nodes that may be the base, started again.
   Instant driven_until_;  // Odometry from before this cannot show that the base has stopped.

@@ -91,12 +91,11 @@ void Connection::watch() {
 void Connection::check() {
   const Instant now = loop_.clock().now();
   check_timer_.set(now + kCheckPeriod);
+  // Cyclone takes note that a lapsed lease is renewed only when it gets a message.
   if (session_ && now >= ask_again_at_) {
     ask_again_at_ = now + kAskAgainPeriod;
     for (std::size_t i = 0; i < settings_.stops.size(); ++i) {
-      if (!orders_.awaits_lease(i)) continue;
-      session_->reliable.ask_again(settings_.stops[i]);
-      session_->best_effort.ask_again(settings_.stops[i]);
+      if (orders_.awaits_lease(i)) session_->reliable.ask_again(settings_.stops[i]);
     }
   }
   if (settings_.discovery == Discovery::kLoopback) return;

@@ -90,11 +90,6 @@ bool Contacts::is_local(PublisherId id) {
   return dating_.is_local(id);
 }
 
-bool Contacts::is_steady(PublisherId id) {
-  const std::lock_guard lock(mutex_);
-  return dating_.is_steady(clock_.now(), id);
-}
-
 Origin Contacts::date(const Origin& origin, Dating::Birth birth) {
   const std::lock_guard lock(mutex_);
   return dating_.date({clock_.now(), clock_.wall()}, origin, birth);

@@ -34,7 +34,6 @@ class Contacts {
 
   // As in Dating.
   [[nodiscard]] bool is_local(PublisherId id);
-  [[nodiscard]] bool is_steady(PublisherId id);
   [[nodiscard]] Origin date(const Origin& origin, Dating::Birth birth);
 
  private:

@@ -13,11 +13,9 @@ constexpr std::size_t kBoundsKept = 64;
 constexpr Duration kOvertaking = 100ms;
 // A node gives the bridge up after 10 s. When they meet again it may send its history unasked.
 constexpr Duration kLongSilence = 8s;
-constexpr Duration kOutage = 700ms;
-// Cyclone offers a lost message ever less often, down to once in 8 s.
-constexpr Duration kLongestResend = 9s;
 constexpr Duration kLeastStep = 10ms;
 constexpr Duration kLongestLocalDelay = 5s;
+constexpr Duration kLongestDiscovery = 5s;
 
 template <typename Entry>
 Entry& find_heard(Publishers<Entry>& all, Instant now, PublisherId id) {
@@ -72,7 +70,7 @@ void Dating::on_node(Now now, PublisherId id) {
   // One that comes back may never have lost the bridge, and may have been writing all along.
   if (node.found_at == kLongAgo) {
     node.found_at = now.own;
-    if (wall_.stepped_back_at > now.own - kLongestLocalDelay) node.wall = wall_;
+    if (wall_.stepped_back_at > now.own - kLongestDiscovery) node.wall = wall_;
   }
   node.wall.see(now);
 }
@@ -86,7 +84,6 @@ void Dating::on_echo(Instant now, PublisherId id, Instant pinged) {
   if (pinged <= node.pinged) return;
   const Instant last = std::max(node.pinged, node.found_at);
   if (last < pinged - kLongSilence) node.may_have_lost_bridge_at = last + kLongSilence;
-  if (last < pinged - kOutage) node.back_in_touch_at = now;
   node.pinged_before = node.in_touch_at(now);
   node.pinged = pinged;
   node.echoed_at = now;
@@ -121,13 +118,6 @@ bool Dating::is_local(PublisherId id) const {
   return node != nodes_.end() && node->second.local;
 }
 
-bool Dating::is_steady(Instant now, PublisherId id) const {
-  const auto node = nodes_.find(node_of(id));
-  if (node == nodes_.end()) return false;
-  return node->second.local || (node->second.pinged > now - kOutage &&
-                                node->second.back_in_touch_at < now - kLongestResend);
-}
-
 Origin Dating::date(Now now, Origin origin, Birth birth) {
   Node& node = find_heard(nodes_, now.own, node_of(origin.publisher));
   wall_.see(now);
@@ -138,14 +128,23 @@ Origin Dating::date(Now now, Origin origin, Birth birth) {
       std::max(publisher.any.written_after(origin.number),
                origin.live ? publisher.live.written_after(origin.number) : kLongAgo);
   origin.arrived = now.own;
-  origin.sent = after == kLongAgo
-                    ? kLongAgo
-                    : std::min({Instant(stamp - wall_.lead), after + kMostDoubt, now.own});
+  origin.sent = kLongAgo;
+  const Instant stamped(stamp - wall_.lead);
+  const Instant created(Duration(birth.stamp_ns / 1000) - wall_.lead);
+  if (after != kLongAgo) {
+    origin.sent = std::min({stamped, after + kMostDoubt, now.own});
+  } else if (created + kLongestDiscovery > node.found_at && stamped < now.own + kMostDoubt &&
+             stamped < node.found_at + kLongestDiscovery) {
+    // Nodes latch their word as they start, and no round trip can come before that.
+    origin.sent = std::min(stamped, node.found_at);
+  }
   if (node.local) origin.sent = node.wall.date(now.own, origin);
   // This needs no clock: a node cannot write to a reader before they have found each other.
   if (origin.live) origin.sent = std::max(origin.sent, node.found_at);
   const Duration lived = stamp - Duration(birth.stamp_ns / 1000);
-  const bool datable = origin.sent != kLongAgo && lived >= 0s;
+  // Or else its clock has stepped back.
+  const bool datable =
+      origin.sent != kLongAgo && lived >= 0s && origin.sent - lived - kMostDoubt <= birth.known_at;
   origin.born = datable ? std::min(origin.sent - lived, birth.known_at) : kLongAgo;
   if (node.local) origin.born = std::min(origin.born, node.wall.earliest(birth.stamp_ns));
   return origin;

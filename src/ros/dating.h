@@ -41,8 +41,6 @@ class Dating {
   void on_message(Instant now, PublisherId id, std::uint64_t number, bool best_effort);
 
   [[nodiscard]] bool is_local(PublisherId id) const;
-  // No outage is so recent that what was lost in it may be yet to come again.
-  [[nodiscard]] bool is_steady(Instant now, PublisherId id) const;
 
   // Fills in its times.
   [[nodiscard]] Origin date(Now now, Origin origin, Birth birth);
@@ -68,7 +66,6 @@ class Dating {
     Instant pinged = kLongAgo;
     Instant echoed_at = kLongAgo;
     Instant pinged_before = kLongAgo;
-    Instant back_in_touch_at = kLongAgo;
     Instant may_have_lost_bridge_at = kLongAgo;
     Wall wall;  // Since it may have started.
 

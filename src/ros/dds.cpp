@@ -113,11 +113,6 @@ void Participant::open(Reader& reader) {
 }
 
 void Participant::ask_again(const std::string& topic) {
-  {
-    const std::lock_guard lock(mutex_);
-    to_renew_ = lapsed_;
-    std::erase_if(to_renew_, [&](PublisherId id) { return !contacts_->is_steady(id); });
-  }
   for (Reader& reader : readers_) {
     if (reader.topic != topic || reader.delivery != QosLevel::kLatched) continue;
     const dds_entity_t its_topic = dds_get_topic(reader.handle);
@@ -189,24 +184,15 @@ void Participant::on_liveliness(dds_entity_t handle, dds_liveliness_changed_stat
                                 void* reader) {
   auto& own = *static_cast<Reader*>(reader);
   Reader::Match& match = own.find(handle, status.last_publication_handle);
-  match.left = status.not_alive_count_change <= 0 && status.alive_count_change <= 0;
-  if (!own.on_presence) return;
-  Participant& owner = own.owner;
-  Presence presence = match.left ? Presence::kLeft : Presence::kUnresponsive;
+  Presence presence = status.not_alive_count_change > 0 ? Presence::kUnresponsive : Presence::kLeft;
   if (status.alive_count_change > 0) {
-    // A lease does not show that a radio has lost a word. Fast DDS offers that again after 3 s.
-    const bool counts = owner.contacts_->is_local(match.publisher) ||
-                        (own.delivery != QosLevel::kBestEffort && is_on_cyclone(match.publisher));
-    presence = counts && has_short_lease(offer_of(handle, status.last_publication_handle))
-                   ? Presence::kAliveOnShortLease
-                   : Presence::kAlive;
+    // A lease shows that a node lives, but not that a radio has brought its last word.
+    const bool leased = own.owner.contacts_->is_local(match.publisher) &&
+                        has_short_lease(offer_of(handle, status.last_publication_handle));
+    presence = leased ? Presence::kAliveOnShortLease : Presence::kAlive;
   }
-  {
-    const std::lock_guard lock(owner.mutex_);
-    owner.lapsed_.erase(match.publisher);
-    if (presence == Presence::kUnresponsive) owner.lapsed_.insert(match.publisher);
-  }
-  own.on_presence(match.publisher, own.delivery, presence);
+  match.left = presence == Presence::kLeft;
+  if (own.on_presence) own.on_presence(match.publisher, own.delivery, presence);
 }
 
 void Participant::on_node(dds_entity_t handle, void* participant) {
@@ -255,7 +241,7 @@ OnPackets Participant::tap() {
   return tap;
 }
 
-std::string Participant::on_received(std::string_view packet, const sockaddr_in& from) {
+void Participant::on_received(std::string_view packet, const sockaddr_in& from) {
   const std::vector<Part> parts = parts_of(packet);
   std::unique_lock lock(mutex_);
   contacts_->on_received(parts, from.sin_addr.s_addr, own_, options_.best_effort);
@@ -265,10 +251,6 @@ std::string Participant::on_received(std::string_view packet, const sockaddr_in&
     options_.on_stranger(part.from);
     lock.lock();
   }
-  // Only behind its node's own upkeep: a message's size may be left open.
-  if (parts.empty() || parts.back().kind == Part::Kind::kMessage) return "";
-  const auto lapsed = std::ranges::find(to_renew_, node_of(parts.back().from), node_of);
-  return lapsed == to_renew_.end() ? "" : stale_message(to_renew_.extract(lapsed).value());
 }
 
 void TopicWriter::say(const std::string& text) const {

@@ -87,8 +87,7 @@ class Participant {
     };
     open(readers_.emplace_back(Reader{*this, topic, type, delivery, typed, on_presence}));
   }
-  // Cyclone takes note that a lapsed lease is renewed only when it gets a message. So this has the
-  // topic's latched publishers send their history again, and makes up a stale message for others.
+  // Has the topic's latched publishers send their history again.
   void ask_again(const std::string& topic);
   // Deletes its writers and its other readers, and makes no other callback.
   void only_read(const std::set<std::string>& topics);
@@ -125,7 +124,7 @@ class Participant {
                             void* reader);
   static void on_node(dds_entity_t handle, void* participant);
   static void on_publisher(dds_entity_t handle, void* participant);
-  std::string on_received(std::string_view packet, const sockaddr_in& from);
+  void on_received(std::string_view packet, const sockaddr_in& from);
   [[nodiscard]] OnPackets tap();
   dds_entity_t watch(dds_entity_t list, dds_on_data_available_fn on_change);
   void open(Reader& reader);
@@ -134,12 +133,10 @@ class Participant {
   const io::Clock& clock_;
   const Options options_;
   const std::shared_ptr<Contacts> contacts_;
-  std::mutex mutex_;                             // For the next five.
+  std::mutex mutex_;                             // For the next three.
   PublisherId own_{};                            // As a node.
   std::map<PublisherId, Dating::Birth> births_;  // Of every publisher that is there.
   std::set<std::string> latched_topics_;
-  std::set<PublisherId> lapsed_;
-  std::set<PublisherId> to_renew_;
   const OnPackets on_packets_ = tap();
   std::unique_ptr<Domain> domain_;
   dds_entity_t handle_;

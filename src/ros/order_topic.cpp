@@ -275,13 +275,13 @@ void ChoiceTopic::choose(Publisher& chosen, Instant now, Instant given, bool rep
     const bool stays = chosen.word == 0 ? other.word == 0 || other.stands_since >= given
                                         : !replaces && other.word != 0;
     set_standing(other, &other == &chosen || (other.standing && stays));
+    other.waiting = false;
     if (!replaces && chosen.word != 0) continue;
     const auto end = &other == &chosen ? find_start(other) : other.starts.end();
     for (Start& dropped : std::ranges::subrange(other.starts.begin(), end)) {
       changed_ |= !std::exchange(dropped.overtaken, true);
     }
   }
-  chosen.waiting = false;
   chosen.stands_since = now;
 }
 

@@ -208,12 +208,13 @@ std::string Orders::advice(const std::string& topic, StopTopic::State state) con
              without;
     case kSourceLost:
       return "a node that published it, now or before a restart, has gone or fallen silent; start "
-             "that node again" +
+             "that node again, or, if it relies on a lease, have it speak again and latch its "
+             "word" +
              without;
     case kUnwatched:
       return "the death of one of its publishers would not be seen within a second; have each "
-             "repeat its word at 10 Hz, or offer a liveliness lease of 1 s or less, which from "
-             "another computer counts only if it is reliable and on Cyclone DDS";
+             "repeat its word at 10 Hz, or, on this computer, offer a liveliness lease of 1 s or "
+             "less";
     default:
       return "it was stopped by hand, or a command's word was lost; to release it: " +
              release_command(settings_, "stop");

@@ -49,8 +49,8 @@ PublisherId id_of(std::string_view prefix, std::string_view entity = {}) {
   return std::bit_cast<PublisherId>(guid);
 }
 
-std::string bytes_of_id(PublisherId id) {
-  return {std::bit_cast<std::array<char, sizeof id>>(id).data(), sizeof id};
+std::string prefix_of(PublisherId id) {
+  return {std::bit_cast<std::array<char, sizeof id>>(id).data(), kPrefixBytes};
 }
 
 // Big-endian, as a part with no flags is.
@@ -58,11 +58,6 @@ std::string four_bytes(std::uint32_t value) {
   std::string bytes;
   for (int shift = 24; shift >= 0; shift -= 8) bytes += static_cast<char>(value >> shift);
   return bytes;
-}
-
-std::string address_to(PublisherId node) {
-  return four_bytes(kInfoDestination << 24 | kPrefixBytes) +
-         bytes_of_id(node).substr(0, kPrefixBytes);
 }
 
 std::string_view payload_of(std::string_view data, int flags) {
@@ -129,15 +124,11 @@ std::vector<Part> parts_of(std::string_view packet) {
 std::string ping(PublisherId from, PublisherId to, std::uint32_t number) {
   // A heartbeat counts only if its count is above the last, and Cyclone's own start at 1.
   constexpr std::uint32_t kFirstCount = 1 << 20;
-  return "RTPS\x02\x01\x01\x10" + bytes_of_id(from).substr(0, kPrefixBytes) + address_to(to) +
+  return "RTPS\x02\x01\x01\x10" + prefix_of(from) +
+         four_bytes(kInfoDestination << 24 | kPrefixBytes) + prefix_of(to) +
          four_bytes(kHeartbeat << 24 | 28) + std::string(kListReader) + std::string(kListWriter) +
          four_bytes(0) + four_bytes(number + 1) + four_bytes(0) + four_bytes(number) +
          four_bytes(kFirstCount + number);
-}
-
-std::string stale_message(PublisherId publisher) {
-  return address_to({}) + four_bytes(kData << 24 | 20) + four_bytes(16) + four_bytes(0) +
-         bytes_of_id(publisher).substr(kPrefixBytes) + four_bytes(0) + four_bytes(1);
 }
 
 }  // namespace leash::ros

@@ -32,7 +32,4 @@ std::vector<Part> parts_of(std::string_view packet);
 // are gone, which it must acknowledge by number. So `from` must never have a publisher.
 std::string ping(PublisherId from, PublisherId to, std::uint32_t number);
 
-// To follow a packet from this publisher's node: an empty copy of its first message.
-std::string stale_message(PublisherId publisher);
-
 }  // namespace leash::ros

@@ -16,13 +16,18 @@ Duration between(std::int64_t earlier_ns, std::int64_t later_ns) {
 void Sequence::date_anew(const Origin& origin) {
   constexpr Duration kJitter = 200ms;
   if (!origin.live || origin.sent == kLongAgo) return;
+  // A word that was sent again hides a step back since, but one before it, or the birth, shows
+  // that.
+  bool may_have_stepped = before_.number == 0 && origin.born == kLongAgo;
   for (Mark* mark : {&before_, &first_, &last_}) {
     if (mark->arrived == kLongAgo || mark->number > origin.number) continue;
     const Duration since = between(mark->written_ns, origin.written_ns);
-    const bool may_have_stepped = since < origin.arrived - mark->arrived - kJitter;
+    may_have_stepped |= since < origin.arrived - mark->arrived - kJitter;
     if (may_have_stepped && mark->number != origin.number) continue;
     mark->sent = std::max(mark->sent, origin.sent - since);
-    if (mark == &first_ && before_.number == 0) before_.sent = std::max(before_.sent, origin.born);
+    if (mark != &first_ || before_.number != 0) continue;
+    // A step back since its birth makes that seem later.
+    if (origin.born <= mark->arrived) before_.sent = std::max(before_.sent, origin.born);
   }
 }
 

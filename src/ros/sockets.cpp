@@ -119,13 +119,11 @@ extern "C" dds_return_t ddsrt_recvmsg(ddsrt_socket_t sock, ddsrt_msghdr_t* msg, 
   static auto* const receive = cyclones_own<decltype(ddsrt_recvmsg)>("ddsrt_recvmsg");
   const dds_return_t result = receive(sock, msg, flags, rcvd);
   if (result != DDS_RETCODE_OK) return result;
-  const OnPackets* const on_packets = tap_of(sock);
-  if (on_packets == nullptr) return result;
-  const std::span buffer(static_cast<char*>(msg->msg_iov->iov_base), msg->msg_iov->iov_len);
-  const std::size_t size = std::min(buffer.size(), static_cast<std::size_t>(*rcvd));
-  const std::string more = on_packets->received({buffer.data(), size}, address_of(*msg));
-  if (more.size() <= buffer.size() - size) {
-    *rcvd += static_cast<ssize_t>(more.copy(buffer.data() + size, more.size()));
+  const iovec& buffer = *msg->msg_iov;
+  if (const OnPackets* const on_packets = tap_of(sock)) {
+    on_packets->received({static_cast<const char*>(buffer.iov_base),
+                          std::min(buffer.iov_len, static_cast<std::size_t>(*rcvd))},
+                         address_of(*msg));
   }
   return result;
 }

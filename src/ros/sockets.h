@@ -7,7 +7,6 @@
 #include <netinet/in.h>
 
 #include <functional>
-#include <string>
 #include <string_view>
 
 namespace leash::ros {
@@ -23,11 +22,11 @@ class OnlyThisComputer {
   int sockets = 0;  // So far.
 };
 
-// Each is given the address of the other end.
+// With the address of the other end.
+using OnPacket = std::function<void(std::string_view, const sockaddr_in&)>;
 struct OnPackets {
-  // Cyclone then reads the packet, with what this returns added to its end.
-  std::function<std::string(std::string_view, const sockaddr_in&)> received;
-  std::function<void(std::string_view, const sockaddr_in&)> sent;
+  OnPacket received;  // Before Cyclone reads it.
+  OnPacket sent;
 };
 
 // By a socket for that address alone. It may be lost, as any packet may.

@@ -226,7 +226,7 @@ TEST_F(RemoteBridgeTest, ARoundTripDatesTheOrdersOfANodeWhoseClockIsAhead) {
   }));
 }
 
-TEST_F(RemoteBridgeTest, ALeaseDoesNotCountWhereALostWordWouldBeSlowToComeAgain) {
+TEST_F(RemoteBridgeTest, ALeaseFromAnotherComputerDoesNotCount) {
   discovery = "subnet";
   there([&] { remote.emplace(domain(), "192.0.2.9"); });
   remote->promise_liveliness(topic("leash/stop"), 1s, true);
@@ -235,35 +235,23 @@ TEST_F(RemoteBridgeTest, ALeaseDoesNotCountWhereALostWordWouldBeSlowToComeAgain)
   EXPECT_TRUE(eventually([&] { return hindrance() == log::Hindrance::STOP_SOURCE_UNWATCHED; }));
 }
 
-class LeaseBridgeTest : public AddressBridgeTest {
- protected:
-  void lapse_and_renew(Offer offer) {
-    peer.promise_liveliness(topic("leash/stop"), 1s, true);
-    start();
-    // Too seldom to count as repeating.
-    ASSERT_TRUE(eventually([&] {
-      std::this_thread::sleep_for(700ms);
-      peer.flag(topic("leash/stop"), false, offer);
-      return shows(false);
-    }));
-    ASSERT_TRUE(run("tc qdisc add dev lo root pfifo limit 0"));
-    ASSERT_TRUE(eventually([&] { return shows(true); }));
-    ASSERT_TRUE(run("tc qdisc del dev lo root"));
-    EXPECT_TRUE(eventually([&] { return shows(false); }));
-  }
-
- private:
-  bool shows(bool lost) {
-    const log::Hindrance::Reason reason = hindrance();
-    return has_caught_up() && reason != log::Hindrance::LOCAL_STOP &&
-           (reason == log::Hindrance::STOP_SOURCE_LOST) == lost;
-  }
-};
-
-TEST_F(LeaseBridgeTest, OneThatLapsedCountsAgainOnceItIsRenewed) {
-  lapse_and_renew(Offer::kLatched);
+TEST_F(AddressBridgeTest, ALeaseThatLapsedCountsAgainOnceItIsRenewed) {
+  peer.promise_liveliness(topic("leash/stop"), 1s, true);
+  peer.flag(topic("leash/stop"), false, Offer::kLatched);
+  start();
+  const auto shows = [&](bool lost) {
+    return eventually([&] {
+      const log::Hindrance::Reason reason = hindrance();
+      return has_caught_up() && reason != log::Hindrance::LOCAL_STOP &&
+             (reason == log::Hindrance::STOP_SOURCE_LOST) == lost;
+    });
+  };
+  ASSERT_TRUE(shows(false));
+  ASSERT_TRUE(run("tc qdisc add dev lo root pfifo limit 0"));
+  ASSERT_TRUE(shows(true));
+  ASSERT_TRUE(run("tc qdisc del dev lo root"));
+  EXPECT_TRUE(shows(false));
 }
-TEST_F(LeaseBridgeTest, SoDoesOneWhoseWordIsNotLatched) { lapse_and_renew(Offer::kReliable); }
 
 }  // namespace
 }  // namespace leash::ros

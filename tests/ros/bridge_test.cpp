@@ -249,6 +249,22 @@ TEST_F(BridgeTest, ANodeThatStartsWhileOdometryIsLateGetsNoMovingCommand) {
   EXPECT_TRUE(leaves(100ms, false));
   EXPECT_FALSE(leaves(100ms, true));
 
+  // Nor does one that starts while another node's odometry shows that the wheels have slowed.
+  BridgeConfig no_lag = config;
+  no_lag.robot.odometry.lag = 0ms;
+  for (const double wheels : {0.9, 0.8, 0.6, 0.0}) {
+    Base base(still, no_lag);
+    guard::Command too_late{.velocity = {900'000, 0}};
+    too_late.accept_by = Instant{};
+    base.send(too_late);
+    base.set_writer(&writer);
+    base.set_odometry(still.now(), {wheels, 0}, wheels == 0);
+    base.on_node();
+    base.send({.velocity = {900'000, 0}, .valid_until = still.now() + 40ms});
+    base.finish();
+    EXPECT_EQ(base.left_at() == still.now(), wheels > 0.7) << wheels;
+  }
+
   // Nor does a ramp begin until it has had time to match.
   for (const Duration wait : {400ms, 500ms}) {
     Base base(still, config);

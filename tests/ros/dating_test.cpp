@@ -99,7 +99,7 @@ TEST_F(DatingTest, AStampStillCountsWhereOnlyMessagesAreHeldBack) {
 }
 
 TEST_F(DatingTest, AHistoryThatComesUnaskedIsNotFresh) {
-  skew = 1min;
+  skew = 30s;
   find();
   stay_in_touch(1s);
   const Instant sent = now;
@@ -150,6 +150,14 @@ TEST_F(DatingTest, ANodeThatIsFoundAgainMayHaveBeenWritingAllAlong) {
   EXPECT_EQ(arrive(message).sent, sent);
 }
 
+TEST_F(DatingTest, NoPublisherWasBornAfterTheBridgeKnewOfIt) {
+  skew = 30s;
+  find();
+  stay_in_touch(1min);
+  skew = 0s;
+  EXPECT_EQ(arrive(write()).born, kLongAgo);
+}
+
 TEST_F(DatingTest, AStepBackAgesNothingThatFollowsIt) {
   for (const bool local : {false, true}) {
     find();
@@ -195,16 +203,20 @@ TEST_F(DatingTest, OnThisComputerWhatComesBestEffortNeedsNoClock) {
   EXPECT_EQ(arrive(write(), QosLevel::kReliable).sent, now - 10s);
 }
 
-TEST_F(DatingTest, ANodeIsSteadyOnceWhatAnOutageLostHasHadTimeToComeAgain) {
-  find();
-  stay_in_touch(1s);
-  EXPECT_TRUE(dating.is_steady(now, kConsole));
-  now += 2s;
-  EXPECT_FALSE(dating.is_steady(now, kConsole));
-  stay_in_touch(8s);
-  EXPECT_FALSE(dating.is_steady(now, kConsole));
-  stay_in_touch(2s);
-  EXPECT_TRUE(dating.is_steady(now, kConsole));
+TEST_F(DatingTest, WhatANodeLatchesAsItStartsIsAsOldAsItsStamp) {
+  for (const Duration ahead : {0ms, 300ms, 3000ms}) {
+    for (const Duration unfound : {100ms, 9000ms}) {
+      skew = ahead;
+      const Instant sent = now;
+      const Dating::Birth real{stamp(), now + unfound};
+      const Origin message = write();
+      now += unfound;
+      find();
+      birth = real;
+      const Instant dated = arrive(message, QosLevel::kLatched).sent;
+      EXPECT_EQ(dated, unfound < 1s && ahead < 1s ? std::min(sent + ahead, now) : kLongAgo);
+    }
+  }
 }
 
 }  // namespace

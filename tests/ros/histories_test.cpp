@@ -76,6 +76,8 @@ class World {
     node.exits_at = now + life;
     node.remote = has_radios_ && may_be_remote && topic != Topic::kStop && random.chance(0.7);
     if (node.remote && random.chance(0.3)) node.skew = up_to(20s) - 10s;
+    // Nothing but its stamp dates what a node latches before it is found.
+    if (node.offer == QosLevel::kLatched) node.skew = std::min(node.skew, 0us);
     node.born_stamp = stamp_of(node);
     if (node.remote && period > 0s && random.chance(0.3)) node.cut_until = now + up_to(15s);
     // A command waits for a subscriber.

@@ -559,6 +559,153 @@ TEST_F(RulesTest, AReleaseFromBeforeNewReadersLiftsNoStopWhoseCommandStillRan) {
   EXPECT_TRUE(releases(kOther, "stop"));
 }
 
+TEST_F(RulesTest, NoStepBackMakesAReleaseThatRepeatsYounger) {
+  after(5s);
+  for (const PublisherId id : {kNode, kOther}) {
+    const bool start_was_lost = id == kOther;
+    if (start_was_lost) live(id);
+    Origin first = live(id);
+    first.born = kLongAgo;
+    rules.on_stop(now, 0, live({2, id[1]}), true);
+    after(0s);
+    EXPECT_FALSE(rules.on_release(now, first, "stop"));
+    after(2s);
+    rules.on_stop(now, 0, live({3, id[1]}), true);
+    Origin repeat = by(QosLevel::kBestEffort, live(id));
+    repeat.born = start_was_lost ? now : first.sent;
+    if (!start_was_lost) repeat.written_ns = first.written_ns + 1;
+    EXPECT_NE(rules.on_release(now, repeat, "stop"), Release::kDone);
+  }
+}
+
+TEST_F(RulesTest, NoStepBackInAnOutageMakesAWordThatWasSentAgainYounger) {
+  for (const PublisherId id : {kNode, kOther}) {
+    after(5s);
+    const bool spoke_before = id == kNode;
+    if (spoke_before) rules.on_hold(now, live(id), true);
+    Origin resent = undated(live(id));
+    rules.on_hold(now, live({2, id[1]}), true);
+    after(5s);
+    resent.arrived = now;
+    rules.on_hold(now, resent, false);
+    Origin repeat = by(QosLevel::kBestEffort, live(id));
+    repeat.written_ns -= 5s / 1ns;
+    if (!spoke_before) repeat.born = kLongAgo;
+    rules.on_hold(now, repeat, false);
+    EXPECT_TRUE(held());
+    rules.on_hold(now, live({3, id[1]}), false);
+  }
+}
+
+TEST_F(RulesTest, AnInstructionThatWasPassedOverReplacesNoneThatFollowsIt) {
+  after(5s);
+  Origin old = undated(live(kNode));
+  old.written_ns += 1min / 1ns;
+  rules.on_instruction(now, live(kPerson), "second");
+  after(1s);
+  ASSERT_EQ(rules.on_instruction(now, old, "old"), kPassedOver);
+  rules.on_instruction(now, live(kPerson), "third");
+  EXPECT_NE(rules.on_instruction(now, old, "old"), kObey);
+}
+
+TEST_F(RulesTest, AnOrderCountsOnceItsOwnStartHasCome) {
+  after(5s);
+  rules.on_hold(now, live(kNode), true);
+  rules.on_hold(now, live(kPerson), true);
+  const std::array lifts{live(kNode), live(kNode)};
+  rules.on_hold(now, by(QosLevel::kBestEffort, lifts[1]), false);
+  EXPECT_TRUE(held());
+  for (const Origin& lift : lifts) rules.on_hold(now, lift, false);
+  EXPECT_FALSE(held());
+}
+
+TEST_F(RulesTest, AnOldHistoryLiftsNobodyElsesHold) {
+  after(5s);
+  rules.on_hold(now, live(kPerson), true);
+  const Origin old = live(kNode);
+  after(6s);
+  rules.on_hold(now, replayed(old), false);
+  EXPECT_TRUE(held());
+}
+
+TEST_F(RulesTest, AHoldThatWasSavedBeforeAllWereHeardStandsAgainstAllUntilTheRestart) {
+  rules.on_hold(now, live(kPerson), true);
+  const Origin unheard = live(kNode);
+  restart();
+  rules.on_hold(now, replayed(unheard), false);
+  EXPECT_TRUE(held());
+}
+
+TEST_F(RulesTest, ANoteIsDueWhenARepeatBindsAgainOrTheWallClockSteps) {
+  after(5s);
+  rules.on_limit(now, live(kNode), 100);
+  for (int i = 0; i < 20; ++i) rules.on_limit(now, live(kOther), 200 + i);
+  const Origin repeat = live(kNode);
+  ASSERT_FALSE(rules.take_note(now));
+  rules.on_limit(now, repeat, 100);
+  EXPECT_TRUE(rules.take_note(now));
+  rules.set_wall_lead(1min);
+  EXPECT_TRUE(rules.take_note(now));
+}
+
+TEST_F(RulesTest, AnInstructionIsNotGivenAnewAfterALoss) {
+  after(5s);
+  rules.on_instruction(now, live(kNode), "go");
+  live(kNode);
+  ASSERT_TRUE(replaces(live(kDispatcher)));
+  after(5s);
+  EXPECT_EQ(rules.on_instruction(now, live(kNode), "go"), kPassedOver);
+}
+
+TEST_F(RulesTest, AParkStandsThoughItsPublishersNextWordIsPassedOver) {
+  after(5s);
+  const std::array delayed{live(kNode), live(kNode)};
+  const Origin latched = live(kOther);
+  ASSERT_EQ(rules.on_instruction(now, latched, "go on"), kObey);
+  ASSERT_EQ(rules.on_instruction(now, delayed[0], ""), kObey);
+  ASSERT_EQ(rules.on_instruction(now, delayed[1], "go"), kPassedOver);
+  restart();
+  EXPECT_EQ(rules.on_instruction(now, replayed(latched), "go on"), kPassedOver);
+}
+
+TEST_F(RulesTest, ASecondLossDoesNotEndTheDoubtOfTheFirst) {
+  after(5s);
+  ASSERT_TRUE(replaces(live(kDispatcher)));
+  live(kDispatcher);
+  rules.on_instruction(now, live(kPerson), "");
+  const Origin question = live(kDispatcher);
+  rules.on_task(now, question, std::nullopt);
+  live(kDispatcher);
+  EXPECT_FALSE(replaces(live(kDispatcher)));
+}
+
+TEST_F(RulesTest, NeitherADelayedReleaseNorALateEmptyMessageRenewsAnother) {
+  after(5s);
+  const Origin empty = live(kNode);
+  ASSERT_TRUE(releases(kNode, "stop"));
+  EXPECT_EQ(rules.on_release(now, empty, ""), Release::kNothing);
+  EXPECT_FALSE(releases(kNode, "stop"));
+
+  ASSERT_TRUE(releases(kOther, "stop"));
+  const Origin delayed = live(kOther);
+  rules.on_stop(now, 0, live(kPerson), true);
+  after(1s);
+  rules.on_fault(now);
+  EXPECT_FALSE(rules.on_release(now, delayed, "fault"));
+  EXPECT_FALSE(releases(kOther, "stop"));
+}
+
+TEST_F(RulesTest, ALateCopyOfAStopThatWasReleasedStopsNothing) {
+  after(5s);
+  const Origin stop = live(kPerson);
+  rules.on_presence(now, 0, kPerson, QosLevel::kReliable, Presence::kAlive);
+  rules.on_stop(now, 0, stop, true);
+  rules.on_presence(now, 0, kPerson, QosLevel::kReliable, Presence::kLeft);
+  ASSERT_TRUE(releases(kOther, "stop"));
+  rules.on_stop(now, 0, replayed(stop), true);
+  EXPECT_FALSE(after(0s).restraints.stopped_by_hand[0]);
+}
+
 TEST_F(RulesTest, AMessageThatIsRefusedIsNotTakenForLost) {
   after(5s);
   const std::array typos{live(kNode), live(kOther)};
