@@ -43,14 +43,17 @@ TEST(ServedFleet, DrivesAsFarOnOneWideServerAsOnManyNarrowOnes) {
                                       seed, expiry_ms, servers))
         .report.metres;
   };
-  // One run of either pool strays by a twentieth, so each wide one is held against the narrow mean.
+  // One run of either pool strays by a twentieth, so each wide one must match the narrow mean too.
   for (const int expiry_ms : {500, 1500}) {
+    std::vector<double> narrows;
     double narrow = 0;
     double wide = 0;
-    for (int seed = 1; seed <= 3; ++seed) narrow += metres(seed, expiry_ms, "count = 64") / 3;
+    for (int seed = 1; seed <= 3; ++seed) {
+      narrow += narrows.emplace_back(metres(seed, expiry_ms, "count = 64")) / 3;
+    }
     for (int seed = 1; seed <= 3; ++seed) {
       const double one = metres(seed, expiry_ms, "count = 1, slots = 64");
-      EXPECT_GT(one, 0.85 * narrow) << seed << " " << expiry_ms;
+      EXPECT_GT(one, 0.85 * std::max(narrow, narrows[seed - 1])) << seed << " " << expiry_ms;
       wide += one / 3;
     }
     EXPECT_GT(wide, 0.9 * narrow) << expiry_ms;
