@@ -21,9 +21,18 @@ bool vouches(const RobotLink& robot, const std::string& version, bool wrong) {
   return wrong ? trust.vouches() && own.proven() : !trust.lost();
 }
 
-// It vouches, and the model has answered its order.
-bool is_sound(const RobotLink& robot, const ServerLink& server) {
-  return vouches(robot, server.model_version(), true) && !robot.has_untried_order();
+// A call's first row speaks for it. A miss counts only if the robot vouches, and the model has
+// answered its order.
+void add_lately(ServerLink& server, const RobotLink& robot, const Job& job, bool miss) {
+  const bool sound = vouches(robot, server.model_version(), true) && !robot.has_untried_order();
+  if (job.request == job.call && (sound || !miss)) server.record.add_lately(miss);
+}
+
+// The call has ended, or has been found to be `overdue`. One that is lost holds no slot.
+void time_overrun(Instant now, const ServerLink& server, RobotLink& robot, const Job& job,
+                  bool overdue) {
+  if (!job.lost)
+    robot.standing.versions[server.model_version()].overran = overdue ? now - job.sent : 0s;
 }
 
 void add_failure(RobotLink& robot, const ServerLink& server, const Job& job, wire::Cause cause,
@@ -56,15 +65,13 @@ void Judge::on_answer(Instant now, ServerLink& server, RobotLink& robot, const J
   // A rejection, or a short plan, may always be the right answer to what the robot asked.
   const bool answerable = vouches(robot, server.model_version(), wrong) &&
                           outcome != Outcome::kRejected && !result.spent;
-  if (job.request == job.call && !job.overdue &&
-      (outcome == Outcome::kInTime || (wrong && is_sound(robot, server))))
-    server.record.add_lately(wrong);
+  if (!job.overdue && (wrong || outcome == Outcome::kInTime)) add_lately(server, robot, job, wrong);
   if (wrong && server.tier != nullptr) standing.wrong_tiers |= server.tier->bit();
   // It has been mended for one robot, and so most likely for all.
   const bool was_bad = standing.versions.fails(server.model_version()) || server.record.suspect();
   if (outcome == Outcome::kInTime && was_bad) forgive(server.model_version());
   pool_.judge(now, server, job, outcome, answerable);
-  standing.versions[server.model_version()].overran = job.overdue ? now - job.sent : 0s;
+  time_overrun(now, server, robot, job, job.overdue);
   if (outcome == Outcome::kRecalled || job.overdue) return;
   if (!job.probe) standing.rejected = outcome == Outcome::kRejected;
   if (outcome == Outcome::kInTime) return succeed(now, server, robot, result.plan_s);
@@ -82,12 +89,11 @@ void Judge::on_answer(Instant now, ServerLink& server, RobotLink& robot, const J
 void Judge::on_overdue(Instant now, ServerLink& server, const Job& job) {
   RobotLink* robot = fleet_.find(job.robot);
   const std::string& version = server.model_version();
-  if (robot != nullptr && !job.lost) robot->standing.versions[version].overran = now - job.sent;
-  if (robot != nullptr && job.request == job.call && is_sound(*robot, server))
-    server.record.add_lately(true);
-  if (robot != nullptr && !job.recalled) {
+  if (robot != nullptr) {
+    time_overrun(now, server, *robot, job, true);
+    add_lately(server, *robot, job, true);
     const int times = job.lost ? 1 : robot->has_untried_order() ? kUntriedOverrun : kOverrun;
-    add_failure(*robot, server, job, wire::TOO_LATE, {}, times);
+    if (!job.recalled) add_failure(*robot, server, job, wire::TOO_LATE, {}, times);
   }
   pool_.judge_overdue(now, server, job, robot != nullptr && vouches(*robot, version, false));
 }
