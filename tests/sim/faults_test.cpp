@@ -67,6 +67,19 @@ TEST(Sim, AnOverloadedRelayRecovers) {
   EXPECT_GT(run.fresh_share_in(11), 0.8);
 }
 
+TEST(Sim, ASlowProcessorsWorkQuickensWhenItsFaultEnds) {
+  const Simulated run(R"(
+    warmup_s = 0
+    duration_s = 12
+    relays = {count = 1, uplink = "all"}
+    robots = [{count = 2, camera_fps = 30}]
+    servers = [{count = 2, slots = 4, median_ms = 100, tail_share = 0}]
+    faults = [{at_s = 3, for_s = 4, kind = "slow_cpu", target = "relays", factor = 100},
+              {at_s = 4, for_s = 1, kind = "slow_cpu", target = "relays", factor = 1000}])");
+  EXPECT_LT(run.fresh_share_in(4), 0.5);
+  EXPECT_GT(run.fresh_share_in(6), 0.8) << "the lesser fault alone is bearable";
+}
+
 TEST(Sim, EachGroupKeepsItsOwnLimits) {
   const Simulated run(R"(
     warmup_s = 4

@@ -105,8 +105,12 @@ void Machine::strike(FaultKind kind) {
 }
 
 void Machine::settle() {
-  port_.processor().set_factor(
-      node_.cpu_factor * lab::slow_factor(shard_.scenario, index_, time(), FaultKind::kSlowCpu));
+  const double slow = lab::slow_factor(shard_.scenario, index_, time(), FaultKind::kSlowCpu);
+  if (port_.processor().set_factor(time(), node_.cpu_factor * slow) && logic_ != nullptr) {
+    port_.serve_when_free();
+    timer_rests_until_ = Instant::min();
+    if (!frozen_) reschedule();
+  }
   const bool kept_down = retired_ || (improvised_ != nullptr && ends_process(improvised_->kind));
   if (!running_ && !kept_down && lab::should_be_up(shard_.scenario, index_, time())) {
     running_ = true;

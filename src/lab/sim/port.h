@@ -41,6 +41,8 @@ class Port final : public wire::Network {
   // What arrives waits in the socket's buffer, as far as it fits, until release().
   void hold() { holding_ = true; }
   void release();
+  // Call it when the processor's pace has changed.
+  void serve_when_free();
   // Ends a link as a new handshake by its peer would.
   void sever(wire::Node& logic, LinkId link);
   void arrive(Packet packet);

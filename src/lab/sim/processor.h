@@ -14,8 +14,17 @@ namespace leash::sim {
 // Times are on the run's clock. The costs are fitted to the measured relay in docs/relay-cost.md.
 class Processor {
  public:
-  // From now on it takes this many times as long over everything.
-  void set_factor(double factor) { factor_ = factor; }
+  // From now on it takes this many times as long over everything, and over what it has yet to do.
+  // False if that is no change.
+  bool set_factor(Duration now, double factor) {
+    const double change = factor / std::exchange(factor_, factor);
+    if (change == 1) return false;
+    const Fine owed = std::max<Fine>(free_at_ - now, 0ns);
+    const Fine more(static_cast<std::int64_t>((change - 1) * static_cast<double>(owed.count())));
+    free_at_ += more;
+    busy_ += more;
+    return true;
+  }
 
   // A message is received or sent. Returns how long it is until that is done.
   Duration handle(Duration now, std::size_t datagrams) {
