@@ -68,6 +68,7 @@ void SlotLimit::on_busy(int crowd) {
   limit_ = std::min(limit_, std::max(crowd, limit_) - 1);
   for (Width& width : widths_) width.error = kRefuted;
   widths_[limit_ - 1].error = filled_ = step_ = 0;
+  is_untried_ = false;
 }
 
 Duration SlotLimit::usual_time() const { return from_seconds(std::exp(widths_[limit_ - 1].level)); }
@@ -153,9 +154,9 @@ void SlotLimit::choose() {
   const int before = std::exchange(limit_, static_cast<int>(good - widths_.begin()) + 1);
   filled_ = 0;
   is_unchecked_ = limit_ < before;
-  if (limit_ < before && std::exchange(step_, 0) > 0) {
-    failed_tries_ = std::min(failed_tries_ + 1, kMostFailedTries);
-  }
+  if (limit_ >= before) return;
+  is_untried_ = std::exchange(step_, 0) == 0;
+  if (!is_untried_) failed_tries_ = std::min(failed_tries_ + 1, kMostFailedTries);
 }
 
 void SlotLimit::try_more() {
@@ -171,7 +172,9 @@ void SlotLimit::try_more() {
                          usual_time() < kLongestBudget / 2 && failed_tries_ < 2;
   const double against_more =
       std::min(widths_[limit_].error - widths_[limit_ - 1].error, kMostAgainstMore);
-  if (!may_merge && filled_ < against_more * (kCallsPerError << failed_tries_)) return;
+  // The start of a slow spell looks like a queue, so a fall is believed only once a try has failed.
+  if (!may_merge && !is_untried_ && filled_ < against_more * (kCallsPerError << failed_tries_))
+    return;
   if (step_ > 0) failed_tries_ = 0;
   step_ = may_merge ? most() : std::max(1, 2 * step_);
   std::fill(widths_.begin() + limit_, widths_.end(), widths_[limit_ - 1]);

@@ -54,6 +54,7 @@ class SlotLimit {
   int step_ = 0;  // By which the limit was last raised. 0: it has fallen since.
   int failed_tries_ = 0;
   bool is_unchecked_ = false;  // The limit has fallen, perhaps not far enough.
+  bool is_untried_ = false;    // No try of more has failed since.
   int filled_ = 0;             // Calls that have filled the limit since it changed.
   int samples_ = 0;            // That the levels rest on.
   double noise_ = 0.2;         // Of the logarithm of a call's time.
