@@ -1,10 +1,21 @@
-# A few drawn fleets recover too slowly
+# Drawn fleets that recovered too slowly
 
-**Found by** the simulator's search, on five of about 1,100 new seeds. Three still fail. In 880096 no plan drives after
-two `slow_cpu` faults on the relay have ended. In 830644 one robot of six drives within 2 s, and in 830083 plans drive
-45% of the last ticks, against 78%.
+**Found by** the simulator's search, and the outside check. Each had a cause of its own.
 
-**Not fixed.** None has been traced. 830083 passed before the changes to blame, placement and large messages, so it may
-be a regression.
+| seed | showed | cause | fix, and test |
+| --- | --- | --- | --- |
+| 830644 | No robot drove after a slow spell, beside eight mended servers. | The only server that seemed quick was stuck in a call. Robots had turns on it, and probes are copies of frames that get a slot, so none were sent. | A server that has had no room for a second leaves its tier until it has. `Recovery.OtherServersAreProbedWhileTheOnlyQuickOneIsStuck`, `BadCanary.WhoseFewSlotsAllHangIsLeft` |
+| 830083 | Two robots took turns on a server that could batch both. | A robot's need for slots was worked out anew when a call's time changed. Where rows cost little, a larger batch changes the need and not the time. | A new batch size renews it within a second. `SchedulerTest.ATurnNeedsFewerSlotsSoonAfterItsTiersBatchesHaveGrown` |
+| 880096 | A relay never came back from `slow_cpu`. | The simulator's: work that was begun under the fault kept its slow price, here for over 20 s past the fault's end. | What is left takes the new pace. `Sim.ASlowProcessorsWorkQuickensWhenItsFaultEnds` |
+| 910118, 910861 | A server kept too few slots. | [A slow spell looked like a queue.](slow-spell-narrows-server.md) | |
 
-**Test.** `tests/known-bugs/relay/drawn-fleets-recover-slowly.py`.
+None of these has a measured cost. For 830644, probing with the frames that waited came first. That left its sibling: robots
+whose pin had all of its slots in calls that hung stood for 10 s beside an idle fallback, since too few calls had failed.
+
+## Still open
+
+| seed | showed | cause |
+| --- | --- | --- |
+| 910845 | Half of the robots drove 2.2 s after a relay's long overload, against 2. | The relay takes on work again by steps, from a tenth, and has all of it after 3 s. Larger steps were not tried: they are what [keeps it from collapsing](../overload.md). |
+| 910392 | "Lasting slowness" on one slot. | No fault lasts. One robot of 13 needs six times the slot time of the rest, and its turn fell in the last five seconds. |
+| 41000170, of the outside check | The first plan came 3.2 s after the last fault, against 2. | The only slot's model, whose times spread widely, was late five times in a row. Those calls alone took 2.3 s. The slot also idled for 0.6 s, while its server was suspect. |

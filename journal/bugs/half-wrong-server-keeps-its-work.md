@@ -6,8 +6,8 @@
 
 **Cause.** With a tier to itself, its own failures set what was usual for it. One good answer also ended any verdict.
 
-**Fix.** A server gets only probes while its last sixteen or so calls failed a fifth more often than those of the rest
-of its version. The only server of a version is not judged so, since robots may be pinned to it.
+**Fix.** A server is [used last](slow-spare-benches-the-only-useful-server.md) while its last sixteen or so calls failed a
+fifth more often than those of the rest.
 
 **Test.** `Blame.AQuickServerThatFailsHalfOfItsCallsIsLeftUntilItIsMended`.
 

@@ -14,5 +14,13 @@ and ten times a second once a sync was quicker than the median.
 
 **Cost.** Such a robot syncs an empty batch about once a second, unless its syncs take under 1 ms.
 
-**Still open.** In two of five runs since, some robots stood for 8 and 18 s. The cause is not known, so
-`tests/known-bugs/record/slow-disk-spell-outlasts.py` stays.
+## Robots that still stood for 5 to 18 s
+
+These had 40 ms syncs, with which a plan has about 3 ms to spare, and drives one tick. Traces of their relay showed that
+the disk was known to be well again within 2.5 s, and then one of two things.
+
+- One frame that a stall had held up added 10 ms to the robot's uplink time, so no server seemed quick enough. Such a
+  robot sends a frame a second, and each took off only a quarter of that. **Now** one quicker frame replaces the figure
+  of a robot that has no server. The test is `SchedulerTest.ARobotThatOneLateFrameLeftWithNoServerHasOneAfterItsNext`.
+- On a loaded machine the model really took 10 ms longer, or the robot's tick came late, for seconds on end. No plan
+  could drive then. That remains, and in 14 runs beside builds it held up four robots of 168 for 5 to 6.5 s.

@@ -81,6 +81,23 @@ TEST(BadCanary, OnWhichRobotsWouldCrawlIsLeft) {
   EXPECT_GT(speed_of(report, "pickers"), 0.9);
 }
 
+TEST(BadCanary, WhoseFewSlotsAllHangIsLeft) {
+  for (const int servers : {1, 2, 4}) {
+    const Simulated run(fmt::format(R"(
+      warmup_s = 0
+      duration_s = 12
+      relays.count = 1
+      robots = [{{count = 4, frame_kb = 1, trip_m = [90], model_version = "new", fallback_version = "fake-1"}}]
+      servers = [{{count = 8, median_ms = 150}},
+                 {{name = "new", count = {}, slots = {}, median_ms = 150, cancel_step_ms = 0, model_version = "new"}}]
+      faults = [{{at_s = 5, for_s = 2, kind = "slow", target = "new", factor = 80}}])",
+                                    servers, 4 / servers));
+    for (int second = 8; second < 12; ++second) {
+      EXPECT_GT(run.fresh_share_in(second), 0.8) << servers << " servers, second " << second;
+    }
+  }
+}
+
 TEST(BadCanary, ThatIsQuickAndWrongDoesNotTakeAllOfANewRobotsTrials) {
   const audit::Report report = report_of(R"(
     duration_s = 15
@@ -90,6 +107,38 @@ TEST(BadCanary, ThatIsQuickAndWrongDoesNotTakeAllOfANewRobotsTrials) {
                {name = "next", count = 6, slots = 2, median_ms = 100, model_version = "next"}]
     faults = [{at_s = 0, kind = "wrong_plans", target = "next"}])");
   EXPECT_GT(speed_of(report, "new"), 0.9);
+}
+
+// So many robots, on those servers.
+double metres_on(int robots, std::string_view servers) {
+  return report_of(fmt::format(R"(
+    duration_s = 20
+    robots = [{{count = {}, frame_kb = 1, trip_m = [90]}}]
+    servers = [{}])",
+                               robots, servers))
+      .metres;
+}
+
+TEST(ErraticServer, KeepsTheWorkThatTheOthersCannotDo) {
+  const std::string bad =
+      R"({name = "bad", count = 1, slots = 16, median_ms = 200, bad_share = 0.25})";
+  const double alone = metres_on(6, bad);
+  for (const char* spare : {"slots = 1, median_ms = 440", "slots = 16, median_ms = 420",
+                            "slots = 1, median_ms = 200"}) {
+    EXPECT_GT(metres_on(6, fmt::format("{}, {{count = 1, sigma = 0.02, {}}}", bad, spare)),
+              0.9 * alone)
+        << spare;
+  }
+}
+
+TEST(ErraticServer, ThatIsTheOnlyOneOfItsVersionGetsNoWorkThatOthersCanDo) {
+  const std::string sound = "{count = 12, median_ms = 300}";
+  EXPECT_GT(
+      metres_on(
+          4,
+          sound +
+              R"(, {name = "bad", count = 1, slots = 4, median_ms = 100, bad_share = 0.5, model_version = "v2"})"),
+      0.97 * metres_on(4, sound));
 }
 
 TEST(UselessServers, TeachTheTierThatTheyFirstJoinNothing) {

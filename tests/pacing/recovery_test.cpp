@@ -38,6 +38,38 @@ TEST(Recovery, RobotsThatSeemToCrawlSendProbes) {
                              0.95);
 }
 
+// The first to mend is in a call that began in a far worse spell, and cannot be cancelled.
+TEST(Recovery, OtherServersAreProbedWhileTheOnlyQuickOneIsStuck) {
+  expect_fresh_on_every_seed(R"(
+    warmup_s = 17
+    duration_s = 4
+    relays.count = 1
+    limits.expire_after_ms = 1500
+    robots = [{count = 4, frame_kb = 1, trip_m = [50, 60]}]
+    servers = [{count = 4, median_ms = 70, tail_share = 0, cancel_step_ms = 0},
+               {name = "stuck", count = 1, median_ms = 70, tail_share = 0, cancel_step_ms = 0}]
+    faults = [{at_s = 3, for_s = 10, kind = "slow", target = "pool", factor = 9},
+              {at_s = 11, for_s = 1.5, kind = "slow", target = "stuck", factor = 400}])",
+                             0.95);
+}
+
+TEST(Recovery, AWideServerKeepsItsSlotsAfterASlowSpell) {
+  for (const double at_s : {0.6, 1.0, 2.0, 4.0}) {
+    const auto metres = [&](double factor) {
+      return Simulated(fmt::format(R"(
+        warmup_s = 22
+        duration_s = 8
+        relays.count = 1
+        robots = [{{count = 12, frame_kb = 1, trip_m = [90]}}]
+        servers = [{{count = 1, slots = 8, median_ms = 300, tail_share = 0, cancel_step_ms = 0}}]
+        faults = [{{at_s = {}, for_s = 4, kind = "slow", target = "pool", factor = {}}}])",
+                                   at_s, factor))
+          .report.metres;
+    };
+    EXPECT_GT(metres(2.7), 0.8 * metres(1)) << at_s;
+  }
+}
+
 TEST(Recovery, CallsThatWereCutShortStartNoSurvey) {
   expect_fresh_on_every_seed(R"(
     warmup_s = 6

@@ -59,7 +59,7 @@ class Blame : public testing::Test {
   void add_robots(int count, const robot::Pin& pin = {}) {
     while (count-- > 0) {
       rig::TestRobot& robot = robots_.emplace_back(board_, fmt::format("r{}", robots_.size()),
-                                                   guard::Limits{.expire_after = 1500ms},
+                                                   guard::Limits{.expire_after = expiry_},
                                                    std::vector<std::string>{"a"});
       robot.frame_period = 66'667us;
       robot.pilot().set_pin(board_.now(), pin);
@@ -114,6 +114,7 @@ class Blame : public testing::Test {
   }
 
   rig::Switchboard board_;
+  Duration expiry_ = 1500ms;
   RowOutput v2_ = plan_of("v2");
   std::deque<Relay> relays_;
   std::deque<rig::TestServer> servers_;
@@ -237,6 +238,31 @@ TEST_F(Blame, ARobotWhoseCallsHoldTheirSlotsIsTriedRarely) {
   EXPECT_GT(fresh_share(40s, 1), 0.85);
 }
 
+TEST_F(Blame, ARobotSomeOfWhoseCallsHangLeavesTheRestTheirSlotsUntilItIsMended) {
+  add_servers(6, "v1", 1);
+  Random random(1);
+  for (rig::TestServer& host : servers_) {
+    host.can_cancel = false;
+    host.output = [&](std::uint64_t) {
+      host.latency = host.last_seen.instruction() == "ponder" && random.chance(0.3) ? 3s : 200ms;
+      return plan_of("v1");
+    };
+  }
+  expiry_ = 500ms;
+  add_robots(5);
+  board_.run_for(8s);
+  robots_[0].pilot().set_instruction(board_.now(), "ponder");
+  board_.run_for(15s);
+  const auto driven = robots_[0].pilot().tally().driven_um;
+  EXPECT_GT(fresh_share(100s, 1), 0.95);
+  EXPECT_GT(robots_[0].pilot().tally().driven_um, driven + 5'000'000) << "it has its own share";
+  ASSERT_TRUE(board_.run_until([&] { return view_of("r0").cause == wire::MODEL_FAILS; }, 20s));
+  EXPECT_THAT(view_of("r0").reason, testing::HasSubstr("run on"));
+  robots_[0].pilot().set_instruction(board_.now(), "go");
+  board_.run_for(15s);
+  EXPECT_GT(fresh_share(20s), 0.97);
+}
+
 TEST_F(Blame, ARobotLeavesAPinThatHangsOnItsFramesAlone) {
   add_servers(1, "v1", 4);
   add_servers(2, "v2", 8);
@@ -338,6 +364,24 @@ TEST_F(Blame, AQuickServerThatFailsHalfOfItsCallsIsLeftUntilItIsMended) {
   EXPECT_GT(wrong, 85);
   quick.output = [](std::uint64_t) { return plan_of("v1"); };
   EXPECT_TRUE(board_.run_until([&] { return !is_wrong(); }, 10s));
+}
+
+TEST_F(Blame, ARobotLeavesAPinThatFailsHalfOfItsCallsUntilItIsMended) {
+  add_servers(1, "v1", 4);
+  add_servers(1, "v2", 4);
+  add_robots(3, {"v2", "v1"});
+  board_.run_for(5s);
+  Random random(1);
+  servers_[1].output = [&](std::uint64_t) { return plan_of("v2", random.chance(0.5) ? 9 : 1); };
+  board_.run_for(10s);
+  int on_fallback = 0;
+  for (int look = 0; look < 100; ++look) {
+    EXPECT_GT(fresh_share(500ms), 0.9);
+    on_fallback += view_of("r0").on_fallback && view_of("r0").pin_cause != wire::TOO_LATE ? 1 : 0;
+  }
+  EXPECT_GT(on_fallback, 85);
+  servers_[1].output = [](std::uint64_t) { return plan_of("v2"); };
+  EXPECT_TRUE(board_.run_until([&] { return !view_of("r0").on_fallback; }, 15s));
 }
 
 }  // namespace

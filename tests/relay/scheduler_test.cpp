@@ -1,6 +1,7 @@
 #include "relay/scheduler/scheduler.h"
 
 #include "relay/by_hand.h"
+#include "wire/stamp.h"
 
 namespace leash::relay {
 namespace {
@@ -100,6 +101,38 @@ TEST_F(SchedulerTest, ARobotThatOneLateFrameMadeSeemToCrawlIsAskedForAnother) {
   EXPECT_FALSE(late.turn);
   EXPECT_TRUE(late.send_from_s);
   EXPECT_FALSE(after_a_frame(3ms).send_from_s) << "this one just waits for its turn";
+}
+
+TEST_F(SchedulerTest, ARobotThatOneLateFrameLeftWithNoServerHasOneAfterItsNext) {
+  add_tier(350ms, 20);
+  RobotLink& robot = add_robot();
+  const auto frame_takes = [&](Duration time) {
+    now_ += 1s;
+    hear(robot);
+    hand_frame(robot, time);
+    robot.prospect.generation = 0;
+    scheduler_.on_frame(now_, robot);
+  };
+  // The longest that its frames may take.
+  Duration edge = 100ms;
+  for (frame_takes(edge); robot.servable(); frame_takes(edge)) edge += 1ms;
+  edge -= 8ms;
+  says(robot).mutable_profile()->set_camera_us(wire::to_wire(edge));
+  frame_takes(edge + 40ms);
+  ASSERT_EQ(robot.cause, wire::TOO_LATE);
+  frame_takes(edge);
+  EXPECT_TRUE(robot.servable());
+}
+
+TEST_F(SchedulerTest, ATurnNeedsFewerSlotsSoonAfterItsTiersBatchesHaveGrown) {
+  Tier& tier = add_tier(200ms, 4, "v1", 4);
+  RobotLink& robot = add_robot();
+  const double alone = robot.prospect.need;
+  tier.batch = 4;
+  now_ += 1100ms;
+  hear(robot);
+  scheduler_.on_heartbeat(now_, robot);
+  EXPECT_LT(robot.prospect.need, alone / 2);
 }
 
 TEST_F(SchedulerTest, ALastSlotWaitsUntilItsBatchIsFull) {

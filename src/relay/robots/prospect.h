@@ -51,11 +51,14 @@ struct Prospect {
   std::uint64_t tiers = 0;  // A bit for each of those.
   std::uint64_t peers = 0;  // The same, if it is pinned or they are under half of the pool. Else 0.
   std::uint64_t shunned =
-      0;  // A bit for each tier that it would rather use, if that served it well.
+      0;                 // A bit for each tier that it would rather use, if that served it well.
+  bool erratic = false;  // Its best tier is.
+  bool pin_is_erratic = false;  // And so this is its fallback.
   // The fewer of the pool's slots suit it, the higher. Robots of a higher rank book first.
   int rank = 0;
   double speed = 0;    // On its best tier.
   double call_s = 0;   // Likewise.
+  int batch = 1;       // Likewise.
   double need = 0;     // The slots that its turn takes, in the mean over those that it can use.
   double metre_s = 0;  // That its first metre takes, likewise.
   std::uint64_t generation = 0;  // The pool's. Zero: it must be worked out again.

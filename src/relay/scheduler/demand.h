@@ -15,6 +15,9 @@ class Demand {
  public:
   void weigh(Instant now, const Fleet& fleet);
   void describe(const Pool& pool, const ServerLink& server, wire::Need& need) const;
+  // The slots that fall to the robot, if all that want plans have theirs by weight. It is at least
+  // half of those that nobody needs.
+  [[nodiscard]] double share_of(const RobotLink& robot, const Pool& pool) const;
 
  private:
   struct Claim {

@@ -87,7 +87,8 @@ void Record::add_failure(double chance, bool wrong, bool needed) {
 
 // A spell of nothing but failures is left to `surprise_`, which one good answer ends.
 void Record::add_lately(bool miss) {
-  if (miss && misses_ >= kSlowRun) return;
+  lately_run_ = miss ? std::min(lately_run_, kSlowRun) + 1 : 0;
+  if (lately_run_ > kSlowRun) return;
   lately_.calls += (1 - lately_.calls) / kLatelyCalls;
   lately_.misses += ((miss ? 1 : 0) - lately_.misses) / kLatelyCalls;
 }

@@ -56,6 +56,7 @@ class Record {
   Pace measured_;
   Pace reported_;
   Lately lately_;
+  int lately_run_ = 0;  // Of misses.
   int run_ = 0;  // Calls in a row that were far slower than its pace, or if negative, faster.
   double run_log_s_ = 0;
   double surprise_ = 0;   // The logarithm of the odds against its recent failures.

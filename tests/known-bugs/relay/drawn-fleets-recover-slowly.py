@@ -1,14 +1,11 @@
 #!/usr/bin/python3
-"""In the simulator, three drawn fleets must recover within the bounds once their faults have ended.
+"""In the simulator, a drawn fleet must recover in time once its relays are no longer overloaded.
 
---control: other fleets.
+--control: another fleet.
 """
 import subprocess
 import sys
 
-seeds = [1, 2, 3] if "--control" in sys.argv else [830083, 830644, 880096]
-slow = [seed for seed in seeds
-        if subprocess.run(["build/leash", "sim", "--search", "1", "--seed", str(seed),
-                           "--property", "recovery"]).returncode != 0]
-print(f"these recover too slowly: {slow}")
-sys.exit(int(bool(slow)))
+seed = "1" if "--control" in sys.argv else "910845"
+sys.exit(subprocess.run(["build/leash", "sim", "--search", "1", "--seed", seed,
+                         "--property", "recovery"]).returncode)
