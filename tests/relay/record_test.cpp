@@ -60,6 +60,9 @@ TEST_F(RecordTest, TheServersReportHoldsUnlessThePathIsPlainlySlower) {
   EXPECT_NEAR(pace_s(), 0.29, 1e-9);
   for (int call = 0; call < 3; ++call) answer(0.6);
   EXPECT_NEAR(pace_s(), 0.6, 1e-9);
+  EXPECT_FALSE(answer(0.29)) << "the model may only have been quick";
+  EXPECT_GT(pace_s(), 0.5);
+  EXPECT_TRUE(record_.mending()) << "so it is probed at once";
   EXPECT_TRUE(answer(0.29)) << "the path has cleared";
   EXPECT_NEAR(pace_s(), 0.29, 1e-9);
 }

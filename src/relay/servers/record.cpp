@@ -13,8 +13,7 @@ constexpr double kLatelyCalls = 16;
 constexpr double kReportedCalls = 64;
 // A slower report may rest on calls that were all given up.
 constexpr double kUsefulCallS = 0.4;
-constexpr double kFar = 2.3;       // Standard deviations.
-constexpr double kSlowPath = 0.4;  // It adds half to the time of a call.
+constexpr double kFar = 2.3;  // Standard deviations.
 // Tails make slow calls common, so more of them are needed.
 constexpr int kSlowRun = 3;
 constexpr int kSpellRun = 5;  // No tail explains so many.
@@ -32,13 +31,6 @@ bool Record::add_time(double time_s, bool given_up, double spread, int slots) {
   if (given_up) {
     if (before.calls > 0 && log_s < before.log_s) return false;
     log_s += spread;
-  }
-  // Only the path was slow, and it has cleared. The spread is no guide: the spell has widened it.
-  if (!given_up && reported_.calls > 0 && before.log_s > reported_.log_s + kSlowPath &&
-      log_s < reported_.log_s + kSlowPath / 2) {
-    measured_ = {};
-    run_ = 0;
-    return true;
   }
   const double far = kFar * spread;
   const double off = before.calls > 0 ? log_s - before.log_s : 0;
