@@ -10,7 +10,7 @@ A folder with no segment left made `verify` exit with 2.
 **Fix.** Any deleted number will do, since its time already shows that it is the oldest. A folder with only its manifest
 gives 1, and says what to do.
 
-**Test.** `ReplacedDisk.NoRunOfRestoresAndSwapsMakesPruningReadAsDamage` and
+**Test.** `ReplacedDisk.ABootThatWentOnFromARestoredBootsMiddleIsPrunedThoughItWasListedLate` and
 `LogAt.AnArchivesFolderWithNoSegmentLeftIsNoBadInput`.
 
 **Cost.** None.

@@ -201,6 +201,19 @@ TEST_P(ReplacedDisk, ASwappedBoardsOldestArePrunedThoughAnOlderArchiveListedThem
   EXPECT_THAT(damage_without({0, 1, 3}), testing::EndsWith("are missing;"));
 }
 
+TEST_P(ReplacedDisk, ABootThatWentOnFromARestoredBootsMiddleIsPrunedThoughItWasListedLate) {
+  live({1});
+  copy_by_hand();
+  const auto with_time = [&](WallTime time) {
+    const std::int64_t ms = time.time_since_epoch() / 1ms;
+    log::rig::put(folder, log::kManifestName,
+                  fmt::format("aa 1 3 9 9 {0} 0\n63 1 1\nbb 3 3 9 9 {0} 0\n", ms));
+    return damage_without({});
+  };
+  EXPECT_EQ(with_time(log::rig::kAfternoon - 1h), "");
+  EXPECT_THAT(with_time(log::rig::kAfternoon + 1h), testing::HasSubstr("are missing"));
+}
+
 // Each boot's segment goes to the archive at the next start on that disk, or by hand at the end.
 TEST_P(ReplacedDisk, NoRunOfRestoresAndSwapsMakesPruningReadAsDamage) {
   for (int seed = 0; seed < 100 && !HasFailure(); ++seed) {

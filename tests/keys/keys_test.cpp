@@ -385,6 +385,8 @@ TEST_F(KeysInUse, ANodeDoesNotRestartOnAKeyThatItHasReplaced) {
   for (const std::string name : {"a", "pool"}) {
     ASSERT_TRUE(eventually([&] { return std::filesystem::exists(path(name + ".key.taken")); }));
   }
+  std::filesystem::rename(path("pool.old"), path("pool.key"));
+  EXPECT_THAT(test::run("server --check " + path("pool.toml")), refused("older copy"));
   std::filesystem::rename(path("a.old"), path("a.key"));
   EXPECT_THAT([&] { Picker(robot_config("a")); },
               testing::ThrowsMessage<std::runtime_error>(HasSubstr("older copy")));

@@ -262,6 +262,14 @@ TEST_F(Verdict, AKeyIsNotDoubledOnceItsRobotsHaveSignedOff) {
   EXPECT_EQ(next_verdict(), "well none");
 }
 
+TEST_F(Verdict, AKeyIsNotDoubledOnceItsRobotsAreUnheard) {
+  robot(0).set_doubled(true);
+  EXPECT_EQ(next_verdict(), "fault key_doubled");
+  now_ += 60s;
+  robot(0).set_silent_ms(60'000);
+  EXPECT_THAT(next_verdict(), testing::EndsWith("robots_unheard"));
+}
+
 TEST_F(Verdict, TwoRobotsWithOneKeyThatTakeTurnsOnOneRelay) {
   for (const std::uint64_t boot : {2, 1, 2}) {
     robot(0).set_boot(boot);
