@@ -11,6 +11,6 @@
 single outage can spoil two. A lucky spell takes only one of them back.
 
 **Test.** `Odometer.ARobotWhosePlansAreOftenLateCreepsBetweenTheTimesThatItsRelaySaysSo` and
-`Cluster.NoOutageLeavesARobotCreepingOnceItIsOver`.
+`Odometer.OneOutageIsNoCreepingThoughItSpoilsTwoMeasurements`.
 
 **Cost.** It takes about 25 s to show. The verdict still moves between warning and fault.

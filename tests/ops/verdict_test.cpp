@@ -537,6 +537,30 @@ TEST(Odometer, ARobotWhosePlansAreOftenLateCreepsBetweenTheTimesThatItsRelaySays
   }
 }
 
+TEST(Odometer, OneOutageIsNoCreepingThoughItSpoilsTwoMeasurements) {
+  for (std::uint64_t from = 10; from < 17; ++from) {
+    Odometer odometer;
+    RelayState relay;
+    RobotState& robot = *relay.add_robots();
+    robot.set_best_pace(1);
+    robot.set_top_speed_m_s(1);
+    wire::Telemetry& counts = *robot.mutable_telemetry();
+    counts.set_frame_period_ms(66);
+    std::uint64_t driven_s = 0;
+    for (std::uint64_t second = 0; second < 50; ++second) {
+      const bool out = second >= from && second < from + 12;
+      robot.set_cause(out ? wire::MODEL_FAILS : wire::NO_CAUSE);
+      driven_s += out ? 0 : 1;
+      counts.set_wanting_ticks(50 * second);
+      counts.set_fresh_ticks(48 * driven_s);
+      counts.set_plans(10 * driven_s);
+      counts.set_driven_mm(900 * driven_s);
+      odometer.see(relay);
+      EXPECT_EQ(robot.creep_plan_ms(), 0) << from << " " << second;
+    }
+  }
+}
+
 TEST(Metrics, LabelACallsTimeWithTheRowsThatTheModelGot) {
   host::ServerHost::Snapshot snapshot;
   snapshot.view.call_times = {60ms, 84ms};
