@@ -133,7 +133,11 @@ TEST_F(LibraryTest, OdometryThatOverrunsHaltsItUntilTheFaultIsCleared) {
   }));
   ASSERT_TRUE(rests_as(Robot::State::kHalted));
   robot->clear_fault();
-  EXPECT_TRUE(drives());
+  // Once it has had odometry, a robot halts after a second's driving with none.
+  EXPECT_TRUE(eventually([&] {
+    robot->add_odometry(RobotClock::now(), wheels.linear, wheels.angular);
+    return wheels.linear == 0.5 && wheels.angular == 0.25;
+  }));
 }
 
 TEST_F(LibraryTest, TheDestructorEndsTheLogAtRest) {
