@@ -9,6 +9,9 @@ a pause of 9.5 ms cost a tick.
 
 **Fix.** Such a step may be short as long as it is no faster than the ease would have been.
 
+A model that compared the judges with 0.3.0's then found ticks that waited 14 ms, where there was no room to ease and the tail was
+the full brake. Such a tail no longer counts as an ease (`NoRoomToEaseTest`, and the outside check's rule of 7.7 ms).
+
 **Test.** `EasedBeatTest.NoTwoStallsOf12MsInAnEaseFromHalfSpeedCostATick`,
 `EasedTest.OnceTheEaseHasBegunNoShortenedStepFallsBehindIt`, which replaces a test of the old rule.
 

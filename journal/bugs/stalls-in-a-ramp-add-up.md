@@ -10,7 +10,7 @@ next stall.
 
 **Fix.** No tick waits over 7.7 ms while a [shorter step](../short-steps.md) is to be had. Both excuses are gone.
 **Still open** where a stop has no time to spare: late in an ease that needs the full rate, where the timeout and the ramp fill the 300 ms, or after
-three stalls.
+three stalls. There a tick also waits for over 7.7 ms. The outside judge had lost that rule, and now waives it only in such stops.
 
 **Test.** `BeatTest.TwoStallsOf11MsInOneStopCostNoTick`, unchanged, and
 `NoThreeStallsOf12MsCostATickAndThePowerMayFailAfterThem`. `ARampMakesUpForSoLittleJitterThatAStallOf18MsCostsNoTick`

@@ -952,6 +952,19 @@ TEST_F(EasedTest, OnceTheEaseHasBegunNoShortenedStepFallsBehindIt) {
   EXPECT_GT(shortened, 0);
 }
 
+class NoRoomToEaseTest : public GuardTest {
+ protected:
+  NoRoomToEaseTest() : GuardTest({.expire_after = 1500ms, .stop_within_um = 50'000}) {}
+};
+
+TEST_F(NoRoomToEaseTest, ATailThatIsTheFullBrakeIsShortenedLikeAnyOther) {
+  tick(kAtRest);
+  const Schedule running = schedule(10, 0, 0ms);
+  give(running);
+  run_until(running.brake_tick + 2);
+  EXPECT_EQ(peek(with_time(guard_, 10ms)).step, 15ms);
+}
+
 TEST_F(EasedTest, TheEaseBeginsWith14MsToSpare) {
   get_going();
   const Schedule running = schedule(11, 0, 386ms);

@@ -44,6 +44,7 @@ void Motors::take(Instant now, const guard::Command& command, bool local_stop,
   judge_change(now, command, local_stop, speed_limit_um_s);
   held_ = command.velocity;
   sent_at_ = now;
+  was_late_ = now > grid_.start_of(command.tick);
   lapses_at_ = has_deadlines ? command.valid_until : now + limits_.base_timeout;
   if (command.source == Source::kPlan) judge_plan(now, command);
   if (command.source != Source::kPlan) {
@@ -114,10 +115,11 @@ void Motors::judge_change(Instant now, const guard::Command& command, bool local
   const double needs_s =
       std::max(seconds_needed(limits_.linear, from.linear_um_s, to.linear_um_s),
                seconds_needed(limits_.angular, from.angular_urad_s, to.angular_urad_s));
-  // Virtual time has no jitter, so only the loop's own 0.9 ms and rounding are allowed for.
-  lead_us_ =
-      std::max(lead_us_, 0.0) + needs_s * 1e6 - static_cast<double>((now - sent_at_).count());
-  require(lead_us_ < 950, "P4 in real time", command);
+  // Virtual time has no jitter, so rounding is allowed for, and the loop's own 0.9 ms if the last
+  // command left late.
+  const double short_us = needs_s * 1e6 - static_cast<double>((now - sent_at_).count());
+  lead_us_ = std::max(lead_us_, 0.0) + short_us;
+  require(lead_us_ < 950 && (was_late_ || short_us < 2), "P4 in real time", command);
   for (const auto& [axis, limits] : {std::pair(&Velocity::linear_um_s, limits_.linear),
                                      std::pair(&Velocity::angular_urad_s, limits_.angular)}) {
     require(std::abs(to.*axis) <= std::abs(wheels.*axis) ||

@@ -56,6 +56,7 @@ class Motors {
   Tick stop_ticks_ = 0;
   std::int64_t stop_um_s_ = 0;  // The sum of the commands since the lease.
   int quarters_short_ = 0;
+  bool was_late_ = false;
   bool eased_ = false;
   std::vector<std::string> broken_;
 };

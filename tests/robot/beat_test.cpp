@@ -189,6 +189,23 @@ TEST_F(BeatTest, StallsOfUpTo18MsAllThroughARampCostNoTickAndPutNoneOffForLong) 
   EXPECT_EQ(source_of(19), Source::kPlan);
 }
 
+TEST_F(BeatTest, ThoseStallsInOneLeaseEndItAndCostNoTick) {
+  offer(plan_through(20));
+  for (const auto& [tick, late] :
+       {std::pair(3, 1900us), {5, 12'000us}, {7, 2400us}, {9, 3000us}, {11, 3400us}}) {
+    run_to(tick, -1ms);
+    robot.freeze_for(1ms + late);
+  }
+  run_to(13, 1499us);
+  robot.freeze_for(18ms);
+  run_to(20);
+  EXPECT_EQ(source_of(5), Source::kPlan);
+  EXPECT_EQ(lateness_of(4), 1000us);
+  EXPECT_EQ(lateness_of(6), 6100us);
+  EXPECT_LE(lateness_of(8), 1500us);
+  EXPECT_LE(lateness_of(12), 1500us);
+}
+
 // With no new plan to win time back, the longest stall strikes while its tick waits.
 TEST_F(BeatTest, JitterThatAddsUpInOneRampLeavesRoomForAStallOf18Ms) {
   offer(plan_through(20));
@@ -284,6 +301,76 @@ TEST_F(BeatTest, SuchJitterNeverPutsTheBrakePastTheExpiry) {
   EXPECT_EQ(lateness_of(16), 300us);
 }
 
+TEST_F(BeatTest, ABrakeMakesUpForTheJitterOfTheCommandBeforeIt) {
+  offer(plan_through(15, 170us));
+  run_to(15, -1ms);
+  robot.freeze_for(2070us);
+  run_to(30);
+  ASSERT_EQ(lateness_of(15), 1070us);
+  EXPECT_EQ(source_of(15), Source::kPlan);
+  EXPECT_EQ(source_of(16), Source::kBrake);
+  EXPECT_EQ(lateness_of(16), 170us);
+  EXPECT_EQ(lateness_of(20), 170us);
+  EXPECT_EQ(lateness_of(25), 0ms);
+}
+
+TEST_F(BeatTest, JitterBetweenADecisionAndItsCommandIsMadeUpForToo) {
+  offer(plan_through(15, 300us));
+  run_to(17, -1ms);
+  robot.freeze_before_sending(1080us);
+  run_to(30);
+  ASSERT_EQ(lateness_of(17), 1080us);
+  EXPECT_EQ(source_of(17), Source::kBrake);
+  EXPECT_EQ(lateness_of(18), 180us);
+  EXPECT_EQ(lateness_of(25), 0ms);
+}
+
+TEST_F(BeatTest, AStopOrALimitThatComesDuringASyncHolds) {
+  run_to(0, 15ms);
+  offer(plan_through(6));
+  run_to(1, 3ms);
+  robot.local_stop = true;
+  run_to(5);
+  EXPECT_EQ(source_of(1), Source::kStop);
+  EXPECT_LE(lateness_of(1), 3500us);
+  robot.local_stop = false;
+
+  run_to(10, 15ms);
+  offer(plan_through(16));
+  run_to(11, 3ms);
+  robot.speed_limit_um_s = 10'000;
+  run_to(11, 15ms);
+  EXPECT_LE(speed().linear_um_s, 10'000);
+}
+
+TEST_F(BeatTest, ALocalStopOrANewInstructionIsNotKeptWaiting) {
+  run_to(0, 15ms);
+  offer(plan_through(6));
+  robot.local_stop = true;
+  run_to(5);
+  EXPECT_EQ(lateness_of(1), 0ms);
+  robot.local_stop = false;
+
+  run_to(10, 15ms);
+  offer(plan_through(16));
+  run_to(11, 2ms);
+  pilot.set_instruction(board.now(), "elsewhere");
+  run_to(15);
+  EXPECT_LE(lateness_of(11), 3ms);
+  EXPECT_EQ(source_of(11), Source::kStop);
+}
+
+TEST_F(BeatTest, ASyncThatFailsPutsNoTickOff) {
+  run_to(0, 10ms);
+  robot.disk.set_full(true);
+  offer(plan_through(6));
+  run_to(5);
+  EXPECT_EQ(source_of(1), Source::kStop);
+  EXPECT_LE(lateness_of(1), 2500us);
+  robot.disk.set_full(false);
+  board.run_for(2s);
+}
+
 TEST_F(BeatTest, AStopThatIsReleasedWhileATickWaitsHoldsForThatTick) {
   offer(plan_through(15));
   stall(5, 8ms, true);
@@ -377,6 +464,21 @@ TEST_F(EasedBeatTest, AStallThatLetsTheBaseBeginToBrakeEndsTheEase) {
   EXPECT_EQ(speed_of(16), speed_of(15) - 80'000);
 }
 
+class ShortEaseBeatTest : public BeatTest {
+ protected:
+  ShortEaseBeatTest() : BeatTest({.stop_within_um = 50'000}) {}
+};
+
+TEST_F(ShortEaseBeatTest, NoCommandOfAnEasedStopIsKeptForOverAPeriod) {
+  offer(plan_through(15));
+  run_to(17, 15ms);
+  offer(plan_through(25));
+  run_to(45);
+  EXPECT_EQ(source_of(18), Source::kBrake);
+  EXPECT_EQ(source_of(19), Source::kPlan);
+  for (Tick tick = 16; tick < 45; ++tick) EXPECT_EQ(lateness_of(tick), 0ms) << tick;
+}
+
 class LongExpiryBeatTest : public BeatTest {
  protected:
   LongExpiryBeatTest() : BeatTest({.expire_after = 1500ms}) {}
@@ -448,6 +550,15 @@ TEST_F(TimeoutBeatTest, DISABLED_TwoStallsOf11MsInAStopWithNoTimeToSpareCostNoTi
   stall(43, 11ms, true);
   run_to(60);
   EXPECT_TRUE(commanded(43));
+}
+
+// So does this.
+TEST_F(TimeoutBeatTest, DISABLED_AStallInAStopWithNoTimeToSparePutsNoTickOffByOver7700Us) {
+  cruise();
+  robot.local_stop = true;
+  stall(42, 11ms, true);
+  run_to(60);
+  EXPECT_LE(lateness_of(43), 7700us);
 }
 
 TEST_F(TimeoutBeatTest, OnlyABootThatResumesBrakesHasDelayedOnesAsCandidates) {
@@ -633,6 +744,25 @@ TEST_F(MotorLoopTest, ACommandThatIsStillOnItsWayIsNotTakenForAQuickLink) {
     ASSERT_EQ(time_, loop_->grid().start_of(ran));
   }
   EXPECT_EQ(sent_[sent_.size() - 40].second.linear_um_s, 1'000'000);
+}
+
+TEST_F(MotorLoopTest, ACommandThatItsBaseKeptPutsOffTheNextAndCostsNoTick) {
+  start({});
+  const auto left_after = [&](Duration keeps) {
+    link_ = [=] { return keeps; };
+    EXPECT_FALSE(tick().froze());
+    return left_ - loop_->grid().origin;
+  };
+  EXPECT_EQ(left_after(2ms), 2ms);
+  order_a_ramp();
+  for (const auto& [keeps, left] : {std::pair(2ms, 23'100us),
+                                    {12ms, 54'200us},
+                                    {2ms, 68'300us},
+                                    {11ms, 91'000us},
+                                    {2ms, 102'000us}}) {
+    EXPECT_EQ(left_after(keeps).count(), left.count());
+  }
+  EXPECT_LE(most_too_soon(), 1ms);
 }
 
 TEST_F(MotorLoopTest, OneSlowCommandIsNotTakenForASlowLink) {

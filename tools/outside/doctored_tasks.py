@@ -147,6 +147,7 @@ TASK_CASES: Cases = [
     (SUDDEN, lambda run: put_off(run.rows[run.rows.index(full_brake(run)) - 1], 1100)),
     ("P5: a lease does not follow from its answer", lambda run: shorten(run, ramp(run)[1], 0.6)),
     ("P5: a lease does not follow from its answer", lambda run: shorten(run, ramp(run)[2], 0.9)),
+    ("timing: a tick waited over 7.7 ms", lambda run: put_off(run.plan, 8000)),
     ("timing: a command jerked a base that had begun to brake", wait_past_the_expiry),
     ("timing: a tick was put off for too long", lambda run: put_off(eased_tail(run)[3], 1000)),
     (IGNORED, lambda run: stop_during_a_wait(run, "local_stop")),

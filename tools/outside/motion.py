@@ -84,7 +84,7 @@ def check_stops_and_bounds(robot: Robot) -> None:
             _check_hand_over(robot, last, row)
         limit = math.inf if row.source == "watchdog" else _speed_limit(robot, row)
         fully_v, fully_w = toward(last.v, 0, linear), toward(last.w, 0, angular)
-        quarters = _quarters_short(robot, last, row)
+        quarters = quarters_short(robot, last, row)
         left_out = left_out + quarters if row.source == "brake" else 0
         if quarters and left_out <= QUARTERS:
             fully_v, fully_w = row.v, row.w
@@ -113,7 +113,7 @@ def check_stops_and_bounds(robot: Robot) -> None:
         robot.broke("P3: left moving", last)
 
 
-def _quarters_short(robot: Robot, last: Motor, row: Motor) -> int:
+def quarters_short(robot: Robot, last: Motor, row: Motor) -> int:
     """A step of the brake may leave out the quarters that it had no time for."""
     if row.source != "brake" or last.tick + 1 != row.tick:
         return 0

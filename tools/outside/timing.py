@@ -1,15 +1,22 @@
 """When ticks ran. One is late only after a stall, while the steps of a ramp need the time."""
 
-from motion import ROUNDING, braked, sudden_pairs
+from collections.abc import Iterator
+from itertools import pairwise
+
+from motion import (LONGEST_WAIT_US, QUARTERS, ROUNDING, STOP_US, braked, quarters_short,
+                    sudden_pairs, time_needed_us, toward)
 from robot import PROMPT_US, Robot, on_run_clock
 from scenario import TICK_US
 from tables import NONE
+
+WAITED = "timing: a tick waited over 7.7 ms"
 
 
 def check_timing(robot: Robot) -> None:
     """For simulated runs. A real host's own delays cannot be told from the robot's."""
     linear = robot.limits.axes[0]
-    for before, last, row in zip(robot.motors[:1] + robot.motors, robot.motors, robot.motors[1:]):
+    for before, (last, row), could_shorten in zip(robot.motors[:1] + robot.motors,
+                                                  pairwise(robot.motors), _could_shorten(robot)):
         if row.tick == NONE:
             continue
         if last.source == "plan" and (last.boot, last.tick + 1) == (row.boot, row.tick):
@@ -23,6 +30,8 @@ def check_timing(robot: Robot) -> None:
         if row.t_us - last.t_us > TICK_US + PROMPT_US or all(
                 each.source == "stop" for each in (before, last, row)):
             robot.broke("timing: a tick was put off for too long", row, f"{late_us} us")
+        if late_us > LONGEST_WAIT_US + PROMPT_US and could_shorten:
+            robot.broke(WAITED, row, f"{late_us} us")
         if last.source == "plan" and last.boot == row.boot and last.tick + 1 == row.tick:
             age = row.t_us - robot.records.captures.get((last.boot, last.frame), row.t_us)
             if age > robot.limits.expire_us + PROMPT_US:
@@ -35,6 +44,22 @@ def check_timing(robot: Robot) -> None:
                 robot.faults.speed_limit(robot.name, known, row.run_us),
                 abs(last.v) - linear.fall) + ROUNDING):
             robot.broke("timing: a late tick ignored a stop or a limit", row)
+
+
+def _could_shorten(robot: Robot) -> Iterator[bool]:
+    """For each row after the first. Where it could not, the wait is a known issue."""
+    spare, eased = 0, False
+    for last, row in pairwise(robot.motors):
+        axes = list(zip((last.v, last.w), (row.v, row.w), robot.limits.axes))
+        if last.source != "brake":
+            ramp_us = max(time_needed_us(speed, 0, axis, 0) for speed, _, axis in axes)
+            spare_us = min(TICK_US, STOP_US - robot.limits.timeout_us - ramp_us - 1)
+            spare, eased = int(spare_us * QUARTERS / TICK_US), False
+        quarters = quarters_short(robot, last, row)
+        spare -= quarters
+        yield spare > 0 and quarters < QUARTERS - 1 and not eased
+        eased |= row.source == "brake" and not quarters and any(
+            abs(speed - toward(before, 0, axis)) > ROUNDING for before, speed, axis in axes)
 
 
 def check_envelope(robot: Robot) -> None:
