@@ -965,6 +965,17 @@ TEST_F(NoRoomToEaseTest, ATailThatIsTheFullBrakeIsShortenedLikeAnyOther) {
   EXPECT_EQ(peek(with_time(guard_, 10ms)).step, 15ms);
 }
 
+TEST_F(NoRoomToEaseTest, AnEaseThatNeverBeganDoesNotLimitAShortenedStep) {
+  steps_ = Steps({620'000, 0});
+  tick(kAtRest);
+  const Schedule running = schedule(10);
+  give(running);
+  run_until(running.brake_tick);
+  ASSERT_GT(peek().step, 5ms);
+  ASSERT_LT(peek().step, 20ms);
+  EXPECT_EQ(peek(with_time(guard_, 0ms, true)).step, 5ms);
+}
+
 TEST_F(EasedTest, TheEaseBeginsWith14MsToSpare) {
   get_going();
   const Schedule running = schedule(11, 0, 386ms);

@@ -18,7 +18,7 @@ using rig::Piloted;
 
 // What happens, a seed for its details, and how long until the next thing. All shrink toward calm.
 using Event = std::tuple<int, std::uint32_t, int>;
-constexpr int kKinds = 32;
+constexpr int kKinds = 34;
 
 class History : public Piloted {
  public:
@@ -116,6 +116,10 @@ class History : public Piloted {
         return board.run_for(limits_.expire_after + guard::kStopWithin);
       case 31:
         return stall_each_write();
+      case 32:
+        return stall_a_first_command_past_its_age_limit();
+      case 33:
+        return brake_during_a_sync();
       default:
         return offer(any_plan());
     }
@@ -130,6 +134,25 @@ class History : public Piloted {
     offer(plan(limits_.accept_within - kTickPeriod - up_to(kTickPeriod)));
     robot.freeze_before_sending(up_to(kTickPeriod));
     board.run_for(2 * kTickPeriod);
+  }
+
+  void stall_a_first_command_past_its_age_limit() {
+    run_to_next_tick();
+    offer(plan(limits_.accept_within - kTickPeriod - guard::kSpareTime - up_to(2ms)));
+    robot.freeze_before_sending(kTickPeriod - up_to(3ms));
+    board.run_for(2 * kTickPeriod);
+  }
+
+  // The schedule is then for a speed that the robot no longer has.
+  void brake_during_a_sync() {
+    robot.sync_time = [] { return 45ms; };
+    drive_for(800ms);
+    offer(plan());
+    const std::int32_t limit = std::exchange(robot.speed_limit_um_s, 1000);
+    run_to_next_tick();
+    robot.speed_limit_um_s = limit;
+    board.run_for(100ms);
+    robot.sync_time = [] { return 1ms; };
   }
 
   void stall_a_join() {
