@@ -14,3 +14,7 @@ whole disk is restored has nothing left to tell it by.
 **Test.** `KeysInUse.TheSecretAndEveryKeyAreReplacedUnderADrivingRobot`, and `ANodeDoesNotRestartOnAKeyThatItHasReplaced`.
 
 **Cost.** Moving a node to a new keyring can need a restart, and that note deleted.
+
+**What is left.** A node whose whole disk is restored has no memory of the newer key, and could learn of it only from a relay
+that it trusts by the old one. Rightful relays refuse the old key once it is revoked.
+`tests/known-bugs/watch/restored-node-takes-old-key.py` shows it.

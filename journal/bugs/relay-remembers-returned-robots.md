@@ -8,7 +8,7 @@ who could not see the other relay.
 **Cause.** Only a robot that attached again left its list of the missing.
 
 **Fix.** So does one that it hears as a standby. A server that drained while a relay was cut off is still missed by that
-relay, which cannot know.
+relay, which cannot know: `tests/known-bugs/watch/drained-server-missed.py`.
 
 **Test.** `Sampler.MissesNoRobotThatItHearsAgainAsAStandby`.
 

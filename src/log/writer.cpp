@@ -88,6 +88,11 @@ Result<> Writer::find_place() {
   // A folder that was emptied on purpose begins again.
   if (segments.empty()) return read_mark(disk_) ? disk_.remove(kMarkName) : Result<>();
   of_boot_.set_previous_boot(static_cast<std::uint64_t>(segments.back().boot));
+  // Should that one be lost, no wrong clock can then put this boot first, which would hide the gap.
+  const auto last_boot = std::ranges::find(segments, segments.back().boot, &Segment::boot);
+  if (last_boot != segments.begin()) {
+    of_boot_.add_other_boots(static_cast<std::uint64_t>(std::prev(last_boot)->boot));
+  }
   note_extent(segments);
   heed_mark(segments);
   return {};

@@ -289,6 +289,17 @@ TEST_F(LogAt, ATimeThatOnlyLostRecordsCouldHoldIsUnknown) {
   EXPECT_THAT(at(5h), HasSubstr("whose clock may have shown that time"));
 }
 
+TEST_F(LogAt, ALostBootShowsThoughTheClockWasAheadBeforeIt) {
+  for (const Duration after : {60min, 1min, 2min}) {
+    boot(after).run(1s);
+    robot->shut_down();
+  }
+  robot.reset();
+  std::filesystem::remove(segment(2, 2));
+  EXPECT_THAT(test::run("log verify " + scratch.path().string()),
+              AllOf(HasSubstr("segments 2 to 2 are missing"), HasSubstr("exit 1")));
+}
+
 TEST_F(LogAt, DrivesThatWerePrunedBeforeANewDisksFirstAreUnknown) {
   boot(1min).run(2s);
   robot->shut_down();
