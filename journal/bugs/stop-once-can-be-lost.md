@@ -11,10 +11,12 @@ unseen.
 
 **Fix.** The bridge looks at each packet before Cyclone does. From an unknown publisher, a true can only be a stop or a
 hold. An empty string may be a park, and a speed limit has a shape of its own. Each is a stop by hand until that
-publisher's topic is known. Stopping for every node that comes and goes was no option, since each `ros2` command does
+publisher is heard, or is known to be on another topic. (Being known was enough at first, but about 1 in 100 of Fast DDS's
+commands then exited before sending the word again.) Stopping for every node that comes and goes was no option, since each `ros2` command does
 that. A message whose every packet is lost is still lost.
 
-**Test.** `Packet.RestrainsOnlyWithATrueAnEmptyStringOrASpeedLimit`,
+**Test.** `BridgeTest.APublisherOfAnOrderStaysAStrangerUntilItIsHeard`,
+`Packet.RestrainsOnlyWithATrueAnEmptyStringOrASpeedLimit`,
 `BridgeTest.AStopIsObeyedThoughItsCommandExitsBeforeItIsKnown`,
 `RulesTest.ATrueFromAnUnknownPublisherIsAStopByHandUntilItsTopicIsKnown`.
 

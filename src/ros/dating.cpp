@@ -140,7 +140,7 @@ Origin Dating::date(Now now, Origin origin, Birth birth) {
   }
   if (node.local) origin.sent = node.wall.date(now.own, origin);
   // This needs no clock: a node cannot write to a reader before they have found each other.
-  if (origin.live) origin.sent = std::max(origin.sent, node.found_at);
+  if (origin.live || after != kLongAgo) origin.sent = std::max(origin.sent, node.found_at);
   const Duration lived = stamp - Duration(birth.stamp_ns / 1000);
   // Or else its clock has stepped back.
   const bool datable =

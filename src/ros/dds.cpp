@@ -98,9 +98,10 @@ TopicWriter Participant::open_writer(const std::string& topic, MessageType type,
 }
 
 void Participant::open(Reader& reader) {
-  if (reader.delivery == QosLevel::kLatched) {
+  {
     const std::lock_guard lock(mutex_);
-    latched_topics_.insert(reader.topic);
+    read_topics_.insert("rt" + reader.topic);
+    if (reader.delivery == QosLevel::kLatched) latched_topics_.insert(reader.topic);
   }
   const Listener listener(dds_create_listener(&reader), dds_delete_listener);
   dds_lset_data_available(listener.get(), on_data);
@@ -172,8 +173,9 @@ void Participant::on_data(dds_entity_t handle, void* reader) {
   dds_sample_info_t info;
   for (void* loan = nullptr; dds_take(handle, &loan, &info, 1, 1) > 0; loan = nullptr) {
     if (info.valid_data) {
-      const Reader::Match& match = own.find(handle, info.publication_handle);
+      Reader::Match& match = own.find(handle, info.publication_handle);
       own.on_message(loan, own.owner.date(own, match, info.source_timestamp));
+      if (!std::exchange(match.heard, true)) own.owner.options_.on_known(match.publisher);
     }
     dds_return_loan(handle, &loan, 1);
   }
@@ -218,16 +220,20 @@ void Participant::on_publisher(dds_entity_t handle, void* participant) {
   auto& own = *static_cast<Participant*>(participant);
   dds_sample_info_t info;
   for (void* loan = nullptr; dds_take(handle, &loan, &info, 1, 1) > 0; loan = nullptr) {
-    const auto id =
-        std::bit_cast<PublisherId>(static_cast<dds_builtintopic_endpoint_t*>(loan)->key);
+    const auto& endpoint = *static_cast<dds_builtintopic_endpoint_t*>(loan);
+    const auto id = std::bit_cast<PublisherId>(endpoint.key);
+    const std::string topic = info.valid_data ? endpoint.topic_name : "";
     dds_return_loan(handle, &loan, 1);
-    if (info.instance_state == DDS_IST_ALIVE) own.options_.on_known(id);
-    const std::lock_guard lock(own.mutex_);
-    if (info.instance_state == DDS_IST_ALIVE) {
-      own.births_.emplace(id, Dating::Birth{info.source_timestamp, own.clock_.now()});
-    } else {
+    std::unique_lock lock(own.mutex_);
+    if (info.instance_state != DDS_IST_ALIVE) {
       own.births_.erase(id);
+      continue;
     }
+    own.births_.emplace(id, Dating::Birth{info.source_timestamp, own.clock_.now()});
+    // Packets that were meant for the last user of a port come here too.
+    if (own.read_topics_.contains(topic)) continue;
+    lock.unlock();
+    own.options_.on_known(id);
   }
 }
 

@@ -60,7 +60,8 @@ class Participant {
     std::optional<std::uint16_t> introducer;  // With its port, Cyclone itself uses no multicast.
     // A node that was given up for lost is back. Fast DDS will not list its topics a second time.
     std::function<void()> on_return;
-    // A publisher that DDS does not know has sent a restraint. DDS has come to know a publisher.
+    // A publisher that DDS does not know has sent a restraint. One has been heard, or is
+    // known to be on a topic that is not read.
     std::function<void(PublisherId)> on_stranger = [](PublisherId) {};
     std::function<void(PublisherId)> on_known = [](PublisherId) {};
     std::function<void()> on_node = [] {};  // It has found one.
@@ -104,6 +105,7 @@ class Participant {
       PublisherId publisher{};
       Dating::Birth birth;
       bool left = false;
+      bool heard = false;
     };
 
     Participant& owner;
@@ -133,9 +135,10 @@ class Participant {
   const io::Clock& clock_;
   const Options options_;
   const std::shared_ptr<Contacts> contacts_;
-  std::mutex mutex_;                             // For the next three.
+  std::mutex mutex_;                             // For the next four.
   PublisherId own_{};                            // As a node.
   std::map<PublisherId, Dating::Birth> births_;  // Of every publisher that is there.
+  std::set<std::string> read_topics_;            // As DDS names them.
   std::set<std::string> latched_topics_;
   const OnPackets on_packets_ = tap();
   std::unique_ptr<Domain> domain_;

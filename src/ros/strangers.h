@@ -18,18 +18,18 @@ class Strangers {
   }
   void on_known(Instant now, PublisherId id) {
     if (std::ranges::count(known_, id) == 0) known_.push_back(id);
-    if (unknown_.erase(id) > 0) awaited_until_ = now + kResent;
+    if (unknown_.erase(id) > 0) awaited_until_ = now + kTakesEffect;
   }
   void release() { unknown_.clear(); }
 
   // That counts as a stop by hand.
   [[nodiscard]] bool restrain() const { return !unknown_.empty(); }
   [[nodiscard]] Instant latest() const { return latest_; }
-  // One has become known, and its word is yet to come again on its topic.
+  // One has become known, and its word may be yet to take effect.
   [[nodiscard]] bool is_awaited(Instant now) const { return now < awaited_until_; }
 
  private:
-  static constexpr Duration kResent = 500ms;
+  static constexpr Duration kTakesEffect = 500ms;
 
   Publishers<Instant> unknown_;
   boost::circular_buffer<PublisherId> known_{4096};

@@ -133,7 +133,7 @@ TEST_F(DatingTest, ACommandIsNoOlderThanItsMeetingWithTheBridgeWhateverItsClockS
     skew = wrong;
     find();
     now += 300ms;
-    EXPECT_GE(arrive(write()).sent, now - 300ms);
+    for (const QosLevel reader : kReaders) EXPECT_GE(arrive(write(), reader).sent, now - 300ms);
   }
   skew = 0s;
   find();
