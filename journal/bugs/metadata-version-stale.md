@@ -21,4 +21,5 @@ server gets can be the same, but for the plan. Refusing mixed versions would sto
 `tests/known-bugs/models/balancer-hides-reload.py` shows the rest.
 
 **Cost.** For a model that names its version only in its metadata: a connection for each call, and its handshake before
-each answer leaves.
+each answer leaves. With a 350 ms model and a handshake of 60 ms, a robot drove 0.1 to 0.4 m/s where it had
+driven 0.94. The server names that cause, and its mend.

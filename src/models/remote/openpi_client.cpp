@@ -2,8 +2,11 @@
 // because a connection is never used again after a wait was given up. The Caller does the rest.
 #include "models/remote/socket.h"
 
+#include <spdlog/spdlog.h>
+
 #include <boost/beast/core/flat_buffer.hpp>
 #include <boost/beast/websocket/stream.hpp>
+#include <chrono>
 #include <future>
 #include <thread>
 
@@ -177,8 +180,10 @@ class OpenpiClient final : public Client {
       needs_metadata_ = reply.version.empty() && !version_.empty();
       if (!needs_metadata_) return reply;
       reply.version = version_;
+      const auto replied = std::chrono::steady_clock::now();
       if (ahead_.valid()) TRY(connect());  // That one was opened too early to tell.
       TRY(connect());
+      warn_if_slow(std::chrono::steady_clock::now() - replied);
       if (version_ == reply.version) {
         balanced_for_ = std::max(0, balanced_for_ - 1);
         return reply;
@@ -213,6 +218,18 @@ class OpenpiClient final : public Client {
     std::unique_ptr<Websocket> websocket;
     std::string version;
   };
+
+  // Nothing else would show why the answers are late.
+  void warn_if_slow(std::chrono::nanoseconds handshake) {
+    constexpr int kManyInARow = 5;
+    slow_handshakes_ = handshake > 10ms ? std::min(slow_handshakes_ + 1, kManyInARow) : 0;
+    static std::atomic<bool> warned = false;
+    if (slow_handshakes_ < kManyInARow || warned.exchange(true)) return;
+    spdlog::warn(
+        "each answer waits {} ms for a new connection, since the model names its version only in "
+        "its metadata. Have it send model_version in each reply",
+        handshake / 1ms);
+  }
 
   Result<Reply> call(const std::string& request, Duration timeout) {
     TRY(probe());
@@ -305,6 +322,7 @@ class OpenpiClient final : public Client {
   bool is_used_ = false;
   bool needs_metadata_ = false;  // The last reply named no version of its own.
   int balanced_for_ = 0;
+  int slow_handshakes_ = 0;  // In a row.
   // Last, so that their threads end first. While `ahead_` is valid, `route_` is its thread's.
   std::future<void> closing_;
   std::future<Result<Opened>> ahead_;
