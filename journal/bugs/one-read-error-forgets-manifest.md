@@ -11,6 +11,9 @@ again.
 **Fix.** It tries twice. One that is put aside still counts: readers use both, or say that they cannot and exit with 1.
 The archive joins the two once it can read them.
 
+A model attacking that fix showed that a second failure put the new manifest in the old one's place. The archive now
+refuses the call instead, and the robot tries again.
+
 **Test.** `Archiving.AManifestThatCouldNotBeReadForAWhileLosesNothing`.
 
 **Cost.** A manifest that stays unreadable keeps `verify` at 1 until someone deletes it.

@@ -87,6 +87,10 @@ Result<log::Manifest*> Intake::manifest() {
   }
   // Only the one that was put aside may be at fault, or the failure may have passed.
   if (!read) read = log::Manifest::read_file(disk_, log::kManifestName);
+  if (!read && disk_.size_of(kUnreadableManifest).value_or(0)) {
+    return fail("{}, and there is already a {}; if it stays so, delete {}", read.error().message,
+                kUnreadableManifest, log::kManifestName);
+  }
   if (!read) {
     // Otherwise nothing would ever be confirmed again, and the robot's disk would fill.
     TRY(disk_.rename(log::kManifestName, kUnreadableManifest));

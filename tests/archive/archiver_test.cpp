@@ -262,6 +262,7 @@ TEST(Archiving, AManifestThatCouldNotBeReadForAWhileLosesNothing) {
   const auto lines = [&] { return log::Manifest::read(site.archive).value().entries().size(); };
   site.archive.unreadable = log::kManifestName;
   ASSERT_TRUE(site.run(24h));
+  EXPECT_FALSE(site.run(24h)) << "the new one must not take the old one's place";
   site.archive.unreadable = log::kUnreadableManifestName;
   EXPECT_THAT(log::list_history(site.archive).value().back().missing_after,
               HasSubstr("bad sector"));
