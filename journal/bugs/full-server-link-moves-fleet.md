@@ -7,12 +7,14 @@ each relay had its own queue, they also changed relays every 5 s, which release 
 requests then made its path seem poorer than the idle standby's.
 
 **Fix.** A server's slots count as taken while over 50 ms of parts wait for its link. A request that the server has not seen by the end of its
-budget ends bursts, as one that is cut short does. And a relay whose path mends just as its robots leave keeps its verdict for 60 s,
-so full is compared with full.
+budget ends bursts, as one that is cut short does. The fleet then makes 0.9 m/s or more at that load.
 
-The last rule alone ended the moves, but cost metres, since each move had emptied the queue: 0.79 m/s fell to 0.30 on one
-link. With the first it is 0.99.
+**The moves are only fewer.** A relay whose own requests filled its path now keeps its low place for 60 s after its robots have left. But a robot whose
+calls are too late still tries the idle standby, and the rest may follow. No loss of metres was seen from that.
 
-**Test.** `FullLinks.*`, `Paths.AFleetThatFillsEachRelaysPathToTheServerDoesNotMoveBackAndForth`.
+Tried and undone: any path that mended just as its robots left also kept its [detour](slightly-further-standby-is-never-taken.md) for 60 s. A model
+reviewing that found a fleet crawling for 45 s at a slow relay, beside one whose brief fault had ended: `Paths.ADetourThatHasEndedKeepsNoRobotAway`.
 
-**Cost.** Such a fleet still moves once a minute. After a real fault of a few seconds on its path, a relay stays in reserve for a minute.
+**Test.** `FullLinks.*`, `Supplies.*`, and for what is open, `tests/known-bugs/suites/full-server-link-moves-fleet.py`.
+
+**Cost.** A fleet whose link is too thin at only one relay moves by places alone, so not to a standby that is further from it.

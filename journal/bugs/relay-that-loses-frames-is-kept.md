@@ -13,7 +13,11 @@ nothing large has arrived through 1.2 s of echoes, the robot moves, and names th
 **Coming back.** A standby sees no frames. At first the robot learnt that its old relay was still bad only by going back,
 which stood it for about 2 s each time, and its test's bound was lowered to 0.6. Models testing that found robots standing for
 32 s after a brief fault, at a relay that was far from them, or from the servers. Now the robot sends the old relay a
-full packet with each heartbeat, and shuns it exactly until one arrives. The bound is 0.95 again:
+full packet with each heartbeat, and shuns it exactly until one arrives. It tests its standby in the same way before it
+leaves, so a fault of its own radio does not move it while it lasts. The bound is 0.95 again:
 `Paths.ARobotReturnsFromAFarRelayOnceFramesPassAgain`, `Paths.AndFromOneThatIsFarFromTheServers`.
+
+At first any arrival counted, and a model reviewing that found a robot going back every 1.7 s to a path that held frames for 1.5 s. One now counts
+only if it comes before the next but one has left: `Paths.AndStaysAwayFromOneWhosePathHoldsThemUp`.
 
 **Cost.** 20 kbit/s while a relay is shunned, and one refused frame in its counts.

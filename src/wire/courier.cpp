@@ -147,10 +147,11 @@ void Courier::enqueue(Instant now, Channel& channel, const Envelope& message, In
   // Parity saves the round trips that losses would cost.
   if (urgent)
     layout.parity_per_group = parity_needed(layout.data_pieces_in(0), channel.outbound_loss());
+  // A link that is never idle must also learn that its path has grown longer.
+  first_receipt_ |= !busy() || window_ <= kRadioBurst;
   if (!busy()) {
     progressed_ = now;
     longest_queued_ = 0s;
-    first_receipt_ = true;
     parts_ = now == burst_at_ ? burst_ : 0;
     window_filled_ = probed_ = false;
     probes_ = 0;

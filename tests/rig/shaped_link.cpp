@@ -15,6 +15,7 @@ void ShapedLink::carry(LinkId flow, std::size_t bytes, std::function<void()> arr
   const bool full = bytes == wire::kMaxDatagramBytes;
   if (full) offered_bytes += bytes;
   if (full && shape.loses_full_packets) return;
+  if (full && shape.full_packet_loss > 0 && random_.chance(shape.full_packet_loss)) return;
   if (shape.order == Shape::Order::kArrival) flow = {};
   if (shape.order == Shape::Order::kSmallFirst) flow = LinkId{full ? 1U : 0U};
   std::deque<Packet>& queue = queues_[flow];
@@ -39,7 +40,8 @@ void ShapedLink::send_next() {
     to_lose_ = shape.lost_in_a_row;
   if (std::exchange(to_lose_, std::max(0, to_lose_ - 1)) > 0) return;
   const Duration jitter(random_() % (shape.jitter.count() + 1));
-  board_.after(takes + shape.delay + jitter, std::move(packet.arrive));
+  const Duration held = packet.bytes == wire::kMaxDatagramBytes ? shape.holds_full_packets : 0s;
+  board_.after(takes + shape.delay + jitter + held, std::move(packet.arrive));
 }
 
 }  // namespace leash::rig

@@ -27,6 +27,8 @@ struct Shape {
   Duration delay{};
   Duration jitter{};  // Drawn for each packet.
   bool loses_full_packets = false;
+  double full_packet_loss = 0;
+  Duration holds_full_packets{};
 };
 
 class ShapedLink {
