@@ -13,6 +13,7 @@ constexpr std::size_t kBoundsKept = 64;
 constexpr Duration kOvertaking = 100ms;
 // A node gives the bridge up after 10 s. When they meet again it may send its history unasked.
 constexpr Duration kLongSilence = 8s;
+constexpr Duration kPingsMayFail = 1s;
 constexpr Duration kLeastStep = 10ms;
 constexpr Duration kLongestLocalDelay = 5s;
 constexpr Duration kLongestDiscovery = 5s;
@@ -137,6 +138,10 @@ Origin Dating::date(Now now, Origin origin, Birth birth) {
              stamped < node.found_at + kLongestDiscovery) {
     // Nodes latch their word as they start, and no round trip can come before that.
     origin.sent = std::min(stamped, node.found_at);
+  }
+  // Neither a clock that is behind nor a few lost pings may stop a robot.
+  if (!node.local && node.pinged != kLongAgo) {
+    origin.current_at = std::clamp(stamped, after, after + kPingsMayFail);
   }
   if (node.local) origin.sent = node.wall.date(now.own, origin);
   // This needs no clock: a node cannot write to a reader before they have found each other.

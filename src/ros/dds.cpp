@@ -188,8 +188,9 @@ void Participant::on_liveliness(dds_entity_t handle, dds_liveliness_changed_stat
   Reader::Match& match = own.find(handle, status.last_publication_handle);
   Presence presence = status.not_alive_count_change > 0 ? Presence::kUnresponsive : Presence::kLeft;
   if (status.alive_count_change > 0) {
-    // A lease shows that a node lives, but not that a radio has brought its last word.
+    // A lease shows that a node lives, but not that a radio, or a full socket, let its word by.
     const bool leased = own.owner.contacts_->is_local(match.publisher) &&
+                        own.delivery != QosLevel::kBestEffort &&
                         has_short_lease(offer_of(handle, status.last_publication_handle));
     presence = leased ? Presence::kAliveOnShortLease : Presence::kAlive;
   }

@@ -213,7 +213,8 @@ std::string Orders::advice(const std::string& topic, StopTopic::State state) con
              without;
     case kUnwatched:
       return "the death of one of its publishers would not be seen within a second; have each "
-             "repeat its word at 10 Hz, or, on this computer, offer a liveliness lease of 1 s or "
+             "repeat its word at 10 Hz, or, on this computer, be reliable and offer a liveliness "
+             "lease of 1 s or "
              "less";
     default:
       return "it was stopped by hand, or a command's word was lost; to release it: " +

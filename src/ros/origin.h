@@ -40,6 +40,7 @@ struct Origin {
   std::int64_t written_ns = 0;  // By its node's clock.
   bool live = false;            // It was sent after its reader began, whatever any clock says.
   Instant arrived = kLongAgo;
+  Instant current_at = kNever;  // Where a radio may have held it back: about when it left.
 };
 
 }  // namespace leash::ros

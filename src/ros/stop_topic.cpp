@@ -71,8 +71,10 @@ void StopTopic::on_word(Instant now, const Origin& origin, bool stop) {
   const bool brisk = unbroken && written_gap <= kLongestGap;
   visit.same_words = brisk && last == stop ? std::min(visit.same_words + 1, 100) : 1;
   if (now - visit.repeats_since >= kRepeatsFor) {
-    visit.expected_by =
-        std::max(visit.expected_by, now + std::clamp(3 * gap, kLeastPatience, kMostPatience));
+    // Words that come at a steady pace out of a queue are no news.
+    const Instant due = std::min(now + std::clamp(3 * gap, kLeastPatience, kMostPatience),
+                                 std::min(origin.current_at, now) + kMostPatience);
+    visit.expected_by = std::max(visit.expected_by, due);
     speaker.is.repeater |= visit.same_words >= kSameWordsOfARepeater;
   }
   if (visit.leased_from != kNever && origin.sent > now - kRepeatsFor) {

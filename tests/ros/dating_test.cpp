@@ -158,6 +158,18 @@ TEST_F(DatingTest, NoPublisherWasBornAfterTheBridgeKnewOfIt) {
   EXPECT_EQ(arrive(write()).born, kLongAgo);
 }
 
+TEST_F(DatingTest, AWordIsCurrentUnlessItWaitedWhateverItsClockSays) {
+  for (const Duration wrong : {-1h, 0h, 1h}) {
+    skew = wrong;
+    find();
+    stay_in_touch(1min);
+    EXPECT_GE(arrive(write()).current_at, now - Dating::kPingPeriod);
+    const Origin queued = write();
+    now += 3s;
+    EXPECT_LE(arrive(queued).current_at, now - (wrong > 0s ? 2s : 3s));
+  }
+}
+
 TEST_F(DatingTest, AStepBackAgesNothingThatFollowsIt) {
   for (const bool local : {false, true}) {
     find();

@@ -214,6 +214,18 @@ TEST_F(StopTopicTest, APublisherThatIsQuietHoldsTheRobotBesideAGoodOne) {
   }
 }
 
+TEST_F(StopTopicTest, FalsesThatComeOutOfAQueueKeepNoSourceWatched) {
+  const PublisherId scanner = join();
+  for (const Duration delay : {0ms, 500ms, 1000ms, 3000ms, 0ms}) {
+    for (int i = 0; i < 15; ++i) {
+      after(100ms);
+      topic.on_word(now, {.publisher = scanner, .number = ++number, .current_at = now - delay},
+                    false);
+    }
+    EXPECT_EQ(after(0s), delay < 1s ? kClear : kSourceLost) << delay / 1ms;
+  }
+}
+
 TEST_F(StopTopicTest, AShortLeaseStandsInForRepeats) {
   const PublisherId button = join(false, Presence::kAliveOnShortLease);
   EXPECT_EQ(after(1min), kClear);

@@ -101,6 +101,17 @@ TEST_F(BridgeTest, AStopSourceWhoseLivelinessLapsesHoldsTheRobot) {
   EXPECT_TRUE(halts_for("a source of stops has gone"));
 }
 
+TEST_F(BridgeTest, ALeaseDoesNotCountForAWordThatIsSentOnlyOnce) {
+  peer.promise_liveliness(topic("leash/stop"), 1s, true);
+  start();
+  EXPECT_TRUE(eventually([&] {
+    std::this_thread::sleep_for(700ms);  // Too seldom to count as repeating.
+    peer.flag(topic("leash/stop"), false, Offer::kBestEffort);
+    return has_caught_up();
+  }));
+  EXPECT_TRUE(eventually([&] { return hindrance() == Hindrance::STOP_SOURCE_UNWATCHED; }));
+}
+
 TEST_F(BridgeTest, ASourceWhoseDeathWouldGoUnseenHoldsTheRobot) {
   listen();
   instruct();
