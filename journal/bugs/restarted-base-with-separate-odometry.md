@@ -7,9 +7,9 @@
 **Cause.** [A new node](restarted-base-gets-full-speed-again.md) counted as a subscriber only while odometry was late,
 and here it never is.
 
-**Fix.** It also counts while odometry shows the wheels a tenth slower, and its noise besides, than the slowest recent
-command.
+**Fix.** It also counts while odometry shows the wheels at under half of the slowest recent command, less its noise. A
+first bound of nine tenths cut a sound but loaded base off whenever any node started.
 
 **Test.** `BridgeTest.ANodeThatStartsWhileOdometryIsLateGetsNoMovingCommand`.
 
-**Cost.** A base that runs so far behind its commands stops and starts again whenever a node starts.
+**Cost.** None. A driver that is back before the wheels have lost half their speed is seen only by its subscriber.

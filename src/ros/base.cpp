@@ -56,7 +56,7 @@ void Base::set_odometry(Instant measured, Speeds speeds, bool at_rest) {
 // shows in odometry, which falls silent, or if another node gives it, falls behind.
 void Base::on_node() {
   const auto lags = [](double read_per_s, std::int32_t told, std::int32_t noise) {
-    return std::abs(read_per_s) * 1e6 < 0.9 * told - noise;
+    return std::abs(read_per_s) * 1e6 < 0.5 * told - noise;  // As in FollowingCheck.
   };
   const Velocity told = slowest_told_;
   const Velocity noise = config_.robot.odometry.noise;

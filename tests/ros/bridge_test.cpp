@@ -252,7 +252,7 @@ TEST_F(BridgeTest, ANodeThatStartsWhileOdometryIsLateGetsNoMovingCommand) {
   // Nor does one that starts while another node's odometry shows that the wheels have slowed.
   BridgeConfig no_lag = config;
   no_lag.robot.odometry.lag = 0ms;
-  for (const double wheels : {0.9, 0.8, 0.6, 0.0}) {
+  for (const double wheels : {0.9, 0.5, 0.3, 0.0}) {
     Base base(still, no_lag);
     guard::Command too_late{.velocity = {900'000, 0}};
     too_late.accept_by = Instant{};
@@ -262,7 +262,7 @@ TEST_F(BridgeTest, ANodeThatStartsWhileOdometryIsLateGetsNoMovingCommand) {
     base.on_node();
     base.send({.velocity = {900'000, 0}, .valid_until = still.now() + 40ms});
     base.finish();
-    EXPECT_EQ(base.left_at() == still.now(), wheels > 0.7) << wheels;
+    EXPECT_EQ(base.left_at() == still.now(), wheels > 0.4) << wheels;
   }
 
   // Nor does a ramp begin until it has had time to match.
