@@ -100,6 +100,15 @@ TEST(Turns, OfHeavyRobotsRunTheirCourse) {
   EXPECT_GT(means.against_weight, 0.86);
 }
 
+TEST(Turns, ComeNoSoonerForRobotsThatParkBetweenShortTrips) {
+  const Means means = means_of(120, R"(
+    robots = [{name = "brief", count = 6, frame_kb = 1, trip_m = [1.2], dwell_s = [0.3], bend_deg = 0},
+              {count = 6, frame_kb = 1, trip_m = [400]}]
+    servers = [{count = 2, slots = 4, median_ms = 330, sigma = 0.03, tail_share = 0}])");
+  EXPECT_LT(means.against_weight, 1.1);
+  EXPECT_GT(means.against_weight, 0.9);
+}
+
 TEST(Frames, ForASlowTierAreAskedForOnlyAsOftenAsItHasRoom) {
   const Means means = means_of(20, R"(
     robots = [{count = 60}]

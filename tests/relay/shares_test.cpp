@@ -92,13 +92,25 @@ TEST_F(SharesTest, ATaskMayAskForLessThanItsKeyAllowsButNeverMore) {
 TEST_F(SharesTest, ATurnIsDueInTimeToKeepTheWaitUnlessADebtPutsItOff) {
   add_tier(350ms, 5);
   RobotLink& robot = add(10, 1);
+  EXPECT_GT(due(robot), now_ + 8s);
+  robot.standing.account.settle(now_, 0, 1);
   const Instant usual = due(robot);
-  EXPECT_GT(usual, now_ + 8s);
   EXPECT_LT(usual, now_ + 13s);
   robot.standing.account.settle(now_, 1, 1);
   EXPECT_EQ(due(robot), usual) << "a few short turns will pay that back";
   robot.standing.account.settle(now_, 5, 1);
   EXPECT_GT(due(robot), usual + 10s);
+}
+
+TEST_F(SharesTest, CreditThatNoLongerTurnCanRepayBringsTheNextForward) {
+  add_tier(350ms, 5);
+  RobotLink& robot = add(10, 1);
+  const Instant usual = due(robot);
+  robot.standing.account.settle(now_ - 5s, -0.3, 1);
+  EXPECT_EQ(due(robot), usual) << "a longer turn will repay that";
+  robot.standing.account.settle(now_ - 5s, 0, 0);
+  EXPECT_LT(due(robot), usual - 3s);
+  EXPECT_GT(due(robot), usual - 5s);
 }
 
 TEST_F(SharesTest, OneThatCannotBuyAMetreInTimeHasLongerGapsAndNoShorterTurns) {

@@ -1,0 +1,28 @@
+"""Fleets in the simulator of the built checkout in the working directory."""
+import json
+import statistics
+import subprocess
+import sys
+import tempfile
+from pathlib import Path
+
+CONTROL = "--control" in sys.argv
+
+
+def reports(scenario, seeds):
+    for seed in seeds:
+        with tempfile.TemporaryDirectory(prefix="leash-relay-") as folder:
+            file, out = Path(folder, "fleet.toml"), Path(folder, "out")
+            file.write_text(f"seed = {seed}\nrelays.count = 1\n{scenario}")
+            subprocess.run(["build/leash", "sim", file, "--out", out], check=True,
+                           stdout=subprocess.DEVNULL)
+            yield json.loads((out / "report.json").read_text())
+
+
+def metres(scenario, seeds=(1, 2, 3)):
+    return statistics.fmean(report["metres"] for report in reports(scenario, seeds))
+
+
+def finish(share, least, against):
+    print(f"{share:.2f} of {against}, where {least} is needed")
+    sys.exit(int(share < least))
