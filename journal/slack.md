@@ -27,6 +27,14 @@ from 0.101 to 0.078. Twelve robots on six servers lost 6.4% over twelve seeds. E
 early: 0.298 to 0.241 on `empty`, and 0.138 to 0.124 on `strict-board`, whose wait rose from 27 to 47 s. Those runs had other
 fixes too. Under a long expiry, a model that needs over about 475 ms no longer drives.
 
+Against the commit just before it, over three seeds, the change alone costs this much of the other figures that have targets:
+
+| `strict-board`, wait | `eased-empty`, wait | `eased-strict-board`: wait; unleased share | `uneven` | `in-step` | `hard-roaming` | `hard-canary-short` |
+| --- | --- | --- | --- | --- | --- | --- |
+| 33.8 to 42.7 s | 16.9 to 17.3 s | 27.5 to 47.3 s; 0.268 to 0.356 | 0.2645 to 0.2552 | 0.920 to 0.871 | 0.982 to 0.927 | 0.982 to 0.978 |
+
+The longer wait on `empty` is [another fix's](bugs/new-instruction-loses-place.md).
+
 Making up for every stall cost ticks: two pauses of 11 ms in one stop lost a tick in 2 of 6 tries. Before, they lost none, and
 sent a step 11 ms too soon. [Shorter steps](short-steps.md) mend that.
 

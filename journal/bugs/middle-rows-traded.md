@@ -25,4 +25,5 @@ that gave all rows the first's instruction passed one batch. Another task now co
 `Batches.DriveNobodyWrongAfterAReloadUnderTheSameVersion`. `tests/known-bugs/models/middle-rows-traded.py` shows the
 rest.
 
-**Cost.** At most one batch and one single call in 128 batches.
+**Cost.** At most one batch and one single call in 128 batches. Simulated `batch` fell from 12.08 to 11.74 metres
+for each server-second, over three seeds.

@@ -18,3 +18,7 @@ alone gave the robot 1.38 times its share, since each instruction earned it the 
 **Cost:** A trip that follows another with no park has no head start. Over the 120 sites, mean metres stayed
 at 1.049 of the earlier releases', the worst went from 0.959 to 0.951, and the mean wait from 0.847 to 0.852,
 against the change in the robot alone.
+
+That head start was for turning round. Without it the longest wait on `empty` rose from 17.1 to 18.4 s over ten seeds, and on
+`eased-empty` from 15.3 to 16.9 s over three, with the same metres. Giving it back would let a robot
+[gain turns by new tasks](parking-takes-extra-share.md).
