@@ -46,7 +46,8 @@ TEST_F(CruiseTest, StridesLengthenWithFasterServers) {
   EXPECT_EQ(stride(usual_latency(0.35)), 2);
   EXPECT_EQ(stride(usual_latency(0.29)), 3);
   EXPECT_EQ(stride(usual_latency(0.23)), 4);
-  EXPECT_NEAR(stride(usual_latency(0.16)), 5.5, 0.5) << "both gain as much";
+  EXPECT_EQ(stride(usual_latency(0.18)), 5);
+  EXPECT_EQ(stride(usual_latency(0.16)), 6);
 }
 
 TEST_F(CruiseTest, StridesShortenIfLostSpeedIsSlowToRegain) {

@@ -144,8 +144,10 @@ TEST_F(SchedulerTest, ALastSlotWaitsUntilItsBatchIsFull) {
 TEST_F(SchedulerTest, ALoneFrameWaitsForItsBatchNoLongerThanForTheNextFrame) {
   add_tier(200ms, 1, "v1", 4).batch = 4;
   EXPECT_FALSE(frame_goes());
-  for (int step = 0; step < 3; ++step) scheduler_.steer(now_ += 20ms);
-  EXPECT_EQ(counts_.by_name().at("requests"), 1);
+  scheduler_.steer(now_ += 20ms);
+  EXPECT_EQ(counts_.by_name().at("requests"), 0);
+  scheduler_.steer(now_ += 15ms);
+  EXPECT_EQ(counts_.by_name().at("requests"), 1) << "half of a frame's period has passed";
 }
 
 TEST_F(SchedulerTest, ALoneFrameGoesWhileMostSlotsAreIdle) {

@@ -172,15 +172,16 @@ TEST_F(TurnsTest, VersionsStayApartHoweverManyTiersHaveComeAndGone) {
 
 TEST_F(TurnsTest, AFastTierIsLeftToTheSlowBoardsThatNeedIt) {
   const Tier& slow = add_tier(350ms, 30);
-  const Tier& fast = add_tier(150ms, 2);
+  const Tier& fast = add_tier(150ms, 3);
   const RobotLink& usual = add_robot();
   run_for(20ms);
   EXPECT_EQ(usual.turn->tier, fast.id) << "while nobody needs it";
-  const RobotLink& board = line_up(1s, slow_board());
-  for (int more = 0; more < 5; ++more) add_robot(slow_board());
+  const RobotLink& first = add_robot(slow_board());
+  const RobotLink& second = add_robot(slow_board());
   run_for(20ms);
-  ASSERT_TRUE(usual.turn && board.turn);
-  EXPECT_EQ(board.turn->tier, fast.id);
+  ASSERT_TRUE(usual.turn && first.turn && second.turn);
+  EXPECT_EQ(first.turn->tier, fast.id);
+  EXPECT_EQ(second.turn->tier, fast.id);
   EXPECT_EQ(usual.turn->tier, slow.id);
 }
 
