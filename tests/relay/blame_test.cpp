@@ -263,6 +263,26 @@ TEST_F(Blame, ARobotSomeOfWhoseCallsHangLeavesTheRestTheirSlotsUntilItIsMended) 
   EXPECT_GT(fresh_share(20s), 0.97);
 }
 
+TEST_F(Blame, APauseOfTheModelIsNotHeldAgainstTheRobotsThatWereInTurn) {
+  add_servers(1, "v1", 4);
+  rig::TestServer& host = servers_[0];
+  host.can_cancel = false;
+  Instant resumes = Instant::min();
+  host.output = [&](std::uint64_t) {
+    host.latency = std::max(resumes, board_.now()) - board_.now() + 300ms;
+    return plan_of("v1");
+  };
+  expiry_ = 500ms;
+  add_robots(10);
+  board_.run_for(30s);
+  resumes = board_.now() + 9500ms;
+  board_.run_for(12s);
+  for (int look = 0; look < 10; ++look) {
+    EXPECT_GT(fresh_share(1s), 0.1);
+    EXPECT_EQ(std::ranges::count(view().robots, wire::MODEL_FAILS, &RobotView::cause), 0) << look;
+  }
+}
+
 TEST_F(Blame, ARobotLeavesAPinThatHangsOnItsFramesAlone) {
   add_servers(1, "v1", 4);
   add_servers(2, "v2", 8);

@@ -72,6 +72,7 @@ void Judge::on_answer(Instant now, ServerLink& server, RobotLink& robot, const J
   if (outcome == Outcome::kInTime && was_bad) forgive(server.model_version());
   pool_.judge(now, server, job, outcome, answerable);
   time_overrun(now, server, robot, job, job.overdue);
+  if (job.overdue) standing.usage.on_hang_ended(now);
   if (outcome == Outcome::kRecalled || job.overdue) return;
   if (!job.probe) standing.rejected = outcome == Outcome::kRejected;
   if (outcome == Outcome::kInTime) return succeed(now, server, robot, result.plan_s);
