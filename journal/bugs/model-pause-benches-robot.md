@@ -12,3 +12,7 @@
 
 **Cost.** A robot's first hangs in half a minute are free. One that is in turn for two long pauses within that time is
 still blamed for the second.
+
+The old limit had also hidden a fault of the rule for [stuck servers](drawn-fleets-recover-slowly.md). When one robot's calls
+held every slot, the whole pool was given up, and the others then drove 0.71 of the time. Servers now leave their tiers only while
+some other is not stuck, which gives 1.00. `Blame.ARobotWhoseCallsHoldTheirSlotsIsTriedRarely` shows it.
