@@ -1,11 +1,14 @@
 #!/usr/bin/python3
-"""In the simulator, a drawn fleet must recover in time once its relays are no longer overloaded.
+"""In the simulator, two drawn fleets must recover within the bounds once their faults have ended.
 
---control: another fleet.
+--control: other fleets.
 """
 import subprocess
 import sys
 
-seed = "1" if "--control" in sys.argv else "910845"
-sys.exit(subprocess.run(["build/leash", "sim", "--search", "1", "--seed", seed,
-                         "--property", "recovery"]).returncode)
+seeds = [1, 2] if "--control" in sys.argv else [830083, 910845]
+slow = [seed for seed in seeds
+        if subprocess.run(["build/leash", "sim", "--search", "1", "--seed", str(seed),
+                           "--property", "recovery"]).returncode != 0]
+print(f"these recover too slowly: {slow}")
+sys.exit(int(bool(slow)))
