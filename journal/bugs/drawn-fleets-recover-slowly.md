@@ -18,5 +18,6 @@ whose pin had all of its slots in calls that hung stood for 10 s beside an idle 
 | --- | --- | --- |
 | 830083 | It passed with the fix above, and fails again after later changes. | Not traced again. The first trace also showed its server's batches coming and going every few seconds, and that was not mended. |
 | 910845 | Half of the robots drove 2.2 s after a relay's long overload, against 2. | The relay takes on work again by steps, from a tenth, and has all of it after 3 s. Larger steps were not tried: they are what [keeps it from collapsing](../overload.md). |
+| 960004 | Two robots on two servers still drive half of the time, 11 s after one server has ceased to plan wrongly. | Not traced. It passed before the fixes above and that for [erratic servers](slow-spare-benches-the-only-useful-server.md), so one of them may have caused it. |
 | 910392 | "Lasting slowness" on one slot. | No fault lasts. One robot of 13 needs six times the slot time of the rest, and its turn fell in the last five seconds. |
 | 41000170, of the outside check | The first plan came 3.2 s after the last fault, against 2. | The only slot's model, whose times spread widely, was late five times in a row. Those calls alone took 2.3 s. The slot also idled for 0.6 s, while its server was suspect. |
