@@ -7,6 +7,7 @@
 #include "log/history.h"
 #include "log/rig/drive.h"
 #include "log/rig/files.h"
+#include "log/rig/flaky_disk.h"
 #include "retention/archiver.h"
 #include "rig/disk/memory_disk.h"
 
@@ -137,6 +138,29 @@ TEST_F(Lifetime, TheEndThatADeadDiskNeverSentIsNamed) {
   boot(2, false);
   send(false);
   EXPECT_THAT(read().damage, ElementsAre(HasSubstr("never reached this archive")));
+}
+
+// An open bug: journal/bugs/read-error-at-boot-damages-archive.md.
+TEST_F(Lifetime, DISABLED_ReadsThatFailAtTheBootAfterAPowerCutDamageNothing) {
+  struct : log::rig::FlakyDisk {
+    void jot(const std::string& name, std::string_view bytes) override {
+      if (keeps_marks) log::rig::put(memory, name, std::string(bytes));
+    }
+    bool keeps_marks = true;
+  } flaky;
+  disk = &flaky.memory;
+  {
+    log::rig::Drive cut(flaky, {.boot = --last_boot});
+    cut.run(2s);
+    flaky.keeps_marks = false;
+    cut.run(2s);
+  }
+  flaky.unreadable = log::list_segments(flaky).value().back().name;
+  log::rig::Drive next(flaky, {.boot = --last_boot, .starts = clock + 1h});
+  next.run(1s);
+  next.shut_down();
+  send(true);
+  EXPECT_THAT(read().damage, IsEmpty());
 }
 
 TEST_F(Lifetime, DamageToTheEndOfAnArchiveShows) {
