@@ -4,7 +4,8 @@ key. `retire` must not lock that robot out.
 
 --control: this release wrote the backup.
 """
-from rig import CONTROL, WORK, finish, keys, leash
+from rig import keys, leash
+from script import CONTROL, WORK, finish
 
 keys("init")
 keys("issue", "old", "--role", "robot")

@@ -7,7 +7,8 @@ server that knew of it still runs. It must refuse the older keyring.
 import shutil
 import subprocess
 
-from rig import CONTROL, LEASH, WORK, finish, keys, leash
+from rig import keys, leash
+from script import CONTROL, LEASH, WORK, finish
 
 keys("init")
 keys("issue", "stolen", "--role", "robot")

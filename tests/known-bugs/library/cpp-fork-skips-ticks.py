@@ -6,7 +6,8 @@ needs 2.2 GB of memory.
 """
 import os
 
-from rig import CONTROL, ROOT, Site, finish, need
+from rig import Site
+from script import CONTROL, ROOT, finish, need
 
 SOURCE = r"""
 #include <spawn.h>
@@ -54,4 +55,4 @@ print(site.leash("audit", "robot.log").stdout[-500:])
 shown = site.leash("log", "show", "robot.log").stdout.splitlines()
 missed = [line for line in shown if "missed" in line and "refus" not in line]
 print("\n".join(missed[:10]))
-finish(len(missed) <= 1, f"the log has {len(missed)} runs of missed ticks, for 10 helpers by {how}")
+finish(len(missed) > 1, f"the log has {len(missed)} runs of missed ticks, for 10 helpers by {how}")

@@ -6,7 +6,8 @@ import sys
 import subprocess
 import time
 
-from rig import CONTROL, Site, Wheels, finish, hear, tell, wait_for
+from rig import Site, Wheels, hear, tell
+from script import CONTROL, finish, wait_for
 
 
 def robot(config):
@@ -32,4 +33,4 @@ if "--robot" in sys.argv:
     sys.exit(robot(sys.argv[2]))
 site = Site()
 ended = hear(site.robot(site.config(), *sys.argv[1:]))["ended"]
-finish(ended, "the child ended" if ended else "the child ran on, 3 s after SIGTERM")
+finish(not ended, "the child ended" if ended else "the child ran on, 3 s after SIGTERM")

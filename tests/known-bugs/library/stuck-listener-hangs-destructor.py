@@ -2,7 +2,8 @@
 """A C++ robot's destructor returns, though a listener never does. With --control it does."""
 import subprocess
 
-from rig import CONTROL, ROOT, Site, finish, need
+from rig import Site
+from script import CONTROL, ROOT, finish, need
 
 SOURCE = r"""
 #include <unistd.h>
@@ -21,5 +22,5 @@ robot = site.spawn("robot", site.compile(site.folder / "stuck.cpp"), site.config
 try:
     need(robot.wait(10) == 0, site.said())
 except subprocess.TimeoutExpired:
-    finish(False, "the program had not ended after 10 s")
-finish(True, "the program ended")
+    finish(not False, "the program had not ended after 10 s")
+finish(not True, "the program ended")

@@ -8,7 +8,8 @@ import asyncio
 import itertools
 import time
 
-from rig import CONTROL, Openpi, SMALL, Site, finish, need, steady
+from rig import Openpi, SMALL, Site, steady
+from script import CONTROL, finish, need
 
 versions, turns, replicas, reload = ["old", "old"], itertools.cycle([0, 1]), {}, False
 
@@ -41,4 +42,4 @@ time.sleep(4)
 rows = robot.logged()
 wrong = sum("old" in row["model_version"] and float(after["w"]) > float(row["w"])
             for row, after in zip(rows, rows[1:]) if row["frame"] == after["frame"])
-finish(wrong == 0, f"{wrong} ticks on the new weights were logged as the old")
+finish(wrong != 0, f"{wrong} ticks on the new weights were logged as the old")

@@ -7,7 +7,8 @@ The model sends nothing of its request back.
 import asyncio
 import time
 
-from rig import CONTROL, NUMBERED, Openpi, SMALL, Site, finish, need, steady
+from rig import NUMBERED, Openpi, SMALL, Site, steady
+from script import CONTROL, finish, need
 
 running = []
 
@@ -34,4 +35,4 @@ site.robot()
 time.sleep(10)
 wrong = sum(tick[2] * (1 if number % 2 else -1) < 0
             for number, robot in enumerate(site.robots, 1) for tick in robot.ticks())
-finish(wrong == 0, f"{wrong} ticks turned on the other robot's plan")
+finish(wrong != 0, f"{wrong} ticks turned on the other robot's plan")

@@ -6,7 +6,8 @@ batch. Its plans jump about from frame to frame, so no robot's last one says who
 """
 import time
 
-from rig import CONTROL, Kserve, NUMBERED, SMALL, Site, finish, need, now, steady
+from rig import Kserve, NUMBERED, SMALL, Site, now, steady
+from script import CONTROL, finish, need
 
 flawed = False
 
@@ -34,5 +35,5 @@ time.sleep(15)
 need(site.metres() > 20, "the robots did not drive")
 wrong = [tick[0] for number, robot in enumerate(site.robots, 1) for tick in robot.ticks()
          if tick[2] * (1 if number % 2 else -1) < 0]
-finish(not wrong, f"{len(wrong)} ticks turned on another robot's plan, the last"
+finish(wrong, f"{len(wrong)} ticks turned on another robot's plan, the last"
        f" {max(wrong, default=start) - start:.0f} s after the reload")

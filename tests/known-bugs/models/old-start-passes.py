@@ -6,7 +6,8 @@ restart markers, the two parts make a valid JPEG.
 """
 import time
 
-from rig import CONTROL, HERE, Kserve, Site, finish, need, now, steady, wait_for
+from rig import HERE, Kserve, Site, now, steady
+from script import CONTROL, finish, need, wait_for
 
 TORN = f"""
 old, new = (Path(r"{HERE}", when + "-frame.jpg").read_bytes() for when in ("old", "new"))
@@ -28,4 +29,4 @@ robot.tell(f"jpeg = old[:old_cut - {200 if CONTROL else 0}] + new[new_cut:]")
 time.sleep(2)
 start = now()
 time.sleep(5)
-finish(robot.metres(start) == 0, f"{robot.metres(start):.2f} m on frames with an old top")
+finish(robot.metres(start) != 0, f"{robot.metres(start):.2f} m on frames with an old top")

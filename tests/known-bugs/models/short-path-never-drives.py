@@ -5,7 +5,8 @@
 """
 import time
 
-from rig import CONTROL, Kserve, SMALL, Site, finish
+from rig import Kserve, SMALL, Site
+from script import CONTROL, finish
 
 
 def policy(inputs):
@@ -17,4 +18,4 @@ site = Site()
 site.server(Kserve(policy).url, SMALL + 'output.kind = "waypoints"\n')
 site.robot()
 time.sleep(10)
-finish(site.metres() > 0.03, f"{site.metres():.2f} m in 10 s")
+finish(site.metres() <= 0.03, f"{site.metres():.2f} m in 10 s")

@@ -6,7 +6,8 @@ as before, so the frame looks just like one that was torn. Then the scene stands
 """
 import time
 
-from rig import CONTROL, HERE, Kserve, Site, finish, need, now, steady, wait_for
+from rig import HERE, Kserve, Site, now, steady
+from script import CONTROL, finish, need, wait_for
 
 FRAMES = f"""
 old, new = (Path(r"{HERE}", when + "-frame.jpg").read_bytes() for when in ("old", "new"))
@@ -30,4 +31,4 @@ robot.tell(f"jpeg = commented(new[:new_cut] + old[old_cut:], old_cut + {7 if CON
 time.sleep(4)
 start = now()
 time.sleep(4)
-finish(robot.metres(start) > 0, f"{robot.metres(start):.2f} m on a whole frame")
+finish(robot.metres(start) <= 0, f"{robot.metres(start):.2f} m on a whole frame")

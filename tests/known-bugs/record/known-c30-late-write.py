@@ -7,7 +7,8 @@ write, so the wheels come to rest. No command may then move them before a fresh 
 --control the pause comes just after the write.
 """
 
-from rig import AFTER_WRITE, BEFORE_WRITE, CONTROL, CRUISE, Site, finish, need, wait_for
+from rig import AFTER_WRITE, BEFORE_WRITE, CRUISE, Site
+from script import CONTROL, finish, need, wait_for
 
 robot = Site().robot(1, limits=dict(base_timeout_ms=50))
 robot.tell("task v=1")

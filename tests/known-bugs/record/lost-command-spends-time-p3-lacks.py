@@ -4,7 +4,8 @@ for 11 ms, and then the board freezes. The wheels must rest within 300 ms. With 
 is lost, and a local stop ends the lease."""
 import time
 
-from rig import AFTER_WRITE, BEFORE_WRITE, CONTROL, FALLING, Site, finish, need, now, wait_for
+from rig import AFTER_WRITE, BEFORE_WRITE, FALLING, Site, now
+from script import CONTROL, finish, need, wait_for
 
 robot = Site().robot(1, limits=dict(base_timeout_ms=50, expire_after_ms=1000), says_left=1)
 robot.tell("task v=1 w=0")

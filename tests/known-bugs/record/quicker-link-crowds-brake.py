@@ -3,7 +3,8 @@
 soon. With --control it never does."""
 import time
 
-from rig import CONTROL, Site, finish, need, too_soon, wait_for
+from rig import Site, too_soon
+from script import CONTROL, finish, need, wait_for
 
 site, worst = Site(), []
 for number in range(1, 5):

@@ -4,11 +4,12 @@ fleet must drive 80% as far as with `slots = 4`.
 
 --control: `slots = 4`.
 """
-from simulated import CONTROL, finish, metres, reports
+from script import CONTROL
+from simulated import expect_share, metres, reports
 
 FLEET = """warmup_s = 15
 duration_s = 30
 robots = {count = 20, frame_kb = 1}
 servers = {count = 3, runs_at_once = 4, slots = %d}"""
 worst = min(report["metres"] for report in reports(FLEET % (4 if CONTROL else 16), range(1, 25)))
-finish(worst / metres(FLEET % 4), 0.8, "the metres with the right slots")
+expect_share(worst / metres(FLEET % 4), 0.8, "the metres with the right slots")

@@ -4,11 +4,12 @@ far as with one that is 30 times slower, which does 3.3 times the work.
 
 --control: 40 times slower.
 """
-from simulated import CONTROL, finish, metres
+from script import CONTROL
+from simulated import expect_share, metres
 
 FLEET = """duration_s = 20
 relays.cpu_factor = %d
 robots = {count = 100, frame_kb = 4}
 servers = {count = 50}"""
-finish(metres(FLEET % (40 if CONTROL else 100)) / metres(FLEET % 30), 0.2,
-       "the metres with the quicker relay")
+expect_share(metres(FLEET % (40 if CONTROL else 100)) / metres(FLEET % 30), 0.2,
+             "the metres with the quicker relay")

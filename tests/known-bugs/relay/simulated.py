@@ -2,11 +2,10 @@
 import json
 import statistics
 import subprocess
-import sys
 import tempfile
 from pathlib import Path
 
-CONTROL = "--control" in sys.argv
+from script import LEASH, finish
 
 
 def reports(scenario, seeds):
@@ -14,7 +13,7 @@ def reports(scenario, seeds):
         with tempfile.TemporaryDirectory(prefix="leash-relay-") as folder:
             file, out = Path(folder, "fleet.toml"), Path(folder, "out")
             file.write_text(f"seed = {seed}\nrelays.count = 1\n{scenario}")
-            subprocess.run(["build/leash", "sim", file, "--out", out], check=True,
+            subprocess.run([LEASH, "sim", file, "--out", out], check=True,
                            stdout=subprocess.DEVNULL)
             yield json.loads((out / "report.json").read_text())
 
@@ -23,6 +22,5 @@ def metres(scenario, seeds=(1, 2, 3)):
     return statistics.fmean(report["metres"] for report in reports(scenario, seeds))
 
 
-def finish(share, least, against):
-    print(f"{share:.2f} of {against}, where {least} is needed")
-    sys.exit(int(share < least))
+def expect_share(share, least, against):
+    finish(share < least, f"{share:.2f} of {against}, where {least} is needed")

@@ -6,7 +6,8 @@ old command afterwards.
 """
 import signal
 
-from rig import CONTROL, STOP, Site, finish, instruct, need, now, sleep, stop_node
+from rig import STOP, Site, instruct, now, sleep, stop_node
+from script import CONTROL, finish, need
 
 site = Site(stamped=False)
 scanner, _ = stop_node(), instruct()
@@ -21,7 +22,7 @@ site.base.signal(signal.SIGCONT)
 sleep(1)
 stale = [v for _, v, *_ in site.commands(start) if v]
 finish(
-    not stale,
+    stale,
     (
         f"{len(stale)} moving commands, up to {max(stale, default=0)} m/s, reached the base 1.7 s"
         " after the stop"

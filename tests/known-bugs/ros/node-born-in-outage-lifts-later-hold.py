@@ -6,7 +6,8 @@ The node's clock is ahead by about as long as it takes to be found.
 """
 import subprocess
 
-from rig import CONTROL, HOLD, Node, Site, WallClock, finish, instruct, need, now, once, run, sleep
+from rig import HOLD, Node, Site, WallClock, instruct, now, once, sleep
+from script import CONTROL, finish, need, run
 from rig import started, stop_node
 
 # The rig has given this script a network of its own. This is a second.
@@ -33,4 +34,4 @@ sleep(max(0, born + 7.7 - now()))
 run(*there, "tc", "qdisc", "del", "dev", "wifi", "root")
 console.match(HOLD)
 metres = site.watch(5)
-finish(metres == 0, f"{metres:.2f} m after the later hold")
+finish(metres != 0, f"{metres:.2f} m after the later hold")

@@ -8,7 +8,8 @@ bridge is paused for 2 s.
 import signal
 import sys
 
-from rig import CONTROL, Node, STOP, Site, finish, instruct, need, sleep
+from rig import Node, STOP, Site, instruct, sleep
+from script import CONTROL, finish, need
 
 site = Site()
 instruct()
@@ -21,10 +22,10 @@ for tries in 1, 2, 3:
     sleep(1)
     if not site.drives(20):
         finish(
-            False,
+            not False,
             (
                 f"the robot stood for 21 s after pause {tries}:"
                 f" {[l for l in site.said().splitlines() if 'held by' in l][-1:]}"
             ),
         )
-finish(True, "the robot drove again 3 times of 3")
+finish(not True, "the robot drove again 3 times of 3")

@@ -7,7 +7,8 @@ import os
 import struct
 import subprocess
 
-from rig import CONTROL, HERE, WORK, Model, Site, finish, leash
+from rig import HERE, Model, Site, leash
+from script import CONTROL, WORK, finish
 
 subprocess.run(["cc", "-shared", "-fPIC", HERE / "../ros/stepped_clock.c", "-o", WORK / "clock.so"],
                check=True)
@@ -27,4 +28,4 @@ log = site.folder / "robot-1.log"
 for lost in sorted(log.glob("*.leashlog"))[1:3]:
     lost.unlink()
 status = leash("log", "verify", log).returncode
-finish(status == 1, f"two boots are lost, and verify exits with {status}")
+finish(status != 1, f"two boots are lost, and verify exits with {status}")

@@ -7,7 +7,8 @@ That sound copy is copied again, in order of name and without its files' times.
 import shutil
 import time
 
-from rig import CONTROL, WORK, Model, Site, finish, leash
+from rig import Model, Site, leash
+from script import CONTROL, WORK, finish
 
 site = Site()
 site.server(Model(), slots=2)
@@ -22,4 +23,4 @@ for file in sorted(copy.iterdir()):
     (shutil.copy2 if CONTROL else shutil.copy)(file, second)
     time.sleep(0.1)
 status = leash("log", "verify", second).returncode
-finish(status == 0, f"verify of the copy exits with {status}")
+finish(status != 0, f"verify of the copy exits with {status}")

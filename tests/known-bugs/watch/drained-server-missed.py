@@ -6,7 +6,8 @@
 import signal
 import time
 
-from rig import CONTROL, Model, Site, finish
+from rig import Model, Site
+from script import CONTROL, finish
 
 site = Site()
 leaving = site.server(Model())
@@ -24,4 +25,4 @@ leaving.wait()
 relay.send_signal(signal.SIGCONT)
 time.sleep(8)
 verdict = site.status().stdout.splitlines()[0]
-finish("dead or cut off" not in verdict, verdict)
+finish("dead or cut off" in verdict, verdict)

@@ -6,7 +6,8 @@ old key, which only a stolen relay might still take.
 """
 import signal
 
-from rig import CONTROL, Model, Site, finish, leash, need, wait_for
+from rig import Model, Site, leash
+from script import CONTROL, finish, need, wait_for
 
 site = Site()
 server = site.server(Model())
@@ -23,4 +24,4 @@ key.write_text(backup)
 if not CONTROL:
     note.unlink()
 check = leash("server", "server-1.toml", "--check", cwd=site.folder)
-finish("older copy" in check.stderr, f"its check exits with {check.returncode}")
+finish("older copy" not in check.stderr, f"its check exits with {check.returncode}")

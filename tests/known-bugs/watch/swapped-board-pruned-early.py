@@ -7,7 +7,8 @@ oldest segments are then deleted, as docs/logs.md allows. Nothing is lost.
 import shutil
 import time
 
-from rig import CONTROL, WORK, Model, Site, finish, leash
+from rig import Model, Site, leash
+from script import CONTROL, WORK, finish
 
 site = Site()
 site.server(Model(), slots=2)
@@ -28,4 +29,4 @@ for number in 1, 2, 1:
 shutil.copy(last, archive)
 (archive / "manifest.txt").write_text(lines[0] + lines[2] + lines[1])
 status = leash("log", "verify", archive).returncode
-finish(status == 0, f"verify exits with {status}")
+finish(status != 0, f"verify exits with {status}")

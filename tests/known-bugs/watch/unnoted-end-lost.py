@@ -6,7 +6,8 @@ card can do that in a power cut, and a restored disk image does. Logs of 0.3.0 h
 """
 import time
 
-from rig import CONTROL, Model, Site, finish, leash
+from rig import Model, Site, leash
+from script import CONTROL, finish
 
 site = Site()
 site.server(Model(), slots=2)
@@ -21,4 +22,4 @@ robot.process.wait()
 for path in [segment] if CONTROL else early:
     path.write_bytes(early[path])
 status = leash("log", "verify", log).returncode
-finish(status == 1, f"3 s of driving are lost, and verify exits with {status}")
+finish(status != 1, f"3 s of driving are lost, and verify exits with {status}")
