@@ -445,8 +445,23 @@ TEST_F(GuardTest, ShuttingDownGivesUpOnABase600MsAfterItShouldHaveStopped) {
   order_.shut_down = true;
   guard_.take(order_);
   tick(kMoving, 20ms);
-  EXPECT_FALSE(Guard(guard_).tick(rests + 600ms - 1us, kMoving).ended);
-  EXPECT_TRUE(guard_.tick(rests + 600ms, kMoving).ended);
+  while (guard_.next_tick_at() + kTickPeriod < rests) ASSERT_FALSE(tick().ended);
+  for (const Duration early : {0us, 1us}) {
+    Guard waiting = guard_;
+    ASSERT_FALSE(waiting.tick(rests - early, kMoving).ended);
+    for (int i = 1; i < 30; ++i) ASSERT_FALSE(waiting.tick(rests + i * 20ms, kMoving).ended);
+    EXPECT_EQ(waiting.tick(rests + 600ms, kMoving).ended, early == 0us);
+  }
+}
+
+TEST_F(GuardTest, NoFreezeUsesUpAShutdownsWaitForTheBase) {
+  get_going();
+  order_.shut_down = true;
+  guard_.take(order_);
+  EXPECT_FALSE(tick(kMoving, 4s).ended);
+  EXPECT_FALSE(tick(kMoving, 4s).ended);
+  EXPECT_EQ(command(kAtRest).source, Source::kStop);
+  EXPECT_TRUE(tick().ended);
 }
 
 TEST_F(GuardTest, ShuttingDownDoesNotWaitForABaseThatItNeverCommanded) {

@@ -155,9 +155,14 @@ void TestRobot::send(const guard::Command& command) {
     broken_.push_back(fmt::format("tick {} drove through a local stop", report.tick));
   }
   sent_at.emplace(report.tick, board_.now());
+  lost_ = command.source == guard::Source::kBrake &&
+          std::exchange(lost_brakes, lost_brakes / 2) % 2 == 1;
+  if (lost_) return;
   motors.take(board_.now(), command, report.local_stop, report.speed_limit_um_s,
               board_.now() - decided_at_);
 }
+
+std::optional<Instant> TestRobot::left_at() { return lost_ ? std::optional(kNever) : std::nullopt; }
 
 void TestRobot::finish_sync(Instant now) {
   synced_at_ = kNever;

@@ -72,6 +72,8 @@ class TestRobot final : public wire::Node, private robot::PilotPorts, private ho
   std::uint32_t pins = 0;
   bool reports_rest = true;  // False: the base seems to move, even when it does not.
   bool orders_blocked = false;
+  // A bit for each coming command of a brake, lowest first. The base loses those, and says so.
+  std::uint32_t lost_brakes = 0;
 
  private:
   bool order(const guard::Order& order) override;
@@ -79,6 +81,7 @@ class TestRobot final : public wire::Node, private robot::PilotPorts, private ho
   WallTime wall_clock() override;
   guard::Senses sense() override;
   void send(const guard::Command& command) override;
+  std::optional<Instant> left_at() override;
 
   void tick();
   void finish_tick(Instant now);
@@ -93,6 +96,7 @@ class TestRobot final : public wire::Node, private robot::PilotPorts, private ho
   Instant synced_at_ = kNever;
   Instant decided_at_;
   bool unsent_ = false;
+  bool lost_ = false;
   Duration send_delay_{};
   Instant frozen_until_;
   Instant next_frame_;

@@ -634,8 +634,8 @@ class MotorLoopTest : public testing::Test, public host::MotorBase {
     return loop_->report();
   }
   // To top speed from the next tick, with the slack that the loop asks for.
-  void order_a_ramp() {
-    const std::vector<std::int32_t> linear(20, 1'000'000);
+  void order_a_ramp(std::int32_t top_um_s = 1'000'000) {
+    const std::vector<std::int32_t> linear(20, top_um_s);
     const std::vector<std::int32_t> angular(20, 0);
     const guard::Plan plan{.frame = FrameNumber{++frames_},
                            .step = 100ms,
@@ -856,6 +856,55 @@ TEST_F(MotorLoopTest, OneLostCommandOfABrakeMakesNoOtherLateOnAnyLink) {
     EXPECT_TRUE(tick().sent_late);
     while (sent_.back().second != Velocity{}) ASSERT_FALSE(tick().froze()) << link.count();
     EXPECT_LE(sent_.back().first - lease_end, 180ms + link);
+  }
+}
+
+TEST_F(MotorLoopTest, OneHeldUpWriteOfABrakeMakesNoOtherLateOrTooSoon) {
+  link_ = [] { return 3ms; };
+  start({.expire_after = 1500ms, .base_timeout = 120ms});
+  for (int i = 0; i < 5; ++i) tick();
+  order_a_ramp(720'000);
+  for (int i = 0; i < 45; ++i) tick();
+  ASSERT_EQ(sent_.back().second.linear_um_s, 720'000);
+  at_rest_ = false;
+  stop_ = true;
+  tick();
+  send_takes_ = 20ms;
+  tick();
+  send_takes_ = 0ms;
+  EXPECT_TRUE(tick().sent_late);
+  while (sent_.back().second != Velocity{}) ASSERT_FALSE(tick().froze());
+  EXPECT_LE(most_too_soon(), 1ms);
+}
+
+TEST_F(MotorLoopTest, AStopEndsInTimeWhicheverOfItsCommandsAreLost) {
+  const guard::Limits limits{.expire_after = 1500ms, .base_timeout = 100ms};
+  for (const Duration link : {0us, 300us, 3000us, 7000us}) {
+    for (unsigned losses = 0; losses < 1024; ++losses) {
+      at_rest_ = true;
+      stop_ = false;
+      link_ = [&] { return link; };
+      start(limits);
+      for (int i = 0; i < 5; ++i) tick();
+      order_a_ramp(800'000);
+      for (int i = 0; i < 45; ++i) tick();
+      auto [told_at, told] = sent_.back();
+      ASSERT_EQ(told.linear_um_s, 800'000);
+      at_rest_ = false;
+      stop_ = true;
+      const Instant lease_end = loop_->next_tick_at();
+      for (unsigned rest = losses; told != Velocity{} && tick().command; rest /= 2) {
+        ASSERT_EQ(loop_->report().skipped, 0) << link.count() << " " << losses;
+        if (rest % 2 == 1) {
+          left_ = kNever;
+          continue;
+        }
+        std::tie(told_at, told) = sent_.back();
+        // As if no other came.
+        const Duration alone = told == Velocity{} ? 0ms : 100ms + guard::time_to_stop(limits, told);
+        ASSERT_LE(told_at + alone - lease_end, guard::kStopWithin) << link.count() << " " << losses;
+      }
+    }
   }
 }
 

@@ -327,6 +327,19 @@ TEST_F(PilotTest, AfterACleanExitEveryTickIsConfirmed) {
   EXPECT_TRUE(std::ranges::all_of(log, [](const auto& tick) { return tick.row.confirmed; }));
 }
 
+TEST_F(PilotTest, ALongFreezeInAnExitLosesNoneOfTheLog) {
+  reach_top_speed();
+  pilot.shut_down(board.now());
+  board.run_for(50ms);
+  robot.freeze_for(5s);
+  board.run_for(5s);
+  ASSERT_TRUE(board.run_until([&] { return pilot.done(); }, 300ms));
+  EXPECT_TRUE(pilot.ended_at_rest());
+  const std::vector<rig::LoggedTick> log = robot.read_log();
+  EXPECT_EQ(log.size(), robot.motors.commands().size());
+  EXPECT_TRUE(std::ranges::all_of(log, [](const auto& tick) { return tick.row.confirmed; }));
+}
+
 TEST_F(PilotTest, ADeadDiskCannotHoldUpAnExit) {
   reach_top_speed();
   syncs_take(1h);

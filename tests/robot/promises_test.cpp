@@ -18,7 +18,7 @@ using rig::Piloted;
 
 // What happens, a seed for its details, and how long until the next thing. All shrink toward calm.
 using Event = std::tuple<int, std::uint32_t, int>;
-constexpr int kKinds = 34;
+constexpr int kKinds = 35;
 
 class History : public Piloted {
  public:
@@ -120,6 +120,8 @@ class History : public Piloted {
         return stall_a_first_command_past_its_age_limit();
       case 33:
         return brake_during_a_sync();
+      case 34:
+        return lose_commands_of_a_stop();
       default:
         return offer(any_plan());
     }
@@ -175,6 +177,16 @@ class History : public Piloted {
     robot.local_stop = true;
     board.run_for(up_to(100ms));
     freeze(up_to(200ms));
+    robot.local_stop = false;
+  }
+
+  // With no stall in it, for which a stop may then have no time.
+  void lose_commands_of_a_stop() {
+    drive_for(1s);
+    robot.local_stop = true;
+    robot.lost_brakes = static_cast<std::uint32_t>(random_() & random_());
+    board.run_for(400ms);
+    robot.lost_brakes = 0;
     robot.local_stop = false;
   }
 

@@ -38,6 +38,12 @@ class Beat {
     mean_lost_ = (mean_lost_ * (kTicksWeighed - 1) + lost) / kTicksWeighed;
   }
 
+  // The base says that a command is late, so it may be leaving just `now`. Or it is still on its
+  // way, if send() has only just `returned`.
+  void note_lost(Duration step, Instant returned, Instant now) {
+    last_ = std::max(allows(step), std::max(now - quickest(), returned) - kJitter);
+  }
+
   // The next step is measured from that command, so it needs this one's time too.
   void note_unsent(Duration step) { last_ += step; }
 
@@ -52,8 +58,8 @@ class Beat {
   // grow longer.
   [[nodiscard]] Duration rise_margin() const { return std::min(quickest(), kMostMargin); }
 
-  // How long a command is on its way, with room for a little jitter.
-  [[nodiscard]] Duration time_on_link() const { return quickest() + 2ms; }
+  // The least time that a command is on its way.
+  [[nodiscard]] Duration time_on_link() const { return quickest(); }
 
   // How long a command must be given to reach the base.
   [[nodiscard]] Duration time_to_send() const {
