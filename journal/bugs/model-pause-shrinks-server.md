@@ -13,3 +13,7 @@ ignored only late calls that ended within 5 ms of each other, and one real fleet
 **Test.** `SlotLimit.APauseOfAParallelModelCostsItNoSlots` and `AModelThatWasTakenForABatcherIsTestedAgain`.
 
 **Cost.** A real batcher runs badly for about 2 s at each retest: after 1, 5 and 21 minutes, and at last hourly.
+
+**Still open.** One real fleet fell to 11% again at 7f087db, for the 50 s that it was watched, while other work loaded its
+host. Its records were not kept, and eleven other fleets of that commit recovered. The cause is not known. If it was
+taken for a batcher, the verdict would have expired after a minute.
