@@ -17,3 +17,4 @@ ignored only late calls that ended within 5 ms of each other, and one real fleet
 **Still open.** One real fleet fell to 11% again at 7f087db, for the 50 s that it was watched, while other work loaded its
 host. Its records were not kept, and eleven other fleets of that commit recovered. The cause is not known. If it was
 taken for a batcher, the verdict would have expired after a minute.
+`tests/known-bugs/record/model-pause-shrinks-server.py` tries it.

@@ -1,6 +1,6 @@
 """What every script needs: a folder, free ports, a verdict, and an end to what it started.
 
-It runs in a built checkout. PORTS=LOW-HIGH limits the ports, and KEEP=1 keeps the folder.
+It needs a built checkout. PORTS=LOW-HIGH limits the ports, and KEEP=1 keeps the folder.
 """
 import atexit
 import contextlib
@@ -15,7 +15,7 @@ import tempfile
 import time
 from pathlib import Path
 
-ROOT = Path.cwd()
+ROOT = Path(__file__).resolve().parents[2]
 LEASH = ROOT / "build/leash"
 WORK = Path(tempfile.mkdtemp(prefix="leash-bug-"))
 CONTROL = "--control" in sys.argv
