@@ -206,6 +206,19 @@ TEST_F(Cluster, ALateCameraIsNamedThoughItIsFast) {
   EXPECT_THAT(status["verdict"].dump(), testing::ContainsRegex("r1: .* its camera takes 13. ms"));
 }
 
+TEST_F(Cluster, NoOutageLeavesARobotCreepingOnceItIsOver) {
+  start(1, 8, 500ms);
+  for (Duration outage = 4s; outage < 16s; outage += 1s) {
+    for (rig::TestServer& server : servers_) server.latency = 900ms;
+    status_after(outage);
+    for (rig::TestServer& server : servers_) server.latency = 300ms;
+    for (int look = 0; look < 40; ++look) {
+      ASSERT_THAT(status_after(1s).dump(), testing::Not(testing::HasSubstr("robots_creeping")));
+    }
+    ASSERT_GT(status_after(0s)["metres_per_s"], 0.5);
+  }
+}
+
 TEST_F(Cluster, AModelThatIsTooSlowForAnyRobotIsNotBlamedOnACamera) {
   start(2, 12, 1500ms);
   robots_[1].frame_period = 0s;
