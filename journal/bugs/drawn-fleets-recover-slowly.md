@@ -21,3 +21,6 @@ whose pin had all of its slots in calls that hung stood for 10 s beside an idle 
 | 960004 | Two robots on two servers still drive half of the time, 11 s after one server has ceased to plan wrongly. | Not traced. It passed before the fixes above and that for [erratic servers](slow-spare-benches-the-only-useful-server.md), so one of them may have caused it. |
 | 910392 | "Lasting slowness" on one slot. | No fault lasts. One robot of 13 needs six times the slot time of the rest, and its turn fell in the last five seconds. |
 | 41000170, of the outside check | The first plan came 3.2 s after the last fault, against 2. | The only slot's model, whose times spread widely, was late five times in a row. Those calls alone took 2.3 s. The slot also idled for 0.6 s, while its server was suspect. |
+
+**Also open.** The outside check's mixed fleet 73190051 takes 4.1 s to drive again, against 2, where 0.3.0 takes 0.2 s. A
+model that ran that check found it. It has not been traced.
