@@ -11,7 +11,8 @@ from program import Leash
 # Each release's stored log, the ticks that it missed, and its keyring's digest.
 RELEASES = {"release-0.1.0": ("log/format-1", 5, "2a1cb1c7"),
             "release-0.2.0": ("release-0.2.0/log", 0, "90a9d32c"),
-            "release-0.3.0": ("release-0.3.0/log", 0, "e4646786")}
+            "release-0.3.0": ("release-0.3.0/log", 0, "e4646786"),
+            "release-0.4.0": ("release-0.4.0/log", 0, "db5e6c42")}
 # From the records that 0.2.0 added.
 TOLD = ("0.3 m/s", "next", "done = 1", "goal image", "weight of 2", "0.15 m")
 LONGEST_SCHEDULE_TICKS = 115
