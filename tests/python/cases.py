@@ -4,6 +4,7 @@ import collections
 import contextlib
 import ctypes
 import multiprocessing
+import multiprocessing.util
 import os
 import re
 import select
@@ -316,6 +317,40 @@ def a_workers_thread_waits_for_its_daemon():
     worker.start()
     worker.join(60)
     assert worker.exitcode == 0
+
+
+def driver_behind_a_queue():
+    def work(commands, sent, starts_late):
+        class Remote(Controller):
+            def send(self, command):
+                if connected.is_set():
+                    commands.put(command.linear_m_s)
+                    sent.value += 1
+                super().send(command)
+
+        def outlast():
+            eventually(connected.is_set)
+            commands.put(None)
+            done.set()
+            threading.main_thread().join()
+        connected, done = threading.Event(), forks.Event()
+        if starts_late:  # Between the two rounds of finalizers, while the exit waits for a child.
+            forks.Process(target=done.wait).start()
+            multiprocessing.util.Finalize(None, connected.set, exitpriority=0)
+        else:
+            connected.set()
+        start_driving(Remote())
+        threading.Thread(target=outlast).start()
+    forks = multiprocessing.get_context("fork")
+    for starts_late in False, True:
+        commands, sent = forks.Queue(), forks.RawValue("i")
+        worker = forks.Process(target=work, args=[commands, sent, starts_late])
+        worker.start()
+        worker.join()
+        arrived = 0
+        while not commands.empty():
+            arrived += commands.get() is not None
+        assert worker.exitcode == 0 and arrived == sent.value, (starts_late, arrived, sent.value)
 
 
 def in_a_worker():

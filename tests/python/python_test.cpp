@@ -104,6 +104,11 @@ TEST_F(Python, ARobotThatLosesACommandWhileItClosesStillEndsOnAZero) {
 
 TEST_F(Python, TheExitBrakesBeforeItEndsADriverInADaemonProcess) { run("driver_in_a_daemon"); }
 
+TEST_F(Python, AWorkerBrakesBeforeItsQueueEndsThoughAThreadLivesOn) {
+  run("driver_behind_a_queue");
+  EXPECT_GT(ticks_driven(), 10);
+}
+
 TEST_F(Python, AWorkerEndsThoughItsThreadWaitsForItsDaemonProcess) {
   run("a_workers_thread_waits_for_its_daemon");
   EXPECT_EQ(logged().count(log::Record::kEnd), 1);

@@ -98,8 +98,9 @@ def deadline_base(send: Callable[[MotorCommand], object], *, rest_speed: float =
 class Robot:
     """Any thread may call it. It runs until close(), the end of `with` or the program's exit.
 
-    A multiprocessing worker ends its daemon processes as its target returns, so if it has any,
-    its robots close just before that. Otherwise they outlast its threads.
+    A multiprocessing worker ends its daemon processes, and each Queue that it has put to, as its
+    target returns. So if it has any, its robots close just before that: join their threads in the
+    target. Otherwise they outlast its threads.
 
     Callbacks run with signals blocked, and processes that they start inherit that. Start those
     from a thread of your own.
