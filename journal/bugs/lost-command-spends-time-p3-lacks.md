@@ -14,5 +14,11 @@ one of 310. Two more were worked out on paper. An earlier `accept_by` stops no s
 write, and would make each command on a slow link count as lost. Not sending a command that is too late leaves a base
 that has a long timeout driving through a stop.
 
+Slack does mend it: with a ramp of 230 ms, the same three faults bring rest at 289.5 ms. Making that a rule was weighed, and
+not built. The default ramp is 250 ms and the least timeout 40, so refusing such limits would stop every timeout base with default
+limits from starting, the packaged config and both examples among them. Lowering `max_speed` and `max_turn_rate` would
+have those robots drop each plan at full speed, and stand. A run-time limit slows plans, but not a turn on the spot, whose
+ramp is as long. Raising `brake` would claim what nobody measured. And 20 ms covers one loss and one stall, not more of each.
+
 **Test.** `tests/known-bugs/record/lost-command-spends-time-p3-lacks.py`, which is expected to fail. Leave 20 ms of the
 300 unused to avoid it.

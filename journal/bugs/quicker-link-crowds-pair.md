@@ -13,6 +13,10 @@ lose a tick in each full stop where a timeout leaves nothing to spare.
 That was then tried. The closest pair came 0.7 ms too soon and not 2.6, which P4 allows. But on a steady link of 3 ms, with no
 fault at all, each step of a stop from 0.72 m/s ran 2.2 ms later than the last, and the eighth was late in 8 of 8 stops. It was undone.
 
+No timing can do better. A sender learns that the link was quick only after the command has arrived, so on a link of 2.7 ms it
+must leave 21.7 ms for each whole step, or brake 8% more gently in every stop. That takes the default ramp from 250 ms to 271,
+and P3 allows 260.
+
 **Test.** `MotorLoopTest.ALinkThatIsQuickerThanEverCrowdsNoCommandsOfARise`.
 `tests/known-bugs/record/quicker-link-crowds-brake.py` shows what is left.
 
