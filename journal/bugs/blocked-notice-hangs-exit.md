@@ -15,6 +15,7 @@ never freed, so its log's folder stays taken.
 call that was left running would use the Robot and its own captures after they were freed. `exit()` gives up after 3 s.
 
 **Test.** `Python.ABlockedNoticeDoesNotHoldUpTheExit`, `ABlockedListenerDoesNotHoldUpTheExit`,
-`CtrlCEndsTheWaitForABlockedListener`. `tests/known-bugs/library/stuck-listener-hangs-destructor.py` shows what is left.
+`CtrlCEndsTheWaitForABlockedListener`. `tests/known-bugs/library/stuck-listener-hangs-destructor.py` and
+`stuck-notice-hangs-destructor.py` show what is left.
 
 **Cost.** One more thread for a Python robot with a notice.

@@ -13,3 +13,5 @@ limit or priority that had changed in the last second, so a crash still lost 5 s
 
 **Cost.** A sync for each order. A plan that comes during it waits for it. Software that changes its limit on every tick
 causes ten syncs a second, also while the robot stands.
+
+**Still open.** A relay's cause still waits for a batch: `tests/known-bugs/watch/crash-loses-relays-reason.py`.

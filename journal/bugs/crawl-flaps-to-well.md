@@ -14,3 +14,5 @@ single outage can spoil two. A lucky spell takes only one of them back.
 `Odometer.OneOutageIsNoCreepingThoughItSpoilsTwoMeasurements`.
 
 **Cost.** It takes about 25 s to show. The verdict still moves between warning and fault.
+
+**Still open.** Until then some verdicts are green: `tests/known-bugs/watch/crawl-flaps-to-well.py`.

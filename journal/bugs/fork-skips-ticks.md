@@ -21,3 +21,5 @@ no priority, gets to it. In those runs every tick's command had arrived, and the
 **Test.** `Python.AForkCostsTheMotorLoopNoPageFault`, `Unforked.HasAllItsPagesFromTheStartSoThatNoFirstUseWaitsForAFork`.
 
 **Cost.** None.
+
+**Still open** for a `deadline_base`: `tests/known-bugs/library/deadline-base-misses-ticks.py`.

@@ -16,7 +16,8 @@ options](../keyrings.md#a-relay-that-has-forgotten) say why a stolen key gains n
 revocation. `tests/known-bugs/keys/relay-without-notes-takes-older-keyring.py` shows that. A restored relay also admits
 a key until the list has come, which with a long list on a slow or lossy link can be time for a plan. Holding a server's
 offers back until then could leave a relay with no servers for good, as they give up on a silent link. A restored
-archive hears nothing, and lets a revoked robot add to its own folder.
+archive hears nothing, and lets a revoked robot add to its own folder:
+`tests/known-bugs/watch/restored-archive-takes-revoked-key.py`.
 
 **Test.** `Withdrawals.*` and `KeysInUse.RelaysThatAreAllRestoredStillRefuseARevokedRobot`.
 

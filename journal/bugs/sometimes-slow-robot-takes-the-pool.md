@@ -26,3 +26,5 @@ that hung every call, light robots stood 9 s longer. The last leaves both within
 
 **Cost.** The robot itself falls from 0.30 to 0.14 m/s on those six slots, and from 0.69 to 0.37 on twelve. On two to four
 slots the others still lose a tenth to a sixth, since its share comes in bursts that fill the pool.
+
+`tests/known-bugs/suites/hanging-calls-cost-the-rest.py` shows what is left.

@@ -15,3 +15,6 @@ controller obeys deadlines.
 
 **Cost.** Programs that drove a timeout base over a pty, UDP or TCP no longer start. The outside check's own was one,
 and now uses a Unix socket.
+
+**Still open.** One command can wait in a pipe or a port, and nothing takes it back.
+`tests/known-bugs/library/stalled-reader-gets-stale-command.py` shows it.

@@ -17,6 +17,6 @@ three stalls. There a tick also waits for over 7.7 ms. The outside judge had los
 was wrong: it wanted a plan's whole step 9 ms after the last, which P4 forbids, and a shorter one is not durable.
 `StallsOfUpTo18MsAllThroughARampCostNoTickAndPutNoneOffForLong` has its stalls, and pins each tick's time as it did.
 `JitterThatAddsUpInOneRampLeavesRoomForAStallOf18Ms` has the rest of them in one lease.
-`tests/known-bugs/suites/stalls-in-a-stop-with-no-spare.py` shows what is left.
+`tests/known-bugs/suites/stalls-in-a-stop-with-no-spare.py` and `stalls-late-in-an-ease.py` show what is left.
 
 **Cost.** A stall of over 8.6 ms in a rise ends the lease.

@@ -263,6 +263,26 @@ TEST_F(Blame, ARobotSomeOfWhoseCallsHangLeavesTheRestTheirSlotsUntilItIsMended) 
   EXPECT_GT(fresh_share(20s), 0.97);
 }
 
+// This shows an open bug. tests/known-bugs/suites runs it, as expected to fail.
+TEST_F(Blame, DISABLED_ARobotSomeOfWhoseCallsHangCostsTheOtherNothingOnThreeSlots) {
+  add_servers(3, "v1", 1);
+  Random random(1);
+  for (rig::TestServer& host : servers_) {
+    host.can_cancel = false;
+    host.output = [&](std::uint64_t) {
+      host.latency = host.last_seen.instruction() == "ponder" && random.chance(0.3) ? 3s : 200ms;
+      return plan_of("v1");
+    };
+  }
+  expiry_ = 500ms;
+  add_robots(2);
+  board_.run_for(8s);
+  const double usual = fresh_share(30s, 1);
+  robots_[0].pilot().set_instruction(board_.now(), "ponder");
+  board_.run_for(15s);
+  EXPECT_GT(fresh_share(100s, 1), 0.95 * usual);
+}
+
 TEST_F(Blame, APauseOfTheModelIsNotHeldAgainstTheRobotsThatWereInTurn) {
   add_servers(1, "v1", 4);
   rig::TestServer& host = servers_[0];

@@ -457,6 +457,17 @@ TEST_F(EasedBeatTest, NoTwoStallsOf12MsInAnEaseFromHalfSpeedCostATick) {
   EXPECT_GT(robot.motors.ticks_from(Source::kPlan), 500);
 }
 
+// This shows an open bug. tests/known-bugs/suites runs it, as expected to fail.
+TEST_F(EasedBeatTest, DISABLED_TwoStallsOf11MsLateInAnEaseFromTopSpeedCostNoTick) {
+  offer(plan());
+  run_to(20);
+  offer(plan_through(40, 14'300us));
+  stall(48, 11ms, true);
+  stall(49, 11ms, true);
+  run_to(60);
+  EXPECT_TRUE(commanded(49));
+}
+
 TEST_F(EasedBeatTest, AStallThatLetsTheBaseBeginToBrakeEndsTheEase) {
   offer(plan_through(15, 14'300us));
   stall(16, 17ms, false);

@@ -1,0 +1,22 @@
+#!/usr/bin/python3
+"""A C++ robot's destructor returns, though its Notice never does. With --control it does."""
+from rig import Site
+from script import CONTROL, ROOT, finish, need, wait_for
+
+SOURCE = r"""
+#include <unistd.h>
+#include "%s/examples/robot/pretend.h"
+int main(int, char** argv) {
+  static Wheels wheels;
+  leash::Robot robot(argv[1], wheels, [](const std::string&) { sleep(%d); });
+  robot.set_task({"go"});
+  robot.set_local_stop(true);
+  sleep(1);
+}
+"""
+site = Site()
+(site.folder / "stuck.cpp").write_text(SOURCE % (ROOT, 0 if CONTROL else 1000))
+robot = site.spawn("robot", site.compile(site.folder / "stuck.cpp"), site.config())
+ended = wait_for(lambda: robot.poll() is not None, 10)
+need(not robot.returncode, site.said())
+finish(not ended, "the program ended" if ended else "the program had not ended after 10 s")
