@@ -13,8 +13,8 @@ unseen.
 hold. An empty string may be a park, and a speed limit has a shape of its own. Each is a stop by hand until that
 publisher is heard, or is known to be on another topic. (Being known was enough at first, but about 1 in 100 of Fast DDS's
 commands then exited before sending the word again.) Stopping for every node that comes and goes was no option, since each `ros2` command does
-that. A message whose every packet is lost is still lost. So was 1 limit in 233 from Fast DDS, on a busy machine, with no halt at
-all. Its cause is not known: it may never have been sent, or have come just as its publisher became known.
+that. A message whose every packet is lost is still lost. So was 1 limit in 233 from Fast DDS, which
+[came just as its publisher became known](restraint-dropped-at-match-or-exit.md).
 
 **Test.** `BridgeTest.APublisherOfAnOrderStaysAStrangerUntilItIsHeard`,
 `Packet.RestrainsOnlyWithATrueAnEmptyStringOrASpeedLimit`,

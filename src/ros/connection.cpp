@@ -56,7 +56,7 @@ Participant::Options Connection::options_for(bool best_effort, std::shared_ptr<C
   return {instance,
           introducers_.empty() ? std::nullopt : std::optional(introducers_[instance].port()),
           on_return,
-          std::bind_front(&Orders::on_stranger, &orders_),
+          std::bind_front(&Orders::on_restraint, &orders_),
           std::bind_front(&Orders::on_known, &orders_),
           hooks_.on_node,
           std::move(contacts),

@@ -173,9 +173,10 @@ void Participant::on_data(dds_entity_t handle, void* reader) {
   dds_sample_info_t info;
   for (void* loan = nullptr; dds_take(handle, &loan, &info, 1, 1) > 0; loan = nullptr) {
     if (info.valid_data) {
-      Reader::Match& match = own.find(handle, info.publication_handle);
-      own.on_message(loan, own.owner.date(own, match, info.source_timestamp));
-      if (!std::exchange(match.heard, true)) own.owner.options_.on_known(match.publisher);
+      const Reader::Match& match = own.find(handle, info.publication_handle);
+      const Origin origin = own.owner.date(own, match, info.source_timestamp);
+      own.on_message(loan, origin);
+      own.owner.options_.on_known(origin.publisher, origin.number);
     }
     dds_return_loan(handle, &loan, 1);
   }
@@ -234,7 +235,7 @@ void Participant::on_publisher(dds_entity_t handle, void* participant) {
     // Packets that were meant for the last user of a port come here too.
     if (own.read_topics_.contains(topic)) continue;
     lock.unlock();
-    own.options_.on_known(id);
+    own.options_.on_known(id, UINT64_MAX);
   }
 }
 
@@ -253,9 +254,10 @@ void Participant::on_received(std::string_view packet, const sockaddr_in& from) 
   std::unique_lock lock(mutex_);
   contacts_->on_received(parts, from.sin_addr.s_addr, own_, options_.best_effort);
   for (const Part& part : parts) {
-    if (!part.restrains || births_.contains(part.from)) continue;
+    if (!part.restrains) continue;
+    const bool found = births_.contains(part.from);
     lock.unlock();
-    options_.on_stranger(part.from);
+    options_.on_restraint(part.from, part.number, found);
     lock.lock();
   }
 }

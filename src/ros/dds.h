@@ -60,10 +60,9 @@ class Participant {
     std::optional<std::uint16_t> introducer;  // With its port, Cyclone itself uses no multicast.
     // A node that was given up for lost is back. Fast DDS will not list its topics a second time.
     std::function<void()> on_return;
-    // A publisher that DDS does not know has sent a restraint. One has been heard, or is
-    // known to be on a topic that is not read.
-    std::function<void(PublisherId)> on_stranger = [](PublisherId) {};
-    std::function<void(PublisherId)> on_known = [](PublisherId) {};
+    // As in Strangers. A message is known once it is heard, and all are if their topic is not read.
+    std::function<void(PublisherId, std::uint64_t, bool found)> on_restraint = [](auto...) {};
+    std::function<void(PublisherId, std::uint64_t)> on_known = [](auto...) {};
     std::function<void()> on_node = [] {};  // It has found one.
     std::shared_ptr<Contacts> contacts;     // If it shares them with another instance.
     bool best_effort = false;               // It opens no writer and no reliable reader.
@@ -105,7 +104,6 @@ class Participant {
       PublisherId publisher{};
       Dating::Birth birth;
       bool left = false;
-      bool heard = false;
     };
 
     Participant& owner;

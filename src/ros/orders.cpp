@@ -96,12 +96,15 @@ void Orders::on_presence(std::size_t index, PublisherId id, QosLevel reader, Pre
   obey([&](Instant now) { rules_.on_presence(now, index, id, reader, presence); });
 }
 
-void Orders::on_stranger(PublisherId id) {
-  obey([&](Instant now) { rules_.on_stranger(now, id); });
+void Orders::on_restraint(PublisherId id, std::uint64_t number, bool found) {
+  obey([&](Instant now) { rules_.on_restraint(now, id, number, found); });
 }
 
-void Orders::on_known(PublisherId id) {
-  obey([&](Instant now) { rules_.on_known(now, id); });
+// Every image and reading comes here too, and changes nothing.
+void Orders::on_known(PublisherId id, std::uint64_t number) {
+  const std::lock_guard lock(mutex_);
+  const Instant now = read_clocks();
+  if (rules_.on_known(now, id, number)) apply(now);
 }
 
 void Orders::on_release(const Origin& origin, std::string_view what) {

@@ -29,8 +29,8 @@ class Orders {
 
   void on_stop(std::size_t index, const Origin& origin, bool stop);
   void on_presence(std::size_t index, PublisherId id, QosLevel reader, Presence presence);
-  void on_stranger(PublisherId id);
-  void on_known(PublisherId id);
+  void on_restraint(PublisherId id, std::uint64_t number, bool found);
+  void on_known(PublisherId id, std::uint64_t number);
   void on_release(const Origin& origin, std::string_view what);
   void on_hold(const Origin& origin, bool hold);
   void on_limit(const Origin& origin, double m_s);

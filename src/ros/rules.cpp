@@ -120,12 +120,14 @@ void Rules::on_presence(Instant now, std::size_t index, PublisherId id, QosLevel
   stops_[index].on_presence(now, id, reader, presence);
 }
 
-// After a crash, nodes go on sending to the same ports before they are found again.
-void Rules::on_stranger(Instant now, PublisherId id) {
+void Rules::on_restraint(Instant now, PublisherId id, std::uint64_t number, bool found) {
+  // A source that is not heard is missed.
   const auto is_source = [&](const StopTopic& topic) { return topic.is_source(id); };
-  const bool known = hold_.knows(id) || limit_.knows(id) || instructions_.knows(id) ||
-                     releases_.knows(id) || std::ranges::any_of(stops_, is_source);
-  if (!known) strangers_.on_restraint(now, id);
+  if (std::ranges::any_of(stops_, is_source)) return;
+  // After a crash, nodes go on sending to the same ports before they are found again.
+  const bool inherited = !strangers_.knows(id) && (hold_.knows(id) || limit_.knows(id) ||
+                                                   instructions_.knows(id) || releases_.knows(id));
+  if (!inherited) strangers_.on_restraint(now, id, number, found);
 }
 
 Result<Rules::Release> Rules::on_release(Instant now, const Origin& origin, std::string_view what) {
@@ -140,7 +142,7 @@ Result<Rules::Release> Rules::on_release(Instant now, const Origin& origin, std:
   }
   Instant since = what == "fault" ? fault_at_ : Instant::min();
   for (std::size_t i = 0; i < stops_.size(); ++i) {
-    if (what == "stop") since = std::max({since, stops_[i].stopped_at(), strangers_.latest()});
+    if (what == "stop") since = std::max({since, stops_[i].stopped_at(), strangers_.latest(now)});
     if (names_.begin() + static_cast<std::ptrdiff_t>(i) == waived) since = stops_[i].lost_at();
   }
   switch (releases_.on_word(attention_, origin, std::string(what), since)) {
@@ -154,7 +156,7 @@ Result<Rules::Release> Rules::on_release(Instant now, const Origin& origin, std:
           "anew, or have that publisher send an empty message first",
           what);
     case Releases::Verdict::kTooSoon:
-      if (what == "stop" && !strangers_.restrain() &&
+      if (what == "stop" && !strangers_.restrain(now) &&
           std::ranges::none_of(stops_, &StopTopic::stopped_by_hand))
         break;
       return fail(
@@ -167,7 +169,7 @@ Result<Rules::Release> Rules::on_release(Instant now, const Origin& origin, std:
   if (what == "fault") return Release::kClearFault;
   if (what == "stop") {
     for (StopTopic& topic : stops_) topic.unlatch();
-    strangers_.release();
+    strangers_.release(now);
   } else {
     stops_[waived - names_.begin()].do_without_lost_sources(now);
   }
@@ -226,7 +228,7 @@ Rules::Verdict Rules::review(Instant now) {
   if (strangers_.is_awaited(now)) {
     verdict.stops[0] = std::max(verdict.stops[0], StopTopic::State::kUnheard);
   }
-  if (strangers_.restrain()) {
+  if (strangers_.restrain(now)) {
     verdict.stops[0] = StopTopic::State::kLatched;
     verdict.restraints.stopped_by_hand[0] = true;
   }

@@ -58,8 +58,10 @@ class Rules {
   void on_presence(Instant now, std::size_t index, PublisherId id, QosLevel reader,
                    Presence presence);
   // As in Strangers. Their stops count as the first topic's.
-  void on_stranger(Instant now, PublisherId id);
-  void on_known(Instant now, PublisherId id) { strangers_.on_known(now, id); }
+  void on_restraint(Instant now, PublisherId id, std::uint64_t number, bool found);
+  bool on_known(Instant now, PublisherId id, std::uint64_t number) {
+    return strangers_.on_known(now, id, number);
+  }
   Result<Release> on_release(Instant now, const Origin& origin, std::string_view what);
   // The base's fault, which the caller keeps, has just begun.
   void on_fault(Instant now) { fault_at_ = now; }

@@ -1,9 +1,9 @@
-// A command may write and exit before the bridge has learned which topic its publisher has. Its
-// packet still comes, and its shape shows whether it may stop, hold, park or slow the robot.
+// DDS drops a message whose publisher it has yet to match, or has just seen leave. Its packet still
+// comes, and its shape shows whether it may stop, hold, park or slow the robot.
 #pragma once
 
 #include <algorithm>
-#include <boost/circular_buffer.hpp>
+#include <cstdint>
 #include <map>
 
 #include "ros/publishers.h"
@@ -12,28 +12,61 @@ namespace leash::ros {
 
 class Strangers {
  public:
-  void on_restraint(Instant now, PublisherId id) {
-    if (std::ranges::count(known_, id) > 0 || unknown_.contains(id)) return;
-    find_or_add(unknown_, id, [](Instant since) { return since; }) = latest_ = now;
+  // A packet has brought that message. `found` is whether DDS knew of its publisher.
+  void on_restraint(Instant now, PublisherId id, std::uint64_t number, bool found) {
+    if (knows(id) && number <= known_.at(id).number) return;
+    Message& unheard = find_or_add(unheard_, id, [](const Message& one) { return one.at; });
+    unheard.number = std::max(unheard.number, number);
+    unheard.at = std::min(unheard.at, found || knows(id) ? now + kPatience : now);
   }
-  void on_known(Instant now, PublisherId id) {
-    if (std::ranges::count(known_, id) == 0) known_.push_back(id);
-    if (unknown_.erase(id) > 0) awaited_until_ = now + kTakesEffect;
+  // Its messages up to that one need no watching. Returns whether that ends a stop.
+  bool on_known(Instant now, PublisherId id, std::uint64_t number) {
+    constexpr std::size_t kMostKnown = 4096;
+    Message& known = find_or_add(
+        known_, id, [](const Message& one) { return one.at; }, kMostKnown);
+    if (number <= known.number) return false;
+    known = {number, now};
+    const auto unheard = unheard_.find(id);
+    if (unheard == unheard_.end()) return false;
+    const bool restrained = unheard->second.at <= now;
+    if (number < unheard->second.number) {
+      if (!restrained) unheard->second.at = now + kPatience;
+      return false;
+    }
+    unheard_.erase(unheard);
+    if (restrained) awaited_until_ = now + kTakesEffect;
+    return restrained;
   }
-  void release() { unknown_.clear(); }
+  void release(Instant now) {
+    std::erase_if(unheard_, [&](const auto& entry) { return entry.second.at <= now; });
+  }
 
+  [[nodiscard]] bool knows(PublisherId id) const { return known_.contains(id); }
   // That counts as a stop by hand.
-  [[nodiscard]] bool restrain() const { return !unknown_.empty(); }
-  [[nodiscard]] Instant latest() const { return latest_; }
+  [[nodiscard]] bool restrain(Instant now) const { return latest(now) != kLongAgo; }
+  // When the last of those began.
+  [[nodiscard]] Instant latest(Instant now) const {
+    Instant latest = kLongAgo;
+    for (const auto& [id, unheard] : unheard_) {
+      if (unheard.at <= now) latest = std::max(latest, unheard.at);
+    }
+    return latest;
+  }
   // One has become known, and its word may be yet to take effect.
   [[nodiscard]] bool is_awaited(Instant now) const { return now < awaited_until_; }
 
  private:
+  // DDS nearly always hands over what a known publisher sends, if only after a lost message.
+  static constexpr Duration kPatience = 500ms;
   static constexpr Duration kTakesEffect = 500ms;
 
-  Publishers<Instant> unknown_;
-  boost::circular_buffer<PublisherId> known_{4096};
-  Instant latest_ = kLongAgo;
+  struct Message {
+    std::uint64_t number = 0;
+    Instant at = kNever;
+  };
+
+  Publishers<Message> unheard_;  // Each publisher's last restraint, and from when it counts.
+  Publishers<Message> known_;
   Instant awaited_until_ = kLongAgo;
 };
 

@@ -31,6 +31,21 @@ std::vector<PublisherId> restrainers_in(std::string_view packet) {
   return publishers;
 }
 
+// To this process's own ports for data, since other tests may share the domain.
+void send_to_own_ports(const std::string& packet, std::uint32_t domain) {
+  const io::Descriptor command(socket(AF_INET, SOCK_DGRAM | SOCK_CLOEXEC, 0));
+  for (int number = 0; number < 1024; ++number) {
+    sockaddr_in address{};
+    auto* const any = reinterpret_cast<sockaddr*>(&address);
+    socklen_t size = sizeof address;
+    if (getsockname(number, any, &size) != 0 || address.sin_family != AF_INET) continue;
+    const std::uint32_t place = ntohs(address.sin_port) - (7410 + 250 * domain);
+    if (place >= 240 || place % 2 == 0) continue;
+    address.sin_addr.s_addr = htonl(INADDR_LOOPBACK);
+    sendto(command.number(), packet.data(), packet.size(), 0, any, size);
+  }
+}
+
 TEST(Packet, RestrainsOnlyWithATrueAnEmptyStringOrASpeedLimit) {
   std::array<char, 16> guid{};
   ("a command's \0\0\x01\x03"s).copy(guid.data(), guid.size());
@@ -57,7 +72,7 @@ TEST_F(BridgeTest, APublisherOfAnOrderStaysAStrangerUntilItIsHeard) {
   Participant dds(clock, {.domain = domain(), .discovery = Discovery::kLoopback},
                   {.introducer = static_cast<std::uint16_t>(7410 + 250 * domain()),
                    .on_return = [] {},
-                   .on_known = [&](PublisherId id) { known.add(id); }});
+                   .on_known = [&](PublisherId id, std::uint64_t) { known.add(id); }});
   const auto is_known = [&](const TopicWriter& writer) {
     dds_guid_t guid;
     dds_get_guid(writer.handle, &guid);
@@ -75,19 +90,33 @@ TEST_F(BridgeTest, APublisherOfAnOrderStaysAStrangerUntilItIsHeard) {
 TEST_F(BridgeTest, AStopIsObeyedThoughItsCommandExitsBeforeItIsKnown) {
   start_all();
   ASSERT_TRUE(reaches(0.5));
-  // To this process's own ports for data, since other tests may share the domain.
-  const std::string packet = packet_of(true_payload());
-  const io::Descriptor command(socket(AF_INET, SOCK_DGRAM | SOCK_CLOEXEC, 0));
-  for (int number = 0; number < 1024; ++number) {
-    sockaddr_in address{};
-    auto* const any = reinterpret_cast<sockaddr*>(&address);
-    socklen_t size = sizeof address;
-    if (getsockname(number, any, &size) != 0 || address.sin_family != AF_INET) continue;
-    const std::uint32_t place = ntohs(address.sin_port) - (7410 + 250 * domain());
-    if (place >= 240 || place % 2 == 0) continue;
-    address.sin_addr.s_addr = htonl(INADDR_LOOPBACK);
-    sendto(command.number(), packet.data(), packet.size(), 0, any, size);
+  send_to_own_ports(packet_of(true_payload()), domain());
+  ASSERT_TRUE(eventually([&] { return exists(saved_stop()); }));
+  ASSERT_TRUE(reaches(0));
+  release("stop");
+  EXPECT_TRUE(reaches(0.5));
+}
+
+TEST_F(BridgeTest, AHoldThatDdsDropsStopsTheRobotThoughItsPublisherIsKnown) {
+  start_all();
+  ASSERT_TRUE(reaches(0.5));
+  Participant dds(clock, {.domain = domain(), .discovery = Discovery::kLoopback},
+                  {.instance = 9,
+                   .introducer = static_cast<std::uint16_t>(7410 + 250 * domain()),
+                   .on_return = [] {}});
+  const TopicWriter hold = dds.open_writer(topic("leash/hold"), kBool, {QosLevel::kLatched});
+  for (const Bool word : {Bool{true}, Bool{false}}) {
+    ASSERT_TRUE(hold.write(&word));
+    ASSERT_TRUE(reaches(word.data ? 0 : 0.5));
   }
+  dds_guid_t guid;
+  dds_get_guid(hold.handle, &guid);
+  const std::string id(std::begin(guid.v), std::end(guid.v));
+  // Its third message is addressed to nobody, so that DDS drops it.
+  std::string packet = packet_of(true_payload());
+  packet.replace(8, 12, id, 0, 12).replace(44, 4, id, 12, 4).replace(52, 1, "\x03");
+  packet.insert(20, "\x0e\x01\x0c\0nobody at al"s);
+  send_to_own_ports(packet, domain());
   ASSERT_TRUE(eventually([&] { return exists(saved_stop()); }));
   ASSERT_TRUE(reaches(0));
   release("stop");

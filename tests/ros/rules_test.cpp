@@ -187,23 +187,56 @@ TEST_F(RulesTest, APublisherGivesEachReleaseOnceUntilItSendsAnEmptyOne) {
 TEST_F(RulesTest, ATrueFromAnUnknownPublisherIsAStopByHandUntilItsTopicIsKnown) {
   after(5s);
   ASSERT_TRUE(releases(kPerson, "without /stop"));
-  rules.on_stranger(now, kNode);
+  rules.on_restraint(now, kNode, 1, false);
   EXPECT_EQ(after(0s).stops[0], StopTopic::State::kLatched);
-  rules.on_known(now, kNode);
+  rules.on_known(now, kNode, 1);
   EXPECT_FALSE(after(0s).restraints.stopped_by_hand[0]);
   EXPECT_NE(after(400ms).stops[0], StopTopic::State::kClear);
-  rules.on_stranger(now, kNode);
+  rules.on_restraint(now, kNode, 1, false);
   EXPECT_EQ(after(100ms).stops[0], StopTopic::State::kClear);
 
   const Origin delayed = live(kOther);
   after(1s);
-  rules.on_stranger(now, kDispatcher);
+  rules.on_restraint(now, kDispatcher, 1, false);
   EXPECT_FALSE(rules.on_release(now, delayed, "stop"));
   EXPECT_TRUE(releases(kPerson, "stop"));
   EXPECT_EQ(after(0s).stops[0], StopTopic::State::kClear);
-  rules.on_stranger(now, kDispatcher);
+  rules.on_restraint(now, kDispatcher, 1, false);
   restart();
   EXPECT_EQ(after(1min).stops[0], StopTopic::State::kLatched);
+}
+
+TEST_F(RulesTest, ARestraintThatDdsDropsIsAStopByHandThoughItsPublisherIsKnown) {
+  after(5s);
+  ASSERT_TRUE(releases(kPerson, "without /stop"));
+  rules.on_restraint(now, kNode, 1, true);
+  EXPECT_EQ(after(500ms).stops[0], StopTopic::State::kLatched) << "as it is found";
+  rules.on_known(now, kNode, 1);
+  EXPECT_EQ(after(500ms).stops[0], StopTopic::State::kClear);
+
+  rules.on_hold(now, live(kNode), false);
+  rules.on_restraint(now, kNode, 2, false);
+  rules.on_known(now, kNode, 1);
+  EXPECT_EQ(after(500ms).stops[0], StopTopic::State::kLatched) << "as it leaves";
+  after(1s);
+  EXPECT_TRUE(releases(kPerson, "stop"));
+  EXPECT_EQ(after(1s).stops[0], StopTopic::State::kClear);
+}
+
+TEST_F(RulesTest, RestraintsThatAreHeardALittleLateStopNothingAndRefuseNoRelease) {
+  after(5s);
+  ASSERT_TRUE(releases(kPerson, "without /stop"));
+  const Origin release = live(kOther);
+  for (std::uint64_t number = 1; number < 10; ++number) {
+    rules.on_restraint(now, kNode, number, true);
+    rules.on_known(now, kNode, number - 1);
+    ASSERT_EQ(after(200ms).stops[0], StopTopic::State::kClear);
+  }
+  EXPECT_TRUE(rules.on_release(now, release, "stop"));
+  rules.on_known(now, kNode, 10);
+  rules.on_restraint(now, kNode, 9, false);
+  EXPECT_EQ(after(0s).stops[0], StopTopic::State::kClear);
+  EXPECT_EQ(after(1s).stops[0], StopTopic::State::kClear);
 }
 
 TEST_F(RulesTest, APublisherThatWasHeardIsNoStrangerAfterARestart) {
@@ -212,7 +245,8 @@ TEST_F(RulesTest, APublisherThatWasHeardIsNoStrangerAfterARestart) {
   rules.on_instruction(now, live(kOther), "");
   releases(kDispatcher, "");
   restart();
-  for (const PublisherId id : {kNode, kPerson, kOther, kDispatcher}) rules.on_stranger(now, id);
+  for (const PublisherId id : {kNode, kPerson, kOther, kDispatcher})
+    rules.on_restraint(now, id, 1, false);
   EXPECT_FALSE(after(1min).restraints.stopped_by_hand[0]);
 }
 

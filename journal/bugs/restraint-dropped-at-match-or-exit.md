@@ -1,0 +1,20 @@
+# A limit or hold was lost just as its publisher was found, or left
+
+**Found by** a model testing ROS commands that exit at once. The second half was found while reading for the first.
+
+**How it showed.** About one in 200 limits from a Fast DDS command was lost, with no halt. And if the bridge stalled for
+50 ms or more while a running node gave a last limit and exited, 12 of 68 were lost.
+
+**Cause.** A capture shows that the message does reach the bridge. Cyclone lists a publisher before it matches it with
+the readers, and drops what comes between. It also reads a publisher's farewell from another socket than its messages,
+so the farewell can overtake them. The bridge [watched packets](stop-once-can-be-lost.md) only from publishers that
+were neither listed nor heard before.
+
+**Fix.** Each packet that may restrain the robot is noted by its number. Unless DDS hands over that message, or a later
+one, within half a second, it is a stop by hand until it does. One from an unlisted publisher still is at once.
+
+**Test.** `BridgeTest.AHoldThatDdsDropsStopsTheRobotThoughItsPublisherIsKnown`,
+`RulesTest.ARestraintThatDdsDropsIsAStopByHandThoughItsPublisherIsKnown`,
+`RulesTest.RestraintsThatAreHeardALittleLateStopNothingAndRefuseNoRelease`.
+
+**Cost.** Such an order needs a release, even if it only repeated the last.
