@@ -7,8 +7,8 @@
 **Cause.** A repeating source was timed by its words' arrival.
 
 **Fix.** It is missed 0.9 s after its last word left. That is its stamp, but no earlier than the ping before it, nor
-over 1 s later. Pings alone would stop robots on a lossy radio, and stamps alone for a clock that is behind. A node that
-has answered no ping is timed as before.
+over 1 s later. Pings alone would stop robots on a lossy radio, and stamps alone for a clock that is behind. [A later
+fix](wrong-clock-hides-stop-nodes-queue.md) took the clock's setting out of that.
 
 **Test.** `StopTopicTest.FalsesThatComeOutOfAQueueKeepNoSourceWatched`,
 `DatingTest.AWordIsCurrentUnlessItWaitedWhateverItsClockSays`.

@@ -33,6 +33,15 @@ Instant Dating::Node::in_touch_at(Instant now) const {
                   met ? found_at : kLongAgo);
 }
 
+// Neither a wrong clock nor a few lost pings may stop a robot, or hide a queue. So a message has
+// waited as much longer as it took than the quickest, or as long as the last ping did.
+Instant Dating::Node::current_at(Instant now, Duration stamp, Instant after) {
+  if (pinged == kLongAgo || after == kLongAgo) return kLongAgo;
+  lead = std::clamp(lead, stamp - now.time_since_epoch(), stamp - after.time_since_epoch());
+  const Instant left = std::min(Instant(stamp - lead), now - (echoed_at - pinged));
+  return std::clamp(left, after, after + kPingsMayFail);
+}
+
 void Dating::Wall::see(Now now) {
   const Duration last =
       std::exchange(lead, now.wall.time_since_epoch() - now.own.time_since_epoch());
@@ -139,10 +148,7 @@ Origin Dating::date(Now now, Origin origin, Birth birth) {
     // Nodes latch their word as they start, and no round trip can come before that.
     origin.sent = std::min(stamped, node.found_at);
   }
-  // Neither a clock that is behind nor a few lost pings may stop a robot.
-  if (!node.local && node.pinged != kLongAgo) {
-    origin.current_at = std::clamp(stamped, after, after + kPingsMayFail);
-  }
+  if (!node.local) origin.current_at = node.current_at(now.own, stamp, after);
   if (node.local) origin.sent = node.wall.date(now.own, origin);
   // This needs no clock: a node cannot write to a reader before they have found each other.
   if (origin.live || after != kLongAgo) origin.sent = std::max(origin.sent, node.found_at);

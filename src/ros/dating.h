@@ -67,10 +67,13 @@ class Dating {
     Instant echoed_at = kLongAgo;
     Instant pinged_before = kLongAgo;
     Instant may_have_lost_bridge_at = kLongAgo;
-    Wall wall;  // Since it may have started.
+    Wall wall;                        // Since it may have started.
+    Duration lead = Duration::min();  // Of its stamps over `Now::own`, as far as has been seen.
 
     // What arrives now left it after this.
     [[nodiscard]] Instant in_touch_at(Instant now) const;
+    // As in Origin. The message was written `after` that time.
+    Instant current_at(Instant now, Duration stamp, Instant after);
   };
   // The message with that number, and so each later one, was written after that time.
   struct Bounds {

@@ -217,8 +217,8 @@ std::string Orders::advice(const std::string& topic, StopTopic::State state) con
     case kUnwatched:
       return "the death of one of its publishers would not be seen within a second; have each "
              "repeat its word at 10 Hz, or, on this computer, be reliable and offer a liveliness "
-             "lease of 1 s or "
-             "less";
+             "lease of 1 s or less; from another computer, words must come within 0.9 s, and "
+             "pings over IPv4 be answered";
     default:
       return "it was stopped by hand, or a command's word was lost; to release it: " +
              release_command(settings_, "stop");

@@ -170,6 +170,43 @@ TEST_F(DatingTest, AWordIsCurrentUnlessItWaitedWhateverItsClockSays) {
   }
 }
 
+TEST_F(DatingTest, AClockThatIsAheadHidesNoShortQueue) {
+  skew = 5s;
+  find();
+  stay_in_touch(1min);
+  arrive(write());
+  const Origin unanswered = write();
+  now += 1s;
+  EXPECT_LE(arrive(unanswered).current_at, now - 1s) << "while no ping is answered";
+
+  find();
+  for (int i = 0; i < 3; ++i) {
+    now += Dating::kPingPeriod;
+    dating.on_echo(now + 1s, kConsole, now);
+  }
+  const Origin first = write();
+  now += 1s;
+  EXPECT_LE(arrive(first).current_at, now - 1s) << "though no word has come quickly";
+}
+
+TEST_F(DatingTest, AFewLostPingsAgeNoWordWhoseClockIsBehindOrHasSteppedBack) {
+  find();
+  for (const Duration behind : {1h, 2h}) {
+    skew = -behind;
+    stay_in_touch(1min);
+    arrive(write());
+    now += 700ms;
+    EXPECT_GE(arrive(write()).current_at, now - Dating::kPingPeriod);
+  }
+}
+
+TEST_F(DatingTest, NoWordIsCurrentFromAnotherComputerThatAnswersNoPing) {
+  find();
+  EXPECT_EQ(arrive(write()).current_at, kLongAgo);
+  dating.on_local(now, kConsole);
+  EXPECT_EQ(arrive(write()).current_at, kNever);
+}
+
 TEST_F(DatingTest, AStepBackAgesNothingThatFollowsIt) {
   for (const bool local : {false, true}) {
     find();
