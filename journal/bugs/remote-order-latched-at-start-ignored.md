@@ -11,7 +11,12 @@
 about the outage's length, sends the same bytes as one that has just started. Refusing both left robots on old
 instructions in plain use, which is worse.
 
-**Test.** `DatingTest.WhatANodeLatchesAsItStartsIsAsOldAsItsStamp`.
+The gap is now narrower. If the bridge has timed another node at the same address, that lead is taken off the stamp: a
+console that started again in an outage drove a held robot 2.5 m, and now none. What is left is a computer that has not
+been timed since DDS started, or whose clock has stepped forward since. Waiting for a fresh stamp cannot mend that. In a
+capture of 25 s, every stamp of a Fast DDS node was that of its start, and a Cyclone node gave a new one only each 8 s.
+
+**Test.** `DatingTest.WhatANodeLatchesAsItStartsIsAsOldAsItsStamp`, `DatingTest.AComputerThatWasHeardHidesNoOutageInWhichANodeStarts`.
 `tests/known-bugs/ros/node-born-in-outage-lifts-later-hold.py` shows the gap.
 
-**Cost.** None.
+**Cost.** If a timed clock was ahead and has been set back, such a word seems older by as much, until it is timed again.

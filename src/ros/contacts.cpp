@@ -47,6 +47,7 @@ void Contacts::on_received(std::span<const Part> parts, in_addr_t from, Publishe
                      std::ranges::count(own_addresses_, from) > 0;
   for (const Part& part : parts) {
     const bool addressed = part.to == own && own != PublisherId{};
+    if (!local) dating_.on_remote(now, part.from, from);
     if (local) {
       dating_.on_local(now, part.from);
     } else if (part.kind == Part::Kind::kMessage) {

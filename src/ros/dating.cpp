@@ -89,6 +89,10 @@ void Dating::on_local(Instant now, PublisherId id) {
   find_heard(nodes_, now, node_of(id)).local = true;
 }
 
+void Dating::on_remote(Instant now, PublisherId id, std::uint32_t address) {
+  find_heard(nodes_, now, node_of(id)).address = address;
+}
+
 void Dating::on_echo(Instant now, PublisherId id, Instant pinged) {
   Node& node = find_heard(nodes_, now, node_of(id));
   if (pinged <= node.pinged) return;
@@ -128,6 +132,15 @@ bool Dating::is_local(PublisherId id) const {
   return node != nodes_.end() && node->second.local;
 }
 
+Duration Dating::lead_of_computer(const Node& node) const {
+  const Node* last = nullptr;
+  for (const auto& [id, other] : nodes_) {
+    if (other.address != node.address || other.lead == Duration::min()) continue;
+    if (last == nullptr || other.heard_at > last->heard_at) last = &other;
+  }
+  return last == nullptr ? wall_.lead : std::max(wall_.lead, last->lead);
+}
+
 Origin Dating::date(Now now, Origin origin, Birth birth) {
   Node& node = find_heard(nodes_, now.own, node_of(origin.publisher));
   wall_.see(now);
@@ -146,7 +159,7 @@ Origin Dating::date(Now now, Origin origin, Birth birth) {
   } else if (created + kLongestDiscovery > node.found_at && stamped < now.own + kMostDoubt &&
              stamped < node.found_at + kLongestDiscovery) {
     // Nodes latch their word as they start, and no round trip can come before that.
-    origin.sent = std::min(stamped, node.found_at);
+    origin.sent = std::min(Instant(stamp - lead_of_computer(node)), node.found_at);
   }
   if (!node.local) origin.current_at = node.current_at(now.own, stamp, after);
   if (node.local) origin.sent = node.wall.date(now.own, origin);

@@ -33,6 +33,8 @@ class Dating {
   void on_node(Now now, PublisherId id);
   // It is on this computer, so it shares the clock, and no radio lies between.
   void on_local(Instant now, PublisherId id);
+  // Nodes with one address share a clock, as a rule.
+  void on_remote(Instant now, PublisherId id, std::uint32_t address);
   void on_echo(Instant now, PublisherId id, Instant pinged);
   // It has had a packet that was sent once it was found.
   void on_met(Instant now, PublisherId id);
@@ -62,6 +64,7 @@ class Dating {
     Instant found_at = kLongAgo;
     bool met = false;
     bool local = false;
+    std::uint32_t address = 0;
     // The last ping that it has answered, when that answer came, and an earlier such ping.
     Instant pinged = kLongAgo;
     Instant echoed_at = kLongAgo;
@@ -89,6 +92,9 @@ class Dating {
     Bounds any;
     Bounds live;  // For messages that cannot be from a history.
   };
+
+  // Of the stamps of that node's computer, as last seen, or as if its clock were true.
+  [[nodiscard]] Duration lead_of_computer(const Node& node) const;
 
   Wall wall_;
   Publishers<Node> nodes_;

@@ -268,5 +268,22 @@ TEST_F(DatingTest, WhatANodeLatchesAsItStartsIsAsOldAsItsStamp) {
   }
 }
 
+TEST_F(DatingTest, AComputerThatWasHeardHidesNoOutageInWhichANodeStarts) {
+  constexpr PublisherId kNew{2, 2};
+  for (const std::uint32_t address : {1, 2}) {
+    skew = 8s;
+    find();
+    dating.on_remote(now, kConsole, address);
+    stay_in_touch(1min);
+    arrive(write());
+    const Instant sent = now;
+    const Origin word{.publisher = kNew, .number = 1, .written_ns = stamp()};
+    now += 8s;
+    dating.on_node(clocks(), kNew);
+    dating.on_remote(now, kNew, 1);
+    EXPECT_EQ(dating.date(clocks(), word, {word.written_ns, now}).sent, address == 1 ? sent : now);
+  }
+}
+
 }  // namespace
 }  // namespace leash::ros

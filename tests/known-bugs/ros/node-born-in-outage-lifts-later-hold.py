@@ -1,6 +1,7 @@
 #!/usr/bin/python3
 """On a subnet, a node starts while its radio is out, and latches false. The robot is then held.
-The node's clock is ahead by about as long as it takes to be found.
+The node's clock is ahead by about as long as it takes to be found. The bridge has heard no
+other node of its computer.
 
 --control   the clocks agree
 """
