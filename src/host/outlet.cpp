@@ -4,6 +4,7 @@
 
 #include <utility>
 
+#include "host/patience.h"
 #include "host/signals_blocked.h"
 
 namespace leash::host {
@@ -33,7 +34,8 @@ void Outlet::insist(Call call) {
 
 void Outlet::drain(Duration limit) {
   std::unique_lock lock(mutex_);
-  changed_.wait_for(lock, limit, [this] { return waiting_.empty() && !calling_; });
+  const auto idle = [this] { return waiting_.empty() && !calling_; };
+  wait_patiently(limit, [&](Duration time) { return changed_.wait_for(lock, time, idle); });
 }
 
 bool Outlet::drain_while_moving(Duration patience) {
@@ -41,11 +43,8 @@ bool Outlet::drain_while_moving(Duration patience) {
   std::unique_lock lock(mutex_);
   while (!waiting_.empty() || calling_) {
     const auto moved = [this, before = calls_ended_] { return calls_ended_ != before; };
-    if (patience == Duration::max()) {
-      changed_.wait(lock, moved);
-    } else if (!changed_.wait_for(lock, patience, moved)) {
-      return false;
-    }
+    const auto wait = [&](Duration time) { return changed_.wait_for(lock, time, moved); };
+    if (!wait_patiently(patience, wait)) return false;
   }
   return true;
 }

@@ -3,6 +3,7 @@
 #include <openssl/crypto.h>
 #include <pthread.h>
 
+#include <algorithm>
 #include <atomic>
 #include <cstdlib>
 #include <future>
@@ -11,6 +12,7 @@
 #include <thread>
 #include <utility>
 
+#include "host/patience.h"
 #include "host/robot/deployed_robot.h"
 #include "host/robot/stop_latch.h"
 #include "host/signals_blocked.h"
@@ -147,11 +149,14 @@ class Robot::Impl : public host::Unforked {
 
   static void stop_all() {
     const std::lock_guard lock(running().mutex);
-    const auto limit = std::chrono::steady_clock::now() + kBrakeAtExitWithin;
     running().braking = true;
     std::atexit(await_brakes);
     for (Impl* one : running().robots) one->robot.shut_down();
-    for (const Impl* one : running().robots) one->stopped.wait_until(limit);
+    host::wait_patiently(kBrakeAtExitWithin, [](Duration time) {
+      return std::ranges::all_of(running().robots, [time](const Impl* one) {
+        return one->stopped.wait_for(time) == std::future_status::ready;
+      });
+    });
     running().braking = false;
     for (Impl* one : running().robots) one->await_callbacks(kCallbackAtExitWithin);
   }

@@ -84,7 +84,7 @@ struct Driver : Shutdown {
 
 // It runs in a fork, made before any thread: an emulator cannot start this program anew.
 // The verdict comes when a global that is older than the robot would be destroyed.
-[[noreturn]] void exit_while_driving(bool from_listener) {
+[[noreturn]] void exit_while_driving(bool from_listener, int pauses = 0) {
   static std::atomic<int> ends_heard = 0;
   static std::unique_ptr<Driver> driver;
   static std::unique_ptr<Robot> robot;
@@ -105,7 +105,11 @@ struct Driver : Shutdown {
   robot = std::make_unique<Robot>(driver->site.write_robot_config(), driver->base);
   if (!driver->drives(*robot)) _exit(2);
   alarm(60);
-  robot->on_task_end([from_listener](const TaskStatus& /*status*/) {
+  robot->on_task_end([from_listener, pauses](const TaskStatus& /*status*/) {
+    for (int i = 0; i < pauses; ++i) {
+      std::ignore = raise(SIGSTOP);
+      std::this_thread::sleep_for(500ms);
+    }
     std::this_thread::sleep_for(700ms);  // Longer than the robot takes to stop.
     ++ends_heard;
     if (from_listener) std::exit(3);  // NOLINT(concurrency-mt-unsafe)
@@ -121,6 +125,21 @@ TEST(ShutdownDeathTest, AnExitBrakesTheRobotBeforeAnyStaticIsGone) {
 
 TEST(ShutdownDeathTest, AListenerMayExit) {
   EXPECT_EXIT(exit_while_driving(true), testing::ExitedWithCode(0), "");
+}
+
+// The first is in the brake, and the second in the wait for the listener.
+TEST(ShutdownDeathTest, NoPauseUsesUpTheTimeThatAnExitWaits) {
+  const pid_t child = fork();
+  if (child == 0) exit_while_driving(false, 2);
+  int status = -1;
+  for (const Duration pause : {10'500ms, 3500ms}) {
+    waitpid(child, &status, WUNTRACED);
+    ASSERT_TRUE(WIFSTOPPED(status)) << status;
+    std::this_thread::sleep_for(pause);
+    kill(child, SIGCONT);
+  }
+  waitpid(child, &status, 0);
+  EXPECT_EQ(status, 0);
 }
 
 [[noreturn]] void exit_twice_while_driving() {

@@ -1,0 +1,15 @@
+# A pause cut exit() short
+
+**Found by** a model testing the latest fixes.
+
+**How it showed.** A C++ program that was paused for 11 s as it braked for `exit()` ended on waking, with no clean end in
+its log and no sign-off. After a pause of 4 s, its listener missed 3 to 5 of 10 task ends.
+
+**Cause.** The exit's limits on the brake and on a callback counted time, so a pause used them up.
+[The fix for the disk's limit](long-freeze-in-exit-loses-log-end.md) had missed them.
+
+**Fix.** They count waits of 100 ms, as do those on the console and on Python's notices. Python's wait for a `send` counts too.
+
+**Test.** `ShutdownDeathTest.NoPauseUsesUpTheTimeThatAnExitWaits`.
+
+**Cost.** None.
