@@ -17,4 +17,5 @@ target returns would also have stopped workers that have neither, and leave the 
 
 **Cost.** A worker that has put to any `Queue`, even for logging, must join the robot's threads before its target returns.
 A robot that a thread starts only after that return cannot tell that a queue has ended. Its base then gets no command
-at all, and the robot halts as its wheels do not follow.
+at all, and the robot halts as its wheels do not follow. Its log confirms those commands:
+`tests/known-bugs/library/late-robot-logs-to-ended-queue.py`.
