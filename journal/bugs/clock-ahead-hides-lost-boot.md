@@ -8,12 +8,14 @@ status 0.
 **Cause.** The boots before the gap had later times, so those after it were put first. They then read as a pruned old
 disk, followed by a new one.
 
-**Fix.** A boot also names the one before the last, which orders the two sides of such a gap.
+**Fix.** A boot also names the 32 before the last, and the folder's oldest, which orders the two sides of such a gap.
+At first it named only one, and two lost boots in a row were still hidden. Trusting the mark for the order was not
+built, since a backup that is copied in brings its own.
 
-**What is left.** Two or more boots in a row, or a boot before one of 0.3.0:
-`tests/known-bugs/watch/clock-ahead-hides-lost-boot.py`. Trusting the mark for the order was not built, since a backup
-that is copied in brings its own. An archive's manifest shows such a loss.
+**What is left.** Boots of 0.3.0 name none. Over 32 lost in a row are hidden again if the oldest is pruned before the
+next start. An archive's manifest shows both.
 
-**Test.** `LogAt.ALostBootShowsThoughTheClockWasAheadBeforeIt`.
+**Test.** `LogAt.ALostBootShowsThoughTheClockWasAheadBeforeIt` and
+`AnyRunOfLostBootsShowsThoughTheClockWasAheadBeforeIt`.
 
-**Cost.** Eight bytes in each recap.
+**Cost.** Up to 264 bytes in each recap.

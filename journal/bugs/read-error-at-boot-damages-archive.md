@@ -1,14 +1,17 @@
-# Read errors after a power cut make a whole archive read as damaged (open)
+# Read errors after a power cut made a whole archive read as damaged
 
 **Found by** a model checking a record of robots and their archive under faults.
 
 **Showed.** A power cut took the mark back, and a few reads failed at the next boot. The archive got every byte, but
 `verify` exited with 1 for good, and an export lacked that boot's last 3 to 17 moving commands.
 
-**Cause.** `read_extent` takes a failed read for an empty segment, so the new boot notes the older mark as how far the
+**Cause.** The new boot took a failed read or sync for the segment's end, and so noted the older mark as how far the
 last one got. Readers take a boot whose successor saw only part of it for one that was restored, and never close it.
+With no mark, the same mistake closed a boot that a restore really had cut short.
 
-**Fix.** None was tried. A boot that could not read its predecessor's end should say so, and a reader should then go by
-the archive's manifest.
+**Fix.** The recap says that the end was unread. A reader then goes by what the archive got: a restored copy comes as a
+second file of that segment.
 
-**Test.** `tests/known-bugs/suites/read-error-at-boot-damages-archive.py`, which is expected to fail.
+**Test.** `Lifetime.ReadsThatFailAtTheBootAfterAPowerCutDamageNothing` and `ReadsThatFailOnARestoredDiskHideNoLostEnd`.
+
+**Cost.** Two bytes in such a boot's recaps.

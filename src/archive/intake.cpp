@@ -103,8 +103,8 @@ Result<log::Manifest*> Intake::manifest() {
 }
 
 bool Intake::list(log::Manifest& manifest, const log::Segment& segment, bool found) {
-  return manifest.add(log::read_extent(disk_, segment), log::read_ending(disk_, segment).time(),
-                      found);
+  return manifest.add(log::read_reach(disk_, segment).extent,
+                      log::read_ending(disk_, segment).time(), found);
 }
 
 // Lines of 0.3.0 have no time, without which a reader cannot tell a swapped board's oldest segments

@@ -155,9 +155,10 @@ class Survey {
       if (life.parent == BootId{seen.boot()}) return;
     }
     const Life* parent = life.parent ? find(life.parent) : &before;
-    if (parent != nullptr && life.first() == parent->last() + 1 && saw_all) {
-      closed_.insert(parent->id());
-    }
+    if (parent == nullptr || life.first() != parent->last() + 1) return;
+    // If it could not read that far, a restored copy still shows: it came as a second file.
+    const bool unread = life.recap && life.recap->previous_end_unread();
+    if (unread ? parent->segments.back().copies.empty() : saw_all) closed_.insert(parent->id());
   }
 
   [[nodiscard]] std::string missing_before(const Life& before, const Life& life) const {
@@ -228,7 +229,7 @@ bool was_copied_before(io::Disk& disk, const Segment& newest, const Extent& mark
         disk.last_write_of(file.name) > disk.last_write_of(kMarkName)) {
       return false;
     }
-    const Extent held = read_extent(disk, copy);
+    const Extent held = read_reach(disk, copy).extent;
     return std::tuple(held.segment(), held.records(), held.ticks_run()) <
            std::tuple(mark.segment(), mark.records(), mark.ticks_run());
   });

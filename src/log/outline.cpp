@@ -101,19 +101,22 @@ std::optional<WallTime> read_last_tick_zero(io::Disk& disk, const Segment& segme
   return tick_zero;
 }
 
-Extent read_extent(io::Disk& disk, const Segment& segment) {
-  Extent extent;
+Reach read_reach(io::Disk& disk, const Segment& segment) {
+  Reach reach;
+  Extent& extent = reach.extent;
   extent.set_boot(static_cast<std::uint64_t>(segment.boot));
   extent.set_segment(segment.number);
   const auto read_from = [&](std::uint64_t offset) {
-    for (BatchScanner scanner(disk, segment.name, offset); scanner.next();) {
+    BatchScanner scanner(disk, segment.name, offset);
+    while (scanner.next()) {
       extent.set_records(scanner.batch().first_record() + scanner.batch().records_size());
       extent.set_ticks_run(scanner.batch().ticks_run());
     }
+    reach.read_failed = scanner.error().has_value();
   };
   if (segment.bytes > kTailBytes) read_from(segment.bytes - kTailBytes);
   if (extent.records() == 0) read_from(0);
-  return extent;
+  return reach;
 }
 
 }  // namespace leash::log

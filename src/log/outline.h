@@ -56,7 +56,12 @@ bool is_copy(io::Disk& disk, const Segment& segment, const Recap& recap);
 // By its last Anchor. Reads only the end of the first file.
 std::optional<WallTime> read_last_tick_zero(io::Disk& disk, const Segment& segment);
 
+struct Reach {
+  Extent extent;
+  bool read_failed = false;  // So it may reach further.
+};
+
 // As far as its last intact block. Reads only the end of the first file.
-Extent read_extent(io::Disk& disk, const Segment& segment);
+Reach read_reach(io::Disk& disk, const Segment& segment);
 
 }  // namespace leash::log

@@ -20,6 +20,18 @@ constexpr int kMostClocks = 32;
 constexpr int kMostOtherBoots = 256;
 constexpr int kMostEmpty = 32;
 constexpr std::size_t kMostBootsRead = 500;
+constexpr std::size_t kNearForebears = 32;
+
+// The nearest, from the latest back, and then the oldest.
+std::vector<BootId> forebears_of_last(std::span<const Segment> segments) {
+  std::vector<BootId> boots;
+  for (const Segment& segment : segments | std::views::reverse) {
+    if (boots.empty() || boots.back() != segment.boot) boots.push_back(segment.boot);
+  }
+  boots.erase(boots.begin());
+  if (boots.size() > kNearForebears) boots.erase(boots.begin() + kNearForebears, boots.end() - 1);
+  return boots;
+}
 
 }  // namespace
 
@@ -88,10 +100,9 @@ Result<> Writer::find_place() {
   // A folder that was emptied on purpose begins again.
   if (segments.empty()) return read_mark(disk_) ? disk_.remove(kMarkName) : Result<>();
   of_boot_.set_previous_boot(static_cast<std::uint64_t>(segments.back().boot));
-  // Should that one be lost, no wrong clock can then put this boot first, which would hide the gap.
-  const auto last_boot = std::ranges::find(segments, segments.back().boot, &Segment::boot);
-  if (last_boot != segments.begin()) {
-    of_boot_.add_other_boots(static_cast<std::uint64_t>(std::prev(last_boot)->boot));
+  // Should some be lost, no wrong clock can then put this boot first, which would hide the gap.
+  for (const BootId boot : forebears_of_last(segments)) {
+    of_boot_.add_other_boots(static_cast<std::uint64_t>(boot));
   }
   note_extent(segments);
   heed_mark(segments);
@@ -102,8 +113,10 @@ void Writer::note_extent(std::span<const Segment> segments) {
   for (const Segment& segment : segments | std::views::reverse | std::views::take(kMostEmpty)) {
     // A killed robot's last write may be only in the cache, and must not be lost once it is noted.
     // Trouble with an old file must not keep the robot from driving.
-    if (!disk_.settle(segment.name)) break;
-    const Extent extent = read_extent(disk_, segment);
+    const bool settled = disk_.settle(segment.name).has_value();
+    const auto [extent, read_failed] = settled ? read_reach(disk_, segment) : Reach{};
+    if (!settled || read_failed) of_boot_.set_previous_end_unread(true);
+    if (!settled) break;
     if (extent.records() == 0) continue;
     *of_boot_.mutable_previous_extent() = extent;
     const Opening opening = read_opening(disk_, segment);

@@ -140,8 +140,7 @@ TEST_F(Lifetime, TheEndThatADeadDiskNeverSentIsNamed) {
   EXPECT_THAT(read().damage, ElementsAre(HasSubstr("never reached this archive")));
 }
 
-// An open bug: journal/bugs/read-error-at-boot-damages-archive.md.
-TEST_F(Lifetime, DISABLED_ReadsThatFailAtTheBootAfterAPowerCutDamageNothing) {
+TEST_F(Lifetime, ReadsThatFailAtTheBootAfterAPowerCutDamageNothing) {
   struct : log::rig::FlakyDisk {
     void jot(const std::string& name, std::string_view bytes) override {
       if (keeps_marks) log::rig::put(memory, name, std::string(bytes));
@@ -161,6 +160,21 @@ TEST_F(Lifetime, DISABLED_ReadsThatFailAtTheBootAfterAPowerCutDamageNothing) {
   next.shut_down();
   send(true);
   EXPECT_THAT(read().damage, IsEmpty());
+}
+
+TEST_F(Lifetime, ReadsThatFailOnARestoredDiskHideNoLostEnd) {
+  log::rig::Files backup;
+  boot(2, false, &backup);
+  send(false);
+  log::rig::FlakyDisk restored;
+  disk = &restored.memory;
+  for (const auto& [name, bytes] : backup) log::rig::put(*disk, name, bytes);
+  restored.unreadable = log::list_segments(restored).value().back().name;
+  log::rig::Drive next(restored, {.boot = --last_boot, .starts = clock + 1h});
+  next.run(1s);
+  next.shut_down();
+  send(true);
+  EXPECT_THAT(read().damage, ElementsAre(HasSubstr("never reached this archive")));
 }
 
 TEST_F(Lifetime, DamageToTheEndOfAnArchiveShows) {

@@ -300,6 +300,20 @@ TEST_F(LogAt, ALostBootShowsThoughTheClockWasAheadBeforeIt) {
               AllOf(HasSubstr("segments 2 to 2 are missing"), HasSubstr("exit 1")));
 }
 
+TEST_F(LogAt, AnyRunOfLostBootsShowsThoughTheClockWasAheadBeforeIt) {
+  constexpr std::uint64_t kBoots = 40;
+  while (boots < kBoots) {
+    boot(boots < 2 ? 5h + boots * 1min : boots * 1min).run(100ms);
+    robot->shut_down();
+  }
+  robot.reset();
+  for (std::uint64_t last = 3; last < kBoots; ++last) {
+    std::filesystem::remove(segment(last, last));
+    EXPECT_THAT(test::run("log verify " + scratch.path().string()),
+                AllOf(HasSubstr(fmt::format(" to {} are missing", last)), HasSubstr("exit 1")));
+  }
+}
+
 TEST_F(LogAt, DrivesThatWerePrunedBeforeANewDisksFirstAreUnknown) {
   boot(1min).run(2s);
   robot->shut_down();
