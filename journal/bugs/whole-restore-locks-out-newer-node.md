@@ -12,10 +12,15 @@ written over the file in place. `retire` then asks once for `--force`. Its advic
 asked only that each node be listed, and a model attacking it locked out one that was listed as revoked. It asks that
 each be valid.
 
-**What is left.** A disk image or a hard link restores the very state of that day. So does a keyring of 0.3.0, which has no list.
-Refusing all of those would break every upgraded site's `retire`.
-`tests/known-bugs/keys/old-master-restored-locks-out-newer-node.py` shows the second.
+A backup by hard link kept its birth, and a keyring of 0.3.0, which has no list, was trusted. Now a keyring with no
+list always asks. So does a list whose time of last change is not that of its last write, as after a link to it.
 
-**Test.** `KeysCommand.RetiringOnAWholeRestoredFolderNeedsTheOperatorsWord`.
+**What is left.** A disk image restores the very state of that day, with every time, so the command sees what it would
+if nothing had been issued since. Relays cannot help: they cannot tell a newer node from one that a thief made up.
 
-**Cost.** A master that was only moved to another disk asks for `--force` once too.
+**Test.** `KeysCommand.RetiringOnAWholeRestoredFolderNeedsTheOperatorsWord`,
+`RetiringOnAFolderRestoredFromHardLinksNeedsTheOperatorsWord` and
+`AnOlderReleasesMasterMayBeABackupAndNeedsTheOperatorsWordOnce`. The last replaces a test that such a master is trusted.
+
+**Cost.** The first `retire` after an upgrade from 0.3.0 asks for `--force`. So does the first after the master was
+moved to another disk, or its list was linked to or given another owner or mode.

@@ -238,8 +238,8 @@ Result<> check_lists_every_node(const Arguments& arguments, const io::Keyring& k
   }
   if (issued.whole) return {};
   return fail(
-      "this keyring came here as a copy or a backup, so it may lack nodes, which would be locked "
-      "out. If `leash keys list` calls every robot and server of `leash status` valid, add "
+      "nothing shows that this keyring is the newest, and a backup may lack nodes, which would be "
+      "locked out. If `leash keys list` calls every robot and server of `leash status` valid, add "
       "--force");
 }
 

@@ -1,6 +1,8 @@
 #include "io/issued_names.h"
 
+#include <fcntl.h>
 #include <fmt/format.h>
+#include <sys/stat.h>
 
 #include <algorithm>
 
@@ -18,6 +20,14 @@ std::filesystem::path issued_file(const std::filesystem::path& keyring_file) {
   return (as_given ? keyring_file : real).string() + ".issued";
 }
 
+// A hard link keeps a file's birth, but making one sets the time of its last change, and not that
+// of its last write.
+bool is_untouched(const std::filesystem::path& file) {
+  struct stat status {};
+  return stat(file.c_str(), &status) == 0 && status.st_ctim.tv_sec == status.st_mtim.tv_sec &&
+         status.st_ctim.tv_nsec == status.st_mtim.tv_nsec;
+}
+
 }  // namespace
 
 Result<IssuedNames> read_issued_names(const std::filesystem::path& keyring_file,
@@ -26,8 +36,7 @@ Result<IssuedNames> read_issued_names(const std::filesystem::path& keyring_file,
   for (const auto& [name, node] : keyring.nodes) issued.generations[name] = node.issued;
   const std::filesystem::path file = issued_file(keyring_file);
   if (std::error_code error; !std::filesystem::exists(file, error) && !error) {
-    // Releases up to 0.3.0 kept no such file, so its absence says nothing of their keyrings.
-    issued.whole = !keyring.expects_issued_names;
+    issued.whole = false;
     return issued;
   }
   config::Document document = TRY(config::Document::load(file));
@@ -38,7 +47,7 @@ Result<IssuedNames> read_issued_names(const std::filesystem::path& keyring_file,
   }
   // Each write makes a new file, so this also shows a backup that was written over it in place.
   const bool is_copy = root.text("born", "") != std::to_string(birth_of(file));
-  issued.whole = root.boolean("whole", false) && !is_copy;
+  issued.whole = root.boolean("whole", false) && !is_copy && is_untouched(file);
   return document.finish().map([&] { return std::move(issued); });
 }
 
@@ -51,7 +60,11 @@ Result<> write_issued_names(const std::filesystem::path& keyring_file, const Iss
   const auto whole_text = [&](const std::filesystem::path& draft) {
     return fmt::format("{}]\nwhole = {}\nborn = \"{}\"\n", text, issued.whole, birth_of(draft));
   };
-  return replace_file(issued_file(keyring_file), whole_text, Readers::kEveryone);
+  const std::filesystem::path file = issued_file(keyring_file);
+  TRY(replace_file(file, whole_text, Readers::kEveryone));
+  // Taking its name was a change too. If this fails, the list only passes for a backup.
+  utimensat(AT_FDCWD, file.c_str(), nullptr, 0);
+  return {};
 }
 
 }  // namespace leash::io

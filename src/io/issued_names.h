@@ -16,7 +16,7 @@ namespace leash::io {
 
 struct IssuedNames {
   std::map<std::string, std::uint32_t> generations;
-  bool whole = true;  // False if this file is a copy, or the keyring came here without it.
+  bool whole = true;  // False if this file may be a backup, or the keyring was here without it.
 };
 
 // Includes the names in `keyring`, which was read from `keyring_file`.

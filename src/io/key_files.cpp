@@ -18,10 +18,6 @@ namespace fs = std::filesystem;
 constexpr std::string_view kCutShort =
     "missing, so the file was cut short; copy the whole keyring again";
 
-// Only a comment, since older releases refuse a key that they do not know.
-constexpr std::string_view kMasterComment =
-    "# Its master has a list of names beside it, in *.issued.";
-
 Result<config::Document> load_private(const fs::path& path) {
   struct stat status {};
   if (stat(path.c_str(), &status) == 0 && S_ISREG(status.st_mode) &&
@@ -91,8 +87,7 @@ Result<NodeKey> parse_key(config::Document document) {
 
 Result<Keyring> parse_keyring(config::Document document) {
   config::Table root = document.root();
-  Keyring keyring{.expects_issued_names =
-                      document.text().find(kMasterComment) != std::string::npos};
+  Keyring keyring;
   for (const std::string& secret : root.texts("secrets")) {
     keyring.secrets.push_back(from_hex<sizeof(Secret)>(root, "secrets", secret));
   }
@@ -150,10 +145,9 @@ Result<> write_key(const fs::path& path, const NodeKey& key) {
 }
 
 Result<> write_keyring(const fs::path& path, const Keyring& keyring) {
-  std::string text = fmt::format(
-      "# A Leash keyring, for relays and the archive only. Change it with `leash keys`.\n{}\n"
-      "nodes = [\n",
-      kMasterComment);
+  std::string text =
+      "# A Leash keyring, for relays and the archive only. Change it with `leash keys`.\n"
+      "nodes = [\n";
   for (const auto& [name, node] : keyring.nodes) {
     const Claim newest{{name, node.role, node.weight, node.issued}, node.secret_id};
     text += fmt::format("  {{{}, revoked = {}}},\n", to_toml(newest, ", "), node.revoked);

@@ -48,7 +48,6 @@ struct Keyring {
   std::map<std::string, Node> nodes;
   // Nothing shows that the list is whole, so a node that it lacks may have been revoked.
   bool may_be_cut = false;
-  bool expects_issued_names = false;  // Its master keeps them: see issued_names.h.
 };
 
 Secret random_secret();

@@ -15,6 +15,7 @@
 #include "io/acceptor.h"
 #include "io/dialler.h"
 #include "io/list_transfer.h"
+#include "io/withdrawal_note.h"
 
 namespace leash::io {
 namespace {
@@ -110,6 +111,10 @@ class SecureNetwork::Links {
 
   [[nodiscard]] std::uint32_t proven_generation() const { return proven_generation_; }
   void on_proven(OnProven listener) { on_proven_ = std::move(listener); }
+  void keep_withdrawals_in(WithdrawalNote& note) {
+    note_ = &note;
+    carried_ = note.read(own_secret_id());
+  }
 
   [[nodiscard]] NetworkStats stats() const {
     NetworkStats stats = endpoint_.stats;
@@ -258,6 +263,10 @@ class SecureNetwork::Links {
     for (const LinkId id : refused) end(id);
   }
 
+  [[nodiscard]] std::uint32_t own_secret_id() const {
+    return std::get<NodeKey>(endpoint_.credentials).claim.secret_id;
+  }
+
   [[nodiscard]] const WithdrawalList& own_list() const {
     return acceptor_ ? endpoint_.heard.latest() : carried_;
   }
@@ -274,6 +283,7 @@ class SecureNetwork::Links {
     if (!outcome.whole) return;
     if (relay == nullptr) {
       carried_ = std::move(*outcome.whole);
+      if (note_ != nullptr) note_->write(own_secret_id(), carried_);
     } else if (endpoint_.heard.take(relay->keyring, outcome.whole->sealed)) {
       endpoint_.warnings.say(now,
                              "a newer keyring withdraws keys that this relay's admits, so it now "
@@ -458,6 +468,7 @@ class SecureNetwork::Links {
 
   Endpoint endpoint_;
   WithdrawalList carried_;  // The latest that a server has been given.
+  WithdrawalNote* note_ = nullptr;
   Timer timer_;
   Timer renewal_;
   Timer old_key_end_;
@@ -495,6 +506,7 @@ void SecureNetwork::set_credentials(Credentials credentials, Duration within) {
 }
 std::uint32_t SecureNetwork::proven_generation() const { return links_->proven_generation(); }
 void SecureNetwork::on_proven(OnProven listener) { links_->on_proven(std::move(listener)); }
+void SecureNetwork::keep_withdrawals_in(WithdrawalNote& note) { links_->keep_withdrawals_in(note); }
 NetworkStats SecureNetwork::stats() const { return links_->stats(); }
 bool SecureNetwork::is_name(const std::string& host) const { return !parse_address(host); }
 std::vector<std::string> SecureNetwork::look_up(const std::string& host, Duration max_age) {

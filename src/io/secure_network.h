@@ -15,6 +15,8 @@
 
 namespace leash::io {
 
+class WithdrawalNote;
+
 struct RelayKeys {
   std::string name;
   Keyring keyring;
@@ -66,6 +68,9 @@ class SecureNetwork final : public wire::Network {
   // It is told whenever that rises.
   using OnProven = std::function<void(const wire::Identity&)>;
   void on_proven(OnProven listener);
+  // A server goes on from the list that is noted there, and notes each later one. Call this before
+  // the loop runs. `note` must outlive the loop's running.
+  void keep_withdrawals_in(WithdrawalNote& note);
 
   [[nodiscard]] NetworkStats stats() const;
 

@@ -20,6 +20,9 @@ struct WithdrawalList {
   std::uint64_t id = 0;
   std::uint64_t rank = 0;  // It rises with each revocation and retirement.
   std::string sealed;      // Empty on a server that has been given none.
+
+  // A retirement counts, unless a release up to 0.3.0 made it.
+  [[nodiscard]] bool revokes_any() const { return rank >= kMaxSecrets; }
 };
 
 WithdrawalList seal_withdrawals(const Keyring& keyring);

@@ -9,6 +9,7 @@
 #include "io/disk/descriptor.h"
 #include "io/key_files.h"
 #include "io/socket.h"
+#include "io/withdrawal_note.h"
 #include "lab/world/camera.h"
 #include "leash/robot.h"
 #include "site/program.h"
@@ -155,10 +156,31 @@ TEST_F(KeysCommand, RetiringOnAWholeRestoredFolderNeedsTheOperatorsWord) {
   }
 }
 
-TEST_F(KeysCommand, AnOlderReleasesMasterIsRetiredAsBefore) {
+TEST_F(KeysCommand, RetiringOnAFolderRestoredFromHardLinksNeedsTheOperatorsWord) {
+  issue("a --role robot");
+  const std::string early = backup();
+  const std::string names = path("keyring.toml.issued");
+  std::filesystem::create_hard_link(names, path("snapshot"));
+  // The kernel's clock for files is coarse.
+  for (const auto then = std::filesystem::last_write_time(names);
+       std::filesystem::last_write_time(names) == then;) {
+    ASSERT_THAT(issue("late --role robot"), EndsWith("exit 0"));
+  }
+  restore(early);
+  std::filesystem::rename(path("snapshot"), names);
+  keys("rotate");
+  issue("a");
+  EXPECT_THAT(keys("retire"), refused("may lack nodes"));
+}
+
+TEST_F(KeysCommand, AnOlderReleasesMasterMayBeABackupAndNeedsTheOperatorsWordOnce) {
   std::filesystem::remove(path("keyring.toml.issued"));
   restore(test::text_of(LEASH_SOURCE_DIR "/tests/release-0.2.0/keyring.toml"));
   issue("gpu-1");
+  EXPECT_THAT(keys("retire"), refused("may lack nodes"));
+  EXPECT_THAT(keys("retire", "--force"), EndsWith("exit 0"));
+  keys("rotate");
+  issue("gpu-1 picker-1 pickers:0");
   EXPECT_THAT(keys("retire"), EndsWith("exit 0"));
 }
 
@@ -341,6 +363,47 @@ TEST_F(KeysInUse, RelaysThatAreAllRestoredStillRefuseARevokedRobot) {
   EXPECT_THAT(relay.output(), HasSubstr("Install the newest keyring"));
   EXPECT_TRUE(b.drives());
   EXPECT_EQ(a.robot.state(), Robot::State::kWaiting);
+}
+
+TEST_F(KeysInUse, AServerThatHasRestartedStillTellsRestoredRelays) {
+  const std::string early = backup();
+  keys("revoke", "a");
+  ASSERT_TRUE(Picker(robot_config("b")).drives());
+  reload(relays);
+  ASSERT_TRUE(eventually([&] { return std::filesystem::exists(path("pool.key.withdrawn")); }));
+  relays.clear();
+  servers.clear();
+  restore(early);
+  std::filesystem::remove(path("keyring.toml.revoked"));
+  const Leash& relay = relays.emplace_back("relay " + path("relay-a.toml"));
+  servers.emplace_back("server " + path("pool.toml"));
+  EXPECT_TRUE(eventually(
+      [&] { return relay.output().find("Install the newest keyring") != std::string::npos; }));
+  EXPECT_TRUE(Picker(robot_config("a")).told("does not accept the key of a"));
+  EXPECT_TRUE(Picker(robot_config("b")).drives());
+}
+
+TEST(WithdrawalNote, KeepsTheLastListButNoRankThatCouldShutOutATrueOne) {
+  const test::Folder folder;
+  std::string said;
+  const auto note = [&] {
+    return io::WithdrawalNote(folder / "a.key", [&](const std::string& words) { said = words; });
+  };
+  const std::string sealed("\n\0 a\n", 5);
+  {
+    io::WithdrawalNote written = note();
+    for (std::uint64_t rank = 1; rank <= 100; ++rank) written.write(7, {9, rank, sealed});
+  }
+  const io::WithdrawalList list = note().read(7);
+  EXPECT_EQ(std::tie(list.id, list.rank, list.sealed), std::tuple(9U, 100U, sealed));
+  EXPECT_EQ(note().read(8).rank, 0U);
+  EXPECT_EQ(said, "");
+  const std::filesystem::path file = folder / "a.key.withdrawn";
+  for (std::uintmax_t bytes = file_size(file); bytes-- > 0;) {
+    resize_file(file, bytes);
+    EXPECT_EQ(note().read(7).rank, 0U);
+  }
+  EXPECT_THAT(said, HasSubstr("cannot be read"));
 }
 
 TEST_F(KeysInUse, ARobotDrivesWhileItsRelaysWaitForTheirKeyring) {

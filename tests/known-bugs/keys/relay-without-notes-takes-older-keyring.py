@@ -1,6 +1,6 @@
 #!/usr/bin/python3
 """A robot is revoked. A relay's whole folder is then restored from before that, and no relay or
-server that knew of it still runs. It must refuse the older keyring.
+server that knew of it is left. It must refuse the older keyring.
 
 --control: only the keyring is restored.
 """
