@@ -12,6 +12,12 @@ zeroed afterwards. A second copy that keeps no times and takes the mark first lo
 it lacks, with exit status 1:
 `tests/known-bugs/watch/copy-of-copy-reads-damaged.py`.
 
+**Why that stays.** Take a copy that was made mark first, and so was whole, and whose last blocks were then zeroed.
+Its bytes, and the order of its files' times, are those of the sound second copy. Nothing that a robot writes can
+differ between them, since each is the segment of one moment beside the mark of a later one. Leaving out the check of
+the times was tried: the second copy passed, and so did the zeroed one in the test below. Both do lack the ticks that
+`verify` names, so it goes on naming them.
+
 **Test.** `CopiedLog.OneThatTookTheMarkLastIsSoundAndKnowsNothingAfterItsEnd`.
 
 **Cost.** If a killed robot's last blocks were zeroed before its folder was copied, only the original shows it as

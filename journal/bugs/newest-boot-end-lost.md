@@ -17,6 +17,10 @@ the one thing that the log assumes, and could lose a synced mark as well. Logs o
 is byte for byte a log that a power cut could have left, so no reader can tell. `verify` and `at` now say so of any end
 that nothing notes. `tests/known-bugs/watch/unnoted-end-lost.py` shows both.
 
+**Why no fix exists.** That script leaves the very files that a kill 3 s earlier would have left, whatever they hold.
+A reader that called them damaged would say so of every power cut. Only a witness on another disk can tell, and the
+archive is that, for sealed segments.
+
 **Test.** `LogAt.AnyLossAtTheEndOfTheNewestBootShowsAlsoAfterTheNextStart` and
 `LogAt.AnEndThatNothingNotesIsSaidToBeSo`.
 

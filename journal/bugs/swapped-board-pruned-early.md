@@ -13,4 +13,8 @@ histories leave the same files. In one, the boot ran before the swap, and was ri
 boot before it ran until the swap, and it ran after the return, so it is lost. Passing the first would hide the second,
 so `verify` says that it cannot tell. The report ends once the other board's segments are deleted too.
 
+The order of the lines, and the files' times, do not help. They tell when a segment was sent, which is at its board's
+next start. Let A and B run on one board, and C on the other. Both A, B, C and A, C, B give the lines A, C, B, if C's
+board is the first to start again. Only the deleted segment said which it was.
+
 **Test.** `tests/known-bugs/watch/swapped-board-pruned-early.py`.
