@@ -249,8 +249,11 @@ TEST_F(CopiedLog, OneThatTookTheMarkFirstKeepsItsCandidatesAndKnowsNothingLater)
   const rig::Files copy = rig::files_of(*disk);
   robot.reset();
   put_back(copy);
-  EXPECT_THAT(at(10'100ms), AllOf(HasSubstr("one of"), HasSubstr("exit 0")));
-  EXPECT_THAT(at(20s), AllOf(HasSubstr("is not in this copy"), HasSubstr("exit 1")));
+  EXPECT_THAT(at(9s), AllOf(HasSubstr("driving at"), HasSubstr("exit 0")));
+  EXPECT_THAT(at(10'100ms), HasSubstr("one of"));
+  for (const Duration asked : {10'100ms, 12'000ms, 20'000ms}) {
+    EXPECT_THAT(at(asked), AllOf(HasSubstr("is not in this copy"), HasSubstr("exit 1")));
+  }
   EXPECT_THAT(run("log verify"), HasSubstr("exit 0"));
 }
 
@@ -388,8 +391,8 @@ TEST_F(LogAt, ABootThatWasCopiedIntoAnArchiveByHandHasItsCandidates) {
   boot(1min).run(10s);
   robot.reset();
   rig::put(*disk, "manifest.txt", "0000000000000001 1 1\n");
-  EXPECT_THAT(at(70'100ms),
-              AllOf(HasSubstr("one of"), HasSubstr("driving at"), HasSubstr("exit 0")));
+  EXPECT_THAT(at(70'100ms), AllOf(HasSubstr("one of"), HasSubstr("driving at"),
+                                  HasSubstr("has not reached this archive"), HasSubstr("exit 1")));
 }
 
 TEST_F(LogAt, AnArchiveKnowsNothingAfterABootThatWasCopiedInByHand) {
