@@ -14,7 +14,8 @@ ignored only late calls that ended within 5 ms of each other, and one real fleet
 
 **Cost.** A real batcher runs badly for about 2 s at each retest: after 1, 5 and 21 minutes, and at last hourly.
 
-**Still open.** One real fleet fell to 11% again at 7f087db, for the 50 s that it was watched, while other work loaded its
-host. Its records were not kept, and eleven other fleets of that commit recovered. The cause is not known. If it was
-taken for a batcher, the verdict would have expired after a minute.
-`tests/known-bugs/record/model-pause-shrinks-server.py` tries it.
+**It came back,** in one real fleet of 15 on a busy host, which fell to 11% again. The pause was noticed only if the first call to end had begun
+before the last one ended. But held calls wake in any order. If the newest came first, the pause was missed, and their bunch passed for a batcher.
+The records of that fleet were not kept. With a model that wakes its newest call first, 4 of 24 real fleets fell to the same 11%.
+
+Now the silence counts from the later of those two times. None of 24 fell. `SlotLimit.NorDoesOneAfterWhichTheNewestCallEndsFirst`.

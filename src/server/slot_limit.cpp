@@ -78,11 +78,13 @@ Duration SlotLimit::usual_time() const { return from_seconds(std::exp(widths_[li
 bool SlotLimit::was_held(const Sample& sample) {
   const Instant began = sample.ended - sample.took;
   const Instant last = std::exchange(last_end_, sample.ended);
-  if (!merges_ && samples_ == kLevelCalls && began < last &&
-      sample.ended - last > std::max(kLongestBudget, 2 * usual_time())) {
-    held_until_ = sample.ended;
+  const Duration silence = sample.ended - std::max(began, last);
+  if (merges_ || samples_ < kLevelCalls || silence <= std::max(kLongestBudget, 2 * usual_time())) {
+    return began < held_until_;
   }
-  return began < held_until_;
+  // They end in any order. The first may also be a lone call of a model that has slowed.
+  held_until_ = sample.ended;
+  return began < last;
 }
 
 void SlotLimit::watch_ends(const Sample& sample) {

@@ -279,6 +279,19 @@ TEST(SlotLimit, APauseOfAParallelModelCostsItNoSlots) {
   }
 }
 
+TEST(SlotLimit, NorDoesOneAfterWhichTheNewestCallEndsFirst) {
+  SlotLimit limit(32);
+  Random random(1);
+  run_parallel_model(limit, random, Instant(0s), Instant(5s));
+  // That call began after the last one had ended. Threads on a busy host wake a few at a time.
+  for (int call = 0; call < 18; ++call) {
+    const Instant began = Instant(5s) - call * 17ms;
+    const Instant ended = Instant(6500ms) + call * 1ms + call / 6 * 10ms;
+    limit.add({ended, ended - began, 1, 18});
+  }
+  EXPECT_EQ(limit.slots(), 32);
+}
+
 TEST(SlotLimit, AModelThatWasTakenForABatcherIsTestedAgain) {
   SlotLimit limit(32);
   Instant now;
