@@ -8,6 +8,7 @@
 | 830083 | Two robots took turns on a server that could batch both. | A robot's need for slots was worked out anew when a call's time changed. Where rows cost little, a larger batch changes the need and not the time. | A new batch size renews it within a second. `SchedulerTest.ATurnNeedsFewerSlotsSoonAfterItsTiersBatchesHaveGrown` |
 | 880096 | A relay never came back from `slow_cpu`. | The simulator's: work that was begun under the fault kept its slow price, here for over 20 s past the fault's end. | What is left takes the new pace. `Sim.ASlowProcessorsWorkQuickensWhenItsFaultEnds` |
 | 910118, 910861 | A server kept too few slots. | [A slow spell looked like a queue.](slow-spell-narrows-server.md) | |
+| 960004 | One of two robots stood. | [Its trials found no slot.](missed-trials-bench-robot.md) | |
 
 None of these has a measured cost. For 830644, probing with the frames that waited came first. That left its sibling: robots
 whose pin had all of its slots in calls that hung stood for 10 s beside an idle fallback, since too few calls had failed.
@@ -16,11 +17,13 @@ whose pin had all of its slots in calls that hung stood for 10 s beside an idle 
 
 | seed | showed | cause |
 | --- | --- | --- |
-| 830083 | It passed with the fix above, and fails again after later changes. | Not traced again. The first trace also showed its server's batches coming and going every few seconds, and that was not mended. |
+| 830083 | It passed with the fix above, and fails again: its two robots take turns. | Each time that the server suspends its batches, frames wait, and the share of its slots that turns may book falls to 0.6. Then only one turn fits. One robot fills no batch, so its calls cost twice what was booked, frames still wait, and the share stays down. No mend was tried: it needs bookings that know how full batches will be. |
 | 910845 | Half of the robots drove 2.2 s after a relay's long overload, against 2. | The relay takes on work again by steps, from a tenth, and has all of it after 3 s. Larger steps were not tried: they are what [keeps it from collapsing](../overload.md). |
-| 960004 | Two robots on two servers still drive half of the time, 11 s after one server has ceased to plan wrongly. | Not traced. It passed before the fixes above and that for [erratic servers](slow-spare-benches-the-only-useful-server.md), so one of them may have caused it. |
 | 910392 | "Lasting slowness" on one slot. | No fault lasts. One robot of 13 needs six times the slot time of the rest, and its turn fell in the last five seconds. |
 | 41000170, of the outside check | The first plan came 3.2 s after the last fault, against 2. | The only slot's model, whose times spread widely, was late five times in a row. Those calls alone took 2.3 s. The slot also idled for 0.6 s, while its server was suspect. |
 
-**Also open.** The outside check's mixed fleet 73190051 takes 4.1 s to drive again, against 2, where 0.3.0 takes 0.2 s. A
-model that ran that check found it. It has not been traced.
+**Also open.** The outside check's mixed fleet 73190051 took 4.1 s to drive again, against 2. A model that ran that check found it.
+A fifth of its calls are very slow, and all three of its slots were in the first trial of a batch size, for 4, 7 and 13 s. Such a trial is never
+given up, since the model may be compiling. That seed now passes, but only by chance. Over 40 seeds of the fleet, 0.3.0 fails once, also by
+4.1 s, and this release never. No mend was tried, since a deadline would cut off models that do compile.
+`tests/known-bugs/relay/first-trial-holds-slot.py` shows it.

@@ -222,6 +222,47 @@ TEST_F(Blame, ARobotThatWasRejectedIsSoonTriedOnTheTierThatHasRoom) {
   EXPECT_GT(fresh_share(2s, 12), 0.9);
 }
 
+TEST_F(Blame, ATrialThatGotNoSlotIsMadeUp) {
+  add_servers(1, "v1", 1);
+  int trials = 0;
+  servers_[0].latency = 380ms;
+  servers_[0].output = [&](std::uint64_t) {
+    if (servers_[0].last_seen.instruction() != "nonsense") return plan_of("v1");
+    ++trials;
+    return rejection();
+  };
+  add_robots(4);
+  robots_[0].pilot().set_instruction(board_.now(), "nonsense");
+  board_.run_for(40s);
+  trials = 0;
+  EXPECT_GT(fresh_share(300s, 1), 0.1);
+  EXPECT_NEAR(trials, 20, 1);
+}
+
+TEST_F(Blame, ARobotThatOnlyABrokenServerFailedIsBackInLineOnceThatIsMended) {
+  add_servers(1, "v1", 1);
+  const auto is_first = [&] { return servers_[0].last_seen.instruction() == "first"; };
+  servers_[0].output = [&](std::uint64_t) { return plan_of("v1", is_first() ? 9 : 1); };
+  add_robots(4);
+  robots_[0].pilot().set_instruction(board_.now(), "first");
+  board_.run_for(30s);
+  // Its next trial is then 15 s off.
+  ASSERT_TRUE(board_.run_until(is_first, 20s));
+  board_.run_for(1s);
+  add_servers(1, "v1", 1);
+  servers_[0].output = [](std::uint64_t) { return plan_of("v1", 9); };
+  board_.run_for(6s);
+  ASSERT_EQ(view_of("r0").cause, wire::OVER_LIMITS);
+  servers_[0].output = [](std::uint64_t) { return plan_of("v1"); };
+  ASSERT_TRUE(board_.run_until(
+      [&] {
+        return std::ranges::count(view().servers, ServerHealth::kWrong, &ServerView::health) == 0;
+      },
+      5s));
+  board_.run_for(500ms);
+  EXPECT_THAT(view_of("r0").cause, testing::AnyOf(wire::NO_CAUSE, wire::NO_TURN));
+}
+
 TEST_F(Blame, ARobotWhoseCallsHoldTheirSlotsIsTriedRarely) {
   add_servers(2, "v1", 1);
   for (rig::TestServer& host : servers_) {

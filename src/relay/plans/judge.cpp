@@ -69,7 +69,7 @@ void Judge::on_answer(Instant now, ServerLink& server, RobotLink& robot, const J
   if (wrong && server.tier != nullptr) standing.wrong_tiers |= server.tier->bit();
   // It has been mended for one robot, and so most likely for all.
   const bool was_bad = standing.versions.fails(server.model_version()) || server.record.suspect();
-  if (outcome == Outcome::kInTime && was_bad) forgive(server.model_version());
+  if (outcome == Outcome::kInTime && was_bad) forgive(server);
   pool_.judge(now, server, job, outcome, answerable);
   time_overrun(now, server, robot, job, job.overdue);
   if (job.overdue) standing.usage.on_hang_ended(now);
@@ -99,8 +99,15 @@ void Judge::on_overdue(Instant now, ServerLink& server, const Job& job) {
   pool_.judge_overdue(now, server, job, robot != nullptr && vouches(*robot, version, false));
 }
 
-void Judge::forgive(const std::string& version) {
+void Judge::forgive(const ServerLink& server) {
+  const std::string& version = server.model_version();
+  const auto is_against = [&](const Charge& one) { return one.server == server.channel.link(); };
   for (RobotLink& robot : fleet_.robots()) {
+    // Only this server has failed it, and that failed others too.
+    const auto& charges = robot.standing.charges;
+    if (server.record.suspect() && !charges.empty() && std::ranges::all_of(charges, is_against)) {
+      robot.standing.trust.forgive();
+    }
     if (!robot.standing.versions.fails(version)) continue;
     robot.standing.versions[version].trust.forgive();
     robot.prospect.generation = 0;

@@ -29,7 +29,7 @@ class Judge {
   void on_overdue(Instant now, ServerLink& server, const Job& job);
 
  private:
-  void forgive(const std::string& version);
+  void forgive(const ServerLink& server);
   void succeed(Instant now, const ServerLink& server, RobotLink& robot, double plan_s);
 
   Fleet& fleet_;

@@ -43,6 +43,9 @@ std::uint64_t take_trial_tiers(Instant now, RobotLink& robot, const Pool& pool) 
     trust.tried = now;
     trust.add_trial(dear != 0);
     if (dear != 0) tiers = dear;
+    trust.trial_owed = dear != 0;
+  } else if (trust.trial_owed) {
+    tiers |= dear;
   } else if (dear == 0) {
     return 0;
   }
