@@ -1,12 +1,16 @@
-# A robot stays with a relay that hears only broken servers
+# A robot stayed with a relay that heard only broken servers
 
-**Found by** a model testing the choice of relays. Each of two relays hears one server, and the standby's never gives a plan. After a blink
-moves a robot there, it stands, beside a sound relay and an idle server.
+**Found by** a model testing the choice of relays. Each of two relays heard one server, and the standby's never gave a plan. After a blink
+moved a robot there, it stood, beside a sound relay and an idle server.
 
-**Cause.** That relay counts the server's slots as heard, so it seems as good as the other. It says that its servers are too late only once
-it has timed one.
+**Cause.** That relay counted the server's slots as heard, so it seemed as good as the other.
 
-**Not fixed.** Untried: a robot could leave on any word that no server is of use. But if all servers were broken, robots would then change relays
-every second, since a standby cannot know that.
+**Fix.** A relay whose servers have each failed their last call offers its robots little, if another relay hears other servers and has
+not found the same. Relays now tell each other a digest of their servers' names. Without that test, a bad rollout would move every
+robot for nothing, since a standby makes no calls. The verdict ends 30 s after the last failure, as no call can show a mend once the robots have left.
 
-**Test.** `tests/known-bugs/suites/stays-with-broken-servers.py`.
+**Test.** `Paths.ARobotReturnsFromARelayWhoseServersNeverAnswer`, `Paths.ARobotLeavesItsFirstRelayWhenOnlyAnotherHearsASoundServer*`.
+`Paths.BrokenServersThatAllRelaysHearMoveNobody` guards what must not change.
+
+**Cost.** Two fields in a relay's census, which 0.3.0 ignores. A robot that prefers the broken relay may try it again every 30 s. Where
+relays hear different servers and all are broken, robots may move as often.

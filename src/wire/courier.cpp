@@ -25,6 +25,7 @@ constexpr int kPartsAtOnce = 4;
 // While parts are paced, each that is lost narrows the window by one, and so many that arrive widen
 // it by one. So it settles where a queue loses one in nine, and lighter random loss costs no pace.
 constexpr double kArrivalsForALoss = 8;
+constexpr double kPartsInLostShare = 16;
 constexpr Duration kSilentAfter = 250ms;
 constexpr Duration kMostReordering = 64ms;
 constexpr Duration kFirstRoundTrip = 50ms;
@@ -199,6 +200,7 @@ Part Courier::launch(Instant now, Sequence sequence, Sequence parcel, std::size_
 }
 
 void Courier::note_arrival(const Flight& flight) {
+  lost_share_ -= lost_share_ / kPartsInLostShare;
   Parcel& parcel = parcels_.at(flight.parcel);
   if (parcel.arrived.present()[flight.index]) return;
   parcel.arrived.add(flight.index);
@@ -265,6 +267,7 @@ void Courier::note_losses(Instant now, double usual_loss) {
   auto flight = flights_.begin();
   for (; flight != flights_.end() && now >= flight->lost_at; ++flight) {
     run = run > 0 && flight->sequence == std::prev(flight)->sequence + 1 ? run + 1 : 1;
+    lost_share_ += (1 - lost_share_) / kPartsInLostShare;
     if (run == telling_run && flight->sent > std::max(narrowed_, revived_)) {
       const Undo undo{flight->sequence, trusted_, window_, narrowed_, wary_for_};
       narrow(now, parts_);

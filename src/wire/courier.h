@@ -55,6 +55,8 @@ class Courier {
   [[nodiscard]] bool backed_up() const;
   // So many have that another message would wait long behind them.
   [[nodiscard]] bool is_full() const;
+  // Some of its last parts have arrived, but most were lost.
+  [[nodiscard]] bool trickles() const { return lost_share_ > 0.5; }
   // While it is busy: when a part last arrived, or it began.
   [[nodiscard]] Instant progressed() const { return progressed_; }
 
@@ -109,6 +111,7 @@ class Courier {
   std::map<Sequence, Parcel> parcels_;
   Sequence next_parcel_ = 0;
   std::vector<Flight> flights_;  // Oldest first.
+  double lost_share_ = 0;        // Of the last parts whose fate a receipt has shown.
   double window_ = kRadioBurst;
   Instant narrowed_ = Instant::min();
   Duration wary_for_{};                    // After that, parts are paced and no burst is trusted.

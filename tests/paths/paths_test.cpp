@@ -313,12 +313,35 @@ TEST_F(Paths, AndStaysAwayFromOneWhosePathHoldsThemUp) {
   EXPECT_GT(speed_for(20s), 0.95);
 }
 
-// Each part that arrives counts as progress, though no frame is whole in time.
-TEST_F(Paths, DISABLED_ARobotLeavesARelayWhosePathLosesMostOfItsFrames) {
+TEST_F(Paths, ARobotLeavesARelayWhosePathLosesMostOfItsFrames) {
   start({.model = 300ms});
   rig::ShapedLink bad(board_, {.full_packet_loss = 0.7});
   robots_[0].port.send_over(bad, steering().name);
   board_.run_for(5s);
+  EXPECT_GT(speed_for(30s), 0.9);
+}
+
+TEST_F(Paths, AndStaysAwayFromItUntilItPassesThemAll) {
+  start({});
+  rig::ShapedLink bad(board_, {.full_packet_loss = 0.7});
+  const std::string first = steering().name;
+  robots_[0].port.send_over(bad, first);
+  radio_.shape.delay = 30ms;  // So the other relay loses every race.
+  board_.run_for(8s);
+  const Epoch moved = epoch();
+  EXPECT_GT(speed_for(60s), 0.95);
+  EXPECT_EQ(epoch(), moved);
+  bad.shape.full_packet_loss = 0;
+  board_.run_for(6s);
+  EXPECT_EQ(steering().name, first);
+}
+
+// The race times only heartbeats, and a robot that crawls is not too late.
+TEST_F(Paths, DISABLED_ARobotLeavesARelayThatItsFramesReachLate) {
+  start({.frame_bytes = 3000, .model = 300ms});
+  rig::ShapedLink bad(board_, {.holds_full_packets = 160ms});
+  robots_[0].port.send_over(bad, steering().name);
+  board_.run_for(10s);
   EXPECT_GT(speed_for(30s), 0.9);
 }
 
@@ -406,8 +429,7 @@ TEST_F(Paths, ARobotReturnsFromARelayWhoseServersAreLateOnceItsOwnPathIsQuickAga
   EXPECT_GT(speed_for(3s), 0.9);
 }
 
-// A relay none of whose servers has ever answered does not say that they are too late.
-TEST_F(Paths, DISABLED_ARobotReturnsFromARelayWhoseServersNeverAnswer) {
+TEST_F(Paths, ARobotReturnsFromARelayWhoseServersNeverAnswer) {
   start({.model = 300ms});
   const std::string first = steering().name;
   rig::TestServer hung(board_, {.name = "hung", .relays = {"a", "b"}, .slots = 8});
@@ -423,6 +445,32 @@ TEST_F(Paths, DISABLED_ARobotReturnsFromARelayWhoseServersNeverAnswer) {
   spell.shape.loss = 0;
   board_.run_for(10s);
   EXPECT_GT(speed_for(20s), 0.9);
+}
+
+TEST_F(Paths, ARobotLeavesItsFirstRelayWhenOnlyAnotherHearsASoundServerAndComesBackLikewise) {
+  start({.model = 300ms});
+  const std::string first = steering().name;
+  rig::TestServer other(board_, {.name = "other", .relays = {"a", "b"}, .slots = 8});
+  other.warm_up();
+  rig::ShapedLink cut(board_, {.loss = 1});
+  other.port.send_over(cut, first);
+  server_->port.send_over(cut, first == "a" ? "b" : "a");
+  board_.run_for(10s);
+  const auto sound = server_->output;
+  server_->output = [](std::uint64_t) { return fail("broken"); };
+  board_.run_for(4s);
+  EXPECT_GT(speed_for(90s), 0.9);
+  other.output = std::exchange(server_->output, sound);
+  board_.run_for(35s);
+  EXPECT_GT(speed_for(60s), 0.9);
+}
+
+TEST_F(Paths, BrokenServersThatAllRelaysHearMoveNobody) {
+  start({});
+  const Epoch before = epoch();
+  server_->output = [](std::uint64_t) { return fail("broken"); };
+  board_.run_for(60s);
+  EXPECT_EQ(epoch(), before);
 }
 
 TEST_F(Paths, LargeFramesEarnTheirParityOnALongAndLossyPath) {
