@@ -14,5 +14,5 @@ its log and no sign-off. After a pause of 4 s, its listener missed 3 to 5 of 10 
 
 **Cost.** None.
 
-After 11 s, 3 of 53 exits still did not sign off, one of them a return from `main()`. Their logs ended cleanly, and status called the
+After 11 s, 4 of 49 exits still did not sign off, one of them a return from `main()`. Their logs ended cleanly, and status called the
 robot unheard. An exit does not wait to attach anew, so the likely cause is a link that had timed out. That was left as it is.
