@@ -156,6 +156,7 @@ Result<server::ModelOutputs> Caller::answer(std::span<const wire::Observation> r
   const Result<Reply> reply =
       members.empty() ? Reply() : ask(members, timeout, budget ? std::max(*budget, 1us) : 0us);
   if (!reply) return tl::unexpected(reply.error());
+  held_ = reply->held;
   server::ModelOutputs outputs;
   std::size_t place = 0;
   for (const Result<Tensors>& row : inputs) {

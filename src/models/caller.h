@@ -39,6 +39,8 @@ class Caller {
   // One request. A row that cannot be made into inputs is left out of it.
   Result<server::ModelOutputs> answer(std::span<const wire::Observation> rows, Duration timeout,
                                       std::optional<Duration> budget = {});
+  // As in Reply, of the last answer.
+  [[nodiscard]] Duration held() const { return held_; }
 
  private:
   [[nodiscard]] Tensors join(std::span<const Tensors* const> rows, bool with_id) const;
@@ -55,6 +57,7 @@ class Caller {
   Echoes::Names echoes_;
   bool was_answered_ = false;
   bool was_busy_ = false;
+  Duration held_{};
 };
 
 }  // namespace leash::models

@@ -21,6 +21,7 @@ struct Reply {
   Result<Tensors> outputs;  // An error here: the model declined this call, and can take another.
   std::string version;      // Empty if the model reports none.
   server::Failure::Kind failure = server::Failure::kFault;
+  Duration held{};  // Since the model gave it.
 
   [[nodiscard]] bool blames_inputs() const {
     return failure == server::Failure::kError || failure == server::Failure::kRejected;

@@ -77,6 +77,8 @@ class ModelListener {
   // Exactly once for each call, when the model has really stopped: this frees the slot. A model
   // that may still be at work on an abandoned call must be reported lost first.
   virtual void on_model_done(Instant now, CallId call, ModelOutputs outputs) = 0;
+  // Before that, if the answer had to wait for something else: when the model gave it.
+  virtual void on_model_replied(Instant /*at*/, CallId /*call*/) {}
 };
 
 class Model {

@@ -59,6 +59,7 @@ class Server final : public wire::Node, public ModelListener {
   void on_model_ready(Instant now, const std::string& version) override;
   void on_model_lost(Instant now) override;
   void on_model_done(Instant now, CallId call, ModelOutputs outputs) override;
+  void on_model_replied(Instant at, CallId call) override;
 
   // Takes no more work. drained() turns true once running work has ended and the relays know, or
   // after half a second.

@@ -90,12 +90,13 @@ bool SlotLimit::was_held(const Sample& sample) {
 void SlotLimit::watch_ends(const Sample& sample) {
   const Sample last = std::exchange(last_, sample);
   const Duration gap = sample.ended - last.ended;
+  const Duration apart = std::chrono::abs(gap);  // Samples may come out of order.
   const Duration between_starts = std::chrono::abs(gap - sample.took + last.took);
   // The first calls of a burst start in a small crowd, and end in a large one.
   late_crowd_ = std::max(sample.crowd, late_crowd_ - 1);
   // By chance, few gaps are so short, even in a burst. Once it merges, calls start together anyway.
-  const bool follows =
-      (merges_ ? 8 : 16) * late_crowd_ * gap < sample.took && (merges_ || 4 * gap < between_starts);
+  const bool follows = (merges_ ? 8 : 16) * late_crowd_ * apart < sample.took &&
+                       (merges_ || 4 * apart < between_starts);
   followers_ = follows ? followers_ + 1 : 0;
   largest_crowd_ = std::max(largest_crowd_, sample.crowd);
   if (followers_ > kMostFollowers || (merges_ && sample.crowd < 3)) return;

@@ -103,6 +103,7 @@ class AdapterRig : private server::ModelListener {
   std::uint16_t port_ = 0;
   io::Loop loop_;
   std::unique_ptr<server::Model> model_;
+  Instant replied_at_ = kNever;
 
  private:
   void hear(std::string event) {
@@ -111,6 +112,7 @@ class AdapterRig : private server::ModelListener {
   }
   void on_model_ready(Instant, const std::string& version) override { hear("ready " + version); }
   void on_model_lost(Instant) override { hear("lost"); }
+  void on_model_replied(Instant at, server::CallId) override { replied_at_ = at; }
   void on_model_done(Instant, server::CallId call, server::ModelOutputs outputs) override {
     const server::RowOutput& output = outputs.front();
     const auto frame = static_cast<int>(call);

@@ -500,6 +500,7 @@ TEST_F(Openpi, NoSlowHandshakeHidesAReloadDuringACall) {
   ASSERT_EQ(next(), "ready nav-1");
   start(7);
   EXPECT_EQ(next(), "7 got 2 from reported nav-2");
+  EXPECT_LE(replied_at_, loop_.clock().now() - 10ms) << "the handshake is not the model's time";
 }
 
 TEST_F(Openpi, AnExceptionWithNoWordCostsOnlyItsOwnCall) {

@@ -143,6 +143,27 @@ TEST_F(ServerTest, CancelsWorkWhenAskedAndAtTheEndOfItsBudget) {
   EXPECT_THAT(host_.running, IsEmpty());
 }
 
+// As with stock openpi, whose handshake after one call waits for the whole of the next.
+TEST(Server, AnswersThatWaitForEachOtherShowNoSecondSlot) {
+  rig::Switchboard board;
+  PuppetRelay relay(board, "relay", 8);
+  rig::TestServer host(board, {.name = "server", .relays = {"relay"}, .slots = 2});
+  host.warm_up();
+  board.run_for(1s);
+  int rounds_of_one = 0;
+  for (int round = 0, frame = 0; round < 200; ++round) {
+    const int slots = host.server.view().slots;
+    rounds_of_one += slots == 1 ? 1 : 0;
+    host.latency = slots * 150ms;
+    for (int slot = 0; slot < slots; ++slot) relay.ask(++frame);
+    board.run_for(145ms);
+    ASSERT_EQ(host.running.size(), slots);
+    host.server.on_model_replied(board.now(), host.running.begin()->first);
+    board.run_for(host.latency - 135ms);
+  }
+  EXPECT_GT(rounds_of_one, 150);
+}
+
 TEST_F(ServerTest, ADoubledRequestRunsOnce) {
   for (int i = 0; i < 3; ++i, board_.run_for(200ms)) relay_.ask(10);
   EXPECT_THAT(host_.frames, ElementsAre(10));

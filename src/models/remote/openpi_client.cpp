@@ -183,7 +183,8 @@ class OpenpiClient final : public Client {
       const auto replied = std::chrono::steady_clock::now();
       if (ahead_.valid()) TRY(connect());  // That one was opened too early to tell.
       TRY(connect());
-      warn_if_slow(std::chrono::steady_clock::now() - replied);
+      reply.held = std::chrono::floor<Duration>(std::chrono::steady_clock::now() - replied);
+      warn_if_slow(reply.held);
       if (version_ == reply.version) {
         balanced_for_ = std::max(0, balanced_for_ - 1);
         return reply;
@@ -220,7 +221,7 @@ class OpenpiClient final : public Client {
   };
 
   // Nothing else would show why the answers are late.
-  void warn_if_slow(std::chrono::nanoseconds handshake) {
+  void warn_if_slow(Duration handshake) {
     constexpr int kManyInARow = 5;
     slow_handshakes_ = handshake > 10ms ? std::min(slow_handshakes_ + 1, kManyInARow) : 0;
     static std::atomic<bool> warned = false;

@@ -50,8 +50,12 @@ class RemoteModel final : public server::Model {
         post([=, this] { on_ready(slot, version); });
       };
       const auto lost = [this, slot](const Error& why) { post([=, this] { on_lost(slot, why); }); };
-      const auto done = [this, slot](server::CallId call, const server::ModelOutputs& outputs) {
-        post([=, this] { on_done({call, outputs}, states_[slot] != State::kReady); });
+      const auto done = [this, slot](server::CallId call, const server::ModelOutputs& outputs,
+                                     Duration held) {
+        post([=, this] {
+          if (held > 0us) listener_->on_model_replied(loop_.clock().now() - held, call);
+          on_done({call, outputs}, states_[slot] != State::kReady);
+        });
       };
       slots_.emplace_back(config_, echoes_, Slot::Events{ready, lost, done});
     }

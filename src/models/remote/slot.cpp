@@ -93,19 +93,19 @@ Result<> Slot::make_call(Caller& caller) {
   const server::ModelOutputs outputs =
       TRY(caller.answer(call_->rows, call_->timeout, call_->budget));
   if (call_->is_check && !outputs.front()) return tl::unexpected<Error>(outputs.front().error());
-  finish(outputs);
+  finish(outputs, caller.held());
   return {};
 }
 
-void Slot::finish(const Result<server::ModelOutputs>& outputs) {
+void Slot::finish(const Result<server::ModelOutputs>& outputs, Duration held) {
   std::unique_lock lock(mutex_);
   const std::optional<Call> call = std::exchange(call_, std::nullopt);
   lock.unlock();
   if (!call) return;
-  if (outputs) return events_.done(call->id, *outputs);
+  if (outputs) return events_.done(call->id, *outputs, held);
   server::Failure failure(outputs.error());
   failure.lost = true;
-  events_.done(call->id, {call->rows.size(), tl::unexpected(failure)});
+  events_.done(call->id, {call->rows.size(), tl::unexpected(failure)}, held);
 }
 
 }  // namespace leash::models

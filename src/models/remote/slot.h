@@ -19,7 +19,7 @@ class Slot {
   struct Events {
     std::function<void(std::string version)> ready;
     std::function<void(Error why)> lost;
-    std::function<void(server::CallId, server::ModelOutputs)> done;
+    std::function<void(server::CallId, server::ModelOutputs, Duration held)> done;
   };
 
   // `config` and `echoes` must outlive the Slot.
@@ -45,7 +45,7 @@ class Slot {
   Result<> serve(Client& client, Caller& caller, const std::stop_token& stop);
   Result<> make_call(Caller& caller);
   // Frees the slot for the next call, and ends the present one if there is one.
-  void finish(const Result<server::ModelOutputs>& outputs);
+  void finish(const Result<server::ModelOutputs>& outputs, Duration held = {});
 
   const Config& config_;
   Echoes& echoes_;
