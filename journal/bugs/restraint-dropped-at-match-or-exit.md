@@ -14,8 +14,10 @@ were neither listed nor heard before.
 one, within half a second, it is a stop by hand until it does. One from an unlisted publisher still is at once.
 Since then none of 2,291 quick commands was lost, nor any of 177 last limits with stalls of up to 0.3 s.
 
-A message whose every packet is lost still leaves no trace. In pauses of 2 s, images filled the best-effort socket, and
-the kernel dropped 6 of 44 last limits, from nodes so new that they had found no other reader.
+**Still open:** a message whose every packet is lost, and whose publisher then exits, leaves no trace. What arrives is
+just what a node sends that exits with no last word, and stopping for those would stop robots in plain use.
+In pauses of 2 s, images filled the best-effort socket, and the kernel dropped 6 of 44 last limits, from nodes so new
+that they had found no other reader. `tests/known-bugs/ros/last-limit-lost-in-pause.py` shows it.
 
 **Test.** `BridgeTest.AHoldThatDdsDropsStopsTheRobotThoughItsPublisherIsKnown`,
 `RulesTest.ARestraintThatDdsDropsIsAStopByHandThoughItsPublisherIsKnown`,

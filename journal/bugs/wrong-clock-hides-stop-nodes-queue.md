@@ -9,12 +9,14 @@ radio halted it 6 to 19 times in 30 s. That last was never released.
 **Cause.** A word's stamp was read as if its clock were true, within a second of the last answered ping. With no such
 ping, the word counted as current.
 
-**Fix.** No clock's setting counts. A word has waited as much longer as it took than its node's quickest, or as long
-as the last ping took, if that is more. Pings still bound that, which also follows a step back. With no answered ping,
-no word is current.
+**Fix.** No clock's setting counts. A node's quickest word took as long as a ping did, and its stamps show how much
+longer the others took. None took less than the last ping. Pings still bound the result, which so follows a step back.
+With no answered ping, no word is current.
 
-While every ping is lost, up to 1 s of words can still hide a wait, if the clock steps forward just then, or if no word
-has ever come quickly. Nothing that arrives shows it, and a shorter allowance stops robots on a lossy radio.
+**One gap is still open.** If pings begin to be lost, a queue builds and the clock steps forward, all within a second,
+the step hides as much of the queue. The same bytes come from a node on a quick radio that has lost a few pings.
+Stopping for that too halted robots 22 times in 30 s on a radio that lost a fifth.
+`tests/known-bugs/ros/clock-step-hides-queue.py` shows it.
 
 **Test.** `DatingTest.AClockThatIsAheadHidesNoShortQueue`, `DatingTest.NoWordIsCurrentFromAnotherComputerThatAnswersNoPing`,
 `DatingTest.AFewLostPingsAgeNoWordWhoseClockIsBehindOrHasSteppedBack`.

@@ -33,12 +33,15 @@ Instant Dating::Node::in_touch_at(Instant now) const {
                   met ? found_at : kLongAgo);
 }
 
-// Neither a wrong clock nor a few lost pings may stop a robot, or hide a queue. So a message has
-// waited as much longer as it took than the quickest, or as long as the last ping did.
+// Neither a wrong clock nor a few lost pings may stop a robot, or hide a queue. So the quickest
+// message took as long as a ping did, the others that much more, and none less than the last ping.
 Instant Dating::Node::current_at(Instant now, Duration stamp, Instant after) {
   if (pinged == kLongAgo || after == kLongAgo) return kLongAgo;
-  lead = std::clamp(lead, stamp - now.time_since_epoch(), stamp - after.time_since_epoch());
-  const Instant left = std::min(Instant(stamp - lead), now - (echoed_at - pinged));
+  const Duration trip = echoed_at - pinged;
+  const Duration seen = stamp - now.time_since_epoch();
+  least_trip = seen > lead ? trip : std::min(least_trip, trip);
+  lead = std::clamp(lead, seen, stamp - after.time_since_epoch());
+  const Instant left = std::min(Instant(stamp - lead) - least_trip, now - trip);
   return std::clamp(left, after, after + kPingsMayFail);
 }
 

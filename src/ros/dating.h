@@ -72,6 +72,7 @@ class Dating {
     Instant may_have_lost_bridge_at = kLongAgo;
     Wall wall;                        // Since it may have started.
     Duration lead = Duration::min();  // Of its stamps over `Now::own`, as far as has been seen.
+    Duration least_trip{};            // Of a ping, since that last rose.
 
     // What arrives now left it after this.
     [[nodiscard]] Instant in_touch_at(Instant now) const;

@@ -187,6 +187,9 @@ TEST_F(DatingTest, AClockThatIsAheadHidesNoShortQueue) {
   const Origin first = write();
   now += 1s;
   EXPECT_LE(arrive(first).current_at, now - 1s) << "though no word has come quickly";
+  const Origin second = write();
+  now += 1500ms;
+  EXPECT_LE(arrive(second).current_at, now - 1500ms) << "and the queue grows while pings are lost";
 }
 
 TEST_F(DatingTest, AFewLostPingsAgeNoWordWhoseClockIsBehindOrHasSteppedBack) {
