@@ -146,7 +146,11 @@ class Service::Sessions {
   Result<Reply::Kind> take(Connection& session, const Request& request) {
     if (session.intake) return session.intake->take(request);
     const std::string& name = session.claim.identity.name;
-    session.disk = TRY(io::make_disk(config_.folder / folder_name(name)));
+    const std::filesystem::path folder = config_.folder / folder_name(name);
+    // A question makes no folder: if the call ended there, it would look as if all were deleted.
+    const bool only_asks = request.has_offer() && request.offer().sha256().empty();
+    if (std::error_code error; only_asks && !exists(folder, error) && !error) return Reply::WANTED;
+    session.disk = TRY(io::make_disk(folder));
     const auto tell = [this, name](const std::string& what) {
       loop_.post([this, sentence = name + ": " + what] { warn(sentence); });
     };

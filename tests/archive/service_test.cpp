@@ -126,6 +126,16 @@ TEST_F(Archive, FilesSegmentsUnderTheNameThatTheKeyProves) {
   EXPECT_EQ(files_of(disk).size(), 2);
 }
 
+TEST_F(Archive, ACallThatOnlyAsksLeavesNoEmptyFolder) {
+  start();
+  Request question;
+  question.mutable_offer()->set_name(written.begin()->first);
+  EXPECT_EQ(make_link(address, key, kUnpaced, {})->ask(question), Reply::WANTED);
+  EXPECT_FALSE(exists(config.folder / "pickers:7"));
+  EXPECT_EQ(run(key), "done");
+  expect_archived("pickers:7");
+}
+
 TEST_F(Archive, RefusesEveryOtherKey) {
   io::Keyring elsewhere = io::new_keyring();
   io::NodeKey renamed = key;
