@@ -15,4 +15,11 @@ single outage can spoil two. A lucky spell takes only one of them back.
 
 **Cost.** It takes about 25 s to show. The verdict still moves between warning and fault.
 
-**Still open.** Until then some verdicts are green: `tests/known-bugs/watch/crawl-flaps-to-well.py`.
+Until then, the verdict was green between the relay's complaints. Now a robot whose relay says again within 10 s that
+plans are late creeps at once, until its plans have joined for 2 s or the relay has not said so for 10.
+`Odometer.LatenessThatComesBackLastsUntilPlansJoin` tests that.
+
+**Still open.** A few verdicts are green before that relapse, or once the pool has been short for 10 s. Holding the
+finding from the first complaint left none in six runs, but failed `Cluster.NoOutageLeavesARobotCreepingOnceItIsOver`:
+the first lucky plan looks just like the end of an outage.
+`tests/known-bugs/watch/crawl-flaps-to-well.py`.

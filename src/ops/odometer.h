@@ -29,6 +29,18 @@ class Odometer {
   [[nodiscard]] const Totals& total() const { return total_; }
 
  private:
+  // From when its relay says again that plans come too late, until they have joined.
+  struct Lateness {
+    std::uint64_t until_tick = 0;
+    std::uint64_t short_pool_from_tick = 0;
+    std::uint64_t plans = 0;  // When its relay last said so.
+    bool relapsed = false;
+    std::uint64_t fresh_ticks = 0;  // Both at the last look that counted.
+    std::uint64_t wanting_ticks = 0;
+
+    bool lasts(const RobotState& robot, bool takes_turns);
+  };
+
   struct Boot {
     std::uint64_t id = 0;
     std::uint32_t epoch = 0;
@@ -51,6 +63,7 @@ class Odometer {
     int times_slow = 0;     // Of the last measurements.
     std::uint32_t creep_plan_ms = 0;
     wire::Cause creep_cause = wire::NO_CAUSE;
+    Lateness lateness;
   };
 
   static void measure_plans(const RobotState& robot, Boot& boot);

@@ -537,6 +537,29 @@ TEST(Odometer, ARobotWhosePlansAreOftenLateCreepsBetweenTheTimesThatItsRelaySays
   }
 }
 
+TEST(Odometer, LatenessThatComesBackLastsUntilPlansJoin) {
+  for (const bool was_short : {false, true}) {
+    Odometer odometer;
+    RelayState relay;
+    RobotState& robot = *relay.add_robots();
+    robot.set_motion(wire::DRIVING);
+    wire::Telemetry& counts = *robot.mutable_telemetry();
+    counts.set_frame_period_ms(66);
+    for (std::uint64_t second = 1; second < 50; ++second) {
+      const bool late = second >= 15 && second < 30;
+      relay.set_short_of_slots(was_short || (late && second % 3 == 0));
+      robot.set_cause(late && second % 5 == 0 ? wire::TOO_LATE : wire::NO_CAUSE);
+      counts.set_ticks(50 * second);
+      counts.set_wanting_ticks(50 * second);
+      counts.set_fresh_ticks(counts.fresh_ticks() + (late ? 10 : 48));
+      counts.set_plans(counts.plans() + (late ? 1 : 10));
+      odometer.see(relay);
+      if (second >= 30 && second < 32) continue;
+      EXPECT_EQ(trouble_of(robot, {}).has_value(), late && second >= 20 && !was_short) << second;
+    }
+  }
+}
+
 TEST(Odometer, OneOutageIsNoCreepingThoughItSpoilsTwoMeasurements) {
   for (std::uint64_t from = 10; from < 17; ++from) {
     Odometer odometer;
