@@ -395,6 +395,24 @@ TEST_F(LogAt, ABootThatWasCopiedIntoAnArchiveByHandHasItsCandidates) {
                                   HasSubstr("has not reached this archive"), HasSubstr("exit 1")));
 }
 
+TEST_F(LogAt, TheTimeBetweenADisksLastBootAndTheNextDisksFirstIsUnknown) {
+  for (const Duration after : {0min, 1min}) {
+    boot(after).run(2s);
+    robot->shut_down();
+  }
+  robot.reset();
+  rig::Files old_disk = rig::files_of(*disk);
+  for (const auto& file : old_disk) ASSERT_TRUE(disk->remove(file.first));
+  boot(3min).run(2s);
+  robot->shut_down();
+  old_disk.erase(kMarkName);
+  for (const auto& [name, bytes] : old_disk) rig::put(*disk, name, bytes);
+  EXPECT_THAT(at(2min), AllOf(HasSubstr("began on another disk"), HasSubstr("exit 1")));
+  EXPECT_THAT(at(30s), AllOf(HasSubstr("no record"), HasSubstr("exit 0")));
+  for (const Duration asked : {61s, 181s}) EXPECT_THAT(at(asked), HasSubstr("exit 0"));
+  EXPECT_THAT(test::run("log verify " + scratch.path().string()), HasSubstr("exit 0"));
+}
+
 TEST_F(LogAt, AnArchiveKnowsNothingAfterABootThatWasCopiedInByHand) {
   boot(0s).run(2s);
   robot->shut_down();
