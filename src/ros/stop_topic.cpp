@@ -42,6 +42,12 @@ StopTopic::Publisher& StopTopic::find(PublisherId id) {
   });
 }
 
+// It did not run beside one that stood in for it. But among several, one that was lost meanwhile
+// may have been another's, so there it counts as having run all along.
+void StopTopic::come_back(Publisher& source, Instant now) const {
+  if (std::max(most_seen_, inherited_) == 1) source.since = now;
+}
+
 void StopTopic::inherit(bool stopped) {
   if (stopped == stopped_by_hand()) return;
   for (Publisher& publisher : publishers_ | std::views::values) publisher.is.by_hand = false;
@@ -82,7 +88,7 @@ void StopTopic::on_word(Instant now, const Origin& origin, bool stop) {
   }
   // A source that was missed shows by a false alone no more than that it had a backlog.
   if (speaker.is.source && !stop && !speaker.watched(now)) return;
-  if (speaker.is.source && speaker.missed) speaker.since = now;
+  if (speaker.is.source && speaker.missed) come_back(speaker, now);
   speaker.alive_at = now;
   speaker.waived = false;
 }
@@ -141,7 +147,7 @@ void StopTopic::count_sources(Instant now) {
     const bool watched = publisher.watched(now);
     if (!watched && !publisher.missed && publisher.is.source) lost_at_ = now;
     if (std::exchange(publisher.missed, !watched) && watched && publisher.is.source) {
-      publisher.since = now;
+      come_back(publisher, now);
     }
     if (!watched) continue;
     publisher.is.source |= publisher.visit->stop == false;
@@ -247,6 +253,7 @@ void StopTopic::load(const nlohmann::json& saved) {
     Publisher& publisher = publishers_[entry.at("id")];
     publisher.is = {entry.at("source"), entry.at("repeater"), entry.at("by_hand")};
     publisher.number = entry.at("number");
+    if (publisher.is.source) publisher.since = kLongAgo;
   }
 }
 

@@ -75,8 +75,7 @@ class StopTopic {
     std::uint64_t number = 0;  // Of its last message.
     std::int64_t written_ns = 0;
     std::optional<Visit> visit;
-    // It is known to have run for all of this time. A source that comes back starts afresh, since
-    // it did not run beside those that stood in for it.
+    // It is known to have run for all of this time.
     Instant since = kNever;
     Instant alive_at = Instant::min();
     Instant heard_at = Instant::min();
@@ -90,6 +89,7 @@ class StopTopic {
   };
 
   Publisher& find(PublisherId id);
+  void come_back(Publisher& source, Instant now) const;
   void count_sources(Instant now);
   [[nodiscard]] std::size_t most_side_by_side(bool (*counts)(const Publisher&)) const;
   [[nodiscard]] State state_of(const Publisher& publisher, Instant now) const;

@@ -336,6 +336,44 @@ TEST_F(StopTopicTest, EachLostSourceNeedsASuccessorOfItsOwnWhateverRestarts) {
   EXPECT_EQ(after(0s), kClear);
 }
 
+TEST_F(StopTopicTest, ASourceThatComesBackTakesNoOthersPlace) {
+  enum class Way : std::uint8_t { kWaiver, kStandIn, kStandInAndRestart };
+  for (const Way way : {Way::kWaiver, Way::kStandIn, Way::kStandInAndRestart}) {
+    topic = StopTopic();
+    repeating.clear();
+    const PublisherId bumper = start_source(false);
+    const PublisherId scanner = start_source(false);
+    repeating.erase(bumper);
+    after(1s);
+    if (way == Way::kWaiver) {
+      release_all();
+    } else {
+      start_source(false);
+    }
+    if (way == Way::kStandInAndRestart) restart();
+    for (const auto& [id, stop] : repeating) tell(id, Presence::kAlive);
+    ASSERT_EQ(after(1s), kClear);
+    leave(scanner);
+    after(1s);
+    tell(bumper, Presence::kAlive);
+    repeating[bumper] = false;
+    EXPECT_EQ(after(5s), kSourceLost) << static_cast<int>(way);
+    start_source(false);
+    EXPECT_EQ(after(1s), kClear);
+  }
+}
+
+TEST_F(StopTopicTest, ATopicsOnlySourceTakesItsPlaceBackFromAStandIn) {
+  const PublisherId scanner = start_source(false);
+  repeating.clear();
+  after(1s);
+  const PublisherId stand_in = start_source(false);
+  ASSERT_EQ(after(1s), kClear);
+  leave(stand_in);
+  repeating[scanner] = false;
+  EXPECT_EQ(after(1s), kClear);
+}
+
 TEST_F(StopTopicTest, AWaiverLastsUntilARestartAndASecondOneForGood) {
   const PublisherId survivor = start_source(false);
   const PublisherId dead = start_source(false);
