@@ -157,7 +157,7 @@ void StopTopic::count_sources(Instant now) {
   }
   const std::size_t most =
       most_side_by_side([](const Publisher& one) { return one.counted && !one.waived; });
-  changed_ |= most > most_seen_;
+  changed_ |= most > std::min(most_seen_, needed_);
   most_seen_ = std::max(most_seen_, most);
   needed_ = std::max(needed_, most);
 }
@@ -243,7 +243,9 @@ nlohmann::json StopTopic::save() const {
   const bool still_missing = waived_before_ && most_seen_ < inherited_;
   const std::size_t sources =
       std::max({needed_, most_seen_, waived_ && still_missing ? 0 : inherited_});
-  return {{"sources", sources}, {"waived", waived_ != still_missing}, {"publishers", known}};
+  // One whose source has been made up for is over.
+  const bool waived = still_missing ? !waived_ : needed_ < sources;
+  return {{"sources", sources}, {"waived", waived}, {"publishers", known}};
 }
 
 void StopTopic::load(const nlohmann::json& saved) {

@@ -386,6 +386,25 @@ TEST_F(StopTopicTest, AWaiverLastsUntilARestartAndASecondOneForGood) {
   }
 }
 
+TEST_F(StopTopicTest, AWaiverWhoseSourceWasMendedMakesNoLaterOneTheSecond) {
+  const PublisherId scanner = start_source(false);
+  const PublisherId bumper = start_source(false);
+  repeating.erase(bumper);
+  after(1s);
+  ASSERT_EQ(release_all(), kClear);
+  topic.take_change();
+  repeating[bumper] = false;
+  after(1s);
+  EXPECT_TRUE(topic.take_change());
+  leave(scanner);
+  for (int restarts = 0; restarts < 2; ++restarts) {
+    restart();
+    tell(bumper, Presence::kAlive);
+    EXPECT_EQ(after(5s), kSourceLost);
+    EXPECT_EQ(release_all(), kClear);
+  }
+}
+
 TEST_F(StopTopicTest, ASourceThatWasReplacedOrWaivedCanStillStopTheRobot) {
   for (const bool replaced : {false, true}) {
     topic = StopTopic();
