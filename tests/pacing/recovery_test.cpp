@@ -53,6 +53,24 @@ TEST(Recovery, OtherServersAreProbedWhileTheOnlyQuickOneIsStuck) {
                              0.95);
 }
 
+TEST(Recovery, FramesThatSeemTooLateForEverySlotAreStillProbes) {
+  expect_fresh_on_every_seed(R"(
+    warmup_s = 20
+    duration_s = 4
+    relays.count = 1
+    limits = {accept_within_ms = 430, expire_after_ms = 2000}
+    faults = [{at_s = 3, for_s = 12, kind = "slow", target = "pool", factor = 3.2}]
+    servers = [{count = 38, median_ms = 300, sigma = 0.04, tail_share = 0, cancel_step_ms = 35}]
+    [[robots]]
+    count = 14
+    frame_kb = 1
+    trip_m = [50, 60]
+    camera_fps = 10
+    camera_ms = 10
+    sync_ms = 19)",
+                             0.95);
+}
+
 TEST(Recovery, AWideServerKeepsItsSlotsAfterASlowSpell) {
   for (const double at_s : {0.6, 1.0, 2.0, 4.0}) {
     const auto metres = [&](double factor) {
