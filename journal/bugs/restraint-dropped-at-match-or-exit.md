@@ -13,6 +13,8 @@ were neither listed nor heard before.
 **Fix.** Each packet that may restrain the robot is noted by its number. Unless DDS hands over that message, or a later
 one, within half a second, it is a stop by hand until it does. One from an unlisted publisher still is at once.
 Since then none of 2,291 quick commands was lost, nor any of 177 last limits with stalls of up to 0.3 s.
+A reviewer then lost 5 of 12 holds from publishers that were known only from before a restart, which were exempt. Those
+now have only the 5 s in which nodes are found.
 
 **Still open:** a message whose every packet is lost, and whose publisher then exits, leaves no trace. What arrives is
 just what a node sends that exits with no last word, and stopping for those would stop robots in plain use.
@@ -21,6 +23,7 @@ that they had found no other reader. `tests/known-bugs/ros/last-limit-lost-in-pa
 
 **Test.** `BridgeTest.AHoldThatDdsDropsStopsTheRobotThoughItsPublisherIsKnown`,
 `RulesTest.ARestraintThatDdsDropsIsAStopByHandThoughItsPublisherIsKnown`,
-`RulesTest.RestraintsThatAreHeardALittleLateStopNothingAndRefuseNoRelease`.
+`RulesTest.RestraintsThatAreHeardALittleLateStopNothingAndRefuseNoRelease`,
+`RulesTest.ANewRestraintOfAPublisherFromBeforeARestartMustBeHeardOnceNodesAreFound`.
 
 **Cost.** Such an order needs a release, even if it only repeated the last.

@@ -17,7 +17,10 @@ namespace leash::ros {
 // word is an order only when it is the publisher's first, or differs from its last.
 class OrderTopic {
  public:
-  [[nodiscard]] bool knows(PublisherId id) const { return publishers_.contains(id); }
+  // The number of its last message, or 0.
+  [[nodiscard]] std::uint64_t last_of(PublisherId id) const {
+    return publishers_.contains(id) ? publishers_.at(id).sequence.last().number : 0;
+  }
 
  protected:
   // A task that names no earlier one, and when its publisher first gave it.

@@ -28,7 +28,10 @@ class Releases {
   Verdict on_word(const Attention& attention, const Origin& origin, const std::string& what,
                   Instant since);
 
-  [[nodiscard]] bool knows(PublisherId id) const { return publishers_.contains(id); }
+  // The number of its last message, or 0.
+  [[nodiscard]] std::uint64_t last_of(PublisherId id) const {
+    return publishers_.contains(id) ? publishers_.at(id).sequence.last().number : 0;
+  }
 
   // As in ChoiceTopic.
   [[nodiscard]] nlohmann::json save(const SavedTimes& times) const;

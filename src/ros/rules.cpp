@@ -124,10 +124,12 @@ void Rules::on_restraint(Instant now, PublisherId id, std::uint64_t number, bool
   // A source that is not heard is missed.
   const auto is_source = [&](const StopTopic& topic) { return topic.is_source(id); };
   if (std::ranges::any_of(stops_, is_source)) return;
+  const std::uint64_t last = std::max(
+      {hold_.last_of(id), limit_.last_of(id), instructions_.last_of(id), releases_.last_of(id)});
+  if (number <= last) return;
   // After a crash, nodes go on sending to the same ports before they are found again.
-  const bool inherited = !strangers_.knows(id) && (hold_.knows(id) || limit_.knows(id) ||
-                                                   instructions_.knows(id) || releases_.knows(id));
-  if (!inherited) strangers_.on_restraint(now, id, number, found);
+  const Instant not_before = last > 0 ? times_.start + Attention::kCatchUp : now;
+  strangers_.on_restraint(std::max(now, not_before), id, number, found || last > 0);
 }
 
 Result<Rules::Release> Rules::on_release(Instant now, const Origin& origin, std::string_view what) {

@@ -14,10 +14,11 @@ class Strangers {
  public:
   // A packet has brought that message. `found` is whether DDS knew of its publisher.
   void on_restraint(Instant now, PublisherId id, std::uint64_t number, bool found) {
-    if (knows(id) && number <= known_.at(id).number) return;
+    const bool known = known_.contains(id);
+    if (known && number <= known_.at(id).number) return;
     Message& unheard = find_or_add(unheard_, id, [](const Message& one) { return one.at; });
     unheard.number = std::max(unheard.number, number);
-    unheard.at = std::min(unheard.at, found || knows(id) ? now + kPatience : now);
+    unheard.at = std::min(unheard.at, found || known ? now + kPatience : now);
   }
   // Its messages up to that one need no watching. Returns whether that ends a stop.
   bool on_known(Instant now, PublisherId id, std::uint64_t number) {
@@ -41,7 +42,6 @@ class Strangers {
     std::erase_if(unheard_, [&](const auto& entry) { return entry.second.at <= now; });
   }
 
-  [[nodiscard]] bool knows(PublisherId id) const { return known_.contains(id); }
   // That counts as a stop by hand.
   [[nodiscard]] bool restrain(Instant now) const { return latest(now) != kLongAgo; }
   // When the last of those began.

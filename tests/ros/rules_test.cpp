@@ -250,6 +250,18 @@ TEST_F(RulesTest, APublisherThatWasHeardIsNoStrangerAfterARestart) {
   EXPECT_FALSE(after(1min).restraints.stopped_by_hand[0]);
 }
 
+TEST_F(RulesTest, ANewRestraintOfAPublisherFromBeforeARestartMustBeHeardOnceNodesAreFound) {
+  rules.on_hold(now, live(kNode), false);
+  rules.on_limit(now, live(kOther), 100);
+  restart();
+  rules.on_restraint(now, kOther, 2, false);
+  EXPECT_FALSE(after(4500ms).restraints.stopped_by_hand[0]);
+  rules.on_known(now, kOther, 3);
+  EXPECT_FALSE(after(1min).restraints.stopped_by_hand[0]);
+  rules.on_restraint(now, kNode, 2, false);
+  EXPECT_TRUE(after(500ms).restraints.stopped_by_hand[0]);
+}
+
 TEST_F(RulesTest, AnInstructionIsARepeatOnlyOfItsOwnPublishersLast) {
   after(5s);
   EXPECT_EQ(rules.on_instruction(now, live(kPerson), ""), kObey);
