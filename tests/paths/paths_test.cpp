@@ -465,6 +465,26 @@ TEST_F(Paths, ARobotLeavesItsFirstRelayWhenOnlyAnotherHearsASoundServerAndComesB
   EXPECT_GT(speed_for(60s), 0.9);
 }
 
+TEST_F(Paths, RobotsSoonDriveOnAMendedServerIfTheOtherRelaysIsSlowOrSmall) {
+  start({.robots = 6, .model = 300ms, .slots = 24});
+  const std::string first = steering().name;
+  rig::TestServer other(board_, {.name = "other", .relays = {"a", "b"}, .slots = 2});
+  other.warm_up();
+  rig::ShapedLink cut(board_, {.loss = 1});
+  other.port.send_over(cut, first);
+  server_->port.send_over(cut, first == "a" ? "b" : "a");
+  const auto sound = server_->output;
+  for (const auto& [latency, fault] : {std::pair(300ms, 3s), std::pair(600ms, 40s)}) {
+    other.latency = latency;
+    board_.run_for(10s);
+    server_->output = [](std::uint64_t) { return fail("broken"); };
+    board_.run_for(fault);
+    server_->output = sound;
+    board_.run_for(4s);
+    EXPECT_GT(speed_for(5s), 0.85) << latency / 1ms;
+  }
+}
+
 TEST_F(Paths, BrokenServersThatAllRelaysHearMoveNobody) {
   start({});
   const Epoch before = epoch();
