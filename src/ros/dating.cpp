@@ -33,16 +33,14 @@ Instant Dating::Node::in_touch_at(Instant now) const {
                   met ? found_at : kLongAgo);
 }
 
-// Neither a wrong clock nor a few lost pings may stop a robot, or hide a queue. So the quickest
-// message took as long as a ping did, the others that much more, and none less than the last ping.
+// Neither a wrong clock nor a few lost pings may stop a robot, or hide a queue. So a message took
+// as long as the last ping did, and stamps show only how much longer it took than those since.
 Instant Dating::Node::current_at(Instant now, Duration stamp, Instant after) {
   if (pinged == kLongAgo || after == kLongAgo) return kLongAgo;
-  const Duration trip = echoed_at - pinged;
-  const Duration seen = stamp - now.time_since_epoch();
-  least_trip = seen > lead ? trip : std::min(least_trip, trip);
-  lead = std::clamp(lead, seen, stamp - after.time_since_epoch());
-  const Instant left = std::min(Instant(stamp - lead) - least_trip, now - trip);
-  return std::clamp(left, after, after + kPingsMayFail);
+  last_lead = stamp - now.time_since_epoch();
+  lead =
+      std::max(std::min(lead, stamp - after.time_since_epoch()), last_lead + (echoed_at - pinged));
+  return std::clamp(Instant(stamp - lead), after, after + kPingsMayFail);
 }
 
 void Dating::Wall::see(Now now) {
@@ -104,6 +102,7 @@ void Dating::on_echo(Instant now, PublisherId id, Instant pinged) {
   node.pinged_before = node.in_touch_at(now);
   node.pinged = pinged;
   node.echoed_at = now;
+  node.lead = std::min(node.lead, node.last_lead + (now - pinged));
 }
 
 void Dating::on_met(Instant now, PublisherId id) {

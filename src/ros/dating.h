@@ -71,8 +71,8 @@ class Dating {
     Instant pinged_before = kLongAgo;
     Instant may_have_lost_bridge_at = kLongAgo;
     Wall wall;                        // Since it may have started.
-    Duration lead = Duration::min();  // Of its stamps over `Now::own`, as far as has been seen.
-    Duration least_trip{};            // Of a ping, since that last rose.
+    Duration lead = Duration::min();  // Of its stamps over `Now::own`, if it has been timed.
+    Duration last_lead{};             // What that would be, had the last message taken no time.
 
     // What arrives now left it after this.
     [[nodiscard]] Instant in_touch_at(Instant now) const;

@@ -203,6 +203,21 @@ TEST_F(DatingTest, AFewLostPingsAgeNoWordWhoseClockIsBehindOrHasSteppedBack) {
   }
 }
 
+TEST_F(DatingTest, NoStepBackAgesWordsOnceAPingHasFollowedIt) {
+  for (const Duration step : {100ms, 250ms, 500ms, 5000ms}) {
+    find();
+    for (int i = 0; i < 10; ++i) {
+      if (i == 5) skew -= step;
+      now += 400ms;
+      dating.on_echo(now, kConsole, now - 200ms);
+      const Origin word = write();
+      now += 100ms;
+      const Instant current_at = arrive(word).current_at;
+      EXPECT_TRUE(i == 5 || current_at == now - 200ms) << i << " " << (now - current_at) / 1ms;
+    }
+  }
+}
+
 TEST_F(DatingTest, NoWordIsCurrentFromAnotherComputerThatAnswersNoPing) {
   find();
   EXPECT_EQ(arrive(write()).current_at, kLongAgo);
