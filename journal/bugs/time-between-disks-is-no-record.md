@@ -8,8 +8,10 @@ disk was replaced or restored. `log at` said "no record" of that drive, with exi
 **Cause.** The time between two boots counted as known, though only a boot that began on the other's folder shows that
 none came between.
 
-**Fix.** After a boot that no later one goes on from, the time until the next is unknown.
+**Fix.** After a boot that no later one goes on from, the time until the next is unknown. At first a clock that was
+not set stretched that over all time, as a model reviewing the fix found. Only set clocks bound it now.
 
-**Test.** `LogAt.TheTimeBetweenADisksLastBootAndTheNextDisksFirstIsUnknown`.
+**Test.** `LogAt.TheTimeBetweenADisksLastBootAndTheNextDisksFirstIsUnknown` and
+`ClocksThatAreUnsetAtAChangeOfDiskPutNoOtherTimeInDoubt`.
 
 **Cost.** A question about the time in which a board was changed exits with 1.

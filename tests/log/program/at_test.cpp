@@ -413,6 +413,29 @@ TEST_F(LogAt, TheTimeBetweenADisksLastBootAndTheNextDisksFirstIsUnknown) {
   EXPECT_THAT(test::run("log verify " + scratch.path().string()), HasSubstr("exit 0"));
 }
 
+TEST_F(LogAt, ClocksThatAreUnsetAtAChangeOfDiskPutNoOtherTimeInDoubt) {
+  rig::Files all;
+  const Duration unset = WallTime(1h) - start;
+  for (const auto& on_one_disk : {std::array{0us, unset}, std::array{unset, Duration(3min)}}) {
+    for (const Duration after : on_one_disk) {
+      robot.emplace(*disk, rig::DriveOptions{.boot = ++boots, .starts = start + after}).run(2s);
+      robot->shut_down();
+    }
+    robot.reset();
+    for (const auto& file : rig::files_of(*disk)) {
+      if (file.first != kMarkName) all.insert(file);
+      ASSERT_TRUE(disk->remove(file.first));
+    }
+  }
+  for (const auto& [name, bytes] : all) rig::put(*disk, name, bytes);
+  for (const Duration from : {0s, 180s}) {
+    EXPECT_THAT(test::run(fmt::format("log show {} --from {} --to {}", scratch.path().string(),
+                                      utc_text(start + from + 500ms), utc_text(start + from + 1s))),
+                HasSubstr("exit 0"));
+  }
+  EXPECT_THAT(at(2min), AllOf(HasSubstr("began on another disk"), HasSubstr("exit 1")));
+}
+
 TEST_F(LogAt, AnArchiveKnowsNothingAfterABootThatWasCopiedInByHand) {
   boot(0s).run(2s);
   robot->shut_down();
