@@ -12,8 +12,8 @@ disk, followed by a new one.
 At first it named only one, and two lost boots in a row were still hidden. Trusting the mark for the order was not
 built, since a backup that is copied in brings its own.
 
-**What is left.** Boots of 0.3.0 name none. Over 32 lost in a row are hidden again if the oldest is pruned before the
-next start. An archive's manifest shows both.
+**What is left.** Boots of 0.3.0 name only the last, so a gap before one is the same as a pruned disk and a new one.
+An archive's manifest shows such a loss. `tests/known-bugs/suites/clock-ahead-hides-old-boot.py` shows the rest.
 
 **Test.** `LogAt.ALostBootShowsThoughTheClockWasAheadBeforeIt` and
 `AnyRunOfLostBootsShowsThoughTheClockWasAheadBeforeIt`.

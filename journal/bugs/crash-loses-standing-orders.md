@@ -15,3 +15,6 @@ limit or priority that had changed in the last second, so a crash still lost 5 s
 causes ten syncs a second, also while the robot stands.
 
 **Still open.** A relay's cause still waits for a batch: `tests/known-bugs/watch/crash-loses-relays-reason.py`.
+Starting a batch for every hindrance but a wait for a turn was tried. It kept the reason, and changed the metres of 12
+drawn sites by under 1%. But `tools/checks/search` then failed twice, where it passes without: seed 10 of
+`useless-servers` drove 94.9% against a limit of 99, and seed 28 of `batching` 93.1% against 97. Why was not found.

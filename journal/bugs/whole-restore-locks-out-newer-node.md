@@ -17,6 +17,7 @@ list always asks. So does a list whose time of last change is not that of its la
 
 **What is left.** A disk image restores the very state of that day, with every time, so the command sees what it would
 if nothing had been issued since. Relays cannot help: they cannot tell a newer node from one that a thief made up.
+`tests/known-bugs/keys/master-image-locks-out-newer-node.py` shows it.
 
 **Test.** `KeysCommand.RetiringOnAWholeRestoredFolderNeedsTheOperatorsWord`,
 `RetiringOnAFolderRestoredFromHardLinksNeedsTheOperatorsWord` and

@@ -16,7 +16,8 @@ namespace leash::archive {
 namespace {
 
 // As the first release wrote it.
-std::string without_previous_boot(io::Disk& disk, const std::string& name) {
+std::string without_previous_boot(io::Disk& disk, const std::string& name,
+                                  bool nor_others = false) {
   std::string bytes;
   log::BlockScanner scanner(disk, name, 0);
   while (const std::optional<log::Block> block = scanner.next().value()) {
@@ -26,6 +27,7 @@ std::string without_previous_boot(io::Disk& disk, const std::string& name) {
       batch.mutable_recap()->set_format(1);
       batch.mutable_recap()->clear_previous_boot();
       batch.mutable_recap()->clear_previous_extent();
+      if (nor_others) batch.mutable_recap()->clear_other_boots();
     }
     bytes += log::encode_block(batch.SerializeAsString());
   }
@@ -182,6 +184,17 @@ TEST_P(ReplacedDisk, ALostBootShowsThoughTheNextOnesClockIsBehind) {
   EXPECT_EQ(damage_without({}), "");
   EXPECT_THAT(damage_without({1}), testing::HasSubstr("segments 2 to 2"));
   EXPECT_EQ(damage_without({0, 1}), "");
+}
+
+// An open bug: journal/bugs/clock-ahead-hides-lost-boot.md.
+TEST_P(ReplacedDisk, DISABLED_AnOlderReleasesLostBootShowsThoughTheClockWasAhead) {
+  clock_gain = -1h;
+  live({1, 1, 1});
+  for (auto& [name, bytes] : written) {
+    log::rig::put(folder, name, bytes);
+    bytes = without_previous_boot(folder, name, true);
+  }
+  EXPECT_THAT(damage_without({1}), testing::HasSubstr("missing"));
 }
 
 TEST_P(ReplacedDisk, ASwappedBoardsOldestArePrunedThoughAnOlderArchiveListedThem) {
