@@ -222,6 +222,19 @@ TEST_F(Blame, ARobotThatWasRejectedIsSoonTriedOnTheTierThatHasRoom) {
   EXPECT_GT(fresh_share(2s, 12), 0.9);
 }
 
+TEST_F(Blame, TheTrialsOfManyFailingRobotsLeaveASoundOneItsSlots) {
+  add_servers(1, "v1", 4);
+  servers_[0].latency = 200ms;
+  add_robots(41);
+  for (rig::TestRobot& robot : robots_ | std::views::take(40)) {
+    robot.pilot().set_instruction(board_.now(), "nonsense");
+  }
+  board_.run_for(40s);
+  const auto before_um = robots_.back().pilot().tally().driven_um;
+  board_.run_for(30s);
+  EXPECT_GT(robots_.back().pilot().tally().driven_um - before_um, 25'000'000);
+}
+
 TEST_F(Blame, ATrialThatGotNoSlotIsMadeUp) {
   add_servers(1, "v1", 1);
   int trials = 0;

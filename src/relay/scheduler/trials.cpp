@@ -19,6 +19,8 @@ bool trial_costs(const RobotLink& robot, const Tier& tier) {
   if (tier.needed == 0 && tier.lent() >= tier.slots()) return false;
   const double overran_s = to_seconds(robot.standing.versions.of(tier.version).overran);
   if (overran_s > 0 && tier.lent() - tier.needed < 1 + 2 * overran_s) return true;
+  // Trials come at random, so they must fit with room to spare.
+  if (tier.needed > 0 && tier.lent() - tier.needed < 2 * tier.trials) return true;
   // One that has driven before may well do so again, so it backs off only while others wait.
   return tier.booking.room < (robot.standing.trust.proven() ? -1 : 1) &&
          tier.lent() - tier.needed < 2;
@@ -79,6 +81,12 @@ Instant next_trial(Instant now, const RobotLink& robot, const Pool& pool) {
   const Instant usual = robot.tried + trust.trial_gap(false);
   const Instant dear = trust.tried + trust.trial_gap(true);
   return dear > robot.tried + kTrialSlack ? std::min(usual, dear) : usual;
+}
+
+void count_trials(const RobotLink& robot, Pool& pool) {
+  for (const Option& option : robot.prospect.options) {
+    if (Tier* tier = pool.tier(option.tier)) tier->trials += tier->call_s(1);
+  }
 }
 
 bool try_unasked(Instant now, RobotLink& robot, Pool& pool, Counts& counts) {

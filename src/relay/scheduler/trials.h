@@ -10,6 +10,8 @@ namespace leash::relay {
 
 // When a robot that cannot be served should next send a frame all the same.
 Instant next_trial(Instant now, const RobotLink& robot, const Pool& pool);
+// Adds what such a robot's trials would take to its tiers.
+void count_trials(const RobotLink& robot, Pool& pool);
 // Makes what use it can of a held frame that is not due. True if it should queue as a trial.
 bool try_unasked(Instant now, RobotLink& robot, Pool& pool, Counts& counts);
 // Copies the held frame to a server that is due for a probe, if there is one.
