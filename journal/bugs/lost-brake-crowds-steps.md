@@ -22,4 +22,5 @@ another 20 ms. A late rest is worse than 0.018 m/s too soon, so it was undone. W
 Such jitter also spends [time that P3 lacks](lost-command-spends-time-p3-lacks.md) where the timeout and the ramp fill the 300 ms. At 50 ms
 and 1 m/s it brought rest at up to 304 ms on the rig with no other fault, and once at 317 ms with real processes and one loss.
 
-**Test.** `tests/known-bugs/record/lost-brake-crowds-steps.py`, which is expected to fail.
+**Test.** `lost-brake-crowds-steps.py` and `uneven-link-spends-time-p3-lacks.py` in `tests/known-bugs/record`, which are expected to fail.
+The second has seen rest at 302 ms with no loss, and at 319 with one.

@@ -15,4 +15,6 @@ its log and no sign-off. After a pause of 4 s, its listener missed 3 to 5 of 10 
 **Cost.** None.
 
 After 11 s, 4 of 49 exits still did not sign off, one of them a return from `main()`. Their logs ended cleanly, and status called the
-robot unheard. An exit does not wait to attach anew, so the likely cause is a link that had timed out. That was left as it is.
+robot unheard. The relay closes a link that has been silent so long, and an exit does not wait to attach anew. Those that were seen to
+sign off had done that in time, and those that failed had not. **Still open.** Waiting would slow each exit of a robot with no relay, and a
+redial can be put off for 1.5 s, so that was not built. `tests/known-bugs/library/paused-exit-does-not-sign-off.py` shows it.
