@@ -11,7 +11,8 @@ robot for nothing, since a standby makes no calls. No call can show a mend once 
 servers had failed, from 2 to 30 s.
 
 At first it lasted 30 s, and the relay called itself scant. A model reviewing that found robots standing for 28 s after a fault of 3 s, at a relay
-whose server was too slow, since a welcome outranks that: `Paths.RobotsSoonDriveOnAMendedServerIfTheOtherRelaysIsSlowOrSmall`.
+whose server was too slow, since a welcome outranks that: `Paths.RobotsSoonDriveOnAMendedServerIfTheOtherRelaysIsSlowOrSmall`. Then the time for which
+a server had idled counted as failure: `Paths.AndTheTimeForWhichThatServerIdledDoesNotCountAgainstIt`.
 
 **Test.** `Paths.ARobotReturnsFromARelayWhoseServersNeverAnswer`, `Paths.ARobotLeavesItsFirstRelayWhenOnlyAnotherHearsASoundServer*`.
 `Paths.BrokenServersThatAllRelaysHearMoveNobody` guards what must not change.
@@ -19,4 +20,5 @@ whose server was too slow, since a welcome outranks that: `Paths.RobotsSoonDrive
 **Cost.** Two fields in a relay's census, which 0.3.0 ignores. A robot that prefers the broken relay may try it again every 30 s. Where
 relays hear different servers and all are broken, robots may move as often. After a long fault, robots that left can miss the mend for up to 30 s.
 
-**Still open.** A robot does not move if the sound relay hears only one slot.
+**Still open.** A robot does not move if the sound relay hears only one slot, since to a robot a reach of none means unknown.
+`tests/known-bugs/suites/one-sound-slot-draws-nobody.py`.

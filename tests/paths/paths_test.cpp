@@ -485,6 +485,39 @@ TEST_F(Paths, RobotsSoonDriveOnAMendedServerIfTheOtherRelaysIsSlowOrSmall) {
   }
 }
 
+TEST_F(Paths, AndTheTimeForWhichThatServerIdledDoesNotCountAgainstIt) {
+  start({.robots = 6, .model = 300ms, .slots = 24});
+  const std::string first = steering().name;
+  rig::TestServer other(board_, {.name = "other", .relays = {"a", "b"}, .slots = 2});
+  other.warm_up();
+  rig::ShapedLink cut(board_, {.loss = 1});
+  other.port.send_over(cut, first);
+  server_->port.send_over(cut, first == "a" ? "b" : "a");
+  for (rig::TestRobot& robot : robots_) robot.pilot().set_instruction(board_.now(), "");
+  board_.run_for(35s);
+  const auto sound = std::exchange(server_->output, [](std::uint64_t) { return fail("broken"); });
+  for (rig::TestRobot& robot : robots_) robot.pilot().set_instruction(board_.now(), "go");
+  board_.run_for(3s);
+  server_->output = sound;
+  board_.run_for(4s);
+  EXPECT_GT(speed_for(5s), 0.85);
+}
+
+// Broken servers count as one slot, and so does this one.
+TEST_F(Paths, DISABLED_ARobotLeavesBrokenServersForASingleSoundSlot) {
+  start({});
+  const std::string first = steering().name;
+  rig::TestServer other(board_, {.name = "other", .relays = {"a", "b"}, .slots = 1});
+  other.warm_up();
+  rig::ShapedLink cut(board_, {.loss = 1});
+  other.port.send_over(cut, first);
+  server_->port.send_over(cut, first == "a" ? "b" : "a");
+  board_.run_for(10s);
+  server_->output = [](std::uint64_t) { return fail("broken"); };
+  board_.run_for(10s);
+  EXPECT_GT(speed_for(20s), 0.1);
+}
+
 TEST_F(Paths, BrokenServersThatAllRelaysHearMoveNobody) {
   start({});
   const Epoch before = epoch();
