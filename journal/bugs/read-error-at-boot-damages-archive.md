@@ -10,8 +10,9 @@ last one got. Readers take a boot whose successor saw only part of it for one th
 With no mark, the same mistake closed a boot that a restore really had cut short.
 
 **Fix.** The recap says that the end was unread. A reader then goes by what the archive got: a restored copy comes as a
-second file of that segment.
+second file of that segment. So does one that was copied in by hand, as a model reviewing the fix found, so a mark that
+shows the whole end still closes the boot.
 
-**Test.** `Lifetime.ReadsThatFailAtTheBootAfterAPowerCutDamageNothing` and `ReadsThatFailOnARestoredDiskHideNoLostEnd`.
+**Test.** `Lifetime.ReadsThatFail*`.
 
 **Cost.** Two bytes in such a boot's recaps.

@@ -158,7 +158,10 @@ class Survey {
     if (parent == nullptr || life.first() != parent->last() + 1) return;
     // If it could not read that far, a restored copy still shows: it came as a second file.
     const bool unread = life.recap && life.recap->previous_end_unread();
-    if (unread ? parent->segments.back().copies.empty() : saw_all) closed_.insert(parent->id());
+    const Segment& last = parent->segments.back();
+    const bool saw_its_end =
+        saw_all && last.is({.number = seen.segment(), .boot = BootId{seen.boot()}});
+    if (unread ? saw_its_end || last.copies.empty() : saw_all) closed_.insert(parent->id());
   }
 
   [[nodiscard]] std::string missing_before(const Life& before, const Life& life) const {

@@ -162,6 +162,27 @@ TEST_F(Lifetime, ReadsThatFailAtTheBootAfterAPowerCutDamageNothing) {
   EXPECT_THAT(read().damage, IsEmpty());
 }
 
+TEST_F(Lifetime, ReadsThatFailDamageNothingBesideAnEarlierCopyIfTheMarkIsWhole) {
+  struct : log::rig::FlakyDisk {
+    void jot(const std::string& name, std::string_view bytes) override {
+      log::rig::put(memory, name, std::string(bytes));
+    }
+  } flaky;
+  disk = &flaky.memory;
+  {
+    log::rig::Drive killed(flaky, {.boot = --last_boot});
+    killed.run(2s);
+    flaky.unreadable = log::list_segments(flaky).value().back().name;
+    log::rig::put(*archive, flaky.unreadable, log::rig::files_of(*disk).at(flaky.unreadable));
+    killed.run(2s);
+  }
+  log::rig::Drive next(flaky, {.boot = --last_boot, .starts = clock + 1h});
+  next.run(1s);
+  next.shut_down();
+  send(true);
+  EXPECT_THAT(read().damage, IsEmpty());
+}
+
 TEST_F(Lifetime, ReadsThatFailOnARestoredDiskHideNoLostEnd) {
   log::rig::Files backup;
   boot(2, false, &backup);
