@@ -16,8 +16,7 @@ namespace leash::archive {
 namespace {
 
 // As the first release wrote it.
-std::string without_previous_boot(io::Disk& disk, const std::string& name,
-                                  bool nor_others = false) {
+std::string without_previous_boot(io::Disk& disk, const std::string& name) {
   std::string bytes;
   log::BlockScanner scanner(disk, name, 0);
   while (const std::optional<log::Block> block = scanner.next().value()) {
@@ -27,7 +26,7 @@ std::string without_previous_boot(io::Disk& disk, const std::string& name,
       batch.mutable_recap()->set_format(1);
       batch.mutable_recap()->clear_previous_boot();
       batch.mutable_recap()->clear_previous_extent();
-      if (nor_others) batch.mutable_recap()->clear_other_boots();
+      batch.mutable_recap()->clear_other_boots();
     }
     bytes += log::encode_block(batch.SerializeAsString());
   }
@@ -192,7 +191,7 @@ TEST_P(ReplacedDisk, DISABLED_AnOlderReleasesLostBootShowsThoughTheClockWasAhead
   live({1, 1, 1});
   for (auto& [name, bytes] : written) {
     log::rig::put(folder, name, bytes);
-    bytes = without_previous_boot(folder, name, true);
+    bytes = without_previous_boot(folder, name);
   }
   EXPECT_THAT(damage_without({1}), testing::HasSubstr("missing"));
 }
