@@ -188,8 +188,16 @@ TEST_F(RemoteBridgeTest, ANodeThatWasGivenUpForLostIsHeardAgain) {
   });
   ASSERT_TRUE(repeats_hold(true) && repeats_hold(false));
   ASSERT_TRUE(eventually([&] { return exists(saved_stop()); }));
+  // A true that is yet to be heard is a stop by hand too, and must not pass for the node's loss.
+  ASSERT_TRUE(eventually([&] {
+    std::ostringstream note;
+    note << std::ifstream(site.folder() / "log" / "ros_publishers.json").rdbuf();
+    return note.str().find(R"("by_hand":true)") != std::string::npos;
+  }));
+  const std::size_t earlier = count("it was stopped by hand");
+  ASSERT_TRUE(earlier == 0 || says("leash/stop works now"));
   mute_other(true);
-  ASSERT_TRUE(says("it was stopped by hand"));
+  ASSERT_TRUE(says("it was stopped by hand", earlier + 1));
   mute_other(false);
   EXPECT_TRUE(says("a node is back after a long silence"));
   EXPECT_TRUE(repeats_hold(true));
