@@ -14,7 +14,8 @@ were neither listed nor heard before.
 one, within half a second, it is a stop by hand until it does. One from an unlisted publisher still is at once.
 Since then none of 2,291 quick commands was lost, nor any of 177 last limits with stalls of up to 0.3 s.
 A reviewer then lost 5 of 12 holds from publishers that were known only from before a restart, which were exempt. Those
-now have only the 5 s in which nodes are found.
+now have only the 5 s in which nodes are found. And a restart gave such a stop to any button that was pressed, whose
+false then lifted it, so it is now saved apart.
 
 **Still open:** a message whose every packet is lost, and whose publisher then exits, leaves no trace. What arrives is
 just what a node sends that exits with no last word, and stopping for those would stop robots in plain use.
@@ -24,6 +25,10 @@ that they had found no other reader. `tests/known-bugs/ros/last-limit-lost-in-pa
 **Test.** `BridgeTest.AHoldThatDdsDropsStopsTheRobotThoughItsPublisherIsKnown`,
 `RulesTest.ARestraintThatDdsDropsIsAStopByHandThoughItsPublisherIsKnown`,
 `RulesTest.RestraintsThatAreHeardALittleLateStopNothingAndRefuseNoRelease`,
-`RulesTest.ANewRestraintOfAPublisherFromBeforeARestartMustBeHeardOnceNodesAreFound`.
+`RulesTest.ANewRestraintOfAPublisherFromBeforeARestartMustBeHeardOnceNodesAreFound`,
+`RulesTest.NoButtonLiftsADroppedRestraintAfterARestart`.
+
+The fix made a race in `RemoteBridgeTest.ANodeThatWasGivenUpForLostIsHeardAgain` show: it took any stop by hand for its
+node's loss, and mended the link too soon. It now cuts the link only once that node's true has been heard.
 
 **Cost.** Such an order needs a release, even if it only repeated the last.

@@ -40,6 +40,10 @@ Result<> Rules::inherit(const Restraints& restraints, const Result<std::string>&
   for (std::size_t i = 0; i < stops_.size(); ++i) {
     stops_[i].inherit(restraints.stopped_by_hand.at(i) || !loaded);
   }
+  // No publisher of the first topic may lift it.
+  if (noted_stranger_ && !stops_.empty() && restraints.stopped_by_hand[0]) {
+    strangers_.on_restraint(attention_.now(), {}, 1, false);
+  }
   hold_.inherit(attention_.now(), restraints.held ? 0 : 1, noted_all_);
   limit_.inherit(attention_.now(), restraints.limit_um_s, noted_all_);
   return loaded;
@@ -60,6 +64,7 @@ void Rules::load(const std::string& note) {
   pins_.load(saved.at("model"), times_);
   pin_ = saved.at("pin");
   noted_all_ = saved.at("complete");
+  noted_stranger_ = saved.value("stranger", false);
 }
 
 std::string Rules::note() const {
@@ -74,6 +79,7 @@ std::string Rules::note() const {
                            {"instruction", instructions_.save(times_)},
                            {"model", pins_.save(times_)},
                            {"pin", pin_},
+                           {"stranger", strangers_.restrain(attention_.now())},
                            {"complete", noted_all_}};
   return all.dump(-1, ' ', false, nlohmann::json::error_handler_t::replace);
 }
@@ -83,6 +89,7 @@ std::optional<std::string> Rules::take_note(Instant now) {
   due |= hold_.is_to_be_saved(now);
   for (StopTopic& topic : stops_) due |= topic.take_change();
   due |= std::exchange(noted_all_, attention_.sure()) != attention_.sure();
+  due |= std::exchange(noted_stranger_, strangers_.restrain(now)) != strangers_.restrain(now);
   due |= releases_.take_change();
   due |= instructions_.take_change();
   due |= pins_.take_change();
@@ -128,8 +135,8 @@ void Rules::on_restraint(Instant now, PublisherId id, std::uint64_t number, bool
       {hold_.last_of(id), limit_.last_of(id), instructions_.last_of(id), releases_.last_of(id)});
   if (number <= last) return;
   // After a crash, nodes go on sending to the same ports before they are found again.
-  const Instant not_before = last > 0 ? times_.start + Attention::kCatchUp : now;
-  strangers_.on_restraint(std::max(now, not_before), id, number, found || last > 0);
+  const Instant found_by = times_.start + Attention::kCatchUp - Strangers::kPatience;
+  strangers_.on_restraint(last > 0 ? std::max(now, found_by) : now, id, number, found || last > 0);
 }
 
 Result<Rules::Release> Rules::on_release(Instant now, const Origin& origin, std::string_view what) {

@@ -101,6 +101,7 @@ class Rules {
   std::string pin_;
   bool pinned_ = false;     // Since the restart.
   bool noted_all_ = false;  // The last note was taken when every publisher had been heard.
+  bool noted_stranger_ = false;
   Instant fault_at_ = Instant::min();
 };
 

@@ -12,6 +12,9 @@ namespace leash::ros {
 
 class Strangers {
  public:
+  // DDS nearly always hands over what a known publisher sends, if only after a lost message.
+  static constexpr Duration kPatience = 500ms;
+
   // A packet has brought that message. `found` is whether DDS knew of its publisher.
   void on_restraint(Instant now, PublisherId id, std::uint64_t number, bool found) {
     const bool known = known_.contains(id);
@@ -56,8 +59,6 @@ class Strangers {
   [[nodiscard]] bool is_awaited(Instant now) const { return now < awaited_until_; }
 
  private:
-  // DDS nearly always hands over what a known publisher sends, if only after a lost message.
-  static constexpr Duration kPatience = 500ms;
   static constexpr Duration kTakesEffect = 500ms;
 
   struct Message {

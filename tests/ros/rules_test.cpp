@@ -256,10 +256,24 @@ TEST_F(RulesTest, ANewRestraintOfAPublisherFromBeforeARestartMustBeHeardOnceNode
   restart();
   rules.on_restraint(now, kOther, 2, false);
   EXPECT_FALSE(after(4500ms).restraints.stopped_by_hand[0]);
+  EXPECT_TRUE(after(500ms).restraints.stopped_by_hand[0]) << "before the robot is let go";
   rules.on_known(now, kOther, 3);
   EXPECT_FALSE(after(1min).restraints.stopped_by_hand[0]);
   rules.on_restraint(now, kNode, 2, false);
   EXPECT_TRUE(after(500ms).restraints.stopped_by_hand[0]);
+}
+
+TEST_F(RulesTest, NoButtonLiftsADroppedRestraintAfterARestart) {
+  after(6s);
+  rules.on_stop(now, 0, live(kNode), true);
+  after(1s);
+  rules.on_restraint(now, kOther, 1, false);
+  EXPECT_TRUE(rules.take_note(now));
+  restart();
+  rules.on_stop(now, 0, live(kNode), false);
+  EXPECT_TRUE(after(6s).restraints.stopped_by_hand[0]);
+  EXPECT_TRUE(releases(kPerson, "stop"));
+  EXPECT_FALSE(after(0s).restraints.stopped_by_hand[0]);
 }
 
 TEST_F(RulesTest, AnInstructionIsARepeatOnlyOfItsOwnPublishersLast) {
