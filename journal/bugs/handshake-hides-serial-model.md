@@ -9,8 +9,10 @@ in a minute, against 85 with one slot.
 slot's call. So both took twice as long, like those of a slower model that runs two at once.
 
 **Fix.** The number of slots is judged by when the model replied. Relays are still told the whole time. Eight robots
-now drive 85 to 88 m, against 88 to 90.
+now drive 85 to 88 m, against 88 to 90. A reviewer's calls of uneven length still kept two slots, since an answer that
+only waited counted in the next call's crowd. Without it, twelve such fleets drove 57 to 61 m, against 61.
 
-**Test.** `Server.AnswersThatWaitForEachOtherShowNoSecondSlot`, `Openpi.NoSlowHandshakeHidesAReloadDuringACall`.
+**Test.** `Server.AnswersThatWaitForEachOtherShowNoSecondSlot`, `Server.AnAnswerThatWaitsIsInNoLaterCallsCrowd`,
+`Openpi.NoSlowHandshakeHidesAReloadDuringACall`.
 
 **Cost.** None. Simulated models hold no answer back, so their figures are the same.

@@ -164,6 +164,36 @@ TEST(Server, AnswersThatWaitForEachOtherShowNoSecondSlot) {
   EXPECT_GT(rounds_of_one, 150);
 }
 
+// Each answer's handshake waits for the next call, which has the model to itself.
+TEST(Server, AnAnswerThatWaitsIsInNoLaterCallsCrowd) {
+  rig::Switchboard board;
+  PuppetRelay relay(board, "relay", 8);
+  rig::TestServer host(board, {.name = "server", .relays = {"relay"}, .slots = 2});
+  host.warm_up();
+  board.run_for(1s);
+  const auto reply = [&](Duration ago) {
+    host.server.on_model_replied(board.now() - ago, host.running.begin()->first);
+  };
+  int frame = 0;
+  host.latency = 310ms;
+  for (int call = 0; call <= 40; ++call) {
+    if (call < 40) relay.ask(++frame);
+    board.run_for(145ms);
+    if (call > 0) reply(155ms);
+    board.run_for(15ms);
+  }
+  // Nothing has shown a second slot, so three calls that really wait behind another are enough.
+  host.latency = 300ms;
+  for (int round = 0; round < 3; ++round) {
+    relay.ask(++frame);
+    relay.ask(++frame);
+    board.run_for(150ms);
+    reply(0ms);
+    board.run_for(160ms);
+  }
+  EXPECT_EQ(host.server.view().slots, 1);
+}
+
 TEST_F(ServerTest, ADoubledRequestRunsOnce) {
   for (int i = 0; i < 3; ++i, board_.run_for(200ms)) relay_.ask(10);
   EXPECT_THAT(host_.frames, ElementsAre(10));
