@@ -503,6 +503,26 @@ TEST_F(Paths, AndTheTimeForWhichThatServerIdledDoesNotCountAgainstIt) {
   EXPECT_GT(speed_for(5s), 0.85);
 }
 
+// A relay with no robots makes no calls, so it goes on saying that its server is too late.
+TEST_F(Paths, DISABLED_RobotsReturnToAWideServerAfterItsSlowSpell) {
+  start({.robots = 6, .model = 300ms, .slots = 24});
+  const std::string first = steering().name;
+  rig::TestServer other(board_, {.name = "other", .relays = {"a", "b"}, .slots = 2});
+  other.warm_up();
+  rig::ShapedLink cut(board_, {.loss = 1});
+  other.port.send_over(cut, first);
+  server_->port.send_over(cut, first == "a" ? "b" : "a");
+  server_->can_cancel = false;
+  for (const Duration spell : {1s, 2s, 4s}) {
+    board_.run_for(10s);
+    server_->latency = 900ms;
+    board_.run_for(spell);
+    server_->latency = 300ms;
+    board_.run_for(20s);
+    EXPECT_GT(speed_for(10s), 0.85) << spell / 1s;
+  }
+}
+
 // Broken servers count as one slot, and so does this one.
 TEST_F(Paths, DISABLED_ARobotLeavesBrokenServersForASingleSoundSlot) {
   start({});
