@@ -11,3 +11,4 @@ others get 1.6 calls a second in place of 18.5.
 **Test.** `Blame.TheTrialsOfManyFailingRobotsLeaveASoundOneItsSlots`.
 
 **Cost.** Where so many fail, one that is mended can wait 15 s for its trial, as on a short pool. The 120 sites drive as far.
+In the simulator, a fleet at expiry 2,000 drives about a quarter less just after a spell of rejections. Real processes did not show that.

@@ -13,6 +13,6 @@ now drive 85 to 88 m, against 88 to 90. A reviewer's calls of uneven length stil
 only waited counted in the next call's crowd. Without it, twelve such fleets drove 57 to 61 m, against 61.
 
 **Test.** `Server.AnswersThatWaitForEachOtherShowNoSecondSlot`, `Server.AnAnswerThatWaitsIsInNoLaterCallsCrowd`,
-`Openpi.NoSlowHandshakeHidesAReloadDuringACall`.
+`Openpi.NoSlowHandshakeHidesAReloadDuringACall`, and for `leash run` `RecordedModel.TellsItsServerWhenAHeldAnswerWasGiven`.
 
 **Cost.** None. Simulated models hold no answer back, so their figures are the same.

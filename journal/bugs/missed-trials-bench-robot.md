@@ -10,3 +10,6 @@ slot counted all the same. On one slot of a 380 ms model, a robot had no trial i
 **Test.** `Blame.ATrialThatGotNoSlotIsMadeUp`, `Blame.ARobotThatOnlyABrokenServerFailedIsBackInLineOnceThatIsMended`.
 
 **Cost.** A robot that fails everywhere does get its call every 15 s. The 120 sites score the same.
+
+A model reviewing this fix measured more in the simulator. Where 16 or more robots fail on one or two slots, their trials now cost the
+sound ones 15 to 40%. The fix stays, since a robot that stands for good is worse.

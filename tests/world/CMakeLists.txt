@@ -1,1 +1,1 @@
-leash_test(world leash_world)
+leash_test(world leash_world leash_log_rig)

@@ -1,12 +1,12 @@
 #!/usr/bin/python3
-"""In the simulator, two drawn fleets must recover within the bounds once their faults have ended.
+"""In the simulator, these drawn fleets must recover within the bounds once their faults have ended.
 
 --control: other fleets.
 """
 import subprocess
 import sys
 
-seeds = [1, 2] if "--control" in sys.argv else [830083, 910845]
+seeds = [1, 2] if "--control" in sys.argv else [7110, 7336, 7401, 7622, 830083, 910845]
 slow = [seed for seed in seeds
         if subprocess.run(["build/leash", "sim", "--search", "1", "--seed", str(seed),
                            "--property", "recovery"]).returncode != 0]
