@@ -113,7 +113,7 @@ BaseRecipe deadline_base(py::function send, double rest_speed, double rest_turn_
     bool in_time = false;
     const bool returned = send.run([&](const py::function& call) {
       in_time = RobotClock::now() <= command.accept_by;  // The interpreter may have been held.
-      if (in_time) call(MotorCommand(command));
+      if (in_time) Callback::call(call, py::cast(MotorCommand(command)));
     });
     return returned && in_time;
   };
@@ -151,7 +151,7 @@ std::shared_ptr<RunningRobot> start(const std::filesystem::path& config, const B
   if (!notice) return RunningRobot::start(config, base, {});
   return RunningRobot::start(
       config, base, [callback = Callback(*std::move(notice))](const std::string& sentence) {
-        callback.run([&](const py::function& call) { call(text(sentence)); });
+        callback.run([&](const py::function& call) { Callback::call(call, text(sentence)); });
       });
 }
 

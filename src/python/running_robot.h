@@ -24,6 +24,9 @@ class Callback {
 
   // Runs `use` on the function. False if that raised an exception, which is printed.
   bool run(const std::function<void(const pybind11::function&)>& use) const;
+  // How `use` must call it. An interpreter that is ending unwinds a thread that wakes in the call,
+  // and no destructor may then touch Python.
+  static void call(const pybind11::function& function, const pybind11::object& argument);
 
  private:
   std::shared_ptr<pybind11::function> function_;
@@ -60,7 +63,9 @@ class RunningRobot {
   static std::function<void(const News&)> listener(std::optional<pybind11::function> function) {
     if (!function) return {};
     return [callback = Callback(*std::move(function))](const News& news) {
-      callback.run([&](const pybind11::function& call) { call(News(news)); });
+      callback.run([&](const pybind11::function& call) {
+        Callback::call(call, pybind11::cast(News(news)));
+      });
     };
   }
 

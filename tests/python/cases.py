@@ -468,6 +468,14 @@ def blocked_listener_at_exit():
     block_a_listener(start_driving(Controller()))
 
 
+def waking_listener_at_exit():
+    def retry(_):
+        while True:
+            time.sleep(0.7)  # It next wakes after the exit has given up on it.
+    signal.alarm(60)
+    start_driving(Controller()).on_task_end(retry)
+
+
 def blocked_listener_at_close():
     def interrupt(*_):
         robot.close()

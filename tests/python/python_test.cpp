@@ -91,6 +91,11 @@ TEST_F(Python, ABlockedListenerDoesNotHoldUpTheExit) {
   EXPECT_EQ(logged().count(log::Record::kEnd), 1);
 }
 
+TEST_F(Python, AListenerThatWakesAsTheInterpreterEndsDoesNotCrashIt) {
+  run("waking_listener_at_exit");
+  EXPECT_EQ(logged().count(log::Record::kEnd), 1);
+}
+
 TEST_F(Python, CtrlCEndsTheWaitForABlockedListener) {
   run("blocked_listener_at_close");
   EXPECT_EQ(logged().count(log::Record::kEnd), 1);
