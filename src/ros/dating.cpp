@@ -38,6 +38,7 @@ Instant Dating::Node::in_touch_at(Instant now) const {
 Instant Dating::Node::current_at(Instant now, Duration stamp, Instant after) {
   if (pinged == kLongAgo || after == kLongAgo) return kLongAgo;
   last_lead = stamp - now.time_since_epoch();
+  shown_lead = std::max(std::min(shown_lead, stamp - after.time_since_epoch()), last_lead);
   lead =
       std::max(std::min(lead, stamp - after.time_since_epoch()), last_lead + (echoed_at - pinged));
   return std::clamp(Instant(stamp - lead), after, after + kPingsMayFail);
@@ -137,10 +138,10 @@ bool Dating::is_local(PublisherId id) const {
 Duration Dating::lead_of_computer(const Node& node) const {
   const Node* last = nullptr;
   for (const auto& [id, other] : nodes_) {
-    if (other.address != node.address || other.lead == Duration::min()) continue;
+    if (other.address != node.address || other.shown_lead == Duration::min()) continue;
     if (last == nullptr || other.heard_at > last->heard_at) last = &other;
   }
-  return last == nullptr ? wall_.lead : std::max(wall_.lead, last->lead);
+  return last == nullptr ? wall_.lead : std::max(wall_.lead, last->shown_lead);
 }
 
 Origin Dating::date(Now now, Origin origin, Birth birth) {

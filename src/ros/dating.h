@@ -73,6 +73,8 @@ class Dating {
     Wall wall;                        // Since it may have started.
     Duration lead = Duration::min();  // Of its stamps over `Now::own`, if it has been timed.
     Duration last_lead{};             // What that would be, had the last message taken no time.
+    // The least that its messages prove. Unlike `lead`, no slow ping or late message moves it.
+    Duration shown_lead = Duration::min();
 
     // What arrives now left it after this.
     [[nodiscard]] Instant in_touch_at(Instant now) const;

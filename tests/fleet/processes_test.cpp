@@ -5,10 +5,13 @@
 
 #include <csignal>
 #include <fstream>
+#include <set>
 #include <thread>
 
 #include "fleet/small_fleet.h"
 #include "io/key_files.h"
+#include "lab/audit/robot_log.h"
+#include "lab/audit/run.h"
 #include "lab/records/folder.h"
 #include "lab/run/child.h"
 
@@ -153,15 +156,36 @@ TEST_F(TwoMachines, AreAuditedTogether) {
 
 // Robots shape their own links, so those on the other machine must learn which relay is cut.
 TEST_F(TwoMachines, AgreeOnWhichRelaySteers) {
-  const Scenario scenario = small_fleet(fault("cut", "relays:steering"));
+  // Robots begin at the relay that answers first, so the warm-up lets them gather at one.
+  const Scenario scenario = or_throw(
+      parse_scenario("warmup_s = 4\nduration_s = 8" + leash::rig::quick_pool() +
+                     "[[robots]]\ncount = 4\n[[faults]]\nat_s = 6\nfor_s = 2\nkind = 'cut'\n"
+                     "target = 'relays:steering'\n"));
   Child second = start_run(scenario, options_[1]);
   or_throw(run_scenario(scenario, options_[0]));
   ASSERT_TRUE(second.wait().clean());
   const audit::Report report = or_throw(report::conclude(dirs_));
   expect_kept_and_driving_at_end(report);
   EXPECT_EQ(report.failovers.at(0).without_lease.count(), 4);
-  EXPECT_GT(report.fresh_share_by_second.at(3), 0);
+  EXPECT_GT(report.fresh_share_by_second.at(7), 0);
+  EXPECT_GT(report.fresh_share_by_second.at(11), 0);
   for (const auto& [name, relay] : report.relays) EXPECT_LT(relay.wanting_s, 4 * 6.5) << name;
+
+  const audit::Run run = or_throw(audit::Run::open(dirs_));
+  std::set<std::string> cut;
+  for (const records::HostRecords& host : run.reader().hosts()) {
+    for (const records::Fault& made : host.faults) cut.insert(made.node);
+  }
+  ASSERT_EQ(cut.size(), 1);
+  for (int robot = 0; robot < 4; ++robot) {
+    const audit::RobotLog log =
+        or_throw(audit::read_log(run.log_folders(fmt::format("pickers:{}", robot))));
+    std::string relay_in_cut;
+    for (const auto& [tick, relay] : log.boots.at(0)->relays) {
+      if (tick * kTickPeriod < 7s) relay_in_cut = relay;
+    }
+    EXPECT_NE(relay_in_cut, *cut.begin()) << robot;
+  }
 }
 
 TEST_F(TwoMachines, OneWithAnotherScenarioIsRefused) {

@@ -35,6 +35,15 @@ class DatingTest : public testing::Test {
     dating.on_message(now, kConsole, message.number, reader == QosLevel::kBestEffort);
     return dating.date(clocks(), message, birth);
   }
+  // It starts now, at address 1.
+  Origin latch_on_a_new_node(Duration found_after) {
+    constexpr PublisherId kNew{2, 2};
+    const Origin word{.publisher = kNew, .number = 1, .written_ns = stamp()};
+    now += found_after;
+    dating.on_node(clocks(), kNew);
+    dating.on_remote(now, kNew, 1);
+    return dating.date(clocks(), word, {word.written_ns, now});
+  }
 
   Instant now{1h};
   Duration lead = 1000h;
@@ -286,8 +295,33 @@ TEST_F(DatingTest, WhatANodeLatchesAsItStartsIsAsOldAsItsStamp) {
   }
 }
 
+TEST_F(DatingTest, AComputersLeadOutlastsAWordThatWasHeldUp) {
+  skew = 8s;
+  find();
+  dating.on_remote(now, kConsole, 1);
+  stay_in_touch(1min);
+  arrive(write());
+  const Origin held_up = write();
+  now += 6s;
+  arrive(held_up);
+  stay_in_touch(10s);
+  const Instant sent = now;
+  EXPECT_EQ(latch_on_a_new_node(8s).sent, sent);
+}
+
+TEST_F(DatingTest, ASlowPingGivesAComputerNoLead) {
+  find();
+  dating.on_remote(now, kConsole, 1);
+  now += 3s;
+  dating.on_echo(now, kConsole, now - 2s);
+  now += 200ms;
+  arrive(write());
+  now += 10s;
+  const Instant sent = now;
+  EXPECT_EQ(latch_on_a_new_node(0s).sent, sent);
+}
+
 TEST_F(DatingTest, AComputerThatWasHeardHidesNoOutageInWhichANodeStarts) {
-  constexpr PublisherId kNew{2, 2};
   for (const std::uint32_t address : {1, 2}) {
     skew = 8s;
     find();
@@ -295,11 +329,8 @@ TEST_F(DatingTest, AComputerThatWasHeardHidesNoOutageInWhichANodeStarts) {
     stay_in_touch(1min);
     arrive(write());
     const Instant sent = now;
-    const Origin word{.publisher = kNew, .number = 1, .written_ns = stamp()};
-    now += 8s;
-    dating.on_node(clocks(), kNew);
-    dating.on_remote(now, kNew, 1);
-    EXPECT_EQ(dating.date(clocks(), word, {word.written_ns, now}).sent, address == 1 ? sent : now);
+    const Origin word = latch_on_a_new_node(8s);
+    EXPECT_EQ(word.sent, address == 1 ? sent : now);
   }
 }
 
