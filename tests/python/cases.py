@@ -476,6 +476,15 @@ def waking_listener_at_exit():
     start_driving(Controller()).on_task_end(retry)
 
 
+def waking_error_hook_at_exit():
+    def retry(_):
+        while True:
+            time.sleep(0.7)
+    signal.alarm(60)
+    sys.unraisablehook = retry
+    start_driving(Controller()).on_task_end(lambda _: 1 / 0)
+
+
 def blocked_listener_at_close():
     def interrupt(*_):
         robot.close()

@@ -96,6 +96,11 @@ TEST_F(Python, AListenerThatWakesAsTheInterpreterEndsDoesNotCrashIt) {
   EXPECT_EQ(logged().count(log::Record::kEnd), 1);
 }
 
+TEST_F(Python, AnErrorHookThatWakesAsTheInterpreterEndsDoesNotCrashIt) {
+  run("waking_error_hook_at_exit");
+  EXPECT_EQ(logged().count(log::Record::kEnd), 1);
+}
+
 TEST_F(Python, CtrlCEndsTheWaitForABlockedListener) {
   run("blocked_listener_at_close");
   EXPECT_EQ(logged().count(log::Record::kEnd), 1);
