@@ -38,7 +38,7 @@ struct BootIndex {
   bool vouched = false;  // A later boot noted where the records before it ended.
   bool ends_archive = false;  // It is the last of an archive, however it came there.
   bool ends_copy = false;     // It is the last of a copy, and had not exited.
-  bool ends_disk = false;     // Later boots are here, but none began on the folder that it left.
+  bool ends_disk = false;     // The next boot here did not begin on the folder that it left.
   // What covering() has had to read.
   mutable std::map<std::size_t, Summary> summaries;
 

@@ -413,6 +413,23 @@ TEST_F(LogAt, TheTimeBetweenADisksLastBootAndTheNextDisksFirstIsUnknown) {
   EXPECT_THAT(test::run("log verify " + scratch.path().string()), HasSubstr("exit 0"));
 }
 
+TEST_F(LogAt, AClockThatWasAheadInADisksLastBootHidesNoTimeBetweenDisks) {
+  for (const Duration after : {0min, 61min}) {
+    robot.emplace(*disk, rig::DriveOptions{.boot = ++boots, .starts = start + after}).run(2s);
+    robot->shut_down();
+  }
+  robot.reset();
+  rig::Files old_disk = rig::files_of(*disk);
+  for (const auto& file : old_disk) ASSERT_TRUE(disk->remove(file.first));
+  robot.emplace(*disk, rig::DriveOptions{.boot = ++boots, .starts = start + 3min}).run(2s);
+  robot->shut_down();
+  robot.reset();
+  old_disk.erase(kMarkName);
+  for (const auto& [name, bytes] : old_disk) rig::put(*disk, name, bytes);
+  EXPECT_THAT(at(2min), AllOf(HasSubstr("began on another disk"), HasSubstr("exit 1")));
+  for (const Duration asked : {1s, 181s}) EXPECT_THAT(at(asked), HasSubstr("exit 0"));
+}
+
 TEST_F(LogAt, ClocksThatAreUnsetAtAChangeOfDiskPutNoOtherTimeInDoubt) {
   rig::Files all;
   const Duration unset = WallTime(1h) - start;
