@@ -31,7 +31,7 @@ function(leash_library name)
   foreach(proto IN LISTS protos)
     file(RELATIVE_PATH stem "${PROJECT_SOURCE_DIR}/src" "${proto}")
     string(REGEX REPLACE "proto$" "pb" stem "${generated}/${stem}")
-    add_custom_command(OUTPUT "${stem}.cc" "${stem}.h" DEPENDS "${proto}"
+    add_custom_command(OUTPUT "${stem}.cc" "${stem}.h" DEPENDS ${protos}
       COMMAND protobuf::protoc -I "${PROJECT_SOURCE_DIR}/src" --cpp_out "${generated}" "${proto}")
     set_source_files_properties("${stem}.cc" PROPERTIES COMPILE_OPTIONS -w)
     list(APPEND messages "${stem}.cc" "${stem}.h")

@@ -9,7 +9,7 @@
 #include <future>
 #include <thread>
 
-#include "io/key_files.h"
+#include "keys/key_files.h"
 #include "lab/run/child.h"
 #include "nodes.h"
 

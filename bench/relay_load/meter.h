@@ -9,7 +9,7 @@
 #include <atomic>
 #include <vector>
 
-#include "io/socket.h"
+#include "io/net/socket.h"
 
 namespace leash::bench {
 

@@ -5,7 +5,7 @@
 #include <string>
 #include <vector>
 
-#include "io/keys.h"
+#include "keys/keys.h"
 #include "meter.h"
 #include "wire/network.h"
 

@@ -1,7 +1,7 @@
 #include "robot/robot.h"
 
 #include "base/random.h"
-#include "io/secure_network.h"
+#include "io/net/secure_network.h"
 #include "nodes.h"
 #include "wire/datagram.h"
 #include "wire/stamp.h"

@@ -4,7 +4,7 @@
 #include <random>
 
 #include "base/random.h"
-#include "io/secure_network.h"
+#include "io/net/secure_network.h"
 #include "nodes.h"
 
 namespace leash::bench {

@@ -7,9 +7,9 @@
 #include <string>
 
 #include "config/document.h"
-#include "io/keys.h"
 #include "io/loop.h"
 #include "io/warnings.h"
+#include "keys/keys.h"
 
 namespace leash::archive {
 

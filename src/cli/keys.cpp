@@ -13,9 +13,9 @@
 
 #include "cli/command.h"
 #include "host/signals_blocked.h"
-#include "io/issued_names.h"
-#include "io/key_files.h"
 #include "io/replace_file.h"
+#include "keys/issued_names.h"
+#include "keys/key_files.h"
 
 namespace leash::cli {
 namespace {

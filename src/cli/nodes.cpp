@@ -6,8 +6,8 @@
 #include "host/relay/relay_config.h"
 #include "host/server/server_config.h"
 #include "host/signals.h"
-#include "io/key_note.h"
-#include "io/withdrawal_note.h"
+#include "keys/key_note.h"
+#include "keys/withdrawal_note.h"
 #include "models/models.h"
 #include "ops/endpoints.h"
 

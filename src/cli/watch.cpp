@@ -3,7 +3,7 @@
 #include <memory>
 
 #include "cli/command.h"
-#include "io/address.h"
+#include "io/net/address.h"
 #include "ops/status.h"
 
 namespace leash::cli {

@@ -2,10 +2,10 @@
 
 #include "base/try.h"
 #include "host/console.h"
-#include "io/address.h"
-#include "io/key_files.h"
-#include "io/key_note.h"
-#include "io/keyring_notes.h"
+#include "io/net/address.h"
+#include "keys/key_files.h"
+#include "keys/key_note.h"
+#include "keys/keyring_notes.h"
 
 namespace leash::host {
 namespace {

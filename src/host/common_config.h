@@ -10,8 +10,8 @@
 
 #include "base/result.h"
 #include "config/document.h"
-#include "io/keys.h"
 #include "io/loop.h"
+#include "keys/keys.h"
 
 namespace leash::host {
 

@@ -5,7 +5,7 @@
 #include <memory>
 #include <utility>
 
-#include "io/secure_network.h"
+#include "io/net/secure_network.h"
 
 namespace leash::host {
 

@@ -1,1 +1,1 @@
-leash_library(io leash_disk leash_wire leash_config Boost::headers OpenSSL::SSL Threads::Threads)
+leash_library(io leash_disk leash_base leash_config Boost::headers Threads::Threads)

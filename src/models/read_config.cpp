@@ -5,7 +5,7 @@
 #include <fstream>
 
 #include "models/models.h"
-#include "server/curve.h"
+#include "server/learn/curve.h"
 #include "wire/network.h"
 
 namespace leash::models {

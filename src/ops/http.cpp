@@ -3,7 +3,7 @@
 #include <sys/resource.h>
 #include <unistd.h>
 
-#include "io/tcp.h"
+#include "io/net/tcp.h"
 
 #include <boost/beast/core/flat_buffer.hpp>
 #include <boost/beast/core/tcp_stream.hpp>
@@ -11,7 +11,7 @@
 #include <list>
 
 #include "base/try.h"
-#include "io/names.h"
+#include "io/net/names.h"
 
 namespace leash::ops {
 namespace {

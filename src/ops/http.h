@@ -9,8 +9,8 @@
 #include <vector>
 
 #include "guard/units.h"
-#include "io/address.h"
 #include "io/disk/descriptor.h"
+#include "io/net/address.h"
 
 namespace leash::ops {
 

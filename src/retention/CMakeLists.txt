@@ -1,1 +1,1 @@
-leash_library(retention leash_log leash_io)
+leash_library(retention leash_log leash_net)

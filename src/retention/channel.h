@@ -1,13 +1,13 @@
 // Whole messages over TCP, secured by TLS with a key that comes from the robot's node key.
 #pragma once
 
-#include "io/tcp.h"
+#include "io/net/tcp.h"
 
 #include <boost/asio/ssl/stream.hpp>
 #include <boost/endian/buffers.hpp>
 
-#include "io/keys.h"
 #include "io/loop.h"
+#include "keys/keys.h"
 
 namespace leash::retention {
 

@@ -11,9 +11,9 @@
 
 #include "base/random.h"
 #include "base/try.h"
-#include "io/address.h"
 #include "io/clock.h"
 #include "io/disk/posix_disk.h"
+#include "io/net/address.h"
 #include "log/images.h"
 #include "log/outline.h"
 #include "retention/archiver.h"

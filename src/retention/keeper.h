@@ -11,8 +11,8 @@
 
 #include "config/document.h"
 #include "io/disk/disk.h"
-#include "io/keys.h"
 #include "io/warnings.h"
+#include "keys/keys.h"
 #include "log/record.pb.h"
 
 namespace leash::retention {

@@ -3,7 +3,7 @@
 #include <optional>
 
 #include "base/try.h"
-#include "io/lookup.h"
+#include "io/net/lookup.h"
 #include "retention/channel.h"
 
 namespace leash::retention {

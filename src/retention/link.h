@@ -5,7 +5,7 @@
 #include <stop_token>
 #include <string>
 
-#include "io/keys.h"
+#include "keys/keys.h"
 #include "retention/transfer.h"
 
 namespace leash::retention {

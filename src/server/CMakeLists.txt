@@ -1,1 +1,3 @@
 leash_library(server leash_wire)
+file(GLOB parts CONFIGURE_DEPENDS */*.cpp */*.h)
+target_sources(leash_server PRIVATE ${parts})

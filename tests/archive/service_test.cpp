@@ -12,7 +12,7 @@
 #include <thread>
 
 #include "io/disk/posix_disk.h"
-#include "io/socket_address.h"
+#include "io/net/socket_address.h"
 #include "log/images.h"
 #include "log/manifest.h"
 #include "log/rig/drive.h"

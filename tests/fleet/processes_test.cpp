@@ -9,7 +9,7 @@
 #include <thread>
 
 #include "fleet/small_fleet.h"
-#include "io/key_files.h"
+#include "keys/key_files.h"
 #include "lab/audit/robot_log.h"
 #include "lab/audit/run.h"
 #include "lab/records/folder.h"

@@ -5,7 +5,7 @@
 #include "host/relay/relay_config.h"
 #include "host/robot/robot_config.h"
 #include "host/server/server_config.h"
-#include "io/key_files.h"
+#include "keys/key_files.h"
 #include "lab/records/codec.h"
 #include "lab/scenario/scenario.h"
 #include "log/block.h"

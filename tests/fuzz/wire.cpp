@@ -1,8 +1,8 @@
 // Packets and the pieces of messages.
 #include <cassert>
 
-#include "io/address.h"
-#include "io/dtls.h"
+#include "io/net/address.h"
+#include "io/net/dtls.h"
 #include "target.h"
 #include "wire/courier.h"
 #include "wire/datagram.h"

@@ -7,7 +7,7 @@
 #include "host/relay/relay_config.h"
 #include "host/robot/robot_config.h"
 #include "host/server/server_config.h"
-#include "io/key_files.h"
+#include "keys/key_files.h"
 #include "site/site.h"
 
 namespace leash::host {

@@ -7,7 +7,7 @@
 
 #include "host/allocations.h"
 #include "io/disk/posix_disk.h"
-#include "io/secure_network.h"
+#include "io/net/secure_network.h"
 #include "robot/robot.h"
 #include "site/site.h"
 

@@ -1,1 +1,1 @@
-leash_test(io LABEL threaded leash_io)
+leash_test(io LABEL threaded leash_net)

@@ -1,9 +1,9 @@
-#include "io/backlog.h"
+#include "io/net/backlog.h"
 
 #include <gtest/gtest.h>
 
-#include "io/dtls.h"
-#include "io/socket.h"
+#include "io/net/dtls.h"
+#include "io/net/socket.h"
 
 namespace leash::io {
 namespace {

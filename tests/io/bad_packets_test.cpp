@@ -4,9 +4,9 @@
 #include <deque>
 
 #include "base/random.h"
-#include "io/acceptor.h"
+#include "io/net/acceptor.h"
+#include "io/net/socket_address.h"
 #include "io/peer.h"
-#include "io/socket_address.h"
 
 namespace leash::io {
 namespace {

@@ -5,9 +5,9 @@
 #include <list>
 #include <span>
 
-#include "io/dtls.h"
-#include "io/key_files.h"
+#include "io/net/dtls.h"
 #include "io/peer.h"
+#include "keys/key_files.h"
 
 namespace leash::io {
 namespace {

@@ -2,7 +2,7 @@
 
 #include <optional>
 
-#include "io/dtls.h"
+#include "io/net/dtls.h"
 #include "io/peer.h"
 
 namespace leash::io {

@@ -15,7 +15,7 @@
 #include <optional>
 #include <thread>
 
-#include "io/dtls.h"
+#include "io/net/dtls.h"
 #include "io/peer.h"
 #include "wire/channel.h"
 

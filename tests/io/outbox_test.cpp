@@ -1,4 +1,4 @@
-#include "io/outbox.h"
+#include "io/net/outbox.h"
 
 #include <cerrno>
 

@@ -7,7 +7,7 @@
 #include <string>
 #include <vector>
 
-#include "io/secure_network.h"
+#include "io/net/secure_network.h"
 
 namespace leash::io {
 

@@ -1,11 +1,11 @@
 // A relay with an old keyring learns what a newer one has withdrawn, and from nobody who lacks it.
-#include "io/withdrawals.h"
+#include "keys/withdrawals.h"
 
 #include <gmock/gmock.h>
 
-#include "io/list_transfer.h"
+#include "io/net/list_transfer.h"
 #include "io/peer.h"
-#include "io/withdrawals.pb.h"
+#include "keys/withdrawals.pb.h"
 
 namespace leash::io {
 namespace {

@@ -1,8 +1,8 @@
 // Keyrings that were cut short, and the keyring and keys that release 0.1.0 wrote.
 #include <gmock/gmock.h>
 
-#include "io/key_files.h"
-#include "io/keyring_notes.h"
+#include "keys/key_files.h"
+#include "keys/keyring_notes.h"
 #include "site/program.h"
 
 namespace leash {

@@ -7,9 +7,9 @@
 #include <thread>
 
 #include "io/disk/descriptor.h"
-#include "io/key_files.h"
-#include "io/socket.h"
-#include "io/withdrawal_note.h"
+#include "io/net/socket.h"
+#include "keys/key_files.h"
+#include "keys/withdrawal_note.h"
 #include "lab/world/camera.h"
 #include "leash/robot.h"
 #include "site/program.h"

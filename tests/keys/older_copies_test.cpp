@@ -1,7 +1,7 @@
 // A relay that is given its cluster's keyrings in any order, across restarts and mistakes.
 #include <gmock/gmock.h>
 
-#include "io/key_files.h"
+#include "keys/key_files.h"
 #include "site/program.h"
 
 namespace leash {

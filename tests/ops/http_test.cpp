@@ -8,7 +8,7 @@
 #include <list>
 #include <thread>
 
-#include "io/address.h"
+#include "io/net/address.h"
 #include "ops/endpoints.h"
 #include "ops/poller.h"
 #include "ops/status.h"

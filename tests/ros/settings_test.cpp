@@ -6,7 +6,7 @@
 #include <regex>
 #include <sstream>
 
-#include "io/key_files.h"
+#include "keys/key_files.h"
 #include "ros/domain.h"
 #include "site/site.h"
 

@@ -10,7 +10,7 @@
 #include "host/relay/relay_host.h"
 #include "host/server/server_host.h"
 #include "io/disk/posix_disk.h"
-#include "io/key_files.h"
+#include "keys/key_files.h"
 #include "log/replay.h"
 #include "rig/steady_output.h"
 

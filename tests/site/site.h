@@ -10,7 +10,7 @@
 #include <string>
 #include <vector>
 
-#include "io/keys.h"
+#include "keys/keys.h"
 #include "log/course.h"
 #include "wire/messages.pb.h"
 

@@ -1,7 +1,7 @@
 #include "host/relay/relay_config.h"
 
 #include "host/common_config.h"
-#include "io/address.h"
+#include "io/net/address.h"
 
 namespace leash::host {
 

@@ -5,7 +5,7 @@
 #include <string>
 
 #include "config/document.h"
-#include "io/keys.h"
+#include "keys/keys.h"
 #include "relay/relay.h"
 
 namespace leash::host {

@@ -4,7 +4,7 @@
 #include <utility>
 
 #include "host/robot/real_time.h"
-#include "io/key_note.h"
+#include "keys/key_note.h"
 #include "log/hindrance.h"
 
 namespace leash::host {

@@ -17,7 +17,7 @@
 #include "host/robot/checked_base.h"
 #include "host/robot/robot_config.h"
 #include "host/robot/robot_host.h"
-#include "io/secure_network.h"
+#include "io/net/secure_network.h"
 #include "io/warnings.h"
 #include "jpeg/frame_filter.h"
 

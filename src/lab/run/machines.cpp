@@ -8,7 +8,7 @@
 
 #include "base/random.h"
 #include "base/try.h"
-#include "io/secure_network.h"
+#include "io/net/secure_network.h"
 
 namespace leash::lab {
 namespace {

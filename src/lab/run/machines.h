@@ -8,8 +8,8 @@
 #include <vector>
 
 #include "base/result.h"
-#include "io/address.h"
-#include "io/keys.h"
+#include "io/net/address.h"
+#include "keys/keys.h"
 #include "lab/run/clocks.h"
 #include "lab/scenario/scenario.h"
 

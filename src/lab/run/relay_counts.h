@@ -9,8 +9,8 @@
 #include <span>
 #include <vector>
 
-#include "io/socket.h"
-#include "io/socket_address.h"
+#include "io/net/socket.h"
+#include "io/net/socket_address.h"
 #include "lab/run/site.h"
 
 namespace leash::lab {

@@ -9,7 +9,7 @@
 #include <thread>
 
 #include "base/try.h"
-#include "io/key_files.h"
+#include "keys/key_files.h"
 #include "lab/records/folder.h"
 #include "lab/run/machines.h"
 #include "lab/run/processors.h"

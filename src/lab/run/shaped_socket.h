@@ -12,7 +12,7 @@
 #include <unordered_map>
 
 #include "base/random.h"
-#include "io/socket.h"
+#include "io/net/socket.h"
 #include "lab/scenario/scenario.h"
 
 namespace leash::lab {

@@ -9,9 +9,9 @@
 #include <span>
 #include <vector>
 
-#include "io/address.h"
 #include "io/disk/descriptor.h"
-#include "io/keys.h"
+#include "io/net/address.h"
+#include "keys/keys.h"
 #include "lab/run/bay.h"
 #include "lab/run/clocks.h"
 #include "lab/run/faulty_disk.h"

@@ -9,7 +9,7 @@
 #include "models/caller.h"
 #include "models/inputs.h"
 #include "models/models.h"
-#include "server/batch_proof.h"
+#include "server/proof/batch_proof.h"
 
 namespace leash::models {
 namespace {

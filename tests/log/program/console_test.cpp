@@ -8,7 +8,7 @@
 #include <thread>
 
 #include "host/outlet.h"
-#include "io/key_files.h"
+#include "keys/key_files.h"
 #include "leash/robot.h"
 #include "log/segment.h"
 #include "retention/link.h"

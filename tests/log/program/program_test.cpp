@@ -8,7 +8,7 @@
 #include <sstream>
 #include <thread>
 
-#include "io/key_files.h"
+#include "keys/key_files.h"
 #include "leash/robot.h"
 #include "models/images/photographs.h"
 #include "site/program.h"

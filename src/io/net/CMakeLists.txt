@@ -1,0 +1,1 @@
+leash_library(net leash_keys)

@@ -1,0 +1,117 @@
+#include "io/net/acceptor.h"
+
+#include <utility>
+
+namespace leash::io {
+namespace {
+
+constexpr Duration kHandshakeLife = 3s;
+constexpr Duration kCookieLife = 600s;
+constexpr std::size_t kCookieBytes = 16;
+// A handshake has two. A whole fleet may be behind one address, and dial at the same instant.
+constexpr Rate kHellosFromOneHost{.interval = 250us, .burst = 8000};
+
+}  // namespace
+
+Acceptor::Acceptor(Endpoint& endpoint)
+    : endpoint_(endpoint), expiry_(endpoint.loop, [this] { expire(); }) {}
+
+void Acceptor::on_hello(const Address& from, std::string_view hello) {
+  const Instant now = endpoint_.now();
+  const auto known = by_address_.find(from);
+  const std::string nonce(hello_nonce(hello));
+  const bool repeated = (known != by_address_.end() && known->second->nonce == nonce) ||
+                        finished_.contains(nonce + to_string(from));
+  if (repeated || !budget_of_host(from).try_take(now, kHellosFromOneHost)) {
+    ++endpoint_.stats.refused_packets;
+    return;
+  }
+  if (known != by_address_.end()) known->second->overlaps = true;
+  if (!listener_) listener_ = Dtls::listen(endpoint_.relay_keys()->name);
+  std::string reply;
+  std::unique_ptr<Dtls> dtls;
+  if (listener_->take_hello(hello, cookie_for(from, now), reply)) dtls = std::move(listener_);
+  // A hello in fragments gets no greeting, and OpenSSL would keep room for the rest of it.
+  if (kind_of(reply) == PacketKind::kGreeting) {
+    const bool overlaps = take(from).has_value();
+    if (handshakes_.size() == kMaxHandshakes) drop_oldest();
+    by_address_[from] =
+        handshakes_.insert(handshakes_.end(), {from, nonce, now, overlaps, std::move(dtls)});
+    expire();
+  }
+  if (reply.empty()) ++endpoint_.stats.refused_packets;
+  endpoint_.send(from, reply);
+}
+
+std::optional<Session> Acceptor::on_proof(const Address& from, std::string_view proof) {
+  std::optional<Handshake> handshake = take(from);
+  if (!handshake) {
+    ++endpoint_.stats.refused_packets;
+    return {};
+  }
+  std::optional<Claim> claim;
+  std::string refusal = "its key does not match its name, role, weight and generation";
+  const auto key_for = [&](std::string_view text) -> std::optional<Secret> {
+    const Result<Secret> secret = parse_claim(text).and_then(
+        [&](const Claim& parsed) { return endpoint_.admit(claim.emplace(parsed)); });
+    if (secret) return derive_key(*secret, claim->identity).key;
+    refusal = secret.error().message;
+    return {};
+  };
+  std::string reply;
+  if (handshake->dtls->take_proof(proof, key_for, reply)) {
+    endpoint_.send(from, reply);
+    note_finished(handshake->nonce + to_string(from));
+    return Session{std::move(handshake->dtls), from, claim->identity, *claim};
+  }
+  if (handshake->overlaps) return {};
+  ++endpoint_.stats.refused_handshakes;
+  endpoint_.warnings.say(
+      endpoint_.now(),
+      claim ? fmt::format("refused {} {} at {}: {}. If the node is yours, give it a new key from "
+                          "`leash keys issue`",
+                          to_string(claim->identity.role), claim->identity.name, to_string(from),
+                          refusal)
+            : fmt::format("refused a stranger at {}", to_string(from)));
+  return {};
+}
+
+std::string Acceptor::cookie_for(const Address& address, Instant now) const {
+  const Secret hash = keyed_hash(cookie_secret_, fmt::format("{} {}", to_string(address),
+                                                             now.time_since_epoch() / kCookieLife));
+  return {hash.begin(), hash.begin() + kCookieBytes};
+}
+
+TokenBucket& Acceptor::budget_of_host(const Address& address) {
+  return hosts_[std::hash<Address>()({.ip = address.ip}) % hosts_.size()];
+}
+
+std::optional<Acceptor::Handshake> Acceptor::take(const Address& address) {
+  const auto entry = by_address_.extract(address);
+  if (!entry) return {};
+  Handshake handshake = std::move(*entry.mapped());
+  handshakes_.erase(entry.mapped());
+  return handshake;
+}
+
+void Acceptor::note_finished(std::string handshake) {
+  finished_.insert(finished_in_order_.emplace_back(std::move(handshake)));
+  if (finished_in_order_.size() <= kMaxHandshakes) return;
+  finished_.erase(finished_in_order_.front());
+  finished_in_order_.pop_front();
+}
+
+void Acceptor::drop_oldest() {
+  ++endpoint_.stats.unfinished_handshakes;
+  take(handshakes_.front().address);
+}
+
+void Acceptor::expire() {
+  const Instant now = endpoint_.now();
+  while (!handshakes_.empty() && now >= handshakes_.front().began + kHandshakeLife) {
+    drop_oldest();
+  }
+  if (!handshakes_.empty()) expiry_.set(handshakes_.front().began + kHandshakeLife);
+}
+
+}  // namespace leash::io

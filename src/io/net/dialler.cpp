@@ -1,0 +1,128 @@
+#include "io/net/dialler.h"
+
+#include <algorithm>
+#include <utility>
+
+namespace leash::io {
+namespace {
+
+// How long an attempt waits for each reply. It doubles once each address has been tried.
+constexpr Duration kLeastPatience = 150ms;
+constexpr Duration kMostPatience = 1s;
+constexpr int kSilencesToReport = 8;
+constexpr int kRefusalsToReport = 5;
+constexpr std::size_t kMaxRememberedTargets = 1024;
+constexpr Duration kAddressesLast = 5s;
+
+}  // namespace
+
+void Dialler::dial(LinkId link, const std::string& address) {
+  dials_.try_emplace(link, endpoint_.loop, address, [this, link] { try_again(link); });
+  try_again(link);
+}
+
+void Dialler::forget(LinkId link) {
+  const auto dial = dials_.find(link);
+  if (dial == dials_.end()) return;
+  release_address(dial->second);
+  dials_.erase(dial);
+}
+
+bool Dialler::is_answering(LinkId link) const {
+  const auto found = dials_.find(link);
+  if (found == dials_.end()) return false;
+  const Dial& dial = found->second;
+  return dial.dtls && dial.awaited != PacketKind::kCookie &&
+         endpoint_.now() < dial.sent + 2 * dial.slowest_reply;
+}
+
+void Dialler::try_again(LinkId link) {
+  Dial& dial = dials_.at(link);
+  if (dial.dtls) note_failure(dial);
+  release_address(dial);
+  std::vector<Address> addresses = endpoint_.look_up(dial.target, kAddressesLast);
+  if (addresses.empty()) return dial.retry.set(endpoint_.now() + kLeastPatience);
+  std::sort(addresses.begin(), addresses.end());  // A name server may give a new order each time.
+  const std::size_t turn = dial.attempts++ % addresses.size();
+  if (turn == 0) dial.patience = std::clamp(dial.patience * 2, kLeastPatience, kMostPatience);
+  dial.retry.set(endpoint_.now() + dial.patience);
+  const Address& address = addresses[turn];
+  if (!by_address_.emplace(address, link).second) return;
+  const NodeKey key = next_key(dial.target);
+  std::string hello;
+  dial.address = address;
+  dial.claim = key.claim;
+  dial.dtls = Dtls::dial(key, hello);
+  dial.awaited = PacketKind::kCookie;
+  dial.sent = endpoint_.now();
+  endpoint_.send(address, hello);
+}
+
+std::optional<std::pair<LinkId, Session>> Dialler::on_reply(const Address& from, PacketKind kind,
+                                                            std::string_view reply) {
+  const auto link = by_address_.find(from);
+  if (link == by_address_.end() || dials_.at(link->second).awaited != kind) {
+    ++endpoint_.stats.refused_packets;
+    return {};
+  }
+  Dial& dial = dials_.at(link->second);
+  std::string answer;
+  if (dial.dtls->take_reply(reply, answer)) {
+    dial.awaited = PacketKind::kOther;
+    dial.retry.cancel();
+    failures_.erase(dial.target);
+    wire::Identity relay{.name = dial.dtls->relay_name(), .role = wire::Role::kRelay};
+    // Not `from`: this machine's own address may change, so the kernel picks it for each packet.
+    const Address address{.ip = from.ip, .port = from.port};
+    std::pair done{link->second,
+                   Session{std::move(dial.dtls), address, std::move(relay), dial.claim}};
+    release_address(dial);
+    return done;
+  }
+  if (answer.empty() || kind == PacketKind::kWelcome) return {};
+  dial.awaited = kind == PacketKind::kCookie ? PacketKind::kGreeting : PacketKind::kWelcome;
+  dial.retry.set(endpoint_.now() + dial.patience);
+  dial.slowest_reply = std::max(dial.slowest_reply, endpoint_.now() - dial.sent);
+  dial.sent = endpoint_.now();
+  endpoint_.send(from, answer);
+  return {};
+}
+
+// A relay that refuses a key just says no more, so a refusal shows only as silence at one step.
+void Dialler::note_failure(const Dial& dial) {
+  if (failures_.size() == kMaxRememberedTargets) failures_.clear();
+  Failures& failures = failures_[dial.target];
+  if (dial.awaited != PacketKind::kWelcome) {
+    if (++failures.silent < kSilencesToReport) return;
+    return endpoint_.warnings.say(
+        endpoint_.now(),
+        fmt::format("no relay answers at {}. Check that it runs, and that UDP can reach that port",
+                    dial.target));
+  }
+  failures.silent = 0;
+  if (++failures.unwelcome < kRefusalsToReport) return;
+  endpoint_.warnings.say(
+      endpoint_.now(),
+      fmt::format("relay {} at {} answers, but does not accept the key of {}: it is wrong, revoked "
+                  "or from another keyring. The relay's log says which",
+                  dial.dtls->relay_name(), dial.target, dial.claim.identity.name));
+}
+
+void Dialler::release_address(Dial& dial) {
+  if (dial.address) by_address_.erase(*dial.address);
+  dial.address.reset();
+  dial.dtls.reset();
+}
+
+// While a secret is being replaced, two relays may have only one in common, so each gets a turn.
+NodeKey Dialler::next_key(const std::string& target) {
+  const RelayKeys* relay = endpoint_.relay_keys();
+  if (relay == nullptr) return std::get<NodeKey>(endpoint_.credentials);
+  const auto failures = failures_.find(target);
+  const std::size_t refusals = failures == failures_.end() ? 0 : failures->second.unwelcome;
+  const std::vector<Secret>& secrets = relay->keyring.secrets;
+  return derive_key(secrets[secrets.size() - 1 - refusals % secrets.size()],
+                    {.name = relay->name, .role = wire::Role::kRelay});
+}
+
+}  // namespace leash::io

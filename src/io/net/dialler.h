@@ -1,0 +1,60 @@
+// A dialler's side of handshakes: it starts afresh, on the loop's clock, until a relay answers.
+#pragma once
+
+#include <functional>
+#include <map>
+#include <optional>
+
+#include "io/net/session.h"
+
+namespace leash::io {
+
+class Dialler {
+ public:
+  explicit Dialler(Endpoint& endpoint) : endpoint_(endpoint) {}
+
+  // The addresses of a name take turns.
+  void dial(LinkId link, const std::string& address);
+  // Shakes hands anew for a link that is up, beside its session.
+  void try_again(LinkId link);
+  // Call this when a dialled link ends, whether or not it came up.
+  void forget(LinkId link);
+  [[nodiscard]] bool is_answering(LinkId link) const;
+  std::optional<std::pair<LinkId, Session>> on_reply(const Address& from, PacketKind kind,
+                                                     std::string_view reply);
+
+ private:
+  struct Dial {
+    Dial(Loop& loop, std::string to, std::function<void()> on_retry)
+        : target(std::move(to)), retry(loop, std::move(on_retry)) {}
+
+    std::string target;
+    Timer retry;
+    Duration patience{};
+    std::size_t attempts = 0;
+    std::optional<Address> address;
+    Claim claim;
+    std::unique_ptr<Dtls> dtls;
+    PacketKind awaited = PacketKind::kOther;
+    Instant sent;
+    Duration slowest_reply{};
+  };
+
+  // Attempts in a row that came to nothing. They outlast a Dial, since nodes soon give one up.
+  struct Failures {
+    int silent = 0;
+    int unwelcome = 0;
+  };
+
+  void note_failure(const Dial& dial);
+  void release_address(Dial& dial);
+  NodeKey next_key(const std::string& target);
+
+  Endpoint& endpoint_;
+  std::map<LinkId, Dial> dials_;
+  // One handshake at a time has an address: a second would get the first's replies.
+  std::map<Address, LinkId> by_address_;
+  std::map<std::string, Failures> failures_;
+};
+
+}  // namespace leash::io

@@ -1,0 +1,79 @@
+#include "io/net/list_transfer.h"
+
+#include <algorithm>
+#include <utility>
+
+#include "config/document.h"
+#include "keys/withdrawals.pb.h"
+
+namespace leash::io {
+namespace {
+
+// No datagram of a node begins so: see wire/datagram.h.
+constexpr std::string_view kListTag = "\xff\xff\xff\xff\xff\xfflist";
+constexpr std::size_t kListPieceBytes = 1024;
+// Offers come quickly at first, since a relay may have just been restored.
+constexpr Duration kFirstOfferGap = 50ms;
+constexpr Duration kOfferPeriod = 1s;
+
+std::string tagged(const ListPiece& piece) {
+  return std::string(kListTag) + piece.SerializeAsString();
+}
+
+std::string piece_of(const WithdrawalList& list, std::size_t offset, std::size_t bytes,
+                     bool more = false) {
+  ListPiece piece;
+  piece.set_more(more);
+  piece.set_id(list.id);
+  piece.set_rank(list.rank);
+  piece.set_size(list.sealed.size());
+  piece.set_offset(offset);
+  piece.set_bytes(list.sealed.substr(offset, bytes));
+  return tagged(piece);
+}
+
+}  // namespace
+
+bool ListTransfer::is_its(std::string_view datagram) { return datagram.starts_with(kListTag); }
+
+std::string ListTransfer::offer(Instant now, const WithdrawalList& own) {
+  if (own.sealed.empty() || now < next_offer_) return {};
+  const bool first = offer_gap_ == 0s;
+  offer_gap_ = std::clamp(2 * offer_gap_, kFirstOfferGap, kOfferPeriod);
+  next_offer_ = now + offer_gap_;
+  return piece_of(own, 0, first ? kListPieceBytes : 0);
+}
+
+ListTransfer::Outcome ListTransfer::take(std::string_view datagram, const WithdrawalList& own,
+                                         std::size_t pieces_at_once, const Wanted& wanted) {
+  datagram.remove_prefix(kListTag.size());
+  ListPiece piece;
+  if (!piece.ParseFromArray(datagram.data(), static_cast<int>(datagram.size()))) return {};
+  if (piece.asks()) {
+    if (piece.id() != own.id || piece.offset() >= own.sealed.size()) return {};
+    const std::size_t end =
+        std::min(piece.offset() + pieces_at_once * kListPieceBytes, own.sealed.size());
+    Outcome outcome;
+    for (std::size_t at = piece.offset(); at < end; at += kListPieceBytes) {
+      outcome.replies.push_back(piece_of(own, at, kListPieceBytes, at + kListPieceBytes < end));
+    }
+    return outcome;
+  }
+  // A list is shorter than its keyring.
+  const bool wants = piece.size() <= config::kMaxFileBytes && wanted(piece.id(), piece.rank());
+  if (std::exchange(coming_id_, piece.id()) != piece.id() || !wants) std::string().swap(coming_);
+  // A piece that came twice gets no answer, or all that follow it would come twice.
+  if (!wants || (!piece.bytes().empty() && piece.offset() < coming_.size())) return {};
+  if (piece.offset() == coming_.size()) coming_ += piece.bytes();
+  if (coming_.size() >= piece.size()) {
+    return {.whole = WithdrawalList{piece.id(), piece.rank(), std::exchange(coming_, {})}};
+  }
+  if (piece.more()) return {};
+  ListPiece ask;
+  ask.set_asks(true);
+  ask.set_id(piece.id());
+  ask.set_offset(coming_.size());
+  return {.replies = {tagged(ask)}};
+}
+
+}  // namespace leash::io

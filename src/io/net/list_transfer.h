@@ -1,0 +1,41 @@
+// Carries a WithdrawalList over a link, beside the node's own datagrams. The holder offers it now
+// and then. Whoever wants it asks for the next pieces until it has all. If a request or its last
+// piece is lost, it goes on at the next offer.
+#pragma once
+
+#include <cstdint>
+#include <functional>
+#include <optional>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "keys/withdrawals.h"
+
+namespace leash::io {
+
+// One end of one link.
+class ListTransfer {
+ public:
+  // Of a list, by its id and rank.
+  using Wanted = std::function<bool(std::uint64_t, std::uint64_t)>;
+  struct Outcome {
+    std::vector<std::string> replies;
+    std::optional<WithdrawalList> whole;
+  };
+
+  static bool is_its(std::string_view datagram);
+
+  // A datagram, if one is due. The first has a piece, which is the whole of most lists.
+  std::string offer(Instant now, const WithdrawalList& own);
+  Outcome take(std::string_view datagram, const WithdrawalList& own, std::size_t pieces_at_once,
+               const Wanted& wanted);
+
+ private:
+  Instant next_offer_ = Instant::min();
+  Duration offer_gap_{};
+  std::uint64_t coming_id_ = 0;
+  std::string coming_;
+};
+
+}  // namespace leash::io

@@ -1,0 +1,76 @@
+#include "io/net/names.h"
+
+#include <algorithm>
+#include <condition_variable>
+#include <map>
+#include <mutex>
+#include <thread>
+
+namespace leash::io {
+namespace {
+
+constexpr Duration kSlowLookup = 1500ms;
+constexpr Duration kFailureLasts = 2s;
+constexpr std::size_t kMaxNames = 2048;
+
+}  // namespace
+
+struct Names::State {
+  struct Name {
+    Found found;
+    Instant began;  // Of the last look-up.
+    bool looking = false;
+    bool tried = false;
+  };
+
+  void take(const std::string& target, const Result<std::vector<Address>>& answer) {
+    const std::lock_guard lock(mutex);
+    Name& name = names.at(target);
+    name.looking = false;
+    name.tried = true;
+    name.found.trouble = answer ? "" : answer.error().message;
+    if (answer) name.found.addresses = *answer;
+    name.found.addresses.resize(std::min(name.found.addresses.size(), kMaxAddresses));
+    answered.notify_all();
+  }
+
+  std::mutex mutex;
+  std::condition_variable answered;
+  std::map<std::string, Name> names;
+};
+
+Names::Names(const Clock& clock) : clock_(clock), state_(std::make_shared<State>()) {}
+
+Names::Found Names::find(const std::string& target, Duration max_age) {
+  if (const Result<Address> numeric = parse_address(target)) return {{*numeric}};
+  const Instant now = clock_.now();
+  const std::lock_guard lock(state_->mutex);
+  if (state_->names.size() >= kMaxNames && !state_->names.contains(target)) {
+    std::erase_if(state_->names, [](const auto& entry) { return !entry.second.looking; });
+  }
+  State::Name& name = state_->names[target];
+  if (!name.found.trouble.empty()) max_age = std::min(max_age, kFailureLasts);
+  if (!name.looking && (!name.tried || now - name.began >= max_age)) {
+    name.looking = true;
+    name.began = now;
+    // getaddrinfo() cannot be interrupted. With a thread for each call, a silent name server holds
+    // up neither other names nor the process's exit.
+    std::thread([state = state_, target] {
+      state->take(target, resolve_addresses(target));
+    }).detach();
+  }
+  Found found = name.found;
+  if (name.looking && now - name.began > kSlowLookup) {
+    found.trouble = fmt::format("looking up \"{}\" is slow; check the name servers", target);
+  }
+  return found;
+}
+
+void Names::await_first_answers(Duration limit) {
+  std::unique_lock lock(state_->mutex);
+  state_->answered.wait_for(lock, limit, [this] {
+    return std::ranges::all_of(state_->names, [](const auto& entry) { return entry.second.tried; });
+  });
+}
+
+}  // namespace leash::io

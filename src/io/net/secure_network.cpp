@@ -1,0 +1,522 @@
+#include "io/net/secure_network.h"
+
+#include <algorithm>
+#include <atomic>
+#include <boost/container/small_vector.hpp>
+#include <cassert>
+#include <deque>
+#include <map>
+#include <memory_resource>
+#include <unordered_map>
+#include <utility>
+#include <vector>
+
+#include "base/random.h"
+#include "io/net/acceptor.h"
+#include "io/net/dialler.h"
+#include "io/net/list_transfer.h"
+#include "keys/withdrawal_note.h"
+
+namespace leash::io {
+namespace {
+
+// Sessions of one node that have yet to carry a datagram. It may dial one relay by several names.
+constexpr std::size_t kMaxUnusedSessions = 4;
+
+// The time that links have for leaving an old key, in steps. A node begins within the first few,
+// so that a fleet whose keys change at once does not lose its links at once. It renews a link at
+// each step, and looks for other relays if that fails. The rest is for the worst case of all that.
+constexpr int kRenewalSteps = 15;
+constexpr int kStepsToBegin = 3;
+constexpr int kStepsOnceKeyIsTaken = 5;
+
+// Of a list of withdrawals, for each request. A restored relay steers until it has the whole.
+// Relays send one, since hundreds of servers may ask at once.
+constexpr std::size_t kPiecesOfAServer = 32;
+
+// What one link may send. Full packets are the pieces of frames: the largest, with parity, 30 times
+// a second. They have a budget of their own, so that heartbeats pass when it is spent.
+constexpr Rate kFullPackets{.interval = 52us, .burst = 2500};
+constexpr Rate kShortPacketsOfRobot{.interval = 2ms, .burst = 250};
+constexpr Rate kShortPacketsOfServer{.interval = 100us, .burst = 5000};
+
+// Guesses how many full packets are still queued for a slow radio. DTLS would drop them if a marked
+// packet overtook too many.
+class QueuedPackets {
+ public:
+  void add(Instant now, std::size_t packets) {
+    gone_at_ =
+        std::min(std::max(gone_at_, now) + kEach * static_cast<int>(packets), now + kLongest);
+  }
+  [[nodiscard]] bool may_be_overtaken(Instant now) const {
+    return gone_at_ <= now + kEach * kMaxOvertaken;
+  }
+
+ private:
+  static constexpr Duration kEach = 2ms;  // 5 Mbit/s.
+  static constexpr Duration kLongest = 300ms;
+
+  Instant gone_at_ = Instant::min();
+};
+
+}  // namespace
+
+class SecureNetwork::Links {
+ public:
+  Links(Loop& loop, Socket& socket, Credentials credentials, Warn warn)
+      : endpoint_{loop, socket, std::move(credentials), Warnings(std::move(warn))},
+        timer_(loop, [this] { on_timer(); }),
+        renewal_(loop, [this] { renew_a_link(); }),
+        old_key_end_(loop, [this] { end_old_key_links(); }),
+        expiry_(loop, [this] { close_unused(); }) {
+    if (const RelayKeys* relay = endpoint_.relay_keys()) {
+      acceptor_ = std::make_unique<Acceptor>(endpoint_);
+      endpoint_.heard.set_keyring(relay->keyring);
+    }
+  }
+  ~Links() { endpoint_.socket.set_receiver({}); }
+
+  void drive(wire::Node& node) {
+    node_ = &node;
+    endpoint_.socket.set_receiver(
+        [this](const Address& from, std::string_view packet) { on_packet(from, packet); });
+    reschedule();
+  }
+
+  void reschedule() {
+    if (node_ != nullptr) timer_.set(node_->next_timer());
+  }
+
+  void set_credentials(Credentials credentials, Duration within) {
+    assert(credentials.index() == endpoint_.credentials.index());
+    std::swap(endpoint_.credentials, credentials);
+    const RelayKeys* relay = endpoint_.relay_keys();
+    if (relay == nullptr) {
+      const Claim& claim = std::get<NodeKey>(endpoint_.credentials).claim;
+      // The thief of the old secret may have given it a list that outranks every true one.
+      if (claim.secret_id != std::get<NodeKey>(credentials).claim.secret_id) carried_.rank = 0;
+      renewal_step_ = within / kRenewalSteps;
+      const Duration wait(stable_hash(claim.identity.name) %
+                          (kStepsToBegin * renewal_step_).count());
+      for (auto& [id, link] : links_) {
+        if (may_live(link)) link.ends = kNever;
+      }
+      renewal_due_ = std::min(renewal_due_, endpoint_.now() + wait);
+      return renewal_.set(renewal_due_);
+    }
+    endpoint_.heard.set_keyring(relay->keyring);
+    end_refused_links();
+    reschedule();
+  }
+
+  [[nodiscard]] std::uint32_t proven_generation() const { return proven_generation_; }
+  void on_proven(OnProven listener) { on_proven_ = std::move(listener); }
+  void keep_withdrawals_in(WithdrawalNote& note) {
+    note_ = &note;
+    carried_ = note.read(own_secret_id());
+  }
+
+  [[nodiscard]] NetworkStats stats() const {
+    NetworkStats stats = endpoint_.stats;
+    stats.shed_packets = endpoint_.socket.shed_packets();
+    stats.unsent_packets = endpoint_.socket.unsent_packets();
+    return stats;
+  }
+
+  void count_incomplete() { ++endpoint_.stats.incomplete_messages; }
+
+  std::vector<std::string> look_up(const std::string& host, Duration max_age) {
+    std::vector<std::string> spelt;
+    for (const Address& address : endpoint_.look_up(host, max_age)) {
+      spelt.push_back(to_string(address));
+    }
+    return spelt;
+  }
+
+  LinkId dial(const std::string& address) {
+    const LinkId id = new_id();
+    dialler_.dial(id, address);
+    return id;
+  }
+
+  [[nodiscard]] bool is_answering(LinkId id) const { return dialler_.is_answering(id); }
+
+  void close(LinkId id) {
+    dialler_.forget(id);
+    const auto found = links_.find(id);
+    if (found == links_.end()) return;
+    Link& link = found->second;
+    unlist(by_address_, link.address, link);
+    unlist(accepted_, {link.peer.role, link.peer.name}, link);
+    if (const auto entry = by_stream_.find(link.newest.stream);
+        entry != by_stream_.end() && entry->second == &link) {
+      by_stream_.erase(entry);
+    }
+    last_heard_ = nullptr;
+    links_.erase(found);
+  }
+
+  void send(LinkId id, std::string_view bytes) {
+    Link* const link = find(id);
+    if (link == nullptr) return;
+    // Only on links that the node uses, since a link's first datagram replaces its forerunner.
+    if (link->transfer) {
+      const std::string offer = link->transfer->offer(endpoint_.now(), own_list());
+      if (!offer.empty()) send(id, offer);
+    }
+    sealed_.clear();
+    for (std::size_t at = 0; at < bytes.size(); at += wire::kMaxDatagramBytes) {
+      link->dtls->seal(bytes.substr(at, wire::kMaxDatagramBytes), sealed_);
+    }
+    // A robot marks all of its links alike, or its standby would seem the quicker.
+    QueuedPackets& queued = acceptor_ ? link->queued : queued_;
+    const Instant now = endpoint_.now();
+    const bool small = bytes.size() < wire::kMaxDatagramBytes;
+    if (!small) queued.add(now, (bytes.size() - 1) / wire::kMaxDatagramBytes + 1);
+    Address to = link->address;
+    to.expedited = small && queued.may_be_overtaken(now);
+    endpoint_.send(to, sealed_);
+  }
+
+  [[nodiscard]] bool is_doubted(LinkId id) const {
+    const auto found = links_.find(id);
+    return found != links_.end() &&
+           found->second.renewing_since < endpoint_.now() - renewal_step_ &&
+           !may_live(found->second);
+  }
+
+ private:
+  struct Link : Session {
+    LinkId id{};
+    bool up = false;  // The node has been told of it.
+    Instant renewing_since = kNever;
+    Instant ends = kNever;  // For a link under an old key, once a relay has taken a newer one.
+    TokenBucket full_packets;
+    TokenBucket short_packets;
+    QueuedPackets queued;
+    RecordId newest;                         // Of the packets that it has opened.
+    std::unique_ptr<ListTransfer> transfer;  // Robots take no part.
+  };
+  using NodeName = std::pair<wire::Role, std::string>;
+
+  template <typename Index>
+  static void unlist(Index& index, const typename Index::key_type& key, Link& link) {
+    const auto list = index.find(key);
+    if (list == index.end()) return;
+    auto& links = list->second;
+    links.erase(std::remove(links.begin(), links.end(), &link), links.end());
+    if (links.empty()) index.erase(list);
+  }
+
+  // Most sends answer the last datagram, and in a large relay each look-up misses the cache.
+  Link* find(LinkId id) {
+    if (last_heard_ != nullptr && last_heard_->id == id) return last_heard_;
+    const auto found = links_.find(id);
+    return found == links_.end() ? nullptr : &found->second;
+  }
+
+  LinkId new_id() { return static_cast<LinkId>(++last_id_); }
+
+  void on_timer() {
+    node_->on_timer(endpoint_.now());
+    reschedule();
+  }
+
+  void on_packet(const Address& from, std::string_view packet) {
+    ++endpoint_.stats.packets_in;
+    endpoint_.stats.bytes_in += packet.size();
+    const PacketKind kind = kind_of(packet);
+    if (kind == PacketKind::kData) {
+      on_data(from, packet);
+    } else if (kind == PacketKind::kHello && acceptor_) {
+      acceptor_->on_hello(from, packet);
+    } else if (kind == PacketKind::kProof && acceptor_) {
+      if (auto session = acceptor_->on_proof(from, packet)) on_accepted(std::move(*session));
+    } else if (kind == PacketKind::kOther) {
+      ++endpoint_.stats.refused_packets;
+    } else if (auto dialled = dialler_.on_reply(from, kind, packet)) {
+      on_dialled(dialled->first, std::move(dialled->second));
+    }
+    reschedule();
+  }
+
+  Link& add(LinkId id, Session session) {
+    Link& link = links_.emplace(id, Link{std::move(session), id}).first->second;
+    by_address_[link.address].push_back(&link);
+    if (link.dialler.identity.role != wire::Role::kRobot && link.dtls->carries_lists()) {
+      link.transfer = std::make_unique<ListTransfer>();
+    }
+    return link;
+  }
+
+  // Whether its key is still one that this node goes by.
+  [[nodiscard]] bool may_live(const Session& session) const {
+    if (endpoint_.relay_keys() != nullptr) return endpoint_.admit(session.dialler).has_value();
+    return to_string(session.dialler) == to_string(std::get<NodeKey>(endpoint_.credentials).claim);
+  }
+
+  void end_refused_links() {
+    std::vector<LinkId> refused;
+    for (const auto& [id, link] : links_) {
+      if (!may_live(link)) refused.push_back(id);
+    }
+    for (const LinkId id : refused) end(id);
+  }
+
+  [[nodiscard]] std::uint32_t own_secret_id() const {
+    return std::get<NodeKey>(endpoint_.credentials).claim.secret_id;
+  }
+
+  [[nodiscard]] const WithdrawalList& own_list() const {
+    return acceptor_ ? endpoint_.heard.latest() : carried_;
+  }
+
+  void take_list_piece(Instant now, Link& link, std::string_view datagram) {
+    const RelayKeys* relay = endpoint_.relay_keys();
+    ListTransfer::Outcome outcome =
+        link.transfer->take(datagram, own_list(), relay != nullptr ? 1 : kPiecesOfAServer,
+                            [&](std::uint64_t id, std::uint64_t rank) {
+                              return relay != nullptr ? !endpoint_.heard.has_taken(id)
+                                                      : rank > carried_.rank && may_live(link);
+                            });
+    for (const std::string& reply : outcome.replies) send(link.id, reply);
+    if (!outcome.whole) return;
+    if (relay == nullptr) {
+      carried_ = std::move(*outcome.whole);
+      if (note_ != nullptr) note_->write(own_secret_id(), carried_);
+    } else if (endpoint_.heard.take(relay->keyring, outcome.whole->sealed)) {
+      endpoint_.warnings.say(now,
+                             "a newer keyring withdraws keys that this relay's admits, so it now "
+                             "refuses those too. Install the newest keyring here");
+      end_refused_links();
+    }
+  }
+
+  // Links leave an old key one by one, so that the node always has a relay.
+  void renew_a_link() {
+    renewal_due_ = kNever;
+    for (auto& [id, link] : links_) {
+      if (link.renewing_since != kNever || may_live(link)) continue;
+      link.renewing_since = endpoint_.now();
+      dialler_.try_again(id);
+      renewal_due_ = endpoint_.now() + renewal_step_;
+      return renewal_.set(renewal_due_);
+    }
+  }
+
+  // A relay that will not take the key as others do lacks its secret, and may have been stolen.
+  void on_key_taken(const Claim& claim) {
+    if (claim.identity.generation > proven_generation_) {
+      proven_generation_ = claim.identity.generation;
+      if (on_proven_) on_proven_(claim.identity);
+    }
+    const Instant ends = endpoint_.now() + kStepsOnceKeyIsTaken * renewal_step_;
+    Instant first = kNever;
+    for (auto& [id, link] : links_) {
+      if (!may_live(link)) link.ends = std::min(link.ends, ends);
+      first = std::min(first, link.ends);
+    }
+    old_key_end_.set(first);
+  }
+
+  void end_old_key_links() {
+    std::vector<LinkId> due;
+    Instant next = kNever;
+    for (const auto& [id, link] : links_) {
+      if (link.ends <= endpoint_.now()) {
+        due.push_back(id);
+      } else {
+        next = std::min(next, link.ends);
+      }
+    }
+    old_key_end_.set(next);
+    for (const LinkId id : due) end(id);
+    reschedule();
+  }
+
+  bool is_too_old(const Session& session) {
+    if (session.dtls->agreed_on_protocol()) return false;
+    endpoint_.warnings.say(
+        endpoint_.now(),
+        fmt::format("refused {}, which runs release 0.1.0: upgrade it", session.peer.name));
+    return true;
+  }
+
+  void on_dialled(LinkId id, Session session) {
+    if (is_too_old(session)) return;
+    if (!may_live(session)) return dialler_.try_again(id);  // The keys changed on the way.
+    if (endpoint_.relay_keys() == nullptr) on_key_taken(session.dialler);
+    // The relay takes the new key, so it is safe to end the link. The node then dials afresh.
+    if (links_.contains(id)) return end(id);
+    bring_up(add(id, std::move(session)));
+  }
+
+  void on_accepted(Session session) {
+    if (is_too_old(session)) return;
+    Link& link = add(new_id(), std::move(session));
+    std::vector<Link*>& same_node = accepted_[{link.peer.role, link.peer.name}];
+    same_node.push_back(&link);
+    if (same_node.size() > kMaxUnusedSessions + 1) {
+      close((*std::ranges::find(same_node, false, &Link::up))->id);
+    }
+    newest_.emplace_back(endpoint_.now() + kUnusedSessionLife, link.id);
+    expiry_.set(newest_.front().first);
+  }
+
+  // The node has not been told of such a session, so it will never close it.
+  void close_unused() {
+    for (; !newest_.empty() && newest_.front().first <= endpoint_.now(); newest_.pop_front()) {
+      const Link* link = find(newest_.front().second);
+      if (link != nullptr && !link->up) close(link->id);
+    }
+    if (!newest_.empty()) expiry_.set(newest_.front().first);
+  }
+
+  void bring_up(Link& link) {
+    ++endpoint_.stats.handshakes;
+    link.up = true;
+    node_->on_link_up(endpoint_.now(), link.id, wire::Identity(link.peer));
+  }
+
+  void end(LinkId id) {
+    const auto link = links_.find(id);
+    if (link == links_.end()) return;
+    const bool was_up = link->second.up;
+    close(id);
+    if (was_up) node_->on_link_down(endpoint_.now(), id);
+  }
+
+  // The link takes over its forerunner's budgets, so that a new handshake refills nothing.
+  void replace_forerunner(Link& link) {
+    const std::vector<Link*>& same_node = accepted_.at({link.peer.role, link.peer.name});
+    const auto old = std::ranges::find(same_node, true, &Link::up);
+    if (old == same_node.end()) return;
+    link.full_packets = (*old)->full_packets;
+    link.short_packets = (*old)->short_packets;
+    end((*old)->id);
+  }
+
+  // An address has several sessions while a restarted peer shakes hands beside its old one, and
+  // when two relays dial each other. Only a packet's own session can open it.
+  void on_data(const Address& from, std::string_view packet) {
+    const Instant now = endpoint_.now();
+    bool over_rate = false;
+    if (const auto found = by_address_.find(from); found != by_address_.end()) {
+      for (Link*& link : found->second) {
+        const std::string_view datagram = open(now, *link, packet, over_rate);
+        if (datagram.empty()) continue;
+        std::swap(link, found->second.front());
+        return deliver(now, *found->second.front(), datagram);
+      }
+    }
+    const RecordId record = record_id(packet);
+    if (const auto known = by_stream_.find(record.stream);
+        known != by_stream_.end() && known->second->address != from) {
+      Link& link = *known->second;
+      // As in RFC 9146, only a packet that is authentic and the newest moves a link.
+      const bool newest = record.sequence > link.newest.sequence;
+      if (const std::string_view datagram = open(now, link, packet, over_rate); !datagram.empty()) {
+        if (newest) move(link, from);
+        return deliver(now, link, datagram);
+      }
+    }
+    ++(over_rate ? endpoint_.stats.over_rate_packets : endpoint_.stats.refused_packets);
+  }
+
+  // Empty if the packet is not this link's, or the link has spent its budget.
+  std::string_view open(Instant now, Link& link, std::string_view packet, bool& over_rate) {
+    const bool full = packet.size() == kMaxPacketBytes;
+    const bool robot = link.peer.role == wire::Role::kRobot;
+    const Rate& rate = full ? kFullPackets : robot ? kShortPacketsOfRobot : kShortPacketsOfServer;
+    TokenBucket& budget = full ? link.full_packets : link.short_packets;
+    if (budget.empty(now, rate)) {
+      over_rate = true;
+      return {};
+    }
+    const std::string_view datagram = link.dtls->open(packet, opened_);
+    if (datagram.empty()) return {};
+    // Charged only now, so that a forger cannot spend it.
+    if (link.peer.role != wire::Role::kRelay) budget.take(now, rate);
+    const RecordId record = record_id(packet);
+    if (!link.up) {
+      link.newest = record;
+      by_stream_.emplace(record.stream, &link);
+    }
+    link.newest.sequence = std::max(link.newest.sequence, record.sequence);
+    return datagram;
+  }
+
+  void move(Link& link, const Address& to) {
+    unlist(by_address_, link.address, link);
+    link.address = to;
+    by_address_[to].push_back(&link);
+  }
+
+  void deliver(Instant now, Link& link, std::string_view datagram) {
+    const LinkId id = link.id;
+    if (!link.up) {
+      replace_forerunner(link);
+      bring_up(link);
+      if (!links_.contains(id)) return;
+      now = endpoint_.now();
+    }
+    last_heard_ = &link;
+    if (link.transfer && ListTransfer::is_its(datagram))
+      return take_list_piece(now, link, datagram);
+    node_->on_datagram(now, id, datagram);
+  }
+
+  Endpoint endpoint_;
+  WithdrawalList carried_;  // The latest that a server has been given.
+  WithdrawalNote* note_ = nullptr;
+  Timer timer_;
+  Timer renewal_;
+  Timer old_key_end_;
+  std::atomic<std::uint32_t> proven_generation_ = 0;
+  OnProven on_proven_;
+  Duration renewal_step_{};
+  Instant renewal_due_ = kNever;
+  Timer expiry_;
+  Dialler dialler_{endpoint_};
+  std::unique_ptr<Acceptor> acceptor_;
+  wire::Node* node_ = nullptr;
+  std::underlying_type_t<LinkId> last_id_ = 0;
+  std::pmr::unsynchronized_pool_resource side_by_side_;  // So that look-ups touch few pages.
+  std::pmr::unordered_map<LinkId, Link> links_{&side_by_side_};
+  // Last used first.
+  std::pmr::unordered_map<Address, boost::container::small_vector<Link*, 2>> by_address_{
+      &side_by_side_};
+  std::map<std::uint64_t, Link*> by_stream_;         // Accepted links that are up.
+  std::map<NodeName, std::vector<Link*>> accepted_;  // Oldest first.
+  std::deque<std::pair<Instant, LinkId>> newest_;    // Accepted sessions, and when each must be up.
+  Link* last_heard_ = nullptr;
+  QueuedPackets queued_;
+  std::array<char, kMaxPacketBytes> opened_{};
+  std::string sealed_;
+};
+
+SecureNetwork::SecureNetwork(Loop& loop, Socket& socket, Credentials credentials, Warn warn)
+    : links_(std::make_unique<Links>(loop, socket, std::move(credentials), std::move(warn))) {}
+SecureNetwork::~SecureNetwork() = default;
+
+void SecureNetwork::drive(wire::Node& node) { links_->drive(node); }
+void SecureNetwork::reschedule() { links_->reschedule(); }
+void SecureNetwork::set_credentials(Credentials credentials, Duration within) {
+  links_->set_credentials(std::move(credentials), within);
+}
+std::uint32_t SecureNetwork::proven_generation() const { return links_->proven_generation(); }
+void SecureNetwork::on_proven(OnProven listener) { links_->on_proven(std::move(listener)); }
+void SecureNetwork::keep_withdrawals_in(WithdrawalNote& note) { links_->keep_withdrawals_in(note); }
+NetworkStats SecureNetwork::stats() const { return links_->stats(); }
+bool SecureNetwork::is_name(const std::string& host) const { return !parse_address(host); }
+std::vector<std::string> SecureNetwork::look_up(const std::string& host, Duration max_age) {
+  return links_->look_up(host, max_age);
+}
+LinkId SecureNetwork::dial(const std::string& address) { return links_->dial(address); }
+bool SecureNetwork::is_answering(LinkId link) const { return links_->is_answering(link); }
+void SecureNetwork::count_incomplete() { links_->count_incomplete(); }
+void SecureNetwork::close(LinkId link) { links_->close(link); }
+void SecureNetwork::send(LinkId link, std::string_view bytes) { links_->send(link, bytes); }
+bool SecureNetwork::is_doubted(LinkId link) const { return links_->is_doubted(link); }
+
+}  // namespace leash::io

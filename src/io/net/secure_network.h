@@ -1,0 +1,91 @@
+// Runs a node's logic on a socket: its links, each a DTLS session, and its timer.
+#pragma once
+
+#include <cstdint>
+#include <memory>
+#include <string>
+#include <variant>
+#include <vector>
+
+#include "io/loop.h"
+#include "io/net/socket.h"
+#include "io/warnings.h"
+#include "keys/keys.h"
+#include "wire/network.h"
+
+namespace leash::io {
+
+class WithdrawalNote;
+
+struct RelayKeys {
+  std::string name;
+  Keyring keyring;
+};
+
+// A robot or a server only dials. A relay also accepts.
+using Credentials = std::variant<NodeKey, RelayKeys>;
+
+// Counts run from the start.
+struct NetworkStats {
+  std::uint64_t packets_in = 0;
+  std::uint64_t packets_out = 0;
+  std::uint64_t bytes_in = 0;
+  std::uint64_t bytes_out = 0;
+  std::uint64_t handshakes = 0;          // Those that became links.
+  std::uint64_t refused_handshakes = 0;  // A wrong, retired or revoked key.
+  std::uint64_t refused_packets = 0;     // From strangers, damaged, replayed or oversized.
+  std::uint64_t over_rate_packets = 0;   // Beyond what one link may send.
+  std::uint64_t shed_packets = 0;        // Hellos and pieces of frames that found no time.
+  std::uint64_t unsent_packets = 0;      // They found no room or route.
+  std::uint64_t incomplete_messages = 0;
+  std::uint64_t unfinished_handshakes = 0;
+};
+
+// Used on its loop's thread only. An accepted link comes up with its dialler's first datagram, and
+// then replaces any earlier one from the same node. It follows its dialler to a new address.
+class SecureNetwork final : public wire::Network {
+ public:
+  // A session that has carried no datagram by then is forgotten: its dialler has given it up.
+  static constexpr Duration kUnusedSessionLife = 5s;
+
+  // `loop` and `socket` must outlive it. `warn` is told of such things as a wrong key.
+  SecureNetwork(Loop& loop, Socket& socket, Credentials credentials, Warn warn);
+  ~SecureNetwork() override;
+
+  // From now on `node` gets the links' events and its timer. Call this before the loop runs; the
+  // node may already have dialled. Once the node is destroyed, the loop must not run again.
+  void drive(wire::Node& node);
+  // Call this after calling the node yourself: its next_timer() is read again.
+  void reschedule();
+
+  // Links that a new keyring refuses end at once. Links under a node's old key end one by one, each
+  // when its relay has shown that it takes the new key. If any relay takes it, all have ended
+  // `within` that time. Both come as on_link_down.
+  void set_credentials(Credentials credentials, Duration within = 30s);
+
+  // Of the newest key of this node that a relay has taken. Any thread may ask.
+  [[nodiscard]] std::uint32_t proven_generation() const;
+  // It is told whenever that rises.
+  using OnProven = std::function<void(const wire::Identity&)>;
+  void on_proven(OnProven listener);
+  // A server goes on from the list that is noted there, and notes each later one. Call this before
+  // the loop runs. `note` must outlive the loop's running.
+  void keep_withdrawals_in(WithdrawalNote& note);
+
+  [[nodiscard]] NetworkStats stats() const;
+
+  [[nodiscard]] bool is_name(const std::string& host) const override;
+  std::vector<std::string> look_up(const std::string& host, Duration max_age) override;
+  LinkId dial(const std::string& address) override;
+  [[nodiscard]] bool is_answering(LinkId link) const override;
+  void count_incomplete() override;
+  void close(LinkId link) override;
+  void send(LinkId link, std::string_view bytes) override;
+  [[nodiscard]] bool is_doubted(LinkId link) const override;
+
+ private:
+  class Links;
+  std::unique_ptr<Links> links_;
+};
+
+}  // namespace leash::io

@@ -1,0 +1,55 @@
+// What the two sides of a handshake share, and what they hand over.
+#pragma once
+
+#include <memory>
+
+#include "io/net/dtls.h"
+#include "io/net/names.h"
+#include "io/net/secure_network.h"
+#include "keys/withdrawals.h"
+
+namespace leash::io {
+
+// A node's socket, keys and counts.
+struct Endpoint {
+  Loop& loop;
+  Socket& socket;
+  Credentials credentials;
+  Warnings warnings;
+  NetworkStats stats;
+  Names names{loop.clock()};
+  HeardWithdrawals heard;
+
+  [[nodiscard]] Instant now() const { return loop.clock().now(); }
+  // Null on a robot or a server.
+  [[nodiscard]] const RelayKeys* relay_keys() const { return std::get_if<RelayKeys>(&credentials); }
+  // For a relay. The secret behind a claim, or why it is refused.
+  [[nodiscard]] Result<Secret> admit(const Claim& claim) const {
+    return io::admit(relay_keys()->keyring, claim).and_then([&](const Secret& secret) {
+      return heard.check(claim).map([&] { return secret; });
+    });
+  }
+
+  std::vector<Address> look_up(const std::string& target, Duration max_age) {
+    Names::Found found = names.find(target, max_age);
+    if (!found.trouble.empty()) warnings.say(now(), found.trouble);
+    return std::move(found.addresses);
+  }
+
+  void send(const Address& to, std::string_view burst) {
+    if (burst.empty()) return;
+    stats.packets_out += (burst.size() + kMaxPacketBytes - 1) / kMaxPacketBytes;
+    stats.bytes_out += burst.size();
+    socket.send(to, burst);
+  }
+};
+
+// A handshake that succeeded.
+struct Session {
+  std::unique_ptr<Dtls> dtls;
+  Address address;
+  wire::Identity peer;
+  Claim dialler;
+};
+
+}  // namespace leash::io

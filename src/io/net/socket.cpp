@@ -1,0 +1,215 @@
+#include "io/net/socket.h"
+
+#include <netinet/ip.h>
+#include <netinet/udp.h>
+#include <sys/socket.h>
+#include <unistd.h>
+
+#include <cerrno>
+#include <utility>
+
+#include "io/disk/descriptor.h"
+#include "io/net/backlog.h"
+#include "io/net/outbox.h"
+#include "io/net/socket_address.h"
+
+namespace leash::io {
+namespace {
+
+// Holds one frame from each of 400 cameras that fire together.
+constexpr int kBufferBytes = 8 << 20;
+constexpr std::size_t kBatch = 16;
+// How long the socket may read, and then work on frames, before the loop's other work gets a turn.
+constexpr Duration kReadingTurn = 300us;
+constexpr Duration kFramesTurn = 100us;
+// The kernel joins the packets of one burst, up to this size.
+constexpr std::size_t kMaxJoinedBytes = 65536;
+
+bool set_option(int fd, int level, int name, int value) {
+  return setsockopt(fd, level, name, &value, sizeof value) == 0;
+}
+
+// Room for a segment's size, a traffic class and a local address.
+struct alignas(cmsghdr) Control {
+  std::array<char, 2 * CMSG_SPACE(sizeof(int)) + CMSG_SPACE(sizeof(in6_pktinfo))> bytes;
+};
+
+template <typename Value>
+void attach(msghdr& message, int level, int type, const Value& value) {
+  auto* note =
+      reinterpret_cast<cmsghdr*>(static_cast<char*>(message.msg_control) + message.msg_controllen);
+  note->cmsg_len = CMSG_LEN(sizeof value);
+  note->cmsg_level = level;
+  note->cmsg_type = type;
+  std::memcpy(CMSG_DATA(note), &value, sizeof value);
+  message.msg_controllen += CMSG_SPACE(sizeof value);
+}
+
+template <typename Value>
+Value value_of(const cmsghdr* note) {
+  Value value;
+  std::memcpy(&value, CMSG_DATA(note), sizeof value);
+  return value;
+}
+
+class UdpSocket final : public Socket {
+ public:
+  UdpSocket(Loop& loop, int fd)
+      : clock_(loop.clock()),
+        fd_(fd),
+        cuts_bursts_(set_option(fd, SOL_UDP, UDP_SEGMENT, 0)),
+        outbox_(loop,
+                [this](const Address& to, std::string_view bytes) { return transmit(to, bytes); }),
+        backlog_(clock_, [this](const Arrival& arrival) { deliver(arrival); }),
+        resume_(loop, [this] { receive(); }),
+        watch_(loop, fd, [this] { receive(); }) {}
+
+  void set_receiver(Receiver receiver) override { receiver_ = std::move(receiver); }
+  [[nodiscard]] Address local_address() const override { return bound_address(fd_.number()); }
+  [[nodiscard]] std::uint64_t shed_packets() const override { return backlog_.shed_packets(); }
+  [[nodiscard]] std::uint64_t unsent_packets() const override { return outbox_.lost_packets(); }
+
+  void send(const Address& to, std::string_view burst) override { outbox_.send(to, burst); }
+
+ private:
+  struct Slot {
+    SocketAddress from;
+    iovec bytes;
+    Control control;
+  };
+
+  int transmit(const Address& to, std::string_view bytes) {
+    SocketAddress name = to_socket_address(to);
+    iovec part{const_cast<char*>(bytes.data()), bytes.size()};
+    Control control{};
+    msghdr message{.msg_name = &name,
+                   .msg_namelen = sizeof name,
+                   .msg_iov = &part,
+                   .msg_iovlen = 1,
+                   .msg_control = &control};
+    if (bytes.size() > kMaxPacketBytes) {
+      if (!cuts_bursts_) return EOPNOTSUPP;
+      attach(message, SOL_UDP, UDP_SEGMENT, std::uint16_t{kMaxPacketBytes});
+    }
+    if (to.expedited && is_ipv4(to)) attach(message, IPPROTO_IP, IP_TOS, IPTOS_DSCP_EF);
+    if (to.expedited && !is_ipv4(to)) attach(message, IPPROTO_IPV6, IPV6_TCLASS, IPTOS_DSCP_EF);
+    if (to.via != Ip{}) {
+      const SocketAddress via = to_socket_address({.ip = to.via});
+      if (via.any.sa_family == AF_INET) {
+        attach(message, IPPROTO_IP, IP_PKTINFO, in_pktinfo{.ipi_spec_dst = via.v4.sin_addr});
+      } else {
+        attach(message, IPPROTO_IPV6, IPV6_PKTINFO, in6_pktinfo{.ipi6_addr = via.v6.sin6_addr});
+      }
+    }
+    return sendmsg(fd_.number(), &message, MSG_DONTWAIT) >= 0 ? 0 : errno;
+  }
+
+  void receive() {
+    const Instant start = clock_.now();
+    while (read_batch() == kBatch && clock_.now() - start < kReadingTurn) backlog_.keep();
+    backlog_.serve(kFramesTurn);
+    backlog_.keep();
+    if (!backlog_.empty()) resume_.set(start);
+  }
+
+  int read_batch() {
+    std::array<Slot, kBatch> slots;
+    std::array<mmsghdr, kBatch> messages;
+    for (std::size_t i = 0; i < kBatch; ++i) {
+      Slot& slot = slots[i];
+      slot.bytes = {&buffer_[i * kMaxJoinedBytes], kMaxJoinedBytes};
+      messages[i].msg_hdr = {.msg_name = &slot.from,
+                             .msg_namelen = sizeof slot.from,
+                             .msg_iov = &slot.bytes,
+                             .msg_iovlen = 1,
+                             .msg_control = &slot.control,
+                             .msg_controllen = sizeof slot.control};
+    }
+    const int count = recvmmsg(fd_.number(), messages.data(), kBatch, MSG_DONTWAIT, nullptr);
+    for (int i = 0; i < count; ++i) backlog_.take(arrival_in(slots[i], messages[i]));
+    return count;
+  }
+
+  static Arrival arrival_in(const Slot& slot, mmsghdr& message) {
+    Address from = from_socket_address(slot.from);
+    const std::string_view bytes(static_cast<char*>(slot.bytes.iov_base), message.msg_len);
+    std::size_t segment = bytes.size();
+    msghdr* const header = &message.msg_hdr;
+    for (cmsghdr* note = CMSG_FIRSTHDR(header); note != nullptr; note = CMSG_NXTHDR(header, note)) {
+      if (note->cmsg_level == SOL_UDP) {
+        segment = value_of<int>(note);
+      } else if (note->cmsg_level == IPPROTO_IP) {
+        from.via =
+            from_socket_address({.v4 = {AF_INET, 0, value_of<in_pktinfo>(note).ipi_addr}}).ip;
+      } else if (note->cmsg_level == IPPROTO_IPV6) {
+        from.via = value_of<Ip>(note);
+      }
+    }
+    return {from, bytes, segment};
+  }
+
+  void deliver(const Arrival& arrival) {
+    for (std::size_t at = 0; at < arrival.bytes.size() && receiver_; at += arrival.packet_bytes) {
+      receiver_(arrival.from, arrival.bytes.substr(at, arrival.packet_bytes));
+    }
+  }
+
+  const Clock& clock_;
+  Descriptor fd_;
+  bool cuts_bursts_;  // A kernel that cannot would send a burst as one huge datagram.
+  Outbox outbox_;
+  Backlog backlog_;
+  Timer resume_;
+  Receiver receiver_;
+  // Left uncleared, so that a node pays only for the pages that packets reach.
+  std::unique_ptr<char[]> buffer_ =
+      std::make_unique_for_overwrite<char[]>(kBatch * kMaxJoinedBytes);
+  Watch watch_;
+};
+
+}  // namespace
+
+Result<int> bind_udp(const Address& address) {
+  const SocketAddress name = to_socket_address(address);
+  const int fd = socket(name.any.sa_family, SOCK_DGRAM | SOCK_CLOEXEC | SOCK_NONBLOCK, 0);
+  if (fd < 0 && errno == EAFNOSUPPORT && address.ip == Ip{}) {
+    return bind_udp(from_socket_address({.v4 = {AF_INET, htons(address.port)}}));
+  }
+  if (fd < 0) return fail("cannot open a UDP socket: {}", std::strerror(errno));
+  if (is_ipv4(address)) {
+    set_option(fd, IPPROTO_IP, IP_PKTINFO, name.v4.sin_addr.s_addr == INADDR_ANY ? 1 : 0);
+  } else {
+    set_option(fd, IPPROTO_IPV6, IPV6_V6ONLY, 0);
+    set_option(fd, IPPROTO_IPV6, IPV6_RECVPKTINFO, address.ip == Ip{} ? 1 : 0);
+  }
+  set_option(fd, SOL_UDP, UDP_GRO, 1);
+  // Only a privileged process may pass net.core.rmem_max and wmem_max.
+  if (!set_option(fd, SOL_SOCKET, SO_RCVBUFFORCE, kBufferBytes)) {
+    set_option(fd, SOL_SOCKET, SO_RCVBUF, kBufferBytes);
+  }
+  if (!set_option(fd, SOL_SOCKET, SO_SNDBUFFORCE, kBufferBytes)) {
+    set_option(fd, SOL_SOCKET, SO_SNDBUF, kBufferBytes);
+  }
+  if (bind(fd, &name.any, sizeof name) == 0) return fd;
+  const int error = errno;
+  ::close(fd);
+  return fail("cannot listen on {}: {}", to_string(address), std::strerror(error));
+}
+
+Address bound_address(int fd) {
+  SocketAddress name{};
+  socklen_t size = sizeof name;
+  getsockname(fd, &name.any, &size);
+  return from_socket_address(name);
+}
+
+std::unique_ptr<Socket> adopt_udp(Loop& loop, int fd) {
+  return std::make_unique<UdpSocket>(loop, fd);
+}
+
+Result<std::unique_ptr<Socket>> open_udp(Loop& loop, std::string_view address) {
+  return resolve_address(address).and_then(bind_udp).map(
+      [&](int fd) { return adopt_udp(loop, fd); });
+}
+
+}  // namespace leash::io

@@ -1,0 +1,1 @@
+leash_library(keys leash_io leash_wire OpenSSL::SSL)

@@ -1,0 +1,173 @@
+#include "keys/keyring_notes.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <cstdlib>
+#include <iterator>
+#include <sstream>
+
+#include "base/try.h"
+#include "config/document.h"
+#include "io/replace_file.h"
+
+namespace leash::io {
+namespace {
+
+// Older releases refuse notes with a key that they do not know, but keep any text in `secret_ids`.
+constexpr std::string_view kRetiredWord = "retired";
+constexpr std::string_view kLiveWord = "live";
+
+Trust trust_in(const Keyring& keyring) {
+  const auto spelt = [](std::uint32_t id) { return fmt::format("{:08x}", id); };
+  Trust trust;
+  std::set<std::uint32_t> named;
+  for (const auto& [name, node] : keyring.nodes) {
+    if (node.revoked > 0) trust.revoked[name] = node.revoked;
+    named.insert(node.secret_id);
+  }
+  for (const Secret& secret : keyring.secrets) {
+    named.erase(secret_id(secret));
+    trust.live.push_back(spelt(secret_id(secret)));
+  }
+  for (const std::uint32_t id : named) trust.retired.insert(spelt(id));
+  trust.known = trust.retired;
+  trust.known.insert(trust.live.begin(), trust.live.end());
+  return trust;
+}
+
+bool overlap(const Trust& a, const Trust& b) {
+  return std::ranges::find_first_of(a.known, b.known) != a.known.end();
+}
+
+// Secrets are added at the end, and retired from the start.
+Result<> check_secrets(const Trust& earlier, const Trust& present) {
+  for (const std::string& id : present.live) {
+    if (earlier.retired.contains(id)) return fail("brings back the retired secret {}", id);
+  }
+  const auto kept = std::ranges::find_first_of(earlier.live, present.live);
+  if (kept == earlier.live.end()) return {};
+  if (*kept != present.live.front()) {
+    return fail("brings back the retired secret {}", present.live.front());
+  }
+  const auto lacking =
+      std::mismatch(kept, earlier.live.end(), present.live.begin(), present.live.end()).first;
+  if (lacking != earlier.live.end()) return fail("lacks the newer secret {}", *lacking);
+  return {};
+}
+
+Result<> check_follows(const Trust& earlier, const Trust& present) {
+  if (!overlap(earlier, present)) return {};
+  for (const auto& [name, generation] : earlier.revoked) {
+    const auto kept = present.revoked.find(name);
+    if (kept != present.revoked.end() && kept->second >= generation) continue;
+    if (!is_retired_secret(name)) return fail("no longer revokes {}", name);
+    TRY(check_secrets(earlier, present));
+    return fail("lacks its entry {}", name);
+  }
+  return check_secrets(earlier, present);
+}
+
+Result<Trust> read_trust(const std::filesystem::path& file) {
+  config::Document document = TRY(config::Document::load(file));
+  config::Table root = document.root();
+  if (!root.has("secret_ids")) root.refuse("secret_ids", "missing; delete this damaged file");
+  Trust noted;
+  for (config::Table node : root.tables("nodes")) {
+    noted.revoked[node.text("name")] = node.integer("revoked", 0, {1, kMaxGeneration});
+  }
+  for (const std::string& entry : root.texts("secret_ids")) {
+    std::istringstream words(entry);
+    std::string first;
+    words >> first;
+    const std::vector<std::string> ids(std::istream_iterator<std::string>(words), {});
+    if (first == kLiveWord) {
+      noted.live = ids;
+    } else if (first == kRetiredWord) {
+      noted.retired.insert(ids.begin(), ids.end());
+    } else {
+      noted.known.insert(first);
+    }
+  }
+  return document.finish().map([&] { return std::move(noted); });
+}
+
+Result<> write_trust(const std::filesystem::path& file, const Trust& trust) {
+  std::string text = "# Leash refuses a keyring that is older than these notes.\nnodes = [\n";
+  for (const auto& [name, generation] : trust.revoked) {
+    text += fmt::format("  {{name = {:?}, revoked = {}}},\n", name, generation);
+  }
+  text += fmt::format("]\nsecret_ids = [{:?}, \"{} {}\", \"{} {}\"]\n",
+                      fmt::join(trust.known, ", "), kRetiredWord, fmt::join(trust.retired, " "),
+                      kLiveWord, fmt::join(trust.live, " "));
+  return replace_file(file, text, Readers::kEveryone);
+}
+
+}  // namespace
+
+std::filesystem::path notes_on(const std::filesystem::path& file, std::string_view suffix) {
+  const char* state = std::getenv("STATE_DIRECTORY");  // NOLINT(concurrency-mt-unsafe)
+  if (state == nullptr) return file.string().append(suffix);
+  // systemd joins several with colons. A robot's last is the one that does not hold its log.
+  const std::string_view all = state;
+  return (all.substr(all.rfind(':') + 1) / file.filename()).string().append(suffix);
+}
+
+bool same_cluster(const Keyring& a, const Keyring& b) { return overlap(trust_in(a), trust_in(b)); }
+
+Result<KeyringNotes> KeyringNotes::read(const std::filesystem::path& keyring_file) {
+  KeyringNotes notes;
+  notes.keyring_file_ = keyring_file;
+  notes.file_ = notes_on(keyring_file, ".revoked");
+  std::error_code error;
+  if (std::filesystem::exists(notes.file_, error) || error) {
+    notes.clusters_[notes.file_] = TRY(read_trust(notes.file_));
+  }
+  const std::string aside = notes.file_.filename().string() + "-";
+  const std::filesystem::path folder = std::filesystem::absolute(notes.file_, error).parent_path();
+  for (const auto& entry : std::filesystem::directory_iterator(folder, error)) {
+    const std::string name = entry.path().filename();
+    if (name.starts_with(aside) && name.size() == aside.size() + 2 * sizeof(Claim::secret_id)) {
+      notes.clusters_[entry.path()] = TRY(read_trust(entry.path()));
+    }
+  }
+  return notes;
+}
+
+Result<> KeyringNotes::check(const Keyring& keyring, const Keyring& in_use) const {
+  const Trust present = trust_in(keyring);
+  const auto check_against = [&](const Trust& earlier, const std::filesystem::path& notes) {
+    return check_follows(earlier, present).map_error([&](const Error& how) {
+      return Error{fmt::format(
+          "{} {}, so it was cut short or is an older copy; copy the newest whole keyring here, "
+          "such as a running relay's. To go back on purpose, delete {} and restart",
+          keyring_file_.string(), how.message, notes.string())};
+    });
+  };
+  for (const auto& [notes, noted] : clusters_) TRY(check_against(noted, notes));
+  return check_against(trust_in(in_use), file_);
+}
+
+Result<> KeyringNotes::add(const Keyring& keyring) const {
+  Trust present = trust_in(keyring);
+  for (const auto& [notes, noted] : clusters_) {
+    if (overlap(noted, present)) present.known.insert(noted.known.begin(), noted.known.end());
+  }
+  present.retired = present.known;
+  for (const std::string& id : present.live) present.retired.erase(id);
+  if (const auto last = clusters_.find(file_); last != clusters_.end()) {
+    const Trust& noted = last->second;
+    if (noted == present) return {};
+    if (!overlap(noted, present) && !noted.known.empty()) {
+      TRY(write_trust(fmt::format("{}-{:.8}", file_.string(), *noted.known.begin()), noted));
+    }
+  }
+  TRY(write_trust(file_, present));
+  for (const auto& [notes, noted] : clusters_) {
+    std::error_code harmless;  // All that they say has just been written again.
+    if (notes != file_ && overlap(noted, present)) std::filesystem::remove(notes, harmless);
+  }
+  return {};
+}
+
+}  // namespace leash::io

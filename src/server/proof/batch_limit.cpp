@@ -1,0 +1,137 @@
+#include "server/proof/batch_limit.h"
+
+#include <bit>
+
+#include "base/time.h"
+
+namespace leash::server {
+namespace {
+
+constexpr double kProofLastsS = 60;  // The known row tests only one place of each batch.
+constexpr Duration kIdleProofLasts = 5min;
+constexpr Duration kFirstBackOff = 500ms;
+constexpr Duration kLongestBackOff = 16s;
+constexpr Duration kLongestAfterCrash = 1h;
+constexpr int kRowsToShowTheGain = 8;
+// Beyond those, while real calls are far from the limit, trials for more take one part in so many
+// of a slot.
+constexpr int kUnwantedShare = 100;
+
+}  // namespace
+
+// Relays group servers by their sizes, so those on the way up are told in few steps.
+int BatchLimit::rows() const {
+  const int proved = proof_.size();
+  if (proof_.rows() == 1 || proved == most_ || proved + 1 == failed_at_) return proof_.rows();
+  return std::max(
+      2, static_cast<int>(std::bit_floor(static_cast<unsigned>(proved))) - proof_.known_rows());
+}
+
+void BatchLimit::doubt(int rows) {
+  if (rows > 1) doubted_.insert(rows + proof_.known_rows());
+}
+
+void BatchLimit::on_return() {
+  proof_.suspend();
+  compiled_ = 1;
+}
+
+bool BatchLimit::admit(std::span<const ModelRow> rows, const Known& known, ModelOutputs& outputs) {
+  if (most_ == 1) return true;
+  if (!known.last) {
+    proof_.take_single(rows.front(), outputs.front());
+    if (proof_.lacks_examples()) {
+      tell("", 1, "the model's answers are too alike or too random to show the order of rows");
+    }
+    return true;
+  }
+  if (answer_in(outputs.back()).plan.empty()) doubt(static_cast<int>(rows.size()));
+  const Result<bool> admitted = proof_.admit(rows, known, outputs);
+  if (!admitted) tell("in a batch, ", static_cast<int>(outputs.size()), admitted.error().message);
+  outputs.pop_back();
+  if (known.first) outputs.erase(outputs.begin());
+  return admitted.value_or(false);
+}
+
+std::vector<ModelRow> BatchLimit::next_trial(Instant now, const Curve& curve) {
+  if (now < next_trial_) return {};
+  const int proved = proof_.size();
+  doubted_.erase(doubted_.upper_bound(proved), doubted_.end());
+  const bool is_wanted =
+      proved < kRowsToShowTheGain || 4 * largest_call_ >= 3 * rows() || now >= next_unwanted_;
+  const auto is_in_time = [&](int size) { return curve.median(size) < kLongestBudget * 9 / 10; };
+  // Batches that are too slow to drive are seldom worth a trial.
+  if (proved > 1 && !is_in_time(kLeastBatch) && now - kIdleProofLasts < proof_expires_) {
+    if (now >= proof_expires_) proof_.suspend();
+    return {};
+  }
+  if (proved > 1 && (proof_.is_suspended() || proof_.has_suspects() || now >= proof_expires_)) {
+    on_trial_ = proved;
+  } else if (!doubted_.empty()) {
+    on_trial_ = *doubted_.begin();
+  } else if (is_wanted && now >= next_growth_ && proved < most_ && is_in_time(proved)) {
+    on_trial_ = std::max(proved + 1, kLeastBatch);
+  } else {
+    return {};
+  }
+  std::vector trial = proof_.next_trial(on_trial_);
+  if (!trial.empty()) next_trial_ = kNever;
+  return trial;
+}
+
+// Real calls get as much of the slot as trials do.
+void BatchLimit::drop_trial(Instant now, Duration took) {
+  next_trial_ = now + std::min(took, kLongestBudget);
+}
+
+bool BatchLimit::end_trial(Instant now, Duration took, const ModelOutputs& outputs,
+                           const Curve& curve) {
+  drop_trial(now, took);
+  const auto size = static_cast<int>(outputs.size());
+  const int before = proof_.size();
+  const bool is_answered = outputs.front().has_value();
+  // One late call may be chance.
+  const bool gave_up = took > kTrialBudget * 9 / 10 && !may_compile(size) &&
+                       answer_in(outputs.front()).plan.empty() &&
+                       (is_answered || !outputs.front().error().lost);
+  const bool compiled = is_answered && may_compile(size) && took > curve.median(size) * 3 / 2;
+  repeating_ = !repeating_ && (gave_up || compiled);
+  if (is_answered) compiled_ = std::max(compiled_, size);
+  if (repeating_) return false;
+
+  const Result<bool> proved = proof_.judge(outputs);
+  if (proved == false) return true;
+  doubted_.erase(on_trial_);
+  if (size > before) next_unwanted_ = now + kUnwantedShare * std::min(took, kLongestBudget);
+  if (!proved) {
+    back_off(now, outputs);
+    tell("in a test of the model's batches, ", size, proved.error().message);
+    return true;
+  }
+  if (size == proof_.size()) {
+    proof_expires_ = now + from_seconds(kProofLastsS * random_.uniform(0.5, 1));
+  }
+  if (size >= failed_at_) failed_at_ = 0;
+  if (size >= told_.first) told_ = {};
+  return true;
+}
+
+void BatchLimit::back_off(Instant now, const ModelOutputs& outputs) {
+  const int earlier = std::exchange(failed_at_, static_cast<int>(outputs.size()));
+  // A size that takes the model down costs every robot far more than the trial's time.
+  const bool crashes_again =
+      earlier == failed_at_ && !outputs.front() && outputs.front().error().lost;
+  back_off_ = earlier == 0    ? kFirstBackOff
+              : crashes_again ? std::min(8 * back_off_, kLongestAfterCrash)
+                              : std::min(2 * back_off_, kLongestBackOff);
+  next_growth_ = now + back_off_;
+}
+
+void BatchLimit::tell(std::string_view where, int size, const std::string& why) {
+  const int left = proof_.is_suspended() ? 1 : proof_.size();
+  if (std::exchange(told_, {size, left}) == std::pair(size, left)) return;
+  warn_(fmt::format("{}{}. Calls hold at most {} of {} frames until a later test passes", where,
+                    why, left, most_));
+}
+
+}  // namespace leash::server

@@ -1,0 +1,67 @@
+// Decides when a model's batches go on trial: one size more while trials pass and real calls
+// come near the limit, ever more rarely while they fail, and a proved size again when it is in
+// doubt or its proof is old. All of it is about one version of the model.
+#pragma once
+
+#include <algorithm>
+#include <set>
+
+#include "base/random.h"
+#include "server/learn/curve.h"
+#include "server/proof/batch_proof.h"
+
+namespace leash::server {
+
+class BatchLimit {
+ public:
+  // `most` counts the known row.
+  BatchLimit(int most, std::uint64_t seed, Warn warn)
+      : most_(most), random_(seed), warn_(std::move(warn)), proof_(random_()) {}
+
+  [[nodiscard]] BatchProof& proof() { return proof_; }
+  [[nodiscard]] const BatchProof& proof() const { return proof_; }
+  // The most real rows to offer relays.
+  [[nodiscard]] int rows() const;
+  void on_real_call(int rows) { largest_call_ = std::max(largest_call_, rows); }
+  // A real batch of so many rows failed. Frames that are known to be good will show whether it
+  // must.
+  void doubt(int rows);
+  // The model was lost, and may be another now.
+  void on_return();
+
+  // Takes the outcome of a real call, and the outputs of its `known` rows from it.
+  // False if its answers must not drive.
+  bool admit(std::span<const ModelRow> rows, const Known& known, ModelOutputs& outputs);
+
+  // As BatchProof's, but none unless one is due.
+  std::vector<ModelRow> next_trial(Instant now, const Curve& curve);
+  // The model has yet to answer a call of this size.
+  [[nodiscard]] bool may_compile(int size) const { return size > compiled_; }
+  // False if the trial's time is not to be believed.
+  bool end_trial(Instant now, Duration took, const ModelOutputs& outputs, const Curve& curve);
+  // It showed nothing.
+  void drop_trial(Instant now, Duration took);
+
+ private:
+  void back_off(Instant now, const ModelOutputs& outputs);
+  void tell(std::string_view where, int size, const std::string& why);
+
+  int most_;
+  Random random_;
+  Warn warn_;
+  BatchProof proof_;
+  int largest_call_ = 1;
+  int compiled_ = 1;
+  std::set<int> doubted_;
+  int on_trial_ = 0;          // The size that the trial under way is to prove.
+  int failed_at_ = 0;         // The size whose trial last failed, until it passes.
+  bool repeating_ = false;    // A trial that was slow.
+  std::pair<int, int> told_;  // The size that failed, and the one that was left.
+  Instant next_trial_ = Instant::min();
+  Instant next_growth_ = Instant::min();
+  Instant next_unwanted_ = Instant::min();
+  Instant proof_expires_ = kNever;
+  Duration back_off_{};
+};
+
+}  // namespace leash::server
