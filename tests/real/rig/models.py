@@ -1,0 +1,171 @@
+"""Mock models, on threads of the test's own process."""
+import asyncio
+import json
+import struct
+import sys
+import threading
+import time
+from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
+
+import msgpack
+import numpy as np
+import websockets
+
+from .basics import free_port
+
+# Lines for a server's [model] table. With the second, the model sees each robot's number.
+SMALL = 'image = { width = 16, height = 16, fit = "stretch" }\n'
+NUMBERED = "state.columns = [0, 1, 2, 3, 4, 5]\n"
+TYPES = {
+    "UINT8": "u1",
+    "FP32": "<f4",
+    "INT64": "<i8",
+    "INT32": "<i4",
+    "BOOL": "?",
+    "FP64": "<f8",
+    "FP16": "<f2",
+}
+
+
+def steady(v, w=0.0, steps=20):
+    return np.tile(np.float32([v, w]), (steps, 1))
+
+
+def slow(seconds, plan):
+    """A KServe policy that takes so long, and gives that plan, or what `plan()` makes."""
+    def policy(_):
+        time.sleep(seconds)
+        return {"actions": plan() if callable(plan) else plan}
+    return policy
+
+
+class Kserve:
+    """A KServe v2 model. `policy(inputs)` gives a dict of arrays, or (status, text) for an
+    error."""
+
+    def __init__(self, policy, version="1", port=None):
+        self.policy, self.version, self.ready = policy, version, 200
+        self.http = Listener(("127.0.0.1", port or free_port()), Handler)
+        self.http.model = self
+        self.url = f"http://127.0.0.1:{self.http.server_port}/v2/models/nav"
+        threading.Thread(target=self.http.serve_forever, daemon=True).start()
+
+
+class Listener(ThreadingHTTPServer):
+    request_queue_size = 128
+
+    def handle_error(self, *_):
+        if not isinstance(sys.exc_info()[1], OSError):
+            super().handle_error(*_)
+
+
+class Handler(BaseHTTPRequestHandler):
+    protocol_version = "HTTP/1.1"
+    disable_nagle_algorithm = True
+
+    def do_GET(self):
+        self.reply(self.server.model.ready, {"name": "nav"})
+
+    def do_POST(self):
+        body = self.rfile.read(int(self.headers["Content-Length"]))
+        at = int(self.headers["Inference-Header-Content-Length"])
+        request, inputs, model = json.loads(body[:at]), {}, self.server.model
+        for tensor in request["inputs"]:
+            data = body[at:at + tensor["parameters"]["binary_data_size"]]
+            at += len(data)
+            if tensor["datatype"] == "BYTES":
+                inputs[tensor["name"]] = texts = []
+                while data:
+                    size = struct.unpack_from("<I", data)[0]
+                    texts.append(data[4:4 + size])
+                    data = data[4 + size:]
+            else:
+                inputs[tensor["name"]] = np.frombuffer(data, TYPES[tensor["datatype"]]).reshape(
+                    tensor["shape"]
+                )
+        version, outputs = model.version, model.policy(inputs)
+        if isinstance(outputs, tuple):
+            return self.reply(outputs[0], {"error": outputs[1]})
+        self.reply(
+            200,
+            {
+                "id": request["id"],
+                "model_name": "nav",
+                "model_version": version,
+                "outputs": [
+                    {
+                        "name": name,
+                        "datatype": "FP32",
+                        "shape": np.shape(array),
+                        "data": np.float32(array).ravel().tolist(),
+                    }
+                    for name, array in outputs.items()
+                ],
+            },
+        )
+
+    def reply(self, status, message):
+        body = json.dumps(message).encode()
+        self.send_response(status)
+        self.send_header("Content-Type", "application/json")
+        self.send_header("Content-Length", str(len(body)))
+        self.end_headers()
+        self.wfile.write(body)
+
+    def log_message(self, *_):
+        pass
+
+
+class Openpi:
+    """An openpi model. `await policy(inputs)` gives a dict, or a text for an error, after which
+    it closes. With None it closes at once, with code 1011, as examples/policy.py does when its
+    policy raises an exception. An async generator sends each message that it yields."""
+
+    def __init__(self, policy, metadata=None):
+        self.policy, self.metadata = policy, (
+            {"model_version": "nav-1"} if metadata is None else metadata
+        )
+        self.port = free_port()
+        self.url = f"ws://127.0.0.1:{self.port}"
+        threading.Thread(target=lambda: asyncio.run(self.serve()), daemon=True).start()
+
+    async def serve(self):
+        async with websockets.serve(
+            self.talk, "127.0.0.1", self.port, max_size=None, compression=None
+        ):
+            await asyncio.Future()
+
+    async def talk(self, connection):
+        def from_wire(item):
+            return (
+                np.frombuffer(item[b"data"], item[b"dtype"]).reshape(item[b"shape"])
+                if b"__ndarray__" in item
+                else item
+            )
+
+        def to_wire(array):
+            return {
+                b"__ndarray__": True,
+                b"data": array.tobytes(),
+                b"dtype": array.dtype.str,
+                b"shape": array.shape,
+            }
+
+        try:
+            await connection.send(msgpack.packb(self.metadata))
+            async for request in connection:
+                reply = self.policy(msgpack.unpackb(request, object_hook=from_wire))
+                if hasattr(reply, "__aiter__"):
+                    async for message in reply:
+                        await connection.send(msgpack.packb(message, default=to_wire))
+                    continue
+                reply = await reply
+                if isinstance(reply, str):
+                    await connection.send(reply)
+                if reply is None or isinstance(reply, str):
+                    return await connection.close(1011)
+                await connection.send(
+                    reply if isinstance(reply, bytes) else msgpack.packb(reply, default=to_wire)
+                )
+        except websockets.ConnectionClosed:
+            pass

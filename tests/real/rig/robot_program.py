@@ -1,0 +1,94 @@
+"""A robot on the Python module, with wheels that do as they are told.
+
+Usage: robot_program.py NAME NUMBER TASK SETUP
+
+SETUP is Python that runs before the robot is made. It may change any name below, or define
+`make_base()`, `camera(captured)`, `odometry()` or `started()` anew. Each line of standard input is
+Python in a JSON string, and is answered with its value. What happens is written to NAME.events.
+"""
+import json
+import math
+import os
+import random
+import socket
+import sys
+import threading
+import time
+from pathlib import Path
+
+import leash
+
+name, number, task, setup = sys.argv[1], int(sys.argv[2]), sys.argv[3], sys.argv[4]
+events = open(f"{name}.events", "a", buffering=1)
+jpeg = (Path(__file__).parent / "frame.jpg").read_bytes()
+period, lag = 1 / 15, 0.0  # The camera's.
+x = y = yaw = v = w = valid_until = 0.0
+controller, port = socket.socketpair(type=socket.SOCK_DGRAM)
+
+
+def note(kind, *what):
+    events.write(json.dumps([kind, leash.now(), *what]) + "\n")
+
+
+def make_base():
+    return leash.descriptor_base(port, obeys_deadlines=True)
+
+
+def camera(captured):
+    robot.add_frame(captured, jpeg, [x, y, yaw, v, w, number])
+
+
+def odometry():
+    left = max(0.0, min(1.0, 1 - (leash.now() - valid_until) / 0.25))
+    robot.add_odometry(leash.now(), v * left, w * left)
+
+
+def started():
+    """Runs before the first frame."""
+
+
+def turn_wheels():
+    global x, y, yaw, v, w, valid_until
+    while True:
+        v, w, valid_until_us, _ = map(float, controller.recv(256).split())
+        valid_until = valid_until_us / 1e6
+        x, y, yaw = x + v * math.cos(yaw) * 0.02, y + v * math.sin(yaw) * 0.02, yaw + w * 0.02
+        note("tick", v, w, x, y, yaw)
+
+
+def sense():
+    phase = random.random()
+    while True:
+        try:
+            odometry()
+            camera(leash.now() - lag)
+        except RuntimeError:  # The robot is closed.
+            return
+        time.sleep(period - (leash.now() + phase) % period)
+
+
+def evaluate(code):
+    try:
+        compiled = compile(code, "order", "eval")
+    except SyntaxError:
+        compiled = compile(code, "order", "exec")
+    return eval(compiled, globals())
+
+
+exec(setup)
+threading.Thread(target=turn_wheels, daemon=True).start()
+robot = leash.Robot(f"{name}.toml", make_base())
+robot.on_answer(lambda answer: note("answer", answer.model_version, answer.values, answer.captured))
+robot.on_task_end(lambda status: note("end", status.id, status.state.name, status.reason))
+if task:
+    robot.set_task(task)
+started()
+threading.Thread(target=sense, daemon=True).start()
+for line in sys.stdin:
+    try:
+        reply = {"value": evaluate(json.loads(line))}
+    except Exception as error:
+        reply = {"error": repr(error)}
+    print(json.dumps(reply, default=str), flush=True)
+robot.close()
+os._exit(0)
