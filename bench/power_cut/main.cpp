@@ -12,7 +12,7 @@
 #include "io/disk/posix_disk.h"
 #include "log/replayed.h"
 #include "log/rig/files.h"
-#include "retention/keeper.h"
+#include "retention/custodian.h"
 #include "rig/disk/memory_disk.h"
 
 namespace leash {
@@ -63,7 +63,7 @@ TEST(PowerCut, LosesNoCommandOnEitherSide) {
       const std::string address = fmt::format("127.0.0.1:{}", service.start().value());
       const std::jthread serving([&] { loop.run(); });
       const std::unique_ptr<io::Disk> disk = io::make_disk(robot.root() / "log").value();
-      const retention::Keeper keeper(
+      const retention::Custodian custodian(
           *disk, BootId{boot}, {.archive = address, .bytes_per_s = 1e9, .period = 1ms}, key, {});
       // The two cuts come in either order.
       const auto cut_soon = [&](const FileSystem& side) {

@@ -1,4 +1,4 @@
-// A real archive on loopback and a real folder, with real links and keepers.
+// A real archive on loopback and a real folder, with real links and custodians.
 #include "archive/service.h"
 
 #include <gmock/gmock.h>
@@ -19,7 +19,7 @@
 #include "log/rig/files.h"
 #include "log/rig/flaky_disk.h"
 #include "retention/archiver.h"
-#include "retention/keeper.h"
+#include "retention/custodian.h"
 #include "rig/disk/memory_disk.h"
 
 namespace leash::archive {
@@ -27,10 +27,10 @@ namespace {
 
 using log::rig::files_of;
 using retention::Archiver;
-using retention::Keeper;
-using retention::KeeperSettings;
+using retention::Custodian;
+using retention::CustodySettings;
 using retention::make_link;
-using retention::read_keeper_settings;
+using retention::read_custody_settings;
 using retention::Reply;
 using retention::Request;
 using testing::Contains;
@@ -87,11 +87,11 @@ class Archive : public testing::Test {
   std::jthread thread;
 };
 
-TEST_F(Archive, AKeeperGivesTheRingsRoomToTheLogThoughNoImageComes) {
+TEST_F(Archive, ACustodianGivesTheRingsRoomToTheLogThoughNoImageComes) {
   log::rig::put(disk, "0000000001.leashimg", "old images");
   disk.set_full(true);
-  const Keeper keeper(disk, BootId{4}, {.keep = std::chrono::days(30)}, key,
-                      [](const std::string&) {});
+  const Custodian custodian(disk, BootId{4}, {.keep = std::chrono::days(30)}, key,
+                            [](const std::string&) {});
   for (int i = 0; i < 3000 && files_of(disk) != written; ++i) std::this_thread::sleep_for(10ms);
   EXPECT_TRUE(files_of(disk) == written);
 }
@@ -204,17 +204,17 @@ TEST_F(Archive, HasItsFolderToItself) {
   EXPECT_THAT(Service(other, config, {}).start().error().message, HasSubstr("has a writer"));
 }
 
-TEST_F(Archive, AKeeperWarnsOfAWrongKeyAndCatchesUpWithANewOne) {
+TEST_F(Archive, ACustodianWarnsOfAWrongKeyAndCatchesUpWithANewOne) {
   start();
   std::promise<std::string> warning;
   std::once_flag once;
   {
-    Keeper keeper(disk, BootId{4}, {.archive = address, .bytes_per_s = kUnpaced, .period = 10ms},
-                  {key.claim, io::random_secret()}, [&](const std::string& what) {
-                    std::call_once(once, [&] { warning.set_value(what); });
-                  });
+    Custodian custodian(
+        disk, BootId{4}, {.archive = address, .bytes_per_s = kUnpaced, .period = 10ms},
+        {key.claim, io::random_secret()},
+        [&](const std::string& what) { std::call_once(once, [&] { warning.set_value(what); }); });
     EXPECT_THAT(warning.get_future().get(), HasSubstr("old logs are piling up"));
-    keeper.set_key(key);
+    custodian.set_key(key);
     const auto listed = [&] {
       return io::open_disk(config.folder / "pickers:7")
           .and_then([](const auto& folder) { return log::Manifest::read(*folder); })
@@ -229,28 +229,28 @@ TEST_F(Archive, AKeeperWarnsOfAWrongKeyAndCatchesUpWithANewOne) {
     image.set_boot(4);
     image.set_frame(9);
     image.set_jpeg("a picture");
-    keeper.keep_image(image);
+    custodian.keep_image(image);
   }
   expect_archived("pickers:7");
   EXPECT_EQ(log::ImageIndex::make(disk).value().find(BootId{4}, FrameNumber{9}).value().jpeg(),
             "a picture");
 }
 
-TEST_F(Archive, AKeeperWarnsTwoDaysBeforeTheDiskIsFull) {
+TEST_F(Archive, ACustodianWarnsTwoDaysBeforeTheDiskIsFull) {
   struct : log::rig::FlakyDisk {
     Result<std::uint64_t> free_bytes() override { return 200'000'000; }
   } small;
   std::promise<std::string> warning;
-  const Keeper keeper(small, BootId{4}, {.keep = std::chrono::days(30)}, key,
-                      [&](const std::string& what) { warning.set_value(what); });
+  const Custodian custodian(small, BootId{4}, {.keep = std::chrono::days(30)}, key,
+                            [&](const std::string& what) { warning.set_value(what); });
   EXPECT_THAT(warning.get_future().get(), HasSubstr("room for 40 h of driving"));
 }
 
 // At a byte a second, the transfer would outlast the test's time limit.
-TEST_F(Archive, AKeeperStopsInMidTransfer) {
+TEST_F(Archive, ACustodianStopsInMidTransfer) {
   start();
   {
-    const Keeper keeper(disk, BootId{4}, {.archive = address, .bytes_per_s = 1}, key, {});
+    const Custodian custodian(disk, BootId{4}, {.archive = address, .bytes_per_s = 1}, key, {});
     while (!std::filesystem::exists(config.folder / "pickers:7" / "incoming.part")) {
       std::this_thread::sleep_for(5ms);
     }
@@ -260,12 +260,12 @@ TEST_F(Archive, AKeeperStopsInMidTransfer) {
 
 std::string settings_of(const std::string& toml) {
   config::Document document = config::Document::parse(toml, "robot.toml").value();
-  const KeeperSettings settings = read_keeper_settings(document.root().table("log"));
+  const CustodySettings settings = read_custody_settings(document.root().table("log"));
   const Result<> read = document.finish();
   return read ? describe(settings) : read.error().message;
 }
 
-TEST(KeeperSettings, MustChooseWhenRecordsGo) {
+TEST(CustodySettings, MustChooseWhenRecordsGo) {
   EXPECT_THAT(settings_of("[log]\n"), HasSubstr("keep_days = 30, or archive = "));
   EXPECT_THAT(settings_of("[log]\nkeep_days = 0"), HasSubstr("robot.toml:2: log.keep_days"));
   EXPECT_THAT(settings_of("[log]\narchive = ''"), HasSubstr("robot.toml:2: log.archive"));

@@ -22,7 +22,7 @@ std::unique_ptr<io::Disk> take_log_folder(const RobotConfig& config) {
         kNoRealTime));
   }
   return or_throw(
-      retention::take_log_folder(config.log_folder, config.membership.key, config.keeper));
+      retention::take_log_folder(config.log_folder, config.membership.key, config.custody));
 }
 
 }  // namespace
@@ -40,7 +40,7 @@ DeployedRobot::DeployedRobot(io::Loop& loop, const RobotConfig& config, MotorBas
                   spare_folder_for(config.log_folder)),
       base_(loop.clock(), base, config.odometry, restraints_, how_to_.clear_fault),
       host_(loop, network_, *disk_, base_, with_hooks(config.options), voice.warn),
-      keeper_(*disk_, host_.boot(), config.keeper, membership_.key, voice.warn) {
+      custodian_(*disk_, host_.boot(), config.custody, membership_.key, voice.warn) {
   const bool keeps_frames = config.options.past_frames.count > 0;
   filters_.try_emplace("", keeps_frames ? jpeg::Effort::kCount : jpeg::Effort::kCountIfPadded);
   for (const std::string& camera : config.options.cameras) filters_.try_emplace(camera);
@@ -138,7 +138,7 @@ void DeployedRobot::shut_down() {
 
 Result<> DeployedRobot::reload_key() {
   return reread_key(membership_, network_.proven_generation()).map([this](const io::NodeKey& key) {
-    keeper_.set_key(key);
+    custodian_.set_key(key);
     loop_.post([this, key] { network_.set_credentials(key); });
   });
 }
@@ -147,7 +147,7 @@ RobotOptions DeployedRobot::with_hooks(RobotOptions options) {
   options.stop_reason = [this] { return base_.stop_reason(); };
   options.inherited = [this] { return restraints_.inherited(); };
   options.on_status = [this](const RobotStatus& status) { on_status(status); };
-  options.keep_image = [this](log::Image image) { keeper_.keep_image(std::move(image)); };
+  options.keep_image = [this](log::Image image) { custodian_.keep_image(std::move(image)); };
   options.on_answer = [this](const Answer& answer) {
     const auto tell = [this, answer] { answer_listener_ ? answer_listener_(answer) : void(); };
     answer.done ? outlet_.insist(tell) : outlet_.offer(tell);

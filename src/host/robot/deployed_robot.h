@@ -95,7 +95,7 @@ class DeployedRobot {
   Restraints restraints_;
   CheckedBase base_;
   RobotHost host_;
-  retention::Keeper keeper_;
+  retention::Custodian custodian_;
   std::atomic<std::uint64_t> last_task_ = static_cast<std::uint64_t>(host_.boot()) >> 12;
   std::function<void(const Answer&)> answer_listener_;  // Only the outlet's thread touches these.
   std::function<void(const TaskStatus&)> end_listener_;

@@ -115,7 +115,7 @@ RobotConfig read_deadline_robot_config(config::Table root) {
   config::Table log = root.table("log");
   log.require("folder", R"("/var/lib/leash-robot")");
   config.log_folder = log.path("folder");
-  config.keeper = retention::read_keeper_settings(log);
+  config.custody = retention::read_custody_settings(log);
   return config;
 }
 
@@ -135,7 +135,7 @@ std::string describe(const RobotConfig& config) {
       limits.stop_within_um > 0
           ? fmt::format("may ease to a stop within {} m", limits.stop_within_um / 1e6)
           : "ends in the full brake",
-      describe_tasks(config), describe(config.keeper));
+      describe_tasks(config), describe(config.custody));
 }
 
 }  // namespace leash::host

@@ -8,7 +8,7 @@
 #include "host/common_config.h"
 #include "host/robot/following_check.h"
 #include "host/robot/robot_host.h"
-#include "retention/keeper.h"
+#include "retention/custodian.h"
 
 namespace leash::host {
 
@@ -23,7 +23,7 @@ struct RobotConfig {
   RobotOptions options;
   OdometryTolerance odometry;
   std::filesystem::path log_folder;
-  retention::KeeperSettings keeper;
+  retention::CustodySettings custody;
   HowTo how_to;
   // With false the robot starts even if it is refused real-time priority, so it needs no privilege.
   // That is not the default because a busy computer then makes it miss ticks. Set it for pretend

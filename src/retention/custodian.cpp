@@ -1,4 +1,4 @@
-#include "retention/keeper.h"
+#include "retention/custodian.h"
 
 #include <pthread.h>
 #include <sys/resource.h>
@@ -28,8 +28,8 @@ constexpr double kWarnAtHours = 48;
 
 }  // namespace
 
-KeeperSettings read_keeper_settings(config::Table log) {
-  KeeperSettings settings;
+CustodySettings read_custody_settings(config::Table log) {
+  CustodySettings settings;
   settings.archive = log.text("archive");
   if (const auto split = io::split_address(settings.archive); !split && log.has("archive")) {
     log.refuse("archive", split.error().message);
@@ -49,7 +49,7 @@ KeeperSettings read_keeper_settings(config::Table log) {
   return settings;
 }
 
-std::string describe(const KeeperSettings& settings) {
+std::string describe(const CustodySettings& settings) {
   const std::string aged = fmt::format("after {} days of running", settings.keep.count());
   const std::string archived =
       fmt::format("once the archive at {} has confirmed them", settings.archive);
@@ -62,7 +62,7 @@ std::string describe(const KeeperSettings& settings) {
 
 Result<std::unique_ptr<io::Disk>> take_log_folder(const std::filesystem::path& folder,
                                                   const io::NodeKey& key,
-                                                  const KeeperSettings& settings) {
+                                                  const CustodySettings& settings) {
   std::unique_ptr<io::Disk> disk = TRY(io::make_disk(folder));
   if (settings.archive.empty()) return disk;
   const std::vector<log::Segment> segments =
@@ -79,7 +79,8 @@ Result<std::unique_ptr<io::Disk>> take_log_folder(const std::filesystem::path& f
   return disk;
 }
 
-Keeper::Keeper(io::Disk& disk, BootId boot, KeeperSettings settings, io::NodeKey key, io::Warn warn)
+Custodian::Custodian(io::Disk& disk, BootId boot, CustodySettings settings, io::NodeKey key,
+                     io::Warn warn)
     : disk_(disk),
       boot_(boot),
       settings_(std::move(settings)),
@@ -88,7 +89,7 @@ Keeper::Keeper(io::Disk& disk, BootId boot, KeeperSettings settings, io::NodeKey
       image_thread_([this](const std::stop_token& stop) { write_images(stop); }),
       segment_thread_([this](const std::stop_token& stop) { archive_segments(stop); }) {}
 
-void Keeper::keep_image(log::Image image) {
+void Custodian::keep_image(log::Image image) {
   if (settings_.image_bytes == 0) return;
   const std::lock_guard lock(images_mutex_);
   if (images_.size() * image.ByteSizeLong() > kMaxWaitingImageBytes) return;
@@ -96,12 +97,12 @@ void Keeper::keep_image(log::Image image) {
   images_came_.notify_one();
 }
 
-void Keeper::set_key(const io::NodeKey& key) {
+void Custodian::set_key(const io::NodeKey& key) {
   const std::lock_guard lock(mutex_);
   key_ = key;
 }
 
-void Keeper::write_images(const std::stop_token& stop) {
+void Custodian::write_images(const std::stop_token& stop) {
   pthread_setname_np(pthread_self(), "leash-images");
   log::ImageRing ring(disk_, settings_.image_bytes);
   const auto check = [&](const Result<>& done) {
@@ -123,7 +124,7 @@ void Keeper::write_images(const std::stop_token& stop) {
   }
 }
 
-void Keeper::archive_segments(const std::stop_token& stop) {
+void Custodian::archive_segments(const std::stop_token& stop) {
   pthread_setname_np(pthread_self(), "leash-archive");
   // On Linux this holds for one thread. Disk schedulers that know priorities follow it too.
   setpriority(PRIO_PROCESS, gettid(), 19);
@@ -167,7 +168,7 @@ void Keeper::archive_segments(const std::stop_token& stop) {
   }
 }
 
-void Keeper::warn(const std::string& sentence) {
+void Custodian::warn(const std::string& sentence) {
   const std::lock_guard lock(mutex_);
   warnings_.say(io::system_clock().now(), sentence);
 }

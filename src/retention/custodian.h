@@ -17,7 +17,7 @@
 
 namespace leash::retention {
 
-struct KeeperSettings {
+struct CustodySettings {
   // "host:port", or empty for none. With one, records outlast the robot's disk, and a robot writes
   // 25 to 40 MB a day. It is off by default because it needs a server. Name one if records must be
   // kept for longer than the disk or the robot lasts (journal/archive.md).
@@ -29,20 +29,20 @@ struct KeeperSettings {
 };
 
 // From the config's [log] table, which must name an archive, the days to keep, or both.
-KeeperSettings read_keeper_settings(config::Table log);
-std::string describe(const KeeperSettings& settings);
+CustodySettings read_custody_settings(config::Table log);
+std::string describe(const CustodySettings& settings);
 
 // As io::make_disk(). With an archive it refuses another robot's log, whose last drive would
 // otherwise never reach its own folder there.
 Result<std::unique_ptr<io::Disk>> take_log_folder(const std::filesystem::path& folder,
                                                   const io::NodeKey& key,
-                                                  const KeeperSettings& settings);
+                                                  const CustodySettings& settings);
 
 // It works on threads of its own, which also call `warn`. No call waits for a disk or the network.
-class Keeper {
+class Custodian {
  public:
   // `disk` must outlive it.
-  Keeper(io::Disk& disk, BootId boot, KeeperSettings settings, io::NodeKey key, io::Warn warn);
+  Custodian(io::Disk& disk, BootId boot, CustodySettings settings, io::NodeKey key, io::Warn warn);
 
   // If the disk has fallen behind, the image is dropped.
   void keep_image(log::Image image);
@@ -55,7 +55,7 @@ class Keeper {
 
   io::Disk& disk_;
   const BootId boot_;
-  const KeeperSettings settings_;
+  const CustodySettings settings_;
 
   std::mutex images_mutex_;  // The thread of low priority never holds this one.
   std::condition_variable_any images_came_;
