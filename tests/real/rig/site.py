@@ -9,6 +9,7 @@ import sys
 import tempfile
 from pathlib import Path
 
+from .archive import Archive
 from .basics import BUILD, LEASH, ROOT, free_port, get, need, run, wait_for
 from .models import SMALL
 from .network import Proxy
@@ -116,6 +117,10 @@ class Site:
         self.robot_config(f"robot-{number}", **config)
         self.robots.append(Robot(self, f"robot-{number}", number, task, setup, prefix))
         return self.robots[-1]
+
+    def archive(self, more=""):
+        """`more` is lines for its config. It reads the keyring now, and again at a SIGHUP."""
+        return Archive(self, more)
 
     def metres(self, *span):
         return sum(robot.metres(*span) for robot in self.robots)
