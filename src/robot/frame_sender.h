@@ -1,0 +1,71 @@
+// Sends the robot's frames and goal images to its relay, as fast as the path takes them.
+#pragma once
+
+#include <cstdint>
+#include <span>
+#include <string_view>
+
+#include "robot/attachment.h"
+#include "robot/goal_sender.h"
+#include "robot/pilot.h"
+#include "robot/uplink.h"
+
+namespace leash::robot {
+
+// What a camera other than the main one sees.
+struct View {
+  std::string_view camera;
+  std::string_view image;
+};
+
+// Valid only during Robot::on_frame.
+struct CameraFrame {
+  FrameNumber number{};
+  Instant captured;        // Of `image` or a view, whichever is oldest.
+  std::string_view image;  // JPEG.
+  std::span<const float> state;
+  std::span<const std::string_view> past_images;  // Oldest first.
+  std::span<const View> views;
+};
+
+class FrameSender {
+ public:
+  explicit FrameSender(Pilot& pilot) : pilot_(pilot) {}
+
+  // Every frame that the Pilot has taken, sent or not.
+  void note_frame(FrameNumber number) { newest_frame_ = number; }
+  // True if the frame was sent. Frames that are closer than `least_gap` count as one.
+  bool offer(Instant now, RelayLink& primary, const CameraFrame& frame, Duration least_gap);
+  // Sends the task's goal image, if the relay lacks it.
+  void send_goal(Instant now, RelayLink* primary);
+  void send_stand_in(RelayLink& to);
+
+  void on_attached(const RelayLink& primary);
+  // Repeats the last frame, if the relay that was left may have missed it.
+  void resend(Instant now, const RelayLink& left, RelayLink& primary);
+  void on_heartbeat_sent(Instant now) { uplink_.on_heartbeat_sent(now); }
+  void on_echo(Instant now, RelayLink& from, const wire::Echo& echo, bool is_primary);
+  // Likewise, once the echo is known to be of the present epoch.
+  void on_current_echo(const wire::Echo& echo);
+  void on_receipt(Instant now, RelayLink& from, const wire::Receipt& receipt);
+  void on_timer(Instant now, RelayLink* primary);
+
+  // Heartbeats pass, and for some time nothing larger has.
+  [[nodiscard]] bool loses_everything(Instant now) const { return uplink_.loses_everything(now); }
+
+ private:
+  [[nodiscard]] bool has_room(Instant now, const RelayLink& relay) const;
+  void send_frame(Instant now, RelayLink& to, const CameraFrame& frame);
+  void send_last_frame(Instant now, RelayLink& to);
+
+  Pilot& pilot_;
+  FrameNumber newest_frame_{};
+  wire::Envelope last_frame_;
+  Instant frame_sent_ = Instant::min();
+  Instant sent_capture_ = Instant::min();
+  Uplink uplink_;
+  GoalSender goal_sender_;
+  std::uint64_t carried_goal_ = 0;  // The digest of the one that is on its way in parts, if any.
+};
+
+}  // namespace leash::robot

@@ -1,0 +1,133 @@
+#include "robot/reporter.h"
+
+#include <algorithm>
+
+#include "base/build.h"
+#include "log/space.h"
+#include "wire/stamp.h"
+
+namespace leash::robot {
+namespace {
+
+constexpr Duration kTelemetryPeriod = 900ms;
+constexpr std::size_t kTelemetryInstructionBytes = 200;
+constexpr std::size_t kNoteBytes = 600;
+constexpr Duration kSignOffPatience = 500ms;
+// With the telemetry, they fit in the 2,048 bytes that a relay allows a heartbeat.
+constexpr std::size_t kTasksNamed = 10;
+constexpr std::size_t kTaskNameBytes = 80;
+
+}  // namespace
+
+void Reporter::on_frame(Instant now, Instant captured, std::span<const float> state) {
+  camera_.on_frame(captured);
+  camera_lag_ += (now - captured - camera_lag_) / (camera_.period() > 0s ? 8 : 1);
+  if (state.size() >= 3) {
+    telemetry_.set_x_m(state[0]);
+    telemetry_.set_y_m(state[1]);
+    telemetry_.set_yaw_rad(state[2]);
+  }
+}
+
+void Reporter::set_note(std::string_view note) {
+  telemetry_.set_note(note.data(), std::min(note.size(), kNoteBytes));
+}
+
+void Reporter::set_log_space(Instant now, std::uint64_t bytes_written, std::uint64_t bytes_free) {
+  telemetry_.set_log_bytes_written(bytes_written);
+  telemetry_.set_log_bytes_free(bytes_free);
+  const Duration uptime = now - pilot_.settings().grid.origin;
+  telemetry_.set_log_hours_left(
+      static_cast<float>(log::hours_left(bytes_free, bytes_written, uptime)));
+}
+
+void Reporter::fill_profile(const RelayLink& to, wire::Profile& profile) const {
+  const guard::Limits& limits = pilot_.settings().limits;
+  profile.set_accept_within_us(wire::to_wire(limits.accept_within));
+  profile.set_expire_after_us(wire::to_wire(guard::lease_length(limits)));
+  profile.set_max_speed_um_s(static_cast<std::uint32_t>(limits.linear.max_per_s));
+  profile.set_max_accel_um_s2(static_cast<std::uint32_t>(limits.linear.accel_per_s2));
+  profile.set_brake_um_s2(static_cast<std::uint32_t>(limits.linear.brake_per_s2));
+  if (pilot_.speed_limit_um_s() != guard::kNoSpeedLimit) {
+    profile.set_speed_limit_um_s(static_cast<std::uint32_t>(pilot_.speed_limit_um_s()));
+  }
+  profile.set_max_turn_rate_urad_s(static_cast<std::uint32_t>(limits.angular.max_per_s));
+  profile.set_frame_period_us(wire::to_wire(camera_.period()));
+  profile.set_camera_us(wire::to_wire(camera_lag_));
+  profile.set_round_trip_us(wire::to_wire(to.echoes.round_trip()));
+  profile.set_sync_us(wire::to_wire(pilot_.expected_sync()));
+  profile.set_model_version(pilot_.pin().version);
+  profile.set_fallback_version(pilot_.pin().fallback);
+}
+
+void Reporter::fill_telemetry(wire::Telemetry& telemetry) const {
+  const Tally& tally = pilot_.tally();
+  telemetry = telemetry_;
+  telemetry.set_build(std::string(build()));
+  telemetry.set_driven_mm(tally.driven_um / 1000);
+  telemetry.set_ticks(tally.ticks);
+  telemetry.set_wanting_ticks(tally.wanting_ticks);
+  telemetry.set_fresh_ticks(tally.fresh_ticks);
+  telemetry.set_plans(tally.plans);
+  telemetry.set_unplanned_ms(tally.unplanned / 1ms);
+  telemetry.set_halted_ms(tally.halted / 1ms);
+  telemetry.set_recurring_halt(tally.recurring_halt);
+  telemetry.set_last_failure(tally.last_failure);
+  telemetry.set_frame_period_ms(camera_.period() / 1ms);
+  telemetry.set_expire_after_ms(pilot_.settings().limits.expire_after / 1ms);
+  telemetry.set_missed_ticks(tally.missed_ticks);
+  telemetry.mutable_refusals()->Add(pilot_.refusals().begin(), pilot_.refusals().end());
+  telemetry.set_instruction(pilot_.instruction_text().substr(0, kTelemetryInstructionBytes));
+}
+
+void Reporter::fill_state(Instant now, wire::Heartbeat& beat) {
+  told_changes_ = pilot_.changes();
+  beat.set_motion(pilot_.motion(now));
+  beat.set_instruction(static_cast<std::uint32_t>(pilot_.instruction()));
+  beat.set_weight(pilot_.priority());
+  beat.set_chained(pilot_.chained());
+  const Tally& tally = pilot_.tally();
+  beat.set_waited_ms(tally.waited / 1ms);
+  beat.set_advanced_mm(static_cast<std::uint32_t>(tally.advanced_um / 1000));
+  if (tally.held_since) beat.set_held_ms(wire::to_wire(now - *tally.held_since) / 1000);
+  if (pilot_.ended_at_rest()) {
+    *beat.mutable_sign_off() = sign_off_;
+    signed_off_at_ = std::min(signed_off_at_, now);
+  }
+  if (const auto leased = pilot_.leased_capture()) {
+    beat.set_leased_capture_us(wire::to_wire(*leased));
+  }
+  if (const auto why = pilot_.own_hindrance(now); why != telemetry_.hindrance()) {
+    telemetry_.set_hindrance(why);
+    next_telemetry_ = now;
+  }
+  if (now >= next_telemetry_) {
+    next_telemetry_ = now + kTelemetryPeriod;
+    fill_telemetry(*beat.mutable_telemetry());
+  }
+}
+
+bool Reporter::has_news(Instant now, const RelayLink* primary) const {
+  if (primary == nullptr) return false;
+  return pilot_.changes() != told_changes_ ||
+         (signing_off(now, primary) &&
+          (signed_off_at_ == kNever || now - kSignOffPeriod >= primary->echoes.last_sent()));
+}
+
+log::End Reporter::prepare_sign_off(std::span<const std::string_view> unfinished) {
+  log::End end;
+  end.set_unfinished(static_cast<std::uint32_t>(unfinished.size()));
+  for (const std::string_view name : unfinished.first(std::min(unfinished.size(), kTasksNamed))) {
+    end.add_tasks(std::string(name.substr(0, kTaskNameBytes)));
+  }
+  sign_off_.set_unfinished(end.unfinished());
+  *sign_off_.mutable_tasks() = end.tasks();
+  return end;
+}
+
+bool Reporter::signing_off(Instant now, const RelayLink* primary) const {
+  return pilot_.ended_at_rest() && primary != nullptr && !sign_off_echoed_ &&
+         now - kSignOffPatience < signed_off_at_;
+}
+
+}  // namespace leash::robot

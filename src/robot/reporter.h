@@ -1,0 +1,55 @@
+// What a robot tells its relay about itself: its profile, its state, telemetry and its sign-off.
+#pragma once
+
+#include <cstdint>
+#include <span>
+#include <string_view>
+
+#include "robot/attachment.h"
+#include "robot/camera_period.h"
+#include "robot/pilot.h"
+
+namespace leash::robot {
+
+class Reporter {
+ public:
+  Reporter(Instant now, const Pilot& pilot) : pilot_(pilot), next_telemetry_(now) {}
+
+  void on_frame(Instant now, Instant captured, std::span<const float> state);
+  [[nodiscard]] const CameraPeriod& camera() const { return camera_; }
+
+  void set_note(std::string_view note);
+  void set_log_space(Instant now, std::uint64_t bytes_written, std::uint64_t bytes_free);
+  void count_malformed() { telemetry_.set_malformed(telemetry_.malformed() + 1); }
+
+  // For any relay.
+  void fill_profile(const RelayLink& to, wire::Profile& profile) const;
+  // For the primary alone.
+  void fill_state(Instant now, wire::Heartbeat& beat);
+  void on_attached(Instant now) { next_telemetry_ = now; }
+  // The primary has echoed the heartbeat that left at `asked`.
+  void on_echo(Instant asked) { sign_off_echoed_ |= asked >= signed_off_at_; }
+  // A heartbeat should go to the primary at once.
+  [[nodiscard]] bool has_news(Instant now, const RelayLink* primary) const;
+
+  // The sign-off goes out once the Pilot has ended at rest. Returns the same for the log.
+  log::End prepare_sign_off(std::span<const std::string_view> unfinished);
+  [[nodiscard]] bool signing_off(Instant now, const RelayLink* primary) const;
+
+  static constexpr Duration kSignOffPeriod = 50ms;
+
+ private:
+  void fill_telemetry(wire::Telemetry& telemetry) const;
+
+  const Pilot& pilot_;
+  CameraPeriod camera_;
+  Duration camera_lag_{};
+  wire::Telemetry telemetry_;  // The parts that the Pilot does not know.
+  Instant next_telemetry_;
+  std::uint64_t told_changes_ = 0;
+  wire::SignOff sign_off_;
+  Instant signed_off_at_ = kNever;  // The first heartbeat that said so.
+  bool sign_off_echoed_ = false;
+};
+
+}  // namespace leash::robot
