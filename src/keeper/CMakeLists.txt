@@ -1,0 +1,1 @@
+leash_library(keeper leash_guard)

@@ -1,0 +1,183 @@
+#include "keeper/link.h"
+
+#include <algorithm>
+#include <utility>
+
+namespace leash::keeper {
+namespace {
+
+constexpr Duration kHelloEvery = 100ms;
+// A report of rest is believed for this long.
+constexpr Duration kRestLasts = 100ms;
+// A time service may slew the board's clock.
+constexpr std::int64_t kBoardClockPpm = 1000;
+// Over so many ticks, a rate that is a thousandth off would show.
+constexpr int kAnswersToTrustClock = 10 * kTicksPerSecond;
+
+std::int32_t get_signed(const std::uint8_t*& at) {
+  return static_cast<std::int32_t>(leash_get(&at, 4));
+}
+
+// Braces keep the order of evaluation.
+leash_axis_limits get_axis(const std::uint8_t*& at) {
+  return {get_signed(at), get_signed(at), get_signed(at)};
+}
+
+// The keeper makes the full brake's ramp itself, so that a stop needs no further frame.
+Velocity target_of(const guard::Command& command, const guard::Limits& limits) {
+  const bool may_ease = limits.stop_within_um > 0;
+  return command.source == guard::Source::kPlan || may_ease ? command.velocity : Velocity{};
+}
+
+}  // namespace
+
+leash_limits limits_for(const guard::Limits& limits, std::int32_t clock_ppm) {
+  const auto axis = [](const guard::AxisLimits& of) {
+    return leash_axis_limits{of.max_per_s, of.accel_per_s2, of.brake_per_s2};
+  };
+  return {axis(limits.linear), axis(limits.angular), clock_ppm};
+}
+
+bool agree(const leash_limits& keeper, const guard::Limits& config) {
+  const auto same = [](const leash_axis_limits& theirs, const guard::AxisLimits& ours) {
+    return theirs.max >= ours.max_per_s && theirs.accel == ours.accel_per_s2 &&
+           theirs.brake == ours.brake_per_s2;
+  };
+  return leash_limits_are_sound(&keeper) && same(keeper.linear, config.linear) &&
+         same(keeper.angular, config.angular);
+}
+
+void Link::receive(Instant now, std::span<const std::uint8_t> bytes) {
+  for (const std::uint8_t byte : bytes) {
+    const int size = leash_read(&reader_, byte);
+    if (size < 0) ++health_.damaged;
+    if (size > 0) on_frame(now, reader_.bytes + 1, size);
+  }
+}
+
+void Link::on_frame(Instant now, const std::uint8_t* at, int size) {
+  const auto first = leash_get(&at, 1);
+  if (first / 16 != LEASH_KEEPER_VERSION) {
+    other_version_at_ = now;
+    return;
+  }
+  const bool is_limits = first % 16 == LEASH_LIMITS && size == LEASH_LIMITS_BYTES;
+  const bool is_report = first % 16 == LEASH_REPORT && size == LEASH_REPORT_BYTES;
+  if (!is_limits && !is_report) return;
+  if (const auto id = static_cast<std::uint32_t>(leash_get(&at, 4)); !boot_ || boot_->id != id) {
+    health_.resets += boot_ ? 1 : 0;
+    health_.limits.reset();
+    boot_ = {.id = id};
+    hello_at_ = Instant::min();
+  }
+  if (is_limits) on_limits(at);
+  // Nothing can be said of a clock until its worst error is known.
+  if (is_report && health_.limits) on_report(now, at);
+}
+
+void Link::on_limits(const std::uint8_t* at) {
+  if (health_.limits) return;
+  health_.limits = {get_axis(at), get_axis(at), static_cast<std::int32_t>(leash_get(&at, 2))};
+  boot_->clock = ClockBounds(health_.limits->clock_ppm + kBoardClockPpm);
+}
+
+void Link::on_report(Instant now, const std::uint8_t* at) {
+  const KeeperTime stamp{Duration(leash_get(&at, 6))};
+  if (stamp < boot_->reported) return;
+  boot_->reported = stamp;
+  boot_->arrived = now;
+  const auto board = leash_get(&at, 4);
+  const auto number = static_cast<std::uint32_t>(leash_get(&at, 4));
+  const bool taken = leash_get(&at, 1) == LEASH_TAKEN;
+  const Duration ago(leash_get(&at, 2));
+  if (board == board_) on_answer(now, number, taken, stamp - ago, ago);
+  if (!boot_->clock.stamped_before(stamp, now)) boot_->doubts = kAnswersToTrustClock;
+
+  const bool drives = leash_get(&at, 1) != 0;
+  const Velocity velocity{get_signed(at), get_signed(at)};
+  boot_->measured = now - (boot_->clock.earliest(now) - stamp);
+  boot_->still = !drives && magnitude(velocity.linear_um_s) <= rest_.linear_um_s &&
+                 magnitude(velocity.angular_urad_s) <= rest_.angular_urad_s;
+  odometry_ = {boot_->measured, velocity};
+  const std::int64_t turned_away = health_.discarded[LEASH_OTHER_BOARD];
+  count_discards(at);
+  if (board != board_ && health_.discarded[LEASH_OTHER_BOARD] > turned_away) other_board_at_ = now;
+}
+
+void Link::on_answer(Instant now, std::uint32_t number, bool taken, KeeperTime heard,
+                     Duration ago) {
+  if (number_ - number >= std::min<std::size_t>(number_ - answered_, sent_at_.size())) return;
+  answered_ = number;
+  const Instant sent = sent_at_[number % sent_at_.size()];
+  health_.round_trip = std::max<Duration>(now - sent - ago, 0ms);
+  const bool possible = boot_->clock.heard_after(heard, sent);
+  boot_->doubts = possible ? std::max(boot_->doubts - 1, 0) : kAnswersToTrustClock;
+  if (taken && number == number_) taken_at_ = std::min(sent + health_.round_trip, accept_by_);
+}
+
+void Link::count_discards(const std::uint8_t* at) {
+  std::array<std::uint8_t, LEASH_TAKEN> counts{};
+  std::copy_n(at, counts.size(), counts.begin());
+  const auto before = std::exchange(boot_->discards, counts).value_or(counts);
+  for (std::size_t reason = 0; reason < counts.size(); ++reason) {
+    health_.discarded[reason] += static_cast<std::uint8_t>(counts[reason] - before[reason]);
+  }
+}
+
+std::optional<Frame> Link::hello(Instant now) {
+  const bool is_heard = health_.limits && boot_->arrived > now - kSilence;
+  if (is_heard || hello_at_ > now - kHelloEvery) return std::nullopt;
+  hello_at_ = now;
+  Frame frame;
+  frame.size = leash_seal(frame.bytes.data(), leash_open(frame.bytes.data(), LEASH_HELLO));
+  return frame;
+}
+
+std::optional<Frame> Link::command(Instant now, const guard::Command& command) {
+  ++health_.sent;
+  sent_at_[++number_ % sent_at_.size()] = now;
+  accept_by_ = command.accept_by;
+  taken_at_.reset();
+  if (!health_.limits || !agree(*health_.limits, limits_) || !boot_->clock.known()) {
+    return std::nullopt;
+  }
+  const KeeperTime accept_by = boot_->clock.earliest(command.accept_by);
+  const Duration then_valid = boot_->clock.earliest(command.valid_until) - accept_by;
+  if (accept_by < KeeperTime{}) return std::nullopt;
+  const Velocity target = target_of(command, limits_);
+  if (target != Velocity{}) {
+    if (boot_->doubts > 0) return std::nullopt;
+    boot_->may_move_until = std::max(boot_->may_move_until, accept_by);
+  }
+  Frame frame;
+  std::uint8_t* at = leash_open(frame.bytes.data(), LEASH_COMMAND);
+  for (const std::uint32_t field : {boot_->id, board_, number_}) leash_put(&at, field, 4);
+  leash_put(&at, static_cast<std::uint32_t>(target.linear_um_s), 4);
+  leash_put(&at, static_cast<std::uint32_t>(target.angular_urad_s), 4);
+  leash_put(&at, accept_by.time_since_epoch().count(), 6);
+  leash_put(&at, std::clamp<Duration>(then_valid, 0ms, guard::kCommandLife).count(), 2);
+  frame.size = leash_seal(frame.bytes.data(), at);
+  return frame;
+}
+
+std::optional<Instant> Link::settle() {
+  health_.unconfirmed += taken_at_ ? 0 : 1;
+  return taken_at_;
+}
+
+bool Link::at_rest(Instant now) const {
+  return boot_ && boot_->still && boot_->reported > boot_->may_move_until &&
+         boot_->measured > now - kRestLasts;
+}
+
+std::optional<Odometry> Link::take_odometry() { return std::exchange(odometry_, std::nullopt); }
+
+Trouble Link::trouble(Instant now) const {
+  if (other_version_at_ > now - kSilence) return Trouble::kOtherVersion;
+  if (health_.limits && !agree(*health_.limits, limits_)) return Trouble::kOtherLimits;
+  if (!boot_ || boot_->arrived <= now - kSilence) return Trouble::kUnheard;
+  if (boot_->doubts > 0) return Trouble::kWrongClock;
+  return other_board_at_ > now - kSilence ? Trouble::kOtherBoard : Trouble::kNone;
+}
+
+}  // namespace leash::keeper

@@ -1,0 +1,1 @@
+leash_test(keeper leash_keeper leash_base)
