@@ -1,0 +1,42 @@
+// The parts of a relay, on which the handlers of its peers' messages work.
+#pragma once
+
+#include <cstdint>
+#include <functional>
+#include <utility>
+
+#include "relay/cluster/fitness.h"
+#include "relay/cluster/mesh.h"
+#include "relay/cluster/supply.h"
+#include "relay/counts.h"
+#include "relay/plans/delivery.h"
+#include "relay/relay.h"
+#include "relay/robots/fleet.h"
+#include "relay/scheduler/scheduler.h"
+#include "relay/servers/pool.h"
+
+namespace leash::relay {
+
+struct Parts {
+  // The scheduler calls `tell` when a robot must hear of a change at once.
+  Parts(Options given, wire::Network& network, std::uint64_t seed,
+        std::function<void(Instant, RobotLink&)> tell)
+      : options(std::move(given)),
+        mesh(options.name, options.address, options.relays, network, seed),
+        fleet(network),
+        pool(network),
+        scheduler(fleet, pool, counts, options.max_wait, seed, std::move(tell)),
+        delivery(fleet, pool, counts, options.on_plan) {}
+
+  Options options;
+  Counts counts;
+  Mesh mesh;
+  Fleet fleet;
+  Pool pool;
+  Scheduler scheduler;
+  Delivery delivery;
+  Fitness fitness;
+  Supply supply;
+};
+
+}  // namespace leash::relay

@@ -1,0 +1,22 @@
+#include "relay/peers/relay_handler.h"
+
+namespace leash::relay {
+
+bool RelayHandler::on_message(Instant now, LinkId link, wire::Envelope& message) {
+  switch (message.body_case()) {
+    case wire::Envelope::kHello:
+      parts_.mesh.on_hello(now, link, message.hello());
+      return true;
+    case wire::Envelope::kDirectory:
+      parts_.mesh.on_directory(message.directory());
+      return true;
+    case wire::Envelope::kAnswer:
+      if (message.answer().server().size() > wire::kMaxNameBytes) return false;
+      parts_.delivery.on_copy(now, *message.mutable_answer());
+      return true;
+    default:
+      return false;
+  }
+}
+
+}  // namespace leash::relay

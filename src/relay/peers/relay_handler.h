@@ -1,0 +1,19 @@
+// What a relay does with other relays' messages.
+#pragma once
+
+#include "relay/peers/parts.h"
+
+namespace leash::relay {
+
+class RelayHandler {
+ public:
+  explicit RelayHandler(Parts& parts) : parts_(parts) {}
+
+  // False if it is no message of a relay.
+  bool on_message(Instant now, LinkId link, wire::Envelope& message);
+
+ private:
+  Parts& parts_;
+};
+
+}  // namespace leash::relay

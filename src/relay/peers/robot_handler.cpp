@@ -1,0 +1,75 @@
+#include "relay/peers/robot_handler.h"
+
+#include <algorithm>
+#include <limits>
+#include <utility>
+
+#include "wire/stamp.h"
+
+namespace leash::relay {
+
+bool RobotHandler::on_message(Instant now, RobotLink& robot, wire::Envelope& message) {
+  if (message.has_heartbeat()) return on_heartbeat(now, robot, *message.mutable_heartbeat());
+  if (message.has_goal()) {
+    robot.on_goal(*message.mutable_goal());
+    echo(robot, true);
+    return true;
+  }
+  if (!message.has_frame()) return false;
+  parts_.counts.add(Event::kFrameReceived);
+  if (robot.on_frame(now, *message.mutable_frame())) {
+    parts_.scheduler.on_frame(now, robot);
+  } else {
+    parts_.counts.add(Event::kFrameRefused);
+  }
+  return true;
+}
+
+bool RobotHandler::on_heartbeat(Instant now, RobotLink& robot, wire::Heartbeat& beat) {
+  const std::uint32_t epoch = robot.last().epoch();
+  const std::uint32_t instruction = robot.last().instruction();
+  if (beat.placing() == wire::Heartbeat::BY_HASH) parts_.mesh.on_node_without_places(now);
+  if (!robot.on_heartbeat(now, beat)) return false;
+  if (robot.last().has_sign_off()) parts_.fleet.on_sign_off(now, robot);
+  if (robot.attached()) {
+    if (robot.last().epoch() != epoch) {
+      parts_.counts.add(Event::kAttached);
+      robot.note(TimelineEvent::Kind::kAttached, now, 0);
+      parts_.fleet.on_attached(robot);
+      parts_.scheduler.on_attached(now, robot);
+      parts_.delivery.on_attached(now, robot);
+    } else if (robot.last().instruction() != instruction && robot.last().chained() == 0) {
+      parts_.delivery.recall_before(robot, std::numeric_limits<std::uint64_t>::max());
+    }
+    robot.directory_feed.serve(now, robot.last().directory_digest(), parts_.mesh.directory(),
+                               robot.channel);
+  }
+  parts_.scheduler.on_heartbeat(now, robot);
+  echo(robot, false);
+  return true;
+}
+
+void RobotHandler::echo(RobotLink& robot, bool unasked) {
+  wire::Envelope message;
+  wire::Echo& echo = *message.mutable_echo();
+  parts_.scheduler.describe(robot, echo);
+  // Robots leave an overloaded relay for a better one. If all are overloaded, they stay put.
+  if (parts_.fitness.turns_away(robot.name))
+    echo.set_welcome(std::min(echo.welcome(), wire::SCANT));
+  // A lower welcome would outrank even that the other relay's servers are too late.
+  if (dead_end_) echo.set_reach(std::min(echo.reach(), 1U));
+  if (!parts_.fitness.open()) echo.set_welcome(wire::CLOSED);
+  echo.set_throttle_ms(parts_.fitness.throttle_for(robot.channel.link(), echo.in_turn()) / 1ms);
+  echo.set_detour_us(wire::to_wire(parts_.supply.detour()));
+  robot.send_echo(message, unasked,
+                  parts_.options.uplink == Uplink::kAll && !parts_.fitness.overloaded());
+}
+
+void RobotHandler::send_away_if_closed() {
+  if (!std::exchange(was_open_, parts_.fitness.open()) || was_open_) return;
+  for (RobotLink& robot : parts_.fleet.robots()) {
+    if (robot.attached()) echo(robot, true);
+  }
+}
+
+}  // namespace leash::relay

@@ -1,0 +1,28 @@
+// What a relay does with robots' messages, and what it echoes to them.
+#pragma once
+
+#include "relay/peers/parts.h"
+
+namespace leash::relay {
+
+class RobotHandler {
+ public:
+  explicit RobotHandler(Parts& parts) : parts_(parts) {}
+
+  // False if it is no message of a robot.
+  bool on_message(Instant now, RobotLink& robot, wire::Envelope& message);
+  void echo(RobotLink& robot, bool unasked);
+  // All at once, before the loss of its servers costs them their turns.
+  void send_away_if_closed();
+  // Whether this relay's servers are all broken, while another relay's may not be.
+  void set_dead_end(bool dead_end) { dead_end_ = dead_end; }
+
+ private:
+  bool on_heartbeat(Instant now, RobotLink& robot, wire::Heartbeat& beat);
+
+  Parts& parts_;
+  bool was_open_ = false;
+  bool dead_end_ = false;
+};
+
+}  // namespace leash::relay

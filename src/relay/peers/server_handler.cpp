@@ -1,0 +1,91 @@
+#include "relay/peers/server_handler.h"
+
+#include <algorithm>
+#include <optional>
+
+namespace leash::relay {
+
+void ServerHandler::on_link_up(Instant now, LinkId link, const wire::Identity& peer) {
+  parts_.pool.add(now, link, peer.name);
+  parts_.pool.find(link)->on_carrying = [this, link] { watch_courier(*parts_.pool.find(link)); };
+}
+
+bool ServerHandler::on_message(Instant now, ServerLink& server, wire::Envelope& message) {
+  if (message.has_offer()) {
+    on_offer(now, server, *message.mutable_offer());
+    answer_offer(now, server, message.offer());
+    return true;
+  }
+  if (message.has_receipt()) {
+    server.courier.on_receipt(now, server.channel, message.receipt());
+    return true;
+  }
+  if (!message.has_answer()) return false;
+  wire::Answer& answer = *message.mutable_answer();
+  if (answer.request() == 0) {
+    answer.set_server(server.name);
+    if (server.tier != nullptr) server.tier->overhear(answer);
+    if (answer.has_output()) on_copy(now, message);
+    return true;
+  }
+  std::optional<Job> job = server.finish(answer.request());
+  if (job) job->waited = Duration(answer.waited_us());
+  RobotLink* robot = job ? parts_.delivery.on_answer(now, server, *job, answer) : nullptr;
+  if (!job) parts_.counts.add(Event::kAnswerStale);
+  if (answer.has_offer()) on_offer(now, server, *answer.mutable_offer());
+  if (job && robot != nullptr) {
+    parts_.scheduler.on_answer(now, *robot, *job, answer.outcome() == wire::Answer::REFUSED);
+  }
+  return true;
+}
+
+void ServerHandler::on_offer(Instant now, ServerLink& server, wire::Offer& offer) {
+  // Another cell's pinned robots have only these few slots, and need them between their frames.
+  if (parts_.mesh.gathered(offer.model_version()) == 0U) offer.clear_spare();
+  if (!parts_.pool.on_offer(now, server, offer)) return;
+  if (offer.leaving()) parts_.mesh.on_server_draining(server.boots.boot());
+  parts_.supply.on_offer(Duration(offer.detour_us()), server.courier.backed_up());
+  if (!offer.follows_places()) parts_.mesh.on_node_without_places(now);
+  if (server.serving(now)) parts_.fitness.on_server_heard(now, parts_.pool.lenders());
+  while (const std::optional<Job> job = server.next_overdue(now)) {
+    parts_.delivery.on_overdue(now, server, *job);
+  }
+  parts_.scheduler.on_offer(now, server);
+}
+
+void ServerHandler::answer_offer(Instant now, ServerLink& server, const wire::Offer& offer) {
+  wire::Envelope message;
+  wire::Need& need = *message.mutable_need();
+  parts_.scheduler.describe(server, need);
+  need.set_offer_sent_us(offer.sent_us());
+  need.set_closed(parts_.fitness.draining());
+  server.throttle = parts_.fitness.throttle_for(server.channel.link());
+  need.set_throttle_ms(server.throttle / 1ms);
+  server.channel.send(message);
+  server.directory_feed.serve(now, offer.directory_digest(), parts_.mesh.directory(),
+                              server.channel);
+}
+
+void ServerHandler::on_copy(Instant now, wire::Envelope& message) {
+  wire::Answer& copy = *message.mutable_answer();
+  if (copy.copy_for() == parts_.options.name) return parts_.delivery.on_copy(now, copy);
+  if (wire::Channel* relay = parts_.mesh.channel_to(copy.copy_for())) relay->send(message);
+}
+
+void ServerHandler::watch_courier(const ServerLink& server) {
+  carrying_.insert(server.channel.link());
+  next_carry_ = std::min(next_carry_, server.courier.next_timer());
+}
+
+void ServerHandler::carry(Instant now) {
+  next_carry_ = kNever;
+  std::erase_if(carrying_, [&](LinkId link) {
+    ServerLink* server = parts_.pool.find(link);
+    if (server == nullptr) return true;
+    server->courier.on_timer(now, server->channel);
+    next_carry_ = std::min(next_carry_, server->courier.next_timer());
+    return !server->courier.busy();
+  });
+}
+
+}  // namespace leash::relay
