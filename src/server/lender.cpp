@@ -1,0 +1,192 @@
+#include "server/lender.h"
+
+#include <algorithm>
+
+#include "base/build.h"
+#include "server/lending.h"
+#include "wire/stamp.h"
+#include "wire/throttle.h"
+
+namespace leash::server {
+namespace {
+
+constexpr Duration kBuildPeriod = 2s;
+
+}  // namespace
+
+Lender::Lender(Instant now, const std::string& name, const std::vector<std::string>& relays,
+               wire::Network& network, Slots& slots, const MeasuredModel& model, std::uint64_t seed)
+    : network_(network),
+      slots_(slots),
+      model_(model),
+      roster_(name, relays, wire::kRelaysOfAServer, network, wire::Role::kServer),
+      random_(seed),
+      boot_(seed),
+      next_lending_(now) {}
+
+void Lender::on_link_up(Instant now, LinkId link, const wire::Identity& peer) {
+  if (!roster_.on_link_up(now, link, peer)) return;
+  borrowers_.push_back({.channel = wire::Channel(network_, link), .name = peer.name});
+  send_offer(now, borrowers_.back());
+}
+
+void Lender::on_link_down(LinkId link) {
+  roster_.on_link_down(link);
+  forget(link);
+}
+
+Borrower* Lender::find(LinkId link) {
+  const auto borrower = std::ranges::find(borrowers_, link, &Borrower::link);
+  return borrower == borrowers_.end() ? nullptr : &*borrower;
+}
+
+void Lender::forget(LinkId link) {
+  std::erase_if(borrowers_, [&](const Borrower& borrower) { return borrower.link() == link; });
+}
+
+void Lender::on_need(Instant now, Borrower& from, const wire::Need& need) {
+  if (!from.on_need(now, need)) return;
+  roster_.on_echo(now, from.link(), wire::to_instant(need.offer_sent_us()), !need.closed(),
+                  wire::throttle_in(need));
+  lend(now, &from);
+}
+
+void Lender::on_model_ready(Instant now, const std::string& version) {
+  has_model_ = true;
+  version_ = version;
+  roster_.set_version(version);
+  offer_to_all(now);
+}
+
+void Lender::on_model_lost(Instant now) {
+  has_model_ = false;
+  offer_to_all(now);
+}
+
+void Lender::drain(Instant now) {
+  drain_began_ = std::min(drain_began_, now);
+  offer_to_all(now);
+}
+
+bool Lender::all_know_of_drain() const {
+  return leaving() && std::ranges::all_of(borrowers_, [&](const Borrower& relay) {
+           return wire::to_instant(relay.need.offer_sent_us()) >= drain_began_;
+         });
+}
+
+bool Lender::maintain(Instant now) {
+  if (now < next_lending_) return false;
+  next_lending_ = now + kLendingPeriod;
+  follow_directory(now);
+  // A new cell takes slots only as fast as it gets robots.
+  for (const LinkId closed : roster_.maintain(now, slots_.begin()->lent_to)) forget(closed);
+  return true;
+}
+
+void Lender::send_due_offers(Instant now) {
+  for (Borrower& borrower : borrowers_) {
+    // Offers that are nearly due go now, to share this wake-up.
+    if (now + kRepeatOffer / 4 >= next_offer(borrower)) send_offer(now, borrower);
+  }
+}
+
+Instant Lender::next_timer() const {
+  Instant next = next_lending_;
+  for (const Borrower& borrower : borrowers_) next = std::min(next, next_offer(borrower));
+  return next;
+}
+
+void Lender::lend(Instant now, const Borrower* asker) {
+  std::vector<LinkId> changed;
+  for (Slot& slot : slots_) {
+    if (!slot.open) continue;
+    const Borrower* holder = find(slot.lent_to);
+    LinkId next = slot.lent_to;
+    if (holder == nullptr || !holder->can_borrow(now)) {
+      next = choose_heir(now, borrowers_, random_);
+    } else if (asker != nullptr && asker != holder &&
+               random_.chance(chance_of_move(now, borrowers_, *holder, *asker))) {
+      next = asker->link();
+    }
+    if (next != slot.lent_to) changed.insert(changed.end(), {slot.lent_to, next});
+    slot.lent_to = next;
+  }
+  for (Borrower& borrower : borrowers_) {
+    if (std::ranges::count(changed, borrower.link()) == 0) continue;
+    borrower.loan_changed = now;
+    send_offer(now, borrower);
+  }
+}
+
+void Lender::follow_directory(Instant now) {
+  const Borrower* leader = largest(now, borrowers_);
+  if (leader == nullptr && !borrowers_.empty()) leader = &borrowers_.front();
+  if (leader == nullptr || leader->directory.relays().empty()) return;
+  if (leader->directory.digest() != roster_.directory_digest()) {
+    roster_.on_directory(leader->directory);
+  }
+}
+
+Instant Lender::next_offer(const Borrower& borrower) const {
+  return borrower.next_offer(slots_.lends_to(borrower.link()) || leaving());
+}
+
+void Lender::fill_offer(Instant now, Borrower& to, wire::Offer& offer) {
+  offer.set_sent_us(wire::to_wire(now));
+  offer.set_sequence(++offers_);
+  offer.set_directory_digest(to.directory.digest());
+  offer.set_last_request(to.requests.back());
+  offer.set_model_version(version_);
+  offer.set_serving(serving());
+  offer.set_leaving(leaving());
+  for (const Duration time : model_.call_times()) offer.add_call_us(wire::to_wire(time));
+  offer.set_slots(model_.capacity().slots);
+  offer.set_timed(model_.timed());
+  offer.set_follows_places(true);
+  Duration detour{};
+  for (const Borrower& other : borrowers_) {
+    if (other.can_borrow(now)) detour = std::max(detour, to.detour_beyond(other));
+  }
+  offer.set_detour_us(wire::to_wire(detour));
+  to.channel.describe(now, *offer.mutable_intake());
+  slots_.describe(to.link(), offer);
+}
+
+void Lender::send_offer(Instant now, Borrower& to) {
+  wire::Envelope message;
+  fill_offer(now, to, *message.mutable_offer());
+  if (now >= to.told_build + kBuildPeriod) {
+    to.told_build = now;
+    message.mutable_offer()->set_build(std::string(build()));
+  }
+  if (!to.echoed) message.mutable_offer()->set_boot(boot_);
+  to.on_offered(now);
+  to.channel.send(message);
+}
+
+void Lender::offer_to_all(Instant now, LinkId but) {
+  for (Borrower& borrower : borrowers_) {
+    if (borrower.link() != but) send_offer(now, borrower);
+  }
+}
+
+void Lender::offer_to_holder(Instant now, LinkId holder, LinkId but) {
+  if (Borrower* to = find(holder); to != nullptr && holder != but) send_offer(now, *to);
+}
+
+void Lender::send_copy(Instant now, LinkId asker, const std::string& standby,
+                       wire::Envelope& message) {
+  Borrower* courier = nullptr;
+  for (Borrower& borrower : borrowers_) {
+    if (borrower.link() == asker || !borrower.can_borrow(now)) continue;
+    if (courier == nullptr || borrower.name == standby) courier = &borrower;
+  }
+  if (courier == nullptr || standby.empty()) return;
+  wire::Answer& copy = *message.mutable_answer();
+  copy.clear_request();
+  copy.clear_offer();
+  copy.set_copy_for(standby);
+  courier->channel.send(message);
+}
+
+}  // namespace leash::server

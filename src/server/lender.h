@@ -1,0 +1,75 @@
+// A server's dealings with relays: which it dials, which holds each slot, and what they are
+// offered.
+#pragma once
+
+#include <cstdint>
+#include <string>
+#include <vector>
+
+#include "base/random.h"
+#include "server/borrower.h"
+#include "server/measured_model.h"
+#include "server/slots.h"
+#include "wire/roster.h"
+
+namespace leash::server {
+
+class Lender {
+ public:
+  // `network`, `slots` and `model` must outlive it.
+  Lender(Instant now, const std::string& name, const std::vector<std::string>& relays,
+         wire::Network& network, Slots& slots, const MeasuredModel& model, std::uint64_t seed);
+
+  void on_link_up(Instant now, LinkId link, const wire::Identity& peer);
+  void on_link_down(LinkId link);
+  void on_need(Instant now, Borrower& from, const wire::Need& need);
+  void on_model_ready(Instant now, const std::string& version);
+  void on_model_lost(Instant now);
+  void drain(Instant now);
+
+  // Dials and drops relays, once in each lending period. True if it did, and then lend() is due.
+  bool maintain(Instant now);
+  // Gives away the slots whose relay has gone, and those that the `asker` needs more.
+  void lend(Instant now, const Borrower* asker = nullptr);
+  void send_due_offers(Instant now);
+  [[nodiscard]] Instant next_timer() const;
+
+  void fill_offer(Instant now, Borrower& to, wire::Offer& offer);
+  void offer_to_all(Instant now, LinkId but = {});
+  void offer_to_holder(Instant now, LinkId holder, LinkId but = {});
+  // The robot's standby relay gets each answer too, so work in flight outlives the relay that
+  // asked for it, and nobody has to notice that relay's death first.
+  void send_copy(Instant now, LinkId asker, const std::string& standby, wire::Envelope& message);
+
+  // Null if there is none.
+  [[nodiscard]] Borrower* find(LinkId link);
+  [[nodiscard]] int relays() const { return static_cast<int>(borrowers_.size()); }
+  [[nodiscard]] const std::string& version() const { return version_; }
+  [[nodiscard]] bool has_model() const { return has_model_; }
+  [[nodiscard]] bool serving() const { return has_model_ && !leaving(); }
+  [[nodiscard]] bool leaving() const { return drain_began_ != kNever; }
+  [[nodiscard]] Instant drain_began() const { return drain_began_; }
+  // A relay that has not heard of the drain would take the silence for a death.
+  [[nodiscard]] bool all_know_of_drain() const;
+
+ private:
+  void forget(LinkId link);
+  void follow_directory(Instant now);
+  [[nodiscard]] Instant next_offer(const Borrower& borrower) const;
+  void send_offer(Instant now, Borrower& to);
+
+  wire::Network& network_;
+  Slots& slots_;
+  const MeasuredModel& model_;
+  wire::Roster roster_;
+  std::vector<Borrower> borrowers_;
+  Random random_;
+  std::uint64_t boot_;
+  std::uint64_t offers_ = 0;
+  Instant next_lending_;
+  Instant drain_began_ = kNever;
+  std::string version_;
+  bool has_model_ = false;
+};
+
+}  // namespace leash::server
