@@ -34,6 +34,7 @@ def free_port() -> int:
 
 class Site:
     def __init__(self, folder: Path, old: Path, new: Path, stack: contextlib.ExitStack) -> None:
+        self.new = new
         self.folder, self.stack = folder, stack
         self.processes: dict[str, subprocess.Popen[bytes]] = {}
         self.lives: list[Path] = []  # What each of the robots' processes printed.
@@ -87,6 +88,9 @@ class Site:
             running.wait()
         role = name.partition("-")[0]
         if role == "robot":
+            if build == self.new:  # The changelog's step for pretend hardware.
+                (self.folder / f"{name}.toml").write_text(
+                    'hardware = "pretend"\n' + self.configs[name])
             command = [str(self.robots[build]), f"{name}.toml", "900", "0"]
             self.lives.append(self.spawn(name, build, *command))
         else:

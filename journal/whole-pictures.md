@@ -1,5 +1,7 @@
 # Whole pictures: count the blocks
 
+Area: cameras. Status: current.
+
 Half a JPEG, filled to its size and closed with an end marker, drove a robot. The server let through one
 libjpeg warning, "extraneous bytes", because webcams cause it with every frame. But almost any bytes
 decode: the filling stood in for the lost blocks, and what was left over gave that same warning. libjpeg
@@ -45,3 +47,32 @@ built-in model needs neither: it reads no pixels, and only the lab's camera feed
 - Tables from before a second start marker were kept for the count, though the decoder never saw them. The
   fuzzer found it, by asserting that the robot's trimming changes no pixel.
 - TurboJPEG 2.1 was dropped for libjpeg's own interface, since it gives one message for a whole picture.
+
+## The config says whether a camera has noise
+
+Up to 0.4.0 the filter guessed that, from a credit of frames with no trace of each other, counts of copies, and the levels of the last
+blocks. To spare still rendered scenes it took any exact copy of the last frame. So a stuck sensor whose driver went on stamping drove a robot
+5.0 m on a picture up to 11 s old, while 2 to 3% of a rendered camera's sound frames were dropped. The bytes of a stuck sensor and of a still rendering are the same,
+so no guess could be right. Now the operator says which it is, and the default is the one that stops.
+
+How long a run of equal bytes should condemn a frame? Two photographs, at 224x224 and 640x480, stood still under fresh Gaussian noise. The table gives
+the worst share of 32 sound frames that had a detailed run in the same place as one of the eight before. No physical camera was tried.
+
+| noise, of 255 | quality 50: 96 bytes | 192 bytes | quality 80: 96 bytes | quality 95 |
+| --- | --- | --- | --- | --- |
+| 0.3 | 75% | 3% | 16% | 0 |
+| 0.6 | 3% | 0 | 0 | 0 |
+| 1, 2 and 4 | 0 | 0 | 0 | 0 |
+
+I expected to need a longer run than 0.4.0's aligned 64 bytes, which are 96 on average. But only a camera that removes nearly all noise trips it, and
+only while nothing moves. That costs frames, where a longer run would let patches through. So it stays, and the message names the setting.
+
+| option | verdict |
+| --- | --- |
+| Compare with the last eight frames only | A driver that goes round 9 to 32 stale buffers passes. A digest of each of the last 1,024 costs 8 kB. |
+| Compare whole files | A header with a time in it hides a stuck picture. The coded data is compared. |
+| Compare in the same place only | A clock drawn over a stuck picture moves every later bit. So 256 bytes from the middle are also sought in the last frame, at any bit. |
+| Trust a camera's first frame | Each restart would drive one lease on a picture of any age. Dropping it costs one frame's period. |
+| Count a progressive JPEG's blocks | It needs most of a decoder, and no camera makes them. They are refused from sensors. |
+
+The simulator's robots do not pass through this filter, so its metres are unchanged.

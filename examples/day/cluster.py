@@ -34,7 +34,7 @@ key = "{name}.key"
 relays = {relays}
 model_version = "nav-1"
 priority = 1  # Its key allows 8, for a task that is rushed.
-require_real_time = false  # Its wheels are pretend.
+hardware = "pretend"
 [limits]
 expire_after_ms = 1000
 [log]

@@ -1,5 +1,7 @@
 # An old start, or a few old bytes, passed for a whole JPEG
 
+Area: cameras. Status: fixed. The config now says whether a camera has noise: see [whole-pictures.md](../whole-pictures.md).
+
 **Found by** a model testing servers and models.
 
 **How it showed.** Under 384 bytes of an earlier frame in the middle, or any number at the start, were left to the

@@ -1,5 +1,7 @@
 # JPEGs with an old frame's bytes drove
 
+Area: cameras. Status: fixed. The config now says whether a camera has noise: see [whole-pictures.md](../whole-pictures.md).
+
 **Found by** a model testing servers and models. If the picture's bottom was plain, a frame that ended in the last one's
 bytes hid an obstacle from up to 27 of 140 plans. Old bytes in the middle were a known issue.
 

@@ -1,5 +1,7 @@
 # A whole frame that looked torn was refused while the scene stood still
 
+Area: cameras. Status: fixed. The config now says whether a camera has noise: see [whole-pictures.md](../whole-pictures.md).
+
 **Found by** a model testing the clients and connectors.
 
 **How it showed.** A rendered camera's frame shared its end with an earlier one by chance. The robot halted, so the

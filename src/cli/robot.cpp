@@ -1,3 +1,4 @@
+#include "base/try.h"
 #include "cli/node_command.h"
 #include "host/signals.h"
 #include "ros/bridge.h"
@@ -17,6 +18,8 @@ Result<Exit> run_robot(const ros::BridgeConfig& config) {
 }
 
 Result<Exit> show_robot(const ros::BridgeConfig& config) {
+  const host::RobotConfig& robot = config.robot;
+  TRY(host::check_folder(robot.log_folder, robot.options.declared.pretend_hardware));
   fmt::print("{}{}", host::describe(config.robot), ros::describe(config.ros));
   return Exit::kWell;
 }

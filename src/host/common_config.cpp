@@ -2,6 +2,7 @@
 
 #include "base/try.h"
 #include "host/console.h"
+#include "io/disk/durability.h"
 #include "io/net/address.h"
 #include "keys/key_files.h"
 #include "keys/key_note.h"
@@ -37,6 +38,19 @@ std::vector<std::string> read_addresses(config::Table table, std::string_view ke
   std::vector<std::string> addresses = table.texts(key);
   for (const std::string& address : addresses) check_address(table, key, address);
   return addresses;
+}
+
+bool read_is_pretend(config::Table root) {
+  return root.choice("hardware", false, {{"real", false}, {"pretend", true}});
+}
+
+Result<> check_folder(const std::filesystem::path& folder, bool is_pretend) {
+  const Result<> durable = is_pretend ? Result<>() : io::check_durable(folder);
+  if (durable) return {};
+  return fail(
+      "{}, so its records may not outlast a power cut. Name a folder on a disk, or mount one "
+      "there. For a simulator or a test, write hardware = \"pretend\" at the config's top",
+      durable.error().message);
 }
 
 io::Keyring read_keyring(config::Table root) {

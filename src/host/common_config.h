@@ -31,6 +31,11 @@ inline constexpr std::string_view kAnyPort = "[::]:0";
 std::string read_address(config::Table table, std::string_view key, std::string_view fallback);
 std::vector<std::string> read_addresses(config::Table table, std::string_view key);
 
+// Whether `hardware` says so.
+bool read_is_pretend(config::Table root);
+// Refuses a folder for records that a power cut would take, unless the hardware is pretend.
+Result<> check_folder(const std::filesystem::path& folder, bool is_pretend);
+
 // From the file that `keyring` names.
 io::Keyring read_keyring(config::Table root);
 // Each call reads the file again. Unless that is an older copy, `use` then gets it on the loop.

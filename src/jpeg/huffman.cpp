@@ -170,15 +170,6 @@ CodedData::Step CodedData::skip(Unit unit) {
   return Step::kRead;
 }
 
-int CodedData::step_of_level(const HuffmanTable& dc) const {
-  const std::uint64_t window = window_at(padded_.data(), bit_);
-  const HuffmanTable::Code code = dc.at(window);
-  const int size = code.symbol & 15;
-  if (size == 0) return 0;
-  const int value = static_cast<int>(window >> (64 - code.bits)) & ((1 << size) - 1);
-  return value >> (size - 1) != 0 ? value : value - (1 << size) + 1;
-}
-
 bool CodedData::at_fill_bits() const {
   const unsigned mask = (1U << (-bit_ % 8)) - 1;
   const unsigned fill = static_cast<std::uint8_t>(padded_[bit_ / 8]) & mask;

@@ -70,8 +70,6 @@ class CodedData {
   enum class Step : std::uint8_t { kRead, kEnded, kInvalid };
   // After anything but kRead, the position is of no use.
   Step skip(Unit unit);
-  // By how much the next block's mean differs from the last one's of its component.
-  [[nodiscard]] int step_of_level(const HuffmanTable& dc) const;
 
   // The bytes that have been read, in whole or in part, and those that have not.
   [[nodiscard]] std::string_view read() const { return bytes().substr(0, (bit_ + 7) / 8); }

@@ -2,7 +2,6 @@
 
 #include <algorithm>
 #include <array>
-#include <iterator>
 #include <vector>
 
 #include "jpeg/huffman.h"
@@ -170,7 +169,7 @@ class Examiner {
     return HuffmanTable::read(kind, defined.empty() ? HuffmanTable::standard(kind, id) : defined);
   }
 
-  [[nodiscard]] Result<std::string_view> count(const std::vector<Member>& members) {
+  [[nodiscard]] Result<std::string_view> count(const std::vector<Member>& members) const {
     std::array<std::optional<HuffmanTable>, 2 * kMaxComponents> tables;
     std::vector<BlockTables> unit;
     const bool interleaved = members.size() > 1;
@@ -188,12 +187,7 @@ class Examiner {
     };
     const std::size_t units = units_along(picture_.width, &Component::across) *
                               units_along(picture_.height, &Component::down);
-    Result<std::string_view> counted = count_scan(rest_, unit, units, restart_interval_);
-    if (counted && effort_ == Effort::kLevels && restart_interval_ == 0) {
-      std::ranges::copy(last_levels(*counted, unit, units),
-                        std::back_inserter(picture_.last_levels));
-    }
-    return counted;
+    return count_scan(rest_, unit, units, restart_interval_);
   }
 
   std::string_view rest_;

@@ -6,7 +6,6 @@
 #include <optional>
 #include <string>
 #include <string_view>
-#include <vector>
 
 #include "base/result.h"
 
@@ -22,9 +21,6 @@ struct Picture {
   bool progressive = false;  // Its blocks are never counted: only a decoder can miss them.
   // So many of its last bytes are all alike, and only a decoder can tell whether they are padding.
   std::size_t doubtful_bytes = 0;
-  // With Effort::kLevels: each component's mean in its last block. Each block's is coded as a step
-  // from the one before, so any damage is likely to shift it. Empty if the steps ever start anew.
-  std::vector<int> last_levels;
 
   // With its end marker, and nothing after that.
   [[nodiscard]] std::string file() const { return std::string(bytes).append("\xff\xd9"); }
@@ -33,7 +29,6 @@ struct Picture {
 enum class Effort : std::uint8_t {
   kCountIfPadded,  // Microseconds, for a picture that ends as it should.
   kCount,          // About a third of the time that decoding takes.
-  kLevels,         // Somewhat more.
 };
 
 // Empty for bytes in which no decoder would find a picture. An error if they hold a damaged one.

@@ -1,7 +1,6 @@
 #include "jpeg/scan.h"
 
 #include <algorithm>
-#include <cstdint>
 
 #include "jpeg/markers.h"
 
@@ -92,20 +91,6 @@ Result<std::string_view> count_scan(std::string_view bytes, Unit unit, std::size
     }
     if (!restarts_in_turn) return is_restart(stretch.marker) ? spliced() : short_by(left);
   }
-}
-
-std::vector<int> last_levels(std::string_view scan, Unit unit, std::size_t units) {
-  CodedData data(scan);
-  std::vector<int> levels(unit.size());
-  for (; units > 0; --units) {
-    for (const BlockTables& block : unit) {
-      // A component's blocks share their tables, and no other's do.
-      int& level = levels[std::ranges::find(unit, block.dc, &BlockTables::dc) - unit.begin()];
-      level = static_cast<std::int16_t>(level + data.step_of_level(*block.dc));
-      if (data.skip({&block, 1}) != Step::kRead) return {};
-    }
-  }
-  return levels;
 }
 
 std::string_view delimit_scan(std::string_view bytes) {

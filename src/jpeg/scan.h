@@ -3,7 +3,6 @@
 
 #include <cstddef>
 #include <string_view>
-#include <vector>
 
 #include "base/result.h"
 #include "jpeg/huffman.h"
@@ -18,9 +17,6 @@ Result<std::string_view> count_scan(std::string_view bytes, Unit unit, std::size
 
 // Goes by the markers alone.
 std::string_view delimit_scan(std::string_view bytes);
-
-// For a scan that has been counted, and has no restarts. As in Picture.
-std::vector<int> last_levels(std::string_view scan, Unit unit, std::size_t units);
 
 // True if the last few bytes are all alike, as padding is and a photograph's data is not.
 bool ends_in_a_run(std::string_view bytes);

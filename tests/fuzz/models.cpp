@@ -93,7 +93,11 @@ const Target kFrames(
       const auto found = jpeg::examine(input, jpeg::Effort::kCount);
       if (found && *found && std::max((*found)->width, (*found)->height) > 512) return;  // Slow.
       std::string frame(input);
-      jpeg::FrameFilter filter;
+      jpeg::FrameFilter sensor(jpeg::Camera::kSensor);
+      for (std::string next : {frame, frame.substr(0, frame.size() * 7 / 8) + "\xff\xd9"}) {
+        std::ignore = sensor.clean(next);
+      }
+      jpeg::FrameFilter filter(jpeg::Camera::kRendered);
       const bool sent = filter.clean(frame).has_value();
       const auto pixels = models::decode_jpeg(input, 12, 9, models::Fit::kPad);
       assert(!pixels || (sent && models::decode_jpeg(frame, 12, 9, models::Fit::kPad) == *pixels));

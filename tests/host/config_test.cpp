@@ -77,6 +77,29 @@ TEST_F(ConfigTest, ABaseThatOnlyKnowsATimeoutSpeedsUpNoFasterThanItBrakes) {
   EXPECT_EQ(rise(read_deadline_robot_config), 9'000'000);
 }
 
+TEST_F(ConfigTest, ARobotIsRealWithRealCamerasUnlessItsConfigSaysOtherwise) {
+  issue("picker", wire::Role::kRobot);
+  const auto read = [&](const std::string& lines) {
+    return load_config(folder.write("robot.toml", lines + R"(
+      key = "server.key"
+      relays = ["127.0.0.1:7300"]
+      cameras = ["wrist", "map"]
+      log = { folder = "log", keep_days = 1 })"),
+                       read_deadline_robot_config);
+  };
+  const auto rendered = [&](const std::string& lines) {
+    return read(lines).value().options.declared.rendered_cameras;
+  };
+  EXPECT_FALSE(read("require_real_time = false")->options.declared.pretend_hardware);
+  EXPECT_TRUE(read("camera = 'rendered'")->require_real_time);
+  EXPECT_FALSE(read("hardware = 'pretend'")->require_real_time);
+  EXPECT_THAT(rendered("require_real_time = false"), testing::IsEmpty());
+  EXPECT_THAT(rendered("hardware = 'pretend'\ncamera = 'sensor'"), testing::IsEmpty());
+  EXPECT_THAT(rendered("hardware = 'pretend'"), testing::ElementsAre("", "wrist", "map"));
+  EXPECT_THAT(rendered("rendered_cameras = ['map']"), testing::ElementsAre("map"));
+  EXPECT_THAT(refusal(read("rendered_cameras = ['mop']")), HasSubstr("not in `cameras`"));
+}
+
 TEST(RobotsCheck, SaysHowALeaseEnds) {
   RobotConfig config;
   EXPECT_THAT(describe(config), HasSubstr("a lease that runs out ends in the full brake"));

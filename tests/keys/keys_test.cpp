@@ -310,7 +310,7 @@ class KeysInUse : public KeysCommand {
     nodes.emplace_back(fmt::format("{} {}", role, config(name, text).string()));
   }
   std::filesystem::path robot_config(const std::string& name) {
-    return config(name, fmt::format("key = '{0}.key'\nrequire_real_time = false\n"
+    return config(name, fmt::format("key = '{0}.key'\nhardware = 'pretend'\n"
                                     "[limits]\nexpire_after_ms = 1500\n"
                                     "base_timeout_ms = 0\n[log]\nfolder = '{0}'\nkeep_days = 1",
                                     name));

@@ -156,7 +156,7 @@ std::vector<std::string> Site::addresses() const {
 std::filesystem::path Site::write_robot_config(int base_timeout_ms, const std::string& more) const {
   return folder_.write("robot.toml",
                        fmt::format(R"(
-require_real_time = false
+hardware = "pretend"
 key = "robot.key"
 relays = ["{}"]
 [limits]

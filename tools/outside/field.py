@@ -96,6 +96,7 @@ class Field(Processes):
         limits: Table = TURNS | dict(expire_after_ms=kind.expire_ms)
         fallback = dict(reloads="reloads-2").get(kind.model, "good")
         self.add(name, "robot", f"model_version = '{kind.model}'",
+                 "hardware = 'pretend'", "require_real_time = true",
                  *[f"fallback_version = '{fallback}'"] * (fallback != kind.model),
                  f"log = {{ folder = '{name}', keep_days = 1, images_mb = 0 }}", "[limits]",
                  *(f"{key} = {value}" for key, value in limits.items()),

@@ -188,7 +188,8 @@ void Control::start() {
       .robot = options_.name,
       .boot = boot_,
       .limits = options_.limits,
-      .grid = board_.start_ticks(options_.limits, early_capture_, tasks_.cuts())};
+      .grid = board_.start_ticks(options_.limits, early_capture_, tasks_.cuts()),
+      .declared = options_.declared};
   robot::PilotPorts& ports = *this;
   const Instant now = board_.now();
   robot_.emplace(now, settings, options_.relays, ports, network_, seed_);

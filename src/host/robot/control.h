@@ -40,6 +40,7 @@ struct RobotOptions {
   double priority = 0;               // The everyday weight. 0: that of the robot's key.
   std::vector<std::string> cameras;  // Besides the main one.
   PastFrames past_frames;
+  robot::Declared declared;
   // Any may be empty. The control thread calls them, so they must not wait.
   std::function<log::Hindrance::Reason()> stop_reason;  // As in MotorBase.
   std::function<std::string()> inherited;               // As in Restraints.

@@ -21,6 +21,7 @@ std::unique_ptr<io::Disk> take_log_folder(const RobotConfig& config) {
         "{}. If missed ticks can do no harm, write require_real_time = false at the config's top",
         kNoRealTime));
   }
+  or_throw(check_folder(config.log_folder, config.options.declared.pretend_hardware));
   return or_throw(
       retention::take_log_folder(config.log_folder, config.membership.key, config.custody));
 }
@@ -42,21 +43,27 @@ DeployedRobot::DeployedRobot(io::Loop& loop, const RobotConfig& config, MotorBas
       host_(loop, network_, *disk_, base_, with_hooks(config.options), voice.warn),
       custodian_(*disk_, host_.boot(), config.custody, membership_.key, voice.warn) {
   const bool keeps_frames = config.options.past_frames.count > 0;
-  filters_.try_emplace("", keeps_frames ? jpeg::Effort::kCount : jpeg::Effort::kCountIfPadded);
-  for (const std::string& camera : config.options.cameras) filters_.try_emplace(camera);
+  const auto add_filter = [&](const std::string& camera, bool counts) {
+    const bool rendered = std::ranges::count(config.options.declared.rendered_cameras, camera) > 0;
+    filters_.try_emplace(
+        camera, jpeg::FrameFilter(rendered ? jpeg::Camera::kRendered : jpeg::Camera::kSensor,
+                                  counts ? jpeg::Effort::kCount : jpeg::Effort::kCountIfPadded));
+  };
+  add_filter("", keeps_frames);
+  for (const std::string& camera : config.options.cameras) add_filter(camera, false);
   network_.on_proven(io::KeyNoter(membership_.key_file, voice.warn));
   network_.drive(host_);
 }
 
 void DeployedRobot::add_frame(Instant captured, std::string jpeg, std::vector<float> state) {
   post_image([this, captured, jpeg = std::move(jpeg), state = std::move(state)]() mutable {
-    if (clean("", jpeg)) host_.control()->add_frame(captured, jpeg, state);
+    if (clean("", captured, jpeg)) host_.control()->add_frame(captured, jpeg, state);
   });
 }
 
 void DeployedRobot::add_view(std::string camera, Instant captured, std::string jpeg) {
   post_image([this, camera = std::move(camera), captured, jpeg = std::move(jpeg)]() mutable {
-    if (clean(camera, jpeg)) host_.control()->add_view(camera, captured, jpeg);
+    if (clean(camera, captured, jpeg)) host_.control()->add_view(camera, captured, jpeg);
   });
 }
 
@@ -73,16 +80,18 @@ void DeployedRobot::post_image(std::function<void()> take) {
   });
 }
 
-bool DeployedRobot::clean(const std::string& camera, std::string& jpeg) {
+bool DeployedRobot::clean(const std::string& camera, Instant captured, std::string& jpeg) {
   const auto filter = filters_.find(camera);
   if (filter == filters_.end()) return true;  // The host refuses it, by name.
-  const Result<> whole = filter->second.clean(jpeg);
+  // A loop that runs faster than its camera hands each frame over twice, which is no fault.
+  if (std::exchange(filter->second.captured, captured) == captured) return false;
+  const Result<bool> whole = filter->second.frames.clean(jpeg);
   if (!whole) {
     warnings_.say(loop_.clock().now(),
                   fmt::format("dropped an image from the {} camera: {}",
                               camera.empty() ? "main" : camera, whole.error().message));
   }
-  return whole.has_value();
+  return whole.value_or(false);
 }
 
 TaskId DeployedRobot::add(Task task, Result<> (Tasks::*how)(Task)) {

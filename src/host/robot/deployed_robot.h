@@ -70,7 +70,7 @@ class DeployedRobot {
   RobotOptions with_hooks(RobotOptions options);
   void on_status(const RobotStatus& status);
   void post_image(std::function<void()> take);
-  bool clean(const std::string& camera, std::string& jpeg);
+  bool clean(const std::string& camera, Instant captured, std::string& jpeg);
   TaskId add(Task task, Result<> (Tasks::*how)(Task));
   void follow_tasks();
 
@@ -79,8 +79,13 @@ class DeployedRobot {
   const Voice voice_;
   const HowTo how_to_;
   io::Warnings warnings_{voice_.warn};
-  std::map<std::string, jpeg::FrameFilter> filters_;  // By camera.
-  std::optional<Epoch> epoch_;                        // Absent until the first status.
+  struct Filter {
+    explicit Filter(jpeg::FrameFilter filter) : frames(std::move(filter)) {}
+    jpeg::FrameFilter frames;
+    Instant captured = kNever;  // Of the last one.
+  };
+  std::map<std::string, Filter> filters_;  // By camera.
+  std::optional<Epoch> epoch_;             // Absent until the first status.
   std::mutex images_mutex_;
   std::deque<std::function<void()>> images_;  // Each hands one to the Control.
   std::mutex pin_mutex_;

@@ -40,6 +40,23 @@ std::vector<std::string> read_cameras(config::Table root) {
   return cameras;
 }
 
+// Either word lets a robot start, or drive, where a real one must not. So neither is the default.
+// They are for simulators and tests (journal/whole-pictures.md, journal/pretend-hardware.md).
+robot::Declared read_declared(config::Table root, const std::vector<std::string>& cameras) {
+  const bool pretend = read_is_pretend(root);
+  std::vector<std::string> rendered = root.texts("rendered_cameras");
+  for (const std::string& name : rendered) {
+    if (std::ranges::count(cameras, name) == 0) {
+      root.refuse("rendered_cameras", fmt::format("names {:?}, which is not in `cameras`", name));
+    }
+  }
+  if (root.choice("camera", pretend, {{"sensor", false}, {"rendered", true}})) {
+    rendered = cameras;
+    rendered.emplace(rendered.begin());
+  }
+  return {pretend, std::move(rendered)};
+}
+
 robot::Pin read_pin(config::Table root) {
   const auto version = [&](std::string_view key) {
     std::string name = root.text(key);
@@ -61,6 +78,11 @@ std::string describe_tasks(const RobotConfig& config) {
   std::string text =
       fmt::format("  asks for a weight of {:g}, and its key allows {:g}\n",
                   options.priority > 0 ? std::min(options.priority, most) : most, most);
+  if (options.declared.pretend_hardware) text += "  its hardware is pretend\n";
+  for (const std::string& camera : options.declared.rendered_cameras) {
+    text += fmt::format("  its {} camera is rendered, so a stuck picture would go unseen\n",
+                        camera.empty() ? "main" : camera);
+  }
   if (!config.require_real_time) text += "  runs even with no real-time priority\n";
   if (!options.pin.version.empty()) {
     text += fmt::format("  takes plans from model {}{}{}\n", options.pin.version,
@@ -102,10 +124,11 @@ RobotConfig read_deadline_robot_config(config::Table root) {
   options.name = config.membership.key.claim.identity.name;
   options.relays = config.membership.relays;
 
-  config.require_real_time = root.boolean("require_real_time", true);
   options.pin = read_pin(root);
   options.priority = root.number("priority", 0, {0.01, 1'000});
   options.cameras = read_cameras(root);
+  options.declared = read_declared(root, options.cameras);
+  config.require_real_time = root.boolean("require_real_time", !options.declared.pretend_hardware);
   options.past_frames = {.count = static_cast<int>(root.integer("past_frames", 0, {0, 15})),
                          .apart = root.duration("past_frames_apart_ms", 0ms, {0, 1000})};
 

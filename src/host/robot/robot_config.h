@@ -26,8 +26,8 @@ struct RobotConfig {
   retention::CustodySettings custody;
   HowTo how_to;
   // With false the robot starts even if it is refused real-time priority, so it needs no privilege.
-  // That is not the default because a busy computer then makes it miss ticks. Set it for pretend
-  // hardware and tests (journal/bugs/known-9-no-priority.md).
+  // That is not the default because a busy computer then makes it miss ticks. It is the default
+  // for pretend hardware (journal/bugs/known-9-no-priority.md).
   bool require_real_time = true;
 };
 

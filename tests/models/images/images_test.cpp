@@ -31,10 +31,14 @@ Result<std::string> pixels(const std::string& jpeg) {
 // By either kind of input.
 bool reaches_a_model(const std::string& jpeg) { return pixels(jpeg) || checked_jpeg(jpeg); }
 
-Result<std::string> as_sent(std::string frame, jpeg::FrameFilter filter = {}) {
-  return filter.clean(frame).map([&] { return frame; });
+const jpeg::FrameFilter kRendered(jpeg::Camera::kRendered);
+const jpeg::FrameFilter kSensor(jpeg::Camera::kSensor);
+
+Result<std::string> as_sent(std::string frame, jpeg::FrameFilter filter = kRendered) {
+  return filter.clean(frame).map([&](bool) { return frame; });
 }
-bool passes_robot_and_server(const std::string& frame, const jpeg::FrameFilter& filter = {}) {
+bool passes_robot_and_server(const std::string& frame,
+                             const jpeg::FrameFilter& filter = kRendered) {
   return as_sent(frame, filter).map(reaches_a_model).value_or(false);
 }
 
@@ -82,7 +86,7 @@ TEST(Images, NoPartOfAJpegThatIsFilledUpOrCutShortReachesAModel) {
 
 TEST(Images, NoJpegThatEndsInAnEarlierFramesBytesReachesAModel) {
   for (Shot shot : {Shot{}, Shot{.down = 2}, Shot{.restart_rows = 1}, Shot{.grey = true}}) {
-    jpeg::FrameFilter filter;
+    jpeg::FrameFilter filter = kSensor;
     std::vector<std::string> earlier;
     for (shot.seed = 1; shot.seed <= 6; ++shot.seed) {
       std::string jpeg = photograph(shot);
@@ -110,10 +114,10 @@ TEST(Images, AnEarlierFramesBytesAreFoundAboveAPlainBottomAndInTheMiddle) {
   const std::size_t cut = dark_old.size() / 2;
   for (auto [before, spliced, whole] :
        {std::tuple{old, patched, photograph({.seed = 3, .restart_rows = 1})},
-        {dark_old, dark_fresh.substr(0, cut) + dark_old.substr(cut), dark_old}}) {
-    jpeg::FrameFilter filter;
+        {dark_old, dark_fresh.substr(0, cut) + dark_old.substr(cut), dark_fresh}}) {
+    jpeg::FrameFilter filter = kSensor;
     ASSERT_TRUE(filter.clean(before));
-    const Result<> cleaned = filter.clean(spliced);
+    const Result<bool> cleaned = filter.clean(spliced);
     ASSERT_FALSE(cleaned);
     EXPECT_THAT(cleaned.error().message, testing::HasSubstr("bytes of an earlier frame"));
     EXPECT_TRUE(filter.clean(whole));
@@ -126,7 +130,7 @@ TEST(Images, ATornFrameIsRefusedHoweverOftenItComes) {
     return photograph({.seed = seed}).substr(0, old.size() / 2) + old.substr(old.size() / 2);
   };
   for (const bool stands_still : {true, false}) {
-    jpeg::FrameFilter filter;
+    jpeg::FrameFilter filter = kSensor;
     std::string frame = old;
     ASSERT_TRUE(filter.clean(frame));
     int taken = 0;
@@ -160,16 +164,52 @@ int taken_of(int copies, const std::string& frame, jpeg::FrameFilter& filter) {
   return taken;
 }
 
-TEST(Images, ARenderedFrameThatSharesItsEndByChanceIsTakenOnceTheSceneStandsStill) {
-  for (const bool was_moving : {true, false}) {
-    jpeg::FrameFilter filter;
-    if (was_moving) taken_of(1, rendered(-1), filter);
-    ASSERT_GT(taken_of(was_moving ? 1 : 20, rendered(0), filter), 0);
-    int step = 1;
-    while (step < 5000 && as_sent(rendered(step), filter)) ++step;
-    ASSERT_LT(step, 5000);
-    EXPECT_EQ(taken_of(30, rendered(step), filter), 0);
-    EXPECT_EQ(taken_of(20, rendered(step), filter), 20);
+TEST(Images, NoWholeFrameOfARenderedCameraIsRefused) {
+  jpeg::FrameFilter filter = kRendered;
+  for (int step = 0; step < 5000; ++step) ASSERT_EQ(taken_of(2, rendered(step), filter), 2);
+}
+
+TEST(Images, ASensorThatIsStuckFromItsFirstFrameGivesNone) {
+  for (const std::string& stuck : {photograph(), photograph({.flat_rows = 120}), "no JPEG"s}) {
+    jpeg::FrameFilter filter = kSensor;
+    std::string frame = stuck;
+    EXPECT_EQ(filter.clean(frame), false);
+    EXPECT_EQ(taken_of(3000, stuck, filter), 0);
+    frame = photograph({.seed = 2});
+    EXPECT_EQ(filter.clean(frame), true);
+  }
+}
+
+TEST(Images, ASensorThatGoesRoundItsOldBuffersGivesNone) {
+  jpeg::FrameFilter filter = kSensor;
+  for (const int expected : {1, 0, 0}) {
+    for (std::uint64_t seed = 1; seed <= 64; ++seed) {
+      ASSERT_EQ(taken_of(1, photograph({.seed = seed}), filter), expected);
+    }
+  }
+}
+
+TEST(Images, AStuckPictureIsKnownUnderANewHeaderOrADrawnClock) {
+  for (const Shot& shot : {Shot{}, Shot{.down = 2}, Shot{.restart_rows = 1}}) {
+    jpeg::FrameFilter filter = kSensor;
+    const std::string rgb = noise(std::size_t{3} * shot.width * shot.height);
+    const std::string stuck = compress(rgb, shot);
+    ASSERT_EQ(taken_of(1, stuck, filter), 1);
+    for (int second = 1; second <= 40; ++second) {
+      const std::string comment = "\xff\xfe\0"s + static_cast<char>(second + 2) + noise(second);
+      EXPECT_FALSE(as_sent(std::string(stuck).insert(2, comment), filter));
+      const std::string clock = noise(600 + second);
+      EXPECT_FALSE(as_sent(compress(clock + rgb.substr(clock.size()), shot), filter)) << second;
+    }
+  }
+}
+
+TEST(Images, EveryFrameOfASoundSensorIsTakenThoughItsSceneStandsStill) {
+  for (Shot shot : kKinds) {
+    jpeg::FrameFilter filter = kSensor;
+    for (shot.seed = 1; shot.seed <= 100; ++shot.seed) {
+      ASSERT_EQ(taken_of(1, photograph(shot), filter), shot.progressive ? 0 : 1);
+    }
   }
 }
 
@@ -184,7 +224,7 @@ TEST(Images, ATornFrameThatTheCountPassesIsRefusedThoughItsCameraSticks) {
       const std::string frame = fresh.substr(0, cut) + old.substr(cut);
       if (!reaches_a_model(frame)) continue;
       ++passed_the_count;
-      jpeg::FrameFilter filter;
+      jpeg::FrameFilter filter = kSensor;
       ASSERT_EQ(taken_of(1, photograph({.seed = 3}), filter) + taken_of(1, old, filter), 2);
       EXPECT_EQ(taken_of(100, frame, filter), 0) << cut;
     }
@@ -192,11 +232,10 @@ TEST(Images, ATornFrameThatTheCountPassesIsRefusedThoughItsCameraSticks) {
   }
 }
 
-TEST(Images, AnOldStartOrASmallOldPatchIsFoundOnceTheSensorHasShownItsNoise) {
-  jpeg::FrameFilter filter;
-  Shot shot;
-  for (shot.seed = 1; shot.seed <= 40; ++shot.seed)
-    ASSERT_EQ(taken_of(1, photograph(shot), filter), 1);
+TEST(Images, AnOldStartOrASmallOldPatchIsFound) {
+  jpeg::FrameFilter filter = kSensor;
+  const Shot shot{.seed = 41};
+  ASSERT_EQ(taken_of(1, photograph({.seed = 39}), filter), 1);
   const std::string old = photograph({.seed = 39});
   const std::string fresh = photograph(shot);
   const auto with_old = [&](std::size_t at, std::size_t size) {
@@ -205,8 +244,7 @@ TEST(Images, AnOldStartOrASmallOldPatchIsFoundOnceTheSensorHasShownItsNoise) {
   for (const std::string& frame : {with_old(0, 2000), with_old(2001, 127), with_old(3030, 127)}) {
     EXPECT_FALSE(as_sent(frame, filter));
   }
-  // The top of a rendered scene has come to rest.
-  EXPECT_EQ(taken_of(5, with_old(0, 2000), filter), 4);
+  EXPECT_EQ(taken_of(100, with_old(0, 2000), filter), 0);
 }
 
 TEST(Images, AProgressiveJpegThatEndsInARunOfItsOwnIsWhole) {
@@ -239,7 +277,7 @@ TEST(Images, ALargePictureIsCountedToo) {
 }
 
 TEST(Images, AStillOrRenderedSceneIsNotTakenForAnEarlierFrame) {
-  jpeg::FrameFilter filter;
+  jpeg::FrameFilter filter = kRendered;
   std::string still = photograph();
   std::string with_a_clock = still;
   with_a_clock[first_scan(still) + 20] ^= 1;

@@ -15,7 +15,10 @@ from .models import SMALL
 from .network import Proxy
 from .robot import Robot
 
-PRETEND = "require_real_time = false\n"
+LIBRARY = BUILD / "src/library/libleash.so"
+REAL = "require_real_time = false\n"
+# The library of 0.4.0 refuses the key, and checks nothing that it would waive.
+PRETEND = REAL if b"rendered_cameras" not in LIBRARY.read_bytes() else 'hardware = "pretend"\n'
 
 
 class Site:
@@ -80,7 +83,7 @@ class Site:
 
     def compile(self, source):
         """Builds a C++ program on the robot library."""
-        library, program = BUILD / "src/library", self.folder / Path(source).stem
+        library, program = LIBRARY.parent, self.folder / Path(source).stem
         run("g++", "-std=c++20", "-O1", "-pthread", "-rdynamic", "-I", ROOT / "include", "-I", ROOT,
             source, "-o", program, "-L", library, "-lleash", f"-Wl,-rpath,{library}")
         return program

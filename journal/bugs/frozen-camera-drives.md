@@ -1,0 +1,13 @@
+# A stuck camera that kept stamping its last picture drove a robot 5 m
+
+Area: cameras. Status: fixed.
+
+**Found by** a model reading the filter, and shown with real processes.
+
+**Cause.** An exact copy of the last frame skipped every check, to spare still rendered scenes.
+
+**Fix.** The config says whether a camera is rendered, and a sensor's frames never repeat. See [whole-pictures.md](../whole-pictures.md).
+
+**Test.** `tests/real/cameras`, and `Images.ASensorThatIsStuckFromItsFirstFrameGivesNone`.
+
+**Cost.** One frame at each start.

@@ -1,0 +1,58 @@
+"""A log folder that cannot outlast a power cut is refused, unless the hardware is pretend."""
+import pytest
+
+from rig import Kserve, isolate, run, slow, steady
+from rig.site import REAL
+
+RENDERED = 'camera = "rendered"'
+
+
+@pytest.fixture
+def mounted(make_site):
+    """Gives a site whose first robot's log is on that kind of file system."""
+    points = []
+
+    def mount(kind, point, options):
+        point.mkdir()
+        run("mount", "-t", kind, "-o", options, "none", point)
+        points.append(point)
+
+    def make(kind):
+        isolate(network=False, mounts=True)
+        site = make_site(on_disk=True)
+        root, memory, card = (site.folder / name for name in ("root", "memory", "card"))
+        if kind == "overlay":
+            mount("tmpfs", memory, "size=2g")
+            for folder in card, memory / "files", memory / "work":
+                folder.mkdir()
+            mount(kind, root, f"lowerdir={card},upperdir={memory}/files,workdir={memory}/work")
+        else:
+            mount(kind, root, "rw")
+        (root / "log").mkdir()
+        (site.folder / "robot-1.log").symlink_to(root / "log")
+        site.server(Kserve(slow(0.1, steady(0.9))).url, slots=4)
+        return site
+
+    yield make
+    for point in reversed(points):
+        run("umount", "--lazy", point)
+
+
+@pytest.mark.parametrize("kind, why", [("overlay", "is on an overlay"), ("tmpfs", "is in memory"),
+                                       ("ramfs", "is in memory")])
+def test_a_real_robot_does_not_start_on_it(mounted, kind, why):
+    site = mounted(kind)
+    robot = site.robot(hardware=REAL, top=RENDERED)
+    assert robot.process.wait(20) != 0
+    assert why in robot.said() and 'hardware = "pretend"' in robot.said()
+    assert not robot.ticks() and not list(robot.log.iterdir())
+
+    config = site.robot_config("robot-1", hardware=REAL, limits="base_timeout_ms = 40")
+    check = site.leash("robot", config, "--check")
+    assert check.returncode == 2 and why in check.stderr
+
+
+def test_a_pretend_robot_drives_and_its_log_says_what_it_is(mounted):
+    site = mounted("tmpfs")
+    robot = site.robot().drives()
+    assert "its hardware is pretend" in site.leash("log", "show", robot.log).stdout
