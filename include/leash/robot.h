@@ -10,6 +10,7 @@
 #include <memory>
 #include <optional>
 #include <string>
+#include <utility>
 #include <vector>
 
 #include "leash/task_status.h"
@@ -37,7 +38,8 @@ struct MotorCommand {
   RobotClock::time_point accept_by;
 };
 
-// Only the 50 Hz thread calls it, so no call may allocate, lock or wait.
+// Only the 50 Hz thread calls it, so no call may allocate, lock or wait. A fork() of the program
+// makes any write to memory wait, so a program that forks needs a NativeBase.
 class MotorBase {
  public:
   virtual ~MotorBase() = default;
@@ -57,6 +59,48 @@ class MotorBase {
 // Derive from this instead only if the motor controller itself obeys `valid_until` and `accept_by`.
 // The config then needs no base_timeout_ms.
 class DeadlineMotorBase : public MotorBase {};
+
+// A base that the library drives itself, so that no fork of the program holds it up. See
+// docs/bases.md.
+class NativeBase {
+ public:
+  struct Recipe;
+  explicit NativeBase(std::shared_ptr<Recipe> recipe) : recipe_(std::move(recipe)) {}
+
+ private:
+  friend class Robot;
+  std::shared_ptr<Recipe> recipe_;
+};
+
+// A motor controller that runs leash_keeper.h, on the port that the config's [keeper] names.
+NativeBase keeper_base();
+
+struct DescriptorOptions {
+  // The controller obeys valid_until_us and accept_by_us, so the config needs no base_timeout_ms.
+  bool obeys_deadlines = false;
+  // The base is at rest while fresh odometry is within these, in m/s and rad/s.
+  double rest_speed = 0.01;
+  double rest_turn_rate = 0.02;
+};
+
+inline constexpr const char* kDescriptorFormat =
+    "{linear_m_s:.6f} {angular_rad_s:.6f} {valid_until_us} {accept_by_us}\n";
+
+// Writes each command as text to a duplicate of `fd`: a serial port, a socket or a pipe. `format`
+// may also use valid_for_us. It needs add_odometry(). Throws std::invalid_argument, saying what to
+// mend, for a bad descriptor or format, or a line that is too slow for the format.
+NativeBase descriptor_base(int fd, std::string format = kDescriptorFormat,
+                           DescriptorOptions options = {});
+
+// What a keeper measures. The pose is reckoned from its speeds, from the robot's start, and drifts.
+struct Odometry {
+  RobotClock::time_point measured;
+  double x_m = 0;
+  double y_m = 0;
+  double yaw_rad = 0;
+  double linear_m_s = 0;
+  double angular_rad_s = 0;
+};
 
 // See docs/tasks.md.
 struct Task {
@@ -99,6 +143,9 @@ class Robot {
   // Throws std::runtime_error, saying what to mend, for a bad config, key or log folder.
   Robot(const std::filesystem::path& config, MotorBase& base, const Notice& notice = {});
   Robot(const std::filesystem::path& config, DeadlineMotorBase& base, const Notice& notice = {});
+  // Also for a keeper that does not suit the config. Throws std::invalid_argument for a
+  // descriptor_base that another robot is driving.
+  Robot(const std::filesystem::path& config, const NativeBase& base, const Notice& notice = {});
   Robot(const Robot&) = delete;
   Robot& operator=(const Robot&) = delete;
   // Drops the tasks, brakes to rest, ends the log cleanly, signs off with the relay, and waits for
@@ -155,8 +202,11 @@ class Robot {
   void set_speed_limit(double m_s) noexcept;
 
   // Give it the wheels' measured speeds, ten times a second or more, and the robot halts when they
-  // do not follow its commands. Not from the base's own calls: it takes a lock.
+  // do not follow its commands. Not from the base's own calls: it takes a lock. A keeper gives
+  // its own, and this then does nothing.
   void add_odometry(RobotClock::time_point measured, double linear_m_s, double angular_rad_s);
+  // The keeper's latest. Absent until it has reported, and for any other base.
+  [[nodiscard]] std::optional<Odometry> odometry() const;
   // Ends the halt of a base that ran faster than it was told. It is for a person to decide, and
   // no restart does it.
   void clear_fault() noexcept;
@@ -169,8 +219,6 @@ class Robot {
  private:
   class Impl;
   friend struct EmbeddedRobot;
-
-  explicit Robot(std::unique_ptr<Impl> impl);
 
   std::unique_ptr<Impl> impl_;
 };

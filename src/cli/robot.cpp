@@ -20,7 +20,7 @@ Result<Exit> run_robot(const ros::BridgeConfig& config) {
 Result<Exit> show_robot(const ros::BridgeConfig& config) {
   const host::RobotConfig& robot = config.robot;
   TRY(host::check_folder(robot.log_folder, robot.options.declared.pretend_hardware));
-  fmt::print("{}{}", host::describe(config.robot), ros::describe(config.ros));
+  fmt::print("{}{}", host::describe(config.robot), ros::describe(config.ros, config.keeper));
   return Exit::kWell;
 }
 

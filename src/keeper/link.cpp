@@ -13,6 +13,9 @@ constexpr Duration kRestLasts = 100ms;
 constexpr std::int64_t kBoardClockPpm = 1000;
 // Over so many ticks, a rate that is a thousandth off would show.
 constexpr int kAnswersToTrustClock = 10 * kTicksPerSecond;
+// A link is poor after so many unconfirmed commands in a row, and until so many confirmed ones.
+constexpr int kPoorAfter = 5;
+constexpr int kSoundAfter = 25;
 
 std::int32_t get_signed(const std::uint8_t*& at) {
   return static_cast<std::int32_t>(leash_get(&at, 4));
@@ -29,6 +32,11 @@ Velocity target_of(const guard::Command& command, const guard::Limits& limits) {
   return command.source == guard::Source::kPlan || may_ease ? command.velocity : Velocity{};
 }
 
+bool agree(const leash_limits& keeper, const guard::Limits& config) {
+  return leash_limits_are_sound(&keeper) &&
+         std::ranges::all_of(pair_limits(keeper, config), &LimitPair::agrees);
+}
+
 }  // namespace
 
 leash_limits limits_for(const guard::Limits& limits, std::int32_t clock_ppm) {
@@ -38,13 +46,16 @@ leash_limits limits_for(const guard::Limits& limits, std::int32_t clock_ppm) {
   return {axis(limits.linear), axis(limits.angular), clock_ppm};
 }
 
-bool agree(const leash_limits& keeper, const guard::Limits& config) {
-  const auto same = [](const leash_axis_limits& theirs, const guard::AxisLimits& ours) {
-    return theirs.max >= ours.max_per_s && theirs.accel == ours.accel_per_s2 &&
-           theirs.brake == ours.brake_per_s2;
+std::array<LimitPair, 6> pair_limits(const leash_limits& keeper, const guard::Limits& config) {
+  const auto top = [](std::string_view key, std::int32_t theirs, std::int32_t ours) {
+    return LimitPair{key, theirs, ours, theirs >= ours};
   };
-  return leash_limits_are_sound(&keeper) && same(keeper.linear, config.linear) &&
-         same(keeper.angular, config.angular);
+  return {{top("max_speed", keeper.linear.max, config.linear.max_per_s),
+           {"max_accel", keeper.linear.accel, config.linear.accel_per_s2},
+           {"brake", keeper.linear.brake, config.linear.brake_per_s2},
+           top("max_turn_rate", keeper.angular.max, config.angular.max_per_s),
+           {"max_turn_accel", keeper.angular.accel, config.angular.accel_per_s2},
+           {"turn_brake", keeper.angular.brake, config.angular.brake_per_s2}}};
 }
 
 void Link::receive(Instant now, std::span<const std::uint8_t> bytes) {
@@ -162,6 +173,8 @@ std::optional<Frame> Link::command(Instant now, const guard::Command& command) {
 
 std::optional<Instant> Link::settle() {
   health_.unconfirmed += taken_at_ ? 0 : 1;
+  run_ = taken_at_ ? std::clamp(run_ + 1, 1, kSoundAfter) : std::clamp(run_ - 1, -kPoorAfter, -1);
+  poor_ = run_ == -kPoorAfter || (poor_ && run_ < kSoundAfter);
   return taken_at_;
 }
 
@@ -177,7 +190,8 @@ Trouble Link::trouble(Instant now) const {
   if (health_.limits && !agree(*health_.limits, limits_)) return Trouble::kOtherLimits;
   if (!boot_ || boot_->arrived <= now - kSilence) return Trouble::kUnheard;
   if (boot_->doubts > 0) return Trouble::kWrongClock;
-  return other_board_at_ > now - kSilence ? Trouble::kOtherBoard : Trouble::kNone;
+  if (other_board_at_ > now - kSilence) return Trouble::kOtherBoard;
+  return poor_ ? Trouble::kPoorLink : Trouble::kNone;
 }
 
 }  // namespace leash::keeper

@@ -6,6 +6,7 @@
 #include <cstdint>
 #include <optional>
 #include <span>
+#include <string_view>
 #include <type_traits>
 
 #include "guard/guard.h"
@@ -34,6 +35,7 @@ enum class Trouble : std::uint8_t {
   kOtherLimits,
   kOtherBoard,  // Another program commands it.
   kWrongClock,  // Its rate is further off than the keeper says.
+  kPoorLink,    // One command after another goes unconfirmed.
 };
 
 // Counts run from the Link's start.
@@ -49,8 +51,15 @@ struct Health {
 
 // The firmware's settings that suit a robot with these limits.
 leash_limits limits_for(const guard::Limits& limits, std::int32_t clock_ppm);
+
 // The rates must be the same. A config may keep below the keeper's top speeds.
-bool agree(const leash_limits& keeper, const guard::Limits& config);
+struct LimitPair {
+  std::string_view key;  // As a config spells it.
+  std::int32_t keeper;
+  std::int32_t config;
+  bool agrees = keeper == config;
+};
+std::array<LimitPair, 6> pair_limits(const leash_limits& keeper, const guard::Limits& config);
 
 class Link {
  public:
@@ -113,6 +122,8 @@ class Link {
   std::array<Instant, 64> sent_at_{};  // A ring, by number.
   Instant accept_by_;                  // Of the last command.
   std::optional<Instant> taken_at_;
+  int run_ = 0;  // Of commands that were confirmed in a row, or below 0 of those that were not.
+  bool poor_ = false;
   Instant hello_at_ = Instant::min();
   Instant other_version_at_ = Instant::min();
   Instant other_board_at_ = Instant::min();

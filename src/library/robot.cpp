@@ -14,10 +14,10 @@
 
 #include "host/patience.h"
 #include "host/robot/deployed_robot.h"
-#include "host/robot/stop_latch.h"
 #include "host/signals_blocked.h"
 #include "host/unforked.h"
 #include "library/embedded.h"
+#include "library/motors.h"
 
 namespace leash {
 namespace {
@@ -29,32 +29,6 @@ namespace {
 // as one from the base's own calls does.
 constexpr Duration kBrakeAtExitWithin = 10s;
 constexpr Duration kCallbackAtExitWithin = 3s;
-
-class UsersBase final : public host::MotorBase {
- public:
-  explicit UsersBase(leash::MotorBase& base) : base_(base) {}
-
-  guard::Senses sense() override {
-    return {.base_at_rest = base_.at_rest(), .local_stop = stop.take()};
-  }
-
-  void send(const guard::Command& command) override {
-    base_.send({.linear_m_s = command.velocity.linear_um_s / 1e6,
-                .angular_rad_s = command.velocity.angular_urad_s / 1e6,
-                .valid_until = RobotClock::time_point(command.valid_until.time_since_epoch()),
-                .accept_by = RobotClock::time_point(command.accept_by.time_since_epoch())});
-  }
-
-  std::optional<Instant> left_at() override {
-    const auto left = base_.left_at();
-    return left ? std::optional(Instant(left->time_since_epoch())) : std::nullopt;
-  }
-
-  host::StopLatch stop;
-
- private:
-  leash::MotorBase& base_;
-};
 
 host::Task inner(Task task) {
   return {{}, std::move(task.instruction), std::move(task.goal_image), task.priority};
@@ -71,19 +45,22 @@ RobotClock::time_point RobotClock::now() noexcept {
 // gone.
 class Robot::Impl : public host::Unforked {
  public:
-  Impl(const host::RobotConfig& config, MotorBase& users_base, Notice notice)
+  Impl(const Setup& setup, Notice notice)
       : notices(notice ? std::make_unique<host::Notices>(std::move(notice)) : nullptr),
-        base(users_base),
-        robot(loop, config, base, notices ? notices->voice() : host::Voice{}),
+        voice(notices ? notices->voice() : host::Voice{}),
+        base(loop, setup, voice,
+             [this](const bases::Reckoning& now) {
+               robot.base().add_odometry(now.measured, now.linear_m_s, now.angular_rad_s);
+             }),
+        robot(loop, setup.config, base, voice),
         stopped(std::async(std::launch::async, [this]() noexcept {
           pthread_setname_np(pthread_self(), "leash-control");
           loop.run();
         })) {}
 
-  static std::unique_ptr<Impl> start(Result<host::RobotConfig> config, MotorBase& base,
-                                     const Notice& notice) {
+  static std::unique_ptr<Impl> start(const Setup& setup, const Notice& notice) {
     const host::SignalsBlocked blocked;
-    auto impl = std::make_unique<Impl>(or_throw(std::move(config)), base, notice);
+    auto impl = std::make_unique<Impl>(setup, notice);
     std::atexit(stop_all);  // Anew each time, to come before the destructor of this one's base.
     const std::lock_guard lock(running().mutex);
     running().robots.insert(impl.get());
@@ -109,8 +86,9 @@ class Robot::Impl : public host::Unforked {
   }
 
   const std::unique_ptr<host::Notices> notices;
+  const host::Voice voice;
   io::Loop loop;
-  UsersBase base;
+  Motors base;
   host::DeployedRobot robot;
   const std::shared_future<void> stopped;
 
@@ -163,18 +141,13 @@ class Robot::Impl : public host::Unforked {
 };
 
 Robot::Robot(const std::filesystem::path& config, MotorBase& base, const Notice& notice)
-    : impl_(Impl::start(host::load_config(config, host::read_robot_config), base, notice)) {}
+    : impl_(Impl::start(set_up(config, base), notice)) {}
 
 Robot::Robot(const std::filesystem::path& config, DeadlineMotorBase& base, const Notice& notice)
-    : impl_(
-          Impl::start(host::load_config(config, host::read_deadline_robot_config), base, notice)) {}
+    : impl_(Impl::start(set_up(config, base), notice)) {}
 
-Robot::Robot(std::unique_ptr<Impl> impl) : impl_(std::move(impl)) {}
-
-std::unique_ptr<Robot> EmbeddedRobot::start(const host::RobotConfig& config, MotorBase& base,
-                                            const Robot::Notice& notice) {
-  return std::unique_ptr<Robot>(new Robot(Robot::Impl::start(config, base, notice)));
-}
+Robot::Robot(const std::filesystem::path& config, const NativeBase& base, const Notice& notice)
+    : impl_(Impl::start(set_up(config, *base.recipe_), notice)) {}
 
 bool EmbeddedRobot::wind_down(Robot& robot, Duration patience) {
   robot.impl_->stop();
@@ -246,7 +219,17 @@ void Robot::set_hold(bool hold) noexcept { impl_->robot.base().set_hold(hold); }
 void Robot::set_speed_limit(double m_s) noexcept { impl_->robot.restraints().set_speed_limit(m_s); }
 
 void Robot::add_odometry(RobotClock::time_point measured, double linear_m_s, double angular_rad_s) {
+  if (impl_->base.keeper) return;
+  if (impl_->base.descriptor)
+    impl_->base.descriptor->add_odometry(measured, linear_m_s, angular_rad_s);
   impl_->robot.base().add_odometry(Instant(measured.time_since_epoch()), linear_m_s, angular_rad_s);
+}
+
+std::optional<Odometry> Robot::odometry() const {
+  const auto reckoning = impl_->base.keeper ? impl_->base.keeper->odometry() : std::nullopt;
+  if (!reckoning) return std::nullopt;
+  const auto [measured, x, y, yaw, linear, angular] = *reckoning;
+  return Odometry{RobotClock::time_point(measured.time_since_epoch()), x, y, yaw, linear, angular};
 }
 
 void Robot::clear_fault() noexcept { impl_->robot.base().clear_fault(); }

@@ -35,6 +35,12 @@ std::string_view describe(Hindrance::Reason reason) {
       {Hindrance::BASE_UNWATCHED,
        "the odometry has ceased or cannot be judged, so check that its speeds are numbers in SI "
        "units, and that its stamps advance on the robot's clock"},
+      {Hindrance::KEEPER_UNHEARD, "the motor controller's keeper does not answer"},
+      {Hindrance::KEEPER_LINK_POOR,
+       "the link to the motor controller's keeper is too slow, or loses commands"},
+      {Hindrance::KEEPER_REFUSED,
+       "the motor controller's keeper has other limits, another version or a wrong clock, or "
+       "obeys another program; the robot's console says which"},
       {Hindrance::NO_PLANS, "the relay sends no plans, and gives no cause"},
       {Hindrance::FRAMES_LOST, "the path to the relay loses this robot's frames"},
       {Hindrance::HELD, "its own software holds it in traffic"},

@@ -2,9 +2,6 @@
 #include <pybind11/stl.h>
 #include <pybind11/stl/filesystem.h>
 
-#include <mutex>
-
-#include "io/disk/descriptor.h"
 #include "python/casters.h"
 #include "python/running_robot.h"
 
@@ -13,8 +10,6 @@ namespace {
 
 namespace py = pybind11;
 using namespace py::literals;
-
-constexpr RestSpeeds kUsualRest{.linear_m_s = 0.01, .angular_rad_s = 0.02};
 
 // Models and relays may send bytes that are not UTF-8.
 py::str text(const std::string& bytes) {
@@ -54,11 +49,13 @@ void bind_values(py::module_& module) {
       .value("DROPPED", TaskState::kDropped)
       .value("CANCELLED", TaskState::kCancelled)
       .value("REFUSED", TaskState::kRefused);
-  value_class<MotorCommand>(module, "MotorCommand")
-      .def_readonly("linear_m_s", &MotorCommand::linear_m_s)
-      .def_readonly("angular_rad_s", &MotorCommand::angular_rad_s)
-      .def_readonly("valid_until", &MotorCommand::valid_until)
-      .def_readonly("accept_by", &MotorCommand::accept_by);
+  value_class<Odometry>(module, "Odometry")
+      .def_readonly("measured", &Odometry::measured)
+      .def_readonly("x_m", &Odometry::x_m)
+      .def_readonly("y_m", &Odometry::y_m)
+      .def_readonly("yaw_rad", &Odometry::yaw_rad)
+      .def_readonly("linear_m_s", &Odometry::linear_m_s)
+      .def_readonly("angular_rad_s", &Odometry::angular_rad_s);
   value_class<TaskStatus>(module, "TaskStatus")
       .def_readonly("id", &TaskStatus::id)
       .def_readonly("state", &TaskStatus::state)
@@ -82,54 +79,20 @@ void bind_values(py::module_& module) {
       .def_readonly("done", &Answer::done);
 }
 
-BaseRecipe descriptor_base(const py::object& file, const std::string& format, bool obeys_deadlines,
-                           double rest_speed, double rest_turn_rate) {
+NativeBase descriptor_base_of(const py::object& file, const std::string& format,
+                              bool obeys_deadlines, double rest_speed, double rest_turn_rate) {
   const int fd = PyObject_AsFileDescriptor(file.ptr());
   if (fd < 0) throw py::error_already_set();
-  const auto make = [=](int from) {
-    return std::make_unique<DescriptorBase>(from, format, obeys_deadlines,
-                                            RestSpeeds{rest_speed, rest_turn_rate});
-  };
-  make(fd);  // Bad input raises here. The robot gets a new one, as it may start in a forked child.
-  struct Shared {
-    io::Descriptor own;  // Python may close its own.
-    std::mutex mutex;
-    std::weak_ptr<Base> in_use;
-  };
-  const auto shared = std::make_shared<Shared>();
-  shared->own = io::Descriptor(fcntl(fd, F_DUPFD_CLOEXEC, 0));
-  return {[make, shared] {
-    const std::lock_guard lock(shared->mutex);
-    if (!shared->in_use.expired())
-      throw std::invalid_argument("another robot is driving this base");
-    std::shared_ptr<Base> base = make(shared->own.number());
-    shared->in_use = base;
-    return base;
-  }};
-}
-
-BaseRecipe deadline_base(py::function send, double rest_speed, double rest_turn_rate) {
-  const auto deliver = [send = Callback(std::move(send))](const MotorCommand& command) {
-    bool in_time = false;
-    const bool returned = send.run([&](const py::function& call) {
-      in_time = RobotClock::now() <= command.accept_by;  // The interpreter may have been held.
-      if (in_time) Callback::call(call, py::cast(MotorCommand(command)));
-    });
-    return returned && in_time;
-  };
-  return {[deliver, rest = RestSpeeds{rest_speed, rest_turn_rate}] {
-    return std::make_shared<CallbackBase>(deliver, rest);
-  }};
+  return descriptor_base(fd, format, {obeys_deadlines, rest_speed, rest_turn_rate});
 }
 
 void bind_bases(py::module_& module) {
-  const py::arg_v rest_speed = "rest_speed"_a = kUsualRest.linear_m_s;
-  const py::arg_v rest_turn_rate = "rest_turn_rate"_a = kUsualRest.angular_rad_s;
-  const py::class_<BaseRecipe> base(module, "Base");
-  module.def("descriptor_base", descriptor_base, "fd"_a,
-             "format"_a = "{linear_m_s:.6f} {angular_rad_s:.6f} {valid_until_us} {accept_by_us}\n",
-             py::kw_only(), "obeys_deadlines"_a = false, rest_speed, rest_turn_rate);
-  module.def("deadline_base", deadline_base, "send"_a, py::kw_only(), rest_speed, rest_turn_rate);
+  constexpr DescriptorOptions kUsual;
+  const py::class_<NativeBase> base(module, "Base");
+  module.def("keeper_base", keeper_base);
+  module.def("descriptor_base", descriptor_base_of, "fd"_a, "format"_a = kDescriptorFormat,
+             py::kw_only(), "obeys_deadlines"_a = kUsual.obeys_deadlines,
+             "rest_speed"_a = kUsual.rest_speed, "rest_turn_rate"_a = kUsual.rest_turn_rate);
 }
 
 template <typename Returned, typename... Arguments>
@@ -146,7 +109,7 @@ auto forward(Returned (Robot::*method)(Arguments...) const) {
   };
 }
 
-std::shared_ptr<RunningRobot> start(const std::filesystem::path& config, const BaseRecipe& base,
+std::shared_ptr<RunningRobot> start(const std::filesystem::path& config, const NativeBase& base,
                                     std::optional<py::function> notice) {
   if (!notice) return RunningRobot::start(config, base, {});
   return RunningRobot::start(
@@ -175,6 +138,7 @@ void bind_robot(py::module_& module) {
       .def("__exit__", [](RunningRobot& self, const py::args&) { self.close(); })
       .def("add_frame", &RunningRobot::add_frame, "captured"_a, "jpeg"_a, "state"_a = py::tuple())
       .def("add_view", &RunningRobot::add_view, "camera"_a, "captured"_a, "jpeg"_a)
+      .def("odometry", &RunningRobot::odometry)
       .def("add_odometry", &RunningRobot::add_odometry, "measured"_a, "linear_m_s"_a,
            "angular_rad_s"_a)
       .def(

@@ -10,7 +10,7 @@
 #include <optional>
 
 #include "host/console.h"
-#include "python/base.h"
+#include "leash/robot.h"
 
 namespace leash::python {
 
@@ -22,8 +22,8 @@ class Callback {
  public:
   explicit Callback(pybind11::function function);
 
-  // Runs `use` on the function. False if that raised an exception, which is printed.
-  bool run(const std::function<void(const pybind11::function&)>& use) const;
+  // Runs `use` on the function. An exception that it raises is printed.
+  void run(const std::function<void(const pybind11::function&)>& use) const;
   // How `use` must call it. An interpreter that is ending unwinds a thread that wakes in the call,
   // and no destructor may then touch Python.
   static void call(const pybind11::function& function, const pybind11::object& argument);
@@ -32,17 +32,12 @@ class Callback {
   std::shared_ptr<pybind11::function> function_;
 };
 
-// Makes the base anew for each robot, so that the base's thread ends with that robot.
-struct BaseRecipe {
-  std::function<std::shared_ptr<Base>()> make;
-};
-
 // Every call needs the interpreter's lock, which also keeps close() apart from the others.
 class RunningRobot {
  public:
   // It runs until close(), even if Python drops it.
   static std::shared_ptr<RunningRobot> start(const std::filesystem::path& config,
-                                             const BaseRecipe& recipe, const Robot::Notice& notice);
+                                             const NativeBase& base, const Robot::Notice& notice);
   // For the interpreter's exit. No robot starts after it.
   static void close_all();
   // For a forked child, which has none of the robots' threads.
@@ -53,10 +48,11 @@ class RunningRobot {
   void close();
   // Throws std::runtime_error once it is closed, but not yet for callbacks while it brakes.
   [[nodiscard]] Robot& robot();
-  // A sensor's thread often outlives the robot by a moment, so these three then do nothing.
+  // A sensor's thread often outlives the robot by a moment, so these four then do nothing.
   void add_frame(RobotClock::time_point captured, const pybind11::buffer& jpeg,
                  std::vector<float> state);
   void add_view(std::string camera, RobotClock::time_point captured, const pybind11::buffer& jpeg);
+  [[nodiscard]] std::optional<Odometry> odometry() const;
   void add_odometry(RobotClock::time_point measured, double linear_m_s, double angular_rad_s);
 
   template <typename News>
@@ -74,7 +70,6 @@ class RunningRobot {
 
   // The library waits for its Notice for as long as that takes. Python's can safely be left behind.
   std::unique_ptr<host::Notices> notices_;
-  std::shared_ptr<Base> base_;
   std::unique_ptr<Robot> owned_;  // Null once close() has begun.
   Robot* robot_ = nullptr;
   bool closing_ = false;

@@ -9,5 +9,5 @@ add_custom_command(OUTPUT "${generated}/messages.c" "${generated}/messages.h" DE
           "${CMAKE_CURRENT_SOURCE_DIR}/messages.idl")
 
 find_package(nlohmann_json REQUIRED)
-leash_library(ros leash_robot_host nlohmann_json::nlohmann_json "${DDSC_LIBRARY}" ${CMAKE_DL_LIBS})
+leash_library(ros leash_bases nlohmann_json::nlohmann_json "${DDSC_LIBRARY}" ${CMAKE_DL_LIBS})
 leash_generated_sources(ros "${generated}/messages.c" "${generated}/messages.h")

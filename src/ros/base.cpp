@@ -20,9 +20,10 @@ bool surely_agree(Speeds told, Speeds read, Duration age, const host::RobotConfi
          agree(&Speeds::angular_rad_s, limits.angular, config.odometry.noise.angular_urad_s);
 }
 
-Base::Base(const io::Clock& clock, const BridgeConfig& config)
+Base::Base(const io::Clock& clock, const BridgeConfig& config, host::MotorBase* keeper)
     : clock_(clock),
       config_(config),
+      keeper_(keeper),
       told_(config.robot.odometry.lag / kTickPeriod + 1, Velocity{}),
       driven_until_(clock.now() + config.robot.options.limits.base_timeout),
       publisher_(clock, [this](const guard::Command& command) { return write(command); }) {
@@ -72,6 +73,12 @@ guard::Senses Base::sense() {
   const bool stopped = stop_.take();
   const bool lapsed = !stopped && now > allowed_until_.load();
   if (lapsed) stop_reason_ = log::Hindrance::STOP_SOURCE_LOST;
+  if (keeper_) {
+    guard::Senses senses = keeper_->sense();
+    if (senses.local_stop && !stopped && !lapsed) stop_reason_ = keeper_->stop_reason();
+    senses.local_stop |= stopped || lapsed;
+    return senses;
+  }
   // Commands wait for a base that is paused, and nothing in a Twist shows it how old they are.
   const bool silent = !config_.ros.stamped && odometry_.overdue(now);
   if (silent && !stopped && !lapsed) stop_reason_ = log::Hindrance::BASE_UNWATCHED;
@@ -82,6 +89,7 @@ guard::Senses Base::sense() {
 }
 
 void Base::send(const guard::Command& command) {
+  if (keeper_) return keeper_->send(command);
   if (command.velocity != Velocity{}) {
     driven_until_ = command.valid_until + config_.robot.options.limits.base_timeout;
   }

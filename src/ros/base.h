@@ -20,8 +20,9 @@ bool surely_agree(Speeds told, Speeds read, Duration age, const host::RobotConfi
 
 class Base final : public host::MotorBase {
  public:
-  // `config` must outlive it. It starts out stopped.
-  Base(const io::Clock& clock, const BridgeConfig& config);
+  // `config` must outlive it. It starts out stopped. With a `keeper`, it only adds its stops to
+  // that.
+  Base(const io::Clock& clock, const BridgeConfig& config, host::MotorBase* keeper = nullptr);
 
   // Any thread may make these calls.
   // Commands leave only while there is a writer. Once this returns, the last is no longer used.
@@ -40,7 +41,9 @@ class Base final : public host::MotorBase {
   guard::Senses sense() override;
   log::Hindrance::Reason stop_reason() const override { return stop_reason_; }
   void send(const guard::Command& command) override;
-  std::optional<Instant> left_at() override { return publisher_.left_at(); }
+  std::optional<Instant> left_at() override {
+    return keeper_ ? keeper_->left_at() : publisher_.left_at();
+  }
 
  private:
   [[nodiscard]] bool write(const guard::Command& command);
@@ -48,6 +51,7 @@ class Base final : public host::MotorBase {
 
   const io::Clock& clock_;
   const BridgeConfig& config_;
+  host::MotorBase* const keeper_;
   host::StopLatch stop_;
   std::atomic<Instant> allowed_until_ = kNever;
   std::atomic<log::Hindrance::Reason> stop_reason_ = log::Hindrance::LOCAL_STOP;

@@ -51,7 +51,8 @@ Bridge::Bridge(io::Loop& loop, BridgeConfig config, const host::Voice& voice)
       command_health_{config_.ros.command},
       list_timer_(loop, [this] { tell_list(); }),
       review_timer_(loop, [this] { review(); }),
-      base_(loop.clock(), config_),
+      keeper_(meet_keeper()),
+      base_(loop.clock(), config_, keeper_ ? &keeper_->base() : nullptr),
       robot_(loop, config_.robot, base_, voice),
       orders_(loop.clock(), config_.ros, base_, robot_, voice),
       dispatch_(
@@ -75,7 +76,7 @@ Bridge::Bridge(io::Loop& loop, BridgeConfig config, const host::Voice& voice)
   robot_.on_task_end([this, &loop](const TaskStatus& status) {
     loop.post([this, status] { dispatch_.on_task_end(status); });
   });
-  if (!config_.ros.stamped) {
+  if (!config_.ros.stamped && !keeper_) {
     voice_.warn(
         "a Twist has no stamp, so a base that is paused cannot tell that the commands it then gets "
         "are old; use command_type = \"TwistStamped\" if the base takes it");
@@ -111,6 +112,7 @@ void Bridge::subscribe_to_sensors(Participant& dds) {
     };
     dds.read(camera.health.topic, kCompressedImage, QosLevel::kBestEffort, take_image);
   }
+  if (config_.ros.odometry.empty()) return;
   const auto take_odometry = [this](const Odometry& odometry, Origin) {
     base_.hear_odometry();
     loop_.post(
@@ -198,7 +200,7 @@ void Bridge::on_odometry(WallTime stamp, const BaseState& state) {
   const bool finite = std::ranges::all_of(state, [](float value) { return std::isfinite(value); });
   seen_at_rest_ = stillness_.add(*measured, {state[3], state[4]}) && finite;
   base_.set_odometry(*measured, {state[3], state[4]}, seen_at_rest_);
-  robot_.base().add_odometry(*measured, state[3], state[4]);
+  if (!keeper_) robot_.base().add_odometry(*measured, state[3], state[4]);
   if (!finite) {
     odometry_health_.trouble = "its pose or twist is not a number";
     return;
@@ -207,8 +209,25 @@ void Bridge::on_odometry(WallTime stamp, const BaseState& state) {
   track_.add(*measured, state);
 }
 
+std::unique_ptr<bases::DeployedKeeper> Bridge::meet_keeper() {
+  if (!config_.keeper) return nullptr;
+  return std::make_unique<bases::DeployedKeeper>(
+      loop_, *config_.keeper, config_.robot.options.limits, voice_,
+      std::bind_front(&Bridge::on_keepers_odometry, this));
+}
+
+void Bridge::on_keepers_odometry(const bases::Reckoning& now) {
+  robot_.base().add_odometry(now.measured, now.linear_m_s, now.angular_rad_s);
+  if (!config_.ros.odometry.empty()) return;
+  for (Camera& camera : cameras_) camera.clock.watch();
+  BaseState state{};
+  std::ranges::copy(std::array{now.x_m, now.y_m, now.yaw_rad, now.linear_m_s, now.angular_rad_s},
+                    state.begin());
+  track_.add(now.measured, state);
+}
+
 bool Bridge::base_listens() const {
-  return session() && session()->commands.subscribers().current_count > 0;
+  return keeper_ || (session() && session()->commands.subscribers().current_count > 0);
 }
 
 std::string Bridge::bad_stamp(WallTime stamp) const {
@@ -228,13 +247,13 @@ void Bridge::review() {
                         config_.ros.stamped ? "TwistStamped" : "Twist");
   review(command_health_);
   orders_.report();
-  if (odometry_health_.well && !seen_at_rest_ &&
+  if (odometry_health_.well && !seen_at_rest_ && !keeper_ &&
       robot_.hindrance() == log::Hindrance::BASE_NOT_AT_REST) {
     odometry_health_.well = false;
     odometry_health_.trouble = stillness_.describe();
   }
   for (Camera& camera : cameras_) review(camera.health);
-  review(odometry_health_);
+  if (!config_.ros.odometry.empty()) review(odometry_health_);
   review_timer_.set(loop_.clock().now() + kReviewPeriod);
 }
 

@@ -5,6 +5,7 @@
 #include <memory>
 #include <string>
 
+#include "bases/deployed_keeper.h"
 #include "host/robot/deployed_robot.h"
 #include "ros/base.h"
 #include "ros/connection.h"
@@ -50,6 +51,8 @@ class Bridge {
   void tell_list();
   void on_image(Camera& camera, WallTime stamp, const std::string& format, std::string image);
   void on_odometry(WallTime stamp, const BaseState& state);
+  std::unique_ptr<bases::DeployedKeeper> meet_keeper();
+  void on_keepers_odometry(const bases::Reckoning& now);
   [[nodiscard]] bool base_listens() const;
   [[nodiscard]] std::string bad_stamp(WallTime stamp) const;
   void review();
@@ -69,6 +72,7 @@ class Bridge {
   bool list_is_due_ = false;
   io::Timer list_timer_;
   io::Timer review_timer_;
+  std::unique_ptr<bases::DeployedKeeper> keeper_;
   Base base_;
   host::DeployedRobot robot_;
   Orders orders_;

@@ -130,14 +130,20 @@ std::string lift_hold_command(const Settings& settings) {
 }
 
 BridgeConfig read_config(config::Table root) {
-  BridgeConfig config{host::read_timeout_robot_config(root)};
+  BridgeConfig config;
+  if (root.has("keeper")) {
+    std::tie(config.robot, config.keeper) = bases::read_keeper_robot_config(root);
+  } else {
+    config.robot = host::read_timeout_robot_config(root);
+  }
   config.ros = read_settings(root.table("ros"), config.robot.options.cameras);
+  if (config.keeper && !root.table("ros").has("odometry_topic")) config.ros.odometry.clear();
   config.robot.how_to = {.lift_limit = lift_limit_command(config.ros),
                          .clear_fault = release_command(config.ros, "fault")};
   return config;
 }
 
-std::string describe(const Settings& settings) {
+std::string describe(const Settings& settings, const std::optional<bases::KeeperSettings>& keeper) {
   constexpr std::array kRanges{"loopback", "this computer", "the subnet"};
   std::string text =
       fmt::format("ROS 2 domain {}, on {}\n  images from {}, taken {} ms before their stamps\n",
@@ -157,8 +163,11 @@ std::string describe(const Settings& settings) {
       {"holds from", settings.hold},
       {"stops from", fmt::format("[{}]", fmt::join(settings.stops, ", "))},
       {"releases from", settings.release},
-      {settings.stamped ? "TwistStamped to" : "Twist to", settings.command}};
-  for (const auto& [what, topic] : topics) text += fmt::format("  {} {}\n", what, topic);
+      {settings.stamped ? "TwistStamped to" : "Twist to", keeper ? "" : settings.command},
+      {"commands to", keeper ? bases::describe(*keeper) : ""}};
+  for (const auto& [what, topic] : topics) {
+    if (!topic.empty()) text += fmt::format("  {} {}\n", what, topic);
+  }
   return text;
 }
 

@@ -7,6 +7,7 @@
 #include <string_view>
 #include <vector>
 
+#include "bases/keeper_settings.h"
 #include "config/document.h"
 #include "host/robot/robot_config.h"
 
@@ -51,6 +52,8 @@ struct Settings {
 struct BridgeConfig {
   host::RobotConfig robot;
   Settings ros;
+  // With one, no command goes to ROS, and the odometry topic, if there is one, gives only the pose.
+  std::optional<bases::KeeperSettings> keeper;
 };
 
 // The robot's keys, and the [ros] table. Also reads ROS_DOMAIN_ID.
@@ -62,6 +65,7 @@ std::string lift_limit_command(const Settings& settings);
 std::string lift_hold_command(const Settings& settings);
 
 // For an operator to check, a line for each topic.
-std::string describe(const Settings& settings);
+std::string describe(const Settings& settings,
+                     const std::optional<bases::KeeperSettings>& keeper = {});
 
 }  // namespace leash::ros

@@ -4,7 +4,6 @@ import collections
 import contextlib
 import ctypes
 import multiprocessing
-import multiprocessing.util
 import os
 import re
 import select
@@ -58,9 +57,20 @@ class Controller:
         if command.arrived <= command.accept_by:
             self.taken.append(command)
 
-    def send(self, command):
-        self.take(Command(leash.now(), command.linear_m_s, command.angular_rad_s,
-                          command.valid_until, command.accept_by))
+    def base(self):
+        inlet, outlet = socket.socket(type=socket.SOCK_DGRAM), socket.socket(type=socket.SOCK_DGRAM)
+        outlet.bind(("127.0.0.1", 0))
+        outlet.setsockopt(socket.SOL_SOCKET, SO_TIMESTAMP, 1)
+        inlet.connect(outlet.getsockname())
+        wall_offset = time.time() - leash.now()
+
+        def read():  # The kernel notes when each came.
+            while True:
+                line, ((_, _, stamp),), _, _ = outlet.recvmsg(256, 64)
+                seconds, us = struct.unpack("ll", stamp)
+                self.take(parse(seconds + us / 1e6 - wall_offset, line))
+        in_background(read)
+        return leash.descriptor_base(inlet, obeys_deadlines=True)
 
     def speeds(self, now):
         last = self.taken[-1]
@@ -103,19 +113,7 @@ def in_background(work):
 
 def held_with_a_descriptor():
     controller = Controller()
-    inlet, outlet = socket.socket(type=socket.SOCK_DGRAM), socket.socket(type=socket.SOCK_DGRAM)
-    outlet.bind(("127.0.0.1", 0))
-    outlet.setsockopt(socket.SOL_SOCKET, SO_TIMESTAMP, 1)
-    inlet.connect(outlet.getsockname())
-    wall_offset = time.time() - leash.now()
-
-    def read():  # The kernel notes when each came.
-        while True:
-            line, ((_, _, stamp),), _, _ = outlet.recvmsg(256, 64)
-            seconds, us = struct.unpack("ll", stamp)
-            controller.take(parse(seconds + us / 1e6 - wall_offset, line))
-    in_background(read)
-    with driving(controller, leash.descriptor_base(inlet, obeys_deadlines=True)) as robot:
+    with driving(controller, controller.base()) as robot:
         robot.set_task("go")
         for _ in range(3):
             controller.cruises()
@@ -126,42 +124,6 @@ def held_with_a_descriptor():
             assert during[-1].v == 0, "with no frames, the lease runs out"
     assert all(one.arrived < one.accept_by + 0.1 for one in controller.offered)
     assert len(controller.taken) > 150
-    controller.check_ramps()
-
-
-def held_with_a_callback():
-    controller = Controller()
-    armed = set()
-
-    def pass_through(place):
-        if place in armed:
-            armed.remove(place)
-            if place == "an exception":
-                raise OSError("the cable is out")
-            hold_the_interpreter()
-
-    def send(command):
-        if leash.now() > command.accept_by + 0.1:
-            stale.append(command)
-        pass_through("before the write")
-        pass_through("an exception")
-        controller.send(command)
-        pass_through("after the write")
-
-    stale = []
-    with driving(controller, leash.deadline_base(send)) as robot:
-        robot.on_answer(lambda _: pass_through("a listener"))
-        robot.set_task("go")
-        for place in ["main", "before the write", "after the write", "a listener", "an exception",
-                      "main"]:
-            controller.cruises()
-            began = leash.now()
-            armed.add(place)
-            pass_through("main")
-            eventually(lambda: not armed)
-            eventually(lambda: any(one.arrived > began and one.v == 0 for one in controller.taken))
-        controller.cruises()
-    assert not stale, stale
     controller.check_ramps()
 
 
@@ -190,7 +152,7 @@ def tasks():
     controller = Controller()
     ends, answers, notices = [], [], []
     CONFIG.with_name("goal").write_bytes(SHELF)
-    with driving(controller, leash.deadline_base(controller.send), notices.append) as robot:
+    with driving(controller, controller.base(), notices.append) as robot:
         robot.on_task_end(lambda end: ends.append((end.id, robot.task_status(end.id).state.name)))
         robot.on_answer(answers.append)
         first = robot.queue_task("to the shelf", bytearray(SHELF), priority=2)
@@ -212,11 +174,11 @@ def tasks():
     assert "model_version='v1'" in repr(answers[0])
     assert 0 < leash.now() - answers[-1].captured < 60
     assert any("over the limit" in notice for notice in notices)
-    assert controller.taken[-1].v == 0
+    eventually(lambda: controller.taken[-1].v == 0)
 
 
 def start_driving(controller, notice=None):
-    robot = leash.Robot(CONFIG, leash.deadline_base(controller.send), notice)
+    robot = leash.Robot(CONFIG, controller.base(), notice)
     robot.on_answer(lambda answer: None)
     robot.set_task("go")
     while controller.taken[-1].v < 0.5:
@@ -234,54 +196,8 @@ def two_closers():
     with contextlib.suppress(RuntimeError):
         eventually(lambda: robot.state() is None)
     robot.close()
-    assert controller.taken[-1].v == 0
-    leash.Robot(CONFIG, leash.deadline_base(controller.send)).close()
-
-
-def send_asks_the_robot():
-    class Lamp(Controller):
-        robot = None
-
-        def send(self, command):
-            try:
-                self.robot and self.robot.state()
-            except RuntimeError as error:
-                errors.append(error)
-            super().send(command)
-
-    def brakes():  # After a late command it is silent instead.
-        controller = Lamp()
-        controller.robot = start_driving(controller)
-        controller.robot.close()
-        assert not errors
-        return controller.offered[-1].v == 0
-    errors = []
-    eventually(brakes)
-
-
-def loses_a_command_while_closing():
-    class Loose(Controller):
-        closing = False
-
-        def send(self, command):
-            if self.closing and command.linear_m_s < 0.5:
-                self.closing = False
-                raise OSError("the cable is out")
-            super().send(command)
-
-    def ends_on_a_zero():  # A long stall of the host may leave no time for one.
-        controller, closed = Loose(), threading.Event()
-        robot = start_driving(controller)
-
-        def follow_wheels():
-            while not closed.wait(0.02):
-                robot.add_odometry(leash.now(), *controller.speeds(leash.now()))
-        in_background(follow_wheels)
-        controller.closing = True
-        robot.close()
-        closed.set()
-        return controller.offered[-1].v == 0
-    eventually(ends_on_a_zero)
+    leash.Robot(CONFIG, Controller().base()).close()  # The folder is free.
+    eventually(lambda: controller.taken[-1].v == 0)
 
 
 def driver_in_a_daemon():
@@ -319,79 +235,29 @@ def a_workers_thread_waits_for_its_daemon():
     assert worker.exitcode == 0
 
 
-def driver_behind_a_queue():
-    def work(commands, sent, starts_late):
-        class Remote(Controller):
-            def send(self, command):
-                if connected.is_set():
-                    commands.put(command.linear_m_s)
-                    sent.value += 1
-                super().send(command)
-
-        def outlast():
-            eventually(connected.is_set)
-            commands.put(None)
-            done.set()
-            threading.main_thread().join()
-        connected, done = threading.Event(), forks.Event()
-        if starts_late:  # Between the two rounds of finalizers, while the exit waits for a child.
-            forks.Process(target=done.wait).start()
-            multiprocessing.util.Finalize(None, connected.set, exitpriority=0)
-        else:
-            connected.set()
-        start_driving(Remote())
-        threading.Thread(target=outlast).start()
-    forks = multiprocessing.get_context("fork")
-    for starts_late in False, True:
-        commands, sent = forks.Queue(), forks.RawValue("i")
-        worker = forks.Process(target=work, args=[commands, sent, starts_late])
-        worker.start()
-        worker.join()
-        arrived = 0
-        while not commands.empty():
-            arrived += commands.get() is not None
-        assert worker.exitcode == 0 and arrived == sent.value, (starts_late, arrived, sent.value)
-
-
 def in_a_worker():
     def work():
         robot = start_driving(Controller())
 
         def outlast():
-            time.sleep(0.2)
-            with contextlib.suppress(RuntimeError):
-                robot.state()
-                still_open.set()
+            threading.main_thread().join()
+            expect.assertRaisesRegex(RuntimeError, "closed", robot.state)
+            closed.set()
         threading.Thread(target=outlast).start()
     forks = multiprocessing.get_context("fork")
-    still_open = forks.Event()
+    closed = forks.Event()
     worker = forks.Process(target=work)
     worker.start()
     worker.join()
-    assert worker.exitcode == 0 and still_open.is_set()
-
-
-def in_a_workers_last_thread():
-    def late():
-        threading.main_thread().join()
-        start_driving(Controller())
-    worker = multiprocessing.get_context("fork").Process(target=lambda: threading.Thread(
-        target=late).start())
-    worker.start()
-    worker.join()
+    assert worker.exitcode == 0 and closed.is_set()
 
 
 def in_an_interrupted_worker():
-    def interrupt():
-        threading.main_thread().join()
-        time.sleep(0.2)
-        os.kill(os.getpid(), signal.SIGINT)
-        time.sleep(60)
-
     def work():
         signal.signal(signal.SIGINT, signal.default_int_handler)
         start_driving(Controller())
-        threading.Thread(target=interrupt).start()
+        os.kill(os.getpid(), signal.SIGINT)
+        time.sleep(60)
     worker = multiprocessing.get_context("fork").Process(target=work)
     worker.start()
     worker.join()
@@ -509,9 +375,9 @@ def exit_while_starting():
         while True:
             with contextlib.suppress(RuntimeError):
                 leash.Robot(CONFIG, base)
-    base = leash.deadline_base(print)
+    base = Controller().base()
     if len(sys.argv) == 3:
-        with leash.Robot(CONFIG, leash.deadline_base(print)):  # It holds the folder.
+        with leash.Robot(CONFIG, Controller().base()):  # It holds the folder.
             for _ in range(10):
                 subprocess.run([sys.executable, *sys.argv, "child"], check=True)
     else:

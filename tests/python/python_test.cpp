@@ -35,11 +35,6 @@ TEST_F(Python, ADescriptorGetsEveryTickOnTimeWhileTheInterpreterIsHeld) {
   EXPECT_GT(ticks_driven(), 50);
 }
 
-TEST_F(Python, ACallbackGetsNoStaleCommandWhereverTheInterpreterIsHeld) {
-  run("held_with_a_callback");
-  EXPECT_GE(logged().count(log::Record::kMissed), 6);
-}
-
 TEST_F(Python, CommandsDoNotPileUpBehindAReaderThatHasStalled) {
   run("stalled_reader");
   EXPECT_GE(logged().count(log::Record::kMissed), 1);
@@ -59,14 +54,8 @@ TEST_F(Python, ARobotThatIsNeverClosedStillEndsCleanly) {
 
 TEST_F(Python, EveryCloserWaitsForTheRobotToEnd) { run("two_closers"); }
 
-TEST_F(Python, ARobotInAWorkerEndsCleanlyAfterThatWorkersThreads) {
+TEST_F(Python, ARobotInAWorkerEndsCleanlyAsTheTargetReturns) {
   run("in_a_worker");
-  EXPECT_GT(ticks_driven(), 10);
-  EXPECT_EQ(logged().count(log::Record::kEnd), 1);
-}
-
-TEST_F(Python, ARobotThatStartsAfterItsWorkersTargetHasReturnedEndsCleanly) {
-  run("in_a_workers_last_thread");
   EXPECT_GT(ticks_driven(), 10);
   EXPECT_EQ(logged().count(log::Record::kEnd), 1);
 }
@@ -106,18 +95,7 @@ TEST_F(Python, CtrlCEndsTheWaitForABlockedListener) {
   EXPECT_EQ(logged().count(log::Record::kEnd), 1);
 }
 
-TEST_F(Python, ASendMayCallTheRobotWhileItBrakesToClose) { run("send_asks_the_robot"); }
-
-TEST_F(Python, ARobotThatLosesACommandWhileItClosesStillEndsOnAZero) {
-  run("loses_a_command_while_closing");
-}
-
 TEST_F(Python, TheExitBrakesBeforeItEndsADriverInADaemonProcess) { run("driver_in_a_daemon"); }
-
-TEST_F(Python, AWorkerBrakesBeforeItsQueueEndsThoughAThreadLivesOn) {
-  run("driver_behind_a_queue");
-  EXPECT_GT(ticks_driven(), 10);
-}
 
 TEST_F(Python, AWorkerEndsThoughItsThreadWaitsForItsDaemonProcess) {
   run("a_workers_thread_waits_for_its_daemon");

@@ -48,7 +48,7 @@ FLEETS = {
               Kind(3, timeout_ms=50, sync_ms=8)],
     "orders": [Kind(1, timeout_ms=ms, orders=name) for name in ORDERS for ms in (0, 40)],
     "python": [Kind(3, python="descriptor"), Kind(3, python="descriptor", timeout_ms=40),
-               Kind(3, python="callback")],
+               Kind(3, python="descriptor")],
     "models": [Kind(2, "wild"), Kind(1, "history"), Kind(8, "first-row"), Kind(16, "five-rows"),
                Kind(8, "reloads")]}
 

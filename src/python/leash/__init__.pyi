@@ -39,16 +39,20 @@ class TaskState:
     @property
     def value(self) -> int: ...
 
-class MotorCommand:
-    """The controller discards it after `accept_by`, and brakes from `valid_until`."""
+class Odometry:
+    """What a keeper measures. The pose is reckoned from its speeds, and drifts."""
+    @property
+    def measured(self) -> float: ...
+    @property
+    def x_m(self) -> float: ...
+    @property
+    def y_m(self) -> float: ...
+    @property
+    def yaw_rad(self) -> float: ...
     @property
     def linear_m_s(self) -> float: ...
     @property
     def angular_rad_s(self) -> float: ...
-    @property
-    def valid_until(self) -> float: ...
-    @property
-    def accept_by(self) -> float: ...
 
 class TaskStatus:
     @property
@@ -80,7 +84,10 @@ class Answer:
     def done(self) -> bool: ...
 
 class Base:
-    """It is at rest while the robot's odometry is fresh, and within the two rest speeds."""
+    """Native code drives it, so a busy interpreter cannot make it late. See docs/bases.md."""
+
+def keeper_base() -> Base:
+    """A motor controller that runs leash_keeper.h, on the port that the config's [keeper] names."""
 
 def descriptor_base(fd: int | _HasFileno, format: str = ..., *, obeys_deadlines: bool = False,
                     rest_speed: float = ..., rest_turn_rate: float = ...) -> Base:
@@ -89,18 +96,13 @@ def descriptor_base(fd: int | _HasFileno, format: str = ..., *, obeys_deadlines:
     `format` has the fields linear_m_s, angular_rad_s, valid_for_us, valid_until_us and
     accept_by_us. Unless the controller obeys the last two, the config must state base_timeout_ms,
     and `fd` must be a serial port, a pipe or a Unix socket. A device must be non-blocking.
+    It is at rest while the robot's odometry is fresh, and within the two rest speeds.
     """
-
-def deadline_base(send: Callable[[MotorCommand], object], *, rest_speed: float = ...,
-                  rest_turn_rate: float = ...) -> Base:
-    """Calls `send` on a thread of its own. Only for a controller that obeys both deadlines."""
 
 class Robot:
     """Any thread may call it. It runs until close(), the end of `with` or the program's exit.
 
-    A multiprocessing worker ends its daemon processes, and each Queue that it has put to, as its
-    target returns. So if it has any, its robots close just before that: join their threads in the
-    target. Otherwise they outlast its threads.
+    In a multiprocessing worker it closes as the target returns, and none can start after that.
 
     Callbacks run with signals blocked, and processes that they start inherit that. Start those
     from a thread of your own.
@@ -123,7 +125,12 @@ class Robot:
     def add_view(self, camera: str, captured: float, jpeg: _Jpeg) -> None:
         """From one of the config's `cameras`."""
     def add_odometry(self, measured: float, linear_m_s: float, angular_rad_s: float) -> None:
-        """Ten times a second or more. No command is sent until it has shown rest."""
+        """Ten times a second or more. No command is sent until it has shown rest.
+
+        A keeper gives its own, and this then does nothing.
+        """
+    def odometry(self) -> Odometry | None:
+        """The keeper's latest. None until it has reported, once closed, and for any other base."""
     def set_task(self, instruction: str, goal_image: _Jpeg = b"", priority: float = 0) -> int:
         """Drops every other task, and brakes. An empty instruction parks the robot."""
     def set_instruction(self, text: str) -> None: ...

@@ -1,6 +1,6 @@
 """robot.cpp in Python, with an interpreter that is often busy. Its base echoes each command.
 
-  robot.py CONFIG INDEX BASE_PORT TIMEOUT_MS descriptor|callback
+  robot.py CONFIG INDEX BASE_PORT TIMEOUT_MS
 """
 
 import contextlib
@@ -10,34 +10,17 @@ import random
 import signal
 import socket
 import sys
-import threading
 import time
-from pathlib import Path
 
 import leash
 from pretend import take_picture
 
 COMMAND, FRAME, STOPPED, RELEASING, REPLACED = range(5)
-WAITED = -1
 ROBOTS, SLOTS, SLOT_S, TAG_UNIT, BRAKE = 64, 1500, 0.05, 2e-6, 4
 
 
 def tell(kind: int, v: float = 0, w: float = 0, at: float = 0, accept_by: float = 0) -> None:
     port.send(f"{index} {kind} {v} {w} {round(at * 1e6)} {round(accept_by * 1e6)}".encode())
-
-
-def time_the_callback() -> None:
-    """Witnesses waits for the interpreter, and those of the callback's thread for a core."""
-    sender = next(task for task in Path("/proc/self/task").iterdir()
-                  if (task / "comm").read_text() == "leash-send\n")
-    queued_s, woke = math.inf, leash.now()
-    with contextlib.suppress(OSError):  # The robot has closed.
-        while True:
-            time.sleep(0.002)
-            before_s, queued_s = queued_s, int((sender / "schedstat").read_text().split()[1]) / 1e9
-            due, woke = woke + 0.002, leash.now()
-            if (waited_s := max(woke - due, queued_s - before_s)) > 0.001:
-                tell(WAITED, at=woke - waited_s)
 
 
 def speed_now() -> float:
@@ -60,18 +43,12 @@ if timeout_s:  # Leash must see such a base take each command, which UDP does no
     wheels.bind("")
     wheels.connect(f"\0leash-base-{sys.argv[3]}")
 signal.signal(signal.SIGTERM, lambda *_: sys.exit())
-if sys.argv[5] == "callback":
-    base = leash.deadline_base(lambda command: tell(
-        COMMAND, command.linear_m_s, command.angular_rad_s, command.valid_until, command.accept_by))
-else:
-    base = leash.descriptor_base(wheels, f"{index} {COMMAND} " + (
-        "{linear_m_s:.6f} {angular_rad_s:.6f} {valid_until_us} {accept_by_us}"),
-        obeys_deadlines=not timeout_s)
+base = leash.descriptor_base(wheels, f"{index} {COMMAND} " + (
+    "{linear_m_s:.6f} {angular_rad_s:.6f} {valid_until_us} {accept_by_us}"),
+    obeys_deadlines=not timeout_s)
 
 time.sleep(0.3)  # The last boot may have moved the base.
 with leash.Robot(sys.argv[1], base) as robot:
-    if sys.argv[5] == "callback":
-        threading.Thread(target=time_the_callback, daemon=True).start()
     robot.set_instruction("tagged")
     speed = rng.uniform(-0.6, 1)
     while True:

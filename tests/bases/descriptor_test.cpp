@@ -1,4 +1,4 @@
-// The native side of descriptor_base, on real descriptors and with no interpreter.
+// descriptor_base, on real descriptors.
 #include <arpa/inet.h>
 #include <fcntl.h>
 #include <gmock/gmock.h>
@@ -11,9 +11,9 @@
 #include <string>
 #include <thread>
 
-#include "python/base.h"
+#include "bases/descriptor_base.h"
 
-namespace leash::python {
+namespace leash::bases {
 namespace {
 
 using namespace std::chrono_literals;
@@ -66,9 +66,9 @@ class Descriptor : public testing::Test {
 
 TEST_F(Descriptor, OneWhoseQueueCannotBeSeenNeedsAControllerThatObeysDeadlines) {
   const auto check = [](int fd) {
-    EXPECT_THAT([&] { const DescriptorBase base(fd, kFormat, false, {}); },
-                ThrowsMessage<std::invalid_argument>(HasSubstr("obeys_deadlines=True")));
-    EXPECT_NO_THROW(const DescriptorBase base(fd, kFormat, true, {}));
+    EXPECT_THAT([&] { const DescriptorBase base(fd, kFormat, {}); },
+                ThrowsMessage<std::invalid_argument>(HasSubstr("obeys_deadlines")));
+    EXPECT_NO_THROW(const DescriptorBase base(fd, kFormat, {.obeys_deadlines = true}));
   };
   open_pty(O_NONBLOCK);
   check(ends[0]);
@@ -84,7 +84,7 @@ TEST_F(Descriptor, OnlyOneCommandWaitsForAStalledReader) {
   for (const int type : {0, int{SOCK_DGRAM}, int{SOCK_STREAM}}) {
     close_ends();
     ASSERT_EQ(type == 0 ? pipe(ends.data()) : socketpair(AF_UNIX, type, 0, ends.data()), 0);
-    DescriptorBase base(ends[1], kFormat, false, {});
+    DescriptorBase base(ends[1], kFormat, {});
     MotorCommand command = due_in(500ms);
     for (int i = 0; i < 5; ++i) {
       base.send(command = due_in(500ms));
@@ -99,7 +99,7 @@ TEST_F(Descriptor, OnlyOneCommandWaitsForAStalledReader) {
 
 TEST_F(Descriptor, ACommandThatLeavesAfterItsDeadlineIsLateThoughItHasGoneByTheNextTick) {
   ASSERT_EQ(pipe(ends.data()), 0);
-  DescriptorBase base(ends[1], kFormat, true, {});
+  DescriptorBase base(ends[1], kFormat, {.obeys_deadlines = true});
   const MotorCommand command = due_in(200ms);
   base.send(command);
   std::this_thread::sleep_for(201ms);
@@ -109,7 +109,7 @@ TEST_F(Descriptor, ACommandThatLeavesAfterItsDeadlineIsLateThoughItHasGoneByTheN
 
 TEST_F(Descriptor, ACommandThatLeftInTimeIsNotLateThoughTheNextTickIs) {
   ASSERT_EQ(pipe(ends.data()), 0);
-  DescriptorBase base(ends[1], kFormat, true, {});
+  DescriptorBase base(ends[1], kFormat, {.obeys_deadlines = true});
   const MotorCommand command = due_in(1s);
   base.send(command);
   EXPECT_NE(take(), "");
@@ -119,7 +119,7 @@ TEST_F(Descriptor, ACommandThatLeftInTimeIsNotLateThoughTheNextTickIs) {
 
 TEST_F(Descriptor, ACommandHasLeftOnlyWhenItsWaitInTheQueueEnds) {
   ASSERT_EQ(pipe(ends.data()), 0);
-  DescriptorBase base(ends[1], kFormat, true, {});
+  DescriptorBase base(ends[1], kFormat, {.obeys_deadlines = true});
   base.send(due_in(1h));
   std::this_thread::sleep_for(12ms);
   const RobotClock::time_point read_from = RobotClock::now();
@@ -131,7 +131,7 @@ TEST_F(Descriptor, ACommandHasLeftOnlyWhenItsWaitInTheQueueEnds) {
 
 TEST_F(Descriptor, AWaitThatIsUsualIsTheControllersOwn) {
   ASSERT_EQ(pipe(ends.data()), 0);
-  DescriptorBase base(ends[1], kFormat, true, {});
+  DescriptorBase base(ends[1], kFormat, {.obeys_deadlines = true});
   for (int polls = 0; polls < 3; ++polls) {
     base.send(due_in(1h));
     const RobotClock::time_point written_by = RobotClock::now();
@@ -145,7 +145,7 @@ TEST_F(Descriptor, AWaitThatIsUsualIsTheControllersOwn) {
 
 TEST_F(Descriptor, OdometryThatIsStampedAheadShowsRestAsOfNow) {
   ASSERT_EQ(pipe(ends.data()), 0);
-  DescriptorBase base(ends[1], kFormat, true, {});
+  DescriptorBase base(ends[1], kFormat, {.obeys_deadlines = true});
   bool rests = false;
   for (int tries = 0; tries < 20 && !rests; ++tries) {  // A reading lasts only 250 ms.
     base.add_odometry(RobotClock::now() + 1h, 0, 0);
@@ -159,7 +159,7 @@ TEST_F(Descriptor, OdometryThatIsStampedAheadShowsRestAsOfNow) {
 
 TEST_F(Descriptor, TcpDoesNotWaitForAcknowledgements) {
   open_loopback(SOCK_STREAM);
-  DescriptorBase base(ends[1], kFormat, true, {});
+  DescriptorBase base(ends[1], kFormat, {.obeys_deadlines = true});
   for (int i = 0; i < 100; ++i) {
     const MotorCommand command = due_in(1h);
     base.send(command);
@@ -171,7 +171,7 @@ TEST_F(Descriptor, TcpDoesNotWaitForAcknowledgements) {
 
 TEST_F(Descriptor, ADeviceThatCouldBlockIsRefused) {
   open_pty(0);
-  EXPECT_THAT([&] { const DescriptorBase base(ends[1], kFormat, true, {}); },
+  EXPECT_THAT([&] { const DescriptorBase base(ends[1], kFormat, {.obeys_deadlines = true}); },
               ThrowsMessage<std::invalid_argument>(HasSubstr("O_NONBLOCK")));
 }
 
@@ -179,7 +179,7 @@ TEST_F(Descriptor, AFullQueueNeitherBlocksNorTearsACommand) {
   for (const bool pty : {true, false}) {
     close_ends();
     pty ? open_pty(O_NONBLOCK) : open_loopback(SOCK_STREAM);
-    DescriptorBase base(ends[1], kFormat, true, {});
+    DescriptorBase base(ends[1], kFormat, {.obeys_deadlines = true});
     const MotorCommand command = due_in(1h);
     std::string text;
     for (int round = 0; round < 3; ++round) {
@@ -196,4 +196,4 @@ TEST_F(Descriptor, AFullQueueNeitherBlocksNorTearsACommand) {
 }
 
 }  // namespace
-}  // namespace leash::python
+}  // namespace leash::bases

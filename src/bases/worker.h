@@ -7,15 +7,13 @@
 #include <atomic>
 #include <functional>
 #include <optional>
-#include <thread>
 #include <utility>
 
 #include "host/signals_blocked.h"
+#include "host/unforked.h"
 
-namespace leash::python {
+namespace leash::bases {
 
-// `Thread` is std::jthread, or host::UnforkedThread for a job that never runs Python.
-template <typename Thread>
 class Worker {
  public:
   // `job` runs once for each wake().
@@ -45,13 +43,12 @@ class Worker {
     ++jobs_;
     sem_post(&woken_);
   }
-  [[nodiscard]] bool busy() const noexcept { return jobs_ > 0; }
   [[nodiscard]] pthread_t handle() { return thread_->native_handle(); }
 
  private:
   sem_t woken_{};
   std::atomic<int> jobs_ = 0;
-  std::optional<Thread> thread_;
+  std::optional<host::UnforkedThread> thread_;
 };
 
-}  // namespace leash::python
+}  // namespace leash::bases

@@ -1,4 +1,4 @@
-#include "python/base.h"
+#include "bases/descriptor_base.h"
 
 #include <fmt/format.h>
 
@@ -9,9 +9,10 @@
 #include <thread>
 #include <utility>
 
+#include "guard/limits.h"
 #include "host/robot/real_time.h"
 
-namespace leash::python {
+namespace leash::bases {
 namespace {
 
 using namespace std::chrono_literals;
@@ -19,72 +20,87 @@ using namespace std::chrono_literals;
 // Odometry comes ten times a second or more, and a little late.
 constexpr RobotClock::duration kRestLasts = 250ms;
 constexpr RobotClock::duration kLookEvery = 500us;
+// Deadlines gain digits as the computer runs.
+constexpr RobotClock::duration kLongUptime = std::chrono::years(3);
 
 }  // namespace
 
-Base::Base(RestSpeeds rest) : rest_(rest) {
-  for (const double speed : {rest.linear_m_s, rest.angular_rad_s}) {
+DescriptorBase::DescriptorBase(int fd, std::string format, DescriptorOptions options)
+    : format_(std::move(format)), options_(options), port_(fd), watcher_("leash-watch", [this] {
+        while (!look() && RobotClock::now() < due_by_.load())
+          std::this_thread::sleep_for(kLookEvery);
+      }) {
+  for (const double speed : {options.rest_speed, options.rest_turn_rate}) {
     if (!std::isfinite(speed) || speed < 0) {
       throw std::invalid_argument("rest_speed and rest_turn_rate must be finite, and 0 or more");
     }
   }
+  check_format();
+  check_rate();
+  if (options.obeys_deadlines && !is_sent_deadlines()) {
+    throw std::invalid_argument(
+        "a controller that obeys deadlines needs valid_until_us and accept_by_us in the format");
+  }
+  if (!options.obeys_deadlines && !port_.shows_delivery()) {
+    throw std::invalid_argument(
+        "stale commands could pile up unseen behind this descriptor, as on any pty, UDP or TCP; "
+        "use a keeper, a serial port, a pipe or a Unix socket, or have the controller obey "
+        "valid_until_us and accept_by_us, and set obeys_deadlines");
+  }
+  host::run_urgently(watcher_.handle());  // If that is refused, the motor loop says so.
 }
 
-void Base::add_odometry(RobotClock::time_point measured, double linear_m_s, double angular_rad_s) {
-  const bool still =
-      std::abs(linear_m_s) <= rest_.linear_m_s && std::abs(angular_rad_s) <= rest_.angular_rad_s;
-  seen_at_rest_ = still ? std::min(measured, RobotClock::now()) : RobotClock::time_point::min();
-}
-
-bool Base::at_rest() noexcept {
-  return seen_at_rest_.load() > std::max(told_to_move_, RobotClock::now() - kRestLasts);
-}
-
-void Base::send(const MotorCommand& command) noexcept {
-  if (command.linear_m_s != 0 || command.angular_rad_s != 0) told_to_move_ = RobotClock::now();
-  accept_by_ = command.accept_by;
-  started_ = start_delivery(command);
-}
-
-std::optional<RobotClock::time_point> Base::left_at() noexcept {
-  const auto delivered = started_ ? delivered_at() : std::nullopt;
-  return delivered.value_or(std::max(RobotClock::now(), accept_by_ + 1us));
-}
-
-DescriptorBase::DescriptorBase(int fd, std::string format, bool obeys_deadlines, RestSpeeds rest)
-    : Base(rest),
-      format_(std::move(format)),
-      obeys_deadlines_(obeys_deadlines),
-      port_(fd),
-      watcher_("leash-watch", [this] {
-        while (!look() && RobotClock::now() < due_by_.load())
-          std::this_thread::sleep_for(kLookEvery);
-      }) {
-  std::array<char, Port::kMaxBytes> text{};
+void DescriptorBase::check_format() const {
   std::size_t longest = 0;
   try {
     const RobotClock::time_point far = RobotClock::time_point::max();
-    longest = print({-1000.0 / 3, -1000.0 / 3, far, far}, text);
+    longest = print({-1000.0 / 3, -1000.0 / 3, far, far}, {});
   } catch (const fmt::format_error& error) {
     throw std::invalid_argument(
         fmt::format("format is wrong ({}); its fields are linear_m_s, angular_rad_s, valid_for_us, "
                     "valid_until_us and accept_by_us",
                     error.what()));
   }
-  if (longest == 0 || longest > text.size()) {
-    throw std::invalid_argument(fmt::format("format must give 1 to {} bytes", text.size()));
+  if (longest == 0 || longest > Port::kMaxBytes) {
+    throw std::invalid_argument(fmt::format("format must give 1 to {} bytes", Port::kMaxBytes));
   }
-  if (obeys_deadlines && !is_sent_deadlines()) {
-    throw std::invalid_argument(
-        "a controller that obeys deadlines needs valid_until_us and accept_by_us in the format");
-  }
-  if (!obeys_deadlines && !port_.shows_delivery()) {
-    throw std::invalid_argument(
-        "stale commands could pile up unseen behind this descriptor, as on any pty, UDP or TCP; "
-        "use a serial port, a pipe or a Unix socket, or have the controller obey valid_until_us "
-        "and accept_by_us, and pass obeys_deadlines=True");
-  }
-  host::run_urgently(watcher_.handle());  // If that is refused, the motor loop says so.
+}
+
+// Linux does not count what an adapter's own buffer holds, so a backlog there cannot be seen.
+void DescriptorBase::check_rate() const {
+  const std::optional<SerialRate> rate = port_.serial_rate();
+  if (!rate) return;
+  const RobotClock::time_point now(kLongUptime);
+  const RobotClock::time_point until = now + guard::kCommandLife;
+  const std::size_t bytes = print({-1.234567, -1.234567, until, until}, {}, now);
+  const std::int64_t needed = rate->needed_for(bytes, guard::kLongestStall);
+  if (rate->baud >= needed) return;
+  throw std::invalid_argument(fmt::format(
+      "at {} baud, a command of {} bytes cannot reach the controller within {} ms, and stale ones "
+      "could pile up; set the port and the controller to {} baud or more, or shorten the format",
+      rate->baud, bytes, guard::kLongestStall / 1ms, needed));
+}
+
+void DescriptorBase::add_odometry(RobotClock::time_point measured, double linear_m_s,
+                                  double angular_rad_s) {
+  const bool still = std::abs(linear_m_s) <= options_.rest_speed &&
+                     std::abs(angular_rad_s) <= options_.rest_turn_rate;
+  seen_at_rest_ = still ? std::min(measured, RobotClock::now()) : RobotClock::time_point::min();
+}
+
+bool DescriptorBase::at_rest() noexcept {
+  return seen_at_rest_.load() > std::max(told_to_move_, RobotClock::now() - kRestLasts);
+}
+
+void DescriptorBase::send(const MotorCommand& command) noexcept {
+  if (command.linear_m_s != 0 || command.angular_rad_s != 0) told_to_move_ = RobotClock::now();
+  accept_by_ = command.accept_by;
+  started_ = start_delivery(command);
+}
+
+std::optional<RobotClock::time_point> DescriptorBase::left_at() noexcept {
+  const auto delivered = started_ ? delivered_at() : std::nullopt;
+  return delivered.value_or(std::max(RobotClock::now(), accept_by_ + 1us));
 }
 
 bool DescriptorBase::is_sent_deadlines() const {
@@ -92,8 +108,9 @@ bool DescriptorBase::is_sent_deadlines() const {
          format_.find("{accept_by_us") != std::string::npos;
 }
 
-std::size_t DescriptorBase::print(const MotorCommand& command, std::span<char> text) const {
-  const auto valid_for_us = (command.valid_until - RobotClock::now()).count();
+std::size_t DescriptorBase::print(const MotorCommand& command, std::span<char> text,
+                                  RobotClock::time_point now) const {
+  const auto valid_for_us = (command.valid_until - now).count();
   const auto valid_until_us = command.valid_until.time_since_epoch().count();
   const auto accept_by_us = command.accept_by.time_since_epoch().count();
   return fmt::format_to_n(text.data(), text.size(), fmt::runtime(format_),
@@ -145,20 +162,4 @@ bool DescriptorBase::look() noexcept {
   return seen_empty_.load() >= written_at;
 }
 
-CallbackBase::CallbackBase(std::function<bool(const MotorCommand&)> deliver, RestSpeeds rest)
-    : Base(rest), sender_("leash-send", [this, deliver = std::move(deliver)] {
-        delivered_at_ = deliver(command_) ? std::optional(RobotClock::now()) : std::nullopt;
-      }) {}
-
-bool CallbackBase::start_delivery(const MotorCommand& command) noexcept {
-  if (sender_.busy()) return false;
-  command_ = command;
-  sender_.wake();
-  return true;
-}
-
-std::optional<RobotClock::time_point> CallbackBase::delivered_at() noexcept {
-  return sender_.busy() ? std::nullopt : delivered_at_;
-}
-
-}  // namespace leash::python
+}  // namespace leash::bases

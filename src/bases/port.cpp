@@ -1,4 +1,4 @@
-#include "python/port.h"
+#include "bases/port.h"
 
 #include <fcntl.h>
 #include <linux/major.h>
@@ -13,7 +13,7 @@
 #include <stdexcept>
 #include <system_error>
 
-namespace leash::python {
+namespace leash::bases {
 namespace {
 
 bool is_unix_socket(int fd) {
@@ -45,12 +45,17 @@ Port::Port(int fd) {
         "a write to this device could block the motor loop; open it with O_NONBLOCK, as pyserial "
         "does, or call os.set_blocking(fd, False)");
   }
-  shows_delivery_ = is_pipe_ || is_unix_socket(fd) || is_serial_port(fd, file.st_rdev);
+  is_serial_ = is_serial_port(fd, file.st_rdev);
+  shows_delivery_ = is_pipe_ || is_unix_socket(fd) || is_serial_;
   fd_ = fcntl(fd, F_DUPFD_CLOEXEC, 0);
   if (fd_ < 0) throw std::system_error(errno, std::generic_category(), "cannot duplicate fd");
 }
 
 Port::~Port() { close(fd_); }
+
+std::optional<SerialRate> Port::serial_rate() const {
+  return is_serial_ ? std::optional(rate_of(fd_)) : std::nullopt;
+}
 
 bool Port::drained() const noexcept {
   int queued = 0;
@@ -74,4 +79,4 @@ void Port::put_unsent() noexcept {
   if (taken > 0) unsent_.remove_prefix(taken);
 }
 
-}  // namespace leash::python
+}  // namespace leash::bases

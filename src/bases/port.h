@@ -3,9 +3,12 @@
 
 #include <array>
 #include <cstddef>
+#include <optional>
 #include <string_view>
 
-namespace leash::python {
+#include "bases/serial.h"
+
+namespace leash::bases {
 
 class Port {
  public:
@@ -20,6 +23,8 @@ class Port {
   // Whether the kernel counts what the other end has yet to take. A pty, UDP and TCP pass bytes on
   // at once, to a queue that cannot be seen from here.
   [[nodiscard]] bool shows_delivery() const { return shows_delivery_; }
+  // Absent for anything but a serial port.
+  [[nodiscard]] std::optional<SerialRate> serial_rate() const;
   // True only if that count is known to be zero.
   [[nodiscard]] bool drained() const noexcept;
   // False unless all of it was taken. The rest of a torn one goes first, next time.
@@ -31,9 +36,10 @@ class Port {
   int fd_ = -1;
   bool is_pipe_ = false;
   bool is_socket_ = false;
+  bool is_serial_ = false;
   bool shows_delivery_ = false;
   std::array<char, kMaxBytes> text_{};
   std::string_view unsent_;  // Of `text_`.
 };
 
-}  // namespace leash::python
+}  // namespace leash::bases

@@ -1,0 +1,1 @@
+leash_library(bases leash_robot_host leash_keeper)

@@ -1,0 +1,58 @@
+// Writes each command to a serial port, a socket or a pipe, as text.
+#pragma once
+
+#include <array>
+#include <atomic>
+#include <optional>
+#include <span>
+#include <string>
+
+#include "bases/port.h"
+#include "bases/worker.h"
+#include "host/unforked.h"
+#include "leash/robot.h"
+
+namespace leash::bases {
+
+// It is at rest while fresh odometry says so.
+class DescriptorBase final : public MotorBase, public host::Unforked {
+ public:
+  // Throws std::invalid_argument for a bad `fd`, format or option.
+  DescriptorBase(int fd, std::string format, DescriptorOptions options);
+
+  // Otherwise no config can rightly say that its controller obeys them.
+  [[nodiscard]] bool is_sent_deadlines() const;
+  void add_odometry(RobotClock::time_point measured, double linear_m_s, double angular_rad_s);
+
+  bool at_rest() noexcept override;
+  void send(const MotorCommand& command) noexcept override;
+  std::optional<RobotClock::time_point> left_at() noexcept override;
+
+ private:
+  void check_format() const;
+  void check_rate() const;
+  // False if the command will never leave.
+  bool start_delivery(const MotorCommand& command) noexcept;
+  // When the last one that was started left, if it has.
+  std::optional<RobotClock::time_point> delivered_at() noexcept;
+  [[nodiscard]] std::size_t print(const MotorCommand& command, std::span<char> text,
+                                  RobotClock::time_point now = RobotClock::now()) const;
+  bool look() noexcept;
+
+  const std::string format_;
+  const DescriptorOptions options_;
+  Port port_;
+  std::atomic<RobotClock::time_point> seen_at_rest_ = RobotClock::time_point::min();
+  RobotClock::time_point told_to_move_ = RobotClock::time_point::min();
+  RobotClock::time_point accept_by_;  // Of the last command.
+  bool started_ = false;
+  // Of the last command that was written.
+  std::atomic<RobotClock::time_point> written_at_, due_by_;
+  // When a command was last seen to have left in time.
+  std::atomic<RobotClock::time_point> seen_empty_ = RobotClock::time_point::min();
+  std::array<RobotClock::duration, 32> waits_{};  // Of the last commands, in the queue. A ring.
+  std::size_t deliveries_ = 0;
+  Worker watcher_;  // The next tick may come too late to see that.
+};
+
+}  // namespace leash::bases

@@ -1,0 +1,35 @@
+#include "bases/keeper_base.h"
+
+namespace leash::bases {
+namespace {
+
+log::Hindrance::Reason reason_for(keeper::Trouble trouble) {
+  if (trouble == keeper::Trouble::kUnheard) return log::Hindrance::KEEPER_UNHEARD;
+  if (trouble == keeper::Trouble::kPoorLink) return log::Hindrance::KEEPER_LINK_POOR;
+  return log::Hindrance::KEEPER_REFUSED;
+}
+
+}  // namespace
+
+guard::Senses KeeperBase::sense() {
+  line_.deliver(link_);
+  const Instant now = clock_.now();
+  if (const auto hello = link_.hello(now)) line_.write(hello->view());
+  const keeper::Trouble trouble = link_.trouble(now);
+  const bool troubled = trouble != keeper::Trouble::kNone;
+  if (troubled) stop_reason_ = reason_for(trouble);
+  news_.push({trouble, link_.health(), link_.take_odometry()});
+  return {.base_at_rest = link_.at_rest(now), .local_stop = troubled};
+}
+
+void KeeperBase::send(const guard::Command& command) {
+  accept_by_ = command.accept_by;
+  if (const auto frame = link_.command(clock_.now(), command)) line_.write(frame->view());
+}
+
+std::optional<Instant> KeeperBase::left_at() {
+  line_.deliver(link_);
+  return link_.settle().value_or(accept_by_ + 1us);
+}
+
+}  // namespace leash::bases

@@ -1,0 +1,86 @@
+#include "bases/port_line.h"
+
+#include <linux/can.h>
+#include <poll.h>
+#include <unistd.h>
+
+#include <algorithm>
+#include <tuple>
+
+#include "host/robot/real_time.h"
+
+namespace leash::bases {
+namespace {
+
+// For the order to stop, and for a port that has gone.
+constexpr auto kLookEvery = 50ms;
+
+}  // namespace
+
+PortLine::PortLine(const io::Clock& clock, KeeperSettings settings, io::Descriptor port)
+    : clock_(clock),
+      settings_(std::move(settings)),
+      port_(std::move(port)),
+      listener_([this](const std::stop_token& stop) { listen(stop); }) {
+  host::run_urgently(listener_.native_handle());  // If that is refused, the motor loop says so.
+}
+
+void PortLine::write(std::span<const std::uint8_t> frame) {
+  if (settings_.medium != KeeperSettings::Medium::kCan) {
+    std::ignore = ::write(port_.number(), frame.data(), frame.size());
+    return;
+  }
+  while (!frame.empty()) {
+    const auto bytes = frame.first(std::min<std::size_t>(frame.size(), CAN_MAX_DLEN));
+    can_frame piece{.can_id = settings_.can_id};
+    piece.len = bytes.size();
+    std::ranges::copy(bytes, piece.data);
+    if (::write(port_.number(), &piece, sizeof piece) < 0) return;
+    frame = frame.subspan(bytes.size());
+  }
+}
+
+void PortLine::deliver(keeper::Link& link) {
+  pieces_.consume_all([&](const Piece& piece) {
+    link.receive(piece.arrived, {piece.bytes.data(), piece.size});
+  });
+}
+
+void PortLine::listen(const std::stop_token& stop) {
+  pthread_setname_np(pthread_self(), "leash-keeper");
+  while (!stop.stop_requested()) {
+    pollfd port{port_.number(), POLLIN};
+    if (poll(&port, 1, kLookEvery / 1ms) != 1) continue;
+    if (Piece piece{}; read(piece)) {
+      piece.arrived = clock_.now();
+      pieces_.push(piece);
+    } else if (settings_.medium != KeeperSettings::Medium::kUdp) {
+      clock_.sleep_until(clock_.now() + kLookEvery);
+      reopen();
+    }
+  }
+}
+
+// False if the port has failed.
+bool PortLine::read(Piece& piece) const {
+  const bool is_can = settings_.medium == KeeperSettings::Medium::kCan;
+  can_frame frame{};
+  const ssize_t size = is_can ? ::read(port_.number(), &frame, sizeof frame)
+                              : ::read(port_.number(), piece.bytes.data(), piece.bytes.size());
+  if (size <= 0) return size < 0 && errno == EAGAIN;
+  piece.size = is_can ? std::min<std::size_t>(frame.len, CAN_MAX_DLEN) : size;
+  if (is_can) std::ranges::copy(frame.data, piece.bytes.begin());
+  return true;
+}
+
+// A controller on USB takes its device away as it resets, and gets the same name back only if the
+// old one has been closed. The descriptor's number stays taken, for the tick thread writes to it.
+void PortLine::reopen() const {
+  const auto replace = [this](const io::Descriptor& with) {
+    dup3(with.number(), port_.number(), O_CLOEXEC);
+  };
+  replace(io::Descriptor("/dev/null", O_RDWR));
+  if (const Result<io::Descriptor> port = open_port(settings_)) replace(*port);
+}
+
+}  // namespace leash::bases

@@ -1,0 +1,1 @@
+leash_test(bases LABEL threaded leash_bases leash::robot)
