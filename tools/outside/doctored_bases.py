@@ -20,7 +20,7 @@ def note(tick: float, kind: int, v: float = 0) -> Message:
 
 def faultless() -> Witnessed:
     """Every other second has one lease, a ramp of eight ticks. The rest are under a restraint."""
-    robot = Witnessed("made-up", Limits(LIMITS), 0, False)
+    robot = Witnessed("made-up", Limits(LIMITS), 0)
     for tick in range(9 * SECOND):
         second, step = divmod(tick, SECOND)
         at_us, drives = tick * TICK_US, second % 2 == 0 and 20 <= step < 28

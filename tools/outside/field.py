@@ -19,7 +19,7 @@ from orders import ORDERS, judge_orders
 from program import Leash, comes_true
 from scenario import LIMITS, Limits, Table
 from tables import small_table
-from tags import WAITED, Message, Witnessed, judge_base, judge_log, tag_of
+from tags import Message, Witnessed, judge_base, judge_log, tag_of
 from witness import now_us
 
 HERE = Path(__file__).resolve().parent
@@ -39,7 +39,7 @@ class Kind:
     timeout_ms: int = 0
     sync_ms: int = 0
     expire_ms: int = 500
-    python: str = ""  # The kind of base, as field/robot.py names it.
+    python: bool = False
     orders: str = ""  # A script in orders.py. Such a robot suffers no other fault.
 
 
@@ -47,8 +47,7 @@ FLEETS = {
     "field": [Kind(3), Kind(3, sync_ms=10), Kind(3, timeout_ms=40), Kind(2, expire_ms=900),
               Kind(3, timeout_ms=50, sync_ms=8)],
     "orders": [Kind(1, timeout_ms=ms, orders=name) for name in ORDERS for ms in (0, 40)],
-    "python": [Kind(3, python="descriptor"), Kind(3, python="descriptor", timeout_ms=40),
-               Kind(3, python="descriptor")],
+    "python": [Kind(6, python=True), Kind(3, python=True, timeout_ms=40)],
     "models": [Kind(2, "wild"), Kind(1, "history"), Kind(8, "first-row"), Kind(16, "five-rows"),
                Kind(8, "reloads")]}
 
@@ -92,7 +91,7 @@ class Field(Processes):
         self.commands[name] = [self.leash.path, role, config]
 
     def add_robot(self, index: int, kind: Kind, core: int) -> None:
-        name = f"{kind.orders or kind.python or kind.model}-{index}"
+        name = f"{kind.orders or kind.python * 'python' or kind.model}-{index}"
         limits: Table = TURNS | dict(expire_after_ms=kind.expire_ms)
         fallback = dict(reloads="reloads-2").get(kind.model, "good")
         self.add(name, "robot", f"model_version = '{kind.model}'",
@@ -109,9 +108,8 @@ class Field(Processes):
                        "/usr/bin/python3", HERE / "field/robot.py"]
         self.commands[name] = [
             "taskset", "-c", str(core), *program, self.folder / f"{name}.toml",
-            *map(str, (index, self.port, kind.timeout_ms, kind.python or kind.sync_ms))]
-        self.robots[name] = Witnessed(name, Limits(LIMITS | limits), kind.timeout_ms * 1000,
-                                      kind.python == "callback")
+            *map(str, (index, self.port, kind.timeout_ms, kind.sync_ms))]
+        self.robots[name] = Witnessed(name, Limits(LIMITS | limits), kind.timeout_ms * 1000)
         self.cores[name] = core
         if kind.orders:
             self.orders[name] = kind.orders
@@ -188,8 +186,6 @@ class Field(Processes):
         for name, robot in self.robots.items():
             robot.stalls = [(int(due), int(woke)) for due, woke in map(
                 str.split, self.said(f"timer-{self.cores[name]}").split("\n")[:-1])]
-            robot.stalls += [(each.time_us, each.at_us) for each in robot.messages
-                             if each.kind == WAITED]
             ticks = self.folder / f"{name}.csv"
             self.leash.must("log", "export", self.folder / name, "--csv", ticks)
             rows = small_table(ticks)

@@ -16,7 +16,6 @@ from robot import PROMPT_US
 from scenario import TICK_US, Limits
 
 COMMAND, FRAME, STOPPED, RELEASING, REPLACED = range(5)  # orders.py has further kinds.
-WAITED = -1  # A callback would have waited for the interpreter or a core, from `time_us` until now.
 ROBOTS = 64
 TAG_UNIT = 2e-6
 HELD_UP_US = 8000
@@ -37,9 +36,8 @@ class Witnessed:
     name: str
     limits: Limits
     timeout_us: int  # 0: the base obeys each command's deadlines.
-    interpreted: bool  # Python writes its commands.
     messages: list[Message] = field(default_factory=list)
-    stalls: list[tuple[int, int]] = field(default_factory=list)  # Of its core or interpreter.
+    stalls: list[tuple[int, int]] = field(default_factory=list)  # Of its core.
     freezes: list[tuple[int, int]] = field(default_factory=list)
     deaths: list[int] = field(default_factory=list)
 
@@ -137,9 +135,9 @@ def judge_base(robot: Witnessed, findings: Findings) -> Counter[str]:
             seen["stops_and_new_tasks"] += each.kind != RELEASING
         elif each.kind == FRAME:
             held = False  # It was killed with the stop on.
-        # A tick that has begun runs on, and Python may hand its command on a period later.
-        elif each.kind == COMMAND and each.w and each.at_us > since_us + robot.delayed_us(each) + (
-                TICK_US if robot.interpreted else PROMPT_US):
+        # A tick that has begun runs on.
+        elif each.kind == COMMAND and each.w and (
+                each.at_us > since_us + robot.delayed_us(each) + PROMPT_US):
             if held:
                 broke("P3: a plan drove after a local stop", each, each.at_us - since_us)
             elif captures.get(tag_of(each.w), replaced_us) < replaced_us:
