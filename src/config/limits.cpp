@@ -32,7 +32,7 @@ void refuse_weak_brake(Table& table, std::string_view speed_key, std::string_vie
 guard::Limits read_limits(Table table, guard::Limits limits) {
   limits.accept_within = table.duration("accept_within_ms", limits.accept_within, kAgeMs);
   limits.expire_after = table.duration("expire_after_ms", limits.expire_after, kAgeMs);
-  limits.base_timeout = table.duration("base_timeout_ms", limits.base_timeout, {0, 60'000});
+  limits.base.timeout = table.duration("base_timeout_ms", limits.base.timeout, {0, 60'000});
   read_micro(table, "max_speed", limits.linear.max_per_s);
   read_micro(table, "max_accel", limits.linear.accel_per_s2);
   read_micro(table, "brake", limits.linear.brake_per_s2);

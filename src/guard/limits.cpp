@@ -7,8 +7,15 @@
 namespace leash::guard {
 
 Limits without_deadlines(Limits limits) {
-  limits.deadlines_too = false;
-  if (!limits.only_times_out()) return limits;
+  if (limits.base.timeout == 0ms) return limits;
+  limits.base = timing_out(limits.base.timeout);
+  // A stop of one step has no braking command that could be late.
+  const Duration ramp = std::max(kStopWithin - kTickPeriod - limits.base.timeout, kTickPeriod);
+  const auto top_of = [&](const AxisLimits& axis) {
+    const std::int64_t top = axis.brake_per_s2 / kTicksPerSecond * ramp / kTickPeriod;
+    return top < axis.max_per_s ? static_cast<std::int32_t>(top) : kNoSpeedLimit;
+  };
+  limits.top = {top_of(limits.linear), top_of(limits.angular)};
   for (AxisLimits* axis : {&limits.linear, &limits.angular}) {
     axis->accel_per_s2 = std::min(axis->accel_per_s2, axis->brake_per_s2);
   }
@@ -42,18 +49,18 @@ std::optional<BadLimit> find_bad_limit(const Limits& limits) {
   }
   if (limits.stop_within_um < 0) return BadLimit{"stop_within_m", "must be at least 0"};
 
-  if (limits.base_timeout == 0ms) return std::nullopt;
+  if (limits.base.timeout == 0ms) return std::nullopt;
   constexpr std::string_view kTimeout = "base_timeout_ms";
-  if (limits.base_timeout < kCommandLife) {
+  if (limits.base.timeout < kCommandLife) {
     return BadLimit{kTimeout, "must be at least 40, or the base would brake between two ticks"};
   }
   const Velocity fastest{limits.linear.max_per_s, limits.angular.max_per_s};
-  if (limits.base_timeout > kStopWithin - time_to_stop(limits, fastest)) {
+  if (limits.base.timeout > kStopWithin - time_to_stop(limits, fastest)) {
     return BadLimit{kTimeout,
                     "and the time to brake from top speed must add up to at most 300 ms: shorten "
                     "the base's timeout, or lower max_speed and max_turn_rate"};
   }
-  if (limits.base_timeout > limits.expire_after - kTickPeriod) {
+  if (limits.base.timeout > limits.expire_after - kTickPeriod) {
     return BadLimit{kTimeout, "must be at least 20 below expire_after_ms, which it counts against"};
   }
   return std::nullopt;

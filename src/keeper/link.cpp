@@ -27,9 +27,8 @@ leash_axis_limits get_axis(const std::uint8_t*& at) {
 }
 
 // The keeper makes the full brake's ramp itself, so that a stop needs no further frame.
-Velocity target_of(const guard::Command& command, const guard::Limits& limits) {
-  const bool may_ease = limits.stop_within_um > 0;
-  return command.source == guard::Source::kPlan || may_ease ? command.velocity : Velocity{};
+Velocity target_of(const guard::Command& command) {
+  return command.source == guard::Source::kPlan || command.eases ? command.velocity : Velocity{};
 }
 
 bool agree(const leash_limits& keeper, const guard::Limits& config) {
@@ -155,7 +154,7 @@ std::optional<Frame> Link::command(Instant now, const guard::Command& command) {
   const KeeperTime accept_by = boot_->clock.earliest(command.accept_by);
   const Duration then_valid = boot_->clock.earliest(command.valid_until) - accept_by;
   if (accept_by < KeeperTime{}) return std::nullopt;
-  const Velocity target = target_of(command, limits_);
+  const Velocity target = target_of(command);
   if (target != Velocity{}) {
     if (boot_->doubts > 0) return std::nullopt;
     boot_->may_move_until = std::max(boot_->may_move_until, accept_by);

@@ -9,7 +9,8 @@
 namespace leash::robot {
 namespace {
 
-void fill_axis(log::AxisLimits& out, const guard::AxisLimits& axis) {
+void fill_axis(log::AxisLimits& out, const guard::AxisLimits& axis, std::int32_t top) {
+  if (top != guard::kNoSpeedLimit) out.set_top_per_s(top);
   out.set_max_per_s(axis.max_per_s);
   out.set_accel_per_s2(axis.accel_per_s2);
   out.set_brake_per_s2(axis.brake_per_s2);
@@ -41,11 +42,12 @@ void fill(log::Boot& out, std::string_view robot, BootId boot, const guard::Limi
   out.set_tick_origin_us(grid.origin.time_since_epoch().count());
   out.set_accept_within_us(limits.accept_within.count());
   out.set_expire_after_us(limits.expire_after.count());
-  out.set_base_timeout_us(limits.base_timeout.count());
+  out.set_base_timeout_us(limits.base.timeout.count());
+  out.set_base_only_times_out(limits.base.only_times_out());
   out.set_resumes_brakes(true);
   out.set_stop_within_um(limits.stop_within_um);
-  fill_axis(*out.mutable_linear(), limits.linear);
-  fill_axis(*out.mutable_angular(), limits.angular);
+  fill_axis(*out.mutable_linear(), limits.linear, limits.top.linear_um_s);
+  fill_axis(*out.mutable_angular(), limits.angular, limits.top.angular_urad_s);
 }
 
 void fill(log::Schedule& out, const guard::Schedule& schedule, const wire::Plan& plan,

@@ -11,7 +11,7 @@ namespace leash::ros {
 // The driver may have died just after the reading, and left the wheels to time out and brake.
 bool surely_agree(Speeds told, Speeds read, Duration age, const host::RobotConfig& config) {
   const guard::Limits& limits = config.options.limits;
-  const double braking_s = to_seconds(std::max(age + kTickPeriod - limits.base_timeout, 0us));
+  const double braking_s = to_seconds(std::max(age + kTickPeriod - limits.base.timeout, 0us));
   const auto agree = [&](double Speeds::*axis, const guard::AxisLimits& most, double noise) {
     const double lost = std::min(std::abs(read.*axis), braking_s * most.brake_per_s2 / 1e6);
     return std::abs(told.*axis - read.*axis) + lost <= noise / 1e6;
@@ -25,7 +25,7 @@ Base::Base(const io::Clock& clock, const BridgeConfig& config, host::MotorBase* 
       config_(config),
       keeper_(keeper),
       told_(config.robot.odometry.lag / kTickPeriod + 1, Velocity{}),
-      driven_until_(clock.now() + config.robot.options.limits.base_timeout),
+      driven_until_(clock.now() + config.robot.options.limits.base.timeout),
       publisher_(clock, [this](const guard::Command& command) { return write(command); }) {
   stop_.set(true);
 }
@@ -91,7 +91,7 @@ guard::Senses Base::sense() {
 void Base::send(const guard::Command& command) {
   if (keeper_) return keeper_->send(command);
   if (command.velocity != Velocity{}) {
-    driven_until_ = command.valid_until + config_.robot.options.limits.base_timeout;
+    driven_until_ = command.valid_until + config_.robot.options.limits.base.timeout;
   }
   publisher_.send(command);
   told_.push_back(command.velocity);

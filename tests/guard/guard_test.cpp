@@ -622,7 +622,7 @@ TEST_F(ExpiryTest, ALastTickThatLeavesNoTimeForAStallAndAStepIsNotLeased) {
 
 class TimeoutBaseTest : public GuardTest {
  protected:
-  TimeoutBaseTest() : GuardTest({.expire_after = 1500ms, .base_timeout = 50ms}) {}
+  TimeoutBaseTest() : GuardTest({.expire_after = 1500ms, .base = timing_out(50ms)}) {}
 };
 
 TEST_F(TimeoutBaseTest, WaitsOutTheTimeoutAndTheRampAfterAFreeze) {
@@ -737,10 +737,55 @@ TEST_F(TimeoutBaseTest, AStepAfterALostCommandAtLeastUndoesIt) {
   EXPECT_EQ(step_after_late(guard_, true), 10ms);
 }
 
+TEST_F(TimeoutBaseTest, NoCommandIsSentFromWhichItCouldNotRestInTime) {
+  const Schedule running = get_going();
+  EXPECT_EQ(peek().send_by, guard_.next_tick_at() + 8ms);
+  const Instant lease_end = guard_.next_tick_at();
+  Guard stopped = guard_;
+  for (Duration spare = 8ms; spare > 0ms; spare -= 1ms) {
+    const Senses senses{.local_stop = true, .time_to_send = kTickPeriod - spare};
+    const Report report = stopped.tick(stopped.next_tick_at(), senses);
+    stopped.sent(kGrid.start_of(report.tick));
+    const Duration ramp = time_to_stop(limits_, report.command.value().velocity);
+    EXPECT_EQ(report.send_by + senses.time_to_send + 50ms + ramp, lease_end + 300ms);
+  }
+  run_until(running.brake_tick + 3);
+  EXPECT_EQ(peek().send_by, guard_.next_tick_at() + 8ms);
+  run_until(running.rest_tick);
+  EXPECT_EQ(peek({.time_to_send = 19ms}).send_by, guard_.next_tick_at() + kTickPeriod);
+}
+
+TEST_F(TimeoutBaseTest, TheBrakeGoesOnOnceAFrozenWriteHasPutItsTimeoutPast300Ms) {
+  get_going();
+  const Instant began = guard_.next_tick_at();
+  guard_.tick(began, kStopPressed);
+  const auto is_held_to_p3 = [&](Duration left, bool lost) {
+    Guard guard = guard_;
+    guard.sent(began + left, lost);
+    const Report next = guard.tick(began + left, kMoving);
+    return next.send_by < next.command.value().accept_by;
+  };
+  EXPECT_TRUE(is_held_to_p3(20ms, false));
+  EXPECT_FALSE(is_held_to_p3(20ms + 1us, false));
+  EXPECT_TRUE(is_held_to_p3(20ms + 1us, true));
+}
+
+TEST_F(TimeoutBaseTest, NoCommandIsSentAfterItsDeadline) {
+  tick(kAtRest);
+  give(schedule(10));
+  EXPECT_EQ(peek().send_by, guard_.next_tick_at() + kTickPeriod);
+}
+
+TEST_F(GuardTest, ABaseThatObeysDeadlinesIsSentEveryCommandUntilItsDeadline) {
+  get_going();
+  EXPECT_EQ(peek({.local_stop = true, .time_to_send = 100ms}).send_by,
+            guard_.next_tick_at() + kTickPeriod);
+}
+
 class QuickTimeoutBaseTest : public GuardTest {
  protected:
   QuickTimeoutBaseTest()
-      : GuardTest({.linear = {1'000'000, 9'000'000, 4'000'000}, .base_timeout = 50ms}) {}
+      : GuardTest({.linear = {1'000'000, 9'000'000, 4'000'000}, .base = timing_out(50ms)}) {}
 };
 
 TEST_F(QuickTimeoutBaseTest, AWholeStepFollowsALostCommandThatAddedMore) {
@@ -799,7 +844,7 @@ TEST_F(TimeoutBaseTest, NoFreezeDrawsAStopOut) {
 
 class LongTimeoutTest : public GuardTest {
  protected:
-  LongTimeoutTest() : GuardTest({.expire_after = 1700ms, .base_timeout = 200ms}) {}
+  LongTimeoutTest() : GuardTest({.expire_after = 1700ms, .base = timing_out(200ms)}) {}
 
   // Its write ends two ticks late, and the next tick runs then.
   Report tick_after_a_late_write() {
@@ -908,7 +953,7 @@ class EasedTest : public GuardTest {
   Schedule begin_to_ease() {
     const Schedule running = get_going();
     run_until(running.brake_tick + 1);
-    EXPECT_GT(speed_.linear_um_s, 970'000);
+    EXPECT_EQ(speed_.linear_um_s, 960'000);
     return running;
   }
 
@@ -927,6 +972,7 @@ TEST_F(EasedTest, ALeaseThatRunsOutFollowsItsTail) {
     const Command easing = command();
     EXPECT_EQ(easing.source, Source::kBrake);
     EXPECT_EQ(easing.velocity, running.at(easing.tick));
+    EXPECT_EQ(easing.eases, easing.velocity != brake(limits_, running.at(easing.tick - 1)));
     EXPECT_EQ(easing.valid_until, kGrid.start_of(easing.tick) + 39ms);
   }
   const Report rest = tick(kStopPressed);
@@ -937,7 +983,7 @@ TEST_F(EasedTest, ALeaseThatRunsOutFollowsItsTail) {
 TEST_F(EasedTest, TheNextLeaseStartsFromTheTail) {
   begin_to_ease();
   give(schedule(11));
-  EXPECT_EQ(command().velocity, kFlatOut);
+  EXPECT_EQ(command().velocity, (Velocity{990'000, 1'500'000}));
 }
 
 TEST_F(EasedTest, ATickThatMayNotReachTheBaseBeforeItLapsesCutsTheTail) {
@@ -948,20 +994,23 @@ TEST_F(EasedTest, ATickThatMayNotReachTheBaseBeforeItLapsesCutsTheTail) {
   expect_full_brake(Cut::kLate, {.time_to_send = 19ms + 1us});
 }
 
-TEST_F(EasedTest, OnceTheEaseHasBegunNoShortenedStepFallsBehindIt) {
+TEST_F(EasedTest, OnceTheEaseHasBegunNoShortenedStepFallsBehindTheLoosest) {
   const Schedule running = get_going();
   run_until(running.brake_tick);
   EXPECT_EQ(peek(with_time(guard_, -5ms, true)).step, 5ms);
   int shortened = 0;
   for (; next_tick() < running.rest_tick - 1; tick()) {
     const Report report = peek(with_time(guard_, -5ms, true));
-    const Velocity tail = running.at(report.tick);
+    const Velocity tail = loosest_ease_at(limits_, running, report.tick);
     const Report easing = peek(with_time(guard_, 10ms));
     EXPECT_FALSE(easing.cut == Cut::kNone && easing.shortened);
     if (report.tick == running.brake_tick) continue;
     EXPECT_LE(report.command.value().velocity.linear_um_s, tail.linear_um_s);
     EXPECT_LE(report.command.value().velocity.angular_urad_s, tail.angular_urad_s);
-    EXPECT_LT(report.step, time_between(limits_, speed_, tail) + kQuarter);
+    const Duration to_tail =
+        tail.linear_um_s < speed_.linear_um_s ? time_between(limits_, speed_, tail) : 0ms;
+    EXPECT_LE(report.step, to_tail + kQuarter);
+    EXPECT_FALSE(report.command.value().eases);
     shortened += report.shortened ? 1 : 0;
   }
   EXPECT_GT(shortened, 0);
@@ -981,7 +1030,7 @@ TEST_F(NoRoomToEaseTest, ATailThatIsTheFullBrakeIsShortenedLikeAnyOther) {
 }
 
 TEST_F(NoRoomToEaseTest, AnEaseThatNeverBeganDoesNotLimitAShortenedStep) {
-  steps_ = Steps({620'000, 0});
+  steps_ = Steps({550'000, 0});
   tick(kAtRest);
   const Schedule running = schedule(10);
   give(running);

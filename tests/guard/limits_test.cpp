@@ -24,7 +24,7 @@ TEST(Limits, EachNegativeOrZeroLimitIsNamed) {
     EXPECT_EQ(blamed({.angular = {1, bad, 50}}), "max_turn_accel");
     EXPECT_EQ(blamed({.angular = {1, 50, bad}}), "turn_brake");
   }
-  EXPECT_EQ(blamed({.base_timeout = -1us}), "base_timeout_ms");
+  EXPECT_EQ(blamed({.base = timing_out(-1us)}), "base_timeout_ms");
   EXPECT_EQ(blamed({.stop_within_um = -1}), "stop_within_m");
 }
 
@@ -50,21 +50,36 @@ TEST(Limits, EitherAxisMustStopWithin260Ms) {
 }
 
 TEST(Limits, ABasesTimeoutCountsAgainstTheStopAndTheLease) {
-  EXPECT_EQ(blamed({.base_timeout = 40ms - 1us}), "base_timeout_ms");
-  EXPECT_EQ(blamed({.base_timeout = 40ms}), "none");
-  EXPECT_EQ(blamed({.base_timeout = 50ms}), "none");
-  EXPECT_EQ(blamed({.base_timeout = 50ms + 1us}), "base_timeout_ms");
-  EXPECT_EQ(blamed({.base_timeout = 500ms}), "base_timeout_ms");  // A ROS base's default.
-  EXPECT_EQ(blamed({.expire_after = 70ms, .base_timeout = 50ms}), "none");
-  EXPECT_EQ(blamed({.expire_after = 70ms - 1us, .base_timeout = 50ms}), "base_timeout_ms");
+  EXPECT_EQ(blamed({.base = timing_out(40ms - 1us)}), "base_timeout_ms");
+  EXPECT_EQ(blamed({.base = timing_out(40ms)}), "none");
+  EXPECT_EQ(blamed({.base = timing_out(50ms)}), "none");
+  EXPECT_EQ(blamed({.base = timing_out(50ms + 1us)}), "base_timeout_ms");
+  EXPECT_EQ(blamed({.base = timing_out(500ms)}), "base_timeout_ms");  // A ROS base's default.
+  EXPECT_EQ(blamed({.expire_after = 70ms, .base = timing_out(50ms)}), "none");
+  EXPECT_EQ(blamed({.expire_after = 70ms - 1us, .base = timing_out(50ms)}), "base_timeout_ms");
 }
 
 TEST(Limits, OnlyABaseThatOnlyKnowsATimeoutRisesNoFasterThanItFalls) {
-  Limits limits{.linear = {1, 900, 400}, .angular = {1, 300, 600}, .deadlines_too = true};
+  Limits limits{.linear = {1, 900, 400}, .angular = {1, 300, 600}};
   EXPECT_EQ(without_deadlines(limits).linear.accel_per_s2, 900);
-  limits.base_timeout = 50ms;
+  limits.base.timeout = 50ms;
   EXPECT_EQ(without_deadlines(limits).linear.accel_per_s2, 400);
   EXPECT_EQ(without_deadlines(limits).angular.accel_per_s2, 300);
+}
+
+TEST(Limits, ItsTimeoutAndItsRampFromTopSpeedLeaveATickOfP3Unused) {
+  const auto top_at = [](Duration timeout, std::int32_t max_um_s = 1'000'000) {
+    return without_deadlines(
+               {.linear = {max_um_s, 1'500'000, 4'000'000}, .base = {.timeout = timeout}})
+        .top;
+  };
+  EXPECT_EQ(top_at(0ms), Limits().top);
+  EXPECT_EQ(top_at(40ms), (Velocity{960'000, 1'440'000}));
+  EXPECT_EQ(top_at(50ms), (Velocity{920'000, 1'380'000}));
+  EXPECT_EQ(top_at(50ms, 920'000), (Velocity{kNoSpeedLimit, 1'380'000}));
+  EXPECT_EQ(top_at(290ms), (Velocity{80'000, 120'000})) << "one step needs no time to spare";
+  EXPECT_FALSE(without_deadlines({}).base.only_times_out());
+  EXPECT_TRUE(without_deadlines({.base = {.timeout = 40ms}}).base.only_times_out());
 }
 
 }  // namespace

@@ -58,8 +58,8 @@ TEST(Schedule, ABaseCanLapseOnlyWhereALeaseEndsWithLittleToSpare) {
   const Schedule tight = from_tick(20, {}, kGrid.origin + 3ms).value();
   EXPECT_EQ(lapse_before({}, kGrid, tight, 25), 11ms);
   EXPECT_EQ(lapse_before({}, kGrid, tight, 26), 0ms);
-  EXPECT_EQ(lapse_before({.base_timeout = 40ms}, kGrid, tight, 25), 0ms);
-  EXPECT_EQ(lapse_before({.base_timeout = 40ms, .deadlines_too = true}, kGrid, tight, 25), 11ms);
+  EXPECT_EQ(lapse_before({.base = timing_out(40ms)}, kGrid, tight, 25), 0ms);
+  EXPECT_EQ(lapse_before({.base = {.timeout = 40ms}}, kGrid, tight, 25), 11ms);
   EXPECT_EQ(lapse_before({}, kGrid, from_tick(20, {}, kGrid.origin + 15ms).value(), 25), 0ms);
 }
 
@@ -68,7 +68,7 @@ TEST(Schedule, ALeaseThatWillBeEasedEndsWellBeforeTheBaseLapses) {
   EXPECT_EQ(from_tick(20, kEased, kGrid.origin + kSpareTime).value().brake_tick, 25);
   EXPECT_EQ(from_tick(20, kEased, kGrid.origin + kSpareTime - 1us).value().brake_tick, 24);
   EXPECT_EQ(lease_length(kEased), 486ms);
-  EXPECT_EQ(lease_length({.base_timeout = 40ms, .stop_within_um = 1}), 460ms);
+  EXPECT_EQ(lease_length({.base = timing_out(40ms), .stop_within_um = 1}), 460ms);
 }
 
 TEST(Schedule, DrivesNoTickThatWouldEndAfterTheExpiry) {
@@ -106,7 +106,7 @@ TEST(Schedule, TheLeaseEndsWithTheSteps) {
 }
 
 TEST(Schedule, ABasesTimeoutComesOffTheLease) {
-  const Schedule schedule = from_tick(10, {.base_timeout = 50ms}).value();
+  const Schedule schedule = from_tick(10, {.base = timing_out(50ms)}).value();
   EXPECT_EQ(schedule.expires, kGrid.origin + 450ms);
   EXPECT_EQ(schedule.brake_tick, 22);
 }
@@ -118,14 +118,27 @@ TEST(Schedule, TheLongestLeaseAndTheLongestRampFit) {
   EXPECT_LE(schedule.rest_tick, std::ssize(schedule.commands));
 }
 
+Schedule ending_at(Velocity velocity, const Limits& limits) {
+  const Steps steps(velocity);
+  return make_schedule(limits, kGrid, steps.plan(1), kGrid.origin, 20, velocity).value();
+}
+
 // The commands after a lease that ends at that velocity, without the zero.
 std::vector<Velocity> tail_from(Velocity velocity, const Limits& limits) {
-  const Steps steps(velocity);
-  const Schedule made =
-      make_schedule(limits, kGrid, steps.plan(1), kGrid.origin, 20, velocity).value();
+  const Schedule made = ending_at(velocity, limits);
   EXPECT_EQ(made.eased, limits.stop_within_um > 0);
   return {made.commands.begin() + (made.brake_tick - 20),
           made.commands.begin() + (made.rest_tick - 20)};
+}
+
+// The most that late commands may make of those.
+std::vector<Velocity> loosest_from(Velocity velocity, const Limits& limits) {
+  const Schedule made = ending_at(velocity, limits);
+  std::vector<Velocity> tail;
+  for (Tick tick = made.brake_tick; loosest_ease_at(limits, made, tick) != Velocity{}; ++tick) {
+    tail.push_back(loosest_ease_at(limits, made, tick));
+  }
+  return tail;
 }
 
 std::int32_t um_of(const std::vector<Velocity>& tail) {
@@ -135,49 +148,65 @@ std::int32_t um_of(const std::vector<Velocity>& tail) {
 }
 
 TEST(EasedStop, TheBrakeComesOnEvenlyAndTheFourteenthCommandIsZero) {
-  const auto tail = tail_from({420'000, -210'000}, {.stop_within_um = 150'000});
+  const auto tail = loosest_from({420'000, -210'000}, {.stop_within_um = 150'000});
   ASSERT_EQ(tail.size(), 13);
   for (std::int32_t k = 1; k <= 13; ++k) {
     EXPECT_EQ(tail[k - 1], (Velocity{2000 * (210 - k * (k + 1)), -1000 * (210 - k * (k + 1))}));
   }
-  EXPECT_EQ(tail_from({105, 106}, {.stop_within_um = 150'000}).front(), (Velocity{104, 104}));
+  EXPECT_EQ(loosest_from({105, 106}, {.stop_within_um = 150'000}).front(), (Velocity{104, 104}));
 }
 
 TEST(EasedStop, TravelsNoFurtherThanItMay) {
-  EXPECT_EQ(um_of(tail_from({-420'000, 0}, {.stop_within_um = 72'800})), 72'800);
-  EXPECT_EQ(um_of(tail_from({-420'000, 0}, {.stop_within_um = 72'799})), 72'790);
-  EXPECT_EQ(tail_from({0, 1'500'000}, {.stop_within_um = 1}).size(), 13);
-  EXPECT_EQ(um_of(tail_from(kFlatOut, {.stop_within_um = 150'000})) / 1000, 144);
+  EXPECT_EQ(um_of(loosest_from({-420'000, 0}, {.stop_within_um = 72'800})), 72'800);
+  EXPECT_EQ(um_of(loosest_from({-420'000, 0}, {.stop_within_um = 72'799})), 72'790);
+  EXPECT_EQ(loosest_from({0, 1'500'000}, {.stop_within_um = 1}).size(), 13);
+  EXPECT_EQ(um_of(loosest_from(kFlatOut, {.stop_within_um = 150'000})) / 1000, 144);
 }
 
 TEST(EasedStop, WhereTheFullBrakeNeedsMoreBothAxesUseIt) {
   const Velocity from{1'000'000, 500'000};
   EXPECT_EQ(um_of(tail_from(from, {})), 115'200);
-  EXPECT_EQ(tail_from(from, {.stop_within_um = 115'199}), tail_from(from, {}));
-  EXPECT_NE(tail_from(from, {.stop_within_um = 115'201}), tail_from(from, {}));
+  EXPECT_EQ(loosest_from(from, {.stop_within_um = 115'199}), tail_from(from, {}));
+  EXPECT_NE(loosest_from(from, {.stop_within_um = 115'201}), tail_from(from, {}));
   EXPECT_EQ(tail_from({1, 150'000}, {}), std::vector{(Velocity{0, 30'000})});
 }
 
 TEST(EasedStop, ABaseThatOnlyKnowsATimeoutGetsFewerTicks) {
-  EXPECT_EQ(tail_from({400'000, 0}, {.base_timeout = 40ms, .stop_within_um = 150'000}).size(), 12);
-  EXPECT_EQ(tail_from({400'000, 0}, {.base_timeout = 50ms, .stop_within_um = 150'000}).size(), 11);
-  EXPECT_EQ(tail_from(kFlatOut, {.base_timeout = 50ms, .stop_within_um = 150'000}),
+  EXPECT_EQ(
+      loosest_from({400'000, 0}, {.base = timing_out(40ms), .stop_within_um = 150'000}).size(), 12);
+  EXPECT_EQ(
+      loosest_from({400'000, 0}, {.base = timing_out(50ms), .stop_within_um = 150'000}).size(), 11);
+  EXPECT_EQ(loosest_from(kFlatOut, {.base = timing_out(50ms), .stop_within_um = 150'000}),
             tail_from(kFlatOut, {}));
 }
 
+TEST(EasedStop, AScheduleLeavesATickUnusedInTimeAndInDistance) {
+  const auto tail = tail_from({364'000, -182'000}, {.stop_within_um = 150'000});
+  ASSERT_EQ(tail.size(), 12);
+  for (std::int32_t k = 1; k <= 12; ++k) {
+    EXPECT_EQ(tail[k - 1], (Velocity{2000 * (182 - k * (k + 1)), -1000 * (182 - k * (k + 1))}));
+  }
+  EXPECT_EQ(tail_from({-364'000, 0}, {.stop_within_um = 58'240 + 7280}).front().linear_um_s,
+            -360'000);
+  EXPECT_GT(tail_from({-364'000, 0}, {.stop_within_um = 58'239 + 7280}).front().linear_um_s,
+            -360'000);
+}
+
 TEST(EasedStop, ThePromisesStateHowManyCommandsTheFullBrakeTakesAtATimeoutOf50Ms) {
-  const auto tail = tail_from(kFlatOut, {.base_timeout = 50ms, .stop_within_um = 150'000});
+  const auto tail = tail_from(kFlatOut, {.base = timing_out(50ms), .stop_within_um = 150'000});
   std::string page;
   std::getline(std::ifstream(LEASH_SOURCE_DIR "/docs/promises.md"), page, '\0');
   const std::string commands = std::to_string(tail.size() + 1);  // The last is zero.
   EXPECT_NE(page.find("it takes " + commands + " commands"), std::string::npos);
 }
 
-Schedule limited(const Steps& steps, SpeedLimit limit, Velocity from = {}) {
+Schedule limited(const Steps& steps, SpeedLimit limit, Velocity from = {},
+                 Velocity top = Limits().top) {
   const Limits nimble{.expire_after = 2000ms,
                       .linear = {1'000'000, 50'000'000, 4'000'000},
                       .angular = {1'500'000, 75'000'000, 75'000'000},
-                      .stop_within_um = 150'000};
+                      .stop_within_um = 150'000,
+                      .top = top};
   return make_schedule(nimble, kGrid, steps.plan(1), kGrid.origin, 10, from, limit).value();
 }
 
@@ -202,6 +231,29 @@ TEST(SpeedLimit, ACornerComesAtTheSamePlaceOnThePath) {
   EXPECT_EQ(corner(kGrid.origin - 1s), (std::pair<Tick, Tick>(60, 80)));
   // It may have covered 0.16 m before the limit held.
   EXPECT_EQ(corner(kGrid.origin + 160ms), (std::pair<Tick, Tick>(36, 56)));
+}
+
+TEST(TopSpeed, SlowsAStepOnBothAxesByWhicheverIsFurtherOver) {
+  const auto first_of = [](Velocity wanted) {
+    return limited(Steps(wanted), {}, {}, {500'000, 600'000}).at(10);
+  };
+  EXPECT_EQ(first_of({-1'000'000, 900'000}), (Velocity{-500'000, 450'000}));
+  EXPECT_EQ(first_of({800'000, -1'200'000}), (Velocity{400'000, -600'000}));
+  EXPECT_EQ(first_of({0, 1'500'000}), (Velocity{0, 600'000}));
+  EXPECT_EQ(first_of({500'000, 600'000}), (Velocity{500'000, 600'000}));
+}
+
+TEST(TopSpeed, ACornerComesAtTheSamePlaceOnThePathUnderASpeedLimitToo) {
+  Steps steps({1'000'000, 0});
+  steps.angular[3] = 1'000'000;  // From 0.3 m.
+  const auto corner = [&](SpeedLimit limit) {
+    const Schedule schedule = limited(steps, limit, {}, {500'000, kNoSpeedLimit});
+    Tick tick = 10;
+    while (tick < 99 && schedule.at(tick).angular_urad_s == 0) ++tick;
+    return tick;
+  };
+  EXPECT_EQ(corner({}), 30);
+  EXPECT_EQ(corner({250'000, kGrid.origin + 200ms}), 50);
 }
 
 TEST(SpeedLimit, ComesDownToItAndStopsAtTheFullRate) {

@@ -36,7 +36,7 @@ bool within(const guard::AxisLimits& axis, std::int64_t from, std::int64_t to, D
 void Motors::take(Instant now, const guard::Command& command, bool local_stop,
                   std::int32_t speed_limit_um_s, Duration frozen) {
   decided_at_ = now - frozen;
-  const bool has_deadlines = limits_.base_timeout == 0s;
+  const bool has_deadlines = limits_.base.timeout == 0s;
   if (has_deadlines && now > command.accept_by) {
     ++discarded_;
     return;
@@ -45,7 +45,7 @@ void Motors::take(Instant now, const guard::Command& command, bool local_stop,
   held_ = command.velocity;
   sent_at_ = now;
   was_late_ = now > grid_.start_of(command.tick);
-  lapses_at_ = has_deadlines ? command.valid_until : now + limits_.base_timeout;
+  lapses_at_ = has_deadlines ? command.valid_until : now + limits_.base.timeout;
   if (command.source == Source::kPlan) judge_plan(now, command);
   if (command.source != Source::kPlan) {
     require(held_ == Velocity{} || speed(lease_end_ + 300ms) == Velocity{}, "P3 in time", command);
@@ -54,7 +54,7 @@ void Motors::take(Instant now, const guard::Command& command, bool local_stop,
 }
 
 void Motors::note_unsent(const guard::Command& command) {
-  lease_expires_ = captures_.at(command.frame) + limits_.expire_after - limits_.base_timeout;
+  lease_expires_ = captures_.at(command.frame) + limits_.expire_after - limits_.base.timeout;
 }
 
 void Motors::coast(Instant now, Velocity velocity) {
@@ -93,7 +93,7 @@ void Motors::judge_plan(Instant now, const guard::Command& command) {
   last_planned_ = command.velocity;
   stop_ticks_ = stop_um_s_ = 0;
   eased_ = false;
-  lease_expires_ = expiry - limits_.base_timeout;
+  lease_expires_ = expiry - limits_.base.timeout;
   lease_end_ = std::min(expiry, std::max(now, grid_.start_of(command.tick + 1)));
 }
 
@@ -101,7 +101,7 @@ void Motors::judge_change(Instant now, const guard::Command& command, bool local
                           std::int32_t speed_limit_um_s) {
   const Tick ticks = commands_.empty() ? 0 : command.tick - commands_.back().tick;
   // A base that only knows a timeout can sit out a freeze. The lease then lasts until this command.
-  const bool sat_out = ticks > 1 && now < lapses_at_ + kTickPeriod && limits_.base_timeout > 0s;
+  const bool sat_out = ticks > 1 && now < lapses_at_ + kTickPeriod && limits_.base.timeout > 0s;
   if (sat_out && lease_expires_ > lease_end_) {
     lease_end_ = std::min(lease_expires_, grid_.start_of(command.tick));
   }

@@ -457,8 +457,7 @@ TEST_F(EasedBeatTest, NoTwoStallsOf12MsInAnEaseFromHalfSpeedCostATick) {
   EXPECT_GT(robot.motors.ticks_from(Source::kPlan), 500);
 }
 
-// This shows an open bug. tests/known-bugs/suites runs it, as expected to fail.
-TEST_F(EasedBeatTest, DISABLED_TwoStallsOf11MsLateInAnEaseFromTopSpeedCostNoTick) {
+TEST_F(EasedBeatTest, TwoStallsOf11MsLateInAnEaseFromTopSpeedCostNoTick) {
   offer(plan());
   run_to(20);
   offer(plan_through(40, 14'300us));
@@ -506,13 +505,14 @@ TEST_F(LongExpiryBeatTest, NoStallOf12MsCarriesAFirstCommandPastItsAgeLimit) {
   }
 }
 
+constexpr guard::Limits kLongTimeout{.expire_after = 1500ms,
+                                     .linear = {1'000'000, 1'500'000, 10'000'000},
+                                     .angular = {1'500'000, 3'000'000, 15'000'000},
+                                     .base = guard::timing_out(200ms)};
+
 class TimeoutBeatTest : public BeatTest {
  protected:
-  TimeoutBeatTest()
-      : BeatTest({.expire_after = 1500ms,
-                  .linear = {1'000'000, 1'500'000, 10'000'000},
-                  .angular = {1'500'000, 3'000'000, 15'000'000},
-                  .base_timeout = 200ms}) {}
+  TimeoutBeatTest() : BeatTest(kLongTimeout) {}
 
   void cruise() {
     offer(plan());
@@ -553,25 +553,6 @@ TEST_F(TimeoutBeatTest, AfterAPowerCutTheLogListsABrakeThatRanLate) {
   EXPECT_GE(listed_until - ramp, 24 + 4 * 10);
 }
 
-// This shows an open bug. tests/known-bugs/suites runs it, as expected to fail.
-TEST_F(TimeoutBeatTest, DISABLED_TwoStallsOf11MsInAStopWithNoTimeToSpareCostNoTick) {
-  cruise();
-  robot.local_stop = true;
-  stall(42, 11ms, true);
-  stall(43, 11ms, true);
-  run_to(60);
-  EXPECT_TRUE(commanded(43));
-}
-
-// So does this.
-TEST_F(TimeoutBeatTest, DISABLED_AStallInAStopWithNoTimeToSparePutsNoTickOffByOver7700Us) {
-  cruise();
-  robot.local_stop = true;
-  stall(42, 11ms, true);
-  run_to(60);
-  EXPECT_LE(lateness_of(43), 7700us);
-}
-
 TEST_F(TimeoutBeatTest, OnlyABootThatResumesBrakesHasDelayedOnesAsCandidates) {
   cruise();
   const auto rows_if = [&](bool resumes_brakes) {
@@ -600,6 +581,35 @@ TEST_F(TimeoutBeatTest, ACommandThatIsVoidByTheTimeOfItsWriteIsNotSent) {
   missed_ticks_ = 35;
   EXPECT_FALSE(commanded(42));
   EXPECT_EQ(speed(), Velocity{});
+}
+
+// The config's timeout and ramp fill the 300 ms.
+class SlowedBeatTest : public BeatTest {
+ protected:
+  SlowedBeatTest() : BeatTest(guard::without_deadlines(kLongTimeout)) {}
+
+  void cruise() {
+    offer(plan());
+    run_to(40);
+    ASSERT_EQ(speed(), (Velocity{800'000, 1'200'000}));
+  }
+};
+
+TEST_F(SlowedBeatTest, TwoStallsOf11MsInAStopWithNoTimeToSpareCostNoTick) {
+  cruise();
+  robot.local_stop = true;
+  stall(42, 11ms, true);
+  stall(43, 11ms, true);
+  run_to(60);
+  EXPECT_TRUE(commanded(43));
+}
+
+TEST_F(SlowedBeatTest, AStallInAStopWithNoTimeToSparePutsNoTickOffByOver7700Us) {
+  cruise();
+  robot.local_stop = true;
+  stall(42, 11ms, true);
+  run_to(60);
+  EXPECT_LE(lateness_of(43), 7700us);
 }
 
 TEST(Boot, TicksThatAreSkippedBeforeTheFirstAreLogged) {
@@ -636,10 +646,11 @@ class MotorLoopTest : public testing::Test, public host::MotorBase {
     limits_ = limits;
     loop_.emplace(time_, limits, std::nullopt, *this);
   }
-  const guard::Report& tick() {
+  const guard::Report& tick(Duration stall_before_send = 0ms) {
     do {
       time_ = std::max(time_, loop_->wake_at());
     } while (!loop_->decide(*this));
+    time_ += stall_before_send;
     loop_->send(*this);
     contact_.on_report(loop_->report());
     return loop_->report();
@@ -803,7 +814,7 @@ TEST_F(MotorLoopTest, ATimeOfLeavingFromBeforeTheSendIsNotTakenForAQuickLink) {
 }
 
 TEST_F(MotorLoopTest, ACommandThatNeverLeftCostsOneStopWhateverTimeTheBaseGives) {
-  start({.base_timeout = 50ms});
+  start({.base = guard::timing_out(50ms)});
   for (const Instant never : {Instant(1h), kNever}) {
     tick();
     order_a_ramp();
@@ -819,7 +830,7 @@ TEST_F(MotorLoopTest, ACommandThatNeverLeftCostsOneStopWhateverTimeTheBaseGives)
 }
 
 TEST_F(MotorLoopTest, AStopReachesATimeoutBaseThatSaidACommandWasLate) {
-  start({.expire_after = 1500ms, .base_timeout = 200ms});
+  start({.expire_after = 1500ms, .base = guard::timing_out(200ms)});
   tick();
   order_a_ramp();
   for (int i = 0; i < 10; ++i) tick();
@@ -838,7 +849,7 @@ TEST_F(MotorLoopTest, AStopReachesATimeoutBaseThatSaidACommandWasLate) {
 
 TEST_F(MotorLoopTest, TheBrakeAfterALostRiseIsNoFasterThanWhatATimeoutBaseHolds) {
   start(guard::without_deadlines(
-      {.linear = {1'000'000, 15'000'000, 10'000'000}, .base_timeout = 200ms}));
+      {.linear = {1'000'000, 15'000'000, 10'000'000}, .base = guard::timing_out(200ms)}));
   tick();
   order_a_ramp();
   at_rest_ = false;
@@ -854,7 +865,7 @@ TEST_F(MotorLoopTest, OneLostCommandOfABrakeMakesNoOtherLateOnAnyLink) {
     at_rest_ = true;
     stop_ = false;
     link_ = [&] { return link; };
-    start({.expire_after = 1500ms, .base_timeout = 120ms});
+    start({.expire_after = 1500ms, .base = guard::timing_out(100ms)});
     for (int i = 0; i < 5; ++i) tick();
     order_a_ramp();
     while (tick().command.value().velocity.linear_um_s < 690'000) continue;
@@ -872,7 +883,7 @@ TEST_F(MotorLoopTest, OneLostCommandOfABrakeMakesNoOtherLateOnAnyLink) {
 
 TEST_F(MotorLoopTest, OneHeldUpWriteOfABrakeMakesNoOtherLateOrTooSoon) {
   link_ = [] { return 3ms; };
-  start({.expire_after = 1500ms, .base_timeout = 120ms});
+  start({.expire_after = 1500ms, .base = guard::timing_out(100ms)});
   for (int i = 0; i < 5; ++i) tick();
   order_a_ramp(720'000);
   for (int i = 0; i < 45; ++i) tick();
@@ -889,7 +900,7 @@ TEST_F(MotorLoopTest, OneHeldUpWriteOfABrakeMakesNoOtherLateOrTooSoon) {
 }
 
 TEST_F(MotorLoopTest, AStopEndsInTimeWhicheverOfItsCommandsAreLost) {
-  const guard::Limits limits{.expire_after = 1500ms, .base_timeout = 100ms};
+  const guard::Limits limits{.expire_after = 1500ms, .base = guard::timing_out(100ms)};
   for (const Duration link : {0us, 300us, 3000us, 7000us}) {
     for (unsigned losses = 0; losses < 1024; ++losses) {
       at_rest_ = true;
@@ -919,11 +930,69 @@ TEST_F(MotorLoopTest, AStopEndsInTimeWhicheverOfItsCommandsAreLost) {
   }
 }
 
+// Each stop has its own share of losses and stalls, on a link that takes up to 12 ms.
+TEST_F(MotorLoopTest, NoLossesStallsOrUnevenLinkLeaveATimeoutBaseMovingAfter300Ms) {
+  Random random(1);
+  int commands = 0;
+  for (int stop = 0; stop < 20'000; ++stop) {
+    const Duration timeout = 40ms + stop % 4 * 30ms;
+    const guard::Limits limits =
+        guard::without_deadlines({.expire_after = 1500ms, .base = {.timeout = timeout}});
+    at_rest_ = true;
+    stop_ = false;
+    link_ = [] { return 500us; };
+    start(limits);
+    for (int i = 0; i < 5; ++i) tick();
+    order_a_ramp();
+    for (int i = 0; i < 40; ++i) tick();
+    ASSERT_EQ(sent_.back().second.linear_um_s, limits.top.linear_um_s);
+    at_rest_ = false;
+    stop_ = true;
+    const auto spread = random() % 11'500 + 1;
+    link_ = [&] { return 500us + Duration(random() % spread); };
+    const double bad = random.uniform(0, 0.5);
+    const Instant lease_end = loop_->next_tick_at();
+    for (bool first = true; time_ < lease_end + 400ms; first = false) {
+      sent_.clear();
+      if (!first && random.chance(bad)) time_ += Duration(random() % 45'000);
+      tick(Duration(random.chance(bad) ? random() % 25'000 : 0));
+      if (sent_.empty() || sent_.back().second == Velocity{}) continue;
+      ++commands;
+      const auto [arrived, told] = sent_.back();
+      ASSERT_LE(arrived + timeout + guard::time_to_stop(limits, told) - lease_end, 300ms) << stop;
+      if (random.chance(bad)) left_ = kNever;
+    }
+  }
+  EXPECT_GT(commands, 50'000);
+}
+
+TEST_F(MotorLoopTest, AfterALostBrakeAnUnevenLinkCrowdsNoStep) {
+  Random random(1);
+  link_ = [&] { return 500us + Duration(random() % 4500); };
+  for (int stop = 0; stop < 200; ++stop) {
+    at_rest_ = true;
+    stop_ = false;
+    start({.expire_after = 1500ms, .base = guard::timing_out(100ms)});
+    for (int i = 0; i < 300; ++i) tick();
+    order_a_ramp(720'000);
+    for (int i = 0; i < 45; ++i) tick();
+    ASSERT_EQ(sent_.back().second.linear_um_s, 720'000);
+    at_rest_ = false;
+    stop_ = true;
+    sent_.clear();
+    for (int i = 0; i < 3; ++i) tick();
+    sent_.pop_back();
+    left_ = kNever;
+    for (int i = 0; i < 12; ++i) tick();
+    ASSERT_LE(most_too_soon(), 1ms) << stop;
+  }
+}
+
 TEST_F(MotorLoopTest, AStopEndsInTimeThoughEverySecondCommandIsLost) {
   for (const int first_lost : {0, 1}) {
     at_rest_ = true;
     stop_ = false;
-    start({.expire_after = 1500ms, .base_timeout = 50ms});
+    start({.expire_after = 1500ms, .base = guard::timing_out(50ms)});
     tick();
     order_a_ramp();
     for (int i = 0; i < 40; ++i) tick();
@@ -944,7 +1013,7 @@ TEST_F(MotorLoopTest, AStopEndsInTimeThoughEverySecondCommandIsLost) {
 }
 
 TEST_F(MotorLoopTest, AStopEndsInTimeThoughEachOfItsWritesIsFrozen) {
-  start({.expire_after = 1500ms, .base_timeout = 200ms});
+  start({.expire_after = 1500ms, .base = guard::timing_out(200ms)});
   says_when_ = false;
   tick();
   order_a_ramp();
@@ -959,7 +1028,7 @@ TEST_F(MotorLoopTest, AStopEndsInTimeThoughEachOfItsWritesIsFrozen) {
 }
 
 TEST_F(MotorLoopTest, ZeroFollowsAtOnceIfALateWriteSetsOffABaseThatHadStopped) {
-  start({.base_timeout = 50ms});
+  start({.base = guard::timing_out(50ms)});
   tick();
   order_a_ramp();
   for (int i = 0; i < 10; ++i) tick();
@@ -973,11 +1042,11 @@ TEST_F(MotorLoopTest, ZeroFollowsAtOnceIfALateWriteSetsOffABaseThatHadStopped) {
 }
 
 TEST_F(MotorLoopTest, AfterAFreezeInAWriteOfTheBrakeItsNextStepComesWithinAPeriod) {
-  start({.expire_after = 1500ms, .base_timeout = 200ms});
+  start({.expire_after = 1500ms, .base = guard::timing_out(200ms)});
   says_when_ = false;
   for (const Duration freeze : {25ms, 60ms, 135ms}) {
     tick();
-    order_a_ramp();
+    order_a_ramp(320'000);
     while (tick().command.value().source != Source::kBrake) continue;
     send_takes_ = freeze;
     tick();

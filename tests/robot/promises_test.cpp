@@ -279,22 +279,25 @@ const auto kSettings = std::to_array<guard::Limits>({
     {},
     {.expire_after = 1500ms},
     {.expire_after = 2000ms, .linear = {1'040'000, 9'000'000, 4'000'000}},
-    {.base_timeout = 50ms},
-    guard::without_deadlines({.linear = {1'000'000, 9'000'000, 4'000'000}, .base_timeout = 50ms}),
+    {.base = guard::timing_out(50ms)},
+    guard::without_deadlines(
+        {.linear = {1'000'000, 9'000'000, 4'000'000}, .base = guard::timing_out(50ms)}),
+    guard::without_deadlines({.base = {.timeout = 50ms}, .stop_within_um = 150'000}),
     {.stop_within_um = 150'000},
     {.expire_after = 1500ms, .stop_within_um = 60'000},
-    {.base_timeout = 40ms, .stop_within_um = 1'000'000},
+    {.base = guard::timing_out(40ms), .stop_within_um = 1'000'000},
     {.expire_after = 1500ms,
      .linear = {1'000'000, 1'500'000, 8'000'000},
      .angular = {1'500'000, 3'000'000, 12'000'000},
-     .base_timeout = 175ms},
+     .base = guard::timing_out(175ms)},
 });
 
 RC_GTEST_PROP(Promises, HoldThroughAnyHistoryAndTheRobotDrivesAfterIt, ()) {
   const auto any_below = [](int end) {
     return rc::gen::resize(rc::kNominalSize, rc::gen::inRange(0, end));
   };
-  History history(kSettings.at(*any_below(kSettings.size())));
+  const guard::Limits limits = kSettings.at(*any_below(kSettings.size()));
+  History history(limits);
   const auto events =
       *rc::gen::scale(3, rc::gen::container<std::vector<Event>>(
                              rc::gen::tuple(any_below(kKinds), rc::gen::arbitrary<std::uint32_t>(),
@@ -307,7 +310,7 @@ RC_GTEST_PROP(Promises, HoldThroughAnyHistoryAndTheRobotDrivesAfterIt, ()) {
 
   history.heal();
   history.drive_for(2s);
-  RC_ASSERT(history.speed() == kFlatOut);
+  RC_ASSERT(history.speed() == (limits.top == guard::Limits().top ? kFlatOut : limits.top));
   RC_ASSERT(history.robot.broken_promises() == std::vector<std::string>{});
   RC_ASSERT(history.log_attributes_truly());
   RC_ASSERT_FALSE(history.a_spoiled_plan_drove());

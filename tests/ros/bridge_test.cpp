@@ -213,7 +213,7 @@ TEST_F(BridgeTest, RefusesImagesWhoseFormatSaysThatThePixelsAreWrong) {
 
 TEST(Base, TrustsOdometryOnlyUntilTheWheelsCouldHaveTimedOut) {
   host::RobotConfig config;
-  config.options.limits.base_timeout = 50ms;
+  config.options.limits.base.timeout = 50ms;
   EXPECT_TRUE(surely_agree({0.5, 0}, {0.48, 0}, 30ms, config));
   EXPECT_FALSE(surely_agree({0.5, 0}, {0.5, 0}, 60ms, config));
   EXPECT_FALSE(surely_agree({0, 1}, {0, 1}, 150ms, config));

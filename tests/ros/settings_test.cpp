@@ -73,7 +73,7 @@ TEST_F(SettingsTest, TheDiffDriveExampleAllowsItsControllersTimeoutAtTheDefaultS
   shipped << std::ifstream(LEASH_SOURCE_DIR "/examples/diff_drive/robot.toml").rdbuf();
   const BridgeConfig config =
       load(std::regex_replace(shipped.str(), std::regex("#base"), "base")).value();
-  EXPECT_EQ(config.robot.options.limits.base_timeout, 50ms);
+  EXPECT_EQ(config.robot.options.limits.base.timeout, 50ms);
   EXPECT_EQ(config.ros.command, "/diff_drive_controller/cmd_vel");
   EXPECT_EQ(config.ros.odometry, "/diff_drive_controller/odom");
 }

@@ -44,6 +44,9 @@ class Beat {
     last_ = std::max(allows(step), std::max(now - quickest(), returned) - kJitter);
   }
 
+  // That command did leave in the end.
+  void note_left(Instant left) { last_ = std::max(last_, left - quickest() - kJitter); }
+
   // The next step is measured from that command, so it needs this one's time too.
   void note_unsent(Duration step) { last_ += step; }
 

@@ -53,6 +53,7 @@ DeployedRobot::DeployedRobot(io::Loop& loop, const RobotConfig& config, MotorBas
   for (const std::string& camera : config.options.cameras) add_filter(camera, false);
   network_.on_proven(io::KeyNoter(membership_.key_file, voice.warn));
   network_.drive(host_);
+  if (const auto top = describe_top(config.options.limits)) voice.warn(*top);
 }
 
 void DeployedRobot::add_frame(Instant captured, std::string jpeg, std::vector<float> state) {

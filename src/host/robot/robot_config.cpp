@@ -109,7 +109,7 @@ RobotConfig read_robot_config(config::Table root) {
 RobotConfig read_timeout_robot_config(config::Table root) {
   RobotConfig config = read_robot_config(root);
   config::Table limits = root.table("limits");
-  if (limits.has("base_timeout_ms") && config.options.limits.base_timeout == 0ms) {
+  if (limits.has("base_timeout_ms") && config.options.limits.base.timeout == 0ms) {
     limits.refuse(
         "base_timeout_ms",
         "cannot be 0, since a command to this base carries no deadline; set the base's own "
@@ -132,7 +132,7 @@ RobotConfig read_deadline_robot_config(config::Table root) {
   options.past_frames = {.count = static_cast<int>(root.integer("past_frames", 0, {0, 15})),
                          .apart = root.duration("past_frames_apart_ms", 0ms, {0, 1000})};
 
-  options.limits = config::read_limits(root.table("limits"), {.deadlines_too = true});
+  options.limits = config::read_limits(root.table("limits"));
   config.odometry = read_odometry(root.table("odometry"));
 
   config::Table log = root.table("log");
@@ -142,19 +142,30 @@ RobotConfig read_deadline_robot_config(config::Table root) {
   return config;
 }
 
+std::optional<std::string> describe_top(const guard::Limits& limits) {
+  if (limits.top == guard::Limits().top) return std::nullopt;
+  return fmt::format(
+      "plans are slowed to {:g} m/s and {:g} rad/s, so that the base's timeout and the brake leave "
+      "20 ms of the 300 for late commands; to go faster, shorten the timeout or use a keeper",
+      std::min(limits.top.linear_um_s, limits.linear.max_per_s) / 1e6,
+      std::min(limits.top.angular_urad_s, limits.angular.max_per_s) / 1e6);
+}
+
 std::string describe(const RobotConfig& config) {
   const guard::Limits& limits = config.options.limits;
+  const std::optional<std::string> top = describe_top(limits);
   const auto axis = [](const guard::AxisLimits& of, std::string_view unit) {
     return fmt::format("up to {1} {0}/s, rising by {2} and falling by {3} {0}/s^2", unit,
                        of.max_per_s / 1e6, of.accel_per_s2 / 1e6, of.brake_per_s2 / 1e6);
   };
   return fmt::format(
       "robot {}, joining at {}\n  plans start within {} ms of their frame, and expire after {} ms\n"
-      "  drives {}\n  turns {}\n  the base times out after {} ms\n  a lease that runs out {}\n{}  "
+      "  drives {}\n  turns {}\n  the base times out after {} ms\n{}  a lease that runs out {}\n{} "
+      " "
       "{}\n",
       config.options.name, fmt::join(config.options.relays, ", "), limits.accept_within / 1ms,
       limits.expire_after / 1ms, axis(limits.linear, "m"), axis(limits.angular, "rad"),
-      limits.base_timeout / 1ms,
+      limits.base.timeout / 1ms, top ? "  " + *top + "\n" : "",
       limits.stop_within_um > 0
           ? fmt::format("may ease to a stop within {} m", limits.stop_within_um / 1e6)
           : "ends in the full brake",

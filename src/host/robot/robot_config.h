@@ -39,6 +39,8 @@ RobotConfig read_timeout_robot_config(config::Table root);
 RobotConfig read_deadline_robot_config(config::Table root);
 
 // For an operator to check.
+// A sentence, if the robot keeps below `max_speed` or `max_turn_rate`.
+std::optional<std::string> describe_top(const guard::Limits& limits);
 std::string describe(const RobotConfig& config);
 
 }  // namespace leash::host

@@ -175,7 +175,7 @@ std::vector<std::string> remarks_on(const Answer& answer) {
     remarks.emplace_back("No server batches, so --batch-cost had no effect; give --batch too.");
   }
   if (std::ranges::all_of(question.fleet.robots,
-                          [](auto& group) { return group.limits.base_timeout == 0ms; })) {
+                          [](auto& group) { return group.limits.base.timeout == 0ms; })) {
     remarks.emplace_back(
         "This is for bases that obey each command's deadline. An ordinary base, as on ROS, drives "
         "less far: give its base_timeout_ms under [limits].");
