@@ -110,6 +110,12 @@ class RecordingRobot:
         return max((b - a - 1000 for a, b, *_ in self.entries(STALL) if b >= start and a <= end),
                    default=0)
 
+    def unasked_stall(self, start, end):
+        """The same, but for the pauses that the robot was told to make."""
+        pauses = self.entries(PAUSE)
+        return max((b - a - 1000 - sum(max(0, min(b, q) - max(a, p)) for p, q, *_ in pauses)
+                    for a, b, *_ in self.entries(STALL) if b >= start and a <= end), default=0)
+
     def strike(self, place, tick, us, speed=0, seconds=4, alone=True):
         """Pauses the process at that place of the next such tick. Gives the commands before and
         after the pause began, or None if it missed or, if it must be `alone`, met a stall."""

@@ -1,9 +1,13 @@
 """A base that only knows a timeout rests within 300 ms, through losses and stalls."""
+import contextlib
+import itertools
+import os
+import random
 import time
 
 import pytest
 
-from rig import need, wait_for
+from rig import need, now, wait_for
 from rig.recording import (AFTER_WRITE, BEFORE_WRITE, FALLING, LOSS, RecordingRobot, now_us,
                            serve_as_told, too_soon)
 
@@ -114,19 +118,57 @@ def test_a_lost_brake_on_an_uneven_link_crowds_no_step(site):
     assert sum(ms > 1.5 for ms in worst) < 2, worst
 
 
-def test_a_controller_that_polls_and_once_skips_22_ms_of_reads(site):
+POLLED = """
+def make_base():
+    return leash.descriptor_base(os.open("commands", os.O_WRONLY), "{linear_m_s}\\n")
+
+def odometry():
+    pass
+
+def obey():
+    for line in open("wheels"):
+        at, speed, stop = map(float, line.split())
+        robot.set_local_stop(bool(stop))
+        robot.add_odometry(at, speed, 0)
+
+def started():
+    threading.Thread(target=obey, daemon=True).start()
+"""
+
+
+def test_a_controller_that_polls_a_pipe_and_once_skips_22_ms_of_reads(site):
+    period, got, woke = 0.0067, [(0, 0)], []
+    for name in "commands", "wheels":
+        os.mkfifo(site.folder / name)
+    pipe = os.open(site.folder / "commands", os.O_RDONLY | os.O_NONBLOCK)
+    wheels = os.open(site.folder / "wheels", os.O_RDWR)
     serve_as_told(site)
-    robot = RecordingRobot(site, TIMEOUT, polls_us=6700)
-    robot.tell("task v=1 w=0")
-    skips_after = iter(range(40000, 10**7, 2400))
+    site.robot("v=1", POLLED, limits="expire_after_ms = 1500\nbase_timeout_ms = 50")
+    with contextlib.suppress(PermissionError):
+        os.sched_setscheduler(0, os.SCHED_FIFO | os.SCHED_RESET_ON_FORK, os.sched_param(30))
+
+    def poll(stop, reads=True):
+        time.sleep(period - now() % period)
+        with contextlib.suppress(BlockingIOError):
+            got.extend((now(), float(v)) for v in (os.read(pipe, 999).split() if reads else []))
+        woke.append(now())
+        at, speed = got[-1]
+        os.write(wheels, f"{now()} {max(0, speed - 4 * max(0, now() - at - 0.05))} {stop}\n".encode())
 
     def trial():
-        top = cruises(robot)
-        began = now_us()
-        robot.tell("stop 1", f"sleep {40000 + next(skips_after) % 60000}", "deaf 22000")
-        time.sleep(0.6)
-        took = ms_until_rest(robot, began, top)
-        robot.tell("stop 0")
-        return took if robot.stalled(began - 40000, began + 400000) < 700 else None
+        end = now() + 30
+        while len(speeds := {speed for _, speed in got[-10:]}) > 1 or min(speeds) < 0.9:
+            need(now() < end, "it did not drive")
+            poll(0)
+        began, top = now(), min(speeds)
+        woke[:] = [began]
+        skips = began + random.uniform(0.04, 0.1)
+        while now() < began + 0.6:
+            poll(1, not skips < now() < skips + 0.022)
+        since = [(at, speed) for at, speed in got if at > began and speed < top]
+        brake = list(itertools.takewhile(lambda command: command[1] > 0, since))
+        if brake and max(b - a for a, b in zip(woke, woke[1:])) < period + 0.003:
+            rests = [brake[-1][0] + 0.05 + brake[-1][1] / 4] + [at for at, v in since if not v]
+            return round((min(rests) - brake[0][0]) * 1e3)
 
     assert max(trials(25, trial)) <= 300
