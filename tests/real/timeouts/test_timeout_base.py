@@ -153,7 +153,8 @@ def test_a_controller_that_polls_a_pipe_and_once_skips_22_ms_of_reads(site):
             got.extend((now(), float(v)) for v in (os.read(pipe, 999).split() if reads else []))
         woke.append(now())
         at, speed = got[-1]
-        os.write(wheels, f"{now()} {max(0, speed - 4 * max(0, now() - at - 0.05))} {stop}\n".encode())
+        left = max(0, speed - 4 * max(0, now() - at - 0.05))
+        os.write(wheels, f"{now()} {left} {stop}\n".encode())
 
     def trial():
         end = now() + 30
