@@ -65,7 +65,8 @@ TEST(Bay, SensesCommandsThatThePhysicsHasNotSeenYet) {
   const Scenario scenario = small_fleet();
   const auto bay = std::make_unique<Bay>(Body(scenario, 0));
   const Instant sent = scenario.nodes[0].clock.read(1s);
-  bay->commands.add({1s, BootId{1}, sent, {.velocity = {30'000, 0}, .valid_until = sent + 40ms}});
+  bay->commands.add(
+      {1s, {BootId{1}, sent, guard::Command{.velocity = {30'000, 0}, .valid_until = sent + 40ms}}});
   EXPECT_TRUE(bay->sense(990ms).at_rest());
   EXPECT_FALSE(bay->sense(1030ms).at_rest());
   EXPECT_TRUE(bay->sense(1100ms).at_rest());
@@ -75,7 +76,8 @@ TEST(Bay, SensesAMomentThatThePhysicsHasPassed) {
   const Scenario scenario = small_fleet();
   const auto bay = std::make_unique<Bay>(Body(scenario, 0));
   const Instant sent = scenario.nodes[0].clock.read(1s);
-  bay->commands.add({1s, BootId{1}, sent, {.velocity = {30'000, 0}, .valid_until = sent + 40ms}});
+  bay->commands.add(
+      {1s, {BootId{1}, sent, guard::Command{.velocity = {30'000, 0}, .valid_until = sent + 40ms}}});
   const Motion at_capture = bay->sense(1010ms).motion();
   for (const Duration time : {1005ms, 1025ms, 1045ms}) bay->states.add({bay->sense(time), 1});
   EXPECT_EQ(state_of(bay->sense(1010ms).motion()), state_of(at_capture));

@@ -21,12 +21,13 @@ class BodyTest : public testing::Test {
   // Sends at `now` the command of the tick that started at `start`.
   void command(Duration start, Duration now, Velocity velocity) {
     const Instant began = scenario_.nodes[0].clock.read(start);
-    body_.command(now, BootId{1}, began,
-                  {.tick = start / kTickPeriod,
-                   .velocity = velocity,
-                   .source = guard::Source::kPlan,
-                   .valid_until = began + 40ms},
-                  seen_);
+    body_.write(now,
+                {BootId{1}, began,
+                 guard::Command{.tick = start / kTickPeriod,
+                                .velocity = velocity,
+                                .source = guard::Source::kPlan,
+                                .valid_until = began + 40ms}},
+                seen_);
   }
 
   Scenario scenario_ =

@@ -51,9 +51,7 @@ class Recent {
 // A command is stamped as it leaves, so a late physics process changes nothing that happened.
 struct SentCommand {
   Duration at{};  // On the run's clock.
-  BootId boot{};
-  Instant sent;
-  guard::Command command;
+  Written written;
 };
 
 // How far the physics has come with one robot.
@@ -80,7 +78,7 @@ struct Bay {
     for (; last.commands < commands.count(); ++last.commands) {
       const std::optional<SentCommand> sent = commands.get(last.commands);
       if (!sent || sent->at > time) break;
-      last.body.command(sent->at, sent->boot, sent->sent, sent->command, nobody);
+      last.body.write(sent->at, sent->written, nobody);
     }
     last.body.advance(time, nobody);
     return last.body;

@@ -31,7 +31,7 @@ class Mover final : private Witness {
     for (; state_.commands < bay_.commands.count(); ++state_.commands) {
       const std::optional<SentCommand> sent = bay_.commands.get(state_.commands);
       if (!sent) return fell_behind();
-      state_.body.command(sent->at, sent->boot, sent->sent, sent->command, *this);
+      state_.body.write(sent->at, sent->written, *this);
     }
     for (; state_.frames < bay_.frames.count(); ++state_.frames) {
       const std::optional<records::Frame> frame = bay_.frames.get(state_.frames);

@@ -10,11 +10,12 @@
 #include "lab/run/station.h"
 #include "lab/world/camera.h"
 #include "lab/world/dispatch.h"
+#include "lab/world/keeper_driver.h"
 
 namespace leash::lab {
 
 // Make it before the RobotHost, whose base it is.
-class Rig final : public host::MotorBase {
+class Rig final : public host::MotorBase, private KeeperDriver::Wire {
  public:
   explicit Rig(Station& station)
       : station_(station),
@@ -25,7 +26,11 @@ class Rig final : public host::MotorBase {
         shutter_(station.scenario, station.node),
         picture_(group_.frame_bytes),
         next_capture_(shutter_.next_capture(station.site.clock.now())),
-        camera_timer_(station.loop, [this] { on_camera_timer(); }) {}
+        camera_timer_(station.loop, [this] { on_camera_timer(); }) {
+    if (group_.base.kind != BaseSpec::Kind::kKeeper) return;
+    Wire& wire = *this;
+    keeper_.emplace(station.scenario, station.node, station.clock, wire, station.seed);
+  }
 
   // Starts the camera and the instructions. Call it before the loop runs.
   void attach(host::RobotHost& robot) {
@@ -36,27 +41,32 @@ class Rig final : public host::MotorBase {
   }
 
   guard::Senses sense() override {
-    return {.base_at_rest = look().at_rest(),
-            .speed_limit_um_s =
-                station_.scenario.speed_limit_um_s(station_.node, station_.site.clock.now())};
+    guard::Senses senses = keeper_ ? keeper_->sense() : guard::Senses{look().at_rest()};
+    senses.speed_limit_um_s =
+        station_.scenario.speed_limit_um_s(station_.node, station_.site.clock.now());
+    return senses;
   }
 
   void send(const guard::Command& command) override {
-    const Duration now = station_.site.clock.now();
-    bay_.commands.add({now, boot_, skew_.read(now), command});
+    keeper_ ? keeper_->send(command) : write(command, {});
     look();  // This command may have ended the trip.
-    const bool taken = skew_.read(station_.site.clock.now()) <= command.accept_by;
-    left_at_ = taken ? std::optional(skew_.read(now)) : std::nullopt;
+    if (skew_.read(station_.site.clock.now()) > command.accept_by) left_at_.reset();
   }
 
   // A command counts from its stamp, so the record shows all the time that the next step had.
-  std::optional<Instant> left_at() override { return left_at_; }
+  std::optional<Instant> left_at() override { return keeper_ ? keeper_->left_at() : left_at_; }
 
  private:
-  Body look() {
-    const Body body = bay_.sense(station_.site.clock.now());
+  const Body& look() override {
+    const Body& body = seen_.emplace(bay_.sense(station_.site.clock.now()));
     if (body.trip() != told_trip_) new_trip_.ring();
     return body;
+  }
+
+  void write(const std::optional<guard::Command>& command, const keeper::Frame& frame) override {
+    const Duration now = station_.site.clock.now();
+    left_at_ = skew_.read(now);
+    bay_.commands.add({now, {boot_, *left_at_, command, frame}});
   }
 
   void tell_trip() {
@@ -92,6 +102,8 @@ class Rig final : public host::MotorBase {
   host::RobotHost* robot_ = nullptr;
   BootId boot_{};
   std::optional<Instant> left_at_;
+  std::optional<Body> seen_;  // By the tick thread.
+  std::optional<KeeperDriver> keeper_;
 
   std::atomic<std::uint32_t> told_trip_ = 0;
   host::Doorbell new_trip_;

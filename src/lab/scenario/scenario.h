@@ -16,6 +16,7 @@
 #include "base/result.h"
 #include "config/document.h"
 #include "guard/limits.h"
+#include "lab/scenario/base.h"
 #include "lab/scenario/fault.h"
 #include "lab/scenario/skewed_clock.h"
 #include "wire/network.h"
@@ -45,6 +46,7 @@ struct RobotGroup {
   std::string name = "pickers";
   NodeRange nodes;
   guard::Limits limits;  // The scenario's, but for what the group sets itself.
+  BaseSpec base;
   double weight = 1;
   config::Range trip_m{10, 40};
   config::Range dwell_s{0, 0};

@@ -1,6 +1,7 @@
 // A robot in the simulator: its body, camera and disk, and the three threads of its process.
 #pragma once
 
+#include <cstdlib>
 #include <deque>
 #include <memory>
 #include <optional>
@@ -12,12 +13,14 @@
 #include "lab/sim/spilling_disk.h"
 #include "lab/world/body.h"
 #include "lab/world/camera.h"
+#include "lab/world/keeper_driver.h"
 
 namespace leash::sim {
 
 class RobotMachine final : public Machine,
                            private host::Board,
                            private host::MotorBase,
+                           private lab::KeeperDriver::Wire,
                            private lab::Witness {
  public:
   RobotMachine(Shard& shard, NodeIndex index);
@@ -25,6 +28,16 @@ class RobotMachine final : public Machine,
   Result<> finish() override;
 
  private:
+  // Virtual time moves only between events, so nothing can sleep in one.
+  struct BoardClock final : io::Clock {
+    explicit BoardClock(const Board& of) : board(of) {}
+    [[nodiscard]] Instant now() const override { return board.now(); }
+    [[nodiscard]] WallTime wall() const override { return board.wall_clock(); }
+    void sleep_until(Instant /*time*/) const override { std::abort(); }
+
+    const Board& board;
+  };
+
   struct Process {
     explicit Process(RobotMachine& machine);
 
@@ -37,6 +50,7 @@ class RobotMachine final : public Machine,
     Instant woke;            // For the tick that is under way.
     bool awaits_disk = false;
     bool has_plan = false;  // The batch holds a schedule.
+    std::unique_ptr<lab::KeeperDriver> keeper;
     std::optional<host::MotorLoop> motors;
     host::Control control;
     std::optional<log::Batch> batch;  // On its way to the disk.
@@ -62,12 +76,12 @@ class RobotMachine final : public Machine,
   bool take_report(guard::Report& report) override;
   void append(log::Batch batch) override;
 
-  guard::Senses sense() override {
-    return {.base_at_rest = body_.at_rest(),
-            .local_stop = local_stop_,
-            .speed_limit_um_s = speed_limit_um_s_};
-  }
+  guard::Senses sense() override;
   void send(const guard::Command& command) override;
+  std::optional<Instant> left_at() override;
+
+  const lab::Body& look() override;
+  void write(const std::optional<guard::Command>& command, const keeper::Frame& frame) override;
 
   void see(const records::Motor& motor) override;
   void see(const records::Trip& trip) override;
@@ -89,6 +103,7 @@ class RobotMachine final : public Machine,
   const lab::RobotGroup& group_;
   lab::Picture& picture_;
   lab::Body body_;
+  BoardClock board_clock_{*this};
   lab::Shutter shutter_;
   // Records are written in batches, which spares the writer most of its cache misses.
   std::vector<records::Motor> motors_;

@@ -32,6 +32,21 @@ struct Ramp {
   }
 };
 
+// A keeper reports at least once a tick, so the span is no longer than that.
+Pose slewed(const Pose& pose, const Firmware& firmware, Duration from, Duration to) {
+  constexpr int kSlices = 4;
+  double metres = 0;
+  double radians = 0;
+  const double slice_s = to_seconds(to - from) / kSlices;
+  for (int slice = 0; slice < kSlices; ++slice) {
+    const Velocity middle =
+        firmware.velocity_at(from + (to - from) * (2 * slice + 1) / (2 * kSlices));
+    metres += middle.linear_um_s / 1e6 * slice_s;
+    radians += middle.angular_urad_s / 1e6 * slice_s;
+  }
+  return pose.moved(metres, radians);
+}
+
 records::Source recorded(guard::Source source) {
   if (source == guard::Source::kPlan) return records::Source::kPlan;
   return source == guard::Source::kBrake ? records::Source::kBrake : records::Source::kStop;
@@ -41,49 +56,98 @@ records::Source recorded(guard::Source source) {
 
 Body::Body(const Scenario& scenario, NodeIndex robot)
     : limits_(scenario.robot_group(robot).limits),
+      base_(scenario.robot_group(robot).base),
       clock_(scenario.nodes[robot].clock),
+      look_phase_(stable_hash("look", scenario.nodes[robot].seed) % BaseSpec::kLooksEvery.count()),
       trip_m_(scenario.robot_group(robot).trip_m),
       dwell_s_(scenario.robot_group(robot).dwell_s),
       bend_rad_(scenario.robot_group(robot).bend_rad),
       random_(stable_hash("body", scenario.nodes[robot].seed)),
       next_trip_at_(scenario.nodes[robot].start_at) {
+  if (base_.kind == BaseSpec::Kind::kKeeper) firmware_.emplace(scenario, robot);
   const double side_m = std::sqrt(kFloorPerRobotM2 * scenario.robot_count());
   pose_ = {{random_.uniform(0, side_m), random_.uniform(0, side_m)},
            random_.uniform(-std::numbers::pi, std::numbers::pi)};
 }
 
 void Body::advance(Duration now, Witness& witness) {
-  while (next_event() <= now) {
-    move_to(next_event());
-    if (posed_at_ == next_watchdog_at_) {
+  for (;;) {
+    const Duration report = firmware_ ? firmware_->next_report() : Duration::max();
+    const Duration next = std::min({next_event(), next_arrival(), report});
+    if (next > now) break;
+    move_to(next);
+    if (next == next_watchdog_at_) {
       show_watchdog(witness);
-    } else {
+    } else if (next == next_trip_at_) {
       begin_trip(witness);
+    } else if (next == next_arrival()) {
+      take(on_their_way_[arrived_++ % on_their_way_.size()].written, witness);
+    } else {
+      firmware_->report();
     }
   }
   now_ = std::max(now_, now);
 }
 
-void Body::command(Duration now, BootId boot, Instant sent, const guard::Command& command,
-                   Witness& witness) {
+void Body::write(Duration now, const Written& written, Witness& witness) {
   advance(now, witness);
-  move_to(now_);
-  const records::Motor row{.boot = boot,
-                           .tick = command.tick,
-                           .sent = sent,
-                           .valid_until = command.valid_until,
-                           .velocity = command.velocity,
-                           .base_before = velocity_at(now_),
-                           .source = recorded(command.source),
-                           .frame = command.frame,
-                           .discarded = clock_.read(now_) > command.accept_by};
-  if (!row.discarded) {
-    boot_ = boot;
+  const Duration arrives = base_.kind == BaseSpec::Kind::kStamped
+                               ? std::max(now_, clock_.reaches(next_look(clock_.read(now_))))
+                               : now_ + base_.link;
+  if (written_ - arrived_ == on_their_way_.size()) return;
+  on_their_way_[written_++ % on_their_way_.size()] = {arrives, written};
+  advance(now, witness);
+}
+
+Duration Body::next_arrival() const {
+  if (arrived_ == written_) return Duration::max();
+  return on_their_way_[arrived_ % on_their_way_.size()].arrives;
+}
+
+Instant Body::next_look(Instant time) const {
+  const Duration since = (time.time_since_epoch() + look_phase_) % BaseSpec::kLooksEvery;
+  return since == 0us ? time : time - since + BaseSpec::kLooksEvery;
+}
+
+void Body::take(const Written& written, Witness& witness) {
+  const Velocity before = velocity_at(posed_at_);
+  const std::optional<Instant> lapses = lapse_if_taken(written);
+  if (!written.command) return;
+  const guard::Command& command = *written.command;
+  if (lapses) {
+    boot_ = written.boot;
     held_ = command.velocity;
-    lapses_at_ = std::max(now_, clock_.reaches(command.valid_until));
-    next_watchdog_at_ = held_ == Velocity{} ? Duration::max() : lapses_at_ + kTickPeriod;
+    lapses_at_ = std::max(posed_at_, clock_.reaches(*lapses));
+    next_watchdog_at_ = still() ? Duration::max() : lapses_at_ + kTickPeriod;
   }
-  show(row, witness);
+  show({.boot = written.boot,
+        .tick = command.tick,
+        .sent = written.sent,
+        .valid_until = lapses.value_or(command.valid_until),
+        .velocity = command.velocity,
+        .base_before = before,
+        .source = recorded(command.source),
+        .frame = command.frame,
+        .discarded = !lapses},
+       witness);
+}
+
+// On the robot's clock.
+std::optional<Instant> Body::lapse_if_taken(const Written& written) {
+  const Instant now = clock_.read(posed_at_);
+  const auto only_if = [](bool taken, Instant lapses) {
+    return taken ? std::optional(lapses) : std::nullopt;
+  };
+  if (firmware_) {
+    const bool taken = firmware_->receive(posed_at_, written.frame);
+    return only_if(taken, clock_.read(firmware_->lapses_at()));
+  }
+  if (base_.kind == BaseSpec::Kind::kTimeout) return now + base_.timeout;
+  if (base_.kind == BaseSpec::Kind::kStamped) {
+    const Instant lapses = next_look(written.sent + base_.timeout);
+    return only_if(now < lapses, lapses);
+  }
+  return only_if(now <= written.command->accept_by, written.command->valid_until);
 }
 
 Duration Body::next_event() const { return std::min(next_watchdog_at_, next_trip_at_); }
@@ -91,12 +155,14 @@ Duration Body::next_event() const { return std::min(next_watchdog_at_, next_trip
 std::string Body::instruction() const { return dwelling() ? "" : instruction_for(trips_, goal_); }
 
 Velocity Body::velocity_at(Duration time) const {
+  if (firmware_) return firmware_->velocity_at(time);
   return {Ramp{held_.linear_um_s, limits_.linear.brake_per_s2}.speed(time - lapses_at_),
           Ramp{held_.angular_urad_s, limits_.angular.brake_per_s2}.speed(time - lapses_at_)};
 }
 
 Pose Body::pose_at(Duration time) const {
-  if (held_ == Velocity{}) return pose_;
+  if (still()) return pose_;
+  if (firmware_) return slewed(pose_, *firmware_, posed_at_, time);
   const auto travel = [&](Ramp ramp) {
     return ramp.position(time - lapses_at_) - ramp.position(posed_at_ - lapses_at_);
   };

@@ -2,6 +2,7 @@
 // Every Duration that names a moment is on the run's clock.
 #pragma once
 
+#include <array>
 #include <cstdint>
 #include <optional>
 #include <string>
@@ -11,6 +12,7 @@
 #include "guard/guard.h"
 #include "lab/records/records.h"
 #include "lab/scenario/scenario.h"
+#include "lab/world/firmware.h"
 #include "lab/world/motion.h"
 
 namespace leash::lab {
@@ -23,6 +25,14 @@ class Witness {
   virtual void see(const records::Trip& /*trip*/) {}
 };
 
+// What a robot's process writes to its base.
+struct Written {
+  BootId boot{};
+  Instant sent;
+  std::optional<guard::Command> command;  // Absent only if the frame is no command.
+  keeper::Frame frame{};                  // All that a keeper gets. No other base reads it.
+};
+
 // A plain value, whose state at a time does not depend on how often it was advanced. A copy can
 // therefore be played forward to read the senses. A `now` in the past counts as the present.
 class Body {
@@ -30,21 +40,32 @@ class Body {
   Body(const Scenario& scenario, NodeIndex robot);
 
   void advance(Duration now, Witness& witness);
-  // Advances, then holds `command` until the next comes or it lapses. A lapsed one is discarded.
-  void command(Duration now, BootId boot, Instant sent, const guard::Command& command,
-               Witness& witness);
-  // When advance() next has something to show, if no command comes. Duration::max() for never.
+  // Advances. From its arrival, the base holds a command until the next comes or it lapses.
+  void write(Duration now, const Written& written, Witness& witness);
+  // When advance() next has something to show, if no command arrives. Duration::max() for never.
   [[nodiscard]] Duration next_event() const;
 
   [[nodiscard]] Duration now() const { return now_; }
   [[nodiscard]] Motion motion() const { return {pose_at(now_), velocity_at(now_)}; }
   [[nodiscard]] bool at_rest() const { return velocity_at(now_) == Velocity{}; }
+  // Only for a keeper.
+  [[nodiscard]] const Firmware& firmware() const { return *firmware_; }
   // From 1. It is 0 while the robot dwells.
   [[nodiscard]] std::uint32_t trip() const { return dwelling() ? 0 : trips_; }
   // Empty while the robot dwells.
   [[nodiscard]] std::string instruction() const;
 
  private:
+  struct OnItsWay {
+    Duration arrives{};
+    Written written;
+  };
+
+  [[nodiscard]] Duration next_arrival() const;
+  [[nodiscard]] Instant next_look(Instant time) const;
+  void take(const Written& written, Witness& witness);
+  [[nodiscard]] std::optional<Instant> lapse_if_taken(const Written& written);
+  [[nodiscard]] bool still() const { return firmware_ ? firmware_->still() : held_ == Velocity{}; }
   [[nodiscard]] bool dwelling() const { return next_trip_at_ != Duration::max(); }
   [[nodiscard]] Velocity velocity_at(Duration time) const;
   [[nodiscard]] Pose pose_at(Duration time) const;
@@ -55,7 +76,9 @@ class Body {
   void begin_trip(Witness& witness);
 
   guard::Limits limits_;
+  BaseSpec base_;
   SkewedClock clock_;
+  Duration look_phase_;
   config::Range trip_m_;
   config::Range dwell_s_;
   std::optional<double> bend_rad_;
@@ -69,6 +92,11 @@ class Body {
   Velocity held_;
   Duration lapses_at_{};
   Duration next_watchdog_at_ = Duration::max();
+  std::optional<Firmware> firmware_;  // If it has one, that moves the wheels.
+  // A ring. A tick writes two frames at most, and none is on its way for longer than a tick.
+  std::array<OnItsWay, 8> on_their_way_{};
+  std::uint64_t written_ = 0;
+  std::uint64_t arrived_ = 0;
 
   std::uint32_t trips_ = 0;
   double bearing_ = 0;
