@@ -83,7 +83,7 @@ Result<io::Descriptor> open_can(const KeeperSettings& settings) {
 
 std::pair<host::RobotConfig, KeeperSettings> read_keeper_robot_config(config::Table root) {
   host::RobotConfig config = host::read_deadline_robot_config(root);
-  if (config.options.limits.base_timeout > 0ms) {
+  if (config.options.limits.base.timeout > 0ms) {
     root.table("limits").refuse("base_timeout_ms",
                                 "does not apply to a keeper, which obeys deadlines; remove it");
   }
