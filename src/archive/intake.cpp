@@ -4,7 +4,9 @@
 #include <tuple>
 
 #include "base/try.h"
+#include "io/disk/posix_disk.h"
 #include "log/history.h"
+#include "log/old_formats.h"
 #include "log/reader.h"
 
 namespace leash::archive {
@@ -24,6 +26,14 @@ std::string folder_name(std::string_view robot) {
   return name;
 }
 
+void close_old_folders(const std::filesystem::path& root) {
+  std::error_code error;
+  for (std::filesystem::directory_iterator entry(root, error), end; entry != end;
+       entry.increment(error)) {
+    if (exists(entry->path() / log::kManifestName, error)) io::close_to_others(entry->path());
+  }
+}
+
 Result<Reply::Kind> Intake::take(const Request& request) {
   if (request.has_offer()) return take_offer(request.offer());
   if (!incoming_ || request.piece().empty()) return fail("expected the offer of a segment");
@@ -37,6 +47,7 @@ Result<Reply::Kind> Intake::take_offer(const Offer& offer) {
   }
   offer_ = offer;
   segment_ = log::parse_segment({offer.name(), offer.bytes()}).value();
+  if (offer.has_part()) return take_part(offer.part());
   // A name that cannot be looked up may be taken.
   const std::optional<std::uint64_t> stored = disk_.size_of(offer.name()).value_or(UINT64_MAX);
   if (offer.sha256().empty()) {
@@ -45,6 +56,10 @@ Result<Reply::Kind> Intake::take_offer(const Offer& offer) {
     return listed ? Reply::LISTED : Reply::WANTED;
   }
 
+  if (!stored && holds_offer(open_name())) {
+    TRY(name_as_sent(open_name()));
+    return confirm();
+  }
   bool held = holds_offer(segment_.name);
   if (stored && !held) {
     // A power cut on the robot can change the unsynced end of a segment that was already sent.
@@ -72,10 +87,45 @@ Result<Reply::Kind> Intake::take_piece(std::string_view piece) {
   incoming_.reset();
   if (!holds_offer(kIncoming))
     return fail("{} does not read back with its checksum", offer_.name());
-  if (!TRY(disk_.size_of(log::sent_name(segment_)))) TRY(disk_.create(log::sent_name(segment_)));
-  TRY(disk_.rename(kIncoming, segment_.name));
-  look_for_damage();
+  TRY(name_as_sent(kIncoming));
   return confirm();
+}
+
+Result<> Intake::name_as_sent(const std::string& file) {
+  if (!TRY(disk_.size_of(log::sent_name(segment_)))) TRY(disk_.create(log::sent_name(segment_)));
+  return disk_.rename(file, segment_.name).map([&] { look_for_damage(); });
+}
+
+// Bytes that it already has are passed over, so no part can change what came before.
+Result<Reply::Kind> Intake::take_part(const Offer::Part& part) {
+  const std::string name = open_name();
+  const std::uint64_t held = TRY(disk_.size_of(name)).value_or(0);
+  if (part.offset() > held || part.bytes().empty()) return Reply::WANTED;
+  std::string_view news = part.bytes();
+  news.remove_prefix(std::min<std::uint64_t>(held - part.offset(), news.size()));
+  const std::uint64_t bytes = held + news.size();
+  TRY(retention::check_segment({name, bytes}));
+  // A file that begins under its own name could be left empty, which would read as damage.
+  if (held == 0) TRY(disk_.remove(kIncoming));
+  std::unique_ptr<io::File> file = TRY(held == 0 ? disk_.create(kIncoming) : disk_.extend(name));
+  TRY(file->append(news).and_then([&] { return file->sync(); }));
+  file.reset();
+  if (held == 0) TRY(disk_.rename(kIncoming, name));
+  if (part.offset() == 0) TRY(list({name, segment_.number, segment_.boot, bytes}, true));
+  return Reply::APPENDED;
+}
+
+std::string Intake::open_name() const {
+  return log::segment_name(segment_.number, segment_.boot, log::kOpenVariant);
+}
+
+// It may hold more than the sealed segment, if the robot's disk lost some or was restored.
+Result<> Intake::drop_open_copy() {
+  const std::optional<std::uint64_t> bytes = TRY(disk_.size_of(open_name()));
+  if (!bytes || segment_.name != log::segment_name(segment_.number, segment_.boot)) return {};
+  const std::string open = TRY(disk_.read(open_name(), 0, *bytes));
+  if (TRY(disk_.read(segment_.name, 0, *bytes)) == open) return disk_.remove(open_name());
+  return fail("kept {}, which holds what the sealed segment does not", open_name());
 }
 
 Result<log::Manifest*> Intake::manifest() {
@@ -98,45 +148,29 @@ Result<log::Manifest*> Intake::manifest() {
                       read.error().message));
   }
   manifest_ = std::move(read).value_or(log::Manifest());
-  if (complete_old_lines(*manifest_)) TRY(manifest_->write(disk_));
+  if (log::complete_old_lines(disk_, *manifest_)) TRY(manifest_->write(disk_));
   return &*manifest_;
 }
 
-bool Intake::list(log::Manifest& manifest, const log::Segment& segment, bool found) {
-  return manifest.add(log::read_reach(disk_, segment).extent,
-                      log::read_ending(disk_, segment).time(), found);
-}
-
-// Lines of 0.3.0 have no time, without which a reader cannot tell a swapped board's oldest segments
-// from lost ones. Each costs the reading of a segment, and the robot is waiting.
-bool Intake::complete_old_lines(log::Manifest& manifest) {
-  constexpr int kMostAtOnce = 32;
-  int completed = 0;
-  for (const log::Manifest::Entry& entry : std::vector(manifest.entries())) {
-    if (entry.records > 0 || completed == kMostAtOnce) continue;
-    const std::string name = log::segment_name(entry.last, entry.boot);
-    const std::uint64_t bytes = disk_.size_of(name).value_or(std::nullopt).value_or(0);
-    if (bytes > 0 && list(manifest, {name, entry.last, entry.boot, bytes}, entry.found))
-      ++completed;
-  }
-  return completed > 0;
-}
-
-Result<Reply::Kind> Intake::confirm() {
+Result<> Intake::list(const log::Segment& segment, bool found) {
   log::Manifest& listed = *TRY(manifest());
   bool news = false;
   // A folder's first manifest takes in all that is there.
   if (listed.entries().empty()) {
-    for (const log::Segment& segment : TRY(log::list_history(disk_))) {
-      if (disk_.settle(segment.name)) news |= list(listed, segment, true);
+    for (const log::Segment& there : TRY(log::list_history(disk_))) {
+      if (disk_.settle(there.name)) news |= listed.add(disk_, there, true);
     }
   }
-  const log::Manifest::Entry* entry = listed.find(segment_.boot);
   // One from the middle of a listed boot changes nothing.
-  if (!listed.lists(segment_) || segment_.number == entry->last)
-    news |= list(listed, segment_, false);
-  if (news) TRY(listed.write(disk_));
+  if (!listed.lists(segment) || segment.number == listed.find(segment.boot)->last)
+    news |= listed.add(disk_, segment, found);
+  return news ? listed.write(disk_) : Result<>();
+}
+
+Result<Reply::Kind> Intake::confirm() {
+  TRY(list(segment_, false));
   std::ignore = disk_.remove(log::sent_name(segment_));  // One that stays says nothing false.
+  if (const Result<> dropped = drop_open_copy(); !dropped) warn_(dropped.error().message);
   return Reply::CONFIRMED;
 }
 

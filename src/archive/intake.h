@@ -1,6 +1,7 @@
 // The archive's side of one conversation, on the folder of the robot that proved its name.
 #pragma once
 
+#include <filesystem>
 #include <memory>
 #include <optional>
 #include <string>
@@ -20,7 +21,10 @@ using retention::Request;
 // The robot's name, with %XX for each character that a folder's name cannot safely have there.
 std::string folder_name(std::string_view robot);
 
-// It never replaces a stored segment, and keeps a damaged one as it came.
+// Closes to other users the robots' folders that a release up to 0.4.0 left open.
+void close_old_folders(const std::filesystem::path& root);
+
+// It never changes a byte that it has stored, and keeps a damaged segment as it came.
 class Intake {
  public:
   // Every name on `disk` must be durable, as make_disk() leaves them.
@@ -32,11 +36,13 @@ class Intake {
  private:
   Result<Reply::Kind> take_offer(const Offer& offer);
   Result<Reply::Kind> take_piece(std::string_view piece);
+  Result<Reply::Kind> take_part(const Offer::Part& part);
+  Result<> name_as_sent(const std::string& file);
   Result<Reply::Kind> confirm();
+  Result<> list(const log::Segment& segment, bool found);
+  Result<> drop_open_copy();
   Result<log::Manifest*> manifest();
-  // These two are false if they change nothing.
-  bool list(log::Manifest& manifest, const log::Segment& segment, bool found);
-  bool complete_old_lines(log::Manifest& manifest);
+  [[nodiscard]] std::string open_name() const;
   bool holds_offer(const std::string& name);
   void look_for_damage();
 

@@ -63,6 +63,7 @@ class Service::Sessions {
 
   Result<std::uint16_t> start() try {
     root_ = TRY(io::make_disk(config_.folder));
+    close_old_folders(config_.folder);
     io::listen(acceptor_, TRY(io::resolve_address(config_.listen)));
     io::accept_each(acceptor_, [this](io::tcp::socket socket) { greet(std::move(socket)); });
     return acceptor_.local_endpoint().port();
@@ -138,6 +139,7 @@ class Service::Sessions {
     }
     std::uint64_t& taken = taken_today_[claim.identity.name];
     taken += request.offer().sha256().empty() ? request.piece().size() : kBytesPerOffer;
+    if (request.offer().has_part()) taken += kBytesPerOffer + request.offer().part().bytes().size();
     if (taken > config_.bytes_per_robot_day) return fail("it has sent max_gb_per_robot_day");
     return {};
   }
@@ -148,7 +150,8 @@ class Service::Sessions {
     const std::string& name = session.claim.identity.name;
     const std::filesystem::path folder = config_.folder / folder_name(name);
     // A question makes no folder: if the call ended there, it would look as if all were deleted.
-    const bool only_asks = request.has_offer() && request.offer().sha256().empty();
+    const bool only_asks =
+        request.has_offer() && request.offer().sha256().empty() && !request.offer().has_part();
     if (std::error_code error; only_asks && !exists(folder, error) && !error) return Reply::WANTED;
     session.disk = TRY(io::make_disk(folder));
     const auto tell = [this, name](const std::string& what) {

@@ -15,6 +15,7 @@ enum class Exit : int {
   kBrokenPromise = 1,
   kBadInput = 2,
   kNodeCrashed = 3,
+  kNotKnown = 3,  // Only of `log`, which runs no node.
   kFleetWarning = 4,
   kFleetFault = 5,
 };

@@ -8,6 +8,7 @@
 #include "cli/command.h"
 #include "io/clock.h"
 #include "io/disk/posix_disk.h"
+#include "log/copy.h"
 #include "log/images.h"
 #include "log/inspect/inspect.h"
 #include "log/inspect/moment.h"
@@ -25,13 +26,23 @@ struct LogFlags {
   std::string time;
   std::string from;
   std::string to;
+  fs::path copy;
   fs::path image;
   fs::path csv;
   fs::path mcap;
 };
 
 Exit exit_after(const log::Findings& findings) {
-  return findings.empty() ? Exit::kWell : Exit::kBrokenPromise;
+  if (!findings.damage.empty()) return Exit::kBrokenPromise;
+  return findings.unknown.empty() ? Exit::kWell : Exit::kNotKnown;
+}
+
+// What is not known counts for less than what is lost.
+Exit worse(Exit one, Exit other) {
+  const auto rank = [](Exit exit) {
+    return std::pair(exit != Exit::kWell && exit != Exit::kNotKnown, exit);
+  };
+  return std::ranges::max(one, other, {}, rank);
 }
 
 Result<std::unique_ptr<io::Disk>> open_log(const fs::path& folder) {
@@ -71,19 +82,13 @@ Result<> save(const fs::path& path, const std::string& bytes) {
   return flush(file << bytes, path);
 }
 
-// A window with no end asks only for what there is, so these change no exit status.
+// A window with no end asks only for what there is, so this changes no exit status.
 Result<> tell_what_lacks(io::Disk& disk, log::Window window, std::ostream& out) {
   if (window.to != WallTime::max()) return {};
   const std::vector<log::BootIndex> boots = TRY(log::index_boots(disk));
-  for (const log::BootIndex& boot : boots) {
-    if (window.is_all() && boot.was_restored())
-      out << "Note: " << log::describe_restore(boot.ends()) << '\n';
-  }
-  if (boots.empty() || !(window.from <= boots.back().ends())) return {};
-  if (boots.back().goes_on_elsewhere()) {
-    out << "This is not the log's end: " << log::describe_unsent(boots.back()) << '\n';
-  } else if (boots.back().ends_archive || boots.back().ends_copy) {
-    out << "Note: " << log::describe_unsent(boots.back()) << '\n';
+  if (!boots.empty() && boots.back().segments.back().sequel == log::Sequel::kElsewhere) {
+    out << fmt::format("Note: anything after {} has not reached this archive\n",
+                       log::local_text(boots.back().ends()));
   }
   return {};
 }
@@ -113,7 +118,7 @@ bool is_beside_logs(const fs::path& path) {
 
 bool awaits_first_segment(const fs::path& folder) {
   const auto files = io::open_disk(folder).and_then([](const auto& disk) { return disk->list(); });
-  return files && !files->empty() && std::ranges::all_of(*files, [](const io::FileInfo& file) {
+  return files && std::ranges::all_of(*files, [](const io::FileInfo& file) {
            return file.name == log::kIncomingName || file.name.ends_with(log::kSentExtension);
          });
 }
@@ -134,23 +139,26 @@ Result<Exit> verify(const LogFlags& arguments) {
       continue;
     }
     if (awaits_first_segment(folder)) {
-      std::cout << folder.string() << " has yet to get its first segment\n";
+      std::cout << folder.string() << " is empty, and was passed over\n";
       continue;
     }
     if (has_lost_all(folder)) {
       std::cout << folder.string()
                 << " has none of its segments left; if that was meant, delete the folder\n";
-      worst = std::max(worst, Exit::kBrokenPromise);
+      worst = worse(worst, Exit::kBrokenPromise);
       continue;
     }
     const Result<log::Findings> findings =
         open_log(folder).and_then([](const auto& disk) { return log::verify(*disk, std::cout); });
     if (findings) {
-      std::cout << folder.string() << (findings->empty() ? " is intact\n" : " is DAMAGED\n");
+      std::cout << folder.string()
+                << (findings->empty()          ? " is intact\n"
+                    : findings->damage.empty() ? " may lack records: that is NOT KNOWN\n"
+                                               : " is DAMAGED or lacks records\n");
     } else {
       std::cerr << "leash: " << findings.error().message << '\n';
     }
-    worst = std::max(worst, findings.map(exit_after).value_or(Exit::kBadInput));
+    worst = worse(worst, findings.map(exit_after).value_or(Exit::kBadInput));
   }
   TRY(flush(std::cout, "the output"));
   return worst;
@@ -194,16 +202,16 @@ Result<Exit> at(io::Disk& disk, const LogFlags& arguments) {
                       ? "The robot's clock showed that time more than once.\n"
                       : "More than one boot may have run when the clock showed that time.\n");
   }
+  Exit exit = moments.empty() ? worse(Exit::kNotKnown, exit_after(flaws)) : Exit::kWell;
   for (log::Moment& moment : moments) {
     if (!moment.confirmed) moment.flaws.add(std::exchange(flaws, {}));
     std::cout << log::explain(moment);
+    exit = worse(exit, exit_after(moment.flaws));
   }
-  const auto spoilt = [](const log::Moment& moment) { return moment.flaws.spoil_the_answer(); };
-  const bool known = !flaws.spoil_the_answer() && std::ranges::none_of(moments, spoilt);
   if (logged == 1)
     std::erase_if(moments, [](const auto& one) { return one.last_record.has_value(); });
   if (!arguments.image.empty()) TRY(save_image(disk, moments, arguments.image));
-  return known ? Exit::kWell : Exit::kBrokenPromise;
+  return exit;
 }
 
 Result<Exit> export_log(io::Disk& disk, const LogFlags& arguments) {
@@ -218,9 +226,19 @@ Result<Exit> export_log(io::Disk& disk, const LogFlags& arguments) {
     findings = TRY(write(disk, window, file));
     TRY(flush(file, path));
   }
-  for (const std::string& finding : findings) std::cerr << finding << '\n';
+  for (const std::string& what : findings.damage) std::cerr << what << '\n';
+  for (const std::string& what : findings.unknown) std::cerr << what << '\n';
   TRY(tell_what_lacks(disk, window, std::cerr));
   return exit_after(findings);
+}
+
+Result<Exit> copy(io::Disk& disk, const LogFlags& arguments) {
+  if (std::error_code error;
+      fs::exists(arguments.copy, error) && !fs::is_empty(arguments.copy, error)) {
+    return fail("{} is not empty; name a new folder", arguments.copy.string());
+  }
+  const std::unique_ptr<io::Disk> to = TRY(io::make_disk(arguments.copy));
+  return log::copy_log(disk, *to).map([] { return Exit::kWell; });
 }
 
 }  // namespace
@@ -233,7 +251,9 @@ void add_log(CLI::App& app) {
   const auto example = [&](std::string_view verb, std::string_view rest) {
     return fmt::format("{} log {} /var/lib/leash-robot{}", app.get_name(), verb, rest);
   };
-  family.footer("Example:\n  " + example("at", " 14:03:07"));
+  family.footer(
+      "Exit status: 0 recorded, 1 lost or damaged, 2 bad input, 3 not known.\n\nExample:\n  " +
+      example("at", " 14:03:07"));
 
   const auto add = [&](const std::string& verb, const std::string& summary, std::string_view rest,
                        auto action) -> CLI::App& {
@@ -261,6 +281,9 @@ void add_log(CLI::App& app) {
 
   add_window(add("show", "Print the records", " --from 14:03 --to 14:04", show));
   add("follow", "Print records as the robot writes them", "", follow);
+  add("copy", "Copy the log and its images, even while the robot drives", " incident-12", copy)
+      .add_option("TO", arguments->copy, "A new folder")
+      ->required();
   add_command(family, "verify", "Check that nothing is damaged or missing. Exits with 1 if it is",
               example("verify", ""), [arguments] { return verify(*arguments); })
       .add_option("FOLDER", arguments->folders, "The folders of one or more logs")

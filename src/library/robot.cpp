@@ -80,9 +80,9 @@ class Robot::Impl : public host::Unforked {
   }
 
   void stop() {
-    if (stopped.wait_for(0s) == std::future_status::ready) return;
-    robot.shut_down();
+    if (stopped.wait_for(0s) != std::future_status::ready) robot.shut_down();
     stopped.wait();
+    robot.finish_archiving();
   }
 
   const std::unique_ptr<host::Notices> notices;
@@ -136,6 +136,7 @@ class Robot::Impl : public host::Unforked {
       });
     });
     running().braking = false;
+    for (Impl* one : running().robots) one->robot.finish_archiving();
     for (Impl* one : running().robots) one->await_callbacks(kCallbackAtExitWithin);
   }
 };

@@ -7,6 +7,7 @@
 #include <utility>
 
 #include "base/try.h"
+#include "log/segment.h"
 
 namespace leash::log {
 namespace {
@@ -86,7 +87,7 @@ Result<std::optional<Block>> BlockScanner::next() {
     }
     const std::size_t wanted =
         std::max(buffer_.empty() ? kFirstReadBytes : kReadBytes, unread_.size());
-    const std::string more = TRY(disk_.read(name_, offset_ + unread_.size(), wanted));
+    const std::string more = TRY(read_file(disk_, name_, offset_ + unread_.size(), wanted));
     at_end_ = more.size() < wanted;
     buffer_ = std::string(unread_) + more;
     unread_ = buffer_;

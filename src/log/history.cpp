@@ -11,6 +11,7 @@
 #include "log/lineage.h"
 #include "log/manifest.h"
 #include "log/mark.h"
+#include "log/old_formats.h"
 
 namespace leash::log {
 namespace {
@@ -49,10 +50,10 @@ class Survey {
       if (i > 0) check_start(lives_[i - 1], lives_[i]);
     }
     if (mark_ && !lives_.empty()) check_mark(*mark_);
+    if (!lives_.empty()) check_oldest(lives_.front());
     for (Life& life : lives_) life.segments.back().sequel = sequel_of(life);
     std::vector<Segment> all;
     for (Life& life : lives_) std::ranges::move(life.segments, std::back_inserter(all));
-    if (!all.empty()) all.front().follows_deleted = all.front().number > 1 || !deleted_.empty();
     return all;
   }
 
@@ -122,11 +123,14 @@ class Survey {
         continue;
       const std::uint64_t first = held != nullptr ? before->number + 1 : entry.first;
       if (first > entry.last) continue;
-      before->missing_after =
+      std::string missing =
           fmt::format("segments {} to {} of boot {:016x} were archived, and are missing", first,
                       entry.last, static_cast<std::uint64_t>(entry.boot));
-      if (held == nullptr && entry.records == 0 && entry.first - 1 <= deleted_up_to_) {
-        before->missing_after += ", unless they were the oldest: the manifest has no time for them";
+      if (held == nullptr && lacks_time(entry) && entry.first - 1 <= deleted_up_to_) {
+        before->doubt =
+            missing + ", unless they were the oldest: the manifest has no time for them";
+      } else {
+        before->missing_after = std::move(missing);
       }
     }
   }
@@ -135,8 +139,10 @@ class Survey {
     Life* held = find(BootId{mark.boot()});
     // One that was copied into an archive outlasts its boot there.
     if (held == nullptr && !manifest_.entries().empty()) return;
-    expect(BootId{mark.boot()}, mark.segment(), mark.records(), mark.ticks_run());
     Segment& last = (held != nullptr ? *held : lives_.back()).segments.back();
+    const Tick noted = last.least_ticks_run;
+    expect(BootId{mark.boot()}, mark.segment(), mark.records(), mark.ticks_run());
+    last.ends_at_mark = &last == &lives_.back().segments.back() && last.least_ticks_run > noted;
     if (last.missing_after.empty()) {
       last.missing_after = segments_missing(last.number, mark.segment() + 1);
     }
@@ -150,18 +156,22 @@ class Survey {
     // One that began on a restored copy of a running boot saw only a part of it.
     const bool saw_all =
         expect(BootId{seen.boot()}, seen.segment(), seen.records(), seen.ticks_run());
-    if (life.recap && life.recap->previous_was_copied()) {
-      restored_.emplace(BootId{seen.boot()}, seen.segment());
-      if (life.parent == BootId{seen.boot()}) return;
-    }
     const Life* parent = life.parent ? find(life.parent) : &before;
-    if (parent == nullptr || life.first() != parent->last() + 1) return;
-    // If it could not read that far, a restored copy still shows: it came as a second file.
-    const bool unread = life.recap && life.recap->previous_end_unread();
-    const Segment& last = parent->segments.back();
-    const bool saw_its_end =
-        saw_all && last.is({.number = seen.segment(), .boot = BootId{seen.boot()}});
-    if (unread ? saw_its_end || last.copies.empty() : saw_all) closed_.insert(parent->id());
+    if (saw_all && parent != nullptr && life.first() == parent->last() + 1) {
+      closed_.insert(parent->id());
+    }
+  }
+
+  // What came before it was deleted on purpose, unless a boot with lower numbers came before that.
+  // Then only the wall clock has put this one first. A manifest would show such a gap.
+  void check_oldest(Life& oldest) {
+    const auto lower = std::ranges::find_if(
+        lives_, [&](const Life& life) { return life.last() + 1 < oldest.first(); });
+    if (lower == lives_.end() || manifest_.find(oldest.id()) != nullptr) return;
+    oldest.segments.front().doubt = fmt::format(
+        "segment {} is missing, unless it was the oldest: only the wall clock puts boot {:016x} "
+        "after it",
+        oldest.first() - 1, static_cast<std::uint64_t>(lower->id()));
   }
 
   [[nodiscard]] std::string missing_before(const Life& before, const Life& life) const {
@@ -185,8 +195,7 @@ class Survey {
     const Segment& last = life.segments.back();
     if (closed_.contains(life.id())) return Sequel::kNone;
     if (!last.missing_after.empty()) return Sequel::kMissing;
-    if (restored_.contains({last.boot, last.number})) return Sequel::kRestored;
-    // A robot sends only a segment that it has written another after.
+    // What a robot has sent may not be all that it wrote.
     if (!sent_.contains(last.boot)) return Sequel::kNone;
     return &life != &lives_.back() ? Sequel::kNeverCame : Sequel::kElsewhere;
   }
@@ -196,7 +205,6 @@ class Survey {
   std::optional<Extent> mark_;
   std::set<BootId> sent_;
   std::map<BootId, Life*> by_id_;
-  std::set<std::pair<BootId, std::uint64_t>> restored_;  // Copies on which a later boot began.
   std::set<std::uint64_t> numbers_;
   std::set<BootId> deleted_;         // Archived, and older than the oldest that is left.
   std::uint64_t deleted_up_to_ = 0;  // After a restore, a boot goes on from any of their segments.
@@ -208,7 +216,8 @@ class Survey {
 std::set<BootId> sent_boots(io::Disk& disk, std::span<const Life> lives) {
   std::set<BootId> sent;
   for (const Life& life : lives) {
-    if (disk.size_of(sent_name(life.segments.back())).value_or(std::nullopt))
+    const Segment& last = life.segments.back();
+    if (is_open_copy(last.name) || disk.size_of(sent_name(last)).value_or(std::nullopt))
       sent.insert(life.id());
   }
   const Result<Manifest> manifest = Manifest::read(disk);
@@ -220,44 +229,15 @@ std::set<BootId> sent_boots(io::Disk& disk, std::span<const Life> lives) {
   return sent;
 }
 
-// Whether the newest segment was copied while it was open, and the mark after it. An open segment
-// ends in the zeros that are reserved for it. One that has changed since the mark was harmed.
-bool was_copied_before(io::Disk& disk, const Segment& newest, const Extent& mark) {
-  if (newest.boot != BootId{mark.boot()} || newest.number > mark.segment()) return false;
-  const Recap recap = read_opening(disk, newest).recap;
-  return std::ranges::all_of(newest.files(), [&](const io::FileInfo& file) {
-    const Segment copy{file.name, newest.number, newest.boot, file.bytes};
-    if (!is_copy(disk, copy, recap) || file.bytes < 2 ||
-        disk.read(file.name, file.bytes - 2, 2) != std::string(2, '\0') ||
-        disk.last_write_of(file.name) > disk.last_write_of(kMarkName)) {
-      return false;
-    }
-    const Extent held = read_reach(disk, copy).extent;
-    return std::tuple(held.segment(), held.records(), held.ticks_run()) <
-           std::tuple(mark.segment(), mark.records(), mark.ticks_run());
-  });
-}
-
 Result<std::vector<Segment>> list_once(io::Disk& disk) {
   // An archive lists a segment only once it has it, so the manifest is read first. So is the mark.
-  std::optional<Extent> mark = read_mark(disk);
+  const std::optional<Extent> mark = read_mark(disk);
   const Result<Manifest> manifest = Manifest::read(disk);
   const Manifest none;
   std::vector<Life> lives = trace_lives(disk, TRY(list_segments(disk)));
-  const bool uncopied =
-      mark && !lives.empty() && was_copied_before(disk, lives.back().segments.back(), *mark);
-  if (uncopied) mark.reset();
   std::set<BootId> sent = sent_boots(disk, lives);
   std::vector<Segment> history =
       Survey(std::move(lives), manifest ? *manifest : none, mark, std::move(sent)).history();
-  if (uncopied && history.back().sequel == Sequel::kNone) history.back().sequel = Sequel::kUncopied;
-  if (mark && !history.empty()) {
-    Segment& newest = history.back();
-    newest.copied_while_marked =
-        newest.is({.number = mark->segment(), .boot = BootId{mark->boot()}}) &&
-        newest.least_ticks_run == mark->ticks_run() &&
-        is_copy(disk, newest, read_opening(disk, newest).recap);
-  }
   if (!manifest && !history.empty()) {
     history.back().missing_after = "later segments may be missing: " + manifest.error().message;
     history.back().sequel = Sequel::kMissing;

@@ -52,16 +52,6 @@ class JoinedDisk final : public io::Disk {
     return disk->read(own_name, offset, bytes);
   }
 
-  std::int64_t birth_of(const std::string& name) override {
-    const auto [disk, own_name] = locate(name);
-    return disk->birth_of(own_name);
-  }
-
-  std::int64_t last_write_of(const std::string& name) override {
-    const auto [disk, own_name] = locate(name);
-    return disk->last_write_of(own_name);
-  }
-
  private:
   static constexpr std::string_view kOnlyReads = "joined logs can only be read";
   static constexpr std::string_view kMark = "~folder";

@@ -5,6 +5,8 @@
 #include <map>
 #include <ranges>
 
+#include "log/old_formats.h"
+
 namespace leash::log {
 namespace {
 
@@ -42,24 +44,11 @@ void read_facts(io::Disk& disk, Life& life) {
   if (life.latest && life.recap) life.latest = std::max(life.latest, previous_end(*life.recap));
 }
 
-// The first release named no boots. Such a one follows the one whose numbers it continues, unless
-// its own start is gone, or a number that two boots share shows that the disk was replaced.
 void find_parents(io::Disk& disk, std::vector<Life>& lives) {
-  std::map<std::uint64_t, BootId> owners;
-  bool one_disk = true;
-  for (const Life& life : lives) {
-    for (const Segment& segment : life.segments) {
-      one_disk &= owners.try_emplace(segment.number, segment.boot).second;
-    }
-  }
+  infer_unnamed_parents(disk, lives);
   for (Life& life : lives) {
     const Recap recap = life.recap.value_or(Recap());
-    if (recap.has_previous_boot()) {
-      life.parent = BootId{recap.previous_boot()};
-    } else if (recap.format() < 2 && one_disk && owners.contains(life.first() - 1) &&
-               read_opening(disk, life.segments.front()).tick.value_or(0) == 0) {
-      life.parent = owners.at(life.first() - 1);
-    }
+    if (recap.has_previous_boot()) life.parent = BootId{recap.previous_boot()};
     std::vector<BootId>& follows = life.segments.front().follows;
     // A boot that began in an empty folder names none either, and its numbers may fit by chance.
     if (life.parent && (recap.has_previous_boot() || !life.recap)) follows.push_back(*life.parent);

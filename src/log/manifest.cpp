@@ -5,6 +5,7 @@
 #include <tuple>
 
 #include "base/try.h"
+#include "log/outline.h"
 
 namespace leash::log {
 namespace {
@@ -57,7 +58,9 @@ Result<> Manifest::write(io::Disk& disk) const {
   return disk.rename(kNextManifest, kManifestName);
 }
 
-bool Manifest::add(const Extent& extent, std::optional<WallTime> time, bool found) {
+bool Manifest::add(io::Disk& disk, const Segment& segment, bool found) {
+  const Extent extent = read_reach(disk, segment);
+  const std::optional<WallTime> time = read_ending(disk, segment).time();
   return add(Entry{BootId{extent.boot()}, extent.segment(), extent.segment(), extent.records(),
                    extent.ticks_run(), time.value_or(WallTime()).time_since_epoch() / 1ms, found});
 }

@@ -5,8 +5,6 @@
 #include <optional>
 #include <vector>
 
-#include "base/time.h"
-#include "log/record.pb.h"
 #include "log/segment.h"
 
 namespace leash::log {
@@ -32,7 +30,7 @@ class Manifest {
     std::uint64_t records = 0;  // Both are 0 if they were not noted.
     Tick ticks_run = 0;
     std::int64_t unix_ms = 0;  // Likewise, or if its clock was not set.
-    bool found = false;        // Its last segment was already there, and the robot has not sent it.
+    bool found = false;        // Its last segment is here, but the robot has not sent it sealed.
   };
 
   // Empty if the folder has none. A line that makes no sense is left out.
@@ -42,8 +40,8 @@ class Manifest {
   // Atomic, and durable on return.
   Result<> write(io::Disk& disk) const;
 
-  // False if that changes nothing.
-  bool add(const Extent& extent, std::optional<WallTime> time, bool found);
+  // Reads how far the segment reaches. False if that changes nothing.
+  bool add(io::Disk& disk, const Segment& segment, bool found);
   [[nodiscard]] const Entry* find(BootId boot) const;
   [[nodiscard]] bool lists(const Segment& segment) const;
   [[nodiscard]] const std::vector<Entry>& entries() const { return entries_; }

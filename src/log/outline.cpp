@@ -68,7 +68,6 @@ Ending read_ending(io::Disk& disk, Segment segment) {
     void on_torn_tail(const std::string& /*segment*/, std::uint64_t /*bytes*/) override {
       ending.torn = true;
     }
-    void on_damage(const Damage& damage) override { ending.lost_records |= damage.records_lost; }
     void on_cut_short() override { ending.cut_short = true; }
     void on_ticks_run(Tick ticks_run) override {
       ending.tick = ticks_run;
@@ -86,10 +85,6 @@ Summary read_summary(io::Disk& disk, const Segment& segment, const Opening& next
   return told ? next.recap.previous_segment() : read_ending(disk, segment).summary;
 }
 
-bool is_copy(io::Disk& disk, const Segment& segment, const Recap& recap) {
-  return recap.file_born() != 0 && recap.file_born() != disk.birth_of(segment.name);
-}
-
 std::optional<WallTime> read_last_tick_zero(io::Disk& disk, const Segment& segment) {
   std::optional<WallTime> tick_zero;
   const std::uint64_t from = segment.bytes - std::min(segment.bytes, 2 * kTailBytes);
@@ -101,9 +96,8 @@ std::optional<WallTime> read_last_tick_zero(io::Disk& disk, const Segment& segme
   return tick_zero;
 }
 
-Reach read_reach(io::Disk& disk, const Segment& segment) {
-  Reach reach;
-  Extent& extent = reach.extent;
+Extent read_reach(io::Disk& disk, const Segment& segment) {
+  Extent extent;
   extent.set_boot(static_cast<std::uint64_t>(segment.boot));
   extent.set_segment(segment.number);
   const auto read_from = [&](std::uint64_t offset) {
@@ -112,11 +106,18 @@ Reach read_reach(io::Disk& disk, const Segment& segment) {
       extent.set_records(scanner.batch().first_record() + scanner.batch().records_size());
       extent.set_ticks_run(scanner.batch().ticks_run());
     }
-    reach.read_failed = scanner.error().has_value();
   };
   if (segment.bytes > kTailBytes) read_from(segment.bytes - kTailBytes);
   if (extent.records() == 0) read_from(0);
-  return reach;
+  return extent;
+}
+
+Result<std::uint64_t> read_intact_bytes(io::Disk& disk, const std::string& name,
+                                        std::uint64_t from) {
+  BatchScanner scanner(disk, name, from);
+  while (scanner.next()) from = scanner.offset();
+  if (const std::optional<Error>& error = scanner.error()) return tl::unexpected(*error);
+  return from;
 }
 
 }  // namespace leash::log

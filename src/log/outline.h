@@ -38,7 +38,6 @@ struct Ending {
   bool at_rest = false;
   bool torn = false;
   bool cut_short = false;  // Its end is known to be lost.
-  bool lost_records = false;
   Summary summary;
 
   // Absent if the wall clock had not been set.
@@ -51,17 +50,13 @@ Ending read_ending(io::Disk& disk, Segment segment);
 // From `next`, the opening of the next segment, or else by reading the whole of this one.
 Summary read_summary(io::Disk& disk, const Segment& segment, const Opening& next);
 
-// Whether its file is known not to be the one that the robot wrote. `recap` is its own.
-bool is_copy(io::Disk& disk, const Segment& segment, const Recap& recap);
 // By its last Anchor. Reads only the end of the first file.
 std::optional<WallTime> read_last_tick_zero(io::Disk& disk, const Segment& segment);
 
-struct Reach {
-  Extent extent;
-  bool read_failed = false;  // So it may reach further.
-};
-
 // As far as its last intact block. Reads only the end of the first file.
-Reach read_reach(io::Disk& disk, const Segment& segment);
+Extent read_reach(io::Disk& disk, const Segment& segment);
+// Where a file's last intact block ends, if that is after `from`, where one did.
+Result<std::uint64_t> read_intact_bytes(io::Disk& disk, const std::string& name,
+                                        std::uint64_t from = 0);
 
 }  // namespace leash::log

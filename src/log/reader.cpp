@@ -6,7 +6,6 @@
 
 #include "base/try.h"
 #include "log/history.h"
-#include "log/mark.h"
 
 namespace leash::log {
 namespace {
@@ -49,6 +48,7 @@ Result<> Reader::read_on(std::span<const Segment> history, std::size_t skipped) 
 Result<> Reader::read(std::span<const Segment> segments) {
   for (auto segment = segments.begin(); segment != segments.end(); ++segment) {
     const bool told = segment->is(segment_) && !segment_.missing_after.empty();
+    const bool doubted = segment->is(segment_) && !segment_.doubt.empty();
     begin(*segment);
     if (!TRY(read_copies())) {
       segment_.name.clear();
@@ -58,12 +58,14 @@ Result<> Reader::read(std::span<const Segment> segments) {
     const auto next = std::next(segment);
     const bool last_of_boot = next == segments.end() || next->boot != segment->boot;
     const bool cut_short = last_of_boot && boot_ == segment->boot && !ended_;
-    if (cut_short && segment->may_go_on()) visitor_.on_cut_short();
+    if (cut_short && segment->sequel != Sequel::kNone) visitor_.on_cut_short();
     if (!told && !segment->missing_after.empty()) {
       report(segment->missing_after, true);
     } else if (cut_short && segment->sequel == Sequel::kNeverCame) {
-      report("the robot wrote on after it, but that never reached this archive");
+      visitor_.on_unknown(
+          fmt::format("what the robot wrote after {} never reached this archive", segment->name));
     }
+    if (!doubted && !segment->doubt.empty()) visitor_.on_unknown(segment->doubt);
   }
   return {};
 }
@@ -157,12 +159,10 @@ void Reader::check_end() {
   // Whoever follows a log comes by here again and again.
   if (std::exchange(told_end_of_, segment_.name) == segment_.name) return;
   enter_boot({});
-  if (segment_.copied_while_marked) {
-    report(fmt::format("this copy lacks ticks {} to {}; if the robot was running, copy {} first",
-                       ticks_run_, segment_.least_ticks_run, kMarkName));
-  } else {
-    report_loss(segment_.least_records, segment_.least_ticks_run);
-  }
+  report_loss(segment_.least_records, segment_.least_ticks_run,
+              segment_.ends_at_mark ? "; if this is a copy of a running robot's folder, make it "
+                                      "again with `log copy`"
+                                    : "");
   visitor_.on_cut_short();
 }
 
@@ -202,12 +202,12 @@ void Reader::take(const Batch& batch) {
   visitor_.on_ticks_run(ticks_run_);
 }
 
-void Reader::report_loss(std::uint64_t until_record, Tick until_tick) {
+void Reader::report_loss(std::uint64_t until_record, Tick until_tick, std::string_view advice) {
   const std::string what = until_record > next_record_
                                ? fmt::format("records {} to {}", next_record_, until_record - 1)
                                : "the last batches";
-  report(fmt::format("{} of boot {:016x} are missing, between ticks {} and {}", what,
-                     static_cast<std::uint64_t>(segment_.boot), ticks_run_, until_tick),
+  report(fmt::format("{} of boot {:016x} are missing, between ticks {} and {}{}", what,
+                     static_cast<std::uint64_t>(segment_.boot), ticks_run_, until_tick, advice),
          true);
 }
 

@@ -37,6 +37,8 @@ class Visitor {
   // After each batch: see Batch.ticks_run.
   virtual void on_ticks_run(Tick /*ticks_run*/) {}
   virtual void on_damage(const Damage& /*damage*/) {}
+  // Records may be missing, and nothing in the folder shows whether they are.
+  virtual void on_unknown(const std::string& /*what*/) {}
   // A segment ends in an unreadable block, as it may after a power cut or a failed write.
   virtual void on_torn_tail(const std::string& /*segment*/, std::uint64_t /*bytes*/) {}
   // The boot goes on, or may, in records that are not given.
@@ -68,7 +70,7 @@ class Reader {
   void check_end();
   void enter_boot(const Batch& batch);
   void take(const Batch& batch);
-  void report_loss(std::uint64_t until_record, Tick until_tick);
+  void report_loss(std::uint64_t until_record, Tick until_tick, std::string_view advice = {});
   void report(std::string what, bool records_lost = false);
 
   io::Disk& disk_;

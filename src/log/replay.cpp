@@ -60,6 +60,8 @@ class Replay final : public Visitor {
     visitor_.on_damage(damage);
   }
 
+  void on_unknown(const std::string& what) override { visitor_.on_unknown(what); }
+
   void on_torn_tail(const std::string& segment, std::uint64_t bytes) override {
     visitor_.on_torn_tail(segment, bytes);
   }

@@ -19,6 +19,8 @@ std::optional<std::uint64_t> parse_digits(std::string_view digits, int base) {
   return value;
 }
 
+std::string open_suffix() { return fmt::format("~{}", kOpenVariant); }
+
 }  // namespace
 
 std::vector<io::FileInfo> Segment::files() const {
@@ -40,6 +42,15 @@ std::optional<Segment> parse_segment(const io::FileInfo& file) {
   const auto boot = parse_digits(name.substr(kNumberDigits + 1, kBootDigits), 16);
   if (!number || !boot || !name.ends_with(kExtension)) return std::nullopt;
   return Segment{file.name, *number, BootId{*boot}, file.bytes};
+}
+
+bool is_open_copy(std::string_view name) { return name.find(open_suffix()) != std::string::npos; }
+
+Result<std::string> read_file(io::Disk& disk, std::string name, std::uint64_t offset,
+                              std::size_t bytes) {
+  Result<std::string> read = disk.read(name, offset, bytes);
+  if (read || !is_open_copy(name) || disk.size_of(name).value_or(0)) return read;
+  return disk.read(name.erase(name.find(open_suffix()), open_suffix().size()), offset, bytes);
 }
 
 Result<std::vector<Segment>> list_segments(io::Disk& disk) {

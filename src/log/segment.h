@@ -14,7 +14,7 @@
 
 namespace leash::log {
 
-inline constexpr std::uint32_t kFormat = 2;
+inline constexpr std::uint32_t kFormat = 3;
 
 // Where its boot's next segment is.
 enum class Sequel : std::uint8_t {
@@ -22,9 +22,8 @@ enum class Sequel : std::uint8_t {
   kNext,       // It is the next in the folder.
   kMissing,    // There may be one, in the gap that follows.
   kElsewhere,  // This is an archive, and the robot may have one.
-  kNeverCame,  // The robot wrote on, but what it sent next came from another disk.
-  kUncopied,   // This is a copy of the open segment, and the robot wrote on while it was taken.
-  kRestored,   // The next boot began on a copy of it, and the robot may have run on the original.
+  kNeverCame,  // This is an archive, and what the robot sent next began elsewhere.
+  kRestored,   // Never set.
 };
 
 // One file, or from list_history() all the files of one boot and number.
@@ -37,20 +36,15 @@ struct Segment {
   // Only list_history() sets the rest.
   std::vector<io::FileInfo> copies;  // The other files.
   std::string missing_after;         // A sentence, if there is a gap.
+  std::string doubt;                 // A sentence, if the folder cannot show that there is none.
   Sequel sequel = Sequel::kNone;
   // It is known to have reached this far, from the next boot, the mark or an archive's manifest.
   std::uint64_t least_records = 0;
   Tick least_ticks_run = 0;
-  // Only the mark says so, and this is a copy, which may have been taken before the mark.
-  bool copied_while_marked = false;
-  bool follows_deleted = false;  // On the oldest: older ones were deleted on purpose.
-  std::vector<BootId> follows;   // On a boot's first: those that are known to have come before it.
+  bool ends_at_mark = false;    // Only the mark says so, and a copy may have taken that last.
+  std::vector<BootId> follows;  // On a boot's first: those that are known to have come before it.
 
   [[nodiscard]] std::vector<io::FileInfo> files() const;
-  // As the last of its boot. A copy may be whole, so it keeps its candidates.
-  [[nodiscard]] bool may_go_on() const {
-    return sequel != Sequel::kNone && sequel != Sequel::kRestored;
-  }
   [[nodiscard]] bool is(const Segment& other) const {
     return boot == other.boot && number == other.number;
   }
@@ -60,6 +54,14 @@ struct Segment {
 // name keeps both, and tells the second by a `variant` before the extension.
 std::string segment_name(std::uint64_t number, BootId boot, std::string_view variant = {});
 std::optional<Segment> parse_segment(const io::FileInfo& file);
+
+// An archive keeps what it has of a robot's open segment under this variant, which only grows. The
+// sealed segment takes its place, if that begins with the same bytes.
+inline constexpr std::string_view kOpenVariant = "open";
+bool is_open_copy(std::string_view name);
+// As Disk::read(), but it reads on in the sealed segment if that has taken the file's place.
+Result<std::string> read_file(io::Disk& disk, std::string name, std::uint64_t offset,
+                              std::size_t bytes);
 
 // By number, with each boot's together. Other files are left out. After a restore or a new disk
 // that is not the order of time, which list_history() gives.

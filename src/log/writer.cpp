@@ -113,20 +113,14 @@ void Writer::note_extent(std::span<const Segment> segments) {
   for (const Segment& segment : segments | std::views::reverse | std::views::take(kMostEmpty)) {
     // A killed robot's last write may be only in the cache, and must not be lost once it is noted.
     // Trouble with an old file must not keep the robot from driving.
-    const bool settled = disk_.settle(segment.name).has_value();
-    const auto [extent, read_failed] = settled ? read_reach(disk_, segment) : Reach{};
-    if (!settled || read_failed) of_boot_.set_previous_end_unread(true);
-    if (!settled) break;
+    if (!disk_.settle(segment.name)) break;
+    const Extent extent = read_reach(disk_, segment);
     if (extent.records() == 0) continue;
     *of_boot_.mutable_previous_extent() = extent;
     const Opening opening = read_opening(disk_, segment);
     const std::optional<WallTime> last_clock = read_last_tick_zero(disk_, segment);
     const auto end = set_time(extent.ticks_run(), last_clock ? last_clock : opening.tick_zero);
     of_boot_.set_previous_end_us(end.value_or(WallTime()).time_since_epoch().count());
-    // Format 1 notes no birth, but the robot made its own file before it wrote the last record.
-    const bool born_late = opening.recap.format() < 2 && end &&
-                           disk_.birth_of(segment.name) * 1ns > end->time_since_epoch() + 2s;
-    of_boot_.set_previous_was_copied(born_late || is_copy(disk_, segment, opening.recap));
     break;
   }
 }
@@ -165,7 +159,6 @@ Result<> Writer::open_segment() {
   opening.set_first_record(records_);
   *opening.mutable_recap() = in_force_.recap();
   opening.mutable_recap()->MergeFrom(of_boot_);
-  opening.mutable_recap()->set_file_born(disk_.birth_of(unproven_segment_));
   if (records_ > 0 && summary_.tick_zeros_us_size() <= kMostClocks) {
     *opening.mutable_recap()->mutable_previous_segment() = summary_;
   }

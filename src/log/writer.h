@@ -15,7 +15,7 @@
 
 namespace leash::log {
 
-// A segment is sealed at about this size or age. Only sealed segments leave the robot.
+// A segment is sealed at about this size or age.
 inline constexpr std::uint64_t kSegmentBytes = 4 << 20;
 inline constexpr Tick kSegmentTicks = 10min / kTickPeriod;
 

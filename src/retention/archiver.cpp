@@ -63,7 +63,40 @@ Result<> Archiver::run(ArchiveLink* archive) {
       copied_.erase(file.name);
     }
   }
+  if (archive != nullptr && has_open) TRY(send_open(*archive, segments.back().name));
   return trouble_;
+}
+
+Result<> Archiver::send_open(ArchiveLink& archive, const std::string& name) {
+  if (name != open_.name) open_ = {name};
+  const Result<std::uint64_t> intact = log::read_intact_bytes(disk_, name, open_.intact);
+  if (!intact) skip(name, intact.error());
+  open_.intact = intact.value_or(open_.intact);
+  return send_parts(archive, open_.intact);
+}
+
+Result<> Archiver::send_parts(ArchiveLink& archive, std::uint64_t bytes) {
+  for (bool began_again = false; open_.sent < bytes && !open_.unwanted;) {
+    const std::size_t size = std::min<std::uint64_t>(kPieceBytes, bytes - open_.sent);
+    Result<std::string> part = disk_.read(open_.name, open_.sent, size);
+    if (!part) skip(open_.name, part.error());
+    if (!part || part->size() < size) break;
+    Request request;
+    request.mutable_offer()->set_name(open_.name);
+    request.mutable_offer()->mutable_part()->set_offset(open_.sent);
+    request.mutable_offer()->mutable_part()->set_bytes(*std::move(part));
+    if (TRY(archive.ask(request)) == Reply::APPENDED) {
+      open_.sent += size;
+    } else {
+      open_.unwanted = std::exchange(open_.sent, 0) == 0 || std::exchange(began_again, true);
+    }
+  }
+  return {};
+}
+
+Archiver::Copy Archiver::skip(const std::string& name, const Error& why) {
+  trouble_ = fail("cannot archive {}: {}", name, why.message);
+  return Copy::kSkipped;
 }
 
 double Archiver::hours_left() {
@@ -101,29 +134,29 @@ Result<> Archiver::check_some(ArchiveLink& archive, std::span<const log::Segment
 
 Result<Archiver::Copy> Archiver::copy(ArchiveLink& archive, const io::FileInfo& segment,
                                       bool must_confirm) {
-  const auto skip = [&](const Error& why) {
-    trouble_ = fail("cannot archive {}: {}", segment.name, why.message);
-    return Copy::kSkipped;
-  };
   if (const Result<> valid = check_segment(segment); !valid) {
-    return skip(valid.error());
+    return skip(segment.name, valid.error());
   }
   // After a start, this spares reading every segment that is being kept.
   if (!must_confirm && TRY(archive.ask(offer_of(segment, ""))) == Reply::LISTED) return Copy::kHeld;
   // The archive files it under the name in this robot's key.
   const std::string owner = log::read_opening(disk_, {segment.name}).robot;
   if (!robot_.empty() && !owner.empty() && owner != robot_) {
-    return skip({fmt::format(
-        "it is of the robot {:?}, so move it to that one's folder in the archive", owner)});
+    return skip(
+        segment.name,
+        {fmt::format("it is of the robot {:?}, so move it to that one's folder in the archive",
+                     owner)});
   }
   const Result<std::string> sha256 = sha256_of(disk_, segment.name);
-  if (!sha256) return skip(sha256.error());
+  if (!sha256) return skip(segment.name, sha256.error());
+  // The archive then finds that it has it all, so nothing crosses the radio twice.
+  if (segment.name == open_.name && open_.sent > 0) TRY(send_parts(archive, segment.bytes));
   Reply::Kind reply = TRY(archive.ask(offer_of(segment, *sha256)));
   const bool was_held = reply == Reply::CONFIRMED;
   for (std::uint64_t sent = 0; reply == Reply::WANTED && sent < segment.bytes;
        sent += kPieceBytes) {
     Result<std::string> piece = disk_.read(segment.name, sent, kPieceBytes);
-    if (!piece) return skip(piece.error());
+    if (!piece) return skip(segment.name, piece.error());
     Request request;
     *request.mutable_piece() = *std::move(piece);
     reply = TRY(archive.ask(request));

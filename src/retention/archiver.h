@@ -25,7 +25,8 @@ class Archiver {
   // Copies what is sealed, oldest first, and deletes what is older than `keep`: with an archive,
   // only what it has just confirmed, and younger ones too while the disk has under kRoomWanted.
   // Blocks. A segment that cannot be read holds up no other. It also checks a few that it has
-  // copied, and if the archive has lost one, offers them all again.
+  // copied, and if the archive has lost one, offers them all again. Last, it sends what is new
+  // in the open segment.
   Result<> run(ArchiveLink* archive);
 
   // Of driving, until the disk is full. At the rate of the last sealed segment, or the usual.
@@ -44,6 +45,11 @@ class Archiver {
   Result<> check_some(ArchiveLink& archive, std::span<const log::Segment> sealed);
   // Skipped if the trouble is this segment's own. An error if it is the archive's.
   Result<Copy> copy(ArchiveLink& archive, const io::FileInfo& segment, bool must_confirm);
+  // Brings the archive's copy of the open segment up to `bytes`. Only the archive's trouble fails
+  // it.
+  Result<> send_parts(ArchiveLink& archive, std::uint64_t bytes);
+  Result<> send_open(ArchiveLink& archive, const std::string& name);
+  Copy skip(const std::string& name, const Error& why);
 
   io::Disk& disk_;
   BootId running_;
@@ -51,6 +57,13 @@ class Archiver {
   std::string robot_;
   Ages ages_;
   std::set<std::string> copied_;  // It spares asking, and never permits a deletion.
+  struct Open {
+    std::string name;
+    std::uint64_t intact = 0;  // Its bytes that are known to be whole blocks.
+    std::uint64_t sent = 0;
+    bool unwanted = false;  // The archive takes only sealed segments.
+  };
+  Open open_;
   std::string last_checked_;
   bool trusts_sizes_ = true;
   std::uint64_t losses_ = 0;

@@ -24,7 +24,10 @@ namespace {
 constexpr std::size_t kMaxWaitingImageBytes = 4 << 20;
 // The log's own syncs wait behind this one on most cards, so it is kept rare.
 constexpr Duration kImageSyncPeriod = 2s;
+constexpr std::string_view kEndUnsent = "the log's end stays on the robot until its next start";
 constexpr double kWarnAtHours = 48;
+// An archive that is restored from a backup gets the days since from its robots.
+constexpr int kDaysBesideArchive = 7;
 
 }  // namespace
 
@@ -34,8 +37,9 @@ CustodySettings read_custody_settings(config::Table log) {
   if (const auto split = io::split_address(settings.archive); !split && log.has("archive")) {
     log.refuse("archive", split.error().message);
   }
-  settings.keep = std::chrono::days(log.integer("keep_days", 0, {1, 36'500}));
-  // No default is right: one would lose records, and the other fill the disk and halt the robot.
+  settings.keep = std::chrono::days(log.integer("keep_days", kDaysBesideArchive, {1, 36'500}));
+  // With no archive, no default is right: one would lose records, and the other fill the disk and
+  // halt the robot.
   if (!log.has("archive")) {
     log.require("keep_days", R"(30, or archive = "10.0.0.9:7310" to delete only what is archived)");
   }
@@ -50,13 +54,10 @@ CustodySettings read_custody_settings(config::Table log) {
 }
 
 std::string describe(const CustodySettings& settings) {
-  const std::string aged = fmt::format("after {} days of running", settings.keep.count());
   const std::string archived =
-      fmt::format("once the archive at {} has confirmed them", settings.archive);
-  return fmt::format("deletes records {}, and keeps {} MB of images",
-                     settings.archive.empty() ? aged
-                     : settings.keep == 0s    ? archived
-                                              : aged + " and only " + archived,
+      fmt::format(" and only once the archive at {} has confirmed them", settings.archive);
+  return fmt::format("deletes records after {} days of running{}, and keeps {} MB of images",
+                     settings.keep.count(), settings.archive.empty() ? "" : archived,
                      settings.image_bytes / 1'000'000);
 }
 
@@ -88,6 +89,21 @@ Custodian::Custodian(io::Disk& disk, BootId boot, CustodySettings settings, io::
       warnings_(std::move(warn)),
       image_thread_([this](const std::stop_token& stop) { write_images(stop); }),
       segment_thread_([this](const std::stop_token& stop) { archive_segments(stop); }) {}
+
+void Custodian::finish() {
+  std::unique_lock lock(mutex_);
+  if (settings_.archive.empty() || phase_ == Phase::kFinished) return;
+  phase_ = Phase::kFinishing;
+  phase_changed_.notify_all();
+  if (phase_changed_.wait_for(lock, settings_.last_call_within,
+                              [this] { return phase_ == Phase::kFinished; })) {
+    return;
+  }
+  phase_ = Phase::kFinished;
+  lock.unlock();
+  segment_thread_.request_stop();
+  warn(fmt::format("{}: the archive did not take it all in time", kEndUnsent));
+}
 
 void Custodian::keep_image(log::Image image) {
   if (settings_.image_bytes == 0) return;
@@ -132,11 +148,11 @@ void Custodian::archive_segments(const std::stop_token& stop) {
   bool told_early = false;
   std::uint64_t told_losses = 0;
   double told_hours = -1;
-  std::condition_variable_any never;
   std::unique_lock lock(mutex_);
   Archiver archiver(disk_, boot_, settings_.keep, key_.claim.identity.name);
-  while (!stop.stop_requested()) {
+  while (!stop.stop_requested() && phase_ != Phase::kFinished) {
     const io::NodeKey key = key_;
+    const bool is_last = phase_ == Phase::kFinishing;
     lock.unlock();
     std::unique_ptr<ArchiveLink> link;
     if (!settings_.archive.empty()) {
@@ -144,8 +160,10 @@ void Custodian::archive_segments(const std::stop_token& stop) {
     }
     const Result<> tended = archiver.run(link.get());
     link.reset();
-    if (!tended && !stop.stop_requested())
-      warn("old logs are piling up: " + tended.error().message);
+    if (!tended && !stop.stop_requested()) {
+      warn(fmt::format("{}: {}", is_last ? kEndUnsent : "old logs are piling up",
+                       tended.error().message));
+    }
     if (archiver.deleted_early() > 0 && !std::exchange(told_early, true)) {
       warn("the log's disk is too small for keep_days, so archived records are deleted sooner");
     }
@@ -162,9 +180,11 @@ void Custodian::archive_segments(const std::stop_token& stop) {
                                                  : "make room, lower keep_days or add an archive"));
     }
     lock.lock();
+    if (is_last) phase_ = Phase::kFinished;
+    phase_changed_.notify_all();
     // Robots that started together should not all call together.
     const Duration pause = from_seconds(to_seconds(settings_.period) * random.uniform(0.5, 1.5));
-    never.wait_for(lock, stop, pause, [] { return false; });
+    phase_changed_.wait_for(lock, stop, pause, [this] { return phase_ != Phase::kRunning; });
   }
 }
 

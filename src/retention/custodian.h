@@ -25,7 +25,9 @@ struct CustodySettings {
   double bytes_per_s = 64'000;
   std::chrono::days keep{};
   std::uint64_t image_bytes = 64'000'000;  // 0: keep no images.
-  Duration period = 30s;                   // Between looks at the folder.
+  // Between calls, give or take half. So even with one that fails, the archive is a minute behind.
+  Duration period = 20s;
+  Duration last_call_within = 10s;
 };
 
 // From the config's [log] table, which must name an archive, the days to keep, or both.
@@ -38,12 +40,17 @@ Result<std::unique_ptr<io::Disk>> take_log_folder(const std::filesystem::path& f
                                                   const io::NodeKey& key,
                                                   const CustodySettings& settings);
 
-// It works on threads of its own, which also call `warn`. No call waits for a disk or the network.
+// It works on threads of its own, which also call `warn`. Only finish() waits for a disk or the
+// network.
 class Custodian {
  public:
   // `disk` must outlive it.
   Custodian(io::Disk& disk, BootId boot, CustodySettings settings, io::NodeKey key, io::Warn warn);
+  ~Custodian() { finish(); }
 
+  // For when the log has ended. Waits for a last call to the archive, for `last_call_within` at
+  // most.
+  void finish();
   // If the disk has fallen behind, the image is dropped.
   void keep_image(log::Image image);
   void set_key(const io::NodeKey& key);
@@ -62,6 +69,8 @@ class Custodian {
   std::vector<log::Image> images_;
 
   std::mutex mutex_;
+  std::condition_variable_any phase_changed_;
+  enum class Phase : std::uint8_t { kRunning, kFinishing, kFinished } phase_ = Phase::kRunning;
   io::NodeKey key_;
   io::Warnings warnings_;
 

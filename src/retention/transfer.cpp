@@ -12,7 +12,9 @@ namespace leash::retention {
 
 Result<> check_segment(const io::FileInfo& file) {
   const std::optional<log::Segment> segment = log::parse_segment(file);
-  if (!segment || file.name != log::segment_name(segment->number, segment->boot)) {
+  // A folder that an archive gave back has the open ones too.
+  const std::string_view variant = log::is_open_copy(file.name) ? log::kOpenVariant : "";
+  if (!segment || file.name != log::segment_name(segment->number, segment->boot, variant)) {
     return fail("it is not named as a robot names its segments");
   }
   if (file.bytes > kMaxSegmentBytes) {

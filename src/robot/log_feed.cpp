@@ -11,6 +11,8 @@ namespace {
 
 constexpr int kCrowd = 256;
 constexpr Duration kNoteWithin = 5s;
+// By then a plan's batch has taken a hindrance along, or the robot stands.
+constexpr Duration kHindranceWithin = 500ms;
 constexpr Duration kPromptPeriod = 100ms;
 constexpr Duration kRetryAfter = 200ms;
 constexpr Duration kAnchorPeriod = 60s;
@@ -35,7 +37,7 @@ log::Record& LogFeed::add(Tick tick) {
 log::Record& LogFeed::note(Instant now, log::Record::BodyCase kind) {
   if (closed_) return ignored_ = {};
   due_ = std::min(due_, now + kNoteWithin);
-  // The robot's software hears of a `done` at once, and acts on it.
+  // The robot's software hears of a `done` only once it is synced.
   if (kind == log::Record::kDone || records_.size() >= kCrowd / 2) hurry();
   if (kind == log::Record::kInstruction || kind == log::Record::kPin ||
       kind == log::Record::kSpeedLimit || kind == log::Record::kPriority) {
@@ -68,6 +70,9 @@ void LogFeed::note_hindrance(Instant now, log::Hindrance::Reason reason, Instant
   }
   const bool was_ordered = std::exchange(ordered_to_stand_, log::is_an_order(reason));
   if ((was_ordered || ordered_to_stand_) && !closed_) prompt(now);
+  // Each turn ends in NO_TURN, so a sync for that would be one for each turn.
+  const bool is_a_fault = reason != log::Hindrance::NONE && reason != log::Hindrance::NO_TURN;
+  if (is_a_fault && !closed_ && !failing_) due_ = std::min(due_, now + kHindranceWithin);
 }
 
 void LogFeed::count(Instant now, guard::Refusal refusal) {
@@ -79,6 +84,11 @@ void LogFeed::close(Instant now, Tick tick, const log::End& end) {
   add_refusals(now);
   *add(tick).mutable_end() = end;
   closed_ = true;
+}
+
+bool LogFeed::has_unsynced(log::Record::BodyCase kind) const {
+  return std::ranges::count(batch_.records(), kind, &log::Record::body_case) > 0 ||
+         std::ranges::count(records_, kind, &log::Record::body_case) > 0;
 }
 
 bool LogFeed::crowded() const { return records_.size() >= kCrowd; }

@@ -47,6 +47,7 @@ class LogFeed {
   [[nodiscard]] bool ready() const { return !sent_at_ && !failing_; }
   [[nodiscard]] bool failing() const { return failing_; }
   [[nodiscard]] bool finished() const { return closed_ && records_.empty() && ready(); }
+  [[nodiscard]] bool has_unsynced(log::Record::BodyCase kind) const;
   // So much is waiting that whatever the log can do without should be left out.
   [[nodiscard]] bool crowded() const;
   [[nodiscard]] Duration in_flight_for(Instant now) const { return now - sent_at_.value_or(now); }

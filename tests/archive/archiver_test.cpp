@@ -62,9 +62,12 @@ const Files& five_boots() {
 
 std::string name_of(std::uint64_t number) { return log::segment_name(number, BootId{number}); }
 
+// The sealed ones.
 Files segments_of(io::Disk& disk) {
   Files files = files_of(disk);
-  std::erase_if(files, [](const auto& file) { return !log::parse_segment({file.first}); });
+  std::erase_if(files, [](const auto& file) {
+    return !log::parse_segment({file.first}) || log::is_open_copy(file.first);
+  });
   return files;
 }
 
@@ -88,6 +91,7 @@ struct Site {
     Files sealed = five_boots();
     sealed.erase(name_of(5));
     EXPECT_TRUE(segments_of(archive) == sealed);
+    EXPECT_TRUE(files_of(archive).contains(log::segment_name(5, kRunning, log::kOpenVariant)));
     EXPECT_THAT(files_of(robot), ElementsAre(testing::Key(name_of(4)), testing::Key(name_of(5))));
   }
 
@@ -107,7 +111,7 @@ TEST(Archiving, CopiesWhatIsSealedAndDeletesWhatIsConfirmed) {
 TEST(Archiving, LosesNothingIfEitherSideLosesPowerAtAnyCallToItsDisk) {
   for (FlakyDisk Site::*side : {&Site::robot, &Site::archive}) {
     int cuts = 0;
-    for (int run = 0; run < 8 * 72; ++run) {
+    for (int run = 0; run < 8 * 96; ++run) {
       SCOPED_TRACE(run);
       Site site;
       Random random(run);
@@ -120,7 +124,7 @@ TEST(Archiving, LosesNothingIfEitherSideLosesPowerAtAnyCallToItsDisk) {
       site.expect_finished();
     }
     EXPECT_GE(cuts, 3 * 8);
-    EXPECT_LT(cuts, 8 * 72) << "the last calls were never reached";
+    EXPECT_LT(cuts, 8 * 96) << "the last calls were never reached";
   }
 }
 
@@ -227,14 +231,14 @@ TEST(Archiving, NeitherSendsNorDeletesAnotherRobotsSegments) {
 }
 
 TEST(Archiving, ListsEachSegmentWhereverACrashComes) {
-  for (int calls = 0; calls < 72; ++calls) {
+  for (int calls = 0; calls < 96; ++calls) {
     Site site;
     Random random(calls);
     site.archive.fail(calls);
     std::ignore = site.run(24h);
     site.archive.lose_power(random);
     ASSERT_TRUE(site.run(24h));
-    EXPECT_EQ(log::Manifest::read(site.archive).value().entries().size(), 4) << calls;
+    EXPECT_EQ(log::Manifest::read(site.archive).value().entries().size(), 5) << calls;
   }
 }
 
@@ -268,9 +272,9 @@ TEST(Archiving, AManifestThatCouldNotBeReadForAWhileLosesNothing) {
               HasSubstr("bad sector"));
   ASSERT_TRUE(site.run(24h));
   site.archive.unreadable.clear();
-  EXPECT_EQ(lines(), 4);
+  EXPECT_EQ(lines(), 5);
   ASSERT_TRUE(site.run(24h));
-  EXPECT_EQ(lines(), 4);
+  EXPECT_EQ(lines(), 5);
   EXPECT_FALSE(files_of(site.archive).contains(log::kUnreadableManifestName));
   EXPECT_FALSE(log::Manifest::read(site.archive).value().entries().front().found);
 }

@@ -70,7 +70,7 @@ class ReplacedDisk : public testing::TestWithParam<bool> {
   }
 
   // The damage, with these of `written` gone. What is left must come in order.
-  std::string damage_without(const std::set<std::size_t>& gone) {
+  std::string damage_without(const std::set<std::size_t>& gone, bool in_order = true) {
     std::vector<std::string> left;
     for (std::size_t i = 0; i < written.size(); ++i) {
       EXPECT_TRUE(folder.remove(written[i].first));
@@ -81,9 +81,10 @@ class ReplacedDisk : public testing::TestWithParam<bool> {
     std::vector<std::string> listed;
     const std::vector<log::Segment> history = log::list_history(folder).value();
     std::ranges::transform(history, std::back_inserter(listed), &log::Segment::name);
-    EXPECT_EQ(listed, left);
+    EXPECT_TRUE(!in_order || listed == left) << testing::PrintToString(listed);
     struct : log::Visitor {
       void on_damage(const log::Damage& damage) override { all += damage.what + ";"; }
+      void on_unknown(const std::string& what) override { all += "not known: " + what + ";"; }
       std::string all;
     } reader;
     EXPECT_TRUE(log::Reader(folder, reader).read_on());
@@ -109,7 +110,9 @@ TEST_P(ReplacedDisk, ACopyByHandIsInOrderAndShowsEachGap) {
   EXPECT_EQ(damage_without({5, 6}), "segments 1 to 2 of the robot's next disk are missing;");
   EXPECT_EQ(damage_without({7, 8}), "segments 3 to 4 are missing;");
   EXPECT_EQ(damage_without({8}), "segments 4 to 4 are missing;");
-  EXPECT_EQ(damage_without({0, 1, 2, 3, 7, 8, 9, 10}), "");
+  EXPECT_EQ(damage_without({0, 1, 2, 3, 7, 8, 9, 10}),
+            "not known: segment 4 is missing, unless it was the oldest: only the wall clock puts "
+            "boot 0000000000000060 after it;");
 }
 
 TEST_P(ReplacedDisk, AnArchiveMissesAnySegmentButItsOldest) {
@@ -185,15 +188,15 @@ TEST_P(ReplacedDisk, ALostBootShowsThoughTheNextOnesClockIsBehind) {
   EXPECT_EQ(damage_without({0, 1}), "");
 }
 
-// An open bug: journal/bugs/clock-ahead-hides-lost-boot.md.
-TEST_P(ReplacedDisk, DISABLED_AnOlderReleasesLostBootShowsThoughTheClockWasAhead) {
+// These are also the bytes of a pruned disk and a new one, so their order cannot be known.
+TEST_P(ReplacedDisk, AnOlderReleasesLostBootShowsThoughTheClockWasAhead) {
   clock_gain = -1h;
   live({1, 1, 1});
   for (auto& [name, bytes] : written) {
     log::rig::put(folder, name, bytes);
     bytes = without_previous_boot(folder, name);
   }
-  EXPECT_THAT(damage_without({1}), testing::HasSubstr("missing"));
+  EXPECT_THAT(damage_without({1}, false), testing::StartsWith("not known: segment 2 is missing"));
 }
 
 TEST_P(ReplacedDisk, ASwappedBoardsOldestArePrunedThoughAnOlderArchiveListedThem) {
@@ -206,7 +209,8 @@ TEST_P(ReplacedDisk, ASwappedBoardsOldestArePrunedThoughAnOlderArchiveListedThem
     lines += fmt::format("{0:016x} {1} {1}\n", static_cast<std::uint64_t>(one.boot), one.number);
   }
   log::rig::put(folder, log::kManifestName, lines);
-  EXPECT_THAT(damage_without({0, 1}), testing::HasSubstr("unless they were the oldest"));
+  EXPECT_THAT(damage_without({0, 1}),
+              testing::MatchesRegex("not known: [^;]*unless they were the oldest[^;]*;"));
   EXPECT_EQ(damage_without({}), "");
   offer(written[3].first, written[3].second);
   EXPECT_EQ(damage_without({0, 1}), "");

@@ -35,7 +35,7 @@ class Lifetime : public testing::Test, private retention::ArchiveLink {
     lived.push_back(BootId{last_boot});
   }
 
-  // All but the newest, unless a later boot is about to begin.
+  // The newest is open, unless a later boot is about to begin.
   void send(bool all) {
     intake_.emplace(*archive, [](const std::string&) {});
     ASSERT_TRUE(retention::Archiver(*disk, BootId{all ? 0 : last_boot}, 1000h).run(this));
@@ -51,8 +51,10 @@ class Lifetime : public testing::Test, private retention::ArchiveLink {
       if (record.has_boot()) boots.push_back(BootId{record.boot().id()});
     }
     void on_damage(const log::Damage& found) override { damage.push_back(found.what); }
+    void on_unknown(const std::string& what) override { unknown.push_back(what); }
     std::vector<BootId> boots;
     std::vector<std::string> damage;
+    std::vector<std::string> unknown;
   };
 
   Reading read() {
@@ -106,6 +108,7 @@ TEST_P(RandomLifetime, ReadsInOrderAndMissesAnySegmentButTheOldest) {
   for (const log::Segment& oldest : history) {
     remove(oldest);
     EXPECT_THAT(read().damage, IsEmpty()) << "up to " << oldest.name;
+    EXPECT_THAT(read().unknown, IsEmpty()) << "up to " << oldest.name;
   }
 }
 
@@ -126,6 +129,7 @@ TEST_P(RandomLifetime, OnBoardsThatAreSwappedReadsInOrderAndCanBePruned) {
   const std::vector<log::Segment> history = log::list_history(*archive).value();
   for (const log::Segment& oldest : history) {
     EXPECT_THAT(read().damage, IsEmpty()) << "from " << oldest.name;
+    EXPECT_THAT(read().unknown, IsEmpty()) << "from " << oldest.name;
     remove(oldest);
   }
 }
@@ -133,11 +137,12 @@ TEST_P(RandomLifetime, OnBoardsThatAreSwappedReadsInOrderAndCanBePruned) {
 TEST_F(Lifetime, TheEndThatADeadDiskNeverSentIsNamed) {
   boot(3, false);
   send(false);
-  EXPECT_THAT(read().damage, IsEmpty()) << "every archive lacks the open segment";
+  EXPECT_THAT(read().damage, IsEmpty());
+  EXPECT_THAT(read().unknown, IsEmpty()) << "every archive lacks the last minute";
   change_disk();
   boot(2, false);
   send(false);
-  EXPECT_THAT(read().damage, ElementsAre(HasSubstr("never reached this archive")));
+  EXPECT_THAT(read().unknown, ElementsAre(HasSubstr("never reached this archive")));
 }
 
 TEST_F(Lifetime, ReadsThatFailAtTheBootAfterAPowerCutDamageNothing) {
@@ -195,7 +200,7 @@ TEST_F(Lifetime, ReadsThatFailOnARestoredDiskHideNoLostEnd) {
   next.run(1s);
   next.shut_down();
   send(true);
-  EXPECT_THAT(read().damage, ElementsAre(HasSubstr("never reached this archive")));
+  EXPECT_THAT(read().unknown, ElementsAre(HasSubstr("never reached this archive")));
 }
 
 TEST_F(Lifetime, DamageToTheEndOfAnArchiveShows) {

@@ -68,7 +68,10 @@ class Archive : public testing::Test {
 
   void expect_archived(const std::string& folder) {
     log::rig::Files sealed = written;
-    sealed.erase(std::prev(sealed.end()));
+    // The open one's last block has yet to be followed by a zero.
+    std::string open = sealed.extract(std::prev(sealed.end())).mapped();
+    open.pop_back();
+    sealed[log::segment_name(4, BootId{4}, log::kOpenVariant)] = open;
     log::rig::Files stored = files_of(*io::open_disk(config.folder / folder).value());
     EXPECT_EQ(stored.erase(log::kManifestName), 1);
     EXPECT_TRUE(stored == sealed);
@@ -250,7 +253,9 @@ TEST_F(Archive, ACustodianWarnsTwoDaysBeforeTheDiskIsFull) {
 TEST_F(Archive, ACustodianStopsInMidTransfer) {
   start();
   {
-    const Custodian custodian(disk, BootId{4}, {.archive = address, .bytes_per_s = 1}, key, {});
+    const Custodian custodian(disk, BootId{4},
+                              {.archive = address, .bytes_per_s = 1, .last_call_within = 10ms}, key,
+                              [](const std::string&) {});
     while (!std::filesystem::exists(config.folder / "pickers:7" / "incoming.part")) {
       std::this_thread::sleep_for(5ms);
     }
@@ -271,7 +276,8 @@ TEST(CustodySettings, MustChooseWhenRecordsGo) {
   EXPECT_THAT(settings_of("[log]\narchive = ''"), HasSubstr("robot.toml:2: log.archive"));
   EXPECT_THAT(settings_of("[log]\nkeep_days = 1\nimages_mb = 2"), HasSubstr("0 or at least 8"));
   EXPECT_THAT(settings_of("[log]\nkeep_days = 7"), HasSubstr("records after 7 days of running,"));
-  EXPECT_THAT(settings_of("[log]\narchive = 'a:1'"), HasSubstr("records once the archive at a:1"));
+  EXPECT_THAT(settings_of("[log]\narchive = 'a:1'"),
+              HasSubstr("after 7 days of running and only once the archive at a:1"));
   EXPECT_THAT(settings_of("[log]\narchive = 'a:1'\nkeep_days = 7"), HasSubstr("running and only"));
 }
 

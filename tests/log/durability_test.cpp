@@ -138,18 +138,36 @@ TEST(Notes, AreAllKeptOnASoundDiskHoweverManyCome) {
   EXPECT_EQ(std::ranges::count_if(drive.durable, &Record::has_instruction), 1001);
 }
 
-TEST(Notes, ADoneIsWrittenAtOnce) {
-  struct : robot::PilotPorts {
-    bool order(const guard::Order& /*order*/) override { return true; }
-    void append(Batch /*batch*/) override {}
-    WallTime wall_clock() override { return {}; }
-  } ports;
+struct IdlePorts : robot::PilotPorts {
+  bool order(const guard::Order& /*order*/) override { return true; }
+  void append(Batch /*batch*/) override {}
+  WallTime wall_clock() override { return {}; }
+};
+
+TEST(Notes, ARelaysReasonIsWrittenWithinHalfASecond) {
+  IdlePorts ports;
+  const Instant now(10s);
+  robot::LogFeed feed({Instant(1s)}, ports);
+  feed.note_hindrance(now, Hindrance::NO_SERVERS, now);
+  EXPECT_LE(feed.next_flush(), now + 500ms);
+}
+
+TEST(Notes, ADoneIsWrittenAtOnceAndIsUnsyncedUntilThatSucceeds) {
+  IdlePorts ports;
   const Instant now(10s);
   robot::LogFeed feed({Instant(1s)}, ports);
   feed.note(now, Record::kAttached).mutable_attached();
   EXPECT_GT(feed.next_flush(), now);
   feed.note(now, Record::kDone).mutable_done();
   EXPECT_LE(feed.next_flush(), now);
+  for (const bool ok : {false, true}) {
+    EXPECT_TRUE(feed.has_unsynced(Record::kDone));
+    const Instant sent = std::max(now, feed.next_flush());
+    feed.flush(sent);
+    EXPECT_TRUE(feed.has_unsynced(Record::kDone));
+    feed.on_done(sent, ok);
+  }
+  EXPECT_FALSE(feed.has_unsynced(Record::kDone));
 }
 
 TEST(Segments, AreSealedByAgeAndEachCanBeReadAlone) {

@@ -45,6 +45,7 @@ void Control::enter(const Event& event) {
   }
   event(board_.now(), *robot_);
   pass_on_answer(board_.now());
+  if (syncing_done_) set_syncing_done(robot_->pilot().is_syncing_done());
   next_timer_ = robot_->next_timer();
   if (options_.on_status) tell_status(board_.now());
 }
@@ -139,6 +140,12 @@ void Control::pass_on_answer(Instant now) {
   Answer answer = *std::exchange(answer_, std::nullopt);
   if (answer.done) tell_pilot(now);
   if (options_.on_answer) options_.on_answer(std::move(answer));
+}
+
+void Control::set_syncing_done(bool syncing) {
+  if (std::exchange(syncing_done_, syncing) != syncing && options_.on_syncing_done) {
+    options_.on_syncing_done(syncing);
+  }
 }
 
 void Control::shut_down() {
@@ -241,6 +248,7 @@ bool Control::plan_admitted(const wire::Plan& plan, Instant captured, bool done)
   if (auto image = sent_images_.take(plan.frame().number())) options_.keep_image(*std::move(image));
   const auto task = recent_tasks_.find(InstructionId{plan.frame().instruction()});
   if (task == recent_tasks_.end() || (!done && !options_.on_answer)) return true;
+  if (done) set_syncing_done(true);
   Answer& answer = answer_.emplace(
       Answer{task->second,
              captured,

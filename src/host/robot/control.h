@@ -46,6 +46,8 @@ struct RobotOptions {
   std::function<std::string()> inherited;               // As in Restraints.
   std::function<void(const RobotStatus&)> on_status;    // At the start, and on each change.
   std::function<void(log::Image)> keep_image;           // Of each admitted plan.
+  // True before anything tells of a model's `done`. False once the log has that, or has ended.
+  std::function<void(bool)> on_syncing_done;
   std::function<void(Answer)> on_answer;  // Likewise, and after a task that it ends has ended.
   std::function<void(const TaskStatus&)> on_task_end;  // As in Tasks, on whichever thread ended it.
 };
@@ -95,6 +97,7 @@ class Control final : public wire::Node, private robot::PilotPorts {
   void take_frame(const Cameras::Frame& frame);
   void tell_pilot(Instant now);
   void pass_on_answer(Instant now);
+  void set_syncing_done(bool syncing);
   void tell_status(Instant now);
   void check_age(Duration age);
   void warn(const std::string& sentence);
@@ -122,6 +125,7 @@ class Control final : public wire::Node, private robot::PilotPorts {
   Tasks tasks_;
   std::pair<TaskId, std::uint64_t> told_head_;  // The current task and the cuts, as last told.
   bool shutting_down_ = false;
+  bool syncing_done_ = false;
   std::map<InstructionId, TaskId> recent_tasks_;  // Those for which a plan may still come.
   std::optional<Answer> answer_;                  // From the event that is under way.
   Instant quiet_until_ = Instant::min();

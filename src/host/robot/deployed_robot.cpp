@@ -158,6 +158,10 @@ RobotOptions DeployedRobot::with_hooks(RobotOptions options) {
   options.inherited = [this] { return restraints_.inherited(); };
   options.on_status = [this](const RobotStatus& status) { on_status(status); };
   options.keep_image = [this](log::Image image) { custodian_.keep_image(std::move(image)); };
+  options.on_syncing_done = [this](bool syncing) {
+    done_synced_ = {};
+    if (syncing) outlet_.insist([synced = done_synced_.get_future().share()] { synced.wait(); });
+  };
   options.on_answer = [this](const Answer& answer) {
     const auto tell = [this, answer] { answer_listener_ ? answer_listener_(answer) : void(); };
     answer.done ? outlet_.insist(tell) : outlet_.offer(tell);

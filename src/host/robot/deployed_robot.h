@@ -4,6 +4,7 @@
 #include <atomic>
 #include <deque>
 #include <functional>
+#include <future>
 #include <map>
 #include <memory>
 #include <mutex>
@@ -50,12 +51,16 @@ class DeployedRobot {
   void shut_down();
 
   // `listener` is called on a thread of its own, which the destructor waits for. If it falls a
-  // thousand answers behind, it misses some, but none that is `done`.
+  // thousand answers behind, it misses some, but none that is `done`. From a `done` on, the
+  // thread waits until the log has that.
   void on_answer(std::function<void(const Answer&)> listener);
   // On the same thread. It misses none.
   void on_task_end(std::function<void(const TaskStatus&)> listener);
   // True once both have heard all that there is. As Outlet::drain_while_moving().
   bool await_listeners(Duration patience) { return outlet_.drain_while_moving(patience); }
+
+  // After the loop has stopped. As Custodian::finish().
+  void finish_archiving() { custodian_.finish(); }
 
   [[nodiscard]] CheckedBase& base() { return base_; }
   [[nodiscard]] Restraints& restraints() { return restraints_; }
@@ -104,7 +109,8 @@ class DeployedRobot {
   std::atomic<std::uint64_t> last_task_ = static_cast<std::uint64_t>(host_.boot()) >> 12;
   std::function<void(const Answer&)> answer_listener_;  // Only the outlet's thread touches these.
   std::function<void(const TaskStatus&)> end_listener_;
-  Outlet outlet_;  // Last, since a listener may call any of the above.
+  Outlet outlet_;                   // Last, since a listener may call any of the above.
+  std::promise<void> done_synced_;  // The outlet waits until it is replaced or destroyed.
 };
 
 }  // namespace leash::host

@@ -23,7 +23,7 @@ tl::unexpected<Error> cannot(std::string_view action, const std::filesystem::pat
 class Descriptor {
  public:
   explicit Descriptor(int number = -1) : number_(number) {}
-  Descriptor(const std::filesystem::path& path, int flags, mode_t mode = 0644)
+  Descriptor(const std::filesystem::path& path, int flags, mode_t mode = 0640)
       : number_(::open(path.c_str(), flags | O_CLOEXEC, mode)) {}
   Descriptor(Descriptor&& other) noexcept
       : number_(std::exchange(other.number_, -1)), kept_(std::exchange(other.kept_, false)) {}

@@ -42,6 +42,10 @@ class Disk {
 
   // Makes an empty file whose name survives a power cut. Fails if the name is taken.
   virtual Result<std::unique_ptr<File>> create(const std::string& name) = 0;
+  // Opens a file that is there, to append to it.
+  virtual Result<std::unique_ptr<File>> extend(const std::string& name) {
+    return fail("cannot extend {} here", name);
+  }
   // Atomic, and durable on return. Replaces `to`.
   virtual Result<> rename(const std::string& from, const std::string& to) = 0;
   // A power cut may bring the file back. Removing a file that is not there succeeds.
@@ -68,10 +72,6 @@ class Disk {
   // Writes over the start of a file, which it makes if need be, and syncs nothing. It outlasts a
   // kill. It may fail with no word, and a power cut may undo or tear it.
   virtual void jot(const std::string& /*name*/, std::string_view /*bytes*/) {}
-  // When the file system made the file, in nanoseconds, which no copy keeps. 0: it does not tell.
-  virtual std::int64_t birth_of(const std::string& /*name*/) { return 0; }
-  // When it was last written. A copy has the original's time, or its own. 0: it does not tell.
-  virtual std::int64_t last_write_of(const std::string& /*name*/) { return 0; }
 };
 
 }  // namespace leash::io

@@ -25,11 +25,11 @@ bool is_at(const Descriptor& file, const fs::path& path, off_t bytes = 0) {
          mine.st_dev == named.st_dev && mine.st_ino == named.st_ino && mine.st_size >= bytes;
 }
 
-Result<> make_folder(const fs::path& path) {
+Result<> make_folder(const fs::path& path, mode_t mode) {
   const fs::path parent = path.parent_path();
   if (::access(path.c_str(), F_OK) != 0) {
-    TRY(make_folder(parent));
-    if (::mkdir(path.c_str(), 0755) != 0 && errno != EEXIST) return cannot("make the folder", path);
+    TRY(make_folder(parent, 0755));
+    if (::mkdir(path.c_str(), mode) != 0 && errno != EEXIST) return cannot("make the folder", path);
   }
   // Even if the folder was there: whoever made it may have been killed before this line.
   return ::access(parent.c_str(), W_OK) == 0 ? sync_folder(parent) : Result<>();
@@ -37,7 +37,8 @@ Result<> make_folder(const fs::path& path) {
 
 // The descriptor holds the writer's lock.
 Result<Descriptor> take_folder(const fs::path& path) {
-  TRY(make_folder(path));
+  TRY(make_folder(path, 0750));
+  close_to_others(path);
   Descriptor open(path, O_RDONLY | O_DIRECTORY);
   if (!open.is_open()) return cannot("open the folder", path);
   open.keep_from_children();
@@ -51,7 +52,10 @@ Result<Descriptor> take_folder(const fs::path& path) {
 
 class PosixFile final : public File {
  public:
-  PosixFile(fs::path path, Descriptor file) : path_(std::move(path)), file_(std::move(file)) {
+  PosixFile(fs::path path, Descriptor file)
+      : path_(std::move(path)),
+        file_(std::move(file)),
+        written_(::lseek(file_.number(), 0, SEEK_END)) {
     file_.keep_from_children();
     struct flock sign {
       .l_type = F_WRLCK
@@ -97,7 +101,7 @@ class PosixFile final : public File {
 
   fs::path path_;
   Descriptor file_;
-  off_t written_ = 0;
+  off_t written_;
   bool reserved_ = false;
 };
 
@@ -112,6 +116,13 @@ class PosixDisk final : public Disk {
     Descriptor file(path, O_WRONLY | O_CREAT | O_EXCL);
     if (!file.is_open()) return cannot("create", path);
     TRY(sync_folder(folder_));
+    return std::make_unique<PosixFile>(path, std::move(file));
+  }
+
+  Result<std::unique_ptr<File>> extend(const std::string& name) override {
+    const fs::path path = folder_ / name;
+    Descriptor file(path, O_WRONLY);
+    if (!file.is_open()) return cannot("open", path);
     return std::make_unique<PosixFile>(path, std::move(file));
   }
 
@@ -201,14 +212,6 @@ class PosixDisk final : public Disk {
     std::ignore = Descriptor(folder_ / name, O_WRONLY | O_CREAT).write(bytes);
   }
 
-  std::int64_t birth_of(const std::string& name) override { return io::birth_of(folder_ / name); }
-
-  std::int64_t last_write_of(const std::string& name) override {
-    struct stat status {};
-    ::stat((folder_ / name).c_str(), &status);
-    return status.st_mtim.tv_sec * 1'000'000'000 + status.st_mtim.tv_nsec;
-  }
-
  private:
   Result<> hold_folder() {
     const std::lock_guard guard(mutex_);
@@ -222,6 +225,17 @@ class PosixDisk final : public Disk {
 };
 
 }  // namespace
+
+void close_to_others(const fs::path& folder) {
+  std::error_code error;
+  const fs::perms mode = fs::status(folder, error).permissions();
+  if ((mode & fs::perms::others_all) == fs::perms::none) return;
+  if ((mode & fs::perms::sticky_bit) != fs::perms::none) return;
+  for (fs::directory_iterator entry(folder, error), end; entry != end; entry.increment(error)) {
+    if (entry->is_directory(error) && entry->path().filename() != "lost+found") return;
+  }
+  fs::permissions(folder, fs::perms::others_all, fs::perm_options::remove, error);
+}
 
 Result<std::unique_ptr<Disk>> open_disk(const fs::path& folder) {
   const Descriptor open(folder, O_RDONLY | O_DIRECTORY);

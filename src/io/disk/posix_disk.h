@@ -13,7 +13,12 @@ Result<std::unique_ptr<Disk>> open_disk(const std::filesystem::path& folder);
 
 // For the folder's one writer. First makes it and its parents where they are missing, and makes
 // every name in it durable. Fails while another such Disk is open on it, in any process. If
-// the folder is removed, the next create() or list() makes it again in the same way.
+// the folder is removed, the next create() or list() makes it again in the same way. Only its
+// user and group can read what it makes.
 Result<std::unique_ptr<Disk>> make_disk(const std::filesystem::path& folder);
+
+// Takes all rights from other users, as make_disk() does. A folder that is sticky or holds other
+// folders, like /tmp or /var/log, is not one writer's alone, and stays as it is. So does another's.
+void close_to_others(const std::filesystem::path& folder);
 
 }  // namespace leash::io

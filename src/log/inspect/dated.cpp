@@ -4,6 +4,7 @@
 
 #include "base/try.h"
 #include "log/history.h"
+#include "log/inspect/wall_time.h"
 #include "log/inspect/words.h"
 
 namespace leash::log {
@@ -11,6 +12,12 @@ namespace {
 
 // Rows lag behind records by at most one batch.
 constexpr std::size_t kAnchorsKept = 8;
+
+std::string describe_hole(Window hole) {
+  if (hole.from == WallTime::min()) return "this folder has no record up to " + local_text(hole.to);
+  return fmt::format("this folder has no record from {} {}", local_text(hole.from),
+                     hole.to == WallTime::max() ? "on" : "to " + local_text(hole.to));
+}
 
 }  // namespace
 
@@ -21,9 +28,11 @@ Result<Findings> DatedVisitor::replay_window(Window window) {
   const std::vector<BootIndex> boots = TRY(index_boots(disk_));
   note_restarts(boots);
   for (const BootIndex& boot : boots) TRY(replay_all_of(boot.covering(disk_, window)));
-  const Gaps gaps = gaps_in(disk_, boots, window);
-  for (const Damage& damage : gaps.missing) on_damage(damage);
-  for (const std::string& what : gaps.unknown) tell(findings_.emplace_back("unknown: " + what));
+  for (const Damage& damage : missing_in(boots, window)) on_damage(damage);
+  for (const Window hole : coverage_.holes_in(window)) note_unknown(describe_hole(hole));
+  if (first_unconfirmed_) {
+    note_unknown("some ticks are unconfirmed, the first at " + local_text(first_unconfirmed_));
+  }
   return findings_;
 }
 
@@ -43,17 +52,40 @@ void DatedVisitor::on_record(const Record& record) {
 
 void DatedVisitor::on_row(const Row& row) {
   if (!row.confirmed && had_restarted(row.tick)) return;
-  if (const When time = time_of(row.tick); in_window(time)) on_dated_row(time, row);
+  const When time = time_of(row.tick);
+  if (!in_window(time)) return;
+  if (!row.confirmed && !first_unconfirmed_) first_unconfirmed_ = time;
+  on_dated_row(time, row);
+}
+
+void DatedVisitor::on_ticks_run(Tick ticks_run) {
+  for (Tick from = covered_until_.value_or(ticks_run); from < ticks_run;) {
+    const auto anchor = tick_zeros_.upper_bound(from);
+    const Tick to = anchor == tick_zeros_.end() ? ticks_run : std::min(anchor->first, ticks_run);
+    if (const When time = time_of(from)) coverage_.add({*time, *time + (to - from) * kTickPeriod});
+    from = to;
+  }
+  covered_until_ = ticks_run;
+  on_batch(ticks_run);
+}
+
+// A window is judged by the time that its records cover.
+void DatedVisitor::on_unknown(const std::string& what) {
+  if (window_.is_all()) note_unknown(what);
+}
+
+void DatedVisitor::note_unknown(const std::string& what) {
+  tell(findings_.unknown.emplace_back("not known: " + what));
 }
 
 void DatedVisitor::on_damage(const Damage& damage) {
-  tell(findings_.emplace_back(describe(damage)));
+  tell(findings_.damage.emplace_back(describe(damage)));
 }
 
 // Before the first record of a whole log, it leaves no hole in what is given.
 void DatedVisitor::on_deleted(const std::string& segment) {
   if (window_.is_all() && boot_.id() == 0) return;
-  tell(findings_.emplace_back(describe_deletion(segment)));
+  note_unknown(describe_deletion(segment));
 }
 
 When DatedVisitor::time_of(Tick tick) const {
@@ -68,16 +100,12 @@ bool DatedVisitor::end_was_noted() const {
   });
 }
 
-bool DatedVisitor::was_restored() const {
-  return std::ranges::any_of(segments_, [&](const Segment& one) {
-    return one.boot == BootId{boot_.id()} && one.sequel == Sequel::kRestored;
-  });
-}
-
 // The first anchor comes after the first records, so this looks ahead for it.
 void DatedVisitor::begin(const Boot& boot) {
   boot_ = boot;
   tick_zeros_.clear();
+  coverage_.begin_boot();
+  covered_until_.reset();
   const auto find = [&] { return std::ranges::find(segments_, BootId{boot.id()}, &Segment::boot); };
   if (find() == segments_.end()) segments_ = list_history(disk_).value_or(segments_);
   for (auto segment = find(); segment != segments_.end() && tick_zeros_.empty(); ++segment) {

@@ -7,6 +7,7 @@
 #include <string>
 #include <vector>
 
+#include "log/inspect/coverage.h"
 #include "log/inspect/inspect.h"
 #include "log/replay.h"
 
@@ -22,6 +23,8 @@ class DatedVisitor : public RowVisitor {
 
   void on_record(const Record& record) final;
   void on_row(const Row& row) final;
+  void on_ticks_run(Tick ticks_run) final;
+  void on_unknown(const std::string& what) final;
   void on_damage(const Damage& damage) override;
   void on_deleted(const std::string& segment) override;
 
@@ -30,6 +33,7 @@ class DatedVisitor : public RowVisitor {
  protected:
   virtual void on_dated_record(When /*time*/, const Record& /*record*/) {}
   virtual void on_dated_row(When /*time*/, const Row& /*row*/) {}
+  virtual void on_batch(Tick /*ticks_run*/) {}
   virtual void tell(const std::string& /*finding*/) {}
 
   // Of the boot that is being read.
@@ -38,7 +42,6 @@ class DatedVisitor : public RowVisitor {
   [[nodiscard]] When time_of(Tick tick) const;
   // Whether the next boot, the mark or an archive has noted how far it got.
   [[nodiscard]] bool end_was_noted() const;
-  [[nodiscard]] bool was_restored() const;
   void set_window(Window window) { window_ = window; }
   // Spares an index of its own.
   void note_restarts(std::span<const BootIndex> boots);
@@ -47,11 +50,15 @@ class DatedVisitor : public RowVisitor {
   void begin(const Boot& boot);
   [[nodiscard]] bool in_window(When time) const;
   bool had_restarted(Tick tick);
+  void note_unknown(const std::string& what);
 
   io::Disk& disk_;
   Window window_;
   std::vector<Segment> segments_;
   Findings findings_;
+  Coverage coverage_;
+  std::optional<Tick> covered_until_;  // In this boot.
+  When first_unconfirmed_;             // In the window.
   Boot boot_;
   std::optional<std::map<BootId, Tick>> restarts_;  // Absent until they are needed.
   std::map<Tick, WallTime> tick_zeros_;             // By the tick of their anchor. The last few.

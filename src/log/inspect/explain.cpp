@@ -17,29 +17,24 @@ std::string doing(const Candidate& candidate) {
                      candidate.command.linear_um_s / 1e6, candidate.command.angular_urad_s / 1e6);
 }
 
-// A robot cannot move without first writing to its log.
+// A robot cannot move without first writing to its log, but any folder may be a copy.
 std::string explain_quiet(const Moment& moment) {
-  const std::string last = local_text(moment.last_record);
-  if (moment.running) {
-    return line("doing", "standing still") +
-           line("last record", last + ". It is still running, and at rest it writes once a minute");
-  }
-  return line("unconfirmed", "standing still, if it still ran") +
-         line("last record", last + ". At rest it writes once a minute, so within that it was") +
-         line("", "killed or lost power, unless its disk failed or this is a copy");
+  return (moment.running
+              ? line("unconfirmed",
+                     "standing still. It is still running, and at rest it writes once a minute")
+              : line("doing", "not known")) +
+         line("last record", local_text(moment.last_record)) +
+         line("", "What follows is as of that record");
 }
 
 std::string explain_command(const Moment& moment) {
   if (moment.candidates.empty()) {
-    if (!moment.last_record) return line("no command", moment.why_none);
-    const bool sound = moment.running || !moment.flaws.spoil_the_answer();
-    const std::string caveat = line("", "What follows is as of that record");
-    return sound ? explain_quiet(moment) + caveat : line("doing", "unknown");
+    return moment.last_record ? explain_quiet(moment) : line("no command", moment.why_none);
   }
   if (moment.confirmed) return line("doing", doing(moment.candidates.front()));
   std::string text = line(
       "unconfirmed", moment.last_record
-                         ? "the log ends before this. If it still ran, it was one of:"
+                         ? "the log ends before this. Unless it wrote more, it was one of:"
                          : "its computer froze, so the base got either no command or this one:");
   for (const Candidate& candidate : moment.candidates) {
     const auto& plan = candidate.plan;
@@ -117,7 +112,7 @@ std::string explain(const Moment& moment) {
 std::string explain(const Flaws& flaws) {
   std::string text;
   for (const std::string& damage : flaws.damage) text += line("DAMAGED", damage);
-  for (const std::string& what : flaws.unknown) text += line("UNKNOWN", what);
+  for (const std::string& what : flaws.unknown) text += line("NOT KNOWN", what);
   for (const std::string& tail : flaws.torn_tails) text += line("torn", tail);
   return text;
 }
@@ -137,7 +132,9 @@ std::string explain_absence(std::span<const BootIndex> boots, WallTime time) {
     }
     if (boot.begins() > time && (!after || boot.begins() < after)) after = boot.begins();
   }
-  std::string text = fmt::format("The log has no record of {}.\n", local_text(time));
+  std::string text =
+      fmt::format("This folder has no record of {}, so what the robot did then is not known.\n",
+                  local_text(time));
   if (before) text += line("last before", local_text(before) + how);
   if (after) text += line("first after", local_text(after));
   if (!before) text += "If the robot has an archive, older records are there.\n";

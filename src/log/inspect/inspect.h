@@ -3,15 +3,13 @@
 
 #include <functional>
 #include <ostream>
-#include <string>
-#include <vector>
 
 #include "log/inspect/boots.h"
+#include "log/inspect/findings.h"
 
 namespace leash::log {
 
-// The damage that was met, a sentence each.
-using Findings = std::vector<std::string>;
+// Any time in a window that no record confirms is unknown. A window that is all asks about no time.
 
 // A line for each record.
 Result<Findings> show(io::Disk& disk, Window window, std::ostream& out);

@@ -6,14 +6,14 @@
 
 #include "base/try.h"
 #include "log/inspect/lease.h"
+#include "log/inspect/wall_time.h"
 
 namespace leash::log {
 namespace {
 
 constexpr Duration kLookAhead = 60s;
-// Anchors disagree by up to 50 ms without any step, which must not make a time vanish or double.
-constexpr Tick kAnchorSlack = 3;
 constexpr std::size_t kMaxEvents = 12;
+constexpr Tick kEndOfTime = Tick{1} << 36;
 
 // Finds the ticks of one boot during which the wall clock showed `time`.
 class TickFinder final : public Visitor {
@@ -86,9 +86,10 @@ class MomentFinder final : public DatedVisitor {
                           .events = std::move(stop_.events),
                           .more_events = stop_.more_events};
     }
-    if (moment_.last_record && moment_.candidates.empty() && !whole.running &&
-        !(flaws_.damage.empty() && flaws_.torn_tails.empty())) {
-      flaws_.unknown.emplace_back("what can be read ends before this");
+    if (moment_.last_record) {
+      flaws_.unknown.push_back("this boot's records end at " + local_text(moment_.last_record));
+    } else if (!moment_.confirmed && !moment_.candidates.empty()) {
+      flaws_.unknown.emplace_back("no record says whether the base got that command");
     }
     moment_.flaws = std::move(flaws_);
     return std::move(moment_);
@@ -191,7 +192,7 @@ class MomentFinder final : public DatedVisitor {
     if (row.schedule != nullptr) candidate.plan = *row.schedule;
   }
 
-  void on_ticks_run(Tick ticks_run) override {
+  void on_batch(Tick ticks_run) override {
     // The first recap holds the last plan that started, if any has.
     const auto started = [&](const auto& one) { return one.second.first_tick() < ticks_run; };
     if (!std::exchange(saw_batch_, true) && !lease_ && !lost_ &&
@@ -250,7 +251,9 @@ class MomentFinder final : public DatedVisitor {
 }  // namespace
 
 void Flaws::add(const Flaws& more) {
-  for (const auto list : {&Flaws::damage, &Flaws::unknown, &Flaws::torn_tails}) {
+  using List = std::vector<std::string> Flaws::*;
+  for (const List list :
+       std::initializer_list<List>{&Flaws::damage, &Flaws::unknown, &Flaws::torn_tails}) {
     for (const std::string& one : more.*list) {
       if (std::ranges::count(this->*list, one) == 0) (this->*list).push_back(one);
     }
@@ -261,14 +264,16 @@ Result<std::vector<Moment>> find_moments(io::Disk& disk, std::span<const BootInd
                                          WallTime time, WallTime now) {
   std::vector<Moment> moments;
   for (const BootIndex& boot : boots) {
-    const std::span<const Segment> segments = boot.covering(disk, {time, time + kLookAhead});
+    const WallTime from = boot.running ? std::min(time, boot.ends().value_or(time)) : time;
+    const std::span<const Segment> segments = boot.covering(disk, {from, time + kLookAhead});
     if (segments.empty() || (boot.running && time > std::max(now, boot.ends().value_or(now))))
       continue;
     const bool to_the_end = &segments.back() == &boot.segments.back();
     TickFinder finder(time);
     TRY(Reader(disk, finder).read(segments));
     const When tick_zero = boot.first_clock(segments.data() - boot.segments.data());
-    for (const Tick tick : finder.finish(to_the_end ? boot.horizon : 0, tick_zero)) {
+    const Tick horizon = boot.running && !boot.ending.clean ? kEndOfTime : boot.horizon;
+    for (const Tick tick : finder.finish(to_the_end ? horizon : 0, tick_zero)) {
       MomentFinder watcher(disk, boot, tick, time);
       TRY(watcher.replay_all_of(segments));
       moments.push_back(watcher.finish(boot, to_the_end));
@@ -291,9 +296,7 @@ Flaws find_flaws(io::Disk& disk, std::span<const BootIndex> boots, WallTime time
       found.unknown.push_back(read.error().message);
     }
   }
-  const Gaps gaps = gaps_in(disk, boots, {time, time});
-  for (const Damage& damage : gaps.missing) found.on_damage(damage);
-  found.unknown.insert(found.unknown.end(), gaps.unknown.begin(), gaps.unknown.end());
+  for (const Damage& damage : missing_in(boots, {time, time})) found.on_damage(damage);
   return found;
 }
 

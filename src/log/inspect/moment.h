@@ -32,8 +32,8 @@ struct Candidate {
   std::optional<Schedule> plan;
 };
 
-// What is wrong with the part of the log that an answer rests on, a sentence each.
-struct Flaws : Visitor {
+// Those of the part of the log that an answer rests on.
+struct Flaws : Findings, Visitor {
   void on_damage(const Damage& found) override { damage.push_back(describe(found)); }
   void on_torn_tail(const std::string& segment, std::uint64_t bytes) override {
     torn_tails.push_back(describe_torn_tail(segment, bytes));
@@ -43,12 +43,8 @@ struct Flaws : Visitor {
   }
   // Those that it does not have yet.
   void add(const Flaws& more);
-  // A torn tail alone holds nothing that was used.
-  [[nodiscard]] bool spoil_the_answer() const { return !damage.empty() || !unknown.empty(); }
 
-  std::vector<std::string> damage;
-  std::vector<std::string> unknown;
-  std::vector<std::string> torn_tails;
+  std::vector<std::string> torn_tails;  // They hold nothing that was used.
 };
 
 struct Moment {

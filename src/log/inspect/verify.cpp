@@ -20,12 +20,11 @@ class Verifier final : public DatedVisitor {
       out_ << "  how it went on is not in this folder\n";
     } else if (!sums_.ended) {
       out_ << fmt::format(
-          "  no clean exit: it is running, or was killed or lost power. Plans could "
-          "have moved it for {} more ticks\n",
+          "  no clean exit, so what came next is not known. Its last plans could have moved it "
+          "for {} more ticks\n",
           sums_.unconfirmed);
       if (!sums_.end_was_noted) out_ << "  " << kUnnotedEnd << '\n';
     }
-    if (sums_.restored) out_ << "  " << describe_restore(sums_.to) << '\n';
     sums_ = {};
   }
 
@@ -43,7 +42,6 @@ class Verifier final : public DatedVisitor {
     bool ended = false;
     bool cut_short = false;
     bool end_was_noted = false;
-    bool restored = false;
   };
 
   void on_dated_record(When /*time*/, const Record& record) override {
@@ -51,14 +49,13 @@ class Verifier final : public DatedVisitor {
       sum_up_boot();
       sums_.title = describe(record, boot());
       sums_.end_was_noted = end_was_noted();
-      sums_.restored = was_restored();
     }
     ++sums_.records;
     sums_.plans += record.has_started() ? 1 : 0;
     sums_.ended |= record.has_end();
   }
 
-  void on_ticks_run(Tick ticks_run) override {
+  void on_batch(Tick ticks_run) override {
     sums_.cut_short = false;
     sums_.to = time_of(ticks_run);
     if (!sums_.from) sums_.from = sums_.to;

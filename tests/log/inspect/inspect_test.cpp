@@ -14,6 +14,8 @@ namespace {
 using nlohmann::json;
 using testing::IsEmpty;
 
+MATCHER(IsSound, "") { return arg.empty(); }
+
 std::vector<std::string> lines_of(const std::ostringstream& out) {
   std::istringstream in(out.str());
   std::vector<std::string> lines;
@@ -26,7 +28,7 @@ TEST_F(Afternoon, ShowKeepsToItsWindowAndEscapesText) {
   drive.instruct("\x1b[2J\xff\nzurück");
   drive.run(10min);
   EXPECT_THAT(show(disk, {kAfternoon + 15min + 1s, kAfternoon + 15min + 1900ms}, out).value(),
-              IsEmpty());
+              IsSound());
   EXPECT_THAT(lines_of(out), testing::Each(testing::StartsWith("2026-03-09 14:18:01.")));
   EXPECT_THAT(out.str(), AllOf(HasSubstr(R"(instruction 2: "\x1b[2J\xff\nzurück")"),
                                HasSubstr("brakes early: the instruction changed")));
@@ -40,7 +42,7 @@ TEST_F(Afternoon, FollowShowsTheRecentPastAndThenANewBoot) {
     if (waits == 2) rig::Drive(disk, {.boot = 2, .starts = kAfternoon - 1h}).run(1s);
     return waits < 5;
   };
-  EXPECT_THAT(follow(disk, wait, out).value(), IsEmpty());
+  EXPECT_THAT(follow(disk, wait, out).value(), IsSound());
   const std::vector<std::string> lines = lines_of(out);
   EXPECT_THAT(lines.front(), testing::StartsWith("2026-03-09 14:03:49."));
   EXPECT_THAT(lines, testing::Contains(HasSubstr("exited cleanly")).Times(1));
@@ -58,7 +60,7 @@ TEST_F(Afternoon, FollowGoesOnWhenTheFolderStartsAgainAndLooksBackOverASeal) {
     rig::Drive(disk, {.boot = 2, .starts = kAfternoon + 1h}).run(3s);
     return true;
   };
-  EXPECT_THAT(follow(disk, wait, out).value(), IsEmpty());
+  EXPECT_THAT(follow(disk, wait, out).value(), IsSound());
   EXPECT_THAT(lines_of(out).front(), testing::StartsWith("2026-03-09 14:12:5"));
   EXPECT_THAT(lines_of(out).back(), testing::StartsWith("2026-03-09 15:03:02"));
 }
@@ -68,9 +70,9 @@ TEST_F(Afternoon, AWindowNamesTheLossOfASegmentsEnd) {
   const auto [name, bytes] = *std::next(rig::files_of(disk).begin());
   for (const std::size_t kept : {bytes.size() / 10, std::size_t{0}}) {
     rig::put(disk, name, bytes.substr(0, kept));
-    EXPECT_THAT(show(disk, {kAfternoon + 15min, kAfternoon + 16min}, out).value(),
+    EXPECT_THAT(show(disk, {kAfternoon + 15min, kAfternoon + 16min}, out).value().damage,
                 testing::ElementsAre(HasSubstr("are missing")));
-    EXPECT_THAT(show(disk, {kAfternoon + 33min, kAfternoon + 34min}, out).value(), IsEmpty());
+    EXPECT_THAT(show(disk, {kAfternoon + 33min, kAfternoon + 34min}, out).value(), IsSound());
   }
 }
 
@@ -123,6 +125,35 @@ TEST(Window, NamesAnyLossInItThoughNeighbouringSegmentsAreBothDamaged) {
   }
 }
 
+TEST(Window, IsKnownOnlyWhereRecordsCoverAllOfIt) {
+  io::MemoryDisk disk;
+  for (const int boot : {0, 1}) {
+    rig::Drive drive(disk, {.boot = 1U + boot, .starts = kAfternoon + boot * 30min});
+    for (int minute = 0; minute < 12; ++minute) {
+      drive.run(1min);
+      drive.wall_step += 40ms;  // A clock that drifts has not stepped.
+    }
+    if (boot == 0) drive.shut_down();
+  }
+  const auto unknown = [&](When from, When to) {
+    std::ostringstream rows;
+    const Window window{from.value_or(WallTime::min()), to.value_or(WallTime::max())};
+    const Findings findings = export_csv(disk, window, rows).value();
+    EXPECT_THAT(findings.damage, IsEmpty());
+    return findings.unknown;
+  };
+  const auto one_hole = testing::ElementsAre(HasSubstr("has no record"));
+  EXPECT_THAT(unknown(kAfternoon, kAfternoon + 12min), IsEmpty());
+  EXPECT_THAT(unknown({}, kAfternoon + 12min), IsEmpty());
+  EXPECT_THAT(unknown({}, {}), IsEmpty());
+  EXPECT_THAT(unknown(kAfternoon - 10ms, kAfternoon + 1s), one_hole);
+  EXPECT_THAT(unknown({}, kAfternoon - 1s), one_hole);
+  EXPECT_THAT(unknown(kAfternoon + 11min, kAfternoon + 31min), one_hole);
+  EXPECT_THAT(unknown(kAfternoon + 20min, kAfternoon + 20min), one_hole);
+  EXPECT_THAT(unknown(kAfternoon + 1h, {}), one_hole);
+  EXPECT_THAT(unknown(kAfternoon + 41min, {}), testing::ElementsAre(HasSubstr("unconfirmed")));
+}
+
 TEST_F(Afternoon, OnlyAClockThatRanOnRulesCandidatesOut) {
   const auto rows_with = [](const std::string& kernel_boot) {
     io::MemoryDisk own;
@@ -133,7 +164,7 @@ TEST_F(Afternoon, OnlyAClockThatRanOnRulesCandidatesOut) {
                      .kernel_boot = kernel_boot})
         .run(1s);
     std::ostringstream rows;
-    EXPECT_THAT(export_csv(own, {}, rows).value(), IsEmpty());
+    EXPECT_THAT(export_csv(own, {}, rows).value(), IsSound());
     return rows.str();
   };
   EXPECT_THAT(rows_with("up since noon"), Not(HasSubstr("0001,510,")));
@@ -143,11 +174,11 @@ TEST_F(Afternoon, OnlyAClockThatRanOnRulesCandidatesOut) {
 TEST_F(Afternoon, VerifySumsUpEachBootAndNamesDamage) {
   drive.run(20s);
   drive.shut_down();
-  EXPECT_THAT(verify(disk, out).value(), IsEmpty());
+  EXPECT_THAT(verify(disk, out).value(), IsSound());
   EXPECT_THAT(out.str(), AllOf(HasSubstr(fmt::format("of {} confirmed ticks", drive.motors.size())),
                                HasSubstr("24 plans drove"), Not(HasSubstr("no clean exit"))));
   damage(0, 0.5);
-  EXPECT_THAT(verify(disk, out).value(),
+  EXPECT_THAT(verify(disk, out).value().damage,
               testing::ElementsAre(HasSubstr("are damaged"), HasSubstr("are missing")));
 }
 

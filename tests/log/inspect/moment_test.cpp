@@ -314,7 +314,7 @@ TEST_F(At, KeepsTheCauseOfALongOutageAndSaysWhatWasLeftOut) {
   disk.set_full(false);
   drive.run(6s);
   EXPECT_THAT(answer(7s),
-              AllOf(HasSubstr("came: the log's disk fails"), Not(HasSubstr("UNKNOWN"))));
+              AllOf(HasSubstr("came: the log's disk fails"), Not(HasSubstr("NOT KNOWN"))));
   EXPECT_THAT(answer(19s), AllOf(HasSubstr("changes of its priority were left out"),
                                  Not(HasSubstr("\n  priority"))));
 }

@@ -20,6 +20,10 @@ using testing::AllOf;
 using testing::HasSubstr;
 using testing::Not;
 
+auto not_known() {
+  return AllOf(testing::AnyOf(HasSubstr("not known"), HasSubstr("NOT KNOWN")), HasSubstr("exit 3"));
+}
+
 class LogAt : public testing::Test {
  protected:
   // A computer that was switched on at `start`, and has run since.
@@ -50,18 +54,20 @@ class LogAt : public testing::Test {
   std::optional<rig::Drive> robot;
 };
 
-TEST_F(LogAt, AParkedRobotStandsStillWhileItRunsAndMayHaveOnceItIsKilled) {
+TEST_F(LogAt, AParkedRobotIsSaidToStandOnlyWhileItRuns) {
   boot(0s).run(5s);
   robot->plan_every = 0;
   robot->instruct("");
   robot->run(40s);
-  EXPECT_THAT(at(40s), AllOf(HasSubstr("doing        standing still"), HasSubstr("still running"),
-                             HasSubstr("none: parked"), HasSubstr("exit 0")));
-  EXPECT_THAT(at(100h), HasSubstr("has not come yet"));
+  EXPECT_THAT(at(40s), AllOf(HasSubstr("unconfirmed  standing still"), HasSubstr("still running"),
+                             HasSubstr("none: parked"), HasSubstr("exit 3")));
+  EXPECT_THAT(at(100h), AllOf(HasSubstr("has not come yet"), HasSubstr("exit 3")));
+  robot->run(30s);
+  EXPECT_THAT(at(40s), AllOf(HasSubstr("doing        standing still"), HasSubstr("exit 0")));
   robot.reset();
-  EXPECT_THAT(at(40s), AllOf(HasSubstr("standing still"), HasSubstr("killed or lost power"),
-                             HasSubstr("none: parked"), Not(HasSubstr("no record of"))));
-  EXPECT_THAT(at(10min), AllOf(HasSubstr("no record of"), HasSubstr("killed or lost power")));
+  EXPECT_THAT(at(74s), AllOf(HasSubstr("doing        not known"), Not(HasSubstr("standing still")),
+                             HasSubstr("none: parked"), HasSubstr("exit 3")));
+  EXPECT_THAT(at(10min), AllOf(HasSubstr("no record of"), HasSubstr("exit 3")));
 }
 
 TEST_F(LogAt, AQuickRestartIsNotBlamedOnTheClock) {
@@ -152,7 +158,7 @@ TEST_F(LogAt, ADeletedDriveIsUnknownWhateverTheOldestBootsClock) {
     robot.reset();
     const std::vector<Segment> segments = list_segments(*disk).value();
     ASSERT_TRUE(disk->remove(segments.front().name));
-    EXPECT_THAT(at(3s), AllOf(HasSubstr("have been deleted"), HasSubstr("exit 1")));
+    EXPECT_THAT(at(3s), not_known());
     for (const Segment& old : segments) ASSERT_TRUE(disk->remove(old.name));
   }
 }
@@ -168,18 +174,10 @@ TEST_F(LogAt, AnEndThatNothingNotesIsSaidToBeSo) {
 
 class CopiedLog : public LogAt {
  protected:
-  void SetUp() override {
-    boot(0s).run(10s);
-    if (born() == 0) GTEST_SKIP() << "this file system does not tell when a file was made";
-  }
+  void SetUp() override { boot(0s).run(10s); }
 
-  std::int64_t born() { return disk->birth_of(segment(1, 1).filename()); }
-
-  // The kernel's clock for files is coarse.
   void put_back(const rig::Files& files) {
-    for (const std::int64_t original = born(); born() == original;) {
-      for (const auto& [name, bytes] : files) rig::put(*disk, name, bytes);
-    }
+    for (const auto& [name, bytes] : files) rig::put(*disk, name, bytes);
   }
 
   std::string run(const std::string& verb) {
@@ -195,15 +193,11 @@ TEST_F(CopiedLog, ABootThatARestoreCutShortIsNotTakenForAPowerCutOrForDamage) {
   boot(1min).run(2s);
   robot->shut_down();
   EXPECT_THAT(at(9s), AllOf(HasSubstr("driving at"), HasSubstr("exit 0")));
-  for (const Duration asked : {10'100ms, 15'000ms}) {
-    EXPECT_THAT(at(asked), AllOf(HasSubstr("UNKNOWN      the next boot began on a copy"),
-                                 HasSubstr("exit 1")));
-  }
-  EXPECT_THAT(at(10'100ms), HasSubstr("was one of")) << "the folder may only have been moved";
+  for (const Duration asked : {10'100ms, 15'000ms}) EXPECT_THAT(at(asked), not_known());
+  EXPECT_THAT(at(10'100ms), HasSubstr("Unless it wrote more, it was one of"));
   EXPECT_THAT(at(61s), HasSubstr("exit 0"));
-  for (const char* verb : {"log verify", "log show", "audit"}) {
-    EXPECT_THAT(run(verb), AllOf(HasSubstr("restored"), HasSubstr("exit 0")));
-  }
+  EXPECT_THAT(run("log verify"), AllOf(HasSubstr("is not known"), HasSubstr("exit 0")));
+  for (const char* verb : {"log show", "audit"}) EXPECT_THAT(run(verb), HasSubstr("exit 0"));
 }
 
 TEST_F(CopiedLog, BootsThatCameAfterTheBackupOfAStoppedRobotAreUnknown) {
@@ -212,37 +206,21 @@ TEST_F(CopiedLog, BootsThatCameAfterTheBackupOfAStoppedRobotAreUnknown) {
   put_back(rig::files_of(*disk));
   boot(1min).run(2s);
   robot->shut_down();
-  EXPECT_THAT(at(30s), AllOf(HasSubstr("began on a copy"), HasSubstr("exit 1")));
+  EXPECT_THAT(at(30s), not_known());
 }
 
-TEST_F(CopiedLog, OneThatTookTheMarkLastIsSoundAndKnowsNothingAfterItsEnd) {
+TEST_F(CopiedLog, OneThatTookTheMarkLastLacksTicksWhateverItsFilesTimes) {
   rig::Files copy = rig::files_of(*disk);
-  if (!copy.at(segment(1, 1).filename()).ends_with(std::string(2, '\0'))) {
-    GTEST_SKIP() << "this file system reserves no room";
-  }
   robot->run(3s);
   robot.reset();
   copy[kMarkName] = rig::files_of(*disk).at(kMarkName);
   put_back(copy);
-  const auto write_segment = [&](Duration after_mark) {
+  for (const Duration after_mark : {-3s, 1s}) {
     last_write_time(segment(1, 1), last_write_time(scratch.path() / kMarkName) + after_mark);
-  };
-  write_segment(-3s);
-  EXPECT_THAT(run("log verify"), AllOf(HasSubstr("not in this folder"), HasSubstr("exit 0")));
-  EXPECT_THAT(run("audit"), AllOf(HasSubstr("may lack"), HasSubstr("exit 0")));
-  EXPECT_THAT(at(9s), AllOf(HasSubstr("driving at"), HasSubstr("exit 0")));
-  for (const Duration asked : {10'100ms, 12'000ms, 600'000ms}) {
-    EXPECT_THAT(at(asked), AllOf(HasSubstr("is not in this copy"), Not(HasSubstr("killed")),
-                                 HasSubstr("exit 1")));
+    EXPECT_THAT(run("log verify"), AllOf(HasSubstr("again with `log copy`"), HasSubstr("exit 1")));
+    EXPECT_THAT(at(12s), AllOf(HasSubstr("are missing"), HasSubstr("exit 1")));
+    EXPECT_THAT(at(9s), HasSubstr("driving at"));
   }
-
-  const auto lacks = AllOf(HasSubstr("this copy lacks"), HasSubstr("exit 1"));
-  write_segment(1s);
-  EXPECT_THAT(run("log verify"), lacks) << "it was zeroed since, or copied last";
-  EXPECT_THAT(run("audit"), AllOf(HasSubstr("may lack"), HasSubstr("exit 0")));
-  resize_file(segment(1, 1), copy.at(segment(1, 1).filename()).find_last_not_of('\0') + 2);
-  write_segment(-3s);
-  EXPECT_THAT(run("log verify"), lacks) << "it was cut";
 }
 
 TEST_F(CopiedLog, OneThatTookTheMarkFirstKeepsItsCandidatesAndKnowsNothingLater) {
@@ -251,27 +229,8 @@ TEST_F(CopiedLog, OneThatTookTheMarkFirstKeepsItsCandidatesAndKnowsNothingLater)
   put_back(copy);
   EXPECT_THAT(at(9s), AllOf(HasSubstr("driving at"), HasSubstr("exit 0")));
   EXPECT_THAT(at(10'100ms), HasSubstr("one of"));
-  for (const Duration asked : {10'100ms, 12'000ms, 20'000ms}) {
-    EXPECT_THAT(at(asked), AllOf(HasSubstr("is not in this copy"), HasSubstr("exit 1")));
-  }
+  for (const Duration asked : {10'100ms, 12'000ms, 20'000ms}) EXPECT_THAT(at(asked), not_known());
   EXPECT_THAT(run("log verify"), HasSubstr("exit 0"));
-}
-
-TEST_F(CopiedLog, OneOfAnOlderReleaseIsKnownByItsLateBirth) {
-  robot.reset();
-  for (const bool restored : {false, true}) {
-    for (const auto& file : rig::files_of(*disk)) ASSERT_TRUE(disk->remove(file.first));
-    const WallTime ended = io::system_clock().wall() + (restored ? -1h : 1h);
-    Batch batch;
-    batch.mutable_recap()->set_format(1);
-    batch.add_records()->mutable_anchor()->set_unix_us(ended.time_since_epoch().count());
-    std::string bytes = encode_block(batch.SerializeAsString());
-    batch.clear_recap();
-    rig::put(*disk, segment_name(1, BootId{99}), bytes + encode_block(batch.SerializeAsString()));
-    boot(3h).run(1s);
-    robot.reset();
-    EXPECT_EQ(run("log verify").find("began on a copy") != std::string::npos, restored);
-  }
 }
 
 TEST_F(LogAt, ATimeThatOnlyLostRecordsCouldHoldIsUnknown) {
@@ -285,11 +244,11 @@ TEST_F(LogAt, ATimeThatOnlyLostRecordsCouldHoldIsUnknown) {
   robot->shut_down();
   robot.reset();
   EXPECT_THAT(at(11s - 5h), AllOf(HasSubstr("driving at"), HasSubstr("exit 0")));
-  EXPECT_THAT(at(-3h), AllOf(HasSubstr("no record"), HasSubstr("exit 0")));
+  EXPECT_THAT(at(-3h), not_known());
   spoil(segment(1, 1), 0.3, 0.7);
   EXPECT_THAT(at(61s), HasSubstr("exit 0"));
-  EXPECT_THAT(at(11s - 5h), HasSubstr("exit 1"));
-  EXPECT_THAT(at(5h), HasSubstr("whose clock may have shown that time"));
+  EXPECT_THAT(at(11s - 5h), Not(HasSubstr("exit 0")));
+  EXPECT_THAT(at(5h), not_known());
 }
 
 TEST_F(LogAt, ALostBootShowsThoughTheClockWasAheadBeforeIt) {
@@ -321,7 +280,7 @@ TEST_F(LogAt, DrivesThatWerePrunedBeforeANewDisksFirstAreUnknown) {
   boot(1min).run(2s);
   robot->shut_down();
   rig::put(*disk, "manifest.txt", "00000000000000aa 1 1\n0000000000000001 1 1\n");
-  EXPECT_THAT(at(30s), AllOf(HasSubstr("have been deleted"), HasSubstr("exit 1")));
+  EXPECT_THAT(at(30s), not_known());
   EXPECT_THAT(at(61s), HasSubstr("exit 0"));
 }
 
@@ -371,9 +330,9 @@ TEST_F(LogAt, AnArchiveKnowsNothingAfterItsEnd) {
   rig::put(*disk, "manifest.txt", "0000000000000001 1 1\n");
   EXPECT_THAT(at(9s), AllOf(HasSubstr("driving at"), HasSubstr("exit 0")));
   for (const Duration asked : {10'100ms, 12'000ms, 600'000ms}) {
-    EXPECT_THAT(at(asked),
-                AllOf(HasSubstr("has not reached this archive"), Not(HasSubstr("one of")),
-                      Not(HasSubstr("standing")), Not(HasSubstr("killed")), HasSubstr("exit 1")));
+    EXPECT_THAT(at(asked), AllOf(not_known(), HasSubstr("what came next is not here"),
+                                 Not(HasSubstr("one of")), Not(HasSubstr("standing")),
+                                 Not(HasSubstr("killed"))));
   }
   const std::string folder = scratch.path();
   EXPECT_THAT(test::run("log verify " + folder), HasSubstr("is intact\nexit 0"));
@@ -382,7 +341,7 @@ TEST_F(LogAt, AnArchiveKnowsNothingAfterItsEnd) {
   EXPECT_THAT(test::run(fmt::format("log export {0} --csv {0}/all.csv", folder)),
               AllOf(HasSubstr("has not reached this archive"), HasSubstr("exit 0")));
   EXPECT_THAT(test::run(fmt::format("log show {} --to {}", folder, utc_text(start + 1min))),
-              HasSubstr("exit 1"));
+              not_known());
 }
 
 TEST_F(LogAt, ABootThatWasCopiedIntoAnArchiveByHandHasItsCandidates) {
@@ -391,8 +350,7 @@ TEST_F(LogAt, ABootThatWasCopiedIntoAnArchiveByHandHasItsCandidates) {
   boot(1min).run(10s);
   robot.reset();
   rig::put(*disk, "manifest.txt", "0000000000000001 1 1\n");
-  EXPECT_THAT(at(70'100ms), AllOf(HasSubstr("one of"), HasSubstr("driving at"),
-                                  HasSubstr("has not reached this archive"), HasSubstr("exit 1")));
+  EXPECT_THAT(at(70'100ms), AllOf(HasSubstr("one of"), HasSubstr("driving at"), not_known()));
 }
 
 TEST_F(LogAt, TheTimeBetweenADisksLastBootAndTheNextDisksFirstIsUnknown) {
@@ -407,8 +365,8 @@ TEST_F(LogAt, TheTimeBetweenADisksLastBootAndTheNextDisksFirstIsUnknown) {
   robot->shut_down();
   old_disk.erase(kMarkName);
   for (const auto& [name, bytes] : old_disk) rig::put(*disk, name, bytes);
-  EXPECT_THAT(at(2min), AllOf(HasSubstr("began on another disk"), HasSubstr("exit 1")));
-  EXPECT_THAT(at(30s), AllOf(HasSubstr("no record"), HasSubstr("exit 0")));
+  EXPECT_THAT(at(2min), not_known());
+  EXPECT_THAT(at(30s), not_known());
   for (const Duration asked : {61s, 181s}) EXPECT_THAT(at(asked), HasSubstr("exit 0"));
   EXPECT_THAT(test::run("log verify " + scratch.path().string()), HasSubstr("exit 0"));
 }
@@ -426,7 +384,7 @@ TEST_F(LogAt, AClockThatWasAheadInADisksLastBootHidesNoTimeBetweenDisks) {
   robot.reset();
   old_disk.erase(kMarkName);
   for (const auto& [name, bytes] : old_disk) rig::put(*disk, name, bytes);
-  EXPECT_THAT(at(2min), AllOf(HasSubstr("began on another disk"), HasSubstr("exit 1")));
+  EXPECT_THAT(at(2min), not_known());
   for (const Duration asked : {1s, 181s}) EXPECT_THAT(at(asked), HasSubstr("exit 0"));
 }
 
@@ -450,26 +408,23 @@ TEST_F(LogAt, ClocksThatAreUnsetAtAChangeOfDiskPutNoOtherTimeInDoubt) {
                                       utc_text(start + from + 500ms), utc_text(start + from + 1s))),
                 HasSubstr("exit 0"));
   }
-  EXPECT_THAT(at(2min), AllOf(HasSubstr("began on another disk"), HasSubstr("exit 1")));
+  EXPECT_THAT(at(2min), not_known());
 }
 
 TEST_F(LogAt, AnArchiveKnowsNothingAfterABootThatWasCopiedInByHand) {
   boot(0s).run(2s);
   robot->shut_down();
   rig::put(*disk, "manifest.txt", "0000000000000001 1 1\n");
-  const auto unknown = AllOf(HasSubstr("has not reached this archive"), HasSubstr("exit 1"));
   boot(1min).plan_every = 0;
   robot->run(2s);
-  EXPECT_THAT(at(70s), HasSubstr("exit 0")) << "it runs on a folder that an archive gave back";
   robot.reset();
-  EXPECT_THAT(at(70s), unknown);
+  EXPECT_THAT(at(70s), not_known());
   boot(2min).run(2s);
   robot->shut_down();
   robot.reset();
   EXPECT_THAT(at(121s), HasSubstr("exit 0"));
-  EXPECT_THAT(at(124s), unknown);
-  EXPECT_THAT(test::run("log show " + scratch.path().string()),
-              AllOf(HasSubstr("has not reached this archive"), HasSubstr("exit 0")));
+  EXPECT_THAT(at(124s), not_known());
+  EXPECT_THAT(test::run("log show " + scratch.path().string()), HasSubstr("exit 0"));
 }
 
 TEST_F(LogAt, ALostBootIsNamedThoughEachStartsIn1970) {
@@ -486,11 +441,11 @@ TEST_F(LogAt, ALostBootIsNamedThoughEachStartsIn1970) {
   std::filesystem::remove(segment(2, 2));
   EXPECT_THAT(at(10min + 5s), AllOf(HasSubstr("are missing"), HasSubstr("exit 1")));
   std::filesystem::remove(segment(1, 1));
-  EXPECT_THAT(at(5s), AllOf(HasSubstr("have been deleted"), HasSubstr("exit 1")));
+  EXPECT_THAT(at(5s), not_known());
   EXPECT_THAT(at(20min + 5s), HasSubstr("exit 0"));
   EXPECT_THAT(
       test::run(fmt::format("log show {} --to {}", scratch.path().string(), utc_text(start + 5s))),
-      AllOf(HasSubstr("have been deleted"), HasSubstr("exit 1")));
+      not_known());
 }
 
 TEST_F(LogAt, AShorterCopyHidesNothing) {
@@ -507,7 +462,7 @@ TEST_F(LogAt, AWholeArchiveIsCheckedBesideWhatIsNoLog) {
   robot->shut_down();
   const rig::ScratchFolder archive;
   std::filesystem::create_directory_symlink(scratch.path(), archive.path() / "picker-1");
-  for (const char* folder : {"lost+found", "picker-2"})
+  for (const char* folder : {"lost+found", "picker-2", "picker-4"})
     std::filesystem::create_directory(archive.path() / folder);
   for (const char* file : {"keyring.toml.revoked", "picker-2/incoming.part"})
     std::ofstream(archive.path() / file) << "?";

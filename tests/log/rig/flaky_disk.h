@@ -25,9 +25,10 @@ class FlakyDisk : public io::Disk {
   }
 
   Result<std::unique_ptr<io::File>> create(const std::string& name) override {
-    return spend().and_then([&] { return memory.create(name); }).map([&](auto file) {
-      return std::unique_ptr<io::File>(std::make_unique<FlakyFile>(*this, std::move(file)));
-    });
+    return flaky(spend().and_then([&] { return memory.create(name); }));
+  }
+  Result<std::unique_ptr<io::File>> extend(const std::string& name) override {
+    return flaky(memory.extend(name));
   }
   Result<> rename(const std::string& from, const std::string& to) override {
     return spend().and_then([&] { return memory.rename(from, to); });
@@ -77,6 +78,11 @@ class FlakyDisk : public io::Disk {
     std::unique_ptr<io::File> file_;
     bool failed_ = false;
   };
+
+  Result<std::unique_ptr<io::File>> flaky(Result<std::unique_ptr<io::File>> file) {
+    if (!file) return file;
+    return std::make_unique<FlakyFile>(*this, *std::move(file));
+  }
 
   Result<> spend() {
     if (bad_calls_ == 0 || good_calls_-- > 0) return {};

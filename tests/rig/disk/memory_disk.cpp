@@ -47,6 +47,13 @@ Result<std::unique_ptr<File>> MemoryDisk::create(const std::string& name) {
   return std::make_unique<OpenFile>(*this, file->second);
 }
 
+Result<std::unique_ptr<File>> MemoryDisk::extend(const std::string& name) {
+  const std::lock_guard lock(mutex_);
+  const auto file = files_.find(name);
+  if (file == files_.end()) return fail("cannot open {}: no such file", name);
+  return std::make_unique<OpenFile>(*this, file->second);
+}
+
 Result<> MemoryDisk::rename(const std::string& from, const std::string& to) {
   const std::lock_guard lock(mutex_);
   const auto file = files_.extract(from);

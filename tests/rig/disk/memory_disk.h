@@ -13,6 +13,7 @@ namespace leash::io {
 class MemoryDisk final : public Disk {
  public:
   Result<std::unique_ptr<File>> create(const std::string& name) override;
+  Result<std::unique_ptr<File>> extend(const std::string& name) override;
   Result<> rename(const std::string& from, const std::string& to) override;
   Result<> remove(const std::string& name) override;
   Result<> settle(const std::string& name) override;
