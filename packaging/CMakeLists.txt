@@ -30,6 +30,7 @@ install_node(archive main)
 install(FILES socket-buffers.conf RENAME 60-leash.conf DESTINATION lib/sysctl.d COMPONENT main)
 install(DIRECTORY ../examples DESTINATION "${data}" COMPONENT main
         USE_SOURCE_PERMISSIONS PATTERN __pycache__ EXCLUDE)
+install(FILES ../src/keeper/leash_keeper.h DESTINATION "${data}/examples/keeper" COMPONENT main)
 install(FILES alerts.yml DESTINATION "${data}" COMPONENT main)
 install(FILES ../README.md ../CHANGELOG.md TYPE DOC COMPONENT main)
 install(DIRECTORY ../docs TYPE DOC COMPONENT main)

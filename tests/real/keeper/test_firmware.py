@@ -1,0 +1,220 @@
+"""A real robot process drives the keeper's firmware, through what can go wrong between them."""
+import itertools
+import os
+import random
+import signal
+import time
+
+import pytest
+
+from rig import Kserve, now, slow, steady, wait_for
+from rig.keeper import COMMAND, SETUP, Firmware, at_once, fields
+
+LONG_LEASES = "expire_after_ms = 1500"
+
+
+def start(site, firmware, speed=1.0, limits=LONG_LEASES):
+    site.server(Kserve(slow(0.05, steady(speed, speed, steps=40))).url, slots=4)
+    return site.robot(setup=SETUP, limits=limits, rest=firmware.config)
+
+
+def says(robot, words):
+    return wait_for(lambda: words in robot.said(), 30)
+
+
+def pause(process):
+    """Gives a time by which it had stopped."""
+    process.send_signal(signal.SIGSTOP)
+    os.waitid(os.P_PID, process.pid, os.WSTOPPED | os.WNOWAIT)
+    return now()
+
+
+def check_stop(firmware, robot):
+    robot.do("robot.set_local_stop(True)")
+    pressed = now()
+    time.sleep(0.4)
+    firmware.reaches(0)
+    assert firmware.last_moved(pressed) <= pressed + 0.3
+    robot.do("robot.set_local_stop(False)")
+
+
+def check_log(firmware, robot):
+    """It confirms no moving command that the keeper did not take, and lacks none that it took."""
+    assert robot.exit() == 0
+    took = iter(round(command.v, 6) for _, command in firmware.taken() if command.v)
+    rows = robot.logged()
+    confirmed = [round(float(row["v"]), 6) for row in rows if row["confirmed"] == "1"]
+    assert len(confirmed) > 20 and all(speed in took for speed in confirmed if speed)
+    assert len(rows) >= sum(command.v != 0 for _, command in firmware.taken())
+
+
+@pytest.mark.parametrize("medium", ["serial", "udp"])
+def test_it_drives_stops_and_gives_odometry(site, medium):
+    firmware = Firmware(site, medium)
+    robot = start(site, firmware)
+    for _ in range(3):
+        firmware.reaches(1)
+        check_stop(firmware, robot)
+    assert robot.do("robot.odometry().y_m") > 0.05
+    check_log(firmware, robot)
+    firmware.check_envelope()
+
+
+def test_a_frozen_board_leaves_the_wheels_to_stop_in_time(site):
+    firmware = Firmware(site)
+    robot = start(site, firmware)
+    for _ in range(4):
+        firmware.reaches(1)
+        frozen = pause(robot.process)
+        time.sleep(0.7)
+        firmware.reaches(0)
+        assert firmware.last_moved(frozen) <= frozen + 0.3
+        robot.process.send_signal(signal.SIGCONT)
+    check_log(firmware, robot)
+    firmware.check_envelope()
+
+
+def test_a_command_that_is_written_after_a_freeze_moves_nothing(site):
+    def freeze_before_the_write(frame):
+        if fields(frame)[0] != COMMAND or firmware.commands[-1].v != 1:
+            return at_once(frame)
+        firmware.down = at_once
+        robot.process.send_signal(signal.SIGSTOP)
+        held.append(firmware.commands[-1])
+        return [(0.7, frame)]
+
+    firmware, held = Firmware(site), []
+    robot = start(site, firmware)
+    for count in range(1, 7):
+        firmware.reaches(1)
+        firmware.down = freeze_before_the_write
+        assert wait_for(lambda: len(held) == count, 20)
+        time.sleep(0.8)
+        firmware.reaches(0)
+        robot.process.send_signal(signal.SIGCONT)
+    assert says(robot, "discarded")
+    assert not {command for _, command in firmware.taken()} & set(held)
+    firmware.check_envelope()
+
+
+def test_a_controller_that_stalls_takes_no_stale_command(site):
+    firmware = Firmware(site)
+    robot = start(site, firmware, 0.8)
+    firmware.reaches(0.8)
+    pause(firmware.process)
+    time.sleep(1)
+    assert says(robot, "the keeper on tty does not answer")
+    firmware.process.send_signal(signal.SIGCONT)
+    woken = now()
+    assert wait_for(lambda: any(sent.v == 0.8 for _, sent in firmware.taken(woken)), 30)
+    assert max(sample.at - command.sent for sample, command in firmware.taken()) < 0.03
+    assert "pushed" not in robot.said()
+
+
+def test_a_link_that_quickens_crowds_no_step(site):
+    def one_is_quick(frame):
+        braking = fields(frame)[0] == COMMAND and firmware.commands[-1].v == 0
+        return [(0.0001 if braking and next(brakes) == 3 else 0.0027, frame)]
+
+    firmware = Firmware(site)
+    robot = start(site, firmware)
+    for _ in range(4):
+        firmware.down = lambda frame: [(0.0027, frame)]
+        firmware.reaches(1)
+        brakes, firmware.down = itertools.count(), one_is_quick
+        check_stop(firmware, robot)
+    firmware.check_envelope()
+
+
+def test_a_controller_that_polls_crowds_no_step(site):
+    firmware = Firmware(site)
+    robot = start(site, firmware, 0.8)
+    for _ in range(10):
+        firmware.down = at_once
+        firmware.reaches(0.8)
+        firmware.down = lambda frame: [(1 / 60 - now() % (1 / 60), frame)]
+        check_stop(firmware, robot)
+    firmware.check_envelope()
+
+
+def test_lost_doubled_and_damaged_frames_cost_only_time(site):
+    def spoil(frame):
+        draw, spoilt = dice.random(), bytearray(frame)
+        spoilt[dice.randrange(2, len(frame) - 1)] ^= 1 << dice.randrange(8)
+        return ([] if draw < 0.1 else [(0, bytes(spoilt))] if draw < 0.2 else
+                [(0, frame), (dice.uniform(0, 0.5), frame)] if draw < 0.3 else at_once(frame))
+
+    firmware, dice = Firmware(site), random.Random(1)
+    robot = start(site, firmware)
+    for _ in range(5):
+        firmware.down = firmware.up = at_once
+        firmware.reaches(1)
+        firmware.down = firmware.up = spoil
+        check_stop(firmware, robot)
+        time.sleep(1.5)
+    for words in "did not confirm", " as damaged", " as out of order", "arrived damaged":
+        assert says(robot, words)
+    assert max(sample.at - command.sent for sample, command in firmware.taken()) < 0.03
+    assert "pushed" not in robot.said()
+    check_log(firmware, robot)
+    firmware.check_envelope()
+
+
+def test_after_a_reset_it_ramps_from_rest_and_takes_nothing_from_before(site):
+    def keep(frame):
+        kept.append(frame)
+        return at_once(frame)
+
+    firmware, kept = Firmware(site), []
+    robot = start(site, firmware)
+    for boot in 2, 3, 4:
+        firmware.down = keep
+        firmware.reaches(1)
+        stale = [frame for frame in kept if fields(frame)[0] == COMMAND][-1]
+        firmware.down = lambda frame: [(0, frame), (0, stale)]
+        firmware.monitor("system_reset")
+        assert wait_for(lambda: any(one.boot == boot and one.v for one in firmware.samples()), 30)
+        assert next(command.v for one, command in firmware.taken()
+                    if one.boot == boot and command.v) <= 0.03
+    assert says(robot, "was reset") and says(robot, "as from before its reset")
+    firmware.check_envelope()
+
+
+def test_a_port_that_is_unplugged_is_opened_again(site):
+    firmware = Firmware(site)
+    start(site, firmware, 0.5)
+    firmware.reaches(0.5)
+    firmware.replugging = True
+    assert wait_for(lambda: not firmware.replugging, 10)
+    plugged = now()
+    assert wait_for(lambda: any(sent.v for _, sent in firmware.taken(plugged + 0.5)), 30)
+
+
+def test_a_link_that_is_too_slow_is_named(site):
+    firmware = Firmware(site)
+    firmware.down = firmware.up = lambda frame: [(0.012, frame)]
+    robot = start(site, firmware, 0.5)
+    assert says(robot, "the link is too slow: the last round trip took")
+    assert says(robot, "halted: the link to the motor controller's keeper is too slow")
+    assert says(robot, " as late")
+    assert wait_for(lambda: "keeper is too slow" in site.status().stdout, 30)
+    assert not firmware.taken() and "pushed" not in robot.said()
+    firmware.down = firmware.up = at_once
+    firmware.reaches(0.5)
+
+
+def test_a_keeper_with_other_limits_is_refused(site):
+    firmware = Firmware(site)
+    robot = start(site, firmware, limits="brake = 5\nmax_speed = 1.2")
+    assert says(robot, "other limits than the config: max_speed is 1 there and 1.2 here, brake is "
+                       "4 there and 5 here; change [limits] or the firmware")
+    assert not firmware.commands
+
+
+def test_a_keeper_whose_clock_runs_slow_is_not_driven(site):
+    firmware = Firmware(site, edit=("TIMER_MHZ = 1000", "TIMER_MHZ = 2000"))
+    robot = start(site, firmware, 0.5)
+    assert says(robot, "has a clock that is further off")
+    seen = now()
+    time.sleep(2)
+    assert not any(command.v for command in firmware.commands if command.sent > seen)
