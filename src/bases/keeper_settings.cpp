@@ -28,29 +28,6 @@ void read_serial(config::Table table, KeeperSettings& settings) {
   }
 }
 
-KeeperSettings read_settings(config::Table table) {
-  KeeperSettings settings;
-  int named = 0;
-  for (const char* key : {"serial", "udp", "can"}) {
-    if (table.has(key) && ++named > 1) table.refuse(key, "keep only one of serial, udp and can");
-  }
-  if (table.has("udp")) {
-    settings = {Medium::kUdp, host::read_address(table, "udp", "")};
-  } else if (table.has("can")) {
-    settings = {Medium::kCan, table.text("can")};
-    settings.can_id = table.integer("can_id", settings.can_id, {0, CAN_SFF_MASK - 1});
-  } else {
-    table.require("serial", R"("/dev/ttyACM0" (or udp = "HOST:PORT", or can = "can0"))");
-    read_serial(table, settings);
-  }
-  const auto speed = [&](std::string_view key, std::int32_t usual, double most) {
-    return static_cast<std::int32_t>(std::lround(table.number(key, usual / 1e6, {0, most}) * 1e6));
-  };
-  settings.rest = {speed("rest_speed", settings.rest.linear_um_s, 0.05),
-                   speed("rest_turn_rate", settings.rest.angular_urad_s, 0.1)};
-  return settings;
-}
-
 Result<io::Descriptor> open_serial(const KeeperSettings& settings) {
   io::Descriptor port(settings.where, O_RDWR | O_NOCTTY | O_NONBLOCK);
   if (port.is_open() && make_raw(port.number(), settings.baud)) return port;
@@ -81,13 +58,36 @@ Result<io::Descriptor> open_can(const KeeperSettings& settings) {
 
 }  // namespace
 
+KeeperSettings read_keeper_settings(config::Table table) {
+  KeeperSettings settings;
+  int named = 0;
+  for (const char* key : {"serial", "udp", "can"}) {
+    if (table.has(key) && ++named > 1) table.refuse(key, "keep only one of serial, udp and can");
+  }
+  if (table.has("udp")) {
+    settings = {Medium::kUdp, host::read_address(table, "udp", "")};
+  } else if (table.has("can")) {
+    settings = {Medium::kCan, table.text("can")};
+    settings.can_id = table.integer("can_id", settings.can_id, {0, CAN_SFF_MASK - 1});
+  } else {
+    table.require("serial", R"("/dev/ttyACM0" (or udp = "HOST:PORT", or can = "can0"))");
+    read_serial(table, settings);
+  }
+  const auto speed = [&](std::string_view key, std::int32_t usual, double most) {
+    return static_cast<std::int32_t>(std::lround(table.number(key, usual / 1e6, {0, most}) * 1e6));
+  };
+  settings.rest = {speed("rest_speed", settings.rest.linear_um_s, 0.05),
+                   speed("rest_turn_rate", settings.rest.angular_urad_s, 0.1)};
+  return settings;
+}
+
 std::pair<host::RobotConfig, KeeperSettings> read_keeper_robot_config(config::Table root) {
   host::RobotConfig config = host::read_deadline_robot_config(root);
   if (config.options.limits.base.timeout > 0ms) {
     root.table("limits").refuse("base_timeout_ms",
                                 "does not apply to a keeper, which obeys deadlines; remove it");
   }
-  return {std::move(config), read_settings(root.table("keeper"))};
+  return {std::move(config), read_keeper_settings(root.table("keeper"))};
 }
 
 std::string describe(const KeeperSettings& settings) {

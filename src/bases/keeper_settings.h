@@ -21,6 +21,8 @@ struct KeeperSettings {
   Velocity rest{10'000, 20'000};  // Measured speeds up to these are noise.
 };
 
+KeeperSettings read_keeper_settings(config::Table table);
+// The whole file.
 std::pair<host::RobotConfig, KeeperSettings> read_keeper_robot_config(config::Table root);
 
 // Like "the keeper on /dev/ttyACM0".

@@ -125,6 +125,7 @@ class Link {
   int run_ = 0;  // Of commands that were confirmed in a row, or below 0 of those that were not.
   bool poor_ = false;
   Instant hello_at_ = Instant::min();
+  Instant went_back_at_ = Instant::min();
   Instant other_version_at_ = Instant::min();
   Instant other_board_at_ = Instant::min();
 };

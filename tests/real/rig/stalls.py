@@ -1,0 +1,39 @@
+"""Bare timers, which show when the host held up this test's cores.
+
+As a program, this is one of them: stalls.py CORE FILE
+"""
+import contextlib
+import os
+import sys
+import time
+
+# A shorter stall costs no tick.
+LEAST_S = 0.008
+
+
+def now():
+    return time.clock_gettime(time.CLOCK_BOOTTIME)
+
+
+class Stalls:
+    def __init__(self, site):
+        self.file = site.write("stalls", "")
+        for core in os.sched_getaffinity(0):
+            site.spawn("timer", sys.executable, "-I", __file__, core, self.file)
+
+    def any(self, start, end):
+        spans = (map(float, line.split()) for line in self.file.read_text().splitlines())
+        return any(began <= end and ended >= start for began, ended in spans)
+
+
+if __name__ == "__main__":
+    os.sched_setaffinity(0, {int(sys.argv[1])})
+    with contextlib.suppress(PermissionError):
+        os.sched_setscheduler(0, os.SCHED_FIFO, os.sched_param(41))
+    with open(sys.argv[2], "a", buffering=1) as file:
+        last = now()
+        while True:
+            time.sleep(0.001)
+            before, last = last, now()
+            if last - before > LEAST_S:
+                print(before, last, file=file)
