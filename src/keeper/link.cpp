@@ -94,9 +94,12 @@ void Link::on_limits(const std::uint8_t* at) {
 void Link::on_report(Instant now, const std::uint8_t* at) {
   const KeeperTime stamp{Duration(leash_get(&at, 6))};
   if (stamp < boot_->reported) {
-    went_back_at_ = now;
+    // A report may be overtaken. If all are, the clock has begun again under the same boot id.
+    boot_->behind_since = std::min(boot_->behind_since, now);
+    if (now - boot_->behind_since > kSilence) boot_->doubts = kAnswersToTrustClock;
     return;
   }
+  boot_->behind_since = kNever;
   boot_->reported = stamp;
   boot_->arrived = now;
   const auto board = leash_get(&at, 4);
@@ -190,10 +193,8 @@ std::optional<Odometry> Link::take_odometry() { return std::exchange(odometry_, 
 Trouble Link::trouble(Instant now) const {
   if (other_version_at_ > now - kSilence) return Trouble::kOtherVersion;
   if (health_.limits && !agree(*health_.limits, limits_)) return Trouble::kOtherLimits;
-  if (!boot_ || boot_->arrived <= now - kSilence) {
-    // One report may be overtaken. If all are, the clock has begun again under the same boot id.
-    return went_back_at_ > now - kRestLasts ? Trouble::kWrongClock : Trouble::kUnheard;
-  }
+  const bool is_behind = boot_ && boot_->doubts > 0 && boot_->behind_since != kNever;
+  if (!is_behind && (!boot_ || boot_->arrived <= now - kSilence)) return Trouble::kUnheard;
   if (boot_->doubts > 0) return Trouble::kWrongClock;
   if (other_board_at_ > now - kSilence) return Trouble::kOtherBoard;
   return poor_ ? Trouble::kPoorLink : Trouble::kNone;

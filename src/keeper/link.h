@@ -100,6 +100,7 @@ class Link {
     std::optional<std::array<std::uint8_t, LEASH_TAKEN>> discards;
     Instant arrived = Instant::min();   // The newest report, which was measured
     Instant measured = Instant::min();  // no later than this.
+    Instant behind_since = kNever;      // Every report since then has had an older stamp.
     bool still = false;
     int doubts = 0;  // Answers that must yet fit its clock, after one that did not.
   };
@@ -125,7 +126,6 @@ class Link {
   int run_ = 0;  // Of commands that were confirmed in a row, or below 0 of those that were not.
   bool poor_ = false;
   Instant hello_at_ = Instant::min();
-  Instant went_back_at_ = Instant::min();
   Instant other_version_at_ = Instant::min();
   Instant other_board_at_ = Instant::min();
 };

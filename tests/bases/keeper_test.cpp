@@ -26,7 +26,8 @@ TEST(KeeperConfig, NamesOnePortThatIsFastEnough) {
   EXPECT_EQ(read("can = 'can0'\ncan_id = 0x7FE").value().can_id, 0x7FE);
   for (const auto& [text, words] :
        {std::pair("", "serial"), std::pair("serial = 'tty'\nbaud = 57600", "use 115200 or more"),
-        std::pair("serial = 'tty'\ncan = 'can0'", "only one of"), std::pair("udp = 'host'", "not an address"),
+        std::pair("serial = 'tty'\ncan = 'can0'", "only one of"),
+        std::pair("udp = 'host'", "not an address"),
         std::pair("can = 'can0'\ncan_id = 0x7FF", "can_id"),
         std::pair("can = 'can0'\nbaud = 115200", "baud")}) {
     EXPECT_THAT(read(text).error().message, HasSubstr(words));
