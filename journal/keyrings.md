@@ -1,5 +1,7 @@
 # A keyring cut short
 
+Area: keys. Status: current.
+
 ## The problem
 
 A keyring listed its secrets first and its nodes after. A node with no entry is admitted, so that a new
@@ -24,8 +26,8 @@ older, whole keyring, so only memory can tell.
 | Merge remembered revocations into whatever is read | The relay would start, but `leash keys` would then write the damaged file back as a whole one. |
 | **Note revocations in a file, and refuse a keyring that lacks one** | It also catches a restored backup. |
 
-A relay that can write nowhere has no such memory across a restart. It warns, and with an old-layout keyring it
-admits only listed nodes. Refusing to start would have broken deployments that work.
+A relay that can write nowhere has no such memory across a restart. Up to 0.4.0 it warned, and with an old-layout keyring it
+admitted only listed nodes. Now it [does not start](keys-fail-closed.md).
 
 ## A relay that has forgotten
 
@@ -46,4 +48,4 @@ Servers carry the list, since a site may restore all of its relays together, and
 Robots do not: 10,000 replaced keys make a list of about 200 kB. A server keeps one list, the one of highest rank. The
 rank is not sealed, so a stolen relay can block that until the server has a key of a new secret.
 
-Older releases would count the datagrams as malformed, so the handshake tells who takes them.
+Releases before 0.4.0 would count the datagrams as malformed, and the handshake refuses them.

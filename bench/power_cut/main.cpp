@@ -59,7 +59,7 @@ TEST(PowerCut, LosesNoCommandOnEitherSide) {
   for (std::uint64_t boot = 1; boot <= 200; ++boot) {
     {
       io::Loop loop;
-      archive::Service service(loop, config, {});
+      archive::Service service(loop, config, [](const io::Claim&) { return Result<>(); }, {});
       const std::string address = fmt::format("127.0.0.1:{}", service.start().value());
       const std::jthread serving([&] { loop.run(); });
       const std::unique_ptr<io::Disk> disk = io::make_disk(robot.root() / "log").value();

@@ -1,5 +1,7 @@
 # A cut keyring of 0.1.0 readmitted a revoked node, on a relay with no notes
 
+Area: keys. Status: fixed.
+
 **Found by** a model reading the journal's open faults.
 
 **How it showed.** A relay that can write nowhere, restarted on such a keyring cut before the node's entry, admitted
@@ -7,9 +9,8 @@ that node. It only warned.
 
 **Cause.** Such a file is byte for byte an older, whole one, and unlisted nodes are admitted.
 
-**Fix.** With that layout and nowhere for notes, only listed nodes are admitted, and the last line must be whole. The
-keyring still opens. A reader with no memory still cannot know a whole backup for one.
+**Fix.** At first such a relay admitted only listed nodes. Now a relay with nowhere for notes [does not start](../keys-fail-closed.md).
 
-**Test.** `OldKeyring.WithNowhereForNotesNeverAdmitsTheStolenKeyWhereverItIsCut`.
+**Test.** `OldKeyring.WithNowhereForNotesStartsNoNodeWhereverItIsCut`.
 
-**Cost.** Such a relay needs a current keyring before it admits a newer node.
+**Cost.** Such a relay needs `STATE_DIRECTORY`.

@@ -48,6 +48,7 @@ ServiceConfig read_service_config(config::Table root) {
   config.listen = host::read_address(root, "listen", config.listen);
   config.keyring_file = root.path("keyring");
   config.keyring = host::read_keyring(root);
+  config.relays = host::read_relays(root);
   const double gb = static_cast<double>(config.bytes_per_robot_day) / 1e9;
   config.bytes_per_robot_day =
       static_cast<std::uint64_t>(1e9 * root.number("max_gb_per_robot_day", gb, {1, 1e6}));
@@ -58,8 +59,11 @@ ServiceConfig read_service_config(config::Table root) {
 // that has answered.
 class Service::Sessions {
  public:
-  Sessions(io::Loop& loop, ServiceConfig config, io::Warn warn)
-      : loop_(loop), config_(std::move(config)), warnings_(std::move(warn)) {}
+  Sessions(io::Loop& loop, ServiceConfig config, Vouch vouch, io::Warn warn)
+      : loop_(loop),
+        config_(std::move(config)),
+        vouch_(std::move(vouch)),
+        warnings_(std::move(warn)) {}
 
   Result<std::uint16_t> start() try {
     root_ = TRY(io::make_disk(config_.folder));
@@ -133,6 +137,7 @@ class Service::Sessions {
 
   Result<> allow(const io::Claim& claim, const Request& request) {
     TRY(key_for(claim));
+    TRY(vouch_(claim));
     if (loop_.clock().now() >= day_ends_) {
       day_ends_ = loop_.clock().now() + 24h;
       taken_today_.clear();
@@ -178,6 +183,7 @@ class Service::Sessions {
 
   io::Loop& loop_;
   ServiceConfig config_;
+  Vouch vouch_;
   io::Warnings warnings_;
   std::unique_ptr<io::Disk> root_;  // Held, so that a second archive cannot start on it.
   std::map<std::string, std::uint64_t> taken_today_;
@@ -187,8 +193,9 @@ class Service::Sessions {
   boost::asio::thread_pool disk_threads_{kDiskThreads};  // Last, so that they end first.
 };
 
-Service::Service(io::Loop& loop, ServiceConfig config, io::Warn warn)
-    : sessions_(std::make_unique<Sessions>(loop, std::move(config), std::move(warn))) {}
+Service::Service(io::Loop& loop, ServiceConfig config, Vouch vouch, io::Warn warn)
+    : sessions_(
+          std::make_unique<Sessions>(loop, std::move(config), std::move(vouch), std::move(warn))) {}
 Service::~Service() = default;
 
 Result<std::uint16_t> Service::start() { return sessions_->start(); }

@@ -3,8 +3,10 @@
 
 #include <cstdint>
 #include <filesystem>
+#include <functional>
 #include <memory>
 #include <string>
+#include <vector>
 
 #include "config/document.h"
 #include "io/loop.h"
@@ -18,6 +20,7 @@ struct ServiceConfig {
   std::filesystem::path folder;
   std::filesystem::path keyring_file;
   io::Keyring keyring;
+  std::vector<std::string> relays;
   // More than a robot sends at its default rate, and a bound on what a stolen key can.
   std::uint64_t bytes_per_robot_day = 8'000'000'000;
 };
@@ -28,7 +31,10 @@ ServiceConfig read_service_config(config::Table root);
 // It belongs to its loop's thread, and the loop must not run again once it is gone.
 class Service {
  public:
-  Service(io::Loop& loop, ServiceConfig config, io::Warn warn);
+  // Each request needs its consent, as well as the keyring's. See voucher.h.
+  using Vouch = std::function<Result<>(const io::Claim&)>;
+
+  Service(io::Loop& loop, ServiceConfig config, Vouch vouch, io::Warn warn);
   ~Service();
 
   // Takes the folder and listens. Returns the port.

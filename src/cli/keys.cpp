@@ -16,6 +16,7 @@
 #include "io/replace_file.h"
 #include "keys/issued_names.h"
 #include "keys/key_files.h"
+#include "ops/keys_reports.h"
 
 namespace leash::cli {
 namespace {
@@ -28,6 +29,7 @@ struct Arguments {
   std::optional<std::string> role;
   std::optional<double> weight;
   fs::path out;
+  std::vector<std::string> relays;
   bool keep_newest = false;
   bool force = false;
 };
@@ -46,9 +48,24 @@ Result<io::Keyring> read_and_note(const Arguments& arguments) {
       arguments.keyring, [](const std::string& sentence) { fmt::print(stderr, "{}\n", sentence); });
 }
 
+Result<io::IssuedNames> issued_names(const Arguments& arguments, const io::Keyring& keyring) {
+  return io::IssuedNames::beside(arguments.keyring).read().map([&](const io::IssuedNames& noted) {
+    return noted.raised_to(io::IssuedNames::in(keyring));
+  });
+}
+
+// The list starts afresh, with the next note_names().
+Result<> forget_names(const Arguments& arguments) {
+  const fs::path file = io::IssuedNames::beside(arguments.keyring).file();
+  std::error_code error;
+  fs::remove(file, error);
+  if (error) return fail("{}: cannot delete it: {}", file.string(), error.message());
+  return {};
+}
+
 // A restored keyring may list a node, but not its newest key.
 io::Keyring with_newest_keys(const Arguments& arguments, io::Keyring keyring) {
-  if (const Result<io::IssuedNames> issued = io::read_issued_names(arguments.keyring, keyring)) {
+  if (const Result<io::IssuedNames> issued = issued_names(arguments, keyring)) {
     for (auto& [name, node] : keyring.nodes) node.issued = issued->generations.at(name);
   }
   return keyring;
@@ -57,9 +74,7 @@ io::Keyring with_newest_keys(const Arguments& arguments, io::Keyring keyring) {
 // A failure only warns, so that nothing stands in the way of a revocation.
 void note_names(const Arguments& arguments, const io::Keyring& keyring) {
   const Result<> noted =
-      io::read_issued_names(arguments.keyring, keyring).and_then([&](const io::IssuedNames& all) {
-        return io::write_issued_names(arguments.keyring, all);
-      });
+      io::IssuedNames::beside(arguments.keyring).raise(io::IssuedNames::in(keyring));
   if (!noted) fmt::print(stderr, "{}\n", noted.error().message);
 }
 
@@ -96,7 +111,7 @@ Result<Exit> init(const Arguments& arguments) {
         "`leash keys rotate`",
         arguments.keyring.string());
   }
-  TRY(io::write_issued_names(arguments.keyring, {}));
+  TRY(forget_names(arguments));
   return save(
       arguments, io::new_keyring(),
       fmt::format("Wrote {}. Give it to relays and the archive only.", arguments.keyring.string()));
@@ -155,7 +170,7 @@ Result<Exit> issue(const Arguments& arguments, io::Keyring keyring) {
   io::Keyring planned = keyring;
   std::vector<KeyFile> keys;
   std::vector<fs::path> files;
-  const io::IssuedNames issued = TRY(io::read_issued_names(arguments.keyring, keyring));
+  const io::IssuedNames issued = TRY(issued_names(arguments, keyring));
   for (const std::string& name : std::set(arguments.names.begin(), arguments.names.end())) {
     // A node that a restored keyring lacks still has a key, which the new one must outrank.
     if (const auto lost = issued.generations.find(name);
@@ -228,7 +243,7 @@ Result<Exit> rotate(const Arguments& arguments, io::Keyring keyring) {
 }
 
 Result<> check_lists_every_node(const Arguments& arguments, const io::Keyring& keyring) {
-  const io::IssuedNames issued = TRY(io::read_issued_names(arguments.keyring, keyring));
+  const io::IssuedNames issued = TRY(issued_names(arguments, keyring));
   for (const auto& [name, generation] : issued.generations) {
     if (keyring.nodes.contains(name) || io::is_retired_secret(name)) continue;
     return fail(
@@ -236,11 +251,28 @@ Result<> check_lists_every_node(const Arguments& arguments, const io::Keyring& k
         "issue it one, or add --force",
         name);
   }
-  if (issued.whole) return {};
-  return fail(
-      "nothing shows that this keyring is the newest, and a backup may lack nodes, which would be "
-      "locked out. If `leash keys list` calls every robot and server of `leash status` valid, add "
-      "--force");
+  return {};
+}
+
+// Nothing on the master's disk can show that it is no backup. Gives a line on what the relays know.
+Result<std::string> ask_relays(const Arguments& arguments, const io::Keyring& keyring) {
+  if (arguments.relays.empty()) {
+    return fail(
+        "only the relays know which nodes still use an old secret; add --relay HOST:PORT, as for "
+        "`leash status`. To retire without asking, add --force");
+  }
+  const auto reports =
+      TRY(ops::ask_for_heard_keys(arguments.relays).map_error([](const Error& why) {
+        return Error{why.message + ". To retire without asking, add --force"};
+      }));
+  TRY(io::check_none_heard_behind(keyring, reports));
+  std::uint64_t listened_s = UINT64_MAX;
+  for (const auto& [relay, report] : reports)
+    listened_s = std::min(listened_s, report.listened_s());
+  return fmt::format(
+      "No relay has a node under an old secret. Their memory goes back at least {} s. A node that "
+      "has been off for longer, and has no new key, will need one.\n",
+      listened_s);
 }
 
 Result<Exit> retire(const Arguments& arguments, io::Keyring keyring) {
@@ -257,11 +289,16 @@ Result<Exit> retire(const Arguments& arguments, io::Keyring keyring) {
         "revoke it, or add --force",
         fmt::join(behind, ", "), behind.size() == 1 ? "has" : "have");
   }
-  if (!arguments.force) TRY(check_lists_every_node(arguments, keyring));
+  std::string heard;
+  if (!arguments.force) {
+    TRY(check_lists_every_node(arguments, keyring));
+    heard = TRY(ask_relays(arguments, keyring));
+  }
   io::retire_secrets(keyring);
-  TRY(save(arguments, keyring, fmt::format("Only secret {:08x} is left. {}", newest, kPassItOn)));
-  // Nodes that the keyring lacked are locked out now, so the list starts afresh.
-  TRY(io::write_issued_names(arguments.keyring, {}));
+  TRY(save(arguments, keyring,
+           fmt::format("{}Only secret {:08x} is left. {}", heard, newest, kPassItOn)));
+  // Nodes that the keyring lacked are locked out now.
+  TRY(forget_names(arguments));
   note_names(arguments, keyring);
   return Exit::kWell;
 }
@@ -326,9 +363,12 @@ void add_keys(CLI::App& app) {
   command->add_flag("--keep-newest", arguments->keep_newest, "Refuse only their older keys");
 
   add("rotate", "Add a new secret, from which keys are issued from now on", "", on_keyring(rotate));
-  add("retire", "Remove the old secrets, and so refuse the keys made from them", "",
-      on_keyring(retire))
-      ->add_flag("--force", arguments->force, "Even if that locks nodes out");
+  command = add("retire", "Remove the old secrets, and so refuse the keys made from them",
+                " --relay 10.0.0.7:7300", on_keyring(retire));
+  command->add_option("--relay", arguments->relays,
+                      "HOST:PORT where a relay serves HTTP; one is enough to find the others");
+  command->add_flag("--force", arguments->force,
+                    "Ask no relay, and retire even if that locks nodes out");
   add("list", "Show the nodes and the state of their keys", "", on_keyring(list));
 }
 

@@ -2,6 +2,7 @@
 #include <fmt/format.h>
 
 #include "archive/service.h"
+#include "archive/voucher.h"
 #include "cli/node_command.h"
 #include "host/relay/relay_config.h"
 #include "host/server/server_config.h"
@@ -76,10 +77,14 @@ Result<Exit> check_model(const host::ServerConfig& config) {
 
 Result<Exit> run_archive(const archive::ServiceConfig& config) {
   io::Loop loop;
-  archive::Service service(loop, config, host::warn);
+  const std::unique_ptr<io::Socket> socket = TRY(io::open_udp(loop, host::kAnyPort));
+  archive::Voucher voucher(loop, *socket, config.relays, config.keyring, host::warn);
+  archive::Service service(
+      loop, config, [&](const io::Claim& claim) { return voucher.vouch_for(claim); }, host::warn);
   const host::Signals signals(
       loop, [&] { loop.stop(); },
       host::keyring_reloader(loop, config.keyring_file, config.keyring, [&](io::Keyring keyring) {
+        voucher.set_keyring(keyring);
         service.set_keyring(std::move(keyring));
       }));
   const std::uint16_t port = TRY(service.start());
@@ -92,9 +97,10 @@ Result<Exit> run_archive(const archive::ServiceConfig& config) {
 Result<Exit> show_archive(const archive::ServiceConfig& config) {
   fmt::print(
       "archive in {}, listening on {}\n  takes at most {} GB a day from each robot\n"
+      "  asks [{}] which keys are withdrawn\n"
       "  its keyring names {} nodes, and has the digest {}\n",
       config.folder.string(), config.listen, static_cast<double>(config.bytes_per_robot_day) / 1e9,
-      io::count_nodes(config.keyring), io::digest(config.keyring));
+      fmt::join(config.relays, ", "), io::count_nodes(config.keyring), io::digest(config.keyring));
   return Exit::kWell;
 }
 

@@ -6,7 +6,7 @@
 #include "io/net/address.h"
 #include "keys/key_files.h"
 #include "keys/key_note.h"
-#include "keys/keyring_notes.h"
+#include "keys/withdrawal_note.h"
 
 namespace leash::host {
 namespace {
@@ -24,6 +24,12 @@ Result<io::NodeKey> read_key_of(wire::Role role, const std::filesystem::path& fi
                 io::to_string(key->claim.identity.role), io::to_string(role));
   }
   return key;
+}
+
+Result<> check_notes(const std::filesystem::path& key_file, const wire::Identity& key) {
+  TRY(io::check_not_superseded(key_file, key, 0));
+  if (key.role == wire::Role::kServer) TRY(io::WithdrawalNote::check_writable(key_file));
+  return io::KeyNoter::check_writable(key_file, key);
 }
 
 }  // namespace
@@ -53,10 +59,19 @@ Result<> check_folder(const std::filesystem::path& folder, bool is_pretend) {
       durable.error().message);
 }
 
+std::vector<std::string> read_relays(config::Table root) {
+  root.require("relays", R"(["10.0.0.7:7300"])");
+  std::vector<std::string> relays = read_addresses(root, "relays");
+  if (root.has("relays") && relays.empty()) {
+    root.refuse("relays", R"(must name at least one relay, such as ["10.0.0.7:7300"])");
+  }
+  return relays;
+}
+
 io::Keyring read_keyring(config::Table root) {
   root.require("keyring", R"("keyring.toml")");
   if (!root.has("keyring")) return {};
-  const Result<io::Keyring> keyring = io::read_keyring(root.path("keyring"), warn);
+  const Result<io::Keyring> keyring = io::read_keyring_to_start(root.path("keyring"));
   if (!keyring) root.refuse("keyring", keyring.error().message);
   return keyring.value_or(io::Keyring{});
 }
@@ -67,11 +82,6 @@ std::function<Result<>()> keyring_reloader(io::Loop& loop, std::filesystem::path
   return [&loop, file = std::move(file), in_use = std::make_shared<io::Keyring>(std::move(in_use)),
           use = std::move(use)] {
     return io::read_keyring(file, warn, *in_use).map([&](io::Keyring&& keyring) {
-      if (!io::same_cluster(keyring, *in_use)) {
-        warn(file.string() +
-             " has nothing in common with the keyring before it, so every node needs a new key. If "
-             "it is another cluster's, install the right one");
-      }
       *in_use = keyring;
       loop.post([use, given = std::make_shared<io::Keyring>(std::move(keyring))] {
         use(std::move(*given));
@@ -81,20 +91,17 @@ std::function<Result<>()> keyring_reloader(io::Loop& loop, std::filesystem::path
 }
 
 Membership read_membership(config::Table root, wire::Role role) {
-  root.require("relays", R"(["10.0.0.7:7300"])");
+  std::vector<std::string> relays = read_relays(root);
   root.require("key", fmt::format(R"("{}.key")", io::to_string(role)));
   std::error_code no_such_key;
   // The program may change its directory before it reloads the key.
   Membership membership{.key_file = std::filesystem::absolute(root.path("key"), no_such_key),
-                        .relays = read_addresses(root, "relays")};
-  if (root.has("relays") && membership.relays.empty()) {
-    root.refuse("relays", R"(must name at least one relay, such as ["10.0.0.7:7300"])");
-  }
+                        .relays = std::move(relays)};
   if (root.has("key")) {
     const Result<> usable =
         read_key_of(role, membership.key_file).and_then([&](const io::NodeKey& key) {
           membership.key = key;
-          return io::check_not_superseded(membership.key_file, key.claim.identity, 0);
+          return check_notes(membership.key_file, key.claim.identity);
         });
     if (!usable) root.refuse("key", usable.error().message);
   }

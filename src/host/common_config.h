@@ -36,9 +36,13 @@ bool read_is_pretend(config::Table root);
 // Refuses a folder for records that a power cut would take, unless the hardware is pretend.
 Result<> check_folder(const std::filesystem::path& folder, bool is_pretend);
 
+// The key `relays`, which must name at least one.
+std::vector<std::string> read_relays(config::Table root);
+
 // From the file that `keyring` names.
 io::Keyring read_keyring(config::Table root);
-// Each call reads the file again. Unless that is an older copy, `use` then gets it on the loop.
+// Each call reads the file again. Unless that is an older copy or another cluster's, `use` then
+// gets it on the loop.
 std::function<Result<>()> keyring_reloader(io::Loop& loop, std::filesystem::path file,
                                            io::Keyring in_use,
                                            std::function<void(io::Keyring)> use);

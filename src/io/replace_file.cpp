@@ -27,11 +27,6 @@ bool keep_access(int fd, const fs::path& old_file, Readers readers) {
 }  // namespace
 
 Result<> replace_file(const fs::path& given, std::string_view text, Readers readers) {
-  return replace_file(
-      given, [&](const fs::path&) { return std::string(text); }, readers);
-}
-
-Result<> replace_file(const fs::path& given, const TextFor& text_for, Readers readers) {
   const auto failure = [&](std::string_view why) {
     return fail("{}: cannot write it: {}", given.string(), why);
   };
@@ -42,7 +37,6 @@ Result<> replace_file(const fs::path& given, const TextFor& text_for, Readers re
   std::string draft = path.string().append(kDraftEnding);
   const Descriptor file(mkostemp(draft.data(), O_CLOEXEC));
   if (!file.is_open()) return failure(std::strerror(errno));
-  const std::string text = text_for(draft);
   std::string_view left = text;
   if (file.write(left) && keep_access(file.number(), path, readers) && fsync(file.number()) == 0 &&
       rename(draft.c_str(), path.c_str()) == 0) {

@@ -3,7 +3,6 @@
 
 #include <cstdint>
 #include <filesystem>
-#include <functional>
 #include <string>
 #include <string_view>
 #include <vector>
@@ -16,9 +15,6 @@ namespace leash::io {
 enum class Readers : std::uint8_t { kAsBefore, kEveryone };
 
 Result<> replace_file(const std::filesystem::path& given, std::string_view text, Readers readers);
-// For a text that tells of its own file, which is the empty draft.
-using TextFor = std::function<std::string(const std::filesystem::path& draft)>;
-Result<> replace_file(const std::filesystem::path& given, const TextFor& text_for, Readers readers);
 
 // Deletes what replace_file() left of these files when it was killed. None may be being replaced.
 void remove_drafts(const std::vector<std::filesystem::path>& files);

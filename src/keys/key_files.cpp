@@ -112,26 +112,27 @@ Result<Keyring> parse_keyring(config::Document document) {
 
 Result<NodeKey> read_key(const fs::path& path) { return load_private(path).and_then(parse_key); }
 
+Result<Keyring> read_keyring_to_start(const fs::path& path) {
+  const KeyringNotes notes = TRY(KeyringNotes::read(path));
+  Keyring keyring = TRY(load_private(path).and_then(parse_keyring));
+  TRY(notes.check(keyring, {}));
+  TRY(notes.check_writable());
+  TRY(notes.add(keyring).map_error(with_state_folder_advice));
+  return keyring;
+}
+
 Result<Keyring> read_keyring(const fs::path& path, const Warn& warn, const Keyring& in_use) {
   const KeyringNotes notes = TRY(KeyringNotes::read(path));
-  const config::Document document = TRY(load_private(path));
-  Keyring keyring = TRY(parse_keyring(document));
+  Keyring keyring = TRY(load_private(path).and_then(parse_keyring));
+  if (!in_use.secrets.empty() && !same_cluster(keyring, in_use)) {
+    return fail(
+        "{} has nothing in common with the keyring in use, so it would lock out every node. "
+        "Install this cluster's keyring. To move to another on purpose, restart",
+        path.string());
+  }
   TRY(notes.check(keyring, in_use));
   const Result<> noted = notes.add(keyring);
-  if (noted) return keyring;
-  // Release 0.1.0 wrote the secrets first, so its keyrings can be cut short and still look whole.
-  const std::string& text = document.text();
-  keyring.may_be_cut = text.find("nodes = [") == std::string::npos;
-  if (keyring.may_be_cut && !text.ends_with('\n')) {
-    return fail("{}: its last line's end is {}", path.string(), kCutShort);
-  }
-  if (warn) {
-    warn(fmt::format(
-        "{}; so after a restart, an older copy of the keyring would go unnoticed{}. Set "
-        "STATE_DIRECTORY to a folder that this node may write",
-        noted.error().message,
-        keyring.may_be_cut ? ", and nodes that this one does not list are refused" : ""));
-  }
+  if (!noted && warn) warn(with_state_folder_advice(noted.error()).message);
   return keyring;
 }
 

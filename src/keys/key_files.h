@@ -10,10 +10,14 @@
 
 namespace leash::io {
 
-// Both refuse a file that every user of the machine may read or write.
+// All three refuse a file that every user of the machine may read or write.
 Result<NodeKey> read_key(const std::filesystem::path& path);
-// Also refuses a keyring that is older than its notes (keyring_notes.h) or than `in_use`, and
-// brings the notes up to date. `warn`, which may be empty, is told if it cannot.
+// Also refuses a keyring that is older than its notes (keyring_notes.h), and brings the notes up to
+// date. A node that cannot do that must not start.
+Result<Keyring> read_keyring_to_start(const std::filesystem::path& path);
+// For a reload or a command. Also refuses a keyring that does not follow from `in_use`. Nothing may
+// stand in the way of a revocation, so notes that cannot be written only go to `warn`, if it is
+// set.
 Result<Keyring> read_keyring(const std::filesystem::path& path, const Warn& warn = {},
                              const Keyring& in_use = {});
 

@@ -6,52 +6,66 @@
 
 #include "base/try.h"
 #include "config/document.h"
-#include "io/replace_file.h"
-#include "keys/keyring_notes.h"
+#include "keys/keys.h"
 
 namespace leash::io {
+
+struct TakenKey {
+  std::string name;
+  std::uint32_t generation = 1;
+
+  static Result<TakenKey> load(const std::filesystem::path& file) {
+    config::Document document = TRY(config::Document::load(file));
+    config::Table root = document.root();
+    TakenKey noted{root.text("name"),
+                   static_cast<std::uint32_t>(root.integer("generation", 1, {1, kMaxGeneration}))};
+    return document.finish().map([&] { return std::move(noted); });
+  }
+  [[nodiscard]] std::string text() const {
+    return fmt::format("name = {:?}\ngeneration = {}\n", name, generation);
+  }
+  [[nodiscard]] TakenKey raised_to(const TakenKey& given) const {
+    return given.generation > generation_of(given.name) ? given : *this;
+  }
+  [[nodiscard]] std::uint32_t generation_of(const std::string& node) const {
+    return node == name ? generation : 1;
+  }
+  bool operator==(const TakenKey&) const = default;
+};
+
 namespace {
 
-// The generation that is noted for that name.
-Result<std::uint32_t> noted(const std::filesystem::path& file, const std::string& name) {
-  if (std::error_code error; !std::filesystem::exists(file, error)) return 1;
-  config::Document document = TRY(config::Document::load(file));
-  config::Table root = document.root();
-  const auto generation =
-      static_cast<std::uint32_t>(root.integer("generation", 1, {1, kMaxGeneration}));
-  const bool its_own = root.text("name") == name;
-  return document.finish().map([&] { return its_own ? generation : 1; });
+HighWaterMark<TakenKey> note_on(const std::filesystem::path& key_file) {
+  return HighWaterMark<TakenKey>(notes_on(key_file, ".taken"));
 }
 
 }  // namespace
 
 Result<> check_not_superseded(const std::filesystem::path& key_file, const wire::Identity& key,
                               std::uint32_t proven_generation) {
-  const std::filesystem::path file = notes_on(key_file, ".taken");
-  const std::uint32_t newest = std::max(proven_generation, TRY(noted(file, key.name)));
+  const HighWaterMark note = note_on(key_file);
+  const TakenKey noted = TRY(note.read());
+  const std::uint32_t newest = std::max(proven_generation, noted.generation_of(key.name));
   if (key.generation >= newest) return {};
   return fail(
       "{} is an older copy: its generation is {}, and a relay has taken {}. Install the newest "
       "key. If this one is from a new keyring, delete {} and restart",
-      key_file.string(), key.generation, newest, file.string());
+      key_file.string(), key.generation, newest, note.file().string());
+}
+
+Result<> KeyNoter::check_writable(const std::filesystem::path& key_file,
+                                  const wire::Identity& key) {
+  const HighWaterMark note = note_on(key_file);
+  const TakenKey noted = TRY(note.read());
+  if (key.generation <= noted.generation_of(key.name)) return {};
+  return check_notes_writable(note.file());
 }
 
 KeyNoter::KeyNoter(const std::filesystem::path& key_file, Warn warn)
-    : file_(notes_on(key_file, ".taken")), warn_(std::move(warn)) {}
+    : writer_(std::make_shared<NoteWriter<TakenKey>>(note_on(key_file).file(), std::move(warn))) {}
 
 void KeyNoter::operator()(const wire::Identity& key) {
-  if (key.generation == 1) return;
-  writing_ = std::async(std::launch::async, [key, file = file_, warn = warn_, last = writing_] {
-    if (last.valid()) last.wait();
-    if (noted(file, key.name) == key.generation) return;
-    const std::string text =
-        fmt::format("name = {:?}\ngeneration = {}\n", key.name, key.generation);
-    if (const Result<> saved = replace_file(file, text, Readers::kEveryone); !saved) {
-      warn(saved.error().message +
-           ". After a restart this node could take an older key; set STATE_DIRECTORY to a folder "
-           "that it may write");
-    }
-  });
+  if (key.generation > 1) writer_->raise({key.name, key.generation});
 }
 
 }  // namespace leash::io

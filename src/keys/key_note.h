@@ -5,10 +5,11 @@
 #pragma once
 
 #include <filesystem>
-#include <future>
+#include <memory>
 
 #include "base/result.h"
 #include "io/warnings.h"
+#include "keys/note_writer.h"
 #include "wire/network.h"
 
 namespace leash::io {
@@ -18,17 +19,20 @@ namespace leash::io {
 Result<> check_not_superseded(const std::filesystem::path& key_file, const wire::Identity& key,
                               std::uint32_t proven_generation);
 
+struct TakenKey;
+
 class KeyNoter {
  public:
+  // A first key needs no note, and nor does one that has its note.
+  static Result<> check_writable(const std::filesystem::path& key_file, const wire::Identity& key);
+
   KeyNoter(const std::filesystem::path& key_file, Warn warn);
 
   // A relay has taken this key. The note is written on another thread, which also warns.
   void operator()(const wire::Identity& key);
 
  private:
-  std::filesystem::path file_;
-  Warn warn_;
-  std::shared_future<void> writing_;
+  std::shared_ptr<NoteWriter<TakenKey>> writer_;
 };
 
 }  // namespace leash::io

@@ -3,13 +3,11 @@
 #include <fmt/format.h>
 
 #include <algorithm>
-#include <cstdlib>
 #include <iterator>
 #include <sstream>
 
 #include "base/try.h"
 #include "config/document.h"
-#include "io/replace_file.h"
 
 namespace leash::io {
 namespace {
@@ -68,7 +66,11 @@ Result<> check_follows(const Trust& earlier, const Trust& present) {
   return check_secrets(earlier, present);
 }
 
-Result<Trust> read_trust(const std::filesystem::path& file) {
+using Notes = HighWaterMark<Trust>;
+
+}  // namespace
+
+Result<Trust> Trust::load(const std::filesystem::path& file) {
   config::Document document = TRY(config::Document::load(file));
   config::Table root = document.root();
   if (!root.has("secret_ids")) root.refuse("secret_ids", "missing; delete this damaged file");
@@ -92,25 +94,18 @@ Result<Trust> read_trust(const std::filesystem::path& file) {
   return document.finish().map([&] { return std::move(noted); });
 }
 
-Result<> write_trust(const std::filesystem::path& file, const Trust& trust) {
+std::string Trust::text() const {
   std::string text = "# Leash refuses a keyring that is older than these notes.\nnodes = [\n";
-  for (const auto& [name, generation] : trust.revoked) {
+  for (const auto& [name, generation] : revoked) {
     text += fmt::format("  {{name = {:?}, revoked = {}}},\n", name, generation);
   }
-  text += fmt::format("]\nsecret_ids = [{:?}, \"{} {}\", \"{} {}\"]\n",
-                      fmt::join(trust.known, ", "), kRetiredWord, fmt::join(trust.retired, " "),
-                      kLiveWord, fmt::join(trust.live, " "));
-  return replace_file(file, text, Readers::kEveryone);
+  return text + fmt::format("]\nsecret_ids = [{:?}, \"{} {}\", \"{} {}\"]\n",
+                            fmt::join(known, ", "), kRetiredWord, fmt::join(retired, " "),
+                            kLiveWord, fmt::join(live, " "));
 }
 
-}  // namespace
-
-std::filesystem::path notes_on(const std::filesystem::path& file, std::string_view suffix) {
-  const char* state = std::getenv("STATE_DIRECTORY");  // NOLINT(concurrency-mt-unsafe)
-  if (state == nullptr) return file.string().append(suffix);
-  // systemd joins several with colons. A robot's last is the one that does not hold its log.
-  const std::string_view all = state;
-  return (all.substr(all.rfind(':') + 1) / file.filename()).string().append(suffix);
+Trust Trust::raised_to(const Trust& given) const {
+  return check_follows(*this, given) ? given : *this;
 }
 
 bool same_cluster(const Keyring& a, const Keyring& b) { return overlap(trust_in(a), trust_in(b)); }
@@ -119,16 +114,14 @@ Result<KeyringNotes> KeyringNotes::read(const std::filesystem::path& keyring_fil
   KeyringNotes notes;
   notes.keyring_file_ = keyring_file;
   notes.file_ = notes_on(keyring_file, ".revoked");
+  notes.clusters_[notes.file_] = TRY(Notes(notes.file_).read());
   std::error_code error;
-  if (std::filesystem::exists(notes.file_, error) || error) {
-    notes.clusters_[notes.file_] = TRY(read_trust(notes.file_));
-  }
   const std::string aside = notes.file_.filename().string() + "-";
   const std::filesystem::path folder = std::filesystem::absolute(notes.file_, error).parent_path();
   for (const auto& entry : std::filesystem::directory_iterator(folder, error)) {
     const std::string name = entry.path().filename();
     if (name.starts_with(aside) && name.size() == aside.size() + 2 * sizeof(Claim::secret_id)) {
-      notes.clusters_[entry.path()] = TRY(read_trust(entry.path()));
+      notes.clusters_[entry.path()] = TRY(Trust::load(entry.path()));
     }
   }
   return notes;
@@ -155,14 +148,10 @@ Result<> KeyringNotes::add(const Keyring& keyring) const {
   }
   present.retired = present.known;
   for (const std::string& id : present.live) present.retired.erase(id);
-  if (const auto last = clusters_.find(file_); last != clusters_.end()) {
-    const Trust& noted = last->second;
-    if (noted == present) return {};
-    if (!overlap(noted, present) && !noted.known.empty()) {
-      TRY(write_trust(fmt::format("{}-{:.8}", file_.string(), *noted.known.begin()), noted));
-    }
+  if (const Trust& last = clusters_.at(file_); !overlap(last, present) && !last.known.empty()) {
+    TRY(Notes(fmt::format("{}-{:.8}", file_.string(), *last.known.begin())).raise(last));
   }
-  TRY(write_trust(file_, present));
+  TRY(Notes(file_).raise(present));
   for (const auto& [notes, noted] : clusters_) {
     std::error_code harmless;  // All that they say has just been written again.
     if (notes != file_ && overlap(noted, present)) std::filesystem::remove(notes, harmless);

@@ -14,6 +14,7 @@
 #include <vector>
 
 #include "base/result.h"
+#include "keys/high_water_mark.h"
 #include "keys/keys.h"
 
 namespace leash::io {
@@ -25,11 +26,12 @@ struct Trust {
   std::set<std::string> retired;
   std::vector<std::string> live;  // Oldest first. Releases up to 0.3.0 did not note these.
 
+  // For a HighWaterMark. Another cluster's takes its place.
+  static Result<Trust> load(const std::filesystem::path& file);
+  [[nodiscard]] std::string text() const;
+  [[nodiscard]] Trust raised_to(const Trust& given) const;
   bool operator==(const Trust&) const = default;
 };
-
-// Where a node keeps its notes on that file: beside it, or in $STATE_DIRECTORY.
-std::filesystem::path notes_on(const std::filesystem::path& file, std::string_view suffix);
 
 // False too if nothing in them shows it.
 bool same_cluster(const Keyring& a, const Keyring& b);
@@ -41,6 +43,7 @@ class KeyringNotes {
 
   // Refuses a keyring that is behind these notes, or behind `in_use`.
   [[nodiscard]] Result<> check(const Keyring& keyring, const Keyring& in_use) const;
+  [[nodiscard]] Result<> check_writable() const { return check_notes_writable(file_); }
   // Saves what is new in a keyring that has passed check().
   [[nodiscard]] Result<> add(const Keyring& keyring) const;
 

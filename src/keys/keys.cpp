@@ -40,6 +40,12 @@ std::uint32_t secret_id(const Secret& secret) {
   return boost::endian::load_big_u32(keyed_hash(secret, "leash secret id").data());
 }
 
+std::vector<std::uint32_t> secret_ids(const Keyring& keyring) {
+  std::vector<std::uint32_t> ids(keyring.secrets.size());
+  std::ranges::transform(keyring.secrets, ids.begin(), secret_id);
+  return ids;
+}
+
 Result<> check_name(std::string_view name) {
   const auto printable = [](char c) { return c > ' ' && c <= '~'; };
   if (!name.empty() && name.size() <= wire::kMaxNameBytes && std::ranges::all_of(name, printable)) {
@@ -108,9 +114,6 @@ Result<Secret> admit(const Keyring& keyring, const Claim& claim) {
   }
   if (claim.identity.role == wire::Role::kRelay) return *secret;
   const auto node = keyring.nodes.find(claim.identity.name);
-  if (node == keyring.nodes.end() && keyring.may_be_cut) {
-    return fail("the keyring does not list it, and may have been cut short; install a newer one");
-  }
   if (node != keyring.nodes.end() && claim.identity.generation <= node->second.revoked) {
     return fail("generation {} of its key is revoked", claim.identity.generation);
   }

@@ -46,14 +46,13 @@ struct Keyring {
   // Also an entry for each retired secret, as if it were a revoked node, which every release keeps.
   // It ties the keyring to older ones with which it shares no secret.
   std::map<std::string, Node> nodes;
-  // Nothing shows that the list is whole, so a node that it lacks may have been revoked.
-  bool may_be_cut = false;
 };
 
 Secret random_secret();
 // HMAC-SHA-256.
 Secret keyed_hash(const Secret& secret, std::string_view text);
 std::uint32_t secret_id(const Secret& secret);
+std::vector<std::uint32_t> secret_ids(const Keyring& keyring);
 inline Keyring new_keyring() { return {.secrets = {random_secret()}}; }
 
 // A name is 1 to kMaxNameBytes of printable ASCII with no spaces.

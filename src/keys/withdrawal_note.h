@@ -6,12 +6,10 @@
 
 #include <cstdint>
 #include <filesystem>
-#include <future>
-#include <mutex>
-#include <optional>
 #include <string>
 
 #include "io/warnings.h"
+#include "keys/note_writer.h"
 #include "keys/withdrawals.h"
 
 namespace leash::io {
@@ -19,6 +17,8 @@ namespace leash::io {
 // One thread uses it. Its destructor waits for the last write.
 class WithdrawalNote {
  public:
+  static Result<> check_writable(const std::filesystem::path& key_file);
+
   WithdrawalNote(const std::filesystem::path& key_file, Warn warn);
 
   // Empty if there is none, or it is damaged. As in a running server, a list that came under
@@ -28,14 +28,20 @@ class WithdrawalNote {
   void write(std::uint32_t secret_id, const WithdrawalList& list);
 
  private:
-  std::optional<std::string> take_waiting();
+  struct Mark {
+    std::uint32_t secret_id = 0;  // Of the key under which the list came.
+    WithdrawalList list;
+    bool damaged = false;
 
-  std::filesystem::path file_;
+    static Result<Mark> load(const std::filesystem::path& file);
+    [[nodiscard]] std::string text() const;
+    [[nodiscard]] Mark raised_to(const Mark& given) const;
+    bool operator==(const Mark&) const = default;
+  };
+
+  HighWaterMark<Mark> note_;
   Warn warn_;
-  std::mutex mutex_;
-  std::optional<std::string> waiting_;
-  bool is_writing_ = false;
-  std::future<void> writer_;  // Last, so that it ends first.
+  NoteWriter<Mark> writer_{note_.file(), warn_};
 };
 
 }  // namespace leash::io

@@ -32,10 +32,11 @@ const SealedList::Seal* seal_by(const SealedList& list, const Secret& secret) {
 }
 
 // A new secret lowers it, and that loses nothing: a server forgets ranks when its key gets one.
+// Never 0, which is that of a server with no list.
 std::uint64_t rank_of(const SealedList& list, const Revocations& revocations) {
   std::uint64_t generations = 0;
   for (const Revocations::Node& node : revocations.nodes()) generations += node.generation();
-  return (generations + 1) * kMaxSecrets - list.seals_size();
+  return std::max<std::uint64_t>(1, (generations + 1) * kMaxSecrets - list.seals_size());
 }
 
 bool covers(const Revocations& revocations, const Keyring& keyring) {

@@ -2,7 +2,8 @@
 //
 // Each relay seals a list of them with its secrets, and offers it to relays and servers, or else a
 // later one that it has heard. A server can neither check nor change a list. It keeps the latest,
-// and offers that to its relays.
+// and offers that to its relays, which use its slots only once they have taken it. The archive asks
+// relays for theirs.
 #pragma once
 
 #include <cstdint>
@@ -23,6 +24,7 @@ struct WithdrawalList {
 
   // A retirement counts, unless a release up to 0.3.0 made it.
   [[nodiscard]] bool revokes_any() const { return rank >= kMaxSecrets; }
+  bool operator==(const WithdrawalList&) const = default;
 };
 
 WithdrawalList seal_withdrawals(const Keyring& keyring);

@@ -68,6 +68,7 @@ class RelayEndpoints {
     if (!snapshots_.newest) return stuck();
     const host::RelayHost::Snapshot& snapshot = *snapshots_.newest;
     if (path == "/state") return {200, sampler_.states().SerializeAsString(), kProtobuf};
+    if (path == "/keys") return heard_keys();
     if (path == "/timeline") return timeline(snapshot, std::string(query));
     const RelayState& state = sampler_.states().relays(0);
     return common_reply(
@@ -100,6 +101,17 @@ class RelayEndpoints {
     snapshots_.newest = std::move(snapshot);
   }
 
+  // A large fleet's take the loop some milliseconds, so they are kept as long as a snapshot is.
+  HttpReply heard_keys() {
+    if (keys_taken_at_ != taken_at_) {
+      auto report = relay_.heard_keys();
+      if (report.wait_for(kLoopPatience) != std::future_status::ready) return stuck();
+      keys_ = report.get().SerializeAsString();
+      keys_taken_at_ = taken_at_;
+    }
+    return {200, keys_, kProtobuf};
+  }
+
   HttpReply timeline(const host::RelayHost::Snapshot& snapshot, std::string robot) {
     std::this_thread::sleep_for(kTimelineGap);
     auto events = relay_.timeline(std::move(robot));
@@ -122,6 +134,8 @@ class RelayEndpoints {
   std::mutex mutex_;
   Snapshots<host::RelayHost> snapshots_;
   Instant taken_at_ = io::system_clock().now();
+  std::string keys_;
+  Instant keys_taken_at_ = Instant::min();
   Sampler sampler_;
   std::jthread sampling_{std::bind_front(&RelayEndpoints::sample, this)};
 };

@@ -59,6 +59,9 @@ class Network {
   // The link runs under a key that has been replaced, and its relay has not taken the new one. That
   // relay may be a stolen one, which only a link to another can show.
   [[nodiscard]] virtual bool is_doubted(LinkId /*link*/) const { return false; }
+  // The server or relay at its far end has said which keys it knows to be withdrawn, and this relay
+  // now refuses them all. Until then this relay may be a restored one, with a revoked robot.
+  [[nodiscard]] virtual bool is_cleared(LinkId /*link*/) const { return true; }
 };
 
 // A node's logic: a state machine that reads no clock and does no I/O. One thread calls it, with

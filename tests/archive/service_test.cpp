@@ -38,6 +38,8 @@ using testing::HasSubstr;
 
 constexpr double kUnpaced = 1e12;
 
+Result<> anyone(const io::Claim& /*claim*/) { return {}; }
+
 class Archive : public testing::Test {
  protected:
   Archive() {
@@ -46,7 +48,8 @@ class Archive : public testing::Test {
   }
 
   void start() {
-    service.emplace(loop, config, [this](const std::string& what) { warnings.push_back(what); });
+    service.emplace(loop, config, anyone,
+                    [this](const std::string& what) { warnings.push_back(what); });
     address = fmt::format("127.0.0.1:{}", service->start().value());
     thread = std::jthread([this] { loop.run(); });
   }
@@ -204,7 +207,8 @@ TEST_F(Archive, IsSentNoMoreThanTheRate) {
 TEST_F(Archive, HasItsFolderToItself) {
   start();
   io::Loop other;
-  EXPECT_THAT(Service(other, config, {}).start().error().message, HasSubstr("has a writer"));
+  EXPECT_THAT(Service(other, config, anyone, {}).start().error().message,
+              HasSubstr("has a writer"));
 }
 
 TEST_F(Archive, ACustodianWarnsOfAWrongKeyAndCatchesUpWithANewOne) {

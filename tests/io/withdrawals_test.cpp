@@ -76,6 +76,46 @@ TEST_F(Withdrawals, AServerCarriesTheLatestListToARestoredRelay) {
   EXPECT_THAT(server.heard["relay-b"], testing::Each(testing::StartsWith("need")));
 }
 
+TEST_F(Withdrawals, AServerIsClearedOnlyWhileTheRelayHasTheListThatItOffers) {
+  Peer server(loop, issue_key(keyring, "gpu", wire::Role::kServer).value());
+  const LinkId link = join(server, relay);
+  const auto cleared = [&, at_relay = relay.last_link] {
+    return relay.network.is_cleared(at_relay);
+  };
+  EXPECT_TRUE(cleared()) << "it has said that it has no list";
+
+  Keyring newer = without("stolen");
+  for (int i = 0; i < 1000; ++i) newer.nodes[fmt::format("picker-{}", i)].revoked = 1;
+  Peer other(loop, RelayKeys{"relay-b", newer});
+  server.socket.tap = [](std::string_view packet) { return packet.size() < 1000; };
+  const LinkId to_other = join(server, other);
+  ASSERT_TRUE(chat_until(server, to_other, other, [&] {
+    server.network.send(link, "offer");
+    return !cleared();
+  }));
+  EXPECT_TRUE(relay.network.check_not_withdrawn(stolen.claim));
+
+  server.socket.tap = {};
+  ASSERT_TRUE(chat_until(server, link, relay, cleared));
+  EXPECT_FALSE(relay.network.check_not_withdrawn(stolen.claim));
+  relay.network.set_credentials(RelayKeys{"relay-a", without("rightful")});
+  EXPECT_TRUE(cleared()) << "a reload costs no slots";
+}
+
+TEST_F(Withdrawals, AServerThatHasSaidNothingOfAListIsNotCleared) {
+  Peer server(loop, issue_key(keyring, "gpu", wire::Role::kServer).value());
+  const LinkId link = server.network.dial(relay.address());
+  ASSERT_TRUE(run_until(loop, [&] { return !server.links.empty(); }));
+  server.socket.tap = [first = true](std::string_view) mutable {
+    return !std::exchange(first, false);
+  };
+  server.network.send(link, "offer");
+  ASSERT_TRUE(run_until(loop, [&] { return !relay.heard.empty(); }));
+  EXPECT_FALSE(relay.network.is_cleared(relay.last_link));
+  EXPECT_TRUE(
+      chat_until(server, link, relay, [&] { return relay.network.is_cleared(relay.last_link); }));
+}
+
 TEST_F(Withdrawals, ARelayPassesOnWhatItHeardUnlessThatLacksWhatItKnows) {
   const WithdrawalList later = seal_withdrawals(without("stolen"));
   heard.set_keyring(keyring);

@@ -83,14 +83,15 @@ TEST_F(OldKeyring, CutShortIsRefusedByARelayOnReloadAndRestartAndByTheCommands) 
   EXPECT_THAT(relay.output(), refusal);
 }
 
-TEST_F(OldKeyring, WithNowhereForNotesNeverAdmitsTheStolenKeyWhereverItIsCut) {
+TEST_F(OldKeyring, WithNowhereForNotesStartsNoNodeWhereverItIsCut) {
   const fs::path nowhere = folder / "missing";
   setenv("STATE_DIRECTORY", nowhere.c_str(), 1);  // NOLINT(concurrency-mt-unsafe)
   for (std::size_t size = 0; size <= whole.size(); ++size) {
-    const Result<io::Keyring> cut = io::read_keyring(put("keyring.toml", whole.substr(0, size)));
-    EXPECT_FALSE(cut && io::admit(*cut, stolen.claim)) << size;
+    EXPECT_FALSE(io::read_keyring_to_start(put("keyring.toml", whole.substr(0, size)))) << size;
   }
-  EXPECT_TRUE(io::admit(io::read_keyring(file).value(), key("picker-1").claim));
+  EXPECT_THAT(io::read_keyring_to_start(file).error().message, HasSubstr("STATE_DIRECTORY"));
+  fs::create_directory(nowhere);
+  EXPECT_TRUE(io::admit(io::read_keyring_to_start(file).value(), key("picker-1").claim));
   unsetenv("STATE_DIRECTORY");  // NOLINT(concurrency-mt-unsafe)
 }
 
@@ -100,10 +101,11 @@ TEST(Notes, GoInTheLastOfSeveralStateDirectories) {
   unsetenv("STATE_DIRECTORY");  // NOLINT(concurrency-mt-unsafe)
 }
 
-TEST_F(OldKeyring, GivesWayToAnotherClusters) {
+TEST_F(OldKeyring, GivesWayToAnotherClustersOnlyAtARestart) {
   const io::Keyring in_use = io::read_keyring(file).value();
   ASSERT_TRUE(io::write_keyring(file, io::new_keyring()));
-  EXPECT_TRUE(io::read_keyring(file, {}, in_use));
+  EXPECT_THAT(io::read_keyring(file, {}, in_use).error().message, HasSubstr("nothing in common"));
+  EXPECT_TRUE(io::read_keyring_to_start(file));
   EXPECT_FALSE(io::read_keyring(put("keyring.toml", cut_before_entry)));
 }
 

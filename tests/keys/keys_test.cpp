@@ -6,7 +6,6 @@
 #include <list>
 #include <thread>
 
-#include "io/disk/descriptor.h"
 #include "io/net/socket.h"
 #include "keys/key_files.h"
 #include "keys/withdrawal_note.h"
@@ -40,6 +39,24 @@ class KeysCommand : public testing::Test {
   }
   [[nodiscard]] std::string backup() const { return test::text_of(path("keyring.toml")); }
   void restore(const std::string& text) const { std::ofstream(path("keyring.toml")) << text; }
+
+  static std::string http_of(const Leash& relay) {
+    constexpr std::string_view kBefore = "serves HTTP on ";
+    EXPECT_TRUE(eventually([&] { return relay.output().find(kBefore) != std::string::npos; }));
+    const std::string said = relay.output();
+    const std::size_t at = said.find(kBefore) + kBefore.size();
+    return said.substr(at, said.find('\n', at) - at);
+  }
+  // With the word of a relay that has heard no node.
+  std::string retire() {
+    const Leash relay("relay " + folder
+                                     .write("idle.toml",
+                                            "name = 'idle'\naddress = '127.0.0.1:1'\n"
+                                            "listen = '127.0.0.1:0'\nhttp = '127.0.0.1:0'\n"
+                                            "keyring = 'keyring.toml'")
+                                     .string());
+    return keys("retire", "--relay " + http_of(relay));
+  }
 
   test::Folder folder;
 };
@@ -108,7 +125,7 @@ TEST_F(KeysCommand, RetiringOnARestoredKeyringOverlooksNoNode) {
   issue("a");
   EXPECT_THAT(keys("retire"), refused("late was issued a key"));
   issue("late --role robot");
-  EXPECT_THAT(keys("retire"), EndsWith("exit 0"));
+  EXPECT_THAT(retire(), EndsWith("exit 0"));
   EXPECT_TRUE(admits(claim("late")));
   EXPECT_GT(claim("late").identity.generation, 1U) << "it replaces a key that works";
 }
@@ -124,71 +141,40 @@ TEST_F(KeysCommand, ARestoredKeyringLearnsThatARevokedNodeCameBack) {
   EXPECT_THAT(keys("retire"), refused("a has no key from the newest secret"));
 }
 
-TEST_F(KeysCommand, RetiringOnACopyNeedsTheOperatorsWordOnce) {
-  std::filesystem::remove(path("keyring.toml.issued"));  // As on a new machine.
-  keys("rotate");
-  issue("a --role robot");
-  EXPECT_THAT(keys("retire"), refused("may lack nodes"));
-  EXPECT_THAT(keys("retire", "--force"), EndsWith("exit 0"));
-  keys("rotate");
-  issue("a");
-  EXPECT_THAT(keys("retire"), EndsWith("exit 0"));
-}
-
-TEST_F(KeysCommand, RetiringOnAWholeRestoredFolderNeedsTheOperatorsWord) {
-  issue("a --role robot");
-  if (io::birth_of(path("a.key")) == 0) GTEST_SKIP() << "no file tells when it was made";
-  for (const bool in_place : {true, false}) {
-    const std::string early = backup();
-    const std::string names = test::text_of(path("keyring.toml.issued"));
-    // The kernel's clock for files is coarse.
-    for (const auto born = io::birth_of(path("keyring.toml.issued"));
-         io::birth_of(path("keyring.toml.issued")) == born;) {
-      ASSERT_THAT(issue("late --role robot"), EndsWith("exit 0"));
-    }
-    restore(early);
-    if (!in_place) std::filesystem::remove(path("keyring.toml.issued"));
-    std::ofstream(path("keyring.toml.issued")) << names;
+// No file can show that it is not a backup, however it was restored.
+TEST_F(KeysCommand, RetiringAlwaysNeedsTheRelaysWordOrTheOperators) {
+  for (int round = 0; round < 2; ++round) {
     keys("rotate");
-    issue("a");
-    EXPECT_THAT(keys("retire"), refused("of `leash status` valid, add --force"));
+    issue("a --role robot");
+    EXPECT_THAT(keys("retire"), refused("add --relay"));
     EXPECT_THAT(keys("retire", "--force"), EndsWith("exit 0"));
   }
 }
 
-TEST_F(KeysCommand, RetiringOnAFolderRestoredFromHardLinksNeedsTheOperatorsWord) {
-  issue("a --role robot");
+TEST_F(KeysCommand, AForcedRetirementForgetsTheNodesThatItLocksOut) {
   const std::string early = backup();
-  const std::string names = path("keyring.toml.issued");
-  std::filesystem::create_hard_link(names, path("snapshot"));
-  // The kernel's clock for files is coarse.
-  for (const auto then = std::filesystem::last_write_time(names);
-       std::filesystem::last_write_time(names) == then;) {
-    ASSERT_THAT(issue("late --role robot"), EndsWith("exit 0"));
-  }
+  issue("late --role robot");
   restore(early);
-  std::filesystem::rename(path("snapshot"), names);
   keys("rotate");
-  issue("a");
-  EXPECT_THAT(keys("retire"), refused("may lack nodes"));
+  EXPECT_THAT(keys("retire", "--force"), EndsWith("exit 0"));
+  keys("rotate");
+  EXPECT_THAT(retire(), EndsWith("exit 0"));
 }
 
-TEST_F(KeysCommand, AnOlderReleasesMasterMayBeABackupAndNeedsTheOperatorsWordOnce) {
+TEST_F(KeysCommand, AnOlderReleasesMasterIsRetiredOnTheRelaysWord) {
   std::filesystem::remove(path("keyring.toml.issued"));
   restore(test::text_of(LEASH_SOURCE_DIR "/tests/release-0.2.0/keyring.toml"));
   issue("gpu-1");
-  EXPECT_THAT(keys("retire"), refused("may lack nodes"));
-  EXPECT_THAT(keys("retire", "--force"), EndsWith("exit 0"));
-  keys("rotate");
-  issue("gpu-1 picker-1 pickers:0");
-  EXPECT_THAT(keys("retire"), EndsWith("exit 0"));
+  EXPECT_THAT(keys("retire"), refused("add --relay"));
+  EXPECT_THAT(retire(), EndsWith("exit 0"));
 }
 
 TEST_F(KeysCommand, EachChangeIsNotedAtOnce) {
   issue("a --role robot");
   for (const std::string command : {"revoke", "rotate", "retire"}) {
     const std::string before = backup();
-    EXPECT_THAT(keys(command, command == "revoke" ? "a" : ""), EndsWith("exit 0"));
+    EXPECT_THAT(command == "retire" ? retire() : keys(command, command == "revoke" ? "a" : ""),
+                EndsWith("exit 0"));
     const std::string after = backup();
     restore(before);
     EXPECT_THAT(keys("list"), refused("older copy")) << command;
@@ -426,7 +412,9 @@ TEST_F(KeysInUse, TheSecretAndEveryKeyAreReplacedUnderADrivingRobot) {
   reload(servers);
   a.robot.reload_key();
   ASSERT_TRUE(a.drives() && a.drives() && a.drives());
-  EXPECT_THAT(keys("retire"), EndsWith("exit 0"));
+  EXPECT_THAT(keys("retire", fmt::format("--relay {} --relay {}", http_of(relays.front()),
+                                         http_of(relays.back()))),
+              EndsWith("exit 0"));
   reload(relays);
 
   const Picker thief(robot_config("old"));

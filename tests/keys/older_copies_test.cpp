@@ -12,7 +12,7 @@ class OlderCopies : public testing::Test {
   // As after a restart.
   bool starts_with(const io::Keyring& keyring) const {
     EXPECT_TRUE(io::write_keyring(file, keyring));
-    return io::read_keyring(file).has_value();
+    return io::read_keyring_to_start(file).has_value();
   }
   static io::Keyring rotated(io::Keyring keyring) {
     keyring.secrets.push_back(io::random_secret());

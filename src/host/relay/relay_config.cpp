@@ -2,6 +2,7 @@
 
 #include "host/common_config.h"
 #include "io/net/address.h"
+#include "io/net/secure_network.h"
 
 namespace leash::host {
 
@@ -14,6 +15,9 @@ RelayConfig read_relay_config(config::Table root) {
   options.name = root.text("name");
   if (const Result<> named = io::check_name(options.name); root.has("name") && !named) {
     root.refuse("name", named.error().message);
+  }
+  if (io::is_archive({options.name, wire::Role::kRelay})) {
+    root.refuse("name", fmt::format("may not begin with {}, as archives' do", io::kArchivePrefix));
   }
   options.address = read_address(root, "address", "");
   const io::HostAndPort reached = io::split_address(options.address).value_or(io::HostAndPort{});

@@ -15,12 +15,14 @@ RelayHost::RelayHost(io::Loop& loop, io::Socket& socket, const io::Keyring& keyr
                }),
       name_(options.name),
       max_wait_(options.max_wait),
-      keyring_digest_(io::digest(keyring)) {
+      keyring_digest_(io::digest(keyring)),
+      secret_ids_(io::secret_ids(keyring)) {
   load_timer_.set(now() + kLoadPeriod);
 }
 
 void RelayHost::set_keyring(io::Keyring keyring) {
   keyring_digest_ = io::digest(keyring);
+  secret_ids_ = io::secret_ids(keyring);
   network_.set_credentials(io::RelayKeys{name_, std::move(keyring)});
 }
 
@@ -34,6 +36,14 @@ std::future<RelayHost::Snapshot> RelayHost::snapshot() {
 
 std::future<std::vector<relay::TimelineEvent>> RelayHost::timeline(std::string robot) {
   return ask([this, robot = std::move(robot)] { return node_.timeline(robot); });
+}
+
+std::future<io::KeysReport> RelayHost::heard_keys() {
+  return ask([this] {
+    io::KeysReport report = network_.heard_keys().report(now());
+    report.mutable_secret_ids()->Add(secret_ids_.begin(), secret_ids_.end());
+    return report;
+  });
 }
 
 void RelayHost::report_load() {

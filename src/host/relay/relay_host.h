@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "host/node_host.h"
+#include "keys/heard_keys.h"
 #include "relay/relay.h"
 
 namespace leash::host {
@@ -32,6 +33,7 @@ class RelayHost : public NodeHost<relay::Relay> {
   // As in ask().
   std::future<Snapshot> snapshot();
   std::future<std::vector<relay::TimelineEvent>> timeline(std::string robot);
+  std::future<io::KeysReport> heard_keys();
 
  private:
   void report_load();
@@ -40,6 +42,7 @@ class RelayHost : public NodeHost<relay::Relay> {
   const Instant started_ = now();
   const Duration max_wait_;
   std::string keyring_digest_;
+  std::vector<std::uint32_t> secret_ids_;
   io::Timer load_timer_{loop_, [this] { report_load(); }};
   double busy_share_ = 0;
 };

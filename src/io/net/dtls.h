@@ -65,10 +65,8 @@ class Dtls {
   // For a dialler: the name in the greeting, which the session proves once it is up.
   [[nodiscard]] const std::string& relay_name() const { return relay_name_; }
 
-  // Once it is up. False for a peer of release 0.1.0, whose packets are too large for this one.
+  // Once it is up. False for a peer from before 0.4.0, which would pass on no withdrawals.
   [[nodiscard]] bool agreed_on_protocol() const;
-  // Likewise. False for a peer of 0.3.0 or before, to which a ListTransfer makes no sense.
-  [[nodiscard]] bool carries_lists() const;
 
   void seal(std::string_view datagram, std::string& out);
   // Takes a kData packet. Empty if it is forged, damaged, repeated or another session's.
@@ -86,7 +84,6 @@ class Dtls {
 
   Dtls();
   bool shake_hands();
-  [[nodiscard]] std::string_view protocol() const;
 
   SSL* ssl_;
   Call call_;

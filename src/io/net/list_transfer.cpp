@@ -36,9 +36,12 @@ std::string piece_of(const WithdrawalList& list, std::size_t offset, std::size_t
 
 bool ListTransfer::is_its(std::string_view datagram) { return datagram.starts_with(kListTag); }
 
+std::string ListTransfer::knock() { return piece_of({.sealed = "?"}, 0, 0); }
+
 std::string ListTransfer::offer(Instant now, const WithdrawalList& own) {
-  if (own.sealed.empty() || now < next_offer_) return {};
+  if (std::exchange(own_id_, own.id) != own.id) offer_gap_ = 0s;
   const bool first = offer_gap_ == 0s;
+  if (!first && now < next_offer_) return {};
   offer_gap_ = std::clamp(2 * offer_gap_, kFirstOfferGap, kOfferPeriod);
   next_offer_ = now + offer_gap_;
   return piece_of(own, 0, first ? kListPieceBytes : 0);

@@ -26,7 +26,11 @@ class ListTransfer {
 
   static bool is_its(std::string_view datagram);
 
-  // A datagram, if one is due. The first has a piece, which is the whole of most lists.
+  // Offers a list that nobody has. A relay asks for that, and so has cause to offer its own.
+  static std::string knock();
+
+  // A datagram, if one is due. The first for each list has a piece, which is the whole of most
+  // lists. An empty list says that the holder has none.
   std::string offer(Instant now, const WithdrawalList& own);
   Outcome take(std::string_view datagram, const WithdrawalList& own, std::size_t pieces_at_once,
                const Wanted& wanted);
@@ -34,6 +38,7 @@ class ListTransfer {
  private:
   Instant next_offer_ = Instant::min();
   Duration offer_gap_{};
+  std::uint64_t own_id_ = 0;
   std::uint64_t coming_id_ = 0;
   std::string coming_;
 };

@@ -1,7 +1,6 @@
 #include "io/net/secure_network.h"
 
 #include <algorithm>
-#include <atomic>
 #include <boost/container/small_vector.hpp>
 #include <cassert>
 #include <deque>
@@ -11,11 +10,12 @@
 #include <utility>
 #include <vector>
 
-#include "base/random.h"
 #include "io/net/acceptor.h"
 #include "io/net/dialler.h"
-#include "io/net/list_transfer.h"
-#include "keys/withdrawal_note.h"
+#include "io/net/key_renewal.h"
+#include "io/net/list_exchange.h"
+#include "io/net/queued_packets.h"
+#include "keys/heard_keys.h"
 
 namespace leash::io {
 namespace {
@@ -23,41 +23,11 @@ namespace {
 // Sessions of one node that have yet to carry a datagram. It may dial one relay by several names.
 constexpr std::size_t kMaxUnusedSessions = 4;
 
-// The time that links have for leaving an old key, in steps. A node begins within the first few,
-// so that a fleet whose keys change at once does not lose its links at once. It renews a link at
-// each step, and looks for other relays if that fails. The rest is for the worst case of all that.
-constexpr int kRenewalSteps = 15;
-constexpr int kStepsToBegin = 3;
-constexpr int kStepsOnceKeyIsTaken = 5;
-
-// Of a list of withdrawals, for each request. A restored relay steers until it has the whole.
-// Relays send one, since hundreds of servers may ask at once.
-constexpr std::size_t kPiecesOfAServer = 32;
-
 // What one link may send. Full packets are the pieces of frames: the largest, with parity, 30 times
 // a second. They have a budget of their own, so that heartbeats pass when it is spent.
 constexpr Rate kFullPackets{.interval = 52us, .burst = 2500};
 constexpr Rate kShortPacketsOfRobot{.interval = 2ms, .burst = 250};
 constexpr Rate kShortPacketsOfServer{.interval = 100us, .burst = 5000};
-
-// Guesses how many full packets are still queued for a slow radio. DTLS would drop them if a marked
-// packet overtook too many.
-class QueuedPackets {
- public:
-  void add(Instant now, std::size_t packets) {
-    gone_at_ =
-        std::min(std::max(gone_at_, now) + kEach * static_cast<int>(packets), now + kLongest);
-  }
-  [[nodiscard]] bool may_be_overtaken(Instant now) const {
-    return gone_at_ <= now + kEach * kMaxOvertaken;
-  }
-
- private:
-  static constexpr Duration kEach = 2ms;  // 5 Mbit/s.
-  static constexpr Duration kLongest = 300ms;
-
-  Instant gone_at_ = Instant::min();
-};
 
 }  // namespace
 
@@ -66,12 +36,10 @@ class SecureNetwork::Links {
   Links(Loop& loop, Socket& socket, Credentials credentials, Warn warn)
       : endpoint_{loop, socket, std::move(credentials), Warnings(std::move(warn))},
         timer_(loop, [this] { on_timer(); }),
-        renewal_(loop, [this] { renew_a_link(); }),
-        old_key_end_(loop, [this] { end_old_key_links(); }),
         expiry_(loop, [this] { close_unused(); }) {
-    if (const RelayKeys* relay = endpoint_.relay_keys()) {
+    const RelayKeys* relay = endpoint_.relay_keys();
+    if (relay != nullptr && !is_archive({relay->name, wire::Role::kRelay})) {
       acceptor_ = std::make_unique<Acceptor>(endpoint_);
-      endpoint_.heard.set_keyring(relay->keyring);
     }
   }
   ~Links() { endpoint_.socket.set_receiver({}); }
@@ -92,29 +60,19 @@ class SecureNetwork::Links {
     std::swap(endpoint_.credentials, credentials);
     const RelayKeys* relay = endpoint_.relay_keys();
     if (relay == nullptr) {
-      const Claim& claim = std::get<NodeKey>(endpoint_.credentials).claim;
-      // The thief of the old secret may have given it a list that outranks every true one.
-      if (claim.secret_id != std::get<NodeKey>(credentials).claim.secret_id) carried_.rank = 0;
-      renewal_step_ = within / kRenewalSteps;
-      const Duration wait(stable_hash(claim.identity.name) %
-                          (kStepsToBegin * renewal_step_).count());
-      for (auto& [id, link] : links_) {
-        if (may_live(link)) link.ends = kNever;
+      if (endpoint_.own_claim().secret_id != std::get<NodeKey>(credentials).claim.secret_id) {
+        lists_.on_new_secret();
       }
-      renewal_due_ = std::min(renewal_due_, endpoint_.now() + wait);
-      return renewal_.set(renewal_due_);
+      return renewal_.begin(within);
     }
     endpoint_.heard.set_keyring(relay->keyring);
     end_refused_links();
-    reschedule();
   }
 
-  [[nodiscard]] std::uint32_t proven_generation() const { return proven_generation_; }
-  void on_proven(OnProven listener) { on_proven_ = std::move(listener); }
-  void keep_withdrawals_in(WithdrawalNote& note) {
-    note_ = &note;
-    carried_ = note.read(own_secret_id());
-  }
+  KeyRenewal& renewal() { return renewal_; }
+  ListExchange& lists() { return lists_; }
+  [[nodiscard]] const HeardWithdrawals& withdrawn() const { return endpoint_.heard; }
+  [[nodiscard]] const HeardKeys& heard_keys() const { return heard_keys_; }
 
   [[nodiscard]] NetworkStats stats() const {
     NetworkStats stats = endpoint_.stats;
@@ -143,6 +101,7 @@ class SecureNetwork::Links {
 
   void close(LinkId id) {
     dialler_.forget(id);
+    renewal_.forget(id);
     const auto found = links_.find(id);
     if (found == links_.end()) return;
     Link& link = found->second;
@@ -160,8 +119,8 @@ class SecureNetwork::Links {
     Link* const link = find(id);
     if (link == nullptr) return;
     // Only on links that the node uses, since a link's first datagram replaces its forerunner.
-    if (link->transfer) {
-      const std::string offer = link->transfer->offer(endpoint_.now(), own_list());
+    if (link->lists) {
+      const std::string offer = lists_.offer(*link->lists, *link);
       if (!offer.empty()) send(id, offer);
     }
     sealed_.clear();
@@ -178,24 +137,20 @@ class SecureNetwork::Links {
     endpoint_.send(to, sealed_);
   }
 
-  [[nodiscard]] bool is_doubted(LinkId id) const {
-    const auto found = links_.find(id);
-    return found != links_.end() &&
-           found->second.renewing_since < endpoint_.now() - renewal_step_ &&
-           !may_live(found->second);
+  bool is_cleared(LinkId id) {
+    const Link* const link = find(id);
+    return link != nullptr && link->lists && lists_.is_cleared(*link->lists);
   }
 
  private:
   struct Link : Session {
     LinkId id{};
     bool up = false;  // The node has been told of it.
-    Instant renewing_since = kNever;
-    Instant ends = kNever;  // For a link under an old key, once a relay has taken a newer one.
     TokenBucket full_packets;
     TokenBucket short_packets;
     QueuedPackets queued;
-    RecordId newest;                         // Of the packets that it has opened.
-    std::unique_ptr<ListTransfer> transfer;  // Robots take no part.
+    RecordId newest;  // Of the packets that it has opened.
+    std::unique_ptr<ListExchange::Party> lists;
   };
   using NodeName = std::pair<wire::Role, std::string>;
 
@@ -243,111 +198,46 @@ class SecureNetwork::Links {
   Link& add(LinkId id, Session session) {
     Link& link = links_.emplace(id, Link{std::move(session), id}).first->second;
     by_address_[link.address].push_back(&link);
-    if (link.dialler.identity.role != wire::Role::kRobot && link.dtls->carries_lists()) {
-      link.transfer = std::make_unique<ListTransfer>();
-    }
+    link.lists = ListExchange::join(link);
     return link;
   }
 
-  // Whether its key is still one that this node goes by.
-  [[nodiscard]] bool may_live(const Session& session) const {
-    if (endpoint_.relay_keys() != nullptr) return endpoint_.admit(session.dialler).has_value();
-    return to_string(session.dialler) == to_string(std::get<NodeKey>(endpoint_.credentials).claim);
+  void end_all(const std::vector<LinkId>& ids) {
+    for (const LinkId id : ids) end(id);
+    reschedule();
   }
 
   void end_refused_links() {
     std::vector<LinkId> refused;
     for (const auto& [id, link] : links_) {
-      if (!may_live(link)) refused.push_back(id);
+      if (!endpoint_.goes_by(link.dialler)) refused.push_back(id);
     }
-    for (const LinkId id : refused) end(id);
+    end_all(refused);
   }
 
-  [[nodiscard]] std::uint32_t own_secret_id() const {
-    return std::get<NodeKey>(endpoint_.credentials).claim.secret_id;
-  }
-
-  [[nodiscard]] const WithdrawalList& own_list() const {
-    return acceptor_ ? endpoint_.heard.latest() : carried_;
-  }
-
-  void take_list_piece(Instant now, Link& link, std::string_view datagram) {
-    const RelayKeys* relay = endpoint_.relay_keys();
-    ListTransfer::Outcome outcome =
-        link.transfer->take(datagram, own_list(), relay != nullptr ? 1 : kPiecesOfAServer,
-                            [&](std::uint64_t id, std::uint64_t rank) {
-                              return relay != nullptr ? !endpoint_.heard.has_taken(id)
-                                                      : rank > carried_.rank && may_live(link);
-                            });
+  void take_list_piece(Link& link, std::string_view datagram) {
+    const ListExchange::Outcome outcome = lists_.take(*link.lists, link, datagram);
     for (const std::string& reply : outcome.replies) send(link.id, reply);
-    if (!outcome.whole) return;
-    if (relay == nullptr) {
-      carried_ = std::move(*outcome.whole);
-      if (note_ != nullptr) note_->write(own_secret_id(), carried_);
-    } else if (endpoint_.heard.take(relay->keyring, outcome.whole->sealed)) {
-      endpoint_.warnings.say(now,
-                             "a newer keyring withdraws keys that this relay's admits, so it now "
-                             "refuses those too. Install the newest keyring here");
-      end_refused_links();
-    }
-  }
-
-  // Links leave an old key one by one, so that the node always has a relay.
-  void renew_a_link() {
-    renewal_due_ = kNever;
-    for (auto& [id, link] : links_) {
-      if (link.renewing_since != kNever || may_live(link)) continue;
-      link.renewing_since = endpoint_.now();
-      dialler_.try_again(id);
-      renewal_due_ = endpoint_.now() + renewal_step_;
-      return renewal_.set(renewal_due_);
-    }
-  }
-
-  // A relay that will not take the key as others do lacks its secret, and may have been stolen.
-  void on_key_taken(const Claim& claim) {
-    if (claim.identity.generation > proven_generation_) {
-      proven_generation_ = claim.identity.generation;
-      if (on_proven_) on_proven_(claim.identity);
-    }
-    const Instant ends = endpoint_.now() + kStepsOnceKeyIsTaken * renewal_step_;
-    Instant first = kNever;
-    for (auto& [id, link] : links_) {
-      if (!may_live(link)) link.ends = std::min(link.ends, ends);
-      first = std::min(first, link.ends);
-    }
-    old_key_end_.set(first);
-  }
-
-  void end_old_key_links() {
-    std::vector<LinkId> due;
-    Instant next = kNever;
-    for (const auto& [id, link] : links_) {
-      if (link.ends <= endpoint_.now()) {
-        due.push_back(id);
-      } else {
-        next = std::min(next, link.ends);
-      }
-    }
-    old_key_end_.set(next);
-    for (const LinkId id : due) end(id);
-    reschedule();
+    if (outcome.withdraws) end_refused_links();
   }
 
   bool is_too_old(const Session& session) {
     if (session.dtls->agreed_on_protocol()) return false;
     endpoint_.warnings.say(
         endpoint_.now(),
-        fmt::format("refused {}, which runs release 0.1.0: upgrade it", session.peer.name));
+        fmt::format("refused {}, which runs a release from before 0.4.0: upgrade it",
+                    session.peer.name));
     return true;
   }
 
   void on_dialled(LinkId id, Session session) {
     if (is_too_old(session)) return;
-    if (!may_live(session)) return dialler_.try_again(id);  // The keys changed on the way.
-    if (endpoint_.relay_keys() == nullptr) on_key_taken(session.dialler);
+    // The keys may have changed on the way.
+    if (!endpoint_.goes_by(session.dialler)) return dialler_.try_again(id);
+    if (endpoint_.relay_keys() == nullptr) renewal_.on_key_taken(session.dialler);
     // The relay takes the new key, so it is safe to end the link. The node then dials afresh.
     if (links_.contains(id)) return end(id);
+    if (endpoint_.relay_keys() == nullptr) renewal_.add(id, session.dialler);
     bring_up(add(id, std::move(session)));
   }
 
@@ -454,30 +344,31 @@ class SecureNetwork::Links {
 
   void deliver(Instant now, Link& link, std::string_view datagram) {
     const LinkId id = link.id;
+    // An archive only asks for the list. The node never hears of its link, which soon expires.
+    if (is_archive(link.peer)) {
+      if (ListTransfer::is_its(datagram)) take_list_piece(link, datagram);
+      return;
+    }
     if (!link.up) {
+      heard_keys_.note(now, link.dialler);
       replace_forerunner(link);
       bring_up(link);
       if (!links_.contains(id)) return;
       now = endpoint_.now();
     }
     last_heard_ = &link;
-    if (link.transfer && ListTransfer::is_its(datagram))
-      return take_list_piece(now, link, datagram);
+    if (link.lists && ListTransfer::is_its(datagram)) return take_list_piece(link, datagram);
     node_->on_datagram(now, id, datagram);
   }
 
   Endpoint endpoint_;
-  WithdrawalList carried_;  // The latest that a server has been given.
-  WithdrawalNote* note_ = nullptr;
   Timer timer_;
-  Timer renewal_;
-  Timer old_key_end_;
-  std::atomic<std::uint32_t> proven_generation_ = 0;
-  OnProven on_proven_;
-  Duration renewal_step_{};
-  Instant renewal_due_ = kNever;
   Timer expiry_;
   Dialler dialler_{endpoint_};
+  KeyRenewal renewal_{endpoint_, dialler_,
+                      [this](const std::vector<LinkId>& due) { end_all(due); }};
+  ListExchange lists_{endpoint_};
+  HeardKeys heard_keys_{endpoint_.now()};
   std::unique_ptr<Acceptor> acceptor_;
   wire::Node* node_ = nullptr;
   std::underlying_type_t<LinkId> last_id_ = 0;
@@ -504,9 +395,17 @@ void SecureNetwork::reschedule() { links_->reschedule(); }
 void SecureNetwork::set_credentials(Credentials credentials, Duration within) {
   links_->set_credentials(std::move(credentials), within);
 }
-std::uint32_t SecureNetwork::proven_generation() const { return links_->proven_generation(); }
-void SecureNetwork::on_proven(OnProven listener) { links_->on_proven(std::move(listener)); }
-void SecureNetwork::keep_withdrawals_in(WithdrawalNote& note) { links_->keep_withdrawals_in(note); }
+std::uint32_t SecureNetwork::proven_generation() const {
+  return links_->renewal().proven_generation();
+}
+void SecureNetwork::on_proven(OnProven listener) {
+  links_->renewal().on_proven(std::move(listener));
+}
+void SecureNetwork::keep_withdrawals_in(WithdrawalNote& note) { links_->lists().keep_in(note); }
+Result<> SecureNetwork::check_not_withdrawn(const Claim& claim) const {
+  return links_->withdrawn().check(claim);
+}
+const HeardKeys& SecureNetwork::heard_keys() const { return links_->heard_keys(); }
 NetworkStats SecureNetwork::stats() const { return links_->stats(); }
 bool SecureNetwork::is_name(const std::string& host) const { return !parse_address(host); }
 std::vector<std::string> SecureNetwork::look_up(const std::string& host, Duration max_age) {
@@ -517,6 +416,7 @@ bool SecureNetwork::is_answering(LinkId link) const { return links_->is_answerin
 void SecureNetwork::count_incomplete() { links_->count_incomplete(); }
 void SecureNetwork::close(LinkId link) { links_->close(link); }
 void SecureNetwork::send(LinkId link, std::string_view bytes) { links_->send(link, bytes); }
-bool SecureNetwork::is_doubted(LinkId link) const { return links_->is_doubted(link); }
+bool SecureNetwork::is_doubted(LinkId link) const { return links_->renewal().is_doubted(link); }
+bool SecureNetwork::is_cleared(LinkId link) const { return links_->is_cleared(link); }
 
 }  // namespace leash::io

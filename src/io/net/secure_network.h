@@ -15,6 +15,7 @@
 
 namespace leash::io {
 
+class HeardKeys;
 class WithdrawalNote;
 
 struct RelayKeys {
@@ -22,7 +23,13 @@ struct RelayKeys {
   Keyring keyring;
 };
 
-// A robot or a server only dials. A relay also accepts.
+// An archive holds the keyring, so it dials as a relay does, under a name that begins so.
+inline constexpr std::string_view kArchivePrefix = "leash-archive:";
+inline bool is_archive(const wire::Identity& node) {
+  return node.role == wire::Role::kRelay && node.name.starts_with(kArchivePrefix);
+}
+
+// A robot, a server or an archive only dials. A relay also accepts.
 using Credentials = std::variant<NodeKey, RelayKeys>;
 
 // Counts run from the start.
@@ -72,6 +79,11 @@ class SecureNetwork final : public wire::Network {
   // the loop runs. `note` must outlive the loop's running.
   void keep_withdrawals_in(WithdrawalNote& note);
 
+  // For a holder of the keyring. Refuses a key that another's keyring has withdrawn.
+  [[nodiscard]] Result<> check_not_withdrawn(const Claim& claim) const;
+  // With which robots and servers have come to this relay.
+  [[nodiscard]] const HeardKeys& heard_keys() const;
+
   [[nodiscard]] NetworkStats stats() const;
 
   [[nodiscard]] bool is_name(const std::string& host) const override;
@@ -82,6 +94,7 @@ class SecureNetwork final : public wire::Network {
   void close(LinkId link) override;
   void send(LinkId link, std::string_view bytes) override;
   [[nodiscard]] bool is_doubted(LinkId link) const override;
+  [[nodiscard]] bool is_cleared(LinkId link) const override;
 
  private:
   class Links;

@@ -30,6 +30,14 @@ struct Endpoint {
     });
   }
 
+  // For a robot or a server.
+  [[nodiscard]] const Claim& own_claim() const { return std::get<NodeKey>(credentials).claim; }
+  // Whether a link that was dialled with that key may still live.
+  [[nodiscard]] bool goes_by(const Claim& dialler) const {
+    if (relay_keys() != nullptr) return admit(dialler).has_value();
+    return to_string(dialler) == to_string(own_claim());
+  }
+
   std::vector<Address> look_up(const std::string& target, Duration max_age) {
     Names::Found found = names.find(target, max_age);
     if (!found.trouble.empty()) warnings.say(now(), found.trouble);

@@ -4,6 +4,11 @@
 #include <optional>
 
 namespace leash::relay {
+namespace {
+
+constexpr float kLevelOfNoNeed = 1e9;
+
+}  // namespace
 
 void ServerHandler::on_link_up(Instant now, LinkId link, const wire::Identity& peer) {
   parts_.pool.add(now, link, peer.name);
@@ -25,7 +30,7 @@ bool ServerHandler::on_message(Instant now, ServerLink& server, wire::Envelope& 
   if (answer.request() == 0) {
     answer.set_server(server.name);
     if (server.tier != nullptr) server.tier->overhear(answer);
-    if (answer.has_output()) on_copy(now, message);
+    if (answer.has_output() && is_cleared(server)) on_copy(now, message);
     return true;
   }
   std::optional<Job> job = server.finish(answer.request());
@@ -40,13 +45,20 @@ bool ServerHandler::on_message(Instant now, ServerLink& server, wire::Envelope& 
 }
 
 void ServerHandler::on_offer(Instant now, ServerLink& server, wire::Offer& offer) {
+  // Its offers are still answered, or the server would give the link up before its list had come.
+  const bool cleared = is_cleared(server);
+  if (!cleared) {
+    offer.clear_lent();
+    offer.clear_free();
+    offer.clear_spare();
+  }
   // Another cell's pinned robots have only these few slots, and need them between their frames.
   if (parts_.mesh.gathered(offer.model_version()) == 0U) offer.clear_spare();
   if (!parts_.pool.on_offer(now, server, offer)) return;
   if (offer.leaving()) parts_.mesh.on_server_draining(server.boots.boot());
   parts_.supply.on_offer(Duration(offer.detour_us()), server.courier.backed_up());
   if (!offer.follows_places()) parts_.mesh.on_node_without_places(now);
-  if (server.serving(now)) parts_.fitness.on_server_heard(now, parts_.pool.lenders());
+  if (cleared && server.serving(now)) parts_.fitness.on_server_heard(now, parts_.pool.lenders());
   while (const std::optional<Job> job = server.next_overdue(now)) {
     parts_.delivery.on_overdue(now, server, *job);
   }
@@ -57,6 +69,10 @@ void ServerHandler::answer_offer(Instant now, ServerLink& server, const wire::Of
   wire::Envelope message;
   wire::Need& need = *message.mutable_need();
   parts_.scheduler.describe(server, need);
+  if (!is_cleared(server)) {
+    need.set_level_with_one_more(kLevelOfNoNeed);
+    need.set_level_with_one_less(kLevelOfNoNeed);
+  }
   need.set_offer_sent_us(offer.sent_us());
   need.set_closed(parts_.fitness.draining());
   server.throttle = parts_.fitness.throttle_for(server.channel.link());

@@ -9,7 +9,7 @@ namespace leash::relay {
 
 class ServerHandler {
  public:
-  explicit ServerHandler(Parts& parts) : parts_(parts) {}
+  ServerHandler(Parts& parts, const wire::Network& network) : parts_(parts), network_(network) {}
 
   void on_link_up(Instant now, LinkId link, const wire::Identity& peer);
   // False if it is no message of a server.
@@ -21,11 +21,15 @@ class ServerHandler {
   [[nodiscard]] Instant next_carry() const { return next_carry_; }
 
  private:
+  [[nodiscard]] bool is_cleared(const ServerLink& server) const {
+    return network_.is_cleared(server.channel.link());
+  }
   void on_offer(Instant now, ServerLink& server, wire::Offer& offer);
   void answer_offer(Instant now, ServerLink& server, const wire::Offer& offer);
   void on_copy(Instant now, wire::Envelope& message);
 
   Parts& parts_;
+  const wire::Network& network_;
   std::set<LinkId> carrying_;
   Instant next_carry_ = kNever;
 };

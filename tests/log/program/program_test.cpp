@@ -111,10 +111,12 @@ TEST_F(Program, ArchivesWhatARobotHasSealed) {
   drive_once();
   ASSERT_TRUE(io::write_keyring(site.folder() / "keyring.toml", site.keyring()));
   const Leash archive("archive " + site.folder()
-                                       .write("archive.toml", R"(
+                                       .write("archive.toml", fmt::format(R"(
 folder = "archive"
+relays = "{}"
 keyring = "keyring.toml"
-listen = "127.0.0.1:0")")
+listen = "127.0.0.1:0")",
+                                                                          site.addresses()[0]))
                                        .string());
   std::string port;
   ASSERT_TRUE(eventually([&] {

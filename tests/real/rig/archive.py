@@ -1,4 +1,5 @@
 """The test's handle on a `leash archive`."""
+import json
 import socket
 
 from .basics import LEASH, free_port, need, wait_for
@@ -7,11 +8,12 @@ from .basics import LEASH, free_port, need, wait_for
 class Archive:
     """A robot sends to it if its `log` has the line `self.line`."""
 
-    def __init__(self, site, more):
+    def __init__(self, site, more, keyring="keyring.toml"):
         self.site, self.port = site, free_port()
         self.folder = site.folder / "archive"
         self.line = f'archive = "127.0.0.1:{self.port}"'
-        site.write("archive.toml", 'folder = "archive"\nkeyring = "keyring.toml"\n'
+        site.write("archive.toml", f'folder = "archive"\nkeyring = "{keyring}"\n'
+                                   f"relays = {json.dumps(site.dialled)}\n"
                                    f'listen = "127.0.0.1:{self.port}"\n{more}\n')
         self.start()
 

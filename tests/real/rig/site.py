@@ -121,9 +121,9 @@ class Site:
         self.robots.append(Robot(self, f"robot-{number}", number, task, setup, prefix))
         return self.robots[-1]
 
-    def archive(self, more=""):
+    def archive(self, more="", keyring="keyring.toml"):
         """`more` is lines for its config. It reads the keyring now, and again at a SIGHUP."""
-        return Archive(self, more)
+        return Archive(self, more, keyring)
 
     def metres(self, *span):
         return sum(robot.metres(*span) for robot in self.robots)

@@ -1,0 +1,57 @@
+// A node's part in passing on lists of withdrawn keys, over all of its links: which list it offers,
+// which it takes, and which peers have none that it lacks. See keys/withdrawals.h.
+#pragma once
+
+#include <cstdint>
+#include <memory>
+#include <optional>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "io/net/list_transfer.h"
+#include "io/net/session.h"
+
+namespace leash::io {
+
+class ListExchange {
+ public:
+  // What is kept for one link.
+  struct Party {
+    ListTransfer transfer;
+    std::optional<std::uint64_t> offered;  // The id of the peer's list.
+    // The last that it offered and this relay had. A new keyring does not unlearn that.
+    std::optional<std::uint64_t> cleared;
+  };
+  struct Outcome {
+    std::vector<std::string> replies;
+    bool withdraws = false;  // A key that was good until now.
+  };
+
+  explicit ListExchange(Endpoint& endpoint);
+
+  // As SecureNetwork::keep_withdrawals_in().
+  void keep_in(WithdrawalNote& note);
+  // The thief of a server's old secret may have given it a list that outranks every true one.
+  void on_new_secret() { carried_.rank = 0; }
+
+  // Null for a robot's link: robots take no part.
+  static std::unique_ptr<Party> join(const Session& session);
+  // A datagram, if one is due.
+  std::string offer(Party& party, const Session& session);
+  Outcome take(Party& party, const Session& session, std::string_view datagram);
+  // As wire::Network::is_cleared().
+  [[nodiscard]] bool is_cleared(const Party& party) const;
+
+ private:
+  [[nodiscard]] const WithdrawalList& own_list() const;
+  Outcome take_as_server(Party& party, const Session& session, std::string_view datagram);
+  Outcome take_as_relay(Party& party, const Session& session, std::string_view datagram);
+
+  Endpoint& endpoint_;
+  WithdrawalList carried_;  // The latest that a server has been given.
+  WithdrawalNote* note_ = nullptr;
+  Instant informed_from_;  // Until then, a relay vouches for its list to no archive.
+};
+
+}  // namespace leash::io

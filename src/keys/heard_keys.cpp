@@ -1,0 +1,65 @@
+#include "keys/heard_keys.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <utility>
+#include <vector>
+
+#include "base/try.h"
+
+namespace leash::io {
+
+void HeardKeys::note(Instant now, const Claim& claim) {
+  if (claim.identity.role == wire::Role::kRelay) return;
+  if (by_name_.size() == kMaxNames && !by_name_.contains(claim.identity.name)) {
+    overflowed_ = true;
+    return;
+  }
+  by_name_[claim.identity.name] = {claim, now};
+}
+
+KeysReport HeardKeys::report(Instant now) const {
+  KeysReport report;
+  for (const auto& [name, heard] : by_name_) {
+    KeysReport::Key& key = *report.add_keys();
+    key.set_claim(to_string(heard.claim));
+    key.set_ago_ms((now - heard.at) / 1ms);
+  }
+  report.set_listened_s((now - since_) / 1s);
+  report.set_overflowed(overflowed_);
+  return report;
+}
+
+Result<> check_none_heard_behind(const Keyring& keyring,
+                                 const std::map<std::string, KeysReport>& reports) {
+  const std::uint32_t newest = secret_id(keyring.secrets.back());
+  std::map<std::string, std::pair<std::uint64_t, Claim>> latest;
+  for (const auto& [relay, report] : reports) {
+    if (std::ranges::count(report.secret_ids(), newest) == 0) {
+      return fail("the relay at {} lacks secret {:08x}; install this keyring there", relay, newest);
+    }
+    if (report.overflowed()) {
+      return fail("the relay at {} has heard too many names to keep; add --force", relay);
+    }
+    for (const KeysReport::Key& key : report.keys()) {
+      const Claim claim = TRY(parse_claim(key.claim()));
+      if (!admit(keyring, claim)) continue;
+      auto& last = latest.try_emplace(claim.identity.name, key.ago_ms(), claim).first->second;
+      if (key.ago_ms() < last.first) last = {key.ago_ms(), claim};
+    }
+  }
+  std::vector<std::string> behind;
+  for (const auto& [name, last] : latest) {
+    if (last.second.secret_id == newest) continue;
+    behind.push_back(fmt::format("{} {}{}", to_string(last.second.identity.role), name,
+                                 keyring.nodes.contains(name) ? "" : " (not in this keyring)"));
+  }
+  if (behind.empty()) return {};
+  return fail(
+      "the relays last heard these under an old secret, so they would be locked out: {}. Give each "
+      "of yours a new key, and allow 30 s. To lock out the rest, add --force",
+      fmt::join(behind, ", "));
+}
+
+}  // namespace leash::io

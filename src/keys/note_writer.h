@@ -1,0 +1,51 @@
+// Raises a HighWaterMark on another thread, so that a slow disk holds up no node.
+#pragma once
+
+#include <future>
+#include <mutex>
+#include <optional>
+#include <utility>
+
+#include "io/warnings.h"
+#include "keys/high_water_mark.h"
+
+namespace leash::io {
+
+// One thread uses it. Its destructor waits for the last write.
+template <typename Mark>
+class NoteWriter {
+ public:
+  // `warn` is called on the other thread.
+  NoteWriter(std::filesystem::path file, Warn warn)
+      : note_(std::move(file)), warn_(std::move(warn)) {}
+
+  void raise(const Mark& mark) {
+    {
+      const std::lock_guard guard(mutex_);
+      waiting_ = waiting_ ? waiting_->raised_to(mark) : mark;
+      if (std::exchange(is_writing_, true)) return;
+    }
+    writer_ = std::async(std::launch::async, [this] {
+      while (const std::optional<Mark> next = take_waiting()) {
+        const Result<> saved = note_.raise(*next);
+        if (!saved) warn_(with_state_folder_advice(saved.error()).message);
+      }
+    });
+  }
+
+ private:
+  std::optional<Mark> take_waiting() {
+    const std::lock_guard guard(mutex_);
+    is_writing_ = waiting_.has_value();
+    return std::exchange(waiting_, std::nullopt);
+  }
+
+  const HighWaterMark<Mark> note_;
+  const Warn warn_;
+  std::mutex mutex_;
+  std::optional<Mark> waiting_;
+  bool is_writing_ = false;
+  std::future<void> writer_;  // Last, so that it ends first.
+};
+
+}  // namespace leash::io

@@ -1,0 +1,99 @@
+"""`leash keys retire` asks the relays who would be locked out."""
+import shutil
+import signal
+import subprocess
+
+import pytest
+
+from rig import LEASH, Kserve, get, need, run, slow, steady, wait_for
+
+
+def reload(site, *processes):
+    for process in processes:
+        before = site.said(process.name).count("reloaded")
+        process.send_signal(signal.SIGHUP)
+        need(wait_for(lambda: site.said(process.name).count("reloaded") > before, 30), "no reload")
+
+
+class Master:
+    """The master keyring's disk: a folder, or an image that is mounted for each command."""
+
+    def __init__(self, site, as_image):
+        self.site, self.as_image = site, as_image
+        self.folder, self.image = site.folder / "master", site.folder / "disk"
+        self.folder.mkdir()
+        if as_image:
+            run("mkfs.ext4", "-q", "-I", "256", self.image, "4M")
+            if self.run("true").returncode != 0:
+                pytest.skip("this machine allows no loop mount")
+        # Only `init` made a list of names that earlier releases trusted.
+        self.keys("init")
+
+    def run(self, *command):
+        mounted = ["unshare", "-m", "sh", "-c", 'mount -o loop disk master && "$@"', "-"]
+        return subprocess.run([*mounted * self.as_image, *command], cwd=self.site.folder,
+                              capture_output=True, text=True)
+
+    def keys(self, verb, *words):
+        return self.run(LEASH, "keys", verb, "master/keyring.toml", *words)
+
+    def install(self):
+        need(self.run("cp", "master/keyring.toml", ".").returncode == 0, "no keyring to install")
+
+    def copy(self, restoring):
+        copy = shutil.copy if self.as_image else shutil.copytree
+        ends = [self.image if self.as_image else self.folder, self.site.folder / "backup"]
+        if restoring and not self.as_image:
+            shutil.rmtree(self.folder)
+        copy(*(reversed(ends) if restoring else ends))
+
+
+@pytest.mark.parametrize("as_image", [True, False])
+def test_a_restored_master_does_not_lock_out_a_newer_node(site, as_image):
+    site.relays[0].kill()
+    site.relays[0].wait()
+    master = Master(site, as_image)
+    master.keys("issue", "server-1", "--role", "server")
+    master.copy(restoring=False)
+    master.keys("issue", "robot-1", "--role", "robot")
+    master.install()
+    site.start_relay()
+    server = site.server(Kserve(slow(0.05, steady(0.5))).url)
+    robot = site.robot().drives()
+
+    master.copy(restoring=True)
+    master.keys("rotate")
+    master.keys("issue", "server-1")
+    assert master.keys("retire").returncode == 2
+
+    def retire():
+        return master.keys("retire", "--relay", site.addresses[0])
+
+    assert "install this keyring there" in retire().stderr
+    master.install()
+    reload(site, *site.relays)
+    need(wait_for(lambda: "lacks secret" not in retire().stderr, 30), "the relay did not reload")
+    refusal = retire()
+    assert refusal.returncode == 2
+    assert "robot robot-1 (not in this keyring), server server-1." in refusal.stderr
+
+    master.keys("issue", "robot-1", "--role", "robot")
+    reload(site, server)
+    robot.do("robot.reload_key()")
+    assert wait_for(lambda: retire().returncode == 0, 40), retire().stderr
+    master.install()
+    reload(site, *site.relays)
+    robot.drives(1)
+
+
+def test_a_silent_relay_may_know_of_a_node(make_site):
+    site = make_site(relays=2)
+    site.keys("rotate")
+    need(wait_for(lambda: "relay-1" in get(site.addresses[0], "/state")[1], 30), "no cluster")
+    reload(site, *site.relays)
+    site.relays[1].send_signal(signal.SIGSTOP)
+    refusal = site.leash("keys", "retire", "keyring.toml", "--relay", site.addresses[0])
+    assert refusal.returncode == 2 and "relay-1 does not answer" in refusal.stderr
+    site.relays[1].send_signal(signal.SIGCONT)
+    assert wait_for(lambda: site.leash("keys", "retire", "keyring.toml", "--relay",
+                                       site.addresses[0]).returncode == 0, 30)
