@@ -23,7 +23,6 @@ enum class Sequel : std::uint8_t {
   kMissing,    // There may be one, in the gap that follows.
   kElsewhere,  // This is an archive, and the robot may have one.
   kNeverCame,  // This is an archive, and what the robot sent next began elsewhere.
-  kRestored,   // Never set.
 };
 
 // One file, or from list_history() all the files of one boot and number.

@@ -13,10 +13,12 @@
 namespace leash::audit {
 
 namespace fs = std::filesystem;
-Doctor::Doctor(const std::string& more)
+Doctor::Doctor(const std::string& more, const std::string& base)
     : scenario("warmup_s = 1\nduration_s = 7" + leash::rig::quick_pool() + R"(
 [[robots]]
 count = 2
+base = ")" + base +
+               R"("
 [[faults]]
 at_s = 3
 for_s = 2

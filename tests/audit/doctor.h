@@ -20,7 +20,7 @@ class Doctor {
 
   // Two robots drive for eight seconds, and stop for want of plans from 3 s to 5 s. `more` may
   // begin with keys of [limits].
-  explicit Doctor(const std::string& more = "");
+  explicit Doctor(const std::string& more = "", const std::string& base = "deadlines");
 
   [[nodiscard]] const std::filesystem::path& dir() const { return folder_.path(); }
   // Writes the records as they now are.

@@ -1,0 +1,120 @@
+// The audit's rules for each kind of base, held to records that were doctored to break them.
+#include "audit/doctor.h"
+#include "lab/audit/audit.h"
+#include "lab/report/conclude.h"
+
+namespace leash::audit {
+namespace {
+
+using records::Motor;
+using records::Source;
+
+constexpr const char* kTimeout = "base_timeout_ms = 50\n";
+
+// The robots freeze for 15 to 35 ms, so a base with a timeout often drives through it.
+std::string with_freezes(const std::string& limits) {
+  return limits + R"([[faults]]
+at_s = 1
+for_s = 0.035
+every_s = 0.4131
+kind = "pause"
+target = "pickers"
+)";
+}
+
+std::vector<Motor>::iterator after_a_gap(Doctor& run) {
+  auto& rows = run.robot().motors;
+  const auto before = std::ranges::adjacent_find(rows, [](const Motor& last, const Motor& row) {
+    return last.source == Source::kPlan && row.source == Source::kBrake &&
+           row.tick > last.tick + 1 && last.velocity.linear_um_s > 400'000;
+  });
+  if (before == rows.end()) throw std::runtime_error("no base drove through a freeze");
+  return before + 1;
+}
+
+TEST(Bases, EachKindKeepsEveryPromiseThroughFreezesAndDrives) {
+  for (const std::string base : {"timeout", "stamped", "keeper"}) {
+    Doctor run(with_freezes(base == "keeper" ? "" : kTimeout), base);
+    const Report report = run.audit();
+    EXPECT_EQ(report.broken_promises, 0) << base << report::to_text({report});
+    EXPECT_GT(report.metres, 1) << base;
+  }
+}
+
+TEST(Bases, ALogOfSlowedPlansPassesAloneAndNotWithoutItsTop) {
+  Doctor run(kTimeout, "timeout");
+  ASSERT_EQ(run.audit().verdict.top_speed_um_s, 920'000);
+  EXPECT_EQ(audit_logs({run.dir() / "logs"}).value().broken_promises, 0);
+  run.change_log([](log::Record& record) {
+    if (record.has_boot()) record.mutable_boot()->mutable_linear()->set_top_per_s(0);
+  });
+  EXPECT_TRUE(breaks(audit_logs({run.dir() / "logs"}).value(), kLogged, "does not follow"));
+}
+
+TEST(Bases, ACommandOverTheTop) {
+  Doctor run(kTimeout, "timeout");
+  std::ranges::find(run.robot().motors, 920'000, [](const Motor& row) {
+    return row.velocity.linear_um_s;
+  })->velocity.linear_um_s += 1;
+  EXPECT_TRUE(breaks(run.audit(), kBounded, "is too fast"));
+}
+
+TEST(Bases, ABaseThatKeepsACommandPastItsTimeout) {
+  Doctor run(kTimeout, "timeout");
+  run.first(Source::kBrake, 3s)->valid_until += 1ms;
+  EXPECT_TRUE(breaks(run.audit(), kStops, "may keep to this command for 51 ms"));
+}
+
+TEST(Bases, AStopByTheTimeoutIsTimedExactly) {
+  for (const Duration over : {-1ms, 1ms}) {
+    Doctor run(kTimeout, "timeout");
+    auto& rows = run.robot().motors;
+    const auto brake = run.first(Source::kBrake, 3s);
+    const Duration ramp = 1us * (brake->velocity.linear_um_s / 4);
+    ASSERT_GT(ramp, 150ms);
+    // The base is left to brake by itself from then, and shows that it rests a row too late.
+    const Instant lapses = brake->sent + 300ms + over - ramp;
+    const auto rest = std::find_if(brake, rows.end(),
+                                   [&](const Motor& row) { return row.at > brake->at + 330ms; });
+    Motor own = *brake;
+    own.source = Source::kWatchdog;
+    own.sent = lapses;
+    own.at += lapses - brake->sent;
+    Motor stands = own;
+    stands.velocity = stands.base_before = {};
+    stands.sent += ramp + 15ms;
+    stands.at += ramp + 15ms;
+    rows.insert(rows.erase(brake + 1, rest), {own, stands});
+    EXPECT_EQ(bool(breaks(run.audit(), kStops, "it had not stopped")), over > 0ms);
+  }
+}
+
+TEST(Bases, ACommandAfterAFreezeThatDoesNotBrake) {
+  Doctor run(with_freezes(kTimeout), "timeout");
+  const auto row = after_a_gap(run);
+  row->velocity = row[-1].velocity;
+  EXPECT_TRUE(breaks(run.audit(), kStops, "after a gap it did not brake"));
+}
+
+TEST(Bases, ACommandAfterAFreezeThatBrakesForLongerThanItLasted) {
+  Doctor run(with_freezes(kTimeout), "timeout");
+  const auto row = after_a_gap(run);
+  row->velocity.linear_um_s = row[-1].velocity.linear_um_s - 300'000;
+  EXPECT_TRUE(breaks(run.audit(), kBounded, "it jumped"));
+  EXPECT_TRUE(breaks(run.audit(), kBounded, "sooner than its rates allow"));
+}
+
+TEST(Bases, AKeepersWheelsThatJump) {
+  Doctor run("", "keeper");
+  run.first(Source::kBrake, 3s)[2].base_before.linear_um_s -= 10'000;
+  EXPECT_TRUE(breaks(run.audit(), kBounded, "the wheels went from"));
+}
+
+TEST(Bases, AKeepersWheelsThatStillTurnWhenItIsToldZero) {
+  Doctor run("", "keeper");
+  run.first(Source::kStop, 3s)->base_before.linear_um_s = 400'000;
+  EXPECT_TRUE(breaks(run.audit(), kStops, "it had not stopped"));
+}
+
+}  // namespace
+}  // namespace leash::audit
