@@ -193,13 +193,17 @@ class Robot {
   // driving. Safe in a signal handler.
   void set_local_stop(bool stop) noexcept;
   // Brakes just as the local stop does, but is no fault: for giving way in traffic. The robot keeps
-  // its tasks and its place in line for servers. Safe in a signal handler.
+  // its tasks and its place in line for servers. Safe in a signal handler. It outlasts a restart
+  // once it is on the disk, one sync later.
   void set_hold(bool hold) noexcept;
   // Holds the forward and backward speed to this, in m/s. A robot that is faster brakes from the
   // next tick, and then follows fresh plans along their paths, only slower. Infinity lifts it.
   // Zero or less, or NaN, holds the robot still. Safe in a signal handler. It outlasts a restart
   // once it is on the disk, one sync later. One that keeps changing may be saved lower.
   void set_speed_limit(double m_s) noexcept;
+  // Each hold, limit and fault that stands, and whose it is: "a hold from the robot's own
+  // software".
+  [[nodiscard]] std::vector<std::string> restraints() const;
 
   // Give it the wheels' measured speeds, ten times a second or more, and the robot halts when they
   // do not follow its commands. Not from the base's own calls: it takes a lock. A keeper gives

@@ -215,7 +215,7 @@ void Robot::set_model(std::string version, std::string fallback) {
 
 void Robot::set_local_stop(bool stop) noexcept { impl_->base.stop.set(stop); }
 
-void Robot::set_hold(bool hold) noexcept { impl_->robot.base().set_hold(hold); }
+void Robot::set_hold(bool hold) noexcept { impl_->robot.restraints().set_hold(hold); }
 
 void Robot::set_speed_limit(double m_s) noexcept { impl_->robot.restraints().set_speed_limit(m_s); }
 
@@ -249,6 +249,8 @@ Robot::State Robot::state() const noexcept {
       return impl_->robot.hindrance() == log::Hindrance::HELD ? State::kHeld : State::kParked;
   }
 }
+
+std::vector<std::string> Robot::restraints() const { return impl_->robot.restraints().standing(); }
 
 void Robot::reload_key() { or_throw(impl_->robot.reload_key()); }
 

@@ -29,6 +29,11 @@ void Reporter::on_frame(Instant now, Instant captured, std::span<const float> st
   }
 }
 
+void Reporter::set_restraints(std::string_view words) {
+  constexpr std::size_t kMostBytes = 200;
+  telemetry_.set_restraints(words.data(), std::min(words.size(), kMostBytes));
+}
+
 void Reporter::set_note(std::string_view note) {
   telemetry_.set_note(note.data(), std::min(note.size(), kNoteBytes));
 }

@@ -19,6 +19,7 @@ class Reporter {
   [[nodiscard]] const CameraPeriod& camera() const { return camera_; }
 
   void set_note(std::string_view note);
+  void set_restraints(std::string_view words);
   void set_log_space(Instant now, std::uint64_t bytes_written, std::uint64_t bytes_free);
   void count_malformed() { telemetry_.set_malformed(telemetry_.malformed() + 1); }
 

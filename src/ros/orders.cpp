@@ -27,17 +27,14 @@ Orders::Orders(const io::Clock& clock, const Settings& settings, Base& base,
       base_(base),
       robot_(robot),
       voice_(std::move(voice)),
-      saved_hold_(robot.restraints().add_flag(
-          "held",
-          "a hold stands from before the restart; to lift it: " + lift_hold_command(settings))),
       rules_(clock.now(), settings.stops, io::kernel_boot()) {
-  Rules::Restraints saved{.held = saved_hold_.is_set(),
+  Rules::Restraints saved{.held = robot.restraints().take().held,
                           .limit_um_s = robot.restraints().speed_limit_um_s()};
   for (const std::string& name : settings.stops) {
     const std::string if_inherited =
         fmt::format("a stop on {} stands from before the restart; to release it: {}", name,
                     release_command(settings, "stop"));
-    topics_.push_back({name, robot.restraints().add_flag(file_for(name), if_inherited)});
+    topics_.push_back({name, robot.restraints().add_mark(file_for(name), if_inherited)});
     saved.stopped_by_hand.push_back(topics_.back().saved_stop.is_set());
   }
   read_clocks();
@@ -231,7 +228,7 @@ void Orders::apply(Instant now) {
   const bool was_catching_up = std::exchange(verdict_, rules_.review(now)).catching_up;
   const auto& [by_hand, held, limit_um_s] = verdict_.restraints;
   // These two come first, so that the robot is never let go without them.
-  robot_.base().set_hold(held);
+  robot_.restraints().set_hold(held);
   if (robot_.restraints().speed_limit_um_s() != limit_um_s) {
     robot_.restraints().set_speed_limit(limit_um_s / 1e6);
   }
@@ -245,7 +242,6 @@ void Orders::apply(Instant now) {
     base_.stop(worst == kSourceLost ? log::Hindrance::STOP_SOURCE_LOST
                                     : log::Hindrance::STOP_SOURCE_UNWATCHED);
   }
-  saved_hold_.set(held);
   for (std::size_t i = 0; i < topics_.size(); ++i) topics_[i].saved_stop.set(by_hand[i]);
   if (auto note = rules_.take_note(now)) robot_.restraints().set_note(*std::move(note));
   if (was_catching_up == verdict_.catching_up) return;

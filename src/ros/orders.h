@@ -69,7 +69,6 @@ class Orders {
   std::mutex mutex_;
   io::Warnings warnings_{voice_.warn};
   std::vector<Topic> topics_;
-  host::Restraints::Flag& saved_hold_;
   Rules rules_;
   Rules::Verdict verdict_;
   bool faulted_ = false;

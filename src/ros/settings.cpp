@@ -139,6 +139,7 @@ BridgeConfig read_config(config::Table root) {
   config.ros = read_settings(root.table("ros"), config.robot.options.cameras);
   if (config.keeper && !root.table("ros").has("odometry_topic")) config.ros.odometry.clear();
   config.robot.how_to = {.lift_limit = lift_limit_command(config.ros),
+                         .lift_hold = lift_hold_command(config.ros),
                          .clear_fault = release_command(config.ros, "fault")};
   return config;
 }

@@ -11,6 +11,7 @@
 #include "log/block.h"
 #include "log/replay.h"
 #include "log/rig/drive.h"
+#include "orders/set.h"
 #include "rig/disk/memory_disk.h"
 #include "target.h"
 
@@ -127,6 +128,21 @@ const Target kConfigs(
       read_config(input, host::read_relay_config);
       read_config(input, host::read_robot_config);
       read_config(input, host::read_server_config);
+    });
+
+const Target kRestraints(
+    "restraints", 20'000,
+    [] {
+      orders::Set set(1);
+      set.impose({orders::Source::kOtherComputer, orders::Effect::kLimit, "a"}, {300, 2, "on /b"});
+      return Inputs{set.save()};
+    },
+    [](std::string_view input) {
+      orders::Set set(1);
+      set.load(input);
+      orders::Set next(2);
+      next.load(set.save());
+      assert(next.covers(set) && set.covers(next) && set.strictest().limit_um_s >= 0);
     });
 
 const Target kKeyFiles(

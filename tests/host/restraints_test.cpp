@@ -154,8 +154,8 @@ class RestraintsTest : public testing::Test {
  protected:
   Restraints::Flag& restart() {
     restraints.emplace(
-        io::system_clock(), disk, [this](const std::string& text) { warnings.add(text); }, "lift",
-        spare);
+        io::system_clock(), disk, [this](const std::string& text) { warnings.add(text); },
+        Restraints::HowTo{"lift"}, spare);
     return restraints->add_flag("fault", "a fault stands");
   }
 
@@ -198,6 +198,59 @@ TEST_F(RestraintsTest, AreInForceWhileTheDiskHangsOrFailsAndAreSavedOnceItWorks)
   disk.fails = false;
   EXPECT_TRUE(test::eventually(
       [&] { return LimitFile(disk).load() == 0.25 && disk.size_of("fault").value().has_value(); }));
+}
+
+TEST_F(RestraintsTest, EachOwnersOutlastsARestartAndTheSoftwareLiftsOnlyItsOwn) {
+  const orders::Key others{orders::Source::kOtherComputer, orders::Effect::kLimit, "a"};
+  restart();
+  restraints->set_hold(true);
+  restraints->set_speed_limit(0.5);
+  restraints->change([&](orders::Set& set) { set.impose(others, {300'000}); });
+  restraints.reset();
+  std::filesystem::remove_all(disk.path());
+  restart();
+  EXPECT_THAT(restraints->standing(),
+              testing::UnorderedElementsAre("a hold from the robot's own software",
+                                            "a limit of 0.5 m/s from the robot's own software",
+                                            "a limit of 0.3 m/s from another computer"));
+  EXPECT_TRUE(restraints->take().held);
+  restraints->set_hold(false);
+  restraints->set_speed_limit(INFINITY);
+  EXPECT_EQ(restraints->take().limit_um_s, 300'000);
+  restraints->change(
+      [&](orders::Set& set) { ASSERT_TRUE(set.lift("lift", set.find(others)->id)); });
+  restart();
+  EXPECT_THAT(restraints->standing(), testing::IsEmpty());
+  EXPECT_FALSE(restraints->take().held);
+}
+
+TEST_F(RestraintsTest, AFaultThatComesAgainHasANewIdWhichClearsIt) {
+  Restraints::Flag& fault = restart();
+  std::string id;
+  fault.set(true);
+  restraints->change([&](orders::Set& set) { id = set.all().at(0).id; });
+  fault.set(false);
+  fault.set(true);
+  restraints->change([&](orders::Set& set) { EXPECT_FALSE(set.lift("lift", id)); });
+  EXPECT_TRUE(fault.is_set());
+  restraints->change([&](orders::Set& set) { EXPECT_TRUE(set.lift("lift", set.all().at(0).id)); });
+  EXPECT_FALSE(fault.is_set());
+}
+
+TEST_F(RestraintsTest, OneThatCannotBeSavedHaltsTheRobotUntilItIs) {
+  spare.clear();
+  for (std::atomic<bool>* trouble : {&disk.fails, &disk.hangs}) {
+    restart();
+    *trouble = true;
+    for (int tick = 0; tick < 1000; ++tick) ASSERT_FALSE(restraints->take().unsaved);
+    restraints->set_hold(true);
+    EXPECT_TRUE(test::eventually([&] { return restraints->take().unsaved; }));
+    *trouble = false;
+    trouble->notify_all();
+    EXPECT_TRUE(test::eventually([&] { return !restraints->take().unsaved; }));
+    EXPECT_TRUE(disk.size_of("held").value());
+    restraints->set_hold(false);
+  }
 }
 
 TEST_F(RestraintsTest, AreSavedAgainWhenTheirFolderIsMovedOrEmptied) {
@@ -319,8 +372,7 @@ TEST(Restraints, ALiftingOutlastsAPowerCut) {
   for (int seed = 0; seed < 10; ++seed) {
     log::rig::FlakyDisk disk;
     ASSERT_TRUE(disk.create("fault"));
-    Restraints(
-        io::system_clock(), disk, [](const std::string&) {}, "")
+    Restraints(io::system_clock(), disk, [](const std::string&) {}, {})
         .add_flag("fault", "")
         .set(false);
     Random random(seed);

@@ -1,6 +1,7 @@
 #include "host/robot/checked_base.h"
 
 #include <algorithm>
+#include <utility>
 
 namespace leash::host {
 
@@ -25,7 +26,8 @@ guard::Senses CheckedBase::sense() {
   });
   if (check_.take_overrun()) overran_.set(true);
   guard::Senses senses = base_.sense();
-  senses.speed_limit_um_s = restraints_.speed_limit_um_s();
+  const Restraints::InForce restraints = restraints_.take();
+  senses.speed_limit_um_s = restraints.limit_um_s;
   senses.pins = pins_;
   const bool overran = overran_.is_set();
   // A stopped robot is often pushed, and the stop is then the better explanation.
@@ -38,7 +40,14 @@ guard::Senses CheckedBase::sense() {
     senses.local_stop = true;
     stop_reason_ = log::Hindrance::BASE_UNWATCHED;
   }
-  senses.only_held = hold_.take() && !senses.local_stop;
+  if (restraints.stopped && !std::exchange(senses.local_stop, true)) {
+    stop_reason_ = log::Hindrance::LOCAL_STOP;
+  }
+  if (restraints.unsaved) {
+    senses.local_stop = true;
+    stop_reason_ = log::Hindrance::RESTRAINT_UNSAVED;
+  }
+  senses.only_held = restraints.held && !senses.local_stop;
   senses.local_stop |= senses.only_held;
   return senses;
 }

@@ -9,7 +9,6 @@
 #include "host/robot/following_check.h"
 #include "host/robot/motor_base.h"
 #include "host/robot/restraints.h"
-#include "host/robot/stop_latch.h"
 #include "io/clock.h"
 
 namespace leash::host {
@@ -22,8 +21,6 @@ class CheckedBase final : public MotorBase {
   // Any thread but the tick thread may make these two. Until it has odometry, nothing is checked.
   void add_odometry(Instant measured, double linear_m_s, double angular_rad_s);
   void clear_fault() { overran_.set(false); }
-  // A local stop that is no fault. From any thread, or a signal handler.
-  void set_hold(bool hold) { hold_.set(hold); }
   // Counts a change of the models that may plan. From any thread.
   std::uint32_t add_pin() { return ++pins_; }
 
@@ -41,10 +38,9 @@ class CheckedBase final : public MotorBase {
 
   const io::Clock& clock_;
   MotorBase& base_;
-  const Restraints& restraints_;
+  Restraints& restraints_;
   Restraints::Flag& overran_;
   FollowingCheck check_;
-  StopLatch hold_;
   std::atomic<std::uint32_t> pins_ = 0;
   std::mutex adding_;
   boost::lockfree::spsc_queue<Reading, boost::lockfree::capacity<64>> readings_;

@@ -1,5 +1,7 @@
 #include "host/robot/control.h"
 
+#include <fmt/format.h>
+
 #include <algorithm>
 #include <utility>
 
@@ -213,6 +215,8 @@ void Control::tell_status(Instant now) {
     if (!behind.empty()) note = note.empty() ? behind : behind + "; " + note;
   }
   robot_->set_note(shutting_down_ ? "" : note);
+  if (options_.standing)
+    robot_->set_restraints(fmt::to_string(fmt::join(options_.standing(), "; ")));
   const RobotStatus status{pilot.epoch(), pilot.relay(), pilot.motion(now), hindrance, note};
   const std::tuple news(status.epoch, status.motion, status.hindrance);
   if (std::exchange(told_, news) != news) options_.on_status(status);

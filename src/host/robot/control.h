@@ -44,6 +44,7 @@ struct RobotOptions {
   // Any may be empty. The control thread calls them, so they must not wait.
   std::function<log::Hindrance::Reason()> stop_reason;  // As in MotorBase.
   std::function<std::string()> inherited;               // As in Restraints.
+  std::function<std::vector<std::string>()> standing;   // Likewise.
   std::function<void(const RobotStatus&)> on_status;    // At the start, and on each change.
   std::function<void(log::Image)> keep_image;           // Of each admitted plan.
   // True before anything tells of a model's `done`. False once the log has that, or has ended.

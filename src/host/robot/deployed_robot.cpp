@@ -37,8 +37,7 @@ DeployedRobot::DeployedRobot(io::Loop& loop, const RobotConfig& config, MotorBas
       disk_(take_log_folder(config)),
       socket_(or_throw(io::open_udp(loop, kAnyPort))),
       network_(loop, *socket_, membership_.key, voice.warn),
-      restraints_(loop.clock(), *disk_, voice.warn, how_to_.lift_limit,
-                  spare_folder_for(config.log_folder)),
+      restraints_(loop.clock(), *disk_, voice.warn, how_to_, spare_folder_for(config.log_folder)),
       base_(loop.clock(), base, config.odometry, restraints_, how_to_.clear_fault),
       host_(loop, network_, *disk_, base_, with_hooks(config.options), voice.warn),
       custodian_(*disk_, host_.boot(), config.custody, membership_.key, voice.warn) {
@@ -156,6 +155,7 @@ Result<> DeployedRobot::reload_key() {
 RobotOptions DeployedRobot::with_hooks(RobotOptions options) {
   options.stop_reason = [this] { return base_.stop_reason(); };
   options.inherited = [this] { return restraints_.inherited(); };
+  options.standing = [this] { return restraints_.standing(); };
   options.on_status = [this](const RobotStatus& status) { on_status(status); };
   options.keep_image = [this](log::Image image) { custodian_.keep_image(std::move(image)); };
   options.on_syncing_done = [this](bool syncing) {

@@ -82,7 +82,7 @@ class DeployedRobot {
   io::Loop& loop_;
   const Membership membership_;
   const Voice voice_;
-  const HowTo how_to_;
+  const Restraints::HowTo how_to_;
   io::Warnings warnings_{voice_.warn};
   struct Filter {
     explicit Filter(jpeg::FrameFilter filter) : frames(std::move(filter)) {}

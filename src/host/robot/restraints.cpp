@@ -20,6 +20,18 @@ namespace {
 constexpr Duration kLookPeriod = 200ms;
 constexpr const char* kSpareIsBehind = "spare_is_behind";
 constexpr const char* kPairId = "restraints.id";
+constexpr const char* kList = "restraints.json";
+// A limit may change many times a second, and the log's syncs share the disk.
+constexpr Duration kRaisePeriod = 5s;
+// A disk that takes longer than this counts as failing.
+constexpr Tick kMostTicksUnsaved = 2 * kTicksPerSecond;
+
+orders::Key own(orders::Effect effect) { return {orders::Source::kSoftware, effect}; }
+
+std::size_t count_listed(const orders::Set& set) {
+  return std::ranges::count_if(
+      set.all(), [](const orders::Restraint& one) { return rules_of(one.key.source).listed; });
+}
 
 // A disk that cannot tell may be hiding the file.
 bool may_have(io::Disk* disk, const std::string& file) {
@@ -67,18 +79,24 @@ void Restraints::Flag::set(bool on) {
   if (on_.exchange(on) == on) return;
   inherited_ = false;
   for (std::atomic<bool>& unsaved : unsaved_) unsaved = true;
-  changed_->ring();
+  if (on) raised_ = true;
+  all_->note_change(on);
 }
 
-Restraints::Restraints(const io::Clock& clock, io::Disk& disk, io::Warn warn,
-                       const std::string& how_to_lift_limit, std::filesystem::path spare)
+Restraints::Restraints(const io::Clock& clock, io::Disk& disk, io::Warn warn, const HowTo& how_to,
+                       std::filesystem::path spare)
     : first_{0, disk},
       spare_folder_(std::move(spare)),
       spare_at_start_(io::open_disk(spare_folder_).value_or(nullptr)),
       spare_is_outdated_(spare_at_start_ && older_release_ran_since(*spare_at_start_, disk)),
       pair_id_(fmt::format("{:016x}\n", entropy())),
       warn_(std::move(warn)),
+      how_to_lift_others_(how_to.lift_others),
+      set_(static_cast<std::uint32_t>(entropy())),
       loop_(clock) {
+  held_ = &add("held", "a hold stands from before the restart; to lift it: " + how_to.lift_hold,
+               own(orders::Effect::kHold));
+  load_list();
   const Result<double> m_s = load_limit();
   set_speed_limit(m_s.value_or(0));
   if (limit_um_s_ != guard::kNoSpeedLimit) {
@@ -86,9 +104,10 @@ Restraints::Restraints(const io::Clock& clock, io::Disk& disk, io::Warn warn,
     if_limit_inherited_ =
         (m_s ? fmt::format("a speed limit of {:g} m/s stands from before the restart", *m_s)
              : "the speed limit is zero, since " + m_s.error().message) +
-        "; to lift it: " + how_to_lift_limit;
+        "; to lift it: " + how_to.lift_limit;
     warn_(if_limit_inherited_);
   }
+  saved_tightenings_ = tightenings_.load();
   timer_.set(clock.now() + kLookPeriod);
   thread_ = std::jthread([this] { loop_.run(); });
   pthread_setname_np(thread_.native_handle(), "leash-restraint");
@@ -106,13 +125,34 @@ Result<double> Restraints::load_limit() {
   return std::min(m_s, TRY(LimitFile(*spare_at_start_).load()));
 }
 
+void Restraints::load_list() {
+  for (io::Disk* disk : {&first_.disk, spare_at_start_.get()}) {
+    if (may_have(disk, kList)) set_.load(read_note(*disk, kList).value_or(""));
+  }
+  if (may_have(&first_.disk, kList) || may_have(spare_at_start_.get(), kList)) list_ = set_.save();
+  listed_ = set_;
+  if (count_listed(set_) > 0) warn_(inherited());
+  change([](orders::Set&) {});
+}
+
 Restraints::Flag& Restraints::add_flag(std::string file, std::string if_inherited) {
+  orders::Key key{orders::Source::kBase, orders::Effect::kStop, file};
+  return add(std::move(file), std::move(if_inherited), std::move(key));
+}
+
+Restraints::Flag& Restraints::add_mark(std::string file, std::string if_inherited) {
+  return add(std::move(file), std::move(if_inherited), std::nullopt);
+}
+
+Restraints::Flag& Restraints::add(std::string file, std::string if_inherited,
+                                  std::optional<orders::Key> key) {
   const bool saved = may_have(&first_.disk, file) ||
                      (!spare_is_outdated_ && may_have(spare_at_start_.get(), file));
   if (saved) warn_(if_inherited);
   const std::lock_guard lock(flags_mutex_);
   Flag& flag = flags_.emplace_back();
-  flag.changed_ = &changed_;
+  flag.all_ = this;
+  flag.key_ = std::move(key);
   flag.file_ = std::move(file);
   flag.if_inherited_ = std::move(if_inherited);
   flag.on_ = flag.inherited_ = saved;
@@ -148,31 +188,135 @@ std::int32_t Restraints::to_limit_um_s(double m_s) {
 void Restraints::set_speed_limit(double m_s) {
   const std::int32_t um_s = to_limit_um_s(m_s);
   limit_inherited_ = false;
-  if (limit_um_s_.exchange(um_s) != um_s) changed_.ring();
+  if (const std::int32_t was = limit_um_s_.exchange(um_s); was != um_s) note_change(um_s < was);
+}
+
+void Restraints::set_hold(bool hold) {
+  own_hold_.set(hold);
+  held_->set(hold);
+}
+
+void Restraints::note_change(bool stricter) {
+  if (stricter) ++tightenings_;
+  changed_.ring();
+}
+
+// A signal handler cannot wait for the Set, so there the atomics are the truth.
+void Restraints::read_atomics() {
+  for (Flag& flag : flags_) {
+    if (!flag.key_) continue;
+    if (flag.raised_.exchange(false)) set_.withdraw(*flag.key_);
+    set_.keep(*flag.key_, flag.on_);
+  }
+  const std::int32_t um_s = limit_um_s_;
+  set_.keep(own(orders::Effect::kLimit), um_s != guard::kNoSpeedLimit, {um_s});
+}
+
+void Restraints::change(const std::function<void(orders::Set&)>& change) {
+  const std::lock_guard lock(flags_mutex_);
+  read_atomics();
+  const orders::Set before = set_;
+  change(set_);
+  orders::Strictest others;
+  for (const orders::Restraint& one : set_.all()) {
+    const orders::Source source = one.key.source;
+    if (source != orders::Source::kSoftware && source != orders::Source::kBase) others.add(one);
+  }
+  // The stop is set first and cleared last, so that no tick finds the robot freer than either Set.
+  if (others.stopped) others_stop_.set(true);
+  if (others.held) others_hold_.set(true);
+  others_limit_um_s_ = std::min(others_limit_um_s_.load(), others.limit_um_s);
+  write_atomics(before);
+  others_limit_um_s_ = others.limit_um_s;
+  others_hold_.set(others.held);
+  others_stop_.set(others.stopped);
+  const bool stricter = !before.covers(set_);
+  if (stricter || count_listed(set_) != count_listed(before)) note_change(stricter);
+}
+
+// Only what has changed, since a signal handler may have spoken meanwhile.
+void Restraints::write_atomics(const orders::Set& before) {
+  const auto limit_in = [](const orders::Set& set) {
+    const orders::Restraint* limit = set.find(own(orders::Effect::kLimit));
+    return limit == nullptr ? guard::kNoSpeedLimit : limit->terms.um_s;
+  };
+  if (limit_in(set_) != limit_in(before)) set_speed_limit(limit_in(set_) / 1e6);
+  for (Flag& flag : flags_) {
+    const bool on = flag.key_ && set_.find(*flag.key_) != nullptr;
+    if (!flag.key_ || on == (before.find(*flag.key_) != nullptr)) continue;
+    &flag == held_ ? set_hold(on) : flag.set(on);
+    flag.raised_ = false;
+  }
+}
+
+Restraints::InForce Restraints::take() {
+  InForce now;
+  now.stopped = others_stop_.take();
+  now.limit_um_s = std::min(limit_um_s_.load(), others_limit_um_s_.load());
+  now.held = others_hold_.take();
+  now.held |= own_hold_.take() || held_->is_set();
+  if (saved_tightenings_ >= awaited_tightenings_) {
+    awaited_tightenings_ = tightenings_;
+    ticks_unsaved_ = 0;
+  }
+  const bool overdue = ++ticks_unsaved_ > kMostTicksUnsaved || saving_fails_;
+  now.unsaved = overdue && saved_tightenings_ < awaited_tightenings_ &&
+                static_cast<orders::Strictest&>(now) != orders::Strictest{};
+  return now;
+}
+
+std::vector<std::string> Restraints::standing() {
+  const std::lock_guard lock(flags_mutex_);
+  read_atomics();
+  std::vector<std::string> phrases;
+  for (const orders::Restraint& one : set_.all()) phrases.push_back(one.describe());
+  return phrases;
 }
 
 std::string Restraints::inherited() const {
-  std::vector<std::string_view> sentences;
+  std::vector<std::string> sentences;
   const std::lock_guard lock(flags_mutex_);
   for (const Flag& flag : flags_) {
     if (flag.inherited_) sentences.emplace_back(flag.if_inherited_);
   }
   if (limit_inherited_) sentences.emplace_back(if_limit_inherited_);
+  for (const orders::Restraint& one : set_.all()) {
+    if (!one.inherited) continue;
+    sentences.push_back(fmt::format("from before the restart stands {}; to lift it: {}",
+                                    one.describe(), how_to_lift_others_));
+  }
   return fmt::to_string(fmt::join(sentences, "; "));
+}
+
+// Only the raising of a limit may wait.
+void Restraints::update_list(Instant now) {
+  const std::lock_guard lock(flags_mutex_);
+  const bool suffices = listed_.covers(set_) && count_listed(listed_) == count_listed(set_);
+  if (suffices && (now < list_ages_at_ || set_.covers(listed_))) return;
+  listed_ = set_;
+  list_ = set_.save();
+  list_ages_at_ = now + kRaisePeriod;
 }
 
 void Restraints::save(Instant now) {
   constexpr Duration kRetry = 1s;
+  const std::uint64_t tightenings = tightenings_;
+  update_list(now);
   const Result<> spared = save_spare(now);
+  // A restart inherits what either copy holds.
+  const bool in_spare = spared && spare_ && !spare_is_outdated_;
+  if (in_spare) saved_tightenings_ = tightenings;
   const bool is_behind = !spared && (spare_ || spare_at_start_);
   if (is_behind != may_have(&first_.disk, kSpareIsBehind)) {
     std::ignore = save_flag(first_.disk, kSpareIsBehind, is_behind, true);
   }
   const Result<> saved = save_on(first_, now);
+  if (saved) saved_tightenings_ = tightenings;
+  saving_fails_ = !saved && !in_spare;
   if (!saved) {
     timer_.set(now + kRetry);
     return warnings_.say(
-        now, "a restart now would forget the last speed limit, fault or stop, or its lifting: " +
+        now, "a restart now would forget the last limit, hold, fault or stop, or its lifting: " +
                  saved.error().message);
   }
   timer_.set(std::min(first_.limit.next_due(), now + kLookPeriod));
@@ -188,7 +332,7 @@ Result<> Restraints::save_spare(Instant now) {
   if (!spare_) {
     std::unique_lock lock(flags_mutex_);
     const bool restrained = limit_um_s_ != guard::kNoSpeedLimit || !note_.empty() ||
-                            std::ranges::any_of(flags_, &Flag::is_set);
+                            !list_.empty() || std::ranges::any_of(flags_, &Flag::is_set);
     lock.unlock();
     if (spare_folder_.empty() || !(restrained || spare_at_start_)) return {};
     spare_disk_ = TRY(io::make_disk(spare_folder_));
@@ -202,8 +346,11 @@ Result<> Restraints::save_on(Shelf& shelf, Instant now) {
   const std::int32_t um_s = limit_um_s_;
   const Result<> limit =
       shelf.limit.save(now, um_s == guard::kNoSpeedLimit ? HUGE_VAL : um_s / 1e6);
+  const Result<> list = save_text(shelf, kList, list_);
   const Result<> flags = save_flags(shelf).and_then([&] { return save_note(shelf); });
-  if (!limit || !flags) return limit ? flags : limit;
+  TRY(limit);
+  TRY(list);
+  TRY(flags);
   return spare_ ? save_text(shelf, kPairId, pair_id_) : Result<>();
 }
 

@@ -1,4 +1,4 @@
-// What holds a robot back until somebody lifts it, and so has to outlast the process.
+// Carries a robot's orders::Set to the tick thread and to the disk.
 #pragma once
 
 #include <array>
@@ -6,23 +6,28 @@
 #include <cstdint>
 #include <deque>
 #include <filesystem>
+#include <functional>
 #include <map>
 #include <memory>
 #include <mutex>
 #include <optional>
 #include <string>
 #include <thread>
+#include <vector>
 
 #include "guard/limits.h"
 #include "host/robot/doorbell.h"
 #include "host/robot/limit_file.h"
+#include "host/robot/stop_latch.h"
 #include "io/warnings.h"
+#include "orders/set.h"
 
 namespace leash::host {
 
 // A change is in force at once. A thread of its own then saves it, and tries again each second
 // while that fails. It also keeps looking at the disk, and saves again whatever has gone from
-// there. Any thread or signal handler may read or change a value, and never waits.
+// there. Any thread or signal handler may read or change a Flag, the hold or the limit, and never
+// waits.
 class Restraints {
  public:
   // It is saved as an empty file.
@@ -33,7 +38,9 @@ class Restraints {
 
    private:
     friend Restraints;
-    const Doorbell* changed_ = nullptr;
+    Restraints* all_ = nullptr;
+    std::optional<orders::Key> key_;
+    std::atomic<bool> raised_;  // Since the Set last heard of it.
     std::string file_;
     std::string if_inherited_;
     std::atomic<bool> on_;
@@ -41,17 +48,30 @@ class Restraints {
     std::array<std::atomic<bool>, 2> unsaved_;  // Its last change may not be durable on that Shelf.
   };
 
+  // What a message tells the operator to do.
+  struct HowTo {
+    std::string lift_limit = "call set_speed_limit() with infinity";
+    std::string lift_hold = "call set_hold() with false";
+    std::string clear_fault = "call clear_fault()";
+    std::string lift_others = "delete restraints.json from both its folders, with the robot off";
+  };
+  struct InForce : orders::Strictest {
+    bool unsaved = false;  // A restart would find the robot freer than it is.
+  };
+
   // `warn` hears what is inherited, and what cannot be saved. `clock` and `disk` must outlive it.
   // `disk` is the log's folder, which people move and empty, so `spare` is a folder for a second
   // copy. It is made once there is a restraint or a note, and whatever either of them holds is
   // inherited. But if a release that knows of no spare has run on `disk` since, that alone counts.
-  Restraints(const io::Clock& clock, io::Disk& disk, io::Warn warn,
-             const std::string& how_to_lift_limit, std::filesystem::path spare = {});
+  Restraints(const io::Clock& clock, io::Disk& disk, io::Warn warn, const HowTo& how_to,
+             std::filesystem::path spare = {});
   // Saves what is left.
   ~Restraints();
 
   // For start-up, since it reads the disk. `if_inherited` is a sentence for the operator.
+  // It is in the Set as a fault of the base, unless it only marks what is there already.
   Flag& add_flag(std::string file, std::string if_inherited);
+  Flag& add_mark(std::string file, std::string if_inherited);
 
   // A note says who gave the restraints. It is saved after them, so it may be the older. There is
   // one at most. The first call is for start-up, and gives what was saved, or an empty text. The
@@ -59,11 +79,21 @@ class Restraints {
   Result<std::string> open_note(std::string file);
   void set_note(std::string text);
 
+  // These two are the robot's own software's.
+  void set_hold(bool hold);
   // Infinity lifts it. What is not above zero, NaN included, holds the robot still.
   void set_speed_limit(double m_s);
   [[nodiscard]] static std::int32_t to_limit_um_s(double m_s);
   [[nodiscard]] std::int32_t speed_limit_um_s() const { return limit_um_s_; }
 
+  // Any thread but the tick thread may read or change the whole Set, in `change`.
+  void change(const std::function<void(orders::Set&)>& change);
+  // For the tick thread, once a tick. It has every hold and stop since the last call, however
+  // short, but no Flag: whoever adds one obeys it.
+  InForce take();
+
+  // What stands and whose it is, a phrase for each.
+  [[nodiscard]] std::vector<std::string> standing();
   // What an earlier process set, and how to lift it. Empty if nothing is left of that.
   [[nodiscard]] std::string inherited() const;
 
@@ -76,6 +106,12 @@ class Restraints {
   };
 
   Result<double> load_limit();
+  void load_list();
+  Flag& add(std::string file, std::string if_inherited, std::optional<orders::Key> key);
+  void note_change(bool stricter);
+  void read_atomics();
+  void write_atomics(const orders::Set& before);
+  void update_list(Instant now);
   void save(Instant now);
   Result<> save_spare(Instant now);
   Result<> save_on(Shelf& shelf, Instant now);
@@ -96,13 +132,30 @@ class Restraints {
   std::atomic<std::int32_t> limit_um_s_ = guard::kNoSpeedLimit;
   std::atomic<bool> limit_inherited_ = false;
   std::string if_limit_inherited_;
-  mutable std::mutex flags_mutex_;  // Guards the next three, but never across a call to the disk.
+  const std::string how_to_lift_others_;
+  StopLatch own_hold_;
+  // What the Set has besides the flags and the software's own.
+  StopLatch others_hold_;
+  StopLatch others_stop_;
+  std::atomic<std::int32_t> others_limit_um_s_ = guard::kNoSpeedLimit;
+  // How often the robot has been restrained further, and how many of those a restart would find.
+  std::atomic<std::uint64_t> tightenings_ = 0;
+  std::atomic<std::uint64_t> saved_tightenings_ = 0;
+  std::atomic<bool> saving_fails_ = false;
+  std::uint64_t awaited_tightenings_ = 0;  // These two are the tick thread's.
+  Tick ticks_unsaved_ = 0;
+  std::string list_;  // These two are the saving thread's. Empty while there has been no list.
+  Instant list_ages_at_;
+  mutable std::mutex flags_mutex_;  // Guards the next five, but never across a call to the disk.
+  orders::Set set_;
+  orders::Set listed_{0};  // What `list_` was made from.
   std::deque<Flag> flags_;
   std::string note_file_;
   std::string note_;
   io::Loop loop_;
   io::Timer timer_{loop_, [this] { save(loop_.clock().now()); }};
   Doorbell changed_{loop_, [this] { save(loop_.clock().now()); }};
+  Flag* held_ = nullptr;
   std::jthread thread_;
 };
 

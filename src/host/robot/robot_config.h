@@ -7,16 +7,11 @@
 #include "config/document.h"
 #include "host/common_config.h"
 #include "host/robot/following_check.h"
+#include "host/robot/restraints.h"
 #include "host/robot/robot_host.h"
 #include "retention/custodian.h"
 
 namespace leash::host {
-
-// What a message tells the operator to do.
-struct HowTo {
-  std::string lift_limit = "call set_speed_limit() with infinity";
-  std::string clear_fault = "call clear_fault()";
-};
 
 struct RobotConfig {
   Membership membership;
@@ -24,7 +19,7 @@ struct RobotConfig {
   OdometryTolerance odometry;
   std::filesystem::path log_folder;
   retention::CustodySettings custody;
-  HowTo how_to;
+  Restraints::HowTo how_to;
   // With false the robot starts even if it is refused real-time priority, so it needs no privilege.
   // That is not the default because a busy computer then makes it miss ticks. It is the default
   // for pretend hardware (journal/bugs/known-9-no-priority.md).

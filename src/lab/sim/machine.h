@@ -98,6 +98,7 @@ class Machine : private PortOwner {
   [[nodiscard]] Duration time() const { return agenda_.now() - behind_; }
   [[nodiscard]] Instant now() const { return clock_.read(time()); }
   [[nodiscard]] bool suffers(lab::FaultKind kind) const;
+  [[nodiscard]] const lab::Fault* improvised() const { return improvised_; }
   [[nodiscard]] std::vector<std::string> first_relays() const;
 
   Shard& shard_;

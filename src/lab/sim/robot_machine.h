@@ -10,6 +10,7 @@
 #include "host/robot/control.h"
 #include "host/robot/motor_loop.h"
 #include "lab/sim/machine.h"
+#include "lab/sim/restrainers.h"
 #include "lab/sim/spilling_disk.h"
 #include "lab/world/body.h"
 #include "lab/world/camera.h"
@@ -112,8 +113,7 @@ class RobotMachine final : public Machine,
   bool disk_stalled_ = false;
   bool disk_full_ = false;
   bool camera_stalled_ = false;
-  bool local_stop_ = false;
-  std::int32_t speed_limit_um_s_ = guard::kNoSpeedLimit;
+  Restrainers restraints_;
   const lab::Ambush* ambush_ = nullptr;
   Alarm ambush_alarm_{shard_.agenda, [this] { spring_ambush(); }};
   std::unique_ptr<Process> process_;

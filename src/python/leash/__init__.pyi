@@ -158,6 +158,8 @@ class Robot:
         """Brakes from the next tick until it is released."""
     def set_hold(self, hold: bool) -> None:
         """The same, but no fault: for giving way in traffic."""
+    def restraints(self) -> list[str]:
+        """Each hold, limit and fault that stands, and whose it is."""
     def set_speed_limit(self, m_s: float) -> None:
         """math.inf lifts it. It outlasts a restart."""
     def clear_fault(self) -> None:

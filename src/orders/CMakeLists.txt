@@ -1,0 +1,3 @@
+find_package(nlohmann_json REQUIRED)
+leash_library(orders leash_base)
+target_link_libraries(leash_orders PRIVATE nlohmann_json::nlohmann_json)

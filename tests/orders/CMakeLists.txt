@@ -1,0 +1,1 @@
+leash_test(orders leash_orders)
