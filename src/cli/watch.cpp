@@ -26,7 +26,7 @@ Result<Exit> status(const Flags& flags) {
   const ops::Status status = TRY(ops::fleet_status(flags.relays, flags.form));
   fmt::print("{}", status.text);
   if (status.verdict == ops::Level::kFault) return Exit::kFleetFault;
-  return status.verdict == ops::Level::kWarning ? Exit::kFleetWarning : Exit::kWell;
+  return status.verdict >= ops::Level::kUnknown ? Exit::kFleetWarning : Exit::kWell;
 }
 
 void add_relays(CLI::App& command, ops::Relays& relays) {
@@ -50,7 +50,8 @@ void add_watch(CLI::App& app) {
   page.add_option("--listen", flags->listen, "Where to serve it")->capture_default_str();
 
   CLI::App& once = add_command(
-      app, "status", "Say whether a cluster is well; exit with 4 for a warning, 5 for a fault",
+      app, "status",
+      "Say whether a cluster is well; exit with 4 for a warning or if unknown, 5 for a fault",
       "leash status 10.0.0.7:7300", [flags] { return status(*flags); });
   add_relays(once, flags->relays);
   once.add_flag("--json", flags->form.json, "Print JSON");

@@ -42,12 +42,14 @@ Json relays_json(const Overview& fleet) {
     list.push_back(
         {{"name", as_text(relay.name())}, {"state", "silent"}, {"why", as_text(relay.why())}});
   }
-  for (const auto& [relay, robots, isolated] : fleet.relays) {
+  for (const auto& [relay, robots, isolated, cut_off] : fleet.relays) {
     const auto [slots, busy] = slots_of(*relay);
     const char* state = relay->open() ? "open" : "closed";
     if (in_reserve(*relay)) state = "reserve";
+    if (relay->draining()) state = "draining";
+    if (isolated) state = "isolated";
     list.push_back({{"name", as_text(relay->name())},
-                    {"state", isolated ? "isolated" : state},
+                    {"state", cut_off ? "cut_off" : state},
                     {"duty", word_for(kDuties, relay->duty())},
                     {"robots", robots},
                     {"slots", slots},
@@ -61,7 +63,7 @@ Json relays_json(const Overview& fleet) {
 
 struct ModelSums {
   std::vector<const ServerState*> servers;
-  std::array<std::uint64_t, 5> outcomes{};
+  std::vector<const Outcomes*> outcomes;
   std::size_t pinned_robots = 0;
 };
 
@@ -85,12 +87,11 @@ Json json_of(std::string_view version, ModelSums& model) {
   json["first_unwell"] = std::move(unwell);
   std::ranges::sort(latencies);
   json["latency_ms"] = latencies.empty() ? Json() : Json(latencies[latencies.size() / 2]);
-  const auto [planned, late, invalid, failed, recalled] = model.outcomes;
-  json["outcomes"] = {{"planned", planned},
-                      {"late", late},
-                      {"invalid", invalid},
-                      {"failed", failed},
-                      {"recalled", recalled}};
+  for (const OutcomeKind& kind : kOutcomeKinds) {
+    std::uint64_t sum = 0;
+    for (const Outcomes* calls : model.outcomes) sum += (calls->*kind.get)();
+    json["outcomes"][kind.word] = sum;
+  }
   json["pinned_robots"] = model.pinned_robots;
   return json;
 }
@@ -100,15 +101,15 @@ Json models_json(const Overview& fleet) {
   for (const ServerState* server : fleet.servers) {
     models[server->model_version()].servers.push_back(server);
   }
-  for (const RelayState& relay : fleet.states.relays()) {
-    for (const Outcomes& calls : relay.outcomes()) {
-      const std::array counts{calls.planned(), calls.late(), calls.invalid(), calls.failed(),
-                              calls.recalled()};
-      if (counts == decltype(counts){}) continue;
-      auto& sums = models[calls.model_version()].outcomes;
-      std::ranges::transform(sums, counts, sums.begin(), std::plus());
+  const auto add_outcomes = [&](const auto& from) {
+    for (const Outcomes& calls : from.outcomes()) {
+      const auto has_some = [&](const OutcomeKind& kind) { return (calls.*kind.get)() > 0; };
+      if (std::ranges::any_of(kOutcomeKinds, has_some))
+        models[calls.model_version()].outcomes.push_back(&calls);
     }
-  }
+  };
+  std::ranges::for_each(fleet.states.relays(), add_outcomes);
+  add_outcomes(fleet.states);
   for (const auto& [name, robot] : fleet.registry.robots()) {
     const std::string& pin = robot.state.model_version();
     if (!pin.empty() && is_heard(robot.state)) ++models[pin].pinned_robots;
@@ -141,7 +142,7 @@ Json builds_json(const Overview& fleet) {
   return list;
 }
 
-Json pool_json(const ShortPool& pool) {
+Json pool_json(const ShortPool& pool, const std::optional<Slowdown>& slowdown) {
   std::string words =
       "The pool is short, so robots take turns on " + counted(pool.servers, "server");
   if (pool.expire_after_ms > 0)
@@ -151,10 +152,15 @@ Json pool_json(const ShortPool& pool) {
     words += fmt::format(" Robots that wait are pinned to {:?}, and need servers of their version.",
                          fmt::join(pool.waiting_pins, ", "));
   }
-  if (pool.servers_wanted > 0)
+  if (slowdown) {
+    words += " The model has slowed, so look there before you add servers.";
+  } else if (pool.withholds_slots()) {
+    words += fmt::format(" They use {} of their {} slots.", pool.slots, pool.slots_configured);
+  } else if (pool.servers_wanted > 0) {
     words +=
         fmt::format(" About {} would carry the fleet{}.", pool.servers_wanted,
                     pool.expire_after_ms < kLongExpiryMs ? ", or fewer with a later expiry" : "");
+  }
   Json waits = Json::array();
   for (const RobotState* robot : pool.longest_waits) {
     waits.push_back({{"name", as_text(robot->name())}, {"waited_s", robot->waited_ms() / 1e3}});
@@ -196,7 +202,8 @@ Json status_json(const Overview& fleet, const std::vector<Finding>& findings) {
   status["robots_in_trouble"] = {{"count", fleet.troubles.size()},
                                  {"first", troubles_json(fleet, kMostNamed)}};
   status["robots_paused"] = paused_json(fleet, kMostNamed);
-  status["short_pool"] = fleet.short_pool ? pool_json(*fleet.short_pool) : Json();
+  status["robots_with_notes"] = notes_json(fleet, kMostNamed);
+  status["short_pool"] = fleet.short_pool ? pool_json(*fleet.short_pool, fleet.slowdown) : Json();
   status["relays"] = relays_json(fleet);
   status["unseen_relays"] = fleet.unseen.size();
   status["models"] = models_json(fleet);
@@ -233,6 +240,23 @@ Json paused_json(const Overview& fleet, std::size_t most) {
   return {{"count", paused.size()}, {"first", std::move(list)}};
 }
 
+Json notes_json(const Overview& fleet, std::size_t most) {
+  std::size_t count = 0, limited = 0;
+  Json list = Json::array();
+  // Those that are limited come first, since one stall of a machine gives all of its robots a note.
+  for (const bool has_limit : {true, false}) {
+    for (const auto& [name, robot] : fleet.registry.robots()) {
+      if (robot.state.has_speed_limit_m_s() != has_limit) continue;
+      const std::vector<std::string> notes = notes_of(robot.state);
+      if (notes.empty()) continue;
+      limited += has_limit ? 1 : 0;
+      if (count++ >= most) continue;
+      list.push_back({{"name", as_text(name)}, {"notes", fmt::to_string(fmt::join(notes, "; "))}});
+    }
+  }
+  return {{"count", count}, {"limited", limited}, {"first", std::move(list)}};
+}
+
 Json robot_json(const Overview& fleet, const Registry::Robot& entry) {
   const RobotState& robot = entry.state;
   const wire::Telemetry& telemetry = robot.telemetry();
@@ -247,6 +271,9 @@ Json robot_json(const Overview& fleet, const Registry::Robot& entry) {
   json["trouble"] = trouble ? Json(trouble->words) : Json();
   json["hindrance"] = text_or_null(hindrance_of(robot).value_or(""));
   json["pause"] = text_or_null(pause_of(robot).value_or(""));
+  json["notes"] = notes_of(robot);
+  json["speed_limit_m_s"] =
+      only_if(robot.has_speed_limit_m_s(), rounded(robot.speed_limit_m_s(), 1000));
   json["held_s"] = only_if(state_of(robot) == kHeld, robot.held_ms() / 1e3);
   json["unfinished_tasks"] = only_if(robot.has_sign_off(), robot.sign_off().unfinished());
   json["instruction"] = as_text(telemetry.instruction());
@@ -263,6 +290,10 @@ Json robot_json(const Overview& fleet, const Registry::Robot& entry) {
   json["build"] = text_or_null(telemetry.build());
   json["boot"] = boot_of(robot);
   json["driven_m"] = static_cast<double>(telemetry.driven_mm()) / 1e3;
+  json["spent_s"] = Json();
+  for (std::size_t use = 0; const std::uint64_t ticks : telemetry.spent().ticks()) {
+    json["spent_s"][word_for(kUses, use++)] = static_cast<double>(ticks) / kTicksPerSecond;
+  }
   json["missed_ticks"] = telemetry.missed_ticks();
   json["log_hours_left"] =
       only_if(telemetry.has_log_hours_left(), rounded(telemetry.log_hours_left()));

@@ -17,6 +17,7 @@ inline constexpr std::size_t kAll = std::numeric_limits<std::size_t>::max();
 Json troubles_json(const Overview& fleet, std::size_t most = kAll);
 // Sign-offs that left tasks unfinished, and then holds, oldest first.
 Json paused_json(const Overview& fleet, std::size_t most = kAll);
+Json notes_json(const Overview& fleet, std::size_t most = kAll);
 Json robot_json(const Overview& fleet, const Registry::Robot& entry);
 Json robots_json(const Overview& fleet);
 Json servers_json(const Overview& fleet);

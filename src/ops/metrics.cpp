@@ -152,13 +152,10 @@ void add_servers(Exposition& metrics, const RelayState& state) {
 
 void add_models(Exposition& metrics, const relay::View& view) {
   for (const auto& [version, outcomes] : view.outcomes) {
-    for (const auto& [outcome, count] : {std::pair{"planned", outcomes.planned},
-                                         {"late", outcomes.late},
-                                         {"invalid", outcomes.invalid},
-                                         {"failed", outcomes.failed},
-                                         {"recalled", outcomes.recalled}}) {
+    for (const OutcomeKind& kind : kOutcomeKinds) {
       metrics.add("relay_outcomes_total", "What came of the frames that each model was given.",
-                  count, {{"model_version", as_text(version)}, {"outcome", outcome}});
+                  outcomes.*kind.count,
+                  {{"model_version", as_text(version)}, {"outcome", kind.word}});
     }
   }
   metrics.add("relay_model_latency_seconds", "From a request to its answer.", view.model_latency);
@@ -178,7 +175,8 @@ std::string relay_metrics(const host::RelayHost::Snapshot& snapshot, const Relay
   }
   metrics.add("relay_load_ratio", "The share of time that its thread works.", snapshot.busy_share);
   metrics.add("relay_peers", "Relays that it hears, itself included.", state.directory_size());
-  metrics.add("relay_short_of_slots", "1 while its robots take turns.", state.short_of_slots());
+  metrics.add("relay_short_of_slots", "1 while its robots take turns, or wait with no slot at all.",
+              state.short_of_slots());
   metrics.add("relay_keyring_info", "Relays that admit the same keys have the same digest.", 1,
               {{"digest", state.keyring_digest()}});
   for (const auto& [event, count] : snapshot.view.counts) {
@@ -192,6 +190,10 @@ std::string relay_metrics(const host::RelayHost::Snapshot& snapshot, const Relay
               static_cast<double>(counts.wanting_ticks) * tick_s);
   metrics.add("relay_fresh_seconds_total", "The part of that time which a plan drove.",
               static_cast<double>(counts.fresh_ticks) * tick_s);
+  for (std::size_t i = 0; i < kUses.size(); ++i) {
+    metrics.add("relay_spent_seconds_total", "What its robots say became of the time wanted.",
+                static_cast<double>(counts.spent_ticks[i]) * tick_s, {{"use", word_for(kUses, i)}});
+  }
   for (std::size_t i = 0; i < counts.refusals.size(); ++i) {
     metrics.add("relay_refusals_total", "Plans that its robots refused.", counts.refusals[i],
                 {{"reason", word_for(guard::kRefusalNames, i)}});
@@ -245,10 +247,14 @@ std::string fleet_metrics(const Overview& fleet, const std::vector<Finding>& fin
     metrics.add("fleet_robots", "Robots, each once.", fleet.robots_by_state[i],
                 {{"state", word_for(kRobotStates, i)}});
   }
-  if (fleet.short_pool && fleet.short_pool->servers_wanted > 0) {
+  std::size_t wanted = fleet.short_pool ? fleet.short_pool->servers_wanted : 0;
+  // How many more it takes is not known until one has been timed.
+  const auto is_short = std::ranges::any_of(fleet.states.relays(), &RelayState::short_of_slots);
+  if (is_short && !fleet.short_pool) wanted = 1;
+  if (wanted > 0) {
     metrics.add("fleet_servers_wanted",
-                "About how many would carry the fleet, if the pool is short.",
-                fleet.short_pool->servers_wanted);
+                "About how many would carry the fleet, if the pool is short. 1 if none is well.",
+                wanted);
   }
   for (const ServerState* server : fleet.servers) {
     metrics.add("fleet_servers", "Servers, each once.", 1, labels_of(*server, health_of(*server)));

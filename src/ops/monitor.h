@@ -2,6 +2,7 @@
 #pragma once
 
 #include <deque>
+#include <map>
 #include <optional>
 #include <vector>
 
@@ -25,14 +26,7 @@ class Monitor {
   Monitor& operator=(const Monitor&) = delete;
 
   // `now` rises from call to call, and `unix_s` only labels the history.
-  void update(Instant now, double unix_s, Poll round) {
-    round_ = std::move(round);
-    registry_.update(now, round_.states, !unseen_relays(round_.states).empty());
-    fleet_.emplace(round_.states, registry_);
-    findings_ = judge(*fleet_);
-    history_.push_back({now, unix_s, fleet_->figures});
-    if (history_.size() > kSamples) history_.pop_front();
-  }
+  void update(Instant now, double unix_s, Poll round);
 
   // These hold until the next update.
   [[nodiscard]] const Poll& round() const { return round_; }
@@ -51,7 +45,12 @@ class Monitor {
  private:
   static constexpr std::size_t kSamples = 600;
 
+  // A relay's last minute of calls did happen, though it has stopped answering.
+  void keep_outcomes(Instant now);
+
   Poll round_;
+  // When each relay process last answered, and its calls as of then.
+  std::map<std::pair<std::string, std::uint64_t>, std::pair<Instant, std::vector<Outcomes>>> calls_;
   Registry registry_;
   std::optional<Overview> fleet_{std::in_place, round_.states, registry_};
   std::vector<Finding> findings_ = judge(*fleet_);

@@ -5,8 +5,6 @@
 #include <boost/locale/utf.hpp>
 #include <iterator>
 
-#include "relay/view.h"
-
 namespace leash::ops {
 namespace {
 
@@ -28,6 +26,11 @@ bool is_heard(const RobotState& robot) {
 bool wants_to_move(const RobotState& robot) {
   const std::size_t state = state_of(robot);
   return state == wire::WAITING || state == wire::DRIVING || state == wire::BRAKING;
+}
+
+bool waits_for_slot(const RobotState& robot) {
+  return state_of(robot) == wire::WAITING &&
+         (robot.cause() == wire::NO_TURN || robot.cause() == wire::NO_SERVERS);
 }
 
 bool has_task(const RobotState& robot) {

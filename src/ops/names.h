@@ -7,6 +7,7 @@
 #include <string_view>
 
 #include "ops/state.pb.h"
+#include "relay/view.h"
 
 namespace leash::ops {
 
@@ -23,9 +24,31 @@ inline constexpr auto kDuties = std::to_array<std::string_view>({"steering", "st
 // Those of wire::Cause.
 inline constexpr auto kCauses = std::to_array<std::string_view>(
     {"none", "no_turn", "no_servers", "too_late", "over_limits", "model_fails", "frames_lost"});
+// Those of wire::Spent::Use.
+inline constexpr auto kUses = std::to_array<std::string_view>(
+    {"drove", "halted", "no_turn", "starting", "gap", "no_relay", "no_servers", "too_late",
+     "over_limits", "model_fails", "frames_lost"});
+static_assert(kUses.size() == wire::Spent::Use_ARRAYSIZE);
 // Those of relay::TimelineEvent::Kind.
 inline constexpr auto kEventKinds =
     std::to_array<std::string_view>({"attached", "dispatched", "other", "plan", "no_plan"});
+
+// What can come of a call: its word, its count in a relay, and that count's field in a state.
+struct OutcomeKind {
+  const char* word;
+  std::uint64_t relay::Outcomes::*count;
+  std::uint64_t (Outcomes::*get)() const;
+  void (Outcomes::*set)(std::uint64_t);
+};
+inline constexpr auto kOutcomeKinds = std::to_array<OutcomeKind>({
+    {"planned", &relay::Outcomes::planned, &Outcomes::planned, &Outcomes::set_planned},
+    {"late", &relay::Outcomes::late, &Outcomes::late, &Outcomes::set_late},
+    {"invalid", &relay::Outcomes::invalid, &Outcomes::invalid, &Outcomes::set_invalid},
+    {"failed", &relay::Outcomes::failed, &Outcomes::failed, &Outcomes::set_failed},
+    {"recalled", &relay::Outcomes::recalled, &Outcomes::recalled, &Outcomes::set_recalled},
+    {"unanswered", &relay::Outcomes::unanswered, &Outcomes::unanswered, &Outcomes::set_unanswered},
+});
+inline constexpr std::uint32_t kOutcomesOverMs = 60'000;
 
 // A robot that waits this many times `max_wait_s` for a metre is starved.
 inline constexpr std::uint32_t kStarvedAfterAims = 4;
@@ -40,6 +63,8 @@ std::string word_for(const std::array<std::string_view, kCount>& words, std::siz
 std::size_t state_of(const RobotState& robot);
 bool is_heard(const RobotState& robot);
 bool wants_to_move(const RobotState& robot);
+// It stands, because other robots have the slots or there are none.
+bool waits_for_slot(const RobotState& robot);
 // It may be held or halted.
 bool has_task(const RobotState& robot);
 std::string boot_of(const RobotState& robot);

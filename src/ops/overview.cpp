@@ -16,6 +16,7 @@ constexpr double kLeastChance = 1e-3;
 constexpr double kRelaysOfARobot = 2;
 constexpr std::size_t kRelaysOfAServer = 4;
 constexpr std::size_t kLongestWaits = 5;
+constexpr std::uint32_t kSlowedBy = 2;
 
 Figures figures_of(const Registry& registry, bool any_unheard) {
   double heard = 0, rated = 0, metres_per_s = 0, wanting = 0, fresh = 0;
@@ -48,6 +49,28 @@ std::size_t roughly(double count) {
   return std::llround(std::ceil(count / unit) * unit);
 }
 
+std::optional<Slowdown> slowdown_of(const std::vector<const ServerState*>& servers) {
+  std::vector<std::pair<std::uint32_t, std::uint32_t>> slowed;
+  std::size_t timed = 0;
+  for (const ServerState* server : servers) {
+    if (health_of(*server) == kServerUnheard || server->best_latency_ms() == 0) continue;
+    ++timed;
+    if (server->latency_ms() / kSlowedBy < server->best_latency_ms()) continue;
+    slowed.emplace_back(server->latency_ms(), server->best_latency_ms());
+  }
+  if (slowed.empty() || 2 * slowed.size() < timed) return std::nullopt;
+  std::ranges::sort(slowed);
+  const auto [now_ms, best_ms] = slowed[slowed.size() / 2];
+  return Slowdown{slowed.size(), now_ms, best_ms};
+}
+
+bool hears_nobody(const RelayState& relay) {
+  const auto is_unheard = [](const ServerState& one) { return health_of(one) == kServerUnheard; };
+  return relay.directory_size() <= 1 && relay.standbys() == 0 &&
+         std::ranges::none_of(relay.robots(), is_heard) &&
+         std::ranges::all_of(relay.servers(), is_unheard);
+}
+
 ShortPool short_pool_of(const Overview& fleet) {
   ShortPool pool;
   double lent = 0, wanted = 0;
@@ -60,13 +83,20 @@ ShortPool short_pool_of(const Overview& fleet) {
     pool.level = std::max(pool.level, relay.shortage().level());
     pool.s_per_metre = std::max<double>(pool.s_per_metre, relay.shortage().s_per_metre());
   }
-  pool.servers = std::ranges::count(fleet.servers, 0U, [](auto* one) { return health_of(*one); });
+  for (const ServerState* server : fleet.servers) {
+    if (health_of(*server) != 0) continue;
+    ++pool.servers;
+    pool.slots += server->slots();
+    pool.slots_configured += std::max(server->slots(), server->slots_configured());
+  }
   const bool mixed = fleet.served && fleet.served->size() > 1;
   std::map<std::uint32_t, int> expiries;
   auto& waits = pool.longest_waits;
   for (const auto& [name, robot] : fleet.registry.robots()) {
     if (!wants_to_move(robot.state) || robot.state.cause() > wire::NO_TURN) continue;
     waits.push_back(&robot.state);
+    ++pool.wanting;
+    if (waits_for_slot(robot.state)) ++pool.waiting;
     const std::string& pin = robot.state.model_version();
     if (mixed && !pin.empty() && robot.state.cause() == wire::NO_TURN &&
         !robot.state.on_fallback()) {
@@ -76,7 +106,8 @@ ShortPool short_pool_of(const Overview& fleet) {
     if (++expiries[expiry] > expiries[pool.expire_after_ms]) pool.expire_after_ms = expiry;
   }
   // The estimate takes every server to be as good as any other for every robot.
-  if (lent > 0 && wanted > lent && fleet.unseen.empty() && pool.waiting_pins.empty()) {
+  if (lent > 0 && wanted > lent && fleet.unseen.empty() && pool.waiting_pins.empty() &&
+      !pool.withholds_slots()) {
     pool.servers_wanted = roughly(static_cast<double>(pool.servers) * wanted / lent);
   }
   std::ranges::stable_sort(waits, std::greater(), &RobotState::waited_ms);
@@ -110,12 +141,15 @@ Overview::Overview(const States& round, const Registry& all)
   const std::size_t in_use = up - std::ranges::count_if(states.relays(), in_reserve);
   const double passed_over =
       1 - kRelaysOfARobot / std::max(static_cast<double>(in_use), kRelaysOfARobot);
+  const bool any_hears = !std::ranges::all_of(states.relays(), hears_nobody);
   for (const RelayState& relay : states.relays()) {
     const std::size_t its = steered[relay.name()];
     const bool found = relay.up_ms() > kRelayFoundMs && !relay.duty_is_new() && !relay.just_woke();
     relays.push_back({&relay, its,
                       its + relay.standbys() == 0 && relay.open() && !in_reserve(relay) && found &&
-                          std::pow(passed_over, settled) < kLeastChance});
+                          std::pow(passed_over, settled) < kLeastChance,
+                      any_hears && hears_nobody(relay) && !relay.draining() &&
+                          relay.up_ms() > kRelayFoundMs && !relay.just_woke()});
   }
 
   // A server leaves a relay without a word.
@@ -124,6 +158,7 @@ Overview::Overview(const States& round, const Registry& all)
     const bool unheard = health_of(server.state) == kServerUnheard;
     if (!server.state.leaving() && !(unheard && may_be_elsewhere)) servers.push_back(&server.state);
   }
+  slowdown = slowdown_of(servers);
   const auto is_well = [](const ServerState* server) { return health_of(*server) == 0; };
   if (std::ranges::any_of(states.relays(), &RelayState::short_of_slots) &&
       std::ranges::any_of(servers, is_well)) {

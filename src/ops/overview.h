@@ -26,11 +26,26 @@ struct ShortPool {
   Shortage::Level level = Shortage::MILD;
   double s_per_metre = 0;   // Of the mean robot, on the relay where that is worst.
   std::size_t servers = 0;  // That are well.
+  std::size_t wanting = 0;  // Robots.
+  std::size_t waiting = 0;  // Those of them that stand for want of a slot.
   std::size_t servers_wanted = 0;
   std::uint32_t expire_after_ms = 0;  // The commonest among the robots that want to move.
   std::vector<const RobotState*> longest_waits;
   // If the pool has several versions. Servers of another would not help those robots.
   Versions waiting_pins;
+  // Of the servers that are well: the calls that they run at once, and that their configs allow.
+  std::size_t slots = 0;
+  std::size_t slots_configured = 0;
+
+  // More servers might do the same, so they are not the first thing to try.
+  [[nodiscard]] bool withholds_slots() const { return slots > 0 && 2 * slots <= slots_configured; }
+};
+
+// The servers that take over twice as long as they have shown that they can, by their medians.
+struct Slowdown {
+  std::size_t servers = 0;
+  std::uint32_t now_ms = 0;
+  std::uint32_t best_ms = 0;
 };
 
 // It points into what it is made from.
@@ -39,6 +54,7 @@ struct Overview {
     const RelayState* state = nullptr;
     std::size_t robots = 0;  // That it steers.
     bool isolated = false;   // It hears no robot, though chance cannot explain that.
+    bool cut_off = false;    // It hears nobody at all, while other relays do.
   };
 
   Overview(const States& round, const Registry& all);
@@ -56,6 +72,7 @@ struct Overview {
   std::size_t robots_with_tasks = 0;
   Figures figures;
   std::optional<ShortPool> short_pool;
+  std::optional<Slowdown> slowdown;  // Only if that is half of them.
 };
 
 }  // namespace leash::ops

@@ -56,7 +56,10 @@ Poll Poller::ask() {
   for (SilentRelay& relay : silent) {
     if (std::ranges::count(given_.addresses, relay.name()) > 0)
       relay.set_name(name_at(relay.name()));
+    if (ever_heard_.contains(relay.name())) relay.set_has_answered(true);
   }
+  if (ever_heard_.size() > kMostRelays) ever_heard_.clear();
+  ever_heard_.insert(heard_.begin(), heard_.end());
   std::set<std::string> told = heard_;
   silent.erase(std::remove_if(silent.begin(), silent.end(),
                               [&](auto& relay) { return !told.insert(relay.name()).second; }),
@@ -97,6 +100,8 @@ bool Poller::take(const std::string& address, const std::string& reply, Poll& ro
   }
   round.states.mutable_silent()->MergeFrom(states.silent());
   round.states.mutable_missing()->MergeFrom(states.missing());
+  // Two watchers remember the same calls.
+  if (round.states.outcomes().empty()) *round.states.mutable_outcomes() = states.outcomes();
   if (!states.gathered()) {
     names_[address] = states.relays(0).name();
     if (given_.follow) learn_from(states.relays(0));

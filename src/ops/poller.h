@@ -49,6 +49,7 @@ class Poller {
   std::map<std::string, std::string> names_;  // By address.
   std::map<std::string, Learnt> learnt_;      // By name.
   std::set<std::string> heard_;               // In this round.
+  std::set<std::string> ever_heard_;
 };
 
 }  // namespace leash::ops

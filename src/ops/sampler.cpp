@@ -10,7 +10,9 @@
 namespace leash::ops {
 namespace {
 
-constexpr Duration kOutcomesOver = 1min;
+// A few lucky calls are no pace.
+constexpr Duration kPaceKeptFor = 4s;
+constexpr Duration kPaceRememberedFor = 24h;
 constexpr Duration kDutyIsNewFor = 10s;
 constexpr Duration kLoanIsNewFor = 3s;
 constexpr Duration kFoundAfterPause = 4s;
@@ -30,8 +32,7 @@ RobotState state_in(Instant now, const relay::RobotView& view) {
   robot.set_waited_ms(view.waited / 1ms);
   robot.set_silent_ms((now - view.heard) / 1ms);
   robot.set_weight(static_cast<float>(view.weight));
-  robot.set_best_pace(static_cast<float>(view.best_pace));
-  robot.set_top_speed_m_s(static_cast<float>(view.top_speed_m_s));
+  if (view.speed_limit_m_s) robot.set_speed_limit_m_s(static_cast<float>(*view.speed_limit_m_s));
   Delays& delays = *robot.mutable_delays();
   delays.set_camera_ms(view.delays.camera / 1ms);
   delays.set_link_ms(view.delays.link / 1ms);
@@ -95,6 +96,8 @@ RelayState state_in(const host::RelayHost::Snapshot& snapshot) {
     server.set_build(view.build);
     server.set_doubled(view.doubled);
     server.set_boot(static_cast<std::uint64_t>(view.boot));
+    server.set_slots(view.slots);
+    server.set_slots_configured(view.slots_configured);
   }
   for (const auto& [name, address] : snapshot.view.relays) {
     wire::RelayAddress& relay = *state.add_directory();
@@ -131,13 +134,34 @@ void Sampler::take(const host::RelayHost::Snapshot& snapshot) {
     if (server.lent() == 0) unlent_at_[server.name()] = snapshot.at;
     server.set_loan_is_new(unlent_at_.contains(server.name()));
     server.set_unwell_ms(registry_.servers().at(server.name()).state.unwell_ms());
+    add_best_latency(snapshot.at, server);
   }
+  std::erase_if(paces_, [&](auto& entry) { return snapshot.at - entry.second.seen > 1min; });
   shortage_.see(snapshot.at, state);
   if (std::exchange(duty_, snapshot.view.duty) != snapshot.view.duty) duty_since_ = snapshot.at;
   state.set_duty_is_new(snapshot.at - kDutyIsNewFor < duty_since_);
   *state.mutable_missing() = std::move(registry_.missing()[state.name()]);
   add_lost_relays(snapshot.at, snapshot.view, state);
   add_outcomes(snapshot.at, snapshot.view, state);
+}
+
+void Sampler::add_best_latency(Instant now, ServerState& server) {
+  Pace& pace = paces_[server.name()];
+  if (pace.boot != server.boot() || pace.version != server.model_version()) {
+    pace = {.boot = server.boot(), .version = server.model_version()};
+  }
+  pace.seen = now;
+  if (pace.worst_ms == 0) pace.spell_began = now;
+  pace.worst_ms = std::max(pace.worst_ms, server.latency_ms());
+  if (now - pace.spell_began >= kPaceKeptFor) {
+    if (pace.best_ms == 0 || pace.worst_ms <= pace.best_ms ||
+        now - pace.best_at > kPaceRememberedFor) {
+      pace.best_ms = pace.worst_ms;
+      pace.best_at = now;
+    }
+    pace.worst_ms = 0;
+  }
+  server.set_best_latency_ms(pace.best_ms);
 }
 
 void Sampler::add_lost_relays(Instant now, const relay::View& view, RelayState& state) {
@@ -154,22 +178,23 @@ void Sampler::add_lost_relays(Instant now, const relay::View& view, RelayState& 
 }
 
 void Sampler::add_outcomes(Instant now, const relay::View& view, RelayState& state) {
-  if (outcomes_.empty() || now - outcomes_.back().first >= 1s) {
-    outcomes_.emplace_back(now, view.outcomes);
+  if (now - 1s >= counted_at_ || counted_at_ == kNever) {
+    for (const auto& [version, total] : view.outcomes) {
+      Outcomes since;
+      for (const OutcomeKind& kind : kOutcomeKinds) {
+        (since.*kind.set)(total.*kind.count -
+                          std::min(counted_[version].*kind.count, total.*kind.count));
+      }
+      if (since.ByteSizeLong() == 0) continue;
+      since.set_model_version(version);
+      outcomes_.emplace_back(std::min(counted_at_, now), std::move(since));
+    }
+    counted_ = view.outcomes;
+    counted_at_ = now;
   }
-  while (now - outcomes_.front().first > kOutcomesOver) outcomes_.pop_front();
-  for (const auto& [version, total] : view.outcomes) {
-    const relay::Outcomes& then = outcomes_.front().second[version];
-    const auto since = [&, &total = total](std::uint64_t relay::Outcomes::*count) {
-      return total.*count - std::min(then.*count, total.*count);
-    };
-    Outcomes& recent = *state.add_outcomes();
-    recent.set_model_version(version);
-    recent.set_planned(since(&relay::Outcomes::planned));
-    recent.set_late(since(&relay::Outcomes::late));
-    recent.set_invalid(since(&relay::Outcomes::invalid));
-    recent.set_failed(since(&relay::Outcomes::failed));
-    recent.set_recalled(since(&relay::Outcomes::recalled));
+  std::erase_if(outcomes_, [&](auto& one) { return now - one.first > kOutcomesOverMs * 1ms; });
+  for (const auto& [began, calls] : outcomes_) {
+    (*state.add_outcomes() = calls).set_ago_ms((now - began) / 1ms);
   }
 }
 

@@ -31,6 +31,18 @@ class Sampler {
     Instant heard;
   };
 
+  // What one boot of a server, with one version, has shown that it can do.
+  struct Pace {
+    std::uint64_t boot = 0;
+    std::string version;
+    Instant seen;
+    Instant spell_began;
+    std::uint32_t worst_ms = 0;  // In this spell.
+    std::uint32_t best_ms = 0;   // The least of those.
+    Instant best_at;
+  };
+
+  void add_best_latency(Instant now, ServerState& server);
   void add_lost_relays(Instant now, const relay::View& view, RelayState& state);
   void add_outcomes(Instant now, const relay::View& view, RelayState& state);
 
@@ -42,7 +54,10 @@ class Sampler {
   Instant duty_since_ = Instant::min();
   std::map<std::string, Instant> unlent_at_;  // When each server last lent it nothing.
   std::map<std::string, Peer> peers_;
-  std::deque<std::pair<Instant, std::map<std::string, relay::Outcomes>>> outcomes_;
+  std::map<std::string, Pace> paces_;
+  Instant counted_at_ = kNever;
+  std::map<std::string, relay::Outcomes> counted_;     // The totals then.
+  std::deque<std::pair<Instant, Outcomes>> outcomes_;  // Each with the time that it began.
 };
 
 }  // namespace leash::ops

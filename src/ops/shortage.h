@@ -2,8 +2,9 @@
 // left at a lower threshold than it is reached.
 #pragma once
 
+#include "base/hysteresis.h"
 #include "guard/units.h"
-#include "ops/state.pb.h"
+#include "ops/names.h"
 
 namespace leash::ops {
 
@@ -13,9 +14,13 @@ class ShortageMeter {
   void see(Instant now, RelayState& relay);
 
  private:
+  static constexpr double kLeftAt = 0.75;  // Of the threshold at which a level is reached.
+
   Instant seen_ = Instant::min();
   Instant short_until_ = Instant::min();
-  Shortage::Level level_ = Shortage::MILD;
+  // Both by the time for a metre, over `max_wait_ms`.
+  Hysteresis over_aim_{1, kLeftAt};
+  Hysteresis starving_{kStarvedAfterAims, kLeftAt* kStarvedAfterAims};
   // Fading sums over time, of the robots that a server could plan for. Only their ratios count.
   double seconds_ = 0;
   double slot_seconds_ = 0;

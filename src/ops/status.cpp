@@ -95,21 +95,25 @@ std::string models_text(const Json& models) {
       text += fmt::format("  {} is {}\n", text_of(server["name"]), text_of(server["health"]));
     }
   }
-  text += '\n' +
-          row("In the last minute", {"planned", "late", "invalid", "failed", "recalled", "pinned"});
+  text += '\n' + row("In the last minute",
+                     {"planned", "late", "invalid", "failed", "recalled", "unanswered", "pinned"});
   for (const Json& model : models) {
     const Json& calls = model["outcomes"];
-    text += row(model["version"], {calls["planned"], calls["late"], calls["invalid"],
-                                   calls["failed"], calls["recalled"], model["pinned_robots"]});
+    text +=
+        row(model["version"],
+            {calls["planned"], calls["late"], calls["invalid"], calls["failed"], calls["recalled"],
+             fmt::format("{:>10}", text_of(calls["unanswered"])), model["pinned_robots"]});
   }
   return text;
 }
 
 std::string to_text(const Json& status) {
+  const Json& limited = status["robots_with_notes"]["limited"];
   std::string text = fmt::format(
-      "{}{}\nRobots    {}\nDriving   {} in all; a plan for {} of the time wanted; longest wait "
+      "{}{}\nRobots    {}{}\nDriving   {} in all; a plan for {} of the time wanted; longest wait "
       "{}\nRefused   {}\n\n{}\n{}\n",
       verdict_text(status["findings"]), pool_text(status["short_pool"]), listed(status["robots"]),
+      limited == 0 ? "" : fmt::format("; {} under a speed limit", limited.dump()),
       with_unit(status["metres_per_s"], "m/s"), percent(status["fresh_share"]),
       with_unit(status["wait_max_s"], "s"), listed(status["refusals"]), relays_text(status),
       models_text(status["models"]));
@@ -119,7 +123,8 @@ std::string to_text(const Json& status) {
                 {build["relays"], build["servers"], build["robots"]});
   }
   return text + robots_text("Robots in trouble", status["robots_in_trouble"], "trouble") +
-         robots_text("Robots held, or signed off with tasks", status["robots_paused"], "pause");
+         robots_text("Robots held, or signed off with tasks", status["robots_paused"], "pause") +
+         robots_text("Robots with notes", status["robots_with_notes"], "notes");
 }
 
 }  // namespace
@@ -140,6 +145,7 @@ Result<Status> fleet_status(Relays relays, StatusForm form) {
   if (form.all) {
     status["robots_in_trouble"]["first"] = troubles_json(monitor.fleet());
     status["robots_paused"] = paused_json(monitor.fleet());
+    status["robots_with_notes"] = notes_json(monitor.fleet());
     status["all_robots"] = robots_json(monitor.fleet());
     status["all_servers"] = servers_json(monitor.fleet());
   }

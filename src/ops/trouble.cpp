@@ -57,7 +57,13 @@ std::optional<std::string> fault_of(const RobotState& robot, const std::string& 
       return "the path to its relay passes heartbeats and loses its frames; check that it carries "
              "packets of 1,280 bytes, and has room for them";
     case wire::OVER_LIMITS:
-      return model + " gives it plans that are malformed, or over its max_speed or max_turn_rate";
+      if (!robot.reason().empty()) {
+        return fmt::format("{} gives it plans that it cannot use ({})", model,
+                           as_text(robot.reason()));
+      }
+      return model +
+             " gives it plans that are over its max_speed or max_turn_rate, malformed, or too "
+             "short";
     case wire::TOO_LATE:
       if (const auto own = own_lateness(robot)) return "its plans would come too late: " + *own;
       return model + " gives it plans that come too late to start";
@@ -132,7 +138,8 @@ std::optional<Trouble> halt_of(const RobotState& robot) {
   }
   if (!has_task(robot) || telemetry.recurring_halt() == log::Hindrance::NONE) return std::nullopt;
   return Trouble{&robot, Trouble::kHalted,
-                 "halted again and again: " + words_for(telemetry.recurring_halt(), telemetry)};
+                 "has not driven a metre since it halted: " +
+                     words_for(telemetry.recurring_halt(), telemetry)};
 }
 
 std::optional<Trouble> fallback_of(const RobotState& robot, const std::optional<Versions>& served) {
@@ -143,27 +150,54 @@ std::optional<Trouble> fallback_of(const RobotState& robot, const std::optional<
                  fault.value_or(model_of(robot) + " has no server that can plan for it"), !fault};
 }
 
-std::optional<Trouble> creep_of(const RobotState& robot) {
-  if (robot.creep_plan_ms() == 0 || !wants_to_move(robot)) return std::nullopt;
-  if (robot.creep_cause() != wire::NO_CAUSE) {
-    const auto why = fault_of(robot, model_of(robot), robot.creep_cause());
-    return Trouble{&robot, Trouble::kCreeping,
-                   "at times " + why.value_or("its relay has no server for it")};
+std::optional<std::string> fault_of(const RobotState& robot, wire::Spent::Use use) {
+  switch (use) {
+    case wire::Spent::NO_RELAY:
+      return "it hears no relay";
+    case wire::Spent::NO_SERVERS:
+      return "its relay has no server for it";
+    case wire::Spent::TOO_LATE:
+      return fault_of(robot, model_of(robot), wire::TOO_LATE);
+    case wire::Spent::OVER_LIMITS:
+      return fault_of(robot, model_of(robot), wire::OVER_LIMITS);
+    case wire::Spent::MODEL_FAILS:
+      return fault_of(robot, model_of(robot), wire::MODEL_FAILS);
+    case wire::Spent::FRAMES_LOST:
+      return fault_of(robot, model_of(robot), wire::FRAMES_LOST);
+    default:
+      return std::nullopt;
   }
+}
+
+std::string why_it_creeps(const RobotState& robot, const wire::Spent::Creep& creep) {
+  if (const auto why = fault_of(robot, creep.cause())) return "at times " + *why;
+  const std::uint32_t period_ms = robot.telemetry().frame_period_ms();
   const std::string delays = long_delays(robot.delays());
-  if (delays.empty() && robot.creep_plan_ms() > 2 * robot.telemetry().frame_period_ms()) {
-    return Trouble{&robot, Trouble::kCreeping,
-                   fmt::format("a plan drives for {} ms, and the next comes long after; check that "
-                               "plans last until the expiry, that no new tasks cut them, and that "
-                               "its link loses no frames",
-                               robot.creep_plan_ms())};
+  // A plan drives until the next one starts, which is a frame later at the soonest.
+  if (delays.empty() && creep.plan_ms() >= period_ms) {
+    return fmt::format(
+        "a plan drives for {} ms, and the next comes long after; check for late answers, for lost "
+        "or held-up packets, and that plans last until the expiry",
+        creep.plan_ms());
   }
+  return fmt::format("its camera gives a frame every {} ms, and a plan drives for only {} ms; {}",
+                     period_ms, creep.plan_ms(),
+                     delays.empty() ? "it needs a faster camera or model, or a later expiry"
+                                    : delays + "; cut that, or the model's time");
+}
+
+std::optional<Trouble> creep_of(const RobotState& robot) {
+  const wire::Spent& spent = robot.telemetry().spent();
+  if (!wants_to_move(robot)) return std::nullopt;
+  if (spent.has_creep()) {
+    return Trouble{&robot, Trouble::kCreeping,
+                   fmt::format("{} (plans drove {}% of its turn)",
+                               why_it_creeps(robot, spent.creep()), spent.creep().percent())};
+  }
+  const auto why = fault_of(robot, spent.recovers_from());
+  if (!why) return std::nullopt;
   return Trouble{&robot, Trouble::kCreeping,
-                 fmt::format("its camera gives a frame every {} ms, and a plan drives for only {} "
-                             "ms; {}",
-                             robot.telemetry().frame_period_ms(), robot.creep_plan_ms(),
-                             delays.empty() ? "it needs a faster camera or model, or a later expiry"
-                                            : delays + "; cut that, or the model's time")};
+                 "it has yet to drive steadily after this failure: " + *why};
 }
 
 std::optional<Trouble> lack_of_disk(const RobotState& robot) {
@@ -186,8 +220,6 @@ Versions versions_in(const States& states) {
   return versions;
 }
 
-bool has_long_delay(const Delays& delays) { return !long_delays(delays).empty(); }
-
 std::optional<std::string> hindrance_of(const RobotState& robot) {
   if (robot.telemetry().hindrance() == log::Hindrance::NONE) return std::nullopt;
   return words_for(robot.telemetry().hindrance(), robot.telemetry());
@@ -204,6 +236,21 @@ std::optional<std::string> pause_of(const RobotState& robot) {
     words += fmt::format("{} \"{}\"", std::exchange(before, ","), as_text(task));
   }
   return std::cmp_less(sign_off.tasks_size(), sign_off.unfinished()) ? words + ", ..." : words;
+}
+
+std::vector<std::string> notes_of(const RobotState& robot) {
+  if (!is_heard(robot)) return {};
+  const wire::Telemetry& telemetry = robot.telemetry();
+  std::vector<std::string> notes;
+  if (robot.has_speed_limit_m_s()) {
+    notes.push_back(fmt::format("limited to {:.3g} m/s", robot.speed_limit_m_s()));
+  }
+  if (!telemetry.note().empty()) notes.push_back(as_text(telemetry.note()));
+  if (telemetry.missed_ticks() > 0) {
+    notes.push_back(
+        fmt::format("missed {} since its boot", counted(telemetry.missed_ticks(), "tick")));
+  }
+  return notes;
 }
 
 std::vector<Trouble> troubles_of(const RobotState& robot, const std::optional<Versions>& served) {
@@ -224,15 +271,6 @@ std::vector<Trouble> troubles_of(const RobotState& robot, const std::optional<Ve
     add(creep_of(robot));
   }
   add(lack_of_disk(robot));
-  const wire::Telemetry& telemetry = robot.telemetry();
-  if (!telemetry.note().empty()) {
-    troubles.push_back({&robot, Trouble::kRestrained, as_text(telemetry.note())});
-  }
-  if (telemetry.missed_ticks() > 0) {
-    troubles.push_back(
-        {&robot, Trouble::kMissedTicks,
-         fmt::format("missed {} since its boot", counted(telemetry.missed_ticks(), "tick"))});
-  }
   return troubles;
 }
 

@@ -16,7 +16,7 @@ namespace leash::ops {
 using Versions = std::set<std::string_view>;
 
 struct Trouble {
-  // Worst first.
+  // Worst first. Each has a finding, so no robot is in trouble under a green verdict.
   enum Kind : std::uint8_t {
     kDoubled,
     kHalted,
@@ -24,13 +24,10 @@ struct Trouble {
     kNoPlans,
     kOnFallback,
     kCreeping,
-    kDiskLow,
-    kRestrained,
-    kMissedTicks
+    kDiskLow
   };
-  static constexpr auto kNames =
-      std::to_array<std::string_view>({"doubled", "halted", "unheard", "no_plans", "on_fallback",
-                                       "creeping", "disk_low", "restrained", "missed_ticks"});
+  static constexpr auto kNames = std::to_array<std::string_view>(
+      {"doubled", "halted", "unheard", "no_plans", "on_fallback", "creeping", "disk_low"});
 
   const RobotState* robot = nullptr;
   Kind kind = kHalted;
@@ -41,12 +38,12 @@ struct Trouble {
 // Of the models of the servers that are heard. They point into `states`.
 Versions versions_in(const States& states);
 
-// Whether its camera, link or disk is slow enough to be named.
-bool has_long_delay(const Delays& delays);
 // What the robot itself says keeps it from using a plan.
 std::optional<std::string> hindrance_of(const RobotState& robot);
 // Of a hold or a sign-off, which are no trouble: its age, and any tasks that were left unfinished.
 std::optional<std::string> pause_of(const RobotState& robot);
+// What is worth knowing, and is no trouble: a limit, what it inherited, and missed ticks.
+std::vector<std::string> notes_of(const RobotState& robot);
 // Worst first. `served` is absent where the fleet's versions are not all known.
 std::vector<Trouble> troubles_of(const RobotState& robot, const std::optional<Versions>& served);
 // The worst, if any.

@@ -27,6 +27,8 @@ constexpr std::uint32_t kStalledAfterMs = 3000;
 constexpr std::uint32_t kBriefStopMs = 60'000;
 constexpr std::uint32_t kReasonComesMs = 1900;
 constexpr std::size_t kNamesInASentence = 3;
+// Of the time wanted. A robot with plans for so much of it does not creep.
+constexpr double kPlainlyDrives = 0.74;
 
 using Names = std::vector<std::string_view>;
 
@@ -82,11 +84,10 @@ bool is_kept_from_work(const Trouble* one) {
          robot.halted_ms() > kBriefStopMs;
 }
 
-// A robot of 0.3.0 gives only its wait. One that has just attached has yet to say.
+// One that has just attached has yet to say.
 bool is_stalled(const RobotState& robot) {
-  const wire::Telemetry& telemetry = robot.telemetry();
-  return wants_to_move(robot) && robot.has_telemetry() && robot.waited_ms() > kStalledAfterMs &&
-         (!telemetry.has_unplanned_ms() || telemetry.unplanned_ms() > kStalledAfterMs);
+  return wants_to_move(robot) && robot.waited_ms() > kStalledAfterMs &&
+         robot.telemetry().unplanned_ms() > kStalledAfterMs;
 }
 
 Level fault_if(bool grave) { return grave ? Level::kFault : Level::kWarning; }
@@ -101,10 +102,12 @@ class Judge {
     all_just_woke() ? add_pause() : judge_servers();
     judge_relays();
     judge_keyrings();
+    judge_slowdown();
     judge_robots();
+    judge_sign_offs();
     judge_pool();
     judge_driving();
-    if (findings_.empty()) add_well();
+    if (findings_.empty()) add_no_failure();
     std::ranges::stable_sort(findings_, std::greater(), &Finding::level);
     return std::move(findings_);
   }
@@ -176,7 +179,7 @@ class Judge {
       add(fault_if(reaches(names.size(), fault, all)), cause, "{} {}: {}.",
           part_of(names.size(), all, "server"), words, some_of(names));
     };
-    tell(kServerUnheard, "servers_unheard", 0, kFaultShare, "dead or cut off");
+    tell(kServerUnheard, "servers_unheard", 0, kFaultShare, "silent (stopped, dead or cut off)");
     tell(kCold, "servers_cold", 0, kFaultShare, "without a ready model");
     tell(kWrong, "servers_wrong", kBenchedWarningShare, kBenchedFaultShare,
          "failing, or answering wrongly");
@@ -184,20 +187,25 @@ class Judge {
   }
 
   void judge_relays() {
-    Names down, isolated, closed, apart, overloaded;
+    Names down, cut_off, isolated, draining, closed, apart, overloaded;
+    std::set<std::string_view> never_seen = fleet_.unseen;
     for (const SilentRelay& relay : fleet_.states.silent()) {
       if (!fleet_.unseen.contains(relay.name())) down.push_back(relay.name());
+      if (relay.has_answered()) never_seen.erase(relay.name());
     }
     const auto settled = [](const Overview::Relay& relay) {
-      return relay.state->up_ms() > kSettlingMs && !relay.state->just_woke();
+      return relay.state->up_ms() > kSettlingMs && !relay.state->just_woke() && !relay.cut_off;
     };
     const auto peers = std::ranges::count_if(fleet_.relays, settled);
     const bool serving = std::ranges::any_of(fleet_.states.relays(), &RelayState::open);
     for (const Overview::Relay& relay : fleet_.relays) {
       const RelayState& state = *relay.state;
-      if (relay.isolated) isolated.push_back(state.name());
+      if (relay.cut_off || relay.isolated)
+        (relay.cut_off ? cut_off : isolated).push_back(state.name());
       if (!settled(relay)) continue;
-      if (!state.open() && !in_reserve(state) && serving) closed.push_back(state.name());
+      if (!state.open() && !in_reserve(state) && serving) {
+        (state.draining() ? draining : closed).push_back(state.name());
+      }
       if (state.directory_size() < peers) apart.push_back(state.name());
       if (state.busy_share() > kOverloaded) overloaded.push_back(state.name());
     }
@@ -210,13 +218,16 @@ class Judge {
     tell(down, "relay_down", "down");
     if (!fleet_.unseen.empty()) {
       add(Level::kWarning, "relays_unseen",
-          "{} out of sight, though other relays heard it in the last 3 s: {}. Any robots there are "
-          "left out. If this lasts, see the relay's `http` key.",
+          "{} not answering, though other relays heard it in the last 3 s: {}. Any robots there "
+          "are left out.{}",
           part_of(fleet_.unseen.size(), all, "relay"),
-          some_of({fleet_.unseen.begin(), fleet_.unseen.end()}));
+          some_of({fleet_.unseen.begin(), fleet_.unseen.end()}),
+          never_seen.empty() ? "" : " If this lasts, see the relay's `http` key.");
     }
+    tell(cut_off, "relay_cut_off", "cut off from every robot, server and other relay");
     tell(isolated, "relay_isolated", "cut off from every robot");
-    tell(closed, "relay_closed", "draining, or without servers");
+    tell(draining, "relay_draining", "draining");
+    tell(closed, "relay_closed", "without servers");
     tell(apart, "relays_apart", "out of touch with other relays");
     tell(overloaded, "relay_overloaded", "overloaded");
   }
@@ -257,15 +268,45 @@ class Judge {
           "{} {}{}.", part_of(robots.size(), all + gone, "robot"), words, detail(robots));
     };
     tell(Trouble::kHalted, "robots_halted", "halted", typical_of);
-    if (!all_just_woke()) tell(Trouble::kUnheard, "robots_unheard", "unheard", names_of);
+    if (!all_just_woke())
+      tell(Trouble::kUnheard, "robots_unheard", "silent (stopped, dead or cut off)", names_of);
     tell(Trouble::kNoPlans, "robots_without_plans", "without plans", typical_of);
     tell(Trouble::kOnFallback, "robots_on_fallback", "on the fallback", typical_of);
     tell(Trouble::kCreeping, "robots_creeping", "creeping", typical_of);
     tell(Trouble::kDiskLow, "disk_low", "short of disk", names_of);
   }
 
+  // A model may well be slower under a load that it carries, so this needs robots that suffer.
+  void judge_slowdown() {
+    const auto suffers = [](const Trouble& one) {
+      return one.kind == Trouble::kCreeping || one.kind == Trouble::kNoPlans;
+    };
+    const std::optional<Slowdown>& slowdown = fleet_.slowdown;
+    if (!slowdown || !(fleet_.short_pool || std::ranges::any_of(fleet_.troubles, suffers))) return;
+    add(Level::kWarning, "model_slowed",
+        "The model has slowed on {} of {}: a call takes {} ms, and took {} ms.", slowdown->servers,
+        counted(fleet_.servers.size(), "server"), slowdown->now_ms, slowdown->best_ms);
+  }
+
+  // A few robots may be taken off the floor in mid-task. Most of a fleet is another matter.
+  void judge_sign_offs() {
+    Names names;
+    for (const auto& [name, robot] : fleet_.registry.robots()) {
+      if (robot.state.sign_off().unfinished() > 0) names.push_back(name);
+    }
+    if (names.size() <= fleet_.robots) return;
+    add(Level::kWarning, "tasks_dropped", "{} of {} signed off with unfinished tasks: {}.",
+        names.size(), counted(fleet_.registry.robots().size(), "robot"), some_of(names));
+  }
+
   void judge_pool() {
     const std::optional<ShortPool>& pool = fleet_.short_pool;
+    if (pool && pool->withholds_slots()) {
+      add(Level::kWarning, "slots_withheld",
+          "Robots take turns while the servers use only {} of their {} slots, since more calls at "
+          "once seemed slower. See whether the model is throttled, or lower `slots`.",
+          pool->slots, pool->slots_configured);
+    }
     if (!pool || pool->level == Shortage::MILD) return;
     add(fault_if(pool->level == Shortage::STARVING), "pool_too_short",
         "The pool is too short: a metre takes a robot {}, where max_wait_s asks for {}.",
@@ -304,14 +345,43 @@ class Judge {
         planned ? " The model's plans tell some to stay where they are." : "");
   }
 
-  void add_well() {
-    const std::size_t robots = fleet_.robots;
-    if (fleet_.short_pool) {
-      add(Level::kShort, "pool_short", "Nothing has failed. {} take turns on {}.",
-          counted(robots, "robot"), counted(fleet_.servers.size(), "server"));
+  // That alone is not enough for green.
+  void add_no_failure() {
+    const std::string servers = counted(fleet_.servers.size(), "server");
+    const std::string relays = counted(fleet_.relays.size(), "relay");
+    if (fleet_.robots == 0) {
+      const std::size_t gone = fleet_.robots_by_state[kSignedOff];
+      return add(Level::kUnknown, "no_robots", "{} and {} are up, and no robot is connected. {}",
+                 relays, servers,
+                 gone > 0 ? counted(gone, "robot") + " signed off."
+                          : "If any is switched on, check its path to the relays.");
+    }
+    std::size_t older = 0;
+    double wanting = 0, fresh = 0;
+    for (const auto& [name, robot] : fleet_.registry.robots()) {
+      const RobotState& state = robot.state;
+      if (!wants_to_move(state) || !state.has_telemetry() || state.telemetry().has_spent())
+        continue;
+      ++older;
+      wanting += state.rates().wanting_share();
+      fresh += state.rates().fresh_share();
+    }
+    const std::string doubt =
+        fresh >= kPlainlyDrives * wanting
+            ? ""
+            : fmt::format(
+                  "It is not known whether {} of release 0.4.0 creep: plans drive them "
+                  "{:.0f}% of the time, and they do not say why.",
+                  counted(older, "robot"), 100 * fresh / wanting);
+    if (const std::optional<ShortPool>& pool = fleet_.short_pool) {
+      add(Level::kShort, "pool_short",
+          "No failure was found. Robots take turns on {}, and {} waiting.{}{}", servers,
+          part_of(pool->waiting, pool->wanting, "robot"), doubt.empty() ? "" : " ", doubt);
+    } else if (!doubt.empty()) {
+      add(Level::kUnknown, "pace_unknown", "{}", doubt);
     } else {
-      add(Level::kWell, "none", "{}, {} and {} are up.", counted(robots, "robot"),
-          counted(fleet_.relays.size(), "relay"), counted(fleet_.servers.size(), "server"));
+      add(Level::kWell, "none", "{}, {} and {} are up.", counted(fleet_.robots, "robot"), relays,
+          servers);
     }
   }
 

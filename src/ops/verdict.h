@@ -11,9 +11,9 @@
 
 namespace leash::ops {
 
-enum class Level : std::uint8_t { kWell, kShort, kWarning, kFault };
+enum class Level : std::uint8_t { kWell, kShort, kUnknown, kWarning, kFault };
 inline constexpr auto kLevels =
-    std::to_array<std::string_view>({"well", "short", "warning", "fault"});
+    std::to_array<std::string_view>({"well", "short", "unknown", "warning", "fault"});
 
 inline std::string_view name_of(Level level) { return kLevels[static_cast<std::size_t>(level)]; }
 

@@ -42,9 +42,7 @@ struct RobotView {
   bool doubled = false;          // Two running robots have lately used this name's key here.
   std::optional<Duration> held;  // For how long its own software has held it in traffic.
   Delays delays;
-  // The share of its top speed that calls for all of its frames would give. Zero: unknown.
-  double best_pace = 0;
-  double top_speed_m_s = 0;
+  std::optional<double> speed_limit_m_s;  // Set at run time.
 };
 
 // A robot that exited cleanly at rest.
@@ -63,19 +61,22 @@ struct ServerView {
   int busy = 0;
   Duration latency{};
   std::string build;
-  Instant heard;         // Its last offer.
-  bool leaving = false;  // It is draining.
-  bool doubled = false;  // Two running servers have lately used this name's key here.
-  BootId boot{};         // Zero: it does not say.
+  Instant heard;             // Its last offer.
+  bool leaving = false;      // It is draining.
+  bool doubled = false;      // Two running servers have lately used this name's key here.
+  BootId boot{};             // Zero: it does not say.
+  int slots = 0;             // The calls that it runs at once, for any relay.
+  int slots_configured = 0;  // Zero: it does not say.
 };
 
 // What came of the frames that servers of one model version were given.
 struct Outcomes {
   std::uint64_t planned = 0;
   std::uint64_t late = 0;
-  std::uint64_t invalid = 0;  // Malformed, or outside the robot's limits.
+  std::uint64_t invalid = 0;  // Malformed, too short, or outside the robot's limits.
   std::uint64_t failed = 0;
-  std::uint64_t recalled = 0;  // No longer wanted, and over before it would have been late.
+  std::uint64_t recalled = 0;    // No longer wanted, and over before it would have been late.
+  std::uint64_t unanswered = 0;  // The server died or was cut off, or the answer was lost.
 };
 
 // A site steers with as few relays as its size needs. The next is a standby, which robots keep

@@ -13,6 +13,7 @@ class RelayCause {
   using Reason = log::Hindrance::Reason;
 
   void set(Reason reason) { latest_ = reason; }
+  [[nodiscard]] Reason latest() const { return latest_; }
   void let_change() { held_until_ = Instant::min(); }
 
   Reason at(Instant now) {

@@ -12,7 +12,6 @@ namespace {
 constexpr Duration kTelemetryPeriod = 900ms;
 constexpr std::size_t kTelemetryInstructionBytes = 200;
 constexpr std::size_t kNoteBytes = 600;
-constexpr Duration kSignOffPatience = 500ms;
 // With the telemetry, they fit in the 2,048 bytes that a relay allows a heartbeat.
 constexpr std::size_t kTasksNamed = 10;
 constexpr std::size_t kTaskNameBytes = 80;
@@ -73,6 +72,7 @@ void Reporter::fill_telemetry(wire::Telemetry& telemetry) const {
   telemetry.set_ticks(tally.ticks);
   telemetry.set_wanting_ticks(tally.wanting_ticks);
   telemetry.set_fresh_ticks(tally.fresh_ticks);
+  tally.timesheet.fill(telemetry);
   telemetry.set_plans(tally.plans);
   telemetry.set_unplanned_ms(tally.unplanned / 1ms);
   telemetry.set_halted_ms(tally.halted / 1ms);
@@ -97,7 +97,7 @@ void Reporter::fill_state(Instant now, wire::Heartbeat& beat) {
   if (tally.held_since) beat.set_held_ms(wire::to_wire(now - *tally.held_since) / 1000);
   if (pilot_.ended_at_rest()) {
     *beat.mutable_sign_off() = sign_off_;
-    signed_off_at_ = std::min(signed_off_at_, now);
+    farewell_.on_said(now);
   }
   if (const auto leased = pilot_.leased_capture()) {
     beat.set_leased_capture_us(wire::to_wire(*leased));
@@ -115,8 +115,8 @@ void Reporter::fill_state(Instant now, wire::Heartbeat& beat) {
 bool Reporter::has_news(Instant now, const RelayLink* primary) const {
   if (primary == nullptr) return false;
   return pilot_.changes() != told_changes_ ||
-         (signing_off(now, primary) &&
-          (signed_off_at_ == kNever || now - kSignOffPeriod >= primary->echoes.last_sent()));
+         (signing_off() &&
+          (!farewell_.said() || now - kSignOffPeriod >= primary->echoes.last_sent()));
 }
 
 log::End Reporter::prepare_sign_off(std::span<const std::string_view> unfinished) {
@@ -130,9 +130,13 @@ log::End Reporter::prepare_sign_off(std::span<const std::string_view> unfinished
   return end;
 }
 
-bool Reporter::signing_off(Instant now, const RelayLink* primary) const {
-  return pilot_.ended_at_rest() && primary != nullptr && !sign_off_echoed_ &&
-         now - kSignOffPatience < signed_off_at_;
+void Reporter::on_timer(Instant now) {
+  if (signing_off()) farewell_.pass(now);
+}
+
+// No relay will miss a robot that has never had one.
+bool Reporter::signing_off() const {
+  return pilot_.ended_at_rest() && pilot_.epoch() != Epoch{} && !farewell_.over();
 }
 
 }  // namespace leash::robot

@@ -8,6 +8,7 @@
 #include "robot/attachment.h"
 #include "robot/camera_period.h"
 #include "robot/pilot.h"
+#include "wire/farewell.h"
 
 namespace leash::robot {
 
@@ -28,14 +29,15 @@ class Reporter {
   // For the primary alone.
   void fill_state(Instant now, wire::Heartbeat& beat);
   void on_attached(Instant now) { next_telemetry_ = now; }
+  void on_timer(Instant now);
   // The primary has echoed the heartbeat that left at `asked`.
-  void on_echo(Instant asked) { sign_off_echoed_ |= asked >= signed_off_at_; }
+  void on_echo(Instant asked) { farewell_.on_echo(asked); }
   // A heartbeat should go to the primary at once.
   [[nodiscard]] bool has_news(Instant now, const RelayLink* primary) const;
 
   // The sign-off goes out once the Pilot has ended at rest. Returns the same for the log.
   log::End prepare_sign_off(std::span<const std::string_view> unfinished);
-  [[nodiscard]] bool signing_off(Instant now, const RelayLink* primary) const;
+  [[nodiscard]] bool signing_off() const;
 
   static constexpr Duration kSignOffPeriod = 50ms;
 
@@ -49,8 +51,7 @@ class Reporter {
   Instant next_telemetry_;
   std::uint64_t told_changes_ = 0;
   wire::SignOff sign_off_;
-  Instant signed_off_at_ = kNever;  // The first heartbeat that said so.
-  bool sign_off_echoed_ = false;
+  wire::Farewell farewell_;
 };
 
 }  // namespace leash::robot

@@ -12,6 +12,7 @@ using log::Hindrance;
 constexpr std::uint64_t kMetre = 1'000'000;
 // A dispatcher may end one task just before it gives the next.
 constexpr Duration kParkedAfter = 1s;
+constexpr Duration kForgottenAfter = 1min;  // Of being parked.
 // Under a lower speed limit the wait runs slower, since the robot is not free to go faster.
 constexpr std::int32_t kSlowLimitUmS = 250'000;
 
@@ -21,6 +22,7 @@ void Tally::begin_instruction() {
   advanced_um = 0;
   since_metre_m_ = {};
   waited = stood_;
+  timesheet.start_afresh();
 }
 
 void Tally::on_hindrance(Reason own, Reason relays) {
@@ -29,6 +31,7 @@ void Tally::on_hindrance(Reason own, Reason relays) {
   if (std::exchange(halt_, halt) != halt && halt != Hindrance::NONE && !ordered) {
     if (std::exchange(last_fault_, halt) == halt) recurring_halt = halt;
     if (halt == Hindrance::BASE_ASTRAY) {
+      recurring_halt = halt;  // This halt ends by itself, which shows nothing.
       since_metre_m_ = {};
       unproven_um_ = 0;
     }
@@ -49,7 +52,7 @@ void Tally::on_hindrance(Reason own, Reason relays) {
   }
 }
 
-void Tally::add(Instant tick_start, const guard::Report& report, bool wanting) {
+void Tally::add(Instant tick_start, const guard::Report& report, bool wanting, Reason relays) {
   missed_ticks += static_cast<std::uint64_t>(report.misses());
   ticks += 1 + static_cast<std::uint64_t>(report.skipped);
   if (!report.only_held) {
@@ -59,14 +62,21 @@ void Tally::add(Instant tick_start, const guard::Report& report, bool wanting) {
     held_since = held_since.value_or(tick_start);
   }
   pass((1 + report.skipped) * kTickPeriod, report, wanting);
-  if (!report.command) return;
-  if (wanting && report.command->source == guard::Source::kPlan) {
+  if (wanting && report.command && report.command->source == guard::Source::kPlan) {
+    const bool new_plan = std::exchange(last_plan, report.command->frame) != report.command->frame;
     ++fresh_ticks;
-    if (std::exchange(last_plan, report.command->frame) != report.command->frame) ++plans;
+    if (new_plan) ++plans;
     unplanned = {};
     last_failure = Hindrance::NONE;
+    timesheet.add_driven(new_plan);
+  } else if (!wanting || report.only_held) {
+    timesheet.start_afresh();
+  } else if (halt_ != Hindrance::NONE) {
+    timesheet.add_halted();
+  } else {
+    timesheet.add_unplanned(relays);
   }
-  if (report.command->velocity != Velocity{}) advance(report.command->velocity);
+  if (report.command && report.command->velocity != Velocity{}) advance(report.command->velocity);
 }
 
 void Tally::pass(Duration time, const guard::Report& report, bool wanting) {
@@ -77,6 +87,7 @@ void Tally::pass(Duration time, const guard::Report& report, bool wanting) {
     last_failure = Hindrance::NONE;
     end_wait();
   }
+  if (parked_ >= kForgottenAfter) timesheet.forget();
   if (!wanting || report.only_held || halt_ != Hindrance::NONE) {
     // A hold or a halt mends no failure. With none known, the robot starts afresh.
     if (last_failure == Hindrance::NONE) unplanned = {};

@@ -7,6 +7,7 @@
 
 #include "guard/guard.h"
 #include "log/record.pb.h"
+#include "robot/timesheet.h"
 
 namespace leash::robot {
 
@@ -26,7 +27,7 @@ struct Tally {
   Duration unplanned{};  // For which it has been free to move, and no plan has driven it.
   Duration halted{};
   // Troubles that come and go. Each stands until there is progress, or the robot parks.
-  Reason recurring_halt = log::Hindrance::NONE;  // It has come twice, with no metre between.
+  Reason recurring_halt = log::Hindrance::NONE;  // A jam, or any that has come twice.
   Reason last_failure = log::Hindrance::NONE;    // Why its last try brought no plan.
   std::optional<Instant> held_since;
   std::uint64_t ticks = 0;
@@ -35,11 +36,13 @@ struct Tally {
   std::uint64_t missed_ticks = 0;
   std::uint64_t plans = 0;
   FrameNumber last_plan{};
+  Timesheet timesheet;
 
   void begin_instruction();
   // What keeps plans away from now on: a reason of its own, or else its relay's.
   void on_hindrance(Reason own, Reason relays);
-  void add(Instant tick_start, const guard::Report& report, bool wanting);
+  // `relays` is the reason that its relay gives at this moment.
+  void add(Instant tick_start, const guard::Report& report, bool wanting, Reason relays);
 
  private:
   void pass(Duration time, const guard::Report& report, bool wanting);

@@ -26,6 +26,7 @@ Lender::Lender(Instant now, const std::string& name, const std::vector<std::stri
 
 void Lender::on_link_up(Instant now, LinkId link, const wire::Identity& peer) {
   if (!roster_.on_link_up(now, link, peer)) return;
+  had_relay_ = true;
   borrowers_.push_back({.channel = wire::Channel(network_, link), .name = peer.name});
   send_offer(now, borrowers_.back());
 }
@@ -46,6 +47,7 @@ void Lender::forget(LinkId link) {
 
 void Lender::on_need(Instant now, Borrower& from, const wire::Need& need) {
   if (!from.on_need(now, need)) return;
+  farewell_.on_echo(wire::to_instant(need.offer_sent_us()));
   roster_.on_echo(now, from.link(), wire::to_instant(need.offer_sent_us()), !need.closed(),
                   wire::throttle_in(need));
   lend(now, &from);
@@ -64,19 +66,20 @@ void Lender::on_model_lost(Instant now) {
 }
 
 void Lender::drain(Instant now) {
-  drain_began_ = std::min(drain_began_, now);
+  farewell_.on_said(now);
   offer_to_all(now);
 }
 
 bool Lender::all_know_of_drain() const {
   return leaving() && std::ranges::all_of(borrowers_, [&](const Borrower& relay) {
-           return wire::to_instant(relay.need.offer_sent_us()) >= drain_began_;
+           return wire::to_instant(relay.need.offer_sent_us()) >= drain_began();
          });
 }
 
 bool Lender::maintain(Instant now) {
   if (now < next_lending_) return false;
   next_lending_ = now + kLendingPeriod;
+  if (leaving()) farewell_.pass(now);
   follow_directory(now);
   // A new cell takes slots only as fast as it gets robots.
   for (const LinkId closed : roster_.maintain(now, slots_.begin()->lent_to)) forget(closed);
@@ -158,6 +161,7 @@ void Lender::send_offer(Instant now, Borrower& to) {
   if (now >= to.told_build + kBuildPeriod) {
     to.told_build = now;
     message.mutable_offer()->set_build(std::string(build()));
+    message.mutable_offer()->set_slots_configured(slots_.most());
   }
   if (!to.echoed) message.mutable_offer()->set_boot(boot_);
   to.on_offered(now);

@@ -10,6 +10,7 @@
 #include "server/borrower.h"
 #include "server/measured_model.h"
 #include "server/slots.h"
+#include "wire/farewell.h"
 #include "wire/roster.h"
 
 namespace leash::server {
@@ -47,10 +48,12 @@ class Lender {
   [[nodiscard]] const std::string& version() const { return version_; }
   [[nodiscard]] bool has_model() const { return has_model_; }
   [[nodiscard]] bool serving() const { return has_model_ && !leaving(); }
-  [[nodiscard]] bool leaving() const { return drain_began_ != kNever; }
-  [[nodiscard]] Instant drain_began() const { return drain_began_; }
-  // A relay that has not heard of the drain would take the silence for a death.
+  [[nodiscard]] bool leaving() const { return farewell_.said(); }
+  [[nodiscard]] Instant drain_began() const { return farewell_.said_at(); }
+  // Of those that it is linked to now. Relays tell each other of a drain, but one may be cut off.
   [[nodiscard]] bool all_know_of_drain() const;
+  // A relay that has not heard of the drain would take the silence for a death.
+  [[nodiscard]] bool owes_farewell() const { return had_relay_ && !farewell_.over(); }
 
  private:
   void forget(LinkId link);
@@ -67,7 +70,8 @@ class Lender {
   std::uint64_t boot_;
   std::uint64_t offers_ = 0;
   Instant next_lending_;
-  Instant drain_began_ = kNever;
+  wire::Farewell farewell_;
+  bool had_relay_ = false;
   std::string version_;
   bool has_model_ = false;
 };

@@ -62,7 +62,7 @@ class Server final : public wire::Node, public ModelListener {
   void on_model_replied(Instant at, CallId call) override;
 
   // Takes no more work. drained() turns true once running work has ended and the relays know, or
-  // after half a second.
+  // after half a second. While no relay knows, it dials on for three seconds.
   void drain(Instant now);
   [[nodiscard]] bool drained() const;
 

@@ -63,7 +63,7 @@ TEST_F(Figure, AFullDiskIsFull) {
 }
 
 TEST_F(Figure, TheWorstTroubleIsFirst) {
-  each_robot([](RobotState& robot) { robot.mutable_telemetry()->set_missed_ticks(1); });
+  each_robot([](RobotState& robot) { robot.mutable_telemetry()->set_log_hours_left(1); });
   RobotState& last = *relay(1).mutable_robots(19);
   last.set_motion(wire::HALTED);
   last.mutable_telemetry()->set_hindrance(log::Hindrance::LOG_FAILED);
@@ -74,6 +74,40 @@ TEST_F(Figure, TheWorstTroubleIsFirst) {
   EXPECT_EQ(trouble["first"][0]["name"], "b29");
   EXPECT_EQ(trouble["first"][0]["kind"], "halted");
   EXPECT_EQ(troubles_json(monitor_.fleet()).size(), 40);
+}
+
+TEST_F(Figure, OldMissedTicksAndLimitsAreNotesAndNoTrouble) {
+  each_robot([](RobotState& robot) { robot.mutable_telemetry()->set_missed_ticks(1); });
+  relay(1).mutable_robots(19)->set_speed_limit_m_s(0.3F);
+  const Json status = next();
+  EXPECT_EQ(status["verdict"]["level"], "well");
+  EXPECT_EQ(status["robots_in_trouble"]["count"], 0);
+  const Json& notes = status["robots_with_notes"];
+  EXPECT_EQ(notes["count"], 40);
+  EXPECT_EQ(notes["limited"], 1);
+  EXPECT_EQ(notes["first"][0]["notes"], "limited to 0.3 m/s; missed 1 tick since its boot");
+}
+
+TEST_F(Figure, ADeadRelaysCallsStayForTheRestOfTheirMinute) {
+  for (const std::uint32_t ago_ms : {50'000, 1000}) {
+    Outcomes& calls = *relay(1).add_outcomes();
+    calls.set_model_version("v1");
+    calls.set_planned(5);
+    calls.set_ago_ms(ago_ms);
+  }
+  const auto planned = [](const Json& status) {
+    return status["models"][0]["outcomes"]["planned"];
+  };
+  EXPECT_EQ(planned(next()), 10);
+  kill_last_relay();
+  EXPECT_EQ(planned(next()), 10);
+  Monitor second_hand;
+  second_hand.update(Instant(9h), 0, {monitor_.states()});
+  EXPECT_EQ(planned(status_json(second_hand.fleet(), second_hand.findings())), 10);
+  now_ += 20s;
+  EXPECT_EQ(planned(next()), 5);
+  now_ += 40s;
+  EXPECT_EQ(planned(next()), 0);
 }
 
 TEST_F(Figure, EachVersionHasItsOutcomesAndEachBuildItsNodes) {
@@ -91,7 +125,7 @@ TEST_F(Figure, EachVersionHasItsOutcomesAndEachBuildItsNodes) {
   const Json status = next();
   EXPECT_EQ(status["models"][0]["outcomes"]["planned"], 0);
   EXPECT_EQ(status["models"][1]["outcomes"].dump(),
-            R"({"planned":10,"late":0,"invalid":1,"failed":0,"recalled":0})");
+            R"({"planned":10,"late":0,"invalid":1,"failed":0,"recalled":0,"unanswered":0})");
   EXPECT_EQ(status["models"][1]["pinned_robots"], 1);
   EXPECT_EQ(status["builds"][1].dump(), R"({"build":"new","relays":0,"servers":2,"robots":0})");
 }

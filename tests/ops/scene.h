@@ -62,12 +62,17 @@ class Scene : public testing::Test {
     each_robot([&](RobotState& robot) {
       wire::Telemetry& counts = *robot.mutable_telemetry();
       counts.set_ticks(counts.ticks() + ticks);
+      if (!older_) counts.mutable_spent();
+      counts.set_unplanned_ms(robot.motion() == wire::WAITING ? robot.waited_ms() : 0);
       counts.set_wanting_ticks(counts.wanting_ticks() + ticks);
       if (robot.motion() != wire::DRIVING) return;
       counts.set_fresh_ticks(counts.fresh_ticks() + ticks);
       counts.set_driven_mm(counts.driven_mm() + 20ULL * ticks);
     });
     monitor_.update(now_ += 1s, 0, {states_});
+    EXPECT_TRUE(monitor_.fleet().troubles.empty() ||
+                monitor_.findings().front().level >= Level::kWarning)
+        << "a robot is in trouble under a green verdict";
     return status_json(monitor_.fleet(), monitor_.findings());
   }
   // Such as "fault servers_unheard".
@@ -81,6 +86,7 @@ class Scene : public testing::Test {
   Monitor monitor_;
   Instant now_{1h};
   std::string words_;
+  bool older_ = false;  // The robots are of release 0.4.0.
 };
 
 }  // namespace leash::ops

@@ -49,7 +49,8 @@ TEST(Trouble, ShowsWhatARobotInheritedWhetherOrNotItIsHalted) {
   RobotState robot;
   robot.set_motion(wire::DRIVING);
   robot.mutable_telemetry()->set_note("a speed limit stands");
-  EXPECT_EQ(words_for(robot, Versions{}), "a speed limit stands");
+  EXPECT_EQ(words_for(robot, Versions{}), std::nullopt);
+  EXPECT_THAT(notes_of(robot), testing::ElementsAre("a speed limit stands"));
   robot.set_motion(wire::HALTED);
   robot.mutable_telemetry()->set_hindrance(1);
   EXPECT_EQ(words_for(robot, Versions{}), "halted: the local stop is on; a speed limit stands");

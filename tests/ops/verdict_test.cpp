@@ -33,7 +33,8 @@ TEST_F(Verdict, DeadServersAreAFaultLongAfterRelaysDropThem) {
   for (const int place : {0, 1}) relay(place).mutable_servers()->DeleteSubrange(0, 15);
   now_ += 8h;
   EXPECT_EQ(next_verdict(), "fault servers_unheard");
-  EXPECT_EQ(words_, "15 of 20 servers are dead or cut off: s10, s11, s12 and 12 more.");
+  EXPECT_EQ(words_,
+            "15 of 20 servers are silent (stopped, dead or cut off): s10, s11, s12 and 12 more.");
   const std::string metrics = fleet_metrics(monitor_.fleet(), monitor_.findings());
   EXPECT_THAT(metrics, HasSubstr(R"(leash_fleet_verdict{level="fault"} 1)"));
   EXPECT_THAT(metrics, HasSubstr(R"(leash_fleet_verdict{level="well"} 0)"));
@@ -130,7 +131,7 @@ TEST_F(Verdict, ARelayIsDownOnlyIfNoOtherHearsIt) {
   relay(1).clear_robots();
   kill_last_relay();
   EXPECT_EQ(next_verdict(), "warning relays_unseen") << "a robot there may be halted";
-  EXPECT_THAT(words_, HasSubstr("1 of 2 relays is out of sight, though other relays heard it "
+  EXPECT_THAT(words_, HasSubstr("1 of 2 relays is not answering, though other relays heard it "
                                 "in the last 3 s: b."));
   relay(0).mutable_directory()->RemoveLast();
   EXPECT_EQ(next_verdict(), "warning relay_down");
@@ -163,7 +164,8 @@ TEST_F(Verdict, AReserveIsIdleByDesignUnlessItDrains) {
   EXPECT_EQ(alone.findings().front().cause, "relays_unseen") << "the servers are elsewhere";
 
   reserve.set_draining(true);
-  EXPECT_EQ(next_verdict(), "warning relay_closed");
+  EXPECT_EQ(next_verdict(), "warning relay_draining");
+  EXPECT_EQ(next()["relays"][2]["state"], "draining");
 }
 
 TEST_F(Verdict, AHoldIsNoFaultAndHidesNone) {
@@ -352,7 +354,7 @@ TEST_F(Verdict, TheDeadAndTheSignedOffOutlastTheirRelaysRestart) {
   states_.clear_silent();
   *states_.add_relays() = restarted;
   const Json status = next();
-  EXPECT_THAT(status["findings"].dump(), testing::ContainsRegex("cut off: s29.*unheard: b10"));
+  EXPECT_THAT(status["findings"].dump(), testing::ContainsRegex("cut off.: s29.*cut off.: b10"));
   EXPECT_EQ(status["robots_paused"]["count"], 1);
 }
 
@@ -402,6 +404,78 @@ TEST_F(Verdict, AShortVersionIsNamedAndGetsNoCountOfAllServers) {
   EXPECT_TRUE(next()["short_pool"].is_null()) << "nobody takes turns on no server";
 }
 
+TEST_F(Verdict, NoRobotIsNoEvidence) {
+  for (const int place : {0, 1}) {
+    relay(place).mutable_signed_off()->Swap(relay(place).mutable_robots());
+    for (RobotState& one : *relay(place).mutable_signed_off()) one.mutable_sign_off();
+  }
+  EXPECT_EQ(next_verdict(), "unknown no_robots");
+  EXPECT_THAT(words_, HasSubstr("40 robots signed off"));
+  for (RobotState& one : *relay(0).mutable_signed_off()) one.mutable_sign_off()->set_unfinished(1);
+  EXPECT_EQ(next_verdict(), "warning tasks_dropped");
+  EXPECT_THAT(words_, HasSubstr("20 of 40 robots signed off with unfinished tasks: a10"));
+  for (const int place : {0, 1}) relay(place).clear_signed_off();
+  now_ += 2h;
+  EXPECT_EQ(next_verdict(), "unknown no_robots");
+  EXPECT_THAT(words_, HasSubstr("check its path"));
+}
+
+TEST_F(Verdict, OlderRobotsAreWellOnlyWhilePlansPlainlyDriveThem) {
+  older_ = true;
+  each_robot([](RobotState& robot) { robot.mutable_telemetry()->clear_spent(); });
+  EXPECT_EQ(next_verdict(), "well none");
+  for (RobotState& one : *relay(0).mutable_robots()) one.set_motion(wire::BRAKING);
+  EXPECT_EQ(next_verdict(), "unknown pace_unknown");
+  EXPECT_THAT(words_, testing::ContainsRegex("40 robots of release 0.4.0 .* 50%"));
+  relay(0).set_short_of_slots(true);
+  EXPECT_EQ(next_verdict(), "short pool_short");
+  EXPECT_THAT(words_, HasSubstr("not known"));
+}
+
+TEST_F(Verdict, ARelayThatHearsNobodyIsCutOffAndNoOtherIsBlamed) {
+  for (RobotState& moved : *relay(1).mutable_robots()) moved.set_epoch(2);
+  relay(0).mutable_robots()->MergeFrom(relay(1).robots());
+  relay(0).mutable_directory()->RemoveLast();
+  relay(1).mutable_directory()->DeleteSubrange(0, 1);
+  relay(1).clear_robots();
+  relay(1).clear_servers();
+  relay(1).set_standbys(0);
+  relay(1).set_open(false);
+  EXPECT_EQ(next_verdict(), "warning relay_cut_off");
+  EXPECT_EQ(next()["findings"].size(), 1);
+  EXPECT_EQ(next()["relays"][1]["state"], "cut_off");
+}
+
+TEST_F(Verdict, ARelayThatHasAnsweredNeedsNoOtherHttpKey) {
+  kill_last_relay();
+  next_verdict();
+  EXPECT_THAT(words_, HasSubstr("`http`"));
+  states_.mutable_silent(0)->set_has_answered(true);
+  EXPECT_EQ(next_verdict(), "warning relays_unseen");
+  EXPECT_THAT(words_, testing::Not(HasSubstr("`http`")));
+}
+
+TEST_F(Verdict, AShortPoolIsNotBlamedForASlowedModelOrForSlotsThatAreWithheld) {
+  first_servers(20, [](ServerState& server) {
+    server.set_lent(1);
+    server.set_slots(1);
+    server.set_best_latency_ms(100);
+  });
+  EXPECT_EQ(next_verdict(), "well none") << "it still carries the fleet";
+  relay(0).set_short_of_slots(true);
+  relay(0).mutable_shortage()->set_slots_wanted(60);
+  const auto advice = [&] { return next()["short_pool"]["words"].get<std::string>(); };
+  EXPECT_EQ(next_verdict(), "warning model_slowed");
+  EXPECT_THAT(advice(), testing::Not(HasSubstr("would carry")));
+  first_servers(20, [](ServerState& server) { server.set_best_latency_ms(280); });
+  EXPECT_EQ(next_verdict(), "short pool_short");
+  EXPECT_THAT(advice(), HasSubstr("would carry"));
+  first_servers(20, [](ServerState& server) { server.set_slots_configured(16); });
+  EXPECT_EQ(next_verdict(), "warning slots_withheld");
+  EXPECT_THAT(words_, HasSubstr("only 20 of their 320 slots"));
+  EXPECT_THAT(advice(), testing::Not(HasSubstr("would carry")));
+}
+
 TEST(Sampler, TellsANewcomerOfTheDeadButNotOfThoseThatMoved) {
   host::RelayHost::Snapshot snapshot{.at = Instant(1h), .view = {.name = "a", .open = true}};
   const Instant dead = snapshot.at - 3s;
@@ -422,7 +496,7 @@ TEST(Sampler, TellsANewcomerOfTheDeadButNotOfThoseThatMoved) {
   Monitor monitor;
   monitor.update(Instant(9h), 0, {sampler.states()});
   const Json status = status_json(monitor.fleet(), monitor.findings());
-  EXPECT_EQ(status["verdict"]["words"], "1 of 1 server is dead or cut off: gpu.");
+  EXPECT_EQ(status["verdict"]["words"], "1 of 1 server is silent (stopped, dead or cut off): gpu.");
   EXPECT_EQ(status["robots_in_trouble"]["first"].dump(),
             R"([{"name":"dead","kind":"unheard","trouble":"unheard for 3 min"}])");
   EXPECT_EQ(status["models"][0]["outcomes"]["planned"], 60);
@@ -456,132 +530,34 @@ TEST(Sampler, OutlivesAPauseThatIsLongerThanItsMemory) {
   EXPECT_EQ(sampler.states().relays(0).servers(0).silent_ms(), 2h / 1ms);
 }
 
-TEST(Odometer, ALowForecastIsCreepingOnlyIfTheRobotIsSlowWhenItHasItsTurn) {
-  const auto creeps = [](std::uint64_t mm_per_s, bool short_of_slots, std::uint32_t camera_ms = 0) {
-    Odometer odometer;
-    RelayState relay;
-    relay.set_short_of_slots(short_of_slots);
-    RobotState& robot = *relay.add_robots();
-    robot.mutable_delays()->set_camera_ms(camera_ms);
-    robot.set_best_pace(0.3F);
-    robot.set_top_speed_m_s(1);
-    wire::Telemetry& counts = *robot.mutable_telemetry();
-    counts.set_frame_period_ms(66);
-    for (std::uint64_t second = 0; second < 30; ++second) {
-      counts.set_wanting_ticks(50 * second);
-      counts.set_fresh_ticks(36 * second);
-      counts.set_plans(11 * second);
-      counts.set_driven_mm(mm_per_s * second);
-      odometer.see(relay);
-    }
-    return robot.creep_plan_ms() > 0;
+TEST(Sampler, APoolIsShortOnlyWhileRobotsStandForIt) {
+  host::RelayHost::Snapshot snapshot{.at = Instant(1h),
+                                     .view = {.name = "a", .open = true, .short_of_slots = true}};
+  snapshot.view.robots = {{.name = "picker", .motion = wire::DRIVING, .cause = wire::NO_TURN}};
+  snapshot.view.servers = {{.name = "gpu", .health = relay::ServerHealth::kWell, .lent = 1}};
+  relay::RobotView& robot = snapshot.view.robots[0];
+  Sampler sampler;
+  const auto is_short = [&] {
+    robot.heard = snapshot.at += 1s;
+    for (relay::ServerView& server : snapshot.view.servers) server.heard = snapshot.at;
+    sampler.take(snapshot);
+    return sampler.states().relays(0).short_of_slots();
   };
-  EXPECT_TRUE(creeps(300, false));
-  EXPECT_FALSE(creeps(590, false));
-  EXPECT_FALSE(creeps(300, true));
-  EXPECT_TRUE(creeps(300, true, 70)) << "it is slow within its turns, and its camera is late";
-  EXPECT_FALSE(creeps(590, true, 70));
-}
+  EXPECT_FALSE(is_short()) << "it asks for its next turn, and drives on";
+  robot.motion = wire::WAITING;
+  EXPECT_TRUE(is_short());
+  robot.motion = wire::PARKED;
+  robot.held = 1s;
+  EXPECT_FALSE(is_short());
 
-TEST(Odometer, ARobotThatIsMostlyWithoutAPlanCreepsUnlessThatHasAnotherName) {
-  const auto creeps = [](bool short_of_slots, wire::Motion motion, std::uint64_t task_s = 99) {
-    Odometer odometer;
-    RelayState relay;
-    relay.set_short_of_slots(short_of_slots);
-    RobotState& robot = *relay.add_robots();
-    robot.set_motion(motion);
-    robot.set_best_pace(1);
-    robot.set_top_speed_m_s(1);
-    wire::Telemetry& counts = *robot.mutable_telemetry();
-    counts.set_frame_period_ms(66);
-    int looks = 0;
-    for (std::uint64_t second = 0; second < 50; ++second) {
-      counts.set_wanting_ticks(50 * second);
-      counts.set_fresh_ticks(20 * second);
-      counts.set_plans(second);
-      counts.set_instruction(std::to_string(second / task_s));
-      counts.set_driven_mm(200 * second);
-      odometer.see(relay);
-      looks += robot.creep_plan_ms() > 0 ? 1 : 0;
-    }
-    return looks;
-  };
-  EXPECT_EQ(creeps(false, wire::WAITING), 20) << "steadily, from the third measurement";
-  EXPECT_EQ(creeps(true, wire::WAITING), 0);
-  EXPECT_EQ(creeps(false, wire::HALTED), 0);
-  EXPECT_EQ(creeps(false, wire::WAITING, 1), 0);
-  EXPECT_EQ(creeps(false, wire::WAITING, 10), 20) << "a new task now and then explains little";
-}
-
-TEST(Odometer, ARobotWhosePlansAreOftenLateCreepsBetweenTheTimesThatItsRelaySaysSo) {
-  Odometer odometer;
-  RelayState relay;
-  RobotState& robot = *relay.add_robots();
-  robot.set_motion(wire::DRIVING);
-  robot.set_best_pace(1);
-  robot.set_top_speed_m_s(1);
-  wire::Telemetry& counts = *robot.mutable_telemetry();
-  counts.set_frame_period_ms(66);
-  for (std::uint64_t second = 0; second < 90; ++second) {
-    const std::uint64_t lucky_s = std::clamp<std::uint64_t>(second, 49, 56) - 49;
-    relay.set_short_of_slots(second % 20 == 0);
-    robot.set_cause(second % 4 == 0 ? wire::TOO_LATE : wire::NO_CAUSE);
-    counts.set_wanting_ticks(50 * second);
-    counts.set_fresh_ticks(3 * second + 28 * lucky_s);
-    counts.set_plans(second / 2);
-    counts.set_driven_mm(30 * second + 550 * lucky_s);
-    odometer.see(relay);
-    if (second < 30) continue;
-    EXPECT_EQ(trouble_of(robot, {}).value_or(Trouble()).words,
-              "at times the model gives it plans that come too late to start");
-  }
-}
-
-TEST(Odometer, LatenessThatComesBackLastsUntilPlansJoin) {
-  for (const bool was_short : {false, true}) {
-    Odometer odometer;
-    RelayState relay;
-    RobotState& robot = *relay.add_robots();
-    robot.set_motion(wire::DRIVING);
-    wire::Telemetry& counts = *robot.mutable_telemetry();
-    counts.set_frame_period_ms(66);
-    for (std::uint64_t second = 1; second < 50; ++second) {
-      const bool late = second >= 15 && second < 30;
-      relay.set_short_of_slots(was_short || (late && second % 3 == 0));
-      robot.set_cause(late && second % 5 == 0 ? wire::TOO_LATE : wire::NO_CAUSE);
-      counts.set_ticks(50 * second);
-      counts.set_wanting_ticks(50 * second);
-      counts.set_fresh_ticks(counts.fresh_ticks() + (late ? 10 : 48));
-      counts.set_plans(counts.plans() + (late ? 1 : 10));
-      odometer.see(relay);
-      if (second >= 30 && second < 32) continue;
-      EXPECT_EQ(trouble_of(robot, {}).has_value(), late && second >= 20 && !was_short) << second;
-    }
-  }
-}
-
-TEST(Odometer, OneOutageIsNoCreepingThoughItSpoilsTwoMeasurements) {
-  for (std::uint64_t from = 10; from < 17; ++from) {
-    Odometer odometer;
-    RelayState relay;
-    RobotState& robot = *relay.add_robots();
-    robot.set_best_pace(1);
-    robot.set_top_speed_m_s(1);
-    wire::Telemetry& counts = *robot.mutable_telemetry();
-    counts.set_frame_period_ms(66);
-    std::uint64_t driven_s = 0;
-    for (std::uint64_t second = 0; second < 50; ++second) {
-      const bool out = second >= from && second < from + 12;
-      robot.set_cause(out ? wire::MODEL_FAILS : wire::NO_CAUSE);
-      driven_s += out ? 0 : 1;
-      counts.set_wanting_ticks(50 * second);
-      counts.set_fresh_ticks(48 * driven_s);
-      counts.set_plans(10 * driven_s);
-      counts.set_driven_mm(900 * driven_s);
-      odometer.see(relay);
-      EXPECT_EQ(robot.creep_plan_ms(), 0) << from << " " << second;
-    }
-  }
+  robot = {.name = "picker", .motion = wire::WAITING, .cause = wire::NO_SERVERS};
+  snapshot.view.servers.clear();
+  snapshot.view.short_of_slots = false;
+  for (int second = 0; second < 20; ++second) EXPECT_TRUE(is_short());
+  Monitor monitor;
+  monitor.update(Instant(9h), 0, {sampler.states()});
+  EXPECT_THAT(fleet_metrics(monitor.fleet(), monitor.findings()),
+              HasSubstr("\nleash_fleet_servers_wanted 1\n"));
 }
 
 TEST(Metrics, LabelACallsTimeWithTheRowsThatTheModelGot) {

@@ -181,11 +181,14 @@ TEST_F(RobotTest, SignsOffOnlyAtRestAndRepeatsItUntilItIsEchoed) {
   EXPECT_TRUE(board_.run_until([&] { return robot_.logic().done(); }, 20ms));
 }
 
-TEST_F(RobotTest, ExitsWithinASecondThoughNoRelayAnswers) {
+TEST_F(RobotTest, WaitsThreeSecondsAtMostForARelayToHearItsSignOff) {
   drive_for(*primary_, 1s);
   primary_->silent = standby_->silent = true;
   robot_.logic().shut_down(board_.now(), {});
-  EXPECT_TRUE(board_.run_until([&] { return robot_.logic().done(); }, 1s));
+  EXPECT_TRUE(board_.run_until([&] { return robot_.pilot().done(); }, 500ms));
+  EXPECT_EQ(speed(), 0);
+  EXPECT_FALSE(board_.run_until([&] { return robot_.logic().done(); }, 2900ms));
+  EXPECT_TRUE(board_.run_until([&] { return robot_.logic().done(); }, 200ms));
 }
 
 TEST_F(RobotTest, DoesNotSignOffWhileItsBaseMayBeMoving) {

@@ -3,6 +3,7 @@
 
 #include <deque>
 #include <functional>
+#include <numeric>
 
 #include "ops/documents.h"
 #include "ops/sampler.h"
@@ -130,7 +131,7 @@ TEST_F(Cluster, AShortPoolIsToldFromDeadServersAndFromDrainedOnes) {
   EXPECT_EQ(status_after(10s)["verdict"]["level"], "short");
   for (const int dead : {1, 2, 3}) servers_[dead].port.unplug();
   EXPECT_EQ(status_after(20s)["verdict"]["words"],
-            "3 of 7 servers are dead or cut off: s1, s2, s3.");
+            "3 of 7 servers are silent (stopped, dead or cut off): s1, s2, s3.");
 }
 
 TEST_F(Cluster, ARelayThatWasCutOffWhileAServerDrainedHearsOfItFromTheOthers) {
@@ -187,7 +188,7 @@ TEST_F(Cluster, ASlowCameraIsNamedForAsLongAsItsRobotCreeps) {
 TEST_F(Cluster, ACameraThatFallsToTwoFramesASecondIsNamedSoon) {
   start(3, 20, 500ms);
   robots_[1].frame_period = 500ms;
-  EXPECT_EQ(status_after(26s)["verdict"]["cause"], "robots_creeping");
+  EXPECT_EQ(status_after(6s)["verdict"]["cause"], "robots_creeping");
   robots_[1].pilot().set_instruction(board_.now(), "");
   EXPECT_EQ(status_after(2s)["verdict"]["level"], "well") << "a parked robot does not creep";
 }
@@ -206,12 +207,17 @@ TEST_F(Cluster, ALateCameraIsNamedThoughItIsFast) {
   EXPECT_THAT(status["verdict"].dump(), testing::ContainsRegex("r1: .* its camera takes 13. ms"));
 }
 
-TEST_F(Cluster, NoOutageLeavesARobotCreepingOnceItIsOver) {
+TEST_F(Cluster, AfterAnOutageGreenWaitsForDrivingAndThenStays) {
   start(1, 8, 500ms);
   for (Duration outage = 4s; outage < 16s; outage += 1s) {
     for (rig::TestServer& server : servers_) server.latency = 900ms;
     status_after(outage);
     for (rig::TestServer& server : servers_) server.latency = 300ms;
+    const robot::Tally& tally = robots_[0].pilot().tally();
+    const std::uint64_t fresh = tally.fresh_ticks;
+    ASSERT_TRUE(board_.run_until([&] { return tally.fresh_ticks > fresh + 25; }, 20s));
+    ASSERT_GE(status_after(0s)["robots_in_trouble"]["count"], 1) << "those may be lucky plans";
+    board_.run_for(2s);
     for (int look = 0; look < 40; ++look) {
       ASSERT_THAT(status_after(1s).dump(), testing::Not(testing::HasSubstr("robots_creeping")));
     }
@@ -299,7 +305,6 @@ TEST_F(Cluster, JammedWheelsAreASteadyWarningAndDriveNoMetres) {
     if (tries == 0) driven_um = robot.pilot().tally().driven_um;
     robot.local_stop = false;
     board_.run_for(900ms);
-    if (tries == 0) continue;
     EXPECT_THAT(status_after(0s)["verdict"].dump(),
                 testing::ContainsRegex("robots_halted.*r0: .*wheels do not follow"));
   }
@@ -377,13 +382,93 @@ TEST_F(Cluster, SlowCallsThatAreOvertakenAreCountedOnce) {
   for (const Relay& relay : relays_) {
     const relay::Outcomes its = relay.logic.view(board_.now()).outcomes["v1"];
     late += its.late;
-    counted += its.planned + its.late + its.invalid + its.failed + its.recalled;
+    counted += its.planned + its.late + its.invalid + its.failed + its.recalled + its.unanswered;
   }
   for (const rig::TestServer& server : servers_) calls += server.frames.size();
   EXPECT_GT(slow, 50);
   EXPECT_GE(late, slow);
   EXPECT_LT(late, slow + 10);
   EXPECT_EQ(counted, calls);
+}
+
+TEST_F(Cluster, ADeadServersCallsAreUnanswered) {
+  start(4, 6, 500ms);
+  ASSERT_TRUE(board_.run_until([&] { return !servers_[0].running.empty(); }, 5s));
+  servers_[0].port.unplug();
+  const Json calls = status_after(10s)["models"][0]["outcomes"];
+  EXPECT_GE(calls["unanswered"], 1) << calls;
+  EXPECT_EQ(calls["failed"], 0) << calls;
+}
+
+TEST_F(Cluster, EachTickThatARobotWantedIsInOneBucket) {
+  start(8, 4, 500ms);
+  robots_[0].local_stop = true;
+  robots_[1].local_stop = robots_[1].only_held = true;
+  servers_[0].latency = 900ms;
+  status_after(30s);
+  std::array<std::uint64_t, kUses.size()> all{};
+  for (const RobotState& robot : steering().sampler.states().relays(0).robots()) {
+    const auto& ticks = robot.telemetry().spent().ticks();
+    EXPECT_EQ(std::reduce(ticks.begin(), ticks.end()), robot.telemetry().wanting_ticks());
+    EXPECT_EQ(ticks.at(wire::Spent::DROVE), robot.telemetry().fresh_ticks());
+    std::ranges::transform(all, ticks, all.begin(), std::plus());
+  }
+  for (std::size_t use = 0; use <= wire::Spent::GAP; ++use) EXPECT_GT(all[use], 0) << kUses[use];
+}
+
+TEST_F(Cluster, AModelThatHasSlowedIsNamedInPlaceOfAShortPool) {
+  start(8, 20, 500ms);
+  for (rig::TestServer& server : servers_) server.latency = 100ms;
+  EXPECT_EQ(status_after(30s)["verdict"]["level"], "well");
+  for (rig::TestServer& server : servers_) server.latency = 400ms;
+  status_after(10s);
+  for (int look = 0; look < 30; ++look) {
+    const Json verdict = status_after(2s)["verdict"];
+    ASSERT_EQ(verdict["cause"], "model_slowed") << verdict;
+    ASSERT_THAT(verdict.dump(),
+                testing::ContainsRegex("takes (39|40). ms, and took (9|1[0-2]). ms"));
+  }
+}
+
+TEST_F(Cluster, PlansThatEndBeforeTheyArriveAreTooShortAndNotMalformed) {
+  start(1, 6, 500ms);
+  for (rig::TestServer& server : servers_) {
+    server.output = [](std::uint64_t) {
+      wire::ModelOutput plan = rig::straight_ahead();
+      plan.set_step_us(250'000 / (plan.values_size() / 2));
+      return plan;
+    };
+  }
+  status_after(10s);
+  for (int look = 0; look < 10; ++look) {
+    ASSERT_THAT(status_after(2s)["robots_in_trouble"].dump(),
+                testing::ContainsRegex("too short: they last 250 ms .* after 3.. ms"));
+  }
+}
+
+TEST_F(Cluster, ALimitOfThisBootIsShown) {
+  start(2, 12, 1500ms);
+  robots_[1].speed_limit_um_s = 300'000;
+  EXPECT_EQ(status_after(2s)["robots_with_notes"]["first"].dump(),
+            R"([{"name":"r1","notes":"limited to 0.3 m/s"}])");
+  robots_[1].speed_limit_um_s = guard::kNoSpeedLimit;
+  EXPECT_EQ(status_after(4s)["robots_with_notes"]["count"], 0);
+}
+
+TEST_F(Cluster, FarewellsAreDialledAgainAfterAnOutage) {
+  start(2, 6, 1500ms);
+  robots_[0].port.hold_until(board_.now() + 11s);
+  servers_[0].port.hold_until(board_.now() + 11s);
+  status_after(10s);
+  robots_[0].logic().shut_down(board_.now(), {});
+  servers_[0].server.drain(board_.now());
+  ASSERT_TRUE(board_.run_until([&] { return servers_[0].server.drained(); }, 4s));
+  servers_[0].port.unplug();
+  ASSERT_TRUE(board_.run_until([&] { return robots_[0].logic().done(); }, 4s));
+  robots_[0].port.unplug();
+  const Json status = status_after(10s);
+  EXPECT_EQ(status["verdict"]["level"], "well") << status;
+  EXPECT_EQ(status["robots"]["signed_off"], 1);
 }
 
 TEST_F(Cluster, ARobotThatReturnsToARelayHasEachMetreCountedOnce) {

@@ -1,0 +1,103 @@
+"""What `leash status` and a watcher say of real fleets."""
+import json
+import random
+import time
+
+import pytest
+
+from rig import Kserve, get, metrics, need, now, slow, steady, wait_for
+
+GREEN = "well", "short"
+
+
+def status(site):
+    return json.loads(site.status("--json").stdout or "{}")
+
+
+def comes_to(site, holds, seconds=40):
+    """The first status for which that holds."""
+    seen = []
+
+    def look():
+        seen.append(status(site))
+        return seen[-1] and holds(seen[-1])
+
+    assert wait_for(look, seconds), seen[-1]
+    return seen[-1]
+
+
+def causes(said):
+    return [finding["cause"] for finding in said["findings"]]
+
+
+@pytest.mark.parametrize("late_share", [0.5, 1])
+def test_no_verdict_is_green_while_late_answers_make_robots_crawl(site, late_share):
+    model, draw = Kserve(slow(0.3, steady(1))), random.Random(1)
+    site.server(model.url, slots=12)
+    robots = site.robot(), site.robot()
+    page = site.watch()
+    for robot in robots:
+        robot.drives()
+    time.sleep(5)
+    model.policy = lambda inputs: slow(0.6 if draw.random() < late_share else 0.35,
+                                       steady(1))(inputs)
+    time.sleep(5)
+    start, verdicts = now(), []
+    for _ in range(30):
+        verdicts.append(json.loads(get(page, "/status.json", 30)[1])["verdict"])
+        time.sleep(1)
+    speed = site.metres(start) / 2 / (now() - start)
+    print(f"{speed:.2f} m/s:", *(verdict["cause"] for verdict in verdicts))
+    # With luck, the relay finds slots for so many frames that the robots keep some speed.
+    if speed >= 0.3:
+        pytest.skip(f"the robots did not crawl, but drove at {speed:.2f} m/s")
+    assert [verdict for verdict in verdicts if verdict["level"] in GREEN] == []
+
+
+def test_a_site_with_no_robot_is_not_well_and_one_with_no_server_is_short(site):
+    server = site.server(Kserve(slow(0.05, steady(0.5))).url, slots=2)
+    comes_to(site, lambda said: causes(said) == ["no_robots"])
+    done = site.status()
+    assert (done.returncode, done.stdout.split()[0]) == (4, "UNKNOWN")
+    robot = site.robot().drives()
+    robot.do("robot.set_speed_limit(0.3)")
+    comes_to(site, lambda said: said["verdict"]["level"] == "well"
+             and said["robots_with_notes"]["limited"] == 1)
+    assert "robot-1: limited to 0.3 m/s" in site.status().stdout
+    page = site.watch()
+    server.terminate()
+    assert wait_for(lambda: metrics(page).get("leash_fleet_servers_wanted") == 1, 30)
+    assert metrics(site.addresses[0])["leash_relay_short_of_slots"] == 1
+
+
+def test_a_slow_camera_is_named_and_so_are_plans_that_are_too_short(site):
+    model = Kserve(slow(0.3, steady(1)))
+    site.server(model.url, slots=8)
+    robot = site.robot().drives()
+    robot.do("period = 1 / 3")
+    comes_to(site, lambda said: "its camera gives a frame every" in said["verdict"]["words"])
+    robot.do("period = 1 / 15")
+    model.policy = slow(0.3, steady(1, steps=2))
+    said = comes_to(site, lambda said: "too short: they last 200 ms" in str(said["findings"]))
+    assert "malformed" not in str(said["findings"])
+
+
+def test_a_dead_relays_calls_stay_and_its_http_key_is_not_blamed(make_site):
+    site = make_site(relays=2)
+    site.server(Kserve(slow(0.05, steady(0.5))).url, slots=2)
+    robot = site.robot().drives(2)
+    page = site.watch()
+
+    def watched():
+        return json.loads(get(page, "/status.json", 30)[1])
+
+    need(wait_for(lambda: all(relay["state"] != "silent" for relay in watched()["relays"])
+                  and watched()["models"][0]["outcomes"]["planned"] > 0, 30), "no calls")
+    before = watched()
+    site.relays[max(0, 1, key=lambda i: before["relays"][i].get("robots", 0))].kill()
+    seen = []
+    assert wait_for(lambda: seen.append(watched()) or "relay_down" in causes(seen[-1]), 30)
+    assert "`http`" not in str([said["findings"] for said in seen])
+    planned = [said["models"][0]["outcomes"]["planned"] for said in [before, *seen]]
+    assert min(planned) == planned[0]
+    robot.drives()

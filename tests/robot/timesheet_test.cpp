@@ -1,0 +1,92 @@
+#include "robot/timesheet.h"
+
+#include <gtest/gtest.h>
+
+#include "guard/units.h"
+
+namespace leash::robot {
+namespace {
+
+using log::Hindrance;
+
+class TimesheetTest : public testing::Test {
+ protected:
+  void drive(int ticks) {
+    for (int tick = 0; tick < ticks; ++tick) sheet_.add_driven(tick == 0);
+  }
+  void stand(int ticks, Hindrance::Reason why = Hindrance::NONE) {
+    for (int tick = 0; tick < ticks; ++tick) sheet_.add_unplanned(why);
+  }
+  // How long plans of that length, with gaps between, take to show as creeping. At most a minute.
+  Duration time_to_creep(int plan, int gap, Hindrance::Reason why = Hindrance::NONE) {
+    Duration time{};
+    for (; time < 1min && !said().has_creep(); time += (plan + gap) * kTickPeriod) {
+      drive(plan);
+      stand(gap, why);
+    }
+    return std::min<Duration>(time, 1min);
+  }
+  [[nodiscard]] wire::Spent said() const {
+    wire::Telemetry telemetry;
+    sheet_.fill(telemetry);
+    return telemetry.spent();
+  }
+
+  Timesheet sheet_;
+};
+
+TEST_F(TimesheetTest, TheWorseACrawlIsTheSoonerItShows) {
+  EXPECT_EQ(time_to_creep(4, 1), 1min);
+  EXPECT_LT(time_to_creep(4, 2), 25s);
+  EXPECT_EQ(said().creep().percent(), 66);
+  EXPECT_EQ(said().creep().plan_ms(), 80);
+  EXPECT_EQ(said().creep().cause(), wire::Spent::GAP);
+  sheet_ = {};
+  EXPECT_LT(time_to_creep(5, 20, Hindrance::TOO_LATE), 3500ms);
+  EXPECT_EQ(said().creep().cause(), wire::Spent::TOO_LATE);
+}
+
+TEST_F(TimesheetTest, OnlyDrivingEndsACrawl) {
+  time_to_creep(5, 20);
+  drive(100);
+  stand(3000, Hindrance::NO_TURN);
+  for (int tick = 0; tick < 3000; ++tick) sheet_.add_halted();
+  EXPECT_TRUE(said().has_creep()) << "two good seconds may be luck, and standing shows nothing";
+  drive(150);
+  EXPECT_FALSE(said().has_creep());
+}
+
+TEST_F(TimesheetTest, TurnsAndNewTasksAreNoCrawl) {
+  for (int turn = 0; turn < 100; ++turn) {
+    turn % 2 == 0 ? stand(500, Hindrance::NO_TURN) : sheet_.start_afresh();
+    stand(40);
+    drive(20);
+    ASSERT_FALSE(said().has_creep());
+  }
+  EXPECT_EQ(said().ticks(wire::Spent::STARTING), 4000);
+}
+
+TEST_F(TimesheetTest, ANewTaskNowAndThenHidesNoCrawl) {
+  for (int task = 0; task < 3; ++task) {
+    sheet_.start_afresh();
+    for (int plan = 0; plan < 4; ++plan) {
+      stand(30);
+      drive(20);
+    }
+  }
+  EXPECT_TRUE(said().has_creep());
+}
+
+TEST_F(TimesheetTest, OneOutageIsNoCrawlButItsEndMustBeShown) {
+  drive(100);
+  stand(5000, Hindrance::MODEL_FAILS);
+  drive(25);
+  stand(500, Hindrance::NO_TURN);
+  EXPECT_FALSE(said().has_creep());
+  EXPECT_EQ(said().recovers_from(), wire::Spent::MODEL_FAILS);
+  drive(50);
+  EXPECT_FALSE(said().has_recovers_from());
+}
+
+}  // namespace
+}  // namespace leash::robot
