@@ -1,7 +1,7 @@
-"""A small convolutional net under ONNX Runtime, which takes batches over openpi or KServe v2.
+"""A small convolutional net under ONNX Runtime, which takes batches.
 
     micromamba create -p /tmp/onnx -c conda-forge onnxruntime onnx websockets msgpack-python
-    /tmp/onnx/bin/python examples/conv_net.py kserve &
+    /tmp/onnx/bin/python examples/conv_net.py &
     build/leash run examples/conv_net.toml --out /tmp/conv_net
 
 Its weights are random. From the image it picks a speed of 0.8 to 0.9 m/s, and the
@@ -10,20 +10,14 @@ the rows of a batch share.
 """
 
 import argparse
-import asyncio
-import json
-import threading
-from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 from typing import Any
 
 import numpy as np
 import onnxruntime
 from onnx import TensorProto, helper, numpy_helper
 
+import leash
 import policy
-
-VERSION = "conv-net-1"
-JSON_BYTES = "Inference-Header-Content-Length"
 
 
 def build_net(width: int = 2048, depth: int = 24) -> Any:
@@ -63,67 +57,20 @@ def build_net(width: int = 2048, depth: int = 24) -> Any:
 
 
 NET = build_net()
-ONE_AT_A_TIME = threading.Lock()
 
 
 def infer(batch: dict[str, Any]) -> Any:
-    """With max_batch above 1, each input has a first dimension for the rows, as the actions do."""
-    images = batch["observation/image"].reshape(-1, 224, 224, 3)
-    states = batch["observation/state"].reshape(len(images), -1)
-    with ONE_AT_A_TIME:
-        shares, = NET.run(None, {"image": images})
+    """Each input has a first dimension for the rows, as the actions do."""
+    shares, = NET.run(None, {"image": batch["observation/image"]})
     actions = np.stack([policy.infer({"observation/state": state, "prompt": prompt})
-                        for state, prompt in zip(states, np.ravel(batch["prompt"]))])
+                        for state, prompt in zip(batch["observation/state"], batch["prompt"])])
     actions[:, :, 0] *= shares
     # The warm-up names no goal. Creeping shows the net's output to `leash server --check`.
     actions[:, -1, 0] = 0.1 * shares[:, 0]
     return actions
 
 
-def read_tensor(entry: dict[str, Any], data: bytes) -> Any:
-    if entry["datatype"] != "BYTES":
-        dtype = {"UINT8": "u1", "FP32": "<f4"}[entry["datatype"]]
-        return np.frombuffer(data, dtype).reshape(entry["shape"])
-    texts = []
-    while data:
-        end = 4 + int.from_bytes(data[:4], "little")
-        texts.append(data[4:end].decode())
-        data = data[end:]
-    return texts
-
-
-class KServe(BaseHTTPRequestHandler):
-    protocol_version = "HTTP/1.1"
-
-    def do_GET(self) -> None:
-        self.reply({"name": "conv_net"})
-
-    def do_POST(self) -> None:
-        request = json.loads(self.rfile.read(int(self.headers[JSON_BYTES])))
-        actions = infer({
-            entry["name"]: read_tensor(entry,
-                                       self.rfile.read(entry["parameters"]["binary_data_size"]))
-            for entry in request["inputs"]})
-        output = {"name": "actions", "datatype": "FP32", "shape": actions.shape}
-        self.reply({"id": request["id"], "model_version": VERSION,
-                    "outputs": [{**output, "data": actions.ravel().tolist()}]})
-
-    def reply(self, message: dict[str, Any]) -> None:
-        body = json.dumps(message).encode()
-        self.send_response_only(200)
-        self.send_header("Content-Length", str(len(body)))
-        self.end_headers()
-        self.wfile.write(body)
-
-
 if __name__ == "__main__":
     parser = argparse.ArgumentParser(description=__doc__.splitlines()[0])
-    parser.add_argument("protocol", choices=["openpi", "kserve"])
     parser.add_argument("--port", type=int, default=8000)
-    arguments = parser.parse_args()
-    if arguments.protocol == "openpi":
-        asyncio.run(policy.serve(infer, VERSION, arguments.port))
-    else:
-        server = ThreadingHTTPServer(("127.0.0.1", arguments.port), KServe)
-        print(f"http://127.0.0.1:{server.server_port}/v2/models/conv_net", flush=True)
-        server.serve_forever()
+    leash.serve(infer, version="conv-net-1", port=parser.parse_args().port, batched=True)

@@ -1,27 +1,21 @@
-"""A policy that steers to the goal in its prompt, served over openpi's protocol.
+"""A policy that steers to the goal in its prompt.
 
     /usr/bin/python3 examples/policy.py &
     build/leash run examples/policy.toml --out /tmp/policy
 
-It needs Debian's python3-websockets, python3-msgpack and python3-numpy.
+It needs Debian's python3-websockets, python3-msgpack and python3-numpy, and leash.py beside it.
 """
 
 import argparse
-import asyncio
-import contextlib
 import math
 import re
-from collections.abc import Callable
-from functools import partial
 from typing import Any
 
-import msgpack
 import numpy as np
-import websockets
-from websockets.exceptions import ConnectionClosed
+
+import leash
 
 STEPS, STEP_S = 20, 0.1
-Policy = Callable[[dict[str, Any]], Any]
 
 
 def infer(observation: dict[str, Any]) -> Any:
@@ -37,36 +31,7 @@ def infer(observation: dict[str, Any]) -> Any:
     return actions
 
 
-def unpack_array(item: dict[Any, Any]) -> Any:
-    if b"__ndarray__" not in item:
-        return item
-    return np.frombuffer(item[b"data"], item[b"dtype"]).reshape(item[b"shape"])
-
-
-def pack_array(array: Any) -> dict[bytes, Any]:
-    fields = {b"data": array.tobytes(), b"dtype": array.dtype.str, b"shape": array.shape}
-    return {b"__ndarray__": True, **fields}
-
-
-async def talk(policy: Policy, version: str, socket: Any) -> None:
-    await socket.send(msgpack.packb({"model_version": version}))
-    with contextlib.suppress(ConnectionClosed):
-        async for request in socket:
-            observation = msgpack.unpackb(request, object_hook=unpack_array)
-            # The id lets Leash prove that each reply answers its own request.
-            reply = {"actions": policy(observation), "request_id": observation.get("request_id")}
-            reply["model_version"] = version
-            await socket.send(msgpack.packb(reply, default=pack_array))
-
-
-async def serve(policy: Policy, version: str, port: int) -> None:
-    listen = websockets.serve  # type: ignore[attr-defined]
-    async with listen(partial(talk, policy, version), "127.0.0.1", port, max_size=None) as server:
-        print(f"ws://127.0.0.1:{next(iter(server.sockets)).getsockname()[1]}", flush=True)
-        await server.wait_closed()
-
-
 if __name__ == "__main__":
     parser = argparse.ArgumentParser(description=__doc__.splitlines()[0])
     parser.add_argument("--port", type=int, default=8000, help="0 picks a free one")
-    asyncio.run(serve(infer, "example-1", parser.parse_args().port))
+    leash.serve(infer, version="example-1", port=parser.parse_args().port)

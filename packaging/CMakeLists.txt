@@ -29,8 +29,10 @@ install_node(server main)
 install_node(archive main)
 install(FILES socket-buffers.conf RENAME 60-leash.conf DESTINATION lib/sysctl.d COMPONENT main)
 install(DIRECTORY ../examples DESTINATION "${data}" COMPONENT main
-        USE_SOURCE_PERMISSIONS PATTERN __pycache__ EXCLUDE)
+        USE_SOURCE_PERMISSIONS PATTERN __pycache__ EXCLUDE PATTERN leash.py EXCLUDE)
 install(FILES ../src/keeper/leash_keeper.h DESTINATION "${data}/examples/keeper" COMPONENT main)
+install(FILES ../src/python/leash/serving.py RENAME leash.py DESTINATION "${data}/examples"
+        COMPONENT main)
 install(FILES alerts.yml DESTINATION "${data}" COMPONENT main)
 install(FILES ../README.md ../CHANGELOG.md TYPE DOC COMPONENT main)
 install(DIRECTORY ../docs TYPE DOC COMPONENT main)
@@ -66,6 +68,7 @@ if(TARGET leash_python)
   set(module "lib/\${leash_python}/dist-packages/leash")
   install(TARGETS leash_python DESTINATION ${module} COMPONENT python)
   install(FILES "${PROJECT_BINARY_DIR}/python/leash/__init__.pyi"
+                "${PROJECT_BINARY_DIR}/python/leash/serving.py"
                 "${PROJECT_BINARY_DIR}/python/leash/py.typed" DESTINATION ${module} COMPONENT python)
 endif()
 

@@ -44,7 +44,10 @@ void call(benchmark::State& state) {
   const auto answer = [](const Tensors& inputs, const std::stop_token&) {
     const Shape& state_shape = inputs.at(1).shape;
     const std::size_t rows = state_shape.size() > 1 ? state_shape.front() : 1;
-    return Tensors{float_tensor("actions", {rows, 20, 2}, std::vector<float>(rows * 40))};
+    Tensors reply{float_tensor("actions", {rows, 20, 2}, std::vector<float>(rows * 40)),
+                  {"load_id", Type::kText, {1}, {}, {"1"}}};
+    if (const auto id = find_tensor(inputs, "request_id")) reply.push_back(**id);
+    return reply;
   };
   const auto model = lab::Listener::open(0, lab::session_for(protocol, {"1", answer})).value();
   Config config{.url = parse_url(lab::served_url(protocol, model->port())).value()};

@@ -72,6 +72,7 @@ Result<Reply> Caller::ask(std::span<const Tensors* const> rows, Duration timeout
     return Reply{
         fail("the reply's {} is not its request's, so it is another's answer", quote_name(name))};
   }
+  reply.names_request = has_ids();
   return reply;
 }
 
@@ -121,6 +122,10 @@ Result<Caller::WarmUp> Caller::warm_up() {
   }
   was_answered_ = reply.outputs.has_value();
   was_busy_ = reply.failure == server::Failure::kBusy;
+  // An id that is wrong, or is lacking though the config names it, has its own complaint below.
+  reply.names_request = config_.url.protocol == Protocol::kKserve ||
+                        (offers_id && !is_refused && reply.outputs &&
+                         (echo.required || find_tensor(*reply.outputs, echo.name)));
   wire::ModelOutput output = TRY(read_output(config_, reply));
 
   Tensors& outputs = *reply.outputs;
@@ -128,7 +133,8 @@ Result<Caller::WarmUp> Caller::warm_up() {
     echoes_.insert(echo.name);
   } else if (offers_id && (echo.required || (!is_refused && find_tensor(outputs, echo.name)))) {
     return fail(
-        R"(the reply's {} is not its request's: have the model send it back, or set model.echo.name = "")",
+        "the reply's {} is not its request's: have the model send it back unchanged, as "
+        "leash.serve does",
         quote_name(echo.name));
   }
   if (offers_id && is_echo(inputs, outputs, config_.state.name) &&

@@ -21,11 +21,19 @@ struct Reply {
   Result<Tensors> outputs;  // An error here: the model declined this call, and can take another.
   std::string version;      // Empty if the model reports none.
   server::Failure::Kind failure = server::Failure::kFault;
-  Duration held{};  // Since the model gave it.
+  Duration held{};             // Since the model gave it.
+  bool names_version = false;  // Otherwise `version` is from the connection's metadata.
+  bool names_request = false;
 
   [[nodiscard]] bool blames_inputs() const {
     return failure == server::Failure::kError || failure == server::Failure::kRejected;
   }
+};
+
+// The process at the other end of a connection, as it describes itself.
+struct Replica {
+  std::string id;
+  int width = 0;  // The calls that it runs at once. Zero: it does not say.
 };
 
 // After any error, a Client must be thrown away: the model may still be at work, and its answer
@@ -44,8 +52,9 @@ class Client {
   virtual void open_ahead() {}
   // Makes that connection now, if that saves the call any time.
   virtual Result<> prepare() { return {}; }
-  // Fails if the model declares inputs that differ from these.
-  virtual Result<> compare_with_declared(const Tensors& /*inputs*/) { return {}; }
+  // As kserve::compare_inputs, with those that the model declares.
+  virtual Result<std::string> compare_with_declared(const Tensors& /*inputs*/) { return ""; }
+  [[nodiscard]] virtual Replica replica() const { return {}; }
 };
 
 // No other call, on any connection or server, has this id.

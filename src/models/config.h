@@ -5,9 +5,11 @@
 #include <array>
 #include <cstddef>
 #include <cstdint>
+#include <optional>
 #include <string>
 #include <vector>
 
+#include "base/unnamed.h"
 #include "guard/units.h"
 #include "models/tensor.h"
 #include "models/url.h"
@@ -65,19 +67,18 @@ struct BudgetInput {
   std::string name;
 };
 
-// A text that no other row ever has. A model that sends it back proves whose answer it gave: with
-// ids that were not unique, swapped replies drove 6,173 ticks, and with unique ones none. Requiring
-// it is off by default because stock models send nothing back. Name it whenever the model can
-// (journal/model-calls.md).
+// A text that no other row ever has. A model that sends it back proves whose answer it gave.
+// KServe's requests have an id of their own, so there it is off by default: it shows only that the
+// rows of this one output keep their order (journal/model-calls.md).
 struct EchoInput {
   std::string name;
-  bool required = false;  // Otherwise it is offered in the warm-up, and dropped if not echoed.
+  bool required = false;  // The config names it, so `cannot_name` does not excuse it.
 };
 
 struct Output {
   std::string name = "actions";
   wire::ModelOutput::Kind kind = wire::ModelOutput::VELOCITIES;
-  std::array<std::size_t, 2> columns{0, 1};
+  std::optional<std::array<std::size_t, 2>> columns;  // None: there must be just two.
   Duration step = 100ms;
   float linear_scale = 1;
   float angular_scale = 1;
@@ -90,6 +91,10 @@ struct Config {
   std::string api_key;
   std::string ca_file;  // Empty: the system's authorities.
   std::string version;  // Names a model that reports no version, or only a small number.
+  // What the replies may lack. It lets a model serve that nobody can change. It is empty by default
+  // because the server must then infer whose answer it got, and robots drove up to 1,629 ticks on
+  // others' plans in tests. Set only what `--check` asks for (journal/model-identity.md).
+  Unnamed cannot_name;
   Duration timeout = 10s;
   Duration warm_up_timeout = 120s;
   // Reaches a KServe server that lacks the binary extension. It is off by default because it cannot

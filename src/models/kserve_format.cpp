@@ -208,12 +208,13 @@ Result<Message> unpack(Direction direction, std::string_view body,
   return fail("the body is not KServe v2: {}", error.what());
 }
 
-Result<> compare_inputs(std::string_view metadata, const Tensors& inputs) try {
+Result<std::string> compare_inputs(std::string_view metadata, const Tensors& inputs) try {
   const Result<Json> json = parse_object(metadata);
   if (!json) return tl::unexpected(json.error());
   const Json declared = json->value("inputs", Json::array());
-  if (declared.empty()) return {};
+  if (declared.empty()) return "";
 
+  std::string lacking;
   std::vector<std::string> faults;
   Tensors unmatched = inputs;
   for (const Json& input : declared) {
@@ -222,7 +223,7 @@ Result<> compare_inputs(std::string_view metadata, const Tensors& inputs) try {
                                            text_at(input, "datatype"), text_at(input, "shape"));
     const auto given = std::ranges::find(unmatched, name, &Tensor::name);
     if (given == unmatched.end()) {
-      faults.push_back(wanted + ", which no input of the config is named");
+      lacking += wanted + ", which the config does not give\n";
       continue;
     }
     if (!fits(*given, input))
@@ -234,8 +235,8 @@ Result<> compare_inputs(std::string_view metadata, const Tensors& inputs) try {
         R"(the config gives {}, which the model does not take: rename it, or set its name to "")",
         describe(extra)));
   }
-  if (!faults.empty()) return fail("{}", fmt::join(faults, "\n"));
-  return {};
+  if (!faults.empty()) return fail("{}{}", lacking, fmt::join(faults, "\n"));
+  return lacking;
 } catch (const Json::exception& error) {
   return fail("the model's metadata is not KServe v2: {}", error.what());
 }

@@ -39,7 +39,8 @@ std::string pack_json(const Message& request);
 // `json_bytes` is the value of kJsonBytesHeader, or empty.
 Result<Message> unpack(Direction direction, std::string_view body, std::string_view json_bytes);
 
-// Lists each way in which `inputs` differ from those in a model's metadata.
-Result<> compare_inputs(std::string_view metadata, const Tensors& inputs);
+// Gives a line for each input in a model's metadata that `inputs` lack. The metadata does not mark
+// optional ones, so that is no error by itself. Fails with each difference if there is any other.
+Result<std::string> compare_inputs(std::string_view metadata, const Tensors& inputs);
 
 }  // namespace leash::models::kserve

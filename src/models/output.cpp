@@ -3,44 +3,21 @@
 #include <algorithm>
 
 #include "guard/limits.h"
-#include "wire/network.h"
+#include "models/identity.h"
 
 namespace leash::models {
 namespace {
 
 constexpr std::size_t kMaxRows = 4096;
 
-// Such as "1", "v2" or "1.0.3": it counts one model's versions, and unrelated models share it.
-bool is_only_a_count(std::string_view version) {
-  constexpr std::size_t kMaxDigits = 3;
-  if (version.starts_with('v')) version.remove_prefix(1);
-  return version.find_first_not_of("0123456789.") == std::string_view::npos &&
-         version.substr(0, version.find('.')).size() <= kMaxDigits;
-}
-
-Result<wire::ModelVersion> version_of(const Config& config, const Reply& reply) {
-  wire::ModelVersion version;
-  if (reply.version.empty()) {
-    version.set_name(config.version);
-  } else if (const std::string& name = config.version.empty() ? config.url.model : config.version;
-             is_only_a_count(reply.version) && !name.empty() && name != reply.version) {
-    version.set_name(name + "/" + reply.version);
-  } else {
-    version.set_name(reply.version);
-    version.set_reported(true);
-  }
-  if (version.name().empty()) {
-    return fail(
-        "the model reports no version, and each plan is logged with one: set model.version");
-  }
-  if (version.name().size() > wire::kMaxNameBytes) {
-    return fail("the model's version is longer than {} bytes", wire::kMaxNameBytes);
-  }
-  return version;
-}
-
 // The two chosen columns, row by row.
 Result<std::vector<float>> chosen_values(const Output& output, const Tensor& tensor) {
+  if (tensor.holds_strings()) {
+    return fail(
+        "{} is no array of float16, float32 or float64: have the model convert it, also from "
+        "bfloat16",
+        quote_name(tensor.name));
+  }
   const Shape& shape = tensor.shape;
   if (shape.size() < 2 ||
       std::any_of(shape.begin(), shape.end() - 2, [](std::size_t size) { return size != 1; })) {
@@ -49,13 +26,22 @@ Result<std::vector<float>> chosen_values(const Output& output, const Tensor& ten
   const std::size_t rows = shape[shape.size() - 2];
   const std::size_t width = shape.back();
   if (rows > kMaxRows) return fail("{} has more than {} steps", describe(tensor), kMaxRows);
-  if (const std::size_t last = std::ranges::max(output.columns); last >= width) {
+  if (!output.columns && width > 2) {
+    return fail(
+        "{} has {} columns, and the config does not say which two are {}: name "
+        "them in model.output.columns, counted from 0",
+        describe(tensor), width,
+        output.kind == wire::ModelOutput::VELOCITIES ? "the forward speed and the turn rate"
+                                                     : "x and y");
+  }
+  const auto columns = output.columns.value_or(std::array<std::size_t, 2>{0, 1});
+  if (const std::size_t last = std::ranges::max(columns); last >= width) {
     return fail("{} has no column {}: mend model.output.columns", describe(tensor), last);
   }
   return floats_of(tensor).map([&](const std::vector<float>& all) {
     std::vector<float> chosen;
     for (std::size_t row = 0; row < rows; ++row) {
-      for (const std::size_t column : output.columns) chosen.push_back(all[row * width + column]);
+      for (const std::size_t column : columns) chosen.push_back(all[row * width + column]);
     }
     return chosen;
   });
@@ -88,7 +74,7 @@ Result<wire::ModelOutput> read_output(const Config& config, const Reply& reply, 
   const Result<std::vector<float>> values =
       own_part(*tensor).and_then([&](const Tensor& own) { return chosen_values(wanted, own); });
   if (!values) return tl::unexpected(values.error());
-  const Result<wire::ModelVersion> version = version_of(config, reply);
+  const Result<wire::ModelVersion> version = identify(config, reply);
   if (!version) return tl::unexpected(version.error());
 
   wire::ModelOutput output;

@@ -4,6 +4,7 @@
 #include <cmath>
 #include <fstream>
 
+#include "config/unnamed.h"
 #include "models/models.h"
 #include "server/learn/curve.h"
 #include "wire/network.h"
@@ -166,6 +167,11 @@ void read_inputs(config::Table model, Config& config) {
   config.budget.name = names.read(model.table("budget"), "");
   config::Table echo = model.table("echo");
   config.echo = {names.read(echo, config.echo.name), echo.has("name")};
+  if (config.url.protocol == Protocol::kOpenpi && config.echo.name.empty() &&
+      !config.cannot_name.has(Unnamed::kRequest)) {
+    echo.refuse("name",
+                R"(replies need an id; delete this, or add "request" to model.cannot_name)");
+  }
 }
 
 Output read_output(config::Table table) {
@@ -187,7 +193,7 @@ Output read_output(config::Table table) {
       {{"velocities", wire::ModelOutput::VELOCITIES}, {"waypoints", wire::ModelOutput::WAYPOINTS}});
   const std::vector<std::size_t> columns = read_columns(table, {0, 1});
   if (columns.size() == 2 && columns[0] != columns[1]) {
-    output.columns = {columns[0], columns[1]};
+    if (table.has("columns")) output.columns = {columns[0], columns[1]};
   } else {
     table.refuse("columns", "write two different columns: those of v and w, or of x and y");
   }
@@ -239,6 +245,7 @@ Config read_config(config::Table model) {
   if (config.version.size() > wire::kMaxNameBytes) {
     model.refuse("version", fmt::format("write at most {} bytes", wire::kMaxNameBytes));
   }
+  config.cannot_name = config::read_cannot_name(model);
   config.timeout = model.duration("timeout_s", config.timeout, {0.1, 600});
   config.warm_up_timeout = model.duration("warm_up_timeout_s", config.warm_up_timeout, {0.1, 3600});
   config.batch = model.boolean("batch", config.batch);

@@ -35,6 +35,10 @@ double load_half(const char* bytes) {
   return (bits >> 15) != 0 ? -size : size;
 }
 
+double load_bfloat(const char* bytes) {
+  return std::bit_cast<float>(std::uint32_t{element_at<std::uint16_t>(bytes)} << 16U);
+}
+
 template <typename Element>
 void append(std::string& bytes, double value) {
   const auto element = static_cast<Element>(value);
@@ -57,6 +61,7 @@ constexpr std::array kTypes{
     stored_as<std::int32_t>(Type::kInt32, "INT32", "<i4"),
     stored_as<std::int64_t>(Type::kInt64, "INT64", "<i8"),
     TypeInfo{Type::kFloat16, 2, "FP16", "<f2", load_half},
+    TypeInfo{Type::kBfloat16, 2, "BF16", "bfloat16", load_bfloat},
     stored_as<float>(Type::kFloat32, "FP32", "<f4"),
     stored_as<double>(Type::kFloat64, "FP64", "<f8"),
     TypeInfo{Type::kBlob, 0, "BYTES", "bytes"},

@@ -23,6 +23,7 @@ enum class Type : std::uint8_t {
   kInt32,
   kInt64,
   kFloat16,
+  kBfloat16,
   kFloat32,
   kFloat64,
   kBlob,
@@ -62,7 +63,7 @@ const TypeInfo& info(Type type);
 Result<Type> type_named(std::string_view TypeInfo::*protocol, std::string_view name);
 
 Tensor float_tensor(std::string name, Shape shape, std::span<const float> values);
-// A vector of `values`, as a type that holds numbers other than kFloat16.
+// A vector of `values`, as a type that holds numbers other than the floats of 16 bits.
 Tensor number_tensor(std::string name, Type type, std::span<const double> values);
 // Fails unless the tensor holds exactly as many numbers as its shape says.
 Result<std::vector<double>> numbers_of(const Tensor& tensor);

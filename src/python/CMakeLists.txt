@@ -16,4 +16,5 @@ set_target_properties(leash_python PROPERTIES
   OUTPUT_NAME __init__ LIBRARY_OUTPUT_DIRECTORY "${package}" CXX_VISIBILITY_PRESET hidden
   PYTHON_VERSION ${Python3_VERSION_MAJOR}.${Python3_VERSION_MINOR})
 configure_file(leash/__init__.pyi "${package}/__init__.pyi" COPYONLY)
+configure_file(leash/serving.py "${package}/serving.py" COPYONLY)
 file(CONFIGURE OUTPUT "${package}/py.typed" CONTENT "")

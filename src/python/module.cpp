@@ -179,6 +179,13 @@ PYBIND11_MODULE(leash, module) {
   bind_values(module);
   bind_bases(module);
   bind_robot(module);
+  // Only a model's process has to have the packages that these need.
+  module.def("__getattr__", [](const std::string& name) -> py::object {
+    if (name != "serve" && name != "ServedModel") {
+      throw py::attribute_error("module 'leash' has no attribute '" + name + "'");
+    }
+    return py::module_::import("leash.serving").attr(name.c_str());
+  });
   // Its exit handler closes the robots too, so it must run after those that the program registers.
   py::module_::import("multiprocessing.util");
   py::module_::import("atexit").attr("register")(py::cpp_function(&RunningRobot::close_all));

@@ -65,6 +65,7 @@ void fill(log::Schedule& out, const guard::Schedule& schedule, const wire::Plan&
   out.set_instruction(static_cast<std::uint32_t>(schedule.instruction));
   out.set_model_version(plan.model_version().name());
   out.set_model_version_reported(plan.model_version().reported());
+  if (plan.model_version().has_excused()) out.set_model_excused(plan.model_version().excused());
   out.set_server(plan.server());
   out.set_relay(std::string(relay));
   out.set_epoch(static_cast<std::uint32_t>(schedule.epoch));

@@ -94,6 +94,8 @@ class Model {
   // Offers an idle slot to a model that has not answered of late, so that it can see whether it
   // still does. If it is taken, `call` ends as any other, and its outputs mean nothing.
   virtual bool start_check(Instant /*now*/, CallId /*call*/) { return false; }
+  // How many calls the model says that it runs at once. Zero: it does not say.
+  [[nodiscard]] virtual int stated_width() { return 0; }
 };
 
 }  // namespace leash::server

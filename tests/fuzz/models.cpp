@@ -25,9 +25,16 @@ void follow_to_the_robot(const Result<models::Tensors>& outputs) {
   profile.set_max_speed_um_s(1'000'000);
   profile.set_max_turn_rate_urad_s(1'500'000);
   profile.set_expire_after_us(1'500'000);
+  const models::Reply reply{.outputs = outputs, .names_request = true};
+  const Unnamed all{Unnamed::kVersion | Unnamed::kLoad};
   for (const auto kind : {wire::ModelOutput::VELOCITIES, wire::ModelOutput::WAYPOINTS}) {
-    const auto output = models::read_output({.version = "1", .output = {.kind = kind}}, {outputs});
-    models::read_output({.version = "1", .output = {.named = {"n"}}}, {outputs}, 2, 3);
+    const auto output =
+        models::read_output({.version = "1", .cannot_name = all, .output = {.kind = kind}}, reply);
+    models::read_output({.version = "1",
+                         .cannot_name = all,
+                         .max_batch = 3,
+                         .output = {.columns = {{0, 1}}, .named = {"n"}}},
+                        reply, 2, 3);
     wire::Plan plan;
     if (!output || !relay::translate(*output, profile, plan)) continue;
     for (const std::int32_t speed : plan.linear_um_s()) assert(std::abs(speed) <= 1'000'000);

@@ -52,8 +52,11 @@ class EchoModel {
 
 class AdapterRig : private server::ModelListener {
  protected:
+  // Most of these models stand for one that cannot be changed.
   explicit AdapterRig(Protocol protocol)
-      : config_{.url = {.protocol = protocol}}, protocol_(protocol) {}
+      : config_{.url = {.protocol = protocol},
+                .cannot_name = {Unnamed::kRequest | Unnamed::kVersion | Unnamed::kLoad}},
+        protocol_(protocol) {}
 
   template <typename Infer>
   void serve_with(const Infer& infer, std::string version = "a") {

@@ -186,13 +186,15 @@ TEST_P(Batches, OnlySizesInWhichEachRowGetsItsOwnAnswerAreUsed) {
   };
   const auto flaw = std::make_shared<std::atomic<const Flaw*>>();
   const std::vector<Flaw> flaws{
-      {"row 1 of 3 got another row's answer", 1, [](auto& marks) { std::ranges::reverse(marks); }},
-      {"row 2 of 3 got another row's answer", 1, [](auto& m) { std::ranges::fill(m, m[0]); }},
+      {"row 1 of 3 got what looks like another row's answer", 1,
+       [](auto& marks) { std::ranges::reverse(marks); }},
+      {"row 2 of 3 got what looks like another row's answer", 1,
+       [](auto& m) { std::ranges::fill(m, m[0]); }},
       {"row 2 of 3 got zeros", 1, from(1, 0)},
       {"row 6 of 6 got zeros", 5, from(5, 0)},
       {"row 6 of 6 got an answer that is not", 5, from(5, -300)},
       {"row 6 of 6 got an empty plan, or NaN", 5, from(5, NAN)},
-      {"row 6 of 7 got another row's answer", 1, [](auto& marks) {
+      {"row 6 of 7 got what looks like another row's answer", 1, [](auto& marks) {
          if (marks.size() == 7) std::swap(marks[5], marks[6]);
        }}};
   // Each flaw comes with a new version, on the same connection.

@@ -4,6 +4,7 @@
 #include <openssl/pem.h>
 #include <openssl/x509v3.h>
 
+#include <atomic>
 #include <boost/asio/ssl.hpp>
 #include <boost/beast/core/flat_buffer.hpp>
 #include <boost/beast/http.hpp>
@@ -33,6 +34,16 @@ class SecureModel : public testing::Test {
   SecureModel() {
     std::filesystem::create_directories(folder_);
     certify_loopback();
+    SSL_CTX_set_client_hello_cb(
+        tls_.native_handle(),
+        [](SSL* session, int*, void* test) {
+          const unsigned char* name = nullptr;
+          std::size_t size = 0;
+          static_cast<SecureModel*>(test)->named_handshakes_ +=
+              SSL_client_hello_get0_ext(session, TLSEXT_TYPE_server_name, &name, &size);
+          return SSL_CLIENT_HELLO_SUCCESS;
+        },
+        this);
     // As Notepad saves it.
     std::ofstream(folder_ / "key") << "\xEF\xBB\xBFsesame\r\n";
     listener_ = lab::Listener::open(0, [this](lab::Connection& client) { talk(client); }).value();
@@ -42,10 +53,13 @@ class SecureModel : public testing::Test {
   [[nodiscard]] Config config_for(std::string_view scheme_and_host,
                                   std::string_view model = "nav") const {
     return parse_config(fmt::format("url = '{0}:{1}/v2/models/{2}'\nversion = 'v'\n"
+                                    "cannot_name = ['request', 'version']\n"
                                     "ca_file = '{3}/ca.pem'\napi_key_file = '{3}/key'",
                                     scheme_and_host, listener_->port(), model, folder_.string()))
         .value();
   }
+
+  std::atomic<int> named_handshakes_ = 0;
 
  private:
   void certify_loopback() {
@@ -126,6 +140,13 @@ TEST_F(SecureModel, IsNotTrustedWithoutItsAuthorityOrUnderAnotherName) {
   config.ca_file.clear();
   EXPECT_THAT(error_of(check(config)), HasSubstr("is not trusted"));
   EXPECT_THAT(error_of(check(config_for("https://localhost"))), HasSubstr("mismatch"));
+}
+
+TEST_F(SecureModel, IsSentAServerNameButNeverAnAddressAsOne) {
+  EXPECT_TRUE(check(config_for("https://127.0.0.1")));
+  EXPECT_EQ(named_handshakes_, 0);
+  EXPECT_FALSE(check(config_for("https://localhost")));
+  EXPECT_EQ(named_handshakes_, 1);
 }
 
 TEST_F(SecureModel, AReplyWithAnotherRequestsIdIsRefused) {

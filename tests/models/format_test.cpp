@@ -141,12 +141,69 @@ TEST(Tensor, ReadsHalfFloats) {
   EXPECT_THAT(floats_of(halves).value(), ElementsAre(1, -2.5, std::ldexp(1, -24), INFINITY));
 }
 
+TEST(Tensor, ReadsBfloats) {
+  const Tensor halves{"h", type_named(&TypeInfo::kserve, "BF16").value(), {2}, "\x80\x3f\x20\xc0"s};
+  EXPECT_THAT(floats_of(halves).value(), ElementsAre(1, -2.5));
+}
+
+Reply reply_of(Tensors outputs) {
+  return {
+      .outputs = std::move(outputs), .version = "v", .names_version = true, .names_request = true};
+}
+
+TEST(Output, MoreThanTwoColumnsNeedTheConfigToChoose) {
+  const Reply reply = reply_of({actions({1, 3}, {1, 2, 3})});
+  for (const std::string kind : {"velocities", "waypoints"}) {
+    const std::string keys = "url = 'ws://m'\noutput.kind = '" + kind + "'\n";
+    EXPECT_THAT(error_of(read_output(parse_config(keys).value(), reply)),
+                AllOf(HasSubstr("has 3 columns"), HasSubstr("model.output.columns")));
+    EXPECT_THAT(
+        read_output(parse_config(keys + "output.columns = [0, 1]").value(), reply)->values(),
+        ElementsAre(1, 2));
+  }
+}
+
+TEST(Output, EachWordExcusesOnlyWhatItNames) {
+  for (std::uint32_t lacking = 0; lacking < 8; ++lacking) {
+    Reply reply = reply_of({actions({1, 2}, {1, 2})});
+    reply.names_request = !Unnamed{lacking}.has(Unnamed::kRequest);
+    reply.names_version = !Unnamed{lacking}.has(Unnamed::kVersion);
+    if (!Unnamed{lacking}.has(Unnamed::kLoad)) {
+      reply.outputs->push_back({"load_id", Type::kText, {2}, {}, {"a1", "a1"}});
+    }
+    for (std::uint32_t word = 0; word < 8; ++word) {
+      const auto output = read_output({.cannot_name = {word}, .max_batch = 4}, reply);
+      ASSERT_EQ(output.has_value(), (lacking & ~word) == 0) << lacking << " " << word;
+      if (output) {
+        EXPECT_EQ(output->version().excused(), lacking);
+        EXPECT_EQ(output->version().load(), Unnamed{lacking}.has(Unnamed::kLoad) ? "" : "a1");
+      }
+    }
+  }
+}
+
+TEST(Output, OnlyBatchesNeedALoadAndItMustBeOne) {
+  Reply reply = reply_of({actions({1, 2}, {1, 2})});
+  EXPECT_EQ(read_output({}, reply).value().version().excused(), 0U);
+  EXPECT_THAT(error_of(read_output({.max_batch = 4}, reply)),
+              HasSubstr(R"(cannot_name = ["load"])"));
+  reply.outputs->push_back({"load_id", Type::kText, {2}, {}, {"a1", "b2"}});
+  EXPECT_THAT(error_of(read_output({.max_batch = 4}, reply)), HasSubstr("is not one text"));
+}
+
+TEST(Config, TakesOnlyTheThreeWordsAndNeedsOneToSendNoId) {
+  EXPECT_THAT(error_of(parse_config("url = 'ws://m'\ncannot_name = ['id']")),
+              HasSubstr(R"(any of "request")"));
+  EXPECT_THAT(error_of(parse_config("url = 'ws://m'\necho.name = ''")), HasSubstr("cannot_name"));
+  EXPECT_TRUE(parse_config("url = 'ws://m'\necho.name = ''\ncannot_name = ['request']"));
+}
+
 TEST(Output, TakesTheChosenColumnsWithTheirUnits) {
   const Config config = parse_config(R"(
     url = "ws://m"
     output = { kind = "waypoints", columns = [2, 0], step_ms = 250, linear_scale = 0.1 })")
                             .value();
-  const Reply reply{Tensors{actions({1, 2, 3}, {1, 2, 3, 4, 5, 6})}, "v"};
+  const Reply reply = reply_of({actions({1, 2, 3}, {1, 2, 3, 4, 5, 6})});
   const wire::ModelOutput output = read_output(config, reply).value();
   EXPECT_THAT(output.values(), ElementsAre(3, 1, 6, 4));
   EXPECT_EQ(output.kind(), wire::ModelOutput::WAYPOINTS);
@@ -157,8 +214,8 @@ TEST(Output, TakesTheChosenColumnsWithTheirUnits) {
 std::string named_in(const std::string& keys, const Tensors& more, std::size_t rows = 1) {
   Tensors outputs{actions({rows, 1, 2}, std::vector<float>(2 * rows))};
   outputs.insert(outputs.end(), more.begin(), more.end());
-  const auto output =
-      read_output(parse_config("url = 'ws://m'\n" + keys).value(), {outputs, "v"}, rows - 1, rows);
+  const auto output = read_output(parse_config("url = 'ws://m'\n" + keys).value(),
+                                  reply_of(outputs), rows - 1, rows);
   if (!output) return output.error().message;
   std::string text;
   for (const auto& named : output->named())
@@ -192,13 +249,14 @@ TEST(Output, TakesDoneAsPythonOrJsonWritesIt) {
 
 TEST(Output, ExplainsAWrongNameShapeOrType) {
   const auto error = [](Tensor tensor) {
-    return error_of(read_output(Config{}, {Tensors{std::move(tensor)}, "v"}));
+    return error_of(read_output(Config{}, reply_of({std::move(tensor)})));
   };
   EXPECT_THAT(error({"plan", Type::kFloat32, {0, 2}}), HasSubstr(R"(only ["plan" FP32 [0, 2]])"));
   EXPECT_THAT(error(actions({2}, {1, 2})), HasSubstr("must be [steps, columns]"));
   EXPECT_THAT(error(actions({2, 1}, {1, 2})), HasSubstr("has no column 1"));
   EXPECT_THAT(error(actions({2, 2}, {1, 2})), HasSubstr("came with 8 bytes"));
   EXPECT_THAT(error({"actions", Type::kUint8, {1, 2}, "ab"}), HasSubstr("floating-point"));
+  EXPECT_THAT(error({"actions", Type::kBlob, {0}}), HasSubstr("bfloat16"));
 }
 
 }  // namespace

@@ -10,6 +10,7 @@
 #include <thread>
 
 #include "models/adapter.h"
+#include "models/client.h"
 #include "models/kserve_format.h"
 #include "models/openpi_format.h"
 
@@ -63,6 +64,7 @@ class Triton : public testing::Test, protected AdapterRig {
 
   std::atomic<bool> stopping_ = false;
   std::atomic<bool> loaded_ = true;
+  std::atomic<bool> is_old_ = false;   // Before 2.42, every error had status 400.
   std::atomic<bool> limited_ = false;  // By a gateway, on every path.
   std::atomic<int> connections_ = 0;
   std::atomic<Duration> timeout_;
@@ -73,7 +75,15 @@ class Triton : public testing::Test, protected AdapterRig {
   http::response<http::string_body> respond(const http::request<http::string_body>& request) {
     if (limited_) return {http::status::too_many_requests, 11};
     if (!loaded_) return {http::status::service_unavailable, 11};
-    if (request.method() == http::verb::get) return {http::status::ok, 11};
+    if (request.method() == http::verb::get) {
+      return {http::status::ok, 11, R"({"inputs": [
+          {"name": "observation/image", "datatype": "UINT8", "shape": [224, 224, 3]},
+          {"name": "observation/state", "datatype": "FP32", "shape": [5]},
+          {"name": "prompt", "datatype": "BYTES", "shape": [1]},
+          {"name": "seed", "datatype": "INT64", "shape": [1]}]})"};
+    }
+    if (is_old_)
+      return {http::status::bad_request, 11, R"({"error":"Exceeds maximum queue size"})"};
     const kserve::Message call = kserve::unpack(kserve::Direction::kRequest, request.body(),
                                                 std::string(request[kserve::kJsonBytesHeader]))
                                      .value();
@@ -129,6 +139,20 @@ TEST_F(Triton, ABusyAnswerCostsOneCallAndNoSlot) {
   loaded_ = false;
   start(4);
   EXPECT_EQ(next(), "lost");
+}
+
+TEST_F(Triton, AFullQueueOfAnOldOneBlamesNoFrame) {
+  const auto client = make_client(config_, {});
+  const Tensors inputs{float_tensor("observation/state", {1}, std::array{400.F})};
+  EXPECT_EQ(client->infer(inputs, 60s, {}).value().failure, server::Failure::kRejected);
+  is_old_ = true;
+  EXPECT_EQ(client->infer(inputs, 60s, {}).value().failure, server::Failure::kBusy);
+}
+
+TEST_F(Triton, AnInputThatItDeclaresIsNeededOnlyIfTheCallFailsWithoutIt) {
+  EXPECT_THAT(check(config_).value(), AllOf(HasSubstr("optional"), HasSubstr(R"(takes "seed")")));
+  is_old_ = true;
+  EXPECT_THAT(error_of(check(config_)), HasSubstr(R"(takes "seed")"));
 }
 
 TEST_F(Triton, ARateLimitIsNoLostModel) {
@@ -424,6 +448,33 @@ TEST_F(Openpi, EachAnswerHasItsConnectionsVersionBehindABalancer) {
     start(1);
     EXPECT_EQ(next(), answer);
   }
+}
+
+TEST_F(Openpi, TheWidthsOfReplicasAddUpAndEachCallGoesWhereThereIsRoom) {
+  // The first three connections reach one replica, and the fourth another.
+  serve([turns = std::make_shared<std::atomic<int>>()](lab::Connection& client) {
+    const int replica = ++*turns / 4;
+    static std::barrier both(2);
+    const auto infer = [replica](const Tensors& inputs, auto&&) {
+      if (states_in(inputs)[0] == 7) both.arrive_and_wait();
+      Tensors reply = with_id(inputs);
+      reply.front() = actions({1, 2}, {static_cast<float>(replica), 0});
+      return lab::Served(reply);
+    };
+    lab::session_for(
+        Protocol::kOpenpi,
+        {.version = "a",
+         .infer = infer,
+         .metadata = {{"calls_at_once", Type::kText, {1}, {}, {"1"}},
+                      {"replica_id", Type::kText, {1}, {}, {std::to_string(replica)}}}})(client);
+  });
+  open(4);
+  ASSERT_EQ(next(), "ready a");
+  EXPECT_EQ(model_->stated_width(), 2);
+  start(7);
+  start(7);
+  EXPECT_THAT((std::vector{next(), next()}),
+              UnorderedElementsAre("7 got 0 from reported a", "7 got 1 from reported a"));
 }
 
 TEST_F(Openpi, TheNextConnectionIsMadeWhileTheModelWorks) {

@@ -479,7 +479,7 @@ TEST(MeasuredModel, AnswersThatWereAllAlikeProveNoOrder) {
 TEST(MeasuredModel, AModelThatChangesWithoutAWordDrivesNobodyWrong) {
   Measured measured(
       quick("batch = 8, reverses_rows = true, model_version = 'a', reloaded_version = 'a', "
-            "reload_at_s = 15"),
+            "reload_at_s = 15, names_loads = false"),
       1);
   measured.work_for(15s);
   EXPECT_EQ(measured.rows(), 7);

@@ -77,7 +77,7 @@ class Field(Processes):
         for name in {"good"} | {kind.model for kind in kinds}:
             self.add(name, "server", f"slots = {SERVERS[name][0]}", "[model]",
                      f"url = '{url}{name}'", f"max_batch = {SERVERS[name][1]}",
-                     "image = { width = 16, height = 16 }")
+                     "image = { width = 16, height = 16 }", "cannot_name = ['request', 'load']")
         for index, kind in enumerate(kind for kind in kinds for _ in range(kind.count)):
             self.add_robot(index, kind, cores[index % len(cores)])
 

@@ -35,7 +35,8 @@ def served_fleet(scratch: Path, seed: int, batched: bool) -> Iterator[Path]:
         urls, rng = said.read_text().split(), random.Random(seed)
         servers: list[Table] = [
             dict(name=f"s{each}", count=1, slots=rng.choice([1, 1, 3]), model_version=f"s{each}",
-                 model_url=f"{urls[each % 2]}s{each}") for each in range(count)]
+                 model_url=f"{urls[each % 2]}s{each}", cannot_name=["request", "load"])
+            for each in range(count)]
         for server in servers if batched else ():
             server.update(slots=1, batch=rng.choice([4, 16]))
         faults: list[Table] = [

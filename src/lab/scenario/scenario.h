@@ -14,6 +14,7 @@
 
 #include "base/random.h"
 #include "base/result.h"
+#include "base/unnamed.h"
 #include "config/document.h"
 #include "guard/limits.h"
 #include "lab/scenario/base.h"
@@ -104,6 +105,8 @@ struct ServerGroup {
   int dynamic_batch = 1;   // The model itself merges waiting calls, up to this many frames.
   Duration queue_delay{};  // How long it waits for that many.
   std::string model_version = "fake-1";
+  bool names_loads = true;
+  Unnamed cannot_name;  // As in a server's config. It has the load if !names_loads.
   Duration median = 350ms;
   double sigma = 0.12;
   double tail_share = 0.02;

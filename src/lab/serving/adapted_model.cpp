@@ -27,6 +27,7 @@ Result<std::shared_ptr<server::Model>> open_adapted_model(const Scenario& scenar
   if (!parsed) return fail("model_url of {}: {}", group.name, parsed.error().message);
   models::Config config{.url = *parsed,
                         .version = group.model_version,
+                        .cannot_name = group.cannot_name,
                         .max_batch = static_cast<std::size_t>(group.batch)};
   config.goal.ignore = true;  // The instruction names the goal.
   if (fake != nullptr && group.cancel_step > 0s) config.budget.name = kBudgetName;

@@ -12,6 +12,7 @@
 #include "lab/world/fake_policy.h"
 #include "lab/world/motion.h"
 #include "models/config.h"
+#include "models/identity.h"
 
 namespace leash::lab {
 namespace {
@@ -120,6 +121,10 @@ class SharedModel {
     if (const std::string& version = policy_.version(time); version != group_.model_version) {
       reply.push_back({"model_version", models::Type::kText, {1}, {}, {version}});
     }
+    if (const std::string load = policy_.load(time); !load.empty()) {
+      reply.push_back(
+          {std::string(models::kLoadName), models::Type::kText, {1}, {}, {process_ + load}});
+    }
     return reply;
   }
 
@@ -156,6 +161,8 @@ class SharedModel {
 
   const ServerGroup& group_;
   std::function<Duration()> run_time_;
+  const std::string process_ =
+      models::unique_id() + "-";  // The seed may be that of its last start.
   std::mutex mutex_;
   std::condition_variable_any changed_;
   FakePolicy policy_;

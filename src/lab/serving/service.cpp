@@ -92,7 +92,9 @@ void talk_openpi(const Service& service, Connection& connection) {
   if (!service.version.empty()) {
     metadata.push_back({"model_version", models::Type::kText, {1}, {}, {service.version}});
   }
-  stream.write(boost::asio::buffer(models::openpi::pack(metadata)));
+  models::Tensors greeting = service.metadata;
+  greeting.insert(greeting.end(), metadata.begin(), metadata.end());
+  stream.write(boost::asio::buffer(models::openpi::pack(greeting)));
 
   for (beast::flat_buffer request;; request.clear()) {
     stream.read(request);

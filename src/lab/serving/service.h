@@ -25,6 +25,7 @@ struct Service {
   std::function<Served(const models::Tensors&, Duration timeout, const std::stop_token& stop)>
       infer_within;
   bool version_only_in_metadata = false;  // For openpi.
+  models::Tensors metadata;               // Likewise, besides the version.
 };
 
 Session session_for(models::Protocol protocol, Service service);

@@ -34,6 +34,8 @@ class FakePolicy {
                                    bool may_spoil = true);
   [[nodiscard]] bool runs_out_of_memory(std::size_t rows, Duration time) const;
   [[nodiscard]] const std::string& version(Duration time) const;
+  // Empty if the group names none.
+  [[nodiscard]] std::string load(Duration time) const;
 
  private:
   void spoil(wire::ModelOutput& output);
@@ -41,6 +43,7 @@ class FakePolicy {
   const ServerGroup& group_;
   guard::Limits limits_;
   Random random_;
+  std::uint64_t seed_;
 };
 
 // Tells a bad_share answer from a good one.

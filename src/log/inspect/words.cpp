@@ -1,8 +1,10 @@
 #include "log/inspect/words.h"
 
-#include <fmt/format.h>
+#include <fmt/ranges.h>
 
 #include <map>
+
+#include "base/unnamed.h"
 
 namespace leash::log {
 namespace {
@@ -158,8 +160,14 @@ std::string_view describe(Brake::Reason reason) {
 }
 
 std::string describe_model(const Schedule& schedule) {
-  return fmt::format("{} ({}) on {}", printable(schedule.model_version()),
-                     schedule.model_version_reported() ? "reported" : "configured",
+  std::string how = schedule.model_version_reported() ? "reported" : "configured";
+  if (schedule.model_excused() != 0) {
+    how += fmt::format("; on the operator's word, with no {} named",
+                       fmt::join(Unnamed{schedule.model_excused()}.words(), " or "));
+  } else if (schedule.has_model_excused()) {
+    how += "; its reply named its request and version";
+  }
+  return fmt::format("{} ({}) on {}", printable(schedule.model_version()), how,
                      printable(schedule.server()));
 }
 

@@ -85,6 +85,13 @@ std::string tell_echoes(const Config& config, const Caller& caller) {
       caller.has_ids() ? "" : "; with no id, each call gets a connection of its own");
 }
 
+std::string tell_load(const wire::ModelVersion& version) {
+  std::string lines = version.load().empty() ? "" : fmt::format("load     {:?}\n", version.load());
+  if (version.excused() == 0) return lines;
+  return lines + fmt::format("excused  by model.cannot_name, its replies name no {}\n",
+                             fmt::join(Unnamed{version.excused()}.words(), " or "));
+}
+
 // As a server proves each size, but with made-up frames.
 Result<std::string> check_batch(const Config& config, Caller& caller) {
   constexpr std::size_t kSamples = 20;
@@ -152,11 +159,11 @@ It answers the same call in JSON: set model.tensors = "json")",
   return could_drive(config.output.name, warm->output)
       .and_then([&] { return check_batch(config, caller); })
       .map([&](const std::string& batch) {
-        return fmt::format("{}{}{}{}{}{}time     {:.0f} ms\n{}", list("input", inputs),
-                           list("output", warm->outputs), summarise(warm->output),
-                           list_named(warm->output), tell_echoes(config, caller), batch,
-                           to_seconds(took) * 1000,
-                           note_if_brief(warm->output) + note_if_done_is_unread(*warm));
+        return fmt::format(
+            "{}{}{}{}{}{}time     {:.0f} ms\n{}", list("input", inputs),
+            list("output", warm->outputs), summarise(warm->output), list_named(warm->output),
+            tell_echoes(config, caller) + tell_load(warm->output.version()), batch,
+            to_seconds(took) * 1000, note_if_brief(warm->output) + note_if_done_is_unread(*warm));
       });
 }
 
@@ -168,13 +175,18 @@ Result<std::string> check(const Config& config) {
   Caller caller(config, *client, echoes);
   const Result<Tensors> inputs = caller.sample(config.echo.required && !config.echo.name.empty());
   if (!inputs) return tl::unexpected(inputs.error());
-  return client->probe().and_then([&] {
-    return client->compare_with_declared(*inputs)
-        .and_then([&] { return call(config, caller, *inputs); })
-        .map_error([&](const Error& error) {
-          return Error{error.message + "\n" + list("input", *inputs)};
-        });
-  });
+  TRY(client->probe());
+  const Result<std::string> lacking = client->compare_with_declared(*inputs);
+  const Result<std::string> told = lacking ? call(config, caller, *inputs) : lacking;
+  if (!told) {
+    return fail("{}{}\n{}", caller.was_answered() ? "" : lacking.value_or(""), told.error().message,
+                list("input", *inputs));
+  }
+  const int width = client->replica().width;
+  return *told + (width > 0 ? fmt::format("width    it runs {} at once\n", width) : "") +
+         (lacking->empty()
+              ? ""
+              : "note     it answers without these, so they are optional:\n" + *lacking);
 }
 
 }  // namespace leash::models

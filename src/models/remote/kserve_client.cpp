@@ -20,9 +20,17 @@ tl::unexpected<Error> refusal(const Response& response) {
 
 // A status that is not listed means that the model is gone, or comes from a proxy that gave up
 // while it works on.
-std::optional<server::Failure::Kind> failure_in(http::status status) {
-  switch (status) {
+std::optional<server::Failure::Kind> failure_in(const Response& response) {
+  const auto says = [&](std::string_view words) {
+    return response.body().find(words) != std::string::npos;
+  };
+  switch (response.result()) {
     case http::status::bad_request:
+      // Triton before 2.42 gives this status for every error.
+      if (says("Exceeds maximum queue size") || says("Request timeout expired")) {
+        return server::Failure::kBusy;
+      }
+      [[fallthrough]];
     case http::status::unprocessable_entity:
       return server::Failure::kRejected;
     case http::status::payload_too_large:
@@ -58,7 +66,7 @@ class KserveClient final : public Client {
 
     const Result<Response> response = exchange(request, timeout);
     if (!response) return tl::unexpected(response.error());
-    if (const auto failure = failure_in(response->result())) {
+    if (const auto failure = failure_in(*response)) {
       const bool may_be_gone = response->result() == http::status::service_unavailable;
       const Result<> ready = may_be_gone ? probe() : Result<>();
       return ready.map([&] { return Reply{.outputs = refusal(*response), .failure = *failure}; });
@@ -79,7 +87,9 @@ class KserveClient final : public Client {
                "nothing on the way may mix up replies",
                excerpt(reply->id))};
     }
-    return Reply{std::move(reply->tensors), std::move(reply->model_version)};
+    return Reply{.outputs = std::move(reply->tensors),
+                 .version = reply->model_version,
+                 .names_version = !reply->model_version.empty()};
   }
 
   Result<> probe() override {
@@ -89,7 +99,7 @@ class KserveClient final : public Client {
 
   void hang_up() override { socket_.reset(); }
 
-  Result<> compare_with_declared(const Tensors& inputs) override {
+  Result<std::string> compare_with_declared(const Tensors& inputs) override {
     return get("").and_then(
         [&](const std::string& metadata) { return kserve::compare_inputs(metadata, inputs); });
   }

@@ -1,17 +1,19 @@
-// openpi has no request ids. A reply belongs to a request only because one is sent at a time, and
-// because a connection is never used again after a wait was given up. The Caller does the rest.
+// openpi's protocol has no request ids. One request is sent at a time, and a connection is never
+// used again after a wait was given up. The Caller does the rest.
 #include "models/remote/socket.h"
 
 #include <spdlog/spdlog.h>
 
 #include <boost/beast/core/flat_buffer.hpp>
 #include <boost/beast/websocket/stream.hpp>
+#include <charconv>
 #include <chrono>
 #include <future>
 #include <thread>
 
 #include "base/try.h"
 #include "models/client.h"
+#include "models/identity.h"
 #include "models/openpi_format.h"
 
 namespace leash::models {
@@ -28,19 +30,12 @@ std::string text_in(const Tensors& message, std::string_view name) {
   return texts.empty() ? "" : texts.front();
 }
 
-// Empty if the model reports none. It may give one for each row.
-Result<std::string> version_in(const Tensors& message) {
-  std::string version;
-  for (const Tensor& tensor : message) {
-    if (tensor.name.substr(0, tensor.name.find(kNesting)) != "model_version") continue;
-    const std::vector texts = texts_of(tensor);
-    if (texts.empty() || tensor.name != "model_version" ||
-        std::ranges::count(texts, texts.front()) != std::ssize(texts)) {
-      return fail(R"(the model's "model_version" is not one text or number: have it send one)");
-    }
-    version = texts.front();
-  }
-  return version;
+Replica replica_in(const Tensors& metadata) {
+  constexpr int kWidest = 1024;
+  const std::string text = text_in(metadata, "calls_at_once");
+  int width = 0;
+  std::from_chars(text.data(), text.data() + text.size(), width);
+  return {text_in(metadata, "replica_id"), std::clamp(width, 0, kWidest)};
 }
 
 // As vLLM-Omni and SGLang report a failure.
@@ -177,7 +172,8 @@ class OpenpiClient final : public Client {
     for (int tries = 1;; ++tries) {
       Reply reply = TRY(call(request, timeout));
       if (!reply.outputs) return reply;
-      needs_metadata_ = reply.version.empty() && !version_.empty();
+      needs_metadata_ =
+          !reply.names_version && !version_.empty() && config_.cannot_name.has(Unnamed::kVersion);
       if (!needs_metadata_) return reply;
       reply.version = version_;
       const auto replied = std::chrono::steady_clock::now();
@@ -208,6 +204,8 @@ class OpenpiClient final : public Client {
 
   Result<> prepare() override { return is_spent_ ? connect() : Result<>(); }
 
+  [[nodiscard]] Replica replica() const override { return replica_; }
+
  private:
   // No model is reloaded in so many calls running, so then several stand behind one address. That
   // is believed until the version has stayed the same for a while.
@@ -218,6 +216,7 @@ class OpenpiClient final : public Client {
   struct Opened {
     std::unique_ptr<Websocket> websocket;
     std::string version;
+    Replica replica;
   };
 
   // Nothing else would show why the answers are late.
@@ -266,8 +265,8 @@ class OpenpiClient final : public Client {
           "A server takes frames from all robots, so they would share one history. Serve a "
           "model that keeps none, and give it past frames with model.image.frames");
     }
-    std::string version = TRY(version_in(*metadata));
-    return Opened{std::move(websocket), std::move(version)};
+    std::string version = TRY(label_in(*metadata, "model_version"));
+    return Opened{std::move(websocket), std::move(version), replica_in(*metadata)};
   }
 
   Result<> connect() {
@@ -290,6 +289,7 @@ class OpenpiClient final : public Client {
     if (!next) return tl::unexpected(next.error());
     websocket_ = std::move(next->websocket);
     version_ = std::move(next->version);
+    replica_ = std::move(next->replica);
     is_spent_ = is_used_ = false;
     return {};
   }
@@ -307,9 +307,10 @@ class OpenpiClient final : public Client {
       return {.outputs = fail("the model failed:{}", last_lines(complaint)),
               .failure = server::Failure::kError};
     }
-    const Result<std::string> version = version_in(*reply.outputs);
+    const Result<std::string> version = label_in(*reply.outputs, "model_version");
     if (!version) return {tl::unexpected(version.error())};
     reply.version = *version;
+    reply.names_version = !version->empty();
     return reply;
   }
 
@@ -320,6 +321,7 @@ class OpenpiClient final : public Client {
   bool opens_ahead_ = false;
   bool is_spent_ = true;  // No call may use it.
   std::string version_;   // In its metadata. Behind a balancer, the next may have another.
+  Replica replica_;
   bool is_used_ = false;
   bool needs_metadata_ = false;  // The last reply named no version of its own.
   int balanced_for_ = 0;

@@ -3,6 +3,7 @@
 
 #include <algorithm>
 #include <deque>
+#include <map>
 
 #include "models/models.h"
 #include "models/remote/slot.h"
@@ -67,6 +68,12 @@ class RemoteModel final : public server::Model {
 
   void start(Instant, const server::ModelCall& call) override {
     await_reply();
+    std::map<std::string, Use> uses = replicas();
+    for (Slot& slot : slots_) {
+      const std::optional state = slot.state();
+      if (state && uses[state->replica.id].busy < state->replica.width && slot.try_start(call))
+        return;
+    }
     for (Slot& slot : slots_) {
       if (slot.try_start(call)) return;
     }
@@ -84,7 +91,34 @@ class RemoteModel final : public server::Model {
     return now - last_answer_ >= (is_in_doubt ? kCheckIfInDoubt : kCheckIfIdle) && check(call);
   }
 
+  int stated_width() override {
+    int all = 0;
+    for (const auto& [id, use] : replicas()) {
+      if (use.width == 0) return 0;
+      all += std::min(use.width, use.connections);
+    }
+    return all;
+  }
+
  private:
+  struct Use {
+    int width = 0;
+    int connections = 0;
+    int busy = 0;
+  };
+
+  // The slots may have reached several, behind one address.
+  std::map<std::string, Use> replicas() {
+    std::map<std::string, Use> uses;
+    for (Slot& slot : slots_) {
+      const std::optional state = slot.state();
+      if (!state) continue;
+      Use& use = uses[state->replica.id];
+      use = {state->replica.width, use.connections + 1, use.busy + (state->is_busy ? 1 : 0)};
+    }
+    return uses;
+  }
+
   // The model joins once no slot is awaited, so that no call finds its connection cold.
   enum class State : std::uint8_t { kAwaited, kReady, kDown };
 

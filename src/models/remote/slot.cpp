@@ -45,6 +45,12 @@ void Slot::reconnect() {
   called_.notify_one();
 }
 
+std::optional<Slot::State> Slot::state() {
+  const std::scoped_lock lock(mutex_);
+  if (!connected_) return std::nullopt;
+  return State{replica_, call_.has_value()};
+}
+
 void Slot::run(const std::stop_token& stop) {
   // Under a rate limit, a probe or a quick retry would take the turn of a call that is of use.
   for (int busy = 0;;) {
@@ -74,11 +80,13 @@ Result<> Slot::serve(Client& client, Caller& caller, const std::stop_token& stop
   TRY(client.prepare());
   std::unique_lock lock(mutex_);
   connected_ = true;
+  replica_ = client.replica();
   lock.unlock();
   events_.ready(warm->output.version().name());
   Result<> well;
   while (well && !stop.stop_requested()) {
     lock.lock();
+    replica_ = client.replica();
     called_.wait_for(lock, stop, kProbeAfter, [&] { return call_ || must_reconnect_; });
     const bool called = call_.has_value();
     if (std::exchange(must_reconnect_, false)) client.hang_up();

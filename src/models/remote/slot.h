@@ -32,6 +32,13 @@ class Slot {
   // Gives up the connection once its call is over, and goes on only if a new one can be made.
   void reconnect();
 
+  struct State {
+    Replica replica;
+    bool is_busy = false;
+  };
+  // None while it is not connected.
+  std::optional<State> state();
+
  private:
   struct Call {
     server::CallId id;
@@ -53,6 +60,7 @@ class Slot {
   std::mutex mutex_;
   std::condition_variable_any called_;
   bool connected_ = false;
+  Replica replica_;
   bool must_reconnect_ = false;
   std::optional<Call> call_;  // Once it is set, only the slot's thread touches what it holds.
   std::jthread thread_;

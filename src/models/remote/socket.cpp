@@ -98,7 +98,12 @@ Result<> Socket::start_tls(const Config& config, Route& route) {
   SSL* session = stream_.tls.emplace(stream_.tcp, *route.tls).native_handle();
   std::string host = config.url.host;
   SSL_set1_host(session, host.c_str());
-  SSL_ctrl(session, SSL_CTRL_SET_TLSEXT_HOSTNAME, TLSEXT_NAMETYPE_host_name, host.data());
+  // RFC 6066 allows no address as a server's name.
+  ErrorCode is_no_address;
+  asio::ip::make_address(host, is_no_address);
+  if (is_no_address) {
+    SSL_ctrl(session, SSL_CTRL_SET_TLSEXT_HOSTNAME, TLSEXT_NAMETYPE_host_name, host.data());
+  }
   Result<> secured = run("starting TLS", [&](auto done) {
     stream_.tls->async_handshake(asio::ssl::stream_base::client, done);
   });

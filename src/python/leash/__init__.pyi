@@ -3,6 +3,8 @@
 import os
 from typing import Any, Callable, ClassVar, Protocol, Sequence
 
+from .serving import ServedModel as ServedModel, serve as serve
+
 class _HasFileno(Protocol):
     def fileno(self) -> int: ...
 

@@ -39,7 +39,7 @@ double error_of(double deviations) {
 }  // namespace
 
 void SlotLimit::add(const Sample& sample) {
-  if (most() == 1) return;
+  if (most() == 1 || is_stated_) return;
   if (merges_ && sample.ended >= merges_until_) {
     // Calls that start together end together on any model, so only single ones can test the
     // verdict.
@@ -58,13 +58,19 @@ void SlotLimit::add(const Sample& sample) {
   if (limit_ < most() && sample.crowd == limit_ && ++filled_ >= kRoundsOfATry * limit_) try_more();
 }
 
+void SlotLimit::state(int width) {
+  if (is_stated_ != (width > 0)) *this = SlotLimit(most());
+  is_stated_ = width > 0;
+  if (is_stated_) limit_ = std::min(width, most());
+}
+
 void SlotLimit::doubt() {
   std::ranges::fill(widths_, Width{});
   samples_ = surprises_ = failed_tries_ = 0;
 }
 
 void SlotLimit::on_busy(int crowd) {
-  if (crowd == 1 || merges_) return;
+  if (crowd == 1 || merges_ || is_stated_) return;
   limit_ = std::min(limit_, std::max(crowd, limit_) - 1);
   for (Width& width : widths_) width.error = kRefuted;
   widths_[limit_ - 1].error = filled_ = step_ = 0;

@@ -29,6 +29,8 @@ class SlotLimit {
   void doubt();
   // The model had no room for a call in such a crowd.
   void on_busy(int crowd);
+  // The model's own word replaces all that was learnt. Zero: it gives none.
+  void state(int width);
 
   [[nodiscard]] int slots() const { return merges_ ? 1 : limit_; }
   [[nodiscard]] int most() const { return static_cast<int>(widths_.size()); }
@@ -51,6 +53,7 @@ class SlotLimit {
 
   std::vector<Width> widths_;  // From one slot to the most.
   int limit_;
+  bool is_stated_ = false;
   int step_ = 0;  // By which the limit was last raised. 0: it has fallen since.
   int failed_tries_ = 0;
   bool is_unchecked_ = false;  // The limit has fallen, perhaps not far enough.

@@ -99,7 +99,13 @@ bool BatchLimit::end_trial(Instant now, Duration took, const ModelOutputs& outpu
   if (is_answered) compiled_ = std::max(compiled_, size);
   if (repeating_) return false;
 
+  const bool varied = proof_.varies_alone();
   const Result<bool> proved = proof_.judge(outputs);
+  if (proof_.varies_alone() && !varied) {
+    warn_(
+        "that frame gets different answers alone too, so no mix-up of rows was shown: the model is "
+        "random, or has changed");
+  }
   if (proved == false) return true;
   doubted_.erase(on_trial_);
   if (size > before) next_unwanted_ = now + kUnwantedShare * std::min(took, kLongestBudget);

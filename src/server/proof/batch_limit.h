@@ -1,6 +1,6 @@
 // Decides when a model's batches go on trial: one size more while trials pass and real calls
 // come near the limit, ever more rarely while they fail, and a proved size again when it is in
-// doubt or its proof is old. All of it is about one version of the model.
+// doubt or its proof is old. All of it is about one load of the model.
 #pragma once
 
 #include <algorithm>

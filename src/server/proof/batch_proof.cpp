@@ -52,6 +52,14 @@ tl::unexpected<Error> row_got(std::size_t row, std::size_t rows, std::string_vie
   return fail("row {} of {} got {}", row + 1, rows, what);
 }
 
+// A model that picks one of a few plans at random gives the very replies that a mix-up would.
+tl::unexpected<Error> row_got(std::size_t row, std::size_t rows, const Wrong& wrong) {
+  return row_got(
+      row, rows,
+      wrong.what +
+          (wrong.is_anothers ? ", so the model either mixes up rows or answers at random" : ""));
+}
+
 }  // namespace
 
 bool BatchProof::lacks_examples() const {
@@ -145,7 +153,7 @@ Result<bool> BatchProof::admit(std::span<const ModelRow> rows, const Known& know
     if (all[row].plan.empty()) return false;
     if (const std::optional wrong = likeness_.judge(all[row], example->answer, others)) {
       catch_out({copy_of(rows, known), row}, *wrong);
-      return row_got(row, all.size(), wrong->what);
+      return row_got(row, all.size(), *wrong);
     }
   }
   doubt_credit_ = std::min(doubt_credit_ + 1, kMostDoubts * kBatchesPerDoubt);
@@ -358,6 +366,7 @@ void BatchProof::judge_alone(Purpose purpose, const Answer& answer) {
   if (latest_ == before) latest_.reset();
   round_.reset();
   if (purpose == Purpose::kWronged) {
+    varies_alone_ = varies_alone_ || wrong.has_value();
     // The example was a freak, or has no one answer. Or if most were wrong, the model is another.
     suspend();
     if (std::exchange(flaw_, std::nullopt)->is_widespread) {
@@ -429,7 +438,7 @@ Result<> BatchProof::judge_rows(Purpose purpose, const ModelOutputs& outputs,
         size;
     flaw_->is_mixed = flaw_->is_mixed || was_mixed;
     if (is_again && flaw_->is_mixed) fall_to(1);
-    return row_got(row, got.size(), wrong->what);
+    return row_got(row, got.size(), *wrong);
   }
   return {};
 }

@@ -1,4 +1,4 @@
-// Shows that one version of a model gives each row of a batch its own answer.
+// Shows that one load of a model gives each row of a batch its own answer.
 //
 // A trial puts examples to the model in a batch, and each row must get the answer that it got
 // alone. A size is proved by a round of trials that tells every two of its places apart, and tests
@@ -50,6 +50,8 @@ class BatchProof {
   [[nodiscard]] bool is_stalled() const { return is_stalled_; }
   // A row of a real batch is in doubt, and the next trial will settle that.
   [[nodiscard]] bool has_suspects() const { return !suspects_.empty(); }
+  // A row that seemed wrong in a batch has got two different answers alone, too.
+  [[nodiscard]] bool varies_alone() const { return varies_alone_; }
   // From now on a round passes without showing an order. No robot may drive on such a proof.
   void waive_order() { needs_order_ = false; }
 
@@ -133,6 +135,7 @@ class BatchProof {
   int two_known_for_ = 0;  // So many more calls.
   bool needs_order_ = true;
   bool is_stalled_ = false;
+  bool varies_alone_ = false;
 
   int size_ = 1;
   bool is_stale_ = false;

@@ -153,7 +153,7 @@ std::optional<Wrong> Likeness::judge(const Answer& got, const Answer& own,
     return are_distinct(got, own) && kFineMargin * distance(*other, own) < distance(got, own);
   };
   if (any_of(others.own, is_nearer) || any_of(others.got, has_traded)) {
-    return Wrong{"another row's answer", true};
+    return Wrong{"what looks like another row's answer", true};
   }
   if (is_far) return Wrong{"an answer that is not the one that its frame got before"};
 
@@ -163,7 +163,7 @@ std::optional<Wrong> Likeness::judge(const Answer& got, const Answer& own,
   const auto has_it = [&](const Answer* other) { return gap(name, *other, got) <= 1; };
   const auto has_own = [&](const Answer* other) { return gap(name, *other, own) <= 1; };
   if (any_of(others.own, has_it) || any_of(others.got, has_it) || any_of(others.got, has_own)) {
-    return Wrong{fmt::format("another row's {:?}", name), true};
+    return Wrong{fmt::format("what looks like another row's {:?}", name), true};
   }
   return Wrong{fmt::format("a {:?} that is not the one that its frame got before", name)};
 }

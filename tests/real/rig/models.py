@@ -1,6 +1,7 @@
 """Mock models, on threads of the test's own process."""
 import asyncio
 import json
+import secrets
 import struct
 import sys
 import threading
@@ -40,10 +41,11 @@ def slow(seconds, plan):
 
 
 class Kserve:
-    """A KServe v2 model. `policy(inputs)` gives a dict of arrays, or (status, text) for an
-    error."""
+    """A KServe v2 model. `policy(inputs)` gives a dict of arrays and texts, or (status, text) for
+    an error. A test that reloads it sets `load`. With None, it names none."""
 
     def __init__(self, policy, version="1", port=None):
+        self.load = secrets.token_hex(8)
         self.policy, self.version, self.ready = policy, version, 200
         self.http = Listener(("127.0.0.1", port or free_port()), Handler)
         self.http.model = self
@@ -83,7 +85,7 @@ class Handler(BaseHTTPRequestHandler):
                 inputs[tensor["name"]] = np.frombuffer(data, TYPES[tensor["datatype"]]).reshape(
                     tensor["shape"]
                 )
-        version, outputs = model.version, model.policy(inputs)
+        version, load, outputs = model.version, model.load, model.policy(inputs)
         if isinstance(outputs, tuple):
             return self.reply(outputs[0], {"error": outputs[1]})
         self.reply(
@@ -93,13 +95,11 @@ class Handler(BaseHTTPRequestHandler):
                 "model_name": "nav",
                 "model_version": version,
                 "outputs": [
-                    {
-                        "name": name,
-                        "datatype": "FP32",
-                        "shape": np.shape(array),
-                        "data": np.float32(array).ravel().tolist(),
-                    }
-                    for name, array in outputs.items()
+                    {"name": name, "datatype": "BYTES", "shape": [1], "data": [value]}
+                    if isinstance(value, str) else
+                    {"name": name, "datatype": "FP32", "shape": np.shape(value),
+                     "data": np.float32(value).ravel().tolist()}
+                    for name, value in ({"load_id": load} | outputs).items() if value is not None
                 ],
             },
         )
@@ -118,10 +118,12 @@ class Handler(BaseHTTPRequestHandler):
 
 class Openpi:
     """An openpi model. `await policy(inputs)` gives a dict, or a text for an error, after which
-    it closes. With None it closes at once, with code 1011, as examples/policy.py does when its
-    policy raises an exception. An async generator sends each message that it yields."""
+    it closes. With None it closes at once, with code 1011. An async generator sends each message
+    that it yields. Each dict gets the request's id, the metadata's version and `load`, unless the
+    model is `stock`."""
 
-    def __init__(self, policy, metadata=None):
+    def __init__(self, policy, metadata=None, stock=False):
+        self.stock, self.load = stock, secrets.token_hex(8)
         self.policy, self.metadata = policy, (
             {"model_version": "nav-1"} if metadata is None else metadata
         )
@@ -151,21 +153,25 @@ class Openpi:
                 b"shape": array.shape,
             }
 
+        def pack(message, inputs):
+            if not self.stock:
+                message = {"request_id": inputs.get("request_id"), "load_id": self.load,
+                           "model_version": self.metadata.get("model_version")} | message
+            return msgpack.packb(message, default=to_wire)
+
         try:
             await connection.send(msgpack.packb(self.metadata))
             async for request in connection:
-                reply = self.policy(msgpack.unpackb(request, object_hook=from_wire))
+                reply = self.policy(inputs := msgpack.unpackb(request, object_hook=from_wire))
                 if hasattr(reply, "__aiter__"):
                     async for message in reply:
-                        await connection.send(msgpack.packb(message, default=to_wire))
+                        await connection.send(pack(message, inputs))
                     continue
                 reply = await reply
                 if isinstance(reply, str):
                     await connection.send(reply)
                 if reply is None or isinstance(reply, str):
                     return await connection.close(1011)
-                await connection.send(
-                    reply if isinstance(reply, bytes) else msgpack.packb(reply, default=to_wire)
-                )
+                await connection.send(reply if isinstance(reply, bytes) else pack(reply, inputs))
         except websockets.ConnectionClosed:
             pass

@@ -1,0 +1,1 @@
+../src/python/leash/serving.py

@@ -1,0 +1,263 @@
+"""Serves a model to `leash server`, over openpi's protocol. See docs/models.md.
+
+    import leash
+    leash.serve(infer, version="nav-2026-06")
+
+Each reply names its request, the model's version, and this load of its weights.
+
+This file needs nothing else of Leash. Where Leash is not installed, copy it beside the model as
+leash.py. It needs Python 3.8 or later, and `pip install numpy msgpack websockets`.
+"""
+
+# msgpack has no types, and a robot's computer may lack all three packages.
+# mypy: disable-error-code="import"
+from __future__ import annotations
+
+import asyncio
+import contextlib
+import logging
+import queue
+import secrets
+import ssl
+import threading
+import traceback
+from collections import abc
+from concurrent.futures import Future
+from dataclasses import dataclass
+from typing import Any, Callable, Dict
+
+import msgpack
+import numpy as np
+import websockets
+from websockets.exceptions import ConnectionClosed
+
+__all__ = ["ServedModel", "serve"]
+
+Infer = Callable[[Dict[str, Any]], Any]
+_MAX_REQUEST_BYTES = 2 ** 30
+_MAX_VERSION_BYTES = 128
+_MAX_WIDTH = 64
+_log = logging.getLogger("leash")
+
+
+def serve(infer: Infer, *, version: str, host: str = "127.0.0.1", port: int = 8000,
+          batched: bool = False, width: int = 1, tls: ssl.SSLContext | None = None) -> None:
+    """Serves `infer` until the process is interrupted. See ServedModel, which can also reload."""
+    ServedModel(infer, version=version, batched=batched, width=width).serve(host, port, tls)
+
+
+class ServedModel:
+    """A model, and the names that its replies carry.
+
+    `infer` takes a dict of the inputs that the server's config names. Arrays are read-only. It
+    gives the actions, [steps, columns], or a dict with "actions" and other outputs. If it is
+    `batched`, each input and output has a first dimension for the rows, and texts come as lists.
+    An exception fails only its own call.
+
+    Up to `width` calls run at once, each on its own thread, and the server is told so. With one,
+    `infer` runs on the thread that called serve().
+    """
+
+    def __init__(self, infer: Infer, *, version: str, batched: bool = False, width: int = 1):
+        if not isinstance(width, int) or not 1 <= width <= _MAX_WIDTH:
+            raise ValueError(f"width must be a whole number from 1 to {_MAX_WIDTH}")
+        self._batched, self._width = batched, width
+        self._load = _draw_load(infer, version)
+        self._is_whole = True  # The last loading() did not fail.
+        self._changed = threading.Condition()
+        self._running: set[int] = set()  # The threads that are in a call.
+        self._loaders = 0
+        self._one_loader = threading.RLock()
+
+    @contextlib.contextmanager
+    def loading(self, version: str, infer: Infer | None = None) -> abc.Iterator[None]:
+        """Change the weights inside this block, on any thread. No call runs meanwhile.
+
+        Later replies name `version` and a new load, and come from `infer` if it is given. If the
+        block raises, nobody knows what the weights are, so calls fail until another block ends.
+        """
+        _check_version(version)
+        with self._changed:
+            self._loaders += 1
+            # `infer` itself may be loading, or a signal's handler that has interrupted it.
+            self._running.discard(threading.get_ident())
+            self._changed.notify_all()
+        try:
+            with self._one_loader:
+                with self._changed:
+                    self._changed.wait_for(lambda: not self._running)
+                self._is_whole = False
+                self._load = _draw_load(self._load.infer if infer is None else infer, version)
+                yield
+                self._is_whole = True
+        finally:
+            with self._changed:
+                self._loaders -= 1
+                self._changed.notify_all()
+
+    def serve(self, host: str = "127.0.0.1", port: int = 8000,
+              tls: ssl.SSLContext | None = None) -> None:
+        """Prints its URL, and serves until the process is interrupted. Port 0 picks a free one."""
+        with self._changed:
+            # Processes that were forked from one must not share an id.
+            self._load = _draw_load(self._load.infer, self._load.version)
+        calls: queue.SimpleQueue[_Call | None] = queue.SimpleQueue()
+        replica = secrets.token_hex(8)
+
+        async def talk(connection: Any) -> None:
+            with contextlib.suppress(ConnectionClosed):
+                await connection.send(msgpack.packb({"model_version": self._load.version,
+                                                     "calls_at_once": self._width,
+                                                     "replica_id": replica}))
+                async for request in connection:
+                    calls.put(call := _Call(request, Future()))
+                    await connection.send(await asyncio.wrap_future(call.reply))
+
+        with _listening(talk, host, port, tls) as url:
+            for _ in range(self._width - 1):
+                threading.Thread(target=self._work, args=(calls,), daemon=True).start()
+            print(url, flush=True)
+            try:
+                self._work(calls)
+            finally:
+                for _ in range(self._width - 1):
+                    calls.put(None)
+
+    def _work(self, calls: queue.SimpleQueue[_Call | None]) -> None:
+        while call := calls.get():
+            if not call.reply.set_running_or_notify_cancel():
+                continue
+            try:
+                reply = msgpack.packb(self._answer(call.request), default=_pack_array)
+            except Exception:
+                _log.exception("a call failed")
+                reply = msgpack.packb({"error": traceback.format_exc()}, unicode_errors="replace")
+            call.reply.set_result(reply)
+
+    def _answer(self, request: bytes) -> dict[str, Any]:
+        inputs = msgpack.unpackb(request, object_hook=_unpack_array)
+        # A batch has an id for each row.
+        ids = inputs.pop("request_id", None)
+        with self._holding_load() as load:
+            if isinstance(ids, list) == self._batched:
+                outputs = _outputs(load.infer(inputs))
+            elif self._batched:
+                outputs = _outputs(load.infer(_each_input(inputs, _as_batch)))
+            else:
+                rows = [_outputs(load.infer(_each_input(inputs, lambda x: x[row])))
+                        for row in range(len(ids))]
+                outputs = {name: [row.get(name) for row in rows] for name in rows[0]}
+        return {**outputs, "request_id": ids, "model_version": load.version, "load_id": load.id}
+
+    @contextlib.contextmanager
+    def _holding_load(self) -> abc.Iterator[_Load]:
+        with self._changed:
+            self._changed.wait_for(lambda: self._loaders == 0)
+            self._running.add(threading.get_ident())
+            load = self._load
+        try:
+            if not self._is_whole:
+                raise RuntimeError("the last load of the weights failed: load them again")
+            yield load
+            if self._load is not load:
+                raise RuntimeError("weights were loaded during this call, so it has no one version")
+        finally:
+            with self._changed:
+                self._running.discard(threading.get_ident())
+                self._changed.notify_all()
+
+
+@dataclass(frozen=True)
+class _Load:
+    infer: Infer
+    version: str
+    id: str
+
+
+@dataclass(frozen=True)
+class _Call:
+    request: bytes
+    reply: Future[bytes]
+
+
+def _check_version(version: str) -> None:
+    if not isinstance(version, str) or not 0 < len(version.encode()) <= _MAX_VERSION_BYTES:
+        raise ValueError(f"version must be a text of 1 to {_MAX_VERSION_BYTES} bytes")
+
+
+def _draw_load(infer: Infer, version: str) -> _Load:
+    _check_version(version)
+    if not callable(infer):
+        raise TypeError("infer must be a function of the inputs, such as policy.infer")
+    return _Load(infer, version, secrets.token_hex(8))
+
+
+@contextlib.contextmanager
+def _listening(talk: Callable[[Any], Any], host: str, port: int,
+               tls: ssl.SSLContext | None) -> abc.Iterator[str]:
+    """Keeps the connections on a thread of their own, so that they stay well during a long call."""
+    async def listen() -> Any:
+        # With no origin allowed, no web page that the operator opens can call the model.
+        return await getattr(websockets, "serve")(
+            talk, host, port, ssl=tls, origins=[None], compression=None, ping_interval=None,
+            max_size=_MAX_REQUEST_BYTES)
+
+    async def close() -> None:
+        server.server.close()
+        others = asyncio.all_tasks() - {asyncio.current_task()}
+        for task in others:
+            task.cancel()
+        await asyncio.gather(*others, return_exceptions=True)
+
+    loop = asyncio.new_event_loop()
+    thread = threading.Thread(target=loop.run_forever, daemon=True)
+    thread.start()
+    try:
+        server = asyncio.run_coroutine_threadsafe(listen(), loop).result()
+        try:
+            yield "{}://{}:{}".format("wss" if tls else "ws", f"[{host}]" if ":" in host else host,
+                                      next(iter(server.sockets)).getsockname()[1])
+        finally:
+            asyncio.run_coroutine_threadsafe(close(), loop).result()
+    finally:
+        loop.call_soon_threadsafe(loop.stop)
+        thread.join()
+        loop.close()
+
+
+def _each_input(inputs: dict[str, Any], change: Callable[[Any], Any]) -> dict[str, Any]:
+    return {name: _each_input(value, change) if isinstance(value, dict) else change(value)
+            for name, value in inputs.items()}
+
+
+def _as_batch(value: Any) -> Any:
+    return value[np.newaxis] if isinstance(value, np.ndarray) else [value]
+
+
+def _outputs(result: Any) -> dict[str, Any]:
+    """Copies of what `infer` gave, since the next call may write to the same buffers."""
+    def copy(value: Any) -> Any:
+        if isinstance(value, abc.Mapping):
+            return {name: copy(each) for name, each in value.items()}
+        if isinstance(value, (list, tuple)):
+            return [copy(each) for each in value]
+        return np.asarray(value).copy() if hasattr(value, "__array__") else value
+
+    if result is None:
+        raise TypeError("infer returned None: return the actions, or a dict that has them")
+    return dict(copy(result if isinstance(result, abc.Mapping) else {"actions": result}))
+
+
+def _unpack_array(item: dict[Any, Any]) -> Any:
+    if b"__ndarray__" not in item:
+        return item
+    return np.frombuffer(item[b"data"], item[b"dtype"]).reshape(item[b"shape"])
+
+
+def _pack_array(array: Any) -> dict[bytes, Any]:
+    if not isinstance(array, np.ndarray):
+        raise TypeError(f"infer returned a {type(array).__name__}: give arrays, numbers or texts")
+    if array.dtype.kind not in "biufSU":  # Such as JAX's bfloat16.
+        array = array.astype(np.float32)
+    return {b"__ndarray__": True, b"data": array.tobytes(), b"dtype": array.dtype.str,
+            b"shape": array.shape}
