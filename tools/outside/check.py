@@ -41,6 +41,7 @@ from doctored_bases import check_doctored_bases
 from doctored_tasks import TASK_CASES
 from draw import draw
 from field import FLEETS, check_field
+from doctored_timeouts import TIMEOUT_CASES
 from findings import Findings
 from judge import judge
 from program import Leash
@@ -51,7 +52,9 @@ from served import check_calls, served_fleet
 HERE = Path(__file__).resolve().parent
 ROOT = HERE.parent.parent
 SMALL = HERE / "scenarios/small.toml"
-TASKS = HERE / "scenarios/tasks.toml"
+# The cases for other scenarios, and the robot whose records they spoil.
+DOCTORED = {HERE / "scenarios/tasks.toml": (TASK_CASES, "zoned:0"),
+            HERE / "scenarios/timeouts.toml": (TIMEOUT_CASES, "fifty:4")}
 SIMULATED = ("doctored", "commands", "released", "sim", "drawn", "mixed")
 REAL = ("run", "deployed", "upgrade", "field", "orders", "python", "models", "served",
         "batched", "drawn-run", "mixed-run")
@@ -88,9 +91,10 @@ def play_doctored(leash: Leash, scratch: Path, scenario: Path) -> Result:
     out = scratch / scenario.stem
     leash.must("sim", scenario, "--out", out)
     leash.must("export", out, "--csv", out / "tables")
-    return f"doctored {scenario.stem}", (
-        check_doctored(SMALL, out / "tables", out / "report.json") if scenario == SMALL
-        else check_cases(TASK_CASES, TASKS, out / "tables", "zoned:0"))
+    if scenario == SMALL:
+        return "doctored small", check_doctored(SMALL, out / "tables", out / "report.json")
+    cases, robot = DOCTORED[scenario]
+    return f"doctored {scenario.stem}", check_cases(cases, scenario, out / "tables", robot)
 
 
 def titled(title: str, check: Callable[..., Findings], *arguments: object) -> Result:
@@ -104,7 +108,7 @@ def jobs_of(part: str, options: argparse.Namespace) -> list[Job]:
     scratch.mkdir(parents=True)
     if part == "doctored":
         return [*(Job(part, partial(play_doctored, leash, scratch, path), 1, 60)
-                  for path in (SMALL, TASKS)),
+                  for path in (SMALL, *DOCTORED)),
                 Job(part, partial(titled, "doctored bases", check_doctored_bases))]
     if part == "commands":
         return [Job(part, partial(titled, part, check_commands, leash, SMALL, scratch,

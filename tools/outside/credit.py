@@ -1,6 +1,7 @@
 """P5: each command is in the log, credited to the frame, answer and relay that it came from."""
 
 import json
+import math
 
 from beat import excused
 from faults import DEATHS, DISK_FAULTS, ENDINGS, Span
@@ -176,7 +177,7 @@ def _follows(robot: Robot, lease: Lease, capture_us: int, credit: Credit) -> boo
     stalled = not robot.simulated or robot.faults.during(
         robot.name, ("pause",), first.run_us - SETTLED_US, first.run_us)
     lapse_us = -TICK_US
-    if before and before.source == "plan":
+    if before and before.source == "plan" and not robot.limits.only_times_out:
         lapse_us = robot.tick_start(first) + SPARE_US - robot.expires_us(before)
 
     def reaches(speed: float, target: float, axis: Axis, command: float, row: Motor) -> bool:
@@ -209,7 +210,8 @@ def _follows(robot: Robot, lease: Lease, capture_us: int, credit: Credit) -> boo
         place = 0
         for row in lease.rows:
             for place in range(place, (robot.tick_start(row) - capture_us) // STEP_US + 1):
-                scale = limit / max(limit, abs(steps[place][0])) if limit else 0
+                scale = 0.0 if limit == 0 else 1 / max(1, abs(steps[place][0]) / limit, *(
+                    abs(speed) / axis.top for speed, axis in zip(steps[place], robot.limits.axes)))
                 if heads_for(v, w, steps[place], scale, row):
                     break
             else:
@@ -219,6 +221,8 @@ def _follows(robot: Robot, lease: Lease, capture_us: int, credit: Credit) -> boo
 
     limits = robot.faults.speed_limits(robot.name, on_run_clock(capture_us, first) - TICK_US,
                                        first.run_us)
+    if robot.limits.only_times_out:
+        limits = {math.inf, *limits}
     plans = [json.loads(answer.steps) for answer in robot.records.answers.get(
         (first.boot, credit.frame, credit.server), []) if not answer.bad]
     return any(follows(steps) or any(follows_slowly(steps, limit) for limit in limits)

@@ -101,6 +101,8 @@ def tally(robot: Robot, missed: Missed, unconfirmed: int) -> Tally:
         if lease.capture_us is not None:
             start_age = lease.rows[0].t_us - lease.capture_us
             end_age = robot.tick_start(lease.rows[-1]) + TICK_US - lease.capture_us
+            if robot.limits.only_times_out:
+                end_age = lease.rows[-1].t_us + robot.limits.timeout_us - lease.capture_us
             result.oldest_start_us = max(result.oldest_start_us, start_age)
             result.oldest_end_us = max(result.oldest_end_us, end_age)
     _time_recoveries(robot, result)

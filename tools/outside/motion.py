@@ -63,11 +63,10 @@ def check_stops_and_bounds(robot: Robot) -> None:
     linear, angular = robot.limits.axes
     last = Motor("", NONE, 0, 0, 0.0, 0.0, "stop", NONE, NONE, 0.0)
     planned: Motor | None = None
-    rolled_m, eased, left_out = 0.0, False, 0
+    rolled_m, eased, left_out, lease_end_us, cut = 0.0, False, 0, 0, False
     for row, replaced_us in zip(robot.motors, robot.replaced_us):
         if (last.v or last.w) and robot.rested_between(last, row):
-            if planned and robot.rests_at(last) > on_run_clock(
-                    robot.tick_start(planned) + TICK_US + STOP_US, planned):
+            if planned and robot.rests_at(last) > on_run_clock(lease_end_us + STOP_US, planned):
                 robot.broke("P3: not at rest within 300 ms", last)
             last = last._replace(v=0.0, w=0.0)
         moved = bool(last.v or last.w)
@@ -78,24 +77,31 @@ def check_stops_and_bounds(robot: Robot) -> None:
             continue
         if abs(row.v) > linear.top + ROUNDING or abs(row.w) > angular.top + ROUNDING:
             robot.broke("P4: too fast", row)
-        if not (_reachable(last.v, row.v, linear) and _reachable(last.w, row.w, angular)):
+        if sat_out := robot.sat_out(last, row):  # timing.py holds the step to the time that passed.
+            cut = True
+            if last.source == "plan":
+                lease_end_us = max(lease_end_us, min(robot.tick_start(row), robot.expires_us(last)))
+            if row.source == "plan" or not (_slows(last.v, row.v) and _slows(last.w, row.w)):
+                robot.broke("P3: not braking after a freeze", row, f"after {last.v} {last.w}")
+        elif not (_reachable(last.v, row.v, linear) and _reachable(last.w, row.w, angular)):
             robot.broke("P4: too sudden", row, f"after {last.v} {last.w}")
-        if moved:
+        if moved and not sat_out:
             _check_hand_over(robot, last, row)
         limit = math.inf if row.source == "watchdog" else _speed_limit(robot, row)
         fully_v, fully_w = toward(last.v, 0, linear), toward(last.w, 0, angular)
         quarters = quarters_short(robot, last, row)
         left_out = left_out + quarters if row.source == "brake" else 0
-        if quarters and left_out <= QUARTERS:
+        if sat_out or (quarters and left_out <= QUARTERS):
             fully_v, fully_w = row.v, row.w
         if abs(row.v) > max(limit, abs(fully_v)) + ROUNDING:
             robot.broke("P4: over the speed limit", row, f"of {limit}, after {last.v}")
         if limit == 0 and (row.source == "plan" or abs(row.w - fully_w) > ROUNDING):
             robot.broke("P3: not held by a local stop or a limit of zero", row)
         if row.source == "plan":
-            planned, rolled_m, eased = row, 0.0, False
+            planned, rolled_m, eased, cut = row, 0.0, False, False
+            lease_end_us = robot.tick_start(row) + TICK_US
         else:
-            if (planned and robot.limits.stop_within_m and row.source != "watchdog"
+            if (planned and robot.limits.stop_within_m and row.source != "watchdog" and not cut
                     and limit == math.inf and not _called_off(robot, planned, row, replaced_us)):
                 rolled_m += abs(row.v) * TICK_US / 1e6
                 eased = eased or abs(row.v - fully_v) > ROUNDING
@@ -104,13 +110,24 @@ def check_stops_and_bounds(robot: Robot) -> None:
                 robot.broke("P3: not braking at the full rate", row, f"after {last.v} {last.w}")
             if planned is None or planned.boot != row.boot:
                 robot.broke("P3: moving before any plan", row)
-            elif row.t_us > robot.tick_start(planned) + TICK_US + STOP_US:
+            elif _moved_until_us(robot, last, row) > lease_end_us + STOP_US:
                 robot.broke("P3: not at rest within 300 ms", row)
             elif row.source == "brake" and row.frame != planned.frame:
                 robot.broke("P5: a brake names another plan", row)
         last = row
     if (last.v or last.w) and last.run_us < robot.scenario.end_us - VALID_US - TICK_US:
         robot.broke("P3: left moving", last)
+
+
+def _slows(speed: float, following: float) -> bool:
+    return not following or 0 < following / (speed or -following) < 1
+
+
+def _moved_until_us(robot: Robot, last: Motor, row: Motor) -> float:
+    """A base's own rows come every 20 ms, and a timeout leaves less than that to spare."""
+    if robot.limits.only_times_out and row.source == "watchdog":
+        return row.t_us - max(0, row.run_us - robot.rests_at(last))
+    return row.t_us
 
 
 def quarters_short(robot: Robot, last: Motor, row: Motor) -> int:
@@ -132,7 +149,7 @@ def quarters_short(robot: Robot, last: Motor, row: Motor) -> int:
 def _time_for_step_us(robot: Robot, last: Motor, row: Motor) -> int:
     """Until the tick had to go, or went. A stall may have come after it chose its step."""
     due_us = robot.tick_start(row) + LONGEST_WAIT_US
-    if last.source == "plan":
+    if last.source == "plan" and not robot.limits.only_times_out:
         due_us = min(due_us, robot.expires_us(last))
     start = on_run_clock(robot.tick_start(row), row)
     if not (robot.faults.stalled_us(start, row.run_us)
@@ -162,8 +179,7 @@ def _check_easing(robot: Robot, planned: Motor, last: Motor, row: Motor, rolled_
     ticks = min(row.tick - planned.tick, EASED_TICKS)
     left = 1 - ticks * (ticks + 1) / (EASED_TICKS * (EASED_TICKS + 1))
     for start, before, speed in ((planned.v, last.v, row.v), (planned.w, last.w, row.w)):
-        if speed and not (0 < speed / (before or -speed) < 1
-                          and abs(speed) <= abs(start) * left + ROUNDING):
+        if not _slows(before, speed) or abs(speed) > abs(start) * left + ROUNDING:
             robot.broke("P3: an eased stop slows too little", row, f"after {last.v} {last.w}")
     if timeout_us := robot.limits.timeout_us:
         most = EASED_TICKS - 1 - math.ceil((timeout_us - VALID_US) / TICK_US)
@@ -184,6 +200,8 @@ def _check_hand_over(robot: Robot, last: Motor, row: Motor) -> None:
             robot.broke("P3: a command held for over 40 ms", last)
         return
     lapse = last.t_us if last.source == "watchdog" else robot.tick_start(last) + VALID_US
+    if robot.limits.only_times_out and last.source != "watchdog":
+        lapse = last.t_us + robot.limits.timeout_us
     if row.t_us > lapse + TICK_US + PROMPT_US:
         robot.broke("P3: the base braked late", row)
 

@@ -91,9 +91,15 @@ class Robot:
                 last.source != "watchdog" and (row.boot, row.tick) == (last.boot, last.tick + 1)):
             return False
         rest_us, due_us = self.rests_at(last), self._lapse(last) + TICK_US
-        if last.source == "brake" and self.limits.stop_within_m:
+        if last.source == "brake" and self.limits.stop_within_m and not self.limits.only_times_out:
             rest_us -= VALID_US - EASED_VALID_US
         return rest_us <= due_us and rest_us - PROMPT_US <= row.run_us <= due_us + PROMPT_US
+
+    def sat_out(self, last: Motor, row: Motor) -> bool:
+        """Whether a base that only knows a timeout drove through the ticks between the two."""
+        return (self.limits.only_times_out and last.boot == row.boot
+                and NONE not in (last.tick, row.tick) and row.tick > last.tick + 1
+                and bool(last.v or last.w) and not self.rested_between(last, row))
 
     def rests_at(self, last: Motor) -> float:
         """When the base is at rest if no command follows this row, on the run's clock."""
@@ -105,6 +111,8 @@ class Robot:
         """A lease's last command lapses with its tick, and any other a tick later."""
         if last.source == "watchdog":
             return last.run_us
+        if self.limits.only_times_out:
+            return last.run_us + self.limits.timeout_us
         lapse_us = self.tick_start(last) + VALID_US
         capture_us = self.records.captures.get((last.boot, last.frame), 0)
         if last.source == "plan":

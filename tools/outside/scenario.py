@@ -16,7 +16,7 @@ LIMITS = dict(accept_within_ms=500, expire_after_ms=500, max_speed=1.0, max_acce
               base_timeout_ms=0)
 ROBOTS = dict(name="pickers", count=400, start_at_s=0, camera_ms=0, camera_fps=15, sync_ms=0,
               delay_ms=3, model_version=None, fallback_version=None, trip_m=[10, 40], chain=False,
-              dwell_s=[0, 0], until_done=False, views_lead_ms=0, limits={})
+              dwell_s=[0, 0], until_done=False, views_lead_ms=0, base="deadlines", limits={})
 SERVERS = dict(name="pool", count=200, slots=1, model_version="fake-1", start_at_s=0,
                dynamic_batch=1, model_url=None)
 
@@ -31,14 +31,21 @@ class Axis:
 
 
 class Limits:
-    def __init__(self, keys: Table) -> None:
+    def __init__(self, keys: Table, only_times_out: bool = False) -> None:
+        self.only_times_out = only_times_out
         self.accept_us = round(keys["accept_within_ms"] * 1000)
         self.expire_us = round(keys["expire_after_ms"] * 1000)
-        self.timeout_us = round(keys["base_timeout_ms"] * 1000)
+        self.timeout_us: int = round(keys["base_timeout_ms"] * 1000)
         self.stop_within_m: float = keys["stop_within_m"]
-        self.axes = (
-            Axis(keys["max_speed"], keys["max_accel"] / 50, keys["brake"] / 50),
-            Axis(keys["max_turn_rate"], keys["max_turn_accel"] / 50, keys["turn_brake"] / 50))
+        self.axes = (self._axis(keys["max_speed"], keys["max_accel"], keys["brake"]),
+                     self._axis(keys["max_turn_rate"], keys["max_turn_accel"], keys["turn_brake"]))
+
+    def _axis(self, top: float, accel: float, brake: float) -> Axis:
+        """A timeout and the ramp must leave a tick of the 300 ms, so plans are slowed to suit."""
+        if self.only_times_out:
+            top = min(top, brake * max(280_000 - self.timeout_us, TICK_US) / SECOND_US)
+            accel = min(accel, brake)
+        return Axis(top, accel / 50, brake / 50)
 
 
 def micros(seconds: float) -> int:
@@ -61,7 +68,7 @@ class Scenario:
         self.slots = sum(map(_slots, self.servers.values()))
         fleet: Table = LIMITS | top.get("limits", {})
         self.fleet_limits = Limits(fleet)
-        self.limits = {group["name"]: Limits(fleet | group["limits"])
+        self.limits = {group["name"]: Limits(fleet | group["limits"], group["base"] == "timeout")
                        for group in self.robots.values()}
         self.faults: list[Table] = top.get("faults", [])
 

@@ -4,7 +4,7 @@ from collections.abc import Iterator
 from itertools import pairwise
 
 from motion import (LONGEST_WAIT_US, QUARTERS, ROUNDING, STOP_US, braked, quarters_short,
-                    sudden_pairs, time_needed_us, toward)
+                    sudden_pairs, time_needed_us)
 from robot import PROMPT_US, Robot, on_run_clock
 from scenario import TICK_US
 from tables import NONE
@@ -19,7 +19,8 @@ def check_timing(robot: Robot) -> None:
                                                   pairwise(robot.motors), _could_shorten(robot)):
         if row.tick == NONE:
             continue
-        if last.source == "plan" and (last.boot, last.tick + 1) == (row.boot, row.tick):
+        if last.source == "plan" and (last.boot, last.tick + 1) == (row.boot, row.tick) and (
+                not robot.limits.only_times_out):
             wheels = braked(last.v, row.t_us - robot.expires_us(last) - PROMPT_US, linear)
             if abs(row.v) > abs(wheels) + linear.rise * (row.source == "plan") + ROUNDING:
                 robot.broke("timing: a command jerked a base that had begun to brake", row)
@@ -47,19 +48,17 @@ def check_timing(robot: Robot) -> None:
 
 
 def _could_shorten(robot: Robot) -> Iterator[bool]:
-    """For each row after the first. Where it could not, the wait is a known issue."""
-    spare, eased = 0, False
+    """For each row after the first."""
+    spare = 0
     for last, row in pairwise(robot.motors):
         axes = list(zip((last.v, last.w), (row.v, row.w), robot.limits.axes))
         if last.source != "brake":
             ramp_us = max(time_needed_us(speed, 0, axis, 0) for speed, _, axis in axes)
             spare_us = min(TICK_US, STOP_US - robot.limits.timeout_us - ramp_us - 1)
-            spare, eased = int(spare_us * QUARTERS / TICK_US), False
+            spare = int(spare_us * QUARTERS / TICK_US)
         quarters = quarters_short(robot, last, row)
         spare -= quarters
-        yield spare > 0 and quarters < QUARTERS - 1 and not eased
-        eased |= row.source == "brake" and not quarters and any(
-            abs(speed - toward(before, 0, axis)) > ROUNDING for before, speed, axis in axes)
+        yield spare > 0 and quarters < QUARTERS - 1
 
 
 def check_envelope(robot: Robot) -> None:

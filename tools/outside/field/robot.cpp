@@ -163,7 +163,7 @@ int main(int argc, char** argv) {
   robot->set_instruction("tagged");
 
   std::mt19937 random(index);
-  std::uniform_real_distribution<float> speeds(-0.6F, 1);
+  std::uniform_real_distribution<float> speeds(-0.6F, 0.9F);  // Slowing would spoil the tags.
   float speed = speeds(random);
   auto shutter = std::chrono::steady_clock::now();
   while (interrupted == 0) {

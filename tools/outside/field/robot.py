@@ -50,12 +50,12 @@ base = leash.descriptor_base(wheels, f"{index} {COMMAND} " + (
 time.sleep(0.3)  # The last boot may have moved the base.
 with leash.Robot(sys.argv[1], base) as robot:
     robot.set_instruction("tagged")
-    speed = rng.uniform(-0.6, 1)
+    speed = rng.uniform(-0.6, 0.9)
     while True:
         time.sleep(max(SLOT_S + 0.001, 1 / 15 - leash.now() % (1 / 15)))
         captured = leash.now()
         turn = ((int(captured / SLOT_S) % SLOTS + 1) * ROBOTS + index) * TAG_UNIT
-        speed = rng.uniform(-0.6, 1) if rng.random() < 0.05 else speed
+        speed = rng.uniform(-0.6, 0.9) if rng.random() < 0.05 else speed
         tell(FRAME, speed, turn, captured)
         robot.add_frame(captured, take_picture(), [speed, turn, 0, 0, 0])
         robot.add_odometry(leash.now(), speed_now(), 0)
