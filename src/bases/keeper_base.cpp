@@ -1,5 +1,7 @@
 #include "bases/keeper_base.h"
 
+#include <algorithm>
+
 namespace leash::bases {
 namespace {
 
@@ -25,11 +27,15 @@ guard::Senses KeeperBase::sense() {
 void KeeperBase::send(const guard::Command& command) {
   accept_by_ = command.accept_by;
   if (const auto frame = link_.command(clock_.now(), command)) line_.write(frame->view());
+  written_at_ = clock_.now();
 }
 
+// The keeper holds the envelope itself. So the link's jitter need not put off the next command,
+// which would only leave that one less time.
 std::optional<Instant> KeeperBase::left_at() {
   line_.deliver(link_);
-  return link_.settle().value_or(accept_by_ + 1us);
+  const std::optional<Instant> taken = link_.settle();
+  return taken ? std::min(*taken, written_at_) : accept_by_ + 1us;
 }
 
 }  // namespace leash::bases

@@ -46,7 +46,7 @@ class KeeperBase final : public host::MotorBase {
   const io::Clock& clock_;
   KeeperLine& line_;
   keeper::Link link_;
-  Instant accept_by_;  // Of the last command.
+  Instant accept_by_, written_at_;  // Of the last command.
   std::atomic<log::Hindrance::Reason> stop_reason_ = log::Hindrance::KEEPER_UNHEARD;
   boost::lockfree::spsc_queue<KeeperNews, boost::lockfree::capacity<64>> news_;
 };

@@ -177,6 +177,7 @@ std::optional<Frame> Link::command(Instant now, const guard::Command& command) {
 }
 
 std::optional<Instant> Link::settle() {
+  if (std::exchange(settled_, number_) == number_) return taken_at_;
   health_.unconfirmed += taken_at_ ? 0 : 1;
   run_ = taken_at_ ? std::clamp(run_ + 1, 1, kSoundAfter) : std::clamp(run_ - 1, -kPoorAfter, -1);
   poor_ = run_ == -kPoorAfter || (poor_ && run_ < kSoundAfter);

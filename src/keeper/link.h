@@ -76,7 +76,7 @@ class Link {
   std::optional<Frame> hello(Instant now);
   // `now` is before the write. Absent while the keeper's clock or limits are unknown.
   std::optional<Frame> command(Instant now, const guard::Command& command);
-  // Once for each command, when the next is due: a time by which the keeper had taken it, on the
+  // From when the next command is due: a time by which the keeper had taken the last, on the
   // keeper's own word. Absent if it was discarded or lost, or the word has yet to come.
   std::optional<Instant> settle();
 
@@ -120,6 +120,7 @@ class Link {
   std::optional<Odometry> odometry_;
   std::uint32_t number_ = 0;
   std::uint32_t answered_ = 0;
+  std::uint32_t settled_ = 0;
   std::array<Instant, 64> sent_at_{};  // A ring, by number.
   Instant accept_by_;                  // Of the last command.
   std::optional<Instant> taken_at_;

@@ -313,6 +313,7 @@ TEST_F(KeeperLink, ALinkIsPoorAfterFiveLossesInARowAndUntilItHasProvedItself) {
   for (int lost = 1; lost <= 5; ++lost) {
     command({});
     link.settle();
+    link.settle();  // Asking again counts no second loss.
     EXPECT_EQ(link.trouble(now), lost < 5 ? Trouble::kNone : Trouble::kPoorLink);
   }
   drive({}, 24);
