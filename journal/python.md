@@ -1,5 +1,7 @@
 # Python without the interpreter in the motor loop
 
+Area: bases. Status: current.
+
 Teams that write Python would each have wrapped the library themselves. The obvious wrapper, a Python subclass of
 `MotorBase`, has two faults: the 50 Hz thread waits for the interpreter's lock, and Python can pause between its
 check of a deadline and its write.
@@ -10,7 +12,8 @@ check of a deadline and its write.
 | `descriptor_base` | native code, just before `write` | every tick goes out, and the lease runs out as with a dead camera |
 | `deadline_base` | the controller | the tick is logged as missed, and the robot ramps from rest |
 
-Both exist because the first writes only text, and some controllers need a vendor's library.
+`deadline_base` existed because the first writes only text, and some controllers need a vendor's library. It could not keep
+P4, and was removed once there was [the keeper](keeper.md).
 
 - **A stalled reader.** A pipe or socket would queue a second of commands and deliver them all stale. So nothing is
   written while the last command is still queued, and that tick counts as missed. Flushing a serial port would

@@ -1,4 +1,6 @@
-# fork() costs a C++ robot its ticks (open)
+# fork() costs a C++ robot its ticks
+
+Area: bases. Status: fixed.
 
 **Found by** a model testing the clients and connectors.
 
@@ -6,7 +8,7 @@
 
 **Cause.** A fork write-protects every private page, and the base's first store in `send()` waits until it has ended.
 
-**Fix.** None. Leash's own pages are left out of forks, but the base lies among the program's, where the child needs its
-neighbours, and `send()` may write anywhere. `posix_spawn()` costs nothing, and the manual says so.
+**Fix.** C++ has `keeper_base` and `descriptor_base`, whose pages forks leave alone. A base of the program's own lies among
+its other pages, and `send()` may write anywhere, so for such a base the promises assume that the program does not fork.
 
-**Test.** `tests/known-bugs/library/cpp-fork-skips-ticks.py`, which is expected to fail.
+**Test.** `test_a_large_cpp_program_that_forks_costs_no_tick`.

@@ -1,5 +1,7 @@
 # A command's wait in a descriptor's queue was not counted
 
+Area: bases. Status: fixed.
+
 **Found by** a model checking a fleet's record against the promises.
 
 **How it showed.** The reader of a pipe was paused for 12 ms in a stop, and then got two whole steps 9 ms apart.
@@ -13,3 +15,8 @@ that. So such a controller still gets its steps as unevenly as it polls.
 **Test.** `Descriptor.ACommandHasLeftOnlyWhenItsWaitInTheQueueEnds`, `AWaitThatIsUsualIsTheControllersOwn`.
 
 **Cost.** A reader's unusual delay now counts as a stall does.
+
+With no fault at all, such a controller got a step 3.3 ms too soon in 10 of 10 stops.
+
+**Ended by [the keeper](../keeper.md).** For a base that reads no time, what is left is an assumption of the promises.
+See `test_a_controller_that_polls_crowds_no_step`.

@@ -1,5 +1,7 @@
 # Starting a multiprocessing worker made a Python robot skip ticks
 
+Area: bases. Status: fixed.
+
 **Found by** a model testing the robot library.
 
 **How it showed.** With 1 GB of heap, 9 of 10 forks cost a 260 ms gap in the commands.
@@ -22,4 +24,4 @@ no priority, gets to it. In those runs every tick's command had arrived, and the
 
 **Cost.** None.
 
-**Still open** for a `deadline_base`: `tests/known-bugs/library/deadline-base-misses-ticks.py`.
+`deadline_base` has since been removed: see [the keeper](../keeper.md). `test_a_busy_interpreter_costs_no_tick` holds the interpreter.

@@ -1,6 +1,8 @@
 # A paused base gets old Twist commands afterwards
 
-**Found by** a model testing the ROS bridge. It is narrowed, and still open.
+Area: bases. Status: fixed.
+
+**Found by** a model testing the ROS bridge.
 
 **How it showed.** A base that takes `Twist` was paused for 2 s at 0.5 m/s, and the robot was stopped meanwhile. 21
 moving commands then reached it in a burst, followed by zeros.
@@ -26,3 +28,6 @@ The bridge also warns at its start. A base whose odometry comes from another pro
 **Test.** `Base.BrakesATwistBaseWhoseOdometryIsThreeGapsLate`.
 
 **Cost.** With `Twist`, a gap in odometry of 0.1 s, at 50 Hz, now brakes the robot.
+
+**Ended by [the keeper](../keeper.md).** For a base that reads no time, what is left is an assumption of the promises.
+See `test_a_paused_controller_moves_on_no_old_command`.

@@ -1,4 +1,6 @@
-# A base that only knows a timeout applies a stale command (narrowed, and still open)
+# A base that only knows a timeout applies a stale command
+
+Area: bases. Status: fixed.
 
 **Found by** a model checking a fleet's record against the promises. It was known.
 
@@ -21,3 +23,6 @@ silent then, and a stale command can stand for one timeout. Only a base that obe
 `MotorLoopTest.ZeroFollowsAtOnceIfALateWriteSetsOffABaseThatHadStopped`.
 
 **Cost.** One more reading of the clock in each tick.
+
+**Ended by [the keeper](../keeper.md).** For a base that reads no time, what is left is an assumption of the promises.
+See `test_a_command_that_is_written_after_a_freeze_moves_nothing`.

@@ -1,4 +1,6 @@
-# A link that was quicker than ever brought a step too soon (narrowed, and still open)
+# A link that was quicker than ever brought a step too soon
+
+Area: bases. Status: fixed.
 
 **Found by** a model testing the latest fixes.
 
@@ -18,6 +20,8 @@ must leave 21.7 ms for each whole step, or brake 8% more gently in every stop. T
 and P3 allows 260.
 
 **Test.** `MotorLoopTest.ALinkThatIsQuickerThanEverCrowdsNoCommandsOfARise`.
-`tests/known-bugs/record/quicker-link-crowds-brake.py` shows what is left.
 
 **Cost.** On a link of 2.7 ms a robot accelerates 9% more gently, and on one of 4 ms or more, 16%.
+
+**Ended by [the keeper](../keeper.md).** For a base that reads no time, what is left is an assumption of the promises.
+See `test_a_link_that_quickens_crowds_no_step`.

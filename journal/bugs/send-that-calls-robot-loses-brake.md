@@ -1,5 +1,7 @@
 # A send() that called the robot lost the whole brake at close()
 
+Area: bases. Status: replaced by ../keeper.md.
+
 **Found by** a model testing the clients and connectors.
 
 **How it showed.** A `deadline_base` asked for `robot.state()` before each write. Once `close()` had begun that raised

@@ -1,5 +1,7 @@
 # On a pty or UDP, a stalled reader got every stale command
 
+Area: bases. Status: fixed.
+
 **Found by** a model testing the C++ and Python library.
 
 **Showed.** The reader of a timeout base stalled for 2 s, and then got 99 moving commands, up to 1.96 s late. The log
@@ -16,5 +18,7 @@ controller obeys deadlines.
 **Cost.** Programs that drove a timeout base over a pty, UDP or TCP no longer start. The outside check's own was one,
 and now uses a Unix socket.
 
-**Still open.** One command can wait in a pipe or a port, and nothing takes it back.
-`tests/known-bugs/library/stalled-reader-gets-stale-command.py` shows it.
+One command can still wait in a pipe or a port, and nothing takes it back.
+
+**Ended by [the keeper](../keeper.md).** For a base that reads no time, what is left is an assumption of the promises.
+See `test_a_controller_that_stalls_takes_no_stale_command`.

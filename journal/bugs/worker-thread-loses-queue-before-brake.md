@@ -1,5 +1,7 @@
 # A Python worker with a live thread lost its queue before the brake
 
+Area: bases. Status: fixed.
+
 **Found by** a model attacking [the fix for daemon processes](exit-kills-driver-before-brake.md).
 
 **Showed.** A worker sent its commands to the parent through a `multiprocessing.Queue`, and returned with no `close()`
@@ -17,5 +19,7 @@ target returns would also have stopped workers that have neither, and leave the 
 
 **Cost.** A worker that has put to any `Queue`, even for logging, must join the robot's threads before its target returns.
 A robot that a thread starts only after that return cannot tell that a queue has ended. Its base then gets no command
-at all, and the robot halts as its wheels do not follow. Its log confirms those commands:
-`tests/known-bugs/library/late-robot-logs-to-ended-queue.py`.
+at all, and the robot halts as its wheels do not follow. Its log confirmed those commands.
+
+**The later fix.** No command passes through Python any more, so the guess is gone. Robots close as the target returns, and one that
+would start later is refused. See `test_no_robot_starts_in_a_worker_whose_target_has_returned`.

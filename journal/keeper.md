@@ -1,0 +1,65 @@
+# The keeper: the motor controller's half of the promises
+
+Area: bases. Status: current.
+
+## The problem
+
+The manual said "obey deadlines". But both deadlines were in the board's `CLOCK_BOOTTIME`, which no microcontroller has, so in
+practice every real base only knew a timeout. Six known bugs followed from that, each with a proof that the board alone could not
+end it: a freeze before the write, a paused ROS base, a stalled reader, a link that quickens, a controller that polls, and a slow serial line.
+
+A model then wrote such firmware for an STM32 from the manual alone. It had to invent a clock exchange, a limiter, a checksum and
+odometry. Leash never learnt of a discard, so it ramped on, and the wheels stepped by 0.56 m/s in one tick. With 6 ms more each
+way, 347 of 401 commands were discarded, and Leash said "blocked or pushed".
+
+## The design
+
+An earlier prototype, of 40 lines and one axis, rested by 253 ms in 38,000 stops. A timeout base on the same packets still moved at 642 ms.
+
+| question | chosen | passed over |
+| --- | --- | --- |
+| Whose clock? | The keeper's. The board bounds it from below by each report, so delay only makes a deadline earlier. | Synchronising both ways, as the first firmware did, puts the hard part in each user's code. |
+| How much moves there? | Deadlines, envelope and brake. | The whole guard needs frames, epochs and the log's sync. |
+| A step or a slew? | It slews, in integers that make the result the same however often it is stepped. | Taking each step at once leaves the envelope to the link's timing. |
+| The brake | A target of zero. | Sending the guard's steps: each loss then holds the wheels for up to a tick. |
+| The width of a time | 48 bits. | With 32, a command that waited for 71.6 minutes is on time again. |
+| The clock's error | Stated by the firmware, and checked against the order of events. | The prototype's fixed 1% makes a crystal brake more gently than it need, and misses a wrong prescaler, the likeliest slip of a port. |
+| Framing | COBS and CRC-32C, cut into eights for CAN. | A layout of its own for CAN would be a second parser. |
+| Who reads the port? | A thread of its own. | On the tick thread, a report's arrival is known only to a tick, and deadlines lose that much. |
+| A process of its own for the guard | No. | A fork would still hold up the user's `send()`, and a frozen program could no longer stop its robot. |
+
+A frame's first byte holds a version and a kind, and a keeper answers a hello of any version. So a later keeper can take whole schedules.
+
+## Figures
+
+In virtual time, 19,688 stops on five kinds of link all rested within 253 ms of the lease's end, with clocks up to 1% off. With the
+firmware under QEMU and a real robot at 1 m/s, the wheels last moved 270 to 284 ms after the robot's process was frozen, and 252 to
+273 ms after a local stop (ten of each).
+
+Metres per server-second in `leash sim`, with 100 robots and 50 servers for 40 s, on one seed. The second column pauses every robot for
+11 ms three times a second.
+
+| base | no fault | short pauses |
+| --- | --- | --- |
+| ideal deadlines | 0.206 | 0.178 |
+| keeper, 1 ms each way | 0.207 | 0.179 |
+| keeper, 4 ms | 0.194 | 0.170 |
+| keeper, 6 ms | 0.184 | 0.116, with 1,892 missed ticks |
+| first version, 1 ms | 0.193 | 0.161 |
+| first version, 4 ms | 0.166 | 0.132, with 6 missed ticks |
+
+## Wrong guesses
+
+- The first version told the motor loop that a command left when its answer came. The loop then paced steps by the link's jitter and kept a
+  margin for it, though the keeper needs neither. That put commands off until they were late. A confirmed command now counts from its write.
+- A boot id that repeats makes every report look overtaken. Naming it on one such report accused sound keepers on a link that reorders, which
+  the virtual trial found at once. It now takes 250 ms of nothing else.
+- A wrong clock was to halt the robot until the keeper's next boot. But a time service can slew the board's own clock by several percent, so the
+  halt ends after 10 s of answers that fit.
+
+## What it costs
+
+Users must change their firmware. One unconfirmed command ends the lease, and the robot waits for rest: 300 ms from 1 m/s, and then the ramp.
+So a link that loses 1% of its frames stops a robot about every two seconds. The keeper could ride such a loss out, but the log could not then say which command held.
+
+Python's `deadline_base` went, since it missed ticks whenever the interpreter was busy. No CAN device or real controller was at hand.
