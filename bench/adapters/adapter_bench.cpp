@@ -1,9 +1,12 @@
 // What an adapter adds to a call: the time from a server's handing over a frame until it has the
 // answer of a model that takes no time. That includes the model's end of the protocol.
+//
+// With OPENPI_URL set, that model takes the place of the built-in one. See instant_model.py.
 #include <benchmark/benchmark.h>
 
 #include <algorithm>
 #include <cmath>
+#include <cstdlib>
 
 #include "base/random.h"
 #include "base/time.h"
@@ -50,7 +53,9 @@ void call(benchmark::State& state) {
     return reply;
   };
   const auto model = lab::Listener::open(0, lab::session_for(protocol, {"1", answer})).value();
-  Config config{.url = parse_url(lab::served_url(protocol, model->port())).value()};
+  const char* url = protocol == Protocol::kOpenpi ? secure_getenv("OPENPI_URL") : nullptr;
+  Config config{
+      .url = parse_url(url != nullptr ? url : lab::served_url(protocol, model->port())).value()};
   config.image.pixels = static_cast<Pixels>(state.range(1));
   config.max_batch = state.range(3);
 
@@ -84,6 +89,7 @@ void call(benchmark::State& state) {
 BENCHMARK(call)
     ->ArgsProduct({{0, 1}, {0, 1, 2}, {224, 360, 1080}, {1}})
     ->ArgsProduct({{0, 1}, {1}, {224, 1080}, {8}})
+    ->ArgsProduct({{0, 1}, {2}, {224}, {8, 32}})
     ->Iterations(500)
     ->Unit(benchmark::kMillisecond);
 

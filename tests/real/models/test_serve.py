@@ -1,7 +1,9 @@
 """leash.serve, in a process of its own."""
 import asyncio
+import random
 import shutil
 import signal
+import socket
 import sys
 import time
 
@@ -10,7 +12,7 @@ import numpy as np
 import pytest
 import websockets
 
-from rig import NUMBERED, ROOT, SMALL, free_port, metrics, wait_for
+from rig import NUMBERED, ROOT, SMALL, free_port, get, metrics, run, wait_for
 
 PRELUDE = """
 import signal, threading, time
@@ -30,8 +32,8 @@ def serve(site, code, alone=True):
     (folder / "model.py").write_text(f"{PRELUDE}PORT = {port}\n{code}")
     process = site.spawn(folder.name, sys.executable, "-B", folder / "model.py",
                          env={"PYTHONPATH": ""} if alone else {})
-    process.url = f"ws://127.0.0.1:{port}"
-    assert wait_for(lambda: process.url in site.said(folder.name), 20), site.said(folder.name)
+    assert wait_for(lambda: f":{port}\n" in site.said(folder.name), 20), site.said(folder.name)
+    process.url = site.said(folder.name).split()[0]
     return process
 
 
@@ -155,3 +157,62 @@ leash.serve(infer, version="a", port=PORT, width=3)""")
         slots, = (n for name, n in metrics(server.http).items() if "server_slots" in name)
         assert slots == 3
         time.sleep(0.2)
+
+
+ECHO = 'leash.serve(lambda inputs: inputs, version="a", port=PORT)'
+
+
+def test_messages_of_every_length_pass_whole_or_in_pieces(site):
+    async def talk(url):
+        async with websockets.connect(url, max_size=None) as connection:
+            await connection.recv()
+            for size in *range(140), *range(65470, 65540), 3_000_001:
+                data = random.Random(size).randbytes(size)
+                request = msgpack.packb({"data": data})
+                for message in request, [request[:3], b"", request[3:]]:
+                    await connection.send(message)
+                    assert msgpack.unpackb(await connection.recv())["data"] == data
+            await (await connection.ping(b"there?"))
+        assert connection.close_code == 1000
+
+    asyncio.run(asyncio.wait_for(talk(serve(site, ECHO).url), 50))
+
+
+def test_bad_bytes_end_only_their_own_connection(site):
+    model = serve(site, ECHO)
+    address = model.url.removeprefix("ws://")
+    upgrade = b"GET / HTTP/1.1\r\nSec-WebSocket-Key: a\r\n"
+
+    def reply_to(data):
+        with socket.create_connection(("127.0.0.1", int(address.split(":")[1])), 20) as connection:
+            connection.sendall(data)
+            try:
+                connection.shutdown(socket.SHUT_WR)
+                return connection.makefile("rb").read()
+            except OSError as error:  # It may close with bytes unread.
+                assert not isinstance(error, TimeoutError)
+
+    assert get(address, "/healthz")[0] == 200 and get(address, "/")[0] == 426
+    assert b" 403 " in reply_to(upgrade + b"Origin: null\r\n\r\n")
+    assert reply_to(upgrade + b"\r\n\x82\xff" + b"\xff" * 8).endswith(b"\x88\x02\x03\xf1")
+    assert reply_to(upgrade + b"\r\n\x82\x00").endswith(b"\x88\x02\x03\xea")
+    draw = random.Random(1)
+    for _ in range(500):
+        frames = (bytes([draw.choice([0, 2, 0x80, 0x82, 0x88, 0x89, draw.randrange(256)]),
+                         0x80 | draw.choice([size, size, 126, 127])]) + draw.randbytes(4 + size)
+                  for size in draw.choices(range(20), k=4))
+        reply_to(upgrade + b"\r\n" + b"".join(frames))
+    assert ask(model.url, {"x": 1})[0]["x"] == 1
+    assert "Exception occurred during processing" not in site.said(model.name)
+
+
+def test_it_serves_over_tls(site):
+    run("openssl", "req", "-x509", "-newkey", "ed25519", "-nodes", "-keyout", "tls.key", "-out",
+        "tls.pem", "-subj", "/CN=model", "-addext", "subjectAltName=IP:127.0.0.1", cwd=site.folder)
+    model = serve(site, """
+import ssl
+tls = ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER)
+tls.load_cert_chain("tls.pem", "tls.key")
+leash.serve(lambda _: steady(0.5), version="a", port=PORT, tls=tls)""")
+    site.server(model.url, 'ca_file = "tls.pem"')
+    site.robot().drives()
