@@ -18,6 +18,7 @@ namespace leash::archive {
 struct ServiceConfig {
   std::string listen = "[::]:7310";
   std::filesystem::path folder;
+  bool is_pretend = false;  // Then the folder may be in memory (journal/pretend-hardware.md).
   std::filesystem::path keyring_file;
   io::Keyring keyring;
   std::vector<std::string> relays;

@@ -76,6 +76,7 @@ Result<Exit> check_model(const host::ServerConfig& config) {
 }
 
 Result<Exit> run_archive(const archive::ServiceConfig& config) {
+  TRY(host::check_folder(config.folder, config.is_pretend));
   io::Loop loop;
   const std::unique_ptr<io::Socket> socket = TRY(io::open_udp(loop, host::kAnyPort));
   archive::Voucher voucher(loop, *socket, config.relays, config.keyring, host::warn);
@@ -95,6 +96,7 @@ Result<Exit> run_archive(const archive::ServiceConfig& config) {
 }
 
 Result<Exit> show_archive(const archive::ServiceConfig& config) {
+  TRY(host::check_folder(config.folder, config.is_pretend));
   fmt::print(
       "archive in {}, listening on {}\n  takes at most {} GB a day from each robot\n"
       "  asks [{}] which keys are withdrawn\n"

@@ -22,6 +22,13 @@ CONTROL = "--control" in sys.argv
 started, ports = [], set()
 
 
+def start_site():
+    from rig import Site
+    site = Site()
+    atexit.register(site.close)
+    return site
+
+
 def finish(shown, figure):
     print(figure, flush=True)
     sys.exit(1 if shown else 0)

@@ -2,12 +2,11 @@
 """A C++ robot's destructor returns, though a listener never does. With --control it does."""
 import subprocess
 
-from rig import Site
-from script import CONTROL, ROOT, finish, need
+from script import CONTROL, finish, need, start_site
 
 SOURCE = r"""
 #include <unistd.h>
-#include "%s/examples/robot/pretend.h"
+#include "examples/robot/pretend.h"
 int main(int, char** argv) {
   static Wheels wheels;
   leash::Robot robot(argv[1], wheels);
@@ -16,11 +15,11 @@ int main(int, char** argv) {
   sleep(1);
 }
 """
-site = Site()
-(site.folder / "stuck.cpp").write_text(SOURCE % (ROOT, 0 if CONTROL else 1000))
-robot = site.spawn("robot", site.compile(site.folder / "stuck.cpp"), site.config())
+site = start_site()
+source = site.write("stuck.cpp", SOURCE % (0 if CONTROL else 1000))
+robot = site.spawn("robot", site.compile(source), site.robot_config("robot"))
 try:
-    need(robot.wait(10) == 0, site.said())
+    need(robot.wait(10) == 0, site.said("robot"))
 except subprocess.TimeoutExpired:
-    finish(not False, "the program had not ended after 10 s")
-finish(not True, "the program ended")
+    finish(True, "the program had not ended after 10 s")
+finish(False, "the program ended")

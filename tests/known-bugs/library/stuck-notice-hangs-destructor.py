@@ -1,11 +1,11 @@
 #!/usr/bin/python3
 """A C++ robot's destructor returns, though its Notice never does. With --control it does."""
-from rig import Site
-from script import CONTROL, ROOT, finish, need, wait_for
+from rig import wait_for
+from script import CONTROL, finish, need, start_site
 
 SOURCE = r"""
 #include <unistd.h>
-#include "%s/examples/robot/pretend.h"
+#include "examples/robot/pretend.h"
 int main(int, char** argv) {
   static Wheels wheels;
   leash::Robot robot(argv[1], wheels, [](const std::string&) { sleep(%d); });
@@ -14,9 +14,9 @@ int main(int, char** argv) {
   sleep(1);
 }
 """
-site = Site()
-(site.folder / "stuck.cpp").write_text(SOURCE % (ROOT, 0 if CONTROL else 1000))
-robot = site.spawn("robot", site.compile(site.folder / "stuck.cpp"), site.config())
+site = start_site()
+source = site.write("stuck.cpp", SOURCE % (0 if CONTROL else 1000))
+robot = site.spawn("robot", site.compile(source), site.robot_config("robot"))
 ended = wait_for(lambda: robot.poll() is not None, 10)
-need(not robot.returncode, site.said())
+need(not robot.returncode, site.said("robot"))
 finish(not ended, "the program ended" if ended else "the program had not ended after 10 s")

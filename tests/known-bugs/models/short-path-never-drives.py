@@ -5,8 +5,8 @@
 """
 import time
 
-from rig import Kserve, SMALL, Site
-from script import CONTROL, finish
+from rig import SMALL, Kserve
+from script import CONTROL, finish, start_site
 
 
 def policy(inputs):
@@ -14,7 +14,7 @@ def policy(inputs):
     return {"actions": [[min(0.05 * step, 0.5 if CONTROL else 0.15), 0] for step in range(1, 21)]}
 
 
-site = Site()
+site = start_site()
 site.server(Kserve(policy).url, SMALL + 'output.kind = "waypoints"\n')
 site.robot()
 time.sleep(10)

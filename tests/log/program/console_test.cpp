@@ -89,9 +89,9 @@ TEST_F(UnreadConsole, ANodeServesAndExits) {
   const std::string address =
       fmt::format("127.{}.{}.{}:7310", 1 + (pid >> 16), (pid >> 8) & 255, pid & 255);
   const std::string config = site.folder().write(
-      "archive.toml",
-      fmt::format("folder = 'archive'\nkeyring = 'keyring.toml'\nlisten = '{}'\nrelays = '{}'",
-                  address, site.addresses()[0]));
+      "archive.toml", fmt::format("hardware = 'pretend'\nfolder = 'archive'\nkeyring = "
+                                  "'keyring.toml'\nlisten = '{}'\nrelays = '{}'",
+                                  address, site.addresses()[0]));
   // The `#` leaves out the usual redirection.
   test::Leash archive(fmt::format("archive {} 2>{} #", config, (site.folder() / "pipe").string()));
   retention::Request offer;

@@ -112,6 +112,7 @@ TEST_F(Program, ArchivesWhatARobotHasSealed) {
   ASSERT_TRUE(io::write_keyring(site.folder() / "keyring.toml", site.keyring()));
   const Leash archive("archive " + site.folder()
                                        .write("archive.toml", fmt::format(R"(
+hardware = "pretend"
 folder = "archive"
 relays = "{}"
 keyring = "keyring.toml"

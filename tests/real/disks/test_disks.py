@@ -56,3 +56,12 @@ def test_a_pretend_robot_drives_and_its_log_says_what_it_is(mounted):
     site = mounted("tmpfs")
     robot = site.robot().drives()
     assert "its hardware is pretend" in site.leash("log", "show", robot.log).stdout
+
+
+def test_a_real_archive_does_not_start_in_memory(site):
+    site.archive().kill()
+    config = site.folder / "archive.toml"
+    config.write_text(config.read_text().replace('"pretend"', '"real"'))
+    for flags in [], ["--check"]:
+        done = site.leash("archive", config, *flags)
+        assert done.returncode == 2 and "is in memory" in done.stderr

@@ -10,15 +10,14 @@ import tempfile
 from pathlib import Path
 
 from .archive import Archive
-from .basics import BUILD, LEASH, ROOT, free_port, get, need, run, wait_for
+from .basics import BUILD, KNOWS_PRETEND, LEASH, ROOT, free_port, get, need, run, wait_for
 from .models import SMALL
 from .network import Proxy
 from .robot import Robot
 
 LIBRARY = BUILD / "src/library/libleash.so"
 REAL = "require_real_time = false\n"
-# The library of 0.4.0 refuses the key, and checks nothing that it would waive.
-PRETEND = REAL if b"rendered_cameras" not in LIBRARY.read_bytes() else 'hardware = "pretend"\n'
+PRETEND = 'hardware = "pretend"\n' if KNOWS_PRETEND else REAL
 
 
 class Site:
