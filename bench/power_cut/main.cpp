@@ -64,7 +64,8 @@ TEST(PowerCut, LosesNoCommandOnEitherSide) {
       const std::jthread serving([&] { loop.run(); });
       const std::unique_ptr<io::Disk> disk = io::make_disk(robot.root() / "log").value();
       const retention::Custodian custodian(
-          *disk, BootId{boot}, {.archive = address, .bytes_per_s = 1e9, .period = 1ms}, key, {});
+          *disk, BootId{boot},
+          {.archive = address, .bytes_per_s = 1e9, .period = 1ms, .last_call_within = 0s}, key, {});
       // The two cuts come in either order.
       const auto cut_soon = [&](const FileSystem& side) {
         return std::jthread([&side, wait = from_seconds(random.uniform(0, 0.12))] {
