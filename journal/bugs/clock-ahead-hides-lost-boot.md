@@ -1,5 +1,7 @@
 # A clock that had been ahead hid a lost boot
 
+Area: logs. Status: fixed.
+
 **Found by** a model testing the logs, with a damage trial.
 
 **How it showed.** A boot was deleted from the middle of a robot's folder, and an export lacked its commands with exit
@@ -12,10 +14,10 @@ disk, followed by a new one.
 At first it named only one, and two lost boots in a row were still hidden. Trusting the mark for the order was not
 built, since a backup that is copied in brings its own.
 
-**What is left.** Boots of 0.3.0 name only the last, so a gap before one is the same as a pruned disk and a new one.
-An archive's manifest shows such a loss. `tests/known-bugs/suites/clock-ahead-hides-old-boot.py` shows the rest.
+**Older boots.** Boots of 0.3.0 name only the last, so a gap before one is the same as a pruned disk and a new one.
+An archive's manifest shows such a loss. With none, `verify` says "not known" for both histories, and exits with 3.
 
 **Test.** `LogAt.ALostBootShowsThoughTheClockWasAheadBeforeIt` and
-`AnyRunOfLostBootsShowsThoughTheClockWasAheadBeforeIt`.
+`AnyRunOfLostBootsShowsThoughTheClockWasAheadBeforeIt`, and `ReplacedDisk.AnOlderReleasesLostBootShowsThoughTheClockWasAhead`.
 
 **Cost.** Up to 264 bytes in each recap.

@@ -1,5 +1,7 @@
 # A copy of a driving robot's log said "no record" of what came after it
 
+Area: logs. Status: replaced by ../log-verdicts.md.
+
 **Found by** a model attacking the fix for copies.
 
 **How it showed.** With the mark copied first, `log at` and a window's export exited with 0 for a later time, when the

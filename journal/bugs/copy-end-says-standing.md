@@ -1,5 +1,7 @@
 # Just after a copy's end, `log at` said that a driving robot stood
 
+Area: logs. Status: replaced by ../log-verdicts.md.
+
 **Found by** a model checking a record of commands against the logs.
 
 **How it showed.** For 3.4 s after the end of a copy of a driving robot's log, `log at` gave a killed robot's candidates

@@ -1,5 +1,7 @@
 # A wrong clock hid deleted drives and a lost boot
 
+Area: logs. Status: replaced by ../log-verdicts.md.
+
 **Found by** a model testing the logs, with random histories.
 
 **How it showed.** When the oldest boot had no time, or one that was behind, a deleted drive was "no record", with exit

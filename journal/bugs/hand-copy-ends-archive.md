@@ -1,5 +1,7 @@
 # After a board was copied in by hand, its archive took all later time for no record
 
+Area: logs. Status: replaced by ../log-verdicts.md.
+
 **Found by** a model testing the logs, with random histories.
 
 **How it showed.** A board was retired as the documents say, and the robot drove on with another. Until that one's first

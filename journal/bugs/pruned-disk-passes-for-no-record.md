@@ -1,5 +1,7 @@
 # After a new disk, drives that were pruned from the archive passed for no record
 
+Area: logs. Status: replaced by ../log-verdicts.md.
+
 **Found by** a model testing the logs.
 
 **How it showed.** With the old disk's segments deleted, `log at` said "no record" of a drive, with exit status 0.

@@ -1,5 +1,7 @@
 # A boot that a restore cut short read as a power cut
 
+Area: logs. Status: replaced by ../log-verdicts.md.
+
 **Found by** a model testing the logs, and one attacking the first fix.
 
 **How it showed.** A backup was restored, and the robot started on it. `log at` said that it had been killed when the

@@ -1,10 +1,12 @@
 # `verify` cannot tell a swapped board's oldest segments from lost ones
 
+Area: logs. Status: fixed.
+
 **Found by** a model testing the logs.
 
 **How it shows.** An archive of 0.3.0 lists a board's last boot only when that board is back, so after the other
 board's. If it is deleted as the oldest before the robot has called the upgraded archive, `verify` says that it is
-missing unless it was the oldest, and exits with 1.
+missing unless it was the oldest, and exited with 1.
 
 **Cause.** Manifest lines of 0.3.0 have no times.
 
@@ -17,4 +19,6 @@ The order of the lines, and the files' times, do not help. They tell when a segm
 next start. Let A and B run on one board, and C on the other. Both A, B, C and A, C, B give the lines A, C, B, if C's
 board is the first to start again. Only the deleted segment said which it was.
 
-**Test.** `tests/known-bugs/watch/swapped-board-pruned-early.py`.
+**Fix.** That answer is "not known", with status 3.
+
+**Test.** `tests/real/log/test_verdicts.py`.

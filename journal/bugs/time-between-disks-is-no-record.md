@@ -1,5 +1,7 @@
 # A boot that was lost with its disk passed for no record
 
+Area: logs. Status: replaced by ../log-verdicts.md.
+
 **Found by** a model testing the logs, with random histories.
 
 **How it showed.** A boot was copied into the archive by hand. The robot drove once more while offline, and then its

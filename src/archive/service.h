@@ -1,4 +1,4 @@
-// The archive: takes robots' sealed segments into one folder for each robot.
+// The archive: takes robots' segments into one folder for each robot.
 #pragma once
 
 #include <cstdint>

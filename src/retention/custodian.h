@@ -19,7 +19,7 @@ namespace leash::retention {
 
 struct CustodySettings {
   // "host:port", or empty for none. With one, records outlast the robot's disk, and a robot writes
-  // 25 to 40 MB a day. It is off by default because it needs a server. Name one if records must be
+  // 25 to 350 MB a day. It is off by default because it needs a server. Name one if records must be
   // kept for longer than the disk or the robot lasts (journal/archive.md).
   std::string archive;
   double bytes_per_s = 64'000;

@@ -3,7 +3,6 @@
 #include <pthread.h>
 #include <sys/file.h>
 #include <sys/mman.h>
-#include <sys/stat.h>
 #include <unistd.h>
 
 #include <mutex>
@@ -88,13 +87,6 @@ Result<> sync_folder(const std::filesystem::path& path) {
   const Descriptor folder(path, O_RDONLY | O_DIRECTORY);
   if (folder.is_open() && TEMP_FAILURE_RETRY(::fsync(folder.number())) == 0) return {};
   return cannot("sync", path);
-}
-
-std::int64_t birth_of(const std::filesystem::path& path) {
-  struct statx status {};
-  ::statx(AT_FDCWD, path.c_str(), 0, STATX_BTIME, &status);
-  if ((status.stx_mask & STATX_BTIME) == 0) return 0;
-  return status.stx_btime.tv_sec * 1'000'000'000 + status.stx_btime.tv_nsec;
 }
 
 }  // namespace leash::io

@@ -4,7 +4,6 @@
 #include <fcntl.h>
 
 #include <cerrno>
-#include <cstdint>
 #include <filesystem>
 #include <memory>
 #include <string_view>
@@ -49,8 +48,5 @@ class Descriptor {
 
 // Syncing a file does not sync its name, which belongs to the folder.
 Result<> sync_folder(const std::filesystem::path& path);
-
-// When the file system made the file, in nanoseconds, which no copy keeps. 0: it does not tell.
-std::int64_t birth_of(const std::filesystem::path& path);
 
 }  // namespace leash::io
