@@ -1,5 +1,7 @@
 # New weights drove under the version in an old connection's metadata
 
+Area: models. Status: fixed.
+
 **Found by** a model testing the clients and connectors.
 
 **How it showed.** An openpi model loaded new weights in place, and changed its metadata. They drove 4,432 ticks of a
@@ -16,9 +18,10 @@ connection is believed. At first any three changes in 32 calls did that, so a th
 **Behind a balancer a gap remains, and no client can close it.** The next connection may reach another replica. Take a
 pool that is all on the old version, and one in which the replica that answered has just reloaded: every byte that the
 server gets can be the same, but for the plan. Refusing mixed versions would stop every rolling upgrade, and still miss that.
+So such a model is now [refused](../model-identity.md), unless the operator excuses it.
 
 **Test.** `Openpi.NewWeightsAreNeverNamedByAnOldConnectionsMetadata`, `Openpi.NoSlowHandshakeHidesAReloadDuringACall`.
-`tests/known-bugs/models/balancer-hides-reload.py` shows the rest.
+For the rest, `test_no_balancer_hides_a_reload`.
 
 **Cost.** For a model that names its version only in its metadata: a connection for each call, and its handshake before
 each answer leaves. With a 350 ms model and a handshake of 60 ms, a robot drove 0.1 to 0.4 m/s where it had

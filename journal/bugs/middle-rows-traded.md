@@ -1,5 +1,7 @@
 # After a reload under the same version, two middle rows could trade plans for a minute
 
+Area: models. Status: fixed.
+
 **Found by** a model testing servers and models.
 
 **How it showed.** A flaw that left the known row right waited for the next trial.
@@ -8,8 +10,8 @@
 
 **Fix.** A batch is withheld if two robots each get a plan that is three times nearer another's last plan than their
 own last. One of those frames then goes alone at once, which shows the flaw or clears them. Plans also trade by chance,
-so this is done for one batch in 128 at most, after the first four. **The rest is still open, and no test of a reply
-can mend it.** If two new frames trade answers, the reply is one that a sound model might have given. Only putting each
+so this is done for one batch in 128 at most, after the first four. **The rest ended when replies [named their load](../model-identity.md), since no test of a reply
+can mend it.** Without that name, this holds. If two new frames trade answers, the reply is one that a sound model might have given. Only putting each
 frame twice, at places that vary, could show that, and then only by chance, for half of each batch. So a model whose
 plans jump about, or are nearly alike, is still caught by a trial, within a minute.
 
@@ -22,8 +24,8 @@ The change of random draws also exposed an older hole. The known row was sometim
 that gave all rows the first's instruction passed one batch. Another task now comes before distance.
 
 **Test.** `Batches.DriveNobodyOnAPlanThatTwoMiddleRowsTradedAfterAReload`,
-`Batches.DriveNobodyWrongAfterAReloadUnderTheSameVersion`. `tests/known-bugs/models/middle-rows-traded.py` shows the
-rest.
+`Batches.DriveNobodyWrongAfterAReloadUnderTheSameVersion`. For the rest,
+`test_middle_rows_that_trade_places_after_a_reload_drive_nobody` and `Loads.AReloadUnderTheSameVersionIsProvedAnew`.
 
 **Cost.** At most one batch and one single call in 128 batches. Simulated `batch` fell from 12.08 to 11.74 metres
 for each server-second, over three seeds.
