@@ -36,6 +36,7 @@ Result<int> run(const std::string& file, const std::string& dir, Peer peer) {
   Result<lab::Scenario> scenario = lab::load_scenario(file, lab::Runner::kProcesses);
   if (!scenario) return tl::unexpected(scenario.error());
   if (scenario->slot_count() == 0) return fail("{} has no server", file);
+  if (scenario->has_media()) return fail("{}: a peer's connections cross no radio or line", file);
   for (const lab::Fault& fault : scenario->faults) {
     if (fault.kind == lab::FaultKind::kCut || fault.kind == lab::FaultKind::kLink) {
       return fail("{}: a peer's connections cannot suffer cut or link faults", file);

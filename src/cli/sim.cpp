@@ -87,12 +87,15 @@ Result<Exit> replay(std::uint64_t seed, const SimFlags& flags) {
   const std::vector<search::Property>& properties = flags.search.properties;
   if (properties.size() > 1) return fail("--replay runs one trial; give one --property");
   const search::Case drawn{properties.empty() ? search::Property::kRecovery : properties[0], seed};
-  if (flags.shrink && drawn.property != search::Property::kRecovery) {
-    return fail("--shrink leaves out faults, so it goes only with --property recovery");
+  if (flags.shrink && compares(drawn.property)) {
+    return fail(
+        "--shrink leaves out faults, so it goes only with --property recovery or "
+        "radios-and-places");
   }
   const search::Verdict verdict =
-      flags.shrink ? search::judge(TRY(search::shrink(search::draw_trial(seed))), flags.out)
-                   : search::judge(drawn, flags.out);
+      flags.shrink
+          ? search::judge(TRY(search::shrink(search::draw_trial(seed, drawn.property))), flags.out)
+          : search::judge(drawn, flags.out);
   const Result<Exit> exit = conclude(flags.out);
   fmt::print("seed {}: {}\n", seed, verdict.failure.empty() ? "passed" : verdict.failure);
   return exit && !verdict.failure.empty() ? Exit::kBrokenPromise : exit;

@@ -119,7 +119,8 @@ TEST(FaultCosts, EachKindCostsWhatItsTwinDroveFurther) {
       {"loses_requests", {"pool", ""}}};
   const Report well = run_six("");
   int costly = 0;
-  for (const std::string_view kind : lab::kFaultNames) {
+  for (std::size_t index = 0; const std::string_view kind : lab::kFaultNames) {
+    if (strikes_medium(static_cast<lab::FaultKind>(index++))) continue;
     const auto [target, keys] =
         unlike_the_rest.contains(kind) ? unlike_the_rest.at(kind) : std::pair("pickers:50%", "");
     const Report with = run_six(fault(kind, target, fmt::format("at_s = 30, for_s = 15{}", keys)));
@@ -127,6 +128,30 @@ TEST(FaultCosts, EachKindCostsWhatItsTwinDroveFurther) {
     costly += with.metres < 0.95 * well.metres ? 1 : 0;
   }
   EXPECT_GE(costly, 18);
+}
+
+TEST(FaultCosts, AFaultOfARadioOrALineCostsWhatItsTwinDroveFurther) {
+  const auto run_far = [](std::string_view faults) {
+    return run_text(fmt::format(R"(
+      warmup_s = 5
+      duration_s = 55
+      faults = [{}]
+      limits.expire_after_ms = 1500
+      places = [{{name = "site", relays = 1}}, {{name = "zone", relays = 0}}]
+      paths = [{{between = ["site", "zone"], round_trip_ms = 10}}]
+      radios = [{{place = "site", cells = 1, fade_ms = 0, roam_every_m = 0}}]
+      robots = {{place = "site", count = 6, frame_kb = 4, trip_m = [90, 90]}}
+      servers = {{place = "zone", count = 6}})",
+                                faults));
+  };
+  const Report well = run_far("");
+  for (const std::string& one : {fault("radio_down", "wifi:0", "at_s = 30, for_s = 15"),
+                                 fault("line_down", "zone", "at_s = 30, for_s = 15"),
+                                 fault("line_rate", "site", "at_s = 30, for_s = 15, to = 0.05")}) {
+    const Report with = run_far(one);
+    expect_cost(with, 0, well);
+    EXPECT_LT(with.metres, 0.95 * well.metres) << one;
+  }
 }
 
 // Two robots on one long trip each, for 24 s.

@@ -154,6 +154,18 @@ TEST_F(TwoMachines, AreAuditedTogether) {
   EXPECT_FALSE(report::conclude({dirs_[0]}));
 }
 
+// The radio is on one machine and the site's line on the other, and each has nodes of every kind.
+TEST_F(TwoMachines, ShareARadioAndALine) {
+  const Scenario scenario = far_fleet(fault("line_down", "site"));
+  Child second = start_run(scenario, options_[1]);
+  or_throw(run_scenario(scenario, options_[0]));
+  ASSERT_TRUE(second.wait().clean());
+  const audit::Report report = or_throw(report::conclude(dirs_));
+  expect_kept_and_driving_at_end(report);
+  EXPECT_EQ(report.fresh_share_by_second.at(3), 0);
+  EXPECT_GT(report.media.radios.at("wifi").at(0).air_share, 0);
+}
+
 // Robots shape their own links, so those on the other machine must learn which relay is cut.
 TEST_F(TwoMachines, AgreeOnWhichRelaySteers) {
   // Robots begin at the relay that answers first, so the warm-up lets them gather at one.

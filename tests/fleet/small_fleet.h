@@ -20,6 +20,24 @@ inline Scenario small_fleet(const std::string& rest = "") {
                                  "[[robots]]\ncount = 4\n" + rest));
 }
 
+// Likewise, in one cell of a site, whose servers are 40 ms away. `rest` may begin with keys of the
+// radio.
+inline Scenario far_fleet(const std::string& rest = "") {
+  return or_throw(parse_scenario(R"(
+    warmup_s = 0
+    duration_s = 8
+    places = [{name = "site"}, {name = "zone", relays = 0}]
+    paths = [{between = ["site", "zone"], round_trip_ms = 40}]
+    robots = [{place = "site", count = 4}]
+    servers = [{place = "zone", count = 8, median_ms = 60, tail_share = 0}]
+    [[radios]]
+    place = "site"
+    cells = 1
+    fade_ms = 0
+    rejoin_s = 1
+  )" + rest));
+}
+
 // It lasts from 2 s to 4 s.
 inline std::string fault(const std::string& kind, const std::string& target,
                          const std::string& keys = "") {

@@ -41,6 +41,12 @@ TEST(Trial, IsAValidScenarioAndTogetherTheyHoldEveryFaultAtEveryStep) {
     }
     for (const lab::Ambush& ambush : scenario->ambushes)
       ambushes.emplace(ambush.fault.kind, ambush.step);
+    const auto landscape = lab::parse_scenario(draw_trial(seed, Property::kRadiosAndPlaces).text());
+    ASSERT_TRUE(landscape) << seed << ": " << landscape.error().message;
+    EXPECT_TRUE(landscape->has_media() && !scenario->has_media());
+    for (const lab::Fault& fault : landscape->faults) {
+      if (strikes_medium(fault.kind)) kinds.insert(fault.kind);
+    }
   }
   EXPECT_EQ(kinds.size(), lab::kFaultNames.size());
   EXPECT_EQ(ambushes.size(), 7 * lab::kStepNames.size());
@@ -65,8 +71,7 @@ TEST(Shrink, KeepsOnlyTheFaultThatMatters) {
 TEST(Pair, IsValidAndMixesLimitsInOneFleet) {
   int mixed = 0;
   for (std::uint64_t seed = 1; seed <= 700; ++seed) {
-    const Pair pair =
-        draw_pair(static_cast<Property>(1 + seed % (kPropertyNames.size() - 1)), seed);
+    const Pair pair = draw_pair(static_cast<Property>(1 + seed % kComparisons), seed);
     const Result<lab::Scenario> variant = lab::parse_scenario(pair.variant);
     ASSERT_TRUE(variant) << seed << ": " << variant.error().message;
     EXPECT_TRUE(lab::parse_scenario(pair.reference)) << seed;

@@ -6,17 +6,18 @@
 #include <cstddef>
 
 #include "io/net/dtls.h"
+#include "wire/network.h"
 
 namespace leash::io {
 
 class QueuedPackets {
  public:
-  void add(Instant now, std::size_t packets) {
-    gone_at_ =
-        std::min(std::max(gone_at_, now) + kEach * static_cast<int>(packets), now + kLongest);
-  }
-  [[nodiscard]] bool may_be_overtaken(Instant now) const {
-    return gone_at_ <= now + kEach * kMaxOvertaken;
+  // Whether a burst is to be marked. Call it as each is sent, with its size before sealing.
+  bool marks(Instant now, std::size_t bytes) {
+    if (bytes < wire::kMaxDatagramBytes) return gone_at_ <= now + kEach * kMaxOvertaken;
+    const auto packets = static_cast<int>((bytes - 1) / wire::kMaxDatagramBytes + 1);
+    gone_at_ = std::min(std::max(gone_at_, now) + kEach * packets, now + kLongest);
+    return false;
   }
 
  private:

@@ -129,11 +129,8 @@ class SecureNetwork::Links {
     }
     // A robot marks all of its links alike, or its standby would seem the quicker.
     QueuedPackets& queued = acceptor_ ? link->queued : queued_;
-    const Instant now = endpoint_.now();
-    const bool small = bytes.size() < wire::kMaxDatagramBytes;
-    if (!small) queued.add(now, (bytes.size() - 1) / wire::kMaxDatagramBytes + 1);
     Address to = link->address;
-    to.expedited = small && queued.may_be_overtaken(now);
+    to.expedited = queued.marks(endpoint_.now(), bytes.size());
     endpoint_.send(to, sealed_);
   }
 

@@ -103,6 +103,7 @@ void FaultCosts::open_charge(const lab::Fault& fault, Duration at) {
   lab::NodeRange robots = parts_.front().robots;
   std::vector sides{fault.target};
   if (fault.kind == lab::FaultKind::kCut) sides.insert(sides.begin(), fault.from);
+  if (strikes_medium(fault.kind)) sides.clear();  // It may cost any robot.
   for (const lab::NodeRange side : sides) {
     if (is_within(side, parts_.front().robots)) robots = side;
     if (is_within(side, scenario_.relays.nodes)) charge.relays = side;

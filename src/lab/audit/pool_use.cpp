@@ -71,6 +71,11 @@ PoolUse measure_pool_use(const Evidence& evidence, Progress& progress) {
   };
   for (const Span trip : progress.wanting) serve(trip, &Service::wanting, 1);
 
+  for (std::size_t stay = 1; stay < use.stays.size(); ++stay) {
+    const auto& [relay, span] = use.stays[stay];
+    if (relay != use.stays[stay - 1].relay && measured.contains(span.from)) ++use.relay_moves;
+  }
+
   const std::map<FrameKey, Drive> drives = drives_of(evidence);
   for (const auto& [key, trail] : evidence.trails()) {
     const auto drive = drives.find(key);
@@ -78,6 +83,7 @@ PoolUse measure_pool_use(const Evidence& evidence, Progress& progress) {
     if (credit && measured.contains(drive->second.span.from)) {
       add_to_budget(trail, *credit, drive->second.span, use.budget);
     }
+    if (!trail.jobs.empty() && measured.contains(trail.jobs.front().span.from)) ++use.frames_served;
     for (auto [server, span, share] : trail.jobs) {
       if (span.to == Duration::max()) span.to = evidence.run.end_after(server, span.from);
       serve(span, &Service::server, share);

@@ -11,6 +11,7 @@
 
 #include "guard/limits.h"
 #include "lab/audit/distribution.h"
+#include "lab/audit/media_use.h"
 #include "lab/audit/verdict.h"
 
 namespace leash::audit {
@@ -31,6 +32,15 @@ struct Share {
   double wait_max_s = 0;
   // Server time per weighted second of wanting to move, where the whole fleet's is 1.
   double against_weight = 0;
+};
+
+// Of one place's robots.
+struct Ride {
+  double metres = 0;
+  double fresh_share = 0;
+  double jolts_per_m = 0;
+  double stops_per_100m = 0;
+  double wait_max_s = 0;
 };
 
 struct FaultMark {
@@ -92,6 +102,10 @@ struct Report {
   double wait_max_s = 0;
   double pool_busy = 0;
   double wasted_share = 0;
+  double unused_frame_share = 0;
+  std::int64_t relay_moves = 0;
+  MediaUse media;
+  std::map<std::string, Ride> places;
   std::map<std::string, Share> groups;
   std::map<std::string, Share> relays;
   std::vector<double> robots_against_weight;  // Sorted; only robots that wanted to move.

@@ -194,6 +194,12 @@ Result<Answer> answer(Question question, int jobs) {
   if (server_count(question.fleet) == 0) {
     return fail("the fleet has no servers; give each group a count, which sets the pool's mix");
   }
+  if (question.fleet.robot_count() > kMostRobots && question.fleet.has_media()) {
+    return fail(
+        "no sample can stand for {} robots on radios or at places; size one site at a time, or try "
+        "pools in leash sim",
+        question.fleet.robot_count());
+  }
   if (question.fleet.robot_count() > kMostRobots && has_no_sample(question.fleet)) {
     return fail(
         "a fault strikes some of the relays of {} robots, which no sample can stand for; size the "

@@ -159,6 +159,7 @@ bool has_no_sample(const lab::Scenario& fleet) {
   const auto is_part = [&](lab::NodeRange nodes) {
     return relays.contains(nodes.first) && nodes.size() < relays.size();
   };
+  if (fleet.has_media()) return true;
   return fleet.robot_count() > relay::kCellRobots &&
          std::ranges::any_of(fleet.faults, [&](const lab::Fault& fault) {
            return is_part(fault.target) || is_part(fault.from) ||

@@ -42,6 +42,11 @@ void set_counts(toml::table& root, std::string_view key, const std::vector<std::
   for (toml::table* group : tables_in(root, key)) group->insert_or_assign("count", *count++);
 }
 
+bool strikes_medium(const toml::table& fault) {
+  const auto kind = std::ranges::find(lab::kFaultNames, fault["kind"].value_or(std::string_view()));
+  return lab::strikes_medium(static_cast<lab::FaultKind>(kind - lab::kFaultNames.begin()));
+}
+
 // False if it comes to no node.
 bool retarget(toml::table& fault, std::string_view key, const lab::Scenario& fleet,
               const Shape& shape) {
@@ -93,7 +98,8 @@ Result<lab::Scenario> varied(const lab::Scenario& fleet, const Variant& variant)
   if (root.contains("faults")) {
     toml::array kept;
     for (toml::table* fault : tables_in(root, "faults")) {
-      if (retarget(*fault, "target", fleet, shape) && retarget(*fault, "from", fleet, shape)) {
+      if (strikes_medium(*fault) ||
+          (retarget(*fault, "target", fleet, shape) && retarget(*fault, "from", fleet, shape))) {
         kept.push_back(*fault);
       }
     }

@@ -21,7 +21,8 @@ Shape whole_shape(const lab::Scenario& fleet, std::int64_t servers);
 
 inline constexpr double kMostRobots = 2000;  // In one simulation.
 
-// Several relays steer it, and a fault strikes only some. One relay would steer a sample.
+// It has radios or places, which a sample would have to itself. Or several relays steer it, and a
+// fault strikes only some: one relay would steer a sample.
 bool has_no_sample(const lab::Scenario& fleet);
 
 // The smallest fleet that is served as the whole one is. `ample` says that no robot waits for a

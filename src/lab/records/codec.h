@@ -43,7 +43,8 @@ inline std::uint32_t checksum(const BlockHeader& header) {
 }
 
 // A record's place in this list is its tag on disk.
-using Kinds = std::tuple<Motor, Trip, Frame, Work, Answer, Plan, Life, Fault, HoldUp, Usage>;
+using Kinds = std::tuple<Motor, Trip, Frame, Work, Answer, Plan, Life, Fault, HoldUp, Usage,
+                         CellUse, LineUse, Punctuality>;
 
 template <typename Given, typename Record>
 concept Is = std::is_same_v<std::remove_const_t<Given>, Record>;
@@ -73,8 +74,17 @@ auto other_fields(Is<Life> auto& r) { return std::tie(r.at, r.node, r.event); }
 auto other_fields(Is<Fault> auto& r) { return std::tie(r.at, r.index, r.kind, r.node, r.undone); }
 auto other_fields(Is<HoldUp> auto& r) { return std::tie(r.at, r.late); }
 auto other_fields(Is<Usage> auto& r) {
-  return std::tie(r.node, r.cpu, r.peak_memory_bytes, r.sent_bytes, r.received_bytes);
+  return std::tie(r.node, r.cpu, r.peak_memory_bytes, r.sent_bytes, r.received_bytes,
+                  r.frame_bytes);
 }
+auto other_fields(Is<CellUse> auto& r) {
+  return std::tie(r.radio, r.cell, r.sending, r.marked, r.collided, r.robot_time, r.packets,
+                  r.aged_packets, r.lost_packets);
+}
+auto other_fields(Is<LineUse> auto& r) {
+  return std::tie(r.place, r.inward, r.carried_bytes, r.dropped_bytes);
+}
+auto other_fields(Is<Punctuality> auto& r) { return std::tie(r.deliveries, r.late, r.missed); }
 
 using google::protobuf::internal::WireFormatLite;
 using google::protobuf::io::CodedInputStream;

@@ -45,7 +45,7 @@ Result<> Reader::decode(std::string_view robot, std::vector<Records>&... lists) 
     if (!decoder.read_all(collect)) return damaged(files_[file].path, offset);
   }
   const auto sort = []<typename Record>(std::vector<Record>& list) {
-    if constexpr (!std::is_same_v<Record, Usage>) {
+    if constexpr (requires { &Record::at; }) {
       if (std::ranges::is_sorted(list, {}, &Record::at)) return;
       std::ranges::stable_sort(list, {}, &Record::at);
     }
@@ -59,7 +59,8 @@ Result<Reader> Reader::open(const std::vector<fs::path>& dirs) {
   for (const fs::path& dir : dirs) {
     for (const fs::path& file : TRY(sealed_files(dir))) TRY(reader.add_file(file));
     HostRecords& host = reader.hosts_.emplace_back();
-    TRY(reader.decode("", host.lives, host.faults, host.hold_ups, host.usage));
+    TRY(reader.decode("", host.lives, host.faults, host.hold_ups, host.usage, host.cells,
+                      host.lines, host.punctuality));
     reader.blocks_.erase("");
   }
   return reader;

@@ -94,7 +94,8 @@ struct Life {
   Event event = Event::kStarted;
 };
 
-// A fault was made or undone: one record for each node of its target.
+// A fault was made or undone: one record for each node of its target, or one with the name of
+// the cells or the place that it strikes.
 struct Fault {
   Duration at{};
   std::uint32_t index = 0;  // Its place among the scenario's faults.
@@ -118,6 +119,37 @@ struct Usage {
   std::int64_t peak_memory_bytes = 0;
   std::int64_t sent_bytes = 0;
   std::int64_t received_bytes = 0;
+  std::int64_t frame_bytes = 0;  // That a robot sent in the measured time, with parity and repeats.
+};
+
+// One cell of a radio, over the measured time.
+struct CellUse {
+  std::uint32_t radio = 0;  // Its place among the scenario's.
+  std::uint32_t cell = 0;
+  Duration sending{};  // The next two are parts of it.
+  Duration marked{};
+  Duration collided{};
+  Duration robot_time{};          // For which each robot was in it, summed.
+  std::int64_t packets = 0;       // That came to its queues.
+  std::int64_t aged_packets = 0;  // They waited too long.
+  std::int64_t lost_packets = 0;  // To a fade, a roam or a failed access point.
+};
+
+// One direction of a place's line, over the measured time. Bytes are those of IP packets.
+struct LineUse {
+  std::uint32_t place = 0;
+  bool inward = false;
+  std::int64_t carried_bytes = 0;
+  std::int64_t dropped_bytes = 0;  // The queue was full, or the line was down.
+};
+
+// How well a process that stands in for radios and lines kept time, in the measured time.
+struct Punctuality {
+  static constexpr Duration kLate = 5ms;
+
+  std::int64_t deliveries = 0;
+  std::int64_t late = 0;
+  std::int64_t missed = 0;  // Messages that were lost on their way to it.
 };
 
 // Everything about one robot. Each list is in the order of `at`.
@@ -136,6 +168,9 @@ struct HostRecords {
   std::vector<Fault> faults;
   std::vector<HoldUp> hold_ups;
   std::vector<Usage> usage;
+  std::vector<CellUse> cells;
+  std::vector<LineUse> lines;
+  std::vector<Punctuality> punctuality;
 };
 
 }  // namespace leash::records

@@ -57,6 +57,36 @@ void add_figures(const audit::Report& report, Json& json) {
   }
 }
 
+Json of(const audit::LineFigures& line) {
+  return {{"mbit_s", line.mbit_s}, {"dropped_share", line.dropped_share}};
+}
+
+void add_media(const audit::Report& report, Json& json) {
+  json["unused_frame_share"] = report.unused_frame_share;
+  json["relay_moves"] = report.relay_moves;
+  for (const auto& [name, ride] : report.places) {
+    json["places"][name] = {{"metres", ride.metres},
+                            {"fresh_share", ride.fresh_share},
+                            {"jolts_per_m", ride.jolts_per_m},
+                            {"stops_per_100m", ride.stops_per_100m},
+                            {"wait_max_s", ride.wait_max_s}};
+  }
+  for (const auto& [name, line] : report.media.lines) {
+    json["lines"][name] = {{"out", of(line.outward)}, {"in", of(line.inward)}};
+  }
+  for (const auto& [name, cells] : report.media.radios) {
+    for (const audit::CellFigures& cell : cells) {
+      json["radios"][name].push_back({{"robots", cell.robots},
+                                      {"air_share", cell.air_share},
+                                      {"marked_share", cell.marked_share},
+                                      {"collided_share", cell.collided_share},
+                                      {"aged_share", cell.aged_share},
+                                      {"lost_share", cell.lost_share}});
+    }
+  }
+  if (!report.media.caveats.empty()) json["caveats"] = report.media.caveats;
+}
+
 void add_promises(const audit::Report& report, Json& json) {
   const audit::Verdict& verdict = report.verdict;
   json["missed_ticks"] = verdict.missed_ticks;
@@ -141,6 +171,7 @@ std::string to_json(const audit::Report& report) {
   if (report.witnessed) add_figures(report, json);
   add_promises(report, json);
   if (report.witnessed) add_details(report, json);
+  if (report.witnessed) add_media(report, json);
   return json.dump(2, ' ', false, Json::error_handler_t::replace) + '\n';
 }
 

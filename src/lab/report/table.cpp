@@ -68,6 +68,31 @@ void add_work(const audit::Report& report, std::vector<Line>& lines) {
   lines.push_back({"of that, work that steered nothing", percent(report.wasted_share)});
 }
 
+// The worst cell and the worst place. report.json has them all.
+void add_media(const audit::Report& report, std::vector<std::string>& remarks) {
+  std::pair<double, std::string> fullest;
+  for (const auto& [radio, cells] : report.media.radios) {
+    for (std::size_t cell = 0; cell < cells.size(); ++cell) {
+      fullest = std::max(fullest, {cells[cell].air_share, fmt::format("{}:{}", radio, cell)});
+    }
+  }
+  if (fullest.first > 0) {
+    remarks.push_back(fmt::format(
+        "The fullest cell, {}, was sending for {} of the time. Of the frames' bytes, {} reached no "
+        "server. Robots changed relay {} times.",
+        fullest.second, percent(fullest.first), percent(report.unused_frame_share),
+        whole(report.relay_moves)));
+  }
+  if (report.places.size() > 1) {
+    const auto& [name, ride] = *std::ranges::min_element(
+        report.places, {}, [](const auto& place) { return place.second.fresh_share; });
+    remarks.push_back(fmt::format(
+        "At the worst served place, {}, robots had a plan for {} of the time that they wanted one.",
+        name, percent(ride.fresh_share)));
+  }
+  for (const std::string& caveat : report.media.caveats) remarks.push_back(caveat + '.');
+}
+
 // Worst first.
 std::vector<std::string> fault_costs(const audit::Report& report) {
   std::vector<audit::FaultMark> faults = report.faults;
@@ -164,6 +189,7 @@ std::vector<std::string> remarks_on(const audit::Report& report) {
         whole(verdict.held_up_ticks)));
   }
   add_some(report.crashes, remarks);
+  add_media(report, remarks);
   add_some(fault_costs(report), remarks);
   for (const std::string& what : report.unchecked) remarks.push_back("Not checked: " + what + '.');
   return remarks;

@@ -1,1 +1,1 @@
-leash_library(run leash_world leash_ops leash_serving leash_robot_host leash_relay_host leash_server_host)
+leash_library(run leash_media leash_ops leash_serving leash_robot_host leash_relay_host leash_server_host)

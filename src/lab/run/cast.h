@@ -20,11 +20,13 @@ Result<> run_robot(Station& station);
 Result<> run_relay(Station& station, const ops::Port* http = nullptr);
 Result<> run_server(Station& station);
 
-// The two witnesses of a run. Each runs until SIGTERM, which must be blocked.
+// The witnesses of a run. Each runs until SIGTERM, which must be blocked.
 // Moves one machine's robots, and records what reached their motors.
 Result<> run_physics(const Site& site);
 // Tells when the machine itself held threads up. It runs no code of a robot.
 Result<> run_bare_timer(const Site& site);
+// Stands in for its part of the radios and lines, and records their use.
+Result<> run_carrier(const Site& site, std::size_t index);
 
 // The same robot on another network. `drive` is to hand it that network's events from then on.
 Result<> run_robot_over(Station& station, wire::Network& network,

@@ -83,10 +83,14 @@ class Conductor {
     std::string name;
     Child child;
   };
-  static constexpr std::size_t kWitnesses = 2;  // The first of the equipment. They keep records.
 
   Result<> start_equipment() {
     std::vector<Cast::Extra> all{{"physics", run_physics}, {"timer", run_bare_timer}};
+    for (const auto& [index, socket] : site_.carriers.sockets) {
+      all.push_back(
+          {"carrier", [part = index](const Site& site) { return run_carrier(site, part); }});
+    }
+    witnesses_ = std::ssize(all);
     all.insert(all.end(), cast_.extras.begin(), cast_.extras.end());
     for (const Cast::Extra& extra : all) {
       const auto main = [&] { return extra.main(site_); };
@@ -120,7 +124,7 @@ class Conductor {
   }
 
   Result<> end_witnesses() {
-    for (Equipment& witness : std::span(equipment_).first(kWitnesses)) {
+    for (Equipment& witness : std::span(equipment_).first(witnesses_)) {
       witness.child.signal(SIGTERM);
       if (const ExitStatus ending = witness.child.wait_unless_stopped(); !ending.clean())
         return lost(witness, ending);
@@ -140,7 +144,7 @@ class Conductor {
     supervisor_.reap();
     for (auto next = equipment_.begin(); next != equipment_.end();) {
       const auto ending = next->child.poll();
-      if (ending && next < equipment_.begin() + kWitnesses) return lost(*next, *ending);
+      if (ending && next < equipment_.begin() + witnesses_) return lost(*next, *ending);
       if (ending) {
         fmt::print(stderr, "The {} process {}. The run goes on.\n", next->name, ending->describe());
       }
@@ -156,6 +160,7 @@ class Conductor {
   const Site& site_;
   const Cast& cast_;
   std::vector<Equipment> equipment_;
+  std::ptrdiff_t witnesses_ = 0;  // The first of the equipment. They keep records.
   Supervisor supervisor_;
 };
 

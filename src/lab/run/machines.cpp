@@ -35,12 +35,13 @@ Result<> apply(const Scenario& scenario, std::string_view rule, NodeRange all,
 
 Result<> check_ports(const Scenario& scenario, const Placement& placement) {
   std::set<io::Address> taken;
-  for (const auto& addresses : {placement.machines, placement.relay_addresses(scenario)}) {
+  for (const auto& addresses : {placement.machines, placement.relay_addresses(scenario),
+                                placement.carrier_addresses(scenario)}) {
     for (const io::Address& address : addresses) {
       if (address.port != 0 && taken.insert(address).second) continue;
       return fail(
-          "--machines: {} is not free. A machine takes its port and one more for each of its "
-          "relays, so leave room after each",
+          "--machines: {} is not free. A machine takes its port, one more for each of its "
+          "relays, and one for any radios and places, so leave room after each",
           io::to_string(address));
     }
   }
@@ -164,6 +165,16 @@ std::vector<io::Address> Placement::relay_addresses(const Scenario& scenario) co
     io::Address& address = last_taken[machine_of[relay]];
     ++address.port;
     addresses.push_back(address);
+  }
+  return addresses;
+}
+
+std::vector<io::Address> Placement::carrier_addresses(const Scenario& scenario) const {
+  if (!scenario.has_media()) return {};
+  std::vector<io::Address> addresses = machines;
+  for (io::Address& address : addresses) ++address.port;
+  for (NodeIndex relay = scenario.relays.nodes.first; relay < scenario.relays.nodes.end; ++relay) {
+    ++addresses[machine_of[relay]].port;
   }
   return addresses;
 }

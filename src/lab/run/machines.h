@@ -16,13 +16,14 @@
 namespace leash::lab {
 
 struct Placement {
-  // Each machine's own port. Its relays take the ports that follow.
+  // Each machine's own port. Its relays take the ports that follow, and then its carrier, if any.
   std::vector<io::Address> machines;
   std::vector<std::size_t> machine_of;  // By node.
   std::uint64_t digest = 0;             // Of the scenario and all of the above.
 
   [[nodiscard]] std::vector<NodeIndex> nodes_on(std::size_t machine) const;
   [[nodiscard]] std::vector<io::Address> relay_addresses(const Scenario& scenario) const;
+  [[nodiscard]] std::vector<io::Address> carrier_addresses(const Scenario& scenario) const;
 };
 
 // `machines` are "host:port". Nodes are dealt to all of them in turn. A rule such as

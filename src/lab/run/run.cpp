@@ -20,6 +20,7 @@ namespace {
 namespace fs = std::filesystem;
 
 constexpr double kMostRobotsPerProcessor = 75;
+constexpr std::size_t kNodesOfACarrier = 200;
 
 // The steps before and after a run. Those that can find bad input touch no earlier run's folder.
 class RunSetup {
@@ -38,6 +39,7 @@ class RunSetup {
     if (std::error_code missing; !fs::equivalent(site_.disks, site_.dir, missing))
       TRY(lock(site_.disks));
     TRY(bind_relays());
+    if (scenario_.has_media()) TRY(bind_carriers());
     TRY(share_.rejoin ? rejoin() : begin());
     for (const RelaySet* struck = site_.struck; Fault & fault : scenario_.faults) {
       fault.struck = {struck++, [](const RelaySet*) {}};
@@ -125,6 +127,21 @@ class RunSetup {
       site_.relay_addresses[node - relays.first] = io::bound_address(socket);
     }
     return {};
+  }
+
+  Result<> bind_carriers() {
+    Carriers& carriers = site_.carriers;
+    carriers.run = stable_hash(scenario_.text);
+    if (placement_) {
+      carriers.addresses = placement_->carrier_addresses(scenario_);
+      carriers.of_node = placement_->machine_of;
+      return carriers.bind(share_.me, share_.me + 1);
+    }
+    const std::size_t count =
+        std::min(media_in(scenario_), 1 + site_.nodes.size() / kNodesOfACarrier);
+    carriers.addresses.assign(count, site_.dial_from);
+    carriers.of_node.resize(site_.nodes.size());
+    return carriers.bind(0, count);
   }
 
   // A file outlasts every process. It belongs on a tmpfs, where no write can wait for a disk.

@@ -2,18 +2,33 @@
 
 #include <utility>
 
+#include "io/net/dtls.h"
 #include "lab/world/conditions.h"
+#include "lab/world/frame_count.h"
 
 namespace leash::lab {
+namespace {
+
+constexpr std::uint16_t kUdpAndIpBytes = 8 + 20;
+
+std::size_t unsealed_bytes(std::string_view burst) {
+  if (io::kind_of(burst.substr(0, io::kMaxPacketBytes)) != io::PacketKind::kData) return 0;
+  const std::size_t packets = (burst.size() - 1) / io::kMaxPacketBytes + 1;
+  return burst.size() - packets * (io::kMaxPacketBytes - wire::kMaxDatagramBytes);
+}
+
+}  // namespace
 
 ShapedSocket::ShapedSocket(io::Loop& loop, std::unique_ptr<io::Socket> socket,
                            const Scenario& scenario, NodeIndex node,
-                           std::span<const io::Address> relays, std::uint64_t seed,
-                           Traffic& traffic)
+                           std::span<const io::Address> relays, const Carriers& carriers,
+                           std::uint64_t seed, Traffic& traffic)
     : loop_(loop),
       socket_(std::move(socket)),
       scenario_(scenario),
       node_(node),
+      relay_addresses_(relays),
+      carriers_(carriers),
       random_(seed),
       traffic_(traffic),
       timer_(loop, [this] { on_timer(); }) {
@@ -25,12 +40,13 @@ ShapedSocket::ShapedSocket(io::Loop& loop, std::unique_ptr<io::Socket> socket,
 
 void ShapedSocket::send(const io::Address& to, std::string_view burst) {
   traffic_.sent_bytes += std::ssize(burst);
-  const auto relay = relays_.find(to);
-  if (relay == relays_.end()) return socket_->send(to, burst);
-  const std::optional<LinkQuality> link = quality(node_, relay->second.node);
+  traffic_.frame_bytes += counted_as_frame(scenario_, node_, time(), unsealed_bytes(burst));
+  const std::optional<LinkEnd> peer = shaped_peer(to);
+  if (!peer) return socket_->send(to, burst);
+  const std::optional<LinkQuality> link = quality(node_, peer->node);
   if (!link) return;
   if (link->loss == 0 && link->duplicate == 0)
-    return carry(link->draw_delay(random_), true, to, burst);
+    return send_after(link->draw_delay(random_), to, *peer, burst);
 
   // A burst is cut at fixed lengths, so a copy of its short last packet has to go by itself.
   std::string kept;
@@ -41,11 +57,41 @@ void ShapedSocket::send(const io::Address& to, std::string_view burst) {
     if (copies > 0) kept += packet;
     if (copies > 1) doubled += packet;
   }
-  if (!kept.empty()) carry(link->draw_delay(random_), true, to, kept);
-  if (!doubled.empty()) carry(link->draw_delay(random_), true, to, doubled);
+  if (!kept.empty()) send_after(link->draw_delay(random_), to, *peer, kept);
+  if (!doubled.empty()) send_after(link->draw_delay(random_), to, *peer, doubled);
+}
+
+Duration ShapedSocket::time() const {
+  return scenario_.nodes[node_].clock.reaches(loop_.clock().now());
+}
+
+std::optional<LinkEnd> ShapedSocket::shaped_peer(const io::Address& address) const {
+  const auto relay = relays_.find(address);
+  return relay == relays_.end() ? carriers_.behind(address) : LinkEnd{relay->second.node};
+}
+
+void ShapedSocket::send_after(Duration delay, const io::Address& to, LinkEnd peer,
+                              std::string_view burst) {
+  if (!has_media_between(scenario_, node_, peer.node)) return carry(delay, true, to, burst);
+  Waybill waybill{.at = time() + delay,
+                  .from = node_,
+                  .to = peer.node,
+                  .interface = peer.interface,
+                  .marked = to.expedited,
+                  .stride = io::kMaxPacketBytes,
+                  .headers = kUdpAndIpBytes};
+  waybill.leg = next_leg(scenario_, waybill);
+  carriers_.send(carriers_.owner_of(medium_of(scenario_, waybill)), waybill, burst);
 }
 
 void ShapedSocket::on_packet(const io::Address& from, std::string_view packet) {
+  if (const std::optional<LinkEnd> sender = carriers_.behind(from)) {
+    // A relay must answer from the address that was dialled.
+    const NodeRange relays = scenario_.relays.nodes;
+    return deliver(
+        false, relays.contains(sender->node) ? relay_addresses_[sender->node - relays.first] : from,
+        packet);
+  }
   const auto found = scenario_.relays.nodes.contains(node_) ? relays_.end() : relays_.find(from);
   if (found == relays_.end()) return deliver(false, from, packet);
   Relay& relay = found->second;
@@ -60,8 +106,7 @@ void ShapedSocket::on_packet(const io::Address& from, std::string_view packet) {
 }
 
 std::optional<LinkQuality> ShapedSocket::quality(NodeIndex sender, NodeIndex receiver) const {
-  const Duration time = scenario_.nodes[node_].clock.reaches(loop_.clock().now());
-  return link_quality(scenario_, sender, receiver, time);
+  return link_quality(scenario_, sender, receiver, time());
 }
 
 int ShapedSocket::draw_copies(const LinkQuality& link) {

@@ -1,18 +1,21 @@
-// A real socket behind a scenario's radio and its `cut` and `link` faults.
+// A real socket behind its node's own link and the scenario's `cut` and `link` faults.
 //
 // Every link has a relay at one end. The other end shapes both directions, so a relay needs no
 // table of addresses and does the same work as when deployed. Between relays, the sender shapes.
+// So it does where a radio or a line comes next, and it then hands the burst to their carrier.
 #pragma once
 
 #include <cstdint>
 #include <map>
 #include <memory>
+#include <optional>
 #include <span>
 #include <string>
 #include <unordered_map>
 
 #include "base/random.h"
 #include "io/net/socket.h"
+#include "lab/run/carriers.h"
 #include "lab/scenario/scenario.h"
 
 namespace leash::lab {
@@ -21,14 +24,15 @@ namespace leash::lab {
 struct Traffic {
   std::int64_t sent_bytes = 0;
   std::int64_t received_bytes = 0;
+  std::int64_t frame_bytes = 0;  // As in records::Usage.
 };
 
 class ShapedSocket final : public io::Socket {
  public:
   // `loop` keeps the node's clock. `relays` are the addresses of all the scenario's relays.
   ShapedSocket(io::Loop& loop, std::unique_ptr<io::Socket> socket, const Scenario& scenario,
-               NodeIndex node, std::span<const io::Address> relays, std::uint64_t seed,
-               Traffic& traffic);
+               NodeIndex node, std::span<const io::Address> relays, const Carriers& carriers,
+               std::uint64_t seed, Traffic& traffic);
 
   void set_receiver(Receiver receiver) override { receiver_ = std::move(receiver); }
   void send(const io::Address& to, std::string_view burst) override;
@@ -46,6 +50,10 @@ class ShapedSocket final : public io::Socket {
     std::string bytes;
   };
 
+  [[nodiscard]] Duration time() const;
+  // Nothing if the far end shapes what is sent there.
+  [[nodiscard]] std::optional<LinkEnd> shaped_peer(const io::Address& address) const;
+  void send_after(Duration delay, const io::Address& to, LinkEnd peer, std::string_view burst);
   void on_packet(const io::Address& from, std::string_view packet);
   [[nodiscard]] std::optional<LinkQuality> quality(NodeIndex sender, NodeIndex receiver) const;
   int draw_copies(const LinkQuality& link);
@@ -57,6 +65,8 @@ class ShapedSocket final : public io::Socket {
   std::unique_ptr<io::Socket> socket_;
   const Scenario& scenario_;
   NodeIndex node_;
+  std::span<const io::Address> relay_addresses_;
+  const Carriers& carriers_;
   Random random_;
   Traffic& traffic_;
   Receiver receiver_;

@@ -13,6 +13,7 @@
 #include "io/net/address.h"
 #include "keys/keys.h"
 #include "lab/run/bay.h"
+#include "lab/run/carriers.h"
 #include "lab/run/clocks.h"
 #include "lab/run/faulty_disk.h"
 #include "lab/run/shaped_socket.h"
@@ -26,6 +27,7 @@ struct NodeState {
   int wipes = 0;
   bool up = false;
   std::atomic<std::uint32_t> steered = 0;  // A relay's robots.
+  std::atomic<std::uint16_t> port = 0;     // Of its socket.
   Traffic traffic;
   UnsyncedFiles unsynced;
 };
@@ -83,6 +85,7 @@ struct Site {
   io::Address dial_from;  // What robots and servers bind.
   // Bound for the whole run, so that a relay comes back at its old address.
   std::map<NodeIndex, io::Descriptor> relay_sockets;
+  Carriers carriers;
   RunClock clock;
 
   // In memory that all the processes share, and so with no pointers. They are never destroyed.

@@ -15,8 +15,10 @@ Station::Station(const Site& on, NodeIndex index, int udp)
       seed(scenario.nodes[node].seed + site.state(node).lives),
       clock(scenario, node, site.clock),
       loop(clock),
-      socket(loop, io::adopt_udp(loop, udp), scenario, node, site.relay_addresses,
-             stable_hash("links", seed), site.state(node).traffic) {}
+      socket(loop, io::adopt_udp(loop, udp), scenario, node, site.relay_addresses, site.carriers,
+             stable_hash("links", seed), site.state(node).traffic) {
+  site.state(node).port = socket.local_address().port;
+}
 
 io::NodeKey Station::key() const {
   return io::derive_key(site.keyring.secrets.back(), scenario.identity(node));
@@ -37,7 +39,7 @@ std::function<void(const std::string&)> Station::warner() const {
   };
 }
 
-void Station::run(std::function<void()> finish) {
+void run_until_stopped(io::Loop& loop, std::function<void()> finish) {
   loop.on_signal(SIGTERM, std::move(finish));
   const sigset_t held_back = signal_set({SIGTERM});
   pthread_sigmask(SIG_UNBLOCK, &held_back, nullptr);

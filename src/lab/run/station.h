@@ -4,12 +4,16 @@
 #include <cstdint>
 #include <functional>
 #include <string>
+#include <utility>
 #include <vector>
 
 #include "io/loop.h"
 #include "lab/run/site.h"
 
 namespace leash::lab {
+
+// Runs the loop until it stops. SIGTERM, even one that came earlier, calls `finish`.
+void run_until_stopped(io::Loop& loop, std::function<void()> finish);
 
 struct Station {
   // Takes over `udp`, a bound descriptor.
@@ -22,8 +26,7 @@ struct Station {
   // Appends each sentence to the run's warnings.txt.
   [[nodiscard]] std::function<void(const std::string&)> warner() const;
 
-  // Runs the loop until it stops. SIGTERM, even one that came earlier, calls `finish`.
-  void run(std::function<void()> finish);
+  void run(std::function<void()> finish) { run_until_stopped(loop, std::move(finish)); }
 
   const Site& site;
   const Scenario& scenario;

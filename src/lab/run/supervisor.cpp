@@ -70,20 +70,21 @@ Result<> Supervisor::make(const FaultEvent& event) {
   std::vector<NodeIndex> targets;
   std::ranges::copy_if(site_.nodes, std::back_inserter(targets),
                        [&](NodeIndex node) { return fault.strikes(node); });
-  const auto record = [&](NodeIndex node) {
+  const auto record = [&](const std::string& target) {
     records_.write(records::Fault{site_.clock.now(), fault.place, std::string(name_of(fault.kind)),
-                                  scenario_.nodes[node].name, !event.made});
+                                  target, !event.made});
   };
+  if (strikes_medium(fault.kind)) record(fault.target_name);
   // A fault's two records enclose its effect. Every target is hit before any is waited for.
   for (const NodeIndex node : event.made ? targets : std::vector<NodeIndex>()) {
-    record(node);
+    record(scenario_.nodes[node].name);
     if (ends_process(fault.kind) && fault.kind != FaultKind::kDrain) send_kill(processes_[node]);
     if (fault.kind == FaultKind::kPause) set_paused(node);
   }
   for (const NodeIndex node : targets) {
     if (event.made) TRY(strike(node, fault.kind));
     TRY(settle(node));
-    if (!event.made) record(node);
+    if (!event.made) record(scenario_.nodes[node].name);
   }
   return {};
 }
@@ -190,7 +191,7 @@ void Supervisor::note_end(NodeIndex node, Event event, const ExitStatus& ending)
   state.up = false;
   state.steered = 0;
   records_.write(records::Usage{name, ending.cpu, ending.peak_kb * 1024, traffic.sent_bytes,
-                                traffic.received_bytes});
+                                traffic.received_bytes, traffic.frame_bytes});
 }
 
 void Supervisor::shut_down_robots() {

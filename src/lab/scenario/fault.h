@@ -3,6 +3,7 @@
 
 #include <array>
 #include <bitset>
+#include <cstddef>
 #include <cstdint>
 #include <memory>
 #include <optional>
@@ -26,7 +27,7 @@ struct NodeRange {
 };
 
 // Indexed from a scenario's first relay.
-using RelaySet = std::bitset<512>;
+using RelaySet = std::bitset<1024>;
 
 enum class FaultKind : std::uint8_t {
   kKill,
@@ -40,6 +41,9 @@ enum class FaultKind : std::uint8_t {
   kDiskFull,
   kClockStep,
   kSlow,
+  kRadioDown,  // These three strike no node.
+  kLineDown,
+  kLineRate,
   kSpeedLimit,  // From here to kFailover, only a robot can have them.
   kPriority,
   kPin,
@@ -56,11 +60,12 @@ enum class FaultKind : std::uint8_t {
 };
 
 // As scenarios spell them, indexed by FaultKind.
-inline constexpr std::array<std::string_view, 23> kFaultNames = {
-    "kill",     "pause",      "power_loss",  "wipe",         "drain",         "cut",
-    "link",     "disk_stall", "disk_full",   "clock_step",   "slow",          "speed_limit",
-    "priority", "pin",        "local_stop",  "camera_stall", "failover",      "misbehave",
-    "slow_cpu", "rejects",    "wrong_plans", "short_plans",  "loses_requests"};
+inline constexpr std::array<std::string_view, 26> kFaultNames = {
+    "kill",         "pause",         "power_loss",  "wipe",       "drain",   "cut",
+    "link",         "disk_stall",    "disk_full",   "clock_step", "slow",    "radio_down",
+    "line_down",    "line_rate",     "speed_limit", "priority",   "pin",     "local_stop",
+    "camera_stall", "failover",      "misbehave",   "slow_cpu",   "rejects", "wrong_plans",
+    "short_plans",  "loses_requests"};
 
 constexpr std::string_view name_of(FaultKind kind) {
   return kFaultNames[static_cast<std::size_t>(kind)];
@@ -70,6 +75,11 @@ constexpr std::string_view name_of(FaultKind kind) {
 constexpr bool ends_process(FaultKind kind) {
   return kind == FaultKind::kKill || kind == FaultKind::kPowerLoss || kind == FaultKind::kWipe ||
          kind == FaultKind::kDrain;
+}
+
+// Whether the target is a radio's cells or a place's line, and no node.
+constexpr bool strikes_medium(FaultKind kind) {
+  return kind >= FaultKind::kRadioDown && kind <= FaultKind::kLineRate;
 }
 
 // The moments on a plan's way from the network to the motors.
@@ -118,7 +128,10 @@ struct Fault {
   double priority = 0;        // priority
   std::string model_version;  // pin
   std::string fallback_version;
-  double share = 1;  // misbehave, or an ambush: of the plans
+  double share = 1;        // misbehave, or an ambush: of the plans
+  std::size_t medium = 0;  // An index into Scenario::radios, or for a line into Scenario::places.
+  NodeRange cells;         // radio_down
+  double to_bit_s = 0;     // line_rate
 
   [[nodiscard]] bool strikes(NodeIndex node) const {
     return target.contains(node) && (!steering || (struck && (*struck)[node - target.first]));

@@ -19,6 +19,8 @@
 #include "guard/limits.h"
 #include "lab/scenario/base.h"
 #include "lab/scenario/fault.h"
+#include "lab/scenario/place.h"
+#include "lab/scenario/radio.h"
 #include "lab/scenario/skewed_clock.h"
 #include "wire/network.h"
 
@@ -66,6 +68,13 @@ struct RobotGroup {
   std::size_t goal_bytes = 0;
   int views = 0;          // Cameras besides the main one.
   Duration views_lead{};  // They fire this long before it.
+  int past_frames = 0;    // Earlier images of the main camera that go with each frame.
+  Duration past_frames_apart{};
+  bool mid_cycle = false;  // Each robot starts at a random point of its cycle of trip and dwell.
+  std::vector<std::size_t> radios;  // Indices into Scenario::radios, one for each interface.
+
+  // Of all the images that go with one frame.
+  [[nodiscard]] std::size_t image_bytes() const { return (1 + views + past_frames) * frame_bytes; }
 };
 
 // How `leash run` connects a server to the fake model. The simulator always uses kBuiltin.
@@ -148,6 +157,7 @@ struct Node {
   std::uint64_t seed = 0;  // From the scenario's seed and the name alone.
   SkewedClock clock;
   double cpu_factor = 1;  // The simulated processor takes this many times as long as a usual one.
+  std::size_t place = 0;  // An index into Scenario::places, if there are any.
 };
 
 struct Scenario {
@@ -157,7 +167,9 @@ struct Scenario {
   Duration warmup = 10s;
   guard::Limits limits;  // What the fake model plans for, and the robots hold by default.
   Wires wires;
-  RelayGroup relays;
+  std::vector<Place> places;
+  std::vector<Radio> radios;
+  RelayGroup relays;  // Of all places.
   std::vector<RobotGroup> robots;
   std::vector<ServerGroup> servers;
   std::vector<Fault> faults;
@@ -170,8 +182,10 @@ struct Scenario {
   std::vector<FaultEvent> timeline;
 
   [[nodiscard]] Duration end() const { return warmup + duration; }
+  [[nodiscard]] bool measures(Duration time) const { return warmup <= time && time < end(); }
   [[nodiscard]] NodeIndex robot_count() const { return relays.nodes.first; }
   [[nodiscard]] std::int64_t slot_count() const;
+  [[nodiscard]] bool has_media() const { return !radios.empty() || !places.empty(); }
   // Those of the group whose plans expire last.
   [[nodiscard]] const guard::Limits& loosest_limits() const;
   [[nodiscard]] const RobotGroup& robot_group(NodeIndex node) const {
@@ -191,7 +205,8 @@ struct Scenario {
   [[nodiscard]] static RelaySet aim(const Fault& fault, std::span<const std::uint32_t> robots);
   // The lowest of the `speed_limit` faults that are in force, or guard::kNoSpeedLimit.
   [[nodiscard]] std::int32_t speed_limit_um_s(NodeIndex robot, Duration time) const;
-  // Whose addresses `node` starts with: at most three founders, or all of them for a relay.
+  // Whose addresses `node` starts with. A relay has all the founders of its place. Another node has
+  // at most three, and at most three of each further place whose relays it may use.
   [[nodiscard]] std::vector<NodeIndex> first_relays(NodeIndex node) const;
 };
 

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <array>
+#include <cstddef>
 #include <cstdint>
 #include <string>
 #include <string_view>
@@ -9,7 +10,8 @@
 
 namespace leash::search {
 
-// Each also asks that no promise breaks. All but the first compare two runs or two groups.
+// Each also asks that no promise breaks. All but the first and the last compare two runs or two
+// groups.
 enum class Property : std::uint8_t {
   kRecovery,
   kLateRobots,
@@ -19,12 +21,18 @@ enum class Property : std::uint8_t {
   kBadRelay,
   kPinnedRobots,
   kBatching,
-  kBadServer
+  kBadServer,
+  kRadiosAndPlaces
 };
 
-inline constexpr std::array<std::string_view, 9> kPropertyNames = {
+inline constexpr std::array<std::string_view, 10> kPropertyNames = {
     "recovery",  "late-robots",   "useless-servers", "one-more-server", "later-expiry",
-    "bad-relay", "pinned-robots", "batching",        "bad-server"};
+    "bad-relay", "pinned-robots", "batching",        "bad-server",      "radios-and-places"};
+inline constexpr std::size_t kComparisons = kPropertyNames.size() - 2;
+
+constexpr bool compares(Property property) {
+  return property != Property::kRecovery && property != Property::kRadiosAndPlaces;
+}
 
 constexpr std::string_view name_of(Property property) {
   return kPropertyNames[static_cast<std::size_t>(property)];
@@ -34,12 +42,15 @@ constexpr std::string_view name_of(Property property) {
 struct Trial {
   std::string fleet;
   std::vector<std::string> faults;
+  // A fleet on a full radio or a far pool can collapse and stay so: see the README's known issues.
+  bool must_recover = true;
 
   [[nodiscard]] std::string text() const;
 };
 
 // Every fault ends, and the fleet then has time enough to show that it recovers.
-Trial draw_trial(std::uint64_t seed);
+// For a property that compares nothing.
+Trial draw_trial(std::uint64_t seed, Property property = Property::kRecovery);
 
 // Groups that only the variant has.
 inline constexpr std::string_view kLateRobots = "late";
@@ -56,7 +67,7 @@ struct Pair {
   std::string change;  // In words.
 };
 
-// For any property but kRecovery.
+// For a property that compares.
 Pair draw_pair(Property property, std::uint64_t seed);
 
 }  // namespace leash::search

@@ -46,7 +46,10 @@ class Table {
     return value;
   }
   void set_range(std::string_view key, double low, double high) {
-    text_ += fmt::format("{} = [{}, {}]\n", key, low, high);
+    set_list(key, fmt::format("{}, {}", low, high));
+  }
+  void set_list(std::string_view key, std::string_view items) {
+    text_ += fmt::format("{} = [{}]\n", key, items);
   }
   [[nodiscard]] const std::string& text() const { return text_; }
 

@@ -112,7 +112,7 @@ std::string shortfall(const lab::Scenario& scenario, const std::vector<Robot>& r
 }
 
 // Empty if there is none.
-Result<std::string> failure_in_records(const std::filesystem::path& dir) {
+Result<std::string> failure_in_records(const std::filesystem::path& dir, bool must_recover) {
   const audit::Run run = TRY(audit::Run::open({dir}));
   const lab::Scenario& scenario = run.scenario();
   const records::HostRecords& host = run.reader().hosts().front();
@@ -123,7 +123,7 @@ Result<std::string> failure_in_records(const std::filesystem::path& dir) {
     if (auto failure = misconduct(scenario, robot, records, host)) return *failure;
     robots.emplace_back(records, calm_from);
   }
-  return shortfall(scenario, robots, calm_from);
+  return must_recover ? shortfall(scenario, robots, calm_from) : "";
 }
 
 double final_fresh_share(const audit::Report& report) {
@@ -137,7 +137,8 @@ Result<Verdict> judge_recovery(const Trial& trial, const std::filesystem::path& 
   Verdict verdict;
   const audit::Report report = TRY(verdict.run(trial.text(), dir));
   if (!verdict.failure.empty()) return verdict;
-  verdict.failure = TRY(failure_in_records(dir));
+  verdict.failure = TRY(failure_in_records(dir, trial.must_recover));
+  if (!trial.must_recover) return verdict;
   const double fresh_share = final_fresh_share(report);
   if (!verdict.failure.empty() || fresh_share >= kLeastOfHealthyPace) return verdict;
   // Compares the end of the run with the same fleet's pace when it has had no faults.

@@ -66,7 +66,7 @@ Verdict judge(const Trial& trial, const fs::path& dir) {
 }
 
 Verdict judge(Case drawn, const fs::path& dir) {
-  if (drawn.property == Property::kRecovery) return judge(draw_trial(drawn.seed), dir);
+  if (!compares(drawn.property)) return judge(draw_trial(drawn.seed, drawn.property), dir);
   return or_error([&] { return compare(draw_pair(drawn.property, drawn.seed), drawn.seed, dir); });
 }
 
@@ -74,8 +74,9 @@ std::vector<Case> Search::cases_of(std::uint64_t seed) const {
   std::vector<Case> cases(std::max<std::size_t>(properties.size(), 1), {Property::kRecovery, seed});
   for (std::size_t i = 0; i < properties.size(); ++i) cases[i].property = properties[i];
   if (!properties.empty() || seed % kSeedsPerComparison != 0) return cases;
-  const std::uint64_t turn = seed / kSeedsPerComparison % (kPropertyNames.size() - 1);
+  const std::uint64_t turn = seed / kSeedsPerComparison % kComparisons;
   cases.push_back({static_cast<Property>(1 + turn), seed});
+  cases.push_back({Property::kRadiosAndPlaces, seed});
   return cases;
 }
 

@@ -16,7 +16,7 @@ struct Case {
   std::uint64_t seed = 0;
 };
 
-// Each simulates and audits in `dir`, in this process. The first is for kRecovery.
+// Each simulates and audits in `dir`, in this process. The first compares nothing.
 Verdict judge(const Trial& trial, const std::filesystem::path& dir);
 Verdict judge(Case drawn, const std::filesystem::path& dir);
 
@@ -25,7 +25,7 @@ struct Search {
   std::uint64_t seeds = 1;
   unsigned jobs = 1;
   // Each seed is tried for each of these. If there are none, each is tried for kRecovery, and every
-  // fourth also for one of the others, in turn.
+  // fourth also for kRadiosAndPlaces and for one comparison, in turn.
   std::vector<Property> properties;
 
   [[nodiscard]] std::vector<Case> cases_of(std::uint64_t seed) const;

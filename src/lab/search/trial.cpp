@@ -2,11 +2,13 @@
 
 #include <algorithm>
 #include <cmath>
+#include <optional>
 #include <string_view>
 
 #include "lab/scenario/fault.h"
 #include "lab/search/cases.h"
 #include "lab/search/drawing.h"
+#include "lab/search/landscape.h"
 
 namespace leash::search {
 namespace {
@@ -21,7 +23,7 @@ struct Group {
 
 class Draw : private Dice {
  public:
-  explicit Draw(std::uint64_t seed)
+  Draw(std::uint64_t seed, bool with_media)
       : Dice("trial", seed),
         extras_("extras", seed),
         tasks_("tasks", seed),
@@ -31,6 +33,7 @@ class Draw : private Dice {
     // A lossy radio or a late answer can hold up a handful of robots by sheer bad luck. Small
     // fleets get those only as faults, which end.
     rough_ = chance(0.4);
+    if (with_media) draw_landscape(seed);
     draw_limits();
     draw_robots("pickers", rough_ ? scattered(12, 40) : scattered(1, 16), false);
     if (chance(0.4)) draw_robots("dwellers", scattered(1, 12), true);
@@ -41,11 +44,22 @@ class Draw : private Dice {
     while (tasks_.chance(0.3)) draw_order();
     while (extras_.chance(0.2)) draw_overload();
     while (spells_.chance(0.4)) draw_bad_spell();
+    while (landscape_ && landscape_->dice().chance(0.6)) {
+      Table fault = landscape_->draw_fault();
+      add_at_any_time(fault, landscape_->dice(), 0.05, 10.0);
+    }
   }
 
   [[nodiscard]] const Trial& trial() const { return trial_; }
 
  private:
+  void draw_landscape(std::uint64_t seed) {
+    const int relays = Dice("relays", seed).one_of({1, 2, 3, 4, 7});
+    trial_.fleet += landscape_.emplace(seed, relays).text();
+    trial_.must_recover = false;
+    if (landscape_->has_places()) relays_.push_back({"relays", relays});
+  }
+
   void draw_limits() {
     Table table("[limits]");
     const int accept_ms = table.set("accept_within_ms", one_of({500, 500, 500, 430, 300}));
@@ -89,6 +103,7 @@ class Draw : private Dice {
     if (rough_) table.set("loss", one_of({0.0, 0.002, 0.02}));
     table.set("duplicate", one_of({0.0, 0.0, 0.05}));
     draw_clocks(table);
+    if (landscape_) landscape_->settle_robots(table, frame_kb <= 24);
     trial_.fleet += table.text();
     if (extras_.chance(0.3)) draw_own_limits();
   }
@@ -115,8 +130,10 @@ class Draw : private Dice {
 
   void draw_relays() {
     Table table("[relays]");
-    relays_.push_back({"relays", table.set("count", one_of({1, 2, 2, 3, 4, 4, 7}))});
-    if (chance(0.15)) table.set("join_at_s", uniform(1, 15));
+    if (relays_.empty()) {
+      relays_.push_back({"relays", table.set("count", one_of({1, 2, 2, 3, 4, 4, 7}))});
+      if (chance(0.15)) table.set("join_at_s", uniform(1, 15));
+    }
     table.set("max_wait_s", one_of({15, 15, 4}));
     table.set("uplink", one_of({"paced", "paced", "paced", "all"}));
     table.set("cpu_factor", extras_.one_of({1, 1, 1, 1, 4, 10}));
@@ -150,6 +167,7 @@ class Draw : private Dice {
     if (says_done_) table.set("says_done", true);
     if (rough_) table.set("bad_share", one_of({0.0, 0.0, 0.05}));
     draw_clocks(table);
+    if (landscape_) landscape_->settle_servers(table);
     trial_.fleet += table.text();
   }
 
@@ -355,6 +373,7 @@ class Draw : private Dice {
   Dice flaws_;
   Dice spells_;
   bool says_done_ = tasks_.chance(0.4);
+  std::optional<Landscape> landscape_;
   Trial trial_;
   int expire_ms_ = 0;
   bool rough_ = false;
@@ -375,6 +394,8 @@ std::string Trial::text() const {
   return text;
 }
 
-Trial draw_trial(std::uint64_t seed) { return Draw(seed).trial(); }
+Trial draw_trial(std::uint64_t seed, Property property) {
+  return Draw(seed, property == Property::kRadiosAndPlaces).trial();
+}
 
 }  // namespace leash::search

@@ -1,12 +1,15 @@
-// Carries packets to the ports of one shard, and from them to any other.
+// Carries packets to the ports of one shard, and from them to any other. It also runs that shard's
+// part of the radios and lines.
 #pragma once
 
 #include <array>
 #include <cstdint>
 #include <deque>
 #include <string>
+#include <variant>
 #include <vector>
 
+#include "lab/media/media.h"
 #include "lab/scenario/scenario.h"
 #include "lab/sim/agenda.h"
 
@@ -16,6 +19,9 @@ using lab::NodeIndex;
 
 // No packet reaches another node sooner, so for this long each shard can run by itself.
 inline constexpr Duration kLeastDelay = 100us;
+
+// Of DTLS, UDP and IP.
+inline constexpr std::size_t kHeaderBytes = 37 + 8 + 20;
 
 // A run of datagrams from one burst, a flight of a handshake, or a dialler's note to itself.
 struct Packet {
@@ -46,10 +52,11 @@ class Mailboxes {
  private:
   friend class Fabric;
 
-  struct Letter {
-    Duration arrives;
+  struct Arrival {
+    Duration at;
     Packet packet;
   };
+  using Letter = std::variant<Arrival, lab::Burst, lab::Drive>;
   // From one shard to another. One half is filled while the other is emptied.
   struct Box {
     struct alignas(64) Half : std::vector<Letter> {};
@@ -64,13 +71,17 @@ class Mailboxes {
 
 class Fabric {
  public:
-  Fabric(Mailboxes& mailboxes, std::size_t shard, Agenda& agenda)
-      : mailboxes_(mailboxes), shard_(shard), agenda_(agenda) {}
+  Fabric(const lab::Scenario& scenario, Mailboxes& mailboxes, std::size_t shard, Agenda& agenda);
 
   void attach(NodeIndex node, Port& port) { mailboxes_.ports_[node] = &port; }
+  // Straight to its port.
   void post(Duration delay, Packet packet);
+  // After `delay`, it crosses any radio and lines between its two nodes.
+  void send(Duration delay, Packet packet, bool marked = false);
+  void tell(lab::Drive drive) { mail(drive.radio, drive); }
   // Takes in what other shards posted in the last round, in an order that no thread's timing sways.
   void collect();
+  [[nodiscard]] const lab::Media& media() const { return media_; }
 
  private:
   struct Delivery final : Event {
@@ -84,13 +95,27 @@ class Fabric {
     Packet packet;
   };
 
-  void expect(Duration arrives, Packet&& packet);
+  void pass_on(lab::Burst burst);
+  // To the shard of that node or medium.
+  template <typename Contents>
+  void mail(std::size_t addressee, Contents contents) {
+    const std::size_t to = addressee % mailboxes_.shards_;
+    if (to == shard_) return open(std::move(contents));
+    Mailboxes::Box& box = mailboxes_.boxes_[to * mailboxes_.shards_ + shard_];
+    box.halves[mailboxes_.round_].emplace_back(std::move(contents));
+  }
+  void open(Mailboxes::Arrival&& arrival);
+  void open(lab::Burst&& burst);
+  void open(lab::Drive drive);
 
+  const lab::Scenario& scenario_;
   Mailboxes& mailboxes_;
   std::size_t shard_;
   Agenda& agenda_;
   std::deque<Delivery> deliveries_;
   std::vector<Delivery*> spare_;
+  lab::Media media_;
+  Alarm media_due_;
 };
 
 }  // namespace leash::sim

@@ -129,7 +129,8 @@ Result<> Machine::finish() {
   undergo(FaultKind::kKill, true);
   shard_.records.write(records::Usage{.node = node_.name,
                                       .sent_bytes = port_.sent_bytes(),
-                                      .received_bytes = port_.received_bytes()});
+                                      .received_bytes = port_.received_bytes(),
+                                      .frame_bytes = port_.frame_bytes()});
   return {};
 }
 

@@ -29,7 +29,7 @@ struct alignas(64) Shard {
   Mailboxes& mailboxes;
   std::size_t index = 0;
   Agenda agenda;
-  Fabric fabric{mailboxes, index, agenda};
+  Fabric fabric{scenario, mailboxes, index, agenda};
   std::map<std::size_t, lab::Picture> pictures;  // By size.
 };
 

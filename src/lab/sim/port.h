@@ -11,6 +11,7 @@
 #include <vector>
 
 #include "base/random.h"
+#include "io/net/queued_packets.h"
 #include "lab/scenario/scenario.h"
 #include "lab/sim/agenda.h"
 #include "lab/sim/fabric.h"
@@ -57,6 +58,7 @@ class Port final : public wire::Network {
   // With the headers of DTLS, UDP and IP.
   [[nodiscard]] std::int64_t sent_bytes() const { return sent_bytes_; }
   [[nodiscard]] std::int64_t received_bytes() const { return received_bytes_; }
+  [[nodiscard]] std::int64_t frame_bytes() const { return frame_bytes_; }
 
  private:
   struct Link {
@@ -70,7 +72,8 @@ class Port final : public wire::Network {
     std::uint32_t attempts = 0;  // At a handshake.
     std::uint32_t backlog = 0;   // Its datagrams in `backlog_`.
     Duration redial_at{};
-    Duration crossed_at{};  // When its last message leaves the wires.
+    Duration crossed_at{};     // When its last message leaves the wires.
+    io::QueuedPackets queued;  // A relay's. Other nodes have one for all of their links.
   };
 
   struct Waiting {
@@ -108,6 +111,8 @@ class Port final : public wire::Network {
   Random random_;
   std::int64_t sent_bytes_ = 0;
   std::int64_t received_bytes_ = 0;
+  std::int64_t frame_bytes_ = 0;
+  io::QueuedPackets queued_;
   std::vector<Packet> held_;
   std::size_t held_bytes_ = 0;
   // While the processor is busy. As in io::Backlog, frames and hellos wait for all the rest.

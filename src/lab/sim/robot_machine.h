@@ -9,6 +9,7 @@
 
 #include "host/robot/control.h"
 #include "host/robot/motor_loop.h"
+#include "lab/media/odometer.h"
 #include "lab/sim/machine.h"
 #include "lab/sim/restrainers.h"
 #include "lab/sim/spilling_disk.h"
@@ -106,6 +107,7 @@ class RobotMachine final : public Machine,
   lab::Body body_;
   BoardClock board_clock_{*this};
   lab::Shutter shutter_;
+  lab::Odometer odometer_{shard_.scenario, index_};
   // Records are written in batches, which spares the writer most of its cache misses.
   std::vector<records::Motor> motors_;
   std::vector<records::Frame> frames_;

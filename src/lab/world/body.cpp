@@ -3,8 +3,10 @@
 #include <algorithm>
 #include <cmath>
 #include <numbers>
+#include <utility>
 
 #include "base/time.h"
+#include "lab/world/mid_cycle.h"
 
 namespace leash::lab {
 namespace {
@@ -65,6 +67,9 @@ Body::Body(const Scenario& scenario, NodeIndex robot)
       random_(stable_hash("body", scenario.nodes[robot].seed)),
       next_trip_at_(scenario.nodes[robot].start_at) {
   if (base_.kind == BaseSpec::Kind::kKeeper) firmware_.emplace(scenario, robot);
+  const FirstTrip first = draw_first_trip(scenario, robot);
+  next_trip_at_ += first.after;
+  first_trip_m_ = first.length_m;
   const double side_m = std::sqrt(kFloorPerRobotM2 * scenario.robot_count());
   pose_ = {{random_.uniform(0, side_m), random_.uniform(0, side_m)},
            random_.uniform(-std::numbers::pi, std::numbers::pi)};
@@ -205,7 +210,8 @@ void Body::show_watchdog(Witness& witness) {
 void Body::begin_trip(Witness& witness) {
   bearing_ = bend_rad_ && trips_ > 0 ? bearing_ + random_.uniform(-*bend_rad_, *bend_rad_)
                                      : random_.uniform(-std::numbers::pi, std::numbers::pi);
-  const double length_m = random_.uniform(trip_m_.low, trip_m_.high);
+  const double length_m =
+      std::exchange(first_trip_m_, {}).value_or(random_.uniform(trip_m_.low, trip_m_.high));
   goal_ = Pose{pose_.position, bearing_}.moved(length_m, 0).position;
   next_trip_at_ = Duration::max();
   witness.see(records::Trip{posed_at_, ++trips_, false, to_goal_um()});

@@ -98,6 +98,7 @@ class Body {
   std::uint64_t written_ = 0;
   std::uint64_t arrived_ = 0;
 
+  std::optional<double> first_trip_m_;
   std::uint32_t trips_ = 0;
   double bearing_ = 0;
   Point goal_;

@@ -23,6 +23,7 @@ inline host::RobotOptions robot_options(const Scenario& scenario, NodeIndex node
                              .pin = {group.model_version, group.fallback_version},
                              .priority = group.priority};
   options.relays = std::move(relays);
+  options.past_frames = {group.past_frames, group.past_frames_apart};
   for (int view = 0; view < group.views; ++view) options.cameras.push_back(view_name(view));
   return options;
 }

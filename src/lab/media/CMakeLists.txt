@@ -1,0 +1,1 @@
+leash_library(media leash_world)

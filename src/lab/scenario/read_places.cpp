@@ -1,0 +1,104 @@
+// [[places]] and [[paths]], and the keys of other tables that name a place.
+#include <algorithm>
+
+#include "config/suggest.h"
+#include "lab/scenario/keys.h"
+
+namespace leash::lab {
+namespace {
+
+constexpr std::size_t kMaxPlaces = 1'000;
+constexpr std::size_t kMaxPaths = 100'000;
+constexpr config::Range kLineMbitS{0, 1e7};
+constexpr double kLeastMbitS = 0.001;
+
+// The first place, if there is no such.
+std::size_t find_place(config::Table& table, std::string_view key, std::string_view name,
+                       const Scenario& scenario) {
+  const auto found = std::ranges::find(scenario.places, name, &Place::name);
+  if (found != scenario.places.end()) return found - scenario.places.begin();
+  std::vector<std::string_view> names;
+  names.reserve(scenario.places.size());
+  for (const Place& place : scenario.places) names.push_back(place.name);
+  table.refuse(
+      key, fmt::format("no place is named \"{:.100}\"; {}", name,
+                       names.empty() ? "add a [[places]] table" : config::suggest(name, names)));
+  return 0;
+}
+
+Place read_place(config::Table table, const Scenario& scenario) {
+  Place place{.name = read_plain_name(table, "site-0")};
+  if (std::ranges::count(scenario.places, place.name, &Place::name) > 0) {
+    table.refuse("name", fmt::format("\"{}\" is taken; give each place its own name", place.name));
+  }
+  place.relay_count = table.integer("relays", place.relay_count, {0, kMaxRelaysOfAMesh});
+  const double mbit_s = table.number("line_mbit_s", 0, kLineMbitS);
+  if (mbit_s > 0 && mbit_s < kLeastMbitS) {
+    table.refuse("line_mbit_s", fmt::format("must be at least {}, or 0 for no limit", kLeastMbitS));
+  }
+  place.line_bit_s = 1e6 * mbit_s;
+  place.line_queue = table.duration("line_queue_ms", place.line_queue, kDelayMs);
+  place.shares_servers = table.boolean("shares_servers", place.shares_servers);
+  if (!place.shares_servers && place.relay_count == 0) {
+    table.refuse("shares_servers",
+                 "a place keeps its servers by giving them only its own relays, and this one has "
+                 "none; give it relays, or remove this key");
+  }
+  place.reserved_slots = table.integer("reserved_slots", 0, {0, 1e6});
+  return place;
+}
+
+void read_path(config::Table table, Scenario& scenario) {
+  const Path path{.delay = table.duration("round_trip_ms", {}, kDelayMs) / 2,
+                  .jitter = table.duration("jitter_ms", {}, kDelayMs),
+                  .loss = table.number("loss", 0, kShare)};
+  if (!table.has("between")) return table.require("between", R"(["site-0", "zone-a"])");
+  const std::vector<std::string> ends = table.texts("between");
+  if (ends.size() != 2 || ends[0] == ends[1]) {
+    return table.refuse("between", R"(must be two different places, like ["site-0", "zone-a"])");
+  }
+  const std::size_t one = find_place(table, "between", ends[0], scenario);
+  const std::size_t other = find_place(table, "between", ends[1], scenario);
+  if (one == other) return;
+  scenario.places[one].paths.emplace(other, path);
+  if (!scenario.places[other].paths.emplace(one, path).second) {
+    table.refuse("between", "these two places already have a path; remove one of the two");
+  }
+}
+
+}  // namespace
+
+void read_places(config::Table root, Scenario& scenario) {
+  std::size_t relays = 0;
+  for (config::Table table : read_tables(root, "places", kMaxPlaces)) {
+    Place& place = scenario.places.emplace_back(read_place(table, scenario));
+    if (relays + place.relay_count > RelaySet().size()) {
+      table.refuse("relays",
+                   fmt::format("makes over {} relays in all; lower it", RelaySet().size()));
+      place.relay_count = 0;
+    }
+    relays += place.relay_count;
+  }
+  if (relays == 0 && !scenario.places.empty()) {
+    root.refuse("places", "no place has a relay; give one of them relays = 2");
+  }
+  for (const config::Table table : read_tables(root, "paths", kMaxPaths))
+    read_path(table, scenario);
+}
+
+std::size_t read_place_of(config::Table& table, const Scenario& scenario) {
+  if (table.has("place")) return find_place(table, "place", table.text("place"), scenario);
+  if (!scenario.places.empty()) {
+    table.require("place", fmt::format("\"{}\"", scenario.places.front().name));
+  }
+  return 0;
+}
+
+void read_line_struck(config::Table& table, const Scenario& scenario, Fault& fault) {
+  fault.medium = find_place(table, "target", fault.target_name, scenario);
+  if (fault.kind != FaultKind::kLineRate) return;
+  table.require("to", "50");
+  fault.to_bit_s = 1e6 * table.number("to", 1, {kLeastMbitS, kLineMbitS.high});
+}
+
+}  // namespace leash::lab
