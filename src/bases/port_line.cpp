@@ -13,7 +13,7 @@ namespace leash::bases {
 namespace {
 
 // For the order to stop, and for a port that has gone.
-constexpr auto kLookEvery = 50ms;
+constexpr auto kWakeEvery = 50ms;
 
 }  // namespace
 
@@ -50,12 +50,12 @@ void PortLine::listen(const std::stop_token& stop) {
   pthread_setname_np(pthread_self(), "leash-keeper");
   while (!stop.stop_requested()) {
     pollfd port{port_.number(), POLLIN};
-    if (poll(&port, 1, kLookEvery / 1ms) != 1) continue;
+    if (poll(&port, 1, kWakeEvery / 1ms) != 1) continue;
     if (Piece piece{}; read(piece)) {
       piece.arrived = clock_.now();
       pieces_.push(piece);
     } else if (settings_.medium != KeeperSettings::Medium::kUdp) {
-      clock_.sleep_until(clock_.now() + kLookEvery);
+      clock_.sleep_until(clock_.now() + kWakeEvery);
       reopen();
     }
   }

@@ -204,7 +204,8 @@ static inline void leash_run_until(struct leash_keeper* keeper, int64_t clock) {
 
 /* The motors keep each speed for a step, so the brake begins a step before the deadline. */
 static inline void leash_advance(struct leash_keeper* keeper, uint32_t now) {
-  const int64_t clock = keeper->clock + (uint32_t)(now - keeper->counter);
+  const uint32_t passed = now - keeper->counter;
+  const int64_t clock = keeper->clock + passed;
   const int64_t brakes_at = keeper->valid_until - LEASH_KEEPER_STEP_US;
   keeper->counter = now;
   if (clock >= brakes_at) {
@@ -311,8 +312,8 @@ static inline size_t leash_keeper_report(struct leash_keeper* keeper, uint32_t n
   leash_put(&at, (v->speed | v->target | w->speed | w->target) != 0, 1);
   leash_put(&at, (uint32_t)measured.linear, 4);
   leash_put(&at, (uint32_t)measured.angular, 4);
-  for (int reason = 0; reason < LEASH_TAKEN; ++reason) leash_put(&at, keeper->discards[reason], 1);
-  return leash_seal(frame, at);
+  for (int reason = 0; reason < LEASH_TAKEN; ++reason) at[reason] = keeper->discards[reason];
+  return leash_seal(frame, at + LEASH_TAKEN);
 }
 
 #endif

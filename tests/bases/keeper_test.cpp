@@ -14,30 +14,30 @@ namespace {
 
 using testing::HasSubstr;
 
-Result<KeeperSettings> read(const std::string& text) {
+Result<KeeperSettings> parse(const std::string& text) {
   config::Document document = config::Document::parse(text, "/etc/robot.toml").value();
-  const KeeperSettings settings = read_keeper_settings(document.root());
+  KeeperSettings settings = read_keeper_settings(document.root());
   return document.finish().map([&] { return settings; });
 }
 
 TEST(KeeperConfig, NamesOnePortThatIsFastEnough) {
-  EXPECT_EQ(describe(read("serial = 'tty'\nbaud = 250000").value()), "the keeper on /etc/tty");
-  EXPECT_EQ(describe(read("udp = '127.0.0.1:7'").value()), "the keeper at 127.0.0.1:7");
-  EXPECT_EQ(read("can = 'can0'\ncan_id = 0x7FE").value().can_id, 0x7FE);
+  EXPECT_EQ(describe(parse("serial = 'tty'\nbaud = 250000").value()), "the keeper on /etc/tty");
+  EXPECT_EQ(describe(parse("udp = '127.0.0.1:7'").value()), "the keeper at 127.0.0.1:7");
+  EXPECT_EQ(parse("can = 'can0'\ncan_id = 0x7FE").value().can_id, 0x7FE);
   for (const auto& [text, words] :
        {std::pair("", "serial"), std::pair("serial = 'tty'\nbaud = 57600", "use 115200 or more"),
         std::pair("serial = 'tty'\ncan = 'can0'", "only one of"),
         std::pair("udp = 'host'", "not an address"),
         std::pair("can = 'can0'\ncan_id = 0x7FF", "can_id"),
         std::pair("can = 'can0'\nbaud = 115200", "baud")}) {
-    EXPECT_THAT(read(text).error().message, HasSubstr(words));
+    EXPECT_THAT(parse(text).error().message, HasSubstr(words));
   }
 }
 
 TEST(KeeperConfig, APortThatCannotBeOpenedIsNamed) {
-  EXPECT_THAT(open_port(read("serial = '/dev/null'").value()).error().message,
+  EXPECT_THAT(open_port(parse("serial = '/dev/null'").value()).error().message,
               HasSubstr("serial port /dev/null"));
-  EXPECT_THAT(open_port(read("can = 'absent0'").value()).error().message,
+  EXPECT_THAT(open_port(parse("can = 'absent0'").value()).error().message,
               HasSubstr("CAN interface absent0: No such device"));
 }
 
@@ -46,7 +46,7 @@ TEST(KeeperOnCan, FramesCrossInPiecesOfEightBytesAndALostPieceCostsOnlyItsFrame)
   std::array<int, 2> ends{};
   ASSERT_EQ(socketpair(AF_UNIX, SOCK_SEQPACKET | SOCK_NONBLOCK, 0, ends.data()), 0);
   const io::Descriptor bus(ends[0]);
-  PortLine line(io::system_clock(), read("can = 'can0'").value(), io::Descriptor(ends[1]));
+  PortLine line(io::system_clock(), parse("can = 'can0'").value(), io::Descriptor(ends[1]));
   const auto micros = [] {
     return static_cast<std::uint32_t>(io::system_clock().now().time_since_epoch().count());
   };
@@ -58,7 +58,7 @@ TEST(KeeperOnCan, FramesCrossInPiecesOfEightBytesAndALostPieceCostsOnlyItsFrame)
   int pieces = 0;
   int lost_piece = -1;
   const auto run_chip = [&] {
-    for (can_frame piece{}; ::read(bus.number(), &piece, sizeof piece) == sizeof piece;) {
+    for (can_frame piece{}; read(bus.number(), &piece, sizeof piece) == sizeof piece;) {
       ASSERT_EQ(piece.can_id, 0x120);
       ASSERT_LE(piece.len, 8);
       if (pieces++ == lost_piece) continue;

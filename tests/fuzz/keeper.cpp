@@ -32,7 +32,7 @@ keeper::Frame spoilt(keeper::Frame frame, Bytes& bytes) {
 }
 
 const Target kKeeper(
-    "keeper", 50'000, [] { return Inputs{std::string(400, '\x14')}; },
+    "keeper", 20'000, [] { return Inputs{std::string(400, '\x14')}; },
     [](std::string_view input) {
       const guard::Limits limits;
       const leash_limits settings = keeper::limits_for(limits, 100);

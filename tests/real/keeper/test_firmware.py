@@ -2,8 +2,10 @@
 import itertools
 import os
 import random
+import re
 import signal
 import time
+from pathlib import Path
 
 import pytest
 
@@ -218,3 +220,19 @@ def test_a_keeper_whose_clock_runs_slow_is_not_driven(site):
     seen = now()
     time.sleep(2)
     assert not any(command.v for command in firmware.commands if command.sent > seen)
+
+
+def test_a_fork_makes_neither_the_motor_loop_nor_the_ports_reader_wait(site):
+    """A thread that takes no page fault cannot be made to. Its first use of a page is one."""
+    def faults():
+        stats = map(Path.read_text, Path(f"/proc/{robot.process.pid}").glob("task/*/stat"))
+        return [stat.split()[9] for stat in stats if re.search("leash-(tick|keeper)", stat)]
+
+    firmware, counts = Firmware(site), []
+    robot = start(site, firmware, 0.2)
+    for _ in range(10):
+        firmware.reaches(0.2)
+        counts.append(faults())
+        robot.do("os.waitpid(os.fork() or os._exit(0), 0)")
+        time.sleep(0.1)
+    assert len(counts[0]) == 2 and any(a == b for a, b in zip(counts, counts[1:])), counts
