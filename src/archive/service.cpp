@@ -22,6 +22,9 @@ constexpr std::size_t kMaxSessions = 300;
 constexpr std::size_t kDiskThreads = 8;
 // What a file takes on the disk however small it is.
 constexpr std::uint64_t kBytesPerOffer = 4096;
+// An archive that has just started has yet to hear a relay. A robot that it refused for that would
+// not call again for some time, so it is kept waiting.
+constexpr Duration kFirstWordWithin = 1s;
 
 struct Connection {
   Connection(io::Loop& loop, io::tcp::socket socket) : channel(loop, std::move(socket)) {}
@@ -37,6 +40,7 @@ struct Connection {
   bool closed = false;
   std::unique_ptr<io::Disk> disk;
   std::optional<Intake> intake;
+  std::optional<io::Timer> pause;
 };
 
 }  // namespace
@@ -56,8 +60,8 @@ ServiceConfig read_service_config(config::Table root) {
   return config;
 }
 
-// A session always waits for exactly one thing, the network or a disk thread, and ends only when
-// that has answered.
+// A session always waits for exactly one thing, the network, a disk thread or its pause, and ends
+// only when that has answered.
 class Service::Sessions {
  public:
   Sessions(io::Loop& loop, ServiceConfig config, Vouch vouch, io::Warn warn)
@@ -125,14 +129,23 @@ class Service::Sessions {
       Request request;
       if (!message || !request.ParseFromString(*message)) {
         sessions_.erase(session);
-      } else if (const Result<> allowed = allow(session->claim, request); !allowed) {
-        answer(session, tl::unexpected(allowed.error()));
       } else {
-        boost::asio::post(disk_threads_, [this, session, request = std::move(request)] {
-          loop_.post(
-              [this, session, outcome = take(*session, request)] { answer(session, outcome); });
-        });
+        consider(session, std::move(request));
       }
+    });
+  }
+
+  void consider(Handle session, Request request) {
+    if (session->closed) return void(sessions_.erase(session));
+    if (loop_.clock().now() < started_ + kFirstWordWithin && !vouch_(session->claim)) {
+      session->pause.emplace(loop_, [this, session, request] { consider(session, request); });
+      return session->pause->set(started_ + kFirstWordWithin);
+    }
+    if (const Result<> allowed = allow(session->claim, request); !allowed) {
+      return answer(session, tl::unexpected(allowed.error()));
+    }
+    boost::asio::post(disk_threads_, [this, session, request = std::move(request)] {
+      loop_.post([this, session, outcome = take(*session, request)] { answer(session, outcome); });
     });
   }
 
@@ -185,6 +198,7 @@ class Service::Sessions {
   io::Loop& loop_;
   ServiceConfig config_;
   Vouch vouch_;
+  const Instant started_ = loop_.clock().now();
   io::Warnings warnings_;
   std::unique_ptr<io::Disk> root_;  // Held, so that a second archive cannot start on it.
   std::map<std::string, std::uint64_t> taken_today_;

@@ -11,6 +11,27 @@ constexpr std::size_t kCookieBytes = 16;
 // A handshake has two. A whole fleet may be behind one address, and dial at the same instant.
 constexpr Rate kHellosFromOneHost{.interval = 250us, .burst = 8000};
 
+std::string why_it_failed(const Address& from, const std::optional<Claim>& claim,
+                          const std::string& refusal) {
+  if (!claim) return fmt::format("refused a stranger at {}", to_string(from));
+  const std::string who = fmt::format("{} {} at {}", to_string(claim->identity.role),
+                                      claim->identity.name, to_string(from));
+  if (is_archive(claim->identity) && !refusal.empty()) {
+    return fmt::format("refused an archive at {}: {}. Install the newest keyring there and here",
+                       to_string(from), refusal);
+  }
+  // A proof under a wrong key and one that answers another attempt's greeting fail alike.
+  if (refusal.empty()) {
+    return fmt::format(
+        "a handshake of {} failed. Late packets can cause that, as under overload. If the node "
+        "never gets through, its key file was changed: install it again",
+        who);
+  }
+  return fmt::format(
+      "refused {}: {}. If the node is yours, give it a new key from `leash keys issue`", who,
+      refusal);
+}
+
 }  // namespace
 
 Acceptor::Acceptor(Endpoint& endpoint)
@@ -50,7 +71,7 @@ std::optional<Session> Acceptor::on_proof(const Address& from, std::string_view 
     return {};
   }
   std::optional<Claim> claim;
-  std::string refusal = "its key does not match its name, role, weight and generation";
+  std::string refusal;
   const auto key_for = [&](std::string_view text) -> std::optional<Secret> {
     const Result<Secret> secret = parse_claim(text).and_then(
         [&](const Claim& parsed) { return endpoint_.admit(claim.emplace(parsed)); });
@@ -66,13 +87,7 @@ std::optional<Session> Acceptor::on_proof(const Address& from, std::string_view 
   }
   if (handshake->overlaps) return {};
   ++endpoint_.stats.refused_handshakes;
-  endpoint_.warnings.say(
-      endpoint_.now(),
-      claim ? fmt::format("refused {} {} at {}: {}. If the node is yours, give it a new key from "
-                          "`leash keys issue`",
-                          to_string(claim->identity.role), claim->identity.name, to_string(from),
-                          refusal)
-            : fmt::format("refused a stranger at {}", to_string(from)));
+  endpoint_.warnings.say(endpoint_.now(), why_it_failed(from, claim, refusal));
   return {};
 }
 

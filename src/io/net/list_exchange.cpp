@@ -13,6 +13,7 @@ constexpr std::size_t kPiecesAtOnce = 32;
 // A relay that has just started may have been restored, together with the archive. Servers and
 // relays that know better find it within this time.
 constexpr Duration kFoundWithin = 5s;
+constexpr Duration kPatienceForAList = 3s;
 
 }  // namespace
 
@@ -88,11 +89,12 @@ ListExchange::Outcome ListExchange::take_as_relay(Party& party, const Session& s
   } else if (now < informed_from_ && !is_archive(session.peer)) {
     informed_from_ = now + kFoundWithin;
   }
-  if (server && got.whole && !is_cleared(party)) {
+  party.behind_since = is_cleared(party) ? kNever : std::min(party.behind_since, now);
+  if (server && party.behind_since < now - kPatienceForAList) {
     endpoint_.warnings.say(
-        now, fmt::format("server {} has a list of withdrawn keys that this relay cannot check, so "
-                         "its slots are not used. Install the newest keyring here. If it is the "
-                         "newest, delete that server's KEY.withdrawn and restart it",
+        now, fmt::format("the slots of server {} are not used until this relay has its list of "
+                         "withdrawn keys. Check that large packets arrive from it, and that the "
+                         "keyring here is the newest; else delete its KEY.withdrawn and restart it",
                          session.peer.name));
   }
   return {std::move(got.replies), withdraws};

@@ -22,6 +22,7 @@ class ListExchange {
     std::optional<std::uint64_t> offered;  // The id of the peer's list.
     // The last that it offered and this relay had. A new keyring does not unlearn that.
     std::optional<std::uint64_t> cleared;
+    Instant behind_since = kNever;
   };
   struct Outcome {
     std::vector<std::string> replies;

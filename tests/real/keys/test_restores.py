@@ -131,12 +131,12 @@ def test_a_restored_relay_steers_nobody_until_it_has_its_servers_list(make_site)
     need(wait_for(lambda: lost, 30), "the server offered no list")
     time.sleep(8)  # Longer than a server stays with a relay that does not answer.
     assert stolen.metres(restored + 1) == 0
-    assert "Install the newest keyring" not in site.said("relay-0")
+    assert says(site, "relay-0", "the slots of server server-1 are not used")
 
     site.proxies[0].passes = lambda toward_relay, datagram: True
     rightful.drives()
     assert stolen.metres(restored + 1) == 0
-    assert "Install the newest keyring" in site.said("relay-0")
+    assert says(site, "relay-0", "Install the newest keyring")
 
 
 def test_a_relay_that_keeps_its_notes_refuses_an_older_keyring(site):
