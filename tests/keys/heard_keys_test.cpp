@@ -25,7 +25,7 @@ class Retiring : public testing::Test {
   }
 
   Keyring keyring = new_keyring();
-  const Instant start{};
+  const Instant start = Instant() + 1h;
   HeardKeys a{start};
   HeardKeys b{start};
 };
