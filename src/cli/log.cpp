@@ -30,6 +30,7 @@ struct LogFlags {
   fs::path image;
   fs::path csv;
   fs::path mcap;
+  fs::path stops;
 };
 
 Exit exit_after(const log::Findings& findings) {
@@ -215,12 +216,13 @@ Result<Exit> at(io::Disk& disk, const LogFlags& arguments) {
 }
 
 Result<Exit> export_log(io::Disk& disk, const LogFlags& arguments) {
-  if (arguments.csv.empty() && arguments.mcap.empty())
-    return fail("give --csv FILE or --mcap FILE");
+  if (arguments.csv.empty() && arguments.mcap.empty() && arguments.stops.empty())
+    return fail("give --csv FILE or --mcap FILE, or --stops FILE");
   const log::Window window = TRY(read_window(disk, arguments));
   log::Findings findings;
-  for (const auto& [path, write] :
-       {std::pair(arguments.csv, &log::export_csv), {arguments.mcap, &log::export_mcap}}) {
+  for (const auto& [path, write] : {std::pair(arguments.csv, &log::export_csv),
+                                    {arguments.mcap, &log::export_mcap},
+                                    {arguments.stops, &log::export_stops}}) {
     if (path.empty()) continue;
     std::ofstream file = TRY(create(path));
     findings = TRY(write(disk, window, file));
@@ -294,6 +296,8 @@ void add_log(CLI::App& app) {
   add_window(export_command);
   export_command.add_option("--csv", arguments->csv, "The CSV file to write");
   export_command.add_option("--mcap", arguments->mcap, "The MCAP file to write");
+  export_command.add_option("--stops", arguments->stops,
+                            "A CSV file to write, of the stops that odometry timed");
 }
 
 }  // namespace leash::cli

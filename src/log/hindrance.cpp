@@ -7,6 +7,10 @@ bool is_an_order(Hindrance::Reason reason) {
          reason >= Hindrance::STOP_SOURCE_LOST;
 }
 
+bool is_base_fault(int reason) {
+  return reason == Hindrance::BASE_OVERRAN || reason == Hindrance::BASE_STOPS_SLOWLY;
+}
+
 std::string_view describe(Hindrance::Reason reason) {
   static constexpr std::pair<Hindrance::Reason, std::string_view> kWords[] = {
       {Hindrance::NONE, "nothing keeps plans away"},
@@ -30,6 +34,9 @@ std::string_view describe(Hindrance::Reason reason) {
       {Hindrance::BASE_OVERRAN,
        "the base ran faster than it was told, so check its own limiter and brakes, or "
        "whether a joystick drove it"},
+      {Hindrance::BASE_STOPS_SLOWLY,
+       "the base takes over 300 ms to stop, so lighten its load, check its brakes, or limit "
+       "its speed; `leash log show` has each stop's time"},
       {Hindrance::BASE_ASTRAY,
        "the wheels do not follow their commands: they are blocked or pushed, or a joystick "
        "or collision monitor overrides them"},

@@ -11,5 +11,7 @@ std::string_view describe(Hindrance::Reason reason);
 
 // A stop, a hold or a base's fault: the robot is told to stand, and knows it at once.
 bool is_an_order(Hindrance::Reason reason);
+// Only a person ends these.
+bool is_base_fault(int reason);
 
 }  // namespace leash::log

@@ -80,6 +80,15 @@ void fill(log::Schedule& out, const guard::Schedule& schedule, const wire::Plan&
   }
 }
 
+void fill(log::Stop& out, const TimedStop& stop, guard::TickGrid grid) {
+  out.set_lease_end_tick(grid.tick_at(stop.lease_end));
+  out.set_from_linear_um_s(stop.from.linear_um_s);
+  out.set_from_angular_urad_s(stop.from.angular_urad_s);
+  out.set_took_ms(stop.took / 1ms);
+  out.set_braking_ms(stop.braking / 1ms);
+  out.set_too_slow(stop.too_slow);
+}
+
 void fill(log::Done& out, const wire::Plan& plan) {
   out.set_instruction(plan.frame().instruction());
   out.set_frame(plan.frame().number());

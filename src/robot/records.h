@@ -5,6 +5,7 @@
 
 #include "guard/guard.h"
 #include "log/record.pb.h"
+#include "robot/timed_stop.h"
 #include "wire/messages.pb.h"
 
 namespace leash::robot {
@@ -13,6 +14,7 @@ void fill(log::Boot& out, std::string_view robot, BootId boot, const guard::Limi
           guard::TickGrid grid);
 void fill(log::Schedule& out, const guard::Schedule& schedule, const wire::Plan& plan,
           std::string_view relay);
+void fill(log::Stop& out, const TimedStop& stop, guard::TickGrid grid);
 void fill(log::Done& out, const wire::Plan& plan);
 void fill(log::Brake& out, const guard::Report& report);
 

@@ -81,6 +81,9 @@ void Reporter::fill_telemetry(wire::Telemetry& telemetry) const {
   telemetry.set_frame_period_ms(camera_.period() / 1ms);
   telemetry.set_expire_after_ms(pilot_.settings().limits.expire_after / 1ms);
   telemetry.set_missed_ticks(tally.missed_ticks);
+  telemetry.set_timed_stops(tally.timed_stops);
+  telemetry.set_last_stop_ms(tally.last_stop / 1ms);
+  telemetry.set_slowest_stop_ms(tally.slowest_stop / 1ms);
   telemetry.mutable_refusals()->Add(pilot_.refusals().begin(), pilot_.refusals().end());
   telemetry.set_instruction(pilot_.instruction_text().substr(0, kTelemetryInstructionBytes));
 }

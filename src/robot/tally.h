@@ -37,6 +37,9 @@ struct Tally {
   std::uint64_t plans = 0;
   FrameNumber last_plan{};
   Timesheet timesheet;
+  std::uint64_t timed_stops = 0;  // From odometry.
+  Duration last_stop{};
+  Duration slowest_stop{};
 
   void begin_instruction();
   // What keeps plans away from now on: a reason of its own, or else its relay's.

@@ -6,6 +6,8 @@
 #include <type_traits>
 #include <utility>
 
+#include "log/hindrance.h"
+
 namespace leash::ros {
 namespace {
 
@@ -223,7 +225,7 @@ std::string Orders::advice(const std::string& topic, StopTopic::State state) con
 }
 
 void Orders::apply(Instant now) {
-  const bool faulted = robot_.hindrance() == log::Hindrance::BASE_OVERRAN;
+  const bool faulted = log::is_base_fault(robot_.hindrance());
   if (!std::exchange(faulted_, faulted) && faulted) rules_.on_fault(now);
   const bool was_catching_up = std::exchange(verdict_, rules_.review(now)).catching_up;
   const auto& [by_hand, held, limit_um_s] = verdict_.restraints;

@@ -15,6 +15,7 @@
 namespace leash::host {
 namespace {
 
+using guard::Source;
 using log::Hindrance;
 
 // One axis of a base with a 100 Hz control loop.
@@ -29,6 +30,7 @@ struct Drive {
   bool turns = false;
   double count = 0;        // Odometry moves in whole steps of this distance.
   int loops_a_packet = 1;  // The counts reach the driver only this often.
+  std::size_t delay = 0;   // In loops, which the stamps do not show.
 };
 
 struct Odometry {
@@ -49,8 +51,10 @@ class Bench {
     const auto micro = static_cast<std::int32_t>(target * 1e6);
     for (const Instant end = now_ + span; now_ < end; now_ += 10ms, ++loops_) {
       if (loops_ % 2 == 0 && !frozen) {
-        told_ = guard::step_toward({}, told_, fault() ? Velocity{} : on_axis(micro));
-        check.on_command(told_at_ = now_, told_);
+        const bool planned = micro != 0 && !fault();
+        told_ = guard::step_toward({}, told_, planned ? on_axis(micro) : Velocity{});
+        const auto unplanned = told_ == Velocity{} ? Source::kStop : Source::kBrake;
+        check.on_command(told_at_ = now_, told_, planned ? Source::kPlan : unplanned);
       }
       const double step = drive.limiter_per_s2 * 0.01;
       if (frozen && now_ > told_at_ + 40ms) told_ = {};
@@ -65,19 +69,24 @@ class Bench {
       }
       recent_.push_back((counted_ - counted) / 0.01);
       if (recent_.size() > drive.window) recent_.pop_front();
+      delayed_.push_back(std::reduce(recent_.begin(), recent_.end()) /
+                         static_cast<double>(recent_.size()));
+      if (delayed_.size() > drive.delay + 1) delayed_.pop_front();
       if (loops_ % drive.loops_a_reading != 0) continue;
-      const double mean =
-          std::reduce(recent_.begin(), recent_.end()) / static_cast<double>(recent_.size());
+      const double mean = delayed_.front();
       const double reading = mean + drive.bias + drive.noise * normal();
       Odometry given{now_, drive.turns ? 0 : reading, drive.turns ? reading : 0};
       if (spoil(given)) check.on_odometry(given.stamp, given.linear_m_s, given.angular_rad_s);
       overran |= check.take_overrun();
+      slow |= check.take_slow_stops();
+      if (const auto stop = check.take_stop()) stops.push_back(*stop);
       fastest = std::max(fastest, std::abs(wheels_));
     }
   }
 
   [[nodiscard]] std::optional<Hindrance::Reason> fault() const {
     if (overran) return Hindrance::BASE_OVERRAN;
+    if (slow) return Hindrance::BASE_STOPS_SLOWLY;
     if (check.unwatched()) return Hindrance::BASE_UNWATCHED;
     return check.astray(now_) ? std::optional(Hindrance::BASE_ASTRAY) : std::nullopt;
   }
@@ -87,6 +96,8 @@ class Bench {
   Spoil spoil = kSound;
   bool frozen = false;
   bool overran = false;
+  bool slow = false;
+  std::vector<robot::TimedStop> stops;
   double fastest = 0;
 
  private:
@@ -109,6 +120,7 @@ class Bench {
   double limited_ = 0;
   double wheels_ = 0;
   std::deque<double> recent_;
+  std::deque<double> delayed_;
 };
 
 constexpr double kDegree = std::numbers::pi / 180;
@@ -126,15 +138,22 @@ const std::vector<Drive> kCoarse{
     {.motor_lag_s = 0.05, .loops_a_reading = 1, .turns = true, .count = kDegree},
     {.motor_lag_s = 0.05, .window = 2, .turns = true, .count = kDegree}};
 
-TEST(FollowingCheck, LagNoiseAndCoarseCountsNeverHaltARobot) {
+std::vector<Drive> sound_drives() {
   std::vector<Drive> drives{
       {},
+      {.loops_a_reading = 10, .noise = 0.02, .delay = 18},
+      {.motor_lag_s = 0.1, .window = 10, .loops_a_reading = 10, .noise = 0.02},
       {.motor_lag_s = 0.05, .window = 20, .noise = 0.02},
       {.motor_lag_s = 0.1, .window = 10, .noise = 0.02},
       {.motor_lag_s = 0.05, .loops_a_reading = 10, .gain = 1.05, .noise = 0.02},
       {.limiter_per_s2 = 4, .motor_lag_s = 0.05, .window = 10, .gain = 0.9},
       {.motor_lag_s = 0.1, .window = 10, .gain = 0.6, .noise = 0.07, .turns = true}};
   drives.insert(drives.end(), kCoarse.begin(), kCoarse.end());
+  return drives;
+}
+
+TEST(FollowingCheck, LagNoiseAndCoarseCountsNeverHaltARobot) {
+  const std::vector<Drive> drives = sound_drives();
   for (std::size_t i = 0; i < drives.size(); ++i) {
     for (std::uint64_t seed = 0; seed < 5; ++seed) {
       Bench bench(drives[i], seed);
@@ -149,6 +168,97 @@ TEST(FollowingCheck, LagNoiseAndCoarseCountsNeverHaltARobot) {
   }
 }
 
+void stop_from(Bench& bench, double speed, Duration cruise = 1200ms) {
+  bench.run(speed, cruise);
+  bench.run(0, 1s);
+}
+
+TEST(TimedStops, NoSoundBaseRaisesAnAlarmInThousandsOfStopsAndEachFastOneIsTimed) {
+  const std::vector<Drive> drives = sound_drives();
+  for (std::size_t i = 0; i < drives.size(); ++i) {
+    Bench bench(drives[i], i);
+    Random random(i);
+    const double top = drives[i].turns ? 1.5 : 1;
+    std::size_t fast = 0;
+    for (int stop = 0; stop < 500; ++stop) {
+      const double speed = random.chance(0.5) ? top : random.uniform(-top, top);
+      const Duration cruise = from_seconds(random.uniform(0.1, 1.5));
+      fast += speed == top && cruise > 1s && drives[i].gain > 0.8;
+      stop_from(bench, speed, cruise);
+      ASSERT_FALSE(bench.fault()) << "drive " << i << ", stop " << stop;
+    }
+    EXPECT_GE(bench.stops.size(), fast) << i;
+  }
+}
+
+TEST(TimedStops, AStopIsTimedFromTheLeasesEndAndLagPutsItOffButDoesNotDrawItOut) {
+  for (const int loops_a_reading : {1, 2, 10}) {
+    for (const std::size_t delay : {0, 15}) {
+      Bench bench({.loops_a_reading = loops_a_reading, .delay = delay});
+      stop_from(bench, -1);
+      ASSERT_EQ(bench.stops.size(), 1);
+      EXPECT_NEAR(bench.stops[0].took / 1.0ms, 250 + 10.0 * delay, 25) << loops_a_reading;
+      EXPECT_NEAR(bench.stops[0].braking / 1.0ms, 250, 35) << loops_a_reading;
+      EXPECT_NEAR(bench.stops[0].from.linear_um_s, 1e6, 2e4);
+      EXPECT_FALSE(bench.stops[0].too_slow);
+    }
+  }
+}
+
+TEST(TimedStops, ALoadedBaseThatTakes530MsHaltsInItsFirstStop) {
+  for (std::uint64_t seed = 0; seed < 200; ++seed) {
+    const bool turns = seed % 4 == 0;
+    const double top = turns ? 1.5 : 1;
+    Bench bench({.limiter_per_s2 = top / 0.53,
+                 .loops_a_reading = seed % 2 == 0 ? 2 : 10,
+                 .noise = 0.01,
+                 .turns = turns},
+                seed);
+    stop_from(bench, top, 1200ms + seed % 5 * 20ms);
+    ASSERT_EQ(bench.fault(), Hindrance::BASE_STOPS_SLOWLY) << seed;
+    EXPECT_NEAR(bench.stops.at(0).took / 1.0ms, 530, 30);
+    EXPECT_TRUE(bench.stops.at(0).too_slow);
+  }
+}
+
+TEST(TimedStops, StopsThatAreALittleSlowAddUpUntilOneFromThatSpeedIsInTime) {
+  const Drive loaded{.limiter_per_s2 = 1 / 0.47};
+  Bench bench(loaded);
+  stop_from(bench, 1);
+  bench.drive = {};
+  stop_from(bench, 1);
+  bench.drive = loaded;
+  stop_from(bench, 1);
+  stop_from(bench, 0.4);
+  EXPECT_FALSE(bench.fault());
+  stop_from(bench, 1);
+  EXPECT_EQ(bench.fault(), Hindrance::BASE_STOPS_SLOWLY);
+}
+
+TEST(TimedStops, AStopThatAPlanCutsShortOrThatOdometryMissesIsNotTimed) {
+  Bench bench({});
+  bench.run(1, 1s);
+  bench.run(0, 200ms);
+  bench.run(0.5, 1s);
+  bench.spoil = kLost;
+  bench.run(0, 300ms);
+  bench.spoil = kSound;
+  bench.run(0, 1s);
+  EXPECT_TRUE(bench.stops.empty());
+  stop_from(bench, 0.5);
+  EXPECT_EQ(bench.stops.size(), 1);
+}
+
+TEST(TimedStops, ABaseThatWasLeftToStopItselfIsTimedToo) {
+  Bench bench({.limiter_per_s2 = 4});
+  bench.run(1, 1s);
+  bench.frozen = true;
+  bench.run(1, 600ms);
+  bench.frozen = false;
+  bench.run(0, 100ms);
+  EXPECT_NEAR(bench.stops.at(0).took / 1.0ms, 280, 20);
+}
+
 TEST(FollowingCheck, ALimiterIsFoundInItsFirstSlowStopAndHoldsUntilItIsCleared) {
   for (const auto& [speed, turns] : {std::pair(0.9, false), {-0.6, false}, {1.2, true}}) {
     Bench bench({.limiter_per_s2 = 1, .window = 10, .noise = 0.01, .turns = turns});
@@ -158,7 +268,7 @@ TEST(FollowingCheck, ALimiterIsFoundInItsFirstSlowStopAndHoldsUntilItIsCleared) 
     EXPECT_EQ(bench.fault(), Hindrance::BASE_OVERRAN) << speed;
     bench.run(speed, 60s);
     EXPECT_EQ(bench.fault(), Hindrance::BASE_OVERRAN);
-    bench.overran = false;
+    bench.overran = bench.slow = false;
     bench.run(0, 1s);
     EXPECT_FALSE(bench.fault());
   }
@@ -254,7 +364,7 @@ TEST(FollowingCheck, AMeanThatWasPausedMayShowItsOldSpeedsButARunawayIsStillFoun
     FollowingCheck check({});
     Instant now{1h};
     for (int loop = 0; loop < 200; ++loop, now += 10ms) {
-      if (loop % 2 == 0) check.on_command(now, {800'000, 0});
+      if (loop % 2 == 0) check.on_command(now, {800'000, 0}, Source::kPlan);
       check.on_odometry(now, 0.8, 0);
     }
     now += 1s;

@@ -13,6 +13,9 @@ CheckedBase::CheckedBase(const io::Clock& clock, MotorBase& base, OdometryTolera
       overran_(restraints.add_flag(
           "base_overran",
           "the base's fault stands from before the restart; to clear it: " + how_to_clear_fault)),
+      stops_slowly_(restraints.add_flag(
+          "base_stops_slowly",
+          "the base stopped too slowly before the restart; to clear that: " + how_to_clear_fault)),
       check_(tolerance) {}
 
 void CheckedBase::add_odometry(Instant measured, double linear_m_s, double angular_rad_s) {
@@ -25,13 +28,18 @@ guard::Senses CheckedBase::sense() {
     check_.on_odometry(reading.measured, reading.linear_m_s, reading.angular_rad_s);
   });
   if (check_.take_overrun()) overran_.set(true);
+  if (check_.take_slow_stops()) stops_slowly_.set(true);
+  if (const auto stop = check_.take_stop()) timed_stops_.push(*stop);
   guard::Senses senses = base_.sense();
   const Restraints::InForce restraints = restraints_.take();
   senses.speed_limit_um_s = restraints.limit_um_s;
   senses.pins = pins_;
   const bool overran = overran_.is_set();
   // A stopped robot is often pushed, and the stop is then the better explanation.
-  if (senses.local_stop && !overran) {
+  if (stops_slowly_.is_set() && !overran) {
+    senses.local_stop = true;
+    stop_reason_ = log::Hindrance::BASE_STOPS_SLOWLY;
+  } else if (senses.local_stop && !overran) {
     stop_reason_ = base_.stop_reason();
   } else if (overran || check_.astray(clock_.now())) {
     senses.local_stop = true;
@@ -54,7 +62,7 @@ guard::Senses CheckedBase::sense() {
 
 void CheckedBase::send(const guard::Command& command) {
   base_.send(command);
-  check_.on_command(clock_.now(), command.velocity);
+  check_.on_command(clock_.now(), command.velocity, command.source);
 }
 
 }  // namespace leash::host

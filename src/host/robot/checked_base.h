@@ -20,7 +20,12 @@ class CheckedBase final : public MotorBase {
 
   // Any thread but the tick thread may make these two. Until it has odometry, nothing is checked.
   void add_odometry(Instant measured, double linear_m_s, double angular_rad_s);
-  void clear_fault() { overran_.set(false); }
+  void clear_fault() {
+    overran_.set(false);
+    stops_slowly_.set(false);
+  }
+  // Oldest first. For one thread.
+  bool take_timed_stop(robot::TimedStop& stop) { return timed_stops_.pop(stop); }
   // Counts a change of the models that may plan. From any thread.
   std::uint32_t add_pin() { return ++pins_; }
 
@@ -40,10 +45,12 @@ class CheckedBase final : public MotorBase {
   MotorBase& base_;
   Restraints& restraints_;
   Restraints::Flag& overran_;
+  Restraints::Flag& stops_slowly_;
   FollowingCheck check_;
   std::atomic<std::uint32_t> pins_ = 0;
   std::mutex adding_;
   boost::lockfree::spsc_queue<Reading, boost::lockfree::capacity<64>> readings_;
+  boost::lockfree::spsc_queue<robot::TimedStop, boost::lockfree::capacity<16>> timed_stops_;
   std::atomic<log::Hindrance::Reason> stop_reason_ = log::Hindrance::LOCAL_STOP;
 };
 

@@ -45,6 +45,9 @@ void Control::enter(const Event& event) {
       warn_("the motors get no commands until the base reports that it is at rest");
     }
   }
+  for (robot::TimedStop stop; options_.take_timed_stop && options_.take_timed_stop(stop);) {
+    robot_->pilot().on_timed_stop(board_.now(), stop);
+  }
   event(board_.now(), *robot_);
   pass_on_answer(board_.now());
   if (syncing_done_) set_syncing_done(robot_->pilot().is_syncing_done());

@@ -47,6 +47,7 @@ struct RobotOptions {
   std::function<std::vector<std::string>()> standing;   // Likewise.
   std::function<void(const RobotStatus&)> on_status;    // At the start, and on each change.
   std::function<void(log::Image)> keep_image;           // Of each admitted plan.
+  std::function<bool(robot::TimedStop&)> take_timed_stop;
   // True before anything tells of a model's `done`. False once the log has that, or has ended.
   std::function<void(bool)> on_syncing_done;
   std::function<void(Answer)> on_answer;  // Likewise, and after a task that it ends has ended.

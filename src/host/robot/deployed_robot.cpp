@@ -156,6 +156,7 @@ RobotOptions DeployedRobot::with_hooks(RobotOptions options) {
   options.stop_reason = [this] { return base_.stop_reason(); };
   options.inherited = [this] { return restraints_.inherited(); };
   options.standing = [this] { return restraints_.standing(); };
+  options.take_timed_stop = [this](robot::TimedStop& stop) { return base_.take_timed_stop(stop); };
   options.on_status = [this](const RobotStatus& status) { on_status(status); };
   options.keep_image = [this](log::Image image) { custodian_.keep_image(std::move(image)); };
   options.on_syncing_done = [this](bool syncing) {
@@ -185,9 +186,8 @@ void DeployedRobot::on_status(const RobotStatus& status) {
   const auto halt = status.motion == wire::HALTED ? status.hindrance : log::Hindrance::NONE;
   if (std::exchange(told_halt_, halt) == halt || ending_) return;
   if (halt == log::Hindrance::NONE) return voice_.inform("no longer halted");
-  const std::string more = halt == log::Hindrance::BASE_OVERRAN
-                               ? "to clear the fault: " + how_to_.clear_fault
-                               : std::string(status.note);
+  const std::string more = log::is_base_fault(halt) ? "to clear the fault: " + how_to_.clear_fault
+                                                    : std::string(status.note);
   voice_.inform(fmt::format("halted: {}{}{}", log::describe(halt), more.empty() ? "" : "; ", more));
 }
 

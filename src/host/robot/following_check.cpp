@@ -54,7 +54,8 @@ bool FollowingCheck::Shortfall::add(const Step& step) {
   return sum > 0 && asked > step.noise * kSlackS && step.at - since >= kLongestBurst - kTickPeriod;
 }
 
-void FollowingCheck::on_command(Instant sent, Velocity velocity) {
+void FollowingCheck::on_command(Instant sent, Velocity velocity, guard::Source source) {
+  stops_.on_command(sent, source);
   sent_[next_] = {sent, velocity};
   next_ = (next_ + 1) % sent_.size();
   if (velocity == Velocity{}) return;
@@ -84,6 +85,8 @@ void FollowingCheck::on_odometry(Instant measured, double linear_m_s, double ang
     told.include(before_gap_.high);
   }
   const std::array speeds{linear_m_s, angular_rad_s};
+  // What moves a robot that has just been blocked says nothing of its brakes.
+  if (blocked_at_ < measured - kBounce) stops_.on_odometry(measured, speeds);
   bool still = true;
   bool behind = false;
   for (std::size_t way = 0; way < excess_.size(); ++way) {

@@ -41,7 +41,8 @@ enum Severity { kDebug = 1, kInfo = 2, kWarning = 3, kError = 4 };
 
 Severity severity_of(const Record& record) {
   if (record.has_schedule() || record.has_started() || record.has_anchor()) return kDebug;
-  return record.has_missed() || record.has_refusals() ? kWarning : kInfo;
+  return record.has_missed() || record.has_refusals() || record.stop().too_slow() ? kWarning
+                                                                                  : kInfo;
 }
 
 // Messages are formatted directly, because building each as a tree took most of an export's time.

@@ -20,6 +20,8 @@ Result<Findings> verify(io::Disk& disk, std::ostream& out);
 
 // A row for each tick, or for each candidate of an unconfirmed one.
 Result<Findings> export_csv(io::Disk& disk, Window window, std::ostream& out);
+// A row for each stop that odometry timed.
+Result<Findings> export_stops(io::Disk& disk, Window window, std::ostream& out);
 // Commands, plans, events, and the images that the ring still has.
 Result<Findings> export_mcap(io::Disk& disk, Window window, std::ostream& out);
 

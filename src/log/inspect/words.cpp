@@ -56,6 +56,15 @@ std::string describe_refusals(const Refusals& refusals) {
   return text;
 }
 
+std::string describe_stop(const Stop& stop) {
+  return fmt::format(
+      "odometry showed rest {} ms after the lease ended on tick {}, and a fall of {} ms from "
+      "{:.2f} "
+      "m/s and {:.2f} rad/s{}",
+      stop.took_ms(), stop.lease_end_tick(), stop.braking_ms(), stop.from_linear_um_s() / 1e6,
+      stop.from_angular_urad_s() / 1e6, stop.too_slow() ? ", which is too slow" : "");
+}
+
 // A plan waits for a sync too, which the relay counts with the model's time.
 std::string describe_hindrance(const Hindrance& hindrance) {
   std::string words(describe(hindrance.reason()));
@@ -117,6 +126,8 @@ std::string describe(const Record& record, const Boot& boot) {
     case Record::kPriority:
       if (record.priority().weight() == 0) return "asks for the weight of its key";
       return fmt::format("asks for a weight of {:g}", record.priority().weight());
+    case Record::kStop:
+      return describe_stop(record.stop());
     case Record::kPin:
       return describe_pin(record.pin());
     case Record::BODY_NOT_SET:
