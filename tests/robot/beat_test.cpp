@@ -612,6 +612,18 @@ TEST_F(SlowedBeatTest, AStallInAStopWithNoTimeToSparePutsNoTickOffByOver7700Us) 
   EXPECT_LE(lateness_of(43), 7700us);
 }
 
+// Together they put the ramp 33 ms behind, and it has room for 28.
+TEST_F(SlowedBeatTest, AThirdStallOf12MsInAStopFromTopSpeedCostsTicksAndNotP3) {
+  cruise();
+  robot.local_stop = true;
+  for (const Tick tick : {41, 42, 43}) stall(tick, 12ms, true);
+  run_to(41, 300ms);
+  EXPECT_TRUE(commanded(42));
+  EXPECT_FALSE(commanded(43));
+  EXPECT_EQ(speed(), Velocity{});
+  missed_ticks_ = 1;
+}
+
 TEST(Boot, TicksThatAreSkippedBeforeTheFirstAreLogged) {
   rig::Switchboard board;
   rig::TestRobot robot(board, "picker", {});

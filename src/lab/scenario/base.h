@@ -20,6 +20,10 @@ struct BaseSpec {
   Duration timeout{};
   Duration link{};             // Each way, to a keeper.
   std::int32_t drift_ppm = 0;  // The most that a keeper's clock, and its board's, may drift.
+
+  [[nodiscard]] bool takes_commands_later() const {
+    return kind == Kind::kStamped || kind == Kind::kKeeper;
+  }
 };
 
 }  // namespace leash::lab
