@@ -80,7 +80,7 @@ void fill(log::Schedule& out, const guard::Schedule& schedule, const wire::Plan&
   }
 }
 
-void fill(log::Stop& out, const TimedStop& stop, guard::TickGrid grid) {
+void fill(log::TimedStop& out, const TimedStop& stop, guard::TickGrid grid) {
   out.set_lease_end_tick(grid.tick_at(stop.lease_end));
   out.set_from_linear_um_s(stop.from.linear_um_s);
   out.set_from_angular_urad_s(stop.from.angular_urad_s);

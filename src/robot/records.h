@@ -14,7 +14,7 @@ void fill(log::Boot& out, std::string_view robot, BootId boot, const guard::Limi
           guard::TickGrid grid);
 void fill(log::Schedule& out, const guard::Schedule& schedule, const wire::Plan& plan,
           std::string_view relay);
-void fill(log::Stop& out, const TimedStop& stop, guard::TickGrid grid);
+void fill(log::TimedStop& out, const TimedStop& stop, guard::TickGrid grid);
 void fill(log::Done& out, const wire::Plan& plan);
 void fill(log::Brake& out, const guard::Report& report);
 

@@ -193,7 +193,7 @@ TEST(EasedStop, AScheduleLeavesATickUnusedInTimeAndInDistance) {
 }
 
 TEST(EasedStop, ThePromisesStateHowManyCommandsTheFullBrakeTakesAtATimeoutOf50Ms) {
-  const auto tail = tail_from(kFlatOut, {.base = timing_out(50ms), .stop_within_um = 150'000});
+  const auto tail = tail_from({920'000, 0}, {.base = timing_out(50ms), .stop_within_um = 150'000});
   std::string page;
   std::getline(std::ifstream(LEASH_SOURCE_DIR "/docs/promises.md"), page, '\0');
   const std::string commands = std::to_string(tail.size() + 1);  // The last is zero.

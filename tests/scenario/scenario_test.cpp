@@ -27,6 +27,26 @@ TEST(Scenario, AnEmptyFileIsTheEverydayFleet) {
   EXPECT_TRUE(scenario.timeline.empty());
 }
 
+TEST(Scenario, OnlyABaseThatReadsNoDeadlineIsDrivenAsOneThatTimesOut) {
+  const auto limits_on = [](const std::string& base) {
+    return parse_scenario("limits.base_timeout_ms = 50\n[[robots]]\n" + base)
+        .value()
+        .robots[0]
+        .limits;
+  };
+  EXPECT_FALSE(limits_on("").base.only_times_out());
+  EXPECT_EQ(limits_on("").top, guard::Limits().top);
+  EXPECT_FALSE(limits_on("base = 'keeper'").base.only_times_out());
+  EXPECT_EQ(limits_on("base = 'timeout'").top.linear_um_s, 920'000);
+  EXPECT_EQ(limits_on("base = 'stamped'").base.timeout, 60ms);
+  EXPECT_THAT(error_of("[[robots]]\nbase = 'timeout'"), HasSubstr("base_timeout_ms = 50"));
+  EXPECT_THAT(error_of("[[robots]]\nbase_link_ms = 2"), HasSubstr("no effect without base"));
+  EXPECT_THAT(
+      error_of(
+          "limits = {base_timeout_ms = 50, expire_after_ms = 70}\n[[robots]]\nbase = 'stamped'"),
+      HasSubstr("at least 30 below"));
+}
+
 TEST(Scenario, EveryShippedFileLoads) {
   int files = 0;
   for (const auto& file : std::filesystem::directory_iterator(LEASH_SOURCE_DIR "/scenarios")) {

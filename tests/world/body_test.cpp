@@ -65,6 +65,65 @@ TEST_F(BodyTest, EndsUpInOnePlaceHoweverOftenItIsAdvanced) {
   EXPECT_EQ(often.motion().pose.yaw_rad, body_.motion().pose.yaw_rad);
 }
 
+class OtherBaseTest : public BodyTest {
+ protected:
+  void use(const std::string& base) {
+    scenario_ = parse_scenario(
+                    "limits.base_timeout_ms = 50\n[[robots]]\ncount = 1\n"
+                    "clock_drift_ppm = 0\nbase = '" +
+                    base + "'")
+                    .value();
+    body_ = Body(scenario_, 0);
+  }
+  [[nodiscard]] Duration begins_to_brake() const { return seen_.motors.at(1).at - kTickPeriod; }
+};
+
+TEST_F(OtherBaseTest, OneThatOnlyTimesOutTakesALateCommandAndCountsFromItsArrival) {
+  use("timeout");
+  command(0ms, 700ms, {500'000, 0});
+  body_.advance(2s, seen_);
+  EXPECT_FALSE(seen_.motors.at(0).discarded);
+  EXPECT_EQ(begins_to_brake(), 750ms);
+}
+
+TEST_F(OtherBaseTest, AStampedOneCountsFromTheStampAndActsOnlyWhenItLooks) {
+  use("stamped");
+  command(0ms, 25ms, {500'000, 0});
+  body_.advance(1s, seen_);
+  const Duration looked = seen_.motors.at(0).at;
+  EXPECT_TRUE(looked >= 25ms && looked < 35ms) << looked.count();
+  EXPECT_TRUE(begins_to_brake() >= 50ms && begins_to_brake() < 60ms);
+  EXPECT_EQ((begins_to_brake() - looked) % 10ms, 0ms);
+  command(1s, 1s + 60ms, {500'000, 0});
+  body_.advance(2s, seen_);
+  EXPECT_TRUE(seen_.motors.back().discarded);
+}
+
+TEST_F(OtherBaseTest, AKeeperSlewsBehindItsLinkAndEndsUpInOnePlaceHoweverOftenItIsAdvanced) {
+  use("keeper");
+  const SkewedClock clock = scenario_.nodes[0].clock;
+  const Pose before = body_.motion().pose;
+  keeper::Link link(scenario_.robots[0].limits, 7);
+  std::uint64_t read = 0;
+  body_.write(0ms, {.frame = link.hello(clock.read(0ms)).value()}, seen_);
+  body_.advance(100ms, seen_);
+  body_.firmware().deliver(100ms, clock, link, read);
+  const Instant sent = clock.read(100ms);
+  const guard::Command go{
+      .velocity = {1'000'000, 0}, .source = guard::Source::kPlan, .valid_until = sent + 40ms};
+  body_.write(100ms, {BootId{1}, sent, go, link.command(sent, go).value()}, seen_);
+  Body often = body_;
+  body_.advance(121ms, seen_);
+  EXPECT_EQ(seen_.motors.at(0).at, 101ms);
+  EXPECT_LE(seen_.motors.at(0).valid_until, go.valid_until);
+  EXPECT_EQ(body_.motion().velocity.linear_um_s, 30'000);
+  body_.advance(1s, seen_);
+  EXPECT_TRUE(body_.at_rest());
+  EXPECT_NEAR(before.distance_to(body_.motion().pose.position), 0.0014, 0.0001);
+  for (Duration time = 100ms; time < 1s; time += 777us) often.advance(time, seen_);
+  EXPECT_EQ(often.motion().pose.position.x_m, body_.motion().pose.position.x_m);
+}
+
 TEST_F(BodyTest, ATripEndsNearItsGoalAndTheNextFollowsTheDwell) {
   body_.advance(0s, seen_);
   const std::string first = body_.instruction();

@@ -16,7 +16,7 @@ class StopsExport final : public DatedVisitor {
  private:
   void on_dated_record(When /*time*/, const Record& record) override {
     if (!record.has_stop()) return;
-    const Stop& stop = record.stop();
+    const TimedStop& stop = record.stop();
     // A record's own tick is known to be in range, and this one is not.
     const When began =
         time_of(std::clamp<Tick>(stop.lease_end_tick(), 0, std::max<Tick>(record.tick(), 0)));

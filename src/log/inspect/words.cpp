@@ -56,7 +56,7 @@ std::string describe_refusals(const Refusals& refusals) {
   return text;
 }
 
-std::string describe_stop(const Stop& stop) {
+std::string describe_stop(const TimedStop& stop) {
   return fmt::format(
       "odometry showed rest {} ms after the lease ended on tick {}, and a fall of {} ms from "
       "{:.2f} "
