@@ -1,4 +1,6 @@
-# After a lost command of a brake, an uneven link crowds later steps (open)
+# After a lost command of a brake, an uneven link crowded later steps
+
+Area: stops. Status: fixed.
 
 **Found by** a model testing the latest fixes.
 
@@ -8,7 +10,7 @@ of 36 stops a pair came 1.6 to 3.8 ms too soon. With no loss none did.
 **Cause.** [After a loss](lost-brakes-draw-stop-out.md), each step is sent to leave 19.1 ms into its tick. With over 0.9 ms of
 jitter it is still on its way as the next tick begins, and counts as leaving then. It leaves later, and a quick step crowds it.
 
-**Fix.** None. Asking `left_at()` again when the waiting tick wakes was built, and run on the motor loop's rig, with 2,000 stops
+**First try.** Asking `left_at()` again when the waiting tick wakes was built, and run on the motor loop's rig, with 2,000 stops
 for each row. No pair was crowded. But a step that honours the true time no longer fits in its tick, so each further loss cost the stop
 another 20 ms. A late rest is worse than 0.018 m/s too soon, so it was undone. With a timeout of 100 ms, from 0.72 m/s:
 
@@ -22,5 +24,7 @@ another 20 ms. A late rest is worse than 0.018 m/s too soon, so it was undone. W
 Such jitter also spends [time that P3 lacks](lost-command-spends-time-p3-lacks.md) where the timeout and the ramp fill the 300 ms. At 50 ms
 and 1 m/s it brought rest at up to 304 ms on the rig with no other fault, and once at 317 ms with real processes and one loss.
 
-**Test.** `lost-brake-crowds-steps.py` and `uneven-link-spends-time-p3-lacks.py` in `tests/known-bugs/record`, which are expected to fail.
-The second has seen rest at 302 ms with no loss, and at 319 with one.
+**Fix.** That mend is back. Its only fault was late rests, and [a command that would make one is now withheld](../timeout-bases.md).
+
+**Test.** `MotorLoopTest.AfterALostBrakeAnUnevenLinkCrowdsNoStep`, and `test_a_lost_brake_on_an_uneven_link_crowds_no_step` and
+`test_an_uneven_link` in `tests/real/timeouts`.

@@ -1,4 +1,6 @@
-# A lost command, a stall and a freeze in one stop took it past 300 ms (open)
+# A lost command, a stall and a freeze in one stop took it past 300 ms
+
+Area: stops. Status: fixed.
 
 **Found by** a model testing the latest fixes.
 
@@ -8,7 +10,7 @@ and the board then froze. The wheels rested after 310 ms.
 **Cause.** A lost command may be leaving as the next tick begins, so the brake starts 19 ms behind. That is all the room
 that a stop has where the timeout and the ramp fill the 300 ms.
 
-**Fix.** None. Allowing no short step after such a loss was tried. The base then lapses before a whole step is allowed,
+**What was turned down at first.** Allowing no short step after such a loss was tried. The base then lapses before a whole step is allowed,
 so it is sent no brake at all: every lost command gives a stop of up to 300 ms in place of 264, to spare three faults
 one of 310. Two more were worked out on paper. An earlier `accept_by` stops no stall between the last check and the
 write, and would make each command on a slow link count as lost. Not sending a command that is too late leaves a base
@@ -20,5 +22,8 @@ limits from starting, the packaged config and both examples among them. Lowering
 have those robots drop each plan at full speed, and stand. A run-time limit slows plans, but not a turn on the spot, whose
 ramp is as long. Raising `brake` would claim what nobody measured. And 20 ms covers one loss and one stall, not more of each.
 
-**Test.** `tests/known-bugs/record/lost-command-spends-time-p3-lacks.py`, which is expected to fail. Leave 20 ms of the
-300 unused to avoid it.
+**Fix.** Both of those after all: [each command is tested against P3, and plans are slowed](../timeout-bases.md) on both axes. The promise is
+300 ms, and not 264.
+
+**Test.** `MotorLoopTest.NoLossesStallsOrUnevenLinkLeaveATimeoutBaseMovingAfter300Ms`, and `test_a_loss_a_stall_and_a_freeze_in_one_stop`
+in `tests/real/timeouts`.

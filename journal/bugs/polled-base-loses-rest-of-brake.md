@@ -1,4 +1,6 @@
-# One late read in a stop leaves a descriptor's controller to its timeout (open)
+# One late read in a stop left a descriptor's controller moving after 300 ms
+
+Area: stops. Status: fixed.
 
 **Found by** a model testing the latest fixes. 0.3.0 has it too.
 
@@ -9,8 +11,9 @@
 falls silent. With a longer one, `descriptor_base` has hidden its usual wait from the loop, so the later steps are late too. The
 last command that arrived was late by that wait, which is [time that P3 lacks](lost-command-spends-time-p3-lacks.md).
 
-**Fix.** None. Sending that step sooner by the usual wait was built, and run at 50 ms. Of 40 stops, 17 ended early in place of 19, and
+**First try.** Sending that step sooner by the usual wait was built, and run at 50 ms. Of 40 stops, 17 ended early in place of 19, and
 rest still came at 307 ms. With a reader at 500 Hz, 30 stops had a pair 2 ms too soon, in place of 6. It was undone.
 
-**Test.** `tests/known-bugs/library/polled-base-loses-rest-of-brake.py`, which is expected to fail. Leave 20 ms of the 300 unused,
-and rest comes in time.
+**Fix.** [The top speed leaves 20 ms to spare](../timeout-bases.md). The timeout may still end such a stop, but in time.
+
+**Test.** `test_a_controller_that_polls_a_pipe_and_once_skips_22_ms_of_reads` in `tests/real/timeouts`.

@@ -1,5 +1,7 @@
 # Two short stalls in one ramp cost a tick
 
+Area: stops. Status: fixed.
+
 **Found by** a model testing the latest fixes.
 
 **How it showed.** Two pauses of 11 ms in one stop lost a tick. The audit and the outside judge had been changed to
@@ -9,14 +11,14 @@ excuse that, and two tests were switched off.
 next stall.
 
 **Fix.** No tick waits over 7.7 ms while a [shorter step](../short-steps.md) is to be had. Both excuses are gone.
-**Still open** where a stop has no time to spare: late in an ease that needs the full rate, where the timeout and the ramp fill the 300 ms, or after
-three stalls. There a tick also waits for over 7.7 ms. The outside judge had lost that rule, and now waives it only in such stops.
+It came back where a stop had no time to spare: late in an ease, and where the timeout and the ramp filled the 300 ms.
+[Both now leave a tick unused](../timeout-bases.md). No stop can absorb stalls without end, and docs/promises.md says how many fit.
 
 **Test.** `BeatTest.TwoStallsOf11MsInOneStopCostNoTick`, unchanged, and
 `NoThreeStallsOf12MsCostATickAndThePowerMayFailAfterThem`. `ARampMakesUpForSoLittleJitterThatAStallOf18MsCostsNoTick`
 was wrong: it wanted a plan's whole step 9 ms after the last, which P4 forbids, and a shorter one is not durable.
 `StallsOfUpTo18MsAllThroughARampCostNoTickAndPutNoneOffForLong` has its stalls, and pins each tick's time as it did.
 `JitterThatAddsUpInOneRampLeavesRoomForAStallOf18Ms` has the rest of them in one lease.
-`tests/known-bugs/suites/stalls-in-a-stop-with-no-spare.py` and `stalls-late-in-an-ease.py` show what is left.
+`SlowedBeatTest` and `EasedBeatTest.TwoStallsOf11MsLateInAnEaseFromTopSpeedCostNoTick` have the stops with no time to spare.
 
 **Cost.** A stall of over 8.6 ms in a rise ends the lease.

@@ -1,0 +1,34 @@
+# Timing real stops from odometry
+
+Area: stops. Status: current.
+
+## The problem
+
+[A loaded robot took 0.53 s to stop](bugs/loaded-robot-passes-for-well.md), and nothing halted it. With `lag_ms = 60` it would have halted, but no figure told
+anyone what to set. The defaults must still pass motors with a time constant of 100 ms behind a mean of 100 ms, at 10 Hz, with noise or with counts of 3.5 cm.
+
+## Options
+
+| option | result |
+| --- | --- |
+| The time until a reading shows rest, against 300 ms plus the lag | On paper: a sound base with 200 ms of lag shows rest after up to 550 ms at 10 Hz, and the loaded one after 490. They overlap. |
+| The stop's distance | On paper: 26.5 cm loaded, and 27.5 cm sound with 150 ms of lag. |
+| Learn the lag from rises | Not built. Weak motors lag in a rise too, so the worst bases would earn the most excuse. |
+| A line through the fall's 80% and 20%. Lag moves it, and a load tilts it | 1,982 false halts. |
+| That, but no flatter than the distance after the 80% allows | 356 false halts. |
+| That, less 0.8 s times the odometry's roughness in the second before | **No false halt.** 16 stops were marked too slow. |
+
+The last three rows are 30,000 stops on each of the 17 sound drives of `tests/host/following_check_test.cpp`, from random speeds. The first two of them halted at
+80 ms of excess, and the last at 60. All 200 loaded bases halt in their first stop, on either axis, at 10 and 50 Hz, and the time is within 30 ms.
+
+The wrong guess was that one stop's shape is enough. At 10 Hz, counts of 3.5 cm can read 1.05, 0.7, 0.7, 0.35, 0.35, 0 on a sound base, which is a loaded
+robot's fall exactly. Only the readings before the stop show that this odometry is rough. Nearly all the false halts were on those counts.
+
+## What it does not find
+
+- At the default lag, falls of up to about 430 ms, which a filter could explain. A lower `lag_ms` finds them, and the export now shows what to set.
+- Stops that a fresh plan cuts short, or follows within about 0.2 s of rest. At expiry 500 that is most.
+- Stops from under three times the noise, and wheels that slide.
+- A ride that is all jolts counts as rough, so it needs slower stops, or more of them.
+
+It changes no command of a sound robot, so it costs no metres.
