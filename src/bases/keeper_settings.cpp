@@ -3,6 +3,7 @@
 #include <linux/can.h>
 #include <linux/can/raw.h>
 #include <net/if.h>
+#include <sys/file.h>
 #include <sys/socket.h>
 
 #include <cmath>
@@ -30,6 +31,11 @@ void read_serial(config::Table table, KeeperSettings& settings) {
 
 Result<io::Descriptor> open_serial(const KeeperSettings& settings) {
   io::Descriptor port(settings.where, O_RDWR | O_NOCTTY | O_NONBLOCK);
+  // Two readers would each get some of the bytes.
+  if (port.is_open() && flock(port.number(), LOCK_EX | LOCK_NB) != 0) {
+    return fail("another program has the keeper's serial port {}; stop that one", settings.where);
+  }
+  if (port.is_open()) port.keep_from_children();
   if (port.is_open() && make_raw(port.number(), settings.baud)) return port;
   return io::cannot("open the keeper's serial port", settings.where);
 }

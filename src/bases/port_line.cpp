@@ -2,6 +2,7 @@
 
 #include <linux/can.h>
 #include <poll.h>
+#include <sys/file.h>
 #include <unistd.h>
 
 #include <algorithm>
@@ -81,6 +82,7 @@ void PortLine::reopen() const {
   };
   replace(io::Descriptor("/dev/null", O_RDWR));
   if (const Result<io::Descriptor> port = open_port(settings_)) replace(*port);
+  flock(port_.number(), LOCK_EX | LOCK_NB);  // That descriptor let go of it as it closed.
 }
 
 }  // namespace leash::bases

@@ -182,14 +182,16 @@ def test_after_a_reset_it_ramps_from_rest_and_takes_nothing_from_before(site):
     firmware.check_envelope()
 
 
-def test_a_port_that_is_unplugged_is_opened_again(site):
+def test_a_port_is_kept_from_others_and_opened_again_if_it_is_unplugged(site):
     firmware = Firmware(site)
     start(site, firmware, 0.5)
     firmware.reaches(0.5)
+    assert says(site.robot(setup=SETUP, rest=firmware.config), "another program has the keeper's")
     firmware.replugging = True
     assert wait_for(lambda: not firmware.replugging, 10)
     plugged = now()
     assert wait_for(lambda: any(sent.v for _, sent in firmware.taken(plugged + 0.5)), 30)
+    assert says(site.robot(setup=SETUP, rest=firmware.config), "another program has the keeper's")
 
 
 def test_a_link_that_is_too_slow_is_named(site):
