@@ -90,7 +90,7 @@ const Target kScenarios(
     "scenarios", 20'000,
     [] {
       Inputs texts;
-      for (const auto& file : std::filesystem::directory_iterator("scenarios")) {
+      for (const auto& file : std::filesystem::recursive_directory_iterator("scenarios")) {
         if (const auto document = config::Document::load(file)) texts.push_back(document->text());
       }
       return texts;

@@ -1,6 +1,8 @@
 // What a scenario says of radios and places, and what it may not.
 #include <gmock/gmock.h>
 
+#include <filesystem>
+
 #include "base/time.h"
 #include "lab/world/body.h"
 
@@ -51,6 +53,24 @@ TEST(Keys, ANodeIsGivenOnlyTheRelaysThatItsConfigWouldList) {
   EXPECT_THAT(relays_of("remote:0"), ElementsAre("b-relays:0"));
   EXPECT_THAT(relays_of("far:0"), UnorderedElementsAre("a-relays:0", "a-relays:1", "b-relays:0"));
   EXPECT_EQ(scenario.resolve("relays").value().size(), 3);
+}
+
+TEST(Keys, WithNoPlacesARelayThatJoinsLateIsGivenEveryFounder) {
+  const Scenario scenario = parse_scenario("relays = {count = 5, join_at_s = [9]}").value();
+  EXPECT_EQ(scenario.first_relays(scenario.relays.nodes.end - 1).size(), 5);
+  EXPECT_EQ(scenario.first_relays(0).size(), 3);
+}
+
+TEST(Keys, EveryShippedScenarioLoads) {
+  int loaded = 0;
+  for (const auto& file :
+       std::filesystem::recursive_directory_iterator(LEASH_SOURCE_DIR "/scenarios")) {
+    if (file.is_directory()) continue;
+    const Result<Scenario> scenario = load_scenario(file);
+    EXPECT_TRUE(scenario) << scenario.error().message;
+    ++loaded;
+  }
+  EXPECT_GT(loaded, 40);
 }
 
 TEST(Keys, AnErrorGivesFileLineKeyAndMend) {
