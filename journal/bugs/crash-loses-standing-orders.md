@@ -20,3 +20,14 @@ causes ten syncs a second, also while the robot stands.
 Starting a batch for every hindrance but a wait for a turn was tried. It kept the reason, and changed the metres of 12
 drawn sites by under 1%. But `tools/checks/search` then failed twice, where it passes without: seed 10 of
 `useless-servers` drove 94.9% against a limit of 99, and seed 28 of `batching` 93.1% against 97. Why was not found.
+
+Now a hindrance is written within 0.5 s. By then a plan's batch has usually taken it along, or the robot stands, so its sync seldom holds a plan up.
+
+| within 0.5 s | metres of `strict-board`, 60 s, six seeds in sum | the search's 640 trials |
+| --- | --- | --- |
+| none | 5,262 | not run |
+| all but a wait for a turn | 5,256 | pass |
+| all (chosen) | 5,243 | pass |
+
+Single seeds differ by up to 2% either way, so those 0.4% may be noise. `long-expiry` lost under 0.1% on two seeds. Leaving out the wait for a turn would save a
+sync for each turn, but that wait is the commonest answer to "why did it stop?". `tests/real/log/test_crashes.py` kills a robot 1 s after its relay's reason.

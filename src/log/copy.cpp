@@ -1,5 +1,6 @@
 #include "log/copy.h"
 
+#include <algorithm>
 #include <ranges>
 
 #include "base/try.h"
@@ -10,32 +11,23 @@
 namespace leash::log {
 namespace {
 
-constexpr std::size_t kReadBytes = 1 << 20;
-
-// Nothing if it is gone, as the oldest segments and images go all the time.
-Result<std::optional<std::string>> read_whole(io::Disk& disk, const std::string& name) {
-  // Reserved space that fills while it is read would look like damage.
-  const bool grows = parse_segment({name}) && disk.being_written(name);
-  const std::uint64_t most =
-      grows ? read_intact_bytes(disk, name).value_or(UINT64_MAX) : UINT64_MAX;
-  std::string bytes;
-  while (bytes.size() < most) {
-    const Result<std::string> more = read_file(disk, name, bytes.size(), kReadBytes);
-    if (!more && !TRY(disk.size_of(name))) return std::nullopt;
-    if (!more) return tl::unexpected(more.error());
-    bytes += *more;
-    if (more->size() < kReadBytes) break;
-  }
-  // A block ends in a zero.
-  if (bytes.size() > most) bytes.resize(most + 1);
-  return bytes;
-}
+constexpr std::uint64_t kReadBytes = 1 << 20;
 
 Result<> copy_file(io::Disk& from, io::Disk& to, const std::string& name) {
-  const std::optional<std::string> bytes = TRY(read_whole(from, name));
-  if (!bytes) return {};
+  std::uint64_t left = UINT64_MAX;
+  // Reserved space that fills while it is read would look like damage. A block ends in a zero.
+  if (parse_segment({name}) && from.being_written(name)) {
+    left = read_intact_bytes(from, name).map([](auto bytes) { return bytes + 1; }).value_or(left);
+  }
   const std::unique_ptr<io::File> file = TRY(to.create(name));
-  return file->append(*bytes).and_then([&] { return file->sync(); });
+  for (std::uint64_t offset = 0; left > 0; offset += kReadBytes) {
+    const Result<std::string> bytes = read_file(from, name, offset, std::min(left, kReadBytes));
+    // The oldest segments and images go all the time.
+    if (!bytes && !TRY(from.size_of(name))) return to.remove(name);
+    TRY(bytes.and_then([&](const std::string& read) { return file->append(read); }));
+    left = bytes->size() < kReadBytes ? 0 : left - kReadBytes;
+  }
+  return file->sync();
 }
 
 }  // namespace

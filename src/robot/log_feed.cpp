@@ -70,9 +70,9 @@ void LogFeed::note_hindrance(Instant now, log::Hindrance::Reason reason, Instant
   }
   const bool was_ordered = std::exchange(ordered_to_stand_, log::is_an_order(reason));
   if ((was_ordered || ordered_to_stand_) && !closed_) prompt(now);
-  // Each turn ends in NO_TURN, so a sync for that would be one for each turn.
-  const bool is_a_fault = reason != log::Hindrance::NONE && reason != log::Hindrance::NO_TURN;
-  if (is_a_fault && !closed_ && !failing_) due_ = std::min(due_, now + kHindranceWithin);
+  if (reason != log::Hindrance::NONE && !closed_ && !failing_) {
+    due_ = std::min(due_, now + kHindranceWithin);
+  }
 }
 
 void LogFeed::count(Instant now, guard::Refusal refusal) {

@@ -147,9 +147,11 @@ struct IdlePorts : robot::PilotPorts {
 TEST(Notes, ARelaysReasonIsWrittenWithinHalfASecond) {
   IdlePorts ports;
   const Instant now(10s);
-  robot::LogFeed feed({Instant(1s)}, ports);
-  feed.note_hindrance(now, Hindrance::NO_SERVERS, now);
-  EXPECT_LE(feed.next_flush(), now + 500ms);
+  for (const auto reason : {Hindrance::NO_SERVERS, Hindrance::NO_TURN}) {
+    robot::LogFeed feed({Instant(1s)}, ports);
+    feed.note_hindrance(now, reason, now);
+    EXPECT_LE(feed.next_flush(), now + 500ms);
+  }
 }
 
 TEST(Notes, ADoneIsWrittenAtOnceAndIsUnsyncedUntilThatSucceeds) {

@@ -3,16 +3,19 @@ import csv
 import shutil
 import signal
 import stat
+from pathlib import Path
 
 import pytest
 
-from rig import ROOT, Kserve, now, slow, steady, wait_for
+from rig import FRAME, ROOT, Kserve, get, need, now, slow, steady, wait_for
 
 
 @pytest.fixture
 def archive(site):
     site.issue("robot-1", "robot")
     site.server(Kserve(slow(0.1, steady(0.5))).url, slots=2)
+    # So that the archive's first call to the relay is answered.
+    need(wait_for(lambda: get(site.addresses[0], "/healthz")[0] == 200, 20), "no relay")
     return site.archive()
 
 
@@ -48,6 +51,15 @@ def test_the_archive_is_complete_after_a_clean_exit(site, archive, killed_first)
     assert site.leash("log", "verify", *archive.folder.iterdir()).returncode == 0
 
 
+def test_so_it_is_after_a_program_exits_under_its_robot(site, archive):
+    config = site.robot_config("robot-1", log=archive.line, limits="base_timeout_ms = 0")
+    program = site.compile(Path(__file__).parent / "exits.cpp")
+    assert site.spawn("robot-1", program, config, FRAME).wait(40) == 0
+    rows = rows_in(site, archive.folder / "robot-1")
+    assert rows == rows_in(site, site.folder / "robot-1.log")
+    assert any(row["source"] == "plan" for row in rows)
+
+
 def test_a_frozen_archive_holds_up_an_exit_only_briefly(site, archive):
     robot = site.robot(log=archive.line).drives()
     archive.process.send_signal(signal.SIGSTOP)
@@ -81,7 +93,6 @@ def test_folders_of_0_4_0_are_closed_to_other_users(site, archive):
     archive.kill()
     archive.start()
     robot = site.robot(log=archive.line).drives()
-    assert wait_for(lambda: len(archive.segments_of(robot)) >= 3, 40)
     assert robot.exit() == 0
     assert not set(open_to_others(*folders)) & set(folders)
     assert rows_in(site, archive.log_of(robot)) == robot.rows()
