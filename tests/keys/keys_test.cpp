@@ -293,7 +293,10 @@ class KeysInUse : public KeysCommand {
   }
   void start(std::list<Leash>& nodes, const std::string& role, const std::string& name,
              const std::string& text) {
-    nodes.emplace_back(fmt::format("{} {}", role, config(name, text).string()));
+    const Leash& node = nodes.emplace_back(fmt::format("{} {}", role, config(name, text).string()));
+    // Until then a SIGHUP would end it.
+    const std::string ready = role == "relay" ? " listens" : " started";
+    ASSERT_TRUE(eventually([&] { return node.output().find(ready) != std::string::npos; }));
   }
   std::filesystem::path robot_config(const std::string& name) {
     return config(name, fmt::format("key = '{0}.key'\nhardware = 'pretend'\n"
