@@ -1,5 +1,7 @@
 # What a fault cost
 
+Area: status. Status: current from "The estimate is deleted"; the rest is history.
+
 ## The problem
 
 A report charged a fault with the fall in its robots' metres a second, against the ten seconds before.
@@ -63,3 +65,25 @@ pool all were within that bound. On a short one, these were not:
 The first has about the right mean, 44 m against 39. But even the true mean would be 24 m out on one seed, since the twin's
 metres depend on who had a turn. So these get no figure. Smaller and larger costs on a short pool do. Running the twin
 would settle it in the simulator, at a run for each fault, but an audit has only the records.
+
+## The estimate is deleted
+
+It was wrong in two releases, each time where faults met. It took a degraded pace for a later fault's baseline (51 m of about 1,100), and
+ranked the worst outage last, with a dash. Each mend had added a rule about when not to trust it.
+
+| option | why not, or why |
+| --- | --- |
+| More rules for the estimate | No record holds what would have happened. |
+| A twin for every fault, always | A scenario may repeat a fault thousands of times, and one run of 10,000 robots takes many minutes. |
+| Twins only on request | Nearly every report would say "not known", though most are of small fleets whose twins take a second. |
+| Twins until some wall time has passed | One seed would give different reports on different machines. |
+| Twins up to 16 runs and 120,000 robot-seconds; else one for each spell; else none. Chosen | A robot-second takes about 1 ms of a core, so that is two minutes at most, shared among the cores. |
+
+A twin for each fault is not enough. If the pool and all relays die together, either twin stands just as long, and both cost about 0 m. So faults that
+overlap form a spell, which has a twin of its own. Real runs have no twins, and rank spells by their measured pace.
+
+The first twin was to be the parsed scenario less some events. But the audit reads the scenario's text, and would have judged the twin
+by a speed limit that it never had. So a twin is a scenario file, and is audited like any other.
+
+The table and the sentence of a report also gave two longest stands, 30.8 and 51.0 s: one was a fault's share of a stand, and the other
+the whole. Both now give the whole stand of the spell.

@@ -1,5 +1,7 @@
 # One verdict, from relays that remember
 
+Area: status. Status: current, but the rule for a slow camera is replaced by green-needs-evidence.md.
+
 ## The problem
 
 With 15 of 20 servers dead, nothing on the page was red. A relay drops a silent node after 5 s, and a

@@ -20,6 +20,9 @@ groups:
         annotations:
           summary: "The fleet needs attention: {{ $labels.cause }}. `leash status` says more."
 
+      # The verdict "unknown" has no alert, since a site may switch its robots off at night. If yours
+      # never does, alert on leash_fleet_finding{cause="no_robots"} too.
+
       - alert: LeashNoRelayOpen
         expr: absent(leash_relay_open == 1)
         for: 30s

@@ -1,5 +1,7 @@
 # With a slowed model, status flapped to well while robots crawled
 
+Area: status. Status: fixed.
+
 **Found by** a model testing status.
 
 **How it showed.** With most answers late, robots drove at a tenth of their speed. Up to 60% of the verdicts were
@@ -19,7 +21,9 @@ Until then, the verdict was green between the relay's complaints. Now a robot wh
 plans are late creeps at once, until its plans have joined for 2 s or the relay has not said so for 10.
 `Odometer.LatenessThatComesBackLastsUntilPlansJoin` tests that.
 
-**Still open.** A few verdicts are green before that relapse, or once the pool has been short for 10 s. Holding the
-finding from the first complaint left none in six runs, but failed `Cluster.NoOutageLeavesARobotCreepingOnceItIsOver`:
+A few verdicts were still green before that relapse, or once the pool had been short for 10 s. Holding the
+finding from the first complaint left none in six runs, but failed a test that no outage leaves a finding behind:
 the first lucky plan looks just like the end of an outage.
-`tests/known-bugs/watch/crawl-flaps-to-well.py`.
+
+**The last fix.** That test asked for what nobody can know. Both are now a finding until the robot has driven for 1.5 s, and the rules
+above are gone: see [Green needs evidence](../green-needs-evidence.md). `tests/real/status/test_verdict.py` has the trigger.

@@ -1,5 +1,7 @@
 # Status was green while robots crawled
 
+Area: status. Status: fixed.
+
 **Found by** a model running a fleet with short plans, and one attacking status.
 
 **How it showed.** Plans that ended before the expiry left a robot at a third of its speed. A late camera went unnamed
@@ -16,3 +18,5 @@ and the second excused a whole measurement, so a model testing status hid a craw
 **Test.** The two `Odometer` tests.
 
 **Cost.** It takes two measurements, 15 to 30 s.
+
+**Since then.** That rule and its `Odometer` tests were replaced: see [Green needs evidence](../green-needs-evidence.md).

@@ -1,5 +1,7 @@
 # A robot with jammed wheels raised no alert
 
+Area: status. Status: fixed.
+
 **Found by:** a model testing status and alerts.
 
 **How it showed:** The verdict was green one second in four, which restarted the alert's five minutes each
@@ -14,4 +16,4 @@ distance is credited only once a whole metre has gone by without that halt.
 
 **Test:** `Cluster.JammedWheelsAreASteadyWarningAndDriveNoMetres`.
 
-**Cost:** The warning outlasts its cause by one metre. The first retry is still green, for about a second.
+**Cost:** The warning outlasts its cause by one metre. The first retry was still green, so a jam now stands from its first halt.

@@ -1,5 +1,7 @@
 # Robots with a late camera crawled under a green verdict
 
+Area: status. Status: fixed.
+
 **Found by:** the developers, and shown again by a model testing status and alerts.
 
 **How it showed:** Cameras of 15 frames a second that were 70 ms late gave 0.31 of 1 m/s. A camera that fell
@@ -19,3 +21,5 @@ drove at 0.28.
 
 **Cost:** None. The fall to 2 frames a second takes 22 s to show, since the robot's own figure for its frame
 period follows slowly. On a short pool, only the length of plans is judged.
+
+**Since then.** That rule and its `Odometer` tests were replaced: see [Green needs evidence](../green-needs-evidence.md).

@@ -1,5 +1,7 @@
 # A pause cut exit() short
 
+Area: status. Status: fixed.
+
 **Found by** a model testing the latest fixes.
 
 **How it showed.** A C++ program that was paused for 11 s as it braked for `exit()` ended on waking, with no clean end in
@@ -15,6 +17,5 @@ its log and no sign-off. After a pause of 4 s, its listener missed 3 to 5 of 10 
 **Cost.** None.
 
 After 11 s, 4 of 49 exits still did not sign off, one of them a return from `main()`. Their logs ended cleanly, and status called the
-robot unheard. The relay closes a link that has been silent so long, and an exit does not wait to attach anew. Those that were seen to
-sign off had done that in time, and those that failed had not. **Still open.** Waiting would slow each exit of a robot with no relay, and a
-redial can be put off for 1.5 s, so that was not built. `tests/known-bugs/library/paused-exit-does-not-sign-off.py` shows it.
+robot unheard. The relay closes a link that has been silent so long, and an exit did not wait to attach anew. Those that were seen to
+sign off had done that in time, and those that failed had not. Now [a farewell waits for its echo](farewell-unheard.md).

@@ -3,6 +3,7 @@
 #include <unistd.h>
 
 #include <algorithm>
+#include <array>
 #include <cstdio>
 #include <cstdlib>
 #include <filesystem>
@@ -13,6 +14,7 @@
 
 #include "cli/command.h"
 #include "lab/report/conclude.h"
+#include "lab/report/twins.h"
 #include "lab/run/processors.h"
 #include "lab/search/search.h"
 #include "lab/sim/simulate.h"
@@ -23,6 +25,9 @@ namespace {
 constexpr std::uint64_t kMaxSeed = std::uint64_t{1} << 62;
 constexpr std::uint64_t kTrialsPerLine = 1000;
 
+// Indexed by report::Twins.
+constexpr auto kTwinsNames = std::to_array<std::string_view>({"auto", "all", "none"});
+
 struct SimFlags {
   std::filesystem::path scenario;
   std::filesystem::path out;
@@ -30,6 +35,7 @@ struct SimFlags {
                         .jobs = static_cast<unsigned>(lab::allowed_processors().size())};
   std::optional<std::uint64_t> replay;
   bool shrink = false;
+  std::string twins = "auto";
 };
 
 Result<Exit> conclude(const std::filesystem::path& dir) {
@@ -55,6 +61,9 @@ Result<Exit> simulate(const SimFlags& flags) {
   prefer_huge_pages();
   const lab::Scenario scenario = TRY(lab::load_scenario(flags.scenario));
   TRY(sim::simulate(scenario, flags.out, flags.search.jobs));
+  const auto twins =
+      static_cast<report::Twins>(std::ranges::find(kTwinsNames, flags.twins) - kTwinsNames.begin());
+  TRY(report::simulate_twins(scenario, flags.out, twins, flags.search.jobs));
   return conclude(flags.out);
 }
 
@@ -136,6 +145,12 @@ void add_sim(CLI::App& app) {
       [flags] { return run(*flags); });
   auto* out = command.add_option("--out", flags->out, "The folder for the records and the report");
   auto* scenario = command.add_option("scenario", flags->scenario, "A scenario file")->needs(out);
+  command
+      .add_option("--twins", flags->twins,
+                  "Find what faults cost, by a run without each; auto: if that is quick")
+      ->check(CLI::IsMember(std::vector<std::string>(kTwinsNames.begin(), kTwinsNames.end())))
+      ->capture_default_str()
+      ->needs(scenario);
   auto* search =
       command
           .add_option("--search", flags->search.seeds, "Try the random fleets of this many seeds")

@@ -194,6 +194,7 @@ Json status_json(const Overview& fleet, const std::vector<Finding>& findings) {
                  {"metres_per_s", or_null(fleet.figures.metres_per_s)},
                  {"fresh_share", or_null(fleet.figures.fresh_share)},
                  {"wait_max_s", or_null(fleet.figures.wait_max_s)},
+                 {"slowest_stop_s", or_null(fleet.figures.slowest_stop_s)},
                  {"missed_ticks", missed_ticks}};
   for (const Finding& finding : findings) status["findings"].push_back(json_of(finding));
   for (std::size_t i = 0; i < kRobotStates.size(); ++i) {
@@ -272,6 +273,7 @@ Json robot_json(const Overview& fleet, const Registry::Robot& entry) {
   json["hindrance"] = text_or_null(hindrance_of(robot).value_or(""));
   json["pause"] = text_or_null(pause_of(robot).value_or(""));
   json["notes"] = notes_of(robot);
+  json["restraints"] = text_or_null(telemetry.restraints());
   json["speed_limit_m_s"] =
       only_if(robot.has_speed_limit_m_s(), rounded(robot.speed_limit_m_s(), 1000));
   json["held_s"] = only_if(state_of(robot) == kHeld, robot.held_ms() / 1e3);
@@ -290,6 +292,10 @@ Json robot_json(const Overview& fleet, const Registry::Robot& entry) {
   json["build"] = text_or_null(telemetry.build());
   json["boot"] = boot_of(robot);
   json["driven_m"] = static_cast<double>(telemetry.driven_mm()) / 1e3;
+  const bool timed = telemetry.timed_stops() > 0;
+  json["timed_stops"] = telemetry.timed_stops();
+  json["last_stop_s"] = only_if(timed, telemetry.last_stop_ms() / 1e3);
+  json["slowest_stop_s"] = only_if(timed, telemetry.slowest_stop_ms() / 1e3);
   json["spent_s"] = Json();
   for (std::size_t use = 0; const std::uint64_t ticks : telemetry.spent().ticks()) {
     json["spent_s"][word_for(kUses, use++)] = static_cast<double>(ticks) / kTicksPerSecond;

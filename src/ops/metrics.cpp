@@ -247,6 +247,10 @@ std::string fleet_metrics(const Overview& fleet, const std::vector<Finding>& fin
     metrics.add("fleet_robots", "Robots, each once.", fleet.robots_by_state[i],
                 {{"state", word_for(kRobotStates, i)}});
   }
+  if (const std::optional<double> slowest_s = fleet.figures.slowest_stop_s) {
+    metrics.add("fleet_slowest_stop_seconds",
+                "Of those that odometry timed since the robots' boots.", *slowest_s);
+  }
   std::size_t wanted = fleet.short_pool ? fleet.short_pool->servers_wanted : 0;
   // How many more it takes is not known until one has been timed.
   const auto is_short = std::ranges::any_of(fleet.states.relays(), &RelayState::short_of_slots);

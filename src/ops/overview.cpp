@@ -21,10 +21,15 @@ constexpr std::uint32_t kSlowedBy = 2;
 Figures figures_of(const Registry& registry, bool any_unheard) {
   double heard = 0, rated = 0, metres_per_s = 0, wanting = 0, fresh = 0;
   std::vector<std::uint32_t> waits_ms;
+  Figures figures;
   for (const auto& [name, entry] : registry.robots()) {
     const RobotState& robot = entry.state;
     if (!is_heard(robot)) continue;
     ++heard;
+    if (robot.telemetry().timed_stops() > 0) {
+      figures.slowest_stop_s =
+          std::max(figures.slowest_stop_s.value_or(0), robot.telemetry().slowest_stop_ms() / 1e3);
+    }
     if (wants_to_move(robot)) waits_ms.push_back(robot.waited_ms());
     if (!robot.has_rates()) continue;
     ++rated;
@@ -32,7 +37,6 @@ Figures figures_of(const Registry& registry, bool any_unheard) {
     wanting += robot.rates().wanting_share();
     fresh += robot.rates().fresh_share();
   }
-  Figures figures;
   if (heard == 0 && any_unheard) return figures;
   std::ranges::sort(waits_ms);
   figures.wait_max_s = waits_ms.empty() ? 0 : waits_ms.back() / 1e3;

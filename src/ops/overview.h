@@ -19,6 +19,7 @@ struct Figures {
   std::optional<double> fresh_share;
   std::optional<double> wait_p50_s;
   std::optional<double> wait_max_s;
+  std::optional<double> slowest_stop_s;  // By odometry, since the robots' boots.
 };
 
 // A pool on which robots take turns. What is not known is 0.

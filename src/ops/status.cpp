@@ -60,6 +60,11 @@ std::string pool_text(const Json& pool) {
   return text + '\n';
 }
 
+std::string stops_text(const Json& slowest_s) {
+  if (slowest_s.is_null()) return "none has been timed by odometry";
+  return fmt::format("the slowest took {:.0f} ms by odometry", 1e3 * slowest_s.get<double>());
+}
+
 std::string robots_text(std::string_view title, const Json& robots, const char* key) {
   if (robots["count"] == 0) return "";
   std::string text = fmt::format("\n{}: {}\n", title, robots["count"].dump());
@@ -111,12 +116,12 @@ std::string to_text(const Json& status) {
   const Json& limited = status["robots_with_notes"]["limited"];
   std::string text = fmt::format(
       "{}{}\nRobots    {}{}\nDriving   {} in all; a plan for {} of the time wanted; longest wait "
-      "{}\nRefused   {}\n\n{}\n{}\n",
+      "{}\nStops     {}\nRefused   {}\n\n{}\n{}\n",
       verdict_text(status["findings"]), pool_text(status["short_pool"]), listed(status["robots"]),
       limited == 0 ? "" : fmt::format("; {} under a speed limit", limited.dump()),
       with_unit(status["metres_per_s"], "m/s"), percent(status["fresh_share"]),
-      with_unit(status["wait_max_s"], "s"), listed(status["refusals"]), relays_text(status),
-      models_text(status["models"]));
+      with_unit(status["wait_max_s"], "s"), stops_text(status["slowest_stop_s"]),
+      listed(status["refusals"]), relays_text(status), models_text(status["models"]));
   text += row("Build", {"relays", "servers", "robots"});
   for (const Json& build : status["builds"]) {
     text += row(build["build"].is_null() ? "(not said)" : build["build"],

@@ -4,6 +4,7 @@
 
 #include <utility>
 
+#include "guard/limits.h"
 #include "log/hindrance.h"
 #include "ops/names.h"
 
@@ -127,8 +128,9 @@ std::string words_for(int hindrance, const wire::Telemetry& telemetry) {
 
 std::optional<Trouble> halt_of(const RobotState& robot) {
   const wire::Telemetry& telemetry = robot.telemetry();
-  // An overrun stands until someone clears it, even if the robot has no task or has exited.
-  if (state_of(robot) == wire::HALTED || telemetry.hindrance() == log::Hindrance::BASE_OVERRAN ||
+  // A fault of the base stands until someone clears it, even if the robot has no task or has
+  // exited.
+  if (state_of(robot) == wire::HALTED || log::is_base_fault(telemetry.hindrance()) ||
       (telemetry.hindrance() == log::Hindrance::BASE_ASTRAY && !robot.has_sign_off())) {
     const auto why = hindrance_of(robot);
     return Trouble{&robot, Trouble::kHalted, why ? "halted: " + *why : "halted"};
@@ -242,10 +244,17 @@ std::vector<std::string> notes_of(const RobotState& robot) {
   if (!is_heard(robot)) return {};
   const wire::Telemetry& telemetry = robot.telemetry();
   std::vector<std::string> notes;
-  if (robot.has_speed_limit_m_s()) {
+  if (!telemetry.restraints().empty()) {
+    notes.push_back("under " + as_text(telemetry.restraints()));
+  } else if (robot.has_speed_limit_m_s()) {
     notes.push_back(fmt::format("limited to {:.3g} m/s", robot.speed_limit_m_s()));
   }
   if (!telemetry.note().empty()) notes.push_back(as_text(telemetry.note()));
+  if (telemetry.slowest_stop_ms() > guard::kStopWithin / 1ms) {
+    notes.push_back(fmt::format("the slowest of its {} took {} ms, and the last {} ms",
+                                counted(telemetry.timed_stops(), "timed stop"),
+                                telemetry.slowest_stop_ms(), telemetry.last_stop_ms()));
+  }
   if (telemetry.missed_ticks() > 0) {
     notes.push_back(
         fmt::format("missed {} since its boot", counted(telemetry.missed_ticks(), "tick")));

@@ -42,7 +42,7 @@ Versions versions_in(const States& states);
 std::optional<std::string> hindrance_of(const RobotState& robot);
 // Of a hold or a sign-off, which are no trouble: its age, and any tasks that were left unfinished.
 std::optional<std::string> pause_of(const RobotState& robot);
-// What is worth knowing, and is no trouble: a limit, what it inherited, and missed ticks.
+// What is worth knowing, and is no trouble: its restraints, slow stops and missed ticks.
 std::vector<std::string> notes_of(const RobotState& robot);
 // Worst first. `served` is absent where the fleet's versions are not all known.
 std::vector<Trouble> troubles_of(const RobotState& robot, const std::optional<Versions>& served);

@@ -1,7 +1,9 @@
 // The live page. It asks the watcher, never a relay, so more browsers cost the fleet nothing.
 'use strict';
 
-const VERDICTS = { well: 'Well', short: 'Well, taking turns', warning: 'Warning', fault: 'Fault' };
+const VERDICTS = {
+  well: 'Well', short: 'Well, taking turns', unknown: 'Not known', warning: 'Warning', fault: 'Fault',
+};
 const RELAY_CLASSES = { open: 'good', reserve: 'soft' };
 const OLD_AFTER_S = 4;
 const GAP_AFTER_S = 2.5;  // Rounds are a second apart, unless the watcher was frozen.
@@ -63,7 +65,7 @@ function showRelays(relays) {
     ['Relay', 'state', 'robots', 'slots', 'busy', 'load', ...keyrings ? ['keyring'] : []],
     relays.map((relay) => [html('span', { title: relay.build ?? '' }, relay.name),
       html('span', { class: RELAY_CLASSES[relay.state] ?? 'bad', title: relay.why ?? '' },
-        relay.state === 'open' ? relay.duty : relay.state),
+        relay.state === 'open' ? relay.duty : spaced(relay.state)),
       number(relay.robots), number(relay.slots), number(relay.busy_slots), percent(relay.load),
       ...keyrings ? [html('span', { class: 'warn' }, relay.keyring ?? '–')] : []]));
 }
@@ -83,7 +85,7 @@ function showModels(models) {
       `${names.join(', ')}${rest > 0 ? ` and ${number(rest)} more` : ''}: ${health}. `;
   }));
   byId('cancelled').hidden = !models.some((model) => model.latency_ms > CANCELLED_AFTER_MS);
-  const outcomes = ['planned', 'late', 'invalid', 'failed', 'recalled'];
+  const outcomes = ['planned', 'late', 'invalid', 'failed', 'recalled', 'unanswered'];
   showTable('outcomes', ['Model', ...outcomes, 'pinned'], models.map((model) =>
     [nameOf(model), ...outcomes.map((outcome) => number(model.outcomes[outcome])),
       number(model.pinned_robots)]));
@@ -99,18 +101,21 @@ function showTrouble({ count, first }, all) {
     html('li', { class: kind, 'data-key': name }, robotButton(name), ` ${trouble}`)));
 }
 
-function showPaused({ count, first }) {
-  byId('paused').hidden = count === 0;
-  patch(byId('paused-count'), number(count));
-  patch(byId('paused-list'), ...first.map(({ name, pause }) =>
-    html('li', { 'data-key': name }, robotButton(name), ` ${pause}`)));
+// `key` names the words that follow each robot.
+function showRobots(id, { count, limited, first }, key) {
+  byId(id).hidden = count === 0;
+  patch(byId(`${id}-count`),
+    `${number(count)}${limited > 0 ? `, ${number(limited)} under a speed limit` : ''}`);
+  patch(byId(`${id}-list`), ...first.map((robot) =>
+    html('li', { 'data-key': robot.name }, robotButton(robot.name), ` ${robot[key]}`)));
 }
 
 function showStatus(status) {
   patch(byId('legend'), ...Object.entries(status.robots).map(([state, count]) =>
     html('span', {}, html('i', { class: state }), `${number(count)} ${spaced(state)}`)));
   showPool(status.short_pool);
-  showPaused(status.robots_paused);
+  showRobots('paused', status.robots_paused, 'pause');
+  showRobots('notes', status.robots_with_notes, 'notes');
   showRelays(status.relays);
   showModels(status.models);
   showRefusals('refusals', status.refusals);

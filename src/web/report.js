@@ -1,7 +1,7 @@
 // Fills report.html from the data in it.
 'use strict';
 
-const { headline, lines, remarks, report } = JSON.parse(byId('data').textContent);
+const { headline, lines, remarks, spell_order, report } = JSON.parse(byId('data').textContent);
 const { scenario } = report;
 
 byId('headline').textContent = headline;
@@ -24,17 +24,34 @@ showTable('shares', ['Robots', 'metres', 'wanting, s', 'server, s', 'against wei
     .map(([name, share]) => [name, number(share.metres), number(share.wanting_s),
       number(share.server_s), percent(share.against_weight)]));
 
-// Worst first. The plots label each with its place here.
-const faults = [...report.faults].sort((a, b) =>
-  (b.metres_lost ?? -1) - (a.metres_lost ?? -1) || b.without_lease_max_ms - a.without_lease_max_ms);
+// Worst first, and so within each spell. The plots label each fault with its place here.
+const spells = spell_order.map((place) => report.spells[place]).map((spell) => ({
+  ...spell,
+  faults: spell.faults.map((place) => report.faults[place])
+    .sort((a, b) => b.metres_lost - a.metres_lost),
+}));
+const faults = spells.flatMap((spell) => spell.faults);
+const places = new Map(faults.map((fault, place) => [fault, place]));
 const nameOf = (fault, place) => `${place + 1}. ${fault.kind} ${fault.target}`;
+const when = ({ at_s, until_s }) => `${Number(at_s.toFixed(1))}–${Number(until_s.toFixed(1))}`;
+
+function rowsOf(spell) {
+  const pace = `${number(spell.metres_per_s_before, 1)} → ${number(spell.metres_per_s_during, 1)}`;
+  const figures = [when(spell), pace, number(spell.metres_lost),
+    number(spell.without_lease_max_ms / 1000, 1)];
+  const name = (fault) => nameOf(fault, places.get(fault));
+  if (spell.faults.length === 1) return [[name(spell.faults[0]), ...figures]];
+  return [[`${spell.faults.length} faults together`, ...figures], ...spell.faults.map((fault) =>
+    [html('span', { class: 'part' }, name(fault)), when(fault), '', number(fault.metres_lost), ''])];
+}
 byId('fault-section').hidden = faults.length === 0;
+byId('fault-title').textContent =
+  `Faults, ${spells[0]?.metres_lost === null ? 'slowest' : 'worst'} first`;
+byId('no-twin').hidden = faults.every((fault) => fault.metres_lost !== null);
 byId('overlap').hidden = !faults.some((fault) => fault.overlaps);
-showTable('faults', ['Fault', 'when, s', 'metres lost', 'longest without a plan, s'],
-  faults.map((fault, place) => [nameOf(fault, place),
-    `${Number(fault.at_s.toFixed(1))}–${Number(fault.until_s.toFixed(1))}`,
-    `${number(fault.metres_lost)}${fault.overlaps ? ' *' : ''}`,
-    number(fault.without_lease_max_ms / 1000, 1)]));
+showTable('faults',
+  ['Fault', 'when, s', 'm/s before, during', 'metres lost', 'longest without a plan, s'],
+  spells.flatMap(rowsOf));
 
 const NAMED_UP_TO = 4;  // With more faults, or a narrow plot, a label is only the number.
 const LABELLED_UP_TO = 30;

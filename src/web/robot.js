@@ -1,7 +1,7 @@
 // Picking one robot, and what is shown of it. Its name is kept in the page's address.
 'use strict';
 
-const MOST_MATCHES = 8;
+const MOST_MATCHES = 6;
 const CLEARANCE = 30;  // Pixels.
 const floor = new Floor(byId('floor'), (name) => pickInView(name, false));
 let timeline = null;
@@ -41,8 +41,13 @@ async function showRobot() {
     return patch(byId('robot'), html('p', {}, `${name}: ${robot.message}`));
   }
   const refused = Object.entries(robot.refusals).map(([reason, count]) => `${count} ${reason}`);
+  const spent = Object.entries(robot.spent_s ?? {}).filter(([, seconds]) => seconds >= 0.5)
+    .map(([use, seconds]) => `${number(seconds)} s ${use}`);
   const facts = [
-    `Epoch ${robot.epoch} on ${robot.relay}`,
+    robot.metres_per_s !== null && `${number(robot.metres_per_s, 2)} m/s`,
+    robot.x_m !== null && `at x ${number(robot.x_m, 1)} m and y ${number(robot.y_m, 1)} m`,
+    robot.last_stop_s !== null && `last stop ${number(1000 * robot.last_stop_s)} ms`,
+    `epoch ${robot.epoch} on ${robot.relay}`,
     `weight ${robot.weight}`,
     robot.pinned_version && `pinned to ${robot.pinned_version}`,
     robot.build && `build ${robot.build}`,
@@ -51,11 +56,12 @@ async function showRobot() {
     html('p', {}, html('b', {}, robot.name),
       ` is ${robot.pause ?? robot.state}${robot.cause === 'no_turn' ? ' for its turn' : ''}. `,
       html('span', { class: 'bad' }, robot.trouble ? `In trouble: ${robot.trouble}. ` : ''),
+      robot.notes.length > 0 ? `Notes: ${robot.notes.join('; ')}. ` : '',
       'Instruction: ',
       robot.instruction ? html('q', {}, html('bdi', {}, robot.instruction)) : 'none'),
     html('p', { class: 'soft' }, `${facts.filter(Boolean).join(', ')}. `,
-      `Since its boot: ${number(robot.driven_m)} m, `,
-      `${number(robot.missed_ticks)} missed ticks, `,
+      `Since its boot: ${number(robot.driven_m)} m; `,
+      spent.length > 0 ? `time wanted: ${spaced(spent.join(', '))}; ` : '',
       `plans refused: ${spaced(refused.join(', ')) || 'none'}. `,
       robot.waited_s === null ? '' : `${number(robot.waited_s, 1)} s since its last metre.`));
   if (!(events instanceof Error)) timeline.show(events, robot.silent_s);
@@ -108,6 +114,12 @@ byId('find').onkeydown = (event) => {
   const step = { ArrowDown: 1, ArrowUp: -1 }[event.key];
   // A robot that has not yet said where it is can still be picked by its whole name.
   if (event.key === 'Enter' && typed) pickFound(matches()[chosen] ?? typed);
+  // The first Escape ends only the search.
+  if (event.key === 'Escape' && event.target.value !== '') {
+    event.stopPropagation();
+    event.target.value = '';
+    showMatches();
+  }
   if (step === undefined) return;
   event.preventDefault();
   showMatches(chosen + step);

@@ -141,40 +141,21 @@ TEST(Figures, ARobotThatStandsThroughAFailoverHasStoppedWhenEverItsTripBegan) {
   EXPECT_GT(report.failovers.at(0).without_lease.quantile(0.01), 5s);
 }
 
-TEST(Figures, EachFaultHasACostAndTheWorstIsNamedFirst) {
+TEST(Figures, RecordsAloneGiveAFaultItsPaceAndItsStandButNoCost) {
   const std::string keys = "kind = 'link'\nloss = 0\nfor_s = 3\ntarget = 'pickers:0'\n";
   Doctor run("[[faults]]\nat_s = 0\n" + keys + "[[faults]]\nat_s = 2\n" + keys);
   run.robot() = known_journey();
   const Report report = run.audit();
-  EXPECT_FALSE(report.faults.at(0).metres_lost) << "nothing came before it";
   const auto costly = std::ranges::find(report.faults, 2s, &FaultMark::at);
   ASSERT_NE(costly, report.faults.end());
   EXPECT_EQ(costly->robots, 1);
-  EXPECT_NEAR(costly->metres_lost.value_or(0), 3, 0.01)
-      << "it stood for 3 s, and its rest after the trip is no loss";
+  EXPECT_FALSE(costly->metres_lost);
+  EXPECT_FALSE(report.spells.at(0).pace_before) << "nothing came before it";
   EXPECT_EQ(costly->longest_lapse, 3s);
   EXPECT_TRUE(costly->overlaps);
   const std::string text = report::to_text({report});
-  EXPECT_LT(text.find("At 2 s, link of pickers:0 cost 3 m"), text.find("At 0 s, link"));
-  EXPECT_THAT(text, HasSubstr("At 0 s, link"));
-}
-
-TEST(Figures, ALastingFaultIsNotChargedForALaterOne) {
-  Doctor run(
-      "[[faults]]\nat_s = 2\nkind = 'link'\nloss = 0\ntarget = 'pickers:0'\n"
-      "[[faults]]\nat_s = 7\nkind = 'link'\nloss = 0\ntarget = 'pickers:0'\n");
-  run.robot() = known_journey();
-  std::int64_t to_goal_um = 9'000'000;
-  run.robot().trips = {{0s, 1, false, to_goal_um}};
-  for (records::Motor& row : run.robot().motors) {
-    row.trip = 1;
-    row.source = row.at < 7s ? Source::kPlan : Source::kStop;
-    row.velocity = {row.at < 7s ? 1'000'000 : 0, 0};
-    row.to_goal_um = to_goal_um -= row.velocity.linear_um_s / kTicksPerSecond;
-  }
-  const Report report = run.audit();
-  EXPECT_NEAR(report.faults.front().metres_lost.value_or(9), 0, 0.01);
-  EXPECT_GT(report.faults.back().metres_lost, 0.9);
+  EXPECT_THAT(text, HasSubstr("At 0 s, link of pickers:0 and 2 more faults: the fleet drove"));
+  EXPECT_THAT(text, HasSubstr("are not known"));
 }
 
 TEST(Distribution, QuantilesAreNeverLowAndBarelyHigh) {

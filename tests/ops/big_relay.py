@@ -32,8 +32,9 @@ def robot_name(index: int) -> str:
 
 def state(robots: int, seconds: float, *, halted: int = 0, missing_ticks: int = 0,
           dead_servers: int = 0, short: bool = False, held: int = 0, pinned: bool = False,
-          just_woke: bool = False) -> bytes:
-    """The last robots by name are halted, and the first have missed ticks or are held."""
+          just_woke: bool = False, low_disks: int = 0, limited: int = 0, slowed: bool = False,
+          signed_off: bool = False) -> bytes:
+    """The last robots by name are halted. The first have any other trouble, or are held."""
     draw = random.Random(1)
     parts = [field(1, '<i>relay'), field(2, 1), field(11, int(short)), field(23, int(just_woke))]
     if short:
@@ -44,16 +45,25 @@ def state(robots: int, seconds: float, *, halted: int = 0, missing_ticks: int = 
         telemetry = (field(1, draw.uniform(0, 800) + 10 * math.sin(yaw))
                      + field(2, draw.uniform(0, 500) - 10 * math.cos(yaw)) + field(3, yaw)
                      + field(7, int(place < missing_ticks)) + field(9, INSTRUCTION)
-                     + field(14, 2 * stands) + field(42, 500))
+                     + field(14, 2 * stands) + field(42, 500) + field(160, b'')
+                     + (field(13, 9.0) if place < low_disks else b''))
         rates = field(1, 0.5) + field(2, 1.0) + field(3, 0.5)
         motion = field(14, 90_000) if place < held else field(4, 4 if stands else place % 4)
-        parts.append(field(4, field(1, name) + field(3, 1) + motion + field(5, place % 50 * 1000)
-                           + field(8, telemetry) + field(13, rates)
-                           + (field(9, 'v1') + field(11, 1) if pinned else b'')))
+        robot = (field(1, name) + field(3, 1) + motion + field(5, place % 50 * 1000)
+                 + field(8, telemetry) + field(13, rates)
+                 + (field(9, 'v1') + field(11, 1) if pinned else field(11, int(short)))
+                 + (field(160, 0.3) if place < limited else b''))
+        parts.append(field(20, robot + field(15, field(1, 1))) if signed_off else field(4, robot))
     parts += [field(5, field(1, f's{i}') + field(2, 'v1' if pinned and i < 2 else MODEL)
-                    + field(4, 1) + field(7, 3000 * (i < dead_servers)))
+                    + field(4, 1) + field(7, 3000 * (i < dead_servers))
+                    + (field(6, 400) + field(162, 100) if slowed else b''))
               for i in range(robots // 2)]
     return field(1, b''.join(parts))
+
+
+def cut_off_relay() -> bytes:
+    """To add to a state: one that has run for a minute, and hears nobody."""
+    return field(1, field(1, 'lonely') + field(10, 60_000))
 
 
 def moving(robots: int, **troubles: int) -> Callable[[], bytes]:

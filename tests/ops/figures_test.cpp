@@ -1,5 +1,6 @@
 // The figures of the live page and of `leash status`.
 #include "log/record.pb.h"
+#include "ops/metrics.h"
 #include "ops/scene.h"
 
 namespace leash::ops {
@@ -86,6 +87,26 @@ TEST_F(Figure, OldMissedTicksAndLimitsAreNotesAndNoTrouble) {
   EXPECT_EQ(notes["count"], 40);
   EXPECT_EQ(notes["limited"], 1);
   EXPECT_EQ(notes["first"][0]["notes"], "limited to 0.3 m/s; missed 1 tick since its boot");
+}
+
+TEST_F(Figure, RestraintsHaveTheirOwnersAndStopsTheirTimes) {
+  EXPECT_TRUE(next()["slowest_stop_s"].is_null());
+  robot(0).set_speed_limit_m_s(0.3F);
+  robot(0).mutable_telemetry()->set_restraints("a limit of 0.3 m/s from 10.0.0.7");
+  for (const auto& [place, ms] : {std::pair{1, 530}, {2, 260}}) {
+    wire::Telemetry& stops = *robot(place).mutable_telemetry();
+    stops.set_timed_stops(4);
+    stops.set_last_stop_ms(250);
+    stops.set_slowest_stop_ms(ms);
+  }
+  const Json status = next();
+  EXPECT_EQ(status["slowest_stop_s"], 0.53);
+  const Json& notes = status["robots_with_notes"]["first"];
+  ASSERT_EQ(notes.size(), 2);
+  EXPECT_EQ(notes[0]["notes"], "under a limit of 0.3 m/s from 10.0.0.7");
+  EXPECT_EQ(notes[1]["notes"], "the slowest of its 4 timed stops took 530 ms, and the last 250 ms");
+  EXPECT_THAT(fleet_metrics(monitor_.fleet(), monitor_.findings()),
+              testing::HasSubstr("leash_fleet_slowest_stop_seconds 0.53"));
 }
 
 TEST_F(Figure, ADeadRelaysCallsStayForTheRestOfTheirMinute) {

@@ -43,6 +43,14 @@ target = "relays:0"
 {more}
 '''
 KILL_SERVERS = '[[faults]]\nat_s = {at}\nkind = "kill"\ntarget = "pool:{which}"\n'
+CONTRAST = '''
+const light = (colour) => colour.match(/\\d+/g).slice(0, 3)
+  .reduce((sum, part, i) => sum + [0.2126, 0.7152, 0.0722][i] * (part / 255) ** 2.2, 0.05);
+const mark = document.querySelector(arguments[0]);
+const ratio = light(getComputedStyle(mark).color) /
+  light(getComputedStyle(mark.closest('section')).backgroundColor);
+return Math.max(ratio, 1 / ratio);
+'''
 FRAME_GAPS = '''
 const [done, times] = [arguments[0], []];
 requestAnimationFrame(function next(time) {
@@ -163,7 +171,7 @@ class Pages(unittest.TestCase):
             self.assertTrue(url.startswith(origin), url)
 
     def test_a_report_stands_alone_and_marks_its_faults(self) -> None:
-        faults = KILL_SERVERS.format(at=3.9, which=0) + KILL_SERVERS.format(at=12, which='1-5')
+        faults = KILL_SERVERS.format(at=3.9, which=0) + KILL_SERVERS.format(at=12, which='0-5')
         subprocess.run([LEASH, 'sim', *self.scenario(16, faults)], check=True,
                        stdout=subprocess.DEVNULL)
         report = (self.scratch / 'out/report.html').rename(self.scratch / 'alone.html')
@@ -173,7 +181,7 @@ class Pages(unittest.TestCase):
         self.assertEqual(self.count('rect.fault'), 9)
         self.assertEqual(self.count('path.series[d*=L]'), 3)
         self.assertEqual(self.browser.find_element('css selector', '#faults td').text,
-                         '1. kill pool:1-5')
+                         '1. kill pool:0-5')
         self.expect_labels_on_their_faults()
         self.expect_sound('report.png', 'nothing')
         self.become_phone()
@@ -189,9 +197,53 @@ class Pages(unittest.TestCase):
         subprocess.run([LEASH, 'sim', *self.scenario(30, faults)], check=True,
                        stdout=subprocess.DEVNULL)
         self.browser.get((self.scratch / 'out/report.html').as_uri())
-        self.assertEqual(self.count('#faults td:first-child'), 31)
+        self.assertEqual(self.count('#faults .part'), 31)
         self.assertEqual(self.js('return byId("faults").scrollHeight'),
                          self.js('return byId("faults").clientHeight'))
+
+    def fault_rows(self, faults: list[tuple[str, str, int, int]], *flags: str) -> list[list[str]]:
+        """Of the report on a fleet that drives about 5.7 m/s. A fault is its kind, target, start
+        and length."""
+        text = FLEET.format(seconds=120, more='').partition('[[faults]]')[0]
+        for kind, target, at, lasts in faults:
+            text += f'[[faults]]\nkind = "{kind}"\ntarget = "{target}"\nat_s = {at}\n'
+            text += f'for_s = {lasts}\n' + 'factor = 4\n' * (kind == 'slow')
+        (self.scratch / 'fleet.toml').write_text(text)
+        subprocess.run([LEASH, 'sim', self.scratch / 'fleet.toml', '--out', self.scratch / 'out',
+                        *flags], check=True, stdout=subprocess.DEVNULL)
+        self.browser.get((self.scratch / 'out/report.html').as_uri())
+        rows = self.js('''return [...byId('faults').querySelectorAll('tr')].slice(1)
+            .map((row) => [...row.children].map((cell) => cell.textContent))''')
+        said = re.findall(r'at most ([\d,]+) ms', self.text('remark-list'))
+        self.assertAlmostEqual(max(int(ms.replace(',', '')) for ms in said) / 1000,
+                               max(float(row[4] or 0) for row in rows), delta=0.06)
+        return list(rows)
+
+    def test_a_report_ranks_faults_by_what_their_twins_drove(self) -> None:
+        rows = self.fault_rows([('slow', 'pool', 40, 20), ('kill', 'pool', 55, 60)])
+        self.assertEqual([row[0] for row in rows],
+                         ['2 faults together', '1. kill pool', '2. slow pool'])
+        self.assertAlmostEqual(int(rows[1][3]), 5.7 * 55, delta=40)
+
+        rows = self.fault_rows([('kill', 'pool', 40, 30), ('kill', 'relays', 60, 30)])
+        lost = {row[0].split()[-1]: int(row[3]) for row in rows}
+        self.assertAlmostEqual(lost['relays'], 5.7 * 20, delta=25)
+        self.assertAlmostEqual(float(rows[0][4]), 51, delta=2)
+
+        rows = self.fault_rows([('kill', 'relays', 10, 60), ('pause', 'pickers:0', 90, 3)])
+        self.assertEqual(rows[0][0], '1. kill relays')
+        self.assertAlmostEqual(int(rows[0][3]), 5.7 * 60, delta=40)
+
+    def test_an_outage_by_two_faults_at_once_comes_first_with_twins_or_without(self) -> None:
+        faults = [('pause', 'pickers:0', 20, 3), ('kill', 'relays:steering', 50, 30),
+                  ('kill', 'pool', 50, 30), ('pause', 'pickers:1', 100, 3)]
+        first = self.fault_rows(faults)[0]
+        self.assertEqual(first[:2], ['2 faults together', '50–80'])
+        self.assertRegex(first[2], r'^5\.\d → 0\.\d$')
+        self.assertAlmostEqual(int(first[3]), 5.7 * 30, delta=25)
+        self.expect_sound('spells.png', 'nothing')
+        self.assertEqual(self.fault_rows(faults, '--twins', 'none')[0], [*first[:3], '–', first[4]])
+        self.assertIn('no such twin', self.browser.find_element('id', 'no-twin').text)
 
     def expect_labels_on_their_faults(self) -> None:
         """Each touches the line at its own fault's start, and no other label."""
@@ -218,7 +270,7 @@ class Pages(unittest.TestCase):
             self.wait_for('robot', 'drive to')
             self.wait_for('timeline', 'Lease from frame')
             self.wait_for('timeline', 'Epoch')
-            self.wait_for('cause', '4 of 6 servers are dead or cut off')
+            self.wait_for('cause', '4 of 6 servers are silent (stopped, dead or cut off)')
             self.assertEqual(self.text('verdict'), 'Fault')
             history = json.loads(get(url + 'fleet.json'))['history']
             self.assertTrue(0 < max(row['metres_per_s'] or 0 for row in history) < 6.02)
@@ -244,7 +296,7 @@ class Pages(unittest.TestCase):
                 self.assertIn(f'leash_fleet_verdict{{level="{level}"}} 1', get(url + 'metrics'))
 
     def test_the_list_has_the_worst_first_and_keeps_clicks_focus_and_selection(self) -> None:
-        with self.watching(60, halted=1, missing_ticks=40) as url:
+        with self.watching(60, halted=1, low_disks=40) as url:
             worst = self.browser.find_element('css selector', '#trouble-list button')
             name = worst.text
             self.assertIn('camera', self.js('return arguments[0].parentNode.textContent', worst))
@@ -254,7 +306,7 @@ class Pages(unittest.TestCase):
             self.assertEqual(len(json.loads(status(url, '--json', '--all')[1])['all_robots']), 60)
 
             self.js('arguments[0].focus(); getSelection().selectAllChildren(arguments[0])', worst)
-            self.state = big_relay.state(60, 0, halted=3, missing_ticks=40)
+            self.state = big_relay.state(60, 0, halted=3, low_disks=40)
             self.wait_for('trouble-count', '43')
             self.assertEqual(self.browser.switch_to.active_element, worst)
             self.assertEqual(self.js('return getSelection().toString()'), name)
@@ -323,6 +375,65 @@ class Pages(unittest.TestCase):
             self.wait_for('cause', 'has just woken from a pause')
             self.assertNotIn('dead or cut off', self.js('return document.body.innerText'))
 
+    def test_the_banner_names_a_slowed_model_a_cut_off_relay_and_dropped_tasks(self) -> None:
+        with self.watching(40, short=True, slowed=True) as url:
+            self.wait_for('cause', 'a call takes 400 ms, and took 100 ms')
+            self.assertNotIn('would carry', self.text('pool-words'))
+            self.expect_sound('slowed.png', url)
+            self.state = big_relay.state(40, 0, signed_off=True)
+            self.wait_for('cause', '40 of 40 robots signed off with unfinished tasks')
+            self.assertEqual(self.text('verdict'), 'Warning')
+            self.expect_sound('signed-off.png', url)
+            for scheme in 'light', 'dark':
+                self.browser.execute_cdp_cmd('Emulation.setEmulatedMedia', {
+                    'features': [{'name': 'prefers-color-scheme', 'value': scheme}]})
+                self.assertGreater(self.js(CONTRAST, 'i.signed_off'), 3)
+        relays = [big_relay.serve(lambda: big_relay.state(4, 0)),
+                  big_relay.serve(big_relay.cut_off_relay)]
+        with serving('watch', *relays, '--listen', '127.0.0.1:0') as (url, _):
+            self.browser.get(url)
+            self.wait_for('cause', 'cut off from every robot, server and other relay: lonely')
+            self.assertIn('cut off', self.text('relays'))
+
+    def test_no_robots_are_not_green_and_old_missed_ticks_are_no_trouble(self) -> None:
+        with self.watching(40, missing_ticks=30, limited=2) as url:
+            self.wait_for('notes-count', '30, 2 under a speed limit')
+            self.assertEqual(self.text('verdict'), 'Well')
+            self.assertNotIn('in trouble', self.js('return document.body.innerText'))
+            self.browser.find_element('css selector', '#notes-list button').click()
+            self.wait_for('robot', 'limited to 0.3 m/s; missed 1 tick since')
+            self.assertRegex(self.text('robot'), r'0\.50 m/s, at x [\d.]+ m and y [\d.]+ m')
+            self.expect_sound('notes.png', url)
+        servers = big_relay.field(1, big_relay.field(5, big_relay.field(1, 's')))
+        with serving('watch', big_relay.serve(lambda: servers), '--listen', '127.0.0.1:0') as (
+                url, _):
+            self.browser.get(url)
+            self.wait_for('cause', 'no robot is connected')
+            self.assertEqual((self.text('verdict'), status(url)[0]), ('Not known', 4))
+
+    def test_escape_ends_a_search_before_it_closes_the_robot(self) -> None:
+        with self.watching(40):
+            find = self.browser.find_element('id', 'find')
+            find.send_keys('b>7', Keys.ENTER)
+            self.wait_for('robot', big_relay.robot_name(7))
+            find.send_keys('b>1', Keys.ESCAPE)
+            hidden = 'return [byId("matches").hidden, byId("picked").hidden]'
+            self.assertEqual(self.js(hidden), [True, False])
+            find.send_keys(Keys.ESCAPE)
+            self.assertEqual(self.js(hidden), [True, True])
+
+    def test_what_a_finger_can_press_is_44_pixels_high(self) -> None:
+        self.become_phone()
+        with self.watching(40, short=True, halted=1, held=2, limited=1) as url:
+            self.js('pick(floor.robots.name[0])')
+            self.wait_for('robot', 'epoch')
+            sizes = self.js('''return [...document.querySelectorAll('button, input')]
+                .filter((one) => one.offsetWidth > 0)
+                .map((one) => Math.min(one.offsetWidth, one.offsetHeight))''')
+            self.assertGreater(len(sizes), 10)
+            self.assertGreaterEqual(min(sizes), 44)
+            self.expect_sound('targets-phone.png', url)
+
     def test_search_takes_arrow_keys_and_stays_above_a_phones_panel(self) -> None:
         self.become_phone()
         with self.watching(40, short=True) as url:
@@ -334,10 +445,10 @@ class Pages(unittest.TestCase):
             self.assertEqual(self.js('''return [...byId('matches').children].filter((match) => {
                 const { left, top } = match.getBoundingClientRect();
                 return document.elementFromPoint(left + 9, top + 9) === match;
-            }).length'''), 9)
+            }).length'''), 7)
             self.expect_sound('search-phone.png', url)
             find.send_keys(Keys.ENTER)
-            self.expect_in_view(big_relay.robot_name(26))
+            self.expect_in_view(big_relay.robot_name(24))
             self.expect_sound('found-phone.png', url)
 
     def test_a_robot_that_is_tapped_low_on_the_floor_is_not_covered(self) -> None:
@@ -373,7 +484,7 @@ class Pages(unittest.TestCase):
     def test_a_silent_robots_epoch_ends_where_it_was_last_heard(self) -> None:
         with self.watching(4):
             self.js('pick(floor.robots.name[0])')
-            self.wait_for('robot', 'Epoch')
+            self.wait_for('robot', 'epoch')
             heard, silent = self.js('''return [0, 5].map((silentS) => {
                 const event = { kind: 'attached', ago_s: 10, epoch: 1, relay: 'a', frame: 0 };
                 new Timeline('timeline').show([event], silentS);

@@ -35,19 +35,12 @@ struct Second {
   // Sums of each row's speed, which are in proportion to the distance.
   std::int64_t all_um_s = 0;
   std::int64_t unleased_um_s = 0;
-  // These leave out each trip's first second, which its first plan is allowed.
-  std::int64_t under_way_ticks = 0;
-  std::int64_t queued_ticks = 0;  // No plan had driven for over a second.
-  std::int64_t down_ticks = 0;    // Of those two, the robot was not running.
-  std::int64_t wheels_um = 0;     // Turning at the top rate counts as driving at the top speed.
-  std::int64_t server_us = 0;     // Of slots' time.
+  std::int64_t server_us = 0;  // Of slots' time.
 
   Second& operator+=(const Second& more) {
-    for (const auto count :
-         {&Second::progress_um, &Second::wanting_ticks, &Second::fresh_ticks, &Second::trips,
-          &Second::stops, &Second::jolts, &Second::all_um_s, &Second::unleased_um_s,
-          &Second::under_way_ticks, &Second::queued_ticks, &Second::down_ticks, &Second::wheels_um,
-          &Second::server_us}) {
+    for (const auto count : {&Second::progress_um, &Second::wanting_ticks, &Second::fresh_ticks,
+                             &Second::trips, &Second::stops, &Second::jolts, &Second::all_um_s,
+                             &Second::unleased_um_s, &Second::server_us}) {
       this->*count += more.*count;
     }
     return *this;
@@ -58,9 +51,8 @@ struct Progress {
   Second total;
   std::vector<Second> seconds;  // Of the whole run.
   Duration longest_wait{};
-  std::vector<Span> wanting;    // Each trip of the whole run.
-  std::vector<Lapse> lapses;    // Likewise.
-  std::int64_t to_goal_um = 0;  // At the run's end. 0: it rests.
+  std::vector<Span> wanting;  // Each trip of the whole run.
+  std::vector<Lapse> lapses;  // Likewise.
 };
 
 Progress measure_progress(const Evidence& evidence);

@@ -51,9 +51,23 @@ struct FaultMark {
 
   // What it cost the robots that it can touch.
   std::int64_t robots = 0;
-  std::optional<double> metres_lost;  // None if no estimate can be trusted.
+  std::optional<double> metres_lost;  // Against a simulated twin without it, if there is one.
   Duration longest_lapse{};
-  bool overlaps = false;  // With another fault, so that it is less sure which cost what.
+  bool overlaps = false;  // Its spell has other faults, which may cost the same metres.
+};
+
+// Faults that come together. See spells_of().
+struct SpellMark {
+  std::size_t first = 0;  // Among the report's faults.
+  std::size_t end = 0;
+  Duration calm_from{};  // When the faults before it had all been made or undone.
+  Duration at{};
+  Duration until{};
+  // Of the whole fleet, in m/s. None where the run has no whole second of that time.
+  std::optional<double> pace_before;
+  std::optional<double> pace_during;
+  std::optional<double> metres_lost;  // Against a twin with none of its faults.
+  Duration longest_lapse{};           // Whole, of any robot that one of its faults can touch.
 };
 
 // One fault of relays, as their robots felt it.
@@ -116,6 +130,7 @@ struct Report {
   std::vector<double> pool_busy_by_second;
 
   std::vector<FaultMark> faults;
+  std::vector<SpellMark> spells;
   std::vector<Failover> failovers;
   Budget budget;
   std::map<std::string, Cost> costs;  // By "robots", "relays", "servers" or an equipment's name.

@@ -9,6 +9,7 @@
 #include "lab/audit/audit.h"
 #include "lab/records/folder.h"
 #include "lab/report/table.h"
+#include "lab/report/twins.h"
 #include "web/assets.h"
 
 namespace leash::report {
@@ -19,6 +20,7 @@ std::string to_html(const audit::Report& report) {
   using Json = nlohmann::ordered_json;
   Json data = {{"headline", headline_of(report)},
                {"remarks", remarks_on(report)},
+               {"spell_order", worst_spells_first(report)},
                {"report", Json::parse(to_json(report))}};
   for (const auto& [label, value, heading, bad] : table_of(report)) {
     data["lines"].push_back(
@@ -39,6 +41,7 @@ std::string to_html(const audit::Report& report) {
 
 Result<audit::Report> conclude(const std::vector<std::filesystem::path>& dirs) {
   audit::Report report = TRY(audit::audit_run(dirs));
+  TRY(read_twins(dirs.front(), report));
   TRY(records::write_text(dirs.front() / "report.json", to_json(report)));
   TRY(records::write_text(dirs.front() / "report.html", to_html(report)));
   return report;

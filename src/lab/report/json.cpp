@@ -2,6 +2,7 @@
 
 #include <cmath>
 #include <nlohmann/json.hpp>
+#include <numeric>
 
 #include "base/time.h"
 
@@ -32,6 +33,8 @@ Json of(const audit::Share& share) {
           {"server_s", share.server_s},
           {"against_weight", share.against_weight}};
 }
+
+Json or_null(std::optional<double> value) { return value ? Json(*value) : Json(); }
 
 Json rounded(std::vector<double> series) {
   for (double& value : series) value = std::round(value * 1e4) / 1e4;
@@ -155,9 +158,21 @@ void add_details(const audit::Report& report, Json& json) {
   for (const audit::FaultMark& fault : report.faults) {
     json["faults"].emplace_back(of(fault)).update(
         {{"robots", fault.robots},
-         {"metres_lost", fault.metres_lost ? Json(*fault.metres_lost) : Json()},
+         {"metres_lost", or_null(fault.metres_lost)},
          {"without_lease_max_ms", to_ms(fault.longest_lapse)},
          {"overlaps", fault.overlaps}});
+  }
+  json["spells"] = Json::array();
+  for (const audit::SpellMark& spell : report.spells) {
+    std::vector<std::size_t> faults(spell.end - spell.first);
+    std::iota(faults.begin(), faults.end(), spell.first);
+    json["spells"].push_back({{"at_s", to_seconds(spell.at)},
+                              {"until_s", to_seconds(spell.until)},
+                              {"faults", faults},
+                              {"metres_per_s_before", or_null(spell.pace_before)},
+                              {"metres_per_s_during", or_null(spell.pace_during)},
+                              {"metres_lost", or_null(spell.metres_lost)},
+                              {"without_lease_max_ms", to_ms(spell.longest_lapse)}});
   }
   json["by_second"] = {{"metres", rounded(report.metres_by_second)},
                        {"fresh_share", rounded(report.fresh_share_by_second)},

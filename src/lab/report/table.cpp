@@ -4,6 +4,8 @@
 
 #include <algorithm>
 #include <cmath>
+#include <numeric>
+#include <span>
 #include <sstream>
 
 #include "base/time.h"
@@ -93,34 +95,31 @@ void add_media(const audit::Report& report, std::vector<std::string>& remarks) {
   for (const std::string& caveat : report.media.caveats) remarks.push_back(caveat + '.');
 }
 
-// Worst first.
-std::vector<std::string> fault_costs(const audit::Report& report) {
-  std::vector<audit::FaultMark> faults = report.faults;
-  std::ranges::stable_sort(faults, std::greater(), [](const audit::FaultMark& fault) {
-    return std::pair(fault.metres_lost, fault.longest_lapse);
-  });
-  std::vector<std::string> sentences;
-  for (const audit::FaultMark& fault : faults) {
-    std::string& text = sentences.emplace_back(
-        fmt::format("At {:g} s, {} of {}", to_seconds(fault.at), fault.kind, fault.target));
-    if (fault.metres_lost) {
-      text += fmt::format(" cost {} m{}", whole(*fault.metres_lost),
-                          fault.overlaps ? ", amid other faults" : "");
-    }
-    const auto failover = std::ranges::find_if(report.failovers, [&](const audit::Failover& one) {
-      return one.fault.at == fault.at && one.fault.kind == fault.kind &&
-             one.fault.target == fault.target;
-    });
+// Such as "kill of relays:0".
+std::string name_of(const audit::FaultMark& fault) { return fault.kind + " of " + fault.target; }
+
+std::string sentence_on(const audit::Report& report, const audit::SpellMark& spell) {
+  const auto faults = std::span(report.faults).subspan(spell.first, spell.end - spell.first);
+  std::string text = fmt::format("At {:g} s, {}", to_seconds(spell.at), name_of(faults.front()));
+  if (faults.size() == 2) text += " and " + name_of(faults.back());
+  if (faults.size() > 2) text += fmt::format(" and {} more faults", whole(faults.size() - 1));
+  if (spell.metres_lost) text += fmt::format(" cost {} m", whole(*spell.metres_lost));
+  text += ": ";
+  if (spell.pace_during) {
     text +=
-        failover == report.failovers.end()
-            ? fmt::format(": robots went without a plan for at most {}", ms(fault.longest_lapse))
-            : fmt::format(
-                  ": its {} robots went without a plan for at most {} ({} just before), and {} "
-                  "of them stopped",
-                  failover->without_lease.count(), ms(failover->without_lease.max()),
-                  ms(failover->before.max()), failover->robots_stopped);
+        fmt::format("the fleet drove {:.1f} m/s{}, and ", *spell.pace_during,
+                    spell.pace_before ? fmt::format(" ({:.1f} before)", *spell.pace_before) : "");
   }
-  return sentences;
+  text += "robots went without a plan for at most " + ms(spell.longest_lapse);
+  const auto failover =
+      std::ranges::find(report.failovers, spell.at, [](auto& one) { return one.fault.at; });
+  if (faults.size() > 1 || failover == report.failovers.end()) return text;
+  return text + fmt::format(". Of those relays' robots, {} of {} stopped", failover->robots_stopped,
+                            failover->without_lease.count());
+}
+
+std::string ticks_missed(std::int64_t count) {
+  return count == 1 ? "1 tick was missed" : whole(count) + " ticks were missed";
 }
 
 void add_some(const std::vector<std::string>& sentences, std::vector<std::string>& remarks) {
@@ -167,6 +166,16 @@ std::string headline_of(const audit::Report& report) {
                                    : "All five promises were kept.";
 }
 
+std::vector<std::size_t> worst_spells_first(const audit::Report& report) {
+  std::vector<std::size_t> places(report.spells.size());
+  std::iota(places.begin(), places.end(), 0);
+  std::ranges::stable_sort(places, {}, [&](std::size_t place) {
+    const audit::SpellMark& spell = report.spells[place];
+    return std::pair(-spell.metres_lost.value_or(0), spell.pace_during.value_or(HUGE_VAL));
+  });
+  return places;
+}
+
 std::vector<std::string> remarks_on(const audit::Report& report) {
   const audit::Verdict& verdict = report.verdict;
   std::vector<std::string> remarks;
@@ -180,17 +189,24 @@ std::vector<std::string> remarks_on(const audit::Report& report) {
         ms(report.limits.expire_after)));
   }
   if (verdict.frozen_ticks > 0) {
-    remarks.push_back(fmt::format("{} ticks were missed while the scenario had the robot frozen.",
-                                  whole(verdict.frozen_ticks)));
+    remarks.push_back(ticks_missed(verdict.frozen_ticks) +
+                      " while the scenario had the robot frozen.");
   }
   if (verdict.held_up_ticks > 0) {
-    remarks.push_back(fmt::format(
-        "{} ticks were missed while the machine was held up, as a bare timer beside them shows.",
-        whole(verdict.held_up_ticks)));
+    remarks.push_back(ticks_missed(verdict.held_up_ticks) +
+                      " while the machine was held up, as a bare timer shows.");
   }
   add_some(report.crashes, remarks);
   add_media(report, remarks);
-  add_some(fault_costs(report), remarks);
+  std::vector<std::string> spells;
+  for (const std::size_t place : worst_spells_first(report))
+    spells.push_back(sentence_on(report, report.spells[place]));
+  add_some(spells, remarks);
+  if (!report.spells.empty() && !report.spells.front().metres_lost) {
+    remarks.emplace_back(
+        "The metres that faults cost are not known. `leash sim --twins all` finds them, by running "
+        "the scenario again without each.");
+  }
   for (const std::string& what : report.unchecked) remarks.push_back("Not checked: " + what + '.');
   return remarks;
 }

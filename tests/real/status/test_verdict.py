@@ -47,10 +47,7 @@ def test_no_verdict_is_green_while_late_answers_make_robots_crawl(site, late_sha
         verdicts.append(json.loads(get(page, "/status.json", 30)[1])["verdict"])
         time.sleep(1)
     speed = site.metres(start) / 2 / (now() - start)
-    print(f"{speed:.2f} m/s:", *(verdict["cause"] for verdict in verdicts))
-    # With luck, the relay finds slots for so many frames that the robots keep some speed.
-    if speed >= 0.3:
-        pytest.skip(f"the robots did not crawl, but drove at {speed:.2f} m/s")
+    need(speed < 0.3, f"the robots did not crawl, but drove at {speed:.2f} m/s")
     assert [verdict for verdict in verdicts if verdict["level"] in GREEN] == []
 
 
@@ -63,7 +60,7 @@ def test_a_site_with_no_robot_is_not_well_and_one_with_no_server_is_short(site):
     robot.do("robot.set_speed_limit(0.3)")
     comes_to(site, lambda said: said["verdict"]["level"] == "well"
              and said["robots_with_notes"]["limited"] == 1)
-    assert "robot-1: limited to 0.3 m/s" in site.status().stdout
+    assert wait_for(lambda: "robot-1: under a limit of 0.3 m/s" in site.status().stdout, 20)
     page = site.watch()
     server.terminate()
     assert wait_for(lambda: metrics(page).get("leash_fleet_servers_wanted") == 1, 30)
