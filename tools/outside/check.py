@@ -67,7 +67,8 @@ def play(leash: Leash, command: str, scratch: Path, jobs: int, scenario: Path,
          also: Callable[[Path, Path, Findings], None] | None = None) -> Result:
     """Runs and judges a scenario. Keeps its records only if something was found."""
     out = scratch / f"{command}-{scenario.stem}"
-    status, said = leash(command, scenario, "--out", out)
+    status, said = leash(command, scenario, "--out", out,
+                         *["--twins", "none"] * (command == "sim"))
     findings, summary = Findings(), ""
     if (out / "report.json").exists() and leash("export", out, "--csv", out / "tables")[0] == 0:
         findings, figures = judge(scenario, out / "tables", out / "report.json", jobs,
@@ -89,7 +90,7 @@ def play_served(leash: Leash, scratch: Path, seed: int) -> Result:
 
 def play_doctored(leash: Leash, scratch: Path, scenario: Path) -> Result:
     out = scratch / scenario.stem
-    leash.must("sim", scenario, "--out", out)
+    leash.must("sim", scenario, "--out", out, "--twins", "none")
     leash.must("export", out, "--csv", out / "tables")
     if scenario == SMALL:
         return "doctored small", check_doctored(SMALL, out / "tables", out / "report.json")

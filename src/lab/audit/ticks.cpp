@@ -44,7 +44,8 @@ class BootTicks {
       silent_until_ = row.tick + 1 + kSilentTicks;
     }
     next_ = row.tick + 1;
-    last_at_ = row.at;
+    // It may have reached the base only after the boot had ended.
+    last_at_ = std::min(row.at, evidence_.run_time(row.sent));
   }
 
   // A loop that hangs gives no later row to show the gap.

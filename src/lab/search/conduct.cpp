@@ -29,6 +29,11 @@ std::optional<std::string> misconduct(const lab::Scenario& scenario, lab::NodeIn
   Duration trip_ended_at{};
   Duration replaced_at{};  // The end of the last instruction, as of the last command.
   records::Motor last;
+  // The robot can act only on what came before it sent a command, which may arrive later.
+  const bool is_direct = scenario.robot_group(node).base.kind == lab::BaseSpec::Kind::kDeadlines;
+  const auto sent_at = [&](const records::Motor& row) {
+    return is_direct ? row.at : std::min(row.at, scenario.nodes[node].clock.reaches(row.sent));
+  };
   Instant origin = kNever;  // Of the boot's ticks.
   for (const records::Motor& row : records.motors) {
     if (row.source == records::Source::kWatchdog) continue;
@@ -47,7 +52,7 @@ std::optional<std::string> misconduct(const lab::Scenario& scenario, lab::NodeIn
                               row.velocity.angular_urad_s));
     if ((row.source == records::Source::kPlan || eases) && !row.discarded) {
       // A tick reads the button some time before it sends, but never before the last one has sent.
-      const bool stopped = presses > 0 && pressed_at < last.at;
+      const bool stopped = presses > 0 && pressed_at < sent_at(last);
       const auto work = reached_model.find({row.boot, row.frame});
       if (stopped || (work != reached_model.end() && work->second < replaced_at)) {
         return fmt::format("{}: a plan {} {} at {:.3f} s",
@@ -55,7 +60,7 @@ std::optional<std::string> misconduct(const lab::Scenario& scenario, lab::NodeIn
                            eases ? "eased the stop of" : "drove", robot, to_seconds(row.at));
       }
     }
-    for (; trip != records.trips.end() && trip->at <= row.at; ++trip) {
+    for (; trip != records.trips.end() && trip->at <= sent_at(row); ++trip) {
       (trip->ended ? trip_ended_at : trip_began_at) = trip->at;
     }
     if (!scenario.robot_group(node).until_done) {

@@ -47,7 +47,8 @@ double robots_sustained(const lab::Scenario& scenario) {
   for (const lab::RobotGroup& group : scenario.robots) {
     const Duration delays = group.camera_delay + 2 * (group.radio.delay + group.radio.jitter) +
                             group.sync_delay + group.views_lead +
-                            from_seconds(1 / group.camera_fps);
+                            from_seconds(1 / group.camera_fps) + group.limits.base.timeout +
+                            2 * group.base.link;
     left = std::min(left, group.limits.expire_after - delays);
   }
   double robots = 0;
