@@ -108,6 +108,7 @@ Result<Caller::WarmUp> Caller::warm_up() {
   Reply reply = TRY(try_out(inputs));
   // A model may refuse an input that it does not know, or may only have failed for a moment.
   bool is_refused = reply.blames_inputs() && offers_id && !echo.required;
+  const std::string complaint = is_refused ? reply.outputs.error().message : "";
   if (is_refused) {
     inputs.pop_back();
     reply = TRY(try_out(inputs));
@@ -122,6 +123,12 @@ Result<Caller::WarmUp> Caller::warm_up() {
   }
   was_answered_ = reply.outputs.has_value();
   was_busy_ = reply.failure == server::Failure::kBusy;
+  if (is_refused && !config_.cannot_name.has(Unnamed::kRequest)) {
+    if (!was_answered_) return fail("{}", complaint);
+    return fail(R"({}
+It answers a call that has no {}. If that input is what it cannot take, add "request" to model.cannot_name)",
+                complaint, quote_name(echo.name));
+  }
   // An id that is wrong, or is lacking though the config names it, has its own complaint below.
   reply.names_request = config_.url.protocol == Protocol::kKserve ||
                         (offers_id && !is_refused && reply.outputs &&

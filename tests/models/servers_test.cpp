@@ -299,6 +299,9 @@ TEST_F(Openpi, AModelThatTakesNoIdServesWithoutOne) {
   ASSERT_EQ(next(), "ready a");
   start(3);
   EXPECT_EQ(next(), "3 got 3 from reported a");
+  config_.cannot_name = {};
+  EXPECT_THAT(error_of(check(config_)),
+              AllOf(HasSubstr("unexpected keyword"), HasSubstr("model.cannot_name")));
   config_.echo.required = true;
   EXPECT_THAT(error_of(check(config_)), HasSubstr("unexpected keyword"));
 }
