@@ -6,6 +6,7 @@
 #include <string_view>
 
 #include "lab/scenario/fault.h"
+#include "lab/search/bases.h"
 #include "lab/search/cases.h"
 #include "lab/search/drawing.h"
 #include "lab/search/landscape.h"
@@ -28,6 +29,7 @@ class Draw : private Dice {
         extras_("extras", seed),
         tasks_("tasks", seed),
         flaws_("flaws", seed),
+        bases_("bases", seed),
         spells_("spells", seed) {
     trial_.fleet = fmt::format("seed = {}\nwarmup_s = 0\nduration_s = {}\n", seed, kRunEndsS);
     // A lossy radio or a late answer can hold up a handful of robots by sheer bad luck. Small
@@ -68,10 +70,11 @@ class Draw : private Dice {
     if (chance(0.4)) {
       const double speed = table.set("max_speed", scattered(0.2, 3.0));
       table.set("max_accel", scattered(0.5, 8.0));
-      table.set("brake", speed / 0.26 * scattered(1.01, 3.0));
+      const double brake = table.set("brake", speed / 0.26 * scattered(1.01, 3.0));
       const double turn = table.set("max_turn_rate", scattered(0.8, 3.0));
       table.set("max_turn_accel", scattered(2.0, 12.0));
-      table.set("turn_brake", turn / 0.26 * scattered(1.01, 3.0));
+      const double turn_brake = table.set("turn_brake", turn / 0.26 * scattered(1.01, 3.0));
+      ramp_ms_ = 1e3 * std::max(speed / brake, turn / turn_brake);
     }
     trial_.fleet += table.text();
   }
@@ -99,13 +102,17 @@ class Draw : private Dice {
     delays_ms += 2 * table.set("jitter_ms", one_of({0, 1, 1, 10}));
     delays_ms += table.set("sync_ms", one_of({0, 0, 5, 19, 30}));
     delays_ms += draw_tasks(table, frame_kb);
+    const DrawnBase base = draw_base(bases_, table, ramp_ms_);
+    budget_ms_ = std::min(budget_ms_, expire_ms_ - 40 - base.costs_ms);
     delays_ms_ = std::max(delays_ms_, delays_ms);
     if (rough_) table.set("loss", one_of({0.0, 0.002, 0.02}));
     table.set("duplicate", one_of({0.0, 0.0, 0.05}));
     draw_clocks(table);
     if (landscape_) landscape_->settle_robots(table, frame_kb <= 24);
-    trial_.fleet += table.text();
-    if (extras_.chance(0.3)) draw_own_limits();
+    Table limits("[robots.limits]");
+    limits.set("base_timeout_ms", base.timeout_ms);
+    if (extras_.chance(0.3)) draw_own_limits(limits);
+    trial_.fleet += table.text() + limits.text();
   }
 
   // Returns how much older the other cameras make a frame, in ms.
@@ -119,13 +126,11 @@ class Draw : private Dice {
   }
 
   // None of them makes a plan of the fleet's model less welcome.
-  void draw_own_limits() {
-    Table table("[robots.limits]");
+  void draw_own_limits(Table& table) {
     table.set("stop_within_m", extras_.one_of({0.0, 0.05, 0.15, 1.0}));
     if (extras_.chance(0.5)) table.set("max_accel", extras_.scattered(0.4, 8.0));
     if (extras_.chance(0.5))
       table.set("expire_after_ms", std::min(2000, expire_ms_ + extras_.scattered(7, 1500)));
-    trial_.fleet += table.text();
   }
 
   void draw_relays() {
@@ -371,11 +376,13 @@ class Draw : private Dice {
   Dice extras_;
   Dice tasks_;
   Dice flaws_;
+  Dice bases_;
   Dice spells_;
   bool says_done_ = tasks_.chance(0.4);
   std::optional<Landscape> landscape_;
   Trial trial_;
   int expire_ms_ = 0;
+  double ramp_ms_ = 250;  // From top speed to rest.
   bool rough_ = false;
   double budget_ms_ = 0;  // From a capture until its plan must have started.
   double delays_ms_ = 0;  // The most of that which any robot spends outside the model.
