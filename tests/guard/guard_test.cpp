@@ -1029,6 +1029,31 @@ TEST_F(NoRoomToEaseTest, ATailThatIsTheFullBrakeIsShortenedLikeAnyOther) {
   EXPECT_EQ(peek(with_time(guard_, 10ms)).step, 15ms);
 }
 
+TEST_F(NoRoomToEaseTest, AStepLeavesOutAsMuchAsTheLoosestEaseAllowsAndNoMore) {
+  int held_back = 0;
+  for (std::int32_t speed = 300'000; speed < 620'000; speed += 10'000) {
+    guard_ = Guard(limits_, kGrid);
+    guard_.take(order_);
+    steps_ = Steps({speed, 0});
+    tick(kAtRest);
+    const Schedule running = schedule(10);
+    give(running);
+    run_until(running.brake_tick);
+    EXPECT_EQ(peek(with_time(guard_, 0ms, true)).step, 5ms) << "before the ease, from " << speed;
+    tick();
+    const bool eases = speed_.linear_um_s > speed - 80'000;
+    for (; eases && speed_.linear_um_s > 80'000; tick()) {
+      const std::int32_t loosest = loosest_ease_at(limits_, running, next_tick()).linear_um_s;
+      std::int32_t wanted = speed_.linear_um_s - 20'000;
+      held_back += wanted > loosest ? 1 : 0;
+      while (wanted > loosest) wanted -= 20'000;
+      EXPECT_EQ(peek(with_time(guard_, -5ms, true)).command.value().velocity.linear_um_s, wanted)
+          << speed;
+    }
+  }
+  EXPECT_GT(held_back, 0);
+}
+
 TEST_F(NoRoomToEaseTest, AnEaseThatNeverBeganDoesNotLimitAShortenedStep) {
   steps_ = Steps({550'000, 0});
   tick(kAtRest);
