@@ -1031,7 +1031,8 @@ TEST_F(NoRoomToEaseTest, ATailThatIsTheFullBrakeIsShortenedLikeAnyOther) {
 
 TEST_F(NoRoomToEaseTest, AStepLeavesOutAsMuchAsTheLoosestEaseAllowsAndNoMore) {
   int held_back = 0;
-  for (std::int32_t speed = 300'000; speed < 620'000; speed += 10'000) {
+  for (std::int32_t speed = 300'000; speed <= 1'000'000; speed += 5000) {
+    limits_.stop_within_um = 50'000 + speed / 5000 % 8 * 15'000;
     guard_ = Guard(limits_, kGrid);
     guard_.take(order_);
     steps_ = Steps({speed, 0});
