@@ -51,9 +51,10 @@ std::string_view describe(Hindrance::Reason reason) {
        "obeys another program; the robot's console says which"},
       {Hindrance::NO_PLANS, "the relay sends no plans, and gives no cause"},
       {Hindrance::FRAMES_LOST, "the path to the relay loses this robot's frames"},
+      {Hindrance::STOP_SOURCE_REMOTE, "a stop node is on another computer, so run it on the robot"},
       {Hindrance::RESTRAINT_UNSAVED,
        "a limit, hold or stop cannot be saved, so a restart would lift it; mend the log's disk"},
-      {Hindrance::HELD, "its own software holds it in traffic"},
+      {Hindrance::HELD, "it is held in traffic"},
   };
   for (const auto& [known, words] : kWords) {
     if (known == reason) return words;

@@ -1,13 +1,1 @@
-find_library(DDSC_LIBRARY ddsc REQUIRED)
-find_program(IDLC_PROGRAM idlc REQUIRED)
-
-# Without type information (-t), types match by name, as they do between ROS's own middlewares.
-set(generated "${PROJECT_BINARY_DIR}/generated/ros")
-file(MAKE_DIRECTORY "${generated}")
-add_custom_command(OUTPUT "${generated}/messages.c" "${generated}/messages.h" DEPENDS messages.idl
-  COMMAND "${IDLC_PROGRAM}" -t -x final -n false -o "${generated}"
-          "${CMAKE_CURRENT_SOURCE_DIR}/messages.idl")
-
-find_package(nlohmann_json REQUIRED)
-leash_library(ros leash_bases nlohmann_json::nlohmann_json "${DDSC_LIBRARY}" ${CMAKE_DL_LIBS})
-leash_generated_sources(ros "${generated}/messages.c" "${generated}/messages.h")
+leash_library(ros leash_bases leash_ros_dds leash_ros_orders)

@@ -8,9 +8,10 @@
 
 #include "host/robot/motor_base.h"
 #include "host/robot/stop_latch.h"
-#include "ros/dds.h"
+#include "ros/dds/dds.h"
 #include "ros/publisher.h"
 #include "ros/pulse.h"
+#include "ros/settings.h"
 #include "ros/stillness.h"
 
 namespace leash::ros {

@@ -132,25 +132,36 @@ void Bridge::subscribe_to_orders(Session& session) {
     session.reliable.read(topic, type, QosLevel::kReliable, on_message, on_presence);
     session.reliable.read(topic, type, QosLevel::kLatched, on_message);
   };
+  const auto watch = [this](const std::string& topic) {
+    return std::bind_front(&Orders::on_restrainer, &orders_, topic);
+  };
   for (std::size_t i = 0; i < settings.stops.size(); ++i) {
     follow(
         settings.stops[i], kBool,
         [this, i](const Bool& stop, Origin origin) { orders_.on_stop(i, origin, stop.data); },
-        std::bind_front(&Orders::on_presence, &orders_, i));
+        [this, i](PublisherId id, QosLevel, bool there) { orders_.on_presence(i, id, there); });
   }
-  follow(settings.speed_limit, kSpeedLimit, [this](const SpeedLimit& limit, Origin origin) {
-    orders_.on_limit(origin, m_s_of(limit, config_.robot.options.limits));
-  });
-  follow(settings.hold, kBool,
-         [this](const Bool& hold, Origin origin) { orders_.on_hold(origin, hold.data); });
+  follow(
+      settings.speed_limit, kSpeedLimit,
+      [this](const SpeedLimit& limit, Origin origin) {
+        orders_.on_limit(origin, m_s_of(limit, config_.robot.options.limits));
+      },
+      watch(settings.speed_limit));
+  follow(
+      settings.hold, kBool,
+      [this](const Bool& hold, Origin origin) { orders_.on_hold(origin, hold.data); },
+      watch(settings.hold));
   follow(settings.model, kString, [this](const String& pin, Origin origin) {
     loop_.post([this, origin, json = std::string(pin.data)] { dispatch_.on_model(origin, json); });
   });
-  follow(settings.instruction, kString, [this](const String& instruction, Origin origin) {
-    loop_.post([this, origin, text = std::string(instruction.data)] {
-      dispatch_.on_instruction(origin, text);
-    });
-  });
+  follow(
+      settings.instruction, kString,
+      [this](const String& instruction, Origin origin) {
+        loop_.post([this, origin, text = std::string(instruction.data)] {
+          dispatch_.on_instruction(origin, text);
+        });
+      },
+      watch(settings.instruction));
   // Neither reader is given a latched publisher's history.
   const auto take_release = [this](const String& what, Origin origin) {
     orders_.on_release(origin, what.data);

@@ -10,7 +10,6 @@ namespace {
 
 constexpr Duration kWatchPeriod = 50ms;
 constexpr Duration kCheckPeriod = 1s;
-constexpr Duration kAskAgainPeriod = 3s;
 constexpr Duration kLeastStepBack = 10ms;
 constexpr Duration kTimeToBrake = 500ms;
 constexpr std::uint32_t kInstances = 4;  // Two for each of two sessions.
@@ -19,8 +18,8 @@ constexpr std::uint32_t kInstances = 4;  // Two for each of two sessions.
 
 Session::Session(const io::Clock& clock, const Settings& settings,
                  Participant::Options for_reliable, Participant::Options for_best_effort)
-    : reliable(clock, settings, std::move(for_reliable)),
-      best_effort(clock, settings, std::move(for_best_effort)),
+    : reliable(clock, settings.reach(), std::move(for_reliable)),
+      best_effort(clock, settings.reach(), std::move(for_best_effort)),
       commands(reliable.open_writer(settings.command, settings.stamped ? kTwistStamped : kTwist,
                                     {.lifespan = guard::kCommandLife})),
       // All of a route may end at once.
@@ -28,7 +27,8 @@ Session::Session(const io::Clock& clock, const Settings& settings,
           settings.task_status, kString,
           {QosLevel::kLatched, host::Tasks::kEndsRemembered, Dispatch::kStatusesKept})),
       list(reliable.open_writer(settings.task_list, kString, {QosLevel::kLatched})),
-      answers(reliable.open_writer(settings.answer, kString, {.depth = 16})) {}
+      answers(reliable.open_writer(settings.answer, kString, {.depth = 16})),
+      state(reliable.open_writer(settings.state, kString, {QosLevel::kLatched})) {}
 
 Connection::Connection(io::Loop& loop, const Settings& settings, Orders& orders, host::Voice voice,
                        Hooks hooks)
@@ -40,14 +40,14 @@ Connection::Connection(io::Loop& loop, const Settings& settings, Orders& orders,
 
 void Connection::start() {
   while (settings_.discovery != Discovery::kSubnet && introducers_.size() < kInstances) {
-    introducers_.emplace_back(loop_, settings_);
+    introducers_.emplace_back(loop_, settings_.reach());
   }
   open();
   watch();
   check();
 }
 
-Participant::Options Connection::options_for(bool best_effort, std::shared_ptr<Contacts> contacts) {
+Participant::Options Connection::options_for(bool best_effort) {
   const std::uint32_t instance = 2 * turn_ + (best_effort ? 1 : 0);
   const auto on_return = [this] {
     orders_.go_deaf();
@@ -58,16 +58,15 @@ Participant::Options Connection::options_for(bool best_effort, std::shared_ptr<C
           on_return,
           std::bind_front(&Orders::on_restraint, &orders_),
           std::bind_front(&Orders::on_known, &orders_),
-          hooks_.on_node,
-          std::move(contacts),
-          best_effort};
+          hooks_.on_node};
 }
 
 void Connection::open() {
   addresses_ = network_addresses();
-  const auto contacts = std::make_shared<Contacts>(loop_.clock(), settings_.discovery);
-  session_ = std::make_unique<Session>(loop_.clock(), settings_, options_for(false, contacts),
-                                       options_for(true, contacts));
+  told_state_.clear();
+  drops_ = {};
+  session_ =
+      std::make_unique<Session>(loop_.clock(), settings_, options_for(false), options_for(true));
   hooks_.on_open(*session_);
   orders_.listen();
 }
@@ -82,22 +81,23 @@ void Connection::watch() {
     session_->reliable.nudge();
     session_->best_effort.nudge();
   }
-  for (const Session* session : {session_.get(), retiring_.get()}) {
-    if (session != nullptr) session->best_effort.ping();
-  }
+  if (session_) watch_session(*session_);
   watch_timer_.set(clock.now() + kWatchPeriod);
+}
+
+void Connection::watch_session(const Session& session) {
+  for (const bool reliable : {false, true}) {
+    const std::uint64_t drops = (reliable ? session.reliable : session.best_effort).drops();
+    if (std::exchange(drops_.at(reliable ? 1 : 0), drops) < drops) orders_.on_loss(reliable);
+  }
+  if (std::string state = orders_.state(); state != told_state_) {
+    session.state.say(told_state_ = std::move(state));
+  }
 }
 
 void Connection::check() {
   const Instant now = loop_.clock().now();
   check_timer_.set(now + kCheckPeriod);
-  // Cyclone takes note that a lapsed lease is renewed only when it gets a message.
-  if (session_ && now >= ask_again_at_) {
-    ask_again_at_ = now + kAskAgainPeriod;
-    for (std::size_t i = 0; i < settings_.stops.size(); ++i) {
-      if (orders_.awaits_lease(i)) session_->reliable.ask_again(settings_.stops[i]);
-    }
-  }
   if (settings_.discovery == Discovery::kLoopback) return;
   // It reads the addresses once. With one that has gone, or none, a node that starts later cannot
   // reach the bridge, and that node may bring a stop.

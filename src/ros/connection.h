@@ -1,13 +1,14 @@
 // Keeps DDS going through new addresses, nodes that come back and steps of the wall clock.
 #pragma once
 
+#include <array>
 #include <deque>
 #include <functional>
 #include <memory>
 #include <string>
 
-#include "ros/dds.h"
-#include "ros/introducer.h"
+#include "ros/dds/dds.h"
+#include "ros/dds/introducer.h"
 #include "ros/orders.h"
 
 namespace leash::ros {
@@ -19,7 +20,7 @@ struct Session {
           Participant::Options for_best_effort);
 
   Participant reliable, best_effort;
-  const TopicWriter commands, status, list, answers;
+  const TopicWriter commands, status, list, answers, state;
 };
 
 // It works while its loop runs, and the loop must not run again once it is gone.
@@ -41,10 +42,10 @@ class Connection {
   [[nodiscard]] const Session* session() const { return session_.get(); }
 
  private:
-  [[nodiscard]] Participant::Options options_for(bool best_effort,
-                                                 std::shared_ptr<Contacts> contacts);
+  [[nodiscard]] Participant::Options options_for(bool best_effort);
   void open();
   void watch();
+  void watch_session(const Session& session);
   void check();
   void start_again(const std::string& why);
   void restart();
@@ -60,7 +61,8 @@ class Connection {
   io::Timer restart_timer_{loop_, [this] { restart(); }};
   io::Timer retire_timer_{loop_, [this] { retiring_.reset(); }};
   bool restart_is_due_ = false;
-  Instant ask_again_at_ = Instant::min();
+  std::string told_state_;                // To this session.
+  std::array<std::uint64_t, 2> drops_{};  // By its two instances, at the last look.
   Duration wall_lead_ = Duration::min();  // Its greatest, since DDS was last woken.
   std::vector<in_addr_t> addresses_;      // As the session found them.
   std::deque<Introducer> introducers_;    // One for each instance of DDS, or none.

@@ -27,10 +27,11 @@ struct Key {
   bool (Json::*is_right)() const noexcept = &Json::is_string;
   std::string_view kind = "a string";
 };
-constexpr Key kPinKeys[] = {{"version"}, {"fallback"}};
+constexpr Key kPinKeys[] = {{"version"}, {"fallback"}, {"replaces"}};
 constexpr Key kTaskKeys[] = {{"id"},
                              {"instruction"},
                              {"goal_image"},
+                             {"replaces"},
                              {"after", &Json::is_string, "a task's id"},
                              {"priority", &Json::is_number, "a number"},
                              {"first", &Json::is_boolean, "true or false"},
@@ -76,6 +77,11 @@ Json skim(std::string_view text) {
 
 bool is_blank(const Json& value) {
   return value.is_string() && value.get_ref<const std::string&>().empty();
+}
+
+std::string replaces_in(const Json& message) {
+  const auto id = message.find("replaces");
+  return id != message.end() && id->is_string() ? id->get<std::string>() : "";
 }
 
 std::uint64_t hash_of(const Json& message, std::initializer_list<const char*> keys) {
@@ -153,16 +159,14 @@ void Dispatch::on_task(const Origin& origin, std::string_view json) {
   }
   const bool is_new = !known_.contains(id);
   const bool parks = message.contains("instruction") && is_blank(message["instruction"]);
-  const bool is_old =
-      !orders_.on_task(origin, is_new && !id.empty() ? start_in(id, message) : std::nullopt);
+  const Result<> fresh =
+      orders_.on_task(origin, is_new && !id.empty() ? start_in(id, message) : std::nullopt,
+                      {replaces_in(message), parks});
+  const bool is_old = !fresh;
   const bool overtaken = is_old && !parks;
   bool replaces = !overtaken && may_replace_all(id, message);
-  const Result<> obeyed = parsed.and_then([&](const Json&) -> Result<> {
-    if (!overtaken) return obey(id, message);
-    return fail(
-        "it may have been sent before a park, or before another instruction or task; if it is "
-        "still wanted, give it again in a few seconds with a new id");
-  });
+  const Result<> obeyed =
+      parsed.and_then([&](const Json&) { return overtaken ? fresh : obey(id, message); });
   // A park is obeyed however old it is, but then no task may follow it.
   if (is_old && parks) last_id_.reset();
   replaces |= parks && !obeyed;
@@ -331,7 +335,8 @@ void Dispatch::on_model(const Origin& origin, const std::string& json) {
     orders_.on_refused_pin(origin, json);
     return warn_("a model pin was refused, so the last one stays: " + pin.error().message);
   }
-  const std::optional<std::string> chosen = orders_.on_pin(origin, json);
+  const std::optional<std::string> chosen =
+      orders_.on_pin(origin, json, replaces_in(Json::parse(json)));
   if (const Result<robot::Pin> pin = parse_pin(chosen.value_or(""))) {
     robot_.set_model(pin->version, pin->fallback);
   }

@@ -2,15 +2,17 @@
 #pragma once
 
 #include <cstddef>
+#include <functional>
 #include <mutex>
 #include <optional>
+#include <set>
 #include <string>
 #include <string_view>
 #include <vector>
 
 #include "host/robot/deployed_robot.h"
 #include "ros/base.h"
-#include "ros/rules.h"
+#include "ros/orders/rules.h"
 
 namespace leash::ros {
 
@@ -28,7 +30,9 @@ class Orders {
   void listen();
 
   void on_stop(std::size_t index, const Origin& origin, bool stop);
-  void on_presence(std::size_t index, PublisherId id, QosLevel reader, Presence presence);
+  void on_presence(std::size_t index, PublisherId id, bool there);
+  void on_restrainer(const std::string& topic, PublisherId id, QosLevel reader, bool there);
+  void on_loss(bool reliable);
   void on_restraint(PublisherId id, std::uint64_t number, bool found);
   void on_known(PublisherId id, std::uint64_t number);
   void on_release(const Origin& origin, std::string_view what);
@@ -36,29 +40,32 @@ class Orders {
   void on_limit(const Origin& origin, double m_s);
   // True if it is to be obeyed.
   bool on_instruction(const Origin& origin, std::string_view text);
-  bool on_task(const Origin& origin, std::optional<Word> start);
+  Result<> on_task(const Origin& origin, std::optional<Word> start, Rules::Claim claim);
   void on_effect(const Origin& origin, ChoiceTopic::Effect effect);
-  std::optional<std::string> on_pin(const Origin& origin, const std::string& json);
+  std::optional<std::string> on_pin(const Origin& origin, const std::string& json,
+                                    const std::string& replaces);
   void on_refused_pin(const Origin& origin, const std::string& json);
 
   void review();
-  [[nodiscard]] bool awaits_lease(std::size_t index);
-  // Says why each stop topic holds the robot, where that is news.
+  [[nodiscard]] std::string state();
+  // Says what holds the robot, where that is news.
   void report();
 
  private:
   struct Topic {
     std::string name;
-    host::Restraints::Flag& saved_stop;
+    host::Restraints::Flag& mark;
     StopTopic::State reported = StopTopic::State::kClear;
   };
 
   // Gives `event` the time, and then puts in force what the rules say.
-  auto obey(auto event);
+  void obey(const std::function<void(Instant)>& event);
   // Gives the time, and tells the rules what the wall clock says.
   Instant read_clocks();
-  void apply(Instant now);
-  void warn_of_stricter(Instant now, const std::string& topic, const std::string& how_to_lift);
+  [[nodiscard]] bool is_idle() const { return robot_.tasks().head().task == nullptr; }
+  void tell_base();
+  [[nodiscard]] std::string how_to_replace(std::string_view key) const;
+  void warn_of_stricter(Instant now, const std::string& topic);
   [[nodiscard]] std::string advice(const std::string& topic, StopTopic::State state) const;
 
   const io::Clock& clock_;
@@ -69,9 +76,9 @@ class Orders {
   std::mutex mutex_;
   io::Warnings warnings_{voice_.warn};
   std::vector<Topic> topics_;
-  Rules rules_;
+  std::optional<Rules> rules_;  // Its Set is the robot's, so only obey() may let it change that.
   Rules::Verdict verdict_;
-  bool faulted_ = false;
+  std::set<std::string> reported_;  // The restraints that the operator has been told how to lift.
 };
 
 }  // namespace leash::ros

@@ -104,6 +104,7 @@ Settings read_settings(config::Table table, const std::vector<std::string>& came
   for (std::string& stop : settings.stops) stop = names.resolve("stop_topics", stop);
   settings.release = names.read("release_topic", "leash/release");
   settings.hold = names.read("hold_topic", "leash/hold");
+  settings.state = names.read("state_topic", "leash/state");
   settings.stamped = table.choice("command_type", true, {{"TwistStamped", true}, {"Twist", false}});
   settings.frame_id = table.text("frame_id", settings.frame_id);
   settings.rest_m_s = table.number("rest_speed", settings.rest_m_s, {0, 0.05});
@@ -121,12 +122,9 @@ std::string release_command(const Settings& settings, std::string_view what) {
   return publish_once(settings.release, "std_msgs/msg/String", fmt::format("data: {}", what));
 }
 
-std::string lift_limit_command(const Settings& settings) {
-  return publish_once(settings.speed_limit, "nav2_msgs/msg/SpeedLimit", "speed_limit: 0");
-}
-
-std::string lift_hold_command(const Settings& settings) {
-  return publish_once(settings.hold, "std_msgs/msg/Bool", "data: false");
+std::string how_to_lift_by_name(const Settings& settings) {
+  return fmt::format("read its \"release\" on {}, and send that on {}", settings.state,
+                     settings.release);
 }
 
 BridgeConfig read_config(config::Table root) {
@@ -138,9 +136,12 @@ BridgeConfig read_config(config::Table root) {
   }
   config.ros = read_settings(root.table("ros"), config.robot.options.cameras);
   if (config.keeper && !root.table("ros").has("odometry_topic")) config.ros.odometry.clear();
-  config.robot.how_to = {.lift_limit = lift_limit_command(config.ros),
-                         .lift_hold = lift_hold_command(config.ros),
-                         .clear_fault = release_command(config.ros, "fault")};
+  config.robot.how_to = {
+      .lift_limit =
+          publish_once(config.ros.speed_limit, "nav2_msgs/msg/SpeedLimit", "speed_limit: 0"),
+      .lift_hold = publish_once(config.ros.hold, "std_msgs/msg/Bool", "data: false"),
+      .clear_fault = release_command(config.ros, "fault"),
+      .lift_others = how_to_lift_by_name(config.ros)};
   return config;
 }
 
@@ -164,6 +165,7 @@ std::string describe(const Settings& settings, const std::optional<bases::Keeper
       {"holds from", settings.hold},
       {"stops from", fmt::format("[{}]", fmt::join(settings.stops, ", "))},
       {"releases from", settings.release},
+      {"what stands to", settings.state},
       {settings.stamped ? "TwistStamped to" : "Twist to", keeper ? "" : settings.command},
       {"commands to", keeper ? bases::describe(*keeper) : ""}};
   for (const auto& [what, topic] : topics) {

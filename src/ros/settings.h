@@ -10,10 +10,9 @@
 #include "bases/keeper_settings.h"
 #include "config/document.h"
 #include "host/robot/robot_config.h"
+#include "ros/dds/reach.h"
 
 namespace leash::ros {
-
-enum class Discovery : std::uint8_t { kLoopback, kLocalhost, kSubnet };
 
 // Topics have their full ROS names, such as "/picker7/odom".
 struct Settings {
@@ -38,6 +37,7 @@ struct Settings {
   std::vector<std::string> stops;
   std::string release;
   std::string hold;
+  std::string state;
   std::string command;
   // TwistStamped, not Twist. Twist reaches bases that take nothing else, and gains nothing that
   // could be measured. It is off by default because it hides a command's age from the base. Turn it
@@ -47,6 +47,8 @@ struct Settings {
   // Odometry up to these speeds counts as rest.
   double rest_m_s = 0.01;
   double rest_rad_s = 0.02;
+
+  [[nodiscard]] Reach reach() const { return {domain, discovery}; }
 };
 
 struct BridgeConfig {
@@ -61,8 +63,8 @@ BridgeConfig read_config(config::Table root);
 
 // The shell command with which a person releases `what`.
 std::string release_command(const Settings& settings, std::string_view what);
-std::string lift_limit_command(const Settings& settings);
-std::string lift_hold_command(const Settings& settings);
+// For any restraint, from any computer.
+std::string how_to_lift_by_name(const Settings& settings);
 
 // For an operator to check, a line for each topic.
 std::string describe(const Settings& settings,

@@ -92,7 +92,7 @@ TEST(Day, IsWorkedByARealClusterAndItsLogsTellOfIt) {
               AllOf(HasSubstr("model nav-2, or else from nav-1"), HasSubstr("on gpu-canary")));
   EXPECT_THAT(log_of(3), AllOf(HasSubstr("brakes early: the instruction changed"),
                                HasSubstr("leaving 1 unfinished: \"drive to x=90 y=0\"")));
-  EXPECT_THAT(log_of(4), HasSubstr("its own software holds it in traffic"));
+  EXPECT_THAT(log_of(4), HasSubstr("it is held in traffic"));
 }
 
 }  // namespace

@@ -103,8 +103,8 @@ class RemoteBridgeTest : public AddressBridgeTest {
     there([&] {
       setenv("CYCLONEDDS_URI",
              R"(<Discovery><Peers><Peer address="192.0.2.2"/></Peers></Discovery>)", 1);
-      const Settings settings{.domain = domain(), .discovery = Discovery::kSubnet};
-      listener = std::make_unique<Participant>(clock, settings, Participant::Options{2, {}, [] {}});
+      const Reach reach{.domain = domain(), .discovery = Discovery::kSubnet};
+      listener = std::make_unique<Participant>(clock, reach, Participant::Options{2, {}, [] {}});
       unsetenv("CYCLONEDDS_URI");
     });
     listener->read(topic("cmd_vel"), Type<TwistStamped>{kTwistStamped}, QosLevel::kBestEffort,
@@ -118,14 +118,19 @@ class RemoteBridgeTest : public AddressBridgeTest {
     there([&] { remote.emplace(domain(), "192.0.2.9", 3s); });
     start(more);
   }
+  bool has_saved(const std::string& words) {
+    std::ostringstream list;
+    list << std::ifstream(site.folder() / "log" / "restraints.json").rdbuf();
+    return list.str().find(words) != std::string::npos;
+  }
   bool is_held(bool held) {
-    return eventually([&] { return exists(site.folder() / "log" / "held") == held; });
+    return eventually([&] { return has_saved("hold") == held; });
   }
   // Until it is in force.
   bool repeats_hold(bool hold) {
     return eventually([&] {
       remote->flag(topic("leash/hold"), hold, Offer::kReliable);
-      return exists(site.folder() / "log" / "held") == hold;
+      return has_saved("hold") == hold;
     });
   }
 
@@ -147,9 +152,9 @@ TEST_F(RemoteBridgeTest, AStalledRadioHoldsUpNoCommand) {
   std::atomic<int> remote_commands = 0;
   std::atomic<int> commands = 0;
   const std::unique_ptr<Participant> listener = listener_there(remote_commands);
-  const Settings settings{.domain = domain(), .discovery = Discovery::kSubnet};
-  Participant bridge(clock, settings, {0, {}, [] {}});
-  Participant base(clock, settings, {1, {}, [] {}});
+  const Reach reach{.domain = domain(), .discovery = Discovery::kSubnet};
+  Participant bridge(clock, reach, {0, {}, [] {}});
+  Participant base(clock, reach, {1, {}, [] {}});
   base.read(topic("cmd_vel"), Type<TwistStamped>{kTwistStamped}, QosLevel::kBestEffort,
             [&](const TwistStamped&, const Origin&) { ++commands; });
   const TopicWriter writer = bridge.open_writer(topic("cmd_vel"), kTwistStamped, {});
@@ -187,17 +192,16 @@ TEST_F(RemoteBridgeTest, ANodeThatWasGivenUpForLostIsHeardAgain) {
     }
   });
   ASSERT_TRUE(repeats_hold(true) && repeats_hold(false));
-  ASSERT_TRUE(eventually([&] { return exists(saved_stop()); }));
-  // A true that is yet to be heard is a stop by hand too, and must not pass for the node's loss.
-  ASSERT_TRUE(eventually([&] {
-    std::ostringstream note;
-    note << std::ifstream(site.folder() / "log" / "ros_publishers.json").rdbuf();
-    return note.str().find(R"("by_hand":true)") != std::string::npos;
-  }));
-  const std::size_t earlier = count("it was stopped by hand");
-  ASSERT_TRUE(earlier == 0 || says("leash/stop works now"));
+  const auto is_there = [&](bool there) {
+    return eventually([&] {
+      bool says_true = false;
+      for (const std::string& phrase : standing()) says_true |= phrase.ends_with("which says true");
+      return says_true == there;
+    });
+  };
+  ASSERT_TRUE(is_there(true));
   mute_other(true);
-  ASSERT_TRUE(says("it was stopped by hand", earlier + 1));
+  ASSERT_TRUE(is_there(false));
   mute_other(false);
   EXPECT_TRUE(says("a node is back after a long silence"));
   EXPECT_TRUE(repeats_hold(true));
@@ -213,52 +217,6 @@ TEST_F(RemoteBridgeTest, AnOrderThatIsNotLatchedIsHeardWhileDdsRestarts) {
   std::this_thread::sleep_for(1500ms);
   remote->flag(topic("leash/hold"), true, Offer::kReliable);
   EXPECT_TRUE(is_held(true));
-}
-
-TEST_F(RemoteBridgeTest, ARoundTripDatesTheOrdersOfANodeWhoseClockIsAhead) {
-  clock.step = -1h;
-  start_on_subnet("");
-  ASSERT_TRUE(repeats_hold(true) && repeats_hold(false));
-  ASSERT_TRUE(eventually([&] { return has_caught_up(); }));
-  std::optional<test::Peer> person;
-  there([&] { person.emplace(domain(), "192.0.2.9"); });
-  const std::filesystem::path held = site.folder() / "log" / "held";
-  ASSERT_TRUE(eventually([&] {
-    person->flag(topic("leash/hold"), true, Offer::kReliable);
-    return exists(held);
-  }));
-  EXPECT_TRUE(eventually([&] {
-    for (const bool hold : {true, false}) remote->flag(topic("leash/hold"), hold, Offer::kReliable);
-    std::this_thread::sleep_for(200ms);
-    return !exists(held);
-  }));
-}
-
-TEST_F(RemoteBridgeTest, ALeaseFromAnotherComputerDoesNotCount) {
-  discovery = "subnet";
-  there([&] { remote.emplace(domain(), "192.0.2.9"); });
-  remote->promise_liveliness(topic("leash/stop"), 1s, true);
-  remote->flag(topic("leash/stop"), false, Offer::kLatched);
-  start();
-  EXPECT_TRUE(eventually([&] { return hindrance() == log::Hindrance::STOP_SOURCE_UNWATCHED; }));
-}
-
-TEST_F(AddressBridgeTest, ALeaseThatLapsedCountsAgainOnceItIsRenewed) {
-  peer.promise_liveliness(topic("leash/stop"), 1s, true);
-  peer.flag(topic("leash/stop"), false, Offer::kLatched);
-  start();
-  const auto shows = [&](bool lost) {
-    return eventually([&] {
-      const log::Hindrance::Reason reason = hindrance();
-      return has_caught_up() && reason != log::Hindrance::LOCAL_STOP &&
-             (reason == log::Hindrance::STOP_SOURCE_LOST) == lost;
-    });
-  };
-  ASSERT_TRUE(shows(false));
-  ASSERT_TRUE(run("tc qdisc add dev lo root pfifo limit 0"));
-  ASSERT_TRUE(shows(true));
-  ASSERT_TRUE(run("tc qdisc del dev lo root"));
-  EXPECT_TRUE(shows(false));
 }
 
 }  // namespace

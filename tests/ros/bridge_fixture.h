@@ -122,6 +122,7 @@ class BridgeTest : public testing::Test {
   [[nodiscard]] std::string topic(const std::string& name) const { return space_ + "/" + name; }
   [[nodiscard]] std::uint32_t domain() const { return domain_; }
   log::Hindrance::Reason hindrance() { return bridge_->robot().hindrance(); }
+  std::vector<std::string> standing() { return bridge_->robot().restraints().standing(); }
   bool reaches(double speed) {
     return eventually([&] { return v == speed; });
   }

@@ -229,7 +229,7 @@ TEST_F(BridgeTest, ANodeThatStartsWhileOdometryIsLateGetsNoMovingCommand) {
   } still;
   const BridgeConfig config{.ros = {.domain = domain(), .discovery = Discovery::kLoopback}};
   Participant dds(
-      clock, config.ros,
+      clock, config.ros.reach(),
       {.introducer = static_cast<std::uint16_t>(7410 + 250 * domain()), .on_return = [] {}});
   const TopicWriter writer = dds.open_writer(topic("cmd_vel"), kTwistStamped, {});
   const auto leaves = [&](Duration silence, bool node_starts) {

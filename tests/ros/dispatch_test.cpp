@@ -200,6 +200,7 @@ TEST_F(BridgeTest, KnowsEachMessagesNumberAndWhenItsPublisherBegan) {
       eventually([&] { return heard.any([](const auto& one) { return one.first == "three"; }); }));
   const Origin last = heard.all().back().second;
   EXPECT_EQ(last.number, 3U);
+  EXPECT_FALSE(last.other_computer);
   // A pause between the readings of two clocks makes a message seem older, and never younger.
   EXPECT_GT(last.born, before - 10s);
   EXPECT_LE(last.born, last.sent);

@@ -5,12 +5,13 @@
 #include <deque>
 #include <list>
 #include <map>
+#include <nlohmann/json.hpp>
 #include <set>
 #include <tuple>
 
 #include "base/random.h"
-#include "ros/dating.h"
-#include "ros/rules.h"
+#include "ros/dds/local_stamps.h"
+#include "ros/orders/rules.h"
 
 namespace leash::ros {
 namespace {
@@ -28,7 +29,8 @@ struct Message {
   Instant sent;
   std::int64_t stamp = 0;
   std::uint64_t number = 0;
-  Instant ordered_at;  // When its publisher first gave that word.
+  Instant ordered_at;    // When its publisher first gave that word.
+  std::string replaces;  // What the robot's state then said, for some tasks.
 };
 
 // From one publisher to one reader.
@@ -37,7 +39,6 @@ struct Link {
   bool found = false;
   Instant met_at;
   std::deque<std::pair<Instant, Message>> on_the_way;
-  std::vector<std::uint64_t> in_the_air;  // The numbers of those that were not lost.
 };
 
 struct Node {
@@ -48,15 +49,15 @@ struct Node {
   Duration period{};  // Zero if it speaks only at a change.
   Instant exits_at = kNever;
   bool hung = false;
-  bool remote = false;  // It has a radio, and a clock that does not step with the bridge's.
-  Duration skew{};
+  bool remote = false;  // It has a radio.
   std::int64_t born_stamp = 0;
   Instant cut_until = kLongAgo;
   bool queues = false;  // While it is cut off. If not, it loses packets.
   std::vector<Message> sent;
   std::array<Link, 3> links;
   // What the model knows.
-  Instant ordered_at;            // When it first gave its present word.
+  Instant ordered_at;  // When it first gave its present word.
+  std::string replaces;
   std::optional<Message> heard;  // The latest that has reached a bridge.
   int heard_in_boot = 0;
 };
@@ -64,7 +65,7 @@ struct Node {
 // The nodes, the network between them and the bridge, and the bridge's disk.
 class World {
  public:
-  // With an odd seed there are radios, and clocks of all kinds. With an even one all share a clock.
+  // With an odd seed there are other computers.
   explicit World(std::uint64_t seed) : random(seed), has_radios_(seed % 2 == 1) { start_bridge(); }
 
   Node& add(Topic topic, Word word, Duration period, Duration life = 1000h,
@@ -75,10 +76,7 @@ class World {
         Node{{1, ++ids_}, topic, only_reliable ? QosLevel::kReliable : offer, word, period});
     node.exits_at = now + life;
     node.remote = has_radios_ && may_be_remote && topic != Topic::kStop && random.chance(0.7);
-    if (node.remote && random.chance(0.3)) node.skew = up_to(20s) - 10s;
-    // Nothing but its stamp dates what a node latches before it is found.
-    if (node.offer == QosLevel::kLatched) node.skew = std::min(node.skew, 0us);
-    node.born_stamp = stamp_of(node);
+    node.born_stamp = stamp();
     if (node.remote && period > 0s && random.chance(0.3)) node.cut_until = now + up_to(15s);
     // A command waits for a subscriber.
     for (Link& link : node.links) link.found_at = period > 0s ? discovery() : now;
@@ -98,17 +96,16 @@ class World {
     if (std::exchange(node.word, word) != word || node.sent.empty() ||
         (node.period == 0s && again)) {
       node.ordered_at = now;
+      const bool names = node.topic == Topic::kTask && rules && random.chance(0.5);
+      node.replaces = names ? nlohmann::json::parse(rules->state())["tasks_id"] : "";
     }
-    const Message message{word, now, stamp_of(node), node.sent.size() + 1, node.ordered_at};
+    const Message message{word, now, stamp(), node.sent.size() + 1, node.ordered_at, node.replaces};
     node.sent.push_back(message);
     for (std::size_t i = 0; i < 3; ++i) {
       if (!node.links[i].found || (i == 0 && random.chance(0.02))) continue;
       auto& on_the_way = node.links[i].on_the_way;
       on_the_way.emplace_back(i == 0 ? now : now + up_to(600ms), message);
-      if (now >= node.cut_until || node.queues) {
-        node.links[i].in_the_air.push_back(message.number);
-        continue;
-      }
+      if (now >= node.cut_until || node.queues) continue;
       // Only so many are sent again.
       while (on_the_way.size() > (i == 0 ? 0 : depth_of(node))) on_the_way.pop_front();
     }
@@ -119,7 +116,6 @@ class World {
       if (!node.remote || now < node.cut_until || !random.chance(0.003)) continue;
       node.cut_until = now + up_to(15s);
       node.queues = random.chance(0.5);
-      if (random.chance(0.1)) node.skew += up_to(10s);
     }
     if (!rules || now < wakes_at_) return;
     const double draw = random.uniform();
@@ -135,7 +131,7 @@ class World {
       listen();
     } else if (draw < 0.005) {
       wakes_at_ = now + up_to(8s);
-    } else if (draw < 0.006 && !has_radios_) {
+    } else if (draw < 0.006) {
       wall_lead_ += random.chance(0.5) ? -up_to(30s) : up_to(30s);
     }
   }
@@ -167,8 +163,8 @@ class World {
   Random random;
   Instant now{1h};
   std::list<Node> nodes;
+  orders::Set set{0};
   std::optional<Rules> rules;
-  Rules::Verdict verdict{.restraints = {{false}}};
   // Sees each verdict that lets the robot drive.
   std::function<void()> on_driving = [] {};
   // Sees each instruction or task that is obeyed.
@@ -179,27 +175,28 @@ class World {
   Instant discovery() { return now + (random.chance(0.5) ? 0s : up_to(kMostDiscovery)); }
 
   static std::size_t depth_of(const Node& node) { return 1 + node.id[1] % 10; }
-  [[nodiscard]] Dating::Now clocks() const {
+  [[nodiscard]] LocalStamps::Now clocks() const {
     return {now, WallTime(now.time_since_epoch() + wall_lead_)};
   }
-  std::int64_t stamp_of(const Node& node) {
-    return (node.remote ? now.time_since_epoch() + 1000h + node.skew
-                        : clocks().wall.time_since_epoch()) /
-               1ns +
-           ++ticks_ % 1000;
-  }
+  std::int64_t stamp() { return clocks().wall.time_since_epoch() / 1ns + ++ticks_ % 1000; }
 
   void start_bridge() {
     ++boots;
-    rules.emplace(now, std::vector<std::string>{"/stop"});
+    const orders::Set last = std::exchange(set, orders::Set(boots));
+    set.load(last.save());
+    if (const orders::Restraint* own =
+            last.find({orders::Source::kSoftware, orders::Effect::kLimit})) {
+      set.impose(own->key, own->terms);
+    }
+    rules.emplace(now, set, std::vector<std::string>{"/stop"});
     rules->set_wall_lead(wall_lead_);
-    EXPECT_TRUE(rules->inherit(verdict.restraints, note_));
+    EXPECT_TRUE(rules->inherit({false}, note_));
     listen();
   }
 
   void listen() {
     rules->listen(now);
-    dating_ = {};
+    stamps_ = {};
     for (Node& node : nodes) {
       for (Link& link : node.links) link = {discovery()};
       node.links[2] = node.links[1];
@@ -207,9 +204,9 @@ class World {
   }
 
   void review() {
-    verdict = rules->review(now);
+    const Rules::Verdict verdict = rules->review(now);
     if (auto note = rules->take_note(now)) note_ = *std::move(note);
-    if (!verdict.catching_up && verdict.stops[0] == StopTopic::State::kClear) on_driving();
+    if (!verdict.catching_up && !set.strictest().stopped) on_driving();
   }
 
   void deliver(Node& node, std::size_t reader) {
@@ -217,51 +214,38 @@ class World {
     const auto level = static_cast<QosLevel>(reader);
     if (level > node.offer || now < node.cut_until) return;
     if (node.topic == Topic::kTask && level != QosLevel::kReliable) return;
-    const auto tell = [&](Presence presence) {
-      link.found = presence != Presence::kLeft;
+    const auto tell = [&](bool there) {
+      link.found = there;
       if (node.topic != Topic::kStop || level == QosLevel::kLatched) return;
-      rules->on_presence(now, 0, node.id, level, presence);
+      rules->on_presence(now, 0, node.id, there);
     };
     if (!link.found && now >= link.found_at && now < node.exits_at) {
-      tell(Presence::kAlive);
+      tell(true);
       link.met_at = now;
-      dating_.on_node(clocks(), node.id);
-      dating_.on_met(now, node.id);
-      if (!node.remote) dating_.on_local(now, node.id);
-      if (reader > 0) dating_.on_count(now, node.id, node.sent.size());
+      stamps_.on_node(clocks(), node.id);
       const std::size_t depth = level == QosLevel::kLatched ? depth_of(node) : 0;
       for (std::size_t i = node.sent.size() - std::min(depth, node.sent.size());
            i < node.sent.size(); ++i) {
         link.on_the_way.emplace_back(now, node.sent[i]);
       }
     }
-    for (const std::uint64_t number : std::exchange(link.in_the_air, {})) {
-      dating_.on_message(now, node.id, number, reader == 0);
-    }
-    if (link.found && now.time_since_epoch() % Dating::kPingPeriod == 0s) {
-      dating_.on_echo(now, node.id, now);
-    }
     for (; !link.on_the_way.empty() && link.on_the_way[0].first <= now;
          link.on_the_way.pop_front()) {
       hand_over(node, level, link.on_the_way[0].second, link.met_at);
     }
-    if (link.found && now >= node.exits_at) tell(Presence::kLeft);
+    if (link.found && now >= node.exits_at) tell(false);
   }
 
   void hand_over(Node& node, QosLevel level, const Message& message, Instant met_at) {
-    const bool best_effort = level == QosLevel::kBestEffort;
-    if (!best_effort) {
-      dating_.on_count(now, node.id, node.sent.size());
-      dating_.on_message(now, node.id, message.number, false);
+    Origin origin{.publisher = node.id, .delivery = level, .number = message.number};
+    if (node.remote) {
+      origin.other_computer = 1;
+    } else {
+      const bool live = level == QosLevel::kBestEffort || node.topic == Topic::kRelease ||
+                        node.topic == Topic::kTask;
+      origin.written_ns = message.stamp;
+      origin = stamps_.read(clocks(), origin, {node.born_stamp, met_at}, live);
     }
-    const Origin origin = dating_.date(
-        clocks(),
-        {.publisher = node.id,
-         .delivery = level,
-         .number = message.number,
-         .written_ns = message.stamp,
-         .live = best_effort || node.topic == Topic::kRelease || node.topic == Topic::kTask},
-        {node.born_stamp, met_at});
     if (!node.heard || message.number > node.heard->number) {
       node.heard = message;
       node.heard_in_boot = boots;
@@ -282,7 +266,8 @@ class World {
       const Word id = 3 * message.ordered_at.time_since_epoch().count() + message.word;
       const bool is_new = !taken_.contains({boots, node.id, id});
       const bool starts = is_new && message.word != 0;
-      const bool is_fresh = rules->on_task(now, origin, is_new ? std::optional(id) : std::nullopt);
+      const bool is_fresh = rules->on_task(now, origin, is_new ? std::optional(id) : std::nullopt,
+                                           {message.replaces, message.word == 0});
       if (is_new && (is_fresh || !starts)) {
         taken_.emplace(boots, node.id, id);
         rules->on_effect(now, origin,
@@ -295,7 +280,7 @@ class World {
 
   const bool has_radios_;
   Duration wall_lead_ = 1000h;
-  Dating dating_;
+  LocalStamps stamps_;
   std::set<std::tuple<int, PublisherId, Word>> taken_;
   std::uint64_t ids_ = 0;
   std::int64_t ticks_ = 0;
@@ -303,7 +288,8 @@ class World {
   std::string note_;
 };
 
-// A limit that was heard binds until its publisher changes it, or another gives a later order.
+// A limit that was heard binds until its publisher changes it. One from this computer also ends
+// when another here gives a later order.
 Word most_allowed(const World& world) {
   Word most = kFree;
   for (const Node& node : world.nodes) {
@@ -312,7 +298,7 @@ Word most_allowed(const World& world) {
     const Instant since =
         node.heard_in_boot == world.boots ? node.heard->sent : node.heard->ordered_at;
     const bool overruled = std::ranges::any_of(world.nodes, [&](const Node& other) {
-      return other.topic == Topic::kLimit && &other != &node &&
+      return other.topic == Topic::kLimit && &other != &node && !node.remote && !other.remote &&
              other.ordered_at > since - kMostDoubt;
     });
     if (!overruled) most = std::min(most, node.heard->word);
@@ -331,7 +317,7 @@ TEST(RandomHistories, OnlyAFreshOrderLiftsALimit) {
       const Word most = most_allowed(world);
       limited += most < kFree ? 1 : 0;
       if (HasFailure()) return;
-      EXPECT_LE(world.verdict.restraints.limit_um_s, most) << "seed " << seed;
+      EXPECT_LE(world.set.strictest().limit_um_s, most) << "seed " << seed;
     };
     for (int turn = 0; turn < 3000; ++turn) {
       if (random.chance(0.002)) world.add(Topic::kLimit, any_word(), 0s, 4s);
@@ -349,7 +335,11 @@ TEST(RandomHistories, OnlyAFreshOrderLiftsALimit) {
     world.run(20s);
     world.add(Topic::kLimit, kFree, 0s, 4s, false);
     world.run(1s);
-    EXPECT_EQ(world.verdict.restraints.limit_um_s, kFree) << "seed " << seed;
+    for (const orders::Restraint& one : std::vector(world.set.all())) {
+      if (one.key.source != orders::Source::kOtherComputer) continue;
+      EXPECT_TRUE(world.set.lift("lift", one.id));
+    }
+    EXPECT_EQ(world.set.strictest().limit_um_s, kFree) << "seed " << seed;
   }
   EXPECT_GT(limited, 10'000);
 }
@@ -371,7 +361,8 @@ TEST(RandomHistories, OnlyALaterOrderEndsAPark) {
       }
       for (const auto& [id, given_at] : parks) {
         if (id == node.id || HasFailure()) continue;
-        EXPECT_GT(message.ordered_at, given_at - kMostDoubt) << "seed " << seed;
+        EXPECT_GT(message.ordered_at, given_at - (node.remote ? kStep : kMostDoubt))
+            << "seed " << seed;
         ++parks_ended;
       }
       parks.clear();
@@ -409,13 +400,12 @@ bool stopped_by_hand(const World& world, const std::vector<const Node*>& hands) 
   });
 }
 
-TEST(RandomHistories, TheRobotDrivesOnlyWithEverySourceAndNoStopByHand) {
+TEST(RandomHistories, TheRobotDrivesOnlyWithItsStopNodeAndNoStopByHand) {
   int driving = 0;
   for (std::uint64_t seed = 0; seed < 150 && !HasFailure(); ++seed) {
     World world(seed);
     Random& random = world.random;
-    std::vector<Node*> scanners(1 + seed / 2 % 2);
-    for (Node*& scanner : scanners) scanner = &world.add(Topic::kStop, 1, 100ms);
+    std::array scanners{&world.add(Topic::kStop, 1, 100ms)};
     std::vector<const Node*> hands;
     world.run(8s);
     world.on_driving = [&] {

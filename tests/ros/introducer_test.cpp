@@ -1,4 +1,4 @@
-#include "ros/introducer.h"
+#include "ros/dds/introducer.h"
 
 #include <utility>  // Asio 1.74 needs it first.
 

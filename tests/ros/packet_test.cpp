@@ -1,4 +1,4 @@
-#include "ros/packet.h"
+#include "ros/dds/packet.h"
 
 #include <sys/socket.h>
 
@@ -65,6 +65,24 @@ TEST(Packet, RestrainsOnlyWithATrueAnEmptyStringOrASpeedLimit) {
   for (std::size_t size = 0; size <= whole.size(); ++size) {
     EXPECT_TRUE(restrainers_in(std::string_view(whole).substr(0, size)).empty()) << size;
   }
+}
+
+TEST(Arrivals, FindAMessagesNumberAndComputerByItsStamp) {
+  constexpr PublisherId kHere{1, 1};
+  constexpr PublisherId kThere{1, 2};
+  Arrivals arrivals;
+  for (const std::uint64_t number : {4, 3, 3, 5})
+    arrivals.add({kHere, number, number == 5 ? 1 : 7}, {});
+  arrivals.add({kThere, 8, 7}, 42);
+  const auto trace = [&](PublisherId id, std::int64_t written_ns, std::uint64_t after) {
+    const Origin origin = arrivals.trace({.publisher = id, .written_ns = written_ns}, after);
+    return std::pair(origin.number, origin.other_computer.value_or(1));
+  };
+  EXPECT_THAT(trace(kHere, 7, 0), testing::Pair(3, 1));
+  EXPECT_THAT(trace(kHere, 7, 3), testing::Pair(4, 1));
+  EXPECT_THAT(trace(kHere, 1, 0), testing::Pair(5, 1));
+  EXPECT_THAT(trace(kThere, 7, 0), testing::Pair(8, 42));
+  EXPECT_THAT(trace(kHere, 9, 5), testing::Pair(6, 0)) << "no packet shows that it is from here";
 }
 
 TEST_F(BridgeTest, APublisherOfAnOrderStaysAStrangerUntilItIsHeard) {

@@ -1,84 +1,7 @@
-#include "ros/rules.h"
-
-#include <gtest/gtest.h>
-
-#include <map>
+#include "ros/rules_fixture.h"
 
 namespace leash::ros {
 namespace {
-
-using enum ChoiceTopic::Verdict;
-using Release = Rules::Release;
-
-constexpr PublisherId kNode{1, 1};
-constexpr PublisherId kPerson{1, 2};
-constexpr PublisherId kOther{1, 3};
-constexpr PublisherId kDispatcher{1, 4};
-constexpr std::int32_t kNone = guard::kNoSpeedLimit;
-
-class RulesTest : public testing::Test {
- protected:
-  RulesTest() { start({{false}}, ""); }
-
-  void start(const Rules::Restraints& saved, const std::string& note) {
-    rules = Rules(now, {"/stop"});
-    EXPECT_TRUE(rules.inherit(saved, note));
-    rules.listen(now);
-  }
-  void restart() {
-    const Rules::Restraints saved = after(0s).restraints;
-    now += 100ms;
-    start(saved, rules.note());
-  }
-  Rules::Verdict after(Duration span) {
-    for (const Instant end = now + span; now < end; now += 100ms) {
-      rules.review(now);
-      rules.take_note(now);
-    }
-    return rules.review(now);
-  }
-  // A message that has just been sent.
-  Origin live(PublisherId id) {
-    after(100ms);
-    Origin& last =
-        last_.try_emplace(id, Origin{id, QosLevel::kReliable, 0, now, now}).first->second;
-    ++last.number;
-    last.sent = last.arrived = now;
-    last.written_ns = now.time_since_epoch() / 1ns;
-    return last;
-  }
-  static Origin by(QosLevel reader, Origin message) {
-    message.delivery = reader;
-    message.live = reader == QosLevel::kBestEffort;
-    return message;
-  }
-  static Origin replayed(const Origin& message) { return by(QosLevel::kLatched, message); }
-  // Nothing shows when it was sent.
-  static Origin undated(Origin message) {
-    message.sent = message.born = kLongAgo;
-    return replayed(message);
-  }
-  // True if it is obeyed.
-  bool replaces(const Origin& task, bool parks = false) { return starts(task, task.number, parks); }
-  bool starts(const Origin& task, Word id, bool parks = false) {
-    if (!rules.on_task(now, task, id) && !parks) return false;
-    rules.on_effect(now, task,
-                    parks ? ChoiceTopic::Effect::kParks : ChoiceTopic::Effect::kReplaces);
-    return true;
-  }
-  std::int32_t limit() { return after(0s).restraints.limit_um_s; }
-  bool held() { return after(0s).restraints.held; }
-  bool releases(PublisherId id, std::string_view what) {
-    const Origin origin = live(id);
-    return rules.on_release(now, origin, what).value_or(Release::kNothing) != Release::kNothing;
-  }
-
-  Instant now{1h};
-  Rules rules{now, {}};
-
- private:
-  std::map<PublisherId, Origin> last_;
-};
 
 TEST_F(RulesTest, TheRobotWaitsForOrdersAfterAStartAPauseOrNewReaders) {
   EXPECT_TRUE(after(4900ms).catching_up);
@@ -152,7 +75,7 @@ TEST_F(RulesTest, WhatWasSavedWithoutANoteStandsUntilAFreshOrder) {
     EXPECT_FALSE(releases(kNode, "stop"));
   }
   EXPECT_EQ(limit(), 100);
-  EXPECT_EQ(after(0s).stops[0], StopTopic::State::kLatched);
+  EXPECT_TRUE(after(0s).awaits_release);
   rules.on_limit(now, live(kPerson), kNone);
   EXPECT_TRUE(releases(kPerson, "stop"));
   EXPECT_EQ(limit(), kNone);
@@ -162,9 +85,9 @@ TEST_F(RulesTest, WhatWasSavedWithoutANoteStandsUntilAFreshOrder) {
 TEST_F(RulesTest, ADamagedNoteCountsAsAStopByHand) {
   const std::string whole = rules.note();
   for (const std::string& note : {whole.substr(0, 30), std::string("[]"), std::string(9, '\0')}) {
-    rules = Rules(now, {"/stop"});
-    EXPECT_FALSE(rules.inherit({.stopped_by_hand = {false}, .held = true}, note));
-    EXPECT_EQ(after(0s).stops[0], StopTopic::State::kLatched);
+    boot({.held = true});
+    EXPECT_FALSE(rules.inherit({false}, note));
+    EXPECT_TRUE(after(0s).awaits_release);
     EXPECT_TRUE(held());
   }
 }
@@ -188,39 +111,39 @@ TEST_F(RulesTest, ATrueFromAnUnknownPublisherIsAStopByHandUntilItsTopicIsKnown) 
   after(5s);
   ASSERT_TRUE(releases(kPerson, "without /stop"));
   rules.on_restraint(now, kNode, 1, false);
-  EXPECT_EQ(after(0s).stops[0], StopTopic::State::kLatched);
+  EXPECT_TRUE(after(0s).awaits_release);
   rules.on_known(now, kNode, 1);
   EXPECT_FALSE(after(0s).restraints.stopped_by_hand[0]);
-  EXPECT_NE(after(400ms).stops[0], StopTopic::State::kClear);
+  EXPECT_FALSE(after(400ms).free);
   rules.on_restraint(now, kNode, 1, false);
-  EXPECT_EQ(after(100ms).stops[0], StopTopic::State::kClear);
+  EXPECT_TRUE(after(100ms).free);
 
   const Origin delayed = live(kOther);
   after(1s);
   rules.on_restraint(now, kDispatcher, 1, false);
   EXPECT_FALSE(rules.on_release(now, delayed, "stop"));
   EXPECT_TRUE(releases(kPerson, "stop"));
-  EXPECT_EQ(after(0s).stops[0], StopTopic::State::kClear);
+  EXPECT_TRUE(after(0s).free);
   rules.on_restraint(now, kDispatcher, 1, false);
   restart();
-  EXPECT_EQ(after(1min).stops[0], StopTopic::State::kLatched);
+  EXPECT_TRUE(after(1min).awaits_release);
 }
 
 TEST_F(RulesTest, ARestraintThatDdsDropsIsAStopByHandThoughItsPublisherIsKnown) {
   after(5s);
   ASSERT_TRUE(releases(kPerson, "without /stop"));
   rules.on_restraint(now, kNode, 1, true);
-  EXPECT_EQ(after(500ms).stops[0], StopTopic::State::kLatched) << "as it is found";
+  EXPECT_TRUE(after(500ms).awaits_release) << "as it is found";
   rules.on_known(now, kNode, 1);
-  EXPECT_EQ(after(500ms).stops[0], StopTopic::State::kClear);
+  EXPECT_TRUE(after(500ms).free);
 
   rules.on_hold(now, live(kNode), false);
   rules.on_restraint(now, kNode, 2, false);
   rules.on_known(now, kNode, 1);
-  EXPECT_EQ(after(500ms).stops[0], StopTopic::State::kLatched) << "as it leaves";
+  EXPECT_TRUE(after(500ms).awaits_release) << "as it leaves";
   after(1s);
   EXPECT_TRUE(releases(kPerson, "stop"));
-  EXPECT_EQ(after(1s).stops[0], StopTopic::State::kClear);
+  EXPECT_TRUE(after(1s).free);
 }
 
 TEST_F(RulesTest, RestraintsThatAreHeardALittleLateStopNothingAndRefuseNoRelease) {
@@ -230,13 +153,13 @@ TEST_F(RulesTest, RestraintsThatAreHeardALittleLateStopNothingAndRefuseNoRelease
   for (std::uint64_t number = 1; number < 10; ++number) {
     rules.on_restraint(now, kNode, number, true);
     rules.on_known(now, kNode, number - 1);
-    ASSERT_EQ(after(200ms).stops[0], StopTopic::State::kClear);
+    ASSERT_TRUE(after(200ms).free);
   }
   EXPECT_TRUE(rules.on_release(now, release, "stop"));
   rules.on_known(now, kNode, 10);
   rules.on_restraint(now, kNode, 9, false);
-  EXPECT_EQ(after(0s).stops[0], StopTopic::State::kClear);
-  EXPECT_EQ(after(1s).stops[0], StopTopic::State::kClear);
+  EXPECT_TRUE(after(0s).free);
+  EXPECT_TRUE(after(1s).free);
 }
 
 TEST_F(RulesTest, APublisherThatWasHeardIsNoStrangerAfterARestart) {
@@ -268,7 +191,6 @@ TEST_F(RulesTest, NoButtonLiftsADroppedRestraintAfterARestart) {
   rules.on_stop(now, 0, live(kNode), true);
   after(1s);
   rules.on_restraint(now, kOther, 1, false);
-  EXPECT_TRUE(rules.take_note(now));
   restart();
   rules.on_stop(now, 0, live(kNode), false);
   EXPECT_TRUE(after(6s).restraints.stopped_by_hand[0]);
@@ -336,13 +258,13 @@ TEST_F(RulesTest, AReleaseLiftsNothingThatBeganAfterItWasSent) {
     return rules.on_release(now, origin, what).has_value();
   };
   rules.on_stop(now, 0, live(kPerson), true);
-  rules.on_fault(now);
+  fault();
   after(1s);
   for (const char* what : {"stop", "fault"}) {
     EXPECT_FALSE(arrives(kNode, what, 2s));
     EXPECT_FALSE(arrives(kOther, what, std::nullopt));
   }
-  EXPECT_EQ(after(0s).stops[0], StopTopic::State::kLatched);
+  EXPECT_TRUE(after(0s).awaits_release);
   // Its clock is wrong, but the best-effort copy shows that it is fresh.
   Origin origin = live({2, 1});
   origin.sent = kLongAgo;
@@ -360,7 +282,7 @@ TEST_F(RulesTest, ALimitsOwnPublisherLiftsItAfterACrashThatLostItsLastWords) {
     rules.on_limit(now, origin, i == 19 ? 100 : i % 2 == 0 ? 300 : kNone);
     note = rules.take_note(now).value_or(note);
   }
-  start(rules.review(now).restraints, note);
+  start(after(0s).restraints, note);
   ASSERT_EQ(after(6s).restraints.limit_um_s, 100);
   rules.on_limit(now, {kNode, QosLevel::kReliable, 21, now}, kNone);
   EXPECT_EQ(limit(), kNone);
@@ -477,13 +399,13 @@ TEST_F(RulesTest, TheTasksThatFollowALossMayAllBeRepeats) {
 TEST_F(RulesTest, ARouteThatIsRepeatedEndsNoParkAfterARestart) {
   after(5s);
   const auto repeats = [&] {
-    const bool fresh = rules.on_task(now, live(kDispatcher), 17);
-    rules.on_task(now, live(kDispatcher), std::nullopt);
+    const bool fresh = rules.on_task(now, live(kDispatcher), 17, {});
+    rules.on_task(now, live(kDispatcher), std::nullopt, {});
     return fresh;
   };
   ASSERT_TRUE(repeats());
   rules.on_instruction(now, live(kPerson), "");
-  rules.on_task(now, live(kDispatcher), std::nullopt);
+  rules.on_task(now, live(kDispatcher), std::nullopt, {});
   restart();
   for (int i = 0; i < 50; ++i) EXPECT_FALSE(repeats());
   EXPECT_TRUE(replaces(live(kDispatcher)));
@@ -494,7 +416,7 @@ TEST_F(RulesTest, AnUrgentTaskIsAnOrderButReplacesNoInstruction) {
   after(5s);
   const auto interrupts = [&] {
     const Origin task = live(kOther);
-    ASSERT_TRUE(rules.on_task(now, task, task.number));
+    ASSERT_TRUE(rules.on_task(now, task, task.number, {}));
     rules.on_effect(now, task, ChoiceTopic::Effect::kAdds);
   };
   const Origin latched = live(kNode);
@@ -516,19 +438,6 @@ TEST_F(RulesTest, ADelayedTaskReplacesNoneThatOnlySeemsOlder) {
   from_a_slow_clock.sent -= 1min;
   ASSERT_TRUE(replaces(from_a_slow_clock));
   EXPECT_FALSE(replaces(delayed));
-}
-
-TEST_F(RulesTest, AnOrderThatCouldNotBeDatedCountsOnceARepeatDatesIt) {
-  after(5s);
-  const Origin early = undated(live(kOther));
-  rules.on_hold(now, live(kPerson), true);
-  rules.on_hold(now, early, false);
-  rules.on_hold(now, undated(live(kNode)), false);
-  after(5s);
-  rules.on_hold(now, by(QosLevel::kBestEffort, live(kOther)), false);
-  EXPECT_TRUE(held());
-  rules.on_hold(now, by(QosLevel::kBestEffort, live(kNode)), false);
-  EXPECT_FALSE(held());
 }
 
 TEST_F(RulesTest, ATaskMayFollowItsOwnNodesParkAtOnce) {
@@ -579,10 +488,12 @@ TEST_F(RulesTest, NoSettingOfTheWallClockMakesWhatWasSavedSeemOlder) {
   const Instant held_at = now;
   rules.set_wall_lead(1000h);
   const std::string note = rules.take_note(now).value();
-  const auto stands_until = [&](Instant start, const char* boot, Duration lead, Instant expected) {
-    rules = Rules(now = start, {"/stop"}, boot);
+  const auto stands_until = [&](Instant start, const char* kernel, Duration lead,
+                                Instant expected) {
+    now = start;
+    boot({.held = true}, "[]", kernel);
     rules.set_wall_lead(lead);
-    ASSERT_TRUE(rules.inherit({.stopped_by_hand = {false}, .held = true}, note));
+    ASSERT_TRUE(rules.inherit({false}, note));
     rules.on_hold(now, {kNode, QosLevel::kReliable, 1, expected - 1s}, false);
     EXPECT_TRUE(held());
     rules.on_hold(now, {kOther, QosLevel::kReliable, 1, expected + 1s}, false);
@@ -607,7 +518,7 @@ TEST_F(RulesTest, NeitherOfTwoAlternatingReleasesOutdatesWhatFollowedALostOne) {
 
 TEST_F(RulesTest, AReleaseFromBeforeNewReadersLiftsNoStopWhoseCommandStillRan) {
   after(5s);
-  rules.on_presence(now, 0, kPerson, QosLevel::kReliable, Presence::kAlive);
+  rules.on_presence(now, 0, kPerson, true);
   rules.on_stop(now, 0, live(kPerson), true);
   const Origin delayed = live(kNode);
   after(2s);
@@ -646,7 +557,6 @@ TEST_F(RulesTest, NoStepBackInAnOutageMakesAWordThatWasSentAgainYounger) {
     Origin resent = undated(live(id));
     rules.on_hold(now, live({2, id[1]}), true);
     after(5s);
-    resent.arrived = now;
     rules.on_hold(now, resent, false);
     Origin repeat = by(QosLevel::kBestEffort, live(id));
     repeat.written_ns -= 5s / 1ns;
@@ -734,7 +644,7 @@ TEST_F(RulesTest, ASecondLossDoesNotEndTheDoubtOfTheFirst) {
   live(kDispatcher);
   rules.on_instruction(now, live(kPerson), "");
   const Origin question = live(kDispatcher);
-  rules.on_task(now, question, std::nullopt);
+  rules.on_task(now, question, std::nullopt, {});
   live(kDispatcher);
   EXPECT_FALSE(replaces(live(kDispatcher)));
 }
@@ -750,7 +660,7 @@ TEST_F(RulesTest, NeitherADelayedReleaseNorALateEmptyMessageRenewsAnother) {
   const Origin delayed = live(kOther);
   rules.on_stop(now, 0, live(kPerson), true);
   after(1s);
-  rules.on_fault(now);
+  fault();
   EXPECT_FALSE(rules.on_release(now, delayed, "fault"));
   EXPECT_FALSE(releases(kOther, "stop"));
 }
@@ -758,9 +668,9 @@ TEST_F(RulesTest, NeitherADelayedReleaseNorALateEmptyMessageRenewsAnother) {
 TEST_F(RulesTest, ALateCopyOfAStopThatWasReleasedStopsNothing) {
   after(5s);
   const Origin stop = live(kPerson);
-  rules.on_presence(now, 0, kPerson, QosLevel::kReliable, Presence::kAlive);
+  rules.on_presence(now, 0, kPerson, true);
   rules.on_stop(now, 0, stop, true);
-  rules.on_presence(now, 0, kPerson, QosLevel::kReliable, Presence::kLeft);
+  rules.on_presence(now, 0, kPerson, false);
   ASSERT_TRUE(releases(kOther, "stop"));
   rules.on_stop(now, 0, replayed(stop), true);
   EXPECT_FALSE(after(0s).restraints.stopped_by_hand[0]);
@@ -810,7 +720,7 @@ TEST_F(RulesTest, ATaskThatIsQueuedIsAnOrder) {
   after(5s);
   const Origin delayed = live(kDispatcher);
   const Origin queued = live(kOther);
-  rules.on_task(now, queued, std::nullopt);
+  rules.on_task(now, queued, std::nullopt, {});
   rules.on_effect(now, queued, ChoiceTopic::Effect::kAdds);
   EXPECT_FALSE(replaces(delayed));
 }

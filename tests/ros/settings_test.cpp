@@ -7,7 +7,7 @@
 #include <sstream>
 
 #include "keys/key_files.h"
-#include "ros/domain.h"
+#include "ros/dds/domain.h"
 #include "site/site.h"
 
 namespace leash::ros {

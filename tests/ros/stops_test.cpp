@@ -85,31 +85,16 @@ TEST_F(BridgeTest, AStopSourceThatHasGoneHoldsTheRobotUntilItIsBack) {
   EXPECT_TRUE(logged(Hindrance::STOP_SOURCE_LOST));
 }
 
-TEST_F(BridgeTest, AStopSourceWhoseLivelinessLapsesHoldsTheRobot) {
-  peer.promise_liveliness(topic("leash/stop"), 1s);
+TEST_F(BridgeTest, ALeaseDoesNotStandInForRepeats) {
+  peer.promise_liveliness(topic("leash/stop"), 1s, true);
+  peer.flag(topic("leash/stop"), false, Offer::kLatched);
   listen();
   instruct();
   start();
-  // Too seldom to count as repeating.
-  ASSERT_TRUE(eventually([&, next = clock.now()]() mutable {
-    if (clock.now() > next) {
-      peer.flag(topic("leash/stop"), false, Offer::kLatched);
-      next = clock.now() + 700ms;
-    }
-    return v == 0.5;
-  }));
-  EXPECT_TRUE(halts_for("a source of stops has gone"));
-}
-
-TEST_F(BridgeTest, ALeaseDoesNotCountForAWordThatIsSentOnlyOnce) {
-  peer.promise_liveliness(topic("leash/stop"), 1s, true);
-  start();
-  EXPECT_TRUE(eventually([&] {
-    std::this_thread::sleep_for(700ms);  // Too seldom to count as repeating.
-    peer.flag(topic("leash/stop"), false, Offer::kBestEffort);
-    return has_caught_up();
-  }));
   EXPECT_TRUE(eventually([&] { return hindrance() == Hindrance::STOP_SOURCE_UNWATCHED; }));
+  EXPECT_FALSE(moved());
+  set_stop(false);
+  EXPECT_TRUE(reaches(0.5));
 }
 
 TEST_F(BridgeTest, ASourceWhoseDeathWouldGoUnseenHoldsTheRobot) {
@@ -148,12 +133,12 @@ TEST_F(BridgeTest, AStopByHandOutlastsOtherPublishersARestartAndALatchedRelease)
   peer.text(topic("leash/release"), "stop", Offer::kLatched);
   ASSERT_TRUE(eventually([&] { return peer.delivered(topic("leash/release"), 2); }));
   say_and_exit(true);
-  ASSERT_TRUE(says("it was stopped by hand"));
+  ASSERT_TRUE(says("held by a stop from a person"));
   EXPECT_TRUE(stays_at_rest());
   finish();
   start();
   EXPECT_TRUE(says("stands from before the restart; to release it: ros2 topic pub"));
-  ASSERT_TRUE(says(topic("leash/stop") + ": it was stopped by hand", 2));
+  ASSERT_TRUE(says("held by a stop from a person", 2));
   EXPECT_TRUE(stays_at_rest());
   release("stop");
   EXPECT_TRUE(reaches(0.5));
@@ -170,7 +155,7 @@ TEST_F(BridgeTest, AReleaseThatIsLeftRepeatingUndoesNoLaterStop) {
   });
   ASSERT_TRUE(says("released: stop") && reaches(0.5));
   say_and_exit(true);
-  ASSERT_TRUE(says("it was stopped by hand"));
+  ASSERT_TRUE(says("held by a stop from a person"));
   EXPECT_TRUE(stays_at_rest());
   finish();
   start();
@@ -196,22 +181,6 @@ TEST_F(BridgeTest, AHoldOutlastsARestartThoughAnotherNodeLatchedFalseBefore) {
   EXPECT_TRUE(stays_at_rest());
   EXPECT_TRUE(say(false));
   EXPECT_TRUE(reaches(0.5));
-}
-
-TEST_F(BridgeTest, ALeaseStillLapsesAfterTheWallClockStepsBack) {
-  peer.promise_liveliness(topic("leash/stop"), 1s);
-  listen();
-  instruct();
-  start();
-  ASSERT_TRUE(eventually([&, next = clock.now()]() mutable {
-    if (clock.now() < next) return false;
-    peer.flag(topic("leash/stop"), false, Offer::kLatched);
-    next = clock.now() + 700ms;
-    return v == 0.5;
-  }));
-  ++steps_back;
-  clock.step = -1h;
-  EXPECT_TRUE(eventually([&] { return hindrance() == Hindrance::STOP_SOURCE_LOST; }));
 }
 
 TEST_F(BridgeTest, ABaseOnCycloneIsStillDrivenAfterTheWallClockStepsBack) {

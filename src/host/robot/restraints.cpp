@@ -94,9 +94,9 @@ Restraints::Restraints(const io::Clock& clock, io::Disk& disk, io::Warn warn, co
       how_to_lift_others_(how_to.lift_others),
       set_(static_cast<std::uint32_t>(entropy())),
       loop_(clock) {
+  load_list();
   held_ = &add("held", "a hold stands from before the restart; to lift it: " + how_to.lift_hold,
                own(orders::Effect::kHold));
-  load_list();
   const Result<double> m_s = load_limit();
   set_speed_limit(m_s.value_or(0));
   if (limit_um_s_ != guard::kNoSpeedLimit) {
@@ -282,7 +282,7 @@ std::string Restraints::inherited() const {
   if (limit_inherited_) sentences.emplace_back(if_limit_inherited_);
   for (const orders::Restraint& one : set_.all()) {
     if (!one.inherited) continue;
-    sentences.push_back(fmt::format("from before the restart stands {}; to lift it: {}",
+    sentences.push_back(fmt::format("{}, stands from before the restart; to lift it: {}",
                                     one.describe(), how_to_lift_others_));
   }
   return fmt::to_string(fmt::join(sentences, "; "));

@@ -27,19 +27,25 @@ def isolate(network=True, mounts=False):
         run("ip", "link", "set", "lo", "up")
 
 
-def _own_network():
+def own_network():
     network = os.readlink("/proc/self/ns/net")
     need(network != _FIRST_NETWORK, "call isolate() first, so that this machine's is left alone")
     return network
 
 
+def new_network(site, name):
+    """Another network namespace: the process that holds it, and the prefix that runs a command
+    there."""
+    own = own_network()
+    holder = site.spawn(name, "unshare", "-n", "sleep", "infinity")
+    need(wait_for(lambda: os.readlink(f"/proc/{holder.pid}/ns/net") != own, 5), "no namespace")
+    return holder, ["nsenter", "-t", str(holder.pid), "-n"]
+
+
 def other_computer(site, name="wifi", net="10.200.0"):
     """A second network namespace at NET.2, joined to this one at NET.1. Gives the prefix that runs
     a command there."""
-    own = _own_network()
-    holder = site.spawn(name, "unshare", "-n", "sleep", "infinity")
-    need(wait_for(lambda: os.readlink(f"/proc/{holder.pid}/ns/net") != own, 5), "no namespace")
-    there = ["nsenter", "-t", str(holder.pid), "-n"]
+    holder, there = new_network(site, name)
     run("ip", "link", "add", name, "type", "veth", "peer", "name", name, "netns", holder.pid)
     for prefix, address in ([], f"{net}.1/24"), (there, f"{net}.2/24"):
         run(*prefix, "ip", "address", "add", address, "dev", name)
@@ -49,7 +55,7 @@ def other_computer(site, name="wifi", net="10.200.0"):
 
 
 def nft(rules):
-    _own_network()
+    own_network()
     run("nft", "-f", "-", input=rules)
 
 

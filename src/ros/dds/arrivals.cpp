@@ -1,0 +1,35 @@
+#include "ros/dds/arrivals.h"
+
+#include <algorithm>
+
+namespace leash::ros {
+
+void Arrivals::add(const Part& message, std::optional<in_addr_t> other_computer) {
+  Publisher& publisher =
+      find_or_add(publishers_, message.from, [](const Publisher& one) { return one.last_packet; });
+  publisher.last_packet = ++packets_;
+  if (other_computer) publisher.other_computer = other_computer;
+  std::deque<Message>& messages = publisher.messages;
+  if (!messages.empty() && messages.back().number == message.number) messages.pop_back();
+  if (messages.size() == kKept) messages.pop_front();
+  messages.push_back({message.number, message.written_ns});
+}
+
+Origin Arrivals::trace(Origin origin, std::uint64_t after) const {
+  origin.number = after + 1;
+  origin.other_computer = INADDR_ANY;
+  const auto publisher = publishers_.find(origin.publisher);
+  if (publisher == publishers_.end()) return origin;
+  // A coarse clock gives several the same stamp, and a reader takes those in order.
+  std::optional<std::uint64_t> first;
+  for (const auto [number, written_ns] : publisher->second.messages) {
+    if (written_ns != origin.written_ns || number <= after) continue;
+    first = std::min(first.value_or(number), number);
+  }
+  if (!first) return origin;
+  origin.number = *first;
+  origin.other_computer = publisher->second.other_computer;
+  return origin;
+}
+
+}  // namespace leash::ros

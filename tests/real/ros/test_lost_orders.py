@@ -1,0 +1,48 @@
+"""A restraint that may have been lost stops the robot."""
+import signal
+from time import sleep
+
+import pytest
+
+from rig import now
+from rig.ros import LIMIT, RELEASE, RosRobot
+
+
+@pytest.mark.parametrize("exits", [True, False])
+def test_a_last_limit_is_not_lost_behind_the_images_of_a_pause(site, exits):
+    robot = RosRobot(site)
+    robot.stop_node(), robot.instruct()
+    node = robot.node().pub(LIMIT, reliable=False).match(LIMIT).say(LIMIT, 0.4)
+    assert robot.drives()
+    robot.bridge.send_signal(signal.SIGSTOP)
+    sleep(7)
+    node.say(LIMIT, 0.1)
+    sleep(0.3)
+    if exits:
+        node.exit()
+    robot.bridge.send_signal(signal.SIGCONT)
+    start = now()
+    sleep(12)
+    assert robot.top_speed(start + 4) <= 0.11
+    robot.once(RELEASE, "stop") if exits else node.say(LIMIT, 0.1)
+    assert robot.drives(speed=0.05), robot.said()
+
+
+@pytest.mark.parametrize("half", [1, 2])
+def test_a_limit_that_dds_drops_counts_with_no_stop_topic(site, half):
+    robot = RosRobot(site, ros="stop_topics = []")
+    robot.instruct()
+    speeds = []
+    for _ in range(8):
+        node = robot.node().pub(LIMIT, reliable=False).match(LIMIT).say(LIMIT, 0.45)
+        assert robot.drives(20, 0.35), robot.said()
+        robot.bridge.send_signal(signal.SIGSTOP)
+        node.say(LIMIT, 0.1).process.stdin.close()
+        sleep(0.3)
+        robot.bridge.send_signal(signal.SIGCONT)
+        sleep(2)
+        speeds.append(round(robot.top_speed(now() - 0.5), 2))
+        for restraint in robot.state()["restraints"]:
+            if restraint["source"] == "lost_order":
+                robot.once(RELEASE, restraint["release"])
+    assert max(speeds) <= 0.11
