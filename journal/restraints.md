@@ -1,5 +1,7 @@
 # What outlasts a restart
 
+Area: orders. Status: current.
+
 A robot that was killed in a slow zone came back at full speed, since Nav2 says its limit once. One whose base had
 overrun came back too, and `Restart=always` made that automatic.
 
@@ -34,7 +36,7 @@ anyway: its changes were evenly spaced, and the fault needs a rise that comes ju
 Saves are now so few that the limit is the name of an empty file. A change is one rename and one sync of the folder. That
 ended the numbered files, torn lines and compaction that appending needed.
 
-If saving fails the robot drives on under the limit. A disk that fails also fails the log, which halts it anyway.
+If saving failed, the robot at first drove on under the limit. It now [halts](ros-orders-by-name.md#saving).
 
 ## Judging a base by distance
 

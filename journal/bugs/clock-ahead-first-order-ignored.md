@@ -1,5 +1,7 @@
 # An order from a wrong clock was ignored, however long it was repeated
 
+Area: orders. Status: replaced by ../ros-orders-by-name.md.
+
 **Found by** a model testing the dating of ROS orders.
 
 **How it showed.** A console whose clock was ahead, or a new command with a wrong clock that latched its word, could

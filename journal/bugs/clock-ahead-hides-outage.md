@@ -1,5 +1,7 @@
 # A clock that was ahead hid an outage
 
+Area: orders. Status: replaced by ../ros-orders-by-name.md.
+
 **Found by** a model testing the dating of ROS orders.
 
 **How it showed.** A console's clock was 6 s ahead. Its first order, given in an outage of 6 s, lifted a later hold or

@@ -1,5 +1,7 @@
 # After the wall clock stepped back, a leased stop node's death went unseen
 
+Area: orders. Status: replaced by ../ros-orders-by-name.md.
+
 **Found by** a model testing the ROS bridge.
 
 **How it showed.** After a step of 30 s, the robot drove on for the 12 s watched.

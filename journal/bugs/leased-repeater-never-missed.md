@@ -1,5 +1,7 @@
 # A stop node that repeated under a lease was never missed when it hung
 
+Area: orders. Status: replaced by ../ros-orders-by-name.md.
+
 **Found by** a model testing the ROS bridge.
 
 **How it showed.** The node repeated false at 10 Hz and offered an automatic 1 s lease. Its timer hung, and the

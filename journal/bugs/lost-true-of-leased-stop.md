@@ -1,5 +1,7 @@
 # One lost packet let the robot drive for 3 s through a pressed stop
 
+Area: orders. Status: replaced by ../ros-orders-by-name.md.
+
 **Found by** a model checking the ROS bridge against its promises.
 
 **How it showed.** A stop node on another computer, on Fast DDS, had a lease and spoke only at changes. Its true was

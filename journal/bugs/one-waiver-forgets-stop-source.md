@@ -1,5 +1,7 @@
 # One waiver could forget a stop source for good
 
+Area: orders. Status: replaced by ../ros-orders-by-name.md.
+
 **Found by** a model testing ROS stops.
 
 **How it showed.** One of a topic's two sources was waived, and then mended. In the next run the other was missing, and

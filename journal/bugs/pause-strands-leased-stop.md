@@ -1,5 +1,7 @@
 # A short pause halted the robot for good, if its stop node relied on a lease
 
+Area: orders. Status: replaced by ../ros-orders-by-name.md.
+
 **Found by** a model testing the ROS bridge.
 
 **How it showed.** After a 2 s pause, the robot stood for the 40 s watched, and advised doing without a healthy

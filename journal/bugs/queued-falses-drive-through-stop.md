@@ -1,5 +1,7 @@
 # Old falses from a radio's queue drove a robot through its stop
 
+Area: orders. Status: replaced by ../ros-orders-by-name.md.
+
 **Found by** a model testing ROS stops.
 
 **How it showed.** Behind a queue of 3 s, the robot kept its speed for that long after the press, or started from rest.

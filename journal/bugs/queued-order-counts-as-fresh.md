@@ -1,5 +1,7 @@
 # An order that waited in a queue for over 5 s lifted a later hold or stop
 
+Area: orders. Status: replaced by ../ros-orders-by-name.md.
+
 **Found by** a model testing the new rules of the ROS bridge.
 
 **How it showed.** A radio stalled for 6.5 s with a false or a release in its queue. The robot was held meanwhile, and

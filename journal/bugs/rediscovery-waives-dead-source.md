@@ -1,5 +1,7 @@
 # A source that was found again passed for a dead one's successor
 
+Area: orders. Status: replaced by ../ros-orders-by-name.md.
+
 **Found by** a model testing the ROS bridge.
 
 **How it showed.** One of two stop nodes died. After an address change, a pause of the survivor or a restart, the

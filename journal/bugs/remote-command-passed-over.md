@@ -1,5 +1,7 @@
 # A plain command from another computer sometimes lifted nothing
 
+Area: orders. Status: replaced by ../ros-orders-by-name.md.
+
 **Found by** a model testing the dating of ROS orders.
 
 **How it showed.** 15 of 594 with true clocks, and one in six with a clock 30 s behind.

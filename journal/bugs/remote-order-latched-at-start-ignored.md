@@ -1,5 +1,7 @@
 # What a node on another computer latched at its start was ignored
 
+Area: orders. Status: replaced by ../ros-orders-by-name.md.
+
 **Found by** a model testing the dating of ROS orders.
 
 **How it showed.** With no fault and true clocks, a restarted node lifted no hold, and its instruction replaced none.
@@ -17,6 +19,6 @@ been timed since DDS started, or whose clock has stepped forward since. Waiting 
 capture of 25 s, every stamp of a Fast DDS node was that of its start, and a Cyclone node gave a new one only each 8 s.
 
 **Test.** `DatingTest.WhatANodeLatchesAsItStartsIsAsOldAsItsStamp`, `DatingTest.AComputerThatWasHeardHidesNoOutageInWhichANodeStarts`.
-`tests/known-bugs/ros/node-born-in-outage-lifts-later-hold.py` shows the gap.
+`tests/real/ros/test_other_computers.py` has the gap that this left.
 
 **Cost.** If a timed clock was ahead and has been set back, such a word seems older by as much, until it is timed again.

@@ -1,5 +1,7 @@
 # One stop node's respawn stood in for another that had died
 
+Area: orders. Status: replaced by ../ros-orders-by-name.md.
+
 **Found by** a model testing the new rules of the ROS bridge.
 
 **How it showed.** With one of two sources dead on true, each respawn of the other let the robot drive 0.3 m.

@@ -1,5 +1,7 @@
 # With a restart and a wrong clock, an older instruction ended a later park
 
+Area: orders. Status: replaced by ../ros-orders-by-name.md.
+
 **Found by** a model testing the dating of ROS orders.
 
 **How it showed.** The console's clock was 5 s ahead, or the robot's was set while the bridge was down. It drove on an

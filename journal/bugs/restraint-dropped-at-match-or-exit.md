@@ -1,5 +1,7 @@
 # A limit or hold was lost just as its publisher was found, or left
 
+Area: orders. Status: fixed.
+
 **Found by** a model testing ROS commands that exit at once. The second half was found while reading for the first.
 
 **How it showed.** About one in 200 limits from a Fast DDS command was lost, with no halt. And if the bridge stalled for
@@ -17,10 +19,12 @@ A reviewer then lost 5 of 12 holds from publishers that were known only from bef
 now have only the 5 s in which nodes are found. And a restart gave such a stop to any button that was pressed, whose
 false then lifted it, so it is now saved apart.
 
-**Still open:** a message whose every packet is lost, and whose publisher then exits, leaves no trace. What arrives is
+**Later.** A message whose every packet is lost, and whose publisher then exits, seemed to leave no trace. What arrives is
 just what a node sends that exits with no last word, and stopping for those would stop robots in plain use.
 In pauses of 2 s, images filled the best-effort socket, and the kernel dropped 6 of 44 last limits, from nodes so new
-that they had found no other reader. `tests/known-bugs/ros/last-limit-lost-in-pause.py` shows it.
+that they had found no other reader. The kernel counts those drops, and they now [stop the robot](../ros-orders-by-name.md#orders-that-may-have-been-lost).
+The stop was also kept as the first stop topic's, so with `stop_topics = []` there was none. It is now a restraint of its own.
+`tests/real/ros/test_lost_orders.py` has both.
 
 **Test.** `BridgeTest.AHoldThatDdsDropsStopsTheRobotThoughItsPublisherIsKnown`,
 `RulesTest.ARestraintThatDdsDropsIsAStopByHandThoughItsPublisherIsKnown`,

@@ -1,5 +1,7 @@
 # A slow, leased stop node was taken for a repeater
 
+Area: orders. Status: replaced by ../ros-orders-by-name.md.
+
 **Found by** a model testing the new rules of the ROS bridge.
 
 **How it showed.** It said false once a second. After a restart or a pause, the robot stood for good.

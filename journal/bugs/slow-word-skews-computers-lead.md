@@ -1,5 +1,7 @@
 # A late word or a slow ping skewed what the bridge knew of a computer's clock
 
+Area: orders. Status: replaced by ../ros-orders-by-name.md.
+
 **Found by** a model testing the last fixes to the ROS bridge. It was never released.
 
 **How it showed.** One word that an outage held up erased a known lead of 8 s, so a console that started in a later outage lifted

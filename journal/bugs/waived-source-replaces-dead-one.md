@@ -1,5 +1,7 @@
 # A stop source that came back took a dead one's place
 
+Area: orders. Status: replaced by ../ros-orders-by-name.md.
+
 **Found by** a model testing ROS stops. It was never released.
 
 **How it showed.** A bumper and a scanner shared a topic. The bumper was paused, and waived or stood in for. Then the

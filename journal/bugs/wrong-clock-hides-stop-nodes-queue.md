@@ -1,5 +1,7 @@
 # A remote stop node could hide a radio's queue, or be missed for its clock
 
+Area: orders. Status: replaced by ../ros-orders-by-name.md.
+
 **Found by** models testing the fix of [queued falses](queued-falses-drive-through-stop.md).
 
 **How it showed.** With a clock 5 s ahead, the robot drove on falses that were 1.3 s old. From a node that had answered
@@ -16,7 +18,7 @@ good, and a reviewer's step back of 0.5 s then halted the robot once a second.
 **One gap is still open.** If pings begin to be lost, a queue builds and the clock steps forward, all within a second,
 the step hides as much of the queue. The same bytes come from a node on a quick radio that has lost a few pings.
 Stopping for that too halted robots 22 times in 30 s on a radio that lost a fifth.
-`tests/known-bugs/ros/clock-step-hides-queue.py` shows it.
+`tests/real/ros/test_stop_nodes.py` has that case.
 
 **Test.** `DatingTest.AClockThatIsAheadHidesNoShortQueue`, `DatingTest.NoWordIsCurrentFromAnotherComputerThatAnswersNoPing`,
 `DatingTest.AFewLostPingsAgeNoWordWhoseClockIsBehindOrHasSteppedBack`, `DatingTest.NoStepBackAgesWordsOnceAPingHasFollowedIt`.

@@ -25,6 +25,18 @@ TEST(Software, ASpeedLimitSlowsTheFleetUntilItIsLifted) {
   EXPECT_NEAR(run.report.metres_by_second.at(18), 3, 0.1);
 }
 
+TEST(Software, EachOwnersRestraintOutlastsAnothersLiftAndAKill) {
+  const Simulated run(fleet_on("trip_m = [99]", R"(
+      {at_s = 5, for_s = 12, kind = 'speed_limit', target = 'pickers', to = 0.3},
+      {at_s = 6, for_s = 1, kind = 'speed_limit', target = 'pickers', to = 0.6},
+      {at_s = 8, for_s = 5, kind = 'local_stop', as_hold = true, target = 'pickers'},
+      {at_s = 9, for_s = 1, kind = 'kill', target = 'pickers'})"));
+  EXPECT_NEAR(run.report.metres_by_second.at(7), 0.9, 0.03);
+  EXPECT_EQ(run.report.metres_by_second.at(12), 0);
+  EXPECT_NEAR(run.report.metres_by_second.at(15), 0.9, 0.03);
+  EXPECT_NEAR(run.report.metres_by_second.at(19), 3, 0.1);
+}
+
 TEST(Software, ARobotThatIsLimitedToZeroCostsNoServer) {
   const Simulated run(fleet_on(
       "trip_m = [99]", "{at_s = 6, for_s = 6, kind = 'speed_limit', target = 'pickers', to = 0}"));

@@ -125,6 +125,7 @@ struct Fault {
   int steps = 1;              // short_plans
   double factor = 1;          // slow
   std::int32_t to_um_s = 0;   // speed_limit
+  bool as_hold = false;       // local_stop
   double priority = 0;        // priority
   std::string model_version;  // pin
   std::string fallback_version;

@@ -30,7 +30,8 @@ class Draw : private Dice {
         tasks_("tasks", seed),
         flaws_("flaws", seed),
         bases_("bases", seed),
-        spells_("spells", seed) {
+        spells_("spells", seed),
+        holds_("holds", seed) {
     trial_.fleet = fmt::format("seed = {}\nwarmup_s = 0\nduration_s = {}\n", seed, kRunEndsS);
     // A lossy radio or a late answer can hold up a handful of robots by sheer bad luck. Small
     // fleets get those only as faults, which end.
@@ -245,8 +246,8 @@ class Draw : private Dice {
         draw_link(table);
         break;
       case 6:
-        table.set("kind", one_of({"disk_stall", "disk_full", "power_loss", "local_stop",
-                                  "camera_stall", "failover"}));
+        set_kind(table, one_of({"disk_stall", "disk_full", "power_loss", "local_stop",
+                                "camera_stall", "failover"}));
         table.set("target", draw_target(robots_));
         break;
       case 7:
@@ -360,9 +361,14 @@ class Draw : private Dice {
     trial_.faults.insert(trial_.faults.end(), {disk.text(), cut.text()});
   }
 
+  void set_kind(Table& table, std::string_view kind) {
+    table.set("kind", kind);
+    if (kind == "local_stop") table.set("as_hold", holds_.chance(0.5));
+  }
+
   void draw_ambush(Table& table) {
-    table.set("kind", one_of({"disk_stall", "local_stop", "failover", "power_loss", "power_loss",
-                              "pause", "pause", "kill", "disk_full"}));
+    set_kind(table, one_of({"disk_stall", "local_stop", "failover", "power_loss", "power_loss",
+                            "pause", "pause", "kill", "disk_full"}));
     table.set("target", draw_target(robots_));
     table.set("at_step", lab::kStepNames[below(lab::kStepNames.size())]);
     table.set("share", one_of({0.1, 0.3, 1.0}));
@@ -378,6 +384,7 @@ class Draw : private Dice {
   Dice flaws_;
   Dice bases_;
   Dice spells_;
+  Dice holds_;
   bool says_done_ = tasks_.chance(0.4);
   std::optional<Landscape> landscape_;
   Trial trial_;

@@ -28,8 +28,8 @@ void Restrainers::speak(std::size_t number, const lab::Fault* fault) {
   if ((fault != nullptr) == owner.standing.has_value()) return;
   if (fault != nullptr) {
     const bool limits = fault->kind == lab::FaultKind::kSpeedLimit;
-    owner.standing = {orders::Source::kOtherComputer,
-                      limits ? orders::Effect::kLimit : orders::Effect::kStop,
+    const orders::Effect halt = fault->as_hold ? orders::Effect::kHold : orders::Effect::kStop;
+    owner.standing = {orders::Source::kOtherComputer, limits ? orders::Effect::kLimit : halt,
                       std::to_string(number)};
     set_.impose(*owner.standing, {limits ? fault->to_um_s : 0});
   } else {

@@ -1,4 +1,4 @@
-// Those who limit and stop a simulated robot. Each fault is an owner, and speaks only as it begins
+// Those who limit, hold and stop a simulated robot. Each fault is an owner, and speaks only as it begins
 // and ends, so the robot obeys the scenario only if its orders::Set keeps every word.
 #pragma once
 

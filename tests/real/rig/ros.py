@@ -14,7 +14,6 @@ from pathlib import Path
 from .basics import BUILD, ROOT, need, now, run, wait_for
 from .models import Kserve, slow, steady
 from .network import new_network, own_network
-from .robot import FRAME
 
 HERE = Path(__file__).resolve().parent
 STOP, RELEASE, HOLD, LIMIT = "/leash/stop", "/leash/release", "/leash/hold", "/speed_limit"
@@ -110,7 +109,7 @@ class RosRobot:
         site.robot_config("ros", **{"limits": "base_timeout_ms = 50"} | config
                           | {"rest": f"{config.get('rest', '')}\n[ros]\n{ros}\n"})
         self.base = self.node().do("base", int(stamped)).listen(STATE).listen(STATUS)
-        self.camera = self.node().do("camera", FRAME)
+        self.camera = self.node().do("camera", HERE / "large_frame.jpg")
         self.start()
 
     def start(self):

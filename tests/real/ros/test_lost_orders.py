@@ -8,14 +8,15 @@ from rig import now
 from rig.ros import LIMIT, RELEASE, RosRobot
 
 
-@pytest.mark.parametrize("exits", [True, False])
-def test_a_last_limit_is_not_lost_behind_the_images_of_a_pause(site, exits):
+@pytest.mark.parametrize("pause_s, exits", [(7, True), (4, False)])
+def test_a_last_limit_is_not_lost_behind_the_images_of_a_pause(site, pause_s, exits):
+    """In the shorter pause, only the kernel's count of drops shows the loss."""
     robot = RosRobot(site)
     robot.stop_node(), robot.instruct()
     node = robot.node().pub(LIMIT, reliable=False).match(LIMIT).say(LIMIT, 0.4)
     assert robot.drives()
     robot.bridge.send_signal(signal.SIGSTOP)
-    sleep(7)
+    sleep(pause_s)
     node.say(LIMIT, 0.1)
     sleep(0.3)
     if exits:
