@@ -36,3 +36,8 @@ The fix made a race in `RemoteBridgeTest.ANodeThatWasGivenUpForLostIsHeardAgain`
 node's loss, and mended the link too soon. It now cuts the link only once that node's true has been heard.
 
 **Cost.** Such an order needs a release, even if it only repeated the last.
+
+**Later still.** That test then lost one limit, from a node that had started with the bridge. A publisher that DDS listed before the readers
+were open passed for one of another topic, and its packets were never watched again. With the start slowed by 0.5 s, 10 of 28 last
+limits were lost, and none after the fix. The topics are now known from the start
+(`BridgeTest.APublisherOfAnOrderStaysAStrangerUntilItIsHeard`).

@@ -53,12 +53,15 @@ Participant::Options Connection::options_for(bool best_effort) {
     orders_.go_deaf();
     loop_.post([this] { start_again("a node is back after a long silence"); });
   };
+  std::set<std::string> restraints{settings_.hold, settings_.speed_limit, settings_.instruction};
+  restraints.insert(settings_.stops.begin(), settings_.stops.end());
   return {instance,
           introducers_.empty() ? std::nullopt : std::optional(introducers_[instance].port()),
           on_return,
           std::bind_front(&Orders::on_restraint, &orders_),
           std::bind_front(&Orders::on_known, &orders_),
-          hooks_.on_node};
+          hooks_.on_node,
+          std::move(restraints)};
 }
 
 void Connection::open() {

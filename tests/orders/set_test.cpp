@@ -125,7 +125,7 @@ TEST(Set, NoLiftEndsWhatWasImposedAfterItWasGivenWhateverRestarts) {
       ASSERT_EQ(set.strictest(), before.strictest());
     } else if (!lifts.empty()) {
       const auto& [id, given_at] =
-          lifts.rbegin()[random() % std::min<std::size_t>(lifts.size(), 30)];
+          lifts[lifts.size() - 1 - random() % std::min<std::size_t>(lifts.size(), 30)];
       if (const Result<Restraint> ended = set.lift("lift", id)) {
         ASSERT_LT(imposed_at[ended->key.owner], given_at);
         ++lifted;

@@ -90,17 +90,18 @@ TEST_F(BridgeTest, APublisherOfAnOrderStaysAStrangerUntilItIsHeard) {
   Participant dds(clock, {.domain = domain(), .discovery = Discovery::kLoopback},
                   {.introducer = static_cast<std::uint16_t>(7410 + 250 * domain()),
                    .on_return = [] {},
-                   .on_known = [&](PublisherId id, std::uint64_t) { known.add(id); }});
+                   .on_known = [&](PublisherId id, std::uint64_t) { known.add(id); },
+                   .restraints = {topic("order")}});
   const auto is_known = [&](const TopicWriter& writer) {
     dds_guid_t guid;
     dds_get_guid(writer.handle, &guid);
     return known.any([&](PublisherId id) { return id == std::bit_cast<PublisherId>(guid); });
   };
-  dds.read(topic("order"), kString, QosLevel::kLatched, [](const String&, const Origin&) {});
   const TopicWriter order = dds.open_writer(topic("order"), kString, {QosLevel::kLatched});
   const TopicWriter other = dds.open_writer(topic("other"), kString, {});
   ASSERT_TRUE(eventually([&] { return is_known(other); }));
   EXPECT_FALSE(is_known(order));
+  dds.read(topic("order"), kString, QosLevel::kLatched, [](const String&, const Origin&) {});
   order.say("");
   EXPECT_TRUE(eventually([&] { return is_known(order); }));
 }

@@ -1,5 +1,5 @@
-// Those who limit, hold and stop a simulated robot. Each fault is an owner, and speaks only as it begins
-// and ends, so the robot obeys the scenario only if its orders::Set keeps every word.
+// Those who limit, hold and stop a simulated robot. Each fault is an owner, and speaks only as it
+// begins and ends, so the robot obeys the scenario only if its orders::Set keeps every word.
 #pragma once
 
 #include <cstdint>

@@ -87,10 +87,9 @@ TopicWriter Participant::open_writer(const std::string& topic, MessageType type,
 }
 
 void Participant::open(Reader& reader) {
-  {
+  if (reader.delivery == QosLevel::kLatched) {
     const std::lock_guard lock(mutex_);
-    read_topics_.insert("rt" + reader.topic);
-    if (reader.delivery == QosLevel::kLatched) latched_topics_.insert(reader.topic);
+    latched_topics_.insert(reader.topic);
   }
   const Listener listener(dds_create_listener(&reader), dds_delete_listener);
   dds_lset_data_available(listener.get(), on_data);
@@ -209,9 +208,10 @@ void Participant::on_publisher(dds_entity_t handle, void* participant) {
       continue;
     }
     own.births_.emplace(id, LocalStamps::Birth{info.source_timestamp, own.clock_.now()});
-    // Packets that were meant for the last user of a port come here too.
-    if (own.read_topics_.contains(topic)) continue;
     lock.unlock();
+    // Packets that were meant for the last user of a port come here too.
+    if (!info.valid_data) continue;
+    if (topic.starts_with("rt") && own.options_.restraints.contains(topic.substr(2))) continue;
     own.options_.on_known(id, UINT64_MAX);
   }
 }

@@ -61,10 +61,11 @@ class Participant {
     std::optional<std::uint16_t> introducer;  // With its port, Cyclone itself uses no multicast.
     // A node that was given up for lost is back. Fast DDS will not list its topics a second time.
     std::function<void()> on_return;
-    // As in Strangers. A message is known once it is heard, and all are if their topic is not read.
+    // As in Strangers. A message is known once it is heard, and all are on any other topic.
     std::function<void(PublisherId, std::uint64_t, bool found)> on_restraint = [](auto...) {};
     std::function<void(PublisherId, std::uint64_t)> on_known = [](auto...) {};
     std::function<void()> on_node = [] {};  // It has found one.
+    std::set<std::string> restraints;  // Their topics. Publishers are found before readers open.
   };
 
   // DDS's threads make every callback.
@@ -131,11 +132,10 @@ class Participant {
   const Options options_;
   const bool on_subnet_;
   const std::vector<in_addr_t> own_addresses_;
-  std::mutex mutex_;  // For the next five.
+  std::mutex mutex_;  // For the next four.
   Arrivals arrivals_;
   LocalStamps stamps_;
   std::map<PublisherId, LocalStamps::Birth> births_;  // Of every publisher that is there.
-  std::set<std::string> read_topics_;                 // As DDS names them.
   std::set<std::string> latched_topics_;
   Sockets sockets_;
   std::unique_ptr<Domain> domain_;
