@@ -39,6 +39,10 @@ every sound short pool creeping, since the scheduler leaves gaps on purpose. The
 The last gave no false warning in any of the sound fleets, on one seed each. Summing the shortfall also makes a bad crawl show in 3 s, while a mild
 one has time to prove itself. Those trials ended a finding at 0 ticks behind. It ends at 15, so that recovery takes under 5 s.
 
+A real robot whose camera fell to 7.5 frames a second had plans for 59% of its turn, and drove at 0.08 of 0.5 m/s. It was still green after 9 s. Such a robot stops
+between plans, so a stop now counts as two ticks more. That halved the time to find the late camera, from 25 s to 11. But it also gave 200 robots on 100 servers a false warning for 60% of the
+time, since a relay lets robots stop on a short pool. So stops count only for a robot that has not lately waited a second for its turn.
+
 ## Outages
 
 Counted in full, one outage would put every robot 75 ticks behind. On a short pool a robot makes up 0.04 a tick, and only in its turns, so the warning would outlast

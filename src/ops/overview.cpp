@@ -17,6 +17,8 @@ constexpr double kRelaysOfARobot = 2;
 constexpr std::size_t kRelaysOfAServer = 4;
 constexpr std::size_t kLongestWaits = 5;
 constexpr std::uint32_t kSlowedBy = 2;
+// Less than this is a busy host, and costs no metres.
+constexpr std::uint32_t kLeastSlowedMs = 50;
 
 Figures figures_of(const Registry& registry, bool any_unheard) {
   double heard = 0, rated = 0, metres_per_s = 0, wanting = 0, fresh = 0;
@@ -59,8 +61,9 @@ std::optional<Slowdown> slowdown_of(const std::vector<const ServerState*>& serve
   for (const ServerState* server : servers) {
     if (health_of(*server) == kServerUnheard || server->best_latency_ms() == 0) continue;
     ++timed;
-    if (server->latency_ms() / kSlowedBy < server->best_latency_ms()) continue;
-    slowed.emplace_back(server->latency_ms(), server->best_latency_ms());
+    const std::uint32_t best_ms = server->best_latency_ms();
+    if (server->latency_ms() < std::max(kSlowedBy * best_ms, best_ms + kLeastSlowedMs)) continue;
+    slowed.emplace_back(server->latency_ms(), best_ms);
   }
   if (slowed.empty() || 2 * slowed.size() < timed) return std::nullopt;
   std::ranges::sort(slowed);

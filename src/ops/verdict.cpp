@@ -103,6 +103,7 @@ class Judge {
     judge_relays();
     judge_keyrings();
     judge_slowdown();
+    judge_slots();
     judge_robots();
     judge_sign_offs();
     judge_pool();
@@ -288,6 +289,15 @@ class Judge {
         counted(fleet_.servers.size(), "server"), slowdown->now_ms, slowdown->best_ms);
   }
 
+  void judge_slots() {
+    const std::optional<ShortPool>& pool = fleet_.short_pool;
+    if (!pool || !pool->withholds_slots()) return;
+    add(Level::kWarning, "slots_withheld",
+        "Robots take turns while the servers use only {} of their {} slots, since more calls at "
+        "once seemed slower. See whether the model is throttled, or lower `slots`.",
+        pool->slots, pool->slots_configured);
+  }
+
   // A few robots may be taken off the floor in mid-task. Most of a fleet is another matter.
   void judge_sign_offs() {
     Names names;
@@ -301,12 +311,6 @@ class Judge {
 
   void judge_pool() {
     const std::optional<ShortPool>& pool = fleet_.short_pool;
-    if (pool && pool->withholds_slots()) {
-      add(Level::kWarning, "slots_withheld",
-          "Robots take turns while the servers use only {} of their {} slots, since more calls at "
-          "once seemed slower. See whether the model is throttled, or lower `slots`.",
-          pool->slots, pool->slots_configured);
-    }
     if (!pool || pool->level == Shortage::MILD) return;
     add(fault_if(pool->level == Shortage::STARVING), "pool_too_short",
         "The pool is too short: a metre takes a robot {}, where max_wait_s asks for {}.",

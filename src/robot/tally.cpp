@@ -62,6 +62,8 @@ void Tally::add(Instant tick_start, const guard::Report& report, bool wanting, R
     held_since = held_since.value_or(tick_start);
   }
   pass((1 + report.skipped) * kTickPeriod, report, wanting);
+  const bool moves = report.command && report.command->velocity != Velocity{};
+  const bool came_to_rest = std::exchange(moving_, moves) && !moves;
   if (wanting && report.command && report.command->source == guard::Source::kPlan) {
     const bool new_plan = std::exchange(last_plan, report.command->frame) != report.command->frame;
     ++fresh_ticks;
@@ -74,9 +76,9 @@ void Tally::add(Instant tick_start, const guard::Report& report, bool wanting, R
   } else if (halt_ != Hindrance::NONE) {
     timesheet.add_halted();
   } else {
-    timesheet.add_unplanned(relays);
+    timesheet.add_unplanned(relays, came_to_rest);
   }
-  if (report.command && report.command->velocity != Velocity{}) advance(report.command->velocity);
+  if (moves) advance(report.command->velocity);
 }
 
 void Tally::pass(Duration time, const guard::Report& report, bool wanting) {

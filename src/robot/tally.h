@@ -55,6 +55,7 @@ struct Tally {
   std::complex<double> since_metre_m_;  // Ahead and to the left, as the robot now faces.
   std::uint64_t unproven_um_ = 0;       // Commanded since the wheels last failed to follow.
   Duration stood_{};                    // The part of the wait since it last moved.
+  bool moving_ = false;
   Duration parked_{};
   Reason halt_ = log::Hindrance::NONE;
   Reason last_fault_ = log::Hindrance::NONE;  // Since its last metre.

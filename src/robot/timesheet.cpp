@@ -18,6 +18,10 @@ constexpr int kLongestGapTicks = 1s / kTickPeriod;
 // Less than the shortest turn, and more than a few lucky plans.
 constexpr int kProofTicks = 1500ms / kTickPeriod;
 constexpr std::uint64_t kLongestSpellTicks = 20s / kTickPeriod;
+// A robot that stops between plans has lost all of its speed, which costs like so many ticks more.
+// But on a short pool, relays let robots do that on purpose.
+constexpr double kStopTicks = 2;
+constexpr int kShortPoolTicks = 1min / kTickPeriod;
 // Of the ticks with no plan. A cause that had fewer was only a blink.
 constexpr double kCauseShare = 0.1;
 
@@ -57,9 +61,9 @@ void Timesheet::forget() {
 
 void Timesheet::add_driven(bool new_plan) {
   ++spent_[Spent::DROVE];
-  excused_ = gap_ = 0;
+  excused_ = gap_ = queued_ = 0;
   owed_ = std::max(owed_ - 1, 0);
-  judge(Spent::DROVE);
+  judge(Spent::DROVE, 1);
   if (new_plan) ++spell_plans_;
 }
 
@@ -68,10 +72,12 @@ void Timesheet::add_halted() {
   start_afresh();
 }
 
-void Timesheet::add_unplanned(Reason relays) {
+void Timesheet::add_unplanned(Reason relays, bool came_to_rest) {
   Spent::Use use = use_of(relays);
   if (use == Spent::NO_TURN) {
     ++spent_[use];
+    queued_ = std::min(queued_ + 1, kFirstPlanTicks);
+    if (queued_ == kFirstPlanTicks) shares_pool_for_ = kShortPoolTicks;
     return start_afresh();
   }
   const bool excused = excused_ > 0 && use <= Spent::NO_SERVERS;
@@ -84,10 +90,11 @@ void Timesheet::add_unplanned(Reason relays) {
   }
   if (excused || gap_ == kLongestGapTicks) return;
   ++gap_;
-  judge(use);
+  judge(use, came_to_rest && shares_pool_for_ == 0 ? -kStopTicks : 0);
 }
 
-void Timesheet::judge(Spent::Use use) {
+void Timesheet::judge(Spent::Use use, double worth) {
+  shares_pool_for_ = std::max(shares_pool_for_ - 1, 0);
   if (behind_ == 0) {
     spell_ = {};
     spell_plans_ = 0;
@@ -96,7 +103,7 @@ void Timesheet::judge(Spent::Use use) {
     spell_plans_ /= 2;
   }
   ++spell_[use];
-  behind_ = std::clamp(behind_ + kLeastShare - (use == Spent::DROVE ? 1 : 0), 0.0, kCreepsAt);
+  behind_ = std::clamp(behind_ + kLeastShare - worth, 0.0, kCreepsAt);
   creeping_.update(behind_);
 }
 

@@ -26,7 +26,7 @@ class Timesheet {
   void add_driven(bool new_plan);
   void add_halted();
   // `relays` is the reason that its relay gives at this moment, if any.
-  void add_unplanned(Reason relays);
+  void add_unplanned(Reason relays, bool came_to_rest);
 
   void fill(wire::Telemetry& telemetry) const;
 
@@ -37,11 +37,13 @@ class Timesheet {
   static constexpr double kCreepsAt = 75;
   static constexpr double kRecoversAt = 15;
 
-  void judge(wire::Spent::Use use);
+  void judge(wire::Spent::Use use, double worth);
 
   Ticks spent_{};  // Since the boot.
   int excused_ = 0;
-  int gap_ = 0;  // The ticks of its turn since a plan last drove.
+  int gap_ = 0;              // The ticks of its turn since a plan last drove.
+  int queued_ = 0;           // Those for which it has waited for its next turn.
+  int shares_pool_for_ = 0;  // Of its turns, after such a wait.
   double behind_ = 0;
   Hysteresis creeping_{kCreepsAt, kRecoversAt};
   Ticks spell_{};  // The last of those that were judged since it fell behind.

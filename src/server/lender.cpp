@@ -161,7 +161,9 @@ void Lender::send_offer(Instant now, Borrower& to) {
   if (now >= to.told_build + kBuildPeriod) {
     to.told_build = now;
     message.mutable_offer()->set_build(std::string(build()));
-    message.mutable_offer()->set_slots_configured(slots_.most());
+    // A server that batches has fewer and fuller calls by design.
+    message.mutable_offer()->set_slots_configured(
+        model_.capacity().rows > 1 ? model_.capacity().slots : slots_.most());
   }
   if (!to.echoed) message.mutable_offer()->set_boot(boot_);
   to.on_offered(now);

@@ -15,7 +15,7 @@ class TimesheetTest : public testing::Test {
     for (int tick = 0; tick < ticks; ++tick) sheet_.add_driven(tick == 0);
   }
   void stand(int ticks, Hindrance::Reason why = Hindrance::NONE) {
-    for (int tick = 0; tick < ticks; ++tick) sheet_.add_unplanned(why);
+    for (int tick = 0; tick < ticks; ++tick) sheet_.add_unplanned(why, stops_ && tick == 0);
   }
   // How long plans of that length, with gaps between, take to show as creeping. At most a minute.
   Duration time_to_creep(int plan, int gap, Hindrance::Reason why = Hindrance::NONE) {
@@ -33,6 +33,7 @@ class TimesheetTest : public testing::Test {
   }
 
   Timesheet sheet_;
+  bool stops_ = false;  // In each gap.
 };
 
 TEST_F(TimesheetTest, TheWorseACrawlIsTheSoonerItShows) {
@@ -44,6 +45,14 @@ TEST_F(TimesheetTest, TheWorseACrawlIsTheSoonerItShows) {
   sheet_ = {};
   EXPECT_LT(time_to_creep(5, 20, Hindrance::TOO_LATE), 3500ms);
   EXPECT_EQ(said().creep().cause(), wire::Spent::TOO_LATE);
+}
+
+TEST_F(TimesheetTest, StopsBetweenPlansShowSoonerUnlessThePoolIsShort) {
+  stops_ = true;
+  EXPECT_LT(time_to_creep(4, 3), 4s);
+  sheet_ = {};
+  stand(100, Hindrance::NO_TURN);
+  EXPECT_GT(time_to_creep(4, 3), 8s);
 }
 
 TEST_F(TimesheetTest, OnlyDrivingEndsACrawl) {

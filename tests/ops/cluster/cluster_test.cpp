@@ -193,6 +193,21 @@ TEST_F(Cluster, ACameraThatFallsToTwoFramesASecondIsNamedSoon) {
   EXPECT_EQ(status_after(2s)["verdict"]["level"], "well") << "a parked robot does not creep";
 }
 
+TEST_F(Cluster, ACameraThatFallsToHalfItsRateWithLongExposuresIsNamedWithinSixSeconds) {
+  start(1, 8, 500ms);
+  for (rig::TestServer& server : servers_) server.latency = 250ms;
+  status_after(10s);
+  robots_[0].frame_period = 0s;
+  std::function<void()> film = [&] {
+    robots_[0].show_frame(140ms);
+    board_.after(133ms, film);
+  };
+  film();
+  const Json status = status_after(6s);
+  EXPECT_LT(status["metres_per_s"], 0.4);
+  EXPECT_EQ(status["verdict"]["cause"], "robots_creeping") << status;
+}
+
 TEST_F(Cluster, ALateCameraIsNamedThoughItIsFast) {
   start(3, 20, 500ms);
   robots_[1].frame_period = 0s;
