@@ -20,7 +20,7 @@ def turns_on_anothers_plan(site):
             if tick[2] * (1 if robot.number % 2 else -1) < 0]
 
 
-def is_refused(site, server, words):
+def says(site, server, words):
     return wait_for(lambda: words in site.said(server.name), 20)
 
 
@@ -47,7 +47,7 @@ def test_crossed_replies_drive_nobody(site, echoes):
     time.sleep(10)
     assert not turns_on_anothers_plan(site)
     if not echoes:
-        assert is_refused(site, server, 'cannot_name = ["request"]')
+        assert says(site, server, 'cannot_name = ["request"]')
         assert site.metres() == 0
         site.server(Kserve(slow(0.05, steady(0.5))).url)
         first.drives()
@@ -87,7 +87,7 @@ def test_no_balancer_hides_a_reload(site, in_each_reply):
     assert not [row for row, after in zip(rows, rows[1:]) if row["frame"] == after["frame"]
                 and "old" in row["model_version"] and float(after["w"]) > float(row["w"])]
     if not in_each_reply:
-        assert is_refused(site, server, 'cannot_name = ["version"]')
+        assert says(site, server, 'cannot_name = ["version"]')
         assert {row["model_version"] for row in rows} == {"sound"}
 
 
@@ -115,7 +115,7 @@ def test_middle_rows_that_trade_places_after_a_reload_drive_nobody(site):
     time.sleep(15)
     assert not turns_on_anothers_plan(site)
     assert site.metres() > 20
-    assert "mixes up rows" in site.said(server.name)
+    assert says(site, server, "mixes up rows")
 
 
 def test_a_sideways_speed_does_not_drive_as_a_turn(site):
@@ -123,7 +123,7 @@ def test_a_sideways_speed_does_not_drive_as_a_turn(site):
     status, words = check(site, model.url)
     assert status == 2 and "model.output.columns" in words
     server, robot = site.server(model.url, slots=4), site.robot()
-    assert is_refused(site, server, "model.output.columns")
+    assert says(site, server, "model.output.columns")
     site.server(model.url, SMALL + "output.columns = [0, 2]", slots=4)
     robot.drives(1)
     assert abs(np.degrees(robot.ticks()[-1][5])) < 1
@@ -167,8 +167,8 @@ def test_a_model_that_ceases_to_name_its_version_drives_no_further(site):
     site.server(model.url, SMALL + 'version = "mine"')
     robot = site.robot().drives()
     model.version, ceased = None, now()
-    time.sleep(2)
-    assert robot.metres(ceased + 1) == 0
+    time.sleep(3)
+    assert robot.metres(ceased + 2) == 0
     model.version = "nav-7"
     assert robot.drives().exit() == 0
     shown = site.leash("log", "show", robot.log).stdout

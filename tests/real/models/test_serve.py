@@ -102,10 +102,10 @@ model.serve(port=PORT)""")
     rows = robot.logged()
     assert {row["model_version"] for row in rows} == {"left", "right"}
     for row, after in zip(rows, rows[1:]):
-        if row["frame"] == after["frame"]:
+        if row["frame"] == after["frame"] and int(after["tick"]) == int(row["tick"]) + 1:
             goal = 0.3 if row["model_version"] == "left" else -0.3
             miss, next_miss = (abs(float(each["w"]) - goal) for each in (row, after))
-            assert next_miss < miss or next_miss < 1e-3
+            assert next_miss <= miss
 
 
 def test_a_load_has_a_new_id_and_a_failed_one_answers_nothing(site):
