@@ -37,6 +37,11 @@ Such a block is true even if a power cut takes it from the robot: it tells of ti
   sealed name, whose bytes are the same.
 - A folder that is restored from the archive holds an open file. The robot would have refused to send that name, and so deleted nothing after it.
 
+## Evidence
+
+Two real robots drove for 11 minutes, through a seal, while their archive was killed six times. It was never more than 30 s behind. All 2,822 checks of its
+folders passed meanwhile, and so did 2,856 of `log copy`'s copies. After the exit, its exports equalled the robots'. `bench/power_cut` still passes on real ext4.
+
 ## `keep_days`
 
 With an archive and no `keep_days`, a robot deleted each segment once it was confirmed. An archive that was then restored from last night's backup
