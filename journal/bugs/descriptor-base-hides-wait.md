@@ -1,6 +1,6 @@
 # A command's wait in a descriptor's queue was not counted
 
-Area: bases. Status: fixed.
+Area: bases. Status: fixed on a keeper, and an assumption for a base that reads no time.
 
 **Found by** a model checking a fleet's record against the promises.
 

@@ -1,6 +1,6 @@
 # A paused base gets old Twist commands afterwards
 
-Area: bases. Status: fixed.
+Area: bases. Status: fixed on a keeper, and an assumption for a base that reads no time.
 
 **Found by** a model testing the ROS bridge.
 

@@ -1,6 +1,6 @@
 # A link that was quicker than ever brought a step too soon
 
-Area: bases. Status: fixed.
+Area: bases. Status: fixed on a keeper, and an assumption for a base that reads no time.
 
 **Found by** a model testing the latest fixes.
 

@@ -1,6 +1,6 @@
 # On a pty or UDP, a stalled reader got every stale command
 
-Area: bases. Status: fixed.
+Area: bases. Status: fixed on a keeper, and an assumption for a base that reads no time.
 
 **Found by** a model testing the C++ and Python library.
 
