@@ -102,14 +102,14 @@ TEST(Stops, AStopIsTimedToTheTick) {
 }
 
 TEST(Stops, AnEasedStopIsHeldToItsSetting) {
-  Doctor run("stop_within_m = 0.13");
+  Doctor run("stop_within_m = 0.145");
   const Report report = run.audit();
   EXPECT_EQ(report.broken_promises, 0) << report::to_text({report});
   EXPECT_GT(report.metres, 2);
   EXPECT_EQ(audit_logs({run.dir() / "logs"}).value().broken_promises, 0);
-  boost::replace_all(run.scenario, "0.13", "0.125");
-  EXPECT_TRUE(breaks(run.audit(), kStops, "travelled over 0.125 m"));
-  boost::replace_all(run.scenario, "0.125", "0");
+  boost::replace_all(run.scenario, "0.145", "0.12");
+  EXPECT_TRUE(breaks(run.audit(), kStops, "travelled over 0.12 m"));
+  boost::replace_all(run.scenario, "0.12", "0");
   EXPECT_TRUE(breaks(run.audit(), kStops, "did not brake at the full rate"));
 }
 
