@@ -56,6 +56,7 @@ The journal said that a message whose every packet is lost "leaves no trace". In
 | That, or if a best-effort one is then silent for 2 s (chosen) | A reliable one that stays sends again, and a repeater heals the stop itself. |
 | A third instance of DDS, for images alone | It would end most such drops, for more threads and ports. Not built. |
 
+A pause of over 5 s counts as a loss too, since nodes then give the bridge up, and only a latched word comes again.
 Only sockets that have carried messages count. A first draft counted those for discovery too, where the filter against other computers drops packets all day.
 
 ## Cyclone's insides

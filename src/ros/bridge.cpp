@@ -130,7 +130,7 @@ void Bridge::subscribe_to_orders(Session& session) {
                           const Participant::OnPresence& on_presence = {}) {
     session.best_effort.read(topic, type, QosLevel::kBestEffort, on_message, on_presence);
     session.reliable.read(topic, type, QosLevel::kReliable, on_message, on_presence);
-    session.reliable.read(topic, type, QosLevel::kLatched, on_message);
+    session.reliable.read(topic, type, QosLevel::kLatched, on_message, on_presence);
   };
   const auto watch = [this](const std::string& topic) {
     return std::bind_front(&Orders::on_restrainer, &orders_, topic);

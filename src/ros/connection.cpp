@@ -91,7 +91,7 @@ void Connection::watch() {
 void Connection::watch_session(const Session& session) {
   for (const bool reliable : {false, true}) {
     const std::uint64_t drops = (reliable ? session.reliable : session.best_effort).drops();
-    if (std::exchange(drops_.at(reliable ? 1 : 0), drops) < drops) orders_.on_loss(reliable);
+    if (std::exchange(drops_.at(reliable ? 1 : 0), drops) < drops) orders_.on_drops(reliable);
   }
   if (std::string state = orders_.state(); state != told_state_) {
     session.state.say(told_state_ = std::move(state));

@@ -115,8 +115,8 @@ void Orders::on_restrainer(const std::string& topic, PublisherId id, QosLevel re
   obey([&](Instant now) { rules_->on_restrainer(now, id, topic, reader, there); });
 }
 
-void Orders::on_loss(bool reliable) {
-  obey([&](Instant now) { rules_->on_loss(now, reliable); });
+void Orders::on_drops(bool reliable) {
+  obey([&](Instant now) { rules_->on_drops(now, reliable); });
 }
 
 void Orders::on_restraint(PublisherId id, std::uint64_t number, bool found) {

@@ -32,7 +32,7 @@ class Orders {
   void on_stop(std::size_t index, const Origin& origin, bool stop);
   void on_presence(std::size_t index, PublisherId id, bool there);
   void on_restrainer(const std::string& topic, PublisherId id, QosLevel reader, bool there);
-  void on_loss(bool reliable);
+  void on_drops(bool reliable);
   void on_restraint(PublisherId id, std::uint64_t number, bool found);
   void on_known(PublisherId id, std::uint64_t number);
   void on_release(const Origin& origin, std::string_view what);

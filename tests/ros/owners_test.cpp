@@ -111,7 +111,7 @@ TEST_F(LossTest, APublisherThatLeavesAroundALossStopsTheRobotThroughARestart) {
   after(10s);
   is_there(QosLevel::kBestEffort, false);
   after(100ms);
-  rules.on_loss(now, false);
+  rules.on_drops(now, false);
   EXPECT_TRUE(after(0s).awaits_release);
   restart();
   EXPECT_TRUE(after(1min).awaits_release);
@@ -121,7 +121,8 @@ TEST_F(LossTest, APublisherThatLeavesAroundALossStopsTheRobotThroughARestart) {
 
 TEST_F(LossTest, ABestEffortPublisherMustSpeakAgainAndItsBacklogDoesNotCount) {
   is_there(QosLevel::kBestEffort, true);
-  rules.on_loss(now, false);
+  rules.on_drops(now, false);
+  now += 3s;
   rules.on_limit(now, live(kNode), 400);
   EXPECT_TRUE(after(1s).free);
   EXPECT_FALSE(after(1s).free);
@@ -132,7 +133,7 @@ TEST_F(LossTest, ABestEffortPublisherMustSpeakAgainAndItsBacklogDoesNotCount) {
 TEST_F(LossTest, ARepeaterDrivesOnThroughSteadyLosses) {
   is_there(QosLevel::kBestEffort, true);
   for (int i = 0; i < 300; ++i) {
-    rules.on_loss(now, false);
+    rules.on_drops(now, false);
     if (i % 5 == 0) rules.on_limit(now, live(kNode), 400);
     ASSERT_TRUE(after(100ms).free);
   }
@@ -140,18 +141,24 @@ TEST_F(LossTest, ARepeaterDrivesOnThroughSteadyLosses) {
 
 TEST_F(LossTest, AReliablePublisherIsDoubtedOnlyUntilItHasHadTimeToSendAgain) {
   is_there(QosLevel::kReliable, true);
-  rules.on_loss(now, true);
+  rules.on_drops(now, true);
   EXPECT_TRUE(after(6s).free);
-  rules.on_loss(now, false);
+  rules.on_drops(now, false);
   is_there(QosLevel::kReliable, false);
   EXPECT_TRUE(after(6s).free);
+}
 
-  is_there(QosLevel::kReliable, true);
-  now += 20s;
-  is_there(QosLevel::kReliable, false);
-  EXPECT_FALSE(after(1s).free);
-  is_there(QosLevel::kReliable, true);
-  EXPECT_TRUE(after(6s).free);
+TEST_F(LossTest, AfterALongPauseOnlyALatchedPublisherNeedNotSpeak) {
+  for (const QosLevel offer : {QosLevel::kReliable, QosLevel::kLatched}) {
+    is_there(offer, true);
+    now += 20s;
+    is_there(offer, false);
+    EXPECT_FALSE(after(1s).free);
+    is_there(offer, true);
+    EXPECT_EQ(after(6s).free, offer == QosLevel::kLatched);
+    rules.on_limit(now, live(kNode), 400);
+    EXPECT_TRUE(after(0s).free);
+  }
 }
 
 TEST_F(LossTest, ARobotWithNoStopTopicStopsToo) {

@@ -1,6 +1,6 @@
 // When the kernel drops packets, or the bridge is paused for so long that nodes give it up, any
-// publisher of holds, limits or parks may have said one unheard. A reliable one that stays says it
-// again. For any other, the robot stops, until that publisher speaks or somebody lifts the stop.
+// publisher of holds, limits or parks may have said one unheard. Unless DDS will send that again,
+// the robot stops, until that publisher speaks or somebody lifts the stop.
 #pragma once
 
 #include <array>
@@ -22,8 +22,10 @@ class Doubts {
   void on_presence(Instant now, PublisherId id, const std::string& topic, QosLevel reader,
                    bool there);
   void on_word(Instant now, const Origin& origin);
-  // Messages to the reliable readers, or to the others, may have just been lost.
-  void on_loss(Instant now, bool reliable);
+  // Packets for the reliable readers, or for the others, have just been dropped.
+  void on_drops(Instant now, bool reliable);
+  // One of that length has just ended.
+  void on_pause(Instant now, Duration pause);
   // The readers are gone, and may not see who leaves.
   void forget_publishers();
   void review(Instant now);
@@ -31,19 +33,22 @@ class Doubts {
  private:
   struct Publisher {
     std::string topic;
-    bool reliable = false;
+    QosLevel offer = QosLevel::kBestEffort;  // By the best reader that has found it.
     Instant left_at = kNever;
     std::uint64_t number = 0;  // Of its last message.
-    // For the reliable, the last loss that it may have had a part in. For the others, the first.
     Instant doubted_at = kNever;
+    bool sends_again = false;  // What it may have lost, so long as it stays.
     bool imposed = false;
+
+    void doubt(Instant now, bool will_send_again);
+    void trust();
   };
 
   [[nodiscard]] static orders::Key key_of(PublisherId id);
 
   orders::Set* set_;
   Publishers<Publisher> publishers_;
-  std::array<Instant, 2> lost_at_{kLongAgo, kLongAgo};  // By whether the readers are reliable.
+  std::array<Instant, 2> dropped_at_{kLongAgo, kLongAgo};  // By whether the readers are reliable.
 };
 
 }  // namespace leash::ros

@@ -125,10 +125,8 @@ bool Rules::is_marked(std::size_t index) const {
 }
 
 const Attention& Rules::look(Instant now) {
-  // Nodes give the bridge up 10 s after its last announcement, and then send it nothing.
-  if (now - attention_.now() > Attention::kCatchUp) {
-    for (const bool reliable : {false, true}) doubts_.on_loss(now, reliable);
-  }
+  if (const Duration gap = now - attention_.now(); gap > Attention::kPause)
+    doubts_.on_pause(now, gap);
   attention_.look(now);
   return attention_;
 }
@@ -171,7 +169,7 @@ void Rules::on_restrainer(Instant now, PublisherId id, const std::string& topic,
   doubts_.on_presence(look(now).now(), id, topic, reader, there);
 }
 
-void Rules::on_loss(Instant now, bool reliable) { doubts_.on_loss(look(now).now(), reliable); }
+void Rules::on_drops(Instant now, bool reliable) { doubts_.on_drops(look(now).now(), reliable); }
 
 void Rules::on_restraint(Instant now, PublisherId id, std::uint64_t number, bool found) {
   // A stop node that is not heard is missed.

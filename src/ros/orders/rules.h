@@ -65,7 +65,7 @@ class Rules {
   // As in Doubts.
   void on_restrainer(Instant now, PublisherId id, const std::string& topic, QosLevel reader,
                      bool there);
-  void on_loss(Instant now, bool reliable);
+  void on_drops(Instant now, bool reliable);
   // As in Strangers. The second leaves the Set alone until the next review().
   void on_restraint(Instant now, PublisherId id, std::uint64_t number, bool found);
   bool on_known(Instant now, PublisherId id, std::uint64_t number) {

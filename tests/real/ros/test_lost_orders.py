@@ -8,12 +8,14 @@ from rig import now
 from rig.ros import LIMIT, RELEASE, RosRobot
 
 
-@pytest.mark.parametrize("pause_s, exits", [(7, True), (4, False)])
-def test_a_last_limit_is_not_lost_behind_the_images_of_a_pause(site, pause_s, exits):
-    """In the shorter pause, only the kernel's count of drops shows the loss."""
+@pytest.mark.parametrize("pause_s, reliable, exits",
+                         [(7, False, True), (4, False, False), (13, True, False)])
+def test_a_last_limit_is_not_lost_behind_the_images_of_a_pause(site, pause_s, reliable, exits):
+    """In the shortest, only the kernel's count of drops shows the loss. In the longest, the node
+    gives the bridge up."""
     robot = RosRobot(site)
     robot.stop_node(), robot.instruct()
-    node = robot.node().pub(LIMIT, reliable=False).match(LIMIT).say(LIMIT, 0.4)
+    node = robot.node().pub(LIMIT, reliable).match(LIMIT).say(LIMIT, 0.4)
     assert robot.drives()
     robot.bridge.send_signal(signal.SIGSTOP)
     sleep(pause_s)
