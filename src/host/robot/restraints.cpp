@@ -22,7 +22,7 @@ constexpr const char* kSpareIsBehind = "spare_is_behind";
 constexpr const char* kPairId = "restraints.id";
 constexpr const char* kList = "restraints.json";
 // A limit may change many times a second, and the log's syncs share the disk.
-constexpr Duration kRaisePeriod = 5s;
+constexpr Duration kListRaisePeriod = 5s;
 // A disk that takes longer than this counts as failing.
 constexpr Tick kMostTicksUnsaved = 2 * kTicksPerSecond;
 
@@ -295,7 +295,7 @@ void Restraints::update_list(Instant now) {
   if (suffices && (now < list_ages_at_ || set_.covers(listed_))) return;
   listed_ = set_;
   list_ = set_.save();
-  list_ages_at_ = now + kRaisePeriod;
+  list_ages_at_ = now + kListRaisePeriod;
 }
 
 void Restraints::save(Instant now) {
