@@ -82,10 +82,21 @@ double metres_on(const std::string& keys, int from_s, const std::string& more = 
   return run.report.metres;
 }
 
+// One run strays by a twentieth with any change of timing, so the means of many are compared.
 TEST(ServedFleet, BatchesWithinHalfAMinuteThoughTheModelCompilesOrFailsAtFirst) {
-  const double sound = metres_on("batch = 16", 30);
-  EXPECT_GT(metres_on("batch = 16, compile_ms = 500", 30), 0.9 * sound);
-  EXPECT_GT(metres_on("batch = 16, fails_over_rows = 1, failing_for_s = 5", 30), 0.9 * sound);
+  constexpr int kSeeds = 10;
+  const auto mean = [](const std::string& keys, double least) {
+    double sum = 0;
+    for (int seed = 1; seed <= kSeeds; ++seed) {
+      const double metres = metres_on(keys, 30, fmt::format("seed = {}", seed));
+      EXPECT_GT(metres, least) << keys << ", seed " << seed;
+      sum += metres;
+    }
+    return sum / kSeeds;
+  };
+  const double sound = mean("batch = 16", 0);
+  EXPECT_GT(mean("batch = 16, compile_ms = 500", 0.8 * sound), 0.93 * sound);
+  EXPECT_GT(mean("batch = 16, fails_over_rows = 1, failing_for_s = 5", 0.8 * sound), 0.93 * sound);
 }
 
 TEST(ServedFleet, TheWaitInABatcherWithNoDelayIsNotTakenForItsPace) {
