@@ -1,8 +1,8 @@
 #!/usr/bin/python3
 """A program that a listener starts can be ended with SIGTERM, like one that any other thread
 starts."""
-from rig import wait_for
-from script import CONTROL, finish, need, start_site
+from rig import need, wait_for
+from script import CONTROL, finish, start_site
 
 SETUP = """
 import subprocess

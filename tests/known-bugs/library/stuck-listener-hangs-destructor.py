@@ -2,7 +2,8 @@
 """A C++ robot's destructor returns, though a listener never does. With --control it does."""
 import subprocess
 
-from script import CONTROL, finish, need, start_site
+from rig import need
+from script import CONTROL, finish, start_site
 
 SOURCE = r"""
 #include <unistd.h>

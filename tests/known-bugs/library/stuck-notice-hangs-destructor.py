@@ -1,7 +1,7 @@
 #!/usr/bin/python3
 """A C++ robot's destructor returns, though its Notice never does. With --control it does."""
-from rig import wait_for
-from script import CONTROL, finish, need, start_site
+from rig import need, wait_for
+from script import CONTROL, finish, start_site
 
 SOURCE = r"""
 #include <unistd.h>

@@ -5,7 +5,8 @@ import subprocess
 import tempfile
 from pathlib import Path
 
-from script import LEASH, finish
+from rig import LEASH
+from script import finish
 
 
 def reports(scenario, seeds):

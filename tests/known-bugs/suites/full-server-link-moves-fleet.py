@@ -1,5 +1,5 @@
 #!/usr/bin/python3
 """Robots that fill each relay's path to the server must not move back and forth."""
-from rig import show
+from suite import show
 
 show("paths", "Paths.DISABLED_AFleetThatFills*")

@@ -1,5 +1,5 @@
 #!/usr/bin/python3
 """On three slots, a robot whose calls often hang must leave the other 95% of its plans."""
-from rig import show
+from suite import show
 
 show("relay", "Blame.DISABLED_ARobotSomeOfWhoseCallsHang*")

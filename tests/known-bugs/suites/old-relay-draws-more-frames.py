@@ -1,5 +1,5 @@
 #!/usr/bin/python3
 """Loss must not raise the load on a link to a relay that echoes as 0.3.0 does."""
-from rig import show
+from suite import show
 
 show("paths", "Paths.DISABLED_LossDoesNotRaise*")

@@ -1,5 +1,5 @@
 #!/usr/bin/python3
 """On a short pool, a robot that restarts every 11 s must wait about as long as the others."""
-from rig import show
+from suite import show
 
 show("cells", "Cells.DISABLED_ARobotThatKeepsRestarting*")

@@ -1,5 +1,5 @@
 #!/usr/bin/python3
 """Robots that left a wide server's relay during a slow spell must return from a small one's."""
-from rig import show
+from suite import show
 
 show("paths", "Paths.DISABLED_RobotsReturnToAWideServerAfterItsSlowSpell")
