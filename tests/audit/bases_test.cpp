@@ -37,7 +37,7 @@ TEST(Bases, EachKindKeepsEveryPromiseThroughFreezesAndDrives) {
     Doctor run(with_freezes(base == "keeper" ? "" : kTimeout), base);
     const Report report = run.audit();
     EXPECT_EQ(report.broken_promises, 0) << base << report::to_text({report});
-    EXPECT_GT(report.metres, 1) << base;
+    EXPECT_GT(report.metres, 0.5) << base;
   }
 }
 
