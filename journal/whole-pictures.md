@@ -71,8 +71,15 @@ only while nothing moves. That costs frames, where a longer run would let patche
 | --- | --- |
 | Compare with the last eight frames only | A driver that goes round 9 to 32 stale buffers passes. A digest of each of the last 1,024 costs 8 kB. |
 | Compare whole files | A header with a time in it hides a stuck picture. The coded data is compared. |
-| Compare in the same place only | A clock drawn over a stuck picture moves every later bit. So 256 bytes from the middle are also sought in the last frame, at any bit. |
+| Compare in the same place only | A clock drawn over a stuck picture moves every later bit. See below. |
 | Trust a camera's first frame | Each restart would drive one lease on a picture of any age. Dropping it costs one frame's period. |
 | Count a progressive JPEG's blocks | It needs most of a decoder, and no camera makes them. They are refused from sensors. |
+
+At first, 256 bytes from a frame's middle were sought in the last frame, at any bit. A driver that went round twelve buffers under a clock
+beat that: 300 of 300 frames were taken, and now only the first 12. Now each frame leaves 32 samples of 64 bytes, which are chosen by their own bits as in
+MinHash. A frame that shares half with any of the last 1,024 is a repeat. One shared sample would not do, since a logo would then stop a sound camera.
+The filter takes 0.4 ms for a frame of 17 kB once it remembers 1,024, and 1.0 ms for one of 390 kB. It drops no more of a still scene's frames than before.
+
+A fixed banner along the top has the bytes of an old start, so 59 of 60 such frames are dropped. No rule can tell the two apart, and the message names both.
 
 The simulator's robots do not pass through this filter, so its metres are unchanged.

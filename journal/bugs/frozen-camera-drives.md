@@ -8,6 +8,8 @@ Area: cameras. Status: fixed.
 
 **Fix.** The config says whether a camera is rendered, and a sensor's frames never repeat. See [whole-pictures.md](../whole-pictures.md).
 
+A clock that was drawn over more than eight old buffers still drove. Frames are now compared by samples from all over.
+
 **Test.** `tests/real/cameras`, and `Images.ASensorThatIsStuckFromItsFirstFrameGivesNone`.
 
 **Cost.** One frame at each start.

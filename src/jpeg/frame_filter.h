@@ -8,6 +8,7 @@
 #include <string_view>
 
 #include "base/result.h"
+#include "jpeg/likeness.h"
 #include "jpeg/picture.h"
 
 namespace leash::jpeg {
@@ -41,7 +42,7 @@ class FrameFilter {
   Camera camera_;
   Effort effort_;
   std::deque<Data> earlier_;
-  std::deque<std::size_t> digests_;  // They reach further back.
+  std::deque<Likeness> seen_;  // They reach further back.
 };
 
 }  // namespace leash::jpeg

@@ -119,7 +119,7 @@ TEST(Images, AnEarlierFramesBytesAreFoundAboveAPlainBottomAndInTheMiddle) {
     ASSERT_TRUE(filter.clean(before));
     const Result<bool> cleaned = filter.clean(spliced);
     ASSERT_FALSE(cleaned);
-    EXPECT_THAT(cleaned.error().message, testing::HasSubstr("bytes of an earlier frame"));
+    EXPECT_THAT(cleaned.error().message, testing::HasSubstr("an earlier frame"));
     EXPECT_TRUE(filter.clean(whole));
   }
 }
@@ -200,6 +200,25 @@ TEST(Images, AStuckPictureIsKnownUnderANewHeaderOrADrawnClock) {
       EXPECT_FALSE(as_sent(std::string(stuck).insert(2, comment), filter));
       const std::string clock = noise(600 + second);
       EXPECT_FALSE(as_sent(compress(clock + rgb.substr(clock.size()), shot), filter)) << second;
+    }
+  }
+}
+
+TEST(Images, OldBuffersAreKnownWhereverClocksAreDrawnButABannerIsNoRepeat) {
+  for (Shot shot : {Shot{}, Shot{.down = 2}, Shot{.restart_rows = 1}}) {
+    shot.width = 320;
+    shot.height = 240;
+    const std::size_t size = std::size_t{3} * shot.width * shot.height;
+    const std::string banner = noise(size / 15);
+    const auto buffer = [&](int number, int second) {
+      std::string rgb = noise(size + number).substr(0, size - banner.size()) + banner;
+      const std::string clock = noise(600 + second);
+      for (const std::size_t at : {size * 0, size / 2}) rgb.replace(at, clock.size(), clock);
+      return compress(rgb, shot);
+    };
+    jpeg::FrameFilter filter = kSensor;
+    for (int second = 0; second < 60; ++second) {
+      EXPECT_EQ(taken_of(1, buffer(second % 20, second), filter), second < 20 ? 1 : 0) << second;
     }
   }
 }

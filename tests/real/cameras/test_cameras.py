@@ -83,3 +83,46 @@ def camera(captured):
     robot.do("fault = lambda fresh: jpeg")
     assert wait_for(lambda: "from the main camera: it repeats" in robot.said(), 10)
     assert metres_after(robot, 1, 2) == 0
+
+
+# It draws the time on each picture that `grab()` gives, and then encodes it.
+CLOCKED = """
+import io, itertools
+from PIL import Image, ImageDraw
+def fresh():
+    return Image.frombytes("RGB", (40, 30), os.urandom(3600)).resize((320, 240), Image.BICUBIC)
+grab, rows = fresh, [4]
+def camera(captured):
+    picture = grab().copy()
+    for row in rows:
+        ImageDraw.Draw(picture).text((8, row), f"{captured:.3f}")
+    picture.save(file := io.BytesIO(), "JPEG")
+    robot.add_frame(captured, file.getvalue(), [x, y, yaw, v, w, number])
+"""
+
+
+@pytest.mark.parametrize("buffers, rows", [(1, [4, 106, 122]), (12, [4])])
+def test_a_clock_on_old_buffers_drives_nobody(site, buffers, rows):
+    robot = site.robot(top=SENSOR, setup=f"{CLOCKED}rows = {rows}").drives(1)
+    robot.do(f"grab = itertools.cycle([fresh() for _ in range({buffers})]).__next__")
+    assert wait_for(lambda: "the camera is stuck" in robot.said(), 10)
+    assert metres_after(robot, 2, 3) == 0
+    robot.do("grab = fresh")
+    robot.drives()
+
+
+def test_status_and_the_log_name_a_stuck_view(site):
+    views = """
+main_camera, views = camera, []
+def camera(captured):
+    main_camera(captured)
+    robot.add_view("wrist", captured, views[0] if views else jpeg)
+"""
+    robot = site.robot(top=f'{SENSOR}\ncameras = ["wrist"]', setup=NOISY + views).drives()
+    robot.do("views.append(jpeg)")
+    assert wait_for(lambda: "from the wrist camera: it repeats" in robot.said(), 10)
+    assert wait_for(lambda: "no fresh frames" in site.status().stdout, 20), site.status().stdout
+    assert metres_after(robot, 0, 1) == 0
+    robot.exit()
+    assert "no fresh frames" in site.leash("log", "show", robot.log).stdout
+    assert "rendered_cameras" in robot.said()
