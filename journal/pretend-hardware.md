@@ -14,4 +14,5 @@ cut left 0 of 284 commands, the robot then drove 0.90 m/s under a saved limit of
 | Take `require_real_time = false` for the operator's word | Real robots on kernels that refuse the priority set it too. |
 
 `hardware = "pretend"` is one line, since a simulator needs all three waivers: the folder, the camera and the priority. Each boot's first record holds it.
-A FUSE or network file system in memory still passes. That falls under the assumption that a sync is honest.
+The mount table names the device under btrfs, and tells `fuse-overlayfs`, which rootless containers use. Both passed at first, as did a loop device whose file was deleted.
+A loop device whose file cannot be seen passes, since containers on sound disks look the same. So does another FUSE or network file system in memory. That falls under the assumption that a sync is honest.

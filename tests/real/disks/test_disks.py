@@ -1,7 +1,9 @@
 """A log folder that cannot outlast a power cut is refused, unless the hardware is pretend."""
+import subprocess
+
 import pytest
 
-from rig import Kserve, isolate, run, slow, steady
+from rig import LEASH, Kserve, isolate, run, slow, steady
 from rig.site import REAL
 
 RENDERED = 'camera = "rendered"'
@@ -65,3 +67,26 @@ def test_a_real_archive_does_not_start_in_memory(site):
     for flags in [], ["--check"]:
         done = site.leash("archive", config, *flags)
         assert done.returncode == 2 and "is in memory" in done.stderr
+
+
+@pytest.mark.parametrize("mounts, folder, why", [
+    ("true", "missing/../memory/log", "is in memory"),
+    ("mkfs.ext4 -q memory/image 8M && mount -o loop memory/image there && rm memory/image",
+     "there/log", "whose file has been deleted"),
+    ("truncate -s 128M memory/image && mkfs.btrfs -q memory/image && "
+     "mount -o loop memory/image there", "there/log", "memory/image is in memory"),
+    ("mkdir card memory/files memory/work && "
+     "fuse-overlayfs -o lowerdir=card,upperdir=memory/files,workdir=memory/work there",
+     "there/log", "is on an overlay"),
+], ids=["dots", "deleted image", "btrfs", "fuse"])
+def test_memory_is_seen_behind_other_things(make_site, mounts, folder, why):
+    site = make_site(on_disk=True)
+    site.write("archive.toml", f'folder = "{folder}"\nkeyring = "keyring.toml"\n'
+                               f'relays = "{site.addresses[0]}"')
+    script = (f"mkdir memory there && mount -t tmpfs none memory && {mounts} || exit 77; "
+              '"$0" archive archive.toml --check; status=$?; umount there; exit $status')
+    done = subprocess.run(["unshare", "-m", "sh", "-c", script, LEASH], cwd=site.folder,
+                          capture_output=True, text=True)
+    if done.returncode in (1, 77):
+        pytest.skip("this machine allows no such mount")
+    assert done.returncode == 2 and why in done.stderr
