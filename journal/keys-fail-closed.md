@@ -31,7 +31,8 @@ A server is *cleared* while the relay has taken the list that the server last of
 The first three were judged from the code, and not built.
 
 Silence cannot mean "no list", since the offer may be lost. So a server with none offers an empty one. A server of 0.4.0 does not, but it
-takes the relay's list and offers that back, which clears it one offer later. A list that the relay cannot check clears nothing. One
+takes the relay's list and offers that back, which clears it one offer later. At one piece for each round trip, that took up to 6.9 s with
+3,000 revocations and 5% loss, so a server that has offered nothing gets 32 at once. A list that the relay cannot check clears nothing. One
 server's list holds back only that server, or a stolen server's key could stop a whole relay.
 
 A changed list is offered at once, with its first piece, so most revocations never unclear a server. A reload makes a relay take each list
@@ -63,8 +64,12 @@ Those offer their list only beside something else that they send.
 Each round dials afresh, every 5 s, so there is no link to keep alive. A relay of 0.4.0 drops the link after 3 s, and sends a kilobyte
 for each round trip. So an archive that is far from such relays may not finish a long list. It then refuses until it has the newest keyring.
 
-A relay and an archive often share a machine, and so a restore. The relay would vouch for its old list before any server had found it. Having it
-wait for a server would stop the archive whenever the pool is off. So it waits for a server or for 5 s, and longer while a list is on its way.
+A relay and an archive often share a machine, and so a restore. The relay would vouch for its old list before any server had found it.
+At first it waited for a server or for 5 s, so that the archive would work while the pool is off. That failed open: a pool that came back after 6 s let
+a revoked robot's segments in. Now it waits for a server. Logs then stay on the robots only if every relay has restarted since the pool went off, and no robot drives meanwhile.
+
+A new server still satisfies a restored relay. Distrusting servers with no list for the first seconds would stop every fleet that has revoked
+nothing at each cold start, and would close nothing: the server that knows may come later.
 
 A wrong guess: that the archive could simply refuse in its first moments. A robot that called just after the start was refused, and waited for its
 next round. In its first second the archive now holds the request.
@@ -77,7 +82,8 @@ issued and never installed.
 
 Each relay keeps the last key of each name, and `retire` goes by the latest at any relay. Going by "ever heard under the old secret" would
 name every node. It asks by HTTP, as `leash status` does, with no default address, since a wrong relay's silence about a node would pass for consent.
-A relay must show that it has the newest secret. Relays do not store the names: a restore would take those back too.
+A relay must show that it has the newest secret. Relays do not store the names: a restore would take those back too. So silence is no consent
+either: each valid node of the keyring must have been heard under the newest secret.
 
 ## Notes
 

@@ -33,7 +33,8 @@ Result<> Voucher::vouch_for(const io::Claim& claim) const {
   if (clock_.now() < vouched_until_) return {};
   return fail(
       "no relay has told the archive in the last minute which keys are withdrawn, so it takes "
-      "nothing. Check that the archive can reach {} by UDP, and that it has the newest keyring",
+      "nothing. Check that the archive can reach {} by UDP, that it has the newest keyring, and "
+      "that a server has reached the relay since the relay started",
       fmt::join(relays_, " or "));
 }
 

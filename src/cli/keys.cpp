@@ -270,8 +270,8 @@ Result<std::string> ask_relays(const Arguments& arguments, const io::Keyring& ke
   for (const auto& [relay, report] : reports)
     listened_s = std::min(listened_s, report.listened_s());
   return fmt::format(
-      "No relay has a node under an old secret. Their memory goes back at least {} s. A node that "
-      "has been off for longer, and has no new key, will need one.\n",
+      "The relays have heard each node under the newest secret. They remember at least {} s: a "
+      "node that this keyring lacks, and that has been off for longer, will need a new key.\n",
       listened_s);
 }
 

@@ -7,6 +7,7 @@
 #include "cli/command.h"
 #include "host/common_config.h"
 #include "host/console.h"
+#include "host/signals.h"
 
 namespace leash::cli {
 
@@ -20,7 +21,10 @@ void add_node_command(CLI::App& app, const std::string& node, const std::string&
   const auto check = std::make_shared<bool>();
   CLI::App& command = add_command(
       app, node, summary, fmt::format("{0} {1} /etc/leash/{1}.toml", app.get_name(), node), [=] {
-        if (!*check) host::route_spdlog_to_console();
+        if (!*check) {
+          host::Signals::defer_reloads();
+          host::route_spdlog_to_console();
+        }
         return host::load_config(*file, read).and_then(*check ? show : run);
       });
   command.add_option("CONFIG", *file, fmt::format("The {}'s config file", node))->required();

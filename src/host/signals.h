@@ -22,9 +22,21 @@ class Signals {
     loop.on_signal(SIGTERM, finish);
     loop.on_signal(SIGINT, finish);
     loop.on_signal(SIGHUP, [this] { reader_.offer([this] { reload(); }); });
+    mask_reloads(SIG_UNBLOCK);
   }
 
+  // Call it before the config is read. A SIGHUP then waits for a Signals, where it would end the
+  // process.
+  static void defer_reloads() { mask_reloads(SIG_BLOCK); }
+
  private:
+  static void mask_reloads(int how) {
+    sigset_t hang_up;
+    sigemptyset(&hang_up);
+    sigaddset(&hang_up, SIGHUP);
+    pthread_sigmask(how, &hang_up, nullptr);
+  }
+
   void reload() {
     const Result<> reloaded = reload_keys_();
     if (!reloaded) return warn("kept the old keys: " + reloaded.error().message);

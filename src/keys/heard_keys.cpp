@@ -55,11 +55,27 @@ Result<> check_none_heard_behind(const Keyring& keyring,
     behind.push_back(fmt::format("{} {}{}", to_string(last.second.identity.role), name,
                                  keyring.nodes.contains(name) ? "" : " (not in this keyring)"));
   }
-  if (behind.empty()) return {};
-  return fail(
-      "the relays last heard these under an old secret, so they would be locked out: {}. Give each "
-      "of yours a new key, and allow 30 s. To lock out the rest, add --force",
-      fmt::join(behind, ", "));
+  // A relay that has restarted since such a node was last on cannot speak for it.
+  std::vector<std::string> unheard;
+  for (const auto& [name, node] : keyring.nodes) {
+    if (latest.contains(name) || node.revoked >= node.issued) continue;
+    unheard.push_back(fmt::format("{} {}", to_string(node.role), name));
+  }
+  std::string doubts;
+  if (!behind.empty()) {
+    doubts += fmt::format(
+        "the relays last heard these under an old secret, so they would be locked out: {}. Give "
+        "each of yours a new key, and allow 30 s. ",
+        fmt::join(behind, ", "));
+  }
+  if (!unheard.empty()) {
+    doubts += fmt::format(
+        "{} relay has heard these since it started, so they may still have an old key: {}. Switch "
+        "each on, or revoke it. ",
+        behind.empty() ? "no" : "No", fmt::join(unheard, ", "));
+  }
+  if (doubts.empty()) return {};
+  return fail("{}To retire all the same, add --force", doubts);
 }
 
 }  // namespace leash::io

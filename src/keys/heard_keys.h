@@ -36,7 +36,8 @@ class HeardKeys {
 };
 
 // Refuses, and names the nodes, if one last came to any of these relays with a key that works now
-// but would not once the old secrets were retired. The reports go by their relays' addresses.
+// but would not once the old secrets were retired, or if one in the keyring came to none of them.
+// The reports go by their relays' addresses.
 Result<> check_none_heard_behind(const Keyring& keyring,
                                  const std::map<std::string, KeysReport>& reports);
 

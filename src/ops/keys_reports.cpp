@@ -21,8 +21,10 @@ Result<std::map<std::string, io::KeysReport>> ask_for_heard_keys(
   for (std::size_t i = 0; i < replies.size(); ++i) {
     const std::string& address = poll.answered[i];
     if (!replies[i]) {
-      return fail("{} does not say which keys it has heard ({}); name a relay newer than 0.4.0",
-                  address, replies[i].error().message);
+      return fail(
+          "{} does not say which keys it has heard ({}); name a relay newer than 0.4.0, and no "
+          "watcher",
+          address, replies[i].error().message);
     }
     // A name may stand for several relays.
     for (std::size_t n = 0; n < replies[i]->size(); ++n) {

@@ -56,15 +56,26 @@ class Vouching : public testing::Test {
   std::optional<Voucher> voucher;
 };
 
-TEST_F(Vouching, WaitsForTheWholeOfALongListAndLastsAMinute) {
+TEST_F(Vouching, WaitsForAServerAndTheWholeOfALongListAndLastsAMinute) {
   relay.emplace(loop, io::RelayKeys{"relay", newest()});
-  clock.leaps += 5s;
   start_archive();
+  for (int round = 0; round < 3; ++round) {
+    clock.leaps += 1h;
+    const Instant until = clock.now() + 100ms;
+    ASSERT_TRUE(run_until([&] { return clock.now() > until; }));
+    ASSERT_FALSE(vouches()) << "the relay has heard no server";
+  }
   EXPECT_THAT(voucher->vouch_for(rightful.claim).error().message, HasSubstr(relay->address()));
-  ASSERT_TRUE(run_until([&] { return vouches(); }));
+  io::Peer server(loop, issue("gpu", wire::Role::kServer));
+  const LinkId link = server.network.dial(relay->address());
+  ASSERT_TRUE(run_until([&] {
+    server.network.send(link, "offer");
+    return vouches();
+  }));
   EXPECT_THAT(voucher->vouch_for(stolen.claim).error().message, HasSubstr("revokes"));
-  EXPECT_TRUE(relay->links.empty()) << "an archive is no peer of the relay's logic";
+  EXPECT_EQ(relay->links.size(), 1U) << "an archive is no peer of the relay's logic";
 
+  server.network.close(link);
   relay->socket.tap = [](std::string_view) { return false; };
   clock.leaps += 30s;
   EXPECT_TRUE(vouches());

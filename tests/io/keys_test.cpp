@@ -43,7 +43,7 @@ TEST_F(Keys, AStolenKeyCanChangeNoPartOfItsIdentity) {
            wire::Identity{.name = "picker", .generation = 2},
        }) {
     EXPECT_THAT(refusal_of({{wish, stolen.claim.secret_id}, stolen.key}),
-                HasSubstr("does not match"));
+                HasSubstr("its key file was changed"));
   }
   EXPECT_EQ(relay.network.stats().handshakes, 0U);
 }

@@ -3,7 +3,7 @@
 
 #include <gmock/gmock.h>
 
-#include "io/net/list_transfer.h"
+#include "io/net/list_exchange.h"
 #include "io/peer.h"
 #include "keys/withdrawals.pb.h"
 
@@ -156,6 +156,21 @@ TEST_F(Withdrawals, ALongListTakesFewRoundTripsThoughPiecesAreLost) {
   }
   EXPECT_GT(whole.size(), 150'000);
   EXPECT_TRUE(whole == list.sealed);
+}
+
+// One of 0.4.0 says nothing until it has a list.
+TEST_F(Withdrawals, AServerThatMustFetchTheListToBeClearedGetsItQuickly) {
+  for (int i = 0; i < 10'000; ++i) keyring.nodes[fmt::format("picker-{}", i)].revoked = 1;
+  Endpoint endpoint{loop, relay.socket, RelayKeys{"relay-b", keyring}, Warnings({})};
+  ListExchange exchange(endpoint);
+  ListExchange::Party party;
+  const Session session{.peer = {"gpu", wire::Role::kServer}};
+  ListTransfer server;
+  const auto wanted = [](std::uint64_t /*id*/, std::uint64_t /*rank*/) { return true; };
+  const std::string ask = server.take(exchange.offer(party, session), {}, 1, wanted).replies.at(0);
+  EXPECT_EQ(exchange.take(party, session, ask).replies.size(), 32U);
+  exchange.take(party, session, server.offer(Instant(), {}));
+  EXPECT_EQ(exchange.take(party, session, ask).replies.size(), 1U);
 }
 
 TEST_F(Withdrawals, ANodesKeyCanNeitherMakeNorChangeAList) {

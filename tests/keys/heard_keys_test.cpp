@@ -39,6 +39,17 @@ TEST_F(Retiring, GoesByEachNodesLastKeyAtAnyRelay) {
   EXPECT_THAT(verdict(), HasSubstr("robot picker"));
 }
 
+TEST_F(Retiring, CannotKnowOfANodeThatNoRelayHasHeard) {
+  const NodeKey key = issue_key(keyring, "spare", wire::Role::kRobot).value();
+  a.note(start, claim("picker", 0));
+  EXPECT_THAT(verdict(), HasSubstr("locked out: robot picker"));
+  EXPECT_THAT(verdict(), HasSubstr("may still have an old key: robot spare."));
+  a.note(start + 1s, claim("picker", 1));
+  EXPECT_THAT(verdict(), HasSubstr("robot spare"));
+  b.note(start, key.claim);
+  EXPECT_EQ(verdict(), "retire");
+}
+
 TEST_F(Retiring, OverlooksRevokedKeysAndRelays) {
   a.note(start, claim("stolen", 0));
   a.note(start, claim("b", 0, wire::Role::kRelay));

@@ -125,7 +125,8 @@ TEST_F(KeysCommand, RetiringOnARestoredKeyringOverlooksNoNode) {
   issue("a");
   EXPECT_THAT(keys("retire"), refused("late was issued a key"));
   issue("late --role robot");
-  EXPECT_THAT(retire(), EndsWith("exit 0"));
+  EXPECT_THAT(retire(), refused("may still have an old key: robot a, robot late."));
+  EXPECT_THAT(keys("retire", "--force"), EndsWith("exit 0"));
   EXPECT_TRUE(admits(claim("late")));
   EXPECT_GT(claim("late").identity.generation, 1U) << "it replaces a key that works";
 }
@@ -166,7 +167,8 @@ TEST_F(KeysCommand, AnOlderReleasesMasterIsRetiredOnTheRelaysWord) {
   restore(test::text_of(LEASH_SOURCE_DIR "/tests/release-0.2.0/keyring.toml"));
   issue("gpu-1");
   EXPECT_THAT(keys("retire"), refused("add --relay"));
-  EXPECT_THAT(retire(), EndsWith("exit 0"));
+  EXPECT_THAT(retire(), refused("may still have an old key"));
+  EXPECT_THAT(keys("retire", "--force"), EndsWith("exit 0"));
 }
 
 TEST_F(KeysCommand, EachChangeIsNotedAtOnce) {
@@ -294,7 +296,7 @@ class KeysInUse : public KeysCommand {
   void start(std::list<Leash>& nodes, const std::string& role, const std::string& name,
              const std::string& text) {
     const Leash& node = nodes.emplace_back(fmt::format("{} {}", role, config(name, text).string()));
-    // Until then a SIGHUP would end it.
+    // A SIGHUP would end a program that is still being loaded.
     const std::string ready = role == "relay" ? " listens" : " started";
     ASSERT_TRUE(eventually([&] { return node.output().find(ready) != std::string::npos; }));
   }
@@ -415,9 +417,10 @@ TEST_F(KeysInUse, TheSecretAndEveryKeyAreReplacedUnderADrivingRobot) {
   reload(servers);
   a.robot.reload_key();
   ASSERT_TRUE(a.drives() && a.drives() && a.drives());
-  EXPECT_THAT(keys("retire", fmt::format("--relay {} --relay {}", http_of(relays.front()),
-                                         http_of(relays.back()))),
-              EndsWith("exit 0"));
+  ASSERT_TRUE(Picker(robot_config("b")).drives());
+  const std::string both =
+      fmt::format("--relay {} --relay {}", http_of(relays.front()), http_of(relays.back()));
+  EXPECT_TRUE(eventually([&] { return keys("retire", both).ends_with("exit 0"); }));
   reload(relays);
 
   const Picker thief(robot_config("old"));

@@ -8,17 +8,14 @@
 namespace leash::io {
 namespace {
 
-// For each request. A relay sends a server only one, since hundreds may ask at once.
+// For each request. A relay sends a server only one, since hundreds may ask at once. But a
+// server of 0.4.0 that has no list offers none, and so is not used until it has fetched one.
 constexpr std::size_t kPiecesAtOnce = 32;
-// A relay that has just started may have been restored, together with the archive. Servers and
-// relays that know better find it within this time.
-constexpr Duration kFoundWithin = 5s;
 constexpr Duration kPatienceForAList = 3s;
 
 }  // namespace
 
-ListExchange::ListExchange(Endpoint& endpoint)
-    : endpoint_(endpoint), informed_from_(endpoint.now() + kFoundWithin) {
+ListExchange::ListExchange(Endpoint& endpoint) : endpoint_(endpoint) {
   if (const RelayKeys* relay = endpoint.relay_keys()) endpoint.heard.set_keyring(relay->keyring);
 }
 
@@ -33,7 +30,7 @@ std::unique_ptr<ListExchange::Party> ListExchange::join(const Session& session) 
 }
 
 std::string ListExchange::offer(Party& party, const Session& session) {
-  if (is_archive(session.peer) && endpoint_.now() < informed_from_) return {};
+  if (is_archive(session.peer) && !informed_) return {};
   return party.transfer.offer(endpoint_.now(), own_list());
 }
 
@@ -73,8 +70,8 @@ ListExchange::Outcome ListExchange::take_as_relay(Party& party, const Session& s
     party.offered = id;
     return !endpoint_.heard.has_taken(id);
   };
-  ListTransfer::Outcome got =
-      party.transfer.take(datagram, own_list(), server ? 1 : kPiecesAtOnce, wanted);
+  const std::size_t pieces = server && party.offered ? 1 : kPiecesAtOnce;
+  ListTransfer::Outcome got = party.transfer.take(datagram, own_list(), pieces, wanted);
   const bool has_none = got.whole && got.whole->sealed.empty();
   const bool withdraws =
       got.whole && endpoint_.heard.take(endpoint_.relay_keys()->keyring, got.whole->sealed);
@@ -85,9 +82,7 @@ ListExchange::Outcome ListExchange::take_as_relay(Party& party, const Session& s
   }
   if (has_none || is_cleared(party)) {
     party.cleared = party.offered;
-    if (server) informed_from_ = std::min(informed_from_, now);
-  } else if (now < informed_from_ && !is_archive(session.peer)) {
-    informed_from_ = now + kFoundWithin;
+    informed_ |= server;
   }
   party.behind_since = is_cleared(party) ? kNever : std::min(party.behind_since, now);
   if (server && party.behind_since < now - kPatienceForAList) {

@@ -52,7 +52,9 @@ class ListExchange {
   Endpoint& endpoint_;
   WithdrawalList carried_;  // The latest that a server has been given.
   WithdrawalNote* note_ = nullptr;
-  Instant informed_from_;  // Until then, a relay vouches for its list to no archive.
+  // A relay may have been restored together with the archive. So it vouches for its list to no
+  // archive until it has had a server's.
+  bool informed_ = false;
 };
 
 }  // namespace leash::io

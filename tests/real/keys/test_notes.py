@@ -1,4 +1,5 @@
 """What a node does if it cannot note its keys, or is given another cluster's."""
+import os
 import shutil
 import signal
 
@@ -79,3 +80,19 @@ def test_another_clusters_keyring_is_refused_on_a_reload(site):
     assert says(site, "relay-0", "nothing in common")
     assert "kept the old keys" in site.said("relay-0")
     robot.drives(1)
+
+
+@pytest.mark.parametrize("role, name", [("relay", "relay-0"), ("server", "server-1"),
+                                        ("archive", "archive")])
+def test_a_reload_waits_for_a_node_that_is_still_starting(site, role, name):
+    server = site.server(Kserve(slow(0.05, steady(0.5))).url)
+    node = {"relay": site.relays[0], "server": server, "archive": site.archive().process}[role]
+    node.kill()
+    node.wait()
+    os.mkfifo(site.folder / "slow.toml")
+    node = site.spawn(name, LEASH, role, "slow.toml")
+    with open(site.folder / "slow.toml", "w") as config:
+        node.send_signal(signal.SIGHUP)
+        config.write((site.folder / f"{name}.toml").read_text())
+    wait_for(lambda: "reloaded" in site.said(name) or node.poll() is not None, 30)
+    assert node.poll() is None and "reloaded" in site.said(name)

@@ -15,6 +15,20 @@ def reload(site, *processes):
         need(wait_for(lambda: site.said(process.name).count("reloaded") > before, 30), "no reload")
 
 
+def asking(site):
+    return lambda: site.leash("keys", "retire", "keyring.toml", "--relay", site.addresses[0])
+
+
+def refuses(retire, words):
+    """A relay that stalls is refused for its silence, so that is tried again."""
+    def says_so():
+        done = retire()
+        assert done.returncode == 2, done.stdout
+        return words in done.stderr
+
+    return wait_for(says_so, 30)
+
+
 class Master:
     """The master keyring's disk: a folder, or an image that is mounted for each command."""
 
@@ -69,13 +83,10 @@ def test_a_restored_master_does_not_lock_out_a_newer_node(site, as_image):
     def retire():
         return master.keys("retire", "--relay", site.addresses[0])
 
-    assert "install this keyring there" in retire().stderr
+    assert refuses(retire, "install this keyring there")
     master.install()
     reload(site, *site.relays)
-    need(wait_for(lambda: "lacks secret" not in retire().stderr, 30), "the relay did not reload")
-    refusal = retire()
-    assert refusal.returncode == 2
-    assert "robot robot-1 (not in this keyring), server server-1." in refusal.stderr
+    assert refuses(retire, "robot robot-1 (not in this keyring), server server-1.")
 
     master.keys("issue", "robot-1", "--role", "robot")
     reload(site, server)
@@ -92,8 +103,24 @@ def test_a_silent_relay_may_know_of_a_node(make_site):
     need(wait_for(lambda: "relay-1" in get(site.addresses[0], "/state")[1], 30), "no cluster")
     reload(site, *site.relays)
     site.relays[1].send_signal(signal.SIGSTOP)
-    refusal = site.leash("keys", "retire", "keyring.toml", "--relay", site.addresses[0])
-    assert refusal.returncode == 2 and "relay-1 does not answer" in refusal.stderr
+    retire = asking(site)
+    assert refuses(retire, "relay-1 does not answer")
     site.relays[1].send_signal(signal.SIGCONT)
-    assert wait_for(lambda: site.leash("keys", "retire", "keyring.toml", "--relay",
-                                       site.addresses[0]).returncode == 0, 30)
+    assert wait_for(lambda: retire().returncode == 0, 30)
+
+
+def test_a_relay_that_has_restarted_cannot_speak_for_a_node_that_is_off(site):
+    server = site.server(Kserve(slow(0.05, steady(0.5))).url)
+    robot = site.robot().drives()
+    robot.exit()
+    site.keys("rotate")
+    site.keys("issue", server.name, robot.name)
+    site.relays[0].kill()
+    site.relays[0].wait()
+    site.start_relay()
+    reload(site, server)
+    retire = asking(site)
+    assert refuses(retire, "may still have an old key: robot robot-1.")
+    robot.start()
+    robot.drives()
+    assert wait_for(lambda: retire().returncode == 0, 30)
