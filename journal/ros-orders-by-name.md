@@ -87,6 +87,9 @@ inodes left does not.
 None in the simulator or with sound nodes: no tick or plan is handled differently. A remote stop node, a leased one or a shared topic now costs
 every metre until it is mended. A best-effort publisher that does not repeat costs a release after each drop.
 
-## A wrong guess
+## Wrong guesses
+
+Every packet of a message was taken to carry its stamp. Cyclone stamps only the first, so a task of 60 KB from the robot passed for another
+computer's, and was refused.
 
 The first port of the test for a limit lost behind images passed on 0.4.0 too. The rig's small picture never filled the socket.

@@ -74,6 +74,7 @@ TEST(Arrivals, FindAMessagesNumberAndComputerByItsStamp) {
   for (const std::uint64_t number : {4, 3, 3, 5})
     arrivals.add({kHere, number, number == 5 ? 1 : 7}, {});
   arrivals.add({kThere, 8, 7}, 42);
+  arrivals.add({kThere, 8, 0}, 42);  // The rest of a large message.
   const auto trace = [&](PublisherId id, std::int64_t written_ns, std::uint64_t after) {
     const Origin origin = arrivals.trace({.publisher = id, .written_ns = written_ns}, after);
     return std::pair(origin.number, origin.other_computer.value_or(1));

@@ -9,6 +9,8 @@ void Arrivals::add(const Part& message, std::optional<in_addr_t> other_computer)
       find_or_add(publishers_, message.from, [](const Publisher& one) { return one.last_packet; });
   publisher.last_packet = ++packets_;
   if (other_computer) publisher.other_computer = other_computer;
+  // Cyclone stamps only the first packet of a large message.
+  if (message.written_ns == 0) return;
   std::deque<Message>& messages = publisher.messages;
   if (!messages.empty() && messages.back().number == message.number) messages.pop_back();
   if (messages.size() == kKept) messages.pop_front();

@@ -85,3 +85,8 @@ def test_its_stop_ends_by_name_and_its_task_names_the_park_that_it_ends(site):
     assert robot.metres(parked) == 0
     assert answer("a2", replaces=robot.state()["tasks_id"]) == "accepted"
     assert robot.drives()
+
+    # A node on the robot names nothing, though its task takes many packets.
+    robot.node().pub(TASK).match(TASK).say(TASK, '{"id": "c", "instruction": "go"}' + " " * 60_000)
+    assert wait_for(lambda: [each["state"] for each in robot.base.heard(STATUS)
+                             if each["id"] == "c"], 15) == ["accepted"]
