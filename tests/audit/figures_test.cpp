@@ -158,6 +158,12 @@ TEST(Figures, RecordsAloneGiveAFaultItsPaceAndItsStandButNoCost) {
   EXPECT_THAT(text, HasSubstr("are not known"));
 }
 
+TEST(Figures, OneMissedTickIsSingular) {
+  Report report;
+  report.verdict.frozen_ticks = 1;
+  EXPECT_THAT(report::to_text({report}), HasSubstr("1 tick was missed"));
+}
+
 TEST(Distribution, QuantilesAreNeverLowAndBarelyHigh) {
   Distribution low;
   Distribution high;

@@ -461,6 +461,17 @@ TEST_F(Cluster, PlansThatEndBeforeTheyArriveAreTooShortAndNotMalformed) {
   }
 }
 
+TEST_F(Cluster, AServerSaysHowManySlotsItsConfigAllows) {
+  start(1, 6, 500ms);
+  servers_.emplace_back(board_, server::Options{"wide", {"a"}, 16}).warm_up();
+  status_after(4s);
+  const auto& servers = steering().sampler.states().relays(0).servers();
+  const auto wide = std::ranges::find(servers, "wide", &ServerState::name);
+  ASSERT_NE(wide, servers.end());
+  EXPECT_EQ(wide->slots_configured(), 16);
+  EXPECT_EQ(wide->slots(), servers_.back().server.view().slots);
+}
+
 TEST_F(Cluster, ALimitOfThisBootIsShown) {
   start(2, 12, 1500ms);
   robots_[1].speed_limit_um_s = 300'000;

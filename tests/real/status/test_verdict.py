@@ -5,7 +5,7 @@ import time
 
 import pytest
 
-from rig import Kserve, get, metrics, need, now, slow, steady, wait_for
+from rig import Kserve, get, isolate, metrics, need, nft, now, slow, steady, wait_for
 
 GREEN = "well", "short"
 
@@ -97,4 +97,20 @@ def test_a_dead_relays_calls_stay_and_its_http_key_is_not_blamed(make_site):
     assert "`http`" not in str([said["findings"] for said in seen])
     planned = [said["models"][0]["outcomes"]["planned"] for said in [before, *seen]]
     assert min(planned) == planned[0]
+    robot.drives()
+
+
+def test_a_relay_that_is_cut_off_from_everyone_is_called_that(make_site):
+    isolate()
+    site = make_site(relays=3)
+    site.server(Kserve(slow(0.05, steady(0.5))).url, slots=2)
+    robot = site.robot().drives()
+    port = site.addresses[0].partition(":")[2]
+    nft(f"""table inet cut {{ chain input {{ type filter hook input priority 0
+            udp sport {port} drop
+            udp dport {port} drop
+        }}
+    }}""")
+    said = comes_to(site, lambda said: causes(said) == ["relay_cut_off"])
+    assert said["verdict"]["words"].endswith("relay-0.")
     robot.drives()
