@@ -1,5 +1,7 @@
 # A server whose requests were lost was never blamed
 
+Area: status. Status: fixed.
+
 **Found by** a model testing real links.
 
 **Showed.** The way to one of four servers dropped each request, and passed its offers. The fleet made 2.9 to 4.6 m/s of
@@ -12,6 +14,6 @@ sound one. A call that was recalled was not judged either, however late it was.
 counts as a wrong answer, and in the metrics as a failed call. A recall excuses only a call that ended in time.
 
 **Test.** `Faults/BadServer.CostsNoMoreThanItsDeath/loses_requests`, `PoolTest.ARecallExcusesOnlyACallThatEndedInTime`
-and `Blame.CallsThatDieWithTheirServerAreCountedAsFailed`.
+and `Blame.CallsThatDieWithTheirServerAreCountedAsUnanswered`.
 
 **Cost.** None measured.

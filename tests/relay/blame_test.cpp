@@ -391,18 +391,19 @@ TEST_F(Blame, AServerThatRejectsWhatOthersAnswerIsCalledWrong) {
   }
 }
 
-TEST_F(Blame, CallsThatDieWithTheirServerAreCountedAsFailed) {
+TEST_F(Blame, CallsThatDieWithTheirServerAreCountedAsUnanswered) {
   add_servers(1, "v1", 8);
   add_robots(12);
   board_.run_for(5s);
-  ASSERT_EQ(view().outcomes.at("v1").failed, 0);
+  ASSERT_EQ(view().outcomes.at("v1").unanswered, 0);
   ASSERT_TRUE(board_.run_until([&] { return servers_[0].running.size() > 1; }));
   const std::size_t running = servers_[0].running.size();
   servers_[0].port.unplug();
   servers_[0].running.clear();
   board_.run_for(6s);
-  EXPECT_GE(view().outcomes.at("v1").failed, running);
-  EXPECT_LE(view().outcomes.at("v1").failed, 8);
+  EXPECT_GE(view().outcomes.at("v1").unanswered, running);
+  EXPECT_LE(view().outcomes.at("v1").unanswered, 8);
+  EXPECT_EQ(view().outcomes.at("v1").failed, 0);
 }
 
 TEST_F(Blame, RobotsWhoseOrdersKeepChangingLeaveTheRestTheirShare) {
