@@ -1,5 +1,6 @@
 """Each stop is timed from odometry. Slow ones halt the robot, and lag and noise do not."""
 import csv
+import re
 import time
 
 import pytest
@@ -48,7 +49,7 @@ def start(site, rate=4, every=0.1, delay=0, smoothing=0, noise=0.01):
 
 
 def halted(robot):
-    return "halted: the base" in robot.said()
+    return re.search("halted: the (base takes|base ran|wheels)", robot.said())
 
 
 def stop_from_top_speed(robot):
@@ -70,8 +71,9 @@ def stops_of(site, robot):
 
 def test_a_loaded_robot_that_takes_530_ms_halts_and_says_why_until_it_is_cleared(site):
     robot = start(site, rate=1 / 0.53)
-    for _ in range(2):  # Its odometry may have a gap in one.
-        stop_from_top_speed(robot)
+    for _ in range(5):  # A stall may leave a gap in its odometry, and such a stop is not timed.
+        if not halted(robot):
+            stop_from_top_speed(robot)
     why = "the base takes over 300 ms to stop"
     assert wait_for(lambda: why in robot.said(), 10), robot.said()
     assert wait_for(lambda: why in site.status().stdout, 10)
@@ -97,7 +99,7 @@ def test_a_loaded_robot_that_takes_530_ms_halts_and_says_why_until_it_is_cleared
 ], ids=["quick", "late", "filtered"])
 def test_a_sound_robot_has_its_stops_timed_and_raises_no_alarm(site, odometry):
     robot = start(site, **odometry)
-    for _ in range(5):
+    for _ in range(7):
         stop_from_top_speed(robot)
     robot.drives()
     assert robot.exit() == 0

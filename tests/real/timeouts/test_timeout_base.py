@@ -39,8 +39,10 @@ def trials(wanted, trial, seconds=45):
 
 def ms_until_rest(robot, began, top):
     """From the first tick with no lease. The wheels rest by the first command that no other
-    follows in time."""
+    follows in time. None if a gap between plans had begun the stop before the trial did."""
     got = [c for c in robot.commands() if c.t > began - 40000]
+    if not got or got[0].v != top:
+        return None
     lost = [t for t, *_ in robot.entries(LOSS) if t > began]
     last_planned = max([c.t for c in got if c.v == top] + lost)
     rests = [c.t + (50000 + c.v / 4 if c.v else 0) for c in got]
