@@ -24,8 +24,6 @@ constexpr Duration kLongestUnwatched = 1s;
 constexpr double kImpossibleMS = 20;
 constexpr double kImpossibleRadS = 100;
 
-constexpr std::array kAxes{&Velocity::linear_um_s, &Velocity::angular_urad_s};
-
 }  // namespace
 
 void FollowingCheck::Span::include(Velocity velocity) {

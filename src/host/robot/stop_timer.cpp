@@ -16,7 +16,7 @@ constexpr Tick kSmoothing = 2;
 constexpr Tick kBefore = 6;
 // Counts may be held back for nearly this long, so a shorter rest is not believed.
 constexpr Tick kQuiet = 7;
-constexpr Duration kLongestGap = 200ms;
+constexpr Duration kLongestOdometryGap = 200ms;
 // Times the noise, this is the least speed whose fall can be timed.
 constexpr double kTimedFrom = 3;
 constexpr double kHigh = 0.8;
@@ -25,8 +25,6 @@ constexpr double kLow = 0.2;
 constexpr double kDoubtS = 0.8;
 // One stop that is late by more halts the robot, and so do several that add up to more.
 constexpr Duration kMostExcess = 60ms;
-
-constexpr std::array kAxes{&Velocity::linear_um_s, &Velocity::angular_urad_s};
 
 }  // namespace
 
@@ -63,7 +61,7 @@ void StopTimer::extend(Instant measured, Speeds speeds) {
   const std::optional<Instant> last = std::exchange(measured_at_, measured);
   const Speeds from = std::exchange(speeds_, speeds);
   const Tick until = std::exchange(known_until_, kPeriods.tick_at(measured));
-  if (!last || measured - *last > kLongestGap) {
+  if (!last || measured - *last > kLongestOdometryGap) {
     known_from_ = known_until_ + 1;
     return;
   }

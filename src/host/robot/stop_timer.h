@@ -10,6 +10,8 @@
 
 namespace leash::host {
 
+inline constexpr std::array kAxes{&Velocity::linear_um_s, &Velocity::angular_urad_s};
+
 // How far a sound base's odometry may be from its commands.
 struct OdometryTolerance {
   Duration lag = 200ms;  // From a command until odometry shows it: motors, filters and transport.

@@ -1,5 +1,6 @@
 """Each stop is timed from odometry. Slow ones halt the robot, and lag and noise do not."""
 import csv
+import json
 import re
 import time
 
@@ -77,6 +78,7 @@ def test_a_loaded_robot_that_takes_530_ms_halts_and_says_why_until_it_is_cleared
     why = "the base takes over 300 ms to stop"
     assert wait_for(lambda: why in robot.said(), 10), robot.said()
     assert wait_for(lambda: why in site.status().stdout, 10)
+    assert 0.48 < json.loads(site.status("--json").stdout)["slowest_stop_s"] < 0.7
     assert robot.metres() > 0.5
     assert robot.exit() == 0
 
