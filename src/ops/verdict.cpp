@@ -374,8 +374,8 @@ class Judge {
         fresh >= kPlainlyDrives * wanting
             ? ""
             : fmt::format(
-                  "It is not known whether {} of release 0.4.0 creep: plans drive them "
-                  "{:.0f}% of the time, and they do not say why.",
+                  "Plans drive {} of release 0.4.0 for {:.0f}% of the time. That release does not "
+                  "say why, so it is not known whether any creeps.",
                   counted(older, "robot"), 100 * fresh / wanting);
     if (const std::optional<ShortPool>& pool = fleet_.short_pool) {
       add(Level::kShort, "pool_short",

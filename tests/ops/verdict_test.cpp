@@ -426,7 +426,7 @@ TEST_F(Verdict, OlderRobotsAreWellOnlyWhilePlansPlainlyDriveThem) {
   EXPECT_EQ(next_verdict(), "well none");
   for (RobotState& one : *relay(0).mutable_robots()) one.set_motion(wire::BRAKING);
   EXPECT_EQ(next_verdict(), "unknown pace_unknown");
-  EXPECT_THAT(words_, testing::ContainsRegex("40 robots of release 0.4.0 .* 50%"));
+  EXPECT_THAT(words_, testing::ContainsRegex("40 robots of release 0.4.0 for 50%"));
   relay(0).set_short_of_slots(true);
   EXPECT_EQ(next_verdict(), "short pool_short");
   EXPECT_THAT(words_, HasSubstr("not known"));
