@@ -11,7 +11,7 @@
 namespace leash::log {
 namespace {
 
-constexpr std::uint64_t kReadBytes = 1 << 20;
+constexpr std::uint64_t kCopiedAtOnce = 1 << 20;
 
 Result<> copy_file(io::Disk& from, io::Disk& to, const std::string& name) {
   std::uint64_t left = UINT64_MAX;
@@ -20,12 +20,12 @@ Result<> copy_file(io::Disk& from, io::Disk& to, const std::string& name) {
     left = read_intact_bytes(from, name).map([](auto bytes) { return bytes + 1; }).value_or(left);
   }
   const std::unique_ptr<io::File> file = TRY(to.create(name));
-  for (std::uint64_t offset = 0; left > 0; offset += kReadBytes) {
-    const Result<std::string> bytes = read_file(from, name, offset, std::min(left, kReadBytes));
+  for (std::uint64_t offset = 0; left > 0; offset += kCopiedAtOnce) {
+    const Result<std::string> bytes = read_file(from, name, offset, std::min(left, kCopiedAtOnce));
     // The oldest segments and images go all the time.
     if (!bytes && !TRY(from.size_of(name))) return to.remove(name);
     TRY(bytes.and_then([&](const std::string& read) { return file->append(read); }));
-    left = bytes->size() < kReadBytes ? 0 : left - kReadBytes;
+    left = bytes->size() < kCopiedAtOnce ? 0 : left - kCopiedAtOnce;
   }
   return file->sync();
 }
