@@ -100,13 +100,17 @@ void Link::on_report(Instant now, const std::uint8_t* at) {
     return;
   }
   boot_->behind_since = kNever;
-  boot_->reported = stamp;
+  const bool is_first = std::exchange(boot_->reported, stamp) == KeeperTime::min();
   boot_->arrived = now;
   const auto board = leash_get(&at, 4);
   const auto number = static_cast<std::uint32_t>(leash_get(&at, 4));
   const bool taken = leash_get(&at, 1) == LEASH_TAKEN;
   const Duration ago(leash_get(&at, 2));
   if (board == board_) on_answer(now, number, taken, stamp - ago, ago);
+  // After a quick restart, the last program's command may still hold, and ours would be turned
+  // away.
+  if (is_first && number != 0)
+    boot_->may_move_until = stamp - ago + Duration(LEASH_KEEPER_LONGEST_US);
   if (!boot_->clock.stamped_before(stamp, now)) boot_->doubts = kAnswersToTrustClock;
 
   const bool drives = leash_get(&at, 1) != 0;

@@ -283,6 +283,18 @@ TEST_F(KeeperLink, ASecondProgramWaitsUntilTheFirstHasLetGo) {
   EXPECT_TRUE(hear(second.command(now, plan({})).value()));
 }
 
+TEST_F(KeeperLink, AProgramThatRestartsAtOnceSeesNoRestUntilItsLastCommandHasLapsed) {
+  Link second({}, 8);
+  talk(21ms);
+  ASSERT_TRUE(hear(command({})));
+  talk(21ms, &second);
+  EXPECT_EQ(second.trouble(now), Trouble::kNone);
+  EXPECT_FALSE(second.at_rest(now));
+  talk(50ms, &second);
+  EXPECT_TRUE(second.at_rest(now));
+  EXPECT_TRUE(hear(second.command(now, plan({})).value()));
+}
+
 TEST_F(KeeperLink, AClockThatIsFurtherOffThanItSaysDrivesNothingUntilItHasLongBeenRight) {
   for (const double wrong : {0.5, 0.99, 1.01, 2.0}) {
     talk(21ms);
