@@ -16,7 +16,7 @@ namespace leash::jpeg {
 namespace {
 
 constexpr std::size_t kSamples = 32;
-constexpr std::size_t kRunBytes = 64;
+constexpr std::size_t kSoughtBytes = 64;
 constexpr std::size_t kStrideBytes = 7;
 
 // The bits of the first seven bytes at which 10110010 begins.
@@ -43,15 +43,15 @@ Likeness::Likeness(std::string_view coded_data)
   const CodedData unstuffed(coded_data);
   const std::string_view bytes = unstuffed.unread();
   std::map<std::uint64_t, std::size_t> lowest;
-  std::string run(kRunBytes, '\0');
-  for (std::size_t at = 0; at + kStrideBytes + kRunBytes < bytes.size(); at += kStrideBytes) {
+  std::string run(kSoughtBytes, '\0');
+  for (std::size_t at = 0; at + kStrideBytes + kSoughtBytes < bytes.size(); at += kStrideBytes) {
     for (std::uint64_t starts = starts_in(long_word_at(bytes, at)); starts != 0;
          starts &= starts - 1) {
       const std::size_t bit = 8 * at + 63 - std::countr_zero(starts);
       const std::uint64_t rank =
           (long_word_at(bytes, bit / 8) << bit % 8 >> 8) * 0x9e3779b97f4a7c15;
       if (lowest.size() == kSamples && rank >= lowest.rbegin()->first) continue;
-      for (std::size_t i = 0; i < kRunBytes; ++i) {
+      for (std::size_t i = 0; i < kSoughtBytes; ++i) {
         run[i] = static_cast<char>(word_at(bytes, bit / 8 + i) >> (8 - bit % 8));
       }
       if (!has_detail(run)) continue;

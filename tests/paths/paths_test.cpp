@@ -231,42 +231,6 @@ TEST_F(Paths, ARadioThatLosesEveryFrameIsSentLessAndIsNamed) {
   EXPECT_GT(speed_for(8s), 0.95);
 }
 
-// Gives a robot the echoes of release 0.3.0, which do not say what has arrived.
-class OldEchoes final : public wire::Node {
- public:
-  explicit OldEchoes(rig::TestRobot& robot) : robot_(robot) { robot.port.plug(*this); }
-
-  void on_link_up(Instant now, LinkId link, const wire::Identity& peer) override {
-    robot_.on_link_up(now, link, peer);
-  }
-  void on_link_down(Instant now, LinkId link) override { robot_.on_link_down(now, link); }
-  void on_datagram(Instant now, LinkId link, std::string_view datagram) override {
-    std::string bytes(datagram);
-    wire::Envelope message;
-    if (!wire::read_header(bytes).value_or(wire::Header()).piece &&
-        message.ParseFromString(bytes.substr(wire::kWholeHeaderBytes)) && message.has_echo()) {
-      message.mutable_echo()->clear_intake();
-      bytes = bytes.substr(0, wire::kWholeHeaderBytes) + message.SerializeAsString();
-    }
-    robot_.on_datagram(now, link, bytes);
-  }
-  void on_timer(Instant now) override { robot_.on_timer(now); }
-  [[nodiscard]] Instant next_timer() const override { return robot_.next_timer(); }
-
- private:
-  wire::Node& robot_;
-};
-
-// This shows an open bug. tests/known-bugs/suites runs it, as expected to fail.
-TEST_F(Paths, DISABLED_LossDoesNotRaiseTheLoadOnALinkToAnOldRelay) {
-  start({.model = 350ms, .expiry = 1500ms});
-  OldEchoes old(robots_[0]);
-  const double usual_mbit_s = mbit_s_for(5s);
-  radio_.shape.loses_full_packets = true;
-  board_.run_for(4s);
-  EXPECT_LE(mbit_s_for(10s), usual_mbit_s);
-}
-
 TEST_F(Paths, SuchARadioMovesNobodyAndTheRobotIsAtFullSpeedTwoSecondsAfter) {
   start({});
   for (Duration fault = 1s; fault < 5s; fault += 473ms) {

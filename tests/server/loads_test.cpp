@@ -11,7 +11,7 @@ namespace {
 using testing::Contains;
 using testing::HasSubstr;
 
-constexpr int kRobots = 41;
+constexpr int kFleet = 41;
 constexpr int kMostRows = 6;
 
 struct Replica {
@@ -39,7 +39,7 @@ class Served final : private Model, private ModelListener {
       for (std::size_t row = 0; row < frames_.size(); ++row) {
         // Plans jump about, so no robot's last one says whose a plan is.
         frames_[row].add_state(static_cast<float>(random_.uniform(-3, 3)));
-        rows.push_back({.robot = names_[row] = std::to_string(robot_++ % kRobots),
+        rows.push_back({.robot = names_[row] = std::to_string(robot_++ % kFleet),
                         .observation = frames_[row]});
       }
       if (!rows.empty()) measured_.start(now_, {.rows = rows, .budget = 1min});
@@ -103,13 +103,13 @@ class Served final : private Model, private ModelListener {
   int answered_ = 0;
 };
 
-constexpr int kSeeds = 20;
+constexpr int kDraws = 20;
 constexpr double kSinglesPace = 1 / 0.06;
 constexpr double kFullPace = (kMostRows - 1) * kSinglesPace;
 
 TEST(Loads, AReloadUnderTheSameVersionIsProvedAnew) {
   int wrong_if_unnamed = 0;
-  for (int seed = 0; seed < kSeeds; ++seed) {
+  for (int seed = 0; seed < kDraws; ++seed) {
     for (const bool is_named : {true, false}) {
       Served served({{.load = is_named ? "first" : ""}}, seed);
       served.work_for(15s);
@@ -127,7 +127,7 @@ TEST(Loads, AReloadUnderTheSameVersionIsProvedAnew) {
 }
 
 TEST(Loads, NewWeightsUnderTheSameVersionAreNoFlaw) {
-  for (int seed = 0; seed < kSeeds; ++seed) {
+  for (int seed = 0; seed < kDraws; ++seed) {
     Served served({{.load = "0"}}, seed);
     for (int reloads = 1; reloads < 40; ++reloads) {
       served.work_for(5s);
@@ -141,7 +141,7 @@ TEST(Loads, NewWeightsUnderTheSameVersionAreNoFlaw) {
 }
 
 TEST(Loads, ReplicasBehindOneAddressAllBatchAndAFlawedNewcomerDrivesNobodyWrong) {
-  for (int seed = 0; seed < kSeeds; ++seed) {
+  for (int seed = 0; seed < kDraws; ++seed) {
     for (const int count : {2, 4, 8}) {
       for (const bool by_turns : {true, false}) {
         SCOPED_TRACE(testing::Message() << seed << " " << count << " " << by_turns);
@@ -161,7 +161,7 @@ TEST(Loads, ReplicasBehindOneAddressAllBatchAndAFlawedNewcomerDrivesNobodyWrong)
 
 TEST(Loads, AModelThatPicksASideAtRandomIsNotSaidToHaveMixedUpRows) {
   std::vector<std::string> all;
-  for (int seed = 0; seed < kSeeds; ++seed) {
+  for (int seed = 0; seed < kDraws; ++seed) {
     Served served({{.load = "0", .forks = true}}, seed);
     EXPECT_GT(served.pace_over(60s), 0.5 * kSinglesPace);
     all.insert(all.end(), served.warnings.begin(), served.warnings.end());
