@@ -9,7 +9,7 @@ namespace {
 
 using Step = CodedData::Step;
 
-constexpr std::size_t kRunBytes = 8;
+constexpr std::size_t kScanRunBytes = 8;
 // Many USB cameras leave a few stray bytes before a marker.
 constexpr std::size_t kStrayBytes = 16;
 
@@ -56,7 +56,7 @@ std::string_view up_to(std::string_view bytes, std::string_view part) {
 }  // namespace
 
 bool ends_in_a_run(std::string_view bytes) {
-  return bytes.size() >= kRunBytes && is_all_alike(bytes.substr(bytes.size() - kRunBytes));
+  return bytes.size() >= kScanRunBytes && is_all_alike(bytes.substr(bytes.size() - kScanRunBytes));
 }
 
 Result<std::string_view> count_scan(std::string_view bytes, Unit unit, std::size_t units,
