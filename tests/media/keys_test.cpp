@@ -81,6 +81,7 @@ TEST(Keys, AnErrorGivesFileLineKeyAndMend) {
   for (const auto& [text, error] : std::vector<std::pair<std::string, std::string>>{
            {"[[radios]]\ncell = 3", R"(s.toml:2: radios.cell: unknown key; did you mean "cells"?)"},
            {"[[radios]]\ncells = 3\ncrowded_cells = 4", "s.toml:3: radios.crowded_cells: "},
+           {"radios = [{cells = 60000}, {name = 'b', cells = 60000}]", "cells in all"},
            {"[[radios]]\nmbit_s = []", "s.toml:2: radios.mbit_s: must list some"},
            {"[[radios]]\n[[radios]]", R"(radios.name: "wifi" is taken)"},
            {"[[radios]]\n[[robots]]\nradios = ['wif']",

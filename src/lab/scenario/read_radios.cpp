@@ -8,7 +8,7 @@ namespace leash::lab {
 namespace {
 
 constexpr std::size_t kMaxRadios = 1'000;
-constexpr double kMaxCells = 10'000;
+constexpr double kMaxCells = 100'000;  // Of all radios together.
 
 void read_choices(config::Table& table, std::string_view key, config::Range range,
                   std::vector<double>& choices) {
@@ -63,8 +63,12 @@ Result<std::size_t> find_radio(const Scenario& scenario, std::string_view name) 
 }  // namespace
 
 void read_radios(config::Table root, Scenario& scenario) {
-  for (const config::Table table : read_tables(root, "radios", kMaxRadios)) {
-    scenario.radios.push_back(read_radio(table, scenario));
+  double cells = 0;
+  for (config::Table table : read_tables(root, "radios", kMaxRadios)) {
+    cells += scenario.radios.emplace_back(read_radio(table, scenario)).cells;
+    if (cells > kMaxCells) {
+      table.refuse("cells", fmt::format("makes over {} cells in all; lower it", kMaxCells));
+    }
   }
 }
 

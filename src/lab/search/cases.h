@@ -42,7 +42,7 @@ constexpr std::string_view name_of(Property property) {
 struct Trial {
   std::string fleet;
   std::vector<std::string> faults;
-  // A fleet on a full radio or a far pool can collapse and stay so: see the README's known issues.
+  // A fleet on a full radio or a far pool can still collapse and stay so: see journal/places.md.
   bool must_recover = true;
 
   [[nodiscard]] std::string text() const;
