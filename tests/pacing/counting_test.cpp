@@ -1,5 +1,5 @@
 // One small fleet for each rule by which turns are counted and ended. Each limit lies between the
-// mean of three seeds with that rule and without it.
+// mean of its seeds with that rule and without it.
 #include "sim/simulated.h"
 
 namespace leash::sim {
@@ -13,19 +13,19 @@ struct Means {
   double against_weight = 0;  // Of the first group by name.
 };
 
-Means means_of(int duration_s, std::string_view fleet) {
+Means means_of(int duration_s, std::string_view fleet, int seeds = 3) {
   Means means;
-  for (const int seed : {1, 2, 3}) {
+  for (int seed = 1; seed <= seeds; ++seed) {
     const Simulated run(
         fmt::format("seed = {}\nduration_s = {}\nrelays.count = 1\n{}", seed, duration_s, fleet));
-    means.metres += run.report.metres / 3;
-    means.wait_s += run.report.wait_max_s / 3;
-    means.jolts_per_m += run.report.jolts_per_m / 3;
+    means.metres += run.report.metres / seeds;
+    means.wait_s += run.report.wait_max_s / seeds;
+    means.jolts_per_m += run.report.jolts_per_m / seeds;
     const auto& costs = run.report.costs;
     means.in_vain += (1 - static_cast<double>(costs.at("servers").received_bytes) /
                               static_cast<double>(costs.at("robots").sent_bytes)) /
-                     3;
-    means.against_weight += run.report.groups.begin()->second.against_weight / 3;
+                     seeds;
+    means.against_weight += run.report.groups.begin()->second.against_weight / seeds;
   }
   return means;
 }
@@ -42,8 +42,9 @@ TEST(Bookings, AreCorrectedByIdleSlotsAndWaitingFrames) {
   const Means means = means_of(40, R"(
     limits.max_accel = 0.5
     robots = [{count = 30, frame_kb = 1}]
-    servers = [{count = 1, slots = 30}])");
-  EXPECT_GT(means.metres, 102);
+    servers = [{count = 1, slots = 30}])",
+                               12);
+  EXPECT_GT(means.metres, 99);  // About 101 with the rule, and 92 without.
 }
 
 TEST(Bookings, SpendSpareSlotsOnDenserStrides) {
