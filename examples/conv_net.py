@@ -1,6 +1,6 @@
 """A small convolutional net under ONNX Runtime, which takes batches.
 
-    micromamba create -p /tmp/onnx -c conda-forge onnxruntime onnx msgpack-python
+    micromamba create -p /tmp/onnx -c conda-forge onnxruntime onnx websockets msgpack-python
     /tmp/onnx/bin/python examples/conv_net.py &
     build/leash run examples/conv_net.toml --out /tmp/conv_net
 

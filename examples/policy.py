@@ -3,7 +3,7 @@
     /usr/bin/python3 examples/policy.py &
     build/leash run examples/policy.toml --out /tmp/policy
 
-It needs Debian's python3-msgpack and python3-numpy, and leash.py beside it.
+It needs Debian's python3-websockets, python3-msgpack and python3-numpy, and leash.py beside it.
 """
 
 import argparse

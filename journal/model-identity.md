@@ -56,21 +56,22 @@ a model may reuse its buffer. A load is a block, and not a call afterwards: betw
 It states its width, which the server had to [guess from noisy times](measuring-models.md). Widths add up over `replica_id`, and not
 over the load id, which changes in place and would count one process twice.
 
-The first build was on the `websockets` package ([the patch](paths/serve-on-websockets.patch)). The medians below, in ms, are of whole calls through
-the real adapter, with decoding. The machine was busy, and the C++ model's own figure for the largest call ranged from 7.9 to 14.2.
+It is built on the `websockets` package. For a while it had 120 lines of its own framing instead ([the patch](paths/serve-own-framing.patch)), which read into one
+NumPy buffer and unmasked there. That was quicker for large calls, but the project builds on well-kept libraries, and a parser on a socket is the last place to
+make an exception. Below are the medians of three runs by turns, in ms, of whole calls through the real adapter, with decoding. The machine was busy.
 
 | the model's end | a JPEG, 22 kB | 1 row, 150 kB | 8 rows, 1.2 MB | 8 rows of floats, 4.8 MB |
 | --- | --- | --- | --- | --- |
-| C++, beside the next three | 0.36 | 1.1 | 7.9 | 11.7 |
-| 0.4.0's example, on Debian's websockets 10.4 | 0.55 | 1.8 | 12.6 | 33.1 |
-| the first build, on 10.4 | 0.65 | 2.0 | 12.8 | 32.8 |
-| the first build, on 16.0 | 0.69 | 1.5 | 8.7 | 19.1 |
-| C++, three later runs | 0.32 to 0.40 | 1.1 to 1.2 | 3.5 to 5.3 | 7.9 to 10.5 |
-| as shipped, by turns with those | 0.76 to 0.83 | 1.4 to 1.6 | 3.7 to 5.5 | 7.7 to 10.4 |
+| C++ | 0.30, 0.31, 0.23 | 0.9, 1.1, 0.9 | 3.4, 3.5, 7.8 | 6.9, 7.6, 13.4 |
+| own framing | 0.62, 0.79, 0.37 | 1.2, 1.5, 1.1 | 3.5, 3.8, 7.7 | 7.4, 11.1, 11.8 |
+| **websockets 17.2** | 0.89, 0.66, 0.55 | 1.8, 1.6, 1.3 | 6.7, 4.6, 7.5 | 15.0, 12.3, 17.1 |
+| the same, with frames of 256 kB | 0.95, 0.64, 0.63 | 1.7, 1.5, 1.5 | 5.4, 7.9, 4.8 | 9.4, 12.2, 8.9 |
+| **Debian's 10.4** | 0.96, 1.06, 0.71 | 2.1, 2.3, 2.0 | 7.6, 9.6, 12.2 | 19.7, 22.5, 32.2 |
+| the same, with a `read_limit` of 64 MiB | 1.07, 1.02, 0.59 | 2.2, 2.2, 1.9 | 8.7, 7.9, 13.7 | 21.3, 19.2, 30.8 |
+| the same, with frames of 256 kB | 1.06, 1.10, 0.90 | 2.3, 2.3, 2.0 | 10.8, 12.1, 13.6 | 31.1, 31.7, 32.0 |
 
-Debian's package lacks its C part, and unmasks in Python. No public call changes that, or its copies. So the file has its own 60 lines
-of framing, which read into one NumPy buffer and unmask there. That also removed asyncio and a dependency whose interface changes
-between releases. The price is a parser of our own, which the tests put to the package's client and to random frames.
+Debian's package lacks its C part, and unmasks in Python. No setting changes that. Compression is off. A larger `read_limit` gained nothing. Splitting
+requests into frames (Beast's `auto_fragment`) helps one release and hurts the other, so requests stay whole.
 
 ## What it costs
 

@@ -51,7 +51,7 @@ if(TARGET leash_python)
   set(CPACK_DEBIAN_PYTHON_PACKAGE_NAME python3-leash)
   set(CPACK_DEBIAN_PYTHON_DESCRIPTION "${about} the robot's side, as a Python module.")
   set(CPACK_DEBIAN_PYTHON_PACKAGE_SECTION python)
-  set(CPACK_DEBIAN_PYTHON_PACKAGE_SUGGESTS "python3-msgpack, python3-numpy")
+  set(CPACK_DEBIAN_PYTHON_PACKAGE_SUGGESTS "python3-msgpack, python3-numpy, python3-websockets")
   set(CPACK_DEBIAN_PYTHON_PACKAGE_DEPENDS "python3 (>= ${python}), python3 (<< ${python}.99)")
 endif()
 

@@ -6,33 +6,33 @@
 Each reply names its request, the model's version, and this load of its weights.
 
 This file needs nothing else of Leash. Where Leash is not installed, copy it beside the model as
-leash.py. It needs Python 3.8 or later, and `pip install numpy msgpack`.
+leash.py. It needs Python 3.8 or later, and `pip install numpy msgpack websockets`.
 """
 
-# msgpack has no types, and a robot's computer may lack both packages.
+# msgpack has no types, and a robot's computer may lack all three packages.
 # mypy: disable-error-code="import"
 from __future__ import annotations
 
-import base64
+import asyncio
 import contextlib
-import hashlib
 import logging
 import queue
 import secrets
 import socket
-import socketserver
 import ssl
-import struct
 import threading
+import time
 import traceback
 from collections import abc
 from concurrent.futures import Future
 from dataclasses import dataclass
-from http.server import BaseHTTPRequestHandler
+from http import HTTPStatus
 from typing import Any, Callable, Dict
 
 import msgpack
 import numpy as np
+import websockets
+from websockets.exceptions import ConnectionClosed
 
 __all__ = ["ServedModel", "serve"]
 
@@ -66,77 +66,70 @@ class ServedModel:
             raise ValueError(f"width must be a whole number from 1 to {_MAX_WIDTH}")
         self._batched, self._width = batched, width
         self._load = _draw_load(infer, version)
-        self._is_whole = True  # The last loading() did not fail.
-        self._changed = threading.Condition()
+        self._finished = self._load  # The last whose loading() ended well.
+        # These have no lock, since a signal's handler could find its own thread holding it. A call
+        # and a load each enter their own, and only then look at the other.
         self._running: set[int] = set()  # The threads that are in a call.
-        self._loaders = 0
-        self._one_loader = threading.RLock()
+        self._loaders: list[tuple[int, object]] = []  # Each block's thread and mark, in turn.
 
     @contextlib.contextmanager
     def loading(self, version: str, infer: Infer | None = None) -> abc.Iterator[None]:
         """Change the weights inside this block, on any thread. No call runs meanwhile.
 
         Later replies name `version` and a new load, and come from `infer` if it is given. If the
-        block raises, nobody knows what the weights are, so calls fail until another block ends.
+        block raises, or another block runs inside it, as a second signal's may, nobody knows what
+        the weights are. Calls then fail until another block ends.
         """
-        _check_version(version)
-        with self._changed:
-            self._loaders += 1
-            # `infer` itself may be loading, or a signal's handler that has interrupted it.
-            self._running.discard(threading.get_ident())
-            self._changed.notify_all()
+        me = threading.get_ident()
+        self._loaders.append(place := (me, object()))
         try:
-            with self._one_loader:
-                with self._changed:
-                    self._changed.wait_for(lambda: not self._running)
-                self._is_whole = False
-                self._load = _draw_load(self._load.infer if infer is None else infer, version)
-                yield
-                self._is_whole = True
+            # `infer` itself may be loading, or a signal's handler that has interrupted it.
+            self._running.discard(me)
+            _wait_until(lambda: self._loaders[0][0] == me and not self._running)
+            self._load = load = _draw_load(self._load.infer if infer is None else infer, version)
+            yield
+            self._finished = load
         finally:
-            with self._changed:
-                self._loaders -= 1
-                self._changed.notify_all()
+            self._loaders.remove(place)
 
     def serve(self, host: str = "127.0.0.1", port: int = 8000,
               tls: ssl.SSLContext | None = None) -> None:
         """Prints its URL, and serves until the process is interrupted. Port 0 picks a free one."""
-        with self._one_loader:
-            # Processes that were forked from one must not share an id.
-            self._load = _draw_load(self._load.infer, self._load.version)
         calls: queue.SimpleQueue[_Call | None] = queue.SimpleQueue()
+        # Drawn here, and part of each load's id, so that forks of one process share neither.
         replica = secrets.token_hex(8)
 
-        def greet() -> Any:
-            return msgpack.packb({"model_version": self._load.version,
-                                  "calls_at_once": self._width, "replica_id": replica})
+        async def talk(connection: Any) -> None:
+            with contextlib.suppress(ConnectionClosed):
+                await connection.send(msgpack.packb({"model_version": self._load.version,
+                                                     "calls_at_once": self._width,
+                                                     "replica_id": replica}))
+                async for request in connection:
+                    calls.put(call := _Call(request, Future()))
+                    await connection.send(await asyncio.wrap_future(call.reply))
 
-        def answer(request: memoryview) -> bytes:
-            calls.put(call := _Call(request, Future()))
-            return call.reply.result()
-
-        with _Listener(host, port, tls, greet, answer) as listener:
-            threading.Thread(target=listener.serve_forever, daemon=True).start()
+        with _listening(talk, host, port, tls) as url:
+            for _ in range(self._width - 1):
+                threading.Thread(target=self._work, args=(calls, replica), daemon=True).start()
+            print(url, flush=True)
             try:
-                for _ in range(self._width - 1):
-                    threading.Thread(target=self._work, args=(calls,), daemon=True).start()
-                print(listener.url, flush=True)
-                self._work(calls)
+                self._work(calls, replica)
             finally:
-                listener.hang_up()
                 for _ in range(self._width - 1):
                     calls.put(None)
 
-    def _work(self, calls: queue.SimpleQueue[_Call | None]) -> None:
+    def _work(self, calls: queue.SimpleQueue[_Call | None], replica: str) -> None:
         while call := calls.get():
+            if not call.reply.set_running_or_notify_cancel():
+                continue
             try:
-                reply = msgpack.packb(self._answer(call.request), default=_pack_array)
+                reply = msgpack.packb(self._answer(call.request, replica), default=_pack_array)
             except Exception:
                 _log.exception("a call failed")
                 reply = msgpack.packb({"error": traceback.format_exc()}, unicode_errors="replace")
             call.reply.set_result(reply)
 
-    def _answer(self, request: memoryview) -> dict[str, Any]:
+    def _answer(self, request: bytes, replica: str) -> dict[str, Any]:
         inputs = msgpack.unpackb(request, object_hook=_unpack_array)
         # A batch has an id for each row.
         ids = inputs.pop("request_id", None)
@@ -148,25 +141,30 @@ class ServedModel:
             else:
                 rows = [_outputs(load.infer(_each_input(inputs, lambda x: x[row])))
                         for row in range(len(ids))]
-                outputs = {name: [row.get(name) for row in rows] for name in rows[0]}
-        return {**outputs, "request_id": ids, "model_version": load.version, "load_id": load.id}
+                # A model may give "done" only when it is.
+                outputs = {name: [row.get(name, False if name == "done" else None) for row in rows]
+                           for name in set().union(*rows)}
+        return {**outputs, "request_id": ids, "model_version": load.version,
+                "load_id": f"{replica}-{load.id}"}
 
     @contextlib.contextmanager
     def _holding_load(self) -> abc.Iterator[_Load]:
-        with self._changed:
-            self._changed.wait_for(lambda: self._loaders == 0)
-            self._running.add(threading.get_ident())
-            load = self._load
+        me = threading.get_ident()
         try:
-            if not self._is_whole:
-                raise RuntimeError("the last load of the weights failed: load them again")
+            self._running.add(me)
+            while self._loaders:
+                self._running.discard(me)
+                _wait_until(lambda: not self._loaders)
+                self._running.add(me)
+            load = self._load
+            if self._finished is not load:
+                raise RuntimeError("the last load of the weights failed, or ran inside another: "
+                                   "load them again")
             yield load
             if self._load is not load:
                 raise RuntimeError("weights were loaded during this call, so it has no one version")
         finally:
-            with self._changed:
-                self._running.discard(threading.get_ident())
-                self._changed.notify_all()
+            self._running.discard(me)
 
 
 @dataclass(frozen=True)
@@ -178,20 +176,63 @@ class _Load:
 
 @dataclass(frozen=True)
 class _Call:
-    request: memoryview
+    request: bytes
     reply: Future[bytes]
 
 
-def _check_version(version: str) -> None:
-    if not isinstance(version, str) or not 0 < len(version.encode()) <= _MAX_VERSION_BYTES:
-        raise ValueError(f"version must be a text of 1 to {_MAX_VERSION_BYTES} bytes")
+def _wait_until(is_so: Callable[[], bool]) -> None:
+    while not is_so():
+        time.sleep(0.0005)
 
 
 def _draw_load(infer: Infer, version: str) -> _Load:
-    _check_version(version)
+    if not isinstance(version, str) or not 0 < len(version.encode()) <= _MAX_VERSION_BYTES:
+        raise ValueError(f"version must be a text of 1 to {_MAX_VERSION_BYTES} bytes")
     if not callable(infer):
         raise TypeError("infer must be a function of the inputs, such as policy.infer")
     return _Load(infer, version, secrets.token_hex(8))
+
+
+@contextlib.contextmanager
+def _listening(talk: Callable[[Any], Any], host: str, port: int,
+               tls: ssl.SSLContext | None) -> abc.Iterator[str]:
+    """Keeps the connections on a thread of their own, so that they stay well during a long call."""
+    async def answer_health(first: Any, request: Any) -> Any:
+        if isinstance(first, str):  # Before websockets 14, that is the path.
+            return (HTTPStatus.OK, [], b"") if first == "/healthz" else None
+        return first.respond(HTTPStatus.OK, "") if request.path == "/healthz" else None
+
+    async def listen() -> Any:
+        # With no origin allowed, no web page that the operator opens can call the model.
+        server = await getattr(websockets, "serve")(
+            talk, host, port, ssl=tls, origins=[None], process_request=answer_health,
+            compression=None, ping_interval=None, max_size=_MAX_REQUEST_BYTES)
+        for listener in server.sockets:
+            # In place of pings, which would time out while `infer` holds Python's lock.
+            listener.setsockopt(socket.SOL_SOCKET, socket.SO_KEEPALIVE, True)
+        return server
+
+    async def close() -> None:
+        server.server.close()
+        others = asyncio.all_tasks() - {asyncio.current_task()}
+        for task in others:
+            task.cancel()
+        await asyncio.gather(*others, return_exceptions=True)
+
+    loop = asyncio.new_event_loop()
+    thread = threading.Thread(target=loop.run_forever, daemon=True)
+    thread.start()
+    try:
+        server = asyncio.run_coroutine_threadsafe(listen(), loop).result()
+        try:
+            yield "{}://{}:{}".format("wss" if tls else "ws", f"[{host}]" if ":" in host else host,
+                                      next(iter(server.sockets)).getsockname()[1])
+        finally:
+            asyncio.run_coroutine_threadsafe(close(), loop).result()
+    finally:
+        loop.call_soon_threadsafe(loop.stop)
+        thread.join()
+        loop.close()
 
 
 def _each_input(inputs: dict[str, Any], change: Callable[[Any], Any]) -> dict[str, Any]:
@@ -210,7 +251,11 @@ def _outputs(result: Any) -> dict[str, Any]:
             return {name: copy(each) for name, each in value.items()}
         if isinstance(value, (list, tuple)):
             return [copy(each) for each in value]
-        return np.asarray(value).copy() if hasattr(value, "__array__") else value
+        if not hasattr(value, "__array__"):
+            return value
+        # The rows of an output must be of one type, though one gives False and one NumPy's True.
+        array = np.asarray(value)
+        return array.item() if array.ndim == 0 else array.copy()
 
     if result is None:
         raise TypeError("infer returned None: return the actions, or a dict that has them")
@@ -230,124 +275,3 @@ def _pack_array(array: Any) -> dict[bytes, Any]:
         array = array.astype(np.float32)
     return {b"__ndarray__": True, b"data": array.tobytes(), b"dtype": array.dtype.str,
             b"shape": array.shape}
-
-
-class _Listener(socketserver.ThreadingTCPServer):
-    """Gives each connection a thread."""
-
-    allow_reuse_address = daemon_threads = True
-    request_queue_size = 128
-
-    def __init__(self, host: str, port: int, tls: ssl.SSLContext | None,
-                 greet: Callable[[], bytes], answer: Callable[[memoryview], bytes]):
-        self.address_family = socket.AF_INET6 if ":" in host else socket.AF_INET
-        super().__init__((host, port), _Websocket)
-        self.socket.setsockopt(socket.SOL_SOCKET, socket.SO_KEEPALIVE, True)
-        if tls:
-            self.socket = tls.wrap_socket(self.socket, server_side=True,
-                                          do_handshake_on_connect=False)
-        self.greet, self.answer = greet, answer
-        self.connections: set[socket.socket] = set()
-        self.url = "{}://{}:{}".format("wss" if tls else "ws", f"[{host}]" if ":" in host else host,
-                                       self.server_address[1])
-
-    def hang_up(self) -> None:
-        self.shutdown()
-        for connection in self.connections.copy():
-            with contextlib.suppress(OSError):
-                connection.shutdown(socket.SHUT_RDWR)
-
-
-class _Websocket(BaseHTTPRequestHandler):
-    """A server's end of RFC 6455, with no extensions.
-
-    The websockets package copies a request several times, and some of its builds unmask it in
-    Python. That took most of a large call's time (journal/model-identity.md).
-    """
-
-    MORE, TEXT, BINARY, CLOSE, PING, PONG = 0, 1, 2, 8, 9, 10
-    LAST = MASKED = 0x80
-    KEY_SUFFIX = "258EAFA5-E914-47DA-95CA-C5AB0DC85B11"
-    protocol_version = "HTTP/1.1"
-    disable_nagle_algorithm = True
-    server: _Listener
-
-    def handle(self) -> None:
-        self.server.connections.add(self.connection)
-        try:
-            with contextlib.suppress(OSError):
-                self.handle_one_request()
-        finally:
-            self.server.connections.discard(self.connection)
-
-    def log_message(self, format: str, *args: Any) -> None:
-        _log.debug(format, *args)
-
-    def do_GET(self) -> None:
-        key = self.headers.get("Sec-WebSocket-Key")
-        if "Origin" in self.headers:
-            return self.send_error(403, "No web page may call the model")
-        if key is None and self.path != "/healthz":
-            return self.send_error(426, "This is a model's websocket: begin its URL with ws")
-        if key is None:
-            return self._reply(200, {"Content-Length": "0", "Connection": "close"})
-        proof = base64.b64encode(hashlib.sha1((key + self.KEY_SUFFIX).encode()).digest()).decode()
-        self._reply(101, {"Upgrade": "websocket", "Connection": "Upgrade",
-                          "Sec-WebSocket-Accept": proof})
-        self._send(self.BINARY, self.server.greet())
-        while (request := self._receive()) is not None:
-            self._send(self.BINARY, self.server.answer(request))
-
-    def _reply(self, status: int, headers: dict[str, str]) -> None:
-        self.send_response(status)
-        for header in headers.items():
-            self.send_header(*header)
-        self.end_headers()
-
-    def _send(self, kind: int, payload: bytes) -> None:
-        size = len(payload)
-        length = (struct.pack("!B", size) if size < 126 else
-                  struct.pack("!BH", 126, size) if size < 2 ** 16 else
-                  struct.pack("!BQ", 127, size))
-        self.wfile.write(bytes([self.LAST | kind]) + length + payload)
-
-    def _receive(self) -> memoryview | None:
-        """The next message, or None once the connection is closed."""
-        parts: list[memoryview] = []
-        room = _MAX_REQUEST_BYTES
-        while True:
-            first, second = self._read(2)
-            kind, size = first & ~self.LAST, second & ~self.MASKED
-            is_control = kind in (self.CLOSE, self.PING, self.PONG) and size < 126
-            is_data = kind in ((self.MORE,) if parts else (self.TEXT, self.BINARY))
-            if size >= 126:
-                size = int.from_bytes(self._read(2 if size == 126 else 8), "big")
-            if not second & self.MASKED or not (is_control or is_data) or size > room:
-                self._send(self.CLOSE, struct.pack("!H", 1009 if size > room else 1002))
-                return None
-            payload = self._read_masked(size)
-            if kind == self.CLOSE:
-                self._send(self.CLOSE, bytes(payload[:2]))
-                return None
-            if kind == self.PING:
-                self._send(self.PONG, bytes(payload))
-            if is_data:
-                parts.append(payload)
-                room -= size
-                if first & self.LAST:
-                    return payload if len(parts) == 1 else memoryview(b"".join(parts))
-
-    def _read(self, size: int) -> bytes:
-        data = self.rfile.read(size)
-        if len(data) < size:
-            raise ConnectionResetError
-        return data
-
-    def _read_masked(self, size: int) -> memoryview:
-        mask = np.frombuffer(self._read(4), np.uint32)
-        words = np.empty((size + 3) // 4, np.uint32)
-        payload = words.view(np.uint8).data[:size]
-        if self.rfile.readinto(payload) < size:  # type: ignore[attr-defined]
-            raise ConnectionResetError
-        words ^= mask
-        return payload

@@ -1,6 +1,8 @@
 """leash.serve, in a process of its own."""
 import asyncio
+import os
 import random
+import re
 import shutil
 import signal
 import socket
@@ -14,6 +16,8 @@ import websockets
 
 from rig import NUMBERED, ROOT, SMALL, free_port, get, metrics, run, wait_for
 
+# Another Python tries another release of websockets.
+PYTHON = os.environ.get("MODEL_PYTHON", sys.executable)
 PRELUDE = """
 import signal, threading, time
 import numpy as np
@@ -30,8 +34,8 @@ def serve(site, code, alone=True):
     if alone:
         shutil.copy(ROOT / "src/python/leash/serving.py", folder / "leash.py")
     (folder / "model.py").write_text(f"{PRELUDE}PORT = {port}\n{code}")
-    process = site.spawn(folder.name, sys.executable, "-B", folder / "model.py",
-                         env={"PYTHONPATH": ""} if alone else {})
+    process = site.spawn(folder.name, PYTHON if alone else sys.executable, "-B",
+                         folder / "model.py", env={"PYTHONPATH": ""} if alone else {})
     assert wait_for(lambda: f":{port}\n" in site.said(folder.name), 20), site.said(folder.name)
     process.url = site.said(folder.name).split()[0]
     return process
@@ -128,6 +132,78 @@ model.serve(port=PORT)""")
     assert "load them again" in ask(model.url, {})[0]["error"]
 
 
+def test_a_load_that_interrupts_another_names_no_mixture(site):
+    """A second signal comes while the first one's handler has copied half of its weights."""
+    model = serve(site, """
+weights, files = [0, 0], iter([1, 2, 3])
+model = leash.ServedModel(lambda _: steady(*weights), version="0")
+def reload(*_):
+    file = next(files)
+    with model.loading(str(file)):
+        weights[0] = file
+        if file == 1:
+            signal.raise_signal(signal.SIGHUP)
+        weights[1] = file
+    print("loaded", file, flush=True)
+signal.signal(signal.SIGHUP, reload)
+model.serve(port=PORT)""")
+    for file in 1, 3:
+        model.send_signal(signal.SIGHUP)
+        assert wait_for(lambda: f"loaded {file}" in site.said(model.name), 20)
+        reply, = ask(model.url, {})
+        assert file == 3 or "load them again" in reply.get("error", "")
+    assert reply["model_version"] == "3" and reply["actions"][0].tolist() == [3, 3]
+
+
+def test_loads_from_signals_and_threads_neither_hang_nor_misname_a_reply(site):
+    model = serve(site, """
+import itertools, sys
+sys.setswitchinterval(1e-5)
+weights, files = [0, 0], itertools.count(1)
+model = leash.ServedModel(lambda _: steady(*weights), version="0")
+def reload():
+    file = next(files)
+    with model.loading(str(file)):
+        weights[0] = file
+        weights[1] = file
+def on_signal(*_):
+    reload()
+    signal.setitimer(signal.ITIMER_REAL, 3e-4)
+def keep_loading():
+    signal.pthread_sigmask(signal.SIG_BLOCK, [signal.SIGALRM])
+    while True:
+        reload()
+        time.sleep(2e-3)
+signal.signal(signal.SIGALRM, on_signal)
+threading.Thread(target=keep_loading, daemon=True).start()
+on_signal()
+model.serve(port=PORT)""")
+
+    async def talk():
+        versions, end = set(), time.monotonic() + 8
+        async with websockets.connect(model.url) as connection:
+            await connection.recv()
+            while time.monotonic() < end or len(versions) < 10:
+                await connection.send(msgpack.packb({}))
+                reply = msgpack.unpackb(await asyncio.wait_for(connection.recv(), 20),
+                                        object_hook=array)
+                if "error" not in reply:
+                    assert (reply["actions"] == int(reply["model_version"])).all()
+                    versions.add(reply["model_version"])
+
+    asyncio.run(asyncio.wait_for(talk(), 50))
+
+
+def test_a_row_that_alone_says_done_is_heard_in_any_place(site):
+    model = serve(site, """
+def infer(inputs):
+    return {"actions": steady(0.5), **({"done": np.True_} if inputs["prompt"] else {})}
+leash.serve(infer, version="a", port=PORT)""")
+    for prompts in ["", "there"], ["there", ""]:
+        reply, = ask(model.url, {"request_id": ["1", "2"], "prompt": prompts})
+        assert repr(reply.get("done")) == repr([bool(prompt) for prompt in prompts])
+
+
 def test_an_error_costs_only_its_own_call_and_an_interrupt_ends_it(site):
     model = serve(site, """
 def infer(inputs):
@@ -181,29 +257,24 @@ def test_messages_of_every_length_pass_whole_or_in_pieces(site):
 def test_bad_bytes_end_only_their_own_connection(site):
     model = serve(site, ECHO)
     address = model.url.removeprefix("ws://")
-    upgrade = b"GET / HTTP/1.1\r\nSec-WebSocket-Key: a\r\n"
+    upgrade = (b"GET / HTTP/1.1\r\nHost: model\r\nUpgrade: websocket\r\nConnection: Upgrade\r\n"
+               b"Sec-WebSocket-Version: 13\r\nSec-WebSocket-Key: " + b"A" * 22 + b"==\r\n")
 
-    def reply_to(data):
+    def replies(*exchanges):
         with socket.create_connection(("127.0.0.1", int(address.split(":")[1])), 20) as connection:
-            connection.sendall(data)
-            try:
-                connection.shutdown(socket.SHUT_WR)
-                return connection.makefile("rb").read()
-            except OSError as error:  # It may close with bytes unread.
-                assert not isinstance(error, TimeoutError)
+            for request, words in exchanges:
+                connection.sendall(request)
+                reply = b""
+                while not re.search(words, reply, re.S):
+                    reply += (more := connection.recv(4096))
+                    assert more, reply
 
     assert get(address, "/healthz")[0] == 200 and get(address, "/")[0] == 426
-    assert b" 403 " in reply_to(upgrade + b"Origin: null\r\n\r\n")
-    assert reply_to(upgrade + b"\r\n\x82\xff" + b"\xff" * 8).endswith(b"\x88\x02\x03\xf1")
-    assert reply_to(upgrade + b"\r\n\x82\x00").endswith(b"\x88\x02\x03\xea")
-    draw = random.Random(1)
-    for _ in range(500):
-        frames = (bytes([draw.choice([0, 2, 0x80, 0x82, 0x88, 0x89, draw.randrange(256)]),
-                         0x80 | draw.choice([size, size, 126, 127])]) + draw.randbytes(4 + size)
-                  for size in draw.choices(range(20), k=4))
-        reply_to(upgrade + b"\r\n" + b"".join(frames))
+    replies((upgrade + b"Origin: null\r\n\r\n", b" 403 "))
+    # A close frame's code says that one message is too large, and that the other has no mask.
+    for frame, code in (b"\x82\xff" + b"\x7f" * 8, b"\x03\xf1"), (b"\x82\x00", b"\x03\xea"):
+        replies((upgrade + b"\r\n", b"replica_id"), (frame, b"\x88." + code))
     assert ask(model.url, {"x": 1})[0]["x"] == 1
-    assert "Exception occurred during processing" not in site.said(model.name)
 
 
 def test_it_serves_over_tls(site):
