@@ -44,6 +44,9 @@ Commit 8736670. No run broke a promise. `scenarios/far`, seeds 3301 and 3302. Th
 | `b-rtt-060` | 1,829 | 5.08 | 0.429 | 3.86 | 33.0 | 9.9 | 28% | 2 |
 | `c-robotrtt-060` | 3,548 | 9.86 | 0.763 | 3.73 | 5.9 | 5.9 | 56% | 0 |
 
+The prototype's scenarios of several sites, made with `cut` and `link` faults, give what they did: 2,114 m for eight sites on 30 GPUs, and 9.35 m per
+server-second for 300 robots on far pools.
+
 The tenth, seed 1:
 
 | fault | metres | per server-s | fresh | jolts a metre | stops in 100 m | longest wait, s | unused bytes | moves a minute | worst site's fresh | pace from second 3 | 5 s after its end |
