@@ -55,11 +55,11 @@ Metres per server-second in `leash sim`, with 100 robots and 50 servers for 40 s
 - A boot id that repeats makes every report look overtaken. Naming it on one such report accused sound keepers on a link that reorders, which
   the virtual trial found at once. It now takes 250 ms of nothing else.
 - A wrong clock was to halt the robot until the keeper's next boot. But a time service can slew the board's own clock by several percent, so the
-  halt ends after 10 s of answers that fit.
+  halt ends after 10 s of answers that fit. That still stood a sound robot, so [the slew is now measured](bugs/keeper-clocks-and-resets.md).
 
 ## What it costs
 
 Users must change their firmware. One unconfirmed command ends the lease, and the robot waits for rest: 300 ms from 1 m/s, and then the ramp.
-So a link that loses 1% of its frames stops a robot about every two seconds. The keeper could ride such a loss out, but the log could not then say which command held.
+The keeper could ride a loss out, but the log could not then say which command held. So each command is [sent twice](bugs/keeper-loss-costs-a-stop.md).
 
 Python's `deadline_base` went, since it missed ticks whenever the interpreter was busy. No CAN device or real controller was at hand.

@@ -88,6 +88,10 @@ void DeployedKeeper::take(const KeeperNews& news) {
     const auto& say = news.trouble == keeper::Trouble::kNone ? voice_.inform : voice_.warn;
     say(fmt::format("{} {}", name_, describe_trouble(news, limits_)));
   }
+  if (std::exchange(told_slow_, news.health.slow) != news.health.slow) {
+    const auto& say = told_slow_ ? voice_.warn : voice_.inform;
+    say(fmt::format("{} {}", name_, describe_pace(news.health)));
+  }
   const std::optional<std::string> losses = describe_losses(told_health_, news.health);
   const Instant now = clock_.now();
   if (losses && tell_losses_at_ == kNever) {

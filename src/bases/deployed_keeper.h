@@ -48,6 +48,7 @@ class DeployedKeeper : public host::Unforked {
   PortLine line_;
   KeeperBase base_;
   keeper::Trouble told_trouble_ = keeper::Trouble::kNone;
+  bool told_slow_ = false;
   keeper::Health told_health_;
   Instant tell_losses_at_ = kNever;
   Instant told_losses_at_ = Instant::min();

@@ -26,7 +26,7 @@ guard::Senses KeeperBase::sense() {
 
 void KeeperBase::send(const guard::Command& command) {
   accept_by_ = command.accept_by;
-  if (const auto frame = link_.command(clock_.now(), command)) line_.write(frame->view());
+  if (const auto frame = link_.command(clock_.now(), command)) line_.write_surely(frame->view());
   written_at_ = clock_.now();
 }
 

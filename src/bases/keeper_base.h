@@ -18,6 +18,8 @@ class KeeperLine {
 
   // The frame may be lost or torn.
   virtual void write(std::span<const std::uint8_t> frame) = 0;
+  // For a command. A keeper ignores a copy, so a line that can lose frames may send two.
+  virtual void write_surely(std::span<const std::uint8_t> frame) { write(frame); }
   // Gives `link` all that has arrived since the last call.
   virtual void deliver(keeper::Link& link) = 0;
 };

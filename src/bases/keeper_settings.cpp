@@ -10,7 +10,6 @@
 
 #include "bases/serial.h"
 #include "io/net/socket_address.h"
-#include "keeper/leash_keeper.h"
 
 namespace leash::bases {
 namespace {
@@ -18,11 +17,13 @@ namespace {
 using Medium = KeeperSettings::Medium;
 
 constexpr int kSocketFlags = SOCK_NONBLOCK | SOCK_CLOEXEC;
+// A command and its answer then take 7.1 ms.
+constexpr std::int64_t kLeastBaud = 115'200;
 
 void read_serial(config::Table table, KeeperSettings& settings) {
   settings.where = table.path("serial");
   settings.baud = table.integer("baud", settings.baud, {50, 20'000'000});
-  if (settings.baud < SerialRate{}.needed_for(2 * LEASH_KEEPER_MAX_FRAME, guard::kLongestStall)) {
+  if (settings.baud < kLeastBaud) {
     table.refuse("baud",
                  "is too slow for a command and its answer to fit in a tick; use 115200 or more, "
                  "here and in the firmware");

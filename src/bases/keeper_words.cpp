@@ -9,15 +9,15 @@
 namespace leash::bases {
 namespace {
 
-std::string describe_round_trip(Duration round_trip) {
-  if (round_trip == 0ms) return "it has answered no command";
-  const double ms = to_seconds(round_trip) * 1e3;
-  if (round_trip <= guard::kLongestStall)
-    return fmt::format("the last round trip took {:.1f} ms", ms);
+std::string describe_round_trip(const keeper::Health& health) {
+  if (health.round_trip == 0ms) return "it has answered no command";
+  std::string took =
+      fmt::format("the last round trip took {:.1f} ms", to_seconds(health.round_trip) * 1e3);
+  if (!health.slow && health.round_trip <= guard::kLongestStall) return took;
   return fmt::format(
-      "the link is too slow: the last round trip took {:.1f} ms, and must stay under {}, so use a "
-      "faster line or take a buffer out of it",
-      ms, guard::kLongestStall / 1ms);
+      "the link is too slow: {}, and must stay under {}, so use a faster line or take a buffer out "
+      "of it",
+      took, keeper::kLongestRoundTrip / 1ms);
 }
 
 std::string describe_limits(const leash_limits& theirs, const guard::Limits& ours) {
@@ -55,9 +55,15 @@ std::string describe_trouble(const KeeperNews& news, const guard::Limits& limits
       return "has a clock that is further off than its clock_ppm says; check that it counts "
              "microseconds, and that its boot id differs at each start";
     case keeper::Trouble::kPoorLink:
-      return "does not confirm its commands; " + describe_round_trip(news.health.round_trip);
+      return "does not confirm its commands; " + describe_round_trip(news.health);
   }
   return {};
+}
+
+std::string describe_pace(const keeper::Health& health) {
+  if (!health.slow) return "answers quickly enough now";
+  return fmt::format("answers so late that a stall of under {} ms can stop the robot; {}",
+                     guard::kLongestStall / 1ms, describe_round_trip(health));
 }
 
 std::optional<std::string> describe_losses(const keeper::Health& before,
@@ -87,7 +93,7 @@ std::optional<std::string> describe_losses(const keeper::Health& before,
     parts.push_back(fmt::format("sent {} that arrived damaged", damaged));
   }
   if (parts.empty()) return std::nullopt;
-  return fmt::format("{}; {}", fmt::join(parts, ", "), describe_round_trip(now.round_trip));
+  return fmt::format("{}; {}", fmt::join(parts, ", "), describe_round_trip(now));
 }
 
 }  // namespace leash::bases

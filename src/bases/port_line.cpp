@@ -6,7 +6,9 @@
 #include <unistd.h>
 
 #include <algorithm>
+#include <ctime>
 #include <tuple>
+#include <utility>
 
 #include "host/robot/real_time.h"
 
@@ -15,6 +17,15 @@ namespace {
 
 // For the order to stop, and for a port that has gone.
 constexpr auto kWakeEvery = 50ms;
+
+// How far `clock`, which has just shown `now`, is ahead of the board's crystal, which no time
+// service slews. Absent if the thread has been held up since.
+std::optional<Duration> slew_of(const io::Clock& clock, Instant now) {
+  timespec raw{};
+  clock_gettime(CLOCK_MONOTONIC_RAW, &raw);
+  if (clock.now() - now > 50us) return std::nullopt;
+  return now.time_since_epoch() - raw.tv_sec * 1s - Duration(raw.tv_nsec / 1000);
+}
 
 }  // namespace
 
@@ -41,10 +52,21 @@ void PortLine::write(std::span<const std::uint8_t> frame) {
   }
 }
 
+// CAN sends a damaged piece again by itself, and its queue holds only ten.
+void PortLine::write_surely(std::span<const std::uint8_t> frame) {
+  write(frame);
+  if (settings_.medium != KeeperSettings::Medium::kCan) write(frame);
+}
+
 void PortLine::deliver(keeper::Link& link) {
+  const auto note = [&](std::optional<Duration> slew) {
+    if (slew) link.note_slew(*slew - std::exchange(slew_, slew).value_or(*slew));
+  };
   pieces_.consume_all([&](const Piece& piece) {
+    note(piece.slew);
     link.receive(piece.arrived, {piece.bytes.data(), piece.size});
   });
+  note(slew_of(clock_, clock_.now()));
 }
 
 void PortLine::listen(const std::stop_token& stop) {
@@ -54,6 +76,7 @@ void PortLine::listen(const std::stop_token& stop) {
     if (poll(&port, 1, kWakeEvery / 1ms) != 1) continue;
     if (Piece piece{}; read(piece)) {
       piece.arrived = clock_.now();
+      piece.slew = slew_of(clock_, piece.arrived);
       pieces_.push(piece);
     } else if (settings_.medium != KeeperSettings::Medium::kUdp) {
       clock_.sleep_until(clock_.now() + kWakeEvery);

@@ -18,11 +18,13 @@ class PortLine final : public KeeperLine {
   PortLine(const io::Clock& clock, KeeperSettings settings, io::Descriptor port);
 
   void write(std::span<const std::uint8_t> frame) override;
+  void write_surely(std::span<const std::uint8_t> frame) override;
   void deliver(keeper::Link& link) override;
 
  private:
   struct Piece {
     Instant arrived;
+    std::optional<Duration> slew;
     std::array<std::uint8_t, 2 * LEASH_KEEPER_MAX_FRAME> bytes;
     std::size_t size;
   };
@@ -34,6 +36,7 @@ class PortLine final : public KeeperLine {
   const io::Clock& clock_;
   const KeeperSettings settings_;
   const io::Descriptor port_;
+  std::optional<Duration> slew_;  // As the Link was last told of it.
   boost::lockfree::spsc_queue<Piece, boost::lockfree::capacity<512>> pieces_;
   host::UnforkedThread listener_;
 };

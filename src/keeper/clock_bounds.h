@@ -33,6 +33,12 @@ class ClockBounds {
     return possible;
   }
 
+  // The board's clock has gained or lost that much on true time, so older facts say less.
+  void loosen(Duration by) {
+    if (floor_) floor_->theirs -= by;
+    if (ceiling_) ceiling_->theirs += by;
+  }
+
   [[nodiscard]] bool known() const { return floor_.has_value(); }
   // The least that the keeper's clock can show at `time`. Only once known().
   [[nodiscard]] KeeperTime earliest(Instant time) const {

@@ -8,11 +8,12 @@
  *   for (;;) {
  *     while (read_byte(&byte)) leash_keeper_receive(&keeper, micros(), byte);
  *     drive(leash_keeper_step(&keeper, micros()));
- *     if (line_is_free()) write(frame, leash_keeper_report(&keeper, micros(), odometry(), frame));
+ *     size = line_is_free() ? leash_keeper_report(&keeper, micros(), odometry(), frame) : 0;
+ *     if (size > 0) start_sending(frame, size);
  *   }
  *
- * `now` is any counter of microseconds that wraps at 2^32 and never goes back. Read it anew for
- * each call, and after the byte. No call may interrupt another.
+ * `now` is any counter of microseconds that wraps at 2^32 and falls back by 1 ms at most. Read
+ * it anew for each call, and after the byte. No call may interrupt another.
  */
 #ifndef LEASH_KEEPER_H
 #define LEASH_KEEPER_H
@@ -25,28 +26,30 @@ enum {
   LEASH_KEEPER_VERSION = 1,
   LEASH_KEEPER_MAX_FRAME = 48,        /* Bytes on the line. */
   LEASH_KEEPER_STEP_US = 1000,        /* The longest between two calls of leash_keeper_step(). */
-  LEASH_KEEPER_LONGEST_US = 45000,    /* No command is valid for longer. */
   LEASH_KEEPER_REPORT_US = 20000,     /* The longest between two reports. */
   LEASH_KEEPER_REPEAT_US = 6000,      /* The answer to a command is said again this much later. */
   LEASH_KEEPER_MAX_CLOCK_PPM = 20000, /* With a worse clock, a stop might take too long. */
 };
+/* No command is valid for longer. An enumerator is an int, which may have only 16 bits. */
+#define LEASH_KEEPER_LONGEST_US 45000L
 
 /* A frame's first byte is the version times 16, plus one of these. */
 enum { LEASH_HELLO = 1, LEASH_COMMAND, LEASH_LIMITS, LEASH_REPORT };
 /* Each one's bytes, without the CRC. */
 enum { LEASH_COMMAND_BYTES = 29, LEASH_LIMITS_BYTES = 31, LEASH_REPORT_BYTES = 39 };
 
-/* What became of a frame. All but the last are reasons for discarding it. */
+/* What became of a frame. Those before LEASH_TAKEN are counted as discards. */
 enum leash_verdict {
   LEASH_DAMAGED,
   LEASH_UNKNOWN,      /* Of another version, or a kind that this one lacks. */
   LEASH_OTHER_BOOT,   /* Its deadlines are in the clock from before a reset. */
   LEASH_OTHER_BOARD,  /* Another program's command still holds. */
-  LEASH_OUT_OF_ORDER, /* A copy, or overtaken. */
+  LEASH_OUT_OF_ORDER, /* Overtaken. */
   LEASH_LATE,
   LEASH_TOO_LONG, /* Valid for longer than any that Leash gives. */
   LEASH_TOO_FAST,
-  LEASH_TAKEN
+  LEASH_TAKEN,
+  LEASH_COPY /* Of the last command heard. Each is sent twice, so this is no fault. */
 };
 
 /* Micrometres a second forward, and microradians a second to the left. */
@@ -204,6 +207,9 @@ static inline void leash_run_until(struct leash_keeper* keeper, int64_t clock) {
 
 /* The motors keep each speed for a step, so the brake begins a step before the deadline. */
 static inline void leash_advance(struct leash_keeper* keeper, uint32_t now) {
+  /* A counter that was read just before its carry, or just before another call, is a little behind.
+   * Taking that for 71 minutes would lock the wheels. */
+  if ((uint32_t)(keeper->counter - now) <= LEASH_KEEPER_STEP_US) return;
   const uint32_t passed = now - keeper->counter;
   const int64_t clock = keeper->clock + passed;
   const int64_t brakes_at = keeper->valid_until - LEASH_KEEPER_STEP_US;
@@ -236,7 +242,8 @@ static inline enum leash_verdict leash_hear(struct leash_keeper* keeper, const u
   const uint32_t number = (uint32_t)leash_get(&at, 4);
   if (boot != keeper->boot) return LEASH_OTHER_BOOT;
   if (board != keeper->board && keeper->clock <= keeper->valid_until) return LEASH_OTHER_BOARD;
-  if (board == keeper->board && (int32_t)(number - keeper->number) <= 0) return LEASH_OUT_OF_ORDER;
+  if (board == keeper->board && number == keeper->number) return LEASH_COPY;
+  if (board == keeper->board && (int32_t)(number - keeper->number) < 0) return LEASH_OUT_OF_ORDER;
   const enum leash_verdict verdict = leash_take(keeper, at);
   keeper->board = board;
   keeper->number = number;
@@ -261,7 +268,7 @@ static inline bool leash_keeper_receive(struct leash_keeper* keeper, uint32_t no
     keeper->owes_limits = true;
     return false;
   }
-  if (verdict != LEASH_TAKEN) ++keeper->discards[verdict];
+  if (verdict < LEASH_TAKEN) ++keeper->discards[verdict];
   return verdict == LEASH_TAKEN;
 }
 

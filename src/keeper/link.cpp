@@ -9,13 +9,15 @@ namespace {
 constexpr Duration kHelloEvery = 100ms;
 // A report of rest is believed for this long.
 constexpr Duration kRestLasts = 100ms;
-// A time service may slew the board's clock.
+// The error of the board's own crystal, with much to spare.
 constexpr std::int64_t kBoardClockPpm = 1000;
 // Over so many ticks, a rate that is a thousandth off would show.
 constexpr int kAnswersToTrustClock = 10 * kTicksPerSecond;
 // A link is poor after so many unconfirmed commands in a row, and until so many confirmed ones.
 constexpr int kPoorAfter = 5;
 constexpr int kSoundAfter = 25;
+// A stall slows a few answers. A link is slow once that many more were slow than quick.
+constexpr int kSlowAfter = kTicksPerSecond;
 
 std::int32_t get_signed(const std::uint8_t*& at) {
   return static_cast<std::int32_t>(leash_get(&at, 4));
@@ -65,6 +67,11 @@ void Link::receive(Instant now, std::span<const std::uint8_t> bytes) {
   }
 }
 
+void Link::note_slew(Duration by) {
+  slewed_ += std::chrono::abs(by);
+  if (boot_) boot_->clock.loosen(std::chrono::abs(by));
+}
+
 void Link::on_frame(Instant now, const std::uint8_t* at, int size) {
   const auto first = leash_get(&at, 1);
   if (first / 16 != LEASH_KEEPER_VERSION) {
@@ -74,12 +81,16 @@ void Link::on_frame(Instant now, const std::uint8_t* at, int size) {
   const bool is_limits = first % 16 == LEASH_LIMITS && size == LEASH_LIMITS_BYTES;
   const bool is_report = first % 16 == LEASH_REPORT && size == LEASH_REPORT_BYTES;
   if (!is_limits && !is_report) return;
-  if (const auto id = static_cast<std::uint32_t>(leash_get(&at, 4)); !boot_ || boot_->id != id) {
+  const auto id = static_cast<std::uint32_t>(leash_get(&at, 4));
+  // A frame from before a reset may come after one from since.
+  if (boot_ && boot_->former == id && boot_->last_frame > now - kSilence) return;
+  if (!boot_ || boot_->id != id) {
     health_.resets += boot_ ? 1 : 0;
     health_.limits.reset();
-    boot_ = {.id = id};
+    boot_ = {.id = id, .former = boot_ ? std::optional(boot_->id) : std::nullopt};
     hello_at_ = Instant::min();
   }
+  boot_->last_frame = now;
   if (is_limits) on_limits(at);
   // Nothing can be said of a clock until its worst error is known.
   if (is_report && health_.limits) on_report(now, at);
@@ -126,11 +137,14 @@ void Link::on_report(Instant now, const std::uint8_t* at) {
 
 void Link::on_answer(Instant now, std::uint32_t number, bool taken, KeeperTime heard,
                      Duration ago) {
-  if (number_ - number >= std::min<std::size_t>(number_ - answered_, sent_at_.size())) return;
+  if (number_ - number >= std::min<std::size_t>(number_ - answered_, sent_.size())) return;
   answered_ = number;
-  const Instant sent = sent_at_[number % sent_at_.size()];
+  const auto [sent, slewed] = sent_[number % sent_.size()];
   health_.round_trip = std::max<Duration>(now - sent - ago, 0ms);
-  const bool possible = boot_->clock.heard_after(heard, sent);
+  const bool slow = health_.round_trip > kLongestRoundTrip;
+  slowness_ = std::clamp(slowness_ + (slow ? 1 : -1), 0, kSlowAfter);
+  health_.slow = slowness_ == kSlowAfter || (health_.slow && slowness_ > 0);
+  const bool possible = boot_->clock.heard_after(heard + (slewed_ - slewed), sent);
   boot_->doubts = possible ? std::max(boot_->doubts - 1, 0) : kAnswersToTrustClock;
   if (taken && number == number_) taken_at_ = std::min(sent + health_.round_trip, accept_by_);
 }
@@ -155,7 +169,7 @@ std::optional<Frame> Link::hello(Instant now) {
 
 std::optional<Frame> Link::command(Instant now, const guard::Command& command) {
   ++health_.sent;
-  sent_at_[++number_ % sent_at_.size()] = now;
+  sent_[++number_ % sent_.size()] = {now, slewed_};
   accept_by_ = command.accept_by;
   taken_at_.reset();
   if (!health_.limits || !agree(*health_.limits, limits_) || !boot_->clock.known()) {

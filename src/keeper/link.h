@@ -38,6 +38,9 @@ enum class Trouble : std::uint8_t {
   kPoorLink,    // One command after another goes unconfirmed.
 };
 
+// A command and its answer must fit in a tick, along with the longest stall that costs no tick.
+inline constexpr Duration kLongestRoundTrip = kTickPeriod - guard::kLongestStall;
+
 // Counts run from the Link's start.
 struct Health {
   std::optional<leash_limits> limits;                 // Of its present boot.
@@ -47,6 +50,7 @@ struct Health {
   std::int64_t damaged = 0;      // Frames from the keeper.
   std::int64_t resets = 0;
   Duration round_trip{};  // Of the last command that was answered.
+  bool slow = false;      // Most round trips have lately been over kLongestRoundTrip.
 };
 
 // The firmware's settings that suit a robot with these limits.
@@ -72,6 +76,9 @@ class Link {
 
   // Any piece of what the keeper sent. It had arrived by `now`; the sooner that is, the better.
   void receive(Instant now, std::span<const std::uint8_t> bytes);
+  // A time service has moved the board's clock by that much, either way. Say so before passing on
+  // what arrived since.
+  void note_slew(Duration by);
   // Call it each tick, and send what it gives. It asks a new or silent keeper for its limits.
   std::optional<Frame> hello(Instant now);
   // `now` is before the write. Absent while the keeper's clock or limits are unknown.
@@ -94,6 +101,8 @@ class Link {
   // What holds for one boot of the keeper.
   struct Boot {
     std::uint32_t id = 0;
+    std::optional<std::uint32_t> former;  // The id of the boot before.
+    Instant last_frame = Instant::min();
     ClockBounds clock;
     KeeperTime reported = KeeperTime::min();        // The newest report's stamp.
     KeeperTime may_move_until = KeeperTime::min();  // A command to move can be taken until then.
@@ -103,6 +112,11 @@ class Link {
     Instant behind_since = kNever;      // Every report since then has had an older stamp.
     bool still = false;
     int doubts = 0;  // Answers that must yet fit its clock, after one that did not.
+  };
+
+  struct Sent {
+    Instant at;
+    Duration slewed{};
   };
 
   void on_frame(Instant now, const std::uint8_t* at, int size);
@@ -121,11 +135,13 @@ class Link {
   std::uint32_t number_ = 0;
   std::uint32_t answered_ = 0;
   std::uint32_t settled_ = 0;
-  std::array<Instant, 64> sent_at_{};  // A ring, by number.
-  Instant accept_by_;                  // Of the last command.
+  Duration slewed_{};            // All slews so far, without their signs.
+  std::array<Sent, 64> sent_{};  // A ring, by number.
+  Instant accept_by_;            // Of the last command.
   std::optional<Instant> taken_at_;
   int run_ = 0;  // Of commands that were confirmed in a row, or below 0 of those that were not.
   bool poor_ = false;
+  int slowness_ = 0;  // Up by one for each slow answer, and down for each quick one.
   Instant hello_at_ = Instant::min();
   Instant other_version_at_ = Instant::min();
   Instant other_board_at_ = Instant::min();

@@ -25,7 +25,7 @@ TEST(KeeperConfig, NamesOnePortThatIsFastEnough) {
   EXPECT_EQ(describe(parse("udp = '127.0.0.1:7'").value()), "the keeper at 127.0.0.1:7");
   EXPECT_EQ(parse("can = 'can0'\ncan_id = 0x7FE").value().can_id, 0x7FE);
   for (const auto& [text, words] :
-       {std::pair("", "serial"), std::pair("serial = 'tty'\nbaud = 57600", "use 115200 or more"),
+       {std::pair("", "serial"), std::pair("serial = 'tty'\nbaud = 100000", "use 115200 or more"),
         std::pair("serial = 'tty'\ncan = 'can0'", "only one of"),
         std::pair("udp = 'host'", "not an address"),
         std::pair("can = 'can0'\ncan_id = 0x7FF", "can_id"),

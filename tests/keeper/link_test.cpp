@@ -141,7 +141,7 @@ TEST_F(KeeperLink, EachDiscardIsReportedWithItsReason) {
   const Frame newer = command(kSlow);
   EXPECT_TRUE(hear(newer));
   EXPECT_FALSE(hear(newer) || hear(overtaken));
-  EXPECT_EQ(discarded(LEASH_OUT_OF_ORDER), 2);
+  EXPECT_EQ(discarded(LEASH_OUT_OF_ORDER), 1);  // A copy is no fault.
 
   const Frame late = command(kSlow);
   pass(20ms + 1us);
@@ -179,6 +179,79 @@ TEST_F(KeeperLink, ACommandThatWaitedForTheCounterToWrapIsStillLate) {
     wheels();
   }
   EXPECT_FALSE(hear(frame));
+}
+
+TEST_F(KeeperLink, ACounterThatStepsBackALittleLocksNoWheel) {
+  talk(21ms);
+  drive({600'000, 0}, 30);
+  counter -= 1000;
+  EXPECT_EQ(wheels(), (Velocity{600'000, 0}));
+  counter += 1000;
+  drive({600'000, 0}, 5);
+  EXPECT_EQ(link.health().unconfirmed, 0);
+  EXPECT_EQ(link.trouble(now), Trouble::kNone);
+}
+
+TEST_F(KeeperLink, FramesFromBeforeAResetThatComeLateShowNoRestAndCostNoCommand) {
+  hear(link.hello(now).value());
+  const Frame old_limits = report();
+  const Frame old_rest = report();
+  link.receive(now, old_limits.view());
+  boot(2);
+  talk(41ms);
+  drive({600'000, 0}, 30);
+  link.receive(now, old_limits.view());
+  link.receive(now, old_rest.view());
+  EXPECT_FALSE(link.at_rest(now));
+  drive({600'000, 0}, 5);
+  EXPECT_EQ(link.health().unconfirmed, 0);
+  EXPECT_EQ(link.health().resets, 1);
+
+  boot(1);  // Each id differs from the last, which is all that a port need see to.
+  talk(400ms);
+  drive(kSlow, 5);
+  EXPECT_EQ(wheels(), kSlow);
+}
+
+TEST_F(KeeperLink, ASlewOfTheBoardsClockIsNotBlamedOnTheKeeper) {
+  talk(21ms);
+  for (const double slew : {1.0 / 12, -1.0 / 12}) {  // The most that chrony uses.
+    rate = 1 - slew;
+    for (int tick = 0; tick < 200; ++tick) {
+      ASSERT_TRUE(hear(command(kSlow)));
+      const Frame answer = report();
+      const Duration frozen = tick == 100 ? 200ms : 20ms;
+      pass(frozen);
+      link.note_slew(std::chrono::round<Duration>(frozen * slew));
+      link.receive(now, answer.view());
+      link.receive(now, report().view());
+      ASSERT_TRUE(link.settle());
+      ASSERT_EQ(link.trouble(now), Trouble::kNone);
+    }
+  }
+  EXPECT_EQ(wheels(), kSlow);
+}
+
+TEST_F(KeeperLink, ALinkThatLeavesNoRoomForAStallIsSlow) {
+  const auto drive_over = [&](Duration round_trip, int ticks) {
+    for (; ticks > 0; --ticks) {
+      const Frame frame = command(kSlow);
+      pass(round_trip);
+      hear(frame);
+      link.receive(now, report().view());
+      pass(kTickPeriod - round_trip);
+      ASSERT_TRUE(link.settle());
+    }
+  };
+  talk(21ms);
+  drive_over(8ms, 100);
+  drive_over(15ms, 10);
+  EXPECT_FALSE(link.health().slow);
+  drive_over(8100us, 50);
+  drive_over(1ms, 10);
+  EXPECT_TRUE(link.health().slow);
+  drive_over(8ms, 50);
+  EXPECT_FALSE(link.health().slow);
 }
 
 TEST_F(KeeperLink, AReportThatWasHeldUpMakesDeadlinesEarlier) {

@@ -17,6 +17,7 @@ struct Weather {
   double loss = 0;       // Also the share of frames that are doubled, and that have a bit flipped.
   double freezes = 0;    // For each tick, of the board, and of the line. Resets are rarer.
   double least_taken = 0;
+  Duration polls = 1us;  // The controller looks for frames this often.
 };
 
 struct Outcome {
@@ -117,7 +118,8 @@ class Trial {
   }
 
   void run_keeper() {
-    for (; !down_.empty() && down_.begin()->first <= now_; down_.erase(down_.begin())) {
+    const Instant polled = now_ - now_.time_since_epoch() % weather_.polls;
+    for (; !down_.empty() && down_.begin()->first <= polled; down_.erase(down_.begin())) {
       for (const std::uint8_t byte : down_.begin()->second.view()) {
         if (leash_keeper_receive(&keeper_, counter(), byte)) judge_taking();
       }
@@ -193,6 +195,7 @@ INSTANTIATE_TEST_SUITE_P(, KeeperTrial,
                          testing::Values(Weather{"Steady", 500us, 500us, 0, 0, 0.999},
                                          Weather{"Slow", 8ms, 8ms, 0, 0, 0.999},
                                          Weather{"Uneven", 500us, 9ms, 0, 0, 0.99},
+                                         Weather{"Polled", 500us, 500us, 0, 0, 0.999, 16'667us},
                                          Weather{"Lossy", 500us, 5ms, 0.02, 0, 0.9},
                                          Weather{"Hostile", 500us, 5ms, 0.1, 0.02, 0.5}),
                          [](const auto& weather) { return weather.param.name; });

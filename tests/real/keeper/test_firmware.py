@@ -9,15 +9,28 @@ from pathlib import Path
 
 import pytest
 
-from rig import Kserve, now, slow, steady, wait_for
+from rig import Kserve, now, run, slow, steady, wait_for
+from rig.basics import ROOT
 from rig.keeper import COMMAND, SETUP, Firmware, at_once, fields
 
 LONG_LEASES = "expire_after_ms = 1500"
+# To the robot's process, its clock gains on the crystal as fast as chrony can make it.
+SLEWED = r"""
+#include <sys/syscall.h>
+#include <time.h>
+#include <unistd.h>
+int clock_gettime(clockid_t clock, struct timespec* time) {
+  int result = syscall(SYS_clock_gettime, clock, time);
+  long long ns = (time->tv_sec * 1000000000LL + time->tv_nsec) / 13 * 12;
+  if (clock == CLOCK_MONOTONIC_RAW) *time = (struct timespec){ns / 1000000000, ns % 1000000000};
+  return result;
+}
+"""
 
 
-def start(site, firmware, speed=1.0, limits=LONG_LEASES):
+def start(site, firmware, speed=1.0, limits=LONG_LEASES, prefix=()):
     site.server(Kserve(slow(0.05, steady(speed, speed, steps=40))).url, slots=4)
-    return site.robot(setup=SETUP, limits=limits, rest=firmware.config)
+    return site.robot(setup=SETUP, limits=limits, rest=firmware.config, prefix=prefix)
 
 
 def says(robot, words):
@@ -78,9 +91,9 @@ def test_a_frozen_board_leaves_the_wheels_to_stop_in_time(site):
 
 def test_a_command_that_is_written_after_a_freeze_moves_nothing(site):
     def freeze_before_the_write(frame):
-        if fields(frame)[0] != COMMAND or firmware.commands[-1].v != 1:
+        if fields(frame)[0] != COMMAND or firmware.commands[-1].v != 1 or firmware.is_copy:
             return at_once(frame)
-        firmware.down = at_once
+        firmware.down = lambda other: [(0.7 if other == frame else 0, other)]
         robot.process.send_signal(signal.SIGSTOP)
         held.append(firmware.commands[-1])
         return [(0.7, frame)]
@@ -116,7 +129,8 @@ def test_a_controller_that_stalls_takes_no_stale_command(site):
 def test_a_link_that_quickens_crowds_no_step(site):
     def one_is_quick(frame):
         braking = fields(frame)[0] == COMMAND and firmware.commands[-1].v == 0
-        return [(0.0001 if braking and next(brakes) == 3 else 0.0027, frame)]
+        quick = braking and not firmware.is_copy and next(brakes) == 3
+        return [(0.0001 if quick else 0.0027, frame)]
 
     firmware = Firmware(site)
     robot = start(site, firmware)
@@ -129,6 +143,7 @@ def test_a_link_that_quickens_crowds_no_step(site):
 
 
 def test_a_controller_that_polls_crowds_no_step(site):
+    """Such a poll leaves QEMU too little of a tick. KeeperTrial has one that never lets up."""
     firmware = Firmware(site)
     robot = start(site, firmware, 0.8)
     for _ in range(10):
@@ -136,6 +151,19 @@ def test_a_controller_that_polls_crowds_no_step(site):
         firmware.reaches(0.8)
         firmware.down = lambda frame: [(1 / 60 - now() % (1 / 60), frame)]
         check_stop(firmware, robot)
+    firmware.check_envelope()
+
+
+def test_a_command_whose_frame_is_lost_is_still_taken(site):
+    def lose_the_first(frame):
+        return [] if fields(frame)[0] == COMMAND and not firmware.is_copy else at_once(frame)
+
+    firmware = Firmware(site)
+    firmware.down = lose_the_first
+    robot = start(site, firmware)
+    firmware.reaches(1)
+    check_stop(firmware, robot)
+    check_log(firmware, robot)
     firmware.check_envelope()
 
 
@@ -207,6 +235,31 @@ def test_a_link_that_is_too_slow_is_named(site):
     firmware.reaches(0.5)
 
 
+def test_a_link_that_leaves_no_room_for_a_stall_is_named(site):
+    firmware = Firmware(site)
+    firmware.down = firmware.up = lambda frame: [(0.0042, frame)]
+    robot = start(site, firmware, 0.5)
+    assert says(robot, "a stall of under 12 ms can stop the robot; the link is too slow")
+    firmware.down = firmware.up = at_once
+    assert says(robot, "answers quickly enough now")
+    firmware.reaches(0.5)
+
+
+def test_a_slew_of_the_boards_clock_halts_nothing(site):
+    run("gcc", "-shared", "-fPIC", "-o", "slewed.so", site.write("slewed.c", SLEWED),
+        cwd=site.folder)
+    firmware = Firmware(site, edit=("TIMER_MHZ = 1000", "TIMER_MHZ = 1083"))
+    robot = start(site, firmware, 0.5, prefix=["env", f"LD_PRELOAD={site.folder}/slewed.so"])
+    firmware.reaches(0.5)
+    assert "has a clock that is further off" not in robot.said()
+
+
+def test_the_keeper_compiles_where_an_int_has_16_bits():
+    run("clang-16", "--target=avr", "-mmcu=atmega328p", "-ffreestanding", "-std=c99", "-pedantic",
+        "-Wconversion", "-Werror", "-Wno-avr-rtlib-linking-quirks", "-fsyntax-only", "-xc",
+        ROOT / "src/keeper/leash_keeper.h")
+
+
 def test_a_keeper_with_other_limits_is_refused(site):
     firmware = Firmware(site)
     robot = start(site, firmware, limits="brake = 5\nmax_speed = 1.2")
@@ -238,3 +291,28 @@ def test_a_fork_makes_neither_the_motor_loop_nor_the_ports_reader_wait(site):
         robot.do("os.waitpid(os.fork() or os._exit(0), 0)")
         time.sleep(0.1)
     assert len(counts[0]) == 2 and any(a == b for a, b in zip(counts, counts[1:])), counts
+
+
+def test_an_eased_stop_is_gentle_and_ends_in_time(site):
+    def ease_began():
+        """From this speed, the full brake would be a single command of zero."""
+        taken = firmware.taken()
+        speeds = [command.v for _, command in taken]
+        return next((taken[at][0].at for at in range(1, len(taken) - 3)
+                     if 0.1 == speeds[at - 1] > speeds[at] > speeds[at + 3] > 0.05), None)
+
+    def plan():
+        time.sleep(1.2 if next(plans) % 2 else 0)
+        return steady(0.1)
+
+    firmware, plans = Firmware(site), itertools.count()
+    site.server(Kserve(slow(0.05, plan)).url)
+    site.robot(setup=SETUP, limits="stop_within_m = 0.15", rest=firmware.config)
+    began = wait_for(ease_began, 50)
+    assert began
+    time.sleep(0.5)
+    taken = firmware.taken(began)
+    sets_off = [one.at for (_, a), (one, b) in zip(taken, taken[1:]) if b.v > a.v]
+    assert not any(one.v for one in firmware.steps(began + 0.3)
+                   if one.at < min(sets_off, default=began + 0.4))
+    firmware.check_envelope()

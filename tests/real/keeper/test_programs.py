@@ -59,7 +59,7 @@ worker.join()
 
 
 class Controller:
-    """It keeps each command's speed and accept_by, which is its tick's end."""
+    """It keeps each command's speed and accept_by, its tick's end, and echoes it as odometry."""
 
     def __init__(self):
         self.socket, self.commands = socket.socket(type=socket.SOCK_DGRAM), [(0, 0)]
@@ -69,7 +69,9 @@ class Controller:
 
     def listen(self):
         while True:
-            speed, _, _, accept_by_us = map(float, self.socket.recv(256).split())
+            command, robot = self.socket.recvfrom(256)
+            self.socket.sendto(command, robot)
+            speed, _, _, accept_by_us = map(float, command.split())
             self.commands.append((speed, accept_by_us / 1e6))
 
 
@@ -77,7 +79,7 @@ def trials_that_cost_a_tick(site, controller, trigger, wanted):
     """Only a trial in which the host was seen to stall is left out."""
     stalls, costs, end = Stalls(site), [], now() + 45
     while len(costs) < wanted and now() < end:
-        need(wait_for(lambda: controller.commands[-1][0] > 0, 30), "the robot did not drive")
+        need(wait_for(lambda: controller.commands[-1][0] > 0.7, 30), "the robot did not drive")
         began = now()
         trigger()
         ended = now()
@@ -90,11 +92,11 @@ def trials_that_cost_a_tick(site, controller, trigger, wanted):
 
 
 def test_a_busy_interpreter_costs_no_tick(site):
-    site.server(Kserve(slow(0.05, steady(0.05))).url, slots=4)
+    site.server(Kserve(slow(0.05, steady(0.8, steps=40))).url, slots=4)
     controller = Controller()
     robot = site.robot(limits="expire_after_ms = 1500", setup=f"""
 import ctypes
-port = socket.socket(type=socket.SOCK_DGRAM)
+controller = port = socket.socket(type=socket.SOCK_DGRAM)
 port.connect(("127.0.0.1", {controller.port}))
 """)
     assert trials_that_cost_a_tick(
@@ -106,7 +108,7 @@ def test_a_large_cpp_program_that_forks_costs_no_tick(site):
         print(file=program.stdin, flush=True)
         need(program.stdout.readline(), site.said("robot"))
 
-    site.server(Kserve(slow(0.05, steady(0.05))).url, slots=4)
+    site.server(Kserve(slow(0.05, steady(0.8, steps=40))).url, slots=4)
     controller = Controller()
     program = site.spawn(
         "robot", site.compile(Path(__file__).with_name("forker.cpp")),

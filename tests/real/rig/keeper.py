@@ -45,11 +45,13 @@ def at_once(frame):
 
 class Firmware:
     """`config` is the table for the robot's config. `down` and `up` say what becomes of each frame
-    to and from the keeper, as a list of (seconds of delay, bytes)."""
+    to and from the keeper, as a list of (seconds of delay, bytes). Each command is sent twice, and
+    `is_copy` tells them whether the frame is the second."""
 
     def __init__(self, site, medium="serial", edit=("", "")):
         self.site, self.down, self.up = site, at_once, at_once
         self.commands, self.traced, self.offsets, self.replugging = [], [], {}, False
+        self.is_copy = False
         example = ROOT / "examples/keeper"
         site.write("firmware.c", (example / "stm32f405.c").read_text().replace(*edit))
         run("arm-none-eabi-gcc", "-std=c99", "-pedantic", "-Wall", "-Wextra", "-Wconversion",
@@ -99,7 +101,9 @@ class Firmware:
     def _note(self, plain):
         if len(plain) == 29 and plain[0] == COMMAND:
             boot, _, number, v, w = struct.unpack_from("<3I2i", plain, 1)
-            self.commands.append(Command(now(), boot, number, v / 1e6, w / 1e6))
+            self.is_copy = any(last[1:3] == (boot, number) for last in self.commands[-1:])
+            if not self.is_copy:
+                self.commands.append(Command(now(), boot, number, v / 1e6, w / 1e6))
         elif len(plain) == 39 and plain[0] == REPORT:
             boot, clock = (int.from_bytes(part, "little") for part in (plain[1:5], plain[5:11]))
             offset = now() - clock / 1e6
