@@ -36,10 +36,6 @@ host::Task inner(Task task) {
 
 }  // namespace
 
-RobotClock::time_point RobotClock::now() noexcept {
-  return time_point(io::system_clock().now().time_since_epoch());
-}
-
 // There is one way down: brake and end the log, let the callbacks finish, and only then free what
 // they may call. An exit takes the first two steps, before any static that the robot may use is
 // gone.
