@@ -34,7 +34,8 @@ An id is a random number for the boot, and a count. It is not saved. A saved id 
 was lost, and reading the state again costs little. A repeat renews the id too. Otherwise a person who said "hold" again, on seeing a lift
 in the radio's queue, would be overruled by it.
 
-A publisher elsewhere may still end its own hold with a bare false. DDS numbers its messages, so that false is surely the later.
+A publisher elsewhere may still end its own hold with a bare false. DDS numbers its messages, so that false is surely the later, provided that
+the number of its last true [is saved](bugs/kill-lifts-other-computers-hold.md).
 
 Naming only parks would have let a delayed task replace a later one, which [had been a bug](bugs/older-task-replaces-slow-clocks-task.md).
 So a task from elsewhere also names another publisher's open task, and a pin another's pin. The cost is that a second
@@ -71,7 +72,10 @@ drops, or a message's number.
 | A type of our own, through `dds_create_topic_sertype` | Its decoder is handed Cyclone's inner structures all the same. |
 | Define the C library's `socket`, `recvmsg` and `sendmsg` (chosen) | Cyclone must call those, however it is linked. A table from stamps to numbers replaces the decoder. |
 
-That table had been turned down because it can miss. It misses only for a message that came in no packet, as by shared memory. Such a message
+Every `sendmsg` in the program passes through those functions, Leash's own links' and the tick thread's too. They first looked the socket up under a
+mutex that DDS's threads also took. It is now an array of atomics, by descriptor.
+
+The table of stamps had been turned down because it can miss. It misses only for a message that came in no packet, as by shared memory. Such a message
 now counts as another computer's, so it can restrain the robot and permits nothing. All the bridge's tests pass on a Cyclone that was built with that flag.
 Ubuntu's own package was not tried.
 
@@ -81,6 +85,9 @@ The robot's own hold and limit keep their files, and a signal handler can still 
 Other owners' restraints are one JSON file. A stricter one is written at once, and a raised limit within 5 s. If neither folder takes a
 stricter restraint, the robot halts. [Earlier](restraints.md) it drove on, in the belief that such a disk fails the log too. A disk with no
 inodes left does not.
+
+Each change of the hold cost two syncs, without bound: a Python robot that changed it 48 times a second made 95 syncs a second for that, beside
+the log's 11. Lifts are now saved in bursts of eight, and then every 5 s. A robot that is killed meanwhile comes back held.
 
 ## The cost in metres
 

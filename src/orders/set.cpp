@@ -63,9 +63,10 @@ void Set::impose(Key key, Terms terms) {
   }
   auto own = std::ranges::find(all_, key, &Restraint::key);
   if (own == all_.end()) own = all_.insert(own, {std::move(key), terms});
-  if (terms.serial < own->terms.serial) return;
-  // A repeat keeps the number of its first, so that it changes nothing in save().
-  if (terms.um_s == own->terms.um_s) terms.serial = own->terms.serial;
+  if (terms.serial < own->last_serial) return;
+  // A repeat changes nothing in save(). But a word that is missing before it may have been a lift.
+  const bool unbroken = terms.serial <= std::exchange(own->last_serial, terms.serial) + 1;
+  if (unbroken && terms.um_s == own->terms.um_s) terms.serial = own->terms.serial;
   own->terms = std::move(terms);
   own->id = new_id();
   own->inherited = false;
@@ -81,7 +82,7 @@ void Set::keep(const Key& key, bool stands, const Terms& terms) {
 
 void Set::withdraw(const Key& key, std::uint64_t serial) {
   std::erase_if(all_,
-                [&](const Restraint& one) { return one.key == key && one.terms.serial < serial; });
+                [&](const Restraint& one) { return one.key == key && one.last_serial < serial; });
 }
 
 Result<Restraint> Set::lift(std::string_view word, std::string_view id) {
@@ -113,7 +114,7 @@ std::string Set::new_id() { return fmt::format("{:08x}-{}", boot_, ++ids_); }
 
 std::string Set::save() const {
   Json list = Json::array();
-  for (const auto& [key, terms, id, inherited] : all_) {
+  for (const auto& [key, terms, id, inherited, last_serial] : all_) {
     if (!rules_of(key.source).listed) continue;
     list.push_back({{"source", rules_of(key.source).key},
                     {"effect", name_of(key.effect)},
@@ -130,15 +131,17 @@ void Set::load(std::string_view saved) {
     auto own = std::ranges::find(all_, one.key, &Restraint::key);
     if (own == all_.end()) own = all_.insert(own, {one.key, one.terms, new_id(), true});
     own->terms.um_s = std::min(own->terms.um_s, one.terms.um_s);
-    own->terms.serial = std::max(own->terms.serial, one.terms.serial);
+    own->last_serial = own->terms.serial = std::max(own->terms.serial, one.terms.serial);
   }
 }
 
 bool Set::covers(const Set& other) const {
   return std::ranges::all_of(other.all_, [this](const Restraint& one) {
+    if (!rules_of(one.key.source).listed) return true;
     const Restraint* own = find(one.key);
-    return !rules_of(one.key.source).listed ||
-           (own != nullptr && own->terms.um_s <= one.terms.um_s);
+    if (own == nullptr) return false;
+    return one.key.effect == Effect::kLimit ? own->terms.um_s <= one.terms.um_s
+                                            : own->terms.serial >= one.terms.serial;
   });
 }
 

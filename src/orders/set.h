@@ -34,7 +34,8 @@ struct Restraint {
   Terms terms;
   // New each time that it is imposed, and in each boot. So a lift that names it was given after it.
   std::string id;
-  bool inherited = false;  // It has not been imposed again since the restart.
+  bool inherited = false;         // It has not been imposed again since the restart.
+  std::uint64_t last_serial = 0;  // `terms` has that of the first in an unbroken run of repeats.
 
   // Such as "a limit of 0.3 m/s from another computer, on /speed_limit".
   [[nodiscard]] std::string describe() const;
@@ -78,6 +79,7 @@ class Set {
   // what it held is unknown, and that is a stop.
   void load(std::string_view saved);
   // A restart from this one's save() would find all of `other`'s listed restraints, or stricter.
+  // It would also know which words are too old to end a hold or a stop.
   [[nodiscard]] bool covers(const Set& other) const;
 
  private:

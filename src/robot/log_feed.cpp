@@ -59,9 +59,12 @@ log::Record& LogFeed::note(Instant now, log::Record::BodyCase kind) {
   return record;
 }
 
-void LogFeed::note_hindrance(Instant now, log::Hindrance::Reason reason, Instant last_frame) {
+void LogFeed::note_hindrance(Instant now, log::Hindrance::Reason reason, Instant last_frame,
+                             std::string_view restraints) {
+  constexpr std::size_t kMostBytes = 500;
   log::Hindrance& record = *note(now, log::Record::kHindrance).mutable_hindrance();
   record.set_reason(reason);
+  if (!restraints.empty()) record.set_restraints(std::string(restraints.substr(0, kMostBytes)));
   if (sync_times_.median() > kCostlySync) record.set_sync_ms(sync_times_.median() / 1ms);
   if (reason == log::Hindrance::CAMERA_SILENT) {
     record.set_awaited_since(grid_.tick_at(std::max(last_frame, grid_.origin)));

@@ -25,7 +25,8 @@ class LogFeed {
   // To be synced with the next batch, which an order from the robot's own software starts. In a
   // long outage it may replace the last of its kind, and then says so.
   log::Record& note(Instant now, log::Record::BodyCase kind);
-  void note_hindrance(Instant now, log::Hindrance::Reason reason, Instant last_frame);
+  void note_hindrance(Instant now, log::Hindrance::Reason reason, Instant last_frame,
+                      std::string_view restraints = {});
   void count(Instant now, guard::Refusal refusal);
   // Call it on each tick. It logs a step of the wall clock.
   void watch_clock(Instant now);

@@ -125,6 +125,7 @@ TEST(LimitFile, ALimitThatChangesAtFiftyHertzIsSeldomSynced) {
 class BalkyDisk final : public io::Disk {
  public:
   Result<std::unique_ptr<io::File>> create(const std::string& name) override {
+    created.add(name);
     hangs.wait(true);
     if (fails) return fail("no space left");
     return real_->create(name);
@@ -142,6 +143,7 @@ class BalkyDisk final : public io::Disk {
 
   [[nodiscard]] std::filesystem::path path() const { return folder_ / "log"; }
 
+  test::Shared<std::string> created;
   std::atomic<bool> hangs = false;
   std::atomic<bool> fails = false;
 
@@ -251,6 +253,24 @@ TEST_F(RestraintsTest, OneThatCannotBeSavedHaltsTheRobotUntilItIs) {
     EXPECT_TRUE(disk.size_of("held").value());
     restraints->set_hold(false);
   }
+}
+
+TEST_F(RestraintsTest, AHoldThatKeepsChangingIsSavedAsAHoldAndItsLastLiftLater) {
+  const auto is_saved = [&] { return disk.size_of("held").value().has_value(); };
+  restart();
+  const Instant start = io::system_clock().now();
+  for (int i = 0; i < 100; ++i) {
+    restraints->set_hold(true);
+    std::this_thread::sleep_for(2ms);
+    ASSERT_TRUE(test::eventually(is_saved));
+    restraints->set_hold(false);
+    std::this_thread::sleep_for(2ms);
+  }
+  EXPECT_FALSE(restraints->take().unsaved);
+  EXPECT_FALSE(restraints->take().held);
+  EXPECT_LE(std::ranges::count(disk.created.all(), "held"),
+            10 + (io::system_clock().now() - start) / 5s);
+  EXPECT_TRUE(test::eventually([&] { return !is_saved(); }));
 }
 
 TEST_F(RestraintsTest, AreSavedAgainWhenTheirFolderIsMovedOrEmptied) {
@@ -391,6 +411,25 @@ TEST_F(RestraintsTest, ANoteOutlastsARestartAndItsFilesRemoval) {
   restraints->set_note("other");
   restart();
   EXPECT_EQ(restraints->open_note("note"), "other");
+}
+
+// A note that a word was heard makes its latched copy count for nothing after a restart.
+TEST_F(RestraintsTest, ANoteIsNeverSavedBeforeTheRestraintsThatItTellsOf) {
+  spare.clear();
+  restart();
+  ASSERT_TRUE(restraints->open_note("note"));
+  disk.hangs = true;
+  restraints->set_speed_limit(0.5);
+  EXPECT_TRUE(test::eventually([&] { return !disk.created.all().empty(); }));
+  restraints->change([](orders::Set& set) {
+    set.impose({orders::Source::kOtherComputer, orders::Effect::kHold, "a"});
+  });
+  restraints->set_note("a has been heard");
+  disk.hangs = false;
+  disk.hangs.notify_all();
+  restraints.reset();
+  EXPECT_THAT(disk.created.all(),
+              testing::ElementsAre(testing::_, "restraints.json.new", "note.new"));
 }
 
 TEST_F(RestraintsTest, ALimitThatCannotBeReadHoldsTheRobot) {

@@ -70,6 +70,21 @@ TEST(Set, AnOwnersOlderWordUndoesNothingEvenAfterARestart) {
   EXPECT_TRUE(next.all().empty());
 }
 
+TEST(Set, ARepeatAfterAMissingWordIsSavedSinceThatWordMayHaveBeenALift) {
+  const Key hold{kOtherComputer, kHold, "a"};
+  Set set(1);
+  for (const std::uint64_t serial : {1, 2, 3}) set.impose(hold, {.serial = serial});
+  const Set unbroken = set;
+  set.impose(hold, {.serial = 4});
+  EXPECT_TRUE(unbroken.covers(set));
+  set.impose(hold, {.serial = 6});
+  EXPECT_FALSE(unbroken.covers(set));
+  Set next(2);
+  next.load(set.save());
+  next.withdraw(hold, 5);
+  EXPECT_TRUE(next.strictest().held);
+}
+
 TEST(Set, OfTwoCopiesTheStricterStands) {
   Set one(1);
   Set other(2);

@@ -27,6 +27,23 @@ TEST_F(RulesTest, AnotherComputersHoldEndsOnlyByItsOwnLaterWordOrByName) {
   EXPECT_FALSE(held());
 }
 
+// The note is saved seldom, so after a kill only the restraint knows how far its owner had come.
+TEST_F(RulesTest, AFalseThatWasLostUndoesNoLaterTrueAfterAKill) {
+  after(5s);
+  rules.on_hold(now, remote(kNode), true);
+  const std::string note = rules.note();
+  const orders::Set saved = set;
+  const Origin lost = remote(kNode);
+  rules.on_hold(now, remote(kNode), true);
+  EXPECT_FALSE(saved.covers(set)) << "so it is saved at once";
+  start({{false}}, note, set.save());
+  rules.on_hold(now, replayed(lost), false);
+  after(5s);
+  EXPECT_TRUE(held());
+  rules.on_hold(now, remote(kNode), false);
+  EXPECT_FALSE(held());
+}
+
 TEST_F(RulesTest, AnotherComputerLiftsTheRobotsOwnLimitOnlyByItsLatestName) {
   after(5s);
   rules.on_limit(now, live(kNode), 300);

@@ -82,6 +82,7 @@ TEST(Arrivals, FindAMessagesNumberAndComputerByItsStamp) {
   EXPECT_THAT(trace(kHere, 7, 0), testing::Pair(3, 1));
   EXPECT_THAT(trace(kHere, 7, 3), testing::Pair(4, 1));
   EXPECT_THAT(trace(kHere, 1, 0), testing::Pair(5, 1));
+  EXPECT_THAT(trace(kHere, 7, 5), testing::Pair(4, 1)) << "a history that is sent again";
   EXPECT_THAT(trace(kThere, 7, 0), testing::Pair(8, 42));
   EXPECT_THAT(trace(kHere, 9, 5), testing::Pair(6, 0)) << "no packet shows that it is from here";
 }

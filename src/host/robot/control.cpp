@@ -39,6 +39,9 @@ void Control::enter(const Event& event) {
     if (report.local_stop && options_.stop_reason) {
       robot_->pilot().set_stop_reason(options_.stop_reason());
     }
+    if ((report.local_stop || report.speed_limit_um_s == 0) && options_.standing) {
+      robot_->pilot().set_restraints(options_.standing(true));
+    }
     robot_->pilot().on_report(board_.now(), report);
     silent_ticks_ = report.command ? 0 : silent_ticks_ + 1;
     if (silent_ticks_ == kSilenceWorthAWord / kTickPeriod) {
@@ -218,8 +221,7 @@ void Control::tell_status(Instant now) {
     if (!behind.empty()) note = note.empty() ? behind : behind + "; " + note;
   }
   robot_->set_note(shutting_down_ ? "" : note);
-  if (options_.standing)
-    robot_->set_restraints(fmt::to_string(fmt::join(options_.standing(), "; ")));
+  if (options_.standing) robot_->set_restraints(options_.standing(false));
   const RobotStatus status{pilot.epoch(), pilot.relay(), pilot.motion(now), hindrance, note};
   const std::tuple news(status.epoch, status.motion, status.hindrance);
   if (std::exchange(told_, news) != news) options_.on_status(status);

@@ -42,11 +42,11 @@ struct RobotOptions {
   PastFrames past_frames;
   robot::Declared declared;
   // Any may be empty. The control thread calls them, so they must not wait.
-  std::function<log::Hindrance::Reason()> stop_reason;  // As in MotorBase.
-  std::function<std::string()> inherited;               // As in Restraints.
-  std::function<std::vector<std::string>()> standing;   // Likewise.
-  std::function<void(const RobotStatus&)> on_status;    // At the start, and on each change.
-  std::function<void(log::Image)> keep_image;           // Of each admitted plan.
+  std::function<log::Hindrance::Reason()> stop_reason;     // As in MotorBase.
+  std::function<std::string()> inherited;                  // As in Restraints.
+  std::function<std::string(bool only_at_rest)> standing;  // Likewise, in one text.
+  std::function<void(const RobotStatus&)> on_status;       // At the start, and on each change.
+  std::function<void(log::Image)> keep_image;              // Of each admitted plan.
   std::function<bool(robot::TimedStop&)> take_timed_stop;
   // True before anything tells of a model's `done`. False once the log has that, or has ended.
   std::function<void(bool)> on_syncing_done;

@@ -1,5 +1,7 @@
 #include "host/robot/deployed_robot.h"
 
+#include <fmt/format.h>
+
 #include <stdexcept>
 #include <utility>
 
@@ -155,7 +157,9 @@ Result<> DeployedRobot::reload_key() {
 RobotOptions DeployedRobot::with_hooks(RobotOptions options) {
   options.stop_reason = [this] { return base_.stop_reason(); };
   options.inherited = [this] { return restraints_.inherited(); };
-  options.standing = [this] { return restraints_.standing(); };
+  options.standing = [this](bool only_at_rest) {
+    return fmt::to_string(fmt::join(restraints_.standing(only_at_rest), "; "));
+  };
   options.take_timed_stop = [this](robot::TimedStop& stop) { return base_.take_timed_stop(stop); };
   options.on_status = [this](const RobotStatus& status) { on_status(status); };
   options.keep_image = [this](log::Image image) { custodian_.keep_image(std::move(image)); };

@@ -78,7 +78,7 @@ std::filesystem::path spare_folder_for(const std::filesystem::path& log_folder) 
 void Restraints::Flag::set(bool on) {
   if (on_.exchange(on) == on) return;
   inherited_ = false;
-  for (std::atomic<bool>& unsaved : unsaved_) unsaved = true;
+  changed_ = true;
   if (on) raised_ = true;
   all_->note_change(on);
 }
@@ -155,7 +155,7 @@ Restraints::Flag& Restraints::add(std::string file, std::string if_inherited,
   flag.key_ = std::move(key);
   flag.file_ = std::move(file);
   flag.if_inherited_ = std::move(if_inherited);
-  flag.on_ = flag.inherited_ = saved;
+  flag.on_ = flag.inherited_ = flag.to_save_ = saved;
   flag.unsaved_.at(1) = spare_is_outdated_;
   return flag;
 }
@@ -170,13 +170,13 @@ Result<std::string> Restraints::open_note(std::string file) {
     text = in_doubt ? fail("its two copies differ") : std::move(spare);
   }
   const std::lock_guard lock(flags_mutex_);
-  note_file_ = std::move(file);
+  note_.file = std::move(file);
   return text;
 }
 
 void Restraints::set_note(std::string text) {
   const std::lock_guard lock(flags_mutex_);
-  note_ = std::move(text);
+  note_.text = std::move(text);
   changed_.ring();
 }
 
@@ -192,8 +192,8 @@ void Restraints::set_speed_limit(double m_s) {
 }
 
 void Restraints::set_hold(bool hold) {
-  own_hold_.set(hold);
   held_->set(hold);
+  if (hold) held_since_tick_ = true;
 }
 
 void Restraints::note_change(bool stricter) {
@@ -254,7 +254,7 @@ Restraints::InForce Restraints::take() {
   now.stopped = others_stop_.take();
   now.limit_um_s = std::min(limit_um_s_.load(), others_limit_um_s_.load());
   now.held = others_hold_.take();
-  now.held |= own_hold_.take() || held_->is_set();
+  now.held |= held_since_tick_.exchange(false) || held_->is_set();
   if (saved_tightenings_ >= awaited_tightenings_) {
     awaited_tightenings_ = tightenings_;
     ticks_unsaved_ = 0;
@@ -265,11 +265,13 @@ Restraints::InForce Restraints::take() {
   return now;
 }
 
-std::vector<std::string> Restraints::standing() {
+std::vector<std::string> Restraints::standing(bool only_at_rest) {
   const std::lock_guard lock(flags_mutex_);
   read_atomics();
   std::vector<std::string> phrases;
-  for (const orders::Restraint& one : set_.all()) phrases.push_back(one.describe());
+  for (const orders::Restraint& one : set_.all()) {
+    if (!only_at_rest || one.terms.um_s == 0) phrases.push_back(one.describe());
+  }
   return phrases;
 }
 
@@ -288,21 +290,41 @@ std::string Restraints::inherited() const {
   return fmt::to_string(fmt::join(sentences, "; "));
 }
 
-// Only the raising of a limit may wait.
+// Only the raising of a limit, and the number of its word, may wait.
 void Restraints::update_list(Instant now) {
   const std::lock_guard lock(flags_mutex_);
   const bool suffices = listed_.covers(set_) && count_listed(listed_) == count_listed(set_);
-  if (suffices && (now < list_ages_at_ || set_.covers(listed_))) return;
+  if (suffices && (now < list_ages_at_ || set_.save() == listed_.save())) return;
   listed_ = set_;
   list_ = set_.save();
   list_ages_at_ = now + kListRaisePeriod;
 }
 
+// Each change costs a sync on each Shelf, so a hold that keeps changing is saved as a hold.
+void Restraints::update_flags(Instant now) {
+  constexpr io::Rate kLifts{.interval = 5s, .burst = 8};
+  const std::lock_guard lock(flags_mutex_);
+  for (Flag& flag : flags_) {
+    if (!flag.changed_.exchange(false)) continue;
+    const bool on = flag.on_;
+    if (!on && !flag.lifts_.try_take(now, kLifts)) {
+      flag.changed_ = true;
+    } else if (!std::exchange(flag.to_save_, on) || !on) {
+      flag.unsaved_.fill(true);
+    }
+  }
+}
+
 void Restraints::save(Instant now) {
   constexpr Duration kRetry = 1s;
   const std::uint64_t tightenings = tightenings_;
+  // This comes first, so that the note tells of no restraint that is yet to be saved.
+  std::unique_lock lock(flags_mutex_);
+  const Note note = note_;
+  lock.unlock();
   update_list(now);
-  const Result<> spared = save_spare(now);
+  update_flags(now);
+  const Result<> spared = save_spare(now, note);
   // A restart inherits what either copy holds.
   const bool in_spare = spared && spare_ && !spare_is_outdated_;
   if (in_spare) saved_tightenings_ = tightenings;
@@ -310,7 +332,7 @@ void Restraints::save(Instant now) {
   if (is_behind != may_have(&first_.disk, kSpareIsBehind)) {
     std::ignore = save_flag(first_.disk, kSpareIsBehind, is_behind, true);
   }
-  const Result<> saved = save_on(first_, now);
+  const Result<> saved = save_on(first_, now, note);
   if (saved) saved_tightenings_ = tightenings;
   saving_fails_ = !saved && !in_spare;
   if (!saved) {
@@ -328,10 +350,10 @@ void Restraints::save(Instant now) {
   }
 }
 
-Result<> Restraints::save_spare(Instant now) {
+Result<> Restraints::save_spare(Instant now, const Note& note) {
   if (!spare_) {
     std::unique_lock lock(flags_mutex_);
-    const bool restrained = limit_um_s_ != guard::kNoSpeedLimit || !note_.empty() ||
+    const bool restrained = limit_um_s_ != guard::kNoSpeedLimit || !note.text.empty() ||
                             !list_.empty() || std::ranges::any_of(flags_, &Flag::is_set);
     lock.unlock();
     if (spare_folder_.empty() || !(restrained || spare_at_start_)) return {};
@@ -339,18 +361,19 @@ Result<> Restraints::save_spare(Instant now) {
     // A limit that cannot be read is written over.
     std::ignore = spare_.emplace(Shelf{1, *spare_disk_}).limit.load();
   }
-  return save_on(*spare_, now);
+  return save_on(*spare_, now, note);
 }
 
-Result<> Restraints::save_on(Shelf& shelf, Instant now) {
+Result<> Restraints::save_on(Shelf& shelf, Instant now, const Note& note) {
   const std::int32_t um_s = limit_um_s_;
   const Result<> limit =
       shelf.limit.save(now, um_s == guard::kNoSpeedLimit ? HUGE_VAL : um_s / 1e6);
   const Result<> list = save_text(shelf, kList, list_);
-  const Result<> flags = save_flags(shelf).and_then([&] { return save_note(shelf); });
+  const Result<> flags = save_flags(shelf);
   TRY(limit);
   TRY(list);
   TRY(flags);
+  TRY(save_text(shelf, note.file, note.text));
   return spare_ ? save_text(shelf, kPairId, pair_id_) : Result<>();
 }
 
@@ -361,23 +384,13 @@ Result<> Restraints::save_flags(Shelf& shelf) {
   for (std::size_t i = 0; i < flags_.size(); ++i) {
     Flag& flag = flags_[i];
     lock.unlock();
-    std::atomic<bool>& unsaved = flag.unsaved_.at(shelf.number);
-    const bool changed = unsaved.exchange(false);
-    if (const Result<> saved = save_flag(shelf.disk, flag.file_, flag.on_, changed); !saved) {
-      if (changed || flag.on_) unsaved = true;
-      all = saved;
-    }
+    bool& unsaved = flag.unsaved_.at(shelf.number);
+    const Result<> saved = save_flag(shelf.disk, flag.file_, flag.to_save_, unsaved);
+    unsaved = !saved && (unsaved || flag.to_save_);
+    if (!saved) all = saved;
     lock.lock();
   }
   return all;
-}
-
-Result<> Restraints::save_note(Shelf& shelf) {
-  std::unique_lock lock(flags_mutex_);
-  const std::string file = note_file_;
-  std::string text = note_;
-  lock.unlock();
-  return save_text(shelf, file, std::move(text));
 }
 
 Result<> Restraints::save_text(Shelf& shelf, const std::string& file, std::string text) {

@@ -19,6 +19,7 @@
 #include "host/robot/doorbell.h"
 #include "host/robot/limit_file.h"
 #include "host/robot/stop_latch.h"
+#include "io/token_bucket.h"
 #include "io/warnings.h"
 #include "orders/set.h"
 
@@ -45,7 +46,10 @@ class Restraints {
     std::string if_inherited_;
     std::atomic<bool> on_;
     std::atomic<bool> inherited_;
-    std::array<std::atomic<bool>, 2> unsaved_;  // Its last change may not be durable on that Shelf.
+    std::atomic<bool> changed_;      // Since `to_save_` last followed it.
+    bool to_save_ = false;           // These three are the saving thread's.
+    std::array<bool, 2> unsaved_{};  // Its last change may not be durable on that Shelf.
+    io::TokenBucket lifts_;
   };
 
   // What a message tells the operator to do.
@@ -92,8 +96,8 @@ class Restraints {
   // short, but no Flag: whoever adds one obeys it.
   InForce take();
 
-  // What stands and whose it is, a phrase for each.
-  [[nodiscard]] std::vector<std::string> standing();
+  // What stands and whose it is, a phrase for each. `only_at_rest` leaves out limits above zero.
+  [[nodiscard]] std::vector<std::string> standing(bool only_at_rest = false);
   // What an earlier process set, and how to lift it. Empty if nothing is left of that.
   [[nodiscard]] std::string inherited() const;
 
@@ -104,6 +108,10 @@ class Restraints {
     LimitFile limit{disk};
     std::map<std::string, std::string> written;  // Texts, by their files.
   };
+  struct Note {
+    std::string file;
+    std::string text;
+  };
 
   Result<double> load_limit();
   void load_list();
@@ -112,11 +120,11 @@ class Restraints {
   void read_atomics();
   void write_atomics(const orders::Set& before);
   void update_list(Instant now);
+  void update_flags(Instant now);
   void save(Instant now);
-  Result<> save_spare(Instant now);
-  Result<> save_on(Shelf& shelf, Instant now);
+  Result<> save_spare(Instant now, const Note& note);
+  Result<> save_on(Shelf& shelf, Instant now, const Note& note);
   Result<> save_flags(Shelf& shelf);
-  Result<> save_note(Shelf& shelf);
   static Result<> save_text(Shelf& shelf, const std::string& file, std::string text);
 
   Shelf first_;
@@ -133,7 +141,7 @@ class Restraints {
   std::atomic<bool> limit_inherited_ = false;
   std::string if_limit_inherited_;
   const std::string how_to_lift_others_;
-  StopLatch own_hold_;
+  std::atomic<bool> held_since_tick_ = false;
   // What the Set has besides the flags and the software's own.
   StopLatch others_hold_;
   StopLatch others_stop_;
@@ -146,12 +154,11 @@ class Restraints {
   Tick ticks_unsaved_ = 0;
   std::string list_;  // These two are the saving thread's. Empty while there has been no list.
   Instant list_ages_at_;
-  mutable std::mutex flags_mutex_;  // Guards the next five, but never across a call to the disk.
+  mutable std::mutex flags_mutex_;  // Guards the next four, but never across a call to the disk.
   orders::Set set_;
   orders::Set listed_{0};  // What `list_` was made from.
   std::deque<Flag> flags_;
-  std::string note_file_;
-  std::string note_;
+  Note note_;
   io::Loop loop_;
   io::Timer timer_{loop_, [this] { save(loop_.clock().now()); }};
   Doorbell changed_{loop_, [this] { save(loop_.clock().now()); }};

@@ -68,6 +68,9 @@ std::string describe_stop(const TimedStop& stop) {
 // A plan waits for a sync too, which the relay counts with the model's time.
 std::string describe_hindrance(const Hindrance& hindrance) {
   std::string words(describe(hindrance.reason()));
+  if (!hindrance.restraints().empty()) {
+    return fmt::format("{} ({})", words, printable(hindrance.restraints()));
+  }
   if (hindrance.reason() != Hindrance::TOO_LATE || hindrance.sync_ms() == 0) return words;
   return fmt::format("{}, given that its own disk takes {} ms to log each plan", words,
                      hindrance.sync_ms());

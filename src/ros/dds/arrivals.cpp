@@ -22,14 +22,17 @@ Origin Arrivals::trace(Origin origin, std::uint64_t after) const {
   origin.other_computer = INADDR_ANY;
   const auto publisher = publishers_.find(origin.publisher);
   if (publisher == publishers_.end()) return origin;
-  // A coarse clock gives several the same stamp, and a reader takes those in order.
-  std::optional<std::uint64_t> first;
+  // A coarse clock gives several the same stamp, and a reader takes those in order. One that has
+  // taken them all is being sent a history again.
+  std::optional<std::uint64_t> next;
+  std::uint64_t last = 0;
   for (const auto [number, written_ns] : publisher->second.messages) {
-    if (written_ns != origin.written_ns || number <= after) continue;
-    first = std::min(first.value_or(number), number);
+    if (written_ns != origin.written_ns) continue;
+    last = std::max(last, number);
+    if (number > after) next = std::min(next.value_or(number), number);
   }
-  if (!first) return origin;
-  origin.number = *first;
+  if (last == 0) return origin;
+  origin.number = next.value_or(last);
   origin.other_computer = publisher->second.other_computer;
   return origin;
 }

@@ -90,9 +90,13 @@ Domain::Domain(const Reach& reach, std::uint32_t instance, std::optional<std::ui
   // As in ROS, the user's comes last.
   const std::string config = own_config(reach.discovery, introducer) +
                              (instance == 0 ? uri : config_for_instance(uri, reach.domain, id));
-  const bool adopted = sockets.adopt([&] { handle_ = dds_create_domain(id, config.c_str()); });
+  // With some settings, a participant has sockets of its own.
+  const bool adopted = sockets.adopt([&] {
+    handle_ = dds_create_domain(id, config.c_str());
+    if (handle_ >= 0) participant_ = dds_create_participant(id, nullptr, nullptr);
+  });
   checked(handle_, fmt::format("domain {}", reach.domain));
-  participant_ = adopted ? dds_create_participant(id, nullptr, nullptr) : DDS_RETCODE_UNSUPPORTED;
+  if (!adopted) participant_ = DDS_RETCODE_UNSUPPORTED;
   if (participant_ < 0) dds_delete(handle_);
   checked(participant_, "a participant");
 }

@@ -31,7 +31,7 @@ class Domain {
 
  private:
   dds_entity_t handle_ = 0;
-  dds_entity_t participant_;
+  dds_entity_t participant_ = 0;
 };
 
 }  // namespace leash::ros

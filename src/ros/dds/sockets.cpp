@@ -5,6 +5,7 @@
 #include <linux/if_packet.h>
 #include <linux/sock_diag.h>
 #include <net/if_arp.h>
+#include <sys/select.h>
 #include <sys/socket.h>
 #include <unistd.h>
 
@@ -15,7 +16,6 @@
 #include <iterator>
 #include <map>
 #include <mutex>
-#include <set>
 #include <span>
 #include <string>
 #include <utility>
@@ -26,26 +26,23 @@ namespace leash::ros {
 namespace {
 
 thread_local const Sockets* adopter = nullptr;
-// No other program of Leash's takes the lock below.
-std::atomic<bool> any_adopted = false;
 
-// By socket. Each that is opened takes the place of the last with its number.
-struct Owners {
-  std::mutex mutex;
-  std::map<int, const Sockets*> all;
-  std::set<int> with_messages;  // The others are for discovery, which makes up for its losses.
+// By descriptor. Each socket that is opened takes the place of the last with its number. Leash's
+// own links and the tick thread look here too, so there is no lock.
+struct Slot {
+  std::atomic<const Sockets*> owner;
+  std::atomic<bool> has_messages;  // The others are for discovery, which makes up for its losses.
 };
+// Cyclone waits with select(), which can watch no higher one.
+std::array<Slot, FD_SETSIZE> slots;
 
-Owners& owners() {
-  static auto& owners = *new Owners;  // DDS's threads may outlive static objects.
-  return owners;
+Slot* slot_of(int socket) {
+  return socket >= 0 && socket < std::ssize(slots) ? &slots[socket] : nullptr;
 }
 
 const Sockets* owner_of(int socket) {
-  if (!any_adopted) return nullptr;
-  const std::lock_guard lock(owners().mutex);
-  const auto owner = owners().all.find(socket);
-  return owner == owners().all.end() ? nullptr : owner->second;
+  const Slot* const slot = slot_of(socket);
+  return slot == nullptr ? nullptr : slot->owner.load();
 }
 
 // All zeros unless it is of IPv4.
@@ -108,25 +105,23 @@ Sockets::Sockets(bool only_this_computer, OnPacket on_packet)
     : only_this_computer_(only_this_computer), on_packet_(std::move(on_packet)) {}
 
 Sockets::~Sockets() {
-  const std::lock_guard lock(owners().mutex);
-  std::erase_if(owners().all, [this](const auto& entry) { return entry.second == this; });
+  for (Slot& slot : slots) {
+    const Sockets* own = this;
+    slot.owner.compare_exchange_strong(own, nullptr);
+  }
 }
 
 bool Sockets::adopt(const std::function<void()>& open) {
-  any_adopted = true;
   adopter = this;
   open();
   adopter = nullptr;
-  const std::lock_guard lock(owners().mutex);
-  return std::ranges::any_of(owners().all,
-                             [this](const auto& entry) { return entry.second == this; });
+  return std::ranges::any_of(slots, [this](const Slot& slot) { return slot.owner == this; });
 }
 
 std::uint64_t Sockets::drops() const {
   std::uint64_t drops = 0;
-  const std::lock_guard lock(owners().mutex);
-  for (const auto& [socket, owner] : owners().all) {
-    if (owner != this || !owners().with_messages.contains(socket)) continue;
+  for (int socket = 0; socket < std::ssize(slots); ++socket) {
+    if (slots[socket].owner != this || !slots[socket].has_messages) continue;
     std::array<std::uint32_t, SK_MEMINFO_VARS> counts{};
     socklen_t size = sizeof counts;
     getsockopt(socket, SOL_SOCKET, SO_MEMINFO, counts.data(), &size);
@@ -136,13 +131,11 @@ std::uint64_t Sockets::drops() const {
 }
 
 bool Sockets::on_open(int socket) const {
-  return !only_this_computer_ || drop_other_computers(socket);
+  return slot_of(socket) != nullptr && (!only_this_computer_ || drop_other_computers(socket));
 }
 
 void Sockets::on_packet(int socket, std::string_view packet, const sockaddr_in& from) const {
-  if (!on_packet_(packet, from)) return;
-  const std::lock_guard lock(owners().mutex);
-  owners().with_messages.insert(socket);
+  if (on_packet_(packet, from)) slots[socket].has_messages = true;
 }
 
 // NOLINTBEGIN(readability-inconsistent-declaration-parameter-name): the C library's are reserved.
@@ -151,15 +144,16 @@ void Sockets::on_packet(int socket, std::string_view packet, const sockaddr_in& 
 extern "C" int socket(int domain, int type, int protocol) noexcept {
   static auto* const open = libcs_own<int(int, int, int)>("socket");
   const int opened = open(domain, type, protocol);
-  if (opened < 0 || !any_adopted) return opened;
+  if (opened < 0) return opened;
   if (adopter != nullptr && !adopter->on_open(opened)) {
     close(opened);
     errno = EACCES;
     return -1;
   }
-  const std::lock_guard lock(owners().mutex);
-  owners().all[opened] = adopter;
-  owners().with_messages.erase(opened);
+  if (Slot* const slot = slot_of(opened)) {
+    slot->owner = adopter;
+    slot->has_messages = false;
+  }
   return opened;
 }
 
