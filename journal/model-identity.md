@@ -73,6 +73,18 @@ make an exception. Below are the medians of three runs by turns, in ms, of whole
 Debian's package lacks its C part, and unmasks in Python. No setting changes that. Compression is off. A larger `read_limit` gained nothing. Splitting
 requests into frames (Beast's `auto_fragment`) helps one release and hurts the other, so requests stay whole.
 
+## A slow recovery that was not reproduced
+
+The outside check's `batched` part once took 8.9 s to have every robot back, against a bound of 5, in a run of only 2,363 m. The same seed was then run on both
+releases, side by side. No difference showed. Only runs that were short of processor time drove so little, or recovered slowly, so a busy host is the likely cause. That is not proved.
+
+| runs | 0.4.0 | with these changes |
+| --- | --- | --- |
+| five on two cores: metres; all back within | 2,695 to 2,871; 1.5 s | 2,795 to 2,858; 1.6 s |
+| two on one core | 2,425 and 2,642; 4.3 s | 2,574 and 2,615; 1.4 s |
+| one on a core that other work shared | 1,843; 3.9 s, and a wait of 18 s broke another bound | 1,746; 3.1 s |
+| 30 simulated seeds with the same faults: median metres; longest wait | 3,563; 6.6 s | 3,556; 6.8 s |
+
 ## What it costs
 
 `scenarios/batching.toml`, over 40 s, drives the same to the last digit with `names_loads` true and false: 11.39 and 10.91 m for each

@@ -129,6 +129,21 @@ def test_a_sideways_speed_does_not_drive_as_a_turn(site):
     assert abs(np.degrees(robot.ticks()[-1][5])) < 1
 
 
+def test_a_model_that_grows_a_column_turns_nobody(site):
+    plans = [steady(0.5)]
+
+    def policy(_):
+        time.sleep(0.05)
+        return {"actions": plans[-1]}
+
+    server = site.server(Kserve(policy).url)
+    robot = site.robot().drives()
+    plans.append(np.tile(np.float32([0.5, 0.3, 0]), (20, 1)))
+    assert says(site, server, 'out of service: "actions" FP32 [20, 3] has 3 columns')
+    plans.pop()
+    assert not any(tick[2] for tick in robot.drives().ticks())
+
+
 def test_stock_openpi_drives_on_the_word_that_the_check_names_and_the_log_says_so(site):
     async def policy(_):
         await asyncio.sleep(0.05)

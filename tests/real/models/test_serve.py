@@ -1,5 +1,7 @@
 """leash.serve, in a process of its own."""
 import asyncio
+import contextlib
+import itertools
 import os
 import random
 import re
@@ -7,6 +9,7 @@ import shutil
 import signal
 import socket
 import sys
+import threading
 import time
 
 import msgpack
@@ -221,18 +224,60 @@ leash.serve(infer, version="a", port=PORT)""")
     assert model.wait(20) == -signal.SIGINT
 
 
-def test_the_server_offers_the_width_that_the_model_states(site):
-    model = serve(site, """
+def balance(models):
+    """Gives the URL of a balancer that hands connections to the models by turns."""
+    port, turns = free_port(), itertools.count()
+
+    async def pipe(reader, writer):
+        with contextlib.suppress(OSError), contextlib.closing(writer):
+            while data := await reader.read(1 << 16):
+                writer.write(data)
+
+    async def talk(reader, writer):
+        url = models[next(turns) % len(models)].url
+        try:
+            back, forth = await asyncio.open_connection("127.0.0.1", int(url.split(":")[2]))
+        except OSError:
+            return writer.close()
+        await asyncio.gather(pipe(reader, forth), pipe(back, writer))
+
+    async def main():
+        await (await asyncio.start_server(talk, "127.0.0.1", port)).serve_forever()
+    threading.Thread(target=asyncio.run, args=(main(),), daemon=True).start()
+    return f"ws://127.0.0.1:{port}"
+
+
+def slots(server):
+    return sum(n for name, n in metrics(server.http).items() if "server_slots" in name)
+
+
+SLOW = """
 def infer(inputs):
     time.sleep(0.05)
     return steady(0.5)
-leash.serve(infer, version="a", port=PORT, width=3)""")
+leash.serve(infer, version="a", port=PORT, width=%d)"""
+
+
+def test_the_server_offers_the_width_that_the_model_states(site):
+    model = serve(site, SLOW % 3)
     server = site.server(model.url, SMALL + NUMBERED, slots=8)
     site.robot().drives()
     for _ in range(5):
-        slots, = (n for name, n in metrics(server.http).items() if "server_slots" in name)
-        assert slots == 3
+        assert slots(server) == 3
         time.sleep(0.2)
+
+
+def test_the_widths_of_replicas_add_up_and_follow_the_connections(site):
+    models = [serve(site, SLOW % width) for width in (2, 3)]
+    server = site.server(balance(models), slots=8)
+    robot = site.robot().drives()
+    assert wait_for(lambda: slots(server) == 5, 20)
+    models.pop().kill()
+    assert wait_for(lambda: slots(server) == 2, 20)
+    models.append(serve(site, SLOW % 3))
+    models.pop(0).kill()
+    assert wait_for(lambda: slots(server) == 3, 20)
+    robot.drives()
 
 
 ECHO = 'leash.serve(lambda inputs: inputs, version="a", port=PORT)'
