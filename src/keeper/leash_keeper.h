@@ -209,7 +209,7 @@ static inline void leash_run_until(struct leash_keeper* keeper, int64_t clock) {
 static inline void leash_advance(struct leash_keeper* keeper, uint32_t now) {
   /* A counter that was read just before its carry, or just before another call, is a little behind.
    * Taking that for 71 minutes would lock the wheels. */
-  if ((uint32_t)(keeper->counter - now) <= LEASH_KEEPER_STEP_US) return;
+  if (keeper->counter - now <= LEASH_KEEPER_STEP_US) return;
   const uint32_t passed = now - keeper->counter;
   const int64_t clock = keeper->clock + passed;
   const int64_t brakes_at = keeper->valid_until - LEASH_KEEPER_STEP_US;
