@@ -18,12 +18,12 @@ These were weighed by arithmetic, and only the last was built. A segment is 0.3 
 | Send what is new, and have the archive rewrite its file and rename it | A name always stands for whole bytes, but the archive's disk gets 15 times the bytes. |
 | Append what is new to a file of its own | A power cut in the archive can tear that file. |
 
-The torn file is bearable, since no deletion rests on it. The sealed segment comes within 20 minutes with its checksum, and readers take each batch
+The torn file is bearable, since no deletion rests on it, and [the next call finds it](bugs/open-copy-trusted-too-far.md). The sealed segment comes within 20 minutes with its checksum, and readers take each batch
 from a copy that has it intact. The file only grows, so a stolen key still cannot change what is stored. It goes only once the sealed segment is seen
 to begin with its bytes. Otherwise it is the witness of what the robot's disk lost, and stays.
 
 At a seal the robot sends the remainder as parts. The archive then finds that its open file has the offered checksum, and renames it. Over 25 simulated
-minutes, no byte crossed twice. After a restart the robot does not know what it sent, so one segment crosses again.
+minutes, no byte crossed twice. A clean exit seals the last segment in the same way. After a kill the robot does not know what it sent, so one segment crosses again.
 
 A part rides in an offer with no checksum. An archive of 0.4.0 takes that for a question, and answers it harmlessly. A new kind of request would have
 been refused, with a warning at both ends three times a minute.
@@ -50,4 +50,9 @@ had lost a day for good. Seven days cover a weekly backup, and take 0.2 to 2.5 G
 ## Cost
 
 No metres in the simulator, which has no archive. A driving robot calls three times a minute, where it called once in ten: 20 handshakes a second
-for 400 robots. That load was not measured. An exit waits up to 10 s for an archive that does not answer.
+for 400 robots. An exit waits up to 10 s for an archive that does not answer.
+
+That load was measured with 400 threads, each with the real writer, archiver and TLS link, and ten plans a second. The archive was a process of its own on ext4,
+with no relay, and all shared four cores of a busy virtual machine. In 100 s it took 1,989 calls and refused none. It used 14.6 s of processor time and 32 MB, and
+wrote 172 MB for 126 MB of records. A call took 0.8 s in the median and 1.6 s at most, mostly in the robot's own pacing. All 400 then exited at once, and were
+confirmed in 3.1 s in the median and 5.1 s at most.

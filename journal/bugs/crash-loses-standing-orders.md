@@ -31,3 +31,16 @@ Now a hindrance is written within 0.5 s. By then a plan's batch has usually take
 
 Single seeds differ by up to 2% either way, so those 0.4% may be noise. `long-expiry` lost under 0.1% on two seeds. Leaving out the wait for a turn would save a
 sync for each turn, but that wait is the commonest answer to "why did it stop?". `tests/real/log/test_crashes.py` kills a robot 1 s after its relay's reason.
+
+The wait for a turn was doubted, as a sync for each turn sounds dear. This is its cost for 40 simulated robots on a short pool, over 120 s and eight seeds:
+
+| servers | `sync_ms` | expiry | metres without | metres with | syncs a second for each robot, without | with |
+| --- | --- | --- | --- | --- | --- | --- |
+| 20 | 0 | 500 ms | 3,860 | 3,880 | 2.64 | 2.64 |
+| 20 | 20 | 500 ms | 2,695 | 2,692 | 2.43 | 2.44 |
+| 10 | 10 | 500 ms | 1,395 | 1,371 | 1.27 | 1.28 |
+| 8 | 20 | 1,500 ms | 19,494 | 19,536 | 1.23 | 1.26 |
+| 4 | 60 | 1,500 ms | 7,945 | 7,948 | 0.70 | 0.74 |
+
+That is at most 5% more syncs, or about 30 MB a day at 9 kB each, and no metres beyond the noise. So it stays. It was also blamed for a pacing test that fell
+under its bound of 102 m. Over 60 seeds, that test's fleet drove 101.5 m with no such sync, 101.1 with faults alone and 100.7 with all, each ± 0.5: the test's three seeds had been lucky.

@@ -6,9 +6,13 @@ Area: logs. Status: fixed.
 
 **How it showed.** Folders had mode 755 and files 644, on robots and in archives. Images show people, and records hold instructions.
 
-**Fix.** `make_disk` makes 750 and 640, whatever the umask, and the units say the same. A writer also takes other users' rights from a folder that is already
-there, which covers the old files in it with one call. An archive does so for all its robots at its start, since a retired robot never calls.
+**Fix.** `make_disk` makes 750 and 640, whatever the umask, and the units say the same. At its start a robot takes other users' rights from its
+old records and images, and from its `.restraints` folder. An archive does so for each robot's folder, since a retired robot never calls.
 
-**What is left.** A folder that is sticky or holds other folders keeps its mode, or a config with `folder = "/var/log"` would break the machine. New files in it are 640.
+**The first fix went too far, and not far enough.** It closed any folder that a writer was given, unless that was sticky or held other folders. So a folder that the
+robot shared with a web server's files was closed at every start, and so was the mount point given to `log copy`. An old log with one subfolder stayed
+readable. Leash now changes only what it made itself.
+
+**What is left.** In a log folder of 0.4.0, other users can still list the files' names, which show a saved speed limit.
 
 **Test.** `tests/real/log/test_archive.py`.

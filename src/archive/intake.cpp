@@ -15,6 +15,10 @@ namespace {
 constexpr const char* kIncoming = log::kIncomingName;
 constexpr const char* kUnreadableManifest = log::kUnreadableManifestName;
 
+std::string digest_of(const std::string& sha256) {
+  return boost::algorithm::hex_lower(sha256.substr(0, log::kDigestDigits / 2));
+}
+
 }  // namespace
 
 std::string folder_name(std::string_view robot) {
@@ -63,8 +67,7 @@ Result<Reply::Kind> Intake::take_offer(const Offer& offer) {
   bool held = holds_offer(segment_.name);
   if (stored && !held) {
     // A power cut on the robot can change the unsynced end of a segment that was already sent.
-    segment_.name = log::segment_name(segment_.number, segment_.boot,
-                                      boost::algorithm::hex_lower(offer.sha256().substr(0, 16)));
+    segment_.name = log::segment_name(segment_.number, segment_.boot, digest_of(offer.sha256()));
     held = holds_offer(segment_.name);
   }
   if (held) return confirm();
@@ -96,13 +99,20 @@ Result<> Intake::name_as_sent(const std::string& file) {
   return disk_.rename(file, segment_.name).map([&] { look_for_damage(); });
 }
 
-// Bytes that it already has are passed over, so no part can change what came before.
+// No part can change what came before: a file that differs from it is put aside. A power cut or a
+// failed sync here can leave anything after the last part that was answered.
 Result<Reply::Kind> Intake::take_part(const Offer::Part& part) {
   const std::string name = open_name();
-  const std::uint64_t held = TRY(disk_.size_of(name)).value_or(0);
+  std::uint64_t held = TRY(disk_.size_of(name)).value_or(0);
   if (part.offset() > held || part.bytes().empty()) return Reply::WANTED;
   std::string_view news = part.bytes();
-  news.remove_prefix(std::min<std::uint64_t>(held - part.offset(), news.size()));
+  std::size_t overlap = std::min<std::uint64_t>(held - part.offset(), news.size());
+  if (overlap > 0 && !news.starts_with(TRY(disk_.read(name, part.offset(), overlap)))) {
+    TRY(put_open_copy_aside());
+    if (part.offset() > 0) return Reply::WANTED;
+    held = overlap = 0;
+  }
+  news.remove_prefix(overlap);
   const std::uint64_t bytes = held + news.size();
   TRY(retention::check_segment({name, bytes}));
   // A file that begins under its own name could be left empty, which would read as damage.
@@ -113,6 +123,15 @@ Result<Reply::Kind> Intake::take_part(const Offer::Part& part) {
   if (held == 0) TRY(disk_.rename(kIncoming, name));
   if (part.offset() == 0) TRY(list({name, segment_.number, segment_.boot, bytes}, true));
   return Reply::APPENDED;
+}
+
+Result<> Intake::put_open_copy_aside() {
+  const std::string digest = digest_of(TRY(retention::sha256_of(disk_, open_name())));
+  const std::string aside = log::segment_name(segment_.number, segment_.boot,
+                                              fmt::format("{}-{}", log::kOpenVariant, digest));
+  warn_(fmt::format("{} differs from what the robot has, as after a power cut, and is kept as {}",
+                    open_name(), aside));
+  return disk_.rename(open_name(), aside);
 }
 
 std::string Intake::open_name() const {

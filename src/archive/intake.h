@@ -40,6 +40,7 @@ class Intake {
   Result<> name_as_sent(const std::string& file);
   Result<Reply::Kind> confirm();
   Result<> list(const log::Segment& segment, bool found);
+  Result<> put_open_copy_aside();
   Result<> drop_open_copy();
   Result<log::Manifest*> manifest();
   [[nodiscard]] std::string open_name() const;

@@ -7,6 +7,8 @@
 namespace leash {
 
 struct EmbeddedRobot {
+  // Starts what wind_down() waits for.
+  static void begin_stop(Robot& robot);
   // Brakes and ends the log. False if a listener's call then lasts longer than `patience`, which
   // the destructor would wait for.
   static bool wind_down(Robot& robot, Duration patience);

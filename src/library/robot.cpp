@@ -52,6 +52,7 @@ class Robot::Impl : public host::Unforked {
         stopped(std::async(std::launch::async, [this]() noexcept {
           pthread_setname_np(pthread_self(), "leash-control");
           loop.run();
+          robot.custodian().begin_last_call();  // Robots that end together wait together.
         })) {}
 
   static std::unique_ptr<Impl> start(const Setup& setup, const Notice& notice) {
@@ -75,10 +76,14 @@ class Robot::Impl : public host::Unforked {
     return await_callbacks(Duration::max());
   }
 
-  void stop() {
+  void begin_stop() {
     if (stopped.wait_for(0s) != std::future_status::ready) robot.shut_down();
+  }
+
+  void stop() {
+    begin_stop();
     stopped.wait();
-    robot.finish_archiving();
+    robot.custodian().finish();
   }
 
   const std::unique_ptr<host::Notices> notices;
@@ -132,7 +137,7 @@ class Robot::Impl : public host::Unforked {
       });
     });
     running().braking = false;
-    for (Impl* one : running().robots) one->robot.finish_archiving();
+    for (Impl* one : running().robots) one->robot.custodian().finish();
     for (Impl* one : running().robots) one->await_callbacks(kCallbackAtExitWithin);
   }
 };
@@ -145,6 +150,8 @@ Robot::Robot(const std::filesystem::path& config, DeadlineMotorBase& base, const
 
 Robot::Robot(const std::filesystem::path& config, const NativeBase& base, const Notice& notice)
     : impl_(Impl::start(set_up(config, *base.recipe_), notice)) {}
+
+void EmbeddedRobot::begin_stop(Robot& robot) { robot.impl_->begin_stop(); }
 
 bool EmbeddedRobot::wind_down(Robot& robot, Duration patience) {
   robot.impl_->stop();

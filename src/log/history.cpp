@@ -12,6 +12,7 @@
 #include "log/manifest.h"
 #include "log/mark.h"
 #include "log/old_formats.h"
+#include "log/outline.h"
 
 namespace leash::log {
 namespace {
@@ -21,6 +22,14 @@ constexpr int kMostListings = 5;
 std::string segments_missing(std::uint64_t after, std::uint64_t before) {
   if (before <= after + 1) return {};
   return fmt::format("segments {} to {} are missing", after + 1, before - 1);
+}
+
+// False if it was known to reach further.
+bool expect_of(Segment& segment, std::uint64_t records, Tick ticks_run) {
+  auto least = std::tie(segment.least_records, segment.least_ticks_run);
+  if (least > std::tie(records, ticks_run)) return false;
+  least = std::tie(records, ticks_run);
+  return true;
 }
 
 // Says of each segment what should follow it, and how far it should reach.
@@ -62,16 +71,11 @@ class Survey {
     return id && by_id_.contains(*id) ? by_id_.at(*id) : nullptr;
   }
 
-  // False if it was known to reach further.
   bool expect(BootId boot, std::uint64_t number, std::uint64_t records, Tick ticks_run) {
     Life* life = find(boot);
     if (life == nullptr) return true;
     const auto segment = std::ranges::find(life->segments, number, &Segment::number);
-    if (segment == life->segments.end()) return true;
-    auto least = std::tie(segment->least_records, segment->least_ticks_run);
-    if (least > std::tie(records, ticks_run)) return false;
-    least = std::tie(records, ticks_run);
-    return true;
+    return segment == life->segments.end() || expect_of(*segment, records, ticks_run);
   }
 
   // Whether its numbers go on, through boots that came before it, from one that is still here.
@@ -157,7 +161,8 @@ class Survey {
     const bool saw_all =
         expect(BootId{seen.boot()}, seen.segment(), seen.records(), seen.ticks_run());
     const Life* parent = life.parent ? find(life.parent) : &before;
-    if (saw_all && parent != nullptr && life.first() == parent->last() + 1) {
+    if (saw_all && parent != nullptr && life.first() == parent->last() + 1 &&
+        !is_open_copy(parent->segments.back().name)) {
       closed_.insert(parent->id());
     }
   }
@@ -229,12 +234,23 @@ std::set<BootId> sent_boots(io::Disk& disk, std::span<const Life> lives) {
   return sent;
 }
 
+// An open copy that has outlasted its sealed segment may go further than the next boot saw, and no
+// manifest says how far.
+void note_open_copies(io::Disk& disk, Segment& segment) {
+  for (const io::FileInfo& file : segment.copies) {
+    if (!is_open_copy(file.name)) continue;
+    const Extent reach = read_reach(disk, {file.name, segment.number, segment.boot, file.bytes});
+    expect_of(segment, reach.records(), reach.ticks_run());
+  }
+}
+
 Result<std::vector<Segment>> list_once(io::Disk& disk) {
   // An archive lists a segment only once it has it, so the manifest is read first. So is the mark.
   const std::optional<Extent> mark = read_mark(disk);
   const Result<Manifest> manifest = Manifest::read(disk);
   const Manifest none;
   std::vector<Life> lives = trace_lives(disk, TRY(list_segments(disk)));
+  for (Life& life : lives) note_open_copies(disk, life.segments.back());
   std::set<BootId> sent = sent_boots(disk, lives);
   std::vector<Segment> history =
       Survey(std::move(lives), manifest ? *manifest : none, mark, std::move(sent)).history();

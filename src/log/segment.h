@@ -55,8 +55,10 @@ std::string segment_name(std::uint64_t number, BootId boot, std::string_view var
 std::optional<Segment> parse_segment(const io::FileInfo& file);
 
 // An archive keeps what it has of a robot's open segment under this variant, which only grows. The
-// sealed segment takes its place, if that begins with the same bytes.
+// sealed segment takes its place, if that begins with the same bytes. One that was put aside has a
+// hyphen and a digest after this.
 inline constexpr std::string_view kOpenVariant = "open";
+inline constexpr std::size_t kDigestDigits = 32;
 bool is_open_copy(std::string_view name);
 // As Disk::read(), but it reads on in the sealed segment if that has taken the file's place.
 Result<std::string> read_file(io::Disk& disk, std::string name, std::uint64_t offset,

@@ -61,6 +61,8 @@ Result<> Writer::append(Batch batch) {
   for (const Record& record : batch.records()) add_to(summary_, record);
   records_ += batch.records_size();
   ticks_run_ = batch.ticks_run();
+  // Sealed, it can go to the archive with its checksum before the robot exits.
+  if (std::ranges::any_of(batch.records(), &Record::has_end)) segment_.reset();
   in_force_.add(std::move(batch));
   Extent reached;
   reached.set_boot(static_cast<std::uint64_t>(boot_));

@@ -25,7 +25,7 @@ Request offer_of(const io::FileInfo& segment, const std::string& sha256) {
 
 }  // namespace
 
-Result<> Archiver::run(ArchiveLink* archive) {
+Result<> Archiver::run(ArchiveLink* archive, bool log_has_ended) {
   std::vector<log::Segment> segments = TRY(log::list_history(disk_));
   // What is not sealed is the running boot's newest. Nothing after it was put there by this robot.
   const auto open = std::find_if(segments.rbegin(), segments.rend(),
@@ -63,7 +63,12 @@ Result<> Archiver::run(ArchiveLink* archive) {
       copied_.erase(file.name);
     }
   }
-  if (archive != nullptr && has_open) TRY(send_open(*archive, segments.back().name));
+  if (archive == nullptr || !has_open) return trouble_;
+  const log::Segment& newest = segments.back();
+  TRY(send_open(*archive, newest.name));
+  if (log_has_ended && !disk_.being_written(newest.name)) {
+    TRY(copy(*archive, {newest.name, newest.bytes}, true));
+  }
   return trouble_;
 }
 

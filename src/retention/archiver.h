@@ -26,8 +26,8 @@ class Archiver {
   // only what it has just confirmed, and younger ones too while the disk has under kRoomWanted.
   // Blocks. A segment that cannot be read holds up no other. It also checks a few that it has
   // copied, and if the archive has lost one, offers them all again. Last, it sends what is new
-  // in the open segment.
-  Result<> run(ArchiveLink* archive);
+  // in the open segment, which counts as sealed if `log_has_ended` and its writer has closed it.
+  Result<> run(ArchiveLink* archive, bool log_has_ended = false);
 
   // Of driving, until the disk is full. At the rate of the last sealed segment, or the usual.
   [[nodiscard]] double hours_left();

@@ -65,6 +65,12 @@ Result<std::unique_ptr<io::Disk>> take_log_folder(const std::filesystem::path& f
                                                   const io::NodeKey& key,
                                                   const CustodySettings& settings) {
   std::unique_ptr<io::Disk> disk = TRY(io::make_disk(folder));
+  // Releases up to 0.4.0 left these open. The folder may not be the robot's alone, so it stays.
+  for (const io::FileInfo& file : disk->list().value_or(std::vector<io::FileInfo>())) {
+    if (std::filesystem::path(file.name).extension().string().starts_with(".leash")) {
+      io::close_to_others(folder / file.name);
+    }
+  }
   if (settings.archive.empty()) return disk;
   const std::vector<log::Segment> segments =
       log::list_segments(*disk).value_or(std::vector<log::Segment>());
@@ -90,15 +96,19 @@ Custodian::Custodian(io::Disk& disk, BootId boot, CustodySettings settings, io::
       image_thread_([this](const std::stop_token& stop) { write_images(stop); }),
       segment_thread_([this](const std::stop_token& stop) { archive_segments(stop); }) {}
 
-void Custodian::finish() {
-  std::unique_lock lock(mutex_);
-  if (settings_.archive.empty() || phase_ == Phase::kFinished) return;
+void Custodian::begin_last_call() {
+  const std::lock_guard lock(mutex_);
+  if (settings_.archive.empty() || phase_ != Phase::kRunning) return;
   phase_ = Phase::kFinishing;
+  last_call_ends_ = std::chrono::steady_clock::now() + settings_.last_call_within;
   phase_changed_.notify_all();
-  if (phase_changed_.wait_for(lock, settings_.last_call_within,
-                              [this] { return phase_ == Phase::kFinished; })) {
-    return;
-  }
+}
+
+void Custodian::finish() {
+  begin_last_call();
+  std::unique_lock lock(mutex_);
+  const auto is_over = [this] { return phase_ != Phase::kFinishing; };
+  if (phase_changed_.wait_until(lock, last_call_ends_, is_over)) return;
   phase_ = Phase::kFinished;
   lock.unlock();
   segment_thread_.request_stop();
@@ -158,7 +168,7 @@ void Custodian::archive_segments(const std::stop_token& stop) {
     if (!settings_.archive.empty()) {
       link = make_link(settings_.archive, key, settings_.bytes_per_s, stop);
     }
-    const Result<> tended = archiver.run(link.get());
+    const Result<> tended = archiver.run(link.get(), is_last);
     link.reset();
     if (!tended && !stop.stop_requested()) {
       warn(fmt::format("{}: {}", is_last ? kEndUnsent : "old logs are piling up",

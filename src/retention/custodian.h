@@ -34,8 +34,8 @@ struct CustodySettings {
 CustodySettings read_custody_settings(config::Table log);
 std::string describe(const CustodySettings& settings);
 
-// As io::make_disk(). With an archive it refuses another robot's log, whose last drive would
-// otherwise never reach its own folder there.
+// As io::make_disk(), and it closes old records and images to other users. With an archive it
+// refuses another robot's log, whose last drive would otherwise never reach its own folder there.
 Result<std::unique_ptr<io::Disk>> take_log_folder(const std::filesystem::path& folder,
                                                   const io::NodeKey& key,
                                                   const CustodySettings& settings);
@@ -48,8 +48,9 @@ class Custodian {
   Custodian(io::Disk& disk, BootId boot, CustodySettings settings, io::NodeKey key, io::Warn warn);
   ~Custodian() { finish(); }
 
-  // For when the log has ended. Waits for a last call to the archive, for `last_call_within` at
-  // most.
+  // For when the log has ended. The archive then has `last_call_within` to take the rest.
+  void begin_last_call();
+  // Begins that call if need be, and waits for it.
   void finish();
   // If the disk has fallen behind, the image is dropped.
   void keep_image(log::Image image);
@@ -71,6 +72,7 @@ class Custodian {
   std::mutex mutex_;
   std::condition_variable_any phase_changed_;
   enum class Phase : std::uint8_t { kRunning, kFinishing, kFinished } phase_ = Phase::kRunning;
+  std::chrono::steady_clock::time_point last_call_ends_;
   io::NodeKey key_;
   io::Warnings warnings_;
 

@@ -9,12 +9,25 @@
 #include "log/segment.h"
 
 namespace leash::retention {
+namespace {
+
+// The variant that an open copy of this name would have, or none.
+std::string open_variant_of(std::string_view name) {
+  if (!log::is_open_copy(name)) return {};
+  const std::string_view digest = name.substr(name.rfind('-') + 1, log::kDigestDigits);
+  if (digest.find_first_not_of("0123456789abcdef") != std::string::npos) {
+    return std::string(log::kOpenVariant);
+  }
+  return fmt::format("{}-{}", log::kOpenVariant, digest);
+}
+
+}  // namespace
 
 Result<> check_segment(const io::FileInfo& file) {
   const std::optional<log::Segment> segment = log::parse_segment(file);
   // A folder that an archive gave back has the open ones too.
-  const std::string_view variant = log::is_open_copy(file.name) ? log::kOpenVariant : "";
-  if (!segment || file.name != log::segment_name(segment->number, segment->boot, variant)) {
+  if (!segment ||
+      file.name != log::segment_name(segment->number, segment->boot, open_variant_of(file.name))) {
     return fail("it is not named as a robot names its segments");
   }
   if (file.bytes > kMaxSegmentBytes) {

@@ -14,10 +14,12 @@ namespace {
 using log::Replayed;
 using log::rig::files_of;
 using log::rig::put;
+using testing::Contains;
 using testing::ElementsAre;
 using testing::HasSubstr;
 using testing::IsEmpty;
 using testing::Key;
+using testing::Pair;
 
 constexpr BootId kBoot{5};
 
@@ -40,6 +42,12 @@ class OpenSegment : public testing::Test, private retention::ArchiveLink {
     const Replayed copy(archive);
     EXPECT_TRUE(copy.records == Replayed(robot).records);
     EXPECT_THAT(copy.damage, IsEmpty());
+  }
+
+  // The first boot drove on after all that the folder has.
+  static void expect_no_end_claimed(io::Disk& folder) {
+    EXPECT_THAT(Replayed(folder).boots[5].candidates, IsEmpty());
+    EXPECT_EQ(log::list_history(folder).value().front().sequel, log::Sequel::kNeverCame);
   }
 
   const std::string sealed_name = log::segment_name(1, kBoot);
@@ -127,8 +135,29 @@ TEST_F(OpenSegment, EndsWholeWhereverTheArchiveLosesPower) {
     std::ignore = call();
     archive.lose_power(random);
     log::expect_no_false_row(Replayed(archive).boots[5], drive);
+    if (round % 5 != 0) continue;
+    ASSERT_TRUE(call());
+    expect_all_archived();  // The robot's disk may die now.
   }
   EXPECT_GT(archive.failures(), 20);
+  ASSERT_TRUE(call_from_next_boot());
+  expect_all_archived();
+}
+
+TEST_F(OpenSegment, IsSentAgainIfAPowerCutLeftZerosAtItsEnd) {
+  drive.run(20s);
+  ASSERT_TRUE(call());
+  const std::string torn = files_of(archive).at(open_name) + std::string(500, '\0');
+  put(archive, open_name, torn);
+  drive.run(20s);
+  ASSERT_TRUE(call());
+  expect_all_archived();
+  EXPECT_THAT(Replayed(archive).boots[5].candidates, IsEmpty());
+  EXPECT_THAT(files_of(archive), Contains(Pair(testing::_, torn)));
+  EXPECT_THAT(warnings, ElementsAre(HasSubstr("differs from what the robot has")));
+
+  // A robot may get that folder back.
+  for (const auto& [name, bytes] : files_of(archive)) put(robot, name, bytes);
   ASSERT_TRUE(call_from_next_boot());
   expect_all_archived();
 }
@@ -164,6 +193,21 @@ TEST_F(OpenSegment, HoldsUpNothingOnARobotThatGotItsFolderBackFromTheArchive) {
   put(robot, open_name, files_of(archive).at(open_name));
   ASSERT_TRUE(call_from_next_boot());
   expect_all_archived();
+  expect_no_end_claimed(archive);
+  expect_no_end_claimed(robot);
+}
+
+TEST_F(OpenSegment, IsNotTakenForTheEndAfterTheRobotIsRestoredToAnEarlierPoint) {
+  drive.run(10s);
+  ASSERT_TRUE(call());
+  drive.run(10s);
+  const log::rig::Files backup = files_of(robot);
+  drive.run(10s);
+  ASSERT_TRUE(call());
+  drive.run(10s);
+  for (const auto& [name, bytes] : backup) put(robot, name, bytes);
+  ASSERT_TRUE(call_from_next_boot());
+  expect_no_end_claimed(archive);
 }
 
 TEST(Intake, LetsNoPartChangeWhatItHas) {
@@ -173,15 +217,21 @@ TEST(Intake, LetsNoPartChangeWhatItHas) {
     request.mutable_offer()->set_name(log::segment_name(1, kBoot));
     request.mutable_offer()->mutable_part()->set_offset(offset);
     request.mutable_offer()->mutable_part()->set_bytes(bytes);
-    return Intake(disk, {}).take(request);
+    return Intake(disk, [](const std::string&) {}).take(request);
   };
   EXPECT_EQ(give(0, "abcd"), Reply::APPENDED);
-  EXPECT_EQ(give(2, "XXef"), Reply::APPENDED);
-  EXPECT_EQ(give(0, "X"), Reply::APPENDED);
+  EXPECT_EQ(give(2, "cdef"), Reply::APPENDED);
+  EXPECT_EQ(give(0, "a"), Reply::APPENDED);
   EXPECT_EQ(give(7, "X"), Reply::WANTED);
   EXPECT_EQ(give(UINT64_MAX, "X"), Reply::WANTED);
   EXPECT_FALSE(give(6, std::string(retention::kMaxSegmentBytes, 'X')));
   EXPECT_EQ(files_of(disk).at(log::segment_name(1, kBoot, log::kOpenVariant)), "abcdef");
+
+  EXPECT_EQ(give(4, "XXgh"), Reply::WANTED);
+  EXPECT_EQ(give(0, "abcdXX"), Reply::APPENDED);
+  EXPECT_EQ(give(0, "Y"), Reply::APPENDED);
+  for (const char* kept : {"abcdef", "abcdXX", "Y"})
+    EXPECT_THAT(files_of(disk), Contains(Pair(testing::_, kept)));
 }
 
 }  // namespace

@@ -69,12 +69,14 @@ class Archive : public testing::Test {
     return tended ? "done" : tended.error().message;
   }
 
-  void expect_archived(const std::string& folder) {
+  void expect_archived(const std::string& folder, bool log_has_ended = false) {
     log::rig::Files sealed = written;
-    // The open one's last block has yet to be followed by a zero.
-    std::string open = sealed.extract(std::prev(sealed.end())).mapped();
-    open.pop_back();
-    sealed[log::segment_name(4, BootId{4}, log::kOpenVariant)] = open;
+    if (!log_has_ended) {
+      // The open one's last block has yet to be followed by a zero.
+      std::string open = sealed.extract(std::prev(sealed.end())).mapped();
+      open.pop_back();
+      sealed[log::segment_name(4, BootId{4}, log::kOpenVariant)] = open;
+    }
     log::rig::Files stored = files_of(*io::open_disk(config.folder / folder).value());
     EXPECT_EQ(stored.erase(log::kManifestName), 1);
     EXPECT_TRUE(stored == sealed);
@@ -238,7 +240,7 @@ TEST_F(Archive, ACustodianWarnsOfAWrongKeyAndCatchesUpWithANewOne) {
     image.set_jpeg("a picture");
     custodian.keep_image(image);
   }
-  expect_archived("pickers:7");
+  expect_archived("pickers:7", true);
   EXPECT_EQ(log::ImageIndex::make(disk).value().find(BootId{4}, FrameNumber{9}).value().jpeg(),
             "a picture");
 }

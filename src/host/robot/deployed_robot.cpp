@@ -6,6 +6,7 @@
 #include <utility>
 
 #include "host/robot/real_time.h"
+#include "io/disk/posix_disk.h"
 #include "keys/key_note.h"
 #include "log/hindrance.h"
 
@@ -24,6 +25,7 @@ std::unique_ptr<io::Disk> take_log_folder(const RobotConfig& config) {
         kNoRealTime));
   }
   or_throw(check_folder(config.log_folder, config.options.declared.pretend_hardware));
+  io::close_to_others(spare_folder_for(config.log_folder));
   return or_throw(
       retention::take_log_folder(config.log_folder, config.membership.key, config.custody));
 }

@@ -59,8 +59,7 @@ class DeployedRobot {
   // True once both have heard all that there is. As Outlet::drain_while_moving().
   bool await_listeners(Duration patience) { return outlet_.drain_while_moving(patience); }
 
-  // After the loop has stopped. As Custodian::finish().
-  void finish_archiving() { custodian_.finish(); }
+  [[nodiscard]] retention::Custodian& custodian() { return custodian_; }
 
   [[nodiscard]] CheckedBase& base() { return base_; }
   [[nodiscard]] Restraints& restraints() { return restraints_; }

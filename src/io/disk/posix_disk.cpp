@@ -38,7 +38,6 @@ Result<> make_folder(const fs::path& path, mode_t mode) {
 // The descriptor holds the writer's lock.
 Result<Descriptor> take_folder(const fs::path& path) {
   TRY(make_folder(path, 0750));
-  close_to_others(path);
   Descriptor open(path, O_RDONLY | O_DIRECTORY);
   if (!open.is_open()) return cannot("open the folder", path);
   open.keep_from_children();
@@ -226,15 +225,10 @@ class PosixDisk final : public Disk {
 
 }  // namespace
 
-void close_to_others(const fs::path& folder) {
+void close_to_others(const fs::path& path) {
   std::error_code error;
-  const fs::perms mode = fs::status(folder, error).permissions();
-  if ((mode & fs::perms::others_all) == fs::perms::none) return;
-  if ((mode & fs::perms::sticky_bit) != fs::perms::none) return;
-  for (fs::directory_iterator entry(folder, error), end; entry != end; entry.increment(error)) {
-    if (entry->is_directory(error) && entry->path().filename() != "lost+found") return;
-  }
-  fs::permissions(folder, fs::perms::others_all, fs::perm_options::remove, error);
+  if ((fs::status(path, error).permissions() & fs::perms::others_all) == fs::perms::none) return;
+  fs::permissions(path, fs::perms::others_all, fs::perm_options::remove, error);
 }
 
 Result<std::unique_ptr<Disk>> open_disk(const fs::path& folder) {

@@ -17,8 +17,7 @@ Result<std::unique_ptr<Disk>> open_disk(const std::filesystem::path& folder);
 // user and group can read what it makes.
 Result<std::unique_ptr<Disk>> make_disk(const std::filesystem::path& folder);
 
-// Takes all rights from other users, as make_disk() does. A folder that is sticky or holds other
-// folders, like /tmp or /var/log, is not one writer's alone, and stays as it is. So does another's.
-void close_to_others(const std::filesystem::path& folder);
+// Takes all rights from other users, if it may. Only for a file or folder that Leash has made.
+void close_to_others(const std::filesystem::path& path);
 
 }  // namespace leash::io

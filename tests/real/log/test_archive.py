@@ -45,13 +45,23 @@ def test_the_archive_is_complete_after_a_clean_exit(site, archive, killed_first)
     robot.start()
     assert robot.drives().exit() == 0
     assert rows_in(site, archive.log_of(robot)) == robot.rows()
-    assert ["~open" in path.name for path in archive.segments_of(robot)] == [False, True]
+    assert ({path.name: path.read_bytes() for path in archive.segments_of(robot)}
+            == {path.name: path.read_bytes() for path in robot.log.glob("*.leashlog")})
     assert site.leash("audit", robot.log, archive.log_of(robot)).returncode != 2
     (archive.folder / "newcomer").mkdir()
     assert site.leash("log", "verify", *archive.folder.iterdir()).returncode == 0
 
 
-def test_so_it_is_after_a_program_exits_under_its_robot(site, archive):
+def test_a_cut_in_a_retired_robots_last_segment_is_a_loss(site, archive):
+    robot = site.robot(log=archive.line).drives()
+    need(wait_for(lambda: robot.drives() and archive.segments_of(robot), 45), "nothing came")
+    early = archive.segments_of(robot)[0].read_bytes()
+    assert robot.drives().exit() == 0
+    archive.segments_of(robot)[0].write_bytes(early)
+    assert site.leash("log", "verify", archive.log_of(robot)).returncode == 1
+
+
+def test_it_is_complete_after_a_program_exits_under_its_robot(site, archive):
     config = site.robot_config("robot-1", log=archive.line, limits="base_timeout_ms = 0")
     program = site.compile(Path(__file__).parent / "exits.cpp")
     assert site.spawn("robot-1", program, config, FRAME).wait(40) == 0
@@ -70,6 +80,24 @@ def test_a_frozen_archive_holds_up_an_exit_only_briefly(site, archive):
     assert rows_in(site, archive.log_of(robot)) == robot.rows()
 
 
+def test_pythons_exit_brakes_every_robot_before_it_waits_for_the_archive(site, archive):
+    """The robot that is watched is the last of four to start, and so to close."""
+    for i in range(3):
+        site.robot_config(f"idle-{i}", log=archive.line)
+    robot = site.robot(log=archive.line, setup="""
+import signal
+signal.signal(signal.SIGINT, signal.default_int_handler)  # A shell ignores it for its jobs.
+pairs = [socket.socketpair(type=socket.SOCK_DGRAM) for _ in range(3)]
+idle = [leash.Robot(f"idle-{i}.toml", leash.descriptor_base(pair[1], obeys_deadlines=True))
+        for i, pair in enumerate(pairs)]""").drives()
+    archive.process.send_signal(signal.SIGSTOP)
+    interrupted = now()
+    robot.process.send_signal(signal.SIGINT)
+    robot.process.wait(25)  # One wait of 10 s, and not one for each.
+    assert robot.metres(interrupted + 5) == 0
+    assert robot.said().count("stays on the robot") == 4
+
+
 def open_to_others(*folders):
     return [path for folder in folders for path in [folder, *folder.rglob("*")]
             if path.stat().st_mode & stat.S_IRWXO]
@@ -83,16 +111,32 @@ def test_other_users_can_read_nothing(site, archive):
     assert not open_to_others(robot.log, site.folder / "robot-1.log.restraints", archive.folder)
 
 
-def test_folders_of_0_4_0_are_closed_to_other_users(site, archive):
+def test_what_0_4_0_stored_is_closed_to_other_users(site, archive):
     stored = ROOT / "tests/release-0.4.0"
     folders = [shutil.copytree(stored / old, site.folder / new) for old, new in [
         ("own-log", "robot-1.log"), ("own-log.restraints", "robot-1.log.restraints"),
         ("archive", "archive/robot-1"), ("archive", "archive/retired")]]
+    (folders[0] / "exports").mkdir()
     for folder in folders:
-        folder.chmod(0o755)
+        for path in [folder, *folder.iterdir()]:
+            path.chmod(0o755)
     archive.kill()
     archive.start()
     robot = site.robot(log=archive.line).drives()
     assert robot.exit() == 0
-    assert not set(open_to_others(*folders)) & set(folders)
+    assert not set(open_to_others(*folders)) & {*folders[1:], *robot.log.glob("*.leash*")}
     assert rows_in(site, archive.log_of(robot)) == robot.rows()
+
+
+def test_nothing_else_has_its_mode_changed(site):
+    site.server(Kserve(slow(0.1, steady(0.5))).url, slots=2)
+    (shared := site.folder / "robot-1.log").mkdir()
+    (shared / "index.html").touch()
+    (stick := site.folder / "stick").mkdir()
+    others = [shared, shared / "index.html", stick]
+    for path in others:
+        path.chmod(0o755)
+    robot = site.robot().drives()
+    assert site.leash("log", "copy", robot.log, stick).returncode == 0
+    assert robot.exit() == 0
+    assert open_to_others(shared, stick) == others

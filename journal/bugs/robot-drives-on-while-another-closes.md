@@ -1,0 +1,14 @@
+# At Python's exit, one robot drove on while another waited for its archive
+
+Area: logs. Status: fixed.
+
+**Found by** a model that had not written the code. No release had the wait for the archive.
+
+**How it showed.** Python closed its robots one by one, and each waited 10 s for a frozen archive. Camera threads run on meanwhile. After Ctrl-C, the last of
+four robots drove for 30 s and 15 m, and the exit took 40 s.
+
+**Fix.** The exit first tells every robot to brake, as C++'s does. Each robot's 10 s count from the end of its own log, so the waits overlap.
+
+**What is left.** A program that itself closes its robots one by one waits for each. It should park or hold them all first.
+
+**Test.** `tests/real/log/test_archive.py`.
