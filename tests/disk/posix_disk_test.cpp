@@ -64,14 +64,14 @@ TEST_F(RealDisk, SyncsEachNewFolderIntoItsParent) {
   EXPECT_THAT(synced, ElementsAre(EndsWith("/log"), "log/a", "a/b", "b"));
 }
 
-TEST_F(RealDisk, ClosesAnOldFolderToOtherUsersUnlessItIsShared) {
+TEST_F(RealDisk, KeepsTheModeOfAFolderThatItDidNotMake) {
   const auto mode_after = [&](const char* name, int mode, const char* inner) {
     fs::create_directories(folder / name / inner);
     fs::permissions(folder / name, static_cast<fs::perms>(mode));
     EXPECT_TRUE(make_disk(folder / name));
     return static_cast<int>(fs::status(folder / name).permissions());
   };
-  EXPECT_EQ(mode_after("partition", 0775, "lost+found"), 0770);
+  EXPECT_EQ(mode_after("partition", 0775, "lost+found"), 0775);
   EXPECT_EQ(mode_after("var-log", 0755, "apt"), 0755);
   EXPECT_EQ(mode_after("tmp", 01777, ""), 01777);
 }
