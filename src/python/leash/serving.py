@@ -15,6 +15,7 @@ from __future__ import annotations
 
 import asyncio
 import contextlib
+import http
 import logging
 import queue
 import secrets
@@ -26,7 +27,6 @@ import traceback
 from collections import abc
 from concurrent.futures import Future
 from dataclasses import dataclass
-from http import HTTPStatus
 from typing import Any, Callable, Dict
 
 import msgpack
@@ -199,8 +199,8 @@ def _listening(talk: Callable[[Any], Any], host: str, port: int,
     """Keeps the connections on a thread of their own, so that they stay well during a long call."""
     async def answer_health(first: Any, request: Any) -> Any:
         if isinstance(first, str):  # Before websockets 14, that is the path.
-            return (HTTPStatus.OK, [], b"") if first == "/healthz" else None
-        return first.respond(HTTPStatus.OK, "") if request.path == "/healthz" else None
+            return (http.HTTPStatus.OK, [], b"") if first == "/healthz" else None
+        return first.respond(http.HTTPStatus.OK, "") if request.path == "/healthz" else None
 
     async def listen() -> Any:
         # With no origin allowed, no web page that the operator opens can call the model.
