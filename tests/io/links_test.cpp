@@ -184,6 +184,26 @@ TEST_F(Links, ALateGreetingAndALostHelloAreNotTakenForAWrongKey) {
   EXPECT_EQ(relay.warnings + robot.warnings, "");
 }
 
+// An overloaded relay reads a proof so late that it has forgotten the attempt, and begun another.
+TEST_F(Links, AProofOfAnEarlierAttemptIsNoReasonToIssueANewKey) {
+  std::string old_proof;
+  Peer earlier(loop, key_of("picker"));
+  earlier.socket.tap = [&](std::string_view packet) {
+    if (kind_of(packet) == PacketKind::kProof) old_proof = packet;
+    return true;
+  };
+  join(earlier, relay);
+  Peer robot(loop, key_of("picker"));
+  robot.socket.tap = [&](std::string_view packet) {
+    if (kind_of(packet) != PacketKind::kProof || !relay.warnings.empty()) return true;
+    robot.socket.real().send(relay.socket.local_address(), old_proof);
+    return false;
+  };
+  join(robot, relay);
+  EXPECT_THAT(relay.warnings, HasSubstr("Late packets can cause that"));
+  EXPECT_THAT(relay.warnings, testing::Not(HasSubstr("leash keys issue")));
+}
+
 TEST_F(Links, ASecondDialOfOneAddressWaitsForTheFirstToClose) {
   Peer robot(loop, key_of("picker"));
   const LinkId first = robot.network.dial(relay.address());
@@ -201,7 +221,8 @@ TEST_F(Links, BothOperatorsHearOfAWrongKey) {
   robot.network.dial(relay.address());
   ASSERT_TRUE(run_until(loop, [&] { return !robot.warnings.empty(); }));
   EXPECT_THAT(robot.warnings, HasSubstr("does not accept the key of picker"));
-  EXPECT_THAT(relay.warnings, HasSubstr("refused robot picker at " + robot.address()));
+  EXPECT_THAT(relay.warnings, HasSubstr("a handshake of robot picker at " + robot.address()));
+  EXPECT_THAT(relay.warnings, HasSubstr("its key file was changed"));
   EXPECT_EQ(std::ranges::count(relay.warnings, '\n'), 1);
   EXPECT_TRUE(robot.links.empty());
   EXPECT_TRUE(relay.links.empty());
