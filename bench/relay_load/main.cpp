@@ -149,7 +149,7 @@ void print_times(std::string_view what, const std::vector<Tally>& tallies,
 void run(const Options& options) {
   std::string folder = fs::temp_directory_path() / "relay-load-XXXXXX";
   if (mkdtemp(folder.data()) == nullptr) throw std::runtime_error("cannot make " + folder);
-  const Cluster cluster = start_relays(options, folder);
+  Cluster cluster = start_relays(options, folder);
   const io::Clock& clock = io::system_clock();
   const Instant start = clock.now() + options.warmup_s * 1s;
   Trips trips(options.robots * options.relays);
@@ -168,11 +168,19 @@ void run(const Options& options) {
   std::vector<Tally> tallies;
   tallies.reserve(threads.size());
   for (std::future<Tally>& thread : threads) tallies.push_back(thread.get());
+  for (lab::Child& relay : cluster.relays) {
+    if (const auto ended = relay.poll()) {
+      throw std::runtime_error("a relay " + ended->describe() + ", so nothing was measured");
+    }
+  }
   const auto sum = [&](std::uint64_t Tally::*field) {
     double total = 0;
     for (const Tally& tally : tallies) total += static_cast<double>(tally.*field);
     return total;
   };
+  if (sum(&Tally::frames_sent) == 0) {
+    throw std::runtime_error("no relay asked for a frame, so nothing was measured");
+  }
   const double relay_seconds = options.duration_s * static_cast<double>(options.relays);
   const double robot_seconds = relay_seconds * static_cast<double>(options.robots);
   fmt::print("each relay: {:.1f}% of a core, {:.0f} MB\n", 100 * cpu / relay_seconds,

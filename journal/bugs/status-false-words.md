@@ -18,7 +18,9 @@ Area: status. Status: fixed.
 | Nothing | 59 robots were under a limit | A note, with its owner |
 | "draining, or without servers" | The relay was cut off from everyone | `relay_cut_off` |
 | 0 calls in the last minute, and a hint at the `http` key | A relay had died | Calls come with their ages, and the watcher keeps them. The hint is only for a relay that has never answered |
+| `relay_load` printed zeros | Its relay was not running | It fails |
+| `relays:steering:50%` struck 14 of 98 relays | Robots had piled up on one, and any with under a quarter of its robots passed for a reserve | The mean load is the measure |
 
-**Test.** `Verdict.*`, `Figure.*`, `Cluster.*`, `tests/real/status` and `tests/ops/pages_test.py`.
+**Test.** `Aim.*`, `Verdict.*`, `Figure.*`, `Cluster.*`, `tests/real/status` and `tests/ops/pages_test.py`.
 
 **Cost.** None in metres.

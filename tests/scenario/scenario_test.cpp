@@ -147,5 +147,17 @@ TEST(SkewedClock, ReachesIsTheInverseOfRead) {
   }
 }
 
+TEST(Aim, SteeringRelaysCountThoughRobotsHavePiledUpOnAnother) {
+  const Scenario scenario =
+      parse_scenario("faults = [{at_s = 5, kind = 'kill', target = 'relays:steering:50%'}]")
+          .value();
+  const auto struck = [&](const std::vector<std::uint32_t>& robots) {
+    return Scenario::aim(scenario.faults[0], robots);
+  };
+  EXPECT_EQ(struck({0, 3, 100, 120, 1200, 90, 110, 0, 130}), RelaySet(0b11100));
+  EXPECT_EQ(struck({2, 3, 400}), RelaySet(0b100));
+  EXPECT_EQ(struck({0, 0}), RelaySet());
+}
+
 }  // namespace
 }  // namespace leash::lab
