@@ -43,16 +43,47 @@ A real robot whose camera fell to 7.5 frames a second had plans for 59% of its t
 between plans, so a stop now counts as two ticks more. That halved the time to find the late camera, from 25 s to 11. But it also gave 200 robots on 100 servers a false warning for 60% of the
 time, since a relay lets robots stop on a short pool. So stops count only for a robot that has not lately waited a second for its turn.
 
+## The share of time was the wrong measure
+
+The rule above is replaced. A model that had not written it tried it on 70 new fleets, and it held only at the ramps that it was tuned on.
+So `robot::Pace` now measures the speed that a robot keeps, from its commands. The rule is the same sum, of the shortfall from 0.4 of that speed.
+
+| fleet | share with a plan | m/s in its turn | time with a warning: by share; by speed |
+| --- | --- | --- | --- |
+| `max_accel` 0.4 and a slow board; ample pool | 0.86 | 0.13 | 29%; 100% |
+| the same; 20 robots on 20 servers | 0.83 | 0.10 | 0%; 100% |
+| `max_accel` 4; 20 on 20 | 0.62 | 0.69 | 100%; 0% |
+| `max_accel` 4; 100 on 50 | 0.63 | 0.68 | 100%; 37% |
+| a late camera and an eased stop; ample | 0.56 | 0.66 | 100%; 0% as creeping, and 9% after late plans |
+| `max_speed` 0.3; ample | 0.91 | 0.26 | 21%; 0% |
+| a slow board; 100 on 50 | 0.78 | 0.52 | 100%; 0% |
+| `brake` 10 and a slow board; ample | 0.86 | 0.48 | 0%; 21% |
+| keeper, timeout and stamped bases, on three pools; 400 on 200; five of `scenarios/far` | 0.76 to 0.94 | 0.50 to 0.93 | 0%; 0% |
+
+The thresholds were chosen on one set of seeds, and the last figure of each row is from another. On `scenarios/radio` both rules warn throughout, and rightly: the robots that
+the new one names drive at 0.06 m/s or less. On a short pool it finds 47% of late cameras, where the share found 16%.
+
+| on at; most that a tick is worth | time with a false warning, 400 on 200 | late cameras found, ample |
+| --- | --- | --- |
+| 30 ticks behind 0.4; 0.55 | 95% | 93% |
+| 40 behind 0.45; 0.6 | 100% | 97% |
+| 30 behind 0.35; 0.5 | 30% | 89% |
+| 40 behind 0.4; 1 | 0% | 60%, since a second of luck ends it |
+| 45 behind 0.4; 1, and 0.55 while it creeps. Chosen | 0% | 92% |
+
+A threshold worked out from the config's ramps was not built: it would miss eased stops, slow plans and speed limits. The rule for stops and its exception for short pools are gone.
+
 ## Outages
 
-Counted in full, one outage would put every robot 75 ticks behind. On a short pool a robot makes up 0.04 a tick, and only in its turns, so the warning would outlast
+Counted in full, one outage would make every robot creep. On a short pool a robot makes that up only in its turns, so the warning would outlast
 the outage by many minutes. So only the first second of a gap counts. That alone would let the first lucky plan after a long gap turn the verdict green. So a robot that
 was told of a failure also needs 1.5 s of driving, which is less than one turn.
 
 ## What is left
 
-- On a short pool a mild crawl shows slowly, since only turns count: 14% of late cameras within two minutes. One robot is enough for the warning.
-- The share of 0.74 suits the default ramps. A robot with a low top speed loses less at that share, and is still named. The words give the measured share.
+- On a short pool a mild crawl shows slowly, since only turns count. One robot is enough for the warning.
+- A robot that keeps over 40% of its speed is green. One that keeps about half is named now and then, as the table shows.
+- For 10 s after a relay has benched its only server for a moment, a verdict with no other finding is `short`.
 - A robot of 0.4.0 gives only its share of all the time wanted. If that is low, the verdict says that it is not known whether it creeps.
 
 No metres changed: the rule only watches.

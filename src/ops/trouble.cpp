@@ -21,6 +21,11 @@ constexpr double kOwnShare = 0.25;
 // A call that is cancelled for being late has taken nearly all of it.
 constexpr double kModelsShare = 0.9;
 constexpr std::uint32_t kDelayWorthNamingMs = 50;
+// Of its turn. At the default ramps, a robot with plans for so much of it keeps half of its speed.
+constexpr std::uint32_t kAmplePercent = 74;
+constexpr const char* kHurried =
+    "its own software gives it a new task, hold or stop more often than every 2 s, and each "
+    "needs a new plan";
 
 // Such as "its camera takes 70 ms, its link 300 ms". Empty if all are short.
 std::string long_delays(const Delays& delays) {
@@ -67,6 +72,14 @@ std::optional<std::string> fault_of(const RobotState& robot, const std::string& 
              "short";
     case wire::TOO_LATE:
       if (const auto own = own_lateness(robot)) return "its plans would come too late: " + *own;
+      if (const Delays& delays = robot.delays();
+          !robot.on_fallback() && delays.model_ms() > 0 &&
+          delays.model_ms() <= kModelsShare * delays.allowed_ms()) {
+        return fmt::format(
+            "its plans come too late to start, though {} usually takes {} ms of the {} allowed; "
+            "check for held-up packets and slow calls",
+            model, delays.model_ms(), delays.allowed_ms());
+      }
       return model + " gives it plans that come too late to start";
     default:
       return std::nullopt;
@@ -93,11 +106,14 @@ wire::Cause cause_of(const RobotState& robot) {
   }
 }
 
+// In a longer hold, nothing shows whether a failure has passed.
+bool is_briefly_held(const RobotState& robot) {
+  return state_of(robot) == kHeld && robot.held_ms() < kPlanlessAfterMs;
+}
+
 std::optional<Trouble> lack_of_plans(const RobotState& robot,
                                      const std::optional<Versions>& served) {
-  // In a longer hold, nothing shows whether the failure has passed.
-  const bool briefly_held = state_of(robot) == kHeld && robot.held_ms() < kPlanlessAfterMs;
-  if (robot.motion() != wire::WAITING && !briefly_held) return std::nullopt;
+  if (robot.motion() != wire::WAITING && !is_briefly_held(robot)) return std::nullopt;
   const auto because = [&](std::string words, bool vague = false) {
     return Trouble{&robot, Trouble::kNoPlans, std::move(words), vague};
   };
@@ -114,6 +130,7 @@ std::optional<Trouble> lack_of_plans(const RobotState& robot,
     return because(*std::move(why));
   }
   if (!lasts || robot.telemetry().last_failure() != log::Hindrance::NO_PLANS) return std::nullopt;
+  if (robot.telemetry().spent().creep().cause() == wire::Spent::STARTING) return because(kHurried);
   if (const auto own = own_lateness(robot)) return because("its turns bring no plan: " + *own);
   return because(
       "its turns bring no plan, and the cause is not known; check that its link carries large "
@@ -173,6 +190,11 @@ std::optional<std::string> fault_of(const RobotState& robot, wire::Spent::Use us
 
 std::string why_it_creeps(const RobotState& robot, const wire::Spent::Creep& creep) {
   if (const auto why = fault_of(robot, creep.cause())) return "at times " + *why;
+  if (creep.cause() == wire::Spent::STARTING) return kHurried;
+  if (creep.percent() >= kAmplePercent) {
+    return "it brakes in each short gap between plans, and speeds up too gently to make that good; "
+           "it needs a higher max_accel, a stop_within_m or a later expiry";
+  }
   const std::uint32_t period_ms = robot.telemetry().frame_period_ms();
   const std::string delays = long_delays(robot.delays());
   // A plan drives until the next one starts, which is a frame later at the soonest.
@@ -190,11 +212,12 @@ std::string why_it_creeps(const RobotState& robot, const wire::Spent::Creep& cre
 
 std::optional<Trouble> creep_of(const RobotState& robot) {
   const wire::Spent& spent = robot.telemetry().spent();
-  if (!wants_to_move(robot)) return std::nullopt;
+  if (!wants_to_move(robot) && !(is_briefly_held(robot) && has_task(robot))) return std::nullopt;
   if (spent.has_creep()) {
     return Trouble{&robot, Trouble::kCreeping,
-                   fmt::format("{} (plans drove {}% of its turn)",
-                               why_it_creeps(robot, spent.creep()), spent.creep().percent())};
+                   fmt::format("{} (plans drove {}% of its turn, at {}% of its top speed)",
+                               why_it_creeps(robot, spent.creep()), spent.creep().percent(),
+                               spent.creep().speed_percent())};
   }
   const auto why = fault_of(robot, spent.recovers_from());
   if (!why) return std::nullopt;

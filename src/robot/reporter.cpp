@@ -1,6 +1,7 @@
 #include "robot/reporter.h"
 
 #include <algorithm>
+#include <utility>
 
 #include "base/build.h"
 #include "log/space.h"
@@ -109,6 +110,8 @@ void Reporter::fill_state(Instant now, wire::Heartbeat& beat) {
     telemetry_.set_hindrance(why);
     next_telemetry_ = now;
   }
+  if (!std::exchange(told_trouble_, tally.timesheet.troubled()) && told_trouble_)
+    next_telemetry_ = now;
   if (now >= next_telemetry_) {
     next_telemetry_ = now + kTelemetryPeriod;
     fill_telemetry(*beat.mutable_telemetry());

@@ -50,6 +50,7 @@ class Reporter {
   wire::Telemetry telemetry_;  // The parts that the Pilot does not know.
   Instant next_telemetry_;
   std::uint64_t told_changes_ = 0;
+  bool told_trouble_ = false;
   wire::SignOff sign_off_;
   wire::Farewell farewell_;
 };

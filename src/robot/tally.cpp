@@ -16,6 +16,10 @@ constexpr Duration kForgottenAfter = 1min;  // Of being parked.
 // Under a lower speed limit the wait runs slower, since the robot is not free to go faster.
 constexpr std::int32_t kSlowLimitUmS = 250'000;
 
+double share_of(std::int32_t speed, std::int32_t top) {
+  return std::min(1.0 * std::abs(speed) / std::max(top, 1), 1.0);
+}
+
 }  // namespace
 
 void Tally::begin_instruction() {
@@ -62,23 +66,25 @@ void Tally::add(Instant tick_start, const guard::Report& report, bool wanting, R
     held_since = held_since.value_or(tick_start);
   }
   pass((1 + report.skipped) * kTickPeriod, report, wanting);
-  const bool moves = report.command && report.command->velocity != Velocity{};
-  const bool came_to_rest = std::exchange(moving_, moves) && !moves;
+  const Velocity velocity = report.command ? report.command->velocity : Velocity{};
+  const double speed =
+      std::max(share_of(velocity.linear_um_s, std::min(top.linear_um_s, report.speed_limit_um_s)),
+               share_of(velocity.angular_urad_s, top.angular_urad_s));
   if (wanting && report.command && report.command->source == guard::Source::kPlan) {
     const bool new_plan = std::exchange(last_plan, report.command->frame) != report.command->frame;
     ++fresh_ticks;
     if (new_plan) ++plans;
     unplanned = {};
     last_failure = Hindrance::NONE;
-    timesheet.add_driven(new_plan);
+    timesheet.add_driven(new_plan, speed);
   } else if (!wanting || report.only_held) {
-    timesheet.start_afresh();
+    timesheet.add_idle(speed);
   } else if (halt_ != Hindrance::NONE) {
-    timesheet.add_halted();
+    timesheet.add_halted(speed);
   } else {
-    timesheet.add_unplanned(relays, came_to_rest);
+    timesheet.add_unplanned(relays, speed);
   }
-  if (moves) advance(report.command->velocity);
+  if (velocity != Velocity{}) advance(velocity);
 }
 
 void Tally::pass(Duration time, const guard::Report& report, bool wanting) {

@@ -19,6 +19,7 @@ namespace leash::robot {
 struct Tally {
   using Reason = log::Hindrance::Reason;
 
+  Velocity top;  // The fastest that the robot is ever commanded.
   std::uint64_t driven_um = 0;
   std::uint64_t advanced_um = 0;  // Under this instruction.
   // For its next metre. Only time in which it has a task and is free to move counts. Parking ends
@@ -55,7 +56,6 @@ struct Tally {
   std::complex<double> since_metre_m_;  // Ahead and to the left, as the robot now faces.
   std::uint64_t unproven_um_ = 0;       // Commanded since the wheels last failed to follow.
   Duration stood_{};                    // The part of the wait since it last moved.
-  bool moving_ = false;
   Duration parked_{};
   Reason halt_ = log::Hindrance::NONE;
   Reason last_fault_ = log::Hindrance::NONE;  // Since its last metre.

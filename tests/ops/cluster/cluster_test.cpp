@@ -208,6 +208,23 @@ TEST_F(Cluster, ACameraThatFallsToHalfItsRateWithLongExposuresIsNamedWithinSixSe
   EXPECT_EQ(status["verdict"]["cause"], "robots_creeping") << status;
 }
 
+TEST_F(Cluster, TasksThatComeTooOftenToDriveOnAreNamed) {
+  start(1, 4, 500ms);
+  for (const Duration every : {500ms, 250ms}) {
+    for (int second = 0; second < 20; ++second) {
+      for (Duration time{}; time < 1s; time += every) {
+        robots_[0].pilot().set_instruction(board_.now(), "go on");
+        board_.run_for(every);
+      }
+      const Json verdict = status_after(0s)["verdict"];
+      if (second < 6) continue;
+      ASSERT_THAT(verdict["level"], testing::AnyOf("warning", "fault")) << verdict;
+      ASSERT_THAT(verdict.dump(), testing::HasSubstr("gives it a new task, hold or stop"));
+    }
+  }
+  EXPECT_EQ(status_after(8s)["verdict"]["level"], "well");
+}
+
 TEST_F(Cluster, ALateCameraIsNamedThoughItIsFast) {
   start(3, 20, 500ms);
   robots_[1].frame_period = 0s;

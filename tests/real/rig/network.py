@@ -68,6 +68,7 @@ class Proxy:
         self.late, self.deaf = None, False  # If `deaf`, the late senders get nothing back.
         self.front = socket.socket(type=socket.SOCK_DGRAM)
         self.front.bind(("127.0.0.1", 0))
+        self.deliver = self.front.sendto  # What sends a datagram on to a node.
         self.port = self.front.getsockname()[1]
         threading.Thread(target=self.run, daemon=True).start()
 
@@ -89,6 +90,6 @@ class Proxy:
                     elif self.passes(False, datagram) and not (
                         self.deaf and clients[ready] in self.late
                     ):
-                        self.front.sendto(datagram, clients[ready])
+                        self.deliver(datagram, clients[ready])
                 except OSError:
                     pass

@@ -60,7 +60,7 @@ def test_a_drain_that_nobody_could_hear_is_not_called_a_death(site):
     time.sleep(8)
     site.robots[0].drives()
     verdict = site.status().stdout.splitlines()[0]
-    assert "dead or cut off" not in verdict.replace("silent (stopped, dead or cut off)", "")
+    assert verdict.endswith("1 of 2 servers is silent (stopped, dead or cut off): server-1.")
 
 
 @pytest.mark.parametrize("part", range(3))

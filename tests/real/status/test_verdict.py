@@ -1,6 +1,7 @@
 """What `leash status` and a watcher say of real fleets."""
 import json
 import random
+import threading
 import time
 
 import pytest
@@ -48,6 +49,58 @@ def test_no_verdict_is_green_while_late_answers_make_robots_crawl(site, late_sha
         time.sleep(1)
     speed = site.metres(start) / 2 / (now() - start)
     need(speed < 0.3, f"the robots did not crawl, but drove at {speed:.2f} m/s")
+    assert [verdict for verdict in verdicts if verdict["level"] in GREEN] == []
+
+
+def verdicts_of_a_crawl(site, page, crawl):
+    """Those of the 15 s after the robots have driven under `crawl` m/s for 8 s."""
+    need(wait_for(lambda: site.metres(now() - 8) < 8 * crawl, 30), "the robots did not crawl")
+    start, verdicts = now(), []
+    for _ in range(15):
+        verdicts.append(json.loads(get(page, "/status.json", 30)[1])["verdict"])
+        time.sleep(1)
+    need(site.metres(start) < 15 * crawl, "the robots did not crawl on")
+    return verdicts
+
+
+def test_no_verdict_is_green_while_tasks_come_too_often_to_drive_on(site):
+    site.server(Kserve(slow(0.3, steady(1))).url, slots=12)
+    robot, page = site.robot().drives(8), site.watch()
+    robot.do("""
+def retask():
+    for task in range(1000):
+        robot.set_task(f"go {task}")
+        time.sleep(0.5)
+threading.Thread(target=retask, daemon=True).start()""")
+    verdicts = verdicts_of_a_crawl(site, page, 0.15)
+    assert [verdict for verdict in verdicts if verdict["level"] in GREEN] == []
+    assert "gives it a new task, hold or stop" in str(verdicts)
+
+
+def test_no_verdict_is_green_while_a_lossy_downlink_holds_packets(make_site):
+    site = make_site(proxied=True)
+    proxy, held, draw = site.proxies[0], [], random.Random(1)
+    site.server(Kserve(slow(0.35, steady(0.5))).url, slots=12)
+    comes_to(site, lambda said: [model["well"] for model in said["models"]] == [1])
+    proxy.late = set()
+    site.robot().drives(4)
+    page = site.watch()
+
+    def hold(datagram, node):
+        if node not in proxy.late:
+            proxy.front.sendto(datagram, node)
+        elif draw.random() > 0.27:
+            held.append((datagram, node))
+
+    def release():
+        while True:
+            time.sleep(draw.uniform(0.03, 0.58))
+            while held:
+                proxy.front.sendto(*held.pop(0))
+
+    proxy.deliver = hold
+    threading.Thread(target=release, daemon=True).start()
+    verdicts = verdicts_of_a_crawl(site, page, 0.1)
     assert [verdict for verdict in verdicts if verdict["level"] in GREEN] == []
 
 
