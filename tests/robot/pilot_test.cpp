@@ -409,5 +409,24 @@ TEST_F(PilotTest, RefusalsNameAHoldOrAHaltAndNotAButtonThatNobodyPressed) {
   EXPECT_EQ(robot.refused(Refusal::kLocalStop), 0);
 }
 
+TEST_F(PilotTest, TheLogBlamesARestraintOnlyWhileItStands) {
+  reach_top_speed();
+  robot.local_stop = true;
+  for (const char* whose : {"a", "a; b", "", "c"}) {
+    pilot.set_restraints(whose);
+    drive_for(1s);
+  }
+  pilot.set_restraints("");
+  board.run_for(kTickPeriod);
+  robot.local_stop = false;
+  drive_for(6s);
+  std::vector<std::string> blamed;
+  for (const log::Record& record : logged(log::Record::kHindrance)) {
+    if (record.hindrance().reason() != log::Hindrance::LOCAL_STOP) continue;
+    blamed.push_back(record.hindrance().restraints());
+  }
+  EXPECT_THAT(blamed, ElementsAre("a", "a; b", "", "c"));
+}
+
 }  // namespace
 }  // namespace leash::robot

@@ -62,7 +62,8 @@ TEST_F(RulesTest, NoBareReleaseCountsFromAnotherComputer) {
   after(5s);
   rules.on_stop(now, 0, live(kPerson), true);
   fault();
-  for (const char* what : {"stop", "fault", "without /stop", "lift", "lift 1"}) {
+  for (const char* what :
+       {"stop", "fault", "without /stop", "lift", "lift ", "without  ", "lift 1"}) {
     EXPECT_FALSE(releases_remotely(what));
   }
   EXPECT_EQ(state()["restraints"].size(), 3U);

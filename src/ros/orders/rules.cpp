@@ -201,7 +201,8 @@ Result<Rules::Release> Rules::on_release(Instant now, const Origin& origin, std:
         what);
   }
   const std::string_view word = what.substr(0, what.find(' '));
-  if (word != what && (word == "lift" || (word == "without" && !what.starts_with("without /")))) {
+  const bool has_id = what.find_first_not_of(" \t\r\n", word.size()) != std::string_view::npos;
+  if (has_id && (word == "lift" || (word == "without" && !what.starts_with("without /")))) {
     return lift_named(word, what.substr(word.size()));
   }
   return fail(R"({:?} is not "stop", "fault", "lift" and an id, or "without" and a stop topic)",

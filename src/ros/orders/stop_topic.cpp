@@ -26,6 +26,7 @@ constexpr Duration kGrace = 1s;
 
 std::string_view words_for(StopTopic::State state) {
   if (state == StopTopic::State::kPressed) return "says true";
+  if (state == StopTopic::State::kUnheard) return "has only just been found";
   return state == StopTopic::State::kRemote ? "is on another computer" : "does not repeat false";
 }
 
