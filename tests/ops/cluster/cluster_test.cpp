@@ -134,6 +134,20 @@ TEST_F(Cluster, AShortPoolIsToldFromDeadServersAndFromDrainedOnes) {
             "3 of 7 servers are silent (stopped, dead or cut off): s1, s2, s3.");
 }
 
+TEST_F(Cluster, DISABLED_AnAmplePoolIsNotCalledShortAfterItsServersWereSlow) {
+  start(2, 8, 500ms);
+  for (const Duration slow_for : {1s, 2s, 3s, 5s, 8s}) {
+    for (rig::TestServer& server : servers_) server.latency = 800ms;
+    status_after(slow_for);
+    for (rig::TestServer& server : servers_) server.latency = 380ms;
+    for (int second = 0; second < 20; ++second) {
+      const Json verdict = status_after(1s)["verdict"];
+      EXPECT_NE(verdict["level"], "short") << slow_for / 1s << " s, then " << second << verdict;
+    }
+  }
+  EXPECT_EQ(status_after(1s)["verdict"]["level"], "well");
+}
+
 TEST_F(Cluster, ARelayThatWasCutOffWhileAServerDrainedHearsOfItFromTheOthers) {
   start(12, 8, 500ms);
   Relay& relay = steering();
