@@ -95,7 +95,7 @@ have the same spread over more seeds, in metres per server-second:
 | `batching`, 400 cells | 5 | 10.9 | 10.8 |
 
 On a short pool, jammed robots keep their turns, so the result hangs on how soon a cell jams. Two builds with the same logic drove 6.80 and 3.74 on seed 1 of `batching`,
-probably because their names, which heartbeats carry, differ in length. **One seed repeats only on one build.**
+because their names, which heartbeats carry, differed in length. The simulator now sends a fixed name ([bugs/radios-and-places.md](bugs/radios-and-places.md)).
 
 Seed 1 of `cameras` under other radios, with the prototype's share first: all but infinite, 100 and 100%; no crowded cell, 24 and 22%; twice the rates,
 68 and 68%; no marks, 24 and 25%.

@@ -21,8 +21,8 @@ class Bench {
         relay(scenario.relays.nodes.first),
         server(scenario.relays.nodes.end),
         media(scenario, 0, 1, [this](Burst burst) {
-          burst.leg == Leg::kArrived ? arrived.push_back(std::move(burst))
-                                     : media.take(std::move(burst));
+          if (burst.leg == Leg::kArrived) return arrived.push_back(std::move(burst));
+          media.take(std::move(burst));
         }) {}
 
   void send(Duration at, NodeIndex from, NodeIndex to, std::size_t packets, bool marked = false,

@@ -51,6 +51,16 @@ TEST(Places, RobotsWithNoRelayInReachStand) {
   EXPECT_EQ(run.report.places.at("isle").metres, 0);
 }
 
+TEST(Places, AFaultOfTheSteeringRelaysStrikesASmallPlaceToo) {
+  const Simulated run(fmt::format(R"({}
+    faults = [{{kind = "kill", target = "relays:steering", at_s = 8}}]
+    places = [{{name = "large"}}, {{name = "small"}}]
+    robots = [{{name = "many", place = "large", count = 10, trip_m = [99]}}, {{place = "small", count = 1, trip_m = [99]}}]
+    servers = [{{name = "some", place = "large", count = 20}}, {{place = "small", count = 2}}])",
+                                  kHead));
+  EXPECT_EQ(run.report.relay_moves, 11);
+}
+
 TEST(Radios, AFailedAccessPointStopsItsRobotsUntilItIsBack) {
   const Simulated run(two_sites("{kind = 'radio_down', target = 'wifi:0', at_s = 5, for_s = 4}"));
   EXPECT_GT(run.report.places.at("b").wait_max_s, 3);
@@ -98,6 +108,16 @@ TEST(Figures, PastFramesGoWithEachFrame) {
                   static_cast<double>(plain.report.costs.at("robots").sent_bytes),
               3, 0.4);
   EXPECT_LT(past.report.unused_frame_share, 0.1);
+}
+
+TEST(Figures, AGoalImageIsNoUnusedFrame) {
+  const auto unused = [](std::string_view keys) {
+    return Simulated(fmt::format("{}robots = {{count = 10, trip_m = [2], frame_kb = 8 {}}}\n"
+                                 "servers = {{count = 20, tail_share = 0}}",
+                                 kHead, keys))
+        .report.unused_frame_share;
+  };
+  EXPECT_NEAR(unused(", goal_kb = 50"), unused(""), 0.08);
 }
 
 TEST(Figures, EachChangeOfRelayCounts) {

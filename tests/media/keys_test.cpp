@@ -55,6 +55,17 @@ TEST(Keys, ANodeIsGivenOnlyTheRelaysThatItsConfigWouldList) {
   EXPECT_EQ(scenario.resolve("relays").value().size(), 3);
 }
 
+TEST(Keys, ServersThatAreNotSharedServeNoRobotOfAnotherPlace) {
+  const Scenario scenario = parse_scenario(R"(
+    places = [{name = "keeps", shares_servers = false}, {name = "has-none", relays = 1, shares_servers = false},
+              {name = "yard", relays = 0}]
+    paths = [{between = ["yard", "keeps"]}, {between = ["yard", "has-none"]}]
+    robots = [{place = "yard"}]
+    servers = [{place = "keeps"}])")
+                                .value();
+  EXPECT_THAT(scenario.first_relays(0), ElementsAre(scenario.places[1].relays.first));
+}
+
 TEST(Keys, WithNoPlacesARelayThatJoinsLateIsGivenEveryFounder) {
   const Scenario scenario = parse_scenario("relays = {count = 5, join_at_s = [9]}").value();
   EXPECT_EQ(scenario.first_relays(scenario.relays.nodes.end - 1).size(), 5);
@@ -87,6 +98,8 @@ TEST(Keys, AnErrorGivesFileLineKeyAndMend) {
            {"[[radios]]\n[[robots]]\nradios = ['wif']",
             R"(s.toml:3: robots.radios: no radio is named "wif"; did you mean "wifi"?)"},
            {"[[radios]]\n[[robots]]\nradios = ['wifi', 'wifi']", "twice"},
+           {fault("kind = 'radio_down', target = 'wifi', every_s = 1e-5") + "[[radios]]",
+            "s.toml:1: faults.every_s: must be at least 0.1"},
            {"[[robots]]\nradios = ['wifi']", "add a [[radios]] table"},
            {"[[robots]]\nplace = 'a'",
             "s.toml:2: robots.place: no place is named \"a\"; add a [[places]]"},

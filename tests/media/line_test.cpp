@@ -98,6 +98,17 @@ TEST(Line, TheSlowestRateFaultHoldsUntilItIsUndone) {
               ElementsAre(Pair(0s, 1), Pair(1002ms, 1), Pair(2001ms, 1), Pair(3s, 1)));
 }
 
+// A carrier that reads its socket late must be able to say so.
+TEST(Media, ABurstThatIsTakenAfterItsTimeIsSaidToBeLate) {
+  Bench bench("[[radios]]");
+  bench.media.advance(1s);
+  const auto take = [&](Duration at) {
+    return bench.media.take({{.at = at, .to = bench.relay}, "x"});
+  };
+  EXPECT_EQ(take(900ms), 100ms);
+  EXPECT_EQ(take(1100ms), 0s);
+}
+
 TEST(Line, ARobotReachesAFarRelayByItsRadioAndThenItsLine) {
   Bench bench(R"(
     places = [{name = "site", relays = 0, line_mbit_s = 8}, {name = "zone"}]

@@ -152,7 +152,7 @@ TEST(Aim, SteeringRelaysCountThoughRobotsHavePiledUpOnAnother) {
       parse_scenario("faults = [{at_s = 5, kind = 'kill', target = 'relays:steering:50%'}]")
           .value();
   const auto struck = [&](const std::vector<std::uint32_t>& robots) {
-    return Scenario::aim(scenario.faults[0], robots);
+    return scenario.aim(scenario.faults[0], robots);
   };
   EXPECT_EQ(struck({0, 3, 100, 120, 1200, 90, 110, 0, 130}), RelaySet(0b11100));
   EXPECT_EQ(struck({2, 3, 400}), RelaySet(0b100));

@@ -66,6 +66,7 @@ struct PoolUse {
   Service total;
   Duration wasted{};
   std::int64_t frames_served = 0;  // They reached a model.
+  std::int64_t goals_served = 0;   // Trips that began in the measured time, and had such a frame.
   std::int64_t relay_moves = 0;
   std::vector<Stay> stays;  // Of the whole run.
   std::map<std::string, Service> by_relay;

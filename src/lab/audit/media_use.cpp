@@ -37,6 +37,11 @@ std::vector<std::string> caveats_on(const lab::Scenario& scenario, records::Punc
         100 * ratio(carriers.late, carriers.deliveries), records::Punctuality::kLate / 1ms,
         carriers.missed));
   }
+  if (carriers.restarted) {
+    caveats.emplace_back(
+        "A machine rejoined the run. The radios and lines that it ran carried nothing while it was "
+        "down, even for other machines, and their figures lack all that came before");
+  }
   return caveats;
 }
 
@@ -58,8 +63,9 @@ MediaUse sum_media_use(const lab::Scenario& scenario,
       MediaUse::Line& line = all.lines[scenario.places[use.place].name];
       (use.inward ? line.inward : line.outward) = figures_of(use, scenario.duration);
     }
-    for (const auto [deliveries, late, missed] : host.punctuality) {
-      carriers = {carriers.deliveries + deliveries, carriers.late + late, carriers.missed + missed};
+    for (const auto [deliveries, late, missed, restarted] : host.punctuality) {
+      carriers = {carriers.deliveries + deliveries, carriers.late + late, carriers.missed + missed,
+                  carriers.restarted || restarted};
     }
   }
   all.caveats = caveats_on(scenario, carriers);

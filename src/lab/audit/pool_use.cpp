@@ -1,3 +1,5 @@
+#include <set>
+
 #include "lab/audit/figures.h"
 
 namespace leash::audit {
@@ -77,13 +79,21 @@ PoolUse measure_pool_use(const Evidence& evidence, Progress& progress) {
   }
 
   const std::map<FrameKey, Drive> drives = drives_of(evidence);
+  std::set<Duration> trips_served;
   for (const auto& [key, trail] : evidence.trails()) {
     const auto drive = drives.find(key);
     const Credit* credit = drive == drives.end() ? nullptr : drive->second.credit;
     if (credit && measured.contains(drive->second.span.from)) {
       add_to_budget(trail, *credit, drive->second.span, use.budget);
     }
-    if (!trail.jobs.empty() && measured.contains(trail.jobs.front().span.from)) ++use.frames_served;
+    if (!trail.jobs.empty() && measured.contains(trail.jobs.front().span.from)) {
+      ++use.frames_served;
+      const auto later =
+          std::ranges::upper_bound(progress.wanting, trail.jobs.front().span.from, {}, &Span::from);
+      if (later != progress.wanting.begin() && measured.contains(later[-1].from)) {
+        trips_served.insert(later[-1].from);
+      }
+    }
     for (auto [server, span, share] : trail.jobs) {
       if (span.to == Duration::max()) span.to = evidence.run.end_after(server, span.from);
       serve(span, &Service::server, share);
@@ -99,6 +109,7 @@ PoolUse measure_pool_use(const Evidence& evidence, Progress& progress) {
       }
     }
   }
+  use.goals_served = std::ssize(trips_served);
   return use;
 }
 

@@ -60,9 +60,10 @@ Media::Media(const Scenario& scenario, std::size_t part, std::size_t parts, cons
   }
 }
 
-void Media::take(Burst burst) {
+Duration Media::take(Burst burst) {
   const std::size_t medium = medium_of(scenario_, burst);
-  burst.at = std::max(burst.at, now_);
+  const Duration overdue = std::max(now_ - burst.at, Duration::zero());
+  burst.at += overdue;
   if (is_by_air(burst.leg)) radios_[medium]->keep_order(burst);
   if (vacant_.empty()) {
     vacant_.push_back(bursts_.size());
@@ -71,6 +72,7 @@ void Media::take(Burst burst) {
   expect(burst.at, Event::Kind::kBurst, medium, vacant_.back());
   bursts_[vacant_.back()] = std::move(burst);
   vacant_.pop_back();
+  return overdue;
 }
 
 void Media::take(Duration now, Drive drive) {

@@ -43,8 +43,8 @@ class Media {
   Media(const Scenario& scenario, std::size_t part, std::size_t parts, const Outlet& outlet);
 
   // Give them in the order of their sending. A burst's time may be to come; one that is past is
-  // now.
-  void take(Burst burst);
+  // now. Returns how much later that has made it.
+  Duration take(Burst burst);
   void take(Duration now, Drive drive);
   // Lets everything up to and including `now` happen.
   void advance(Duration now);

@@ -84,7 +84,9 @@ auto other_fields(Is<CellUse> auto& r) {
 auto other_fields(Is<LineUse> auto& r) {
   return std::tie(r.place, r.inward, r.carried_bytes, r.dropped_bytes);
 }
-auto other_fields(Is<Punctuality> auto& r) { return std::tie(r.deliveries, r.late, r.missed); }
+auto other_fields(Is<Punctuality> auto& r) {
+  return std::tie(r.deliveries, r.late, r.missed, r.restarted);
+}
 
 using google::protobuf::internal::WireFormatLite;
 using google::protobuf::io::CodedInputStream;

@@ -150,6 +150,7 @@ struct Punctuality {
   std::int64_t deliveries = 0;
   std::int64_t late = 0;
   std::int64_t missed = 0;  // Messages that were lost on their way to it.
+  bool restarted = false;   // Its machine rejoined the run, so its radios and lines began afresh.
 };
 
 // Everything about one robot. Each list is in the order of `at`.

@@ -42,12 +42,13 @@ class Carrier {
     socklen_t size = sizeof counts;
     ::getsockopt(socket_, SOL_SOCKET, SO_MEMINFO, counts.data(), &size);
     punctuality_.missed = counts[SK_MEMINFO_DROPS];
+    punctuality_.restarted = carriers_.restarted;
     records.write(punctuality_);
   }
 
  private:
   void read() {
-    for (int count = 0; count < kMostReadAtOnce; ++count) {
+    for (int turn = 0; turn < kMostReadAtOnce; ++turn) {
       const ssize_t size = ::recv(socket_, buffer_.data(), buffer_.size(), MSG_DONTWAIT);
       if (size < 0) break;
       open({buffer_.data(), static_cast<std::size_t>(size)});
@@ -91,7 +92,9 @@ class Carrier {
       const Duration at = burst.at;
       arrivals_.emplace(at, std::move(burst));
     } else if (next == index_) {
-      media_.take(std::move(burst));
+      // Its delivery will seem punctual, however long it waited to be read.
+      const bool measured = site_.scenario.measures(burst.at);
+      if (media_.take(std::move(burst)) > records::Punctuality::kLate && measured) count(true);
     } else {
       carriers_.send(next, burst, burst.bytes);
     }
@@ -115,8 +118,12 @@ class Carrier {
                      .via = carriers_.stand_in_for({burst.from, burst.interface}).ip},
                     burst.bytes);
     if (!site_.scenario.measures(burst.at)) return;
+    count(site_.clock.now() - burst.at > records::Punctuality::kLate);
+  }
+
+  void count(bool late) {
     ++punctuality_.deliveries;
-    if (site_.clock.now() - burst.at > records::Punctuality::kLate) ++punctuality_.late;
+    if (late) ++punctuality_.late;
   }
 
   void read_odometers() {

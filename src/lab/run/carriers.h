@@ -46,7 +46,8 @@ struct Carriers {
   [[nodiscard]] io::Address stand_in_for(LinkEnd end) const;
   [[nodiscard]] std::optional<LinkEnd> behind(const io::Address& stand_in) const;
 
-  std::uint64_t run = 0;  // The same on every machine.
+  std::uint64_t run = 0;   // The same on every machine.
+  bool restarted = false;  // This machine has rejoined the run.
   std::vector<io::Address> addresses;
   // With several machines each has one carrier, and this says whose each node is.
   std::vector<std::size_t> of_node;

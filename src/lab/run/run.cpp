@@ -132,6 +132,7 @@ class RunSetup {
   Result<> bind_carriers() {
     Carriers& carriers = site_.carriers;
     carriers.run = stable_hash(scenario_.text);
+    carriers.restarted = share_.rejoin;
     if (placement_) {
       carriers.addresses = placement_->carrier_addresses(scenario_);
       carriers.of_node = placement_->machine_of;

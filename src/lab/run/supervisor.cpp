@@ -65,7 +65,7 @@ Result<> Supervisor::follow_scenario(Duration time) {
 Result<> Supervisor::make(const FaultEvent& event) {
   const Fault& fault = scenario_.faults[event.fault];
   if (fault.steering && event.made) {
-    site_.struck[event.fault] = Scenario::aim(fault, relay_counts_.robots());
+    site_.struck[event.fault] = site_.scenario.aim(fault, relay_counts_.robots());
   }
   std::vector<NodeIndex> targets;
   std::ranges::copy_if(site_.nodes, std::back_inserter(targets),

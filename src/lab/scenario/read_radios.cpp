@@ -113,6 +113,9 @@ void read_cells_struck(config::Table& table, const Scenario& scenario, Fault& fa
                               "0; write it like {1}:0 or {1}:0-{3}",
                               target, radio.name, radio.cells, radio.cells - 1));
   }
+  if (fault.every > 0s && fault.every < 100ms) {
+    table.refuse("every_s", "must be at least 0.1 for an access point, or 0 for one failure");
+  }
   fault.medium = *found;
   fault.cells = *cells;
 }

@@ -75,6 +75,11 @@ struct RobotGroup {
 
   // Of all the images that go with one frame.
   [[nodiscard]] std::size_t image_bytes() const { return (1 + views + past_frames) * frame_bytes; }
+  // All of a burst's bytes if it is as large as a piece of a frame, and otherwise none.
+  [[nodiscard]] std::int64_t counted_as_frame(std::size_t bytes) const {
+    const std::size_t least = std::min(image_bytes(), wire::kMaxDatagramBytes);
+    return bytes < least ? 0 : static_cast<std::int64_t>(bytes);
+  }
 };
 
 // How `leash run` connects a server to the fake model. The simulator always uses kBuiltin.
@@ -202,7 +207,7 @@ struct Scenario {
   // GROUP, GROUP:3, GROUP:0-39 or GROUP:25%.
   [[nodiscard]] Result<NodeRange> resolve(std::string_view target) const;
   // The relays that a `steering` fault strikes, given how many robots each relay has now.
-  [[nodiscard]] static RelaySet aim(const Fault& fault, std::span<const std::uint32_t> robots);
+  [[nodiscard]] RelaySet aim(const Fault& fault, std::span<const std::uint32_t> steered) const;
   // The lowest of the `speed_limit` faults that are in force, or guard::kNoSpeedLimit.
   [[nodiscard]] std::int32_t speed_limit_um_s(NodeIndex robot, Duration time) const;
   // Whose addresses `node` starts with. A relay has all the founders of its place. Another node has

@@ -1,7 +1,6 @@
 // Counts the bytes of frames that a robot sends. It goes by size alone, so it holds for any format.
 #pragma once
 
-#include <algorithm>
 #include <cstddef>
 #include <cstdint>
 
@@ -13,9 +12,7 @@ namespace leash::lab {
 inline std::int64_t counted_as_frame(const Scenario& scenario, NodeIndex sender, Duration time,
                                      std::size_t bytes) {
   if (sender >= scenario.robot_count() || !scenario.measures(time)) return 0;
-  const std::size_t least =
-      std::min(scenario.robot_group(sender).image_bytes(), wire::kMaxDatagramBytes);
-  return bytes < least ? 0 : static_cast<std::int64_t>(bytes);
+  return scenario.robot_group(sender).counted_as_frame(bytes);
 }
 
 }  // namespace leash::lab
