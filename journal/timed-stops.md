@@ -24,11 +24,30 @@ The last three rows are 30,000 stops on each of the 17 sound drives of `tests/ho
 The wrong guess was that one stop's shape is enough. At 10 Hz, counts of 3.5 cm can read 1.05, 0.7, 0.7, 0.35, 0.35, 0 on a sound base, which is a loaded
 robot's fall exactly. Only the readings before the stop show that this odometry is rough. Nearly all the false halts were on those counts.
 
+## Stops that follow a plan's own slowing
+
+Those drives all stopped from a steady or rising speed, with the full brake. A second model of the base gave 24 kinds of odometry ten kinds of ride, and found
+[false halts](bugs/slowing-plan-passes-for-slow-stop.md). The cells are halts in about 660 eased stops, each after a plan that slowed at 0.75 to 3 m/s².
+
+| the fall is timed from | motors of 100 ms, mean of 100 ms | 180 ms late, at 10 Hz |
+| --- | --- | --- |
+| the highest reading near the lease's end | 18 | 118 |
+| that, but no more than the last command | 0 | 5 |
+| that, in the command's direction, and only if the command is fast enough to time | 0 | 0 |
+
+Two rarer halts remained. A lagging hump from before a short lease was taken for the stop's start, so the peak is now sought before the lease's end only if the speed
+was already falling. And coarse counts are a larger share of a slow stop than of the ride before it, so roughness is a share of the stop's own speed. After
+that, no odometry within `lag_ms` halted a robot in about 27,000 stops each, with bursts, jitter, losses, reversals and turns. A mean of 330 ms under `lag_ms = 300` still
+blurred a short, slow lease into the brake before it, twice in 733 stops. So one stop from under 4.5 times the noise no longer halts a robot alone.
+
+Taking the commands' own roughness off the odometry's was built, and lost. On a ride that is all jolts, it halted a base of 530 ms in 81% of its stops, against 47%, and
+one of 470 ms in 27%, against 1%. But it also halted sound bases at the edge of `lag_ms`: motors of 100 ms behind a mean of 200 ms went from 0 to 26 times in 493 eased stops.
+
 ## What it does not find
 
 - At the default lag, falls of up to about 430 ms, which a filter could explain. A lower `lag_ms` finds them, and the export now shows what to set.
 - Stops that a fresh plan cuts short, or follows within about 0.2 s of rest. At expiry 500 that is most.
 - Stops from under three times the noise, and wheels that slide.
-- A ride that is all jolts counts as rough, so it needs slower stops, or more of them.
+- A ride that is all jolts counts as rough, so it needs slower stops, or more of them: about two of 530 ms, and over a hundred of 470.
 
 It changes no command of a sound robot, so it costs no metres.

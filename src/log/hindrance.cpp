@@ -36,7 +36,8 @@ std::string_view describe(Hindrance::Reason reason) {
        "whether a joystick drove it"},
       {Hindrance::BASE_STOPS_SLOWLY,
        "the base takes over 300 ms to stop, so lighten its load, check its brakes, or limit "
-       "its speed; `leash log show` has each stop's time"},
+       "its speed; if only its odometry is that slow, raise [odometry] lag_ms; `leash log show` "
+       "has each stop's time"},
       {Hindrance::BASE_ASTRAY,
        "the wheels do not follow their commands: they are blocked or pushed, or a joystick "
        "or collision monitor overrides them"},

@@ -52,7 +52,13 @@ class Bench {
     for (const Instant end = now_ + span; now_ < end; now_ += 10ms, ++loops_) {
       if (loops_ % 2 == 0 && !frozen) {
         const bool planned = micro != 0 && !fault();
-        told_ = guard::step_toward({}, told_, planned ? on_axis(micro) : Velocity{});
+        if (planned) {
+          told_ = guard::step_toward(limits, told_, on_axis(micro));
+          braked_ = 0;
+        } else {
+          if (braked_ == 0) easing_ = easing();
+          told_ = guard::ease(limits, told_, easing_, ++braked_);
+        }
         const auto unplanned = told_ == Velocity{} ? Source::kStop : Source::kBrake;
         check.on_command(told_at_ = now_, told_, planned ? Source::kPlan : unplanned);
       }
@@ -92,6 +98,7 @@ class Bench {
   }
 
   Drive drive;
+  guard::Limits limits;
   FollowingCheck check{{}};
   Spoil spoil = kSound;
   bool frozen = false;
@@ -106,6 +113,10 @@ class Bench {
     for (int i = 0; i < 12; ++i) sum += random_.uniform();
     return sum;
   }
+  [[nodiscard]] guard::Easing easing() const {
+    if (limits.stop_within_um == 0) return guard::no_easing(limits);
+    return guard::easing_from(limits, told_, 0);
+  }
   [[nodiscard]] Velocity on_axis(std::int32_t micro) const {
     return drive.turns ? Velocity{0, micro} : Velocity{micro, 0};
   }
@@ -115,6 +126,8 @@ class Bench {
   int loops_ = 0;
   Velocity told_;
   Instant told_at_;
+  guard::Easing easing_;
+  Tick braked_ = 0;
   double travelled_ = 0;
   double counted_ = 0;
   double limited_ = 0;
@@ -189,6 +202,54 @@ TEST(TimedStops, NoSoundBaseRaisesAnAlarmInThousandsOfStopsAndEachFastOneIsTimed
     }
     EXPECT_GE(bench.stops.size(), fast) << i;
   }
+}
+
+// Lagging odometry shows the plan's slowing and the ease as one long fall.
+TEST(TimedStops, NoSoundBaseRaisesAnAlarmThoughItsPlansSlowOrReverseJustBeforeAnEasedStop) {
+  const std::vector<Drive> drives = sound_drives();
+  for (std::size_t i = 0; i < drives.size(); ++i) {
+    Bench bench(drives[i], i);
+    bench.limits.stop_within_um = 150'000;
+    Random random(i);
+    const double top = drives[i].turns ? 1.5 : 1;
+    for (int stop = 0; stop < 500; ++stop) {
+      bench.run(top, 1s);
+      stop_from(bench, random.uniform(-0.5, 1) * top, from_seconds(random.uniform(0.02, 0.5)));
+      ASSERT_FALSE(bench.fault()) << "drive " << i << ", stop " << stop;
+    }
+    EXPECT_GT(bench.stops.size(), 30) << i;
+  }
+}
+
+TEST(TimedStops, AMeanOfTenReadingsAt30HzIsSoundOnceItsLagIsStated) {
+  Bench bench({.motor_lag_s = 0.05, .window = 33, .loops_a_reading = 3});
+  bench.check = FollowingCheck({.lag = 300ms});
+  for (int stop = 0; stop < 50; ++stop) stop_from(bench, 1);
+  EXPECT_FALSE(bench.fault());
+  EXPECT_EQ(bench.stops.size(), 50);
+
+  // So long a mean blurs a short, slow lease into the brake before it.
+  bench.limits.stop_within_um = 150'000;
+  for (Duration lease = 100ms; lease < 300ms; lease += kTickPeriod) {
+    bench.run(1, 1s);
+    bench.run(0.01, 240ms);
+    stop_from(bench, 0.3, lease);
+    ASSERT_FALSE(bench.fault()) << lease.count();
+    stop_from(bench, 1);
+  }
+}
+
+// Each lease begins two ticks after the last one ended.
+TEST(TimedStops, ALoadedBaseWhoseRideIsAllJoltsHaltsWithinThreeStops) {
+  Bench bench({.limiter_per_s2 = 1 / 0.53});
+  for (int stop = 0; stop < 3; ++stop) {
+    for (int lease = 0; lease < 15; ++lease) {
+      bench.run(0, 40ms);
+      bench.run(1, 200ms);
+    }
+    bench.run(0, 1s);
+  }
+  EXPECT_EQ(bench.fault(), Hindrance::BASE_STOPS_SLOWLY);
 }
 
 TEST(TimedStops, AStopIsTimedFromTheLeasesEndAndLagPutsItOffButDoesNotDrawItOut) {

@@ -53,7 +53,7 @@ bool FollowingCheck::Shortfall::add(const Step& step) {
 }
 
 void FollowingCheck::on_command(Instant sent, Velocity velocity, guard::Source source) {
-  stops_.on_command(sent, source);
+  stops_.on_command(sent, velocity, source);
   sent_[next_] = {sent, velocity};
   next_ = (next_ + 1) % sent_.size();
   if (velocity == Velocity{}) return;

@@ -12,13 +12,16 @@ namespace {
 constexpr guard::TickGrid kPeriods{};
 // A speed is the mean of this many periods on each side too, so that coarse counts even out.
 constexpr Tick kSmoothing = 2;
-// The speed that a stop began from is sought from this many periods before it.
+// Readings that are far apart show a fall from this many periods before it began.
 constexpr Tick kBefore = 6;
 // Counts may be held back for nearly this long, so a shorter rest is not believed.
 constexpr Tick kQuiet = 7;
 constexpr Duration kLongestOdometryGap = 200ms;
 // Times the noise, this is the least speed whose fall can be timed.
 constexpr double kTimedFrom = 3;
+// Below this many, a filter can blur a short lease into the stop before it, so one stop is no
+// proof.
+constexpr double kProvenFrom = 4.5;
 constexpr double kHigh = 0.8;
 constexpr double kLow = 0.2;
 // Rough odometry gets the benefit of this much doubt, times its roughness.
@@ -28,13 +31,14 @@ constexpr Duration kMostExcess = 60ms;
 
 }  // namespace
 
-void StopTimer::on_command(Instant sent, guard::Source source) {
+void StopTimer::on_command(Instant sent, Velocity velocity, guard::Source source) {
   if (source == guard::Source::kPlan) {
     if (stop_) stop_->resumed = std::min(stop_->resumed, sent);
-    driven_at_ = sent;
-  } else if (const std::optional<Instant> driven = std::exchange(driven_at_, std::nullopt)) {
+    next_stop_ = {sent + kTickPeriod, velocity};
+  } else if (next_stop_) {
+    stop_ = std::exchange(next_stop_, std::nullopt);
     // A zero after a silence shows that the base was left to stop by itself.
-    stop_ = {source == guard::Source::kBrake ? sent : *driven + kTickPeriod};
+    if (source == guard::Source::kBrake) stop_->lease_end = sent;
   }
 }
 
@@ -42,12 +46,12 @@ void StopTimer::on_odometry(Instant measured, Speeds speeds) {
   const Tick before = known_until_;
   extend(measured, speeds);
   if (!stop_ || known_until_ == before) return;
-  const auto [lease_end, resumed] = *stop_;
-  const Tick last = kPeriods.tick_at(std::min(measured, resumed)) - kSmoothing - 1;
-  const bool is_known = kPeriods.tick_at(lease_end) - kBefore >= earliest();
-  if (!is_known || measured >= resumed) stop_.reset();
+  const Stop stop = *stop_;
+  const Tick last = kPeriods.tick_at(std::min(measured, stop.resumed)) - kSmoothing - 1;
+  const bool is_known = kPeriods.tick_at(stop.lease_end) - kBefore >= earliest();
+  if (!is_known || measured >= stop.resumed) stop_.reset();
   // A lagging speed may yet rise.
-  if (is_known && kPeriods.start_of(last) >= lease_end + tolerance_.lag) time(lease_end, last);
+  if (is_known && kPeriods.start_of(last) >= stop.lease_end + tolerance_.lag) time(stop, last);
 }
 
 std::optional<robot::TimedStop> StopTimer::take_stop() {
@@ -88,60 +92,67 @@ Tick StopTimer::earliest() const {
 double StopTimer::speed_in(Tick tick, std::size_t axis) const {
   const double distance = covered_by_[(tick + kSmoothing + 1) % kRemembered][axis] -
                           covered_by_[(tick - kSmoothing) % kRemembered][axis];
-  return std::abs(distance) / to_seconds((2 * kSmoothing + 1) * kTickPeriod);
+  return distance / to_seconds((2 * kSmoothing + 1) * kTickPeriod);
 }
 
 // How far the speeds of the second before that period strayed from a smooth course, as a share of
-// them. It is 1 if they cannot tell.
-double StopTimer::roughness_before(Tick end, std::size_t axis) const {
+// them, or of the stop's `peak` if that is less. It is 1 if they cannot tell.
+double StopTimer::roughness_before(Tick end, std::size_t axis, double peak) const {
   constexpr Tick kApart = 2 * kSmoothing + 1;
   double strayed = 0;
   double sum = 0;
   for (Tick tick = std::max(end - kTicksPerSecond, earliest() + 2 * kApart); tick < end; ++tick) {
     const double middle = speed_in(tick - kApart, axis);
     strayed += std::abs(speed_in(tick, axis) - 2 * middle + speed_in(tick - 2 * kApart, axis));
-    sum += middle;
+    sum += std::min(std::abs(middle), peak);
   }
   return strayed < sum ? strayed / sum : 1;
 }
 
 // Nothing while the axis still moves.
-std::optional<StopTimer::Fall> StopTimer::fall_of(std::size_t axis, Instant lease_end,
+std::optional<StopTimer::Fall> StopTimer::fall_of(std::size_t axis, const Stop& stop,
                                                   Tick last) const {
-  const Tick first = kPeriods.tick_at(lease_end) - kBefore;
+  // Lagging odometry still shows what the plan did before the stop: a higher speed, or the other
+  // way. Only the fall from the plan's last command is the base's doing.
+  const double told = 1e-6 * (stop.told.*kAxes[axis]);
+  const auto onward = [&](Tick tick) { return std::copysign(1, told) * speed_in(tick, axis); };
+  const Tick first = kPeriods.tick_at(stop.lease_end) - kSmoothing;
   double peak = 0;
-  for (Tick tick = first; tick <= last; ++tick) peak = std::max(peak, speed_in(tick, axis));
+  for (Tick tick = first; tick <= last; ++tick) peak = std::max(peak, onward(tick));
+  if (peak == onward(first)) peak = std::max(peak, onward(first + kSmoothing - kBefore));
+  peak = std::min(peak, std::abs(told));
   if (peak < kTimedFrom * 1e-6 * (tolerance_.noise.*kAxes[axis])) return Fall{};
 
   const auto last_above = [&](double share) {
     Tick tick = last;
-    while (speed_in(tick, axis) <= share * peak) --tick;
+    while (onward(tick) <= share * peak) --tick;
     return tick;
   };
   if (last_above(kLow) > last - kQuiet) return std::nullopt;
   const auto falls_to = [&](double share) {
     const Tick tick = last_above(share);
-    const double above = speed_in(tick, axis);
-    const double part = (above - share * peak) / (above - speed_in(tick + 1, axis));
-    return to_seconds(kPeriods.start_of(tick) - lease_end) + (0.5 + part) * to_seconds(kTickPeriod);
+    const double above = onward(tick);
+    const double part = (above - share * peak) / (above - onward(tick + 1));
+    return to_seconds(kPeriods.start_of(tick) - stop.lease_end) +
+           (0.5 + part) * to_seconds(kTickPeriod);
   };
   // A stray count or a noisy tail tilts the line too, but adds little to the distance.
   double distance = 0;
   for (Tick tick = last_above(kHigh) + 1; tick <= last; ++tick) {
-    distance += speed_in(tick, axis) * to_seconds(kTickPeriod);
+    distance += onward(tick) * to_seconds(kTickPeriod);
   }
   const double braking_s = std::min((falls_to(kLow) - falls_to(kHigh)) / (kHigh - kLow),
                                     2 * distance / (kHigh * kHigh * peak));
   const double took_s = std::max(falls_to(kHigh) + kHigh * braking_s, 0.0);
   return Fall{peak, from_seconds(took_s), from_seconds(std::min(braking_s, took_s)),
-              from_seconds(kDoubtS * roughness_before(first + kBefore - kSmoothing, axis))};
+              from_seconds(kDoubtS * roughness_before(first, axis, peak))};
 }
 
-void StopTimer::time(Instant lease_end, Tick last) {
-  robot::TimedStop stop{.lease_end = lease_end};
+void StopTimer::time(const Stop& begun, Tick last) {
+  robot::TimedStop stop{.lease_end = begun.lease_end};
   Duration excess{};
   for (std::size_t axis = 0; axis < kAxes.size(); ++axis) {
-    const std::optional<Fall> fall = fall_of(axis, lease_end, last);
+    const std::optional<Fall> fall = fall_of(axis, begun, last);
     if (!fall) return;
     stop.from.*kAxes[axis] = static_cast<std::int32_t>(fall->from * 1e6);
     stop.took = std::max(stop.took, fall->took);
@@ -150,7 +161,9 @@ void StopTimer::time(Instant lease_end, Tick last) {
     // half as much.
     const Duration least =
         std::max(fall->took - tolerance_.lag, fall->braking - tolerance_.lag / 2);
-    excess = std::max(excess, least - fall->doubt - guard::kStopWithin);
+    const Duration over = least - fall->doubt - guard::kStopWithin;
+    const bool is_proof = stop.from.*kAxes[axis] >= kProvenFrom * (tolerance_.noise.*kAxes[axis]);
+    excess = std::max(excess, is_proof ? over : std::min(over, kMostExcess));
   }
   stop_.reset();
   if (stop.from == Velocity{}) return;

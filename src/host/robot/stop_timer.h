@@ -28,7 +28,7 @@ class StopTimer {
   explicit StopTimer(OdometryTolerance tolerance) : tolerance_(tolerance) {}
 
   // Both in order of time.
-  void on_command(Instant sent, guard::Source source);
+  void on_command(Instant sent, Velocity velocity, guard::Source source);
   void on_odometry(Instant measured, Speeds speeds);
 
   // Once for each stop that came to rest. A fresh plan cuts most short.
@@ -41,6 +41,7 @@ class StopTimer {
 
   struct Stop {
     Instant lease_end;
+    Velocity told;  // The lease's last command.
     Instant resumed = kNever;
   };
   // One axis of a stop.
@@ -54,13 +55,13 @@ class StopTimer {
   void extend(Instant measured, Speeds speeds);
   [[nodiscard]] Tick earliest() const;
   [[nodiscard]] double speed_in(Tick tick, std::size_t axis) const;
-  [[nodiscard]] double roughness_before(Tick end, std::size_t axis) const;
-  [[nodiscard]] std::optional<Fall> fall_of(std::size_t axis, Instant lease_end, Tick last) const;
-  void time(Instant lease_end, Tick last);
+  [[nodiscard]] double roughness_before(Tick end, std::size_t axis, double peak) const;
+  [[nodiscard]] std::optional<Fall> fall_of(std::size_t axis, const Stop& stop, Tick last) const;
+  void time(const Stop& begun, Tick last);
   void judge(const robot::TimedStop& stop, Duration excess);
 
   OdometryTolerance tolerance_;
-  std::optional<Instant> driven_at_;  // The last command, if a plan gave it.
+  std::optional<Stop> next_stop_;  // If a plan gave the last command, and gives no other.
   std::optional<Stop> stop_;
   std::optional<Instant> measured_at_;
   Speeds speeds_{};
