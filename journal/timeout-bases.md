@@ -54,14 +54,25 @@ It is driven as the bench test would measure it, with 60 ms and 0.88 m/s.
 
 ## The ease
 
-An ease from top speed used every tick of P3, so two short stalls late in it cost one. It is now planned a tick shorter, in time and in distance, and shortened steps may fall
+An ease from top speed used every tick of P3, so two short stalls late in it cost one. It is now planned shorter, in time and in distance, and shortened steps may fall
 back to the old ease. With `stop_within_m = 0.15`, as metres per server-second and jolts a metre:
 
 | | `empty` | `strict-board` | `batching` |
 | --- | --- | --- | --- |
 | full brake | 0.225, 5.6 | 0.072, 11.3 | 12.0, 3.7 |
 | ease of 0.4.0 | 0.238, 1.1 | 0.118, 1.3 | 12.1, 0.7 |
-| ease now | 0.229, 2.2 | 0.113, 2.3 | 11.8, 2.4 |
+| a whole tick unused | 0.229, 2.2 | 0.113, 2.3 | 11.8, 2.4 |
+| **half a tick unused** | 0.234, 1.6 | 0.115, 1.6 | 12.1, 1.4 |
 
-That is dearer than was guessed. From 1 m/s the old ease had three gentle steps, which covered most gaps between leases, and the new one has one. Leaving half a tick
-would cover the same two stalls, and was not tried.
+A whole tick was dearer than was guessed. From 1 m/s the old ease had three gentle steps, which covered most gaps between leases, and that left one. Each share was then
+given stalls of 12 ms on each tick of an ease, from 19 speeds:
+
+| left unused | the base obeys deadlines | timeout of 40 ms |
+| --- | --- | --- |
+| a tick, in distance alone | two stalls cost a tick | not run |
+| half a tick, in time alone | two cost a tick where `stop_within_m` binds | two cost a tick |
+| a quarter | two fit, and the ramp then runs 17 ms late, on paper; on `batching`, as many jolts as with half | two cost a tick |
+| half, or three quarters | two fit, and three cost a tick | two cost a tick |
+| a whole tick | three fit | two fit |
+
+So an ease leaves half a tick, or a whole one under a timeout. The price is that a third stall in one eased stop can cost a tick.

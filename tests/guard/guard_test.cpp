@@ -691,9 +691,32 @@ TEST_F(TimeoutBaseTest, AStopLeavesOutOnlyWhatItsTimeoutAndRampHaveToSpare) {
   EXPECT_EQ(peek(with_time(guard_, 0ms)).cut, Cut::kNone);
 }
 
-TEST_F(TimeoutBaseTest, ALeaseRunsToItsEndHoweverLateItsLastTick) {
-  run_until(get_going().brake_tick - 1);
-  EXPECT_EQ(tick(kMoving, 19ms).cut, Cut::kNone);
+TEST_F(TimeoutBaseTest, ALeasesLastCommandIsGivenOnlyIfItsTimeoutEndsByTheExpiry) {
+  const Schedule running = get_going();
+  run_until(running.brake_tick - 1);
+  const Instant latest = running.expires - kLongestStall;
+  const Report in_time = Guard(guard_).tick(latest, kMoving);
+  EXPECT_EQ(in_time.cut, Cut::kNone);
+  EXPECT_EQ(Guard(guard_).tick(latest + 1us, kMoving).cut, Cut::kLate);
+}
+
+TEST_F(TimeoutBaseTest, APlansCommandIsSentOnlyWhileItWouldArriveFresh) {
+  steps_ = Steps({300'000, 0});
+  tick(kAtRest);
+  const Schedule running = schedule(10, 0, 486ms);
+  give(running);
+  EXPECT_EQ(tick().send_by, running.captured + 500ms - kLongestStall);
+  run_until(running.brake_tick - 1);
+  EXPECT_EQ(tick().send_by, running.captured + 1500ms - 50ms - kLongestStall);
+  EXPECT_EQ(peek().send_by, guard_.next_tick_at() + kTickPeriod);
+}
+
+TEST_F(TimeoutBaseTest, NoPlanStartsOnItsLastTickWithNoTimeForTheLink) {
+  tick(kAtRest);
+  steps_ = Steps(kFlatOut, 1);
+  give(schedule(10, 0, 80ms));
+  EXPECT_TRUE(Guard(guard_).tick(guard_.next_tick_at() + 8ms, kMoving).started);
+  EXPECT_EQ(tick(kMoving, 8001us).refused, Refusal::kTooOld);
 }
 
 // The step that follows the next command, with no time for it, if that is late or lost.
@@ -953,7 +976,7 @@ class EasedTest : public GuardTest {
   Schedule begin_to_ease() {
     const Schedule running = get_going();
     run_until(running.brake_tick + 1);
-    EXPECT_EQ(speed_.linear_um_s, 960'000);
+    EXPECT_EQ(speed_.linear_um_s, 973'333);
     return running;
   }
 
@@ -982,8 +1005,9 @@ TEST_F(EasedTest, ALeaseThatRunsOutFollowsItsTail) {
 
 TEST_F(EasedTest, TheNextLeaseStartsFromTheTail) {
   begin_to_ease();
+  const Velocity eased = command().velocity;
   give(schedule(11));
-  EXPECT_EQ(command().velocity, (Velocity{990'000, 1'500'000}));
+  EXPECT_EQ(command().velocity, (Velocity{949'999, eased.angular_urad_s + 60'000}));
 }
 
 TEST_F(EasedTest, ATickThatMayNotReachTheBaseBeforeItLapsesCutsTheTail) {

@@ -180,16 +180,24 @@ TEST(EasedStop, ABaseThatOnlyKnowsATimeoutGetsFewerTicks) {
             tail_from(kFlatOut, {}));
 }
 
-TEST(EasedStop, AScheduleLeavesATickUnusedInTimeAndInDistance) {
-  const auto tail = tail_from({364'000, -182'000}, {.stop_within_um = 150'000});
-  ASSERT_EQ(tail.size(), 12);
-  for (std::int32_t k = 1; k <= 12; ++k) {
-    EXPECT_EQ(tail[k - 1], (Velocity{2000 * (182 - k * (k + 1)), -1000 * (182 - k * (k + 1))}));
+TEST(EasedStop, AScheduleLeavesHalfATickUnusedInTimeAndInDistance) {
+  const auto tail = tail_from({392'000, -196'000}, {.stop_within_um = 150'000});
+  ASSERT_EQ(tail.size(), 13);
+  for (std::int32_t k = 1; k <= 13; ++k) {
+    EXPECT_EQ(tail[k - 1], (Velocity{2000 * (196 - k * (k + 1)), -1000 * (196 - k * (k + 1))}));
   }
-  EXPECT_EQ(tail_from({-364'000, 0}, {.stop_within_um = 58'240 + 7280}).front().linear_um_s,
-            -360'000);
-  EXPECT_GT(tail_from({-364'000, 0}, {.stop_within_um = 58'239 + 7280}).front().linear_um_s,
-            -360'000);
+  EXPECT_EQ(tail_from({-392'000, 0}, {.stop_within_um = 65'520 + 3920}).front().linear_um_s,
+            -388'000);
+  EXPECT_GT(tail_from({-392'000, 0}, {.stop_within_um = 65'519 + 3920}).front().linear_um_s,
+            -388'000);
+}
+
+TEST(EasedStop, UnderATimeoutItLeavesAWholeTick) {
+  const auto tail = tail_from({312'000, 0}, {.base = timing_out(40ms), .stop_within_um = 150'000});
+  ASSERT_EQ(tail.size(), 11);
+  for (std::int32_t k = 1; k <= 11; ++k) {
+    EXPECT_EQ(tail[k - 1].linear_um_s, 2000 * (156 - k * (k + 1)));
+  }
 }
 
 TEST(EasedStop, ThePromisesStateHowManyCommandsTheFullBrakeTakesAtATimeoutOf50Ms) {

@@ -433,6 +433,15 @@ TEST_F(EveryTickTest, NoStallOf12MsCostsATickOrCrowdsTwoCommandsOrJerksTheWheels
   stall_each_tick_of_two_leases(300us);
 }
 
+class EveryTimedTickTest : public EveryTickTest {
+ protected:
+  EveryTimedTickTest() : EveryTickTest(guard::without_deadlines({.base = {.timeout = 40ms}})) {}
+};
+
+TEST_F(EveryTimedTickTest, NoStallOf12MsCostsATickOrCrowdsTwoCommandsOrJerksTheWheels) {
+  stall_each_tick_of_two_leases(40'300us);
+}
+
 class EasedBeatTest : public EveryTickTest {
  protected:
   EasedBeatTest() : EveryTickTest({.stop_within_um = 150'000}) {}
@@ -473,6 +482,39 @@ TEST_F(EasedBeatTest, AStallThatLetsTheBaseBeginToBrakeEndsTheEase) {
   run_to(30);
   EXPECT_EQ(speed_of(16), speed_of(15) - 80'000);
 }
+
+class AnyEaseBeatTest : public BeatTest, public testing::WithParamInterface<guard::Limits> {
+ protected:
+  AnyEaseBeatTest() : BeatTest(guard::without_deadlines(GetParam())) {}
+};
+
+TEST_P(AnyEaseBeatTest, NoTwoStallsOf12MsCostATickFromAnySpeed) {
+  const Duration lease = guard::lease_length(guard::without_deadlines(GetParam()));
+  Tick first = 0;
+  for (std::int32_t speed = 100'000; speed <= 1'000'000; speed += 50'000) {
+    for (Tick struck = 41; struck < 55; ++struck) {
+      for (const Tick apart : {1, 2}) {
+        run_to(first += 80);
+        offer(plan(0ms, {speed, 0}));
+        run_to(first + 20);
+        offer(plan(board.now() + lease - 300us - start_of(first + 41), {speed, 0}));
+        stall(first + struck, 12ms, true);
+        stall(first + struck + apart, 12ms, true);
+        run_to(first + 79);
+        ASSERT_EQ(pilot.tally().missed_ticks, 0) << speed << " " << struck << " " << apart;
+      }
+    }
+  }
+  EXPECT_GT(robot.motors.ticks_from(Source::kPlan), 15'000);
+}
+
+INSTANTIATE_TEST_SUITE_P(
+    Eases, AnyEaseBeatTest,
+    testing::Values(guard::Limits{.stop_within_um = 150'000},
+                    guard::Limits{.stop_within_um = 50'000},
+                    guard::Limits{.base = {.timeout = 40ms}, .stop_within_um = 150'000},
+                    guard::Limits{.base = {.timeout = 50ms}, .stop_within_um = 150'000},
+                    guard::Limits{.base = {.timeout = 50ms}, .stop_within_um = 50'000}));
 
 class ShortEaseBeatTest : public BeatTest {
  protected:
@@ -976,6 +1018,40 @@ TEST_F(MotorLoopTest, NoLossesStallsOrUnevenLinkLeaveATimeoutBaseMovingAfter300M
     }
   }
   EXPECT_GT(commands, 50'000);
+}
+
+// The stall comes before the decision or after it, on a lease's first tick or on its last. The link
+// then takes all of its 12 ms, and that command may be the last that the base gets.
+TEST_F(MotorLoopTest, NoStallAndSlowLinkCarryAPlanPastItsAgeOnATimeoutBaseOrCostATick) {
+  const guard::Limits limits =
+      guard::without_deadlines({.expire_after = 1000ms, .base = {.timeout = 50ms}});
+  const std::vector<std::int32_t> speeds(20, 300'000);
+  const guard::Plan plan{
+      .frame = FrameNumber{1}, .step = 100ms, .linear_um_s = speeds, .angular_urad_s = speeds};
+  int planned = 0;
+  for (Duration age = 466ms; age <= 486ms; age += 1ms) {
+    for (int trial = 0; trial < 4 * 13; ++trial) {
+      const Duration stall = trial / 4 * 1ms;
+      const bool decided = trial % 2 == 0;
+      start(limits);
+      for (int i = 0; i < 5; ++i) tick();
+      const Instant captured = loop_->next_tick_at() - age;
+      const auto schedule = guard::make_schedule(limits, loop_->grid(), plan, captured, 5, {});
+      loop_->take({.durable = schedule});
+      const Tick struck = trial % 4 < 2 ? 5 : schedule.value().brake_tick - 1;
+      while (loop_->report().tick + 1 < struck) tick();
+      if (!decided) time_ = loop_->next_tick_at() + stall;
+      const guard::Report report = tick(decided ? stall : 0ms);
+      ASSERT_EQ(sent_.back().first, time_) << "it was not sent, in trial " << trial;
+      ASSERT_TRUE(stall > 2ms || report.command.value().source == Source::kPlan);
+      if (report.command.value().source != Source::kPlan) continue;
+      ++planned;
+      const Duration age_at_base = time_ + guard::kLongestStall - captured;
+      ASSERT_LE(age_at_base + limits.base.timeout, limits.expire_after) << trial;
+      ASSERT_TRUE(!report.started || age_at_base <= limits.accept_within) << trial;
+    }
+  }
+  EXPECT_GT(planned, 800);
 }
 
 TEST_F(MotorLoopTest, AfterALostBrakeAnUnevenLinkCrowdsNoStep) {
