@@ -110,7 +110,19 @@ Seed 1 of `cameras` under other radios, with the prototype's share first: all bu
 | the same on one cell | 7, 4 | 0.011, 0.006 | 100%, 100% | 92%, 94% | 122, 264 |
 | a region of 200 robots at 7 sites on 16 GPUs, with a line cut, 50 s | 5,393, 5,319 | 0.827, 0.802 | 31%, 31% | 31%, 30% | 100, 0 |
 
-Moves agree least, and I did not find why. The search's first 500 seeds of `radios-and-places` broke no promise in 64 robot-hours.
+Moves agree least, because they come in herds. A site's robots all see the same offers, so they change relay together: when a line was cut at a
+site of 80, 71 to 80 moved within that second, real and simulated alike. The count agreed with the logs' attachments where I checked it.
+
+| fleet | real moves | simulated moves | metres: real, simulated |
+| --- | --- | --- | --- |
+| 200 robots at 7 sites, with a line cut, 27 s | 154 | 111 to 305 on four seeds | 2,031, 2,003 |
+| 500 robots at 4 sites, 15 s | 135 | 302 to 1,368 on five seeds | 3,749, 3,574 |
+
+One real run cannot say whether the simulator herds more at 500 robots. Three more ran while compilers shared their cores. They moved 328 to 628 times
+and drove 27 to 42% less than the simulator, with no caveat, since carriers have real-time priority and kept up. The 500 robots' nodes took 3.6 cores, so
+the region's tenth needs about ten. It has not run as real processes.
+
+The search's first 500 seeds of `radios-and-places` broke no promise in 64 robot-hours.
 
 ## 0.4.0's scheduling on it
 
