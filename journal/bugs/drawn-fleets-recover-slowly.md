@@ -30,3 +30,6 @@ given up, since the model may be compiling. That seed now passes, but only by ch
 
 Of the search's seeds 7000 to 8199, four fail, and none has been traced. 7401 and 7622 failed at 4d5679c too. 7110 and 7336 passed there, but over
 24 seeds of each of those fleets, both builds recover about as soon.
+
+Since the search draws bases and holds, a seed gives another fleet. Seeds 7110, 7336, 7401, 7622 and 830083 then passed, which mends nothing:
+their fleets can still be had from `leash sim --replay` at 789b00b. The script has seeds that fail now. So do 9070, and 882180 for `useless-servers`.
