@@ -13,6 +13,14 @@ namespace {
 using Json = nlohmann::json;
 
 constexpr std::string_view kTheRest = "the rest";
+// A reservation that runs out is followed by a longer one, so no rate of words costs many syncs.
+constexpr std::uint64_t kFewestReserved = 64;
+constexpr std::uint64_t kReserveGrowth = 4;
+
+// After a restart from its save(), no earlier word loosens it.
+std::uint64_t known_serial(const Restraint& one) {
+  return std::max(one.terms.serial, one.reserved);
+}
 
 // Throws std::exception.
 Restraint parse(const Json& saved) {
@@ -22,8 +30,10 @@ Restraint parse(const Json& saved) {
   const Terms terms{saved.at("um_s"), saved.at("serial"), saved.at("about")};
   for (const Effect known : {Effect::kLimit, Effect::kHold, Effect::kStop}) {
     if (rules == std::end(kSources) || !rules->listed || name_of(known) != effect) continue;
-    if (terms.um_s >= 0)
-      return {{static_cast<Source>(rules - kSources), known, saved.at("owner")}, terms};
+    if (terms.um_s < 0) break;
+    return {.key = {static_cast<Source>(rules - kSources), known, saved.at("owner")},
+            .terms = terms,
+            .reserved = saved.value("reserved", std::uint64_t{0})};
   }
   throw std::invalid_argument("no such restraint");
 }
@@ -64,8 +74,12 @@ void Set::impose(Key key, Terms terms) {
   auto own = std::ranges::find(all_, key, &Restraint::key);
   if (own == all_.end()) own = all_.insert(own, {std::move(key), terms});
   if (terms.serial < own->last_serial) return;
+  if (own->reserved != 0 && terms.serial <= own->reserved) {
+    terms.um_s = std::min(terms.um_s, own->terms.um_s);
+  }
   // A repeat changes nothing in save(). But a word that is missing before it may have been a lift.
   const bool unbroken = terms.serial <= std::exchange(own->last_serial, terms.serial) + 1;
+  if (!unbroken || terms.um_s < own->terms.um_s) own->tightened_in = terms.serial;
   if (unbroken && terms.um_s == own->terms.um_s) terms.serial = own->terms.serial;
   own->terms = std::move(terms);
   own->id = new_id();
@@ -81,8 +95,9 @@ void Set::keep(const Key& key, bool stands, const Terms& terms) {
 }
 
 void Set::withdraw(const Key& key, std::uint64_t serial) {
-  std::erase_if(all_,
-                [&](const Restraint& one) { return one.key == key && one.last_serial < serial; });
+  std::erase_if(all_, [&](const Restraint& one) {
+    return one.key == key && std::max(one.last_serial, one.reserved) < serial;
+  });
 }
 
 Result<Restraint> Set::lift(std::string_view word, std::string_view id) {
@@ -114,13 +129,16 @@ std::string Set::new_id() { return fmt::format("{:08x}-{}", boot_, ++ids_); }
 
 std::string Set::save() const {
   Json list = Json::array();
-  for (const auto& [key, terms, id, inherited, last_serial] : all_) {
+  for (const Restraint& one : all_) {
+    const Key& key = one.key;
+    const Terms& terms = one.terms;
     if (!rules_of(key.source).listed) continue;
     list.push_back({{"source", rules_of(key.source).key},
                     {"effect", name_of(key.effect)},
                     {"owner", key.owner},
                     {"um_s", terms.um_s},
                     {"serial", terms.serial},
+                    {"reserved", one.reserved},
                     {"about", terms.about}});
   }
   return list.dump(-1, ' ', false, Json::error_handler_t::replace);
@@ -132,6 +150,7 @@ void Set::load(std::string_view saved) {
     if (own == all_.end()) own = all_.insert(own, {one.key, one.terms, new_id(), true});
     own->terms.um_s = std::min(own->terms.um_s, one.terms.um_s);
     own->last_serial = own->terms.serial = std::max(own->terms.serial, one.terms.serial);
+    own->reserved = std::max(own->reserved, one.reserved);
   }
 }
 
@@ -139,10 +158,20 @@ bool Set::covers(const Set& other) const {
   return std::ranges::all_of(other.all_, [this](const Restraint& one) {
     if (!rules_of(one.key.source).listed) return true;
     const Restraint* own = find(one.key);
-    if (own == nullptr) return false;
-    return one.key.effect == Effect::kLimit ? own->terms.um_s <= one.terms.um_s
-                                            : own->terms.serial >= one.terms.serial;
+    return own != nullptr && own->terms.um_s <= one.terms.um_s &&
+           known_serial(*own) >= one.tightened_in;
   });
+}
+
+void Set::reserve(const Set& saved) {
+  for (Restraint& one : all_) {
+    const Restraint* was = saved.find(one.key);
+    if (one.key.effect != Effect::kLimit || was == nullptr) continue;
+    one.reserved = std::max(one.reserved, was->reserved);
+    if (one.tightened_in <= known_serial(*was)) continue;
+    const std::uint64_t used = known_serial(*was) - was->terms.serial;
+    one.reserved = one.last_serial + std::max(kFewestReserved, kReserveGrowth * used);
+  }
 }
 
 }  // namespace leash::orders

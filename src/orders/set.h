@@ -36,6 +36,10 @@ struct Restraint {
   std::string id;
   bool inherited = false;         // It has not been imposed again since the restart.
   std::uint64_t last_serial = 0;  // `terms` has that of the first in an unbroken run of repeats.
+  // A word before this one may have said something freer, so a restart must know that it is old.
+  std::uint64_t tightened_in = 0;
+  // Words up to this one may have been heard before a kill, so they can only tighten a limit.
+  std::uint64_t reserved = 0;
 
   // Such as "a limit of 0.3 m/s from another computer, on /speed_limit".
   [[nodiscard]] std::string describe() const;
@@ -79,8 +83,11 @@ class Set {
   // what it held is unknown, and that is a stop.
   void load(std::string_view saved);
   // A restart from this one's save() would find all of `other`'s listed restraints, or stricter.
-  // It would also know which words are too old to end a hold or a stop.
+  // It would also know which words are too old to loosen them.
   [[nodiscard]] bool covers(const Set& other) const;
+  // For a copy that is about to be saved in place of `saved`. Each limit that keeps changing takes
+  // numbers ahead of its owner's, so that this copy covers the words to come.
+  void reserve(const Set& saved);
 
  private:
   std::uint32_t boot_;

@@ -432,6 +432,38 @@ TEST_F(RestraintsTest, ANoteIsNeverSavedBeforeTheRestraintsThatItTellsOf) {
               testing::ElementsAre(testing::_, "restraints.json.new", "note.new"));
 }
 
+TEST_F(RestraintsTest, NoKillLetsAnEarlierWordUndoALimitThatKeepsChanging) {
+  const orders::Key key{orders::Source::kOtherComputer, orders::Effect::kLimit, "a"};
+  const auto saved = [&](const std::string& file) {
+    return disk.read(file, 0, disk.size_of(file).value().value_or(0)).value_or("");
+  };
+  // The note is saved last, so it shows that all else has been.
+  const auto say = [&](std::int32_t um_s, std::uint64_t serial) {
+    restraints->change([&](orders::Set& set) { set.impose(key, {um_s, serial}); });
+    restraints->set_note(std::to_string(serial));
+    return test::eventually([&] { return saved("note") == std::to_string(serial); });
+  };
+  spare.clear();
+  restart();
+  ASSERT_TRUE(restraints->open_note("note"));
+  const Instant start = io::system_clock().now();
+  ASSERT_TRUE(say(300, 1));
+  for (std::uint64_t lost = 2; lost <= 200; lost += 2) {
+    ASSERT_TRUE(say(300, lost + 1));
+    orders::Set after_kill(1);
+    after_kill.load(saved("restraints.json"));
+    after_kill.impose(key, {900, lost});
+    after_kill.withdraw(key, lost);
+    ASSERT_EQ(after_kill.strictest().limit_um_s, 300) << lost;
+  }
+  EXPECT_LE(std::ranges::count(disk.created.all(), "restraints.json.new"),
+            11 + 3 * ((io::system_clock().now() - start) / 5s));
+
+  restart();
+  restraints->change([&](orders::Set& set) { set.impose(key, {900, 202}); });
+  EXPECT_EQ(restraints->take().limit_um_s, 900) << "after a clean exit, the next word counts";
+}
+
 TEST_F(RestraintsTest, ALimitThatCannotBeReadHoldsTheRobot) {
   ASSERT_TRUE(disk.create("speed_limit=0.3x"));
   restart();

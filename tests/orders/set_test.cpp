@@ -85,6 +85,57 @@ TEST(Set, ARepeatAfterAMissingWordIsSavedSinceThatWordMayHaveBeenALift) {
   EXPECT_TRUE(next.strictest().held);
 }
 
+TEST(Set, AReservedWordOnlyTightensALimitThroughAnyNumberOfRestarts) {
+  const Key key = limit_of("a");
+  Set set(1);
+  set.impose(key, {300, 1});
+  const Set saved = set;
+  set.impose(key, {400, 2});
+  EXPECT_TRUE(saved.covers(set)) << "a rise may wait";
+  set.impose(key, {350, 3});
+  EXPECT_FALSE(saved.covers(set));
+  set.reserve(saved);
+  for (const std::int32_t um_s : {200, 100}) {
+    const Set killed = std::exchange(set, Set(um_s));
+    set.load(killed.save());
+    const std::string id = set.all()[0].id;
+    set.impose(key, {um_s, 66});
+    set.impose(key, {900, 67});
+    set.withdraw(key, 67);
+    EXPECT_EQ(set.strictest().limit_um_s, um_s);
+    EXPECT_FALSE(set.lift("lift", id));
+  }
+  EXPECT_TRUE(Set(set).lift("lift", set.all()[0].id));
+  set.impose(key, {900, 68});
+  EXPECT_EQ(set.strictest().limit_um_s, 900);
+}
+
+TEST(Set, NoReplayLoosensALimitAndReservationsAreFew) {
+  const Key key = limit_of("a");
+  Random random(1);
+  Set set(1);
+  set.impose(key, {1, 1});
+  Set saved = set;
+  int saves = 0;
+  for (std::uint64_t serial = 2; serial < 5000; ++serial) {
+    if (random.chance(0.2)) continue;
+    set.impose(key, {1 + static_cast<std::int32_t>(random() % 3), serial});
+    if (!saved.covers(set)) {
+      const Set earlier = std::exchange(saved, set);
+      saved.reserve(earlier);
+      saves += earlier.all()[0].terms.um_s <= set.all()[0].terms.um_s ? 1 : 0;
+    }
+    const std::uint64_t freer = set.all()[0].tightened_in;
+    if (freer == 0) continue;
+    Set next(2);
+    next.load(saved.save());
+    next.impose(key, {9, freer - 1});
+    next.withdraw(key, freer - 1);
+    ASSERT_LE(next.strictest().limit_um_s, set.strictest().limit_um_s) << serial;
+  }
+  EXPECT_THAT(saves, testing::AllOf(testing::Gt(1), testing::Le(6)));
+}
+
 TEST(Set, OfTwoCopiesTheStricterStands) {
   Set one(1);
   Set other(2);

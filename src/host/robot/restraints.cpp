@@ -290,13 +290,16 @@ std::string Restraints::inherited() const {
   return fmt::to_string(fmt::join(sentences, "; "));
 }
 
-// Only the raising of a limit, and the number of its word, may wait.
+// Only the raising of a limit may wait. One that keeps changing is saved with numbers in reserve,
+// and with its own again once the list has aged.
 void Restraints::update_list(Instant now) {
+  constexpr io::Rate kExactLists{.interval = kListRaisePeriod, .burst = 8};
   const std::lock_guard lock(flags_mutex_);
   const bool suffices = listed_.covers(set_) && count_listed(listed_) == count_listed(set_);
   if (suffices && (now < list_ages_at_ || set_.save() == listed_.save())) return;
-  listed_ = set_;
-  list_ = set_.save();
+  const orders::Set saved = std::exchange(listed_, set_);
+  if (!exact_lists_.try_take(now, kExactLists)) listed_.reserve(saved);
+  list_ = listed_.save();
   list_ages_at_ = now + kListRaisePeriod;
 }
 

@@ -152,8 +152,9 @@ class Restraints {
   std::atomic<bool> saving_fails_ = false;
   std::uint64_t awaited_tightenings_ = 0;  // These two are the tick thread's.
   Tick ticks_unsaved_ = 0;
-  std::string list_;  // These two are the saving thread's. Empty while there has been no list.
+  std::string list_;  // These three are the saving thread's. Empty while there has been no list.
   Instant list_ages_at_;
+  io::TokenBucket exact_lists_;
   mutable std::mutex flags_mutex_;  // Guards the next four, but never across a call to the disk.
   orders::Set set_;
   orders::Set listed_{0};  // What `list_` was made from.
