@@ -83,8 +83,7 @@ was told of a failure also needs 1.5 s of driving, which is less than one turn.
 
 - On a short pool a mild crawl shows slowly, since only turns count. One robot is enough for the warning.
 - A robot that keeps over 40% of its speed is green. One that keeps about half is named now and then, as the table shows.
-- For about 10 s after a slow spell, an ample pool can be called `short`, since one sample in which a robot waited for a slot is remembered that long. Leaving out the samples in which
-  most servers were benched changed nothing. See `tests/known-bugs/suites/ample-pool-called-short.py`.
+- With half of the answers late, the verdict [can stay green for a while](bugs/half-late-answers-stay-green.md).
 - A robot of 0.4.0 gives only its share of all the time wanted. If that is low, the verdict says that it is not known whether it creeps.
 
 No metres changed: the rule only watches.

@@ -381,6 +381,10 @@ class Judge {
       add(Level::kShort, "pool_short",
           "No failure was found. Robots take turns on {}, and {} waiting.{}{}", servers,
           part_of(pool->waiting, pool->wanting, "robot"), doubt.empty() ? "" : " ", doubt);
+    } else if (std::ranges::any_of(fleet_.states.relays(), &RelayState::turns_follow_slow_spell)) {
+      add(Level::kUnknown, "pool_unknown",
+          "Robots have had to take turns since servers were too slow, a moment ago. It is not yet "
+          "known whether the pool is short.");
     } else if (!doubt.empty()) {
       add(Level::kUnknown, "pace_unknown", "{}", doubt);
     } else {

@@ -4,6 +4,7 @@
 #include <deque>
 #include <functional>
 #include <numeric>
+#include <random>
 
 #include "ops/documents.h"
 #include "ops/sampler.h"
@@ -33,15 +34,17 @@ class Cluster : public testing::Test {
   void start(int robots, int servers, Duration expiry) {
     for (const char* name : {"a", "b", "c"}) relays_.emplace_back(board_, name, name);
     for (int i = 0; i < servers; ++i) add_server();
-    for (int i = 0; i < robots; ++i) {
-      rig::TestRobot& robot =
-          robots_.emplace_back(board_, fmt::format("r{}", i), guard::Limits{.expire_after = expiry},
-                               std::vector<std::string>{"a"});
-      robot.frame_period = 66'667us;
-      robot.pilot().set_instruction(board_.now(), "go");
-      board_.run_for(7ms);
-    }
+    for (int i = 0; i < robots; ++i) add_robot(expiry);
     ASSERT_GT(status_after(12s)["metres_per_s"], 0);
+  }
+
+  void add_robot(Duration expiry) {
+    rig::TestRobot& robot =
+        robots_.emplace_back(board_, fmt::format("r{}", robots_.size()),
+                             guard::Limits{.expire_after = expiry}, std::vector<std::string>{"a"});
+    robot.frame_period = 66'667us;
+    robot.pilot().set_instruction(board_.now(), "go");
+    board_.run_for(7ms);
   }
 
   void add_server() {
@@ -107,6 +110,40 @@ TEST_P(SlowingModel, ShowsWithinSecondsAndSoDoesItsRecovery) {
 
 INSTANTIATE_TEST_SUITE_P(ThatCancelsOrNot, SlowingModel, testing::Bool());
 
+// The share of answers that are late, and how many ms after a relay's sample that begins.
+class LateAnswers : public Cluster, public testing::WithParamInterface<std::tuple<double, int>> {};
+
+TEST_P(LateAnswers, LeaveNoVerdictGreenAfterFiveSeconds) {
+  const auto [late_share, phase_ms] = GetParam();
+  rig::TestServer& server =
+      servers_.emplace_back(board_, server::Options{.name = "wide", .relays = {"a"}, .slots = 12});
+  server.warm_up();
+  start(2, 0, 500ms);
+  ASSERT_EQ(status_after(2s)["verdict"]["level"], "well");
+  board_.run_for(phase_ms * 1ms);
+  const Instant began = board_.now();
+  server.output = [&server, share = late_share,
+                   random = std::mt19937(phase_ms)](std::uint64_t) mutable {
+    server.latency = std::bernoulli_distribution(share)(random) ? 600ms : 350ms;
+    return rig::straight_ahead();
+  };
+  board_.run_for(Sampler::kPeriod - phase_ms * 1ms);
+  // A watcher shows a sample until the next one, and for up to a round longer.
+  const Duration shown_for = Sampler::kPeriod + 1s;
+  for (Json status = status_after(0s); board_.now() < began + 35s; status = status_after(2s)) {
+    if (board_.now() + shown_for <= began + 5s) continue;
+    EXPECT_THAT(status["verdict"]["level"], testing::Not(testing::AnyOf("well", "short")))
+        << (board_.now() - began) / 1ms << " ms, " << status["metres_per_s"]
+        << " m/s: " << status["verdict"];
+  }
+}
+
+INSTANTIATE_TEST_SUITE_P(All, LateAnswers,
+                         testing::Combine(testing::Values(1), testing::Range(0, 2000, 100)));
+// See journal/bugs/half-late-answers-stay-green.md.
+INSTANTIATE_TEST_SUITE_P(DISABLED_Half, LateAnswers,
+                         testing::Combine(testing::Values(0.5), testing::Range(0, 2000, 100)));
+
 TEST_F(Cluster, AVersionThatFailsItsRobotsIsNamedWithItsOwnWords) {
   start(3, 6, 1500ms);
   add_server();
@@ -134,7 +171,7 @@ TEST_F(Cluster, AShortPoolIsToldFromDeadServersAndFromDrainedOnes) {
             "3 of 7 servers are silent (stopped, dead or cut off): s1, s2, s3.");
 }
 
-TEST_F(Cluster, DISABLED_AnAmplePoolIsNotCalledShortAfterItsServersWereSlow) {
+TEST_F(Cluster, AnAmplePoolIsNotCalledShortAfterItsServersWereSlow) {
   start(2, 8, 500ms);
   for (const Duration slow_for : {1s, 2s, 3s, 5s, 8s}) {
     for (rig::TestServer& server : servers_) server.latency = 800ms;
@@ -146,6 +183,36 @@ TEST_F(Cluster, DISABLED_AnAmplePoolIsNotCalledShortAfterItsServersWereSlow) {
     }
   }
   EXPECT_EQ(status_after(1s)["verdict"]["level"], "well");
+}
+
+TEST_F(Cluster, TurnsAfterASlowSpellAreNotGreenAndAskForNoServers) {
+  start(2, 8, 500ms);
+  for (rig::TestServer& server : servers_) server.latency = 800ms;
+  status_after(8s);
+  for (rig::TestServer& server : servers_) server.latency = 380ms;
+  std::string causes;
+  for (int look = 0; look < 20; ++look) {
+    const Json status = status_after(2s);
+    EXPECT_TRUE(status["short_pool"].is_null()) << status;
+    causes += status["verdict"]["cause"].dump();
+  }
+  EXPECT_THAT(causes, testing::HasSubstr("pool_unknown"));
+}
+
+TEST_F(Cluster, APoolThatBecameShortInASlowSpellIsCalledShortSoonAfter) {
+  start(2, 8, 500ms);
+  for (rig::TestServer& server : servers_) server.latency = 800ms;
+  status_after(6s);
+  for (int i = 0; i < 10; ++i) add_robot(500ms);
+  for (rig::TestServer& server : servers_) server.latency = 300ms;
+  EXPECT_FALSE(status_after(30s)["short_pool"].is_null());
+}
+
+TEST_F(Cluster, APoolIsShortWhileMostOfItsServersStaySlow) {
+  start(2, 8, 500ms);
+  for (int i = 0; i < 6; ++i) servers_[i].latency = 800ms;
+  status_after(30s);
+  for (int look = 0; look < 15; ++look) EXPECT_FALSE(status_after(2s)["short_pool"].is_null());
 }
 
 TEST_F(Cluster, ARelayThatWasCutOffWhileAServerDrainedHearsOfItFromTheOthers) {

@@ -1,6 +1,6 @@
 """Bare timers, which show when the host held up this test's cores.
 
-As a program, this is one of them: stalls.py CORE FILE
+As a program, this is one of them: stalls.py CORE FILE PRIORITY
 """
 import contextlib
 import os
@@ -16,10 +16,12 @@ def now():
 
 
 class Stalls:
-    def __init__(self, site):
+    def __init__(self, site, priority=41):
+        """At a real-time priority of 0 the timers wait with ordinary programs, so a busy host
+        counts too."""
         self.file = site.write("stalls", "")
         for core in os.sched_getaffinity(0):
-            site.spawn("timer", sys.executable, "-I", __file__, core, self.file)
+            site.spawn("timer", sys.executable, "-I", __file__, core, self.file, priority)
 
     def any(self, start, end):
         spans = (map(float, line.split()) for line in self.file.read_text().splitlines())
@@ -28,8 +30,9 @@ class Stalls:
 
 if __name__ == "__main__":
     os.sched_setaffinity(0, {int(sys.argv[1])})
-    with contextlib.suppress(PermissionError):
-        os.sched_setscheduler(0, os.SCHED_FIFO, os.sched_param(41))
+    if priority := int(sys.argv[3]):
+        with contextlib.suppress(PermissionError):
+            os.sched_setscheduler(0, os.SCHED_FIFO, os.sched_param(priority))
     with open(sys.argv[2], "a", buffering=1) as file:
         last = now()
         while True:

@@ -7,6 +7,7 @@ import time
 import pytest
 
 from rig import Kserve, get, isolate, metrics, need, nft, now, slow, steady, wait_for
+from rig.stalls import Stalls
 
 GREEN = "well", "short"
 
@@ -27,12 +28,19 @@ def comes_to(site, holds, seconds=40):
     return seen[-1]
 
 
+def verdict_on(page):
+    return json.loads(get(page, "/status.json", 30)[1])["verdict"]
+
+
 def causes(said):
     return [finding["cause"] for finding in said["findings"]]
 
 
 @pytest.mark.parametrize("late_share", [0.5, 1])
 def test_no_verdict_is_green_while_late_answers_make_robots_crawl(site, late_share):
+    """The 5 s are extended only if a bare timer saw the host hold programs up. `LateAnswers` in
+    tests/ops/cluster has that bound in virtual time."""
+    stalls = Stalls(site, priority=0)
     model, draw = Kserve(slow(0.3, steady(1))), random.Random(1)
     site.server(model.url, slots=12)
     robots = site.robot(), site.robot()
@@ -42,10 +50,13 @@ def test_no_verdict_is_green_while_late_answers_make_robots_crawl(site, late_sha
     time.sleep(5)
     model.policy = lambda inputs: slow(0.6 if draw.random() < late_share else 0.35,
                                        steady(1))(inputs)
+    began = now()
     time.sleep(5)
+    if stalls.any(began, now()):
+        wait_for(lambda: verdict_on(page)["level"] not in GREEN, 10)
     start, verdicts = now(), []
     for _ in range(30):
-        verdicts.append(json.loads(get(page, "/status.json", 30)[1])["verdict"])
+        verdicts.append(verdict_on(page))
         time.sleep(1)
     speed = site.metres(start) / 2 / (now() - start)
     need(speed < 0.3, f"the robots did not crawl, but drove at {speed:.2f} m/s")
@@ -57,7 +68,7 @@ def verdicts_of_a_crawl(site, page, crawl):
     need(wait_for(lambda: site.metres(now() - 8) < 8 * crawl, 30), "the robots did not crawl")
     start, verdicts = now(), []
     for _ in range(15):
-        verdicts.append(json.loads(get(page, "/status.json", 30)[1])["verdict"])
+        verdicts.append(verdict_on(page))
         time.sleep(1)
     need(site.metres(start) < 15 * crawl, "the robots did not crawl on")
     return verdicts
