@@ -16,6 +16,10 @@ constexpr int kRowsToShowTheGain = 8;
 // Beyond those, while real calls are far from the limit, trials for more take one part in so many
 // of a slot.
 constexpr int kUnwantedShare = 100;
+// Nor is there a gain to show if, at this size, a frame still costs that share of a single call.
+// One of the rows is the known one.
+constexpr int kRowsToShowNoGain = 4;
+constexpr double kLittleGain = 0.85;
 
 }  // namespace
 
@@ -57,8 +61,11 @@ std::vector<ModelRow> BatchLimit::next_trial(Instant now, const Curve& curve) {
   if (now < next_trial_) return {};
   const int proved = proof_.size();
   doubted_.erase(doubted_.upper_bound(proved), doubted_.end());
-  const bool is_wanted =
-      proved < kRowsToShowTheGain || 4 * largest_call_ >= 3 * rows() || now >= next_unwanted_;
+  const bool gains_little =
+      proved >= kRowsToShowNoGain &&
+      curve.median(kRowsToShowNoGain) > kLittleGain * (kRowsToShowNoGain - 1) * curve.median(1);
+  const bool is_wanted = (proved < kRowsToShowTheGain && !gains_little) ||
+                         4 * largest_call_ >= 3 * rows() || now >= next_unwanted_;
   const auto is_in_time = [&](int size) { return curve.median(size) < kLongestBudget * 9 / 10; };
   // Batches that are too slow to drive are seldom worth a trial.
   if (proved > 1 && !is_in_time(kLeastBatch) && now - kIdleProofLasts < proof_expires_) {
