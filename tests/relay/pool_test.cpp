@@ -38,7 +38,7 @@ class PoolTest : public ByHand {
   // So many of the first server's calls end now, after 200 ms.
   void end_calls(int count, Outcome outcome) {
     for (int call = 0; call < count; ++call) {
-      pool_.judge(now_, server(1), {.sent = now_ - 200ms, .useless = now_}, outcome, true);
+      pool_.health.judge(now_, server(1), {.sent = now_ - 200ms, .useless = now_}, outcome, true);
     }
   }
 
@@ -86,8 +86,8 @@ TEST_F(PoolTest, AServerThatCutsItsSlotsIsNotBlamedForTheCallsThatQueued) {
 
 TEST_F(PoolTest, ARecallExcusesOnlyACallThatEndedInTime) {
   for (int call = 0; call < 8; ++call) {
-    pool_.judge(now_, server(1), {.sent = now_ - 50ms, .useless = now_ + 150ms}, Outcome::kRecalled,
-                true);
+    pool_.health.judge(now_, server(1), {.sent = now_ - 50ms, .useless = now_ + 150ms},
+                       Outcome::kRecalled, true);
   }
   EXPECT_FALSE(server(1).record.failing());
   end_calls(3, Outcome::kRecalled);

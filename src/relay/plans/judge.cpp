@@ -70,7 +70,7 @@ void Judge::on_answer(Instant now, ServerLink& server, RobotLink& robot, const J
   // It has been mended for one robot, and so most likely for all.
   const bool was_bad = standing.versions.fails(server.model_version()) || server.record.suspect();
   if (outcome == Outcome::kInTime && was_bad) forgive(server);
-  pool_.judge(now, server, job, outcome, answerable);
+  pool_.health.judge(now, server, job, outcome, answerable);
   time_overrun(now, server, robot, job, job.overdue);
   if (job.overdue) standing.usage.on_hang_ended(now);
   if (outcome == Outcome::kRecalled || job.overdue) return;
@@ -96,7 +96,7 @@ void Judge::on_overdue(Instant now, ServerLink& server, const Job& job) {
     const int times = job.lost ? 1 : robot->has_untried_order() ? kUntriedOverrun : kOverrun;
     if (!job.recalled) add_failure(*robot, server, job, wire::TOO_LATE, {}, times);
   }
-  pool_.judge_overdue(now, server, job, robot != nullptr && vouches(*robot, version, false));
+  pool_.health.judge_overdue(now, server, job, robot != nullptr && vouches(*robot, version, false));
 }
 
 void Judge::forgive(const ServerLink& server) {
@@ -117,7 +117,7 @@ void Judge::forgive(const ServerLink& server) {
 void Judge::succeed(Instant now, const ServerLink& server, RobotLink& robot, double plan_s) {
   Standing& standing = robot.standing;
   for (const Charge& charge : standing.charges) {
-    pool_.press_charge(now, charge.server, charge.at, server);
+    pool_.health.press_charge(now, charge.server, charge.at, server);
   }
   standing.charges.clear();
   standing.wrong_tiers = 0;

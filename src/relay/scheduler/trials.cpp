@@ -76,7 +76,7 @@ ServerLink* take_shunned(Instant now, RobotLink& robot, Pool& pool) {
 
 // Even a robot that is too late for every server sends a frame, to show that it no longer is.
 Instant next_trial(Instant now, const RobotLink& robot, const Pool& pool) {
-  if (pool.wants_frames_to_probe(now)) return robot.tried + kShortestTrialPeriod;
+  if (pool.probes.wants_frames(now)) return robot.tried + kShortestTrialPeriod;
   const Trust& trust = robot.standing.trust;
   const Instant usual = robot.tried + trust.trial_gap(false);
   const Instant dear = trust.tried + trust.trial_gap(true);
@@ -92,7 +92,7 @@ void count_trials(const RobotLink& robot, Pool& pool) {
 bool try_unasked(Instant now, RobotLink& robot, Pool& pool, Counts& counts) {
   if (robot.servable()) {
     // It may only seem to crawl, by a pace that its servers no longer have.
-    pool.wants_frames_to_probe(now) || robot.shuns_pin() || robot.would_crawl()
+    pool.probes.wants_frames(now) || robot.shuns_pin() || robot.would_crawl()
         ? probe(now, robot, pool, counts)
         : counts.add(Event::kFrameShed);
     return false;
@@ -111,8 +111,8 @@ bool try_unasked(Instant now, RobotLink& robot, Pool& pool, Counts& counts) {
 void probe(Instant now, RobotLink& robot, Pool& pool, Counts& counts) {
   // A robot must also try the version that it is not on, or those servers would never be used.
   const bool needs_fallback = !robot.servable() || robot.would_crawl() || robot.pin().failing();
-  const bool waits = !robot.servable() && robot.prospect.version.empty() && !pool.stranded();
-  ServerLink* server = pool.take_for_probe(now, [&](const ServerLink& due) {
+  const bool waits = !robot.servable() && robot.prospect.version.empty() && !pool.probes.stranded();
+  ServerLink* server = pool.probes.take(now, [&](const ServerLink& due) {
     if (waits && due.due_for_probe > now - kProbeLeftFor) return false;
     return robot.prefers(due.model_version()) ||
            (needs_fallback && due.model_version() == robot.profile().fallback_version());

@@ -1,0 +1,56 @@
+// Which servers fail, by what has come of their calls.
+#pragma once
+
+#include <cstdint>
+
+#include "relay/servers/server_link.h"
+#include "relay/view.h"
+
+namespace leash::relay {
+
+class Pool;
+
+enum class Outcome : std::uint8_t {
+  kInTime,
+  kLate,
+  kGivenUp,
+  kRecalled,
+  kInvalid,
+  kFailed,
+  kRejected
+};
+
+constexpr bool is_wrong(Outcome outcome) {
+  return outcome == Outcome::kInvalid || outcome == Outcome::kFailed ||
+         outcome == Outcome::kRejected;
+}
+
+class Health {
+ public:
+  explicit Health(Pool& pool) : pool_(pool) {}
+
+  // `answerable` is false if the robot's frames may fail everywhere, so the server is not blamed.
+  void judge(Instant now, ServerLink& server, const Job& job, Outcome outcome, bool answerable);
+  // The job has had no answer. If one comes, it shows only how long the call took.
+  void judge_overdue(Instant now, ServerLink& server, const Job& job, bool answerable);
+  // A robot that the server failed `at` that time has now had a good answer from the `witness`.
+  void press_charge(Instant now, LinkId link, Instant at, const ServerLink& witness);
+  void find_erratic(Instant now);
+  void sweep(Instant now);
+
+  // As of the last sweep, each serving server is suspect or has failed its last call.
+  [[nodiscard]] bool broken() const { return broken_; }
+  // When a server last proved well after a bad spell.
+  [[nodiscard]] Instant recovered() const { return recovered_; }
+
+ private:
+  void blame(ServerLink& server, double chance, bool wrong);
+
+  Pool& pool_;
+  Instant recovered_ = Instant::min();
+  bool broken_ = false;
+};
+
+[[nodiscard]] ServerHealth health_of(Instant now, const ServerLink& server);
+
+}  // namespace leash::relay
