@@ -138,7 +138,7 @@ Result<io::NodeKey> next_key(const Arguments& arguments, io::Keyring& keyring,
                              const std::string& name) {
   const auto known = keyring.nodes.find(name);
   if (known == keyring.nodes.end() && !arguments.role) {
-    return fail("{} is new; add --role robot or --role server", name);
+    return fail("{} is new; add --role robot, server or operator", name);
   }
   const io::Keyring::Node last = known != keyring.nodes.end() ? known->second : io::Keyring::Node{};
   return io::issue_key(keyring, name, arguments.role ? *io::parse_role(*arguments.role) : last.role,
@@ -352,7 +352,7 @@ void add_keys(CLI::App& app) {
                           " picker-7 --role robot --out picker-7.key", on_keyring(issue));
   command->add_option("NAME", arguments->names, "The nodes' names")->required();
   command->add_option("--role", arguments->role, "Default: that of the node's last key")
-      ->check(CLI::IsMember({"robot", "server"}));
+      ->check(CLI::IsMember({"robot", "server", "operator"}));
   command->add_option("--weight", arguments->weight,
                       "A robot's share of a short pool. Default: that of its last key, or 1");
   command->add_option("--out", arguments->out, "The key's file, or a folder for NAME.key");

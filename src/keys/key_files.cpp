@@ -51,7 +51,9 @@ Claim read_claim(config::Table table) {
   }
   table.require("role", "\"robot\"");
   identity.role = table.choice("role", wire::Role::kRobot,
-                               {{"robot", wire::Role::kRobot}, {"server", wire::Role::kServer}});
+                               {{"robot", wire::Role::kRobot},
+                                {"server", wire::Role::kServer},
+                                {"operator", wire::Role::kOperator}});
   identity.weight = table.number("weight", 1, {kMinWeight, kMaxWeight});
   identity.generation = table.integer("generation", 1, {1, kMaxGeneration});
   claim.secret_id = boost::endian::load_big_u32(

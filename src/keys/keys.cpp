@@ -13,7 +13,7 @@
 namespace leash::io {
 namespace {
 
-constexpr std::array<std::string_view, 3> kRoleNames{"robot", "relay", "server"};
+constexpr std::array<std::string_view, 4> kRoleNames{"robot", "relay", "server", "operator"};
 constexpr std::string_view kRetiredSecretPrefix = "retired-secret:";
 // Keys that are issued in quick succession, or on another machine, may be ahead of the date.
 constexpr std::uint64_t kGenerationsAhead = 60;

@@ -23,7 +23,7 @@ inline constexpr int kMaxNamedValues = 16;
 // Names of nodes, addresses and model versions.
 inline constexpr std::size_t kMaxNameBytes = 128;
 
-enum class Role : std::uint8_t { kRobot, kRelay, kServer };
+enum class Role : std::uint8_t { kRobot, kRelay, kServer, kOperator };
 
 // What a link's handshake proved about its far end.
 struct Identity {

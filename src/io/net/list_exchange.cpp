@@ -25,7 +25,8 @@ void ListExchange::keep_in(WithdrawalNote& note) {
 }
 
 std::unique_ptr<ListExchange::Party> ListExchange::join(const Session& session) {
-  if (session.dialler.identity.role == wire::Role::kRobot) return nullptr;
+  const wire::Role role = session.dialler.identity.role;
+  if (role == wire::Role::kRobot || role == wire::Role::kOperator) return nullptr;
   return std::make_unique<Party>();
 }
 

@@ -36,7 +36,7 @@ class ListExchange {
   // The thief of a server's old secret may have given it a list that outranks every true one.
   void on_new_secret() { carried_.rank = 0; }
 
-  // Null for a robot's link: robots take no part.
+  // Null for the link of a robot or an operator, which take no part.
   static std::unique_ptr<Party> join(const Session& session);
   // A datagram, if one is due.
   std::string offer(Party& party, const Session& session);

@@ -21,7 +21,10 @@ namespace leash::io {
 namespace {
 
 // Sessions of one node that have yet to carry a datagram. It may dial one relay by several names.
-constexpr std::size_t kMaxUnusedSessions = 4;
+// An operator may run many commands at once.
+std::size_t most_unused(const wire::Identity& node) {
+  return node.role == wire::Role::kOperator ? 64 : 5;
+}
 
 // What one link may send. Full packets are the pieces of frames: the largest, with parity, 30 times
 // a second. They have a budget of their own, so that heartbeats pass when it is spent.
@@ -243,7 +246,7 @@ class SecureNetwork::Links {
     Link& link = add(new_id(), std::move(session));
     std::vector<Link*>& same_node = accepted_[{link.peer.role, link.peer.name}];
     same_node.push_back(&link);
-    if (same_node.size() > kMaxUnusedSessions + 1) {
+    if (std::cmp_greater(std::ranges::count(same_node, false, &Link::up), most_unused(link.peer))) {
       close((*std::ranges::find(same_node, false, &Link::up))->id);
     }
     newest_.emplace_back(endpoint_.now() + kUnusedSessionLife, link.id);
@@ -277,7 +280,7 @@ class SecureNetwork::Links {
   void replace_forerunner(Link& link) {
     const std::vector<Link*>& same_node = accepted_.at({link.peer.role, link.peer.name});
     const auto old = std::ranges::find(same_node, true, &Link::up);
-    if (old == same_node.end()) return;
+    if (old == same_node.end() || link.peer.role == wire::Role::kOperator) return;
     link.full_packets = (*old)->full_packets;
     link.short_packets = (*old)->short_packets;
     end((*old)->id);
