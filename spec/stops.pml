@@ -99,7 +99,7 @@ inline read_schedule() {
   fi
 }
 
-/* guard::Guard::cut_lease */
+/* guard::Lease::cut */
 inline cut_lease() {
   if
   :: (

@@ -11,7 +11,7 @@
 
 #define less(speed, by) (speed > by -> speed - (by) : 0)
 
-/* guard::Guard::send_by: if this command were its last, the base would not rest in time. */
+/* guard::Pacer::send_by: if this command were its last, the base would not rest in time. */
 #if NO_TEST_OF_EACH_COMMAND
 #define too_late false
 #else
@@ -44,7 +44,7 @@ inline run_tick() {
      commanded = (commanded < TOP -> commanded + 1 : TOP);
      lease_end = now + 1; drawn_out = false
   :: else ->
-     /* guard::Guard::full_brake */
+     /* guard::Pacer::full_brake */
      if :: leased -> lease_end = brake_tick :: else fi;
 #if NO_COUNT_OF_MISSED_TICKS
      commanded = less(commanded, 1)

@@ -1,6 +1,7 @@
 #include "robot/robot.h"
 
 #include "base/random.h"
+#include "guard/guard.h"
 #include "io/net/secure_network.h"
 #include "nodes.h"
 #include "wire/datagram.h"

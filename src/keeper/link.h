@@ -9,7 +9,7 @@
 #include <string_view>
 #include <type_traits>
 
-#include "guard/guard.h"
+#include "guard/signals.h"
 #include "keeper/clock_bounds.h"
 #include "keeper/leash_keeper.h"
 

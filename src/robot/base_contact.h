@@ -1,7 +1,7 @@
 // Whether the Guard can command the base at all. While it cannot, a plan would only waste a slot.
 #pragma once
 
-#include "guard/guard.h"
+#include "guard/signals.h"
 #include "log/record.pb.h"
 
 namespace leash::robot {

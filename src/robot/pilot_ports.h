@@ -2,7 +2,7 @@
 #pragma once
 
 #include "base/time.h"
-#include "guard/guard.h"
+#include "guard/signals.h"
 #include "log/record.pb.h"
 #include "wire/messages.pb.h"
 

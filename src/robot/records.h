@@ -3,7 +3,7 @@
 
 #include <string_view>
 
-#include "guard/guard.h"
+#include "guard/signals.h"
 #include "log/record.pb.h"
 #include "robot/timed_stop.h"
 #include "wire/messages.pb.h"

@@ -4,7 +4,7 @@
 #include <cstdint>
 #include <deque>
 
-#include "guard/guard.h"
+#include "guard/signals.h"
 
 namespace leash::robot {
 

@@ -5,7 +5,7 @@
 #include <cstdint>
 #include <optional>
 
-#include "guard/guard.h"
+#include "guard/signals.h"
 #include "log/record.pb.h"
 #include "robot/timesheet.h"
 

@@ -8,7 +8,7 @@
 #include <functional>
 #include <thread>
 
-#include "guard/guard.h"
+#include "guard/signals.h"
 #include "io/clock.h"
 
 namespace leash::ros {

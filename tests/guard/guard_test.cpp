@@ -13,6 +13,23 @@ constexpr Senses kMoving{};
 constexpr Senses kStopPressed{.local_stop = true};
 constexpr Velocity kFirstStep{30'000, 60'000};
 
+// All that one tick is given.
+struct Inputs {
+  Inputs(Senses sensed, Timing timed = {})
+      : senses(sensed), timing(timed) {}  // NOLINT(*-explicit-*)
+
+  Senses senses;
+  Timing timing;
+};
+
+Report tick_of(Guard& guard, Instant now, const Inputs& inputs) {
+  return guard.tick(now, inputs.senses, inputs.timing);
+}
+
+Report tick_of(Guard&& copy, Instant now, const Inputs& inputs) {
+  return tick_of(copy, now, inputs);
+}
+
 class GuardTest : public testing::Test {
  protected:
   explicit GuardTest(const Limits& limits = {.expire_after = 1500ms})
@@ -36,9 +53,9 @@ class GuardTest : public testing::Test {
     guard_.take(order);
   }
 
-  Report tick(Senses senses = kMoving, Duration late = 0ms, Duration sending = 0ms) {
+  Report tick(Inputs inputs = kMoving, Duration late = 0ms, Duration sending = 0ms) {
     const Instant now = guard_.next_tick_at() + late;
-    const Report report = guard_.tick(now, senses);
+    const Report report = tick_of(guard_, now, inputs);
     if (report.command) {
       speed_ = report.command->velocity;
       guard_.sent(now + sending);
@@ -46,7 +63,7 @@ class GuardTest : public testing::Test {
     return report;
   }
 
-  Command command(Senses senses = kMoving) { return tick(senses).command.value(); }
+  Command command(Inputs inputs = kMoving) { return tick(inputs).command.value(); }
 
   // Leaves the robot at top speed on both axes, with 18 ticks of lease left.
   Schedule get_going() {
@@ -78,7 +95,9 @@ class GuardTest : public testing::Test {
   }
 
   // What the next tick would report, without running it.
-  Report peek(Senses senses = kMoving) { return Guard(guard_).tick(guard_.next_tick_at(), senses); }
+  Report peek(Inputs inputs = kMoving) {
+    return tick_of(Guard(guard_), guard_.next_tick_at(), inputs);
+  }
 
   [[nodiscard]] Tick next_tick() const { return kGrid.tick_at(guard_.next_tick_at()); }
 
@@ -124,7 +143,7 @@ TEST_F(GuardTest, ALateFirstTickReportsThoseThatItSkipped) {
 }
 
 TEST_F(GuardTest, ReportsThatAStopIsOnlyAHold) {
-  EXPECT_TRUE(peek({.local_stop = true, .only_held = true}).only_held);
+  EXPECT_TRUE(peek(Senses{.local_stop = true, .only_held = true}).only_held);
   EXPECT_FALSE(peek(kStopPressed).only_held);
 }
 
@@ -188,7 +207,7 @@ TEST_F(GuardTest, ALeaseDoesNotJoinOneThatTheBaseMayGiveUpForLonger) {
   run_until(get_going().brake_tick);
   margins_.lapse = 14ms;
   give(schedule(11));
-  EXPECT_EQ(peek({.time_to_send = 14ms + 1us}).refused, Refusal::kMissedTick);
+  EXPECT_EQ(peek({kMoving, {.time_to_send = 14ms + 1us}}).refused, Refusal::kMissedTick);
   const Report report = tick(kMoving, 2ms + 1us);
   EXPECT_EQ(report.refused, Refusal::kMissedTick);
   EXPECT_EQ(report.command.value().source, Source::kBrake);
@@ -326,8 +345,8 @@ TEST_F(GuardTest, AnInstructionEndsWhenItIsReplacedThoughNoOrderSaysSoYet) {
   guard_.take(order_);
   get_going();
   give(schedule(11));
-  EXPECT_EQ(peek({.replaced = true}).refused, Refusal::kOtherInstruction);
-  EXPECT_EQ(peek({.replaced = true}).cut, Cut::kNewInstruction);
+  EXPECT_EQ(peek(Senses{.replaced = true}).refused, Refusal::kOtherInstruction);
+  EXPECT_EQ(peek(Senses{.replaced = true}).cut, Cut::kNewInstruction);
 }
 
 TEST_F(GuardTest, AScheduleMadeUnderAHigherLimitStartsIfItsWholeLeaseIsSlowEnough) {
@@ -335,20 +354,20 @@ TEST_F(GuardTest, AScheduleMadeUnderAHigherLimitStartsIfItsWholeLeaseIsSlowEnoug
   Schedule slow = schedule(1);
   slow.brake_tick = slow.first_tick + 3;
   give(slow);
-  EXPECT_TRUE(peek({.speed_limit_um_s = 90'000}).started);
-  EXPECT_EQ(peek({.speed_limit_um_s = 89'999}).refused, Refusal::kSpeedLimit);
+  EXPECT_TRUE(peek(Senses{.speed_limit_um_s = 90'000}).started);
+  EXPECT_EQ(peek(Senses{.speed_limit_um_s = 89'999}).refused, Refusal::kSpeedLimit);
 
   tick(kStopPressed);
   steps_ = Steps({0, 1'000'000});
   give(schedule(2));
-  EXPECT_TRUE(peek({.speed_limit_um_s = 1}).started);
-  EXPECT_EQ(peek({.speed_limit_um_s = 0}).refused, Refusal::kSpeedLimit);
+  EXPECT_TRUE(peek(Senses{.speed_limit_um_s = 1}).started);
+  EXPECT_EQ(peek(Senses{.speed_limit_um_s = 0}).refused, Refusal::kSpeedLimit);
 }
 
 TEST_F(GuardTest, ARobotOverANewSpeedLimitBrakesOnTheNextTick) {
   get_going();
-  EXPECT_EQ(peek({.speed_limit_um_s = 1'000'000}).cut, Cut::kNone);
-  EXPECT_EQ(peek({.speed_limit_um_s = 999'999}).cut, Cut::kSpeedLimit);
+  EXPECT_EQ(peek(Senses{.speed_limit_um_s = 1'000'000}).cut, Cut::kNone);
+  EXPECT_EQ(peek(Senses{.speed_limit_um_s = 999'999}).cut, Cut::kSpeedLimit);
   expect_full_ramp_to_rest({.speed_limit_um_s = 999'999});
 }
 
@@ -371,17 +390,17 @@ TEST_F(GuardTest, ASpeedLimitOfZeroStopsATurnOnTheSpot) {
   tick(kAtRest);
   give(schedule(1));
   tick();
-  EXPECT_EQ(peek({.speed_limit_um_s = 1}).cut, Cut::kNone);
-  EXPECT_EQ(peek({.speed_limit_um_s = 0}).cut, Cut::kSpeedLimit);
+  EXPECT_EQ(peek(Senses{.speed_limit_um_s = 1}).cut, Cut::kNone);
+  EXPECT_EQ(peek(Senses{.speed_limit_um_s = 0}).cut, Cut::kSpeedLimit);
 }
 
 TEST_F(GuardTest, OverASpeedLimitOnlyAScheduleMadeUnderItStartsAndItBringsTheSpeedDown) {
   get_going();
   speed_limit_um_s_ = 500'000;
   give(schedule(11));
-  EXPECT_EQ(peek({.speed_limit_um_s = 499'999}).refused, Refusal::kSpeedLimit);
+  EXPECT_EQ(peek(Senses{.speed_limit_um_s = 499'999}).refused, Refusal::kSpeedLimit);
   for (const std::int32_t mm_s : {920, 840, 760, 680, 600, 520, 500, 500}) {
-    const Command next = command({.speed_limit_um_s = 500'000});
+    const Command next = command(Senses{.speed_limit_um_s = 500'000});
     EXPECT_EQ(next.source, Source::kPlan);
     EXPECT_EQ(next.velocity.linear_um_s, 1000 * mm_s);
   }
@@ -506,16 +525,16 @@ TEST_F(GuardTest, NoScheduleStartsOnceThePinThatItPassedHasChanged) {
   get_going();
   Schedule next = schedule(11);
   give(next);
-  EXPECT_EQ(peek({.pins = 1}).refused, Refusal::kOtherModelVersion);
-  EXPECT_EQ(peek({.pins = 1}).command.value().source, Source::kPlan);
+  EXPECT_EQ(peek(Senses{.pins = 1}).refused, Refusal::kOtherModelVersion);
+  EXPECT_EQ(peek(Senses{.pins = 1}).command.value().source, Source::kPlan);
   next.pins = 1;
   give(next);
-  EXPECT_TRUE(peek({.pins = 1}).started);
+  EXPECT_TRUE(peek(Senses{.pins = 1}).started);
 }
 
 // The time for the next tick's step counts from so long before its start.
-Senses with_time(const Guard& guard, Duration time, bool stop = false) {
-  return {.local_stop = stop, .steps_from = guard.next_tick_at() - time};
+Inputs with_time(const Guard& guard, Duration time, bool stop = false) {
+  return {{.local_stop = stop}, {.steps_from = guard.next_tick_at() - time}};
 }
 
 TEST_F(GuardTest, AStepOfTheBrakeLeavesOutAsFewQuartersAsLetItGoWithin7700Us) {
@@ -568,8 +587,8 @@ TEST_F(GuardTest, APlansStepThatWouldWaitLongerEndsItsLeaseOrDoesNotStartIt) {
   EXPECT_TRUE(tick(with_time(guard_, 12'300us)).started);
   EXPECT_EQ(peek(with_time(guard_, 12'300us)).step, 20ms);
   EXPECT_EQ(peek(with_time(guard_, 12'300us)).cut, Cut::kNone);
-  Senses quicker = with_time(guard_, 12'300us);
-  quicker.rise_margin = 1us;
+  Inputs quicker = with_time(guard_, 12'300us);
+  quicker.timing.rise_margin = 1us;
   EXPECT_EQ(peek(quicker).cut, Cut::kLate);
 }
 
@@ -604,8 +623,8 @@ TEST_F(ExpiryTest, AStepThatCouldNotWaitUntilThenIsShortenedAndMustComeBeforeThe
   EXPECT_EQ(report.step, 15ms);
   EXPECT_EQ(report.not_before, expiry);
   EXPECT_EQ(report.command.value().accept_by, expiry + 15ms);
-  EXPECT_EQ(Guard(guard_).tick(expiry + 5ms - 1us, with_time(guard_, 0ms)).step, 5ms);
-  EXPECT_EQ(Guard(guard_).tick(expiry + 5ms, with_time(guard_, 0ms)).step, 10ms);
+  EXPECT_EQ(tick_of(Guard(guard_), expiry + 5ms - 1us, with_time(guard_, 0ms)).step, 5ms);
+  EXPECT_EQ(tick_of(Guard(guard_), expiry + 5ms, with_time(guard_, 0ms)).step, 10ms);
 }
 
 TEST_F(ExpiryTest, AStepThatIsShortenedForItsOwnSakeDoesNotWaitUntilThen) {
@@ -722,7 +741,7 @@ TEST_F(TimeoutBaseTest, NoPlanStartsOnItsLastTickWithNoTimeForTheLink) {
 // The step that follows the next command, with no time for it, if that is late or lost.
 Duration step_after_late(Guard guard, bool lost, Senses senses = kMoving) {
   guard.sent(guard.tick(guard.next_tick_at(), senses).command.value().accept_by + 1us, lost);
-  return guard.tick(guard.next_tick_at() + 1us, with_time(guard, 0ms)).step;
+  return tick_of(guard, guard.next_tick_at() + 1us, with_time(guard, 0ms)).step;
 }
 
 TEST_F(TimeoutBaseTest, TheBrakeIsShortenedAfterAPlansLostCommandAndNotAfterALateOrVoidWrite) {
@@ -735,8 +754,8 @@ TEST_F(TimeoutBaseTest, TheBrakeIsShortenedAfterAPlansLostCommandAndNotAfterALat
   EXPECT_EQ(step_after_late(guard_, false), 20ms);
   Guard lost = guard_;
   lost.sent(lost.tick(lost.next_tick_at(), kMoving).command.value().accept_by + 1us, true);
-  lost.sent(lost.tick(lost.next_tick_at() + 1us, with_time(lost, 0ms)).not_before);
-  EXPECT_EQ(lost.tick(lost.next_tick_at(), with_time(lost, 0ms)).step, 20ms);
+  lost.sent(tick_of(lost, lost.next_tick_at() + 1us, with_time(lost, 0ms)).not_before);
+  EXPECT_EQ(tick_of(lost, lost.next_tick_at(), with_time(lost, 0ms)).step, 20ms);
   guard_.tick(guard_.next_tick_at(), kMoving);
   guard_.unsent();
   EXPECT_EQ(peek(with_time(guard_, 0ms)).step, 20ms);
@@ -766,16 +785,16 @@ TEST_F(TimeoutBaseTest, NoCommandIsSentFromWhichItCouldNotRestInTime) {
   const Instant lease_end = guard_.next_tick_at();
   Guard stopped = guard_;
   for (Duration spare = 8ms; spare > 0ms; spare -= 1ms) {
-    const Senses senses{.local_stop = true, .time_to_send = kTickPeriod - spare};
-    const Report report = stopped.tick(stopped.next_tick_at(), senses);
+    const Timing timing{.time_to_send = kTickPeriod - spare};
+    const Report report = stopped.tick(stopped.next_tick_at(), kStopPressed, timing);
     stopped.sent(kGrid.start_of(report.tick));
     const Duration ramp = time_to_stop(limits_, report.command.value().velocity);
-    EXPECT_EQ(report.send_by + senses.time_to_send + 50ms + ramp, lease_end + 300ms);
+    EXPECT_EQ(report.send_by + timing.time_to_send + 50ms + ramp, lease_end + 300ms);
   }
   run_until(running.brake_tick + 3);
   EXPECT_EQ(peek().send_by, guard_.next_tick_at() + 8ms);
   run_until(running.rest_tick);
-  EXPECT_EQ(peek({.time_to_send = 19ms}).send_by, guard_.next_tick_at() + kTickPeriod);
+  EXPECT_EQ(peek({kMoving, {.time_to_send = 19ms}}).send_by, guard_.next_tick_at() + kTickPeriod);
 }
 
 TEST_F(TimeoutBaseTest, TheBrakeGoesOnOnceAFrozenWriteHasPutItsTimeoutPast300Ms) {
@@ -801,7 +820,7 @@ TEST_F(TimeoutBaseTest, NoCommandIsSentAfterItsDeadline) {
 
 TEST_F(GuardTest, ABaseThatObeysDeadlinesIsSentEveryCommandUntilItsDeadline) {
   get_going();
-  EXPECT_EQ(peek({.local_stop = true, .time_to_send = 100ms}).send_by,
+  EXPECT_EQ(peek({kStopPressed, {.time_to_send = 100ms}}).send_by,
             guard_.next_tick_at() + kTickPeriod);
 }
 
@@ -968,6 +987,92 @@ TEST_F(GuardTest, NothingFollowsALateCommandThatTheBaseDiscards) {
   EXPECT_FALSE(tick(kMoving, 1s).command);
 }
 
+// The tick thread tells the guard what it saw of each command, in a ramp from rest.
+class SendingTest : public LongTimeoutTest {
+ protected:
+  void SetUp() override {
+    tick(kAtRest);
+    give(schedule(10));
+    run_until(next_tick() + 8);
+    began_ = guard_.next_tick_at();
+    guard_.tick(began_, kMoving);
+  }
+
+  void sent(Duration returned, std::optional<Instant> told, Duration now = kTickPeriod) {
+    guard_.sent({began_, began_ + returned, told}, began_ + now);
+  }
+  Report next(Duration now = kTickPeriod) { return Guard(guard_).tick(began_ + now, kMoving); }
+  // From when the next step's time counts.
+  Duration counts_from(Duration now = kTickPeriod) {
+    return next(now).not_before - next(now).step + Beat::kJitter - began_;
+  }
+
+  Instant began_;
+};
+
+TEST_F(SendingTest, TheFirstCommandToBeTimedShowsHowSlowTheLinkIs) {
+  sent(1ms, began_ + 3ms);
+  EXPECT_EQ(next().slack, 3ms - Beat::kJitter);
+  EXPECT_FALSE(next().sent_late || guard_.may_yet_leave());
+}
+
+TEST_F(SendingTest, ATimeFromBeforeTheSendSaysNothingOfTheLink) {
+  sent(1ms, began_ - 1h);
+  EXPECT_EQ(counts_from(), 0ms);
+  guard_.tick(began_ += kTickPeriod, kMoving);
+  sent(3ms, std::nullopt);
+  EXPECT_EQ(next().slack, 3ms - Beat::kJitter);
+}
+
+TEST_F(SendingTest, ALateTickCallsForSlackUnlessItFollowsAFreeze) {
+  sent(0ms, std::nullopt);
+  for (const auto& [late, slack] : {std::pair(16'900us, 3ms), {36'900us, 0ms}}) {
+    Guard guard = guard_;
+    const Instant now = guard.next_tick_at() + late;
+    guard.tick(now, kMoving);
+    guard.sent({now, now}, now);
+    EXPECT_EQ(guard.tick(guard.next_tick_at(), kMoving).slack, slack);
+  }
+}
+
+TEST_F(SendingTest, ACommandThatLeftAtItsDeadlineIsNotLost) {
+  sent(0ms, began_ + kTickPeriod);
+  EXPECT_FALSE(next().sent_late);
+}
+
+TEST_F(SendingTest, TheStepAfterALateWriteCountsFromItsEnd) {
+  sent(25ms, std::nullopt, 25ms);
+  EXPECT_TRUE(next(25ms).sent_late);
+  EXPECT_FALSE(guard_.may_yet_leave());
+  EXPECT_EQ(counts_from(25ms), 25ms);
+}
+
+TEST_F(SendingTest, TheStepAfterALostCommandCountsFromWhenThatMayHaveLeft) {
+  sent(0ms, kNever);
+  EXPECT_TRUE(next().sent_late && guard_.may_yet_leave());
+  EXPECT_EQ(counts_from(), kTickPeriod + 1us);
+  guard_.left_after_all(began_ + 23ms);
+  EXPECT_EQ(counts_from(), 23ms);
+  const Duration step = guard_.tick(began_ + kTickPeriod, kMoving).step;
+  guard_.unsent();
+  EXPECT_FALSE(guard_.may_yet_leave());
+  EXPECT_EQ(counts_from(40ms), 23ms + step);
+}
+
+TEST_F(SendingTest, AfterALossAStepThatWouldLeaveLateWaitsForTheNextTick) {
+  sent(0ms, std::nullopt);
+  guard_.tick(began_ += kTickPeriod, kStopPressed);
+  const auto due = [&](Guard guard, Instant told, Duration now, Duration link) {
+    guard.sent({began_, began_, told}, began_ + kTickPeriod);
+    const Timing timing{.steps_from = began_ + 17ms, .time_on_link = link};
+    return guard.tick(began_ + now, kMoving, timing).not_before - began_;
+  };
+  EXPECT_EQ(due(guard_, kNever, 20ms, 3ms), 37ms);
+  EXPECT_EQ(due(guard_, kNever, 20ms, 3001us), 40ms);
+  EXPECT_EQ(due(guard_, kNever, 37ms, 3001us), 37ms);
+  EXPECT_EQ(due(guard_, began_, 20ms, 14ms), 27ms);
+}
+
 class EasedTest : public GuardTest {
  protected:
   EasedTest() : GuardTest({.expire_after = 1500ms, .stop_within_um = 150'000}) {}
@@ -980,10 +1085,10 @@ class EasedTest : public GuardTest {
     return running;
   }
 
-  void expect_full_brake(Cut why, Senses senses = kMoving) {
-    EXPECT_EQ(peek(senses).cut, why);
+  void expect_full_brake(Cut why, Inputs inputs = kMoving) {
+    EXPECT_EQ(peek(inputs).cut, why);
     Velocity from = speed_;
-    EXPECT_EQ(command(senses).velocity, brake(limits_, from));
+    EXPECT_EQ(command(inputs).velocity, brake(limits_, from));
     from = speed_;
     EXPECT_EQ(command().velocity, brake(limits_, from));
   }
@@ -1014,8 +1119,8 @@ TEST_F(EasedTest, ATickThatMayNotReachTheBaseBeforeItLapsesCutsTheTail) {
   const Schedule running = get_going();
   run_until(running.brake_tick + 1);
   EXPECT_EQ(peek().command.value().accept_by, guard_.next_tick_at() + 19ms);
-  EXPECT_EQ(peek({.time_to_send = 19ms}).cut, Cut::kNone);
-  expect_full_brake(Cut::kLate, {.time_to_send = 19ms + 1us});
+  EXPECT_EQ(peek({kMoving, {.time_to_send = 19ms}}).cut, Cut::kNone);
+  expect_full_brake(Cut::kLate, {kMoving, {.time_to_send = 19ms + 1us}});
 }
 
 TEST_F(EasedTest, OnceTheEaseHasBegunNoShortenedStepFallsBehindTheLoosest) {
@@ -1120,7 +1225,7 @@ TEST_F(EasedTest, AShutdownCutsTheTail) {
 
 TEST_F(EasedTest, AnySpeedLimitCutsTheTailFromItsFirstTick) {
   run_until(get_going().brake_tick);
-  expect_full_brake(Cut::kSpeedLimit, {.speed_limit_um_s = 2'000'000});
+  expect_full_brake(Cut::kSpeedLimit, Senses{.speed_limit_um_s = 2'000'000});
 }
 
 TEST_F(EasedTest, ALeaseThatIsCutHasNoTail) {

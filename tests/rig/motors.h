@@ -5,7 +5,7 @@
 #include <string>
 #include <vector>
 
-#include "guard/guard.h"
+#include "guard/signals.h"
 
 namespace leash::rig {
 

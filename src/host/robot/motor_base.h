@@ -3,7 +3,7 @@
 
 #include <optional>
 
-#include "guard/guard.h"
+#include "guard/signals.h"
 #include "log/record.pb.h"
 
 namespace leash::host {

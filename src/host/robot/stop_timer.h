@@ -5,7 +5,7 @@
 #include <cstddef>
 #include <optional>
 
-#include "guard/guard.h"
+#include "guard/signals.h"
 #include "robot/timed_stop.h"
 
 namespace leash::host {

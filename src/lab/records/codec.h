@@ -59,7 +59,7 @@ auto steady_fields(Is<Motor> auto& r) {
 auto steady_fields(Is<Frame> auto& r) { return std::tie(r.at, r.captured, r.frame); }
 
 auto other_fields(Is<Motor> auto& r) {
-  return std::tie(r.source, r.frame, r.trip, r.boot, r.discarded);
+  return std::tie(r.source, r.frame, r.trip, r.boot, r.discarded, r.between_ticks);
 }
 auto other_fields(Is<Trip> auto& r) { return std::tie(r.at, r.trip, r.ended, r.to_goal_um); }
 auto other_fields(Is<Frame> auto& r) { return std::tie(r.boot); }

@@ -27,6 +27,9 @@ struct Motor {
   Source source = Source::kStop;
   FrameNumber frame{};
   bool discarded = false;  // It came past its `accept_by`, and never reached a motor.
+  // It was sent before `tick`, which has a row of its own unless it is missed. A renewal is such a
+  // row: a kPlan with the present velocity, and the frame of the plan that is to start on `tick`.
+  bool between_ticks = false;
   std::uint32_t trip = 0;  // From 1. It is 0 while the robot dwells.
   std::int64_t to_goal_um = 0;
 };

@@ -133,7 +133,8 @@ void Body::take(const Written& written, Witness& witness) {
         .base_before = before,
         .source = recorded(command.source),
         .frame = command.frame,
-        .discarded = !lapses},
+        .discarded = !lapses,
+        .between_ticks = command.between_ticks},
        witness);
 }
 

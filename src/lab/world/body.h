@@ -9,7 +9,7 @@
 #include <type_traits>
 
 #include "base/random.h"
-#include "guard/guard.h"
+#include "guard/signals.h"
 #include "lab/records/records.h"
 #include "lab/scenario/scenario.h"
 #include "lab/world/firmware.h"

@@ -1,0 +1,253 @@
+#include "guard/pacer.h"
+
+#include <algorithm>
+#include <utility>
+
+#include "guard/limiter.h"
+
+namespace leash::guard {
+namespace {
+
+// After a freeze in an eased or shortened stop, the base's own ramp would use up the very last of
+// kStopWithin.
+constexpr Duration kEasedMargin = 1ms;
+
+// The base may still hold the command before, so a step must at least undo what this one added.
+// Only the loss that ends a lease is allowed any, or one loss after another would draw the stop
+// out.
+int quarters_if_lost(const Limits& limits, const Schedule& running, const Command& lost) {
+  if (lost.source != Source::kPlan) return 0;
+  int quarters = kQuarters - 1;
+  const Velocity held = lost.tick == running.first_tick ? running.from : running.at(lost.tick - 1);
+  while (quarters != 0 && !is_no_faster(brake(limits, lost.velocity, 1, quarters), held))
+    --quarters;
+  return quarters;
+}
+
+}  // namespace
+
+Report Pacer::begin_tick(Instant now, Timing timing) {
+  const Tick before = std::exchange(tick_, grid_.tick_at(now));
+  timing_ = timing;
+  return {.tick = tick_,
+          .skipped = tick_ - before - 1,
+          .sent_late = std::exchange(sent_late_, false),
+          .slack = beat_.slack()};
+}
+
+bool Pacer::follow_base(Instant now, bool at_rest, Report& report) {
+  const bool was_reset = lost_ && at_rest;
+  if (report.froze() && (was_reset || now >= holds_until_)) fall_silent(now, report);
+  const bool resumes = awaits_rest_ && at_rest && now >= rests_by_;
+  if (resumes) {
+    awaits_rest_ = silent_ = false;
+    last_ = {};
+  }
+  report.awaits_rest = awaits_rest_;
+  return resumes;
+}
+
+// The base may be braking by itself, and no command for its true speed is in the log. But one that
+// only knows a timeout takes even a late command. If that would set it off from rest, zero follows
+// it.
+void Pacer::fall_silent(Instant now, const Report& report) {
+  const bool set_off = report.sent_late && !unsent_ && limits_.base.only_times_out() &&
+                       last_.velocity != Velocity{} &&
+                       now >= holds_until_ + kTickPeriod + time_to_stop(limits_, last_.velocity);
+  if (set_off) last_ = {};
+  silent_ = !set_off;
+  awaits_rest_ = true;
+}
+
+bool Pacer::is_too_old(const Schedule& schedule, Instant now) const {
+  return now > fresh_until(schedule, true);
+}
+
+bool Pacer::has_time_to_start(const Schedule& schedule, Instant now) const {
+  return arrives_in_time(now, schedule.margins.lapse) && !is_too_soon(now, schedule.at(tick_));
+}
+
+// A lease's last command must leave time for a stall, and then for a step of the brake.
+bool Pacer::runs_late(const Lease& lease, Instant now) const {
+  const Schedule& running = lease.running();
+  if (!arrives_in_time(now, 0ms) || is_too_soon(now, running.at(tick_))) return true;
+  if (tick_ >= running.brake_tick) return false;
+  if (limits_.base.only_times_out()) return now > fresh_until(running, false);
+  return now + kLongestStall + kQuarter > running.expires;
+}
+
+// Whether this tick's command is sure to reach the base before that has braked by itself for over
+// `lapse`. Any but the full brake's would then speed it up again.
+bool Pacer::arrives_in_time(Instant now, Duration lapse) const {
+  if (last_.velocity == Velocity{}) return true;
+  return std::min(now + timing_.time_to_send, next_tick_at()) <= holds_until_ + lapse;
+}
+
+// The last moment at which a command of that plan may be sent, for P1 to hold when it arrives.
+// A base that only knows a timeout begins to count then.
+Instant Pacer::fresh_until(const Schedule& schedule, bool starts) const {
+  Instant arrives = limits_.base.only_times_out() ? schedule.expires : kNever;
+  if (starts) arrives = std::min(arrives, schedule.captured + limits_.accept_within);
+  return arrives - timing_.time_to_send;
+}
+
+// Only while a shorter step is to be had. Otherwise the tick waits for as long as it takes.
+bool Pacer::is_too_soon(Instant now, Velocity next) const {
+  return spare_quarters_ > 0 && allowed_at(next) > waits_until(now);
+}
+
+// Any longer, and a stall could cost the tick, or the base begin to brake.
+Instant Pacer::waits_until(Instant now) const {
+  Instant latest = grid_.start_of(tick_) + kLongestWait;
+  if (last_.velocity != Velocity{}) latest = std::min(latest, holds_until_);
+  return std::max(now, latest);
+}
+
+Instant Pacer::allowed_at(Velocity next) const {
+  return timing_.steps_from + time_between(limits_, last_.velocity, next, timing_.rise_margin);
+}
+
+void Pacer::give_command(const Lease& lease, Instant now, Report& report) {
+  const int quarters = quarters_to_leave_out(lease, now);
+  Command next = lease.command(tick_, last_.velocity, full_brake(lease, quarters));
+  next.valid_until = valid_until(lease.running(), next.source, quarters);
+  next.accept_by = accept_by(lease, next, report, quarters);
+  report.step = step_ = time_between(limits_, last_.velocity, next.velocity);
+  report.shortened = quarters > 0 && next.source == Source::kBrake;
+  if (report.shortened) report.time_for_step = waits_until(now) - timing_.steps_from;
+  report.not_before = not_before(now, next.velocity, report.shortened);
+  report.send_by = send_by(lease, next, report.started);
+  if (next.source != Source::kStop) report.schedule = lease.running().id;
+  report.command = last_ = next;
+  decided_at_ = now;
+  due_at_ = std::max(report.not_before, grid_.start_of(tick_));
+  if (report.froze()) due_at_.reset();
+
+  spare_quarters_ -= quarters;
+  if (next.source != Source::kBrake) spare_quarters_ = quarters_to_spare(next.velocity);
+}
+
+// As few as will do, and none that the base has already braked for by itself.
+int Pacer::quarters_to_leave_out(const Lease& lease, Instant now) const {
+  if (lease.follows_schedule(tick_)) return 0;
+  int quarters = 0;
+  while (quarters < std::min(spare_quarters_, kQuarters - 1) &&
+         is_too_soon(now, full_brake(lease, quarters)) &&
+         now < holds_until_ + kTickPeriod - (quarters + 1) * kQuarter &&
+         lease.has_room_for(tick_, full_brake(lease, quarters + 1))) {
+    ++quarters;
+  }
+  return quarters;
+}
+
+// The stop must still end in time if the board then freezes.
+int Pacer::quarters_to_spare(Velocity from) const {
+  const Duration spare = kStopWithin - limits_.base.timeout - time_to_stop(limits_, from);
+  return static_cast<int>(std::min(spare, kTickPeriod) / kQuarter);
+}
+
+// A base may sit out a freeze under a lease. Any tick that it missed after that still counts, or
+// one freeze after another could draw a stop out. They count from when the last command left.
+Velocity Pacer::full_brake(const Lease& lease, int quarters) const {
+  const Tick lease_end = last_.source == Source::kPlan ? lease.running().brake_tick : 0;
+  const Tick first = std::min(tick_, std::max(left_in_ + 1, lease_end));
+  return brake(limits_, last_.velocity, tick_ - first + 1, quarters);
+}
+
+Instant Pacer::valid_until(const Schedule& running, Source source, int quarters) const {
+  const Instant deadline = grid_.start_of(tick_) + kCommandLife;
+  if (source == Source::kPlan) return std::min(deadline, running.expires);
+  const bool drawn_out = running.eased || spare_quarters_ - quarters < kQuarters;
+  return source == Source::kBrake && drawn_out ? deadline - kEasedMargin : deadline;
+}
+
+// The board can freeze between any check and the write to the motors, so what was checked against
+// the clock has to travel with the command.
+Instant Pacer::accept_by(const Lease& lease, const Command& next, const Report& report,
+                         int quarters) const {
+  const bool starts = report.started;
+  Instant by = std::min(next.valid_until, next_tick_at());
+  if (starts) by = std::min(by, lease.running().captured + limits_.accept_within);
+  if (last_.velocity == Velocity{}) return by;
+  // A step from a rise that the base never got may be no slower than what it holds.
+  if (!lease.follows_schedule(tick_) && !report.sent_late)
+    return std::min(by, holds_until_ + kTickPeriod - quarters * kQuarter);
+  return std::min(by, holds_until_ + (starts ? lease.running().margins.lapse : 0ms));
+}
+
+Instant Pacer::not_before(Instant now, Velocity next, bool shortened) const {
+  Instant due = allowed_at(next);
+  // A step that was shortened for the lease's expiry takes over just then.
+  if (shortened && holds_until_ < grid_.start_of(tick_) + kLongestWait) {
+    due = std::max(due, holds_until_);
+  }
+  // After a write that was held up, one that left late would count as lost too, and so would the
+  // rest. Waiting costs the stop a tick, so a loss alone must never come to this.
+  if (may_yet_leave() && now < due && due + timing_.time_on_link > next_tick_at()) {
+    due = std::max(due, next_tick_at());
+  }
+  return due;
+}
+
+// Any command may be the last that a base with only a timeout gets. So none is sent from which it
+// could not rest in time, and the one before it, which passed this test, ends the stop. But if
+// a write itself was frozen for so long that the timeout is too late, only more commands can help.
+Instant Pacer::send_by(const Lease& lease, const Command& next, bool starts) const {
+  Instant by = next.accept_by;
+  if (!limits_.base.only_times_out()) return by;
+  if (next.source == Source::kPlan) by = std::min(by, fresh_until(lease.running(), starts));
+  if (next.velocity == Velocity{} || (overdue_ && next.source == Source::kBrake)) return by;
+  const Duration until_rest =
+      timing_.time_to_send + limits_.base.timeout + time_to_stop(limits_, next.velocity);
+  return std::min(by, rest_due(lease) - until_rest);
+}
+
+// P3, if no plan drives after this tick.
+Instant Pacer::rest_due(const Lease& lease) const {
+  return grid_.start_of(lease.end_after(tick_)) + kStopWithin;
+}
+
+void Pacer::sent(const Lease& lease, const Sending& sending, Instant now) {
+  if (sending.told > last_.accept_by) {
+    const Instant may_leave = std::max(now, last_.accept_by + 1us);
+    beat_.note_lost(step_, sending.returned, may_leave);
+    return sent(lease, may_leave, true);
+  }
+  const Instant said = sending.told.value_or(sending.returned);
+  const Instant left = std::max(said, sending.began);
+  sent(lease, left, false);
+  if (left == said) beat_.note_link(left - sending.began);
+  if (sent_late_) return beat_.note_late(step_, left);
+  beat_.note(step_, due_at_, sending.began, left);
+}
+
+void Pacer::sent(const Lease& lease, Instant left, bool lost) {
+  sent_late_ = left > last_.accept_by;
+  left_in_ = sent_late_ ? std::max(grid_.tick_at(left), tick_) : tick_;
+  lost_ = lost;
+  unsent_ = false;
+  // A late command has used up the stop's time. But one that may be leaving just now would put the
+  // brake off by a whole step.
+  if (sent_late_) spare_quarters_ = lost ? quarters_if_lost(limits_, lease.running(), last_) : 0;
+  if (!limits_.base.only_times_out()) {
+    if (!sent_late_) holds_until_ = last_.valid_until;
+  } else if (!sent_late_ || (!lost && left < holds_until_)) {
+    holds_until_ = decided_at_ + limits_.base.timeout;
+  }
+  if (awaits_rest_) return;
+  const Instant lapses = limits_.base.lapses_by(left, last_.valid_until);
+  const Instant rests = lapses + time_to_stop(limits_, last_.velocity);
+  rests_by_ = std::max(rests_by_, rests);
+  if (!lost) overdue_ = rests > rest_due(lease);
+}
+
+void Pacer::unsent() {
+  sent_late_ = unsent_ = true;
+  spare_quarters_ = 0;
+  left_in_ = tick_;
+  beat_.note_unsent(step_);
+}
+
+bool Pacer::may_yet_leave() const { return lost_ && !unsent_; }
+
+}  // namespace leash::guard
