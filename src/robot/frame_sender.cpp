@@ -35,7 +35,7 @@ void FrameSender::on_attached(const RelayLink& primary) {
 }
 
 void FrameSender::resend(Instant now, const RelayLink& left, RelayLink& primary) {
-  if (frame_sent_ <= left.echoes.echoed()[0] || now - kResendWithin >= frame_sent_) return;
+  if (frame_sent_ <= left.path().echoed()[0] || now - kResendWithin >= frame_sent_) return;
   send_goal(now, &primary);
   wire::Frame& frame = *last_frame_.mutable_frame();
   frame.set_epoch(static_cast<std::uint32_t>(pilot_.epoch()));

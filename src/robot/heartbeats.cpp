@@ -26,12 +26,12 @@ int echoes_to_fail_over(double radio_loss) {
 
 // Probes must not be what keeps a slow relay slow. And unless three of them span the patience, each
 // echo of a witness puts off the verdict of has_failed() again.
-Duration least_probe_gap(const RelayLink& primary) { return primary.echoes.patience() / 2 + 1ms; }
+Duration least_probe_gap(const RelayLink& primary) { return primary.path().patience() / 2 + 1ms; }
 
 }  // namespace
 
 bool has_lapsed(Instant now, const RelayLink& relay) {
-  return relay.echoes.echoed()[0] < now - 2 * (kStandbyPeriod + relay.throttle) - 100ms;
+  return relay.path().echoed()[0] < now - 2 * (kStandbyPeriod + relay.throttle) - 100ms;
 }
 
 void Heartbeats::send(Instant now, std::span<RelayLink> links, RelayLink* primary,
@@ -47,7 +47,7 @@ void Heartbeats::send(Instant now, std::span<RelayLink> links, RelayLink* primar
     if (&relay != primary && due(relay)) others.push_back(&relay);
   }
   const bool suspected =
-      with_primary && now >= primary->echoes.overdue_at() && radio_loss_ < kGoodRadioLoss;
+      with_primary && now >= primary->path().overdue_at() && radio_loss_ < kGoodRadioLoss;
   if (with_primary) send(*primary);
   for (RelayLink* other : others) {
     measure_radio(now, *other);
@@ -60,10 +60,10 @@ void Heartbeats::send(Instant now, std::span<RelayLink> links, RelayLink* primar
 // is not counted beyond its first.
 void Heartbeats::measure_radio(Instant now, RelayLink& standby) {
   RelayLink::Count& count = standby.count;
-  const bool settled = now - kIdlePeriod >= standby.echoes.last_sent();
+  const bool settled = now - kIdlePeriod >= standby.path().last_sent();
   if (count.sent >= (settled ? 1 : kHeartbeatsInRadioLoss / 2)) {
     const int missing = std::max(0, count.sent - count.echoed);
-    const auto under_way = static_cast<int>(1 + standby.echoes.patience() / kProbePeriod);
+    const auto under_way = static_cast<int>(1 + standby.path().patience() / kProbePeriod);
     const int pending = settled ? 0 : std::min(missing, under_way);
     const bool silent = count.echoed == 0;
     if (!silent || !count.was_silent) {
@@ -77,7 +77,7 @@ void Heartbeats::measure_radio(Instant now, RelayLink& standby) {
 }
 
 Instant Heartbeats::next(const RelayLink& relay, const RelayLink* primary) const {
-  const Instant sent = relay.echoes.last_sent();
+  const Instant sent = relay.path().last_sent();
   Duration period = in_turn_ ? kInTurnPeriod : kIdlePeriod;
   if (&relay != primary) period = primary == nullptr ? kIdlePeriod : kStandbyPeriod;
   if (relay.race.in_doubt() && primary != nullptr && primary->throttle == 0s) {
@@ -86,7 +86,7 @@ Instant Heartbeats::next(const RelayLink& relay, const RelayLink* primary) const
   if (relay.better_since != kNever || (primary != nullptr && primary->loses_frames))
     period = std::min(period, kIdlePeriod);
   period += relay.throttle;
-  const Instant overdue = primary != nullptr ? primary->echoes.overdue_at() : kNever;
+  const Instant overdue = primary != nullptr ? primary->path().overdue_at() : kNever;
   if (overdue == kNever || sent > overdue + kProbingLasts + 2 * primary->throttle)
     return sent + period;
   const Duration probe =
@@ -97,11 +97,11 @@ Instant Heartbeats::next(const RelayLink& relay, const RelayLink* primary) const
 
 bool Heartbeats::has_failed(Instant now, const RelayLink& primary, const RelayLink& witness) const {
   if (now < primary.filled_until) return false;
-  const Echoes& own = primary.echoes;
+  const wire::Path& own = primary.path();
   // The primary was probed beside each of the witness's last three, and has had time to answer
   // all of those probes but the last.
   if (witness.echoes_alone < echoes_to_fail_over(radio_loss_)) return false;
-  const auto& [newest, middle, oldest] = witness.echoes.echoed();
+  const auto& [newest, middle, oldest] = witness.path().echoed();
   return oldest > own.echoed()[0] && oldest >= own.overdue_at() - own.patience() &&
          now >= middle + own.patience() && !has_lapsed(now, witness);
 }

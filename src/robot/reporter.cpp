@@ -60,7 +60,7 @@ void Reporter::fill_profile(const RelayLink& to, wire::Profile& profile) const {
   profile.set_max_turn_rate_urad_s(static_cast<std::uint32_t>(limits.angular.max_per_s));
   profile.set_frame_period_us(wire::to_wire(camera_.period()));
   profile.set_camera_us(wire::to_wire(camera_lag_));
-  profile.set_round_trip_us(wire::to_wire(to.echoes.round_trip()));
+  profile.set_round_trip_us(wire::to_wire(to.path().round_trip()));
   profile.set_sync_us(wire::to_wire(pilot_.expected_sync()));
   profile.set_model_version(pilot_.pin().version);
   profile.set_fallback_version(pilot_.pin().fallback);
@@ -123,7 +123,7 @@ bool Reporter::has_news(Instant now, const RelayLink* primary) const {
   if (primary == nullptr) return false;
   return pilot_.changes() != told_changes_ ||
          (signing_off() &&
-          (!farewell_.said() || now - kSignOffPeriod >= primary->echoes.last_sent()));
+          (!farewell_.said() || now - kSignOffPeriod >= primary->path().last_sent()));
 }
 
 log::End Reporter::prepare_sign_off(std::span<const std::string_view> unfinished) {

@@ -11,6 +11,7 @@
 
 #include "wire/messages.pb.h"
 #include "wire/network.h"
+#include "wire/path.h"
 #include "wire/pieces.h"
 
 namespace leash::wire {
@@ -47,7 +48,11 @@ class Channel {
   // The share of the datagrams recently sent to this end that never came, outages aside.
   [[nodiscard]] double inbound_loss() const { return arrivals_.loss(); }
   // The same for the other direction, as the far end last reported it.
-  [[nodiscard]] double outbound_loss() const { return outbound_loss_; }
+  [[nodiscard]] double outbound_loss() const { return path_.loss(); }
+
+  // The channel sets its loss. Whoever matches answers with messages tells it the rest.
+  [[nodiscard]] Path& path() { return path_; }
+  [[nodiscard]] const Path& path() const { return path_; }
 
   [[nodiscard]] LinkId link() const { return link_; }
 
@@ -63,7 +68,7 @@ class Channel {
   LinkId link_;
   Network* network_;
   Sequence next_sequence_ = 0;
-  double outbound_loss_ = 0;
+  Path path_;
   std::vector<Assembly> assemblies_;
   std::uint32_t cut_short_ = 0;
   Duration spread_{};
