@@ -31,6 +31,7 @@ struct Senses {
   bool replaced = false;   // The robot's software ended the instruction; no order says so yet.
   std::uint32_t pins = 0;  // How often the robot's software has changed which models may plan.
   bool takes_renewals = false;  // Between two ticks, the base can be given a later deadline.
+  Duration wheels_behind{};     // A keeper's needed this long to reach the last plan's command.
 };
 
 enum class Source : std::uint8_t { kPlan, kBrake, kStop };
@@ -45,6 +46,7 @@ struct Command {
   Instant accept_by = valid_until;
   bool eases = false;          // It is a step of an eased stop, and not of the full brake.
   bool between_ticks = false;  // It comes before `tick`, which has a command of its own.
+  bool runs_out = false;       // A keeper keeps to the last plan's command until its deadline.
 };
 
 // Why a lease, or its eased tail, gave way to the full brake.
@@ -69,6 +71,7 @@ struct Report {
   Duration time_for_step{};        // If so, the most that it could have had.
   Duration slack{};                // That schedules should leave.
   bool takes_renewals = false;     // So a schedule may count on one.
+  Duration wheels_behind{};        // As sensed.
   ScheduleId schedule{};           // The one that `command` comes from. None for kStop.
   bool started = false;            // This is that schedule's first tick.
   Cut cut = Cut::kNone;            // This is the first tick of an early brake.
