@@ -112,6 +112,8 @@ std::string describe(const Record& record, const Boot& boot) {
                          record.instruction().text());
     case Record::kRefusals:
       return describe_refusals(record.refusals());
+    case Record::kOrders:
+      return "the orders in force changed";
     case Record::kAnchor:
       return "read the wall clock";
     case Record::kEnd:
