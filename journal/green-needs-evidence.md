@@ -83,7 +83,7 @@ was told of a failure also needs 1.5 s of driving, which is less than one turn.
 
 - On a short pool a mild crawl shows slowly, since only turns count. One robot is enough for the warning.
 - A robot that keeps over 40% of its speed is green. One that keeps about half is named now and then, as the table shows.
-- With half of the answers late, the verdict [can stay green for a while](bugs/half-late-answers-stay-green.md).
+- The robot's rule is too slow for late answers, so [the relay's count of them](bugs/half-late-answers-stay-green.md) withholds green too.
 - A robot of 0.4.0 gives only its share of all the time wanted. If that is low, the verdict says that it is not known whether it creeps.
 
 No metres changed: the rule only watches.

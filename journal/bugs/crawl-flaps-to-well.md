@@ -1,6 +1,6 @@
 # With a slowed model, status flapped to well while robots crawled
 
-Area: status. Status: partly fixed; see [half-late-answers-stay-green.md](half-late-answers-stay-green.md).
+Area: status. Status: fixed, with [half-late-answers-stay-green.md](half-late-answers-stay-green.md).
 
 **Found by** a model testing status.
 

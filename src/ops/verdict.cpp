@@ -9,6 +9,7 @@
 #include <span>
 
 #include "log/record.pb.h"
+#include "ops/lateness.h"
 
 namespace leash::ops {
 namespace {
@@ -377,7 +378,12 @@ class Judge {
                   "Plans drive {} of release 0.4.0 for {:.0f}% of the time. That release does not "
                   "say why, so it is not known whether any creeps.",
                   counted(older, "robot"), 100 * fresh / wanting);
-    if (const std::optional<ShortPool>& pool = fleet_.short_pool) {
+    if (const auto lately = unusual_lateness(fleet_.states)) {
+      add(Level::kUnknown, "answers_late",
+          "{} of the last {} calls were late, or were overtaken. It is not known whether robots "
+          "keep their pace.",
+          lately->lost, lately->calls);
+    } else if (const std::optional<ShortPool>& pool = fleet_.short_pool) {
       add(Level::kShort, "pool_short",
           "No failure was found. Robots take turns on {}, and {} waiting.{}{}", servers,
           part_of(pool->waiting, pool->wanting, "robot"), doubt.empty() ? "" : " ", doubt);

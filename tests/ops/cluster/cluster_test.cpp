@@ -140,9 +140,25 @@ TEST_P(LateAnswers, LeaveNoVerdictGreenAfterFiveSeconds) {
 
 INSTANTIATE_TEST_SUITE_P(All, LateAnswers,
                          testing::Combine(testing::Values(1), testing::Range(0, 2000, 100)));
-// See journal/bugs/half-late-answers-stay-green.md.
-INSTANTIATE_TEST_SUITE_P(DISABLED_Half, LateAnswers,
+INSTANTIATE_TEST_SUITE_P(Half, LateAnswers,
                          testing::Combine(testing::Values(0.5), testing::Range(0, 2000, 100)));
+
+TEST_F(Cluster, AModelsUsualTailRaisesNoDoubt) {
+  rig::TestServer& server =
+      servers_.emplace_back(board_, server::Options{.name = "wide", .relays = {"a"}, .slots = 12});
+  server.warm_up();
+  start(2, 0, 500ms);
+  server.output = [&server, calls = 0](std::uint64_t) mutable {
+    server.latency = ++calls % 15 == 0 ? 600ms : 300ms;
+    return rig::straight_ahead();
+  };
+  for (int look = 0; look < 30; ++look) {
+    const Json status = status_after(2s);
+    EXPECT_EQ(status["verdict"]["level"], "well") << status["verdict"];
+  }
+  const Json calls = status_after(0s)["models"][0]["outcomes"];
+  EXPECT_GT(calls["late"].get<int>() + calls["recalled"].get<int>(), 5);
+}
 
 TEST_F(Cluster, AVersionThatFailsItsRobotsIsNamedWithItsOwnWords) {
   start(3, 6, 1500ms);

@@ -4,6 +4,8 @@ import random
 import threading
 import time
 
+import pytest
+
 from rig import Kserve, get, isolate, metrics, need, nft, now, slow, steady, wait_for
 from rig.stalls import Stalls
 
@@ -34,18 +36,20 @@ def causes(said):
     return [finding["cause"] for finding in said["findings"]]
 
 
-def test_no_verdict_is_green_while_late_answers_make_robots_crawl(site):
+@pytest.mark.parametrize("late_share", [0.5, 1])
+def test_no_verdict_is_green_while_late_answers_make_robots_crawl(site, late_share):
     """The 5 s are extended only if a bare timer saw the host hold programs up. `LateAnswers` in
     tests/ops/cluster has that bound in virtual time."""
     stalls = Stalls(site, priority=0)
-    model = Kserve(slow(0.3, steady(1)))
+    model, draw = Kserve(slow(0.3, steady(1))), random.Random(1)
     site.server(model.url, slots=12)
     robots = site.robot(), site.robot()
     page = site.watch()
     for robot in robots:
         robot.drives()
     time.sleep(5)
-    model.policy = slow(0.6, steady(1))
+    model.policy = lambda inputs: slow(0.6 if draw.random() < late_share else 0.35,
+                                       steady(1))(inputs)
     began = now()
     time.sleep(5)
     if stalls.any(began, now()):
