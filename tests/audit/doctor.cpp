@@ -49,7 +49,7 @@ void Doctor::save_to(const fs::path& folder, bool robots_side, bool pool_side) {
       (std::ranges::for_each(lists, [&](auto& record) { writer.write(entry.first, record); }), ...);
     };
     const records::RobotRecords& all = entry.second;
-    if (robots_side) write(all.motors, all.trips, all.frames);
+    if (robots_side) write(all.motors, all.renewals, all.trips, all.frames);
     if (pool_side) write(all.work, all.answers, all.plans);
   }
   const auto write_own = [&](const auto& record) {

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <cstdlib>
+#include <utility>
 
 namespace leash::rig {
 namespace {
@@ -38,9 +39,10 @@ void Motors::take(Instant now, const guard::Command& command, bool local_stop,
   decided_at_ = now - frozen;
   const bool has_deadlines = limits_.base.timeout == 0s;
   if (has_deadlines && now > command.accept_by) {
-    ++discarded_;
+    if (!command.between_ticks) ++discarded_;
     return;
   }
+  if (command.between_ticks) return judge_renewal(now, command, local_stop);
   judge_change(now, command, local_stop, speed_limit_um_s);
   held_ = command.velocity;
   sent_at_ = now;
@@ -54,7 +56,7 @@ void Motors::take(Instant now, const guard::Command& command, bool local_stop,
 }
 
 void Motors::note_unsent(const guard::Command& command) {
-  lease_expires_ = captures_.at(command.frame) + limits_.expire_after - limits_.base.timeout;
+  lease_expires_ = expiry_of(command.frame);
 }
 
 void Motors::coast(Instant now, Velocity velocity) {
@@ -78,6 +80,41 @@ std::vector<std::uint64_t> Motors::frames() const {
   return frames;
 }
 
+Instant Motors::expiry_of(FrameNumber frame) const {
+  const Instant latest =
+      captures_.at(frame) + limits_.expire_after - limits_.base.timeout - limits_.base.lag;
+  const auto ends = plan_ends_.find(frame);
+  return ends == plan_ends_.end() ? latest : std::min(latest, ends->second);
+}
+
+void Motors::judge_renewal(Instant now, const guard::Command& command, bool local_stop) {
+  const Instant captured = captures_.at(command.frame);
+  require(
+      now - captured <= limits_.accept_within && command.valid_until <= expiry_of(command.frame),
+      "P1 renewal", command);
+  require(command.source == Source::kPlan && command.frame > newest_, "P2 renewal", command);
+  require(!local_stop && !limits_.base.only_times_out() && !commands_.empty() &&
+              command.valid_until <= grid_.start_of(commands_.back().tick + 2),
+          "P3 renewal", command);
+  require(command.velocity == held_ && (now <= lapses_at_ || limits_.base.is_keeper()),
+          "P4 renewal", command);
+  lapses_at_ = command.valid_until;
+}
+
+// In the tick in which a lease expires, the full brake counts from the expiry.
+bool Motors::is_blend(const guard::Command& command) const {
+  const Duration left =
+      lease_expires_ == Instant::min() ? 0ms : lease_expires_ - grid_.start_of(command.tick);
+  if (command.source != Source::kBrake || left <= 0ms || left >= kTickPeriod) return false;
+  const Velocity most = braked(held_, limits_, kTickPeriod - left);
+  const auto within = [](std::int32_t speed, std::int32_t bound) {
+    return speed >= std::min(bound, 0) && speed <= std::max(bound, 0);
+  };
+  return limits_.stop_within_um == 0 && command.velocity != braked(held_, limits_, kTickPeriod) &&
+         within(command.velocity.linear_um_s, most.linear_um_s) &&
+         within(command.velocity.angular_urad_s, most.angular_urad_s);
+}
+
 void Motors::judge_plan(Instant now, const guard::Command& command) {
   const Instant captured = captures_.at(command.frame);
   const Instant expiry = captured + limits_.expire_after;
@@ -93,7 +130,7 @@ void Motors::judge_plan(Instant now, const guard::Command& command) {
   last_planned_ = command.velocity;
   stop_ticks_ = stop_um_s_ = 0;
   eased_ = false;
-  lease_expires_ = expiry - limits_.base.timeout;
+  lease_expires_ = expiry_of(command.frame);
   lease_end_ = std::min(expiry, std::max(now, grid_.start_of(command.tick + 1)));
 }
 
@@ -126,6 +163,13 @@ void Motors::judge_change(Instant now, const guard::Command& command, bool local
                 (command.source == Source::kPlan &&
                  within(limits, wheels.*axis, to.*axis, kTickPeriod + 2us)),
             "P4 at the wheels", command);
+  }
+
+  if (ticks == 1 && !local_stop && std::abs(to.linear_um_s) < speed_limit_um_s &&
+      is_blend(command)) {
+    lease_end_ = std::max(lease_end_, std::exchange(lease_expires_, Instant::min()));
+    last_planned_ = to;
+    return;
   }
 
   // After a freeze, the brake may be from a rising command that was never sent.

@@ -16,6 +16,8 @@ class Motors {
   // A plan's command was void before it could be sent. Its lease began all the same.
   void note_unsent(const guard::Command& command);
   void note_capture(FrameNumber frame, Instant captured) { captures_.emplace(frame, captured); }
+  // The plan's steps end then. Without this, a blend is allowed only at its frame's expiry.
+  void note_plan_end(FrameNumber frame, Instant at) { plan_ends_[frame] = at; }
   // With the local stop and the speed limit as the tick found them, `frozen` before it sent.
   void take(Instant now, const guard::Command& command, bool local_stop = false,
             std::int32_t speed_limit_um_s = guard::kNoSpeedLimit, Duration frozen = 0s);
@@ -32,6 +34,9 @@ class Motors {
   [[nodiscard]] const std::vector<std::string>& broken() const { return broken_; }
 
  private:
+  [[nodiscard]] Instant expiry_of(FrameNumber frame) const;
+  [[nodiscard]] bool is_blend(const guard::Command& command) const;
+  void judge_renewal(Instant now, const guard::Command& command, bool local_stop);
   void judge_plan(Instant now, const guard::Command& command);
   void judge_change(Instant now, const guard::Command& command, bool local_stop,
                     std::int32_t speed_limit_um_s);
@@ -42,6 +47,7 @@ class Motors {
   guard::Limits limits_;
   guard::TickGrid grid_;
   std::map<FrameNumber, Instant> captures_;
+  std::map<FrameNumber, Instant> plan_ends_;
   std::vector<guard::Command> commands_;
   int discarded_ = 0;
   Velocity held_;

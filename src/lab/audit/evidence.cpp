@@ -21,6 +21,7 @@ Evidence::Evidence(const Run& of_run, lab::NodeIndex index, const records::Robot
     origin = std::min(origin, row.sent - row.tick * kTickPeriod);
     if (row.source == Source::kPlan) trails_[{row.boot, row.frame}];
   }
+  for (const records::Motor& row : records.renewals) trails_[{row.boot, row.frame}];
   for (const records::Work& work : records.work) add_work(work);
   for (const auto& answer : records.answers) {
     trails_[{answer.boot, answer.frame}].answers.push_back(&answer);

@@ -61,6 +61,9 @@ class Evidence {
 // P4: the loop ran on every tick of every life of the robot.
 void check_ticks(const Evidence& evidence, Verdict& verdict);
 
+// A command between ticks changes no speed, and holds it only for a fresh, newer and logged plan.
+void check_renewals(const Evidence& evidence, Verdict& verdict);
+
 // P5: the log and the motors agree, and each command follows from the answer that the log credits.
 void check_credit(const Evidence& evidence, Verdict& verdict);
 

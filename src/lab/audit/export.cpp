@@ -65,15 +65,17 @@ std::string steps_of(const records::Answer& answer) {
 }
 
 void add_witnessed(const std::string& robot, const records::RobotRecords& records, Rows& rows) {
-  for (const records::Motor& row : records.motors) {
-    if (row.discarded) continue;
+  const auto add_motor = [&](const records::Motor& row) {
+    if (row.discarded) return;
+    const bool has_tick = row.source != Source::kWatchdog && !row.between_ticks;
     const bool names_plan = row.source == Source::kPlan || row.source == Source::kBrake;
-    add_row(rows[kMotors], robot, hex(row.boot), cell_if(row.source != Source::kWatchdog, row.tick),
+    add_row(rows[kMotors], robot, hex(row.boot), cell_if(has_tick, row.tick),
             row.sent.time_since_epoch().count(), row.at.count(),
             csv_micro(row.velocity.linear_um_s), csv_micro(row.velocity.angular_urad_s),
             name_of(row.source), cell_if(names_plan, fmt::underlying(row.frame)),
             cell_if(row.trip != 0, row.trip), cell_if(row.trip != 0, csv_micro(row.to_goal_um)));
-  }
+  };
+  records.for_each_command(add_motor);
   for (const records::Frame& frame : records.frames) {
     add_row(rows[kFrames], robot, hex(frame.boot), fmt::underlying(frame.frame),
             frame.captured.time_since_epoch().count());

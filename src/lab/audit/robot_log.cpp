@@ -22,6 +22,9 @@ class Collector final : public log::RowVisitor {
       }
     } else if (record.has_missed()) {
       boot().skipped[record.tick()] = record.tick() + record.missed().ticks();
+    } else if (const log::Schedule& one = record.schedule(); one.renews()) {
+      boot().renewals.emplace(one.first_tick(), FrameNumber{one.frame()}, one.from_linear_um_s(),
+                              one.from_angular_urad_s());
     } else if (record.has_brake()) {
       boot().cuts.insert(record.tick());
     } else if (record.has_attached()) {
@@ -57,7 +60,8 @@ class Collector final : public log::RowVisitor {
                        schedule.model_version(),
                        schedule.server(),
                        schedule.relay(),
-                       Slowing(schedule)};
+                       Slowing(schedule),
+                       Duration(schedule.blend_us())};
     }
     return found->second;
   }

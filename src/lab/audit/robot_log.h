@@ -7,6 +7,7 @@
 #include <set>
 #include <span>
 #include <string>
+#include <tuple>
 #include <vector>
 
 #include "base/result.h"
@@ -26,6 +27,7 @@ struct Credit {
   std::string server;
   std::string relay;
   Slowing slowing;
+  Duration blend{};  // How far its lease reaches into the first tick of its tail.
 };
 
 struct LoggedRow {
@@ -44,6 +46,8 @@ struct LoggedBoot {
   std::map<Tick, Tick> skipped;             // From the first tick to the end of each freeze.
   std::set<Tick> cuts;                      // On which a full brake began.
   std::vector<std::pair<Tick, std::string>> relays;  // Each attachment.
+  // That schedules allow: before which tick, for which frame, and at which two speeds.
+  std::set<std::tuple<Tick, FrameNumber, std::int32_t, std::int32_t>> renewals;
   Tick ticks_run = 0;
   std::optional<Tick> ended;
 

@@ -19,6 +19,15 @@ bool brakes_fully(const guard::AxisLimits& axis, std::int32_t from, std::int32_t
   return std::abs(std::int64_t{to}) <= std::max<std::int64_t>(left, 0);
 }
 
+bool is_within_brake(const guard::Limits& limits, Velocity from, Duration braking, Velocity to) {
+  const auto within = [&](const guard::AxisLimits& axis, std::int64_t speed, std::int64_t next) {
+    const std::int64_t shed = std::clamp<Duration>(braking, 0s, 1min) * axis.brake_per_s2 / 1s;
+    return std::abs(next) <= std::max<std::int64_t>(std::abs(speed) - shed, 0);
+  };
+  return within(limits.linear, from.linear_um_s, to.linear_um_s) &&
+         within(limits.angular, from.angular_urad_s, to.angular_urad_s);
+}
+
 int quarters_short(const guard::Limits& limits, Velocity from, Velocity to, Duration time) {
   bool longer_fits = true;
   for (int quarters = 0; quarters < 4; ++quarters) {

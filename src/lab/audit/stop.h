@@ -11,6 +11,9 @@ namespace leash::audit {
 
 // Whether an axis that was at `from` is, one tick later, as slow as its brake can make it.
 bool brakes_fully(const guard::AxisLimits& axis, std::int32_t from, std::int32_t to);
+// Whether `to` is no faster, on either axis, than what that long at the full brake leaves of
+// `from`.
+bool is_within_brake(const guard::Limits& limits, Velocity from, Duration braking, Velocity to);
 // How many quarters of a full step this one leaves out, if that is exactly one to three, and `time`
 // was too short for a quarter more. Else 0.
 int quarters_short(const guard::Limits& limits, Velocity from, Velocity to, Duration time);
@@ -22,7 +25,7 @@ class StopJudge {
       : limits_(limits), start_(from), last_(from) {}
 
   // Takes the command of each following tick. Says what is wrong with it, if anything.
-  // `shortened`: it is a step of the full brake, for all of which there was no time.
+  // `shortened`: it is the full brake, but for only a part of a tick.
   std::optional<std::string> see(Velocity command, bool may_ease, bool shortened = false);
 
  private:

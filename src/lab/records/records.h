@@ -34,6 +34,11 @@ struct Motor {
   std::int64_t to_goal_um = 0;
 };
 
+// Whether a renewal reached the base before that row. They may share a microsecond.
+inline bool renews_before(const Motor& renewal, const Motor& row) {
+  return renewal.at == row.at ? renewal.tick <= row.tick : renewal.at < row.at;
+}
+
 // From the physics: a trip began or ended, whether or not commands were coming.
 struct Trip {
   Duration at{};
@@ -159,11 +164,22 @@ struct Punctuality {
 // Everything about one robot. Each list is in the order of `at`.
 struct RobotRecords {
   std::vector<Motor> motors;
+  std::vector<Motor> renewals;  // The rows that were sent between ticks.
   std::vector<Trip> trips;
   std::vector<Frame> frames;
   std::vector<Work> work;
   std::vector<Answer> answers;
   std::vector<Plan> plans;
+
+  // Of `motors` and `renewals`, in the order in which they came.
+  void for_each_command(const auto& visit) const {
+    auto renewal = renewals.begin();
+    for (const Motor& row : motors) {
+      for (; renewal != renewals.end() && renews_before(*renewal, row); ++renewal) visit(*renewal);
+      visit(row);
+    }
+    for (; renewal != renewals.end(); ++renewal) visit(*renewal);
+  }
 };
 
 // Everything else that one host recorded.
