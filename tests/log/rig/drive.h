@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "base/random.h"
+#include "guard/guard.h"
 #include "log/writer.h"
 #include "robot/pilot.h"
 
